@@ -1,0 +1,40 @@
+# Entry points. CMake does the build; SANITIZER=address or SANITIZER=thread selects another build tree.
+SANITIZER ?=
+BUILD_DIRECTORY ?= build$(if $(SANITIZER),-$(SANITIZER))
+JOB_COUNT ?= $(shell nproc)
+CONFIGURE = cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING -DTALLYDB_SANITIZER=$(SANITIZER)
+BUILD = cmake --build $(BUILD_DIRECTORY) -j $(JOB_COUNT)
+PYTEST = TALLYDB_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) /usr/bin/python3 -m pytest
+
+.PHONY: all demo build-tests test test-long lint format clean
+
+all:
+	scripts/install_packages.sh build
+	$(CONFIGURE)
+	$(BUILD) --target tallydb
+
+demo: all
+	scripts/demo.sh
+
+build-tests:
+	scripts/install_packages.sh build test
+	$(CONFIGURE) -DTALLYDB_BUILD_TESTS=ON
+	$(BUILD)
+
+test: build-tests
+	ctest --test-dir $(BUILD_DIRECTORY) -j $(JOB_COUNT) --output-on-failure --label-exclude long
+	$(PYTEST) -n $$(( ($(JOB_COUNT) + 3) / 4 )) -m "not long"
+
+test-long: build-tests
+	ctest --test-dir $(BUILD_DIRECTORY) -j $(JOB_COUNT) --output-on-failure --label-regex long
+	$(PYTEST) -n $$(( ($(JOB_COUNT) + 7) / 8 )) -m long
+
+lint: build-tests
+	scripts/install_packages.sh lint
+	scripts/lint.sh
+
+format:
+	git ls-files --cached --others --exclude-standard '*.cc' '*.h' | xargs clang-format-16 -i
+
+clean:
+	rm -rf build build-address build-thread

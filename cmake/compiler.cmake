@@ -1,0 +1,29 @@
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+
+find_program(CCACHE_PROGRAM ccache)
+if(CCACHE_PROGRAM)
+  set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE_PROGRAM})
+endif()
+find_program(MOLD_PROGRAM mold)
+if(MOLD_PROGRAM)
+  add_link_options(-fuse-ld=mold)
+endif()
+
+# -Wno-restrict: GCC 12 reports false overlaps in std::string concatenation (GCC bug 105329).
+add_compile_options(-O2 -g1 -fno-omit-frame-pointer -Wall -Wextra -Wno-missing-field-initializers
+                    -Wno-restrict -Werror=return-type -Werror=unused-result -Werror=switch)
+# libpg_query exports its own xxHash symbols.
+add_compile_definitions(XXH_INLINE_ALL TALLYDB_VERSION="${PROJECT_VERSION}")
+
+if(TALLYDB_SANITIZER STREQUAL "address")
+  add_compile_options(-fsanitize=address,undefined -fno-sanitize-recover=undefined)
+  add_link_options(-fsanitize=address,undefined)
+elseif(TALLYDB_SANITIZER STREQUAL "thread")
+  add_compile_options(-fsanitize=thread -Wno-tsan)
+  add_link_options(-fsanitize=thread)
+elseif(TALLYDB_SANITIZER)
+  message(FATAL_ERROR "TALLYDB_SANITIZER=${TALLYDB_SANITIZER}: expected address or thread")
+endif()

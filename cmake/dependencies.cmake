@@ -1,0 +1,15 @@
+# Libraries that several components use. A component finds its private libraries itself.
+find_package(Threads REQUIRED)
+find_package(PkgConfig REQUIRED)
+find_package(absl REQUIRED)
+find_package(Boost 1.81 REQUIRED COMPONENTS context)
+find_package(fmt REQUIRED)
+find_package(nlohmann_json REQUIRED)
+find_package(OpenSSL REQUIRED)
+find_package(Protobuf REQUIRED)
+find_package(spdlog REQUIRED)
+
+if(TALLYDB_BUILD_TESTS)
+  find_package(GTest REQUIRED)
+  enable_testing()
+endif()

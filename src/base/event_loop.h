@@ -1,0 +1,70 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <utility>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/executor.h"
+#include "base/status.h"
+
+namespace tallydb {
+
+// Receives the epoll events of one file descriptor, on the loop's thread.
+class IoHandler {
+ public:
+  virtual ~IoHandler() = default;
+  virtual void HandleIoEvents(uint32_t epoll_events) = 0;
+};
+
+// One thread that dispatches epoll events, timers and posted tasks. Tasks and timers that are due
+// run before each I/O event, so a lock handoff does not wait for a whole batch of events.
+class EventLoop final : public Executor {
+ public:
+  using TimerId = std::pair<MonotonicTime, uint64_t>;
+
+  // Starts the thread.
+  explicit EventLoop(std::string name);
+  // Runs the tasks already posted, then stops the thread. Every fiber must have returned.
+  ~EventLoop() override;
+
+  // Returns the loop of the calling thread, or nullptr.
+  static EventLoop* GetCurrent();
+
+  // Thread-safe. Post makes a system call only if the loop is sleeping.
+  void Post(Task task) override;
+  void PostAfter(Duration delay, Task task) override;
+
+  // The remaining methods must be called on the loop's thread.
+
+  // Runs `task` after the next poll for I/O events.
+  void PostAfterPoll(Task task);
+
+  TimerId AddTimer(MonotonicTime deadline, Task task);
+  // Does nothing if the timer has run.
+  void CancelTimer(TimerId id);
+
+  // Adds `descriptor`, or changes its events. `handler` must live until Unwatch.
+  Status Watch(int descriptor, uint32_t epoll_events, IoHandler& handler);
+  // Also discards the events of `handler` that were polled but not dispatched yet.
+  void Unwatch(int descriptor, IoHandler& handler);
+
+ private:
+  struct State;
+  void Run();
+  void RunPostedTasks();
+  void RunDueTimers();
+  void PollAndDispatch();
+
+  const std::unique_ptr<State> state_;
+  std::thread thread_;
+};
+
+}  // namespace tallydb

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <memory>
+#include <string_view>
+
+#include "base/clock.h"
+
+namespace tallydb {
+
+using Task = absl::AnyInvocable<void()>;
+
+// Runs tasks one at a time, in the order of the Post calls. The server gives each executor a
+// thread; the simulator interleaves the tasks of all executors on one thread. A task can block on
+// disk I/O, but never on a task of another executor. Thread-safe.
+class Executor {
+ public:
+  // Waits for the running task and discards the queued ones.
+  virtual ~Executor() = default;
+  virtual void Post(Task task) = 0;
+  virtual void PostAfter(Duration delay, Task task) = 0;
+};
+
+class ExecutorFactory {
+ public:
+  virtual ~ExecutorFactory() = default;
+  virtual std::unique_ptr<Executor> CreateExecutor(std::string_view name) = 0;
+};
+
+// Its executors start their thread at the first task.
+ExecutorFactory& GetThreadExecutorFactory();
+
+// Names the calling thread for debuggers and profilers; the kernel keeps 15 bytes.
+void SetThreadName(std::string_view name);
+
+}  // namespace tallydb

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+
+namespace tallydb {
+
+// A temporary file of checksummed blocks, for write sets, sorts and joins that exceed their memory.
+// It has no name, so a crash leaves nothing behind. I/O suspends the calling fiber. Not
+// thread-safe.
+class SpillFile {
+ public:
+  struct BlockHandle {
+    uint64_t offset = 0;
+    uint64_t size_bytes = 0;
+    uint64_t checksum = 0;
+  };
+
+  static Result<std::unique_ptr<SpillFile>> Create(const std::string& directory);
+  SpillFile(const SpillFile&) = delete;
+  ~SpillFile();
+
+  Result<BlockHandle> AppendBlock(std::string_view bytes);
+  // Replaces the content of `bytes`. A checksum mismatch is kDataCorrupted.
+  Status ReadBlock(const BlockHandle& handle, std::string& bytes) const;
+
+ private:
+  SpillFile(int descriptor, std::string directory);
+
+  const int descriptor_;
+  const std::string directory_;
+  uint64_t size_bytes_ = 0;
+};
+
+}  // namespace tallydb

@@ -1,0 +1,1 @@
+tallydb_add_component(commit DEPENDS tallydb_engine TEST_DEPENDS tallydb_engine_testing)

@@ -1,0 +1,109 @@
+#pragma once
+
+// What the transaction layer needs from the commit pipeline.
+
+#include <absl/functional/any_invocable.h>
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/clock.h"
+#include "base/ids.h"
+#include "base/status.h"
+#include "engine/snapshot.h"
+
+namespace tallydb {
+
+// A published state: exactly the log entries up to `applied_index`.
+struct ReadView {
+  std::shared_ptr<const EngineSnapshot> snapshot;
+  LogIndex applied_index{};
+  // Two views of one process with equal values have equal content in kCatalogKeyspace. Never
+  // decreases, and never exceeds applied_index.
+  LogIndex catalog_index{};
+};
+
+// Identifies the staged write set of a large transaction. Never reused in a replica group.
+using LargeWriteId = LogPosition;
+
+enum class RecordType : uint8_t {
+  kCommit = 1,
+  kPrepare = 2,
+  kCommitPrepared = 3,
+  kRollbackPrepared = 4,
+};
+
+// One transaction of a commit group. Does not own its bytes.
+struct TransactionRecord {
+  RecordType type = RecordType::kCommit;
+  std::string_view gid;  // Unused for kCommit.
+  // Every engine effect, the prepare record and the outcome row included. At most one per key.
+  std::string_view mutation_list;
+  // kCommit and kCommitPrepared apply this staged write set atomically with `mutation_list` (their
+  // keys are disjoint); kPrepare retains it until a decision; kRollbackPrepared discards it.
+  std::optional<LargeWriteId> large_write_id;
+};
+
+enum class NodeRole : uint8_t {
+  kUnavailable,  // Recovering, catching up after a restart, or stopped by a disk error.
+  kReplica,      // Serves reads.
+  kPrimary,      // Has published the no-op entry of its epoch; serves reads and writes.
+};
+
+// Calls are serialized, arrive on a commit thread and must not block.
+class CommitListener {
+ public:
+  virtual ~CommitListener() = default;
+  // When the node leaves kPrimary, the outcome of every record of that epoch that HandlePublication
+  // has not covered is unknown. A new epoch of the same primary is two calls.
+  virtual void HandleRoleChange(NodeRole role, Epoch epoch) = 0;
+  // GetReadView now returns a view at `applied_index` or later. In kPrimary, every record that
+  // Sequence placed at or before `applied_index` in the current epoch is committed.
+  virtual void HandlePublication(LogIndex applied_index) = 0;
+};
+
+// Runs exactly once, on any thread, possibly before the call that received it returns.
+using StatusCallback = absl::AnyInvocable<void(Status)>;
+
+// Thread-safe; no method blocks. A method with an `epoch` fails with kConnectionFailure unless the
+// node is the primary of that epoch.
+class CommitService {
+ public:
+  virtual ~CommitService() = default;
+
+  // Calls HandleRoleChange with the current role. After a call with nullptr returns, the previous
+  // listener receives no call.
+  virtual void SetListener(CommitListener* listener) = 0;
+
+  // Returns the newest published state, or nullptr in kUnavailable.
+  virtual std::shared_ptr<const ReadView> GetReadView() const = 0;
+
+  // Commit stage 1: copies `record` into the open commit group and returns the index of that
+  // group's log entry. After an error nothing was sequenced; low disk space is kDiskFull.
+  virtual Result<LogIndex> Sequence(Epoch epoch, const TransactionRecord& record) = 0;
+
+  // Backpressure: true while unpublished bytes or replica apply lag exceed their limits. Sequence
+  // still succeeds; a writer waits for `callback` before it takes its first lock.
+  virtual bool IsThrottled() const = 0;
+  virtual void NotifyWhenUnthrottled(Epoch epoch, StatusCallback callback) = 0;
+
+  // True if no other node can have committed an entry of a later epoch by now.
+  virtual bool HasLease(Epoch epoch) const = 0;
+  // Succeeds when a majority has confirmed `epoch` in a round that started after this call.
+  // Concurrent calls share a round.
+  virtual void ConfirmEpoch(Epoch epoch, StatusCallback callback) = 0;
+
+  // A large write set is staged as mutation lists of about 1 MiB, with strictly ascending keys over
+  // all chunks and no kDropKeyspace. The caller waits for each callback before its next call; the
+  // delay of AppendChunk's callback paces the upload. After FinishLargeWrite succeeds, a record can
+  // name the id. A later epoch discards staged data that no record names.
+  virtual Result<LargeWriteId> BeginLargeWrite(Epoch epoch) = 0;
+  virtual void AppendChunk(LargeWriteId id, std::string mutation_list, StatusCallback callback) = 0;
+  virtual void FinishLargeWrite(LargeWriteId id, StatusCallback callback) = 0;
+  virtual void AbortLargeWrite(LargeWriteId id) = 0;
+};
+
+}  // namespace tallydb

@@ -1,0 +1,1 @@
+tallydb_add_component(engine DEPENDS tallydb_base TEST_DEPENDS tallydb_base_testing)

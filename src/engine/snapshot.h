@@ -1,0 +1,44 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+#include "engine/keyspace.h"
+
+namespace tallydb {
+
+// Event loops read with kCacheOnly first, and repeat a miss with kAllowDisk on the blocking pool.
+enum class ReadTier : uint8_t { kCacheOnly, kAllowDisk };
+
+enum class ReadOutcome : uint8_t { kFound, kNotFound, kNeedsDisk };
+
+// Iterates over a key range of one snapshot, which must outlive it. Not thread-safe, but
+// consecutive calls can come from different threads.
+class EngineCursor {
+ public:
+  virtual ~EngineCursor() = default;
+  // Moves to the first or next row. kNotFound is the end of the range. kNeedsDisk (only with
+  // kCacheOnly) consumes no row: call again with kAllowDisk.
+  virtual Result<ReadOutcome> Advance(ReadTier tier) = 0;
+  // Valid after kFound, until the next Advance.
+  virtual std::string_view GetKey() const = 0;
+  virtual std::string_view GetValue() const = 0;
+};
+
+// An immutable state of the engine. Keeps the engine open. Thread-safe.
+class EngineSnapshot {
+ public:
+  virtual ~EngineSnapshot() = default;
+  // Replaces `value` if the outcome is kFound.
+  virtual Result<ReadOutcome> Get(std::string_view key, ReadTier tier,
+                                  std::string& value) const = 0;
+  virtual std::unique_ptr<EngineCursor> OpenCursor(KeyRange range,
+                                                   ScanDirection direction) const = 0;
+  // Returns whether `key` was written or deleted after this snapshot, even if its value is the same
+  // again. Can read from disk.
+  virtual Result<bool> HasNewerVersion(std::string_view key) const = 0;
+};
+
+}  // namespace tallydb
