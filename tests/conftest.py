@@ -1,0 +1,63 @@
+"""Fixtures for tests that use real server processes."""
+
+import contextlib
+import shutil
+
+import pytest
+
+from support.postgresql_server import PostgresqlServer
+from support.replica_group import ReplicaGroup
+
+
+@contextlib.contextmanager
+def create_group_factory(request, tmp_path_factory):
+    """Yields a function that starts groups. Their directories are deleted unless a test has failed."""
+    initial_failure_count = request.session.testsfailed
+    groups = []
+
+    def start_group(node_count=4, **settings):
+        groups.append(ReplicaGroup(tmp_path_factory.mktemp("group"), node_count, **settings))
+        groups[-1].start()
+        return groups[-1]
+
+    try:
+        yield start_group
+    finally:
+        for group in groups:
+            group.close()
+            if request.session.testsfailed == initial_failure_count:
+                shutil.rmtree(group.directory)
+
+
+@pytest.fixture
+def start_group(request, tmp_path_factory):
+    """start_group(node_count=4, **settings) returns a running ReplicaGroup that lasts for one test."""
+    with create_group_factory(request, tmp_path_factory) as factory:
+        yield factory
+
+
+@pytest.fixture(scope="module")
+def start_module_group(request, tmp_path_factory):
+    """As start_group, but the group lasts for the test module."""
+    with create_group_factory(request, tmp_path_factory) as factory:
+        yield factory
+
+
+@pytest.fixture
+def group(start_group):
+    """A new group of four nodes."""
+    return start_group()
+
+
+@pytest.fixture(scope="module")
+def single_node_group(start_module_group):
+    """A group of one node, shared by the tests of a module."""
+    return start_module_group(node_count=1)
+
+
+@pytest.fixture(scope="module")
+def postgresql():
+    """A PostgreSQL 15 server, shared by the tests of a module."""
+    with contextlib.closing(PostgresqlServer()) as server:
+        server.start()
+        yield server
