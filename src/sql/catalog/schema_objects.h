@@ -1,0 +1,162 @@
+#pragma once
+
+// The objects of the catalog. All of them are in the schema "public". Expressions are stored as
+// SQL text with unqualified column names, and are compiled with the statement that needs them.
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+#include "sql/types/type.h"
+
+namespace tallydb::sql {
+
+// The pg_catalog OID of a table, index, constraint, sequence or role. Object identifiers and user
+// keyspaces come from one counter, so neither is ever reused.
+using ObjectId = uint32_t;
+
+inline constexpr ObjectId kNoObjectId = 0;
+inline constexpr ObjectId kPublicRoleId = 0;  // The grantee PUBLIC.
+inline constexpr ObjectId kBootstrapRoleId = 10;
+
+// A set of the kPrivilege bits.
+using PrivilegeSet = uint32_t;
+inline constexpr PrivilegeSet kPrivilegeSelect = 1 << 0;
+inline constexpr PrivilegeSet kPrivilegeInsert = 1 << 1;
+inline constexpr PrivilegeSet kPrivilegeUpdate = 1 << 2;
+inline constexpr PrivilegeSet kPrivilegeDelete = 1 << 3;
+inline constexpr PrivilegeSet kPrivilegeTruncate = 1 << 4;
+inline constexpr PrivilegeSet kPrivilegeReferences = 1 << 5;
+inline constexpr PrivilegeSet kPrivilegeUsage = 1 << 6;
+inline constexpr PrivilegeSet kPrivilegeCreate = 1 << 7;
+inline constexpr PrivilegeSet kPrivilegeTrigger = 1 << 8;
+
+struct AccessControl {
+  ObjectId owner_id = kBootstrapRoleId;
+  std::map<ObjectId, PrivilegeSet> grants;  // By grantee; includes the owner's privileges.
+};
+
+enum class IdentityKind : uint8_t { kNone, kByDefault, kAlways };
+
+struct Column {
+  std::string name;
+  Type type;
+  bool is_not_null = false;
+  // A dropped column keeps its index in Table::columns; new rows store NULL in it.
+  bool is_dropped = false;
+  // Empty for NULL. Serial and identity columns have a nextval call here.
+  std::string default_expression;
+  IdentityKind identity = IdentityKind::kNone;
+  // A one-column encoded row: the value of this column in stored rows that end before it, which
+  // were written before ADD COLUMN. Empty for NULL.
+  std::string missing_value_row;
+};
+
+struct IndexColumn {
+  int column_index = 0;  // Into Table::columns.
+  bool is_descending = false;
+  bool is_nulls_first = false;
+};
+
+struct Index {
+  ObjectId id = kNoObjectId;
+  std::string name;
+  KeyspaceId keyspace{};  // Table::keyspace for the primary key.
+  std::vector<IndexColumn> columns;
+  bool is_unique = false;
+  // Not kNoObjectId if the index implements a PRIMARY KEY or UNIQUE constraint of the same name.
+  ObjectId constraint_id = kNoObjectId;
+  std::string predicate;  // Empty unless the index is partial.
+  // False during CREATE INDEX CONCURRENTLY: writers maintain the index, and no plan reads it.
+  bool is_valid = true;
+};
+
+struct CheckConstraint {
+  ObjectId id = kNoObjectId;
+  std::string name;
+  std::string expression;
+  bool is_validated = true;  // False after NOT VALID. Writes are checked in both cases.
+};
+
+// The values are those of pg_constraint.confdeltype.
+enum class ReferentialAction : char {
+  kNoAction = 'a',
+  kRestrict = 'r',
+  kCascade = 'c',
+  kSetNull = 'n',
+  kSetDefault = 'd',
+};
+
+// MATCH SIMPLE and not deferrable.
+struct ForeignKey {
+  ObjectId id = kNoObjectId;
+  std::string name;
+  // Parallel lists, in declaration order, which can differ from the order of the parent's index.
+  std::vector<int> column_indexes;
+  std::vector<int> parent_column_indexes;
+  ObjectId parent_table_id = kNoObjectId;
+  ObjectId parent_index_id = kNoObjectId;  // The primary key or a unique index without predicate.
+  ReferentialAction on_update = ReferentialAction::kNoAction;
+  ReferentialAction on_delete = ReferentialAction::kNoAction;
+  bool is_validated = true;
+};
+
+struct Table {
+  ObjectId id = kNoObjectId;  // Constant; names the table lock.
+  std::string name;
+  KeyspaceId keyspace{};  // Of the rows. TRUNCATE and a rewrite replace it.
+  std::vector<Column> columns;
+  // Rows are stored by their primary key or, without one, by a generated row identifier.
+  std::optional<Index> primary_key;
+  std::vector<Index> indexes;            // The secondary indexes, in creation order.
+  std::vector<CheckConstraint> checks;   // Sorted by name, which is their evaluation order.
+  std::vector<ForeignKey> foreign_keys;  // Those in which this table is the child.
+  AccessControl access;
+
+  // Skips dropped columns.
+  std::optional<int> FindColumn(std::string_view column_name) const;
+  // Returns the primary key, if any, and then the secondary indexes.
+  std::vector<const Index*> ListIndexes() const;
+  const Index* FindIndex(ObjectId index_id) const;
+};
+
+struct Sequence {
+  ObjectId id = kNoObjectId;
+  std::string name;
+  Type type;
+  // Names the row in kCounterKeyspace that holds the value. RESTART replaces it.
+  ObjectId counter_id = kNoObjectId;
+  int64_t first_value = 1;  // The value of the counter's first nextval.
+  int64_t start_value = 1;
+  int64_t increment = 1;
+  int64_t minimum_value = 1;
+  int64_t maximum_value = INT64_MAX;
+  int64_t cache_size = 1;
+  bool is_cyclic = false;
+  // The serial, identity or OWNED BY column with which the sequence is dropped.
+  ObjectId owner_table_id = kNoObjectId;
+  int owner_column_index = 0;
+  AccessControl access;
+};
+
+struct Role {
+  ObjectId id = kNoObjectId;
+  std::string name;
+  bool is_superuser = false;
+  bool can_login = false;
+  // PostgreSQL's format: SCRAM-SHA-256$<iterations>:<salt>$<StoredKey>:<ServerKey>. Can be empty.
+  std::string password_verifier;
+  std::vector<ObjectId> granted_role_ids;  // The roles whose privileges this role inherits.
+};
+
+// The one database of a replica group, with its schema "public".
+struct DatabaseDefinition {
+  std::string name;
+  AccessControl schema_access;
+};
+
+}  // namespace tallydb::sql

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "base/status.h"
+#include "sql/session/client_connection.h"
+#include "sql/session/session.h"
+
+namespace tallydb {
+class TransactionManager;
+}
+
+namespace tallydb::sql {
+
+using SettingList = std::vector<std::pair<std::string, std::string>>;
+
+struct DatabaseOptions {
+  // Defaults of session settings, such as {"lock_timeout", "10s"}.
+  SettingList default_settings;
+};
+
+struct SessionOptions {
+  // Every pair of the StartupMessage: user, database, options, application_name and so on.
+  SettingList startup_parameters;
+  std::string client_address;
+  int client_port = 0;
+};
+
+// The SQL state that the sessions of one node share: catalog and plan caches, sequence ranges and
+// the session list. Thread-safe; a method that returns Status or Result can suspend.
+class Database {
+ public:
+  // `transaction_manager` must outlive the database, and the database its sessions. Fails if a
+  // default setting is invalid.
+  static Result<std::unique_ptr<Database>> Create(TransactionManager& transaction_manager,
+                                                  DatabaseOptions options);
+  virtual ~Database() = default;
+
+  // On the primary: commits the database name and the first superuser, unless they exist.
+  // `password_verifier` is a result of MakeScramVerifier.
+  virtual Status Bootstrap(std::string_view database_name, std::string_view user_name,
+                           std::string_view password_verifier) = 0;
+
+  // Returns the SCRAM verifier of `user_name`, or an empty string if that role does not exist, has
+  // no password or cannot log in. kCannotConnectNow before Bootstrap or while the node recovers.
+  virtual Result<std::string> FindPasswordVerifier(std::string_view user_name) = 0;
+
+  // Call after authentication. `connection` must outlive the session.
+  virtual Result<std::unique_ptr<Session>> OpenSession(const SessionOptions& options,
+                                                       ClientConnection& connection) = 0;
+};
+
+}  // namespace tallydb::sql

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "base/clock.h"
+#include "base/status.h"
+
+namespace tallydb::sql {
+
+// The status byte of ReadyForQuery.
+enum class TransactionStatus : char { kIdle = 'I', kInBlock = 'T', kFailed = 'E' };
+
+// The fields of a Bind message. The format lists have zero, one or all entries, as on the wire.
+struct BindRequest {
+  std::string_view portal_name;
+  std::string_view statement_name;
+  std::span<const int16_t> parameter_formats;
+  std::span<const std::optional<std::string_view>> parameter_values;
+  std::span<const int16_t> result_formats;
+};
+
+// The SQL state of one connection; Database::OpenSession creates it. One fiber at a time calls it,
+// and every method that returns Status can suspend. Arguments need to be valid only until the call
+// returns or, during COPY FROM, until ClientConnection::BeginCopyIn.
+//
+// The session sends the messages of ClientConnection. The caller sends ParseComplete,
+// BindComplete, CloseComplete, ErrorResponse and ReadyForQuery. When a method returns an error, the
+// session has already aborted the transaction. The destructor rolls back and does not suspend.
+class Session {
+ public:
+  virtual ~Session() = default;
+
+  // Runs a Query message, including the commit of its implicit transaction.
+  virtual Status ExecuteSimpleQuery(std::string_view text) = 0;
+
+  virtual Status Parse(std::string_view statement_name, std::string_view text,
+                       std::span<const uint32_t> parameter_type_oids) = 0;
+  virtual Status Bind(const BindRequest& request) = 0;
+  virtual Status DescribeStatement(std::string_view statement_name) = 0;
+  virtual Status DescribePortal(std::string_view portal_name) = 0;
+  // A `maximum_row_count` of 0 is unlimited.
+  virtual Status Execute(std::string_view portal_name, uint32_t maximum_row_count) = 0;
+  virtual void CloseStatement(std::string_view statement_name) = 0;
+  virtual void ClosePortal(std::string_view portal_name) = 0;
+  // Commits the implicit transaction, if there is one.
+  virtual Status Sync() = 0;
+  // Aborts the transaction after an error that the caller found, such as a malformed message.
+  virtual void AbortTransaction() = 0;
+
+  // Call before every ReadyForQuery, the first included. Sends the parameters that changed.
+  virtual TransactionStatus FinishCommandCycle() = 0;
+
+  // Commits return when they are sequenced, and statements can read sequenced rows, so buffered
+  // replies can describe state that is not durable yet. Call this before every socket write; it
+  // returns at once if no reply depends on such state. After an error the outcome is unknown:
+  // discard all buffered output and close the connection, after sending at most that error.
+  virtual Status WaitForReplyBarrier() = 0;
+
+  // If no message arrives within this time after ReadyForQuery, send MakeIdleTimeoutError as FATAL
+  // and close the connection. Zero is unlimited.
+  virtual Duration GetIdleTimeout() const = 0;
+  virtual Status MakeIdleTimeoutError() const = 0;
+
+  // The process ID of BackendKeyData and pg_backend_pid: unique among the open sessions.
+  virtual int32_t GetProcessId() const = 0;
+  // Thread-safe. Makes the running statement, if there is one, fail with kQueryCanceled.
+  virtual void Cancel() = 0;
+};
+
+// True if `status` must be sent as FATAL and the connection closed.
+inline bool IsFatalError(const Status& status) {
+  const StatusCode code = status.GetCode();
+  return code == StatusCode::kConnectionFailure ||
+         code == StatusCode::kTransactionResolutionUnknown || code == StatusCode::kAdminShutdown;
+}
+
+}  // namespace tallydb::sql
