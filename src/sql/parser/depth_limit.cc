@@ -1,0 +1,117 @@
+#include "sql/parser/depth_limit.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <pg_query.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "sql/parser/parser.h"
+
+namespace tallydb::sql {
+namespace {
+
+// An upper bound on the depth of the tokens between one pair of brackets.
+struct BracketLevel {
+  size_t chain_length = 0;     // Set operations and joins, which nest across list separators.
+  size_t operator_count = 0;   // Operators and keywords of the current list item.
+  size_t nested_depth = 0;     // Deepest bracket of the current list item.
+  size_t completed_depth = 0;  // Deepest earlier list item.
+  size_t open_between_count = 0;
+
+  size_t GetItemDepth() const { return std::max(completed_depth, operator_count + nested_depth); }
+  size_t GetDepth() const { return 1 + chain_length + GetItemDepth(); }
+  void EndItem() {
+    completed_depth = GetItemDepth();
+    operator_count = nested_depth = 0;
+  }
+};
+
+void CloseLevel(std::vector<BracketLevel>& levels) {
+  const size_t depth = levels.back().GetDepth();
+  levels.pop_back();
+  levels.back().nested_depth = std::max(levels.back().nested_depth, depth);
+}
+
+void AddToken(PgQuery__Token token, std::vector<BracketLevel>& levels) {
+  BracketLevel& level = levels.back();
+  switch (static_cast<int>(token)) {
+    case '(':
+    case '[':
+    case PG_QUERY__TOKEN__CASE:
+      levels.emplace_back();
+      break;
+    case ')':
+    case ']':
+    case PG_QUERY__TOKEN__END_P:
+      if (levels.size() > 1) CloseLevel(levels);
+      break;
+    case ';':
+      level = {};
+      break;
+    case PG_QUERY__TOKEN__BETWEEN:
+      ++level.open_between_count;
+      ++level.chain_length;
+      break;
+    case PG_QUERY__TOKEN__AND:
+      if (level.open_between_count == 0) {
+        level.EndItem();
+      } else {  // The AND of BETWEEN continues the item.
+        --level.open_between_count;
+        --level.chain_length;
+        ++level.operator_count;
+      }
+      break;
+    case ',':
+    case PG_QUERY__TOKEN__OR:  // The grammar flattens chains of AND and of OR into lists.
+    case PG_QUERY__TOKEN__WHEN:
+      level.EndItem();
+      break;
+    case PG_QUERY__TOKEN__UNION:
+    case PG_QUERY__TOKEN__INTERSECT:
+    case PG_QUERY__TOKEN__EXCEPT:
+    case PG_QUERY__TOKEN__JOIN:
+      ++level.chain_length;
+      level.EndItem();
+      break;
+    case PG_QUERY__TOKEN__IDENT:
+    case PG_QUERY__TOKEN__ICONST:
+    case PG_QUERY__TOKEN__FCONST:
+    case PG_QUERY__TOKEN__SCONST:
+    case PG_QUERY__TOKEN__PARAM:
+    case PG_QUERY__TOKEN__SQL_COMMENT:
+    case PG_QUERY__TOKEN__C_COMMENT:
+    case '.':
+      break;
+    default:
+      ++level.operator_count;
+  }
+}
+
+}  // namespace
+
+Status CheckStatementDepth(const std::string& text) {
+  if (text.size() <= kMaximumStatementDepth) return {};
+  const PgQueryScanResult result = pg_query_scan(text.c_str());
+  const absl::Cleanup free_result = [&] { pg_query_free_scan_result(result); };
+  if (result.error != nullptr) return {};
+  PgQuery__ScanResult* scan = pg_query__scan_result__unpack(
+      nullptr, result.pbuf.len, reinterpret_cast<const uint8_t*>(result.pbuf.data));
+  if (scan == nullptr) return MakeError(StatusCode::kInternalError, "cannot unpack the tokens");
+  const absl::Cleanup free_scan = [&] { pg_query__scan_result__free_unpacked(scan, nullptr); };
+
+  std::vector<BracketLevel> levels(1);
+  const auto is_too_deep = [&] {
+    return levels.size() - 1 + levels.back().GetDepth() > kMaximumStatementDepth;
+  };
+  for (size_t index = 0; index < scan->n_tokens && !is_too_deep(); ++index) {
+    AddToken(scan->tokens[index]->token, levels);
+  }
+  while (levels.size() > 1 && !is_too_deep()) CloseLevel(levels);
+  if (!is_too_deep()) return {};
+  return MakeError(StatusCode::kStatementTooComplex,
+                   "statement is nested too deeply: the limit is {} levels",
+                   kMaximumStatementDepth);
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,133 @@
+#include "sql/parser/parser.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <pg_query.h>
+
+#include <algorithm>
+
+#include "base/fiber.h"
+#include "sql/parser/depth_limit.h"
+
+namespace tallydb::sql {
+namespace {
+
+constexpr std::string_view kExpressionPrefix = "SELECT ";
+// Longer texts take more than a millisecond, and are parsed outside the event loop.
+constexpr size_t kInlineParseLimitBytes = 4096;
+
+Result<PgQuery__ParseResult*> RunParser(const std::string& text) {
+  RETURN_IF_ERROR(CheckStatementDepth(text));
+  const PgQueryProtobufParseResult result = pg_query_parse_protobuf(text.c_str());
+  const absl::Cleanup free_result = [&] { pg_query_free_protobuf_parse_result(result); };
+  if (result.error != nullptr) {
+    Status error(StatusCode::kSyntaxError, result.error->message);
+    error.GetMutableFields().position = result.error->cursorpos;
+    return error;
+  }
+  PgQuery__ParseResult* tree = pg_query__parse_result__unpack(
+      nullptr, result.parse_tree.len, reinterpret_cast<const uint8_t*>(result.parse_tree.data));
+  if (tree == nullptr) return MakeError(StatusCode::kInternalError, "cannot unpack the parse tree");
+  return tree;
+}
+
+}  // namespace
+
+Result<std::shared_ptr<const ParseTree>> ParseTree::Parse(std::string_view text) {
+  if (text.size() > kMaximumStatementSizeBytes) {
+    return MakeError(StatusCode::kProgramLimitExceeded,
+                     "statement is too long: size_bytes={}, limit is {}", text.size(),
+                     kMaximumStatementSizeBytes);
+  }
+  if (text.find('\0') != std::string_view::npos) {
+    return MakeError(StatusCode::kCharacterNotInRepertoire, "statement contains a NUL byte");
+  }
+  std::string owned_text(text);
+  std::optional<Result<PgQuery__ParseResult*>> result;
+  const auto parse = [&] { result.emplace(RunParser(owned_text)); };
+  if (text.size() > kInlineParseLimitBytes) {
+    RunBlocking(parse);
+  } else {
+    parse();
+  }
+  ASSIGN_OR_RETURN(PgQuery__ParseResult* const tree, *std::move(result));
+  return std::shared_ptr<const ParseTree>(new ParseTree(std::move(owned_text), tree));
+}
+
+Result<std::shared_ptr<const ParseTree>> ParseTree::ParseExpression(std::string_view text) {
+  ASSIGN_OR_RETURN(auto tree, Parse(fmt::format("{}({})", kExpressionPrefix, text)));
+  if (tree->GetStatementCount() != 1 || tree->GetStatement(0).select_stmt->n_target_list != 1) {
+    return MakeError(StatusCode::kSyntaxError, "expected one expression: {}", text);
+  }
+  return tree;
+}
+
+ParseTree::~ParseTree() { pg_query__parse_result__free_unpacked(tree_, nullptr); }
+
+std::string_view ParseTree::GetStatementText(size_t index) const {
+  const PgQuery__RawStmt& statement = *tree_->stmts[index];
+  return std::string_view(text_).substr(
+      statement.stmt_location, statement.stmt_len == 0 ? std::string::npos : statement.stmt_len);
+}
+
+const ParseNode& ParseTree::GetExpression() const {
+  return *GetStatement(0).select_stmt->target_list[0]->res_target->val;
+}
+
+Result<std::string> DeparseExpression(const ParseNode& expression) {
+  // The library deparses only statements, so `expression` becomes the target of a SELECT.
+  PgQuery__ResTarget target = PG_QUERY__RES_TARGET__INIT;
+  target.val = const_cast<ParseNode*>(&expression);
+  ParseNode target_node = PG_QUERY__NODE__INIT;
+  target_node.node_case = PG_QUERY__NODE__NODE_RES_TARGET;
+  target_node.res_target = &target;
+  ParseNode* target_pointer = &target_node;
+  PgQuery__SelectStmt select = PG_QUERY__SELECT_STMT__INIT;
+  select.op = PG_QUERY__SET_OPERATION__SETOP_NONE;
+  select.limit_option = PG_QUERY__LIMIT_OPTION__LIMIT_OPTION_DEFAULT;
+  select.n_target_list = 1;
+  select.target_list = &target_pointer;
+  ParseNode select_node = PG_QUERY__NODE__INIT;
+  select_node.node_case = PG_QUERY__NODE__NODE_SELECT_STMT;
+  select_node.select_stmt = &select;
+  PgQuery__RawStmt statement = PG_QUERY__RAW_STMT__INIT;
+  statement.stmt = &select_node;
+  PgQuery__RawStmt* statement_pointer = &statement;
+  PgQuery__ParseResult tree = PG_QUERY__PARSE_RESULT__INIT;
+  tree.version = PG_VERSION_NUM;
+  tree.n_stmts = 1;
+  tree.stmts = &statement_pointer;
+
+  std::string packed(pg_query__parse_result__get_packed_size(&tree), '\0');
+  pg_query__parse_result__pack(&tree, reinterpret_cast<uint8_t*>(packed.data()));
+  const PgQueryDeparseResult result = pg_query_deparse_protobuf({packed.size(), packed.data()});
+  const absl::Cleanup free_result = [&] { pg_query_free_deparse_result(result); };
+  if (result.error != nullptr) {
+    return MakeError(StatusCode::kFeatureNotSupported, "cannot store the expression: {}",
+                     result.error->message);
+  }
+  return std::string(std::string_view(result.query).substr(kExpressionPrefix.size()));
+}
+
+std::string_view GetNodeTypeName(const ParseNode& node) {
+  const ProtobufCFieldDescriptor* field =
+      protobuf_c_message_descriptor_get_field(&pg_query__node__descriptor, node.node_case);
+  if (field == nullptr) return "empty node";
+  return static_cast<const ProtobufCMessageDescriptor*>(field->descriptor)->short_name;
+}
+
+Status MakeUnsupportedError(std::string_view feature) {
+  return MakeError(StatusCode::kFeatureNotSupported, "{} is not supported", feature);
+}
+
+Status AttachPosition(Status error, std::string_view text, int location) {
+  if (error.IsOk() || error.GetFields().position != 0 || location < 0 ||
+      static_cast<size_t>(location) >= text.size()) {
+    return error;
+  }
+  const auto is_first_byte_of_character = [](char byte) { return (byte & 0xC0) != 0x80; };
+  error.GetMutableFields().position =
+      1 + std::ranges::count_if(text.substr(0, location), is_first_byte_of_character);
+  return error;
+}
+
+}  // namespace tallydb::sql

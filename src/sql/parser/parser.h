@@ -1,0 +1,71 @@
+#pragma once
+
+// PostgreSQL's own grammar (libpg_query), with bounds on the size and depth of the input.
+
+#include <pg_query/pg_query.pb-c.h>
+
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+
+namespace tallydb::sql {
+
+using ParseNode = PgQuery__Node;
+using ParseNodeList = std::span<ParseNode* const>;
+
+inline constexpr size_t kMaximumStatementSizeBytes = 16 << 20;
+// Limit on the nesting of one statement; each operator in a chain such as a+b+c adds a level.
+inline constexpr size_t kMaximumStatementDepth = 1000;
+
+// The statements of one SQL string. Immutable, so threads can share it.
+class ParseTree {
+ public:
+  // Errors: kSyntaxError (with a position), kProgramLimitExceeded, kStatementTooComplex.
+  static Result<std::shared_ptr<const ParseTree>> Parse(std::string_view text);
+  // Parses one scalar expression, as DeparseExpression prints it; see GetExpression.
+  static Result<std::shared_ptr<const ParseTree>> ParseExpression(std::string_view text);
+
+  ParseTree(const ParseTree&) = delete;
+  ~ParseTree();
+
+  // The `location` fields of the nodes are byte offsets in this text.
+  const std::string& GetText() const { return text_; }
+  size_t GetStatementCount() const { return tree_->n_stmts; }
+  const ParseNode& GetStatement(size_t index) const { return *tree_->stmts[index]->stmt; }
+  std::string_view GetStatementText(size_t index) const;
+  // Requires a tree from ParseExpression.
+  const ParseNode& GetExpression() const;
+
+ private:
+  ParseTree(std::string text, PgQuery__ParseResult* tree) : text_(std::move(text)), tree_(tree) {}
+
+  const std::string text_;
+  PgQuery__ParseResult* const tree_;
+};
+
+// Returns SQL text that parses back to `expression`. The catalog stores expressions in this form.
+Result<std::string> DeparseExpression(const ParseNode& expression);
+
+// Returns the text of a String node, or an empty view for any other node.
+inline std::string_view GetStringValue(const ParseNode& node) {
+  return node.node_case == PG_QUERY__NODE__NODE_STRING ? node.string->sval : std::string_view();
+}
+
+// Returns the grammar's name for the kind of `node`, such as "CreateTrigStmt", for 0A000 errors.
+std::string_view GetNodeTypeName(const ParseNode& node);
+
+// Returns the error "<feature> is not supported" with SQLSTATE 0A000.
+Status MakeUnsupportedError(std::string_view feature);
+
+// Sets the position of `error` to the character at byte `location` of `text`, unless `error` has a
+// position or `location` is negative.
+Status AttachPosition(Status error, std::string_view text, int location);
+
+}  // namespace tallydb::sql
+
+// Usage: for (const ParseNode* target : PARSE_LIST(select, target_list))
+#define PARSE_LIST(message, field) \
+  ::tallydb::sql::ParseNodeList((message).field, (message).n_##field)
