@@ -1,4 +1,4 @@
 tallydb_add_component(base DEPENDS
   absl::any_invocable absl::btree absl::cleanup absl::flat_hash_map absl::flat_hash_set
   absl::function_ref absl::inlined_vector absl::strings absl::time Boost::context fmt::fmt
-  spdlog::spdlog Threads::Threads)
+  ICU::uc OpenSSL::SSL spdlog::spdlog Threads::Threads)

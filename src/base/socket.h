@@ -1,0 +1,71 @@
+#pragma once
+
+// Non-blocking TCP sockets. Every descriptor is close-on-exec; connections have TCP_NODELAY.
+
+#include <sys/socket.h>
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "base/status.h"
+
+namespace tallydb {
+
+// Owns a file descriptor.
+class UniqueDescriptor {
+ public:
+  UniqueDescriptor() = default;
+  explicit UniqueDescriptor(int descriptor) : descriptor_(descriptor) {}
+  UniqueDescriptor(UniqueDescriptor&& other) noexcept
+      : descriptor_(std::exchange(other.descriptor_, -1)) {}
+  UniqueDescriptor& operator=(UniqueDescriptor&& other) noexcept {
+    std::swap(descriptor_, other.descriptor_);
+    return *this;
+  }
+  ~UniqueDescriptor();
+
+  int Get() const { return descriptor_; }
+  bool IsOpen() const { return descriptor_ >= 0; }
+
+ private:
+  int descriptor_ = -1;
+};
+
+struct HostAndPort {
+  std::string host;
+  uint16_t port = 0;
+
+  // Accepts "host:port" and "[IPv6 address]:port".
+  static Result<HostAndPort> Parse(std::string_view text);
+  std::string ToString() const;
+};
+
+struct SocketAddress {
+  sockaddr_storage storage{};
+  socklen_t size_bytes = sizeof(storage);
+
+  bool IsLoopback() const;
+  HostAndPort ToHostAndPort() const;
+};
+
+// Returns the first address of `host_and_port`. Blocks on DNS unless the host is numeric.
+Result<SocketAddress> ResolveAddress(std::string_view host_and_port);
+
+// Binds with SO_REUSEADDR and listens with the largest backlog that the kernel allows.
+Result<UniqueDescriptor> ListenOn(const SocketAddress& address);
+Result<SocketAddress> GetLocalAddress(int descriptor);
+
+// Returns a descriptor that is not open if no connection is waiting. An error (such as EMFILE)
+// leaves the connection in the backlog.
+Result<UniqueDescriptor> AcceptConnection(int listener, SocketAddress& peer_address);
+
+// Starts a connection. When the descriptor is writable, GetConnectStatus returns the outcome.
+Result<UniqueDescriptor> StartConnect(const SocketAddress& address);
+Status GetConnectStatus(int descriptor);
+
+// Raises the soft RLIMIT_NOFILE to the hard limit, and returns it.
+uint64_t RaiseDescriptorLimit();
+
+}  // namespace tallydb
