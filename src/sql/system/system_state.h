@@ -1,0 +1,80 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/ids.h"
+#include "base/status.h"
+
+namespace tallydb::sql {
+
+// The state of the node that the monitoring views show. Any call can suspend the calling fiber.
+class SystemState {
+ public:
+  struct PreparedTransaction {
+    std::string gid;
+    std::string owner;
+    WallTime prepare_time;
+  };
+
+  struct GidOutcome {
+    std::string gid;
+    bool is_committed = false;
+    WallTime decision_time;
+  };
+
+  struct Connection {
+    int32_t process_id = 0;
+    std::string user_name;
+    std::string application_name;
+    std::string client_address;
+    std::string state;  // "active", "idle", "idle in transaction" or "... (aborted)".
+    std::string query;
+    WallTime connect_time;
+    std::optional<WallTime> transaction_start_time;
+    std::optional<WallTime> query_start_time;
+  };
+
+  // One pair of a waiting connection and a transaction that blocks it.
+  struct LockWait {
+    int32_t process_id = 0;
+    std::string key;  // The locked key, with its keyspace prefix.
+    std::optional<int32_t> blocking_process_id;
+    std::optional<std::string> blocking_gid;
+    Duration wait_duration{};
+  };
+
+  struct GroupMember {
+    NodeId node_id{};
+    std::string sql_address;
+    bool is_primary = false;
+    bool is_voter = false;
+    Epoch epoch{};
+    std::optional<LogIndex> durable_index;  // Missing where this node does not know it.
+    std::optional<LogIndex> applied_index;
+  };
+
+  struct Setting {
+    std::string name;
+    std::string value;
+  };
+
+  virtual ~SystemState() = default;
+
+  virtual Result<std::vector<PreparedTransaction>> ListPreparedTransactions() = 0;
+  // Visits the retained outcomes, or only that of `gid`. Stops at the first error of `visit`.
+  virtual Status VisitGidOutcomes(const std::optional<std::string>& gid,
+                                  absl::FunctionRef<Status(const GidOutcome&)> visit) = 0;
+  // Omits the query text of other roles' connections unless the session is an administrator's.
+  virtual std::vector<Connection> ListConnections() = 0;
+  virtual std::vector<LockWait> ListLockWaits() = 0;
+  virtual std::vector<GroupMember> ListGroupMembers() = 0;
+  virtual std::vector<Setting> ListSettings() = 0;
+};
+
+}  // namespace tallydb::sql

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <absl/time/time.h>
+
+#include <cstdint>
+
+#include "sql/types/arena.h"
+
+namespace tallydb::sql {
+
+class SessionServices;  // session_services.h
+
+// The state that casts, functions and text conversions read. The session fills it per statement.
+struct EvaluationContext {
+  Arena* arena = nullptr;              // Receives the variable-length data of results.
+  SessionServices* session = nullptr;  // Can be null where only immutable functions run.
+  absl::TimeZone time_zone;            // UTC by default; see ParseTimeZone.
+  int64_t transaction_timestamp = 0;   // timestamptz values; see ConvertToTimestamp.
+  int64_t statement_timestamp = 0;
+  int extra_float_digits = 1;
+};
+
+}  // namespace tallydb::sql

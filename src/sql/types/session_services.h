@@ -1,0 +1,71 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "base/status.h"
+#include "sql/types/type.h"
+
+namespace tallydb::sql {
+
+class Catalog;
+class SystemState;  // sql/system/system_state.h
+
+// What functions and system views need from the session that runs them. Any call can suspend the
+// calling fiber.
+class SessionServices {
+ public:
+  struct AdvisoryLock {
+    int64_t key = 0;
+    bool is_key_pair = false;  // `key` holds two int4 keys, which are a separate key space.
+    bool is_shared = false;
+    bool is_transaction_scoped = false;
+  };
+
+  virtual ~SessionServices() = default;
+
+  // Returns the catalog as the current statement sees it.
+  virtual const Catalog& GetCatalog() = 0;
+  virtual SystemState& GetSystemState() = 0;
+
+  // Text input and output of regclass and the other oid aliases. sql/system/object_names.h has the
+  // implementations, which need only the catalog.
+  virtual Result<Oid> ResolveObjectName(TypeId alias_type, std::string_view name) = 0;
+  virtual std::string FormatObjectName(TypeId alias_type, Oid oid) = 0;
+
+  virtual std::string_view GetUserName() = 0;
+  virtual std::string_view GetDatabaseName() = 0;
+  virtual int32_t GetProcessId() = 0;
+  // Fails with 42704 if the setting does not exist.
+  virtual Result<std::string> GetSetting(std::string_view name) = 0;
+  // A missing `value` restores the default.
+  virtual Status SetSetting(std::string_view name, std::optional<std::string_view> value,
+                            bool is_local) = 0;
+
+  // nextval, currval (lastval if `sequence` is missing) and setval, with their privilege checks.
+  virtual Result<int64_t> AdvanceSequence(Oid sequence) = 0;
+  virtual Result<int64_t> GetCurrentSequenceValue(std::optional<Oid> sequence) = 0;
+  virtual Status SetSequenceValue(Oid sequence, int64_t value, bool is_called) = 0;
+
+  // Returns false if the lock is unavailable and !should_wait.
+  virtual Result<bool> AcquireAdvisoryLock(const AdvisoryLock& lock, bool should_wait) = 0;
+  // Releases one acquisition of a session-scoped lock. Returns false if the session has none.
+  virtual bool ReleaseAdvisoryLock(const AdvisoryLock& lock) = 0;
+  virtual void ReleaseAllAdvisoryLocks() = 0;
+
+  // pg_sleep. Fails on a cancel request or a statement timeout.
+  virtual Status SleepFor(std::chrono::nanoseconds duration) = 0;
+  // pg_cancel_backend and pg_terminate_backend. Returns false if there is no such connection.
+  virtual Result<bool> SignalConnection(int32_t process_id, bool should_terminate) = 0;
+
+  virtual bool IsInRecovery() = 0;
+  virtual LogIndex GetLastCommitIndex() = 0;        // Of this connection; 0 if there is none.
+  virtual Result<LogIndex> GetAppliedIndex() = 0;   // Of the statement's snapshot.
+  virtual Status WaitForIndex(LogIndex index) = 0;  // Until `index` is visible on this node.
+};
+
+}  // namespace tallydb::sql

@@ -1,0 +1,31 @@
+#pragma once
+
+// PostgreSQL's text input and output, with DateStyle ISO and IntervalStyle postgres.
+
+#include <string>
+#include <string_view>
+
+#include "sql/types/evaluation_context.h"
+#include "sql/types/value.h"
+
+namespace tallydb::sql {
+
+// Parses `text` and enforces type.modifier as an assignment does. `text` must be valid UTF-8 (see
+// ValidateUtf8). The result can be a view into `text` or into context.arena.
+Status ParseText(EvaluationContext& context, Type type, std::string_view text, Value& result);
+
+// Appends the text form of `value`, which must not be NULL. Does not use context.arena.
+void AppendText(const EvaluationContext& context, const Value& value, std::string& output);
+
+// Returns the text form of `value`, or "null" as PostgreSQL prints it in error details.
+std::string FormatValue(const Value& value, const EvaluationContext& context = {});
+
+// Fails with 22021 if client-supplied `text` is not valid UTF-8 or contains a NUL byte.
+Status ValidateUtf8(std::string_view text);
+
+// Returns `identifier`, in double quotes if the parser requires them.
+std::string QuoteIdentifier(std::string_view identifier);
+// Returns `text` as a SQL string literal.
+std::string QuoteLiteral(std::string_view text);
+
+}  // namespace tallydb::sql
