@@ -27,7 +27,8 @@ class EngineCursor {
   virtual std::string_view GetValue() const = 0;
 };
 
-// An immutable state of the engine. Keeps the engine open. Thread-safe.
+// An immutable state of the engine. After the engine is destroyed, reads fail with
+// kConnectionFailure. Thread-safe.
 class EngineSnapshot {
  public:
   virtual ~EngineSnapshot() = default;

@@ -1,0 +1,29 @@
+#pragma once
+
+// A small checksummed, versioned file that is replaced atomically: votes, durable indexes,
+// manifests.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/file_system.h"
+#include "base/status.h"
+
+namespace tallydb {
+
+// Durable on return. A crash leaves the old or the new `payload`.
+Status WriteStateFile(FileSystem& file_system, const std::string& path, uint32_t format_version,
+                      std::string_view payload);
+
+// Returns the payload, or nullopt if `path` does not exist. A checksum mismatch is kDataCorrupted;
+// a version other than `format_version` is kFeatureNotSupported.
+Result<std::optional<std::string>> ReadStateFile(FileSystem& file_system, const std::string& path,
+                                                 uint32_t format_version);
+
+// Returns kFeatureNotSupported, naming `path` and both versions, unless they are equal.
+Status CheckFormatVersion(std::string_view path, uint32_t found_version,
+                          uint32_t supported_version);
+
+}  // namespace tallydb

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+
+#include "engine/engine.h"
+
+namespace tallydb {
+
+struct RocksDbOptions {
+  // Covers the memtables and the block cache, filters and indexes included.
+  size_t memory_budget_bytes = size_t{64} << 20;
+  // Upper limit of the concurrent flushes and compactions; at least 2.
+  int background_thread_count = 2;
+};
+
+std::unique_ptr<EngineFactory> CreateRocksDbEngineFactory(const RocksDbOptions& options);
+
+}  // namespace tallydb

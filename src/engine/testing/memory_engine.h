@@ -1,0 +1,18 @@
+#pragma once
+
+#include <memory>
+
+#include "base/file_system.h"
+#include "engine/engine.h"
+
+namespace tallydb {
+
+// Returns a factory of deterministic in-memory engines that start no thread. They store their
+// durable state in `file_system`, so SimulatedFileSystem gives them I/O errors and crashes, holes
+// included. Sync writes the whole content, so its cost grows with the data.
+std::unique_ptr<EngineFactory> CreateMemoryEngineFactory(FileSystem& file_system);
+
+// Returns an empty engine on a private SimulatedFileSystem.
+std::unique_ptr<Engine> CreateMemoryEngine();
+
+}  // namespace tallydb

@@ -1,0 +1,1 @@
+tallydb_add_component(log DEPENDS tallydb_base TEST_DEPENDS tallydb_base_testing)

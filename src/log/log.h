@@ -1,0 +1,97 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/file_system.h"
+#include "base/ids.h"
+#include "base/status.h"
+#include "log/log_entry.h"
+
+namespace tallydb {
+
+struct LogOptions {
+  std::string directory;
+  // A segment is closed when the next batch would take it past this size.
+  uint64_t segment_size_bytes = uint64_t{64} << 20;
+  // Changes no file. Can be used beside a running writer, and shows the entries present at Open.
+  bool is_read_only = false;
+  // False: damage inside the synced log fails with kDataCorrupted. True: Open checks every segment
+  // and discards the entries from the damage on; the node must then catch up before it votes.
+  bool discards_damaged_suffix = false;
+};
+
+// What Open found.
+struct LogRecoveryReport {
+  // The last batch was incomplete and was discarded. It was either never synced, or damaged before
+  // a later Append or ConfirmTail.
+  bool has_torn_tail = false;
+  // Not OK if synced entries were discarded because of discards_damaged_suffix.
+  Status damage;
+};
+
+struct SegmentSummary {
+  LogIndex first_index{};
+  LogIndex last_index{};  // first_index - 1 if the segment is empty.
+  WallTime last_entry_time{};
+  uint64_t size_bytes = 0;
+};
+
+// The durable replication log: the contiguous entries after GetStartPosition.
+//
+// The writing methods block until their effect is durable; calls to them must not overlap. After
+// one fails, every later one fails without I/O: destroy the log and open it again. The const
+// methods are thread-safe and show only durable entries; only ReadEntries blocks.
+class Log {
+ public:
+  // Creates the directory and an empty log if there is none. Reads only the last segment.
+  static Result<std::unique_ptr<Log>> Open(FileSystem& file_system, LogOptions options);
+  ~Log();
+
+  // Commit stage 3: one write and one sync. `entries` must continue GetLastPosition. After an
+  // error or a crash, Open finds all of them or none.
+  Status Append(std::span<const LogEntry> entries);
+  // Records that the last batch was synced, so that later damage to it is not taken for a torn
+  // tail. Call it when idle and at shutdown; it does nothing without a new Append.
+  Status ConfirmTail();
+  // Removes the entries after `last_index`, which must be at least the start index. A crash
+  // leaves a prefix of the old log that includes `last_index`.
+  Status TruncateAfter(LogIndex last_index);
+  // Removes the closed segments whose entries are all at or below `index`.
+  Status PurgeThrough(LogIndex index);
+  // Closes the last segment unless it is empty, so that it can be purged.
+  Status Rotate();
+  // Atomically removes every entry; the next one follows `start`.
+  Status Reset(LogPosition start);
+
+  // The position before the first retained entry; {0, 0} if nothing was purged.
+  LogPosition GetStartPosition() const;
+  // Equals GetStartPosition if the log is empty.
+  LogPosition GetLastPosition() const;
+  // Returns nullopt outside [start index, last index].
+  std::optional<Epoch> FindEpoch(LogIndex index) const;
+  // The first retained position of each epoch, ascending.
+  std::vector<LogPosition> ListEpochStarts() const;
+  // Oldest first; the last one is open.
+  std::vector<SegmentSummary> ListSegments() const;
+  const LogRecoveryReport& GetRecoveryReport() const;
+
+  // Returns consecutive entries from `first_index`: at least one, at most up to `last_index`, and
+  // no further one after `size_limit_bytes`. A `first_index` that is purged, truncated or not yet
+  // written is kObjectNotInPrerequisiteState; damage is kDataCorrupted.
+  Result<std::vector<LogEntry>> ReadEntries(LogIndex first_index, LogIndex last_index,
+                                            size_t size_limit_bytes) const;
+
+ private:
+  class Implementation;
+  explicit Log(std::unique_ptr<Implementation> implementation);
+
+  const std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace tallydb
