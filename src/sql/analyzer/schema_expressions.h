@@ -1,0 +1,28 @@
+#pragma once
+
+// Analysis of the type names and expressions in DDL statements.
+
+#include <vector>
+
+#include "sql/catalog/schema_objects.h"
+#include "sql/parser/parser.h"
+#include "sql/types/cast.h"
+
+namespace tallydb::sql {
+
+Result<Type> ResolveTypeNode(const PgQuery__TypeName& type_name);
+
+struct SchemaExpressionProperties {
+  Volatility volatility = Volatility::kImmutable;
+  std::vector<int> column_indexes;  // The referenced columns, ascending.
+};
+
+// Each checks that `expression` is valid for its purpose, with PostgreSQL's errors.
+Result<SchemaExpressionProperties> AnalyzeColumnDefault(const ParseNode& expression,
+                                                        const Column& column);
+Result<SchemaExpressionProperties> AnalyzeCheckConstraint(const ParseNode& expression,
+                                                          const Table& table);
+Result<SchemaExpressionProperties> AnalyzeIndexPredicate(const ParseNode& expression,
+                                                         const Table& table);
+
+}  // namespace tallydb::sql

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string_view>
+
+#include "base/memory_budget.h"
+#include "sql/types/evaluation_context.h"
+
+namespace tallydb {
+class Transaction;
+}
+
+namespace tallydb::sql {
+
+// What the executor needs from the session. Everything must outlive the execution.
+struct ExecutionEnvironment {
+  // The session begins the statement in this transaction, and holds the table locks.
+  Transaction* transaction = nullptr;
+  // The executor works on a copy with its own arena.
+  const EvaluationContext* evaluation = nullptr;
+  // Shared by the sorts, joins and aggregates of the node; they spill when it is exhausted.
+  MemoryBudget* memory_budget = nullptr;
+  std::string_view spill_directory;
+};
+
+}  // namespace tallydb::sql

@@ -1,0 +1,84 @@
+#pragma once
+
+// Compilation and execution of SELECT, VALUES, INSERT, UPDATE, DELETE and EXPLAIN of those.
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "sql/catalog/catalog.h"
+#include "sql/executor/execution_environment.h"
+#include "sql/parser/parser.h"
+#include "sql/types/value.h"
+
+namespace tallydb::sql {
+
+struct StatementPlan;
+
+enum class CommandKind : uint8_t { kSelect, kInsert, kUpdate, kDelete, kExplain };
+
+struct ResultColumn {
+  std::string name;
+  Type type;
+  ObjectId table_id = kNoObjectId;  // Set, with column_number, for a plain table column.
+  int16_t column_number = 0;
+};
+
+// A table that the session locks against DDL, and checks the privileges of, before each execution.
+struct TableUse {
+  const Table* table = nullptr;
+  PrivilegeSet required_privileges = 0;  // 0 for a table that only a foreign key reaches.
+  bool is_written = false;               // The statement can write or lock its rows.
+};
+
+// Immutable, so connections can share it. Valid only for the catalog that it was compiled with.
+struct CompiledStatement {
+  CommandKind command = CommandKind::kSelect;
+  bool returns_rows = false;
+  // The name for a read-only error, such as "UPDATE" or "SELECT FOR UPDATE"; empty if the
+  // statement neither writes nor locks rows.
+  std::string write_command_name;
+  // True if a constant in place of a parameter could give a better plan, as with a partial index.
+  bool prefers_constants = false;
+  std::vector<TypeId> parameter_types;
+  std::vector<ResultColumn> result_columns;
+  std::vector<TableUse> tables;  // One element per table, sorted by id.
+  std::shared_ptr<const Catalog> catalog;
+  std::shared_ptr<const StatementPlan> plan;
+};
+
+// Returns true if CompileStatement handles this kind of statement.
+bool IsCompilableStatement(const ParseNode& statement);
+
+// `text` is ParseTree::GetText, for error positions. The result refers to neither `statement` nor
+// `text`. The type of a parameter that is kUnknown in `parameter_types`, or beyond it, is inferred.
+Result<std::shared_ptr<const CompiledStatement>> CompileStatement(
+    const ParseNode& statement, std::string_view text, std::shared_ptr<const Catalog> catalog,
+    std::span<const TypeId> parameter_types = {});
+
+// One execution of a statement, which produces its rows on demand. A data-modifying statement does
+// all its writes in the first FetchRow call. After an error only the destructor may be called.
+// Destroy it before its transaction ends.
+class StatementExecution {
+ public:
+  // `parameters` has one value, NULL or of the right type, for each of parameter_types. The
+  // statement and the data of the parameters must outlive the execution.
+  StatementExecution(const CompiledStatement& statement, const ExecutionEnvironment& environment,
+                     std::span<const Value> parameters);
+  StatementExecution(const StatementExecution&) = delete;
+  ~StatementExecution();
+
+  // Returns false when the statement is complete, at once if it returns no rows. Can suspend.
+  Result<bool> FetchRow();
+  // One value for each of result_columns; valid until the next FetchRow call.
+  std::span<const Value> GetRow() const;
+  // The count of the command tag: the rows written, or the rows fetched so far by a SELECT.
+  uint64_t GetRowCount() const;
+
+ private:
+  class State;
+  State* state_;  // From a thread-local pool, so that a statement allocates no memory.
+};
+
+}  // namespace tallydb::sql
