@@ -22,6 +22,11 @@ Status WriteStateFile(FileSystem& file_system, const std::string& path, uint32_t
 Result<std::optional<std::string>> ReadStateFile(FileSystem& file_system, const std::string& path,
                                                  uint32_t format_version);
 
+// The content of a state file, for formats that embed one. `path` is only for error messages.
+std::string EncodeState(uint32_t format_version, std::string_view payload);
+Result<std::string_view> DecodeState(std::string_view path, uint32_t format_version,
+                                     std::string_view content);
+
 // Returns kFeatureNotSupported, naming `path` and both versions, unless they are equal.
 Status CheckFormatVersion(std::string_view path, uint32_t found_version,
                           uint32_t supported_version);
