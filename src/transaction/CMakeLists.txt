@@ -1,0 +1,1 @@
+tallydb_add_component(transaction DEPENDS tallydb_commit TEST_DEPENDS tallydb_commit_testing)

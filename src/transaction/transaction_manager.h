@@ -1,0 +1,94 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/executor.h"
+#include "base/memory_budget.h"
+#include "commit/commit_service.h"
+#include "transaction/types.h"
+
+namespace tallydb {
+
+class ConnectionRegistry;
+class PrimaryState;
+class PublicationQueue;
+
+struct TransactionManagerOptions {
+  // Must exist. Spill files have no names.
+  std::string temporary_directory = "/tmp";
+  size_t row_cache_size_bytes = 64 << 20;
+  // Shared by write sets, sorts and joins, which spill to disk when it is exhausted.
+  size_t work_memory_size_bytes = 64 << 20;
+  // A larger write set spills to disk and commits as a large transaction.
+  size_t spill_threshold_bytes = 4 << 20;
+  // A transaction with more row locks stores them as hashes.
+  size_t compact_lock_threshold = 16384;
+  size_t maximum_transaction_size_bytes = size_t{2} << 30;
+  size_t maximum_prepared_transaction_count = 100000;
+  Duration outcome_retention = std::chrono::days(7);
+  // Called on the manager's thread after GetRole has changed. Must not block.
+  std::function<void(NodeRole)> role_change_callback;
+};
+
+struct TransactionStatistics {
+  uint64_t lock_wait_count = 0;
+  Duration lock_wait_duration{};
+  uint64_t lock_timeout_count = 0;
+  uint64_t deadlock_count = 0;
+  uint64_t serialization_failure_count = 0;
+  uint64_t row_cache_size_bytes = 0;
+  uint64_t row_cache_miss_count = 0;
+  uint64_t deferred_update_count = 0;
+};
+
+// The state that the transactions of one node share. Thread-safe. Must outlive every Transaction.
+class TransactionManager final : private CommitListener {
+ public:
+  // `commit_service` must outlive the manager, which becomes its listener.
+  TransactionManager(CommitService& commit_service, TransactionManagerOptions options);
+  ~TransactionManager() override;
+
+  // Becomes kPrimary only after the locks of the open prepared transactions are in force.
+  NodeRole GetRole() const { return role_.load(); }
+
+  const TransactionManagerOptions& GetOptions() const { return options_; }
+  MemoryBudget& GetWorkMemoryBudget() { return work_memory_budget_; }
+
+  TransactionStatistics GetStatistics() const;
+  std::vector<LockWaitInfo> ListLockWaits() const;
+  // Lists the prepared transactions of the newest published state, for monitoring. Coordinators
+  // use Transaction::ListPreparedTransactions. Can read from disk (see base/fiber.h).
+  Result<std::vector<PreparedTransactionInfo>> ListLocalPreparedTransactions() const;
+
+ private:
+  friend class Transaction;
+
+  void HandleRoleChange(NodeRole role, Epoch epoch) override;
+  void HandlePublication(LogIndex applied_index) override;
+  void StartPrimary(Epoch epoch, uint64_t generation);
+  void ReportRole();
+  void DeleteExpiredOutcomes(std::string begin_key);
+  std::shared_ptr<PrimaryState> GetPrimaryState() const;
+
+  CommitService& commit_service_;
+  const TransactionManagerOptions options_;
+  MemoryBudget work_memory_budget_;
+  const std::unique_ptr<ConnectionRegistry> connections_;
+  // Waits for an index in any role.
+  const std::unique_ptr<PublicationQueue> index_waiters_;
+
+  mutable std::mutex mutex_;
+  std::shared_ptr<PrimaryState>
+      primary_state_;               // Guarded by mutex_; null unless role_ is kPrimary.
+  uint64_t role_change_count_ = 0;  // Guarded by mutex_.
+  std::atomic<NodeRole> role_ = NodeRole::kUnavailable;
+  std::unique_ptr<Executor> executor_;
+};
+
+}  // namespace tallydb

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+
+namespace tallydb {
+
+enum class IsolationLevel : uint8_t { kReadCommitted, kRepeatableRead, kSerializable };
+
+// The modes and conflicts of PostgreSQL's row locks, weakest first.
+enum class RowLockMode : uint8_t { kKeyShare, kShare, kNoKeyUpdate, kUpdate };
+
+// The modes and conflicts of PostgreSQL's table locks, weakest first.
+enum class TableLockMode : uint8_t {
+  kAccessShare,
+  kRowShare,
+  kRowExclusive,
+  kShareUpdateExclusive,
+  kShare,
+  kShareRowExclusive,
+  kExclusive,
+  kAccessExclusive,
+};
+
+enum class WaitPolicy : uint8_t { kWait, kNoWait, kSkipLocked };
+
+// Identifies a connection in lock reports (pg_backend_pid); never 0.
+using ConnectionId = uint32_t;
+
+inline constexpr size_t kMaximumGidSizeBytes = 199;
+inline constexpr size_t kMaximumKeySizeBytes = 16 << 10;
+
+enum class Decision : uint8_t { kCommit = 1, kRollback = 2 };
+
+struct PreparedTransactionInfo {
+  std::string gid;
+  std::string owner;
+  std::string database;
+  WallTime prepared_at;
+  uint64_t transaction_id = 0;
+};
+
+struct OutcomeInfo {
+  std::string gid;
+  Decision decision = Decision::kCommit;
+  WallTime decided_at;
+};
+
+// The holder of a lock: a connection or, if connection_id is 0, the prepared transaction `gid`.
+struct LockHolderInfo {
+  ConnectionId connection_id = 0;
+  std::string gid;
+};
+
+struct LockWaitInfo {
+  ConnectionId connection_id = 0;
+  // Empty for a table lock.
+  std::string key;
+  // The argument of LockTable, for a table lock.
+  uint32_t table_id = 0;
+  Duration wait_duration{};
+  std::vector<LockHolderInfo> blockers;
+};
+
+}  // namespace tallydb
