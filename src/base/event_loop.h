@@ -24,8 +24,8 @@ class IoHandler {
   virtual void HandleIoEvents(uint32_t epoll_events) = 0;
 };
 
-// One thread that dispatches epoll events, timers and posted tasks. Tasks and timers that are due
-// run before each I/O event, so a lock handoff does not wait for a whole batch of events.
+// One thread that dispatches epoll events, timers and posted tasks. Posted tasks run before
+// each I/O event, so a lock handoff does not wait for a whole batch of events.
 class EventLoop final : public Executor {
  public:
   using TimerId = std::pair<MonotonicTime, uint64_t>;

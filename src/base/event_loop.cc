@@ -1,0 +1,170 @@
+#include "base/event_loop.h"
+
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+
+namespace tallydb {
+namespace {
+
+thread_local EventLoop* current_loop = nullptr;
+
+constexpr int kMaximumEventCount = 128;
+
+}  // namespace
+
+struct EventLoop::State {
+  const int epoll_descriptor = epoll_create1(EPOLL_CLOEXEC);
+  const int wakeup_descriptor = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
+
+  // Shared with other threads.
+  alignas(64) std::mutex mutex;
+  std::vector<Task> posted_tasks;  // Guarded by mutex.
+  std::atomic<bool> has_posted_tasks = false;
+  std::atomic<bool> is_sleeping = false;
+  // Post calls that have queued their task, which can cause the destruction of the loop, and have
+  // yet to write to wakeup_descriptor.
+  std::atomic<int> wakeup_writer_count = 0;
+
+  // Owned by the loop's thread.
+  alignas(64) bool is_stopping = false;
+  std::vector<Task> running_tasks;
+  std::vector<Task> after_poll_tasks;
+  absl::btree_map<TimerId, Task> timers;
+  uint64_t timer_count = 0;
+  std::array<epoll_event, kMaximumEventCount> events{};
+  int event_count = 0;
+};
+
+EventLoop::EventLoop(std::string name) : state_(std::make_unique<State>()) {
+  // Edge-triggered, so the counter is never read.
+  epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.ptr = nullptr}};
+  CHECK(epoll_ctl(state_->epoll_descriptor, EPOLL_CTL_ADD, state_->wakeup_descriptor, &event) == 0,
+        "cannot create event loop {}: errno={}", name, errno);
+  thread_ = std::thread([this, name = std::move(name)] {
+    SetThreadName(name);
+    Run();
+  });
+}
+
+EventLoop::~EventLoop() {
+  Post([this] { state_->is_stopping = true; });
+  thread_.join();
+  while (state_->wakeup_writer_count.load() != 0) std::this_thread::yield();
+  close(state_->wakeup_descriptor);
+  close(state_->epoll_descriptor);
+}
+
+EventLoop* EventLoop::GetCurrent() { return current_loop; }
+
+void EventLoop::Post(Task task) {
+  bool needs_wakeup = false;
+  {
+    const std::lock_guard lock(state_->mutex);
+    state_->posted_tasks.push_back(std::move(task));
+    // Sequentially consistent with the opposite order in PollAndDispatch.
+    state_->has_posted_tasks.store(true);
+    needs_wakeup = state_->is_sleeping.load() && state_->is_sleeping.exchange(false);
+    if (needs_wakeup) state_->wakeup_writer_count.fetch_add(1);
+  }
+  if (needs_wakeup) {
+    eventfd_write(state_->wakeup_descriptor, 1);
+    state_->wakeup_writer_count.fetch_sub(1);
+  }
+}
+
+void EventLoop::PostAfter(Duration delay, Task task) {
+  Post([this, deadline = GetSystemMonotonicTime() + delay, task = std::move(task)]() mutable {
+    AddTimer(deadline, std::move(task));
+  });
+}
+
+void EventLoop::PostAfterPoll(Task task) { state_->after_poll_tasks.push_back(std::move(task)); }
+
+EventLoop::TimerId EventLoop::AddTimer(MonotonicTime deadline, Task task) {
+  const TimerId id(deadline, ++state_->timer_count);
+  state_->timers.emplace(id, std::move(task));
+  return id;
+}
+
+void EventLoop::CancelTimer(TimerId id) { state_->timers.erase(id); }
+
+Status EventLoop::Watch(int descriptor, uint32_t epoll_events, IoHandler& handler) {
+  epoll_event event{.events = epoll_events, .data = {.ptr = &handler}};
+  if (epoll_ctl(state_->epoll_descriptor, EPOLL_CTL_ADD, descriptor, &event) == 0) return {};
+  if (errno == EEXIST &&
+      epoll_ctl(state_->epoll_descriptor, EPOLL_CTL_MOD, descriptor, &event) == 0) {
+    return {};
+  }
+  return MakeSystemError(errno, "epoll_ctl", fmt::format("descriptor {}", descriptor));
+}
+
+void EventLoop::Unwatch(int descriptor, IoHandler& handler) {
+  epoll_ctl(state_->epoll_descriptor, EPOLL_CTL_DEL, descriptor, nullptr);
+  for (int index = 0; index < state_->event_count; ++index) {
+    if (state_->events[index].data.ptr == &handler) state_->events[index].data.ptr = nullptr;
+  }
+}
+
+void EventLoop::Run() {
+  current_loop = this;
+  while (!state_->is_stopping) PollAndDispatch();
+  while (state_->has_posted_tasks.load()) RunPostedTasks();
+  state_->timers.clear();
+  state_->after_poll_tasks.clear();
+}
+
+void EventLoop::RunPostedTasks() {
+  if (!state_->has_posted_tasks.load(std::memory_order_relaxed)) return;
+  {
+    const std::lock_guard lock(state_->mutex);
+    state_->running_tasks.swap(state_->posted_tasks);
+    state_->has_posted_tasks.store(false, std::memory_order_relaxed);
+  }
+  for (Task& task : state_->running_tasks) task();
+  state_->running_tasks.clear();
+}
+
+void EventLoop::RunDueTimers() {
+  if (state_->timers.empty()) return;
+  const MonotonicTime now = GetSystemMonotonicTime();
+  while (!state_->timers.empty() && state_->timers.begin()->first.first <= now) {
+    Task task = std::move(state_->timers.begin()->second);
+    state_->timers.erase(state_->timers.begin());
+    task();
+  }
+}
+
+void EventLoop::PollAndDispatch() {
+  State& state = *state_;
+  int timeout_ms = state.after_poll_tasks.empty() ? -1 : 0;
+  if (timeout_ms != 0 && !state.timers.empty()) {
+    const auto delay = std::chrono::ceil<std::chrono::milliseconds>(
+        state.timers.begin()->first.first - GetSystemMonotonicTime());
+    timeout_ms = static_cast<int>(std::clamp<int64_t>(delay.count(), 0, 60000));
+  }
+  if (timeout_ms != 0) {
+    state.is_sleeping.store(true);
+    if (state.has_posted_tasks.load()) timeout_ms = 0;
+  }
+  state.event_count =
+      epoll_wait(state.epoll_descriptor, state.events.data(), kMaximumEventCount, timeout_ms);
+  state.is_sleeping.store(false, std::memory_order_relaxed);
+
+  std::vector<Task> after_poll_tasks;
+  after_poll_tasks.swap(state.after_poll_tasks);
+  for (int index = 0; index < state.event_count; ++index) {
+    RunPostedTasks();
+    const epoll_event& event = state.events[index];
+    if (event.data.ptr) static_cast<IoHandler*>(event.data.ptr)->HandleIoEvents(event.events);
+  }
+  state.event_count = 0;
+  for (Task& task : after_poll_tasks) task();
+  RunDueTimers();
+  RunPostedTasks();
+}
+
+}  // namespace tallydb

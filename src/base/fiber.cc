@@ -1,0 +1,273 @@
+#include "base/fiber.h"
+
+#include <linux/futex.h>
+#include <pthread.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <boost/context/detail/fcontext.hpp>
+#include <cerrno>
+#include <memory>
+#include <optional>
+#include <thread>
+#include <vector>
+
+#include "base/check.h"
+#include "base/event_loop.h"
+
+#ifdef __SANITIZE_ADDRESS__
+#include <sanitizer/asan_interface.h>
+#endif
+#ifdef __SANITIZE_THREAD__
+#include <sanitizer/tsan_interface.h>
+#endif
+
+namespace tallydb {
+namespace {
+
+namespace context = boost::context::detail;
+
+constexpr size_t kGuardSizeBytes = 64 << 10;
+constexpr size_t kStackReserveBytes = 256 << 10;
+constexpr Duration kTimeSlice = std::chrono::microseconds(200);
+// A pool shrinks to this many stacks when it has been idle for kPoolTrimDelay.
+constexpr size_t kIdleFiberCount = 2;
+constexpr Duration kPoolTrimDelay = std::chrono::seconds(5);
+
+thread_local Fiber* current_fiber = nullptr;
+
+}  // namespace
+
+// A stack that runs one body after another.
+class Fiber {
+ public:
+  Fiber() : loop_(*EventLoop::GetCurrent()) {
+    void* mapping = mmap(nullptr, kFiberStackSizeBytes, PROT_READ | PROT_WRITE,
+                         MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK | MAP_NORESERVE, -1, 0);
+    CHECK(mapping != MAP_FAILED && mprotect(mapping, kGuardSizeBytes, PROT_NONE) == 0,
+          "cannot allocate a fiber stack of {} bytes: errno={}", kFiberStackSizeBytes, errno);
+    stack_ = static_cast<char*>(mapping);
+    // Stacks at equal offsets would compete for the same cache sets.
+    thread_local size_t fiber_count = 0;
+    const size_t size_bytes = kFiberStackSizeBytes - (fiber_count++ % 61) * 1088;
+    context_ = context::make_fcontext(stack_ + size_bytes, size_bytes, &RunBodies);
+#ifdef __SANITIZE_THREAD__
+    sanitizer_fiber_ = __tsan_create_fiber(0);
+#endif
+  }
+
+  Fiber(const Fiber&) = delete;
+
+  ~Fiber() {
+#ifdef __SANITIZE_THREAD__
+    __tsan_destroy_fiber(sanitizer_fiber_);
+#endif
+#ifdef __SANITIZE_ADDRESS__
+    __asan_unpoison_memory_region(stack_, kFiberStackSizeBytes);
+#endif
+    munmap(stack_, kFiberStackSizeBytes);
+  }
+
+  EventLoop& GetLoop() const { return loop_; }
+  const char* GetStackLimit() const { return stack_ + kGuardSizeBytes; }
+
+  void Start(Task body) {
+    body_ = std::move(body);
+    Resume();
+  }
+
+  // Runs on the loop's own stack. Returns the fiber to the pool if its body finishes.
+  void Resume();
+
+  void Suspend() {
+#ifdef __SANITIZE_THREAD__
+    __tsan_switch_to_fiber(sanitizer_caller_, 0);
+#endif
+#ifdef __SANITIZE_ADDRESS__
+    __sanitizer_start_switch_fiber(&sanitizer_fiber_, sanitizer_caller_, caller_stack_size_bytes_);
+#endif
+    EnterStack(context::jump_fcontext(context_, nullptr));
+  }
+
+  bool HasTimeSliceExpired() {
+    const MonotonicTime now = GetSystemMonotonicTime();
+    if (time_slice_end_ == kNoDeadline) time_slice_end_ = now + kTimeSlice;
+    return now >= time_slice_end_;
+  }
+
+ private:
+  void EnterStack(context::transfer_t transfer) {
+    context_ = transfer.fctx;
+#ifdef __SANITIZE_ADDRESS__
+    __sanitizer_finish_switch_fiber(sanitizer_fiber_, const_cast<const void**>(&sanitizer_caller_),
+                                    &caller_stack_size_bytes_);
+#endif
+  }
+
+  [[noreturn]] static void RunBodies(context::transfer_t transfer) {
+    auto* fiber = static_cast<Fiber*>(transfer.data);
+    fiber->EnterStack(transfer);
+    while (true) {
+      fiber->body_();
+      fiber->body_ = nullptr;
+      fiber->Suspend();
+    }
+  }
+
+  EventLoop& loop_;
+  char* stack_ = nullptr;
+  context::fcontext_t context_ = nullptr;  // Of whichever side is not running.
+  Task body_;
+  MonotonicTime time_slice_end_ = kNoDeadline;
+  [[maybe_unused]] void* sanitizer_fiber_ = nullptr;
+  [[maybe_unused]] void* sanitizer_caller_ = nullptr;
+  [[maybe_unused]] size_t caller_stack_size_bytes_ = 0;
+};
+
+namespace {
+
+// The idle fibers of one thread. The most recently used stack, which is in the cache, is last.
+class FiberPool {
+ public:
+  Fiber* AcquireFiber() {
+    if (idle_fibers_.empty()) {
+      ScheduleTrim();
+      return new Fiber();
+    }
+    Fiber* fiber = idle_fibers_.back().release();
+    idle_fibers_.pop_back();
+    unused_count_ = std::min(unused_count_, idle_fibers_.size());
+    return fiber;
+  }
+
+  void ReleaseFiber(Fiber* fiber) {
+    idle_fibers_.emplace_back(fiber);
+    if (idle_fibers_.size() > kIdleFiberCount) ScheduleTrim();
+  }
+
+ private:
+  void ScheduleTrim() {
+    if (std::exchange(is_trim_scheduled_, true)) return;
+    unused_count_ = idle_fibers_.size();
+    EventLoop::GetCurrent()->AddTimer(GetSystemMonotonicTime() + kPoolTrimDelay, [this] {
+      // Each munmap interrupts every core that runs this process, so free a few stacks at a time.
+      constexpr size_t kMaximumTrimCount = 32;
+      const size_t trim_count = std::min(unused_count_, kMaximumTrimCount);
+      idle_fibers_.erase(idle_fibers_.begin(), idle_fibers_.begin() + trim_count);
+      is_trim_scheduled_ = false;
+      if (idle_fibers_.size() > kIdleFiberCount) ScheduleTrim();
+    });
+  }
+
+  std::vector<std::unique_ptr<Fiber>> idle_fibers_;
+  size_t unused_count_ = 0;  // The minimum of idle_fibers_.size() since the last trim.
+  bool is_trim_scheduled_ = false;
+};
+
+thread_local FiberPool fiber_pool;
+
+const char* GetThreadStackLimit() {
+  thread_local const char* const limit = [] {
+    pthread_attr_t attributes;
+    void* address = nullptr;
+    size_t size_bytes = 0;
+    if (pthread_getattr_np(pthread_self(), &attributes) == 0) {
+      pthread_attr_getstack(&attributes, &address, &size_bytes);
+      pthread_attr_destroy(&attributes);
+    }
+    return static_cast<const char*>(address);
+  }();
+  return limit;
+}
+
+}  // namespace
+
+void Fiber::Resume() {
+  current_fiber = this;
+  time_slice_end_ = kNoDeadline;
+#ifdef __SANITIZE_THREAD__
+  sanitizer_caller_ = __tsan_get_current_fiber();
+  __tsan_switch_to_fiber(sanitizer_fiber_, 0);
+#endif
+#ifdef __SANITIZE_ADDRESS__
+  void* fake_stack = nullptr;
+  __sanitizer_start_switch_fiber(&fake_stack, stack_, kFiberStackSizeBytes);
+#endif
+  context_ = context::jump_fcontext(context_, this).fctx;
+#ifdef __SANITIZE_ADDRESS__
+  __sanitizer_finish_switch_fiber(fake_stack, nullptr, nullptr);
+#endif
+  current_fiber = nullptr;
+  if (!body_) fiber_pool.ReleaseFiber(this);
+}
+
+void StartFiber(Task body) {
+  CHECK(EventLoop::GetCurrent() && !current_fiber, "StartFiber requires an event loop's own stack");
+  fiber_pool.AcquireFiber()->Start(std::move(body));
+}
+
+bool IsInFiber() { return current_fiber != nullptr; }
+
+bool IsStackNearlyFull() {
+  const char* limit = current_fiber ? current_fiber->GetStackLimit() : GetThreadStackLimit();
+  return static_cast<const char*>(__builtin_frame_address(0)) < limit + kStackReserveBytes;
+}
+
+void YieldIfTimeSliceExpired() {
+  Fiber* fiber = current_fiber;
+  if (!fiber || !fiber->HasTimeSliceExpired()) return;
+  fiber->GetLoop().PostAfterPoll([fiber] { fiber->Resume(); });
+  fiber->Suspend();
+}
+
+void SleepFor(Duration duration) { Waiter().Wait(GetSystemMonotonicTime() + duration); }
+
+bool Waiter::Wait(MonotonicTime deadline) {
+  return current_fiber ? WaitInFiber(deadline) : WaitInThread(deadline);
+}
+
+bool Waiter::WaitInFiber(MonotonicTime deadline) {
+  Fiber* const fiber = current_fiber;
+  fiber_ = fiber;
+  uint32_t expected_state = kIdle;
+  if (state_.compare_exchange_strong(expected_state, kFiberWaiting)) {
+    std::optional<EventLoop::TimerId> timer;
+    if (deadline != kNoDeadline) {
+      timer = fiber->GetLoop().AddTimer(deadline, [this] {
+        uint32_t expected_state = kFiberWaiting;
+        if (state_.compare_exchange_strong(expected_state, kIdle)) fiber_->Resume();
+      });
+    }
+    fiber->Suspend();
+    if (timer) fiber->GetLoop().CancelTimer(*timer);
+  }
+  return state_.exchange(kIdle) == kSignaled;
+}
+
+bool Waiter::WaitInThread(MonotonicTime deadline) {
+  uint32_t expected_state = kIdle;
+  state_.compare_exchange_strong(expected_state, kThreadWaiting);
+  while (state_.load() == kThreadWaiting) {
+    const Duration remaining = deadline - GetSystemMonotonicTime();
+    if (remaining <= Duration::zero()) break;
+    const auto seconds = std::chrono::floor<std::chrono::seconds>(remaining);
+    const timespec timeout{seconds.count(), (remaining - seconds).count()};
+    syscall(SYS_futex, &state_, FUTEX_WAIT_PRIVATE, kThreadWaiting, &timeout);
+  }
+  return state_.exchange(kIdle) == kSignaled;
+}
+
+void Waiter::Signal() {
+  const uint32_t previous_state = state_.exchange(kSignaled);
+  if (previous_state == kFiberWaiting) {
+    // Only the posted task can resume the fiber now, so the object is still alive.
+    Fiber* fiber = fiber_;
+    fiber->GetLoop().Post([fiber] { fiber->Resume(); });
+  } else if (previous_state == kThreadWaiting) {
+    // The kernel uses the address only as a key.
+    syscall(SYS_futex, &state_, FUTEX_WAKE_PRIVATE, 1);
+  }
+}
+
+}  // namespace tallydb

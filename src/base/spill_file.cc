@@ -1,0 +1,81 @@
+#include "base/spill_file.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+#include <xxhash.h>
+
+#include <cerrno>
+#include <cstdlib>
+#include <thread>
+
+#include "base/fiber.h"
+
+namespace tallydb {
+namespace {
+
+// Repeats `transfer`, a pread or pwrite that starts at the given count of completed bytes, until
+// `size_bytes` are transferred. Returns 0 or an errno.
+int TransferAll(size_t size_bytes, absl::FunctionRef<ssize_t(size_t)> transfer) {
+  int error_number = 0;
+  RunBlocking([&] {
+    for (size_t completed_bytes = 0; completed_bytes < size_bytes && error_number == 0;) {
+      const ssize_t count = transfer(completed_bytes);
+      if (count > 0) {
+        completed_bytes += count;
+      } else if (count == 0 || errno != EINTR) {
+        error_number = count == 0 ? EIO : errno;
+      }
+    }
+  });
+  return error_number;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<SpillFile>> SpillFile::Create(const std::string& directory) {
+  std::string path = directory + "/spill.XXXXXX";
+  int descriptor = -1;
+  int error_number = 0;
+  RunBlocking([&] {
+    descriptor = mkostemp(path.data(), O_CLOEXEC);
+    error_number = errno;
+    if (descriptor >= 0) unlink(path.c_str());
+  });
+  if (descriptor < 0) return MakeSystemError(error_number, "creating a spill file", directory);
+  return std::unique_ptr<SpillFile>(new SpillFile(descriptor, directory));
+}
+
+SpillFile::SpillFile(int descriptor, std::string directory)
+    : descriptor_(descriptor), directory_(std::move(directory)) {}
+
+// The last close frees the file's pages and extents, which can take long, and a destructor must not
+// suspend.
+SpillFile::~SpillFile() { std::thread(close, descriptor_).detach(); }
+
+Result<SpillFile::BlockHandle> SpillFile::AppendBlock(std::string_view bytes) {
+  const BlockHandle handle{size_bytes_, bytes.size(), XXH3_64bits(bytes.data(), bytes.size())};
+  const int error_number = TransferAll(bytes.size(), [&](size_t completed_bytes) {
+    return pwrite(descriptor_, bytes.data() + completed_bytes, bytes.size() - completed_bytes,
+                  static_cast<off_t>(handle.offset + completed_bytes));
+  });
+  if (error_number != 0) return MakeSystemError(error_number, "writing a spill file", directory_);
+  size_bytes_ += bytes.size();
+  return handle;
+}
+
+Status SpillFile::ReadBlock(const BlockHandle& handle, std::string& bytes) const {
+  bytes.resize(handle.size_bytes);
+  const int error_number = TransferAll(bytes.size(), [&](size_t completed_bytes) {
+    return pread(descriptor_, bytes.data() + completed_bytes, bytes.size() - completed_bytes,
+                 static_cast<off_t>(handle.offset + completed_bytes));
+  });
+  if (error_number != 0) return MakeSystemError(error_number, "reading a spill file", directory_);
+  if (XXH3_64bits(bytes.data(), bytes.size()) != handle.checksum) {
+    return MakeError(StatusCode::kDataCorrupted,
+                     "checksum mismatch at offset {} of a spill file in \"{}\"", handle.offset,
+                     directory_);
+  }
+  return {};
+}
+
+}  // namespace tallydb
