@@ -1,0 +1,1 @@
+tallydb_add_component(pgwire DEPENDS tallydb_sql OpenSSL::SSL)

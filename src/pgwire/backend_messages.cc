@@ -1,0 +1,63 @@
+#include "pgwire/backend_messages.h"
+
+namespace tallydb::pgwire {
+
+void AppendReport(std::string& output, BackendType type, std::string_view severity,
+                  const ErrorFields& fields) {
+  const auto append_field = [&output](char field_type, std::string_view value) {
+    if (value.empty()) return;
+    output.push_back(field_type);
+    AppendString(output, value);
+  };
+  const size_t offset = BeginMessage(output, type);
+  append_field('S', severity);
+  append_field('V', severity);
+  append_field('C', FormatSqlState(fields.code));
+  append_field('M', fields.message);
+  append_field('D', fields.detail);
+  append_field('H', fields.hint);
+  if (fields.position > 0) append_field('P', std::to_string(fields.position));
+  append_field('W', fields.context);
+  if (!fields.table_name.empty()) append_field('s', "public");
+  append_field('t', fields.table_name);
+  append_field('c', fields.column_name);
+  append_field('n', fields.constraint_name);
+  output.push_back('\0');
+  EndMessage(output, offset);
+}
+
+void AppendFatalError(std::string& output, const Status& status) {
+  AppendReport(output, BackendType::kErrorResponse, "FATAL", status.GetFields());
+}
+
+void AppendRowDescription(std::string& output, std::span<const sql::FieldDescription> fields) {
+  const size_t offset = BeginMessage(output, BackendType::kRowDescription);
+  AppendBigEndian(output, static_cast<uint16_t>(fields.size()));
+  for (const sql::FieldDescription& field : fields) {
+    AppendString(output, field.name);
+    AppendBigEndian(output, field.table_oid);
+    AppendBigEndian(output, field.column_number);
+    AppendBigEndian(output, field.type_oid);
+    AppendBigEndian(output, field.type_size_bytes);
+    AppendBigEndian(output, field.type_modifier);
+    AppendBigEndian(output, static_cast<int16_t>(field.is_binary));
+  }
+  EndMessage(output, offset);
+}
+
+void AppendParameterDescription(std::string& output, std::span<const uint32_t> type_oids) {
+  const size_t offset = BeginMessage(output, BackendType::kParameterDescription);
+  AppendBigEndian(output, static_cast<uint16_t>(type_oids.size()));
+  for (const uint32_t type_oid : type_oids) AppendBigEndian(output, type_oid);
+  EndMessage(output, offset);
+}
+
+void AppendCopyResponse(std::string& output, BackendType type, int column_count) {
+  const size_t offset = BeginMessage(output, type);
+  output.push_back('\0');
+  AppendBigEndian(output, static_cast<uint16_t>(column_count));
+  output.append(column_count * sizeof(int16_t), '\0');
+  EndMessage(output, offset);
+}
+
+}  // namespace tallydb::pgwire

@@ -1,0 +1,299 @@
+#include "pgwire/command_processor.h"
+
+#include <absl/container/inlined_vector.h>
+
+namespace tallydb::pgwire {
+namespace {
+
+// A streaming result is written to the socket in pieces of this size.
+constexpr size_t kFlushThresholdBytes = 32 << 10;
+constexpr size_t kInlineElementCount = 16;
+constexpr char kStatementKind = 'S';
+constexpr char kPortalKind = 'P';
+
+// Reads a 16-bit element count and that many integers.
+template <typename Integer>
+absl::InlinedVector<Integer, kInlineElementCount> ReadIntegerList(ByteReader& reader) {
+  absl::InlinedVector<Integer, kInlineElementCount> list;
+  for (auto count = reader.ReadBigEndian<uint16_t>(); count > 0 && !reader.HasFailed(); --count) {
+    list.push_back(reader.ReadBigEndian<Integer>());
+  }
+  return list;
+}
+
+// Reads the kind byte of Describe and Close, and returns whether it names a statement.
+bool ReadIsStatement(ByteReader& reader) {
+  const auto kind = static_cast<char>(reader.ReadBigEndian<uint8_t>());
+  if (kind != kStatementKind && kind != kPortalKind) reader.MarkFailed();
+  return kind == kStatementKind;
+}
+
+Status MakeUnexpectedTypeError(FrontendType type, std::string_view phase) {
+  return MakeError(StatusCode::kProtocolViolation, "unexpected message type 0x{:02X} {}",
+                   static_cast<uint8_t>(type), phase);
+}
+
+}  // namespace
+
+Status CommandProcessor::OpenSession(sql::Database& database, const sql::SessionOptions& options,
+                                     uint32_t cancel_key) {
+  ASSIGN_OR_RETURN(session_, database.OpenSession(options, *this));
+  std::string key_data;
+  AppendBigEndian(key_data, session_->GetProcessId());
+  AppendBigEndian(key_data, cancel_key);
+  AppendMessage(stream_.GetOutput(), BackendType::kBackendKeyData, key_data);
+  SendReadyForQuery();
+  return MakeOkStatus();
+}
+
+Status CommandProcessor::ProcessMessage() {
+  ASSIGN_OR_RETURN(const FrontendMessage message, stream_.ReadMessage(maximum_message_size_bytes_));
+  const FrontendType type = message.type;
+  if (type == FrontendType::kSync) is_skipping_to_sync_ = false;
+  if (is_skipping_to_sync_ && type != FrontendType::kTerminate) return MakeOkStatus();
+
+  const Status status = HandleMessage(message);
+  const bool ends_cycle = type == FrontendType::kSync || type == FrontendType::kQuery ||
+                          type == FrontendType::kFunctionCall;
+  RETURN_IF_ERROR(connection_error_);
+  if (!status.IsOk()) [[unlikely]] {
+    DiscardUnfinishedRow();
+    if (sql::IsFatalError(status)) return status;
+    // A shutdown cancels the statement; the client gets the reason of the shutdown instead.
+    RETURN_IF_ERROR(stream_.GetInterruptReason());
+    AppendReport(stream_.GetOutput(), BackendType::kErrorResponse, "ERROR", status.GetFields());
+    is_skipping_to_sync_ = !ends_cycle;
+  }
+  if (ends_cycle) SendReadyForQuery();
+  // An error is flushed because the Flush message that follows it is skipped.
+  if (ends_cycle || type == FrontendType::kFlush || !status.IsOk() ||
+      stream_.GetOutput().size() >= kFlushThresholdBytes) {
+    return FlushOutput();
+  }
+  return MakeOkStatus();
+}
+
+Status CommandProcessor::HandleMessage(const FrontendMessage& message) {
+  if (!message.size_status.IsOk() && message.type != FrontendType::kCopyData) [[unlikely]] {
+    return RejectMessage(message.size_status);
+  }
+  ByteReader reader(message.body);
+  switch (message.type) {
+    case FrontendType::kQuery:
+      return HandleQuery(reader);
+    case FrontendType::kParse:
+      return HandleParse(reader);
+    case FrontendType::kBind:
+      return HandleBind(reader);
+    case FrontendType::kDescribe:
+      return HandleDescribe(reader);
+    case FrontendType::kExecute:
+      return HandleExecute(reader);
+    case FrontendType::kClose:
+      return HandleClose(reader);
+    case FrontendType::kSync:
+      return session_->Sync();
+    case FrontendType::kFunctionCall:
+      return RejectMessage(
+          MakeError(StatusCode::kFeatureNotSupported, "the FunctionCall message is not supported"));
+    case FrontendType::kTerminate:
+      return MakeError(StatusCode::kConnectionFailure, "the client terminated the connection");
+    case FrontendType::kFlush:
+    // The client continues to send these after a COPY has failed.
+    case FrontendType::kCopyData:
+    case FrontendType::kCopyDone:
+    case FrontendType::kCopyFail:
+      return MakeOkStatus();
+    default:
+      return FailConnection(MakeUnexpectedTypeError(message.type, "after authentication"));
+  }
+}
+
+Status CommandProcessor::HandleQuery(ByteReader& reader) {
+  const std::string_view text = reader.ReadNulTerminated();
+  RETURN_IF_ERROR(CheckMessageEnd(reader, "Query"));
+  return session_->ExecuteSimpleQuery(text);
+}
+
+Status CommandProcessor::HandleParse(ByteReader& reader) {
+  const std::string_view statement_name = reader.ReadNulTerminated();
+  const std::string_view text = reader.ReadNulTerminated();
+  const auto type_oids = ReadIntegerList<uint32_t>(reader);
+  RETURN_IF_ERROR(CheckMessageEnd(reader, "Parse"));
+  RETURN_IF_ERROR(session_->Parse(statement_name, text, type_oids));
+  Send(BackendType::kParseComplete);
+  return MakeOkStatus();
+}
+
+Status CommandProcessor::HandleBind(ByteReader& reader) {
+  const std::string_view portal_name = reader.ReadNulTerminated();
+  const std::string_view statement_name = reader.ReadNulTerminated();
+  const auto parameter_formats = ReadIntegerList<int16_t>(reader);
+  absl::InlinedVector<std::optional<std::string_view>, kInlineElementCount> values;
+  for (auto count = reader.ReadBigEndian<uint16_t>(); count > 0 && !reader.HasFailed(); --count) {
+    constexpr uint32_t kNullLength = UINT32_MAX;
+    const auto length = reader.ReadBigEndian<uint32_t>();
+    if (length == kNullLength) {
+      values.emplace_back();
+    } else {
+      values.emplace_back(reader.ReadBytes(length));
+    }
+  }
+  const auto result_formats = ReadIntegerList<int16_t>(reader);
+  RETURN_IF_ERROR(CheckMessageEnd(reader, "Bind"));
+  RETURN_IF_ERROR(
+      session_->Bind({portal_name, statement_name, parameter_formats, values, result_formats}));
+  Send(BackendType::kBindComplete);
+  return MakeOkStatus();
+}
+
+Status CommandProcessor::HandleDescribe(ByteReader& reader) {
+  const bool is_statement = ReadIsStatement(reader);
+  const std::string_view name = reader.ReadNulTerminated();
+  RETURN_IF_ERROR(CheckMessageEnd(reader, "Describe"));
+  return is_statement ? session_->DescribeStatement(name) : session_->DescribePortal(name);
+}
+
+Status CommandProcessor::HandleExecute(ByteReader& reader) {
+  const std::string_view portal_name = reader.ReadNulTerminated();
+  const int32_t maximum_row_count = std::max(reader.ReadBigEndian<int32_t>(), 0);
+  RETURN_IF_ERROR(CheckMessageEnd(reader, "Execute"));
+  return session_->Execute(portal_name, maximum_row_count);
+}
+
+Status CommandProcessor::HandleClose(ByteReader& reader) {
+  const bool is_statement = ReadIsStatement(reader);
+  const std::string_view name = reader.ReadNulTerminated();
+  RETURN_IF_ERROR(CheckMessageEnd(reader, "Close"));
+  if (is_statement) {
+    session_->CloseStatement(name);
+  } else {
+    session_->ClosePortal(name);
+  }
+  Send(BackendType::kCloseComplete);
+  return MakeOkStatus();
+}
+
+Status CommandProcessor::CheckMessageEnd(const ByteReader& reader, std::string_view message_name) {
+  if (!reader.HasFailed() && reader.IsAtEnd()) [[likely]] {
+    return MakeOkStatus();
+  }
+  return RejectMessage(
+      MakeError(StatusCode::kProtocolViolation, "invalid format of the {} message", message_name));
+}
+
+Status CommandProcessor::RejectMessage(Status error) {
+  session_->AbortTransaction();
+  return error;
+}
+
+Status CommandProcessor::FailConnection(Status error) {
+  if (connection_error_.IsOk()) connection_error_ = std::move(error);
+  return connection_error_;
+}
+
+Status CommandProcessor::WaitForReplyBarrier() {
+  Status status = session_->WaitForReplyBarrier();
+  if (!status.IsOk()) stream_.GetOutput().clear();
+  return status;
+}
+
+Status CommandProcessor::FlushOutput() {
+  RETURN_IF_ERROR(connection_error_);
+  Status status = WaitForReplyBarrier();
+  if (status.IsOk()) status = stream_.Flush();
+  return status.IsOk() ? MakeOkStatus() : FailConnection(std::move(status));
+}
+
+void CommandProcessor::SendFatalError(const Status& reason) {
+  DiscardUnfinishedRow();
+  // An unknown commit outcome takes precedence: `reason` could imply a rollback.
+  const Status barrier_status = session_ ? WaitForReplyBarrier() : MakeOkStatus();
+  if (reason.GetCode() == StatusCode::kTransactionResolutionUnknown) stream_.GetOutput().clear();
+  AppendFatalError(stream_.GetOutput(), barrier_status.IsOk() ? reason : barrier_status);
+  stream_.FlushWithoutWaiting();
+}
+
+void CommandProcessor::SendReadyForQuery() {
+  const auto transaction_status = static_cast<char>(session_->FinishCommandCycle());
+  const char message[] = {
+      static_cast<char>(BackendType::kReadyForQuery), 0, 0, 0, 5, transaction_status};
+  stream_.GetOutput().append(message, sizeof(message));
+}
+
+void CommandProcessor::SendParameterDescription(std::span<const uint32_t> type_oids) {
+  AppendParameterDescription(stream_.GetOutput(), type_oids);
+}
+
+void CommandProcessor::SendRowDescription(std::span<const sql::FieldDescription> fields) {
+  AppendRowDescription(stream_.GetOutput(), fields);
+}
+
+void CommandProcessor::SendCommandComplete(std::string_view tag) {
+  std::string& output = stream_.GetOutput();
+  AppendMessageHeader(output, BackendType::kCommandComplete, tag.size() + 1);
+  output.append(tag).push_back('\0');
+}
+
+void CommandProcessor::SendNotice(sql::NoticeSeverity severity, const ErrorFields& fields) {
+  AppendReport(stream_.GetOutput(), BackendType::kNoticeResponse,
+               severity == sql::NoticeSeverity::kWarning ? "WARNING" : "NOTICE", fields);
+}
+
+void CommandProcessor::SendParameterStatus(std::string_view name, std::string_view value) {
+  std::string& output = stream_.GetOutput();
+  const size_t offset = BeginMessage(output, BackendType::kParameterStatus);
+  AppendString(output, name);
+  AppendString(output, value);
+  EndMessage(output, offset);
+}
+
+std::string& CommandProcessor::BeginRow(BackendType type) {
+  row_offset_ = BeginMessage(stream_.GetOutput(), type);
+  return stream_.GetOutput();
+}
+
+Status CommandProcessor::FinishMessage() {
+  std::string& output = stream_.GetOutput();
+  EndMessage(output, *std::exchange(row_offset_, std::nullopt));
+  return output.size() < kFlushThresholdBytes ? MakeOkStatus() : FlushOutput();
+}
+
+void CommandProcessor::DiscardUnfinishedRow() {
+  if (row_offset_) stream_.GetOutput().resize(*std::exchange(row_offset_, std::nullopt));
+}
+
+void CommandProcessor::SendCopyOutResponse(int column_count) {
+  AppendCopyResponse(stream_.GetOutput(), BackendType::kCopyOutResponse, column_count);
+}
+
+Status CommandProcessor::BeginCopyIn(int column_count) {
+  AppendCopyResponse(stream_.GetOutput(), BackendType::kCopyInResponse, column_count);
+  return FlushOutput();
+}
+
+Result<std::string_view> CommandProcessor::ReadCopyData() {
+  while (true) {
+    const Result<FrontendMessage> message = stream_.ReadMessage(maximum_message_size_bytes_);
+    if (!message.IsOk()) return FailConnection(message.GetStatus());
+    RETURN_IF_ERROR(message->size_status);
+    switch (message->type) {
+      case FrontendType::kCopyData:
+        if (!message->body.empty()) return message->body;
+        break;
+      case FrontendType::kCopyDone:
+        return std::string_view();
+      case FrontendType::kCopyFail:
+        return MakeError(StatusCode::kQueryCanceled, "COPY from stdin failed: {}",
+                         ByteReader(message->body).ReadNulTerminated());
+      // A client can send these before it knows that the statement is a COPY.
+      case FrontendType::kFlush:
+      case FrontendType::kSync:
+        break;
+      default:
+        return FailConnection(MakeUnexpectedTypeError(message->type, "during COPY from stdin"));
+    }
+  }
+}
+
+}  // namespace tallydb::pgwire

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <optional>
+
+#include "base/coding.h"
+#include "pgwire/backend_messages.h"
+#include "pgwire/message_stream.h"
+#include "sql/session/database.h"
+
+namespace tallydb::pgwire {
+
+// The protocol after authentication: simple queries, extended queries and COPY. It translates
+// between the messages of `stream` and the calls of one sql::Session. Every byte that it writes to
+// the socket has passed the session's reply barrier.
+class CommandProcessor final : public sql::ClientConnection {
+ public:
+  CommandProcessor(MessageStream& stream, size_t maximum_message_size_bytes)
+      : stream_(stream), maximum_message_size_bytes_(maximum_message_size_bytes) {}
+
+  // Opens the session and buffers BackendKeyData and the first ReadyForQuery.
+  Status OpenSession(sql::Database& database, const sql::SessionOptions& options,
+                     uint32_t cancel_key);
+  // Returns nullptr before OpenSession has succeeded.
+  sql::Session* GetSession() const { return session_.get(); }
+
+  // Reads and handles one message. A statement's error goes to the client; a returned error ends
+  // the connection, and Terminate returns kConnectionFailure.
+  Status ProcessMessage();
+  Status FlushOutput();
+  // Sends the buffered replies, if they pass the reply barrier, and `reason` as FATAL.
+  void SendFatalError(const Status& reason);
+
+  void SendParameterDescription(std::span<const uint32_t> type_oids) override;
+  void SendRowDescription(std::span<const sql::FieldDescription> fields) override;
+  void SendNoData() override { Send(BackendType::kNoData); }
+  void SendCommandComplete(std::string_view tag) override;
+  void SendEmptyQueryResponse() override { Send(BackendType::kEmptyQueryResponse); }
+  void SendPortalSuspended() override { Send(BackendType::kPortalSuspended); }
+  void SendNotice(sql::NoticeSeverity severity, const ErrorFields& fields) override;
+  void SendParameterStatus(std::string_view name, std::string_view value) override;
+  std::string& BeginDataRow() override { return BeginRow(BackendType::kDataRow); }
+  std::string& BeginCopyData() override { return BeginRow(BackendType::kCopyData); }
+  Status FinishMessage() override;
+  void SendCopyOutResponse(int column_count) override;
+  void SendCopyDone() override { Send(BackendType::kCopyDone); }
+  Status BeginCopyIn(int column_count) override;
+  Result<std::string_view> ReadCopyData() override;
+
+ private:
+  Status HandleMessage(const FrontendMessage& message);
+  Status HandleQuery(ByteReader& reader);
+  Status HandleParse(ByteReader& reader);
+  Status HandleBind(ByteReader& reader);
+  Status HandleDescribe(ByteReader& reader);
+  Status HandleExecute(ByteReader& reader);
+  Status HandleClose(ByteReader& reader);
+  // Fails unless `reader` has consumed exactly its message.
+  Status CheckMessageEnd(const ByteReader& reader, std::string_view message_name);
+  // Aborts the transaction and returns `error`.
+  Status RejectMessage(Status error);
+  // Records `error` as the end of the connection, whatever the session makes of it.
+  Status FailConnection(Status error);
+  Status WaitForReplyBarrier();
+
+  void Send(BackendType type) { AppendMessage(stream_.GetOutput(), type); }
+  void SendReadyForQuery();
+  std::string& BeginRow(BackendType type);
+  void DiscardUnfinishedRow();
+
+  MessageStream& stream_;
+  const size_t maximum_message_size_bytes_;
+  Status connection_error_;
+  std::optional<size_t> row_offset_;  // Between BeginRow and FinishMessage.
+  bool is_skipping_to_sync_ = false;  // After an error in an extended query.
+  std::unique_ptr<sql::Session> session_;
+};
+
+}  // namespace tallydb::pgwire

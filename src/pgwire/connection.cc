@@ -1,0 +1,149 @@
+#include "pgwire/connection.h"
+
+#include <absl/strings/escaping.h>
+#include <spdlog/spdlog.h>
+#include <sys/epoll.h>
+
+#include "base/fiber.h"
+#include "base/scram.h"
+#include "pgwire/startup.h"
+
+namespace tallydb::pgwire {
+namespace {
+
+constexpr int kMessageCountPerYieldCheck = 64;
+
+}  // namespace
+
+Connection::Connection(ServerContext& context, EventLoop& loop, UniqueDescriptor descriptor,
+                       const SocketAddress& peer_address,
+                       absl::AnyInvocable<void(Connection&)> on_closed)
+    : stream_(std::move(descriptor), context.input_budget),
+      processor_(stream_, context.options.maximum_message_size_bytes),
+      context_(context),
+      loop_(loop),
+      peer_address_(peer_address.ToHostAndPort()),
+      is_loopback_(peer_address.IsLoopback()),
+      on_closed_(std::move(on_closed)) {}
+
+Connection::~Connection() {
+  if (is_logged_in_) context_.sessions.Remove(*processor_.GetSession());
+}
+
+void Connection::Start() {
+  Status status =
+      loop_.Watch(stream_.GetDescriptor(), EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, *this);
+  if (!status.IsOk()) stream_.Interrupt(std::move(status));
+  Activate();
+}
+
+void Connection::Terminate(Status reason) {
+  if (state_ == State::kClosed) return;
+  stream_.Interrupt(std::move(reason));
+  if (state_ == State::kIdle) {
+    Activate();
+  } else if (is_logged_in_) {
+    processor_.GetSession()->Cancel();
+  }
+}
+
+void Connection::HandleIoEvents(uint32_t epoll_events) {
+  stream_.HandleIoEvents(epoll_events);
+  if (state_ == State::kIdle) {
+    if (stream_.IsReadable()) Activate();
+  } else if ((epoll_events & (EPOLLRDHUP | EPOLLERR)) != 0 && is_logged_in_) {
+    // The client is gone; its statement must not keep locks while it waits for another one.
+    processor_.GetSession()->Cancel();
+  }
+}
+
+void Connection::Activate() {
+  state_ = State::kActive;
+  StartFiber([this] {
+    stream_.AcquireBuffers();
+    Status status = is_logged_in_ ? MakeOkStatus() : LogIn();
+    if (status.IsOk()) status = ProcessAvailableInput();
+    if (!status.IsOk()) return Close(status);
+    stream_.ReleaseBuffers();
+    state_ = State::kIdle;
+  });
+}
+
+Status Connection::LogIn() {
+  const WireOptions& options = context_.options;
+  stream_.SetDeadline(GetSystemMonotonicTime() + options.authentication_timeout);
+  ASSIGN_OR_RETURN(StartupRequest request, ReadStartupRequest(stream_, options, is_loopback_));
+  if (const auto* cancel_request = std::get_if<CancelRequest>(&request)) {
+    context_.sessions.CancelStatement(*cancel_request);
+    return MakeError(StatusCode::kSuccessfulCompletion, "a cancel request has no reply");
+  }
+  const sql::SessionOptions session_options{std::get<sql::SettingList>(std::move(request)),
+                                            peer_address_.host, peer_address_.port};
+  RETURN_IF_ERROR(
+      AuthenticateClient(stream_, options, session_options.startup_parameters, context_.database));
+  stream_.SetDeadline(kNoDeadline);
+
+  const auto cancel_key = LoadBigEndian<uint32_t>(GenerateRandomBytes(sizeof(uint32_t)).data());
+  const size_t authentication_size_bytes = stream_.GetOutput().size();
+  Status status = processor_.OpenSession(context_.database, session_options, cancel_key);
+  if (status.IsOk()) status = context_.sessions.Add(*processor_.GetSession(), cancel_key);
+  if (!status.IsOk()) {
+    stream_.GetOutput().resize(authentication_size_bytes);
+    return status;
+  }
+  is_logged_in_ = true;
+  RETURN_IF_ERROR(processor_.FlushOutput());
+  UpdateIdleDeadline();
+  return MakeOkStatus();
+}
+
+Status Connection::ProcessAvailableInput() {
+  for (int message_count = 0;; ++message_count) {
+    RETURN_IF_ERROR(stream_.GetInterruptReason());
+    ASSIGN_OR_RETURN(const bool has_input, stream_.PollInput());
+    if (!has_input) {
+      if (message_count > 0) UpdateIdleDeadline();
+      return MakeOkStatus();
+    }
+    idle_deadline_ = kNoDeadline;
+    RETURN_IF_ERROR(processor_.ProcessMessage());
+    if (message_count % kMessageCountPerYieldCheck == kMessageCountPerYieldCheck - 1) {
+      YieldIfTimeSliceExpired();
+    }
+  }
+}
+
+void Connection::Close(const Status& reason) {
+  const StatusCode code = reason.GetCode();
+  if (code != StatusCode::kSuccessfulCompletion) processor_.SendFatalError(reason);
+  if (code == StatusCode::kInvalidPassword || code == StatusCode::kProtocolViolation ||
+      code == StatusCode::kInvalidAuthorizationSpecification) {
+    if (!is_logged_in_) ++context_.failed_login_count;
+    spdlog::warn("client {}: {}", peer_address_.ToString(),
+                 absl::Utf8SafeCEscape(reason.ToString()));
+  }
+  state_ = State::kClosed;
+  loop_.Unwatch(stream_.GetDescriptor(), *this);
+  if (idle_timer_) loop_.CancelTimer(*idle_timer_);
+  loop_.Post([this, on_closed = std::move(on_closed_)]() mutable { on_closed(*this); });
+}
+
+void Connection::UpdateIdleDeadline() {
+  const Duration timeout = processor_.GetSession()->GetIdleTimeout();
+  if (timeout == Duration::zero()) return;
+  idle_deadline_ = GetSystemMonotonicTime() + timeout;
+  if (idle_timer_ && idle_timer_->first <= idle_deadline_) return;
+  if (idle_timer_) loop_.CancelTimer(*idle_timer_);
+  idle_timer_ = loop_.AddTimer(idle_deadline_, [this] { HandleIdleTimer(); });
+}
+
+void Connection::HandleIdleTimer() {
+  idle_timer_.reset();
+  if (idle_deadline_ <= GetSystemMonotonicTime()) {
+    Terminate(processor_.GetSession()->MakeIdleTimeoutError());
+  } else if (idle_deadline_ != kNoDeadline) {
+    idle_timer_ = loop_.AddTimer(idle_deadline_, [this] { HandleIdleTimer(); });
+  }
+}
+
+}  // namespace tallydb::pgwire

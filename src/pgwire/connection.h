@@ -1,0 +1,72 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <optional>
+
+#include "base/event_loop.h"
+#include "base/memory_budget.h"
+#include "base/socket.h"
+#include "pgwire/command_processor.h"
+#include "pgwire/message_stream.h"
+#include "pgwire/session_registry.h"
+#include "pgwire/wire_options.h"
+
+namespace tallydb::pgwire {
+
+// What the connections of one server share.
+struct ServerContext {
+  ServerContext(WireOptions wire_options, sql::Database& sql_database)
+      : options(std::move(wire_options)),
+        database(sql_database),
+        sessions(options.maximum_session_count),
+        input_budget(options.input_memory_limit_bytes) {}
+
+  const WireOptions options;
+  sql::Database& database;
+  SessionRegistry sessions;
+  MemoryBudget input_budget;
+  std::atomic<uint64_t> failed_login_count = 0;
+};
+
+// One client socket. It lives on one event loop, and has a fiber only while it has work: from an
+// input event until its input is consumed and its replies are written.
+class Connection final : public IoHandler {
+ public:
+  // `on_closed` is posted to `loop` when the connection has ended, and must destroy it.
+  Connection(ServerContext& context, EventLoop& loop, UniqueDescriptor descriptor,
+             const SocketAddress& peer_address, absl::AnyInvocable<void(Connection&)> on_closed);
+  ~Connection() override;
+
+  // Starts the login.
+  void Start();
+  // Cancels the running statement and ends the connection with `reason`. Can be repeated.
+  void Terminate(Status reason);
+
+  void HandleIoEvents(uint32_t epoll_events) override;
+
+ private:
+  enum class State : uint8_t { kIdle, kActive, kClosed };
+
+  void Activate();
+  Status LogIn();
+  Status ProcessAvailableInput();
+  void Close(const Status& reason);
+  void UpdateIdleDeadline();
+  void HandleIdleTimer();
+
+  State state_ = State::kIdle;
+  bool is_logged_in_ = false;
+  MessageStream stream_;
+  CommandProcessor processor_;
+  MonotonicTime idle_deadline_ = kNoDeadline;
+  // Due at or before idle_deadline_. It is moved only when it fires, not at each round trip.
+  std::optional<EventLoop::TimerId> idle_timer_;
+  ServerContext& context_;
+  EventLoop& loop_;
+  const HostAndPort peer_address_;
+  const bool is_loopback_;
+  absl::AnyInvocable<void(Connection&)> on_closed_;
+};
+
+}  // namespace tallydb::pgwire

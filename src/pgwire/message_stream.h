@@ -1,0 +1,114 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/clock.h"
+#include "base/fiber.h"
+#include "base/memory_budget.h"
+#include "base/socket_stream.h"
+#include "base/status.h"
+
+namespace tallydb::pgwire {
+
+enum class FrontendType : char {
+  kBind = 'B',
+  kClose = 'C',
+  kCopyData = 'd',
+  kCopyDone = 'c',
+  kCopyFail = 'f',
+  kDescribe = 'D',
+  kExecute = 'E',
+  kFlush = 'H',
+  kFunctionCall = 'F',
+  kParse = 'P',
+  kQuery = 'Q',
+  kSaslResponse = 'p',
+  kSync = 'S',
+  kTerminate = 'X',
+};
+
+struct FrontendMessage {
+  FrontendType type{};
+  std::string_view body;  // Valid until the next read.
+  // If not OK, the message exceeded a size limit, and its body is being discarded.
+  Status size_status;
+};
+
+// Message framing and buffering over one socket, for the fiber that serves a connection. A method
+// that returns Status or Result suspends that fiber until the socket is ready; its error ends the
+// connection. The buffers come from a per-thread stack, so an idle connection holds none and an
+// active one works in cached memory.
+class MessageStream {
+ public:
+  // Input buffers above 64 KiB are charged to `input_budget`.
+  MessageStream(UniqueDescriptor descriptor, MemoryBudget& input_budget);
+  ~MessageStream();
+
+  // These two can be called while the fiber is suspended.
+  void HandleIoEvents(uint32_t epoll_events);
+  // Makes the current and every later wait for the socket fail with `reason`.
+  void Interrupt(Status reason);
+
+  int GetDescriptor() const { return socket_.GetDescriptor(); }
+  bool IsReadable() const { return is_readable_; }
+  bool IsEncrypted() const { return socket_.GetTlsSession() != nullptr; }
+  const Status& GetInterruptReason() const { return interrupt_reason_; }
+  // A wait that passes `deadline` fails with kQueryCanceled.
+  void SetDeadline(MonotonicTime deadline) { deadline_ = deadline; }
+
+  // The remaining methods require AcquireBuffers. ReleaseBuffers keeps buffers that hold data.
+  void AcquireBuffers();
+  void ReleaseBuffers();
+
+  // Returns whether input is buffered, after reading what the socket has. Does not suspend.
+  Result<bool> PollInput();
+  Result<FrontendMessage> ReadMessage(size_t maximum_body_size_bytes);
+  // Reads a message without a type byte, and returns its body.
+  Result<std::string_view> ReadStartupPacket(size_t maximum_body_size_bytes);
+
+  std::string& GetOutput() { return buffers_->output; }
+  Status Flush();
+  // Writes as much of the output as the socket accepts, unless a Flush has failed.
+  void FlushWithoutWaiting();
+
+  // Runs the server side of a TLS handshake.
+  Status AcceptTls(SSL_CTX& context);
+
+ private:
+  struct Buffers {
+    std::unique_ptr<char[]> input;
+    size_t input_capacity_bytes = 0;
+    std::string output;
+  };
+  class BufferPool;
+
+  size_t GetBufferedSize() const { return input_end_ - input_begin_; }
+  const char* GetBufferedInput() const { return buffers_->input.get() + input_begin_; }
+  std::string_view ConsumeInput(size_t size_bytes);
+  // Makes room for `size_bytes` of buffered input. Returns false if the budget is exhausted.
+  bool ReserveInput(size_t size_bytes);
+  // Requires ReserveInput(size_bytes).
+  Status WaitForInput(size_t size_bytes);
+  Status ReadFromSocket();
+  Status WaitForEvent();
+
+  SocketStream socket_;
+  std::unique_ptr<Buffers> buffers_;
+  size_t input_begin_ = 0;
+  size_t input_end_ = 0;
+  size_t discard_size_bytes_ = 0;  // What remains of an oversized message.
+  size_t reserved_size_bytes_ = 0;
+  bool is_readable_ = false;  // False if the next input raises an event.
+  bool has_peer_closed_ = false;
+  bool is_waiting_ = false;
+  bool has_write_failed_ = false;
+  MonotonicTime deadline_ = kNoDeadline;
+  Status interrupt_reason_;
+  Waiter waiter_;
+  MemoryBudget& input_budget_;
+};
+
+}  // namespace tallydb::pgwire

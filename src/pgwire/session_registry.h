@@ -1,0 +1,61 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <mutex>
+
+#include "base/status.h"
+#include "pgwire/startup.h"
+#include "sql/session/session.h"
+
+namespace tallydb::pgwire {
+
+// Limits the number of open sessions and routes cancel requests to them. Thread-safe.
+class SessionRegistry {
+ public:
+  explicit SessionRegistry(size_t maximum_session_count)
+      : maximum_session_count_(maximum_session_count) {}
+
+  // Fails with kTooManyConnections at the limit. `session` must live until Remove.
+  Status Add(sql::Session& session, uint32_t cancel_key) {
+    const std::lock_guard lock(mutex_);
+    if (entries_.size() >= maximum_session_count_) {
+      return MakeError(StatusCode::kTooManyConnections,
+                       "too many clients already: max_connections={}", maximum_session_count_);
+    }
+    entries_[session.GetProcessId()] = {&session, cancel_key};
+    return MakeOkStatus();
+  }
+
+  void Remove(const sql::Session& session) {
+    const std::lock_guard lock(mutex_);
+    entries_.erase(session.GetProcessId());
+  }
+
+  // Does nothing unless both fields of `request` match a session.
+  void CancelStatement(const CancelRequest& request) {
+    const std::lock_guard lock(mutex_);
+    const auto entry = entries_.find(request.process_id);
+    if (entry != entries_.end() && entry->second.cancel_key == request.cancel_key) {
+      entry->second.session->Cancel();
+    }
+  }
+
+  size_t GetSessionCount() const {
+    const std::lock_guard lock(mutex_);
+    return entries_.size();
+  }
+
+ private:
+  struct Entry {
+    sql::Session* session;
+    uint32_t cancel_key;
+  };
+
+  const size_t maximum_session_count_;
+  mutable std::mutex mutex_;
+  absl::flat_hash_map<int32_t, Entry> entries_;
+};
+
+}  // namespace tallydb::pgwire

@@ -1,0 +1,30 @@
+#pragma once
+
+// The protocol before the first ReadyForQuery: encryption, version negotiation and authentication.
+
+#include <cstdint>
+#include <variant>
+
+#include "pgwire/message_stream.h"
+#include "pgwire/wire_options.h"
+#include "sql/session/database.h"
+
+namespace tallydb::pgwire {
+
+struct CancelRequest {
+  int32_t process_id = 0;
+  uint32_t cancel_key = 0;
+};
+
+// A CancelRequest, or the parameters of a StartupMessage.
+using StartupRequest = std::variant<CancelRequest, sql::SettingList>;
+
+// Answers the encryption requests that precede the request, and enforces options.tls_requirement.
+Result<StartupRequest> ReadStartupRequest(MessageStream& stream, const WireOptions& options,
+                                          bool is_loopback);
+
+// Runs a SCRAM exchange for the parameter "user", and buffers AuthenticationOk.
+Status AuthenticateClient(MessageStream& stream, const WireOptions& options,
+                          const sql::SettingList& parameters, sql::Database& database);
+
+}  // namespace tallydb::pgwire

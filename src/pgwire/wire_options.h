@@ -1,0 +1,29 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <memory>
+
+#include "base/clock.h"
+
+namespace tallydb::pgwire {
+
+class TlsContext;
+
+enum class TlsRequirement : uint8_t { kNever, kOffLoopback, kAlways };
+
+struct WireOptions {
+  size_t event_loop_count = 1;  // Loops start on demand.
+  size_t maximum_session_count = 100;
+  size_t maximum_pending_login_count = 100;
+  // Sessions plus pending logins; keeps file descriptors free for the log and the engine.
+  size_t maximum_socket_count = 200;
+  size_t maximum_message_size_bytes = 128 << 20;
+  // The sum of the input buffers that exceed 64 KiB.
+  size_t input_memory_limit_bytes = 256 << 20;
+  Duration authentication_timeout = std::chrono::seconds(30);
+  std::shared_ptr<TlsContext> tls_context;  // nullptr declines every SSLRequest.
+  TlsRequirement tls_requirement = TlsRequirement::kOffLoopback;
+};
+
+}  // namespace tallydb::pgwire

@@ -1,0 +1,143 @@
+#include "pgwire/wire_server.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <spdlog/spdlog.h>
+#include <sys/epoll.h>
+
+#include <algorithm>
+
+#include "base/fiber.h"
+#include "pgwire/backend_messages.h"
+#include "pgwire/connection.h"
+
+namespace tallydb::pgwire {
+namespace {
+
+constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(200);
+constexpr auto kTerminationRetryDelay = std::chrono::milliseconds(5);
+
+// A client whose machine has lost power releases its locks after about 30 s. Accepted sockets
+// inherit these options.
+void EnableKeepalive(int listener) {
+  const auto set_option = [listener](int level, int option, int value) {
+    setsockopt(listener, level, option, &value, sizeof(value));
+  };
+  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, 15);
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, 5);
+  set_option(IPPROTO_TCP, TCP_KEEPCNT, 3);
+}
+
+}  // namespace
+
+// One event loop and its connections.
+struct WireServer::Shard {
+  explicit Shard(size_t index) : loop(fmt::format("sql-{}", index)) {}
+
+  std::atomic<size_t> connection_count = 0;
+  absl::flat_hash_map<Connection*, std::unique_ptr<Connection>> connections;  // Belongs to `loop`.
+  EventLoop loop;
+};
+
+WireServer::WireServer(UniqueDescriptor listener, WireOptions options, sql::Database& database)
+    : context_(std::make_unique<ServerContext>(std::move(options), database)),
+      listener_(std::move(listener)),
+      accept_loop_(std::make_unique<EventLoop>("sql-accept")) {
+  EnableKeepalive(listener_.Get());
+  accept_loop_->Post([this] {
+    const Status status = accept_loop_->Watch(listener_.Get(), EPOLLIN | EPOLLET, *this);
+    CHECK(status.IsOk(), "{}", status.ToString());
+  });
+}
+
+WireServer::~WireServer() {
+  Waiter listener_closed;
+  accept_loop_->Post([&] {
+    accept_loop_->Unwatch(listener_.Get(), *this);
+    listener_ = {};
+    listener_closed.Signal();
+  });
+  listener_closed.Wait();
+  accept_loop_.reset();
+
+  // A cancellation affects only a running statement, so it is repeated.
+  const Status reason(StatusCode::kAdminShutdown,
+                      "terminating connection because the server is shutting down");
+  while (socket_count_ > 0) {
+    for (const std::unique_ptr<Shard>& shard : shards_) {
+      shard->loop.Post([&shard = *shard, reason] {
+        for (const auto& [key, connection] : shard.connections) connection->Terminate(reason);
+      });
+    }
+    SleepFor(kTerminationRetryDelay);
+  }
+  shards_.clear();
+}
+
+WireStatistics WireServer::GetStatistics() const {
+  const uint64_t session_count = context_->sessions.GetSessionCount();
+  return {.session_count = session_count,
+          .pending_login_count = std::max(socket_count_.load(), session_count) - session_count,
+          .accepted_connection_count = accepted_connection_count_,
+          .refused_connection_count = refused_connection_count_,
+          .failed_login_count = context_->failed_login_count};
+}
+
+void WireServer::HandleIoEvents(uint32_t /*epoll_events*/) {
+  while (listener_.IsOpen()) {
+    SocketAddress peer_address;
+    Result<UniqueDescriptor> descriptor = AcceptConnection(listener_.Get(), peer_address);
+    if (!descriptor.IsOk()) {
+      spdlog::warn("SQL listener: {}", descriptor.GetStatus().GetMessage());
+      EventLoop::GetCurrent()->PostAfter(kAcceptRetryDelay, [this] { HandleIoEvents(EPOLLIN); });
+      return;
+    }
+    if (!descriptor->IsOpen()) return;
+    AddConnection(*std::move(descriptor), peer_address);
+  }
+}
+
+void WireServer::AddConnection(UniqueDescriptor descriptor, const SocketAddress& peer_address) {
+  const WireOptions& options = context_->options;
+  const WireStatistics statistics = GetStatistics();
+  if (statistics.pending_login_count >= options.maximum_pending_login_count ||
+      socket_count_ >= options.maximum_socket_count) {
+    ++refused_connection_count_;
+    std::string output;
+    AppendFatalError(output, MakeError(StatusCode::kTooManyConnections,
+                                       "too many clients already: {} sessions, {} pending logins",
+                                       statistics.session_count, statistics.pending_login_count));
+    std::ignore = SocketStream(std::move(descriptor)).Write(output);
+    return;
+  }
+  ++accepted_connection_count_;
+  ++socket_count_;
+  Shard& shard = SelectShard();
+  ++shard.connection_count;
+  shard.loop.Post([this, &shard, descriptor = std::move(descriptor), peer_address]() mutable {
+    auto connection =
+        std::make_unique<Connection>(*context_, shard.loop, std::move(descriptor), peer_address,
+                                     [this, &shard](Connection& closed) {
+                                       shard.connections.erase(&closed);
+                                       --shard.connection_count;
+                                       --socket_count_;
+                                     });
+    Connection* added = connection.get();
+    shard.connections.emplace(added, std::move(connection));
+    added->Start();
+  });
+}
+
+WireServer::Shard& WireServer::SelectShard() {
+  const auto least_loaded = std::ranges::min_element(
+      shards_, {}, [](const auto& shard) { return shard->connection_count.load(); });
+  if (least_loaded != shards_.end() && ((*least_loaded)->connection_count == 0 ||
+                                        shards_.size() >= context_->options.event_loop_count)) {
+    return **least_loaded;
+  }
+  return *shards_.emplace_back(std::make_unique<Shard>(shards_.size()));
+}
+
+}  // namespace tallydb::pgwire

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "base/event_loop.h"
+#include "base/socket.h"
+#include "pgwire/wire_options.h"
+#include "sql/session/database.h"
+
+namespace tallydb::pgwire {
+
+struct ServerContext;
+
+struct WireStatistics {
+  uint64_t session_count = 0;
+  uint64_t pending_login_count = 0;
+  uint64_t accepted_connection_count = 0;
+  uint64_t refused_connection_count = 0;
+  uint64_t failed_login_count = 0;
+};
+
+// Accepts PostgreSQL clients and distributes them over event loops.
+class WireServer final : private IoHandler {
+ public:
+  // Starts accepting from `listener`. `database` must outlive the server.
+  WireServer(UniqueDescriptor listener, WireOptions options, sql::Database& database);
+  // Ends every connection with 57P01. Waits for the replies that wait for a commit.
+  ~WireServer() override;
+
+  // Thread-safe.
+  WireStatistics GetStatistics() const;
+
+ private:
+  struct Shard;
+
+  void HandleIoEvents(uint32_t epoll_events) override;
+  void AddConnection(UniqueDescriptor descriptor, const SocketAddress& peer_address);
+  Shard& SelectShard();
+
+  const std::unique_ptr<ServerContext> context_;
+  std::atomic<uint64_t> socket_count_ = 0;
+  std::atomic<uint64_t> accepted_connection_count_ = 0;
+  std::atomic<uint64_t> refused_connection_count_ = 0;
+  // These belong to accept_loop_.
+  UniqueDescriptor listener_;
+  std::vector<std::unique_ptr<Shard>> shards_;
+  std::unique_ptr<EventLoop> accept_loop_;
+};
+
+}  // namespace tallydb::pgwire
