@@ -1,1 +1,2 @@
-tallydb_add_component(commit DEPENDS tallydb_engine TEST_DEPENDS tallydb_engine_testing)
+tallydb_add_component(commit DEPENDS tallydb_engine tallydb_log tallydb_replication spdlog::spdlog
+                      TEST_DEPENDS tallydb_engine_testing tallydb_replication_testing)

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "commit/commit_options.h"
+#include "commit/commit_service.h"
+#include "commit/data_directory.h"
+#include "commit/node_status.h"
+#include "log/log_entry.h"
+
+namespace tallydb {
+
+// Runs exactly once, on any thread, possibly before the call that received it returns.
+template <typename T>
+using ResultCallback = absl::AnyInvocable<void(Result<T>)>;
+
+// One node of a replica group: its log, engine, consensus state and commit pipeline. After a disk
+// error it steps down and recovers from disk by itself. Thread-safe; a method blocks only if its
+// comment says so. A method that needs the primary fails with kConnectionFailure elsewhere.
+class CommitNode : public CommitService {
+ public:
+  // Runs the part of recovery that needs no peer, and returns in kUnavailable. Blocks. The
+  // directory must be initialized (data_directory.h). Destroying the node without Shutdown has the
+  // effect of a process crash.
+  static Result<std::unique_ptr<CommitNode>> Open(CommitOptions options,
+                                                  const CommitEnvironment& environment);
+
+  // Stops the node and syncs the engine, so that the next start replays nothing. Blocks. On a
+  // primary, call TransferPrimary first.
+  virtual Status Shutdown() = 0;
+
+  virtual CommitNodeStatus GetStatus() const = 0;
+
+  // Switchover to the voter `successor_id`, or to the most advanced voter if it is zero. Succeeds
+  // once the successor is the primary. If the successor does not hold the whole log within
+  // `timeout`, this node stays the primary and the call fails.
+  virtual void TransferPrimary(NodeId successor_id, Duration timeout, StatusCallback callback) = 0;
+  // Both succeed when the change is committed, and wait for other changes until `timeout`.
+  virtual void SetMember(Member member, Duration timeout, StatusCallback callback) = 0;
+  virtual void RemoveMember(NodeId id, Duration timeout, StatusCallback callback) = 0;
+
+  // Online comparison: log a point on the primary, then get each node's view at its index and pass
+  // it to ComputeKeyspaceChecksums (verification.h). A node keeps only its latest point, for a
+  // minute; GetComparisonView fails with kObjectNotInPrerequisiteState until it has applied it.
+  virtual Result<LogIndex> LogComparisonPoint() = 0;
+  virtual Result<std::shared_ptr<const ReadView>> GetComparisonView(LogIndex index) = 0;
+
+  // Creates an engine checkpoint (Engine::CreateCheckpoint) and exports it for FileDownload; it is
+  // deleted after the download. It holds every entry up to the point, and parts of later ones.
+  // Other nodes and tools reach this through the RPC method kExportCheckpointMethod.
+  struct ExportedCheckpoint {
+    DurablePoint point;
+    std::string manifest;
+  };
+  virtual void ExportCheckpoint(ResultCallback<ExportedCheckpoint> callback) = 0;
+
+  // Returns committed entries from `first_index`, about `size_limit_bytes` at most, and none if
+  // that entry is not committed yet. A purged index is kObjectNotInPrerequisiteState.
+  virtual void ReadCommittedEntries(LogIndex first_index, size_t size_limit_bytes,
+                                    ResultCallback<std::vector<LogEntry>> callback) = 0;
+  // For log archiving: no entry after `index` is purged until the next call. Not persistent; see
+  // CommitOptions::initial_purge_limit.
+  virtual void SetPurgeLimit(LogIndex index) = 0;
+};
+
+// The request is empty; DecodeExportedCheckpoint decodes the response.
+inline constexpr std::string_view kExportCheckpointMethod = "export_checkpoint";
+std::string EncodeExportedCheckpoint(const CommitNode::ExportedCheckpoint& checkpoint);
+Result<CommitNode::ExportedCheckpoint> DecodeExportedCheckpoint(std::string_view bytes);
+
+}  // namespace tallydb

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/executor.h"
+#include "base/file_system.h"
+#include "engine/engine.h"
+#include "replication/membership.h"
+#include "replication/transport.h"
+
+namespace tallydb {
+
+struct CommitOptions {
+  // Holds log/, engine/ and the state files; see README.md.
+  std::string data_directory;
+
+  // As in Member.
+  std::string peer_address;
+  std::string sql_address;
+  // The role that this node requests when it joins, and the peers that it asks for admission.
+  MemberRole member_role = MemberRole::kVoter;
+  std::vector<std::string> join_addresses;
+
+  uint64_t log_segment_size_bytes = uint64_t{64} << 20;
+  // A segment that the engine no longer needs is purged when it is older than `log_retention`, or
+  // when the log exceeds `log_retention_size_bytes`. Only the size limit overrides a replica that
+  // still needs the segment; that replica is then seeded.
+  Duration log_retention = std::chrono::seconds(300);
+  uint64_t log_retention_size_bytes = uint64_t{4} << 30;
+  // The purge limit until the first CommitNode::SetPurgeLimit.
+  LogIndex initial_purge_limit{UINT64_MAX};
+  // Recent entries kept in memory for replication and apply. Half of it bounds unpublished bytes.
+  size_t log_cache_size_bytes = size_t{64} << 20;
+
+  // The upper limit of threads that write to the engine in parallel.
+  size_t apply_worker_count = 16;
+  // A batch uses one more worker for each multiple of this many mutations.
+  size_t mutations_per_worker = 1024;
+  // A busy replica applies at most one batch per interval, so that batches are large.
+  Duration replica_apply_interval = std::chrono::milliseconds(10);
+  // While an earlier commit group is unpublished, a group collects records for this long.
+  Duration group_delay = std::chrono::milliseconds(1);
+
+  // Syncs each engine prepare before its log entry is written. Recovery replays the log over the
+  // engine in either case, so this adds a second sync to each commit group and no durability; turn
+  // it on only to compare with two-sync designs. See journal/commit-pipeline.md.
+  bool sync_engine_prepare = false;
+
+  // The engine is synced if engine_durable_index has not advanced by itself for this much time or
+  // this many applied log bytes. They bound the replay after a crash.
+  Duration engine_sync_interval = std::chrono::seconds(30);
+  uint64_t engine_sync_size_bytes = uint64_t{128} << 20;
+  // The period of the checks for engine syncs, purge and free space.
+  Duration maintenance_interval = std::chrono::milliseconds(500);
+
+  Duration election_timeout = std::chrono::milliseconds(1000);
+  // A primary steps down if one disk operation of the commit path takes longer.
+  Duration disk_timeout = std::chrono::seconds(5);
+  // The delay before a node that was stopped by a disk error recovers from disk.
+  Duration reopen_delay = std::chrono::seconds(1);
+  // The primary throttles writers while a majority's apply lag exceeds this.
+  Duration maximum_apply_lag = std::chrono::milliseconds(500);
+  // Commits are refused with kDiskFull while the file system has less free space.
+  uint64_t minimum_free_space_bytes = uint64_t{256} << 20;
+
+  uint64_t seed_bytes_per_second = uint64_t{200} << 20;
+  // The limit of one large transaction's encoded write set.
+  uint64_t maximum_large_write_size_bytes = uint64_t{4} << 30;
+};
+
+// Everything through which a node observes the world. The objects must outlive the node.
+struct CommitEnvironment {
+  FileSystem& file_system;
+  EngineFactory& engine_factory;
+  const Clock& clock;
+  ExecutorFactory& executor_factory;
+  Transport& transport;
+  uint64_t random_seed = 0;  // Must differ at each start of a node.
+};
+
+}  // namespace tallydb

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/ids.h"
+#include "commit/commit_service.h"
+#include "engine/engine.h"
+#include "replication/file_transfer.h"
+#include "replication/membership.h"
+#include "replication/raft_types.h"
+
+namespace tallydb {
+
+// The fate of the prepared engine transactions that the last recovery found. The in-doubt ones
+// move to the other two counts as a primary decides them.
+struct RecoveryReport {
+  uint64_t committed_count = 0;
+  uint64_t rolled_back_count = 0;
+  uint64_t in_doubt_count = 0;
+};
+
+// Counts the executions of one step and their total duration.
+struct StageTiming {
+  uint64_t count = 0;
+  Duration total_duration{};
+};
+
+// Counts from the start of the process.
+struct CommitStatistics {
+  uint64_t sequenced_record_count = 0;
+  uint64_t commit_group_count = 0;
+  uint64_t logged_bytes = 0;
+  uint64_t applied_mutation_count = 0;  // After coalescing.
+  uint64_t purged_segment_count = 0;
+  uint64_t reopen_count = 0;
+  uint64_t seed_count = 0;
+  StageTiming engine_prepare;  // Per commit group.
+  StageTiming log_write;       // Per sync.
+  StageTiming engine_commit;   // Per published batch.
+  StageTiming commit_group;    // From the end of stage 1 to publication.
+  StageTiming engine_sync;
+};
+
+struct CommitNodeStatus {
+  NodeId node_id{};
+  NodeRole role = NodeRole::kUnavailable;
+  Epoch epoch{};
+  NodeId primary_id{};  // Zero if unknown.
+  Membership membership;
+  std::vector<ReplicaStatus> replicas;  // Empty unless this node is the primary.
+
+  LogIndex first_log_index{};
+  LogIndex last_log_index{};
+  LogIndex commit_index{};
+  LogIndex applied_index{};
+  LogIndex engine_durable_index{};
+  uint64_t log_size_bytes = 0;
+  // Primary: how long ago it published the oldest entry that a majority has not applied. Replica:
+  // how long its oldest unapplied entry has been known to be committed.
+  Duration apply_lag{};
+
+  bool is_throttled = false;
+  bool is_disk_space_low = false;
+  uint64_t available_disk_bytes = 0;
+  std::string last_error;  // The error that has stopped the node; empty once it has recovered.
+  std::optional<FileDownloadProgress> seed_progress;
+
+  RecoveryReport recovery;
+  CommitStatistics statistics;
+  EngineStatistics engine_statistics;
+};
+
+}  // namespace tallydb
