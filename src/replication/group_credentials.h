@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+
+#include "base/status.h"
+
+namespace tallydb {
+
+// The secret of one replica group: a private key and its self-signed certificate, as PEM text.
+// Every node and administrator of the group holds the same one, and trusts only that certificate.
+// Store it in a file with mode 0600.
+struct GroupCredentials {
+  std::string pem_text;
+};
+
+Result<GroupCredentials> GenerateGroupCredentials();
+
+// Returns a public fingerprint of the group (16 hexadecimal digits), or kConfigFileError if
+// `credentials` is malformed.
+Result<std::string> GetGroupId(const GroupCredentials& credentials);
+
+}  // namespace tallydb

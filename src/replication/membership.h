@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/status.h"
+
+namespace tallydb {
+
+inline constexpr size_t kMaximumMemberCount = 15;
+
+enum class MemberRole : uint8_t {
+  kVoter = 1,
+  kNonVoter = 2,
+  kJoiningVoter = 3,  // A non-voter that the primary makes a voter once it has caught up.
+};
+
+struct Member {
+  NodeId id{};
+  std::string peer_address;  // "host:port", as other nodes reach it.
+  std::string sql_address;   // "host:port", as clients reach it.
+  MemberRole role = MemberRole::kVoter;
+
+  bool IsVoter() const { return role == MemberRole::kVoter; }
+  bool operator==(const Member&) const = default;
+};
+
+struct Membership {
+  std::vector<Member> members;
+
+  // Returns nullptr if `id` is not a member.
+  const Member* FindMember(NodeId id) const;
+  bool IsVoter(NodeId id) const;
+  size_t GetVoterCount() const;
+  size_t GetMajorityCount() const { return GetVoterCount() / 2 + 1; }
+
+  bool operator==(const Membership&) const = default;
+};
+
+// A membership and the index of the log entry that holds it.
+struct MembershipRecord {
+  LogIndex index{};
+  Membership membership;
+};
+
+// The payload of a membership log entry.
+std::string EncodeMembership(const Membership& membership);
+Result<Membership> DecodeMembership(std::string_view bytes);
+
+// Returns "voter", "non-voter" or "joining".
+std::string_view GetMemberRoleName(MemberRole role);
+
+}  // namespace tallydb

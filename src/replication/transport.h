@@ -1,0 +1,44 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <functional>
+#include <string>
+#include <string_view>
+
+#include "base/clock.h"
+#include "base/status.h"
+#include "replication/peer_message.h"
+
+namespace tallydb {
+
+// Runs at most once, and exactly once unless the transport is destroyed first.
+using RpcCallback = absl::AnyInvocable<void(Result<std::string>)>;
+// Passes the response or an error to `respond`, at any later time and on any thread.
+using RpcHandler = std::function<void(std::string request, RpcCallback respond)>;
+using MessageHandler = std::function<void(PeerMessage message)>;
+
+// Connects the nodes of one replica group; every sender is authenticated as a member of the group.
+// Thread-safe. No method blocks on the network or runs a handler or callback inline. Handlers and
+// callbacks run one at a time on the transport's thread and must not block; they can call Send and
+// Call.
+class Transport {
+ public:
+  virtual ~Transport() = default;
+
+  // Both setters accept nullptr, and wait for a running handler: do not call them from a handler,
+  // or while holding a mutex that a handler locks.
+  virtual void SetMessageHandler(MessageHandler handler) = 0;
+  virtual void SetRpcHandler(std::string_view method, RpcHandler handler) = 0;
+
+  // A message can be lost, delayed, reordered or duplicated, but not altered.
+  virtual void Send(OutgoingMessage message) = 0;
+
+  // Runs the handler of `method` on another node and returns its result. An unreachable node and a
+  // timeout are kConnectionFailure; the handler can have run in both cases. A method without a
+  // handler is kCannotConnectNow.
+  virtual void Call(std::string_view peer_address, std::string_view method, std::string request,
+                    Duration timeout, RpcCallback callback) = 0;
+};
+
+}  // namespace tallydb

@@ -1,0 +1,74 @@
+#include "replication/wire_format.h"
+
+#include <string>
+#include <utility>
+
+#include "replication/raft_types.h"
+
+namespace tallydb {
+
+void EncodeMember(const Member& member, wire::Member& output) {
+  output.set_id(ToInteger(member.id));
+  output.set_peer_address(member.peer_address);
+  output.set_sql_address(member.sql_address);
+  output.set_role(ToInteger(member.role));
+}
+
+Result<Member> DecodeMember(const wire::Member& member) {
+  if (member.id() == 0 || member.role() < ToInteger(MemberRole::kVoter) ||
+      member.role() > ToInteger(MemberRole::kJoiningVoter)) {
+    return MakeError(StatusCode::kDataCorrupted, "malformed member: id={}, role={}", member.id(),
+                     member.role());
+  }
+  return Member{.id = NodeId{member.id()},
+                .peer_address = member.peer_address(),
+                .sql_address = member.sql_address(),
+                .role = static_cast<MemberRole>(member.role())};
+}
+
+std::string EncodeMembership(const Membership& membership) {
+  wire::Membership message;
+  message.set_format_version(kReplicationFormatVersion);
+  for (const Member& member : membership.members) EncodeMember(member, *message.add_members());
+  return message.SerializeAsString();
+}
+
+Result<Membership> DecodeMembership(std::string_view bytes) {
+  wire::Membership message;
+  RETURN_IF_ERROR(ParseVersionedMessage(bytes, "membership", message));
+  Membership membership;
+  for (const wire::Member& encoded_member : message.members()) {
+    ASSIGN_OR_RETURN(Member member, DecodeMember(encoded_member));
+    if (membership.FindMember(member.id) != nullptr ||
+        membership.members.size() == kMaximumMemberCount) {
+      return MakeError(StatusCode::kDataCorrupted,
+                       "membership repeats node {} or exceeds {} members", member.id,
+                       kMaximumMemberCount);
+    }
+    membership.members.push_back(std::move(member));
+  }
+  return membership;
+}
+
+std::string EncodeRaftState(const RaftPersistentState& state) {
+  wire::RaftState message;
+  message.set_format_version(kReplicationFormatVersion);
+  message.set_epoch(ToInteger(state.epoch));
+  message.set_voted_for(ToInteger(state.voted_for));
+  message.set_voted_for_boot_nonce(state.voted_for_boot_nonce);
+  message.set_has_lost_entries(state.has_lost_entries);
+  message.set_has_joined(state.has_joined);
+  return message.SerializeAsString();
+}
+
+Result<RaftPersistentState> DecodeRaftState(std::string_view bytes) {
+  wire::RaftState message;
+  RETURN_IF_ERROR(ParseVersionedMessage(bytes, "Raft state", message));
+  return RaftPersistentState{.epoch = Epoch{message.epoch()},
+                             .voted_for = NodeId{message.voted_for()},
+                             .voted_for_boot_nonce = message.voted_for_boot_nonce(),
+                             .has_lost_entries = message.has_lost_entries(),
+                             .has_joined = message.has_joined()};
+}
+
+}  // namespace tallydb
