@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
-#include <span>
 #include <vector>
 
 #include "base/clock.h"
@@ -19,7 +18,7 @@ class Message;
 class RaftElection;
 class RaftPrimary;
 class RaftReplica;
-struct RaftContext;
+class RaftContext;
 
 // Elections, log replication and membership of one node, as a deterministic state machine without
 // I/O. Not thread-safe. After one or more inputs, the driver
@@ -101,14 +100,16 @@ class Raft {
 
  private:
   Status DispatchMessage(const wire::Message& message, std::vector<LogEntry> entries);
+  Status HandleJoinRequest(const wire::Message& message);
   void AdvanceTime(MonotonicTime now);
   void AdoptEpoch(Epoch epoch);
-  void UpdateRole();
+  void BecomePrimaryIfElected();
 
   const std::unique_ptr<RaftContext> context_;
   const std::unique_ptr<RaftElection> election_;
   const std::unique_ptr<RaftReplica> replica_;
   std::unique_ptr<RaftPrimary> primary_;  // Not null in kPrimary.
+  MonotonicTime grace_end_;               // No election or step-down starts before this time.
 };
 
 }  // namespace tallydb

@@ -1,0 +1,91 @@
+#include "replication/membership_change.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tallydb {
+namespace {
+
+Status MakePrimaryChangeError(NodeId primary_id) {
+  return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                   "node {} is the primary and must remain a voter", primary_id)
+      .WithHint("Promote another node first.");
+}
+
+void EraseMember(Membership& membership, NodeId id) {
+  std::erase_if(membership.members, [id](const Member& member) { return member.id == id; });
+}
+
+// True if `successor` answered at the address of `replica` long after `replica` last did.
+bool IsReplacedBy(const ReplicaProgress& replica, const Member& successor,
+                  MonotonicTime successor_response_time, Duration timeout) {
+  return successor.peer_address == replica.member.peer_address &&
+         (successor.IsVoter() || !replica.member.IsVoter()) &&
+         successor_response_time > replica.last_response_time + timeout;
+}
+
+}  // namespace
+
+Result<Membership> MakeMembershipWith(Membership membership, Member member, NodeId primary_id) {
+  if (member.id == NodeId{} || member.peer_address.empty()) {
+    return MakeError(StatusCode::kInvalidParameterValue,
+                     "a member needs a node id and a peer address: id={}, peer_address=\"{}\"",
+                     member.id, member.peer_address);
+  }
+  if (member.role != MemberRole::kNonVoter) {
+    member.role = membership.IsVoter(member.id) ? MemberRole::kVoter : MemberRole::kJoiningVoter;
+  } else if (member.id == primary_id) {
+    return MakePrimaryChangeError(primary_id);
+  }
+  const auto existing = std::ranges::find(membership.members, member.id, &Member::id);
+  if (existing != membership.members.end()) {
+    *existing = std::move(member);
+  } else if (membership.members.size() < kMaximumMemberCount) {
+    membership.members.push_back(std::move(member));
+  } else {
+    return MakeError(StatusCode::kProgramLimitExceeded, "a replica group has at most {} members",
+                     kMaximumMemberCount);
+  }
+  return membership;
+}
+
+Result<Membership> MakeMembershipWithout(Membership membership, NodeId id, NodeId primary_id) {
+  if (id == primary_id) return MakePrimaryChangeError(primary_id);
+  if (membership.FindMember(id) == nullptr) {
+    return MakeError(StatusCode::kUndefinedObject, "node {} is not a member", id);
+  }
+  EraseMember(membership, id);
+  return membership;
+}
+
+std::optional<Membership> FindAutomaticMembershipChange(const RaftContext& context,
+                                                        std::span<const ReplicaProgress> replicas,
+                                                        LogIndex recent_commit_index) {
+  const Duration timeout = context.options.election_timeout;
+  for (const ReplicaProgress& replica : replicas) {
+    if (replica.member.role == MemberRole::kJoiningVoter && replica.catch_up_index != LogIndex{} &&
+        replica.durable_position.index >= std::max(recent_commit_index, replica.catch_up_index) &&
+        context.now < replica.last_response_time + 2 * context.GetHeartbeatInterval()) {
+      Membership membership = context.log.GetMembership();
+      std::ranges::find(membership.members, replica.member.id, &Member::id)->role =
+          MemberRole::kVoter;
+      return membership;
+    }
+  }
+  const Member& primary = *context.log.GetMembership().FindMember(context.GetSelfId());
+  for (const ReplicaProgress& replica : replicas) {
+    const auto is_successor = [&](const ReplicaProgress& other) {
+      return other.boot_nonce != 0 &&
+             IsReplacedBy(replica, other.member, other.last_response_time, timeout);
+    };
+    if (IsReplacedBy(replica, primary, context.now, timeout) ||
+        std::ranges::any_of(replicas, is_successor)) {
+      Membership membership = context.log.GetMembership();
+      EraseMember(membership, replica.member.id);
+      return membership;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace tallydb
