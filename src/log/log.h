@@ -59,8 +59,7 @@ class Log {
   // Records that the last batch was synced, so that later damage to it is not taken for a torn
   // tail. Call it when idle and at shutdown; it does nothing without a new Append.
   Status ConfirmTail();
-  // Removes the entries after `last_index`, which must be at least the start index. A crash
-  // leaves a prefix of the old log that includes `last_index`.
+  // Removes the entries after `last_index`, which must be at least the start index. Atomic.
   Status TruncateAfter(LogIndex last_index);
   // Removes the closed segments whose entries are all at or below `index`.
   Status PurgeThrough(LogIndex index);
@@ -81,9 +80,9 @@ class Log {
   std::vector<SegmentSummary> ListSegments() const;
   const LogRecoveryReport& GetRecoveryReport() const;
 
-  // Returns consecutive entries from `first_index`: at least one, at most up to `last_index`, and
-  // no further one after `size_limit_bytes`. A `first_index` that is purged, truncated or not yet
-  // written is kObjectNotInPrerequisiteState; damage is kDataCorrupted.
+  // Returns consecutive entries from `first_index`: at least one, at most up to `last_index` or the
+  // end of a segment, and no further one after `size_limit_bytes`. A `first_index` that is purged,
+  // truncated or not yet written is kObjectNotInPrerequisiteState; damage is kDataCorrupted.
   Result<std::vector<LogEntry>> ReadEntries(LogIndex first_index, LogIndex last_index,
                                             size_t size_limit_bytes) const;
 

@@ -1,0 +1,332 @@
+#include "log/log.h"
+
+#include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <mutex>
+
+#include "base/checksum.h"
+#include "log/log_manifest.h"
+#include "log/log_recovery.h"
+#include "log/segment_directory.h"
+#include "log/segment_file.h"
+
+namespace tallydb {
+namespace {
+
+// A read scans at most about this many bytes before its first entry.
+constexpr uint64_t kSeekPointIntervalBytes = 64 << 10;
+
+}  // namespace
+
+class Log::Implementation {
+ public:
+  Implementation(FileSystem& file_system, LogOptions options)
+      : file_system_(file_system),
+        options_(std::move(options)),
+        directory_(file_system, options_.directory) {}
+
+  Status Recover() {
+    ASSIGN_OR_RETURN(std::optional<LogManifest> manifest,
+                     ReadLogManifest(file_system_, options_.directory));
+    if (!manifest) return CreateEmptyLog();
+    next_segment_number_ = manifest->segments.back().number + 1;
+    next_salt_seed_ = manifest->segments.back().salt;
+    if (!options_.is_read_only) {
+      // The manifest can be the result of a rename that is not durable yet.
+      RETURN_IF_ERROR(file_system_.SyncDirectory(options_.directory));
+      RETURN_IF_ERROR(directory_.ReleaseUnlistedFiles(*manifest));
+    }
+    ASSIGN_OR_RETURN(report_, RecoverSegments(file_system_, options_, directory_, *manifest));
+    manifest_ = *std::move(manifest);
+    if (!options_.is_read_only) return StartSegmentAfter(manifest_.GetLastIndex());
+    write_error_ = MakeError(StatusCode::kReadOnlySqlTransaction, "log {} is open read-only",
+                             options_.directory);
+    return MakeOkStatus();
+  }
+
+  // No retry after an error: a failed sync can mark unwritten pages clean, so a second one can
+  // succeed although the data is not on the disk.
+  Status RunWrite(absl::FunctionRef<Status()> operation) {
+    if (write_error_.IsOk()) write_error_ = operation();
+    return write_error_;
+  }
+
+  Status Append(std::span<const LogEntry> entries) {
+    if (entries.empty()) return MakeOkStatus();
+    LogPosition previous = GetLastPosition();
+    for (const LogEntry& entry : entries) {
+      CHECK(entry.GetIndex() == previous.index + 1 && entry.GetEpoch() >= previous.epoch,
+            "entry epoch={}, index={} does not follow epoch={}, index={}", entry.GetEpoch(),
+            entry.GetIndex(), previous.epoch, previous.index);
+      previous = entry.GetPosition();
+    }
+    if (writer_->GetCursor().offset + GetBatchSizeBytes(entries) > options_.segment_size_bytes) {
+      RETURN_IF_ERROR(Rotate());
+    }
+    return AppendBatch(entries);
+  }
+
+  Status ConfirmTail() { return is_tail_confirmed_ ? MakeOkStatus() : AppendBatch({}); }
+
+  Status Rotate() {
+    if (manifest_.segments.back().IsEmpty()) return MakeOkStatus();
+    return StartSegmentAfter(manifest_.GetLastIndex());
+  }
+
+  Status TruncateAfter(LogIndex last_index) {
+    CHECK(last_index >= manifest_.start.index, "last_index={}, start_index={}", last_index,
+          manifest_.start.index);
+    return last_index < manifest_.GetLastIndex() ? StartSegmentAfter(last_index) : MakeOkStatus();
+  }
+
+  Status PurgeThrough(LogIndex index) {
+    if (manifest_.segments.size() == 1 || manifest_.segments.front().last_index > index) {
+      return MakeOkStatus();
+    }
+    LogManifest manifest = manifest_;
+    manifest.RemoveSegmentsThrough(index);
+    return InstallManifest(std::move(manifest));
+  }
+
+  Status Reset(LogPosition start) { return StartSegment({.start = start}); }
+
+  LogPosition GetLastPosition() const {
+    return ReadManifest([](const LogManifest& manifest) {
+      const LogIndex last_index = manifest.GetLastIndex();
+      return LogPosition{*manifest.FindEpoch(last_index), last_index};
+    });
+  }
+
+  template <typename Function>
+  std::invoke_result_t<Function, const LogManifest&> ReadManifest(Function function) const {
+    const std::lock_guard lock(mutex_);
+    return function(manifest_);
+  }
+
+  const LogRecoveryReport& GetRecoveryReport() const { return report_; }
+
+  // Reads from one segment only, so a concurrent truncation cannot mix two histories.
+  Result<std::vector<LogEntry>> ReadEntries(LogIndex first_index, LogIndex last_index,
+                                            size_t size_limit_bytes) {
+    ASSIGN_OR_RETURN(const auto location, LocateEntry(first_index));
+    const auto& [segment, cursor] = location;
+    auto entries = ReadSegment(segment, cursor, first_index,
+                               std::min(last_index, segment.last_index), size_limit_bytes);
+    if (entries.IsOk()) return entries;
+    // A purge or a truncation can have recycled the file during the read.
+    ASSIGN_OR_RETURN(const auto current_location, LocateEntry(first_index));
+    if (current_location.first.number == segment.number) return entries;
+    return ReadEntries(first_index, last_index, size_limit_bytes);
+  }
+
+ private:
+  Status CreateEmptyLog() {
+    if (options_.is_read_only) return MakeSystemError(ENOENT, "open the log", options_.directory);
+    RETURN_IF_ERROR(CreateDurableDirectory(file_system_, options_.directory));
+    ASSIGN_OR_RETURN(const bool has_data, directory_.HasData());
+    if (has_data) {
+      return MakeError(StatusCode::kDataCorrupted, "log {} has segments but no manifest",
+                       options_.directory);
+    }
+    return Reset({});
+  }
+
+  Status AppendBatch(std::span<const LogEntry> entries) {
+    RETURN_IF_ERROR(writer_->AppendBatch(entries));
+    is_tail_confirmed_ = entries.empty();
+    const std::lock_guard lock(mutex_);
+    for (const LogEntry& entry : entries) manifest_.AddEntry(entry.GetPosition(), entry.GetTime());
+    manifest_.segments.back().size_bytes = writer_->GetCursor().offset;
+    AddSeekPoint(manifest_.segments.back().number, writer_->GetCursor());
+    return MakeOkStatus();
+  }
+
+  Status StartSegmentAfter(LogIndex last_index) {
+    LogManifest manifest = manifest_;
+    manifest.RemoveEntriesAfter(last_index);
+    return StartSegment(std::move(manifest));
+  }
+
+  // Installs `manifest` with a new empty segment at its end. No byte of a segment is ever written
+  // with two different batches, so discarded entries cannot reappear.
+  Status StartSegment(LogManifest manifest) {
+    if (writer_) next_salt_seed_ = writer_->GetCursor().chain_checksum;
+    Segment segment{.number = next_segment_number_++,
+                    .first_index = manifest.GetLastIndex() + 1,
+                    .last_index = manifest.GetLastIndex()};
+    segment.salt = ComputeChecksum(std::to_string(segment.number), next_salt_seed_);
+    RETURN_IF_ERROR(directory_.CreateFile(segment.number));
+    ASSIGN_OR_RETURN(
+        writer_, SegmentWriter::Open(file_system_, directory_.GetPath(segment.number), segment.salt,
+                                     GetSegmentStart(segment), options_.segment_size_bytes));
+    is_tail_confirmed_ = true;
+    manifest.segments.push_back(segment);
+    return InstallManifest(std::move(manifest));
+  }
+
+  Status InstallManifest(LogManifest manifest) {
+    RETURN_IF_ERROR(WriteLogManifest(file_system_, options_.directory, manifest));
+    {
+      const std::lock_guard lock(mutex_);
+      manifest_ = std::move(manifest);
+      seek_points_.erase(seek_points_.begin(),
+                         seek_points_.lower_bound({manifest_.segments.front().number, LogIndex{}}));
+    }
+    return directory_.ReleaseUnlistedFiles(manifest_);
+  }
+
+  // Requires mutex_. Returns the last seek point of the segment at or before `index`, or nullptr.
+  const BatchCursor* FindSeekPoint(uint64_t segment_number, LogIndex index) const {
+    auto point = seek_points_.upper_bound({segment_number, index});
+    if (point == seek_points_.begin() || (--point)->first.first != segment_number) return nullptr;
+    return &point->second;
+  }
+
+  // Requires mutex_.
+  void AddSeekPoint(uint64_t segment_number, const BatchCursor& cursor) {
+    const BatchCursor* previous = FindSeekPoint(segment_number, cursor.next_index);
+    if (cursor.offset >= (previous ? previous->offset : 0) + kSeekPointIntervalBytes) {
+      seek_points_[{segment_number, cursor.next_index}] = cursor;
+    }
+  }
+
+  Result<std::pair<Segment, BatchCursor>> LocateEntry(LogIndex index) const {
+    const std::lock_guard lock(mutex_);
+    const Segment* segment = manifest_.FindSegment(index);
+    if (segment == nullptr) {
+      return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                       "log index {} is {}: the log holds the indexes after {} up to {}", index,
+                       index <= manifest_.start.index ? "purged" : "not written",
+                       manifest_.start.index, manifest_.GetLastIndex());
+    }
+    const BatchCursor* point = FindSeekPoint(segment->number, index);
+    return std::pair(*segment, point ? *point : GetSegmentStart(*segment));
+  }
+
+  Result<std::vector<LogEntry>> ReadSegment(const Segment& segment, BatchCursor cursor,
+                                            LogIndex first_index, LogIndex last_index,
+                                            size_t size_limit_bytes) {
+    CHECK(first_index <= last_index, "first_index={}, last_index={}", first_index, last_index);
+    const std::string path = directory_.GetPath(segment.number);
+    Result<SegmentReader> reader = SegmentReader::Open(file_system_, path, segment.salt, cursor);
+    if (reader.GetStatus().GetCode() == StatusCode::kUndefinedFile) {
+      return MakeError(StatusCode::kDataCorrupted, "log segment {} is missing", path);
+    }
+    RETURN_IF_ERROR(reader.GetStatus());
+    std::vector<LogEntry> entries;
+    std::vector<LogEntry> batch;
+    for (size_t size_bytes = 0;;) {
+      ASSIGN_OR_RETURN(const BatchState state, reader->ReadBatch(batch));
+      if (state != BatchState::kValid) {
+        return MakeError(StatusCode::kDataCorrupted,
+                         "log segment {} is damaged: offset={}, index={}", path,
+                         reader->GetCursor().offset, reader->GetCursor().next_index);
+      }
+      {
+        const std::lock_guard lock(mutex_);
+        AddSeekPoint(segment.number, reader->GetCursor());
+      }
+      for (LogEntry& entry : batch) {
+        const LogIndex index = entry.GetIndex();
+        if (index < first_index) continue;
+        size_bytes += entry.GetEncoded().size();
+        entries.push_back(std::move(entry));
+        if (index == last_index || size_bytes >= size_limit_bytes) return entries;
+      }
+    }
+  }
+
+  FileSystem& file_system_;
+  const LogOptions options_;
+  LogRecoveryReport report_;
+
+  // Used by the writing methods only.
+  SegmentDirectory directory_;
+  std::unique_ptr<SegmentWriter> writer_;
+  uint64_t next_segment_number_ = 1;
+  uint64_t next_salt_seed_ = 0;
+  bool is_tail_confirmed_ = true;
+  Status write_error_;
+
+  mutable std::mutex mutex_;
+  LogManifest manifest_;  // Only the writing methods change it, so they read it without mutex_.
+  // (segment number, next index) -> cursor. Reads fill in the segments that Open did not write.
+  absl::btree_map<std::pair<uint64_t, LogIndex>, BatchCursor> seek_points_;
+};
+
+Result<std::unique_ptr<Log>> Log::Open(FileSystem& file_system, LogOptions options) {
+  auto implementation = std::make_unique<Implementation>(file_system, std::move(options));
+  RETURN_IF_ERROR(implementation->Recover());
+  return std::unique_ptr<Log>(new Log(std::move(implementation)));
+}
+
+Log::Log(std::unique_ptr<Implementation> implementation)
+    : implementation_(std::move(implementation)) {}
+
+Log::~Log() = default;
+
+Status Log::Append(std::span<const LogEntry> entries) {
+  return implementation_->RunWrite([&] { return implementation_->Append(entries); });
+}
+
+Status Log::ConfirmTail() {
+  return implementation_->RunWrite([&] { return implementation_->ConfirmTail(); });
+}
+
+Status Log::TruncateAfter(LogIndex last_index) {
+  return implementation_->RunWrite([&] { return implementation_->TruncateAfter(last_index); });
+}
+
+Status Log::PurgeThrough(LogIndex index) {
+  return implementation_->RunWrite([&] { return implementation_->PurgeThrough(index); });
+}
+
+Status Log::Rotate() {
+  return implementation_->RunWrite([&] { return implementation_->Rotate(); });
+}
+
+Status Log::Reset(LogPosition start) {
+  return implementation_->RunWrite([&] { return implementation_->Reset(start); });
+}
+
+LogPosition Log::GetStartPosition() const {
+  return implementation_->ReadManifest([](const LogManifest& manifest) { return manifest.start; });
+}
+
+LogPosition Log::GetLastPosition() const { return implementation_->GetLastPosition(); }
+
+std::optional<Epoch> Log::FindEpoch(LogIndex index) const {
+  return implementation_->ReadManifest(
+      [index](const LogManifest& manifest) { return manifest.FindEpoch(index); });
+}
+
+std::vector<LogPosition> Log::ListEpochStarts() const {
+  return implementation_->ReadManifest(
+      [](const LogManifest& manifest) { return manifest.epoch_starts; });
+}
+
+std::vector<SegmentSummary> Log::ListSegments() const {
+  return implementation_->ReadManifest([](const LogManifest& manifest) {
+    std::vector<SegmentSummary> summaries;
+    summaries.reserve(manifest.segments.size());
+    for (const Segment& segment : manifest.segments) {
+      summaries.push_back(
+          {segment.first_index, segment.last_index, segment.last_entry_time, segment.size_bytes});
+    }
+    return summaries;
+  });
+}
+
+const LogRecoveryReport& Log::GetRecoveryReport() const {
+  return implementation_->GetRecoveryReport();
+}
+
+Result<std::vector<LogEntry>> Log::ReadEntries(LogIndex first_index, LogIndex last_index,
+                                               size_t size_limit_bytes) const {
+  return implementation_->ReadEntries(first_index, last_index, size_limit_bytes);
+}
+
+}  // namespace tallydb

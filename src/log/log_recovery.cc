@@ -1,0 +1,94 @@
+#include "log/log_recovery.h"
+
+#include "log/segment_file.h"
+
+namespace tallydb {
+namespace {
+
+struct SegmentScan {
+  BatchCursor end;  // After the last valid batch.
+  BatchCursor last_batch_start;
+  std::vector<LogEntry> last_batch_entries;
+  bool has_torn_tail = false;
+  bool has_later_batch = false;
+};
+
+// With `open_manifest`, scans to the first invalid batch and adds new entries to that manifest.
+// Without it, scans to segment.last_index.
+Result<SegmentScan> ScanSegment(FileSystem& file_system, const std::string& path,
+                                const Segment& segment, LogManifest* open_manifest) {
+  SegmentScan scan{.end = GetSegmentStart(segment)};
+  ASSIGN_OR_RETURN(SegmentReader reader,
+                   SegmentReader::Open(file_system, path, segment.salt, scan.end));
+  std::vector<LogEntry> entries;
+  while (open_manifest != nullptr || scan.end.next_index <= segment.last_index) {
+    ASSIGN_OR_RETURN(const BatchState state, reader.ReadBatch(entries));
+    if (state != BatchState::kValid) {
+      if (scan.has_later_batch) break;
+      // A later header proves that this batch was synced. Read it once more, because a running
+      // writer can have completed it in the meantime.
+      ASSIGN_OR_RETURN(scan.has_later_batch, reader.HasLaterBatch());
+      if (scan.has_later_batch) continue;
+      scan.has_torn_tail = state == BatchState::kInvalidBody;
+      break;
+    }
+    scan.has_later_batch = false;
+    scan.last_batch_start = std::exchange(scan.end, reader.GetCursor());
+    scan.last_batch_entries.swap(entries);
+    if (open_manifest == nullptr) continue;
+    for (const LogEntry& entry : scan.last_batch_entries) {
+      if (entry.GetIndex() <= segment.last_index) continue;
+      open_manifest->AddEntry(entry.GetPosition(), entry.GetTime());
+    }
+  }
+  return scan;
+}
+
+// After a process crash or a failed sync, the last batch can be in the page cache only, even marked
+// clean. Writing the same bytes again makes it durable, and cannot damage it if it already was.
+Status RewriteLastBatch(FileSystem& file_system, const std::string& path, const Segment& segment,
+                        const SegmentScan& scan) {
+  if (scan.last_batch_entries.empty()) return MakeOkStatus();
+  ASSIGN_OR_RETURN(const auto writer,
+                   SegmentWriter::Open(file_system, path, segment.salt, scan.last_batch_start,
+                                       /*preallocation_limit_bytes=*/0));
+  return writer->AppendBatch(scan.last_batch_entries);
+}
+
+}  // namespace
+
+Result<LogRecoveryReport> RecoverSegments(FileSystem& file_system, const LogOptions& options,
+                                          const SegmentDirectory& directory,
+                                          LogManifest& manifest) {
+  LogRecoveryReport report;
+  const size_t segment_count = manifest.segments.size();
+  for (size_t segment_index = options.discards_damaged_suffix ? 0 : segment_count - 1;
+       segment_index < segment_count; ++segment_index) {
+    const Segment segment = manifest.segments[segment_index];
+    const bool is_open = segment_index + 1 == segment_count;
+    const std::string path = directory.GetPath(segment.number);
+    Result<SegmentScan> scan =
+        ScanSegment(file_system, path, segment, is_open ? &manifest : nullptr);
+    const bool is_missing = scan.GetStatus().GetCode() == StatusCode::kUndefinedFile;
+    if (is_missing) scan = SegmentScan{.end = GetSegmentStart(segment)};
+    RETURN_IF_ERROR(scan.GetStatus());
+
+    if (is_missing || scan->has_later_batch || scan->end.next_index <= segment.last_index) {
+      report.damage =
+          MakeError(StatusCode::kDataCorrupted, "log segment {} is {}: offset={}, index={}", path,
+                    is_missing ? "missing" : "damaged inside its synced part", scan->end.offset,
+                    scan->end.next_index);
+      if (!options.discards_damaged_suffix) return report.damage;
+      manifest.segments[segment_index].size_bytes = scan->end.offset;
+      manifest.RemoveEntriesAfter(scan->end.next_index - 1);
+      return report;
+    }
+    if (!is_open) continue;
+    manifest.segments.back().size_bytes = scan->end.offset;
+    report.has_torn_tail = scan->has_torn_tail;
+    if (!options.is_read_only) RETURN_IF_ERROR(RewriteLastBatch(file_system, path, segment, *scan));
+  }
+  return report;
+}
+
+}  // namespace tallydb

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "base/file_system.h"
+#include "log/log.h"
+#include "log/log_manifest.h"
+#include "log/segment_directory.h"
+
+namespace tallydb {
+
+// Scans the last segment, or all of them with options.discards_damaged_suffix, and makes `manifest`
+// describe exactly the valid entries. Unless options.is_read_only, those entries are durable on
+// return. Does not write the manifest.
+Result<LogRecoveryReport> RecoverSegments(FileSystem& file_system, const LogOptions& options,
+                                          const SegmentDirectory& directory, LogManifest& manifest);
+
+}  // namespace tallydb

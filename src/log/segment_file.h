@@ -1,0 +1,93 @@
+#pragma once
+
+// A segment file is a sequence of sector-aligned batches. Each batch is synced before the next one
+// is written, so a valid batch header proves that every earlier batch was durable.
+
+#include <cstdint>
+#include <cstdlib>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/file_system.h"
+#include "log/log_entry.h"
+#include "log/log_manifest.h"
+
+namespace tallydb {
+
+// The boundary before a batch.
+struct BatchCursor {
+  uint64_t offset = 0;
+  LogIndex next_index{};
+  uint64_t chain_checksum = 0;  // Covers every earlier entry of the segment.
+};
+
+inline BatchCursor GetSegmentStart(const Segment& segment) {
+  return {.offset = 0, .next_index = segment.first_index, .chain_checksum = segment.salt};
+}
+
+// Includes the header and the padding.
+uint64_t GetBatchSizeBytes(std::span<const LogEntry> entries);
+
+// Writes the batches of one segment. Not thread-safe.
+class SegmentWriter {
+ public:
+  // The next batch goes to `cursor`. The file is extended with zeros ahead of the batches, up to
+  // `preallocation_limit_bytes`, because a sync is cheaper if the file's size has not changed.
+  static Result<std::unique_ptr<SegmentWriter>> Open(FileSystem& file_system,
+                                                     const std::string& path, uint64_t salt,
+                                                     BatchCursor cursor,
+                                                     uint64_t preallocation_limit_bytes);
+
+  // Writes and syncs one batch, which can be empty.
+  Status AppendBatch(std::span<const LogEntry> entries);
+  const BatchCursor& GetCursor() const { return cursor_; }
+
+ private:
+  struct BufferDeleter {
+    void operator()(char* buffer) const { std::free(buffer); }
+  };
+
+  uint64_t ComputeWriteSizeBytes(uint64_t batch_size_bytes) const;
+  char* ReserveBuffer(uint64_t size_bytes);
+
+  std::unique_ptr<File> file_;
+  uint64_t salt_ = 0;
+  BatchCursor cursor_;
+  uint64_t file_size_bytes_ = 0;
+  uint64_t preallocation_limit_bytes_ = 0;
+  std::unique_ptr<char, BufferDeleter> buffer_;
+  uint64_t buffer_size_bytes_ = 0;
+};
+
+enum class BatchState : uint8_t {
+  kValid,
+  kInvalidHeader,  // Also the state of the bytes after the last batch.
+  kInvalidBody,
+};
+
+// Reads the batches of one segment in order. Not thread-safe.
+class SegmentReader {
+ public:
+  static Result<SegmentReader> Open(FileSystem& file_system, const std::string& path, uint64_t salt,
+                                    BatchCursor cursor);
+
+  // If the batch at the cursor is valid, replaces `entries` with its entries and advances.
+  Result<BatchState> ReadBatch(std::vector<LogEntry>& entries);
+  // Returns whether a valid batch header follows the batch at the cursor.
+  Result<bool> HasLaterBatch();
+  const BatchCursor& GetCursor() const { return cursor_; }
+
+ private:
+  // Returns a view into window_, which is short only at the end of the file.
+  Result<std::string_view> ReadBytes(uint64_t offset, uint64_t size_bytes);
+
+  std::unique_ptr<File> file_;
+  uint64_t salt_ = 0;
+  BatchCursor cursor_;
+  std::shared_ptr<const std::string> window_;
+  uint64_t window_offset_ = 0;
+};
+
+}  // namespace tallydb
