@@ -1,0 +1,85 @@
+#include "sql/catalog/catalog_codec.h"
+
+#include <nlohmann/json.hpp>
+
+#include "engine/keyspace.h"
+
+// An optional is an array of zero or one elements.
+template <typename T>
+struct nlohmann::adl_serializer<std::optional<T>> {
+  static void to_json(json& output, const std::optional<T>& value) {
+    output = json::array();
+    if (value) output.push_back(*value);
+  }
+  static void from_json(const json& input, std::optional<T>& value) {
+    value = input.empty() ? std::nullopt : std::optional(input.at(0).get<T>());
+  }
+};
+
+namespace tallydb::sql {
+
+// The field names are part of the stored format. A missing field takes its default value.
+#define DEFINE_STORED_FIELDS NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT
+DEFINE_STORED_FIELDS(Type, id, modifier)
+DEFINE_STORED_FIELDS(AccessControl, owner_id, grants)
+DEFINE_STORED_FIELDS(Column, name, type, is_not_null, is_dropped, default_expression, identity,
+                     missing_value_row)
+DEFINE_STORED_FIELDS(IndexColumn, column_index, is_descending, is_nulls_first)
+DEFINE_STORED_FIELDS(Index, id, name, keyspace, columns, is_unique, constraint_id, predicate,
+                     is_valid)
+DEFINE_STORED_FIELDS(CheckConstraint, id, name, expression, is_validated)
+DEFINE_STORED_FIELDS(ForeignKey, id, name, column_indexes, parent_column_indexes, parent_table_id,
+                     parent_index_id, on_update, on_delete, is_validated)
+DEFINE_STORED_FIELDS(Table, id, name, keyspace, columns, primary_key, indexes, checks, foreign_keys,
+                     access)
+DEFINE_STORED_FIELDS(Sequence, id, name, type, counter_id, first_value, start_value, increment,
+                     minimum_value, maximum_value, cache_size, is_cyclic, owner_table_id,
+                     owner_column_index, access)
+DEFINE_STORED_FIELDS(Role, id, name, is_superuser, can_login, password_verifier, granted_role_ids)
+DEFINE_STORED_FIELDS(DatabaseDefinition, name, schema_access)
+
+namespace {
+
+constexpr uint8_t kFormatVersion = 1;
+
+template <size_t kIndex = 0>
+Result<CatalogObject> ConvertToObject(size_t variant_index, const nlohmann::json& fields) {
+  if constexpr (kIndex == std::variant_size_v<CatalogObject>) {
+    return MakeError(StatusCode::kDataCorrupted, "catalog row has unknown kind {}", variant_index);
+  } else {
+    if (variant_index != kIndex) return ConvertToObject<kIndex + 1>(variant_index, fields);
+    return fields.get<std::variant_alternative_t<kIndex, CatalogObject>>();
+  }
+}
+
+}  // namespace
+
+std::string MakeCatalogKey(ObjectId id) {
+  std::string key = MakeKey(kCatalogKeyspace);
+  AppendBigEndian(key, id);
+  return key;
+}
+
+std::string EncodeCatalogObject(const CatalogObject& object) {
+  std::string bytes = {kFormatVersion, static_cast<char>(object.index())};
+  std::visit([&](const auto& fields) { nlohmann::json::to_cbor(fields, bytes); }, object);
+  return bytes;
+}
+
+Result<CatalogObject> DecodeCatalogObject(std::string_view bytes) {
+  ByteReader reader(bytes);
+  const auto version = reader.ReadBigEndian<uint8_t>();
+  const auto variant_index = reader.ReadBigEndian<uint8_t>();
+  if (version != kFormatVersion) {
+    return MakeError(StatusCode::kFeatureNotSupported,
+                     "catalog row has format version {}; this server reads version {}", version,
+                     kFormatVersion);
+  }
+  try {
+    return ConvertToObject(variant_index, nlohmann::json::from_cbor(reader.GetRemaining()));
+  } catch (const nlohmann::json::exception& error) {
+    return MakeError(StatusCode::kDataCorrupted, "catalog row is malformed: {}", error.what());
+  }
+}
+
+}  // namespace tallydb::sql
