@@ -110,7 +110,7 @@ bool Catalog::IsSuperuser(ObjectId role_id) const {
 }
 
 bool Catalog::HasPrivilegesOfRole(ObjectId role_id, ObjectId other_role_id) const {
-  if (IsSuperuser(role_id)) return true;
+  if (role_id == other_role_id || IsSuperuser(role_id)) return true;
   absl::flat_hash_set<ObjectId> visited_ids;
   std::vector<ObjectId> pending_ids = {role_id};
   while (!pending_ids.empty()) {

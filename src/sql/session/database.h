@@ -1,7 +1,6 @@
 #pragma once
 
-#include <chrono>
-#include <cstddef>
+#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -11,6 +10,7 @@
 #include "base/status.h"
 #include "sql/session/client_connection.h"
 #include "sql/session/session.h"
+#include "sql/system/system_state.h"
 
 namespace tallydb {
 class TransactionManager;
@@ -23,6 +23,8 @@ using SettingList = std::vector<std::pair<std::string, std::string>>;
 struct DatabaseOptions {
   // Defaults of session settings, such as {"lock_timeout", "10s"}.
   SettingList default_settings;
+  // Supplies the rows of the replication view. Can be empty.
+  std::function<std::vector<SystemState::GroupMember>()> list_group_members;
 };
 
 struct SessionOptions {
@@ -30,6 +32,9 @@ struct SessionOptions {
   SettingList startup_parameters;
   std::string client_address;
   int client_port = 0;
+  // Makes the caller close the connection with kAdminShutdown, for pg_terminate_backend. Runs on any
+  // thread while the session exists, and must not block. Can be empty.
+  std::function<void()> terminate;
 };
 
 // The SQL state that the sessions of one node share: catalog and plan caches, sequence ranges and

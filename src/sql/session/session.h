@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/any_invocable.h>
+
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -58,6 +60,10 @@ class Session {
   // returns at once if no reply depends on such state. After an error the outcome is unknown:
   // discard all buffered output and close the connection, after sending at most that error.
   virtual Status WaitForReplyBarrier() = 0;
+  // The same wait without a fiber. The callback runs on the calling event loop, never inline; until
+  // then the session must be neither used nor destroyed.
+  virtual bool IsReplyBarrierPassed() = 0;
+  virtual void NotifyAtReplyBarrier(absl::AnyInvocable<void(Status)> callback) = 0;
 
   // If no message arrives within this time after ReadyForQuery, send MakeIdleTimeoutError as FATAL
   // and close the connection. Zero is unlimited.
