@@ -1,0 +1,1 @@
+tallydb_add_component(bench DEPENDS tallydb_client nlohmann_json::nlohmann_json)

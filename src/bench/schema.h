@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "client/connection.h"
+
+namespace tallydb::bench {
+
+inline constexpr int64_t kInitialBalance = 1'000'000'000;
+
+// A pair of account and ledger tables. Accounts 1 to merchant_count are merchants; the others are
+// wallets. The benchmark represents every key and amount as an integer.
+struct Schema {
+  std::string_view table_prefix;
+  std::string_view key_type;
+  std::string_view amount_type;
+  std::string (*format_key)(int64_t key);
+  std::string (*format_amount)(int64_t amount);
+
+  // Replaces {accounts}, {transfers}, {key} and {amount} in `sql` by table and type names.
+  std::string ExpandSql(std::string_view sql) const;
+};
+
+extern const Schema kWalletSchema;  // That of workloads/schema.sql.
+extern const Schema kTypedSchema;   // With uuid keys and numeric amounts in cents.
+
+// The inverse of Schema::format_amount for both schemas. NULL, the sum of no rows, is 0.
+Result<int64_t> ParseAmount(const std::optional<std::string>& text);
+
+Status DropTables(client::Connection& connection, const Schema& schema);
+Status CreateTables(client::Connection& connection, const Schema& schema);
+
+// Inserts the accounts [first_id, last_id] in one transaction.
+Status LoadAccounts(client::Connection& connection, const Schema& schema, int64_t first_id,
+                    int64_t last_id);
+
+}  // namespace tallydb::bench

@@ -1,0 +1,1 @@
+tallydb_add_component(client DEPENDS tallydb_base)

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <initializer_list>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "client/connection_options.h"
+#include "client/socket.h"
+
+namespace tallydb::client {
+
+using Row = std::vector<std::optional<std::string>>;  // Text format; nullopt is NULL.
+
+// A PostgreSQL protocol 3.0 connection with text parameters and results. It suspends or blocks as
+// Socket does. A server error keeps its SQLSTATE; a network error or timeout is
+// kConnectionFailure. Not thread-safe.
+class Connection {
+ public:
+  // `options` must outlive the connection.
+  Connection(HostAndPort endpoint, const ConnectionOptions& options);
+
+  // Connects and authenticates. Call it once, before any other method.
+  Status Open();
+  // False before Open, and after a network error, a timeout or a FATAL error.
+  bool IsOpen() const { return is_open_; }
+  bool IsInTransactionBlock() const { return is_in_transaction_block_; }
+  void SetResponseTimeout(Duration timeout) { socket_.SetTimeout(timeout); }
+  void Interrupt() { socket_.Interrupt(); }
+
+  // Runs `sql` with the simple protocol.
+  Status RunQuery(std::string_view sql);
+  // Runs `sql`, which must return a row, and returns the first row.
+  Result<Row> QueryRow(std::string_view sql);
+  // Runs a COPY FROM STDIN statement. `append_data` appends the next part of the data to its
+  // argument; the data ends when it appends nothing.
+  Status RunCopy(std::string_view sql, absl::FunctionRef<void(std::string&)> append_data);
+
+  // The extended protocol: Sync sends the queued messages in one write, and returns the first
+  // error.
+  void QueuePrepare(std::string_view name, std::string_view sql);
+  void QueueExecute(std::string_view name, std::initializer_list<std::string_view> parameters = {});
+  Status Sync();
+
+  // The rows and the last command tag of the latest round trip.
+  const std::vector<Row>& GetRows() const { return rows_; }
+  std::string_view GetCommandTag() const { return command_tag_; }
+
+ private:
+  struct Message {
+    char type;
+    std::string_view body;  // Valid until the next ReadMessage.
+  };
+
+  Status NegotiateTls();
+  Status Authenticate();
+  // Returns the data of the next authentication request, which must have `expected_code`.
+  Result<std::string_view> ReadAuthenticationRequest(uint32_t expected_code);
+  void BeginMessage(char type);
+  void EndMessage();
+  void QueueMessage(char type, std::string_view body);
+  Status Flush();
+  Result<Message> ReadMessage();
+  // Reads until ReadyForQuery or CopyInResponse.
+  Status ReadResults();
+  Status CloseWithError(Status error);
+
+  const ConnectionOptions& options_;
+  Socket socket_;
+  bool is_open_ = false;
+  bool is_in_transaction_block_ = false;
+  std::string output_;
+  size_t length_offset_ = 0;  // Of the message being written to `output_`.
+  std::vector<char> input_;   // The unread bytes are [input_begin_, input_end_).
+  size_t input_begin_ = 0;
+  size_t input_end_ = 0;
+  std::vector<Row> rows_;
+  std::string command_tag_;
+};
+
+}  // namespace tallydb::client

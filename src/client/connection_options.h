@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/socket.h"
+#include "base/status.h"
+
+namespace tallydb::client {
+
+// The values of libpq's `sslmode`.
+enum class TlsMode { kDisable, kPrefer, kRequire, kVerifyCa, kVerifyFull };
+
+struct ConnectionOptions {
+  std::string user;
+  std::string password;
+  std::string database;
+  TlsMode tls_mode = TlsMode::kPrefer;
+  std::string root_certificate_path;  // Used by kVerifyCa and kVerifyFull.
+  // Limits each wait for the server. The connection is unusable after a timeout.
+  Duration response_timeout = std::chrono::seconds(60);
+};
+
+// Parses comma-separated lists as in PGHOST and PGPORT. A single port applies to every host.
+Result<std::vector<HostAndPort>> ParseEndpoints(std::string_view hosts, std::string_view ports);
+
+Result<TlsMode> ParseTlsMode(std::string_view text);
+
+}  // namespace tallydb::client

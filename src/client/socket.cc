@@ -1,0 +1,132 @@
+#include "client/socket.h"
+
+#include <openssl/ssl.h>
+#include <poll.h>
+#include <sys/epoll.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <map>
+#include <mutex>
+
+namespace tallydb::client {
+namespace {
+
+static_assert(POLLIN == EPOLLIN && POLLOUT == EPOLLOUT);
+constexpr uint32_t kClosedEvents = EPOLLERR | EPOLLHUP | EPOLLRDHUP;
+
+// Returns the process-wide context that trusts `root_certificate_path`, or nullptr if the file is
+// unreadable. With an empty path the context does not verify the server.
+SSL_CTX* GetTlsContext(const std::string& root_certificate_path) {
+  static std::mutex mutex;
+  static auto& contexts = *new std::map<std::string, SSL_CTX*>;
+  const std::lock_guard lock(mutex);
+  SSL_CTX*& context = contexts[root_certificate_path];
+  if (context != nullptr) return context;
+  context = SSL_CTX_new(TLS_client_method());
+  if (root_certificate_path.empty()) return context;
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
+  if (SSL_CTX_load_verify_file(context, root_certificate_path.c_str()) != 1) {
+    SSL_CTX_free(std::exchange(context, nullptr));
+  }
+  return context;
+}
+
+}  // namespace
+
+Status Socket::MakeFailure(std::string_view cause) const {
+  return MakeError(StatusCode::kConnectionFailure, "connection to {} failed: {}",
+                   endpoint_.ToString(), cause);
+}
+
+Status Socket::AddEndpoint(const Status& status) const {
+  return status.IsOk() ? MakeOkStatus() : MakeFailure(status.GetMessage());
+}
+
+Socket::~Socket() {
+  if (loop_ != nullptr) loop_->Unwatch(stream_->GetDescriptor(), *this);
+}
+
+Status Socket::Connect() {
+  const Result<SocketAddress> address = ResolveAddress(endpoint_.ToString());
+  RETURN_IF_ERROR(AddEndpoint(address.GetStatus()));
+  Result<UniqueDescriptor> descriptor = StartConnect(*address);
+  RETURN_IF_ERROR(AddEndpoint(descriptor.GetStatus()));
+  stream_.emplace(*std::move(descriptor));
+  if (IsInFiber()) {
+    RETURN_IF_ERROR(AddEndpoint(EventLoop::GetCurrent()->Watch(
+        stream_->GetDescriptor(), EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, *this)));
+    loop_ = EventLoop::GetCurrent();
+  }
+  RETURN_IF_ERROR(WaitForEvent(POLLOUT));
+  return AddEndpoint(GetConnectStatus(stream_->GetDescriptor()));
+}
+
+Status Socket::StartTls(const ConnectionOptions& options) {
+  const bool verifies_server = options.tls_mode >= TlsMode::kVerifyCa;
+  if (verifies_server && options.root_certificate_path.empty()) {
+    return MakeFailure("sslmode verify-ca and verify-full require a root certificate");
+  }
+  SSL_CTX* context = GetTlsContext(verifies_server ? options.root_certificate_path : "");
+  if (context == nullptr) {
+    return MakeFailure("cannot read root certificate " + options.root_certificate_path);
+  }
+  RETURN_IF_ERROR(AddEndpoint(stream_->StartTls(*context, TlsRole::kClient)));
+  if (options.tls_mode == TlsMode::kVerifyFull) {
+    SSL_set1_host(stream_->GetTlsSession(), endpoint_.host.c_str());
+  }
+  while (true) {
+    const Result<bool> is_complete = stream_->ContinueHandshake();
+    if (!is_complete.IsOk() || *is_complete) return AddEndpoint(is_complete.GetStatus());
+    RETURN_IF_ERROR(WaitForEvent(SSL_want_write(stream_->GetTlsSession()) ? POLLOUT : POLLIN));
+  }
+}
+
+Status Socket::SendBytes(std::string_view bytes) {
+  while (!bytes.empty()) {
+    const Result<size_t> size = stream_->Write(bytes);
+    RETURN_IF_ERROR(AddEndpoint(size.GetStatus()));
+    bytes.remove_prefix(*size);
+    if (!bytes.empty()) RETURN_IF_ERROR(WaitForEvent(POLLOUT));
+  }
+  return MakeOkStatus();
+}
+
+Result<size_t> Socket::ReceiveBytes(std::span<char> buffer) {
+  while (true) {
+    if (is_drained_) RETURN_IF_ERROR(WaitForEvent(POLLIN));
+    const Result<size_t> size = stream_->Read(buffer);
+    RETURN_IF_ERROR(AddEndpoint(size.GetStatus()));
+    is_drained_ = *size < buffer.size();
+    if (*size > 0) return *size;
+  }
+}
+
+void Socket::Interrupt() {
+  if (stream_) shutdown(stream_->GetDescriptor(), SHUT_RDWR);
+}
+
+void Socket::HandleIoEvents(uint32_t epoll_events) {
+  pending_events_ |= epoll_events;
+  waiter_.Signal();
+}
+
+Status Socket::WaitForEvent(short poll_event) {
+  using std::chrono::milliseconds;
+  const milliseconds timeout_ms = std::chrono::ceil<milliseconds>(timeout_);
+  bool is_ready = true;
+  if (loop_ == nullptr) {
+    pollfd request{.fd = stream_->GetDescriptor(), .events = poll_event};
+    is_ready = TEMP_FAILURE_RETRY(poll(&request, 1, static_cast<int>(timeout_ms.count()))) > 0;
+  } else {
+    const MonotonicTime deadline = GetSystemMonotonicTime() + timeout_;
+    while (is_ready && (pending_events_ & (poll_event | kClosedEvents)) == 0) {
+      is_ready = waiter_.Wait(deadline);
+    }
+    pending_events_ &= ~static_cast<uint32_t>(poll_event);
+  }
+  if (is_ready) return MakeOkStatus();
+  return MakeFailure(fmt::format("no response within {} ms", timeout_ms.count()));
+}
+
+}  // namespace tallydb::client

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/event_loop.h"
+#include "base/fiber.h"
+#include "base/socket_stream.h"
+#include "client/connection_options.h"
+
+namespace tallydb::client {
+
+// A TCP connection with optional TLS. A call that has to wait suspends the calling fiber or,
+// outside a fiber, blocks the thread. Every error has the code kConnectionFailure. Not
+// thread-safe.
+class Socket final : private IoHandler {
+ public:
+  Socket(HostAndPort endpoint, Duration timeout)
+      : endpoint_(std::move(endpoint)), timeout_(timeout) {}
+  Socket(const Socket&) = delete;
+  Socket& operator=(const Socket&) = delete;
+  ~Socket() override;
+
+  void SetTimeout(Duration timeout) { timeout_ = timeout; }
+
+  Status Connect();
+  Status StartTls(const ConnectionOptions& options);
+  Status SendBytes(std::string_view bytes);
+  // Returns the number of bytes stored in `buffer`, at least one.
+  Result<size_t> ReceiveBytes(std::span<char> buffer);
+  // Fails the current and all later calls. Another fiber of the same loop can call this.
+  void Interrupt();
+
+  Status MakeFailure(std::string_view cause) const;
+
+ private:
+  void HandleIoEvents(uint32_t epoll_events) override;
+  Status WaitForEvent(short poll_event);
+  // Adds the endpoint to the message of an error.
+  Status AddEndpoint(const Status& status) const;
+
+  const HostAndPort endpoint_;
+  Duration timeout_;
+  std::optional<SocketStream> stream_;
+  EventLoop* loop_ = nullptr;  // Null outside a fiber.
+  Waiter waiter_;
+  // The edge-triggered events that no wait has consumed yet.
+  uint32_t pending_events_ = 0;
+  // A short read has emptied the socket, so the next read waits first and saves a system call.
+  bool is_drained_ = true;
+};
+
+}  // namespace tallydb::client
