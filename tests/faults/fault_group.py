@@ -1,0 +1,100 @@
+"""A replica group whose disks and peer network the test controls."""
+
+import os
+import shutil
+import signal
+import tomllib
+
+from faults.peer_proxy import PeerProxy
+from support.power_loss_disk import PowerLossDisk
+from support.replica_group import HOST, ReplicaGroup, signal_nodes, wait_for_exit
+
+FIRST_PEER_LISTEN_PORT_OFFSET = 24
+LOG_FILES = "log/*"
+ENGINE_WAL_FILES = "engine/*.log"
+ENGINE_TABLE_FILES = "engine/*.sst"
+
+
+def sync_tree(directory):
+    for path in [directory, *directory.rglob("*")]:
+        descriptor = os.open(path, os.O_RDONLY)
+        os.fsync(descriptor)
+        os.close(descriptor)
+
+
+class FaultGroup(ReplicaGroup):
+    """With `has_simulated_disks`, each node runs on a PowerLossDisk, `node.disk`."""
+
+    def __init__(self, directory, node_count=4, has_simulated_disks=True, **settings):
+        super().__init__(directory, node_count, **settings)
+        self._proxy = None
+        self._disks = []
+        for node in self.nodes if has_simulated_disks else []:
+            node.disk = PowerLossDisk(node.data_directory)
+            self._disks.append(node.disk)
+
+    def close(self):
+        super().close()
+        for resource in filter(None, [self._proxy, *self._disks]):
+            resource.close()
+
+    def kill(self):
+        self.kill_nodes(self.nodes)
+
+    def kill_nodes(self, nodes):
+        """Kills all `nodes` at once, and removes the fault rules of their disks."""
+        pids = signal_nodes(nodes, signal.SIGKILL)
+        for node in nodes if self._disks else []:
+            node.disk.clear_rules(fails_held_requests=True)
+        for pid in pids:
+            wait_for_exit(pid)
+
+    def cut_power(self, nodes, generator):
+        """Kills `nodes`. Each disk loses all its unsynced changes or a random subset of them."""
+        self.kill_nodes(nodes)
+        for node in nodes:
+            node.disk.cut_power(generator.getrandbits(32) if generator.random() < 0.75 else None)
+
+    def erase_disk(self, node):
+        self.kill_nodes([node])
+        for path in node.data_directory.iterdir():
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+        sync_tree(node.data_directory)
+
+    def save_disk(self, node):
+        """Kills `node` and returns the path of a copy of its disk."""
+        self.kill_nodes([node])
+        return shutil.copytree(node.data_directory, self.directory / f"saved-{node}")
+
+    def restore_disk(self, node, saved_directory):
+        self.erase_disk(node)
+        shutil.copytree(saved_directory, node.data_directory, dirs_exist_ok=True)
+        shutil.rmtree(saved_directory)
+        sync_tree(node.data_directory)
+
+    def insert_proxy(self):
+        """Restarts the nodes behind a PeerProxy, which `block_links` requires."""
+        self.kill()
+        routes = []
+        for node in self.nodes:
+            path = node.data_directory / "tallydb.toml"
+            advertised_port = int(tomllib.loads(path.read_text())["peer_address"].rpartition(":")[2])
+            listen_port = self.base_port + FIRST_PEER_LISTEN_PORT_OFFSET + node.index
+            with path.open("a") as file:
+                print(f'peer_listen_address = "{HOST}:{listen_port}"', file=file)
+            sync_tree(node.data_directory)
+            routes.append((advertised_port, listen_port, str(node.data_directory / "tallydb.pid")))
+        self._proxy = PeerProxy(routes)
+        self.start()
+
+    def block_links(self, links):
+        """Blocks exactly the (sender, receiver) pairs of nodes in `links`."""
+        self._proxy.block_links((sender.index, receiver.index) for sender, receiver in links)
+
+    def isolate_nodes(self, nodes):
+        """Blocks both directions between `nodes` and all other nodes."""
+        self.block_links((sender, receiver) for sender in self.nodes for receiver in self.nodes
+                         if (sender in nodes) != (receiver in nodes))
+
+    def heal_network(self):
+        self.block_links([])
