@@ -19,7 +19,10 @@
 
 namespace tallydb {
 
-// Serves exported directories through the RPC method "read_file". Thread-safe.
+inline constexpr std::string_view kReadFileMethod = "read_file";
+inline constexpr uint32_t kFileChunkSizeBytes = 1 << 20;
+
+// Serves exported directories through kReadFileMethod. Thread-safe.
 class FileServer {
  public:
   FileServer(Transport& transport, FileSystem& file_system, const Clock& clock,
