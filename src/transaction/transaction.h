@@ -17,6 +17,7 @@
 namespace tallydb {
 
 class TransactionManager;
+struct TransactionState;
 
 // Iterates over a snapshot merged with the transaction's own writes. Must be destroyed before the
 // transaction ends or rolls back to a savepoint that precedes it. Writes after its creation are
@@ -64,7 +65,11 @@ enum class LockedRowState : uint8_t {
 class DeferredUpdate {
  public:
   virtual ~DeferredUpdate() = default;
-  // Must not suspend or call the transaction. Can run more than once.
+  // Neither method may suspend or call the transaction.
+
+  // Returns whether the update is so far from an overflow or a constraint violation on
+  // `current_value` that concurrent updates with the same property cannot make it fail.
+  virtual bool HasMargin(std::string_view current_value) = 0;
   virtual Status ComputeValue(std::string_view current_value, std::string& new_value) = 0;
 };
 
@@ -218,12 +223,12 @@ class Transaction {
   Status DropKeyspace(KeyspaceId keyspace);
 
   // For `UPDATE ... SET c = c + value WHERE key = value` without RETURNING or index changes. If the
-  // row is contended, checks the update against the newest version, returns true, and applies it at
-  // the start of the next statement or in Commit, so that no client round trip holds the lock.
+  // row is contended, takes a lock that only such updates share and returns true. The update is
+  // then applied in Commit or, under an exclusive lock, at the start of the next statement.
   // False means that the caller must use LockRow and Put. `create_update` runs only for a contended
   // row.
-  bool TryDeferUpdate(std::string_view key,
-                      absl::FunctionRef<std::unique_ptr<DeferredUpdate>()> create_update);
+  Result<bool> TryDeferUpdate(std::string_view key,
+                              absl::FunctionRef<std::unique_ptr<DeferredUpdate>()> create_update);
 
   // Returns false if `wait_policy` is not kWait and the lock is held. `name` is any byte string.
   Result<bool> AcquireAdvisoryLock(std::string_view name, bool is_shared, bool is_session_level,
@@ -249,8 +254,7 @@ class Transaction {
   static Result<OutcomeInfo> DecodeOutcome(std::string_view key, std::string_view value);
 
  private:
-  struct State;
-  const std::unique_ptr<State> state_;
+  const std::unique_ptr<TransactionState> state_;
 };
 
 }  // namespace tallydb
