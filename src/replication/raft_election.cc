@@ -34,7 +34,9 @@ bool RaftElection::HasWon() const {
 void RaftElection::HandleTimer() {
   if (context_.now < deadline_) return;
   // A vote that is still being written has not reached the other nodes, so it has not failed.
-  if (CanCampaign() && context_.IsVoteDurable()) {
+  const bool is_vote_pending =
+      context_.GetState().voted_for != NodeId{} && !context_.IsVoteDurable();
+  if (CanCampaign() && !is_vote_pending) {
     StartRound(RaftRole::kPreCandidate);
   } else {
     PostponeCampaign(context_.GetHeartbeatInterval());

@@ -1,0 +1,81 @@
+#include <gtest/gtest.h>
+
+#include "replication/testing/raft_test_group.h"
+
+namespace tallydb {
+namespace {
+
+using namespace std::chrono_literals;
+using MembershipChangeTest = RaftTestGroup;
+
+TEST_F(MembershipChangeTest, NewNodeVotesOnlyAfterCatchingUp) {
+  StartGroup(3);
+  StartEmptyNode(3);
+  GetNode(3).GetProcess().StallExecutor(RaftTestNode::kLogExecutorName, 2s);
+  scheduler_.RunFor(1900ms);
+  EXPECT_EQ(GetRaft(0).GetMembership().FindMember(GetId(3))->role, MemberRole::kJoiningVoter);
+  scheduler_.RunFor(1s);
+  EXPECT_TRUE(GetRaft(0).GetCommittedMembership().IsVoter(GetId(3)));
+}
+
+TEST_F(MembershipChangeTest, ErasedNodeReplacesItsOldIdentityWithoutFewerVoters) {
+  StartGroup(4);
+  const NodeId old_id = GetId(3);
+  StartEmptyNode(3);
+  EXPECT_TRUE(scheduler_.RunUntil(
+      [&] {
+        const Membership& membership = GetRaft(0).GetCommittedMembership();
+        EXPECT_GE(membership.GetVoterCount(), 4);
+        return membership.FindMember(old_id) == nullptr;
+      },
+      kTimeout));
+  EXPECT_TRUE(GetRaft(0).GetCommittedMembership().IsVoter(GetId(3)));
+}
+
+TEST_F(MembershipChangeTest, NonVoterReplicatesButDoesNotCount) {
+  StartGroup(2);
+  StartEmptyNode(2, MemberRole::kNonVoter);
+  ASSERT_TRUE(WaitUntilConverged());
+  StopNodes({1});
+  EXPECT_FALSE(CommitEntry(0, "entry"));
+  EXPECT_TRUE(HasPayload(2, "entry"));
+}
+
+TEST_F(MembershipChangeTest, ChangesOneMemberAtATime) {
+  StartGroup(4);
+  ASSERT_TRUE(GetRaft(0).RemoveMember(GetId(3)).IsOk());
+  GetNode(0).ExecuteOutput();
+  EXPECT_EQ(GetRaft(0).RemoveMember(GetId(2)).GetCode(), StatusCode::kObjectInUse);
+  scheduler_.RunFor(10ms);
+  EXPECT_TRUE(GetRaft(0).RemoveMember(GetId(2)).IsOk());
+}
+
+TEST_F(MembershipChangeTest, RemovedNodeNeitherRejoinsNorDisturbs) {
+  StartGroup(3);
+  StartEmptyNode(3);
+  scheduler_.RunFor(2s);
+  const Epoch epoch = GetRaft(0).GetEpoch();
+  network_.IsolateAddress(GetAddress(3));
+  scheduler_.RunFor(10ms);
+  ASSERT_TRUE(GetRaft(0).RemoveMember(GetId(3)).IsOk());
+  GetNode(0).ExecuteOutput();
+  scheduler_.RunFor(1s);
+  network_.HealLinks();
+  RestartNode(3);
+  scheduler_.RunFor(kTimeout);
+  EXPECT_EQ(GetRaft(0).GetMembership().members.size(), 3);
+  EXPECT_EQ(GetRaft(0).GetEpoch(), epoch);
+}
+
+TEST_F(MembershipChangeTest, RefusesRemovalOfPrimaryOrOfRespondingMajority) {
+  StartGroup(3);
+  EXPECT_EQ(GetRaft(0).RemoveMember(GetId(0)).GetCode(), StatusCode::kObjectNotInPrerequisiteState);
+  EXPECT_EQ(GetRaft(0).RemoveMember(NodeId{99}).GetCode(), StatusCode::kUndefinedObject);
+  StopNodes({2});
+  scheduler_.RunFor(2s);
+  EXPECT_EQ(GetRaft(0).RemoveMember(GetId(1)).GetCode(), StatusCode::kObjectNotInPrerequisiteState);
+  EXPECT_TRUE(GetRaft(0).RemoveMember(GetId(2)).IsOk());
+}
+
+}  // namespace
+}  // namespace tallydb

@@ -1,0 +1,127 @@
+#include <gtest/gtest.h>
+
+#include "replication/testing/raft_test_group.h"
+
+namespace tallydb {
+namespace {
+
+using namespace std::chrono_literals;
+
+class RaftElectionTest : public RaftTestGroup, public testing::WithParamInterface<uint64_t> {
+ protected:
+  RaftElectionTest() : RaftTestGroup(GetParam()) {}
+
+  // Also checks that node 0's lease has ended by then.
+  bool WaitUntilOtherPrimary(Duration timeout) {
+    return scheduler_.RunUntil([&] { return FindPrimary().value_or(0) != 0; }, timeout) &&
+           (machines_[0].node == nullptr || !GetNode(0).HasLease());
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RaftElectionTest, testing::Range<uint64_t>(0, 20));
+
+TEST_P(RaftElectionTest, FirstVoterOfNewGroupBecomesPrimaryAtOnce) {
+  StartGroup(4);
+  EXPECT_EQ(FindPrimary(), 0);
+  EXPECT_LT(scheduler_.GetElapsedTime(), 50ms);
+  EXPECT_TRUE(GetNode(0).HasLease());
+}
+
+TEST_P(RaftElectionTest, OnlyVoterStartsNewEpochAtEachRestart) {
+  StartGroup(1);
+  const Epoch first_epoch = GetRaft(0).GetEpoch();
+  RestartNode(0);
+  scheduler_.RunFor(10ms);
+  EXPECT_EQ(FindPrimary(), 0);
+  EXPECT_GT(GetRaft(0).GetEpoch(), first_epoch);
+  EXPECT_EQ(GetRaft(0).GetLeaseExpiry(), kNoDeadline);
+}
+
+TEST_P(RaftElectionTest, ReplacesCrashedPrimary) {
+  StartGroup(4);
+  StopNodes({0});
+  EXPECT_TRUE(WaitUntilOtherPrimary(1400ms));
+}
+
+TEST_P(RaftElectionTest, ReplacesPausedPrimaryAfterItsLeaseEnds) {
+  StartGroup(4);
+  GetNode(0).GetProcess().Pause(5s);
+  EXPECT_TRUE(WaitUntilOtherPrimary(1400ms));
+  EXPECT_TRUE(WaitUntilConverged());
+}
+
+TEST_P(RaftElectionTest, ReplacesPrimaryThatSendsButDoesNotReceive) {
+  StartGroup(4);
+  for (size_t index = 1; index < 4; ++index) network_.CutLink(GetAddress(index), GetAddress(0));
+  EXPECT_TRUE(WaitUntilOtherPrimary(1500ms));
+}
+
+TEST_P(RaftElectionTest, IsolatedPrimaryStepsDown) {
+  StartGroup(4);
+  network_.IsolateAddress(GetAddress(0));
+  scheduler_.RunFor(1200ms);
+  EXPECT_NE(GetRaft(0).GetRole(), RaftRole::kPrimary);
+}
+
+TEST_P(RaftElectionTest, ReturningReplicaDoesNotDisturbPrimary) {
+  StartGroup(4);
+  const Epoch epoch = GetRaft(0).GetEpoch();
+  network_.CutLink(GetAddress(0), GetAddress(3));
+  scheduler_.RunFor(10s);
+  network_.HealLinks();
+  ASSERT_TRUE(WaitUntilConverged());
+  EXPECT_EQ(GetRaft(0).GetEpoch(), epoch);
+}
+
+TEST_P(RaftElectionTest, PauseOfWholeMachineCausesNoElection) {
+  StartGroup(4);
+  const Epoch epoch = GetRaft(0).GetEpoch();
+  for (size_t index = 0; index < 4; ++index) GetNode(index).GetProcess().Pause(3s + index * 20ms);
+  scheduler_.RunFor(6s);
+  EXPECT_EQ(FindPrimary(), 0);
+  EXPECT_EQ(GetRaft(0).GetEpoch(), epoch);
+}
+
+TEST_P(RaftElectionTest, RestartedVotersRespectLease) {
+  StartGroup(4);
+  network_.IsolateAddress(GetAddress(0));
+  for (size_t index = 1; index < 4; ++index) RestartNode(index);
+  EXPECT_TRUE(WaitUntilOtherPrimary(1500ms));
+}
+
+TEST_P(RaftElectionTest, SuccessorTakesOverWithoutTimeout) {
+  StartGroup(4);
+  GetRaft(0).Resign(GetId(2), GetNode(0).GetProcess().GetMonotonicTime());
+  EXPECT_FALSE(GetNode(0).HasLease());
+  GetNode(0).ExecuteOutput();
+  EXPECT_TRUE(WaitUntilOtherPrimary(10ms));
+  EXPECT_EQ(FindPrimary(), 2);
+}
+
+TEST_P(RaftElectionTest, ElectsPrimaryAlthoughEachVoteTakesLongToSync) {
+  StartGroup(4);
+  StopNodes({0});
+  for (Duration elapsed{}; elapsed < 30s && !FindPrimary(); elapsed += 701ms) {
+    for (size_t index = 1; index < 4; ++index) {
+      GetNode(index).GetProcess().StallExecutor(RaftTestNode::kStateExecutorName, 700ms);
+    }
+    scheduler_.RunFor(701ms);
+  }
+  EXPECT_TRUE(FindPrimary().has_value());
+}
+
+TEST_P(RaftElectionTest, ConfirmationNeedsMajorityAfterRequest) {
+  StartGroup(4);
+  uint64_t round = GetRaft(0).RequestConfirmation();
+  GetNode(0).ExecuteOutput();
+  const auto is_confirmed = [&] { return GetRaft(0).GetConfirmedRound() >= round; };
+  EXPECT_FALSE(is_confirmed());
+  EXPECT_TRUE(scheduler_.RunUntil(is_confirmed, 5ms));
+  StopNodes({2, 3});
+  round = GetRaft(0).RequestConfirmation();
+  GetNode(0).ExecuteOutput();
+  EXPECT_FALSE(scheduler_.RunUntil(is_confirmed, kTimeout));
+}
+
+}  // namespace
+}  // namespace tallydb

@@ -1,0 +1,125 @@
+#include "replication/testing/memory_network.h"
+
+#include <algorithm>
+
+#include "replication/handler_registry.h"
+
+namespace tallydb {
+namespace {
+
+constexpr int kRpcChannel = -1;
+
+}  // namespace
+
+class MemoryNetwork::MemoryTransport final : public HandlerRegistry {
+ public:
+  MemoryTransport(MemoryNetwork& network, std::string address, ExecutorFactory& executor_factory)
+      : network_(network),
+        address_(std::move(address)),
+        executor_(executor_factory.CreateExecutor("transport")) {
+    CHECK(network.transports_.emplace(address_, this).second, "address {} is in use", address_);
+  }
+
+  ~MemoryTransport() override { network_.transports_.erase(address_); }
+
+  void Mute() { is_muted_ = true; }
+  bool IsMuted() const { return is_muted_; }
+  Executor& GetExecutor() { return *executor_; }
+
+  void Send(OutgoingMessage outgoing) override {
+    network_.Transmit(address_, outgoing.peer_address, ToInteger(outgoing.channel),
+                      /*can_duplicate=*/true,
+                      [message = std::move(outgoing.message)](MemoryTransport& receiver) mutable {
+                        receiver.DispatchMessage(std::move(message));
+                      });
+  }
+
+  void Call(std::string_view peer_address, std::string_view method, std::string request,
+            Duration timeout, RpcCallback callback) override {
+    const uint64_t call_id = ++network_.last_call_id_;
+    callbacks_[call_id] = std::move(callback);
+    executor_->PostAfter(timeout, [this, call_id] {
+      FinishCall(call_id, MakeError(StatusCode::kConnectionFailure, "call {} timed out", call_id));
+    });
+    network_.Transmit(address_, std::string(peer_address), kRpcChannel, /*can_duplicate=*/false,
+                      [caller = address_, call_id, method = std::string(method),
+                       request = std::move(request)](MemoryTransport& receiver) {
+                        receiver.DispatchRequest(method, request,
+                                                 receiver.MakeResponder(caller, call_id));
+                      });
+  }
+
+ private:
+  RpcCallback MakeResponder(const std::string& caller, uint64_t call_id) {
+    return [&network = network_, source = address_, caller, call_id](Result<std::string> result) {
+      network.Transmit(source, caller, kRpcChannel, /*can_duplicate=*/false,
+                       [call_id, result = std::move(result)](MemoryTransport& receiver) {
+                         receiver.FinishCall(call_id, result);
+                       });
+    };
+  }
+
+  void FinishCall(uint64_t call_id, Result<std::string> result) {
+    auto node = callbacks_.extract(call_id);
+    if (!node.empty()) node.mapped()(std::move(result));
+  }
+
+  MemoryNetwork& network_;
+  const std::string address_;
+  bool is_muted_ = false;
+  std::map<uint64_t, RpcCallback> callbacks_;
+  const std::unique_ptr<Executor> executor_;
+};
+
+std::unique_ptr<Transport> MemoryNetwork::CreateTransport(std::string address,
+                                                          ExecutorFactory& executor_factory) {
+  return std::make_unique<MemoryTransport>(*this, std::move(address), executor_factory);
+}
+
+void MemoryNetwork::CutLink(const std::string& source, const std::string& destination) {
+  cut_links_.emplace(source, destination);
+}
+
+void MemoryNetwork::HealLinks() {
+  cut_links_.clear();
+  isolated_addresses_.clear();
+}
+
+void MemoryNetwork::MuteTransport(const std::string& address) { transports_.at(address)->Mute(); }
+
+void MemoryNetwork::Transmit(const std::string& source, const std::string& destination, int channel,
+                             bool can_duplicate, Delivery delivery) {
+  SeededRandom& random = scheduler_.GetRandom();
+  const auto sender = transports_.find(source);
+  if (sender == transports_.end() || sender->second->IsMuted() ||
+      isolated_addresses_.contains(source) || isolated_addresses_.contains(destination) ||
+      cut_links_.contains({source, destination}) || random.DrawPercent(conditions_.loss_percent)) {
+    return;
+  }
+  const Duration now = scheduler_.GetElapsedTime();
+  Duration& arrival_time = last_arrival_times_[{source, destination, channel}];
+  arrival_time = std::max(arrival_time, now + random.DrawDuration(conditions_.minimum_delay,
+                                                                  conditions_.maximum_delay));
+  Duration delay = arrival_time - now;
+  if (can_duplicate && random.DrawPercent(conditions_.duplicate_percent)) {
+    DeliverAfter(delay + random.DrawDuration({}, conditions_.maximum_reorder_delay), destination,
+                 delivery);
+  }
+  if (random.DrawPercent(conditions_.reorder_percent)) {
+    delay += random.DrawDuration({}, conditions_.maximum_reorder_delay);
+  }
+  DeliverAfter(delay, destination, std::move(delivery));
+}
+
+void MemoryNetwork::DeliverAfter(Duration delay, const std::string& destination,
+                                 Delivery delivery) {
+  scheduler_.ScheduleAfter(delay, [this, destination, delivery = std::move(delivery)]() mutable {
+    const auto iterator = transports_.find(destination);
+    if (iterator == transports_.end()) return;
+    MemoryTransport& receiver = *iterator->second;
+    receiver.GetExecutor().Post(
+        [&receiver, delivery = std::move(delivery)] { delivery(receiver); });
+  });
+}
+
+}  // namespace tallydb

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <tuple>
+#include <utility>
+
+#include "replication/testing/simulated_scheduler.h"
+#include "replication/transport.h"
+
+namespace tallydb {
+
+struct NetworkConditions {
+  Duration minimum_delay = std::chrono::microseconds(50);
+  Duration maximum_delay = std::chrono::microseconds(300);
+  double loss_percent = 0;
+  // These two add up to `maximum_reorder_delay`; other packets of one channel keep their order.
+  double duplicate_percent = 0;
+  double reorder_percent = 0;
+  Duration maximum_reorder_delay = std::chrono::milliseconds(20);
+};
+
+// Transports that deliver through a SimulatedScheduler. Must outlive them.
+class MemoryNetwork {
+ public:
+  explicit MemoryNetwork(SimulatedScheduler& scheduler) : scheduler_(scheduler) {}
+
+  // Handlers run on an executor named "transport". One transport per address at a time.
+  std::unique_ptr<Transport> CreateTransport(std::string address,
+                                             ExecutorFactory& executor_factory);
+
+  void SetConditions(const NetworkConditions& conditions) { conditions_ = conditions; }
+  // Drops what `source` sends to `destination` from now on.
+  void CutLink(const std::string& source, const std::string& destination);
+  // Drops everything that `address` sends or is sent from now on.
+  void IsolateAddress(const std::string& address) { isolated_addresses_.insert(address); }
+  void HealLinks();
+  // The present transport at `address` sends nothing more: its process has died within a task.
+  void MuteTransport(const std::string& address);
+
+ private:
+  class MemoryTransport;
+  using Delivery = std::function<void(MemoryTransport&)>;
+
+  void Transmit(const std::string& source, const std::string& destination, int channel,
+                bool can_duplicate, Delivery delivery);
+  void DeliverAfter(Duration delay, const std::string& destination, Delivery delivery);
+
+  SimulatedScheduler& scheduler_;
+  NetworkConditions conditions_;
+  std::map<std::string, MemoryTransport*> transports_;
+  std::set<std::pair<std::string, std::string>> cut_links_;
+  std::set<std::string> isolated_addresses_;
+  std::map<std::tuple<std::string, std::string, int>, Duration> last_arrival_times_;
+  uint64_t last_call_id_ = 0;
+};
+
+}  // namespace tallydb
