@@ -85,7 +85,8 @@ class [[nodiscard]] Result {
   template <typename U = T>
     requires(std::is_convertible_v<U &&, T> && !std::is_same_v<std::remove_cvref_t<U>, Status> &&
              !std::is_same_v<std::remove_cvref_t<U>, Result>)
-  Result(U&& value) : value_(std::forward<U>(value)) {}  // NOLINT(bugprone-forwarding-*)
+  Result(U&& value)  // NOLINT(bugprone-forwarding-*)
+      : value_(std::in_place, std::forward<U>(value)) {}
 
   bool IsOk() const { return status_.IsOk(); }
   const Status& GetStatus() const& { return status_; }

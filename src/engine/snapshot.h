@@ -38,7 +38,8 @@ class EngineSnapshot {
   virtual std::unique_ptr<EngineCursor> OpenCursor(KeyRange range,
                                                    ScanDirection direction) const = 0;
   // Returns whether `key` was written or deleted after this snapshot, even if its value is the same
-  // again. Can read from disk.
+  // again; but a key that is absent both in this snapshot and now can give either result. Can read
+  // from disk.
   virtual Result<bool> HasNewerVersion(std::string_view key) const = 0;
 };
 

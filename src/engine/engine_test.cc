@@ -1,0 +1,304 @@
+// The contract of Engine, checked on every implementation.
+
+#include "engine/engine.h"
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <random>
+#include <thread>
+
+#include "base/testing/status_assertions.h"
+#include "base/testing/temporary_directory.h"
+#include "engine/rocksdb_engine.h"
+#include "engine/testing/engine_test_support.h"
+#include "engine/testing/memory_engine.h"
+
+namespace tallydb {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::Pair;
+
+constexpr KeyspaceId kTable{20000};
+constexpr KeyspaceId kOtherTable{20001};
+constexpr StagingId kStagingId{Epoch{1}, LogIndex{7}};
+
+BranchId MakeBranchId(uint64_t index, uint32_t number = 0) {
+  return {{Epoch{1}, LogIndex{index}}, number};
+}
+
+class EngineTest : public ::testing::TestWithParam<std::string> {
+ protected:
+  void SetUp() override {
+    factory_ = GetParam() == "Memory"
+                   ? CreateMemoryEngineFactory(GetPosixFileSystem())
+                   : CreateRocksDbEngineFactory({.memory_budget_bytes = size_t{1} << 20});
+    Reopen(EngineOpenMode::kCreate);
+  }
+
+  void Reopen(EngineOpenMode mode = EngineOpenMode::kReadWrite, std::string_view name = "engine") {
+    engine_.reset();
+    engine_ = GetValueOrAbort(factory_->OpenEngine(directory_.GetChildPath(name), mode));
+  }
+
+  void Write(uint64_t index, const MutationBuffer& buffer) {
+    ASSERT_OK(engine_->Write(LogIndex{index}, buffer.GetMutations()));
+    engine_->MarkApplied(LogIndex{index});
+  }
+
+  void Stage(const MutationBuffer& buffer) {
+    const auto writer = GetValueOrAbort(engine_->CreateStagingWriter(kStagingId));
+    ASSERT_OK(writer->AppendMutations(buffer.GetMutationList()));
+    ASSERT_OK(writer->Finish());
+  }
+
+  RowList ScanAll() { return GetValueOrAbort(ScanRows(*engine_->TakeSnapshot())); }
+
+  const std::string key_a_ = MakeKey(kTable, "a");
+  const std::string key_b_ = MakeKey(kTable, "b");
+  const std::string other_key_ = MakeKey(kOtherTable, "a");
+  TemporaryDirectory directory_;
+  std::unique_ptr<EngineFactory> factory_;
+  std::unique_ptr<Engine> engine_;
+};
+
+INSTANTIATE_TEST_SUITE_P(, EngineTest, ::testing::Values("Memory", "RocksDb"),
+                         [](const auto& info) { return info.param; });
+
+TEST_P(EngineTest, PreparedBranchesSurviveReopenUntilDecided) {
+  ASSERT_OK(engine_->Prepare(MakeBranchId(10), MutationBuffer().Put(key_a_, "1").GetMutations()));
+  ASSERT_OK(engine_->Prepare(MakeBranchId(9, 1), MutationBuffer().Put(key_b_, "2").GetMutations()));
+  ASSERT_OK(engine_->SyncPrepared());
+  Reopen();
+  Reopen();
+  EXPECT_THAT(engine_->ListPrepared(), ElementsAre(MakeBranchId(9, 1), MakeBranchId(10)));
+  EXPECT_THAT(ScanAll(), IsEmpty());
+
+  ASSERT_OK(engine_->Rollback(MakeBranchId(9, 1)));
+  ASSERT_OK(engine_->Commit(MakeBranchId(10)));
+  ASSERT_OK(engine_->Sync());
+  Reopen();
+
+  EXPECT_THAT(engine_->ListPrepared(), IsEmpty());
+  EXPECT_THAT(ScanAll(), ElementsAre(Pair(key_a_, "1")));
+  EXPECT_EQ(engine_->GetHighestWrittenIndex(), LogIndex{10});
+}
+
+TEST_P(EngineTest, RejectsDuplicateAndUnknownBranches) {
+  ASSERT_OK(engine_->Prepare(MakeBranchId(1), {}));
+  EXPECT_EQ(engine_->Prepare(MakeBranchId(1), {}).GetCode(), StatusCode::kDuplicateObject);
+  EXPECT_EQ(engine_->Commit(MakeBranchId(2)).GetCode(), StatusCode::kUndefinedObject);
+  EXPECT_OK(engine_->Commit(MakeBranchId(1)));
+}
+
+TEST_P(EngineTest, ReplayDoesNotLowerTheHighestWrittenIndex) {
+  Write(9, MutationBuffer().Put(key_a_, "9"));
+  Write(3, MutationBuffer().Put(key_a_, "3"));
+  ASSERT_OK(engine_->Sync());
+  Reopen();
+  EXPECT_EQ(engine_->GetHighestWrittenIndex(), LogIndex{9});
+}
+
+TEST_P(EngineTest, DurableIndexFollowsSync) {
+  Write(1, MutationBuffer().Put(key_a_, "1"));
+  EXPECT_EQ(engine_->GetDurableIndex(), LogIndex{0});
+  ASSERT_OK(engine_->Sync());
+  EXPECT_EQ(engine_->GetDurableIndex(), LogIndex{1});
+  engine_->MarkApplied(LogIndex{2});
+  ASSERT_OK(engine_->Sync());
+  EXPECT_EQ(engine_->GetDurableIndex(), LogIndex{2});
+}
+
+TEST_P(EngineTest, DetectsNewerVersionsInMemoryAndOnDisk) {
+  const std::string untouched_key = MakeKey(kTable, "c");
+  Write(1, MutationBuffer().Put(key_a_, "1").Put(key_b_, "1").Put(untouched_key, "1"));
+  const auto snapshot = engine_->TakeSnapshot();
+  Write(2, MutationBuffer().Put(key_a_, "1").Delete(key_b_).Put(other_key_, "1"));
+  for (int round = 0; round < 2; ++round) {
+    for (const std::string& key : {key_a_, key_b_, other_key_}) {
+      EXPECT_TRUE(GetValueOrAbort(snapshot->HasNewerVersion(key)));
+    }
+    EXPECT_FALSE(GetValueOrAbort(snapshot->HasNewerVersion(untouched_key)));
+    EXPECT_FALSE(GetValueOrAbort(snapshot->HasNewerVersion(MakeKey(kTable, "absent"))));
+    ASSERT_OK(engine_->Sync());
+  }
+}
+
+TEST_P(EngineTest, DroppedKeyspaceStaysVisibleToOlderSnapshotsOnly) {
+  Write(1, MutationBuffer().Put(key_a_, "1").Put(other_key_, "2"));
+  ASSERT_OK(
+      engine_->Prepare(MakeBranchId(2), MutationBuffer().DropKeyspace(kTable).GetMutations()));
+  ASSERT_OK(engine_->Sync());
+  Reopen();
+  const auto snapshot = engine_->TakeSnapshot();
+
+  ASSERT_OK(engine_->Commit(MakeBranchId(2)));
+  ASSERT_OK(engine_->Sync());
+
+  EXPECT_EQ(GetValueOrAbort(ScanRows(*snapshot)).size(), 2);
+  EXPECT_EQ(GetValueOrAbort(ReadRow(*engine_->TakeSnapshot(), key_a_)), std::nullopt);
+  Reopen();
+  EXPECT_THAT(ScanAll(), ElementsAre(Pair(other_key_, "2")));
+}
+
+TEST_P(EngineTest, ReadersFailAfterCloseAndDoNotPreventReopen) {
+  Write(1, MutationBuffer().Put(key_a_, "1"));
+  const auto snapshot = engine_->TakeSnapshot();
+  const auto cursor = snapshot->OpenCursor(MakeFullRange(), ScanDirection::kForward);
+  ASSERT_OK(cursor->Advance(ReadTier::kAllowDisk));
+
+  Reopen();
+
+  EXPECT_EQ(cursor->GetValue(), "1");
+  EXPECT_EQ(cursor->Advance(ReadTier::kAllowDisk).GetStatus().GetCode(),
+            StatusCode::kConnectionFailure);
+  EXPECT_EQ(ReadRow(*snapshot, key_a_).GetStatus().GetCode(), StatusCode::kConnectionFailure);
+}
+
+TEST_P(EngineTest, IngestsStagedFilesAtomicallyAndDurably) {
+  const std::string key_c = MakeKey(kTable, "c");
+  Write(1, MutationBuffer().Put(key_a_, "old").Put(key_c, "old").Put(other_key_, "old"));
+  ASSERT_OK(engine_->Sync());
+  Stage(MutationBuffer().Put(key_a_, "new").Delete(key_c));
+  Reopen();
+  EXPECT_THAT(GetValueOrAbort(engine_->ListStaged()), ElementsAre(kStagingId));
+  const auto snapshot = engine_->TakeSnapshot();
+
+  ASSERT_OK(
+      engine_->Ingest(LogIndex{8}, kStagingId,
+                      MutationBuffer().Put(key_b_, "b").DropKeyspace(kOtherTable).GetMutations()));
+  ASSERT_OK(engine_->DiscardStaged(kStagingId));
+
+  EXPECT_EQ(GetValueOrAbort(ReadRow(*snapshot, key_a_)), "old");
+  EXPECT_TRUE(GetValueOrAbort(snapshot->HasNewerVersion(key_a_)));
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_THAT(ScanAll(), ElementsAre(Pair(key_a_, "new"), Pair(key_b_, "b")));
+    EXPECT_EQ(engine_->GetDurableIndex(), LogIndex{8});
+    EXPECT_EQ(engine_->GetHighestWrittenIndex(), LogIndex{8});
+    EXPECT_THAT(GetValueOrAbort(engine_->ListStaged()), IsEmpty());
+    Reopen();
+  }
+}
+
+TEST_P(EngineTest, RejectsUnsortedStagingInputAndDiscardsUnfinishedFiles) {
+  auto writer = GetValueOrAbort(engine_->CreateStagingWriter(kStagingId));
+  ASSERT_OK(writer->AppendMutations(MutationBuffer().Put(key_b_, "").GetMutationList()));
+  EXPECT_FALSE(writer->AppendMutations(MutationBuffer().Put(key_a_, "").GetMutationList()).IsOk());
+  writer.reset();
+  EXPECT_THAT(GetValueOrAbort(engine_->ListStaged()), IsEmpty());
+}
+
+TEST_P(EngineTest, CheckpointHoldsAppliedEntriesAndNoPreparedBranch) {
+  Write(4, MutationBuffer().Put(key_a_, "4"));
+  ASSERT_OK(engine_->Prepare(MakeBranchId(5), MutationBuffer().Put(key_b_, "5").GetMutations()));
+  EXPECT_EQ(GetValueOrAbort(engine_->CreateCheckpoint(directory_.GetChildPath("copy"))),
+            LogIndex{4});
+  ASSERT_OK(engine_->Commit(MakeBranchId(5)));
+
+  for (const auto mode : {EngineOpenMode::kReadOnly, EngineOpenMode::kReadWrite}) {
+    Reopen(mode, "copy");
+    EXPECT_THAT(ScanAll(), ElementsAre(Pair(key_a_, "4")));
+    EXPECT_THAT(engine_->ListPrepared(), IsEmpty());
+    EXPECT_OK(engine_->VerifyChecksums());
+  }
+}
+
+TEST_P(EngineTest, ReadOnlyEngineShowsCommitsAndPreparesAndRejectsWrites) {
+  ASSERT_OK(engine_->Prepare(MakeBranchId(1), MutationBuffer().Put(key_a_, "1").GetMutations()));
+  ASSERT_OK(engine_->Commit(MakeBranchId(1)));
+  ASSERT_OK(engine_->Prepare(MakeBranchId(2), MutationBuffer().Put(key_b_, "2").GetMutations()));
+  Reopen(EngineOpenMode::kReadOnly);
+  EXPECT_THAT(ScanAll(), ElementsAre(Pair(key_a_, "1")));
+  EXPECT_EQ(engine_->Write(LogIndex{2}, {}).GetCode(), StatusCode::kReadOnlySqlTransaction);
+}
+
+TEST_P(EngineTest, MissingEngineIsNotCreatedImplicitly) {
+  const auto engine =
+      factory_->OpenEngine(directory_.GetChildPath("x"), EngineOpenMode::kReadWrite);
+  EXPECT_EQ(engine.GetStatus().GetCode(), StatusCode::kUndefinedFile);
+}
+
+TEST_P(EngineTest, ConcurrentBranchesAreAllCommitted) {
+  constexpr uint32_t kThreadCount = 4;
+  constexpr uint64_t kEntryCount = 100;
+  constexpr int kRowsPerBranch = 20;
+  {
+    std::vector<std::jthread> threads;
+    threads.reserve(kThreadCount);
+    for (uint32_t number = 0; number < kThreadCount; ++number) {
+      threads.emplace_back([&, number] {
+        for (uint64_t index = 1; index <= kEntryCount; ++index) {
+          MutationBuffer buffer;
+          for (int row = 0; row < kRowsPerBranch; ++row) {
+            buffer.Put(MakeKey(kTable, fmt::format("{}/{}/{}", row, index, number)), "value");
+          }
+          ASSERT_OK(engine_->Prepare(MakeBranchId(index, number), buffer.GetMutations()));
+          ASSERT_OK(engine_->Commit(MakeBranchId(index, number)));
+          const auto row = ReadRow(*engine_->TakeSnapshot(), buffer.GetMutations()[0].key);
+          ASSERT_EQ(GetValueOrAbort(row), "value");
+        }
+      });
+    }
+  }
+  EXPECT_EQ(ScanAll().size(), kThreadCount * kEntryCount * kRowsPerBranch);
+}
+
+// Keys share long prefixes, are prefixes of each other and contain the extreme byte values.
+std::string MakeRandomKey(std::mt19937_64& random) {
+  std::string key = MakeKey(random() % 2 == 0 ? kTable : kOtherTable);
+  key.append(random() % 3 * 11, 'p');
+  for (uint64_t count = random() % 6; count > 0; --count) key.push_back("\0\1a\xFF"[random() % 4]);
+  return key;
+}
+
+TEST_P(EngineTest, SnapshotsMatchAModelUnderRandomWrites) {
+  std::mt19937_64 random(1);
+  std::map<std::string, std::string> model;
+  std::vector<std::pair<std::shared_ptr<const EngineSnapshot>, decltype(model)>> snapshots(3);
+  for (uint64_t index = 1; index <= 400; ++index) {
+    MutationBuffer buffer;
+    for (uint64_t count = random() % 80; count > 0; --count) {
+      const std::string key = MakeRandomKey(random);
+      if (random() % 4 == 0) {
+        buffer.Delete(key);
+      } else {
+        buffer.Put(key, std::string(random() % 200, static_cast<char>(index)));
+      }
+    }
+    Write(index, buffer);
+    buffer.ApplyTo(model);
+    snapshots[index % 10 == 0 ? random() % 3 : 0] = {engine_->TakeSnapshot(), model};
+
+    const auto& [snapshot, rows] = snapshots[random() % 3];
+    if (!snapshot) continue;
+    const KeyRange range{MakeRandomKey(random), MakeRandomKey(random)};
+    RowList expected;
+    if (range.begin < range.end) {
+      expected.assign(rows.lower_bound(range.begin), rows.lower_bound(range.end));
+    }
+    ASSERT_EQ(GetValueOrAbort(ScanRows(*snapshot, range)), expected) << "index=" << index;
+    std::ranges::reverse(expected);
+    ASSERT_EQ(GetValueOrAbort(ScanRows(*snapshot, range, ScanDirection::kBackward)), expected);
+    for (int count = 0; count < 20; ++count) {
+      const std::string key = MakeRandomKey(random);
+      ASSERT_EQ(GetValueOrAbort(ReadRow(*snapshot, key)),
+                rows.contains(key) ? std::optional(rows.at(key)) : std::nullopt);
+    }
+  }
+  EXPECT_GT(engine_->GetDurableIndex(), LogIndex{0}) << "a flush must advance it without Sync";
+}
+
+TEST_P(EngineTest, ScanPassesLongRunsOfDeletedRows) {
+  MutationBuffer buffer;
+  for (int row = 0; row < 5000; ++row) buffer.Delete(key_a_ + std::to_string(row));
+  Write(1, buffer.Put(key_a_, "first").Put(key_b_, "last"));
+  const auto snapshot = engine_->TakeSnapshot();
+  EXPECT_EQ(GetValueOrAbort(ScanRows(*snapshot)).size(), 2);
+  EXPECT_EQ(GetValueOrAbort(ScanRows(*snapshot, MakeFullRange(), ScanDirection::kBackward)).size(),
+            2);
+}
+
+}  // namespace
+}  // namespace tallydb

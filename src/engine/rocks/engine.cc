@@ -1,0 +1,382 @@
+#include "engine/rocks/engine.h"
+
+#include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
+#include <rocksdb/utilities/transaction_db.h>
+#include <rocksdb/utilities/write_batch_with_index.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <mutex>
+
+#include "base/file_system.h"
+#include "engine/engine_common.h"
+#include "engine/rocks/conversions.h"
+#include "engine/rocks/directory_format.h"
+#include "engine/rocks/durability_tracker.h"
+#include "engine/rocks/guarded_file_system.h"
+#include "engine/rocks/metadata.h"
+#include "engine/rocks/snapshot.h"
+#include "engine/rocks/staging_area.h"
+
+namespace tallydb::rocks {
+namespace {
+
+// With a single column family, RocksDB before 9.3 does not sync closed write-ahead files before a
+// flush, so a commit record could be lost although its rows are in a table file.
+constexpr std::string_view kUnusedColumnFamilyName = "unused";
+
+bool HasDroppedKeyspace(std::span<const Mutation> mutations) {
+  return std::ranges::count(mutations, MutationType::kDropKeyspace, &Mutation::type) > 0;
+}
+
+Status AppendToBatch(rocksdb::WriteBatch& batch, std::span<const Mutation> mutations) {
+  for (const Mutation& mutation : mutations) {
+    if (mutation.type == MutationType::kPut) {
+      RETURN_IF_ERROR(ConvertStatus(batch.Put(mutation.key, mutation.value)));
+    } else if (mutation.type == MutationType::kDelete) {
+      RETURN_IF_ERROR(ConvertStatus(batch.Delete(mutation.key)));
+    } else {
+      const KeyspaceId keyspace = GetKeyspace(mutation.key);
+      RETURN_IF_ERROR(ConvertStatus(batch.Put(MakeDroppedKeyspaceKey(keyspace), {})));
+    }
+  }
+  return MakeOkStatus();
+}
+
+class RocksDbEngine final : public Engine {
+ public:
+  RocksDbEngine(const std::string& directory, rocksdb::Options options,
+                const std::shared_ptr<rocksdb::FileSystem>& base_file_system)
+      : directory_(directory),
+        environment_(rocksdb::NewCompositeEnv(CreateGuardedFileSystem(base_file_system, latch_))),
+        options_(AddEnvironment(std::move(options))),
+        staging_(JoinPath(directory, "staging"), options_, *latch_) {}
+
+  ~RocksDbEngine() override {
+    readers_->Close();
+    prepared_.clear();  // Leaves the branches prepared in the write-ahead log.
+    for (rocksdb::ColumnFamilyHandle* handle : column_families_) {
+      database_->DestroyColumnFamilyHandle(handle);
+    }
+    database_.reset();
+  }
+
+  Status Open(EngineOpenMode mode) {
+    ASSIGN_OR_RETURN(const bool exists, HasFormatFile(directory_));
+    if (!exists && mode != EngineOpenMode::kCreate) {
+      return MakeSystemError(ENOENT, "open the storage engine", directory_);
+    }
+    RETURN_IF_ERROR(
+        latch_->Update(mode == EngineOpenMode::kReadOnly ? OpenReadOnly() : OpenWritable(!exists)));
+    return AdoptFlushedState();
+  }
+
+  Status Prepare(BranchId id, std::span<const Mutation> mutations) override {
+    RETURN_IF_ERROR(CheckIsWritable());
+    // The batch is filled directly, which bypasses RocksDB's lock table and write index.
+    Branch branch{
+        .transaction = std::unique_ptr<rocksdb::Transaction>(transactions_->BeginTransaction({})),
+        .can_drop_keyspace = HasDroppedKeyspace(mutations)};
+    {
+      const std::lock_guard lock(mutex_);
+      if (!branch.transaction->SetName(FormatBranchId(id)).ok()) return MakeBranchExistsError(id);
+    }
+    RETURN_IF_ERROR(
+        AppendToBatch(*branch.transaction->GetWriteBatch()->GetWriteBatch(), mutations));
+    RETURN_IF_ERROR(CheckWrite(branch.transaction->Prepare()));
+    const std::lock_guard lock(mutex_);
+    prepared_.emplace(id, std::move(branch));
+    return MakeOkStatus();
+  }
+
+  Status SyncPrepared() override {
+    RETURN_IF_ERROR(CheckIsWritable());
+    return CheckWrite(database_->SyncWAL());
+  }
+
+  Status Commit(BranchId id) override {
+    ASSIGN_OR_RETURN(const Branch branch, ExtractBranch(id));
+    RETURN_IF_ERROR(WriteWithIndex(id.position.index,
+                                   *branch.transaction->GetCommitTimeWriteBatch(),
+                                   [&] { return branch.transaction->Commit(); }));
+    return branch.can_drop_keyspace ? ReloadMetadata().GetStatus() : MakeOkStatus();
+  }
+
+  Status Rollback(BranchId id) override {
+    ASSIGN_OR_RETURN(const Branch branch, ExtractBranch(id));
+    return CheckWrite(branch.transaction->Rollback());
+  }
+
+  std::vector<BranchId> ListPrepared() const override {
+    const std::lock_guard lock(mutex_);
+    std::vector<BranchId> ids;
+    ids.reserve(prepared_.size());
+    for (const auto& [id, branch] : prepared_) ids.push_back(id);
+    return ids;
+  }
+
+  Status Write(LogIndex index, std::span<const Mutation> mutations) override {
+    RETURN_IF_ERROR(CheckIsWritable());
+    constexpr size_t kRecordOverheadBytes = 8;
+    size_t size_bytes = 64;
+    for (const Mutation& mutation : mutations) {
+      size_bytes += kRecordOverheadBytes + mutation.key.size() + mutation.value.size();
+    }
+    rocksdb::WriteBatch batch(size_bytes);
+    RETURN_IF_ERROR(AppendToBatch(batch, mutations));
+    RETURN_IF_ERROR(WriteWithIndex(index, batch, [&] { return WriteUnlogged(batch); }));
+    return HasDroppedKeyspace(mutations) ? ReloadMetadata().GetStatus() : MakeOkStatus();
+  }
+
+  LogIndex GetHighestWrittenIndex() const override {
+    const std::lock_guard lock(mutex_);
+    return highest_written_index_;
+  }
+
+  void MarkApplied(LogIndex index) override {
+    tracker_->MarkApplied(index, database_->GetLatestSequenceNumber());
+  }
+
+  LogIndex GetDurableIndex() const override { return tracker_->GetDurableIndex(); }
+
+  Status Sync() override {
+    RETURN_IF_ERROR(CheckIsWritable());
+    const rocksdb::SequenceNumber sequence = database_->GetLatestSequenceNumber();
+    rocksdb::FlushOptions options;
+    options.allow_write_stall = true;
+    RETURN_IF_ERROR(CheckWrite(database_->Flush(options)));
+    tracker_->MarkFlushed(sequence);
+    return latch_->GetStatus();
+  }
+
+  std::shared_ptr<const EngineSnapshot> TakeSnapshot() override {
+    std::unique_ptr<rocksdb::Transaction> transaction;
+    if (transactions_ != nullptr) {
+      rocksdb::TransactionOptions options;
+      options.set_snapshot = true;
+      transaction.reset(transactions_->BeginTransaction({}, options));
+    }
+    return CreateSnapshot(readers_, *database_->GetRootDB(), std::move(transaction),
+                          GetDroppedKeyspaces());
+  }
+
+  Result<std::unique_ptr<StagingWriter>> CreateStagingWriter(StagingId id) override {
+    RETURN_IF_ERROR(CheckIsWritable());
+    return staging_.CreateWriter(id);
+  }
+
+  Result<std::vector<StagingId>> ListStaged() override { return staging_.ListFinished(); }
+
+  Status DiscardStaged(StagingId id) override {
+    RETURN_IF_ERROR(CheckIsWritable());
+    return staging_.Discard(id);
+  }
+
+  // The memtable is empty during the ingestion. RocksDB before 7.10 can misorder level-0 files if
+  // the sequence numbers of a memtable enclose those of an ingested file.
+  Status Ingest(LogIndex index, StagingId id, std::span<const Mutation> mutations) override {
+    RETURN_IF_ERROR(Sync());
+    RETURN_IF_ERROR(latch_->Update(staging_.Ingest(*database_, index, id, mutations)));
+    RETURN_IF_ERROR(AdoptFlushedState());
+    // HasNewerVersion ignores table files for a snapshot that is younger than the memtable, so
+    // replace the memtable. Only one that is not empty can be flushed.
+    RETURN_IF_ERROR(Write(index, {}));
+    return Sync();
+  }
+
+  Result<LogIndex> CreateCheckpoint(const std::string& directory) override {
+    RETURN_IF_ERROR(Sync());
+    const LogIndex index = GetDurableIndex();
+    RETURN_IF_ERROR(CreateCheckpointDirectory(*database_, directory));
+    RETURN_IF_ERROR(latch_->GetStatus());
+    return index;
+  }
+
+  Status VerifyChecksums() override {
+    rocksdb::ReadOptions options;
+    options.readahead_size = options_.compaction_readahead_size;
+    return ConvertStatus(database_->VerifyChecksum(options));
+  }
+
+  Status GetBackgroundError() const override { return latch_->GetStatus(); }
+  bool IsOverloaded() const override { return tracker_->IsOverloaded(); }
+
+  EngineStatistics GetStatistics() const override {
+    using Properties = rocksdb::DB::Properties;
+    const auto get_property = [this](const std::string& name) {
+      std::string value = "0";
+      database_->GetProperty(name, &value);
+      return std::stoull(value);
+    };
+    return {.table_file_bytes = get_property(Properties::kLiveSstFilesSize),
+            .memtable_bytes = get_property(Properties::kSizeAllMemTables),
+            .block_cache_bytes = get_property(Properties::kBlockCacheUsage),
+            .level0_file_count = get_property(Properties::kNumFilesAtLevelPrefix + "0"),
+            .pending_compaction_bytes = get_property(Properties::kEstimatePendingCompactionBytes),
+            .flushed_bytes = tracker_->GetFlushedBytes(),
+            .compacted_bytes = tracker_->GetCompactedBytes(),
+            .write_stall_count = tracker_->GetStallCount()};
+  }
+
+ private:
+  struct Branch {
+    std::unique_ptr<rocksdb::Transaction> transaction;
+    bool can_drop_keyspace = true;
+  };
+
+  rocksdb::Options AddEnvironment(rocksdb::Options options) const {
+    options.env = environment_.get();
+    options.listeners.push_back(tracker_);
+    return options;
+  }
+
+  std::vector<rocksdb::ColumnFamilyDescriptor> DescribeColumnFamilies() const {
+    return {{rocksdb::kDefaultColumnFamilyName, options_},
+            {std::string(kUnusedColumnFamilyName), options_}};
+  }
+
+  Status OpenReadOnly() {
+    rocksdb::DBOptions options = options_;
+    options.avoid_unnecessary_blocking_io = false;  // Fails an assertion if read-only.
+    rocksdb::DB* database = nullptr;
+    RETURN_IF_ERROR(ConvertStatus(rocksdb::DB::OpenForReadOnly(
+        options, directory_, DescribeColumnFamilies(), &column_families_, &database)));
+    database_.reset(database);
+    return MakeOkStatus();
+  }
+
+  Status OpenWritable(bool is_new) {
+    if (is_new) RETURN_IF_ERROR(CreateDurableDirectory(GetPosixFileSystem(), directory_));
+    RETURN_IF_ERROR(SyncWriteAheadFiles(directory_));
+    rocksdb::DBOptions options = options_;
+    options.create_if_missing = options.create_missing_column_families = is_new;
+    // TransactionDB::Open would retain flushed memtables, which costs memory and hides ingested
+    // rows from HasNewerVersion.
+    rocksdb::DB* database = nullptr;
+    RETURN_IF_ERROR(ConvertStatus(rocksdb::DB::Open(options, directory_, DescribeColumnFamilies(),
+                                                    &column_families_, &database)));
+    const rocksdb::Status status =
+        rocksdb::TransactionDB::WrapDB(database, {}, {}, column_families_, &transactions_);
+    if (!status.ok()) column_families_.clear();  // WrapDB has deleted them and the database.
+    RETURN_IF_ERROR(ConvertStatus(status));
+    database_.reset(transactions_);
+
+    std::vector<rocksdb::Transaction*> recovered;
+    transactions_->GetAllPreparedTransactions(&recovered);
+    for (rocksdb::Transaction* transaction : recovered) {
+      const std::optional<BranchId> id = ParseBranchId(transaction->GetName());
+      if (!id) {
+        return MakeError(StatusCode::kDataCorrupted, "{} has a foreign prepared transaction: {}",
+                         directory_, transaction->GetName());
+      }
+      transaction->SetWriteOptions({});  // Recovery enables a sync for each decision.
+      prepared_[*id].transaction.reset(transaction);
+    }
+    RETURN_IF_ERROR(latch_->GetStatus());
+    RETURN_IF_ERROR(staging_.Recover());
+    return is_new ? WriteFormatFile(directory_) : MakeOkStatus();
+  }
+
+  // Requires empty memtables, as after opening or an ingestion.
+  Status AdoptFlushedState() {
+    const rocksdb::SequenceNumber sequence = database_->GetLatestSequenceNumber();
+    ASSIGN_OR_RETURN(const Metadata metadata, ReloadMetadata());
+    tracker_->MarkFlushed(sequence);
+    tracker_->MarkApplied(metadata.ingested_index, sequence);
+    return latch_->GetStatus();
+  }
+
+  // Hides the dropped keyspaces from later snapshots, and writes their missing range tombstones. A
+  // prepared batch cannot hold those: RocksDB fails to recover it.
+  Result<Metadata> ReloadMetadata() {
+    const std::lock_guard reload_lock(reload_mutex_);
+    ASSIGN_OR_RETURN(Metadata metadata, ReadMetadata(*database_));
+    {
+      const std::lock_guard lock(mutex_);
+      highest_written_index_ = std::max(highest_written_index_, metadata.highest_written_index);
+      dropped_keyspaces_ = std::make_shared<const KeyspaceList>(metadata.dropped_keyspaces);
+    }
+    if (transactions_ == nullptr || metadata.unreclaimed_keyspaces.empty()) return metadata;
+    rocksdb::WriteBatch batch;
+    for (const KeyspaceId keyspace : metadata.unreclaimed_keyspaces) {
+      const KeyRange range = MakeKeyspaceRange(keyspace);
+      RETURN_IF_ERROR(ConvertStatus(batch.DeleteRange(range.begin, range.end)));
+      RETURN_IF_ERROR(ConvertStatus(batch.Put(MakeDroppedKeyspaceKey(keyspace), "reclaimed")));
+    }
+    RETURN_IF_ERROR(CheckWrite(WriteUnlogged(batch)));
+    return metadata;
+  }
+
+  std::shared_ptr<const KeyspaceList> GetDroppedKeyspaces() const {
+    const std::lock_guard lock(mutex_);
+    return dropped_keyspaces_;
+  }
+
+  rocksdb::Status WriteUnlogged(rocksdb::WriteBatch& batch) {
+    rocksdb::WriteOptions options;
+    options.disableWAL = true;
+    return database_->GetRootDB()->Write(options, &batch);
+  }
+
+  // Adds the highest written index to `batch` and calls `write`, which must write that batch.
+  Status WriteWithIndex(LogIndex index, rocksdb::WriteBatch& batch,
+                        absl::FunctionRef<rocksdb::Status()> write) {
+    std::unique_lock lock(mutex_);
+    index = highest_written_index_ = std::max(highest_written_index_, index);
+    if (free_slots_.empty()) free_slots_.push_back(slot_count_++);
+    const uint32_t slot = free_slots_.back();
+    free_slots_.pop_back();
+    lock.unlock();
+    RETURN_IF_ERROR(ConvertStatus(batch.Put(MakeWrittenIndexKey(slot), EncodeIndex(index))));
+    RETURN_IF_ERROR(CheckWrite(write()));
+    lock.lock();
+    free_slots_.push_back(slot);
+    return MakeOkStatus();
+  }
+
+  Result<Branch> ExtractBranch(BranchId id) {
+    RETURN_IF_ERROR(CheckIsWritable());
+    const std::lock_guard lock(mutex_);
+    auto node = prepared_.extract(id);
+    if (!node) return MakeBranchMissingError(id);
+    return std::move(node.mapped());
+  }
+
+  Status CheckIsWritable() const {
+    return transactions_ == nullptr ? MakeEngineReadOnlyError() : latch_->GetStatus();
+  }
+
+  Status CheckWrite(const rocksdb::Status& status) { return latch_->Update(ConvertStatus(status)); }
+
+  const std::string directory_;
+  const std::shared_ptr<ErrorLatch> latch_ = std::make_shared<ErrorLatch>();
+  const std::shared_ptr<DurabilityTracker> tracker_ = std::make_shared<DurabilityTracker>(latch_);
+  const std::shared_ptr<ReaderRegistry> readers_ = std::make_shared<ReaderRegistry>();
+  const std::unique_ptr<rocksdb::Env> environment_;
+  const rocksdb::Options options_;
+  StagingArea staging_;
+  std::unique_ptr<rocksdb::DB> database_;
+  rocksdb::TransactionDB* transactions_ = nullptr;  // database_, unless that is read-only.
+  std::vector<rocksdb::ColumnFamilyHandle*> column_families_;
+
+  std::mutex reload_mutex_;  // Acquired before mutex_.
+  mutable std::mutex mutex_;
+  absl::btree_map<BranchId, Branch> prepared_;
+  std::shared_ptr<const KeyspaceList> dropped_keyspaces_;
+  LogIndex highest_written_index_{};
+  std::vector<uint32_t> free_slots_;
+  uint32_t slot_count_ = 0;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Engine>> OpenEngine(
+    const std::string& directory, EngineOpenMode mode, rocksdb::Options options,
+    const std::shared_ptr<rocksdb::FileSystem>& base_file_system) {
+  auto engine = std::make_unique<RocksDbEngine>(directory, std::move(options), base_file_system);
+  RETURN_IF_ERROR(engine->Open(mode));
+  return engine;
+}
+
+}  // namespace tallydb::rocks

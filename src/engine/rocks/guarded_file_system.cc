@@ -1,0 +1,195 @@
+#include "engine/rocks/guarded_file_system.h"
+
+#include <absl/functional/function_ref.h>
+#include <fcntl.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstring>
+
+#include "engine/rocks/conversions.h"
+
+namespace tallydb::rocks {
+namespace {
+
+using rocksdb::IODebugContext;
+using rocksdb::IOOptions;
+using rocksdb::IOStatus;
+using rocksdb::Slice;
+
+thread_local bool is_cache_only = false;
+thread_local bool has_cache_miss = false;
+
+// Runs `change` unless the latch is set, and reports success in any case.
+IOStatus RunMasked(ErrorLatch& latch, absl::FunctionRef<IOStatus()> change) {
+  if (!latch.HasError()) std::ignore = latch.Update(ConvertStatus(change()));
+  return IOStatus::OK();
+}
+
+class GuardedWritableFile final : public rocksdb::FSWritableFileOwnerWrapper {
+ public:
+  GuardedWritableFile(std::unique_ptr<FSWritableFile> file, std::shared_ptr<ErrorLatch> latch)
+      : FSWritableFileOwnerWrapper(std::move(file)), latch_(std::move(latch)) {}
+
+  IOStatus Append(const Slice& data, const IOOptions& options, IODebugContext* debug) override {
+    return RunMasked(*latch_, [&] { return target()->Append(data, options, debug); });
+  }
+  IOStatus Append(const Slice& data, const IOOptions& options,
+                  const rocksdb::DataVerificationInfo& /*verification*/,
+                  IODebugContext* debug) override {
+    return Append(data, options, debug);
+  }
+  IOStatus Truncate(uint64_t size_bytes, const IOOptions& options, IODebugContext* debug) override {
+    return RunMasked(*latch_, [&] { return target()->Truncate(size_bytes, options, debug); });
+  }
+  IOStatus Close(const IOOptions& options, IODebugContext* debug) override {
+    return RunMasked(*latch_, [&] { return target()->Close(options, debug); });
+  }
+  IOStatus Sync(const IOOptions& options, IODebugContext* debug) override {
+    return RunMasked(*latch_, [&] { return target()->Sync(options, debug); });
+  }
+  IOStatus Fsync(const IOOptions& options, IODebugContext* debug) override {
+    return RunMasked(*latch_, [&] { return target()->Fsync(options, debug); });
+  }
+  IOStatus RangeSync(uint64_t offset, uint64_t size_bytes, const IOOptions& options,
+                     IODebugContext* debug) override {
+    return RunMasked(*latch_,
+                     [&] { return target()->RangeSync(offset, size_bytes, options, debug); });
+  }
+
+ private:
+  const std::shared_ptr<ErrorLatch> latch_;
+};
+
+class GuardedDirectory final : public rocksdb::FSDirectoryWrapper {
+ public:
+  GuardedDirectory(std::unique_ptr<FSDirectory> directory, std::shared_ptr<ErrorLatch> latch)
+      : FSDirectoryWrapper(std::move(directory)), latch_(std::move(latch)) {}
+
+  IOStatus Fsync(const IOOptions& options, IODebugContext* debug) override {
+    return RunMasked(*latch_, [&] { return FSDirectoryWrapper::Fsync(options, debug); });
+  }
+  IOStatus FsyncWithDirOptions(const IOOptions& options, IODebugContext* debug,
+                               const rocksdb::DirFsyncOptions& /*reason*/) override {
+    return Fsync(options, debug);
+  }
+
+ private:
+  const std::shared_ptr<ErrorLatch> latch_;
+};
+
+// RocksDB's own file class does not expose its descriptor, which RWF_NOWAIT needs.
+class TableFile final : public rocksdb::FSRandomAccessFile {
+ public:
+  TableFile(int descriptor, std::string path) : descriptor_(descriptor), path_(std::move(path)) {}
+  ~TableFile() override { close(descriptor_); }
+
+  IOStatus Read(uint64_t offset, size_t size_bytes, const IOOptions& /*options*/, Slice* result,
+                char* buffer, IODebugContext* /*debug*/) const override {
+    size_t total_bytes = 0;
+    *result = Slice();
+    while (total_bytes < size_bytes) {
+      const iovec vector{buffer + total_bytes, size_bytes - total_bytes};
+      const ssize_t read_bytes =
+          preadv2(descriptor_, &vector, 1, offset + total_bytes, is_cache_only ? RWF_NOWAIT : 0);
+      if (read_bytes > 0) {
+        total_bytes += read_bytes;
+      } else if (is_cache_only) {
+        has_cache_miss = true;
+        return IOStatus::Busy();
+      } else if (read_bytes == 0) {
+        break;
+      } else if (errno != EINTR) {
+        return IOStatus::IOError("cannot read " + path_, std::strerror(errno));
+      }
+    }
+    *result = Slice(buffer, total_bytes);
+    return IOStatus::OK();
+  }
+
+  IOStatus Prefetch(uint64_t offset, size_t size_bytes, const IOOptions& /*options*/,
+                    IODebugContext* /*debug*/) override {
+    if (!is_cache_only) posix_fadvise(descriptor_, offset, size_bytes, POSIX_FADV_WILLNEED);
+    return IOStatus::OK();
+  }
+
+ private:
+  const int descriptor_;
+  const std::string path_;
+};
+
+class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
+ public:
+  GuardedFileSystem(const std::shared_ptr<rocksdb::FileSystem>& base,
+                    std::shared_ptr<ErrorLatch> latch)
+      : FileSystemWrapper(base), latch_(std::move(latch)) {}
+
+  const char* Name() const override { return "GuardedFileSystem"; }
+
+  IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
+                           std::unique_ptr<rocksdb::FSWritableFile>* file,
+                           IODebugContext* debug) override {
+    IOStatus status =
+        RunUnlessLatched([&] { return target()->NewWritableFile(path, options, file, debug); });
+    if (status.ok()) *file = std::make_unique<GuardedWritableFile>(std::move(*file), latch_);
+    std::ignore = latch_->Update(ConvertStatus(status));
+    return status;
+  }
+
+  IOStatus NewDirectory(const std::string& path, const IOOptions& options,
+                        std::unique_ptr<rocksdb::FSDirectory>* directory,
+                        IODebugContext* debug) override {
+    IOStatus status = target()->NewDirectory(path, options, directory, debug);
+    if (status.ok()) *directory = std::make_unique<GuardedDirectory>(std::move(*directory), latch_);
+    return status;
+  }
+
+  IOStatus NewRandomAccessFile(const std::string& path, const rocksdb::FileOptions& /*options*/,
+                               std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
+                               IODebugContext* /*debug*/) override {
+    const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+    if (descriptor < 0) {
+      if (errno == ENOENT) return IOStatus::PathNotFound("cannot open " + path);
+      return IOStatus::IOError("cannot open " + path, std::strerror(errno));
+    }
+    posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);
+    *file = std::make_unique<TableFile>(descriptor, path);
+    return IOStatus::OK();
+  }
+
+  IOStatus DeleteFile(const std::string& path, const IOOptions& options,
+                      IODebugContext* debug) override {
+    return RunUnlessLatched([&] { return target()->DeleteFile(path, options, debug); });
+  }
+
+  IOStatus RenameFile(const std::string& from, const std::string& to, const IOOptions& options,
+                      IODebugContext* debug) override {
+    return RunUnlessLatched([&] { return target()->RenameFile(from, to, options, debug); });
+  }
+
+ private:
+  IOStatus RunUnlessLatched(absl::FunctionRef<IOStatus()> change) const {
+    return latch_->HasError() ? IOStatus::IOError("refused after an earlier error") : change();
+  }
+
+  const std::shared_ptr<ErrorLatch> latch_;
+};
+
+}  // namespace
+
+std::shared_ptr<rocksdb::FileSystem> CreateGuardedFileSystem(
+    const std::shared_ptr<rocksdb::FileSystem>& base, std::shared_ptr<ErrorLatch> latch) {
+  return std::make_shared<GuardedFileSystem>(base, std::move(latch));
+}
+
+ReadTierScope::ReadTierScope(ReadTier tier) {
+  is_cache_only = tier == ReadTier::kCacheOnly;
+  has_cache_miss = false;
+}
+
+ReadTierScope::~ReadTierScope() { is_cache_only = false; }
+
+bool ReadTierScope::NeedsDisk() const { return has_cache_miss; }
+
+}  // namespace tallydb::rocks

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <rocksdb/file_system.h>
+
+#include <memory>
+
+#include "engine/rocks/error_latch.h"
+#include "engine/snapshot.h"
+
+namespace tallydb::rocks {
+
+// Wraps `base` for one database:
+//
+// - The first failed write or sync sets `latch`. From then on no file changes, so the directory
+//   holds what a crash at that moment would have left. Writes to open files report success to
+//   RocksDB, whose error paths can fail assertions or delete the valid MANIFEST; the engine
+//   therefore checks `latch` after every call.
+// - Table reads honor ReadTierScope.
+std::shared_ptr<rocksdb::FileSystem> CreateGuardedFileSystem(
+    const std::shared_ptr<rocksdb::FileSystem>& base, std::shared_ptr<ErrorLatch> latch);
+
+// With kCacheOnly, the calling thread's table reads fail unless the page cache holds the data.
+// Unlike RocksDB's kBlockCacheTier, this serves page cache hits without a change of thread.
+class ReadTierScope {
+ public:
+  explicit ReadTierScope(ReadTier tier);
+  ReadTierScope(const ReadTierScope&) = delete;
+  ~ReadTierScope();
+
+  // True if a read failed because of kCacheOnly; the operation's result must then be discarded.
+  bool NeedsDisk() const;
+};
+
+}  // namespace tallydb::rocks

@@ -1,0 +1,123 @@
+#include "engine/rocks/options.h"
+
+#include <rocksdb/cache.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/table.h>
+#include <rocksdb/table_properties.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdio>
+
+namespace tallydb::rocks {
+namespace {
+
+constexpr uint64_t kMebibyte = 1 << 20;
+
+class ErrorLogger final : public rocksdb::Logger {
+ public:
+  ErrorLogger() : Logger(rocksdb::ERROR_LEVEL) {}
+
+  void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
+  using Logger::Logv;
+  void Logv(const char* format, va_list arguments) override {
+    std::array<char, 1024> message;
+    std::vsnprintf(message.data(), message.size(), format, arguments);
+    spdlog::error("rocksdb: {}", message.data());
+  }
+};
+
+// Requests the compaction of a table file that drops a keyspace or consists largely of deletions.
+// The output files repeat the request, level by level, until the space is free.
+class DeletionCollector final : public rocksdb::TablePropertiesCollector {
+ public:
+  rocksdb::Status AddUserKey(const rocksdb::Slice& /*key*/, const rocksdb::Slice& /*value*/,
+                             rocksdb::EntryType type, rocksdb::SequenceNumber /*sequence*/,
+                             uint64_t /*file_size_bytes*/) override {
+    ++entry_count_;
+    deletion_count_ += type == rocksdb::kEntryDelete;
+    has_range_deletion_ |= type == rocksdb::kEntryRangeDeletion;
+    return rocksdb::Status::OK();
+  }
+  bool NeedCompact() const override {
+    return has_range_deletion_ ||
+           (deletion_count_ >= kMinimumDeletionCount && deletion_count_ * 3 >= entry_count_);
+  }
+  rocksdb::Status Finish(rocksdb::UserCollectedProperties* /*properties*/) override {
+    return rocksdb::Status::OK();
+  }
+  rocksdb::UserCollectedProperties GetReadableProperties() const override { return {}; }
+  const char* Name() const override { return "DeletionCollector"; }
+
+ private:
+  static constexpr uint64_t kMinimumDeletionCount = 1000;
+  uint64_t entry_count_ = 0;
+  uint64_t deletion_count_ = 0;
+  bool has_range_deletion_ = false;
+};
+
+class DeletionCollectorFactory final : public rocksdb::TablePropertiesCollectorFactory {
+ public:
+  rocksdb::TablePropertiesCollector* CreateTablePropertiesCollector(Context /*context*/) override {
+    return new DeletionCollector;
+  }
+  const char* Name() const override { return "DeletionCollectorFactory"; }
+};
+
+rocksdb::BlockBasedTableOptions MakeTableOptions(size_t cache_size_bytes) {
+  rocksdb::BlockBasedTableOptions table;
+  table.block_cache = rocksdb::NewLRUCache(cache_size_bytes);
+  table.cache_index_and_filter_blocks = true;
+  table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  table.partition_filters = true;
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  table.metadata_cache_options.top_level_index_pinning = rocksdb::PinningTier::kAll;
+  table.metadata_cache_options.partition_pinning = rocksdb::PinningTier::kFlushedAndSimilar;
+  table.checksum = rocksdb::kXXH3;
+  table.format_version = 5;
+  table.enable_index_compression = false;
+  return table;
+}
+
+}  // namespace
+
+rocksdb::Options MakeOptions(const RocksDbOptions& settings) {
+  rocksdb::Options options;
+  options.info_log = std::make_shared<ErrorLogger>();
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+
+  // The replication log repairs every hole, so a damaged record must not prevent the opening.
+  options.wal_recovery_mode = rocksdb::WALRecoveryMode::kSkipAnyCorruptedRecords;
+  options.allow_2pc = true;
+  options.two_write_queues = true;
+  options.max_bgerror_resume_count = 0;
+  options.avoid_flush_during_shutdown = true;
+  options.avoid_unnecessary_blocking_io = true;
+  options.enable_write_thread_adaptive_yield = false;
+  options.allow_fallocate = false;
+  options.max_manifest_file_size = 16 * kMebibyte;
+  options.max_open_files = -1;
+  options.skip_stats_update_on_db_open = true;
+  options.bytes_per_sync = kMebibyte;
+  options.compaction_readahead_size = kMebibyte;
+  options.max_background_flushes = 1;
+  options.max_background_compactions = std::max(1, settings.background_thread_count - 1);
+
+  options.max_write_buffer_number = 3;
+  options.write_buffer_size =
+      std::clamp<size_t>(settings.memory_budget_bytes / 8, 64 << 10, 64 * kMebibyte);
+  options.max_total_wal_size = 8 * options.write_buffer_size;
+  options.level_compaction_dynamic_level_bytes = true;
+  options.level0_slowdown_writes_trigger = 30;
+  options.level0_stop_writes_trigger = 50;
+  options.compression = rocksdb::kNoCompression;
+  options.bottommost_compression = rocksdb::kLZ4Compression;
+  options.table_properties_collector_factories = {std::make_shared<DeletionCollectorFactory>()};
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(MakeTableOptions(
+      settings.memory_budget_bytes - options.max_write_buffer_number * options.write_buffer_size)));
+  return options;
+}
+
+}  // namespace tallydb::rocks

@@ -1,0 +1,12 @@
+#pragma once
+
+#include <rocksdb/options.h>
+
+#include "engine/rocksdb_engine.h"
+
+namespace tallydb::rocks {
+
+// Everything except the environment, the listeners and the creation flags.
+rocksdb::Options MakeOptions(const RocksDbOptions& settings);
+
+}  // namespace tallydb::rocks

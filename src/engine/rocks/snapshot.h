@@ -1,0 +1,21 @@
+#pragma once
+
+#include <rocksdb/db.h>
+#include <rocksdb/utilities/transaction.h>
+
+#include <memory>
+
+#include "engine/rocks/metadata.h"
+#include "engine/rocks/reader_registry.h"
+#include "engine/snapshot.h"
+
+namespace tallydb::rocks {
+
+// `transaction` owns the RocksDB snapshot. It is null for a read-only database, which never
+// changes.
+std::shared_ptr<const EngineSnapshot> CreateSnapshot(
+    std::shared_ptr<ReaderRegistry> registry, rocksdb::DB& database,
+    std::unique_ptr<rocksdb::Transaction> transaction,
+    std::shared_ptr<const KeyspaceList> dropped_keyspaces);
+
+}  // namespace tallydb::rocks

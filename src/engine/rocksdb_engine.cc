@@ -1,0 +1,28 @@
+#include "engine/rocksdb_engine.h"
+
+#include "engine/rocks/engine.h"
+#include "engine/rocks/options.h"
+
+namespace tallydb {
+namespace {
+
+class RocksDbEngineFactory final : public EngineFactory {
+ public:
+  explicit RocksDbEngineFactory(const RocksDbOptions& options) : options_(options) {}
+
+  Result<std::unique_ptr<Engine>> OpenEngine(const std::string& directory,
+                                             EngineOpenMode mode) override {
+    return rocks::OpenEngine(directory, mode, rocks::MakeOptions(options_));
+  }
+
+ private:
+  const RocksDbOptions options_;
+};
+
+}  // namespace
+
+std::unique_ptr<EngineFactory> CreateRocksDbEngineFactory(const RocksDbOptions& options) {
+  return std::make_unique<RocksDbEngineFactory>(options);
+}
+
+}  // namespace tallydb
