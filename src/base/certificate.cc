@@ -1,0 +1,62 @@
+#include "base/certificate.h"
+
+#include <openssl/evp.h>
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
+
+#include <memory>
+
+#include "base/socket_stream.h"
+
+namespace tallydb {
+namespace {
+
+using BioPointer = std::unique_ptr<BIO, decltype(&BIO_free)>;
+
+// Allows for a client whose clock is behind.
+constexpr long kBackdatingSeconds = 24 * 3600;
+
+bool AddAlternativeNames(X509* certificate, const std::string& names) {
+  if (names.empty()) return true;
+  const std::unique_ptr<X509_EXTENSION, decltype(&X509_EXTENSION_free)> extension(
+      X509V3_EXT_conf_nid(nullptr, nullptr, NID_subject_alt_name, names.c_str()),
+      X509_EXTENSION_free);
+  return extension != nullptr && X509_add_ext(certificate, extension.get(), -1) == 1;
+}
+
+std::string GetText(const BioPointer& buffer) {
+  char* bytes = nullptr;
+  const auto size_bytes = static_cast<size_t>(BIO_get_mem_data(buffer.get(), &bytes));
+  return {bytes, size_bytes};
+}
+
+}  // namespace
+
+Result<SelfSignedCertificate> GenerateSelfSignedCertificate(const std::string& common_name,
+                                                            const std::string& alternative_names) {
+  const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(
+      EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"), EVP_PKEY_free);
+  const std::unique_ptr<X509, decltype(&X509_free)> certificate(X509_new(), X509_free);
+  const BioPointer key_text(BIO_new(BIO_s_mem()), BIO_free);
+  const BioPointer certificate_text(BIO_new(BIO_s_mem()), BIO_free);
+  X509* const x509 = certificate.get();
+  const auto* const name = reinterpret_cast<const unsigned char*>(common_name.c_str());
+  if (!key || !certificate || !key_text || !certificate_text ||
+      X509_set_version(x509, X509_VERSION_3) != 1 ||
+      ASN1_INTEGER_set(X509_get_serialNumber(x509), 1) != 1 ||
+      X509_gmtime_adj(X509_getm_notBefore(x509), -kBackdatingSeconds) == nullptr ||
+      ASN1_TIME_set_string(X509_getm_notAfter(x509), "99991231235959Z") != 1 ||
+      X509_NAME_add_entry_by_txt(X509_get_subject_name(x509), "CN", MBSTRING_ASC, name, -1, -1,
+                                 0) != 1 ||
+      X509_set_issuer_name(x509, X509_get_subject_name(x509)) != 1 ||
+      !AddAlternativeNames(x509, alternative_names) || X509_set_pubkey(x509, key.get()) != 1 ||
+      X509_sign(x509, key.get(), EVP_sha256()) == 0 ||
+      PEM_write_bio_PrivateKey(key_text.get(), key.get(), nullptr, nullptr, 0, nullptr, nullptr) !=
+          1 ||
+      PEM_write_bio_X509(certificate_text.get(), x509) != 1) {
+    return MakeTlsError(StatusCode::kInternalError, "generate a certificate");
+  }
+  return SelfSignedCertificate{GetText(key_text), GetText(certificate_text)};
+}
+
+}  // namespace tallydb

@@ -1,0 +1,15 @@
+find_package(CLI11 REQUIRED)
+set(cli_dependencies tallydb_server tallydb_bench CLI11::CLI11)
+if(TARGET tallydb_backup)
+  list(APPEND cli_dependencies tallydb_backup)
+endif()
+tallydb_add_component(cli DEPENDS ${cli_dependencies})
+
+add_executable(tallydb main.cc)
+target_link_libraries(tallydb PRIVATE tallydb_cli)
+# A sanitizer brings its own allocator.
+if(NOT TALLYDB_SANITIZER)
+  pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
+  target_link_libraries(tallydb PRIVATE -Wl,--no-as-needed PkgConfig::jemalloc -Wl,--as-needed)
+  target_link_options(tallydb PRIVATE -Wl,--undefined=malloc_conf)
+endif()

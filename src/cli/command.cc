@@ -1,0 +1,51 @@
+#include "cli/command.h"
+
+#include <filesystem>
+
+namespace tallydb::cli {
+
+void SetCommandAction(CLI::App& command, std::function<Status()> action) {
+  command.callback([action = std::move(action)] {
+    Status status = action();
+    if (status.IsOk() && (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)) {
+      status = MakeSystemError(errno, "write", "standard output");
+    }
+    if (status.IsOk()) return;
+    std::fflush(stdout);
+    const ErrorFields& fields = status.GetFields();
+    fmt::print(stderr, "tallydb: error: {}\n", fields.message);
+    if (!fields.detail.empty()) fmt::print(stderr, "detail: {}\n", fields.detail);
+    if (!fields.hint.empty()) fmt::print(stderr, "hint: {}\n", fields.hint);
+    throw CLI::RuntimeError(EXIT_FAILURE);
+  });
+}
+
+CLI::Option* AddPathOption(CLI::App& command, const std::string& name, std::string& path,
+                           const std::string& description) {
+  const auto make_absolute = [](const std::string& text) {
+    std::error_code error;
+    const auto result =
+        std::filesystem::weakly_canonical(std::filesystem::absolute(text, error), error);
+    if (error || text.empty()) throw CLI::ValidationError(fmt::format("invalid path \"{}\"", text));
+    return (result.has_filename() ? result : result.parent_path()).string();
+  };
+  return command.add_option(name, path, description)->type_name("PATH")->transform(make_absolute);
+}
+
+void AddSettingOption(CLI::App& command, std::vector<std::string>& assignments) {
+  command.add_option("--set", assignments, "A setting of tallydb.toml; can be repeated")
+      ->type_name("KEY=VALUE")
+      ->default_str("")
+      ->allow_extra_args(false);
+}
+
+void AddJsonFlag(CLI::App& command, bool& prints_json) {
+  command.add_flag("--json", prints_json, "Print JSON");
+}
+
+void AddTimeoutOption(CLI::App& command, int& timeout_seconds) {
+  command.add_option("--timeout", timeout_seconds, "The longest wait, in seconds")
+      ->check(CLI::PositiveNumber.description(""));
+}
+
+}  // namespace tallydb::cli

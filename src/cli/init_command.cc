@@ -1,0 +1,84 @@
+#include "base/file_system.h"
+#include "base/scram.h"
+#include "base/socket.h"
+#include "cli/client_environment.h"
+#include "cli/command.h"
+#include "cli/group_spec.h"
+#include "server/node_directory.h"
+
+namespace tallydb::cli {
+namespace {
+
+struct InitOptions {
+  std::string data_directory;
+  std::string host = "127.0.0.1";
+  int sql_port = kDefaultBasePort;
+  std::vector<std::string> join_addresses;
+  std::string credentials_path;
+  std::string password_path;
+  bool is_non_voter = false;
+  std::vector<std::string> assignments;
+};
+
+Status FoundNewGroup(const InitOptions& options, const SettingTexts& settings) {
+  std::string password = GeneratePassword();
+  if (!options.password_path.empty()) {
+    ASSIGN_OR_RETURN(password, ReadPasswordFile(options.password_path));
+  }
+  ASSIGN_OR_RETURN(const GroupCredentials credentials, GenerateGroupCredentials());
+  const Member self{GenerateNodeId(), settings.at("peer_address"), settings.at("sql_address")};
+  RETURN_IF_ERROR(CreateNodeDirectory(options.data_directory, settings, credentials,
+                                      GroupFoundation{{{self}}, MakeScramVerifier(password)}));
+  const std::string environment_path = JoinPath(options.data_directory, kClientEnvironmentFileName);
+  RETURN_IF_ERROR(WriteClientEnvironment(environment_path, {self.sql_address}, password));
+  fmt::print(
+      "Created the first node of a new group. The administrator's password is in {}.\n"
+      "To add a node, copy {} to its machine and run there:\n"
+      "  tallydb init --data-dir DIR --host HOST --join {} --credentials {}\n",
+      environment_path, JoinPath(options.data_directory, kCredentialsFileName), self.peer_address,
+      kCredentialsFileName);
+  return MakeOkStatus();
+}
+
+Status RunInit(const InitOptions& options) {
+  ASSIGN_OR_RETURN(SettingTexts settings, ParseSettingAssignments(options.assignments));
+  settings.merge(MakeAddressSettings(options.host, options.sql_port));
+  if (options.join_addresses.empty()) return FoundNewGroup(options, settings);
+
+  settings["join_addresses"] = fmt::to_string(fmt::join(options.join_addresses, ","));
+  if (options.is_non_voter) settings["is_voter"] = "false";
+  ASSIGN_OR_RETURN(const auto credentials, LoadGroupCredentials(options.credentials_path));
+  RETURN_IF_ERROR(CreateNodeDirectory(options.data_directory, settings, credentials, std::nullopt));
+  fmt::print("Created a node that joins the group when `tallydb server` starts it.\n");
+  return MakeOkStatus();
+}
+
+}  // namespace
+
+void RegisterInitCommand(CLI::App& app) {
+  CLI::App& command =
+      *app.add_subcommand("init", "Create a node directory for a new group, or to join one");
+  InitOptions& options = BindCommand(command, RunInit);
+  AddPathOption(command, "--data-dir", options.data_directory, "A new or empty directory")
+      ->required();
+  command.add_option("--host", options.host, "The name or address at which others reach this node");
+  command.add_option("--port", options.sql_port, "SQL port; peers use PORT+10 and HTTP PORT+20")
+      ->check(CLI::Range(1, kMaximumBasePort));
+  CLI::Option* join =
+      command.add_option("--join", options.join_addresses, "Peer addresses of the group to join")
+          ->type_name("HOST:PORT")
+          ->delimiter(',')
+          ->default_str("");
+  CLI::Option* credentials = AddPathOption(command, "--credentials", options.credentials_path,
+                                           "A copy of that group's group.pem");
+  join->needs(credentials);
+  credentials->needs(join);
+  command.add_flag("--non-voter", options.is_non_voter, "Join as a replica without a vote")
+      ->needs(join);
+  AddPathOption(command, "--password-file", options.password_path,
+                "Holds the administrator's password for a new group; default: a random one")
+      ->excludes(join);
+  AddSettingOption(command, options.assignments);
+}
+
+}  // namespace tallydb::cli

@@ -1,0 +1,224 @@
+#include "cli/local_nodes.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/functional/function_ref.h>
+#include <fcntl.h>
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+
+#include "base/checksum.h"
+#include "base/fiber.h"
+#include "base/file_system.h"
+#include "base/scram.h"
+#include "cli/admin_client.h"
+#include "cli/client_environment.h"
+#include "server/node_directory.h"
+#include "server/pid_file.h"
+
+namespace tallydb::cli {
+namespace {
+
+// A node that needs longer, for a seed or because it is cut off, does not delay the command.
+constexpr auto kReplicaGracePeriod = std::chrono::seconds(5);
+constexpr auto kProbeTimeout = std::chrono::milliseconds(500);
+
+SettingTexts MakeNodeSettings(const GroupSpec& group, const NodeSpec& node) {
+  std::vector<std::string> join_addresses;
+  for (const NodeSpec& other : group.nodes) {
+    if (&other != &node) join_addresses.push_back(other.GetPeerAddress());
+  }
+  SettingTexts settings = node.addresses;
+  settings["join_addresses"] = fmt::to_string(fmt::join(join_addresses, ","));
+  for (const auto& [name, value] : group.settings) settings[name] = value;
+  return settings;
+}
+
+Result<pid_t> SpawnServer(const NodeSpec& node) {
+  posix_spawn_file_actions_t actions;
+  posix_spawnattr_t attributes;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawnattr_init(&attributes);
+  const absl::Cleanup cleanup = [&] {
+    posix_spawn_file_actions_destroy(&actions);
+    posix_spawnattr_destroy(&attributes);
+  };
+  const std::string log_path = node.GetLogPath();
+  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, log_path.c_str(),
+                                   O_WRONLY | O_CREAT | O_APPEND, 0600);
+  posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
+  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  posix_spawn_file_actions_addchdir_np(&actions, "/");
+  // A shell makes its background jobs ignore SIGINT.
+  sigset_t all_signals;
+  sigfillset(&all_signals);
+  posix_spawnattr_setsigdefault(&attributes, &all_signals);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGDEF);
+
+  std::error_code error;
+  const std::string program = std::filesystem::read_symlink("/proc/self/exe", error);
+  const char* arguments[] = {program.c_str(), "server", "--data-dir", node.data_directory.c_str(),
+                             nullptr};
+  pid_t pid = 0;
+  const int error_number = posix_spawn(&pid, program.c_str(), &actions, &attributes,
+                                       const_cast<char**>(arguments), environ);
+  if (error_number != 0) return MakeSystemError(error_number, "start a server with log", log_path);
+  return pid;
+}
+
+std::string ReadLastLines(const std::string& path) {
+  constexpr std::streamoff kTailSizeBytes = 600;
+  std::ifstream file(path, std::ios::ate);
+  const std::streamoff offset = std::max<std::streamoff>(file.tellg() - kTailSizeBytes, 0);
+  std::string line;
+  if (file.seekg(offset); offset > 0) std::getline(file, line);
+  std::string tail;
+  while (std::getline(file, line)) tail += "\n  " + line;
+  return tail;
+}
+
+Status CheckProcessesRun(const std::vector<StartedNode>& started_nodes) {
+  for (const auto& [spec, pid] : started_nodes) {
+    if (waitpid(pid, nullptr, WNOHANG) == 0) continue;
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState, "{} has exited", spec->name)
+        .WithDetail(
+            fmt::format("{} ends with:{}", spec->GetLogPath(), ReadLastLines(spec->GetLogPath())));
+  }
+  return MakeOkStatus();
+}
+
+using Reports = std::vector<Result<NodeReport>>;
+
+// Polls the nodes of `group` until `is_done` accepts their reports.
+Status PollGroup(const GroupSpec& group, const std::vector<StartedNode>& started_nodes,
+                 Duration timeout, std::string_view goal,
+                 absl::FunctionRef<bool(const Reports&)> is_done) {
+  ASSIGN_OR_RETURN(const auto credentials, LoadGroupCredentials(group.credentials_path));
+  ASSIGN_OR_RETURN(const AdminClient client, AdminClient::Create(credentials));
+  const std::vector<std::string> addresses = ListContactAddresses(group);
+  const MonotonicTime start_time = GetSystemMonotonicTime();
+  while (true) {
+    const Duration elapsed = GetSystemMonotonicTime() - start_time;
+    const Reports reports = client.GetReports(addresses, kProbeTimeout + elapsed / 10);
+    RETURN_IF_ERROR(CheckProcessesRun(started_nodes));
+    if (is_done(reports)) return MakeOkStatus();
+    if (elapsed >= timeout) {
+      std::string detail;
+      for (size_t index = 0; index < reports.size(); ++index) {
+        const Result<NodeReport>& report = reports[index];
+        detail += fmt::format("\n  {}: {} {}", group.nodes[index].name,
+                              report.IsOk() ? report->role : "no answer:",
+                              report.IsOk() ? report->error : report.GetStatus().GetMessage());
+      }
+      return MakeError(StatusCode::kConnectionFailure, "timeout waiting for {}", goal)
+          .WithDetail(std::move(detail));
+    }
+    SleepFor(kPollInterval + elapsed / 100);
+  }
+}
+
+}  // namespace
+
+Status FoundLocalNodes(const GroupSpec& group) {
+  ASSIGN_OR_RETURN(const auto credentials, LoadGroupCredentials(group.credentials_path));
+  ASSIGN_OR_RETURN(const std::string group_id, GetGroupId(credentials));
+  ASSIGN_OR_RETURN(const std::string password, ReadPasswordFile(group.password_path));
+  GroupFoundation foundation{.administrator_verifier = MakeScramVerifier(password)};
+  for (const NodeSpec& node : group.nodes) {
+    foundation.membership.members.push_back(
+        {MakeNodeId(ComputeChecksum(group_id + node.GetPeerAddress())), node.GetPeerAddress(),
+         node.GetSqlAddress()});
+  }
+  for (const NodeSpec& node : group.nodes) {
+    if (!node.IsLocal()) continue;
+    ASSIGN_OR_RETURN(const bool exists, HasNodeConfig(node.data_directory));
+    if (exists) continue;
+    RETURN_IF_ERROR(CreateNodeDirectory(node.data_directory, MakeNodeSettings(group, node),
+                                        credentials, foundation));
+  }
+  return MakeOkStatus();
+}
+
+Result<std::vector<StartedNode>> StartLocalNodes(const GroupSpec& group) {
+  ASSIGN_OR_RETURN(const auto credentials, LoadGroupCredentials(group.credentials_path));
+  std::vector<StartedNode> started_nodes;
+  for (const NodeSpec& node : group.nodes) {
+    if (!node.IsLocal()) continue;
+    ASSIGN_OR_RETURN(const PidFile pid_file, PidFile::Observe(node.data_directory));
+    if (pid_file.FindOwner()) continue;
+    ASSIGN_OR_RETURN(const bool exists, HasNodeConfig(node.data_directory));
+    if (exists) {
+      RETURN_IF_ERROR(UpdateNodeConfig(node.data_directory, group.settings));
+    } else {
+      RETURN_IF_ERROR(CreatePrivateDirectory(node.data_directory));
+      RETURN_IF_ERROR(
+          WriteNodeFiles(node.data_directory, MakeNodeSettings(group, node), credentials));
+    }
+    ASSIGN_OR_RETURN(const pid_t pid, SpawnServer(node));
+    started_nodes.push_back({&node, pid});
+  }
+  return started_nodes;
+}
+
+Status WaitForGroup(const GroupSpec& group, const std::vector<StartedNode>& started_nodes,
+                    Duration timeout) {
+  MonotonicTime grace_deadline = kNoDeadline;
+  return PollGroup(group, started_nodes, timeout, "a primary", [&](const Reports& reports) {
+    if (FindPrimary(reports) == nullptr) return false;
+    const MonotonicTime now = GetSystemMonotonicTime();
+    grace_deadline =
+        std::min(grace_deadline, now + std::min<Duration>(kReplicaGracePeriod, timeout / 2));
+    return now >= grace_deadline || std::ranges::all_of(started_nodes, [&](const auto& node) {
+             const Result<NodeReport>& report = reports[node.spec - group.nodes.data()];
+             return report.IsOk() && report->role != kUnavailableRoleName;
+           });
+  });
+}
+
+Status WaitForProcesses(const GroupSpec& group, const std::vector<StartedNode>& started_nodes,
+                        Duration timeout) {
+  return PollGroup(group, started_nodes, timeout, "the nodes", [&](const Reports& reports) {
+    return std::ranges::all_of(started_nodes, [&](const StartedNode& node) {
+      return reports[node.spec - group.nodes.data()].IsOk();
+    });
+  });
+}
+
+Result<size_t> StopLocalNodes(const std::vector<GroupSpec>& groups, int signal_number,
+                              Duration timeout) {
+  RaiseDescriptorLimit();
+  std::vector<std::pair<const NodeSpec*, PidFile>> running_nodes;
+  for (const GroupSpec& group : groups) {
+    for (const NodeSpec& node : group.nodes) {
+      if (!node.IsLocal()) continue;
+      ASSIGN_OR_RETURN(PidFile pid_file, PidFile::Observe(node.data_directory));
+      const std::optional<pid_t> pid = pid_file.FindOwner();
+      if (!pid) continue;
+      // The kernel reports 0 for a process of another PID namespace.
+      if (*pid <= 0 || (kill(*pid, signal_number) != 0 && errno != ESRCH)) {
+        return MakeError(StatusCode::kInsufficientPrivilege, "cannot signal process {} of {}", *pid,
+                         node.name);
+      }
+      kill(*pid, SIGCONT);
+      running_nodes.emplace_back(&node, std::move(pid_file));
+    }
+  }
+  const MonotonicTime deadline = GetSystemMonotonicTime() + timeout;
+  for (const auto& [node, pid_file] : running_nodes) {
+    while (const std::optional<pid_t> pid = pid_file.FindOwner()) {
+      if (GetSystemMonotonicTime() >= deadline) {
+        return MakeError(StatusCode::kObjectInUse, "timeout waiting for {} (process {}) to stop",
+                         node->name, *pid);
+      }
+      SleepFor(kPollInterval);
+    }
+  }
+  return running_nodes.size();
+}
+
+}  // namespace tallydb::cli

@@ -1,0 +1,40 @@
+#pragma once
+
+// Creates, starts and stops the nodes of a GroupSpec that are on this machine.
+
+#include <sys/types.h>
+
+#include <vector>
+
+#include "base/clock.h"
+#include "cli/group_spec.h"
+
+namespace tallydb::cli {
+
+// Creates each local node that has no configuration as a founding member of `group`. Machines that
+// call this with equal specs and secrets found one group. Never call it for a group that has run: a
+// founding identity with an empty disk would vote as if it had lost nothing.
+Status FoundLocalNodes(const GroupSpec& group);
+
+struct StartedNode {
+  const NodeSpec* spec;
+  pid_t pid;
+};
+
+// Starts each local node that is down, with group.settings. A node without a configuration joins
+// the group under a new identity. The processes are children of this one, in their own sessions.
+Result<std::vector<StartedNode>> StartLocalNodes(const GroupSpec& group);
+
+// Waits until `group` has a primary, and for a short time until the started nodes serve reads.
+// Fails at once, with the end of its log, if a started process exits.
+Status WaitForGroup(const GroupSpec& group, const std::vector<StartedNode>& started_nodes,
+                    Duration timeout);
+// Waits until the started nodes answer, in any role.
+Status WaitForProcesses(const GroupSpec& group, const std::vector<StartedNode>& started_nodes,
+                        Duration timeout);
+
+// Sends `signal_number` to each running local node and waits for the exits. Returns their count.
+Result<size_t> StopLocalNodes(const std::vector<GroupSpec>& groups, int signal_number,
+                              Duration timeout);
+
+}  // namespace tallydb::cli

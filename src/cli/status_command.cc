@@ -1,0 +1,45 @@
+#include "cli/admin_target.h"
+#include "cli/command.h"
+#include "cli/status_output.h"
+
+namespace tallydb::cli {
+namespace {
+
+struct StatusOptions {
+  TargetOptions target;
+  bool prints_json = false;
+};
+
+Status PrintStatus(const StatusOptions& options) {
+  ASSIGN_OR_RETURN(const AdminTarget target, ResolveTarget(options.target));
+  const auto first_reports = target.client.GetReports(target.group_addresses);
+  const NodeReport* newest = nullptr;
+  for (const Result<NodeReport>& report : first_reports) {
+    if (report.IsOk() && (newest == nullptr || report->commit_index > newest->commit_index)) {
+      newest = &*report;
+    }
+  }
+  if (newest == nullptr) return first_reports.front().GetStatus();
+
+  std::vector<std::string> addresses;
+  addresses.reserve(newest->members.size());
+  for (const MemberReport& member : newest->members) addresses.push_back(member.peer_address);
+  // A node that is not a member yet is listed too.
+  if (const auto& named = first_reports.front();
+      named.IsOk() && std::ranges::count(addresses, named->peer_address) == 0) {
+    addresses.push_back(named->peer_address);
+  }
+  PrintGroupStatus(addresses, target.client.GetReports(addresses), options.prints_json);
+  return MakeOkStatus();
+}
+
+}  // namespace
+
+void RegisterStatusCommand(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("status", "Print the state of each member of a group");
+  StatusOptions& options = BindCommand(command, PrintStatus);
+  AddTargetOptions(command, options.target);
+  AddJsonFlag(command, options.prints_json);
+}
+
+}  // namespace tallydb::cli

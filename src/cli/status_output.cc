@@ -1,0 +1,88 @@
+#include "cli/status_output.h"
+
+#include <algorithm>
+
+#include "cli/admin_client.h"
+#include "replication/membership.h"
+
+namespace tallydb::cli {
+namespace {
+
+constexpr std::string_view kDownRoleName = "down";
+
+std::string DescribeCondition(const NodeReport& report) {
+  const auto self = std::ranges::find(report.members, report.node_id, &MemberReport::node_id);
+  if (!report.error.empty()) return report.error;
+  if (report.seed_total_bytes > 0) {
+    return fmt::format("seeding: {} of {} MB", report.seed_received_bytes >> 20,
+                       report.seed_total_bytes >> 20);
+  }
+  if (report.is_disk_space_low) return "disk space is low";
+  if (self == report.members.end()) return "not a member";
+  return self->role == GetMemberRoleName(MemberRole::kVoter) ? "" : self->role;
+}
+
+}  // namespace
+
+void PrintTable(const std::vector<TableRow>& rows) {
+  std::vector<size_t> widths(rows.front().size());
+  for (const TableRow& row : rows) {
+    for (size_t index = 0; index < row.size(); ++index) {
+      widths[index] = std::max(widths[index], row[index].size());
+    }
+  }
+  for (const TableRow& row : rows) {
+    std::string line;
+    for (size_t index = 0; index < row.size(); ++index) {
+      line += fmt::format("{:{}}  ", row[index], widths[index]);
+    }
+    fmt::print("{}\n", line.substr(0, line.find_last_not_of(' ') + 1));
+  }
+}
+
+nlohmann::json MakeGroupStatusJson(const std::vector<std::string>& names,
+                                   const std::vector<Result<NodeReport>>& reports) {
+  nlohmann::json status = {{"primary", nullptr}, {"nodes", nlohmann::json::array()}};
+  const NodeReport* primary = FindPrimary(reports);
+  for (size_t index = 0; index < names.size(); ++index) {
+    const Result<NodeReport>& report = reports[index];
+    nlohmann::json node = {{"role", kDownRoleName}, {"error", report.GetStatus().GetMessage()}};
+    if (report.IsOk()) node = *report;
+    if (report.IsOk() && &*report == primary) status["primary"] = names[index];
+    node["name"] = names[index];
+    status["nodes"].push_back(std::move(node));
+  }
+  return status;
+}
+
+void PrintGroupStatus(const std::vector<std::string>& names,
+                      const std::vector<Result<NodeReport>>& reports, bool prints_json) {
+  if (prints_json) return fmt::print("{}\n", FormatJson(MakeGroupStatusJson(names, reports), 2));
+  std::vector<TableRow> rows = {{"NODE", "ROLE", "SQL ADDRESS", "EPOCH", "LOG", "COMMITTED",
+                                 "APPLIED", "LAG", "PREPARES", "OLDEST PREPARE", "NOTE"}};
+  for (size_t index = 0; index < names.size(); ++index) {
+    const Result<NodeReport>& report = reports[index];
+    if (!report.IsOk()) {
+      TableRow& row = rows.emplace_back(rows.front().size(), "-");
+      row[0] = names[index];
+      row[1] = kDownRoleName;
+      row.back() = report.GetStatus().GetMessage();
+      continue;
+    }
+    rows.push_back({names[index], report->role, report->sql_address, std::to_string(report->epoch),
+                    fmt::format("{}..{}", report->first_log_index, report->last_log_index),
+                    std::to_string(report->commit_index), std::to_string(report->applied_index),
+                    fmt::format("{:.3f} s", report->apply_lag_seconds),
+                    std::to_string(report->open_prepare_count), FormatOldestPrepare(*report),
+                    DescribeCondition(*report)});
+  }
+  PrintTable(rows);
+}
+
+std::string FormatOldestPrepare(const NodeReport& report) {
+  if (report.open_prepare_count == 0) return "-";
+  return fmt::format("{} ({:.0f} s)", FormatJson(nlohmann::json(report.oldest_prepare_gid)),
+                     report.oldest_prepare_age_seconds);
+}
+
+}  // namespace tallydb::cli

@@ -1,0 +1,58 @@
+#include "cli/command.h"
+#include "cli/progress.h"
+#include "commit/verification.h"
+#include "engine/rocksdb_engine.h"
+#include "server/admin_protocol.h"
+#include "server/pid_file.h"
+
+namespace tallydb::cli {
+namespace {
+
+struct VerifyOptions {
+  std::string data_directory;
+  bool prints_json = false;
+};
+
+Status RunVerify(const VerifyOptions& options) {
+  ASSIGN_OR_RETURN(const PidFile pid_file, PidFile::Observe(options.data_directory));
+  if (const std::optional<pid_t> pid = pid_file.FindOwner()) {
+    return MakeError(StatusCode::kObjectInUse, "data directory \"{}\" is in use by process {}",
+                     options.data_directory, *pid)
+        .WithHint("Stop the node first, or run `tallydb compare`.");
+  }
+  ProgressPrinter progress;
+  ASSIGN_OR_RETURN(const VerificationReport report,
+                   VerifyDataDirectory(GetPosixFileSystem(), *CreateRocksDbEngineFactory({}),
+                                       options.data_directory, [&progress](double fraction) {
+                                         progress.Report("verifying", fraction);
+                                       }));
+  if (options.prints_json) {
+    fmt::print("{}\n", FormatJson(nlohmann::ordered_json{
+                           {"first_log_index", report.first_log_index},
+                           {"last_log_index", report.last_log_index},
+                           {"engine_durable_index", report.engine_durable_index},
+                           {"is_log_complete", report.is_log_complete},
+                           {"record_count", report.record_count},
+                           {"compared_key_count", report.compared_key_count},
+                           {"prepared_branch_count", report.prepared_branch_count}}));
+    return MakeOkStatus();
+  }
+  fmt::print(
+      "OK: checksums are valid, and the engine equals a replay of log entries {} to {} ({} "
+      "records) in {} {}.\n",
+      report.first_log_index, report.last_log_index, report.record_count, report.compared_key_count,
+      report.is_log_complete ? "keys, which are all keys" : "keys that these entries wrote");
+  return MakeOkStatus();
+}
+
+}  // namespace
+
+void RegisterVerifyCommand(CLI::App& app) {
+  CLI::App& command =
+      *app.add_subcommand("verify", "Check the checksums, engine and log of a stopped node");
+  VerifyOptions& options = BindCommand(command, RunVerify);
+  AddPathOption(command, "--data-dir", options.data_directory, "The node's directory")->required();
+  AddJsonFlag(command, options.prints_json);
+}
+
+}  // namespace tallydb::cli

@@ -1,0 +1,130 @@
+#include "server/admin_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "commit/verification.h"
+#include "server/admin_protocol.h"
+#include "server/log_formatter.h"
+#include "server/wait_for_callback.h"
+
+namespace tallydb {
+namespace {
+
+constexpr size_t kChangeBatchSizeBytes = 256 << 10;
+
+using MemberOperation = void (CommitNode::*)(NodeId, Duration, StatusCallback);
+
+Result<EmptyMessage> RunMemberOperation(CommitNode& node, MemberOperation operation,
+                                        const MemberRequest& request) {
+  RETURN_IF_ERROR(WaitForCallback<Status>([&](StatusCallback callback) {
+    (node.*operation)(NodeId{request.node_id}, std::chrono::milliseconds(request.timeout_ms),
+                      std::move(callback));
+  }));
+  return EmptyMessage{};
+}
+
+Result<EmptyMessage> SetMember(CommitNode& node, const MemberRequest& request) {
+  Member member{NodeId{request.node_id}, request.peer_address, request.sql_address,
+                MemberRole::kNonVoter};
+  if (request.is_voter) {
+    member.role = node.GetStatus().membership.IsVoter(member.id) ? MemberRole::kVoter
+                                                                 : MemberRole::kJoiningVoter;
+  }
+  RETURN_IF_ERROR(WaitForCallback<Status>([&](StatusCallback callback) {
+    node.SetMember(member, std::chrono::milliseconds(request.timeout_ms), std::move(callback));
+  }));
+  return EmptyMessage{};
+}
+
+Result<std::vector<KeyspaceSummary>> SummarizeKeyspaces(CommitNode& node, LogIndex index) {
+  ASSIGN_OR_RETURN(const auto view, node.GetComparisonView(index));
+  ASSIGN_OR_RETURN(const auto checksums, ComputeKeyspaceChecksums(*view->snapshot));
+  std::vector<KeyspaceSummary> summaries;
+  summaries.reserve(checksums.size());
+  for (const auto& [keyspace, checksum] : checksums) {
+    summaries.push_back({ToInteger(keyspace), checksum.row_count, checksum.checksum});
+  }
+  return summaries;
+}
+
+Result<ChangeBatch> ReadChanges(CommitNode& node, LogIndex first_index) {
+  const std::shared_ptr<const ReadView> view = node.GetReadView();
+  if (!view) return MakeError(StatusCode::kCannotConnectNow, "the node is catching up");
+  if (first_index == LogIndex{0}) first_index = node.GetStatus().first_log_index;
+  ChangeBatch batch{.next_index = ToInteger(first_index)};
+  if (first_index > view->applied_index) return batch;
+  ASSIGN_OR_RETURN(const std::vector<LogEntry> entries,
+                   WaitForCallback<Result<std::vector<LogEntry>>>([&](auto callback) {
+                     node.ReadCommittedEntries(first_index, kChangeBatchSizeBytes,
+                                               std::move(callback));
+                   }));
+  LogFormatter formatter(LogFormat::kJson);
+  RETURN_IF_ERROR(formatter.LoadCatalog(*view->snapshot));
+  for (const LogEntry& entry : entries) {
+    // The view's catalog can lack the tables of later entries.
+    if (entry.GetIndex() > view->applied_index) break;
+    RETURN_IF_ERROR(formatter.AppendEntry(entry, batch.json_lines));
+    ++batch.next_index;
+  }
+  return batch;
+}
+
+}  // namespace
+
+template <typename Request, typename Response, typename Handler>
+void AdminService::Register(AdminMethod<Request, Response> method, Executor& executor,
+                            Handler handler) {
+  const auto run = [handler](const std::string& text) -> Result<std::string> {
+    ASSIGN_OR_RETURN(const Request request, DecodeAdminMessage<Request>(text));
+    ASSIGN_OR_RETURN(const Response response, Result<Response>(handler(request)));
+    return EncodeAdminMessage(response);
+  };
+  method_names_.push_back(method.name);
+  transport_.SetRpcHandler(method.name, [&executor, run](std::string text, RpcCallback respond) {
+    executor.Post([run, text = std::move(text), respond = std::move(respond)]() mutable {
+      respond(run(text));
+    });
+  });
+}
+
+AdminService::AdminService(Transport& transport, const NodeComponents& node)
+    : transport_(transport),
+      node_(node),
+      status_executor_(GetThreadExecutorFactory().CreateExecutor("admin-status")),
+      membership_executor_(GetThreadExecutorFactory().CreateExecutor("admin-members")),
+      comparison_executor_(GetThreadExecutorFactory().CreateExecutor("admin-compare")),
+      change_executor_(GetThreadExecutorFactory().CreateExecutor("admin-changes")) {
+  CommitNode& commit_node = node.commit_node;
+  Register(kGetStatusMethod, *status_executor_,
+           [this](EmptyMessage) { return CollectNodeReport(node_); });
+  Register(kPromoteMethod, *membership_executor_, [&commit_node](const MemberRequest& request) {
+    spdlog::info("an administrator requests a switchover to node {}", request.node_id);
+    return RunMemberOperation(commit_node, &CommitNode::TransferPrimary, request);
+  });
+  Register(kSetMemberMethod, *membership_executor_, [&commit_node](const MemberRequest& request) {
+    spdlog::info("an administrator adds node {}: is_voter={}", request.node_id, request.is_voter);
+    return SetMember(commit_node, request);
+  });
+  Register(kRemoveMemberMethod, *membership_executor_,
+           [&commit_node](const MemberRequest& request) {
+             spdlog::info("an administrator removes node {}", request.node_id);
+             return RunMemberOperation(commit_node, &CommitNode::RemoveMember, request);
+           });
+  Register(kLogComparisonPointMethod, *comparison_executor_,
+           [&commit_node](EmptyMessage) -> Result<IndexMessage> {
+             ASSIGN_OR_RETURN(const LogIndex index, commit_node.LogComparisonPoint());
+             return IndexMessage{ToInteger(index)};
+           });
+  Register(kSummarizeKeyspacesMethod, *comparison_executor_, [&commit_node](IndexMessage request) {
+    return SummarizeKeyspaces(commit_node, LogIndex{request.index});
+  });
+  Register(kReadChangesMethod, *change_executor_, [&commit_node](IndexMessage request) {
+    return ReadChanges(commit_node, LogIndex{request.index});
+  });
+}
+
+AdminService::~AdminService() {
+  for (const std::string_view name : method_names_) transport_.SetRpcHandler(name, nullptr);
+}
+
+}  // namespace tallydb

@@ -1,0 +1,54 @@
+#include "server/client_tls.h"
+
+#include <boost/asio/ip/address.hpp>
+#include <filesystem>
+
+#include "base/certificate.h"
+#include "base/file_system.h"
+#include "base/socket.h"
+#include "server/node_directory.h"
+
+namespace tallydb {
+namespace {
+
+Status GenerateCertificateFiles(const NodeConfig& config, const std::string& certificate_path,
+                                const std::string& key_path) {
+  ASSIGN_OR_RETURN(const HostAndPort address, HostAndPort::Parse(config.sql_address));
+  boost::system::error_code is_host_name;
+  boost::asio::ip::make_address(address.host, is_host_name);
+  // A distinct subject lets a client trust the certificates of several nodes in one file.
+  ASSIGN_OR_RETURN(const SelfSignedCertificate generated,
+                   GenerateSelfSignedCertificate(
+                       fmt::format("TallyDB node {}", GenerateNodeId()),
+                       fmt::format("{}:{}", is_host_name ? "DNS" : "IP", address.host)));
+  RETURN_IF_ERROR(ReplaceFileAtomically(GetPosixFileSystem(), key_path, generated.key_pem));
+  return ReplaceFileAtomically(GetPosixFileSystem(), certificate_path, generated.certificate_pem);
+}
+
+}  // namespace
+
+Result<std::shared_ptr<pgwire::TlsContext>> LoadClientTlsContext(const NodeConfig& config,
+                                                                 const std::string& data_directory,
+                                                                 bool listens_on_loopback) {
+  const std::filesystem::path directory = data_directory;
+  const bool has_certificate = !config.tls_certificate_file.empty();
+  if (config.tls_mode == "off" ||
+      (config.tls_mode == "auto" && listens_on_loopback && !has_certificate)) {
+    return nullptr;
+  }
+  if (has_certificate) {
+    const std::string& key_file =
+        config.tls_key_file.empty() ? config.tls_certificate_file : config.tls_key_file;
+    return pgwire::TlsContext::Load(directory / config.tls_certificate_file, directory / key_file);
+  }
+  if (!config.tls_key_file.empty()) {
+    return MakeError(StatusCode::kConfigFileError, "tls_key_file needs tls_certificate_file");
+  }
+  const std::string certificate_path = directory / "server.crt";
+  const std::string key_path = directory / "server.key";
+  ASSIGN_OR_RETURN(const bool exists, GetPosixFileSystem().HasPath(certificate_path));
+  if (!exists) RETURN_IF_ERROR(GenerateCertificateFiles(config, certificate_path, key_path));
+  return pgwire::TlsContext::Load(certificate_path, key_path);
+}
+
+}  // namespace tallydb

@@ -1,0 +1,133 @@
+#include "server/component_options.h"
+
+#include <sched.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "base/socket.h"
+
+namespace tallydb {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+// The shares of memory_budget_mb.
+constexpr int kEnginePercent = 55;
+constexpr int kRowCachePercent = 25;
+constexpr int kLogCachePercent = 8;
+constexpr int kWorkMemoryPercent = 12;
+
+constexpr uint64_t ConvertMebibytes(int64_t size_mb) {
+  return static_cast<uint64_t>(size_mb) << 20;
+}
+
+// An eighth of the memory leaves room for a local group of four nodes and the page cache.
+uint64_t GetMemoryBudget(const NodeConfig& config, const MachineResources& machine) {
+  if (config.memory_budget_mb != 0) return ConvertMebibytes(config.memory_budget_mb);
+  return std::max(machine.memory_size_bytes / 8, ConvertMebibytes(128));
+}
+
+CommitOptions MakeCommitOptions(const NodeConfig& config) {
+  CommitOptions options;
+  options.peer_address = config.peer_address;
+  options.sql_address = config.sql_address;
+  options.member_role = config.is_voter ? MemberRole::kVoter : MemberRole::kNonVoter;
+  options.join_addresses = config.join_addresses;
+  options.log_segment_size_bytes = ConvertMebibytes(config.log_segment_size_mb);
+  options.log_retention = seconds(config.log_retention_seconds);
+  options.log_retention_size_bytes = ConvertMebibytes(config.log_retention_size_mb);
+  options.apply_worker_count = config.apply_worker_count;
+  options.sync_engine_prepare = config.sync_engine_prepare;
+  options.engine_sync_interval = milliseconds(config.engine_sync_interval_ms);
+  options.election_timeout = milliseconds(config.election_timeout_ms);
+  options.disk_timeout = milliseconds(config.disk_timeout_ms);
+  options.maximum_apply_lag = milliseconds(config.max_apply_lag_ms);
+  options.minimum_free_space_bytes = ConvertMebibytes(config.minimum_free_space_mb);
+  options.seed_bytes_per_second = ConvertMebibytes(config.seed_rate_mb_per_second);
+  // The transaction layer enforces the setting; the encoded write set is somewhat larger.
+  options.maximum_large_write_size_bytes = 2 * ConvertMebibytes(config.max_transaction_size_mb);
+  return options;
+}
+
+pgwire::WireOptions MakeWireOptions(const NodeConfig& config, const MachineResources& machine,
+                                    uint64_t memory_budget_bytes) {
+  pgwire::WireOptions options;
+  options.event_loop_count =
+      config.sql_thread_count != 0 ? config.sql_thread_count : (machine.core_count + 1) / 2;
+  options.maximum_session_count = config.max_connections;
+  options.maximum_pending_login_count = config.max_pending_logins;
+  options.maximum_socket_count = machine.descriptor_limit - machine.descriptor_limit / 4;
+  options.maximum_message_size_bytes = ConvertMebibytes(config.max_message_size_mb);
+  options.input_memory_limit_bytes =
+      std::max(2 * options.maximum_message_size_bytes, memory_budget_bytes / 8);
+  options.authentication_timeout = seconds(config.authentication_timeout_seconds);
+  options.tls_requirement = config.tls_mode == "required" ? pgwire::TlsRequirement::kAlways
+                            : config.tls_mode == "auto"   ? pgwire::TlsRequirement::kOffLoopback
+                                                          : pgwire::TlsRequirement::kNever;
+  return options;
+}
+
+sql::SettingList ListDefaultSqlSettings(const NodeConfig& config) {
+  sql::SettingList settings = {
+      {"lock_timeout", config.lock_timeout},
+      {"statement_timeout", config.statement_timeout},
+      {"idle_in_transaction_session_timeout", config.idle_in_transaction_session_timeout},
+      {"idle_session_timeout", config.idle_session_timeout}};
+  std::erase_if(settings, [](const auto& setting) { return setting.second.empty(); });
+  return settings;
+}
+
+}  // namespace
+
+MachineResources DetectMachineResources() {
+  cpu_set_t cpus;
+  MachineResources machine{
+      .core_count = static_cast<size_t>(sched_getaffinity(0, sizeof(cpus), &cpus) == 0
+                                            ? CPU_COUNT(&cpus)
+                                            : sysconf(_SC_NPROCESSORS_ONLN)),
+      .memory_size_bytes = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE)),
+      .descriptor_limit = RaiseDescriptorLimit()};
+  // The line of control group version 2 is "0::<path>". An unlimited value is the word "max".
+  std::ifstream groups("/proc/self/cgroup");
+  for (std::string line; std::getline(groups, line);) {
+    if (!line.starts_with("0::")) continue;
+    const std::string directory = "/sys/fs/cgroup" + line.substr(3);
+    uint64_t limit = 0;
+    uint64_t period = 0;
+    if (std::ifstream(directory + "/memory.max") >> limit) {
+      machine.memory_size_bytes = std::min(machine.memory_size_bytes, limit);
+    }
+    if (std::ifstream(directory + "/cpu.max") >> limit >> period) {
+      machine.core_count = std::min(machine.core_count, (limit + period - 1) / period);
+    }
+  }
+  return machine;
+}
+
+ComponentOptions MakeComponentOptions(const NodeConfig& config, const std::string& data_directory,
+                                      const MachineResources& machine) {
+  const uint64_t budget_bytes = GetMemoryBudget(config, machine);
+  ComponentOptions options{.memory_budget_bytes = budget_bytes,
+                           .commit = MakeCommitOptions(config),
+                           .wire = MakeWireOptions(config, machine, budget_bytes)};
+  options.engine.memory_budget_bytes = budget_bytes / 100 * kEnginePercent;
+  options.engine.background_thread_count =
+      std::clamp(static_cast<int>(machine.core_count / 4), 2, 16);
+  options.commit.data_directory = data_directory;
+  options.commit.log_cache_size_bytes =
+      std::min(budget_bytes / 100 * kLogCachePercent, ConvertMebibytes(128));
+  options.transaction.temporary_directory = data_directory;
+  options.transaction.row_cache_size_bytes = budget_bytes / 100 * kRowCachePercent;
+  options.transaction.work_memory_size_bytes = budget_bytes / 100 * kWorkMemoryPercent;
+  options.transaction.maximum_transaction_size_bytes =
+      ConvertMebibytes(config.max_transaction_size_mb);
+  options.transaction.maximum_prepared_transaction_count = config.max_prepared_transactions;
+  options.transaction.outcome_retention = seconds(config.outcome_retention_seconds);
+  options.database.default_settings = ListDefaultSqlSettings(config);
+  return options;
+}
+
+}  // namespace tallydb

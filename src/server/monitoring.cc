@@ -1,0 +1,186 @@
+#include "server/monitoring.h"
+
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "server/node_report.h"
+
+namespace tallydb {
+namespace {
+
+using FloatSeconds = std::chrono::duration<double>;
+using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+// /replica fails above this lag, so that a load balancer sends no reads to a stale node.
+constexpr auto kMaximumHealthyApplyLag = std::chrono::seconds(5);
+
+double ToDouble(Duration duration) { return FloatSeconds(duration).count(); }
+double ToDouble(auto number) { return static_cast<double>(number); }
+
+// One scrape. A name that ends with "_total" is a counter, and any other a gauge.
+class MetricList {
+ public:
+  template <typename Value>
+  void Add(std::string_view suffix, const char* help, Value value, Labels labels = {}) {
+    const std::string name = fmt::format("tallydb_{}", suffix);
+    auto family = std::ranges::find(families_, name, &prometheus::MetricFamily::name);
+    if (family == families_.end()) {
+      family = families_.insert(family, {name, help,
+                                         name.ends_with("_total") ? prometheus::MetricType::Counter
+                                                                  : prometheus::MetricType::Gauge});
+    }
+    prometheus::ClientMetric& metric = family->metric.emplace_back();
+    metric.label = std::move(labels);
+    metric.counter.value = metric.gauge.value = ToDouble(value);
+  }
+
+  std::string Serialize() const { return prometheus::TextSerializer().Serialize(families_); }
+
+ private:
+  std::vector<prometheus::MetricFamily> families_;
+};
+
+void AddReplicationMetrics(const NodeReport& report, MetricList& metrics) {
+  metrics.Add("build_info", "Always 1.", 1, {{"version", report.version}});
+  for (const std::string_view role : {kPrimaryRoleName, kReplicaRoleName, kUnavailableRoleName}) {
+    metrics.Add("role", "1 for the node's role.", report.role == role,
+                {{"role", std::string(role)}});
+  }
+  metrics.Add("epoch", "The current epoch.", report.epoch);
+  for (const auto& [position, index] : {std::pair{"first", report.first_log_index},
+                                        {"last", report.last_log_index},
+                                        {"committed", report.commit_index},
+                                        {"applied", report.applied_index},
+                                        {"engine_durable", report.engine_durable_index}}) {
+    metrics.Add("log_index", "Log indexes of this node.", index, {{"position", position}});
+  }
+  metrics.Add("apply_lag_seconds", "The age of the oldest unapplied committed entry.",
+              report.apply_lag_seconds);
+  metrics.Add("seed_remaining_bytes", "Bytes of a seed that remain to be downloaded.",
+              report.seed_total_bytes - report.seed_received_bytes);
+  metrics.Add("stopped_by_error", "1 while a disk error has stopped the node.",
+              !report.error.empty());
+  if (report.role != kPrimaryRoleName) return;
+  for (const MemberReport& member : report.members) {
+    const Labels labels = {{"member", member.peer_address}, {"member_role", member.role}};
+    metrics.Add("member_active", "1 if the member answers the primary.", member.is_active, labels);
+    metrics.Add("member_lag_entries", "Committed entries that the member has not applied.",
+                report.commit_index - std::min(member.applied_index, report.commit_index), labels);
+  }
+}
+
+void AddCommitMetrics(const CommitNodeStatus& status, MetricList& metrics) {
+  const CommitStatistics& statistics = status.statistics;
+  metrics.Add("commit_records_total", "Commits, prepares and decisions sequenced.",
+              statistics.sequenced_record_count);
+  metrics.Add("commit_groups_total", "Commit groups sequenced.", statistics.commit_group_count);
+  for (const auto& [stage, timing] : {std::pair{"engine_prepare", statistics.engine_prepare},
+                                      {"log_sync", statistics.log_write},
+                                      {"engine_commit", statistics.engine_commit},
+                                      {"whole_group", statistics.commit_group},
+                                      {"engine_sync", statistics.engine_sync}}) {
+    metrics.Add("commit_stage_runs_total", "Executions of a commit stage.", timing.count,
+                {{"stage", stage}});
+    metrics.Add("commit_stage_seconds_total", "Time in a commit stage.", timing.total_duration,
+                {{"stage", stage}});
+  }
+  metrics.Add("throttled", "1 while new writers wait for the pipeline.", status.is_throttled);
+  metrics.Add("applied_mutations_total", "Keys written to the engine.",
+              statistics.applied_mutation_count);
+  metrics.Add("log_written_bytes_total", "Bytes appended to the log.", statistics.logged_bytes);
+  metrics.Add("log_purged_segments_total", "Segments purged.", statistics.purged_segment_count);
+  metrics.Add("reopens_total", "Recoveries after a disk error.", statistics.reopen_count);
+  metrics.Add("seeds_total", "Seeds installed.", statistics.seed_count);
+}
+
+void AddStorageMetrics(const CommitNodeStatus& status, MetricList& metrics) {
+  const EngineStatistics& engine = status.engine_statistics;
+  metrics.Add("disk_available_bytes", "Free disk space.", status.available_disk_bytes);
+  metrics.Add("disk_space_low", "1 while commits are refused.", status.is_disk_space_low);
+  metrics.Add("log_size_bytes", "Size of the retained log.", status.log_size_bytes);
+  metrics.Add("engine_size_bytes", "Size of the table files.", engine.table_file_bytes);
+  metrics.Add("engine_memtable_bytes", "Memory of the memtables.", engine.memtable_bytes);
+  metrics.Add("engine_block_cache_bytes", "Memory of the block cache.", engine.block_cache_bytes);
+  metrics.Add("engine_level0_files", "Table files in level 0.", engine.level0_file_count);
+  metrics.Add("engine_pending_compaction_bytes", "Bytes that await compaction.",
+              engine.pending_compaction_bytes);
+  metrics.Add("engine_flushed_bytes_total", "Bytes written by flushes.", engine.flushed_bytes);
+  metrics.Add("engine_compacted_bytes_total", "Bytes written by compactions.",
+              engine.compacted_bytes);
+  metrics.Add("engine_write_stalls_total", "Write stalls.", engine.write_stall_count);
+}
+
+void AddTransactionMetrics(const TransactionManager& manager, const NodeReport& report,
+                           MetricList& metrics) {
+  const TransactionStatistics statistics = manager.GetStatistics();
+  metrics.Add("open_prepares", "Undecided prepared transactions.", report.open_prepare_count);
+  metrics.Add("oldest_prepare_age_seconds", "The age of the oldest one, or 0.",
+              report.oldest_prepare_age_seconds);
+  metrics.Add("lock_waits_total", "Lock requests that waited.", statistics.lock_wait_count);
+  metrics.Add("lock_wait_seconds_total", "Time in lock waits.", statistics.lock_wait_duration);
+  metrics.Add("lock_timeouts_total", "Lock waits that timed out.", statistics.lock_timeout_count);
+  metrics.Add("deadlocks_total", "Deadlocks detected.", statistics.deadlock_count);
+  metrics.Add("serialization_failures_total", "Errors with SQLSTATE 40001.",
+              statistics.serialization_failure_count);
+  metrics.Add("row_cache_bytes", "Memory of the row cache.", statistics.row_cache_size_bytes);
+  metrics.Add("row_cache_misses_total", "Row cache misses.", statistics.row_cache_miss_count);
+}
+
+void AddConnectionMetrics(const NodeComponents& node, MetricList& metrics) {
+  const pgwire::WireStatistics wire = node.wire_server.GetStatistics();
+  metrics.Add("sessions", "Authenticated connections.", wire.session_count);
+  metrics.Add("max_sessions", "The setting max_connections.", node.config.max_connections);
+  metrics.Add("pending_logins", "Unauthenticated connections.", wire.pending_login_count);
+  metrics.Add("connections_accepted_total", "Sockets accepted.", wire.accepted_connection_count);
+  metrics.Add("connections_refused_total", "Connections refused at a limit.",
+              wire.refused_connection_count);
+  metrics.Add("failed_logins_total", "Failed logins.", wire.failed_login_count);
+}
+
+void AddProcessMetrics(MetricList& metrics) {
+  timespec cpu_time{};
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &cpu_time);
+  metrics.Add("cpu_seconds_total", "User and system CPU time.",
+              std::chrono::seconds(cpu_time.tv_sec) + Duration(cpu_time.tv_nsec));
+  uint64_t virtual_page_count = 0;
+  uint64_t resident_page_count = 0;
+  std::ifstream("/proc/self/statm") >> virtual_page_count >> resident_page_count;
+  metrics.Add("resident_memory_bytes", "Resident memory.", resident_page_count * getpagesize());
+}
+
+std::string CollectMetrics(const NodeComponents& node) {
+  const NodeReport report = CollectNodeReport(node);
+  const CommitNodeStatus status = node.commit_node.GetStatus();
+  MetricList metrics;
+  AddReplicationMetrics(report, metrics);
+  AddCommitMetrics(status, metrics);
+  AddStorageMetrics(status, metrics);
+  AddTransactionMetrics(node.transaction_manager, report, metrics);
+  AddConnectionMetrics(node, metrics);
+  AddProcessMetrics(metrics);
+  return metrics.Serialize();
+}
+
+}  // namespace
+
+HttpResponse HandleMonitoringRequest(const NodeComponents& node, std::string_view path) {
+  if (path == "/metrics") return {200, CollectMetrics(node)};
+  const std::string_view role = GetServingRoleName(node);
+  const CommitNodeStatus status = node.commit_node.GetStatus();
+  const auto respond = [role](bool is_healthy) {
+    return HttpResponse{is_healthy ? 200 : 503, fmt::format("{}\n", role)};
+  };
+  if (path == "/health") return respond(role != kUnavailableRoleName);
+  if (path == "/primary") return respond(role == kPrimaryRoleName);
+  if (path == "/replica") {
+    return respond(role == kReplicaRoleName && status.primary_id != NodeId{} &&
+                   status.apply_lag <= kMaximumHealthyApplyLag);
+  }
+  return {404, "The paths are /metrics, /health, /primary and /replica.\n"};
+}
+
+}  // namespace tallydb

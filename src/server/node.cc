@@ -1,0 +1,184 @@
+#include "server/node.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "base/fiber.h"
+#include "base/scram.h"
+#include "commit/commit_node.h"
+#include "pgwire/wire_server.h"
+#include "replication/tcp_transport.h"
+#include "server/admin_service.h"
+#include "server/client_tls.h"
+#include "server/component_options.h"
+#include "server/http_server.h"
+#include "server/monitoring.h"
+#include "server/node_directory.h"
+#include "server/pid_file.h"
+#include "server/wait_for_callback.h"
+
+namespace tallydb {
+namespace {
+
+constexpr auto kSwitchoverTimeout = std::chrono::seconds(3);
+constexpr auto kBootstrapRetryDelay = std::chrono::milliseconds(200);
+constexpr auto kBootstrapPollInterval = std::chrono::milliseconds(20);
+
+class ServerNode final : public Node {
+ public:
+  ServerNode(std::string data_directory, NodeConfig config, PidFile pid_file)
+      : data_directory_(std::move(data_directory)),
+        config_(std::move(config)),
+        pid_file_(std::move(pid_file)) {}
+
+  ~ServerNode() override {
+    StopServices();
+    commit_node_.reset();
+    pid_file_.Remove();
+  }
+
+  Status Open() {
+    spdlog::set_level(spdlog::level::from_str(config_.log_level));
+    if (const Status status = pid_file_.WriteProcessId(); !status.IsOk()) {
+      spdlog::warn("{}", status.GetMessage());  // A full disk must not prevent a restart.
+    }
+    ComponentOptions options =
+        MakeComponentOptions(config_, data_directory_, DetectMachineResources());
+    SetMaximumBlockingThreadCount(config_.disk_read_thread_count);
+
+    ASSIGN_OR_RETURN(const auto sql_address, ResolveAddress(config_.GetSqlListenAddress()));
+    ASSIGN_OR_RETURN(options.wire.tls_context,
+                     LoadClientTlsContext(config_, data_directory_, sql_address.IsLoopback()));
+    RETURN_IF_ERROR(OpenCommitNode(options));
+    RETURN_IF_ERROR(OpenDatabase(options));
+    // Until now a client is refused at once, and tries its next host.
+    ASSIGN_OR_RETURN(UniqueDescriptor listener, ListenOn(sql_address));
+    wire_server_ =
+        std::make_unique<pgwire::WireServer>(std::move(listener), options.wire, *database_);
+
+    const NodeComponents components{config_, *commit_node_, *transaction_manager_, *database_,
+                                    *wire_server_};
+    if (!config_.http_address.empty()) {
+      ASSIGN_OR_RETURN(http_server_,
+                       HttpServer::Start(config_.http_address, [components](std::string_view path) {
+                         return HandleMonitoringRequest(components, path);
+                       }));
+    }
+    admin_service_ = std::make_unique<AdminService>(*transport_, components);
+    spdlog::info(
+        "TallyDB {} started: node_id={}, sql_address={}, peer_address={}, memory_budget_mb={}, "
+        "sql_thread_count={}",
+        TALLYDB_VERSION, commit_node_->GetStatus().node_id, config_.sql_address,
+        config_.peer_address, options.memory_budget_bytes >> 20, options.wire.event_loop_count);
+    if (options.wire.maximum_socket_count < options.wire.maximum_session_count) {
+      spdlog::warn("the open file limit allows {} connections, fewer than max_connections={}",
+                   options.wire.maximum_socket_count, options.wire.maximum_session_count);
+    }
+    return MakeOkStatus();
+  }
+
+  void SwitchOver() override {
+    const CommitNodeStatus status = commit_node_->GetStatus();
+    const size_t active_voter_count = std::ranges::count_if(
+        status.replicas,
+        [](const auto& replica) { return replica.is_active && replica.member.IsVoter(); });
+    if (status.role != NodeRole::kPrimary || active_voter_count == 0) return;
+    const auto outcome = WaitForCallback<Status>([this](StatusCallback callback) {
+      commit_node_->TransferPrimary(NodeId{}, kSwitchoverTimeout, std::move(callback));
+    });
+    spdlog::info("switchover before shutdown: {}", outcome.ToString());
+  }
+
+  Status Shutdown() override {
+    StopServices();
+    return commit_node_->Shutdown();
+  }
+
+ private:
+  Status OpenCommitNode(const ComponentOptions& options) {
+    ASSIGN_OR_RETURN(GroupCredentials credentials,
+                     LoadGroupCredentials(JoinPath(data_directory_, kCredentialsFileName)));
+    ASSIGN_OR_RETURN(transport_,
+                     CreateTcpTransport({config_.GetPeerListenAddress(), std::move(credentials)}));
+    engine_factory_ = CreateRocksDbEngineFactory(options.engine);
+    const DataDirectory directory(GetPosixFileSystem(), data_directory_);
+    ASSIGN_OR_RETURN(const bool is_initialized, directory.IsInitialized());
+    if (!is_initialized) {
+      if (config_.join_addresses.empty()) {
+        return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                         "\"{}\" holds no data, and join_addresses is empty", data_directory_);
+      }
+      RETURN_IF_ERROR(directory.Initialize(*engine_factory_, GenerateNodeId(), Membership{}));
+    }
+    const CommitEnvironment environment{
+        GetPosixFileSystem(), *engine_factory_,
+        GetSystemClock(),     GetThreadExecutorFactory(),
+        *transport_,          LoadBigEndian<uint64_t>(GenerateRandomBytes(8).data())};
+    ASSIGN_OR_RETURN(commit_node_, CommitNode::Open(options.commit, environment));
+    return MakeOkStatus();
+  }
+
+  Status OpenDatabase(const ComponentOptions& options) {
+    transaction_manager_ = std::make_unique<TransactionManager>(*commit_node_, options.transaction);
+    ASSIGN_OR_RETURN(database_, sql::Database::Create(*transaction_manager_, options.database));
+    const std::string path = JoinPath(data_directory_, kBootstrapFileName);
+    Result<std::string> verifier = ReadWholeFile(GetPosixFileSystem(), path);
+    if (verifier.GetStatus().GetCode() == StatusCode::kUndefinedFile) return MakeOkStatus();
+    RETURN_IF_ERROR(verifier.GetStatus());
+    bootstrap_thread_ = std::jthread(
+        [this, path, verifier = *std::move(verifier)](const std::stop_token& stop_token) {
+          while (!stop_token.stop_requested() && !TryBootstrap(verifier)) {
+            SleepFor(kBootstrapPollInterval);
+          }
+          if (!stop_token.stop_requested()) std::ignore = GetPosixFileSystem().Remove(path);
+        });
+    return MakeOkStatus();
+  }
+
+  // Returns whether this or another founding node has committed the first administrator.
+  bool TryBootstrap(const std::string& verifier) {
+    if (transaction_manager_->GetRole() == NodeRole::kPrimary) {
+      const Status status = database_->Bootstrap(kDatabaseName, kAdministratorName, verifier);
+      if (status.IsOk()) return true;
+      spdlog::warn("cannot create the first administrator: {}", status.ToString());
+      SleepFor(kBootstrapRetryDelay);
+    }
+    return database_->FindPasswordVerifier(kAdministratorName).IsOk();
+  }
+
+  void StopServices() {
+    admin_service_.reset();
+    http_server_.reset();
+    wire_server_.reset();
+    bootstrap_thread_ = {};
+    database_.reset();
+    transaction_manager_.reset();
+  }
+
+  const std::string data_directory_;
+  const NodeConfig config_;
+  const PidFile pid_file_;
+  std::unique_ptr<Transport> transport_;
+  std::unique_ptr<EngineFactory> engine_factory_;
+  std::unique_ptr<CommitNode> commit_node_;
+  std::unique_ptr<TransactionManager> transaction_manager_;
+  std::unique_ptr<sql::Database> database_;
+  std::jthread bootstrap_thread_;
+  std::unique_ptr<pgwire::WireServer> wire_server_;
+  std::unique_ptr<HttpServer> http_server_;
+  std::unique_ptr<AdminService> admin_service_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Node>> Node::Start(const std::string& data_directory) {
+  ASSIGN_OR_RETURN(NodeConfig config, LoadNodeConfig(data_directory));
+  ASSIGN_OR_RETURN(PidFile pid_file, PidFile::Acquire(data_directory));
+  auto node = std::make_unique<ServerNode>(data_directory, std::move(config), std::move(pid_file));
+  RETURN_IF_ERROR(node->Open());
+  return node;
+}
+
+}  // namespace tallydb

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "commit/commit_node.h"
+#include "pgwire/wire_server.h"
+#include "server/node_config.h"
+#include "sql/session/database.h"
+#include "transaction/transaction_manager.h"
+
+namespace tallydb {
+
+// The layers of a running node, for administration and monitoring.
+struct NodeComponents {
+  const NodeConfig& config;
+  CommitNode& commit_node;
+  TransactionManager& transaction_manager;
+  sql::Database& database;
+  const pgwire::WireServer& wire_server;
+};
+
+}  // namespace tallydb

@@ -1,0 +1,108 @@
+#include "server/node_directory.h"
+
+#include <absl/strings/escaping.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "base/coding.h"
+#include "base/file_system.h"
+#include "base/scram.h"
+#include "commit/data_directory.h"
+#include "engine/rocksdb_engine.h"
+
+namespace tallydb {
+namespace {
+
+constexpr std::string_view kConfigHeader =
+    "# The settings of one TallyDB node; see configuration.md. A change needs a restart.\n";
+
+Status FoundGroup(const DataDirectory& directory, const NodeConfig& config,
+                  const GroupFoundation& foundation) {
+  const std::vector<Member>& members = foundation.membership.members;
+  const auto self = std::ranges::find(members, config.peer_address, &Member::peer_address);
+  CHECK(self != members.end(), "peer_address={} is not a founding member", config.peer_address);
+  RETURN_IF_ERROR(ReplaceFileAtomically(GetPosixFileSystem(),
+                                        JoinPath(directory.GetPath(), kBootstrapFileName),
+                                        foundation.administrator_verifier));
+  return directory.Initialize(*CreateRocksDbEngineFactory({}), self->id, foundation.membership);
+}
+
+}  // namespace
+
+NodeId MakeNodeId(uint64_t random_bits) { return NodeId{random_bits >> 11 | 1}; }
+
+NodeId GenerateNodeId() {
+  return MakeNodeId(LoadBigEndian<uint64_t>(GenerateRandomBytes(sizeof(uint64_t)).data()));
+}
+
+std::string GeneratePassword() { return absl::BytesToHexString(GenerateRandomBytes(16)); }
+
+Status CreateMissingDirectories(const std::string& path) {
+  ASSIGN_OR_RETURN(const bool exists, GetPosixFileSystem().HasPath(path));
+  if (exists) return MakeOkStatus();
+  RETURN_IF_ERROR(CreateMissingDirectories(GetParentDirectory(path)));
+  return CreateDurableDirectory(GetPosixFileSystem(), path);
+}
+
+Status CreatePrivateDirectory(const std::string& path) {
+  RETURN_IF_ERROR(CreateMissingDirectories(path));
+  if (chmod(path.c_str(), S_IRWXU) != 0) return MakeSystemError(errno, "chmod", path);
+  return MakeOkStatus();
+}
+
+Status CreateNodeDirectory(const std::string& path, const SettingTexts& settings,
+                           const GroupCredentials& credentials,
+                           const std::optional<GroupFoundation>& foundation) {
+  ASSIGN_OR_RETURN(const std::string config_text, UpdateConfigText("", "settings", settings));
+  ASSIGN_OR_RETURN(const NodeConfig config, ParseNodeConfig(config_text, "settings"));
+  const DataDirectory directory(GetPosixFileSystem(), path);
+  ASSIGN_OR_RETURN(const bool has_config, HasNodeConfig(path));
+  ASSIGN_OR_RETURN(const bool has_data, directory.IsInitialized());
+  if (has_config || has_data) {
+    return MakeError(StatusCode::kDuplicateFile, "\"{}\" already holds a node", path);
+  }
+  RETURN_IF_ERROR(CreatePrivateDirectory(path));
+  if (foundation) RETURN_IF_ERROR(FoundGroup(directory, config, *foundation));
+  return WriteNodeFiles(path, settings, credentials);
+}
+
+Status WriteNodeFiles(const std::string& path, const SettingTexts& settings,
+                      const GroupCredentials& credentials) {
+  const std::string config_path = JoinPath(path, kConfigFileName);
+  ASSIGN_OR_RETURN(const std::string text, UpdateConfigText(kConfigHeader, config_path, settings));
+  RETURN_IF_ERROR(ReplaceFileAtomically(GetPosixFileSystem(), JoinPath(path, kCredentialsFileName),
+                                        credentials.pem_text));
+  return ReplaceFileAtomically(GetPosixFileSystem(), config_path, text);
+}
+
+Result<bool> HasNodeConfig(const std::string& path) {
+  return GetPosixFileSystem().HasPath(JoinPath(path, kConfigFileName));
+}
+
+Result<NodeConfig> LoadNodeConfig(const std::string& path) {
+  const std::string config_path = JoinPath(path, kConfigFileName);
+  const Result<std::string> text = ReadWholeFile(GetPosixFileSystem(), config_path);
+  if (text.IsOk()) return ParseNodeConfig(*text, config_path);
+  if (text.GetStatus().GetCode() != StatusCode::kUndefinedFile) return text.GetStatus();
+  return Status(text.GetStatus()).WithHint("`tallydb init` creates a node directory.");
+}
+
+Status UpdateNodeConfig(const std::string& path, const SettingTexts& settings) {
+  const std::string config_path = JoinPath(path, kConfigFileName);
+  ASSIGN_OR_RETURN(const std::string old_text, ReadWholeFile(GetPosixFileSystem(), config_path));
+  ASSIGN_OR_RETURN(const std::string new_text, UpdateConfigText(old_text, config_path, settings));
+  if (new_text == old_text) return MakeOkStatus();
+  return ReplaceFileAtomically(GetPosixFileSystem(), config_path, new_text);
+}
+
+Result<GroupCredentials> LoadGroupCredentials(const std::string& file_path) {
+  GroupCredentials credentials;
+  ASSIGN_OR_RETURN(credentials.pem_text, ReadWholeFile(GetPosixFileSystem(), file_path));
+  const Status status = GetGroupId(credentials).GetStatus();
+  if (!status.IsOk()) return MakeError(status.GetCode(), "{}: {}", file_path, status.GetMessage());
+  return credentials;
+}
+
+}  // namespace tallydb

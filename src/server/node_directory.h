@@ -1,0 +1,59 @@
+#pragma once
+
+// The files that the server adds to a data directory; commit/data_directory.h has the others.
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "base/status.h"
+#include "replication/group_credentials.h"
+#include "replication/membership.h"
+#include "server/node_config.h"
+
+namespace tallydb {
+
+inline constexpr std::string_view kConfigFileName = "tallydb.toml";
+inline constexpr std::string_view kCredentialsFileName = "group.pem";
+// The SCRAM verifier of the first administrator, until a primary has committed it.
+inline constexpr std::string_view kBootstrapFileName = "bootstrap.verifier";
+inline constexpr std::string_view kDatabaseName = "tallydb";
+inline constexpr std::string_view kAdministratorName = "tallydb";
+
+// What the founding nodes of a new replica group have in common.
+struct GroupFoundation {
+  Membership membership;  // Must contain each node's peer_address.
+  std::string administrator_verifier;
+};
+
+// An id has 53 bits, which are exact in every JSON parser.
+NodeId MakeNodeId(uint64_t random_bits);
+NodeId GenerateNodeId();
+// Returns a random password that needs no quoting in a shell or a URI.
+std::string GeneratePassword();
+
+// Creates `path` and its missing parents durably.
+Status CreateMissingDirectories(const std::string& path);
+// Also makes an existing `path` private to its owner.
+Status CreatePrivateDirectory(const std::string& path);
+
+// Writes the configuration and the credentials into a new or empty directory. With `foundation` the
+// node is a member of a new group; without, it joins the group at its first start. Refuses a
+// directory that has a configuration or data.
+Status CreateNodeDirectory(const std::string& path, const SettingTexts& settings,
+                           const GroupCredentials& credentials,
+                           const std::optional<GroupFoundation>& foundation);
+
+// Writes only the configuration and the credentials, for a directory that has its data. The
+// configuration is written last, so a directory that has one is complete.
+Status WriteNodeFiles(const std::string& path, const SettingTexts& settings,
+                      const GroupCredentials& credentials);
+
+Result<bool> HasNodeConfig(const std::string& path);
+Result<NodeConfig> LoadNodeConfig(const std::string& path);
+Status UpdateNodeConfig(const std::string& path, const SettingTexts& settings);
+
+Result<GroupCredentials> LoadGroupCredentials(const std::string& file_path);
+
+}  // namespace tallydb

@@ -1,0 +1,89 @@
+#include "server/node_report.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "server/node_components.h"
+#include "server/node_directory.h"
+
+namespace tallydb {
+namespace {
+
+using FloatSeconds = std::chrono::duration<double>;
+
+MemberReport MakeMemberReport(const Member& member, const CommitNodeStatus& status) {
+  MemberReport report{ToInteger(member.id), member.peer_address, member.sql_address,
+                      std::string(GetMemberRoleName(member.role))};
+  if (member.id == status.node_id) {
+    report.is_active = true;
+    report.durable_index = ToInteger(status.last_log_index);
+    report.applied_index = ToInteger(status.applied_index);
+  }
+  for (const ReplicaStatus& replica : status.replicas) {
+    if (replica.member.id != member.id) continue;
+    report.is_active = replica.is_active;
+    report.durable_index = ToInteger(replica.durable_index);
+    report.applied_index = ToInteger(replica.apply_progress.applied_index);
+  }
+  return report;
+}
+
+void AddPreparedTransactions(const TransactionManager& manager, NodeReport& report) {
+  const auto transactions = manager.ListLocalPreparedTransactions();
+  if (!transactions.IsOk() || transactions->empty()) return;
+  const auto& oldest =
+      *std::ranges::min_element(*transactions, {}, &PreparedTransactionInfo::prepared_at);
+  report.open_prepare_count = transactions->size();
+  report.oldest_prepare_gid = oldest.gid;
+  report.oldest_prepare_age_seconds =
+      FloatSeconds(GetSystemWallTime() - oldest.prepared_at).count();
+}
+
+}  // namespace
+
+std::string_view GetServingRoleName(const NodeComponents& node) {
+  const NodeRole role = node.transaction_manager.GetRole();
+  if (role == NodeRole::kUnavailable ||
+      !node.database.FindPasswordVerifier(kAdministratorName).IsOk()) {
+    return kUnavailableRoleName;
+  }
+  return role == NodeRole::kPrimary ? kPrimaryRoleName : kReplicaRoleName;
+}
+
+NodeReport CollectNodeReport(const NodeComponents& node) {
+  const std::string_view role_name = GetServingRoleName(node);
+  const CommitNodeStatus status = node.commit_node.GetStatus();
+  NodeReport report{.version = TALLYDB_VERSION,
+                    .pid = getpid(),
+                    .node_id = ToInteger(status.node_id),
+                    .sql_address = node.config.sql_address,
+                    .peer_address = node.config.peer_address,
+                    .role = std::string(role_name),
+                    .epoch = ToInteger(status.epoch),
+                    .primary_id = ToInteger(status.primary_id),
+                    .first_log_index = ToInteger(status.first_log_index),
+                    .last_log_index = ToInteger(status.last_log_index),
+                    .commit_index = ToInteger(status.commit_index),
+                    .applied_index = ToInteger(status.applied_index),
+                    .engine_durable_index = ToInteger(status.engine_durable_index),
+                    .log_size_bytes = status.log_size_bytes,
+                    .apply_lag_seconds = FloatSeconds(status.apply_lag).count(),
+                    .session_count = node.wire_server.GetStatistics().session_count,
+                    .is_disk_space_low = status.is_disk_space_low,
+                    .recovery_committed_count = status.recovery.committed_count,
+                    .recovery_rolled_back_count = status.recovery.rolled_back_count,
+                    .recovery_in_doubt_count = status.recovery.in_doubt_count,
+                    .error = status.last_error};
+  for (const Member& member : status.membership.members) {
+    report.members.push_back(MakeMemberReport(member, status));
+  }
+  if (status.seed_progress) {
+    report.seed_received_bytes = status.seed_progress->copied_size_bytes;
+    report.seed_total_bytes = status.seed_progress->total_size_bytes;
+  }
+  AddPreparedTransactions(node.transaction_manager, report);
+  return report;
+}
+
+}  // namespace tallydb

@@ -1,0 +1,77 @@
+#pragma once
+
+// The state of one node as administrators see it: the response of the status RPC, and the JSON of
+// `cluster status`.
+
+#include <cstdint>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+namespace tallydb {
+
+struct NodeComponents;
+
+inline constexpr std::string_view kPrimaryRoleName = "primary";
+inline constexpr std::string_view kReplicaRoleName = "replica";
+inline constexpr std::string_view kUnavailableRoleName = "unavailable";
+
+struct MemberReport {
+  uint64_t node_id = 0;
+  std::string peer_address;
+  std::string sql_address;
+  std::string role;  // GetMemberRoleName.
+  // Only the primary knows these.
+  bool is_active = false;
+  uint64_t durable_index = 0;
+  uint64_t applied_index = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberReport, node_id, peer_address, sql_address,
+                                                role, is_active, durable_index, applied_index)
+
+struct NodeReport {
+  std::string version;
+  int pid = 0;
+  uint64_t node_id = 0;
+  std::string sql_address;
+  std::string peer_address;
+  std::string role;
+  uint64_t epoch = 0;
+  uint64_t primary_id = 0;
+  std::vector<MemberReport> members;
+
+  uint64_t first_log_index = 0;
+  uint64_t last_log_index = 0;
+  uint64_t commit_index = 0;
+  uint64_t applied_index = 0;
+  uint64_t engine_durable_index = 0;
+  uint64_t log_size_bytes = 0;
+  double apply_lag_seconds = 0;
+
+  uint64_t open_prepare_count = 0;
+  std::string oldest_prepare_gid;
+  double oldest_prepare_age_seconds = 0;
+  uint64_t session_count = 0;
+
+  bool is_disk_space_low = false;
+  uint64_t seed_received_bytes = 0;
+  uint64_t seed_total_bytes = 0;  // Zero unless a seed is being downloaded.
+  uint64_t recovery_committed_count = 0;
+  uint64_t recovery_rolled_back_count = 0;
+  uint64_t recovery_in_doubt_count = 0;
+  std::string error;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
+    NodeReport, version, pid, node_id, sql_address, peer_address, role, epoch, primary_id, members,
+    first_log_index, last_log_index, commit_index, applied_index, engine_durable_index,
+    log_size_bytes, apply_lag_seconds, open_prepare_count, oldest_prepare_gid,
+    oldest_prepare_age_seconds, session_count, is_disk_space_low, seed_received_bytes,
+    seed_total_bytes, recovery_committed_count, recovery_rolled_back_count, recovery_in_doubt_count,
+    error)
+
+// Returns the role in which the node serves clients: "unavailable" until they can log in. Can read
+// from disk, as can CollectNodeReport.
+std::string_view GetServingRoleName(const NodeComponents& node);
+NodeReport CollectNodeReport(const NodeComponents& node);
+
+}  // namespace tallydb
