@@ -66,11 +66,8 @@ Status CommandProcessor::ProcessMessage() {
   }
   if (ends_cycle) SendReadyForQuery();
   // An error is flushed because the Flush message that follows it is skipped.
-  if (ends_cycle || type == FrontendType::kFlush || !status.IsOk() ||
-      stream_.GetOutput().size() >= kFlushThresholdBytes) {
-    return FlushOutput();
-  }
-  return MakeOkStatus();
+  if (ends_cycle || type == FrontendType::kFlush || !status.IsOk()) needs_flush_ = true;
+  return stream_.GetOutput().size() < kFlushThresholdBytes ? MakeOkStatus() : FlushOutput();
 }
 
 Status CommandProcessor::HandleMessage(const FrontendMessage& message) {
@@ -97,7 +94,7 @@ Status CommandProcessor::HandleMessage(const FrontendMessage& message) {
       return RejectMessage(
           MakeError(StatusCode::kFeatureNotSupported, "the FunctionCall message is not supported"));
     case FrontendType::kTerminate:
-      return MakeError(StatusCode::kConnectionFailure, "the client terminated the connection");
+      return FailConnection(MakeNormalClosure());
     case FrontendType::kFlush:
     // The client continues to send these after a COPY has failed.
     case FrontendType::kCopyData:
@@ -192,25 +189,42 @@ Status CommandProcessor::FailConnection(Status error) {
   return connection_error_;
 }
 
-Status CommandProcessor::WaitForReplyBarrier() {
-  Status status = session_->WaitForReplyBarrier();
-  if (!status.IsOk()) stream_.GetOutput().clear();
-  return status;
+void CommandProcessor::HandleBarrierFailure(Status error) {
+  stream_.GetOutput().clear();
+  has_barrier_failed_ = true;
+  connection_error_ = std::move(error);
 }
 
 Status CommandProcessor::FlushOutput() {
   RETURN_IF_ERROR(connection_error_);
-  Status status = WaitForReplyBarrier();
-  if (status.IsOk()) status = stream_.Flush();
+  if (Status status = session_->WaitForReplyBarrier(); !status.IsOk()) [[unlikely]] {
+    HandleBarrierFailure(std::move(status));
+    return connection_error_;
+  }
+  needs_flush_ = false;
+  Status status = stream_.Flush();
   return status.IsOk() ? MakeOkStatus() : FailConnection(std::move(status));
 }
 
-void CommandProcessor::SendFatalError(const Status& reason) {
+void CommandProcessor::FlushIfBarrierPassed() {
+  if (!connection_error_.IsOk() || !session_->IsReplyBarrierPassed()) return;
+  stream_.FlushWithoutWaiting();
+  needs_flush_ = !stream_.GetOutput().empty();
+}
+
+void CommandProcessor::SendFinalReplies(const Status& reason) {
   DiscardUnfinishedRow();
+  if (session_ != nullptr && !has_barrier_failed_) {
+    Status status = session_->WaitForReplyBarrier();
+    if (!status.IsOk()) HandleBarrierFailure(std::move(status));
+  }
   // An unknown commit outcome takes precedence: `reason` could imply a rollback.
-  const Status barrier_status = session_ ? WaitForReplyBarrier() : MakeOkStatus();
-  if (reason.GetCode() == StatusCode::kTransactionResolutionUnknown) stream_.GetOutput().clear();
-  AppendFatalError(stream_.GetOutput(), barrier_status.IsOk() ? reason : barrier_status);
+  const Status& error = has_barrier_failed_ ? connection_error_ : reason;
+  std::string& output = stream_.GetOutput();
+  if (has_barrier_failed_ || error.GetCode() == StatusCode::kTransactionResolutionUnknown) {
+    output.clear();
+  }
+  if (error.GetCode() != StatusCode::kSuccessfulCompletion) AppendFatalError(output, error);
   stream_.FlushWithoutWaiting();
 }
 

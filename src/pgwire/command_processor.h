@@ -26,11 +26,18 @@ class CommandProcessor final : public sql::ClientConnection {
   sql::Session* GetSession() const { return session_.get(); }
 
   // Reads and handles one message. A statement's error goes to the client; a returned error ends
-  // the connection, and Terminate returns kConnectionFailure.
+  // the connection.
   Status ProcessMessage();
+  // True if the client can be waiting for buffered replies.
+  bool NeedsFlush() const { return needs_flush_; }
+  // Waits for the reply barrier, and writes all buffered replies.
   Status FlushOutput();
-  // Sends the buffered replies, if they pass the reply barrier, and `reason` as FATAL.
-  void SendFatalError(const Status& reason);
+  // Writes what can be written at once. Can be called while the fiber is suspended.
+  void FlushIfBarrierPassed();
+  // Discards the buffered replies, and makes later calls fail with `error`.
+  void HandleBarrierFailure(Status error);
+  // Sends the buffered replies, if they pass the reply barrier, and an abnormal `reason` as FATAL.
+  void SendFinalReplies(const Status& reason);
 
   void SendParameterDescription(std::span<const uint32_t> type_oids) override;
   void SendRowDescription(std::span<const sql::FieldDescription> fields) override;
@@ -62,7 +69,6 @@ class CommandProcessor final : public sql::ClientConnection {
   Status RejectMessage(Status error);
   // Records `error` as the end of the connection, whatever the session makes of it.
   Status FailConnection(Status error);
-  Status WaitForReplyBarrier();
 
   void Send(BackendType type) { AppendMessage(stream_.GetOutput(), type); }
   void SendReadyForQuery();
@@ -73,6 +79,8 @@ class CommandProcessor final : public sql::ClientConnection {
   const size_t maximum_message_size_bytes_;
   Status connection_error_;
   std::optional<size_t> row_offset_;  // Between BeginRow and FinishMessage.
+  bool has_barrier_failed_ = false;
+  bool needs_flush_ = false;
   bool is_skipping_to_sync_ = false;  // After an error in an extended query.
   std::unique_ptr<sql::Session> session_;
 };

@@ -12,6 +12,7 @@ namespace tallydb::pgwire {
 namespace {
 
 constexpr int kMessageCountPerYieldCheck = 64;
+constexpr auto kBackgroundFlushDelay = std::chrono::milliseconds(2);
 
 }  // namespace
 
@@ -64,6 +65,9 @@ void Connection::Activate() {
     Status status = is_logged_in_ ? MakeOkStatus() : LogIn();
     if (status.IsOk()) status = ProcessAvailableInput();
     if (!status.IsOk()) return Close(status);
+    if (flush_timer_) loop_.CancelTimer(*std::exchange(flush_timer_, std::nullopt));
+    if (processor_.NeedsFlush()) return WaitForBarrierWithoutFiber();
+    UpdateIdleDeadline();
     stream_.ReleaseBuffers();
     state_ = State::kIdle;
   });
@@ -75,10 +79,18 @@ Status Connection::LogIn() {
   ASSIGN_OR_RETURN(StartupRequest request, ReadStartupRequest(stream_, options, is_loopback_));
   if (const auto* cancel_request = std::get_if<CancelRequest>(&request)) {
     context_.sessions.CancelStatement(*cancel_request);
-    return MakeError(StatusCode::kSuccessfulCompletion, "a cancel request has no reply");
+    return MakeNormalClosure();
   }
+  const auto terminate = [&loop = loop_, weak_self = std::weak_ptr(self_)] {
+    loop.Post([weak_self] {
+      if (const auto self = weak_self.lock()) {
+        (*self)->Terminate(MakeError(StatusCode::kAdminShutdown,
+                                     "terminating connection due to administrator command"));
+      }
+    });
+  };
   const sql::SessionOptions session_options{std::get<sql::SettingList>(std::move(request)),
-                                            peer_address_.host, peer_address_.port};
+                                            peer_address_.host, peer_address_.port, terminate};
   RETURN_IF_ERROR(
       AuthenticateClient(stream_, options, session_options.startup_parameters, context_.database));
   stream_.SetDeadline(kNoDeadline);
@@ -92,30 +104,53 @@ Status Connection::LogIn() {
     return status;
   }
   is_logged_in_ = true;
-  RETURN_IF_ERROR(processor_.FlushOutput());
-  UpdateIdleDeadline();
-  return MakeOkStatus();
+  return processor_.FlushOutput();
 }
 
+// Returns when the input is consumed. Replies that remain buffered wait for the reply barrier.
 Status Connection::ProcessAvailableInput() {
-  for (int message_count = 0;; ++message_count) {
+  for (int message_count = 1;; ++message_count) {
     RETURN_IF_ERROR(stream_.GetInterruptReason());
-    ASSIGN_OR_RETURN(const bool has_input, stream_.PollInput());
-    if (!has_input) {
-      if (message_count > 0) UpdateIdleDeadline();
-      return MakeOkStatus();
+    if (processor_.NeedsFlush() && !stream_.HasBufferedInput() &&
+        processor_.GetSession()->IsReplyBarrierPassed()) {
+      RETURN_IF_ERROR(processor_.FlushOutput());
     }
+    ASSIGN_OR_RETURN(const bool has_input, stream_.PollInput());
+    if (!has_input) return MakeOkStatus();
+    if (processor_.NeedsFlush()) ScheduleBackgroundFlush();
     idle_deadline_ = kNoDeadline;
     RETURN_IF_ERROR(processor_.ProcessMessage());
-    if (message_count % kMessageCountPerYieldCheck == kMessageCountPerYieldCheck - 1) {
-      YieldIfTimeSliceExpired();
-    }
+    if (message_count % kMessageCountPerYieldCheck == 0) YieldIfTimeSliceExpired();
   }
+}
+
+// Thousands of connections wait here at once, and a fiber's stack would leave the CPU caches.
+void Connection::WaitForBarrierWithoutFiber() {
+  state_ = State::kWaitingForBarrier;
+  processor_.GetSession()->NotifyAtReplyBarrier([this](Status status) {
+    if (!status.IsOk()) {
+      stream_.Interrupt(status);
+      processor_.HandleBarrierFailure(std::move(status));
+    }
+    Activate();
+  });
+}
+
+// A later statement of a pipeline can wait for a lock that the client releases only after it has
+// read the earlier replies.
+void Connection::ScheduleBackgroundFlush() {
+  if (flush_timer_) return;
+  flush_timer_ = loop_.AddTimer(GetSystemMonotonicTime() + kBackgroundFlushDelay, [this] {
+    flush_timer_.reset();
+    if (processor_.NeedsFlush()) processor_.FlushIfBarrierPassed();
+    if (processor_.NeedsFlush()) ScheduleBackgroundFlush();
+  });
 }
 
 void Connection::Close(const Status& reason) {
   const StatusCode code = reason.GetCode();
-  if (code != StatusCode::kSuccessfulCompletion) processor_.SendFatalError(reason);
+  if (flush_timer_) loop_.CancelTimer(*flush_timer_);
+  processor_.SendFinalReplies(reason);
   if (code == StatusCode::kInvalidPassword || code == StatusCode::kProtocolViolation ||
       code == StatusCode::kInvalidAuthorizationSpecification) {
     if (!is_logged_in_) ++context_.failed_login_count;
@@ -130,7 +165,7 @@ void Connection::Close(const Status& reason) {
 
 void Connection::UpdateIdleDeadline() {
   const Duration timeout = processor_.GetSession()->GetIdleTimeout();
-  if (timeout == Duration::zero()) return;
+  if (timeout == Duration::zero() || idle_deadline_ != kNoDeadline) return;
   idle_deadline_ = GetSystemMonotonicTime() + timeout;
   if (idle_timer_ && idle_timer_->first <= idle_deadline_) return;
   if (idle_timer_) loop_.CancelTimer(*idle_timer_);

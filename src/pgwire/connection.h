@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <memory>
 #include <optional>
 
 #include "base/event_loop.h"
@@ -30,7 +31,7 @@ struct ServerContext {
 };
 
 // One client socket. It lives on one event loop, and has a fiber only while it has work: from an
-// input event until its input is consumed and its replies are written.
+// input event until its input is consumed and its replies are written or wait for a commit.
 class Connection final : public IoHandler {
  public:
   // `on_closed` is posted to `loop` when the connection has ended, and must destroy it.
@@ -46,11 +47,13 @@ class Connection final : public IoHandler {
   void HandleIoEvents(uint32_t epoll_events) override;
 
  private:
-  enum class State : uint8_t { kIdle, kActive, kClosed };
+  enum class State : uint8_t { kIdle, kActive, kWaitingForBarrier, kClosed };
 
   void Activate();
   Status LogIn();
   Status ProcessAvailableInput();
+  void WaitForBarrierWithoutFiber();
+  void ScheduleBackgroundFlush();
   void Close(const Status& reason);
   void UpdateIdleDeadline();
   void HandleIdleTimer();
@@ -62,6 +65,10 @@ class Connection final : public IoHandler {
   MonotonicTime idle_deadline_ = kNoDeadline;
   // Due at or before idle_deadline_. It is moved only when it fires, not at each round trip.
   std::optional<EventLoop::TimerId> idle_timer_;
+  // Armed while replies are buffered behind later messages of a pipeline.
+  std::optional<EventLoop::TimerId> flush_timer_;
+  // Posted tasks hold weak references to this.
+  const std::shared_ptr<Connection*> self_ = std::make_shared<Connection*>(this);
   ServerContext& context_;
   EventLoop& loop_;
   const HostAndPort peer_address_;

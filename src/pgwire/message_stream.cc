@@ -126,20 +126,21 @@ Result<std::string_view> MessageStream::ReadStartupPacket(size_t maximum_body_si
 
 Status MessageStream::Flush() {
   std::string_view remaining = buffers_->output;
-  has_write_failed_ = true;  // Until the last byte: a failure can leave a partial message.
+  has_incomplete_flush_ = true;
   while (!remaining.empty()) {
     ASSIGN_OR_RETURN(const size_t size_bytes, socket_.Write(remaining));
     remaining.remove_prefix(size_bytes);
     if (!remaining.empty()) RETURN_IF_ERROR(WaitForEvent());
   }
-  has_write_failed_ = false;
+  has_incomplete_flush_ = false;
   buffers_->output.clear();
   return MakeOkStatus();
 }
 
 void MessageStream::FlushWithoutWaiting() {
-  if (!has_write_failed_) std::ignore = socket_.Write(buffers_->output);
-  buffers_->output.clear();
+  if (has_incomplete_flush_ || buffers_->output.empty()) return;
+  const Result<size_t> size_bytes = socket_.Write(buffers_->output);
+  if (size_bytes.IsOk()) buffers_->output.erase(0, *size_bytes);
 }
 
 Status MessageStream::AcceptTls(SSL_CTX& context) {

@@ -30,6 +30,9 @@ enum class FrontendType : char {
   kTerminate = 'X',
 };
 
+// The reason for which a connection ends without an error message.
+inline Status MakeNormalClosure() { return {StatusCode::kSuccessfulCompletion, "normal closure"}; }
+
 struct FrontendMessage {
   FrontendType type{};
   std::string_view body;  // Valid until the next read.
@@ -63,6 +66,7 @@ class MessageStream {
   void AcquireBuffers();
   void ReleaseBuffers();
 
+  bool HasBufferedInput() const { return GetBufferedSize() > 0; }
   // Returns whether input is buffered, after reading what the socket has. Does not suspend.
   Result<bool> PollInput();
   Result<FrontendMessage> ReadMessage(size_t maximum_body_size_bytes);
@@ -71,7 +75,8 @@ class MessageStream {
 
   std::string& GetOutput() { return buffers_->output; }
   Status Flush();
-  // Writes as much of the output as the socket accepts, unless a Flush has failed.
+  // Writes and removes as much of the output as the socket accepts. Does nothing while a Flush is
+  // suspended, or after one has failed.
   void FlushWithoutWaiting();
 
   // Runs the server side of a TLS handshake.
@@ -104,7 +109,7 @@ class MessageStream {
   bool is_readable_ = false;  // False if the next input raises an event.
   bool has_peer_closed_ = false;
   bool is_waiting_ = false;
-  bool has_write_failed_ = false;
+  bool has_incomplete_flush_ = false;
   MonotonicTime deadline_ = kNoDeadline;
   Status interrupt_reason_;
   Waiter waiter_;

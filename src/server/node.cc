@@ -16,6 +16,7 @@
 #include "server/http_server.h"
 #include "server/monitoring.h"
 #include "server/node_directory.h"
+#include "server/node_report.h"
 #include "server/pid_file.h"
 #include "server/wait_for_callback.h"
 
@@ -25,6 +26,19 @@ namespace {
 constexpr auto kSwitchoverTimeout = std::chrono::seconds(3);
 constexpr auto kBootstrapRetryDelay = std::chrono::milliseconds(200);
 constexpr auto kBootstrapPollInterval = std::chrono::milliseconds(20);
+
+std::vector<sql::SystemState::GroupMember> ListGroupMembers(const CommitNodeStatus& status) {
+  std::vector<sql::SystemState::GroupMember> rows;
+  for (const Member& member : status.membership.members) {
+    rows.push_back({member.id, member.sql_address, member.id == status.primary_id, member.IsVoter(),
+                    status.epoch});
+    if (member.id != status.node_id && status.role != NodeRole::kPrimary) continue;
+    const MemberReport report = MakeMemberReport(member, status);
+    rows.back().durable_index = LogIndex{report.durable_index};
+    rows.back().applied_index = LogIndex{report.applied_index};
+  }
+  return rows;
+}
 
 class ServerNode final : public Node {
  public:
@@ -122,7 +136,11 @@ class ServerNode final : public Node {
 
   Status OpenDatabase(const ComponentOptions& options) {
     transaction_manager_ = std::make_unique<TransactionManager>(*commit_node_, options.transaction);
-    ASSIGN_OR_RETURN(database_, sql::Database::Create(*transaction_manager_, options.database));
+    sql::DatabaseOptions database_options = options.database;
+    database_options.list_group_members = [this] {
+      return ListGroupMembers(commit_node_->GetStatus());
+    };
+    ASSIGN_OR_RETURN(database_, sql::Database::Create(*transaction_manager_, database_options));
     const std::string path = JoinPath(data_directory_, kBootstrapFileName);
     Result<std::string> verifier = ReadWholeFile(GetPosixFileSystem(), path);
     if (verifier.GetStatus().GetCode() == StatusCode::kUndefinedFile) return MakeOkStatus();

@@ -12,6 +12,19 @@ namespace {
 
 using FloatSeconds = std::chrono::duration<double>;
 
+void AddPreparedTransactions(const TransactionManager& manager, NodeReport& report) {
+  const auto transactions = manager.ListLocalPreparedTransactions();
+  if (!transactions.IsOk() || transactions->empty()) return;
+  const auto& oldest =
+      *std::ranges::min_element(*transactions, {}, &PreparedTransactionInfo::prepared_at);
+  report.open_prepare_count = transactions->size();
+  report.oldest_prepare_gid = oldest.gid;
+  report.oldest_prepare_age_seconds =
+      FloatSeconds(GetSystemWallTime() - oldest.prepared_at).count();
+}
+
+}  // namespace
+
 MemberReport MakeMemberReport(const Member& member, const CommitNodeStatus& status) {
   MemberReport report{ToInteger(member.id), member.peer_address, member.sql_address,
                       std::string(GetMemberRoleName(member.role))};
@@ -28,19 +41,6 @@ MemberReport MakeMemberReport(const Member& member, const CommitNodeStatus& stat
   }
   return report;
 }
-
-void AddPreparedTransactions(const TransactionManager& manager, NodeReport& report) {
-  const auto transactions = manager.ListLocalPreparedTransactions();
-  if (!transactions.IsOk() || transactions->empty()) return;
-  const auto& oldest =
-      *std::ranges::min_element(*transactions, {}, &PreparedTransactionInfo::prepared_at);
-  report.open_prepare_count = transactions->size();
-  report.oldest_prepare_gid = oldest.gid;
-  report.oldest_prepare_age_seconds =
-      FloatSeconds(GetSystemWallTime() - oldest.prepared_at).count();
-}
-
-}  // namespace
 
 std::string_view GetServingRoleName(const NodeComponents& node) {
   const NodeRole role = node.transaction_manager.GetRole();

@@ -10,6 +10,8 @@
 
 namespace tallydb {
 
+struct CommitNodeStatus;
+struct Member;
 struct NodeComponents;
 
 inline constexpr std::string_view kPrimaryRoleName = "primary";
@@ -68,6 +70,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     oldest_prepare_age_seconds, session_count, is_disk_space_low, seed_received_bytes,
     seed_total_bytes, recovery_committed_count, recovery_rolled_back_count, recovery_in_doubt_count,
     error)
+
+MemberReport MakeMemberReport(const Member& member, const CommitNodeStatus& status);
 
 // Returns the role in which the node serves clients: "unavailable" until they can log in. Can read
 // from disk, as can CollectNodeReport.
