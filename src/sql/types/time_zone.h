@@ -27,4 +27,8 @@ struct NamedTimeZone {
 // of Greenwich, or a POSIX offset such as "GMT+02:00" (west of Greenwich). Fails with 22023.
 Result<NamedTimeZone> ParseTimeZone(std::string_view text);
 
+// Parses the zone of a timestamp literal or of AT TIME ZONE: an abbreviation such as "CET", an IANA
+// name or a POSIX offset. Fails with 22023.
+Result<absl::TimeZone> ParseZoneSpecification(std::string_view text);
+
 }  // namespace tallydb::sql

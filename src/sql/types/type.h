@@ -104,6 +104,7 @@ struct TypeProperties {
 const TypeProperties& GetTypeProperties(TypeId type);
 Representation GetRepresentation(TypeId type);
 char GetTypeCategory(TypeId type);
+bool IsPreferredType(TypeId type);
 Oid GetTypeOid(TypeId type);
 // Returns the data type size of RowDescription: negative for variable-length types.
 int16_t GetTypeSizeBytes(TypeId type);

@@ -1,0 +1,78 @@
+#include "sql/types/comparison.h"
+
+#include <xxhash.h>
+
+#include <cmath>
+
+#include "sql/types/array.h"
+#include "sql/types/integer.h"
+#include "sql/types/interval.h"
+#include "sql/types/key_codec.h"
+#include "sql/types/numeric.h"
+#include "sql/types/ordering.h"
+
+namespace tallydb::sql {
+namespace {
+
+std::string EncodeKey(const Value& value) {
+  std::string key;
+  AppendKeyValue(key, value);
+  return key;
+}
+
+// NaN equals NaN and is greater than any other number.
+int CompareFloats(double left, double right) {
+  if (std::isnan(left) || std::isnan(right)) {
+    return CompareOrdered(std::isnan(left), std::isnan(right));
+  }
+  return CompareOrdered(left, right);
+}
+
+int CompareElements(const Value& left, const Value& right) {
+  ElementReader left_reader(left);
+  ElementReader right_reader(right);
+  for (Value left_element, right_element;;) {
+    const bool has_left = left_reader.ReadNext(left_element);
+    const bool has_right = right_reader.ReadNext(right_element);
+    if (!has_left || !has_right) return CompareOrdered(has_left, has_right);
+    // The analyzer cannot check the field types of anonymous records.
+    const bool is_comparable = left_element.IsNull() || right_element.IsNull() ||
+                               HaveSameOrdering(left_element.GetType(), right_element.GetType());
+    const int order = is_comparable ? CompareValues(left_element, right_element)
+                                    : EncodeKey(left_element).compare(EncodeKey(right_element));
+    if (order != 0) return order;
+  }
+}
+
+}  // namespace
+
+int CompareValues(const Value& left, const Value& right) {
+  if (left.IsNull() || right.IsNull()) return CompareOrdered(left.IsNull(), right.IsNull());
+  const TypeId type = left.GetType();
+  if (type == TypeId::kNumeric) return CompareNumerics(left, right);
+  if (IsFloatType(type)) return CompareFloats(left.GetFloat(), right.GetFloat());
+  if (!left.HasBytes()) return CompareOrdered(left.GetInteger(), right.GetInteger());
+  if (type == TypeId::kInterval) {
+    return CompareOrdered(GetInterval(left).GetSpan(), GetInterval(right).GetSpan());
+  }
+  if (type == TypeId::kJsonb) return EncodeKey(left).compare(EncodeKey(right));
+  if (type == TypeId::kRecord || IsArrayType(type)) return CompareElements(left, right);
+  return GetSignificantBytes(left).compare(GetSignificantBytes(right));
+}
+
+uint64_t HashValue(const Value& value, uint64_t seed) {
+  const auto hash_bytes = [seed](std::string_view bytes) {
+    return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+  };
+  const TypeId type = value.GetType();
+  if (!IsKeyEncodingLossless(type) || IsArrayType(type)) return hash_bytes(EncodeKey(value));
+  if (value.HasBytes()) return hash_bytes(value.GetBytes());
+  const int64_t integer = value.GetInteger();
+  return hash_bytes({reinterpret_cast<const char*>(&integer), sizeof(integer)});
+}
+
+bool HaveSameOrdering(TypeId left, TypeId right) {
+  return GetOrderingType(left) == GetOrderingType(right);
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,129 @@
+#include "sql/types/datetime.h"
+
+#include <algorithm>
+
+#include "sql/types/errors.h"
+#include "sql/types/integer.h"
+#include "sql/types/time_zone.h"
+
+namespace tallydb::sql {
+namespace {
+
+constexpr absl::CivilDay kEpochDay(2000, 1, 1);
+// PostgreSQL's ranges, in days since kEpochDay. The ends are exclusive.
+constexpr int64_t kFirstDay = absl::CivilDay(-4713, 11, 24) - kEpochDay;
+constexpr int64_t kDateEndDay = absl::CivilDay(5874898, 1, 1) - kEpochDay;
+constexpr int64_t kTimestampEndDay = absl::CivilDay(294277, 1, 1) - kEpochDay;
+
+void AppendUtcOffset(int offset_seconds, DateTimeStyle style, std::string& output) {
+  const int magnitude = std::abs(offset_seconds);
+  const auto appender = std::back_inserter(output);
+  fmt::format_to(appender, "{}{:02}", offset_seconds < 0 ? '-' : '+', magnitude / 3600);
+  if (magnitude % 3600 != 0 || style == DateTimeStyle::kJson) {
+    fmt::format_to(appender, ":{:02}", magnitude / 60 % 60);
+  }
+  if (magnitude % 60 != 0) fmt::format_to(appender, ":{:02}", magnitude % 60);
+}
+
+}  // namespace
+
+int GetInfinitySign(const Value& value) {
+  if (value.GetInteger() == MakeInfiniteDateTime(value.GetType(), 1).GetInteger()) return 1;
+  return value.GetInteger() == MakeInfiniteDateTime(value.GetType(), -1).GetInteger() ? -1 : 0;
+}
+
+Value MakeInfiniteDateTime(TypeId type, int sign) {
+  if (type == TypeId::kDate) {
+    return Value::MakeInteger(type, sign > 0 ? kDateInfinity : kDateNegativeInfinity);
+  }
+  return Value::MakeInteger(type, sign > 0 ? kTimestampInfinity : kTimestampNegativeInfinity);
+}
+
+LocalTime GetLocalTime(const Value& value, const absl::TimeZone& zone) {
+  if (value.GetType() == TypeId::kDate) return {kEpochDay + value.GetInteger()};
+  int offset_seconds = 0;
+  if (value.GetType() == TypeId::kTimestampTz && zone != absl::UTCTimeZone()) {
+    const int64_t seconds = DivideFloor(value.GetInteger(), kMicrosecondsPerSecond);
+    offset_seconds = zone.At(absl::FromUnixSeconds(seconds + kUnixSecondsAt2000)).offset;
+  }
+  const int64_t local = value.GetInteger() + offset_seconds * kMicrosecondsPerSecond;
+  return {kEpochDay + DivideFloor(local, kMicrosecondsPerDay),
+          GetFloorRemainder(local, kMicrosecondsPerDay), offset_seconds};
+}
+
+Status StoreDateTime(TypeId type, __int128 count, Value& result) {
+  const bool is_in_range = type == TypeId::kDate
+                               ? count >= kFirstDay && count < kDateEndDay
+                               : count >= __int128{kFirstDay} * kMicrosecondsPerDay &&
+                                     count < __int128{kTimestampEndDay} * kMicrosecondsPerDay;
+  if (!is_in_range) return MakeOutOfRangeError(type);
+  result = Value::MakeInteger(type, static_cast<int64_t>(count));
+  return MakeOkStatus();
+}
+
+Status StoreLocalTime(TypeId type, const LocalTime& time, const absl::TimeZone& zone,
+                      Value& result) {
+  const __int128 days = time.day - kEpochDay;
+  if (type == TypeId::kDate) return StoreDateTime(type, days, result);
+  if (type == TypeId::kTimestamp) {
+    return StoreDateTime(type, days * kMicrosecondsPerDay + time.microseconds, result);
+  }
+  const absl::TimeZone::TimeInfo candidates = zone.At(
+      absl::CivilSecond(time.day) + DivideFloor(time.microseconds, kMicrosecondsPerSecond));
+  // The later instant: the offset before a skipped hour, and the offset after a repeated one.
+  const __int128 unix_seconds = absl::ToUnixSeconds(std::max(candidates.pre, candidates.post));
+  return StoreDateTime(type,
+                       (unix_seconds - kUnixSecondsAt2000) * kMicrosecondsPerSecond +
+                           GetFloorRemainder(time.microseconds, kMicrosecondsPerSecond),
+                       result);
+}
+
+Status ConvertDateTime(const Value& value, TypeId target, const absl::TimeZone& zone,
+                       Value& result) {
+  if (const int sign = GetInfinitySign(value); sign != 0) {
+    result = MakeInfiniteDateTime(target, sign);
+    return MakeOkStatus();
+  }
+  return StoreLocalTime(target, GetLocalTime(value, zone), zone, result);
+}
+
+Status AddInterval(const Value& timestamp, const Interval& interval, const absl::TimeZone& zone,
+                   Value& result) {
+  const TypeId type = timestamp.GetType();
+  result = timestamp;
+  if (GetInfinitySign(result) != 0) return MakeOkStatus();
+  if (interval.months != 0) {
+    LocalTime time = GetLocalTime(result, zone);
+    const absl::CivilMonth month = absl::CivilMonth(time.day) + interval.months;
+    time.day = std::min(absl::CivilDay(month) + (time.day.day() - 1), absl::CivilDay(month + 1) - 1);
+    RETURN_IF_ERROR(StoreLocalTime(type, time, zone, result));
+  }
+  if (interval.days != 0) {
+    LocalTime time = GetLocalTime(result, zone);
+    time.day += interval.days;
+    RETURN_IF_ERROR(StoreLocalTime(type, time, zone, result));
+  }
+  return StoreDateTime(type, __int128{result.GetInteger()} + interval.microseconds, result);
+}
+
+void AppendDateTimeText(const Value& value, const absl::TimeZone& zone, DateTimeStyle style,
+                        std::string& output) {
+  if (const int sign = GetInfinitySign(value); sign != 0) {
+    output += sign > 0 ? "infinity" : "-infinity";
+    return;
+  }
+  const LocalTime time = GetLocalTime(value, zone);
+  const int64_t year = time.day.year();
+  fmt::format_to(std::back_inserter(output), "{:04}-{:02}-{:02}", year > 0 ? year : 1 - year,
+                 time.day.month(), time.day.day());
+  if (value.GetType() != TypeId::kDate) {
+    output += style == DateTimeStyle::kJson ? 'T' : ' ';
+    AppendClockTime(time.microseconds, output);
+  }
+  if (value.GetType() == TypeId::kTimestampTz) {
+    AppendUtcOffset(time.utc_offset_seconds, style, output);
+  }
+  if (year <= 0) output += " BC";
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,239 @@
+// Text input of date, timestamp and timestamptz, as with DateStyle = 'ISO, MDY'.
+
+#include <absl/container/inlined_vector.h>
+#include <absl/strings/ascii.h>
+
+#include <charconv>
+#include <cmath>
+#include <optional>
+
+#include "sql/types/datetime.h"
+#include "sql/types/errors.h"
+#include "sql/types/strings.h"
+#include "sql/types/time_zone.h"
+
+namespace tallydb::sql {
+namespace {
+
+// Returns the 0-based index of the name that `word` spells in full or in its first three letters.
+std::optional<int> FindName(std::span<const std::string_view> names, std::string_view word) {
+  for (size_t index = 0; index < names.size(); ++index) {
+    const std::string name = ConvertToLowercase(names[index]);
+    if (word == name || word == name.substr(0, 3)) return index;
+  }
+  return std::nullopt;
+}
+
+// Saturates, so that a long field fails its range check.
+int32_t ConvertDigits(std::string_view digits) {
+  int32_t number = digits.empty() ? 0 : INT32_MAX;
+  std::from_chars(digits.begin(), digits.end(), number);
+  return number;
+}
+
+class DateTimeParser {
+ public:
+  DateTimeParser(const EvaluationContext& context, TypeId type, std::string_view text)
+      : context_(context),
+        type_(type),
+        text_(text),
+        lowercase_text_(ConvertToLowercase(TrimWhitespace(text))),
+        remaining_(lowercase_text_) {}
+
+  Status Parse(Value& result) {
+    if (remaining_ == "infinity" || remaining_ == "-infinity") {
+      result = MakeInfiniteDateTime(type_, remaining_.front() == '-' ? -1 : 1);
+      return MakeOkStatus();
+    }
+    if (remaining_ == "now") {
+      return StoreLocalTime(type_, GetCurrentTime(), GetCurrentZone(), result);
+    }
+    if (remaining_ == "epoch") remaining_ = "1970-01-01 00:00+00";
+    while (!remaining_.empty()) {
+      RETURN_IF_ERROR(ParseField());
+      ConsumeWhile(remaining_, ", \t\r\n");
+    }
+    ASSIGN_OR_RETURN(const absl::CivilDay day, ResolveDay());
+    if (meridiem_hours_) {
+      if (hour_ > 12) return MakeFieldRangeError();
+      hour_ = hour_ % 12 + *meridiem_hours_;
+    }
+    if (hour_ > 24 || minute_ > 59 || second_ > 60) return MakeFieldRangeError();
+    LocalTime time{day, (hour_ * 3600 + minute_ * 60 + second_) * kMicrosecondsPerSecond +
+                            fraction_microseconds_};
+    if (time.microseconds > kMicrosecondsPerDay) return MakeFieldRangeError();
+    if (utc_offset_seconds_ && type_ == TypeId::kTimestampTz) {
+      time.microseconds -= *utc_offset_seconds_ * kMicrosecondsPerSecond;
+      zone_ = absl::UTCTimeZone();
+    }
+    return StoreLocalTime(type_, time, zone_.value_or(context_.time_zone), result);
+  }
+
+ private:
+  LocalTime GetCurrentTime() const {
+    return GetLocalTime(Value::MakeInteger(TypeId::kTimestampTz, context_.transaction_timestamp),
+                        context_.time_zone);
+  }
+
+  // A fixed offset, because the current local time can be ambiguous in the session's zone.
+  absl::TimeZone GetCurrentZone() const {
+    return absl::FixedTimeZone(GetCurrentTime().utc_offset_seconds);
+  }
+
+  Status MakeSyntaxError() const { return MakeInputSyntaxError(type_, text_); }
+
+  Status MakeFieldRangeError() const {
+    return MakeError(StatusCode::kDatetimeFieldOverflow,
+                     "date/time field value out of range: \"{}\"", text_);
+  }
+
+  bool HasCompleteDate() const {
+    return relative_day_ || date_numbers_.size() + (month_ ? 1 : 0) >= 3;
+  }
+
+  Status ParseField() {
+    const char first = remaining_.front();
+    if (absl::ascii_isalpha(first)) return ParseWord();
+    if (first == '+' || first == '-') return ParseUtcOffset();
+    const std::string_view digits = ConsumeWhile(remaining_, kDigitCharacters);
+    if (digits.empty()) return MakeSyntaxError();
+    if (ConsumeCharacter(remaining_, ':')) return ParseClockTime(digits);
+    if (HasCompleteDate()) {
+      if (has_time_ || (digits.size() != 4 && digits.size() != 6)) return MakeSyntaxError();
+      SetClockTime(digits.substr(0, 2), digits.substr(2, 2), digits.substr(4));
+    } else if (date_numbers_.empty() && !month_ && (digits.size() == 8 || digits.size() == 6) &&
+               !remaining_.starts_with('-')) {
+      const size_t year_size = digits.size() - 4;
+      date_numbers_ = {digits.substr(0, year_size), digits.substr(year_size, 2),
+                       digits.substr(year_size + 2)};
+      is_year_first_ = true;
+    } else {
+      date_numbers_.push_back(digits);
+      ConsumeDateSeparator();
+    }
+    return MakeOkStatus();
+  }
+
+  void ConsumeDateSeparator() {
+    if (!HasCompleteDate()) ConsumeWhile(remaining_, "-/.");
+  }
+
+  // Also consumes the fraction of a second.
+  void SetClockTime(std::string_view hour, std::string_view minute, std::string_view second) {
+    has_time_ = true;
+    hour_ = ConvertDigits(hour);
+    minute_ = ConvertDigits(minute);
+    second_ = ConvertDigits(second);
+    if (const char* point = remaining_.data(); !second.empty() && ConsumeCharacter(remaining_, '.')) {
+      ConsumeWhile(remaining_, kDigitCharacters);
+      double fraction = 0;
+      std::from_chars(point, remaining_.data(), fraction);
+      fraction_microseconds_ = std::llrint(fraction * kMicrosecondsPerSecond);
+    }
+  }
+
+  Status ParseClockTime(std::string_view hour) {
+    const std::string_view minute = ConsumeWhile(remaining_, kDigitCharacters);
+    if (has_time_ || minute.empty()) return MakeSyntaxError();
+    SetClockTime(hour, minute,
+                 ConsumeCharacter(remaining_, ':') ? ConsumeWhile(remaining_, kDigitCharacters) : "");
+    return MakeOkStatus();
+  }
+
+  Status ParseUtcOffset() {
+    const int sign = ConsumeSign(remaining_) ? -1 : 1;
+    ConsumeWhile(remaining_, kWhitespaceCharacters);
+    const std::string_view digits = ConsumeWhile(remaining_, kDigitCharacters);
+    if (digits.empty() || zone_ || utc_offset_seconds_) return MakeSyntaxError();
+    int hours = ConvertDigits(digits);
+    int minutes = 0;
+    int seconds = 0;
+    if (ConsumeCharacter(remaining_, ':')) {
+      minutes = ConvertDigits(ConsumeWhile(remaining_, kDigitCharacters));
+      if (ConsumeCharacter(remaining_, ':')) {
+        seconds = ConvertDigits(ConsumeWhile(remaining_, kDigitCharacters));
+      }
+    } else if (digits.size() > 2) {
+      minutes = std::exchange(hours, hours / 100) % 100;
+    }
+    if (hours > 15 || minutes > 59 || seconds > 59) {
+      return MakeError(StatusCode::kInvalidTimeZoneDisplacementValue,
+                       "time zone displacement out of range: \"{}\"", text_);
+    }
+    utc_offset_seconds_ = sign * (hours * 3600 + minutes * 60 + seconds);
+    return MakeOkStatus();
+  }
+
+  Status ParseWord() {
+    const std::string_view field = remaining_.substr(0, remaining_.find_first_of(", \t\r\n"));
+    const std::string_view word = ConsumeWhile(remaining_, kLowercaseLetters);
+    constexpr std::string_view kRelativeDays[] = {"yesterday", "today", "tomorrow"};
+    if (word == "t" && HasCompleteDate() && !remaining_.empty()) return MakeOkStatus();
+    if (word == "am" || word == "pm") {
+      meridiem_hours_ = word == "pm" ? 12 : 0;
+    } else if (word == "bc" || word == "ad") {
+      is_before_christ_ = word == "bc";
+    } else if (const std::optional<int> index = FindName(kMonthNames, word == "sept" ? "sep" : word)) {
+      if (month_ || HasCompleteDate()) return MakeSyntaxError();
+      month_ = *index + 1;
+      ConsumeDateSeparator();
+    } else if (const auto* day = std::ranges::find(kRelativeDays, word);
+               day != std::end(kRelativeDays)) {
+      relative_day_ = day - kRelativeDays - 1;
+    } else if (!FindName(kWeekdayNames, word)) {
+      remaining_.remove_prefix(field.size() - word.size());
+      if (zone_ || utc_offset_seconds_) return MakeSyntaxError();
+      Result<absl::TimeZone> zone = ParseZoneSpecification(field);
+      if (!zone.IsOk()) return field == word ? MakeSyntaxError() : std::move(zone).GetStatus();
+      zone_ = *zone;
+    }
+    return MakeOkStatus();
+  }
+
+  Result<absl::CivilDay> ResolveDay() const {
+    const size_t field_count = date_numbers_.size() + (month_ ? 1 : 0);
+    if (field_count != (relative_day_ ? 0 : 3)) return MakeSyntaxError();
+    if (relative_day_) return GetCurrentTime().day + *relative_day_;
+    const bool is_year_first = is_year_first_ || date_numbers_.front().size() > 2;
+    const std::string_view year_digits = is_year_first ? date_numbers_.front() : date_numbers_.back();
+    const size_t first_other_index = is_year_first ? 1 : 0;
+    const int month = month_.value_or(ConvertDigits(date_numbers_[first_other_index]));
+    const int day = ConvertDigits(date_numbers_[first_other_index + (month_ ? 0 : 1)]);
+    int64_t year = ConvertDigits(year_digits);
+    if (year_digits.size() <= 2 && !is_before_christ_) year += year < 70 ? 2000 : 1900;
+    const absl::CivilDay civil_day(is_before_christ_ ? 1 - year : year, month, day);
+    if (year == 0 || civil_day.month() != month || civil_day.day() != day) {
+      return MakeFieldRangeError();
+    }
+    return civil_day;
+  }
+
+  const EvaluationContext& context_;
+  TypeId type_;
+  std::string_view text_;
+  std::string lowercase_text_;
+  std::string_view remaining_;
+
+  absl::InlinedVector<std::string_view, 3> date_numbers_;
+  std::optional<int> month_;  // Only if it was given by name.
+  std::optional<int> relative_day_;
+  bool is_year_first_ = false;
+  bool is_before_christ_ = false;
+  bool has_time_ = false;
+  int64_t hour_ = 0;
+  int64_t minute_ = 0;
+  int64_t second_ = 0;
+  int64_t fraction_microseconds_ = 0;
+  std::optional<int> meridiem_hours_;
+  std::optional<int> utc_offset_seconds_;
+  std::optional<absl::TimeZone> zone_;
+};
+
+}  // namespace
+
+Status ParseDateTime(const EvaluationContext& context, TypeId type, std::string_view text,
+                     Value& result) {
+  return DateTimeParser(context, type, text).Parse(result);
+}
+
+}  // namespace tallydb::sql

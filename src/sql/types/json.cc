@@ -1,0 +1,190 @@
+#include "sql/types/json.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "sql/types/errors.h"
+#include "sql/types/numeric.h"
+#include "sql/types/strings.h"
+
+namespace tallydb::sql {
+namespace {
+
+// Returns the offset after the string that starts at `offset`.
+size_t SkipString(std::string_view json, size_t offset) {
+  for (++offset; offset < json.size() && json[offset] != '"'; ++offset) {
+    if (json[offset] == '\\') ++offset;
+  }
+  return offset + 1;
+}
+
+// Tracks the nesting depth in the JSON text at `offset`. Returns the offset of the next token.
+size_t SkipToken(std::string_view json, size_t offset, int& depth) {
+  const char character = json[offset];
+  if (character == '"') return SkipString(json, offset);
+  if (character == '[' || character == '{') ++depth;
+  if (character == ']' || character == '}') --depth;
+  return offset + 1;
+}
+
+// Rewrites a document. With `trims_numbers`, equal jsonb values give equal text.
+class JsonCanonicalizer {
+ public:
+  JsonCanonicalizer(std::string& output, bool trims_numbers)
+      : output_(output), trims_numbers_(trims_numbers) {}
+
+  Status AppendValue(std::string_view json) {
+    switch (GetJsonKind(json)) {
+      case JsonKind::kString:
+        return AppendString(UnescapeJsonString(json, arena_));
+      case JsonKind::kNumber:
+        return AppendNumber(json);
+      case JsonKind::kArray:
+        return AppendMembers(SplitJsonContainer(json), /*is_object=*/false);
+      case JsonKind::kObject:
+        return AppendMembers(SortMembers(SplitJsonContainer(json)), /*is_object=*/true);
+      default:
+        output_ += json;
+        return MakeOkStatus();
+    }
+  }
+
+ private:
+  Status AppendString(std::string_view text) {
+    if (text.find('\0') != std::string_view::npos) {
+      return Status(StatusCode::kUntranslatableCharacter, "unsupported Unicode escape sequence")
+          .WithDetail("\\u0000 cannot be converted to text.");
+    }
+    AppendJsonString(text, output_);
+    return MakeOkStatus();
+  }
+
+  Status AppendNumber(std::string_view json) {
+    Value number;
+    RETURN_IF_ERROR(ParseNumeric(json, arena_, number));
+    if (trims_numbers_) RETURN_IF_ERROR(TrimNumericScale(number, arena_, number));
+    AppendNumericText(number, output_);
+    return CheckValueSize(output_.size());
+  }
+
+  // Unescapes the keys and orders them by length, then by bytes. The last duplicate is kept.
+  std::vector<JsonMember> SortMembers(std::vector<JsonMember> members) {
+    for (JsonMember& member : members) member.key = UnescapeJsonString(member.key, arena_);
+    std::ranges::reverse(members);
+    std::ranges::stable_sort(members, {}, [](const JsonMember& member) {
+      return std::pair(member.key.size(), member.key);
+    });
+    members.erase(std::ranges::unique(members, {}, &JsonMember::key).begin(), members.end());
+    return members;
+  }
+
+  Status AppendMembers(const std::vector<JsonMember>& members, bool is_object) {
+    output_ += is_object ? '{' : '[';
+    for (const JsonMember& member : members) {
+      if (&member != members.data()) output_ += ", ";
+      if (is_object) {
+        RETURN_IF_ERROR(AppendString(member.key));
+        output_ += ": ";
+      }
+      RETURN_IF_ERROR(AppendValue(member.value));
+    }
+    output_ += is_object ? '}' : ']';
+    return MakeOkStatus();
+  }
+
+  std::string& output_;
+  bool trims_numbers_;
+  Arena arena_;
+};
+
+}  // namespace
+
+Status ValidateJson(std::string_view text) {
+  int depth = 0;
+  for (size_t offset = 0; offset < text.size();) {
+    offset = SkipToken(text, offset, depth);
+    if (depth > kMaximumJsonDepth) {
+      return MakeError(StatusCode::kStatementTooComplex, "JSON nesting depth exceeds {}",
+                       kMaximumJsonDepth);
+    }
+  }
+  // The library accepts a byte order mark; PostgreSQL does not.
+  if (text.starts_with('\xEF') || !nlohmann::json::accept(text)) {
+    return {StatusCode::kInvalidTextRepresentation, "invalid input syntax for type json"};
+  }
+  return MakeOkStatus();
+}
+
+Status AppendCanonicalJson(std::string_view json, std::string& output) {
+  return JsonCanonicalizer(output, /*trims_numbers=*/false).AppendValue(json);
+}
+
+std::string TrimJsonNumbers(std::string_view json) {
+  std::string output;
+  const Status status = JsonCanonicalizer(output, /*trims_numbers=*/true).AppendValue(json);
+  CHECK(status.IsOk(), "jsonb value is not canonical: {}", status.ToString());
+  return output;
+}
+
+JsonKind GetJsonKind(std::string_view json) {
+  switch (json.front()) {
+    case '{':
+      return JsonKind::kObject;
+    case '[':
+      return JsonKind::kArray;
+    case '"':
+      return JsonKind::kString;
+    case 't':
+    case 'f':
+      return JsonKind::kBoolean;
+    case 'n':
+      return JsonKind::kNull;
+    default:
+      return JsonKind::kNumber;
+  }
+}
+
+std::string_view GetJsonKindName(JsonKind kind) {
+  constexpr std::string_view kNames[] = {"null", "string", "number", "boolean", "array", "object"};
+  return kNames[static_cast<int>(kind) - static_cast<int>(JsonKind::kNull)];
+}
+
+std::vector<JsonMember> SplitJsonContainer(std::string_view json) {
+  std::vector<JsonMember> members;
+  std::string_view key;
+  size_t begin = 1;
+  int depth = 0;
+  for (size_t offset = 0; offset < json.size();) {
+    const char character = json[offset];
+    const size_t next_offset = SkipToken(json, offset, depth);
+    if (depth == 0 || (depth == 1 && (character == ',' || character == ':'))) {
+      const std::string_view item = TrimWhitespace(json.substr(begin, offset - begin));
+      begin = next_offset;
+      if (character == ':') {
+        key = item;
+      } else if (!item.empty()) {
+        members.push_back({key, item});
+      }
+    }
+    offset = next_offset;
+  }
+  return members;
+}
+
+std::string_view UnescapeJsonString(std::string_view json, Arena& arena) {
+  if (json.find('\\') == std::string_view::npos) return json.substr(1, json.size() - 2);
+  return arena.CopyBytes(nlohmann::json::parse(json).get_ref<const std::string&>());
+}
+
+void AppendJsonString(std::string_view text, std::string& output) {
+  const auto needs_escape = [](char character) {
+    return static_cast<uint8_t>(character) < 0x20 || character == '"' || character == '\\';
+  };
+  if (std::ranges::none_of(text, needs_escape)) {
+    output.append("\"").append(text) += '"';
+    return;
+  }
+  output += nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,47 @@
+#pragma once
+
+// json is stored as typed and jsonb as PostgreSQL prints it, so both are valid JSON text and share
+// their accessors. Except for ValidateJson, every function requires valid JSON without surrounding
+// white space.
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+#include "sql/types/arena.h"
+
+namespace tallydb::sql {
+
+inline constexpr int kMaximumJsonDepth = 100;
+
+// In the sort order of jsonb. The numbers are stored in keys.
+enum class JsonKind : uint8_t { kNull = 2, kString, kNumber, kBoolean, kArray, kObject };
+
+struct JsonMember {
+  std::string_view key;  // With its quotes; empty for an array element.
+  std::string_view value;
+};
+
+// Fails with 22P02, or with 54001 above kMaximumJsonDepth.
+Status ValidateJson(std::string_view text);
+
+// Appends the jsonb form: keys sorted and unique, numbers as numeric, minimal string escapes.
+Status AppendCanonicalJson(std::string_view json, std::string& output);
+
+// Returns the jsonb `json` without trailing fractional zeros in its numbers.
+std::string TrimJsonNumbers(std::string_view json);
+
+JsonKind GetJsonKind(std::string_view json);
+std::string_view GetJsonKindName(JsonKind kind);
+
+// Requires an array or an object.
+std::vector<JsonMember> SplitJsonContainer(std::string_view json);
+
+// Returns the contents of the string `json`, as a view into it or into `arena`.
+std::string_view UnescapeJsonString(std::string_view json, Arena& arena);
+
+// Appends the UTF-8 `text` as a JSON string.
+void AppendJsonString(std::string_view text, std::string& output);
+
+}  // namespace tallydb::sql

@@ -1,0 +1,66 @@
+#pragma once
+
+// Helpers for UTF-8 text and for hand-written scanners.
+
+#include <algorithm>
+#include <cstddef>
+#include <string>
+#include <string_view>
+
+namespace tallydb::sql {
+
+inline constexpr std::string_view kWhitespaceCharacters = " \t\n\r\f\v";
+inline constexpr std::string_view kDigitCharacters = "0123456789";
+inline constexpr std::string_view kLowercaseLetters = "abcdefghijklmnopqrstuvwxyz";
+
+// Removes the longest prefix of `text` that consists of `characters`, and returns it.
+inline std::string_view ConsumeWhile(std::string_view& text, std::string_view characters) {
+  const std::string_view prefix = text.substr(0, text.find_first_not_of(characters));
+  text.remove_prefix(prefix.size());
+  return prefix;
+}
+
+inline bool ConsumeCharacter(std::string_view& text, char character) {
+  if (!text.starts_with(character)) return false;
+  text.remove_prefix(1);
+  return true;
+}
+
+// Consumes an optional sign. Returns true for a minus sign.
+inline bool ConsumeSign(std::string_view& text) {
+  return !ConsumeCharacter(text, '+') && ConsumeCharacter(text, '-');
+}
+
+inline std::string_view TrimWhitespace(std::string_view text) {
+  ConsumeWhile(text, kWhitespaceCharacters);
+  return text.substr(0, text.find_last_not_of(kWhitespaceCharacters) + 1);
+}
+
+// Converts ASCII letters only, as PostgreSQL does in the C locale.
+std::string ConvertToLowercase(std::string_view text);
+
+constexpr bool IsContinuationByte(char byte) { return (byte & 0xC0) == 0x80; }
+
+inline size_t CountCharacters(std::string_view text) {
+  return text.size() - std::ranges::count_if(text, IsContinuationByte);
+}
+
+// Returns the first `character_count` characters of `text`, or all of it.
+inline std::string_view GetCharacterPrefix(std::string_view text, size_t character_count) {
+  if (character_count >= text.size()) return text;
+  size_t offset = 0;
+  for (; offset < text.size(); ++offset) {
+    if (!IsContinuationByte(text[offset]) && character_count-- == 0) break;
+  }
+  return text.substr(0, offset);
+}
+
+// Truncates `text` to the 63 bytes of the type `name`, at a character boundary.
+inline std::string_view TruncateName(std::string_view text) {
+  size_t size_bytes = 63;
+  if (text.size() <= size_bytes) return text;
+  while (IsContinuationByte(text[size_bytes])) --size_bytes;
+  return text.substr(0, size_bytes);
+}
+
+}  // namespace tallydb::sql

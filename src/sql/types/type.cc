@@ -1,0 +1,188 @@
+#include "sql/types/type.h"
+
+#include <algorithm>
+#include <array>
+
+#include "sql/types/interval.h"
+
+namespace tallydb::sql {
+namespace {
+
+using enum Representation;
+
+// Indexed by TypeId.
+constexpr std::array<TypeProperties, kScalarTypeCount> kTypeProperties = {{
+    {"unknown", "unknown", 705, 0, -2, 'X', false, kBytes},
+    {"bool", "boolean", 16, 1000, 1, 'B', true, kInteger},
+    {"int2", "smallint", 21, 1005, 2, 'N', false, kInteger},
+    {"int4", "integer", 23, 1007, 4, 'N', false, kInteger},
+    {"int8", "bigint", 20, 1016, 8, 'N', false, kInteger},
+    {"float4", "real", 700, 1021, 4, 'N', false, kFloat},
+    {"float8", "double precision", 701, 1022, 8, 'N', true, kFloat},
+    {"numeric", "numeric", 1700, 1231, -1, 'N', false, kNumeric},
+    {"text", "text", 25, 1009, -1, 'S', true, kBytes},
+    {"varchar", "character varying", 1043, 1015, -1, 'S', false, kBytes},
+    {"bpchar", "character", 1042, 1014, -1, 'S', false, kBytes},
+    {"bytea", "bytea", 17, 1001, -1, 'U', false, kBytes},
+    {"uuid", "uuid", 2950, 2951, 16, 'U', false, kBytes},
+    {"date", "date", 1082, 1182, 4, 'D', false, kInteger},
+    {"timestamp", "timestamp without time zone", 1114, 1115, 8, 'D', false, kInteger},
+    {"timestamptz", "timestamp with time zone", 1184, 1185, 8, 'D', true, kInteger},
+    {"interval", "interval", 1186, 1187, 16, 'T', true, kBytes},
+    {"json", "json", 114, 199, -1, 'U', false, kBytes},
+    {"jsonb", "jsonb", 3802, 3807, -1, 'U', false, kBytes},
+    {"name", "name", 19, 1003, 64, 'S', false, kBytes},
+    {"char", "\"char\"", 18, 1002, 1, 'Z', false, kInteger},
+    {"oid", "oid", 26, 1028, 4, 'N', true, kInteger},
+    {"xid", "xid", 28, 1011, 4, 'U', false, kInteger},
+    {"regclass", "regclass", 2205, 2210, 4, 'N', false, kInteger},
+    {"regtype", "regtype", 2206, 2211, 4, 'N', false, kInteger},
+    {"regnamespace", "regnamespace", 4089, 4090, 4, 'N', false, kInteger},
+    {"regproc", "regproc", 24, 1008, 4, 'N', false, kInteger},
+    {"int2vector", "int2vector", 22, 0, -1, 'A', false, kBytes},
+    {"oidvector", "oidvector", 30, 0, -1, 'A', false, kBytes},
+    {"void", "void", 2278, 0, 4, 'P', false, kInteger},
+    {"record", "record", 2249, 2287, -1, 'P', false, kBytes},
+}};
+
+constexpr std::string_view kUnsupportedTypeNames[] = {
+    "time",      "timetz",    "money",    "bit",      "varbit",    "inet",    "cidr",
+    "macaddr",   "macaddr8",  "point",    "line",     "lseg",      "box",     "path",
+    "polygon",   "circle",    "xml",      "tsvector", "tsquery",   "pg_lsn",  "jsonpath",
+    "int4range", "int8range", "numrange", "tsrange",  "tstzrange", "daterange"};
+
+constexpr int32_t kMaximumStringLength = 10 * 1024 * 1024;
+constexpr int32_t kMaximumNumericPrecision = 1000;
+constexpr int32_t kMaximumSecondsPrecision = 6;
+
+bool HasArrayFlag(TypeId type) { return (static_cast<uint8_t>(type) & kArrayTypeFlag) != 0; }
+
+Result<int32_t> EncodeModifier(TypeId type, std::span<const int32_t> modifiers) {
+  if (modifiers.empty()) return kNoTypeModifier;
+  constexpr StatusCode kInvalid = StatusCode::kInvalidParameterValue;
+  const int32_t first = modifiers[0];
+  const size_t maximum_count = type == TypeId::kNumeric || type == TypeId::kInterval ? 2 : 1;
+  switch (type) {
+    case TypeId::kVarchar:
+    case TypeId::kBpchar:
+      if (modifiers.size() > maximum_count) break;
+      if (first < 1 || first > kMaximumStringLength) {
+        return MakeError(kInvalid, "length for type {} must be between 1 and {}", FormatType(type),
+                         kMaximumStringLength);
+      }
+      return first + 4;
+    case TypeId::kNumeric: {
+      if (modifiers.size() > maximum_count) break;
+      const int32_t scale = modifiers.size() == 2 ? modifiers[1] : 0;
+      if (first < 1 || first > kMaximumNumericPrecision) {
+        return MakeError(kInvalid, "NUMERIC precision {} must be between 1 and 1000", first);
+      }
+      if (scale < -kMaximumNumericPrecision || scale > kMaximumNumericPrecision) {
+        return MakeError(kInvalid, "NUMERIC scale {} must be between -1000 and 1000", scale);
+      }
+      return (first << 16 | (scale & 0x7FF)) + 4;
+    }
+    case TypeId::kTimestamp:
+    case TypeId::kTimestampTz:
+      if (modifiers.size() > maximum_count || first < 0) break;
+      return std::min(first, kMaximumSecondsPrecision);
+    case TypeId::kInterval:
+      if (modifiers.size() > maximum_count || first <= 0 || first > kAllIntervalFields) break;
+      if (modifiers.size() == 1) return first << 16 | kFullIntervalPrecision;
+      if (modifiers[1] < 0) break;
+      return first << 16 | std::min(modifiers[1], kMaximumSecondsPrecision);
+    default:
+      return MakeError(StatusCode::kSyntaxError, "type modifier is not allowed for type \"{}\"",
+                       GetTypeProperties(type).catalog_name);
+  }
+  return MakeError(kInvalid, "invalid type modifier for type {}", FormatType(type));
+}
+
+}  // namespace
+
+const TypeProperties& GetTypeProperties(TypeId type) {
+  return kTypeProperties[static_cast<uint8_t>(type)];
+}
+
+Representation GetRepresentation(TypeId type) {
+  return HasArrayFlag(type) ? kBytes : GetTypeProperties(type).representation;
+}
+
+char GetTypeCategory(TypeId type) {
+  return HasArrayFlag(type) ? 'A' : GetTypeProperties(type).category;
+}
+
+bool IsPreferredType(TypeId type) {
+  return !HasArrayFlag(type) && GetTypeProperties(type).is_preferred;
+}
+
+Oid GetTypeOid(TypeId type) {
+  return HasArrayFlag(type) ? GetTypeProperties(GetElementType(type)).array_oid
+                            : GetTypeProperties(type).oid;
+}
+
+int16_t GetTypeSizeBytes(TypeId type) {
+  return HasArrayFlag(type) ? int16_t{-1} : GetTypeProperties(type).size_bytes;
+}
+
+bool IsValidType(TypeId type) {
+  return (static_cast<uint8_t>(type) & ~kArrayTypeFlag) < kScalarTypeCount && GetTypeOid(type) != 0;
+}
+
+bool IsComparableType(TypeId type) {
+  const TypeId element = GetElementType(type);
+  return element != TypeId::kJson && element != TypeId::kVoid;
+}
+
+std::optional<TypeId> FindTypeByOid(Oid oid) {
+  for (uint8_t index = 0; index < kScalarTypeCount && oid != 0; ++index) {
+    if (kTypeProperties[index].oid == oid) return TypeId{index};
+    if (kTypeProperties[index].array_oid == oid) return MakeArrayType(TypeId{index});
+  }
+  return std::nullopt;
+}
+
+Result<Type> ResolveTypeName(std::string_view name, std::span<const int32_t> modifiers,
+                             bool is_array) {
+  // The catalog name of an array type is that of its element after an underscore.
+  const bool has_array_prefix = name.starts_with('_');
+  const std::string_view element_name = name.substr(has_array_prefix ? 1 : 0);
+  const auto* properties =
+      std::ranges::find(kTypeProperties, element_name, &TypeProperties::catalog_name);
+  if (properties == kTypeProperties.end()) {
+    if (std::ranges::count(kUnsupportedTypeNames, element_name) > 0) {
+      return MakeError(StatusCode::kFeatureNotSupported, "type \"{}\" is not supported", name);
+    }
+    return MakeError(StatusCode::kUndefinedObject, "type \"{}\" does not exist", name);
+  }
+  const TypeId element{static_cast<uint8_t>(properties - kTypeProperties.begin())};
+  ASSIGN_OR_RETURN(const int32_t modifier, EncodeModifier(element, modifiers));
+  if (!is_array && !has_array_prefix) return Type{element, modifier};
+  if (properties->array_oid == 0) {
+    return MakeError(StatusCode::kUndefinedObject, "type \"{}[]\" does not exist", element_name);
+  }
+  return Type{MakeArrayType(element), modifier};
+}
+
+std::string FormatType(Type type) {
+  if (HasArrayFlag(type.id)) return FormatType({GetElementType(type.id), type.modifier}) + "[]";
+  const std::string_view name = GetTypeProperties(type.id).sql_name;
+  if (type.modifier < 0) return std::string(name);
+  switch (type.id) {
+    case TypeId::kVarchar:
+    case TypeId::kBpchar:
+      return fmt::format("{}({})", name, GetModifierLength(type.modifier));
+    case TypeId::kNumeric:
+      return fmt::format("numeric({},{})", GetModifierPrecision(type.modifier),
+                         GetModifierScale(type.modifier));
+    case TypeId::kTimestamp:
+    case TypeId::kTimestampTz:
+      return fmt::format("timestamp({}){}", type.modifier, name.substr(name.find(' ')));
+    case TypeId::kInterval:
+      return FormatIntervalType(type.modifier);
+    default:
+      return std::string(name);
+  }
+}
+
+}  // namespace tallydb::sql
