@@ -108,6 +108,7 @@ enum class StatusCode : uint64_t {
   kProgramLimitExceeded = PackSqlState("54000"),
   kStatementTooComplex = PackSqlState("54001"),
   kTooManyColumns = PackSqlState("54011"),
+  kTooManyArguments = PackSqlState("54023"),
   kObjectNotInPrerequisiteState = PackSqlState("55000"),
   kObjectInUse = PackSqlState("55006"),
   kCantChangeRuntimeParameter = PackSqlState("55P02"),

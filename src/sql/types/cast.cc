@@ -29,7 +29,6 @@ int GetNumberRank(TypeId type) {
 
 bool IsDateTimeType(TypeId type) { return type >= kDate && type <= kTimestampTz; }
 bool IsOidType(TypeId type) { return type == kOid || IsOidAliasType(type); }
-bool IsJsonType(TypeId type) { return type == kJson || type == kJsonb; }
 
 // Returns the first context that allows the cast.
 std::optional<CastContext> FindCastContext(TypeId source, TypeId target) {

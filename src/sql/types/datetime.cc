@@ -51,6 +51,12 @@ LocalTime GetLocalTime(const Value& value, const absl::TimeZone& zone) {
           GetFloorRemainder(local, kMicrosecondsPerDay), offset_seconds};
 }
 
+IsoWeek GetIsoWeek(absl::CivilDay day) {
+  // A week belongs to the year of its Thursday.
+  const absl::CivilDay thursday = day - static_cast<int>(absl::GetWeekday(day)) + 3;
+  return {thursday.year(), (absl::GetYearDay(thursday) + 6) / 7};
+}
+
 Status StoreDateTime(TypeId type, __int128 count, Value& result) {
   const bool is_in_range = type == TypeId::kDate
                                ? count >= kFirstDay && count < kDateEndDay

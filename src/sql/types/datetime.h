@@ -39,6 +39,13 @@ struct LocalTime {
 // Requires a finite date, timestamp or timestamptz. Only a timestamptz depends on `zone`.
 LocalTime GetLocalTime(const Value& value, const absl::TimeZone& zone);
 
+struct IsoWeek {
+  int64_t year = 0;
+  int week = 0;
+};
+
+IsoWeek GetIsoWeek(absl::CivilDay day);
+
 // The inverse of GetLocalTime; ignores time.utc_offset_seconds. A local time that `zone` skips or
 // repeats is resolved as in PostgreSQL. Fails with 22008 outside the range of `type`.
 Status StoreLocalTime(TypeId type, const LocalTime& time, const absl::TimeZone& zone,

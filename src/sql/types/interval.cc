@@ -215,6 +215,41 @@ Result<Interval> BuildInterval(__int128 months, __int128 days, __int128 microsec
   return interval;
 }
 
+Result<Interval> AddIntervals(const Interval& left, const Interval& right) {
+  return BuildInterval(__int128{left.months} + right.months, __int128{left.days} + right.days,
+                       __int128{left.microseconds} + right.microseconds);
+}
+
+Result<Interval> SubtractIntervals(const Interval& left, const Interval& right) {
+  return BuildInterval(__int128{left.months} - right.months, __int128{left.days} - right.days,
+                       __int128{left.microseconds} - right.microseconds);
+}
+
+Result<Interval> ScaleInterval(const Interval& interval, double multiplier, double divisor) {
+  if (divisor == 0) return MakeDivisionByZeroError();
+  constexpr double kSecondsPerDay = 86400;
+  const auto scale = [&](double count) { return count * multiplier / divisor; };
+  // PostgreSQL rounds each remainder to six digits, so that a third of a month is ten days.
+  const auto round_remainder = [](double remainder) { return std::rint(remainder * 1e6) / 1e6; };
+  double months = 0;
+  double days = 0;
+  double carried_days = 0;
+  const double month_remainder =
+      round_remainder(std::modf(scale(interval.months), &months) * kDaysPerMonth);
+  const double day_remainder = std::modf(scale(interval.days), &days);
+  const double seconds = round_remainder(
+      (day_remainder + month_remainder - std::trunc(month_remainder)) * kSecondsPerDay);
+  std::modf(seconds / kSecondsPerDay, &carried_days);
+  days += std::trunc(month_remainder) + carried_days;
+  const double microseconds = std::rint(scale(static_cast<double>(interval.microseconds)) +
+                                        (seconds - carried_days * kSecondsPerDay) * 1e6);
+  if (!(std::abs(months) + std::abs(days) + std::abs(microseconds) < 0x1p100)) {
+    return MakeOutOfRangeError(TypeId::kInterval);
+  }
+  return BuildInterval(static_cast<__int128>(months), static_cast<__int128>(days),
+                       static_cast<__int128>(microseconds));
+}
+
 std::optional<TimeUnit> FindTimeUnit(std::string_view name) {
   static const auto kUnitByName = [] {
     // Indexed by TimeUnit.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -36,6 +37,11 @@ Interval GetInterval(const Value& value);
 
 // Fails with 22008 if a field does not fit.
 Result<Interval> BuildInterval(__int128 months, __int128 days, __int128 microseconds);
+
+Result<Interval> AddIntervals(const Interval& left, const Interval& right);
+Result<Interval> SubtractIntervals(const Interval& left, const Interval& right);
+// Computes interval * multiplier / divisor. A fraction of a month or day moves to the next field.
+Result<Interval> ScaleInterval(const Interval& interval, double multiplier, double divisor);
 
 // The units of interval input, extract and date_trunc, from short to long and then the rest.
 enum class TimeUnit : uint8_t {

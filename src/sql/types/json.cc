@@ -51,10 +51,7 @@ class JsonCanonicalizer {
 
  private:
   Status AppendString(std::string_view text) {
-    if (text.find('\0') != std::string_view::npos) {
-      return Status(StatusCode::kUntranslatableCharacter, "unsupported Unicode escape sequence")
-          .WithDetail("\\u0000 cannot be converted to text.");
-    }
+    RETURN_IF_ERROR(CheckJsonStringIsText(text));
     AppendJsonString(text, output_);
     return MakeOkStatus();
   }
@@ -174,6 +171,12 @@ std::vector<JsonMember> SplitJsonContainer(std::string_view json) {
 std::string_view UnescapeJsonString(std::string_view json, Arena& arena) {
   if (json.find('\\') == std::string_view::npos) return json.substr(1, json.size() - 2);
   return arena.CopyBytes(nlohmann::json::parse(json).get_ref<const std::string&>());
+}
+
+Status CheckJsonStringIsText(std::string_view contents) {
+  if (contents.find('\0') == std::string_view::npos) return MakeOkStatus();
+  return Status(StatusCode::kUntranslatableCharacter, "unsupported Unicode escape sequence")
+      .WithDetail("\\u0000 cannot be converted to text.");
 }
 
 void AppendJsonString(std::string_view text, std::string& output) {

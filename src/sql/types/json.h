@@ -41,6 +41,9 @@ std::vector<JsonMember> SplitJsonContainer(std::string_view json);
 // Returns the contents of the string `json`, as a view into it or into `arena`.
 std::string_view UnescapeJsonString(std::string_view json, Arena& arena);
 
+// Fails with 22P05 if the unescaped `contents` of a string have a NUL character.
+Status CheckJsonStringIsText(std::string_view contents);
+
 // Appends the UTF-8 `text` as a JSON string.
 void AppendJsonString(std::string_view text, std::string& output);
 

@@ -72,6 +72,7 @@ constexpr bool IsFloatType(TypeId type) {
 constexpr bool IsStringType(TypeId type) {
   return (type >= TypeId::kText && type <= TypeId::kBpchar) || type == TypeId::kName;
 }
+constexpr bool IsJsonType(TypeId type) { return type == TypeId::kJson || type == TypeId::kJsonb; }
 // True for the aliases of oid whose text form is the name of an object.
 constexpr bool IsOidAliasType(TypeId type) {
   return type >= TypeId::kRegclass && type <= TypeId::kRegproc;

@@ -1,0 +1,123 @@
+// Digests, encodings and identifiers.
+
+#include <absl/strings/escaping.h>
+#include <openssl/evp.h>
+#include <openssl/rand.h>
+#include <xxhash.h>
+
+#include "sql/functions/registry.h"
+#include "sql/types/bytea.h"
+#include "sql/types/strings.h"
+#include "sql/types/text_format.h"
+
+namespace tallydb::sql {
+namespace {
+
+using enum TypeId;
+using Text = std::string_view;
+
+constexpr size_t kBase64LineSizeBytes = 57;  // Gives lines of 76 characters.
+
+std::string ComputeDigest(const EVP_MD* algorithm, Text bytes) {
+  unsigned char digest[EVP_MAX_MD_SIZE];
+  unsigned size_bytes = 0;
+  CHECK(EVP_Digest(bytes.data(), bytes.size(), digest, &size_bytes, algorithm, nullptr) == 1,
+        "cannot compute the digest {}", EVP_MD_get0_name(algorithm));
+  return {reinterpret_cast<const char*>(digest), size_bytes};
+}
+
+Status MakeUnknownFormatError(Text format) {
+  return MakeError(StatusCode::kInvalidParameterValue, "unrecognized encoding: \"{}\"", format);
+}
+
+Result<std::string> EncodeBytes(Text bytes, Text format_name) {
+  const std::string format = ConvertToLowercase(format_name);
+  std::string text;
+  if (format == "hex") {
+    AppendHex(bytes, text);
+  } else if (format == "base64") {
+    for (size_t offset = 0; offset < bytes.size(); offset += kBase64LineSizeBytes) {
+      const Text line = bytes.substr(offset, kBase64LineSizeBytes);
+      text += absl::Base64Escape({line.data(), line.size()});
+      if (line.size() == kBase64LineSizeBytes) text += '\n';
+    }
+  } else if (format == "escape") {
+    for (const char byte : bytes) {
+      if (static_cast<signed char>(byte) <= 0) {
+        text += fmt::format("\\{:03o}", static_cast<uint8_t>(byte));
+      } else {
+        text.append(byte == '\\' ? 2 : 1, byte);
+      }
+    }
+  } else {
+    return MakeUnknownFormatError(format_name);
+  }
+  return text;
+}
+
+Result<std::string> DecodeBytes(Text text, Text format_name) {
+  const std::string format = ConvertToLowercase(format_name);
+  if (format == "hex") return DecodeHex(text);
+  if (format == "escape") return DecodeEscapedBytes(text);
+  if (format != "base64") return MakeUnknownFormatError(format_name);
+  if (std::string bytes; absl::Base64Unescape({text.data(), text.size()}, &bytes)) return bytes;
+  return Status(StatusCode::kInvalidParameterValue, "invalid base64 sequence");
+}
+
+Result<Text> ConvertEncoding(Text bytes, Text encoding_name) {
+  if (const std::string name = ConvertToLowercase(encoding_name); name != "utf8" && name != "utf-8") {
+    return MakeError(StatusCode::kFeatureNotSupported, "encoding \"{}\" is not supported",
+                     encoding_name);
+  }
+  RETURN_IF_ERROR(ValidateUtf8(bytes));
+  return bytes;
+}
+
+Result<Text> GenerateUuid(Arena& arena) {
+  const int size_bytes = GetTypeSizeBytes(kUuid);
+  char* bytes = arena.AllocateBytes(size_bytes);
+  if (RAND_bytes(reinterpret_cast<unsigned char*>(bytes), size_bytes) != 1) {
+    return Status(StatusCode::kInternalError, "could not generate random values");
+  }
+  bytes[6] = static_cast<char>((bytes[6] & 0x0F) | 0x40);  // Version 4.
+  bytes[8] = static_cast<char>((bytes[8] & 0x3F) | 0x80);  // The variant of RFC 4122.
+  return Text(bytes, size_bytes);
+}
+
+}  // namespace
+
+void RegisterBinaryFunctions(FunctionRegistry& registry) {
+  for (const TypeId type : {kText, kBytea}) {
+    registry.Add<kText>("md5", {type},
+                        [](Text bytes) { return EncodeBytes(ComputeDigest(EVP_md5(), bytes), "hex"); });
+  }
+  registry.Add<kBytea>("sha256", {kBytea},
+                       [](Text bytes) { return ComputeDigest(EVP_sha256(), bytes); });
+  registry.Add<kBytea>("sha512", {kBytea},
+                       [](Text bytes) { return ComputeDigest(EVP_sha512(), bytes); });
+  registry.Add<kText>("encode", {kBytea, kText},
+                      [](Text bytes, Text format) { return EncodeBytes(bytes, format); });
+  registry.Add<kBytea>("decode", {kText, kText},
+                       [](Text text, Text format) { return DecodeBytes(text, format); });
+  const auto convert = [](Text bytes, Text encoding) { return ConvertEncoding(bytes, encoding); };
+  registry.Add<kBytea>("convert_to", {kText, kName}, convert);
+  registry.Add<kText>("convert_from", {kBytea, kName}, convert);
+  registry.Add<kInt4>("get_byte", {kBytea, kInt4}, [](Text bytes, int64_t index) -> Result<uint8_t> {
+    if (index >= 0 && index < std::ssize(bytes)) return static_cast<uint8_t>(bytes[index]);
+    return MakeError(StatusCode::kArraySubscriptError, "index {} out of valid range, 0..{}", index,
+                     std::ssize(bytes) - 1);
+  });
+  // Applications derive advisory lock keys from these. The values differ from PostgreSQL's.
+  registry.Add<kInt4>("hashtext", {kText}, [](Text text) {
+    return static_cast<int32_t>(XXH3_64bits(text.data(), text.size()));
+  });
+  registry.Add<kInt8>("hashtextextended", {kText, kInt8}, [](Text text, uint64_t seed) {
+    return static_cast<int64_t>(XXH3_64bits_withSeed(text.data(), text.size(), seed));
+  });
+  registry
+      .Add<kUuid>("gen_random_uuid", {},
+                  [](EvaluationContext& context) { return GenerateUuid(*context.arena); })
+      .MarkVolatile();
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,56 @@
+#include <functional>
+
+#include "sql/functions/registry.h"
+#include "sql/types/comparison.h"
+
+namespace tallydb::sql {
+namespace {
+
+using enum TypeId;
+
+template <typename Relation>
+void RegisterRelation(FunctionRegistry& registry, std::string_view name) {
+  const auto compare_integers = [](int64_t left, int64_t right) { return Relation()(left, right); };
+  const auto compare_values = [](const Value& left, const Value& right) {
+    return Relation()(CompareValues(left, right), 0);
+  };
+  for (const TypeId left : {kInt2, kInt4, kInt8}) {
+    for (const TypeId right : {kInt2, kInt4, kInt8}) {
+      registry.Add<kBool>(name, {left, right}, compare_integers);
+    }
+  }
+  for (const TypeId type : {kBool, kInternalChar, kOid, kXid, kDate, kTimestamp, kTimestampTz}) {
+    registry.Add<kBool>(name, {type, type}, compare_integers);
+  }
+  for (const TypeId type : {kFloat4, kFloat8, kNumeric, kText, kBpchar, kName, kBytea, kUuid,
+                            kInterval, kJsonb, kRecord, kAnyArray}) {
+    registry.Add<kBool>(name, {type, type}, compare_values);
+  }
+  for (const auto& [first, second] : {std::pair(kFloat4, kFloat8), std::pair(kName, kText)}) {
+    registry.Add<kBool>(name, {first, second}, compare_values);
+    registry.Add<kBool>(name, {second, first}, compare_values);
+  }
+}
+
+int64_t CountNulls(Arguments values) { return std::ranges::count_if(values, &Value::IsNull); }
+
+}  // namespace
+
+void RegisterComparisonFunctions(FunctionRegistry& registry) {
+  RegisterRelation<std::equal_to<>>(registry, "=");
+  RegisterRelation<std::not_equal_to<>>(registry, "<>");
+  RegisterRelation<std::less<>>(registry, "<");
+  RegisterRelation<std::less_equal<>>(registry, "<=");
+  RegisterRelation<std::greater<>>(registry, ">");
+  RegisterRelation<std::greater_equal<>>(registry, ">=");
+  registry.Add<kInt4>("num_nulls", {kAny}, [](Arguments values) { return CountNulls(values); })
+      .MarkVariadic()
+      .AcceptNulls();
+  registry
+      .Add<kInt4>("num_nonnulls", {kAny},
+                  [](Arguments values) { return std::ssize(values) - CountNulls(values); })
+      .MarkVariadic()
+      .AcceptNulls();
+}
+
+}  // namespace tallydb::sql

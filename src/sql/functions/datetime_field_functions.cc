@@ -1,0 +1,176 @@
+// extract, date_part and date_trunc.
+
+#include "sql/functions/registry.h"
+#include "sql/types/datetime.h"
+#include "sql/types/numeric.h"
+#include "sql/types/strings.h"
+#include "sql/types/time_zone.h"
+
+namespace tallydb::sql {
+namespace {
+
+using enum TypeId;
+using enum TimeUnit;
+
+// The value of a field: count / 10^scale.
+struct Field {
+  __int128 count = 0;
+  int scale = 0;
+};
+
+Result<TimeUnit> ParseUnit(std::string_view name, TypeId type) {
+  if (const std::optional<TimeUnit> unit = FindTimeUnit(ConvertToLowercase(name))) return *unit;
+  return MakeError(StatusCode::kInvalidParameterValue, "unit \"{}\" not recognized for type {}", name,
+                   FormatType(type));
+}
+
+Status MakeUnsupportedUnitError(std::string_view name, TypeId type) {
+  return MakeError(StatusCode::kFeatureNotSupported, "unit \"{}\" not supported for type {}", name,
+                   FormatType(type));
+}
+
+// Requires unit <= kHour.
+Field GetClockField(TimeUnit unit, int64_t microseconds) {
+  if (unit == kHour) return {microseconds / kMicrosecondsPerHour};
+  if (unit == kMinute) return {microseconds / kMicrosecondsPerMinute % 60};
+  return {microseconds % kMicrosecondsPerMinute, unit == kSecond ? 6 : unit == kMillisecond ? 3 : 0};
+}
+
+std::optional<Field> GetIntervalField(TimeUnit unit, const Interval& interval) {
+  if (unit <= kHour) return GetClockField(unit, interval.microseconds);
+  if (unit == kDay) return Field{interval.days};
+  if (unit == kMonth) return Field{interval.months % kMonthsPerYear};
+  if (unit == kQuarter) return Field{interval.months % kMonthsPerYear / 3 + 1};
+  if (unit >= kYear && unit <= kMillennium) {
+    return Field{interval.months / GetUnitLength(unit).months};
+  }
+  if (unit != kEpoch) return std::nullopt;
+  // A whole year counts as 365.25 days instead of 360.
+  constexpr __int128 kExtraMicrosecondsPerYear = kMicrosecondsPerDay * 21 / 4;
+  return Field{interval.GetSpan() + interval.months / kMonthsPerYear * kExtraMicrosecondsPerYear, 6};
+}
+
+// Numbers the periods of `year_count` years from 1 AD; there is no period 0.
+int64_t GetPeriodNumber(int64_t year, int64_t year_count) {
+  const int64_t index = DivideFloor(year - 1, year_count);
+  return index >= 0 ? index + 1 : index;
+}
+
+std::optional<Field> GetDateTimeField(TimeUnit unit, TypeId type, const LocalTime& time) {
+  const int iso_weekday = static_cast<int>(absl::GetWeekday(time.day)) + 1;
+  if (unit <= kHour) {
+    return type == kDate ? std::nullopt : std::optional(GetClockField(unit, time.microseconds));
+  }
+  if (unit >= kTimeZone && type != kTimestampTz) return std::nullopt;
+  switch (unit) {
+    case kDay:
+      return Field{time.day.day()};
+    case kWeek:
+      return Field{GetIsoWeek(time.day).week};
+    case kMonth:
+      return Field{time.day.month()};
+    case kQuarter:
+      return Field{(time.day.month() + 2) / 3};
+    case kDecade:
+      return Field{DivideFloor(time.day.year(), 10)};
+    case kDayOfWeek:
+      return Field{iso_weekday % 7};
+    case kIsoDayOfWeek:
+      return Field{iso_weekday};
+    case kDayOfYear:
+      return Field{absl::GetYearDay(time.day)};
+    case kIsoYear:
+      return Field{GetPeriodNumber(GetIsoWeek(time.day).year, 1)};
+    case kTimeZone:
+      return Field{time.utc_offset_seconds};
+    case kTimeZoneHour:
+      return Field{time.utc_offset_seconds / 3600};
+    case kTimeZoneMinute:
+      return Field{time.utc_offset_seconds / 60 % 60};
+    case kEpoch: {
+      const __int128 seconds =
+          absl::CivilSecond(time.day) - absl::CivilSecond() - time.utc_offset_seconds;
+      if (type == kDate) return Field{seconds};
+      return Field{seconds * kMicrosecondsPerSecond + time.microseconds, 6};
+    }
+    default:
+      return Field{GetPeriodNumber(time.day.year(), GetUnitLength(unit).months / kMonthsPerYear)};
+  }
+}
+
+Status CallExtract(EvaluationContext& context, Arguments arguments, Value& result) {
+  const Value& value = arguments[1];
+  const TypeId type = value.GetType();
+  ASSIGN_OR_RETURN(const TimeUnit unit, ParseUnit(arguments[0].GetBytes(), type));
+  const int infinity_sign = type == kInterval ? 0 : GetInfinitySign(value);
+  const std::optional<Field> field =
+      type == kInterval ? GetIntervalField(unit, GetInterval(value))
+                        : GetDateTimeField(unit, type, infinity_sign != 0 ? LocalTime() : GetLocalTime(value, context.time_zone));
+  if (!field) return MakeUnsupportedUnitError(arguments[0].GetBytes(), type);
+  if (infinity_sign == 0) {
+    result = MakeNumericFromInteger(field->count, field->scale, *context.arena);
+  } else if ((unit >= kYear && unit <= kMillennium) || unit == kIsoYear || unit == kEpoch) {
+    result = MakeNonFiniteNumeric(infinity_sign > 0 ? NumericKind::kInfinity
+                                                    : NumericKind::kNegativeInfinity);
+  } else {
+    result = Value();
+  }
+  return MakeOkStatus();
+}
+
+Status CallDatePart(EvaluationContext& context, Arguments arguments, Value& result) {
+  Value converted[] = {arguments[0], arguments[1]};
+  if (arguments[1].GetType() == kDate) {
+    RETURN_IF_ERROR(ConvertDateTime(arguments[1], kTimestamp, context.time_zone, converted[1]));
+  }
+  RETURN_IF_ERROR(CallExtract(context, converted, result));
+  return CastValue(context, result, {kFloat8}, CastContext::kImplicit, result);
+}
+
+// Requires kDay <= unit <= kMillennium.
+absl::CivilDay TruncateDay(absl::CivilDay day, TimeUnit unit) {
+  if (unit == kDay) return day;
+  if (unit == kWeek) return day - static_cast<int>(absl::GetWeekday(day));
+  // A century or a millennium starts in a year that ends with 1.
+  const absl::CivilMonth origin(unit > kDecade ? 1 : 0, 1);
+  const absl::CivilMonth month(day);
+  return absl::CivilDay(month - GetFloorRemainder(month - origin, GetUnitLength(unit).months));
+}
+
+Status CallDateTrunc(EvaluationContext& context, Arguments arguments, Value& result) {
+  const Value& value = arguments[1];
+  const TypeId type = value.GetType();
+  result = value;
+  if (type != kInterval && GetInfinitySign(value) != 0) return MakeOkStatus();
+  ASSIGN_OR_RETURN(const TimeUnit unit, ParseUnit(arguments[0].GetBytes(), type));
+  if (unit > kMillennium || (type == kInterval && unit == kWeek)) {
+    return MakeUnsupportedUnitError(arguments[0].GetBytes(), type);
+  }
+  if (type == kInterval) {
+    result = MakeInterval(TruncateInterval(GetInterval(value), unit), *context.arena);
+    return MakeOkStatus();
+  }
+  absl::TimeZone zone = context.time_zone;
+  if (arguments.size() > 2) {
+    ASSIGN_OR_RETURN(zone, ParseZoneSpecification(arguments[2].GetBytes()));
+  }
+  const LocalTime time = GetLocalTime(value, zone);
+  if (unit >= kDay) return StoreLocalTime(type, {TruncateDay(time.day, unit)}, zone, result);
+  return StoreDateTime(
+      type, value.GetInteger() - time.microseconds % GetUnitLength(unit).microseconds, result);
+}
+
+}  // namespace
+
+void RegisterDateTimeFieldFunctions(FunctionRegistry& registry) {
+  for (const TypeId type : {kDate, kTimestamp, kTimestampTz, kInterval}) {
+    const Volatility volatility = type == kTimestampTz ? Volatility::kStable : Volatility::kImmutable;
+    registry.AddScalar("extract", {kText, type}, kNumeric, CallExtract).SetVolatility(volatility);
+    registry.AddScalar("date_part", {kText, type}, kFloat8, CallDatePart).SetVolatility(volatility);
+    if (type == kDate) continue;
+    registry.AddScalar("date_trunc", {kText, type}, type, CallDateTrunc).SetVolatility(volatility);
+  }
+  registry.AddScalar("date_trunc", {kText, kTimestampTz, kText}, kTimestampTz, CallDateTrunc);
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,340 @@
+#include <charconv>
+
+#include "sql/functions/json_builder.h"
+#include "sql/functions/registry.h"
+#include "sql/functions/row_list.h"
+#include "sql/types/array.h"
+#include "sql/types/json.h"
+#include "sql/types/strings.h"
+
+namespace tallydb::sql {
+namespace {
+
+using enum TypeId;
+using Text = std::string_view;
+using Members = std::vector<JsonMember>;
+
+constexpr TypeId kTextArray = MakeArrayType(kText);
+
+bool IsContainer(Text json) { return GetJsonKind(json) >= JsonKind::kArray; }
+bool IsObject(Text json) { return GetJsonKind(json) == JsonKind::kObject; }
+
+// A scalar counts as an array of itself.
+Members GetMembers(Text json) {
+  return IsContainer(json) ? SplitJsonContainer(json) : Members{{.value = json}};
+}
+
+std::string JoinMembers(const Members& members, bool is_object) {
+  std::string json = is_object ? "{" : "[";
+  for (const JsonMember& member : members) {
+    if (json.size() > 1) json += ',';
+    if (is_object) json.append(member.key) += ':';
+    json += member.value;
+  }
+  return json += is_object ? '}' : ']';
+}
+
+// Returns the 0-based position that `step`, an integer or its text, names in an array. A negative
+// step counts from the end. The position can be out of bounds.
+std::optional<int64_t> GetArrayIndex(const Value& step, int64_t element_count) {
+  auto index = static_cast<int32_t>(step.GetInteger());
+  if (step.HasBytes()) {
+    const Text text = step.GetBytes();
+    const auto [end, error] = std::from_chars(text.begin(), text.end(), index);
+    if (error != std::errc() || end != text.end()) return std::nullopt;
+  }
+  return index < 0 ? index + element_count : index;
+}
+
+// Returns the index in `members` of the last member with the key `step`, or of that array element.
+std::optional<size_t> FindMember(const Members& members, bool is_object, const Value& step,
+                                 Arena& arena) {
+  if (!is_object) {
+    const std::optional<int64_t> index = GetArrayIndex(step, std::ssize(members));
+    if (index && *index >= 0 && *index < std::ssize(members)) return *index;
+    return std::nullopt;
+  }
+  for (size_t index = members.size(); step.HasBytes() && index-- > 0;) {
+    if (UnescapeJsonString(members[index].key, arena) == step.GetBytes()) return index;
+  }
+  return std::nullopt;
+}
+
+std::optional<Text> FollowPath(Text json, Arguments path, Arena& arena) {
+  json = TrimWhitespace(json);
+  for (const Value& step : path) {
+    if (step.IsNull() || !IsContainer(json)) return std::nullopt;
+    const Members members = SplitJsonContainer(json);
+    const std::optional<size_t> index = FindMember(members, IsObject(json), step, arena);
+    if (!index) return std::nullopt;
+    json = members[*index].value;
+  }
+  return json;
+}
+
+// Returns `json` as `type`. As text, a string loses its quotes and null becomes NULL.
+Result<Value> MakeExtractedValue(TypeId type, std::optional<Text> json, Arena& arena) {
+  if (!json || (type == kText && GetJsonKind(*json) == JsonKind::kNull)) return Value();
+  if (type != kText || GetJsonKind(*json) != JsonKind::kString) return Value::MakeBytes(type, *json);
+  const Text text = UnescapeJsonString(*json, arena);
+  RETURN_IF_ERROR(CheckJsonStringIsText(text));
+  return Value::MakeText(text);
+}
+
+Result<Members> SplitExpected(Text json, JsonKind expected_kind) {
+  json = TrimWhitespace(json);
+  if (GetJsonKind(json) == expected_kind) return SplitJsonContainer(json);
+  return MakeError(StatusCode::kInvalidParameterValue, "expected a JSON {} but found a JSON {}",
+                   GetJsonKindName(expected_kind), GetJsonKindName(GetJsonKind(json)));
+}
+
+// Generates the key of each member if it has one, and its value unless kValueType is kVoid.
+template <JsonKind kKind, TypeId kValueType>
+GeneratorResult CreateMemberRows(EvaluationContext& context, Arguments arguments) {
+  ASSIGN_OR_RETURN(const Members members, SplitExpected(arguments[0].GetBytes(), kKind));
+  std::string rows;
+  for (const JsonMember& member : members) {
+    for (const auto& [type, json] : {std::pair(kText, member.key), {kValueType, member.value}}) {
+      if (json.empty() || type == kVoid) continue;
+      ASSIGN_OR_RETURN(const Value value, MakeExtractedValue(type, json, *context.arena));
+      AppendRowValue(rows, value);
+    }
+  }
+  return std::make_unique<RowList>(std::move(rows));
+}
+
+template <TypeId kType, TypeId kResultType>
+void RegisterExtraction(FunctionRegistry& registry, const std::string& prefix) {
+  const std::string arrow = kResultType == kText ? ">>" : ">";
+  const std::string suffix = kResultType == kText ? "_text" : "";
+  const auto extract_member = [](EvaluationContext& context, Text json, const Value& step) {
+    json = TrimWhitespace(json);
+    std::optional<Text> member;
+    if (kType == kJsonb && !IsContainer(json) && !step.HasBytes()) {
+      if (GetArrayIndex(step, 1) == 0) member = json;
+    } else if (IsObject(json) == step.HasBytes()) {
+      member = FollowPath(json, {&step, 1}, *context.arena);
+    }
+    return MakeExtractedValue(kResultType, member, *context.arena);
+  };
+  registry.Add<kResultType>("-" + arrow, {kType, kText}, extract_member);
+  registry.Add<kResultType>("-" + arrow, {kType, kInt4}, extract_member);
+  const auto extract_path = [](EvaluationContext& context, Text json, Arguments path) {
+    const std::vector<Value> steps = IsArrayType(path[0].GetType())
+                                         ? GetElements(path[0])
+                                         : std::vector(path.begin(), path.end());
+    return MakeExtractedValue(kResultType, FollowPath(json, steps, *context.arena), *context.arena);
+  };
+  registry.Add<kResultType>("#" + arrow, {kType, kTextArray}, extract_path);
+  registry.Add<kResultType>(prefix + "_extract_path" + suffix, {kType, kText}, extract_path)
+      .MarkVariadic();
+  registry.AddSetReturning(prefix + "_array_elements" + suffix, {kType}, kResultType,
+                           CreateMemberRows<JsonKind::kArray, kResultType>, {{"value", kResultType}});
+  registry.AddSetReturning(prefix + "_each" + suffix, {kType}, kRecord,
+                           CreateMemberRows<JsonKind::kObject, kResultType>,
+                           {{"key", kText}, {"value", kResultType}});
+}
+
+template <TypeId kType, bool kIsObject>
+Status CallBuild(EvaluationContext& context, Arguments arguments, Value& result) {
+  if (kIsObject && arguments.size() % 2 != 0) {
+    return {StatusCode::kInvalidParameterValue, "argument list must have even number of elements"};
+  }
+  std::string json = kIsObject ? "{" : "[";
+  for (size_t index = 0; index < arguments.size(); index += kIsObject ? 2 : 1) {
+    if (index > 0) json += ", ";
+    RETURN_IF_ERROR(kIsObject ? AppendJsonPair(context, arguments[index], arguments[index + 1], json)
+                              : AppendJsonValue(context, arguments[index], json));
+  }
+  return StoreJson(context, kType, json += kIsObject ? '}' : ']', result);
+}
+
+template <TypeId kType>
+void RegisterCommonFunctions(FunctionRegistry& registry, const std::string& prefix) {
+  RegisterExtraction<kType, kType>(registry, prefix);
+  RegisterExtraction<kType, kText>(registry, prefix);
+  registry.Add<kText>(prefix + "_typeof", {kType},
+                      [](Text json) { return GetJsonKindName(GetJsonKind(TrimWhitespace(json))); });
+  registry.Add<kInt4>(prefix + "_array_length", {kType}, [](Text json) -> Result<size_t> {
+    ASSIGN_OR_RETURN(const Members members, SplitExpected(json, JsonKind::kArray));
+    return members.size();
+  });
+  registry.AddSetReturning(prefix + "_object_keys", {kType}, kText,
+                           CreateMemberRows<JsonKind::kObject, kVoid>);
+  for (const auto& [suffix, build] : {std::pair("_build_object", &CallBuild<kType, true>),
+                                      std::pair("_build_array", &CallBuild<kType, false>)}) {
+    registry.AddScalar(prefix + suffix, {}, kType, build);
+    registry.AddScalar(prefix + suffix, {kAny}, kType, build)
+        .MarkStable()
+        .MarkVariadic()
+        .AcceptNulls();
+  }
+  registry
+      .Add<kType>("to_" + prefix, {kAny},
+                  [](EvaluationContext& context, const Value& value, Value& result) {
+                    std::string json;
+                    RETURN_IF_ERROR(AppendJsonValue(context, value, json));
+                    return StoreJson(context, kType, json, result);
+                  })
+      .MarkStable();
+}
+
+bool ContainsNested(Text json, Text probe) {
+  if (GetJsonKind(json) != GetJsonKind(probe)) return false;
+  if (GetJsonKind(json) == JsonKind::kNumber) return TrimJsonNumbers(json) == TrimJsonNumbers(probe);
+  if (!IsContainer(json)) return json == probe;
+  const Members members = SplitJsonContainer(json);
+  return std::ranges::all_of(SplitJsonContainer(probe), [&members](const JsonMember& expected) {
+    return std::ranges::any_of(members, [&expected](const JsonMember& member) {
+      return member.key == expected.key && ContainsNested(member.value, expected.value);
+    });
+  });
+}
+
+// Only at the top level does an array contain a bare scalar.
+bool ContainsJson(Text json, Text probe) {
+  if (GetJsonKind(json) != JsonKind::kArray || IsContainer(probe)) return ContainsNested(json, probe);
+  return ContainsNested(json, fmt::format("[{}]", probe));
+}
+
+// Returns true if `member` has the key `name`, or is an array element that is the string `name`.
+bool HasName(const JsonMember& member, const Value& name, Arena& arena) {
+  const Text json = member.key.empty() ? member.value : member.key;
+  return !name.IsNull() && GetJsonKind(json) == JsonKind::kString &&
+         UnescapeJsonString(json, arena) == name.GetBytes();
+}
+
+// Returns `names` itself or its elements, without NULL.
+std::vector<Value> ListNames(const Value& names) {
+  std::vector<Value> list = IsArrayType(names.GetType()) ? GetElements(names) : std::vector{names};
+  std::erase_if(list, [](const Value& name) { return name.IsNull(); });
+  return list;
+}
+
+template <bool kRequiresAll>
+Status CallHasNames(EvaluationContext& context, Arguments arguments, Value& result) {
+  const Members members = GetMembers(arguments[0].GetBytes());
+  const auto has_name = [&](const Value& name) {
+    return std::ranges::any_of(
+        members, [&](const JsonMember& member) { return HasName(member, name, *context.arena); });
+  };
+  const std::vector<Value> names = ListNames(arguments[1]);
+  result = Value::MakeBool(kRequiresAll ? std::ranges::all_of(names, has_name)
+                                        : std::ranges::any_of(names, has_name));
+  return MakeOkStatus();
+}
+
+Status CallConcatenate(EvaluationContext& context, Arguments arguments, Value& result) {
+  const bool is_object = IsObject(arguments[0].GetBytes()) && IsObject(arguments[1].GetBytes());
+  Members members;
+  for (const Value& argument : arguments) {
+    const Text json = argument.GetBytes();
+    std::ranges::copy(IsObject(json) && !is_object ? Members{{.value = json}} : GetMembers(json),
+                      std::back_inserter(members));
+  }
+  return StoreJson(context, kJsonb, JoinMembers(members, is_object), result);
+}
+
+Status CheckIsContainer(Text json) {
+  if (IsContainer(json)) return MakeOkStatus();
+  return {StatusCode::kInvalidParameterValue, "cannot modify a JSON scalar"};
+}
+
+// Replaces the value at the non-empty `path`, or deletes it if there is no `replacement`.
+Result<std::string> EditPath(Text json, Arguments path, std::optional<Text> replacement,
+                             bool creates_missing, Arena& arena) {
+  if (path[0].IsNull()) return Status(StatusCode::kNullValueNotAllowed, "path element is null");
+  if (!IsContainer(json)) return std::string(json);
+  const bool is_object = IsObject(json);
+  Members members = SplitJsonContainer(json);
+  const std::optional<int64_t> position = GetArrayIndex(path[0], std::ssize(members));
+  if (!is_object && !position) {
+    return MakeError(StatusCode::kInvalidTextRepresentation, "path element is not an integer: \"{}\"",
+                     path[0].GetBytes());
+  }
+  const std::optional<size_t> index = FindMember(members, is_object, path[0], arena);
+  std::string new_text;
+  if (index && path.size() > 1) {
+    ASSIGN_OR_RETURN(new_text, EditPath(members[*index].value, path.subspan(1), replacement,
+                                        creates_missing, arena));
+    members[*index].value = new_text;
+  } else if (index && replacement) {
+    members[*index].value = *replacement;
+  } else if (index) {
+    members.erase(members.begin() + static_cast<ptrdiff_t>(*index));
+  } else if (path.size() == 1 && creates_missing) {
+    if (is_object) AppendJsonString(path[0].GetBytes(), new_text);
+    members.insert(!is_object && *position < 0 ? members.begin() : members.end(),
+                   {new_text, *replacement});
+  }
+  return JoinMembers(members, is_object);
+}
+
+// Implements #- (two arguments) and jsonb_set.
+Status CallEditPath(EvaluationContext& context, Arguments arguments, Value& result) {
+  const Text json = arguments[0].GetBytes();
+  RETURN_IF_ERROR(CheckIsContainer(json));
+  const std::vector<Value> path = GetElements(arguments[1]);
+  const bool is_set = arguments.size() > 2;
+  const bool creates_missing = is_set && (arguments.size() == 3 || arguments[3].GetBool());
+  result = arguments[0];
+  if (path.empty() || (SplitJsonContainer(json).empty() && !creates_missing)) return MakeOkStatus();
+  ASSIGN_OR_RETURN(const std::string edited,
+                   EditPath(json, path, is_set ? std::optional(arguments[2].GetBytes()) : std::nullopt,
+                            creates_missing, *context.arena));
+  return StoreJson(context, kJsonb, edited, result);
+}
+
+Status CallDelete(EvaluationContext& context, Arguments arguments, Value& result) {
+  const Text json = arguments[0].GetBytes();
+  RETURN_IF_ERROR(CheckIsContainer(json));
+  Members members = SplitJsonContainer(json);
+  if (arguments[1].HasBytes()) {
+    for (const Value& name : ListNames(arguments[1])) {
+      std::erase_if(members,
+                    [&](const JsonMember& member) { return HasName(member, name, *context.arena); });
+    }
+  } else if (IsObject(json)) {
+    return {StatusCode::kInvalidParameterValue, "cannot delete from object using integer index"};
+  } else if (const auto index = FindMember(members, false, arguments[1], *context.arena)) {
+    members.erase(members.begin() + static_cast<ptrdiff_t>(*index));
+  }
+  return StoreJson(context, kJsonb, JoinMembers(members, IsObject(json)), result);
+}
+
+std::string StripNulls(Text json, Arena& arena) {
+  if (!IsContainer(json)) return std::string(json);
+  Members members = SplitJsonContainer(json);
+  std::erase_if(members,
+                [](const JsonMember& member) { return !member.key.empty() && member.value == "null"; });
+  for (JsonMember& member : members) member.value = arena.CopyBytes(StripNulls(member.value, arena));
+  return JoinMembers(members, IsObject(json));
+}
+
+}  // namespace
+
+void RegisterJsonFunctions(FunctionRegistry& registry) {
+  RegisterCommonFunctions<kJson>(registry, "json");
+  RegisterCommonFunctions<kJsonb>(registry, "jsonb");
+  registry.Add<kBool>("@>", {kJsonb, kJsonb},
+                      [](Text left, Text right) { return ContainsJson(left, right); });
+  registry.Add<kBool>("<@", {kJsonb, kJsonb},
+                      [](Text left, Text right) { return ContainsJson(right, left); });
+  registry.AddScalar("?", {kJsonb, kText}, kBool, CallHasNames<false>);
+  registry.AddAlias("jsonb_exists", "?");
+  registry.AddScalar("?|", {kJsonb, kTextArray}, kBool, CallHasNames<false>);
+  registry.AddScalar("?&", {kJsonb, kTextArray}, kBool, CallHasNames<true>);
+  registry.AddScalar("||", {kJsonb, kJsonb}, kJsonb, CallConcatenate);
+  for (const TypeId type : {kText, kTextArray, kInt4}) {
+    registry.AddScalar("-", {kJsonb, type}, kJsonb, CallDelete);
+  }
+  registry.AddScalar("#-", {kJsonb, kTextArray}, kJsonb, CallEditPath);
+  registry.AddScalar("jsonb_set", {kJsonb, kTextArray, kJsonb}, kJsonb, CallEditPath);
+  registry.AddScalar("jsonb_set", {kJsonb, kTextArray, kJsonb, kBool}, kJsonb, CallEditPath);
+  registry.Add<kJsonb>("jsonb_strip_nulls", {kJsonb},
+                       [](EvaluationContext& context, Text json, Value& result) {
+                         return StoreJson(context, kJsonb, StripNulls(json, *context.arena), result);
+                       });
+}
+
+}  // namespace tallydb::sql

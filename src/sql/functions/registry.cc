@@ -1,0 +1,71 @@
+#include "sql/functions/registry.h"
+
+namespace tallydb::sql {
+
+FunctionDefinition& FunctionRegistry::AddDefinition(std::string_view name,
+                                                    ResolvedFunction function) {
+  return overloads_[std::string(name)].emplace_back(FunctionDefinition{std::move(function)});
+}
+
+FunctionDefinition& FunctionRegistry::AddScalar(std::string_view name, Types parameter_types,
+                                                TypeId result_type, ScalarFunction scalar) {
+  return AddDefinition(
+      name,
+      {.argument_types = std::move(parameter_types), .result_type = result_type, .scalar = scalar});
+}
+
+FunctionDefinition& FunctionRegistry::AddAggregate(std::string_view name, Types parameter_types,
+                                                   TypeId result_type,
+                                                   AggregateFunction aggregate) {
+  return AddDefinition(name, {.kind = FunctionKind::kAggregate,
+                              .argument_types = std::move(parameter_types),
+                              .result_type = result_type,
+                              .aggregate = aggregate});
+}
+
+FunctionDefinition& FunctionRegistry::AddSetReturning(std::string_view name, Types parameter_types,
+                                                      TypeId result_type,
+                                                      SetFunction create_generator,
+                                                      std::vector<OutputColumn> output_columns) {
+  return AddDefinition(name, {.kind = FunctionKind::kSetReturning,
+                              .argument_types = std::move(parameter_types),
+                              .result_type = result_type,
+                              .create_generator = create_generator,
+                              .output_columns = std::move(output_columns)});
+}
+
+void FunctionRegistry::AddAlias(std::string_view name, std::string_view existing_name) {
+  const std::span<const FunctionDefinition> existing = FindOverloads(existing_name);
+  CHECK(!existing.empty(), "alias {} of the unregistered function {}", name, existing_name);
+  std::vector<FunctionDefinition>& overloads = overloads_[std::string(name)];
+  overloads.insert(overloads.end(), existing.begin(), existing.end());
+}
+
+std::span<const FunctionDefinition> FunctionRegistry::FindOverloads(std::string_view name) const {
+  const auto entry = overloads_.find(absl::string_view(name.data(), name.size()));
+  if (entry == overloads_.end()) return {};
+  return entry->second;
+}
+
+const FunctionRegistry& GetFunctionRegistry() {
+  static const FunctionRegistry kRegistry = [] {
+    FunctionRegistry registry;
+    RegisterAggregateFunctions(registry);
+    RegisterArrayFunctions(registry);
+    RegisterBinaryFunctions(registry);
+    RegisterCatalogFunctions(registry);
+    RegisterComparisonFunctions(registry);
+    RegisterDateTimeFunctions(registry);
+    RegisterDateTimeFieldFunctions(registry);
+    RegisterJsonFunctions(registry);
+    RegisterMathFunctions(registry);
+    RegisterPatternFunctions(registry);
+    RegisterSeriesFunctions(registry);
+    RegisterSessionFunctions(registry);
+    RegisterStringFunctions(registry);
+    return registry;
+  }();
+  return kRegistry;
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,236 @@
+// Overload resolution, in the steps of the "Type Conversion" chapter of PostgreSQL's manual.
+
+#include <algorithm>
+#include <array>
+
+#include "sql/functions/function.h"
+#include "sql/functions/registry.h"
+
+namespace tallydb::sql {
+namespace {
+
+using enum TypeId;
+using ArgumentTypes = std::span<const TypeId>;
+using Candidates = std::vector<const FunctionDefinition*>;
+
+constexpr size_t kMaximumArgumentCount = 100;
+
+// Functions of PostgreSQL that get 0A000 instead of "does not exist".
+constexpr std::string_view kUnsupportedNames[] = {
+    "acos", "asin", "atan", "atan2", "corr", "cos", "covar_pop", "covar_samp", "current_time",
+    "dense_rank", "factorial", "json_populate_record", "json_to_record", "json_to_recordset",
+    "jsonb_insert", "jsonb_path_exists", "jsonb_path_query", "jsonb_populate_record",
+    "jsonb_pretty", "jsonb_to_record", "jsonb_to_recordset", "lag", "lead", "localtime",
+    "make_time", "mode", "normalize", "overlaps", "percentile_cont", "percentile_disc", "pg_notify",
+    "rank", "regexp_matches", "regexp_split_to_array", "regexp_split_to_table", "row_number",
+    "row_to_json", "similar_to_escape", "sin", "stddev", "stddev_pop", "stddev_samp", "tan",
+    "to_date", "to_number", "to_tsquery", "to_tsvector", "txid_current", "var_pop", "var_samp",
+    "variance", "width_bucket"};
+
+TypeId GetParameterType(const FunctionDefinition& definition, size_t index) {
+  const std::vector<TypeId>& types = definition.function.argument_types;
+  return types[std::min(index, types.size() - 1)];
+}
+
+char GetParameterCategory(TypeId type) { return IsPseudoType(type) ? 'P' : GetTypeCategory(type); }
+bool IsPreferredParameter(TypeId type) { return !IsPseudoType(type) && IsPreferredType(type); }
+
+// Returns the type that kAnyElement stands for: kUnknown if no argument determines it.
+Result<TypeId> BindElementType(const FunctionDefinition& definition, ArgumentTypes types) {
+  std::vector<TypeId> element_types;
+  for (size_t index = 0; index < types.size(); ++index) {
+    const TypeId parameter = GetParameterType(definition, index);
+    if ((parameter == kAnyElement || parameter == kAnyArray) && types[index] != kUnknown) {
+      element_types.push_back(GetElementType(types[index]));
+    }
+  }
+  if (element_types.empty()) return kUnknown;
+  return SelectCommonType(element_types, "argument");
+}
+
+bool CanPassArgument(TypeId type, TypeId parameter) {
+  if (type == kUnknown || parameter == kAny) return true;
+  if (IsPseudoType(parameter)) return IsArrayType(type) == (parameter == kAnyArray);
+  return CanCast(type, parameter, CastContext::kImplicit);
+}
+
+bool CanCall(const FunctionDefinition& definition, ArgumentTypes types) {
+  const size_t parameter_count = definition.function.argument_types.size();
+  if (definition.is_variadic ? types.size() < parameter_count : types.size() != parameter_count) {
+    return false;
+  }
+  for (size_t index = 0; index < types.size(); ++index) {
+    if (!CanPassArgument(types[index], GetParameterType(definition, index))) return false;
+  }
+  return BindElementType(definition, types).IsOk();
+}
+
+// Keeps the candidates with the most arguments for which is_match(type, parameter) holds.
+template <typename Predicate>
+void KeepBestMatches(Candidates& candidates, ArgumentTypes types, Predicate is_match) {
+  const auto count_matches = [&](const FunctionDefinition* definition) {
+    int count = 0;
+    for (size_t index = 0; index < types.size(); ++index) {
+      if (types[index] != kUnknown && is_match(types[index], GetParameterType(*definition, index))) {
+        ++count;
+      }
+    }
+    return count;
+  };
+  const int best_count = count_matches(std::ranges::max(candidates, {}, count_matches));
+  std::erase_if(candidates, [&](const auto* entry) { return count_matches(entry) < best_count; });
+}
+
+// For each unknown argument, selects the string category or the only one that the candidates
+// accept, and its preferred type if one accepts that. Does nothing if a category is ambiguous.
+void NarrowByUnknownArguments(Candidates& candidates, ArgumentTypes types) {
+  Candidates remaining = candidates;
+  for (size_t index = 0; index < types.size(); ++index) {
+    if (types[index] != kUnknown) continue;
+    std::string categories;
+    std::string preferred_categories;
+    for (const FunctionDefinition* candidate : candidates) {
+      const TypeId parameter = GetParameterType(*candidate, index);
+      categories += GetParameterCategory(parameter);
+      if (IsPreferredParameter(parameter)) preferred_categories += categories.back();
+    }
+    const char category = categories.find('S') != std::string::npos ? 'S' : categories.front();
+    if (category != 'S' && categories.find_first_not_of(category) != std::string::npos) return;
+    const bool needs_preferred = preferred_categories.find(category) != std::string::npos;
+    std::erase_if(remaining, [&](const FunctionDefinition* candidate) {
+      const TypeId parameter = GetParameterType(*candidate, index);
+      return GetParameterCategory(parameter) != category ||
+             (needs_preferred && !IsPreferredParameter(parameter));
+    });
+  }
+  if (!remaining.empty()) candidates = std::move(remaining);
+}
+
+// If all known arguments have one type, returns `types` with that type for the unknown ones.
+std::vector<TypeId> AssumeUniformTypes(ArgumentTypes types) {
+  std::vector<TypeId> known_types(types.begin(), types.end());
+  std::erase(known_types, kUnknown);
+  const bool is_uniform = !known_types.empty() &&
+                          std::ranges::count(known_types, known_types[0]) == std::ssize(known_types);
+  return is_uniform ? std::vector(types.size(), known_types[0])
+                    : std::vector(types.begin(), types.end());
+}
+
+Candidates SelectCandidates(std::string_view name, ArgumentTypes types, bool is_operator) {
+  const std::vector<TypeId> uniform_types = AssumeUniformTypes(types);
+  Candidates candidates;
+  for (const FunctionDefinition& definition : GetFunctionRegistry().FindOverloads(name)) {
+    if (std::ranges::equal(definition.function.argument_types, is_operator ? uniform_types : types)) {
+      return {&definition};
+    }
+    if (CanCall(definition, types)) candidates.push_back(&definition);
+  }
+  if (candidates.size() <= 1) return candidates;
+  KeepBestMatches(candidates, types, std::equal_to());
+  KeepBestMatches(candidates, types, [](TypeId type, TypeId parameter) {
+    return type == parameter ||
+           (IsPreferredParameter(parameter) && GetTypeCategory(parameter) == GetTypeCategory(type));
+  });
+  NarrowByUnknownArguments(candidates, types);
+  Candidates uniform_candidates = candidates;
+  std::erase_if(uniform_candidates,
+                [&](const auto* candidate) { return !CanCall(*candidate, uniform_types); });
+  return uniform_candidates.size() == 1 ? uniform_candidates : candidates;
+}
+
+// Replaces the pseudo-types of `definition`.
+Result<ResolvedFunction> InstantiateFunction(const FunctionDefinition& definition,
+                                             ArgumentTypes types) {
+  ASSIGN_OR_RETURN(const TypeId element_type, BindElementType(definition, types));
+  bool is_valid = true;
+  const auto bind_type = [&](TypeId declared, TypeId actual) {
+    if (declared == kAny || declared == kAnyNonArray) return actual == kUnknown ? kText : actual;
+    if (declared == kAnyArray && IsArrayType(actual) && GetElementType(actual) == element_type) {
+      return actual;
+    }
+    if (!IsPseudoType(declared)) return declared;
+    const TypeId bound = declared == kAnyArray ? MakeArrayType(element_type) : element_type;
+    is_valid &= element_type != kUnknown && IsValidType(bound);
+    return bound;
+  };
+  ResolvedFunction function = definition.function;
+  function.argument_types.clear();
+  for (size_t index = 0; index < types.size(); ++index) {
+    function.argument_types.push_back(bind_type(GetParameterType(definition, index), types[index]));
+  }
+  function.result_type = bind_type(function.result_type, kUnknown);
+  if (!is_valid) {
+    return MakeError(StatusCode::kDatatypeMismatch,
+                     "could not determine polymorphic type because input has type {}",
+                     FormatType(element_type));
+  }
+  if (definition.select_scalar != nullptr) function.scalar = definition.select_scalar(types);
+  return function;
+}
+
+template <TypeId kTarget>
+Status CallCast(EvaluationContext& context, Arguments arguments, Value& result) {
+  return CastValue(context, arguments[0], {kTarget}, CastContext::kExplicit, result);
+}
+
+// A type name can be called like a function: date(created_at).
+std::optional<ResolvedFunction> FindCastFunction(std::string_view name, ArgumentTypes types) {
+  static constexpr auto kCasts = []<uint8_t... kIds>(std::integer_sequence<uint8_t, kIds...>) {
+    return std::array{&CallCast<TypeId{kIds}>...};
+  }(std::make_integer_sequence<uint8_t, kScalarTypeCount>());
+  if (types.size() != 1) return std::nullopt;
+  const Result<Type> target = ResolveTypeName(name);
+  if (!target.IsOk() || IsArrayType(target->id) || target->id == kUnknown ||
+      !CanCast(types[0], target->id, CastContext::kExplicit)) {
+    return std::nullopt;
+  }
+  return ResolvedFunction{.argument_types = {types[0] == kUnknown ? target->id : types[0]},
+                          .result_type = target->id,
+                          .volatility = GetCastVolatility(types[0], target->id),
+                          .scalar = kCasts[static_cast<uint8_t>(target->id)]};
+}
+
+Status MakeResolutionError(bool is_ambiguous, std::string message) {
+  return Status(is_ambiguous ? StatusCode::kAmbiguousFunction : StatusCode::kUndefinedFunction,
+                std::move(message))
+      .WithHint("Add explicit casts to the arguments.");
+}
+
+}  // namespace
+
+Result<ResolvedFunction> ResolveFunction(std::string_view name, ArgumentTypes argument_types) {
+  if (argument_types.size() > kMaximumArgumentCount) {
+    return MakeError(StatusCode::kTooManyArguments,
+                     "cannot pass more than {} arguments to a function", kMaximumArgumentCount);
+  }
+  const Candidates candidates = SelectCandidates(name, argument_types, /*is_operator=*/false);
+  if (candidates.size() == 1) return InstantiateFunction(*candidates[0], argument_types);
+  if (std::optional<ResolvedFunction> cast = FindCastFunction(name, argument_types)) {
+    return *std::move(cast);
+  }
+  if (std::ranges::count(kUnsupportedNames, name) > 0) {
+    return MakeError(StatusCode::kFeatureNotSupported, "function {} is not supported", name);
+  }
+  std::vector<std::string> type_names;
+  for (const TypeId type : argument_types) type_names.push_back(FormatType(type));
+  return MakeResolutionError(!candidates.empty(),
+                             fmt::format("function {}({}) {}", name, fmt::join(type_names, ", "),
+                                         candidates.empty() ? "does not exist" : "is not unique"));
+}
+
+Result<ResolvedFunction> ResolveOperator(std::string_view name, ArgumentTypes operand_types) {
+  const Candidates candidates = SelectCandidates(name, operand_types, /*is_operator=*/true);
+  if (candidates.size() == 1) return InstantiateFunction(*candidates[0], operand_types);
+  return MakeResolutionError(
+      !candidates.empty(),
+      fmt::format("operator {}: {}{} {}", candidates.empty() ? "does not exist" : "is not unique",
+                  operand_types.size() == 2 ? FormatType(operand_types.front()) + " " : "", name,
+                  FormatType(operand_types.back())));
+}
+
+bool IsAggregateName(std::string_view name) {
+  const std::span<const FunctionDefinition> overloads = GetFunctionRegistry().FindOverloads(name);
+  return !overloads.empty() && overloads.front().function.kind == FunctionKind::kAggregate;
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,195 @@
+// Functions that read or change the state of the session, the node or the replica group.
+
+#include <array>
+#include <cmath>
+
+#include "sql/functions/registry.h"
+#include "sql/types/session_services.h"
+
+namespace tallydb::sql {
+namespace {
+
+using enum TypeId;
+using Context = EvaluationContext;
+using Text = std::string_view;
+
+SessionServices::AdvisoryLock MakeAdvisoryLock(Arguments keys, bool is_shared,
+                                               bool is_transaction_scoped) {
+  const bool is_key_pair = keys.size() == 2;
+  const int64_t key = is_key_pair
+                          ? keys[0].GetInteger() << 32 | static_cast<uint32_t>(keys[1].GetInteger())
+                          : keys[0].GetInteger();
+  return {key, is_key_pair, is_shared, is_transaction_scoped};
+}
+
+template <bool kIsShared, bool kIsTransactionScoped>
+void RegisterAdvisoryLocks(FunctionRegistry& registry) {
+  const std::string suffix = kIsShared ? "_shared" : "";
+  const std::string name = (kIsTransactionScoped ? "advisory_xact_lock" : "advisory_lock") + suffix;
+  for (const FunctionRegistry::Types& types : {std::vector{kInt8}, {kInt4, kInt4}}) {
+    registry
+        .Add<kVoid>("pg_" + name, types,
+                    [](Context& context, Arguments keys) {
+                      const auto lock = MakeAdvisoryLock(keys, kIsShared, kIsTransactionScoped);
+                      return context.session->AcquireAdvisoryLock(lock, true).GetStatus();
+                    })
+        .MarkVolatile();
+    registry
+        .Add<kBool>("pg_try_" + name, types,
+                    [](Context& context, Arguments keys) {
+                      const auto lock = MakeAdvisoryLock(keys, kIsShared, kIsTransactionScoped);
+                      return context.session->AcquireAdvisoryLock(lock, false);
+                    })
+        .MarkVolatile();
+    if (kIsTransactionScoped) continue;
+    registry
+        .Add<kBool>("pg_advisory_unlock" + suffix, types,
+                    [](Context& context, Arguments keys) {
+                      return context.session->ReleaseAdvisoryLock(
+                          MakeAdvisoryLock(keys, kIsShared, false));
+                    })
+        .MarkVolatile();
+  }
+}
+
+template <TypeId kResultType, typename Lambda>
+FunctionDefinition& AddVolatile(FunctionRegistry& registry, Text name, FunctionRegistry::Types types,
+                                Lambda lambda) {
+  return registry.Add<kResultType>(name, std::move(types), lambda).MarkVolatile();
+}
+
+void RegisterSequenceFunctions(FunctionRegistry& registry) {
+  AddVolatile<kInt8>(registry, "nextval", {kRegclass}, [](Context& context, Oid sequence) {
+    return context.session->AdvanceSequence(sequence);
+  });
+  AddVolatile<kInt8>(registry, "currval", {kRegclass}, [](Context& context, Oid sequence) {
+    return context.session->GetCurrentSequenceValue(sequence);
+  });
+  AddVolatile<kInt8>(registry, "lastval", {}, [](Context& context) {
+    return context.session->GetCurrentSequenceValue(std::nullopt);
+  });
+  const auto set_value = [](Context& context, Oid sequence, int64_t value,
+                            Arguments is_called) -> Result<int64_t> {
+    RETURN_IF_ERROR(context.session->SetSequenceValue(sequence, value,
+                                                      is_called.empty() || is_called[0].GetBool()));
+    return value;
+  };
+  AddVolatile<kInt8>(registry, "setval", {kRegclass, kInt8}, set_value);
+  AddVolatile<kInt8>(registry, "setval", {kRegclass, kInt8, kBool}, set_value);
+}
+
+void RegisterSettingFunctions(FunctionRegistry& registry) {
+  const auto get_setting = [](Context& context, Text name,
+                              Arguments allows_missing) -> std::optional<Result<std::string>> {
+    Result<std::string> value = context.session->GetSetting(name);
+    if (!value.IsOk() && !allows_missing.empty() && allows_missing[0].GetBool()) return std::nullopt;
+    return value;
+  };
+  registry.Add<kText>("current_setting", {kText}, get_setting).MarkStable();
+  registry.Add<kText>("current_setting", {kText, kBool}, get_setting).MarkStable();
+  AddVolatile<kText>(
+      registry, "set_config", {kText, kText, kBool},
+      [](Context& context, const Value& name, const Value& value,
+         bool is_local) -> Result<std::string> {
+        if (name.IsNull()) return Status(StatusCode::kNullValueNotAllowed, "SET requires a name");
+        RETURN_IF_ERROR(context.session->SetSetting(
+            name.GetBytes(), value.IsNull() ? std::nullopt : std::optional(value.GetBytes()), is_local));
+        return context.session->GetSetting(name.GetBytes());
+      })
+      .AcceptNulls();
+  // Drivers parse the PostgreSQL version out of this text.
+  registry
+      .Add<kText>("version", {},
+                  [](Context& context) -> Result<std::string> {
+                    ASSIGN_OR_RETURN(const std::string version,
+                                     context.session->GetSetting("server_version"));
+                    return fmt::format("PostgreSQL {} (TallyDB {})",
+                                       version.substr(0, version.find(' ')), TALLYDB_VERSION);
+                  })
+      .MarkStable();
+}
+
+void RegisterIdentityFunctions(FunctionRegistry& registry) {
+  registry
+      .Add<kName>("current_user", {},
+                  [](Context& context) { return std::string(context.session->GetUserName()); })
+      .MarkStable();
+  for (const Text alias : {"session_user", "current_role", "user"}) {
+    registry.AddAlias(alias, "current_user");
+  }
+  registry
+      .Add<kName>("current_database", {},
+                  [](Context& context) { return std::string(context.session->GetDatabaseName()); })
+      .MarkStable();
+  registry.AddAlias("current_catalog", "current_database");
+  registry
+      .Add<kInt4>("pg_backend_pid", {},
+                  [](Context& context) { return context.session->GetProcessId(); })
+      .MarkStable();
+}
+
+void RegisterReplicationFunctions(FunctionRegistry& registry) {
+  AddVolatile<kBool>(registry, "pg_is_in_recovery", {},
+                     [](Context& context) { return context.session->IsInRecovery(); });
+  AddVolatile<kInt8>(registry, "tallydb_last_commit_index", {}, [](Context& context) {
+    return ToInteger(context.session->GetLastCommitIndex());
+  });
+  AddVolatile<kInt8>(registry, "tallydb_applied_index", {}, [](Context& context) -> Result<uint64_t> {
+    ASSIGN_OR_RETURN(const LogIndex index, context.session->GetAppliedIndex());
+    return ToInteger(index);
+  });
+  AddVolatile<kVoid>(registry, "tallydb_wait_for_index", {kInt8}, [](Context& context, int64_t index) {
+    if (index < 0) {
+      return MakeError(StatusCode::kInvalidParameterValue, "log index {} is negative", index);
+    }
+    return context.session->WaitForIndex(LogIndex{static_cast<uint64_t>(index)});
+  });
+}
+
+template <TypeId kType>
+Status ReturnTypeOid(Context& /*context*/, Arguments /*arguments*/, Value& result) {
+  result = Value::MakeInteger(kRegtype, GetTypeOid(kType));
+  return MakeOkStatus();
+}
+
+// NULL has no type at run time, so pg_typeof has one implementation for each argument type.
+ScalarFunction SelectTypeOf(std::span<const TypeId> types) {
+  static constexpr auto kFunctions = []<uint8_t... kIds>(std::integer_sequence<uint8_t, kIds...>) {
+    return std::array{std::pair(&ReturnTypeOid<TypeId{kIds}>,
+                                &ReturnTypeOid<MakeArrayType(TypeId{kIds})>)...};
+  }(std::make_integer_sequence<uint8_t, kScalarTypeCount>());
+  const auto id = static_cast<uint8_t>(types[0]);
+  return id < kScalarTypeCount ? kFunctions[id].first : kFunctions[id - kArrayTypeFlag].second;
+}
+
+}  // namespace
+
+void RegisterSessionFunctions(FunctionRegistry& registry) {
+  RegisterSequenceFunctions(registry);
+  RegisterSettingFunctions(registry);
+  RegisterIdentityFunctions(registry);
+  RegisterReplicationFunctions(registry);
+  RegisterAdvisoryLocks<false, false>(registry);
+  RegisterAdvisoryLocks<false, true>(registry);
+  RegisterAdvisoryLocks<true, false>(registry);
+  RegisterAdvisoryLocks<true, true>(registry);
+  AddVolatile<kVoid>(registry, "pg_advisory_unlock_all", {}, [](Context& context) {
+    context.session->ReleaseAllAdvisoryLocks();
+    return MakeOkStatus();
+  });
+  AddVolatile<kVoid>(registry, "pg_sleep", {kFloat8}, [](Context& context, double seconds) {
+    constexpr double kMaximumSeconds = 1e9;  // Keeps the deadline within 64 bits of nanoseconds.
+    if (!(seconds > 0)) return MakeOkStatus();
+    return context.session->SleepFor(
+        std::chrono::nanoseconds(std::llrint(std::min(seconds, kMaximumSeconds) * 1e9)));
+  });
+  AddVolatile<kBool>(registry, "pg_cancel_backend", {kInt4}, [](Context& context, int process_id) {
+    return context.session->SignalConnection(process_id, /*should_terminate=*/false);
+  });
+  AddVolatile<kBool>(registry, "pg_terminate_backend", {kInt4}, [](Context& context, int process_id) {
+    return context.session->SignalConnection(process_id, /*should_terminate=*/true);
+  });
+  registry.AddScalar("pg_typeof", {kAny}, kRegtype, nullptr).AcceptNulls().select_scalar = SelectTypeOf;
+}
+
+}  // namespace tallydb::sql

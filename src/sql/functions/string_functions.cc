@@ -1,0 +1,377 @@
+#include <absl/strings/ascii.h>
+#include <utf8cpp/utf8/unchecked.h>
+
+#include <charconv>
+
+#include "sql/functions/registry.h"
+#include "sql/types/array.h"
+#include "sql/types/ordering.h"
+#include "sql/types/strings.h"
+#include "sql/types/text_format.h"
+
+namespace tallydb::sql {
+namespace {
+
+using enum TypeId;
+using Text = std::string_view;
+
+std::vector<Text> SplitCharacters(Text text) {
+  std::vector<Text> characters;
+  for (; !text.empty(); text.remove_prefix(characters.back().size())) {
+    characters.push_back(GetCharacterPrefix(text, 1));
+  }
+  return characters;
+}
+
+// An empty delimiter matches nowhere.
+std::vector<Text> SplitFields(Text text, Text delimiter) {
+  std::vector<Text> fields;
+  for (size_t end = 0; !delimiter.empty() && (end = text.find(delimiter)) != Text::npos;) {
+    fields.push_back(text.substr(0, end));
+    text.remove_prefix(end + delimiter.size());
+  }
+  fields.push_back(text);
+  return fields;
+}
+
+// Positions and lengths count characters of text, and bytes of bytea.
+Text GetPrefix(TypeId type, Text text, int64_t count) {
+  count = std::max<int64_t>(count, 0);
+  return type == kBytea ? text.substr(0, count) : GetCharacterPrefix(text, count);
+}
+
+int64_t GetLength(TypeId type, Text text) {
+  return static_cast<int64_t>(type == kBytea ? text.size() : CountCharacters(text));
+}
+
+Result<Text> GetSubstring(const Value& value, int64_t start, std::optional<int64_t> length) {
+  if (length && *length < 0) {
+    return Status(StatusCode::kSubstringError, "negative substring length not allowed");
+  }
+  Text text = value.GetBytes();
+  if (length) text = GetPrefix(value.GetType(), text, start + *length - 1);
+  return text.substr(GetPrefix(value.GetType(), text, start - 1).size());
+}
+
+std::optional<int64_t> GetOptionalInteger(Arguments arguments) {
+  return arguments.empty() ? std::nullopt : std::optional(arguments[0].GetInteger());
+}
+
+template <TypeId kType>
+void RegisterSequenceFunctions(FunctionRegistry& registry) {
+  const auto get_substring = [](const Value& value, int64_t start, Arguments length) {
+    return GetSubstring(value, start, GetOptionalInteger(length));
+  };
+  registry.Add<kType>("substr", {kType, kInt4}, get_substring);
+  registry.Add<kType>("substr", {kType, kInt4, kInt4}, get_substring);
+  const auto overlay = [](const Value& value, Text replacement, int64_t start,
+                          Arguments length) -> Result<std::string> {
+    ASSIGN_OR_RETURN(const Text head, GetSubstring(value, 1, start - 1));
+    const int64_t end = start + GetOptionalInteger(length).value_or(GetLength(kType, replacement));
+    if (end > INT32_MAX) return MakeOutOfRangeError(kInt4);
+    ASSIGN_OR_RETURN(const Text tail, GetSubstring(value, end, std::nullopt));
+    return fmt::format("{}{}{}", head, replacement, tail);
+  };
+  registry.Add<kType>("overlay", {kType, kType, kInt4}, overlay);
+  registry.Add<kType>("overlay", {kType, kType, kInt4, kInt4}, overlay);
+  registry.Add<kInt4>("position", {kType, kType}, [](Text text, Text needle) {
+    const size_t offset = text.find(needle);
+    return offset == Text::npos ? 0 : GetLength(kType, text.substr(0, offset)) + 1;
+  });
+  registry.Add<kInt4>("bit_length", {kType}, [](Text text) { return text.size() * 8; });
+  registry.Add<kType>("||", {kType, kType},
+                      [](EvaluationContext& context, Text left, Text right) -> Result<Text> {
+                        const size_t size_bytes = left.size() + right.size();
+                        RETURN_IF_ERROR(CheckValueSize(size_bytes));
+                        char* bytes = context.arena->AllocateBytes(size_bytes);
+                        std::ranges::copy(right, std::ranges::copy(left, bytes).out);
+                        return Text(bytes, size_bytes);
+                      });
+}
+
+template <bool kTrimsLeft, bool kTrimsRight>
+void AddTrim(FunctionRegistry& registry, std::string_view name) {
+  const auto trim = [](Text text, Arguments rest) {
+    const Text characters = rest.empty() ? " " : rest[0].GetBytes();
+    while (kTrimsLeft && !text.empty()) {
+      const Text first = GetCharacterPrefix(text, 1);
+      if (characters.find(first) == Text::npos) break;
+      text.remove_prefix(first.size());
+    }
+    while (kTrimsRight && !text.empty()) {
+      size_t offset = text.size() - 1;
+      while (offset > 0 && IsContinuationByte(text[offset])) --offset;
+      if (characters.find(text.substr(offset)) == Text::npos) break;
+      text = text.substr(0, offset);
+    }
+    return text;
+  };
+  registry.Add<kText>(name, {kText}, trim);
+  registry.Add<kText>(name, {kText, kText}, trim);
+}
+
+Result<std::string> RepeatText(Text text, int64_t count) {
+  std::string repeated;
+  if (count <= 0 || text.empty()) return repeated;
+  RETURN_IF_ERROR(CheckValueSize(text.size() * count));
+  repeated.reserve(text.size() * count);
+  for (; count > 0; --count) repeated += text;
+  return repeated;
+}
+
+template <bool kPadsLeft>
+void AddPad(FunctionRegistry& registry, std::string_view name) {
+  const auto pad = [](Text text, int64_t length, Arguments rest) -> Result<std::string> {
+    const Text fill = rest.empty() ? " " : rest[0].GetBytes();
+    const int64_t missing_count = length - GetLength(kText, text);
+    if (missing_count <= 0 || fill.empty()) return std::string(GetPrefix(kText, text, length));
+    ASSIGN_OR_RETURN(const std::string repeated,
+                     RepeatText(fill, missing_count / GetLength(kText, fill) + 1));
+    const Text padding = GetCharacterPrefix(repeated, missing_count);
+    return kPadsLeft ? std::string(padding).append(text) : std::string(text).append(padding);
+  };
+  registry.Add<kText>(name, {kText, kInt4}, pad);
+  registry.Add<kText>(name, {kText, kInt4, kText}, pad);
+}
+
+Result<std::string> JoinValues(const EvaluationContext& context, Text separator, Arguments values) {
+  std::string joined;
+  bool is_first = true;
+  for (const Value& value : values) {
+    if (value.IsNull()) continue;
+    if (!std::exchange(is_first, false)) joined += separator;
+    AppendText(context, value, joined);
+    RETURN_IF_ERROR(CheckValueSize(joined.size()));
+  }
+  return joined;
+}
+
+Result<Text> CastToText(EvaluationContext& context, Value value) {
+  RETURN_IF_ERROR(CastValue(context, value, {kText}, CastContext::kExplicit, value));
+  return value.GetBytes();
+}
+
+size_t ConsumeNumber(Text& text) {
+  const Text digits = ConsumeWhile(text, kDigitCharacters);
+  size_t number = digits.empty() ? 0 : SIZE_MAX;
+  std::from_chars(digits.begin(), digits.end(), number);
+  return number;
+}
+
+Result<std::string> FormatArgument(const EvaluationContext& context, char specifier,
+                                   const Value& value) {
+  if (specifier == 's') return value.IsNull() ? "" : FormatValue(value, context);
+  if (specifier == 'L') return value.IsNull() ? "NULL" : QuoteLiteral(FormatValue(value, context));
+  if (!value.IsNull()) return QuoteIdentifier(FormatValue(value, context));
+  return Status(StatusCode::kNullValueNotAllowed,
+                "null values cannot be formatted as an SQL identifier");
+}
+
+// Implements format(), whose specifiers are %[position$][-][width](s|I|L).
+Result<std::string> ExpandFormat(const EvaluationContext& context, Text format, Arguments values) {
+  constexpr StatusCode kInvalid = StatusCode::kInvalidParameterValue;
+  std::string output;
+  size_t position = 0;
+  while (!format.empty()) {
+    if (!ConsumeCharacter(format, '%') || format.starts_with('%')) {
+      output += format.front();
+      format.remove_prefix(1);
+      continue;
+    }
+    ++position;
+    Text after_position = format;
+    if (const size_t number = ConsumeNumber(after_position); ConsumeCharacter(after_position, '$')) {
+      position = number;
+      format = after_position;
+    }
+    const bool is_left_aligned = !ConsumeWhile(format, "-").empty();
+    const size_t width = ConsumeNumber(format);
+    if (format.starts_with('*')) {
+      return Status(StatusCode::kFeatureNotSupported, "a * width in format() is not supported");
+    }
+    if (format.find_first_of("sIL") != 0) {
+      return MakeError(kInvalid, "unrecognized format() type specifier \"{}\"",
+                       GetCharacterPrefix(format, 1));
+    }
+    if (position == 0 || position > values.size()) {
+      return MakeError(kInvalid, "too few arguments for format(): position {}", position);
+    }
+    ASSIGN_OR_RETURN(const std::string text,
+                     FormatArgument(context, format.front(), values[position - 1]));
+    format.remove_prefix(1);
+    RETURN_IF_ERROR(CheckValueSize(std::max(width, output.size())));
+    const std::string padding(width - std::min(width, CountCharacters(text)), ' ');
+    output += is_left_aligned ? text + padding : padding + text;
+  }
+  return output;
+}
+
+void RegisterConcatenation(FunctionRegistry& registry) {
+  const auto concatenate = [](EvaluationContext& context, const Value& left,
+                              const Value& right) -> Result<std::string> {
+    ASSIGN_OR_RETURN(const Text left_text, CastToText(context, left));
+    ASSIGN_OR_RETURN(const Text right_text, CastToText(context, right));
+    return std::string(left_text).append(right_text);
+  };
+  registry.Add<kText>("||", {kText, kAnyNonArray}, concatenate).MarkStable();
+  registry.Add<kText>("||", {kAnyNonArray, kText}, concatenate).MarkStable();
+  const auto add_variadic = [&registry](Text name, FunctionRegistry::Types types, auto lambda) {
+    registry.Add<kText>(name, std::move(types), lambda).MarkStable().MarkVariadic().AcceptNulls();
+  };
+  add_variadic("concat", {kAny}, [](EvaluationContext& context, Arguments values) {
+    return JoinValues(context, "", values);
+  });
+  add_variadic(
+      "concat_ws", {kText, kAny}, [](EvaluationContext& context, const Value& separator, Arguments values) {
+        return separator.IsNull() ? std::nullopt
+                                  : std::optional(JoinValues(context, separator.GetBytes(), values));
+      });
+  const auto format = [](EvaluationContext& context, const Value& text, Arguments values) {
+    return text.IsNull() ? std::nullopt
+                         : std::optional(ExpandFormat(context, text.GetBytes(), values));
+  };
+  add_variadic("format", {kText, kAny}, format);
+  registry.Add<kText>("format", {kText}, format).MarkStable();
+
+  const auto join_array = [](EvaluationContext& context, const Value& array, const Value& separator,
+                             Arguments rest) -> std::optional<Result<std::string>> {
+    if (array.IsNull() || separator.IsNull()) return std::nullopt;
+    std::vector<Value> elements = GetElements(array);
+    if (!rest.empty()) std::ranges::replace_if(elements, &Value::IsNull, rest[0]);
+    return JoinValues(context, separator.GetBytes(), elements);
+  };
+  registry.Add<kText>("array_to_string", {kAnyArray, kText}, join_array).MarkStable();
+  registry.Add<kText>("array_to_string", {kAnyArray, kText, kText}, join_array)
+      .MarkStable()
+      .AcceptNulls();
+}
+
+void RegisterSplitting(FunctionRegistry& registry) {
+  registry.Add<kText>("split_part", {kText, kText, kInt4},
+                      [](Text text, Text delimiter, int64_t position) -> Result<Text> {
+                        if (position == 0) {
+                          return Status(StatusCode::kInvalidParameterValue,
+                                        "field position must not be zero");
+                        }
+                        const std::vector<Text> fields = SplitFields(text, delimiter);
+                        if (std::abs(position) > std::ssize(fields)) return Text();
+                        return fields[position > 0 ? position - 1 : std::ssize(fields) + position];
+                      });
+  constexpr TypeId kTextArray = MakeArrayType(kText);
+  const auto split = [](EvaluationContext& context, const Value& text, const Value& delimiter,
+                        Arguments null_text) {
+    if (text.IsNull()) return Value();
+    std::vector<Value> elements;
+    for (const Text field : delimiter.IsNull() || text.GetBytes().empty()
+                                ? SplitCharacters(text.GetBytes())
+                                : SplitFields(text.GetBytes(), delimiter.GetBytes())) {
+      const bool is_null =
+          !null_text.empty() && !null_text[0].IsNull() && field == null_text[0].GetBytes();
+      elements.push_back(is_null ? Value() : Value::MakeText(field));
+    }
+    return MakeArray(kTextArray, elements, *context.arena);
+  };
+  registry.Add<kTextArray>("string_to_array", {kText, kText}, split).AcceptNulls();
+  registry.Add<kTextArray>("string_to_array", {kText, kText, kText}, split).AcceptNulls();
+}
+
+void RegisterCharacterFunctions(FunctionRegistry& registry) {
+  registry.Add<kText>("lower", {kText}, [](Text text) { return ConvertToLowercase(text); });
+  registry.Add<kText>("upper", {kText},
+                      [](Text text) { return absl::AsciiStrToUpper({text.data(), text.size()}); });
+  registry.Add<kText>("initcap", {kText}, [](Text text) {
+    std::string words = ConvertToLowercase(text);
+    for (size_t index = 0; index < words.size(); ++index) {
+      if (index == 0 || !absl::ascii_isalnum(words[index - 1])) {
+        words[index] = absl::ascii_toupper(words[index]);
+      }
+    }
+    return words;
+  });
+  registry.Add<kInt4>("ascii", {kText}, [](Text text) {
+    return text.empty() ? 0 : utf8::unchecked::peek_next(text.begin());
+  });
+  registry.Add<kText>("chr", {kInt4}, [](int code_point) -> Result<std::string> {
+    if (code_point <= 0 || code_point > 0x10FFFF || (code_point >= 0xD800 && code_point <= 0xDFFF)) {
+      return MakeError(
+          code_point < 0 ? StatusCode::kInvalidParameterValue : StatusCode::kProgramLimitExceeded,
+          "requested character not valid for encoding: {}", code_point);
+    }
+    std::string character;
+    utf8::unchecked::append(code_point, std::back_inserter(character));
+    return character;
+  });
+  registry.Add<kText>("reverse", {kText}, [](Text text) {
+    const std::vector<Text> characters = SplitCharacters(text);
+    return fmt::to_string(fmt::join(characters.rbegin(), characters.rend(), ""));
+  });
+  registry.Add<kText>("translate", {kText, kText, kText}, [](Text text, Text from, Text to) {
+    const std::vector<Text> replacements = SplitCharacters(to);
+    std::string translated;
+    for (const Text character : SplitCharacters(text)) {
+      const size_t offset = from.find(character);
+      if (offset == Text::npos) {
+        translated += character;
+      } else if (const size_t index = CountCharacters(from.substr(0, offset));
+                 index < replacements.size()) {
+        translated += replacements[index];
+      }
+    }
+    return translated;
+  });
+}
+
+}  // namespace
+
+void RegisterStringFunctions(FunctionRegistry& registry) {
+  RegisterSequenceFunctions<kText>(registry);
+  registry.AddAlias("strpos", "position");
+  RegisterSequenceFunctions<kBytea>(registry);
+  registry.AddAlias("substring", "substr");
+  RegisterConcatenation(registry);
+  RegisterSplitting(registry);
+  RegisterCharacterFunctions(registry);
+  for (const TypeId type : {kText, kBpchar, kBytea}) {
+    const auto get_length = [](const Value& value) {
+      return GetLength(value.GetType(), GetSignificantBytes(value));
+    };
+    registry.Add<kInt4>("length", {type}, get_length);
+    if (type != kBytea) registry.Add<kInt4>("char_length", {type}, get_length);
+    registry.Add<kInt4>("octet_length", {type}, [](Text text) { return text.size(); });
+  }
+  registry.AddAlias("character_length", "char_length");
+  AddTrim<true, true>(registry, "btrim");
+  AddTrim<true, false>(registry, "ltrim");
+  AddTrim<false, true>(registry, "rtrim");
+  AddPad<true>(registry, "lpad");
+  AddPad<false>(registry, "rpad");
+  registry.Add<kText>("left", {kText, kInt4}, [](Text text, int64_t count) {
+    return GetPrefix(kText, text, count < 0 ? GetLength(kText, text) + count : count);
+  });
+  registry.Add<kText>("right", {kText, kInt4}, [](Text text, int64_t count) {
+    return text.substr(
+        GetPrefix(kText, text, count < 0 ? -count : GetLength(kText, text) - count).size());
+  });
+  registry.Add<kText>("repeat", {kText, kInt4},
+                      [](Text text, int64_t count) { return RepeatText(text, count); });
+  registry.Add<kText>("replace", {kText, kText, kText},
+                      [](Text text, Text from, Text to) -> Result<std::string> {
+                        const std::vector<Text> fields = SplitFields(text, from);
+                        RETURN_IF_ERROR(CheckValueSize((fields.size() - 1) * to.size()));
+                        return fmt::to_string(fmt::join(fields, to));
+                      });
+  registry.Add<kBool>("starts_with", {kText, kText},
+                      [](Text text, Text prefix) { return text.starts_with(prefix); });
+  registry.AddAlias("^@", "starts_with");
+  registry.Add<kText>("to_hex", {kInt4}, [](uint32_t value) { return fmt::format("{:x}", value); });
+  registry.Add<kText>("to_hex", {kInt8}, [](uint64_t value) { return fmt::format("{:x}", value); });
+  registry.Add<kText>("quote_ident", {kText}, [](Text text) { return QuoteIdentifier(text); });
+  const auto quote_value = [](EvaluationContext& context, const Value& value) -> Result<std::string> {
+    ASSIGN_OR_RETURN(const Text text, CastToText(context, value));
+    return value.IsNull() ? "NULL" : QuoteLiteral(text);
+  };
+  registry.Add<kText>("quote_literal", {kAny}, quote_value).MarkStable();
+  registry.Add<kText>("quote_nullable", {kAny}, quote_value).MarkStable().AcceptNulls();
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,124 @@
+// Views of connections, locks, external two-phase transactions and replication.
+
+#include <absl/container/flat_hash_set.h>
+
+#include "engine/keyspace.h"
+#include "sql/system/system_state.h"
+#include "sql/system/table_builder.h"
+#include "sql/types/interval.h"
+#include "sql/types/key_codec.h"
+#include "sql/types/text_format.h"
+
+namespace tallydb::sql {
+namespace {
+
+void ProducePreparedTransactions(RowWriter& writer) {
+  auto transactions = writer.GetSystemState().ListPreparedTransactions();
+  if (!transactions.IsOk()) return writer.SetError(std::move(transactions).GetStatus());
+  for (const SystemState::PreparedTransaction& transaction : *transactions) {
+    writer.AddRow({transaction.gid, transaction.prepare_time, transaction.owner,
+                   writer.GetContext().session->GetDatabaseName()});
+  }
+}
+
+void ProduceGidOutcomes(RowWriter& writer) {
+  std::optional<std::string> gid;
+  if (!writer.GetLookupValue().IsNull()) gid = writer.GetLookupValue().GetBytes();
+  writer.SetError(
+      writer.GetSystemState().VisitGidOutcomes(gid, [&writer](const SystemState::GidOutcome& outcome) {
+        writer.AddRow(
+            {outcome.gid, outcome.is_committed ? "committed" : "rolled back", outcome.decision_time});
+        return writer.GetStatus();
+      }));
+}
+
+void ProduceActivity(RowWriter& writer) {
+  absl::flat_hash_set<int32_t> waiting_process_ids;
+  for (const SystemState::LockWait& wait : writer.GetSystemState().ListLockWaits()) {
+    waiting_process_ids.insert(wait.process_id);
+  }
+  for (const SystemState::Connection& connection : writer.GetSystemState().ListConnections()) {
+    writer.AddRow({kDatabaseOid, writer.GetContext().session->GetDatabaseName(),
+                   connection.process_id, connection.user_name, connection.application_name,
+                   connection.client_address, connection.connect_time,
+                   connection.transaction_start_time, connection.query_start_time,
+                   waiting_process_ids.contains(connection.process_id) ? Cell("Lock") : std::nullopt,
+                   connection.state, connection.query, "client backend"});
+  }
+}
+
+// Returns the name of the table or index that owns `key`.
+std::optional<std::string_view> FindKeyOwner(const Catalog& catalog, std::string_view key) {
+  if (key.size() < kKeyspacePrefixSizeBytes) return std::nullopt;
+  for (const auto& [id, table] : catalog.GetTables()) {
+    if (table->keyspace == GetKeyspace(key)) return table->name;
+    for (const Index& index : table->indexes) {
+      if (index.keyspace == GetKeyspace(key)) return index.name;
+    }
+  }
+  return std::nullopt;
+}
+
+// Returns, for example, "(42, EUR)".
+std::string FormatKey(std::string_view key) {
+  key.remove_prefix(kKeyspacePrefixSizeBytes);
+  Arena arena;
+  std::vector<std::string> texts;
+  for (Value value; !key.empty() && DecodeKeyValue(key, TypeId::kUnknown, arena, value).IsOk();) {
+    texts.push_back(FormatValue(value));
+  }
+  return fmt::format("({})", fmt::join(texts, ", "));
+}
+
+void ProduceLockWaits(RowWriter& writer) {
+  for (const SystemState::LockWait& wait : writer.GetSystemState().ListLockWaits()) {
+    const std::optional<std::string_view> relation = FindKeyOwner(writer.GetCatalog(), wait.key);
+    const Interval duration{
+        std::chrono::duration_cast<std::chrono::microseconds>(wait.wait_duration).count()};
+    writer.AddRow({wait.process_id, relation, relation ? FormatKey(wait.key) : Cell(std::nullopt),
+                   MakeInterval(duration, writer.GetArena()), wait.blocking_process_id,
+                   wait.blocking_gid});
+  }
+}
+
+void ProduceReplication(RowWriter& writer) {
+  const std::vector<SystemState::GroupMember> members = writer.GetSystemState().ListGroupMembers();
+  for (const SystemState::GroupMember& member : members) {
+    writer.AddRow({fmt::to_string(ToInteger(member.node_id)), member.sql_address,
+                   member.is_primary ? "primary" : "replica", member.is_voter, member.epoch,
+                   member.durable_index, member.applied_index});
+  }
+}
+
+}  // namespace
+
+void AddMonitoringViews(TableBuilder& builder) {
+  builder.AddTable("pg_prepared_xacts", 0,
+                   "transaction:xid=null gid:text prepared:timestamptz owner:name database:name",
+                   ProducePreparedTransactions);
+  builder
+      .AddTable("tallydb_gid_outcomes", 0, "gid:text outcome:text decided:timestamptz",
+                ProduceGidOutcomes)
+      .lookup_column_index = 0;
+  builder.AddTable("pg_stat_activity", 0,
+                   "datid:oid datname:name pid:int4 usename:name application_name:text "
+                   "client_addr:text backend_start:timestamptz xact_start:timestamptz "
+                   "query_start:timestamptz wait_event_type:text state:text query:text "
+                   "backend_type:text",
+                   ProduceActivity);
+  builder.AddTable("tallydb_lock_waits", 0,
+                   "pid:int4 relation:name key:text duration:interval blocking_pid:int4 "
+                   "blocking_gid:text",
+                   ProduceLockWaits);
+  builder.AddTable("tallydb_replication", 0,
+                   "node_id:text sql_address:text role:text is_voter:bool epoch:int8 "
+                   "durable_index:int8 applied_index:int8",
+                   ProduceReplication);
+  builder.AddTable("pg_settings", 0, "name:text setting:text", [](RowWriter& writer) {
+    for (const SystemState::Setting& setting : writer.GetSystemState().ListSettings()) {
+      writer.AddRow({setting.name, setting.value});
+    }
+  });
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,46 @@
+#pragma once
+
+// The virtual tables of pg_catalog and information_schema.
+
+#include <span>
+#include <string_view>
+
+#include "sql/executor/virtual_table.h"
+
+namespace tallydb::sql {
+
+// The OIDs of PostgreSQL's built-in objects, which clients use as constants.
+inline constexpr Oid kCatalogSchemaOid = 11;
+inline constexpr Oid kPublicSchemaOid = 2200;
+inline constexpr Oid kInformationSchemaOid = 13000;
+inline constexpr Oid kDatabaseOid = 5;
+inline constexpr Oid kDefaultCollationOid = 100;
+
+struct BuiltinObject {
+  Oid oid;
+  std::string_view name;
+};
+
+inline constexpr BuiltinObject kSchemas[] = {{kCatalogSchemaOid, "pg_catalog"},
+                                      {kPublicSchemaOid, "public"},
+                                      {kInformationSchemaOid, "information_schema"}};
+
+// Drivers recognize an array type by this value of pg_type.typinput.
+inline constexpr BuiltinObject kArrayInputFunction = {750, "array_in"};
+
+// The names under which clients expect ordinary tables and ordered indexes.
+inline constexpr BuiltinObject kTableAccessMethod = {2, "heap"};
+inline constexpr BuiltinObject kIndexAccessMethod = {403, "btree"};
+
+struct SystemTable : VirtualTable {
+  Oid oid = 0;
+  Oid schema_oid = 0;
+};
+
+std::span<const SystemTable> GetSystemTables();
+
+// An empty `schema_name` means pg_catalog. Returns nullptr if there is no such table.
+const SystemTable* FindVirtualTable(std::string_view schema_name, std::string_view name);
+const SystemTable* FindVirtualTable(Oid oid);
+
+}  // namespace tallydb::sql
