@@ -15,7 +15,8 @@ using enum TypeId;
 
 // The bytes of state.value are in state.bytes, which can move with the state.
 Value GetStateValue(const AggregateState& state) {
-  return state.value.HasBytes() ? Value::MakeBytes(state.value.GetType(), state.bytes) : state.value;
+  return state.value.HasBytes() ? Value::MakeBytes(state.value.GetType(), state.bytes)
+                                : state.value;
 }
 
 void SetStateValue(AggregateState& state, const Value& value) {
@@ -99,7 +100,8 @@ Status FinalizeAverage(EvaluationContext& context, const AggregateState& state, 
 
 // Keeps the input unless Relation holds between the previous extreme and it.
 template <typename Relation>
-Status AccumulateExtreme(EvaluationContext& /*context*/, Arguments arguments, AggregateState& state) {
+Status AccumulateExtreme(EvaluationContext& /*context*/, Arguments arguments,
+                         AggregateState& state) {
   if (state.value.IsNull() || !Relation()(CompareValues(GetStateValue(state), arguments[0]), 0)) {
     SetStateValue(state, arguments[0]);
   }
@@ -116,7 +118,8 @@ Status AccumulateBits(EvaluationContext& /*context*/, Arguments arguments, Aggre
   return MakeOkStatus();
 }
 
-Status AccumulateString(EvaluationContext& /*context*/, Arguments arguments, AggregateState& state) {
+Status AccumulateString(EvaluationContext& /*context*/, Arguments arguments,
+                        AggregateState& state) {
   if (arguments[0].IsNull()) return MakeOkStatus();
   if (state.row_count++ > 0) state.bytes += arguments[1].GetBytes();
   state.bytes += arguments[0].GetBytes();
@@ -174,7 +177,8 @@ void RegisterAggregateFunctions(FunctionRegistry& registry) {
     registry.AddAggregate("min", {type}, type, {AccumulateExtreme<std::less<>>, FinalizeValue});
     registry.AddAggregate("max", {type}, type, {AccumulateExtreme<std::greater<>>, FinalizeValue});
   }
-  registry.AddAggregate("bool_and", {kBool}, kBool, {AccumulateBits<std::bit_and<>>, FinalizeValue});
+  registry.AddAggregate("bool_and", {kBool}, kBool,
+                        {AccumulateBits<std::bit_and<>>, FinalizeValue});
   registry.AddAggregate("bool_or", {kBool}, kBool, {AccumulateBits<std::bit_or<>>, FinalizeValue});
   registry.AddAlias("every", "bool_and");
   for (const TypeId type : {kText, kBytea}) {
@@ -188,7 +192,8 @@ void RegisterAggregateFunctions(FunctionRegistry& registry) {
     registry.AddAggregate(prefix + "_agg", {kAny}, type, {AccumulateJson, FinalizeJson<false>})
         .AcceptNulls();
     registry
-        .AddAggregate(prefix + "_object_agg", {kAny, kAny}, type, {AccumulateJson, FinalizeJson<true>})
+        .AddAggregate(prefix + "_object_agg", {kAny, kAny}, type,
+                      {AccumulateJson, FinalizeJson<true>})
         .AcceptNulls();
   }
 }

@@ -38,9 +38,9 @@ void AddConcatenation(FunctionRegistry& registry, std::string_view name) {
     return Value::MakeBytes(MakeArrayType(element_type), context.arena->CopyBytes(bytes));
   };
   registry
-      .Add<kAnyArray>(name,
-                      {kIsLeftArray ? kAnyArray : kAnyElement, kIsRightArray ? kAnyArray : kAnyElement},
-                      concatenate)
+      .Add<kAnyArray>(
+          name, {kIsLeftArray ? kAnyArray : kAnyElement, kIsRightArray ? kAnyArray : kAnyElement},
+          concatenate)
       .AcceptNulls();
   registry.AddAlias("||", name);
 }

@@ -65,7 +65,8 @@ Result<std::string> DecodeBytes(Text text, Text format_name) {
 }
 
 Result<Text> ConvertEncoding(Text bytes, Text encoding_name) {
-  if (const std::string name = ConvertToLowercase(encoding_name); name != "utf8" && name != "utf-8") {
+  if (const std::string name = ConvertToLowercase(encoding_name);
+      name != "utf8" && name != "utf-8") {
     return MakeError(StatusCode::kFeatureNotSupported, "encoding \"{}\" is not supported",
                      encoding_name);
   }
@@ -88,8 +89,9 @@ Result<Text> GenerateUuid(Arena& arena) {
 
 void RegisterBinaryFunctions(FunctionRegistry& registry) {
   for (const TypeId type : {kText, kBytea}) {
-    registry.Add<kText>("md5", {type},
-                        [](Text bytes) { return EncodeBytes(ComputeDigest(EVP_md5(), bytes), "hex"); });
+    registry.Add<kText>("md5", {type}, [](Text bytes) {
+      return EncodeBytes(ComputeDigest(EVP_md5(), bytes), "hex");
+    });
   }
   registry.Add<kBytea>("sha256", {kBytea},
                        [](Text bytes) { return ComputeDigest(EVP_sha256(), bytes); });
@@ -102,11 +104,12 @@ void RegisterBinaryFunctions(FunctionRegistry& registry) {
   const auto convert = [](Text bytes, Text encoding) { return ConvertEncoding(bytes, encoding); };
   registry.Add<kBytea>("convert_to", {kText, kName}, convert);
   registry.Add<kText>("convert_from", {kBytea, kName}, convert);
-  registry.Add<kInt4>("get_byte", {kBytea, kInt4}, [](Text bytes, int64_t index) -> Result<uint8_t> {
-    if (index >= 0 && index < std::ssize(bytes)) return static_cast<uint8_t>(bytes[index]);
-    return MakeError(StatusCode::kArraySubscriptError, "index {} out of valid range, 0..{}", index,
-                     std::ssize(bytes) - 1);
-  });
+  registry.Add<kInt4>(
+      "get_byte", {kBytea, kInt4}, [](Text bytes, int64_t index) -> Result<uint8_t> {
+        if (index >= 0 && index < std::ssize(bytes)) return static_cast<uint8_t>(bytes[index]);
+        return MakeError(StatusCode::kArraySubscriptError, "index {} out of valid range, 0..{}",
+                         index, std::ssize(bytes) - 1);
+      });
   // Applications derive advisory lock keys from these. The values differ from PostgreSQL's.
   registry.Add<kInt4>("hashtext", {kText}, [](Text text) {
     return static_cast<int32_t>(XXH3_64bits(text.data(), text.size()));

@@ -47,9 +47,11 @@ OptionalText DescribeIndex(const Catalog& catalog, Oid oid, Arguments options) {
   const Relation relation = catalog.FindRelation(oid);
   if (relation.index == nullptr) return std::nullopt;
   const int64_t position = options.empty() ? 0 : options[0].GetInteger();
-  if (position == 0) return FormatIndexDefinition(*relation.table, *relation.index, IsPretty(options));
+  if (position == 0)
+    return FormatIndexDefinition(*relation.table, *relation.index, IsPretty(options));
   if (position < 0 || position > std::ssize(relation.index->columns)) return "";
-  return QuoteIdentifier(relation.table->columns[relation.index->columns[position - 1].column_index].name);
+  return QuoteIdentifier(
+      relation.table->columns[relation.index->columns[position - 1].column_index].name);
 }
 
 OptionalText DescribeConstraint(const Catalog& catalog, Oid oid, bool is_pretty) {
@@ -63,8 +65,8 @@ Result<OptionalText> FindSerialSequence(const Catalog& catalog, Text table_name,
   const Table* table = catalog.FindTable(table_id);
   const std::optional<int> index = table != nullptr ? table->FindColumn(column_name) : std::nullopt;
   if (!index) {
-    return MakeError(StatusCode::kUndefinedColumn, "column \"{}\" of relation \"{}\" does not exist",
-                     column_name, table_name);
+    return MakeError(StatusCode::kUndefinedColumn,
+                     "column \"{}\" of relation \"{}\" does not exist", column_name, table_name);
   }
   for (const auto& [id, sequence] : catalog.GetSequences()) {
     if (sequence->owner_table_id == table_id && sequence->owner_column_index == *index) {
@@ -74,8 +76,10 @@ Result<OptionalText> FindSerialSequence(const Catalog& catalog, Text table_name,
   return std::nullopt;
 }
 
-// `arguments` are an optional role name, the object, and a list of privileges of which one suffices.
-Result<bool> HasPrivilege(const Context& context, const AccessControl& access, Arguments arguments) {
+// `arguments` are an optional role name, the object, and a list of privileges of which one
+// suffices.
+Result<bool> HasPrivilege(const Context& context, const AccessControl& access,
+                          Arguments arguments) {
   const Catalog& catalog = GetCatalog(context);
   ASSIGN_OR_RETURN(const Role* role,
                    catalog.ResolveRole(arguments.size() == 3 ? arguments[0].GetBytes()
@@ -89,7 +93,8 @@ Result<bool> HasPrivilege(const Context& context, const AccessControl& access, A
         kPrivilegeNames, ConvertToLowercase(TrimWhitespace(item)),
         [](const PrivilegeName& privilege) { return ConvertToLowercase(privilege.name); });
     if (entry == std::end(kPrivilegeNames)) {
-      return MakeError(StatusCode::kInvalidParameterValue, "unrecognized privilege type: \"{}\"", item);
+      return MakeError(StatusCode::kInvalidParameterValue, "unrecognized privilege type: \"{}\"",
+                       item);
     }
     requested |= entry->privilege;
   } while (ConsumeCharacter(list, ','));
@@ -104,14 +109,16 @@ Result<Oid> ResolvePrivilegeObject(const Context& context, TypeId alias_type, Ar
 }
 
 void RegisterPrivilegeFunctions(FunctionRegistry& registry) {
-  static const AccessControl kSystemAccess{.grants = {{kPublicRoleId, kPrivilegeSelect | kPrivilegeUsage}}};
+  static const AccessControl kSystemAccess{
+      .grants = {{kPublicRoleId, kPrivilegeSelect | kPrivilegeUsage}}};
   const std::vector<Types> overloads = {
       {kText, kText}, {kOid, kText}, {kName, kText, kText}, {kName, kOid, kText}};
   AddStable<kBool>(
       registry, "has_table_privilege", overloads,
       [](Context& context, Arguments arguments) -> Result<std::optional<Result<bool>>> {
         ASSIGN_OR_RETURN(const Oid oid, ResolvePrivilegeObject(context, kRegclass, arguments));
-        if (FindVirtualTable(oid) != nullptr) return HasPrivilege(context, kSystemAccess, arguments);
+        if (FindVirtualTable(oid) != nullptr)
+          return HasPrivilege(context, kSystemAccess, arguments);
         const Relation relation = GetCatalog(context).FindRelation(oid);
         if (!relation.Exists()) return std::nullopt;
         return HasPrivilege(
@@ -133,10 +140,11 @@ void RegisterPrivilegeFunctions(FunctionRegistry& registry) {
 
 template <TypeId kAliasType>
 void AddNameLookup(FunctionRegistry& registry) {
-  AddStable<kAliasType>(registry, "to_" + FormatType(kAliasType), {{kText}}, [](Context& context, Text name) {
-    const Result<Oid> oid = ResolveObjectName(GetCatalog(context), kAliasType, name);
-    return oid.IsOk() ? std::optional(*oid) : std::nullopt;
-  });
+  AddStable<kAliasType>(
+      registry, "to_" + FormatType(kAliasType), {{kText}}, [](Context& context, Text name) {
+        const Result<Oid> oid = ResolveObjectName(GetCatalog(context), kAliasType, name);
+        return oid.IsOk() ? std::optional(*oid) : std::nullopt;
+      });
 }
 
 // TallyDB has no comments, partitions, triggers, publications or extended statistics. These are the
@@ -146,8 +154,8 @@ void RegisterAbsentFeatures(FunctionRegistry& registry) {
   AddStable<kText>(registry, "obj_description", {{kOid}, {kOid, kName}}, return_null);
   AddStable<kText>(registry, "shobj_description", {{kOid, kName}}, return_null);
   AddStable<kText>(registry, "col_description", {{kOid, kInt4}}, return_null);
-  for (const Text name : {"pg_get_triggerdef", "pg_get_viewdef", "pg_get_ruledef", "pg_get_partkeydef",
-                          "pg_get_statisticsobjdef_columns"}) {
+  for (const Text name : {"pg_get_triggerdef", "pg_get_viewdef", "pg_get_ruledef",
+                          "pg_get_partkeydef", "pg_get_statisticsobjdef_columns"}) {
     AddStable<kText>(registry, name, {{kOid}, {kOid, kBool}}, return_null);
   }
   AddStable<kBool>(registry, "pg_relation_is_publishable", {{kRegclass}}, [] { return false; });
@@ -161,10 +169,13 @@ void RegisterAbsentFeatures(FunctionRegistry& registry) {
 void RegisterSchemaFunctions(FunctionRegistry& registry) {
   AddStable<kName>(registry, "current_schema", {{}}, [] { return kPublicSchemaName; });
   constexpr TypeId kNameArray = MakeArrayType(kName);
-  AddStable<kNameArray>(registry, "current_schemas", {{kBool}}, [](Context& context, bool includes_implicit) {
-    const Value names[] = {Value::MakeBytes(kName, "pg_catalog"), Value::MakeBytes(kName, kPublicSchemaName)};
-    return MakeArray(kNameArray, std::span(names).last(includes_implicit ? 2 : 1), *context.arena);
-  });
+  AddStable<kNameArray>(
+      registry, "current_schemas", {{kBool}}, [](Context& context, bool includes_implicit) {
+        const Value names[] = {Value::MakeBytes(kName, "pg_catalog"),
+                               Value::MakeBytes(kName, kPublicSchemaName)};
+        return MakeArray(kNameArray, std::span(names).last(includes_implicit ? 2 : 1),
+                         *context.arena);
+      });
   AddStable<kBool>(registry, "pg_table_is_visible", {{kOid}}, [](Context& context, Oid oid) {
     if (const SystemTable* table = FindVirtualTable(oid)) {
       return Value::MakeBool(table->schema_oid == kCatalogSchemaOid);
@@ -185,8 +196,9 @@ void RegisterCatalogFunctions(FunctionRegistry& registry) {
   AddNameLookup<kRegtype>(registry);
   AddNameLookup<kRegnamespace>(registry);
   registry
-      .Add<kText>("format_type", {kOid, kInt4},
-                  [](const Value& oid, const Value& modifier) { return FormatTypeByOid(oid, modifier); })
+      .Add<kText>(
+          "format_type", {kOid, kInt4},
+          [](const Value& oid, const Value& modifier) { return FormatTypeByOid(oid, modifier); })
       .AcceptNulls();
   // The catalog stores expressions as SQL text.
   AddStable<kText>(registry, "pg_get_expr", {{kText, kOid}, {kText, kOid, kBool}},
@@ -205,20 +217,22 @@ void RegisterCatalogFunctions(FunctionRegistry& registry) {
                    });
   AddStable<kName>(registry, "pg_get_userbyid", {{kOid}},
                    [](Context& context, Oid oid) { return GetRoleName(GetCatalog(context), oid); });
-  AddStable<kName>(registry, "pg_encoding_to_char", {{kInt4}},
-                   [](int encoding_id) { return Text(encoding_id == kUtf8EncodingId ? "UTF8" : ""); });
+  AddStable<kName>(registry, "pg_encoding_to_char", {{kInt4}}, [](int encoding_id) {
+    return Text(encoding_id == kUtf8EncodingId ? "UTF8" : "");
+  });
   constexpr TypeId kInt4Array = MakeArrayType(kInt4);
   registry
-      .Add<kInt4Array>("pg_blocking_pids", {kInt4},
-                       [](Context& context, int process_id) {
-                         std::vector<Value> blockers;
-                         for (const auto& wait : context.session->GetSystemState().ListLockWaits()) {
-                           if (wait.process_id != process_id) continue;
-                           // A prepared transaction has the process id 0.
-                           blockers.push_back(Value::MakeInt4(wait.blocking_process_id.value_or(0)));
-                         }
-                         return MakeArray(kInt4Array, blockers, *context.arena);
-                       })
+      .Add<kInt4Array>(
+          "pg_blocking_pids", {kInt4},
+          [](Context& context, int process_id) {
+            std::vector<Value> blockers;
+            for (const auto& wait : context.session->GetSystemState().ListLockWaits()) {
+              if (wait.process_id != process_id) continue;
+              // A prepared transaction has the process id 0.
+              blockers.push_back(Value::MakeInt4(wait.blocking_process_id.value_or(0)));
+            }
+            return MakeArray(kInt4Array, blockers, *context.arena);
+          })
       .MarkVolatile();
 }
 

@@ -20,8 +20,8 @@ struct Field {
 
 Result<TimeUnit> ParseUnit(std::string_view name, TypeId type) {
   if (const std::optional<TimeUnit> unit = FindTimeUnit(ConvertToLowercase(name))) return *unit;
-  return MakeError(StatusCode::kInvalidParameterValue, "unit \"{}\" not recognized for type {}", name,
-                   FormatType(type));
+  return MakeError(StatusCode::kInvalidParameterValue, "unit \"{}\" not recognized for type {}",
+                   name, FormatType(type));
 }
 
 Status MakeUnsupportedUnitError(std::string_view name, TypeId type) {
@@ -33,7 +33,9 @@ Status MakeUnsupportedUnitError(std::string_view name, TypeId type) {
 Field GetClockField(TimeUnit unit, int64_t microseconds) {
   if (unit == kHour) return {microseconds / kMicrosecondsPerHour};
   if (unit == kMinute) return {microseconds / kMicrosecondsPerMinute % 60};
-  return {microseconds % kMicrosecondsPerMinute, unit == kSecond ? 6 : unit == kMillisecond ? 3 : 0};
+  return {microseconds % kMicrosecondsPerMinute, unit == kSecond        ? 6
+                                                 : unit == kMillisecond ? 3
+                                                                        : 0};
 }
 
 std::optional<Field> GetIntervalField(TimeUnit unit, const Interval& interval) {
@@ -47,7 +49,8 @@ std::optional<Field> GetIntervalField(TimeUnit unit, const Interval& interval) {
   if (unit != kEpoch) return std::nullopt;
   // A whole year counts as 365.25 days instead of 360.
   constexpr __int128 kExtraMicrosecondsPerYear = kMicrosecondsPerDay * 21 / 4;
-  return Field{interval.GetSpan() + interval.months / kMonthsPerYear * kExtraMicrosecondsPerYear, 6};
+  return Field{interval.GetSpan() + interval.months / kMonthsPerYear * kExtraMicrosecondsPerYear,
+               6};
 }
 
 // Numbers the periods of `year_count` years from 1 AD; there is no period 0.
@@ -104,8 +107,11 @@ Status CallExtract(EvaluationContext& context, Arguments arguments, Value& resul
   ASSIGN_OR_RETURN(const TimeUnit unit, ParseUnit(arguments[0].GetBytes(), type));
   const int infinity_sign = type == kInterval ? 0 : GetInfinitySign(value);
   const std::optional<Field> field =
-      type == kInterval ? GetIntervalField(unit, GetInterval(value))
-                        : GetDateTimeField(unit, type, infinity_sign != 0 ? LocalTime() : GetLocalTime(value, context.time_zone));
+      type == kInterval
+          ? GetIntervalField(unit, GetInterval(value))
+          : GetDateTimeField(
+                unit, type,
+                infinity_sign != 0 ? LocalTime() : GetLocalTime(value, context.time_zone));
   if (!field) return MakeUnsupportedUnitError(arguments[0].GetBytes(), type);
   if (infinity_sign == 0) {
     result = MakeNumericFromInteger(field->count, field->scale, *context.arena);
@@ -164,7 +170,8 @@ Status CallDateTrunc(EvaluationContext& context, Arguments arguments, Value& res
 
 void RegisterDateTimeFieldFunctions(FunctionRegistry& registry) {
   for (const TypeId type : {kDate, kTimestamp, kTimestampTz, kInterval}) {
-    const Volatility volatility = type == kTimestampTz ? Volatility::kStable : Volatility::kImmutable;
+    const Volatility volatility =
+        type == kTimestampTz ? Volatility::kStable : Volatility::kImmutable;
     registry.AddScalar("extract", {kText, type}, kNumeric, CallExtract).SetVolatility(volatility);
     registry.AddScalar("date_part", {kText, type}, kFloat8, CallDatePart).SetVolatility(volatility);
     if (type == kDate) continue;

@@ -16,7 +16,8 @@ Volatility GetZoneVolatility(TypeId type) {
 }
 
 Status AddDays(const Value& date, int64_t day_count, Value& result) {
-  if (GetInfinitySign(date) == 0) return StoreDateTime(kDate, date.GetInteger() + day_count, result);
+  if (GetInfinitySign(date) == 0)
+    return StoreDateTime(kDate, date.GetInteger() + day_count, result);
   result = date;
   return MakeOkStatus();
 }
@@ -95,7 +96,8 @@ Result<Interval> MakeIntervalFromFields(Arguments fields) {
   };
   const double microseconds = fields.size() > 6 ? std::rint(fields[6].GetFloat() * 1e6) : 0;
   if (!(std::abs(microseconds) < 0x1p63)) return MakeOutOfRangeError(kInterval);
-  return BuildInterval(get_field(0) * kMonthsPerYear + get_field(1), get_field(2) * 7 + get_field(3),
+  return BuildInterval(get_field(0) * kMonthsPerYear + get_field(1),
+                       get_field(2) * 7 + get_field(3),
                        (get_field(4) * 60 + get_field(5)) * kMicrosecondsPerMinute +
                            static_cast<int64_t>(microseconds));
 }
@@ -110,7 +112,8 @@ Status ConvertUnixSeconds(double seconds, Value& result) {
       kTimestampTz, static_cast<__int128>(std::rint((seconds - kUnixSecondsAt2000) * 1e6)), result);
 }
 
-Status BinTimestamp(const Interval& stride, const Value& source, const Value& origin, Value& result) {
+Status BinTimestamp(const Interval& stride, const Value& source, const Value& origin,
+                    Value& result) {
   result = source;
   if (GetInfinitySign(source) != 0) return MakeOkStatus();
   if (stride.months != 0) {
@@ -133,19 +136,20 @@ Status CallTimeZone(EvaluationContext& /*context*/, Arguments arguments, Value& 
   if (arguments[0].GetType() != kInterval) {
     ASSIGN_OR_RETURN(zone, ParseZoneSpecification(arguments[0].GetBytes()));
   } else if (const Interval offset = GetInterval(arguments[0]);
-             offset.months == 0 && offset.days == 0 && offset.microseconds / kMicrosecondsPerDay == 0) {
+             offset.months == 0 && offset.days == 0 &&
+             offset.microseconds / kMicrosecondsPerDay == 0) {
     zone = absl::FixedTimeZone(static_cast<int>(offset.microseconds / kMicrosecondsPerSecond));
   } else {
     return {StatusCode::kInvalidParameterValue, "an interval time zone must be less than a day"};
   }
-  return ConvertDateTime(arguments[1], arguments[1].GetType() == kTimestamp ? kTimestampTz : kTimestamp,
-                         zone, result);
+  return ConvertDateTime(
+      arguments[1], arguments[1].GetType() == kTimestamp ? kTimestampTz : kTimestamp, zone, result);
 }
 
 template <TypeId kType>
 Status CallCurrentTime(EvaluationContext& context, Arguments precision, Value& result) {
-  const Type type{kType, precision.empty() ? kNoTypeModifier
-                                           : static_cast<int32_t>(precision[0].GetInteger())};
+  const Type type{
+      kType, precision.empty() ? kNoTypeModifier : static_cast<int32_t>(precision[0].GetInteger())};
   return CastValue(context, Value::MakeInteger(kTimestampTz, context.transaction_timestamp), type,
                    CastContext::kExplicit, result);
 }
@@ -154,21 +158,21 @@ template <TypeId kType>
 void RegisterShifts(FunctionRegistry& registry) {
   constexpr TypeId kResultType = kType == kDate ? kTimestamp : kType;
   const auto add_operator = [&](std::string_view name, FunctionRegistry::Types types, auto lambda) {
-    registry.Add<kResultType>(name, std::move(types), lambda).SetVolatility(GetZoneVolatility(kType));
+    registry.Add<kResultType>(name, std::move(types), lambda)
+        .SetVolatility(GetZoneVolatility(kType));
   };
   add_operator("+", {kType, kInterval},
-               [](EvaluationContext& context, const Value& value, Interval interval, Value& result) {
-                 return ShiftDateTime(context, value, interval, result);
-               });
+               [](EvaluationContext& context, const Value& value, Interval interval,
+                  Value& result) { return ShiftDateTime(context, value, interval, result); });
   add_operator("+", {kInterval, kType},
-               [](EvaluationContext& context, Interval interval, const Value& value, Value& result) {
-                 return ShiftDateTime(context, value, interval, result);
-               });
-  add_operator("-", {kType, kInterval},
-               [](EvaluationContext& context, const Value& value, Interval interval, Value& result) {
-                 ASSIGN_OR_RETURN(const Interval negated, SubtractIntervals({}, interval));
-                 return ShiftDateTime(context, value, negated, result);
-               });
+               [](EvaluationContext& context, Interval interval, const Value& value,
+                  Value& result) { return ShiftDateTime(context, value, interval, result); });
+  add_operator(
+      "-", {kType, kInterval},
+      [](EvaluationContext& context, const Value& value, Interval interval, Value& result) {
+        ASSIGN_OR_RETURN(const Interval negated, SubtractIntervals({}, interval));
+        return ShiftDateTime(context, value, negated, result);
+      });
   registry.Add<kBool>("isfinite", {kType},
                       [](const Value& value) { return GetInfinitySign(value) == 0; });
 }
@@ -176,11 +180,11 @@ void RegisterShifts(FunctionRegistry& registry) {
 template <TypeId kType>
 void RegisterTimestampFunctions(FunctionRegistry& registry) {
   RegisterShifts<kType>(registry);
-  registry.Add<kInterval>("-", {kType, kType},
-                          [](const Value& left, const Value& right) -> Result<Interval> {
-                            ASSIGN_OR_RETURN(const __int128 difference, SubtractFinite(left, right));
-                            return JustifyHours(0, difference);
-                          });
+  registry.Add<kInterval>(
+      "-", {kType, kType}, [](const Value& left, const Value& right) -> Result<Interval> {
+        ASSIGN_OR_RETURN(const __int128 difference, SubtractFinite(left, right));
+        return JustifyHours(0, difference);
+      });
   registry
       .Add<kInterval>("age", {kType, kType},
                       [](EvaluationContext& context, const Value& left, const Value& right) {

@@ -19,7 +19,6 @@ std::string FormatScalar(const EvaluationContext& context, const Value& value) {
   return text;
 }
 
-
 }  // namespace
 
 Status AppendJsonValue(const EvaluationContext& context, const Value& value, std::string& output) {

@@ -75,7 +75,8 @@ std::optional<Text> FollowPath(Text json, Arguments path, Arena& arena) {
 // Returns `json` as `type`. As text, a string loses its quotes and null becomes NULL.
 Result<Value> MakeExtractedValue(TypeId type, std::optional<Text> json, Arena& arena) {
   if (!json || (type == kText && GetJsonKind(*json) == JsonKind::kNull)) return Value();
-  if (type != kText || GetJsonKind(*json) != JsonKind::kString) return Value::MakeBytes(type, *json);
+  if (type != kText || GetJsonKind(*json) != JsonKind::kString)
+    return Value::MakeBytes(type, *json);
   const Text text = UnescapeJsonString(*json, arena);
   RETURN_IF_ERROR(CheckJsonStringIsText(text));
   return Value::MakeText(text);
@@ -129,7 +130,8 @@ void RegisterExtraction(FunctionRegistry& registry, const std::string& prefix) {
   registry.Add<kResultType>(prefix + "_extract_path" + suffix, {kType, kText}, extract_path)
       .MarkVariadic();
   registry.AddSetReturning(prefix + "_array_elements" + suffix, {kType}, kResultType,
-                           CreateMemberRows<JsonKind::kArray, kResultType>, {{"value", kResultType}});
+                           CreateMemberRows<JsonKind::kArray, kResultType>,
+                           {{"value", kResultType}});
   registry.AddSetReturning(prefix + "_each" + suffix, {kType}, kRecord,
                            CreateMemberRows<JsonKind::kObject, kResultType>,
                            {{"key", kText}, {"value", kResultType}});
@@ -143,8 +145,9 @@ Status CallBuild(EvaluationContext& context, Arguments arguments, Value& result)
   std::string json = kIsObject ? "{" : "[";
   for (size_t index = 0; index < arguments.size(); index += kIsObject ? 2 : 1) {
     if (index > 0) json += ", ";
-    RETURN_IF_ERROR(kIsObject ? AppendJsonPair(context, arguments[index], arguments[index + 1], json)
-                              : AppendJsonValue(context, arguments[index], json));
+    RETURN_IF_ERROR(kIsObject
+                        ? AppendJsonPair(context, arguments[index], arguments[index + 1], json)
+                        : AppendJsonValue(context, arguments[index], json));
   }
   return StoreJson(context, kType, json += kIsObject ? '}' : ']', result);
 }
@@ -181,7 +184,8 @@ void RegisterCommonFunctions(FunctionRegistry& registry, const std::string& pref
 
 bool ContainsNested(Text json, Text probe) {
   if (GetJsonKind(json) != GetJsonKind(probe)) return false;
-  if (GetJsonKind(json) == JsonKind::kNumber) return TrimJsonNumbers(json) == TrimJsonNumbers(probe);
+  if (GetJsonKind(json) == JsonKind::kNumber)
+    return TrimJsonNumbers(json) == TrimJsonNumbers(probe);
   if (!IsContainer(json)) return json == probe;
   const Members members = SplitJsonContainer(json);
   return std::ranges::all_of(SplitJsonContainer(probe), [&members](const JsonMember& expected) {
@@ -193,7 +197,8 @@ bool ContainsNested(Text json, Text probe) {
 
 // Only at the top level does an array contain a bare scalar.
 bool ContainsJson(Text json, Text probe) {
-  if (GetJsonKind(json) != JsonKind::kArray || IsContainer(probe)) return ContainsNested(json, probe);
+  if (GetJsonKind(json) != JsonKind::kArray || IsContainer(probe))
+    return ContainsNested(json, probe);
   return ContainsNested(json, fmt::format("[{}]", probe));
 }
 
@@ -249,8 +254,8 @@ Result<std::string> EditPath(Text json, Arguments path, std::optional<Text> repl
   Members members = SplitJsonContainer(json);
   const std::optional<int64_t> position = GetArrayIndex(path[0], std::ssize(members));
   if (!is_object && !position) {
-    return MakeError(StatusCode::kInvalidTextRepresentation, "path element is not an integer: \"{}\"",
-                     path[0].GetBytes());
+    return MakeError(StatusCode::kInvalidTextRepresentation,
+                     "path element is not an integer: \"{}\"", path[0].GetBytes());
   }
   const std::optional<size_t> index = FindMember(members, is_object, path[0], arena);
   std::string new_text;
@@ -279,9 +284,10 @@ Status CallEditPath(EvaluationContext& context, Arguments arguments, Value& resu
   const bool creates_missing = is_set && (arguments.size() == 3 || arguments[3].GetBool());
   result = arguments[0];
   if (path.empty() || (SplitJsonContainer(json).empty() && !creates_missing)) return MakeOkStatus();
-  ASSIGN_OR_RETURN(const std::string edited,
-                   EditPath(json, path, is_set ? std::optional(arguments[2].GetBytes()) : std::nullopt,
-                            creates_missing, *context.arena));
+  ASSIGN_OR_RETURN(
+      const std::string edited,
+      EditPath(json, path, is_set ? std::optional(arguments[2].GetBytes()) : std::nullopt,
+               creates_missing, *context.arena));
   return StoreJson(context, kJsonb, edited, result);
 }
 
@@ -291,8 +297,8 @@ Status CallDelete(EvaluationContext& context, Arguments arguments, Value& result
   Members members = SplitJsonContainer(json);
   if (arguments[1].HasBytes()) {
     for (const Value& name : ListNames(arguments[1])) {
-      std::erase_if(members,
-                    [&](const JsonMember& member) { return HasName(member, name, *context.arena); });
+      std::erase_if(
+          members, [&](const JsonMember& member) { return HasName(member, name, *context.arena); });
     }
   } else if (IsObject(json)) {
     return {StatusCode::kInvalidParameterValue, "cannot delete from object using integer index"};
@@ -305,9 +311,11 @@ Status CallDelete(EvaluationContext& context, Arguments arguments, Value& result
 std::string StripNulls(Text json, Arena& arena) {
   if (!IsContainer(json)) return std::string(json);
   Members members = SplitJsonContainer(json);
-  std::erase_if(members,
-                [](const JsonMember& member) { return !member.key.empty() && member.value == "null"; });
-  for (JsonMember& member : members) member.value = arena.CopyBytes(StripNulls(member.value, arena));
+  std::erase_if(members, [](const JsonMember& member) {
+    return !member.key.empty() && member.value == "null";
+  });
+  for (JsonMember& member : members)
+    member.value = arena.CopyBytes(StripNulls(member.value, arena));
   return JoinMembers(members, IsObject(json));
 }
 
@@ -331,10 +339,10 @@ void RegisterJsonFunctions(FunctionRegistry& registry) {
   registry.AddScalar("#-", {kJsonb, kTextArray}, kJsonb, CallEditPath);
   registry.AddScalar("jsonb_set", {kJsonb, kTextArray, kJsonb}, kJsonb, CallEditPath);
   registry.AddScalar("jsonb_set", {kJsonb, kTextArray, kJsonb, kBool}, kJsonb, CallEditPath);
-  registry.Add<kJsonb>("jsonb_strip_nulls", {kJsonb},
-                       [](EvaluationContext& context, Text json, Value& result) {
-                         return StoreJson(context, kJsonb, StripNulls(json, *context.arena), result);
-                       });
+  registry.Add<kJsonb>(
+      "jsonb_strip_nulls", {kJsonb}, [](EvaluationContext& context, Text json, Value& result) {
+        return StoreJson(context, kJsonb, StripNulls(json, *context.arena), result);
+      });
 }
 
 }  // namespace tallydb::sql

@@ -40,9 +40,12 @@ void RegisterIntegerFunctions(FunctionRegistry& registry) {
   registry.Add<kType>("+", {kType}, [](int64_t value) { return value; });
   registry.Add<kType>("-", {kType}, [](__int128 value) { return -value; });
   registry.Add<kType>("abs", {kType}, [](__int128 value) { return value < 0 ? -value : value; });
-  registry.Add<kType>("&", {kType, kType}, [](int64_t left, int64_t right) { return left & right; });
-  registry.Add<kType>("|", {kType, kType}, [](int64_t left, int64_t right) { return left | right; });
-  registry.Add<kType>("#", {kType, kType}, [](int64_t left, int64_t right) { return left ^ right; });
+  registry.Add<kType>("&", {kType, kType},
+                      [](int64_t left, int64_t right) { return left & right; });
+  registry.Add<kType>("|", {kType, kType},
+                      [](int64_t left, int64_t right) { return left | right; });
+  registry.Add<kType>("#", {kType, kType},
+                      [](int64_t left, int64_t right) { return left ^ right; });
   registry.Add<kType>("~", {kType}, [](int64_t value) { return ~value; });
   // The shift count wraps, as it does in PostgreSQL on x86-64.
   constexpr int kCountMask = kType == kInt8 ? 63 : 31;
@@ -67,7 +70,8 @@ void RegisterFloatArithmetic(FunctionRegistry& registry, const FunctionRegistry:
   });
   registry.Add<kType>("/", types, [](double left, double right, Value& result) {
     if (right == 0 && !std::isnan(left)) return MakeDivisionByZeroError();
-    return StoreFloat(kType, left / right, std::isinf(left), left == 0 || std::isinf(right), result);
+    return StoreFloat(kType, left / right, std::isinf(left), left == 0 || std::isinf(right),
+                      result);
   });
   if (types[0] != types[1]) return;
   registry.Add<kType>("+", {kType}, [](double value) { return value; });
@@ -167,7 +171,8 @@ void RegisterNumericFunctions(FunctionRegistry& registry) {
     return NegateNumeric(value, *context.arena);
   });
   registry.Add<kNumeric>("abs", {kNumeric}, [](EvaluationContext& context, const Value& value) {
-    return GetNumericKind(value) < NumericKind::kZero ? NegateNumeric(value, *context.arena) : value;
+    return GetNumericKind(value) < NumericKind::kZero ? NegateNumeric(value, *context.arena)
+                                                      : value;
   });
   registry.Add<kNumeric>("sign", {kNumeric}, [](const Value& value) {
     const NumericKind kind = GetNumericKind(value);

@@ -179,11 +179,11 @@ void RegisterMatchOperators(FunctionRegistry& registry) {
   const std::string prefix = kIsNegated ? "!" : "";
   const std::string suffix = kIgnoresCase ? "*" : "";
   for (const TypeId type : {kText, kBpchar, kName}) {
-    registry.Add<kBool>(prefix + "~~" + suffix, {type, kText},
-                        [](Text text, Text pattern) -> Result<bool> {
-                          ASSIGN_OR_RETURN(const bool matches, MatchLike(text, pattern, kIgnoresCase));
-                          return matches != kIsNegated;
-                        });
+    registry.Add<kBool>(
+        prefix + "~~" + suffix, {type, kText}, [](Text text, Text pattern) -> Result<bool> {
+          ASSIGN_OR_RETURN(const bool matches, MatchLike(text, pattern, kIgnoresCase));
+          return matches != kIsNegated;
+        });
     registry.Add<kBool>(prefix + "~" + suffix, {type, kText},
                         [](Text text, Text pattern) -> Result<bool> {
                           ASSIGN_OR_RETURN(const RE2* regex, CompileRegex(pattern, kIgnoresCase));
@@ -208,7 +208,8 @@ void RegisterPatternFunctions(FunctionRegistry& registry) {
   constexpr TypeId kTextArray = MakeArrayType(kText);
   const auto match = [](EvaluationContext& context, Text text, Text pattern,
                         Arguments flags) -> Result<Value> {
-    ASSIGN_OR_RETURN(const std::vector<Value> groups, ExtractGroups(text, pattern, GetFlags(flags)));
+    ASSIGN_OR_RETURN(const std::vector<Value> groups,
+                     ExtractGroups(text, pattern, GetFlags(flags)));
     return groups.empty() ? Value() : MakeArray(kTextArray, groups, *context.arena);
   };
   registry.Add<kTextArray>("regexp_match", {kText, kText}, match);

@@ -101,7 +101,8 @@ struct LambdaAdapter;
 
 template <TypeId kResultType, typename Lambda, typename Return, typename... Parameters>
 struct LambdaAdapter<kResultType, Lambda, Return (Lambda::*)(Parameters...) const> {
-  static constexpr size_t kContextCount = (std::is_same_v<Parameters, EvaluationContext&> + ... + 0);
+  static constexpr size_t kContextCount =
+      (std::is_same_v<Parameters, EvaluationContext&> + ... + 0);
   static constexpr bool kStoresResult = (std::is_same_v<Parameters, Value&> || ...);
 
   template <typename Parameter>

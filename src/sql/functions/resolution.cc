@@ -16,16 +16,58 @@ using Candidates = std::vector<const FunctionDefinition*>;
 constexpr size_t kMaximumArgumentCount = 100;
 
 // Functions of PostgreSQL that get 0A000 instead of "does not exist".
-constexpr std::string_view kUnsupportedNames[] = {
-    "acos", "asin", "atan", "atan2", "corr", "cos", "covar_pop", "covar_samp", "current_time",
-    "dense_rank", "factorial", "json_populate_record", "json_to_record", "json_to_recordset",
-    "jsonb_insert", "jsonb_path_exists", "jsonb_path_query", "jsonb_populate_record",
-    "jsonb_pretty", "jsonb_to_record", "jsonb_to_recordset", "lag", "lead", "localtime",
-    "make_time", "mode", "normalize", "overlaps", "percentile_cont", "percentile_disc", "pg_notify",
-    "rank", "regexp_matches", "regexp_split_to_array", "regexp_split_to_table", "row_number",
-    "row_to_json", "similar_to_escape", "sin", "stddev", "stddev_pop", "stddev_samp", "tan",
-    "to_date", "to_number", "to_tsquery", "to_tsvector", "txid_current", "var_pop", "var_samp",
-    "variance", "width_bucket"};
+constexpr std::string_view kUnsupportedNames[] = {"acos",
+                                                  "asin",
+                                                  "atan",
+                                                  "atan2",
+                                                  "corr",
+                                                  "cos",
+                                                  "covar_pop",
+                                                  "covar_samp",
+                                                  "current_time",
+                                                  "dense_rank",
+                                                  "factorial",
+                                                  "json_populate_record",
+                                                  "json_to_record",
+                                                  "json_to_recordset",
+                                                  "jsonb_insert",
+                                                  "jsonb_path_exists",
+                                                  "jsonb_path_query",
+                                                  "jsonb_populate_record",
+                                                  "jsonb_pretty",
+                                                  "jsonb_to_record",
+                                                  "jsonb_to_recordset",
+                                                  "lag",
+                                                  "lead",
+                                                  "localtime",
+                                                  "make_time",
+                                                  "mode",
+                                                  "normalize",
+                                                  "overlaps",
+                                                  "percentile_cont",
+                                                  "percentile_disc",
+                                                  "pg_notify",
+                                                  "rank",
+                                                  "regexp_matches",
+                                                  "regexp_split_to_array",
+                                                  "regexp_split_to_table",
+                                                  "row_number",
+                                                  "row_to_json",
+                                                  "similar_to_escape",
+                                                  "sin",
+                                                  "stddev",
+                                                  "stddev_pop",
+                                                  "stddev_samp",
+                                                  "tan",
+                                                  "to_date",
+                                                  "to_number",
+                                                  "to_tsquery",
+                                                  "to_tsvector",
+                                                  "txid_current",
+                                                  "var_pop",
+                                                  "var_samp",
+                                                  "variance",
+                                                  "width_bucket"};
 
 TypeId GetParameterType(const FunctionDefinition& definition, size_t index) {
   const std::vector<TypeId>& types = definition.function.argument_types;
@@ -71,7 +113,8 @@ void KeepBestMatches(Candidates& candidates, ArgumentTypes types, Predicate is_m
   const auto count_matches = [&](const FunctionDefinition* definition) {
     int count = 0;
     for (size_t index = 0; index < types.size(); ++index) {
-      if (types[index] != kUnknown && is_match(types[index], GetParameterType(*definition, index))) {
+      if (types[index] != kUnknown &&
+          is_match(types[index], GetParameterType(*definition, index))) {
         ++count;
       }
     }
@@ -110,8 +153,8 @@ void NarrowByUnknownArguments(Candidates& candidates, ArgumentTypes types) {
 std::vector<TypeId> AssumeUniformTypes(ArgumentTypes types) {
   std::vector<TypeId> known_types(types.begin(), types.end());
   std::erase(known_types, kUnknown);
-  const bool is_uniform = !known_types.empty() &&
-                          std::ranges::count(known_types, known_types[0]) == std::ssize(known_types);
+  const bool is_uniform = !known_types.empty() && std::ranges::count(known_types, known_types[0]) ==
+                                                      std::ssize(known_types);
   return is_uniform ? std::vector(types.size(), known_types[0])
                     : std::vector(types.begin(), types.end());
 }
@@ -120,7 +163,8 @@ Candidates SelectCandidates(std::string_view name, ArgumentTypes types, bool is_
   const std::vector<TypeId> uniform_types = AssumeUniformTypes(types);
   Candidates candidates;
   for (const FunctionDefinition& definition : GetFunctionRegistry().FindOverloads(name)) {
-    if (std::ranges::equal(definition.function.argument_types, is_operator ? uniform_types : types)) {
+    if (std::ranges::equal(definition.function.argument_types,
+                           is_operator ? uniform_types : types)) {
       return {&definition};
     }
     if (CanCall(definition, types)) candidates.push_back(&definition);

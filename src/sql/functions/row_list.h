@@ -16,7 +16,8 @@ class RowList final : public RowGenerator {
       : encoded_rows_(std::move(encoded_rows)), remaining_(encoded_rows_) {}
 
   Result<bool> GenerateRow(EvaluationContext& /*context*/, std::span<Value> row) override {
-    return std::ranges::all_of(row, [this](Value& value) { return ReadRowValue(remaining_, value); });
+    return std::ranges::all_of(row,
+                               [this](Value& value) { return ReadRowValue(remaining_, value); });
   }
 
  private:

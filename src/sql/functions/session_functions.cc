@@ -43,18 +43,18 @@ void RegisterAdvisoryLocks(FunctionRegistry& registry) {
         .MarkVolatile();
     if (kIsTransactionScoped) continue;
     registry
-        .Add<kBool>("pg_advisory_unlock" + suffix, types,
-                    [](Context& context, Arguments keys) {
-                      return context.session->ReleaseAdvisoryLock(
-                          MakeAdvisoryLock(keys, kIsShared, false));
-                    })
+        .Add<kBool>(
+            "pg_advisory_unlock" + suffix, types,
+            [](Context& context, Arguments keys) {
+              return context.session->ReleaseAdvisoryLock(MakeAdvisoryLock(keys, kIsShared, false));
+            })
         .MarkVolatile();
   }
 }
 
 template <TypeId kResultType, typename Lambda>
-FunctionDefinition& AddVolatile(FunctionRegistry& registry, Text name, FunctionRegistry::Types types,
-                                Lambda lambda) {
+FunctionDefinition& AddVolatile(FunctionRegistry& registry, Text name,
+                                FunctionRegistry::Types types, Lambda lambda) {
   return registry.Add<kResultType>(name, std::move(types), lambda).MarkVolatile();
 }
 
@@ -82,7 +82,8 @@ void RegisterSettingFunctions(FunctionRegistry& registry) {
   const auto get_setting = [](Context& context, Text name,
                               Arguments allows_missing) -> std::optional<Result<std::string>> {
     Result<std::string> value = context.session->GetSetting(name);
-    if (!value.IsOk() && !allows_missing.empty() && allows_missing[0].GetBool()) return std::nullopt;
+    if (!value.IsOk() && !allows_missing.empty() && allows_missing[0].GetBool())
+      return std::nullopt;
     return value;
   };
   registry.Add<kText>("current_setting", {kText}, get_setting).MarkStable();
@@ -93,7 +94,8 @@ void RegisterSettingFunctions(FunctionRegistry& registry) {
          bool is_local) -> Result<std::string> {
         if (name.IsNull()) return Status(StatusCode::kNullValueNotAllowed, "SET requires a name");
         RETURN_IF_ERROR(context.session->SetSetting(
-            name.GetBytes(), value.IsNull() ? std::nullopt : std::optional(value.GetBytes()), is_local));
+            name.GetBytes(), value.IsNull() ? std::nullopt : std::optional(value.GetBytes()),
+            is_local));
         return context.session->GetSetting(name.GetBytes());
       })
       .AcceptNulls();
@@ -134,16 +136,18 @@ void RegisterReplicationFunctions(FunctionRegistry& registry) {
   AddVolatile<kInt8>(registry, "tallydb_last_commit_index", {}, [](Context& context) {
     return ToInteger(context.session->GetLastCommitIndex());
   });
-  AddVolatile<kInt8>(registry, "tallydb_applied_index", {}, [](Context& context) -> Result<uint64_t> {
-    ASSIGN_OR_RETURN(const LogIndex index, context.session->GetAppliedIndex());
-    return ToInteger(index);
-  });
-  AddVolatile<kVoid>(registry, "tallydb_wait_for_index", {kInt8}, [](Context& context, int64_t index) {
-    if (index < 0) {
-      return MakeError(StatusCode::kInvalidParameterValue, "log index {} is negative", index);
-    }
-    return context.session->WaitForIndex(LogIndex{static_cast<uint64_t>(index)});
-  });
+  AddVolatile<kInt8>(registry, "tallydb_applied_index", {},
+                     [](Context& context) -> Result<uint64_t> {
+                       ASSIGN_OR_RETURN(const LogIndex index, context.session->GetAppliedIndex());
+                       return ToInteger(index);
+                     });
+  AddVolatile<kVoid>(
+      registry, "tallydb_wait_for_index", {kInt8}, [](Context& context, int64_t index) {
+        if (index < 0) {
+          return MakeError(StatusCode::kInvalidParameterValue, "log index {} is negative", index);
+        }
+        return context.session->WaitForIndex(LogIndex{static_cast<uint64_t>(index)});
+      });
 }
 
 template <TypeId kType>
@@ -155,8 +159,8 @@ Status ReturnTypeOid(Context& /*context*/, Arguments /*arguments*/, Value& resul
 // NULL has no type at run time, so pg_typeof has one implementation for each argument type.
 ScalarFunction SelectTypeOf(std::span<const TypeId> types) {
   static constexpr auto kFunctions = []<uint8_t... kIds>(std::integer_sequence<uint8_t, kIds...>) {
-    return std::array{std::pair(&ReturnTypeOid<TypeId{kIds}>,
-                                &ReturnTypeOid<MakeArrayType(TypeId{kIds})>)...};
+    return std::array{
+        std::pair(&ReturnTypeOid<TypeId{kIds}>, &ReturnTypeOid<MakeArrayType(TypeId{kIds})>)...};
   }(std::make_integer_sequence<uint8_t, kScalarTypeCount>());
   const auto id = static_cast<uint8_t>(types[0]);
   return id < kScalarTypeCount ? kFunctions[id].first : kFunctions[id - kArrayTypeFlag].second;
@@ -186,10 +190,12 @@ void RegisterSessionFunctions(FunctionRegistry& registry) {
   AddVolatile<kBool>(registry, "pg_cancel_backend", {kInt4}, [](Context& context, int process_id) {
     return context.session->SignalConnection(process_id, /*should_terminate=*/false);
   });
-  AddVolatile<kBool>(registry, "pg_terminate_backend", {kInt4}, [](Context& context, int process_id) {
-    return context.session->SignalConnection(process_id, /*should_terminate=*/true);
-  });
-  registry.AddScalar("pg_typeof", {kAny}, kRegtype, nullptr).AcceptNulls().select_scalar = SelectTypeOf;
+  AddVolatile<kBool>(
+      registry, "pg_terminate_backend", {kInt4}, [](Context& context, int process_id) {
+        return context.session->SignalConnection(process_id, /*should_terminate=*/true);
+      });
+  registry.AddScalar("pg_typeof", {kAny}, kRegtype, nullptr).AcceptNulls().select_scalar =
+      SelectTypeOf;
 }
 
 }  // namespace tallydb::sql

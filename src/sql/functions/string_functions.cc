@@ -180,7 +180,8 @@ Result<std::string> ExpandFormat(const EvaluationContext& context, Text format, 
     }
     ++position;
     Text after_position = format;
-    if (const size_t number = ConsumeNumber(after_position); ConsumeCharacter(after_position, '$')) {
+    if (const size_t number = ConsumeNumber(after_position);
+        ConsumeCharacter(after_position, '$')) {
       position = number;
       format = after_position;
     }
@@ -221,11 +222,12 @@ void RegisterConcatenation(FunctionRegistry& registry) {
   add_variadic("concat", {kAny}, [](EvaluationContext& context, Arguments values) {
     return JoinValues(context, "", values);
   });
-  add_variadic(
-      "concat_ws", {kText, kAny}, [](EvaluationContext& context, const Value& separator, Arguments values) {
-        return separator.IsNull() ? std::nullopt
-                                  : std::optional(JoinValues(context, separator.GetBytes(), values));
-      });
+  add_variadic("concat_ws", {kText, kAny},
+               [](EvaluationContext& context, const Value& separator, Arguments values) {
+                 return separator.IsNull()
+                            ? std::nullopt
+                            : std::optional(JoinValues(context, separator.GetBytes(), values));
+               });
   const auto format = [](EvaluationContext& context, const Value& text, Arguments values) {
     return text.IsNull() ? std::nullopt
                          : std::optional(ExpandFormat(context, text.GetBytes(), values));
@@ -277,8 +279,9 @@ void RegisterSplitting(FunctionRegistry& registry) {
 
 void RegisterCharacterFunctions(FunctionRegistry& registry) {
   registry.Add<kText>("lower", {kText}, [](Text text) { return ConvertToLowercase(text); });
-  registry.Add<kText>("upper", {kText},
-                      [](Text text) { return absl::AsciiStrToUpper({text.data(), text.size()}); });
+  registry.Add<kText>("upper", {kText}, [](Text text) {
+    return absl::AsciiStrToUpper({text.data(), text.size()});
+  });
   registry.Add<kText>("initcap", {kText}, [](Text text) {
     std::string words = ConvertToLowercase(text);
     for (size_t index = 0; index < words.size(); ++index) {
@@ -292,7 +295,8 @@ void RegisterCharacterFunctions(FunctionRegistry& registry) {
     return text.empty() ? 0 : utf8::unchecked::peek_next(text.begin());
   });
   registry.Add<kText>("chr", {kInt4}, [](int code_point) -> Result<std::string> {
-    if (code_point <= 0 || code_point > 0x10FFFF || (code_point >= 0xD800 && code_point <= 0xDFFF)) {
+    if (code_point <= 0 || code_point > 0x10FFFF ||
+        (code_point >= 0xD800 && code_point <= 0xDFFF)) {
       return MakeError(
           code_point < 0 ? StatusCode::kInvalidParameterValue : StatusCode::kProgramLimitExceeded,
           "requested character not valid for encoding: {}", code_point);
@@ -366,7 +370,8 @@ void RegisterStringFunctions(FunctionRegistry& registry) {
   registry.Add<kText>("to_hex", {kInt4}, [](uint32_t value) { return fmt::format("{:x}", value); });
   registry.Add<kText>("to_hex", {kInt8}, [](uint64_t value) { return fmt::format("{:x}", value); });
   registry.Add<kText>("quote_ident", {kText}, [](Text text) { return QuoteIdentifier(text); });
-  const auto quote_value = [](EvaluationContext& context, const Value& value) -> Result<std::string> {
+  const auto quote_value = [](EvaluationContext& context,
+                              const Value& value) -> Result<std::string> {
     ASSIGN_OR_RETURN(const Text text, CastToText(context, value));
     return value.IsNull() ? "NULL" : QuoteLiteral(text);
   };

@@ -15,11 +15,11 @@ void ProduceTypes(RowWriter& writer) {
     writer.AddRow({properties.oid, properties.catalog_name, properties.size_bytes,
                    properties.representation != Representation::kBytes && properties.size_bytes > 0,
                    kind, properties.category, properties.is_preferred,
-                   IsArrayType(type) ? GetTypeOid(GetElementType(type)) : 0, properties.array_oid, 0,
-                   properties.size_bytes == -1 ? 'x' : 'p', collation});
+                   IsArrayType(type) ? GetTypeOid(GetElementType(type)) : 0, properties.array_oid,
+                   0, properties.size_bytes == -1 ? 'x' : 'p', collation});
     if (properties.array_oid == 0) continue;
-    writer.AddRow({properties.array_oid, fmt::format("_{}", properties.catalog_name), -1, false, kind,
-                   'A', false, properties.oid, 0, kArrayInputFunction.oid, 'x', collation});
+    writer.AddRow({properties.array_oid, fmt::format("_{}", properties.catalog_name), -1, false,
+                   kind, 'A', false, properties.oid, 0, kArrayInputFunction.oid, 'x', collation});
   }
 }
 
@@ -47,12 +47,14 @@ void ProduceUsers(RowWriter& writer) {
 
 void ProduceRoleMembers(RowWriter& writer) {
   for (const auto& [id, role] : writer.GetCatalog().GetRoles()) {
-    for (const ObjectId granted_role_id : role->granted_role_ids) writer.AddRow({granted_role_id, id});
+    for (const ObjectId granted_role_id : role->granted_role_ids)
+      writer.AddRow({granted_role_id, id});
   }
 }
 
 void AddEmptyTables(TableBuilder& builder) {
-  builder.AddTable("pg_description", 2609, "objoid:oid classoid:oid objsubid:int4 description:text");
+  builder.AddTable("pg_description", 2609,
+                   "objoid:oid classoid:oid objsubid:int4 description:text");
   builder.AddTable("pg_shdescription", 2396, "objoid:oid classoid:oid description:text");
   builder.AddTable("pg_enum", 3501, "oid:oid enumtypid:oid enumsortorder:float4 enumlabel:name");
   builder.AddTable("pg_range", 3541,
@@ -62,8 +64,9 @@ void AddEmptyTables(TableBuilder& builder) {
                    "extversion:text");
   builder.AddTable("pg_inherits", 2611,
                    "inhrelid:oid inhparent:oid inhseqno:int4 inhdetachpending:bool");
-  builder.AddTable("pg_partitioned_table", 3350,
-                   "partrelid:oid partstrat:char partnatts:int2 partdefid:oid partattrs:int2vector");
+  builder.AddTable(
+      "pg_partitioned_table", 3350,
+      "partrelid:oid partstrat:char partnatts:int2 partdefid:oid partattrs:int2vector");
   builder.AddTable("pg_policy", 3256,
                    "oid:oid polname:name polrelid:oid polcmd:char polpermissive:bool polroles:_oid "
                    "polqual:text polwithcheck:text");
@@ -111,7 +114,9 @@ void AddCatalogTables(TableBuilder& builder) {
       "oid:oid datname:name datdba:oid=10 encoding:int4=6 datlocprovider:char=c "
       "datistemplate:bool=f datallowconn:bool=t datconnlimit:int4=-1 dattablespace:oid=0 "
       "datcollate:text=C datctype:text=C daticulocale:text=null datacl:_text=null",
-      [](RowWriter& writer) { writer.AddRow({kDatabaseOid, writer.GetCatalog().GetDatabase().name}); });
+      [](RowWriter& writer) {
+        writer.AddRow({kDatabaseOid, writer.GetCatalog().GetDatabase().name});
+      });
   builder.AddTable("pg_roles", 0,
                    "rolname:name rolsuper:bool rolinherit:bool=t rolcreaterole:bool "
                    "rolcreatedb:bool=f rolcanlogin:bool rolreplication:bool=f rolconnlimit:int4=-1 "
@@ -121,8 +126,8 @@ void AddCatalogTables(TableBuilder& builder) {
   builder.AddTable("pg_user", 0,
                    "usename:name usesysid:oid usecreatedb:bool=f usesuper:bool userepl:bool=f",
                    ProduceUsers);
-  builder.AddTable("pg_auth_members", 1261, "roleid:oid member:oid grantor:oid=10 admin_option:bool=f",
-                   ProduceRoleMembers);
+  builder.AddTable("pg_auth_members", 1261,
+                   "roleid:oid member:oid grantor:oid=10 admin_option:bool=f", ProduceRoleMembers);
   builder.AddTable("pg_am", 2601, "oid:oid amname:name amtype:char", [](RowWriter& writer) {
     writer.AddRow({kTableAccessMethod.oid, kTableAccessMethod.name, 't'});
     writer.AddRow({kIndexAccessMethod.oid, kIndexAccessMethod.name, 'i'});

@@ -9,7 +9,8 @@ namespace {
 std::string FormatColumnList(const Table& table, const std::vector<int>& column_indexes) {
   std::vector<std::string> names;
   names.reserve(column_indexes.size());
-  for (const int index : column_indexes) names.push_back(QuoteIdentifier(table.columns[index].name));
+  for (const int index : column_indexes)
+    names.push_back(QuoteIdentifier(table.columns[index].name));
   return fmt::format("({})", fmt::join(names, ", "));
 }
 
@@ -19,10 +20,11 @@ std::string FormatCondition(const std::string& expression, bool is_pretty) {
 
 std::string FormatForeignKey(const Catalog& catalog, const Table& table, const ForeignKey& key) {
   const Table& parent = *catalog.FindTable(key.parent_table_id);
-  std::string text = fmt::format("FOREIGN KEY {} REFERENCES {}{}",
-                                 FormatColumnList(table, key.column_indexes), QuoteIdentifier(parent.name),
-                                 FormatColumnList(parent, key.parent_column_indexes));
-  for (const auto& [event, action] : {std::pair("UPDATE", key.on_update), {"DELETE", key.on_delete}}) {
+  std::string text = fmt::format(
+      "FOREIGN KEY {} REFERENCES {}{}", FormatColumnList(table, key.column_indexes),
+      QuoteIdentifier(parent.name), FormatColumnList(parent, key.parent_column_indexes));
+  for (const auto& [event, action] :
+       {std::pair("UPDATE", key.on_update), {"DELETE", key.on_delete}}) {
     if (action != ReferentialAction::kNoAction) {
       text += fmt::format(" ON {} {}", event, GetActionName(action));
     }
@@ -31,23 +33,23 @@ std::string FormatForeignKey(const Catalog& catalog, const Table& table, const F
 }
 
 void AppendConstraints(const Table& table, std::vector<Constraint>& constraints) {
-    for (const Index* index : table.ListIndexes()) {
-      if (index->constraint_id == kNoObjectId) continue;
-      const bool is_primary = table.primary_key && table.primary_key->id == index->id;
-      Constraint& constraint = constraints.emplace_back(Constraint{
-          index->constraint_id, index->name, is_primary ? 'p' : 'u', &table, {}, true, index});
-      for (const IndexColumn& column : index->columns) {
-        constraint.column_indexes.push_back(column.column_index);
-      }
+  for (const Index* index : table.ListIndexes()) {
+    if (index->constraint_id == kNoObjectId) continue;
+    const bool is_primary = table.primary_key && table.primary_key->id == index->id;
+    Constraint& constraint = constraints.emplace_back(Constraint{
+        index->constraint_id, index->name, is_primary ? 'p' : 'u', &table, {}, true, index});
+    for (const IndexColumn& column : index->columns) {
+      constraint.column_indexes.push_back(column.column_index);
     }
-    for (const CheckConstraint& check : table.checks) {
-      constraints.push_back(
-          {check.id, check.name, 'c', &table, {}, check.is_validated, nullptr, &check});
-    }
-    for (const ForeignKey& key : table.foreign_keys) {
-      constraints.push_back({key.id, key.name, 'f', &table, key.column_indexes,
-                             key.is_validated, nullptr, nullptr, &key});
-    }
+  }
+  for (const CheckConstraint& check : table.checks) {
+    constraints.push_back(
+        {check.id, check.name, 'c', &table, {}, check.is_validated, nullptr, &check});
+  }
+  for (const ForeignKey& key : table.foreign_keys) {
+    constraints.push_back({key.id, key.name, 'f', &table, key.column_indexes, key.is_validated,
+                           nullptr, nullptr, &key});
+  }
 }
 
 }  // namespace
@@ -112,7 +114,8 @@ std::string FormatConstraintDefinition(const Catalog& catalog, const Constraint&
 std::string FormatIndexDefinition(const Table& table, const Index& index, bool is_pretty) {
   std::vector<std::string> columns;
   for (const IndexColumn& column : index.columns) {
-    std::string& text = columns.emplace_back(QuoteIdentifier(table.columns[column.column_index].name));
+    std::string& text =
+        columns.emplace_back(QuoteIdentifier(table.columns[column.column_index].name));
     if (column.is_descending) text += " DESC";
     if (column.is_nulls_first != column.is_descending) {
       text += column.is_nulls_first ? " NULLS FIRST" : " NULLS LAST";
@@ -133,7 +136,8 @@ Value MakeAccessList(const Catalog& catalog, const AccessControl& access, Arena&
       if ((privileges & name.privilege) != 0) letters += name.letter;
     }
     items.push_back(Value::MakeText(arena.CopyBytes(fmt::format(
-        "{}={}/{}", grantee_id == kPublicRoleId ? "" : QuoteIdentifier(GetRoleName(catalog, grantee_id)),
+        "{}={}/{}",
+        grantee_id == kPublicRoleId ? "" : QuoteIdentifier(GetRoleName(catalog, grantee_id)),
         letters, QuoteIdentifier(GetRoleName(catalog, access.owner_id))))));
   }
   return MakeArray(MakeArrayType(TypeId::kText), items, arena);

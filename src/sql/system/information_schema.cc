@@ -47,15 +47,16 @@ void ProduceColumns(RowWriter& writer) {
       const bool is_array = IsArrayType(column.type.id);
       const bool is_identity = column.identity != IdentityKind::kNone;
       const TypeProperties& element = GetTypeProperties(GetElementType(column.type.id));
-      writer.AddRow(
-          {GetDatabaseName(writer), table->name, column.name, index + 1,
-           HasVisibleDefault(column) ? column.default_expression : Cell(std::nullopt),
-           FormatYesOrNo(!column.is_not_null), is_array ? "ARRAY" : element.sql_name,
-           limits.maximum_length, limits.precision, limits.radix, limits.scale,
-           limits.datetime_precision, fmt::format("{}{}", is_array ? "_" : "", element.catalog_name),
-           FormatYesOrNo(is_identity),
-           is_identity ? Cell(column.identity == IdentityKind::kAlways ? "ALWAYS" : "BY DEFAULT")
-                       : std::nullopt});
+      writer.AddRow({GetDatabaseName(writer), table->name, column.name, index + 1,
+                     HasVisibleDefault(column) ? column.default_expression : Cell(std::nullopt),
+                     FormatYesOrNo(!column.is_not_null), is_array ? "ARRAY" : element.sql_name,
+                     limits.maximum_length, limits.precision, limits.radix, limits.scale,
+                     limits.datetime_precision,
+                     fmt::format("{}{}", is_array ? "_" : "", element.catalog_name),
+                     FormatYesOrNo(is_identity),
+                     is_identity
+                         ? Cell(column.identity == IdentityKind::kAlways ? "ALWAYS" : "BY DEFAULT")
+                         : std::nullopt});
     }
   }
 }
@@ -81,9 +82,9 @@ void ProduceKeyColumns(RowWriter& writer) {
       std::optional<int64_t> parent_position;
       if (const ForeignKey* key = constraint.foreign_key) {
         const std::vector<IndexColumn>& columns = GetParentIndex(writer.GetCatalog(), *key).columns;
-        parent_position =
-            std::ranges::find(columns, key->parent_column_indexes[index], &IndexColumn::column_index) -
-            columns.begin() + 1;
+        parent_position = std::ranges::find(columns, key->parent_column_indexes[index],
+                                            &IndexColumn::column_index) -
+                          columns.begin() + 1;
       }
       writer.AddRow({GetDatabaseName(writer), constraint.name, GetDatabaseName(writer),
                      constraint.table->name,
@@ -99,7 +100,8 @@ void ProduceConstraintColumns(RowWriter& writer) {
     const ForeignKey* key = constraint.foreign_key;
     const Table* table =
         key != nullptr ? writer.GetCatalog().FindTable(key->parent_table_id) : constraint.table;
-    for (const int index : key != nullptr ? key->parent_column_indexes : constraint.column_indexes) {
+    for (const int index :
+         key != nullptr ? key->parent_column_indexes : constraint.column_indexes) {
       writer.AddRow({GetDatabaseName(writer), table->name, table->columns[index].name,
                      GetDatabaseName(writer), constraint.name});
     }
@@ -138,7 +140,8 @@ void AddInformationSchemaViews(TableBuilder& builder) {
   const std::string constraint =
       "constraint_catalog:name constraint_schema:name=public constraint_name:name";
   builder.AddTable("schemata", 0, "catalog_name:name schema_name:name", [](RowWriter& writer) {
-    for (const BuiltinObject& schema : kSchemas) writer.AddRow({GetDatabaseName(writer), schema.name});
+    for (const BuiltinObject& schema : kSchemas)
+      writer.AddRow({GetDatabaseName(writer), schema.name});
   });
   builder.AddTable("tables", 0, table + "table_type:varchar is_insertable_into:varchar=YES",
                    [](RowWriter& writer) {
@@ -157,10 +160,11 @@ void AddInformationSchemaViews(TableBuilder& builder) {
           "is_identity:varchar identity_generation:varchar is_generated:varchar=NEVER "
           "generation_expression:varchar=null is_updatable:varchar=YES",
       ProduceColumns);
-  builder.AddTable("table_constraints", 0,
-                   constraint + " " + table +
-                       "constraint_type:varchar is_deferrable:varchar=NO initially_deferred:varchar=NO",
-                   ProduceTableConstraints);
+  builder.AddTable(
+      "table_constraints", 0,
+      constraint + " " + table +
+          "constraint_type:varchar is_deferrable:varchar=NO initially_deferred:varchar=NO",
+      ProduceTableConstraints);
   builder.AddTable("key_column_usage", 0,
                    constraint + " " + table +
                        "column_name:name ordinal_position:int4 position_in_unique_constraint:int4",

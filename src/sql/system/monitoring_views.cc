@@ -24,10 +24,10 @@ void ProducePreparedTransactions(RowWriter& writer) {
 void ProduceGidOutcomes(RowWriter& writer) {
   std::optional<std::string> gid;
   if (!writer.GetLookupValue().IsNull()) gid = writer.GetLookupValue().GetBytes();
-  writer.SetError(
-      writer.GetSystemState().VisitGidOutcomes(gid, [&writer](const SystemState::GidOutcome& outcome) {
-        writer.AddRow(
-            {outcome.gid, outcome.is_committed ? "committed" : "rolled back", outcome.decision_time});
+  writer.SetError(writer.GetSystemState().VisitGidOutcomes(
+      gid, [&writer](const SystemState::GidOutcome& outcome) {
+        writer.AddRow({outcome.gid, outcome.is_committed ? "committed" : "rolled back",
+                       outcome.decision_time});
         return writer.GetStatus();
       }));
 }
@@ -38,12 +38,12 @@ void ProduceActivity(RowWriter& writer) {
     waiting_process_ids.insert(wait.process_id);
   }
   for (const SystemState::Connection& connection : writer.GetSystemState().ListConnections()) {
-    writer.AddRow({kDatabaseOid, writer.GetContext().session->GetDatabaseName(),
-                   connection.process_id, connection.user_name, connection.application_name,
-                   connection.client_address, connection.connect_time,
-                   connection.transaction_start_time, connection.query_start_time,
-                   waiting_process_ids.contains(connection.process_id) ? Cell("Lock") : std::nullopt,
-                   connection.state, connection.query, "client backend"});
+    writer.AddRow(
+        {kDatabaseOid, writer.GetContext().session->GetDatabaseName(), connection.process_id,
+         connection.user_name, connection.application_name, connection.client_address,
+         connection.connect_time, connection.transaction_start_time, connection.query_start_time,
+         waiting_process_ids.contains(connection.process_id) ? Cell("Lock") : std::nullopt,
+         connection.state, connection.query, "client backend"});
   }
 }
 

@@ -88,7 +88,8 @@ std::optional<std::string> FindRelationName(const Catalog& catalog, Oid oid) {
   const Relation relation = catalog.FindRelation(oid);
   if (!relation.Exists()) return std::nullopt;
   if (relation.index != nullptr) return QuoteIdentifier(relation.index->name);
-  return QuoteIdentifier(relation.table != nullptr ? relation.table->name : relation.sequence->name);
+  return QuoteIdentifier(relation.table != nullptr ? relation.table->name
+                                                   : relation.sequence->name);
 }
 
 }  // namespace
@@ -106,14 +107,16 @@ Result<Oid> ResolveObjectName(const Catalog& catalog, TypeId alias_type, std::st
 std::string FormatObjectName(const Catalog& catalog, TypeId alias_type, Oid oid) {
   std::optional<std::string> name;
   if (alias_type == TypeId::kRegclass) name = FindRelationName(catalog, oid);
-  if (const std::optional<TypeId> type = FindTypeByOid(oid); type && alias_type == TypeId::kRegtype) {
+  if (const std::optional<TypeId> type = FindTypeByOid(oid);
+      type && alias_type == TypeId::kRegtype) {
     name = FormatType(*type);
   }
   if (const BuiltinObject* schema = std::ranges::find(kSchemas, oid, &BuiltinObject::oid);
       schema != std::end(kSchemas) && alias_type == TypeId::kRegnamespace) {
     name = schema->name;
   }
-  if (alias_type == TypeId::kRegproc && oid == kArrayInputFunction.oid) name = kArrayInputFunction.name;
+  if (alias_type == TypeId::kRegproc && oid == kArrayInputFunction.oid)
+    name = kArrayInputFunction.name;
   return name.value_or(oid == 0 ? "-" : std::to_string(oid));
 }
 

@@ -20,17 +20,19 @@ Value MakeColumnNumbers(RowWriter& writer, const std::vector<int>& column_indexe
 
 void ProduceClasses(RowWriter& writer) {
   const Catalog& catalog = writer.GetCatalog();
-  // PostgreSQL implements foreign keys with triggers, and psql lists them only if it sees that flag.
+  // PostgreSQL implements foreign keys with triggers, and psql lists them only if it sees that
+  // flag.
   absl::flat_hash_set<ObjectId> tables_with_foreign_keys;
   for (const Constraint& constraint : ListConstraints(catalog)) {
     if (constraint.foreign_key == nullptr) continue;
-    tables_with_foreign_keys.insert({constraint.table->id, constraint.foreign_key->parent_table_id});
+    tables_with_foreign_keys.insert(
+        {constraint.table->id, constraint.foreign_key->parent_table_id});
   }
   for (const auto& [id, table] : catalog.GetTables()) {
     const std::vector<const Index*> indexes = table->ListIndexes();
-    writer.AddRow({id, table->name, kPublicSchemaOid, table->access.owner_id, kTableAccessMethod.oid,
-                   !indexes.empty(), 'r', table->columns.size(), table->checks.size(),
-                   tables_with_foreign_keys.contains(id), 'd',
+    writer.AddRow({id, table->name, kPublicSchemaOid, table->access.owner_id,
+                   kTableAccessMethod.oid, !indexes.empty(), 'r', table->columns.size(),
+                   table->checks.size(), tables_with_foreign_keys.contains(id), 'd',
                    MakeAccessList(catalog, table->access, writer.GetArena())});
     for (const Index* index : indexes) {
       writer.AddRow({index->id, index->name, kPublicSchemaOid, table->access.owner_id,
@@ -39,8 +41,8 @@ void ProduceClasses(RowWriter& writer) {
     }
   }
   for (const auto& [id, sequence] : catalog.GetSequences()) {
-    writer.AddRow({id, sequence->name, kPublicSchemaOid, sequence->access.owner_id, 0, false, 'S', 0,
-                   0, false, 'n', MakeAccessList(catalog, sequence->access, writer.GetArena())});
+    writer.AddRow({id, sequence->name, kPublicSchemaOid, sequence->access.owner_id, 0, false, 'S',
+                   0, 0, false, 'n', MakeAccessList(catalog, sequence->access, writer.GetArena())});
   }
   for (const SystemTable& table : GetSystemTables()) {
     writer.AddRow({table.oid, table.name, table.schema_oid, kBootstrapRoleId, 0, false, 'v',
@@ -55,10 +57,10 @@ void AddAttribute(RowWriter& writer, Oid relation_oid, size_t column_index, cons
                  column.is_dropped ? fmt::format("........pg.dropped.{}........", column_index + 1)
                                    : column.name,
                  column.is_dropped ? 0 : GetTypeOid(type), GetTypeSizeBytes(type), column_index + 1,
-                 IsArrayType(type) ? 1 : 0, column.type.modifier, GetTypeSizeBytes(type) == -1 ? 'x' : 'p',
-                 column.is_not_null, HasVisibleDefault(column),
-                 kIdentityCodes[static_cast<int>(column.identity)], column.is_dropped,
-                 IsStringType(GetElementType(type)) ? kDefaultCollationOid : 0});
+                 IsArrayType(type) ? 1 : 0, column.type.modifier,
+                 GetTypeSizeBytes(type) == -1 ? 'x' : 'p', column.is_not_null,
+                 HasVisibleDefault(column), kIdentityCodes[static_cast<int>(column.identity)],
+                 column.is_dropped, IsStringType(GetElementType(type)) ? kDefaultCollationOid : 0});
 }
 
 void ProduceAttributes(RowWriter& writer) {
@@ -78,7 +80,8 @@ void ProduceAttributes(RowWriter& writer) {
   }
   for (const SystemTable& table : GetSystemTables()) {
     for (size_t index = 0; is_selected(table.oid) && index < table.columns.size(); ++index) {
-      AddAttribute(writer, table.oid, index, {table.columns[index].name, table.columns[index].type});
+      AddAttribute(writer, table.oid, index,
+                   {table.columns[index].name, table.columns[index].type});
     }
   }
 }
@@ -116,13 +119,14 @@ void ProduceConstraints(RowWriter& writer) {
   const ForeignKey no_key{.on_update = ReferentialAction{' '}, .on_delete = ReferentialAction{' '}};
   for (const Constraint& constraint : ListConstraints(writer.GetCatalog())) {
     const ForeignKey& key = constraint.foreign_key != nullptr ? *constraint.foreign_key : no_key;
-    writer.AddRow({constraint.id, constraint.name, constraint.kind, constraint.is_validated,
-                   constraint.table->id,
-                   constraint.index != nullptr ? constraint.index->id : key.parent_index_id,
-                   key.parent_table_id, key.on_update, key.on_delete, constraint.kind == 'f' ? 's' : ' ',
-                   constraint.kind != 'c', MakeColumnNumbers(writer, constraint.column_indexes),
-                   MakeColumnNumbers(writer, key.parent_column_indexes),
-                   constraint.check != nullptr ? constraint.check->expression : Cell(std::nullopt)});
+    writer.AddRow(
+        {constraint.id, constraint.name, constraint.kind, constraint.is_validated,
+         constraint.table->id,
+         constraint.index != nullptr ? constraint.index->id : key.parent_index_id,
+         key.parent_table_id, key.on_update, key.on_delete, constraint.kind == 'f' ? 's' : ' ',
+         constraint.kind != 'c', MakeColumnNumbers(writer, constraint.column_indexes),
+         MakeColumnNumbers(writer, key.parent_column_indexes),
+         constraint.check != nullptr ? constraint.check->expression : Cell(std::nullopt)});
   }
 }
 
@@ -171,10 +175,11 @@ void AddRelationViews(TableBuilder& builder) {
       "start_value:int8 min_value:int8 max_value:int8 increment_by:int8 cycle:bool cache_size:int8",
       [](RowWriter& writer) {
         for (const auto& [id, sequence] : writer.GetCatalog().GetSequences()) {
-          writer.AddRow({sequence->name, GetRoleName(writer.GetCatalog(), sequence->access.owner_id),
-                         GetTypeOid(sequence->type.id), sequence->start_value, sequence->minimum_value,
-                         sequence->maximum_value, sequence->increment, sequence->is_cyclic,
-                         sequence->cache_size});
+          writer.AddRow({sequence->name,
+                         GetRoleName(writer.GetCatalog(), sequence->access.owner_id),
+                         GetTypeOid(sequence->type.id), sequence->start_value,
+                         sequence->minimum_value, sequence->maximum_value, sequence->increment,
+                         sequence->is_cyclic, sequence->cache_size});
         }
       });
 }
@@ -185,27 +190,31 @@ void AddRelationTables(TableBuilder& builder) {
   builder.AddTable(
       "pg_class", kClassTableOid,
       "oid:oid relname:name relnamespace:oid reltype:oid=0 reloftype:oid=0 relowner:oid relam:oid "
-      "reltablespace:oid=0 relpages:int4=0 reltuples:float4=-1 reltoastrelid:oid=0 relhasindex:bool "
+      "reltablespace:oid=0 relpages:int4=0 reltuples:float4=-1 reltoastrelid:oid=0 "
+      "relhasindex:bool "
       "relisshared:bool=f relpersistence:char=p relkind:char relnatts:int2 relchecks:int2 "
       "relhasrules:bool=f relhastriggers:bool relhassubclass:bool=f relrowsecurity:bool=f "
       "relforcerowsecurity:bool=f relispopulated:bool=t relreplident:char relispartition:bool=f "
       "relacl:_text reloptions:_text=null relpartbound:text=null",
       ProduceClasses);
   builder
-      .AddTable("pg_attribute", 1249,
-                "attrelid:oid attname:name atttypid:oid attstattarget:int4=-1 attlen:int2 attnum:int2 "
-                "attndims:int4 atttypmod:int4 attstorage:char attcompression:char= attnotnull:bool "
-                "atthasdef:bool attidentity:char attgenerated:char= attisdropped:bool "
-                "attislocal:bool=t attinhcount:int4=0 attcollation:oid attacl:_text=null "
-                "attoptions:_text=null attfdwoptions:_text=null",
-                ProduceAttributes)
+      .AddTable(
+          "pg_attribute", 1249,
+          "attrelid:oid attname:name atttypid:oid attstattarget:int4=-1 attlen:int2 attnum:int2 "
+          "attndims:int4 atttypmod:int4 attstorage:char attcompression:char= attnotnull:bool "
+          "atthasdef:bool attidentity:char attgenerated:char= attisdropped:bool "
+          "attislocal:bool=t attinhcount:int4=0 attcollation:oid attacl:_text=null "
+          "attoptions:_text=null attfdwoptions:_text=null",
+          ProduceAttributes)
       .lookup_column_index = 0;
-  builder.AddTable("pg_attrdef", 2604, "oid:oid=0 adrelid:oid adnum:int2 adbin:text", ProduceDefaults);
+  builder.AddTable("pg_attrdef", 2604, "oid:oid=0 adrelid:oid adnum:int2 adbin:text",
+                   ProduceDefaults);
   builder.AddTable(
       "pg_index", 2610,
       "indexrelid:oid indrelid:oid indnatts:int2 indnkeyatts:int2 indisunique:bool "
       "indnullsnotdistinct:bool=f indisprimary:bool indisexclusion:bool=f indimmediate:bool=t "
-      "indisclustered:bool=f indisvalid:bool indcheckxmin:bool=f indisready:bool=t indislive:bool=t "
+      "indisclustered:bool=f indisvalid:bool indcheckxmin:bool=f indisready:bool=t "
+      "indislive:bool=t "
       "indisreplident:bool=f indkey:int2vector indcollation:oidvector indclass:oidvector "
       "indoption:int2vector indexprs:text=null indpred:text",
       ProduceIndexes);
@@ -214,12 +223,14 @@ void AddRelationTables(TableBuilder& builder) {
       "oid:oid conname:name connamespace:oid=2200 contype:char condeferrable:bool=f "
       "condeferred:bool=f convalidated:bool conrelid:oid contypid:oid=0 conindid:oid "
       "conparentid:oid=0 confrelid:oid confupdtype:char confdeltype:char confmatchtype:char "
-      "conislocal:bool=t coninhcount:int4=0 connoinherit:bool conkey:_int2 confkey:_int2 conbin:text",
+      "conislocal:bool=t coninhcount:int4=0 connoinherit:bool conkey:_int2 confkey:_int2 "
+      "conbin:text",
       ProduceConstraints);
-  builder.AddTable("pg_sequence", 2224,
-                   "seqrelid:oid seqtypid:oid seqstart:int8 seqincrement:int8 seqmax:int8 seqmin:int8 "
-                   "seqcache:int8 seqcycle:bool",
-                   ProduceSequences);
+  builder.AddTable(
+      "pg_sequence", 2224,
+      "seqrelid:oid seqtypid:oid seqstart:int8 seqincrement:int8 seqmax:int8 seqmin:int8 "
+      "seqcache:int8 seqcycle:bool",
+      ProduceSequences);
   builder.AddTable("pg_depend", 2608,
                    "classid:oid objid:oid objsubid:int4=0 refclassid:oid refobjid:oid "
                    "refobjsubid:int4 deptype:char",

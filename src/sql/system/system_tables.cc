@@ -21,8 +21,8 @@ std::span<const SystemTable> GetSystemTables() {
 }
 
 const SystemTable* FindVirtualTable(std::string_view schema_name, std::string_view name) {
-  const BuiltinObject* schema =
-      std::ranges::find(kSchemas, schema_name.empty() ? "pg_catalog" : schema_name, &BuiltinObject::name);
+  const BuiltinObject* schema = std::ranges::find(
+      kSchemas, schema_name.empty() ? "pg_catalog" : schema_name, &BuiltinObject::name);
   if (schema == std::end(kSchemas)) return nullptr;
   for (const SystemTable& table : GetSystemTables()) {
     if (table.schema_oid == schema->oid && table.name == name) return &table;

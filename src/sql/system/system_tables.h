@@ -22,8 +22,8 @@ struct BuiltinObject {
 };
 
 inline constexpr BuiltinObject kSchemas[] = {{kCatalogSchemaOid, "pg_catalog"},
-                                      {kPublicSchemaOid, "public"},
-                                      {kInformationSchemaOid, "information_schema"}};
+                                             {kPublicSchemaOid, "public"},
+                                             {kInformationSchemaOid, "information_schema"}};
 
 // Drivers recognize an array type by this value of pg_type.typinput.
 inline constexpr BuiltinObject kArrayInputFunction = {750, "array_in"};

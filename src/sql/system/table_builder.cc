@@ -13,7 +13,8 @@ constexpr Oid kFirstViewOid = 12000;
 }  // namespace
 
 RowWriter::RowWriter(EvaluationContext& context, const Value& lookup_value,
-                     const VirtualTable& table, std::span<const std::optional<std::string>> constants,
+                     const VirtualTable& table,
+                     std::span<const std::optional<std::string>> constants,
                      VirtualTable::RowConsumer consume)
     : context_(context),
       lookup_value_(lookup_value),
@@ -25,7 +26,8 @@ RowWriter::RowWriter(EvaluationContext& context, const Value& lookup_value,
     if (!constants[index]) {
       cell_column_indexes_.push_back(index);
     } else if (*constants[index] != "null" && status_.IsOk()) {
-      status_ = ParseText(constant_context, table.columns[index].type, *constants[index], row_[index]);
+      status_ =
+          ParseText(constant_context, table.columns[index].type, *constants[index], row_[index]);
     }
   }
 }

@@ -37,7 +37,8 @@ struct Cell {
 class RowWriter {
  public:
   RowWriter(EvaluationContext& context, const Value& lookup_value, const VirtualTable& table,
-            std::span<const std::optional<std::string>> constants, VirtualTable::RowConsumer consume);
+            std::span<const std::optional<std::string>> constants,
+            VirtualTable::RowConsumer consume);
 
   EvaluationContext& GetContext() const { return context_; }
   const Catalog& GetCatalog() const { return context_.session->GetCatalog(); }
@@ -46,7 +47,6 @@ class RowWriter {
   Arena& GetArena() { return arena_; }  // Lives until the end of the scan.
   const Status& GetStatus() const { return status_; }
   void SetError(Status status) { status_ = std::move(status); }
-
 
   Value MakeIntegerArray(TypeId type, std::span<const int64_t> integers);
 

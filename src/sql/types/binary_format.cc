@@ -37,7 +37,8 @@ Status ReadNumeric(ByteReader& reader, Arena& arena, Value& result) {
   if (sign_entry == std::end(kNumericSigns) || scale > kMaximumNumericScale) {
     return MakeBinaryError(TypeId::kNumeric, "invalid sign or scale");
   }
-  NumericDigits number{.kind = static_cast<NumericKind>(sign_entry - kNumericSigns), .scale = scale};
+  NumericDigits number{.kind = static_cast<NumericKind>(sign_entry - kNumericSigns),
+                       .scale = scale};
   for (int index = 0; index < group_count && !reader.HasFailed(); ++index) {
     const int group = reader.ReadBigEndian<uint16_t>();
     if (group >= kGroupBase) return MakeBinaryError(TypeId::kNumeric, "invalid digit");

@@ -74,8 +74,8 @@ Status StoreLocalTime(TypeId type, const LocalTime& time, const absl::TimeZone& 
   if (type == TypeId::kTimestamp) {
     return StoreDateTime(type, days * kMicrosecondsPerDay + time.microseconds, result);
   }
-  const absl::TimeZone::TimeInfo candidates = zone.At(
-      absl::CivilSecond(time.day) + DivideFloor(time.microseconds, kMicrosecondsPerSecond));
+  const absl::TimeZone::TimeInfo candidates =
+      zone.At(absl::CivilSecond(time.day) + DivideFloor(time.microseconds, kMicrosecondsPerSecond));
   // The later instant: the offset before a skipped hour, and the offset after a repeated one.
   const __int128 unix_seconds = absl::ToUnixSeconds(std::max(candidates.pre, candidates.post));
   return StoreDateTime(type,
@@ -101,7 +101,8 @@ Status AddInterval(const Value& timestamp, const Interval& interval, const absl:
   if (interval.months != 0) {
     LocalTime time = GetLocalTime(result, zone);
     const absl::CivilMonth month = absl::CivilMonth(time.day) + interval.months;
-    time.day = std::min(absl::CivilDay(month) + (time.day.day() - 1), absl::CivilDay(month + 1) - 1);
+    time.day =
+        std::min(absl::CivilDay(month) + (time.day.day() - 1), absl::CivilDay(month + 1) - 1);
     RETURN_IF_ERROR(StoreLocalTime(type, time, zone, result));
   }
   if (interval.days != 0) {

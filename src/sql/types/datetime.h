@@ -21,9 +21,12 @@ inline constexpr int64_t kDateNegativeInfinity = INT32_MIN;
 inline constexpr int64_t kTimestampInfinity = INT64_MAX;
 inline constexpr int64_t kTimestampNegativeInfinity = INT64_MIN;
 
-inline constexpr std::string_view kMonthNames[] = {"January", "February", "March", "April", "May", "June", "July", "August", "September", "October", "November", "December"};
+inline constexpr std::string_view kMonthNames[] = {"January",   "February", "March",    "April",
+                                                   "May",       "June",     "July",     "August",
+                                                   "September", "October",  "November", "December"};
 // In the order of absl::Weekday.
-inline constexpr std::string_view kWeekdayNames[] = {"Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday", "Sunday"};
+inline constexpr std::string_view kWeekdayNames[] = {"Monday", "Tuesday",  "Wednesday", "Thursday",
+                                                     "Friday", "Saturday", "Sunday"};
 
 // Returns 1 for infinity, -1 for -infinity and 0 for a finite date, timestamp or timestamptz.
 int GetInfinitySign(const Value& value);

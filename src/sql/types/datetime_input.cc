@@ -124,7 +124,8 @@ class DateTimeParser {
     hour_ = ConvertDigits(hour);
     minute_ = ConvertDigits(minute);
     second_ = ConvertDigits(second);
-    if (const char* point = remaining_.data(); !second.empty() && ConsumeCharacter(remaining_, '.')) {
+    if (const char* point = remaining_.data();
+        !second.empty() && ConsumeCharacter(remaining_, '.')) {
       ConsumeWhile(remaining_, kDigitCharacters);
       double fraction = 0;
       std::from_chars(point, remaining_.data(), fraction);
@@ -135,8 +136,9 @@ class DateTimeParser {
   Status ParseClockTime(std::string_view hour) {
     const std::string_view minute = ConsumeWhile(remaining_, kDigitCharacters);
     if (has_time_ || minute.empty()) return MakeSyntaxError();
-    SetClockTime(hour, minute,
-                 ConsumeCharacter(remaining_, ':') ? ConsumeWhile(remaining_, kDigitCharacters) : "");
+    SetClockTime(
+        hour, minute,
+        ConsumeCharacter(remaining_, ':') ? ConsumeWhile(remaining_, kDigitCharacters) : "");
     return MakeOkStatus();
   }
 
@@ -173,7 +175,8 @@ class DateTimeParser {
       meridiem_hours_ = word == "pm" ? 12 : 0;
     } else if (word == "bc" || word == "ad") {
       is_before_christ_ = word == "bc";
-    } else if (const std::optional<int> index = FindName(kMonthNames, word == "sept" ? "sep" : word)) {
+    } else if (const std::optional<int> index =
+                   FindName(kMonthNames, word == "sept" ? "sep" : word)) {
       if (month_ || HasCompleteDate()) return MakeSyntaxError();
       month_ = *index + 1;
       ConsumeDateSeparator();
@@ -195,7 +198,8 @@ class DateTimeParser {
     if (field_count != (relative_day_ ? 0 : 3)) return MakeSyntaxError();
     if (relative_day_) return GetCurrentTime().day + *relative_day_;
     const bool is_year_first = is_year_first_ || date_numbers_.front().size() > 2;
-    const std::string_view year_digits = is_year_first ? date_numbers_.front() : date_numbers_.back();
+    const std::string_view year_digits =
+        is_year_first ? date_numbers_.front() : date_numbers_.back();
     const size_t first_other_index = is_year_first ? 1 : 0;
     const int month = month_.value_or(ConvertDigits(date_numbers_[first_other_index]));
     const int day = ConvertDigits(date_numbers_[first_other_index + (month_ ? 0 : 1)]);

@@ -53,7 +53,8 @@ class IntervalParser {
     if (!is_valid || (used_units_ == 0 && !has_overflow_)) {
       return MakeInputSyntaxError(TypeId::kInterval, text_);
     }
-    Result<Interval> interval = BuildInterval(months_ * sign_, days_ * sign_, microseconds_ * sign_);
+    Result<Interval> interval =
+        BuildInterval(months_ * sign_, days_ * sign_, microseconds_ * sign_);
     if (has_overflow_ || !interval.IsOk()) {
       return MakeError(StatusCode::kIntervalFieldOverflow,
                        "interval field value out of range: \"{}\"", text_);
@@ -253,28 +254,27 @@ Result<Interval> ScaleInterval(const Interval& interval, double multiplier, doub
 std::optional<TimeUnit> FindTimeUnit(std::string_view name) {
   static const auto kUnitByName = [] {
     // Indexed by TimeUnit.
-    constexpr const char* kSpellings[] = {
-        "microsecond microseconds usecond useconds usec usecs us",
-        "millisecond milliseconds msecond mseconds msec msecs ms",
-        "second seconds sec secs s",
-        "minute minutes min mins m",
-        "hour hours hr hrs h",
-        "day days d",
-        "week weeks w",
-        "month months mon mons",
-        "quarter qtr",
-        "year years yr yrs y",
-        "decade decades dec decs",
-        "century centuries cent c",
-        "millennium millennia mil mils",
-        "dow",
-        "isodow",
-        "doy",
-        "isoyear",
-        "epoch",
-        "timezone",
-        "timezone_hour",
-        "timezone_minute"};
+    constexpr const char* kSpellings[] = {"microsecond microseconds usecond useconds usec usecs us",
+                                          "millisecond milliseconds msecond mseconds msec msecs ms",
+                                          "second seconds sec secs s",
+                                          "minute minutes min mins m",
+                                          "hour hours hr hrs h",
+                                          "day days d",
+                                          "week weeks w",
+                                          "month months mon mons",
+                                          "quarter qtr",
+                                          "year years yr yrs y",
+                                          "decade decades dec decs",
+                                          "century centuries cent c",
+                                          "millennium millennia mil mils",
+                                          "dow",
+                                          "isodow",
+                                          "doy",
+                                          "isoyear",
+                                          "epoch",
+                                          "timezone",
+                                          "timezone_hour",
+                                          "timezone_minute"};
     absl::flat_hash_map<std::string, TimeUnit> units;
     for (size_t index = 0; index < std::size(kSpellings); ++index) {
       for (const absl::string_view spelling : absl::StrSplit(kSpellings[index], ' ')) {
@@ -368,7 +368,8 @@ std::string FormatIntervalType(int32_t modifier) {
   const std::vector<ModifierField> fields = GetModifierFields(modifier);
   if (!fields.empty()) name.append(" ") += fields.front().name;
   if (fields.size() > 1) name.append(" to ") += fields.back().name;
-  if (const int precision = modifier & kFullIntervalPrecision; precision != kFullIntervalPrecision) {
+  if (const int precision = modifier & kFullIntervalPrecision;
+      precision != kFullIntervalPrecision) {
     name += fmt::format("({})", precision);
   }
   return name;

@@ -17,8 +17,8 @@ namespace tallydb::sql {
 namespace {
 
 // The first byte of an ascending value is below 0x80, so inverting it marks a descending value.
-constexpr uint8_t kZeroTag = 0x10;      // An integer of n bytes has kZeroTag + n, or - n.
-constexpr uint8_t kArrayTag = 0x1F;     // Followed by the elements and kTerminator.
+constexpr uint8_t kZeroTag = 0x10;       // An integer of n bytes has kZeroTag + n, or - n.
+constexpr uint8_t kArrayTag = 0x1F;      // Followed by the elements and kTerminator.
 constexpr uint8_t kFirstTypeTag = 0x20;  // Plus the TypeId, for every other type.
 constexpr char kTerminator = '\x00';
 constexpr char kEscape = '\x01';
@@ -204,8 +204,8 @@ Value ReadElements(ByteReader& reader, TypeId type, Arena& arena, int depth) {
   const bool is_array = IsArrayType(type);
   std::vector<Value> elements;
   while (!reader.HasFailed() && !reader.GetRemaining().starts_with(kTerminator)) {
-    elements.push_back(
-        ReadAscending(reader, is_array ? GetElementType(type) : TypeId::kUnknown, arena, depth + 1));
+    elements.push_back(ReadAscending(reader, is_array ? GetElementType(type) : TypeId::kUnknown,
+                                     arena, depth + 1));
   }
   reader.ReadBytes(1);
   return MakeArray(is_array ? type : TypeId::kRecord, elements, arena);

@@ -41,7 +41,8 @@ Status ApplyTypeModifier(int32_t modifier, bool is_explicit_cast, Arena& arena, 
       if (GetInfinitySign(value) != 0) return MakeOkStatus();
       return StoreDateTime(value.GetType(), RoundMicroseconds(value.GetInteger(), modifier), value);
     case TypeId::kInterval: {
-      ASSIGN_OR_RETURN(const Interval interval, ApplyIntervalModifier(GetInterval(value), modifier));
+      ASSIGN_OR_RETURN(const Interval interval,
+                       ApplyIntervalModifier(GetInterval(value), modifier));
       value = MakeInterval(interval, arena);
       return MakeOkStatus();
     }

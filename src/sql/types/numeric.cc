@@ -2,7 +2,6 @@
 
 #include "sql/types/numeric.h"
 
-
 #include <array>
 #include <charconv>
 

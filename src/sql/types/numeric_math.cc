@@ -26,10 +26,10 @@ int GetSign(const Value& value) {
 
 // `weight` estimates the decimal exponent of the result.
 int SelectScale(int64_t weight, const Value& first, const Value& second) {
-  return static_cast<int>(std::min<int64_t>(
-      std::max<int64_t>({kMinimumSignificantDigitCount - weight, GetNumericScale(first),
-                         GetNumericScale(second)}),
-      kMaximumResultScale));
+  return static_cast<int>(
+      std::min<int64_t>(std::max<int64_t>({kMinimumSignificantDigitCount - weight,
+                                           GetNumericScale(first), GetNumericScale(second)}),
+                        kMaximumResultScale));
 }
 
 Result<BigFloat> LoadFloat(const Value& value) {
@@ -124,8 +124,8 @@ Status GetNumericSquareRoot(const Value& value, Arena& arena, Value& result) {
   const int scale = SelectScale(group_weight * 2 + 1, value, value);
   // The integer root with one extra digit decides the rounding exactly.
   const BigDecimal number = LoadBigDecimal(value);
-  const BigInteger root = sqrt(number.coefficient * GetBigPowerOfTen(2 * scale + 2) /
-                               GetBigPowerOfTen(number.scale));
+  const BigInteger root =
+      sqrt(number.coefficient * GetBigPowerOfTen(2 * scale + 2) / GetBigPowerOfTen(number.scale));
   return StoreBigDecimal({(root + 5) / 10, scale}, arena, result);
 }
 
@@ -153,8 +153,8 @@ Status GetNumericExponential(const Value& value, Arena& arena, Value& result) {
 Status GetNumericNaturalLogarithm(const Value& value, Arena& arena, Value& result) {
   RETURN_IF_ERROR(CheckLogarithmDomain(GetSign(value)));
   ASSIGN_OR_RETURN(const BigFloat number, LoadFloat(value));
-  return StoreRounded(log(number), SelectScale(EstimateLogarithmWeight(number), value, value), arena,
-                      result);
+  return StoreRounded(log(number), SelectScale(EstimateLogarithmWeight(number), value, value),
+                      arena, result);
 }
 
 Status GetNumericLogarithm(const Value& base, const Value& value, Arena& arena, Value& result) {

@@ -35,10 +35,9 @@ Status ParseInteger(TypeId type, std::string_view text, Value& result) {
     if (!number.starts_with("+-")) ConsumeCharacter(number, '+');
     parsed = std::from_chars(number.begin(), number.end(), integer);
   }
-  const bool is_in_range =
-      parsed.ec != std::errc::result_out_of_range &&
-      (IsIntegerType(type) ? StoreInteger(type, integer, result).IsOk()
-                           : integer >= INT32_MIN && integer <= UINT32_MAX);
+  const bool is_in_range = parsed.ec != std::errc::result_out_of_range &&
+                           (IsIntegerType(type) ? StoreInteger(type, integer, result).IsOk()
+                                                : integer >= INT32_MIN && integer <= UINT32_MAX);
   if (!is_in_range) {
     return MakeError(StatusCode::kNumericValueOutOfRange,
                      "value \"{}\" is out of range for type {}", text, FormatType(type));

@@ -69,8 +69,8 @@ std::optional<NamedTimeZone> FindNamedZone(std::string_view text) {
 }  // namespace
 
 Result<NamedTimeZone> ParseTimeZone(std::string_view text) {
-  if (double hours = 0;
-      absl::SimpleAtod({text.data(), text.size()}, &hours) && std::abs(hours) < kMaximumOffsetHours) {
+  if (double hours = 0; absl::SimpleAtod({text.data(), text.size()}, &hours) &&
+                        std::abs(hours) < kMaximumOffsetHours) {
     const int minutes = static_cast<int>(std::lround(std::abs(hours) * 60));
     std::string offset = fmt::format("{:02}", minutes / 60);
     if (minutes % 60 != 0) offset += fmt::format(":{:02}", minutes % 60);

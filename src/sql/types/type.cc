@@ -46,9 +46,9 @@ constexpr std::array<TypeProperties, kScalarTypeCount> kTypeProperties = {{
 }};
 
 constexpr std::string_view kUnsupportedTypeNames[] = {
-    "time",      "timetz",    "money",    "bit",      "varbit",    "inet",    "cidr",
-    "macaddr",   "macaddr8",  "point",    "line",     "lseg",      "box",     "path",
-    "polygon",   "circle",    "xml",      "tsvector", "tsquery",   "pg_lsn",  "jsonpath",
+    "time",      "timetz",    "money",    "bit",      "varbit",    "inet",     "cidr",
+    "macaddr",   "macaddr8",  "point",    "line",     "lseg",      "box",      "path",
+    "polygon",   "circle",    "xml",      "tsvector", "tsquery",   "pg_lsn",   "jsonpath",
     "int4range", "int8range", "numrange", "tsrange",  "tstzrange", "daterange"};
 
 constexpr int32_t kMaximumStringLength = 10 * 1024 * 1024;
