@@ -6,7 +6,10 @@ import threading
 
 import psycopg
 
+from support.waiting import wait_until
+
 RETRY_DELAY_SECONDS = 0.02
+NODE_CHANGE_PROBABILITY = 0.01
 # Connection, concurrency, resource, shutdown and I/O errors; lock timeout; write on a replica.
 TRANSIENT_SQLSTATE_PREFIXES = ("080", "40", "53", "57", "58", "55P03", "25006")
 
@@ -25,12 +28,12 @@ def is_outcome_unknown(connection, error):
 class ClientThread(threading.Thread):
     """Calls `run_step` until `stop`, with a new connection after each transient error.
 
-    The client connects to a random node that matches `target_session_attrs`, and stays with it for as long
-    as it answers. It therefore observes what a deposed primary tells its clients.
+    The client connects to a random node that matches `target_session_attrs`. With "any" it moves between the
+    nodes. Otherwise it stays with a node that answers, and so observes what a deposed primary tells clients.
     """
 
     def __init__(self, group, seed, target_session_attrs="read-write"):
-        super().__init__(daemon=True)
+        super().__init__(name=type(self).__name__, daemon=True)
         self.generator = random.Random(seed)
         self.step_count = 0
         self.failure = None
@@ -56,6 +59,11 @@ class ClientThread(threading.Thread):
     def request_stop(self):
         self._stop_event.set()
 
+    def wait_for_step(self):
+        """Waits for a step that starts after this call."""
+        expected_count = self.step_count + 2
+        wait_until(lambda: self.raise_failure() or self.step_count >= expected_count, f"{self} completes a step")
+
     def raise_failure(self):
         if self.failure:
             raise self.failure
@@ -65,6 +73,7 @@ class ClientThread(threading.Thread):
         self.node = node
         with contextlib.closing(connection):
             while not self._stop_event.wait(self.get_pause_seconds()):
-                if self.run_step(connection) is False:
-                    return
+                self.run_step(connection)
                 self.step_count += 1
+                if self._target_session_attrs == "any" and self.generator.random() < NODE_CHANGE_PROBABILITY:
+                    return

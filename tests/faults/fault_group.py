@@ -3,9 +3,12 @@
 import os
 import shutil
 import signal
+import subprocess
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 
 from faults.peer_proxy import PeerProxy
+from support.paths import TALLYDB_EXECUTABLE
 from support.power_loss_disk import PowerLossDisk
 from support.replica_group import HOST, ReplicaGroup, signal_nodes, wait_for_exit
 
@@ -13,6 +16,7 @@ FIRST_PEER_LISTEN_PORT_OFFSET = 24
 LOG_FILES = "log/*"
 ENGINE_WAL_FILES = "engine/*.log"
 ENGINE_TABLE_FILES = "engine/*.sst"
+MODIFYING_OPERATIONS = ["write", "allocate", "sync", "create", "rename", "remove", "sync_directory"]
 
 
 def sync_tree(directory):
@@ -27,11 +31,42 @@ class FaultGroup(ReplicaGroup):
 
     def __init__(self, directory, node_count=4, has_simulated_disks=True, **settings):
         super().__init__(directory, node_count, **settings)
+        self.has_simulated_disks = has_simulated_disks
+        self._running_nodes = set()
         self._proxy = None
         self._disks = []
         for node in self.nodes if has_simulated_disks else []:
             node.disk = PowerLossDisk(node.data_directory)
             self._disks.append(node.disk)
+
+    def start(self, **options):
+        self.check_no_node_has_crashed()
+        super().start(**options)
+        self._running_nodes = {node for node in self.nodes if node.get_pid()}
+
+    def launch_node(self, node):
+        """Starts only `node`, and returns its process without waiting for it."""
+        with self.get_output_path(node).open("a") as output:
+            process = subprocess.Popen([TALLYDB_EXECUTABLE, "server", "--data-dir", node.data_directory],
+                                       stdin=subprocess.DEVNULL, stdout=output, stderr=output)
+        node.last_pid = process.pid
+        return process
+
+    def get_output_path(self, node):
+        return self.directory / f"{node}.log"
+
+    def check_no_node_has_crashed(self):
+        for node in self._running_nodes:
+            assert node.get_pid(), f"{node} has exited:\n{self.get_output_path(node).read_text()[-2000:]}"
+
+    def stop(self):
+        self.check_no_node_has_crashed()
+        self._running_nodes = set()
+        super().stop()
+
+    def verify_nodes(self, nodes):
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(lambda node: node.verify(), nodes))
 
     def close(self):
         super().close()
@@ -43,8 +78,9 @@ class FaultGroup(ReplicaGroup):
 
     def kill_nodes(self, nodes):
         """Kills all `nodes` at once, and removes the fault rules of their disks."""
+        self._running_nodes -= {node for node in nodes if node.get_pid()}
         pids = signal_nodes(nodes, signal.SIGKILL)
-        for node in nodes if self._disks else []:
+        for node in nodes if self.has_simulated_disks else []:
             node.disk.clear_rules(fails_held_requests=True)
         for pid in pids:
             wait_for_exit(pid)

@@ -105,7 +105,7 @@ class ListWriter(ClientThread):
 
 
 class SnapshotReader(ClientThread):
-    """Reads all active lists and the snapshot's log index, and moves between the nodes."""
+    """Reads all active lists and the snapshot's log index."""
 
     def __init__(self, workload, group, seed, target_session_attrs):
         super().__init__(group, seed, target_session_attrs)
@@ -128,4 +128,3 @@ class SnapshotReader(ClientThread):
         highest_index = self._highest_indexes.get(self.node, 0)
         assert index >= highest_index, f"P4/P6: {self.node} went back from index {highest_index} to {index}"
         self._highest_indexes[self.node] = index
-        return self._requires_primary or self.generator.random() > 0.01

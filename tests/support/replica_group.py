@@ -1,5 +1,6 @@
 """A local replica group of real server processes, controlled through the public commands."""
 
+import contextlib
 import json
 import os
 import select
@@ -30,18 +31,24 @@ class Node:
         self.index = index
         self.data_directory = group.directory / f"node{index}"
         self.sql_port = group.base_port + index
+        self.last_pid = None  # Lets a test signal a node whose disk hangs.
 
     def __repr__(self):
         return f"node{self.index}"
 
     def get_pid(self):
         """Returns the id of the node's process, or None if the node is down."""
+        if not self._is_last_pid_running():
+            with contextlib.suppress(OSError, ValueError):
+                self.last_pid = int((self.data_directory / "tallydb.pid").read_text())
+        return self.last_pid if self._is_last_pid_running() else None
+
+    def _is_last_pid_running(self):
         try:
-            pid = int((self.data_directory / "tallydb.pid").read_text().split()[0])
-            command_line = Path(f"/proc/{pid}/cmdline").read_bytes().split(b"\0")
-        except (OSError, IndexError, ValueError):
-            return None
-        return pid if os.fsencode(self.data_directory) in command_line else None
+            command_line = Path(f"/proc/{self.last_pid}/cmdline").read_bytes().split(b"\0")
+        except OSError:
+            return False
+        return os.fsencode(self.data_directory) in command_line
 
     def send_signal(self, signal_number):
         """Signals the node's process. Does nothing if the node is down."""
@@ -143,6 +150,23 @@ class ReplicaGroup:
 
     def get_status(self):
         return json.loads(run_tallydb("cluster", "status", "--dir", self.directory, "--json").stdout)
+
+    def get_node_status(self, node):
+        return self.get_status()["nodes"][node.index]
+
+    def promote_node(self, node):
+        run_tallydb("promote", "--dir", self.directory, "--node", node.index)
+
+    def wait_for_voters(self):
+        """Waits until the members are exactly the group's nodes, each an active voter."""
+        def are_all_voters():
+            reports = self.get_status()["nodes"]
+            expected_members = {(report.get("node_id"), "voter", True) for report in reports}
+            return any(expected_members == {(member["node_id"], member["role"], member["is_active"])
+                                            for member in report["members"]}
+                       for report in reports if report["role"] == "primary")
+
+        wait_until(are_all_voters, "every node is an active voter")
 
     def get_client_variables(self):
         """Returns the variables of client.env."""

@@ -1,0 +1,159 @@
+"""Failed, full, hung and corrupt disks (P5, H12, H34, H35, H40, H41)."""
+
+import errno
+import random
+
+import psycopg
+import pytest
+
+from faults.account_table import (create_account, format_update, read_balance, read_balances, try_statement,
+                                  write_balance)
+from faults.fault_group import ENGINE_WAL_FILES, LOG_FILES, MODIFYING_OPERATIONS, sync_tree
+from support.commands import run_tallydb
+from support.waiting import wait_until
+
+
+@pytest.mark.parametrize("operation, pattern, error_number", [
+    ("write", LOG_FILES, errno.EIO), ("write", LOG_FILES, errno.ENOSPC), ("sync", LOG_FILES, errno.EIO),
+    ("write", ENGINE_WAL_FILES, errno.EIO)])
+def test_commit_is_refused_after_a_disk_error_and_later_commits_are_durable(start_fault_group, operation,
+                                                                            pattern, error_number):
+    group = start_fault_group(node_count=1)
+    node, = group.nodes
+    create_account(group)
+    with group.connect() as connection:
+        node.disk.add_rule("fail", [operation], pattern, error_number=error_number)
+        assert try_statement(connection, "INSERT INTO account VALUES (2, 0)") is None
+    node.disk.clear_rules()
+    # H40: recovery can read the entry from the page cache, although the disk does not hold it.
+    write_balance(group, 2)
+    with group.connect() as connection:
+        rows = connection.execute("SELECT * FROM account ORDER BY id").fetchall()
+    group.kill()
+    node.disk.cut_power()
+    group.start()
+    with group.connect() as connection:
+        assert connection.execute("SELECT * FROM account ORDER BY id").fetchall() == rows
+    assert rows[0] == (1, 2)
+
+
+@pytest.mark.parametrize("action", ["fail", "hang"])
+def test_commit_is_refused_without_a_durable_majority(start_fault_group, action):
+    group = start_fault_group(disk_timeout_ms=1000)
+    create_account(group)
+    replicas = group.get_replicas()
+    with group.connect() as connection:
+        for replica in replicas[:2]:
+            replica.disk.add_rule(action, ["sync"], LOG_FILES)
+        assert try_statement(connection, format_update(1)) is None
+    replicas[0].disk.clear_rules()
+    write_balance(group, 2)
+
+
+@pytest.mark.parametrize("action", ["fail", "hang"])
+def test_primary_with_a_broken_disk_is_replaced_and_returns_by_itself(start_fault_group, action):
+    group = start_fault_group(disk_timeout_ms=1000)
+    create_account(group)
+    primary = group.wait_for_primary()
+    primary.disk.add_rule(action, MODIFYING_OPERATIONS)
+    write_balance(group, 1)
+    assert group.wait_for_primary() is not primary
+    primary.disk.clear_rules()
+    assert read_balances(group) == {1}
+
+
+def test_low_space_is_refused_early_and_clears_by_itself(start_fault_group):
+    group = start_fault_group(node_count=1)
+    node, = group.nodes
+    create_account(group)
+    with group.connect() as connection:
+        connection.execute("BEGIN; INSERT INTO account VALUES (2, 0); PREPARE TRANSACTION 'open'")
+        node.disk.set_free_size(1 << 20)
+        wait_until(lambda: group.get_node_status(node)["is_disk_space_low"], "the node reports low space")
+        with pytest.raises(psycopg.errors.DiskFull):
+            connection.execute(format_update(1))
+        assert read_balance(node) == 0
+        # H19: any other error would make a transaction manager abandon the branch.
+        try:
+            connection.execute("COMMIT PREPARED 'open'")
+        except psycopg.Error as error:
+            assert error.sqlstate == "08006"
+    node.disk.set_free_size(1 << 40)
+    write_balance(group, 2)
+
+
+@pytest.mark.parametrize("operation", ["write", "sync", "read", "create", "rename", "remove", "sync_directory"])
+@pytest.mark.parametrize("seed", [pytest.param(seed, marks=pytest.mark.long) for seed in range(3)])
+def test_one_error_on_a_random_file_then_a_power_cut(start_fault_group, start_scenario, operation, seed):
+    """H34: without replicas, nothing can hide a node that continues wrongly after an error."""
+    group = start_fault_group(node_count=1, log_segment_size_mb=1, log_retention_seconds=1,
+                              engine_sync_interval_ms=300)
+    node, = group.nodes
+    scenario = start_scenario(group, seed, rate=3000)
+    for _ in range(8):
+        pattern = scenario.generator.choice(["*/*" if operation == "read" else "*", "engine/*", "engine/MANIFEST*", "engine/*.sst", LOG_FILES])
+        node.disk.add_rule("fail", [operation], pattern, fault_count=1, skip_count=scenario.generator.randrange(4))
+        for _ in range(5):
+            scenario.wait_for_clients()
+        group.cut_power([node], scenario.generator)
+        group.start()
+    scenario.finish()
+
+
+def find_marker(directory, pattern, marker):
+    """Returns the path and offset of the first copy of `marker` in the files that match `pattern`."""
+    return next((path, offset) for path in sorted(directory.glob(pattern))
+                if (offset := path.read_bytes().find(marker)) >= 0)
+
+
+def flip_bit(path, offset):
+    with path.open("r+b") as file:
+        byte = file.read(offset + 1)[-1]
+        file.seek(offset)
+        file.write(bytes([byte ^ 0x10]))
+    sync_tree(path.parent)
+
+
+def insert_markers(group):
+    """Commits one row for each returned marker, each in its own log entry."""
+    generator = random.Random(1)
+    markers = [generator.randbytes(40) for _ in range(20)]
+    with group.connect() as connection:
+        connection.execute("CREATE TABLE markers (id bigint PRIMARY KEY, marker bytea)")
+        for row in enumerate(markers):
+            connection.execute("INSERT INTO markers VALUES (%s, %s)", row)
+    group.wait_for_replicas()
+    return markers
+
+
+def read_markers(node):
+    with node.connect() as connection:
+        return [marker for marker, in connection.execute("SELECT marker FROM markers ORDER BY id")]
+
+
+@pytest.mark.parametrize("marker_index", [0, 10, -1])
+def test_damaged_log_is_repaired_from_a_peer(start_fault_group, marker_index):
+    group = start_fault_group()
+    markers = insert_markers(group)
+    primary = group.wait_for_primary()
+    group.kill()
+    primary.disk.cut_power()
+    flip_bit(*find_marker(primary.data_directory, LOG_FILES, markers[marker_index]))
+    group.start()
+    group.wait_for_replicas()
+    assert [read_markers(node) for node in group.nodes] == [markers] * len(group.nodes)
+
+
+@pytest.mark.parametrize("marker_index", [0, 10, -2])
+def test_single_node_refuses_a_damaged_log(start_fault_group, marker_index):
+    group = start_fault_group(node_count=1)
+    node, = group.nodes
+    markers = insert_markers(group)
+    group.kill()
+    node.disk.cut_power()
+    flip_bit(*find_marker(node.data_directory, LOG_FILES, markers[marker_index]))
+    assert run_tallydb("verify", "--data-dir", node.data_directory, check=False).returncode != 0
+    process = group.launch_node(node)
+    wait_until(lambda: process.poll() or group.get_node_status(node).get("error"), "the node reports the damage")
+    with pytest.raises(psycopg.OperationalError):
+        read_markers(node)

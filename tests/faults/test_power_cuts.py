@@ -1,0 +1,120 @@
+"""Power cuts at the boundaries of the commit stages and during recovery (P1 to P5, H1 to H5, H30 to H32).
+
+A hung disk request stops the unmodified server at a boundary, and the power is cut while it hangs.
+"""
+
+import collections
+import time
+
+import pytest
+
+from faults.fault_group import ENGINE_WAL_FILES, LOG_FILES, MODIFYING_OPERATIONS
+from support.waiting import wait_until
+
+Boundary = collections.namedtuple("Boundary", "is_on_primary action operation pattern")
+
+BOUNDARIES = {
+    "sequenced": Boundary(True, "hang", "write", ENGINE_WAL_FILES),
+    "engine_prepare_written": Boundary(True, "hang_after", "write", ENGINE_WAL_FILES),
+    "engine_prepared": Boundary(True, "hang", "write", LOG_FILES),
+    "log_written": Boundary(True, "hang", "sync", LOG_FILES),
+    "log_synced": Boundary(True, "hang_after", "sync", LOG_FILES),
+    "sent_to_replicas": Boundary(False, "hang", "write", LOG_FILES),
+    "written_on_replicas": Boundary(False, "hang", "sync", LOG_FILES),
+    "synced_on_majority": Boundary(False, "hang_after", "sync", LOG_FILES),
+}
+# The engine's WAL receives prepares and commits alternately, so a random number of skipped writes
+# also stops the first two boundaries before and after an engine commit.
+MAXIMUM_SKIP_COUNT = 5
+COMMITTERS = {"connections": 3000, "rate": 0}
+# Lets the stages that still run, and the clients, advance as far as they can.
+SETTLING_SECONDS = 0.1
+
+
+def stop_at_boundary(scenario, boundary):
+    """Returns the primary, once it or each replica hangs at `boundary`."""
+    primary = scenario.group.wait_for_primary()
+    nodes = [node for node in scenario.group.nodes if (node is primary) == boundary.is_on_primary]
+    for node in nodes:
+        node.disk.add_rule(boundary.action, [boundary.operation], boundary.pattern,
+                           skip_count=scenario.generator.randint(0, MAXIMUM_SKIP_COUNT))
+    # Two hung replicas stop the commits, and then the third can be left without a request.
+    wait_until(lambda: 2 * sum(node.disk.get_injected_fault_count() > 0 for node in nodes) > len(nodes),
+               f"{nodes} hang at {boundary}")
+    time.sleep(SETTLING_SECONDS)
+    return primary
+
+
+def cut_during_recovery(scenario, nodes):
+    """Starts `nodes`, and cuts their power again at a random one of their first disk changes."""
+    for node in nodes:
+        node.disk.add_rule(scenario.generator.choice(["hang", "hang_after"]), MODIFYING_OPERATIONS,
+                           skip_count=scenario.generator.randrange(40))
+        scenario.group.launch_node(node)
+    wait_until(lambda: any(node.disk.get_injected_fault_count() for node in nodes), "a recovering node hangs")
+    scenario.group.cut_power(nodes, scenario.generator)
+
+
+def cut_and_restart(scenario, boundary, cuts_all_nodes, interrupts_recovery):
+    """Returns the number of prepared engine transactions by their fate in the old primary's recovery."""
+    group = scenario.group
+    primary = stop_at_boundary(scenario, boundary) if boundary else group.wait_for_primary()
+    nodes = group.nodes if cuts_all_nodes else [primary]
+    group.cut_power(nodes, scenario.generator)
+    for node in group.nodes:
+        node.disk.clear_rules()
+    if interrupts_recovery:
+        cut_during_recovery(scenario, nodes)
+    group.verify_nodes([primary])
+    group.start()
+    scenario.wait_for_commits()
+    wait_until(lambda: (status := group.get_node_status(primary))["role"] in ("primary", "replica")
+               and status["recovery_in_doubt_count"] == 0, f"{primary} has resolved its prepared transactions")
+    status = group.get_node_status(primary)
+    return collections.Counter({fate: status[f"recovery_{fate}_count"] for fate in ("committed", "rolled_back")})
+
+
+@pytest.mark.parametrize("node_count, cuts_all_nodes, sync_engine_prepare", [
+    pytest.param(1, True, True, id="single_node-synced_prepare"),
+    pytest.param(4, False, False, id="primary"),
+    pytest.param(4, True, False, id="all_nodes"),
+    pytest.param(1, True, False, id="single_node", marks=pytest.mark.long),
+    pytest.param(4, False, True, id="primary-synced_prepare", marks=pytest.mark.long),
+    pytest.param(4, True, True, id="all_nodes-synced_prepare", marks=pytest.mark.long),
+])
+def test_cut_at_each_boundary(start_fault_group, start_scenario, node_count, cuts_all_nodes,
+                              sync_engine_prepare):
+    group = start_fault_group(node_count, sync_engine_prepare=sync_engine_prepare)
+    scenario = start_scenario(group, seed=1, **COMMITTERS)
+    fate_counts = collections.Counter()
+    for name, boundary in BOUNDARIES.items():
+        if boundary.is_on_primary or node_count > 1:
+            counts = cut_and_restart(scenario, boundary, cuts_all_nodes, interrupts_recovery=False)
+            print(name, dict(counts))
+            fate_counts += counts
+    for boundary in (BOUNDARIES["engine_prepared"], BOUNDARIES["log_synced"]):
+        cut_and_restart(scenario, boundary, cuts_all_nodes, interrupts_recovery=True)
+    scenario.finish()
+    # An unsynced prepare survives a cut only by chance.
+    if sync_engine_prepare:
+        assert fate_counts["committed"] > 0
+        # The replicas can hold every entry that a primary has prepared.
+        assert fate_counts["rolled_back"] > 0 or node_count > 1
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("seed", range(50))
+def test_twenty_random_cuts(start_fault_group, start_scenario, seed):
+    """The 50 seeds make 1,000 cuts with 3,000 committers, not counting the cuts during recovery."""
+    group = start_fault_group(sync_engine_prepare=seed % 2 == 0, log_segment_size_mb=1,
+                              engine_sync_interval_ms=2000, log_retention_seconds=3600)
+    scenario = start_scenario(group, seed, **COMMITTERS)
+    generator = scenario.generator
+    fate_counts = collections.Counter()
+    for _ in range(20):
+        fate_counts += cut_and_restart(scenario, generator.choice([None, *BOUNDARIES.values()]),
+                                       cuts_all_nodes=generator.random() < 0.6,
+                                       interrupts_recovery=generator.random() < 0.25)
+    report = scenario.finish()
+    print(f"result: {dict(fate_counts)} commit_count={report['commit_count']} "
+          f"unknown_outcome_count={report['unknown_outcome_count']}")

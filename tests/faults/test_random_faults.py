@@ -1,0 +1,53 @@
+"""Random faults, alone and in pairs, while every client records its history (P1 to P6, H6 to H10)."""
+
+import contextlib
+import time
+
+import pytest
+
+from faults.list_append_checker import READ_COMMITTED, REPEATABLE_READ, SERIALIZABLE
+from faults.random_faults import DISK_LOSS_FAULTS, TRANSIENT_FAULTS
+
+ISOLATION_LEVELS = [SERIALIZABLE, READ_COMMITTED, REPEATABLE_READ]
+# Some faults end before an election can start, and others outlast it.
+FAULT_DURATIONS_SECONDS = [0.1, 0.8, 1.5, 3]
+RAPID_PURGE_SETTINGS = {"log_segment_size_mb": 1, "log_retention_seconds": 1, "engine_sync_interval_ms": 500}
+
+
+def run_faults(scenario, faults):
+    """Injects `faults` one after the other, heals them, and waits until the whole group works again."""
+    group, generator = scenario.group, scenario.generator
+    primary = group.wait_for_primary()
+    with contextlib.ExitStack() as active_faults:
+        for fault in faults:
+            print(time.strftime("%T"), f"primary={primary}", fault.__name__,
+                  active_faults.enter_context(fault(group, primary, generator)), flush=True)
+            time.sleep(generator.choice(FAULT_DURATIONS_SECONDS))
+    group.start()
+    scenario.wait_for_clients()
+    group.wait_for_voters()
+
+
+def start_random_scenario(start_fault_group, start_scenario, seed):
+    group = start_fault_group(disk_timeout_ms=2000, **(RAPID_PURGE_SETTINGS if seed % 2 else {}))
+    group.insert_proxy()
+    return start_scenario(group, seed, ISOLATION_LEVELS[seed % len(ISOLATION_LEVELS)])
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_each_fault_alone(start_fault_group, start_scenario, seed):
+    scenario = start_random_scenario(start_fault_group, start_scenario, seed)
+    for fault in TRANSIENT_FAULTS + DISK_LOSS_FAULTS:
+        run_faults(scenario, [fault])
+    scenario.finish()
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("seed", range(100, 124))
+def test_combined_faults(start_fault_group, start_scenario, seed):
+    scenario = start_random_scenario(start_fault_group, start_scenario, seed)
+    generator = scenario.generator
+    for _ in range(15):
+        disk_losses = generator.sample(DISK_LOSS_FAULTS, 1 if generator.random() < 0.3 else 0)
+        run_faults(scenario, disk_losses + generator.sample(TRANSIENT_FAULTS, generator.randint(1, 2)))
+    scenario.finish()
