@@ -37,8 +37,9 @@ class Participant:
             connection = self._get_connection()
             connection.execute("BEGIN")
             connection.execute("INSERT INTO payments VALUES (%s, %s, %s)", (payment_id, account_id, amount))
-            update = connection.execute("UPDATE accounts SET balance = balance + %s WHERE id = %s",
-                                        (amount, account_id))
+            update = connection.execute(
+                "UPDATE accounts SET balance = balance + %s WHERE id = %s", (amount, account_id)
+            )
             if update.rowcount == 1:
                 connection.execute(sql.SQL("PREPARE TRANSACTION {}").format(gid))
                 return True
@@ -61,8 +62,9 @@ class Participant:
 
     def _get_connection(self):
         if self._connection is None:
-            self._connection = psycopg.connect(self._conninfo, autocommit=True, connect_timeout=5,
-                                               target_session_attrs="read-write")
+            self._connection = psycopg.connect(
+                self._conninfo, autocommit=True, connect_timeout=5, target_session_attrs="read-write"
+            )
         return self._connection
 
     def _disconnect(self):
@@ -76,17 +78,20 @@ class Orchestrator:
         self._wallets = wallets
         self._merchants = merchants
         self._state = sqlite3.connect(state_path, isolation_level=None)
-        self._state.executescript("""
+        self._state.executescript(
+            """
             PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
-            CREATE TABLE IF NOT EXISTS decisions (gid text PRIMARY KEY, is_commit boolean NOT NULL)""")
+            CREATE TABLE IF NOT EXISTS decisions (gid text PRIMARY KEY, is_commit boolean NOT NULL)"""
+        )
 
     def run_payment(self, payment_id, wallet_id, merchant_id, amount):
         """Returns whether the payment was committed."""
         gid = f"payment-{uuid.uuid4()}"
         # The decision is "roll back" until both groups have prepared.
         self._state.execute("INSERT INTO decisions VALUES (?, false)", (gid,))
-        is_commit = (self._wallets.prepare_payment(gid, payment_id, wallet_id, -amount)
-                     and self._merchants.prepare_payment(gid, payment_id, merchant_id, amount))
+        is_commit = self._wallets.prepare_payment(
+            gid, payment_id, wallet_id, -amount
+        ) and self._merchants.prepare_payment(gid, payment_id, merchant_id, amount)
         if is_commit:
             self._state.execute("UPDATE decisions SET is_commit = true WHERE gid = ?", (gid,))
         self.finish_transactions()

@@ -39,6 +39,7 @@ void RegisterStatusCommand(CLI::App& app);
 void RegisterPromoteCommand(CLI::App& app);
 void RegisterMemberCommand(CLI::App& app);
 void RegisterCompareCommand(CLI::App& app);
+void RegisterBenchCommand(CLI::App& app);
 void RegisterLogCommand(CLI::App& app);
 void RegisterVerifyCommand(CLI::App& app);
 

@@ -27,6 +27,7 @@ int main(int argument_count, char** arguments) {
   RegisterPromoteCommand(app);
   RegisterMemberCommand(app);
   RegisterCompareCommand(app);
+  RegisterBenchCommand(app);
   RegisterLogCommand(app);
   RegisterVerifyCommand(app);
   CLI11_PARSE(app, argument_count, arguments);

@@ -10,8 +10,20 @@ from support.commands import run_command, run_tallydb
 from support.replica_group import query_value
 from support.waiting import wait_until
 
-WORKLOADS = ["transfer", "transfer_returning", "transfer_uniform", "transfer_pipelined", "transfer_two_phase",
-             "mix", "read_back", "for_update", "for_update_both", "upsert", "typed_columns", "deadlocks"]
+WORKLOADS = [
+    "transfer",
+    "transfer_returning",
+    "transfer_uniform",
+    "transfer_pipelined",
+    "transfer_two_phase",
+    "mix",
+    "read_back",
+    "for_update",
+    "for_update_both",
+    "upsert",
+    "typed_columns",
+    "deadlocks",
+]
 SMALL_RUN = {"accounts": 500, "connections": 8, "threads": 2, "warmup": 0, "reload": True}
 
 
@@ -33,12 +45,18 @@ def shared_group(start_module_group):
     return start_module_group()
 
 
-@pytest.mark.parametrize("statement, expected_message", [
-    ("UPDATE accounts SET balance = balance + 1 WHERE id = 1", "the sum of balances"),
-    ("DELETE FROM transfers WHERE id = (SELECT min(id) FROM transfers)", "the number of new ledger rows"),
-    ("UPDATE transfers SET amount = amount + 1 WHERE id = (SELECT min(id) FROM transfers)", "ledger amounts"),
-    ("UPDATE accounts SET version = version + 1 WHERE id = 1", "the number of account updates"),
-])
+@pytest.mark.parametrize(
+    "statement, expected_message",
+    [
+        ("UPDATE accounts SET balance = balance + 1 WHERE id = 1", "the sum of balances"),
+        ("DELETE FROM transfers WHERE id = (SELECT min(id) FROM transfers)", "the number of new ledger rows"),
+        (
+            "UPDATE transfers SET amount = amount + 1 WHERE id = (SELECT min(id) FROM transfers)",
+            "ledger amounts",
+        ),
+        ("UPDATE accounts SET version = version + 1 WHERE id = 1", "the number of account updates"),
+    ],
+)
 def test_ledger_check_detects_a_foreign_change(postgresql, statement, expected_message):
     with BenchmarkProcess(postgresql, **SMALL_RUN) as benchmark, postgresql.connect() as connection:
         benchmark.wait_for_commits()
@@ -49,12 +67,18 @@ def test_ledger_check_detects_a_foreign_change(postgresql, statement, expected_m
 
 def test_each_transfer_commits_once_although_connections_break(postgresql, tmp_path):
     history_path = tmp_path / "history.csv"
-    with (BenchmarkProcess(postgresql, workload="transfer_pipelined", history=history_path, **SMALL_RUN)
-          as benchmark, postgresql.connect() as connection):
+    with (
+        BenchmarkProcess(
+            postgresql, workload="transfer_pipelined", history=history_path, **SMALL_RUN
+        ) as benchmark,
+        postgresql.connect() as connection,
+    ):
         for _ in range(5):
             benchmark.wait_for_commits()
-            connection.execute("SELECT pg_terminate_backend(pid) FROM pg_stat_activity "
-                               "WHERE backend_type = 'client backend' AND pid <> pg_backend_pid()")
+            connection.execute(
+                "SELECT pg_terminate_backend(pid) FROM pg_stat_activity "
+                "WHERE backend_type = 'client backend' AND pid <> pg_backend_pid()"
+            )
         benchmark.wait_for_commits()
         report = benchmark.finish()
     with history_path.open() as file:
@@ -69,8 +93,10 @@ def test_open_loop_latency_includes_the_wait_for_a_connection(postgresql):
         benchmark.wait_for_commits()
         connection.execute("BEGIN; LOCK TABLE transfers; SELECT pg_sleep(1); COMMIT")
         expected_count = query_value(connection, "SELECT count(*) + 400 FROM transfers")
-        wait_until(lambda: query_value(connection, "SELECT count(*) FROM transfers") > expected_count,
-                   "the delayed transfers commit")
+        wait_until(
+            lambda: query_value(connection, "SELECT count(*) FROM transfers") > expected_count,
+            "the delayed transfers commit",
+        )
         # Measured from its actual start, only one of the transfers would be slow.
         assert benchmark.finish()["p99_ms"] > 500
 
@@ -78,25 +104,48 @@ def test_open_loop_latency_includes_the_wait_for_a_connection(postgresql):
 def test_verifies_the_server_certificate(postgresql):
     paths = {name: postgresql.directory / f"{name}.pem" for name in ("trusted", "foreign")}
     for path in paths.values():
-        run_command("openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=test", "-addext",
-                    "subjectAltName=IP:127.0.0.1", "-keyout", path, "-out", path, user=postgresql.directory.owner())
+        run_command(
+            "openssl",
+            "req",
+            "-x509",
+            "-newkey",
+            "ed25519",
+            "-nodes",
+            "-subj",
+            "/CN=test",
+            "-addext",
+            "subjectAltName=IP:127.0.0.1",
+            "-keyout",
+            path,
+            "-out",
+            path,
+            user=postgresql.directory.owner(),
+        )
     with postgresql.connect() as connection:
-        for setting in (f"ssl_cert_file = '{paths['trusted']}'", f"ssl_key_file = '{paths['trusted']}'", "ssl = on"):
+        for setting in (
+            f"ssl_cert_file = '{paths['trusted']}'",
+            f"ssl_key_file = '{paths['trusted']}'",
+            "ssl = on",
+        ):
             connection.execute(f"ALTER SYSTEM SET {setting}")
         connection.execute("SELECT pg_reload_conf()")
-    report = run_benchmark(postgresql, sslmode="verify-full", sslrootcert=paths["trusted"], duration=0.3,
-                           **SMALL_RUN)
+    report = run_benchmark(
+        postgresql, sslmode="verify-full", sslrootcert=paths["trusted"], duration=0.3, **SMALL_RUN
+    )
     assert report["verified_node_count"] == 1
     with pytest.raises(AssertionError, match="certificate verify failed"):
         run_benchmark(postgresql, sslmode="verify-ca", sslrootcert=paths["foreign"], failover_timeout=1)
 
 
-@pytest.mark.parametrize("arguments, variables, expected_message", [
-    ([], {"PGPASSWORD": "wrong"}, "password authentication failed"),
-    (["--accounts=7"], {}, "--accounts is 7, but the table has 500 accounts"),
-    (["--merchants=500"], {}, "merchants < accounts"),
-    (["--port=none"], {}, 'invalid port "none"'),
-])
+@pytest.mark.parametrize(
+    "arguments, variables, expected_message",
+    [
+        ([], {"PGPASSWORD": "wrong"}, "password authentication failed"),
+        (["--accounts=7"], {}, "--accounts is 7, but the table has 500 accounts"),
+        (["--merchants=500"], {}, "merchants < accounts"),
+        (["--port=none"], {}, 'invalid port "none"'),
+    ],
+)
 def test_names_the_cause_of_an_error(postgresql, arguments, variables, expected_message):
     run_benchmark(postgresql, duration=0, **SMALL_RUN)
     result = run_tallydb("bench", *arguments, env={**postgresql.get_environment(), **variables}, check=False)

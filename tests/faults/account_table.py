@@ -11,8 +11,10 @@ READ_BALANCE = "SELECT balance FROM account WHERE id = 1"
 
 def create_account(group):
     with group.connect() as connection:
-        connection.execute("CREATE TABLE account (id bigint PRIMARY KEY, balance bigint CHECK (balance >= 0));"
-                           "INSERT INTO account VALUES (1, 0)")
+        connection.execute(
+            "CREATE TABLE account (id bigint PRIMARY KEY, balance bigint CHECK (balance >= 0));"
+            "INSERT INTO account VALUES (1, 0)"
+        )
     group.wait_for_replicas()
 
 
@@ -33,6 +35,7 @@ def try_statement(connection, statement):
 
 def write_balance(group, balance):
     """Sets the balance through whichever node is or becomes the primary."""
+
     def try_write():
         with group.connect(connect_timeout=2) as connection:
             return try_statement(connection, format_update(balance)) is not None
@@ -42,6 +45,7 @@ def write_balance(group, balance):
 
 def read_balance(node):
     """Returns the first answer of `node`."""
+
     def try_read():
         with node.connect() as connection:
             return [query_value(connection, READ_BALANCE)]

@@ -62,7 +62,9 @@ class ClientThread(threading.Thread):
     def wait_for_step(self):
         """Waits for a step that starts after this call."""
         expected_count = self.step_count + 2
-        wait_until(lambda: self.raise_failure() or self.step_count >= expected_count, f"{self} completes a step")
+        wait_until(
+            lambda: self.raise_failure() or self.step_count >= expected_count, f"{self} completes a step"
+        )
 
     def raise_failure(self):
         if self.failure:

@@ -32,6 +32,7 @@ def start_fault_group(request, tmp_path_factory):
 def start_scenario(start_fault_group):
     """Returns a function with the arguments of Scenario; it returns once every client is running."""
     with contextlib.ExitStack() as resources:
+
         def start(*arguments, **options):
             scenario = resources.enter_context(contextlib.closing(Scenario(*arguments, **options)))
             scenario.wait_for_clients()

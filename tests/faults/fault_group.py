@@ -47,8 +47,12 @@ class FaultGroup(ReplicaGroup):
     def launch_node(self, node):
         """Starts only `node`, and returns its process without waiting for it."""
         with self.get_output_path(node).open("a") as output:
-            process = subprocess.Popen([TALLYDB_EXECUTABLE, "server", "--data-dir", node.data_directory],
-                                       stdin=subprocess.DEVNULL, stdout=output, stderr=output)
+            process = subprocess.Popen(
+                [TALLYDB_EXECUTABLE, "server", "--data-dir", node.data_directory],
+                stdin=subprocess.DEVNULL,
+                stdout=output,
+                stderr=output,
+            )
         node.last_pid = process.pid
         return process
 
@@ -129,8 +133,12 @@ class FaultGroup(ReplicaGroup):
 
     def isolate_nodes(self, nodes):
         """Blocks both directions between `nodes` and all other nodes."""
-        self.block_links((sender, receiver) for sender in self.nodes for receiver in self.nodes
-                         if (sender in nodes) != (receiver in nodes))
+        self.block_links(
+            (sender, receiver)
+            for sender in self.nodes
+            for receiver in self.nodes
+            if (sender in nodes) != (receiver in nodes)
+        )
 
     def heal_network(self):
         self.block_links([])

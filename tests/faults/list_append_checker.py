@@ -32,8 +32,13 @@ def find_violations(transactions, final_lists, isolation_level):
     """Returns a description of each violation; `final_lists` maps a key to its elements."""
     history = History(transactions, final_lists)
     # Later checks assume that the earlier ones hold.
-    for check in (history.check_durability, history.check_reads, history.check_log_order,
-                  history.check_primary_reads, lambda: history.check_cycles(isolation_level)):
+    for check in (
+        history.check_durability,
+        history.check_reads,
+        history.check_log_order,
+        history.check_primary_reads,
+        lambda: history.check_cycles(isolation_level),
+    ):
         if violations := list(check()):
             return violations
     return []
@@ -55,7 +60,8 @@ class History:
 
     def check_durability(self):
         counts = collections.Counter(
-            (key, element) for key, elements in self.lists.items() for element in elements)
+            (key, element) for key, elements in self.lists.items() for element in elements
+        )
         for append in counts.keys() - self.writers.keys():
             yield f"P2: no client has appended {append}"
         allowed_counts = {COMMITTED: [{1}], FAILED: [{0}], UNKNOWN: [{0}, {1}]}
@@ -67,10 +73,10 @@ class History:
     def check_reads(self):
         """Includes the reads of failed transactions: a client can act on any answer."""
         for reader, key, elements in self.iterate_reads():
-            if self.lists[key][:len(elements)] != elements:
+            if self.lists[key][: len(elements)] != elements:
                 yield f"P4/P6: read of key {key} is no prefix of {self.lists[key]}: {reader}"
             elif 0 < len(elements) < len(self.lists[key]):
-                seen_writer, next_writer = self.get_key_writers(key)[len(elements) - 1:len(elements) + 1]
+                seen_writer, next_writer = self.get_key_writers(key)[len(elements) - 1 : len(elements) + 1]
                 if seen_writer is next_writer:
                     yield f"G1b: read of key {key} shows an intermediate version: {reader}"
 
@@ -98,15 +104,16 @@ class History:
 
     def check_primary_reads(self):
         """A primary's snapshot includes every commit that was acknowledged before the reader started."""
-        commits = sorted((writer.end_time, writer.commit_index)
-                         for writer in self.transactions if writer.commit_index)
+        commits = sorted(
+            (writer.end_time, writer.commit_index) for writer in self.transactions if writer.commit_index
+        )
         highest_indexes = [0, *itertools.accumulate((index for _, index in commits), max)]
         for reader in filter(lambda transaction: transaction.is_on_primary, self.transactions):
             required_index = highest_indexes[bisect.bisect_left(commits, (reader.start_time,))]
             if reader.snapshot_index is not None and reader.snapshot_index < required_index:
                 yield f"P6: the snapshot precedes the acknowledged index {required_index}: {reader}"
             for key, elements in reader.reads:
-                for writer in self.get_key_writers(key)[len(elements):]:
+                for writer in self.get_key_writers(key)[len(elements) :]:
                     if writer.outcome == COMMITTED and writer.end_time < reader.start_time:
                         yield f"P6: stale read of key {key}: {reader} misses {writer}"
 
@@ -124,7 +131,7 @@ class History:
                 writers = self.get_key_writers(key)
                 if elements:
                     dependencies[writers[len(elements) - 1]].add(reader)
-                anti_dependencies[reader] |= set(writers[len(elements):len(elements) + 1]) - {reader}
+                anti_dependencies[reader] |= set(writers[len(elements) : len(elements) + 1]) - {reader}
         graph = collections.defaultdict(set)
         for source in {*dependencies, *anti_dependencies}:
             graph[source] |= dependencies[source]

@@ -30,7 +30,8 @@ class ListAppendWorkload:
         self.clients = [
             *(ListWriter(self, group, generator.random()) for _ in range(WRITER_COUNT)),
             SnapshotReader(self, group, generator.random(), "read-write"),
-            *(SnapshotReader(self, group, generator.random(), "any") for _ in range(READER_COUNT))]
+            *(SnapshotReader(self, group, generator.random(), "any") for _ in range(READER_COUNT)),
+        ]
 
     def allocate_element(self):
         self._last_element = element = next(self._elements)
@@ -68,7 +69,9 @@ class ListWriter(ClientThread):
         transaction = self._workload.begin_transaction(node_name=str(self.node))
         try:
             connection.execute(f"BEGIN ISOLATION LEVEL {self._workload.isolation_level}")
-            for key in self.generator.choices(self._workload.get_active_keys(), k=self.generator.randint(1, 4)):
+            for key in self.generator.choices(
+                self._workload.get_active_keys(), k=self.generator.randint(1, 4)
+            ):
                 operation = self._append_element if self.generator.random() < 0.5 else self._read_list
                 operation(connection, transaction, key)
             self._commit_transaction(connection, transaction)
@@ -78,8 +81,11 @@ class ListWriter(ClientThread):
     def _append_element(self, connection, transaction, key):
         element = self._workload.allocate_element()
         transaction.appends.append((key, element))
-        connection.execute("INSERT INTO lists VALUES (%s, %s) ON CONFLICT (id) "
-                           "DO UPDATE SET elements = lists.elements || excluded.elements", (key, f" {element}"))
+        connection.execute(
+            "INSERT INTO lists VALUES (%s, %s) ON CONFLICT (id) "
+            "DO UPDATE SET elements = lists.elements || excluded.elements",
+            (key, f" {element}"),
+        )
 
     def _read_list(self, connection, transaction, key):
         # A locking read sees the newest version, even one whose commit is not durable yet.
@@ -116,11 +122,15 @@ class SnapshotReader(ClientThread):
     def run_step(self, connection):
         keys = self._workload.get_active_keys()
         keys = range(keys.start - ACTIVE_KEY_COUNT, keys.stop)
-        transaction = self._workload.begin_transaction(is_on_primary=self._requires_primary,
-                                                       node_name=str(self.node))
+        transaction = self._workload.begin_transaction(
+            is_on_primary=self._requires_primary, node_name=str(self.node)
+        )
         connection.execute(f"BEGIN ISOLATION LEVEL {REPEATABLE_READ} READ ONLY")
-        lists = dict(connection.execute("SELECT id, elements FROM lists WHERE id >= %s AND id < %s",
-                                        (keys.start, keys.stop)).fetchall())
+        lists = dict(
+            connection.execute(
+                "SELECT id, elements FROM lists WHERE id >= %s AND id < %s", (keys.start, keys.stop)
+            ).fetchall()
+        )
         transaction.reads = [(key, parse_elements(lists.get(key, ""))) for key in keys]
         transaction.snapshot_index = index = query_value(connection, "SELECT tallydb_applied_index()")
         connection.execute("ROLLBACK")

@@ -22,8 +22,11 @@ def check_logs(nodes, transfers):
         positions = [(record["epoch"], record["index"]) for record in records]
         assert positions == sorted(positions) == sorted(positions, key=lambda position: position[1])
         if entries := group_by_index(records):
-            assert_rows_equal(f"P1: log of {node}", entries, {
-                index: entry for index, entry in expected_entries.items() if index >= min(entries)})
+            assert_rows_equal(
+                f"P1: log of {node}",
+                entries,
+                {index: entry for index, entry in expected_entries.items() if index >= min(entries)},
+            )
     check_replay(longest_log, transfers)
     check_decisions(longest_log)
 
@@ -36,7 +39,8 @@ def check_replay(records, transfers):
         balance_changes = {}
         for row in filter(lambda row: row["table"] == "transfers", record["rows"]):
             transfer_id, debit_account, credit_account, amount = (
-                int(row["values"][name]) for name in ("id", "debit_account", "credit_account", "amount"))
+                int(row["values"][name]) for name in ("id", "debit_account", "credit_account", "amount")
+            )
             assert transfer_id not in logged_transfers, f"P1: logged twice: {record}"
             logged_transfers[transfer_id] = debit_account, credit_account, amount
             balance_changes = {debit_account: -amount, credit_account: amount}
@@ -46,16 +50,21 @@ def check_replay(records, transfers):
                 is_log_complete = True
                 continue
             previous_image = balance - balance_changes.pop(account), version - 1
-            assert accounts.get(account, previous_image) == previous_image, (
-                f"P2: {record} does not follow the image {accounts[account]} of account {account}")
+            assert (
+                accounts.get(account, previous_image) == previous_image
+            ), f"P2: {record} does not follow the image {accounts[account]} of account {account}"
             accounts[account] = balance, version
         assert not balance_changes, f"P2: a transfer without both account rows: {record}"
 
     def select_logged_rows(rows, logged_rows):
         return rows if is_log_complete else {key: rows.get(key) for key in logged_rows}
 
-    assert_rows_equal("P1: transfers in the log", logged_transfers, select_logged_rows(transfers, logged_transfers))
-    assert_rows_equal("P2: replay of the log", accounts, select_logged_rows(compute_accounts(transfers), accounts))
+    assert_rows_equal(
+        "P1: transfers in the log", logged_transfers, select_logged_rows(transfers, logged_transfers)
+    )
+    assert_rows_equal(
+        "P2: replay of the log", accounts, select_logged_rows(compute_accounts(transfers), accounts)
+    )
 
 
 def check_decisions(records):

@@ -21,8 +21,12 @@ class PeerProxy:
     """`routes[i]` is (advertised port, listen port, pid file) of node i."""
 
     def __init__(self, routes):
-        self._process = subprocess.Popen([sys.executable, __file__, json.dumps(routes)],
-                                         stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        self._process = subprocess.Popen(
+            [sys.executable, __file__, json.dumps(routes)],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            text=True,
+        )
         self.block_links([])
 
     def block_links(self, links):
@@ -36,8 +40,12 @@ class PeerProxy:
 
 def find_owner_index(local_port, remote_port, pid_paths):
     """Returns the index of the node that owns a loopback connection, or None for another program."""
-    listing = subprocess.run(["ss", "-Htne", "sport", f":{local_port}", "dport", f":{remote_port}"],
-                             capture_output=True, text=True, check=True).stdout
+    listing = subprocess.run(
+        ["ss", "-Htne", "sport", f":{local_port}", "dport", f":{remote_port}"],
+        capture_output=True,
+        text=True,
+        check=True,
+    ).stdout
     targets = {f"socket:[{inode}]" for inode in re.findall(r"ino:(\d+)", listing)}
     for index, pid_path in enumerate(pid_paths):
         with contextlib.suppress(OSError):
@@ -56,8 +64,12 @@ class ProxyServer:
 
     async def serve_commands(self):
         for index, (advertised_port, _, _) in enumerate(self._routes):
-            await asyncio.start_server(lambda *streams, index=index: self._relay(index, *streams),
-                                       HOST, advertised_port, limit=CHUNK_SIZE_BYTES)
+            await asyncio.start_server(
+                lambda *streams, index=index: self._relay(index, *streams),
+                HOST,
+                advertised_port,
+                limit=CHUNK_SIZE_BYTES,
+            )
         while line := await asyncio.to_thread(sys.stdin.readline):
             async with self._links_changed:
                 self._blocked_links = {tuple(link) for link in json.loads(line)}
@@ -69,12 +81,18 @@ class ProxyServer:
         advertised_port, listen_port, _ = self._routes[server_index]
         with contextlib.closing(client_writer), contextlib.suppress(OSError):
             server_reader, server_writer = await asyncio.open_connection(
-                HOST, listen_port, limit=CHUNK_SIZE_BYTES)
+                HOST, listen_port, limit=CHUNK_SIZE_BYTES
+            )
             client_index = await asyncio.to_thread(
-                find_owner_index, client_writer.get_extra_info("peername")[1], advertised_port,
-                [pid_path for _, _, pid_path in self._routes])
-            await asyncio.gather(self._forward(client_reader, server_writer, (client_index, server_index)),
-                                 self._forward(server_reader, client_writer, (server_index, client_index)))
+                find_owner_index,
+                client_writer.get_extra_info("peername")[1],
+                advertised_port,
+                [pid_path for _, _, pid_path in self._routes],
+            )
+            await asyncio.gather(
+                self._forward(client_reader, server_writer, (client_index, server_index)),
+                self._forward(server_reader, client_writer, (server_index, client_index)),
+            )
 
     async def _forward(self, reader, writer, link):
         with contextlib.closing(writer), contextlib.suppress(OSError):

@@ -46,8 +46,9 @@ class Hold:
     decision: str | None = None  # Chosen, and possibly sent.
 
     def begin(self, connection):
-        connection.execute(f"INSERT INTO holds VALUES ('{self.gid}/updated', NULL, 0), "
-                           f"('{self.gid}/locked', NULL, 0)")
+        connection.execute(
+            f"INSERT INTO holds VALUES ('{self.gid}/updated', NULL, 0), " f"('{self.gid}/locked', NULL, 0)"
+        )
         connection.execute("BEGIN")
         if not self.is_empty:
             connection.execute(f"UPDATE holds SET amount = amount + 1 WHERE id = '{self.gid}/updated'")
@@ -66,17 +67,25 @@ class Hold:
 
     def check_effect(self, connection):
         """Requires that the hold is undecided or that its decision was acknowledged."""
-        amount = query_value(connection, "SELECT sum(amount) FROM holds WHERE id IN (%s, %s)",
-                             (f"{self.gid}/updated", f"{self.gid}/inserted"))
+        amount = query_value(
+            connection,
+            "SELECT sum(amount) FROM holds WHERE id IN (%s, %s)",
+            (f"{self.gid}/updated", f"{self.gid}/inserted"),
+        )
         expected_amount = 2 if self.decision == COMMIT and not self.is_empty else 0
         assert amount == expected_amount, f"P3: {self} has amount {amount}, expected {expected_amount}"
 
     def check_locks(self, connection):
-        for statement in [] if self.is_empty else [
+        for statement in (
+            []
+            if self.is_empty
+            else [
                 f"UPDATE holds SET amount = 9 WHERE id = '{self.gid}/updated'",
                 f"DELETE FROM holds WHERE id = '{self.gid}/locked'",
                 f"INSERT INTO holds VALUES ('{self.gid}/inserted', NULL, 9)",
-                f"INSERT INTO holds VALUES ('{self.gid}/other', '{self.gid}', 9)"]:
+                f"INSERT INTO holds VALUES ('{self.gid}/other', '{self.gid}', 9)",
+            ]
+        ):
             expect_error(connection, statement, "55P03")
 
     def check_decision_is_final(self, connection):
@@ -122,7 +131,8 @@ class Coordinator(ClientThread):
         hold.check_effect(connection)
         if self.decided_holds:
             self.generator.choice(self.decided_holds[-3:] + self.decided_holds[:1]).check_decision_is_final(
-                connection)
+                connection
+            )
 
     def finish_decision(self, connection):
         if self.deciding_hold:
@@ -151,8 +161,10 @@ class PrepareWorkload:
     def __init__(self, group, generator, permanent_count=3):
         with group.connect() as connection:
             create_hold_table(connection)
-        self.clients = [Coordinator(group, generator.random(), f"hold{index}", permanent_count)
-                        for index in range(COORDINATOR_COUNT)]
+        self.clients = [
+            Coordinator(group, generator.random(), f"hold{index}", permanent_count)
+            for index in range(COORDINATOR_COUNT)
+        ]
 
     def check(self, group):
         with group.connect(prepare_threshold=None) as primary:

@@ -12,8 +12,16 @@ from faults.fault_group import ENGINE_TABLE_FILES, ENGINE_WAL_FILES, LOG_FILES, 
 
 def choose_nodes(group, primary, generator):
     """Returns one node, a few, or all; the primary is likelier than the others."""
-    return generator.choice([[primary], [primary], generator.sample(group.nodes, 1),
-                             generator.sample(group.nodes, 2), generator.sample(group.nodes, 3), group.nodes])
+    return generator.choice(
+        [
+            [primary],
+            [primary],
+            generator.sample(group.nodes, 1),
+            generator.sample(group.nodes, 2),
+            generator.sample(group.nodes, 3),
+            group.nodes,
+        ]
+    )
 
 
 @contextlib.contextmanager
@@ -45,13 +53,21 @@ def partition_network(group, primary, generator):
     all_links = list(itertools.permutations(group.nodes, 2))
 
     def get_cut(*side):
-        return [(sender, receiver) for sender, receiver in all_links if (sender in side) != (receiver in side)]
+        return [
+            (sender, receiver) for sender, receiver in all_links if (sender in side) != (receiver in side)
+        ]
 
-    links = generator.choice([
-        get_cut(primary), get_cut(replicas[0]), get_cut(primary, replicas[0]),
-        [(primary, replica) for replica in replicas], [(replica, primary) for replica in replicas],
-        [link for link in get_cut(primary) if replicas[0] not in link],
-        generator.sample(all_links, len(all_links) // 3)])
+    links = generator.choice(
+        [
+            get_cut(primary),
+            get_cut(replicas[0]),
+            get_cut(primary, replicas[0]),
+            [(primary, replica) for replica in replicas],
+            [(replica, primary) for replica in replicas],
+            [link for link in get_cut(primary) if replicas[0] not in link],
+            generator.sample(all_links, len(all_links) // 3),
+        ]
+    )
     group.block_links(links)
     yield links
     group.heal_network()
@@ -60,13 +76,27 @@ def partition_network(group, primary, generator):
 @contextlib.contextmanager
 def inject_disk_fault(group, primary, generator):
     nodes = choose_nodes(group, primary, generator)
-    operations, pattern = generator.choice([
-        (["write"], LOG_FILES), (["sync"], LOG_FILES), (["write", "sync"], ENGINE_WAL_FILES),
-        (["write", "sync", "read"], ENGINE_TABLE_FILES), (["sync", "sync_directory"], "*"),
-        (["create", "rename", "remove"], "*"), (["read"], "*/*"), (MODIFYING_OPERATIONS, "*")])
-    rule = generator.choice([
-        {"action": "fail"}, {"action": "fail", "fault_count": 1}, {"action": "hang"},
-        {"action": "fail", "error_number": errno.ENOSPC}, {"action": "delay", "delay_ms": 200}])
+    operations, pattern = generator.choice(
+        [
+            (["write"], LOG_FILES),
+            (["sync"], LOG_FILES),
+            (["write", "sync"], ENGINE_WAL_FILES),
+            (["write", "sync", "read"], ENGINE_TABLE_FILES),
+            (["sync", "sync_directory"], "*"),
+            (["create", "rename", "remove"], "*"),
+            (["read"], "*/*"),
+            (MODIFYING_OPERATIONS, "*"),
+        ]
+    )
+    rule = generator.choice(
+        [
+            {"action": "fail"},
+            {"action": "fail", "fault_count": 1},
+            {"action": "hang"},
+            {"action": "fail", "error_number": errno.ENOSPC},
+            {"action": "delay", "delay_ms": 200},
+        ]
+    )
     for node in nodes:
         node.disk.add_rule(operations=operations, pattern=pattern, **rule)
     yield nodes, operations, pattern, rule

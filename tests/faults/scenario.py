@@ -11,7 +11,13 @@ from faults.transfer_checker import check_tables, read_committed_transfers
 from support.benchmark_process import BenchmarkProcess
 from support.waiting import DEFAULT_TIMEOUT_SECONDS
 
-DEFAULT_BENCHMARK_OPTIONS = {"workload": "mix", "accounts": 20_000, "connections": 32, "threads": 1, "rate": 500}
+DEFAULT_BENCHMARK_OPTIONS = {
+    "workload": "mix",
+    "accounts": 20_000,
+    "connections": 32,
+    "threads": 1,
+    "rate": 500,
+}
 
 
 class Scenario:
@@ -23,11 +29,16 @@ class Scenario:
         self.generator = random.Random(seed)
         self._history_path = group.directory / "history.csv"
         self._resources = contextlib.ExitStack()
-        self._workloads = [ListAppendWorkload(group, self.generator, isolation_level),
-                           PrepareWorkload(group, self.generator)]
+        self._workloads = [
+            ListAppendWorkload(group, self.generator, isolation_level),
+            PrepareWorkload(group, self.generator),
+        ]
         self._clients = []
-        self._benchmark = self._resources.enter_context(BenchmarkProcess(
-            group, history=self._history_path, **{**DEFAULT_BENCHMARK_OPTIONS, **benchmark_options}))
+        self._benchmark = self._resources.enter_context(
+            BenchmarkProcess(
+                group, history=self._history_path, **{**DEFAULT_BENCHMARK_OPTIONS, **benchmark_options}
+            )
+        )
         for workload in self._workloads:
             for client in workload.clients:
                 self.add_client(client)

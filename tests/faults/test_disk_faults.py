@@ -6,20 +6,33 @@ import random
 import psycopg
 import pytest
 
-from faults.account_table import (create_account, format_update, read_balance, read_balances, try_statement,
-                                  write_balance)
+from faults.account_table import (
+    create_account,
+    format_update,
+    read_balance,
+    read_balances,
+    try_statement,
+    write_balance,
+)
 from faults.fault_group import ENGINE_WAL_FILES, LOG_FILES, MODIFYING_OPERATIONS, sync_tree
 from support.commands import run_tallydb
 from support.waiting import wait_until
 
 
-@pytest.mark.parametrize("operation, pattern, error_number", [
-    ("write", LOG_FILES, errno.EIO), ("write", LOG_FILES, errno.ENOSPC), ("sync", LOG_FILES, errno.EIO),
-    ("write", ENGINE_WAL_FILES, errno.EIO)])
-def test_commit_is_refused_after_a_disk_error_and_later_commits_are_durable(start_fault_group, operation,
-                                                                            pattern, error_number):
+@pytest.mark.parametrize(
+    "operation, pattern, error_number",
+    [
+        ("write", LOG_FILES, errno.EIO),
+        ("write", LOG_FILES, errno.ENOSPC),
+        ("sync", LOG_FILES, errno.EIO),
+        ("write", ENGINE_WAL_FILES, errno.EIO),
+    ],
+)
+def test_commit_is_refused_after_a_disk_error_and_later_commits_are_durable(
+    start_fault_group, operation, pattern, error_number
+):
     group = start_fault_group(node_count=1)
-    node, = group.nodes
+    (node,) = group.nodes
     create_account(group)
     with group.connect() as connection:
         node.disk.add_rule("fail", [operation], pattern, error_number=error_number)
@@ -64,7 +77,7 @@ def test_primary_with_a_broken_disk_is_replaced_and_returns_by_itself(start_faul
 
 def test_low_space_is_refused_early_and_clears_by_itself(start_fault_group):
     group = start_fault_group(node_count=1)
-    node, = group.nodes
+    (node,) = group.nodes
     create_account(group)
     with group.connect() as connection:
         connection.execute("BEGIN; INSERT INTO account VALUES (2, 0); PREPARE TRANSACTION 'open'")
@@ -82,17 +95,24 @@ def test_low_space_is_refused_early_and_clears_by_itself(start_fault_group):
     write_balance(group, 2)
 
 
-@pytest.mark.parametrize("operation", ["write", "sync", "read", "create", "rename", "remove", "sync_directory"])
+@pytest.mark.parametrize(
+    "operation", ["write", "sync", "read", "create", "rename", "remove", "sync_directory"]
+)
 @pytest.mark.parametrize("seed", [pytest.param(seed, marks=pytest.mark.long) for seed in range(3)])
 def test_one_error_on_a_random_file_then_a_power_cut(start_fault_group, start_scenario, operation, seed):
     """H34: without replicas, nothing can hide a node that continues wrongly after an error."""
-    group = start_fault_group(node_count=1, log_segment_size_mb=1, log_retention_seconds=1,
-                              engine_sync_interval_ms=300)
-    node, = group.nodes
+    group = start_fault_group(
+        node_count=1, log_segment_size_mb=1, log_retention_seconds=1, engine_sync_interval_ms=300
+    )
+    (node,) = group.nodes
     scenario = start_scenario(group, seed, rate=3000)
     for _ in range(8):
-        pattern = scenario.generator.choice(["*/*" if operation == "read" else "*", "engine/*", "engine/MANIFEST*", "engine/*.sst", LOG_FILES])
-        node.disk.add_rule("fail", [operation], pattern, fault_count=1, skip_count=scenario.generator.randrange(4))
+        pattern = scenario.generator.choice(
+            ["*/*" if operation == "read" else "*", "engine/*", "engine/MANIFEST*", "engine/*.sst", LOG_FILES]
+        )
+        node.disk.add_rule(
+            "fail", [operation], pattern, fault_count=1, skip_count=scenario.generator.randrange(4)
+        )
         for _ in range(5):
             scenario.wait_for_clients()
         group.cut_power([node], scenario.generator)
@@ -102,8 +122,11 @@ def test_one_error_on_a_random_file_then_a_power_cut(start_fault_group, start_sc
 
 def find_marker(directory, pattern, marker):
     """Returns the path and offset of the first copy of `marker` in the files that match `pattern`."""
-    return next((path, offset) for path in sorted(directory.glob(pattern))
-                if (offset := path.read_bytes().find(marker)) >= 0)
+    return next(
+        (path, offset)
+        for path in sorted(directory.glob(pattern))
+        if (offset := path.read_bytes().find(marker)) >= 0
+    )
 
 
 def flip_bit(path, offset):
@@ -147,13 +170,15 @@ def test_damaged_log_is_repaired_from_a_peer(start_fault_group, marker_index):
 @pytest.mark.parametrize("marker_index", [0, 10, -2])
 def test_single_node_refuses_a_damaged_log(start_fault_group, marker_index):
     group = start_fault_group(node_count=1)
-    node, = group.nodes
+    (node,) = group.nodes
     markers = insert_markers(group)
     group.kill()
     node.disk.cut_power()
     flip_bit(*find_marker(node.data_directory, LOG_FILES, markers[marker_index]))
     assert run_tallydb("verify", "--data-dir", node.data_directory, check=False).returncode != 0
     process = group.launch_node(node)
-    wait_until(lambda: process.poll() or group.get_node_status(node).get("error"), "the node reports the damage")
+    wait_until(
+        lambda: process.poll() or group.get_node_status(node).get("error"), "the node reports the damage"
+    )
     with pytest.raises(psycopg.OperationalError):
         read_markers(node)

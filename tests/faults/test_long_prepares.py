@@ -23,11 +23,17 @@ class LogFiller(ClientThread):
         return 0.02
 
 
-@pytest.mark.parametrize("segment_count, duration_seconds", [
-    (30, 0), pytest.param(1000, 3600, marks=pytest.mark.long, id="one_hour")])
+@pytest.mark.parametrize(
+    "segment_count, duration_seconds",
+    [(30, 0), pytest.param(1000, 3600, marks=pytest.mark.long, id="one_hour")],
+)
 def test_prepares_outlive_the_log(start_fault_group, start_scenario, segment_count, duration_seconds):
-    group = start_fault_group(log_segment_size_mb=SEGMENT_SIZE_MB, log_retention_size_mb=RETENTION_SIZE_MB,
-                              log_retention_seconds=1, engine_sync_interval_ms=500)
+    group = start_fault_group(
+        log_segment_size_mb=SEGMENT_SIZE_MB,
+        log_retention_size_mb=RETENTION_SIZE_MB,
+        log_retention_seconds=1,
+        engine_sync_interval_ms=500,
+    )
     with group.connect() as connection:
         connection.execute("CREATE TABLE filler (content bytea); INSERT INTO filler VALUES (NULL)")
     scenario = start_scenario(group, seed=1)
@@ -42,7 +48,10 @@ def test_prepares_outlive_the_log(start_fault_group, start_scenario, segment_cou
             scenario.wait_for_clients()
 
     cycle_count = 0
-    while filler.step_count * FILLER_SIZE_BYTES < segment_count * SEGMENT_SIZE_MB << 20 or time.monotonic() < end_time:
+    while (
+        filler.step_count * FILLER_SIZE_BYTES < segment_count * SEGMENT_SIZE_MB << 20
+        or time.monotonic() < end_time
+    ):
         wait_for_purge()
         group.cut_power(group.nodes, scenario.generator)
         group.start()
@@ -56,5 +65,7 @@ def test_prepares_outlive_the_log(start_fault_group, start_scenario, segment_cou
         scenario.wait_for_clients()
         cycle_count += 1
     report = scenario.finish()
-    print(f"result: cycle_count={cycle_count} commit_count={report['commit_count']} "
-          f"filler_size_mb={filler.step_count * FILLER_SIZE_BYTES >> 20}")
+    print(
+        f"result: cycle_count={cycle_count} commit_count={report['commit_count']} "
+        f"filler_size_mb={filler.step_count * FILLER_SIZE_BYTES >> 20}"
+    )

@@ -30,8 +30,14 @@ class OrchestratorDriver(threading.Thread):
         self.process = None
         self._payment_ids = payment_ids
         self._generator = random.Random(state_path.name)
-        self._command = [sys.executable, REPOSITORY_DIRECTORY / "examples/two_phase_orchestrator.py", state_path]
-        self._command += [psycopg.conninfo.make_conninfo(**group.get_connection_options()) for group in groups]
+        self._command = [
+            sys.executable,
+            REPOSITORY_DIRECTORY / "examples/two_phase_orchestrator.py",
+            state_path,
+        ]
+        self._command += [
+            psycopg.conninfo.make_conninfo(**group.get_connection_options()) for group in groups
+        ]
 
     def get_commit_count(self):
         return list(self.answers.values()).count("committed")
@@ -60,10 +66,13 @@ class OrchestratorDriver(threading.Thread):
 
 def create_tables(group):
     with group.connect() as connection:
-        connection.execute(f"""
+        connection.execute(
+            f"""
             CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint NOT NULL CHECK (balance >= 0));
             CREATE TABLE payments (id bigint PRIMARY KEY, account_id bigint NOT NULL, amount bigint NOT NULL);
-            INSERT INTO accounts SELECT id, {INITIAL_BALANCE} FROM generate_series(0, {ACCOUNT_COUNT - 1}) id""")
+            INSERT INTO accounts
+                SELECT id, {INITIAL_BALANCE} FROM generate_series(0, {ACCOUNT_COUNT - 1}) id"""
+        )
 
 
 def read_payments(group):
@@ -89,8 +98,10 @@ def test_money_is_conserved_across_two_groups(start_fault_group, tmp_path, round
     for group in groups:
         create_tables(group)
     payment_ids = itertools.count()
-    drivers = [OrchestratorDriver(tmp_path / f"state{index}", groups, payment_ids)
-               for index in range(ORCHESTRATOR_COUNT)]
+    drivers = [
+        OrchestratorDriver(tmp_path / f"state{index}", groups, payment_ids)
+        for index in range(ORCHESTRATOR_COUNT)
+    ]
     try:
         for driver in drivers:
             driver.start()

@@ -36,11 +36,17 @@ def stop_at_boundary(scenario, boundary):
     primary = scenario.group.wait_for_primary()
     nodes = [node for node in scenario.group.nodes if (node is primary) == boundary.is_on_primary]
     for node in nodes:
-        node.disk.add_rule(boundary.action, [boundary.operation], boundary.pattern,
-                           skip_count=scenario.generator.randint(0, MAXIMUM_SKIP_COUNT))
+        node.disk.add_rule(
+            boundary.action,
+            [boundary.operation],
+            boundary.pattern,
+            skip_count=scenario.generator.randint(0, MAXIMUM_SKIP_COUNT),
+        )
     # Two hung replicas stop the commits, and then the third can be left without a request.
-    wait_until(lambda: 2 * sum(node.disk.get_injected_fault_count() > 0 for node in nodes) > len(nodes),
-               f"{nodes} hang at {boundary}")
+    wait_until(
+        lambda: 2 * sum(node.disk.get_injected_fault_count() > 0 for node in nodes) > len(nodes),
+        f"{nodes} hang at {boundary}",
+    )
     time.sleep(SETTLING_SECONDS)
     return primary
 
@@ -48,8 +54,11 @@ def stop_at_boundary(scenario, boundary):
 def cut_during_recovery(scenario, nodes):
     """Starts `nodes`, and cuts their power again at a random one of their first disk changes."""
     for node in nodes:
-        node.disk.add_rule(scenario.generator.choice(["hang", "hang_after"]), MODIFYING_OPERATIONS,
-                           skip_count=scenario.generator.randrange(40))
+        node.disk.add_rule(
+            scenario.generator.choice(["hang", "hang_after"]),
+            MODIFYING_OPERATIONS,
+            skip_count=scenario.generator.randrange(40),
+        )
         scenario.group.launch_node(node)
     wait_until(lambda: any(node.disk.get_injected_fault_count() for node in nodes), "a recovering node hangs")
     scenario.group.cut_power(nodes, scenario.generator)
@@ -68,22 +77,31 @@ def cut_and_restart(scenario, boundary, cuts_all_nodes, interrupts_recovery):
     group.verify_nodes([primary])
     group.start()
     scenario.wait_for_commits()
-    wait_until(lambda: (status := group.get_node_status(primary))["role"] in ("primary", "replica")
-               and status["recovery_in_doubt_count"] == 0, f"{primary} has resolved its prepared transactions")
+    wait_until(
+        lambda: (status := group.get_node_status(primary))["role"] in ("primary", "replica")
+        and status["recovery_in_doubt_count"] == 0,
+        f"{primary} has resolved its prepared transactions",
+    )
     status = group.get_node_status(primary)
-    return collections.Counter({fate: status[f"recovery_{fate}_count"] for fate in ("committed", "rolled_back")})
+    return collections.Counter(
+        {fate: status[f"recovery_{fate}_count"] for fate in ("committed", "rolled_back")}
+    )
 
 
-@pytest.mark.parametrize("node_count, cuts_all_nodes, sync_engine_prepare", [
-    pytest.param(1, True, True, id="single_node-synced_prepare"),
-    pytest.param(4, False, False, id="primary"),
-    pytest.param(4, True, False, id="all_nodes"),
-    pytest.param(1, True, False, id="single_node", marks=pytest.mark.long),
-    pytest.param(4, False, True, id="primary-synced_prepare", marks=pytest.mark.long),
-    pytest.param(4, True, True, id="all_nodes-synced_prepare", marks=pytest.mark.long),
-])
-def test_cut_at_each_boundary(start_fault_group, start_scenario, node_count, cuts_all_nodes,
-                              sync_engine_prepare):
+@pytest.mark.parametrize(
+    "node_count, cuts_all_nodes, sync_engine_prepare",
+    [
+        pytest.param(1, True, True, id="single_node-synced_prepare"),
+        pytest.param(4, False, False, id="primary"),
+        pytest.param(4, True, False, id="all_nodes"),
+        pytest.param(1, True, False, id="single_node", marks=pytest.mark.long),
+        pytest.param(4, False, True, id="primary-synced_prepare", marks=pytest.mark.long),
+        pytest.param(4, True, True, id="all_nodes-synced_prepare", marks=pytest.mark.long),
+    ],
+)
+def test_cut_at_each_boundary(
+    start_fault_group, start_scenario, node_count, cuts_all_nodes, sync_engine_prepare
+):
     group = start_fault_group(node_count, sync_engine_prepare=sync_engine_prepare)
     scenario = start_scenario(group, seed=1, **COMMITTERS)
     fate_counts = collections.Counter()
@@ -106,15 +124,24 @@ def test_cut_at_each_boundary(start_fault_group, start_scenario, node_count, cut
 @pytest.mark.parametrize("seed", range(50))
 def test_twenty_random_cuts(start_fault_group, start_scenario, seed):
     """The 50 seeds make 1,000 cuts with 3,000 committers, not counting the cuts during recovery."""
-    group = start_fault_group(sync_engine_prepare=seed % 2 == 0, log_segment_size_mb=1,
-                              engine_sync_interval_ms=2000, log_retention_seconds=3600)
+    group = start_fault_group(
+        sync_engine_prepare=seed % 2 == 0,
+        log_segment_size_mb=1,
+        engine_sync_interval_ms=2000,
+        log_retention_seconds=3600,
+    )
     scenario = start_scenario(group, seed, **COMMITTERS)
     generator = scenario.generator
     fate_counts = collections.Counter()
     for _ in range(20):
-        fate_counts += cut_and_restart(scenario, generator.choice([None, *BOUNDARIES.values()]),
-                                       cuts_all_nodes=generator.random() < 0.6,
-                                       interrupts_recovery=generator.random() < 0.25)
+        fate_counts += cut_and_restart(
+            scenario,
+            generator.choice([None, *BOUNDARIES.values()]),
+            cuts_all_nodes=generator.random() < 0.6,
+            interrupts_recovery=generator.random() < 0.25,
+        )
     report = scenario.finish()
-    print(f"result: {dict(fate_counts)} commit_count={report['commit_count']} "
-          f"unknown_outcome_count={report['unknown_outcome_count']}")
+    print(
+        f"result: {dict(fate_counts)} commit_count={report['commit_count']} "
+        f"unknown_outcome_count={report['unknown_outcome_count']}"
+    )

@@ -20,8 +20,13 @@ def run_faults(scenario, faults):
     primary = group.wait_for_primary()
     with contextlib.ExitStack() as active_faults:
         for fault in faults:
-            print(time.strftime("%T"), f"primary={primary}", fault.__name__,
-                  active_faults.enter_context(fault(group, primary, generator)), flush=True)
+            print(
+                time.strftime("%T"),
+                f"primary={primary}",
+                fault.__name__,
+                active_faults.enter_context(fault(group, primary, generator)),
+                flush=True,
+            )
             time.sleep(generator.choice(FAULT_DURATIONS_SECONDS))
     group.start()
     scenario.wait_for_clients()

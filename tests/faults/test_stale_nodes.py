@@ -8,8 +8,15 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from faults.account_table import (READ_BALANCE, create_account, format_update, read_balance, read_balances,
-                                  try_statement, write_balance)
+from faults.account_table import (
+    READ_BALANCE,
+    create_account,
+    format_update,
+    read_balance,
+    read_balances,
+    try_statement,
+    write_balance,
+)
 from faults.client_thread import is_outcome_unknown
 from support.waiting import wait_until
 
@@ -38,8 +45,10 @@ def start_unreplicated_commit(group, executor, connection, statement):
     last_index = group.get_node_status(primary)["last_log_index"]
     group.isolate_nodes([primary])
     future = executor.submit(connection.execute, statement)
-    wait_until(lambda: future.done() or group.get_node_status(primary)["last_log_index"] > last_index,
-               "the commit is in the primary's log")
+    wait_until(
+        lambda: future.done() or group.get_node_status(primary)["last_log_index"] > last_index,
+        "the commit is in the primary's log",
+    )
     return primary, future
 
 
@@ -54,7 +63,8 @@ def discard_unreplicated_entries(group, primary):
 def test_restarted_primary_never_shows_its_unreplicated_write(group, executor):
     with group.connect() as connection:
         primary, commit = start_unreplicated_commit(
-            group, executor, connection, "INSERT INTO account VALUES (2, 666)")
+            group, executor, connection, "INSERT INTO account VALUES (2, 666)"
+        )
         discard_unreplicated_entries(group, primary)
         assert commit.exception() is not None
     assert read_balance(primary) == 2
@@ -70,20 +80,26 @@ def test_cancel_and_timeout_do_not_end_the_replication_wait_with_a_definite_answ
             connection.cancel()
         error = commit.exception(timeout=60)
         assert error is not None, "P1: acknowledged without a majority"
-        assert is_outcome_unknown(connection, error), f"the commit can still succeed, but it returned {error!r}"
+        assert is_outcome_unknown(
+            connection, error
+        ), f"the commit can still succeed, but it returned {error!r}"
 
 
-@pytest.mark.parametrize("statement", [
-    "SELECT balance FROM account WHERE id = 1 FOR UPDATE",
-    "INSERT INTO account VALUES (2, 0)",  # A duplicate key only with the lost row.
-    "UPDATE account SET balance = balance - 7 WHERE id = 1",  # Passes the CHECK only with the lost value.
-    "UPDATE account SET balance = 666 - balance - 1 WHERE id = 1",  # Fails the CHECK only with it.
-    "DELETE FROM account WHERE id = 1 AND balance = 0",  # Skips the row only with it.
-])
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "SELECT balance FROM account WHERE id = 1 FOR UPDATE",
+        "INSERT INTO account VALUES (2, 0)",  # A duplicate key only with the lost row.
+        "UPDATE account SET balance = balance - 7 WHERE id = 1",  # Passes the CHECK only with the lost value.
+        "UPDATE account SET balance = 666 - balance - 1 WHERE id = 1",  # Fails the CHECK only with it.
+        "DELETE FROM account WHERE id = 1 AND balance = 0",  # Skips the row only with it.
+    ],
+)
 def test_no_answer_depends_on_a_commit_that_is_later_lost(group, executor, statement):
     with group.connect() as writer, group.connect() as dependent:
         primary, _ = start_unreplicated_commit(
-            group, executor, writer, f"{format_update(666)}; INSERT INTO account VALUES (2, 0)")
+            group, executor, writer, f"{format_update(666)}; INSERT INTO account VALUES (2, 0)"
+        )
         answer = executor.submit(try_statement, dependent, statement)
         group.wait_for_primary(excluded_nodes=[primary])
         discard_unreplicated_entries(group, primary)
@@ -94,7 +110,12 @@ def test_no_answer_depends_on_a_commit_that_is_later_lost(group, executor, state
 @pytest.mark.parametrize("fault", ["pause", "isolate"])
 def test_deposed_primary_gives_no_stale_answer(group, executor, fault):
     primary = group.wait_for_primary()
-    statements = [READ_BALANCE, "SELECT gid FROM pg_prepared_xacts", "COMMIT PREPARED 'new'", format_update(666)]
+    statements = [
+        READ_BALANCE,
+        "SELECT gid FROM pg_prepared_xacts",
+        "COMMIT PREPARED 'new'",
+        format_update(666),
+    ]
     connections = [primary.connect(target_session_attrs="read-write") for _ in statements]
     group.isolate_nodes([primary])
     if fault == "pause":
@@ -148,6 +169,7 @@ def test_one_lost_disk_of_a_minimal_quorum_loses_no_commit(group, disk_state):
 
 def test_concurrent_decisions_have_one_outcome(group, executor):
     """H18: decisions race with each other and with the prepare itself."""
+
     def run_statement(connection, statement):
         try:
             connection.execute(statement)
@@ -164,9 +186,14 @@ def test_concurrent_decisions_have_one_outcome(group, executor):
             prepare = executor.submit(run_statement, owner, f"PREPARE TRANSACTION 'race{number}'")
             if number % 2:
                 prepare.result()
-            results = list(executor.map(
-                run_statement, deciders, [f"{decision} PREPARED 'race{number}'" for decision in decisions]))
-            outcome, = {decision for decision, is_accepted in zip(decisions, results) if is_accepted}
+            results = list(
+                executor.map(
+                    run_statement, deciders, [f"{decision} PREPARED 'race{number}'" for decision in decisions]
+                )
+            )
+            (outcome,) = {decision for decision, is_accepted in zip(decisions, results) if is_accepted}
             assert prepare.result() or outcome == "ROLLBACK"
-            assert owner.execute(f"SELECT 1 FROM account WHERE id = {number}").rowcount == (outcome == "COMMIT")
+            assert owner.execute(f"SELECT 1 FROM account WHERE id = {number}").rowcount == (
+                outcome == "COMMIT"
+            )
         assert owner.execute("SELECT gid FROM pg_prepared_xacts").fetchall() == []

@@ -8,7 +8,7 @@ UNIQUE_VIOLATION = "23505"
 
 
 def read_committed_transfers(history_path):
-    """Returns {id: (debit_account, credit_account, amount)} of the transfers that clients know as committed."""
+    """Returns {id: (debit_account, credit_account, amount)} of the transfers known to be committed."""
     transfers = {}
     unknown_ids = set()
     with history_path.open() as file:
@@ -23,7 +23,9 @@ def read_committed_transfers(history_path):
             elif outcome == "unknown":
                 unknown_ids.add(transfer_id)
             elif event["sqlstate"] == UNIQUE_VIOLATION and transfer_id not in transfers:
-                assert transfer_id in unknown_ids, f"P2: a transfer that was reported as failed exists: {event}"
+                assert (
+                    transfer_id in unknown_ids
+                ), f"P2: a transfer that was reported as failed exists: {event}"
                 transfers[transfer_id] = row
     return transfers
 
@@ -40,21 +42,34 @@ def compute_accounts(transfers):
 
 def assert_rows_equal(description, actual, expected):
     if actual != expected:
-        differences = [(key, actual.get(key), expected.get(key)) for key in actual.keys() | expected.keys()
-                       if actual.get(key) != expected.get(key)]
+        differences = [
+            (key, actual.get(key), expected.get(key))
+            for key in actual.keys() | expected.keys()
+            if actual.get(key) != expected.get(key)
+        ]
         raise AssertionError(
-            f"{description}: {len(differences)} rows differ; (key, actual, expected): {differences[:5]}")
+            f"{description}: {len(differences)} rows differ; (key, actual, expected): {differences[:5]}"
+        )
 
 
 def check_tables(nodes, transfers):
     accounts = compute_accounts(transfers)
     for node in nodes:
         with node.connect() as connection:
+
             def read_rows(statement):
                 return {row[0]: row[1:] for row in connection.execute(statement).fetchall()}
 
-            assert_rows_equal(f"P1/P2: ledger of {node}", read_rows(
-                "SELECT id, debit_account, credit_account, amount FROM transfers"), transfers)
-            assert_rows_equal(f"P1/P2: accounts of {node}", read_rows(
-                f"SELECT id, balance, version FROM accounts WHERE version > 0 OR balance <> {INITIAL_BALANCE}"),
-                accounts)
+            assert_rows_equal(
+                f"P1/P2: ledger of {node}",
+                read_rows("SELECT id, debit_account, credit_account, amount FROM transfers"),
+                transfers,
+            )
+            assert_rows_equal(
+                f"P1/P2: accounts of {node}",
+                read_rows(
+                    "SELECT id, balance, version FROM accounts "
+                    f"WHERE version > 0 OR balance <> {INITIAL_BALANCE}"
+                ),
+                accounts,
+            )

@@ -1,0 +1,52 @@
+"""A transaction that replaces every row of a large table, and checks that it is atomic."""
+
+import random
+
+from support.replica_group import query_value
+
+ROW_SIZE_BYTES = 1000
+
+
+def create_tables(group):
+    with group.connect() as connection:
+        connection.execute(
+            """
+            CREATE TABLE documents (id bigint PRIMARY KEY, generation bigint NOT NULL, content text NOT NULL);
+            CREATE TABLE counters (id bigint PRIMARY KEY, generation bigint NOT NULL, update_count bigint NOT NULL);
+            INSERT INTO counters VALUES (1, 0, 0)"""
+        )
+
+
+def get_row_count(size_mb):
+    return (size_mb << 20) // ROW_SIZE_BYTES
+
+
+def write_generation(connection, generation, size_mb, on_half_sent=lambda: None):
+    """Begins a transaction that replaces the documents by `size_mb` of random text, and leaves it open."""
+    generator = random.Random(generation)
+    row_count = get_row_count(size_mb)
+    connection.execute("BEGIN; DELETE FROM documents")
+    with connection.cursor().copy("COPY documents FROM STDIN") as copy:
+        for first_id in range(0, row_count, 1000):
+            copy.write(
+                "".join(
+                    f"{row_id}\t{generation}\t{generator.randbytes(ROW_SIZE_BYTES // 2).hex()}\n"
+                    for row_id in range(first_id, min(first_id + 1000, row_count))
+                )
+            )
+            if first_id <= row_count // 2 < first_id + 1000:
+                on_half_sent()
+    connection.execute("UPDATE counters SET generation = %s", (generation,))
+
+
+def read_generation(connection, size_mb):
+    """Returns the visible generation, after checking that the snapshot has all its rows and no others."""
+    connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    generation = query_value(connection, "SELECT generation FROM counters")
+    row_counts = dict(connection.execute("SELECT generation, count(*) FROM documents GROUP BY generation"))
+    connection.execute("COMMIT")
+    expected_counts = {generation: get_row_count(size_mb)} if generation else {}
+    assert (
+        row_counts == expected_counts
+    ), f"P4: rows by generation are {row_counts}, expected {expected_counts}"
+    return generation

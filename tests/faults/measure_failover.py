@@ -1,0 +1,100 @@
+"""Measures, at the client, the longest time without a commit around each kind of failure.
+
+Usage: PYTHONPATH=tests python3 -m faults.measure_failover --directory NEW_DIRECTORY
+Prints one JSON line for each run. Every run ends with the ledger check of `tallydb bench`.
+"""
+
+import argparse
+import contextlib
+import json
+import random
+import shutil
+import time
+from pathlib import Path
+
+from faults.fault_group import FaultGroup
+from support.benchmark_process import BenchmarkProcess, run_benchmark
+
+STEADY_STATE_SECONDS = 3
+
+
+def restart_after_power_loss(group, _):
+    group.cut_power(group.nodes, random.Random())
+    group.start()
+
+
+def restart_after_kill(group, _):
+    group.kill()
+    group.start()
+
+
+FAULTS = {
+    "none": lambda group, primary: None,
+    "kill_primary": lambda group, primary: group.kill_nodes([primary]),
+    "pause_primary": lambda group, primary: primary.pause(),
+    "isolate_primary": lambda group, primary: group.isolate_nodes([primary]),
+    "switchover": lambda group, primary: group.promote_node(group.nodes[primary.index - 1]),
+    "kill_replica": lambda group, primary: group.kill_nodes([group.nodes[primary.index - 1]]),
+    "pause_replica": lambda group, primary: group.nodes[primary.index - 1].pause(),
+    "kill_group": restart_after_kill,
+    "power_loss_group": restart_after_power_loss,
+}
+
+
+def measure_fault(group, name, arguments):
+    primary = group.wait_for_primary()
+    with BenchmarkProcess(
+        group, connections=arguments.connections, rate=arguments.rate, warmup=1
+    ) as benchmark:
+        benchmark.wait_for_commits()
+        time.sleep(arguments.load_seconds)
+        FAULTS[name](group, primary)
+        benchmark.wait_for_commits()
+        time.sleep(STEADY_STATE_SECONDS)
+        if name == "isolate_primary":
+            group.heal_network()
+        for node in group.nodes:
+            node.resume()
+        group.start()
+        group.wait_for_replicas()
+        report = benchmark.finish()
+    fields = ("longest_commit_gap_ms", "maximum_ms", "commits_per_second", "verified_node_count")
+    return {"fault": name, **{field: round(report[field]) for field in fields}}
+
+
+def main():
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("--directory", type=Path, required=True)
+    parser.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS))
+    for name, default in [
+        ("runs", 3),
+        ("connections", 3000),
+        ("rate", 40_000),
+        ("accounts", 1_000_000),
+        ("load-seconds", STEADY_STATE_SECONDS),
+        ("memory-budget-mb", 2048),
+    ]:
+        parser.add_argument(f"--{name}", type=int, default=default, help=f"default: {default}")
+    arguments = parser.parse_args()
+    for name in arguments.faults:
+        arguments.directory.mkdir()
+        group = FaultGroup(
+            arguments.directory,
+            has_simulated_disks=name == "power_loss_group",
+            memory_budget_mb=arguments.memory_budget_mb,
+            log_segment_size_mb=64,
+        )
+        with contextlib.closing(group):
+            group.start()
+            if name == "isolate_primary":
+                group.insert_proxy()
+            run_benchmark(group, accounts=arguments.accounts, duration=0)
+            for _ in range(arguments.runs):
+                print(json.dumps(measure_fault(group, name, arguments)), flush=True)
+        shutil.rmtree(arguments.directory)
+
+
+if __name__ == "__main__":
+    main()

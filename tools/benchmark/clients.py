@@ -1,0 +1,158 @@
+"""Runs one measurement with one load generator, and checks the server's answers."""
+
+import dataclasses
+import json
+import re
+import statistics
+import tempfile
+from pathlib import Path
+from typing import Any
+
+from servers import (
+    HOST,
+    INITIAL_BALANCE,
+    NODE_COUNT,
+    WORKLOAD_DIRECTORY,
+    MysqlServer,
+    PostgresqlProtocolServer,
+    run_command,
+)
+
+Result = dict[str, Any]
+
+ACCOUNTS_PER_MERCHANT = 100
+PGBENCH_THREAD_COUNT = 16
+PGBENCH_SAMPLING_RATE = 0.1
+
+
+@dataclasses.dataclass
+class Run:
+    tallydb_path: Path  # Its `bench` command loads and checks PostgreSQL, too.
+    workload: str
+    account_count: int
+    connection_count: int
+    rate: int  # 0: closed loop.
+    warmup_seconds: int
+    duration_seconds: int
+
+
+def check_equal(quantity: str, actual: object, expected: object) -> None:
+    if actual != expected:
+        raise SystemExit(f"check failed: {quantity} is {actual}, expected {expected}")
+
+
+def find_number(pattern: str, output: str) -> float:
+    return float(re.findall(pattern + r"\s*([\d.]+)", output)[-1])
+
+
+def run_bench(server: PostgresqlProtocolServer, run: Run) -> Result:
+    """With run.duration_seconds = 0, only loads and checks the tables."""
+    result: Result = json.loads(
+        run_command(
+            run.tallydb_path,
+            "bench",
+            "--json",
+            "--workload",
+            run.workload,
+            "--accounts",
+            run.account_count,
+            "--connections",
+            run.connection_count,
+            "--rate",
+            run.rate,
+            "--warmup",
+            run.warmup_seconds,
+            "--duration",
+            run.duration_seconds,
+            "--failover-timeout=600",
+            environment=server.get_client_variables(),
+        )
+    )
+    check_equal("the number of equal nodes", result["verified_node_count"], NODE_COUNT)
+    return result
+
+
+def run_pgbench(server: PostgresqlProtocolServer, run: Run) -> Result:
+    """`tallydb bench` does the warm-up and the checks. The percentiles are of a random sample."""
+    initial_row_count = run_bench(
+        server, dataclasses.replace(run, warmup_seconds=0, duration_seconds=run.warmup_seconds)
+    )["ledger_row_count"]
+    with tempfile.TemporaryDirectory() as log_directory:
+        output = run_command(
+            "pgbench",
+            "--no-vacuum",
+            "--random-seed=rand",
+            f"--file={WORKLOAD_DIRECTORY / run.workload}.pgbench",
+            f"--protocol={'simple' if run.workload == 'transfer_two_phase' else 'prepared'}",
+            "-Dis_prepared=0",
+            f"-Daccount_count={run.account_count}",
+            f"-Dmerchant_count={run.account_count // ACCOUNTS_PER_MERCHANT}",
+            f"--client={run.connection_count}",
+            f"--jobs={PGBENCH_THREAD_COUNT}",
+            f"--time={run.duration_seconds}",
+            "--log",
+            f"--log-prefix={log_directory}/log",
+            f"--sampling-rate={PGBENCH_SAMPLING_RATE}",
+            *([f"--rate={run.rate}"] if run.rate else []),
+            environment=server.get_client_variables(),
+        )
+        latencies_ms = [
+            int(line.split()[2]) / 1000
+            for path in Path(log_directory).iterdir()
+            for line in path.read_text().splitlines()
+        ]
+    row_count = run_bench(server, dataclasses.replace(run, duration_seconds=0))["ledger_row_count"]
+    check_equal(
+        "the number of new ledger rows",
+        row_count - initial_row_count,
+        find_number("transactions actually processed:", output),
+    )
+    quantiles = statistics.quantiles(latencies_ms, n=1000, method="inclusive")
+    return {
+        "commits_per_second": find_number("tps =", output),
+        "p50_ms": quantiles[499],
+        "p99_ms": quantiles[989],
+        "p999_ms": quantiles[998],
+    }
+
+
+def run_sysbench(server: MysqlServer, run: Run) -> Result:
+    """Its percentile excludes the time in the queue, so this supports only a closed loop."""
+
+    def run_for(seconds: int) -> str:
+        return run_command(
+            "sysbench",
+            WORKLOAD_DIRECTORY / "transfer.lua",
+            "--db-driver=mysql",
+            f"--mysql-host={HOST}",
+            f"--mysql-port={server.ports[0]}",
+            "--mysql-user=wallet",
+            "--mysql-db=wallet",
+            f"--variant={run.workload}",
+            f"--account-count={run.account_count}",
+            f"--merchant-count={run.account_count // ACCOUNTS_PER_MERCHANT}",
+            f"--threads={run.connection_count}",
+            f"--time={seconds}",
+            "--percentile=99",
+            "run",
+        )
+
+    warmup_count = (
+        find_number("total number of events:", run_for(run.warmup_seconds)) if run.warmup_seconds else 0
+    )
+    output = run_for(run.duration_seconds)
+    commit_count = find_number("total number of events:", output)
+    server.wait_for_replicas()
+    for index in range(NODE_COUNT):
+        totals = server.run_sql(
+            "SELECT sum(balance) FROM wallet.accounts; SELECT count(*) FROM wallet.transfers", index
+        )
+        check_equal(
+            f"(sum of balances, ledger rows) of node {index}",
+            list(map(int, totals.split())),
+            [run.account_count * INITIAL_BALANCE, warmup_count + commit_count],
+        )
+    return {
+        "commits_per_second": commit_count / find_number("total time:", output),
+        "p99_ms": find_number("99th percentile:", output),
+    }
