@@ -12,8 +12,8 @@ def create_tables(group):
         connection.execute(
             """
             CREATE TABLE documents (id bigint PRIMARY KEY, generation bigint NOT NULL, content text NOT NULL);
-            CREATE TABLE counters (id bigint PRIMARY KEY, generation bigint NOT NULL, update_count bigint NOT NULL);
-            INSERT INTO counters VALUES (1, 0, 0)"""
+            CREATE TABLE counters (id bigint PRIMARY KEY, generation bigint NOT NULL);
+            INSERT INTO counters VALUES (1, 0)"""
         )
 
 

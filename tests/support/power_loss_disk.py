@@ -44,8 +44,8 @@ class PowerLossDisk:
     def get_injected_fault_count(self):
         return self._run_command("get_statistics")["injected_fault_count"]
 
-    def wait_for_fault(self):
-        wait_until(self.get_injected_fault_count, f"a rule of {self.mount_point} has matched")
+    def wait_for_fault(self, timeout_seconds=DEFAULT_TIMEOUT_SECONDS):
+        wait_until(self.get_injected_fault_count, f"a rule of {self.mount_point} has matched", timeout_seconds)
 
     def _run_command(self, command, **fields):
         with self._lock:
