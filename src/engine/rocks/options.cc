@@ -10,6 +10,8 @@
 #include <array>
 #include <cstdio>
 
+#include "engine/rocks/tree_memtable.h"
+
 namespace tallydb::rocks {
 namespace {
 
@@ -105,6 +107,7 @@ rocksdb::Options MakeOptions(const RocksDbOptions& settings) {
   options.max_background_flushes = 1;
   options.max_background_compactions = std::max(1, settings.background_thread_count - 1);
 
+  options.memtable_factory = CreateTreeMemtableFactory();
   options.max_write_buffer_number = 3;
   options.write_buffer_size =
       std::clamp<size_t>(settings.memory_budget_bytes / 8, 64 << 10, 64 * kMebibyte);

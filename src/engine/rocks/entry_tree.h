@@ -1,0 +1,61 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <string_view>
+
+#include "engine/rocks/bump_allocator.h"
+
+namespace tallydb::rocks {
+
+// Returns the internal key of a memtable entry: the user key, then eight little-endian bytes of
+// sequence number and type. The entry starts with that key's size as a varint.
+std::string_view GetInternalKey(const char* entry);
+
+// An insert-only B+tree of memtable entries, ordered by user key and then newest first. Nodes hold
+// the first 16 bytes of each key, so a search rarely reads an entry, and costs about two cache
+// misses where a skip list takes twenty. Thread-safe by optimistic lock coupling: a reader writes
+// no shared memory, and restarts if the version of a node changes while it reads that node.
+class EntryTree {
+ public:
+  static constexpr int kNodeCapacity = 31;
+  struct Node;
+
+  // A consistent copy of one leaf.
+  struct LeafCopy {
+    std::array<const char*, kNodeCapacity> entries;
+    int entry_count = 0;
+    const Node* next_leaf = nullptr;
+  };
+
+  EntryTree();
+
+  // `entry` must outlive the tree, and no entry may have the same internal key.
+  void Insert(const char* entry);
+
+  // Copies the leaf that has the last entry before `internal_key`, or else the first leaf, and
+  // returns how many of its entries are before `internal_key`.
+  int FindLeaf(std::string_view internal_key, LeafCopy& copy) const;
+  void CopyFirstLeaf(LeafCopy& copy) const;
+  void CopyLastLeaf(LeafCopy& copy) const;
+  // Replaces `copy` with copy.next_leaf, which must not be null. Can skip the entries that were
+  // inserted after `copy` was made.
+  static void CopyNextLeaf(LeafCopy& copy);
+
+  size_t GetMemoryBytes() const { return allocator_.GetMappedBytes(); }
+
+ private:
+  struct SearchKey;
+
+  Node* CreateNode(bool is_leaf);
+  bool TryInsert(const SearchKey& key, const char* entry);
+  void SplitNode(Node* parent, int child_index, Node& node);
+  template <typename IndexSelector>
+  int DescendToLeaf(const IndexSelector& select_index, LeafCopy& copy) const;
+
+  BumpAllocator allocator_;
+  std::atomic<Node*> root_;
+};
+
+}  // namespace tallydb::rocks

@@ -1,0 +1,130 @@
+#include "engine/rocks/tree_memtable.h"
+
+#include <new>
+
+#include "engine/rocks/bump_allocator.h"
+#include "engine/rocks/entry_tree.h"
+
+namespace tallydb::rocks {
+namespace {
+
+class TreeIterator : public rocksdb::MemTableRep::Iterator {
+ public:
+  explicit TreeIterator(const EntryTree& tree) : tree_(tree) {}
+
+  bool Valid() const override { return index_ >= 0 && index_ < leaf_.entry_count; }
+  const char* key() const override { return leaf_.entries[index_]; }
+
+  void Next() override {
+    if (++index_ < leaf_.entry_count || !EnterNextLeaf()) return;
+    // Entries lie in insertion order, so a scan would miss the cache on each of them.
+    for (int index = 0; index < leaf_.entry_count; ++index) {
+      __builtin_prefetch(leaf_.entries[index]);
+      __builtin_prefetch(leaf_.entries[index] + 64);
+    }
+  }
+
+  void Prev() override {
+    if (index_ == 0) index_ = tree_.FindLeaf(GetInternalKey(key()), leaf_);
+    --index_;
+  }
+
+  void Seek(const rocksdb::Slice& internal_key, const char* /*entry*/) override {
+    index_ = tree_.FindLeaf(internal_key.ToStringView(), leaf_);
+    if (index_ == leaf_.entry_count) EnterNextLeaf();
+  }
+
+  void SeekForPrev(const rocksdb::Slice& internal_key, const char* /*entry*/) override {
+    Seek(internal_key, nullptr);
+    if (Valid() && GetInternalKey(key()) == internal_key.ToStringView()) return;
+    index_ = tree_.FindLeaf(internal_key.ToStringView(), leaf_) - 1;
+  }
+
+  void SeekToFirst() override {
+    tree_.CopyFirstLeaf(leaf_);
+    index_ = 0;
+  }
+
+  void SeekToLast() override {
+    tree_.CopyLastLeaf(leaf_);
+    index_ = leaf_.entry_count - 1;
+  }
+
+ private:
+  bool EnterNextLeaf() {
+    if (leaf_.next_leaf == nullptr) return false;
+    EntryTree::CopyNextLeaf(leaf_);
+    index_ = 0;
+    return true;
+  }
+
+  const EntryTree& tree_;
+  EntryTree::LeafCopy leaf_;
+  int index_ = 0;
+};
+
+// RocksDB destroys an iterator that it expects in its Arena, but does not free it, and Arena is not
+// a public class. This iterator is on the heap; the thread's next destruction frees its memory.
+class ArenaModeIterator final : public TreeIterator {
+ public:
+  using TreeIterator::TreeIterator;
+  ~ArenaModeIterator() override {
+    thread_local std::unique_ptr<void, MemoryDeleter> retired_memory;
+    retired_memory.reset(this);
+  }
+
+ private:
+  struct MemoryDeleter {
+    void operator()(void* memory) const { ::operator delete(memory); }
+  };
+};
+
+class TreeMemtable final : public rocksdb::MemTableRep {
+ public:
+  using MemTableRep::MemTableRep;
+
+  rocksdb::KeyHandle Allocate(const size_t size_bytes, char** buffer) override {
+    return *buffer = entries_.Allocate(size_bytes);
+  }
+  void Insert(rocksdb::KeyHandle entry) override { tree_.Insert(static_cast<const char*>(entry)); }
+  void InsertConcurrently(rocksdb::KeyHandle entry) override { Insert(entry); }
+
+  bool Contains(const char* entry) const override {
+    TreeIterator iterator(tree_);
+    iterator.Seek(GetInternalKey(entry), nullptr);
+    return iterator.Valid() && GetInternalKey(iterator.key()) == GetInternalKey(entry);
+  }
+
+  size_t ApproximateMemoryUsage() override {
+    return entries_.GetMappedBytes() + tree_.GetMemoryBytes();
+  }
+
+  Iterator* GetIterator(rocksdb::Arena* arena) override {
+    return arena == nullptr ? new TreeIterator(tree_) : new ArenaModeIterator(tree_);
+  }
+
+ private:
+  BumpAllocator entries_;
+  EntryTree tree_;
+};
+
+class TreeMemtableFactory final : public rocksdb::MemTableRepFactory {
+ public:
+  using MemTableRepFactory::CreateMemTableRep;
+  rocksdb::MemTableRep* CreateMemTableRep(const rocksdb::MemTableRep::KeyComparator& /*comparator*/,
+                                          rocksdb::Allocator* allocator,
+                                          const rocksdb::SliceTransform* /*prefix_extractor*/,
+                                          rocksdb::Logger* /*logger*/) override {
+    return new TreeMemtable(allocator);
+  }
+  const char* Name() const override { return "TreeMemtableFactory"; }
+  bool IsInsertConcurrentlySupported() const override { return true; }
+};
+
+}  // namespace
+
+std::shared_ptr<rocksdb::MemTableRepFactory> CreateTreeMemtableFactory() {
+  return std::make_shared<TreeMemtableFactory>();
+}
+
+}  // namespace tallydb::rocks
