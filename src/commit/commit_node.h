@@ -54,6 +54,7 @@ class CommitNode : public CommitService {
   // Other nodes and tools reach this through the RPC method kExportCheckpointMethod.
   struct ExportedCheckpoint {
     DurablePoint point;
+    Epoch epoch{};  // Every entry in the checkpoint was committed in or before this epoch.
     std::string manifest;
   };
   virtual void ExportCheckpoint(ResultCallback<ExportedCheckpoint> callback) = 0;

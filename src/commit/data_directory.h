@@ -2,12 +2,14 @@
 
 // The files of one node. README.md describes them.
 
+#include <memory>
 #include <string>
 
 #include "base/file_system.h"
 #include "base/ids.h"
 #include "base/status.h"
 #include "engine/engine.h"
+#include "log/log.h"
 #include "replication/membership.h"
 #include "replication/raft_types.h"
 
@@ -56,11 +58,12 @@ class DataDirectory {
   // that starts at `point`. FinishSeedInstallation does so, and does nothing without this call.
   Status BeginSeedInstallation(const DurablePoint& point) const;
   Status FinishSeedInstallation() const;
+  Result<bool> IsInstallingSeed() const;
 
  private:
   Result<std::string> ReadRequiredFile(std::string_view name) const;
   Status WriteFile(std::string_view name, std::string_view payload) const;
-  Status ReplaceLog(LogPosition start, const Membership& membership) const;
+  Result<std::unique_ptr<Log>> ReplaceLog(LogPosition start) const;
 
   FileSystem& file_system_;
   const std::string path_;

@@ -1,0 +1,133 @@
+#include "commit/administration.h"
+
+#include <algorithm>
+
+namespace tallydb {
+namespace {
+
+bool IsPrimaryOf(const Raft& raft, Epoch epoch) {
+  return raft.GetRole() == RaftRole::kPrimary && raft.GetEpoch() == epoch;
+}
+
+class Switchover {
+ public:
+  Switchover(NodeContext& context, NodeId successor_id, Duration timeout)
+      : context_(context),
+        epoch_(context.publisher.GetPrimaryEpoch()),
+        deadline_(context.GetTime() + timeout),
+        initial_index_(context.publisher.GetPublishedIndex()),
+        successor_id_(successor_id) {}
+
+  std::optional<Status> operator()(Raft& raft, MonotonicTime now) {
+    if (has_resigned_) return CheckElection(raft, now);
+    if (!IsPrimaryOf(raft, epoch_)) return MakeNotPrimaryError(raft.GetEpoch());
+    if (successor_id_ == context_.node_id) return MakeOkStatus();
+    const Result<ReplicaStatus> successor = FindSuccessor(raft, now);
+    if (!successor.IsOk()) {
+      if (is_paused_) context_.sequencer.SetPaused(epoch_, false);
+      return successor.GetStatus();
+    }
+    successor_id_ = successor->member.id;
+    // Commits pause only once the successor is close behind.
+    if (successor->apply_progress.applied_index < initial_index_) return std::nullopt;
+    is_paused_ = true;
+    const LogIndex last_index = context_.sequencer.SetPaused(epoch_, true);
+    // The clients of the last entries learn their outcome before the role changes.
+    if (successor->durable_index < last_index ||
+        context_.publisher.GetDeliveredIndex() < last_index) {
+      return std::nullopt;
+    }
+    raft.Resign(successor_id_, now);
+    has_resigned_ = true;
+    deadline_ = std::max(deadline_, now + 3 * context_.options.election_timeout);
+    return std::nullopt;
+  }
+
+ private:
+  Result<ReplicaStatus> FindSuccessor(const Raft& raft, MonotonicTime now) const {
+    std::vector<ReplicaStatus> replicas = raft.GetReplicaStatuses();
+    std::erase_if(replicas, [this](const ReplicaStatus& replica) {
+      return !replica.member.IsVoter() || !replica.is_active ||
+             (successor_id_ != NodeId{} && replica.member.id != successor_id_);
+    });
+    if (replicas.empty()) {
+      return MakeError(StatusCode::kObjectNotInPrerequisiteState, "switchover refused: {}",
+                       successor_id_ == NodeId{}
+                           ? "no other voter is reachable"
+                           : fmt::format("node {} is not a reachable voter", successor_id_));
+    }
+    const ReplicaStatus successor = std::ranges::max(replicas, {}, &ReplicaStatus::durable_index);
+    if (now < deadline_) return successor;
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "switchover refused: node {} has applied entry {} of {} at the timeout",
+                     successor.member.id, successor.apply_progress.applied_index,
+                     raft.GetLastPosition().index);
+  }
+
+  std::optional<Status> CheckElection(const Raft& raft, MonotonicTime now) const {
+    const bool has_new_primary = raft.GetEpoch() > epoch_ && raft.GetPrimaryId() != NodeId{};
+    if (has_new_primary && raft.GetPrimaryId() == successor_id_) return MakeOkStatus();
+    if (!has_new_primary && now < deadline_) return std::nullopt;
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "the primary stepped down, but node {} was not elected", successor_id_);
+  }
+
+  NodeContext& context_;
+  Epoch epoch_;
+  MonotonicTime deadline_;
+  LogIndex initial_index_;
+  NodeId successor_id_;
+  bool is_paused_ = false;
+  bool has_resigned_ = false;
+};
+
+// Calls `start_change` until Raft accepts it, then waits until `is_complete` holds.
+ReplicationDriver::Condition MakeMembershipChange(
+    NodeContext& context, Duration timeout, std::function<Status(Raft&)> start_change,
+    std::function<bool(const Membership&)> is_complete) {
+  return [epoch = context.publisher.GetPrimaryEpoch(), deadline = context.GetTime() + timeout,
+          start_change = std::move(start_change), is_complete = std::move(is_complete),
+          is_started = false](Raft& raft, MonotonicTime now) mutable -> std::optional<Status> {
+    if (!IsPrimaryOf(raft, epoch)) return MakeNotPrimaryError(raft.GetEpoch());
+    if (!is_started) {
+      Status status = start_change(raft);
+      is_started = status.IsOk();
+      if (!is_started && (status.GetCode() != StatusCode::kObjectInUse || now >= deadline)) {
+        return status;
+      }
+    }
+    if (is_started && is_complete(raft.GetCommittedMembership())) return MakeOkStatus();
+    if (now < deadline) return std::nullopt;
+    return MakeError(StatusCode::kTransactionResolutionUnknown,
+                     "the membership change was not committed within the timeout; it can still "
+                     "take effect");
+  };
+}
+
+}  // namespace
+
+ReplicationDriver::Condition MakeSwitchover(NodeContext& context, NodeId successor_id,
+                                            Duration timeout) {
+  return Switchover(context, successor_id, timeout);
+}
+
+ReplicationDriver::Condition MakeMemberUpdate(NodeContext& context, Member member,
+                                              Duration timeout) {
+  return MakeMembershipChange(
+      context, timeout, [member](Raft& raft) { return raft.SetMember(member); },
+      [member](const Membership& membership) {
+        const Member* found = membership.FindMember(member.id);
+        // A new voter is committed as kJoiningVoter first.
+        return found != nullptr && found->peer_address == member.peer_address &&
+               found->sql_address == member.sql_address &&
+               (found->role == MemberRole::kNonVoter) == (member.role == MemberRole::kNonVoter);
+      });
+}
+
+ReplicationDriver::Condition MakeMemberRemoval(NodeContext& context, NodeId id, Duration timeout) {
+  return MakeMembershipChange(
+      context, timeout, [id](Raft& raft) { return raft.RemoveMember(id); },
+      [id](const Membership& membership) { return membership.FindMember(id) == nullptr; });
+}
+
+}  // namespace tallydb

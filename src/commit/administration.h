@@ -1,0 +1,17 @@
+#pragma once
+
+// Administrative requests, as conditions for ReplicationDriver::WaitForCondition. CommitNode states
+// their contracts.
+
+#include "commit/node_context.h"
+#include "commit/replication_driver.h"
+
+namespace tallydb {
+
+ReplicationDriver::Condition MakeSwitchover(NodeContext& context, NodeId successor_id,
+                                            Duration timeout);
+ReplicationDriver::Condition MakeMemberUpdate(NodeContext& context, Member member,
+                                              Duration timeout);
+ReplicationDriver::Condition MakeMemberRemoval(NodeContext& context, NodeId id, Duration timeout);
+
+}  // namespace tallydb

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "commit/node_context.h"
+#include "commit/stoppable_executor.h"
+#include "replication/raft_types.h"
+
+namespace tallydb {
+
+// Commit stage 3: the only writer of the log and of the Raft state file. The writes that are queued
+// during one sync share the next. After an error it writes nothing more. Thread-safe.
+class LogWriter {
+ public:
+  // `handle_written` receives the id of the last durable LogWrite.
+  LogWriter(NodeContext& context, Log& log, std::function<void(uint64_t)> handle_written,
+            FailureHandler handle_failure);
+
+  void EnqueueWrites(std::vector<LogWrite> writes);
+  // Runs another writing `operation` between two appends, then `on_success` if it is set.
+  void EnqueueOperation(absl::AnyInvocable<Status()> operation, Task on_success = nullptr);
+  void Stop() { executor_.Stop(); }
+
+ private:
+  void RunOperation(absl::AnyInvocable<Status()>& operation, Task& on_success);
+  Status WriteQueuedEntries();
+  Status AppendCollectedEntries();
+
+  NodeContext& context_;
+  Log& log_;
+  const std::function<void(uint64_t)> handle_written_;
+  const FailureHandler handle_failure_;
+
+  std::mutex mutex_;
+  std::vector<LogWrite> queued_writes_;
+
+  // Used only on the executor.
+  bool has_failed_ = false;
+  uint64_t last_write_id_ = 0;
+  std::vector<LogWrite> current_writes_;
+  std::vector<LogEntry> collected_entries_;
+  StoppableExecutor executor_;
+};
+
+}  // namespace tallydb

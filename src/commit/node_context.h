@@ -1,0 +1,85 @@
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <functional>
+#include <memory>
+
+#include "commit/commit_options.h"
+#include "commit/data_directory.h"
+#include "commit/node_status.h"
+#include "commit/publisher.h"
+#include "commit/sequencer.h"
+#include "log/log.h"
+
+namespace tallydb {
+
+// Times the executions of one step that uses the disk, one at a time. Thread-safe.
+class StageTimer {
+ public:
+  explicit StageTimer(const Clock& clock) : clock_(clock) {}
+
+  void Start() { start_time_ = clock_.GetMonotonicTime(); }
+  // Does nothing without a running execution.
+  void Stop() {
+    const MonotonicTime start_time = start_time_.exchange(kNoDeadline);
+    if (start_time == kNoDeadline) return;
+    ++count_;
+    total_nanoseconds_ += (clock_.GetMonotonicTime() - start_time).count();
+  }
+  Status Measure(const auto& step) {
+    Start();
+    Status status = step();
+    Stop();
+    return status;
+  }
+
+  bool IsRunningSince(MonotonicTime time) const { return start_time_.load() <= time; }
+  StageTiming GetTiming() const { return {count_, Duration(total_nanoseconds_.load())}; }
+
+ private:
+  const Clock& clock_;
+  std::atomic<MonotonicTime> start_time_ = kNoDeadline;
+  std::atomic<uint64_t> count_ = 0;
+  std::atomic<Duration::rep> total_nanoseconds_ = 0;
+};
+
+// The parts of a node that outlive a reopen of its storage.
+struct NodeContext {
+  NodeContext(CommitOptions node_options, const CommitEnvironment& node_environment)
+      : options(std::move(node_options)), environment(node_environment) {}
+
+  // Returns the number of workers or engine branches that share `mutation_count` writes.
+  size_t GetPartCount(size_t mutation_count) const {
+    return std::clamp<size_t>(mutation_count / options.mutations_per_worker, 1,
+                              options.apply_worker_count);
+  }
+  MonotonicTime GetTime() const { return environment.clock.GetMonotonicTime(); }
+
+  const CommitOptions options;
+  const CommitEnvironment environment;
+  const DataDirectory directory{environment.file_system, options.data_directory};
+  NodeId node_id{};
+
+  Publisher publisher{environment.clock};
+  Sequencer sequencer{options, environment.clock, publisher};
+  std::atomic<LogIndex> purge_limit = options.initial_purge_limit;
+
+  StageTimer prepare_timer{environment.clock};
+  StageTimer log_timer{environment.clock};
+  StageTimer apply_timer{environment.clock};
+  StageTimer engine_sync_timer{environment.clock};
+  std::atomic<uint64_t> logged_bytes = 0;
+  std::atomic<uint64_t> applied_mutation_count = 0;
+  std::atomic<uint64_t> purged_segment_count = 0;
+};
+
+struct Storage {
+  std::unique_ptr<Log> log;
+  std::unique_ptr<Engine> engine;
+};
+
+// Stops the pipeline after an error of the log, the engine or a state file. Called without locks.
+using FailureHandler = std::function<void(Status)>;
+
+}  // namespace tallydb
