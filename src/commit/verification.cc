@@ -132,7 +132,8 @@ class LogModel {
     const auto [found, is_new] = keys_.try_emplace(std::string(mutation.key));
     KeyHistory& history = found->second;
     if (index <= report_.engine_durable_index) {
-      history = {.durable_index = index};
+      history.durable_index = index;
+      history.images.clear();
     } else if (is_new) {
       history.images.emplace_back();
     }
