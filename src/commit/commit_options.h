@@ -59,7 +59,7 @@ struct CommitOptions {
   Duration maintenance_interval = std::chrono::milliseconds(500);
 
   Duration election_timeout = std::chrono::milliseconds(1000);
-  // A primary steps down if one disk operation of the commit path takes longer.
+  // A primary steps down if one commit group, or one disk operation of its path, takes longer.
   Duration disk_timeout = std::chrono::seconds(5);
   // The delay before a node that was stopped by a disk error recovers from disk.
   Duration reopen_delay = std::chrono::seconds(1);

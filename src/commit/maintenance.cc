@@ -141,7 +141,8 @@ LogIndex Maintenance::FindPurgeIndex() {
     const bool is_forced = size_bytes > context_.options.log_retention_size_bytes ||
                            is_space_low_ || segment.first_index <= damaged_index_;
     if (segment.last_index > required_index || !(is_expired || is_forced)) break;
-    purge_index = segment.last_index;
+    // The founding entry has no time, so its segment expires with the next one.
+    if (is_forced || segment.last_entry_time != WallTime()) purge_index = segment.last_index;
     size_bytes -= segment.size_bytes;
   }
   return purge_index;
@@ -167,7 +168,6 @@ void Maintenance::CloseIdleLog() {
     log_writer_.EnqueueOperation([this] { return log_.ConfirmTail(); });
   }
   const SegmentSummary segment = log_.ListSegments().back();
-  // The founding entry has no time.
   const bool is_expired = segment.last_entry_time != WallTime() &&
                           context_.environment.clock.GetWallTime() - segment.last_entry_time >=
                               std::max(context_.options.log_retention, kMinimumRotationAge);

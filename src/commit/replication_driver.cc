@@ -219,13 +219,17 @@ void ReplicationDriver::CheckDiskTimeout(MonotonicTime now) {
   const bool is_disk_hung = context_.prepare_timer.IsRunningSince(limit) ||
                             context_.log_timer.IsRunningSince(limit) ||
                             context_.apply_timer.IsRunningSince(limit);
-  if (is_disk_hung == is_disk_hung_) return;
-  is_disk_hung_ = is_disk_hung;
-  raft_->SetEligible(!is_disk_hung);
-  if (!is_disk_hung) return spdlog::info("the disk responds again");
-  spdlog::warn("a disk operation has not completed within {} ms; the node cannot be the primary",
-               context_.options.disk_timeout / std::chrono::milliseconds(1));
-  raft_->Resign(NodeId{}, now);
+  const auto timeout_ms = context_.options.disk_timeout / std::chrono::milliseconds(1);
+  if (std::exchange(is_disk_hung_, is_disk_hung) != is_disk_hung) {
+    raft_->SetEligible(!is_disk_hung);
+    spdlog::warn("the disk {} within {} ms", is_disk_hung ? "does not respond" : "responds again",
+                 timeout_ms);
+  }
+  // A stalled entry also reveals hung disks on a majority of the replicas.
+  if (is_elected_ && (is_disk_hung || context_.sequencer.IsStalledSince(limit))) {
+    spdlog::warn("the commit pipeline has made no progress for {} ms", timeout_ms);
+    raft_->Resign(NodeId{}, now);
+  }
 }
 
 // The caller of an input can hold a lock that the listener needs, so another thread notifies it.

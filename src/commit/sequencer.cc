@@ -176,6 +176,12 @@ void Sequencer::HandlePublication(LogPosition position) {
   FinishUpdate(lock, now);
 }
 
+bool Sequencer::IsStalledSince(MonotonicTime time) const {
+  const std::lock_guard lock(mutex_);
+  if (!in_flight_entries_.empty()) return in_flight_entries_.front().take_time <= time;
+  return !pending_entries_.empty() && pending_entries_.front().open_time <= time;
+}
+
 void Sequencer::FillStatistics(CommitStatistics& statistics) const {
   const std::lock_guard lock(mutex_);
   statistics.sequenced_record_count = record_count_;

@@ -42,6 +42,8 @@ class Sequencer {
 
   std::optional<LogEntry> TakeEntry();
   void HandlePublication(LogPosition position);
+  // True if the oldest unpublished entry has been in its queue since `time`.
+  bool IsStalledSince(MonotonicTime time) const;
 
   // Sets the fields that describe stage 1 and whole commit groups.
   void FillStatistics(CommitStatistics& statistics) const;
