@@ -1,0 +1,134 @@
+#pragma once
+
+// Typed expressions. An execution has one array of values, its slots. Every column of every FROM
+// item, aggregate result and query output of a statement has its own slot, so a reference to an
+// outer query or to the other side of a join is an ordinary slot reference.
+
+#include <absl/functional/function_ref.h>
+
+#include <string_view>
+#include <vector>
+
+#include "sql/functions/function.h"
+
+namespace tallydb::sql {
+
+struct Query;
+
+using SlotIndex = int;
+
+// The slots [begin, end).
+struct SlotRange {
+  SlotIndex begin = 0;
+  SlotIndex end = 0;
+
+  int GetSize() const { return end - begin; }
+  bool Contains(SlotIndex slot) const { return slot >= begin && slot < end; }
+};
+
+enum class Comparison : uint8_t {
+  kNone,
+  kEqual,
+  kNotEqual,
+  kLess,
+  kLessOrEqual,
+  kGreater,
+  kGreaterOrEqual
+};
+
+// The comments list the arguments.
+enum class ExpressionKind : uint8_t {
+  kConstant,
+  kParameter,
+  kSlot,
+  kCall,            // Those of `function`.
+  kCompare,         // left, right
+  kCast,            // value
+  kAnd,             // Any number.
+  kOr,              // Any number.
+  kNot,             // value
+  kIsNull,          // value
+  kIsTrue,          // value
+  kIsDistinct,      // left, right
+  kCase,            // condition, result, ..., else result
+  kCoalesce,        // Any number.
+  kExtremum,        // Any number: GREATEST if `comparison` is kGreater, else LEAST.
+  kArray,           // The elements of an array or record.
+  kSubscript,       // array, subscript
+  kAnyElement,      // left, array; combined by `comparison` or else by `function`.
+  kAllElements,     // The same.
+  kLet,             // operand, body. Evaluates the operand once.
+  kOperand,         // The operand of the innermost kLet.
+  kScalarSubquery,  //
+  kExistsSubquery,  //
+  kArraySubquery,   //
+  kAnySubquery,     // A condition on the output slots of the subquery.
+  kCached,          // A value that is the same throughout an execution; `index` names its cache.
+};
+
+// Nodes are owned by their AnalyzedStatement, and can be shared between parents.
+struct Expression {
+  ExpressionKind kind = ExpressionKind::kConstant;
+  Comparison comparison = Comparison::kNone;
+  CastContext cast_context = CastContext::kImplicit;
+  bool is_strict = true;
+  Volatility volatility = Volatility::kImmutable;  // Of the whole subtree.
+  Type type;
+  int index = 0;  // Of the slot, the parameter (from 0) or the cache.
+  Value constant;
+  ScalarFunction function = nullptr;
+  std::vector<Expression*> arguments;
+  Query* subquery = nullptr;
+  std::string_view name;  // Of the function or operator.
+  int location = -1;      // Byte offset in the statement text, for errors.
+  size_t node_count = 1;  // Of the subtree, counting a shared node once per parent.
+
+  bool IsVolatile() const { return volatility == Volatility::kVolatile; }
+  bool IsConstant() const { return kind == ExpressionKind::kConstant; }
+  bool IsSlot(SlotIndex slot) const { return kind == ExpressionKind::kSlot && index == slot; }
+};
+
+using ExpressionList = std::vector<Expression*>;
+
+// Returns kNone if `operator_name` is not one of the six comparison operators.
+Comparison FindComparison(std::string_view operator_name);
+std::string_view GetComparisonName(Comparison comparison);
+// Returns the comparison that gives the same result with its operands exchanged.
+Comparison CommuteComparison(Comparison comparison);
+
+// `order` is a result of CompareValues.
+constexpr bool SatisfiesComparison(Comparison comparison, int order) {
+  switch (comparison) {
+    case Comparison::kEqual:
+      return order == 0;
+    case Comparison::kNotEqual:
+      return order != 0;
+    case Comparison::kLess:
+      return order < 0;
+    case Comparison::kLessOrEqual:
+      return order <= 0;
+    case Comparison::kGreater:
+      return order > 0;
+    case Comparison::kGreaterOrEqual:
+      return order >= 0;
+    case Comparison::kNone:
+      break;
+  }
+  return false;
+}
+
+// Returns true if the two trees have the same structure.
+bool AreExpressionsEqual(const Expression& left, const Expression& right);
+
+// Visits each slot that `expression` reads and does not compute itself, possibly several times.
+void VisitSlots(const Expression& expression, absl::FunctionRef<void(SlotIndex)> visit);
+bool ReadsSlotIn(const Expression& expression, SlotRange range);
+bool ContainsSubquery(const Expression& expression);
+
+// Appends the operands of the top-level AND of `condition`, which can be null, to `conjuncts`.
+void AppendConjuncts(Expression* condition, ExpressionList& conjuncts);
+
+// Removes the casts that change neither equality nor order, such as varchar to text.
+Expression* StripOrderPreservingCasts(Expression* expression);
+
+}  // namespace tallydb::sql

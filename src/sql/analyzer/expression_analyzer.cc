@@ -1,0 +1,362 @@
+#include "sql/analyzer/expression_analyzer.h"
+
+#include "base/fiber.h"
+#include "sql/analyzer/schema_expressions.h"
+
+namespace tallydb::sql {
+namespace {
+
+// Row comparisons and BETWEEN share their operands, so nesting them multiplies the size.
+constexpr size_t kMaximumNodeCount = 4'000'000;
+
+Result<Expression*> AnalyzeConstant(StatementBuilder& builder, const PgQuery__AConst& node) {
+  switch (node.val_case) {
+    case PG_QUERY__A__CONST__VAL_IVAL:
+      return builder.MakeConstant(Value::MakeInt4(node.ival->ival));
+    case PG_QUERY__A__CONST__VAL_FVAL: {
+      Value number;
+      RETURN_IF_ERROR(
+          ParseNumberLiteral(node.fval->fval, builder.GetStatement().constants, number));
+      return builder.MakeConstant(number);
+    }
+    case PG_QUERY__A__CONST__VAL_BOOLVAL:
+      return builder.MakeConstant(Value::MakeBool(node.boolval->boolval != 0));
+    case PG_QUERY__A__CONST__VAL_SVAL:
+      return builder.MakeConstant(Value::MakeBytes(TypeId::kUnknown, node.sval->sval));
+    case PG_QUERY__A__CONST__VAL_BSVAL:
+      return MakeUnsupportedError("a bit string");
+    default:
+      return builder.MakeConstant(Value());
+  }
+}
+
+Result<Expression*> AnalyzeColumnReference(Scope& scope, const ParseNode& node) {
+  if (IsStarReference(node)) return MakeUnsupportedError("a whole-row reference");
+  ASSIGN_OR_RETURN(const ScopeColumn* column,
+                   scope.ResolveColumn(PARSE_LIST(*node.column_ref, fields)));
+  return scope.builder.MakeSlot(column->slot);
+}
+
+// `element_type` is set if the constructor is the operand of a cast.
+Result<Expression*> AnalyzeArray(Scope& scope, const PgQuery__AArrayExpr& node,
+                                 std::optional<Type> element_type) {
+  ASSIGN_OR_RETURN(ExpressionList elements, AnalyzeExpressions(scope, PARSE_LIST(node, elements)));
+  for (Expression*& element : elements) {
+    if (IsArrayType(element->type.id)) return MakeUnsupportedError("a multidimensional array");
+    if (!element_type) continue;
+    ASSIGN_OR_RETURN(element, scope.builder.Coerce(element, *element_type, CastContext::kExplicit));
+  }
+  if (!element_type) {
+    if (elements.empty()) {
+      return MakeError(StatusCode::kIndeterminateDatatype, "cannot determine type of empty array");
+    }
+    ASSIGN_OR_RETURN(element_type, scope.builder.CoerceToCommonType(elements, "ARRAY"));
+  }
+  return scope.builder.Make(ExpressionKind::kArray,
+                            {MakeArrayType(element_type->id), element_type->modifier},
+                            std::move(elements));
+}
+
+Result<Expression*> AnalyzeCast(Scope& scope, const PgQuery__TypeCast& node) {
+  ASSIGN_OR_RETURN(const Type type, ResolveTypeNode(*node.type_name));
+  Expression* value = nullptr;
+  if (node.arg->node_case == PG_QUERY__NODE__NODE_A_ARRAY_EXPR && IsArrayType(type.id)) {
+    ASSIGN_OR_RETURN(value, AnalyzeArray(scope, *node.arg->a_array_expr,
+                                         Type{GetElementType(type.id), type.modifier}));
+  } else {
+    ASSIGN_OR_RETURN(value, AnalyzeExpression(scope, *node.arg));
+  }
+  return scope.builder.Coerce(value, type, CastContext::kExplicit);
+}
+
+Result<Expression*> AnalyzeBoolean(Scope& scope, const ParseNode& node,
+                                   std::string_view construct_name) {
+  ASSIGN_OR_RETURN(Expression* const value, AnalyzeExpression(scope, node));
+  return scope.builder.CoerceArgument(value, TypeId::kBool, construct_name);
+}
+
+Result<Expression*> AnalyzeConnective(Scope& scope, const PgQuery__BoolExpr& node) {
+  const bool is_and = node.boolop == PG_QUERY__BOOL_EXPR_TYPE__AND_EXPR;
+  const bool is_not = node.boolop == PG_QUERY__BOOL_EXPR_TYPE__NOT_EXPR;
+  const std::string_view name = is_not ? "NOT" : (is_and ? "AND" : "OR");
+  ExpressionList operands;
+  for (const ParseNode* argument : PARSE_LIST(node, args)) {
+    ASSIGN_OR_RETURN(operands.emplace_back(), AnalyzeBoolean(scope, *argument, name));
+  }
+  if (is_not) return scope.builder.MakeNot(operands[0]);
+  return scope.builder.Combine(is_and ? ExpressionKind::kAnd : ExpressionKind::kOr,
+                               std::move(operands));
+}
+
+Result<Expression*> AnalyzeNullTest(Scope& scope, const PgQuery__NullTest& node) {
+  StatementBuilder& builder = scope.builder;
+  ASSIGN_OR_RETURN(ExpressionList fields, AnalyzeRowFields(scope, *node.arg));
+  for (Expression*& field : fields) {
+    field = builder.Make(ExpressionKind::kIsNull, kBoolType, {field});
+    if (node.nulltesttype == PG_QUERY__NULL_TEST_TYPE__IS_NOT_NULL) field = builder.MakeNot(field);
+  }
+  if (fields.empty()) return builder.MakeConstant(Value::MakeBool(true));
+  return builder.Combine(ExpressionKind::kAnd, std::move(fields));
+}
+
+Result<Expression*> AnalyzeBooleanTest(Scope& scope, const PgQuery__BooleanTest& node) {
+  StatementBuilder& builder = scope.builder;
+  ASSIGN_OR_RETURN(Expression* const value, AnalyzeBoolean(scope, *node.arg, "IS"));
+  const auto make_is_true = [&](Expression* operand) {
+    return builder.Make(ExpressionKind::kIsTrue, kBoolType, {operand});
+  };
+  switch (node.booltesttype) {
+    case PG_QUERY__BOOL_TEST_TYPE__IS_TRUE:
+      return make_is_true(value);
+    case PG_QUERY__BOOL_TEST_TYPE__IS_NOT_TRUE:
+      return builder.MakeNot(make_is_true(value));
+    case PG_QUERY__BOOL_TEST_TYPE__IS_FALSE:
+      return make_is_true(builder.MakeNot(value));
+    case PG_QUERY__BOOL_TEST_TYPE__IS_NOT_FALSE:
+      return builder.MakeNot(make_is_true(builder.MakeNot(value)));
+    case PG_QUERY__BOOL_TEST_TYPE__IS_UNKNOWN:
+      return builder.Make(ExpressionKind::kIsNull, kBoolType, {value});
+    default:
+      return builder.MakeNot(builder.Make(ExpressionKind::kIsNull, kBoolType, {value}));
+  }
+}
+
+// `operand` is null for a searched CASE.
+Result<Expression*> AnalyzeCaseBranches(Scope& scope, const PgQuery__CaseExpr& node,
+                                        Expression* operand) {
+  StatementBuilder& builder = scope.builder;
+  ExpressionList conditions;
+  ExpressionList results(1);  // ELSE is first: it has priority in the choice of the type.
+  for (const ParseNode* branch : PARSE_LIST(node, args)) {
+    ASSIGN_OR_RETURN(Expression * condition, AnalyzeExpression(scope, *branch->case_when->expr));
+    if (operand != nullptr) {
+      ASSIGN_OR_RETURN(condition, builder.MakeOperator("=", {operand, condition}));
+    }
+    ASSIGN_OR_RETURN(conditions.emplace_back(),
+                     builder.CoerceArgument(condition, TypeId::kBool, "CASE/WHEN"));
+    ASSIGN_OR_RETURN(results.emplace_back(), AnalyzeExpression(scope, *branch->case_when->result));
+  }
+  if (node.defresult == nullptr) {
+    results[0] = builder.MakeConstant(Value());
+  } else {
+    ASSIGN_OR_RETURN(results[0], AnalyzeExpression(scope, *node.defresult));
+  }
+  ASSIGN_OR_RETURN(const Type type, builder.CoerceToCommonType(results, "CASE"));
+  ExpressionList arguments;
+  for (size_t index = 0; index < conditions.size(); ++index) {
+    arguments.insert(arguments.end(), {conditions[index], results[index + 1]});
+  }
+  arguments.push_back(results[0]);
+  return builder.Make(ExpressionKind::kCase, type, std::move(arguments));
+}
+
+Clause ForbidSetFunctions(Clause clause, std::string_view construct_name) {
+  if (clause.allows_set_functions) clause.name = construct_name;
+  clause.allows_set_functions = false;
+  return clause;
+}
+
+Result<Expression*> AnalyzeCase(Scope& scope, const PgQuery__CaseExpr& node) {
+  const ScopedValue clause(scope.clause, ForbidSetFunctions(scope.clause, "CASE"));
+  if (node.arg == nullptr) return AnalyzeCaseBranches(scope, node, nullptr);
+  ASSIGN_OR_RETURN(Expression * operand, AnalyzeExpression(scope, *node.arg));
+  ASSIGN_OR_RETURN(operand, scope.builder.ResolveUnknown(operand));
+  return BindOperand(scope.builder, operand,
+                     [&](Expression* bound) { return AnalyzeCaseBranches(scope, node, bound); });
+}
+
+Result<Expression*> AnalyzeCoalesce(Scope& scope, const PgQuery__CoalesceExpr& node) {
+  const ScopedValue clause(scope.clause, ForbidSetFunctions(scope.clause, "COALESCE"));
+  ASSIGN_OR_RETURN(ExpressionList values, AnalyzeExpressions(scope, PARSE_LIST(node, args)));
+  ASSIGN_OR_RETURN(const Type type, scope.builder.CoerceToCommonType(values, "COALESCE"));
+  return scope.builder.Make(ExpressionKind::kCoalesce, type, std::move(values));
+}
+
+Result<Expression*> AnalyzeExtremum(Scope& scope, const PgQuery__MinMaxExpr& node) {
+  const bool is_greatest = node.op == PG_QUERY__MIN_MAX_OP__IS_GREATEST;
+  ASSIGN_OR_RETURN(ExpressionList values, AnalyzeExpressions(scope, PARSE_LIST(node, args)));
+  ASSIGN_OR_RETURN(const Type type,
+                   scope.builder.CoerceToCommonType(values, is_greatest ? "GREATEST" : "LEAST"));
+  Expression* result =
+      scope.builder.Add({.kind = ExpressionKind::kExtremum,
+                         .comparison = is_greatest ? Comparison::kGreater : Comparison::kLess,
+                         .type = type,
+                         .arguments = std::move(values)});
+  RETURN_IF_ERROR(CheckComparable(*result));
+  return result;
+}
+
+Result<Expression*> AnalyzeRecord(Scope& scope, const ParseNode& node) {
+  ASSIGN_OR_RETURN(ExpressionList fields, AnalyzeRowFields(scope, node));
+  for (Expression*& field : fields) {
+    ASSIGN_OR_RETURN(field, scope.builder.ResolveUnknown(field));
+  }
+  return scope.builder.Make(ExpressionKind::kArray, {TypeId::kRecord}, std::move(fields));
+}
+
+Result<Expression*> ApplySubscript(Scope& scope, Expression* value, const PgQuery__AIndices& node) {
+  StatementBuilder& builder = scope.builder;
+  if (node.is_slice) return MakeUnsupportedError("an array slice");
+  ASSIGN_OR_RETURN(Expression * subscript, AnalyzeExpression(scope, *node.uidx));
+  if (value->type.id == TypeId::kJsonb) return builder.MakeOperator("->", {value, subscript});
+  if (!IsArrayType(value->type.id)) {
+    return MakeError(StatusCode::kDatatypeMismatch,
+                     "cannot subscript type {} because it does not support subscripting",
+                     FormatType(value->type.id));
+  }
+  ASSIGN_OR_RETURN(subscript, builder.CoerceArgument(subscript, TypeId::kInt4, "a subscript"));
+  return builder.Make(ExpressionKind::kSubscript,
+                      {GetElementType(value->type.id), value->type.modifier}, {value, subscript});
+}
+
+Result<Expression*> AnalyzeIndirection(Scope& scope, const PgQuery__AIndirection& node) {
+  const ParseNodeList steps = PARSE_LIST(node, indirection);
+  if (node.arg->node_case == PG_QUERY__NODE__NODE_FUNC_CALL && steps.size() == 1 &&
+      steps[0]->node_case == PG_QUERY__NODE__NODE_STRING) {
+    return AnalyzeFunctionField(scope, *node.arg->func_call, GetStringValue(*steps[0]));
+  }
+  ASSIGN_OR_RETURN(Expression * value, AnalyzeExpression(scope, *node.arg));
+  for (const ParseNode* step : steps) {
+    if (step->node_case != PG_QUERY__NODE__NODE_A_INDICES) {
+      return MakeUnsupportedError("field selection from a record");
+    }
+    ASSIGN_OR_RETURN(value, ApplySubscript(scope, value, *step->a_indices));
+  }
+  return value;
+}
+
+Result<Expression*> AnalyzeCollation(Scope& scope, const PgQuery__CollateClause& node) {
+  ASSIGN_OR_RETURN(const std::string_view name, GetBuiltinName(PARSE_LIST(node, collname)));
+  if (name != "default" && name != "C" && name != "POSIX" && name != "ucs_basic") {
+    return MakeUnsupportedError(fmt::format("collation \"{}\"", name));
+  }
+  ASSIGN_OR_RETURN(Expression* const value, AnalyzeExpression(scope, *node.arg));
+  if (value->type.id != TypeId::kUnknown && !IsStringType(GetElementType(value->type.id))) {
+    return MakeError(StatusCode::kDatatypeMismatch, "collations are not supported by type {}",
+                     FormatType(value->type.id));
+  }
+  return value;
+}
+
+// Sets `location` to that of the node, if it has one.
+Result<Expression*> AnalyzeNode(Scope& scope, const ParseNode& node, int& location) {
+  const auto locate = [&](const auto* message) -> const auto& {
+    location = message->location;
+    return *message;
+  };
+  switch (node.node_case) {
+    case PG_QUERY__NODE__NODE_A_CONST:
+      return AnalyzeConstant(scope.builder, locate(node.a_const));
+    case PG_QUERY__NODE__NODE_PARAM_REF:
+      return scope.builder.MakeParameter(locate(node.param_ref).number);
+    case PG_QUERY__NODE__NODE_COLUMN_REF:
+      location = node.column_ref->location;
+      return AnalyzeColumnReference(scope, node);
+    case PG_QUERY__NODE__NODE_A_EXPR:
+      return AnalyzeOperator(scope, locate(node.a_expr));
+    case PG_QUERY__NODE__NODE_FUNC_CALL:
+      return AnalyzeFunctionCall(scope, locate(node.func_call));
+    case PG_QUERY__NODE__NODE_SQLVALUE_FUNCTION:
+      return AnalyzeValueFunction(scope, locate(node.sqlvalue_function));
+    case PG_QUERY__NODE__NODE_TYPE_CAST:
+      return AnalyzeCast(scope, locate(node.type_cast));
+    case PG_QUERY__NODE__NODE_BOOL_EXPR:
+      return AnalyzeConnective(scope, locate(node.bool_expr));
+    case PG_QUERY__NODE__NODE_NULL_TEST:
+      return AnalyzeNullTest(scope, locate(node.null_test));
+    case PG_QUERY__NODE__NODE_BOOLEAN_TEST:
+      return AnalyzeBooleanTest(scope, locate(node.boolean_test));
+    case PG_QUERY__NODE__NODE_CASE_EXPR:
+      return AnalyzeCase(scope, locate(node.case_expr));
+    case PG_QUERY__NODE__NODE_COALESCE_EXPR:
+      return AnalyzeCoalesce(scope, locate(node.coalesce_expr));
+    case PG_QUERY__NODE__NODE_MIN_MAX_EXPR:
+      return AnalyzeExtremum(scope, locate(node.min_max_expr));
+    case PG_QUERY__NODE__NODE_A_ARRAY_EXPR:
+      return AnalyzeArray(scope, locate(node.a_array_expr), std::nullopt);
+    case PG_QUERY__NODE__NODE_ROW_EXPR:
+      return AnalyzeRecord(scope, node);
+    case PG_QUERY__NODE__NODE_A_INDIRECTION:
+      return AnalyzeIndirection(scope, *node.a_indirection);
+    case PG_QUERY__NODE__NODE_COLLATE_CLAUSE:
+      return AnalyzeCollation(scope, locate(node.collate_clause));
+    case PG_QUERY__NODE__NODE_SUB_LINK:
+      return AnalyzeSubLink(scope, locate(node.sub_link));
+    case PG_QUERY__NODE__NODE_SET_TO_DEFAULT:
+      location = node.set_to_default->location;
+      return MakeError(StatusCode::kSyntaxError, "DEFAULT is not allowed in this context");
+    default:
+      return MakeUnsupportedError(fmt::format("the expression kind {}", GetNodeTypeName(node)));
+  }
+}
+
+}  // namespace
+
+Result<Expression*> AnalyzeExpression(Scope& scope, const ParseNode& node) {
+  if (IsStackNearlyFull()) {
+    return MakeError(StatusCode::kStatementTooComplex, "stack depth limit exceeded");
+  }
+  int location = -1;
+  Result<Expression*> result = AnalyzeNode(scope, node, location);
+  if (!result.IsOk()) return scope.builder.Locate(std::move(result).GetStatus(), location);
+  Expression* expression = *result;
+  if (expression->node_count > kMaximumNodeCount) {
+    return MakeError(StatusCode::kStatementTooComplex, "expression has more than {} nodes",
+                     kMaximumNodeCount);
+  }
+  if (expression->location < 0) expression->location = location;
+  return expression;
+}
+
+Result<Expression*> AnalyzeExpression(Scope& scope, const ParseNode& node, Clause clause) {
+  const ScopedValue current_clause(scope.clause, clause);
+  return AnalyzeExpression(scope, node);
+}
+
+Result<ExpressionList> AnalyzeExpressions(Scope& scope, ParseNodeList nodes) {
+  ExpressionList expressions;
+  for (const ParseNode* node : nodes) {
+    ASSIGN_OR_RETURN(expressions.emplace_back(), AnalyzeExpression(scope, *node));
+  }
+  return expressions;
+}
+
+Result<Expression*> AnalyzeCondition(Scope& scope, const ParseNode* node, Clause clause) {
+  if (node == nullptr) return nullptr;
+  const ScopedValue current_clause(scope.clause, clause);
+  return AnalyzeBoolean(scope, *node, clause.name);
+}
+
+Result<ExpressionList> AnalyzeRowFields(Scope& scope, const ParseNode& node) {
+  if (node.node_case == PG_QUERY__NODE__NODE_ROW_EXPR) {
+    return AnalyzeExpressions(scope, PARSE_LIST(*node.row_expr, args));
+  }
+  ASSIGN_OR_RETURN(Expression* const value, AnalyzeExpression(scope, node));
+  return ExpressionList{value};
+}
+
+Result<Expression*> BindOperand(StatementBuilder& builder, Expression* operand,
+                                absl::FunctionRef<Result<Expression*>(Expression*)> make_body) {
+  // Repeating a small operand keeps the body usable as an index condition.
+  constexpr size_t kMaximumRepeatedNodeCount = 4;
+  if (operand->node_count <= kMaximumRepeatedNodeCount && !operand->IsVolatile() &&
+      !ContainsSubquery(*operand)) {
+    return make_body(operand);
+  }
+  ASSIGN_OR_RETURN(Expression* const body,
+                   make_body(builder.Make(ExpressionKind::kOperand, operand->type)));
+  return builder.Make(ExpressionKind::kLet, body->type, {operand, body});
+}
+
+Result<std::string_view> GetBuiltinName(ParseNodeList names) {
+  if (names.size() > 2) return MakeUnsupportedError("a name with a database qualifier");
+  if (names.size() == 2) {
+    const std::string_view schema = GetStringValue(*names[0]);
+    if (schema != "pg_catalog" && schema != "information_schema" && schema != kPublicSchemaName) {
+      return MakeError(StatusCode::kInvalidSchemaName, "schema \"{}\" does not exist", schema);
+    }
+  }
+  return GetStringValue(*names.back());
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,58 @@
+#pragma once
+
+// Turns the expressions of a parse tree into typed expressions.
+
+#include <absl/functional/function_ref.h>
+
+#include "sql/analyzer/scope.h"
+
+namespace tallydb::sql {
+
+// expression_analyzer.cc
+
+// A literal or parameter can have the type kUnknown, until the caller coerces it.
+Result<Expression*> AnalyzeExpression(Scope& scope, const ParseNode& node);
+Result<Expression*> AnalyzeExpression(Scope& scope, const ParseNode& node, Clause clause);
+Result<ExpressionList> AnalyzeExpressions(Scope& scope, ParseNodeList nodes);
+// Analyzes a Boolean expression. Returns null if `node` is null.
+Result<Expression*> AnalyzeCondition(Scope& scope, const ParseNode* node, Clause clause);
+// Returns the fields of a row constructor, or else the one value of `node`.
+Result<ExpressionList> AnalyzeRowFields(Scope& scope, const ParseNode& node);
+// Returns the expression that `make_body` builds from `operand`, which it can use several times
+// although it is evaluated once.
+Result<Expression*> BindOperand(StatementBuilder& builder, Expression* operand,
+                                absl::FunctionRef<Result<Expression*>(Expression*)> make_body);
+// Returns the last part of a name that has no schema or a built-in one.
+Result<std::string_view> GetBuiltinName(ParseNodeList names);
+
+// operator_analyzer.cc
+
+Result<Expression*> AnalyzeOperator(Scope& scope, const PgQuery__AExpr& node);
+Result<Expression*> AnalyzeSubLink(Scope& scope, const PgQuery__SubLink& node);
+
+// function_analyzer.cc
+
+Result<Expression*> AnalyzeFunctionCall(Scope& scope, const PgQuery__FuncCall& node);
+Result<Expression*> AnalyzeValueFunction(Scope& scope, const PgQuery__SQLValueFunction& node);
+// Analyzes `(call).field_name`, where `call` is a set-returning function with named columns.
+Result<Expression*> AnalyzeFunctionField(Scope& scope, const PgQuery__FuncCall& call,
+                                         std::string_view field_name);
+// Analyzes a function in FROM, and appends its columns to `columns`; the caller adds their slots.
+// `default_name` names the column of a function without named output columns.
+Result<SetCall> AnalyzeTableFunction(Scope& scope, const ParseNode& node,
+                                     std::string_view default_name,
+                                     std::vector<ResultColumn>& columns);
+// Applies the direction of `node` to `value`, which must have an ordering.
+Result<SortKey> MakeSortKey(StatementBuilder& builder, Expression* value,
+                            const PgQuery__SortBy& node);
+// Fails with 42883 if the type of `value` has no comparison operators.
+Status CheckComparable(const Expression& value);
+
+// column_name.cc
+
+// Returns the name that PostgreSQL gives to a result column without an alias.
+std::string_view DeriveColumnName(const ParseNode& node);
+// Returns the name of the function that implements `node`, such as "current_date".
+std::string_view GetValueFunctionName(const PgQuery__SQLValueFunction& node);
+
+}  // namespace tallydb::sql

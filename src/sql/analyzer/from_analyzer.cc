@@ -1,0 +1,309 @@
+#include <algorithm>
+
+#include "sql/analyzer/expression_analyzer.h"
+#include "sql/analyzer/query_analyzer.h"
+#include "sql/executor/virtual_table.h"
+#include "sql/system/system_tables.h"
+
+namespace tallydb::sql {
+namespace {
+
+// Join ordering takes time cubic in this number.
+constexpr size_t kMaximumRelationCount = 128;
+
+// Each function adds the relations of one FROM item to the scope. The last relation that it adds
+// has all the columns of the item, and its source.
+class FromAnalyzer {
+ public:
+  FromAnalyzer(Scope& scope, size_t hidden_count)
+      : scope_(scope), builder_(scope.builder), hidden_count_(hidden_count) {}
+
+  Status AnalyzeItem(const ParseNode& node) {
+    if (scope_.relations.size() >= kMaximumRelationCount) {
+      return MakeError(StatusCode::kStatementTooComplex,
+                       "FROM clause has more than {} relations and joins", kMaximumRelationCount);
+    }
+    switch (node.node_case) {
+      case PG_QUERY__NODE__NODE_RANGE_VAR:
+        return builder_.Locate(AnalyzeNamedRelation(*node.range_var), node.range_var->location);
+      case PG_QUERY__NODE__NODE_RANGE_SUBSELECT:
+        return AnalyzeDerivedTable(*node.range_subselect);
+      case PG_QUERY__NODE__NODE_RANGE_FUNCTION:
+        return AnalyzeFunctions(*node.range_function);
+      case PG_QUERY__NODE__NODE_JOIN_EXPR:
+        return AnalyzeJoin(*node.join_expr);
+      default:
+        return MakeUnsupportedError(fmt::format("the FROM item {}", GetNodeTypeName(node)));
+    }
+  }
+
+ private:
+  Status AddSource(Source* source, std::span<const ResultColumn> columns,
+                   const PgQuery__Alias* alias) {
+    ScopeRelation relation = MakeRelation(source->alias, columns, source->columns);
+    relation.source = source;
+    return scope_.AddRelation(std::move(relation), alias);
+  }
+
+  Source* MakeLeaf(SourceKind kind, std::string_view alias, std::span<const ResultColumn> columns) {
+    Source* source = builder_.MakeSource(kind, alias);
+    source->extent = source->columns = builder_.AddColumnSlots(alias, columns);
+    return source;
+  }
+
+  Status AddCommonTable(CommonTable& table, const PgQuery__RangeVar& node) {
+    if (table.query->modification && table.columns.empty()) {
+      return MakeError(StatusCode::kFeatureNotSupported,
+                       "WITH query \"{}\" does not have a RETURNING clause", table.name);
+    }
+    ++table.reference_count;
+    for (const SlotIndex slot : table.query->outer_slots) builder_.RecordSlotUse(slot);
+    Source* source = MakeLeaf(SourceKind::kCommonTable, GetRelationAlias(node), table.columns);
+    source->common_table = &table;
+    return AddSource(source, table.columns, node.alias);
+  }
+
+  Status AddVirtualTable(const VirtualTable& table, const PgQuery__RangeVar& node) {
+    std::vector<ResultColumn> columns;
+    columns.reserve(table.columns.size());
+    for (const VirtualTable::Column& column : table.columns) {
+      columns.push_back({column.name, column.type});
+    }
+    Source* source = MakeLeaf(SourceKind::kVirtualTable, GetRelationAlias(node), columns);
+    source->virtual_table = &table;
+    return AddSource(source, columns, node.alias);
+  }
+
+  Status AnalyzeNamedRelation(const PgQuery__RangeVar& node) {
+    if (*node.schemaname == '\0') {
+      if (CommonTable* table = scope_.FindCommonTable(node.relname)) {
+        return AddCommonTable(*table, node);
+      }
+    }
+    if (const VirtualTable* table = FindVirtualTable(node.schemaname, node.relname)) {
+      return AddVirtualTable(*table, node);
+    }
+    ASSIGN_OR_RETURN(const Table* table, ResolveStoredTable(builder_, node));
+    builder_.RecordTableUse(*table, kPrivilegeSelect, /*is_written=*/false);
+    Source* source = builder_.MakeTableSource(*table, GetRelationAlias(node));
+    ScopeRelation relation = MakeTableRelation(source->alias, *table, source->columns);
+    relation.source = source;
+    return scope_.AddRelation(std::move(relation), node.alias);
+  }
+
+  Status AnalyzeDerivedTable(const PgQuery__RangeSubselect& node) {
+    const SlotIndex first_slot = builder_.GetSlotCount();
+    const ScopedValue visibility(scope_.first_visible_relation,
+                                 node.lateral ? hidden_count_ : scope_.relations.size());
+    ASSIGN_OR_RETURN(Query* const query, AnalyzeSubquery(scope_, *node.subquery));
+    ExpressionList row;
+    for (size_t index = 0; index < query->outputs.size(); ++index) {
+      row.push_back(MakeOutputReference(builder_, *query, index));
+    }
+    return AddSource(MakeRowSource(builder_, node.alias->aliasname, query->output_columns,
+                                   {std::move(row)}, {query}, first_slot),
+                     query->output_columns, node.alias);
+  }
+
+  // unnest(a, b) in FROM means ROWS FROM (unnest(a), unnest(b)).
+  Status AnalyzeCalls(const ParseNode& node, std::string_view column_name, Source& source,
+                      std::vector<ResultColumn>& columns) {
+    if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL && node.func_call->n_args > 1 &&
+        DeriveColumnName(node) == "unnest") {
+      PgQuery__FuncCall call = *node.func_call;
+      ParseNode call_node = node;
+      call_node.func_call = &call;
+      for (call.n_args = 1; call.args != node.func_call->args + node.func_call->n_args;
+           ++call.args) {
+        RETURN_IF_ERROR(AnalyzeCalls(call_node, "unnest", source, columns));
+      }
+      return {};
+    }
+    const auto first_column = static_cast<int>(columns.size());
+    ASSIGN_OR_RETURN(source.calls.emplace_back(),
+                     AnalyzeTableFunction(scope_, node, column_name, columns));
+    source.calls.back().slots = {first_column, static_cast<int>(columns.size())};
+    return {};
+  }
+
+  Status AnalyzeFunctions(const PgQuery__RangeFunction& node) {
+    const SlotIndex first_slot = builder_.GetSlotCount();
+    const ScopedValue visibility(scope_.first_visible_relation, hidden_count_);
+    const std::string_view alias = node.alias != nullptr
+                                       ? node.alias->aliasname
+                                       : DeriveColumnName(*node.functions[0]->list->items[0]);
+    Source* source = builder_.MakeSource(SourceKind::kFunctions, alias);
+    std::vector<ResultColumn> columns;
+    for (const ParseNode* item : PARSE_LIST(node, functions)) {
+      const ParseNodeList parts = PARSE_LIST(*item->list, items);  // A call and its columns.
+      if (node.n_coldeflist > 0 || parts.back()->node_case == PG_QUERY__NODE__NODE_LIST) {
+        return MakeUnsupportedError("a column definition list");
+      }
+      RETURN_IF_ERROR(AnalyzeCalls(*parts[0],
+                                   node.n_functions == 1 ? alias : DeriveColumnName(*parts[0]),
+                                   *source, columns));
+    }
+    if (node.ordinality) columns.push_back({"ordinality", {TypeId::kInt8}});
+    source->columns = builder_.AddColumnSlots(alias, columns);
+    source->extent = {first_slot, source->columns.end};
+    for (SetCall& call : source->calls) {
+      call.slots = {source->columns.begin + call.slots.begin,
+                    source->columns.begin + call.slots.end};
+    }
+    if (node.ordinality) source->ordinality_slot = source->columns.end - 1;
+    return AddSource(source, columns, node.alias);
+  }
+
+  static std::vector<std::string> GetUsingNames(const PgQuery__JoinExpr& node,
+                                                const ScopeRelation& left,
+                                                const ScopeRelation& right) {
+    std::vector<std::string> names;
+    for (const ParseNode* name : PARSE_LIST(node, using_clause)) {
+      names.emplace_back(GetStringValue(*name));
+    }
+    if (!node.is_natural) return names;
+    for (const ScopeColumn& column : left.columns) {
+      const auto has_same_name = [&](const ScopeColumn& other) {
+        return other.description.name == column.description.name;
+      };
+      if (std::ranges::any_of(right.columns, has_same_name)) {
+        names.push_back(column.description.name);
+      }
+    }
+    return names;
+  }
+
+  static Result<ScopeColumn> ExtractUsingColumn(ScopeRelation& relation, std::string_view name,
+                                                std::string_view side) {
+    const auto has_name = [&](const ScopeColumn& column) {
+      return column.description.name == name;
+    };
+    const auto match_count = std::ranges::count_if(relation.columns, has_name);
+    if (match_count != 1) {
+      return MakeError(
+          match_count == 0 ? StatusCode::kUndefinedColumn : StatusCode::kAmbiguousColumn,
+          "column \"{}\" of the USING clause appears {} times in the {} table", name, match_count,
+          side);
+    }
+    const ScopeColumn column = *std::ranges::find_if(relation.columns, has_name);
+    std::erase_if(relation.columns, has_name);
+    return column;
+  }
+
+  // Returns the result column of a USING pair. If `column` does not have the common type, a
+  // single-row source in conversions_ computes it.
+  Result<ScopeColumn> MergeUsingColumn(ScopeColumn column, const ScopeColumn& other) {
+    const TypeId types[] = {column.description.type.id, other.description.type.id};
+    ASSIGN_OR_RETURN(const TypeId type, SelectCommonType(types, "JOIN/USING"));
+    if (type == types[0]) return column;
+    ASSIGN_OR_RETURN(Expression* const value, builder_.Coerce(builder_.MakeSlot(column.slot),
+                                                              {type}, CastContext::kImplicit));
+    column.description = {column.description.name, {type}};
+    Source* conversion = MakeLeaf(SourceKind::kFunctions, "", {&column.description, 1});
+    conversion->calls.push_back(
+        {.name = "cast", .arguments = {value}, .slots = conversion->columns});
+    conversions_.push_back(conversion);
+    column.slot = conversion->columns.begin;
+    return column;
+  }
+
+  Status AnalyzeJoin(const PgQuery__JoinExpr& node) {
+    if (node.jointype == PG_QUERY__JOIN_TYPE__JOIN_FULL) return MakeUnsupportedError("FULL JOIN");
+    if (node.join_using_alias != nullptr) return MakeUnsupportedError("an alias for USING");
+    const bool is_right_join = node.jointype == PG_QUERY__JOIN_TYPE__JOIN_RIGHT;
+    const size_t first_relation = scope_.relations.size();
+    RETURN_IF_ERROR(AnalyzeItem(*node.larg));
+    ScopeRelation left = scope_.relations.back();
+    {
+      // The preserved side of a join cannot have a lateral reference to the other side.
+      const ScopedValue hidden(hidden_count_,
+                               is_right_join ? scope_.relations.size() : hidden_count_);
+      RETURN_IF_ERROR(AnalyzeItem(*node.rarg));
+    }
+    ScopeRelation right = scope_.relations.back();
+
+    ScopeRelation result;
+    ExpressionList conditions;
+    for (const std::string& name : GetUsingNames(node, left, right)) {
+      ASSIGN_OR_RETURN(const ScopeColumn left_column, ExtractUsingColumn(left, name, "left"));
+      ASSIGN_OR_RETURN(const ScopeColumn right_column, ExtractUsingColumn(right, name, "right"));
+      ASSIGN_OR_RETURN(result.columns.emplace_back(),
+                       is_right_join ? MergeUsingColumn(right_column, left_column)
+                                     : MergeUsingColumn(left_column, right_column));
+      ASSIGN_OR_RETURN(conditions.emplace_back(),
+                       builder_.MakeOperator("=", {builder_.MakeSlot(left_column.slot),
+                                                   builder_.MakeSlot(right_column.slot)}));
+    }
+    const std::vector<Source*> conversions = std::exchange(conversions_, {});
+    {
+      const ScopedValue visibility(scope_.first_visible_relation, first_relation);
+      ASSIGN_OR_RETURN(conditions.emplace_back(),
+                       AnalyzeCondition(scope_, node.quals, {"JOIN/ON"}));
+    }
+    result.columns.insert(result.columns.end(), left.columns.begin(), left.columns.end());
+    result.columns.insert(result.columns.end(), right.columns.begin(), right.columns.end());
+    if (is_right_join) std::swap(left, right);
+    result.source = builder_.MakeJoin(
+        node.jointype == PG_QUERY__JOIN_TYPE__JOIN_INNER ? SourceKind::kInnerJoin
+                                                         : SourceKind::kLeftJoin,
+        left.source, right.source, builder_.Combine(ExpressionKind::kAnd, std::move(conditions)));
+    for (Source* conversion : conversions) {
+      result.source = builder_.MakeJoin(SourceKind::kInnerJoin, result.source, conversion, nullptr);
+    }
+    for (ScopeRelation& input : std::span(scope_.relations).subspan(first_relation)) {
+      input.are_columns_visible = false;
+    }
+    if (node.alias != nullptr) {
+      scope_.relations.resize(first_relation);
+      result.name = node.alias->aliasname;
+    }
+    return scope_.AddRelation(std::move(result), node.alias);
+  }
+
+  Scope& scope_;
+  StatementBuilder& builder_;
+  size_t hidden_count_;
+  std::vector<Source*> conversions_;  // From MergeUsingColumn, for the current join.
+};
+
+}  // namespace
+
+Status AnalyzeFromList(Scope& scope, ParseNodeList items, size_t hidden_count) {
+  FromAnalyzer analyzer(scope, hidden_count);
+  for (const ParseNode* item : items) {
+    RETURN_IF_ERROR(analyzer.AnalyzeItem(*item));
+    scope.query->from = scope.builder.MakeJoin(SourceKind::kInnerJoin, scope.query->from,
+                                               scope.relations.back().source, nullptr);
+  }
+  return {};
+}
+
+Source* MakeRowSource(StatementBuilder& builder, std::string_view alias,
+                      std::span<const ResultColumn> columns, std::vector<ExpressionList> rows,
+                      std::vector<Query*> subqueries, SlotIndex first_slot) {
+  Source* source =
+      builder.MakeSource(subqueries.empty() ? SourceKind::kValues : SourceKind::kSubqueries, alias);
+  source->rows = std::move(rows);
+  source->subqueries = std::move(subqueries);
+  source->columns = builder.AddColumnSlots(alias, columns);
+  source->extent = {first_slot, source->columns.end};
+  return source;
+}
+
+Result<const Table*> ResolveStoredTable(StatementBuilder& builder, const PgQuery__RangeVar& node) {
+  const Catalog& catalog = builder.GetCatalog();
+  if (*node.catalogname != '\0' && node.catalogname != catalog.GetDatabase().name) {
+    return MakeUnsupportedError("a reference to another database");
+  }
+  if (FindVirtualTable(node.schemaname, node.relname) != nullptr) {
+    return MakeError(StatusCode::kWrongObjectType, "system relation \"{}\" is read-only",
+                     node.relname);
+  }
+  return catalog.ResolveTable(node.schemaname, node.relname);
+}
+
+std::string_view GetRelationAlias(const PgQuery__RangeVar& node) {
+  return node.alias != nullptr ? node.alias->aliasname : node.relname;
+}
+
+}  // namespace tallydb::sql

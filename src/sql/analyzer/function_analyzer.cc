@@ -1,0 +1,260 @@
+// Calls of scalar, aggregate and set-returning functions.
+
+#include <algorithm>
+
+#include "sql/analyzer/expression_analyzer.h"
+
+namespace tallydb::sql {
+namespace {
+
+struct AnalyzedCall {
+  std::string_view name;
+  ResolvedFunction function;
+  ExpressionList arguments;
+};
+
+Result<AnalyzedCall> ResolveCall(Scope& scope, const PgQuery__FuncCall& node) {
+  if (node.over != nullptr) return MakeUnsupportedError("a window function");
+  if (node.agg_within_group) return MakeUnsupportedError("WITHIN GROUP");
+  if (node.func_variadic) return MakeUnsupportedError("VARIADIC");
+  AnalyzedCall call;
+  ASSIGN_OR_RETURN(call.name, GetBuiltinName(PARSE_LIST(node, funcname)));
+  ASSIGN_OR_RETURN(call.arguments, AnalyzeExpressions(scope, PARSE_LIST(node, args)));
+  ASSIGN_OR_RETURN(call.function, ResolveFunction(call.name, GetTypeIds(call.arguments)));
+  if (call.function.kind != FunctionKind::kAggregate &&
+      (node.agg_star || node.agg_distinct || node.n_agg_order > 0 || node.agg_filter != nullptr)) {
+    return MakeError(
+        StatusCode::kWrongObjectType,
+        "*, DISTINCT, ORDER BY or FILTER specified, but {} is not an aggregate function",
+        call.name);
+  }
+  RETURN_IF_ERROR(scope.builder.CoerceArguments(call.function, call.arguments));
+  return call;
+}
+
+bool AreListsEqual(const ExpressionList& left, const ExpressionList& right) {
+  return std::ranges::equal(left, right, [](const Expression* first, const Expression* second) {
+    return AreExpressionsEqual(*first, *second);
+  });
+}
+
+bool CanShareResult(const AggregateCall& left, const AggregateCall& right) {
+  const auto is_plain = [](const AggregateCall& call) {
+    return call.filter == nullptr && call.order.empty() &&
+           std::ranges::none_of(call.arguments, &Expression::IsVolatile);
+  };
+  return is_plain(left) && is_plain(right) && left.name == right.name &&
+         left.is_distinct == right.is_distinct && AreListsEqual(left.arguments, right.arguments);
+}
+
+Status AnalyzeAggregateOrder(Scope& scope, const PgQuery__FuncCall& node, AggregateCall& call) {
+  for (const ParseNode* item : PARSE_LIST(node, agg_order)) {
+    ASSIGN_OR_RETURN(Expression* const value, AnalyzeExpression(scope, *item->sort_by->node));
+    ASSIGN_OR_RETURN(call.order.emplace_back(), MakeSortKey(scope.builder, value, *item->sort_by));
+    const auto is_sorted_argument = [&](Expression* argument) {
+      return AreExpressionsEqual(*StripOrderPreservingCasts(argument),
+                                 *StripOrderPreservingCasts(value));
+    };
+    if (call.is_distinct && std::ranges::none_of(call.arguments, is_sorted_argument)) {
+      return MakeError(
+          StatusCode::kInvalidColumnReference,
+          "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+    }
+  }
+  if (!call.is_distinct) return {};
+  for (Expression* argument : call.arguments) {
+    RETURN_IF_ERROR(CheckComparable(*argument));
+    call.order.push_back({argument});
+  }
+  return {};
+}
+
+// SQL assigns such an aggregate to the enclosing query.
+bool ReadsOnlyOuterColumns(const Query& query, const ExpressionList& arguments) {
+  bool has_outer_slot = false;
+  bool has_local_slot = false;
+  for (const Expression* argument : arguments) {
+    VisitSlots(*argument, [&](SlotIndex slot) {
+      const bool is_outer = std::ranges::find(query.outer_slots, slot) != query.outer_slots.end();
+      (is_outer ? has_outer_slot : has_local_slot) = true;
+    });
+  }
+  return has_outer_slot && !has_local_slot;
+}
+
+Result<Expression*> AnalyzeAggregate(Scope& scope, const PgQuery__FuncCall& node) {
+  const Clause outer_clause = scope.clause;
+  const ScopedValue clause(scope.clause,
+                           Clause{.name = "the arguments of an aggregate function",
+                                  .allows_subqueries = outer_clause.allows_subqueries});
+  ASSIGN_OR_RETURN(AnalyzedCall resolved, ResolveCall(scope, node));
+  if (scope.query != nullptr && ReadsOnlyOuterColumns(*scope.query, resolved.arguments)) {
+    return MakeUnsupportedError("an aggregate over columns of an enclosing query");
+  }
+  if (!outer_clause.allows_aggregates) {
+    return MakeError(StatusCode::kGroupingError, "aggregate functions are not allowed in {}",
+                     outer_clause.name);
+  }
+  if (resolved.arguments.empty() && !node.agg_star) {
+    return MakeError(StatusCode::kWrongObjectType,
+                     "{}(*) must be used to call a parameterless aggregate function",
+                     resolved.name);
+  }
+  AggregateCall call{.name = scope.builder.CopyText(resolved.name),
+                     .function = resolved.function.aggregate,
+                     .is_strict = resolved.function.is_strict,
+                     .is_distinct = node.agg_distinct != 0,
+                     .result_type = resolved.function.result_type,
+                     .arguments = std::move(resolved.arguments)};
+  RETURN_IF_ERROR(AnalyzeAggregateOrder(scope, node, call));
+  ASSIGN_OR_RETURN(call.filter, AnalyzeCondition(scope, node.agg_filter, {"FILTER"}));
+  std::vector<AggregateCall>& aggregates = scope.query->aggregates;
+  for (const AggregateCall& other : aggregates) {
+    if (CanShareResult(call, other)) return scope.builder.MakeSlot(other.result_slot);
+  }
+  call.result_slot = scope.builder.AddSlot("", call.name, {call.result_type});
+  aggregates.push_back(std::move(call));
+  return scope.builder.MakeSlot(aggregates.back().result_slot);
+}
+
+SetCall MakeSetCall(StatementBuilder& builder, AnalyzedCall call, std::string_view default_name,
+                    std::vector<ResultColumn>& columns) {
+  if (call.function.volatility == Volatility::kVolatile) builder.RecordSideEffect();
+  if (call.function.output_columns.empty()) {
+    columns.push_back({std::string(default_name), {call.function.result_type}});
+  }
+  for (const OutputColumn& column : call.function.output_columns) {
+    columns.push_back({std::string(column.name), {column.type}});
+  }
+  return {.name = builder.CopyText(call.name),
+          .create_generator = call.function.create_generator,
+          .is_strict = call.function.is_strict,
+          .arguments = std::move(call.arguments)};
+}
+
+// Adds a call in a select list to its query, and returns the slots of its columns.
+Result<SlotRange> AddSetCall(Scope& scope, AnalyzedCall call) {
+  if (!scope.clause.allows_set_functions) {
+    return MakeError(StatusCode::kFeatureNotSupported,
+                     "set-returning functions are not allowed in {}", scope.clause.name);
+  }
+  for (const SetCall& other : scope.query->set_calls) {
+    if (other.name == call.name && AreListsEqual(other.arguments, call.arguments)) {
+      return other.slots;
+    }
+    for (const Expression* argument : call.arguments) {
+      if (ReadsSlotIn(*argument, other.slots)) {
+        return MakeUnsupportedError("a nested set-returning function");
+      }
+    }
+  }
+  std::vector<ResultColumn> columns;
+  const std::string_view name = call.name;
+  SetCall& added = scope.query->set_calls.emplace_back(
+      MakeSetCall(scope.builder, std::move(call), name, columns));
+  added.slots = scope.builder.AddColumnSlots("", columns);
+  return added.slots;
+}
+
+// PostgreSQL accepts the name of a type as a function, as in date(created_at).
+Result<Expression*> AnalyzeFunctionStyleCast(Scope& scope, const PgQuery__FuncCall& node,
+                                             Status lookup_error) {
+  const Result<Type> type = ResolveTypeName(GetStringValue(*PARSE_LIST(node, funcname).back()));
+  if (!type.IsOk() || node.n_args != 1 || node.over != nullptr) return lookup_error;
+  ASSIGN_OR_RETURN(Expression* const value, AnalyzeExpression(scope, *node.args[0]));
+  if (!CanCast(value->type.id, type->id, CastContext::kExplicit)) return lookup_error;
+  return scope.builder.Coerce(value, *type, CastContext::kExplicit);
+}
+
+}  // namespace
+
+Result<Expression*> AnalyzeFunctionCall(Scope& scope, const PgQuery__FuncCall& node) {
+  StatementBuilder& builder = scope.builder;
+  const std::string_view name = GetStringValue(*PARSE_LIST(node, funcname).back());
+  if (IsAggregateName(name)) return AnalyzeAggregate(scope, node);
+  if (node.n_args == 1 && ResolveTypeName(name).IsOk()) {
+    return AnalyzeFunctionStyleCast(
+        scope, node, MakeError(StatusCode::kUndefinedFunction, "function {} does not exist", name));
+  }
+  ASSIGN_OR_RETURN(AnalyzedCall call, ResolveCall(scope, node));
+  if (call.function.kind == FunctionKind::kScalar) {
+    return builder.MakeCall(call.name, call.function, std::move(call.arguments));
+  }
+  ASSIGN_OR_RETURN(const SlotRange slots, AddSetCall(scope, std::move(call)));
+  if (slots.GetSize() == 1) return builder.MakeSlot(slots.begin);
+  ExpressionList fields;
+  for (SlotIndex slot = slots.begin; slot < slots.end; ++slot) {
+    fields.push_back(builder.MakeSlot(slot));
+  }
+  return builder.Make(ExpressionKind::kArray, {TypeId::kRecord}, std::move(fields));
+}
+
+Result<Expression*> AnalyzeFunctionField(Scope& scope, const PgQuery__FuncCall& call,
+                                         std::string_view field_name) {
+  ASSIGN_OR_RETURN(AnalyzedCall resolved, ResolveCall(scope, call));
+  const std::vector<OutputColumn> columns = resolved.function.output_columns;
+  const auto field = std::ranges::find(columns, field_name, &OutputColumn::name);
+  if (field == columns.end()) {
+    return MakeError(StatusCode::kUndefinedColumn, "function {} has no output column \"{}\"",
+                     resolved.name, field_name);
+  }
+  ASSIGN_OR_RETURN(const SlotRange slots, AddSetCall(scope, std::move(resolved)));
+  return scope.builder.MakeSlot(slots.begin + static_cast<int>(field - columns.begin()));
+}
+
+Result<Expression*> AnalyzeValueFunction(Scope& scope, const PgQuery__SQLValueFunction& node) {
+  std::string_view name = GetValueFunctionName(node);
+  if (name == "localtime" || name == "current_time") return MakeUnsupportedError("the type time");
+  if (name == "user" || name == "current_role") name = "current_user";
+  ASSIGN_OR_RETURN(const ResolvedFunction function, ResolveFunction(name, {}));
+  ASSIGN_OR_RETURN(Expression* const call, scope.builder.MakeCall(name, function, {}));
+  constexpr int32_t kMaximumTimestampPrecision = 6;
+  if (node.typmod < 0) return call;
+  return scope.builder.Coerce(call,
+                              {call->type.id, std::min(node.typmod, kMaximumTimestampPrecision)},
+                              CastContext::kExplicit);
+}
+
+Result<SetCall> AnalyzeTableFunction(Scope& scope, const ParseNode& node,
+                                     std::string_view default_name,
+                                     std::vector<ResultColumn>& columns) {
+  const ScopedValue clause(scope.clause, Clause{"functions in FROM"});
+  Expression* value = nullptr;
+  if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL &&
+      !IsAggregateName(DeriveColumnName(node))) {
+    ASSIGN_OR_RETURN(AnalyzedCall call, ResolveCall(scope, *node.func_call));
+    if (call.function.kind == FunctionKind::kSetReturning) {
+      return MakeSetCall(scope.builder, std::move(call), default_name, columns);
+    }
+    ASSIGN_OR_RETURN(value,
+                     scope.builder.MakeCall(call.name, call.function, std::move(call.arguments)));
+  } else {
+    ASSIGN_OR_RETURN(value, AnalyzeExpression(scope, node));
+  }
+  columns.push_back({std::string(default_name), value->type});
+  return SetCall{.name = scope.builder.CopyText(DeriveColumnName(node)), .arguments = {value}};
+}
+
+Status CheckComparable(const Expression& value) {
+  if (IsComparableType(value.type.id)) return {};
+  return MakeError(StatusCode::kUndefinedFunction,
+                   "could not identify a comparison operator for type {}",
+                   FormatType(value.type.id));
+}
+
+Result<SortKey> MakeSortKey(StatementBuilder& builder, Expression* value,
+                            const PgQuery__SortBy& node) {
+  if (node.sortby_dir == PG_QUERY__SORT_BY_DIR__SORTBY_USING) {
+    return MakeUnsupportedError("ORDER BY ... USING");
+  }
+  ASSIGN_OR_RETURN(value, builder.ResolveUnknown(value));
+  RETURN_IF_ERROR(CheckComparable(*value));
+  const bool is_descending = node.sortby_dir == PG_QUERY__SORT_BY_DIR__SORTBY_DESC;
+  const bool has_nulls_first =
+      node.sortby_nulls == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_DEFAULT
+          ? is_descending
+          : node.sortby_nulls == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_FIRST;
+  return SortKey{value, {is_descending, has_nulls_first}};
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "sql/analyzer/expression.h"
+
+namespace tallydb::sql {
+
+// Returns true only if `predicate` is true for every row for which all of `conjuncts` are true.
+// It recognizes equal expressions, AND, OR, IS NOT NULL and comparisons with constants.
+bool ImpliesPredicate(const ExpressionList& conjuncts, Expression& predicate);
+
+}  // namespace tallydb::sql

@@ -1,0 +1,362 @@
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "base/fiber.h"
+#include "sql/analyzer/conflict_arbiters.h"
+#include "sql/analyzer/expression_analyzer.h"
+#include "sql/analyzer/query_analyzer.h"
+#include "sql/analyzer/write_rules.h"
+
+namespace tallydb::sql {
+namespace {
+
+bool IsDefaultKeyword(const ParseNode& node) {
+  return node.node_case == PG_QUERY__NODE__NODE_SET_TO_DEFAULT;
+}
+
+bool IsPlainValues(const PgQuery__SelectStmt& node) {
+  return node.n_values_lists > 0 && node.with_clause == nullptr && node.n_sort_clause == 0 &&
+         node.limit_count == nullptr && node.limit_offset == nullptr && node.n_locking_clause == 0;
+}
+
+// Gives every column without a value its default, and allocates the slots of the new row.
+Status CompleteInsertedRow(StatementBuilder& builder, Modification& modification) {
+  const Table& table = *modification.target->table;
+  modification.inserted_values.resize(table.columns.size());
+  for (size_t index = 0; index < table.columns.size(); ++index) {
+    if (modification.inserted_values[index] != nullptr) continue;
+    ASSIGN_OR_RETURN(modification.inserted_values[index],
+                     MakeDefaultValue(builder, table.columns[index]));
+  }
+  modification.inserted_slots = builder.AddTableSlots("excluded", table);
+  return {};
+}
+
+class ModificationAnalyzer {
+ public:
+  explicit ModificationAnalyzer(Scope& scope)
+      : scope_(scope),
+        builder_(scope.builder),
+        query_(*scope.query),
+        modification_(query_.modification.emplace()) {}
+
+  Status AnalyzeInsert(const PgQuery__InsertStmt& node) {
+    RETURN_IF_ERROR(AnalyzeWithClause(scope_, node.with_clause));
+    RETURN_IF_ERROR(
+        ResolveTarget(*node.relation, CommandKind::kInsert, kPrivilegeInsert, "INSERT"));
+    overriding_ = node.override;
+    RETURN_IF_ERROR(ResolveInsertColumns(PARSE_LIST(node, cols)));
+    modification_.inserted_values.resize(table_->columns.size());
+    if (node.select_stmt != nullptr) {
+      const PgQuery__SelectStmt& select = *node.select_stmt->select_stmt;
+      RETURN_IF_ERROR(IsPlainValues(select) ? AnalyzeInsertValues(select)
+                                            : AnalyzeInsertSelect(select));
+    }
+    RETURN_IF_ERROR(CompleteInsertedRow(builder_, modification_));
+    RETURN_IF_ERROR(AddTargetRelation());
+    if (node.on_conflict_clause != nullptr) {
+      RETURN_IF_ERROR(AnalyzeOnConflict(*node.on_conflict_clause));
+    }
+    return Finish(PARSE_LIST(node, returning_list));
+  }
+
+  Status AnalyzeUpdate(const PgQuery__UpdateStmt& node) {
+    RETURN_IF_ERROR(AnalyzeWithClause(scope_, node.with_clause));
+    RETURN_IF_ERROR(
+        ResolveTarget(*node.relation, CommandKind::kUpdate, kPrivilegeUpdate, "UPDATE"));
+    RETURN_IF_ERROR(AnalyzeTargetRows(PARSE_LIST(node, from_clause), node.where_clause));
+    RETURN_IF_ERROR(AnalyzeAssignments(PARSE_LIST(node, target_list)));
+    return Finish(PARSE_LIST(node, returning_list));
+  }
+
+  Status AnalyzeDelete(const PgQuery__DeleteStmt& node) {
+    RETURN_IF_ERROR(AnalyzeWithClause(scope_, node.with_clause));
+    RETURN_IF_ERROR(
+        ResolveTarget(*node.relation, CommandKind::kDelete, kPrivilegeDelete, "DELETE"));
+    RETURN_IF_ERROR(AnalyzeTargetRows(PARSE_LIST(node, using_clause), node.where_clause));
+    return Finish(PARSE_LIST(node, returning_list));
+  }
+
+ private:
+  Status ResolveTarget(const PgQuery__RangeVar& node, CommandKind command, PrivilegeSet privilege,
+                       std::string_view command_name) {
+    const Result<const Table*> table = ResolveStoredTable(builder_, node);
+    RETURN_IF_ERROR(builder_.Locate(table.GetStatus(), node.location));
+    table_ = *table;
+    builder_.RecordTableUse(*table_, privilege, /*is_written=*/true);
+    builder_.RecordSideEffect();
+    builder_.GetStatement().description.write_command_name = command_name;
+    modification_.command = command;
+    modification_.target = builder_.MakeTableSource(*table_, GetRelationAlias(node));
+    return {};
+  }
+
+  Status AddTargetRelation() {
+    Source* target = modification_.target;
+    ScopeRelation relation = MakeTableRelation(target->alias, *table_, target->columns);
+    relation.source = target;
+    return scope_.AddRelation(std::move(relation));
+  }
+
+  Status AnalyzeTargetRows(ParseNodeList from_list, const ParseNode* where) {
+    RETURN_IF_ERROR(AddTargetRelation());
+    query_.from = modification_.target;
+    RETURN_IF_ERROR(AnalyzeFromList(scope_, from_list, /*hidden_count=*/1));
+    ASSIGN_OR_RETURN(query_.where, AnalyzeCondition(scope_, where, {"WHERE"}));
+    return {};
+  }
+
+  Result<int> ResolveTargetColumn(const PgQuery__ResTarget& target) {
+    const std::optional<int> index = table_->FindColumn(target.name);
+    if (!index) {
+      return builder_.Locate(
+          MakeError(StatusCode::kUndefinedColumn, "column \"{}\" of relation \"{}\" does not exist",
+                    target.name, table_->name),
+          target.location);
+    }
+    if (target.n_indirection > 0) return MakeUnsupportedError("assignment to an element or field");
+    return *index;
+  }
+
+  Status ResolveInsertColumns(ParseNodeList targets) {
+    has_column_list_ = !targets.empty();
+    for (const ParseNode* target : targets) {
+      ASSIGN_OR_RETURN(const int index, ResolveTargetColumn(*target->res_target));
+      if (std::ranges::find(insert_columns_, index) != insert_columns_.end()) {
+        return MakeError(StatusCode::kDuplicateColumn, "column \"{}\" specified more than once",
+                         target->res_target->name);
+      }
+      insert_columns_.push_back(index);
+    }
+    for (size_t index = 0; !has_column_list_ && index < table_->columns.size(); ++index) {
+      if (!table_->columns[index].is_dropped) insert_columns_.push_back(static_cast<int>(index));
+    }
+    return {};
+  }
+
+  Status CheckValueCount(size_t value_count) {
+    if (value_count > insert_columns_.size()) {
+      return MakeError(StatusCode::kSyntaxError, "INSERT has more expressions than target columns");
+    }
+    if (value_count < insert_columns_.size() && has_column_list_) {
+      return MakeError(StatusCode::kSyntaxError, "INSERT has more target columns than expressions");
+    }
+    insert_columns_.resize(value_count);
+    return {};
+  }
+
+  Result<Expression*> GetDefaultValue(int column_index) {
+    default_values_.resize(table_->columns.size());
+    Expression*& value = default_values_[column_index];
+    if (value == nullptr) {
+      ASSIGN_OR_RETURN(value, MakeDefaultValue(builder_, table_->columns[column_index]));
+    }
+    return value;
+  }
+
+  Result<Expression*> ConvertInsertedValue(Expression* value, int column_index) {
+    const Column& column = table_->columns[column_index];
+    ASSIGN_OR_RETURN(value, builder_.CoerceToColumn(value, column));
+    if (column.identity == IdentityKind::kNone) return value;
+    if (overriding_ == PG_QUERY__OVERRIDING_KIND__OVERRIDING_USER_VALUE) {
+      return GetDefaultValue(column_index);
+    }
+    if (column.identity == IdentityKind::kAlways &&
+        overriding_ != PG_QUERY__OVERRIDING_KIND__OVERRIDING_SYSTEM_VALUE) {
+      return MakeError(StatusCode::kGeneratedAlways,
+                       "cannot insert a non-DEFAULT value into column \"{}\"", column.name)
+          .WithHint("The column is GENERATED ALWAYS; OVERRIDING SYSTEM VALUE allows a value.");
+    }
+    return value;
+  }
+
+  Result<ExpressionList> AnalyzeInsertedRow(ParseNodeList items) {
+    ExpressionList row;
+    for (const ParseNode* item : items) {
+      const int column_index = insert_columns_[row.size()];
+      if (IsDefaultKeyword(*item)) {
+        ASSIGN_OR_RETURN(row.emplace_back(), GetDefaultValue(column_index));
+        continue;
+      }
+      ASSIGN_OR_RETURN(Expression* const value, AnalyzeExpression(scope_, *item, {"VALUES"}));
+      ASSIGN_OR_RETURN(row.emplace_back(), ConvertInsertedValue(value, column_index));
+    }
+    return row;
+  }
+
+  // Makes the statement insert `rows`; see MakeRowSource.
+  void SetInsertedRows(std::vector<ExpressionList> rows, std::vector<Query*> subqueries,
+                       SlotIndex first_slot) {
+    ExpressionList values = rows[0];
+    if (rows.size() > 1 || !subqueries.empty()) {
+      std::vector<ResultColumn> columns;
+      columns.reserve(insert_columns_.size());
+      for (const int index : insert_columns_) {
+        columns.push_back({table_->columns[index].name, table_->columns[index].type});
+      }
+      query_.from = MakeRowSource(builder_, "VALUES", columns, std::move(rows),
+                                  std::move(subqueries), first_slot);
+      SlotIndex slot = query_.from->columns.begin;
+      for (Expression*& value : values) value = builder_.MakeSlot(slot++);
+    }
+    for (size_t index = 0; index < values.size(); ++index) {
+      modification_.inserted_values[insert_columns_[index]] = values[index];
+    }
+  }
+
+  Status AnalyzeInsertValues(const PgQuery__SelectStmt& node) {
+    const SlotIndex first_slot = builder_.GetSlotCount();
+    RETURN_IF_ERROR(CheckValueCount(node.values_lists[0]->list->n_items));
+    std::vector<ExpressionList> rows;
+    for (const ParseNode* row : PARSE_LIST(node, values_lists)) {
+      if (row->list->n_items != insert_columns_.size()) {
+        return MakeError(StatusCode::kSyntaxError, "VALUES lists must all be the same length");
+      }
+      ASSIGN_OR_RETURN(rows.emplace_back(), AnalyzeInsertedRow(PARSE_LIST(*row->list, items)));
+      YieldIfTimeSliceExpired();
+    }
+    SetInsertedRows(std::move(rows), {}, first_slot);
+    return {};
+  }
+
+  Status AnalyzeInsertSelect(const PgQuery__SelectStmt& node) {
+    const SlotIndex first_slot = builder_.GetSlotCount();
+    ASSIGN_OR_RETURN(Query* const select, AnalyzeUntypedSelect(scope_, node));
+    RETURN_IF_ERROR(CheckValueCount(select->outputs.size()));
+    ExpressionList row;
+    for (const int column_index : insert_columns_) {
+      Expression* value = MakeOutputReference(builder_, *select, row.size());
+      ASSIGN_OR_RETURN(row.emplace_back(), ConvertInsertedValue(value, column_index));
+    }
+    SetInsertedRows({std::move(row)}, {select}, first_slot);
+    return {};
+  }
+
+  Status AnalyzeOnConflict(const PgQuery__OnConflictClause& node) {
+    ConflictClause& conflict = modification_.on_conflict.emplace();
+    conflict.is_update = node.action == PG_QUERY__ON_CONFLICT_ACTION__ONCONFLICT_UPDATE;
+    if (conflict.is_update && node.infer == nullptr) {
+      return MakeError(StatusCode::kSyntaxError,
+                       "ON CONFLICT DO UPDATE requires inference specification or constraint name");
+    }
+    ASSIGN_OR_RETURN(conflict.arbiters, InferArbiters(scope_, *modification_.target, node.infer));
+    if (!conflict.is_update) return {};
+    builder_.RecordTableUse(*table_, kPrivilegeUpdate, /*is_written=*/true);
+    RETURN_IF_ERROR(
+        scope_.AddRelation(MakeTableRelation("excluded", *table_, modification_.inserted_slots)));
+    RETURN_IF_ERROR(AnalyzeAssignments(PARSE_LIST(node, target_list)));
+    ASSIGN_OR_RETURN(conflict.condition, AnalyzeCondition(scope_, node.where_clause, {"WHERE"}));
+    scope_.relations.pop_back();
+    return {};
+  }
+
+  // Returns the part of SET (a, b) = (x, y) that belongs to one column.
+  static Result<const ParseNode*> SelectAssignedField(const PgQuery__MultiAssignRef& node) {
+    if (node.source->node_case != PG_QUERY__NODE__NODE_ROW_EXPR) {
+      return MakeUnsupportedError("assignment of a subquery to several columns");
+    }
+    if (node.source->row_expr->n_args != static_cast<size_t>(node.ncolumns)) {
+      return MakeError(StatusCode::kSyntaxError,
+                       "number of columns does not match number of values");
+    }
+    return node.source->row_expr->args[node.colno - 1];
+  }
+
+  Result<Expression*> AnalyzeAssignedValue(const ParseNode* node, int column_index) {
+    const Column& column = table_->columns[column_index];
+    if (node->node_case == PG_QUERY__NODE__NODE_MULTI_ASSIGN_REF) {
+      ASSIGN_OR_RETURN(node, SelectAssignedField(*node->multi_assign_ref));
+    }
+    if (IsDefaultKeyword(*node)) return GetDefaultValue(column_index);
+    ASSIGN_OR_RETURN(Expression* const value, AnalyzeExpression(scope_, *node, {"UPDATE"}));
+    if (column.identity == IdentityKind::kAlways) {
+      return MakeError(StatusCode::kGeneratedAlways, "column \"{}\" can only be updated to DEFAULT",
+                       column.name);
+    }
+    return builder_.CoerceToColumn(value, column);
+  }
+
+  Status AnalyzeAssignments(ParseNodeList targets) {
+    std::vector<Assignment>& assignments = modification_.assignments;
+    for (const ParseNode* item : targets) {
+      const PgQuery__ResTarget& target = *item->res_target;
+      ASSIGN_OR_RETURN(const int index, ResolveTargetColumn(target));
+      if (std::ranges::find(assignments, index, &Assignment::column_index) != assignments.end()) {
+        return MakeError(StatusCode::kSyntaxError, "multiple assignments to same column \"{}\"",
+                         target.name);
+      }
+      ASSIGN_OR_RETURN(Expression* const value, AnalyzeAssignedValue(target.val, index));
+      assignments.push_back({index, value});
+    }
+    std::ranges::sort(assignments, {}, &Assignment::column_index);
+    return {};
+  }
+
+  Status Finish(ParseNodeList returning_list) {
+    RETURN_IF_ERROR(AnalyzeTargetList(scope_, returning_list, {"RETURNING"}));
+    RETURN_IF_ERROR(FinishOutputs(scope_, /*resolves_unknowns=*/true));
+    const auto is_read = [&](SlotRange range) {
+      return std::ranges::any_of(
+          std::span(builder_.GetStatement().slots).subspan(range.begin, range.GetSize()),
+          &SlotDescription::is_used);
+    };
+    if (is_read(modification_.target->columns) || is_read(modification_.inserted_slots)) {
+      builder_.RecordTableUse(*table_, kPrivilegeSelect, /*is_written=*/true);
+    }
+    return AttachWriteRules(builder_, query_);
+  }
+
+  Scope& scope_;
+  StatementBuilder& builder_;
+  Query& query_;
+  Modification& modification_;
+  const Table* table_ = nullptr;
+  std::vector<int> insert_columns_;
+  bool has_column_list_ = false;
+  PgQuery__OverridingKind overriding_ = PG_QUERY__OVERRIDING_KIND__OVERRIDING_NOT_SET;
+  ExpressionList default_values_;  // By column; compiled at first use.
+};
+
+}  // namespace
+
+Result<Query*> AnalyzeModification(Scope& parent, const ParseNode& node) {
+  Scope scope = parent.MakeChild(parent.builder.BeginQuery());
+  const absl::Cleanup end_query = [&] { parent.builder.EndQuery(); };
+  ModificationAnalyzer analyzer(scope);
+  switch (node.node_case) {
+    case PG_QUERY__NODE__NODE_INSERT_STMT:
+      RETURN_IF_ERROR(analyzer.AnalyzeInsert(*node.insert_stmt));
+      break;
+    case PG_QUERY__NODE__NODE_UPDATE_STMT:
+      RETURN_IF_ERROR(analyzer.AnalyzeUpdate(*node.update_stmt));
+      break;
+    case PG_QUERY__NODE__NODE_DELETE_STMT:
+      RETURN_IF_ERROR(analyzer.AnalyzeDelete(*node.delete_stmt));
+      break;
+    default:
+      return MakeUnsupportedError(fmt::format("{} in this position", GetNodeTypeName(node)));
+  }
+  return scope.query;
+}
+
+Result<Query*> AnalyzeBulkInsert(StatementBuilder& builder, const Table& table,
+                                 std::span<const int> column_indexes) {
+  Query* query = builder.BeginQuery();
+  const absl::Cleanup end_query = [&] { builder.EndQuery(); };
+  builder.RecordTableUse(table, kPrivilegeInsert, /*is_written=*/true);
+  Modification& modification = query->modification.emplace();
+  modification.target = builder.MakeTableSource(table, table.name);
+  modification.inserted_values.resize(table.columns.size());
+  int parameter_index = 0;
+  for (const int index : column_indexes) {
+    modification.inserted_values[index] = builder.Add({.kind = ExpressionKind::kParameter,
+                                                       .type = table.columns[index].type,
+                                                       .index = parameter_index++});
+  }
+  RETURN_IF_ERROR(CompleteInsertedRow(builder, modification));
+  RETURN_IF_ERROR(AttachWriteRules(builder, *query));
+  return query;
+}
+
+}  // namespace tallydb::sql

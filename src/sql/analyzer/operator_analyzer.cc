@@ -1,0 +1,323 @@
+// Operators, and the constructs that apply one to rows, lists, arrays and subqueries.
+
+#include <algorithm>
+
+#include "sql/analyzer/expression_analyzer.h"
+#include "sql/analyzer/query_analyzer.h"
+
+namespace tallydb::sql {
+namespace {
+
+bool IsRow(const ParseNode* node) {
+  return node != nullptr && node->node_case == PG_QUERY__NODE__NODE_ROW_EXPR;
+}
+
+Status CheckReturnsBoolean(TypeId result_type, std::string_view operator_name) {
+  if (result_type == TypeId::kBool) return {};
+  return MakeError(StatusCode::kDatatypeMismatch, "operator {} must return boolean, not type {}",
+                   operator_name, FormatType(result_type));
+}
+
+Result<Expression*> MakePredicate(StatementBuilder& builder, std::string_view name,
+                                  Expression* left, Expression* right) {
+  ASSIGN_OR_RETURN(Expression* const result, builder.MakeOperator(name, {left, right}));
+  RETURN_IF_ERROR(CheckReturnsBoolean(result->type.id, name));
+  return result;
+}
+
+// Returns one comparison for each pair of fields.
+Result<ExpressionList> CompareFields(StatementBuilder& builder, std::string_view name,
+                                     const ExpressionList& left, const ExpressionList& right) {
+  if (left.size() != right.size()) {
+    return MakeError(StatusCode::kSyntaxError, "unequal number of entries in row expressions");
+  }
+  if (left.empty()) return MakeUnsupportedError("a comparison of rows of zero length");
+  ExpressionList comparisons;
+  for (size_t index = 0; index < left.size(); ++index) {
+    ASSIGN_OR_RETURN(comparisons.emplace_back(),
+                     MakePredicate(builder, name, left[index], right[index]));
+  }
+  return comparisons;
+}
+
+Result<Expression*> CompareRows(StatementBuilder& builder, std::string_view name,
+                                const ExpressionList& left, const ExpressionList& right) {
+  constexpr size_t kMaximumOrderedFieldCount = 100;
+  ASSIGN_OR_RETURN(ExpressionList fields, CompareFields(builder, name, left, right));
+  const Comparison comparison = FindComparison(name);
+  if (fields.size() == 1 || comparison == Comparison::kEqual) {
+    return builder.Combine(ExpressionKind::kAnd, std::move(fields));
+  }
+  if (comparison == Comparison::kNotEqual) {
+    return builder.Combine(ExpressionKind::kOr, std::move(fields));
+  }
+  if (comparison == Comparison::kNone || fields.size() > kMaximumOrderedFieldCount ||
+      std::ranges::any_of(fields, &Expression::IsVolatile)) {
+    return MakeUnsupportedError(fmt::format("this row comparison with operator {}", name));
+  }
+  // (a, b) > (x, y) becomes a >= x AND (a > x OR b > y), whose first part can bound an index scan.
+  const bool is_less = comparison == Comparison::kLess || comparison == Comparison::kLessOrEqual;
+  Expression* result = fields.back();
+  for (auto field = fields.rbegin() + 1; field != fields.rend(); ++field) {
+    Expression* exclusive = builder.Add(**field);
+    exclusive->comparison = is_less ? Comparison::kLess : Comparison::kGreater;
+    (*field)->comparison = is_less ? Comparison::kLessOrEqual : Comparison::kGreaterOrEqual;
+    result = builder.Combine(ExpressionKind::kAnd,
+                             {*field, builder.Combine(ExpressionKind::kOr, {exclusive, result})});
+  }
+  return result;
+}
+
+Result<Expression*> MakeQuantifiedComparison(StatementBuilder& builder, ExpressionKind kind,
+                                             std::string_view name, Expression* left,
+                                             Expression* array) {
+  if (array->type.id != TypeId::kUnknown && !IsArrayType(array->type.id)) {
+    return MakeError(StatusCode::kWrongObjectType,
+                     "op ANY/ALL (array) requires array on right side");
+  }
+  const TypeId operand_types[] = {left->type.id, GetElementType(array->type.id)};
+  ASSIGN_OR_RETURN(const ResolvedFunction function, ResolveOperator(name, operand_types));
+  RETURN_IF_ERROR(CheckReturnsBoolean(function.result_type, name));
+  ASSIGN_OR_RETURN(left,
+                   builder.Coerce(left, {function.argument_types[0]}, CastContext::kImplicit));
+  if (IsArrayType(function.argument_types[1])) {
+    return MakeUnsupportedError("a multidimensional array");
+  }
+  if (operand_types[1] != function.argument_types[1]) {
+    ASSIGN_OR_RETURN(array, builder.Coerce(array, {MakeArrayType(function.argument_types[1])},
+                                           CastContext::kImplicit));
+  }
+  return builder.Add({.kind = kind,
+                      .comparison = FindComparison(name),
+                      .volatility = function.volatility,
+                      .type = kBoolType,
+                      .function = function.scalar,
+                      .arguments = {left, array},
+                      .name = builder.CopyText(name)});
+}
+
+bool ReadsAnySlot(const Expression* expression) {
+  return ReadsSlotIn(*expression, {0, std::numeric_limits<SlotIndex>::max()});
+}
+
+// As in PostgreSQL, the items without column references form one array if they have a common type.
+Result<Expression*> CompareWithList(StatementBuilder& builder, std::string_view name,
+                                    Expression* left, const ExpressionList& items) {
+  const bool is_in = name == "=";
+  ExpressionList constants = {left};
+  ExpressionList others;
+  for (Expression* item : items) (ReadsAnySlot(item) ? others : constants).push_back(item);
+  const Result<TypeId> type = SelectCommonType(GetTypeIds(constants), "IN");
+  ExpressionList tests;
+  if (constants.size() > 2 && type.IsOk() && !IsArrayType(*type) && *type != TypeId::kRecord) {
+    constants.erase(constants.begin());
+    for (Expression*& item : constants) {
+      ASSIGN_OR_RETURN(item, builder.Coerce(item, {*type}, CastContext::kImplicit));
+    }
+    Expression* array =
+        builder.Make(ExpressionKind::kArray, {MakeArrayType(*type)}, std::move(constants));
+    ASSIGN_OR_RETURN(
+        tests.emplace_back(),
+        MakeQuantifiedComparison(builder,
+                                 is_in ? ExpressionKind::kAnyElement : ExpressionKind::kAllElements,
+                                 name, left, array));
+  } else {
+    others = items;
+  }
+  for (Expression* item : others) {
+    ASSIGN_OR_RETURN(tests.emplace_back(), MakePredicate(builder, name, left, item));
+  }
+  return builder.Combine(is_in ? ExpressionKind::kOr : ExpressionKind::kAnd, std::move(tests));
+}
+
+Result<Expression*> AnalyzeInList(Scope& scope, const PgQuery__AExpr& node, std::string_view name) {
+  StatementBuilder& builder = scope.builder;
+  ASSIGN_OR_RETURN(const ExpressionList left, AnalyzeRowFields(scope, *node.lexpr));
+  const ParseNodeList item_nodes = PARSE_LIST(*node.rexpr->list, items);
+  if (!IsRow(node.lexpr)) {
+    ASSIGN_OR_RETURN(const ExpressionList items, AnalyzeExpressions(scope, item_nodes));
+    return BindOperand(builder, left[0], [&](Expression* bound) {
+      return CompareWithList(builder, name, bound, items);
+    });
+  }
+  ExpressionList tests;
+  for (const ParseNode* item : item_nodes) {
+    ASSIGN_OR_RETURN(const ExpressionList right, AnalyzeRowFields(scope, *item));
+    ASSIGN_OR_RETURN(tests.emplace_back(), CompareRows(builder, name, left, right));
+  }
+  return builder.Combine(name == "=" ? ExpressionKind::kOr : ExpressionKind::kAnd,
+                         std::move(tests));
+}
+
+Result<Expression*> MakeRangeTest(StatementBuilder& builder, Expression* value, Expression* low,
+                                  Expression* high) {
+  ASSIGN_OR_RETURN(Expression* const above_low, builder.MakeOperator(">=", {value, low}));
+  ASSIGN_OR_RETURN(Expression* const below_high, builder.MakeOperator("<=", {value, high}));
+  return builder.Combine(ExpressionKind::kAnd, {above_low, below_high});
+}
+
+Result<Expression*> AnalyzeBetween(Scope& scope, const PgQuery__AExpr& node, bool is_symmetric,
+                                   bool is_negated) {
+  StatementBuilder& builder = scope.builder;
+  ASSIGN_OR_RETURN(Expression* const operand, AnalyzeExpression(scope, *node.lexpr));
+  ASSIGN_OR_RETURN(const ExpressionList bounds,
+                   AnalyzeExpressions(scope, PARSE_LIST(*node.rexpr->list, items)));
+  return BindOperand(builder, operand, [&](Expression* value) -> Result<Expression*> {
+    ASSIGN_OR_RETURN(Expression * test, MakeRangeTest(builder, value, bounds[0], bounds[1]));
+    if (is_symmetric) {
+      ASSIGN_OR_RETURN(Expression* const swapped,
+                       MakeRangeTest(builder, value, bounds[1], bounds[0]));
+      test = builder.Combine(ExpressionKind::kOr, {test, swapped});
+    }
+    return is_negated ? builder.MakeNot(test) : test;
+  });
+}
+
+Result<Expression*> AnalyzeDistinct(Scope& scope, const PgQuery__AExpr& node, bool is_negated) {
+  StatementBuilder& builder = scope.builder;
+  ASSIGN_OR_RETURN(const ExpressionList left, AnalyzeRowFields(scope, *node.lexpr));
+  ASSIGN_OR_RETURN(const ExpressionList right, AnalyzeRowFields(scope, *node.rexpr));
+  const auto is_null_literal = [](const ParseNode& operand) {
+    return operand.node_case == PG_QUERY__NODE__NODE_A_CONST && operand.a_const->isnull;
+  };
+  if (left.size() == 1 && right.size() == 1 &&
+      (is_null_literal(*node.lexpr) || is_null_literal(*node.rexpr))) {
+    Expression* test = builder.Make(ExpressionKind::kIsNull, kBoolType,
+                                    is_null_literal(*node.rexpr) ? left : right);
+    return is_negated ? test : builder.MakeNot(test);
+  }
+  ASSIGN_OR_RETURN(ExpressionList fields, CompareFields(builder, "=", left, right));
+  for (Expression*& field : fields) {
+    field = builder.Make(ExpressionKind::kIsDistinct, kBoolType, field->arguments);
+  }
+  Expression* test = builder.Combine(ExpressionKind::kOr, std::move(fields));
+  return is_negated ? builder.MakeNot(test) : test;
+}
+
+Result<Expression*> AnalyzeNullIf(StatementBuilder& builder, const ExpressionList& operands) {
+  ASSIGN_OR_RETURN(Expression* const test, builder.MakeOperator("=", operands));
+  // The result has the type that the comparison gave to the first operand.
+  return BindOperand(builder, test->arguments[0], [&](Expression* value) -> Result<Expression*> {
+    Expression bound_test = *test;
+    bound_test.arguments[0] = value;
+    return builder.Make(
+        ExpressionKind::kCase, value->type,
+        {builder.Add(std::move(bound_test)), builder.MakeConstant(Value(), value->type), value});
+  });
+}
+
+Expression* MakeSubquery(StatementBuilder& builder, ExpressionKind kind, Type type, Query* query,
+                         ExpressionList arguments = {}) {
+  return builder.Add(
+      {.kind = kind,
+       .volatility = query->has_side_effects ? Volatility::kVolatile : Volatility::kStable,
+       .type = type,
+       .arguments = std::move(arguments),
+       .subquery = query});
+}
+
+Result<Expression*> AnalyzeQuantifiedSubLink(Scope& scope, const PgQuery__SubLink& node) {
+  StatementBuilder& builder = scope.builder;
+  std::string_view name = "=";
+  if (node.n_oper_name > 0) {
+    ASSIGN_OR_RETURN(name, GetBuiltinName(PARSE_LIST(node, oper_name)));
+  }
+  ASSIGN_OR_RETURN(const ExpressionList left, AnalyzeRowFields(scope, *node.testexpr));
+  ASSIGN_OR_RETURN(Query* const query, AnalyzeSubquery(scope, *node.subselect));
+  if (left.size() != query->outputs.size()) {
+    return MakeError(StatusCode::kSyntaxError, "subquery has too {} columns",
+                     left.size() < query->outputs.size() ? "many" : "few");
+  }
+  ExpressionList right;
+  for (SlotIndex slot = query->output_slots.begin; slot < query->output_slots.end; ++slot) {
+    right.push_back(builder.MakeSlot(slot));
+  }
+  const auto make_test = [&](const ExpressionList& fields) -> Result<Expression*> {
+    ASSIGN_OR_RETURN(Expression* const test, CompareRows(builder, name, fields, right));
+    if (node.sub_link_type != PG_QUERY__SUB_LINK_TYPE__ALL_SUBLINK) {
+      return MakeSubquery(builder, ExpressionKind::kAnySubquery, kBoolType, query, {test});
+    }
+    return builder.MakeNot(MakeSubquery(builder, ExpressionKind::kAnySubquery, kBoolType, query,
+                                        {builder.MakeNot(test)}));
+  };
+  if (std::ranges::none_of(left, &Expression::IsVolatile)) return make_test(left);
+  if (left.size() > 1) return MakeUnsupportedError("a volatile row compared with a subquery");
+  return BindOperand(builder, left[0], [&](Expression* bound) { return make_test({bound}); });
+}
+
+}  // namespace
+
+Result<Expression*> AnalyzeOperator(Scope& scope, const PgQuery__AExpr& node) {
+  StatementBuilder& builder = scope.builder;
+  ASSIGN_OR_RETURN(const std::string_view name, GetBuiltinName(PARSE_LIST(node, name)));
+  switch (node.kind) {
+    case PG_QUERY__A__EXPR__KIND__AEXPR_IN:
+      return AnalyzeInList(scope, node, name);
+    case PG_QUERY__A__EXPR__KIND__AEXPR_DISTINCT:
+      return AnalyzeDistinct(scope, node, /*is_negated=*/false);
+    case PG_QUERY__A__EXPR__KIND__AEXPR_NOT_DISTINCT:
+      return AnalyzeDistinct(scope, node, /*is_negated=*/true);
+    case PG_QUERY__A__EXPR__KIND__AEXPR_BETWEEN:
+      return AnalyzeBetween(scope, node, /*is_symmetric=*/false, /*is_negated=*/false);
+    case PG_QUERY__A__EXPR__KIND__AEXPR_NOT_BETWEEN:
+      return AnalyzeBetween(scope, node, /*is_symmetric=*/false, /*is_negated=*/true);
+    case PG_QUERY__A__EXPR__KIND__AEXPR_BETWEEN_SYM:
+      return AnalyzeBetween(scope, node, /*is_symmetric=*/true, /*is_negated=*/false);
+    case PG_QUERY__A__EXPR__KIND__AEXPR_NOT_BETWEEN_SYM:
+      return AnalyzeBetween(scope, node, /*is_symmetric=*/true, /*is_negated=*/true);
+    default:
+      break;
+  }
+  if (node.kind == PG_QUERY__A__EXPR__KIND__AEXPR_OP && IsRow(node.lexpr)) {
+    if (node.rexpr->node_case == PG_QUERY__NODE__NODE_SUB_LINK) {
+      return MakeUnsupportedError("a comparison of a row with a single-row subquery");
+    }
+    if (IsRow(node.rexpr)) {
+      ASSIGN_OR_RETURN(const ExpressionList left, AnalyzeRowFields(scope, *node.lexpr));
+      ASSIGN_OR_RETURN(const ExpressionList right, AnalyzeRowFields(scope, *node.rexpr));
+      return CompareRows(builder, name, left, right);
+    }
+  }
+  ExpressionList operands;
+  for (const ParseNode* operand : {node.lexpr, node.rexpr}) {
+    if (operand == nullptr) continue;
+    ASSIGN_OR_RETURN(operands.emplace_back(), AnalyzeExpression(scope, *operand));
+  }
+  switch (node.kind) {
+    case PG_QUERY__A__EXPR__KIND__AEXPR_OP_ANY:
+      return MakeQuantifiedComparison(builder, ExpressionKind::kAnyElement, name, operands[0],
+                                      operands[1]);
+    case PG_QUERY__A__EXPR__KIND__AEXPR_OP_ALL:
+      return MakeQuantifiedComparison(builder, ExpressionKind::kAllElements, name, operands[0],
+                                      operands[1]);
+    case PG_QUERY__A__EXPR__KIND__AEXPR_NULLIF:
+      return AnalyzeNullIf(builder, operands);
+    default:
+      return builder.MakeOperator(name, std::move(operands));
+  }
+}
+
+Result<Expression*> AnalyzeSubLink(Scope& scope, const PgQuery__SubLink& node) {
+  StatementBuilder& builder = scope.builder;
+  if (!scope.clause.allows_subqueries) {
+    return MakeError(StatusCode::kFeatureNotSupported, "cannot use subquery in {}",
+                     scope.clause.name);
+  }
+  if (node.testexpr != nullptr) return AnalyzeQuantifiedSubLink(scope, node);
+  ASSIGN_OR_RETURN(Query* const query, AnalyzeSubquery(scope, *node.subselect));
+  if (node.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK) {
+    return MakeSubquery(builder, ExpressionKind::kExistsSubquery, kBoolType, query);
+  }
+  if (query->outputs.size() != 1) {
+    return MakeError(StatusCode::kSyntaxError, "subquery must return only one column");
+  }
+  const Type type = query->output_columns[0].type;
+  if (node.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK) {
+    return MakeSubquery(builder, ExpressionKind::kScalarSubquery, type, query);
+  }
+  if (IsArrayType(type.id)) return MakeUnsupportedError("a multidimensional array");
+  return MakeSubquery(builder, ExpressionKind::kArraySubquery,
+                      {MakeArrayType(type.id), type.modifier}, query);
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,205 @@
+#pragma once
+
+// The result of analysis: a statement whose names and types are resolved.
+
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "sql/analyzer/expression.h"
+#include "sql/analyzer/statement_description.h"
+#include "sql/types/key_codec.h"
+#include "transaction/types.h"
+
+namespace tallydb::sql {
+
+struct VirtualTable;
+
+struct SortKey {
+  Expression* value = nullptr;
+  KeyOrder order;
+};
+
+struct AggregateCall {
+  std::string_view name;
+  AggregateFunction function;
+  bool is_strict = true;
+  bool is_distinct = false;
+  TypeId result_type = TypeId::kUnknown;
+  ExpressionList arguments;
+  Expression* filter = nullptr;
+  std::vector<SortKey> order;
+  SlotIndex result_slot = 0;
+};
+
+struct GroupKey {
+  Expression* value = nullptr;
+  SlotIndex slot = 0;         // Receives the value. A column of the FROM clause keeps its own slot.
+  bool is_dependent = false;  // Determined by a grouped primary key, so it is not compared.
+};
+
+// A function in FROM, or a set-returning function in a select list.
+struct SetCall {
+  std::string_view name;
+  SetFunction create_generator = nullptr;  // If null, arguments[0] is the value of the only row.
+  bool is_strict = true;
+  ExpressionList arguments;
+  SlotRange slots;
+};
+
+struct RowLock {
+  RowLockMode mode = RowLockMode::kKeyShare;
+  WaitPolicy wait_policy = WaitPolicy::kWait;
+};
+
+// A query of a WITH clause.
+struct CommonTable {
+  int index = 0;  // In AnalyzedStatement::common_tables.
+  std::string name;
+  Query* query = nullptr;
+  std::vector<ResultColumn> columns;
+  int reference_count = 0;
+  bool must_materialize = false;
+};
+
+enum class SourceKind : uint8_t {
+  kTable,
+  kVirtualTable,
+  kFunctions,
+  kValues,
+  kSubqueries,  // The concatenated rows of one or more queries.
+  kCommonTable,
+  kInnerJoin,
+  kLeftJoin,
+};
+
+// A FROM item.
+struct Source {
+  SourceKind kind = SourceKind::kTable;
+  std::string alias;
+  SlotRange columns;  // Empty for a join.
+  SlotRange extent;   // Every slot of the item, those of its subqueries and inputs included.
+
+  const Table* table = nullptr;
+  SlotIndex key_slot = 0;  // The stored key and the encoded row, if `lock` is set.
+  SlotIndex row_slot = 0;
+  std::optional<RowLock> lock;
+  // Reads the newest rows instead of the snapshot, as constraint checks do.
+  bool reads_latest = false;
+
+  const VirtualTable* virtual_table = nullptr;
+  std::vector<SetCall> calls;  // Advanced together until all are exhausted.
+  std::optional<SlotIndex> ordinality_slot;
+  std::vector<ExpressionList> rows;
+  std::vector<Query*> subqueries;
+  bool is_distinct = false;  // Duplicate rows of the subqueries are removed.
+  CommonTable* common_table = nullptr;
+
+  Source* left = nullptr;
+  Source* right = nullptr;
+  Expression* condition = nullptr;
+
+  bool IsJoin() const { return left != nullptr; }
+};
+
+// Work that a written row causes for one foreign key. It runs at the end of the statement.
+struct ReferentialTrigger {
+  int index = 0;  // In AnalyzedStatement::triggers.
+  const ForeignKey* foreign_key = nullptr;
+  const Table* child_table = nullptr;
+  const Table* parent_table = nullptr;
+  // kInsert if a child row got a key; kUpdate or kDelete if a parent row lost one.
+  CommandKind event = CommandKind::kInsert;
+  // The queries read the key (of the child, or the parent's old one) and the parent's new key.
+  SlotRange key_slots;
+  SlotRange new_key_slots;
+  // On a child, and for NO ACTION and SET DEFAULT: returns the parent row with the key.
+  Query* parent_lookup = nullptr;
+  // Deletes or updates the child rows with the key.
+  Query* action = nullptr;
+  // Returns the child rows with the key; one is a violation unless parent_lookup has a row.
+  Query* child_lookup = nullptr;
+
+  bool IsOnChild() const { return event == CommandKind::kInsert; }
+};
+
+// The compiled constraints of a table that a statement writes.
+struct WriteRules {
+  const Table* table = nullptr;
+  SlotRange row_slots;              // The row that `checks` and `index_predicates` read.
+  ExpressionList checks;            // Parallel to table->checks.
+  ExpressionList index_predicates;  // Parallel to table->indexes; null unless partial.
+};
+
+struct Assignment {
+  int column_index = 0;
+  Expression* value = nullptr;
+};
+
+struct ConflictClause {
+  std::vector<const Index*> arbiters;
+  bool is_update = false;  // DO UPDATE, with Modification::assignments.
+  Expression* condition = nullptr;
+};
+
+struct Modification {
+  CommandKind command = CommandKind::kInsert;
+  // Its slots hold the old row while assignments are evaluated, and the new row for RETURNING.
+  Source* target = nullptr;
+  const WriteRules* rules = nullptr;
+  ExpressionList inserted_values;  // One for each column.
+  SlotRange inserted_slots;        // Receives inserted_values; EXCLUDED reads it.
+  std::vector<Assignment> assignments;
+  std::optional<ConflictClause> on_conflict;
+  std::vector<const ReferentialTrigger*> triggers;
+};
+
+// The members are in the order of their evaluation.
+struct Query {
+  int index = 0;                       // In AnalyzedStatement::queries.
+  std::vector<SlotIndex> outer_slots;  // The slots of enclosing queries that this one reads.
+  bool has_side_effects = false;       // Calls a volatile function, or locks or writes rows.
+
+  Source* from = nullptr;
+  Expression* where = nullptr;
+  std::optional<Modification> modification;
+  bool is_grouped = false;
+  std::vector<GroupKey> group_keys;
+  std::vector<AggregateCall> aggregates;
+  Expression* having = nullptr;
+  std::vector<SetCall> set_calls;
+  ExpressionList outputs;
+  std::vector<ResultColumn> output_columns;
+  SlotRange output_slots;
+  std::vector<SortKey> sort_keys;
+  bool is_distinct = false;
+  bool is_distinct_on = false;  // sort_keys start with distinct_keys, and the first row is kept.
+  ExpressionList distinct_keys;
+  std::vector<Source*> locked_sources;  // By FOR UPDATE and the like, or as the target.
+  Expression* offset = nullptr;
+  Expression* limit = nullptr;
+};
+
+struct SlotDescription {
+  std::string relation_name;
+  std::string name;
+  Type type;
+  bool is_used = false;  // Some expression reads it.
+};
+
+// Owns the nodes of one statement. Their addresses are stable.
+struct AnalyzedStatement {
+  StatementDescription description;
+  Query* root = nullptr;
+  std::vector<SlotDescription> slots;
+  std::deque<Expression> expressions;
+  std::deque<Source> sources;
+  std::deque<Query> queries;
+  std::deque<CommonTable> common_tables;
+  std::deque<WriteRules> write_rules;
+  std::deque<ReferentialTrigger> triggers;
+  Arena constants;
+};
+
+}  // namespace tallydb::sql

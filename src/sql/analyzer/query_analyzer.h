@@ -1,0 +1,57 @@
+#pragma once
+
+// Turns SELECT, INSERT, UPDATE and DELETE parse trees into queries.
+
+#include "sql/analyzer/scope.h"
+
+namespace tallydb::sql {
+
+// select_analyzer.cc
+
+// Analyzes a whole statement into builder.GetStatement().
+Status AnalyzeStatement(StatementBuilder& builder, const ParseNode& node);
+Result<Query*> AnalyzeSubquery(Scope& parent, const ParseNode& node);
+// An output that is a literal or parameter of unknown type keeps that type.
+Result<Query*> AnalyzeUntypedSelect(Scope& parent, const PgQuery__SelectStmt& node);
+// Returns an expression for output `index` of `query`, as its enclosing query reads it.
+Expression* MakeOutputReference(StatementBuilder& builder, const Query& query, size_t index);
+Status AnalyzeWithClause(Scope& scope, const PgQuery__WithClause* node);
+// Appends a select list or RETURNING list to the outputs of scope.query.
+Status AnalyzeTargetList(Scope& scope, ParseNodeList targets, Clause clause);
+// Gives the outputs their slots. If `resolves_unknowns`, an output of unknown type becomes text.
+Status FinishOutputs(Scope& scope, bool resolves_unknowns);
+
+// from_analyzer.cc
+
+// Adds the relations of a FROM or USING list to `scope`, and joins them to scope.query->from.
+// The `hidden_count` relations that are already in `scope` cannot be referenced from the list.
+Status AnalyzeFromList(Scope& scope, ParseNodeList items, size_t hidden_count = 0);
+// Returns a source whose rows are `rows`, which have the types of `columns`. With `subqueries`,
+// rows[i] is evaluated for each row of subqueries[i]. `first_slot` starts its extent.
+Source* MakeRowSource(StatementBuilder& builder, std::string_view alias,
+                      std::span<const ResultColumn> columns, std::vector<ExpressionList> rows,
+                      std::vector<Query*> subqueries, SlotIndex first_slot);
+// Fails with 42P01, or with 42809 for a relation that is not a stored table.
+Result<const Table*> ResolveStoredTable(StatementBuilder& builder, const PgQuery__RangeVar& node);
+std::string_view GetRelationAlias(const PgQuery__RangeVar& node);
+
+// select_clauses.cc
+
+// Analyzes GROUP BY, ORDER BY, DISTINCT, LIMIT and FOR UPDATE, after the select list.
+Status AnalyzeSelectClauses(Scope& scope, const PgQuery__SelectStmt& node);
+
+// grouping.cc
+
+// Makes the expressions above the grouping read the group keys. Fails with 42803 if one reads a
+// column that is not grouped.
+Status ApplyGrouping(Scope& scope);
+
+// modification_analyzer.cc
+
+// Analyzes an INSERT, UPDATE or DELETE.
+Result<Query*> AnalyzeModification(Scope& parent, const ParseNode& node);
+// Returns an INSERT of one row whose columns `column_indexes` are the parameters.
+Result<Query*> AnalyzeBulkInsert(StatementBuilder& builder, const Table& table,
+                                 std::span<const int> column_indexes);
+
+}  // namespace tallydb::sql

@@ -1,0 +1,79 @@
+#include "sql/analyzer/schema_expressions.h"
+
+#include <set>
+
+#include "sql/analyzer/expression_analyzer.h"
+
+namespace tallydb::sql {
+namespace {
+
+// `table` is null for the default of `column`, and `column` is null for a condition on `table`.
+Result<SchemaExpressionProperties> AnalyzeSchemaExpression(const ParseNode& node,
+                                                           std::string_view clause_name,
+                                                           const Table* table,
+                                                           const Column* column) {
+  AnalyzedStatement statement;
+  StatementBuilder builder(statement, /*catalog=*/nullptr, /*text=*/{});
+  Scope scope{builder};
+  if (table != nullptr) {
+    scope.relations = {
+        MakeTableRelation(table->name, *table, builder.AddTableSlots(table->name, *table))};
+  }
+  Result<Expression*> value =
+      AnalyzeExpression(scope, node, {.name = clause_name, .allows_subqueries = false});
+  if (column != nullptr && value.GetStatus().GetCode() == StatusCode::kUndefinedColumn) {
+    return MakeError(StatusCode::kFeatureNotSupported, "cannot use column reference in {}",
+                     clause_name);
+  }
+  RETURN_IF_ERROR(value.GetStatus());
+  if (!statement.description.parameter_types.empty()) {
+    return MakeError(StatusCode::kUndefinedParameter, "there is no parameter ${}",
+                     statement.description.parameter_types.size());
+  }
+  ASSIGN_OR_RETURN(const Expression* converted,
+                   column != nullptr ? builder.CoerceToColumn(*value, *column)
+                                     : builder.CoerceArgument(*value, TypeId::kBool, clause_name));
+  std::set<int> column_indexes;
+  VisitSlots(*converted, [&](SlotIndex slot) { column_indexes.insert(slot); });
+  return SchemaExpressionProperties{converted->volatility,
+                                    {column_indexes.begin(), column_indexes.end()}};
+}
+
+}  // namespace
+
+Result<Type> ResolveTypeNode(const PgQuery__TypeName& type_name) {
+  if (type_name.setof || type_name.pct_type) return MakeUnsupportedError("SETOF or %TYPE");
+  ASSIGN_OR_RETURN(const std::string_view name, GetBuiltinName(PARSE_LIST(type_name, names)));
+  std::vector<int32_t> modifiers;
+  for (const ParseNode* modifier : PARSE_LIST(type_name, typmods)) {
+    if (modifier->node_case != PG_QUERY__NODE__NODE_A_CONST ||
+        modifier->a_const->val_case != PG_QUERY__A__CONST__VAL_IVAL) {
+      return MakeError(StatusCode::kSyntaxError, "type modifiers must be integer constants");
+    }
+    modifiers.push_back(modifier->a_const->ival->ival);
+  }
+  return ResolveTypeName(name, modifiers, type_name.n_array_bounds > 0);
+}
+
+Result<SchemaExpressionProperties> AnalyzeColumnDefault(const ParseNode& expression,
+                                                        const Column& column) {
+  return AnalyzeSchemaExpression(expression, "DEFAULT expression", nullptr, &column);
+}
+
+Result<SchemaExpressionProperties> AnalyzeCheckConstraint(const ParseNode& expression,
+                                                          const Table& table) {
+  return AnalyzeSchemaExpression(expression, "check constraint", &table, nullptr);
+}
+
+Result<SchemaExpressionProperties> AnalyzeIndexPredicate(const ParseNode& expression,
+                                                         const Table& table) {
+  ASSIGN_OR_RETURN(SchemaExpressionProperties properties,
+                   AnalyzeSchemaExpression(expression, "index predicate", &table, nullptr));
+  if (properties.volatility != Volatility::kImmutable) {
+    return MakeError(StatusCode::kInvalidObjectDefinition,
+                     "functions in index predicate must be marked IMMUTABLE");
+  }
+  return properties;
+}
+
+}  // namespace tallydb::sql

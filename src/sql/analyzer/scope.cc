@@ -1,0 +1,141 @@
+#include "sql/analyzer/scope.h"
+
+namespace tallydb::sql {
+namespace {
+
+// Sets `found` to the column `name` of `relation`, if it has one.
+Status SearchRelation(const ScopeRelation& relation, std::string_view name,
+                      const ScopeColumn*& found) {
+  for (const ScopeColumn& column : relation.columns) {
+    if (column.description.name != name) continue;
+    if (found != nullptr) {
+      return MakeError(StatusCode::kAmbiguousColumn, "column reference \"{}\" is ambiguous", name);
+    }
+    found = &column;
+  }
+  return {};
+}
+
+// Resolves the qualifier of relation.column or schema.relation.column.
+Result<const ScopeRelation*> ResolveQualifier(const Scope& scope, ParseNodeList fields) {
+  const std::string_view name = GetStringValue(*fields[fields.size() - 2]);
+  ASSIGN_OR_RETURN(const ScopeRelation* relation, scope.ResolveRelation(name));
+  if (fields.size() > 3) return MakeUnsupportedError("a column reference with a database name");
+  if (fields.size() == 3 && relation->source != nullptr && relation->source->table != nullptr &&
+      GetStringValue(*fields[0]) != kPublicSchemaName) {
+    return MakeError(StatusCode::kUndefinedTable,
+                     "invalid reference to FROM-clause entry for table \"{}\"", name);
+  }
+  return relation;
+}
+
+}  // namespace
+
+Status Scope::AddRelation(ScopeRelation relation, const PgQuery__Alias* alias) {
+  for (const ScopeRelation& other : relations) {
+    if (!relation.name.empty() && other.name == relation.name) {
+      return MakeError(StatusCode::kDuplicateAlias, "table name \"{}\" specified more than once",
+                       relation.name);
+    }
+  }
+  if (alias != nullptr) {
+    if (alias->n_colnames > relation.columns.size()) {
+      return MakeError(StatusCode::kInvalidColumnReference,
+                       "table \"{}\" has {} columns available but {} columns specified",
+                       relation.name, relation.columns.size(), alias->n_colnames);
+    }
+    for (size_t index = 0; index < alias->n_colnames; ++index) {
+      relation.columns[index].description.name = GetStringValue(*alias->colnames[index]);
+    }
+  }
+  relations.push_back(std::move(relation));
+  return {};
+}
+
+CommonTable* Scope::FindCommonTable(std::string_view name) {
+  for (Scope* scope = this; scope != nullptr; scope = scope->parent) {
+    for (CommonTable* table : scope->common_tables) {
+      if (table->name == name) return table;
+    }
+  }
+  return nullptr;
+}
+
+Result<const ScopeRelation*> Scope::ResolveRelation(std::string_view name) const {
+  for (const Scope* scope = this; scope != nullptr; scope = scope->parent) {
+    for (const ScopeRelation& relation :
+         std::span(scope->relations).subspan(scope->first_visible_relation)) {
+      if (relation.name == name) return &relation;
+    }
+  }
+  return MakeError(StatusCode::kUndefinedTable, "missing FROM-clause entry for table \"{}\"", name);
+}
+
+Result<const ScopeColumn*> Scope::FindLocalColumn(std::string_view name) const {
+  const ScopeColumn* found = nullptr;
+  for (const ScopeRelation& relation : std::span(relations).subspan(first_visible_relation)) {
+    if (relation.are_columns_visible) RETURN_IF_ERROR(SearchRelation(relation, name, found));
+  }
+  return found;
+}
+
+Result<const ScopeColumn*> Scope::ResolveColumn(ParseNodeList fields) const {
+  const std::string_view name = GetStringValue(*fields.back());
+  const ScopeColumn* found = nullptr;
+  if (fields.size() > 1) {
+    ASSIGN_OR_RETURN(const ScopeRelation* relation, ResolveQualifier(*this, fields));
+    RETURN_IF_ERROR(SearchRelation(*relation, name, found));
+    if (found != nullptr) return found;
+    return MakeError(StatusCode::kUndefinedColumn, "column {}.{} does not exist", relation->name,
+                     name);
+  }
+  for (const Scope* scope = this; scope != nullptr; scope = scope->parent) {
+    ASSIGN_OR_RETURN(found, scope->FindLocalColumn(name));
+    if (found != nullptr) return found;
+  }
+  if (ResolveRelation(name).IsOk()) return MakeUnsupportedError("a whole-row reference");
+  return MakeError(StatusCode::kUndefinedColumn, "column \"{}\" does not exist", name);
+}
+
+Result<std::vector<ScopeColumn>> Scope::ExpandStar(ParseNodeList fields) const {
+  if (fields.size() > 1) {
+    ASSIGN_OR_RETURN(const ScopeRelation* relation, ResolveQualifier(*this, fields));
+    return relation->columns;
+  }
+  if (relations.empty()) {
+    return MakeError(StatusCode::kSyntaxError, "SELECT * with no tables specified is not valid");
+  }
+  std::vector<ScopeColumn> columns;
+  for (const ScopeRelation& relation : relations) {
+    if (!relation.are_columns_visible) continue;
+    columns.insert(columns.end(), relation.columns.begin(), relation.columns.end());
+  }
+  return columns;
+}
+
+ScopeRelation MakeRelation(std::string_view name, std::span<const ResultColumn> columns,
+                           SlotRange slots) {
+  ScopeRelation relation{.name = std::string(name)};
+  SlotIndex slot = slots.begin;
+  for (const ResultColumn& column : columns) relation.columns.push_back({column, slot++});
+  return relation;
+}
+
+ScopeRelation MakeTableRelation(std::string_view name, const Table& table, SlotRange slots) {
+  ScopeRelation relation{.name = std::string(name)};
+  for (int index = 0; index < slots.GetSize(); ++index) {
+    const Column& column = table.columns[index];
+    if (column.is_dropped) continue;
+    relation.columns.push_back(
+        {{column.name, column.type, table.id, static_cast<int16_t>(index + 1)},
+         slots.begin + index});
+  }
+  return relation;
+}
+
+bool IsStarReference(const ParseNode& node) {
+  return node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF &&
+         PARSE_LIST(*node.column_ref, fields).back()->node_case == PG_QUERY__NODE__NODE_A_STAR;
+}
+
+}  // namespace tallydb::sql

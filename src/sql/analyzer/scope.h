@@ -1,0 +1,80 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/analyzer/statement_builder.h"
+#include "sql/parser/parser.h"
+
+namespace tallydb::sql {
+
+struct ScopeColumn {
+  ResultColumn description;
+  SlotIndex slot = 0;
+};
+
+// A FROM item as its query can name it.
+struct ScopeRelation {
+  std::string name;  // Empty for a join without an alias.
+  std::vector<ScopeColumn> columns;
+  Source* source = nullptr;
+  bool are_columns_visible = true;  // False for an input of a join, which repeats the columns.
+};
+
+// The part of a statement that an expression belongs to.
+struct Clause {
+  std::string_view name;
+  bool allows_aggregates = false;
+  bool allows_set_functions = false;
+  bool allows_subqueries = true;
+};
+
+// The names that the expressions of one query level can refer to.
+struct Scope {
+  StatementBuilder& builder;
+  Scope* parent = nullptr;
+  Query* query = nullptr;
+  std::vector<ScopeRelation> relations;
+  // Earlier relations are hidden, as in an ON clause or in a subquery without LATERAL.
+  size_t first_visible_relation = 0;
+  std::vector<CommonTable*> common_tables;
+  Clause clause;
+
+  Scope MakeChild(Query* child_query) { return {builder, this, child_query}; }
+
+  // Fails with 42712 if the name is taken. `alias`, if not null, renames the leading columns.
+  Status AddRelation(ScopeRelation relation, const PgQuery__Alias* alias = nullptr);
+  CommonTable* FindCommonTable(std::string_view name);
+  // Searches this level and then the enclosing ones. Fails with 42P01.
+  Result<const ScopeRelation*> ResolveRelation(std::string_view name) const;
+  // Searches only this level. Returns null if there is no such column; fails with 42702.
+  Result<const ScopeColumn*> FindLocalColumn(std::string_view name) const;
+  // `fields` are those of a ColumnRef without a star.
+  Result<const ScopeColumn*> ResolveColumn(ParseNodeList fields) const;
+  // Returns the columns of `*` or `relation.*`.
+  Result<std::vector<ScopeColumn>> ExpandStar(ParseNodeList fields) const;
+};
+
+// Sets a variable for the lifetime of this object.
+template <typename T>
+class ScopedValue {
+ public:
+  ScopedValue(T& variable, T value)
+      : variable_(variable), previous_value_(std::exchange(variable, std::move(value))) {}
+  ScopedValue(const ScopedValue&) = delete;
+  ~ScopedValue() { variable_ = std::move(previous_value_); }
+
+ private:
+  T& variable_;
+  T previous_value_;
+};
+
+ScopeRelation MakeRelation(std::string_view name, std::span<const ResultColumn> columns,
+                           SlotRange slots);
+ScopeRelation MakeTableRelation(std::string_view name, const Table& table, SlotRange slots);
+
+// Returns true if `node` is `*` or `relation.*`.
+bool IsStarReference(const ParseNode& node);
+
+}  // namespace tallydb::sql

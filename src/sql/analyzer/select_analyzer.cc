@@ -1,0 +1,298 @@
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "base/fiber.h"
+#include "sql/analyzer/expression_analyzer.h"
+#include "sql/analyzer/query_analyzer.h"
+
+namespace tallydb::sql {
+namespace {
+
+constexpr size_t kMaximumOutputCount = 1664;
+constexpr size_t kMaximumCommonTableCount = 500;
+
+Result<Query*> AnalyzeSelect(Scope& parent, const PgQuery__SelectStmt& node,
+                             bool resolves_unknowns);
+
+// Makes `source` the FROM clause of the query, and its columns the outputs.
+Status SelectAllColumns(Scope& scope, Source* source, std::span<const ResultColumn> columns) {
+  Query& query = *scope.query;
+  query.from = source;
+  query.output_columns.assign(columns.begin(), columns.end());
+  for (SlotIndex slot = source->columns.begin; slot < source->columns.end; ++slot) {
+    query.outputs.push_back(scope.builder.MakeSlot(slot));
+  }
+  return scope.AddRelation(MakeRelation("", columns, source->columns));
+}
+
+// Converts each column of `rows` to its common type, and stores that type in `columns`.
+Status UnifyColumns(StatementBuilder& builder, std::vector<ExpressionList>& rows,
+                    std::vector<ResultColumn>& columns, std::string_view construct_name) {
+  ExpressionList values(rows.size());
+  for (size_t column = 0; column < columns.size(); ++column) {
+    for (size_t row = 0; row < rows.size(); ++row) values[row] = rows[row][column];
+    ASSIGN_OR_RETURN(columns[column].type, builder.CoerceToCommonType(values, construct_name));
+    for (size_t row = 0; row < rows.size(); ++row) rows[row][column] = values[row];
+  }
+  return {};
+}
+
+Status AnalyzeValues(Scope& scope, const PgQuery__SelectStmt& node) {
+  const SlotIndex first_slot = scope.builder.GetSlotCount();
+  const ScopedValue clause(scope.clause, Clause{"VALUES"});
+  std::vector<ExpressionList> rows;
+  for (const ParseNode* row : PARSE_LIST(node, values_lists)) {
+    ASSIGN_OR_RETURN(rows.emplace_back(), AnalyzeExpressions(scope, PARSE_LIST(*row->list, items)));
+    if (rows.back().size() != rows[0].size()) {
+      return MakeError(StatusCode::kSyntaxError, "VALUES lists must all be the same length");
+    }
+    YieldIfTimeSliceExpired();
+  }
+  std::vector<ResultColumn> columns(rows[0].size());
+  for (size_t index = 0; index < columns.size(); ++index) {
+    columns[index].name = fmt::format("column{}", index + 1);
+  }
+  RETURN_IF_ERROR(UnifyColumns(scope.builder, rows, columns, "VALUES"));
+  return SelectAllColumns(
+      scope, MakeRowSource(scope.builder, "VALUES", columns, std::move(rows), {}, first_slot),
+      columns);
+}
+
+// INTERSECT and EXCEPT group the rows of both inputs, whose last column tells which input it is.
+Status GroupSetOperation(Scope& scope, bool is_intersection) {
+  StatementBuilder& builder = scope.builder;
+  Query& query = *scope.query;
+  Expression* is_left_row = query.outputs.back();
+  query.outputs.pop_back();
+  query.output_columns.pop_back();
+  for (Expression* output : query.outputs) {
+    RETURN_IF_ERROR(CheckComparable(*output));
+    query.group_keys.push_back({output, output->index});
+  }
+  const auto add_aggregate = [&](std::string_view name) -> Result<Expression*> {
+    ASSIGN_OR_RETURN(const ResolvedFunction function, ResolveFunction(name, {{TypeId::kBool}}));
+    query.aggregates.push_back({.name = name,
+                                .function = function.aggregate,
+                                .result_type = TypeId::kBool,
+                                .arguments = {is_left_row},
+                                .result_slot = builder.AddSlot("", name, kBoolType)});
+    return builder.MakeSlot(query.aggregates.back().result_slot);
+  };
+  ASSIGN_OR_RETURN(Expression* const is_only_left, add_aggregate("bool_and"));
+  ASSIGN_OR_RETURN(Expression* const is_in_left, add_aggregate("bool_or"));
+  query.having = is_intersection ? builder.Combine(ExpressionKind::kAnd,
+                                                   {is_in_left, builder.MakeNot(is_only_left)})
+                                 : is_only_left;
+  return {};
+}
+
+Status AnalyzeSetOperation(Scope& scope, const PgQuery__SelectStmt& node) {
+  StatementBuilder& builder = scope.builder;
+  const bool is_union = node.op == PG_QUERY__SET_OPERATION__SETOP_UNION;
+  const bool is_intersection = node.op == PG_QUERY__SET_OPERATION__SETOP_INTERSECT;
+  const std::string_view name = is_union ? "UNION" : (is_intersection ? "INTERSECT" : "EXCEPT");
+  if (!is_union && node.all) return MakeUnsupportedError(fmt::format("{} ALL", name));
+  const SlotIndex first_slot = builder.GetSlotCount();
+  std::vector<Query*> inputs;
+  std::vector<ExpressionList> rows;
+  for (const PgQuery__SelectStmt* operand : {node.larg, node.rarg}) {
+    if (operand->n_locking_clause > 0) {
+      return MakeUnsupportedError(fmt::format("FOR UPDATE with {}", name));
+    }
+    ASSIGN_OR_RETURN(Query* const input, AnalyzeUntypedSelect(scope, *operand));
+    inputs.push_back(input);
+    ExpressionList& row = rows.emplace_back();
+    for (size_t index = 0; index < input->outputs.size(); ++index) {
+      row.push_back(MakeOutputReference(builder, *input, index));
+    }
+  }
+  if (rows[0].size() != rows[1].size()) {
+    return MakeError(StatusCode::kSyntaxError, "each {} query must have the same number of columns",
+                     name);
+  }
+  std::vector<ResultColumn> columns;
+  for (const ResultColumn& column : inputs[0]->output_columns) columns.push_back({column.name});
+  RETURN_IF_ERROR(UnifyColumns(builder, rows, columns, name));
+  if (!is_union) {
+    columns.push_back({"", kBoolType});
+    rows[0].push_back(builder.MakeConstant(Value::MakeBool(true)));
+    rows[1].push_back(builder.MakeConstant(Value::MakeBool(false)));
+  }
+  RETURN_IF_ERROR(SelectAllColumns(
+      scope, MakeRowSource(builder, name, columns, std::move(rows), std::move(inputs), first_slot),
+      columns));
+  if (!is_union) return GroupSetOperation(scope, is_intersection);
+  if (node.all) return {};
+  scope.query->is_distinct = true;
+  scope.query->distinct_keys = scope.query->outputs;
+  for (const Expression* output : scope.query->outputs) RETURN_IF_ERROR(CheckComparable(*output));
+  return {};
+}
+
+Status AnalyzeSimpleSelect(Scope& scope, const PgQuery__SelectStmt& node) {
+  Query& query = *scope.query;
+  RETURN_IF_ERROR(AnalyzeFromList(scope, PARSE_LIST(node, from_clause)));
+  RETURN_IF_ERROR(AnalyzeTargetList(
+      scope, PARSE_LIST(node, target_list),
+      {.name = "SELECT", .allows_aggregates = true, .allows_set_functions = true}));
+  ASSIGN_OR_RETURN(query.where, AnalyzeCondition(scope, node.where_clause, {"WHERE"}));
+  ASSIGN_OR_RETURN(query.having, AnalyzeCondition(scope, node.having_clause,
+                                                  {.name = "HAVING", .allows_aggregates = true}));
+  return {};
+}
+
+Result<Query*> AnalyzeSelect(Scope& parent, const PgQuery__SelectStmt& node,
+                             bool resolves_unknowns) {
+  if (IsStackNearlyFull()) {
+    return MakeError(StatusCode::kStatementTooComplex, "stack depth limit exceeded");
+  }
+  if (node.into_clause != nullptr) return MakeUnsupportedError("SELECT INTO");
+  if (node.n_window_clause > 0) return MakeUnsupportedError("a WINDOW clause");
+  Scope scope = parent.MakeChild(parent.builder.BeginQuery());
+  const absl::Cleanup end_query = [&] { parent.builder.EndQuery(); };
+  RETURN_IF_ERROR(AnalyzeWithClause(scope, node.with_clause));
+  if (node.n_values_lists > 0) {
+    RETURN_IF_ERROR(AnalyzeValues(scope, node));
+  } else if (node.larg != nullptr) {
+    RETURN_IF_ERROR(AnalyzeSetOperation(scope, node));
+  } else {
+    RETURN_IF_ERROR(AnalyzeSimpleSelect(scope, node));
+  }
+  RETURN_IF_ERROR(AnalyzeSelectClauses(scope, node));
+  RETURN_IF_ERROR(ApplyGrouping(scope));
+  RETURN_IF_ERROR(FinishOutputs(scope, resolves_unknowns));
+  return scope.query;
+}
+
+Status AnalyzeCommonTable(Scope& scope, const PgQuery__CommonTableExpr& node) {
+  AnalyzedStatement& statement = scope.builder.GetStatement();
+  for (const CommonTable* other : scope.common_tables) {
+    if (other->name != node.ctename) continue;
+    return MakeError(StatusCode::kDuplicateAlias, "WITH query name \"{}\" specified more than once",
+                     node.ctename);
+  }
+  if (statement.common_tables.size() >= kMaximumCommonTableCount) {
+    return MakeError(StatusCode::kStatementTooComplex, "statement has more than {} WITH queries",
+                     kMaximumCommonTableCount);
+  }
+  const bool is_top_level = scope.parent->query == nullptr;
+  if (node.ctequery->node_case != PG_QUERY__NODE__NODE_SELECT_STMT && !is_top_level) {
+    return MakeUnsupportedError("a data-modifying statement in a WITH clause below the top level");
+  }
+  ASSIGN_OR_RETURN(Query* const query, AnalyzeSubquery(scope, *node.ctequery));
+  std::vector<ResultColumn> columns = query->output_columns;
+  if (node.n_aliascolnames > columns.size()) {
+    return MakeError(StatusCode::kInvalidColumnReference,
+                     "WITH query \"{}\" has {} columns available but {} columns specified",
+                     node.ctename, columns.size(), node.n_aliascolnames);
+  }
+  for (size_t index = 0; index < node.n_aliascolnames; ++index) {
+    columns[index].name = GetStringValue(*node.aliascolnames[index]);
+  }
+  const bool is_materialized =
+      node.ctematerialized == PG_QUERY__CTEMATERIALIZE__CTEMaterializeAlways;
+  scope.common_tables.push_back(&statement.common_tables.emplace_back(
+      CommonTable{.index = static_cast<int>(statement.common_tables.size()),
+                  .name = node.ctename,
+                  .query = query,
+                  .columns = std::move(columns),
+                  .must_materialize = is_materialized || query->has_side_effects}));
+  return {};
+}
+
+// Copies the origin of a plain column reference into the description of its output.
+ResultColumn DescribeOutput(Scope& scope, const PgQuery__ResTarget& target) {
+  ResultColumn column;
+  if (target.val->node_case == PG_QUERY__NODE__NODE_COLUMN_REF) {
+    column = (*scope.ResolveColumn(PARSE_LIST(*target.val->column_ref, fields)))->description;
+  }
+  column.name = *target.name != '\0' ? target.name : DeriveColumnName(*target.val);
+  return column;
+}
+
+}  // namespace
+
+Status AnalyzeStatement(StatementBuilder& builder, const ParseNode& node) {
+  AnalyzedStatement& statement = builder.GetStatement();
+  Scope root{builder};
+  ASSIGN_OR_RETURN(statement.root, AnalyzeSubquery(root, node));
+  StatementDescription& description = statement.description;
+  const std::optional<Modification>& modification = statement.root->modification;
+  description.command = modification ? modification->command : CommandKind::kSelect;
+  description.returns_rows = !modification || !statement.root->outputs.empty();
+  description.result_columns = statement.root->output_columns;
+  const auto unknown = std::ranges::find(description.parameter_types, TypeId::kUnknown);
+  if (unknown != description.parameter_types.end()) {
+    return MakeError(StatusCode::kIndeterminateDatatype,
+                     "could not determine data type of parameter ${}",
+                     unknown - description.parameter_types.begin() + 1);
+  }
+  return {};
+}
+
+Result<Query*> AnalyzeSubquery(Scope& parent, const ParseNode& node) {
+  if (node.node_case != PG_QUERY__NODE__NODE_SELECT_STMT) return AnalyzeModification(parent, node);
+  return AnalyzeSelect(parent, *node.select_stmt, /*resolves_unknowns=*/true);
+}
+
+Result<Query*> AnalyzeUntypedSelect(Scope& parent, const PgQuery__SelectStmt& node) {
+  return AnalyzeSelect(parent, node, /*resolves_unknowns=*/false);
+}
+
+Expression* MakeOutputReference(StatementBuilder& builder, const Query& query, size_t index) {
+  Expression* output = query.outputs[index];
+  if (output->type.id == TypeId::kUnknown) return output;  // The same in every row.
+  return builder.MakeSlot(query.output_slots.begin + static_cast<int>(index));
+}
+
+Status AnalyzeWithClause(Scope& scope, const PgQuery__WithClause* node) {
+  if (node == nullptr) return {};
+  if (node->recursive) return MakeUnsupportedError("WITH RECURSIVE");
+  for (const ParseNode* item : PARSE_LIST(*node, ctes)) {
+    const PgQuery__CommonTableExpr& table = *item->common_table_expr;
+    if (table.search_clause != nullptr || table.cycle_clause != nullptr) {
+      return MakeUnsupportedError("a SEARCH or CYCLE clause");
+    }
+    RETURN_IF_ERROR(AnalyzeCommonTable(scope, table));
+  }
+  return {};
+}
+
+Status AnalyzeTargetList(Scope& scope, ParseNodeList targets, Clause clause) {
+  Query& query = *scope.query;
+  for (const ParseNode* item : targets) {
+    const PgQuery__ResTarget& target = *item->res_target;
+    if (IsStarReference(*target.val)) {
+      ASSIGN_OR_RETURN(const std::vector<ScopeColumn> columns,
+                       scope.ExpandStar(PARSE_LIST(*target.val->column_ref, fields)));
+      for (const ScopeColumn& column : columns) {
+        query.outputs.push_back(scope.builder.MakeSlot(column.slot));
+        query.output_columns.push_back(column.description);
+      }
+    } else {
+      ASSIGN_OR_RETURN(query.outputs.emplace_back(), AnalyzeExpression(scope, *target.val, clause));
+      query.output_columns.push_back(DescribeOutput(scope, target));
+    }
+    if (query.outputs.size() > kMaximumOutputCount) {
+      return MakeError(StatusCode::kTooManyColumns, "target lists can have at most {} entries",
+                       kMaximumOutputCount);
+    }
+  }
+  return {};
+}
+
+Status FinishOutputs(Scope& scope, bool resolves_unknowns) {
+  Query& query = *scope.query;
+  for (size_t index = 0; index < query.outputs.size(); ++index) {
+    Expression*& output = query.outputs[index];
+    if (resolves_unknowns) {
+      ASSIGN_OR_RETURN(output, scope.builder.ResolveUnknown(output));
+    }
+    query.output_columns[index].type = output->type;
+  }
+  query.output_slots = scope.builder.AddColumnSlots("", query.output_columns);
+  return {};
+}
+
+}  // namespace tallydb::sql

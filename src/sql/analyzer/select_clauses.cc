@@ -1,0 +1,266 @@
+#include <algorithm>
+
+#include "sql/analyzer/expression_analyzer.h"
+#include "sql/analyzer/query_analyzer.h"
+
+namespace tallydb::sql {
+namespace {
+
+bool ContainsEqual(const ExpressionList& list, const Expression& value) {
+  return std::ranges::any_of(
+      list, [&](const Expression* other) { return AreExpressionsEqual(*other, value); });
+}
+
+// Returns the output that a bare name or a position refers to, or null for any other `node`.
+Result<Expression**> FindOutput(Scope& scope, const ParseNode& node, std::string_view clause_name) {
+  Query& query = *scope.query;
+  if (node.node_case == PG_QUERY__NODE__NODE_A_CONST) {
+    if (node.a_const->val_case != PG_QUERY__A__CONST__VAL_IVAL) {
+      return MakeError(StatusCode::kSyntaxError, "non-integer constant in {}", clause_name);
+    }
+    const int position = node.a_const->ival->ival;
+    if (position < 1 || static_cast<size_t>(position) > query.outputs.size()) {
+      return MakeError(StatusCode::kInvalidColumnReference, "{} position {} is not in select list",
+                       clause_name, position);
+    }
+    return &query.outputs[position - 1];
+  }
+  if (node.node_case != PG_QUERY__NODE__NODE_COLUMN_REF || node.column_ref->n_fields != 1) {
+    return nullptr;
+  }
+  const std::string_view name = GetStringValue(*node.column_ref->fields[0]);
+  if (clause_name == "GROUP BY") {  // Here an input column hides an output of the same name.
+    ASSIGN_OR_RETURN(const ScopeColumn* column, scope.FindLocalColumn(name));
+    if (column != nullptr) return nullptr;
+  }
+  Expression** found = nullptr;
+  for (size_t index = 0; index < query.outputs.size(); ++index) {
+    if (query.output_columns[index].name != name) continue;
+    if (found != nullptr && !AreExpressionsEqual(**found, *query.outputs[index])) {
+      return MakeError(StatusCode::kAmbiguousColumn, "{} \"{}\" is ambiguous", clause_name, name);
+    }
+    if (found == nullptr) found = &query.outputs[index];
+  }
+  return found;
+}
+
+// Returns the output itself if the item refers to one or is equal to one.
+Result<Expression*> AnalyzeKey(Scope& scope, const ParseNode& node, Clause clause) {
+  ASSIGN_OR_RETURN(Expression * * const output, FindOutput(scope, node, clause.name));
+  if (output != nullptr) {
+    ASSIGN_OR_RETURN(*output, scope.builder.ResolveUnknown(*output));
+    return *output;
+  }
+  ASSIGN_OR_RETURN(Expression * value, AnalyzeExpression(scope, node, clause));
+  ASSIGN_OR_RETURN(value, scope.builder.ResolveUnknown(value));
+  for (Expression* other : scope.query->outputs) {
+    if (AreExpressionsEqual(*other, *value)) return other;
+  }
+  return value;
+}
+
+Status AnalyzeGroupKey(Scope& scope, const ParseNode& node) {
+  Query& query = *scope.query;
+  if (node.node_case == PG_QUERY__NODE__NODE_GROUPING_SET) {
+    return MakeUnsupportedError("GROUPING SETS, ROLLUP or CUBE");
+  }
+  if (node.node_case == PG_QUERY__NODE__NODE_ROW_EXPR) {
+    for (const ParseNode* field : PARSE_LIST(*node.row_expr, args)) {
+      RETURN_IF_ERROR(AnalyzeGroupKey(scope, *field));
+    }
+    return {};
+  }
+  ASSIGN_OR_RETURN(Expression* const value, AnalyzeKey(scope, node, {"GROUP BY"}));
+  RETURN_IF_ERROR(CheckComparable(*value));
+  for (const AggregateCall& call : query.aggregates) {
+    if (!ReadsSlotIn(*value, {call.result_slot, call.result_slot + 1})) continue;
+    return MakeError(StatusCode::kGroupingError, "aggregate functions are not allowed in GROUP BY");
+  }
+  for (const SetCall& call : query.set_calls) {
+    if (ReadsSlotIn(*value, call.slots)) {
+      return MakeUnsupportedError("a set-returning function in GROUP BY");
+    }
+  }
+  const bool is_column = value->kind == ExpressionKind::kSlot && query.from != nullptr &&
+                         query.from->extent.Contains(value->index);
+  // The key is a copy, because ApplyGrouping overwrites the output that it can be.
+  query.group_keys.push_back(
+      {scope.builder.Add(*value),
+       is_column ? value->index : scope.builder.AddSlot("", "group key", value->type)});
+  return {};
+}
+
+Status AnalyzeOrderBy(Scope& scope, const PgQuery__SelectStmt& node) {
+  Query& query = *scope.query;
+  const bool is_set_operation = node.larg != nullptr;
+  for (const ParseNode* item : PARSE_LIST(node, sort_clause)) {
+    ASSIGN_OR_RETURN(Expression* const value,
+                     AnalyzeKey(scope, *item->sort_by->node,
+                                {.name = "ORDER BY",
+                                 .allows_aggregates = !is_set_operation,
+                                 .allows_set_functions = !is_set_operation}));
+    if (is_set_operation && !ContainsEqual(query.outputs, *value)) {
+      return MakeUnsupportedError("an expression in the ORDER BY clause of a set operation");
+    }
+    ASSIGN_OR_RETURN(query.sort_keys.emplace_back(),
+                     MakeSortKey(scope.builder, value, *item->sort_by));
+  }
+  return {};
+}
+
+Status AnalyzeDistinctOn(Scope& scope, ParseNodeList items) {
+  Query& query = *scope.query;
+  for (const ParseNode* item : items) {
+    ASSIGN_OR_RETURN(query.distinct_keys.emplace_back(),
+                     AnalyzeKey(scope, *item, {.name = "DISTINCT ON", .allows_aggregates = true}));
+    RETURN_IF_ERROR(CheckComparable(*query.distinct_keys.back()));
+  }
+  // Rows with equal keys must be adjacent, so the keys lead the sort order.
+  ExpressionList leading_keys;
+  for (const SortKey& key : query.sort_keys) {
+    if (!ContainsEqual(query.distinct_keys, *key.value)) break;
+    leading_keys.push_back(key.value);
+  }
+  const bool has_other_sort_key = leading_keys.size() < query.sort_keys.size();
+  for (Expression* key : query.distinct_keys) {
+    if (ContainsEqual(leading_keys, *key)) continue;
+    if (has_other_sort_key) {
+      return MakeError(StatusCode::kInvalidColumnReference,
+                       "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+    }
+    query.sort_keys.push_back({key});
+  }
+  query.is_distinct_on = true;
+  return {};
+}
+
+Status AnalyzeDistinct(Scope& scope, ParseNodeList items) {
+  Query& query = *scope.query;
+  if (items.empty()) return {};
+  query.is_distinct = true;
+  if (items[0]->node_case != PG_QUERY__NODE__NODE__NOT_SET) return AnalyzeDistinctOn(scope, items);
+  for (Expression*& output : query.outputs) {
+    ASSIGN_OR_RETURN(output, scope.builder.ResolveUnknown(output));
+    RETURN_IF_ERROR(CheckComparable(*output));
+  }
+  for (const SortKey& key : query.sort_keys) {
+    if (ContainsEqual(query.outputs, *key.value)) continue;
+    return MakeError(StatusCode::kInvalidColumnReference,
+                     "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+  }
+  query.distinct_keys = query.outputs;
+  return {};
+}
+
+Result<Expression*> AnalyzeRowCount(Scope& scope, const ParseNode* node, std::string_view name) {
+  if (node == nullptr) return nullptr;
+  ASSIGN_OR_RETURN(Expression* const value, AnalyzeExpression(scope, *node, {name}));
+  if (scope.query->from != nullptr && ReadsSlotIn(*value, scope.query->from->extent)) {
+    return MakeError(StatusCode::kInvalidColumnReference,
+                     "argument of {} must not contain variables", name);
+  }
+  return scope.builder.CoerceArgument(value, TypeId::kInt8, name);
+}
+
+RowLock ConvertLockingClause(const PgQuery__LockingClause& node) {
+  RowLock lock;
+  if (node.strength == PG_QUERY__LOCK_CLAUSE_STRENGTH__LCS_FORSHARE) {
+    lock.mode = RowLockMode::kShare;
+  } else if (node.strength == PG_QUERY__LOCK_CLAUSE_STRENGTH__LCS_FORNOKEYUPDATE) {
+    lock.mode = RowLockMode::kNoKeyUpdate;
+  } else if (node.strength == PG_QUERY__LOCK_CLAUSE_STRENGTH__LCS_FORUPDATE) {
+    lock.mode = RowLockMode::kUpdate;
+  }
+  if (node.wait_policy == PG_QUERY__LOCK_WAIT_POLICY__LockWaitSkip) {
+    lock.wait_policy = WaitPolicy::kSkipLocked;
+  }
+  if (node.wait_policy == PG_QUERY__LOCK_WAIT_POLICY__LockWaitError) {
+    lock.wait_policy = WaitPolicy::kNoWait;
+  }
+  return lock;
+}
+
+bool IsOnNullableSide(const Source& join, const Source& source) {
+  if (!join.IsJoin()) return false;
+  if (join.kind == SourceKind::kLeftJoin && join.right->extent.Contains(source.columns.begin)) {
+    return true;
+  }
+  return IsOnNullableSide(*join.left, source) || IsOnNullableSide(*join.right, source);
+}
+
+Status LockSource(Scope& scope, Source& source, RowLock lock) {
+  Query& query = *scope.query;
+  if (source.IsJoin()) {
+    RETURN_IF_ERROR(LockSource(scope, *source.left, lock));
+    return LockSource(scope, *source.right, lock);
+  }
+  if (source.kind == SourceKind::kSubqueries) {
+    return MakeUnsupportedError("FOR UPDATE on a subquery in FROM");
+  }
+  if (source.kind != SourceKind::kTable) return {};
+  if (IsOnNullableSide(*query.from, source)) {
+    return MakeError(StatusCode::kFeatureNotSupported,
+                     "FOR UPDATE cannot be applied to the nullable side of an outer join");
+  }
+  if (source.lock) {
+    lock.mode = std::max(lock.mode, source.lock->mode);
+    if (lock.wait_policy == WaitPolicy::kWait || source.lock->wait_policy == WaitPolicy::kNoWait) {
+      lock.wait_policy = source.lock->wait_policy;
+    }
+  } else {
+    query.locked_sources.push_back(&source);
+  }
+  source.lock = lock;
+  scope.builder.RecordTableUse(*source.table, kPrivilegeUpdate, /*is_written=*/true);
+  scope.builder.RecordSideEffect();
+  std::string& command_name = scope.builder.GetStatement().description.write_command_name;
+  if (command_name.empty()) command_name = "SELECT FOR UPDATE";
+  return {};
+}
+
+Status AnalyzeLockingClause(Scope& scope, const PgQuery__LockingClause& node) {
+  const Query& query = *scope.query;
+  if (query.is_distinct || query.is_grouped || !query.set_calls.empty()) {
+    return MakeUnsupportedError(
+        "FOR UPDATE with DISTINCT, GROUP BY, aggregates or set-returning functions");
+  }
+  const RowLock lock = ConvertLockingClause(node);
+  if (node.n_locked_rels == 0 && query.from != nullptr) return LockSource(scope, *query.from, lock);
+  for (const ParseNode* item : PARSE_LIST(node, locked_rels)) {
+    const std::string_view name = item->range_var->relname;
+    const auto relation = std::ranges::find(scope.relations, name, &ScopeRelation::name);
+    if (relation == scope.relations.end()) {
+      return MakeError(StatusCode::kUndefinedTable,
+                       "relation \"{}\" in FOR UPDATE clause not found in FROM clause", name);
+    }
+    if (relation->source->kind != SourceKind::kTable) {
+      return MakeUnsupportedError("FOR UPDATE OF a relation that is not a table");
+    }
+    RETURN_IF_ERROR(LockSource(scope, *relation->source, lock));
+  }
+  return {};
+}
+
+}  // namespace
+
+Status AnalyzeSelectClauses(Scope& scope, const PgQuery__SelectStmt& node) {
+  Query& query = *scope.query;
+  RETURN_IF_ERROR(AnalyzeOrderBy(scope, node));
+  for (const ParseNode* item : PARSE_LIST(node, group_clause)) {
+    RETURN_IF_ERROR(AnalyzeGroupKey(scope, *item));
+  }
+  RETURN_IF_ERROR(AnalyzeDistinct(scope, PARSE_LIST(node, distinct_clause)));
+  query.is_grouped =
+      !query.group_keys.empty() || !query.aggregates.empty() || query.having != nullptr;
+  if (node.limit_option == PG_QUERY__LIMIT_OPTION__LIMIT_OPTION_WITH_TIES) {
+    return MakeUnsupportedError("FETCH FIRST ... WITH TIES");
+  }
+  ASSIGN_OR_RETURN(query.offset, AnalyzeRowCount(scope, node.limit_offset, "OFFSET"));
+  ASSIGN_OR_RETURN(query.limit, AnalyzeRowCount(scope, node.limit_count, "LIMIT"));
+  for (const ParseNode* item : PARSE_LIST(node, locking_clause)) {
+    RETURN_IF_ERROR(AnalyzeLockingClause(scope, *item->locking_clause));
+  }
+  return {};
+}
+
+}  // namespace tallydb::sql

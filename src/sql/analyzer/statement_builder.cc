@@ -1,0 +1,273 @@
+#include "sql/analyzer/statement_builder.h"
+
+#include <algorithm>
+
+#include "sql/parser/parser.h"
+
+namespace tallydb::sql {
+namespace {
+
+constexpr int kMaximumParameterCount = 65535;  // The limit of a Bind message.
+
+}  // namespace
+
+std::vector<TypeId> GetTypeIds(std::span<Expression* const> expressions) {
+  std::vector<TypeId> types;
+  types.reserve(expressions.size());
+  for (const Expression* expression : expressions) types.push_back(expression->type.id);
+  return types;
+}
+
+Status StatementBuilder::Locate(Status error, int location) const {
+  return AttachPosition(std::move(error), text_, location);
+}
+
+Query* StatementBuilder::BeginQuery() {
+  Query& query = statement_.queries.emplace_back();
+  query.index = static_cast<int>(statement_.queries.size()) - 1;
+  open_queries_.push_back({&query, GetSlotCount()});
+  return &query;
+}
+
+void StatementBuilder::RecordSideEffect() {
+  for (const OpenQuery& open : open_queries_) open.query->has_side_effects = true;
+}
+
+void StatementBuilder::RecordTableUse(const Table& table, PrivilegeSet privileges,
+                                      bool is_written) {
+  std::vector<TableUse>& uses = statement_.description.tables;
+  auto use = std::ranges::lower_bound(uses, table.id, {},
+                                      [](const TableUse& other) { return other.table->id; });
+  if (use == uses.end() || use->table->id != table.id) use = uses.insert(use, {&table});
+  use->required_privileges |= privileges;
+  use->is_written |= is_written;
+}
+
+SlotIndex StatementBuilder::AddSlot(std::string_view relation_name, std::string_view name,
+                                    Type type) {
+  statement_.slots.push_back({std::string(relation_name), std::string(name), type});
+  return GetSlotCount() - 1;
+}
+
+SlotRange StatementBuilder::AddColumnSlots(std::string_view relation_name,
+                                           std::span<const ResultColumn> columns) {
+  const SlotIndex begin = GetSlotCount();
+  for (const ResultColumn& column : columns) AddSlot(relation_name, column.name, column.type);
+  return {begin, GetSlotCount()};
+}
+
+SlotRange StatementBuilder::AddTableSlots(std::string_view relation_name, const Table& table) {
+  const SlotIndex begin = GetSlotCount();
+  for (const Column& column : table.columns) AddSlot(relation_name, column.name, column.type);
+  return {begin, GetSlotCount()};
+}
+
+void StatementBuilder::RecordSlotUse(SlotIndex slot) {
+  statement_.slots[slot].is_used = true;
+  for (auto open = open_queries_.rbegin(); open != open_queries_.rend() && slot < open->first_slot;
+       ++open) {
+    std::vector<SlotIndex>& outer_slots = open->query->outer_slots;
+    if (std::ranges::find(outer_slots, slot) == outer_slots.end()) outer_slots.push_back(slot);
+  }
+}
+
+Source* StatementBuilder::MakeSource(SourceKind kind, std::string_view alias) {
+  return &statement_.sources.emplace_back(Source{.kind = kind, .alias = std::string(alias)});
+}
+
+Source* StatementBuilder::MakeTableSource(const Table& table, std::string_view alias) {
+  Source* source = MakeSource(SourceKind::kTable, alias);
+  source->table = &table;
+  source->columns = AddTableSlots(alias, table);
+  source->key_slot = AddSlot(alias, "key", {TypeId::kBytea});
+  source->row_slot = AddSlot(alias, "row", {TypeId::kBytea});
+  source->extent = {source->columns.begin, GetSlotCount()};
+  return source;
+}
+
+Source* StatementBuilder::MakeJoin(SourceKind kind, Source* left, Source* right,
+                                   Expression* condition) {
+  if (left == nullptr || right == nullptr) return left == nullptr ? right : left;
+  Source* join = MakeSource(kind, "");
+  join->left = left;
+  join->right = right;
+  join->condition = condition;
+  join->extent = {std::min(left->extent.begin, right->extent.begin),
+                  std::max(left->extent.end, right->extent.end)};
+  return join;
+}
+
+Expression* StatementBuilder::Add(Expression expression) {
+  expression.node_count = 1;
+  for (const Expression* argument : expression.arguments) {
+    expression.volatility = std::max(expression.volatility, argument->volatility);
+    expression.node_count += argument->node_count;
+  }
+  return &statement_.expressions.emplace_back(std::move(expression));
+}
+
+Expression* StatementBuilder::Make(ExpressionKind kind, Type type, ExpressionList arguments) {
+  return Add({.kind = kind, .type = type, .arguments = std::move(arguments)});
+}
+
+Expression* StatementBuilder::MakeConstant(const Value& value, Type type) {
+  return Add({.type = type, .constant = value.CopyTo(statement_.constants)});
+}
+
+Expression* StatementBuilder::MakeSlot(SlotIndex slot) {
+  RecordSlotUse(slot);
+  return Add({.kind = ExpressionKind::kSlot, .type = statement_.slots[slot].type, .index = slot});
+}
+
+Expression* StatementBuilder::Combine(ExpressionKind kind, ExpressionList operands) {
+  std::erase(operands, nullptr);
+  if (operands.size() <= 1) return operands.empty() ? nullptr : operands[0];
+  return Make(kind, kBoolType, std::move(operands));
+}
+
+Result<Expression*> StatementBuilder::MakeParameter(int number) {
+  if (number < 1 || number > kMaximumParameterCount) {
+    return MakeError(StatusCode::kUndefinedParameter, "there is no parameter ${}", number);
+  }
+  std::vector<TypeId>& types = statement_.description.parameter_types;
+  if (types.size() < static_cast<size_t>(number)) types.resize(number, TypeId::kUnknown);
+  return Add(
+      {.kind = ExpressionKind::kParameter, .type = {types[number - 1]}, .index = number - 1});
+}
+
+Result<Expression*> StatementBuilder::MakeOperator(std::string_view name, ExpressionList operands) {
+  ASSIGN_OR_RETURN(const ResolvedFunction function, ResolveOperator(name, GetTypeIds(operands)));
+  const Comparison comparison = FindComparison(name);
+  if (comparison == Comparison::kNone) return MakeCall(name, function, std::move(operands));
+  RETURN_IF_ERROR(CoerceArguments(function, operands));
+  return Add({.kind = ExpressionKind::kCompare,
+              .comparison = comparison,
+              .type = kBoolType,
+              .arguments = std::move(operands)});
+}
+
+Result<Expression*> StatementBuilder::MakeCall(std::string_view name,
+                                               const ResolvedFunction& function,
+                                               ExpressionList arguments) {
+  RETURN_IF_ERROR(CoerceArguments(function, arguments));
+  if (function.volatility == Volatility::kVolatile) RecordSideEffect();
+  return Add({.kind = ExpressionKind::kCall,
+              .is_strict = function.is_strict,
+              .volatility = function.volatility,
+              .type = {function.result_type},
+              .function = function.scalar,
+              .arguments = std::move(arguments),
+              .name = CopyText(name)});
+}
+
+Status StatementBuilder::CoerceArguments(const ResolvedFunction& function,
+                                         ExpressionList& arguments) {
+  for (size_t index = 0; index < arguments.size(); ++index) {
+    ASSIGN_OR_RETURN(arguments[index], Coerce(arguments[index], {function.argument_types[index]},
+                                              CastContext::kImplicit));
+  }
+  return {};
+}
+
+Expression* StatementBuilder::MakeCast(Expression* value, Type target, CastContext cast_context) {
+  return Add({.kind = ExpressionKind::kCast,
+              .cast_context = cast_context,
+              .volatility = GetCastVolatility(value->type.id, target.id),
+              .type = target,
+              .arguments = {value},
+              .location = value->location});
+}
+
+Result<Expression*> StatementBuilder::CoerceParameter(const Expression& parameter, TypeId target) {
+  TypeId& type = statement_.description.parameter_types[parameter.index];
+  if (type != TypeId::kUnknown && type != target) {
+    return Locate(
+        MakeError(StatusCode::kAmbiguousParameter, "inconsistent types deduced for parameter ${}",
+                  parameter.index + 1)
+            .WithDetail(fmt::format("{} versus {}", FormatType(type), FormatType(target))),
+        parameter.location);
+  }
+  type = target;
+  return MakeParameter(parameter.index + 1);
+}
+
+Result<Expression*> StatementBuilder::CoerceLiteral(Expression* literal, TypeId target,
+                                                    CastContext cast_context) {
+  if (literal->constant.IsNull()) return MakeConstant(Value(), {target});
+  Expression* cast = MakeCast(literal, {target}, cast_context);
+  if (IsOidAliasType(GetElementType(target))) return cast;  // Name lookup needs a session.
+  // A stable conversion is checked now and repeated in each execution, with the session's settings.
+  EvaluationContext context{.arena = &statement_.constants};
+  Value value;
+  RETURN_IF_ERROR(Locate(CastValue(context, literal->constant, {target}, cast_context, value),
+                         literal->location));
+  return cast->volatility == Volatility::kImmutable ? MakeConstant(value, {target}) : cast;
+}
+
+Result<Expression*> StatementBuilder::Coerce(Expression* value, Type target,
+                                             CastContext cast_context) {
+  if (value->type.id == TypeId::kUnknown && target.id != TypeId::kUnknown) {
+    if (value->kind == ExpressionKind::kParameter) {
+      ASSIGN_OR_RETURN(value, CoerceParameter(*value, target.id));
+    } else if (value->IsConstant()) {
+      // The fields of an interval modifier change how its literal is read.
+      if (target.id == TypeId::kInterval && target.modifier != kNoTypeModifier) {
+        return MakeCast(value, target, cast_context);
+      }
+      ASSIGN_OR_RETURN(value, CoerceLiteral(value, target.id, cast_context));
+    }
+  }
+  if (value->type == target) return value;
+  if (value->type.id == target.id && target.modifier == kNoTypeModifier &&
+      cast_context != CastContext::kExplicit) {
+    return value;
+  }
+  if (!CanCast(value->type.id, target.id, cast_context)) {
+    return MakeError(StatusCode::kCannotCoerce, "cannot cast type {} to {}",
+                     FormatType(value->type.id), FormatType(target.id));
+  }
+  return MakeCast(value, target, cast_context);
+}
+
+Result<Expression*> StatementBuilder::CoerceArgument(Expression* value, TypeId target,
+                                                     std::string_view construct_name) {
+  if (!CanCast(value->type.id, target, CastContext::kAssignment)) {
+    return Locate(
+        MakeError(StatusCode::kDatatypeMismatch, "argument of {} must be type {}, not type {}",
+                  construct_name, FormatType(target), FormatType(value->type.id)),
+        value->location);
+  }
+  return Coerce(value, {target}, CastContext::kAssignment);
+}
+
+Result<Expression*> StatementBuilder::CoerceToColumn(Expression* value, const Column& column) {
+  if (!CanCast(value->type.id, column.type.id, CastContext::kAssignment)) {
+    return Locate(MakeError(StatusCode::kDatatypeMismatch,
+                            "column \"{}\" is of type {} but expression is of type {}", column.name,
+                            FormatType(column.type.id), FormatType(value->type.id))
+                      .WithHint("Add an explicit cast."),
+                  value->location);
+  }
+  return Coerce(value, column.type, CastContext::kAssignment);
+}
+
+Result<Expression*> StatementBuilder::ResolveUnknown(Expression* value) {
+  if (value->type.id != TypeId::kUnknown) return value;
+  return Coerce(value, {TypeId::kText}, CastContext::kImplicit);
+}
+
+Result<Type> StatementBuilder::CoerceToCommonType(std::span<Expression*> values,
+                                                  std::string_view construct_name) {
+  Type type;
+  ASSIGN_OR_RETURN(type.id, SelectCommonType(GetTypeIds(values), construct_name));
+  for (Expression*& value : values) {
+    ASSIGN_OR_RETURN(value, Coerce(value, {type.id}, CastContext::kImplicit));
+  }
+  const auto has_first_type = [&](const Expression* value) {
+    return value->type == values[0]->type;
+  };
+  if (!values.empty() && std::ranges::all_of(values, has_first_type)) type = values[0]->type;
+  return type;
+}
+
+}  // namespace tallydb::sql

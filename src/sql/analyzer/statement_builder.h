@@ -1,0 +1,95 @@
+#pragma once
+
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "sql/analyzer/query.h"
+#include "sql/catalog/catalog.h"
+
+namespace tallydb::sql {
+
+inline constexpr Type kBoolType{TypeId::kBool};
+
+// Creates the nodes of an AnalyzedStatement, and applies PostgreSQL's type conversion rules.
+class StatementBuilder {
+ public:
+  // `catalog` can be null if no expression has a subquery. All arguments outlive the builder.
+  StatementBuilder(AnalyzedStatement& statement, const Catalog* catalog, std::string_view text)
+      : statement_(statement), catalog_(catalog), text_(text) {}
+
+  AnalyzedStatement& GetStatement() { return statement_; }
+  const Catalog& GetCatalog() const { return *catalog_; }
+  std::string_view CopyText(std::string_view text) { return statement_.constants.CopyBytes(text); }
+
+  // Returns `error` with the position of byte `location` of the statement text.
+  Status Locate(Status error, int location) const;
+  // Replaces the text that locations refer to, and returns the previous one.
+  std::string_view ExchangeText(std::string_view text) { return std::exchange(text_, text); }
+
+  // Queries nest: each BeginQuery is followed by the EndQuery of the same query.
+  Query* BeginQuery();
+  void EndQuery() { open_queries_.pop_back(); }
+  // Marks every open query.
+  void RecordSideEffect();
+  void RecordTableUse(const Table& table, PrivilegeSet privileges, bool is_written);
+
+  SlotIndex GetSlotCount() const { return static_cast<SlotIndex>(statement_.slots.size()); }
+  SlotIndex AddSlot(std::string_view relation_name, std::string_view name, Type type);
+  SlotRange AddColumnSlots(std::string_view relation_name, std::span<const ResultColumn> columns);
+  SlotRange AddTableSlots(std::string_view relation_name, const Table& table);
+  // Marks `slot` as used, and as an outer slot of the open queries that began after its creation.
+  void RecordSlotUse(SlotIndex slot);
+
+  Source* MakeSource(SourceKind kind, std::string_view alias);
+  Source* MakeTableSource(const Table& table, std::string_view alias);
+  // Either input can be null, in which case the other is the result.
+  Source* MakeJoin(SourceKind kind, Source* left, Source* right, Expression* condition);
+
+  // Derives the volatility and node count from the arguments of `expression`.
+  Expression* Add(Expression expression);
+  Expression* Make(ExpressionKind kind, Type type, ExpressionList arguments = {});
+  Expression* MakeConstant(const Value& value, Type type);
+  Expression* MakeConstant(const Value& value) { return MakeConstant(value, {value.GetType()}); }
+  Expression* MakeSlot(SlotIndex slot);  // Records the use.
+  Expression* MakeNot(Expression* value) { return Make(ExpressionKind::kNot, kBoolType, {value}); }
+  // `kind` is kAnd or kOr. Returns a single operand itself, and null if there is none.
+  Expression* Combine(ExpressionKind kind, ExpressionList operands);
+  Result<Expression*> MakeParameter(int number);
+
+  // Resolves and applies a prefix or infix operator.
+  Result<Expression*> MakeOperator(std::string_view name, ExpressionList operands);
+  Result<Expression*> MakeCall(std::string_view name, const ResolvedFunction& function,
+                               ExpressionList arguments);
+  Status CoerceArguments(const ResolvedFunction& function, ExpressionList& arguments);
+
+  // Converts `value`; a literal or parameter of unknown type takes the type. Fails with 42846.
+  Result<Expression*> Coerce(Expression* value, Type target, CastContext cast_context);
+  // The same for an argument of `construct_name`, such as "WHERE". Fails with 42804.
+  Result<Expression*> CoerceArgument(Expression* value, TypeId target,
+                                     std::string_view construct_name);
+  Result<Expression*> CoerceToColumn(Expression* value, const Column& column);
+  // Converts a value of unknown type to text, and returns any other unchanged.
+  Result<Expression*> ResolveUnknown(Expression* value);
+  // Converts each of `values` to their common type, which it returns.
+  Result<Type> CoerceToCommonType(std::span<Expression*> values, std::string_view construct_name);
+
+ private:
+  struct OpenQuery {
+    Query* query;
+    SlotIndex first_slot;
+  };
+
+  Result<Expression*> CoerceParameter(const Expression& parameter, TypeId target);
+  Result<Expression*> CoerceLiteral(Expression* literal, TypeId target, CastContext cast_context);
+  Expression* MakeCast(Expression* value, Type target, CastContext cast_context);
+
+  AnalyzedStatement& statement_;
+  const Catalog* const catalog_;
+  std::string_view text_;
+  std::vector<OpenQuery> open_queries_;
+};
+
+std::vector<TypeId> GetTypeIds(std::span<Expression* const> expressions);
+
+}  // namespace tallydb::sql

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "sql/catalog/schema_objects.h"
+#include "sql/types/type.h"
+
+namespace tallydb::sql {
+
+enum class CommandKind : uint8_t { kSelect, kInsert, kUpdate, kDelete, kExplain };
+
+struct ResultColumn {
+  std::string name;
+  Type type;
+  ObjectId table_id = kNoObjectId;  // Set, with column_number, for a plain table column.
+  int16_t column_number = 0;
+};
+
+// A table that the session locks against DDL, and checks the privileges of, before each execution.
+struct TableUse {
+  const Table* table = nullptr;
+  PrivilegeSet required_privileges = 0;  // 0 for a table that only a foreign key reaches.
+  bool is_written = false;               // The statement can write or lock its rows.
+};
+
+// What a session needs to know about a statement without executing it.
+struct StatementDescription {
+  CommandKind command = CommandKind::kSelect;
+  bool returns_rows = false;
+  // The name for a read-only error, such as "UPDATE" or "SELECT FOR UPDATE"; empty if the
+  // statement neither writes nor locks rows.
+  std::string write_command_name;
+  // True if a constant in place of a parameter could give a better plan, as with a partial index.
+  bool prefers_constants = false;
+  std::vector<TypeId> parameter_types;
+  std::vector<ResultColumn> result_columns;
+  std::vector<TableUse> tables;  // One element per table, sorted by id.
+};
+
+}  // namespace tallydb::sql

@@ -1,0 +1,213 @@
+#include "sql/analyzer/write_rules.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "base/fiber.h"
+#include "sql/analyzer/expression_analyzer.h"
+
+namespace tallydb::sql {
+namespace {
+
+bool AssignsAny(const Modification& modification, std::span<const int> column_indexes) {
+  return std::ranges::any_of(modification.assignments, [&](const Assignment& assignment) {
+    return std::ranges::find(column_indexes, assignment.column_index) != column_indexes.end();
+  });
+}
+
+SlotRange AddKeySlots(StatementBuilder& builder, const Table& table,
+                      std::span<const int> column_indexes) {
+  const SlotIndex begin = builder.GetSlotCount();
+  for (const int index : column_indexes) {
+    builder.AddSlot("key", table.columns[index].name, table.columns[index].type);
+  }
+  return {begin, builder.GetSlotCount()};
+}
+
+// Returns a query that locks the newest rows of `table` whose columns equal `key_slots`.
+Result<Query*> MakeKeyLookup(StatementBuilder& builder, const Table& table,
+                             std::span<const int> column_indexes, SlotRange key_slots) {
+  Query* query = builder.BeginQuery();
+  const absl::Cleanup end_query = [&] { builder.EndQuery(); };
+  builder.RecordTableUse(table, /*privileges=*/0, /*is_written=*/true);
+  Source* source = builder.MakeTableSource(table, table.name);
+  source->reads_latest = true;
+  source->lock = RowLock{RowLockMode::kKeyShare};
+  ExpressionList conditions;
+  SlotIndex key_slot = key_slots.begin;
+  for (const int index : column_indexes) {
+    ASSIGN_OR_RETURN(conditions.emplace_back(),
+                     builder.MakeOperator("=", {builder.MakeSlot(source->columns.begin + index),
+                                                builder.MakeSlot(key_slot++)}));
+  }
+  query->from = source;
+  query->where = builder.Combine(ExpressionKind::kAnd, std::move(conditions));
+  query->locked_sources = {source};
+  return query;
+}
+
+Result<Query*> MakeParentLookup(StatementBuilder& builder, const ReferentialTrigger& trigger) {
+  return MakeKeyLookup(builder, *trigger.parent_table, trigger.foreign_key->parent_column_indexes,
+                       trigger.key_slots);
+}
+
+Result<Query*> MakeChildLookup(StatementBuilder& builder, const ReferentialTrigger& trigger) {
+  return MakeKeyLookup(builder, *trigger.child_table, trigger.foreign_key->column_indexes,
+                       trigger.key_slots);
+}
+
+Result<Query*> MakeAction(StatementBuilder& builder, const ReferentialTrigger& trigger,
+                          ReferentialAction action) {
+  ASSIGN_OR_RETURN(Query* const query, MakeChildLookup(builder, trigger));
+  Modification& modification = query->modification.emplace();
+  modification.target = query->from;
+  if (action == ReferentialAction::kCascade && trigger.event == CommandKind::kDelete) {
+    modification.command = CommandKind::kDelete;
+  } else {
+    modification.command = CommandKind::kUpdate;
+    SlotIndex new_key_slot = trigger.new_key_slots.begin;
+    for (const int index : trigger.foreign_key->column_indexes) {
+      const Column& column = trigger.child_table->columns[index];
+      Expression* value = builder.MakeConstant(Value(), column.type);
+      if (action == ReferentialAction::kCascade) {
+        ASSIGN_OR_RETURN(value, builder.CoerceToColumn(builder.MakeSlot(new_key_slot++), column));
+      } else if (action == ReferentialAction::kSetDefault) {
+        ASSIGN_OR_RETURN(value, MakeDefaultValue(builder, column));
+      }
+      modification.assignments.push_back({index, value});
+    }
+  }
+  RETURN_IF_ERROR(AttachWriteRules(builder, *query));
+  return query;
+}
+
+Status AnalyzeParentTrigger(StatementBuilder& builder, ReferentialTrigger& trigger) {
+  const ForeignKey& key = *trigger.foreign_key;
+  const ReferentialAction action =
+      trigger.event == CommandKind::kDelete ? key.on_delete : key.on_update;
+  trigger.key_slots = AddKeySlots(builder, *trigger.parent_table, key.parent_column_indexes);
+  trigger.new_key_slots = AddKeySlots(builder, *trigger.parent_table, key.parent_column_indexes);
+  const bool allows_replaced_parent =
+      action == ReferentialAction::kNoAction || action == ReferentialAction::kSetDefault;
+  if (allows_replaced_parent) {
+    ASSIGN_OR_RETURN(trigger.parent_lookup, MakeParentLookup(builder, trigger));
+  }
+  if (allows_replaced_parent || action == ReferentialAction::kRestrict) {
+    ASSIGN_OR_RETURN(trigger.child_lookup, MakeChildLookup(builder, trigger));
+  }
+  if (action != ReferentialAction::kNoAction && action != ReferentialAction::kRestrict) {
+    ASSIGN_OR_RETURN(trigger.action, MakeAction(builder, trigger, action));
+  }
+  return {};
+}
+
+// A trigger is registered before its queries are built, which ends cycles of cascading actions.
+Result<const ReferentialTrigger*> GetTrigger(StatementBuilder& builder, const Table& child_table,
+                                             const ForeignKey& foreign_key, CommandKind event) {
+  std::deque<ReferentialTrigger>& triggers = builder.GetStatement().triggers;
+  for (const ReferentialTrigger& trigger : triggers) {
+    if (trigger.foreign_key == &foreign_key && trigger.event == event) return &trigger;
+  }
+  if (IsStackNearlyFull()) {
+    return MakeError(StatusCode::kStatementTooComplex, "foreign key actions are nested too deeply");
+  }
+  const bool is_self_reference = foreign_key.parent_table_id == child_table.id;
+  ReferentialTrigger& trigger = triggers.emplace_back(ReferentialTrigger{
+      .index = static_cast<int>(triggers.size()),
+      .foreign_key = &foreign_key,
+      .child_table = &child_table,
+      .parent_table = is_self_reference
+                          ? &child_table
+                          : builder.GetCatalog().FindTable(foreign_key.parent_table_id),
+      .event = event});
+  if (trigger.IsOnChild()) {
+    trigger.key_slots = AddKeySlots(builder, child_table, foreign_key.column_indexes);
+    ASSIGN_OR_RETURN(trigger.parent_lookup, MakeParentLookup(builder, trigger));
+    ASSIGN_OR_RETURN(trigger.child_lookup, MakeChildLookup(builder, trigger));
+  } else {
+    RETURN_IF_ERROR(AnalyzeParentTrigger(builder, trigger));
+  }
+  return &trigger;
+}
+
+}  // namespace
+
+Result<Expression*> AnalyzeStoredExpression(StatementBuilder& builder, std::string_view text,
+                                            const Table* table, SlotRange row_slots) {
+  ASSIGN_OR_RETURN(const auto tree, ParseTree::ParseExpression(text));
+  // Positions in `text` would be misread as positions in the client's statement.
+  const std::string_view statement_text = builder.ExchangeText({});
+  const absl::Cleanup restore_text = [&] { builder.ExchangeText(statement_text); };
+  Scope scope{builder};
+  if (table != nullptr) scope.relations = {MakeTableRelation(table->name, *table, row_slots)};
+  return AnalyzeExpression(scope, tree->GetExpression(),
+                           {.name = "a stored expression", .allows_subqueries = false});
+}
+
+Result<Expression*> AnalyzeStoredCondition(StatementBuilder& builder, std::string_view text,
+                                           const Table& table, SlotRange row_slots) {
+  ASSIGN_OR_RETURN(Expression* const value,
+                   AnalyzeStoredExpression(builder, text, &table, row_slots));
+  return builder.CoerceArgument(value, TypeId::kBool, "CHECK");
+}
+
+Result<Expression*> MakeDefaultValue(StatementBuilder& builder, const Column& column) {
+  if (column.is_dropped || column.default_expression.empty()) {
+    return builder.MakeConstant(Value(), column.type);
+  }
+  ASSIGN_OR_RETURN(Expression* const value,
+                   AnalyzeStoredExpression(builder, column.default_expression));
+  return builder.CoerceToColumn(value, column);
+}
+
+Result<const WriteRules*> GetWriteRules(StatementBuilder& builder, const Table& table) {
+  std::deque<WriteRules>& all_rules = builder.GetStatement().write_rules;
+  const auto existing = std::ranges::find(all_rules, &table, &WriteRules::table);
+  if (existing != all_rules.end()) return &*existing;
+  WriteRules& rules =
+      all_rules.emplace_back(WriteRules{&table, builder.AddTableSlots(table.name, table)});
+  for (const CheckConstraint& check : table.checks) {
+    ASSIGN_OR_RETURN(rules.checks.emplace_back(),
+                     AnalyzeStoredCondition(builder, check.expression, table, rules.row_slots));
+  }
+  for (const Index& index : table.indexes) {
+    Expression*& predicate = rules.index_predicates.emplace_back();
+    if (index.predicate.empty()) continue;
+    ASSIGN_OR_RETURN(predicate,
+                     AnalyzeStoredCondition(builder, index.predicate, table, rules.row_slots));
+  }
+  return &rules;
+}
+
+Result<const ReferentialTrigger*> GetChildTrigger(StatementBuilder& builder,
+                                                  const Table& child_table,
+                                                  const ForeignKey& foreign_key) {
+  return GetTrigger(builder, child_table, foreign_key, CommandKind::kInsert);
+}
+
+Status AttachWriteRules(StatementBuilder& builder, Query& query) {
+  Modification& modification = *query.modification;
+  const CommandKind command = modification.command;
+  const Table& table = *modification.target->table;
+  ASSIGN_OR_RETURN(modification.rules, GetWriteRules(builder, table));
+  // An update that changes a key raises its lock to kUpdate when it does so.
+  modification.target->lock =
+      RowLock{command == CommandKind::kDelete ? RowLockMode::kUpdate : RowLockMode::kNoKeyUpdate};
+  if (command != CommandKind::kInsert) query.locked_sources = {modification.target};
+
+  for (const ReferencingKey& key : builder.GetCatalog().ListReferencingKeys(table.id)) {
+    const bool is_delete = command == CommandKind::kDelete;
+    if (!is_delete && !AssignsAny(modification, key.foreign_key->parent_column_indexes)) continue;
+    ASSIGN_OR_RETURN(modification.triggers.emplace_back(),
+                     GetTrigger(builder, *key.child_table, *key.foreign_key,
+                                is_delete ? CommandKind::kDelete : CommandKind::kUpdate));
+  }
+  for (const ForeignKey& key : table.foreign_keys) {
+    if (command != CommandKind::kInsert && !AssignsAny(modification, key.column_indexes)) continue;
+    ASSIGN_OR_RETURN(modification.triggers.emplace_back(), GetChildTrigger(builder, table, key));
+  }
+  return {};
+}
+
+}  // namespace tallydb::sql

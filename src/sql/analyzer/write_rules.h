@@ -1,0 +1,28 @@
+#pragma once
+
+// Compiles what the catalog attaches to writes: defaults, checks, index predicates, foreign keys.
+
+#include "sql/analyzer/scope.h"
+
+namespace tallydb::sql {
+
+// Analyzes expression text from the catalog. Its column references read `row_slots`, which hold a
+// row of `table`; `table` is null if there can be none.
+Result<Expression*> AnalyzeStoredExpression(StatementBuilder& builder, std::string_view text,
+                                            const Table* table = nullptr, SlotRange row_slots = {});
+// The same for a CHECK constraint or an index predicate.
+Result<Expression*> AnalyzeStoredCondition(StatementBuilder& builder, std::string_view text,
+                                           const Table& table, SlotRange row_slots);
+Result<Expression*> MakeDefaultValue(StatementBuilder& builder, const Column& column);
+
+Result<const WriteRules*> GetWriteRules(StatementBuilder& builder, const Table& table);
+// Returns the trigger that checks a new row of `child_table` against `foreign_key`.
+Result<const ReferentialTrigger*> GetChildTrigger(StatementBuilder& builder,
+                                                  const Table& child_table,
+                                                  const ForeignKey& foreign_key);
+
+// Completes `query`, whose modification has its command, target and values: sets its rules and
+// triggers, and the row lock of an UPDATE or DELETE.
+Status AttachWriteRules(StatementBuilder& builder, Query& query);
+
+}  // namespace tallydb::sql

@@ -1,0 +1,255 @@
+#include "sql/evaluator/evaluator.h"
+
+#include <absl/container/fixed_array.h>
+
+#include <algorithm>
+#include <array>
+
+#include "sql/types/array.h"
+#include "sql/types/comparison.h"
+
+namespace tallydb::sql {
+namespace {
+
+// Requires that neither value is NULL.
+int CompareNonNull(const Value& left, const Value& right) {
+  if (IsIntegerType(left.GetType())) {
+    return static_cast<int>(left.GetInteger() > right.GetInteger()) -
+           static_cast<int>(left.GetInteger() < right.GetInteger());
+  }
+  return CompareValues(left, right);
+}
+
+bool IsLess(const Value& left, const Value& right) { return CompareValues(left, right) < 0; }
+
+}  // namespace
+
+void Evaluator::Begin(const EvaluationContext& context, std::span<const Value> parameters) {
+  context_ = context;
+  parameters_ = parameters;
+}
+
+void Evaluator::End() {
+  for (Cache& cache : caches_) cache = {};
+  execution_arena_.Reset();
+}
+
+Status Evaluator::EvaluateAll(const ExpressionList& expressions, Value* results) {
+  for (const Expression* expression : expressions) {
+    RETURN_IF_ERROR(Evaluate(*expression, *results++));
+  }
+  return {};
+}
+
+Result<bool> Evaluator::Test(std::span<Expression* const> conditions) {
+  for (const Expression* condition : conditions) {
+    Value value;
+    RETURN_IF_ERROR(Evaluate(*condition, value));
+    if (!value.GetBool()) return false;
+  }
+  return true;
+}
+
+Status Evaluator::EvaluateComposite(const Expression& expression, Value& result) {
+  switch (expression.kind) {
+    case ExpressionKind::kConstant:
+    case ExpressionKind::kParameter:
+    case ExpressionKind::kSlot:
+      return Evaluate(expression, result);
+    case ExpressionKind::kCall:
+      return EvaluateCall(expression, result);
+    case ExpressionKind::kCast:
+    case ExpressionKind::kNot:
+    case ExpressionKind::kIsNull:
+    case ExpressionKind::kIsTrue:
+      return EvaluateUnary(expression, result);
+    case ExpressionKind::kCompare:
+    case ExpressionKind::kIsDistinct:
+    case ExpressionKind::kSubscript:
+    case ExpressionKind::kAnyElement:
+    case ExpressionKind::kAllElements:
+      return EvaluateBinary(expression, result);
+    case ExpressionKind::kAnd:
+    case ExpressionKind::kOr:
+      return EvaluateConnective(expression, result);
+    case ExpressionKind::kCase:
+      return EvaluateCase(expression, result);
+    case ExpressionKind::kCoalesce:
+    case ExpressionKind::kExtremum:
+      return EvaluateChoice(expression, result);
+    case ExpressionKind::kArray:
+      return EvaluateArray(expression, result);
+    case ExpressionKind::kLet:
+      return EvaluateLet(expression, result);
+    case ExpressionKind::kOperand:
+      result = operand_;
+      return {};
+    case ExpressionKind::kCached:
+      return EvaluateCached(expression, result);
+    case ExpressionKind::kScalarSubquery:
+    case ExpressionKind::kExistsSubquery:
+    case ExpressionKind::kArraySubquery:
+    case ExpressionKind::kAnySubquery:
+      break;
+  }
+  return subquery_runner_->EvaluateSubquery(expression, result);
+}
+
+Status Evaluator::EvaluateCall(const Expression& expression, Value& result) {
+  absl::FixedArray<Value, 4> arguments(expression.arguments.size());
+  bool has_null = false;
+  for (size_t index = 0; index < arguments.size(); ++index) {
+    RETURN_IF_ERROR(Evaluate(*expression.arguments[index], arguments[index]));
+    has_null |= arguments[index].IsNull();
+  }
+  result = {};
+  if (has_null && expression.is_strict) return {};
+  return expression.function(context_, arguments, result);
+}
+
+Status Evaluator::EvaluateUnary(const Expression& expression, Value& result) {
+  Value value;
+  RETURN_IF_ERROR(Evaluate(*expression.arguments[0], value));
+  if (expression.kind == ExpressionKind::kCast) {
+    return CastValue(context_, value, expression.type, expression.cast_context, result);
+  }
+  if (expression.kind == ExpressionKind::kNot) {
+    result = value.IsNull() ? value : Value::MakeBool(!value.GetBool());
+  } else {
+    result = Value::MakeBool(expression.kind == ExpressionKind::kIsNull ? value.IsNull()
+                                                                        : value.GetBool());
+  }
+  return {};
+}
+
+Status Evaluator::EvaluateBinary(const Expression& expression, Value& result) {
+  Value left;
+  Value right;
+  RETURN_IF_ERROR(Evaluate(*expression.arguments[0], left));
+  RETURN_IF_ERROR(Evaluate(*expression.arguments[1], right));
+  const bool has_null = left.IsNull() || right.IsNull();
+  switch (expression.kind) {
+    case ExpressionKind::kCompare:
+      result = has_null ? Value()
+                        : Value::MakeBool(SatisfiesComparison(expression.comparison,
+                                                              CompareNonNull(left, right)));
+      return {};
+    case ExpressionKind::kIsDistinct:
+      result = Value::MakeBool(CompareValues(left, right) != 0);
+      return {};
+    case ExpressionKind::kSubscript:
+      result = has_null ? Value() : GetElementAt(left, right.GetInteger());
+      return {};
+    default:
+      return CompareWithElements(expression, left, right, result);
+  }
+}
+
+Status Evaluator::CompareWithElements(const Expression& expression, const Value& left,
+                                      const Value& array, Value& result) {
+  constexpr size_t kMinimumSearchedSizeBytes = 48;
+  const bool is_any = expression.kind == ExpressionKind::kAnyElement;
+  result = {};
+  if (array.IsNull()) return {};
+  const Expression& array_expression = *expression.arguments[1];
+  if (array_expression.kind == ExpressionKind::kCached && !left.IsNull() &&
+      expression.comparison == (is_any ? Comparison::kEqual : Comparison::kNotEqual) &&
+      array.GetBytes().size() >= kMinimumSearchedSizeBytes) {
+    result = SearchCachedArray(caches_[array_expression.index], left, is_any);
+    return {};
+  }
+  bool has_null = false;
+  std::array<Value, 2> operands = {left};
+  for (ElementReader reader(array); reader.ReadNext(operands[1]);) {
+    Value test;
+    if (left.IsNull() || operands[1].IsNull()) {
+      test = {};
+    } else if (expression.comparison != Comparison::kNone) {
+      test = Value::MakeBool(
+          SatisfiesComparison(expression.comparison, CompareNonNull(left, operands[1])));
+    } else {
+      RETURN_IF_ERROR(expression.function(context_, operands, test));
+    }
+    has_null |= test.IsNull();
+    if (!test.IsNull() && test.GetBool() == is_any) {
+      result = test;
+      return {};
+    }
+  }
+  if (!has_null) result = Value::MakeBool(!is_any);
+  return {};
+}
+
+Value Evaluator::SearchCachedArray(Cache& cache, const Value& left, bool is_any) {
+  std::vector<Value>& elements = cache.sorted_elements;
+  if (elements.empty()) {
+    elements = GetElements(*cache.value);
+    std::ranges::sort(elements, IsLess);
+  }
+  if (std::ranges::binary_search(elements, left, IsLess)) return Value::MakeBool(is_any);
+  return elements.back().IsNull() ? Value() : Value::MakeBool(!is_any);
+}
+
+Status Evaluator::EvaluateConnective(const Expression& expression, Value& result) {
+  const bool deciding_value = expression.kind == ExpressionKind::kOr;
+  bool has_null = false;
+  for (const Expression* argument : expression.arguments) {
+    RETURN_IF_ERROR(Evaluate(*argument, result));
+    if (!result.IsNull() && result.GetBool() == deciding_value) return {};
+    has_null |= result.IsNull();
+  }
+  result = has_null ? Value() : Value::MakeBool(!deciding_value);
+  return {};
+}
+
+Status Evaluator::EvaluateCase(const Expression& expression, Value& result) {
+  const ExpressionList& arguments = expression.arguments;
+  for (size_t index = 0; index + 1 < arguments.size(); index += 2) {
+    RETURN_IF_ERROR(Evaluate(*arguments[index], result));
+    if (result.GetBool()) return Evaluate(*arguments[index + 1], result);
+  }
+  return Evaluate(*arguments.back(), result);
+}
+
+Status Evaluator::EvaluateChoice(const Expression& expression, Value& result) {
+  result = {};
+  for (const Expression* argument : expression.arguments) {
+    Value value;
+    RETURN_IF_ERROR(Evaluate(*argument, value));
+    if (value.IsNull()) continue;
+    if (result.IsNull() ||
+        SatisfiesComparison(expression.comparison, CompareNonNull(value, result))) {
+      result = value;
+    }
+    if (expression.kind == ExpressionKind::kCoalesce) break;
+  }
+  return {};
+}
+
+Status Evaluator::EvaluateArray(const Expression& expression, Value& result) {
+  absl::FixedArray<Value, 8> elements(expression.arguments.size());
+  RETURN_IF_ERROR(EvaluateAll(expression.arguments, elements.data()));
+  result = MakeArray(expression.type.id, elements, *context_.arena);
+  return {};
+}
+
+Status Evaluator::EvaluateLet(const Expression& expression, Value& result) {
+  Value operand;
+  RETURN_IF_ERROR(Evaluate(*expression.arguments[0], operand));
+  std::swap(operand_, operand);
+  Status status = Evaluate(*expression.arguments[1], result);
+  operand_ = operand;
+  return status;
+}
+
+Status Evaluator::EvaluateCached(const Expression& expression, Value& result) {
+  std::optional<Value>& cached = caches_[expression.index].value;
+  if (!cached) {
+    RETURN_IF_ERROR(Evaluate(*expression.arguments[0], result));
+    cached = result.CopyTo(execution_arena_);
+  }
+  result = *cached;
+  return {};
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "sql/analyzer/expression.h"
+
+namespace tallydb::sql {
+
+// Evaluates expressions on the slots and parameters of one execution. Not thread-safe.
+class Evaluator {
+ public:
+  class SubqueryRunner {
+   public:
+    virtual Status EvaluateSubquery(const Expression& expression, Value& result) = 0;
+
+   protected:
+    ~SubqueryRunner() = default;
+  };
+
+  // `subquery_runner` can be null if no expression has a subquery.
+  explicit Evaluator(size_t slot_count = 0, size_t cache_count = 0,
+                     SubqueryRunner* subquery_runner = nullptr)
+      : slots_(slot_count), caches_(cache_count), subquery_runner_(subquery_runner) {}
+
+  // Starts an execution. Results go to context.arena until SetArena is called.
+  void Begin(const EvaluationContext& context, std::span<const Value> parameters);
+  void End();
+
+  EvaluationContext& GetContext() { return context_; }
+  void SetArena(Arena& arena) { context_.arena = &arena; }
+  // Frees the earlier results in `arena`, and directs new ones to it.
+  void ResetArena(Arena& arena) {
+    arena.Reset();
+    SetArena(arena);
+  }
+  // Its content lasts until End is called.
+  Arena& GetExecutionArena() { return execution_arena_; }
+
+  Value& GetSlot(SlotIndex slot) { return slots_[slot]; }
+  std::span<Value> GetSlots(SlotRange range) {
+    return {slots_.data() + range.begin, static_cast<size_t>(range.GetSize())};
+  }
+  std::span<const Value> GetParameters() const { return parameters_; }
+  void SetParameters(std::span<const Value> parameters) { parameters_ = parameters; }
+
+  // `result` can be a view into the arena, a constant, a parameter or the data of a slot. It must
+  // not be a slot that `expression` reads, unless `expression` is that slot.
+  Status Evaluate(const Expression& expression, Value& result) {
+    switch (expression.kind) {
+      case ExpressionKind::kSlot:
+        result = slots_[expression.index];
+        return {};
+      case ExpressionKind::kParameter:
+        result = parameters_[expression.index];
+        return {};
+      case ExpressionKind::kConstant:
+        result = expression.constant;
+        return {};
+      default:
+        return EvaluateComposite(expression, result);
+    }
+  }
+  Status EvaluateAll(const ExpressionList& expressions, Value* results);
+  // Returns whether every one of `conditions` is true.
+  Result<bool> Test(std::span<Expression* const> conditions);
+
+ private:
+  struct Cache {
+    std::optional<Value> value;
+    std::vector<Value> sorted_elements;  // Of an array `value`, once it is searched.
+  };
+
+  Status EvaluateComposite(const Expression& expression, Value& result);
+  Status EvaluateCall(const Expression& expression, Value& result);
+  Status EvaluateUnary(const Expression& expression, Value& result);
+  Status EvaluateBinary(const Expression& expression, Value& result);
+  Status EvaluateConnective(const Expression& expression, Value& result);
+  Status EvaluateCase(const Expression& expression, Value& result);
+  Status EvaluateChoice(const Expression& expression, Value& result);
+  Status EvaluateArray(const Expression& expression, Value& result);
+  Status EvaluateLet(const Expression& expression, Value& result);
+  Status EvaluateCached(const Expression& expression, Value& result);
+  Status CompareWithElements(const Expression& expression, const Value& left, const Value& array,
+                             Value& result);
+  Value SearchCachedArray(Cache& cache, const Value& left, bool is_any);
+
+  EvaluationContext context_;
+  std::vector<Value> slots_;
+  std::span<const Value> parameters_;
+  Value operand_;
+  std::vector<Cache> caches_;
+  Arena execution_arena_;
+  SubqueryRunner* const subquery_runner_;
+};
+
+}  // namespace tallydb::sql

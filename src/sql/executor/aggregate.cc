@@ -1,0 +1,228 @@
+// Groups are kept in a hash table. Once it is full, the rows of further groups are sorted by key
+// and aggregated one group at a time. Aggregates with DISTINCT or ORDER BY always take the second
+// way.
+
+#include <absl/container/fixed_array.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+#include "sql/executor/operators.h"
+#include "sql/executor/record_sorter.h"
+#include "sql/types/row_codec.h"
+
+namespace tallydb::sql {
+namespace {
+
+class Aggregate final : public BasicOperator {
+ public:
+  Aggregate(const PlanNode& node, Execution& execution) : BasicOperator(node, execution) {
+    for (const GroupKey& key : node.group_keys) key_slots_.push_back(key.slot);
+    for (const AggregateCall& call : node.aggregates) {
+      has_ordered_call_ |= !call.order.empty();
+      argument_sorters_.push_back(call.order.empty()
+                                      ? nullptr
+                                      : std::make_unique<RecordSorter>(execution.GetEnvironment()));
+    }
+  }
+
+  Status Open() override {
+    ClearGroups();
+    overflow_rows_.Clear();
+    RETURN_IF_ERROR(input_->Open());
+    has_overflow_row_ = false;
+    if (node_.group_keys.empty()) {
+      AddGroup();
+      return VisitRows(*input_, [this] {
+        evaluator_.ResetArena(arena_);
+        return AccumulateRow(/*group_index=*/0);
+      });
+    }
+    is_table_full_ = has_ordered_call_;
+    RETURN_IF_ERROR(VisitRows(*input_, [this] { return AddRow(); }));
+    RETURN_IF_ERROR(overflow_rows_.Finish());
+    ASSIGN_OR_RETURN(has_overflow_row_, overflow_rows_.ReadNext(overflow_row_));
+    return {};
+  }
+
+  Result<bool> Next() override {
+    RETURN_IF_ERROR(CheckInterrupts());
+    if (next_group_index_ == group_key_rows_.size()) {
+      if (!has_overflow_row_) return false;
+      RETURN_IF_ERROR(AccumulateOverflowGroup());
+    }
+    RETURN_IF_ERROR(ProduceGroup(next_group_index_++));
+    return true;
+  }
+
+  void Close() override {
+    ClearGroups();
+    overflow_rows_.Clear();
+    for (const auto& sorter : argument_sorters_) {
+      if (sorter != nullptr) sorter->Clear();
+    }
+    TrimBuffer(key_);
+    TrimBuffer(argument_key_);
+    TrimBuffer(payload_);
+    BasicOperator::Close();
+  }
+
+ private:
+  void ClearGroups() {
+    constexpr size_t kMaximumRetainedGroupCount = 16;
+    group_indexes_.clear();
+    group_key_rows_.clear();
+    states_.clear();
+    if (group_key_rows_.capacity() > kMaximumRetainedGroupCount) {
+      group_key_rows_.shrink_to_fit();
+      states_.shrink_to_fit();
+    }
+    group_arena_.Reset();
+    reservation_.Release();
+    state_size_bytes_ = 0;
+    next_group_index_ = 0;
+  }
+
+  // Adds a group whose keys are in their slots.
+  void AddGroup() {
+    execution_.EncodeSlots(key_slots_, payload_);
+    group_key_rows_.push_back(group_arena_.CopyBytes(payload_));
+    states_.resize(states_.size() + node_.aggregates.size());
+  }
+
+  Status EvaluateGroupKey() {
+    key_.clear();
+    for (const GroupKey& key : node_.group_keys) {
+      Value& value = evaluator_.GetSlot(key.slot);
+      RETURN_IF_ERROR(evaluator_.Evaluate(*key.value, value));
+      if (!key.is_dependent) AppendKeyValue(key_, value);
+    }
+    return {};
+  }
+
+  Status AddRow() {
+    evaluator_.ResetArena(arena_);
+    RETURN_IF_ERROR(EvaluateGroupKey());
+    const auto found = group_indexes_.find(key_);
+    if (found != group_indexes_.end()) return AccumulateRow(found->second);
+    if (is_table_full_) {
+      execution_.EncodeSlots(node_.stored_slots, payload_);
+      return overflow_rows_.Add({key_, payload_});
+    }
+    const size_t group_index = group_key_rows_.size();
+    group_indexes_.emplace(group_arena_.CopyBytes(key_), group_index);
+    AddGroup();
+    const size_t size_bytes = group_arena_.GetSizeBytes() + state_size_bytes_ +
+                              states_.capacity() * sizeof(AggregateState) +
+                              group_key_rows_.capacity() * sizeof(std::string_view) +
+                              group_indexes_.capacity() * sizeof(*found);
+    is_table_full_ =
+        !reservation_.TryGrowTo(*execution_.GetEnvironment().memory_budget, size_bytes);
+    return AccumulateRow(group_index);
+  }
+
+  Status AccumulateOverflowGroup() {
+    ClearGroups();
+    key_ = overflow_row_.key;
+    while (has_overflow_row_ && overflow_row_.key == key_) {
+      execution_.DecodeSlots(node_.stored_slots, overflow_row_.payload);
+      if (group_key_rows_.empty()) AddGroup();
+      evaluator_.ResetArena(arena_);
+      RETURN_IF_ERROR(AccumulateRow(/*group_index=*/0));
+      ASSIGN_OR_RETURN(has_overflow_row_, overflow_rows_.ReadNext(overflow_row_));
+    }
+    return {};
+  }
+
+  Status AccumulateRow(size_t group_index) {
+    AggregateState* states = states_.data() + group_index * node_.aggregates.size();
+    for (size_t index = 0; index < node_.aggregates.size(); ++index) {
+      const AggregateCall& call = node_.aggregates[index];
+      if (call.filter != nullptr) {
+        ASSIGN_OR_RETURN(const bool is_match, evaluator_.Test({&call.filter, 1}));
+        if (!is_match) continue;
+      }
+      absl::FixedArray<Value, 2> arguments(call.arguments.size());
+      RETURN_IF_ERROR(evaluator_.EvaluateAll(call.arguments, arguments.data()));
+      if (call.is_strict && std::ranges::any_of(arguments, &Value::IsNull)) continue;
+      if (call.order.empty()) {
+        const size_t old_capacity = states[index].bytes.capacity();
+        RETURN_IF_ERROR(
+            call.function.accumulate(evaluator_.GetContext(), arguments, states[index]));
+        state_size_bytes_ += states[index].bytes.capacity() - old_capacity;
+      } else {
+        RETURN_IF_ERROR(execution_.EncodeKey(call.order, argument_key_).GetStatus());
+        payload_.clear();
+        AppendRow(payload_, arguments);
+        RETURN_IF_ERROR(argument_sorters_[index]->Add({argument_key_, payload_}));
+      }
+    }
+    return {};
+  }
+
+  Status AccumulateSortedArguments(const AggregateCall& call, RecordSorter& sorter,
+                                   AggregateState& state) {
+    RETURN_IF_ERROR(sorter.Finish());
+    absl::FixedArray<Value, 2> arguments(call.arguments.size());
+    const Arena::Mark mark = arena_.GetMark();
+    argument_key_.clear();
+    for (Record record;;) {
+      ASSIGN_OR_RETURN(const bool has_record, sorter.ReadNext(record));
+      if (!has_record) break;
+      if (call.is_distinct && record.key == argument_key_) continue;
+      argument_key_ = record.key;
+      RETURN_IF_ERROR(DecodeRow(record.payload, arguments).GetStatus());
+      RETURN_IF_ERROR(call.function.accumulate(evaluator_.GetContext(), arguments, state));
+      arena_.Rewind(mark);
+    }
+    sorter.Clear();
+    return {};
+  }
+
+  Status ProduceGroup(size_t group_index) {
+    evaluator_.ResetArena(arena_);
+    execution_.DecodeSlots(key_slots_, group_key_rows_[group_index]);
+    for (size_t index = 0; index < node_.aggregates.size(); ++index) {
+      const AggregateCall& call = node_.aggregates[index];
+      AggregateState& state = states_[group_index * node_.aggregates.size() + index];
+      if (!call.order.empty()) {
+        RETURN_IF_ERROR(AccumulateSortedArguments(call, *argument_sorters_[index], state));
+      }
+      Value& result = evaluator_.GetSlot(call.result_slot);
+      result = {};
+      RETURN_IF_ERROR(
+          call.function.finalize(evaluator_.GetContext(), state, call.result_type, result));
+    }
+    return {};
+  }
+
+  std::vector<SlotIndex> key_slots_;
+  bool has_ordered_call_ = false;
+  // For each call with an order, the arguments of the only group in the table.
+  std::vector<std::unique_ptr<RecordSorter>> argument_sorters_;
+
+  absl::flat_hash_map<std::string_view, size_t> group_indexes_;
+  std::vector<std::string_view> group_key_rows_;  // The encoded values of key_slots_.
+  std::vector<AggregateState> states_;            // By group, then by call.
+  Arena group_arena_;
+  size_t state_size_bytes_ = 0;
+  MemoryReservation reservation_;
+  bool is_table_full_ = false;
+  size_t next_group_index_ = 0;
+
+  RecordSorter overflow_rows_{execution_.GetEnvironment()};
+  Record overflow_row_;
+  bool has_overflow_row_ = false;
+
+  std::string key_;
+  std::string argument_key_;
+  std::string payload_;
+};
+
+}  // namespace
+
+OperatorPointer CreateAggregate(const PlanNode& node, Execution& execution) {
+  return std::make_unique<Aggregate>(node, execution);
+}
+
+}  // namespace tallydb::sql

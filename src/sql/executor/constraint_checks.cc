@@ -1,0 +1,85 @@
+#include "sql/executor/constraint_checks.h"
+
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+
+#include "sql/types/text_format.h"
+
+namespace tallydb::sql {
+namespace {
+
+std::string DescribeFailingRow(const Table& table, RowView row, const EvaluationContext& context) {
+  constexpr size_t kMaximumValueLength = 64;
+  std::vector<std::string> values;
+  for (size_t index = 0; index < row.size(); ++index) {
+    if (table.columns[index].is_dropped) continue;
+    const std::string text = FormatValue(row[index], context);
+    // The precision of the format counts characters, so it does not split one.
+    std::string& value = values.emplace_back(fmt::format("{:.{}}", text, kMaximumValueLength));
+    if (value.size() < text.size()) value += "...";
+  }
+  return fmt::format("Failing row contains ({}).", absl::StrJoin(values, ", "));
+}
+
+}  // namespace
+
+Status CheckRowConstraints(const WriteRules& rules, RowView row, Evaluator& evaluator) {
+  const Table& table = *rules.table;
+  for (size_t index = 0; index < row.size(); ++index) {
+    if (!row[index].IsNull()) continue;
+    const Column& column = table.columns[index];
+    if (!column.is_not_null || column.is_dropped) continue;
+    Status error = NameConstraint(
+        MakeError(StatusCode::kNotNullViolation,
+                  "null value in column \"{}\" of relation \"{}\" violates not-null constraint",
+                  column.name, table.name),
+        table, "");
+    error.GetMutableFields().column_name = column.name;
+    return std::move(error).WithDetail(DescribeFailingRow(table, row, evaluator.GetContext()));
+  }
+  if (rules.checks.empty()) return {};
+  std::ranges::copy(row, evaluator.GetSlots(rules.row_slots).begin());
+  for (size_t index = 0; index < rules.checks.size(); ++index) {
+    Value result;
+    RETURN_IF_ERROR(evaluator.Evaluate(*rules.checks[index], result));
+    if (result.IsNull() || result.GetBool()) continue;
+    const std::string& name = table.checks[index].name;
+    return NameConstraint(MakeError(StatusCode::kCheckViolation,
+                                    "new row for relation \"{}\" violates check constraint \"{}\"",
+                                    table.name, name),
+                          table, name)
+        .WithDetail(DescribeFailingRow(table, row, evaluator.GetContext()));
+  }
+  return {};
+}
+
+Status NameConstraint(Status error, const Table& table, std::string_view constraint_name) {
+  error.GetMutableFields().table_name = table.name;
+  error.GetMutableFields().constraint_name = constraint_name;
+  return error;
+}
+
+std::string FormatKey(const Table& table, std::span<const int> column_indexes,
+                      std::span<const Value> values, const EvaluationContext& context) {
+  std::vector<std::string> names;
+  std::vector<std::string> texts;
+  for (size_t position = 0; position < column_indexes.size(); ++position) {
+    names.push_back(QuoteIdentifier(table.columns[column_indexes[position]].name));
+    texts.push_back(FormatValue(values[position], context));
+  }
+  return fmt::format("Key ({})=({})", absl::StrJoin(names, ", "), absl::StrJoin(texts, ", "));
+}
+
+std::string FormatIndexKey(const Table& table, const Index& index, RowView row,
+                           const EvaluationContext& context) {
+  std::vector<int> column_indexes;
+  std::vector<Value> values;
+  for (const IndexColumn& column : index.columns) {
+    column_indexes.push_back(column.column_index);
+    values.push_back(row[column.column_index]);
+  }
+  return FormatKey(table, column_indexes, values, context);
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "sql/executor/execution.h"
+
+namespace tallydb::sql {
+
+// Offers the commuting update `node` of the row `key` to Transaction::TryDeferUpdate. Returns true
+// if the transaction will apply it. Uses the arena of the evaluator.
+Result<bool> TryDeferIncrements(const PlanNode& node, Execution& execution, std::string_view key);
+
+}  // namespace tallydb::sql

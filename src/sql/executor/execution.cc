@@ -1,0 +1,225 @@
+#include "sql/executor/execution.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/fiber.h"
+#include "sql/executor/operators.h"
+#include "sql/types/array.h"
+#include "sql/types/row_codec.h"
+
+namespace tallydb::sql {
+namespace {
+
+OperatorPointer CreateOperatorOfKind(const PlanNode& node, Execution& execution) {
+  switch (node.kind) {
+    case PlanKind::kSingleRow:
+    case PlanKind::kValues:
+      return CreateValuesScan(node, execution);
+    case PlanKind::kTableScan:
+      return CreateTableScan(node, execution);
+    case PlanKind::kVirtualScan:
+    case PlanKind::kCommonTableScan:
+      return CreateStoredRowScan(node, execution);
+    case PlanKind::kFunctionScan:
+      return CreateFunctionScan(node, execution);
+    case PlanKind::kAppend:
+      return CreateAppend(node, execution);
+    case PlanKind::kFilter:
+      return CreateFilter(node, execution);
+    case PlanKind::kProject:
+      return CreateProject(node, execution);
+    case PlanKind::kJoin:
+      return CreateJoin(node, execution);
+    case PlanKind::kHashLookup:
+      return CreateHashLookup(node, execution);
+    case PlanKind::kAggregate:
+      return CreateAggregate(node, execution);
+    case PlanKind::kSort:
+      return CreateSort(node, execution);
+    case PlanKind::kUnique:
+      return CreateUnique(node, execution);
+    case PlanKind::kLimit:
+      return CreateLimit(node, execution);
+    case PlanKind::kLockRows:
+      return CreateLockRows(node, execution);
+    case PlanKind::kModify:
+      break;
+  }
+  return CreateModify(node, execution);
+}
+
+Status ReadSingleValue(Operator& rows, const Value& output, Arena& arena, Value& result) {
+  result = {};
+  bool has_row = false;
+  return VisitRows(rows, [&]() -> Status {
+    if (std::exchange(has_row, true)) {
+      return MakeError(StatusCode::kCardinalityViolation,
+                       "more than one row returned by a subquery used as an expression");
+    }
+    result = output.CopyTo(arena);
+    return {};
+  });
+}
+
+Status ReadArray(Operator& rows, const Value& output, TypeId type, Arena& arena, Value& result) {
+  std::string elements;
+  RETURN_IF_ERROR(VisitRows(rows, [&]() -> Status {
+    AppendRowValue(elements, output);
+    if (elements.size() <= kMaximumValueSizeBytes) return {};
+    return MakeError(StatusCode::kProgramLimitExceeded, "array exceeds {} bytes",
+                     kMaximumValueSizeBytes);
+  }));
+  result = Value::MakeBytes(type, arena.CopyBytes(elements));
+  return {};
+}
+
+Status TestAnyRow(Operator& rows, const Expression& test, Evaluator& evaluator, Arena& arena,
+                  Value& result) {
+  const Arena::Mark mark = arena.GetMark();
+  bool has_null = false;
+  while (true) {
+    ASSIGN_OR_RETURN(const bool has_row, rows.Next());
+    if (!has_row) break;
+    evaluator.SetArena(arena);
+    RETURN_IF_ERROR(evaluator.Evaluate(test, result));
+    arena.Rewind(mark);
+    if (result.GetBool()) return {};
+    has_null |= result.IsNull();
+  }
+  result = has_null ? Value() : Value::MakeBool(false);
+  return {};
+}
+
+}  // namespace
+
+Execution::Execution(const StatementPlan& plan)
+    : plan_(plan),
+      evaluator_(plan.statement.slots.size(), plan.cache_count, this),
+      queries_(plan.statement.queries.size()),
+      common_tables_(plan.statement.common_tables.size()),
+      trigger_queue_(*this) {}
+
+Execution::~Execution() = default;
+
+void Execution::Begin(const ExecutionEnvironment& environment, std::span<const Value> parameters) {
+  environment_ = environment;
+  evaluator_.Begin(*environment.evaluation, parameters);
+}
+
+void Execution::End() {
+  for (const OperatorPointer& node : operators_) node->Close();
+  for (QueryState& query : queries_) query.result.reset();
+  for (CommonTableState& table : common_tables_) table = {};
+  trigger_queue_.Clear();
+  evaluator_.End();
+}
+
+Operator& Execution::CreateOperator(const PlanNode& node) {
+  OperatorPointer created = CreateOperatorOfKind(node, *this);
+  return *operators_.emplace_back(std::move(created));
+}
+
+Result<Operator*> Execution::OpenQuery(const Query& query) {
+  Operator*& root = queries_[query.index].root;
+  if (root == nullptr) {
+    if (IsStackNearlyFull()) {
+      return MakeError(StatusCode::kStatementTooComplex, "stack depth limit exceeded");
+    }
+    root = &CreateOperator(plan_.GetPlan(query));
+  }
+  RETURN_IF_ERROR(root->Open());
+  return root;
+}
+
+Result<const RecordStore*> Execution::GetCommonTableRows(const CommonTable& table) {
+  CommonTableState& state = common_tables_[table.index];
+  if (!RefreshSlotValues(table.query->outer_slots, state.outer_values)) return state.rows.get();
+  state.rows = std::make_unique<RecordStore>(environment_);
+  ASSIGN_OR_RETURN(Operator* const rows, OpenQuery(*table.query));
+  std::string payload;
+  RETURN_IF_ERROR(VisitRows(*rows, [&]() -> Status {
+    if (table.reference_count == 0) return {};
+    payload.clear();
+    AppendRow(payload, evaluator_.GetSlots(table.query->output_slots));
+    return state.rows->Append({{}, payload});
+  }));
+  return state.rows.get();
+}
+
+Status Execution::FinishWrites() {
+  if (!common_tables_.empty()) {
+    const std::deque<CommonTable>& tables = plan_.statement.common_tables;
+    for (auto table = tables.rbegin(); table != tables.rend(); ++table) {
+      if (table->query->modification) RETURN_IF_ERROR(GetCommonTableRows(*table).GetStatus());
+    }
+  }
+  return trigger_queue_.RunAll();
+}
+
+Status Execution::RunSubquery(const Expression& expression, Arena& arena, Value& result) {
+  const absl::Cleanup restore_arena = [&] { evaluator_.SetArena(arena); };
+  const Query& query = *expression.subquery;
+  ASSIGN_OR_RETURN(Operator* const rows, OpenQuery(query));
+  if (expression.kind == ExpressionKind::kExistsSubquery) {
+    ASSIGN_OR_RETURN(const bool has_row, rows->Next());
+    result = Value::MakeBool(has_row);
+    return {};
+  }
+  if (expression.kind == ExpressionKind::kAnySubquery) {
+    return TestAnyRow(*rows, *expression.arguments[0], evaluator_, arena, result);
+  }
+  const Value& output = evaluator_.GetSlot(query.output_slots.begin);
+  if (expression.kind == ExpressionKind::kArraySubquery) {
+    return ReadArray(*rows, output, expression.type.id, arena, result);
+  }
+  return ReadSingleValue(*rows, output, arena, result);
+}
+
+Status Execution::EvaluateSubquery(const Expression& expression, Value& result) {
+  std::optional<Value>& cached = queries_[expression.subquery->index].result;
+  if (cached) {
+    result = *cached;
+    return {};
+  }
+  RETURN_IF_ERROR(RunSubquery(expression, *evaluator_.GetContext().arena, result));
+  if (expression.kind != ExpressionKind::kAnySubquery && expression.subquery->outer_slots.empty()) {
+    cached = result.CopyTo(evaluator_.GetExecutionArena());
+  }
+  return {};
+}
+
+void Execution::EncodeSlots(std::span<const SlotIndex> slots, std::string& payload) {
+  payload.clear();
+  for (const SlotIndex slot : slots) AppendRowValue(payload, evaluator_.GetSlot(slot));
+}
+
+void Execution::DecodeSlots(std::span<const SlotIndex> slots, std::string_view payload) {
+  for (const SlotIndex slot : slots) {
+    const bool is_valid = ReadRowValue(payload, evaluator_.GetSlot(slot));
+    CHECK(is_valid, "stored row ends before slot {}", slot);
+  }
+}
+
+Result<bool> Execution::EncodeKey(std::span<const SortKey> keys, std::string& key) {
+  key.clear();
+  bool has_null = false;
+  for (const SortKey& part : keys) {
+    Value value;
+    RETURN_IF_ERROR(evaluator_.Evaluate(*part.value, value));
+    AppendKeyValue(key, value, part.order);
+    has_null |= value.IsNull();
+  }
+  return !has_null;
+}
+
+bool Execution::RefreshSlotValues(std::span<const SlotIndex> slots,
+                                  std::optional<std::string>& values) {
+  if (values && slots.empty()) return false;
+  std::string current;
+  EncodeSlots(slots, current);
+  if (values == current) return false;
+  values = std::move(current);
+  return true;
+}
+
+}  // namespace tallydb::sql

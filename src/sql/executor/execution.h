@@ -1,0 +1,94 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "sql/evaluator/evaluator.h"
+#include "sql/executor/record_store.h"
+#include "sql/executor/trigger_queue.h"
+#include "sql/planner/plan.h"
+#include "transaction/transaction.h"
+
+namespace tallydb::sql {
+
+// The state of one plan node. A row is the content of the slots after Next has returned true; its
+// data stays valid until the next call. After an error only Close may be called.
+class Operator {
+ public:
+  virtual ~Operator() = default;
+  // Starts, or restarts, at the first row.
+  virtual Status Open() = 0;
+  // Must not be called again after it has returned false, until the next Open.
+  virtual Result<bool> Next() = 0;
+  // Ends the execution: releases cursors, stored rows and large buffers. Inputs are not affected.
+  virtual void Close() {}
+};
+
+// The operators and slots that execute one plan. It can run the plan many times, reusing its
+// buffers. Its destructor does not access the plan.
+class Execution final : private Evaluator::SubqueryRunner {
+ public:
+  explicit Execution(const StatementPlan& plan);
+  ~Execution();
+
+  void Begin(const ExecutionEnvironment& environment, std::span<const Value> parameters);
+  void End();
+
+  const StatementPlan& GetPlan() const { return plan_; }
+  const ExecutionEnvironment& GetEnvironment() const { return environment_; }
+  Transaction& GetTransaction() const { return *environment_.transaction; }
+  Evaluator& GetEvaluator() { return evaluator_; }
+  TriggerQueue& GetTriggerQueue() { return trigger_queue_; }
+
+  // Creates the operator tree of `node`, which this object owns.
+  Operator& CreateOperator(const PlanNode& node);
+  // Opens the plan of `query`.
+  Result<Operator*> OpenQuery(const Query& query);
+  // Runs a WITH query to its end, unless that was done for the current values of its outer slots.
+  Result<const RecordStore*> GetCommonTableRows(const CommonTable& table);
+  // Runs the data-modifying WITH queries that nothing has read, and then the foreign key triggers.
+  Status FinishWrites();
+
+  // These convert between slots and the payload of a stored row.
+  void EncodeSlots(std::span<const SlotIndex> slots, std::string& payload);
+  void DecodeSlots(std::span<const SlotIndex> slots, std::string_view payload);
+  // Sets `key` to the order-preserving encoding of `keys`. Returns false if one is NULL.
+  Result<bool> EncodeKey(std::span<const SortKey> keys, std::string& key);
+  // Returns true if `slots` differ from the encoded `values`, which it then replaces.
+  bool RefreshSlotValues(std::span<const SlotIndex> slots, std::optional<std::string>& values);
+
+ private:
+  struct QueryState {
+    Operator* root = nullptr;
+    std::optional<Value> result;  // Of a subquery that is not correlated.
+  };
+  struct CommonTableState {
+    std::unique_ptr<RecordStore> rows;
+    std::optional<std::string> outer_values;
+  };
+
+  Status EvaluateSubquery(const Expression& expression, Value& result) override;
+  Status RunSubquery(const Expression& expression, Arena& arena, Value& result);
+
+  const StatementPlan& plan_;
+  ExecutionEnvironment environment_;
+  Evaluator evaluator_;
+  std::vector<std::unique_ptr<Operator>> operators_;
+  std::vector<QueryState> queries_;
+  std::vector<CommonTableState> common_tables_;
+  TriggerQueue trigger_queue_;
+};
+
+// Calls `visit`, which returns Status, for each remaining row of `input`.
+template <typename Visitor>
+Status VisitRows(Operator& input, Visitor visit) {
+  while (true) {
+    ASSIGN_OR_RETURN(const bool has_row, input.Next());
+    if (!has_row) return {};
+    RETURN_IF_ERROR(visit());
+  }
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,109 @@
+#include "sql/executor/key_ranges.h"
+
+#include <algorithm>
+
+#include "sql/executor/memory_reservation.h"
+#include "sql/executor/table_layout.h"
+#include "sql/types/array.h"
+
+namespace tallydb::sql {
+
+Status KeyRanges::Evaluate(Evaluator& evaluator) {
+  remaining_count_ = 0;
+  ASSIGN_OR_RETURN(bool can_match, EvaluateEqualities(evaluator));
+  if (can_match && !path_.is_point) {
+    ASSIGN_OR_RETURN(can_match, EvaluateBounds(evaluator));
+  }
+  if (can_match) remaining_count_ = has_array_ ? elements_.size() : 1;
+  return {};
+}
+
+Result<bool> KeyRanges::EvaluateEqualities(Evaluator& evaluator) {
+  prefix_.clear();
+  AppendKeyspacePrefix(prefix_, keyspace_);
+  has_array_ = false;
+  for (size_t position = 0; position < path_.equalities.size(); ++position) {
+    const KeyEquality& equality = path_.equalities[position];
+    const KeyOrder order = GetKeyOrder(path_.key_columns[position]);
+    Value value;
+    if (equality.kind != KeyEquality::Kind::kNull) {
+      RETURN_IF_ERROR(evaluator.Evaluate(*equality.value, value));
+      if (value.IsNull()) return false;
+    }
+    if (equality.kind != KeyEquality::Kind::kAnyElement) {
+      AppendKeyValue(has_array_ ? suffix_ : prefix_, value, order);
+      continue;
+    }
+    has_array_ = true;
+    elements_.clear();
+    suffix_.clear();
+    Value element;
+    for (ElementReader reader(value); reader.ReadNext(element);) {
+      if (!element.IsNull()) AppendKeyValue(elements_.emplace_back(), element, order);
+    }
+    std::ranges::sort(elements_);
+    elements_.erase(std::unique(elements_.begin(), elements_.end()), elements_.end());
+  }
+  return true;
+}
+
+void KeyRanges::ApplyBound(const Value& value, bool is_lower, bool is_inclusive) {
+  if (bounds_.begin.empty()) {  // No comparison is true for NULL.
+    bounds_ = {std::string(1, kNullsFirstKeyByte + 1), std::string(1, kNullsLastKeyByte)};
+  }
+  const KeyOrder order = GetKeyOrder(path_.key_columns[path_.equalities.size()]);
+  std::string key;
+  AppendKeyValue(key, value, order);
+  const bool is_begin = is_lower != order.is_descending;
+  if (is_begin != is_inclusive) key = MakePrefixRange(key).end;
+  if (is_begin) {
+    bounds_.begin = std::max(bounds_.begin, key);
+  } else {
+    bounds_.end = std::min(bounds_.end, key);
+  }
+}
+
+Result<bool> KeyRanges::EvaluateBounds(Evaluator& evaluator) {
+  bounds_.begin.clear();
+  bounds_.end.clear();
+  Value value;
+  for (const KeyBound* bound : {&path_.lower_bound, &path_.upper_bound}) {
+    if (bound->value == nullptr) continue;
+    RETURN_IF_ERROR(evaluator.Evaluate(*bound->value, value));
+    if (value.IsNull()) return false;
+    ApplyBound(value, /*is_lower=*/bound == &path_.lower_bound, bound->is_inclusive);
+  }
+  if (path_.like_pattern != nullptr) {
+    RETURN_IF_ERROR(evaluator.Evaluate(*path_.like_pattern, value));
+    if (value.IsNull()) return false;
+    std::string prefix(value.GetBytes().substr(0, value.GetBytes().find_first_of("%_\\")));
+    ApplyBound(Value::MakeText(prefix), /*is_lower=*/true, /*is_inclusive=*/true);
+    prefix += '\xF8';  // Greater than any byte of valid UTF-8.
+    ApplyBound(Value::MakeText(prefix), /*is_lower=*/false, /*is_inclusive=*/false);
+  }
+  return bounds_.begin.empty() || bounds_.begin < bounds_.end;
+}
+
+bool KeyRanges::Advance() {
+  if (remaining_count_ == 0) return false;
+  --remaining_count_;
+  if (has_array_) {
+    const size_t index =
+        path_.is_backward ? remaining_count_ : elements_.size() - 1 - remaining_count_;
+    current_prefix_.assign(prefix_).append(elements_[index]).append(suffix_);
+  }
+  return true;
+}
+
+KeyRange KeyRanges::GetRange() const {
+  if (bounds_.begin.empty()) return MakePrefixRange(GetPrefix());
+  return {std::string(GetPrefix()).append(bounds_.begin),
+          std::string(GetPrefix()).append(bounds_.end)};
+}
+
+void KeyRanges::Clear() {
+  TrimBuffer(prefix_);
+  if (has_array_) elements_ = std::vector<std::string>();
+}
+
+}  // namespace tallydb::sql

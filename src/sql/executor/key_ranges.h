@@ -1,0 +1,46 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "engine/keyspace.h"
+#include "sql/evaluator/evaluator.h"
+#include "sql/planner/plan.h"
+
+namespace tallydb::sql {
+
+// The key ranges of an access path for the current slots and parameters, in scan order.
+class KeyRanges {
+ public:
+  // `path` and `table` outlive this object's use.
+  KeyRanges(const AccessPath& path, const Table& table)
+      : path_(path), keyspace_(path.index != nullptr ? path.index->keyspace : table.keyspace) {}
+
+  // Evaluates the conditions of the path, and moves before the first range.
+  Status Evaluate(Evaluator& evaluator);
+  // Returns false after the last range.
+  bool Advance();
+  // The encoded equality columns of the current range: the whole key for a point path.
+  std::string_view GetPrefix() const { return has_array_ ? current_prefix_ : prefix_; }
+  KeyRange GetRange() const;
+  void Clear();
+
+ private:
+  // Each returns false if no row can match.
+  Result<bool> EvaluateEqualities(Evaluator& evaluator);
+  Result<bool> EvaluateBounds(Evaluator& evaluator);
+  void ApplyBound(const Value& value, bool is_lower, bool is_inclusive);
+
+  const AccessPath& path_;
+  const KeyspaceId keyspace_;
+  // With an array, each prefix is prefix_, one of elements_, and suffix_.
+  std::string prefix_;
+  std::vector<std::string> elements_;
+  std::string suffix_;
+  std::string current_prefix_;
+  bool has_array_ = false;
+  size_t remaining_count_ = 0;
+  KeyRange bounds_;  // Appended to the prefix; empty without a bound.
+};
+
+}  // namespace tallydb::sql

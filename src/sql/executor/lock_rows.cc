@@ -1,0 +1,160 @@
+// Locks the rows that its input has read from the snapshot, and replaces them by their newest
+// versions. As in PostgreSQL's READ COMMITTED, a row that has changed must pass the conditions
+// again, joined with the same rows of the other tables.
+
+#include <algorithm>
+
+#include "sql/executor/operators.h"
+#include "sql/executor/table_layout.h"
+
+namespace tallydb::sql {
+namespace {
+
+class LockRows final : public BasicOperator {
+ public:
+  LockRows(const PlanNode& node, Execution& execution)
+      : BasicOperator(node, execution),
+        sources_(node.query->locked_sources),
+        is_direct_(node.inputs[0]->access.is_unread),
+        rows_(sources_.size()) {
+    if (is_direct_) return;
+    for (const Source* source : sources_) {
+      for (SlotIndex slot = source->columns.begin; slot < source->columns.end; ++slot) {
+        overwritten_slots_.emplace_back(slot, Value());
+      }
+    }
+    for (const OuterJoinRecheck& join : node.outer_joins) {
+      for (const SlotIndex slot : join.nullable_slots)
+        overwritten_slots_.emplace_back(slot, Value());
+    }
+  }
+
+  Status Open() override {
+    has_input_row_ = false;
+    return input_->Open();
+  }
+
+  Result<bool> Next() override {
+    while (true) {
+      // A join continues with the values that it has read.
+      if (has_input_row_) {
+        for (const auto& [slot, value] : overwritten_slots_) evaluator_.GetSlot(slot) = value;
+      }
+      ASSIGN_OR_RETURN(has_input_row_, input_->Next());
+      if (!has_input_row_) return false;
+      for (auto& [slot, value] : overwritten_slots_) value = evaluator_.GetSlot(slot);
+      ASSIGN_OR_RETURN(const bool is_locked, is_direct_ ? LockUnreadRow() : LockSnapshotRows());
+      // Only a successful write may be reported before the version that it has read is durable.
+      if (!is_locked || (!node_.query->modification && !sources_[0]->reads_latest)) {
+        execution_.GetTransaction().RaiseReplyBarrier();
+      }
+      if (is_locked) return true;
+    }
+  }
+
+  void Close() override {
+    for (std::string& row : rows_) TrimBuffer(row);
+    BasicOperator::Close();
+  }
+
+ private:
+  std::string_view GetKey(const Source& source) {
+    return evaluator_.GetSlot(source.key_slot).GetBytes();
+  }
+
+  Result<LockedRowState> LockRow(const Source& source, WaitPolicy wait_policy, std::string& row) {
+    Result<LockedRowState> state =
+        execution_.GetTransaction().LockRow(GetKey(source),
+                                            {.mode = source.lock->mode,
+                                             .wait_policy = wait_policy,
+                                             .check_snapshot = !source.reads_latest},
+                                            row);
+    if (wait_policy == WaitPolicy::kNoWait &&
+        state.GetStatus().GetCode() == StatusCode::kLockNotAvailable) {
+      return MakeError(StatusCode::kLockNotAvailable,
+                       "could not obtain lock on row in relation \"{}\"", source.table->name);
+    }
+    return state;
+  }
+
+  // A statement changes a row at most once, but its foreign key triggers see its changes.
+  static bool IsUsable(const Source& source, LockedRowState state) {
+    return state == LockedRowState::kPresent ||
+           (state == LockedRowState::kWrittenByStatement && source.reads_latest);
+  }
+
+  Status LoadRow(const Source& source, std::string_view row) {
+    return DecodeTableRow(*source.table, row, evaluator_.GetSlots(source.columns));
+  }
+
+  Result<bool> TestConditions() {
+    evaluator_.ResetArena(arena_);
+    for (const OuterJoinRecheck& join : node_.outer_joins) {
+      ASSIGN_OR_RETURN(const bool is_joined, evaluator_.Test({&join.condition, 1}));
+      if (is_joined) continue;
+      for (const SlotIndex slot : join.nullable_slots) evaluator_.GetSlot(slot) = {};
+    }
+    return evaluator_.Test(node_.conditions);
+  }
+
+  Result<bool> LockSnapshotRows() {
+    bool has_changed = false;
+    for (size_t index = 0; index < sources_.size(); ++index) {
+      const Source& source = *sources_[index];
+      ASSIGN_OR_RETURN(const LockedRowState state,
+                       LockRow(source, source.lock->wait_policy, rows_[index]));
+      if (!IsUsable(source, state)) return false;
+      has_changed |= rows_[index] != evaluator_.GetSlot(source.row_slot).GetBytes();
+      RETURN_IF_ERROR(LoadRow(source, rows_[index]));
+    }
+    return has_changed ? TestConditions() : true;
+  }
+
+  Result<bool> MatchesInSnapshot(const Source& source) {
+    ASSIGN_OR_RETURN(const bool is_found,
+                     execution_.GetTransaction().Get(GetKey(source), rows_[0]));
+    if (!is_found) return false;
+    RETURN_IF_ERROR(LoadRow(source, rows_[0]));
+    return TestConditions();
+  }
+
+  // A row whose committed version fails the conditions must cause neither a wait nor a
+  // serialization failure. The snapshot is read only if the lock could cause one of those.
+  Result<bool> LockUnreadRow() {
+    const Source& source = *sources_[0];
+    Transaction& transaction = execution_.GetTransaction();
+    LockedRowState state = LockedRowState::kSkipped;
+    if (!node_.conditions.empty() && !source.reads_latest) {
+      if (transaction.GetIsolationLevel() == IsolationLevel::kReadCommitted) {
+        ASSIGN_OR_RETURN(state, LockRow(source, WaitPolicy::kSkipLocked, rows_[0]));
+      }
+      if (state == LockedRowState::kSkipped) {
+        ASSIGN_OR_RETURN(const bool is_match, MatchesInSnapshot(source));
+        if (!is_match) return false;
+      }
+    }
+    if (state == LockedRowState::kSkipped) {
+      ASSIGN_OR_RETURN(state, LockRow(source, source.lock->wait_policy, rows_[0]));
+    }
+    if (!IsUsable(source, state)) return false;
+    RETURN_IF_ERROR(LoadRow(source, rows_[0]));
+    if (node_.conditions.empty()) return true;
+    ASSIGN_OR_RETURN(const bool is_match, TestConditions());
+    if (!is_match) transaction.UndoLastRowLock();
+    return is_match;
+  }
+
+  const std::vector<Source*>& sources_;
+  const bool is_direct_;
+  std::vector<std::string> rows_;  // The newest version of the row of each source.
+  std::vector<std::pair<SlotIndex, Value>> overwritten_slots_;  // With the input's values.
+  bool has_input_row_ = false;
+};
+
+}  // namespace
+
+OperatorPointer CreateLockRows(const PlanNode& node, Execution& execution) {
+  return std::make_unique<LockRows>(node, execution);
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,62 @@
+#pragma once
+
+// One factory for each kind of plan node. `node` and `execution` outlive the operator's use.
+
+#include <memory>
+
+#include "sql/executor/execution.h"
+
+namespace tallydb::sql {
+
+// What most operators need.
+class BasicOperator : public Operator {
+ public:
+  BasicOperator(const PlanNode& node, Execution& execution)
+      : node_(node),
+        execution_(execution),
+        evaluator_(execution.GetEvaluator()),
+        input_(node.inputs.empty() ? nullptr : &execution.CreateOperator(*node.inputs[0])) {}
+
+  Status Open() override { return input_->Open(); }
+  void Close() override { arena_.Reset(); }
+
+ protected:
+  Status CheckInterrupts() { return execution_.GetTransaction().CheckInterrupts(); }
+
+  const PlanNode& node_;
+  Execution& execution_;
+  Evaluator& evaluator_;
+  Operator* const input_;
+  Arena arena_;  // For the values of the current row.
+};
+
+using OperatorPointer = std::unique_ptr<Operator>;
+
+// table_scan.cc
+OperatorPointer CreateTableScan(const PlanNode& node, Execution& execution);
+// source_operators.cc
+OperatorPointer CreateValuesScan(const PlanNode& node, Execution& execution);
+OperatorPointer CreateFunctionScan(const PlanNode& node, Execution& execution);
+OperatorPointer CreateStoredRowScan(const PlanNode& node, Execution& execution);
+// streaming_operators.cc
+OperatorPointer CreateAppend(const PlanNode& node, Execution& execution);
+OperatorPointer CreateFilter(const PlanNode& node, Execution& execution);
+OperatorPointer CreateProject(const PlanNode& node, Execution& execution);
+OperatorPointer CreateJoin(const PlanNode& node, Execution& execution);
+OperatorPointer CreateUnique(const PlanNode& node, Execution& execution);
+OperatorPointer CreateLimit(const PlanNode& node, Execution& execution);
+// Each of these has its own file.
+OperatorPointer CreateSort(const PlanNode& node, Execution& execution);
+OperatorPointer CreateHashLookup(const PlanNode& node, Execution& execution);
+OperatorPointer CreateAggregate(const PlanNode& node, Execution& execution);
+OperatorPointer CreateLockRows(const PlanNode& node, Execution& execution);
+OperatorPointer CreateModify(const PlanNode& node, Execution& execution);
+
+struct RowWindow {
+  uint64_t offset = 0;
+  uint64_t limit = INT64_MAX;
+};
+// Evaluates node.offset and node.limit.
+Result<RowWindow> EvaluateRowWindow(const PlanNode& node, Evaluator& evaluator);
+
+}  // namespace tallydb::sql

@@ -1,0 +1,84 @@
+#include <absl/strings/numbers.h>
+
+#include "sql/analyzer/query_analyzer.h"
+#include "sql/executor/statement.h"
+#include "sql/planner/planner.h"
+
+namespace tallydb::sql {
+namespace {
+
+Result<bool> ParseBooleanOption(const PgQuery__DefElem& option) {
+  if (option.arg == nullptr) return true;
+  const std::string text = option.arg->node_case == PG_QUERY__NODE__NODE_INTEGER
+                               ? std::to_string(option.arg->integer->ival)
+                               : std::string(GetStringValue(*option.arg));
+  bool is_enabled = text == "on";
+  if (is_enabled || text == "off" || absl::SimpleAtob(text, &is_enabled)) return is_enabled;
+  return MakeError(StatusCode::kSyntaxError, "{} requires a Boolean value", option.defname);
+}
+
+// The output has no estimates, buffer counts or timing per operator, so those can only be off.
+Status ApplyExplainOptions(const PgQuery__ExplainStmt& node, StatementPlan& plan) {
+  plan.is_explain = true;
+  for (const ParseNode* item : PARSE_LIST(node, options)) {
+    const PgQuery__DefElem& option = *item->def_elem;
+    const std::string_view name = option.defname;
+    if (name == "format") {
+      if (option.arg != nullptr && GetStringValue(*option.arg) == "text") continue;
+      return MakeUnsupportedError("an EXPLAIN format other than text");
+    }
+    ASSIGN_OR_RETURN(const bool is_enabled, ParseBooleanOption(option));
+    if (name == "analyze") {
+      plan.is_explain_analyze = is_enabled;
+    } else if (is_enabled) {
+      return MakeUnsupportedError(fmt::format("the EXPLAIN option {}", name));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+bool IsCompilableStatement(const ParseNode& statement) {
+  switch (statement.node_case) {
+    case PG_QUERY__NODE__NODE_SELECT_STMT:
+    case PG_QUERY__NODE__NODE_INSERT_STMT:
+    case PG_QUERY__NODE__NODE_UPDATE_STMT:
+    case PG_QUERY__NODE__NODE_DELETE_STMT:
+    case PG_QUERY__NODE__NODE_EXPLAIN_STMT:
+      return true;
+    default:
+      return false;
+  }
+}
+
+Result<std::shared_ptr<const CompiledStatement>> CompileStatement(
+    const ParseNode& statement, std::string_view text, std::shared_ptr<const Catalog> catalog,
+    std::span<const TypeId> parameter_types) {
+  const auto plan = std::make_shared<StatementPlan>();
+  plan->catalog = catalog;
+  StatementDescription& description = plan->statement.description;
+  description.parameter_types.assign(parameter_types.begin(), parameter_types.end());
+  const ParseNode* query = &statement;
+  if (statement.node_case == PG_QUERY__NODE__NODE_EXPLAIN_STMT) {
+    RETURN_IF_ERROR(ApplyExplainOptions(*statement.explain_stmt, *plan));
+    query = statement.explain_stmt->query;
+  }
+  StatementBuilder builder(plan->statement, catalog.get(), text);
+  RETURN_IF_ERROR(AnalyzeStatement(builder, *query));
+  RETURN_IF_ERROR(PlanStatement(builder, *plan));
+  if (plan->is_explain) {
+    description.command = CommandKind::kExplain;
+    description.returns_rows = true;
+    description.prefers_constants = true;
+    description.result_columns = {{"QUERY PLAN", {TypeId::kText}}};
+    if (!plan->is_explain_analyze) {
+      description.write_command_name.clear();
+      for (TableUse& table : description.tables) table.is_written = false;
+    }
+  }
+  return std::make_shared<const CompiledStatement>(
+      CompiledStatement{description, std::move(catalog), plan});
+}
+
+}  // namespace tallydb::sql

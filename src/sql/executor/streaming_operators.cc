@@ -1,0 +1,198 @@
+// The operators that hold at most one row.
+
+#include "sql/executor/operators.h"
+
+namespace tallydb::sql {
+namespace {
+
+class Append final : public Operator {
+ public:
+  Append(const PlanNode& node, Execution& execution) {
+    for (const PlanNode* input : node.inputs) inputs_.push_back(&execution.CreateOperator(*input));
+  }
+
+  Status Open() override {
+    input_index_ = 0;
+    return inputs_[0]->Open();
+  }
+
+  Result<bool> Next() override {
+    while (true) {
+      ASSIGN_OR_RETURN(const bool has_row, inputs_[input_index_]->Next());
+      if (has_row || ++input_index_ == inputs_.size()) return has_row;
+      RETURN_IF_ERROR(inputs_[input_index_]->Open());
+    }
+  }
+
+ private:
+  std::vector<Operator*> inputs_;
+  size_t input_index_ = 0;
+};
+
+class Filter final : public BasicOperator {
+ public:
+  using BasicOperator::BasicOperator;
+
+  Result<bool> Next() override {
+    while (true) {
+      ASSIGN_OR_RETURN(const bool has_row, input_->Next());
+      if (!has_row) return false;
+      evaluator_.ResetArena(arena_);
+      ASSIGN_OR_RETURN(const bool is_match, evaluator_.Test(node_.conditions));
+      if (is_match) return true;
+    }
+  }
+};
+
+class Project final : public BasicOperator {
+ public:
+  using BasicOperator::BasicOperator;
+
+  Result<bool> Next() override {
+    ASSIGN_OR_RETURN(const bool has_row, input_->Next());
+    if (!has_row) return false;
+    evaluator_.ResetArena(arena_);
+    for (size_t index = 0; index < node_.values.size(); ++index) {
+      RETURN_IF_ERROR(
+          evaluator_.Evaluate(*node_.values[index], evaluator_.GetSlot(node_.slots[index])));
+    }
+    return true;
+  }
+};
+
+class Join final : public BasicOperator {
+ public:
+  using BasicOperator::BasicOperator;
+
+  Status Open() override {
+    has_outer_row_ = false;
+    return input_->Open();
+  }
+
+  Result<bool> Next() override {
+    while (true) {
+      const bool is_first_match = !has_outer_row_;
+      if (!has_outer_row_) {
+        ASSIGN_OR_RETURN(has_outer_row_, input_->Next());
+        if (!has_outer_row_) return false;
+        RETURN_IF_ERROR(inner_.Open());
+      }
+      ASSIGN_OR_RETURN(const bool has_inner_row, inner_.Next());
+      if (has_inner_row) return true;
+      has_outer_row_ = false;
+      if (is_first_match && node_.is_left_join) {
+        for (const SlotIndex slot : node_.slots) evaluator_.GetSlot(slot) = {};
+        return true;
+      }
+    }
+  }
+
+ private:
+  Operator& inner_ = execution_.CreateOperator(*node_.inputs[1]);
+  bool has_outer_row_ = false;
+};
+
+class Unique final : public BasicOperator {
+ public:
+  using BasicOperator::BasicOperator;
+
+  Status Open() override {
+    previous_key_.reset();
+    return input_->Open();
+  }
+
+  Result<bool> Next() override {
+    while (true) {
+      ASSIGN_OR_RETURN(const bool has_row, input_->Next());
+      if (!has_row) return false;
+      evaluator_.ResetArena(arena_);
+      RETURN_IF_ERROR(execution_.EncodeKey(node_.keys, key_).GetStatus());
+      if (previous_key_ == key_) continue;
+      previous_key_ = key_;
+      return true;
+    }
+  }
+
+  void Close() override {
+    previous_key_.reset();
+    TrimBuffer(key_);
+    BasicOperator::Close();
+  }
+
+ private:
+  std::string key_;
+  std::optional<std::string> previous_key_;
+};
+
+class Limit final : public BasicOperator {
+ public:
+  using BasicOperator::BasicOperator;
+
+  Status Open() override {
+    evaluator_.ResetArena(arena_);
+    ASSIGN_OR_RETURN(remaining_, EvaluateRowWindow(node_, evaluator_));
+    return remaining_.limit == 0 ? MakeOkStatus() : input_->Open();
+  }
+
+  Result<bool> Next() override {
+    if (remaining_.limit == 0) return false;
+    --remaining_.limit;
+    for (; remaining_.offset > 0; --remaining_.offset) {
+      ASSIGN_OR_RETURN(const bool has_row, input_->Next());
+      if (!has_row) return false;
+    }
+    return input_->Next();
+  }
+
+ private:
+  RowWindow remaining_;
+};
+
+// Leaves `count` unchanged if `expression` is null or its value is NULL.
+Status EvaluateRowCount(Evaluator& evaluator, const Expression* expression, std::string_view name,
+                        StatusCode error_code, uint64_t& count) {
+  Value value;
+  if (expression != nullptr) RETURN_IF_ERROR(evaluator.Evaluate(*expression, value));
+  if (value.IsNull()) return {};
+  if (value.GetInteger() < 0) return MakeError(error_code, "{} must not be negative", name);
+  count = value.GetInteger();
+  return {};
+}
+
+}  // namespace
+
+Result<RowWindow> EvaluateRowWindow(const PlanNode& node, Evaluator& evaluator) {
+  RowWindow window;
+  RETURN_IF_ERROR(EvaluateRowCount(evaluator, node.offset, "OFFSET",
+                                   StatusCode::kInvalidRowCountInResultOffsetClause,
+                                   window.offset));
+  RETURN_IF_ERROR(EvaluateRowCount(evaluator, node.limit, "LIMIT",
+                                   StatusCode::kInvalidRowCountInLimitClause, window.limit));
+  return window;
+}
+
+OperatorPointer CreateAppend(const PlanNode& node, Execution& execution) {
+  return std::make_unique<Append>(node, execution);
+}
+
+OperatorPointer CreateFilter(const PlanNode& node, Execution& execution) {
+  return std::make_unique<Filter>(node, execution);
+}
+
+OperatorPointer CreateProject(const PlanNode& node, Execution& execution) {
+  return std::make_unique<Project>(node, execution);
+}
+
+OperatorPointer CreateJoin(const PlanNode& node, Execution& execution) {
+  return std::make_unique<Join>(node, execution);
+}
+
+OperatorPointer CreateUnique(const PlanNode& node, Execution& execution) {
+  return std::make_unique<Unique>(node, execution);
+}
+
+OperatorPointer CreateLimit(const PlanNode& node, Execution& execution) {
+  return std::make_unique<Limit>(node, execution);
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,68 @@
+#include "sql/executor/table_layout.h"
+
+#include "base/coding.h"
+#include "sql/types/row_codec.h"
+
+namespace tallydb::sql {
+
+bool EncodeIndexColumns(const Index& index, RowView row, std::string& key) {
+  key.clear();
+  AppendKeyspacePrefix(key, index.keyspace);
+  bool has_null = false;
+  for (const IndexColumn& column : index.columns) {
+    AppendKeyValue(key, row[column.column_index], GetKeyOrder(column));
+    has_null |= row[column.column_index].IsNull();
+  }
+  return !has_null;
+}
+
+void EncodeIndexEntry(const Index& index, RowView row, std::string_view row_key,
+                      IndexEntry& entry) {
+  const std::string_view locator = GetRowLocator(row_key);
+  if (!EncodeIndexColumns(index, row, entry.key) || !index.is_unique) entry.key += locator;
+  entry.value.clear();
+  if (index.is_unique) {
+    entry.value = locator;
+  } else {
+    AppendVarint(entry.value, locator.size());
+  }
+}
+
+Status DecodeRowKey(const Table& table, const Index& index, std::string_view entry_key,
+                    std::string_view entry_value, std::string& row_key) {
+  std::string_view locator = entry_value;
+  if (!index.is_unique) {
+    const uint64_t size_bytes = ByteReader(entry_value).ReadVarint();
+    if (size_bytes == 0 || size_bytes > entry_key.size()) {
+      return MakeError(StatusCode::kIndexCorrupted, "index \"{}\" has a malformed entry",
+                       index.name);
+    }
+    locator = entry_key.substr(entry_key.size() - size_bytes);
+  }
+  row_key.clear();
+  AppendKeyspacePrefix(row_key, table.keyspace);
+  row_key += locator;
+  return {};
+}
+
+Status DecodeIndexColumns(const Table& table, const Index& index, std::string_view key,
+                          Arena& arena, std::span<Value> row) {
+  key.remove_prefix(kKeyspacePrefixSizeBytes);
+  for (const IndexColumn& column : index.columns) {
+    RETURN_IF_ERROR(DecodeKeyValue(key, table.columns[column.column_index].type.id, arena,
+                                   row[column.column_index]));
+  }
+  return {};
+}
+
+Status DecodeTableRow(const Table& table, std::string_view bytes, std::span<Value> row) {
+  ASSIGN_OR_RETURN(const size_t stored_count, DecodeRow(bytes, row));
+  for (size_t index = stored_count; index < row.size(); ++index) {
+    row[index] = {};
+    RETURN_IF_ERROR(
+        DecodeRow(table.columns[index].missing_value_row, row.subspan(index, 1)).GetStatus());
+  }
+  return {};
+}
+
+}  // namespace tallydb::sql

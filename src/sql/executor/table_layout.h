@@ -1,0 +1,48 @@
+#pragma once
+
+// The keys and values that store a table; README.md describes the format.
+
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "engine/keyspace.h"
+#include "sql/catalog/schema_objects.h"
+#include "sql/types/key_codec.h"
+
+namespace tallydb::sql {
+
+using RowView = std::span<const Value>;  // One value for each column of a table.
+
+inline KeyOrder GetKeyOrder(const IndexColumn& column) {
+  return {column.is_descending, column.is_nulls_first};
+}
+
+// Returns the part of the key of a row that index entries store.
+inline std::string_view GetRowLocator(std::string_view row_key) {
+  return row_key.substr(kKeyspacePrefixSizeBytes);
+}
+
+// Sets `key` to the keyspace and the columns of `index`. Returns false if a column is NULL.
+bool EncodeIndexColumns(const Index& index, RowView row, std::string& key);
+
+struct IndexEntry {
+  std::string key;  // Empty if a partial index has no entry for the row.
+  std::string value;
+
+  bool operator==(const IndexEntry&) const = default;
+};
+
+void EncodeIndexEntry(const Index& index, RowView row, std::string_view row_key, IndexEntry& entry);
+// Sets `row_key` to the key of the row that an entry of the secondary `index` refers to.
+Status DecodeRowKey(const Table& table, const Index& index, std::string_view entry_key,
+                    std::string_view entry_value, std::string& row_key);
+// Sets the columns of `row` that `key`, a key of `index`, holds.
+Status DecodeIndexColumns(const Table& table, const Index& index, std::string_view key,
+                          Arena& arena, std::span<Value> row);
+
+// Decodes the first row.size() columns of a stored row, which can end before the columns that were
+// added after its last write. The values are views into `bytes` or into `table`.
+Status DecodeTableRow(const Table& table, std::string_view bytes, std::span<Value> row);
+
+}  // namespace tallydb::sql

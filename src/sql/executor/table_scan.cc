@@ -1,0 +1,143 @@
+#include "sql/executor/key_ranges.h"
+#include "sql/executor/operators.h"
+#include "sql/executor/table_layout.h"
+
+namespace tallydb::sql {
+namespace {
+
+class TableScan final : public BasicOperator {
+ public:
+  TableScan(const PlanNode& node, Execution& execution)
+      : BasicOperator(node, execution),
+        source_(*node.source),
+        table_(*source_.table),
+        access_(node.access),
+        scope_(source_.reads_latest ? ReadScope::kLatest : ReadScope::kStatement),
+        columns_(evaluator_.GetSlots(source_.columns)),
+        ranges_(access_, table_) {}
+
+  Status Open() override {
+    cursor_.reset();
+    if (!access_.is_unread && !source_.reads_latest && execution_.GetPlan().has_modification) {
+      execution_.GetTransaction().RaiseReplyBarrier();  // The rows that a write skips are a read.
+    }
+    evaluator_.ResetArena(arena_);
+    return ranges_.Evaluate(evaluator_);
+  }
+
+  Result<bool> Next() override {
+    if (access_.is_unread) {
+      if (!ranges_.Advance()) return false;
+      SetBytesSlot(source_.key_slot, ranges_.GetPrefix());
+      return true;
+    }
+    while (true) {
+      ASSIGN_OR_RETURN(const bool has_entry,
+                       access_.is_point ? ReadNextPoint() : ReadNextInRange());
+      if (!has_entry) return false;
+      if (access_.index == nullptr) {
+        RETURN_IF_ERROR(ProduceRow(entry_.key, entry_.payload));
+        return true;
+      }
+      ASSIGN_OR_RETURN(const bool has_row, ProduceIndexedRow());
+      if (has_row) return true;
+    }
+  }
+
+  void Close() override {
+    cursor_.reset();
+    ranges_.Clear();
+    TrimBuffer(point_value_);
+    TrimBuffer(row_value_);
+    BasicOperator::Close();
+  }
+
+ private:
+  void SetBytesSlot(SlotIndex slot, std::string_view bytes) {
+    evaluator_.GetSlot(slot) = Value::MakeBytes(TypeId::kBytea, bytes);
+  }
+
+  Result<bool> ReadNextPoint() {
+    while (ranges_.Advance()) {
+      RETURN_IF_ERROR(CheckInterrupts());
+      ASSIGN_OR_RETURN(const bool is_found,
+                       execution_.GetTransaction().Get(ranges_.GetPrefix(), point_value_, scope_));
+      entry_ = {ranges_.GetPrefix(), point_value_};
+      if (is_found) return true;
+    }
+    return false;
+  }
+
+  Result<bool> ReadNextInRange() {
+    while (true) {
+      if (cursor_ == nullptr) {
+        if (!ranges_.Advance()) return false;
+        RETURN_IF_ERROR(CheckInterrupts());
+        const ScanDirection direction =
+            access_.is_backward ? ScanDirection::kBackward : ScanDirection::kForward;
+        ASSIGN_OR_RETURN(cursor_,
+                         execution_.GetTransaction().Scan(ranges_.GetRange(), direction, scope_));
+      }
+      ASSIGN_OR_RETURN(const bool has_entry, cursor_->Advance());
+      if (has_entry) {
+        entry_ = {cursor_->GetKey(), cursor_->GetValue()};
+        return true;
+      }
+      cursor_.reset();
+    }
+  }
+
+  Status ProduceRow(std::string_view key, std::string_view value) {
+    if (source_.lock) {
+      SetBytesSlot(source_.key_slot, key);
+      SetBytesSlot(source_.row_slot, value);
+    }
+    if (node_.decoded_column_count == 0) return {};
+    return DecodeTableRow(table_, value, columns_.first(node_.decoded_column_count));
+  }
+
+  Result<bool> ProduceIndexedRow() {
+    const Index& index = *access_.index;
+    if (access_.is_covering && node_.decoded_column_count == 0) return true;
+    RETURN_IF_ERROR(DecodeRowKey(table_, index, entry_.key, entry_.payload, row_key_));
+    if (access_.is_covering) {
+      arena_.Reset();
+      RETURN_IF_ERROR(DecodeIndexColumns(table_, index, entry_.key, arena_, columns_));
+      if (table_.primary_key) {
+        RETURN_IF_ERROR(
+            DecodeIndexColumns(table_, *table_.primary_key, row_key_, arena_, columns_));
+      }
+      return true;
+    }
+    ASSIGN_OR_RETURN(const bool is_found,
+                     execution_.GetTransaction().Get(row_key_, row_value_, scope_));
+    if (!is_found) {
+      if (source_.reads_latest) return false;  // Deleted after the index entry was read.
+      return MakeError(StatusCode::kIndexCorrupted,
+                       "index \"{}\" has an entry for a row that table \"{}\" does not have",
+                       index.name, table_.name);
+    }
+    RETURN_IF_ERROR(ProduceRow(row_key_, row_value_));
+    return true;
+  }
+
+  const Source& source_;
+  const Table& table_;
+  const AccessPath& access_;
+  const ReadScope scope_;
+  const std::span<Value> columns_;
+  KeyRanges ranges_;
+  std::unique_ptr<RowCursor> cursor_;
+  Record entry_;  // The current row or index entry.
+  std::string point_value_;
+  std::string row_key_;
+  std::string row_value_;
+};
+
+}  // namespace
+
+OperatorPointer CreateTableScan(const PlanNode& node, Execution& execution) {
+  return std::make_unique<TableScan>(node, execution);
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "sql/executor/execution.h"
+#include "sql/executor/table_layout.h"
+
+namespace tallydb::sql {
+
+inline bool HasValue(LockedRowState state) {
+  return state == LockedRowState::kPresent || state == LockedRowState::kWrittenByStatement;
+}
+
+// Writes the rows of one table with their index entries, enforces its unique indexes, and queues
+// its foreign key triggers. The caller checks new rows with CheckRowConstraints, and selects the
+// arena of the evaluator.
+class TableWriter {
+ public:
+  // Update changes only the columns of `assignments`.
+  TableWriter(Execution& execution, const WriteRules& rules,
+              std::span<const ReferentialTrigger* const> triggers = {},
+              std::span<const Assignment> assignments = {});
+
+  Status Insert(RowView row);
+  // These require the lock of the row `key`.
+  Status Update(std::string_view key, RowView old_row, RowView new_row);
+  Status Delete(std::string_view key, RowView row);
+
+  // Computes the entry of `row` in `index`, a secondary index of the table.
+  Status ComputeEntry(const Index& index, RowView row, std::string_view row_key, IndexEntry& entry);
+  // Returns false if a unique index has another entry with the same key.
+  Result<bool> InsertEntry(const Index& index, const IndexEntry& entry);
+
+  void TrimBuffers();
+
+ private:
+  Status InsertRowAndEntries(RowView row);
+  Status DeleteRowAndEntries(std::string_view key, RowView row);
+  Status InsertRowEntry(const Index& index, RowView row);
+  Status DeleteEntry(const Index& index, const IndexEntry& entry);
+  // Locks `key` against every other transaction, including its foreign key checks.
+  Result<LockedRowState> LockExclusively(std::string_view key);
+  Status MakeDuplicateError(const Index& index, RowView row);
+  // `old_row` is empty for an insert, and `new_row` for a delete.
+  Status QueueTriggers(std::string_view key, RowView old_row, RowView new_row);
+
+  Execution& execution_;
+  const WriteRules& rules_;
+  const Table& table_;
+  const std::span<const ReferentialTrigger* const> triggers_;
+  bool assigns_primary_key_ = false;
+  std::vector<const Index*> updated_indexes_;  // Those whose entry an update can change.
+  std::string key_;
+  std::string value_;
+  std::string locked_value_;
+  IndexEntry old_entry_;
+  IndexEntry new_entry_;
+};
+
+}  // namespace tallydb::sql

@@ -1,0 +1,138 @@
+#include "sql/executor/trigger_queue.h"
+
+#include <algorithm>
+
+#include "base/coding.h"
+#include "sql/executor/constraint_checks.h"
+#include "sql/executor/execution.h"
+#include "sql/types/comparison.h"
+#include "sql/types/row_codec.h"
+
+namespace tallydb::sql {
+namespace {
+
+bool HasNull(RowView row, std::span<const int> columns) {
+  return std::ranges::any_of(columns, [&](int index) { return row[index].IsNull(); });
+}
+
+bool HaveEqualColumns(RowView left, RowView right, std::span<const int> columns) {
+  return std::ranges::all_of(
+      columns, [&](int index) { return CompareValues(left[index], right[index]) == 0; });
+}
+
+}  // namespace
+
+TriggerQueue::TriggerQueue(Execution& execution) : execution_(execution) {}
+
+Status TriggerQueue::Add(const ReferentialTrigger& trigger, std::string_view row_key,
+                         RowView old_row, RowView new_row) {
+  const ForeignKey& key = *trigger.foreign_key;
+  const std::span<const int> columns =
+      trigger.IsOnChild() ? key.column_indexes : key.parent_column_indexes;
+  const RowView row = trigger.IsOnChild() ? new_row : old_row;
+  if (row.empty() || HasNull(row, columns)) return {};
+  if (!old_row.empty() && !new_row.empty() && HaveEqualColumns(old_row, new_row, columns))
+    return {};
+  payload_.clear();
+  AppendVarint(payload_, trigger.index);
+  for (const int index : columns) AppendRowValue(payload_, row[index]);
+  if (trigger.event == CommandKind::kUpdate) {
+    for (const int index : columns) AppendRowValue(payload_, new_row[index]);
+  }
+  if (pending_events_ == nullptr) {
+    pending_events_ = std::make_unique<RecordStore>(execution_.GetEnvironment());
+  }
+  return pending_events_->Append({row_key, payload_});
+}
+
+Status TriggerQueue::RunPendingEvents() {
+  while (const std::unique_ptr<RecordStore> events = std::move(pending_events_)) {
+    RecordStore::Reader reader(*events);
+    for (Record event;;) {
+      RETURN_IF_ERROR(execution_.GetTransaction().CheckInterrupts());
+      ASSIGN_OR_RETURN(const bool has_event, reader.ReadNext(event));
+      if (!has_event) break;
+      RETURN_IF_ERROR(RunEvent(event));
+    }
+  }
+  return {};
+}
+
+Status TriggerQueue::RunEvent(Record event) {
+  ByteReader reader(event.payload);
+  const ReferentialTrigger& trigger = execution_.GetPlan().statement.triggers[reader.ReadVarint()];
+  const SlotRange slots{trigger.key_slots.begin,
+                        std::max(trigger.key_slots.end, trigger.new_key_slots.end)};
+  RETURN_IF_ERROR(
+      DecodeRow(reader.GetRemaining(), execution_.GetEvaluator().GetSlots(slots)).GetStatus());
+  return trigger.IsOnChild() ? CheckChildRow(trigger, event.key) : HandleRemovedKey(trigger);
+}
+
+Result<bool> TriggerQueue::HasRow(const Query& query) {
+  ASSIGN_OR_RETURN(Operator* const rows, execution_.OpenQuery(query));
+  return rows->Next();
+}
+
+Status TriggerQueue::CheckChildRow(const ReferentialTrigger& trigger, std::string_view row_key) {
+  ASSIGN_OR_RETURN(const bool has_parent, HasRow(*trigger.parent_lookup));
+  if (has_parent) return {};
+  const Table& child = *trigger.child_table;
+  const ForeignKey& key = *trigger.foreign_key;
+  Evaluator& evaluator = execution_.GetEvaluator();
+  const std::span<const Value> key_values = evaluator.GetSlots(trigger.key_slots);
+
+  // A cascading action can have given the row another key, which has its own event. A row that
+  // is gone may have moved to another primary key, so the children are then searched.
+  std::string bytes;
+  ASSIGN_OR_RETURN(const bool has_row,
+                   execution_.GetTransaction().Get(row_key, bytes, ReadScope::kLatest));
+  bool is_referencing = has_row;
+  std::vector<Value> row(child.columns.size());
+  if (has_row) RETURN_IF_ERROR(DecodeTableRow(child, bytes, row));
+  for (size_t position = 0; position < key_values.size(); ++position) {
+    is_referencing &= CompareValues(row[key.column_indexes[position]], key_values[position]) == 0;
+  }
+  if (!is_referencing) {
+    ASSIGN_OR_RETURN(is_referencing, HasRow(*trigger.child_lookup));
+  }
+  if (!is_referencing) return {};
+  return NameConstraint(
+             MakeError(StatusCode::kForeignKeyViolation,
+                       "insert or update on table \"{}\" violates foreign key constraint \"{}\"",
+                       child.name, key.name),
+             child, key.name)
+      .WithDetail(
+          fmt::format("{} is not present in table \"{}\".",
+                      FormatKey(child, key.column_indexes, key_values, evaluator.GetContext()),
+                      trigger.parent_table->name));
+}
+
+Status TriggerQueue::HandleRemovedKey(const ReferentialTrigger& trigger) {
+  if (trigger.action != nullptr) {
+    ASSIGN_OR_RETURN(Operator* const rows, execution_.OpenQuery(*trigger.action));
+    RETURN_IF_ERROR(VisitRows(*rows, MakeOkStatus));
+  }
+  if (trigger.child_lookup == nullptr) return {};
+  if (trigger.parent_lookup != nullptr) {
+    ASSIGN_OR_RETURN(const bool is_key_replaced, HasRow(*trigger.parent_lookup));
+    if (is_key_replaced) return {};
+  }
+  ASSIGN_OR_RETURN(const bool has_child, HasRow(*trigger.child_lookup));
+  if (!has_child) return {};
+  const Table& parent = *trigger.parent_table;
+  const Table& child = *trigger.child_table;
+  const ForeignKey& key = *trigger.foreign_key;
+  Evaluator& evaluator = execution_.GetEvaluator();
+  return NameConstraint(MakeError(StatusCode::kForeignKeyViolation,
+                                  "update or delete on table \"{}\" violates foreign key "
+                                  "constraint \"{}\" on table \"{}\"",
+                                  parent.name, key.name, child.name),
+                        child, key.name)
+      .WithDetail(
+          fmt::format("{} is still referenced from table \"{}\".",
+                      FormatKey(parent, key.parent_column_indexes,
+                                evaluator.GetSlots(trigger.key_slots), evaluator.GetContext()),
+                      child.name));
+}
+
+}  // namespace tallydb::sql

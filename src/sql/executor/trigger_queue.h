@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "sql/analyzer/query.h"
+#include "sql/executor/record_store.h"
+#include "sql/executor/table_layout.h"
+
+namespace tallydb::sql {
+
+class Execution;
+
+// The foreign key checks and actions of one statement. They run after all its writes, so the rows
+// of one statement can refer to each other in any order.
+class TriggerQueue {
+ public:
+  explicit TriggerQueue(Execution& execution);
+
+  // Queues `trigger` if the change of the row, whose key is now `row_key`, needs it. `old_row` is
+  // empty for an insert, and `new_row` for a delete.
+  Status Add(const ReferentialTrigger& trigger, std::string_view row_key, RowView old_row,
+             RowView new_row);
+  // Runs the queued triggers and those that their actions queue. Fails with 23503.
+  Status RunAll() { return pending_events_ == nullptr ? MakeOkStatus() : RunPendingEvents(); }
+  void Clear() { pending_events_.reset(); }
+
+ private:
+  Status RunPendingEvents();
+  Status RunEvent(Record event);
+  Status CheckChildRow(const ReferentialTrigger& trigger, std::string_view row_key);
+  Status HandleRemovedKey(const ReferentialTrigger& trigger);
+  Result<bool> HasRow(const Query& query);
+
+  Execution& execution_;
+  // The key of an event is that of its row. The payload is the trigger's index and its key slots.
+  std::unique_ptr<RecordStore> pending_events_;
+  std::string payload_;
+};
+
+}  // namespace tallydb::sql

@@ -1,0 +1,252 @@
+#include "sql/planner/access_path.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "sql/analyzer/implication.h"
+
+namespace tallydb::sql {
+namespace {
+
+constexpr double kFirstEqualityRowCount = 100;
+constexpr double kAssumedArraySize = 5;
+constexpr double kClosedRangeSelectivity = 0.001;
+constexpr double kOpenRangeSelectivity = 0.1;
+constexpr double kPartialIndexSelectivity = 0.01;
+constexpr double kSecondaryIndexCostFactor = 2;
+constexpr double kSortCostFactor = 3;
+// An ordered scan below a LIMIT is assumed to read this many rows for each filter.
+constexpr double kLimitedScanRowCount = 2000;
+
+bool IsKeyValue(const Expression& value, SlotRange row) {
+  return !value.IsVolatile() && !ReadsSlotIn(value, row);
+}
+
+bool IsColumn(Expression* expression, SlotIndex slot) {
+  return StripOrderPreservingCasts(expression)->IsSlot(slot);
+}
+
+// Matches conditions with the columns of one index.
+class IndexMatcher {
+ public:
+  IndexMatcher(const Source& source, const Index* index, const ExpressionList& conditions)
+      : source_(source), index_(index) {
+    const Table& table = *source.table;
+    choice_.residual_conditions = conditions;
+    if (index == nullptr) return;
+    path_.key_columns = index->columns;
+    if (index->keyspace == table.keyspace) return;
+    path_.index = index;
+    if (!table.primary_key) return;
+    path_.key_columns.insert(path_.key_columns.end(), table.primary_key->columns.begin(),
+                             table.primary_key->columns.end());
+  }
+
+  ScanChoice Match(RequestedOrder order) && {
+    const bool is_unique = index_ != nullptr && index_->is_unique;
+    // The entry of a unique index has the primary key only if a column is NULL.
+    const size_t column_count = is_unique ? index_->columns.size() : path_.key_columns.size();
+    while (path_.equalities.size() < column_count && MatchEquality()) {
+    }
+    if (path_.equalities.size() < column_count) MatchBounds();
+    path_.is_point =
+        is_unique && path_.equalities.size() == column_count && !Has(KeyEquality::Kind::kNull);
+    choice_.is_ordered = MatchOrder(order.keys, /*is_backward=*/false) ||
+                         MatchOrder(order.keys, /*is_backward=*/true);
+    EstimateCost(order);
+    return std::move(choice_);
+  }
+
+ private:
+  SlotIndex GetSlot(size_t position) const {
+    return source_.columns.begin + path_.key_columns[position].column_index;
+  }
+
+  bool Has(KeyEquality::Kind kind) const {
+    return std::ranges::find(path_.equalities, kind, &KeyEquality::kind) != path_.equalities.end();
+  }
+
+  std::optional<KeyEquality> MatchEqualityKind(Expression& condition, KeyEquality::Kind kind) {
+    const SlotIndex slot = GetSlot(path_.equalities.size());
+    if (kind == KeyEquality::Kind::kValue) {
+      Comparison comparison = Comparison::kNone;
+      Expression* value = MatchSlotComparison(condition, slot, source_.columns, comparison);
+      if (comparison == Comparison::kEqual) return KeyEquality{kind, value};
+    } else if (kind == KeyEquality::Kind::kNull) {
+      if (condition.kind == ExpressionKind::kIsNull && IsColumn(condition.arguments[0], slot)) {
+        return KeyEquality{kind};
+      }
+    } else if (condition.kind == ExpressionKind::kAnyElement && !Has(kind) &&
+               condition.comparison == Comparison::kEqual &&
+               IsColumn(condition.arguments[0], slot) &&
+               IsKeyValue(*condition.arguments[1], source_.columns)) {
+      return KeyEquality{kind, condition.arguments[1]};
+    }
+    return std::nullopt;
+  }
+
+  bool MatchEquality() {
+    ExpressionList& conditions = choice_.residual_conditions;
+    for (const auto kind :
+         {KeyEquality::Kind::kValue, KeyEquality::Kind::kAnyElement, KeyEquality::Kind::kNull}) {
+      for (auto condition = conditions.begin(); condition != conditions.end(); ++condition) {
+        if (const std::optional<KeyEquality> equality = MatchEqualityKind(**condition, kind)) {
+          path_.equalities.push_back(*equality);
+          conditions.erase(condition);
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  // Returns true if the key range now enforces `condition`.
+  bool MatchBound(Expression& condition, SlotIndex slot) {
+    if (condition.kind == ExpressionKind::kCall && condition.name == "~~" &&
+        condition.arguments[0]->type.id == TypeId::kText &&
+        IsColumn(condition.arguments[0], slot) &&
+        IsKeyValue(*condition.arguments[1], source_.columns)) {
+      path_.like_pattern = condition.arguments[1];
+      return false;
+    }
+    Comparison comparison = Comparison::kNone;
+    Expression* value = MatchSlotComparison(condition, slot, source_.columns, comparison);
+    if (value == nullptr || comparison == Comparison::kNotEqual) return false;
+    KeyBound& bound = SatisfiesComparison(comparison, 1) ? path_.lower_bound : path_.upper_bound;
+    if (bound.value != nullptr) return false;
+    bound = {value, SatisfiesComparison(comparison, 0)};
+    return true;
+  }
+
+  void MatchBounds() {
+    const SlotIndex slot = GetSlot(path_.equalities.size());
+    ExpressionList remaining;
+    for (Expression* condition : choice_.residual_conditions) {
+      if (!MatchBound(*condition, slot)) remaining.push_back(condition);
+    }
+    choice_.residual_conditions = std::move(remaining);
+  }
+
+  bool IsFixed(size_t position) const {
+    return position < path_.equalities.size() &&
+           path_.equalities[position].kind != KeyEquality::Kind::kAnyElement;
+  }
+
+  bool IsFixedValue(Expression* value) const {
+    if (path_.is_point && !Has(KeyEquality::Kind::kAnyElement) &&
+        value->kind == ExpressionKind::kSlot && source_.columns.Contains(value->index)) {
+      return true;
+    }
+    for (size_t position = 0; position < path_.equalities.size(); ++position) {
+      if (IsFixed(position) && IsColumn(value, GetSlot(position))) return true;
+    }
+    return value->IsConstant();
+  }
+
+  bool MatchOrder(std::span<const SortKey> keys, bool is_backward) {
+    size_t position = 0;
+    for (const SortKey& key : keys) {
+      if (IsFixedValue(key.value)) continue;
+      while (IsFixed(position)) ++position;
+      if (position == path_.key_columns.size() || !IsColumn(key.value, GetSlot(position))) {
+        return false;
+      }
+      const IndexColumn& column = path_.key_columns[position];
+      const bool excludes_nulls = source_.table->columns[column.column_index].is_not_null ||
+                                  position < path_.equalities.size() ||
+                                  (position == path_.equalities.size() && GetBoundCount() > 0);
+      if ((column.is_descending != is_backward) != key.order.is_descending ||
+          (!excludes_nulls &&
+           (column.is_nulls_first != is_backward) != key.order.has_nulls_first)) {
+        return false;
+      }
+      ++position;
+    }
+    path_.is_backward = is_backward;
+    return true;
+  }
+
+  int GetBoundCount() const {
+    return static_cast<int>(path_.lower_bound.value != nullptr) +
+           static_cast<int>(path_.upper_bound.value != nullptr);
+  }
+
+  double EstimateScannedRowCount() const {
+    double row_count = kAssumedTableRowCount;
+    if (!path_.equalities.empty()) {
+      // A condition on more columns is more selective, but never as much as a unique key.
+      row_count = kFirstEqualityRowCount / std::pow(4, path_.equalities.size() - 1);
+      if (GetBoundCount() > 0) row_count /= 1 + GetBoundCount();
+      if (path_.equalities[0].kind == KeyEquality::Kind::kNull) row_count *= kFirstEqualityRowCount;
+    } else if (GetBoundCount() > 0) {
+      row_count *= GetBoundCount() == 2 ? kClosedRangeSelectivity : kOpenRangeSelectivity;
+    } else if (path_.like_pattern != nullptr) {
+      row_count *= kOpenRangeSelectivity;
+    }
+    if (index_ != nullptr && !index_->predicate.empty()) {
+      row_count *= path_.equalities.empty() ? kPartialIndexSelectivity : 0.5;
+    }
+    row_count = path_.is_point ? 1 : row_count + kAssumedArraySize * kSecondaryIndexCostFactor;
+    return Has(KeyEquality::Kind::kAnyElement) ? row_count * kAssumedArraySize : row_count;
+  }
+
+  void EstimateCost(RequestedOrder order) {
+    const size_t filter_count = choice_.residual_conditions.size();
+    double scanned_row_count = EstimateScannedRowCount();
+    choice_.estimate.row_count =
+        std::max(1.0, scanned_row_count * EstimateSelectivity(filter_count));
+    if (choice_.is_ordered && order.has_limit && !order.keys.empty()) {
+      const double limit_row_count = kLimitedScanRowCount * static_cast<double>(1 + filter_count);
+      // The small share of the whole range keeps a narrower range cheaper than a wider one.
+      scanned_row_count = std::min(scanned_row_count, limit_row_count + scanned_row_count / 1000);
+    }
+    choice_.estimate.cost = scanned_row_count;
+    if (path_.index != nullptr) choice_.estimate.cost *= kSecondaryIndexCostFactor;
+    if (!choice_.is_ordered && (order.has_limit || !path_.equalities.empty())) {
+      choice_.estimate.cost *= kSortCostFactor;
+    }
+  }
+
+  const Source& source_;
+  const Index* const index_;
+  ScanChoice choice_;
+  AccessPath& path_ = choice_.path;
+};
+
+}  // namespace
+
+double EstimateSelectivity(size_t condition_count) {
+  return std::pow(0.2, static_cast<double>(std::min<size_t>(condition_count, 4)));
+}
+
+Expression* MatchSlotComparison(Expression& condition, SlotIndex slot, SlotRange row,
+                                Comparison& comparison) {
+  if (condition.kind != ExpressionKind::kCompare) return nullptr;
+  for (const int side : {0, 1}) {
+    Expression* value = condition.arguments[1 - side];
+    if (!IsColumn(condition.arguments[side], slot) || !IsKeyValue(*value, row)) continue;
+    comparison = side == 0 ? condition.comparison : CommuteComparison(condition.comparison);
+    return value;
+  }
+  return nullptr;
+}
+
+ScanChoice ChooseAccessPath(const Source& source, const ExpressionList& conditions,
+                            const ExpressionList& index_predicates, RequestedOrder order) {
+  const Table& table = *source.table;
+  ScanChoice best =
+      IndexMatcher(source, table.primary_key ? &*table.primary_key : nullptr, conditions)
+          .Match(order);
+  for (size_t position = 0; position < table.indexes.size(); ++position) {
+    Expression* predicate = index_predicates[position];
+    if (!table.indexes[position].is_valid ||
+        (predicate != nullptr && !ImpliesPredicate(conditions, *predicate))) {
+      continue;
+    }
+    ScanChoice choice = IndexMatcher(source, &table.indexes[position], conditions).Match(order);
+    if (choice.estimate.cost < best.estimate.cost) best = std::move(choice);
+  }
+  return best;
+}
+
+}  // namespace tallydb::sql

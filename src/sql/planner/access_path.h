@@ -1,0 +1,45 @@
+#pragma once
+
+// Chooses the index of a table scan. There are no statistics: every table is taken to be large, so
+// a plan stays right as its table grows.
+
+#include <span>
+
+#include "sql/planner/plan.h"
+
+namespace tallydb::sql {
+
+inline constexpr double kAssumedTableRowCount = 1e6;
+
+struct Estimate {
+  double row_count = 1;
+  double cost = 1;  // In rows read.
+};
+
+// The order that would save a sort.
+struct RequestedOrder {
+  std::span<const SortKey> keys;
+  bool has_limit = false;
+};
+
+struct ScanChoice {
+  AccessPath path;
+  ExpressionList residual_conditions;  // Those that the key ranges do not enforce.
+  Estimate estimate;
+  bool is_ordered = false;
+};
+
+// `conditions` can read slots outside `source`. `index_predicates` is parallel to the secondary
+// indexes of the table: null for a complete index, else a condition on the slots of `source`.
+ScanChoice ChooseAccessPath(const Source& source, const ExpressionList& conditions,
+                            const ExpressionList& index_predicates, RequestedOrder order);
+
+// Returns the fraction of rows that `condition_count` unknown conditions are assumed to pass.
+double EstimateSelectivity(size_t condition_count);
+
+// If `condition` compares `slot` with a value that is independent of the slots `row`, returns that
+// value and sets `comparison` to the relation of the slot to it. Otherwise returns null.
+Expression* MatchSlotComparison(Expression& condition, SlotIndex slot, SlotRange row,
+                                Comparison& comparison);
+
+}  // namespace tallydb::sql

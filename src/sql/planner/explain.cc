@@ -1,0 +1,262 @@
+#include "sql/planner/explain.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+
+#include "sql/executor/virtual_table.h"
+#include "sql/types/text_format.h"
+
+namespace tallydb::sql {
+namespace {
+
+class PlanPrinter {
+ public:
+  explicit PlanPrinter(const StatementPlan& plan) : plan_(plan) {}
+
+  std::vector<std::string> Print() && {
+    PrintNode(plan_.GetPlan(*plan_.statement.root), 0);
+    for (const CommonTable& table : plan_.statement.common_tables) {
+      if (plan_.query_plans[table.query->index] == nullptr) continue;
+      lines_.push_back("CTE " + table.name);
+      PrintNode(plan_.GetPlan(*table.query), 1);
+    }
+    for (size_t index = 0; index < subqueries_.size(); ++index) {
+      lines_.push_back(fmt::format("SubPlan {}", index + 1));
+      PrintNode(plan_.GetPlan(*subqueries_[index]), 1);
+    }
+    return std::move(lines_);
+  }
+
+ private:
+  std::string FormatList(const ExpressionList& expressions, std::string_view separator) {
+    std::vector<std::string> texts;
+    for (const Expression* expression : expressions) texts.push_back(Format(*expression));
+    return absl::StrJoin(texts, std::string(separator));
+  }
+
+  std::string FormatCall(std::string_view name, const ExpressionList& arguments) {
+    if (absl::ascii_isalpha(name[0]))
+      return fmt::format("{}({})", name, FormatList(arguments, ", "));
+    if (arguments.size() == 1) return fmt::format("({} {})", name, Format(*arguments[0]));
+    return "(" + FormatList(arguments, fmt::format(" {} ", name)) + ")";
+  }
+
+  std::string FormatSlot(SlotIndex index) const {
+    const SlotDescription& slot = plan_.statement.slots[index];
+    return slot.relation_name.empty() ? slot.name : slot.relation_name + "." + slot.name;
+  }
+
+  static std::string FormatConstant(const Value& value) {
+    if (value.IsNull()) return "NULL";
+    if (value.GetType() == TypeId::kBool) return value.GetBool() ? "true" : "false";
+    const bool is_number = GetTypeCategory(value.GetType()) == 'N';
+    return is_number ? FormatValue(value) : QuoteLiteral(FormatValue(value));
+  }
+
+  std::string FormatSubquery(const Query& query) {
+    if (std::ranges::find(subqueries_, &query) == subqueries_.end()) subqueries_.push_back(&query);
+    return fmt::format("(SubPlan {})",
+                       std::ranges::find(subqueries_, &query) - subqueries_.begin() + 1);
+  }
+
+  std::string Format(const Expression& expression) {
+    const ExpressionList& arguments = expression.arguments;
+    switch (expression.kind) {
+      case ExpressionKind::kConstant:
+        return FormatConstant(expression.constant);
+      case ExpressionKind::kParameter:
+        return fmt::format("${}", expression.index + 1);
+      case ExpressionKind::kSlot:
+        return FormatSlot(expression.index);
+      case ExpressionKind::kCall:
+        return FormatCall(expression.name, arguments);
+      case ExpressionKind::kCompare:
+        return FormatCall(GetComparisonName(expression.comparison), arguments);
+      case ExpressionKind::kCast:
+        return Format(*arguments[0]) + "::" + FormatType(expression.type);
+      case ExpressionKind::kAnd:
+        return "(" + FormatList(arguments, " AND ") + ")";
+      case ExpressionKind::kOr:
+        return "(" + FormatList(arguments, " OR ") + ")";
+      case ExpressionKind::kNot:
+        return "(NOT " + Format(*arguments[0]) + ")";
+      case ExpressionKind::kIsNull:
+        return "(" + Format(*arguments[0]) + " IS NULL)";
+      case ExpressionKind::kIsTrue:
+        return "(" + Format(*arguments[0]) + " IS TRUE)";
+      case ExpressionKind::kIsDistinct:
+        return "(" + FormatList(arguments, " IS DISTINCT FROM ") + ")";
+      case ExpressionKind::kCase:
+        return FormatCall("CASE", arguments);
+      case ExpressionKind::kCoalesce:
+        return FormatCall("COALESCE", arguments);
+      case ExpressionKind::kExtremum:
+        return FormatCall(expression.comparison == Comparison::kLess ? "LEAST" : "GREATEST",
+                          arguments);
+      case ExpressionKind::kArray:
+        return "ARRAY[" + FormatList(arguments, ", ") + "]";
+      case ExpressionKind::kSubscript:
+        return FormatList(arguments, "[") + "]";
+      case ExpressionKind::kAnyElement:
+        return "(" + FormatList(arguments, fmt::format(" {} ANY ", expression.name)) + ")";
+      case ExpressionKind::kAllElements:
+        return "(" + FormatList(arguments, fmt::format(" {} ALL ", expression.name)) + ")";
+      case ExpressionKind::kLet:
+        return "(LET operand = " + FormatList(arguments, " IN ") + ")";
+      case ExpressionKind::kOperand:
+        return "operand";
+      case ExpressionKind::kCached:
+        return Format(*arguments[0]);
+      case ExpressionKind::kExistsSubquery:
+        return "EXISTS " + FormatSubquery(*expression.subquery);
+      case ExpressionKind::kAnySubquery:
+        return Format(*arguments[0]) + " FOR ANY " + FormatSubquery(*expression.subquery);
+      case ExpressionKind::kScalarSubquery:
+      case ExpressionKind::kArraySubquery:
+        break;
+    }
+    return FormatSubquery(*expression.subquery);
+  }
+
+  std::string FormatKeys(std::span<const SortKey> keys) {
+    std::vector<std::string> texts;
+    for (const SortKey& key : keys) {
+      std::string& text = texts.emplace_back(Format(*key.value));
+      if (key.order.is_descending) text += " DESC";
+      if (key.order.has_nulls_first != key.order.is_descending) {
+        text += key.order.has_nulls_first ? " NULLS FIRST" : " NULLS LAST";
+      }
+    }
+    return absl::StrJoin(texts, ", ");
+  }
+
+  std::vector<std::string> FormatIndexConditions(const Table& table, const AccessPath& access) {
+    std::vector<std::string> texts;
+    const auto add = [&](size_t position, std::string_view relation, const Expression* value) {
+      texts.push_back(table.columns[access.key_columns[position].column_index].name + " " +
+                      std::string(relation) + (value == nullptr ? "" : " " + Format(*value)));
+    };
+    constexpr std::string_view kRelations[] = {"=", "= ANY", "IS NULL"};  // By KeyEquality::Kind.
+    size_t position = 0;
+    for (const KeyEquality& equality : access.equalities) {
+      add(position++, kRelations[static_cast<size_t>(equality.kind)], equality.value);
+    }
+    if (const KeyBound& bound = access.lower_bound; bound.value != nullptr) {
+      add(position, bound.is_inclusive ? ">=" : ">", bound.value);
+    }
+    if (const KeyBound& bound = access.upper_bound; bound.value != nullptr) {
+      add(position, bound.is_inclusive ? "<=" : "<", bound.value);
+    }
+    if (access.like_pattern != nullptr) add(position, "LIKE", access.like_pattern);
+    return texts;
+  }
+
+  std::string DescribeTableScan(const PlanNode& node) {
+    const Table& table = *node.source->table;
+    const AccessPath& access = node.access;
+    const std::string relation =
+        node.source->alias == table.name ? table.name : table.name + " " + node.source->alias;
+    const std::string_view direction = access.is_backward ? " Backward" : "";
+    const std::vector<std::string> conditions = FormatIndexConditions(table, access);
+    if (access.index == nullptr && conditions.empty()) {
+      return fmt::format("Table Scan{} on {}", direction, relation);
+    }
+    return fmt::format("Index {}{}{} using {} on {}{}{}", access.is_covering ? "Only " : "",
+                       access.is_point ? "Lookup" : "Scan", direction,
+                       access.index != nullptr ? access.index->name : table.primary_key->name,
+                       relation, conditions.empty() ? "" : ": ",
+                       absl::StrJoin(conditions, " AND "));
+  }
+
+  std::string DescribeAggregate(const PlanNode& node) {
+    std::string text = node.aggregates.empty() ? "Distinct" : "Aggregate";
+    std::string_view separator = ": ";
+    for (const AggregateCall& call : node.aggregates) {
+      text += std::string(std::exchange(separator, ", ")) + FormatCall(call.name, call.arguments);
+    }
+    separator = " by ";
+    for (const GroupKey& key : node.group_keys) {
+      text += std::string(std::exchange(separator, ", ")) + Format(*key.value);
+    }
+    return text;
+  }
+
+  static std::string DescribeModification(const PlanNode& node) {
+    const Modification& modification = *node.query->modification;
+    std::string_view verb = modification.command == CommandKind::kInsert ? "Insert" : "Update";
+    if (modification.command == CommandKind::kDelete) verb = "Delete";
+    return fmt::format("{} on {}{}", verb, modification.target->table->name,
+                       node.increments.empty() ? "" : " (commutative)");
+  }
+
+  std::string DescribeNode(const PlanNode& node) {
+    switch (node.kind) {
+      case PlanKind::kSingleRow:
+        return "Single Row";
+      case PlanKind::kTableScan:
+        return DescribeTableScan(node);
+      case PlanKind::kVirtualScan:
+        return "System Scan on " + node.source->virtual_table->name;
+      case PlanKind::kFunctionScan:
+        return "Function Scan: " + FormatCall(node.calls[0].name, node.calls[0].arguments);
+      case PlanKind::kValues:
+        return fmt::format("Values Scan: {} rows", node.source->rows.size());
+      case PlanKind::kCommonTableScan:
+        return "CTE Scan on " + node.source->common_table->name;
+      case PlanKind::kAppend:
+        return "Append";
+      case PlanKind::kFilter:
+        return "Filter: " + FormatList(node.conditions, " AND ");
+      case PlanKind::kProject:
+        return "Project: " + FormatList(node.values, ", ");
+      case PlanKind::kJoin:
+        return node.is_left_join ? "Left Join" : "Join";
+      case PlanKind::kHashLookup:
+        return node.keys.empty() ? "Materialize" : "Hash Lookup by " + FormatKeys(node.keys);
+      case PlanKind::kAggregate:
+        return DescribeAggregate(node);
+      case PlanKind::kSort:
+        return (node.limit == nullptr ? "Sort by " : "Top-N Sort by ") + FormatKeys(node.keys);
+      case PlanKind::kUnique:
+        return "Unique by " + FormatKeys(node.keys);
+      case PlanKind::kLimit:
+        return "Limit";
+      case PlanKind::kLockRows:
+        if (!node.inputs[0]->access.is_unread || node.conditions.empty()) return "Lock Rows";
+        return "Lock Rows: " + FormatList(node.conditions, " AND ");
+      case PlanKind::kModify:
+        break;
+    }
+    return DescribeModification(node);
+  }
+
+  void PrintNode(const PlanNode& node, size_t depth) {
+    const auto is_slot = [](const Expression* value) {
+      return value->kind == ExpressionKind::kSlot;
+    };
+    if (node.kind == PlanKind::kProject && std::ranges::all_of(node.values, is_slot)) {
+      return PrintNode(*node.inputs[0], depth);
+    }
+    const std::string indent = depth == 0 ? "" : std::string(4 * depth - 3, ' ') + "-> ";
+    lines_.push_back(indent + DescribeNode(node));
+    // Registers the subqueries of the expressions that the line omits.
+    VisitNodeExpressions(node, [&](const Expression& expression) {
+      if (ContainsSubquery(expression)) Format(expression);
+    });
+    for (const PlanNode* input : node.inputs) PrintNode(*input, depth + 1);
+  }
+
+  const StatementPlan& plan_;
+  std::vector<std::string> lines_;
+  std::vector<const Query*> subqueries_;
+};
+
+}  // namespace
+
+std::vector<std::string> DescribePlan(const StatementPlan& plan) {
+  return PlanPrinter(plan).Print();
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,261 @@
+// Orders joins. Every join is a nested loop whose inner side is an index scan or a hash lookup.
+
+#include <algorithm>
+#include <limits>
+
+#include "sql/planner/plan_builder.h"
+
+namespace tallydb::sql {
+namespace {
+
+// With more inputs, only the cheapest is tried as the first.
+constexpr size_t kMaximumExhaustiveInputCount = 6;
+// Reading a row through an index costs about as much as hashing this many rows.
+constexpr double kLookupCostFactor = 1.5;
+
+void FlattenInnerJoins(Source* source, std::vector<Source*>& inputs, ExpressionList& conditions) {
+  if (source->kind != SourceKind::kInnerJoin) return inputs.push_back(source);
+  FlattenInnerJoins(source->left, inputs, conditions);
+  FlattenInnerJoins(source->right, inputs, conditions);
+  AppendConjuncts(source->condition, conditions);
+}
+
+// Returns true if `source` has a lateral reference to the slots `range`.
+bool DependsOn(const Source& source, SlotRange range) {
+  const auto reads = [&](const Expression* expression) {
+    return expression != nullptr && ReadsSlotIn(*expression, range);
+  };
+  const auto query_reads = [&](const Query* query) {
+    return std::ranges::any_of(query->outer_slots,
+                               [&](SlotIndex slot) { return range.Contains(slot); });
+  };
+  if (source.IsJoin()) {
+    return reads(source.condition) || DependsOn(*source.left, range) ||
+           DependsOn(*source.right, range);
+  }
+  return std::ranges::any_of(source.subqueries, query_reads) ||
+         std::ranges::any_of(
+             source.calls,
+             [&](const SetCall& call) { return std::ranges::any_of(call.arguments, reads); }) ||
+         (source.kind == SourceKind::kValues &&
+          std::ranges::any_of(source.rows, [&](const ExpressionList& row) {
+            return std::ranges::any_of(row, reads);
+          }));
+}
+
+bool ReadsAny(const Expression& expression, std::span<const SlotRange> ranges) {
+  return std::ranges::any_of(ranges,
+                             [&](SlotRange range) { return ReadsSlotIn(expression, range); });
+}
+
+// Moves the conditions that read none of the slots `unavailable` to the result.
+ExpressionList ExtractConditions(ExpressionList& conditions,
+                                 std::span<const SlotRange> unavailable) {
+  ExpressionList extracted;
+  ExpressionList remaining;
+  for (Expression* condition : conditions) {
+    const bool must_wait =
+        !unavailable.empty() && (condition->IsVolatile() || ReadsAny(*condition, unavailable));
+    (must_wait ? remaining : extracted).push_back(condition);
+  }
+  conditions = std::move(remaining);
+  return extracted;
+}
+
+// One input of a join, with the conditions that can be evaluated once it has a row.
+struct JoinStep {
+  Source* source = nullptr;
+  ExpressionList conditions;        // Evaluated by the plan of the source.
+  ExpressionList probe_conditions;  // With a hash lookup: those that read the earlier inputs.
+  bool uses_hash_lookup = false;
+  bool has_single_outer_row = false;
+  Estimate estimate;  // Of the join so far.
+};
+
+class JoinPlanner {
+ public:
+  JoinPlanner(PlanBuilder& planner, RequestedOrder order) : planner_(planner), order_(order) {}
+
+  Estimate EstimateSource(Source& source, ExpressionList conditions) {
+    if (!source.IsJoin()) return planner_.EstimateLeaf(source, conditions, order_);
+    if (source.kind == SourceKind::kLeftJoin) {  // The right side rarely changes the best order.
+      return EstimateSource(*source.left, ExtractConditions(conditions, {{source.right->extent}}));
+    }
+    std::vector<Source*> inputs;
+    FlattenInnerJoins(&source, inputs, conditions);
+    Estimate best{kAssumedTableRowCount, kAssumedTableRowCount};
+    for (Source* input : inputs) {
+      ExpressionList remaining = conditions;
+      const Estimate estimate =
+          EstimateSource(*input, ExtractConditions(remaining, GetExtents(inputs, input)));
+      if (estimate.cost < best.cost) best = estimate;
+    }
+    return best;
+  }
+
+  Result<PlannedSource> PlanInnerJoin(const std::vector<Source*>& sources,
+                                      ExpressionList conditions,
+                                      std::span<const SlotIndex> outer_slots) {
+    std::vector<Source*> inputs;
+    for (Source* source : sources) FlattenInnerJoins(source, inputs, conditions);
+    std::vector<JoinStep> best = OrderGreedily(inputs, conditions, nullptr);
+    if (inputs.size() > 1 && inputs.size() <= kMaximumExhaustiveInputCount) {
+      for (Source* first : inputs) {
+        if (first == best[0].source || IsBlocked(*first, GetExtents(inputs, first))) continue;
+        std::vector<JoinStep> steps = OrderGreedily(inputs, conditions, first);
+        if (steps.back().estimate.cost < best.back().estimate.cost) best = std::move(steps);
+      }
+    }
+    ConsiderHashingCorrelatedInput(best[0], outer_slots);
+    ASSIGN_OR_RETURN(PlannedSource result, PlanStep(best[0], order_));
+    for (const JoinStep& step : std::span(best).subspan(1)) {
+      ASSIGN_OR_RETURN(const PlannedSource inner, PlanStep(step, {}));
+      result.node =
+          planner_.MakeNode({.kind = PlanKind::kJoin, .inputs = {result.node, inner.node}});
+    }
+    return result;
+  }
+
+ private:
+  static std::vector<SlotRange> GetExtents(const std::vector<Source*>& sources,
+                                           const Source* excluded) {
+    std::vector<SlotRange> extents;
+    for (const Source* source : sources) {
+      if (source != excluded) extents.push_back(source->extent);
+    }
+    return extents;
+  }
+
+  static bool IsBlocked(const Source& source, std::span<const SlotRange> unavailable) {
+    return std::ranges::any_of(unavailable,
+                               [&](SlotRange range) { return DependsOn(source, range); });
+  }
+
+  // Chooses between reopening the plan of `source` for each outer row and a hash lookup.
+  JoinStep MakeInnerStep(Source& source, ExpressionList conditions,
+                         std::span<const SlotRange> outer_extents, Estimate outer) {
+    const Estimate probe = planner_.EstimateSource(source, conditions);
+    ExpressionList probe_conditions = conditions;
+    ExpressionList local_conditions = ExtractConditions(probe_conditions, outer_extents);
+    const Estimate build = planner_.EstimateSource(source, local_conditions);
+    JoinStep step{.source = &source, .has_single_outer_row = outer.row_count <= 1};
+    if (probe.cost < build.cost || IsBlocked(source, outer_extents)) {
+      step.conditions = std::move(conditions);
+      step.estimate = {outer.row_count * probe.row_count,
+                       outer.cost + outer.row_count * probe.cost * kLookupCostFactor};
+      return step;
+    }
+    const double match_count = probe_conditions.empty() ? build.row_count : 2;
+    step.uses_hash_lookup = true;
+    step.conditions = std::move(local_conditions);
+    step.probe_conditions = std::move(probe_conditions);
+    step.estimate.row_count = outer.row_count * match_count;
+    step.estimate.cost = outer.cost + build.cost + build.row_count + step.estimate.row_count;
+    return step;
+  }
+
+  // Starts with `first`, if it is not null, and always adds the input that costs least.
+  std::vector<JoinStep> OrderGreedily(std::vector<Source*> inputs, ExpressionList conditions,
+                                      const Source* first) {
+    std::vector<JoinStep> steps;
+    std::vector<SlotRange> outer_extents;
+    while (!inputs.empty()) {
+      JoinStep best;
+      ExpressionList best_remaining;
+      for (Source* input : inputs) {
+        const std::vector<SlotRange> unavailable = GetExtents(inputs, input);
+        if ((steps.empty() && first != nullptr && input != first) ||
+            IsBlocked(*input, unavailable)) {
+          continue;
+        }
+        ExpressionList remaining = conditions;
+        JoinStep step{.source = input, .conditions = ExtractConditions(remaining, unavailable)};
+        if (!steps.empty()) {
+          step = MakeInnerStep(*input, std::move(step.conditions), outer_extents,
+                               steps.back().estimate);
+        } else if (inputs.size() > 1) {
+          step.estimate = EstimateSource(*input, step.conditions);
+          step.estimate.row_count = std::min(step.estimate.row_count, step.estimate.cost);
+        }
+        if (best.source == nullptr || step.estimate.cost < best.estimate.cost) {
+          best = std::move(step);
+          best_remaining = std::move(remaining);
+        }
+      }
+      CHECK(best.source != nullptr, "lateral references form a cycle");
+      conditions = std::move(best_remaining);
+      outer_extents.push_back(best.source->extent);
+      std::erase(inputs, best.source);
+      steps.push_back(std::move(best));
+    }
+    return steps;
+  }
+
+  // A correlated subquery without a useful index would scan its table for every outer row.
+  void ConsiderHashingCorrelatedInput(JoinStep& step, std::span<const SlotIndex> outer_slots) {
+    if (outer_slots.empty() || step.source->IsJoin()) return;
+    std::vector<SlotRange> outer_extents;
+    for (const SlotIndex slot : outer_slots) outer_extents.push_back({slot, slot + 1});
+    JoinStep hashed = MakeInnerStep(*step.source, step.conditions, outer_extents, {});
+    const auto is_equality = [](const Expression* condition) {
+      return condition->kind == ExpressionKind::kCompare &&
+             condition->comparison == Comparison::kEqual;
+    };
+    if (std::ranges::any_of(hashed.probe_conditions, is_equality)) step = std::move(hashed);
+  }
+
+  Result<PlannedSource> PlanStep(const JoinStep& step, RequestedOrder order) {
+    if (!step.uses_hash_lookup) return PlanSource(*step.source, step.conditions, order);
+    ASSIGN_OR_RETURN(const PlannedSource input, PlanSource(*step.source, step.conditions, {}));
+    PlanNode* lookup =
+        planner_.MakeHashLookup(input.node, step.probe_conditions, step.source->extent);
+    lookup->is_lazy = step.has_single_outer_row && step.source->kind == SourceKind::kTable;
+    return PlannedSource{planner_.MakeFilter(lookup, step.probe_conditions)};
+  }
+
+  Result<PlannedSource> PlanSource(Source& source, const ExpressionList& conditions,
+                                   RequestedOrder order) {
+    if (source.kind == SourceKind::kInnerJoin)
+      return planner_.PlanJoin({&source}, conditions, order);
+    if (source.kind == SourceKind::kLeftJoin) return PlanLeftJoin(source, conditions, order);
+    return planner_.PlanLeaf(source, conditions, order);
+  }
+
+  Result<PlannedSource> PlanLeftJoin(Source& source, ExpressionList conditions,
+                                     RequestedOrder order) {
+    const ExpressionList left_conditions = ExtractConditions(conditions, {{source.right->extent}});
+    ExpressionList join_conditions;
+    AppendConjuncts(source.condition, join_conditions);
+    const JoinStep step =
+        MakeInnerStep(*source.right, std::move(join_conditions), {{source.left->extent}},
+                      planner_.EstimateSource(*source.left, left_conditions));
+    ASSIGN_OR_RETURN(const PlannedSource left, PlanSource(*source.left, left_conditions, order));
+    ASSIGN_OR_RETURN(const PlannedSource right, PlanStep(step, {}));
+    PlanNode* join = planner_.MakeNode({.kind = PlanKind::kJoin,
+                                        .inputs = {left.node, right.node},
+                                        .slots = ListColumnSlots(*source.right),
+                                        .is_left_join = true});
+    return PlannedSource{planner_.MakeFilter(join, std::move(conditions)), left.is_ordered};
+  }
+
+  PlanBuilder& planner_;
+  const RequestedOrder order_;
+};
+
+}  // namespace
+
+Result<PlannedSource> PlanBuilder::PlanJoin(const std::vector<Source*>& sources,
+                                            ExpressionList conditions, RequestedOrder order,
+                                            std::span<const SlotIndex> outer_slots) {
+  if (sources.empty()) {
+    return PlannedSource{MakeFilter(MakeNode({}), std::move(conditions)), /*is_ordered=*/true};
+  }
+  return JoinPlanner(*this, order).PlanInnerJoin(sources, std::move(conditions), outer_slots);
+}
+
+Estimate PlanBuilder::EstimateSource(Source& source, const ExpressionList& conditions,
+                                     RequestedOrder order) {
+  return JoinPlanner(*this, order).EstimateSource(source, conditions);
+}
+
+}  // namespace tallydb::sql

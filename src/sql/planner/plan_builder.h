@@ -1,0 +1,73 @@
+#pragma once
+
+// The state and the steps of planning one statement.
+
+#include <absl/container/flat_hash_map.h>
+
+#include "sql/analyzer/statement_builder.h"
+#include "sql/planner/access_path.h"
+
+namespace tallydb::sql {
+
+struct PlannedSource {
+  PlanNode* node = nullptr;
+  bool is_ordered = false;  // Its rows are in the requested order.
+};
+
+class PlanBuilder {
+ public:
+  PlanBuilder(StatementBuilder& builder, StatementPlan& plan) : builder_(builder), plan_(plan) {}
+
+  StatementBuilder& GetStatementBuilder() { return builder_; }
+
+  PlanNode* MakeNode(PlanNode node) { return &plan_.nodes.emplace_back(std::move(node)); }
+  // These return `input` itself if there is nothing to do.
+  PlanNode* MakeFilter(PlanNode* input, ExpressionList conditions);
+  PlanNode* MakeProject(PlanNode* input, ExpressionList values, std::vector<SlotIndex> slots);
+  // Removes duplicates of the slots `range`.
+  PlanNode* MakeDistinct(PlanNode* input, SlotRange range);
+  // Makes `input` a kHashLookup on those of `conditions` that equate a value of the slots `inner`
+  // with a value of other slots.
+  PlanNode* MakeHashLookup(PlanNode* input, const ExpressionList& conditions, SlotRange inner);
+
+  // query_planner.cc
+
+  // `pushed_conditions` are added to the WHERE clause; see CanPushConditions.
+  Result<PlanNode*> PlanQuery(Query& query, const ExpressionList& pushed_conditions = {});
+
+  // join_planner.cc
+
+  // Joins `sources`, and filters by `conditions`. The result is reopened with new values in
+  // `outer_slots`, if there are any.
+  Result<PlannedSource> PlanJoin(const std::vector<Source*>& sources, ExpressionList conditions,
+                                 RequestedOrder order, std::span<const SlotIndex> outer_slots = {});
+  Estimate EstimateSource(Source& source, const ExpressionList& conditions,
+                          RequestedOrder order = {});
+
+  // source_planner.cc
+
+  // Compiles the index predicates of the tables in `source`, and inlines its WITH queries.
+  Status PrepareSource(Source& source);
+  // These two are for a source that is not a join.
+  Result<PlannedSource> PlanLeaf(Source& source, const ExpressionList& conditions,
+                                 RequestedOrder order);
+  Estimate EstimateLeaf(Source& source, const ExpressionList& conditions, RequestedOrder order);
+
+ private:
+  // The scans whose concatenation reads a table: one, or one for each operand of an OR.
+  std::vector<ScanChoice> ChooseScans(const Source& source, const ExpressionList& conditions,
+                                      RequestedOrder order);
+  PlannedSource PlanTable(const Source& source, const ExpressionList& conditions,
+                          RequestedOrder order);
+  Result<PlanNode*> PlanSubqueries(const Source& source, const ExpressionList& conditions);
+
+  StatementBuilder& builder_;
+  StatementPlan& plan_;
+  absl::flat_hash_map<const Source*, ExpressionList> index_predicates_;
+};
+
+std::vector<SlotIndex> ListSlots(SlotRange range);
+// Returns the column slots of every input of `source`.
+std::vector<SlotIndex> ListColumnSlots(const Source& source);
+
+}  // namespace tallydb::sql

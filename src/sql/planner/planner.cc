@@ -1,0 +1,124 @@
+#include "sql/planner/planner.h"
+
+#include <algorithm>
+#include <atomic>
+
+#include "sql/planner/constant_folding.h"
+#include "sql/planner/plan_builder.h"
+#include "sql/planner/slot_liveness.h"
+
+namespace tallydb::sql {
+namespace {
+
+class StatementPlanner {
+ public:
+  StatementPlanner(StatementBuilder& builder, StatementPlan& plan)
+      : builder_(builder), plan_(plan), planner_(builder, plan) {}
+
+  Status Plan() {
+    AnalyzedStatement& statement = plan_.statement;
+    plan_.query_plans.resize(statement.queries.size());
+    RETURN_IF_ERROR(PlanSeparately(statement.root));
+    for (const CommonTable& table : statement.common_tables) {
+      if (table.query->modification) RETURN_IF_ERROR(PlanSeparately(table.query));
+    }
+    for (const ReferentialTrigger& trigger : statement.triggers) {
+      for (Query* query : {trigger.parent_lookup, trigger.action, trigger.child_lookup}) {
+        RETURN_IF_ERROR(PlanSeparately(query));
+      }
+    }
+    for (const WriteRules& rules : statement.write_rules) {
+      for (Expression* check : rules.checks) {
+        RETURN_IF_ERROR(FoldConstants(check, statement.constants));
+      }
+    }
+    // Planning a subquery appends nodes, which this loop then reaches.
+    for (size_t index = 0; index < plan_.nodes.size(); ++index) {  // NOLINT(modernize-loop-convert)
+      RETURN_IF_ERROR(PlanDependencies(plan_.nodes[index]));
+    }
+    for (const PlanNode& node : plan_.nodes) {
+      if (node.kind != PlanKind::kFilter) continue;
+      for (Expression* condition : node.conditions) CacheInvariants(*condition);
+    }
+    AssignStoredSlots(plan_);
+    return {};
+  }
+
+ private:
+  Status PlanSeparately(Query* query) {
+    if (query == nullptr || plan_.query_plans[query->index] != nullptr) return {};
+    ASSIGN_OR_RETURN(plan_.query_plans[query->index], planner_.PlanQuery(*query));
+    return {};
+  }
+
+  Status PlanDependencies(const PlanNode& node) {
+    if (node.kind == PlanKind::kCommonTableScan) {
+      return PlanSeparately(node.source->common_table->query);
+    }
+    Status status;
+    VisitNodeExpressions(node, [&](Expression& expression) {
+      if (status.IsOk()) status = PlanSubqueries(expression);
+    });
+    return status;
+  }
+
+  Status PlanSubqueries(const Expression& expression) {
+    for (const Expression* argument : expression.arguments) {
+      RETURN_IF_ERROR(PlanSubqueries(*argument));
+    }
+    Query* query = expression.subquery;
+    if (query == nullptr || plan_.query_plans[query->index] != nullptr) return {};
+    RETURN_IF_ERROR(PlanSeparately(query));
+    if (expression.kind == ExpressionKind::kAnySubquery && query->outer_slots.empty()) {
+      ExpressionList tests;
+      AppendConjuncts(expression.arguments[0], tests);
+      PlanNode*& node = plan_.query_plans[query->index];
+      node = planner_.MakeHashLookup(planner_.MakeDistinct(node, query->output_slots), tests,
+                                     query->output_slots);
+      node->matches_nulls = true;
+    }
+    return {};
+  }
+
+  static bool IsInvariant(const Expression& expression) {
+    return expression.kind != ExpressionKind::kSlot &&
+           expression.kind != ExpressionKind::kOperand && expression.subquery == nullptr &&
+           !expression.IsVolatile() &&
+           std::ranges::all_of(expression.arguments,
+                               [](const Expression* argument) { return IsInvariant(*argument); });
+  }
+
+  void WrapInCache(Expression*& expression) {
+    expression = builder_.Add({.kind = ExpressionKind::kCached,
+                               .type = expression->type,
+                               .index = plan_.cache_count++,
+                               .arguments = {expression}});
+  }
+
+  // Makes a filter evaluate its row-independent parts, such as now() - $1, once per execution.
+  void CacheInvariants(Expression& expression) {
+    for (Expression*& argument : expression.arguments) {
+      if (argument->kind == ExpressionKind::kCached) continue;
+      if (!IsInvariant(*argument)) {
+        CacheInvariants(*argument);
+      } else if ((!argument->IsConstant() && argument->kind != ExpressionKind::kParameter) ||
+                 IsArrayType(argument->type.id)) {
+        WrapInCache(argument);
+      }
+    }
+  }
+
+  StatementBuilder& builder_;
+  StatementPlan& plan_;
+  PlanBuilder planner_;
+};
+
+}  // namespace
+
+Status PlanStatement(StatementBuilder& builder, StatementPlan& plan) {
+  static std::atomic<uint64_t> last_plan_id = 0;
+  plan.id = ++last_plan_id;
+  return StatementPlanner(builder, plan).Plan();
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "sql/analyzer/statement_builder.h"
+#include "sql/planner/plan.h"
+
+namespace tallydb::sql {
+
+// Plans plan.statement, which `builder` has built: its root, if it has one, its data-modifying WITH
+// queries, its referential triggers, and the subqueries of all of those.
+Status PlanStatement(StatementBuilder& builder, StatementPlan& plan);
+
+}  // namespace tallydb::sql

@@ -1,0 +1,292 @@
+// Plans one query level: FROM and WHERE, then the operators above them.
+
+#include <algorithm>
+
+#include "base/fiber.h"
+#include "sql/planner/constant_folding.h"
+#include "sql/planner/plan_builder.h"
+
+namespace tallydb::sql {
+namespace {
+
+// Returns true for `value IN (subquery)` where the subquery is not correlated.
+bool IsSemiJoin(const Expression& condition) {
+  if (condition.kind != ExpressionKind::kAnySubquery || !condition.subquery->outer_slots.empty()) {
+    return false;
+  }
+  const SlotRange outputs = condition.subquery->output_slots;
+  ExpressionList tests;
+  AppendConjuncts(condition.arguments[0], tests);
+  return std::ssize(tests) == outputs.GetSize() &&
+         std::ranges::all_of(tests, [&](const Expression* test) {
+           return test->kind == ExpressionKind::kCompare &&
+                  test->comparison == Comparison::kEqual && !test->IsVolatile() &&
+                  ReadsSlotIn(*test->arguments[1], outputs);
+         });
+}
+
+void CollectJoinRechecks(const Source& source, PlanNode& lock) {
+  if (!source.IsJoin()) return;
+  CollectJoinRechecks(*source.left, lock);
+  if (source.kind == SourceKind::kInnerJoin) {
+    CollectJoinRechecks(*source.right, lock);
+    AppendConjuncts(source.condition, lock.conditions);
+  } else if (source.condition != nullptr) {
+    lock.outer_joins.push_back({source.condition, ListColumnSlots(*source.right)});
+  }
+}
+
+class QueryPlanner {
+ public:
+  QueryPlanner(PlanBuilder& planner, Query& query)
+      : planner_(planner), builder_(planner.GetStatementBuilder()), query_(query) {}
+
+  Result<PlanNode*> Plan(const ExpressionList& pushed_conditions) {
+    AppendConjuncts(query_.where, conditions_);
+    for (Expression* condition : pushed_conditions) AppendConjuncts(condition, conditions_);
+    RETURN_IF_ERROR(PlanInput());
+    if (query_.modification) {
+      RETURN_IF_ERROR(AddModification());
+    } else {
+      AddGrouping();
+      AddSetCalls();
+      AddDistinctAndSort();
+      AddRowLocks();
+      AddLimit();
+    }
+    AddOutputs([](const Expression&) { return true; });
+    return node_;
+  }
+
+ private:
+  void AddNode(PlanNode node) {
+    node.inputs.insert(node.inputs.begin(), node_);
+    node_ = planner_.MakeNode(std::move(node));
+  }
+
+  // Replaces `condition` by a join with the distinct rows of its subquery, so that those rows can
+  // drive index lookups.
+  Source* MakeSemiJoinSource(const Expression& condition, ExpressionList& join_conditions) {
+    ExpressionList tests;
+    AppendConjuncts(condition.arguments[0], tests);
+    Source* source = builder_.MakeSource(SourceKind::kSubqueries, "IN");
+    source->subqueries = {condition.subquery};
+    source->is_distinct = true;
+    const SlotIndex first_slot = builder_.GetSlotCount();
+    ExpressionList& row = source->rows.emplace_back();
+    for (const Expression* test : tests) {
+      Expression comparison = *test;
+      row.push_back(test->arguments[1]);
+      comparison.arguments[1] =
+          builder_.MakeSlot(builder_.AddSlot("IN", "value", row.back()->type));
+      join_conditions.push_back(builder_.Add(std::move(comparison)));
+    }
+    source->extent = source->columns = {first_slot, builder_.GetSlotCount()};
+    return source;
+  }
+
+  std::vector<Source*> CollectSources() {
+    constexpr size_t kMaximumSemiJoinCount = 8;
+    if (query_.from == nullptr) return {};
+    std::vector<Source*> sources = {query_.from};
+    ExpressionList conditions;
+    for (Expression* condition : conditions_) {
+      if (sources.size() <= kMaximumSemiJoinCount && IsSemiJoin(*condition) &&
+          ReadsSlotIn(*condition, query_.from->extent)) {
+        sources.push_back(MakeSemiJoinSource(*condition, conditions));
+      } else {
+        conditions.push_back(condition);
+      }
+    }
+    conditions_ = std::move(conditions);
+    return sources;
+  }
+
+  // For min(column) or max(column) alone, returns the order whose first row has the result.
+  std::optional<SortKey> FindExtremumOrder() const {
+    if (query_.aggregates.size() != 1 || !query_.group_keys.empty()) return std::nullopt;
+    const AggregateCall& call = query_.aggregates[0];
+    if ((call.name != "min" && call.name != "max") || call.filter != nullptr ||
+        StripOrderPreservingCasts(call.arguments[0])->kind != ExpressionKind::kSlot) {
+      return std::nullopt;
+    }
+    const bool is_descending = call.name == "max";
+    return SortKey{call.arguments[0], {is_descending, is_descending}};
+  }
+
+  Status PlanInput() {
+    if (query_.from != nullptr) RETURN_IF_ERROR(planner_.PrepareSource(*query_.from));
+    const std::vector<Source*> sources = CollectSources();
+    const std::optional<SortKey> extremum_order = FindExtremumOrder();
+    const bool keeps_order = !query_.is_grouped && query_.set_calls.empty() &&
+                             (!query_.is_distinct || query_.is_distinct_on);
+    RequestedOrder order;
+    if (extremum_order) {
+      order = {{&*extremum_order, 1}, /*has_limit=*/true};
+    } else if (keeps_order) {
+      order = {query_.sort_keys, query_.limit != nullptr};
+    }
+    std::span<const SlotIndex> outer_slots;
+    if (!query_.has_side_effects && query_.locked_sources.empty()) outer_slots = query_.outer_slots;
+    ASSIGN_OR_RETURN(const PlannedSource input,
+                     planner_.PlanJoin(sources, conditions_, order, outer_slots));
+    node_ = input.node;
+    is_ordered_ = keeps_order && input.is_ordered;
+    if (extremum_order && input.is_ordered) {
+      Expression* is_null =
+          builder_.Make(ExpressionKind::kIsNull, kBoolType, {extremum_order->value});
+      node_ = planner_.MakeFilter(node_, {builder_.MakeNot(is_null)});
+      AddNode({.kind = PlanKind::kLimit, .limit = builder_.MakeConstant(Value::MakeInt8(1))});
+    }
+    return {};
+  }
+
+  void AddGrouping() {
+    if (!query_.is_grouped) return;
+    AddNode({.kind = PlanKind::kAggregate,
+             .group_keys = query_.group_keys,
+             .aggregates = query_.aggregates});
+    ExpressionList conditions;
+    AppendConjuncts(query_.having, conditions);
+    node_ = planner_.MakeFilter(node_, std::move(conditions));
+  }
+
+  void AddSetCalls() {
+    if (query_.set_calls.empty()) return;
+    AddNode({.kind = PlanKind::kJoin,
+             .inputs = {
+                 planner_.MakeNode({.kind = PlanKind::kFunctionScan, .calls = query_.set_calls})}});
+  }
+
+  // Computes those of the remaining outputs that `should_compute` selects.
+  void AddOutputs(absl::FunctionRef<bool(const Expression&)> should_compute) {
+    ExpressionList values;
+    std::vector<SlotIndex> slots;
+    for (size_t index = 0; index < query_.outputs.size(); ++index) {
+      if (is_computed_[index] || !should_compute(*query_.outputs[index])) continue;
+      is_computed_[index] = true;
+      values.push_back(query_.outputs[index]);
+      slots.push_back(query_.output_slots.begin + static_cast<int>(index));
+    }
+    node_ = planner_.MakeProject(node_, std::move(values), std::move(slots));
+  }
+
+  // Returns a reference to the output that `value` is, if that has been computed, or else `value`.
+  Expression* ReuseOutput(Expression* value) {
+    for (size_t index = 0; index < query_.outputs.size(); ++index) {
+      if (is_computed_[index] && AreExpressionsEqual(*query_.outputs[index], *value)) {
+        return builder_.MakeSlot(query_.output_slots.begin + static_cast<int>(index));
+      }
+    }
+    return value;
+  }
+
+  // Other outputs are computed after the sort, the locks and the limit: they can have side effects,
+  // and must show the locked version of a row.
+  bool IsNeededForSort(const Expression& output) const {
+    return (output.IsVolatile() || (query_.locked_sources.empty() && output.node_count > 1)) &&
+           std::ranges::any_of(query_.sort_keys, [&](const SortKey& key) {
+             return AreExpressionsEqual(*key.value, output);
+           });
+  }
+
+  void AddDistinctAndSort() {
+    if (query_.is_distinct && !query_.is_distinct_on) {
+      AddOutputs([](const Expression&) { return true; });
+      node_ = planner_.MakeDistinct(node_, query_.output_slots);
+    }
+    if (!is_ordered_ && !query_.sort_keys.empty()) {
+      AddOutputs([&](const Expression& output) { return IsNeededForSort(output); });
+      AddNode({.kind = PlanKind::kSort, .keys = query_.sort_keys});
+      for (SortKey& key : node_->keys) key.value = ReuseOutput(key.value);
+      const auto is_repeatable = [](const Expression* count) {
+        return count == nullptr || count->volatility == Volatility::kImmutable;
+      };
+      if (!query_.is_distinct_on && query_.locked_sources.empty() && is_repeatable(query_.limit) &&
+          is_repeatable(query_.offset)) {
+        node_->limit = query_.limit;
+        node_->offset = query_.offset;
+      }
+    }
+    if (query_.is_distinct_on) {
+      AddNode({.kind = PlanKind::kUnique});
+      for (Expression* key : query_.distinct_keys) node_->keys.push_back({ReuseOutput(key)});
+    }
+  }
+
+  // Returns the scan if the input is one primary key lookup that needs no snapshot. With a second
+  // row or table, reading the newest versions one after another could see part of a transaction.
+  PlanNode* FindDirectLookup() const {
+    PlanNode* scan = node_->kind == PlanKind::kFilter ? node_->inputs[0] : node_;
+    if (scan->kind != PlanKind::kTableScan || !scan->access.is_point ||
+        scan->access.index != nullptr ||
+        std::ranges::any_of(scan->access.equalities, [](const KeyEquality& equality) {
+          return equality.kind != KeyEquality::Kind::kValue;
+        })) {
+      return nullptr;
+    }
+    const std::deque<Source>& sources = builder_.GetStatement().sources;
+    const bool is_only_table = std::ranges::all_of(sources, [&](const Source& source) {
+      return &source == scan->source || source.reads_latest || source.kind != SourceKind::kTable;
+    });
+    return scan->source->reads_latest || is_only_table ? scan : nullptr;
+  }
+
+  void AddRowLocks() {
+    if (query_.locked_sources.empty()) return;
+    PlanNode lock{.kind = PlanKind::kLockRows, .query = &query_};
+    if (PlanNode* scan = FindDirectLookup()) {
+      scan->access.is_unread = true;
+      lock.conditions = node_->conditions;
+      node_ = scan;
+    } else {
+      lock.conditions = conditions_;
+      CollectJoinRechecks(*query_.from, lock);
+    }
+    AddNode(std::move(lock));
+  }
+
+  void AddLimit() {
+    if (query_.limit == nullptr && query_.offset == nullptr) return;
+    AddNode({.kind = PlanKind::kLimit, .offset = query_.offset, .limit = query_.limit});
+  }
+
+  bool IsOnlyQuery() const { return builder_.GetStatement().queries.size() == 1; }
+
+  Status AddModification() {
+    AddRowLocks();
+    const bool is_plain_lookup = node_->kind == PlanKind::kLockRows &&
+                                 node_->inputs[0]->access.is_unread && node_->conditions.empty() &&
+                                 IsOnlyQuery();
+    AddNode({.kind = PlanKind::kModify, .query = &query_});
+    if (is_plain_lookup) {
+      ASSIGN_OR_RETURN(node_->increments, MatchCommutingUpdate(builder_, query_));
+    }
+    return {};
+  }
+
+  PlanBuilder& planner_;
+  StatementBuilder& builder_;
+  Query& query_;
+  ExpressionList conditions_;
+  PlanNode* node_ = nullptr;
+  bool is_ordered_ = false;
+  std::vector<bool> is_computed_ = std::vector<bool>(query_.outputs.size());
+};
+
+}  // namespace
+
+Result<PlanNode*> PlanBuilder::PlanQuery(Query& query, const ExpressionList& pushed_conditions) {
+  if (IsStackNearlyFull()) {
+    return MakeError(StatusCode::kStatementTooComplex, "stack depth limit exceeded");
+  }
+  YieldIfTimeSliceExpired();
+  RETURN_IF_ERROR(FoldQueryConstants(query, plan_.statement.constants));
+  for (Expression* condition : pushed_conditions) {
+    RETURN_IF_ERROR(FoldConstants(condition, plan_.statement.constants));
+  }
+  plan_.has_modification |= query.modification.has_value();
+  return QueryPlanner(*this, query).Plan(pushed_conditions);
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,219 @@
+// Plans the FROM items that are not joins.
+
+#include <algorithm>
+
+#include "sql/analyzer/write_rules.h"
+#include "sql/executor/virtual_table.h"
+#include "sql/planner/constant_folding.h"
+#include "sql/planner/plan_builder.h"
+
+namespace tallydb::sql {
+namespace {
+
+constexpr double kAssumedSubqueryRowCount = 200;
+constexpr size_t kMaximumScanUnionSize = 128;
+
+double SumCosts(const std::vector<ScanChoice>& scans) {
+  double cost = 0;
+  for (const ScanChoice& scan : scans) cost += scan.estimate.cost;
+  return cost;
+}
+
+// Returns true if filtering the input of `query` is the same as filtering its output.
+bool CanPushConditions(const Query& query) {
+  return query.limit == nullptr && query.offset == nullptr && !query.has_side_effects &&
+         !query.is_distinct_on && query.set_calls.empty() &&
+         (!query.is_grouped || !query.group_keys.empty());
+}
+
+// Returns a copy of `expression` in which `replace` has substituted each slot, or null if `replace`
+// returns null or a subquery would have to be changed.
+Expression* ReplaceSlots(StatementBuilder& builder, Expression* expression,
+                         absl::FunctionRef<Expression*(Expression*)> replace) {
+  constexpr size_t kMaximumNodeCount = 10'000;
+  if (expression == nullptr || expression->subquery != nullptr) return nullptr;
+  if (expression->kind == ExpressionKind::kSlot) return replace(expression);
+  if (expression->arguments.empty()) return expression;
+  Expression copy = *expression;
+  for (Expression*& argument : copy.arguments) {
+    argument = ReplaceSlots(builder, argument, replace);
+    if (argument == nullptr) return nullptr;
+  }
+  Expression* result = builder.Add(std::move(copy));
+  return result->node_count > kMaximumNodeCount ? nullptr : result;
+}
+
+Expression* ReplaceSlotRange(StatementBuilder& builder, Expression* expression, SlotRange range,
+                             const ExpressionList& values) {
+  return ReplaceSlots(builder, expression, [&](Expression* slot) {
+    return range.Contains(slot->index) ? values[slot->index - range.begin] : slot;
+  });
+}
+
+// Rewrites `condition`, on the columns of `source`, as a condition on the input of its subquery
+// `index`. Returns null if that is not possible.
+Expression* PushCondition(StatementBuilder& builder, const Source& source, size_t index,
+                          Expression* condition) {
+  const Query& query = *source.subqueries[index];
+  if (!CanPushConditions(query) || condition->IsVolatile()) return nullptr;
+  condition = ReplaceSlotRange(builder, condition, source.columns, source.rows[index]);
+  condition = ReplaceSlotRange(builder, condition, query.output_slots, query.outputs);
+  if (!query.is_grouped) return condition;
+  return ReplaceSlots(builder, condition, [&](Expression* slot) -> Expression* {
+    const auto key = std::ranges::find(query.group_keys, slot->index, &GroupKey::slot);
+    if (key != query.group_keys.end()) return key->value;
+    const bool is_aggregate =
+        std::ranges::find(query.aggregates, slot->index, &AggregateCall::result_slot) !=
+        query.aggregates.end();
+    return is_aggregate ? nullptr : slot;
+  });
+}
+
+Expression* FindLookupValue(const Source& source, const ExpressionList& conditions) {
+  if (source.virtual_table->lookup_column_index < 0) return nullptr;
+  const SlotIndex slot = source.columns.begin + source.virtual_table->lookup_column_index;
+  for (Expression* condition : conditions) {
+    Comparison comparison = Comparison::kNone;
+    Expression* value = MatchSlotComparison(*condition, slot, source.columns, comparison);
+    if (comparison == Comparison::kEqual) return value;
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+Status PlanBuilder::PrepareSource(Source& source) {
+  if (source.IsJoin()) {
+    RETURN_IF_ERROR(PrepareSource(*source.left));
+    return PrepareSource(*source.right);
+  }
+  if (const CommonTable* table = source.common_table;
+      table != nullptr && table->reference_count == 1 && !table->must_materialize) {
+    source.kind = SourceKind::kSubqueries;
+    source.subqueries = {table->query};
+    source.common_table = nullptr;
+    ExpressionList& row = source.rows.emplace_back();
+    for (const SlotIndex slot : ListSlots(table->query->output_slots)) {
+      row.push_back(builder_.MakeSlot(slot));
+    }
+  }
+  if (source.kind != SourceKind::kTable) return {};
+  ExpressionList predicates;
+  for (const Index& index : source.table->indexes) {
+    Expression*& predicate = predicates.emplace_back();
+    if (index.predicate.empty()) continue;
+    ASSIGN_OR_RETURN(predicate, AnalyzeStoredCondition(builder_, index.predicate, *source.table,
+                                                       source.columns));
+    RETURN_IF_ERROR(FoldConstants(predicate, plan_.statement.constants));
+  }
+  index_predicates_[&source] = std::move(predicates);
+  return {};
+}
+
+std::vector<ScanChoice> PlanBuilder::ChooseScans(const Source& source,
+                                                 const ExpressionList& conditions,
+                                                 RequestedOrder order) {
+  const ExpressionList& predicates = index_predicates_.at(&source);
+  std::vector<ScanChoice> best = {ChooseAccessPath(source, conditions, predicates, order)};
+  if (!best[0].path.equalities.empty()) return best;
+  for (Expression* condition : conditions) {
+    if (condition->kind != ExpressionKind::kOr || condition->IsVolatile() ||
+        condition->arguments.size() > kMaximumScanUnionSize) {
+      continue;
+    }
+    ExpressionList other_conditions = conditions;
+    std::erase(other_conditions, condition);
+    std::vector<ScanChoice> scans;
+    ExpressionList exclusions;  // Reject the rows that an earlier scan has produced.
+    for (Expression* operand : condition->arguments) {
+      ExpressionList scan_conditions = other_conditions;
+      AppendConjuncts(operand, scan_conditions);
+      ScanChoice& scan =
+          scans.emplace_back(ChooseAccessPath(source, scan_conditions, predicates, {}));
+      scan.is_ordered = false;
+      std::ranges::copy(exclusions, std::back_inserter(scan.residual_conditions));
+      exclusions.push_back(
+          builder_.MakeNot(builder_.Make(ExpressionKind::kIsTrue, kBoolType, {operand})));
+    }
+    if (SumCosts(scans) < SumCosts(best)) best = std::move(scans);
+  }
+  return best;
+}
+
+PlannedSource PlanBuilder::PlanTable(const Source& source, const ExpressionList& conditions,
+                                     RequestedOrder order) {
+  std::vector<ScanChoice> scans = ChooseScans(source, conditions, order);
+  const bool has_partial_index =
+      std::ranges::any_of(index_predicates_.at(&source),
+                          [](const Expression* predicate) { return predicate != nullptr; });
+  plan_.statement.description.prefers_constants |=
+      has_partial_index && !conditions.empty() && !source.reads_latest && !scans[0].path.is_point;
+  std::vector<PlanNode*> inputs;
+  for (ScanChoice& scan : scans) {
+    PlanNode* node =
+        MakeNode({.kind = PlanKind::kTableScan, .source = &source, .access = std::move(scan.path)});
+    inputs.push_back(MakeFilter(node, std::move(scan.residual_conditions)));
+  }
+  if (inputs.size() == 1) return {inputs[0], scans[0].is_ordered};
+  return {MakeNode({.kind = PlanKind::kAppend, .inputs = std::move(inputs)})};
+}
+
+Result<PlanNode*> PlanBuilder::PlanSubqueries(const Source& source,
+                                              const ExpressionList& conditions) {
+  std::vector<PlanNode*> inputs;
+  for (size_t index = 0; index < source.subqueries.size(); ++index) {
+    ExpressionList pushed;
+    ExpressionList remaining;
+    for (Expression* condition : conditions) {
+      Expression* rewritten = PushCondition(builder_, source, index, condition);
+      if (rewritten != nullptr) {
+        pushed.push_back(rewritten);
+      } else {
+        remaining.push_back(condition);
+      }
+    }
+    ASSIGN_OR_RETURN(PlanNode* const input, PlanQuery(*source.subqueries[index], pushed));
+    PlanNode* rows = MakeProject(input, source.rows[index], ListSlots(source.columns));
+    if (source.is_distinct) rows = MakeDistinct(rows, source.columns);
+    inputs.push_back(MakeFilter(rows, std::move(remaining)));
+  }
+  if (inputs.size() == 1) return inputs[0];
+  return MakeNode({.kind = PlanKind::kAppend, .inputs = std::move(inputs)});
+}
+
+Result<PlannedSource> PlanBuilder::PlanLeaf(Source& source, const ExpressionList& conditions,
+                                            RequestedOrder order) {
+  if (source.kind == SourceKind::kTable) return PlanTable(source, conditions, order);
+  if (source.kind == SourceKind::kSubqueries) {
+    ASSIGN_OR_RETURN(PlanNode* const node, PlanSubqueries(source, conditions));
+    return PlannedSource{node};
+  }
+  PlanNode* node = MakeNode({.kind = PlanKind::kValues, .source = &source});
+  if (source.kind == SourceKind::kVirtualTable) {
+    node->kind = PlanKind::kVirtualScan;
+    if (Expression* value = FindLookupValue(source, conditions)) node->values = {value};
+  } else if (source.kind == SourceKind::kFunctions) {
+    node->kind = PlanKind::kFunctionScan;
+    node->calls = source.calls;
+  } else if (source.kind == SourceKind::kCommonTable) {
+    node->kind = PlanKind::kCommonTableScan;
+  }
+  return PlannedSource{MakeFilter(node, conditions)};
+}
+
+Estimate PlanBuilder::EstimateLeaf(Source& source, const ExpressionList& conditions,
+                                   RequestedOrder order) {
+  if (source.kind == SourceKind::kTable) {
+    Estimate total{0, 0};
+    for (const ScanChoice& scan : ChooseScans(source, conditions, order)) {
+      total = {total.row_count + scan.estimate.row_count, total.cost + scan.estimate.cost};
+    }
+    return total;
+  }
+  const double row_count = source.kind == SourceKind::kValues
+                               ? static_cast<double>(source.rows.size())
+                               : kAssumedSubqueryRowCount;
+  return {std::max(1.0, row_count * EstimateSelectivity(conditions.size())), row_count};
+}
+
+}  // namespace tallydb::sql
