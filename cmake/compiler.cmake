@@ -12,9 +12,10 @@ if(MOLD_PROGRAM)
   add_link_options(-fuse-ld=mold)
 endif()
 
-# -Wno-restrict: GCC 12 reports false overlaps in std::string concatenation (GCC bug 105329).
+# GCC 12 reports false overlaps in std::string concatenation (GCC bug 105329) and false uninitialized
+# reads in std::optional and absl::InlinedVector.
 add_compile_options(-O2 -g1 -fno-omit-frame-pointer -Wall -Wextra -Wno-missing-field-initializers
-                    -Wno-restrict -Werror=return-type -Werror=unused-result -Werror=switch)
+                    -Wno-restrict -Wno-maybe-uninitialized -Werror=return-type -Werror=unused-result -Werror=switch)
 # libpg_query exports its own xxHash symbols.
 add_compile_definitions(XXH_INLINE_ALL TALLYDB_VERSION="${PROJECT_VERSION}")
 

@@ -117,6 +117,8 @@ class Transaction {
   Status Begin(IsolationLevel isolation_level);
   bool IsActive() const;
   bool IsOnPrimary() const;
+  // Returns the primary's epoch, or 0 on a replica.
+  Epoch GetEpoch() const;
   bool HasWrites() const;
   IsolationLevel GetIsolationLevel() const;
   // Fails with kActiveSqlTransaction once the transaction has a snapshot, a row lock or a write.
@@ -126,6 +128,8 @@ class Transaction {
   // SET). Makes earlier writes visible to kStatement reads. READ COMMITTED takes a new snapshot at
   // the statement's first snapshot read; the other levels take theirs in the first call.
   Status BeginStatement(const StatementOptions& options);
+  // Replaces the timeouts without starting a statement.
+  void SetStatementOptions(const StatementOptions& options);
   // Releases a READ COMMITTED snapshot. Open cursors keep their own.
   void EndStatement();
 

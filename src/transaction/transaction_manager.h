@@ -16,8 +16,8 @@
 namespace tallydb {
 
 class ConnectionRegistry;
-class PrimaryState;
-class PublicationQueue;
+struct PrimaryState;
+struct TransactionCounters;
 
 struct TransactionManagerOptions {
   // Must exist. Spill files have no names.
@@ -25,10 +25,14 @@ struct TransactionManagerOptions {
   size_t row_cache_size_bytes = 64 << 20;
   // Shared by write sets, sorts and joins, which spill to disk when it is exhausted.
   size_t work_memory_size_bytes = 64 << 20;
-  // A larger write set spills to disk and commits as a large transaction.
-  size_t spill_threshold_bytes = 4 << 20;
+  // A write set that occupies more memory spills to disk.
+  size_t spill_threshold_bytes = 32 << 20;
+  // A larger write set is staged in chunks instead of joining a commit group.
+  size_t large_write_threshold_bytes = 2 << 20;
   // A transaction with more row locks stores them as hashes.
   size_t compact_lock_threshold = 16384;
+  // See Transaction::TryDeferUpdate and journal/contended_rows.md.
+  bool defers_contended_updates = true;
   size_t maximum_transaction_size_bytes = size_t{2} << 30;
   size_t maximum_prepared_transaction_count = 100000;
   Duration outcome_retention = std::chrono::days(7);
@@ -67,28 +71,31 @@ class TransactionManager final : private CommitListener {
   Result<std::vector<PreparedTransactionInfo>> ListLocalPreparedTransactions() const;
 
  private:
-  friend class Transaction;
+  friend struct TransactionState;
 
   void HandleRoleChange(NodeRole role, Epoch epoch) override;
   void HandlePublication(LogIndex applied_index) override;
-  void StartPrimary(Epoch epoch, uint64_t generation);
-  void ReportRole();
-  void DeleteExpiredOutcomes(std::string begin_key);
+  void StartPrimary(Epoch epoch, uint64_t role_change_count);
+  void ReportRole(NodeRole role);
+  void UpdateCatalogVersion();
+  void SweepOutcomes(std::string begin_key);
   std::shared_ptr<PrimaryState> GetPrimaryState() const;
 
   CommitService& commit_service_;
   const TransactionManagerOptions options_;
   MemoryBudget work_memory_budget_;
   const std::unique_ptr<ConnectionRegistry> connections_;
-  // Waits for an index in any role.
-  const std::unique_ptr<PublicationQueue> index_waiters_;
+  const std::unique_ptr<TransactionCounters> counters_;
 
   mutable std::mutex mutex_;
   std::shared_ptr<PrimaryState>
       primary_state_;               // Guarded by mutex_; null unless role_ is kPrimary.
   uint64_t role_change_count_ = 0;  // Guarded by mutex_.
-  std::atomic<NodeRole> role_ = NodeRole::kUnavailable;
-  std::unique_ptr<Executor> executor_;
+  LogIndex published_index_{};      // Guarded by mutex_.
+  NodeRole reported_role_ = NodeRole::kUnavailable;  // Owned by executor_.
+  alignas(64) std::atomic<NodeRole> role_ = NodeRole::kUnavailable;
+  std::atomic<LogIndex> catalog_version_{};
+  const std::unique_ptr<Executor> executor_;  // Last, so that it stops first.
 };
 
 }  // namespace tallydb

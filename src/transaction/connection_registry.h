@@ -1,0 +1,81 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/fiber.h"
+#include "base/ids.h"
+#include "base/status.h"
+#include "transaction/types.h"
+
+namespace tallydb {
+
+// The lock that a connection is waiting for.
+struct LockWait {
+  std::string key;  // Empty for a table lock.
+  uint32_t table_id = 0;
+  uint8_t conflicting_modes = 0;
+  MonotonicTime start_time;
+  uint64_t wait_number = 0;  // Distinguishes the waits of one connection.
+};
+
+// The part of a connection that other threads access.
+class SharedConnection {
+ public:
+  explicit SharedConnection(ConnectionId id) : id_(id) {}
+
+  ConnectionId GetId() const { return id_; }
+  // Signals can be spurious.
+  Waiter& GetWaiter() { return waiter_; }
+
+  void Interrupt(Status error);
+  Status TakeInterrupt() {
+    return has_interrupt_.load(std::memory_order_relaxed) ? TakePendingInterrupt() : Status();
+  }
+
+  void BeginLockWait(LockWait wait);
+  void EndLockWait();
+  std::optional<LockWait> GetLockWait() const;
+
+ private:
+  Status TakePendingInterrupt();
+
+  const ConnectionId id_;
+  Waiter waiter_;
+  std::atomic<bool> has_interrupt_ = false;
+  mutable std::mutex mutex_;  // Guards the following members.
+  Status interrupt_;
+  std::optional<LockWait> lock_wait_;
+  uint64_t lock_wait_count_ = 0;
+};
+
+// Every connection of a node. Thread-safe.
+class ConnectionRegistry {
+ public:
+  using IndexWaiters = std::multimap<LogIndex, SharedConnection*>;
+
+  void AddConnection(std::shared_ptr<SharedConnection> connection);
+  void RemoveConnection(const SharedConnection& connection);
+  std::shared_ptr<SharedConnection> FindConnection(ConnectionId id) const;
+  std::vector<std::shared_ptr<SharedConnection>> ListConnections() const;
+
+  // Until it is removed, `connection` is signaled by each SignalIndexWaiters that covers `index`.
+  IndexWaiters::iterator AddIndexWaiter(LogIndex index, SharedConnection& connection);
+  void RemoveIndexWaiter(IndexWaiters::iterator waiter);
+  void SignalIndexWaiters(LogIndex applied_index);
+
+ private:
+  mutable std::mutex mutex_;
+  absl::flat_hash_map<ConnectionId, std::shared_ptr<SharedConnection>> connections_;
+  std::mutex index_mutex_;
+  IndexWaiters index_waiters_;
+};
+
+}  // namespace tallydb

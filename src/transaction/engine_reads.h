@@ -1,0 +1,45 @@
+#pragma once
+
+// Engine reads that never block an event loop: a cache miss continues on the blocking pool.
+
+#include <absl/functional/function_ref.h>
+
+#include "base/fiber.h"
+#include "engine/snapshot.h"
+
+namespace tallydb {
+
+// Calls `read` with kCacheOnly and, if that needs the disk, with kAllowDisk. Returns whether it
+// found a row.
+template <typename Read>
+Result<bool> ReadWithoutBlocking(Read read) {
+  Result<ReadOutcome> outcome = read(IsInFiber() ? ReadTier::kCacheOnly : ReadTier::kAllowDisk);
+  if (outcome.IsOk() && *outcome == ReadOutcome::kNeedsDisk) {
+    RunBlocking([&] { outcome = read(ReadTier::kAllowDisk); });
+  }
+  if (!outcome.IsOk()) return std::move(outcome).GetStatus();
+  return *outcome == ReadOutcome::kFound;
+}
+
+inline Result<bool> ReadEngineRow(const EngineSnapshot& snapshot, std::string_view key,
+                                  std::string& value) {
+  return ReadWithoutBlocking([&](ReadTier tier) { return snapshot.Get(key, tier, value); });
+}
+
+inline Result<bool> AdvanceEngineCursor(EngineCursor& cursor) {
+  return ReadWithoutBlocking([&](ReadTier tier) { return cursor.Advance(tier); });
+}
+
+// Calls `visit` with the key and value of each row of `keyspace`.
+inline Status VisitKeyspace(const EngineSnapshot& snapshot, KeyspaceId keyspace,
+                            absl::FunctionRef<Status(std::string_view, std::string_view)> visit) {
+  const auto cursor = snapshot.OpenCursor(MakeKeyspaceRange(keyspace), ScanDirection::kForward);
+  while (true) {
+    ASSIGN_OR_RETURN(const bool has_row, AdvanceEngineCursor(*cursor));
+    if (!has_row) return {};
+    RETURN_IF_ERROR(visit(cursor->GetKey(), cursor->GetValue()));
+    YieldIfTimeSliceExpired();
+  }
+}
+
+}  // namespace tallydb

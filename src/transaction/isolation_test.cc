@@ -1,0 +1,83 @@
+#include "transaction/testing/transaction_fixture.h"
+
+namespace tallydb {
+namespace {
+
+constexpr IsolationLevel kRepeatableRead = IsolationLevel::kRepeatableRead;
+constexpr IsolationLevel kSerializable = IsolationLevel::kSerializable;
+
+// The parameter is the size of the row cache: without one, versions come from the engine.
+class IsolationTest : public TransactionFixture, public ::testing::WithParamInterface<size_t> {
+ protected:
+  IsolationTest() : TransactionFixture({.row_cache_size_bytes = GetParam()}) {
+    CommitRows({{"a", "1"}, {"b", "2"}});
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(RowCacheSizes, IsolationTest, ::testing::Values(0, 1 << 20));
+
+TEST_P(IsolationTest, RepeatableReadRejectsNewerVersionWithEqualValue) {
+  const auto transaction = Begin(kRepeatableRead);
+  CommitRows({{"a", "1"}});
+  EXPECT_EQ(LockRow(*transaction, "b"), "2");
+  EXPECT_EQ(LockRow(*transaction, "a"), "40001");
+}
+
+TEST_P(IsolationTest, RepeatableReadRejectsPendingDeletionAndIgnoresNewRow) {
+  const auto transaction = Begin(kRepeatableRead);
+  CommitRows({{"c", "3"}});
+  GetService().SetPaused(true);
+  CommitRows({{"a", "absent"}});
+  EXPECT_EQ(LockRow(*transaction, "c"), "absent");
+  EXPECT_EQ(ReadRow(*transaction, "a"), "1");
+  EXPECT_EQ(LockRow(*transaction, "a"), "40001");
+}
+
+TEST_P(IsolationTest, OnlySerializableRejectsWriteSkewThroughPhantoms) {
+  for (const IsolationLevel level : {kRepeatableRead, kSerializable}) {
+    const auto first = Begin(level);
+    const auto second = Begin(level);
+    EXPECT_EQ(ScanRows(*first), ScanRows(*second));
+    ASSERT_OK(WriteRow(*first, fmt::format("first{}", ToInteger(level)), "1"));
+    ASSERT_OK(WriteRow(*second, fmt::format("second{}", ToInteger(level)), "1"));
+    ASSERT_OK(first->Commit());
+    EXPECT_EQ(FormatSqlState(second->Commit().GetCode()),
+              level == kSerializable ? "40001" : "00000");
+  }
+}
+
+TEST_P(IsolationTest, SerializableScanThatStopsEarlyIgnoresLaterKeys) {
+  const auto reader = Begin(kSerializable);
+  {
+    const auto cursor = GetValueOrAbort(
+        reader->Scan(MakeKeyspaceRange(kFirstUserKeyspace), ScanDirection::kForward));
+    ASSERT_TRUE(GetValueOrAbort(cursor->Advance()));
+  }
+  const auto writer = Begin(kSerializable);
+  ASSERT_OK(WriteRow(*writer, "b", "20"));
+  ASSERT_OK(writer->Commit());
+  ASSERT_OK(WriteRow(*reader, "z", "1"));
+  EXPECT_OK(reader->Commit());
+}
+
+TEST_P(IsolationTest, ReadsOfPreparedSerializableTransactionStayProtectedAfterPromotion) {
+  {
+    const auto prepared = Begin(kSerializable);
+    EXPECT_EQ(ReadRow(*prepared, "a"), "1");
+    ASSERT_OK(WriteRow(*prepared, "b", "20"));
+    ASSERT_OK(prepared->Prepare("gid", "user", "database"));
+  }
+  database_.ChangeRole(NodeRole::kPrimary);
+  const auto writer = Begin(kSerializable);
+  ASSERT_OK(WriteRow(*writer, "a", "10"));
+  EXPECT_EQ(writer->Commit().GetCode(), StatusCode::kSerializationFailure);
+
+  const auto reader = Begin(kSerializable);
+  EXPECT_EQ(ReadRow(*reader, "b"), "2");
+  ASSERT_OK(Connect()->Decide({"gid", Decision::kCommit, "user"}));
+  ASSERT_OK(WriteRow(*reader, "a", "10"));
+  EXPECT_EQ(reader->Commit().GetCode(), StatusCode::kSerializationFailure);
+}
+
+}  // namespace
+}  // namespace tallydb

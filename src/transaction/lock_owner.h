@@ -1,0 +1,67 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <atomic>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "transaction/types.h"
+
+namespace tallydb {
+
+struct RowLock;
+
+// A set of row lock modes: one bit for each RowLockMode, and kIncrementMode.
+using RowModeSet = uint8_t;
+
+constexpr RowModeSet ToModeSet(RowLockMode mode) { return 1U << static_cast<unsigned>(mode); }
+
+// Shared by deferred updates. Conflicts with the modes that kNoKeyUpdate conflicts with, except
+// itself.
+inline constexpr RowModeSet kIncrementMode = 1U << 4;
+inline constexpr RowModeSet kWriteModes =
+    ToModeSet(RowLockMode::kNoKeyUpdate) | ToModeSet(RowLockMode::kUpdate);
+
+// One acquisition or upgrade, in the order of acquisition.
+struct HeldRowLock {
+  RowLock* lock = nullptr;
+  RowModeSet previous_modes = 0;
+};
+
+struct HeldTableLock {
+  uint32_t table_id = 0;
+  TableLockMode mode = TableLockMode::kAccessShare;
+};
+
+// Holds locks for a transaction or a session. Owners of one connection never conflict. A prepare
+// detaches the owner from its connection.
+struct LockOwner {
+  explicit LockOwner(ConnectionId id) : connection_id(id) {}
+
+  // Requires that the caller keeps the owner alive, by holding the mutex of one of its locks.
+  LockHolderInfo GetInfo() const {
+    const ConnectionId id = connection_id.load();
+    return {id, id == 0 ? gid : std::string()};
+  }
+
+  void DetachFromConnection(std::string_view prepared_gid) {
+    gid = prepared_gid;
+    connection_id.store(0);
+  }
+
+  std::atomic<ConnectionId> connection_id;
+  std::string gid;  // Immutable once connection_id is 0.
+
+  // Accessed only by the owner's current user.
+  std::vector<HeldRowLock> row_locks;
+  size_t compacted_lock_count = 0;  // The acquisitions that have left row_locks.
+
+  // Other threads read table_locks with table_lock_mutex; the owner's user writes it with the
+  // mutex.
+  std::mutex table_lock_mutex;
+  absl::InlinedVector<HeldTableLock, 4> table_locks;
+};
+
+}  // namespace tallydb

@@ -1,0 +1,167 @@
+#include "transaction/primary_state.h"
+
+#include <map>
+
+#include "transaction/engine_reads.h"
+
+namespace tallydb {
+
+Result<PrepareSlot> PreparedTransactions::AllocateSlot(size_t maximum_count) {
+  const std::lock_guard lock(mutex_);
+  if (slot_count_ - free_slots_.size() >= maximum_count) {
+    return MakeError(StatusCode::kOutOfMemory,
+                     "maximum number of prepared transactions ({}) reached", maximum_count);
+  }
+  if (free_slots_.empty()) return slot_count_++;
+  const PrepareSlot slot = free_slots_.back();
+  free_slots_.pop_back();
+  return slot;
+}
+
+void PreparedTransactions::FreeSlot(PrepareSlot slot) {
+  const std::lock_guard lock(mutex_);
+  free_slots_.push_back(slot);
+}
+
+void PreparedTransactions::RestoreSlot(PrepareSlot slot) {
+  const std::lock_guard lock(mutex_);
+  while (slot_count_ < slot) free_slots_.push_back(slot_count_++);
+  slot_count_ = slot + 1;
+}
+
+void PreparedTransactions::AddTransaction(std::unique_ptr<PreparedTransaction> transaction) {
+  const std::string_view gid = transaction->record.info.gid;
+  const std::lock_guard lock(mutex_);
+  const bool is_new = transactions_.try_emplace(gid, std::move(transaction)).second;
+  CHECK(is_new, "gid \"{}\" is prepared twice", gid);
+}
+
+PreparedTransaction* PreparedTransactions::FindTransaction(std::string_view gid) {
+  const std::lock_guard lock(mutex_);
+  const auto iterator = transactions_.find(gid);
+  return iterator == transactions_.end() ? nullptr : iterator->second.get();
+}
+
+std::unique_ptr<PreparedTransaction> PreparedTransactions::RemoveTransaction(std::string_view gid) {
+  const std::lock_guard lock(mutex_);
+  auto transaction = std::move(transactions_.extract(gid).mapped());
+  free_slots_.push_back(transaction->slot);
+  return transaction;
+}
+
+std::vector<std::unique_ptr<PreparedTransaction>> PreparedTransactions::RemoveTransactions() {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::unique_ptr<PreparedTransaction>> transactions;
+  transactions.reserve(transactions_.size());
+  for (auto& [gid, transaction] : transactions_) transactions.push_back(std::move(transaction));
+  transactions_.clear();
+  return transactions;
+}
+
+PrimaryState::PrimaryState(CommitService& commit_service, Epoch epoch, LogIndex published_index,
+                           size_t row_cache_size_bytes)
+    : commit_service(commit_service),
+      epoch(epoch),
+      publications(published_index),
+      rows(publications, row_cache_size_bytes),
+      validator(publications),
+      last_sequenced_index(published_index) {}
+
+PrimaryState::~PrimaryState() {
+  for (const auto& transaction : prepared.RemoveTransactions())
+    ReleaseAllLocks(*transaction->owner);
+}
+
+Status PrimaryState::RestorePreparedTransactions(const ReadView& view) {
+  std::map<PrepareSlot, PreparedTransaction*> transactions_by_slot;
+  const auto restore_transaction = [&](std::string_view key, std::string_view value) -> Status {
+    auto transaction = std::make_unique<PreparedTransaction>();
+    ASSIGN_OR_RETURN(transaction->slot, DecodePrepareSlot(key));
+    ASSIGN_OR_RETURN(transaction->record, DecodePrepareRecord(value));
+    PrepareRecord& record = transaction->record;
+    // Owners with connection_id 0 do not conflict with each other, so every request is granted.
+    transaction->owner = std::make_unique<LockOwner>(0);
+    LockOwner& owner = *transaction->owner;
+    owner.gid = record.info.gid;
+    tables.AddOwner(owner);
+    for (const HeldTableLock& lock : record.table_locks) tables.RestoreLock(owner, lock);
+    for (const ExportedRowLock& lock : std::exchange(record.row_locks, {})) {
+      RowLockAttempt attempt;
+      attempt.owner = &owner;
+      attempt.key = lock.key;
+      attempt.mode = ToModeSet(lock.mode);
+      CHECK(rows.Acquire(attempt) == RowTable::Outcome::kGranted, "gid={}", owner.gid);
+    }
+    if (record.footprint) validator.RestorePrepare(*record.footprint);
+    prepared.RestoreSlot(transaction->slot);
+    transactions_by_slot[transaction->slot] = transaction.get();
+    prepared.AddTransaction(std::move(transaction));
+    return {};
+  };
+  RETURN_IF_ERROR(VisitKeyspace(*view.snapshot, kPreparedKeyspace, restore_transaction));
+
+  std::string orphan_deletions;
+  const auto restore_lock_row = [&](std::string_view key, std::string_view value) -> Status {
+    ASSIGN_OR_RETURN(const PrepareSlot slot, DecodePrepareSlot(key));
+    const auto transaction = transactions_by_slot.find(slot);
+    if (transaction == transactions_by_slot.end() ||
+        key >= MakeLockRowKey(slot, transaction->second->record.lock_row_count)) {
+      AppendMutation(orphan_deletions, {MutationType::kDelete, key});
+      return {};
+    }
+    for (ByteReader reader(value); !reader.IsAtEnd();) {
+      rows.RestoreCompactLock(*transaction->second->owner, reader.ReadBigEndian<uint64_t>());
+    }
+    return {};
+  };
+  RETURN_IF_ERROR(VisitKeyspace(*view.snapshot, kPreparedLocksKeyspace, restore_lock_row));
+  // If this is refused, the rows stay unreferenced until the next promotion.
+  if (!orphan_deletions.empty()) std::ignore = Sequence({.mutation_list = orphan_deletions});
+  return {};
+}
+
+Result<LogIndex> PrimaryState::Sequence(const TransactionRecord& record) {
+  Result<LogIndex> index = commit_service.Sequence(epoch, record);
+  if (!index.IsOk()) return index;
+  LogIndex last_index = last_sequenced_index.load();
+  while (last_index < *index && !last_sequenced_index.compare_exchange_weak(last_index, *index)) {
+  }
+  return index;
+}
+
+Status PrimaryState::WaitForPublication(LogIndex index) {
+  if (index <= publications.GetPublishedIndex()) return {};
+  return AwaitCallback([&](StatusCallback callback) {
+    publications.NotifyAtIndex(publications.GetCurrentLane(), index, std::move(callback));
+  });
+}
+
+Status PrimaryState::ConfirmEpoch() {
+  return AwaitCallback(
+      [&](StatusCallback callback) { commit_service.ConfirmEpoch(epoch, std::move(callback)); });
+}
+
+Result<std::shared_ptr<const ReadView>> PrimaryState::GetReadView() const {
+  std::shared_ptr<const ReadView> view = commit_service.GetReadView();
+  if (!view || publications.IsStopped()) return MakeStepDownError();
+  return view;
+}
+
+void PrimaryState::ReleaseAllLocks(LockOwner& owner) {
+  rows.ReleaseLocks(owner, 0);
+  rows.ReleaseCompactLocks(owner, std::nullopt);
+  tables.ReleaseLocks(owner, 0);
+}
+
+Status AwaitCallback(absl::FunctionRef<void(StatusCallback)> start) {
+  Waiter waiter;
+  Status result;
+  start([&](Status status) {
+    result = std::move(status);
+    waiter.Signal();
+  });
+  waiter.Wait();
+  return result;
+}
+
+}  // namespace tallydb

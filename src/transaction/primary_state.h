@@ -1,0 +1,85 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+
+#include "transaction/row_table.h"
+#include "transaction/serializable_validator.h"
+#include "transaction/table_locks.h"
+#include "transaction/two_phase_rows.h"
+
+namespace tallydb {
+
+// An open external transaction. Only the holder of its gid's lock accesses it.
+struct PreparedTransaction {
+  PrepareSlot slot = 0;
+  PrepareRecord record;
+  std::unique_ptr<LockOwner> owner;
+};
+
+// The open external transactions and their slots. Thread-safe.
+class PreparedTransactions {
+ public:
+  // Fails with kOutOfMemory if `maximum_count` slots are in use.
+  Result<PrepareSlot> AllocateSlot(size_t maximum_count);
+  void FreeSlot(PrepareSlot slot);
+  // Marks `slot` as in use. Call in ascending order, before any AllocateSlot.
+  void RestoreSlot(PrepareSlot slot);
+
+  void AddTransaction(std::unique_ptr<PreparedTransaction> transaction);
+  PreparedTransaction* FindTransaction(std::string_view gid);
+  // Frees the slot too.
+  std::unique_ptr<PreparedTransaction> RemoveTransaction(std::string_view gid);
+  std::vector<std::unique_ptr<PreparedTransaction>> RemoveTransactions();
+
+ private:
+  std::mutex mutex_;
+  absl::flat_hash_map<std::string_view, std::unique_ptr<PreparedTransaction>,
+                      std::hash<std::string_view>, std::equal_to<>>
+      transactions_;
+  std::vector<PrepareSlot> free_slots_;
+  PrepareSlot slot_count_ = 0;
+};
+
+// Everything that is valid for one epoch of a primary. A step-down stops it and the next epoch
+// starts with a new one, so no lock or pending version can leak from one epoch into another.
+struct PrimaryState {
+  PrimaryState(CommitService& commit_service, Epoch epoch, LogIndex published_index,
+               size_t row_cache_size_bytes);
+  ~PrimaryState();
+
+  // Puts the locks of the prepare records of `view` in force, and deletes the lock rows of
+  // prepares that were never logged.
+  Status RestorePreparedTransactions(const ReadView& view);
+
+  // Commit stage 1.
+  Result<LogIndex> Sequence(const TransactionRecord& record);
+  // These suspend the calling fiber, or block the calling thread. A step-down is an error.
+  Status WaitForPublication(LogIndex index);
+  Status ConfirmEpoch();
+  // Returns the newest published state, or an error after the step-down.
+  Result<std::shared_ptr<const ReadView>> GetReadView() const;
+
+  // Releases every lock of `owner`, whose writes are discarded.
+  void ReleaseAllLocks(LockOwner& owner);
+
+  CommitService& commit_service;
+  const Epoch epoch;
+  PublicationQueue publications;
+  RowTable rows;
+  TableLocks tables;
+  SerializableValidator validator;
+  PreparedTransactions prepared;
+  // Serializes deadlock searches, so that each cycle has one victim.
+  std::mutex deadlock_mutex;
+  alignas(64) std::atomic<LogIndex> last_sequenced_index;
+  alignas(64) std::atomic<uint64_t> unique_id_count = 0;
+};
+
+// Calls `start` with a callback, and suspends until that callback has run.
+Status AwaitCallback(absl::FunctionRef<void(StatusCallback)> start);
+
+}  // namespace tallydb

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <deque>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+
+namespace tallydb {
+
+struct RowLock;
+
+// Stored in prepare records, so it is part of the data format.
+uint64_t HashRowKey(std::string_view key);
+
+// Hashes that differ only in these bits identify the same compact lock.
+inline constexpr uint64_t kCompactModeMask = 3;
+
+enum class RowPresence : uint8_t { kUnknown, kAbsent, kPresent };
+
+// What is known about the newest sequenced version of a key.
+struct RowVersion {
+  // The entry that wrote the version or, unless is_write_index_exact, an upper bound of it.
+  LogIndex write_index{};
+  // The last commit that wrote or locked the key. The next locker depends on its publication.
+  LogIndex dependency_index{};
+  RowPresence presence = RowPresence::kUnknown;
+  bool is_write_index_exact = false;
+};
+
+// One allocation: this header, the key and the value.
+struct RowEntry {
+  std::string_view GetKey() const { return {reinterpret_cast<const char*>(this + 1), key_size}; }
+  std::string_view GetValue() const { return {GetKey().end(), value_size}; }
+
+  RowEntry* next = nullptr;
+  uint64_t hash = 0;
+  RowLock* lock = nullptr;  // Null if the key has no holder and no waiter.
+  RowVersion version;
+  uint32_t value_size = 0;
+  uint32_t value_capacity = 0;
+  uint16_t key_size = 0;
+  // False for a key that was absent at its first lookup and has not been used since, such as a new
+  // ledger row. Such an entry is erased as soon as it is published.
+  bool is_worth_caching = false;
+  bool is_recently_used = false;
+};
+
+// One shard of the newest row versions: the locked keys and the pending versions, which stay, and a
+// cache of published versions with clock eviction. Not thread-safe.
+class RowCache {
+ public:
+  RowCache() = default;
+  RowCache(const RowCache&) = delete;
+  ~RowCache();
+
+  RowEntry* FindEntry(std::string_view key, uint64_t hash) const;
+  // Adds an entry with unknown presence. The key must have none.
+  RowEntry& AddEntry(std::string_view key, uint64_t hash);
+  // Can move the entry; returns its new address.
+  RowEntry& SetValue(RowEntry& entry, std::string_view value);
+  // Call after `entry` has lost its lock. Can erase it and other entries.
+  void RetireEntry(RowEntry& entry, LogIndex published_index, size_t capacity_bytes);
+
+  // Records that the entry at `index` wrote the keys that have `hash` without installing versions.
+  void InvalidateEntries(uint64_t hash, LogIndex index);
+  // Records that keys without an entry can have been written as late as `index`.
+  void RaiseWriteBounds(LogIndex index);
+  void EraseUnlockedEntries();
+
+  size_t GetSizeBytes() const { return size_bytes_ + buckets_.size() * sizeof(RowEntry*); }
+
+ private:
+  size_t GetBucketIndex(uint64_t hash) const { return hash >> 2 & (buckets_.size() - 1); }
+  RowEntry** FindLink(const RowEntry& entry);
+  LogIndex& GetWriteBound(std::string_view key);
+  void EraseEntry(RowEntry** link);
+  void EraseTransientEntries(LogIndex published_index);
+  void EvictEntries(LogIndex published_index, size_t capacity_bytes);
+  void GrowBuckets();
+
+  struct TransientEntry {
+    uint64_t hash;
+    LogIndex dependency_index;
+  };
+
+  std::vector<RowEntry*> buckets_ = std::vector<RowEntry*>(8);
+  size_t entry_count_ = 0;
+  size_t size_bytes_ = 0;
+  size_t clock_bucket_index_ = 0;
+  std::deque<TransientEntry> transient_entries_;
+  // By keyspace: no key without an entry was written after this index.
+  std::array<LogIndex, 7> write_bounds_{};
+};
+
+}  // namespace tallydb

@@ -1,0 +1,119 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
+#include <boost/intrusive/list_hook.hpp>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "engine/mutation.h"
+#include "transaction/connection_registry.h"
+#include "transaction/lock_owner.h"
+#include "transaction/publication_queue.h"
+#include "transaction/row_cache.h"
+
+namespace tallydb {
+
+// One request for a row lock. Lives on the requester's stack.
+struct RowLockAttempt : boost::intrusive::list_base_hook<> {
+  enum class Outcome : uint8_t { kGranted, kQueued, kBlocked, kAbsent, kBlockedOnUnknownRow };
+
+  // Inputs.
+  LockOwner* owner = nullptr;
+  const std::shared_ptr<SharedConnection>* connection = nullptr;  // Signaled at the grant.
+  std::string_view key;
+  RowModeSet mode = 0;  // Exactly one bit.
+  bool can_wait = true;
+  // Return kAbsent for a row known to be absent, and kBlockedOnUnknownRow instead of waiting for a
+  // row that may be absent.
+  bool requires_row = false;
+  std::string* value = nullptr;  // Optional; receives the newest value.
+
+  // Outputs.
+  RowLock* lock = nullptr;
+  RowVersion version;
+  RowModeSet conflicting_modes = 0;
+  RowModeSet previous_modes = 0;
+  bool was_held = false;  // The owner already had a lock on the key, so it may have written it.
+  bool is_upgrade = false;
+  std::atomic<bool> is_granted = false;
+};
+
+struct ExportedRowLock {
+  std::string key;
+  RowLockMode mode;
+};
+
+// The row locks of a primary, with the newest version of each recently locked key. Thread-safe; a
+// given owner is used by one thread at a time.
+//
+// A request is granted as soon as no holder conflicts with it, so a waiter always waits for
+// holders, and a release hands the lock to the first waiter.
+class RowTable {
+ public:
+  using Outcome = RowLockAttempt::Outcome;
+
+  RowTable(const PublicationQueue& publications, size_t capacity_bytes);
+  ~RowTable();
+
+  // After kGranted, attempt.version is set. A new or stronger lock is appended to owner.row_locks.
+  Outcome Acquire(RowLockAttempt& attempt);
+  // Ends the wait of a queued attempt. Returns whether it was granted, with Acquire's effects.
+  bool FinishWait(RowLockAttempt& attempt);
+  // Caches what the engine held at `view_index` for a locked key of unknown presence.
+  void FillVersion(RowLock& lock, LogIndex view_index, std::optional<std::string_view> value);
+
+  // Returns the cached state of `key` if it is the state at `view_index`, and otherwise kUnknown.
+  RowPresence ReadAtIndex(std::string_view key, LogIndex view_index, std::string& value);
+
+  // Undoes the acquisitions of `owner` after its first `retained_count`, except compacted ones.
+  // Later lockers of those keys depend on `dependency_index`.
+  void ReleaseLocks(LockOwner& owner, size_t retained_count, LogIndex dependency_index = {});
+  // Installs `mutations` (ordered by key), sequenced at `index`, as pending versions and releases
+  // every lock of `owner`, which must have no compact lock.
+  void CommitAndRelease(LockOwner& owner, std::span<const Mutation> mutations, LogIndex index);
+
+  // True if transactions have recently queued for `key` and its newest version is a cached row.
+  bool IsContended(std::string_view key);
+  // For the owner's last acquisition, which must be kIncrementMode: unless a writer holds the row,
+  // calls `sequence` with the newest value while no other transaction can change it. If that
+  // returns an index, installs `new_value` and releases the lock.
+  using IncrementSequencer =
+      absl::FunctionRef<std::optional<LogIndex>(std::string_view value, LogIndex dependency_index)>;
+  void CommitIncrement(LockOwner& owner, const std::string& new_value, IncrementSequencer sequence);
+
+  // Replaces owner.row_locks by compact locks: a key's hash with the mode in its low bits.
+  void CompactLocks(LockOwner& owner);
+  // `written_index` is the published entry that applied the owner's writes, if it committed; the
+  // call then yields the fiber between shards.
+  void ReleaseCompactLocks(LockOwner& owner, std::optional<LogIndex> written_index);
+  // Calls `consume` with the compact locks of one shard after another, without a mutex held.
+  Status ExportCompactLocks(const LockOwner& owner,
+                            absl::FunctionRef<Status(std::span<const uint64_t>)> consume);
+  void RestoreCompactLock(LockOwner& owner, uint64_t compact_lock);
+  std::vector<ExportedRowLock> ExportLocks(const LockOwner& owner);
+
+  std::vector<LockHolderInfo> ListBlockers(ConnectionId connection_id, std::string_view key,
+                                           RowModeSet conflicting_modes);
+  void EraseUnlockedEntries();
+  size_t GetSizeBytes();
+
+ private:
+  struct Shard;
+  class ShardGuard;
+
+  Shard& GetShard(uint64_t hash);
+  void SetHolderModes(ShardGuard& guard, RowLock& lock, LockOwner& owner, RowModeSet modes);
+  void DeleteLockIfUnused(Shard& shard, RowLock& lock);
+
+  const PublicationQueue& publications_;
+  const int shard_bit_count_;
+  const size_t shard_capacity_bytes_;
+  std::vector<Shard> shards_;
+};
+
+}  // namespace tallydb

@@ -1,0 +1,93 @@
+// The compact locks of RowTable: 9 to 20 bytes per locked key, for transactions with many locks.
+// A hash collision makes a writer wait for a key that is not locked; it never admits one.
+
+#include <algorithm>
+
+#include "base/fiber.h"
+#include "transaction/row_table_shard.h"
+
+namespace tallydb {
+namespace {
+
+auto FindCompactSet(std::vector<CompactLockSet>& sets, const LockOwner& owner) {
+  return std::find_if(sets.begin(), sets.end(),
+                      [&](const CompactLockSet& set) { return set.owner == &owner; });
+}
+
+void InsertCompactLock(std::vector<CompactLockSet>& sets, const LockOwner& owner,
+                       uint64_t compact_lock) {
+  auto set = FindCompactSet(sets, owner);
+  if (set == sets.end()) set = sets.insert(set, {.owner = &owner});
+  const auto [existing, is_new] = set->locks.insert(compact_lock);
+  if (is_new || *existing >= compact_lock) return;
+  set->locks.erase(existing);
+  set->locks.insert(compact_lock);
+}
+
+}  // namespace
+
+void RowTable::CompactLocks(LockOwner& owner) {
+  for (const auto [lock, previous_modes] : owner.row_locks) {
+    if (previous_modes != 0) continue;
+    {
+      ShardGuard guard(GetShard(lock->hash));
+      const RowLockMode mode = GetStrongestMode(lock->FindHolder(owner)->modes);
+      InsertCompactLock(guard.GetShard().compact_sets, owner,
+                        (lock->hash & ~kCompactModeMask) | static_cast<uint64_t>(mode));
+      // A bulk operation must not displace the rows that other transactions use.
+      if (!lock->entry->is_recently_used) lock->entry->is_worth_caching = false;
+      SetHolderModes(guard, *lock, owner, 0);
+    }
+    if (++owner.compacted_lock_count % 64 == 0) YieldIfTimeSliceExpired();
+  }
+  owner.compacted_lock_count +=
+      std::count_if(owner.row_locks.begin(), owner.row_locks.end(),
+                    [](const HeldRowLock& held) { return held.previous_modes != 0; });
+  owner.row_locks.clear();
+}
+
+void RowTable::RestoreCompactLock(LockOwner& owner, uint64_t compact_lock) {
+  Shard& shard = GetShard(compact_lock);
+  const ShardGuard guard(shard);
+  InsertCompactLock(shard.compact_sets, owner, compact_lock);
+  ++owner.compacted_lock_count;
+}
+
+void RowTable::ReleaseCompactLocks(LockOwner& owner, std::optional<LogIndex> written_index) {
+  if (std::exchange(owner.compacted_lock_count, 0) == 0) return;
+  for (Shard& shard : shards_) {
+    if (written_index) YieldIfTimeSliceExpired();
+    ShardGuard guard(shard);
+    const auto set = FindCompactSet(shard.compact_sets, owner);
+    if (set == shard.compact_sets.end()) continue;
+    if (written_index) {
+      shard.cache.RaiseWriteBounds(*written_index);
+      for (const uint64_t compact_lock : set->locks) {
+        if ((1U << (compact_lock & kCompactModeMask) & kWriteModes) == 0) continue;
+        shard.cache.InvalidateEntries(compact_lock, *written_index);
+      }
+    }
+    shard.compact_sets.erase(set);
+    const std::vector<RowLock*> locks(shard.locks_with_waiters.begin(),
+                                      shard.locks_with_waiters.end());
+    for (RowLock* lock : locks) guard.GrantWaiters(*lock);
+  }
+}
+
+Status RowTable::ExportCompactLocks(const LockOwner& owner,
+                                    absl::FunctionRef<Status(std::span<const uint64_t>)> consume) {
+  std::vector<uint64_t> locks;
+  for (Shard& shard : shards_) {
+    {
+      const ShardGuard guard(shard);
+      const auto set = FindCompactSet(shard.compact_sets, owner);
+      if (set == shard.compact_sets.end()) continue;
+      locks.assign(set->locks.begin(), set->locks.end());
+    }
+    RETURN_IF_ERROR(consume(locks));
+    YieldIfTimeSliceExpired();
+  }
+  return {};
+}
+
+}  // namespace tallydb

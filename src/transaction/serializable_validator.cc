@@ -1,0 +1,189 @@
+#include "transaction/serializable_validator.h"
+
+#include <algorithm>
+
+namespace tallydb {
+namespace {
+
+constexpr size_t kMaximumKeySetSize = 4096;
+constexpr size_t kMinimumPruneThreshold = 1024;
+constexpr size_t kMaximumRecordedKeyCount = 1 << 16;
+
+// Debian's Abseil has its own string_view type.
+absl::string_view ToAbseilView(std::string_view text) { return {text.data(), text.size()}; }
+
+Status MakeDependencyError(std::string detail) {
+  return MakeError(StatusCode::kSerializationFailure,
+                   "could not serialize access due to read/write dependencies among transactions")
+      .WithDetail(std::move(detail))
+      .WithHint("The transaction might succeed if retried.");
+}
+
+}  // namespace
+
+void KeySet::AddKey(std::string_view key) {
+  if (ContainsKey(key)) return;
+  keys_.emplace(key);
+  CoarsenIfFull();
+}
+
+void KeySet::AddRange(KeyRange range) {
+  if (range.begin >= range.end) return;
+  MergeRange(std::move(range));
+  CoarsenIfFull();
+}
+
+void KeySet::MergeRange(KeyRange range) {
+  auto first = ranges_.upper_bound(range.begin);
+  if (first != ranges_.begin() && std::prev(first)->second >= range.begin) --first;
+  const auto last = ranges_.upper_bound(range.end);
+  if (first != last) {
+    range.begin = std::min(range.begin, first->first);
+    range.end = std::max(range.end, std::prev(last)->second);
+    ranges_.erase(first, last);
+  }
+  ranges_.emplace(std::move(range.begin), std::move(range.end));
+}
+
+void KeySet::CoarsenIfFull() {
+  if (keys_.size() + ranges_.size() <= kMaximumKeySetSize) return;
+  std::set<KeyspaceId> keyspaces;
+  for (const std::string& key : keys_) keyspaces.insert(GetKeyspace(key));
+  for (const auto& [begin, end] : ranges_) keyspaces.insert(GetKeyspace(begin));
+  keys_.clear();
+  for (const KeyspaceId keyspace : keyspaces) MergeRange(MakeKeyspaceRange(keyspace));
+}
+
+bool KeySet::ContainsKey(std::string_view key) const {
+  const auto next = ranges_.upper_bound(ToAbseilView(key));
+  return (next != ranges_.begin() && key < std::prev(next)->second) ||
+         keys_.contains(ToAbseilView(key));
+}
+
+bool KeySet::IntersectsRange(std::string_view begin, std::string_view end) const {
+  const auto key = keys_.lower_bound(ToAbseilView(begin));
+  const auto next = ranges_.lower_bound(ToAbseilView(end));
+  return (key != keys_.end() && *key < end) ||
+         (next != ranges_.begin() && std::prev(next)->second > begin);
+}
+
+bool KeySet::Intersects(const KeySet& other) const {
+  return std::any_of(keys_.begin(), keys_.end(),
+                     [&](const std::string& key) { return other.ContainsKey(key); }) ||
+         std::any_of(ranges_.begin(), ranges_.end(), [&](const auto& range) {
+           return other.IntersectsRange(range.first, range.second);
+         });
+}
+
+LogIndex SerializableValidator::RegisterReader() {
+  const std::lock_guard lock(mutex_);
+  return *reader_indexes_.insert(reader_indexes_.end(), publications_.GetPublishedIndex());
+}
+
+void SerializableValidator::UnregisterReader(LogIndex index) {
+  const std::lock_guard lock(mutex_);
+  reader_indexes_.erase(reader_indexes_.find(index));
+}
+
+Result<LogIndex> SerializableValidator::SequenceCommit(const SerializableFootprint& footprint,
+                                                       LogIndex snapshot_index,
+                                                       Sequencer sequence) {
+  const std::lock_guard lock(mutex_);
+  RETURN_IF_ERROR(Validate(footprint, snapshot_index));
+  ASSIGN_OR_RETURN(const LogIndex index, sequence());
+  RecordWrites(footprint.writes, index);
+  return index;
+}
+
+Result<LogIndex> SerializableValidator::SequencePrepare(const SerializableFootprint& footprint,
+                                                        LogIndex snapshot_index,
+                                                        Sequencer sequence) {
+  const std::lock_guard lock(mutex_);
+  RETURN_IF_ERROR(Validate(footprint, snapshot_index));
+  for (const SerializableFootprint* prepared : prepared_footprints_) {
+    if (prepared->writes.Intersects(footprint.reads)) {
+      return MakeDependencyError("A prepared transaction has written data that this one read.");
+    }
+  }
+  ASSIGN_OR_RETURN(const LogIndex index, sequence());
+  prepared_footprints_.insert(&footprint);
+  return index;
+}
+
+Result<LogIndex> SerializableValidator::SequenceDecision(const SerializableFootprint& footprint,
+                                                         bool is_commit, Sequencer sequence) {
+  const std::lock_guard lock(mutex_);
+  ASSIGN_OR_RETURN(const LogIndex index, sequence());
+  prepared_footprints_.erase(&footprint);
+  if (is_commit) RecordWrites(footprint.writes, index);
+  return index;
+}
+
+void SerializableValidator::RestorePrepare(const SerializableFootprint& footprint) {
+  const std::lock_guard lock(mutex_);
+  prepared_footprints_.insert(&footprint);
+}
+
+Status SerializableValidator::Validate(const SerializableFootprint& footprint,
+                                       LogIndex snapshot_index) const {
+  if (HasWriteAfter(footprint.reads, snapshot_index)) {
+    return MakeDependencyError("A concurrent transaction has written data that this one read.");
+  }
+  for (const SerializableFootprint* prepared : prepared_footprints_) {
+    if (footprint.writes.Intersects(prepared->reads)) {
+      return MakeDependencyError("A prepared transaction has read data that this one wrote.");
+    }
+  }
+  return {};
+}
+
+bool SerializableValidator::HasWriteAfter(const KeySet& reads, LogIndex snapshot_index) const {
+  for (const std::string& key : reads.GetKeys()) {
+    const auto write = key_write_indexes_.find(key);
+    if (write != key_write_indexes_.end() && write->second > snapshot_index) return true;
+  }
+  for (const auto& [begin, end] : reads.GetRanges()) {
+    for (auto write = key_write_indexes_.lower_bound(begin);
+         write != key_write_indexes_.end() && write->first < end; ++write) {
+      if (write->second > snapshot_index) return true;
+    }
+  }
+  KeySet written_keyspaces;
+  for (const auto& [keyspace, index] : keyspace_write_indexes_) {
+    if (index > snapshot_index) written_keyspaces.AddRange(MakeKeyspaceRange(keyspace));
+  }
+  return written_keyspaces.Intersects(reads);
+}
+
+void SerializableValidator::RecordWrites(const KeySet& writes, LogIndex index) {
+  for (const std::string& key : writes.GetKeys()) key_write_indexes_[key] = index;
+  // The ranges of a write set are runs of whole keyspaces.
+  for (const auto& [begin, end] : writes.GetRanges()) {
+    for (uint32_t id = ToInteger(GetKeyspace(begin)); MakeKey(KeyspaceId{id}) < end; ++id) {
+      keyspace_write_indexes_[KeyspaceId{id}] = index;
+    }
+  }
+  if (key_write_indexes_.size() > prune_threshold_) PruneWrites();
+}
+
+void SerializableValidator::PruneWrites() {
+  const LogIndex published_index = publications_.GetPublishedIndex();
+  const LogIndex oldest_index =
+      reader_indexes_.empty() ? published_index : *reader_indexes_.begin();
+  const auto is_obsolete = [&](const auto& write) { return write.second <= oldest_index; };
+  absl::erase_if(key_write_indexes_, is_obsolete);
+  absl::erase_if(keyspace_write_indexes_, is_obsolete);
+  if (key_write_indexes_.size() > kMaximumRecordedKeyCount) {
+    // A long reader retains too much. Only readers older than `middle_index` lose precision.
+    const LogIndex middle_index = oldest_index + (published_index - oldest_index) * 3 / 4;
+    absl::erase_if(key_write_indexes_, [&](const auto& write) {
+      if (write.second > middle_index) return false;
+      LogIndex& index = keyspace_write_indexes_[GetKeyspace(write.first)];
+      index = std::max(index, write.second);
+      return true;
+    });
+  }
+  prune_threshold_ = std::max(kMinimumPruneThreshold, key_write_indexes_.size() * 2);
+}
+
+}  // namespace tallydb

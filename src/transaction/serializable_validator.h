@@ -1,0 +1,88 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <mutex>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "engine/keyspace.h"
+#include "transaction/publication_queue.h"
+
+namespace tallydb {
+
+// The keys that a serializable transaction has read or written. Past a limit it grows to whole
+// keyspaces, which can only add serialization failures.
+class KeySet {
+ public:
+  void AddKey(std::string_view key);
+  void AddRange(KeyRange range);
+  bool ContainsKey(std::string_view key) const;
+  bool Intersects(const KeySet& other) const;
+  bool IsEmpty() const { return keys_.empty() && ranges_.empty(); }
+
+  const absl::btree_set<std::string>& GetKeys() const { return keys_; }
+  // Maps the begin of each range to its end. The ranges are disjoint.
+  const absl::btree_map<std::string, std::string>& GetRanges() const { return ranges_; }
+
+ private:
+  bool IntersectsRange(std::string_view begin, std::string_view end) const;
+  void MergeRange(KeyRange range);
+  void CoarsenIfFull();
+
+  absl::btree_set<std::string> keys_;
+  absl::btree_map<std::string, std::string> ranges_;
+};
+
+struct SerializableFootprint {
+  KeySet reads;
+  KeySet writes;
+};
+
+// Makes log order a serial order of the serializable transactions that write: each is sequenced
+// only if no other wrote what it read after its snapshot. A read-only transaction needs no
+// validation, because its snapshot is a prefix of that order. A prepared transaction takes its
+// position at its decision and cannot fail there, so until then nobody may write what it read.
+// Thread-safe.
+class SerializableValidator {
+ public:
+  using Sequencer = absl::FunctionRef<Result<LogIndex>()>;
+
+  explicit SerializableValidator(const PublicationQueue& publications)
+      : publications_(publications) {}
+
+  // Call before taking the snapshot. Retains the writes after the returned index.
+  LogIndex RegisterReader();
+  void UnregisterReader(LogIndex index);
+
+  // Each of these calls `sequence` under the validator's mutex, unless validation fails.
+  Result<LogIndex> SequenceCommit(const SerializableFootprint& footprint, LogIndex snapshot_index,
+                                  Sequencer sequence);
+  // On success, `footprint` must live until SequenceDecision succeeds.
+  Result<LogIndex> SequencePrepare(const SerializableFootprint& footprint, LogIndex snapshot_index,
+                                   Sequencer sequence);
+  Result<LogIndex> SequenceDecision(const SerializableFootprint& footprint, bool is_commit,
+                                    Sequencer sequence);
+  void RestorePrepare(const SerializableFootprint& footprint);
+
+ private:
+  Status Validate(const SerializableFootprint& footprint, LogIndex snapshot_index) const;
+  bool HasWriteAfter(const KeySet& reads, LogIndex snapshot_index) const;
+  void RecordWrites(const KeySet& writes, LogIndex index);
+  void PruneWrites();
+
+  const PublicationQueue& publications_;
+  std::mutex mutex_;  // Guards the following members.
+  std::multiset<LogIndex> reader_indexes_;
+  absl::btree_map<std::string, LogIndex> key_write_indexes_;
+  absl::flat_hash_map<KeyspaceId, LogIndex> keyspace_write_indexes_;
+  size_t prune_threshold_ = 0;
+  std::set<const SerializableFootprint*> prepared_footprints_;
+};
+
+}  // namespace tallydb

@@ -1,0 +1,111 @@
+#include "transaction/spill_run.h"
+
+#include <algorithm>
+#include <span>
+
+#include "transaction/row_cache.h"
+
+namespace tallydb {
+namespace {
+
+constexpr size_t kBlockSizeBytes = 64 << 10;
+constexpr size_t kWritesPerFilterWord = 5;
+
+// A key sets five bits of one word.
+uint64_t GetFilterMask(uint64_t hash) {
+  uint64_t mask = 0;
+  for (int shift = 34; shift < 64; shift += 6) mask |= uint64_t{1} << (hash >> shift & 63);
+  return mask;
+}
+
+size_t GetFilterWordIndex(uint64_t hash, size_t word_count) {
+  return (hash & 0xFFFFFFFF) * word_count >> 32;
+}
+
+}  // namespace
+
+class SpillRun::Iterator final : public WriteIterator {
+ public:
+  Iterator(const SpillRun& run, std::string_view boundary_key, ScanDirection direction)
+      : run_(run), boundary_key_(boundary_key), is_forward_(direction == ScanDirection::kForward) {
+    const auto& index = run.block_index_;
+    block_index_ =
+        std::partition_point(index.begin(), index.end(),
+                             [&](const auto& entry) { return entry.last_key < boundary_key; }) -
+        index.begin();
+    if (!is_forward_) block_index_ = std::min(block_index_, index.size() - 1);
+  }
+
+  Result<const Write*> ReadWrite() override {
+    while (remaining_.empty()) {
+      // A backward iterator wraps around below zero.
+      if (block_index_ >= run_.block_index_.size()) return static_cast<const Write*>(nullptr);
+      ASSIGN_OR_RETURN(block_, run_.LoadBlock(block_index_));
+      block_index_ += is_forward_ ? 1 : -1;
+      const auto& writes = block_->writes;
+      const auto boundary = std::partition_point(
+          writes.begin(), writes.end(),
+          [&](const Write& write) { return write.mutation.key < boundary_key_; });
+      remaining_ =
+          is_forward_ ? std::span(boundary, writes.end()) : std::span(writes.begin(), boundary);
+    }
+    const Write* write = is_forward_ ? &remaining_.front() : &remaining_.back();
+    remaining_ = remaining_.subspan(is_forward_ ? 1 : 0, remaining_.size() - 1);
+    return write;
+  }
+
+ private:
+  const SpillRun& run_;
+  const std::string boundary_key_;
+  const bool is_forward_;
+  size_t block_index_;
+  std::shared_ptr<const Block> block_;
+  std::span<const Write> remaining_;
+};
+
+SpillRun::SpillRun(SpillFile& file, size_t write_count)
+    : file_(file), filter_words_(write_count / kWritesPerFilterWord + 1) {}
+
+Status SpillRun::AddWrite(const Write& write) {
+  const uint64_t hash = HashRowKey(write.mutation.key);
+  filter_words_[GetFilterWordIndex(hash, filter_words_.size())] |= GetFilterMask(hash);
+  if (first_key_.empty()) first_key_ = write.mutation.key;
+  last_key_ = write.mutation.key;
+  AppendVarint(open_block_bytes_, write.number);
+  AppendMutation(open_block_bytes_, write.mutation);
+  return open_block_bytes_.size() >= kBlockSizeBytes ? Finish() : Status();
+}
+
+Status SpillRun::Finish() {
+  if (open_block_bytes_.empty()) return {};
+  ASSIGN_OR_RETURN(const auto handle, file_.AppendBlock(std::exchange(open_block_bytes_, {})));
+  block_index_.push_back({last_key_, handle});
+  return {};
+}
+
+bool SpillRun::MayContain(std::string_view key, uint64_t key_hash) const {
+  const uint64_t mask = GetFilterMask(key_hash);
+  return key >= first_key_ && key <= last_key_ &&
+         (filter_words_[GetFilterWordIndex(key_hash, filter_words_.size())] & mask) == mask;
+}
+
+std::unique_ptr<WriteIterator> SpillRun::OpenIterator(std::string_view boundary_key,
+                                                      ScanDirection direction) const {
+  return std::make_unique<Iterator>(*this, boundary_key, direction);
+}
+
+Result<std::shared_ptr<const SpillRun::Block>> SpillRun::LoadBlock(size_t block_index) const {
+  if (cached_block_ && cached_block_index_ == block_index) return cached_block_;
+  auto block = std::make_shared<Block>();
+  RETURN_IF_ERROR(file_.ReadBlock(block_index_[block_index].handle, block->bytes));
+  for (ByteReader reader(block->bytes); !reader.IsAtEnd();) {
+    const uint64_t number = reader.ReadVarint();
+    const std::optional<Mutation> mutation = ReadMutation(reader);
+    CHECK(mutation, "malformed spill block with a valid checksum: block_index={}", block_index);
+    block->writes.push_back({*mutation, number});
+  }
+  cached_block_index_ = block_index;
+  return cached_block_ = std::move(block);
+}
+
+}  // namespace tallydb

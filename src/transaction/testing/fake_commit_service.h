@@ -1,0 +1,63 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <map>
+#include <mutex>
+
+#include "commit/commit_service.h"
+
+namespace tallydb {
+
+class VersionedMap;
+
+// A commit pipeline in memory whose publications a test controls. Each record is one log entry.
+class FakeCommitService final : public CommitService {
+ public:
+  FakeCommitService();
+
+  // While paused, sequenced records stay unpublished. Resuming publishes them.
+  void SetPaused(bool is_paused);
+  // Discards the unpublished records and starts a new epoch in `role`.
+  void ChangeRole(NodeRole role);
+  // Makes Sequence fail with `status`, unless it is OK.
+  void SetSequenceError(Status status);
+  void SetHasLease(bool has_lease) { has_lease_ = has_lease; }
+  size_t GetUnpublishedCount() const;
+  size_t GetRecordCount() const;
+  size_t GetStagedWriteCount() const;
+  size_t GetConfirmationCount() const { return confirmation_count_; }
+
+  void SetListener(CommitListener* listener) override;
+  std::shared_ptr<const ReadView> GetReadView() const override;
+  Result<LogIndex> Sequence(Epoch epoch, const TransactionRecord& record) override;
+  bool IsThrottled() const override { return false; }
+  void NotifyWhenUnthrottled(Epoch epoch, StatusCallback callback) override;
+  bool HasLease(Epoch epoch) const override;
+  void ConfirmEpoch(Epoch epoch, StatusCallback callback) override;
+  Result<LargeWriteId> BeginLargeWrite(Epoch epoch) override;
+  void AppendChunk(LargeWriteId id, std::string mutation_list, StatusCallback callback) override;
+  void FinishLargeWrite(LargeWriteId id, StatusCallback callback) override;
+  void AbortLargeWrite(LargeWriteId id) override;
+
+ private:
+  Status CheckEpoch(Epoch epoch) const;
+  void PublishEntries();
+
+  mutable std::recursive_mutex mutex_;
+  const std::shared_ptr<VersionedMap> rows_;
+  CommitListener* listener_ = nullptr;
+  NodeRole role_ = NodeRole::kPrimary;
+  Epoch epoch_{1};
+  std::shared_ptr<const ReadView> view_;
+  std::deque<std::string> unpublished_entries_;
+  std::map<LargeWriteId, std::string> staged_writes_;
+  uint64_t large_write_count_ = 0;
+  size_t record_count_ = 0;
+  bool is_paused_ = false;
+  Status sequence_error_;
+  std::atomic<bool> has_lease_ = true;
+  std::atomic<size_t> confirmation_count_ = 0;
+};
+
+}  // namespace tallydb

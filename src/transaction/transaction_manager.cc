@@ -1,0 +1,209 @@
+#include "transaction/transaction_manager.h"
+
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "transaction/deadlock_detector.h"
+#include "transaction/engine_reads.h"
+#include "transaction/transaction_state.h"
+
+namespace tallydb {
+namespace {
+
+using std::chrono::milliseconds;
+
+// 40,000 outcomes a second: seven days of 2,000 decisions a second take nine hours to sweep.
+constexpr size_t kSweepBatchRowCount = 2000;
+constexpr Duration kSweepBatchInterval = milliseconds(50);
+constexpr Duration kRestoreRetryInterval = milliseconds(500);
+
+Duration GetSweepInterval(const TransactionManagerOptions& options) {
+  return std::clamp<Duration>(options.outcome_retention / 8, kSweepBatchInterval,
+                              std::chrono::hours(6));
+}
+
+// Deletes the expired outcomes among the rows of one batch. Returns the key after the batch, or an
+// empty string after the last row.
+Result<std::string> DeleteExpiredOutcomes(PrimaryState& primary, std::string begin_key,
+                                          Duration retention) {
+  ASSIGN_OR_RETURN(const auto view, primary.GetReadView());
+  KeyRange range = MakeKeyspaceRange(kOutcomeKeyspace);
+  if (!begin_key.empty()) range.begin = std::move(begin_key);
+  const auto cursor = view->snapshot->OpenCursor(std::move(range), ScanDirection::kForward);
+  const auto expiry_time = GetSystemWallTime() - retention;
+  std::string deletions;
+  std::string next_key;
+  for (size_t row_count = 0; next_key.empty(); ++row_count) {
+    ASSIGN_OR_RETURN(const bool has_row, AdvanceEngineCursor(*cursor));
+    if (!has_row) break;
+    ASSIGN_OR_RETURN(const auto outcome, DecodeOutcomeRow(cursor->GetKey(), cursor->GetValue()));
+    if (row_count == kSweepBatchRowCount) {
+      next_key = cursor->GetKey();
+    } else if (outcome.decided_at < expiry_time) {
+      AppendMutation(deletions, {MutationType::kDelete, cursor->GetKey()});
+    }
+  }
+  if (!deletions.empty()) {
+    // Nothing rewrites an outcome while it exists, so the deletion needs no lock, provided that the
+    // next batch sees it.
+    ASSIGN_OR_RETURN(const LogIndex index, primary.Sequence({.mutation_list = deletions}));
+    RETURN_IF_ERROR(primary.WaitForPublication(index));
+  }
+  return next_key;
+}
+
+}  // namespace
+
+TransactionManager::TransactionManager(CommitService& commit_service,
+                                       TransactionManagerOptions options)
+    : commit_service_(commit_service),
+      options_(std::move(options)),
+      work_memory_budget_(options_.work_memory_size_bytes),
+      connections_(std::make_unique<ConnectionRegistry>()),
+      counters_(std::make_unique<TransactionCounters>()),
+      executor_(GetThreadExecutorFactory().CreateExecutor("transactions")) {
+  executor_->PostAfter(GetSweepInterval(options_), [this] { SweepOutcomes({}); });
+  commit_service_.SetListener(this);
+}
+
+TransactionManager::~TransactionManager() {
+  commit_service_.SetListener(nullptr);
+  const std::lock_guard lock(mutex_);
+  ++role_change_count_;
+  if (primary_state_) primary_state_->publications.Stop();
+}
+
+void TransactionManager::HandleRoleChange(NodeRole role, Epoch epoch) {
+  UpdateCatalogVersion();
+  std::unique_lock lock(mutex_);
+  const uint64_t role_change_count = ++role_change_count_;
+  std::shared_ptr<PrimaryState> stopped_state = std::move(primary_state_);
+  if (stopped_state) stopped_state->publications.Stop();
+  role_.store(role == NodeRole::kPrimary ? NodeRole::kReplica : role);
+  lock.unlock();
+
+  executor_->Post([this, role, epoch, role_change_count, stopped_state = std::move(stopped_state)] {
+    if (stopped_state) {
+      for (const auto& connection : connections_->ListConnections())
+        connection->GetWaiter().Signal();
+    }
+    // The report of a step-down must not be lost behind a promotion that follows at once.
+    ReportRole(role == NodeRole::kPrimary ? NodeRole::kReplica : role);
+    if (role == NodeRole::kPrimary) StartPrimary(epoch, role_change_count);
+    // Freeing millions of rows takes seconds: keep it off the event loops and the next promotion.
+    if (stopped_state)
+      std::thread([stopped_state] { stopped_state->rows.EraseUnlockedEntries(); }).detach();
+  });
+}
+
+void TransactionManager::HandlePublication(LogIndex applied_index) {
+  UpdateCatalogVersion();
+  {
+    const std::lock_guard lock(mutex_);
+    published_index_ = applied_index;
+    if (primary_state_) primary_state_->publications.Publish(applied_index);
+  }
+  connections_->SignalIndexWaiters(applied_index);
+}
+
+void TransactionManager::UpdateCatalogVersion() {
+  const auto view = commit_service_.GetReadView();
+  if (view && view->catalog_index != catalog_version_.load())
+    catalog_version_.store(view->catalog_index);
+}
+
+void TransactionManager::StartPrimary(Epoch epoch, uint64_t role_change_count) {
+  const auto is_current = [&] { return role_change_count == role_change_count_; };
+  const auto view = commit_service_.GetReadView();
+  if (const std::lock_guard lock(mutex_); !view || !is_current()) return;
+
+  auto state = std::make_shared<PrimaryState>(commit_service_, epoch, view->applied_index,
+                                              options_.row_cache_size_bytes);
+  if (const Status status = state->RestorePreparedTransactions(*view); !status.IsOk()) {
+    spdlog::error("refusing writes: cannot restore prepared transactions: {}", status.ToString());
+    executor_->PostAfter(kRestoreRetryInterval, [this, epoch, role_change_count] {
+      StartPrimary(epoch, role_change_count);
+    });
+    return;
+  }
+  {
+    const std::lock_guard lock(mutex_);
+    if (!is_current()) return;
+    state->publications.Publish(published_index_);
+    primary_state_ = std::move(state);
+    role_.store(NodeRole::kPrimary);
+  }
+  ReportRole(NodeRole::kPrimary);
+}
+
+void TransactionManager::ReportRole(NodeRole role) {
+  if (std::exchange(reported_role_, role) != role && options_.role_change_callback) {
+    options_.role_change_callback(role);
+  }
+}
+
+void TransactionManager::SweepOutcomes(std::string begin_key) {
+  std::string next_key;
+  if (const auto primary = GetPrimaryState()) {
+    auto result = DeleteExpiredOutcomes(*primary, std::move(begin_key), options_.outcome_retention);
+    if (result.IsOk()) {
+      next_key = *std::move(result);
+    } else {
+      spdlog::warn("cannot delete expired gid outcomes: {}", result.GetStatus().ToString());
+    }
+  }
+  const Duration delay = next_key.empty() ? GetSweepInterval(options_) : kSweepBatchInterval;
+  executor_->PostAfter(delay, [this, next_key = std::move(next_key)] { SweepOutcomes(next_key); });
+}
+
+std::shared_ptr<PrimaryState> TransactionManager::GetPrimaryState() const {
+  const std::lock_guard lock(mutex_);
+  return primary_state_;
+}
+
+TransactionStatistics TransactionManager::GetStatistics() const {
+  TransactionStatistics statistics;
+  for (const TransactionCounters::Stripe& stripe : counters_->stripes) {
+    statistics.lock_wait_count += stripe.lock_wait_count;
+    statistics.lock_wait_duration += Duration(stripe.lock_wait_nanoseconds);
+    statistics.lock_timeout_count += stripe.lock_timeout_count;
+    statistics.deadlock_count += stripe.deadlock_count;
+    statistics.serialization_failure_count += stripe.serialization_failure_count;
+    statistics.row_cache_miss_count += stripe.row_cache_miss_count;
+    statistics.deferred_update_count += stripe.deferred_update_count;
+  }
+  if (const auto primary = GetPrimaryState())
+    statistics.row_cache_size_bytes = primary->rows.GetSizeBytes();
+  return statistics;
+}
+
+std::vector<LockWaitInfo> TransactionManager::ListLockWaits() const {
+  std::vector<LockWaitInfo> waits;
+  const auto primary = GetPrimaryState();
+  if (!primary) return waits;
+  for (const auto& connection : connections_->ListConnections()) {
+    const std::optional<LockWait> wait = connection->GetLockWait();
+    if (!wait) continue;
+    waits.push_back({connection->GetId(), wait->key, wait->table_id,
+                     GetSystemMonotonicTime() - wait->start_time,
+                     ListBlockers(*primary, connection->GetId(), *wait)});
+  }
+  return waits;
+}
+
+Result<std::vector<PreparedTransactionInfo>> TransactionManager::ListLocalPreparedTransactions()
+    const {
+  const auto view = commit_service_.GetReadView();
+  if (!view) return MakeUnavailableError();
+  std::vector<PreparedTransactionInfo> transactions;
+  RETURN_IF_ERROR(VisitKeyspace(
+      *view->snapshot, kPreparedKeyspace, [&](std::string_view, std::string_view value) -> Status {
+        ASSIGN_OR_RETURN(PrepareRecord record, DecodePrepareRecord(value));
+        transactions.push_back(std::move(record.info));
+        return {};
+      }));
+  return transactions;
+}
+
+}  // namespace tallydb

@@ -1,0 +1,165 @@
+#include "transaction/two_phase_rows.h"
+
+#include <algorithm>
+
+namespace tallydb {
+namespace {
+
+constexpr uint8_t kFormatVersion = 1;
+
+Status CheckFormatVersion(ByteReader& reader, std::string_view row_kind) {
+  const auto version = reader.ReadBigEndian<uint8_t>();
+  if (version == kFormatVersion) return {};
+  return MakeError(StatusCode::kDataCorrupted,
+                   "{} has format version {}; this build reads version {}", row_kind, version,
+                   kFormatVersion);
+}
+
+void AppendTime(std::string& output, WallTime time) {
+  AppendBigEndian<int64_t>(output, time.time_since_epoch().count());
+}
+
+WallTime ReadTime(ByteReader& reader) {
+  return WallTime(WallTime::duration(reader.ReadBigEndian<int64_t>()));
+}
+
+template <typename Enumeration>
+Enumeration ReadEnumeration(ByteReader& reader, Enumeration maximum) {
+  const auto value = reader.ReadBigEndian<uint8_t>();
+  if (value > ToInteger(maximum)) reader.MarkFailed();
+  return static_cast<Enumeration>(value);
+}
+
+// Reads a count, then calls `read_element` that many times or until the reader fails.
+void ReadElements(ByteReader& reader, absl::FunctionRef<void()> read_element) {
+  for (uint64_t count = reader.ReadVarint(); count > 0 && !reader.HasFailed(); --count)
+    read_element();
+}
+
+void AppendKeySet(std::string& output, const KeySet& set) {
+  AppendVarint(output, set.GetKeys().size());
+  for (const std::string& key : set.GetKeys()) AppendLengthPrefixed(output, key);
+  AppendVarint(output, set.GetRanges().size());
+  for (const auto& [begin, end] : set.GetRanges()) {
+    AppendLengthPrefixed(output, begin);
+    AppendLengthPrefixed(output, end);
+  }
+}
+
+KeySet ReadKeySet(ByteReader& reader) {
+  KeySet set;
+  ReadElements(reader, [&] { set.AddKey(reader.ReadLengthPrefixed()); });
+  ReadElements(reader, [&] {
+    set.AddRange(
+        {std::string(reader.ReadLengthPrefixed()), std::string(reader.ReadLengthPrefixed())});
+  });
+  return set;
+}
+
+}  // namespace
+
+std::string MakePrepareKey(PrepareSlot slot) {
+  std::string key = MakeKey(kPreparedKeyspace);
+  AppendBigEndian(key, slot);
+  return key;
+}
+
+std::string MakeLockRowKey(PrepareSlot slot, uint32_t row_index) {
+  std::string key = MakeKey(kPreparedLocksKeyspace);
+  AppendBigEndian(key, slot);
+  AppendBigEndian(key, row_index);
+  return key;
+}
+
+Result<PrepareSlot> DecodePrepareSlot(std::string_view key) {
+  ByteReader reader(key.substr(kKeyspacePrefixSizeBytes));
+  const auto slot = reader.ReadBigEndian<PrepareSlot>();
+  if (!reader.HasFailed()) return slot;
+  return MakeError(StatusCode::kDataCorrupted, "prepare record key has only {} bytes", key.size());
+}
+
+std::string EncodePrepareRecord(const PrepareRecord& record) {
+  std::string output;
+  output.reserve(record.mutation_list.size() + 256);
+  output.push_back(kFormatVersion);
+  AppendLengthPrefixed(output, record.info.gid);
+  AppendLengthPrefixed(output, record.info.owner);
+  AppendLengthPrefixed(output, record.info.database);
+  AppendTime(output, record.info.prepared_at);
+  AppendVarint(output, record.info.transaction_id);
+  AppendLengthPrefixed(output, record.mutation_list);
+  output.push_back(static_cast<char>(record.large_write_id.has_value()));
+  if (record.large_write_id) {
+    AppendVarint(output, ToInteger(record.large_write_id->epoch));
+    AppendVarint(output, ToInteger(record.large_write_id->index));
+  }
+  AppendVarint(output, record.table_locks.size());
+  for (const HeldTableLock& lock : record.table_locks) {
+    AppendVarint(output, lock.table_id);
+    output.push_back(static_cast<char>(lock.mode));
+  }
+  AppendVarint(output, record.row_locks.size());
+  for (const ExportedRowLock& lock : record.row_locks) {
+    AppendLengthPrefixed(output, lock.key);
+    output.push_back(static_cast<char>(lock.mode));
+  }
+  AppendVarint(output, record.lock_row_count);
+  output.push_back(static_cast<char>(record.footprint.has_value()));
+  if (record.footprint) {
+    AppendKeySet(output, record.footprint->reads);
+    AppendKeySet(output, record.footprint->writes);
+  }
+  return output;
+}
+
+Result<PrepareRecord> DecodePrepareRecord(std::string_view value) {
+  ByteReader reader(value);
+  RETURN_IF_ERROR(CheckFormatVersion(reader, "prepare record"));
+  PrepareRecord record;
+  record.info.gid = reader.ReadLengthPrefixed();
+  record.info.owner = reader.ReadLengthPrefixed();
+  record.info.database = reader.ReadLengthPrefixed();
+  record.info.prepared_at = ReadTime(reader);
+  record.info.transaction_id = reader.ReadVarint();
+  record.mutation_list = reader.ReadLengthPrefixed();
+  if (reader.ReadBigEndian<uint8_t>() != 0) {
+    record.large_write_id = LargeWriteId{Epoch{reader.ReadVarint()}, LogIndex{reader.ReadVarint()}};
+  }
+  ReadElements(reader, [&] {
+    record.table_locks.push_back({static_cast<uint32_t>(reader.ReadVarint()),
+                                  ReadEnumeration(reader, TableLockMode::kAccessExclusive)});
+  });
+  ReadElements(reader, [&] {
+    record.row_locks.push_back(
+        {std::string(reader.ReadLengthPrefixed()), ReadEnumeration(reader, RowLockMode::kUpdate)});
+    if (record.row_locks.back().key.size() < kKeyspacePrefixSizeBytes) reader.MarkFailed();
+  });
+  record.lock_row_count = static_cast<uint32_t>(reader.ReadVarint());
+  if (reader.ReadBigEndian<uint8_t>() != 0) {
+    record.footprint = SerializableFootprint{ReadKeySet(reader), ReadKeySet(reader)};
+  }
+  if (reader.HasFailed() || !reader.IsAtEnd()) {
+    return MakeError(StatusCode::kDataCorrupted, "prepare record of gid \"{}\" is malformed",
+                     record.info.gid);
+  }
+  return record;
+}
+
+std::string EncodeOutcomeValue(Decision decision, WallTime decided_at) {
+  std::string output{static_cast<char>(kFormatVersion), static_cast<char>(decision)};
+  AppendTime(output, decided_at);
+  return output;
+}
+
+Result<OutcomeInfo> DecodeOutcomeRow(std::string_view key, std::string_view value) {
+  ByteReader reader(value);
+  RETURN_IF_ERROR(CheckFormatVersion(reader, "gid outcome"));
+  OutcomeInfo outcome{std::string(key.substr(kKeyspacePrefixSizeBytes)),
+                      ReadEnumeration(reader, Decision::kRollback), ReadTime(reader)};
+  if (reader.HasFailed() || !reader.IsAtEnd() || outcome.decision < Decision::kCommit) {
+    return MakeError(StatusCode::kDataCorrupted, "outcome of gid \"{}\" is malformed", outcome.gid);
+  }
+  return outcome;
+}
+
+}  // namespace tallydb

@@ -1,0 +1,42 @@
+#pragma once
+
+// The rows that store external two-phase transactions. README.md gives their formats.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "commit/commit_service.h"
+#include "transaction/lock_owner.h"
+#include "transaction/row_table.h"
+#include "transaction/serializable_validator.h"
+
+namespace tallydb {
+
+// Prepare records are keyed by a small reused number instead of the gid. Listing them at promotion
+// then passes over a bounded number of deleted keys, however many transactions were decided.
+using PrepareSlot = uint32_t;
+
+struct PrepareRecord {
+  PreparedTransactionInfo info;
+  std::string mutation_list;
+  std::optional<LargeWriteId> large_write_id;
+  std::vector<HeldTableLock> table_locks;
+  std::vector<ExportedRowLock> row_locks;
+  // The rows of kPreparedLocksKeyspace that hold the compact locks.
+  uint32_t lock_row_count = 0;
+  std::optional<SerializableFootprint> footprint;
+};
+
+std::string MakePrepareKey(PrepareSlot slot);
+std::string MakeLockRowKey(PrepareSlot slot, uint32_t row_index);
+// Accepts both kinds of key.
+Result<PrepareSlot> DecodePrepareSlot(std::string_view key);
+
+std::string EncodePrepareRecord(const PrepareRecord& record);
+Result<PrepareRecord> DecodePrepareRecord(std::string_view value);
+
+std::string EncodeOutcomeValue(Decision decision, WallTime decided_at);
+Result<OutcomeInfo> DecodeOutcomeRow(std::string_view key, std::string_view value);
+
+}  // namespace tallydb

@@ -1,0 +1,143 @@
+#include "transaction/testing/transaction_fixture.h"
+
+namespace tallydb {
+namespace {
+
+class TwoPhaseTest : public TransactionFixture {
+ protected:
+  explicit TwoPhaseTest(TransactionManagerOptions options = {.compact_lock_threshold = 8})
+      : TransactionFixture(std::move(options)) {
+    CommitRows({{"a", "1"}, {"b", "2"}});
+  }
+
+  Status PrepareRows(std::string_view gid, const Rows& rows) {
+    const auto transaction = Begin();
+    for (const auto& [name, value] : rows) RETURN_IF_ERROR(WriteRow(*transaction, name, value));
+    return transaction->Prepare(gid, "user", "database");
+  }
+
+  // Returns the DecisionResult as a digit, or the SQLSTATE of the error.
+  std::string Decide(std::string_view gid, Decision decision, std::string_view user = "user") {
+    const auto result = Connect()->Decide({gid, decision, user});
+    return result.IsOk() ? std::to_string(ToInteger(*result))
+                         : FormatSqlState(result.GetStatus().GetCode());
+  }
+};
+
+TEST_F(TwoPhaseTest, PromotionRestoresEveryKindOfLock) {
+  {
+    const auto transaction = Begin();
+    ASSERT_OK(WriteRow(*transaction, "a", "10"));
+    ASSERT_EQ(LockRow(*transaction, "b", {RowLockMode::kShare}), "2");
+    ASSERT_TRUE(GetValueOrAbort(transaction->Insert(MakeRowKey("c"), "3")));
+    ASSERT_OK(transaction->LockTable(7, TableLockMode::kShare));
+    ASSERT_OK(transaction->AcquireAdvisoryLock("name", false, false, WaitPolicy::kWait));
+    ASSERT_OK(transaction->Prepare("gid", "user", "database"));
+  }
+  database_.ChangeRole(NodeRole::kReplica);
+  EXPECT_EQ(GetValueOrAbort(Begin()->ListPreparedTransactions()).at(0).gid, "gid");
+  EXPECT_EQ(Decide("gid", Decision::kCommit), "08006");
+  database_.ChangeRole(NodeRole::kPrimary);
+
+  EXPECT_TRUE(IsLocked("a") && IsLocked("b") && IsLocked("c"));
+  EXPECT_FALSE(IsLocked("b", RowLockMode::kShare));
+  EXPECT_FALSE(Begin()->LockTable(7, TableLockMode::kRowExclusive, WaitPolicy::kNoWait).IsOk());
+  EXPECT_FALSE(
+      GetValueOrAbort(Begin()->AcquireAdvisoryLock("name", true, false, WaitPolicy::kNoWait)));
+  EXPECT_EQ(ReadRow(*Begin(), "a"), "1");
+
+  EXPECT_EQ(Decide("gid", Decision::kCommit), "0");
+  EXPECT_EQ(ScanRows(*Begin()), (Rows{{"a", "10"}, {"b", "2"}, {"c", "3"}}));
+  EXPECT_EQ(LockRow(*Begin(), "a"), "10");
+  EXPECT_OK(Begin()->LockTable(7, TableLockMode::kAccessExclusive, WaitPolicy::kNoWait));
+  EXPECT_TRUE(GetValueOrAbort(Begin()->ListPreparedTransactions()).empty());
+}
+
+TEST_F(TwoPhaseTest, DecisionsAreIdempotentAndFinal) {
+  ASSERT_OK(PrepareRows("gid", {{"a", "10"}}));
+  EXPECT_EQ(PrepareRows("gid", {}).GetCode(), StatusCode::kDuplicateObject);
+  EXPECT_EQ(Decide("gid", Decision::kCommit, "other"), "42501");
+  EXPECT_EQ(Decide("gid", Decision::kCommit), "0");
+  database_.ChangeRole(NodeRole::kPrimary);
+
+  const size_t record_count = GetService().GetRecordCount();
+  EXPECT_EQ(Decide("gid", Decision::kCommit), "1");
+  EXPECT_EQ(Decide("gid", Decision::kRollback), "55000");
+  EXPECT_EQ(Decide("unknown", Decision::kCommit), "42704");
+  EXPECT_EQ(PrepareRows("gid", {}).GetCode(), StatusCode::kDuplicateObject);
+  EXPECT_EQ(GetService().GetRecordCount(), record_count);
+  EXPECT_EQ(GetService().GetConfirmationCount(), 3);
+}
+
+TEST_F(TwoPhaseTest, RollbackOfUnknownGidRejectsDelayedPrepare) {
+  EXPECT_EQ(Decide("late", Decision::kRollback), "2");
+  EXPECT_EQ(PrepareRows("late", {{"a", "10"}}).GetCode(), StatusCode::kDuplicateObject);
+  EXPECT_FALSE(IsLocked("a"));
+}
+
+TEST_F(TwoPhaseTest, RefusedDecisionIsTransientAndKeepsLocks) {
+  ASSERT_OK(PrepareRows("gid", {{"a", "10"}}));
+  GetService().SetSequenceError(MakeError(StatusCode::kDiskFull, "disk is full"));
+  EXPECT_EQ(Decide("gid", Decision::kRollback), "08006");
+  EXPECT_TRUE(IsLocked("a"));
+  GetService().SetSequenceError({});
+  EXPECT_EQ(Decide("gid", Decision::kRollback), "0");
+  EXPECT_EQ(LockRow(*Begin(), "a"), "1");
+}
+
+TEST_F(TwoPhaseTest, ConcurrentOppositeDecisionsHaveOneOutcome) {
+  for (int round = 0; round < 50; ++round) {
+    const std::string gid = std::to_string(round);
+    ASSERT_OK(PrepareRows(gid, {{gid, "committed"}}));
+    auto commit = RunAsync([&] { return Decide(gid, Decision::kCommit); });
+    const std::string rollback = Decide(gid, Decision::kRollback);
+    const std::string outcome = commit.get() + " " + rollback + " " + ReadRow(*Begin(), gid);
+    EXPECT_TRUE(outcome == "0 55000 committed" || outcome == "55000 0 absent") << outcome;
+  }
+}
+
+TEST_F(TwoPhaseTest, CompactLocksSurvivePromotionAndTheirRowsAreDeleted) {
+  Rows rows = {{"a", "10"}};
+  for (int index = 0; index < 100; ++index) rows[fmt::format("row{}", index)] = "new";
+  ASSERT_OK(PrepareRows("gid", rows));
+  database_.ChangeRole(NodeRole::kPrimary);
+  for (const auto& [name, value] : rows) EXPECT_TRUE(IsLocked(name)) << name;
+  EXPECT_FALSE(IsLocked("b"));
+
+  const auto waiter = Begin();
+  auto value = RunAsync([&] { return LockRow(*waiter, "a"); });
+  WaitForLockWaiters(1);
+  EXPECT_EQ(database_.GetManager().ListLockWaits().at(0).blockers.at(0).gid, "gid");
+  EXPECT_EQ(Decide("gid", Decision::kCommit), "0");
+  EXPECT_EQ(value.get(), "10");
+  const auto reader = Begin();
+  const auto cursor = GetValueOrAbort(
+      reader->Scan(MakeKeyspaceRange(kPreparedLocksKeyspace), ScanDirection::kForward));
+  EXPECT_FALSE(GetValueOrAbort(cursor->Advance()));
+}
+
+TEST_F(TwoPhaseTest, SchemaChangeBehindPreparedTransactionLetsStatementsThrough) {
+  const auto prepared = Begin();
+  ASSERT_OK(prepared->LockTable(7, TableLockMode::kRowExclusive));
+  ASSERT_OK(prepared->Prepare("gid", "user", "database"));
+  auto status = RunAsync([&] { return Begin()->LockTable(7, TableLockMode::kAccessExclusive); });
+  WaitForLockWaiters(1);
+  EXPECT_OK(Begin()->LockTable(7, TableLockMode::kRowExclusive));
+  EXPECT_EQ(Decide("gid", Decision::kCommit), "0");
+  EXPECT_OK(status.get());
+}
+
+class OutcomeExpiryTest : public TwoPhaseTest {
+ protected:
+  OutcomeExpiryTest() : TwoPhaseTest({.outcome_retention = std::chrono::milliseconds(100)}) {}
+};
+
+TEST_F(OutcomeExpiryTest, ExpiresOutcomeButNeverOpenPrepare) {
+  ASSERT_OK(PrepareRows("open", {{"a", "10"}}));
+  EXPECT_EQ(Decide("decided", Decision::kRollback), "2");
+  WaitUntil([&] { return !GetValueOrAbort(Begin()->FindOutcome("decided")); });
+  EXPECT_EQ(Decide("open", Decision::kCommit), "0");
+}
+
+}  // namespace
+}  // namespace tallydb
