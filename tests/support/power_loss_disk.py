@@ -45,7 +45,7 @@ class PowerLossDisk:
         return self._run_command("get_statistics")["injected_fault_count"]
 
     def wait_for_fault(self, timeout_seconds=DEFAULT_TIMEOUT_SECONDS):
-        wait_until(self.get_injected_fault_count, f"a rule of {self.mount_point} has matched", timeout_seconds)
+        wait_until(self.get_injected_fault_count, f"a fault in {self.mount_point}", timeout_seconds)
 
     def _run_command(self, command, **fields):
         with self._lock:
