@@ -49,7 +49,11 @@ void CheckpointExporter::Stop() {
 }
 
 Result<CommitNode::ExportedCheckpoint> CheckpointExporter::CreateExport() {
-  if (context_.publisher.GetRoleAndEpoch().first == NodeRole::kUnavailable) {
+  // An elected node cannot finish its recovery before a majority holds its no-op entry, and that
+  // majority can need a seed first.
+  const bool can_seed_voters = context_.publisher.IsElected() &&
+                               applier_.GetAppliedIndex() >= storage_.engine->GetDurableIndex();
+  if (context_.publisher.GetRoleAndEpoch().first == NodeRole::kUnavailable && !can_seed_voters) {
     return MakeError(StatusCode::kCannotConnectNow, "the node has not finished its recovery");
   }
   const std::string parent = context_.directory.GetCheckpointsPath();
