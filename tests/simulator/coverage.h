@@ -1,0 +1,63 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+#include "base/ids.h"
+
+namespace tallydb {
+
+// What a run has exercised. A suite in which one of these stays zero proves less than it claims.
+enum class Counter : uint8_t {
+  kAcknowledgedTransactions,
+  kLostTransactions,
+  kCheckedViews,
+  kLeaseReads,
+  kConfirmedReads,
+  kPrimaryEpochs,
+  kLargeCommits,
+  kDecidedPrepares,
+  kRecoveryCommits,
+  kRecoveryRollbacks,
+  kPurgedSegments,
+  kSeeds,
+  kReopens,
+  kPowerLosses,
+  kOldDisks,
+  kEmptyDisks,
+  kCorruptedLogs,
+  kSwitchovers,
+  kMembershipChanges,
+  kCount,
+};
+
+inline constexpr std::array<std::string_view, ToInteger(Counter::kCount)> kCounterNames = {
+    "acknowledged_transactions",
+    "lost_transactions",
+    "checked_views",
+    "lease_reads",
+    "confirmed_reads",
+    "primary_epochs",
+    "large_commits",
+    "decided_prepares",
+    "recovery_commits",
+    "recovery_rollbacks",
+    "purged_segments",
+    "seeds",
+    "reopens",
+    "power_losses",
+    "old_disks",
+    "empty_disks",
+    "corrupted_logs",
+    "switchovers",
+    "membership_changes"};
+
+struct Coverage {
+  void AddCount(Counter counter, uint64_t count = 1) { counts[ToInteger(counter)] += count; }
+  bool operator==(const Coverage&) const = default;
+
+  std::array<uint64_t, ToInteger(Counter::kCount)> counts{};
+};
+
+}  // namespace tallydb

@@ -1,0 +1,271 @@
+#include "fault_schedule.h"
+
+#include <algorithm>
+#include <cerrno>
+
+namespace tallydb {
+
+Machine* FindPrimary(std::deque<Machine>& machines) {
+  Machine* primary = nullptr;
+  for (Machine& machine : machines) {
+    if (machine.GetRole() == NodeRole::kPrimary &&
+        (primary == nullptr ||
+         machine.GetClient()->GetEpoch() > primary->GetClient()->GetEpoch())) {
+      primary = &machine;
+    }
+  }
+  return primary;
+}
+
+FaultSchedule::FaultSchedule(World& world, std::deque<Machine>& machines, Duration election_timeout)
+    : world_(world),
+      random_(world.random),
+      machines_(machines),
+      election_timeout_(election_timeout) {
+  using Self = FaultSchedule;
+  std::vector<Injector> candidates = {&Self::CrashOneMachine,
+                                      &Self::CrashAllMachines,
+                                      &Self::CrashAtDiskOperation,
+                                      &Self::CrashDuringRecovery,
+                                      &Self::RestartCleanly,
+                                      &Self::FailDisk,
+                                      &Self::FillDisk,
+                                      &Self::PauseProcess,
+                                      &Self::StallThread,
+                                      &Self::StallThread,
+                                      &Self::ShiftWallClock,
+                                      &Self::IsolateMachine,
+                                      &Self::CutRandomLinks,
+                                      &Self::DegradeNetwork,
+                                      &Self::StartSwitchover};
+  if (random_.DrawPercent(25)) {
+    injectors_.push_back(&Self::ChangeMembership);
+  } else {
+    candidates.insert(candidates.end(), {&Self::RestoreOldDisk, &Self::RestoreOldDisk,
+                                         &Self::EraseDisk, &Self::CorruptLog});
+  }
+  for (uint64_t count = 2 + random_.DrawBelow(7); count > 0; --count) {
+    injectors_.push_back(candidates[random_.DrawBelow(candidates.size())]);
+  }
+}
+
+void FaultSchedule::InjectFault() { (this->*injectors_[random_.DrawBelow(injectors_.size())])(); }
+
+void FaultSchedule::HealFaults() {
+  world_.TraceEvent("all faults end");
+  world_.network.HealLinks();
+  world_.network.SetConditions({});
+  for (Machine& machine : machines_) machine.ClearDiskFaults();
+}
+
+void FaultSchedule::CrashOneMachine() {
+  const CrashKind kind = DrawCrashKind();
+  const Duration downtime = DrawFaultDuration();
+  DrawMachine().Crash(kind, downtime);
+}
+
+void FaultSchedule::CrashAllMachines() {
+  const CrashKind kind = DrawCrashKind();
+  for (Machine& machine : machines_) machine.Crash(kind, DrawFaultDuration() / 2);
+}
+
+void FaultSchedule::CrashAtDiskOperation() {
+  const uint64_t operation_count = random_.DrawBelow(100);
+  const CrashKind kind = DrawCrashKind();
+  const Duration downtime = DrawFaultDuration();
+  DrawMachine().CrashAtOperation(operation_count, kind, downtime);
+}
+
+void FaultSchedule::CrashDuringRecovery() {
+  Machine& machine = DrawMachine();
+  machine.Crash(DrawCrashKind(), Duration::zero());
+  const uint64_t operation_count = random_.DrawBelow(120);
+  machine.CrashAtOperation(operation_count, DrawCrashKind(), Duration::zero());
+}
+
+void FaultSchedule::RestartCleanly() {
+  const Duration downtime = DrawFaultDuration();
+  DrawMachine().ShutDown(downtime);
+}
+
+void FaultSchedule::FailDisk() {
+  const uint64_t operation_count = random_.DrawBelow(50);
+  const uint64_t failure_count = random_.DrawPercent(70) ? 1 : 1 + random_.DrawBelow(10);
+  const int error_number = random_.DrawPercent(70) ? EIO : ENOSPC;
+  DrawMachine().FailOperations(operation_count, failure_count, error_number);
+}
+
+void FaultSchedule::FillDisk() {
+  Machine& machine = DrawMachine();
+  world_.TraceEvent("{} is low on space", machine.GetName());
+  machine.GetDisk().SetAvailableBytes(0);
+  world_.scheduler.ScheduleAfter(
+      DrawFaultDuration(), [&machine] { machine.GetDisk().SetAvailableBytes(uint64_t{1} << 40); });
+}
+
+void FaultSchedule::PauseProcess() {
+  Machine& machine = DrawMachine();
+  if (machine.GetProcess() == nullptr) return;
+  world_.TraceEvent("{} pauses", machine.GetName());
+  machine.GetProcess()->Pause(DrawFaultDuration());
+}
+
+void FaultSchedule::StallThread() {
+  Machine& machine = DrawMachine();
+  if (machine.GetProcess() == nullptr) return;
+  const std::vector<std::string> names = machine.GetProcess()->ListExecutorNames();
+  for (uint64_t count = 1 + random_.DrawBelow(3); count > 0; --count) {
+    const std::string& name = names[random_.DrawBelow(names.size())];
+    world_.TraceEvent("{} stalls thread {}", machine.GetName(), name);
+    machine.GetProcess()->StallExecutor(name, DrawFaultDuration());
+  }
+}
+
+void FaultSchedule::ShiftWallClock() {
+  if (SimulatedProcess* process = DrawMachine().GetProcess()) {
+    process->ShiftWallTime(random_.DrawDuration(-std::chrono::hours(1), std::chrono::hours(1)));
+  }
+}
+
+void FaultSchedule::IsolateMachine() {
+  const std::string& name = DrawMachine().GetName();
+  const uint64_t direction = random_.DrawBelow(4);
+  world_.TraceEvent("{} is isolated: direction={}", name, direction);
+  for (const Machine& other : machines_) {
+    if (direction != 0) world_.network.CutLink(name, other.GetName());
+    if (direction != 1) world_.network.CutLink(other.GetName(), name);
+  }
+  ScheduleNetworkRepair();
+}
+
+void FaultSchedule::CutRandomLinks() {
+  world_.network.HealLinks();
+  for (const Machine& source : machines_) {
+    for (const Machine& destination : machines_) {
+      if (&source == &destination || !random_.DrawPercent(25)) continue;
+      world_.TraceEvent("link {} -> {} is cut", source.GetName(), destination.GetName());
+      world_.network.CutLink(source.GetName(), destination.GetName());
+    }
+  }
+  ScheduleNetworkRepair();
+}
+
+void FaultSchedule::DegradeNetwork() {
+  world_.TraceEvent("the network degrades");
+  world_.network.SetConditions({.maximum_delay = election_timeout_ / (10 + random_.DrawBelow(100)),
+                                .loss_percent = static_cast<double>(random_.DrawBelow(10)),
+                                .duplicate_percent = static_cast<double>(random_.DrawBelow(10)),
+                                .reorder_percent = static_cast<double>(random_.DrawBelow(20)),
+                                .maximum_reorder_delay = DrawFaultDuration()});
+}
+
+void FaultSchedule::StartSwitchover() {
+  Machine* primary = FindPrimary(machines_);
+  if (primary == nullptr) return;
+  const NodeId successor_id = random_.DrawPercent(30) ? NodeId{} : DrawMachine().GetMember().id;
+  world_.TraceEvent("{} starts a switchover to node {}", primary->GetName(), successor_id);
+  primary->GetNode()->TransferPrimary(successor_id, DrawFaultDuration(),
+                                      MakeCountingCallback(Counter::kSwitchovers));
+}
+
+void FaultSchedule::ChangeMembership() {
+  Machine* primary = FindPrimary(machines_);
+  if (primary == nullptr) return;
+  Member member = machines_[random_.DrawBelow(machines_.size())].GetMember();
+  const uint64_t choice = random_.DrawBelow(5);
+  world_.TraceEvent("{} changes member {}: choice={}", primary->GetName(), member.peer_address,
+                    choice);
+  StatusCallback callback = MakeCountingCallback(Counter::kMembershipChanges);
+  if (choice == 0) {
+    primary->GetNode()->RemoveMember(member.id, election_timeout_, std::move(callback));
+  } else {
+    member.role = choice == 1 ? MemberRole::kNonVoter : MemberRole::kVoter;
+    primary->GetNode()->SetMember(member, election_timeout_, std::move(callback));
+  }
+}
+
+// Alternately copies a disk and puts the copy back.
+void FaultSchedule::RestoreOldDisk() {
+  if (!CanLoseDisk()) return;
+  if (!disk_copy_ || disk_copy_->node_id != disk_copy_->machine->GetMember().id) {
+    Machine& machine = DrawMachine();
+    world_.TraceEvent("the disk of {} is copied", machine.GetName());
+    disk_copy_ = {&machine, machine.GetMember().id, machine.GetDisk().Clone(random_.DrawInteger())};
+    return;
+  }
+  recovering_machine_ = disk_copy_->machine;
+  world_.TraceEvent("{} gets its old disk", recovering_machine_->GetName());
+  recovering_machine_->Crash(CrashKind::kKill, DrawFaultDuration());
+  recovering_machine_->ReplaceDisk(std::move(disk_copy_->disk));
+  disk_copy_.reset();
+  world_.coverage.AddCount(Counter::kOldDisks);
+  // Without an election at this moment, the primary would simply refill the disk.
+  if (random_.DrawPercent(50)) CrashAllMachines();
+}
+
+void FaultSchedule::EraseDisk() {
+  if (!CanLoseDisk()) return;
+  recovering_machine_ = &DrawMachine();
+  world_.TraceEvent("{} gets an empty disk", recovering_machine_->GetName());
+  recovering_machine_->Crash(CrashKind::kKill, DrawFaultDuration());
+  recovering_machine_->EraseDisk();
+  recovering_machine_->InitializeDirectory({});
+  world_.coverage.AddCount(Counter::kEmptyDisks);
+}
+
+void FaultSchedule::CorruptLog() {
+  if (!CanLoseDisk()) return;
+  Machine& machine = DrawMachine();
+  machine.Crash(DrawCrashKind(), DrawFaultDuration());
+  has_latent_corruption_ = machine.CorruptLog();
+  if (has_latent_corruption_) world_.coverage.AddCount(Counter::kCorruptedLogs);
+}
+
+bool FaultSchedule::CanLoseDisk() {
+  if (recovering_machine_ != nullptr && HasRecovered(*recovering_machine_)) {
+    recovering_machine_ = nullptr;
+  }
+  const auto is_voter = [](const Machine& machine) { return machine.GetMember().IsVoter(); };
+  return recovering_machine_ == nullptr && !has_latent_corruption_ &&
+         std::ranges::count_if(machines_, is_voter) == 4;
+}
+
+// True if `machine` serves reads and has applied a membership of exactly the present identities.
+bool FaultSchedule::HasRecovered(Machine& machine) const {
+  if (machine.GetRole() == NodeRole::kUnavailable) return false;
+  const CommitNodeStatus status = machine.GetNode()->GetStatus();
+  return status.applied_index == status.last_log_index &&
+         status.membership.members.size() == machines_.size() &&
+         std::ranges::all_of(machines_, [&](const Machine& other) {
+           return std::ranges::count(status.membership.members, other.GetMember()) == 1;
+         });
+}
+
+Machine& FaultSchedule::DrawMachine() {
+  Machine* primary = FindPrimary(machines_);
+  if (primary != nullptr && random_.DrawPercent(35)) return *primary;
+  return machines_[random_.DrawBelow(machines_.size())];
+}
+
+CrashKind FaultSchedule::DrawCrashKind() { return static_cast<CrashKind>(random_.DrawBelow(3)); }
+
+Duration FaultSchedule::DrawFaultDuration() {
+  return random_.DrawDuration(
+      {}, random_.DrawPercent(40) ? election_timeout_ / 3 : 4 * election_timeout_);
+}
+
+void FaultSchedule::ScheduleNetworkRepair() {
+  world_.scheduler.ScheduleAfter(DrawFaultDuration(), [this, count = ++network_fault_count_] {
+    if (count != network_fault_count_) return;
+    world_.TraceEvent("all links work");
+    world_.network.HealLinks();
+  });
+}
+
+StatusCallback FaultSchedule::MakeCountingCallback(Counter counter) {
+  return [&coverage = world_.coverage, counter](const Status& status) {
+    if (status.IsOk()) coverage.AddCount(counter);
+  };
+}
+
+}  // namespace tallydb

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "machine.h"
+#include "world.h"
+
+namespace tallydb {
+
+// Returns the machine that is the primary of the newest epoch, or nullptr.
+Machine* FindPrimary(std::deque<Machine>& machines);
+
+// Injects random faults. Each run enables a random subset of the kinds, because a few kinds at a
+// high rate reach states that a mix of all of them rarely does.
+//
+// Crashes, pauses, partitions and disk errors are unlimited. The faults that destroy synced data
+// stay within the promise: one node at a time, and only while the group has four voters.
+class FaultSchedule {
+ public:
+  FaultSchedule(World& world, std::deque<Machine>& machines, Duration election_timeout);
+
+  void InjectFault();
+  // Ends every fault that does not end by itself.
+  void HealFaults();
+
+ private:
+  using Injector = void (FaultSchedule::*)();
+  struct DiskCopy {
+    Machine* machine = nullptr;
+    NodeId node_id{};
+    std::unique_ptr<SimulatedFileSystem> disk;
+  };
+
+  void CrashOneMachine();
+  void CrashAllMachines();
+  void CrashAtDiskOperation();
+  void CrashDuringRecovery();
+  void RestartCleanly();
+  void FailDisk();
+  void FillDisk();
+  void PauseProcess();
+  void StallThread();
+  void ShiftWallClock();
+  void IsolateMachine();
+  void CutRandomLinks();
+  void DegradeNetwork();
+  void StartSwitchover();
+  void ChangeMembership();
+  void RestoreOldDisk();
+  void EraseDisk();
+  void CorruptLog();
+
+  // Prefers the primary.
+  Machine& DrawMachine();
+  CrashKind DrawCrashKind();
+  Duration DrawFaultDuration();
+  void ScheduleNetworkRepair();
+  bool CanLoseDisk();
+  bool HasRecovered(Machine& machine) const;
+  StatusCallback MakeCountingCallback(Counter counter);
+
+  World& world_;
+  SeededRandom& random_;
+  std::deque<Machine>& machines_;
+  const Duration election_timeout_;
+  std::vector<Injector> injectors_;
+  uint64_t network_fault_count_ = 0;
+  std::optional<DiskCopy> disk_copy_;
+  // It has lost synced data, and has not been seen to serve reads since.
+  Machine* recovering_machine_ = nullptr;
+  bool has_latent_corruption_ = false;
+};
+
+}  // namespace tallydb

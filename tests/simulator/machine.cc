@@ -1,0 +1,184 @@
+#include "machine.h"
+
+#include <cerrno>
+#include <utility>
+
+#include "commit/data_directory.h"
+#include "commit/offline_log.h"
+#include "commit/verification.h"
+#include "engine/testing/memory_engine.h"
+
+namespace tallydb {
+
+Machine::Machine(World& world, CommitOptions options)
+    : world_(world), options_(std::move(options)) {
+  EraseDisk();
+}
+
+Machine::~Machine() { DestroyProcess(); }
+
+Member Machine::GetMember() const {
+  return {node_id_, options_.peer_address, options_.sql_address, options_.member_role};
+}
+
+void Machine::EraseDisk() {
+  node_id_ = NodeId{world_.random.DrawBelow(1'000'000'000) + 1};
+  ReplaceDisk(std::make_unique<SimulatedFileSystem>(world_.random.DrawInteger()));
+}
+
+void Machine::InitializeDirectory(const Membership& initial_membership) {
+  is_founding_member_ = !initial_membership.members.empty();
+  Status status = CreateDurableDirectory(*disk_, options_.data_directory);
+  if (status.IsOk()) {
+    status = DataDirectory(*disk_, options_.data_directory)
+                 .Initialize(*CreateMemoryEngineFactory(*disk_), node_id_, initial_membership);
+  }
+  CHECK(status.IsOk(), "cannot initialize {}: {}", GetName(), status.ToString());
+}
+
+void Machine::ReplaceDisk(std::unique_ptr<SimulatedFileSystem> disk) {
+  CHECK(process_ == nullptr, "{} is running", GetName());
+  disk_ = std::move(disk);
+  disk_->SetFaultInjector(
+      [this](FileOperation, const std::string& path) { return InjectDiskFault(path); });
+}
+
+void Machine::StartAfter(Duration delay) {
+  if (process_ == nullptr) ScheduleUnlessRestarted(delay, [this] { StartProcess(); });
+}
+
+void Machine::ScheduleUnlessRestarted(Duration delay, Task task) {
+  world_.scheduler.ScheduleAfter(
+      delay, [this, generation = ++schedule_generation_, task = std::move(task)]() mutable {
+        if (generation == schedule_generation_) task();
+      });
+}
+
+void Machine::StartProcess() {
+  world_.TraceEvent("{} starts as node {}", GetName(), node_id_);
+  SeededRandom& random = world_.random;
+  // The lease tolerates a difference of a tenth between two clock rates.
+  const double clock_rate = 0.96 + static_cast<double>(random.DrawBelow(81)) / 1000;
+  const Duration task_delay = options_.election_timeout / (random.DrawPercent(15) ? 40 : 400);
+  process_.reset(new Process{SimulatedProcess(world_.scheduler, clock_rate, task_delay)});
+  Process& process = *process_;
+  process.engine_factory = CreateMemoryEngineFactory(*disk_);
+  process.transport = world_.network.CreateTransport(GetName(), process.threads);
+  const bool had_disk_fault = disk_fault_.has_value();
+  Result<std::unique_ptr<CommitNode>> node =
+      CommitNode::Open(options_, {*disk_, *process.engine_factory, process.threads, process.threads,
+                                  *process.transport, random.DrawInteger()});
+  if (process.is_dead) return;
+  if (!node.IsOk()) {
+    CHECK(had_disk_fault, "{} cannot start: {}", GetName(), node.GetStatus().ToString());
+    Crash(CrashKind::kKill, options_.reopen_delay);
+    return;
+  }
+  process.node = *std::move(node);
+  process.client = std::make_unique<Client>(world_, *process.node, process.threads, GetName());
+}
+
+void Machine::MarkProcessDead() {
+  process_->is_dead = true;
+  world_.network.MuteTransport(GetName());
+  if (process_->client != nullptr) process_->client->Disconnect();
+}
+
+void Machine::DestroyProcess() {
+  if (process_ == nullptr) return;
+  MarkProcessDead();
+  if (process_->node != nullptr) {
+    const CommitNodeStatus status = process_->node->GetStatus();
+    Coverage& coverage = world_.coverage;
+    coverage.AddCount(Counter::kRecoveryCommits, status.recovery.committed_count);
+    coverage.AddCount(Counter::kRecoveryRollbacks, status.recovery.rolled_back_count);
+    coverage.AddCount(Counter::kPurgedSegments, status.statistics.purged_segment_count);
+    coverage.AddCount(Counter::kSeeds, status.statistics.seed_count);
+    coverage.AddCount(Counter::kReopens, status.statistics.reopen_count);
+  }
+  // The destructors' disk operations fail as long as process_ is set.
+  process_->client.reset();
+  process_->node.reset();
+  process_.reset();
+}
+
+void Machine::Crash(CrashKind kind, Duration downtime) {
+  world_.TraceEvent("{} crashes: kind={}", GetName(), ToInteger(kind));
+  DestroyProcess();
+  if (kind != CrashKind::kKill) {
+    world_.coverage.AddCount(Counter::kPowerLosses);
+    disk_->LosePower(kind == CrashKind::kPowerLoss ? PowerLossMode::kKeepRandomSubset
+                                                   : PowerLossMode::kDropUnsynced);
+  }
+  StartAfter(downtime);
+}
+
+void Machine::ShutDown(Duration downtime) {
+  if (!IsRunning()) return;
+  const Status status = process_->node->Shutdown();
+  world_.TraceEvent("{} shuts down: {}", GetName(), status.ToString());
+  if (!process_->is_dead) Crash(CrashKind::kKill, downtime);
+}
+
+void Machine::CrashAtOperation(uint64_t operation_count, CrashKind kind, Duration downtime) {
+  disk_fault_ = DiskFault{
+      .remaining_operation_count = operation_count, .crash_kind = kind, .downtime = downtime};
+}
+
+void Machine::FailOperations(uint64_t operation_count, uint64_t failure_count, int error_number) {
+  disk_fault_ = DiskFault{operation_count, failure_count, error_number};
+}
+
+void Machine::ClearDiskFaults() { disk_fault_.reset(); }
+
+int Machine::InjectDiskFault(const std::string& path) {
+  if (process_ == nullptr) return 0;
+  if (process_->is_dead) return EIO;
+  if (!disk_fault_) return 0;
+  if (disk_fault_->remaining_operation_count > 0) {
+    --disk_fault_->remaining_operation_count;
+    return 0;
+  }
+  const DiskFault fault = *disk_fault_;
+  world_.TraceEvent("{} has a disk fault at {}", GetName(), path);
+  if (fault.crash_kind) {
+    disk_fault_.reset();
+    MarkProcessDead();
+    ScheduleUnlessRestarted({}, [this, fault] { Crash(*fault.crash_kind, fault.downtime); });
+    return EIO;
+  }
+  if (--disk_fault_->failure_count == 0) disk_fault_.reset();
+  return fault.error_number;
+}
+
+bool Machine::CorruptLog() {
+  const std::string directory = DataDirectory(*disk_, options_.data_directory).GetLogPath();
+  Result<std::vector<std::string>> names = disk_->ListDirectory(directory);
+  if (!names.IsOk()) return false;
+  // A node refuses to start with a damaged manifest.
+  std::erase(*names, "manifest");
+  if (names->empty()) return false;
+  const std::string path = JoinPath(directory, (*names)[world_.random.DrawBelow(names->size())]);
+  const Result<std::string> content = ReadWholeFile(*disk_, path);
+  const size_t used_size_bytes = content.IsOk() ? content->find_last_not_of('\0') + 1 : 0;
+  if (used_size_bytes == 0) return false;
+  const uint64_t offset = world_.random.DrawBelow(used_size_bytes);
+  world_.TraceEvent("{} has a corrupt byte at {}:{}", GetName(), path, offset);
+  disk_->CorruptByte(path, offset);
+  has_corrupted_log_ = true;
+  return true;
+}
+
+void Machine::VerifyDirectory() {
+  const Status status =
+      VerifyDataDirectory(*disk_, *CreateMemoryEngineFactory(*disk_), options_.data_directory)
+          .GetStatus();
+  // Damage in a segment that the node never read again is still there.
+  if (has_corrupted_log_ && status.GetCode() == StatusCode::kDataCorrupted) return;
+  CHECK(status.IsOk(), "P2: verify fails on {}: {}", GetName(), status.ToString());
+  const Result<std::unique_ptr<Log>> log = OpenLogReadOnly(*disk_, options_.data_directory);
+  CHECK(log.IsOk(), "cannot open the log of {}: {}", GetName(), log.GetStatus().ToString());
+  world_.history.CheckLog(**log, GetName());
+}
+
+}  // namespace tallydb

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/testing/simulated_file_system.h"
+#include "client.h"
+#include "commit/commit_node.h"
+#include "world.h"
+
+namespace tallydb {
+
+enum class CrashKind : uint8_t { kKill, kPowerLoss, kPowerLossDroppingUnsynced };
+
+// One disk and the process that runs on it. A supervisor restarts the process after a crash.
+class Machine {
+ public:
+  Machine(World& world, CommitOptions options);
+  ~Machine();
+
+  const std::string& GetName() const { return options_.peer_address; }
+  Member GetMember() const;
+  // False after its disk was erased; it must then join by itself.
+  bool IsFoundingMember() const { return is_founding_member_; }
+  SimulatedFileSystem& GetDisk() { return *disk_; }
+  // These three return nullptr while the process is down.
+  CommitNode* GetNode() { return IsRunning() ? process_->node.get() : nullptr; }
+  const Client* GetClient() const { return IsRunning() ? process_->client.get() : nullptr; }
+  SimulatedProcess* GetProcess() { return IsRunning() ? &process_->threads : nullptr; }
+  NodeRole GetRole() const { return IsRunning() ? GetClient()->GetRole() : NodeRole::kUnavailable; }
+
+  // These three require that the process is down.
+  // Installs an empty disk and draws a new identity.
+  void EraseDisk();
+  void InitializeDirectory(const Membership& initial_membership);
+  void ReplaceDisk(std::unique_ptr<SimulatedFileSystem> disk);
+
+  void StartAfter(Duration delay);
+  void Crash(CrashKind kind, Duration downtime);
+  // Stops the node cleanly, if the disk permits.
+  void ShutDown(Duration downtime);
+  // Crashes at the disk operation after `operation_count` more, which can be one of a recovery.
+  void CrashAtOperation(uint64_t operation_count, CrashKind kind, Duration downtime);
+  // After `operation_count` more disk operations, fails `failure_count` with `error_number`.
+  void FailOperations(uint64_t operation_count, uint64_t failure_count, int error_number);
+  void ClearDiskFaults();
+
+  // Inverts a bit in a log segment. Returns false if there is none.
+  bool CorruptLog();
+  // Checks the files of the stopped node against each other and against the history.
+  void VerifyDirectory();
+
+ private:
+  struct Process {
+    SimulatedProcess threads;
+    std::unique_ptr<EngineFactory> engine_factory;
+    std::unique_ptr<Transport> transport;
+    std::unique_ptr<CommitNode> node;
+    std::unique_ptr<Client> client;
+    bool is_dead = false;  // It has crashed within a task that has yet to return.
+  };
+  struct DiskFault {
+    uint64_t remaining_operation_count = 0;
+    uint64_t failure_count = 0;
+    int error_number = 0;
+    std::optional<CrashKind> crash_kind;
+    Duration downtime{};
+  };
+
+  bool IsRunning() const { return process_ != nullptr && !process_->is_dead; }
+  void StartProcess();
+  void MarkProcessDead();
+  void DestroyProcess();
+  void ScheduleUnlessRestarted(Duration delay, Task task);
+  int InjectDiskFault(const std::string& path);
+
+  World& world_;
+  CommitOptions options_;
+  NodeId node_id_{};
+  std::unique_ptr<SimulatedFileSystem> disk_;
+  std::optional<DiskFault> disk_fault_;
+  bool is_founding_member_ = false;
+  bool has_corrupted_log_ = false;
+  uint64_t schedule_generation_ = 0;
+  std::unique_ptr<Process> process_;
+};
+
+}  // namespace tallydb

@@ -1,0 +1,180 @@
+#include "simulation.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "fault_schedule.h"
+#include "machine.h"
+#include "world.h"
+
+namespace tallydb {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Every interval is a tenth of its default, so that a run of seconds has many elections.
+constexpr Duration kElectionTimeout = 100ms;
+constexpr Duration kFaultPhaseDuration = 25 * kElectionTimeout;
+// Longer than the fixed timeouts of calls and downloads.
+constexpr Duration kRecoveryTimeout = 180s;
+constexpr Duration kPollInterval = 20ms;
+
+// Small limits make rotation, purge, seeding and reads from disk frequent.
+CommitOptions DrawOptions(SeededRandom& random) {
+  CommitOptions options{.data_directory = "/data"};
+  options.log_segment_size_bytes = uint64_t{4096} << random.DrawBelow(5);
+  options.log_retention = random.DrawPercent(60) ? 50ms : 1h;
+  options.log_retention_size_bytes = options.log_segment_size_bytes << random.DrawBelow(6);
+  options.log_cache_size_bytes = size_t{2048} << random.DrawBelow(8);
+  options.apply_worker_count = 1 + random.DrawBelow(4);
+  options.mutations_per_worker = 1 + random.DrawBelow(16);
+  options.replica_apply_interval = random.DrawDuration({}, 20ms);
+  options.group_delay = random.DrawDuration({}, 1ms);
+  options.sync_engine_prepare = random.DrawPercent(30);
+  options.engine_sync_interval = random.DrawDuration(50ms, 2s);
+  options.engine_sync_size_bytes = uint64_t{4096} << random.DrawBelow(8);
+  options.maintenance_interval = 50ms;
+  options.election_timeout = kElectionTimeout;
+  options.disk_timeout = 2 * kElectionTimeout;
+  options.reopen_delay = kElectionTimeout;
+  options.maximum_apply_lag = 50ms;
+  return options;
+}
+
+class Simulation {
+ public:
+  explicit Simulation(uint64_t seed) : world_(seed) {}
+
+  Coverage Run() {
+    CreateGroup();
+    FaultSchedule faults(world_, machines_, kElectionTimeout);
+    const Duration fault_interval =
+        world_.random.DrawDuration(kElectionTimeout, 6 * kElectionTimeout);
+    while (world_.scheduler.GetElapsedTime() < kFaultPhaseDuration) {
+      world_.scheduler.RunFor(world_.random.DrawDuration({}, fault_interval));
+      do {
+        faults.InjectFault();
+      } while (world_.random.DrawPercent(25));
+    }
+    faults.HealFaults();
+    RequireRecovery();
+    for (Machine& machine : machines_) machine.Crash(CrashKind::kPowerLoss, 1h);
+    for (Machine& machine : machines_) machine.VerifyDirectory();
+    world_.coverage.AddCount(Counter::kLostTransactions, world_.history.GetUncommittedCount());
+    return world_.coverage;
+  }
+
+ private:
+  void CreateGroup() {
+    SeededRandom& random = world_.random;
+    constexpr size_t kVoterCounts[] = {1, 2, 3, 3, 4, 4, 4, 4, 4, 4, 4, 5};
+    const size_t voter_count = kVoterCounts[random.DrawBelow(std::size(kVoterCounts))];
+    const size_t machine_count = voter_count + (random.DrawPercent(15) ? 1 : 0);
+    world_.client_interval = random.DrawDuration(2ms, 25ms);
+    CommitOptions options = DrawOptions(random);
+    for (size_t index = 0; index < machine_count; ++index) {
+      options.join_addresses.push_back(fmt::format("node{}", index));
+    }
+    Membership membership;
+    for (size_t index = 0; index < machine_count; ++index) {
+      options.peer_address = options.join_addresses[index];
+      options.member_role = index < voter_count ? MemberRole::kVoter : MemberRole::kNonVoter;
+      membership.members.push_back(machines_.emplace_back(world_, options).GetMember());
+    }
+    for (Machine& machine : machines_) {
+      machine.InitializeDirectory(membership);
+      machine.StartAfter(random.DrawDuration({}, 5ms));
+    }
+  }
+
+  // Without faults the group commits again, every open prepare can be decided, and every machine
+  // becomes a member and shows the last transaction.
+  void RequireRecovery() {
+    const TransactionNumber first_new_number = world_.history.GetNextNumber();
+    RequireCondition("commit a new transaction",
+                     [&] { return world_.history.GetLastAcknowledged() >= first_new_number; });
+    world_.accepts_new_work = false;
+    RequireCondition("converge",
+                     [&] { return ReadmitMachines() && IsConverged() && AreChunksDeleted(); });
+  }
+
+  void RequireCondition(std::string_view goal, absl::FunctionRef<bool()> condition) {
+    for (Duration elapsed{}; !condition(); elapsed += kPollInterval) {
+      CHECK(elapsed < kRecoveryTimeout, "the group does not {} after the faults ended:{}", goal,
+            DescribeMachines());
+      world_.scheduler.RunFor(kPollInterval);
+    }
+  }
+
+  // Returns true once the members are exactly the present identities, none of them joining.
+  bool ReadmitMachines() {
+    Machine* primary = FindPrimary(machines_);
+    if (primary == nullptr) return false;
+    const Membership membership = primary->GetNode()->GetStatus().membership;
+    for (const Machine& machine : machines_) {
+      const Member* member = membership.FindMember(machine.GetMember().id);
+      if (member == nullptr && machine.IsFoundingMember()) {
+        primary->GetNode()->SetMember(machine.GetMember(), kPollInterval, [](const Status&) {});
+      }
+      if (member == nullptr || member->role == MemberRole::kJoiningVoter) return false;
+    }
+    return membership.members.size() == machines_.size();
+  }
+
+  bool IsConverged() {
+    Machine& primary = *FindPrimary(machines_);
+    const LogIndex last_index = primary.GetNode()->GetStatus().last_log_index;
+    return primary.GetClient()->IsIdlePrimary() &&
+           std::ranges::all_of(machines_, [&](Machine& machine) {
+             if (machine.GetRole() == NodeRole::kUnavailable) return false;
+             const std::shared_ptr<const ReadView> view = machine.GetNode()->GetReadView();
+             const CommitNodeStatus status = machine.GetNode()->GetStatus();
+             return view != nullptr && view->applied_index == last_index &&
+                    status.last_log_index == last_index && status.recovery.in_doubt_count == 0;
+           });
+  }
+
+  // A node deletes obsolete chunks after it publishes a view, so only a later view shows that.
+  bool AreChunksDeleted() {
+    if (std::ranges::none_of(machines_, [](Machine& machine) {
+          return HasChunkRows(*machine.GetNode()->GetReadView());
+        }))
+      return true;
+    static_cast<void>(FindPrimary(machines_)->GetNode()->LogComparisonPoint());
+    return false;
+  }
+
+  static bool HasChunkRows(const ReadView& view) {
+    const auto cursor =
+        view.snapshot->OpenCursor(MakeKeyspaceRange(kChunkKeyspace), ScanDirection::kForward);
+    const Result<ReadOutcome> outcome = cursor->Advance(ReadTier::kAllowDisk);
+    return !outcome.IsOk() || *outcome == ReadOutcome::kFound;
+  }
+
+  std::string DescribeMachines() {
+    std::string description;
+    for (Machine& machine : machines_) {
+      if (machine.GetNode() == nullptr) continue;
+      const CommitNodeStatus status = machine.GetNode()->GetStatus();
+      const std::shared_ptr<const ReadView> view = machine.GetNode()->GetReadView();
+      description += fmt::format(
+          "\n  {}: role={}, epoch={}, log=[{}, {}], commit={}, applied={}, members={}, voters={}, "
+          "in_doubt={}, throttled={}, idle_primary={}, chunk_rows={}, error=\"{}\"",
+          machine.GetName(), ToInteger(status.role), status.epoch, status.first_log_index,
+          status.last_log_index, status.commit_index, status.applied_index,
+          status.membership.members.size(), status.membership.GetVoterCount(),
+          status.recovery.in_doubt_count, status.is_throttled, machine.GetClient()->IsIdlePrimary(),
+          view != nullptr && HasChunkRows(*view), status.last_error);
+    }
+    return description;
+  }
+
+  World world_;
+  std::deque<Machine> machines_;
+};
+
+}  // namespace
+
+Coverage RunSimulation(uint64_t seed) { return Simulation(seed).Run(); }
+
+}  // namespace tallydb

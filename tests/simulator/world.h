@@ -1,0 +1,38 @@
+#pragma once
+
+#include <spdlog/spdlog.h>
+
+#include <cstdint>
+#include <utility>
+
+#include "coverage.h"
+#include "history.h"
+#include "replication/testing/memory_network.h"
+#include "replication/testing/simulated_scheduler.h"
+
+namespace tallydb {
+
+// What the machines of one run share.
+struct World {
+  explicit World(uint64_t seed) : scheduler(seed) {}
+
+  // Printed with --verbose.
+  template <typename... Arguments>
+  void TraceEvent(fmt::format_string<Arguments...> format, Arguments&&... arguments) const {
+    if (!spdlog::should_log(spdlog::level::info)) return;
+    spdlog::info("{:10.3f} ms {}", static_cast<double>(scheduler.GetElapsedTime().count()) / 1e6,
+                 fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+
+  SimulatedScheduler scheduler;
+  SeededRandom& random = scheduler.GetRandom();
+  MemoryNetwork network{scheduler};
+  History history;
+  Coverage coverage;
+  // The mean time between two bursts of a client.
+  Duration client_interval{};
+  // While false, clients only decide their open prepares.
+  bool accepts_new_work = true;
+};
+
+}  // namespace tallydb
