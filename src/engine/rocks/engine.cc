@@ -205,9 +205,8 @@ class RocksDbEngine final : public Engine {
   EngineStatistics GetStatistics() const override {
     using Properties = rocksdb::DB::Properties;
     const auto get_property = [this](const std::string& name) {
-      std::string value = "0";
-      database_->GetProperty(name, &value);
-      return std::stoull(value);
+      std::string value;
+      return database_->GetProperty(name, &value) ? std::stoull(value) : 0;
     };
     return {.table_file_bytes = get_property(Properties::kLiveSstFilesSize),
             .memtable_bytes = get_property(Properties::kSizeAllMemTables),

@@ -1,8 +1,5 @@
 #include "engine/rocks/options.h"
 
-#include <rocksdb/cache.h>
-#include <rocksdb/filter_policy.h>
-#include <rocksdb/table.h>
 #include <rocksdb/table_properties.h>
 #include <spdlog/spdlog.h>
 
@@ -10,6 +7,7 @@
 #include <array>
 #include <cstdio>
 
+#include "engine/rocks/table_factory.h"
 #include "engine/rocks/tree_memtable.h"
 
 namespace tallydb::rocks {
@@ -67,21 +65,6 @@ class DeletionCollectorFactory final : public rocksdb::TablePropertiesCollectorF
   const char* Name() const override { return "DeletionCollectorFactory"; }
 };
 
-rocksdb::BlockBasedTableOptions MakeTableOptions(size_t cache_size_bytes) {
-  rocksdb::BlockBasedTableOptions table;
-  table.block_cache = rocksdb::NewLRUCache(cache_size_bytes);
-  table.cache_index_and_filter_blocks = true;
-  table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
-  table.partition_filters = true;
-  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
-  table.metadata_cache_options.top_level_index_pinning = rocksdb::PinningTier::kAll;
-  table.metadata_cache_options.partition_pinning = rocksdb::PinningTier::kFlushedAndSimilar;
-  table.checksum = rocksdb::kXXH3;
-  table.format_version = 5;
-  table.enable_index_compression = false;
-  return table;
-}
-
 }  // namespace
 
 rocksdb::Options MakeOptions(const RocksDbOptions& settings) {
@@ -112,14 +95,21 @@ rocksdb::Options MakeOptions(const RocksDbOptions& settings) {
   options.write_buffer_size =
       std::clamp<size_t>(settings.memory_budget_bytes / 8, 64 << 10, 64 * kMebibyte);
   options.max_total_wal_size = 8 * options.write_buffer_size;
+  options.table_factory = CreateTableFactory(
+      settings.memory_budget_bytes - options.max_write_buffer_number * options.write_buffer_size);
+
   options.level_compaction_dynamic_level_bytes = true;
-  options.level0_slowdown_writes_trigger = 30;
-  options.level0_stop_writes_trigger = 50;
-  options.compression = rocksdb::kNoCompression;
-  options.bottommost_compression = rocksdb::kLZ4Compression;
+  options.level0_file_num_compaction_trigger = 8;
+  options.level0_slowdown_writes_trigger = 32;
+  options.level0_stop_writes_trigger = 64;
+  options.max_bytes_for_level_base = 8 * options.write_buffer_size;
+  options.max_bytes_for_level_multiplier = 8;
+  options.target_file_size_base = std::max<uint64_t>(options.write_buffer_size, 4 * kMebibyte);
+  // Level 0 and the first two levels in use: most writes, but a small part of a large database.
+  options.compression_per_level = {rocksdb::kNoCompression, rocksdb::kNoCompression,
+                                   rocksdb::kNoCompression, rocksdb::kLZ4Compression};
+  options.compression = rocksdb::kLZ4Compression;
   options.table_properties_collector_factories = {std::make_shared<DeletionCollectorFactory>()};
-  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(MakeTableOptions(
-      settings.memory_budget_bytes - options.max_write_buffer_number * options.write_buffer_size)));
   return options;
 }
 
