@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <algorithm>
+
 namespace tallydb::sql {
 namespace {
 
@@ -16,11 +18,21 @@ Status MakeUndefinedRelationError(std::string_view schema_name, std::string_view
 
 }  // namespace
 
+bool Index::HasColumn(int column_index) const {
+  return std::ranges::find(columns, column_index, &IndexColumn::column_index) != columns.end();
+}
+
 std::optional<int> Table::FindColumn(std::string_view column_name) const {
   for (size_t i = 0; i < columns.size(); ++i) {
     if (!columns[i].is_dropped && columns[i].name == column_name) return i;
   }
   return std::nullopt;
+}
+
+Result<int> Table::ResolveColumn(std::string_view column_name) const {
+  if (const std::optional<int> column_index = FindColumn(column_name)) return *column_index;
+  return MakeError(StatusCode::kUndefinedColumn, "column \"{}\" of relation \"{}\" does not exist",
+                   column_name, name);
 }
 
 std::vector<const Index*> Table::ListIndexes() const {
@@ -110,7 +122,10 @@ bool Catalog::IsSuperuser(ObjectId role_id) const {
 }
 
 bool Catalog::HasPrivilegesOfRole(ObjectId role_id, ObjectId other_role_id) const {
-  if (role_id == other_role_id || IsSuperuser(role_id)) return true;
+  return role_id == other_role_id || IsSuperuser(role_id) || InheritsRole(role_id, other_role_id);
+}
+
+bool Catalog::InheritsRole(ObjectId role_id, ObjectId other_role_id) const {
   absl::flat_hash_set<ObjectId> visited_ids;
   std::vector<ObjectId> pending_ids = {role_id};
   while (!pending_ids.empty()) {

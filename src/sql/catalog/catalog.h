@@ -62,8 +62,9 @@ class Catalog {
   std::vector<ReferencingKey> ListReferencingKeys(ObjectId table_id) const;
 
   bool IsSuperuser(ObjectId role_id) const;
-  // True for the role itself, for the roles granted to it directly or indirectly, and for every
-  // role if `role_id` is a superuser.
+  // True for the role itself and for the roles granted to it, directly or indirectly.
+  bool InheritsRole(ObjectId role_id, ObjectId other_role_id) const;
+  // Like InheritsRole, but a superuser has the privileges of every role.
   bool HasPrivilegesOfRole(ObjectId role_id, ObjectId other_role_id) const;
   PrivilegeSet GetPrivileges(ObjectId role_id, const AccessControl& access) const;
 

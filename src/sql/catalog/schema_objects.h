@@ -73,6 +73,8 @@ struct Index {
   std::string predicate;  // Empty unless the index is partial.
   // False during CREATE INDEX CONCURRENTLY: writers maintain the index, and no plan reads it.
   bool is_valid = true;
+
+  bool HasColumn(int column_index) const;
 };
 
 struct CheckConstraint {
@@ -119,6 +121,8 @@ struct Table {
 
   // Skips dropped columns.
   std::optional<int> FindColumn(std::string_view column_name) const;
+  // Fails with kUndefinedColumn.
+  Result<int> ResolveColumn(std::string_view column_name) const;
   // Returns the primary key, if any, and then the secondary indexes.
   std::vector<const Index*> ListIndexes() const;
   const Index* FindIndex(ObjectId index_id) const;

@@ -47,11 +47,11 @@ char ConsumeEscape(std::string_view& text) {
 void AppendCopyField(const CopyFormat& format, std::string_view text, bool should_force_quote,
                      std::string& output) {
   if (!format.is_csv) return AppendTextField(format, text, output);
-  const bool needs_quotes = should_force_quote || text == format.null_text ||
-                            text == kEndOfDataMarker || std::ranges::any_of(text, [&](char byte) {
-                              return byte == format.delimiter || byte == format.quote ||
-                                     byte == '\n' || byte == '\r';
-                            });
+  const bool needs_quotes =
+      should_force_quote || text == format.null_text || text == kEndOfDataMarker ||
+      std::ranges::any_of(text, [&](char byte) {
+        return byte == format.delimiter || byte == format.quote || byte == '\n' || byte == '\r';
+      });
   if (!needs_quotes) {
     output.append(text);
     return;

@@ -111,7 +111,8 @@ class Extractor {
       ++offset_;
     } while (Peek(0) == quote);
     if (quote == '\'' && !follows_type_name) {
-      AddLiteral(begin_offset, {.text = text_.substr(begin_offset + 1, offset_ - begin_offset - 2)});
+      AddLiteral(begin_offset,
+                 {.text = text_.substr(begin_offset + 1, offset_ - begin_offset - 2)});
     }
     return quote == '"' || !IsWordPart(Peek(0));
   }

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+#include <mutex>
+
+#include "sql/catalog/catalog.h"
+#include "transaction/transaction.h"
+
+namespace tallydb::sql {
+
+struct CatalogVersion {
+  LogIndex version{};
+  std::shared_ptr<const Catalog> catalog;
+};
+
+// The decoded catalogs of the most recent versions, shared by the sessions of a node. Equal
+// versions have the same Catalog object, so a pointer comparison validates a plan. Thread-safe.
+class CatalogCache {
+ public:
+  // Returns the committed catalog of the statement's snapshot (kStatement) or the newest one.
+  Result<CatalogVersion> GetCatalog(Transaction& transaction, ReadScope scope);
+
+ private:
+  std::mutex mutex_;
+  absl::btree_map<LogIndex, std::shared_ptr<const Catalog>> catalogs_;
+};
+
+}  // namespace tallydb::sql

@@ -1,0 +1,96 @@
+#include "sql/catalog/row_formatter.h"
+
+#include <algorithm>
+
+#include "sql/catalog/catalog_codec.h"
+#include "sql/types/key_codec.h"
+#include "sql/types/row_codec.h"
+#include "sql/types/text_format.h"
+
+namespace tallydb::sql {
+namespace {
+
+// `table` can be null.
+void AddColumn(const Table* table, size_t column_index, const Value& value,
+               FormattedMutation& output) {
+  const bool is_known = table != nullptr && column_index < table->columns.size();
+  if (is_known && table->columns[column_index].is_dropped) return;
+  output.columns.push_back(
+      {is_known ? table->columns[column_index].name : fmt::format("column{}", column_index + 1),
+       value.IsNull() ? std::nullopt : std::optional(FormatValue(value))});
+}
+
+void AddRowColumns(const Table* table, std::string_view row, FormattedMutation& output) {
+  const Result<std::vector<Value>> values = DecodeEntireRow(row);
+  if (!values.IsOk()) return;
+  for (size_t i = 0; i < values->size(); ++i) AddColumn(table, i, (*values)[i], output);
+}
+
+void AddKeyColumns(const Table& table, const Index& index, std::string_view key,
+                   FormattedMutation& output) {
+  key.remove_prefix(kKeyspacePrefixSizeBytes);
+  Arena arena;
+  for (const IndexColumn& column : index.columns) {
+    Value value;
+    if (!DecodeKeyValue(key, table.columns[column.column_index].type.id, arena, value).IsOk())
+      return;
+    AddColumn(&table, column.column_index, value, output);
+  }
+}
+
+}  // namespace
+
+Status RowFormatter::LoadCatalog(const EngineSnapshot& snapshot) {
+  const auto cursor =
+      snapshot.OpenCursor(MakeKeyspaceRange(kCatalogKeyspace), ScanDirection::kForward);
+  for (;;) {
+    ASSIGN_OR_RETURN(const ReadOutcome outcome, cursor->Advance(ReadTier::kAllowDisk));
+    if (outcome != ReadOutcome::kFound) return MakeOkStatus();
+    ASSIGN_OR_RETURN(CatalogObject object, DecodeCatalogObject(cursor->GetValue()));
+    if (Table* table = std::get_if<Table>(&object)) RegisterTable(std::move(*table));
+  }
+}
+
+FormattedMutation RowFormatter::Format(const Mutation& mutation) {
+  using Target = FormattedMutation::Target;
+  const KeyspaceId keyspace = GetKeyspace(mutation.key);
+  FormattedMutation output;
+  if (keyspace == kCatalogKeyspace) {
+    output.target = Target::kCatalog;
+    Result<CatalogObject> object = DecodeCatalogObject(mutation.value);
+    if (!object.IsOk()) return output;
+    static constexpr const char* kKindNames[] = {"database", "table", "sequence", "role"};
+    output.columns = {
+        {"kind", kKindNames[object->index()]},
+        {"name", std::visit([](const auto& fields) { return fields.name; }, *object)}};
+    if (Table* table = std::get_if<Table>(&*object)) RegisterTable(std::move(*table));
+    return output;
+  }
+  const auto entry = tables_.find(keyspace);
+  if (entry == tables_.end()) {
+    if (keyspace >= kFirstUserKeyspace) AddRowColumns(nullptr, mutation.value, output);
+    return output;
+  }
+  const Table& table = *entry->second;
+  const auto secondary_index = std::ranges::find(table.indexes, keyspace, &Index::keyspace);
+  if (secondary_index != table.indexes.end()) {
+    output = {Target::kIndex, secondary_index->name};
+    AddKeyColumns(table, *secondary_index, mutation.key, output);
+    return output;
+  }
+  output = {Target::kTable, table.name};
+  if (mutation.type == MutationType::kPut) {
+    AddRowColumns(&table, mutation.value, output);
+  } else if (table.primary_key) {
+    AddKeyColumns(table, *table.primary_key, mutation.key, output);
+  }
+  return output;
+}
+
+void RowFormatter::RegisterTable(Table table) {
+  const auto shared_table = std::make_shared<const Table>(std::move(table));
+  tables_[shared_table->keyspace] = shared_table;
+  for (const Index& index : shared_table->indexes) tables_[index.keyspace] = shared_table;
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,178 @@
+#include "sql/catalog/sequence_allocator.h"
+
+#include <algorithm>
+
+namespace tallydb::sql {
+namespace {
+
+using Position = SequenceAllocator::Position;
+
+constexpr uint8_t kCounterFormatVersion = 1;
+constexpr ObjectId kObjectCounterId = 1;
+
+// The size of a range grows while ranges last less than kRangeGrowthInterval, so that a busy
+// sequence seldom waits for a commit and an idle one leaves a small gap.
+constexpr uint64_t kMinimumRangeSize = 32;
+constexpr uint64_t kMaximumRangeSize = 1 << 16;
+constexpr Duration kRangeGrowthInterval = std::chrono::seconds(1);
+// A range has at most this fraction of the remaining values.
+constexpr uint64_t kRemainingValueDivisor = 256;
+
+// Returns `value + step_count * increment`, whose terms can overflow although the sum does not.
+int64_t AddSteps(int64_t value, uint64_t step_count, int64_t increment) {
+  return static_cast<int64_t>(static_cast<uint64_t>(value) +
+                              step_count * static_cast<uint64_t>(increment));
+}
+
+Status CommitPosition(Transaction& transaction, const Sequence& sequence, Position position) {
+  std::string value = {kCounterFormatVersion, position.is_called};
+  AppendBigEndian(value, position.last_value);
+  RETURN_IF_ERROR(transaction.Put(MakeCounterKey(sequence.counter_id), value));
+  RETURN_IF_ERROR(transaction.Commit());
+  return transaction.WaitForReplyBarrier();
+}
+
+}  // namespace
+
+std::string MakeCounterKey(ObjectId counter_id) {
+  std::string key = MakeKey(kCounterKeyspace, "s");
+  AppendBigEndian(key, counter_id);
+  return key;
+}
+
+Result<bool> LockSystemRow(Transaction& transaction, std::string_view key, std::string& value) {
+  const RowLockRequest request{
+      .mode = RowLockMode::kUpdate, .lock_absent_key = true, .check_snapshot = false};
+  ASSIGN_OR_RETURN(const LockedRowState state, transaction.LockRow(key, request, value));
+  return state == LockedRowState::kPresent;
+}
+
+Result<int64_t> SequenceAllocator::AllocateValue(Transaction& caller, const Sequence& sequence) {
+  const Epoch epoch = caller.GetEpoch();
+  std::optional<int64_t> value = TakeValue(sequence, epoch);
+  if (value) return *value;
+  const auto reserve_range = [&](Transaction& transaction, Position stored_position) -> Status {
+    value = TakeValue(sequence, epoch);  // Another connection can have reserved a range by now.
+    if (value) return MakeOkStatus();
+    ASSIGN_OR_RETURN(Range range, PlanRange(sequence, stored_position, epoch));
+    value = range.next_value;
+    const int64_t last_value = AddSteps(*value, range.remaining_count, sequence.increment);
+    RETURN_IF_ERROR(CommitPosition(transaction, sequence, {last_value, true}));
+    range.next_value = AddSteps(*value, 1, sequence.increment);
+    const std::lock_guard lock(mutex_);
+    ranges_[sequence.counter_id] = range;
+    return MakeOkStatus();
+  };
+  RETURN_IF_ERROR(RunCounterTransaction(caller, sequence, reserve_range));
+  return *value;
+}
+
+Result<ObjectId> SequenceAllocator::AllocateObjectId(Transaction& caller) {
+  // Larger identifiers name the locks on relation names.
+  const Sequence object_ids{.name = "object identifiers",
+                            .counter_id = kObjectCounterId,
+                            .first_value = ToInteger(kFirstUserKeyspace),
+                            .maximum_value = INT32_MAX};
+  ASSIGN_OR_RETURN(const int64_t id, AllocateValue(caller, object_ids));
+  return static_cast<ObjectId>(id);
+}
+
+Result<Position> SequenceAllocator::GetPosition(Transaction& caller, const Sequence& sequence) {
+  Position position;
+  RETURN_IF_ERROR(RunCounterTransaction(caller, sequence, [&](Transaction&, Position stored) {
+    const std::lock_guard lock(mutex_);
+    const Range* range = FindRange(sequence.counter_id, caller.GetEpoch());
+    position = range ? Position{range->next_value - sequence.increment, true} : stored;
+    return MakeOkStatus();
+  }));
+  return position;
+}
+
+Status SequenceAllocator::SetPosition(Transaction& caller, const Sequence& sequence,
+                                      Position position) {
+  return RunCounterTransaction(caller, sequence, [&](Transaction& transaction, Position) {
+    {
+      const std::lock_guard lock(mutex_);
+      ranges_.erase(sequence.counter_id);
+    }
+    return CommitPosition(transaction, sequence, position);
+  });
+}
+
+SequenceAllocator::Range* SequenceAllocator::FindRange(ObjectId counter_id, Epoch epoch) {
+  const auto entry = ranges_.find(counter_id);
+  if (entry == ranges_.end()) return nullptr;
+  Range& range = entry->second;
+  return range.epoch == epoch && range.remaining_count > 0 ? &range : nullptr;
+}
+
+std::optional<int64_t> SequenceAllocator::TakeValue(const Sequence& sequence, Epoch epoch) {
+  const std::lock_guard lock(mutex_);
+  Range* range = FindRange(sequence.counter_id, epoch);
+  if (range == nullptr) return std::nullopt;
+  --range->remaining_count;
+  return std::exchange(range->next_value, AddSteps(range->next_value, 1, sequence.increment));
+}
+
+Status SequenceAllocator::RunCounterTransaction(
+    Transaction& caller, const Sequence& sequence,
+    absl::FunctionRef<Status(Transaction&, Position)> function) {
+  Transaction transaction(caller.GetManager(), next_connection_id_++);
+  if (!transaction.Begin(IsolationLevel::kReadCommitted).IsOk() || !transaction.IsOnPrimary() ||
+      transaction.GetEpoch() != caller.GetEpoch()) {
+    return {StatusCode::kConnectionFailure, "the primary has changed during the transaction"};
+  }
+  RETURN_IF_ERROR(transaction.BeginStatement({}));
+  // The row lock ends when the commit is sequenced; this lock lasts until the range is installed.
+  const std::string key = MakeCounterKey(sequence.counter_id);
+  RETURN_IF_ERROR(transaction
+                      .AcquireAdvisoryLock(key, /*is_shared=*/false, /*is_session_level=*/true,
+                                           WaitPolicy::kWait)
+                      .GetStatus());
+  std::string value;
+  ASSIGN_OR_RETURN(const bool has_row, LockSystemRow(transaction, key, value));
+  if (!has_row) return function(transaction, {sequence.first_value, false});
+  ByteReader reader(value);
+  const auto version = reader.ReadBigEndian<uint8_t>();
+  const bool is_called = reader.ReadBigEndian<uint8_t>() != 0;
+  const auto last_value = reader.ReadBigEndian<int64_t>();
+  if (version != kCounterFormatVersion || reader.HasFailed()) {
+    return MakeError(StatusCode::kDataCorrupted,
+                     "counter of sequence \"{}\" is malformed or has unknown format version {}",
+                     sequence.name, version);
+  }
+  return function(transaction, {last_value, is_called});
+}
+
+// In the result, next_value is the first value and remaining_count excludes it.
+Result<SequenceAllocator::Range> SequenceAllocator::PlanRange(const Sequence& sequence,
+                                                              Position stored_position,
+                                                              Epoch epoch) {
+  const bool is_ascending = sequence.increment > 0;
+  const int64_t limit = is_ascending ? sequence.maximum_value : sequence.minimum_value;
+  __int128 first_value = stored_position.last_value;
+  if (stored_position.is_called) first_value += sequence.increment;
+  if (is_ascending ? first_value > limit : first_value < limit) {
+    if (!sequence.is_cyclic) {
+      return MakeError(StatusCode::kSequenceGeneratorLimitExceeded,
+                       "nextval: reached {} value of sequence \"{}\" ({})",
+                       is_ascending ? "maximum" : "minimum", sequence.name, limit);
+    }
+    first_value = is_ascending ? sequence.minimum_value : sequence.maximum_value;
+  }
+  Range range{.epoch = epoch,
+              .next_value = static_cast<int64_t>(first_value),
+              .reserved_count = kMinimumRangeSize,
+              .reservation_time = GetSystemMonotonicTime()};
+  const std::lock_guard lock(mutex_);
+  const Range& previous = ranges_[sequence.counter_id];
+  if (range.reservation_time - previous.reservation_time < kRangeGrowthInterval) {
+    range.reserved_count =
+        std::clamp(previous.reserved_count * 4, kMinimumRangeSize, kMaximumRangeSize);
+  }
+  const auto step_count = static_cast<uint64_t>((limit - first_value) / sequence.increment);
+  range.remaining_count = std::min(range.reserved_count - 1, step_count / kRemainingValueDivisor);
+  return range;
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
+#include <cstdint>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "sql/catalog/schema_objects.h"
+#include "transaction/transaction.h"
+
+namespace tallydb::sql {
+
+std::string MakeCounterKey(ObjectId counter_id);
+
+// Locks a catalog or counter row for writing and reads its newest version at any isolation level.
+// Returns whether the row exists.
+Result<bool> LockSystemRow(Transaction& transaction, std::string_view key, std::string& value);
+
+// Issues the values of sequences from ranges that it commits first, in transactions of its own. A
+// range is valid for one epoch, so a restart or failover leaves a gap and never repeats a value.
+// Thread-safe. `caller` is an active transaction on the primary.
+class SequenceAllocator {
+ public:
+  // The state of a sequence, as the arguments of setval.
+  struct Position {
+    int64_t last_value = 0;
+    bool is_called = false;
+  };
+
+  // `next_connection_id` identifies the allocator's transactions, and must outlive it.
+  explicit SequenceAllocator(std::atomic<ConnectionId>& next_connection_id)
+      : next_connection_id_(next_connection_id) {}
+
+  Result<int64_t> AllocateValue(Transaction& caller, const Sequence& sequence);
+  Result<ObjectId> AllocateObjectId(Transaction& caller);
+  Result<Position> GetPosition(Transaction& caller, const Sequence& sequence);
+  Status SetPosition(Transaction& caller, const Sequence& sequence, Position position);
+
+ private:
+  struct Range {
+    Epoch epoch{};
+    int64_t next_value = 0;
+    uint64_t remaining_count = 0;
+    uint64_t reserved_count = 0;
+    MonotonicTime reservation_time{};
+  };
+
+  // Returns nullptr unless the counter has unused values of `epoch`. Requires `mutex_`.
+  Range* FindRange(ObjectId counter_id, Epoch epoch);
+  std::optional<int64_t> TakeValue(const Sequence& sequence, Epoch epoch);
+  // Runs `function` in a new transaction, which excludes every other one for this counter until
+  // the function has returned.
+  Status RunCounterTransaction(
+      Transaction& caller, const Sequence& sequence,
+      absl::FunctionRef<Status(Transaction& transaction, Position stored_position)> function);
+  Result<Range> PlanRange(const Sequence& sequence, Position stored_position, Epoch epoch);
+
+  std::atomic<ConnectionId>& next_connection_id_;
+  std::mutex mutex_;
+  absl::node_hash_map<ObjectId, Range> ranges_;  // By counter id.
+};
+
+}  // namespace tallydb::sql

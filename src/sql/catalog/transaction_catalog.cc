@@ -1,0 +1,115 @@
+#include "sql/catalog/transaction_catalog.h"
+
+#include <algorithm>
+#include <set>
+
+#include "sql/catalog/sequence_allocator.h"
+
+namespace tallydb::sql {
+namespace {
+
+// `table` can be null.
+std::set<KeyspaceId> ListKeyspaces(const Table* table, bool should_include_invalid_indexes) {
+  if (table == nullptr) return {};
+  std::set<KeyspaceId> keyspaces = {table->keyspace};
+  for (const Index& index : table->indexes) {
+    if (index.is_valid || should_include_invalid_indexes) keyspaces.insert(index.keyspace);
+  }
+  return keyspaces;
+}
+
+ObjectId GetObjectId(const DatabaseDefinition&) { return kDatabaseObjectId; }
+ObjectId GetObjectId(const auto& object) { return object.id; }
+
+}  // namespace
+
+Status TransactionCatalog::RefreshForStatement() {
+  if (transaction_.IsOnPrimary()) return Refresh();
+  ASSIGN_OR_RETURN(const LogIndex version, transaction_.GetCatalogVersion());
+  return catalog_ && version == committed_.version ? MakeOkStatus() : Load(ReadScope::kStatement);
+}
+
+Status TransactionCatalog::Load(ReadScope scope) {
+  ASSIGN_OR_RETURN(committed_, cache_.GetCatalog(transaction_, scope));
+  MergeChanges();
+  return MakeOkStatus();
+}
+
+Status TransactionCatalog::CheckSnapshotCoversTable(ObjectId table_id) {
+  ASSIGN_OR_RETURN(const LogIndex version, transaction_.GetCatalogVersion());
+  if (version == committed_.version) return MakeOkStatus();
+  if (!snapshot_.catalog || snapshot_.version != version) {
+    ASSIGN_OR_RETURN(snapshot_, cache_.GetCatalog(transaction_, ReadScope::kStatement));
+  }
+  const Table* old_table = snapshot_.catalog->FindTable(table_id);
+  const Table* new_table = committed_.catalog->FindTable(table_id);
+  if (old_table == nullptr ||
+      std::ranges::includes(ListKeyspaces(old_table, false), ListKeyspaces(new_table, false))) {
+    return MakeOkStatus();
+  }
+  return MakeError(StatusCode::kSerializationFailure,
+                   "could not serialize access due to concurrent DDL on table \"{}\"",
+                   old_table->name);
+}
+
+void TransactionCatalog::Put(CatalogObject object) {
+  const ObjectId id = std::visit([](const auto& fields) { return GetObjectId(fields); }, object);
+  ChangeObject(id, std::make_shared<const CatalogObject>(std::move(object)));
+}
+
+void TransactionCatalog::Remove(ObjectId id) { ChangeObject(id, nullptr); }
+
+void TransactionCatalog::ChangeObject(ObjectId id, std::shared_ptr<const CatalogObject> object) {
+  const Relation old_relation = catalog_->FindRelation(id);
+  changes_.objects[id] = std::move(object);
+  MergeChanges();
+  std::ranges::set_difference(ListKeyspaces(old_relation.table, true),
+                              ListKeyspaces(catalog_->FindTable(id), true),
+                              std::back_inserter(changes_.dropped_keyspaces));
+  const Sequence* new_sequence = catalog_->FindRelation(id).sequence;
+  if (old_relation.sequence != nullptr &&
+      (new_sequence == nullptr || new_sequence->counter_id != old_relation.sequence->counter_id)) {
+    changes_.dropped_counter_ids.push_back(old_relation.sequence->counter_id);
+  }
+}
+
+void TransactionCatalog::RestoreChanges(Changes changes) {
+  changes_ = std::move(changes);
+  if (catalog_) MergeChanges();
+}
+
+void TransactionCatalog::MergeChanges() {
+  if (catalog_) stale_catalogs_.push_back(std::move(catalog_));
+  catalog_ = committed_.catalog;
+  if (changes_.objects.empty()) return;
+  auto merged = std::make_shared<Catalog>(*catalog_);
+  // Removing first keeps the name index right when objects have exchanged names.
+  for (const auto& [id, object] : changes_.objects) merged->Remove(id);
+  for (const auto& [id, object] : changes_.objects) {
+    if (object) std::visit([&](const auto& fields) { merged->Put(fields); }, *object);
+  }
+  catalog_ = std::move(merged);
+}
+
+Status TransactionCatalog::WriteChanges() {
+  if (changes_.objects.empty()) return MakeOkStatus();
+  RETURN_IF_ERROR(transaction_.BeginStatement({}));
+  std::string unused_value;
+  for (const auto& [id, object] : changes_.objects) {
+    const std::string key = MakeCatalogKey(id);
+    RETURN_IF_ERROR(LockSystemRow(transaction_, key, unused_value).GetStatus());
+    RETURN_IF_ERROR(object ? transaction_.Put(key, EncodeCatalogObject(*object))
+                           : transaction_.Delete(key));
+  }
+  for (const ObjectId counter_id : changes_.dropped_counter_ids) {
+    const std::string key = MakeCounterKey(counter_id);
+    RETURN_IF_ERROR(LockSystemRow(transaction_, key, unused_value).GetStatus());
+    RETURN_IF_ERROR(transaction_.Delete(key));
+  }
+  for (const KeyspaceId keyspace : changes_.dropped_keyspaces) {
+    RETURN_IF_ERROR(transaction_.DropKeyspace(keyspace));
+  }
+  return MakeOkStatus();
+}
+
+}  // namespace tallydb::sql

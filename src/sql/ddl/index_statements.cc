@@ -1,0 +1,135 @@
+#include "sql/ddl/index_statements.h"
+
+#include "sql/analyzer/schema_expressions.h"
+#include "sql/ddl/stored_expression.h"
+#include "sql/ddl/table_editor.h"
+#include "sql/executor/table_operations.h"
+
+namespace tallydb::sql {
+namespace {
+
+// A writer waits for at most one batch, which locks its rows until it is sequenced.
+constexpr size_t kConcurrentBuildBatchRowCount = 512;
+
+Result<Index> MakeIndex(const Table& table, const PgQuery__IndexStmt& statement) {
+  if (std::string_view(statement.access_method) != "btree") {
+    return MakeUnsupportedError(fmt::format("index access method \"{}\"", statement.access_method));
+  }
+  if (statement.n_index_including_params != 0) return MakeUnsupportedError("INCLUDE");
+  if (statement.nulls_not_distinct) return MakeUnsupportedError("NULLS NOT DISTINCT");
+  if (*statement.table_space != '\0') return MakeUnsupportedError("TABLESPACE");
+  RETURN_IF_ERROR(CheckStorageOptions(PARSE_LIST(statement, options)));
+  Index index{.name = statement.idxname,
+              .is_unique = statement.unique != 0,
+              .is_valid = !statement.concurrent};
+  for (const ParseNode* node : PARSE_LIST(statement, index_params)) {
+    const PgQuery__IndexElem& element = *node->index_elem;
+    if (element.expr != nullptr) return MakeUnsupportedError("an index on an expression");
+    if (element.n_opclass != 0) return MakeUnsupportedError("an operator class");
+    RETURN_IF_ERROR(CheckCollation(PARSE_LIST(element, collation)));
+    IndexColumn& column = index.columns.emplace_back();
+    ASSIGN_OR_RETURN(column.column_index, table.ResolveColumn(element.name));
+    column.is_descending = element.ordering == PG_QUERY__SORT_BY_DIR__SORTBY_DESC;
+    column.is_nulls_first =
+        element.nulls_ordering == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_DEFAULT
+            ? column.is_descending
+            : element.nulls_ordering == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_FIRST;
+  }
+  if (statement.where_clause != nullptr) {
+    RETURN_IF_ERROR(AnalyzeIndexPredicate(*statement.where_clause, table).GetStatus());
+    ASSIGN_OR_RETURN(index.predicate, StoredExpression(*statement.where_clause).Format());
+  }
+  return index;
+}
+
+// Fails if the index has been dropped between two transactions of its build.
+Result<Relation> LockIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id,
+                           TableLockMode mode) {
+  RETURN_IF_ERROR(editor.LockObject(table_id, mode));
+  const Relation relation = editor.GetCatalog().FindRelation(index_id);
+  if (relation.Exists()) return relation;
+  return Status(StatusCode::kUndefinedObject, "the index was dropped during its build");
+}
+
+// From the commit of the invalid index on, every writer maintains it. The build adds the entries of
+// the other rows, one batch per transaction, and then makes the index valid.
+Status BuildConcurrently(SchemaEditor& editor, ObjectId table_id, ObjectId index_id) {
+  std::string resume_key;
+  std::optional<KeyspaceId> table_keyspace;
+  for (bool has_more_rows = true; has_more_rows;) {
+    ASSIGN_OR_RETURN(const Relation relation,
+                     LockIndex(editor, table_id, index_id, TableLockMode::kRowExclusive));
+    // TRUNCATE and a rewrite move the rows to keys to which `resume_key` does not apply.
+    if (std::exchange(table_keyspace, relation.table->keyspace) != relation.table->keyspace) {
+      resume_key.clear();
+    }
+    std::string next_key = resume_key;
+    Result<bool> result =
+        BuildIndexBatch(editor.GetCatalog(), *relation.table, *relation.index, next_key,
+                        kConcurrentBuildBatchRowCount, editor.GetEnvironment());
+    if (result.IsOk()) {
+      has_more_rows = *result;
+      resume_key = std::move(next_key);
+    } else if (result.GetStatus().GetCode() != StatusCode::kDeadlockDetected) {
+      return std::move(result).GetStatus();
+    }
+    RETURN_IF_ERROR(editor.RestartTransaction(/*should_commit=*/result.IsOk()));
+  }
+  RETURN_IF_ERROR(
+      LockIndex(editor, table_id, index_id, TableLockMode::kShareUpdateExclusive).GetStatus());
+  TableEditor(editor, table_id).MarkIndexValid(index_id);
+  return MakeOkStatus();
+}
+
+Status DropInvalidIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id) {
+  RETURN_IF_ERROR(editor.RestartTransaction(/*should_commit=*/false));
+  RETURN_IF_ERROR(
+      LockIndex(editor, table_id, index_id, TableLockMode::kAccessExclusive).GetStatus());
+  RETURN_IF_ERROR(TableEditor(editor, table_id).DropIndex(index_id, /*should_cascade=*/false));
+  return editor.RestartTransaction(/*should_commit=*/true);
+}
+
+}  // namespace
+
+Status CreateIndex(SchemaEditor& editor, const PgQuery__IndexStmt& statement) {
+  ASSIGN_OR_RETURN(const Relation relation,
+                   editor.LockRelation(RelationName::FromRangeVariable(*statement.relation),
+                                       {.lock_mode = TableLockMode::kShareRowExclusive}));
+  ASSIGN_OR_RETURN(Index index, MakeIndex(*relation.table, statement));
+  const ObjectId table_id = relation.table->id;
+  if (statement.if_not_exists && editor.GetCatalog().FindRelation(index.name).Exists()) {
+    editor.SendNotice(fmt::format("relation \"{}\" already exists, skipping", index.name),
+                      StatusCode::kDuplicateTable);
+    return MakeOkStatus();
+  }
+  ASSIGN_OR_RETURN(const ObjectId index_id,
+                   TableEditor(editor, table_id).AddIndex(std::move(index), "idx"));
+  if (!statement.concurrent) return MakeOkStatus();
+
+  RETURN_IF_ERROR(editor.RestartTransaction(/*should_commit=*/true));
+  Status status = BuildConcurrently(editor, table_id, index_id);
+  if (status.IsOk() || DropInvalidIndex(editor, table_id, index_id).IsOk()) return status;
+  return std::move(status).WithHint("If the invalid index remains, remove it with DROP INDEX.");
+}
+
+Status DropIndexes(SchemaEditor& editor, const PgQuery__DropStmt& statement) {
+  for (const ParseNode* name : PARSE_LIST(statement, objects)) {
+    ASSIGN_OR_RETURN(const Relation relation,
+                     editor.LockRelation(RelationName::FromParts(PARSE_LIST(*name->list, items)),
+                                         {.kind = RelationKind::kIndex,
+                                          .is_missing_ok = statement.missing_ok != 0}));
+    if (!relation.Exists()) continue;
+    if (relation.index->constraint_id != kNoObjectId) {
+      return MakeError(StatusCode::kDependentObjectsStillExist,
+                       "cannot drop index {0} because constraint {0} on table {1} requires it",
+                       relation.index->name, relation.table->name)
+          .WithHint("Drop the constraint instead.");
+    }
+    RETURN_IF_ERROR(TableEditor(editor, relation.table->id)
+                        .DropIndex(relation.index->id,
+                                   statement.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE));
+  }
+  return MakeOkStatus();
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,124 @@
+#include "sql/ddl/schema_statements.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+
+#include "sql/ddl/index_statements.h"
+#include "sql/ddl/role_statements.h"
+#include "sql/ddl/sequence_statements.h"
+#include "sql/ddl/table_statements.h"
+
+namespace tallydb::sql {
+namespace {
+
+// Adapts a function that takes the message of one kind of node.
+template <auto kFunction, auto kMember>
+Status Execute(SchemaEditor& editor, const ParseNode& statement) {
+  return kFunction(editor, *(statement.*kMember));
+}
+
+std::string_view GetObjectTypeName(PgQuery__ObjectType type) {
+  const std::string_view name =
+      protobuf_c_enum_descriptor_get_value(&pg_query__object_type__descriptor, type)->name;
+  return name.substr(name.find('_') + 1);
+}
+
+// Turns the grammar's "CreateTrigStmt" into "CREATE TRIGGER".
+std::string GetCommandName(const ParseNode& statement) {
+  std::string name;
+  for (const char character : GetNodeTypeName(statement)) {
+    if (absl::ascii_isupper(character) && !name.empty()) name.push_back(' ');
+    name.push_back(absl::ascii_toupper(character));
+  }
+  return absl::StrReplaceAll(name, {{" STMT", ""},
+                                    {"TRIG STMT", "TRIGGER"},
+                                    {"CREATEDB", "CREATE DATABASE"},
+                                    {"DROPDB", "DROP DATABASE"},
+                                    {"VIEW STMT", "CREATE VIEW"},
+                                    {"RULE STMT", "CREATE RULE"},
+                                    {"CREATE ENUM", "CREATE TYPE AS ENUM"},
+                                    {"COMPOSITE TYPE", "CREATE TYPE"}});
+}
+
+Result<SchemaCommand> ClassifyDrop(const PgQuery__DropStmt& statement) {
+  switch (statement.remove_type) {
+    case PG_QUERY__OBJECT_TYPE__OBJECT_TABLE:
+      return SchemaCommand{"DROP TABLE", Execute<DropTables, &ParseNode::drop_stmt>};
+    case PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE:
+      return SchemaCommand{"DROP SEQUENCE", Execute<DropSequences, &ParseNode::drop_stmt>};
+    case PG_QUERY__OBJECT_TYPE__OBJECT_INDEX:
+      return SchemaCommand{.tag = "DROP INDEX",
+                           .execute = Execute<DropIndexes, &ParseNode::drop_stmt>,
+                           .is_nontransactional = statement.concurrent != 0};
+    default:
+      return MakeUnsupportedError(fmt::format("DROP {}", GetObjectTypeName(statement.remove_type)));
+  }
+}
+
+Result<SchemaCommand> ClassifyAlter(PgQuery__ObjectType type,
+                                    decltype(SchemaCommand::execute) execute) {
+  switch (type) {
+    case PG_QUERY__OBJECT_TYPE__OBJECT_TABLE:
+    case PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN:
+    case PG_QUERY__OBJECT_TYPE__OBJECT_TABCONSTRAINT:
+      return SchemaCommand{"ALTER TABLE", execute};
+    case PG_QUERY__OBJECT_TYPE__OBJECT_INDEX:
+      return SchemaCommand{"ALTER INDEX", execute};
+    case PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE:
+      return SchemaCommand{"ALTER SEQUENCE", execute};
+    default:
+      return MakeUnsupportedError(fmt::format("this form of ALTER {}", GetObjectTypeName(type)));
+  }
+}
+
+}  // namespace
+
+Result<SchemaCommand> ClassifySchemaStatement(const ParseNode& statement) {
+  switch (statement.node_case) {
+    case PG_QUERY__NODE__NODE_CREATE_STMT:
+      return SchemaCommand{"CREATE TABLE", Execute<CreateTable, &ParseNode::create_stmt>};
+    case PG_QUERY__NODE__NODE_ALTER_TABLE_STMT:
+      return ClassifyAlter(statement.alter_table_stmt->objtype,
+                           Execute<AlterTable, &ParseNode::alter_table_stmt>);
+    case PG_QUERY__NODE__NODE_RENAME_STMT:
+      return ClassifyAlter(statement.rename_stmt->rename_type,
+                           Execute<RenameObject, &ParseNode::rename_stmt>);
+    case PG_QUERY__NODE__NODE_DROP_STMT:
+      return ClassifyDrop(*statement.drop_stmt);
+    case PG_QUERY__NODE__NODE_TRUNCATE_STMT:
+      return SchemaCommand{"TRUNCATE TABLE", Execute<TruncateTables, &ParseNode::truncate_stmt>};
+    case PG_QUERY__NODE__NODE_INDEX_STMT:
+      return SchemaCommand{.tag = "CREATE INDEX",
+                           .execute = Execute<CreateIndex, &ParseNode::index_stmt>,
+                           .is_nontransactional = statement.index_stmt->concurrent != 0};
+    case PG_QUERY__NODE__NODE_CREATE_SEQ_STMT:
+      return SchemaCommand{"CREATE SEQUENCE", Execute<CreateSequence, &ParseNode::create_seq_stmt>};
+    case PG_QUERY__NODE__NODE_ALTER_SEQ_STMT:
+      return SchemaCommand{"ALTER SEQUENCE", Execute<AlterSequence, &ParseNode::alter_seq_stmt>};
+    case PG_QUERY__NODE__NODE_CREATE_ROLE_STMT:
+      return SchemaCommand{"CREATE ROLE", Execute<CreateRole, &ParseNode::create_role_stmt>};
+    case PG_QUERY__NODE__NODE_ALTER_ROLE_STMT:
+      return SchemaCommand{"ALTER ROLE", Execute<AlterRole, &ParseNode::alter_role_stmt>};
+    case PG_QUERY__NODE__NODE_DROP_ROLE_STMT:
+      return SchemaCommand{"DROP ROLE", Execute<DropRoles, &ParseNode::drop_role_stmt>};
+    case PG_QUERY__NODE__NODE_GRANT_STMT:
+      return SchemaCommand{statement.grant_stmt->is_grant ? "GRANT" : "REVOKE",
+                           Execute<ChangePrivileges, &ParseNode::grant_stmt>};
+    case PG_QUERY__NODE__NODE_GRANT_ROLE_STMT:
+      return SchemaCommand{statement.grant_role_stmt->is_grant ? "GRANT ROLE" : "REVOKE ROLE",
+                           Execute<ChangeMemberships, &ParseNode::grant_role_stmt>};
+    case PG_QUERY__NODE__NODE_LOCK_STMT:
+      return SchemaCommand{.tag = "LOCK TABLE",
+                           .execute = Execute<LockListedTables, &ParseNode::lock_stmt>,
+                           .is_write = false};
+    case PG_QUERY__NODE__NODE_VACUUM_STMT:
+      return SchemaCommand{.tag = statement.vacuum_stmt->is_vacuumcmd ? "VACUUM" : "ANALYZE",
+                           .execute = Execute<CheckVacuumTargets, &ParseNode::vacuum_stmt>,
+                           .is_write = false,
+                           .is_nontransactional = statement.vacuum_stmt->is_vacuumcmd != 0};
+    default:
+      return MakeUnsupportedError(GetCommandName(statement));
+  }
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,309 @@
+#include "sql/ddl/sequence_statements.h"
+
+#include <map>
+
+#include "sql/analyzer/schema_expressions.h"
+#include "sql/ddl/option_list.h"
+#include "sql/ddl/stored_expression.h"
+#include "sql/types/text_format.h"
+
+namespace tallydb::sql {
+namespace {
+
+using OptionMap = std::map<std::string_view, const PgQuery__DefElem*>;
+
+Result<OptionMap> MakeOptionMap(ParseNodeList options) {
+  RETURN_IF_ERROR(CheckOptionsAreDistinct(options));
+  OptionMap map;
+  for (const ParseNode* option : options) map[option->def_elem->defname] = option->def_elem;
+  return map;
+}
+
+int64_t GetTypeMaximum(Type type) {
+  return type.id == TypeId::kInt2 ? INT16_MAX : type.id == TypeId::kInt4 ? INT32_MAX : INT64_MAX;
+}
+
+int64_t GetTypeMinimum(Type type) { return -GetTypeMaximum(type) - 1; }
+
+template <typename... Arguments>
+Status MakeInvalidOptionError(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return MakeError(StatusCode::kInvalidParameterValue, format,
+                   std::forward<Arguments>(arguments)...);
+}
+
+// A bound that was the limit of the old type becomes the limit of the new one.
+Status SetType(Sequence& sequence, Type type) {
+  if (!IsIntegerType(type.id)) {
+    return MakeInvalidOptionError("sequence type must be smallint, integer, or bigint");
+  }
+  if (sequence.maximum_value == GetTypeMaximum(sequence.type)) {
+    sequence.maximum_value = GetTypeMaximum(type);
+  }
+  if (sequence.minimum_value == GetTypeMinimum(sequence.type)) {
+    sequence.minimum_value = GetTypeMinimum(type);
+  }
+  sequence.type = type;
+  return MakeOkStatus();
+}
+
+Status CheckValueIsInBounds(const Sequence& sequence, std::string_view name, int64_t value) {
+  if (value >= sequence.minimum_value && value <= sequence.maximum_value) return MakeOkStatus();
+  return MakeInvalidOptionError("{} value ({}) must be between MINVALUE ({}) and MAXVALUE ({})",
+                                name, value, sequence.minimum_value, sequence.maximum_value);
+}
+
+Status CheckSequence(const Sequence& sequence) {
+  if (sequence.increment == 0) return MakeInvalidOptionError("INCREMENT must not be zero");
+  if (sequence.cache_size <= 0) return MakeInvalidOptionError("CACHE must be greater than zero");
+  if (sequence.minimum_value < GetTypeMinimum(sequence.type) ||
+      sequence.maximum_value > GetTypeMaximum(sequence.type)) {
+    return MakeInvalidOptionError("MINVALUE or MAXVALUE is out of range for sequence data type {}",
+                                  FormatType(sequence.type));
+  }
+  if (sequence.minimum_value >= sequence.maximum_value) {
+    return MakeInvalidOptionError("MINVALUE ({}) must be less than MAXVALUE ({})",
+                                  sequence.minimum_value, sequence.maximum_value);
+  }
+  return CheckValueIsInBounds(sequence, "START", sequence.start_value);
+}
+
+// Applies every option that sets a field. A new sequence gets defaults for the absent ones.
+Status ApplyOptions(Sequence& sequence, const OptionMap& options, bool is_new) {
+  const auto apply = [&](std::string_view name, int64_t& field, int64_t default_value) -> Status {
+    const auto entry = options.find(name);
+    if (entry != options.end() && entry->second->arg != nullptr) {
+      ASSIGN_OR_RETURN(field, GetOptionInteger(*entry->second));
+    } else if (is_new || entry != options.end()) {
+      field = default_value;
+    }
+    return MakeOkStatus();
+  };
+  if (options.contains("as")) {
+    ASSIGN_OR_RETURN(const Type type, ResolveTypeNode(*options.at("as")->arg->type_name));
+    RETURN_IF_ERROR(SetType(sequence, type));
+  }
+  if (options.contains("cycle")) {
+    ASSIGN_OR_RETURN(sequence.is_cyclic, GetOptionBoolean(*options.at("cycle")));
+  }
+  RETURN_IF_ERROR(apply("increment", sequence.increment, 1));
+  RETURN_IF_ERROR(apply("cache", sequence.cache_size, 1));
+  const bool is_ascending = sequence.increment > 0;
+  RETURN_IF_ERROR(
+      apply("minvalue", sequence.minimum_value, is_ascending ? 1 : GetTypeMinimum(sequence.type)));
+  RETURN_IF_ERROR(
+      apply("maxvalue", sequence.maximum_value, is_ascending ? GetTypeMaximum(sequence.type) : -1));
+  RETURN_IF_ERROR(apply("start", sequence.start_value,
+                        is_ascending ? sequence.minimum_value : sequence.maximum_value));
+  RETURN_IF_ERROR(apply("restart", sequence.first_value, sequence.start_value));
+  RETURN_IF_ERROR(CheckSequence(sequence));
+  if (!is_new && !options.contains("restart")) return MakeOkStatus();
+  return CheckValueIsInBounds(sequence, "RESTART", sequence.first_value);
+}
+
+Status ApplyOwnedBy(SchemaEditor& editor, Sequence& sequence, const OptionMap& options) {
+  if (!options.contains("owned_by")) return MakeOkStatus();
+  const ParseNodeList parts = PARSE_LIST(*options.at("owned_by")->arg->list, items);
+  const Table* old_owner = editor.GetCatalog().FindTable(sequence.owner_table_id);
+  if (old_owner != nullptr &&
+      old_owner->columns[sequence.owner_column_index].identity != IdentityKind::kNone) {
+    return MakeUnsupportedError("changing the ownership of an identity sequence");
+  }
+  sequence.owner_table_id = kNoObjectId;
+  if (parts.size() == 1) {
+    if (GetStringValue(*parts[0]) == "none") return MakeOkStatus();
+    return Status(StatusCode::kSyntaxError, "invalid OWNED BY option")
+        .WithHint("Specify OWNED BY table.column or OWNED BY NONE.");
+  }
+  ASSIGN_OR_RETURN(const Relation owner,
+                   editor.LockRelation(RelationName::FromParts(parts.first(parts.size() - 1)),
+                                       {.lock_mode = TableLockMode::kAccessShare}));
+  ASSIGN_OR_RETURN(sequence.owner_column_index,
+                   owner.table->ResolveColumn(GetStringValue(*parts.back())));
+  sequence.owner_table_id = owner.table->id;
+  return MakeOkStatus();
+}
+
+Status AddSequence(SchemaEditor& editor, Sequence sequence, const OptionMap& options) {
+  RETURN_IF_ERROR(ApplyOptions(sequence, options, /*is_new=*/true));
+  RETURN_IF_ERROR(ApplyOwnedBy(editor, sequence, options));
+  ASSIGN_OR_RETURN(sequence.id, editor.AllocateId());
+  sequence.counter_id = sequence.id;
+  editor.Put(std::move(sequence));
+  return MakeOkStatus();
+}
+
+// Stores a changed sequence with a new counter, so that a rollback restores the old one and no
+// range of the old definition is used again.
+Status PutWithNewCounter(SchemaEditor& editor, Sequence sequence, bool should_keep_position) {
+  SequenceAllocator& allocator = editor.GetSequenceAllocator();
+  ASSIGN_OR_RETURN(sequence.counter_id, editor.AllocateId());
+  if (should_keep_position) {
+    const Sequence& old_sequence = *editor.GetCatalog().FindRelation(sequence.id).sequence;
+    ASSIGN_OR_RETURN(const auto position,
+                     allocator.GetPosition(editor.GetTransaction(), old_sequence));
+    RETURN_IF_ERROR(CheckValueIsInBounds(sequence, "RESTART", position.last_value));
+    RETURN_IF_ERROR(allocator.SetPosition(editor.GetTransaction(), sequence, position));
+  }
+  editor.Put(std::move(sequence));
+  return MakeOkStatus();
+}
+
+// Calls `update` for each column whose default uses the sequence, under a lock on its table.
+Status UpdateDependentDefaults(
+    SchemaEditor& editor, ObjectId sequence_id,
+    absl::FunctionRef<Status(const Table&, Column&, StoredExpression&)> update) {
+  const Catalog& unlocked_catalog = editor.GetCatalog();
+  for (const auto& [table_id, unlocked_table] : unlocked_catalog.GetTables()) {
+    for (size_t i = 0; i < unlocked_table->columns.size(); ++i) {
+      // The first pass selects the table to lock; the second sees its locked definition.
+      for (const bool is_locked : {false, true}) {
+        const Table* table = editor.GetCatalog().FindTable(table_id);
+        if (table == nullptr || table->columns[i].default_expression.empty()) break;
+        ASSIGN_OR_RETURN(auto expression,
+                         StoredExpression::Parse(table->columns[i].default_expression));
+        if (!expression.UsesSequence(editor.GetCatalog(), sequence_id)) break;
+        if (!is_locked) {
+          RETURN_IF_ERROR(editor.LockObject(table_id, TableLockMode::kAccessExclusive));
+          continue;
+        }
+        Table changed_table = *table;
+        RETURN_IF_ERROR(update(*table, changed_table.columns[i], expression));
+        editor.Put(std::move(changed_table));
+      }
+    }
+  }
+  return MakeOkStatus();
+}
+
+}  // namespace
+
+Status CreateSequence(SchemaEditor& editor, const PgQuery__CreateSeqStmt& statement) {
+  ASSIGN_OR_RETURN(const bool is_new,
+                   editor.BeginCreate(*statement.sequence, statement.if_not_exists));
+  if (!is_new) return MakeOkStatus();
+  ASSIGN_OR_RETURN(const OptionMap options, MakeOptionMap(PARSE_LIST(statement, options)));
+  if (options.contains("sequence_name")) {
+    return {StatusCode::kSyntaxError, "invalid sequence option SEQUENCE NAME"};
+  }
+  Sequence sequence{.name = statement.sequence->relname, .type = {TypeId::kInt8}};
+  ASSIGN_OR_RETURN(sequence.access, editor.MakeOwnerAccess(kAllSequencePrivileges));
+  return AddSequence(editor, std::move(sequence), options);
+}
+
+Status AlterSequence(SchemaEditor& editor, const PgQuery__AlterSeqStmt& statement) {
+  ASSIGN_OR_RETURN(const Relation relation,
+                   editor.LockRelation(RelationName::FromRangeVariable(*statement.sequence),
+                                       {.kind = RelationKind::kSequence,
+                                        .is_missing_ok = statement.missing_ok != 0}));
+  if (!relation.Exists()) return MakeOkStatus();
+  return ChangeSequenceOptions(editor, *relation.sequence, PARSE_LIST(statement, options));
+}
+
+Status DropSequences(SchemaEditor& editor, const PgQuery__DropStmt& statement) {
+  for (const ParseNode* name : PARSE_LIST(statement, objects)) {
+    ASSIGN_OR_RETURN(const Relation relation,
+                     editor.LockRelation(RelationName::FromParts(PARSE_LIST(*name->list, items)),
+                                         {.kind = RelationKind::kSequence,
+                                          .is_missing_ok = statement.missing_ok != 0}));
+    if (!relation.Exists()) continue;
+    RETURN_IF_ERROR(RemoveSequence(editor, *relation.sequence,
+                                   statement.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE));
+  }
+  return MakeOkStatus();
+}
+
+Result<std::string> CreateColumnSequence(SchemaEditor& editor, const Table& table, int column_index,
+                                         ParseNodeList option_list) {
+  const Column& column = table.columns[column_index];
+  if (!IsIntegerType(column.type.id)) {
+    return MakeInvalidOptionError("identity column type must be smallint, integer, or bigint");
+  }
+  ASSIGN_OR_RETURN(const OptionMap options, MakeOptionMap(option_list));
+  if (options.contains("as") || options.contains("owned_by")) {
+    return Status(StatusCode::kSyntaxError, "conflicting or redundant options");
+  }
+  const ObjectId owner_id = table.access.owner_id;
+  Sequence sequence{.type = column.type,
+                    .owner_table_id = table.id,
+                    .owner_column_index = column_index,
+                    .access = {owner_id, {{owner_id, kAllSequencePrivileges}}}};
+  if (options.contains("sequence_name")) {
+    sequence.name =
+        RelationName::FromParts(PARSE_LIST(*options.at("sequence_name")->arg->list, items)).name;
+    RETURN_IF_ERROR(editor.ReserveName(sequence.name));
+  } else {
+    ASSIGN_OR_RETURN(sequence.name, editor.ReserveGeneratedName(table.name, column.name, "seq"));
+  }
+  RETURN_IF_ERROR(AddSequence(editor, sequence, options));
+  return fmt::format("nextval({}::regclass)", QuoteLiteral(QuoteIdentifier(sequence.name)));
+}
+
+Result<std::vector<Sequence>> LockOwnedSequences(SchemaEditor& editor, ObjectId table_id,
+                                                 std::optional<int> column_index) {
+  const auto is_owned = [&](const Sequence* sequence) {
+    return sequence != nullptr && sequence->owner_table_id == table_id &&
+           (!column_index || sequence->owner_column_index == column_index);
+  };
+  std::vector<Sequence> sequences;
+  const Catalog& unlocked_catalog = editor.GetCatalog();
+  for (const auto& [id, unlocked_sequence] : unlocked_catalog.GetSequences()) {
+    if (!is_owned(unlocked_sequence.get())) continue;
+    RETURN_IF_ERROR(editor.LockObject(id, TableLockMode::kAccessExclusive));
+    const Sequence* sequence = editor.GetCatalog().FindRelation(id).sequence;
+    if (is_owned(sequence)) sequences.push_back(*sequence);
+  }
+  return sequences;
+}
+
+Status ChangeSequenceOptions(SchemaEditor& editor, Sequence sequence, ParseNodeList option_list) {
+  ASSIGN_OR_RETURN(const OptionMap options, MakeOptionMap(option_list));
+  if (options.contains("sequence_name")) {
+    return {StatusCode::kSyntaxError, "invalid sequence option SEQUENCE NAME"};
+  }
+  RETURN_IF_ERROR(ApplyOptions(sequence, options, /*is_new=*/false));
+  RETURN_IF_ERROR(ApplyOwnedBy(editor, sequence, options));
+  return PutWithNewCounter(editor, std::move(sequence), !options.contains("restart"));
+}
+
+Status ChangeSequenceType(SchemaEditor& editor, Sequence sequence, Type type) {
+  RETURN_IF_ERROR(SetType(sequence, type));
+  RETURN_IF_ERROR(CheckSequence(sequence));
+  return PutWithNewCounter(editor, std::move(sequence), /*should_keep_position=*/true);
+}
+
+Status RestartSequence(SchemaEditor& editor, Sequence sequence) {
+  sequence.first_value = sequence.start_value;
+  return PutWithNewCounter(editor, std::move(sequence), /*should_keep_position=*/false);
+}
+
+Status RenameSequence(SchemaEditor& editor, Sequence sequence, std::string_view new_name) {
+  RETURN_IF_ERROR(editor.ReserveName(new_name));
+  RETURN_IF_ERROR(UpdateDependentDefaults(
+      editor, sequence.id,
+      [&](const Table&, Column& column, StoredExpression& expression) -> Status {
+        expression.RenameSequence(editor.GetCatalog(), sequence.id, new_name);
+        ASSIGN_OR_RETURN(column.default_expression, expression.Format());
+        return MakeOkStatus();
+      }));
+  sequence.name = new_name;
+  editor.Put(std::move(sequence));
+  return MakeOkStatus();
+}
+
+Status RemoveSequence(SchemaEditor& editor, const Sequence& sequence, bool should_cascade) {
+  RETURN_IF_ERROR(UpdateDependentDefaults(
+      editor, sequence.id, [&](const Table& table, Column& column, StoredExpression&) {
+        const std::string dependent_object =
+            fmt::format("default value for column {} of table {}", column.name, table.name);
+        if (!should_cascade || column.identity != IdentityKind::kNone) {
+          return MakeDependencyError("sequence " + sequence.name, dependent_object);
+        }
+        editor.SendNotice("drop cascades to " + dependent_object);
+        column.default_expression.clear();
+        return MakeOkStatus();
+      }));
+  editor.Remove(sequence.id);
+  return MakeOkStatus();
+}
+
+}  // namespace tallydb::sql

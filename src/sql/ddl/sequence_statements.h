@@ -1,0 +1,26 @@
+#pragma once
+
+#include "sql/ddl/schema_editor.h"
+
+namespace tallydb::sql {
+
+Status CreateSequence(SchemaEditor& editor, const PgQuery__CreateSeqStmt& statement);
+Status AlterSequence(SchemaEditor& editor, const PgQuery__AlterSeqStmt& statement);
+Status DropSequences(SchemaEditor& editor, const PgQuery__DropStmt& statement);
+
+// The caller holds an exclusive lock on the table, or on the sequence, that these take.
+
+// Creates the sequence of a serial or identity column and returns the column's default.
+Result<std::string> CreateColumnSequence(SchemaEditor& editor, const Table& table, int column_index,
+                                         ParseNodeList options);
+// Locks and returns the sequences that `table_id` owns, through any column or through one.
+Result<std::vector<Sequence>> LockOwnedSequences(SchemaEditor& editor, ObjectId table_id,
+                                                 std::optional<int> column_index = std::nullopt);
+Status ChangeSequenceOptions(SchemaEditor& editor, Sequence sequence, ParseNodeList options);
+Status ChangeSequenceType(SchemaEditor& editor, Sequence sequence, Type type);
+Status RestartSequence(SchemaEditor& editor, Sequence sequence);
+Status RenameSequence(SchemaEditor& editor, Sequence sequence, std::string_view new_name);
+// Fails if a column default uses the sequence, unless `should_cascade` removes that default.
+Status RemoveSequence(SchemaEditor& editor, const Sequence& sequence, bool should_cascade);
+
+}  // namespace tallydb::sql

@@ -1,0 +1,136 @@
+#include "sql/ddl/stored_expression.h"
+
+#include <absl/functional/function_ref.h>
+
+#include <algorithm>
+#include <cstddef>
+
+#include "sql/system/object_names.h"
+#include "sql/types/text_format.h"
+
+namespace tallydb::sql {
+namespace {
+
+std::string PackNode(const ParseNode& node) {
+  std::string bytes(protobuf_c_message_get_packed_size(&node.base), '\0');
+  protobuf_c_message_pack(&node.base, reinterpret_cast<uint8_t*>(bytes.data()));
+  return bytes;
+}
+
+template <typename Member>
+Member& GetMember(ProtobufCMessage& message, size_t offset) {
+  return *reinterpret_cast<Member*>(reinterpret_cast<char*>(&message) + offset);
+}
+
+// Visits `message` and every message below it, and zeroes their `location` fields.
+void NormalizeMessages(ProtobufCMessage& message,
+                       absl::FunctionRef<void(ProtobufCMessage&)> visit) {
+  visit(message);
+  for (const auto& field : std::span(message.descriptor->fields, message.descriptor->n_fields)) {
+    if (std::string_view(field.name) == "location") GetMember<int32_t>(message, field.offset) = 0;
+    const bool is_inactive_alternative =
+        (field.flags & PROTOBUF_C_FIELD_FLAG_ONEOF) != 0 &&
+        GetMember<uint32_t>(message, field.quantifier_offset) != field.id;
+    if (field.type != PROTOBUF_C_TYPE_MESSAGE || is_inactive_alternative) continue;
+    const auto children = field.label == PROTOBUF_C_LABEL_REPEATED
+                              ? std::span(GetMember<ProtobufCMessage**>(message, field.offset),
+                                          GetMember<size_t>(message, field.quantifier_offset))
+                              : std::span(&GetMember<ProtobufCMessage*>(message, field.offset), 1);
+    for (ProtobufCMessage* child : children) {
+      if (child != nullptr) NormalizeMessages(*child, visit);
+    }
+  }
+}
+
+// Returns the string constant that is the argument of a nextval call, or nullptr.
+PgQuery__String* FindSequenceArgument(const PgQuery__FuncCall& call) {
+  if (GetStringValue(*call.funcname[call.n_funcname - 1]) != "nextval" || call.n_args != 1) {
+    return nullptr;
+  }
+  const ParseNode* argument = call.args[0];
+  while (argument->node_case == PG_QUERY__NODE__NODE_TYPE_CAST) argument = argument->type_cast->arg;
+  const bool is_string = argument->node_case == PG_QUERY__NODE__NODE_A_CONST &&
+                         argument->a_const->val_case == PG_QUERY__A__CONST__VAL_SVAL;
+  return is_string ? argument->a_const->sval : nullptr;
+}
+
+}  // namespace
+
+StoredExpression::StoredExpression(const ParseNode& expression) {
+  ProtobufCAllocator allocator{
+      .alloc = [](void* arena, size_t size_bytes) -> void* {
+        return static_cast<Arena*>(arena)->AllocateArray<uint64_t>(size_bytes / 8 + 1).data();
+      },
+      .free = [](void*, void*) {},
+      .allocator_data = &arena_};
+  const std::string bytes = PackNode(expression);
+  root_ = reinterpret_cast<ParseNode*>(
+      protobuf_c_message_unpack(&pg_query__node__descriptor, &allocator, bytes.size(),
+                                reinterpret_cast<const uint8_t*>(bytes.data())));
+  CHECK(root_ != nullptr, "cannot unpack a packed expression: size_bytes={}", bytes.size());
+  NormalizeMessages(root_->base, [&](ProtobufCMessage& message) {
+    if (message.descriptor != &pg_query__node__descriptor) return;
+    auto& node = reinterpret_cast<ParseNode&>(message);
+    if (node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF) {
+      PgQuery__ColumnRef& reference = *node.column_ref;
+      reference.fields += std::exchange(reference.n_fields, 1) - 1;
+      if (reference.fields[0]->node_case == PG_QUERY__NODE__NODE_STRING) {
+        column_names_.push_back(reference.fields[0]->string);
+      }
+    } else if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL) {
+      if (auto* name = FindSequenceArgument(*node.func_call)) sequence_names_.push_back(name);
+    }
+  });
+}
+
+Result<StoredExpression> StoredExpression::Parse(std::string_view text) {
+  ASSIGN_OR_RETURN(const auto tree, ParseTree::ParseExpression(text));
+  return StoredExpression(tree->GetExpression());
+}
+
+Result<std::string> StoredExpression::Format() const {
+  ASSIGN_OR_RETURN(std::string text, DeparseExpression(*root_));
+  const Result<StoredExpression> parsed = Parse(text);
+  if (parsed.IsOk() && PackNode(parsed->GetNode()) == PackNode(*root_)) return text;
+  return MakeUnsupportedError("storing an expression of this form")
+      .WithDetail(fmt::format("Its stored text, {}, would have another meaning.", text));
+}
+
+bool StoredExpression::UsesColumn(std::string_view name) const {
+  return std::ranges::any_of(column_names_, [&](const auto* node) { return node->sval == name; });
+}
+
+void StoredExpression::RenameColumn(std::string_view old_name, std::string_view new_name) {
+  for (PgQuery__String* name : column_names_) {
+    if (name->sval == old_name) name->sval = CopyString(new_name);
+  }
+}
+
+bool StoredExpression::UsesSequence(const Catalog& catalog, ObjectId sequence_id) const {
+  return !FindSequenceNames(catalog, sequence_id).empty();
+}
+
+void StoredExpression::RenameSequence(const Catalog& catalog, ObjectId sequence_id,
+                                      std::string_view new_name) {
+  for (PgQuery__String* name : FindSequenceNames(catalog, sequence_id)) {
+    name->sval = CopyString(QuoteIdentifier(new_name));
+  }
+}
+
+std::vector<PgQuery__String*> StoredExpression::FindSequenceNames(const Catalog& catalog,
+                                                                  ObjectId id) const {
+  std::vector<PgQuery__String*> names = sequence_names_;
+  std::erase_if(names, [&](const PgQuery__String* name) {
+    const Result<Oid> oid = ResolveObjectName(catalog, TypeId::kRegclass, name->sval);
+    return !oid.IsOk() || *oid != id;
+  });
+  return names;
+}
+
+char* StoredExpression::CopyString(std::string_view text) {
+  char* copy = arena_.AllocateArray<char>(text.size() + 1).data();
+  std::ranges::copy(text, copy);
+  return copy;
+}
+
+}  // namespace tallydb::sql

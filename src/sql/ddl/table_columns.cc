@@ -1,0 +1,382 @@
+// The column methods of TableEditor.
+
+#include <algorithm>
+
+#include "sql/analyzer/schema_expressions.h"
+#include "sql/ddl/option_list.h"
+#include "sql/ddl/sequence_statements.h"
+#include "sql/ddl/stored_expression.h"
+#include "sql/ddl/table_editor.h"
+#include "sql/executor/table_operations.h"
+#include "sql/types/row_codec.h"
+#include "sql/types/text_format.h"
+
+namespace tallydb::sql {
+namespace {
+
+constexpr size_t kMaximumColumnCount = 1600;
+
+std::optional<TypeId> FindSerialType(const PgQuery__TypeName& type_name) {
+  if (type_name.n_names != 1 || type_name.n_array_bounds != 0) return std::nullopt;
+  const std::string_view name = GetStringValue(*type_name.names[0]);
+  if (name == "smallserial" || name == "serial2") return TypeId::kInt2;
+  if (name == "serial" || name == "serial4") return TypeId::kInt4;
+  if (name == "bigserial" || name == "serial8") return TypeId::kInt8;
+  return std::nullopt;
+}
+
+Result<Type> ResolveColumnType(const PgQuery__ColumnDef& definition) {
+  if (definition.coll_clause != nullptr) {
+    RETURN_IF_ERROR(CheckCollation(PARSE_LIST(*definition.coll_clause, collname)));
+  }
+  if (*definition.compression != '\0') return MakeUnsupportedError("column COMPRESSION");
+  ASSIGN_OR_RETURN(const Type type, ResolveTypeNode(*definition.type_name));
+  const TypeId element = GetElementType(type.id);
+  if (element == TypeId::kUnknown || element == TypeId::kVoid || element == TypeId::kRecord) {
+    return MakeError(StatusCode::kInvalidTableDefinition, "column has pseudo-type {}",
+                     FormatType(type));
+  }
+  return type;
+}
+
+IdentityKind GetIdentityKind(char generated_when) {
+  return generated_when == 'a' ? IdentityKind::kAlways : IdentityKind::kByDefault;
+}
+
+// The column constraints that are properties of the column itself.
+struct ColumnProperties {
+  std::optional<bool> is_not_null;
+  const ParseNode* default_expression = nullptr;
+  const PgQuery__Constraint* identity = nullptr;
+};
+
+Result<ColumnProperties> ReadColumnProperties(const PgQuery__ColumnDef& definition,
+                                              bool is_serial) {
+  ColumnProperties properties;
+  if (is_serial) properties.is_not_null = true;
+  int default_count = is_serial ? 1 : 0;
+  for (const ParseNode* node : PARSE_LIST(definition, constraints)) {
+    const PgQuery__Constraint& constraint = *node->constraint;
+    const PgQuery__ConstrType type = constraint.contype;
+    if (type == PG_QUERY__CONSTR_TYPE__CONSTR_DEFAULT) {
+      properties.default_expression = constraint.raw_expr;
+      ++default_count;
+    } else if (type == PG_QUERY__CONSTR_TYPE__CONSTR_IDENTITY) {
+      properties.identity = &constraint;
+      ++default_count;
+    }
+    if (type == PG_QUERY__CONSTR_TYPE__CONSTR_NULL ||
+        type == PG_QUERY__CONSTR_TYPE__CONSTR_NOTNULL ||
+        type == PG_QUERY__CONSTR_TYPE__CONSTR_IDENTITY) {
+      const bool is_not_null = type != PG_QUERY__CONSTR_TYPE__CONSTR_NULL;
+      if (properties.is_not_null == !is_not_null) {
+        return MakeError(StatusCode::kSyntaxError,
+                         "conflicting NULL/NOT NULL declarations for column \"{}\"",
+                         definition.colname);
+      }
+      properties.is_not_null = is_not_null;
+    }
+  }
+  if (default_count <= 1) return properties;
+  return MakeError(StatusCode::kSyntaxError, "multiple default values specified for column \"{}\"",
+                   definition.colname);
+}
+
+// Sets column.default_expression, and returns the volatility of `expression`.
+Result<Volatility> StoreDefault(const ParseNode& expression, Column& column) {
+  ASSIGN_OR_RETURN(const auto properties, AnalyzeColumnDefault(expression, column));
+  const bool is_null =
+      expression.node_case == PG_QUERY__NODE__NODE_A_CONST && expression.a_const->isnull;
+  ASSIGN_OR_RETURN(column.default_expression,
+                   is_null ? std::string() : StoredExpression(expression).Format());
+  return properties.volatility;
+}
+
+Status CheckColumnNameIsUnused(const Table& table, std::string_view name) {
+  if (!table.FindColumn(name)) return MakeOkStatus();
+  return MakeError(StatusCode::kDuplicateColumn, "column \"{}\" of relation \"{}\" already exists",
+                   name, table.name);
+}
+
+// True if every stored value of `old_type` is already a value of `new_type`.
+bool IsWideningConversion(Type old_type, Type new_type) {
+  if (old_type.id != new_type.id) return false;
+  if (old_type == new_type || new_type.modifier == kNoTypeModifier) return true;
+  if (old_type.modifier == kNoTypeModifier || old_type.modifier > new_type.modifier) return false;
+  return old_type.id == TypeId::kVarchar ||
+         (old_type.id == TypeId::kNumeric &&
+          GetModifierScale(old_type.modifier) == GetModifierScale(new_type.modifier));
+}
+
+// Checks that the default, constraints and indexes are still valid after a column's type changed.
+Status CheckDefinitionsAcceptType(const Table& table, int column_index) {
+  const Column& column = table.columns[column_index];
+  if (!column.default_expression.empty()) {
+    ASSIGN_OR_RETURN(const auto expression, StoredExpression::Parse(column.default_expression));
+    RETURN_IF_ERROR(AnalyzeColumnDefault(expression.GetNode(), column).GetStatus());
+  }
+  for (const CheckConstraint& check : table.checks) {
+    ASSIGN_OR_RETURN(const auto expression, StoredExpression::Parse(check.expression));
+    RETURN_IF_ERROR(AnalyzeCheckConstraint(expression.GetNode(), table).GetStatus());
+  }
+  for (const Index* index : table.ListIndexes()) {
+    if (index->HasColumn(column_index) && !IsComparableType(column.type.id)) {
+      return MakeError(StatusCode::kUndefinedObject, "data type {} cannot be used in index \"{}\"",
+                       FormatType(column.type), index->name);
+    }
+    if (index->predicate.empty()) continue;
+    ASSIGN_OR_RETURN(const auto expression, StoredExpression::Parse(index->predicate));
+    RETURN_IF_ERROR(AnalyzeIndexPredicate(expression.GetNode(), table).GetStatus());
+  }
+  return MakeOkStatus();
+}
+
+Status MakeNotIdentityError(const Table& table, int column_index) {
+  return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                   "column \"{}\" of relation \"{}\" is not an identity column",
+                   table.columns[column_index].name, table.name);
+}
+
+}  // namespace
+
+Status TableEditor::AddColumn(const PgQuery__ColumnDef& definition) {
+  Table table = GetTable();
+  RETURN_IF_ERROR(CheckColumnNameIsUnused(table, definition.colname));
+  if (table.columns.size() == kMaximumColumnCount) {
+    return MakeError(StatusCode::kTooManyColumns, "tables can have at most {} columns",
+                     kMaximumColumnCount);
+  }
+  const int column_index = table.columns.size();
+  Column& column = table.columns.emplace_back(Column{.name = definition.colname});
+  const std::optional<TypeId> serial_type = FindSerialType(*definition.type_name);
+  ASSIGN_OR_RETURN(column.type, serial_type ? Type{*serial_type} : ResolveColumnType(definition));
+  ASSIGN_OR_RETURN(const ColumnProperties properties,
+                   ReadColumnProperties(definition, serial_type.has_value()));
+  column.is_not_null = properties.is_not_null.value_or(false);
+
+  Volatility default_volatility = Volatility::kImmutable;
+  if (properties.default_expression != nullptr) {
+    ASSIGN_OR_RETURN(default_volatility, StoreDefault(*properties.default_expression, column));
+  } else if (serial_type || properties.identity != nullptr) {
+    ParseNodeList options;
+    if (properties.identity != nullptr) {
+      column.identity = GetIdentityKind(*properties.identity->generated_when);
+      options = PARSE_LIST(*properties.identity, options);
+    }
+    ASSIGN_OR_RETURN(column.default_expression,
+                     CreateColumnSequence(editor_, table, column_index, options));
+    default_volatility = Volatility::kVolatile;
+  }
+
+  if (!is_new_ && default_volatility == Volatility::kVolatile) return Rewrite(std::move(table));
+  if (!is_new_ && properties.default_expression != nullptr) {
+    Arena arena;
+    EvaluationContext evaluation = *editor_.GetEnvironment().evaluation;
+    evaluation.arena = &arena;
+    ASSIGN_OR_RETURN(const Value value, EvaluateStandaloneExpression(*properties.default_expression,
+                                                                     column.type, evaluation));
+    if (!value.IsNull()) AppendRowValue(column.missing_value_row, value);
+  }
+  if (!is_new_ && column.is_not_null && column.missing_value_row.empty()) {
+    RETURN_IF_ERROR(ValidateNotNull(table, column_index, editor_.GetEnvironment()));
+  }
+  editor_.Put(std::move(table));
+  return MakeOkStatus();
+}
+
+Status TableEditor::DropColumn(int column_index, bool should_cascade) {
+  RETURN_IF_ERROR(DropColumnConstraints(column_index, should_cascade));
+  Table table = GetTable();
+  Column& column = table.columns[column_index];
+  column = {.name = fmt::format("........pg.dropped.{}........", column_index + 1),
+            .type = column.type,
+            .is_dropped = true};
+  editor_.Put(std::move(table));
+  ASSIGN_OR_RETURN(const auto sequences, LockOwnedSequences(editor_, table_id_, column_index));
+  for (const Sequence& sequence : sequences) {
+    RETURN_IF_ERROR(RemoveSequence(editor_, sequence, should_cascade));
+  }
+  return MakeOkStatus();
+}
+
+Status TableEditor::RenameColumn(int column_index, std::string_view new_name) {
+  Table table = GetTable();
+  RETURN_IF_ERROR(CheckColumnNameIsUnused(table, new_name));
+  const std::string old_name =
+      std::exchange(table.columns[column_index].name, std::string(new_name));
+  const auto rename_in_expression = [&](std::string& text) -> Status {
+    if (text.empty()) return MakeOkStatus();
+    ASSIGN_OR_RETURN(auto expression, StoredExpression::Parse(text));
+    expression.RenameColumn(old_name, new_name);
+    ASSIGN_OR_RETURN(text, expression.Format());
+    return MakeOkStatus();
+  };
+  for (CheckConstraint& check : table.checks)
+    RETURN_IF_ERROR(rename_in_expression(check.expression));
+  for (Index& index : table.indexes) RETURN_IF_ERROR(rename_in_expression(index.predicate));
+  editor_.Put(std::move(table));
+  return MakeOkStatus();
+}
+
+Status TableEditor::SetNotNull(int column_index, bool is_not_null) {
+  Table table = GetTable();
+  Column& column = table.columns[column_index];
+  if (column.is_not_null == is_not_null) return MakeOkStatus();
+  column.is_not_null = is_not_null;
+  if (!is_not_null) {
+    RETURN_IF_ERROR(CheckIsNotIdentity(column_index));
+    if (table.primary_key && table.primary_key->HasColumn(column_index)) {
+      return MakeError(StatusCode::kInvalidTableDefinition, "column \"{}\" is in a primary key",
+                       column.name);
+    }
+  } else if (!is_new_) {
+    RETURN_IF_ERROR(ValidateNotNull(table, column_index, editor_.GetEnvironment()));
+  }
+  editor_.Put(std::move(table));
+  return MakeOkStatus();
+}
+
+Status TableEditor::SetDefault(int column_index, const ParseNode* expression) {
+  RETURN_IF_ERROR(CheckIsNotIdentity(column_index));
+  Table table = GetTable();
+  Column& column = table.columns[column_index];
+  column.default_expression.clear();
+  if (expression != nullptr) RETURN_IF_ERROR(StoreDefault(*expression, column).GetStatus());
+  editor_.Put(std::move(table));
+  return MakeOkStatus();
+}
+
+Status TableEditor::SetType(int column_index, const PgQuery__ColumnDef& definition) {
+  Table table = GetTable();
+  Column& column = table.columns[column_index];
+  const Type old_type = column.type;
+  ASSIGN_OR_RETURN(column.type, ResolveColumnType(definition));
+  std::vector<std::string> expressions(table.columns.size());
+  if (definition.raw_default != nullptr) {
+    ASSIGN_OR_RETURN(expressions[column_index], StoredExpression(*definition.raw_default).Format());
+  } else if (!CanCast(old_type.id, column.type.id, CastContext::kAssignment)) {
+    return MakeError(StatusCode::kDatatypeMismatch,
+                     "column \"{}\" cannot be cast automatically to type {}", column.name,
+                     FormatType(column.type))
+        .WithHint("Specify a USING expression.");
+  } else if (IsWideningConversion(old_type, column.type)) {
+    editor_.Put(std::move(table));
+    return MakeOkStatus();
+  } else {
+    expressions[column_index] = QuoteIdentifier(column.name);
+  }
+  RETURN_IF_ERROR(CheckDefinitionsAcceptType(table, column_index));
+  if (column.identity != IdentityKind::kNone) {
+    ASSIGN_OR_RETURN(const auto sequences, LockOwnedSequences(editor_, table_id_, column_index));
+    for (const Sequence& sequence : sequences) {
+      RETURN_IF_ERROR(ChangeSequenceType(editor_, sequence, column.type));
+    }
+  }
+  RETURN_IF_ERROR(Rewrite(std::move(table), std::move(expressions)));
+  return RevalidateForeignKeys(column_index);
+}
+
+Status TableEditor::AddIdentity(int column_index, const PgQuery__Constraint& constraint) {
+  Table table = GetTable();
+  Column& column = table.columns[column_index];
+  if (!column.is_not_null || !column.default_expression.empty()) {
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "column \"{}\" of relation \"{}\" must be NOT NULL and have no default before "
+                     "identity can be added",
+                     column.name, table.name);
+  }
+  column.identity = GetIdentityKind(*constraint.generated_when);
+  ASSIGN_OR_RETURN(
+      column.default_expression,
+      CreateColumnSequence(editor_, table, column_index, PARSE_LIST(constraint, options)));
+  editor_.Put(std::move(table));
+  return MakeOkStatus();
+}
+
+Status TableEditor::ChangeIdentity(int column_index, ParseNodeList options) {
+  Table table = GetTable();
+  Column& column = table.columns[column_index];
+  if (column.identity == IdentityKind::kNone) return MakeNotIdentityError(table, column_index);
+  for (const ParseNode* option : options) {
+    if (std::string_view(option->def_elem->defname) != "generated") continue;
+    ASSIGN_OR_RETURN(const int64_t generated_when, GetOptionInteger(*option->def_elem));
+    column.identity = GetIdentityKind(static_cast<char>(generated_when));
+  }
+  editor_.Put(std::move(table));
+  ASSIGN_OR_RETURN(const auto sequences, LockOwnedSequences(editor_, table_id_, column_index));
+  for (const Sequence& sequence : sequences) {
+    RETURN_IF_ERROR(ChangeSequenceOptions(editor_, sequence, options));
+  }
+  return MakeOkStatus();
+}
+
+Status TableEditor::DropIdentity(int column_index, bool is_missing_ok) {
+  Table table = GetTable();
+  Column& column = table.columns[column_index];
+  if (column.identity == IdentityKind::kNone) {
+    Status error = MakeNotIdentityError(table, column_index);
+    if (!is_missing_ok) return error;
+    editor_.SendNotice(fmt::format("{}, skipping", error.GetMessage()));
+    return MakeOkStatus();
+  }
+  column.identity = IdentityKind::kNone;
+  column.default_expression.clear();
+  editor_.Put(std::move(table));
+  ASSIGN_OR_RETURN(const auto sequences, LockOwnedSequences(editor_, table_id_, column_index));
+  for (const Sequence& sequence : sequences) {
+    RETURN_IF_ERROR(RemoveSequence(editor_, sequence, /*should_cascade=*/false));
+  }
+  return MakeOkStatus();
+}
+
+Status TableEditor::CheckIsNotIdentity(int column_index) const {
+  const Table& table = GetTable();
+  if (table.columns[column_index].identity == IdentityKind::kNone) return MakeOkStatus();
+  return MakeError(StatusCode::kSyntaxError,
+                   "column \"{}\" of relation \"{}\" is an identity column",
+                   table.columns[column_index].name, table.name);
+}
+
+Status TableEditor::Rewrite(Table table, std::vector<std::string> expressions) {
+  RETURN_IF_ERROR(AssignNewKeyspaces(table));
+  expressions.resize(table.columns.size());
+  RETURN_IF_ERROR(
+      RewriteTable(editor_.GetCatalog(), GetTable(), table, expressions, editor_.GetEnvironment()));
+  editor_.Put(std::move(table));
+  return MakeOkStatus();
+}
+
+Status TableEditor::Truncate() {
+  Table table = GetTable();
+  RETURN_IF_ERROR(AssignNewKeyspaces(table));
+  editor_.Put(std::move(table));
+  return MakeOkStatus();
+}
+
+Status TableEditor::AssignNewKeyspaces(Table& table) {
+  ASSIGN_OR_RETURN(table.keyspace, editor_.AllocateKeyspace());
+  if (table.primary_key) table.primary_key->keyspace = table.keyspace;
+  for (Index& index : table.indexes) {
+    ASSIGN_OR_RETURN(index.keyspace, editor_.AllocateKeyspace());
+  }
+  for (Column& column : table.columns) column.missing_value_row.clear();
+  return MakeOkStatus();
+}
+
+Status CheckCollation(ParseNodeList name) {
+  const std::string_view collation = name.empty() ? "default" : GetStringValue(*name.back());
+  if (collation == "default" || collation == "C" || collation == "POSIX") return MakeOkStatus();
+  return MakeUnsupportedError(fmt::format("collation \"{}\"", collation));
+}
+
+Status CheckStorageOptions(ParseNodeList options) {
+  for (const ParseNode* option : options) {
+    const std::string_view name = option->def_elem->defname;
+    if (name != "fillfactor" && !name.starts_with("autovacuum_")) {
+      return MakeUnsupportedError(fmt::format("storage parameter \"{}\"", name));
+    }
+  }
+  return MakeOkStatus();
+}
+
+}  // namespace tallydb::sql

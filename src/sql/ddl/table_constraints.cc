@@ -1,0 +1,482 @@
+// The constraint and index methods of TableEditor.
+
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+
+#include "sql/analyzer/schema_expressions.h"
+#include "sql/ddl/stored_expression.h"
+#include "sql/ddl/table_editor.h"
+#include "sql/executor/table_operations.h"
+
+namespace tallydb::sql {
+namespace {
+
+constexpr size_t kMaximumIndexColumnCount = 32;
+
+// A constraint with the name of the column that it follows, if any.
+struct ConstraintElement {
+  const PgQuery__Constraint* constraint = nullptr;
+  std::string_view column_name;
+};
+
+// Returns the step in which a constraint is added, or nullopt if it is a property of its column. A
+// foreign key can reference a key of the same statement.
+Result<std::optional<int>> GetConstraintStep(const PgQuery__Constraint& constraint) {
+  if (constraint.deferrable ||
+      constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_DEFERRABLE ||
+      constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_DEFERRED) {
+    return MakeUnsupportedError("a DEFERRABLE constraint");
+  }
+  switch (constraint.contype) {
+    case PG_QUERY__CONSTR_TYPE__CONSTR_CHECK:
+      return 0;
+    case PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY:
+      return 1;
+    case PG_QUERY__CONSTR_TYPE__CONSTR_UNIQUE:
+      return 2;
+    case PG_QUERY__CONSTR_TYPE__CONSTR_FOREIGN:
+      return 3;
+    case PG_QUERY__CONSTR_TYPE__CONSTR_GENERATED:
+      return MakeUnsupportedError("a generated column");
+    case PG_QUERY__CONSTR_TYPE__CONSTR_EXCLUSION:
+      return MakeUnsupportedError("an EXCLUDE constraint");
+    default:
+      return std::nullopt;
+  }
+}
+
+// Resolves `names`, or `column_name` if there are none.
+Result<std::vector<int>> ResolveColumns(const Table& table, ParseNodeList names,
+                                        std::string_view column_name = {}) {
+  std::vector<int> column_indexes;
+  for (size_t i = 0; i < std::max<size_t>(names.size(), 1); ++i) {
+    ASSIGN_OR_RETURN(const int column_index,
+                     table.ResolveColumn(names.empty() ? column_name : GetStringValue(*names[i])));
+    column_indexes.push_back(column_index);
+  }
+  return column_indexes;
+}
+
+std::vector<int> ListColumnIndexes(const Index& index) {
+  std::vector<int> column_indexes;
+  for (const IndexColumn& column : index.columns) column_indexes.push_back(column.column_index);
+  return column_indexes;
+}
+
+std::string JoinColumnNames(const Table& table, const std::vector<int>& column_indexes) {
+  return absl::StrJoin(column_indexes, "_", [&](std::string* output, int column_index) {
+    output->append(table.columns[column_index].name);
+  });
+}
+
+const Index* FindConstraintIndex(const Table& table, std::string_view name) {
+  for (const Index* index : table.ListIndexes()) {
+    if (index->constraint_id != kNoObjectId && index->name == name) return index;
+  }
+  return nullptr;
+}
+
+// Returns nullptr if no element of `constraints` has the name.
+auto* FindByName(auto& constraints, std::string_view name) {
+  const auto entry =
+      std::ranges::find_if(constraints, [&](auto& item) { return item.name == name; });
+  return entry == constraints.end() ? nullptr : &*entry;
+}
+
+Index& GetMutableIndex(Table& table, ObjectId index_id) {
+  return const_cast<Index&>(*table.FindIndex(index_id));
+}
+
+Status MakeUnknownConstraintError(const Table& table, std::string_view name) {
+  return MakeError(StatusCode::kUndefinedObject,
+                   "constraint \"{}\" of relation \"{}\" does not exist", name, table.name);
+}
+
+// Sets the parent columns and the parent index of `key`.
+Status ResolveParentKey(const Table& parent, ParseNodeList column_names, ForeignKey& key) {
+  if (!column_names.empty()) {
+    ASSIGN_OR_RETURN(key.parent_column_indexes, ResolveColumns(parent, column_names));
+  } else if (parent.primary_key) {
+    key.parent_column_indexes = ListColumnIndexes(*parent.primary_key);
+  } else {
+    return MakeError(StatusCode::kUndefinedObject,
+                     "there is no primary key for referenced table \"{}\"", parent.name);
+  }
+  for (const Index* index : parent.ListIndexes()) {
+    if (index->is_unique && index->is_valid && index->predicate.empty() &&
+        std::ranges::is_permutation(ListColumnIndexes(*index), key.parent_column_indexes)) {
+      key.parent_index_id = index->id;
+      return MakeOkStatus();
+    }
+  }
+  return MakeError(StatusCode::kInvalidForeignKey,
+                   "there is no unique constraint matching given keys for referenced table \"{}\"",
+                   parent.name);
+}
+
+Status CheckForeignKeyTypes(const Table& child, const Table& parent, const ForeignKey& key) {
+  if (key.column_indexes.size() != key.parent_column_indexes.size()) {
+    return {StatusCode::kInvalidForeignKey,
+            "number of referencing and referenced columns for foreign key disagree"};
+  }
+  for (size_t i = 0; i < key.column_indexes.size(); ++i) {
+    const Column& column = child.columns[key.column_indexes[i]];
+    const Column& parent_column = parent.columns[key.parent_column_indexes[i]];
+    const TypeId type = column.type.id;
+    const TypeId parent_type = parent_column.type.id;
+    const auto is_varying_text = [](TypeId id) {
+      return id == TypeId::kText || id == TypeId::kVarchar;
+    };
+    if (type == parent_type || (IsIntegerType(type) && IsIntegerType(parent_type)) ||
+        (is_varying_text(type) && is_varying_text(parent_type))) {
+      continue;
+    }
+    const bool is_valid_in_postgresql = CanCast(type, parent_type, CastContext::kImplicit);
+    return MakeError(is_valid_in_postgresql ? StatusCode::kFeatureNotSupported
+                                            : StatusCode::kDatatypeMismatch,
+                     "foreign key constraint \"{}\" cannot be implemented", key.name)
+        .WithDetail(fmt::format(
+            "Key columns \"{}\" and \"{}\" are of incompatible types: {} and {}.", column.name,
+            parent_column.name, FormatType(type), FormatType(parent_type)));
+  }
+  return MakeOkStatus();
+}
+
+Result<bool> UsesColumn(const std::string& expression_text, std::string_view column_name) {
+  if (expression_text.empty()) return false;
+  ASSIGN_OR_RETURN(const auto expression, StoredExpression::Parse(expression_text));
+  return expression.UsesColumn(column_name);
+}
+
+}  // namespace
+
+Status TableEditor::AddConstraints(ParseNodeList elements) {
+  std::multimap<int, ConstraintElement> elements_by_step;
+  for (ParseNode* const& element : elements) {
+    const bool is_column = element->node_case == PG_QUERY__NODE__NODE_COLUMN_DEF;
+    for (const ParseNode* node :
+         is_column ? PARSE_LIST(*element->column_def, constraints) : ParseNodeList(&element, 1)) {
+      ASSIGN_OR_RETURN(const std::optional<int> step, GetConstraintStep(*node->constraint));
+      if (!step) continue;
+      elements_by_step.insert(
+          {*step, {node->constraint, is_column ? element->column_def->colname : ""}});
+    }
+  }
+  for (const auto& [step, element] : elements_by_step) {
+    const PgQuery__Constraint& constraint = *element.constraint;
+    if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_CHECK) {
+      RETURN_IF_ERROR(AddCheck(constraint));
+    } else if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_FOREIGN) {
+      RETURN_IF_ERROR(AddForeignKey(constraint, element.column_name));
+    } else {
+      RETURN_IF_ERROR(AddKey(constraint, element.column_name));
+    }
+  }
+  return MakeOkStatus();
+}
+
+Status TableEditor::AddCheck(const PgQuery__Constraint& constraint) {
+  Table table = GetTable();
+  ASSIGN_OR_RETURN(auto properties, AnalyzeCheckConstraint(*constraint.raw_expr, table));
+  // A generated name includes the column only if there is exactly one.
+  if (properties.column_indexes.size() > 1) properties.column_indexes.clear();
+  CheckConstraint check{.is_validated = is_new_ || !constraint.skip_validation};
+  ASSIGN_OR_RETURN(check.name,
+                   ChooseConstraintName(constraint.conname, properties.column_indexes, "check"));
+  ASSIGN_OR_RETURN(check.expression, StoredExpression(*constraint.raw_expr).Format());
+  ASSIGN_OR_RETURN(check.id, editor_.AllocateId());
+  if (!is_new_ && check.is_validated) {
+    RETURN_IF_ERROR(ValidateCheck(editor_.GetCatalog(), table, check, editor_.GetEnvironment()));
+  }
+  table.checks.push_back(std::move(check));
+  std::ranges::sort(table.checks, {}, &CheckConstraint::name);
+  editor_.Put(std::move(table));
+  return MakeOkStatus();
+}
+
+Status TableEditor::AddKey(const PgQuery__Constraint& constraint, std::string_view column_name) {
+  if (*constraint.indexname != '\0') return MakeUnsupportedError("ADD CONSTRAINT USING INDEX");
+  if (*constraint.indexspace != '\0') return MakeUnsupportedError("TABLESPACE");
+  if (constraint.n_including != 0) return MakeUnsupportedError("INCLUDE");
+  if (constraint.nulls_not_distinct) return MakeUnsupportedError("NULLS NOT DISTINCT");
+  RETURN_IF_ERROR(CheckStorageOptions(PARSE_LIST(constraint, options)));
+  const bool is_primary = constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY;
+  if (is_primary && GetTable().primary_key) {
+    return MakeError(StatusCode::kInvalidTableDefinition,
+                     "multiple primary keys for table \"{}\" are not allowed", GetTable().name);
+  }
+  ASSIGN_OR_RETURN(const std::vector<int> column_indexes,
+                   ResolveColumns(GetTable(), PARSE_LIST(constraint, keys), column_name));
+  Index index{.name = constraint.conname, .is_unique = true};
+  for (const int column_index : column_indexes) {
+    if (index.HasColumn(column_index)) {
+      return MakeError(StatusCode::kDuplicateColumn, "column \"{}\" appears twice in a key",
+                       GetTable().columns[column_index].name);
+    }
+    index.columns.push_back({column_index});
+  }
+  // As in PostgreSQL, CREATE TABLE makes one index for keys that repeat each other.
+  for (const Index* other_index : GetTable().ListIndexes()) {
+    if (is_new_ && index.name.empty() && ListColumnIndexes(*other_index) == column_indexes) {
+      return MakeOkStatus();
+    }
+  }
+  ASSIGN_OR_RETURN(index.constraint_id, editor_.AllocateId());
+  if (!is_primary) return AddIndex(std::move(index), "key").GetStatus();
+
+  RETURN_IF_ERROR(CompleteIndex(index, "", "pkey"));
+  Table table = GetTable();
+  for (const int column_index : column_indexes) table.columns[column_index].is_not_null = true;
+  index.keyspace = table.keyspace;
+  table.primary_key = std::move(index);
+  if (!is_new_) return Rewrite(std::move(table));
+  editor_.Put(std::move(table));
+  return MakeOkStatus();
+}
+
+Status TableEditor::AddForeignKey(const PgQuery__Constraint& constraint,
+                                  std::string_view column_name) {
+  if (constraint.n_fk_del_set_cols != 0) return MakeUnsupportedError("ON DELETE SET with columns");
+  // With one column, MATCH FULL and MATCH SIMPLE are the same.
+  if (*constraint.fk_matchtype == 'f' && constraint.n_fk_attrs > 1) {
+    return MakeUnsupportedError("MATCH FULL");
+  }
+  // The lock makes the parent's writers compile their statements again.
+  ASSIGN_OR_RETURN(const Relation parent,
+                   editor_.LockRelation(RelationName::FromRangeVariable(*constraint.pktable),
+                                        {.lock_mode = TableLockMode::kShareRowExclusive,
+                                         .accepted_privileges = kPrivilegeReferences}));
+  Table table = GetTable();
+  ForeignKey key{.parent_table_id = parent.table->id,
+                 .on_update = ReferentialAction{*constraint.fk_upd_action},
+                 .on_delete = ReferentialAction{*constraint.fk_del_action},
+                 .is_validated = is_new_ || !constraint.skip_validation};
+  ASSIGN_OR_RETURN(key.column_indexes,
+                   ResolveColumns(table, PARSE_LIST(constraint, fk_attrs), column_name));
+  ASSIGN_OR_RETURN(key.name, ChooseConstraintName(constraint.conname, key.column_indexes, "fkey"));
+  RETURN_IF_ERROR(ResolveParentKey(*parent.table, PARSE_LIST(constraint, pk_attrs), key));
+  RETURN_IF_ERROR(CheckForeignKeyTypes(table, *parent.table, key));
+  ASSIGN_OR_RETURN(key.id, editor_.AllocateId());
+  if (!is_new_ && key.is_validated) {
+    RETURN_IF_ERROR(ValidateForeignKey(editor_.GetCatalog(), table, key, editor_.GetEnvironment()));
+  }
+  table.foreign_keys.push_back(std::move(key));
+  editor_.Put(std::move(table));
+  return MakeOkStatus();
+}
+
+Status TableEditor::CheckConstraintNameIsUnused(std::string_view name) const {
+  const Table& table = GetTable();
+  if (FindByName(table.checks, name) == nullptr &&
+      FindByName(table.foreign_keys, name) == nullptr &&
+      FindConstraintIndex(table, name) == nullptr) {
+    return MakeOkStatus();
+  }
+  return MakeError(StatusCode::kDuplicateObject,
+                   "constraint \"{}\" for relation \"{}\" already exists", name, table.name);
+}
+
+Result<std::string> TableEditor::ChooseConstraintName(std::string_view given_name,
+                                                      const std::vector<int>& column_indexes,
+                                                      std::string_view label) const {
+  if (!given_name.empty()) {
+    RETURN_IF_ERROR(CheckConstraintNameIsUnused(given_name));
+    return std::string(given_name);
+  }
+  const std::string column_names = JoinColumnNames(GetTable(), column_indexes);
+  for (int attempt = 0;; ++attempt) {
+    std::string name = MakeObjectName(GetTable().name, column_names, label, attempt);
+    if (CheckConstraintNameIsUnused(name).IsOk()) return name;
+  }
+}
+
+Status TableEditor::DropConstraint(std::string_view name, bool is_missing_ok, bool should_cascade) {
+  if (const Index* index = FindConstraintIndex(GetTable(), name)) {
+    return DropIndex(index->id, should_cascade);
+  }
+  Table table = GetTable();
+  const auto has_name = [&](const auto& constraint) { return constraint.name == name; };
+  if (std::erase_if(table.checks, has_name) + std::erase_if(table.foreign_keys, has_name) > 0) {
+    editor_.Put(std::move(table));
+    return MakeOkStatus();
+  }
+  Status error = MakeUnknownConstraintError(table, name);
+  if (!is_missing_ok) return error;
+  editor_.SendNotice(fmt::format("{}, skipping", error.GetMessage()));
+  return MakeOkStatus();
+}
+
+Status TableEditor::ValidateConstraint(std::string_view name) {
+  Table table = GetTable();
+  if (CheckConstraint* check = FindByName(table.checks, name)) {
+    RETURN_IF_ERROR(ValidateCheck(editor_.GetCatalog(), table, *check, editor_.GetEnvironment()));
+    check->is_validated = true;
+  } else if (ForeignKey* key = FindByName(table.foreign_keys, name)) {
+    RETURN_IF_ERROR(editor_.LockObject(key->parent_table_id, TableLockMode::kRowShare));
+    RETURN_IF_ERROR(
+        ValidateForeignKey(editor_.GetCatalog(), table, *key, editor_.GetEnvironment()));
+    key->is_validated = true;
+  } else if (FindConstraintIndex(table, name) != nullptr) {
+    return MakeError(
+        StatusCode::kWrongObjectType,
+        "constraint \"{}\" of relation \"{}\" is not a foreign key or check constraint", name,
+        table.name);
+  } else {
+    return MakeUnknownConstraintError(table, name);
+  }
+  editor_.Put(std::move(table));
+  return MakeOkStatus();
+}
+
+Status TableEditor::RenameConstraint(std::string_view old_name, std::string_view new_name) {
+  if (const Index* index = FindConstraintIndex(GetTable(), old_name)) {
+    return RenameIndex(index->id, new_name);
+  }
+  Table table = GetTable();
+  CheckConstraint* check = FindByName(table.checks, old_name);
+  ForeignKey* key = FindByName(table.foreign_keys, old_name);
+  if (check == nullptr && key == nullptr) return MakeUnknownConstraintError(table, old_name);
+  RETURN_IF_ERROR(CheckConstraintNameIsUnused(new_name));
+  (check != nullptr ? check->name : key->name) = new_name;
+  std::ranges::sort(table.checks, {}, &CheckConstraint::name);
+  editor_.Put(std::move(table));
+  return MakeOkStatus();
+}
+
+Status TableEditor::CompleteIndex(Index& index, std::string_view column_names,
+                                  std::string_view name_label) {
+  if (index.columns.size() > kMaximumIndexColumnCount) {
+    return MakeError(StatusCode::kTooManyColumns, "cannot use more than {} columns in an index",
+                     kMaximumIndexColumnCount);
+  }
+  for (const IndexColumn& column : index.columns) {
+    const TypeId type = GetTable().columns[column.column_index].type.id;
+    if (IsComparableType(type)) continue;
+    return MakeError(StatusCode::kUndefinedObject,
+                     "data type {} has no default operator class for access method \"btree\"",
+                     FormatType(type));
+  }
+  if (index.name.empty()) {
+    ASSIGN_OR_RETURN(index.name,
+                     editor_.ReserveGeneratedName(GetTable().name, column_names, name_label));
+  } else {
+    RETURN_IF_ERROR(editor_.ReserveName(index.name));
+  }
+  if (index.constraint_id != kNoObjectId) RETURN_IF_ERROR(CheckConstraintNameIsUnused(index.name));
+  ASSIGN_OR_RETURN(index.id, editor_.AllocateId());
+  index.keyspace = KeyspaceId{index.id};
+  return MakeOkStatus();
+}
+
+Result<ObjectId> TableEditor::AddIndex(Index index, std::string_view name_label) {
+  RETURN_IF_ERROR(
+      CompleteIndex(index, JoinColumnNames(GetTable(), ListColumnIndexes(index)), name_label));
+  Table table = GetTable();
+  table.indexes.push_back(index);
+  if (!is_new_ && index.is_valid) {
+    RETURN_IF_ERROR(
+        BuildIndex(editor_.GetCatalog(), table, table.indexes.back(), editor_.GetEnvironment()));
+  }
+  editor_.Put(std::move(table));
+  return index.id;
+}
+
+Status TableEditor::DropIndex(ObjectId index_id, bool should_cascade) {
+  RETURN_IF_ERROR(DropReferencingKeys(index_id, "index " + GetTable().FindIndex(index_id)->name,
+                                      should_cascade));
+  Table table = GetTable();
+  if (table.primary_key && table.primary_key->id == index_id) {
+    table.primary_key.reset();
+    return Rewrite(std::move(table));
+  }
+  std::erase_if(table.indexes, [&](const Index& index) { return index.id == index_id; });
+  editor_.Put(std::move(table));
+  return MakeOkStatus();
+}
+
+Status TableEditor::RenameIndex(ObjectId index_id, std::string_view new_name) {
+  RETURN_IF_ERROR(editor_.ReserveName(new_name));
+  Table table = GetTable();
+  Index& index = GetMutableIndex(table, index_id);
+  if (index.constraint_id != kNoObjectId) RETURN_IF_ERROR(CheckConstraintNameIsUnused(new_name));
+  index.name = new_name;
+  editor_.Put(std::move(table));
+  return MakeOkStatus();
+}
+
+void TableEditor::MarkIndexValid(ObjectId index_id) {
+  Table table = GetTable();
+  GetMutableIndex(table, index_id).is_valid = true;
+  editor_.Put(std::move(table));
+}
+
+Status TableEditor::DropReferencingKeys(std::optional<ObjectId> index_id, std::string_view object,
+                                        bool should_cascade) {
+  for (const auto& [child, key] : editor_.GetCatalog().ListReferencingKeys(table_id_)) {
+    if (index_id && key->parent_index_id != index_id) continue;
+    const std::string dependent_object =
+        fmt::format("constraint {} on table {}", key->name, child->name);
+    if (!should_cascade) return MakeDependencyError(object, dependent_object);
+    RETURN_IF_ERROR(editor_.LockObject(child->id, TableLockMode::kAccessExclusive));
+    const Table* locked_child = editor_.GetCatalog().FindTable(child->id);
+    if (locked_child == nullptr) continue;
+    Table table = *locked_child;
+    std::erase_if(table.foreign_keys, [id = key->id](const auto& other) { return other.id == id; });
+    editor_.Put(std::move(table));
+    editor_.SendNotice("drop cascades to " + dependent_object);
+  }
+  return MakeOkStatus();
+}
+
+Status TableEditor::DropColumnConstraints(int column_index, bool should_cascade) {
+  const Table& table = GetTable();
+  const std::string& column_name = table.columns[column_index].name;
+  const auto drop_constraint = [&](const std::string& name) {
+    return DropConstraint(name, /*is_missing_ok=*/false, should_cascade);
+  };
+  for (const ForeignKey& key : table.foreign_keys) {
+    if (std::ranges::count(key.column_indexes, column_index) != 0) {
+      RETURN_IF_ERROR(drop_constraint(key.name));
+    }
+  }
+  for (const CheckConstraint& check : table.checks) {
+    ASSIGN_OR_RETURN(const bool uses_column, UsesColumn(check.expression, column_name));
+    if (uses_column) RETURN_IF_ERROR(drop_constraint(check.name));
+  }
+  for (const Index* index : table.ListIndexes()) {
+    ASSIGN_OR_RETURN(const bool uses_column, UsesColumn(index->predicate, column_name));
+    if (uses_column || index->HasColumn(column_index)) {
+      RETURN_IF_ERROR(DropIndex(index->id, should_cascade));
+    }
+  }
+  return MakeOkStatus();
+}
+
+Status TableEditor::RevalidateForeignKeys(int column_index) {
+  const auto list_keys = [&] {
+    std::vector<ReferencingKey> keys = editor_.GetCatalog().ListReferencingKeys(table_id_);
+    std::erase_if(keys, [&](const ReferencingKey& key) {
+      return std::ranges::count(key.foreign_key->parent_column_indexes, column_index) == 0;
+    });
+    for (const ForeignKey& key : GetTable().foreign_keys) {
+      if (std::ranges::count(key.column_indexes, column_index) != 0)
+        keys.push_back({&GetTable(), &key});
+    }
+    return keys;
+  };
+  for (const auto& [child, key] : list_keys()) {
+    RETURN_IF_ERROR(editor_.LockObject(child->id, TableLockMode::kShareRowExclusive));
+    RETURN_IF_ERROR(editor_.LockObject(key->parent_table_id, TableLockMode::kShareRowExclusive));
+  }
+  const Catalog& catalog = editor_.GetCatalog();
+  for (const auto& [child, key] : list_keys()) {
+    RETURN_IF_ERROR(CheckForeignKeyTypes(*child, *catalog.FindTable(key->parent_table_id), *key));
+    if (key->is_validated) {
+      RETURN_IF_ERROR(ValidateForeignKey(catalog, *child, *key, editor_.GetEnvironment()));
+    }
+  }
+  return MakeOkStatus();
+}
+
+}  // namespace tallydb::sql

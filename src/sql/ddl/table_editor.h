@@ -1,0 +1,85 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/ddl/schema_editor.h"
+
+namespace tallydb::sql {
+
+// Changes the definition of one table, which the caller has locked, and checks or rewrites its
+// rows. Each method leaves the new definition in the transaction's catalog. Column methods are in
+// table_columns.cc and constraint methods in table_constraints.cc.
+class TableEditor {
+ public:
+  // `is_new` is true during CREATE TABLE, when the table has no rows.
+  TableEditor(SchemaEditor& editor, ObjectId table_id, bool is_new = false)
+      : editor_(editor), table_id_(table_id), is_new_(is_new) {}
+
+  const Table& GetTable() const { return *editor_.GetCatalog().FindTable(table_id_); }
+
+  // Does not add the CHECK, key and foreign key constraints of the column; see AddConstraints.
+  Status AddColumn(const PgQuery__ColumnDef& definition);
+  Status DropColumn(int column_index, bool should_cascade);
+  Status RenameColumn(int column_index, std::string_view new_name);
+  Status SetNotNull(int column_index, bool is_not_null);
+  Status SetDefault(int column_index, const ParseNode* expression);  // Null drops the default.
+  Status SetType(int column_index, const PgQuery__ColumnDef& definition);
+  Status AddIdentity(int column_index, const PgQuery__Constraint& constraint);
+  Status ChangeIdentity(int column_index, ParseNodeList options);
+  Status DropIdentity(int column_index, bool is_missing_ok);
+
+  // Adds the constraints among `elements`, which are ColumnDef and Constraint nodes.
+  Status AddConstraints(ParseNodeList elements);
+  Status DropConstraint(std::string_view name, bool is_missing_ok, bool should_cascade);
+  Status ValidateConstraint(std::string_view name);
+  Status RenameConstraint(std::string_view old_name, std::string_view new_name);
+
+  // Completes `index` (identifier, keyspace and, if it has none, name) and returns its identifier.
+  // Writes its entries if index.is_valid.
+  Result<ObjectId> AddIndex(Index index, std::string_view name_label);
+  Status DropIndex(ObjectId index_id, bool should_cascade);
+  Status RenameIndex(ObjectId index_id, std::string_view new_name);
+  void MarkIndexValid(ObjectId index_id);
+
+  // Drops the foreign keys that reference the table or only one index of it. Fails unless
+  // `should_cascade`. `object` describes what is being dropped.
+  Status DropReferencingKeys(std::optional<ObjectId> index_id, std::string_view object,
+                             bool should_cascade);
+  Status Truncate();
+
+ private:
+  Status AddCheck(const PgQuery__Constraint& constraint);
+  // `column_name` is empty for a table constraint.
+  Status AddKey(const PgQuery__Constraint& constraint, std::string_view column_name);
+  Status AddForeignKey(const PgQuery__Constraint& constraint, std::string_view column_name);
+  // Checks the columns, reserves the name and allocates the identifier and the keyspace.
+  Status CompleteIndex(Index& index, std::string_view column_names, std::string_view name_label);
+  Status CheckConstraintNameIsUnused(std::string_view name) const;
+  // Returns `given_name` if it is not empty, and otherwise generates one.
+  Result<std::string> ChooseConstraintName(std::string_view given_name,
+                                           const std::vector<int>& column_indexes,
+                                           std::string_view label) const;
+  // Checks the foreign keys, in both directions, that include the column.
+  Status RevalidateForeignKeys(int column_index);
+  Status DropColumnConstraints(int column_index, bool should_cascade);
+  Status CheckIsNotIdentity(int column_index) const;
+
+  // Moves the rows to new keyspaces with the definition `table`. See RewriteTable for
+  // `expressions`.
+  Status Rewrite(Table table, std::vector<std::string> expressions = {});
+  Status AssignNewKeyspaces(Table& table);
+
+  SchemaEditor& editor_;
+  const ObjectId table_id_;
+  const bool is_new_;
+};
+
+// Accepts the storage parameters that only tune PostgreSQL's heap, and refuses the others.
+Status CheckStorageOptions(ParseNodeList options);
+// Accepts the names of the only collation, which compares bytes.
+Status CheckCollation(ParseNodeList name);
+
+}  // namespace tallydb::sql

@@ -1,0 +1,291 @@
+#include "sql/ddl/table_statements.h"
+
+#include <algorithm>
+#include <set>
+
+#include "sql/ddl/role_statements.h"
+#include "sql/ddl/sequence_statements.h"
+#include "sql/ddl/table_editor.h"
+
+namespace tallydb::sql {
+namespace {
+
+bool IsCascade(PgQuery__DropBehavior behavior) {
+  return behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE;
+}
+
+Status CheckTableClauses(const PgQuery__CreateStmt& statement) {
+  if (statement.partspec != nullptr || statement.partbound != nullptr) {
+    return MakeUnsupportedError("table partitioning");
+  }
+  if (statement.n_inh_relations != 0) return MakeUnsupportedError("INHERITS");
+  if (statement.of_typename != nullptr) return MakeUnsupportedError("CREATE TABLE OF");
+  if (*statement.tablespacename != '\0') return MakeUnsupportedError("TABLESPACE");
+  if (*statement.access_method != '\0') return MakeUnsupportedError("a table access method");
+  if (statement.oncommit != PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_NOOP) {
+    return MakeUnsupportedError("ON COMMIT");
+  }
+  return CheckStorageOptions(PARSE_LIST(statement, options));
+}
+
+Status MakeUnsupportedCommandError(const PgQuery__AlterTableCmd& command) {
+  const std::string_view name =
+      protobuf_c_enum_descriptor_get_value(&pg_query__alter_table_type__descriptor, command.subtype)
+          ->name;
+  return MakeUnsupportedError(fmt::format("the ALTER action {}", name.substr(name.find('_') + 1)));
+}
+
+Status AlterColumn(SchemaEditor& editor, TableEditor& table,
+                   const PgQuery__AlterTableCmd& command) {
+  Result<int> column = table.GetTable().ResolveColumn(command.name);
+  if (!column.IsOk() && command.missing_ok &&
+      command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_DropColumn) {
+    editor.SendNotice(fmt::format("{}, skipping", column.GetStatus().GetMessage()));
+    return MakeOkStatus();
+  }
+  ASSIGN_OR_RETURN(const int index, std::move(column));
+  switch (command.subtype) {
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropColumn:
+      return table.DropColumn(index, IsCascade(command.behavior));
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault:
+      return table.SetDefault(index, command.def);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetNotNull:
+      return table.SetNotNull(index, true);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropNotNull:
+      return table.SetNotNull(index, false);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType:
+      return table.SetType(index, *command.def->column_def);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AddIdentity:
+      return table.AddIdentity(index, *command.def->constraint);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetIdentity:
+      return table.ChangeIdentity(index, PARSE_LIST(*command.def->list, items));
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropIdentity:
+      return table.DropIdentity(index, command.missing_ok);
+    default:
+      return MakeUnsupportedCommandError(command);
+  }
+}
+
+Status ApplyCommand(SchemaEditor& editor, TableEditor& table,
+                    const PgQuery__AlterTableCmd& command) {
+  switch (command.subtype) {
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AddColumn:
+      if (const char* name = command.def->column_def->colname;
+          command.missing_ok && table.GetTable().FindColumn(name)) {
+        editor.SendNotice(fmt::format("column \"{}\" of relation \"{}\" already exists, skipping",
+                                      name, table.GetTable().name),
+                          StatusCode::kDuplicateColumn);
+        return MakeOkStatus();
+      }
+      RETURN_IF_ERROR(table.AddColumn(*command.def->column_def));
+      return table.AddConstraints({&command.def, 1});
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AddConstraint:
+      return table.AddConstraints({&command.def, 1});
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropConstraint:
+      return table.DropConstraint(command.name, command.missing_ok, IsCascade(command.behavior));
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ValidateConstraint:
+      return table.ValidateConstraint(command.name);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions:
+      return CheckStorageOptions(PARSE_LIST(*command.def->list, items));
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropColumn:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetNotNull:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropNotNull:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AddIdentity:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetIdentity:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropIdentity:
+      return AlterColumn(editor, table, command);
+    default:
+      return MakeUnsupportedCommandError(command);
+  }
+}
+
+// ALTER TABLE accepts every kind of relation.
+std::optional<RelationKind> GetRequiredKind(PgQuery__ObjectType type) {
+  if (type == PG_QUERY__OBJECT_TYPE__OBJECT_INDEX) return RelationKind::kIndex;
+  if (type == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE) return RelationKind::kSequence;
+  if (type == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE) return std::nullopt;
+  return RelationKind::kTable;
+}
+
+}  // namespace
+
+Status CreateTable(SchemaEditor& editor, const PgQuery__CreateStmt& statement) {
+  RETURN_IF_ERROR(CheckTableClauses(statement));
+  ASSIGN_OR_RETURN(const bool is_new,
+                   editor.BeginCreate(*statement.relation, statement.if_not_exists));
+  if (!is_new) return MakeOkStatus();
+  Table table{.name = statement.relation->relname};
+  ASSIGN_OR_RETURN(table.id, editor.AllocateId());
+  ASSIGN_OR_RETURN(table.access, editor.MakeOwnerAccess(kAllTablePrivileges));
+  table.keyspace = KeyspaceId{table.id};
+  RETURN_IF_ERROR(editor.LockObject(table.id, TableLockMode::kAccessExclusive));
+  editor.Put(table);
+  TableEditor table_editor(editor, table.id, /*is_new=*/true);
+  for (const ParseNode* element : PARSE_LIST(statement, table_elts)) {
+    if (element->node_case == PG_QUERY__NODE__NODE_COLUMN_DEF) {
+      RETURN_IF_ERROR(table_editor.AddColumn(*element->column_def));
+    } else if (element->node_case != PG_QUERY__NODE__NODE_CONSTRAINT) {
+      return MakeUnsupportedError("CREATE TABLE with LIKE");
+    }
+  }
+  return table_editor.AddConstraints(PARSE_LIST(statement, table_elts));
+}
+
+Status AlterTable(SchemaEditor& editor, const PgQuery__AlterTableStmt& statement) {
+  const ParseNodeList commands = PARSE_LIST(statement, cmds);
+  // Writers already obey a constraint that is not validated, so its validation lets them run.
+  const bool only_validates = std::ranges::all_of(commands, [](const ParseNode* command) {
+    return command->alter_table_cmd->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ValidateConstraint;
+  });
+  const RelationRequest request{.kind = GetRequiredKind(statement.objtype),
+                                .lock_mode = only_validates ? TableLockMode::kShareUpdateExclusive
+                                                            : TableLockMode::kAccessExclusive,
+                                .is_missing_ok = statement.missing_ok != 0};
+  ASSIGN_OR_RETURN(
+      const Relation relation,
+      editor.LockRelation(RelationName::FromRangeVariable(*statement.relation), request));
+  if (!relation.Exists()) return MakeOkStatus();
+  for (const ParseNode* node : commands) {
+    const PgQuery__AlterTableCmd& command = *node->alter_table_cmd;
+    if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner &&
+        relation.index == nullptr) {
+      const ObjectId id = relation.IsTable() ? relation.table->id : relation.sequence->id;
+      RETURN_IF_ERROR(ChangeOwner(editor, id, *command.newowner));
+    } else if (relation.IsTable()) {
+      TableEditor table(editor, relation.table->id);
+      RETURN_IF_ERROR(ApplyCommand(editor, table, command));
+    } else {
+      return MakeError(StatusCode::kWrongObjectType, "\"{}\" is not a table",
+                       statement.relation->relname);
+    }
+  }
+  return MakeOkStatus();
+}
+
+Status RenameObject(SchemaEditor& editor, const PgQuery__RenameStmt& statement) {
+  ASSIGN_OR_RETURN(const Relation relation,
+                   editor.LockRelation(RelationName::FromRangeVariable(*statement.relation),
+                                       {.kind = GetRequiredKind(statement.rename_type),
+                                        .is_missing_ok = statement.missing_ok != 0}));
+  if (!relation.Exists()) return MakeOkStatus();
+  if (relation.sequence != nullptr) {
+    return RenameSequence(editor, *relation.sequence, statement.newname);
+  }
+  TableEditor table_editor(editor, relation.table->id);
+  if (relation.index != nullptr) {
+    return table_editor.RenameIndex(relation.index->id, statement.newname);
+  }
+  if (statement.rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_TABCONSTRAINT) {
+    return table_editor.RenameConstraint(statement.subname, statement.newname);
+  }
+  if (statement.rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN) {
+    ASSIGN_OR_RETURN(const int column_index, relation.table->ResolveColumn(statement.subname));
+    return table_editor.RenameColumn(column_index, statement.newname);
+  }
+  RETURN_IF_ERROR(editor.ReserveName(statement.newname));
+  Table table = *relation.table;
+  table.name = statement.newname;
+  editor.Put(std::move(table));
+  return MakeOkStatus();
+}
+
+Status DropTables(SchemaEditor& editor, const PgQuery__DropStmt& statement) {
+  std::set<ObjectId> table_ids;
+  for (const ParseNode* name : PARSE_LIST(statement, objects)) {
+    ASSIGN_OR_RETURN(const Relation relation,
+                     editor.LockRelation(RelationName::FromParts(PARSE_LIST(*name->list, items)),
+                                         {.is_missing_ok = statement.missing_ok != 0}));
+    if (!relation.Exists()) continue;
+    table_ids.insert(relation.table->id);
+    // References between the dropped tables need no CASCADE.
+    Table table = *relation.table;
+    table.foreign_keys.clear();
+    editor.Put(std::move(table));
+  }
+  const bool should_cascade = IsCascade(statement.behavior);
+  for (const ObjectId id : table_ids) {
+    TableEditor table(editor, id);
+    RETURN_IF_ERROR(
+        table.DropReferencingKeys(std::nullopt, "table " + table.GetTable().name, should_cascade));
+    editor.Remove(id);
+  }
+  for (const ObjectId id : table_ids) {
+    ASSIGN_OR_RETURN(const auto sequences, LockOwnedSequences(editor, id));
+    for (const Sequence& sequence : sequences) {
+      RETURN_IF_ERROR(RemoveSequence(editor, sequence, should_cascade));
+    }
+  }
+  return MakeOkStatus();
+}
+
+Status TruncateTables(SchemaEditor& editor, const PgQuery__TruncateStmt& statement) {
+  std::vector<ObjectId> table_ids;
+  const auto add_table = [&](RelationName name) -> Status {
+    ASSIGN_OR_RETURN(const Relation relation,
+                     editor.LockRelation(name, {.accepted_privileges = kPrivilegeTruncate}));
+    const ObjectId id = relation.table->id;
+    if (std::ranges::count(table_ids, id) == 0) table_ids.push_back(id);
+    return MakeOkStatus();
+  };
+  for (const ParseNode* node : PARSE_LIST(statement, relations)) {
+    RETURN_IF_ERROR(add_table(RelationName::FromRangeVariable(*node->range_var)));
+  }
+  // CASCADE appends to `table_ids`.
+  for (size_t i = 0; i < table_ids.size(); ++i) {
+    const ObjectId id = table_ids[i];
+    for (const auto& [child, key] : editor.GetCatalog().ListReferencingKeys(id)) {
+      if (std::ranges::count(table_ids, child->id) != 0) continue;
+      if (!IsCascade(statement.behavior)) {
+        return Status(StatusCode::kFeatureNotSupported,
+                      "cannot truncate a table referenced in a foreign key constraint")
+            .WithHint(fmt::format("Truncate table \"{}\" at the same time, or use CASCADE.",
+                                  child->name));
+      }
+      editor.SendNotice(fmt::format("truncate cascades to table \"{}\"", child->name));
+      RETURN_IF_ERROR(editor.LockObject(child->id, TableLockMode::kAccessExclusive));
+      if (const Table* locked_child = editor.GetCatalog().FindTable(child->id)) {
+        RETURN_IF_ERROR(add_table({.name = locked_child->name}));
+      }
+    }
+    RETURN_IF_ERROR(TableEditor(editor, id).Truncate());
+    if (!statement.restart_seqs) continue;
+    ASSIGN_OR_RETURN(const auto sequences, LockOwnedSequences(editor, id));
+    for (const Sequence& sequence : sequences) RETURN_IF_ERROR(RestartSequence(editor, sequence));
+  }
+  return MakeOkStatus();
+}
+
+Status LockListedTables(SchemaEditor& editor, const PgQuery__LockStmt& statement) {
+  RelationRequest request{
+      .lock_mode = static_cast<TableLockMode>(statement.mode - 1),
+      .wait_policy = statement.nowait ? WaitPolicy::kNoWait : WaitPolicy::kWait,
+      .accepted_privileges = kPrivilegeUpdate | kPrivilegeDelete | kPrivilegeTruncate};
+  if (request.lock_mode <= TableLockMode::kRowExclusive) {
+    request.accepted_privileges |= kPrivilegeInsert;
+  }
+  if (request.lock_mode == TableLockMode::kAccessShare) {
+    request.accepted_privileges |= kPrivilegeSelect;
+  }
+  for (const ParseNode* node : PARSE_LIST(statement, relations)) {
+    RETURN_IF_ERROR(editor.LockRelation(RelationName::FromRangeVariable(*node->range_var), request)
+                        .GetStatus());
+  }
+  return MakeOkStatus();
+}
+
+Status CheckVacuumTargets(SchemaEditor& editor, const PgQuery__VacuumStmt& statement) {
+  for (const ParseNode* node : PARSE_LIST(statement, rels)) {
+    const PgQuery__RangeVar& name = *node->vacuum_relation->relation;
+    ASSIGN_OR_RETURN(const Table* table,
+                     editor.GetCatalog().ResolveTable(name.schemaname, name.relname));
+    for (const ParseNode* column : PARSE_LIST(*node->vacuum_relation, va_cols)) {
+      RETURN_IF_ERROR(table->ResolveColumn(GetStringValue(*column)).GetStatus());
+    }
+  }
+  return MakeOkStatus();
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "sql/ddl/schema_editor.h"
+
+namespace tallydb::sql {
+
+Status CreateTable(SchemaEditor& editor, const PgQuery__CreateStmt& statement);
+Status AlterTable(SchemaEditor& editor, const PgQuery__AlterTableStmt& statement);
+// Renames a table, index, sequence, column or constraint.
+Status RenameObject(SchemaEditor& editor, const PgQuery__RenameStmt& statement);
+Status DropTables(SchemaEditor& editor, const PgQuery__DropStmt& statement);
+Status TruncateTables(SchemaEditor& editor, const PgQuery__TruncateStmt& statement);
+Status LockListedTables(SchemaEditor& editor, const PgQuery__LockStmt& statement);
+// VACUUM and ANALYZE only check their arguments: compaction reclaims space, and the planner uses no
+// statistics.
+Status CheckVacuumTargets(SchemaEditor& editor, const PgQuery__VacuumStmt& statement);
+
+}  // namespace tallydb::sql

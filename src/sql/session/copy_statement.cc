@@ -1,0 +1,257 @@
+#include "sql/session/copy_statement.h"
+
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+
+#include "sql/copy/copy_options.h"
+#include "sql/executor/table_operations.h"
+#include "sql/session/prepared_statement.h"
+#include "sql/types/text_format.h"
+
+namespace tallydb::sql {
+namespace {
+
+constexpr size_t kMaximumQuotedTextSizeBytes = 100;
+
+// Returns the start of `text` for an error message.
+std::string AbbreviateText(std::string_view text) {
+  if (text.size() <= kMaximumQuotedTextSizeBytes) return std::string(text);
+  size_t size_bytes = kMaximumQuotedTextSizeBytes;
+  while (size_bytes > 0 && (text[size_bytes] & 0xC0) == 0x80) --size_bytes;
+  return std::string(text.substr(0, size_bytes)) + "...";
+}
+
+// The table of a COPY statement and its copied columns.
+struct CopyTarget {
+  const Table* table = nullptr;
+  std::vector<int> column_indexes;
+  std::vector<std::string> column_names;
+};
+
+Result<CopyTarget> ResolveTarget(const Catalog& catalog, const PgQuery__CopyStmt& statement) {
+  CopyTarget target;
+  ASSIGN_OR_RETURN(target.table, catalog.ResolveTable(statement.relation->schemaname,
+                                                      statement.relation->relname));
+  const Table& table = *target.table;
+  for (const ParseNode* name : PARSE_LIST(statement, attlist)) {
+    ASSIGN_OR_RETURN(const int column_index, table.ResolveColumn(GetStringValue(*name)));
+    if (std::ranges::count(target.column_indexes, column_index) != 0) {
+      return MakeError(StatusCode::kDuplicateColumn, "column \"{}\" specified more than once",
+                       GetStringValue(*name));
+    }
+    target.column_indexes.push_back(column_index);
+  }
+  for (size_t i = 0; statement.n_attlist == 0 && i < table.columns.size(); ++i) {
+    if (!table.columns[i].is_dropped) target.column_indexes.push_back(i);
+  }
+  for (const int index : target.column_indexes) {
+    target.column_names.push_back(table.columns[index].name);
+  }
+  return target;
+}
+
+class RowImporter {
+ public:
+  RowImporter(SessionContext& context, const CopyTarget& target, const CopyOptions& options,
+              BulkInserter& inserter)
+      : context_(context),
+        target_(target),
+        options_(options),
+        inserter_(inserter),
+        reader_(options.format, [&context] { return context.GetConnection().ReadCopyData(); }),
+        evaluation_(context.GetEvaluationContext()),
+        values_(target.column_indexes.size()) {
+    evaluation_.arena = &arena_;
+  }
+
+  Result<uint64_t> ImportRows() {
+    for (uint64_t row_count = 0;;) {
+      Result<bool> has_row = reader_.ReadRow();
+      if (!has_row.IsOk()) return AddLineContext(std::move(has_row).GetStatus());
+      if (!*has_row) return row_count;
+      RETURN_IF_ERROR(context_.GetTransaction().CheckInterrupts());
+      const bool is_header = reader_.GetLineNumber() == 1 && options_.header != CopyHeader::kAbsent;
+      if (Status status = is_header ? CheckHeader() : ImportRow(); !status.IsOk()) {
+        return AddLineContext(std::move(status));
+      }
+      if (!is_header) ++row_count;
+    }
+  }
+
+ private:
+  Status AddLineContext(Status error) const {
+    std::string& context = error.GetMutableFields().context;
+    if (context.empty() && !reader_.GetLine().empty() && ValidateUtf8(reader_.GetLine()).IsOk()) {
+      context = fmt::format(": \"{}\"", AbbreviateText(reader_.GetLine()));
+    }
+    context =
+        fmt::format("COPY {}, line {}{}", target_.table->name, reader_.GetLineNumber(), context);
+    return error;
+  }
+
+  Status CheckHeader() const {
+    if (options_.header != CopyHeader::kMatch ||
+        std::ranges::equal(reader_.GetFields(), target_.column_names, {}, &CopyField::text)) {
+      return MakeOkStatus();
+    }
+    return MakeError(StatusCode::kBadCopyFileFormat,
+                     "header line does not match the column names: expected {}",
+                     absl::StrJoin(target_.column_names, ", "));
+  }
+
+  Status CheckFieldCount() const {
+    const size_t field_count = reader_.GetFields().size();
+    const bool is_empty_line = reader_.GetLine().empty();
+    if (field_count == values_.size() || (values_.empty() && is_empty_line)) return MakeOkStatus();
+    if (field_count > values_.size()) {
+      return {StatusCode::kBadCopyFileFormat, "extra data after last expected column"};
+    }
+    Status error = MakeError(StatusCode::kBadCopyFileFormat, "missing data for column \"{}\"",
+                             target_.column_names[field_count]);
+    if (is_empty_line) return std::move(error).WithHint("The line is empty; remove it.");
+    if (field_count > 1) return error;
+    return std::move(error).WithHint(
+        fmt::format("The line has no {:?}. If it has another separator, set DELIMITER; if it is a "
+                    "title, remove it.",
+                    options_.format.delimiter));
+  }
+
+  Status ImportRow() {
+    RETURN_IF_ERROR(CheckFieldCount());
+    arena_.Reset();
+    for (size_t i = 0; i < values_.size(); ++i) {
+      const CopyField& field = reader_.GetFields()[i];
+      const CopyOptions::ColumnOptions& options = options_.columns[i];
+      if (field.is_null ? !options.force_not_null
+                        : options.force_null && field.text == options_.format.null_text) {
+        values_[i] = Value();
+        continue;
+      }
+      const Column& column = target_.table->columns[target_.column_indexes[i]];
+      if (Status status = ParseText(evaluation_, column.type, field.text, values_[i]);
+          !status.IsOk()) {
+        status.GetMutableFields().context =
+            fmt::format(", column {}: \"{}\"", column.name, AbbreviateText(field.text));
+        return status;
+      }
+    }
+    return inserter_.InsertRow(values_);
+  }
+
+  SessionContext& context_;
+  const CopyTarget& target_;
+  const CopyOptions& options_;
+  BulkInserter& inserter_;
+  CopyReader reader_;
+  Arena arena_;
+  EvaluationContext evaluation_;
+  std::vector<Value> values_;
+};
+
+Result<uint64_t> CopyFromClient(SessionContext& context, const PgQuery__CopyStmt& statement) {
+  RETURN_IF_ERROR(context.GetBlock().CheckWritable("COPY FROM"));
+  for (;;) {
+    const Catalog& catalog = context.GetCatalog();
+    ASSIGN_OR_RETURN(const CopyTarget target, ResolveTarget(catalog, statement));
+    ASSIGN_OR_RETURN(const CopyOptions options, ParseCopyOptions(statement, target.column_names));
+    RETURN_IF_ERROR(CheckTablePrivileges(context, {{{target.table, kPrivilegeInsert}}}));
+    ASSIGN_OR_RETURN(const auto inserter,
+                     BulkInserter::Create(catalog, *target.table, target.column_indexes,
+                                          context.GetEnvironment()));
+    ASSIGN_OR_RETURN(const bool is_current, LockTables(context, catalog, inserter->GetTables()));
+    if (!is_current) continue;
+    RETURN_IF_ERROR(context.GetConnection().BeginCopyIn(target.column_indexes.size()));
+    ASSIGN_OR_RETURN(const uint64_t row_count,
+                     RowImporter(context, target, options, *inserter).ImportRows());
+    RETURN_IF_ERROR(inserter->Finish());
+    return row_count;
+  }
+}
+
+// Returns the query whose rows COPY TO sends.
+Result<ParsedStatementPointer> MakeSourceQuery(const Catalog& catalog,
+                                               const ParsedStatement& parsed) {
+  const PgQuery__CopyStmt& statement = *parsed.GetNode().copy_stmt;
+  if (statement.query != nullptr) {
+    if (IsCompilableStatement(*statement.query)) return parsed.GetInnerQuery(*statement.query, {});
+    return MakeUnsupportedError(GetNodeTypeName(*statement.query));
+  }
+  ASSIGN_OR_RETURN(CopyTarget target, ResolveTarget(catalog, statement));
+  for (std::string& name : target.column_names) name = QuoteIdentifier(name);
+  return ParseStatement(
+      fmt::format("SELECT {} FROM public.{}",
+                  statement.n_attlist == 0 ? "*" : absl::StrJoin(target.column_names, ", "),
+                  QuoteIdentifier(target.table->name)));
+}
+
+Status SendCopyRow(SessionContext& context, const CopyOptions& options, std::span<const Value> row,
+                   bool is_header, std::string& text_buffer) {
+  // Rows of a locking query can depend on commits that are not durable yet.
+  context.GetTransaction().RaiseReplyBarrier();
+  std::string& output = context.GetConnection().BeginCopyData();
+  for (size_t i = 0; i < row.size(); ++i) {
+    if (i > 0) output.push_back(options.format.delimiter);
+    if (row[i].IsNull()) {
+      output.append(options.format.null_text);
+      continue;
+    }
+    text_buffer.clear();
+    AppendText(context.GetEvaluationContext(), row[i], text_buffer);
+    AppendCopyField(options.format, text_buffer, options.columns[i].force_quote && !is_header,
+                    output);
+  }
+  output.push_back('\n');
+  return context.GetConnection().FinishMessage();
+}
+
+Result<uint64_t> CopyToClient(SessionContext& context, const ParsedStatement& parsed) {
+  ASSIGN_OR_RETURN(auto source_query, MakeSourceQuery(context.GetCatalog(), parsed));
+  PreparedStatement query;
+  query.Reset(std::move(source_query));
+  RETURN_IF_ERROR(query.LockAndAuthorize(context));
+  const CompiledStatement& plan = *query.GetPlan();
+  if (!plan.returns_rows) return MakeUnsupportedError("a COPY query without a RETURNING clause");
+  if (!plan.parameter_types.empty()) {
+    return Status(StatusCode::kUndefinedParameter, "there is no parameter $1");
+  }
+  std::vector<std::string> column_names;
+  std::vector<Value> header;
+  for (const ResultColumn& column : plan.result_columns) {
+    column_names.push_back(column.name);
+    header.push_back(Value::MakeText(column.name));
+  }
+  ASSIGN_OR_RETURN(const CopyOptions options,
+                   ParseCopyOptions(*parsed.GetNode().copy_stmt, column_names));
+
+  context.GetConnection().SendCopyOutResponse(column_names.size());
+  std::string text_buffer;
+  if (options.header != CopyHeader::kAbsent) {
+    RETURN_IF_ERROR(SendCopyRow(context, options, header, /*is_header=*/true, text_buffer));
+  }
+  StatementExecution execution(plan, context.GetEnvironment(), {});
+  uint64_t row_count = 0;
+  for (;; ++row_count) {
+    ASSIGN_OR_RETURN(const bool has_row, execution.FetchRow());
+    if (!has_row) break;
+    RETURN_IF_ERROR(
+        SendCopyRow(context, options, execution.GetRow(), /*is_header=*/false, text_buffer));
+  }
+  context.GetTransaction().RaiseReplyBarrier();
+  context.GetConnection().SendCopyDone();
+  return row_count;
+}
+
+}  // namespace
+
+Result<uint64_t> ExecuteCopy(SessionContext& context, const ParsedStatement& parsed) {
+  const PgQuery__CopyStmt& statement = *parsed.GetNode().copy_stmt;
+  if (statement.is_program || *statement.filename != '\0') {
+    return MakeUnsupportedError("COPY with a file or program on the server")
+        .WithHint("Use STDIN or STDOUT, or \\copy in psql.");
+  }
+  if (statement.where_clause != nullptr) return MakeUnsupportedError("COPY FROM with WHERE");
+  return statement.is_from ? CopyFromClient(context, statement) : CopyToClient(context, parsed);
+}
+
+}  // namespace tallydb::sql

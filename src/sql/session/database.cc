@@ -1,0 +1,154 @@
+#include "sql/session/database.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "sql/catalog/transaction_catalog.h"
+#include "sql/session/node_state.h"
+#include "sql/session/protocol_session.h"
+
+namespace tallydb::sql {
+namespace {
+
+// Splits the `options` startup parameter at spaces. A backslash escapes the next character.
+std::vector<std::string> SplitArguments(std::string_view text) {
+  std::vector<std::string> arguments(1);
+  for (size_t i = 0; i < text.size(); ++i) {
+    if (!absl::ascii_isspace(text[i])) {
+      arguments.back().push_back(text[i] == '\\' && i + 1 < text.size() ? text[++i] : text[i]);
+    } else if (!arguments.back().empty()) {
+      arguments.emplace_back();
+    }
+  }
+  if (arguments.back().empty()) arguments.pop_back();
+  return arguments;
+}
+
+// Applies "-c name=value", "-cname=value" and "--name=value".
+Status ApplyCommandLineOptions(std::string_view text, SettingValues& settings) {
+  const std::vector<std::string> arguments = SplitArguments(text);
+  for (size_t i = 0; i < arguments.size(); ++i) {
+    std::string argument = arguments[i];
+    if (argument == "-c" && i + 1 < arguments.size()) argument += arguments[++i];
+    const size_t separator_offset = argument.find('=');
+    if (separator_offset == std::string::npos ||
+        !(argument.starts_with("-c") || argument.starts_with("--"))) {
+      return MakeError(StatusCode::kSyntaxError,
+                       "invalid connection option \"{}\": expected -c name=value", argument);
+    }
+    std::string name = argument.substr(2, separator_offset - 2);
+    std::ranges::replace(name, '-', '_');
+    RETURN_IF_ERROR(settings.Set(name, argument.substr(separator_offset + 1)));
+  }
+  return MakeOkStatus();
+}
+
+class NodeDatabase final : public Database {
+ public:
+  NodeDatabase(TransactionManager& transaction_manager, DatabaseOptions options,
+               SettingValues default_settings)
+      : node_{transaction_manager, std::move(options),
+              std::make_shared<const SettingValues>(std::move(default_settings))} {}
+
+  Status Bootstrap(std::string_view database_name, std::string_view user_name,
+                   std::string_view password_verifier) override {
+    Transaction transaction(node_.transaction_manager, node_.next_connection_id++);
+    TransactionCatalog catalog(node_.catalog_cache, transaction);
+    RETURN_IF_ERROR(transaction.Begin(IsolationLevel::kReadCommitted));
+    RETURN_IF_ERROR(transaction.BeginStatement({}));
+    RETURN_IF_ERROR(catalog.Refresh());
+    if (IsBootstrapped(*catalog.Get())) return MakeOkStatus();
+    RETURN_IF_ERROR(transaction.LockTable(kDatabaseObjectId, TableLockMode::kAccessExclusive));
+    RETURN_IF_ERROR(catalog.Refresh());
+    if (IsBootstrapped(*catalog.Get())) return MakeOkStatus();
+    const AccessControl schema_access{.grants = {
+                                          {kBootstrapRoleId, kPrivilegeUsage | kPrivilegeCreate},
+                                          {kPublicRoleId, kPrivilegeUsage},
+                                      }};
+    catalog.Put(DatabaseDefinition{std::string(database_name), schema_access});
+    catalog.Put(Role{.id = kBootstrapRoleId,
+                     .name = std::string(user_name),
+                     .is_superuser = true,
+                     .can_login = true,
+                     .password_verifier = std::string(password_verifier)});
+    RETURN_IF_ERROR(catalog.WriteChanges());
+    RETURN_IF_ERROR(transaction.Commit());
+    return transaction.WaitForReplyBarrier();
+  }
+
+  Result<std::string> FindPasswordVerifier(std::string_view user_name) override {
+    ASSIGN_OR_RETURN(const auto catalog, GetLatestCatalog());
+    const Role* role = catalog->FindRole(user_name);
+    return role != nullptr && role->can_login ? role->password_verifier : "";
+  }
+
+  Result<std::unique_ptr<Session>> OpenSession(const SessionOptions& options,
+                                               ClientConnection& connection) override {
+    std::string_view user_name;
+    std::string_view database_name;
+    auto settings = std::make_shared<SettingValues>(*node_.default_settings);
+    for (const auto& [name, value] : options.startup_parameters) {
+      if (name == "user") {
+        user_name = value;
+      } else if (name == "database") {
+        database_name = value;
+      } else if (name == "options") {
+        RETURN_IF_ERROR(ApplyCommandLineOptions(value, *settings));
+      } else if (name == "replication") {
+        ASSIGN_OR_RETURN(const bool is_replication,
+                         value == "database" ? true : ParseBooleanSetting(name, value));
+        if (is_replication) return MakeUnsupportedError("PostgreSQL's replication protocol");
+      } else {
+        RETURN_IF_ERROR(settings->Set(name, value));
+      }
+    }
+    ASSIGN_OR_RETURN(const auto catalog, GetLatestCatalog());
+    const Role* role = catalog->FindRole(user_name);
+    if (role == nullptr || !role->can_login) {
+      return MakeError(StatusCode::kInvalidAuthorizationSpecification,
+                       "role \"{}\" is not permitted to log in", user_name);
+    }
+    if (database_name.empty()) database_name = user_name;
+    const std::string& expected_name = catalog->GetDatabase().name;
+    if (database_name != expected_name) {
+      return MakeError(StatusCode::kInvalidCatalogName, "database \"{}\" does not exist",
+                       database_name)
+          .WithHint(fmt::format("The database of this replica group is \"{}\".", expected_name));
+    }
+    auto context = std::make_unique<SessionContext>(node_, connection, options, *role,
+                                                    expected_name, std::move(settings));
+    RETURN_IF_ERROR(context->GetTransactionCatalog().Refresh());
+    return CreateProtocolSession(std::move(context));
+  }
+
+ private:
+  static bool IsBootstrapped(const Catalog& catalog) { return !catalog.GetDatabase().name.empty(); }
+
+  Result<std::shared_ptr<const Catalog>> GetLatestCatalog() {
+    if (node_.transaction_manager.GetRole() == NodeRole::kUnavailable) {
+      return Status(StatusCode::kCannotConnectNow, "the node is recovering or catching up");
+    }
+    Transaction transaction(node_.transaction_manager, node_.next_connection_id++);
+    ASSIGN_OR_RETURN(CatalogVersion latest,
+                     node_.catalog_cache.GetCatalog(transaction, ReadScope::kLatest));
+    if (IsBootstrapped(*latest.catalog)) return std::move(latest.catalog);
+    return Status(StatusCode::kCannotConnectNow, "the replica group is being initialized");
+  }
+
+  NodeState node_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Database>> Database::Create(TransactionManager& transaction_manager,
+                                                   DatabaseOptions options) {
+  SettingValues settings = SettingValues::MakeDefaults();
+  for (const auto& [name, value] : options.default_settings) {
+    RETURN_IF_ERROR(settings.Set(name, value));
+  }
+  return std::make_unique<NodeDatabase>(transaction_manager, std::move(options),
+                                        std::move(settings));
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+
+#include "sql/catalog/catalog_cache.h"
+#include "sql/catalog/sequence_allocator.h"
+#include "sql/session/database.h"
+#include "sql/session/settings.h"
+#include "transaction/transaction_manager.h"
+
+namespace tallydb::sql {
+
+class SessionContext;
+
+// What the sessions of one node share. Thread-safe.
+struct NodeState {
+  TransactionManager& transaction_manager;
+  const DatabaseOptions options;
+  const std::shared_ptr<const SettingValues> default_settings;
+
+  std::atomic<ConnectionId> next_connection_id = 1;
+  CatalogCache catalog_cache;
+  SequenceAllocator sequence_allocator{next_connection_id};
+
+  std::mutex sessions_mutex;
+  absl::btree_map<int32_t, SessionContext*> sessions;  // By process id.
+};
+
+}  // namespace tallydb::sql

@@ -1,0 +1,272 @@
+#include "sql/session/session_context.h"
+
+#include <absl/strings/ascii.h>
+
+#include "sql/system/object_names.h"
+#include "sql/types/time_zone.h"
+
+namespace tallydb::sql {
+namespace {
+
+const char* FormatBoolean(bool flag) { return flag ? "on" : "off"; }
+
+std::string MakeAdvisoryLockName(const SessionServices::AdvisoryLock& lock) {
+  std::string name(1, lock.is_key_pair ? 'p' : 'k');
+  AppendBigEndian(name, lock.key);
+  return name;
+}
+
+// Process identifiers are positive and stay unique when the counter wraps around.
+int32_t AllocateProcessId(NodeState& node) {
+  const std::lock_guard lock(node.sessions_mutex);
+  for (;;) {
+    const auto process_id = static_cast<int32_t>(node.next_connection_id++ & INT32_MAX);
+    if (process_id != 0 && !node.sessions.contains(process_id)) return process_id;
+  }
+}
+
+}  // namespace
+
+SessionContext::SessionContext(NodeState& node, ClientConnection& connection,
+                               const SessionOptions& options, const Role& role,
+                               std::string database_name,
+                               const SessionSettings::ValuesPointer& settings)
+    : node_(node),
+      connection_(connection),
+      process_id_(AllocateProcessId(node)),
+      role_id_(role.id),
+      user_name_(role.name),
+      database_name_(std::move(database_name)),
+      client_address_(options.client_address),
+      terminate_(options.terminate),
+      transaction_(node.transaction_manager, process_id_),
+      catalog_(node.catalog_cache, transaction_),
+      settings_(settings),
+      block_(transaction_, catalog_, settings_),
+      evaluation_{.session = this},
+      environment_{&transaction_, &evaluation_, &node.transaction_manager.GetWorkMemoryBudget(),
+                   node.transaction_manager.GetOptions().temporary_directory} {
+  const std::lock_guard lock(node_.sessions_mutex);
+  node_.sessions[process_id_] = this;
+}
+
+SessionContext::~SessionContext() {
+  const std::lock_guard lock(node_.sessions_mutex);
+  node_.sessions.erase(process_id_);
+}
+
+void SessionContext::UpdateEvaluationContext() {
+  const SettingValues& settings = *settings_.Get();
+  evaluation_.time_zone = settings.time_zone;
+  evaluation_.extra_float_digits = settings.extra_float_digits;
+  evaluation_.statement_timestamp = ConvertToTimestamp(GetSystemWallTime());
+  if (block_.GetState() == BlockState::kIdle) {
+    evaluation_.transaction_timestamp = evaluation_.statement_timestamp;
+  }
+}
+
+StatementOptions SessionContext::MakeStatementOptions() const {
+  const SettingValues& settings = *settings_.Get();
+  StatementOptions options{.lock_timeout = settings.lock_timeout};
+  if (settings.statement_timeout != Duration::zero()) {
+    options.deadline = GetSystemMonotonicTime() + settings.statement_timeout;
+  }
+  return options;
+}
+
+void SessionContext::SendNotice(NoticeSeverity severity, const Status& notice) {
+  const SettingValues& settings = *settings_.Get();
+  if (severity == NoticeSeverity::kNotice ? settings.should_send_notices
+                                          : settings.should_send_warnings) {
+    connection_.SendNotice(severity, notice.GetFields());
+  }
+}
+
+void SessionContext::Cancel() {
+  transaction_.Interrupt({StatusCode::kQueryCanceled, "canceling statement due to user request"});
+}
+
+bool SessionContext::IsInRecovery() {
+  return transaction_.IsActive() ? !transaction_.IsOnPrimary()
+                                 : node_.transaction_manager.GetRole() != NodeRole::kPrimary;
+}
+
+Result<Oid> SessionContext::ResolveObjectName(TypeId alias_type, std::string_view name) {
+  return sql::ResolveObjectName(GetCatalog(), alias_type, name);
+}
+
+std::string SessionContext::FormatObjectName(TypeId alias_type, Oid oid) {
+  return sql::FormatObjectName(GetCatalog(), alias_type, oid);
+}
+
+// ---- Settings ----
+
+std::vector<SystemState::Setting> SessionContext::ListComputedSettings() {
+  const IsolationLevel isolation_level = transaction_.IsActive()
+                                             ? transaction_.GetIsolationLevel()
+                                             : settings_.Get()->default_isolation_level;
+  return {
+      {"in_hot_standby", FormatBoolean(IsInRecovery())},
+      {"is_superuser", FormatBoolean(GetCatalog().IsSuperuser(role_id_))},
+      {"max_prepared_transactions",
+       std::to_string(node_.transaction_manager.GetOptions().maximum_prepared_transaction_count)},
+      {"role", "none"},
+      {"session_authorization", user_name_},
+      {"transaction_isolation", std::string(FormatIsolationLevel(isolation_level))},
+      {"transaction_read_only", FormatBoolean(block_.IsReadOnly() || IsInRecovery())},
+  };
+}
+
+std::vector<SystemState::Setting> SessionContext::ListSettings() {
+  std::vector<Setting> settings = ListComputedSettings();
+  settings_.Get()->Visit([&](std::string_view name, std::string_view text, bool) {
+    settings.push_back({std::string(name), std::string(text)});
+  });
+  std::ranges::sort(settings, {},
+                    [](const Setting& setting) { return absl::AsciiStrToLower(setting.name); });
+  return settings;
+}
+
+Result<std::string> SessionContext::GetSetting(std::string_view name) {
+  const std::string canonical_name = GetCanonicalSettingName(name);
+  for (Setting& setting : ListComputedSettings()) {
+    if (setting.name == canonical_name) return std::move(setting.value);
+  }
+  return settings_.Get()->Get(name);
+}
+
+Status SessionContext::SetSetting(std::string_view name, std::optional<std::string_view> value,
+                                  bool is_local) {
+  const std::string canonical_name = GetCanonicalSettingName(name);
+  if (canonical_name == "transaction_isolation") {
+    if (!value) return block_.SetIsolationLevel(settings_.Get()->default_isolation_level);
+    ASSIGN_OR_RETURN(const IsolationLevel level, ParseIsolationLevel(name, *value));
+    return block_.SetIsolationLevel(level);
+  }
+  if (canonical_name == "transaction_read_only") {
+    ASSIGN_OR_RETURN(const bool is_read_only, ParseBooleanSetting(name, value.value_or("off")));
+    return block_.SetReadOnly(is_read_only);
+  }
+  if (canonical_name == "role" || canonical_name == "session_authorization") {
+    const bool keeps_role = !value || *value == user_name_ || *value == "none";
+    return keeps_role ? MakeOkStatus() : MakeUnsupportedError("changing the role of a session");
+  }
+  for (const Setting& setting : ListComputedSettings()) {
+    if (setting.name != canonical_name) continue;
+    return MakeError(StatusCode::kCantChangeRuntimeParameter, "parameter \"{}\" cannot be changed",
+                     name);
+  }
+  return settings_.Set(name, value, is_local);
+}
+
+void SessionContext::ReportChangedParameters() {
+  const bool is_replica = node_.transaction_manager.GetRole() != NodeRole::kPrimary;
+  if (was_reported_as_replica_ != is_replica) {
+    was_reported_as_replica_ = is_replica;
+    connection_.SendParameterStatus("in_hot_standby", FormatBoolean(is_replica));
+  }
+  if (reported_settings_ == settings_.Get()) return;
+  if (!reported_settings_) {
+    connection_.SendParameterStatus("is_superuser",
+                                    FormatBoolean(GetCatalog().IsSuperuser(role_id_)));
+    connection_.SendParameterStatus("session_authorization", user_name_);
+  }
+  settings_.Get()->Visit([&](std::string_view name, std::string_view text, bool is_reported) {
+    if (is_reported && (!reported_settings_ || *reported_settings_->Get(name) != text)) {
+      connection_.SendParameterStatus(name, text);
+    }
+  });
+  reported_settings_ = settings_.Get();
+  const std::lock_guard lock(activity_.mutex);
+  activity_.application_name = *reported_settings_->Get("application_name");
+}
+
+// ---- Sequences ----
+
+Result<const Sequence*> SessionContext::OpenSequence(Oid sequence_id, PrivilegeSet privileges) {
+  if (transaction_.IsOnPrimary()) {
+    RETURN_IF_ERROR(transaction_.LockTable(sequence_id, TableLockMode::kRowExclusive));
+    RETURN_IF_ERROR(catalog_.Refresh());
+  }
+  const Catalog& catalog = GetCatalog();
+  const Relation relation = catalog.FindRelation(sequence_id);
+  if (relation.sequence == nullptr) {
+    return MakeError(relation.Exists() ? StatusCode::kWrongObjectType : StatusCode::kUndefinedTable,
+                     "\"{}\" is not a sequence", FormatObjectName(TypeId::kRegclass, sequence_id));
+  }
+  const Sequence& sequence = *relation.sequence;
+  if ((catalog.GetPrivileges(role_id_, sequence.access) & privileges) != 0) return &sequence;
+  // Whoever can write an identity column can draw its default.
+  const Table* table = catalog.FindTable(sequence.owner_table_id);
+  if ((privileges & kPrivilegeUsage) != 0 && table != nullptr &&
+      table->columns[sequence.owner_column_index].identity != IdentityKind::kNone &&
+      (catalog.GetPrivileges(role_id_, table->access) & (kPrivilegeInsert | kPrivilegeUpdate)) !=
+          0) {
+    return &sequence;
+  }
+  return MakeError(StatusCode::kInsufficientPrivilege, "permission denied for sequence {}",
+                   sequence.name);
+}
+
+Result<int64_t> SessionContext::AdvanceSequence(Oid sequence_id) {
+  RETURN_IF_ERROR(block_.CheckWritable("nextval()"));
+  ASSIGN_OR_RETURN(const Sequence* sequence,
+                   OpenSequence(sequence_id, kPrivilegeUsage | kPrivilegeUpdate));
+  ASSIGN_OR_RETURN(const int64_t value,
+                   node_.sequence_allocator.AllocateValue(transaction_, *sequence));
+  last_sequence_id_ = sequence_id;
+  return current_sequence_values_[sequence_id] = value;
+}
+
+Result<int64_t> SessionContext::GetCurrentSequenceValue(std::optional<Oid> sequence_id) {
+  if (!sequence_id) sequence_id = last_sequence_id_;
+  if (!sequence_id) {
+    return Status(StatusCode::kObjectNotInPrerequisiteState,
+                  "lastval is not yet defined in this session");
+  }
+  ASSIGN_OR_RETURN(const Sequence* sequence,
+                   OpenSequence(*sequence_id, kPrivilegeUsage | kPrivilegeSelect));
+  const auto entry = current_sequence_values_.find(*sequence_id);
+  if (entry != current_sequence_values_.end()) return entry->second;
+  return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                   "currval of sequence \"{}\" is not yet defined in this session", sequence->name);
+}
+
+Status SessionContext::SetSequenceValue(Oid sequence_id, int64_t value, bool is_called) {
+  RETURN_IF_ERROR(block_.CheckWritable("setval()"));
+  ASSIGN_OR_RETURN(const Sequence* sequence, OpenSequence(sequence_id, kPrivilegeUpdate));
+  if (value < sequence->minimum_value || value > sequence->maximum_value) {
+    return MakeError(StatusCode::kNumericValueOutOfRange,
+                     "setval: value {} is out of bounds for sequence \"{}\" ({}..{})", value,
+                     sequence->name, sequence->minimum_value, sequence->maximum_value);
+  }
+  RETURN_IF_ERROR(
+      node_.sequence_allocator.SetPosition(transaction_, *sequence, {value, is_called}));
+  if (is_called) current_sequence_values_[sequence_id] = value;
+  return MakeOkStatus();
+}
+
+void SessionContext::DiscardSequenceValues() {
+  current_sequence_values_.clear();
+  last_sequence_id_.reset();
+}
+
+// ---- Advisory locks ----
+
+Result<bool> SessionContext::AcquireAdvisoryLock(const AdvisoryLock& lock, bool should_wait) {
+  return transaction_.AcquireAdvisoryLock(MakeAdvisoryLockName(lock), lock.is_shared,
+                                          !lock.is_transaction_scoped,
+                                          should_wait ? WaitPolicy::kWait : WaitPolicy::kNoWait);
+}
+
+bool SessionContext::ReleaseAdvisoryLock(const AdvisoryLock& lock) {
+  if (transaction_.ReleaseSessionAdvisoryLock(MakeAdvisoryLockName(lock), lock.is_shared)) {
+    return true;
+  }
+  SendNotice(NoticeSeverity::kWarning,
+             MakeError(StatusCode::kWarning, "you don't own a lock of type {}",
+                       lock.is_shared ? "ShareLock" : "ExclusiveLock"));
+  return false;
+}
+
+}  // namespace tallydb::sql

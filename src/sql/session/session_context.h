@@ -1,0 +1,126 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "sql/executor/execution_environment.h"
+#include "sql/session/node_state.h"
+#include "sql/session/statement_cache.h"
+#include "sql/session/transaction_block.h"
+#include "sql/system/system_state.h"
+#include "sql/types/session_services.h"
+
+namespace tallydb::sql {
+
+// The identity, settings and transaction of one session, and the services that SQL functions and
+// system views use. It is listed in NodeState::sessions while it exists.
+class SessionContext final : public SessionServices, private SystemState {
+ public:
+  SessionContext(NodeState& node, ClientConnection& connection, const SessionOptions& options,
+                 const Role& role, std::string database_name,
+                 const SessionSettings::ValuesPointer& settings);
+  ~SessionContext() override;
+
+  NodeState& GetNode() { return node_; }
+  ClientConnection& GetConnection() { return connection_; }
+  Transaction& GetTransaction() { return transaction_; }
+  TransactionCatalog& GetTransactionCatalog() { return catalog_; }
+  SessionSettings& GetSettings() { return settings_; }
+  TransactionBlock& GetBlock() { return block_; }
+  EvaluationContext& GetEvaluationContext() { return evaluation_; }
+  const ExecutionEnvironment& GetEnvironment() const { return environment_; }
+  ObjectId GetRoleId() const { return role_id_; }
+
+  // Sets the timestamps and the settings of the evaluation context for a new statement.
+  void UpdateEvaluationContext();
+  // The deadline counts from this call.
+  StatementOptions MakeStatementOptions() const;
+  void SendNotice(NoticeSeverity severity, const Status& notice);
+  void DiscardSequenceValues();
+
+  // These feed pg_stat_activity. ReportIdle also sends the parameters that have changed.
+  void ReportActive(const ParsedStatementPointer& statement);
+  void ReportIdle();
+  // Thread-safe.
+  void Cancel();
+
+  const Catalog& GetCatalog() override { return *catalog_.Get(); }
+  SystemState& GetSystemState() override { return *this; }
+  Result<Oid> ResolveObjectName(TypeId alias_type, std::string_view name) override;
+  std::string FormatObjectName(TypeId alias_type, Oid oid) override;
+  std::string_view GetUserName() override { return user_name_; }
+  std::string_view GetDatabaseName() override { return database_name_; }
+  int32_t GetProcessId() override { return process_id_; }
+  Result<std::string> GetSetting(std::string_view name) override;
+  Status SetSetting(std::string_view name, std::optional<std::string_view> value,
+                    bool is_local) override;
+  Result<int64_t> AdvanceSequence(Oid sequence_id) override;
+  Result<int64_t> GetCurrentSequenceValue(std::optional<Oid> sequence_id) override;
+  Status SetSequenceValue(Oid sequence_id, int64_t value, bool is_called) override;
+  Result<bool> AcquireAdvisoryLock(const AdvisoryLock& lock, bool should_wait) override;
+  bool ReleaseAdvisoryLock(const AdvisoryLock& lock) override;
+  void ReleaseAllAdvisoryLocks() override { transaction_.ReleaseSessionAdvisoryLocks(); }
+  Status SleepFor(Duration duration) override { return transaction_.Sleep(duration); }
+  Result<bool> SignalConnection(int32_t process_id, bool should_terminate) override;
+  bool IsInRecovery() override;
+  LogIndex GetLastCommitIndex() override { return transaction_.GetLastCommitIndex(); }
+  Result<LogIndex> GetAppliedIndex() override { return transaction_.GetSnapshotIndex(); }
+  Status WaitForIndex(LogIndex index) override { return transaction_.WaitForIndex(index); }
+
+ private:
+  // What other sessions see of this one.
+  struct Activity {
+    std::mutex mutex;
+    std::atomic<bool> is_active = false;
+    std::atomic<BlockState> block_state = BlockState::kIdle;
+    ParsedStatementPointer statement;
+    std::string application_name;
+    int64_t transaction_timestamp = 0;
+    int64_t statement_timestamp = 0;
+  };
+
+  Result<std::vector<PreparedTransaction>> ListPreparedTransactions() override;
+  Status VisitGidOutcomes(const std::optional<std::string>& gid,
+                          absl::FunctionRef<Status(const GidOutcome&)> visit) override;
+  std::vector<Connection> ListConnections() override;
+  std::vector<LockWait> ListLockWaits() override;
+  std::vector<GroupMember> ListGroupMembers() override;
+  std::vector<Setting> ListSettings() override;
+
+  Connection DescribeConnection(bool should_include_query);
+  void ReportChangedParameters();
+  // Returns the settings that describe the session or its transaction instead of configuring it.
+  std::vector<Setting> ListComputedSettings();
+  // Locks the sequence against DDL. The role needs one of `privileges`.
+  Result<const Sequence*> OpenSequence(Oid sequence_id, PrivilegeSet privileges);
+
+  NodeState& node_;
+  ClientConnection& connection_;
+  const int32_t process_id_;
+  const ObjectId role_id_;
+  const std::string user_name_;
+  const std::string database_name_;
+  const std::string client_address_;
+  const std::function<void()> terminate_;
+  const WallTime connect_time_ = GetSystemWallTime();
+
+  Transaction transaction_;
+  TransactionCatalog catalog_;
+  SessionSettings settings_;
+  TransactionBlock block_;
+  EvaluationContext evaluation_;
+  ExecutionEnvironment environment_;
+
+  absl::flat_hash_map<ObjectId, int64_t> current_sequence_values_;
+  std::optional<ObjectId> last_sequence_id_;
+
+  SessionSettings::ValuesPointer reported_settings_;
+  std::optional<bool> was_reported_as_replica_;
+  Activity activity_;
+};
+
+}  // namespace tallydb::sql

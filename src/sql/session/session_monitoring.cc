@@ -1,0 +1,164 @@
+// The part of SessionContext that the monitoring views and functions use.
+
+#include <absl/strings/ascii.h>
+
+#include "sql/session/session_context.h"
+#include "sql/types/time_zone.h"
+
+namespace tallydb::sql {
+namespace {
+
+constexpr size_t kMaximumReportedQuerySizeBytes = 1024;
+
+WallTime ConvertToWallTime(int64_t timestamp) {
+  return WallTime(std::chrono::microseconds(timestamp) + std::chrono::seconds(kUnixSecondsAt2000));
+}
+
+std::string FormatQueryText(const ParsedStatement& statement) {
+  const ParseTree& tree = *statement.GetTree();
+  for (size_t i = 0; i < tree.GetStatementCount(); ++i) {
+    const auto kind = tree.GetStatement(i).node_case;
+    if (kind == PG_QUERY__NODE__NODE_CREATE_ROLE_STMT ||
+        kind == PG_QUERY__NODE__NODE_ALTER_ROLE_STMT) {
+      return "<role statement>";  // It can contain a password.
+    }
+  }
+  const std::string& text = tree.GetText();
+  size_t size_bytes = std::min(text.size(), kMaximumReportedQuerySizeBytes);
+  while ((text[size_bytes] & 0xC0) == 0x80) --size_bytes;  // A UTF-8 continuation byte.
+  return text.substr(0, size_bytes);
+}
+
+const char* FormatIdleState(BlockState state) {
+  if (state == BlockState::kIdle) return "idle";
+  return state == BlockState::kFailed ? "idle in transaction (aborted)" : "idle in transaction";
+}
+
+SystemState::GidOutcome ConvertOutcome(OutcomeInfo outcome) {
+  return {std::move(outcome.gid), outcome.decision == Decision::kCommit, outcome.decided_at};
+}
+
+}  // namespace
+
+void SessionContext::ReportActive(const ParsedStatementPointer& statement) {
+  const std::lock_guard lock(activity_.mutex);
+  activity_.is_active.store(true, std::memory_order_relaxed);
+  activity_.statement = statement;
+  activity_.transaction_timestamp = evaluation_.transaction_timestamp;
+  activity_.statement_timestamp = evaluation_.statement_timestamp;
+}
+
+void SessionContext::ReportIdle() {
+  activity_.is_active.store(false, std::memory_order_relaxed);
+  activity_.block_state.store(block_.GetState(), std::memory_order_relaxed);
+  ReportChangedParameters();
+}
+
+// Runs on the thread of another session.
+SystemState::Connection SessionContext::DescribeConnection(bool should_include_query) {
+  const std::lock_guard lock(activity_.mutex);
+  const bool is_active = activity_.is_active;
+  const BlockState block_state = activity_.block_state;
+  Connection connection{.process_id = process_id_,
+                        .user_name = user_name_,
+                        .application_name = activity_.application_name,
+                        .client_address = client_address_,
+                        .state = is_active ? "active" : FormatIdleState(block_state),
+                        .connect_time = connect_time_};
+  if (!activity_.statement) return connection;
+  connection.query =
+      should_include_query ? FormatQueryText(*activity_.statement) : "<insufficient privilege>";
+  connection.query_start_time = ConvertToWallTime(activity_.statement_timestamp);
+  if (is_active || block_state != BlockState::kIdle) {
+    connection.transaction_start_time = ConvertToWallTime(activity_.transaction_timestamp);
+  }
+  return connection;
+}
+
+std::vector<SystemState::Connection> SessionContext::ListConnections() {
+  std::vector<Connection> connections;
+  const std::lock_guard lock(node_.sessions_mutex);
+  connections.reserve(node_.sessions.size());
+  for (const auto& [process_id, session] : node_.sessions) {
+    connections.push_back(
+        session->DescribeConnection(GetCatalog().HasPrivilegesOfRole(role_id_, session->role_id_)));
+  }
+  return connections;
+}
+
+Result<bool> SessionContext::SignalConnection(int32_t process_id, bool should_terminate) {
+  const std::lock_guard lock(node_.sessions_mutex);
+  const auto entry = node_.sessions.find(process_id);
+  if (entry == node_.sessions.end()) return false;
+  SessionContext& target = *entry->second;
+  const Catalog& catalog = GetCatalog();
+  if (!catalog.HasPrivilegesOfRole(role_id_, target.role_id_) ||
+      (catalog.IsSuperuser(target.role_id_) && !catalog.IsSuperuser(role_id_))) {
+    return MakeError(StatusCode::kInsufficientPrivilege,
+                     "permission denied to signal process {} of role \"{}\"", process_id,
+                     target.user_name_);
+  }
+  if (!should_terminate) {
+    target.Cancel();
+    return true;
+  }
+  target.transaction_.Interrupt(
+      {StatusCode::kAdminShutdown, "terminating connection due to administrator command"});
+  if (target.terminate_) target.terminate_();
+  return true;
+}
+
+Result<std::vector<SystemState::PreparedTransaction>> SessionContext::ListPreparedTransactions() {
+  ASSIGN_OR_RETURN(auto infos, transaction_.ListPreparedTransactions());
+  std::vector<PreparedTransaction> transactions;
+  for (PreparedTransactionInfo& info : infos) {
+    transactions.push_back({std::move(info.gid), std::move(info.owner), info.prepared_at});
+  }
+  return transactions;
+}
+
+Status SessionContext::VisitGidOutcomes(const std::optional<std::string>& gid,
+                                        absl::FunctionRef<Status(const GidOutcome&)> visit) {
+  if (gid) {
+    ASSIGN_OR_RETURN(const auto outcome, transaction_.FindOutcome(*gid));
+    return outcome ? visit(ConvertOutcome(*outcome)) : MakeOkStatus();
+  }
+  ASSIGN_OR_RETURN(const auto cursor,
+                   transaction_.Scan(MakeKeyspaceRange(kOutcomeKeyspace), ScanDirection::kForward));
+  for (;;) {
+    ASSIGN_OR_RETURN(const bool has_row, cursor->Advance());
+    if (!has_row) return MakeOkStatus();
+    ASSIGN_OR_RETURN(OutcomeInfo outcome,
+                     Transaction::DecodeOutcome(cursor->GetKey(), cursor->GetValue()));
+    RETURN_IF_ERROR(visit(ConvertOutcome(std::move(outcome))));
+  }
+}
+
+std::vector<SystemState::LockWait> SessionContext::ListLockWaits() {
+  std::vector<LockWait> waits;
+  for (const LockWaitInfo& info : node_.transaction_manager.ListLockWaits()) {
+    LockWait wait{.process_id = static_cast<int32_t>(info.connection_id),
+                  .key = info.key,
+                  .wait_duration = info.wait_duration};
+    // A table lock is reported as the bare prefix of the table's rows.
+    if (const Table* table = GetCatalog().FindTable(info.table_id)) {
+      wait.key = MakeKey(table->keyspace);
+    }
+    for (const LockHolderInfo& blocker : info.blockers) {
+      LockWait& pair = waits.emplace_back(wait);
+      if (blocker.connection_id == 0) {
+        pair.blocking_gid = blocker.gid;
+      } else {
+        pair.blocking_process_id = static_cast<int32_t>(blocker.connection_id);
+      }
+    }
+  }
+  return waits;
+}
+
+std::vector<SystemState::GroupMember> SessionContext::ListGroupMembers() {
+  const auto& list_group_members = node_.options.list_group_members;
+  return list_group_members ? list_group_members() : std::vector<GroupMember>();
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,91 @@
+#include "sql/session/setting_statements.h"
+
+#include <absl/strings/str_join.h>
+
+#include "sql/ddl/option_list.h"
+#include "sql/types/text_format.h"
+
+namespace tallydb::sql {
+namespace {
+
+bool IsShowAll(const PgQuery__VariableShowStmt& statement) {
+  return std::string_view(statement.name) == "all";
+}
+
+Status SetValue(SessionContext& context, const PgQuery__VariableSetStmt& statement) {
+  const std::string name = GetCanonicalSettingName(statement.name);
+  if (statement.n_args > 1 && name != "search_path" && name != "DateStyle") {
+    return MakeError(StatusCode::kInvalidParameterValue, "SET {} takes only one argument", name);
+  }
+  std::vector<std::string> items;
+  for (const ParseNode* argument : PARSE_LIST(statement, args)) {
+    ASSIGN_OR_RETURN(const std::string item, GetConstantText(*argument));
+    items.push_back(name == "search_path" ? QuoteIdentifier(item) : item);
+  }
+  return context.SetSetting(name, absl::StrJoin(items, ", "), statement.is_local);
+}
+
+}  // namespace
+
+Result<std::string_view> ExecuteSet(SessionContext& context,
+                                    const PgQuery__VariableSetStmt& statement) {
+  const std::string_view name = statement.name;
+  if ((statement.is_local || name == "TRANSACTION") && !context.GetBlock().IsInBlock()) {
+    context.SendNotice(NoticeSeverity::kWarning,
+                       MakeError(StatusCode::kNoActiveSqlTransaction,
+                                 "SET {} can only be used in transaction blocks",
+                                 statement.is_local ? "LOCAL" : name));
+  }
+  switch (statement.kind) {
+    case PG_QUERY__VARIABLE_SET_KIND__VAR_SET_VALUE:
+      RETURN_IF_ERROR(SetValue(context, statement));
+      return "SET";
+    case PG_QUERY__VARIABLE_SET_KIND__VAR_SET_DEFAULT:
+      RETURN_IF_ERROR(context.SetSetting(name, std::nullopt, statement.is_local));
+      return "SET";
+    case PG_QUERY__VARIABLE_SET_KIND__VAR_RESET:
+      RETURN_IF_ERROR(context.SetSetting(name, std::nullopt, /*is_local=*/false));
+      return "RESET";
+    case PG_QUERY__VARIABLE_SET_KIND__VAR_RESET_ALL:
+      context.GetSettings().ResetAll();
+      return "RESET";
+    case PG_QUERY__VARIABLE_SET_KIND__VAR_SET_MULTI:
+      if (name == "TRANSACTION SNAPSHOT") return MakeUnsupportedError("SET TRANSACTION SNAPSHOT");
+      RETURN_IF_ERROR(SetTransactionModes(context, PARSE_LIST(statement, args),
+                                          name == "TRANSACTION" ? "" : "default_"));
+      return "SET";
+    default:
+      return MakeUnsupportedError("SET FROM CURRENT");
+  }
+}
+
+Status SetTransactionModes(SessionContext& context, ParseNodeList modes,
+                           std::string_view name_prefix) {
+  for (const ParseNode* mode : modes) {
+    ASSIGN_OR_RETURN(const std::string text, GetOptionText(*mode->def_elem));
+    RETURN_IF_ERROR(context.SetSetting(std::string(name_prefix) + mode->def_elem->defname, text,
+                                       /*is_local=*/name_prefix.empty()));
+  }
+  return MakeOkStatus();
+}
+
+std::vector<ResultColumn> DescribeShow(const PgQuery__VariableShowStmt& statement) {
+  const Type text{TypeId::kText};
+  if (IsShowAll(statement)) return {{"name", text}, {"setting", text}, {"description", text}};
+  return {{GetCanonicalSettingName(statement.name), text}};
+}
+
+Status ExecuteShow(SessionContext& context, const PgQuery__VariableShowStmt& statement,
+                   RowQueue& rows) {
+  if (!IsShowAll(statement)) {
+    ASSIGN_OR_RETURN(const std::string text, context.GetSetting(statement.name));
+    return rows.Push({{Value::MakeText(text)}});
+  }
+  for (const SystemState::Setting& setting : context.GetSystemState().ListSettings()) {
+    RETURN_IF_ERROR(
+        rows.Push({{Value::MakeText(setting.name), Value::MakeText(setting.value), Value()}}));
+  }
+  return MakeOkStatus();
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,317 @@
+#include "sql/session/settings.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <cmath>
+#include <initializer_list>
+
+#include "sql/types/text_format.h"
+#include "sql/types/time_zone.h"
+
+namespace tallydb::sql {
+namespace {
+
+constexpr size_t kMaximumSettingSizeBytes = 8 << 10;
+constexpr size_t kMaximumChangedSettingCount = 1000;
+
+std::string ToLower(std::string_view text) { return absl::AsciiStrToLower(std::string(text)); }
+
+// One SET command. An apply function updates `values` and can normalize `text`.
+struct Assignment {
+  std::string_view name;
+  std::string text;
+  SettingValues& values;
+};
+
+struct SettingDefinition {
+  std::string_view name;
+  std::string_view default_text;
+  Status (*apply)(Assignment&) = nullptr;  // Null if the setting cannot be changed.
+  bool is_reported = false;
+};
+
+Status MakeInvalidValueError(std::string_view name, std::string_view text) {
+  return MakeError(StatusCode::kInvalidParameterValue, "invalid value for parameter \"{}\": \"{}\"",
+                   name, text);
+}
+
+Status MakeUnknownSettingError(std::string_view name) {
+  return MakeError(StatusCode::kUndefinedObject, "unrecognized configuration parameter \"{}\"",
+                   name);
+}
+
+Status AcceptAnyValue(Assignment&) { return MakeOkStatus(); }
+
+// For a setting of which only `canonical_text` is implemented. The comma-separated items of the
+// value must be among `spellings`.
+Status RequireValue(Assignment& assignment, std::string_view canonical_text,
+                    std::initializer_list<std::string_view> spellings) {
+  for (const auto item : absl::StrSplit(ToLower(assignment.text), ',')) {
+    if (std::ranges::count(spellings, std::string(absl::StripAsciiWhitespace(item))) == 0) {
+      return MakeError(StatusCode::kFeatureNotSupported, "{} \"{}\" is not supported; use \"{}\"",
+                       assignment.name, assignment.text, canonical_text);
+    }
+  }
+  assignment.text = canonical_text;
+  return MakeOkStatus();
+}
+
+template <Duration SettingValues::*kMember>
+Status ApplyTimeout(Assignment& assignment) {
+  static constexpr std::pair<const char*, double> kUnitMilliseconds[] = {
+      {"d", 86'400'000}, {"h", 3'600'000}, {"min", 60'000}, {"s", 1000}, {"ms", 1}, {"us", 0.001}};
+  const std::string text(absl::StripAsciiWhitespace(assignment.text));
+  const size_t unit_offset = text.find_last_of("0123456789. ") + 1;
+  const std::string unit = unit_offset == text.size() ? "ms" : text.substr(unit_offset);
+  const auto* unit_entry = std::ranges::find_if(
+      kUnitMilliseconds, [&](const auto& entry) { return unit == entry.first; });
+  double count = 0;
+  if (unit_entry == std::end(kUnitMilliseconds) ||
+      !absl::SimpleAtod(text.substr(0, unit_offset), &count) ||
+      !(count >= 0 && count * unit_entry->second <= INT32_MAX)) {
+    return MakeInvalidValueError(assignment.name, assignment.text)
+        .WithHint("Use 0 to 2147483647 milliseconds, or a unit: us, ms, s, min, h or d.");
+  }
+  const int64_t milliseconds = std::llround(count * unit_entry->second);
+  assignment.values.*kMember = std::chrono::milliseconds(milliseconds);
+  const auto& [largest_unit, size] = *std::ranges::find_if(
+      kUnitMilliseconds,
+      [&](const auto& entry) { return milliseconds % static_cast<int64_t>(entry.second) == 0; });
+  assignment.text =
+      milliseconds == 0 ? "0" : fmt::format("{:.0f}{}", milliseconds / size, largest_unit);
+  return MakeOkStatus();
+}
+
+Status ApplyBoolean(Assignment& assignment) {
+  ASSIGN_OR_RETURN(const bool is_on, ParseBooleanSetting(assignment.name, assignment.text));
+  assignment.text = is_on ? "on" : "off";
+  return MakeOkStatus();
+}
+
+Status ApplyDefaultReadOnly(Assignment& assignment) {
+  RETURN_IF_ERROR(ApplyBoolean(assignment));
+  assignment.values.is_read_only_by_default = assignment.text == "on";
+  return MakeOkStatus();
+}
+
+Status ApplyDefaultIsolation(Assignment& assignment) {
+  ASSIGN_OR_RETURN(assignment.values.default_isolation_level,
+                   ParseIsolationLevel(assignment.name, assignment.text));
+  assignment.text = ToLower(assignment.text);
+  return MakeOkStatus();
+}
+
+Status ApplyTimeZone(Assignment& assignment) {
+  ASSIGN_OR_RETURN(NamedTimeZone time_zone, ParseTimeZone(assignment.text));
+  assignment.values.time_zone = time_zone.zone;
+  assignment.text = std::move(time_zone.name);
+  return MakeOkStatus();
+}
+
+Status ApplyExtraFloatDigits(Assignment& assignment) {
+  int& digit_count = assignment.values.extra_float_digits;
+  if (absl::SimpleAtoi(assignment.text, &digit_count) && digit_count >= -15 && digit_count <= 3) {
+    return MakeOkStatus();
+  }
+  return MakeInvalidValueError(assignment.name, assignment.text);
+}
+
+Status ApplyMessageLevel(Assignment& assignment) {
+  static constexpr std::string_view kLevels[] = {"error",  "warning", "notice", "log",    "debug",
+                                                 "debug1", "debug2",  "debug3", "debug4", "debug5"};
+  const auto* level = std::ranges::find(kLevels, ToLower(assignment.text));
+  if (level == std::end(kLevels)) return MakeInvalidValueError(assignment.name, assignment.text);
+  assignment.text = *level;
+  assignment.values.should_send_warnings = *level != "error";
+  assignment.values.should_send_notices = *level != "error" && *level != "warning";
+  return MakeOkStatus();
+}
+
+Status ApplyClientEncoding(Assignment& assignment) {
+  // Clients also write 'utf-8', with the quotes. SQL_ASCII means no conversion.
+  std::string name = ToLower(assignment.text);
+  std::erase_if(name, [](char character) { return !absl::ascii_isalnum(character); });
+  if (name != "utf8" && name != "unicode" && name != "sqlascii") {
+    return RequireValue(assignment, "UTF8", {});
+  }
+  assignment.text = name == "sqlascii" ? "SQL_ASCII" : "UTF8";
+  return MakeOkStatus();
+}
+
+constexpr bool kReported = true;
+
+const SettingDefinition kDefinitions[] = {
+    {"application_name", "", AcceptAnyValue, kReported},
+    {"bytea_output", "hex", [](Assignment& set) { return RequireValue(set, "hex", {"hex"}); }},
+    {"client_encoding", "UTF8", ApplyClientEncoding, kReported},
+    {"client_min_messages", "notice", ApplyMessageLevel},
+    {"DateStyle", "ISO, MDY",
+     [](Assignment& set) {
+       return RequireValue(set, "ISO, MDY", {"iso", "mdy", "us"});
+     },
+     kReported},
+    {"default_transaction_isolation", "read committed", ApplyDefaultIsolation},
+    {"default_transaction_read_only", "off", ApplyDefaultReadOnly, kReported},
+    {"extra_float_digits", "1", ApplyExtraFloatDigits},
+    {"idle_in_transaction_session_timeout", "0",
+     ApplyTimeout<&SettingValues::idle_in_transaction_timeout>},
+    {"idle_session_timeout", "0", ApplyTimeout<&SettingValues::idle_session_timeout>},
+    {"integer_datetimes", "on", nullptr, kReported},
+    {"IntervalStyle", "postgres",
+     [](Assignment& set) { return RequireValue(set, "postgres", {"postgres"}); }, kReported},
+    {"lc_collate", "C"},
+    {"lc_ctype", "C"},
+    {"lock_timeout", "30s", ApplyTimeout<&SettingValues::lock_timeout>},
+    {"max_identifier_length", "63"},
+    {"max_index_keys", "32"},
+    {"server_encoding", "UTF8", nullptr, kReported},
+    {"server_version", "15.1 (TallyDB " TALLYDB_VERSION ")", nullptr, kReported},
+    {"server_version_num", "150001"},
+    {"standard_conforming_strings", "on",
+     [](Assignment& set) {
+       return RequireValue(set, "on", {"on", "true"});
+     },
+     kReported},
+    {"statement_timeout", "0", ApplyTimeout<&SettingValues::statement_timeout>},
+    {"TimeZone", "UTC", ApplyTimeZone, kReported},
+    // Drivers and pg_dump scripts set these. They have no effect; docs/sql-sessions.md says why.
+    {"check_function_bodies", "on", ApplyBoolean},
+    {"default_table_access_method", "heap", AcceptAnyValue},
+    {"default_tablespace", "", AcceptAnyValue},
+    {"default_transaction_deferrable", "off", ApplyBoolean},
+    {"escape_string_warning", "on", ApplyBoolean},
+    {"jit", "off", ApplyBoolean},
+    {"maintenance_work_mem", "64MB", AcceptAnyValue},
+    {"row_security", "on", ApplyBoolean},
+    {"search_path", "\"$user\", public", AcceptAnyValue},
+    {"synchronous_commit", "on", AcceptAnyValue},
+    {"transaction_deferrable", "off", ApplyBoolean},
+    {"work_mem", "4MB", AcceptAnyValue},
+    {"xmloption", "content", AcceptAnyValue},
+};
+
+const SettingDefinition* FindDefinition(std::string_view name) {
+  const auto* definition = std::ranges::find_if(kDefinitions, [&](const auto& candidate) {
+    return std::ranges::equal(candidate.name, name, {}, absl::ascii_tolower, absl::ascii_tolower);
+  });
+  return definition == std::end(kDefinitions) ? nullptr : definition;
+}
+
+bool IsCustomSetting(std::string_view name) { return name.find('.') != std::string_view::npos; }
+
+constexpr std::string_view kIsolationLevelNames[] = {"read committed", "repeatable read",
+                                                     "serializable"};
+
+}  // namespace
+
+SettingValues SettingValues::MakeDefaults() {
+  SettingValues values;
+  for (const SettingDefinition& definition : kDefinitions) {
+    if (definition.apply == nullptr) continue;
+    const Status status = values.Set(definition.name, definition.default_text);
+    CHECK(status.IsOk(), "invalid default of {}: {}", definition.name, status.ToString());
+  }
+  return values;
+}
+
+Status SettingValues::Set(std::string_view name, std::string_view text) {
+  if (name.size() + text.size() > kMaximumSettingSizeBytes ||
+      texts.size() >= kMaximumChangedSettingCount) {
+    return MakeError(StatusCode::kProgramLimitExceeded,
+                     "a session can have {} settings of {} bytes each", kMaximumChangedSettingCount,
+                     kMaximumSettingSizeBytes);
+  }
+  Assignment assignment{name, std::string(text), *this};
+  const SettingDefinition* definition = FindDefinition(name);
+  if (definition == nullptr) {
+    if (!IsCustomSetting(name)) return MakeUnknownSettingError(name);
+  } else if (definition->apply == nullptr) {
+    return MakeError(StatusCode::kCantChangeRuntimeParameter, "parameter \"{}\" cannot be changed",
+                     name);
+  } else {
+    RETURN_IF_ERROR(definition->apply(assignment));
+  }
+  if (definition != nullptr && assignment.text == definition->default_text) {
+    texts.erase(ToLower(name));
+  } else {
+    texts[ToLower(name)] = std::move(assignment.text);
+  }
+  return MakeOkStatus();
+}
+
+Result<std::string> SettingValues::Get(std::string_view name) const {
+  if (const auto entry = texts.find(ToLower(name)); entry != texts.end()) return entry->second;
+  const SettingDefinition* definition = FindDefinition(name);
+  if (definition == nullptr) return MakeUnknownSettingError(name);
+  return std::string(definition->default_text);
+}
+
+void SettingValues::Visit(
+    absl::FunctionRef<void(std::string_view, std::string_view, bool)> visit) const {
+  for (const SettingDefinition& definition : kDefinitions) {
+    const auto entry = texts.find(ToLower(definition.name));
+    visit(definition.name, entry == texts.end() ? definition.default_text : entry->second,
+          definition.is_reported);
+  }
+}
+
+std::string GetCanonicalSettingName(std::string_view name) {
+  const SettingDefinition* definition = FindDefinition(name);
+  return definition != nullptr ? std::string(definition->name) : ToLower(name);
+}
+
+Result<bool> ParseBooleanSetting(std::string_view name, std::string_view text) {
+  EvaluationContext context;
+  Value value;
+  if (ParseText(context, {TypeId::kBool}, text, value).IsOk()) return value.GetBool();
+  return MakeError(StatusCode::kInvalidParameterValue, "parameter \"{}\" requires a Boolean value",
+                   name);
+}
+
+Result<IsolationLevel> ParseIsolationLevel(std::string_view name, std::string_view text) {
+  const std::string level_name = ToLower(text);
+  if (level_name == "read uncommitted") return IsolationLevel::kReadCommitted;
+  const auto* entry = std::ranges::find(kIsolationLevelNames, level_name);
+  if (entry == std::end(kIsolationLevelNames)) return MakeInvalidValueError(name, text);
+  return static_cast<IsolationLevel>(entry - kIsolationLevelNames);
+}
+
+std::string_view FormatIsolationLevel(IsolationLevel level) {
+  return kIsolationLevelNames[static_cast<size_t>(level)];
+}
+
+Status SessionSettings::Set(std::string_view name, std::optional<std::string_view> text,
+                            bool is_local) {
+  std::string initial_text;
+  if (!text) {
+    Result<std::string> initial = initial_->Get(name);
+    if (initial.IsOk()) initial_text = *std::move(initial);
+    text = initial_text;
+  }
+  const auto make_changed_copy = [&](const ValuesPointer& values) -> Result<ValuesPointer> {
+    auto copy = std::make_shared<SettingValues>(*values);
+    RETURN_IF_ERROR(copy->Set(name, *text));
+    return copy;
+  };
+  State state = state_;
+  ASSIGN_OR_RETURN(state.current, make_changed_copy(state_.current));
+  if (!is_local && state_.after_commit == state_.current) {
+    state.after_commit = state.current;
+  } else if (!is_local) {
+    ASSIGN_OR_RETURN(state.after_commit, make_changed_copy(state_.after_commit));
+  }
+  state_ = std::move(state);
+  return MakeOkStatus();
+}
+
+void SessionSettings::EndTransaction(bool is_committed) {
+  if (state_.current == committed_ && state_.after_commit == committed_) return;
+  if (is_committed) committed_ = state_.after_commit;
+  state_ = {committed_, committed_};
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+#include <absl/time/time.h>
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/clock.h"
+#include "base/status.h"
+#include "transaction/types.h"
+
+namespace tallydb::sql {
+
+// One value for each session setting. The typed members repeat the settings that statements read.
+struct SettingValues {
+  Duration statement_timeout{};  // Zero is unlimited, for each timeout.
+  Duration lock_timeout{};
+  Duration idle_in_transaction_timeout{};
+  Duration idle_session_timeout{};
+  IsolationLevel default_isolation_level = IsolationLevel::kReadCommitted;
+  bool is_read_only_by_default = false;
+  bool should_send_notices = true;
+  bool should_send_warnings = true;
+  int extra_float_digits = 1;
+  absl::TimeZone time_zone;
+  // By lower-case name: the settings that differ from their built-in default.
+  std::map<std::string, std::string, std::less<>> texts;
+
+  static SettingValues MakeDefaults();
+
+  // Names are case-insensitive. A name with a period is a custom setting, which takes any value.
+  Status Set(std::string_view name, std::string_view text);
+  Result<std::string> Get(std::string_view name) const;
+  // `is_reported` is true for the settings of ParameterStatus messages.
+  void Visit(absl::FunctionRef<void(std::string_view name, std::string_view text, bool is_reported)>
+                 visit) const;
+};
+
+// Returns the spelling of `name` in the result of SHOW, such as "TimeZone".
+std::string GetCanonicalSettingName(std::string_view name);
+Result<bool> ParseBooleanSetting(std::string_view name, std::string_view text);
+Result<IsolationLevel> ParseIsolationLevel(std::string_view name, std::string_view text);
+std::string_view FormatIsolationLevel(IsolationLevel level);
+
+// The settings of one session, which are transactional. Values are immutable and shared, so a
+// transaction without SET costs nothing.
+class SessionSettings {
+ public:
+  using ValuesPointer = std::shared_ptr<const SettingValues>;
+  struct State {
+    ValuesPointer current;
+    ValuesPointer after_commit;  // Without the effects of SET LOCAL.
+  };
+
+  explicit SessionSettings(const ValuesPointer& initial)
+      : initial_(initial), committed_(initial), state_{initial, initial} {}
+
+  const ValuesPointer& Get() const { return state_.current; }
+  // Without `text`, restores the value that the session started with.
+  Status Set(std::string_view name, std::optional<std::string_view> text, bool is_local);
+  void ResetAll() { state_ = {initial_, initial_}; }
+
+  const State& GetState() const { return state_; }
+  void RestoreState(const State& state) { state_ = state; }
+  void EndTransaction(bool is_committed);
+
+ private:
+  const ValuesPointer initial_;
+  ValuesPointer committed_;
+  State state_;
+};
+
+}  // namespace tallydb::sql

@@ -1,0 +1,184 @@
+#include "sql/session/simple_query.h"
+
+#include <absl/strings/str_replace.h>
+
+#include <algorithm>
+
+#include "sql/types/cast.h"
+#include "sql/types/text_format.h"
+
+namespace tallydb::sql {
+namespace {
+
+// A longer query goes to the parser, and its buffers are not kept.
+constexpr size_t kMaximumExtractedQuerySizeBytes = 16 << 10;
+
+// Returns the literals in the predicates of the partial indexes that `plan` could use.
+std::vector<std::string> ListPredicateLiterals(const CompiledStatement& plan) {
+  std::vector<std::string> literals;
+  StatementTemplate predicate;
+  for (const TableUse& use : plan.tables) {
+    for (const Index& index : use.table->indexes) {
+      std::string_view text = index.predicate;
+      if (!ExtractLiterals(text, predicate)) continue;
+      for (const Literal& literal : predicate.literals) literals.emplace_back(literal.text);
+    }
+  }
+  return literals;
+}
+
+Status ConvertLiteral(const Literal& literal, Arena& arena, Value& value) {
+  if (IsIntegerType(literal.type)) {
+    value = Value::MakeInteger(literal.type, literal.integer);
+    return MakeOkStatus();
+  }
+  if (literal.type == TypeId::kNumeric) return ParseNumberLiteral(literal.text, arena, value);
+  std::string_view text = literal.text;
+  if (text.find('\'') != std::string_view::npos) {
+    text = arena.CopyBytes(absl::StrReplaceAll(std::string(text), {{"''", "'"}}));
+  }
+  value = Value::MakeBytes(TypeId::kUnknown, text);
+  return MakeOkStatus();
+}
+
+}  // namespace
+
+Status SimpleQueryRunner::Run(std::string_view text) {
+  Status status = RunStatements(text);
+  // The parameters of the portal are views into `text`.
+  runner_.GetPortals().Close("");
+  if (text.size() > kMaximumExtractedQuerySizeBytes) {
+    items_ = std::vector<Item>();
+    statement_->Reset(nullptr);
+  }
+  return status;
+}
+
+Status SimpleQueryRunner::RunStatements(std::string_view text) {
+  RETURN_IF_ERROR(ValidateUtf8(text));
+  std::optional<size_t> item_count = SplitWithoutParser(text);
+  if (!item_count) {
+    ASSIGN_OR_RETURN(item_count, SplitWithParser(text));
+  }
+  if (*item_count == 0) {
+    context_.GetConnection().SendEmptyQueryResponse();
+    return runner_.CommitImplicitTransaction(nullptr);
+  }
+  for (size_t i = 0; i < *item_count; ++i) {
+    Status status = RunItem(items_[i], /*is_last=*/i + 1 == *item_count);
+    if (status.IsOk()) continue;
+    // The position refers to the statement's own text, or to its template.
+    const StatementTemplate& statement = items_[i].statement;
+    if (int& position = status.GetMutableFields().position; position > 0) {
+      position += std::count_if(text.data(), statement.source_text.data(),
+                                [](char byte) { return (byte & 0xC0) != 0x80; });
+      if (!statement.literals.empty()) position = 0;
+    }
+    return status;
+  }
+  return MakeOkStatus();
+}
+
+SimpleQueryRunner::Item& SimpleQueryRunner::GetItem(size_t index) {
+  return index < items_.size() ? items_[index] : items_.emplace_back();
+}
+
+std::optional<size_t> SimpleQueryRunner::SplitWithoutParser(std::string_view text) {
+  if (text.size() > kMaximumExtractedQuerySizeBytes) return std::nullopt;
+  size_t item_count = 0;
+  while (!text.empty()) {
+    Item& item = GetItem(item_count);
+    if (!ExtractLiterals(text, item.statement)) return std::nullopt;
+    if (item.statement.text.empty()) continue;
+    item.parsed = item.statement.literals.empty() ? nullptr : ParseTemplate(item.statement);
+    if (!item.parsed && !RestoreLiterals(item, nullptr).IsOk()) return std::nullopt;
+    ++item_count;
+  }
+  return item_count;
+}
+
+Result<size_t> SimpleQueryRunner::SplitWithParser(std::string_view text) {
+  ASSIGN_OR_RETURN(const auto tree, ParseTree::Parse(text));
+  for (size_t i = 0; i < tree->GetStatementCount(); ++i) {
+    GetItem(i) = {{.source_text = text},
+                  std::make_shared<const ParsedStatement>(tree, tree->GetStatement(i))};
+  }
+  return tree->GetStatementCount();
+}
+
+Status SimpleQueryRunner::RestoreLiterals(Item& item,
+                                          const std::vector<std::string>* retained_literals) {
+  std::string_view text = item.statement.source_text;
+  if (retained_literals != nullptr && ExtractLiterals(text, item.statement, *retained_literals) &&
+      !item.statement.literals.empty()) {
+    item.parsed = ParseTemplate(item.statement);
+    if (item.parsed) return MakeOkStatus();
+  }
+  item.statement.literals.clear();
+  ASSIGN_OR_RETURN(item.parsed, ParseStatement(item.statement.source_text));
+  if (item.parsed) return MakeOkStatus();
+  return {StatusCode::kSyntaxError, "statement is empty"};
+}
+
+Status SimpleQueryRunner::RunItem(Item& item, bool is_last) {
+  RETURN_IF_ERROR(runner_.CheckStatementIsAllowed(item.parsed.get()));
+  context_.UpdateEvaluationContext();
+  context_.ReportActive(item.parsed);
+  ASSIGN_OR_RETURN(const auto portal, runner_.GetPortals().Open(""));
+  statement_->Reset(item.parsed);
+  portal->statement = statement_;
+  if (item.parsed->IsQuery()) {
+    RETURN_IF_ERROR(StartQuery(item, *portal));
+  } else {
+    RETURN_IF_ERROR(BindLiterals(item, {}, *portal));
+    RETURN_IF_ERROR(runner_.Start(*portal));
+  }
+  RETURN_IF_ERROR(runner_.SendRowDescription(*portal));
+  ASSIGN_OR_RETURN(const uint64_t row_count, runner_.SendRows(*portal, UINT64_MAX));
+  // A client takes the last CommandComplete as the confirmation of the commit.
+  if (is_last) RETURN_IF_ERROR(runner_.CommitImplicitTransaction(portal.get()));
+  runner_.SendCommandComplete(*portal, row_count);
+  return MakeOkStatus();
+}
+
+Status SimpleQueryRunner::StartQuery(Item& item, Portal& portal) {
+  RETURN_IF_ERROR(runner_.BeginQuery());
+  if (!item.statement.literals.empty() && statement_->UpdatePlan(context_).IsOk() &&
+      statement_->GetPlan()->prefers_constants) {
+    const std::vector<std::string> literals = ListPredicateLiterals(*statement_->GetPlan());
+    RETURN_IF_ERROR(RestoreLiterals(item, &literals));
+    statement_->Reset(item.parsed);
+  }
+  // A parameter is not valid everywhere that a literal is, and errors must quote the real text.
+  if (!item.statement.literals.empty() && !statement_->UpdatePlan(context_).IsOk()) {
+    RETURN_IF_ERROR(RestoreLiterals(item, nullptr));
+    statement_->Reset(item.parsed);
+  }
+  RETURN_IF_ERROR(statement_->LockAndAuthorize(context_));
+  const std::vector<TypeId>& types = statement_->GetParameterTypes();
+  if (types.size() != item.statement.literals.size()) {
+    return MakeError(StatusCode::kUndefinedParameter, "there is no parameter ${}", types.size());
+  }
+  RETURN_IF_ERROR(BindLiterals(item, types, portal));
+  runner_.StartExecution(portal);
+  return MakeOkStatus();
+}
+
+Status SimpleQueryRunner::BindLiterals(const Item& item, std::span<const TypeId> types,
+                                       Portal& portal) {
+  const std::vector<Literal>& literals = item.statement.literals;
+  if (literals.empty()) return MakeOkStatus();
+  EvaluationContext evaluation = context_.GetEvaluationContext();
+  evaluation.arena = &portal.arena;
+  portal.parameters.resize(literals.size());
+  for (size_t i = 0; i < literals.size(); ++i) {
+    Value& value = portal.parameters[i];
+    RETURN_IF_ERROR(ConvertLiteral(literals[i], portal.arena, value));
+    if (!types.empty() && value.GetType() != types[i]) {
+      RETURN_IF_ERROR(CastValue(evaluation, value, {types[i]}, CastContext::kImplicit, value));
+    }
+  }
+  return MakeOkStatus();
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,153 @@
+#include "sql/session/statement_cache.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+#include <absl/strings/match.h>
+
+#include <algorithm>
+#include <string>
+
+#include "sql/types/text_format.h"
+
+namespace tallydb::sql {
+namespace {
+
+// A parse tree and its plan take about 60 times the size of their text.
+constexpr size_t kMaximumCachedTextSizeBytes = 16 << 10;
+constexpr size_t kGenerationSizeBytes = 64 << 10;
+
+// Approximates LRU with two generations: a full new generation replaces the old one, and a hit in
+// the old one moves the entry.
+class StatementCache {
+ public:
+  // Valid until the next call.
+  const std::string& MakeKey(char kind, std::string_view text, std::span<const TypeId> types) {
+    key_.assign(1, kind);
+    AppendLengthPrefixed(key_, text);
+    for (const TypeId type : types) key_.push_back(static_cast<char>(type));
+    return key_;
+  }
+
+  // Returns nullptr after a miss. The entry itself can be null.
+  const ParsedStatementPointer* Find(const std::string& key) {
+    if (const auto entry = new_entries_.find(key); entry != new_entries_.end()) {
+      return &entry->second;
+    }
+    const auto old_entry = old_entries_.extract(key);
+    return old_entry.empty() ? nullptr : &Insert(key, old_entry.mapped());
+  }
+
+  const ParsedStatementPointer& Insert(const std::string& key, ParsedStatementPointer statement) {
+    new_size_bytes_ += key.size();
+    if (new_size_bytes_ > kGenerationSizeBytes) {
+      old_entries_ = std::exchange(new_entries_, {});
+      new_size_bytes_ = key.size();
+    }
+    return new_entries_[key] = std::move(statement);
+  }
+
+ private:
+  std::string key_;
+  absl::flat_hash_map<std::string, ParsedStatementPointer> new_entries_;
+  absl::flat_hash_map<std::string, ParsedStatementPointer> old_entries_;
+  size_t new_size_bytes_ = 0;
+};
+
+thread_local StatementCache thread_cache;
+
+bool StartsWithAny(const std::string& text, std::initializer_list<const char*> prefixes) {
+  return std::ranges::any_of(
+      prefixes, [&](const char* prefix) { return absl::StartsWithIgnoreCase(text, prefix); });
+}
+
+// Excludes DDL, which can hold a password, and statements that are unique by their gid.
+bool IsLikelyToRepeat(const ParsedStatement& statement) {
+  const ParseNode& node = statement.GetNode();
+  if (node.node_case == PG_QUERY__NODE__NODE_TRANSACTION_STMT) {
+    return *node.transaction_stmt->gid == '\0';
+  }
+  return statement.IsQuery() || node.node_case == PG_QUERY__NODE__NODE_EXECUTE_STMT ||
+         node.node_case == PG_QUERY__NODE__NODE_PREPARE_STMT ||
+         node.node_case == PG_QUERY__NODE__NODE_VARIABLE_SET_STMT;
+}
+
+Result<ParsedStatementPointer> ParseWithoutCache(std::string_view text,
+                                                 std::span<const TypeId> declared_types) {
+  RETURN_IF_ERROR(ValidateUtf8(text));
+  ASSIGN_OR_RETURN(const auto tree, ParseTree::Parse(text));
+  if (tree->GetStatementCount() == 0) return nullptr;
+  if (tree->GetStatementCount() > 1) {
+    return Status(StatusCode::kSyntaxError,
+                  "cannot insert multiple commands into a prepared statement");
+  }
+  return std::make_shared<const ParsedStatement>(tree, tree->GetStatement(0), declared_types);
+}
+
+// `text` ends with "$1", where the grammar accepts only a string.
+ParsedStatementPointer ParseGidTemplate(const std::string& text) {
+  auto statement = ParseWithoutCache(text.substr(0, text.size() - 2) + "''", {});
+  const bool is_valid = statement.IsOk() &&
+                        (*statement)->GetNode().node_case == PG_QUERY__NODE__NODE_TRANSACTION_STMT;
+  return is_valid ? *statement : nullptr;
+}
+
+}  // namespace
+
+ParsedStatement::ParsedStatement(std::shared_ptr<const ParseTree> tree, const ParseNode& node,
+                                 std::span<const TypeId> declared_types)
+    : tree_(std::move(tree)),
+      node_(node),
+      is_query_(IsCompilableStatement(node)),
+      declared_types_(declared_types.begin(), declared_types.end()) {}
+
+Result<std::shared_ptr<const CompiledStatement>> ParsedStatement::GetPlan(
+    const std::shared_ptr<const Catalog>& catalog) const {
+  {
+    const std::lock_guard lock(mutex_);
+    if (plan_ && plan_->catalog == catalog) return plan_;
+  }
+  ASSIGN_OR_RETURN(auto plan, CompileStatement(node_, tree_->GetText(), catalog, declared_types_));
+  const std::lock_guard lock(mutex_);
+  return plan_ = std::move(plan);
+}
+
+ParsedStatementPointer ParsedStatement::GetInnerQuery(
+    const ParseNode& query, std::span<const TypeId> declared_types) const {
+  const std::lock_guard lock(mutex_);
+  if (!inner_query_) inner_query_ = std::make_shared<ParsedStatement>(tree_, query, declared_types);
+  return inner_query_;
+}
+
+Result<ParsedStatementPointer> ParseStatement(std::string_view text,
+                                              std::span<const TypeId> declared_types) {
+  if (text.size() > kMaximumCachedTextSizeBytes) return ParseWithoutCache(text, declared_types);
+  if (const auto* entry = thread_cache.Find(thread_cache.MakeKey('S', text, declared_types))) {
+    return *entry;
+  }
+  ASSIGN_OR_RETURN(auto statement, ParseWithoutCache(text, declared_types));
+  if (statement && IsLikelyToRepeat(*statement)) {
+    thread_cache.Insert(thread_cache.MakeKey('S', text, declared_types), statement);
+  }
+  return statement;
+}
+
+ParsedStatementPointer ParseTemplate(const StatementTemplate& statement) {
+  const std::string& text = statement.text;
+  if (text.size() > kMaximumCachedTextSizeBytes) return nullptr;
+  absl::InlinedVector<TypeId, 32> types;
+  for (const Literal& literal : statement.literals) types.push_back(literal.type);
+  if (const auto* entry = thread_cache.Find(thread_cache.MakeKey('T', text, types))) return *entry;
+
+  ParsedStatementPointer parsed;
+  if (StartsWithAny(text, {"select", "insert", "update", "delete", "with", "values", "execute"})) {
+    if (auto result = ParseWithoutCache(text, types); result.IsOk()) parsed = *std::move(result);
+  } else if (StartsWithAny(text, {"prepare", "commit", "rollback"}) && text.ends_with("$1") &&
+             types[0] == TypeId::kUnknown) {
+    parsed = ParseGidTemplate(text);
+  } else {
+    return nullptr;
+  }
+  return thread_cache.Insert(thread_cache.MakeKey('T', text, types), std::move(parsed));
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "sql/executor/statement.h"
+#include "sql/parser/parser.h"
+#include "sql/session/literal_extractor.h"
+
+namespace tallydb::sql {
+
+// One parsed statement with its most recent plan. Connections share it. Thread-safe.
+class ParsedStatement {
+ public:
+  // `node` is a statement of `tree`, or the query inside one.
+  ParsedStatement(std::shared_ptr<const ParseTree> tree, const ParseNode& node,
+                  std::span<const TypeId> declared_types = {});
+
+  const std::shared_ptr<const ParseTree>& GetTree() const { return tree_; }
+  const ParseNode& GetNode() const { return node_; }
+  // True for the statements that the planner compiles; the others are utility statements.
+  bool IsQuery() const { return is_query_; }
+  const std::vector<TypeId>& GetDeclaredTypes() const { return declared_types_; }
+
+  // Requires IsQuery. Compiles the statement unless its plan belongs to `catalog`.
+  Result<std::shared_ptr<const CompiledStatement>> GetPlan(
+      const std::shared_ptr<const Catalog>& catalog) const;
+  // Returns the statement for `query`, the query inside this PREPARE, DECLARE or COPY statement.
+  // Every call has the same arguments, so the callers share one plan.
+  std::shared_ptr<const ParsedStatement> GetInnerQuery(
+      const ParseNode& query, std::span<const TypeId> declared_types) const;
+
+ private:
+  const std::shared_ptr<const ParseTree> tree_;
+  const ParseNode& node_;
+  const bool is_query_;
+  const std::vector<TypeId> declared_types_;
+  mutable std::mutex mutex_;
+  mutable std::shared_ptr<const CompiledStatement> plan_;
+  mutable std::shared_ptr<const ParsedStatement> inner_query_;
+};
+
+using ParsedStatementPointer = std::shared_ptr<const ParsedStatement>;
+
+// Both functions use a cache that belongs to the calling thread, so event loops share no lock and
+// no reference count.
+
+// Returns nullptr if `text` has no statement, and kSyntaxError if it has several.
+Result<ParsedStatementPointer> ParseStatement(std::string_view text,
+                                              std::span<const TypeId> declared_types = {});
+
+// Returns the statement whose parameters are the literals of `statement`, or nullptr if that kind
+// of statement takes no parameters. The gid of a two-phase statement counts as a parameter.
+ParsedStatementPointer ParseTemplate(const StatementTemplate& statement);
+
+}  // namespace tallydb::sql

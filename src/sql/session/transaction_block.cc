@@ -1,0 +1,162 @@
+#include "sql/session/transaction_block.h"
+
+namespace tallydb::sql {
+namespace {
+
+constexpr size_t kMaximumSavepointCount = 1'000'000;
+
+}  // namespace
+
+Status TransactionBlock::EnsureStarted() {
+  if (state_ != BlockState::kIdle) return CheckNotFailed();
+  const SettingValues& settings = *settings_.Get();
+  RETURN_IF_ERROR(transaction_.Begin(settings.default_isolation_level));
+  state_ = BlockState::kImplicit;
+  is_read_only_ = settings.is_read_only_by_default;
+  return MakeOkStatus();
+}
+
+Status TransactionBlock::CheckNotFailed() const {
+  if (state_ != BlockState::kFailed) return MakeOkStatus();
+  return {StatusCode::kInFailedSqlTransaction,
+          "current transaction is aborted, commands ignored until end of transaction block"};
+}
+
+Status TransactionBlock::CheckOutsideTransaction(std::string_view command_name) const {
+  if (state_ == BlockState::kIdle) return MakeOkStatus();
+  return MakeError(StatusCode::kActiveSqlTransaction, "{} cannot run inside a transaction block",
+                   command_name);
+}
+
+Status TransactionBlock::Begin() {
+  Status status = EnsureStarted();
+  // If a script ignores a failed BEGIN, its statements must not commit one by one.
+  state_ = status.IsOk() ? BlockState::kExplicit : BlockState::kFailed;
+  return status;
+}
+
+Status TransactionBlock::Commit(const StatementOptions& options) {
+  transaction_.SetStatementOptions(options);
+  Status status = catalog_.WriteChanges();
+  if (status.IsOk()) status = transaction_.Commit();
+  Finish(status.IsOk());
+  return status;
+}
+
+Status TransactionBlock::Prepare(const StatementOptions& options, std::string_view gid,
+                                 std::string_view owner, std::string_view database) {
+  transaction_.SetStatementOptions(options);
+  Status status = catalog_.WriteChanges();
+  if (status.IsOk()) status = transaction_.Prepare(gid, owner, database);
+  Finish(status.IsOk());
+  return status;
+}
+
+void TransactionBlock::Rollback() { Finish(/*is_committed=*/false); }
+
+void TransactionBlock::Finish(bool is_committed) {
+  if (!is_committed) transaction_.Rollback();
+  catalog_.DiscardChanges();
+  settings_.EndTransaction(is_committed);
+  savepoints_.clear();
+  state_ = BlockState::kIdle;
+  has_statement_ = false;
+}
+
+void TransactionBlock::Abort() {
+  const bool was_in_block = IsInBlock();
+  transaction_.RaiseReplyBarrier();
+  if (savepoints_.empty()) {
+    Rollback();
+  } else {
+    RestoreLastSavepoint();
+  }
+  if (was_in_block) state_ = BlockState::kFailed;
+}
+
+Status TransactionBlock::CreateSavepoint(std::string_view name) {
+  if (savepoints_.size() == kMaximumSavepointCount) {
+    return MakeError(StatusCode::kProgramLimitExceeded,
+                     "a transaction can have at most {} open savepoints", kMaximumSavepointCount);
+  }
+  ASSIGN_OR_RETURN(const Savepoint position, transaction_.CreateSavepoint());
+  savepoints_.push_back({std::string(name), savepoint_number_++, position, catalog_.GetChanges(),
+                         settings_.GetState(), is_read_only_});
+  return MakeOkStatus();
+}
+
+Status TransactionBlock::ReleaseSavepoint(std::string_view name) {
+  ASSIGN_OR_RETURN(const size_t index, FindSavepoint(name));
+  is_read_only_ = savepoints_[index].is_read_only;
+  savepoints_.resize(index);
+  return MakeOkStatus();
+}
+
+Status TransactionBlock::RollbackToSavepoint(std::string_view name) {
+  ASSIGN_OR_RETURN(const size_t index, FindSavepoint(name));
+  savepoints_.resize(index + 1);
+  RestoreLastSavepoint();
+  state_ = BlockState::kExplicit;
+  return MakeOkStatus();
+}
+
+Result<uint64_t> TransactionBlock::FindSavepointNumber(std::string_view name) const {
+  ASSIGN_OR_RETURN(const size_t index, FindSavepoint(name));
+  return savepoints_[index].number;
+}
+
+Result<size_t> TransactionBlock::FindSavepoint(std::string_view name) const {
+  for (size_t index = savepoints_.size(); index-- > 0;) {
+    if (savepoints_[index].name == name) return index;
+  }
+  return MakeError(StatusCode::kInvalidSavepointSpecification, "savepoint \"{}\" does not exist",
+                   name);
+}
+
+void TransactionBlock::RestoreLastSavepoint() {
+  const NamedSavepoint& savepoint = savepoints_.back();
+  transaction_.RollbackToSavepoint(savepoint.position);
+  catalog_.RestoreChanges(savepoint.catalog_changes);
+  settings_.RestoreState(savepoint.settings);
+  is_read_only_ = savepoint.is_read_only;
+}
+
+Status TransactionBlock::SetReadOnly(bool is_read_only) {
+  if (!is_read_only && !transaction_.IsOnPrimary()) {
+    return {StatusCode::kFeatureNotSupported,
+            "cannot set transaction read-write mode on a replica"};
+  }
+  if (is_read_only_ && !is_read_only && (has_statement_ || !savepoints_.empty())) {
+    return {StatusCode::kActiveSqlTransaction,
+            "transaction read-write mode must be set before any query"};
+  }
+  is_read_only_ = is_read_only;
+  return MakeOkStatus();
+}
+
+Status TransactionBlock::SetIsolationLevel(IsolationLevel level) {
+  if (level == transaction_.GetIsolationLevel()) return MakeOkStatus();
+  if (has_statement_ || !savepoints_.empty()) {
+    return {StatusCode::kActiveSqlTransaction,
+            "SET TRANSACTION ISOLATION LEVEL must be called before any query or savepoint"};
+  }
+  return transaction_.SetIsolationLevel(level);
+}
+
+Status TransactionBlock::CheckWritable(std::string_view command_name) const {
+  if (!is_read_only_ && transaction_.IsOnPrimary()) return MakeOkStatus();
+  return MakeError(StatusCode::kReadOnlySqlTransaction,
+                   "cannot execute {} in a read-only transaction", command_name)
+      .WithHint(transaction_.IsOnPrimary() ? ""
+                                           : "This node is a replica; connect to the primary.");
+}
+
+Status TransactionBlock::BeginStatement(const StatementOptions& options) {
+  RETURN_IF_ERROR(EnsureStarted());
+  has_statement_ = true;
+  catalog_.ReleaseStaleCatalogs();
+  RETURN_IF_ERROR(transaction_.BeginStatement(options));
+  return catalog_.RefreshForStatement();
+}
+
+}  // namespace tallydb::sql

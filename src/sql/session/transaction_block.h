@@ -1,0 +1,89 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/catalog/transaction_catalog.h"
+#include "sql/session/settings.h"
+#include "transaction/transaction.h"
+
+namespace tallydb::sql {
+
+enum class BlockState : uint8_t {
+  kIdle,
+  kImplicit,  // Commits at the end of the Query message, or at Sync.
+  kExplicit,  // After BEGIN.
+  kFailed,    // After an error in kExplicit, until ROLLBACK or ROLLBACK TO SAVEPOINT.
+};
+
+// The transaction state machine of a session. It ends or rolls back the row changes, the catalog
+// changes and the settings together. The caller closes its cursors before any of them.
+class TransactionBlock {
+ public:
+  TransactionBlock(Transaction& transaction, TransactionCatalog& catalog, SessionSettings& settings)
+      : transaction_(transaction), catalog_(catalog), settings_(settings) {}
+
+  BlockState GetState() const { return state_; }
+  bool IsInBlock() const { return state_ >= BlockState::kExplicit; }
+
+  // Starts an implicit transaction in kIdle. Fails in kFailed.
+  Status EnsureStarted();
+  Status CheckNotFailed() const;
+  // Fails unless the state is kIdle. `command_name` is for the message.
+  Status CheckOutsideTransaction(std::string_view command_name) const;
+  // Requires !IsInBlock. Adopts an implicit transaction.
+  Status Begin();
+
+  // Each leaves the block in kIdle, whatever it returns. Commit and Prepare require kImplicit or
+  // kExplicit.
+  Status Commit(const StatementOptions& options);
+  Status Prepare(const StatementOptions& options, std::string_view gid, std::string_view owner,
+                 std::string_view database);
+  void Rollback();
+
+  // After an error: undoes the work since the last savepoint, or all of it.
+  void Abort();
+
+  Status CreateSavepoint(std::string_view name);
+  Status ReleaseSavepoint(std::string_view name);
+  Status RollbackToSavepoint(std::string_view name);
+  // Starts at 1 and increases with each savepoint. The second method returns the number that was
+  // current before `name` was created.
+  uint64_t GetSavepointNumber() const { return savepoint_number_; }
+  Result<uint64_t> FindSavepointNumber(std::string_view name) const;
+
+  bool IsReadOnly() const { return is_read_only_; }
+  Status SetReadOnly(bool is_read_only);
+  Status SetIsolationLevel(IsolationLevel level);
+  // Fails in a read-only transaction and on a replica. `command_name` is for the message.
+  Status CheckWritable(std::string_view command_name) const;
+
+  // Starts a statement that reads or writes data.
+  Status BeginStatement(const StatementOptions& options);
+
+ private:
+  struct NamedSavepoint {
+    std::string name;
+    uint64_t number = 0;
+    Savepoint position;
+    TransactionCatalog::Changes catalog_changes;
+    SessionSettings::State settings;
+    bool is_read_only = false;
+  };
+
+  Result<size_t> FindSavepoint(std::string_view name) const;
+  void RestoreLastSavepoint();
+  void Finish(bool is_committed);
+
+  Transaction& transaction_;
+  TransactionCatalog& catalog_;
+  SessionSettings& settings_;
+  BlockState state_ = BlockState::kIdle;
+  bool is_read_only_ = false;
+  bool has_statement_ = false;
+  uint64_t savepoint_number_ = 1;
+  std::vector<NamedSavepoint> savepoints_;
+};
+
+}  // namespace tallydb::sql

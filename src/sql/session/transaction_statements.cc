@@ -1,0 +1,169 @@
+#include "sql/session/transaction_statements.h"
+
+#include "sql/session/setting_statements.h"
+
+namespace tallydb::sql {
+namespace {
+
+Status MakeNoBlockError(std::string_view command_name) {
+  return MakeError(StatusCode::kNoActiveSqlTransaction, "{} can only be used in transaction blocks",
+                   command_name);
+}
+
+class TransactionStatement {
+ public:
+  TransactionStatement(SessionContext& context, PortalTable& portals, const Portal& portal)
+      : context_(context),
+        block_(context.GetBlock()),
+        portals_(portals),
+        portal_(portal),
+        statement_(*portal.statement->GetParsed()->GetNode().transaction_stmt) {}
+
+  Result<std::string_view> Execute() {
+    switch (statement_.kind) {
+      case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_BEGIN:
+        return Begin("BEGIN");
+      case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_START:
+        return Begin("START TRANSACTION");
+      case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_COMMIT:
+        return End(/*should_commit=*/block_.GetState() != BlockState::kFailed);
+      case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK:
+        return End(/*should_commit=*/false);
+      case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_SAVEPOINT:
+        if (!block_.IsInBlock()) return MakeNoBlockError("SAVEPOINT");
+        RETURN_IF_ERROR(portals_.QueueRemainingRows());
+        RETURN_IF_ERROR(block_.CreateSavepoint(statement_.savepoint_name));
+        return "SAVEPOINT";
+      case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_RELEASE:
+        if (!block_.IsInBlock()) return MakeNoBlockError("RELEASE SAVEPOINT");
+        RETURN_IF_ERROR(block_.ReleaseSavepoint(statement_.savepoint_name));
+        return "RELEASE";
+      case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK_TO:
+        return RollbackToSavepoint();
+      case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_PREPARE:
+        return Prepare();
+      case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_COMMIT_PREPARED:
+        return Decide(Decision::kCommit, "COMMIT PREPARED");
+      case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK_PREPARED:
+        return Decide(Decision::kRollback, "ROLLBACK PREPARED");
+      default:
+        return MakeUnsupportedError("this transaction statement");
+    }
+  }
+
+ private:
+  // A Bind message can supply parameters that the statement does not refer to.
+  std::string_view GetGid() const {
+    const bool is_template =
+        !portal_.parameters.empty() && portal_.statement->GetParameterTypes().empty();
+    return is_template ? portal_.parameters[0].GetBytes() : statement_.gid;
+  }
+
+  Result<std::string_view> Begin(std::string_view tag) {
+    if (block_.IsInBlock()) {
+      context_.SendNotice(NoticeSeverity::kWarning, {StatusCode::kActiveSqlTransaction,
+                                                     "there is already a transaction in progress"});
+    } else {
+      RETURN_IF_ERROR(block_.Begin());
+    }
+    RETURN_IF_ERROR(SetTransactionModes(context_, PARSE_LIST(statement_, options)));
+    return tag;
+  }
+
+  Result<std::string_view> End(bool should_commit) {
+    const std::string_view tag = should_commit ? "COMMIT" : "ROLLBACK";
+    if (!block_.IsInBlock()) {
+      if (statement_.chain) return MakeNoBlockError(fmt::format("{} AND CHAIN", tag));
+      context_.SendNotice(NoticeSeverity::kWarning, {StatusCode::kNoActiveSqlTransaction,
+                                                     "there is no transaction in progress"});
+      if (block_.GetState() == BlockState::kIdle) return tag;
+    }
+    const IsolationLevel isolation_level = context_.GetTransaction().GetIsolationLevel();
+    const bool is_read_only = block_.IsReadOnly();
+    if (should_commit) {
+      RETURN_IF_ERROR(ClosePortalsBeforeCommit());
+      RETURN_IF_ERROR(block_.Commit(context_.MakeStatementOptions()));
+    } else {
+      portals_.CloseBeforeRollback(&portal_);
+      block_.Rollback();
+    }
+    if (statement_.chain) {
+      context_.UpdateEvaluationContext();
+      RETURN_IF_ERROR(block_.Begin());
+      RETURN_IF_ERROR(block_.SetIsolationLevel(isolation_level));
+      if (is_read_only != block_.IsReadOnly()) RETURN_IF_ERROR(block_.SetReadOnly(is_read_only));
+    }
+    return tag;
+  }
+
+  // A failed COMMIT ends the block.
+  Status ClosePortalsBeforeCommit() {
+    Status status = portals_.CloseBeforeCommit(&portal_);
+    if (!status.IsOk()) {
+      portals_.CloseBeforeRollback(&portal_);
+      block_.Rollback();
+    }
+    return status;
+  }
+
+  Result<std::string_view> RollbackToSavepoint() {
+    if (!block_.IsInBlock()) return MakeNoBlockError("ROLLBACK TO SAVEPOINT");
+    ASSIGN_OR_RETURN(const uint64_t number, block_.FindSavepointNumber(statement_.savepoint_name));
+    portals_.CloseAfterSavepoint(number, &portal_);
+    RETURN_IF_ERROR(block_.RollbackToSavepoint(statement_.savepoint_name));
+    return "ROLLBACK";
+  }
+
+  // Outside a block or in a failed one, PostgreSQL answers ROLLBACK instead of an error.
+  Result<std::string_view> Prepare() {
+    if (block_.GetState() != BlockState::kExplicit) return End(/*should_commit=*/false);
+    portals_.CloseBeforeRollback(&portal_);
+    RETURN_IF_ERROR(block_.Prepare(context_.MakeStatementOptions(), GetGid(),
+                                   context_.GetUserName(), context_.GetDatabaseName()));
+    return "PREPARE TRANSACTION";
+  }
+
+  Result<std::string_view> Decide(Decision decision, std::string_view tag) {
+    RETURN_IF_ERROR(block_.CheckOutsideTransaction(tag));
+    if (Status status = context_.GetTransactionCatalog().Refresh(); !status.IsOk()) {
+      // Coordinators retry a decision only after an error of class 08.
+      return Status(StatusCode::kConnectionFailure, std::string(status.GetMessage()));
+    }
+    context_.GetTransaction().SetStatementOptions(context_.MakeStatementOptions());
+    const DecisionRequest request{GetGid(), decision, context_.GetUserName(),
+                                  context_.GetCatalog().IsSuperuser(context_.GetRoleId())};
+    ASSIGN_OR_RETURN(const DecisionResult result, context_.GetTransaction().Decide(request));
+    if (result == DecisionResult::kUnknownGidRejected) {
+      context_.SendNotice(NoticeSeverity::kNotice,
+                          MakeError(StatusCode::kSuccessfulCompletion,
+                                    "prepared transaction with identifier \"{}\" does not exist; "
+                                    "a later PREPARE TRANSACTION with it will fail",
+                                    request.gid));
+    }
+    return tag;
+  }
+
+  SessionContext& context_;
+  TransactionBlock& block_;
+  PortalTable& portals_;
+  const Portal& portal_;
+  const PgQuery__TransactionStmt& statement_;
+};
+
+}  // namespace
+
+Result<std::string_view> ExecuteTransactionStatement(SessionContext& context, PortalTable& portals,
+                                                     const Portal& portal) {
+  return TransactionStatement(context, portals, portal).Execute();
+}
+
+bool IsTransactionExitStatement(const ParseNode& statement) {
+  if (statement.node_case != PG_QUERY__NODE__NODE_TRANSACTION_STMT) return false;
+  const auto kind = statement.transaction_stmt->kind;
+  return kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_COMMIT ||
+         kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK ||
+         kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK_TO ||
+         kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_PREPARE;
+}
+
+}  // namespace tallydb::sql
