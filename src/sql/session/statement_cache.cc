@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <string>
 
+#include "base/coding.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {
