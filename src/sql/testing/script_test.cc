@@ -74,8 +74,9 @@ class ScriptTest : public testing::TestWithParam<std::string> {
       TestClient& client = clients.try_emplace(step.connection, node, user_name).first->second;
       client.SetCopyData(step.copy_lines);
       const bool is_single_statement = std::ranges::count(step.text, ';') == 1;
-      const ClientOutput output = is_extended && is_single_statement ? client.QueryExtended(step.text)
-                                                                     : client.Query(step.text);
+      const ClientOutput output = is_extended && is_single_statement
+                                      ? client.QueryExtended(step.text)
+                                      : client.Query(step.text);
       const std::string tag = output.command_tags.empty() ? "" : output.command_tags.back();
       if (output.lines != step.expected_lines || step.expected_tag.value_or(tag) != tag) {
         ADD_FAILURE_AT(path.c_str(), step.line_number) << fmt::format(

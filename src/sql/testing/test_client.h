@@ -52,7 +52,8 @@ class TestClient final : private ClientConnection {
   // Sends a Query message.
   ClientOutput Query(std::string_view text);
   // Sends Parse, Bind, Describe, Execute and Sync, with parameters in text format.
-  ClientOutput QueryExtended(std::string_view text, const std::vector<std::string>& parameters = {});
+  ClientOutput QueryExtended(std::string_view text,
+                             const std::vector<std::string>& parameters = {});
   // Ends a command cycle of direct Session calls, whose result is `status`.
   ClientOutput Finish(Status status);
 
@@ -60,7 +61,9 @@ class TestClient final : private ClientConnection {
   void SendParameterDescription(std::span<const uint32_t> type_oids) override;
   void SendRowDescription(std::span<const FieldDescription> fields) override;
   void SendNoData() override {}
-  void SendCommandComplete(std::string_view tag) override { output_.command_tags.emplace_back(tag); }
+  void SendCommandComplete(std::string_view tag) override {
+    output_.command_tags.emplace_back(tag);
+  }
   void SendEmptyQueryResponse() override { SendCommandComplete(""); }
   void SendPortalSuspended() override { SendCommandComplete("SUSPENDED"); }
   void SendNotice(NoticeSeverity severity, const ErrorFields& fields) override;
