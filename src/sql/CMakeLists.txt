@@ -1,7 +1,9 @@
 find_library(PG_QUERY_LIBRARY pg_query REQUIRED)
+find_library(GMP_LIBRARY gmp REQUIRED)
 find_library(RE2_LIBRARY re2 REQUIRED)
 
 tallydb_add_component(sql
-  DEPENDS tallydb_transaction ${PG_QUERY_LIBRARY} ${RE2_LIBRARY} absl::random_random absl::hash absl::node_hash_map
+  DEPENDS tallydb_transaction ${PG_QUERY_LIBRARY} ${GMP_LIBRARY} ${RE2_LIBRARY}
+          absl::random_random absl::hash absl::node_hash_map
           nlohmann_json::nlohmann_json OpenSSL::Crypto
   TEST_DEPENDS tallydb_transaction_testing tallydb_base_testing)

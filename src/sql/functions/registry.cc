@@ -57,6 +57,7 @@ const FunctionRegistry& GetFunctionRegistry() {
     RegisterComparisonFunctions(registry);
     RegisterDateTimeFunctions(registry);
     RegisterDateTimeFieldFunctions(registry);
+    RegisterFormattingFunctions(registry);
     RegisterJsonFunctions(registry);
     RegisterMathFunctions(registry);
     RegisterPatternFunctions(registry);

@@ -1,9 +1,11 @@
 #include "sql/types/datetime.h"
 
 #include <algorithm>
+#include <chrono>
 
 #include "sql/types/errors.h"
 #include "sql/types/integer.h"
+#include "sql/types/strings.h"
 #include "sql/types/time_zone.h"
 
 namespace tallydb::sql {
@@ -15,14 +17,24 @@ constexpr int64_t kFirstDay = absl::CivilDay(-4713, 11, 24) - kEpochDay;
 constexpr int64_t kDateEndDay = absl::CivilDay(5874898, 1, 1) - kEpochDay;
 constexpr int64_t kTimestampEndDay = absl::CivilDay(294277, 1, 1) - kEpochDay;
 
+// Equals kEpochDay + day_count, which Abseil computes in a loop over years and months. std::chrono
+// takes constant time but has 16-bit years, so it gets the day within the 400-year cycle.
+absl::CivilDay ConvertToCivilDay(int64_t day_count) {
+  constexpr int64_t kDaysPerCycle = 146'097;
+  const std::chrono::year_month_day date(
+      std::chrono::sys_days(std::chrono::year(2000) / 1 / 1) +
+      std::chrono::days(GetFloorRemainder(day_count, kDaysPerCycle)));
+  return absl::CivilDay(static_cast<int>(date.year()) + DivideFloor(day_count, kDaysPerCycle) * 400,
+                        static_cast<unsigned>(date.month()), static_cast<unsigned>(date.day()));
+}
+
 void AppendUtcOffset(int offset_seconds, DateTimeStyle style, std::string& output) {
   const int magnitude = std::abs(offset_seconds);
-  const auto appender = std::back_inserter(output);
-  fmt::format_to(appender, "{}{:02}", offset_seconds < 0 ? '-' : '+', magnitude / 3600);
+  AppendZeroPadded(magnitude / 3600, 2, output += offset_seconds < 0 ? '-' : '+');
   if (magnitude % 3600 != 0 || style == DateTimeStyle::kJson) {
-    fmt::format_to(appender, ":{:02}", magnitude / 60 % 60);
+    AppendZeroPadded(magnitude / 60 % 60, 2, output += ':');
   }
-  if (magnitude % 60 != 0) fmt::format_to(appender, ":{:02}", magnitude % 60);
+  if (magnitude % 60 != 0) AppendZeroPadded(magnitude % 60, 2, output += ':');
 }
 
 }  // namespace
@@ -40,14 +52,14 @@ Value MakeInfiniteDateTime(TypeId type, int sign) {
 }
 
 LocalTime GetLocalTime(const Value& value, const absl::TimeZone& zone) {
-  if (value.GetType() == TypeId::kDate) return {kEpochDay + value.GetInteger()};
+  if (value.GetType() == TypeId::kDate) return {ConvertToCivilDay(value.GetInteger())};
   int offset_seconds = 0;
   if (value.GetType() == TypeId::kTimestampTz && zone != absl::UTCTimeZone()) {
     const int64_t seconds = DivideFloor(value.GetInteger(), kMicrosecondsPerSecond);
     offset_seconds = zone.At(absl::FromUnixSeconds(seconds + kUnixSecondsAt2000)).offset;
   }
   const int64_t local = value.GetInteger() + offset_seconds * kMicrosecondsPerSecond;
-  return {kEpochDay + DivideFloor(local, kMicrosecondsPerDay),
+  return {ConvertToCivilDay(DivideFloor(local, kMicrosecondsPerDay)),
           GetFloorRemainder(local, kMicrosecondsPerDay), offset_seconds};
 }
 
@@ -121,8 +133,9 @@ void AppendDateTimeText(const Value& value, const absl::TimeZone& zone, DateTime
   }
   const LocalTime time = GetLocalTime(value, zone);
   const int64_t year = time.day.year();
-  fmt::format_to(std::back_inserter(output), "{:04}-{:02}-{:02}", year > 0 ? year : 1 - year,
-                 time.day.month(), time.day.day());
+  AppendZeroPadded(year > 0 ? year : 1 - year, 4, output);
+  AppendZeroPadded(time.day.month(), 2, output += '-');
+  AppendZeroPadded(time.day.day(), 2, output += '-');
   if (value.GetType() != TypeId::kDate) {
     output += style == DateTimeStyle::kJson ? 'T' : ' ';
     AppendClockTime(time.microseconds, output);

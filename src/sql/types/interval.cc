@@ -310,10 +310,11 @@ Result<Interval> ParseInterval(std::string_view text, int32_t modifier) {
 
 void AppendClockTime(uint64_t microseconds, std::string& output) {
   const uint64_t seconds = microseconds / kMicrosecondsPerSecond;
-  fmt::format_to(std::back_inserter(output), "{:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60,
-                 seconds % 60);
+  AppendZeroPadded(seconds / 3600, 2, output);
+  AppendZeroPadded(seconds / 60 % 60, 2, output += ':');
+  AppendZeroPadded(seconds % 60, 2, output += ':');
   if (const uint64_t fraction = microseconds % kMicrosecondsPerSecond; fraction != 0) {
-    fmt::format_to(std::back_inserter(output), ".{:06}", fraction);
+    AppendZeroPadded(fraction, 6, output += '.');
     output.erase(output.find_last_not_of('0') + 1);
   }
 }

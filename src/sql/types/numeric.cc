@@ -3,6 +3,7 @@
 #include "sql/types/numeric.h"
 
 #include <array>
+#include <bit>
 #include <charconv>
 
 #include "base/coding.h"
@@ -14,7 +15,19 @@ namespace tallydb::sql {
 namespace {
 
 constexpr size_t kHeaderSizeBytes = 3;
+constexpr int kMostSignificantFirst = 1;  // The `order` of mpz_import and mpz_export.
 constexpr size_t kMaximumInlineDigitCount = 18;
+
+// Sets `result` to a new value with bytes, and returns its uninitialized magnitude.
+std::span<char> AllocateMagnitude(bool is_negative, int scale, size_t bit_count, Arena& arena,
+                                  Value& result) {
+  const size_t size_bytes = kHeaderSizeBytes + (bit_count + 7) / 8;
+  char* bytes = arena.AllocateBytes(size_bytes);
+  bytes[0] = static_cast<char>(is_negative ? NumericKind::kNegative : NumericKind::kPositive);
+  StoreBigEndian(bytes + 1, static_cast<uint16_t>(scale));
+  result = Value::MakeBytes(TypeId::kNumeric, {bytes, size_bytes});
+  return {bytes + kHeaderSizeBytes, bytes + size_bytes};
+}
 
 }  // namespace
 
@@ -39,31 +52,35 @@ BigDecimal LoadBigDecimal(const Value& value) {
     return number;
   }
   const std::string_view magnitude = value.GetBytes().substr(kHeaderSizeBytes);
-  const auto* begin = reinterpret_cast<const uint8_t*>(magnitude.data());
-  import_bits(number.coefficient, begin, begin + magnitude.size(), 8);
+  mpz_import(number.coefficient.backend().data(), magnitude.size(), kMostSignificantFirst, 1, 0, 0,
+             magnitude.data());
   if (GetNumericKind(value) == NumericKind::kNegative) number.coefficient.backend().negate();
   return number;
 }
 
+std::optional<__int128> LoadWideCoefficient(const Value& value) {
+  const std::string_view bytes = value.GetBytes().substr(kHeaderSizeBytes);
+  if (bytes.size() >= sizeof(__int128)) return std::nullopt;
+  __int128 magnitude = 0;
+  for (const char byte : bytes) magnitude = magnitude << 8 | static_cast<uint8_t>(byte);
+  return GetNumericKind(value) == NumericKind::kNegative ? -magnitude : magnitude;
+}
+
 Status StoreBigDecimal(const BigDecimal& number, Arena& arena, Value& result) {
-  if (number.coefficient >= INT64_MIN && number.coefficient <= INT64_MAX) {
-    result = Value::MakeNumeric(static_cast<int64_t>(number.coefficient), number.scale);
+  if (mpz_fits_slong_p(number.coefficient.backend().data()) != 0) {
+    result = Value::MakeNumeric(mpz_get_si(number.coefficient.backend().data()), number.scale);
     return MakeOkStatus();
   }
-  const BigInteger magnitude = abs(number.coefficient);
-  const size_t bit_count = msb(magnitude) + 1;
+  const size_t bit_count = mpz_sizeinbase(number.coefficient.backend().data(), 2);
   // A decimal digit has more than three bits, so the power is computed only near the limit.
   if (bit_count > size_t{3} * kMaximumNumericIntegerDigitCount &&
-      magnitude >= GetBigPowerOfTen(kMaximumNumericIntegerDigitCount + number.scale)) {
+      abs(number.coefficient) >=
+          GetBigPowerOfTen(kMaximumNumericIntegerDigitCount + number.scale)) {
     return MakeNumericOverflowError();
   }
-  const size_t size_bytes = kHeaderSizeBytes + (bit_count + 7) / 8;
-  char* bytes = arena.AllocateBytes(size_bytes);
-  bytes[0] =
-      static_cast<char>(number.coefficient < 0 ? NumericKind::kNegative : NumericKind::kPositive);
-  StoreBigEndian(bytes + 1, static_cast<uint16_t>(number.scale));
-  export_bits(magnitude, reinterpret_cast<uint8_t*>(bytes) + kHeaderSizeBytes, 8);
-  result = Value::MakeBytes(TypeId::kNumeric, {bytes, size_bytes});
+  mpz_export(
+      AllocateMagnitude(number.coefficient < 0, number.scale, bit_count, arena, result).data(),
+      nullptr, kMostSignificantFirst, 1, 0, 0, number.coefficient.backend().data());
   return MakeOkStatus();
 }
 
@@ -115,9 +132,14 @@ Value MakeNumericFromInteger(__int128 coefficient, int scale, Arena& arena) {
   if (coefficient == static_cast<int64_t>(coefficient)) {
     return Value::MakeNumeric(static_cast<int64_t>(coefficient), scale);
   }
+  const auto bits = static_cast<unsigned __int128>(coefficient);
+  unsigned __int128 magnitude = coefficient < 0 ? -bits : bits;
   Value result;
-  const Status status = StoreBigDecimal({coefficient, scale}, arena, result);
-  CHECK(status.IsOk(), "a 128-bit coefficient overflowed numeric: scale={}", scale);
+  const std::span<char> bytes =
+      AllocateMagnitude(coefficient < 0, scale,
+                        64 + std::bit_width(static_cast<uint64_t>(magnitude >> 64)), arena, result);
+  for (size_t index = bytes.size(); index-- > 0; magnitude >>= 8)
+    bytes[index] = static_cast<char>(magnitude);
   return result;
 }
 

@@ -2,9 +2,9 @@
 
 // Exact decimal numbers with PostgreSQL's result scales and rounding.
 //
-// A finite value is coefficient / 10^scale. A coefficient that fits 64 bits is inline in the Value
-// and is computed with in 128 bits. Any other value has bytes: a NumericKind, a 16-bit scale and
-// the big-endian magnitude. In every function, `result` can alias an operand.
+// A finite value is coefficient / 10^scale. A coefficient that fits 64 bits is inline in the Value.
+// Any other value has bytes: a NumericKind, a 16-bit scale and the big-endian magnitude. Arithmetic
+// uses 128-bit integers where they suffice, and GMP otherwise. `result` can alias an operand.
 
 #include <string>
 #include <string_view>

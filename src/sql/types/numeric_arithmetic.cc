@@ -14,13 +14,14 @@
 namespace tallydb::sql {
 namespace {
 
-// An inline coefficient times 10^kMaximumFastExponent fits 127 bits, with room for a sum.
-constexpr int kMaximumFastExponent = 18;
+// Operands of at most this magnitude leave room for their sum in 128 bits.
+constexpr __int128 kMaximumFastOperand = __int128{1} << 125;
+constexpr int kMaximumFastExponent = 37;
 constexpr int kMinimumQuotientDigitCount = 16;
 constexpr int kMaximumQuotientScale = 1000;
 
 constexpr auto kPowersOfTen = [] {
-  std::array<int64_t, kMaximumFastExponent + 1> powers{1};
+  std::array<__int128, kMaximumFastExponent + 1> powers{1};
   for (size_t index = 1; index < powers.size(); ++index) powers[index] = powers[index - 1] * 10;
   return powers;
 }();
@@ -32,18 +33,32 @@ BigInteger MultiplyByPowerOfTen(const BigInteger& value, int64_t exponent) {
   return exponent == 0 ? value : value * GetBigPowerOfTen(exponent);
 }
 
+// Returns coefficient * 10^exponent if its magnitude is at most `limit`.
+[[gnu::always_inline]] inline std::optional<__int128> LoadFastOperand(const Value& value,
+                                                                      int64_t exponent,
+                                                                      __int128 limit) {
+  std::optional<__int128> operand =
+      value.HasBytes() ? LoadWideCoefficient(value) : value.GetInteger();
+  if (!operand || exponent > kMaximumFastExponent ||
+      (exponent > 0 && __builtin_mul_overflow(*operand, kPowersOfTen[exponent], &*operand)) ||
+      *operand > limit || *operand < -limit) {
+    return std::nullopt;
+  }
+  return operand;
+}
+
 // Stores compute(left * 10^left_exponent, right * 10^right_exponent) with `result_scale`, where
 // `left` and `right` are the coefficients of finite values.
 template <typename Compute>
 Status ComputeExactly(const Value& left, int64_t left_exponent, const Value& right,
                       int64_t right_exponent, int result_scale, Compute compute, Arena& arena,
                       Value& result) {
-  if (!left.HasBytes() && !right.HasBytes() &&
-      std::max(left_exponent, right_exponent) <= kMaximumFastExponent) [[likely]] {
-    result = MakeNumericFromInteger(
-        compute(MultiplyByPowerOfTen(__int128{left.GetInteger()}, left_exponent),
-                MultiplyByPowerOfTen(__int128{right.GetInteger()}, right_exponent)),
-        result_scale, arena);
+  constexpr __int128 kLimit =
+      std::is_same_v<Compute, std::multiplies<>> ? INT64_MAX : kMaximumFastOperand;
+  const std::optional<__int128> fast_left = LoadFastOperand(left, left_exponent, kLimit);
+  const std::optional<__int128> fast_right = LoadFastOperand(right, right_exponent, kLimit);
+  if (fast_left && fast_right) [[likely]] {
+    result = MakeNumericFromInteger(compute(*fast_left, *fast_right), result_scale, arena);
     return MakeOkStatus();
   }
   return StoreBigDecimal(
@@ -132,9 +147,10 @@ Integer DivideWithMode(const Integer& dividend, const Integer& divisor, Rounding
 
 // Returns true if the magnitude of the coefficient of the finite `value` is below 10^exponent.
 bool HasCoefficientBelow(const Value& value, int exponent) {
-  if (value.HasBytes()) return abs(LoadBigDecimal(value).coefficient) < GetBigPowerOfTen(exponent);
-  return exponent > kMaximumFastExponent || (value.GetInteger() < kPowersOfTen[exponent] &&
-                                             value.GetInteger() > -kPowersOfTen[exponent]);
+  const std::optional<__int128> coefficient = LoadFastOperand(value, 0, kMaximumFastOperand);
+  if (!coefficient) return abs(LoadBigDecimal(value).coefficient) < GetBigPowerOfTen(exponent);
+  return exponent > kMaximumFastExponent ||
+         (*coefficient < kPowersOfTen[exponent] && *coefficient > -kPowersOfTen[exponent]);
 }
 
 }  // namespace

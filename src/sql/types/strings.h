@@ -2,6 +2,8 @@
 
 // Helpers for UTF-8 text and for hand-written scanners.
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cstddef>
 #include <string>
@@ -34,6 +36,12 @@ inline bool ConsumeSign(std::string_view& text) {
 inline std::string_view TrimWhitespace(std::string_view text) {
   ConsumeWhile(text, kWhitespaceCharacters);
   return text.substr(0, text.find_last_not_of(kWhitespaceCharacters) + 1);
+}
+
+inline void AppendZeroPadded(uint64_t number, size_t width, std::string& output) {
+  const fmt::format_int digits(number);
+  for (size_t size = digits.size(); size < width; ++size) output += '0';
+  for (const char digit : std::string_view(digits.data(), digits.size())) output += digit;
 }
 
 // Converts ASCII letters only, as PostgreSQL does in the C locale.
