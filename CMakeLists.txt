@@ -15,6 +15,8 @@ foreach(component base engine log replication commit transaction sql pgwire serv
   endif()
 endforeach()
 
+add_subdirectory(packaging)
+
 if(TALLYDB_BUILD_TESTS)
   file(GLOB test_projects CONFIGURE_DEPENDS tests/*/CMakeLists.txt)
   foreach(test_project ${test_projects})

@@ -6,7 +6,7 @@ CONFIGURE = cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING -DTALL
 BUILD = cmake --build $(BUILD_DIRECTORY) -j $(JOB_COUNT)
 PYTEST = TALLYDB_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) /usr/bin/python3 -m pytest
 
-.PHONY: all demo build-tests test test-long lint format clean
+.PHONY: all demo package build-tests test test-long lint format clean
 
 all:
 	scripts/install_packages.sh build
@@ -16,8 +16,12 @@ all:
 demo: all
 	scripts/demo.sh
 
+package: all
+	scripts/install_packages.sh package
+	cd $(BUILD_DIRECTORY) && cpack
+
 build-tests:
-	scripts/install_packages.sh build test
+	scripts/install_packages.sh build package test
 	$(CONFIGURE) -DTALLYDB_BUILD_TESTS=ON
 	$(BUILD)
 

@@ -1,0 +1,51 @@
+# Example Prometheus alert rules. They expect job="tallydb" and a `group` label on each target.
+groups:
+  - name: tallydb
+    rules:
+      - alert: TallyDbNoPrimary
+        expr: >-
+          group by (group) (up{job="tallydb"})
+          unless on (group) (tallydb_role{role="primary"} == 1)
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.group }} has no primary; see runbooks.md#lost-majority"}
+      - alert: TallyDbMemberDown
+        expr: tallydb_member_active == 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.member }} does not answer; see runbooks.md#replace-a-node"}
+      - alert: TallyDbDiskError
+        expr: tallydb_stopped_by_error == 1 or increase(tallydb_reopens_total[10m]) > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} had a disk error"}
+      - alert: TallyDbDiskFillingUp
+        expr: tallydb_disk_space_low == 1 or predict_linear(tallydb_disk_available_bytes[1h], 86400) < 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} runs out of disk; see runbooks.md#full-disk"}
+      - alert: TallyDbForgottenPrepare
+        expr: max by (group) (tallydb_oldest_prepare_age_seconds) > 6 * 3600
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.group }} has an old prepare; see runbooks.md#forgotten-prepare"}
+      - alert: TallyDbReplicaLag
+        expr: tallydb_apply_lag_seconds > 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} applies {{ $value }} s behind"}
+      - alert: TallyDbSlowLogSync
+        expr: >-
+          rate(tallydb_commit_stage_seconds_total{stage="log_sync"}[5m])
+          / rate(tallydb_commit_stage_runs_total{stage="log_sync"}[5m]) > 0.01
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "A log sync of {{ $labels.instance }} takes {{ $value }} s"}
+      - alert: TallyDbLockTimeouts
+        expr: rate(tallydb_lock_timeouts_total[5m]) > 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Statements on {{ $labels.instance }} time out on locks"}
+      - alert: TallyDbConnectionLimit
+        expr: tallydb_sessions / tallydb_max_sessions > 0.9
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} is near max_connections"}

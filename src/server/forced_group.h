@@ -1,0 +1,24 @@
+#pragma once
+
+// Recovery from the permanent loss of a majority. Both functions need a stopped node.
+
+#include <string>
+
+#include "base/ids.h"
+#include "base/status.h"
+
+namespace tallydb {
+
+struct SurvivorState {
+  LogPosition last_position;
+  // The node knows that its log lacks entries that it has acknowledged.
+  bool has_lost_entries = false;
+};
+
+Result<SurvivorState> ReadSurvivorState(const std::string& data_directory);
+
+// Makes the node the only member of a new group, which commits the node's whole log. New
+// credentials keep the nodes of the old group out. After a crash, call it again.
+Status ForceNewGroup(const std::string& data_directory);
+
+}  // namespace tallydb

@@ -1,0 +1,83 @@
+"""Authentication, TLS and the protection of secrets."""
+
+import stat
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from operations.node_service import start_server
+from support.commands import run_command, run_tallydb
+from support.paths import TALLYDB_EXECUTABLE
+from support.replica_group import HOST, query_value
+from support.waiting import wait_until
+
+
+@pytest.fixture(scope="module")
+def tls_group(start_module_group):
+    return start_module_group(node_count=1, tls_mode="required")
+
+
+def test_wrong_password_is_refused(tls_group):
+    with pytest.raises(psycopg.OperationalError, match='password authentication failed for user "tallydb"'):
+        tls_group.connect(password="wrong")
+
+
+def test_plaintext_is_refused_if_tls_is_required(tls_group):
+    with pytest.raises(psycopg.OperationalError, match="requires TLS"):
+        tls_group.connect(sslmode="disable")
+
+
+def test_generated_certificate_supports_verification_and_channel_binding(tls_group):
+    certificate_path = tls_group.nodes[0].data_directory / "server.crt"
+    text = "0123456789" * 300_000
+    with tls_group.connect(sslmode="verify-full", sslrootcert=str(certificate_path),
+                           channel_binding="require") as connection:
+        assert query_value(connection, "SELECT %s::text", [text]) == text
+
+
+def test_plaintext_off_loopback_is_refused_by_default(work_directory):
+    """Runs in a private network namespace, where the address 192.0.2.1 belongs to the test."""
+    if run_command("unshare", "--net", "--map-root-user", "ip", "link", check=False).returncode != 0:
+        pytest.skip("network namespaces are not available")
+    script = """
+        ip link set lo up
+        ip address add 192.0.2.1/32 dev lo
+        "$0" init --data-dir node --host 192.0.2.1 --set memory_budget_mb=64
+        "$0" server --data-dir "$PWD/node" &>node.log &
+        trap 'kill $!' EXIT
+        . node/client.env
+        until PGSSLMODE=require psql -c 'SELECT 1' &>/dev/null; do sleep 0.1; done
+        PGSSLMODE=disable psql -c 'SELECT 1'
+    """
+    result = run_command("unshare", "--net", "--map-root-user", "bash", "-ec", script, TALLYDB_EXECUTABLE,
+                         cwd=work_directory, check=False, timeout_seconds=60)
+    assert "the server requires TLS" in result.stderr
+
+
+def test_node_and_administrator_of_another_group_are_refused(tls_group, work_directory, base_port):
+    peer_address = f"{HOST}:{tls_group.base_port + 10}"
+    run_tallydb("init", "--data-dir", work_directory / "other")
+    foreign_credentials = work_directory / "other/group.pem"
+
+    result = run_tallydb("status", "--peer", peer_address, "--credentials", foreign_credentials, check=False)
+    run_tallydb("init", "--data-dir", work_directory / "foreign", "--port", base_port, "--join", peer_address,
+                "--credentials", foreign_credentials)
+    start_server(work_directory / "foreign")
+
+    assert result.returncode == 1 and "another replica group" in result.stderr
+    wait_until(lambda: "another replica group" in (work_directory / "foreign.log").read_text(), "a refusal")
+    assert len(tls_group.get_status()["nodes"][0]["members"]) == 1
+
+
+def test_files_are_private_and_passwords_are_not_logged(tls_group):
+    node = tls_group.nodes[0]
+    with tls_group.connect() as connection:
+        connection.execute("CREATE ROLE clerk LOGIN PASSWORD 'clerk-secret'")
+    visible_text = "".join([(tls_group.directory / "node0.log").read_text(), str(node.dump_log()),
+                            Path(f"/proc/{node.get_pid()}/cmdline").read_text()])
+
+    for secret in ("clerk-secret", "SCRAM-SHA-256$", tls_group.get_client_variables()["PGPASSWORD"]):
+        assert secret not in visible_text
+    for path in tls_group.directory.rglob("*"):
+        assert stat.S_IMODE(path.stat().st_mode) & 0o077 == 0, path

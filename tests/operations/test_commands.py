@@ -1,0 +1,153 @@
+"""The command line: local groups, fleets, log dumps and error messages."""
+
+import json
+import shutil
+import subprocess
+
+import psycopg
+import pytest
+
+from support.commands import run_tallydb
+from support.paths import TALLYDB_EXECUTABLE
+from support.replica_group import query_value
+from support.waiting import wait_until
+
+
+def get_error(*arguments):
+    result = run_tallydb(*arguments, check=False)
+    assert result.returncode != 0, result.stdout
+    return result.stderr
+
+
+def test_directory_in_use_is_refused(single_node_group):
+    node = single_node_group.nodes[0]
+    for command in ("server", "verify", "force-new-group"):
+        assert f"in use by process {node.get_pid()}" in get_error(command, "--data-dir", node.data_directory)
+    assert "already holds a node" in get_error("init", "--data-dir", node.data_directory)
+
+
+def test_configuration_error_names_key_and_line(work_directory):
+    run_tallydb("init", "--data-dir", work_directory)
+    (work_directory / "tallydb.toml").write_text("# Comment\nmemory_budget_mb = 'lots'\n")
+    assert 'tallydb.toml:2: invalid value "lots" for memory_budget_mb' in get_error(
+        "server", "--data-dir", work_directory)
+    assert 'unknown setting "colour"' in get_error("cluster", "start", "--dir", work_directory, "--set=colour=1")
+
+
+def test_start_reports_port_in_use(single_node_group, work_directory):
+    assert "Address already in use" in get_error("cluster", "start", "--dir", work_directory, "--nodes", 1,
+                                                 "--base-port", single_node_group.base_port)
+
+
+def test_start_restores_erased_node_under_new_identity(group):
+    with group.connect() as connection:
+        connection.execute("CREATE TABLE items (id int PRIMARY KEY); INSERT INTO items VALUES (1)")
+    node = group.get_replicas()[0]
+    old_id = group.get_status()["nodes"][node.index]["node_id"]
+    node.kill()
+    assert group.get_status()["nodes"][node.index]["role"] == "down"
+    shutil.rmtree(node.data_directory)
+
+    group.start()
+    run_tallydb("member", "add", "--dir", group.directory, "--node", node.index)
+
+    report = group.get_status()["nodes"][node.index]
+    assert report["node_id"] != old_id and len(report["members"]) == 4
+    with node.connect() as connection:
+        assert query_value(connection, "SELECT count(*) FROM items") == 1
+    group.stop()
+    for stopped_node in group.nodes:
+        assert not (stopped_node.data_directory / "tallydb.pid").exists()
+        stopped_node.verify()
+
+
+def test_log_dump_decodes_rows_of_commits_and_prepares(single_node_group):
+    node = single_node_group.nodes[0]
+    with single_node_group.connect() as connection:
+        connection.execute("CREATE TABLE notes (id int PRIMARY KEY, body text)")
+        connection.execute("INSERT INTO notes VALUES (1, E'a\\n\"b\"')")
+        first_index = query_value(connection, "SELECT tallydb_last_commit_index()")
+        connection.execute("BEGIN; DELETE FROM notes; PREPARE TRANSACTION E'g\\n1'")
+        connection.execute("COMMIT PREPARED E'g\\n1'")
+
+    lines = [line for line in node.dump_log() if line["index"] >= first_index]
+    text = run_tallydb("log", "dump", "--data-dir", node.data_directory, "--from-index", first_index).stdout
+
+    deletion = [{"table": "notes", "operation": "delete", "values": {"id": "1"}}]
+    assert [(line["type"], line["gid"], line["rows"]) for line in lines] == [
+        ("commit", None, [{"table": "notes", "operation": "put", "values": {"id": "1", "body": 'a\n"b"'}}]),
+        ("prepare", "g\n1", deletion), ("commit_prepared", "g\n1", deletion)]
+    assert len(text.splitlines()) == 3
+
+
+def test_follow_continues_through_failover(group):
+    with group.connect() as connection:
+        connection.execute("CREATE TABLE items (id int PRIMARY KEY)")
+        first_index = query_value(connection, "SELECT tallydb_last_commit_index()") + 1
+    run_tallydb("promote", "--dir", group.directory, "--node", 0)
+    with subprocess.Popen([TALLYDB_EXECUTABLE, "log", "dump", "--follow", "--dir", group.directory,
+                           f"--from-index={first_index}"], stdout=subprocess.PIPE) as follower:
+        try:
+            for item_id in (1, 2):
+                with group.wait_for_primary().connect() as connection:
+                    connection.execute(f"INSERT INTO items VALUES ({item_id})")
+                assert json.loads(follower.stdout.readline())["rows"][0]["values"] == {"id": str(item_id)}
+                group.nodes[0].kill()
+        finally:
+            follower.kill()
+
+
+def test_purge_keeps_open_prepare_in_dump_and_refuses_old_index(start_group):
+    group = start_group(node_count=1, log_segment_size_mb=1, log_retention_seconds=0,
+                        engine_sync_interval_ms=50)
+    with group.connect() as connection:
+        connection.execute("CREATE TABLE notes (body text)")
+        connection.execute("BEGIN; INSERT INTO notes VALUES ('held'); PREPARE TRANSACTION 'old'")
+        prepare_index = query_value(connection, "SELECT tallydb_applied_index()")
+        wait_until(lambda: connection.execute("INSERT INTO notes VALUES (repeat('x', 200000))")
+                   and group.get_status()["nodes"][0]["first_log_index"] > prepare_index, "a purge")
+
+    prepares = [line for line in group.nodes[0].dump_log() if line["type"] == "prepare"]
+
+    assert [(line["gid"], line["rows"][0]["values"]) for line in prepares] == [("old", {"body": "held"})]
+    assert "purged" in get_error("log", "dump", "--follow", "--dir", group.directory, "--from-index=1")
+
+
+def test_fleet_starts_machine_by_machine(work_directory, base_port):
+    topology_path = work_directory / "fleet.toml"
+    topology_path.write_text(f"""
+        data_directory = "data"
+        secrets_directory = "secrets"
+        settings = {{ memory_budget_mb = 64, log_segment_size_mb = 4 }}
+        machines = {{ a = "127.0.0.1", b = "127.0.0.2", c = "127.0.0.3" }}
+        [groups]
+        wallets = {{ port = {base_port}, machines = ["a", "b", "c"] }}
+        merchants = {{ port = {base_port + 1}, machines = ["c", "a", "b"] }}
+    """)
+
+    def run_fleet(*arguments):
+        return run_tallydb("fleet", *arguments, "--topology", topology_path).stdout
+
+    def has_serving_count(count):
+        return all(group["primary"] and count == sum(node["role"] in ("primary", "replica")
+                                                     for node in group["nodes"])
+                   for group in json.loads(run_fleet("status", "--json")).values())
+
+    run_fleet("init")
+    run_fleet("start", "--create", "--machine=a")
+    run_fleet("start", "--create", "--machine=b")
+    wait_until(lambda: has_serving_count(2), "two machines serve")
+    run_fleet("start", "--create", "--machine=c")
+    wait_until(lambda: has_serving_count(3), "the late machine serves")
+    assert "Stopped 2 nodes" in run_fleet("stop", "--machine=c")
+    for data_directory in (work_directory / "data").glob("*@c"):
+        shutil.rmtree(data_directory)
+    run_fleet("start", "--machine=c")
+    wait_until(lambda: has_serving_count(3), "the replacement machine serves")
+
+    assert run_fleet("status").count("3/3") == 2
+    password = (work_directory / "secrets/wallets.password").read_text().strip()
+    options = {"host": "127.0.0.3", "user": "tallydb", "password": password}
+    psycopg.connect(port=base_port, **options).close()
+    with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+        psycopg.connect(port=base_port + 1, **options)
