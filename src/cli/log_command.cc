@@ -54,7 +54,13 @@ Status DumpFiles(const DumpOptions& options) {
                      "log index {} was purged: the log starts at {}", first_index, retained_index);
   }
   // The log of a node with a damaged engine is still printed; the command then fails.
-  if (engine.IsOk()) RETURN_IF_ERROR(formatter.LoadCatalog(*(*engine)->TakeSnapshot()));
+  if (engine.IsOk()) {
+    const std::shared_ptr<const EngineSnapshot> snapshot = (*engine)->TakeSnapshot();
+    RETURN_IF_ERROR(formatter.LoadCatalog(*snapshot));
+    if (!options.first_index) {
+      RETURN_IF_ERROR(formatter.WritePurgedPrepares(*snapshot, *log, WriteOutput));
+    }
+  }
   RETURN_IF_ERROR(
       VisitEntries(*log, first_index, log->GetLastPosition().index, [&](const LogEntry& entry) {
         std::string lines;

@@ -38,7 +38,7 @@ class WireServerTest : public ::testing::Test {
       address_ = GetValueOrAbort(GetLocalAddress(listener.Get()));
       server_ = std::make_unique<WireServer>(std::move(listener), options_, database_);
     }
-    return RawClient(address_);
+    return RawClient(GetValueOrAbort(StartConnect(address_)));
   }
 
   RawClient LogIn() {

@@ -9,6 +9,7 @@
 #include <array>
 #include <memory>
 
+#include "base/certificate.h"
 #include "base/socket_stream.h"
 #include "replication/group_tls.h"
 
@@ -54,26 +55,9 @@ int VerifyPeerCertificate(X509_STORE_CTX* store, void* own_certificate) {
 }  // namespace
 
 Result<GroupCredentials> GenerateGroupCredentials() {
-  const KeyPointer key(EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"), EVP_PKEY_free);
-  const CertificatePointer certificate(X509_new(), X509_free);
-  const BioPointer text(BIO_new(BIO_s_mem()), BIO_free);
-  X509* const x509 = certificate.get();
-  const auto* const name = reinterpret_cast<const unsigned char*>("TallyDB replica group");
-  if (key == nullptr || x509 == nullptr || text == nullptr ||
-      ASN1_INTEGER_set(X509_get_serialNumber(x509), 1) != 1 ||
-      X509_gmtime_adj(X509_getm_notBefore(x509), 0) == nullptr ||
-      ASN1_TIME_set_string(X509_getm_notAfter(x509), "99991231235959Z") != 1 ||
-      X509_NAME_add_entry_by_txt(X509_get_subject_name(x509), "CN", MBSTRING_ASC, name, -1, -1,
-                                 0) != 1 ||
-      X509_set_issuer_name(x509, X509_get_subject_name(x509)) != 1 ||
-      X509_set_pubkey(x509, key.get()) != 1 || X509_sign(x509, key.get(), nullptr) == 0 ||
-      PEM_write_bio_PrivateKey(text.get(), key.get(), nullptr, nullptr, 0, nullptr, nullptr) != 1 ||
-      PEM_write_bio_X509(text.get(), x509) != 1) {
-    return MakeTlsError(StatusCode::kInternalError, "generate group credentials");
-  }
-  char* bytes = nullptr;
-  const auto size_bytes = static_cast<size_t>(BIO_get_mem_data(text.get(), &bytes));
-  return GroupCredentials{std::string(bytes, size_bytes)};
+  ASSIGN_OR_RETURN(const SelfSignedCertificate generated,
+                   GenerateSelfSignedCertificate("TallyDB replica group", /*alternative_names=*/""));
+  return GroupCredentials{generated.key_pem + generated.certificate_pem};
 }
 
 Result<std::string> GetGroupId(const GroupCredentials& credentials) {

@@ -1,12 +1,15 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <nlohmann/json_fwd.hpp>
 #include <string>
 #include <string_view>
 
 #include "base/status.h"
+#include "commit/commit_group.h"
 #include "engine/snapshot.h"
-#include "log/log_entry.h"
+#include "log/log.h"
 #include "sql/catalog/row_formatter.h"
 
 namespace tallydb {
@@ -22,7 +25,14 @@ class LogFormatter {
   // Call in log order.
   Status AppendEntry(const LogEntry& entry, std::string& output);
 
+  // Renders the open prepares of `snapshot` whose entries, or some of whose chunks, `log` has purged.
+  // Passes each line to `write_line`.
+  Status WritePurgedPrepares(const EngineSnapshot& snapshot, const Log& log,
+                             absl::FunctionRef<Status(std::string_view)> write_line);
+
  private:
+  // `entry` is nullptr for a record that is no longer in the log.
+  Status AppendRecord(const GroupRecord& record, const LogEntry* entry, std::string& output);
   // Appends the table and catalog rows of `mutation_list` to the array `rows`.
   Status DecodeRows(std::string_view mutation_list, nlohmann::ordered_json& rows);
   void AppendLine(const nlohmann::ordered_json& line, std::string& output) const;

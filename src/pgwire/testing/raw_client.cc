@@ -30,10 +30,7 @@ std::string EncodeStartupMessage(std::string_view user_name) {
   return EncodeStartupPacket(3 << 16, "user\0"s.append(user_name) + "\0database\0tallydb\0\0"s);
 }
 
-RawClient::RawClient(const SocketAddress& address) {
-  Result<UniqueDescriptor> descriptor = StartConnect(address);
-  CHECK(descriptor.IsOk(), "{}", descriptor.GetStatus().ToString());
-  socket_ = *std::move(descriptor);
+RawClient::RawClient(UniqueDescriptor socket) : socket_(std::move(socket)) {
   fcntl(socket_.Get(), F_SETFL, 0);
   const timeval timeout{.tv_sec = 30};
   setsockopt(socket_.Get(), SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof(timeout));

@@ -23,7 +23,7 @@ class RawClient {
     std::string body;
   };
 
-  explicit RawClient(const SocketAddress& address);
+  explicit RawClient(UniqueDescriptor socket);
 
   // Returns the result of ReadTranscript after the authentication.
   std::string LogIn(std::string_view user_name, const std::string& password);

@@ -1,0 +1,26 @@
+# Socket I/O: epoll or io_uring
+
+**Problem.** A transfer is five round trips, and the design estimate put sockets at 50 µs of server CPU per transfer, more than
+all other work together. io_uring batches system calls, so it looked like the way to cut that.
+
+**Method.** `socket_io_benchmark` echoes 80-byte messages on 3,000 loopback connections and reports the server threads' CPU time
+per round trip. The epoll variant makes the calls of the real server: one `recv` and one `send` per edge-triggered event. The io_uring
+variant uses everything that should help: registered files, multishot receives into a provided buffer ring, sends without
+completions, `DEFER_TASKRUN`, and one system call per batch. 32-core AMD EPYC virtual machine, Linux 7.3, with compilers running on
+10 to 20 other cores, so rates are noisy and CPU time is the figure to read. Runs alternate.
+
+| Connections, server and client threads | epoll, µs per round trip | io_uring |
+|---|---|---|
+| 3,000, 4 and 8 | 16.7, 16.6, 16.2 | 17.1, 16.8, 16.1 |
+| 3,000, 8 and 4 | 17.2, 17.8, 17.6 | 16.9, 16.4, 15.5 |
+| 1, 1 and 1 | 11.9 | 13.1 |
+
+**Result.** No gain when the server is the bottleneck, and 1 to 12% when it is not. The guess was wrong: the profile is flat, with
+system call entry at 1.3% and descriptor look-up at 2.2%. The time is the TCP stack of both directions (on loopback, `send` also runs
+the receiver's half) missing the cache on 6,000 sockets, and the peer's wake-up (10%).
+
+Also tried: `reno` instead of the machine's default `bbr` on the listener, because two BBR functions were in the profile. Four
+alternating runs gave 14.4, 14.5, 13.8, 14.2 µs with `bbr` and 14.9, 13.6, 13.6, 13.8 µs with `reno`: within the noise.
+
+**Decision.** epoll. It costs the same, works with OpenSSL's socket calls, and is available in containers that block io_uring. The
+io_uring variant stays in the benchmark. What does reduce the cost is fewer round trips: pipelining.
