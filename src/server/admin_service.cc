@@ -5,7 +5,7 @@
 #include "commit/verification.h"
 #include "server/admin_protocol.h"
 #include "server/log_formatter.h"
-#include "server/wait_for_callback.h"
+#include "base/wait_for_callback.h"
 
 namespace tallydb {
 namespace {

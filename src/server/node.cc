@@ -18,7 +18,7 @@
 #include "server/node_directory.h"
 #include "server/node_report.h"
 #include "server/pid_file.h"
-#include "server/wait_for_callback.h"
+#include "base/wait_for_callback.h"
 
 namespace tallydb {
 namespace {

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <string_view>
+
+#include "backup/repository.h"
+#include "engine/engine.h"
+#include "replication/transport.h"
+
+namespace tallydb::backup {
+
+using ProgressCallback = std::function<void(std::string_view activity, double completed_fraction)>;
+
+struct BackupOptions {
+  std::string peer_address;                  // Of any running node of the repository's group.
+  uint64_t rate_limit_bytes_per_second = 0;  // Zero is unlimited.
+  bool is_incremental = true;  // Shares unchanged table files with the newest backup.
+  ProgressCallback report_progress;
+};
+
+struct BackupReport {
+  BackupDirectory directory;
+  BackupDescription description;
+  uint64_t copied_bytes = 0;
+  uint64_t reused_bytes = 0;  // Of the table files that are shared with the previous backup.
+};
+
+// Adds a backup of everything that the node had committed when the call started, and checks every
+// checksum of it. A failed or interrupted call adds nothing. Blocks.
+Result<BackupReport> CreateBackup(const Repository& repository, const BackupOptions& options,
+                                  Transport& transport, EngineFactory& engine_factory);
+
+// Reads every file of the backup.
+Status VerifyBackup(const BackupDirectory& directory, const BackupDescription& description,
+                    EngineFactory& engine_factory);
+
+}  // namespace tallydb::backup

@@ -1,0 +1,34 @@
+#pragma once
+
+// The RPC through which a backup reads committed entries from a node.
+
+#include <string>
+#include <vector>
+
+#include "commit/commit_node.h"
+#include "replication/transport.h"
+
+namespace tallydb::backup {
+
+// Serves the RPC until it is destroyed. `node` must be destroyed before `transport`.
+class LogService {
+ public:
+  LogService(Transport& transport, CommitNode& node);
+  LogService(const LogService&) = delete;
+  ~LogService();
+
+ private:
+  Transport& transport_;
+};
+
+struct RemoteEntries {
+  LogIndex commit_index{};  // The node's, when the request arrived.
+  // Empty if the node has not applied `first_index` yet.
+  std::vector<LogEntry> entries;
+};
+
+// Blocks.
+Result<RemoteEntries> ReadRemoteEntries(Transport& transport, const std::string& peer_address,
+                                        LogIndex first_index);
+
+}  // namespace tallydb::backup

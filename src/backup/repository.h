@@ -1,0 +1,68 @@
+#pragma once
+
+// A repository holds the backups and the archived log of one replica group. README.md describes
+// its files.
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "backup/entry_files.h"
+#include "base/clock.h"
+#include "base/ids.h"
+#include "base/status.h"
+
+namespace tallydb::backup {
+
+// Equal fingerprints of two table files imply equal content, because the end of each file holds a
+// random identifier.
+struct FileFingerprint {
+  uint64_t size_bytes = 0;
+  uint64_t tail_checksum = 0;
+
+  auto operator<=>(const FileFingerprint&) const = default;
+};
+
+struct BackupDescription {
+  LogIndex checkpoint_index{};  // The engine holds every entry up to it, and parts of later ones.
+  LogPosition end_position;     // The first state that this backup can restore.
+  WallTime end_time{};          // Of the entry at end_position.
+  std::map<std::string, FileFingerprint> engine_files;
+};
+
+// The directory of one backup.
+struct BackupDirectory {
+  std::string GetEnginePath() const { return JoinPath(path, "engine"); }
+  // The entries after the checkpoint, up to the end position.
+  EntryFiles GetEntryFiles() const { return {GetPosixFileSystem(), JoinPath(path, "log")}; }
+  Status WriteDescription(const BackupDescription& description) const;
+  Result<BackupDescription> ReadDescription() const;
+
+  std::string path;
+};
+
+class Repository {
+ public:
+  // Creates the repository if `path` holds none. Refuses the repository of another group.
+  static Result<Repository> OpenForGroup(const std::string& path, const std::string& group_id);
+  static Result<Repository> OpenExisting(const std::string& path);
+
+  const std::string& GetPath() const { return path_; }
+  const std::string& GetGroupId() const { return group_id_; }
+  EntryFiles GetArchive() const { return {GetPosixFileSystem(), JoinPath(path_, "archive")}; }
+  std::string GetBackupsPath() const { return JoinPath(path_, "backups"); }
+  BackupDirectory GetBackup(LogIndex end_index) const;
+  // Returns the complete backups, oldest first.
+  Result<std::vector<BackupDirectory>> ListBackups() const;
+
+ private:
+  Repository(std::string path, std::string group_id)
+      : path_(std::move(path)), group_id_(std::move(group_id)) {}
+
+  std::string path_;
+  std::string group_id_;
+};
+
+}  // namespace tallydb::backup

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "backup/backup.h"
+#include "backup/repository.h"
+#include "engine/engine.h"
+#include "log/log.h"
+
+namespace tallydb::backup {
+
+struct RestoreOptions {
+  std::optional<Repository> archive;  // Default: the repository of the backups.
+  // At most one of these. Without either, the restore ends at the last archived entry.
+  std::optional<LogIndex> target_index;
+  std::optional<WallTime> target_time;  // The first entry with a later time is not applied.
+  const Log* node_log = nullptr;        // Supplies committed entries that are not archived yet.
+  ProgressCallback report_progress;
+};
+
+struct RestoreReport {
+  BackupDirectory backup;
+  LogPosition position;  // The engine holds exactly the entries up to it.
+  WallTime time{};
+};
+
+// Creates an engine at `engine_path` from the newest backup at or before the target, and the
+// archived entries after it. Fails if the target cannot be reached exactly. Changes no file of a
+// repository. Blocks.
+Result<RestoreReport> RestoreEngine(const Repository& repository, const RestoreOptions& options,
+                                    EngineFactory& engine_factory, const std::string& engine_path);
+
+// Restores to the last applied entry of the cleanly stopped node in `data_directory`, below
+// `scratch_path`, and compares every row with that node. Returns the row count.
+Result<uint64_t> CompareWithBackup(const Repository& repository, RestoreOptions options,
+                                   EngineFactory& engine_factory, const std::string& data_directory,
+                                   const std::string& scratch_path);
+
+std::string FormatUtcTime(WallTime time);
+// Accepts "2027-01-06 09:30:00.25+01" and RFC 3339. A UTC offset or Z is required.
+Result<WallTime> ParseTargetTime(const std::string& text);
+
+}  // namespace tallydb::backup

@@ -1,0 +1,99 @@
+#include <absl/cleanup/cleanup.h>
+
+#include "backup/restore.h"
+#include "cli/command.h"
+#include "cli/group_spec.h"
+#include "cli/repository_options.h"
+#include "commit/data_directory.h"
+#include "server/admin_protocol.h"
+#include "server/node_directory.h"
+
+namespace tallydb::cli {
+namespace {
+
+struct RestoreCommandOptions {
+  RepositoryOptions source;
+  std::string data_directory;
+  std::optional<uint64_t> target_index;
+  std::optional<std::string> target_time;
+  std::string host = "127.0.0.1";
+  int sql_port = kDefaultBasePort;
+  std::vector<std::string> assignments;
+  bool prints_json = false;
+};
+
+Status CreateEmptyDirectory(const std::string& path) {
+  RETURN_IF_ERROR(CreateMissingDirectories(path));
+  ASSIGN_OR_RETURN(std::vector<std::string> names, GetPosixFileSystem().ListDirectory(path));
+  std::erase(names, "lost+found");  // A mount point has it.
+  if (names.empty()) return CreatePrivateDirectory(path);
+  return MakeError(StatusCode::kDuplicateFile, "\"{}\" is not empty: it holds \"{}\"", path,
+                   names.front());
+}
+
+Result<backup::RestoreReport> RestoreNode(const RestoreCommandOptions& options) {
+  ASSIGN_OR_RETURN(SettingTexts settings, ParseSettingAssignments(options.assignments));
+  settings.merge(MakeAddressSettings(options.host, options.sql_port));
+  ASSIGN_OR_RETURN(const auto repository,
+                   backup::Repository::OpenExisting(options.source.repository_path));
+  ASSIGN_OR_RETURN(backup::RestoreOptions restore_options, MakeRestoreOptions(options.source));
+  if (options.target_index) restore_options.target_index = LogIndex{*options.target_index};
+  if (options.target_time) {
+    ASSIGN_OR_RETURN(restore_options.target_time, backup::ParseTargetTime(*options.target_time));
+  }
+  RETURN_IF_ERROR(CreateEmptyDirectory(options.data_directory));
+
+  const DataDirectory directory(GetPosixFileSystem(), options.data_directory);
+  const std::unique_ptr<EngineFactory> engine_factory = CreateRestoreEngineFactory();
+  absl::Cleanup remove_engine = [&] {
+    std::ignore = GetPosixFileSystem().Remove(directory.GetEnginePath());
+  };
+  ASSIGN_OR_RETURN(
+      backup::RestoreReport report,
+      RestoreEngine(repository, restore_options, *engine_factory, directory.GetEnginePath()));
+  std::move(remove_engine).Cancel();
+
+  // New credentials and a membership of one node: the old group refuses the copy and vice versa.
+  ASSIGN_OR_RETURN(const GroupCredentials credentials, GenerateGroupCredentials());
+  const Member self{GenerateNodeId(), settings.at("peer_address"), settings.at("sql_address")};
+  RETURN_IF_ERROR(directory.Initialize(*engine_factory, self.id, {{self}}, report.position));
+  RETURN_IF_ERROR(WriteNodeFiles(options.data_directory, settings, credentials));
+  return report;
+}
+
+Status RunRestore(const RestoreCommandOptions& options) {
+  ASSIGN_OR_RETURN(const backup::RestoreReport report, RestoreNode(options));
+  const std::string time = backup::FormatUtcTime(report.time);
+  if (options.prints_json) {
+    fmt::print("{}\n", FormatJson(nlohmann::ordered_json{{"backup", report.backup.path},
+                                                         {"index", report.position.index},
+                                                         {"time", time}}));
+  } else {
+    fmt::print(
+        "Restored the state at index {}, {}, from {}.\n"
+        "It is the first node of a new group, with the roles and passwords of the old one:\n"
+        "  tallydb server --data-dir {}\n",
+        report.position.index, time, report.backup.path, options.data_directory);
+  }
+  return MakeOkStatus();
+}
+
+}  // namespace
+
+void RegisterRestoreCommand(CLI::App& app) {
+  CLI::App& command =
+      *app.add_subcommand("restore", "Create a new group from a backup and the archived log");
+  RestoreCommandOptions& options = BindCommand(command, RunRestore);
+  AddRepositoryOptions(command, options.source)->required();
+  AddPathOption(command, "--data-dir", options.data_directory, "A new or empty directory")
+      ->required();
+  CLI::Option* index = command.add_option("--to-index", options.target_index,
+                                          "The last entry to apply; default: the last archived one");
+  command.add_option("--to-time", options.target_time, "Such as \"2027-01-06 09:30:00+01\"")
+      ->excludes(index);
+  AddAddressOptions(command, options.host, options.sql_port);
+  AddSettingOption(command, options.assignments);
+  AddJsonFlag(command, options.prints_json);
+}
+
+}  // namespace tallydb::cli
