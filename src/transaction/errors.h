@@ -11,7 +11,7 @@ inline Status MakeStepDownError() {
   return MakeError(StatusCode::kConnectionFailure, "this node is no longer the primary");
 }
 
-inline Status MakeUnavailableError() {
+inline Status MakeRecoveringError() {
   return MakeError(StatusCode::kCannotConnectNow, "this node is recovering or catching up");
 }
 

@@ -142,7 +142,7 @@ Status Transaction::Begin(IsolationLevel isolation_level) {
   CHECK(!state_->is_active, "connection {} is in a transaction", state_->connection->GetId());
   RETURN_IF_ERROR(state_->AttachToPrimary());
   if (!state_->primary && state_->manager.GetRole() == NodeRole::kUnavailable) {
-    return MakeUnavailableError();
+    return MakeRecoveringError();
   }
   state_->is_active = true;
   state_->isolation_level = isolation_level;

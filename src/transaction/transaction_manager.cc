@@ -195,7 +195,7 @@ std::vector<LockWaitInfo> TransactionManager::ListLockWaits() const {
 Result<std::vector<PreparedTransactionInfo>> TransactionManager::ListLocalPreparedTransactions()
     const {
   const auto view = commit_service_.GetReadView();
-  if (!view) return MakeUnavailableError();
+  if (!view) return MakeRecoveringError();
   std::vector<PreparedTransactionInfo> transactions;
   RETURN_IF_ERROR(VisitKeyspace(
       *view->snapshot, kPreparedKeyspace, [&](std::string_view, std::string_view value) -> Status {

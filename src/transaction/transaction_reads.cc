@@ -77,7 +77,7 @@ class MergedCursor final : public RowCursor {
 Result<std::shared_ptr<const ReadView>> GetPublishedView(const TransactionState& state) {
   if (state.primary) return state.primary->GetReadView();
   if (auto view = state.commit_service.GetReadView()) return view;
-  return MakeUnavailableError();
+  return MakeRecoveringError();
 }
 
 Result<std::shared_ptr<const ReadView>> GetScopeView(TransactionState& state, ReadScope scope) {
@@ -116,7 +116,7 @@ Status TransactionState::EnsureSnapshot() {
 
 Result<bool> TransactionState::ReadCommittedRow(const ReadView& view, std::string_view key,
                                                 std::string& value) {
-  // After a step-down, `view` still precedes every later epoch, so the cache stays valid for it.
+  // The cache is not valid for a view of a later epoch, but then no reply passes the barrier.
   const RowPresence presence =
       primary ? primary->rows.ReadAtIndex(key, view.applied_index, value) : RowPresence::kUnknown;
   if (presence != RowPresence::kUnknown) return presence == RowPresence::kPresent;
