@@ -72,6 +72,8 @@ Status WriteSyncedFile(FileSystem& file_system, const std::string& path, std::st
 // Durable on return. A crash leaves the old or the new content.
 Status ReplaceFileAtomically(FileSystem& file_system, const std::string& path,
                              std::string_view content);
+// On the POSIX file system. An existing `path` is kDuplicateFile.
+Status CreateHardLink(const std::string& source_path, const std::string& path);
 // Creates `path` if it is missing, and syncs its parent.
 Status CreateDurableDirectory(FileSystem& file_system, const std::string& path);
 

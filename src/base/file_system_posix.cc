@@ -145,6 +145,11 @@ class PosixFileSystem final : public FileSystem {
 
 }  // namespace
 
+Status CreateHardLink(const std::string& source_path, const std::string& path) {
+  return CheckSystemCall(link(source_path.c_str(), path.c_str()), "link " + source_path + " to",
+                         path);
+}
+
 FileSystem& GetPosixFileSystem() {
   static auto* const file_system = new PosixFileSystem;
   return *file_system;

@@ -1,9 +1,5 @@
 find_package(CLI11 REQUIRED)
-set(cli_dependencies tallydb_server tallydb_bench CLI11::CLI11)
-if(TARGET tallydb_backup)
-  list(APPEND cli_dependencies tallydb_backup)
-endif()
-tallydb_add_component(cli DEPENDS ${cli_dependencies})
+tallydb_add_component(cli DEPENDS tallydb_server tallydb_bench CLI11::CLI11)
 
 add_executable(tallydb main.cc)
 target_link_libraries(tallydb PRIVATE tallydb_cli)

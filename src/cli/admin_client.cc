@@ -15,7 +15,8 @@ constexpr auto kInitialProbeTimeout = std::chrono::milliseconds(250);
 
 Result<AdminClient> AdminClient::Create(const GroupCredentials& credentials) {
   ASSIGN_OR_RETURN(auto transport, CreateTcpTransport({.credentials = credentials}));
-  return AdminClient(std::move(transport));
+  ASSIGN_OR_RETURN(std::string group_id, tallydb::GetGroupId(credentials));
+  return AdminClient(std::move(transport), std::move(group_id));
 }
 
 Result<NodeReport> AdminClient::GetReport(const std::string& peer_address, Duration timeout) const {

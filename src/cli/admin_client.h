@@ -40,12 +40,15 @@ class AdminClient {
   Result<NodeReport> WaitForPrimary(std::vector<std::string> peer_addresses,
                                     Duration timeout) const;
 
+  const std::string& GetGroupId() const { return group_id_; }
   Transport& GetTransport() const { return *transport_; }
 
  private:
-  explicit AdminClient(std::unique_ptr<Transport> transport) : transport_(std::move(transport)) {}
+  AdminClient(std::unique_ptr<Transport> transport, std::string group_id)
+      : transport_(std::move(transport)), group_id_(std::move(group_id)) {}
 
   std::unique_ptr<Transport> transport_;
+  std::string group_id_;
 };
 
 // Returns the report with the role "primary" and the highest epoch, or nullptr.

@@ -2,6 +2,8 @@
 
 #include <filesystem>
 
+#include "cli/group_spec.h"
+
 namespace tallydb::cli {
 
 void SetCommandAction(CLI::App& command, std::function<Status()> action) {
@@ -37,6 +39,12 @@ void AddSettingOption(CLI::App& command, std::vector<std::string>& assignments) 
       ->type_name("KEY=VALUE")
       ->default_str("")
       ->allow_extra_args(false);
+}
+
+void AddAddressOptions(CLI::App& command, std::string& host, int& sql_port) {
+  command.add_option("--host", host, "The name or address at which others reach this node");
+  command.add_option("--port", sql_port, "SQL port; peers use PORT+10 and HTTP PORT+20")
+      ->check(CLI::Range(1, kMaximumBasePort));
 }
 
 void AddJsonFlag(CLI::App& command, bool& prints_json) {

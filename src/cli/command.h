@@ -28,6 +28,8 @@ CLI::Option* AddPathOption(CLI::App& command, const std::string& name, std::stri
                            const std::string& description);
 // Adds the repeatable option --set KEY=VALUE.
 void AddSettingOption(CLI::App& command, std::vector<std::string>& assignments);
+// Adds --host and --port, the arguments of MakeAddressSettings.
+void AddAddressOptions(CLI::App& command, std::string& host, int& sql_port);
 void AddJsonFlag(CLI::App& command, bool& prints_json);
 void AddTimeoutOption(CLI::App& command, int& timeout_seconds);
 
@@ -43,5 +45,7 @@ void RegisterCompareCommand(CLI::App& app);
 void RegisterBenchCommand(CLI::App& app);
 void RegisterLogCommand(CLI::App& app);
 void RegisterVerifyCommand(CLI::App& app);
+void RegisterBackupCommand(CLI::App& app);
+void RegisterRestoreCommand(CLI::App& app);
 
 }  // namespace tallydb::cli

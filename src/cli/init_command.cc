@@ -61,9 +61,7 @@ void RegisterInitCommand(CLI::App& app) {
   InitOptions& options = BindCommand(command, RunInit);
   AddPathOption(command, "--data-dir", options.data_directory, "A new or empty directory")
       ->required();
-  command.add_option("--host", options.host, "The name or address at which others reach this node");
-  command.add_option("--port", options.sql_port, "SQL port; peers use PORT+10 and HTTP PORT+20")
-      ->check(CLI::Range(1, kMaximumBasePort));
+  AddAddressOptions(command, options.host, options.sql_port);
   CLI::Option* join =
       command.add_option("--join", options.join_addresses, "Peer addresses of the group to join")
           ->type_name("HOST:PORT")

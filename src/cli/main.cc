@@ -31,6 +31,8 @@ int main(int argument_count, char** arguments) {
   RegisterBenchCommand(app);
   RegisterLogCommand(app);
   RegisterVerifyCommand(app);
+  RegisterBackupCommand(app);
+  RegisterRestoreCommand(app);
   CLI11_PARSE(app, argument_count, arguments);
   return EXIT_SUCCESS;
 }

@@ -98,8 +98,11 @@ class FileDownload::State : public std::enable_shared_from_this<State> {
     const bool has_same_source = std::erase(names, GetMarkerName()) == 1;
     for (int index = 0; index < manifest_.files_size(); ++index) {
       const wire::FileManifest::File& file = manifest_.files(index);
-      if (has_same_source && options_.is_reusable_file && options_.is_reusable_file(file.name()) &&
-          std::erase(names, file.name()) == 1) {
+      if (options_.is_omitted_file &&
+          options_.is_omitted_file({file.name(), file.size_bytes(), file.tail_checksum()})) {
+        total_size_bytes_ -= file.size_bytes();
+      } else if (has_same_source && options_.is_reusable_file &&
+                 options_.is_reusable_file(file.name()) && std::erase(names, file.name()) == 1) {
         copied_size_bytes_ += file.size_bytes();
       } else {
         unrequested_file_indexes_.push_back(index);

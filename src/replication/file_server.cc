@@ -125,6 +125,9 @@ Result<std::string> FileServer::ExportDirectory(const std::string& directory, Du
     wire::FileManifest::File& description = *manifest.add_files();
     description.set_name(name);
     description.set_size_bytes(size_bytes);
+    std::string tail(std::min<uint64_t>(size_bytes, 4096), '\0');
+    RETURN_IF_ERROR(file->Read(size_bytes - tail.size(), tail).GetStatus());
+    description.set_tail_checksum(ComputeChecksum(tail));
   }
   const std::lock_guard lock(state_->mutex);
   manifest.set_export_id(++state_->last_export_id);

@@ -40,6 +40,12 @@ class FileServer {
   const std::unique_ptr<State> state_;
 };
 
+struct ExportedFile {
+  std::string name;
+  uint64_t size_bytes = 0;
+  uint64_t tail_checksum = 0;  // Of the last 4 KiB.
+};
+
 struct FileDownloadOptions {
   std::string peer_address;
   std::string manifest;
@@ -49,6 +55,8 @@ struct FileDownloadOptions {
   // SST file has while the source's engine stays open. An earlier download of such a file from the
   // same FileServer object is kept. Can be null.
   std::function<bool(std::string_view file_name)> is_reusable_file;
+  // Called once for each file of the manifest; true leaves it out of the download. Can be null.
+  std::function<bool(const ExportedFile& file)> is_omitted_file;
   uint64_t rate_limit_bytes_per_second = 0;  // Zero is unlimited.
   // Failed requests are retried at the same offset until none has succeeded for this long.
   Duration retry_timeout = std::chrono::seconds(10);

@@ -39,6 +39,7 @@ CommitOptions MakeCommitOptions(const NodeConfig& config) {
   options.log_segment_size_bytes = ConvertMebibytes(config.log_segment_size_mb);
   options.log_retention = seconds(config.log_retention_seconds);
   options.log_retention_size_bytes = ConvertMebibytes(config.log_retention_size_mb);
+  if (!config.log_archive_directory.empty()) options.initial_purge_limit = LogIndex{};
   options.apply_worker_count = config.apply_worker_count;
   options.sync_engine_prepare = config.sync_engine_prepare;
   options.engine_sync_interval = milliseconds(config.engine_sync_interval_ms);

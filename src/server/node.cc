@@ -5,8 +5,11 @@
 #include <algorithm>
 #include <thread>
 
+#include "backup/log_archiver.h"
+#include "backup/log_service.h"
 #include "base/fiber.h"
 #include "base/scram.h"
+#include "base/wait_for_callback.h"
 #include "commit/commit_node.h"
 #include "pgwire/wire_server.h"
 #include "replication/tcp_transport.h"
@@ -18,7 +21,6 @@
 #include "server/node_directory.h"
 #include "server/node_report.h"
 #include "server/pid_file.h"
-#include "base/wait_for_callback.h"
 
 namespace tallydb {
 namespace {
@@ -114,6 +116,7 @@ class ServerNode final : public Node {
   Status OpenCommitNode(const ComponentOptions& options) {
     ASSIGN_OR_RETURN(GroupCredentials credentials,
                      LoadGroupCredentials(JoinPath(data_directory_, kCredentialsFileName)));
+    ASSIGN_OR_RETURN(const std::string group_id, GetGroupId(credentials));
     ASSIGN_OR_RETURN(transport_,
                      CreateTcpTransport({config_.GetPeerListenAddress(), std::move(credentials)}));
     engine_factory_ = CreateRocksDbEngineFactory(options.engine);
@@ -131,6 +134,14 @@ class ServerNode final : public Node {
         GetSystemClock(),     GetThreadExecutorFactory(),
         *transport_,          LoadBigEndian<uint64_t>(GenerateRandomBytes(8).data())};
     ASSIGN_OR_RETURN(commit_node_, CommitNode::Open(options.commit, environment));
+    log_service_.emplace(*transport_, *commit_node_);
+    if (!config_.log_archive_directory.empty()) {
+      log_archiver_.emplace(
+          backup::LogArchiverOptions{JoinPath(data_directory_, config_.log_archive_directory),
+                                     group_id,
+                                     std::chrono::milliseconds(config_.log_archive_interval_ms)},
+          *commit_node_);
+    }
     return MakeOkStatus();
   }
 
@@ -173,6 +184,8 @@ class ServerNode final : public Node {
     bootstrap_thread_ = {};
     database_.reset();
     transaction_manager_.reset();
+    log_archiver_.reset();
+    log_service_.reset();
   }
 
   const std::string data_directory_;
@@ -181,6 +194,8 @@ class ServerNode final : public Node {
   std::unique_ptr<Transport> transport_;
   std::unique_ptr<EngineFactory> engine_factory_;
   std::unique_ptr<CommitNode> commit_node_;
+  std::optional<backup::LogService> log_service_;
+  std::optional<backup::LogArchiver> log_archiver_;
   std::unique_ptr<TransactionManager> transaction_manager_;
   std::unique_ptr<sql::Database> database_;
   std::jthread bootstrap_thread_;

@@ -70,6 +70,8 @@ const std::vector<Setting>& GetSettings() {
       SETTING(apply_worker_count, IntegerField, 1, 256),
       SETTING(log_segment_size_mb, IntegerField, 1, 4096),
       SETTING(log_retention_seconds, IntegerField, 0),
+      SETTING(log_archive_directory, TextField),
+      SETTING(log_archive_interval_ms, IntegerField, 10),
       SETTING(log_retention_size_mb, IntegerField, 1),
       SETTING(minimum_free_space_mb, IntegerField, 0),
       SETTING(engine_sync_interval_ms, IntegerField, 1),

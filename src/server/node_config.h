@@ -38,6 +38,8 @@ struct NodeConfig {
   int64_t log_segment_size_mb = 64;
   int64_t log_retention_seconds = 300;
   int64_t log_retention_size_mb = 4096;
+  std::string log_archive_directory;
+  int64_t log_archive_interval_ms = 1000;
   int64_t minimum_free_space_mb = 256;
   int64_t engine_sync_interval_ms = 30'000;
   bool sync_engine_prepare = false;

@@ -69,8 +69,7 @@ Status CreateCheckpointDirectory(rocksdb::DB& database, const std::string& direc
   for (const std::string& live_file : live_files) {
     const std::string source_path = database.GetName() + live_file;
     if (live_file.ends_with(".sst")) {
-      RETURN_IF_ERROR(
-          ConvertStatus(database.GetEnv()->LinkFile(source_path, directory + live_file)));
+      RETURN_IF_ERROR(CreateHardLink(source_path, directory + live_file));
     } else if (live_file.starts_with("/MANIFEST-")) {
       RETURN_IF_ERROR(
           CopyManifest(source_path, manifest_size_bytes, directory, live_file.substr(1)));

@@ -156,8 +156,7 @@ Status StagingArea::Ingest(rocksdb::DB& database, LogIndex index, StagingId id,
   RETURN_IF_ERROR(file_system.CreateDirectory(input_path));
   const absl::Cleanup remove_input = [&] { std::ignore = file_system.Remove(input_path); };
   for (const std::string& name : staged_names) {
-    RETURN_IF_ERROR(ConvertStatus(
-        options_.env->LinkFile(JoinPath(GetPath(id), name), JoinPath(input_path, name))));
+    RETURN_IF_ERROR(CreateHardLink(JoinPath(GetPath(id), name), JoinPath(input_path, name)));
   }
   RETURN_IF_ERROR(latch_.Update(
       WriteCommitTables(JoinPath(input_path, "commit-"), options_, index, mutations)));
