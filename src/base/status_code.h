@@ -101,6 +101,7 @@ enum class StatusCode : uint64_t {
   kInvalidTableDefinition = PackSqlState("42P16"),
   kInvalidObjectDefinition = PackSqlState("42P17"),
   kIndeterminateDatatype = PackSqlState("42P18"),
+  kInvalidRecursion = PackSqlState("42P19"),
   kDiskFull = PackSqlState("53100"),
   kOutOfMemory = PackSqlState("53200"),
   kTooManyConnections = PackSqlState("53300"),

@@ -51,7 +51,21 @@ class FromAnalyzer {
     return source;
   }
 
+  Status AddWorkingTable(CommonTable& table, const PgQuery__RangeVar& node) {
+    if (!table.iteration_slot || std::exchange(table.is_recursive, true)) {
+      return MakeError(StatusCode::kInvalidRecursion,
+                       "WITH query \"{}\" can be referenced before its end only once, in the "
+                       "second operand of its own UNION",
+                       table.name);
+    }
+    builder_.RecordSlotUse(*table.iteration_slot);
+    Source* source = MakeLeaf(SourceKind::kWorkingTable, GetRelationAlias(node), table.columns);
+    source->common_table = &table;
+    return AddSource(source, table.columns, node.alias);
+  }
+
   Status AddCommonTable(CommonTable& table, const PgQuery__RangeVar& node) {
+    if (table.query == nullptr) return AddWorkingTable(table, node);
     if (table.query->modification && table.columns.empty()) {
       return MakeError(StatusCode::kFeatureNotSupported,
                        "WITH query \"{}\" does not have a RETURNING clause", table.name);

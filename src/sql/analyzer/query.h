@@ -57,10 +57,14 @@ struct RowLock {
 struct CommonTable {
   int index = 0;  // In AnalyzedStatement::common_tables.
   std::string name;
-  Query* query = nullptr;
+  Query* query = nullptr;  // Null during its own analysis.
   std::vector<ResultColumn> columns;
   int reference_count = 0;
   bool must_materialize = false;
+  // Set once the first operand of its UNION is analyzed, in WITH RECURSIVE. The slot changes with
+  // each iteration, which invalidates whatever has stored the rows of the previous one.
+  std::optional<SlotIndex> iteration_slot;
+  bool is_recursive = false;
 };
 
 enum class SourceKind : uint8_t {
@@ -70,6 +74,7 @@ enum class SourceKind : uint8_t {
   kValues,
   kSubqueries,  // The concatenated rows of one or more queries.
   kCommonTable,
+  kWorkingTable,  // The rows of the previous iteration of a recursive WITH query.
   kInnerJoin,
   kLeftJoin,
 };
@@ -95,6 +100,8 @@ struct Source {
   std::vector<Query*> subqueries;
   bool is_distinct = false;  // Duplicate rows of the subqueries are removed.
   CommonTable* common_table = nullptr;
+  // If set, the second subquery is repeated on the working table until it returns no new row.
+  const CommonTable* recursive_table = nullptr;
 
   Source* left = nullptr;
   Source* right = nullptr;

@@ -39,6 +39,9 @@ struct Scope {
   // Earlier relations are hidden, as in an ON clause or in a subquery without LATERAL.
   size_t first_visible_relation = 0;
   std::vector<CommonTable*> common_tables;
+  // The query of WITH RECURSIVE that is being analyzed, and its parse node.
+  CommonTable* recursive_table = nullptr;
+  const PgQuery__CommonTableExpr* recursive_node = nullptr;
   Clause clause;
 
   Scope MakeChild(Query* child_query) { return {builder, this, child_query}; }

@@ -87,12 +87,56 @@ Status GroupSetOperation(Scope& scope, bool is_intersection) {
   return {};
 }
 
+Status SetCommonTableColumns(CommonTable& table, const PgQuery__CommonTableExpr& node,
+                             std::vector<ResultColumn> columns) {
+  if (node.n_aliascolnames > columns.size()) {
+    return MakeError(StatusCode::kInvalidColumnReference,
+                     "WITH query \"{}\" has {} columns available but {} columns specified",
+                     node.ctename, columns.size(), node.n_aliascolnames);
+  }
+  for (size_t index = 0; index < columns.size(); ++index) {
+    if (index < node.n_aliascolnames)
+      columns[index].name = GetStringValue(*node.aliascolnames[index]);
+    if (columns[index].type.id == TypeId::kUnknown) columns[index].type = {TypeId::kText};
+  }
+  table.columns = std::move(columns);
+  return {};
+}
+
+// Turns the UNION `source`, whose second operand reads `table`, into its iteration.
+Status MakeRecursive(const CommonTable& table, const PgQuery__SelectStmt& node, Source& source,
+                     std::span<const ResultColumn> columns) {
+  if (node.n_sort_clause > 0 || node.limit_count != nullptr || node.limit_offset != nullptr) {
+    return MakeUnsupportedError("ORDER BY, LIMIT or OFFSET in a recursive query");
+  }
+  if (!source.subqueries[1]->aggregates.empty()) {
+    return MakeError(StatusCode::kInvalidRecursion,
+                     "aggregate functions are not allowed in a recursive query's recursive term");
+  }
+  for (size_t index = 0; index < columns.size(); ++index) {
+    if (columns[index].type == table.columns[index].type) continue;
+    return MakeError(
+        StatusCode::kDatatypeMismatch,
+        "recursive query \"{}\" column {} has type {} in non-recursive term but type {} overall",
+        table.name, index + 1, FormatType(table.columns[index].type),
+        FormatType(columns[index].type));
+  }
+  source.recursive_table = &table;
+  source.is_distinct = !node.all;
+  return {};
+}
+
 Status AnalyzeSetOperation(Scope& scope, const PgQuery__SelectStmt& node) {
   StatementBuilder& builder = scope.builder;
   const bool is_union = node.op == PG_QUERY__SET_OPERATION__SETOP_UNION;
   const bool is_intersection = node.op == PG_QUERY__SET_OPERATION__SETOP_INTERSECT;
   const std::string_view name = is_union ? "UNION" : (is_intersection ? "INTERSECT" : "EXCEPT");
   if (!is_union && node.all) return MakeUnsupportedError(fmt::format("{} ALL", name));
+  const Scope& parent = *scope.parent;
+  CommonTable* table = is_union && parent.recursive_table != nullptr &&
+                               parent.recursive_node->ctequery->select_stmt == &node
+                           ? parent.recursive_table
+                           : nullptr;
   const SlotIndex first_slot = builder.GetSlotCount();
   std::vector<Query*> inputs;
   std::vector<ExpressionList> rows;
@@ -102,6 +146,10 @@ Status AnalyzeSetOperation(Scope& scope, const PgQuery__SelectStmt& node) {
     }
     ASSIGN_OR_RETURN(Query* const input, AnalyzeUntypedSelect(scope, *operand));
     inputs.push_back(input);
+    if (table != nullptr && operand == node.larg) {
+      RETURN_IF_ERROR(SetCommonTableColumns(*table, *parent.recursive_node, input->output_columns));
+      table->iteration_slot = builder.AddSlot("", "iteration", {TypeId::kInt8});
+    }
     ExpressionList& row = rows.emplace_back();
     for (size_t index = 0; index < input->outputs.size(); ++index) {
       row.push_back(MakeOutputReference(builder, *input, index));
@@ -123,10 +171,14 @@ Status AnalyzeSetOperation(Scope& scope, const PgQuery__SelectStmt& node) {
       scope, MakeRowSource(builder, name, columns, std::move(rows), std::move(inputs), first_slot),
       columns));
   if (!is_union) return GroupSetOperation(scope, is_intersection);
-  if (node.all) return {};
-  scope.query->is_distinct = true;
-  scope.query->distinct_keys = scope.query->outputs;
-  for (const Expression* output : scope.query->outputs) RETURN_IF_ERROR(CheckComparable(*output));
+  Query& query = *scope.query;
+  for (const Expression* output : query.outputs) {
+    if (!node.all) RETURN_IF_ERROR(CheckComparable(*output));
+  }
+  if (table != nullptr && table->is_recursive)
+    return MakeRecursive(*table, node, *query.from, columns);
+  query.is_distinct = !node.all;
+  if (query.is_distinct) query.distinct_keys = query.outputs;
   return {};
 }
 
@@ -165,40 +217,33 @@ Result<Query*> AnalyzeSelect(Scope& parent, const PgQuery__SelectStmt& node,
   return scope.query;
 }
 
-Status AnalyzeCommonTable(Scope& scope, const PgQuery__CommonTableExpr& node) {
-  AnalyzedStatement& statement = scope.builder.GetStatement();
-  for (const CommonTable* other : scope.common_tables) {
-    if (other->name != node.ctename) continue;
+Result<CommonTable*> DeclareCommonTable(StatementBuilder& builder,
+                                        const PgQuery__CommonTableExpr& node,
+                                        std::span<CommonTable* const> siblings) {
+  std::deque<CommonTable>& tables = builder.GetStatement().common_tables;
+  if (node.search_clause != nullptr || node.cycle_clause != nullptr) {
+    return MakeUnsupportedError("a SEARCH or CYCLE clause");
+  }
+  if (std::ranges::find(siblings, node.ctename, &CommonTable::name) != siblings.end()) {
     return MakeError(StatusCode::kDuplicateAlias, "WITH query name \"{}\" specified more than once",
                      node.ctename);
   }
-  if (statement.common_tables.size() >= kMaximumCommonTableCount) {
+  if (tables.size() >= kMaximumCommonTableCount) {
     return MakeError(StatusCode::kStatementTooComplex, "statement has more than {} WITH queries",
                      kMaximumCommonTableCount);
   }
+  return &tables.emplace_back(CommonTable{static_cast<int>(tables.size()), node.ctename});
+}
+
+Status AnalyzeCommonTable(Scope& scope, const PgQuery__CommonTableExpr& node, CommonTable& table) {
   const bool is_top_level = scope.parent->query == nullptr;
   if (node.ctequery->node_case != PG_QUERY__NODE__NODE_SELECT_STMT && !is_top_level) {
     return MakeUnsupportedError("a data-modifying statement in a WITH clause below the top level");
   }
-  ASSIGN_OR_RETURN(Query* const query, AnalyzeSubquery(scope, *node.ctequery));
-  std::vector<ResultColumn> columns = query->output_columns;
-  if (node.n_aliascolnames > columns.size()) {
-    return MakeError(StatusCode::kInvalidColumnReference,
-                     "WITH query \"{}\" has {} columns available but {} columns specified",
-                     node.ctename, columns.size(), node.n_aliascolnames);
-  }
-  for (size_t index = 0; index < node.n_aliascolnames; ++index) {
-    columns[index].name = GetStringValue(*node.aliascolnames[index]);
-  }
-  const bool is_materialized =
-      node.ctematerialized == PG_QUERY__CTEMATERIALIZE__CTEMaterializeAlways;
-  scope.common_tables.push_back(&statement.common_tables.emplace_back(
-      CommonTable{.index = static_cast<int>(statement.common_tables.size()),
-                  .name = node.ctename,
-                  .query = query,
-                  .columns = std::move(columns),
-                  .must_materialize = is_materialized || query->has_side_effects}));
-  return {};
+  ASSIGN_OR_RETURN(table.query, AnalyzeSubquery(scope, *node.ctequery));
+  table.must_materialize = table.query->has_side_effects ||
+                           node.ctematerialized == PG_QUERY__CTEMATERIALIZE__CTEMaterializeAlways;
+  return SetCommonTableColumns(table, node, table.query->output_columns);
 }
 
 // Copies the origin of a plain column reference into the description of its output.
@@ -248,13 +293,19 @@ Expression* MakeOutputReference(StatementBuilder& builder, const Query& query, s
 
 Status AnalyzeWithClause(Scope& scope, const PgQuery__WithClause* node) {
   if (node == nullptr) return {};
-  if (node->recursive) return MakeUnsupportedError("WITH RECURSIVE");
+  std::vector<CommonTable*> tables;
   for (const ParseNode* item : PARSE_LIST(*node, ctes)) {
-    const PgQuery__CommonTableExpr& table = *item->common_table_expr;
-    if (table.search_clause != nullptr || table.cycle_clause != nullptr) {
-      return MakeUnsupportedError("a SEARCH or CYCLE clause");
-    }
-    RETURN_IF_ERROR(AnalyzeCommonTable(scope, table));
+    ASSIGN_OR_RETURN(CommonTable* const table,
+                     DeclareCommonTable(scope.builder, *item->common_table_expr, tables));
+    tables.push_back(table);
+  }
+  if (node->recursive) scope.common_tables = tables;
+  for (size_t index = 0; index < tables.size(); ++index) {
+    const PgQuery__CommonTableExpr& definition = *node->ctes[index]->common_table_expr;
+    const ScopedValue table(scope.recursive_table, node->recursive ? tables[index] : nullptr);
+    const ScopedValue table_node(scope.recursive_node, &definition);
+    RETURN_IF_ERROR(AnalyzeCommonTable(scope, definition, *tables[index]));
+    if (!node->recursive) scope.common_tables.push_back(tables[index]);
   }
   return {};
 }

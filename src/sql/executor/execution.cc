@@ -19,9 +19,12 @@ OperatorPointer CreateOperatorOfKind(const PlanNode& node, Execution& execution)
       return CreateTableScan(node, execution);
     case PlanKind::kVirtualScan:
     case PlanKind::kCommonTableScan:
+    case PlanKind::kWorkingTableScan:
       return CreateStoredRowScan(node, execution);
     case PlanKind::kFunctionScan:
       return CreateFunctionScan(node, execution);
+    case PlanKind::kRecursiveUnion:
+      return CreateRecursiveUnion(node, execution);
     case PlanKind::kAppend:
       return CreateAppend(node, execution);
     case PlanKind::kFilter:

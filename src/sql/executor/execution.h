@@ -48,6 +48,10 @@ class Execution final : private Evaluator::SubqueryRunner {
   Result<Operator*> OpenQuery(const Query& query);
   // Runs a WITH query to its end, unless that was done for the current values of its outer slots.
   Result<const RecordStore*> GetCommonTableRows(const CommonTable& table);
+  // The rows of the previous iteration of a recursive WITH query.
+  std::unique_ptr<RecordStore>& GetWorkingRows(const CommonTable& table) {
+    return common_tables_[table.index].working_rows;
+  }
   // Runs the data-modifying WITH queries that nothing has read, and then the foreign key triggers.
   Status FinishWrites();
 
@@ -67,6 +71,7 @@ class Execution final : private Evaluator::SubqueryRunner {
   struct CommonTableState {
     std::unique_ptr<RecordStore> rows;
     std::optional<std::string> outer_values;
+    std::unique_ptr<RecordStore> working_rows;
   };
 
   Status EvaluateSubquery(const Expression& expression, Value& result) override;

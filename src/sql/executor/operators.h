@@ -49,6 +49,7 @@ OperatorPointer CreateLimit(const PlanNode& node, Execution& execution);
 OperatorPointer CreateSort(const PlanNode& node, Execution& execution);
 OperatorPointer CreateHashLookup(const PlanNode& node, Execution& execution);
 OperatorPointer CreateAggregate(const PlanNode& node, Execution& execution);
+OperatorPointer CreateRecursiveUnion(const PlanNode& node, Execution& execution);
 OperatorPointer CreateLockRows(const PlanNode& node, Execution& execution);
 OperatorPointer CreateModify(const PlanNode& node, Execution& execution);
 

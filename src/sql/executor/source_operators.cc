@@ -105,6 +105,8 @@ class StoredRowScan final : public BasicOperator {
     const RecordStore* rows = &virtual_rows_;
     if (node_.kind == PlanKind::kCommonTableScan) {
       ASSIGN_OR_RETURN(rows, execution_.GetCommonTableRows(*node_.source->common_table));
+    } else if (node_.kind == PlanKind::kWorkingTableScan) {
+      rows = execution_.GetWorkingRows(*node_.source->common_table).get();
     } else if (!has_virtual_rows_ || !node_.values.empty()) {
       RETURN_IF_ERROR(StoreVirtualRows());
     }

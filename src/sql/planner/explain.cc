@@ -205,6 +205,10 @@ class PlanPrinter {
         return fmt::format("Values Scan: {} rows", node.source->rows.size());
       case PlanKind::kCommonTableScan:
         return "CTE Scan on " + node.source->common_table->name;
+      case PlanKind::kWorkingTableScan:
+        return "Working Table Scan on " + node.source->common_table->name;
+      case PlanKind::kRecursiveUnion:
+        return "Recursive Union";
       case PlanKind::kAppend:
         return "Append";
       case PlanKind::kFilter:

@@ -47,15 +47,17 @@ struct OuterJoinRecheck {
 // The comments name the members of PlanNode that each kind uses.
 enum class PlanKind : uint8_t {
   kSingleRow,
-  kTableScan,        // source, access
-  kVirtualScan,      // source; `values` has the lookup value, if any.
-  kFunctionScan,     // calls; `source`, if any, for its ordinality.
-  kValues,           // source
-  kCommonTableScan,  // source
-  kAppend,           // Any number of inputs.
-  kFilter,           // conditions
-  kProject,          // Stores `values` in `slots`.
-  kJoin,             // Reopens inputs[1] for each row of inputs[0]; a left join nulls `slots`.
+  kTableScan,         // source, access
+  kVirtualScan,       // source; `values` has the lookup value, if any.
+  kFunctionScan,      // calls; `source`, if any, for its ordinality.
+  kValues,            // source
+  kCommonTableScan,   // source
+  kWorkingTableScan,  // source
+  kRecursiveUnion,    // source
+  kAppend,            // Any number of inputs.
+  kFilter,            // conditions
+  kProject,           // Stores `values` in `slots`.
+  kJoin,              // Reopens inputs[1] for each row of inputs[0]; a left join nulls `slots`.
   // Stores its input by `keys`. Each time it is opened it produces the rows whose keys equal
   // `values`, and possibly others, so a filter above repeats the comparison.
   kHashLookup,

@@ -24,6 +24,10 @@ void AddReadSlots(const PlanNode& node, SlotSet& slots) {
   });
   if (node.kind == PlanKind::kCommonTableScan) {
     for (const SlotIndex slot : node.source->common_table->query->outer_slots) slots.set(slot);
+  } else if (node.kind == PlanKind::kWorkingTableScan) {
+    slots.set(*node.source->common_table->iteration_slot);
+  } else if (node.kind == PlanKind::kRecursiveUnion) {
+    AddRange(slots, node.source->columns);
   } else if (node.kind == PlanKind::kLockRows) {
     for (const Source* source : node.query->locked_sources) {
       slots.set(source->key_slot).set(source->row_slot);

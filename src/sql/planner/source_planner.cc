@@ -87,8 +87,9 @@ Status PlanBuilder::PrepareSource(Source& source) {
     RETURN_IF_ERROR(PrepareSource(*source.left));
     return PrepareSource(*source.right);
   }
-  if (const CommonTable* table = source.common_table;
-      table != nullptr && table->reference_count == 1 && !table->must_materialize) {
+  if (const CommonTable* table = source.common_table; source.kind == SourceKind::kCommonTable &&
+                                                      table->reference_count == 1 &&
+                                                      !table->must_materialize) {
     source.kind = SourceKind::kSubqueries;
     source.subqueries = {table->query};
     source.common_table = nullptr;
@@ -174,8 +175,15 @@ Result<PlanNode*> PlanBuilder::PlanSubqueries(const Source& source,
     }
     ASSIGN_OR_RETURN(PlanNode* const input, PlanQuery(*source.subqueries[index], pushed));
     PlanNode* rows = MakeProject(input, source.rows[index], ListSlots(source.columns));
-    if (source.is_distinct) rows = MakeDistinct(rows, source.columns);
+    if (source.is_distinct && source.recursive_table == nullptr)
+      rows = MakeDistinct(rows, source.columns);
     inputs.push_back(MakeFilter(rows, std::move(remaining)));
+  }
+  if (source.recursive_table != nullptr) {
+    return MakeNode({.kind = PlanKind::kRecursiveUnion,
+                     .inputs = std::move(inputs),
+                     .source = &source,
+                     .slots = {*source.recursive_table->iteration_slot}});
   }
   if (inputs.size() == 1) return inputs[0];
   return MakeNode({.kind = PlanKind::kAppend, .inputs = std::move(inputs)});
@@ -184,6 +192,10 @@ Result<PlanNode*> PlanBuilder::PlanSubqueries(const Source& source,
 Result<PlannedSource> PlanBuilder::PlanLeaf(Source& source, const ExpressionList& conditions,
                                             RequestedOrder order) {
   if (source.kind == SourceKind::kTable) return PlanTable(source, conditions, order);
+  if (source.recursive_table != nullptr) {  // A row that fails a condition is still iterated on.
+    ASSIGN_OR_RETURN(PlanNode* const node, PlanSubqueries(source, {}));
+    return PlannedSource{MakeFilter(node, conditions)};
+  }
   if (source.kind == SourceKind::kSubqueries) {
     ASSIGN_OR_RETURN(PlanNode* const node, PlanSubqueries(source, conditions));
     return PlannedSource{node};
@@ -197,6 +209,8 @@ Result<PlannedSource> PlanBuilder::PlanLeaf(Source& source, const ExpressionList
     node->calls = source.calls;
   } else if (source.kind == SourceKind::kCommonTable) {
     node->kind = PlanKind::kCommonTableScan;
+  } else if (source.kind == SourceKind::kWorkingTable) {
+    node->kind = PlanKind::kWorkingTableScan;
   }
   return PlannedSource{MakeFilter(node, conditions)};
 }
