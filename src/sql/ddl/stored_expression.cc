@@ -54,6 +54,19 @@ PgQuery__String* FindSequenceArgument(const PgQuery__FuncCall& call) {
   return is_string ? argument->a_const->sval : nullptr;
 }
 
+bool IsOperatorNode(const ParseNode& node) {
+  if (node.node_case == PG_QUERY__NODE__NODE_A_CONST) {  // The sign of a number is an operator.
+    const PgQuery__AConst& constant = *node.a_const;
+    return (constant.val_case == PG_QUERY__A__CONST__VAL_IVAL && constant.ival->ival < 0) ||
+           (constant.val_case == PG_QUERY__A__CONST__VAL_FVAL && *constant.fval->fval == '-');
+  }
+  return node.node_case == PG_QUERY__NODE__NODE_A_EXPR ||
+         node.node_case == PG_QUERY__NODE__NODE_BOOL_EXPR ||
+         node.node_case == PG_QUERY__NODE__NODE_NULL_TEST ||
+         node.node_case == PG_QUERY__NODE__NODE_BOOLEAN_TEST ||
+         node.node_case == PG_QUERY__NODE__NODE_COLLATE_CLAUSE;
+}
+
 }  // namespace
 
 StoredExpression::StoredExpression(const ParseNode& expression) {
@@ -79,6 +92,8 @@ StoredExpression::StoredExpression(const ParseNode& expression) {
       }
     } else if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL) {
       if (auto* name = FindSequenceArgument(*node.func_call)) sequence_names_.push_back(name);
+    } else if (IsOperatorNode(node)) {
+      operator_nodes_.push_back(&node);
     }
   });
 }
@@ -89,11 +104,30 @@ Result<StoredExpression> StoredExpression::Parse(std::string_view text) {
 }
 
 Result<std::string> StoredExpression::Format() const {
-  ASSIGN_OR_RETURN(std::string text, DeparseExpression(*root_));
-  const Result<StoredExpression> parsed = Parse(text);
-  if (parsed.IsOk() && PackNode(parsed->GetNode()) == PackNode(*root_)) return text;
-  return MakeUnsupportedError("storing an expression of this form")
-      .WithDetail(fmt::format("Its stored text, {}, would have another meaning.", text));
+  // The library omits some necessary parentheses: it prints (a OR b) IS NULL as a OR b IS NULL.
+  StoredExpression copy(*root_);
+  for (const bool should_add_parentheses : {false, true}) {
+    if (should_add_parentheses) copy.ParenthesizeOperands();
+    ASSIGN_OR_RETURN(std::string text, DeparseExpression(*copy.root_));
+    const Result<StoredExpression> parsed = Parse(text);
+    if (parsed.IsOk() && PackNode(parsed->GetNode()) == PackNode(*root_)) return text;
+  }
+  return MakeUnsupportedError("storing an expression of this form");
+}
+
+// An implicit row of one element prints as that element in parentheses.
+void StoredExpression::ParenthesizeOperands() {
+  for (ParseNode* node : operator_nodes_) {
+    if (node == root_) continue;
+    PgQuery__RowExpr& row = arena_.AllocateArray<PgQuery__RowExpr>(1)[0];
+    row = PG_QUERY__ROW_EXPR__INIT;
+    row.row_format = PG_QUERY__COERCION_FORM__COERCE_IMPLICIT_CAST;
+    row.n_args = 1;
+    row.args = arena_.AllocateArray<ParseNode*>(1).data();
+    row.args[0] = &(arena_.AllocateArray<ParseNode>(1)[0] = *node);
+    node->node_case = PG_QUERY__NODE__NODE_ROW_EXPR;
+    node->row_expr = &row;
+  }
 }
 
 bool StoredExpression::UsesColumn(std::string_view name) const {

@@ -27,6 +27,7 @@ class StoredExpression {
   void RenameSequence(const Catalog& catalog, ObjectId sequence_id, std::string_view new_name);
 
  private:
+  void ParenthesizeOperands();
   char* CopyString(std::string_view text);
   std::vector<PgQuery__String*> FindSequenceNames(const Catalog& catalog, ObjectId id) const;
 
@@ -34,6 +35,7 @@ class StoredExpression {
   ParseNode* root_ = nullptr;
   std::vector<PgQuery__String*> column_names_;
   std::vector<PgQuery__String*> sequence_names_;
+  std::vector<ParseNode*> operator_nodes_;
 };
 
 }  // namespace tallydb::sql

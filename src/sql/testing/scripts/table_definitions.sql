@@ -190,3 +190,20 @@ CREATE TABLE grouped (a int, b int, p bool, q bool,
 INSERT INTO grouped (a, b, p, q) VALUES (1, 2, true, true), (1, 10, false, true) RETURNING c, d;
 > 6|2ab
 > 6|2ab
+CREATE TABLE spelled (t text, n numeric, d timestamptz, j jsonb,
+  a timestamp DEFAULT (now() AT TIME ZONE 'utc'),
+  b timestamptz DEFAULT CURRENT_TIMESTAMP(3) + interval '7' day,
+  c uuid DEFAULT gen_random_uuid(),
+  e char(3) DEFAULT CAST('abc' AS char(3)),
+  f boolean DEFAULT 'f'::boolean,
+  g double precision DEFAULT -1.5e0::double precision,
+  h text[] DEFAULT ARRAY['a', E'b\\c']::varchar(5)[],
+  i date DEFAULT CURRENT_DATE,
+  k text DEFAULT current_user,
+  CHECK (t ~ '^[A-Z]{3}$' AND t NOT IN ('XXX') AND trim(t) <> '' AND substring(t FROM 1 FOR 1) <> 'x'),
+  CHECK (position('x' IN t) = 0 AND char_length(t) NOT BETWEEN 4 AND 5 AND t NOT ILIKE 'x%' ESCAPE '!'),
+  CHECK (CASE WHEN n > 0 THEN n = round(n, 2) ELSE coalesce(nullif(n, 0), greatest(n, 1)) IS NOT NULL END),
+  CHECK (extract(year FROM d AT TIME ZONE 'UTC') > 2000 AND d > timestamp with time zone '2001-01-01 00:00+00'),
+  CHECK (j ->> 'kind' = ANY (ARRAY['a', 'b']) AND (j -> 'x' ->> 'y')::numeric(5, 2) < 2));
+INSERT INTO spelled (t, n, d, j) VALUES ('EUR', 1.25, now(), '{"kind": "a"}') RETURNING e, f, g, h;
+> abc|f|-1.5|{a,"b\\c"}
