@@ -12,10 +12,15 @@ def group_by_index(records):
     return {index: list(group) for index, group in itertools.groupby(records, lambda record: record["index"])}
 
 
+def read_log(node):
+    """Omits the open prepares whose entries are purged; they have no index."""
+    return [record for record in node.dump_log() if record["index"] is not None]
+
+
 def check_logs(nodes, transfers):
     """`transfers` is the result of read_committed_transfers."""
     with ThreadPoolExecutor() as executor:
-        logs = list(executor.map(lambda node: node.dump_log(), nodes))
+        logs = list(executor.map(read_log, nodes))
     longest_log = max(logs, key=len)
     expected_entries = group_by_index(longest_log)
     for node, records in zip(nodes, logs):
