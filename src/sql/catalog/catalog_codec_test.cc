@@ -20,7 +20,8 @@ const Table kTable{
     .access = {.grants = {{kPublicRoleId, kPrivilegeSelect}}}};
 
 TEST(CatalogCodecTest, TableRoundTripsWithBinaryData) {
-  const Table table = std::get<Table>(GetValueOrAbort(DecodeCatalogObject(EncodeCatalogObject(kTable))));
+  const Table table =
+      std::get<Table>(GetValueOrAbort(DecodeCatalogObject(EncodeCatalogObject(kTable))));
   EXPECT_EQ(table.columns[1].missing_value_row, kTable.columns[1].missing_value_row);
   EXPECT_EQ(table.primary_key->name, "t_pkey");
   EXPECT_EQ(table.access.grants, kTable.access.grants);

@@ -58,8 +58,10 @@ TEST(CopyFormatTest, RandomRowsRoundTripWithEveryLineEndingAndMessageSize) {
 }
 
 TEST(CopyFormatTest, RefusesEscapeThatDecodesToInvalidText) {
-  EXPECT_EQ(ReadRows({}, "a\\000\n", 64).GetStatus().GetCode(), StatusCode::kCharacterNotInRepertoire);
-  EXPECT_EQ(ReadRows({}, "\\xE9\n", 64).GetStatus().GetCode(), StatusCode::kCharacterNotInRepertoire);
+  EXPECT_EQ(ReadRows({}, "a\\000\n", 64).GetStatus().GetCode(),
+            StatusCode::kCharacterNotInRepertoire);
+  EXPECT_EQ(ReadRows({}, "\\xE9\n", 64).GetStatus().GetCode(),
+            StatusCode::kCharacterNotInRepertoire);
 }
 
 TEST(CopyFormatTest, RefusesEndlessQuotedField) {

@@ -92,6 +92,12 @@ StoredExpression::StoredExpression(const ParseNode& expression) {
       }
     } else if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL) {
       if (auto* name = FindSequenceArgument(*node.func_call)) sequence_names_.push_back(name);
+    } else if (node.node_case == PG_QUERY__NODE__NODE_TYPE_CAST) {
+      // The deparser rewrites a cast of a string to pg_catalog.bool as a bare constant.
+      PgQuery__TypeName& type = *node.type_cast->type_name;
+      if (type.n_names == 2 && GetStringValue(*type.names[1]) == "bool") {
+        type.names += std::exchange(type.n_names, 1) - 1;
+      }
     } else if (IsOperatorNode(node)) {
       operator_nodes_.push_back(&node);
     }

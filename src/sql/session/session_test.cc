@@ -43,7 +43,8 @@ TEST_F(SessionTest, DescribesInferredParameterTypes) {
 }
 
 TEST_F(SessionTest, RefusesBindWithWrongParameterCount) {
-  EXPECT_THAT(client_.QueryExtended("SELECT $1::int", {"1", "2"}).lines, ElementsAre("ERROR 08P01"));
+  EXPECT_THAT(client_.QueryExtended("SELECT $1::int", {"1", "2"}).lines,
+              ElementsAre("ERROR 08P01"));
 }
 
 TEST_F(SessionTest, BindParameterDoesNotReplaceGid) {
@@ -57,7 +58,8 @@ TEST_F(SessionTest, BindParameterDoesNotReplaceGid) {
 TEST_F(SessionTest, StatementsBeforeSyncAreOneTransaction) {
   OpenPortal("", "DELETE FROM t");
   ASSERT_OK(session_.Execute("", 0));
-  EXPECT_THAT(client_.QueryExtended("SELECT 1 / count(*) FROM t").lines, ElementsAre("ERROR 22012"));
+  EXPECT_THAT(client_.QueryExtended("SELECT 1 / count(*) FROM t").lines,
+              ElementsAre("ERROR 22012"));
   EXPECT_THAT(client_.Query("SELECT count(*) FROM t").lines, ElementsAre("5"));
 }
 
@@ -78,8 +80,10 @@ TEST_F(SessionTest, SuspendedPortalKeepsItsSnapshotAndEndsWithItsTransaction) {
 }
 
 TEST_F(SessionTest, HeldCursorSpillsItsRows) {
-  ASSERT_OK(client_.Query("DECLARE c CURSOR WITH HOLD FOR SELECT i, repeat('x', i % 3) "
-                          "FROM generate_series(1, 100000) i").error);
+  ASSERT_OK(client_
+                .Query("DECLARE c CURSOR WITH HOLD FOR SELECT i, repeat('x', i % 3) "
+                       "FROM generate_series(1, 100000) i")
+                .error);
   EXPECT_THAT(client_.Query("MOVE 99998 FROM c; FETCH ALL FROM c").lines,
               ElementsAre("99999|", "100000|x"));
 }
@@ -109,8 +113,11 @@ TEST_F(SessionTest, ReportsChangedParameters) {
 TEST_F(SessionTest, LiteralOfPartialIndexPredicateStaysConstant) {
   ASSERT_OK(client_.Query("CREATE UNIQUE INDEX ON t (v) WHERE id > 5").error);
   for (int id = 6; id <= 7; ++id) {
-    ASSERT_OK(client_.Query(fmt::format("INSERT INTO t VALUES ({}, 0) ON CONFLICT (v) WHERE id > 5 "
-                                        "DO NOTHING", id)).error);
+    ASSERT_OK(client_
+                  .Query(fmt::format("INSERT INTO t VALUES ({}, 0) ON CONFLICT (v) WHERE id > 5 "
+                                     "DO NOTHING",
+                                     id))
+                  .error);
   }
   EXPECT_THAT(client_.Query("SELECT id FROM t WHERE v = 0 AND id > 5").lines, ElementsAre("6"));
   EXPECT_THAT(client_.Query("SELECT id FROM t WHERE v = 0 AND id > 4 ORDER BY 1").lines,
@@ -118,10 +125,13 @@ TEST_F(SessionTest, LiteralOfPartialIndexPredicateStaysConstant) {
 }
 
 TEST_F(SessionTest, WriterThatWaitedForDdlMaintainsTheNewIndex) {
-  ASSERT_OK(client_.Query("BEGIN; CREATE UNIQUE INDEX ON t (v) WHERE v > 0; "
-                          "UPDATE t SET v = 7 WHERE id = 1").error);
+  ASSERT_OK(client_
+                .Query("BEGIN; CREATE UNIQUE INDEX ON t (v) WHERE v > 0; "
+                       "UPDATE t SET v = 7 WHERE id = 1")
+                .error);
   std::thread writer([&] {
-    EXPECT_THAT(other_client_.Query("INSERT INTO t VALUES (6, 7)").lines, ElementsAre("ERROR 23505"));
+    EXPECT_THAT(other_client_.Query("INSERT INTO t VALUES (6, 7)").lines,
+                ElementsAre("ERROR 23505"));
   });
   WaitForLockWaiter();
   EXPECT_OK(client_.Query("COMMIT").error);
@@ -143,9 +153,11 @@ TEST_F(SessionTest, ConcurrentIndexBuildMatchesConcurrentWrites) {
   std::atomic<bool> is_built = false;
   std::thread writer([&] {
     for (int i = 0; !is_built; ++i) {
-      EXPECT_OK(other_client_.Query(fmt::format(
-          "UPDATE t SET v = v + 1 WHERE id = {}; DELETE FROM t WHERE id = {}; INSERT INTO t VALUES ({}, 1)",
-          i * 7919L % 20000, i * 104729L % 20000, -i)).error);
+      EXPECT_OK(other_client_
+                    .Query(fmt::format("UPDATE t SET v = v + 1 WHERE id = {}; DELETE FROM t WHERE "
+                                       "id = {}; INSERT INTO t VALUES ({}, 1)",
+                                       i * 7919L % 20000, i * 104729L % 20000, -i))
+                    .error);
     }
   });
   EXPECT_OK(client_.Query("CREATE INDEX CONCURRENTLY by_v ON t (v)").error);
@@ -170,7 +182,8 @@ TEST_F(SessionTest, SequenceNeverRepeatsAcrossConnectionsAndEpochs) {
       });
     }
     threads.clear();
-    for (const ClientOutput& output : outputs) values.insert(output.lines.begin(), output.lines.end());
+    for (const ClientOutput& output : outputs)
+      values.insert(output.lines.begin(), output.lines.end());
     node_.GetStorage().ChangeRole(NodeRole::kPrimary);
   }
   EXPECT_EQ(values.size(), 12000);
@@ -221,14 +234,15 @@ TEST_P(PendingVersionTest, ReplyWaitsUnlessItIsATentativeWriteResult) {
 
 INSTANTIATE_TEST_SUITE_P(
     Statements, PendingVersionTest,
-    testing::Values(std::pair("UPDATE t SET v = v + 1 WHERE id = 1 RETURNING v", false),
-                    std::pair("UPDATE t SET v = 2 WHERE id = 1 AND v = 0", true),
-                    std::pair("SELECT v FROM t WHERE id = 1 FOR UPDATE", true),
-                    std::pair("COPY (SELECT v FROM t WHERE id = 1 FOR UPDATE) TO STDOUT", true),
-                    std::pair("DECLARE c CURSOR FOR SELECT v FROM t WHERE id = 1 FOR UPDATE; FETCH c", true),
-                    std::pair("INSERT INTO t VALUES (6, 0)", true),
-                    std::pair("INSERT INTO t VALUES (6, 0) ON CONFLICT DO NOTHING", true),
-                    std::pair("UPDATE t SET v = 2 WHERE id = 1; ROLLBACK", true)));
+    testing::Values(
+        std::pair("UPDATE t SET v = v + 1 WHERE id = 1 RETURNING v", false),
+        std::pair("UPDATE t SET v = 2 WHERE id = 1 AND v = 0", true),
+        std::pair("SELECT v FROM t WHERE id = 1 FOR UPDATE", true),
+        std::pair("COPY (SELECT v FROM t WHERE id = 1 FOR UPDATE) TO STDOUT", true),
+        std::pair("DECLARE c CURSOR FOR SELECT v FROM t WHERE id = 1 FOR UPDATE; FETCH c", true),
+        std::pair("INSERT INTO t VALUES (6, 0)", true),
+        std::pair("INSERT INTO t VALUES (6, 0) ON CONFLICT DO NOTHING", true),
+        std::pair("UPDATE t SET v = 2 WHERE id = 1; ROLLBACK", true)));
 
 }  // namespace
 }  // namespace tallydb::sql
