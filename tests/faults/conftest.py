@@ -23,7 +23,7 @@ def start_fault_group(request, tmp_path_factory):
     for group in groups:
         with contextlib.closing(group):
             for node in group.nodes if has_failed and group.has_simulated_disks else []:
-                group.save_disk(node)
+                group.save_disk(node, "final")
         if not has_failed:
             shutil.rmtree(group.directory)
 

@@ -13,6 +13,7 @@ from support.power_loss_disk import PowerLossDisk
 from support.replica_group import HOST, ReplicaGroup, signal_nodes, wait_for_exit
 
 FIRST_PEER_LISTEN_PORT_OFFSET = 24
+CONFIGURATION_FILES = ["tallydb.toml", "group.pem"]
 LOG_FILES = "log/*"
 ENGINE_WAL_FILES = "engine/*.log"
 ENGINE_TABLE_FILES = "engine/*.sst"
@@ -96,15 +97,17 @@ class FaultGroup(ReplicaGroup):
             node.disk.cut_power(generator.getrandbits(32) if generator.random() < 0.75 else None)
 
     def erase_disk(self, node):
+        """Behind a proxy the configuration stays, because `cluster start` does not know the listen port."""
         self.kill_nodes([node])
         for path in node.data_directory.iterdir():
-            shutil.rmtree(path) if path.is_dir() else path.unlink()
+            if not (self._proxy and path.name in CONFIGURATION_FILES):
+                shutil.rmtree(path) if path.is_dir() else path.unlink()
         sync_tree(node.data_directory)
 
-    def save_disk(self, node):
+    def save_disk(self, node, name="saved"):
         """Kills `node` and returns the path of a copy of its disk."""
         self.kill_nodes([node])
-        return shutil.copytree(node.data_directory, self.directory / f"saved-{node}")
+        return shutil.copytree(node.data_directory, self.directory / f"{name}-{node}")
 
     def restore_disk(self, node, saved_directory):
         self.erase_disk(node)

@@ -57,7 +57,7 @@ class BenchmarkProcess:
         """Ends the run, asserts that its ledger check passes, and returns the JSON report."""
         self._process.send_signal(signal.SIGINT)
         output, _ = self._process.communicate(timeout=600)
-        assert self._process.returncode == 0, f"bench failed: {self._progress_reader.read()[-1000:]}"
+        assert self._process.returncode == 0, f"bench failed: {self._progress_reader.read()[-300:]}"
         return json.loads(output)
 
     def _read_progress(self):
