@@ -9,11 +9,15 @@ Client::Client(World& world, CommitService& service, ExecutorFactory& executor_f
       node_name_(std::move(node_name)),
       acknowledged_before_start_(world.history.GetLastAcknowledged()),
       executor_(executor_factory.CreateExecutor("client")) {
+  world_.clients.push_back(this);
   service_.SetListener(this);
   ScheduleStep();
 }
 
-Client::~Client() { service_.SetListener(nullptr); }
+Client::~Client() {
+  service_.SetListener(nullptr);
+  std::erase(world_.clients, this);
+}
 
 bool Client::IsIdlePrimary() const {
   return IsPrimary() && unacknowledged_.empty() && !HasOpenPrepare(rows_) &&
@@ -30,6 +34,11 @@ void Client::HandleRoleChange(NodeRole role, Epoch epoch) {
   CheckCurrentView();
   if (role != NodeRole::kPrimary) return;
   world_.coverage.AddCount(Counter::kPrimaryEpochs);
+  for (const Client* other : world_.clients) {
+    CHECK(!other->IsPrimary() || other->epoch_ >= epoch || !other->service_.HasLease(other->epoch_),
+          "P6: {} is the primary of epoch {} while {} has a lease for epoch {}", node_name_, epoch,
+          other->node_name_, other->epoch_);
+  }
   const std::shared_ptr<const ReadView> view = service_.GetReadView();
   CHECK(view != nullptr, "primary {} has no view", node_name_);
   rows_ = ReadRows(*view);

@@ -25,6 +25,7 @@ FaultSchedule::FaultSchedule(World& world, std::deque<Machine>& machines, Durati
   using Self = FaultSchedule;
   std::vector<Injector> candidates = {&Self::CrashOneMachine,
                                       &Self::CrashAllMachines,
+                                      &Self::RestartReplicas,
                                       &Self::CrashAtDiskOperation,
                                       &Self::CrashDuringRecovery,
                                       &Self::RestartCleanly,
@@ -67,6 +68,19 @@ void FaultSchedule::CrashOneMachine() {
 void FaultSchedule::CrashAllMachines() {
   const CrashKind kind = DrawCrashKind();
   for (Machine& machine : machines_) machine.Crash(kind, DrawFaultDuration() / 2);
+}
+
+// The replicas forget the lease that they have granted, while its holder keeps running.
+void FaultSchedule::RestartReplicas() {
+  const Machine* primary = FindPrimary(machines_);
+  if (primary == nullptr) return;
+  if (random_.DrawPercent(70)) {
+    world_.network.IsolateAddress(primary->GetName());
+    ScheduleNetworkRepair();
+  }
+  for (Machine& machine : machines_) {
+    if (&machine != primary) machine.Crash(DrawCrashKind(), Duration::zero());
+  }
 }
 
 void FaultSchedule::CrashAtDiskOperation() {
@@ -197,6 +211,7 @@ void FaultSchedule::RestoreOldDisk() {
   world_.TraceEvent("{} gets its old disk", recovering_machine_->GetName());
   recovering_machine_->Crash(CrashKind::kKill, DrawFaultDuration());
   recovering_machine_->ReplaceDisk(std::move(disk_copy_->disk));
+  world_.monitor.ForgetVotes(disk_copy_->node_id);
   disk_copy_.reset();
   world_.coverage.AddCount(Counter::kOldDisks);
   // Without an election at this moment, the primary would simply refill the disk.

@@ -36,6 +36,7 @@ class FaultSchedule {
 
   void CrashOneMachine();
   void CrashAllMachines();
+  void RestartReplicas();
   void CrashAtDiskOperation();
   void CrashDuringRecovery();
   void RestartCleanly();

@@ -50,8 +50,9 @@ class Simulation {
     FaultSchedule faults(world_, machines_, kElectionTimeout);
     const Duration fault_interval =
         world_.random.DrawDuration(kElectionTimeout, 6 * kElectionTimeout);
+    const double transition_percent = 25.0 * static_cast<double>(world_.random.DrawBelow(4));
     while (world_.scheduler.GetElapsedTime() < kFaultPhaseDuration) {
-      world_.scheduler.RunFor(world_.random.DrawDuration({}, fault_interval));
+      WaitForNextFault(fault_interval, transition_percent);
       do {
         faults.InjectFault();
       } while (world_.random.DrawPercent(25));
@@ -85,6 +86,19 @@ class Simulation {
       machine.InitializeDirectory(membership);
       machine.StartAfter(random.DrawDuration({}, 5ms));
     }
+  }
+
+  // Waits for a random time or, in `transition_percent` of the calls, until just after the next
+  // step of an election or a membership change.
+  void WaitForNextFault(Duration maximum_delay, double transition_percent) {
+    SeededRandom& random = world_.random;
+    if (!random.DrawPercent(transition_percent)) {
+      return world_.scheduler.RunFor(random.DrawDuration({}, maximum_delay));
+    }
+    const uint64_t target_count = world_.monitor.GetTransitionCount() + 1 + random.DrawBelow(5);
+    world_.scheduler.RunUntil([&] { return world_.monitor.GetTransitionCount() >= target_count; },
+                              maximum_delay);
+    world_.scheduler.RunFor(random.DrawDuration({}, random.DrawPercent(50) ? 0ms : 3ms));
   }
 
   // Without faults the group commits again, every open prepare can be decided, and every machine

@@ -4,17 +4,23 @@
 
 #include <cstdint>
 #include <utility>
+#include <vector>
 
 #include "coverage.h"
 #include "history.h"
+#include "protocol_monitor.h"
 #include "replication/testing/memory_network.h"
 #include "replication/testing/simulated_scheduler.h"
 
 namespace tallydb {
 
+class Client;
+
 // What the machines of one run share.
 struct World {
-  explicit World(uint64_t seed) : scheduler(seed) {}
+  explicit World(uint64_t seed) : scheduler(seed) {
+    network.SetObserver([this](const OutgoingMessage& message) { monitor.CheckMessage(message); });
+  }
 
   // Printed with --verbose.
   template <typename... Arguments>
@@ -28,6 +34,8 @@ struct World {
   SeededRandom& random = scheduler.GetRandom();
   MemoryNetwork network{scheduler};
   History history;
+  ProtocolMonitor monitor;
+  std::vector<const Client*> clients;  // Of the running processes.
   Coverage coverage;
   // The mean time between two bursts of a client.
   Duration client_interval{};

@@ -27,6 +27,7 @@ class MemoryNetwork::MemoryTransport final : public HandlerRegistry {
   Executor& GetExecutor() { return *executor_; }
 
   void Send(OutgoingMessage outgoing) override {
+    if (network_.observer_ && !is_muted_) network_.observer_(outgoing);
     network_.Transmit(address_, outgoing.peer_address, ToInteger(outgoing.channel),
                       /*can_duplicate=*/true,
                       [message = std::move(outgoing.message)](MemoryTransport& receiver) mutable {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -31,6 +32,10 @@ class MemoryNetwork {
   std::unique_ptr<Transport> CreateTransport(std::string address,
                                              ExecutorFactory& executor_factory);
 
+  // `observer` sees each message that a live transport sends, even if it is then lost.
+  void SetObserver(std::function<void(const OutgoingMessage&)> observer) {
+    observer_ = std::move(observer);
+  }
   void SetConditions(const NetworkConditions& conditions) { conditions_ = conditions; }
   // Drops what `source` sends to `destination` from now on.
   void CutLink(const std::string& source, const std::string& destination);
@@ -50,6 +55,7 @@ class MemoryNetwork {
 
   SimulatedScheduler& scheduler_;
   NetworkConditions conditions_;
+  std::function<void(const OutgoingMessage&)> observer_;
   std::map<std::string, MemoryTransport*> transports_;
   std::set<std::pair<std::string, std::string>> cut_links_;
   std::set<std::string> isolated_addresses_;

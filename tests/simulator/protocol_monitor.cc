@@ -1,0 +1,43 @@
+#include "protocol_monitor.h"
+
+#include <algorithm>
+
+#include "replication/wire_format.h"
+
+namespace tallydb {
+
+void ProtocolMonitor::CheckMessage(const OutgoingMessage& outgoing) {
+  if (outgoing.channel == PeerChannel::kEntries) {
+    transition_count_ +=
+        std::ranges::count(outgoing.message.entries, EntryType::kMembership, &LogEntry::GetType);
+    return;
+  }
+  wire::Message message;
+  CHECK(message.ParseFromString(outgoing.message.header), "a node sent a malformed message");
+  const NodeId sender_id{message.sender_id()};
+  const Epoch epoch{message.epoch()};
+  const ProcessId sender{sender_id, message.sender_boot_nonce()};
+  const auto record_vote = [&](ProcessId candidate) {
+    const auto [vote, is_new] = votes_.emplace(std::pair(sender_id, epoch), candidate);
+    CHECK(vote->second == candidate, "node {} votes twice in epoch {}", sender_id, epoch);
+    if (is_new) ++transition_count_;
+  };
+  if (message.has_append_request()) {
+    const auto [primary, is_new] = primaries_.emplace(epoch, sender);
+    CHECK(primary->second == sender, "epoch {} has two primaries: nodes {} and {}", epoch,
+          primary->second.first, sender_id);
+    if (is_new) ++transition_count_;
+  } else if (message.has_vote_request() && !message.vote_request().is_pre_vote()) {
+    record_vote(sender);
+  } else if (message.vote_response().is_granted() && !message.vote_response().is_pre_vote()) {
+    record_vote({NodeId{message.recipient_id()}, message.vote_response().candidate_boot_nonce()});
+  } else if (message.has_resignation()) {
+    ++transition_count_;
+  }
+}
+
+void ProtocolMonitor::ForgetVotes(NodeId voter_id) {
+  std::erase_if(votes_, [voter_id](const auto& vote) { return vote.first.first == voter_id; });
+}
+
+}  // namespace tallydb
