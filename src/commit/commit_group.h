@@ -43,6 +43,11 @@ struct GroupRecord {
     return large_write_id.has_value() &&
            (type == GroupRecordType::kCommit || type == GroupRecordType::kCommitPrepared);
   }
+  // Such a record is alone in its entry, which is not prepared as a branch of the engine: the
+  // staged files are the engine prepare of a large write.
+  bool BypassesEnginePrepare() const {
+    return type == GroupRecordType::kLargeWriteChunk || CommitsLargeWrite();
+  }
 };
 
 // A payload is one header followed by records.

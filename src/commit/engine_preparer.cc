@@ -26,8 +26,8 @@ void EnginePreparer::PrepareNextEntry() {
 }
 
 Status EnginePreparer::PrepareEntry(const LogEntry& entry) {
-  // The staged files of a large write are its engine prepare.
-  if (FindCommittedLargeWrite(entry)) return MakeOkStatus();
+  const std::optional<GroupRecord> first_record = ReadFirstRecord(entry);
+  if (first_record && first_record->BypassesEnginePrepare()) return MakeOkStatus();
 
   batch_.Clear();
   RETURN_IF_ERROR(batch_.AddEntry(entry));

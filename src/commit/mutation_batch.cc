@@ -7,9 +7,13 @@
 
 namespace tallydb {
 
-std::optional<LargeWriteId> FindCommittedLargeWrite(const LogEntry& entry) {
+std::optional<GroupRecord> ReadFirstRecord(const LogEntry& entry) {
   if (entry.GetType() != EntryType::kCommitGroup) return std::nullopt;
-  const std::optional<GroupRecord> record = CommitGroupReader(entry.GetPayload()).ReadRecord();
+  return CommitGroupReader(entry.GetPayload()).ReadRecord();
+}
+
+std::optional<LargeWriteId> FindCommittedLargeWrite(const LogEntry& entry) {
+  const std::optional<GroupRecord> record = ReadFirstRecord(entry);
   return record && record->CommitsLargeWrite() ? record->large_write_id : std::nullopt;
 }
 

@@ -26,6 +26,8 @@ struct EntryEffects {
   }
 };
 
+// Returns nullopt unless `entry` is a commit group.
+std::optional<GroupRecord> ReadFirstRecord(const LogEntry& entry);
 // Returns the large write that `entry` commits. Such a record is alone in its entry.
 std::optional<LargeWriteId> FindCommittedLargeWrite(const LogEntry& entry);
 

@@ -83,9 +83,8 @@ Status Sequencer::CheckRecord(Epoch epoch, const GroupRecord& record) const {
 }
 
 Result<LogIndex> Sequencer::SequenceRecord(Epoch epoch, const GroupRecord& record) {
-  // The applier handles these two kinds as whole entries.
   const bool needs_own_entry =
-      record.CommitsLargeWrite() || record.type == GroupRecordType::kComparisonPoint;
+      record.BypassesEnginePrepare() || record.type == GroupRecordType::kComparisonPoint;
   const MonotonicTime now = clock_.GetMonotonicTime();
   std::unique_lock lock(mutex_);
   RETURN_IF_ERROR(CheckRecord(epoch, record));
