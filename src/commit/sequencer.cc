@@ -64,7 +64,8 @@ void Sequencer::SetDiskSpaceLow(bool is_low) {
 
 Status Sequencer::CheckRecord(Epoch epoch, const GroupRecord& record) const {
   if (epoch != epoch_ || epoch == Epoch{}) return MakeNotPrimaryError(epoch);
-  if (is_paused_) {
+  // A switchover can be refused, and then no later epoch discards the chunks of an aborted write.
+  if (is_paused_ && record.type != GroupRecordType::kLargeWriteAbort) {
     return MakeError(StatusCode::kConnectionFailure,
                      "the primary of epoch {} is switching over to another node", epoch);
   }
