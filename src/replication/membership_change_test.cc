@@ -67,6 +67,19 @@ TEST_F(MembershipChangeTest, RemovedNodeNeitherRejoinsNorDisturbs) {
   EXPECT_EQ(GetRaft(0).GetEpoch(), epoch);
 }
 
+TEST_F(MembershipChangeTest, ElectsPrimaryWhenOnlyRemovedNodeHoldsItsRemoval) {
+  StartGroup(4);
+  for (const size_t index : {1, 2}) network_.CutLink(GetAddress(0), GetAddress(index));
+  ASSERT_TRUE(GetRaft(0).RemoveMember(GetId(3)).IsOk());
+  GetNode(0).ExecuteOutput();
+  scheduler_.RunFor(10ms);
+  StopNodes({0});
+  scheduler_.RunFor(3s);
+  const size_t primary_index = WaitForPrimary();
+  EXPECT_NE(primary_index, 3);
+  EXPECT_EQ(GetRaft(primary_index).GetCommittedMembership().members.size(), 3);
+}
+
 TEST_F(MembershipChangeTest, RefusesRemovalOfPrimaryOrOfRespondingMajority) {
   StartGroup(3);
   EXPECT_EQ(GetRaft(0).RemoveMember(GetId(0)).GetCode(), StatusCode::kObjectNotInPrerequisiteState);

@@ -42,7 +42,8 @@ void Raft::HandleTimer(MonotonicTime now) {
     replica_->HandleTimer();
     if (can_time_out) election_->HandleTimer();
     BecomePrimaryIfElected();
-  } else if (can_time_out && !primary_->HasQuorum()) {
+  } else if ((can_time_out && !primary_->HasQuorum()) ||
+             !context_->log.CanBeVoter(context_->GetSelfId())) {
     Resign(NodeId{}, now);
   } else {
     primary_->HandleTimer();

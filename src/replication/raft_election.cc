@@ -122,9 +122,11 @@ void RaftElection::HandleVoteDurable() {
 
 void RaftElection::ReturnToReplica() { role_ = RaftRole::kReplica; }
 
+// A node whose removal is uncommitted can have the only log that gets a majority, so it campaigns
+// too, without counting its own vote.
 bool RaftElection::CanCampaign() const {
   return is_eligible_ && !HasEmbargo() && !context_.log.HasPendingWrites() &&
-         context_.log.GetMembership().IsVoter(context_.GetSelfId());
+         context_.log.CanBeVoter(context_.GetSelfId());
 }
 
 // A majority makes the primary of an epoch unique. A voter that has lost entries cannot attest that

@@ -43,6 +43,11 @@ std::optional<LogPosition> RaftLog::FindLastPossibleMatch(LogPosition bound) con
   return GetPosition(std::min(bound.index, limit));
 }
 
+bool RaftLog::CanBeVoter(NodeId id) const {
+  return std::ranges::any_of(
+      memberships_, [id](const MembershipRecord& record) { return record.membership.IsVoter(id); });
+}
+
 Status RaftLog::AppendEntry(LogEntry entry) {
   const LogPosition position = entry.GetPosition();
   const LogPosition last = GetLastPosition();

@@ -35,6 +35,8 @@ class RaftLog {
 
   const Membership& GetMembership() const { return memberships_.back().membership; }
   const Membership& GetCommittedMembership() const { return memberships_.front().membership; }
+  // True if `id` is a voter in the committed membership or in a later one.
+  bool CanBeVoter(NodeId id) const;
   bool HasUncommittedMembership() const { return memberships_.size() > 1; }
 
   // `entry` must follow the last position. Fails, and changes nothing, if it is a malformed

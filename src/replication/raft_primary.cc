@@ -27,7 +27,8 @@ RaftPrimary::RaftPrimary(RaftContext& context)
 template <typename Value, typename Getter>
 Value RaftPrimary::GetMajorityValue(const Membership& membership, Value own_value,
                                     Getter get_value) const {
-  absl::InlinedVector<Value, kMaximumMemberCount> values = {own_value};
+  absl::InlinedVector<Value, kMaximumMemberCount> values;
+  if (membership.IsVoter(context_.GetSelfId())) values.push_back(own_value);
   for (const ReplicaProgress& replica : replicas_) {
     if (membership.IsVoter(replica.member.id)) values.push_back(std::invoke(get_value, replica));
   }
@@ -392,7 +393,7 @@ bool RaftPrimary::HasCommittedOwnEntry() const {
 
 bool RaftPrimary::CanChangeMembership() const {
   return HasCommittedOwnEntry() && !has_unappended_membership_ &&
-         !context_.log.HasUncommittedMembership();
+         !context_.log.HasUncommittedMembership() && context_.log.CanBeVoter(context_.GetSelfId());
 }
 
 LogIndex RaftPrimary::GetLastUnsendableIndex() const {

@@ -47,6 +47,9 @@ Result<Membership> DecodeMembership(std::string_view bytes) {
     }
     membership.members.push_back(std::move(member));
   }
+  if (!membership.members.empty() && membership.GetVoterCount() == 0) {
+    return MakeError(StatusCode::kDataCorrupted, "membership has no voter");
+  }
   return membership;
 }
 
