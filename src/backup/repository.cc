@@ -80,10 +80,15 @@ Result<Repository> Repository::OpenForGroup(const std::string& path, const std::
     RETURN_IF_ERROR(CreateGroupFile(path, group_id));
     repository = OpenExisting(path);
   }
-  if (!repository.IsOk() || repository->group_id_ == group_id) return repository;
+  if (repository.IsOk()) RETURN_IF_ERROR(repository->CheckGroupId(group_id));
+  return repository;
+}
+
+Status Repository::CheckGroupId(const std::string& group_id) const {
+  if (group_id == group_id_) return MakeOkStatus();
   return MakeError(StatusCode::kInvalidParameterValue,
-                   "repository \"{}\" belongs to group {}, not to group {}", path,
-                   repository->group_id_, group_id)
+                   "repository \"{}\" belongs to group {}, not to group {}", path_, group_id_,
+                   group_id)
       .WithHint("Use one directory for each group. A restored copy is a new group.");
 }
 

@@ -51,6 +51,7 @@ class Repository {
 
   const std::string& GetPath() const { return path_; }
   const std::string& GetGroupId() const { return group_id_; }
+  Status CheckGroupId(const std::string& group_id) const;
   EntryFiles GetArchive() const { return {GetPosixFileSystem(), JoinPath(path_, "archive")}; }
   std::string GetBackupsPath() const { return JoinPath(path_, "backups"); }
   BackupDirectory GetBackup(LogIndex end_index) const;

@@ -82,8 +82,9 @@ class EntrySources {
 };
 
 // Replays from `index` until the target. `report` starts at the end of the backup.
-Status ReplayToTarget(Engine& engine, EntrySources& sources, LogIndex index, LogIndex known_end_index,
-                      const RestoreOptions& options, RestoreReport& report) {
+Status ReplayToTarget(Engine& engine, EntrySources& sources, LogIndex index,
+                      LogIndex known_end_index, const RestoreOptions& options,
+                      RestoreReport& report) {
   const LogIndex start_index = index;
   const LogIndex backup_end_index = report.position.index;
   while (index != options.target_index) {
@@ -124,11 +125,7 @@ Status ReplayToTarget(Engine& engine, EntrySources& sources, LogIndex index, Log
 Result<RestoreReport> RestoreEngine(const Repository& repository, const RestoreOptions& options,
                                     EngineFactory& engine_factory, const std::string& engine_path) {
   const Repository& archive = options.archive ? *options.archive : repository;
-  if (archive.GetGroupId() != repository.GetGroupId()) {
-    return MakeError(StatusCode::kInvalidParameterValue,
-                     "the archive belongs to group {}, but the backups to group {}",
-                     archive.GetGroupId(), repository.GetGroupId());
-  }
+  RETURN_IF_ERROR(archive.CheckGroupId(repository.GetGroupId()));
   ASSIGN_OR_RETURN(const auto selected, SelectBackup(repository, options));
   const auto& [backup, description] = selected;
   RETURN_IF_ERROR(CopyEngineFiles(backup, description, engine_path, options.report_progress));

@@ -1,8 +1,10 @@
 #include "cli/command.h"
 #include "cli/progress.h"
+#include "cli/repository_options.h"
 #include "commit/verification.h"
 #include "engine/rocksdb_engine.h"
 #include "server/admin_protocol.h"
+#include "server/node_directory.h"
 #include "server/pid_file.h"
 
 namespace tallydb::cli {
@@ -10,8 +12,23 @@ namespace {
 
 struct VerifyOptions {
   std::string data_directory;
+  RepositoryOptions source;
   bool prints_json = false;
 };
+
+// Returns the number of compared rows.
+Result<uint64_t> CompareWithRepository(const VerifyOptions& options) {
+  ASSIGN_OR_RETURN(const auto repository,
+                   backup::Repository::OpenExisting(options.source.repository_path));
+  ASSIGN_OR_RETURN(const backup::RestoreOptions restore_options,
+                   MakeRestoreOptions(options.source));
+  ASSIGN_OR_RETURN(const GroupCredentials credentials,
+                   LoadGroupCredentials(JoinPath(options.data_directory, kCredentialsFileName)));
+  ASSIGN_OR_RETURN(const std::string group_id, GetGroupId(credentials));
+  RETURN_IF_ERROR(repository.CheckGroupId(group_id));
+  return CompareWithBackup(repository, restore_options, *CreateRestoreEngineFactory(),
+                           options.data_directory, JoinPath(options.data_directory, "verify.tmp"));
+}
 
 Status RunVerify(const VerifyOptions& options) {
   ASSIGN_OR_RETURN(const PidFile pid_file, PidFile::Observe(options.data_directory));
@@ -26,6 +43,10 @@ Status RunVerify(const VerifyOptions& options) {
                                        options.data_directory, [&progress](double fraction) {
                                          progress.Report("verifying", fraction);
                                        }));
+  std::optional<uint64_t> backup_row_count;
+  if (!options.source.repository_path.empty()) {
+    ASSIGN_OR_RETURN(backup_row_count, CompareWithRepository(options));
+  }
   if (options.prints_json) {
     fmt::print("{}\n", FormatJson(nlohmann::ordered_json{
                            {"first_log_index", report.first_log_index},
@@ -34,6 +55,7 @@ Status RunVerify(const VerifyOptions& options) {
                            {"is_log_complete", report.is_log_complete},
                            {"record_count", report.record_count},
                            {"compared_key_count", report.compared_key_count},
+                           {"backup_row_count", backup_row_count.value_or(0)},
                            {"prepared_branch_count", report.prepared_branch_count}}));
     return MakeOkStatus();
   }
@@ -42,6 +64,9 @@ Status RunVerify(const VerifyOptions& options) {
       "records) in {} {}.\n",
       report.first_log_index, report.last_log_index, report.record_count, report.compared_key_count,
       report.is_log_complete ? "keys, which are all keys" : "keys that these entries wrote");
+  if (backup_row_count) {
+    fmt::print("OK: all {} rows equal the backup plus the later log entries.\n", *backup_row_count);
+  }
   return MakeOkStatus();
 }
 
@@ -52,6 +77,7 @@ void RegisterVerifyCommand(CLI::App& app) {
       *app.add_subcommand("verify", "Check the checksums, engine and log of a stopped node");
   VerifyOptions& options = BindCommand(command, RunVerify);
   AddPathOption(command, "--data-dir", options.data_directory, "The node's directory")->required();
+  AddRepositoryOptions(command, options.source);
   AddJsonFlag(command, options.prints_json);
 }
 

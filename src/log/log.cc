@@ -159,9 +159,11 @@ class Log::Implementation {
                     .last_index = manifest.GetLastIndex()};
     segment.salt = ComputeChecksum(std::to_string(segment.number), next_salt_seed_);
     RETURN_IF_ERROR(directory_.CreateFile(segment.number));
-    ASSIGN_OR_RETURN(
-        writer_, SegmentWriter::Open(file_system_, directory_.GetPath(segment.number), segment.salt,
-                                     GetSegmentStart(segment), options_.segment_size_bytes));
+    ASSIGN_OR_RETURN(auto file,
+                     file_system_.OpenFile(directory_.GetPath(segment.number), OpenMode::kDirect));
+    ASSIGN_OR_RETURN(writer_,
+                     SegmentWriter::Create(std::move(file), segment.salt, GetSegmentStart(segment),
+                                           options_.segment_size_bytes));
     is_tail_confirmed_ = true;
     manifest.segments.push_back(segment);
     return InstallManifest(std::move(manifest));

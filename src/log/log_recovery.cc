@@ -49,9 +49,10 @@ Result<SegmentScan> ScanSegment(FileSystem& file_system, const std::string& path
 Status RewriteLastBatch(FileSystem& file_system, const std::string& path, const Segment& segment,
                         const SegmentScan& scan) {
   if (scan.last_batch_entries.empty()) return MakeOkStatus();
+  ASSIGN_OR_RETURN(auto file, file_system.OpenFile(path, OpenMode::kDirect));
   ASSIGN_OR_RETURN(const auto writer,
-                   SegmentWriter::Open(file_system, path, segment.salt, scan.last_batch_start,
-                                       /*preallocation_limit_bytes=*/0));
+                   SegmentWriter::Create(std::move(file), segment.salt, scan.last_batch_start,
+                                         /*preallocation_limit_bytes=*/0));
   return writer->AppendBatch(scan.last_batch_entries);
 }
 

@@ -73,12 +73,11 @@ uint64_t GetBatchSizeBytes(std::span<const LogEntry> entries) {
   return RoundUp(size_bytes, kSectorSizeBytes);
 }
 
-Result<std::unique_ptr<SegmentWriter>> SegmentWriter::Open(FileSystem& file_system,
-                                                           const std::string& path, uint64_t salt,
-                                                           BatchCursor cursor,
-                                                           uint64_t preallocation_limit_bytes) {
+Result<std::unique_ptr<SegmentWriter>> SegmentWriter::Create(std::unique_ptr<File> file,
+                                                             uint64_t salt, BatchCursor cursor,
+                                                             uint64_t preallocation_limit_bytes) {
   auto writer = std::make_unique<SegmentWriter>();
-  ASSIGN_OR_RETURN(writer->file_, file_system.OpenFile(path, OpenMode::kDirect));
+  writer->file_ = std::move(file);
   ASSIGN_OR_RETURN(writer->file_size_bytes_, writer->file_->GetSizeBytes());
   writer->salt_ = salt;
   writer->cursor_ = cursor;

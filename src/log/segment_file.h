@@ -35,10 +35,9 @@ class SegmentWriter {
  public:
   // The next batch goes to `cursor`. The file is extended with zeros ahead of the batches, up to
   // `preallocation_limit_bytes`, because a sync is cheaper if the file's size has not changed.
-  static Result<std::unique_ptr<SegmentWriter>> Open(FileSystem& file_system,
-                                                     const std::string& path, uint64_t salt,
-                                                     BatchCursor cursor,
-                                                     uint64_t preallocation_limit_bytes);
+  static Result<std::unique_ptr<SegmentWriter>> Create(std::unique_ptr<File> file, uint64_t salt,
+                                                       BatchCursor cursor,
+                                                       uint64_t preallocation_limit_bytes);
 
   // Writes and syncs one batch, which can be empty.
   Status AppendBatch(std::span<const LogEntry> entries);

@@ -20,6 +20,7 @@ using rocksdb::Slice;
 
 thread_local bool is_cache_only = false;
 thread_local bool has_cache_miss = false;
+thread_local size_t current_readahead_bytes = 0;
 
 // Runs `change` unless the latch is set, and reports success in any case.
 IOStatus RunMasked(ErrorLatch& latch, absl::FunctionRef<IOStatus()> change) {
@@ -89,6 +90,9 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
                 char* buffer, IODebugContext* /*debug*/) const override {
     size_t total_bytes = 0;
     *result = Slice();
+    if (current_readahead_bytes > 0) {
+      posix_fadvise(descriptor_, offset, size_bytes + current_readahead_bytes, POSIX_FADV_WILLNEED);
+    }
     while (total_bytes < size_bytes) {
       const iovec vector{buffer + total_bytes, size_bytes - total_bytes};
       const ssize_t read_bytes =
@@ -183,12 +187,16 @@ std::shared_ptr<rocksdb::FileSystem> CreateGuardedFileSystem(
   return std::make_shared<GuardedFileSystem>(base, std::move(latch));
 }
 
-ReadTierScope::ReadTierScope(ReadTier tier) {
+ReadTierScope::ReadTierScope(ReadTier tier, size_t readahead_bytes) {
   is_cache_only = tier == ReadTier::kCacheOnly;
   has_cache_miss = false;
+  current_readahead_bytes = is_cache_only ? 0 : readahead_bytes;
 }
 
-ReadTierScope::~ReadTierScope() { is_cache_only = false; }
+ReadTierScope::~ReadTierScope() {
+  is_cache_only = false;
+  current_readahead_bytes = 0;
+}
 
 bool ReadTierScope::NeedsDisk() const { return has_cache_miss; }
 

@@ -23,7 +23,9 @@ std::shared_ptr<rocksdb::FileSystem> CreateGuardedFileSystem(
 // Unlike RocksDB's kBlockCacheTier, this serves page cache hits without a change of thread.
 class ReadTierScope {
  public:
-  explicit ReadTierScope(ReadTier tier);
+  // With kAllowDisk, each table read also starts an asynchronous read of the next
+  // `readahead_bytes`.
+  explicit ReadTierScope(ReadTier tier, size_t readahead_bytes = 0);
   ReadTierScope(const ReadTierScope&) = delete;
   ~ReadTierScope();
 

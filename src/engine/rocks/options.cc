@@ -24,7 +24,8 @@ class ErrorLogger final : public rocksdb::Logger {
   void Logv(const char* format, va_list arguments) override {
     std::array<char, 1024> message;
     std::vsnprintf(message.data(), message.size(), format, arguments);
-    spdlog::error("rocksdb: {}", message.data());
+    const std::string_view text = message.data();
+    spdlog::error("rocksdb: {}", text.substr(0, text.find('\n')));
   }
 };
 

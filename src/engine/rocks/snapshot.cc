@@ -11,6 +11,7 @@ namespace {
 
 // A kCacheOnly step that passes more deleted or hidden versions moves off the event loop.
 constexpr uint64_t kSkippedVersionLimit = 2000;
+constexpr size_t kMaximumReadaheadBytes = 1 << 20;
 
 // What a snapshot shares with its cursors.
 struct ReadContext {
@@ -41,17 +42,22 @@ class Cursor final : public EngineCursor, private Reader {
   Result<ReadOutcome> Advance(ReadTier tier) override {
     const auto access = context_.registry->AcquireAccess();
     if (!access) return MakeEngineClosedError();
-    const ReadTierScope scope(tier);
+    // A failed iterator repeats its error, so the retry after a cache miss needs a new one.
+    const bool is_retry = std::exchange(has_cache_miss_, false);
+    const ReadTierScope scope(tier, is_retry && is_forward_ ? ComputeReadaheadBytes() : 0);
     if (!iterator_) context_.registry->Register(*this);
-    if (!iterator_ || (tier == ReadTier::kCacheOnly && !has_skip_limit_)) CreateIterator(true);
+    if (!iterator_ || is_retry || (tier == ReadTier::kCacheOnly && !has_skip_limit_)) {
+      CreateIterator(/*has_skip_limit=*/true);
+    }
     while (!is_at_end_) {
       MoveIterator();
-      if (scope.NeedsDisk()) return ReadOutcome::kNeedsDisk;
+      has_cache_miss_ = scope.NeedsDisk();
+      if (has_cache_miss_) return ReadOutcome::kNeedsDisk;
       if (iterator_->Valid()) {
         if (AcceptRow()) return ReadOutcome::kFound;
       } else if (iterator_->status().IsIncomplete() && has_skip_limit_) {
         if (tier == ReadTier::kCacheOnly) return ReadOutcome::kNeedsDisk;
-        CreateIterator(false);
+        CreateIterator(/*has_skip_limit=*/false);
       } else {
         RETURN_IF_ERROR(ConvertStatus(iterator_->status()));
         is_at_end_ = true;
@@ -65,6 +71,9 @@ class Cursor final : public EngineCursor, private Reader {
 
  private:
   void ReleaseResources() override { iterator_.reset(); }
+
+  // Grows with the scan, so that a short scan reads nothing extra.
+  size_t ComputeReadaheadBytes() const { return std::min(returned_bytes_, kMaximumReadaheadBytes); }
 
   void CreateIterator(bool has_skip_limit) {
     rocksdb::ReadOptions options = MakeReadOptions(context_.snapshot);
@@ -99,6 +108,7 @@ class Cursor final : public EngineCursor, private Reader {
     key_size_bytes_ = key.size();
     if (is_forward_) seek_key_.push_back('\0');
     value_ = iterator_->value().ToStringView();
+    returned_bytes_ += key.size() + value_.size();
     is_positioned_ = true;
     return true;
   }
@@ -113,6 +123,8 @@ class Cursor final : public EngineCursor, private Reader {
   std::string seek_key_;
   size_t key_size_bytes_ = 0;  // The current key is a prefix of seek_key_.
   std::string value_;
+  size_t returned_bytes_ = 0;
+  bool has_cache_miss_ = false;
   bool is_at_end_;
   bool is_positioned_ = false;  // The iterator is at the last returned row.
   bool has_skip_limit_ = false;

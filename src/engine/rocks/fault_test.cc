@@ -1,0 +1,304 @@
+// The guards against the defects of RocksDB that README.md lists.
+
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <filesystem>
+#include <random>
+#include <thread>
+
+#include "base/clock.h"
+#include "base/state_file.h"
+#include "base/testing/status_assertions.h"
+#include "base/testing/temporary_directory.h"
+#include "engine/rocks/engine.h"
+#include "engine/rocks/options.h"
+#include "engine/testing/engine_test_support.h"
+
+namespace tallydb::rocks {
+namespace {
+
+using rocksdb::IODebugContext;
+using rocksdb::IOOptions;
+using rocksdb::IOStatus;
+
+constexpr KeyspaceId kTable{20000};
+constexpr uint64_t kRowsPerEntry = 40;
+
+// Fails one write or sync of the files whose path contains `pattern`.
+class TransientErrorFileSystem final : public rocksdb::FileSystemWrapper {
+ public:
+  TransientErrorFileSystem(std::string pattern, int successful_operation_count, IOStatus error)
+      : FileSystemWrapper(Default()),
+        pattern_(std::move(pattern)),
+        remaining_count_(successful_operation_count),
+        error_(std::move(error)) {}
+
+  const char* Name() const override { return "TransientErrorFileSystem"; }
+  bool HasFailed() const { return remaining_count_ < 0; }
+
+  IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
+                           std::unique_ptr<rocksdb::FSWritableFile>* file,
+                           IODebugContext* debug) override {
+    IOStatus status = target()->NewWritableFile(path, options, file, debug);
+    if (status.ok() && path.find(pattern_) != std::string::npos) {
+      *file = std::make_unique<FailingFile>(std::move(*file), *this);
+    }
+    return status;
+  }
+
+ private:
+  class FailingFile final : public rocksdb::FSWritableFileOwnerWrapper {
+   public:
+    FailingFile(std::unique_ptr<FSWritableFile> file, TransientErrorFileSystem& owner)
+        : FSWritableFileOwnerWrapper(std::move(file)), owner_(owner) {}
+
+    using FSWritableFileOwnerWrapper::Append;
+    IOStatus Append(const rocksdb::Slice& data, const IOOptions& options,
+                    IODebugContext* debug) override {
+      if (owner_.remaining_count_-- != 0) return target()->Append(data, options, debug);
+      std::ignore = target()->Append({data.data(), data.size() / 2}, options, debug);
+      return owner_.error_;
+    }
+    IOStatus Sync(const IOOptions& options, IODebugContext* debug) override {
+      return owner_.remaining_count_-- != 0 ? target()->Sync(options, debug) : owner_.error_;
+    }
+
+   private:
+    TransientErrorFileSystem& owner_;
+  };
+
+  const std::string pattern_;
+  std::atomic<int> remaining_count_;
+  const IOStatus error_;
+};
+
+// The log entry at `index`: it overwrites some rows of earlier entries.
+MutationBuffer MakeEntry(uint64_t index) {
+  MutationBuffer buffer;
+  std::mt19937_64 random(index);
+  for (uint64_t row = 0; row < kRowsPerEntry; ++row) {
+    buffer.Put(MakeKey(kTable, std::to_string(random() % 20000)), fmt::format("{:100}", index));
+  }
+  return buffer;
+}
+
+RowList ReplayInModel(uint64_t last_index) {
+  std::map<std::string, std::string> model;
+  for (uint64_t index = 1; index <= last_index; ++index) MakeEntry(index).ApplyTo(model);
+  return {model.begin(), model.end()};
+}
+
+bool WaitUntil(const std::function<bool()>& condition) {
+  const MonotonicTime deadline = GetSystemMonotonicTime() + std::chrono::seconds(60);
+  while (!condition()) {
+    if (GetSystemMonotonicTime() > deadline) return false;
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  }
+  return true;
+}
+
+class RocksFaultTest : public ::testing::Test {
+ protected:
+  Status Open(const std::shared_ptr<rocksdb::FileSystem>& base = rocksdb::FileSystem::Default()) {
+    engine_.reset();
+    ASSIGN_OR_RETURN(engine_, OpenEngine(path_, EngineOpenMode::kCreate, options_, base));
+    return MakeOkStatus();
+  }
+
+  // Every fourth entry takes the path of a replica.
+  Status CommitEntry(uint64_t index) {
+    const BranchId id{{Epoch{1}, LogIndex{index}}};
+    const MutationBuffer entry = MakeEntry(index);
+    if (index % 4 == 0) {
+      RETURN_IF_ERROR(engine_->Write(id.position.index, entry.GetMutations()));
+    } else {
+      RETURN_IF_ERROR(engine_->Prepare(id, entry.GetMutations()));
+      if (index % 10 == 1) RETURN_IF_ERROR(engine_->SyncPrepared());
+      RETURN_IF_ERROR(engine_->Commit(id));
+    }
+    engine_->MarkApplied(id.position.index);
+    return MakeOkStatus();
+  }
+
+  void CommitEntries(uint64_t last_index) {
+    for (uint64_t index = 1; index <= last_index; ++index) ASSERT_OK(CommitEntry(index));
+  }
+
+  void ExpectRecoveryByReplay(LogIndex durable_index, uint64_t last_index) {
+    ASSERT_OK(Open());
+    EXPECT_LE(engine_->GetHighestWrittenIndex(), LogIndex{last_index});
+    for (const BranchId id : engine_->ListPrepared()) ASSERT_OK(engine_->Rollback(id));
+    for (LogIndex index = durable_index + 1; index <= LogIndex{last_index}; ++index) {
+      ASSERT_OK(engine_->Write(index, MakeEntry(ToInteger(index)).GetMutations()));
+    }
+    EXPECT_TRUE(GetValueOrAbort(ScanRows(*engine_->TakeSnapshot())) == ReplayInModel(last_index));
+  }
+
+  std::vector<std::string> ListFiles(std::string_view suffix) const {
+    std::vector<std::string> paths;
+    for (const std::string& name : GetValueOrAbort(GetPosixFileSystem().ListDirectory(path_))) {
+      if (name.ends_with(suffix)) paths.push_back(JoinPath(path_, name));
+    }
+    return paths;
+  }
+
+  static void Overwrite(const std::string& path, uint64_t offset, std::string_view bytes) {
+    ASSERT_OK(GetValueOrAbort(GetPosixFileSystem().OpenFile(path, OpenMode::kReadWrite))
+                  ->Write(offset, bytes));
+  }
+
+  // Leaves all rows in several files of one level below level 0.
+  void CreateSortedRun() {
+    options_.target_file_size_base = 64 << 10;
+    options_.level0_file_num_compaction_trigger = 1;
+    ASSERT_OK(Open());
+    CommitEntries(150);
+    ASSERT_OK(engine_->Sync());
+    ASSERT_TRUE(WaitUntil([&] { return engine_->GetStatistics().level0_file_count == 0; }));
+    ASSERT_OK(Open());
+    ASSERT_GE(ListFiles(".sst").size(), 4);
+  }
+
+  TemporaryDirectory directory_;
+  const std::string path_ = directory_.GetChildPath("engine");
+  rocksdb::Options options_ = MakeOptions({.memory_budget_bytes = size_t{1} << 20});
+  std::unique_ptr<Engine> engine_;
+};
+
+TEST_F(RocksFaultTest, StopsAtATransientErrorInEachKindOfFileAndRecoversByReplay) {
+  for (const auto& [pattern, stride] : {std::pair(".log", 13), {".sst", 3}, {"MANIFEST", 5}}) {
+    for (int step = 0; step < 6; ++step) {
+      SCOPED_TRACE(
+          fmt::format("pattern={}, successful_operation_count={}", pattern, step * stride));
+      const auto file_system = std::make_shared<TransientErrorFileSystem>(
+          pattern, step * stride, step % 2 == 0 ? IOStatus::IOError() : IOStatus::NoSpace());
+      uint64_t last_index = 0;
+      LogIndex durable_index{};
+      if (Open(file_system).IsOk()) {
+        while (CommitEntry(++last_index).IsOk()) ASSERT_LT(last_index, 10000);
+        EXPECT_EQ(engine_->GetBackgroundError().GetCode(),
+                  step % 2 == 0 ? StatusCode::kIoError : StatusCode::kDiskFull);
+        EXPECT_FALSE(engine_->Sync().IsOk());
+        durable_index = engine_->GetDurableIndex();
+      }
+      ASSERT_TRUE(file_system->HasFailed());
+      ExpectRecoveryByReplay(durable_index, last_index);
+      engine_.reset();
+      ASSERT_OK(GetPosixFileSystem().Remove(path_));
+    }
+  }
+}
+
+TEST_F(RocksFaultTest, OpensWithHolesInTheWriteAheadLog) {
+  options_.write_buffer_size = 64 << 20;
+  ASSERT_OK(Open());
+  CommitEntries(99);
+  engine_.reset();
+  const std::string path = ListFiles(".log").back();
+  for (const uint64_t offset : {0, 100 << 10, 200 << 10}) {
+    Overwrite(path, offset, std::string(4096, offset == 0 ? '\0' : 'x'));
+  }
+
+  ASSERT_OK(Open());
+  EXPECT_EQ(engine_->GetHighestWrittenIndex(), LogIndex{99});
+  EXPECT_FALSE(GetValueOrAbort(ScanRows(*engine_->TakeSnapshot())) == ReplayInModel(99));
+  ExpectRecoveryByReplay(LogIndex{0}, 99);
+}
+
+TEST_F(RocksFaultTest, DurableIndexNeedsNoWriteAheadFile) {
+  ASSERT_OK(Open());
+  CommitEntries(300);
+  ASSERT_TRUE(WaitUntil([&] { return engine_->GetDurableIndex() > LogIndex{200}; }));
+  const LogIndex durable_index = engine_->GetDurableIndex();
+  EXPECT_LE(ListFiles(".log").size(), 8);
+  engine_.reset();
+  for (const std::string& path : ListFiles(".log")) ASSERT_OK(GetPosixFileSystem().Remove(path));
+
+  ExpectRecoveryByReplay(durable_index, 300);
+}
+
+TEST_F(RocksFaultTest, ScanFailsInsteadOfSkippingAFileWithADamagedFirstBlock) {
+  CreateSortedRun();
+  Overwrite(ListFiles(".sst")[2], 10, "damage");
+
+  for (const ScanDirection direction : {ScanDirection::kForward, ScanDirection::kBackward}) {
+    EXPECT_EQ(ScanRows(*engine_->TakeSnapshot(), MakeFullRange(), direction).GetStatus().GetCode(),
+              StatusCode::kDataCorrupted);
+  }
+  EXPECT_EQ(engine_->VerifyChecksums().GetCode(), StatusCode::kDataCorrupted);
+}
+
+TEST_F(RocksFaultTest, CompactionFailsInsteadOfDroppingADamagedFile) {
+  CreateSortedRun();
+  const std::string damaged_path = ListFiles(".sst")[2];
+  Overwrite(damaged_path, 10, "damage");
+
+  ASSERT_OK(CommitEntry(151));
+  std::ignore = engine_->Sync();
+
+  ASSERT_TRUE(WaitUntil([&] { return !engine_->GetBackgroundError().IsOk(); }));
+  EXPECT_EQ(engine_->GetBackgroundError().GetCode(), StatusCode::kDataCorrupted);
+  EXPECT_TRUE(std::filesystem::exists(damaged_path));
+}
+
+TEST_F(RocksFaultTest, ReadsAreCompleteAfterPageCacheMisses) {
+  CreateSortedRun();
+  const RowList expected = ReplayInModel(150);
+  const auto reopen_without_cache = [&] {
+    ASSERT_OK(Open());
+    for (const std::string& path : ListFiles(".sst")) {
+      const int descriptor = open(path.c_str(), O_RDONLY);
+      posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
+      close(descriptor);
+    }
+  };
+  reopen_without_cache();
+  EXPECT_TRUE(GetValueOrAbort(ScanRows(*engine_->TakeSnapshot())) == expected);
+  reopen_without_cache();
+  const auto snapshot = engine_->TakeSnapshot();
+  for (const auto& [key, value] : expected)
+    ASSERT_EQ(GetValueOrAbort(ReadRow(*snapshot, key)), value);
+}
+
+TEST_F(RocksFaultTest, WritesResumeAfterAStall) {
+  options_.level0_file_num_compaction_trigger = 1;
+  options_.level0_slowdown_writes_trigger = 1;
+  options_.level0_stop_writes_trigger = 2;
+  ASSERT_OK(Open());
+  CommitEntries(300);
+
+  EXPECT_GT(engine_->GetStatistics().write_stall_count, 0);
+  EXPECT_TRUE(WaitUntil([&] { return !engine_->IsOverloaded(); }));
+  EXPECT_TRUE(GetValueOrAbort(ScanRows(*engine_->TakeSnapshot())) == ReplayInModel(300));
+}
+
+TEST_F(RocksFaultTest, ReclaimsTheSpaceOfDeletedRowsAndDroppedKeyspaces) {
+  for (const bool drops_keyspace : {false, true}) {
+    CreateSortedRun();
+    options_.level0_file_num_compaction_trigger = 8;
+    ASSERT_OK(Open());
+    const uint64_t full_size_bytes = engine_->GetStatistics().table_file_bytes;
+    MutationBuffer deletions;
+    if (drops_keyspace) deletions.DropKeyspace(kTable);
+    for (const auto& [key, value] : drops_keyspace ? RowList() : ReplayInModel(150)) {
+      deletions.Delete(key);
+    }
+    ASSERT_OK(engine_->Write(LogIndex{151}, deletions.GetMutations()));
+    ASSERT_OK(engine_->Sync());
+
+    EXPECT_TRUE(WaitUntil(
+        [&] { return engine_->GetStatistics().table_file_bytes < full_size_bytes / 10; }));
+  }
+}
+
+TEST_F(RocksFaultTest, RefusesUnknownFormatVersion) {
+  ASSERT_OK(Open());
+  ASSERT_OK(WriteStateFile(GetPosixFileSystem(), JoinPath(path_, "FORMAT"), 99, ""));
+  EXPECT_THAT(Open().ToString(), ::testing::HasSubstr("format version 99"));
+}
+
+}  // namespace
+}  // namespace tallydb::rocks
