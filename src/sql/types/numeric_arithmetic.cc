@@ -34,9 +34,7 @@ BigInteger MultiplyByPowerOfTen(const BigInteger& value, int64_t exponent) {
 }
 
 // Returns coefficient * 10^exponent if its magnitude is at most `limit`.
-[[gnu::always_inline]] inline std::optional<__int128> LoadFastOperand(const Value& value,
-                                                                      int64_t exponent,
-                                                                      __int128 limit) {
+std::optional<__int128> LoadFastOperand(const Value& value, int64_t exponent, __int128 limit) {
   std::optional<__int128> operand =
       value.HasBytes() ? LoadWideCoefficient(value) : value.GetInteger();
   if (!operand || exponent > kMaximumFastExponent ||
@@ -53,11 +51,18 @@ template <typename Compute>
 Status ComputeExactly(const Value& left, int64_t left_exponent, const Value& right,
                       int64_t right_exponent, int result_scale, Compute compute, Arena& arena,
                       Value& result) {
+  // The usual case needs no overflow check: a 64-bit coefficient times 10^18 is a fast operand.
+  if (!left.HasBytes() && !right.HasBytes() && std::max(left_exponent, right_exponent) <= 18) {
+    result = MakeNumericFromInteger(compute(left.GetInteger() * kPowersOfTen[left_exponent],
+                                            right.GetInteger() * kPowersOfTen[right_exponent]),
+                                    result_scale, arena);
+    return MakeOkStatus();
+  }
   constexpr __int128 kLimit =
       std::is_same_v<Compute, std::multiplies<>> ? INT64_MAX : kMaximumFastOperand;
   const std::optional<__int128> fast_left = LoadFastOperand(left, left_exponent, kLimit);
   const std::optional<__int128> fast_right = LoadFastOperand(right, right_exponent, kLimit);
-  if (fast_left && fast_right) [[likely]] {
+  if (fast_left && fast_right) {
     result = MakeNumericFromInteger(compute(*fast_left, *fast_right), result_scale, arena);
     return MakeOkStatus();
   }
