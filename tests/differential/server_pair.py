@@ -1,0 +1,74 @@
+"""Runs each statement on TallyDB and on PostgreSQL, and records the differences."""
+
+import collections
+
+from psycopg import pq
+
+TEXT_FORMAT = 0
+BINARY_FORMAT = 1
+MAXIMUM_REPORTED_DIFFERENCE_COUNT = 40
+
+Outcome = collections.namedtuple("Outcome", "sqlstate command_tag columns rows")
+
+
+def run_statement(connection, statement, is_ordered, parameters, result_format):
+    """Returns the Outcome and the error message. `parameters` are (type oid, format, bytes) tuples."""
+    if parameters is None and result_format == TEXT_FORMAT:
+        result = connection.pgconn.exec_(statement.encode())
+    else:
+        type_oids, formats, values = zip(*parameters) if parameters else (None, None, None)
+        result = connection.pgconn.exec_params(statement.encode(), values, type_oids, formats, result_format)
+    assert connection.pgconn.status == pq.ConnStatus.OK, f"connection lost in: {statement}"
+    if result.status == pq.ExecStatus.FATAL_ERROR:
+        sqlstate = result.error_field(pq.DiagnosticField.SQLSTATE).decode()
+        return Outcome(sqlstate, None, None, None), result.error_field(pq.DiagnosticField.MESSAGE_PRIMARY)
+    column_indexes = range(result.nfields)
+    columns = [(result.fname(index), result.ftype(index), result.fmod(index)) for index in column_indexes]
+    rows = [tuple(result.get_value(row_index, index) for index in column_indexes)
+            for row_index in range(result.ntuples)]
+    return Outcome(None, result.command_status, columns, rows if is_ordered else sorted(rows, key=repr)), None
+
+
+def describe_difference(actual, expected):
+    for field in Outcome._fields:
+        actual_value, expected_value = getattr(actual, field), getattr(expected, field)
+        if actual_value == expected_value:
+            continue
+        if field in ("rows", "columns") and len(actual_value) == len(expected_value):
+            actual_value, expected_value = next(
+                pair for pair in zip(actual_value, expected_value) if pair[0] != pair[1])
+        return f"{field}: TallyDB {actual_value!r:.300}, PostgreSQL {expected_value!r:.300}"
+
+
+class ServerPair:
+    def __init__(self, tallydb_connection, postgresql_connection):
+        self._tallydb = tallydb_connection
+        self._postgresql = postgresql_connection
+        self.differences = []
+        self.success_count = 0
+
+    def compare(self, statement, is_ordered=False, parameters=None, result_format=TEXT_FORMAT,
+                allows_unsupported=False):
+        """Returns PostgreSQL's Outcome. With `allows_unsupported`, TallyDB can refuse with 0A000."""
+        arguments = (statement, is_ordered, parameters, result_format)
+        expected, expected_message = run_statement(self._postgresql, *arguments)
+        actual, actual_message = run_statement(self._tallydb, *arguments)
+        if actual == expected:
+            self.success_count += expected.sqlstate is None
+        elif not (allows_unsupported and actual.sqlstate == "0A000"):
+            self.differences.append(
+                f"{statement} {parameters or ''}\n    {describe_difference(actual, expected)} "
+                f"{actual_message or expected_message or ''}")
+        return expected
+
+    def execute(self, statement):
+        """Runs a statement that must succeed on both servers."""
+        self._postgresql.execute(statement)
+        self._tallydb.execute(statement)
+
+    def assert_no_differences(self, minimum_success_count):
+        """`minimum_success_count` detects a generator whose statements all fail on both servers."""
+        shortest = sorted(self.differences, key=len)[:MAXIMUM_REPORTED_DIFFERENCE_COUNT]
+        if shortest:
+            raise AssertionError(f"{len(self.differences)} differences:\n" + "\n".join(shortest))
+        assert self.success_count >= minimum_success_count
