@@ -29,6 +29,7 @@ CHOICES = {
     "NUMBER": ["<INTEGER>", "<numeric>", "<float4>", "<float8>"],
     "STRING": ["<text>", "<varchar>", "<bpchar>"],
     "TIME": ["<date>", "<timestamp>", "<timestamptz>"],
+    "FINITE_TIME": ["least(greatest(<TIME>, '0100-01-01 BC'), '9999-01-01')"],
     "ANY": [f"<{type_name}>" for type_name in SAMPLES],
 }
 
@@ -41,7 +42,7 @@ TEMPLATES = {
     "bool": [
         "<NUMBER> <COMPARE> <NUMBER>", "<STRING> <COMPARE> <STRING>", "<TIME> <COMPARE> <TIME>",
         "<interval> <COMPARE> <interval>", "<jsonb> <COMPARE> <jsonb>", "<bytea> <COMPARE> <bytea>",
-        "<uuid> <COMPARE> <uuid>", "<int4[]> <COMPARE> <int4[]>", "<bool> <AND|OR|=> <bool>", "NOT <bool>",
+        "<uuid> <COMPARE> <uuid>", "<bytea> LIKE <LIKE>", "<int4[]> <COMPARE> <int4[]>", "<bool> <AND|OR|=> <bool>", "NOT <bool>",
         "<ANY> IS <NULL|NOT NULL>", "<bool> IS <TRUE|NOT FALSE|UNKNOWN>", "<int4>::bool",
         "<int4> BETWEEN <SMALL> AND <SMALL>", "<int4> <IN|NOT IN> (<SMALL>, <SMALL>, <1.0|NULL|2>)",
         "<int4> <=|!=> <ANY|ALL> (<int4[]>)",
@@ -97,7 +98,7 @@ TEMPLATES = {
                     "date_trunc('<UNIT>', <timestamptz>)", "date_trunc('<UNIT>', <date>)",
                     "<timestamp> AT TIME ZONE <ZONE>", "to_timestamp(<int4>)", "to_timestamp(<float4>)"],
     "interval": ["<interval> <+|-> <interval>", "- <interval>", "<interval> <*|/> (<FACTOR>)",
-                 "<timestamp> - <TIME>", "age(<timestamp>, <timestamp>)", "age(<timestamptz>, <timestamptz>)",
+                 "<timestamp> - <TIME>", "age(<FINITE_TIME>, <FINITE_TIME>)",
                  "justify_<hours|days|interval>(<interval>)", "date_trunc('<UNIT>', <interval>)",
                  "<interval>::interval <year|month|day to minute|hour|second(1)>",
                  "interval '<FACTOR>' <year|month|day|hour|minute|second>",
@@ -131,12 +132,34 @@ def expand_template(random, template, generate_operand, choices=CHOICES):
     return PLACEHOLDER.sub(replace, template)
 
 
-def generate_expression(random, type_name, depth):
-    if depth == 0:
-        return f"({generate_literal(random, type_name)})"
-    templates = TEMPLATES[type_name]
-    if random.random() < 0.1:
-        templates = COMMON_TEMPLATES + (ORDERED_TEMPLATES if type_name != "json" else [])
-    template = random.choice(templates).replace("<T>", f"<{type_name}>").replace("::T", f"::{type_name}")
-    return "(" + expand_template(
-        random, template, lambda name: generate_expression(random, name, random.randrange(depth))) + ")"
+class ExpressionGenerator:
+    """Builds expressions from literals and from earlier expressions that have succeeded.
+
+    So only the outermost operation can fail, and the outcome does not depend on the order of evaluation.
+    """
+
+    MAXIMUM_OPERAND_LENGTH = 250
+
+    def __init__(self, random):
+        self._random = random
+        self._operands = {type_name: [] for type_name in TEMPLATES}
+        self._weighted_type_names = [name for name, templates in TEMPLATES.items() for _ in templates]
+
+    def generate_expression(self):
+        """Returns the name of a type and an expression of it."""
+        type_name = self._random.choice(self._weighted_type_names)
+        templates = TEMPLATES[type_name]
+        if self._random.random() < 0.1:
+            templates = COMMON_TEMPLATES + (ORDERED_TEMPLATES if type_name != "json" else [])
+        template = self._random.choice(templates)
+        template = template.replace("<T>", f"<{type_name}>").replace("::T", f"::{type_name}")
+        return type_name, f"({expand_template(self._random, template, self._generate_operand)})"
+
+    def add_operand(self, type_name, expression):
+        if len(expression) <= self.MAXIMUM_OPERAND_LENGTH:
+            self._operands[type_name].append(expression)
+
+    def _generate_operand(self, type_name):
+        if self._operands[type_name] and self._random.random() < 0.3:
+            return self._random.choice(self._operands[type_name])
+        return f"({generate_literal(self._random, type_name)})"

@@ -6,12 +6,13 @@ from psycopg import pq
 
 TEXT_FORMAT = 0
 BINARY_FORMAT = 1
+FORMATS = [TEXT_FORMAT, BINARY_FORMAT]
 MAXIMUM_REPORTED_DIFFERENCE_COUNT = 40
 
 Outcome = collections.namedtuple("Outcome", "sqlstate command_tag columns rows")
 
 
-def run_statement(connection, statement, is_ordered, parameters, result_format):
+def run_statement(connection, statement, is_ordered, parameters, result_format, ignores_modifiers):
     """Returns the Outcome and the error message. `parameters` are (type oid, format, bytes) tuples."""
     if parameters is None and result_format == TEXT_FORMAT:
         result = connection.pgconn.exec_(statement.encode())
@@ -23,7 +24,8 @@ def run_statement(connection, statement, is_ordered, parameters, result_format):
         sqlstate = result.error_field(pq.DiagnosticField.SQLSTATE).decode()
         return Outcome(sqlstate, None, None, None), result.error_field(pq.DiagnosticField.MESSAGE_PRIMARY)
     column_indexes = range(result.nfields)
-    columns = [(result.fname(index), result.ftype(index), result.fmod(index)) for index in column_indexes]
+    columns = [(result.fname(index), result.ftype(index), None if ignores_modifiers else result.fmod(index))
+               for index in column_indexes]
     rows = [tuple(result.get_value(row_index, index) for index in column_indexes)
             for row_index in range(result.ntuples)]
     return Outcome(None, result.command_status, columns, rows if is_ordered else sorted(rows, key=repr)), None
@@ -48,14 +50,14 @@ class ServerPair:
         self.success_count = 0
 
     def compare(self, statement, is_ordered=False, parameters=None, result_format=TEXT_FORMAT,
-                allows_unsupported=False):
-        """Returns PostgreSQL's Outcome. With `allows_unsupported`, TallyDB can refuse with 0A000."""
-        arguments = (statement, is_ordered, parameters, result_format)
+                ignores_modifiers=False):
+        """Returns PostgreSQL's Outcome. """
+        arguments = (statement, is_ordered, parameters, result_format, ignores_modifiers)
         expected, expected_message = run_statement(self._postgresql, *arguments)
         actual, actual_message = run_statement(self._tallydb, *arguments)
         if actual == expected:
             self.success_count += expected.sqlstate is None
-        elif not (allows_unsupported and actual.sqlstate == "0A000"):
+        else:
             self.differences.append(
                 f"{statement} {parameters or ''}\n    {describe_difference(actual, expected)} "
                 f"{actual_message or expected_message or ''}")

@@ -2,7 +2,7 @@
 
 from random import Random
 
-from differential.server_pair import BINARY_FORMAT, TEXT_FORMAT
+from differential.server_pair import FORMATS
 from differential.statements import StatementGenerator
 
 ROUND_COUNT = 30
@@ -15,7 +15,7 @@ TRANSACTION_STATEMENTS = ["BEGIN", "BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE RE
 def compare_write(servers, random, statement, is_in_block):
     if is_in_block:
         servers.execute("SAVEPOINT before_write")
-    outcome = servers.compare(statement, result_format=random.choice([TEXT_FORMAT, BINARY_FORMAT]))
+    outcome = servers.compare(statement, result_format=random.choice(FORMATS))
     if is_in_block and (outcome.sqlstate or servers.differences or random.random() < 0.1):
         servers.execute("ROLLBACK TO before_write")
 
@@ -34,7 +34,7 @@ def test_random_statements(servers, seed):
             servers.assert_no_differences(minimum_success_count=0)
         for _ in range(QUERIES_PER_ROUND):
             query, is_ordered = generator.generate_query()
-            servers.compare(query, is_ordered, result_format=random.choice([TEXT_FORMAT, BINARY_FORMAT]))
+            servers.compare(query, is_ordered, result_format=random.choice(FORMATS))
         if is_in_block:
             servers.compare(random.choice(["COMMIT", "COMMIT", "ROLLBACK"]))
         if random.random() < 0.15:

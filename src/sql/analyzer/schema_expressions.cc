@@ -10,10 +10,11 @@ namespace {
 // `table` is null for the default of `column`, and `column` is null for a condition on `table`.
 Result<SchemaExpressionProperties> AnalyzeSchemaExpression(const ParseNode& node,
                                                            std::string_view clause_name,
-                                                           const Table* table,
-                                                           const Column* column) {
+                                                           const Table* table, const Column* column,
+                                                           const EvaluationContext& context) {
   AnalyzedStatement statement;
   StatementBuilder builder(statement, /*catalog=*/nullptr, /*text=*/{});
+  builder.SetLiteralContext(context);
   Scope scope{builder};
   if (table != nullptr) {
     scope.relations = {
@@ -36,7 +37,8 @@ Result<SchemaExpressionProperties> AnalyzeSchemaExpression(const ParseNode& node
   std::set<int> column_indexes;
   VisitSlots(*converted, [&](SlotIndex slot) { column_indexes.insert(slot); });
   return SchemaExpressionProperties{converted->volatility,
-                                    {column_indexes.begin(), column_indexes.end()}};
+                                    {column_indexes.begin(), column_indexes.end()},
+                                    builder.GetResolvedLiterals()};
 }
 
 }  // namespace
@@ -56,19 +58,23 @@ Result<Type> ResolveTypeNode(const PgQuery__TypeName& type_name) {
 }
 
 Result<SchemaExpressionProperties> AnalyzeColumnDefault(const ParseNode& expression,
-                                                        const Column& column) {
-  return AnalyzeSchemaExpression(expression, "DEFAULT expression", nullptr, &column);
+                                                        const Column& column,
+                                                        const EvaluationContext& context) {
+  return AnalyzeSchemaExpression(expression, "DEFAULT expression", nullptr, &column, context);
 }
 
 Result<SchemaExpressionProperties> AnalyzeCheckConstraint(const ParseNode& expression,
-                                                          const Table& table) {
-  return AnalyzeSchemaExpression(expression, "check constraint", &table, nullptr);
+                                                          const Table& table,
+                                                          const EvaluationContext& context) {
+  return AnalyzeSchemaExpression(expression, "check constraint", &table, nullptr, context);
 }
 
 Result<SchemaExpressionProperties> AnalyzeIndexPredicate(const ParseNode& expression,
-                                                         const Table& table) {
-  ASSIGN_OR_RETURN(SchemaExpressionProperties properties,
-                   AnalyzeSchemaExpression(expression, "index predicate", &table, nullptr));
+                                                         const Table& table,
+                                                         const EvaluationContext& context) {
+  ASSIGN_OR_RETURN(
+      SchemaExpressionProperties properties,
+      AnalyzeSchemaExpression(expression, "index predicate", &table, nullptr, context));
   if (properties.volatility != Volatility::kImmutable) {
     return MakeError(StatusCode::kInvalidObjectDefinition,
                      "functions in index predicate must be marked IMMUTABLE");

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/parser/parser.h"
+#include "sql/types/text_format.h"
 
 namespace tallydb::sql {
 namespace {
@@ -197,11 +198,16 @@ Result<Expression*> StatementBuilder::CoerceLiteral(Expression* literal, TypeId 
   Expression* cast = MakeCast(literal, {target}, cast_context);
   if (IsOidAliasType(GetElementType(target))) return cast;  // Name lookup needs a session.
   // A stable conversion is checked now and repeated in each execution, with the session's settings.
-  EvaluationContext context{.arena = &statement_.constants};
+  EvaluationContext context = literal_context_.value_or(EvaluationContext());
+  context.arena = &statement_.constants;
   Value value;
   RETURN_IF_ERROR(Locate(CastValue(context, literal->constant, {target}, cast_context, value),
                          literal->location));
-  return cast->volatility == Volatility::kImmutable ? MakeConstant(value, {target}) : cast;
+  if (GetLiteralVolatility(literal->constant.GetBytes(), target) != Volatility::kImmutable) {
+    if (!literal_context_) return cast;
+    resolved_literals_[literal->location] = FormatValue(value, context);
+  }
+  return MakeConstant(value, {target});
 }
 
 Result<Expression*> StatementBuilder::Coerce(Expression* value, Type target,

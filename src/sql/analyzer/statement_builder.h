@@ -1,6 +1,9 @@
 #pragma once
 
+#include <map>
+#include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -26,6 +29,11 @@ class StatementBuilder {
   Status Locate(Status error, int location) const;
   // Replaces the text that locations refer to, and returns the previous one.
   std::string_view ExchangeText(std::string_view text) { return std::exchange(text_, text); }
+
+  // Makes literals such as 'today' constants, read in `context`. GetResolvedLiterals returns their
+  // context-free text by location.
+  void SetLiteralContext(const EvaluationContext& context) { literal_context_ = context; }
+  const std::map<int, std::string>& GetResolvedLiterals() const { return resolved_literals_; }
 
   // Queries nest: each BeginQuery is followed by the EndQuery of the same query.
   Query* BeginQuery();
@@ -88,6 +96,8 @@ class StatementBuilder {
   const Catalog* const catalog_;
   std::string_view text_;
   std::vector<OpenQuery> open_queries_;
+  std::optional<EvaluationContext> literal_context_;
+  std::map<int, std::string> resolved_literals_;
 };
 
 std::vector<TypeId> GetTypeIds(std::span<Expression* const> expressions);

@@ -11,7 +11,8 @@ namespace {
 // A writer waits for at most one batch, which locks its rows until it is sequenced.
 constexpr size_t kConcurrentBuildBatchRowCount = 512;
 
-Result<Index> MakeIndex(const Table& table, const PgQuery__IndexStmt& statement) {
+Result<Index> MakeIndex(const Table& table, const PgQuery__IndexStmt& statement,
+                        const EvaluationContext& context) {
   if (std::string_view(statement.access_method) != "btree") {
     return MakeUnsupportedError(fmt::format("index access method \"{}\"", statement.access_method));
   }
@@ -36,8 +37,11 @@ Result<Index> MakeIndex(const Table& table, const PgQuery__IndexStmt& statement)
             : element.nulls_ordering == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_FIRST;
   }
   if (statement.where_clause != nullptr) {
-    RETURN_IF_ERROR(AnalyzeIndexPredicate(*statement.where_clause, table).GetStatus());
-    ASSIGN_OR_RETURN(index.predicate, StoredExpression(*statement.where_clause).Format());
+    ASSIGN_OR_RETURN(const auto properties,
+                     AnalyzeIndexPredicate(*statement.where_clause, table, context));
+    ASSIGN_OR_RETURN(
+        index.predicate,
+        StoredExpression(*statement.where_clause, properties.resolved_literals).Format());
   }
   return index;
 }
@@ -95,7 +99,8 @@ Status CreateIndex(SchemaEditor& editor, const PgQuery__IndexStmt& statement) {
   ASSIGN_OR_RETURN(const Relation relation,
                    editor.LockRelation(RelationName::FromRangeVariable(*statement.relation),
                                        {.lock_mode = TableLockMode::kShareRowExclusive}));
-  ASSIGN_OR_RETURN(Index index, MakeIndex(*relation.table, statement));
+  ASSIGN_OR_RETURN(Index index,
+                   MakeIndex(*relation.table, statement, editor.GetEvaluationContext()));
   const ObjectId table_id = relation.table->id;
   if (statement.if_not_exists && editor.GetCatalog().FindRelation(index.name).Exists()) {
     editor.SendNotice(fmt::format("relation \"{}\" already exists, skipping", index.name),

@@ -59,6 +59,7 @@ class SchemaEditor {
 
   const Catalog& GetCatalog() const { return *inputs_.catalog.Get(); }
   const ExecutionEnvironment& GetEnvironment() const { return inputs_.environment; }
+  const EvaluationContext& GetEvaluationContext() const { return *GetEnvironment().evaluation; }
   Transaction& GetTransaction() const { return *inputs_.environment.transaction; }
   SequenceAllocator& GetSequenceAllocator() const { return inputs_.sequence_allocator; }
   ObjectId GetRoleId() const { return inputs_.role_id; }

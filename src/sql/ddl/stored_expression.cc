@@ -69,7 +69,8 @@ bool IsOperatorNode(const ParseNode& node) {
 
 }  // namespace
 
-StoredExpression::StoredExpression(const ParseNode& expression) {
+StoredExpression::StoredExpression(const ParseNode& expression,
+                                   const std::map<int, std::string>& resolved_literals) {
   ProtobufCAllocator allocator{
       .alloc = [](void* arena, size_t size_bytes) -> void* {
         return static_cast<Arena*>(arena)->AllocateArray<uint64_t>(size_bytes / 8 + 1).data();
@@ -89,6 +90,12 @@ StoredExpression::StoredExpression(const ParseNode& expression) {
       reference.fields += std::exchange(reference.n_fields, 1) - 1;
       if (reference.fields[0]->node_case == PG_QUERY__NODE__NODE_STRING) {
         column_names_.push_back(reference.fields[0]->string);
+      }
+    } else if (node.node_case == PG_QUERY__NODE__NODE_A_CONST) {
+      const auto literal = resolved_literals.find(node.a_const->location);
+      if (literal != resolved_literals.end() &&
+          node.a_const->val_case == PG_QUERY__A__CONST__VAL_SVAL) {
+        node.a_const->sval->sval = CopyString(literal->second);
       }
     } else if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL) {
       if (auto* name = FindSequenceArgument(*node.func_call)) sequence_names_.push_back(name);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -13,7 +14,9 @@ namespace tallydb::sql {
 // A modifiable copy of a DEFAULT, CHECK or index predicate, whose column names are unqualified.
 class StoredExpression {
  public:
-  explicit StoredExpression(const ParseNode& expression);
+  // `resolved_literals` replaces string constants; see SchemaExpressionProperties.
+  explicit StoredExpression(const ParseNode& expression,
+                            const std::map<int, std::string>& resolved_literals = {});
   static Result<StoredExpression> Parse(std::string_view text);
 
   const ParseNode& GetNode() const { return *root_; }

@@ -83,12 +83,14 @@ Result<ColumnProperties> ReadColumnProperties(const PgQuery__ColumnDef& definiti
 }
 
 // Sets column.default_expression, and returns the volatility of `expression`.
-Result<Volatility> StoreDefault(const ParseNode& expression, Column& column) {
-  ASSIGN_OR_RETURN(const auto properties, AnalyzeColumnDefault(expression, column));
+Result<Volatility> StoreDefault(const ParseNode& expression, Column& column,
+                                const EvaluationContext& context) {
+  ASSIGN_OR_RETURN(const auto properties, AnalyzeColumnDefault(expression, column, context));
   const bool is_null =
       expression.node_case == PG_QUERY__NODE__NODE_A_CONST && expression.a_const->isnull;
   ASSIGN_OR_RETURN(column.default_expression,
-                   is_null ? std::string() : StoredExpression(expression).Format());
+                   is_null ? std::string()
+                           : StoredExpression(expression, properties.resolved_literals).Format());
   return properties.volatility;
 }
 
@@ -110,14 +112,19 @@ bool IsWideningConversion(Type old_type, Type new_type) {
 
 // Checks that the default, constraints and indexes are still valid after a column's type changed.
 Status CheckDefinitionsAcceptType(const Table& table, int column_index) {
+  const auto check_analysis = [](const Result<SchemaExpressionProperties>& properties) {
+    if (!properties.IsOk() || properties->resolved_literals.empty()) return properties.GetStatus();
+    return MakeUnsupportedError(
+        "a type change that makes a stored literal depend on the time zone");
+  };
   const Column& column = table.columns[column_index];
   if (!column.default_expression.empty()) {
     ASSIGN_OR_RETURN(const auto expression, StoredExpression::Parse(column.default_expression));
-    RETURN_IF_ERROR(AnalyzeColumnDefault(expression.GetNode(), column).GetStatus());
+    RETURN_IF_ERROR(check_analysis(AnalyzeColumnDefault(expression.GetNode(), column, {})));
   }
   for (const CheckConstraint& check : table.checks) {
     ASSIGN_OR_RETURN(const auto expression, StoredExpression::Parse(check.expression));
-    RETURN_IF_ERROR(AnalyzeCheckConstraint(expression.GetNode(), table).GetStatus());
+    RETURN_IF_ERROR(check_analysis(AnalyzeCheckConstraint(expression.GetNode(), table, {})));
   }
   for (const Index* index : table.ListIndexes()) {
     if (index->HasColumn(column_index) && !IsComparableType(column.type.id)) {
@@ -126,7 +133,7 @@ Status CheckDefinitionsAcceptType(const Table& table, int column_index) {
     }
     if (index->predicate.empty()) continue;
     ASSIGN_OR_RETURN(const auto expression, StoredExpression::Parse(index->predicate));
-    RETURN_IF_ERROR(AnalyzeIndexPredicate(expression.GetNode(), table).GetStatus());
+    RETURN_IF_ERROR(check_analysis(AnalyzeIndexPredicate(expression.GetNode(), table, {})));
   }
   return MakeOkStatus();
 }
@@ -156,7 +163,8 @@ Status TableEditor::AddColumn(const PgQuery__ColumnDef& definition) {
 
   Volatility default_volatility = Volatility::kImmutable;
   if (properties.default_expression != nullptr) {
-    ASSIGN_OR_RETURN(default_volatility, StoreDefault(*properties.default_expression, column));
+    ASSIGN_OR_RETURN(default_volatility, StoreDefault(*properties.default_expression, column,
+                                                      editor_.GetEvaluationContext()));
   } else if (serial_type || properties.identity != nullptr) {
     ParseNodeList options;
     if (properties.identity != nullptr) {
@@ -241,7 +249,8 @@ Status TableEditor::SetDefault(int column_index, const ParseNode* expression) {
   Table table = GetTable();
   Column& column = table.columns[column_index];
   column.default_expression.clear();
-  if (expression != nullptr) RETURN_IF_ERROR(StoreDefault(*expression, column).GetStatus());
+  if (expression != nullptr)
+    RETURN_IF_ERROR(StoreDefault(*expression, column, editor_.GetEvaluationContext()).GetStatus());
   editor_.Put(std::move(table));
   return MakeOkStatus();
 }

@@ -178,13 +178,15 @@ Status TableEditor::AddConstraints(ParseNodeList elements) {
 
 Status TableEditor::AddCheck(const PgQuery__Constraint& constraint) {
   Table table = GetTable();
-  ASSIGN_OR_RETURN(auto properties, AnalyzeCheckConstraint(*constraint.raw_expr, table));
+  ASSIGN_OR_RETURN(auto properties, AnalyzeCheckConstraint(*constraint.raw_expr, table,
+                                                           editor_.GetEvaluationContext()));
   // A generated name includes the column only if there is exactly one.
   if (properties.column_indexes.size() > 1) properties.column_indexes.clear();
   CheckConstraint check{.is_validated = is_new_ || !constraint.skip_validation};
   ASSIGN_OR_RETURN(check.name,
                    ChooseConstraintName(constraint.conname, properties.column_indexes, "check"));
-  ASSIGN_OR_RETURN(check.expression, StoredExpression(*constraint.raw_expr).Format());
+  ASSIGN_OR_RETURN(check.expression,
+                   StoredExpression(*constraint.raw_expr, properties.resolved_literals).Format());
   ASSIGN_OR_RETURN(check.id, editor_.AllocateId());
   if (!is_new_ && check.is_validated) {
     RETURN_IF_ERROR(ValidateCheck(editor_.GetCatalog(), table, check, editor_.GetEnvironment()));

@@ -106,6 +106,10 @@ Status CallExtract(EvaluationContext& context, Arguments arguments, Value& resul
   const TypeId type = value.GetType();
   ASSIGN_OR_RETURN(const TimeUnit unit, ParseUnit(arguments[0].GetBytes(), type));
   const int infinity_sign = type == kInterval ? 0 : GetInfinitySign(value);
+  if (infinity_sign != 0 && type != kDate && unit >= kTimeZone) {
+    result = Value();
+    return MakeOkStatus();
+  }
   const std::optional<Field> field =
       type == kInterval
           ? GetIntervalField(unit, GetInterval(value))

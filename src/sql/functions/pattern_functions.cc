@@ -16,7 +16,11 @@ using enum TypeId;
 using Text = std::string_view;
 
 // On a mismatch only the last % is extended, so the time is at most the product of the two sizes.
-Result<bool> MatchLike(Text text, Text pattern, bool ignores_case) {
+Result<bool> MatchLike(const Value& value, Text pattern, bool ignores_case) {
+  const auto skip_character = [is_binary = value.GetType() == kBytea](Text& remaining) {
+    remaining.remove_prefix(is_binary ? 1 : GetCharacterPrefix(remaining, 1).size());
+  };
+  Text text = value.GetBytes();
   std::optional<std::pair<Text, Text>> restart;  // The text and pattern after the last %.
   while (!text.empty()) {
     if (ConsumeCharacter(pattern, '%')) {
@@ -25,7 +29,7 @@ Result<bool> MatchLike(Text text, Text pattern, bool ignores_case) {
       continue;
     }
     if (ConsumeCharacter(pattern, '_')) {
-      text.remove_prefix(GetCharacterPrefix(text, 1).size());
+      skip_character(text);
       continue;
     }
     if (ConsumeCharacter(pattern, '\\') && pattern.empty()) {
@@ -38,7 +42,7 @@ Result<bool> MatchLike(Text text, Text pattern, bool ignores_case) {
       text.remove_prefix(1);
       pattern.remove_prefix(1);
     } else if (restart) {
-      restart->first.remove_prefix(GetCharacterPrefix(restart->first, 1).size());
+      skip_character(restart->first);
       std::tie(text, pattern) = *restart;
     } else {
       return false;
@@ -178,12 +182,13 @@ template <bool kIgnoresCase, bool kIsNegated>
 void RegisterMatchOperators(FunctionRegistry& registry) {
   const std::string prefix = kIsNegated ? "!" : "";
   const std::string suffix = kIgnoresCase ? "*" : "";
+  const auto like = [](const Value& value, Text pattern) -> Result<bool> {
+    ASSIGN_OR_RETURN(const bool matches, MatchLike(value, pattern, kIgnoresCase));
+    return matches != kIsNegated;
+  };
+  if (!kIgnoresCase) registry.Add<kBool>(prefix + "~~", {kBytea, kBytea}, like);
   for (const TypeId type : {kText, kBpchar, kName}) {
-    registry.Add<kBool>(
-        prefix + "~~" + suffix, {type, kText}, [](Text text, Text pattern) -> Result<bool> {
-          ASSIGN_OR_RETURN(const bool matches, MatchLike(text, pattern, kIgnoresCase));
-          return matches != kIsNegated;
-        });
+    registry.Add<kBool>(prefix + "~~" + suffix, {type, kText}, like);
     registry.Add<kBool>(prefix + "~" + suffix, {type, kText},
                         [](Text text, Text pattern) -> Result<bool> {
                           ASSIGN_OR_RETURN(const RE2* regex, CompileRegex(pattern, kIgnoresCase));

@@ -62,7 +62,9 @@ void AppendNumeric(const Value& value, std::string& output) {
   AppendBigEndian(output, static_cast<uint16_t>(digits.size() / kDigitsPerGroup));
   AppendBigEndian(output, static_cast<int16_t>(weight));
   AppendBigEndian(output, kNumericSigns[static_cast<int>(number.kind)]);
-  AppendBigEndian(output, static_cast<uint16_t>(number.scale));
+  // PostgreSQL sends the scale 32 with an infinity.
+  const bool is_infinite = !IsFinite(number.kind) && number.kind != NumericKind::kNaN;
+  AppendBigEndian(output, static_cast<uint16_t>(is_infinite ? 32 : number.scale));
   for (size_t offset = 0; offset < digits.size(); offset += kDigitsPerGroup) {
     uint16_t group = 0;
     std::from_chars(&digits[offset], &digits[offset + kDigitsPerGroup], group);

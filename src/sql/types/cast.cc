@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "sql/types/array.h"
+#include "sql/types/comparison.h"
 #include "sql/types/datetime.h"
 #include "sql/types/float.h"
 #include "sql/types/integer.h"
@@ -112,7 +113,9 @@ Status ConvertScalar(EvaluationContext& context, const Value& value, Type target
   if (source == kUnknown || IsStringType(source) || (IsJsonType(source) && IsJsonType(target.id))) {
     // Only the input of an interval depends on the modifier; the caller applies the others.
     if (target.id != kInterval) target.modifier = kNoTypeModifier;
-    return ParseText(context, target, GetSignificantBytes(value), result);
+    return ParseText(context, target,
+                     IsStringType(target.id) ? GetSignificantBytes(value) : value.GetBytes(),
+                     result);
   }
   if (IsStringType(target.id) || (source == kNumeric && IsFloatType(target.id))) {
     const std::string text = source == kBool && target.id != kName
@@ -146,6 +149,22 @@ Volatility GetCastVolatility(TypeId source, TypeId target) {
        ((source == kUnknown || IsStringType(source)) && has_stable_text(target)) ||
        (IsStringType(target) && has_stable_text(source)));
   return is_stable ? Volatility::kStable : Volatility::kImmutable;
+}
+
+Volatility GetLiteralVolatility(std::string_view text, TypeId target) {
+  if (!IsDateTimeType(GetElementType(target))) return GetCastVolatility(kUnknown, target);
+  // Input depends on the context only through these two fields, and each changes its result.
+  Arena arena;
+  EvaluationContext first_context{.arena = &arena};
+  EvaluationContext second_context{.arena = &arena,
+                                   .time_zone = absl::FixedTimeZone(3600),
+                                   .transaction_timestamp = 100 * kMicrosecondsPerDay};
+  Value first;
+  Value second;
+  const bool is_constant = ParseText(first_context, {target}, text, first).IsOk() &&
+                           ParseText(second_context, {target}, text, second).IsOk() &&
+                           CompareValues(first, second) == 0;
+  return is_constant ? Volatility::kImmutable : Volatility::kStable;
 }
 
 Status CastValue(EvaluationContext& context, const Value& value, Type target,

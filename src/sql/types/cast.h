@@ -24,6 +24,10 @@ bool CanCast(TypeId source, TypeId target, CastContext cast_context);
 // Requires CanCast. For a kUnknown or string `source`, this describes text input of `target`.
 Volatility GetCastVolatility(TypeId source, TypeId target);
 
+// As GetCastVolatility for one literal. A date or time is immutable unless it is relative, such as
+// 'today', or is a timestamptz without a zone.
+Volatility GetLiteralVolatility(std::string_view text, TypeId target);
+
 // Converts `value` to `target` and enforces target.modifier: an explicit cast truncates a long
 // string, the others fail. NULL stays NULL. Requires CanCast(value.GetType(), target.id, ...).
 // `result` can alias `value`, and can be a view into its data or into context.arena.

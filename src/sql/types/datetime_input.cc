@@ -187,7 +187,9 @@ class DateTimeParser {
       remaining_.remove_prefix(field.size() - word.size());
       if (zone_ || utc_offset_seconds_) return MakeSyntaxError();
       Result<absl::TimeZone> zone = ParseZoneSpecification(field);
-      if (!zone.IsOk()) return field == word ? MakeSyntaxError() : std::move(zone).GetStatus();
+      if (!zone.IsOk())
+        return field.find('/') == std::string_view::npos ? MakeSyntaxError()
+                                                         : std::move(zone).GetStatus();
       zone_ = *zone;
     }
     return MakeOkStatus();
