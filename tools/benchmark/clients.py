@@ -11,7 +11,7 @@ from typing import Any
 from servers import (
     HOST,
     INITIAL_BALANCE,
-    NODE_COUNT,
+    GROUP_SIZE,
     WORKLOAD_DIRECTORY,
     MysqlServer,
     PostgresqlProtocolServer,
@@ -68,7 +68,7 @@ def run_bench(server: PostgresqlProtocolServer, run: Run) -> Result:
             environment=server.get_client_variables(),
         )
     )
-    check_equal("the number of equal nodes", result["verified_node_count"], NODE_COUNT)
+    check_equal("the number of equal nodes", result["verified_node_count"], GROUP_SIZE)
     return result
 
 
@@ -143,7 +143,7 @@ def run_sysbench(server: MysqlServer, run: Run) -> Result:
     output = run_for(run.duration_seconds)
     commit_count = find_number("total number of events:", output)
     server.wait_for_replicas()
-    for index in range(NODE_COUNT):
+    for index in range(GROUP_SIZE):
         totals = server.run_sql(
             "SELECT sum(balance) FROM wallet.accounts; SELECT count(*) FROM wallet.transfers", index
         )

@@ -8,12 +8,12 @@ import subprocess
 import time
 from pathlib import Path
 
-NODE_COUNT = 4
+GROUP_SIZE = 4
 HOST = "127.0.0.1"
 WORKLOAD_DIRECTORY = Path(__file__).resolve().parents[2] / "workloads"
 MEMORY_SIZE_MB = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") >> 20
 # Every node of every server gets this much memory for its cache.
-NODE_MEMORY_MB = MEMORY_SIZE_MB // 8 // NODE_COUNT
+NODE_MEMORY_MB = MEMORY_SIZE_MB // 8 // GROUP_SIZE
 MAXIMUM_CONNECTION_COUNT = 3100
 INITIAL_BALANCE = 1_000_000_000
 # The peers refuse to run as root.
@@ -52,7 +52,7 @@ class Server(abc.ABC):
     def __init__(self, program_path: Path, directory: Path, base_port: int, settings: dict[str, str]) -> None:
         self.program_path = program_path
         self.directory = directory
-        self.ports = range(base_port, base_port + NODE_COUNT)
+        self.ports = range(base_port, base_port + GROUP_SIZE)
         self.settings = settings
 
     @abc.abstractmethod
@@ -172,7 +172,7 @@ class PostgresqlServer(PostgresqlProtocolServer):
 
     def get_client_variables(self) -> dict[str, str]:
         return {
-            "PGHOST": ",".join([HOST] * NODE_COUNT),
+            "PGHOST": ",".join([HOST] * GROUP_SIZE),
             "PGPORT": ",".join(map(str, self.ports)),
             "PGUSER": "postgres",
             "PGDATABASE": "postgres",
@@ -262,7 +262,7 @@ class MysqlServer(Server):
                 )
 
     def stop(self) -> None:
-        for index in range(NODE_COUNT):
+        for index in range(GROUP_SIZE):
             pid_path = self.directory / f"node{index}.pid"
             if pid_path.exists():
                 self.run_sql("SHUTDOWN", index)
@@ -286,7 +286,7 @@ class MysqlServer(Server):
 
     def wait_for_replicas(self) -> None:
         executed_set = self.run_sql("SELECT @@gtid_executed").strip()
-        for index in range(1, NODE_COUNT):
+        for index in range(1, GROUP_SIZE):
             self.run_sql(f"SELECT wait_for_executed_gtid_set('{executed_set}')", index)
 
     def run_sql(self, statements: str, node_index: int = 0) -> str:
