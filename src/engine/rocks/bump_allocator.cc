@@ -4,42 +4,30 @@
 
 #include <algorithm>
 #include <bit>
-#include <cstdint>
 
-#include "base/check.h"
+#include "engine/rocks/huge_page_pool.h"
 
 namespace tallydb::rocks {
 namespace {
 
 constexpr size_t kMinimumChunkSizeBytes = 16 << 10;
-constexpr size_t kHugePageSizeBytes = 2 << 20;
-
-char* MapMemory(size_t size_bytes) {
-  void* const memory =
-      mmap(nullptr, size_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  CHECK(memory != MAP_FAILED, "cannot map size_bytes={}", size_bytes);
-  return static_cast<char*>(memory);
-}
-
-char* MapHugePage() {
-  char* const region = MapMemory(2 * kHugePageSizeBytes);
-  const size_t padding_bytes = -reinterpret_cast<uintptr_t>(region) % kHugePageSizeBytes;
-  char* const page = region + padding_bytes;
-  if (padding_bytes > 0) munmap(region, padding_bytes);
-  munmap(page + kHugePageSizeBytes, kHugePageSizeBytes - padding_bytes);
-  madvise(page, kHugePageSizeBytes, MADV_HUGEPAGE);
-  return page;
-}
 
 }  // namespace
 
 BumpAllocator::~BumpAllocator() {
-  for (const Chunk& chunk : chunks_) munmap(chunk.memory, chunk.size_bytes);
+  for (const Chunk& chunk : chunks_) {
+    if (chunk.size_bytes == kHugePageSizeBytes) {
+      HugePagePool::GetInstance().ReleasePage(chunk.memory);
+    } else {
+      munmap(chunk.memory, chunk.size_bytes);
+    }
+  }
 }
 
 BumpAllocator::Chunk& BumpAllocator::MapChunk(size_t size_bytes) {
   Chunk& chunk = chunks_.emplace_back();
-  chunk.memory = size_bytes == kHugePageSizeBytes ? MapHugePage() : MapMemory(size_bytes);
+  chunk.memory = size_bytes == kHugePageSizeBytes ? HugePagePool::GetInstance().AcquirePage()
+                                                  : MapMemory(size_bytes);
   chunk.size_bytes = size_bytes;
   mapped_bytes_ += size_bytes;
   return chunk;

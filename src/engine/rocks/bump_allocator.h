@@ -7,7 +7,7 @@
 
 namespace tallydb::rocks {
 
-// Zeroed memory that is freed all at once. Large allocators use transparent huge pages, because a
+// Memory that is freed all at once. Large allocators use transparent huge pages, because a
 // random access to 4 KiB pages usually misses the TLB as well as the cache. Thread-safe.
 class BumpAllocator {
  public:
