@@ -52,6 +52,30 @@ FaultSchedule::FaultSchedule(World& world, std::deque<Machine>& machines, Durati
 
 void FaultSchedule::InjectFault() { (this->*injectors_[random_.DrawBelow(injectors_.size())])(); }
 
+void FaultSchedule::InjectMinorityFault(Duration duration) {
+  Machine& machine = random_.DrawPercent(50) ? *FindPrimary(machines_) : DrawMachine();
+  const uint64_t choice = random_.DrawBelow(6);
+  world_.TraceEvent("{} has a lasting fault: choice={}", machine.GetName(), choice);
+  ++network_fault_count_;  // Cancels a scheduled repair.
+  if (choice == 0) {
+    machine.Crash(DrawCrashKind(), duration);
+  } else if (choice == 1) {
+    machine.GetProcess()->Pause(duration);
+  } else if (choice == 2) {
+    CutLinksOf(machine);
+  } else if (choice == 3) {
+    machine.FailOperations(0, UINT64_MAX, EIO);
+  } else {
+    for (const std::string& name : machine.GetProcess()->ListExecutorNames()) {
+      const bool uses_disk = name != "client" && name != "transport" && name != "raft-timer";
+      if (uses_disk && random_.DrawPercent(30)) {
+        world_.TraceEvent("{} stalls thread {}", machine.GetName(), name);
+        machine.GetProcess()->StallExecutor(name, duration);
+      }
+    }
+  }
+}
+
 void FaultSchedule::HealFaults() {
   world_.TraceEvent("all faults end");
   world_.network.HealLinks();
@@ -142,14 +166,18 @@ void FaultSchedule::ShiftWallClock() {
 }
 
 void FaultSchedule::IsolateMachine() {
-  const std::string& name = DrawMachine().GetName();
+  CutLinksOf(DrawMachine());
+  ScheduleNetworkRepair();
+}
+
+void FaultSchedule::CutLinksOf(const Machine& machine) {
+  const std::string& name = machine.GetName();
   const uint64_t direction = random_.DrawBelow(4);
   world_.TraceEvent("{} is isolated: direction={}", name, direction);
   for (const Machine& other : machines_) {
     if (direction != 0) world_.network.CutLink(name, other.GetName());
     if (direction != 1) world_.network.CutLink(other.GetName(), name);
   }
-  ScheduleNetworkRepair();
 }
 
 void FaultSchedule::CutRandomLinks() {

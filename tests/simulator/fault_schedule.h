@@ -23,6 +23,9 @@ class FaultSchedule {
   FaultSchedule(World& world, std::deque<Machine>& machines, Duration election_timeout);
 
   void InjectFault();
+  // Disables one machine in one way for `duration`: it crashes, pauses, loses its links in one or
+  // both directions, or has a disk that hangs or fails.
+  void InjectMinorityFault(Duration duration);
   // Ends every fault that does not end by itself.
   void HealFaults();
 
@@ -46,6 +49,7 @@ class FaultSchedule {
   void StallThread();
   void ShiftWallClock();
   void IsolateMachine();
+  void CutLinksOf(const Machine& machine);
   void CutRandomLinks();
   void DegradeNetwork();
   void StartSwitchover();

@@ -17,6 +17,8 @@ constexpr Duration kElectionTimeout = 100ms;
 constexpr Duration kFaultPhaseDuration = 25 * kElectionTimeout;
 // Longer than the fixed timeouts of calls and downloads.
 constexpr Duration kRecoveryTimeout = 180s;
+// Covers the disk timeout or the election timeout, and elections with split votes.
+constexpr Duration kMaximumOutage = 8 * kElectionTimeout;
 constexpr Duration kPollInterval = 20ms;
 
 // Small limits make rotation, purge, seeding and reads from disk frequent.
@@ -58,7 +60,15 @@ class Simulation {
       } while (world_.random.DrawPercent(25));
     }
     faults.HealFaults();
+    // Pauses, stalls and downtimes end by themselves.
+    world_.scheduler.RunFor(4 * kElectionTimeout);
     RequireRecovery();
+    if (FindPrimary(machines_)->GetNode()->GetStatus().membership.GetVoterCount() >= 3 &&
+        world_.random.DrawPercent(30)) {
+      RequireProgressDuringMinorityFault(faults);
+      faults.HealFaults();
+      RequireRecovery();
+    }
     for (Machine& machine : machines_) machine.Crash(CrashKind::kPowerLoss, 1h);
     for (Machine& machine : machines_) machine.VerifyDirectory();
     world_.coverage.AddCount(Counter::kLostTransactions, world_.history.GetUncommittedCount());
@@ -104,18 +114,31 @@ class Simulation {
   // Without faults the group commits again, every open prepare can be decided, and every machine
   // becomes a member and shows the last transaction.
   void RequireRecovery() {
-    const TransactionNumber first_new_number = world_.history.GetNextNumber();
-    RequireCondition("commit a new transaction",
-                     [&] { return world_.history.GetLastAcknowledged() >= first_new_number; });
+    RequireCommit("after the faults ended", kRecoveryTimeout);
     world_.accepts_new_work = false;
-    RequireCondition("converge",
+    RequireCondition("converge", kRecoveryTimeout,
                      [&] { return ReadmitMachines() && IsConverged() && AreChunksDeleted(); });
   }
 
-  void RequireCondition(std::string_view goal, absl::FunctionRef<bool()> condition) {
+  void RequireProgressDuringMinorityFault(FaultSchedule& faults) {
+    const Duration fault_start = world_.scheduler.GetElapsedTime();
+    world_.accepts_new_work = true;
+    faults.InjectMinorityFault(4 * kMaximumOutage);
+    while (world_.scheduler.GetElapsedTime() < fault_start + 2 * kMaximumOutage) {
+      RequireCommit("with one faulty machine", kMaximumOutage);
+    }
+  }
+
+  void RequireCommit(std::string_view circumstances, Duration timeout) {
+    const TransactionNumber first_new_number = world_.history.GetNextNumber();
+    RequireCondition(fmt::format("commit {}", circumstances), timeout,
+                     [&] { return world_.history.GetLastAcknowledged() >= first_new_number; });
+  }
+
+  void RequireCondition(std::string_view goal, Duration timeout,
+                        absl::FunctionRef<bool()> condition) {
     for (Duration elapsed{}; !condition(); elapsed += kPollInterval) {
-      CHECK(elapsed < kRecoveryTimeout, "the group does not {} after the faults ended:{}", goal,
-            DescribeMachines());
+      CHECK(elapsed < timeout, "the group does not {}:{}", goal, DescribeMachines());
       world_.scheduler.RunFor(kPollInterval);
     }
   }
