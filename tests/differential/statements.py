@@ -8,7 +8,7 @@ import collections
 from differential.expressions import expand_template
 
 Column = collections.namedtuple("Column", "name type_name")
-Table = collections.namedtuple("Table", "name columns keys unique_columns")
+Table = collections.namedtuple("Table", "name columns keys")
 
 DOMAINS = {
     "smallint": ["-2", "0", "1", "2", "3", "7"],
@@ -28,8 +28,10 @@ DOMAINS = {
 }
 INTEGER_TYPES = ["smallint", "integer", "bigint"]
 EXACT_TYPES = INTEGER_TYPES + ["numeric(12,2)"]
+TEXT_TYPES = ["text", "varchar(4)", "char(3)"]
 # The types of one family are comparable with each other.
-FAMILIES = [EXACT_TYPES + ["double precision"], ["text", "varchar(4)", "char(3)"], ["date", "timestamptz"]]
+FAMILIES = [EXACT_TYPES + ["double precision"], TEXT_TYPES, ["date", "timestamptz"]]
+WIDER_TYPES = {"smallint": "integer", "integer": "bigint", "bigint": "numeric(12,2)", "varchar(4)": "text"}
 COMPARISONS = ["=", "=", "=", "<>", "<", "<=", ">", ">="]
 
 
@@ -50,6 +52,8 @@ class StatementGenerator:
         self._random = random
         self.tables = []
         self._name_count = 0
+        self._index_column_names = {}  # By table name.
+        self._has_other_unique_columns = set()  # Names of tables with uniqueness beyond Table.keys.
 
     def generate_schema(self, table_count):
         """Returns the DDL statements, and records their tables."""
@@ -61,7 +65,8 @@ class StatementGenerator:
     def generate_write(self):
         generate = self._random.choices(
             [self._generate_insert, self._generate_upsert, self._generate_insert_select, self._generate_update,
-             self._generate_update_from, self._generate_delete], weights=[8, 4, 1, 5, 1, 1])[0]
+             self._generate_update_from, self._generate_delete, self._generate_delete_using],
+            weights=[20, 10, 2, 10, 2, 2, 1])[0]
         table = self._random.choice(self.tables)
         statement = generate(table)
         if self._is_drawn(0.1):
@@ -79,22 +84,65 @@ class StatementGenerator:
         query = f"SELECT {self._random.choice(['', '', 'DISTINCT '])}{join_names(selected)} FROM {source}"
         if self._is_drawn(0.1):
             return f"{query} UNION ALL {query}", False
+        if self._is_drawn(0.05):
+            return f"WITH shared AS ({query}) SELECT * FROM shared UNION ALL SELECT * FROM shared", False
         if self._is_drawn(0.4):
-            return query, False
+            return query + (" FOR UPDATE" if self._is_drawn(0.2) else ""), False
         direction = self._expand("<|DESC>")
         order = ", ".join(f"{column.name} {direction if self._is_drawn(0.7) else self._generate_direction()}"
                           for column in selected)
         return f"{query} ORDER BY {order} " + self._expand("<|LIMIT 1|LIMIT 3|LIMIT 4 OFFSET 2>"), True
 
-    def generate_alteration(self):
-        """Returns a DDL statement that changes no constraint. It must be committed."""
+    def generate_index_query(self):
+        """Returns a query with equalities, a range and an order on the columns of an index, as in paging."""
         table = self._random.choice(self.tables)
-        if self._is_drawn(0.5):
-            return self._generate_index(table, is_unique=False)
-        column = self._make_column()
-        table.columns.append(column)
-        default = f" DEFAULT {self._generate_value(column)}" if self._is_drawn(0.7) else ""
-        return f"ALTER TABLE {table.name} ADD COLUMN {column.name} {column.type_name}{default}"
+        names = self._random.choice(self._index_column_names.get(table.name, [[]]) + [
+            [column.name for column in key] for key in table.keys])
+        key = [column for name in names for column in table.columns if column.name == name] or table.columns[:1]
+        prefix_length = self._random.randrange(len(key))
+        conditions = [f"{column.name} = {self._generate_typed_value(column)}" if self._is_drawn(0.8)
+                      else self._generate_condition([column], 0) for column in key[:prefix_length]]
+        ordered = key[prefix_length:]
+        conditions += [self._generate_condition(ordered[:2], 0) for _ in range(self._random.randrange(3))]
+        source = f"FROM {table.name} WHERE {' AND '.join(conditions) or 'true'}"
+        if self._is_drawn(0.15):
+            return f"SELECT {self._expand('<min|max>')}({ordered[0].name}) {source}"
+        direction = self._generate_direction()
+        order = ", ".join(f"{column.name} {direction}" for column in ordered)
+        return f"SELECT {join_names(ordered)} {source} ORDER BY {order} {self._expand('<|LIMIT 2>')}"
+
+    def generate_alteration(self):
+        """Returns a DDL statement, and a function to call once it has succeeded and committed."""
+        table = self._random.choice(self.tables)
+        column, new_column = self._random.choice(table.columns), self._make_column()
+        names = join_names(self._sample(table.columns, 2))
+        prefix = f"ALTER TABLE {table.name}"
+        default = f" DEFAULT {self._generate_value(new_column)}" if self._is_drawn(0.7) else ""
+        wider_column = Column(column.name, WIDER_TYPES.get(column.type_name, column.type_name))
+        alterations = [
+            (self._generate_index(table, is_unique=self._is_drawn(0.2)), None),
+            (f"{prefix} ADD COLUMN {new_column.name} {new_column.type_name}{default}",
+             lambda: table.columns.append(new_column)),
+            (f"{prefix} ALTER {column.name} {self._expand('<SET|DROP> NOT NULL')}", None),
+            (f"{prefix} ALTER {column.name} SET DEFAULT {self._generate_value(column)}", None),
+            (f"{prefix} ADD CHECK ({column.name} <> {self._generate_value(column)})", None),
+            (f"{prefix} ADD UNIQUE ({names})", None),
+            (f"{prefix} ALTER {column.name} TYPE {wider_column.type_name}",
+             lambda: self._replace_column(table, column, wider_column)),
+            (f"{prefix} RENAME {column.name} TO {new_column.name}",
+             lambda: self._replace_column(table, column, Column(new_column.name, column.type_name))),
+            (f"TRUNCATE {table.name} {self._expand('<|CASCADE>')}", None)]
+        if len(table.columns) > 3 and column not in sum(table.keys, []):
+            alterations.append((f"{prefix} DROP {column.name}", lambda: table.columns.remove(column)))
+        statement, update_model = self._random.choices(alterations, [3, 3, *[1] * (len(alterations) - 2)])[0]
+        if "UNIQUE" in statement:
+            self._has_other_unique_columns.add(table.name)
+        return statement, update_model or (lambda: None)
+
+    @staticmethod
+    def _replace_column(table, old_column, new_column):
+        for columns in [table.columns, *table.keys]:
+            columns[:] = [new_column if column == old_column else column for column in columns]
 
     def _is_drawn(self, probability):
         return self._random.random() < probability
@@ -126,8 +174,8 @@ class StatementGenerator:
         return f"({self._generate_value(other)})::{other.type_name}"
 
     def _generate_table(self):
-        table = Table(self._make_name("t"), [self._make_column() for _ in range(self._random.randint(3, 6))],
-                      keys=[], unique_columns=set())
+        columns = [self._make_column() for _ in range(self._random.randint(3, 6))]
+        table = Table(self._make_name("t"), columns, keys=[])
         definitions = []
         for column in table.columns:
             definition = f"{column.name} {column.type_name}"
@@ -141,7 +189,6 @@ class StatementGenerator:
         for kind, probability in (("PRIMARY KEY", 0.8), ("UNIQUE", 0.2)):
             if self._is_drawn(probability):
                 table.keys.append(self._sample(table.columns, 3))
-                table.unique_columns.update(table.keys[-1])
                 definitions.append(f"{kind} ({join_names(table.keys[-1])})")
         parents = [parent for parent in self.tables if parent.keys]
         if parents and self._is_drawn(0.4):
@@ -158,9 +205,10 @@ class StatementGenerator:
 
     def _generate_index(self, table, is_unique):
         if is_unique:
-            table.unique_columns.update(table.columns)  # The predicate can name any column.
-        columns = ", ".join(f"{column.name} {self._generate_direction()}"
-                            for column in self._sample(table.columns, 3))
+            self._has_other_unique_columns.add(table.name)
+        names = [column.name for column in self._sample(table.columns, 3)]
+        self._index_column_names.setdefault(table.name, []).append(names)
+        columns = ", ".join(f"{name} {self._generate_direction()}" for name in names)
         predicate = ""
         if self._is_drawn(0.25):
             column = self._random.choice(table.columns)
@@ -182,7 +230,11 @@ class StatementGenerator:
         first, second = (self._generate_typed_value(column) for _ in range(2))
         if depth > 0 and self._is_drawn(0.25):
             return self._generate_subquery_condition(column, columns)
+        other = self._random.choice(columns)
+        if column.type_name in TEXT_TYPES and self._is_drawn(0.2):
+            return f"{column.name} LIKE '{self._expand('<a%|a|ab%|%b|a_|b %|%>')}'"
         return self._random.choice([
+            f"({column.name}, {other.name}) {comparison} ({first}, {self._generate_typed_value(other)})",
             f"{column.name} {comparison} {first}", f"{column.name} {comparison} {first}",
             f"{first} {comparison} {column.name}", f"{column.name} BETWEEN {first} AND {second}",
             f"{column.name} {self._expand('<IN|IN|NOT IN>')} ({first}, {second})",
@@ -280,21 +332,28 @@ class StatementGenerator:
         assignments = []
         for column in self._sample(table.columns, 2):
             value = self._generate_value(column, 0.1)
-            if column.type_name in EXACT_TYPES and column not in table.unique_columns and self._is_drawn(0.6):
+            can_be_unique = table.name in self._has_other_unique_columns or column in sum(table.keys, [])
+            if column.type_name in EXACT_TYPES and not can_be_unique and self._is_drawn(0.6):
                 value = f"{table.name}.{column.name} " + self._expand("<+|-> <1|2>")
             assignments.append(f"{column.name} = {value}")
         return ", ".join(assignments)
+
+    def _generate_delete_using(self, table):
+        return f"DELETE FROM {table.name} USING {self._generate_other_source(table)}"
+
+    def _generate_other_source(self, table):
+        other = self._random.choice(self.tables)
+        columns = qualify_columns("other", other.columns)
+        join_condition = self._generate_join_condition(qualify_columns(table.name, table.columns), columns)
+        return f"{other.name} other WHERE {join_condition} AND {self._generate_condition(columns, 0)}"
 
     def _generate_update(self, table):
         return (f"UPDATE {table.name} SET {self._generate_assignments(table)} "
                 f"WHERE {self._generate_row_filter(table)}")
 
     def _generate_update_from(self, table):
-        other = self._random.choice(self.tables)
-        condition = self._generate_join_condition(qualify_columns(table.name, table.columns),
-                                                  qualify_columns("other", other.columns))
-        return (f"UPDATE {table.name} SET {self._generate_assignments(table)} FROM {other.name} other "
-                f"WHERE {condition}")
+        return (f"UPDATE {table.name} SET {self._generate_assignments(table)} "
+                f"FROM {self._generate_other_source(table)}")
 
     def _generate_delete(self, table):
         return f"DELETE FROM {table.name} WHERE {self._generate_row_filter(table)}"

@@ -39,7 +39,9 @@ OptionalText FormatTypeByOid(const Value& oid, const Value& modifier) {
   if (!type) return oid.GetInteger() == 0 ? "-" : "???";
   if (modifier.IsNull()) return FormatType(*type);
   // "character" without a length would mean character(1).
-  if (*type == kBpchar && modifier.GetInteger() < 0) return "bpchar";
+  if (GetElementType(*type) == kBpchar && modifier.GetInteger() < 0) {
+    return IsArrayType(*type) ? "bpchar[]" : "bpchar";
+  }
   return FormatType({*type, static_cast<int32_t>(modifier.GetInteger())});
 }
 
@@ -147,17 +149,19 @@ void AddNameLookup(FunctionRegistry& registry) {
       });
 }
 
-// TallyDB has no comments, partitions, triggers, publications or extended statistics. These are the
-// results that PostgreSQL gives for an object without them.
+// TallyDB has no comments, user-defined functions, partitions, triggers, publications or extended
+// statistics. These are the results that PostgreSQL gives for an object without them.
 void RegisterAbsentFeatures(FunctionRegistry& registry) {
   const auto return_null = [] { return Value(); };
   AddStable<kText>(registry, "obj_description", {{kOid}, {kOid, kName}}, return_null);
   AddStable<kText>(registry, "shobj_description", {{kOid, kName}}, return_null);
   AddStable<kText>(registry, "col_description", {{kOid, kInt4}}, return_null);
-  for (const Text name : {"pg_get_triggerdef", "pg_get_viewdef", "pg_get_ruledef",
-                          "pg_get_partkeydef", "pg_get_statisticsobjdef_columns"}) {
+  for (const Text name :
+       {"pg_get_triggerdef", "pg_get_viewdef", "pg_get_ruledef", "pg_get_partkeydef",
+        "pg_get_statisticsobjdef_columns", "pg_get_function_result", "pg_get_function_arguments"}) {
     AddStable<kText>(registry, name, {{kOid}, {kOid, kBool}}, return_null);
   }
+  AddStable<kBool>(registry, "pg_function_is_visible", {{kOid}}, return_null);
   AddStable<kBool>(registry, "pg_relation_is_publishable", {{kRegclass}}, [] { return false; });
   registry.AddSetReturning("pg_partition_ancestors", {kRegclass}, kRegclass,
                            [](Context& /*context*/, Arguments /*arguments*/) -> GeneratorResult {

@@ -1,10 +1,14 @@
 #include "sql/types/float.h"
 
+#include <absl/strings/ascii.h>
+
+#include <array>
 #include <charconv>
 #include <cmath>
 #include <limits>
 
 #include "sql/types/errors.h"
+#include "sql/types/numeric.h"
 #include "sql/types/strings.h"
 
 namespace tallydb::sql {
@@ -25,6 +29,24 @@ Status ParseFloatAs(TypeId type, std::string_view text, Value& result) {
   return MakeOkStatus();
 }
 
+// Returns true if the magnitude of `text` is halfway between `magnitude` and an adjacent float.
+// Short decimal text has that property only where adjacent floats are integers.
+template <typename Float>
+bool IsMidpoint(Float magnitude, std::string_view text) {
+  constexpr auto kFirstCandidate =
+      static_cast<Float>(uint64_t{1} << std::numeric_limits<Float>::digits);
+  if (magnitude < kFirstCandidate || magnitude > 1e37) return false;
+  Arena arena;
+  Value printed;
+  if (!ParseNumeric(text.substr(text.starts_with('-') ? 1 : 0), arena, printed).IsOk())
+    return false;
+  return std::ranges::any_of(std::array<Float, 2>{0, INFINITY}, [&](Float direction) {
+    const __int128 sum = static_cast<__int128>(magnitude) +
+                         static_cast<__int128>(std::nextafter(magnitude, direction));
+    return sum % 2 == 0 && CompareNumerics(printed, MakeNumericFromInteger(sum / 2, 0, arena)) == 0;
+  });
+}
+
 template <typename Float>
 void AppendFiniteFloat(Float number, int extra_digit_count, std::string& output) {
   constexpr int kDigitCount = std::numeric_limits<Float>::digits10;
@@ -37,10 +59,16 @@ void AppendFiniteFloat(Float number, int extra_digit_count, std::string& output)
   const bool is_fixed = magnitude == 0 || (magnitude >= static_cast<Float>(1e-4) &&
                                            magnitude < std::pow(10.0, kDigitCount));
   char buffer[64];
-  output.append(buffer,
-                std::to_chars(buffer, std::end(buffer), number,
-                              is_fixed ? std::chars_format::fixed : std::chars_format::scientific)
-                    .ptr);
+  const auto format = is_fixed ? std::chars_format::fixed : std::chars_format::scientific;
+  char* end = std::to_chars(buffer, std::end(buffer), number, format).ptr;
+  // The shortest text can be exactly between two floats. PostgreSQL then prints more digits.
+  while (IsMidpoint(magnitude, {buffer, end})) {
+    const auto digit_count =
+        std::count_if(buffer, std::find(buffer, end, 'e'), absl::ascii_isdigit);
+    end =
+        std::to_chars(buffer, std::end(buffer), number, format, static_cast<int>(digit_count)).ptr;
+  }
+  output.append(buffer, end);
 }
 
 }  // namespace

@@ -1,0 +1,98 @@
+"""The system tables, the catalog functions and psql's descriptions agree with PostgreSQL."""
+
+import pytest
+
+from support.commands import run_command
+from support.paths import POSTGRESQL_BIN_DIRECTORY
+
+# Expressions are in the form that both servers print.
+SCHEMA = """
+CREATE TABLE accounts (
+    id bigserial PRIMARY KEY, currency char(3) NOT NULL, obsolete integer, name varchar(40) UNIQUE,
+    balance numeric(18, 2) NOT NULL DEFAULT 0, limits integer[], version integer CHECK (version >= 0),
+    created timestamptz(3) DEFAULT now(), UNIQUE (id, currency));
+ALTER TABLE accounts DROP COLUMN obsolete;
+CREATE TABLE "Ledger Entries" (
+    id integer GENERATED ALWAYS AS IDENTITY, "order" uuid, account bigint, currency char(3), data jsonb,
+    is_open boolean DEFAULT true, rate float8, duration interval day to second(2), day date,
+    PRIMARY KEY ("order", id),
+    FOREIGN KEY (currency, account) REFERENCES accounts (currency, id) ON DELETE CASCADE ON UPDATE SET NULL);
+CREATE INDEX ON "Ledger Entries" (account DESC, day NULLS FIRST) WHERE account > 0;
+CREATE TABLE notes (body text);
+"""
+
+USER_RELATIONS = "relnamespace = 'public'::regnamespace"
+CATALOG_QUERIES = [
+    f"SELECT relname, relkind, relhasindex, relchecks, relhastriggers FROM pg_class WHERE {USER_RELATIONS}",
+    "SELECT relname, attname, attnum, atttypid, atttypmod, attlen, attnotnull, atthasdef, attidentity, "
+    "attisdropped, format_type(atttypid, atttypmod) FROM pg_attribute JOIN pg_class c ON c.oid = attrelid "
+    f"WHERE {USER_RELATIONS} AND attnum > 0 AND relkind IN ('r', 'i')",
+    "SELECT adrelid::regclass::text, adnum, pg_get_expr(adbin, adrelid) FROM pg_attrdef",
+    "SELECT relname, indnatts, indisunique, indisprimary, indkey, indkey[0], indoption, pg_get_indexdef(c.oid), "
+    f"pg_get_indexdef(c.oid, 1, true) FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE {USER_RELATIONS}",
+    "SELECT conname, contype, conrelid::regclass::text, confrelid::regclass::text, conindid::regclass::text, "
+    "CASE WHEN contype <> 'c' THEN conkey END, confkey, confupdtype, confdeltype, "
+    "pg_get_constraintdef(oid), pg_get_constraintdef(oid, true) FROM pg_constraint WHERE connamespace = 2200",
+    "SELECT seqrelid::regclass::text, seqtypid, seqstart, seqincrement, seqmax, seqcycle FROM pg_sequence",
+    "SELECT tablename, indexname, indexdef FROM pg_indexes WHERE schemaname = 'public'",
+    "SELECT pg_get_serial_sequence('accounts', 'id'), pg_get_serial_sequence('accounts', 'name'), "
+    "pg_get_serial_sequence('public.\"Ledger Entries\"', 'id')",
+    "SELECT to_regclass('NOTES')::text, to_regclass('absent')::text, 'pg_catalog.pg_class'::regclass::oid",
+    "SELECT 'absent'::regclass", "SELECT 'absent.notes'::regclass", "SELECT '\"notes'::regclass",
+    "SELECT 'int'::regtype, 'character varying(3)[]'::regtype::oid, 'timestamp with time zone'::regtype",
+    "SELECT has_table_privilege('notes', 'select, insert'), has_schema_privilege('public', 'CREATE')",
+    "SELECT has_table_privilege('notes', 'read')",
+    "SELECT current_schema, current_schemas(true)",
+    "SELECT table_name, table_type FROM information_schema.tables WHERE table_schema = 'public'",
+    "SELECT table_name, column_name, ordinal_position, column_default, is_nullable, data_type, udt_name, "
+    "character_maximum_length, numeric_precision, numeric_scale, datetime_precision, is_identity, "
+    "identity_generation FROM information_schema.columns WHERE table_schema = 'public'",
+    "SELECT constraint_name, table_name, constraint_type FROM information_schema.table_constraints "
+    "WHERE table_schema = 'public' AND constraint_name NOT LIKE '%not_null'",
+    "SELECT constraint_name, column_name, ordinal_position, position_in_unique_constraint "
+    "FROM information_schema.key_column_usage WHERE table_schema = 'public'",
+    "SELECT constraint_name, table_name, column_name FROM information_schema.constraint_column_usage "
+    "WHERE table_schema = 'public' AND constraint_name NOT LIKE '%check'",
+    "SELECT constraint_name, unique_constraint_name, update_rule, delete_rule "
+    "FROM information_schema.referential_constraints",
+]
+
+
+def test_catalog_queries(servers):
+    servers.execute(SCHEMA)
+    for query in CATALOG_QUERIES:
+        servers.compare(query, ignores_modifiers=True)
+    servers.assert_no_differences(minimum_success_count=len(CATALOG_QUERIES) - 4)
+
+
+def test_every_type_has_the_properties_that_it_has_in_postgresql(servers, single_node_group):
+    with single_node_group.connect() as connection:
+        type_oids = connection.execute("SELECT array_agg(oid)::text FROM pg_type").fetchone()[0]
+    outcome = servers.compare(
+        "SELECT oid, typname, typlen, typbyval, typtype, typispreferred, typcategory, format_type(oid, NULL), "
+        f"format_type(oid, -1) FROM pg_type WHERE oid = ANY ('{type_oids}')")
+    servers.assert_no_differences(minimum_success_count=1)
+    assert len(outcome.rows) > 50
+
+
+def test_every_system_table_can_be_read(servers, single_node_group):
+    servers.execute(SCHEMA)
+    with single_node_group.connect() as connection:
+        tables = connection.execute("SELECT oid::regclass::text, relnatts FROM pg_class WHERE relkind = 'v'")
+        for name, column_count in tables.fetchall():
+            assert len(connection.execute(f"SELECT * FROM {name}").description) == column_count
+        assert tables.rowcount > 40
+
+
+@pytest.mark.parametrize("command", [
+    r"\d", r"\dt", r"\di", r"\ds", r"\dn", r"\dv", r"\df", r"\dT", r"\d accounts", r'\d "Ledger Entries"',
+    r"\d notes", r"\d accounts_pkey", r"\d accounts_id_seq", r"\d+ notes", r"\dt acc*"])
+def test_psql_describes_relations(servers, single_node_group, postgresql, command):
+    def describe(server):
+        environment = server.get_environment()
+        process = run_command(POSTGRESQL_BIN_DIRECTORY / "psql", "-X", "--no-align", "-c", command, env=environment)
+        return process.stdout.replace("pg_database_owner", "OWNER").replace(environment["PGUSER"], "OWNER")
+
+    servers.execute(SCHEMA)
+
+    assert describe(single_node_group) == describe(postgresql)
