@@ -87,7 +87,8 @@ class StatementGenerator:
         if self._is_drawn(0.05):
             return f"WITH shared AS ({query}) SELECT * FROM shared UNION ALL SELECT * FROM shared", False
         if self._is_drawn(0.4):
-            return query + (" FOR UPDATE" if self._is_drawn(0.2) else ""), False
+            is_locking = self._is_drawn(0.3) and "LEFT JOIN" not in source and "(SELECT *" not in source
+            return query + (" FOR UPDATE" if is_locking else ""), False
         direction = self._expand("<|DESC>")
         order = ", ".join(f"{column.name} {direction if self._is_drawn(0.7) else self._generate_direction()}"
                           for column in selected)
