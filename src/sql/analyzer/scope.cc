@@ -45,7 +45,9 @@ Status Scope::AddRelation(ScopeRelation relation, const PgQuery__Alias* alias) {
                        relation.name, relation.columns.size(), alias->n_colnames);
     }
     for (size_t index = 0; index < alias->n_colnames; ++index) {
-      relation.columns[index].description.name = GetStringValue(*alias->colnames[index]);
+      ScopeColumn& column = relation.columns[index];
+      column.description.name = GetStringValue(*alias->colnames[index]);
+      builder.GetStatement().slots[column.slot].name = column.description.name;
     }
   }
   relations.push_back(std::move(relation));

@@ -24,6 +24,8 @@ class Operator {
   virtual Result<bool> Next() = 0;
   // Ends the execution: releases cursors, stored rows and large buffers. Inputs are not affected.
   virtual void Close() {}
+  // True if reopening this operator reads a spill file, which is fast only in key order.
+  virtual bool HasSpilledLookup() const { return false; }
 };
 
 // The operators and slots that execute one plan. It can run the plan many times, reusing its
@@ -41,6 +43,10 @@ class Execution final : private Evaluator::SubqueryRunner {
   Transaction& GetTransaction() const { return *environment_.transaction; }
   Evaluator& GetEvaluator() { return evaluator_; }
   TriggerQueue& GetTriggerQueue() { return trigger_queue_; }
+
+  // The work of table scans so far, in units of one row read in sequence.
+  uint64_t GetReadCost() const { return read_cost_; }
+  void AddReadCost(uint64_t cost) { read_cost_ += cost; }
 
   // Creates the operator tree of `node`, which this object owns.
   Operator& CreateOperator(const PlanNode& node);
@@ -84,6 +90,7 @@ class Execution final : private Evaluator::SubqueryRunner {
   std::vector<QueryState> queries_;
   std::vector<CommonTableState> common_tables_;
   TriggerQueue trigger_queue_;
+  uint64_t read_cost_ = 0;
 };
 
 // Calls `visit`, which returns Status, for each remaining row of `input`.

@@ -8,17 +8,20 @@ class HashLookup final : public BasicOperator {
  public:
   HashLookup(const PlanNode& node, Execution& execution) : BasicOperator(node, execution) {
     for (Expression* value : node.values) probe_keys_.push_back({value});
+    if (node.inputs.size() > 1) index_scan_ = &execution.CreateOperator(*node.inputs[1]);
   }
 
   Status Open() override {
     if (execution_.RefreshSlotValues(node_.outer_slots, outer_values_)) {
-      is_built_ = false;
-      if (node_.is_lazy) {
-        phase_ = Phase::kPassThrough;
-        return input_->Open();
-      }
+      build_state_ = BuildState::kNotStarted;
+      index_cost_ = 0;
+      build_cost_ = kFreeIndexCost;
+      if (node_.is_lazy) return PassThrough(*input_);
     }
-    if (!is_built_) RETURN_IF_ERROR(Build());
+    if (build_state_ != BuildState::kComplete) {
+      RETURN_IF_ERROR(ContinueBuild());
+      if (build_state_ != BuildState::kComplete) return PassThrough(*index_scan_);
+    }
     evaluator_.ResetArena(arena_);
     ASSIGN_OR_RETURN(const bool is_complete, execution_.EncodeKey(probe_keys_, key_));
     if (is_complete) {
@@ -32,7 +35,12 @@ class HashLookup final : public BasicOperator {
   }
 
   Result<bool> Next() override {
-    if (phase_ == Phase::kPassThrough) return input_->Next();
+    if (phase_ == Phase::kPassThrough) {
+      const uint64_t initial_cost = execution_.GetReadCost();
+      Result<bool> has_row = passed_input_->Next();
+      index_cost_ += execution_.GetReadCost() - initial_cost;
+      return has_row;
+    }
     if (phase_ == Phase::kEmpty) return false;
     RETURN_IF_ERROR(CheckInterrupts());
     std::string_view payload;
@@ -48,42 +56,90 @@ class HashLookup final : public BasicOperator {
   }
 
   void Close() override {
+    if (!outer_values_) return;
     rows_.Clear();
     outer_values_.reset();
     TrimBuffer(key_);
+    TrimBuffer(payload_);
     BasicOperator::Close();
   }
 
+  bool HasSpilledLookup() const override { return rows_.IsSpilled(); }
+
  private:
+  enum class BuildState : uint8_t { kNotStarted, kRunning, kComplete, kAbandoned };
   enum class Phase : uint8_t { kPassThrough, kEmpty, kBeforeNullKeys, kLast };
 
   // Shared by the rows that have a NULL in any key column.
   static constexpr std::string_view kNullKey{&kNullsLastKeyByte, 1};
+  // Index lookups up to this cost never start a build.
+  static constexpr uint64_t kFreeIndexCost = 4096;
 
-  Status Build() {
-    rows_.Clear();
-    is_built_ = true;
-    has_null_key_ = false;
-    std::string payload;
-    RETURN_IF_ERROR(input_->Open());
-    RETURN_IF_ERROR(VisitRows(*input_, [&]() -> Status {
-      evaluator_.ResetArena(arena_);
-      ASSIGN_OR_RETURN(const bool is_complete, execution_.EncodeKey(node_.keys, key_));
-      if (!is_complete && !node_.matches_nulls) return {};
-      has_null_key_ |= !is_complete;
-      execution_.EncodeSlots(node_.stored_slots, payload);
-      return rows_.Add({is_complete ? key_ : kNullKey, payload});
-    }));
-    return rows_.Finish();
+  Status PassThrough(Operator& input) {
+    phase_ = Phase::kPassThrough;
+    passed_input_ = &input;
+    return input.Open();
+  }
+
+  // With an index, the build may cost as much as the lookups have, so the total is at most about
+  // twice that of the better method.
+  bool MayContinueBuild() const {
+    if (index_scan_ == nullptr) return true;
+    // A scan would make a serializable transaction conflict with every write to the table.
+    return build_cost_ < index_cost_ && build_state_ != BuildState::kAbandoned &&
+           execution_.GetTransaction().GetIsolationLevel() != IsolationLevel::kSerializable;
+  }
+
+  Status ContinueBuild() {
+    while (MayContinueBuild()) {
+      if (build_state_ == BuildState::kNotStarted) {
+        rows_.Clear();
+        has_null_key_ = false;
+        build_state_ = BuildState::kRunning;
+        RETURN_IF_ERROR(input_->Open());
+      }
+      const uint64_t initial_cost = execution_.GetReadCost();
+      ASSIGN_OR_RETURN(const bool has_row, input_->Next());
+      build_cost_ += execution_.GetReadCost() - initial_cost;
+      if (!has_row) {
+        build_state_ = BuildState::kComplete;
+        return rows_.Finish();
+      }
+      Status status = StoreRow();
+      // The build evaluates conditions on rows that the lookups may never read.
+      if (index_scan_ == nullptr) {
+        RETURN_IF_ERROR(std::move(status));
+      } else if (!status.IsOk() || rows_.IsFull()) {
+        build_state_ = BuildState::kAbandoned;
+        rows_.Clear();
+      }
+    }
+    return {};
+  }
+
+  Status StoreRow() {
+    evaluator_.ResetArena(arena_);
+    ASSIGN_OR_RETURN(const bool is_match, evaluator_.Test(node_.conditions));
+    if (!is_match) return {};
+    ASSIGN_OR_RETURN(const bool is_complete, execution_.EncodeKey(node_.keys, key_));
+    if (!is_complete && !node_.matches_nulls) return {};
+    has_null_key_ |= !is_complete;
+    execution_.EncodeSlots(node_.stored_slots, payload_);
+    return rows_.Add({is_complete ? key_ : kNullKey, payload_});
   }
 
   std::vector<SortKey> probe_keys_;
+  Operator* index_scan_ = nullptr;
+  Operator* passed_input_ = nullptr;
   RecordIndex rows_{execution_.GetEnvironment()};
   std::optional<std::string> outer_values_;
-  bool is_built_ = false;
+  BuildState build_state_ = BuildState::kNotStarted;
+  uint64_t index_cost_ = 0;  // See Execution::GetReadCost.
+  uint64_t build_cost_ = 0;
   bool has_null_key_ = false;
   Phase phase_ = Phase::kEmpty;
   std::string key_;
+  std::string payload_;
 };
 
 }  // namespace

@@ -42,10 +42,10 @@ OperatorPointer CreateStoredRowScan(const PlanNode& node, Execution& execution);
 OperatorPointer CreateAppend(const PlanNode& node, Execution& execution);
 OperatorPointer CreateFilter(const PlanNode& node, Execution& execution);
 OperatorPointer CreateProject(const PlanNode& node, Execution& execution);
-OperatorPointer CreateJoin(const PlanNode& node, Execution& execution);
 OperatorPointer CreateUnique(const PlanNode& node, Execution& execution);
 OperatorPointer CreateLimit(const PlanNode& node, Execution& execution);
 // Each of these has its own file.
+OperatorPointer CreateJoin(const PlanNode& node, Execution& execution);
 OperatorPointer CreateSort(const PlanNode& node, Execution& execution);
 OperatorPointer CreateHashLookup(const PlanNode& node, Execution& execution);
 OperatorPointer CreateAggregate(const PlanNode& node, Execution& execution);

@@ -11,7 +11,8 @@ constexpr size_t kLookupBlockSizeBytes = 4 << 10;
 }  // namespace
 
 Status RecordIndex::Add(Record record) {
-  if (spilled_records_ != nullptr) return sorter_.Add(record);
+  if (is_full_ && spilled_records_ == nullptr) RETURN_IF_ERROR(MoveEntriesToSorter());
+  if (is_full_) return sorter_.Add(record);
   const auto index = static_cast<uint32_t>(entries_.size());
   entries_.push_back({arena_.CopyBytes(record.payload)});
   const auto chain = chains_.lazy_emplace(record.key, [&](const auto& construct) {
@@ -22,8 +23,8 @@ Status RecordIndex::Add(Record record) {
   }
   const size_t size_bytes = arena_.GetSizeBytes() + entries_.capacity() * sizeof(Entry) +
                             chains_.capacity() * sizeof(*chain);
-  if (reservation_.TryGrowTo(*environment_.memory_budget, size_bytes)) return {};
-  return MoveEntriesToSorter();
+  is_full_ = !reservation_.TryGrowTo(*environment_.memory_budget, size_bytes);
+  return {};
 }
 
 Status RecordIndex::MoveEntriesToSorter() {
@@ -90,6 +91,7 @@ void RecordIndex::ClearEntries() {
 }
 
 void RecordIndex::Clear() {
+  is_full_ = false;
   ClearEntries();
   reader_.reset();
   spilled_records_.reset();

@@ -26,6 +26,9 @@ class RecordIndex {
   void Seek(std::optional<std::string_view> key);
   // Returns false at the end of the selection. `payload` is valid until the next call.
   Result<bool> ReadNext(std::string_view& payload);
+  // True if the next Add would spill, or an earlier one has.
+  bool IsFull() const { return is_full_; }
+  bool IsSpilled() const { return spilled_records_ != nullptr; }
   void Clear();
 
  private:
@@ -48,6 +51,7 @@ class RecordIndex {
   std::vector<Entry> entries_;
   absl::flat_hash_map<std::string_view, Chain> chains_;
   MemoryReservation reservation_;
+  bool is_full_ = false;
 
   RecordSorter sorter_;
   std::unique_ptr<RecordStore> spilled_records_;

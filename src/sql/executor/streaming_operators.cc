@@ -42,6 +42,8 @@ class Filter final : public BasicOperator {
       if (is_match) return true;
     }
   }
+
+  bool HasSpilledLookup() const override { return input_->HasSpilledLookup(); }
 };
 
 class Project final : public BasicOperator {
@@ -58,38 +60,6 @@ class Project final : public BasicOperator {
     }
     return true;
   }
-};
-
-class Join final : public BasicOperator {
- public:
-  using BasicOperator::BasicOperator;
-
-  Status Open() override {
-    has_outer_row_ = false;
-    return input_->Open();
-  }
-
-  Result<bool> Next() override {
-    while (true) {
-      const bool is_first_match = !has_outer_row_;
-      if (!has_outer_row_) {
-        ASSIGN_OR_RETURN(has_outer_row_, input_->Next());
-        if (!has_outer_row_) return false;
-        RETURN_IF_ERROR(inner_.Open());
-      }
-      ASSIGN_OR_RETURN(const bool has_inner_row, inner_.Next());
-      if (has_inner_row) return true;
-      has_outer_row_ = false;
-      if (is_first_match && node_.is_left_join) {
-        for (const SlotIndex slot : node_.slots) evaluator_.GetSlot(slot) = {};
-        return true;
-      }
-    }
-  }
-
- private:
-  Operator& inner_ = execution_.CreateOperator(*node_.inputs[1]);
-  bool has_outer_row_ = false;
 };
 
 class Unique final : public BasicOperator {
@@ -181,10 +151,6 @@ OperatorPointer CreateFilter(const PlanNode& node, Execution& execution) {
 
 OperatorPointer CreateProject(const PlanNode& node, Execution& execution) {
   return std::make_unique<Project>(node, execution);
-}
-
-OperatorPointer CreateJoin(const PlanNode& node, Execution& execution) {
-  return std::make_unique<Join>(node, execution);
 }
 
 OperatorPointer CreateUnique(const PlanNode& node, Execution& execution) {

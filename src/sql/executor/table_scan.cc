@@ -5,6 +5,10 @@
 namespace tallydb::sql {
 namespace {
 
+// The cost of a lookup and of opening a cursor, relative to that of reading its next row.
+constexpr uint64_t kLookupCost = 8;
+constexpr uint64_t kSeekCost = 24;
+
 class TableScan final : public BasicOperator {
  public:
   TableScan(const PlanNode& node, Execution& execution)
@@ -62,6 +66,7 @@ class TableScan final : public BasicOperator {
       RETURN_IF_ERROR(CheckInterrupts());
       ASSIGN_OR_RETURN(const bool is_found,
                        execution_.GetTransaction().Get(ranges_.GetPrefix(), point_value_, scope_));
+      execution_.AddReadCost(kLookupCost);
       entry_ = {ranges_.GetPrefix(), point_value_};
       if (is_found) return true;
     }
@@ -73,6 +78,7 @@ class TableScan final : public BasicOperator {
       if (cursor_ == nullptr) {
         if (!ranges_.Advance()) return false;
         RETURN_IF_ERROR(CheckInterrupts());
+        execution_.AddReadCost(kSeekCost);
         const ScanDirection direction =
             access_.is_backward ? ScanDirection::kBackward : ScanDirection::kForward;
         ASSIGN_OR_RETURN(cursor_,
@@ -80,6 +86,7 @@ class TableScan final : public BasicOperator {
       }
       ASSIGN_OR_RETURN(const bool has_entry, cursor_->Advance());
       if (has_entry) {
+        execution_.AddReadCost(1);
         entry_ = {cursor_->GetKey(), cursor_->GetValue()};
         return true;
       }
@@ -111,6 +118,7 @@ class TableScan final : public BasicOperator {
     }
     ASSIGN_OR_RETURN(const bool is_found,
                      execution_.GetTransaction().Get(row_key_, row_value_, scope_));
+    execution_.AddReadCost(kLookupCost);
     if (!is_found) {
       if (source_.reads_latest) return false;  // Deleted after the index entry was read.
       return MakeError(StatusCode::kIndexCorrupted,

@@ -18,6 +18,7 @@ struct BracketLevel {
   size_t nested_depth = 0;     // Deepest bracket of the current list item.
   size_t completed_depth = 0;  // Deepest earlier list item.
   size_t open_between_count = 0;
+  bool is_case = false;  // Opened by CASE.
 
   size_t GetItemDepth() const { return std::max(completed_depth, operator_count + nested_depth); }
   size_t GetDepth() const { return 1 + chain_length + GetItemDepth(); }
@@ -39,15 +40,18 @@ void AddToken(PgQuery__Token token, std::vector<BracketLevel>& levels) {
     case '(':
     case '[':
     case PG_QUERY__TOKEN__CASE:
-      levels.emplace_back();
+      levels.push_back({.is_case = token == PG_QUERY__TOKEN__CASE});
       break;
     case ')':
-    case ']':
-    case PG_QUERY__TOKEN__END_P:
+    case ']':  // CASE and END can also be column labels, which do not pair up.
+      while (levels.back().is_case) CloseLevel(levels);
       if (levels.size() > 1) CloseLevel(levels);
       break;
+    case PG_QUERY__TOKEN__END_P:
+      if (level.is_case) CloseLevel(levels);
+      break;
     case ';':
-      level = {};
+      if (levels.size() == 1) level = {};
       break;
     case PG_QUERY__TOKEN__BETWEEN:
       ++level.open_between_count;
@@ -79,8 +83,6 @@ void AddToken(PgQuery__Token token, std::vector<BracketLevel>& levels) {
     case PG_QUERY__TOKEN__FCONST:
     case PG_QUERY__TOKEN__SCONST:
     case PG_QUERY__TOKEN__PARAM:
-    case PG_QUERY__TOKEN__SQL_COMMENT:
-    case PG_QUERY__TOKEN__C_COMMENT:
     case '.':
       break;
     default:
@@ -104,8 +106,11 @@ Status CheckStatementDepth(const std::string& text) {
   const auto is_too_deep = [&] {
     return levels.size() - 1 + levels.back().GetDepth() > kMaximumStatementDepth;
   };
+  bool follows_period = false;  // A keyword is then a name.
   for (size_t index = 0; index < scan->n_tokens && !is_too_deep(); ++index) {
-    AddToken(scan->tokens[index]->token, levels);
+    const PgQuery__Token token = scan->tokens[index]->token;
+    if (token == PG_QUERY__TOKEN__SQL_COMMENT || token == PG_QUERY__TOKEN__C_COMMENT) continue;
+    if (!std::exchange(follows_period, token == '.')) AddToken(token, levels);
   }
   while (levels.size() > 1 && !is_too_deep()) CloseLevel(levels);
   if (!is_too_deep()) return {};

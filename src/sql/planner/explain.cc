@@ -218,6 +218,7 @@ class PlanPrinter {
       case PlanKind::kJoin:
         return node.is_left_join ? "Left Join" : "Join";
       case PlanKind::kHashLookup:
+        if (node.inputs.size() > 1) return "Adaptive Lookup by " + FormatKeys(node.keys);
         return node.keys.empty() ? "Materialize" : "Hash Lookup by " + FormatKeys(node.keys);
       case PlanKind::kAggregate:
         return DescribeAggregate(node);

@@ -43,6 +43,10 @@ bool DependsOn(const Source& source, SlotRange range) {
           }));
 }
 
+bool IsEquality(const Expression* condition) {
+  return condition->kind == ExpressionKind::kCompare && condition->comparison == Comparison::kEqual;
+}
+
 bool ReadsAny(const Expression& expression, std::span<const SlotRange> ranges) {
   return std::ranges::any_of(ranges,
                              [&](SlotRange range) { return ReadsSlotIn(expression, range); });
@@ -65,10 +69,14 @@ ExpressionList ExtractConditions(ExpressionList& conditions,
 // One input of a join, with the conditions that can be evaluated once it has a row.
 struct JoinStep {
   Source* source = nullptr;
-  ExpressionList conditions;        // Evaluated by the plan of the source.
-  ExpressionList probe_conditions;  // With a hash lookup: those that read the earlier inputs.
+  ExpressionList conditions;
+  // These two divide `conditions` by whether they read the earlier inputs.
+  ExpressionList local_conditions;
+  ExpressionList probe_conditions;
   bool uses_hash_lookup = false;
-  bool has_single_outer_row = false;
+  bool has_single_outer_row = false;  // By the estimate.
+  bool is_correlated =
+      false;          // The outer rows are those of an enclosing query, so their number is unknown.
   Estimate estimate;  // Of the join so far.
 };
 
@@ -110,8 +118,7 @@ class JoinPlanner {
     ASSIGN_OR_RETURN(PlannedSource result, PlanStep(best[0], order_));
     for (const JoinStep& step : std::span(best).subspan(1)) {
       ASSIGN_OR_RETURN(const PlannedSource inner, PlanStep(step, {}));
-      result.node =
-          planner_.MakeNode({.kind = PlanKind::kJoin, .inputs = {result.node, inner.node}});
+      result.node = MakeJoin(result.node, inner.node, order_.keys.empty() || !result.is_ordered);
     }
     return result;
   }
@@ -138,17 +145,18 @@ class JoinPlanner {
     ExpressionList probe_conditions = conditions;
     ExpressionList local_conditions = ExtractConditions(probe_conditions, outer_extents);
     const Estimate build = planner_.EstimateSource(source, local_conditions);
-    JoinStep step{.source = &source, .has_single_outer_row = outer.row_count <= 1};
+    const double match_count = probe_conditions.empty() ? build.row_count : 2;
+    JoinStep step{.source = &source,
+                  .conditions = std::move(conditions),
+                  .local_conditions = std::move(local_conditions),
+                  .probe_conditions = std::move(probe_conditions),
+                  .has_single_outer_row = outer.row_count <= 1};
     if (probe.cost < build.cost || IsBlocked(source, outer_extents)) {
-      step.conditions = std::move(conditions);
       step.estimate = {outer.row_count * probe.row_count,
                        outer.cost + outer.row_count * probe.cost * kLookupCostFactor};
       return step;
     }
-    const double match_count = probe_conditions.empty() ? build.row_count : 2;
     step.uses_hash_lookup = true;
-    step.conditions = std::move(local_conditions);
-    step.probe_conditions = std::move(probe_conditions);
     step.estimate.row_count = outer.row_count * match_count;
     step.estimate.cost = outer.cost + build.cost + build.row_count + step.estimate.row_count;
     return step;
@@ -197,16 +205,50 @@ class JoinPlanner {
     std::vector<SlotRange> outer_extents;
     for (const SlotIndex slot : outer_slots) outer_extents.push_back({slot, slot + 1});
     JoinStep hashed = MakeInnerStep(*step.source, step.conditions, outer_extents, {});
-    const auto is_equality = [](const Expression* condition) {
-      return condition->kind == ExpressionKind::kCompare &&
-             condition->comparison == Comparison::kEqual;
+    hashed.is_correlated = true;
+    if (std::ranges::any_of(hashed.probe_conditions, IsEquality)) step = std::move(hashed);
+  }
+
+  // Whether index lookups or a hash table cost less depends on the sizes of both inputs, which are
+  // not known. The operator starts with the lookups, and builds the table as their cost grows.
+  Result<PlannedSource> AddHashAlternative(const JoinStep& step, PlannedSource probe) {
+    const auto is_repeatable = [](const Expression* condition) {
+      return !condition->IsVolatile() && !ContainsSubquery(*condition);
     };
-    if (std::ranges::any_of(hashed.probe_conditions, is_equality)) step = std::move(hashed);
+    Source& source = *step.source;
+    if (source.kind != SourceKind::kTable || source.lock ||
+        (step.has_single_outer_row && !step.is_correlated) ||
+        std::ranges::none_of(step.probe_conditions, IsEquality) ||
+        !std::ranges::all_of(step.conditions, is_repeatable)) {
+      return probe;
+    }
+    ASSIGN_OR_RETURN(const PlannedSource input, PlanSource(source, step.local_conditions, {}));
+    PlanNode* scan = input.node->kind == PlanKind::kFilter ? input.node->inputs[0] : input.node;
+    if (scan->kind != PlanKind::kTableScan) return probe;
+    PlanNode* lookup = planner_.MakeHashLookup(scan, step.probe_conditions, source.extent);
+    if (lookup->keys.empty()) return probe;
+    lookup->inputs.push_back(probe.node);
+    lookup->conditions = input.node->conditions;
+    return PlannedSource{planner_.MakeFilter(lookup, step.probe_conditions)};
+  }
+
+  // `can_reorder` is true if nothing relies on the order of the outer rows.
+  PlanNode* MakeJoin(PlanNode* outer, PlanNode* inner, bool can_reorder) {
+    PlanNode* join = planner_.MakeNode({.kind = PlanKind::kJoin, .inputs = {outer, inner}});
+    const PlanNode* lookup = inner->kind == PlanKind::kFilter ? inner->inputs[0] : inner;
+    if (can_reorder && lookup->kind == PlanKind::kHashLookup && lookup->inputs.size() == 1) {
+      for (Expression* value : lookup->values) join->keys.push_back({value});
+    }
+    return join;
   }
 
   Result<PlannedSource> PlanStep(const JoinStep& step, RequestedOrder order) {
-    if (!step.uses_hash_lookup) return PlanSource(*step.source, step.conditions, order);
-    ASSIGN_OR_RETURN(const PlannedSource input, PlanSource(*step.source, step.conditions, {}));
+    if (!step.uses_hash_lookup) {
+      ASSIGN_OR_RETURN(const PlannedSource probe, PlanSource(*step.source, step.conditions, order));
+      return order.keys.empty() && !order.has_limit ? AddHashAlternative(step, probe) : probe;
+    }
+    ASSIGN_OR_RETURN(const PlannedSource input,
+                     PlanSource(*step.source, step.local_conditions, {}));
     PlanNode* lookup =
         planner_.MakeHashLookup(input.node, step.probe_conditions, step.source->extent);
     lookup->is_lazy = step.has_single_outer_row && step.source->kind == SourceKind::kTable;
@@ -231,10 +273,9 @@ class JoinPlanner {
                       planner_.EstimateSource(*source.left, left_conditions));
     ASSIGN_OR_RETURN(const PlannedSource left, PlanSource(*source.left, left_conditions, order));
     ASSIGN_OR_RETURN(const PlannedSource right, PlanStep(step, {}));
-    PlanNode* join = planner_.MakeNode({.kind = PlanKind::kJoin,
-                                        .inputs = {left.node, right.node},
-                                        .slots = ListColumnSlots(*source.right),
-                                        .is_left_join = true});
+    PlanNode* join = MakeJoin(left.node, right.node, order.keys.empty() || !left.is_ordered);
+    join->slots = ListColumnSlots(*source.right);
+    join->is_left_join = true;
     return PlannedSource{planner_.MakeFilter(join, std::move(conditions)), left.is_ordered};
   }
 

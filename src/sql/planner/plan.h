@@ -57,9 +57,12 @@ enum class PlanKind : uint8_t {
   kAppend,            // Any number of inputs.
   kFilter,            // conditions
   kProject,           // Stores `values` in `slots`.
-  kJoin,              // Reopens inputs[1] for each row of inputs[0]; a left join nulls `slots`.
+  // Reopens inputs[1] for each row of inputs[0]; a left join nulls `slots`. If `keys` is set and
+  // the inner side has spilled, the remaining outer rows are sorted by `keys`.
+  kJoin,
   // Stores its input by `keys`. Each time it is opened it produces the rows whose keys equal
-  // `values`, and possibly others, so a filter above repeats the comparison.
+  // `values`, and possibly others, so a filter above repeats the comparison. With inputs[1], an
+  // index scan for the same rows, it uses that until it has stored the rows that pass `conditions`.
   kHashLookup,
   kAggregate,  // group_keys, aggregates
   kSort,       // keys; `offset` and `limit`, if set, bound the rows needed.

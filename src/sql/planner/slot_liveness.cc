@@ -72,15 +72,22 @@ void AssignSlots(PlanNode& node, SlotSet live_slots) {
     live_slots.reset();
     AddReadSlots(node, live_slots);
   }
+  SlotSet kept_slots = live_slots;
+  if (node.kind == PlanKind::kJoin && !node.keys.empty()) {
+    AddSubtreeSlots(*node.inputs[1], kept_slots, AddReadSlots);
+  }
   if (node.kind == PlanKind::kSort || node.kind == PlanKind::kHashLookup ||
-      node.kind == PlanKind::kAggregate) {
+      node.kind == PlanKind::kAggregate || (node.kind == PlanKind::kJoin && !node.keys.empty())) {
     SlotSet written(slot_count);
     AddSubtreeSlots(*node.inputs[0], written, AddWrittenSlots);
-    SlotSet stored = live_slots & written;
+    SlotSet stored = kept_slots & written;
     for (const GroupKey& key : node.group_keys) stored.set(key.slot);
     node.stored_slots = ListMembers(stored);
     SlotSet read(slot_count);
     AddSubtreeSlots(*node.inputs[0], read, AddReadSlots);
+    for (const Expression* condition : node.conditions) {
+      VisitSlots(*condition, [&](SlotIndex slot) { read.set(slot); });
+    }
     node.outer_slots = ListMembers(read - written);
   }
   AddReadSlots(node, live_slots);

@@ -1,0 +1,148 @@
+// Statements that wait for a row lock, and continue after its holder has committed.
+
+#include <gmock/gmock.h>
+
+#include <future>
+#include <thread>
+
+#include "base/testing/status_assertions.h"
+#include "sql/testing/test_client.h"
+
+namespace tallydb::sql {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class ConcurrentWriteTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(
+        holder_
+            .Query("CREATE TABLE accounts (id int PRIMARY KEY, code text UNIQUE,"
+                   "  balance bigint CHECK (balance >= 0), note text);"
+                   "CREATE TABLE holds (id int PRIMARY KEY, account_id int REFERENCES accounts);"
+                   "INSERT INTO accounts VALUES (1, 'a', 100), (2, 'b', 200);"
+                   "INSERT INTO holds VALUES (10, 1)")
+            .error);
+  }
+
+  // Returns the rows of `waiting_text`, which must wait for the transaction of `holder_text`.
+  std::vector<std::string> RunBehind(const std::string& holder_text,
+                                     std::string_view waiting_text) {
+    EXPECT_OK(holder_.Query("BEGIN;" + holder_text).error);
+    auto output = std::async(std::launch::async, [&] { return waiter_.Query(waiting_text); });
+    while (monitor_.Query("SELECT 1 FROM tallydb_lock_waits").lines.empty()) {
+      if (output.wait_for(std::chrono::milliseconds(1)) == std::future_status::ready) {
+        ADD_FAILURE() << "the statement did not wait: " << waiting_text;
+        break;
+      }
+    }
+    EXPECT_OK(holder_.Query("COMMIT").error);
+    return output.get().lines;
+  }
+
+  TestNode node_;
+  TestClient holder_{node_};
+  TestClient waiter_{node_};
+  TestClient monitor_{node_};
+};
+
+TEST_F(ConcurrentWriteTest, UpdateRechecksItsConditionOnTheNewVersion) {
+  EXPECT_THAT(
+      RunBehind("UPDATE accounts SET balance = 10 WHERE id = 1",
+                "UPDATE accounts SET balance = balance - 50 WHERE balance >= 50 RETURNING *"),
+      ElementsAre("2|b|150|NULL"));
+  EXPECT_THAT(
+      RunBehind("UPDATE accounts SET balance = 10 WHERE id = 2",
+                "UPDATE accounts SET balance = 0 WHERE id = 2 AND balance >= 50 RETURNING id"),
+      IsEmpty());
+}
+
+TEST_F(ConcurrentWriteTest, UpdateThroughIndexRechecksTheIndexedColumn) {
+  EXPECT_THAT(RunBehind("UPDATE accounts SET code = 'z' WHERE id = 1",
+                        "UPDATE accounts SET balance = 0 WHERE code = 'a' RETURNING id"),
+              IsEmpty());
+}
+
+TEST_F(ConcurrentWriteTest, JoinedUpdateUsesTheNewVersionAndRechecksTheJoin) {
+  EXPECT_THAT(RunBehind("UPDATE accounts SET balance = balance + 1, code = nullif(code, 'b')",
+                        "UPDATE accounts a SET balance = balance + v.amount"
+                        " FROM (VALUES ('a', 5), ('b', 6)) v(code, amount) WHERE a.code = v.code"
+                        " RETURNING id, balance"),
+              ElementsAre("1|106"));
+}
+
+TEST_F(ConcurrentWriteTest, LockingSelectSkipsADeletedRowBeforeItsLimit) {
+  EXPECT_THAT(RunBehind("DELETE FROM accounts WHERE id = 2",
+                        "SELECT id FROM accounts ORDER BY balance DESC LIMIT 1 FOR UPDATE"),
+              ElementsAre("1"));
+}
+
+TEST_F(ConcurrentWriteTest, LockingSelectRechecksAnOuterJoin) {
+  EXPECT_THAT(
+      RunBehind("UPDATE accounts SET balance = 7 WHERE id = 1",
+                "SELECT a.balance * 2, h.id FROM accounts a LEFT JOIN holds h"
+                " ON h.account_id = a.id AND a.balance > 50 ORDER BY 1 FOR NO KEY UPDATE OF a"),
+      ElementsAre("14|NULL", "400|NULL"));
+}
+
+TEST_F(ConcurrentWriteTest, UpsertUpdatesARowThatIsInsertedConcurrently) {
+  EXPECT_THAT(
+      RunBehind("INSERT INTO accounts VALUES (3, 'c', 1)",
+                "INSERT INTO accounts AS a VALUES (4, 'c', 2) ON CONFLICT (code)"
+                " DO UPDATE SET balance = a.balance + excluded.balance RETURNING id, balance"),
+      ElementsAre("3|3"));
+}
+
+TEST_F(ConcurrentWriteTest, UpsertInsertsIfTheConflictingKeyIsChangedConcurrently) {
+  EXPECT_THAT(RunBehind("UPDATE accounts SET code = 'z' WHERE id = 2",
+                        "INSERT INTO accounts VALUES (4, 'b', 2) ON CONFLICT (code)"
+                        " DO UPDATE SET balance = 0 RETURNING id, balance"),
+              ElementsAre("4|2"));
+}
+
+TEST_F(ConcurrentWriteTest, ForeignKeyHoldsInBothOrders) {
+  EXPECT_THAT(RunBehind("INSERT INTO holds VALUES (11, 2)", "DELETE FROM accounts WHERE id = 2"),
+              ElementsAre("ERROR 23503"));
+  EXPECT_THAT(RunBehind("DELETE FROM holds WHERE id = 11; DELETE FROM accounts WHERE id = 2",
+                        "INSERT INTO holds VALUES (12, 2)"),
+              ElementsAre("ERROR 23503"));
+}
+
+// Debits stop exactly at zero whether or not they were deferred.
+TEST_F(ConcurrentWriteTest, CommutingUpdatesRespectCheckConstraints) {
+  constexpr int kThreadCount = 4;
+  constexpr int kAttemptCount = 200;
+  ASSERT_OK(holder_.Query("UPDATE accounts SET balance = 1000000 WHERE id = 1").error);
+  std::atomic<int64_t> debited_amount = 0;
+  const auto run_debits = [&] {
+    TestClient client(node_);
+    for (int attempt = 0; attempt < kAttemptCount; ++attempt) {
+      const int amount = attempt % 2 == 0 ? 1 : 3000;
+      EXPECT_OK(client.Query("BEGIN").error);
+      const Status status =
+          client
+              .QueryExtended(
+                  "UPDATE accounts SET balance = balance - $1, note = 'debit' WHERE id = 1",
+                  {std::to_string(amount)})
+              .error;
+      std::this_thread::yield();
+      EXPECT_OK(client.Query("COMMIT").error);
+      if (status.IsOk()) {
+        debited_amount += amount;
+      } else {
+        EXPECT_EQ(status.GetCode(), StatusCode::kCheckViolation);
+      }
+    }
+  };
+  std::vector<std::jthread> threads(kThreadCount);
+  for (std::jthread& thread : threads) thread = std::jthread(run_debits);
+  threads.clear();
+  EXPECT_GT(debited_amount, 1000000 - 3000);
+  EXPECT_THAT(holder_.Query("SELECT balance, note FROM accounts WHERE id = 1").lines,
+              ElementsAre(fmt::format("{}|debit", 1000000 - debited_amount)));
+}
+
+}  // namespace
+}  // namespace tallydb::sql

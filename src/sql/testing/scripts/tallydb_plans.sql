@@ -1,0 +1,103 @@
+-- The plans of common statements.
+CREATE TABLE accounts (id bigint PRIMARY KEY, code varchar(20) UNIQUE, balance numeric(18,2) CHECK (balance >= 0), version int, updated_at timestamptz);
+CREATE TABLE transfers (id bigint PRIMARY KEY, debit bigint, credit bigint, state text, created_at timestamptz);
+CREATE INDEX by_debit ON transfers (debit, created_at);
+CREATE INDEX by_credit ON transfers (credit);
+CREATE INDEX pending ON transfers (created_at) WHERE state = 'pending';
+EXPLAIN UPDATE accounts SET balance = balance - 5, version = version + 1, updated_at = now() WHERE id = 1;
+> Update on accounts (commutative)
+>  -> Lock Rows
+>      -> Index Lookup using accounts_pkey on accounts: id = 1
+EXPLAIN UPDATE accounts SET balance = balance * 2 WHERE id = 1;
+> Update on accounts
+>  -> Lock Rows
+>      -> Index Lookup using accounts_pkey on accounts: id = 1
+EXPLAIN UPDATE accounts SET balance = balance - 5 WHERE id = 1 AND version = 3;
+> Update on accounts
+>  -> Lock Rows: (accounts.version = 3)
+>      -> Index Lookup using accounts_pkey on accounts: id = 1
+EXPLAIN SELECT * FROM accounts WHERE code = 'a';
+> Index Lookup using accounts_code_key on accounts: code = 'a'
+EXPLAIN SELECT * FROM accounts WHERE code LIKE 'a%';
+> Filter: (accounts.code::text ~~ 'a%')
+>  -> Index Scan using accounts_code_key on accounts: code LIKE 'a%'
+EXPLAIN SELECT * FROM accounts WHERE id IN (2, 1) ORDER BY id FOR UPDATE;
+> Lock Rows
+>  -> Index Lookup using accounts_pkey on accounts: id = ANY '{2,1}'
+EXPLAIN SELECT * FROM transfers WHERE debit = 1 ORDER BY created_at DESC, id DESC LIMIT 10;
+> Limit
+>  -> Index Scan Backward using by_debit on transfers: debit = 1
+EXPLAIN SELECT * FROM transfers WHERE debit = 1 ORDER BY id DESC LIMIT 10;
+> Limit
+>  -> Top-N Sort by transfers.id DESC
+>      -> Index Scan using by_debit on transfers: debit = 1
+EXPLAIN SELECT count(*) FROM transfers WHERE debit = 1 AND created_at >= now();
+> Aggregate: count()
+>  -> Index Only Scan using by_debit on transfers: debit = 1 AND created_at >= now()
+EXPLAIN SELECT * FROM transfers WHERE credit = 1 AND id > 7 ORDER BY id LIMIT 10;
+> Limit
+>  -> Index Scan using by_credit on transfers: credit = 1 AND id > 7
+EXPLAIN SELECT * FROM transfers WHERE debit = 1 OR credit = 1;
+> Append
+>  -> Index Scan using by_debit on transfers: debit = 1
+>  -> Filter: (NOT ((transfers.debit = 1) IS TRUE))
+>      -> Index Scan using by_credit on transfers: credit = 1
+EXPLAIN SELECT max(id) FROM transfers;
+> Aggregate: max(transfers.id)
+>  -> Limit
+>      -> Filter: (NOT (transfers.id IS NULL))
+>          -> Table Scan Backward on transfers
+EXPLAIN UPDATE transfers SET state = 'sent' WHERE id IN (SELECT id FROM transfers WHERE state = 'pending' ORDER BY created_at LIMIT 5 FOR UPDATE SKIP LOCKED);
+> Update on transfers
+>  -> Lock Rows
+>      -> Join
+>          -> Distinct by IN.value
+>              -> Limit
+>                  -> Lock Rows
+>                      -> Filter: (transfers.state = 'pending')
+>                          -> Index Scan using pending on transfers
+>          -> Index Lookup using transfers_pkey on transfers: id = IN.value
+EXPLAIN UPDATE accounts a SET balance = balance + v.amount FROM unnest('{1}'::bigint[], '{2}'::int[]) v(id, amount) WHERE a.id = v.id;
+> Update on accounts
+>  -> Lock Rows
+>      -> Join
+>          -> Function Scan: unnest('{1}')
+>          -> Index Lookup using accounts_pkey on accounts a: id = v.id
+EXPLAIN SELECT a.code FROM accounts a JOIN transfers t ON t.credit = a.id WHERE t.id = 5;
+> Join
+>  -> Index Lookup using transfers_pkey on transfers t: id = 5
+>  -> Index Lookup using accounts_pkey on accounts a: id = t.credit
+EXPLAIN SELECT t.id, a.code FROM accounts a JOIN transfers t ON t.credit = a.id ORDER BY t.id DESC LIMIT 5;
+> Limit
+>  -> Join
+>      -> Table Scan Backward on transfers t
+>      -> Filter: (t.credit = a.id)
+>          -> Adaptive Lookup by a.id
+>              -> Table Scan on accounts a
+>              -> Index Lookup using accounts_pkey on accounts a: id = t.credit
+EXPLAIN SELECT * FROM accounts a LEFT JOIN transfers t ON t.state = a.code;
+> Left Join
+>  -> Table Scan on accounts a
+>  -> Filter: (t.state = a.code::text)
+>      -> Hash Lookup by t.state
+>          -> Table Scan on transfers t
+EXPLAIN WITH totals AS (SELECT debit, count(*) FROM transfers GROUP BY debit) SELECT * FROM totals WHERE debit = 1;
+> Aggregate: count() by transfers.debit
+>  -> Index Only Scan using by_debit on transfers: debit = 1
+-- Unsupported features are refused.
+SELECT sum(balance) OVER () FROM accounts;
+> ERROR 0A000
+SELECT 1 FROM accounts FULL JOIN transfers USING (id);
+> ERROR 0A000
+SELECT 1 FROM accounts GROUP BY ROLLUP (id);
+> ERROR 0A000
+SELECT 1 FROM accounts TABLESAMPLE SYSTEM (1);
+> ERROR 0A000
+SELECT id FROM accounts ORDER BY id FETCH FIRST 1 ROW WITH TIES;
+> ERROR 0A000
+SELECT 1 EXCEPT ALL SELECT 2;
+> ERROR 0A000
+SELECT code COLLATE "en_US" FROM accounts;
+> ERROR 0A000
+EXPLAIN (FORMAT JSON) SELECT 1;
+> ERROR 0A000
