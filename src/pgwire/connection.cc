@@ -64,7 +64,7 @@ void Connection::Activate() {
     stream_.AcquireBuffers();
     Status status = is_logged_in_ ? MakeOkStatus() : LogIn();
     if (status.IsOk()) status = ProcessAvailableInput();
-    if (!status.IsOk()) return Close(status);
+    if (!status.IsOk()) return Close(std::move(status));
     if (flush_timer_) loop_.CancelTimer(*std::exchange(flush_timer_, std::nullopt));
     if (processor_.NeedsFlush()) return WaitForBarrierWithoutFiber();
     UpdateIdleDeadline();
@@ -147,7 +147,11 @@ void Connection::ScheduleBackgroundFlush() {
   });
 }
 
-void Connection::Close(const Status& reason) {
+void Connection::Close(Status reason) {
+  // After a role change or a shutdown during the login, libpq tries its next host only for 57P03.
+  if (!is_logged_in_ && sql::IsFatalError(reason)) {
+    reason.GetMutableFields().code = StatusCode::kCannotConnectNow;
+  }
   const StatusCode code = reason.GetCode();
   if (flush_timer_) loop_.CancelTimer(*flush_timer_);
   processor_.SendFinalReplies(reason);

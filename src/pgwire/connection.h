@@ -54,7 +54,7 @@ class Connection final : public IoHandler {
   Status ProcessAvailableInput();
   void WaitForBarrierWithoutFiber();
   void ScheduleBackgroundFlush();
-  void Close(const Status& reason);
+  void Close(Status reason);
   void UpdateIdleDeadline();
   void HandleIdleTimer();
 

@@ -20,3 +20,4 @@ endforeach()
 
 target_link_libraries(log_fuzzer PRIVATE tallydb_commit tallydb_engine_testing)
 target_link_libraries(peer_message_fuzzer PRIVATE tallydb_replication)
+target_link_libraries(wire_fuzzer PRIVATE tallydb_pgwire_testing tallydb_transaction_testing)

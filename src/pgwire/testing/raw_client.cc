@@ -68,6 +68,10 @@ std::string RawClient::ReadBytes(size_t size_bytes) {
   return bytes.substr(0, std::max<ssize_t>(read_size_bytes, 0));
 }
 
+void RawClient::WaitForClosure() {
+  while (!ReadBytes(4096).empty()) continue;
+}
+
 RawClient::Message RawClient::ReadMessage() {
   const std::string header = ReadBytes(5);
   if (header.size() < 5) return {};

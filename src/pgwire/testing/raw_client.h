@@ -35,6 +35,8 @@ class RawClient {
   // Reads up to `last_type` and returns the type bytes. An error is "E(<SQLSTATE>)", and a closed
   // connection ends the transcript with "$".
   std::string ReadTranscript(char last_type = 'Z');
+  // Discards bytes until the server closes the connection.
+  void WaitForClosure();
 
   const std::string& GetKeyData() const { return key_data_; }
 
