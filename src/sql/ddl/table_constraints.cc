@@ -84,6 +84,12 @@ auto* FindByName(auto& constraints, std::string_view name) {
   return entry == constraints.end() ? nullptr : &*entry;
 }
 
+bool HasConstraint(const Table& table, std::string_view name) {
+  return FindByName(table.checks, name) != nullptr ||
+         FindByName(table.foreign_keys, name) != nullptr ||
+         FindConstraintIndex(table, name) != nullptr;
+}
+
 Index& GetMutableIndex(Table& table, ObjectId index_id) {
   return const_cast<Index&>(*table.FindIndex(index_id));
 }
@@ -198,7 +204,7 @@ Status TableEditor::AddCheck(const PgQuery__Constraint& constraint) {
 }
 
 Status TableEditor::AddKey(const PgQuery__Constraint& constraint, std::string_view column_name) {
-  if (*constraint.indexname != '\0') return MakeUnsupportedError("ADD CONSTRAINT USING INDEX");
+  if (*constraint.indexname != '\0') return AdoptIndex(constraint);
   if (*constraint.indexspace != '\0') return MakeUnsupportedError("TABLESPACE");
   if (constraint.n_including != 0) return MakeUnsupportedError("INCLUDE");
   if (constraint.nulls_not_distinct) return MakeUnsupportedError("NULLS NOT DISTINCT");
@@ -237,6 +243,37 @@ Status TableEditor::AddKey(const PgQuery__Constraint& constraint, std::string_vi
   return MakeOkStatus();
 }
 
+Status TableEditor::AdoptIndex(const PgQuery__Constraint& constraint) {
+  // The rows would have to move, which is what the clause is meant to avoid.
+  if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY) {
+    return MakeUnsupportedError("PRIMARY KEY USING INDEX");
+  }
+  const Index* index = FindByName(GetTable().indexes, constraint.indexname);
+  if (index == nullptr) {
+    return MakeError(StatusCode::kUndefinedObject, "index \"{}\" does not exist on table \"{}\"",
+                     constraint.indexname, GetTable().name);
+  }
+  if (index->constraint_id != kNoObjectId || !index->is_valid) {
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "index \"{}\" is not valid or already belongs to a constraint", index->name);
+  }
+  const bool has_default_order = std::ranges::none_of(
+      index->columns,
+      [](const IndexColumn& column) { return column.is_descending || column.is_nulls_first; });
+  if (!index->is_unique || !index->predicate.empty() || !has_default_order) {
+    return MakeError(StatusCode::kWrongObjectType,
+                     "\"{}\" must be a unique index with no predicate and the default order",
+                     index->name);
+  }
+  const std::string name = *constraint.conname != '\0' ? constraint.conname : index->name;
+  RETURN_IF_ERROR(CheckConstraintNameIsUnused(name));
+  if (name != index->name) RETURN_IF_ERROR(RenameIndex(index->id, name));
+  Table table = GetTable();
+  ASSIGN_OR_RETURN(GetMutableIndex(table, index->id).constraint_id, editor_.AllocateId());
+  editor_.Put(std::move(table));
+  return MakeOkStatus();
+}
+
 Status TableEditor::AddForeignKey(const PgQuery__Constraint& constraint,
                                   std::string_view column_name) {
   if (constraint.n_fk_del_set_cols != 0) return MakeUnsupportedError("ON DELETE SET with columns");
@@ -270,11 +307,7 @@ Status TableEditor::AddForeignKey(const PgQuery__Constraint& constraint,
 
 Status TableEditor::CheckConstraintNameIsUnused(std::string_view name) const {
   const Table& table = GetTable();
-  if (FindByName(table.checks, name) == nullptr &&
-      FindByName(table.foreign_keys, name) == nullptr &&
-      FindConstraintIndex(table, name) == nullptr) {
-    return MakeOkStatus();
-  }
+  if (!HasConstraint(table, name)) return MakeOkStatus();
   return MakeError(StatusCode::kDuplicateObject,
                    "constraint \"{}\" for relation \"{}\" already exists", name, table.name);
 }
@@ -289,7 +322,9 @@ Result<std::string> TableEditor::ChooseConstraintName(std::string_view given_nam
   const std::string column_names = JoinColumnNames(GetTable(), column_indexes);
   for (int attempt = 0;; ++attempt) {
     std::string name = MakeObjectName(GetTable().name, column_names, label, attempt);
-    if (CheckConstraintNameIsUnused(name).IsOk()) return name;
+    // As in PostgreSQL, a generated name is unique among all tables.
+    const auto uses_name = [&](const auto& entry) { return HasConstraint(*entry.second, name); };
+    if (std::ranges::none_of(editor_.GetCatalog().GetTables(), uses_name)) return name;
   }
 }
 

@@ -52,6 +52,7 @@ class TableEditor {
 
  private:
   Status AddCheck(const PgQuery__Constraint& constraint);
+  Status AdoptIndex(const PgQuery__Constraint& constraint);  // UNIQUE USING INDEX.
   // `column_name` is empty for a table constraint.
   Status AddKey(const PgQuery__Constraint& constraint, std::string_view column_name);
   Status AddForeignKey(const PgQuery__Constraint& constraint, std::string_view column_name);

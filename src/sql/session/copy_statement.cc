@@ -91,8 +91,19 @@ class RowImporter {
   }
 
   Status CheckHeader() const {
-    if (options_.header != CopyHeader::kMatch ||
-        std::ranges::equal(reader_.GetFields(), target_.column_names, {}, &CopyField::text)) {
+    std::vector<std::string> names;
+    for (const CopyField& field : reader_.GetFields()) names.emplace_back(field.text);
+    if (names == target_.column_names) return MakeOkStatus();
+    if (options_.header != CopyHeader::kMatch) {
+      // PostgreSQL skips the header, and so loads exchanged columns of one type without a message.
+      if (std::ranges::is_permutation(names, target_.column_names)) {
+        context_.SendNotice(
+            NoticeSeverity::kWarning,
+            MakeError(StatusCode::kWarning,
+                      "the header has the columns in another order; fields are read as {}",
+                      absl::StrJoin(target_.column_names, ", "))
+                .WithHint("List the columns after the table name, in the order of the file."));
+      }
       return MakeOkStatus();
     }
     return MakeError(StatusCode::kBadCopyFileFormat,
@@ -105,7 +116,9 @@ class RowImporter {
     const bool is_empty_line = reader_.GetLine().empty();
     if (field_count == values_.size() || (values_.empty() && is_empty_line)) return MakeOkStatus();
     if (field_count > values_.size()) {
-      return {StatusCode::kBadCopyFileFormat, "extra data after last expected column"};
+      return Status(StatusCode::kBadCopyFileFormat, "extra data after last expected column")
+          .WithDetail(
+              fmt::format("The line has {} fields; expected {}.", field_count, values_.size()));
     }
     Status error = MakeError(StatusCode::kBadCopyFileFormat, "missing data for column \"{}\"",
                              target_.column_names[field_count]);

@@ -1,6 +1,7 @@
 #include "sql/session/literal_extractor.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -169,6 +170,10 @@ class Extractor {
 };
 
 }  // namespace
+
+std::string Literal::Unescape() const {
+  return absl::StrReplaceAll(std::string(text), {{"''", "'"}});
+}
 
 bool ExtractLiterals(std::string_view& remaining_text, StatementTemplate& statement,
                      std::span<const std::string> retained_literals) {

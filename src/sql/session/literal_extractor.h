@@ -17,6 +17,10 @@ struct Literal {
   TypeId type = TypeId::kUnknown;  // kInt4, kInt8, kNumeric, or kUnknown for a string.
   std::string_view text;           // Without the enclosing quotes; inner quotes are still doubled.
   int64_t integer = 0;             // For kInt4 and kInt8.
+
+  bool HasDoubledQuotes() const { return text.find('\'') != std::string_view::npos; }
+  // Returns the value of a string literal.
+  std::string Unescape() const;
 };
 
 // One statement in which literals are replaced by $1, $2 and so on.

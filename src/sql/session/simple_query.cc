@@ -1,7 +1,5 @@
 #include "sql/session/simple_query.h"
 
-#include <absl/strings/str_replace.h>
-
 #include <algorithm>
 
 #include "sql/types/cast.h"
@@ -33,11 +31,9 @@ Status ConvertLiteral(const Literal& literal, Arena& arena, Value& value) {
     return MakeOkStatus();
   }
   if (literal.type == TypeId::kNumeric) return ParseNumberLiteral(literal.text, arena, value);
-  std::string_view text = literal.text;
-  if (text.find('\'') != std::string_view::npos) {
-    text = arena.CopyBytes(absl::StrReplaceAll(std::string(text), {{"''", "'"}}));
-  }
-  value = Value::MakeBytes(TypeId::kUnknown, text);
+  value = Value::MakeBytes(TypeId::kUnknown, literal.HasDoubledQuotes()
+                                                 ? arena.CopyBytes(literal.Unescape())
+                                                 : literal.text);
   return MakeOkStatus();
 }
 

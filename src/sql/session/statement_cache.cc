@@ -56,17 +56,24 @@ class StatementCache {
 
 thread_local StatementCache thread_cache;
 
-bool StartsWithAny(const std::string& text, std::initializer_list<const char*> prefixes) {
-  return std::ranges::any_of(
-      prefixes, [&](const char* prefix) { return absl::StartsWithIgnoreCase(text, prefix); });
+bool StartsWithAny(std::string_view text, std::initializer_list<const char*> prefixes) {
+  return std::ranges::any_of(prefixes, [&](const char* prefix) {
+    return absl::StartsWithIgnoreCase({text.data(), text.size()}, prefix);
+  });
+}
+
+bool CanHaveGid(std::string_view text) {
+  return StartsWithAny(text, {"prepare transaction ", "commit prepared ", "rollback prepared "});
+}
+
+bool IsTransactionStatement(const ParsedStatement& statement) {
+  return statement.GetNode().node_case == PG_QUERY__NODE__NODE_TRANSACTION_STMT;
 }
 
 // Excludes DDL, which can hold a password, and statements that are unique by their gid.
 bool IsLikelyToRepeat(const ParsedStatement& statement) {
   const ParseNode& node = statement.GetNode();
-  if (node.node_case == PG_QUERY__NODE__NODE_TRANSACTION_STMT) {
-    return *node.transaction_stmt->gid == '\0';
-  }
+  if (IsTransactionStatement(statement)) return statement.GetGid().empty();
   return statement.IsQuery() || node.node_case == PG_QUERY__NODE__NODE_EXECUTE_STMT ||
          node.node_case == PG_QUERY__NODE__NODE_PREPARE_STMT ||
          node.node_case == PG_QUERY__NODE__NODE_VARIABLE_SET_STMT;
@@ -87,9 +94,35 @@ Result<ParsedStatementPointer> ParseWithoutCache(std::string_view text,
 // `text` ends with "$1", where the grammar accepts only a string.
 ParsedStatementPointer ParseGidTemplate(const std::string& text) {
   auto statement = ParseWithoutCache(text.substr(0, text.size() - 2) + "''", {});
-  const bool is_valid = statement.IsOk() &&
-                        (*statement)->GetNode().node_case == PG_QUERY__NODE__NODE_TRANSACTION_STMT;
-  return is_valid ? *statement : nullptr;
+  return statement.IsOk() && IsTransactionStatement(**statement) ? *statement : nullptr;
+}
+
+ParsedStatementPointer FindOrParseTemplate(const StatementTemplate& statement) {
+  const std::string& text = statement.text;
+  if (text.size() > kMaximumCachedTextSizeBytes) return nullptr;
+  absl::InlinedVector<TypeId, 32> types;
+  for (const Literal& literal : statement.literals) types.push_back(literal.type);
+  if (const auto* entry = thread_cache.Find(thread_cache.MakeKey('T', text, types))) return *entry;
+
+  ParsedStatementPointer parsed;
+  if (StartsWithAny(text, {"select", "insert", "update", "delete", "with", "values", "execute"})) {
+    if (auto result = ParseWithoutCache(text, types); result.IsOk()) parsed = *std::move(result);
+  } else if (CanHaveGid(text) && text.ends_with("$1") && types[0] == TypeId::kUnknown) {
+    parsed = ParseGidTemplate(text);
+  } else {
+    return nullptr;
+  }
+  return thread_cache.Insert(thread_cache.MakeKey('T', text, types), std::move(parsed));
+}
+
+// XA drivers send a new two-phase statement for each gid. Returns nullptr for other statements.
+ParsedStatementPointer ParseTwoPhaseStatement(std::string_view text) {
+  StatementTemplate statement;
+  if (!CanHaveGid(text) || !ValidateUtf8(text).IsOk() || !ExtractLiterals(text, statement) ||
+      !text.empty() || statement.literals.empty()) {
+    return nullptr;
+  }
+  return ParseTemplate(statement);
 }
 
 }  // namespace
@@ -112,6 +145,12 @@ Result<std::shared_ptr<const CompiledStatement>> ParsedStatement::GetPlan(
   return plan_ = std::move(plan);
 }
 
+ParsedStatementPointer ParsedStatement::CopyWithGid(std::string gid) const {
+  auto copy = std::make_shared<ParsedStatement>(tree_, node_);
+  copy->gid_ = std::move(gid);
+  return copy;
+}
+
 ParsedStatementPointer ParsedStatement::GetInnerQuery(
     const ParseNode& query, std::span<const TypeId> declared_types) const {
   const std::lock_guard lock(mutex_);
@@ -125,6 +164,9 @@ Result<ParsedStatementPointer> ParseStatement(std::string_view text,
   if (const auto* entry = thread_cache.Find(thread_cache.MakeKey('S', text, declared_types))) {
     return *entry;
   }
+  if (declared_types.empty()) {
+    if (auto statement = ParseTwoPhaseStatement(text)) return statement;
+  }
   ASSIGN_OR_RETURN(auto statement, ParseWithoutCache(text, declared_types));
   if (statement && IsLikelyToRepeat(*statement)) {
     thread_cache.Insert(thread_cache.MakeKey('S', text, declared_types), statement);
@@ -133,22 +175,9 @@ Result<ParsedStatementPointer> ParseStatement(std::string_view text,
 }
 
 ParsedStatementPointer ParseTemplate(const StatementTemplate& statement) {
-  const std::string& text = statement.text;
-  if (text.size() > kMaximumCachedTextSizeBytes) return nullptr;
-  absl::InlinedVector<TypeId, 32> types;
-  for (const Literal& literal : statement.literals) types.push_back(literal.type);
-  if (const auto* entry = thread_cache.Find(thread_cache.MakeKey('T', text, types))) return *entry;
-
-  ParsedStatementPointer parsed;
-  if (StartsWithAny(text, {"select", "insert", "update", "delete", "with", "values", "execute"})) {
-    if (auto result = ParseWithoutCache(text, types); result.IsOk()) parsed = *std::move(result);
-  } else if (StartsWithAny(text, {"prepare", "commit", "rollback"}) && text.ends_with("$1") &&
-             types[0] == TypeId::kUnknown) {
-    parsed = ParseGidTemplate(text);
-  } else {
-    return nullptr;
-  }
-  return thread_cache.Insert(thread_cache.MakeKey('T', text, types), std::move(parsed));
+  ParsedStatementPointer parsed = FindOrParseTemplate(statement);
+  if (!parsed || !IsTransactionStatement(*parsed)) return parsed;
+  return parsed->CopyWithGid(statement.literals[0].Unescape());
 }
 
 }  // namespace tallydb::sql

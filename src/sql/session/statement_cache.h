@@ -25,6 +25,12 @@ class ParsedStatement {
   bool IsQuery() const { return is_query_; }
   const std::vector<TypeId>& GetDeclaredTypes() const { return declared_types_; }
 
+  // Both require a transaction statement. The copy shares the parse tree.
+  std::string_view GetGid() const {
+    return gid_.empty() ? node_.transaction_stmt->gid : std::string_view(gid_);
+  }
+  std::shared_ptr<const ParsedStatement> CopyWithGid(std::string gid) const;
+
   // Requires IsQuery. Compiles the statement unless its plan belongs to `catalog`.
   Result<std::shared_ptr<const CompiledStatement>> GetPlan(
       const std::shared_ptr<const Catalog>& catalog) const;
@@ -38,6 +44,7 @@ class ParsedStatement {
   const ParseNode& node_;
   const bool is_query_;
   const std::vector<TypeId> declared_types_;
+  std::string gid_;
   mutable std::mutex mutex_;
   mutable std::shared_ptr<const CompiledStatement> plan_;
   mutable std::shared_ptr<const ParsedStatement> inner_query_;
@@ -53,7 +60,7 @@ Result<ParsedStatementPointer> ParseStatement(std::string_view text,
                                               std::span<const TypeId> declared_types = {});
 
 // Returns the statement whose parameters are the literals of `statement`, or nullptr if that kind
-// of statement takes no parameters. The gid of a two-phase statement counts as a parameter.
+// of statement takes no parameters. A two-phase statement gets its literal as its gid.
 ParsedStatementPointer ParseTemplate(const StatementTemplate& statement);
 
 }  // namespace tallydb::sql

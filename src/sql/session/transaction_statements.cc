@@ -52,12 +52,7 @@ class TransactionStatement {
   }
 
  private:
-  // A Bind message can supply parameters that the statement does not refer to.
-  std::string_view GetGid() const {
-    const bool is_template =
-        !portal_.parameters.empty() && portal_.statement->GetParameterTypes().empty();
-    return is_template ? portal_.parameters[0].GetBytes() : statement_.gid;
-  }
+  std::string_view GetGid() const { return portal_.statement->GetParsed()->GetGid(); }
 
   Result<std::string_view> Begin(std::string_view tag) {
     if (block_.IsInBlock()) {

@@ -7,7 +7,7 @@
 namespace tallydb::sql {
 
 // Runs BEGIN, COMMIT, a savepoint command or a two-phase command, which is the statement of
-// `portal`, and returns its command tag. A parameter of the portal replaces the gid.
+// `portal`, and returns its command tag.
 Result<std::string_view> ExecuteTransactionStatement(SessionContext& context, PortalTable& portals,
                                                      const Portal& portal);
 

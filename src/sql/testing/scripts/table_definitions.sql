@@ -130,7 +130,15 @@ ROLLBACK;
 DROP TABLE heap_by_b;
 > ERROR 42809
 ALTER INDEX heap_by_b RENAME TO renamed;
+ALTER TABLE heap ADD UNIQUE USING INDEX renamed;
+> ERROR 42809
 DROP INDEX renamed;
+BEGIN;
+CREATE UNIQUE INDEX built_first ON postings (id, state);
+ALTER TABLE postings ADD CONSTRAINT adopted UNIQUE USING INDEX built_first;
+DROP INDEX adopted;
+> ERROR 2BP01
+ROLLBACK;
 
 -- DDL is transactional.
 BEGIN;
