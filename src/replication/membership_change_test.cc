@@ -80,6 +80,23 @@ TEST_F(MembershipChangeTest, ElectsPrimaryWhenOnlyRemovedNodeHoldsItsRemoval) {
   EXPECT_EQ(GetRaft(primary_index).GetCommittedMembership().members.size(), 3);
 }
 
+TEST_F(MembershipChangeTest, OldDiskOfFormerOnlyVoterFollowsRunningGroup) {
+  StartGroup(1);
+  const RaftTestDisk old_disk = machines_[0].disk;
+  for (const size_t index : {1, 2, 3}) {
+    StartEmptyNode(index);
+    ASSERT_TRUE(GetRaft(0).SetMember(machines_[index].options.self).IsOk());
+    GetNode(0).ExecuteOutput();
+    scheduler_.RunFor(1s);
+  }
+  StopNodes({0});
+  ASSERT_TRUE(CommitEntry(WaitForPrimary(), "acknowledged"));
+  machines_[0].disk = old_disk;
+  RestartNode(0);
+  EXPECT_FALSE(scheduler_.RunUntil([&] { return GetRaft(0).GetRole() == RaftRole::kPrimary; }, 2s));
+  EXPECT_TRUE(HasPayload(0, "acknowledged"));
+}
+
 TEST_F(MembershipChangeTest, RefusesRemovalOfPrimaryOrOfRespondingMajority) {
   StartGroup(3);
   EXPECT_EQ(GetRaft(0).RemoveMember(GetId(0)).GetCode(), StatusCode::kObjectNotInPrerequisiteState);

@@ -17,7 +17,12 @@ RaftElection::RaftElection(RaftContext& context, bool is_first_start)
   const Membership& membership = context.log.GetMembership();
   const bool is_only_voter =
       membership.GetVoterCount() == 1 && membership.IsVoter(context.GetSelfId());
-  if (is_only_voter) return;
+  if (is_only_voter) {
+    // The disk can be a copy from before the group grew. A running primary then makes contact
+    // before this node elects itself.
+    deadline_ += 3 * context.GetHeartbeatInterval();
+    return;
+  }
   if (!is_first_start) embargo_end_ += context.options.election_timeout;
   const auto first_voter = std::ranges::find_if(membership.members, &Member::IsVoter);
   if (is_first_start && first_voter != membership.members.end() &&

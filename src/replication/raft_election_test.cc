@@ -31,7 +31,7 @@ TEST_P(RaftElectionTest, OnlyVoterStartsNewEpochAtEachRestart) {
   StartGroup(1);
   const Epoch first_epoch = GetRaft(0).GetEpoch();
   RestartNode(0);
-  scheduler_.RunFor(10ms);
+  scheduler_.RunFor(310ms);
   EXPECT_EQ(FindPrimary(), 0);
   EXPECT_GT(GetRaft(0).GetEpoch(), first_epoch);
   EXPECT_EQ(GetRaft(0).GetLeaseExpiry(), kNoDeadline);
