@@ -19,5 +19,5 @@ cmake --build build-fuzz -j "${JOB_COUNT:-$(nproc)}" --target "${fuzzers[@]}"
 for fuzzer in "${fuzzers[@]}"; do
     mkdir -p "build-fuzz/corpus/$fuzzer"
     "build-fuzz/$fuzzer" "build-fuzz/corpus/$fuzzer" -max_total_time="$duration_seconds" \
-        -artifact_prefix="build-fuzz/$fuzzer-" -verbosity=0 -print_final_stats=1
+        -artifact_prefix="build-fuzz/$fuzzer-" -verbosity=0 -print_funcs=0 -print_final_stats=1
 done
