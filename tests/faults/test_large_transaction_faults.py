@@ -1,6 +1,7 @@
 """Power cuts in every phase of a large transaction: no gap, second apply or partial read (H23, H36)."""
 
 import collections
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -161,7 +162,7 @@ def test_cut_in_each_phase(start_fault_group, start_scenario, size_mb, cuts_all_
     test.cut_after_a_later_update()
     test.cut_while_rows_arrive()
     for name in PHASES:
-        print(name)
+        print(time.strftime("%T"), name)
         test.cut_in_phase(name)
     test.cut_while_prepared("COMMIT")
     test.cut_while_prepared("ROLLBACK")

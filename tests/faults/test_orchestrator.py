@@ -58,10 +58,10 @@ class OrchestratorDriver(threading.Thread):
         amount = 2 * INITIAL_BALANCE if self._generator.random() < 0.05 else self._generator.randint(1, 100)
         self.process.stdin.write(f"{payment_id} {wallet_id} {merchant_id} {amount}\n".encode())
         self.process.stdin.flush()
-        answer = self.process.stdout.readline().decode().split()
-        if answer:
-            self.answers[payment_id] = answer[1]
-        return bool(answer)
+        answer = self.process.stdout.readline().decode()
+        if is_complete := answer.endswith("\n"):
+            self.answers[payment_id] = answer.split()[1]
+        return is_complete
 
 
 def create_tables(group):

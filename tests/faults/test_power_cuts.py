@@ -29,6 +29,8 @@ MAXIMUM_SKIP_COUNT = 5
 COMMITTERS = {"connections": 3000, "rate": 0}
 # Lets the stages that still run, and the clients, advance as far as they can.
 SETTLING_SECONDS = 0.1
+QUEUEING_SECONDS = 2
+TRANSFER_MEMO = b"payment for order"
 
 
 def stop_at_boundary(scenario, boundary):
@@ -145,3 +147,31 @@ def test_twenty_random_cuts(start_fault_group, start_scenario, seed):
         f"result: {dict(fate_counts)} commit_count={report['commit_count']} "
         f"unknown_outcome_count={report['unknown_outcome_count']}"
     )
+
+
+def count_transfers_in_engine_wal(node):
+    return sum(path.read_bytes().count(TRANSFER_MEMO) for path in node.data_directory.glob(ENGINE_WAL_FILES))
+
+
+@pytest.mark.parametrize("node_count", [1, pytest.param(4, marks=pytest.mark.long)])
+def test_cut_with_nearly_every_committer_between_prepare_and_log(
+    start_fault_group, start_scenario, node_count
+):
+    group = start_fault_group(node_count, memory_budget_mb=1024)
+    scenario = start_scenario(group, seed=1, workload="transfer_uniform", accounts=300_000, **COMMITTERS)
+    # The committers first queue up behind a hung engine write, and then advance together to a hung log write.
+    primary = stop_at_boundary(scenario, BOUNDARIES["sequenced"])
+    time.sleep(QUEUEING_SECONDS)
+    initial_count = count_transfers_in_engine_wal(primary)
+    primary.pause()
+    primary.disk.clear_rules()
+    for node in group.nodes:
+        node.disk.add_rule("hang", ["write"], LOG_FILES)
+    primary.resume()
+    wait_until(
+        lambda: count_transfers_in_engine_wal(primary) - initial_count > 0.9 * COMMITTERS["connections"],
+        "90% of the committers are prepared in the engine",
+    )
+    print(f"prepared_count={count_transfers_in_engine_wal(primary) - initial_count}")
+    group.cut_power(group.nodes, scenario.generator)
+    scenario.finish()

@@ -2,10 +2,12 @@
 
 import random
 import socket
+from pathlib import Path
 
 BLOCK_SIZE = 32
 # Below the kernel's ephemeral range, so that no outgoing connection occupies a reserved port.
-BASE_PORTS = range(20000, 32768 - BLOCK_SIZE, BLOCK_SIZE)
+FIRST_EPHEMERAL_PORT = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
+BASE_PORTS = range(max(FIRST_EPHEMERAL_PORT - 12768, 1024), FIRST_EPHEMERAL_PORT - BLOCK_SIZE, BLOCK_SIZE)
 
 
 class PortBlock:
