@@ -17,7 +17,8 @@ struct MemberOptions {
   bool prints_json = false;
 };
 
-// Returns the primary's entry for the node once it has `role` and serves reads. The timeout starts
+// Returns the primary's entry for the node once it has `role`, serves reads and has replaced any
+// earlier member at its address. The timeout starts
 // again whenever the node makes progress.
 Result<MemberReport> WaitForMember(const AdminTarget& target, MemberRole role, Duration timeout) {
   ProgressPrinter progress;
@@ -29,7 +30,9 @@ Result<MemberReport> WaitForMember(const AdminTarget& target, MemberRole role, D
     ASSIGN_OR_RETURN(const NodeReport primary,
                      target.client.WaitForPrimary(target.group_addresses, timeout));
     Result<MemberReport> member = SelectMember(target, primary, std::to_string(node->node_id));
-    if (member.IsOk() && member->role == GetMemberRoleName(role) &&
+    const bool has_predecessor =
+        std::ranges::count(primary.members, node->peer_address, &MemberReport::peer_address) > 1;
+    if (member.IsOk() && !has_predecessor && member->role == GetMemberRoleName(role) &&
         node->role != kUnavailableRoleName) {
       return member;
     }

@@ -25,11 +25,7 @@ Result<EmptyMessage> RunMemberOperation(CommitNode& node, MemberOperation operat
 
 Result<EmptyMessage> SetMember(CommitNode& node, const MemberRequest& request) {
   Member member{NodeId{request.node_id}, request.peer_address, request.sql_address,
-                MemberRole::kNonVoter};
-  if (request.is_voter) {
-    member.role = node.GetStatus().membership.IsVoter(member.id) ? MemberRole::kVoter
-                                                                 : MemberRole::kJoiningVoter;
-  }
+                request.is_voter ? MemberRole::kVoter : MemberRole::kNonVoter};
   RETURN_IF_ERROR(WaitForCallback<Status>([&](StatusCallback callback) {
     node.SetMember(member, std::chrono::milliseconds(request.timeout_ms), std::move(callback));
   }));

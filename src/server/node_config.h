@@ -25,8 +25,8 @@ struct NodeConfig {
   std::string tls_certificate_file;
   std::string tls_key_file;
   int64_t authentication_timeout_seconds = 30;
-  int64_t max_connections = 16384;
-  int64_t max_pending_logins = 16384;
+  int64_t max_connections = 12000;
+  int64_t max_pending_logins = 12000;
   int64_t max_message_size_mb = 128;
 
   // Zero selects a value from the machine's memory or core count.

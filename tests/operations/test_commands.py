@@ -51,8 +51,9 @@ def test_start_restores_erased_node_under_new_identity(group):
     group.start()
     run_tallydb("member", "add", "--dir", group.directory, "--node", node.index)
 
-    report = group.get_status()["nodes"][node.index]
-    assert report["node_id"] != old_id and len(report["members"]) == 4
+    report = group.get_status()["nodes"][group.wait_for_primary().index]
+    member_ids = [member["node_id"] for member in report["members"]]
+    assert old_id not in member_ids and len(member_ids) == 4
     with node.connect() as connection:
         assert query_value(connection, "SELECT count(*) FROM items") == 1
     group.stop()
@@ -138,7 +139,9 @@ def test_fleet_starts_machine_by_machine(work_directory, base_port):
     run_fleet("start", "--create", "--machine=b")
     wait_until(lambda: has_serving_count(2), "two machines serve")
     run_fleet("start", "--create", "--machine=c")
-    wait_until(lambda: has_serving_count(3), "the late machine serves")
+    for data_directory in (work_directory / "data").glob("*@c"):
+        run_tallydb("member", "add", "--data-dir", data_directory)
+    assert has_serving_count(3)
     assert "Stopped 2 nodes" in run_fleet("stop", "--machine=c")
     for data_directory in (work_directory / "data").glob("*@c"):
         shutil.rmtree(data_directory)

@@ -16,5 +16,5 @@ def test_debian_package_runs_the_demo(work_directory, base_port):
                          env={**os.environ, "TALLYDB_PROGRAM": str(root / "usr/bin/tallydb")}).stdout
 
     assert output.count("OK: checksums are valid") == 4
-    assert "librocksdb" in run_command("dpkg-deb", "--field", package_path, "Depends").stdout
+    assert "libssl3" in run_command("dpkg-deb", "--field", package_path, "Depends").stdout
     assert (root / "usr/lib/systemd/system/tallydb@.service").exists()
