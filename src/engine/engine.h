@@ -50,13 +50,14 @@ struct EngineStatistics {
 };
 
 // An ordered map of byte strings with native two-phase commit. It takes no locks: the caller
-// orders the writes of each key. In one span of mutations, the last one of a key takes effect;
-// a span sorted by key is cheaper to write. Thread-safe; methods can block on the disk unless
+// orders the writes of each key. In one span of mutations, the last one of a key takes effect.
+// Thread-safe; methods can block on the disk unless
 // stated otherwise.
 //
-// A crash keeps every entry up to GetDurableIndex and the branches that SyncPrepared covered. Of
-// the other Commit, Rollback and Write calls it keeps any subset; a branch whose decision was lost
-// is prepared again. After any error, destroy the engine and open it again.
+// A crash keeps the rows of every entry up to GetDurableIndex, and what SyncPrepared covered. Of
+// the other Prepare, Commit, Rollback and Write calls it keeps any subset. A branch whose decision
+// was lost is prepared again, even if its rows are durable; committing it again would restore old
+// rows. After any error, destroy the engine and open it again.
 class Engine {
  public:
   // Waits for running reads. Snapshots and cursors that remain fail with kConnectionFailure.
@@ -64,7 +65,7 @@ class Engine {
 
   // Commit stage 2. `id` must not be prepared already. Not durable before SyncPrepared.
   virtual Status Prepare(BranchId id, std::span<const Mutation> mutations) = 0;
-  // Makes every earlier Prepare and Rollback durable.
+  // Makes every earlier Prepare and decision durable.
   virtual Status SyncPrepared() = 0;
   // Commit stage 5: atomically writes the branch together with its log index. Unsynced.
   virtual Status Commit(BranchId id) = 0;

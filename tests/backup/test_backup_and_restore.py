@@ -13,8 +13,10 @@ from support.replica_group import query_value
 from support.standalone_node import StandaloneNode
 from support.waiting import wait_until
 
-LEDGER_SUMMARY = ("SELECT (SELECT sum(balance) FROM accounts), (SELECT sum(version) FROM accounts),"
-                  " (SELECT count(*) FROM transfers)")
+LEDGER_SUMMARY = (
+    "SELECT (SELECT sum(balance) FROM accounts), (SELECT sum(version) FROM accounts),"
+    " (SELECT count(*) FROM transfers)"
+)
 
 
 @pytest.fixture
@@ -26,13 +28,20 @@ def repository(tmp_path):
 @pytest.fixture
 def start_archiving_group(start_group, repository):
     return lambda node_count=1: start_group(
-        node_count, log_archive_directory=repository, log_archive_interval_ms=20,
-        log_segment_size_mb=1, log_retention_seconds=0)
+        node_count,
+        log_archive_directory=repository,
+        log_archive_interval_ms=20,
+        log_segment_size_mb=1,
+        log_retention_seconds=0,
+    )
 
 
 def create_backup(node, repository, *arguments):
-    return json.loads(run_tallydb("backup", "--data-dir", node.data_directory, "--repository", repository,
-                                  "--json", *arguments).stdout)
+    return json.loads(
+        run_tallydb(
+            "backup", "--data-dir", node.data_directory, "--repository", repository, "--json", *arguments
+        ).stdout
+    )
 
 
 @contextlib.contextmanager
@@ -72,13 +81,16 @@ def list_events(connection):
 
 def list_archive_files(repository):
     """Returns (first index, last index, path) of each file."""
-    return sorted((*map(int, path.name.split("-")[:2]), path)
-                  for path in repository.glob("archive/*/*.entries"))
+    return sorted(
+        (*map(int, path.name.split("-")[:2]), path) for path in repository.glob("archive/*/*.entries")
+    )
 
 
 def wait_until_archived(repository, index):
-    wait_until(lambda: any(last_index >= index for _, last_index, _ in list_archive_files(repository)),
-               f"index {index} is archived")
+    wait_until(
+        lambda: any(last_index >= index for _, last_index, _ in list_archive_files(repository)),
+        f"index {index} is archived",
+    )
 
 
 def invert_middle_byte(path):
@@ -145,13 +157,17 @@ def test_restores_to_an_index_or_a_time_across_a_failover(start_archiving_group,
         last_index = commit_event(connection, 3)
     wait_until_archived(repository, last_index)
 
-    for arguments, expected in [(["--to-index", first_index], [0, 1]),
-                                (["--to-time", time_after_second], [0, 1, 2]),
-                                ([], [0, 1, 2, 3])]:
+    for arguments, expected in [
+        (["--to-index", first_index], [0, 1]),
+        (["--to-time", time_after_second], [0, 1, 2]),
+        ([], [0, 1, 2, 3]),
+    ]:
         with restore_and_connect(group, repository, *arguments) as restored:
             assert list_events(restored) == expected
     assert "before the oldest backup" in get_restore_error(group, repository, "--to-index", early_index)
-    assert "ends before the target" in get_restore_error(group, repository, "--to-time", "2999-01-01T00:00:00Z")
+    assert "ends before the target" in get_restore_error(
+        group, repository, "--to-time", "2999-01-01T00:00:00Z"
+    )
     assert "UTC offset" in get_restore_error(group, repository, "--to-time", "2027-01-06 09:30:00")
 
 
@@ -168,8 +184,9 @@ def test_archive_holds_purged_entries_and_large_transactions(start_archiving_gro
     wait_until(lambda: group.get_node_status(node)["first_log_index"] > last_index // 2, "the log is purged")
     group.stop()
 
-    report = json.loads(run_tallydb("verify", "--data-dir", node.data_directory, "--repository", repository,
-                                    "--json").stdout)
+    report = json.loads(
+        run_tallydb("verify", "--data-dir", node.data_directory, "--repository", repository, "--json").stdout
+    )
     assert report["backup_row_count"] > 20000
     with restore_and_connect(group, repository) as restored:
         restored.execute("COMMIT PREPARED 'large'")
@@ -201,7 +218,9 @@ def test_refuses_a_damaged_or_incomplete_repository(start_archiving_group, repos
             indexes.append(commit_event(connection, number))
             wait_until_archived(repository, indexes[-1])
     group.stop()
-    middle_path = next(path for _, last_index, path in list_archive_files(repository) if last_index == indexes[1])
+    middle_path = next(
+        path for _, last_index, path in list_archive_files(repository) if last_index == indexes[1]
+    )
 
     invert_middle_byte(middle_path)
     assert "checksum mismatch" in get_restore_error(group, repository)
@@ -218,10 +237,19 @@ def test_restored_copy_cannot_reach_the_old_group_or_its_repository(start_group,
         node.create("restore", "--repository", repository)
         node.start().close()
 
-        result = run_tallydb("backup", "--data-dir", node.data_directory, "--repository", repository, check=False)
+        result = run_tallydb(
+            "backup", "--data-dir", node.data_directory, "--repository", repository, check=False
+        )
         assert "belongs to group" in result.stderr
-        result = run_tallydb("backup", "--peer", group.get_node_status(group.nodes[0])["peer_address"],
-                             "--credentials", node.data_directory / "group.pem",
-                             "--repository", repository.parent / "other", check=False)
+        result = run_tallydb(
+            "backup",
+            "--peer",
+            group.get_node_status(group.nodes[0])["peer_address"],
+            "--credentials",
+            node.data_directory / "group.pem",
+            "--repository",
+            repository.parent / "other",
+            check=False,
+        )
         assert result.returncode == 1
         assert "is not empty" in node.create("restore", "--repository", repository, check=False).stderr

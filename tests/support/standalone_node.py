@@ -30,8 +30,16 @@ class StandaloneNode:
     def create(self, command, *arguments, **options):
         """Runs `tallydb init` or `tallydb restore` for this node."""
         settings = [f"--set={key}={value}" for key, value in DEFAULT_SETTINGS.items()]
-        return run_tallydb(command, "--data-dir", self.data_directory, "--port", self._ports.base_port,
-                           *settings, *arguments, **options)
+        return run_tallydb(
+            command,
+            "--data-dir",
+            self.data_directory,
+            "--port",
+            self._ports.base_port,
+            *settings,
+            *arguments,
+            **options,
+        )
 
     def start(self):
         """Returns a connection, once the node accepts commits."""
@@ -40,8 +48,15 @@ class StandaloneNode:
 
     def connect(self):
         assert self._process.poll() is None, f"the server exited with {self._process.returncode}"
-        return psycopg.connect(host=HOST, port=self._ports.base_port, user="tallydb", dbname="tallydb",
-                               password=self._password, target_session_attrs="read-write", autocommit=True)
+        return psycopg.connect(
+            host=HOST,
+            port=self._ports.base_port,
+            user="tallydb",
+            dbname="tallydb",
+            password=self._password,
+            target_session_attrs="read-write",
+            autocommit=True,
+        )
 
     def kill(self):
         if self._process:

@@ -68,7 +68,7 @@ def run_bench(server: PostgresqlProtocolServer, run: Run) -> Result:
             environment=server.get_client_variables(),
         )
     )
-    check_equal("the number of equal nodes", result["verified_node_count"], GROUP_SIZE)
+    check_equal("the number of equal nodes", result["verified_node_count"], len(server.ports))
     return result
 
 

@@ -49,10 +49,17 @@ def format_settings(settings: dict[str, object]) -> str:
 class Server(abc.ABC):
     """`program_path` is the tallydb executable, or a peer's bin directory. `settings` override the tuning."""
 
-    def __init__(self, program_path: Path, directory: Path, base_port: int, settings: dict[str, str]) -> None:
+    def __init__(
+        self,
+        program_path: Path,
+        directory: Path,
+        base_port: int,
+        settings: dict[str, str],
+        node_count: int = GROUP_SIZE,
+    ) -> None:
         self.program_path = program_path
         self.directory = directory
-        self.ports = range(base_port, base_port + GROUP_SIZE)
+        self.ports = range(base_port, base_port + node_count)
         self.settings = settings
 
     @abc.abstractmethod
@@ -78,6 +85,10 @@ class PostgresqlProtocolServer(Server):
     def get_client_variables(self) -> dict[str, str]:
         """Returns the libpq variables that list every node."""
 
+    @abc.abstractmethod
+    def resume(self) -> None:
+        """Starts the stopped nodes with the current `settings`."""
+
     def run_sql(self, *statements: str) -> None:
         run_command(
             "psql",
@@ -97,10 +108,14 @@ class TallydbServer(PostgresqlProtocolServer):
             "start",
             "--dir",
             self.directory,
+            f"--nodes={len(self.ports)}",
             "--base-port",
             self.ports[0],
             *(f"--set={name}={value}" for name, value in settings.items()),
         )
+
+    def resume(self) -> None:
+        self.start()
 
     def stop(self) -> None:
         run_command(self.program_path, "cluster", "stop", "--dir", self.directory)
@@ -161,7 +176,18 @@ class PostgresqlServer(PostgresqlProtocolServer):
                     "--create-slot",
                     f"--slot=node{index}",
                 )
-            self._run_program("pg_ctl", node_directory, "start", f"--log={node_directory}.log", f"-o-p{port}")
+            self._start_node(index)
+
+    def resume(self) -> None:
+        for index in range(len(self.ports)):
+            with (self.directory / f"node{index}" / "postgresql.conf").open("a") as file:
+                file.write(format_settings({**self.settings}))
+            self._start_node(index)
+
+    def _start_node(self, index: int) -> None:
+        node_directory = self.directory / f"node{index}"
+        options = [f"--log={node_directory}.log", "--timeout=3600", f"-o-p{self.ports[index]}"]
+        self._run_program("pg_ctl", node_directory, "start", *options)
 
     def stop(self) -> None:
         for pid_path in self.directory.glob("node*/postmaster.pid"):
@@ -172,7 +198,7 @@ class PostgresqlServer(PostgresqlProtocolServer):
 
     def get_client_variables(self) -> dict[str, str]:
         return {
-            "PGHOST": ",".join([HOST] * GROUP_SIZE),
+            "PGHOST": ",".join([HOST] * len(self.ports)),
             "PGPORT": ",".join(map(str, self.ports)),
             "PGUSER": "postgres",
             "PGDATABASE": "postgres",

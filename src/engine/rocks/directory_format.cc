@@ -38,18 +38,6 @@ Status WriteFormatFile(const std::string& directory) {
                         kEngineFormatVersion, "");
 }
 
-Status SyncWriteAheadFiles(const std::string& directory) {
-  FileSystem& file_system = GetPosixFileSystem();
-  ASSIGN_OR_RETURN(const auto names, file_system.ListDirectory(directory));
-  for (const std::string& name : names) {
-    if (!name.ends_with(".log")) continue;
-    ASSIGN_OR_RETURN(const auto file,
-                     file_system.OpenFile(JoinPath(directory, name), OpenMode::kReadWrite));
-    RETURN_IF_ERROR(file->Sync());
-  }
-  return file_system.SyncDirectory(directory);
-}
-
 Status CreateCheckpointDirectory(rocksdb::DB& database, const std::string& directory) {
   ASSIGN_OR_RETURN(const bool exists, GetPosixFileSystem().HasPath(directory));
   if (exists) return MakeSystemError(EEXIST, "create the checkpoint", directory);

@@ -13,11 +13,6 @@ namespace tallydb::rocks {
 Result<bool> HasFormatFile(const std::string& directory);
 Status WriteFormatFile(const std::string& directory);
 
-// After a process crash, write-ahead files can be in the page cache only. RocksDB flushes their
-// content while it opens, but keeps the files that hold prepared transactions. A power loss could
-// then remove the commit record of a flushed transaction and leave its prepare record.
-Status SyncWriteAheadFiles(const std::string& directory);
-
 // Creates `directory` from the flushed state of `database`. Unlike RocksDB's Checkpoint, it has no
 // write-ahead file, and so neither holes nor prepared transactions.
 Status CreateCheckpointDirectory(rocksdb::DB& database, const std::string& directory);

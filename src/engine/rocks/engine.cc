@@ -22,10 +22,6 @@
 namespace tallydb::rocks {
 namespace {
 
-// With a single column family, RocksDB before 9.3 does not sync closed write-ahead files before a
-// flush, so a commit record could be lost although its rows are in a table file.
-constexpr std::string_view kUnusedColumnFamilyName = "unused";
-
 bool HasDroppedKeyspace(std::span<const Mutation> mutations) {
   return std::ranges::count(mutations, MutationType::kDropKeyspace, &Mutation::type) > 0;
 }
@@ -56,9 +52,6 @@ class RocksDbEngine final : public Engine {
   ~RocksDbEngine() override {
     readers_->Close();
     prepared_.clear();  // Leaves the branches prepared in the write-ahead log.
-    for (rocksdb::ColumnFamilyHandle* handle : column_families_) {
-      database_->DestroyColumnFamilyHandle(handle);
-    }
     database_.reset();
   }
 
@@ -230,35 +223,29 @@ class RocksDbEngine final : public Engine {
     return options;
   }
 
-  std::vector<rocksdb::ColumnFamilyDescriptor> DescribeColumnFamilies() const {
-    return {{rocksdb::kDefaultColumnFamilyName, options_},
-            {std::string(kUnusedColumnFamilyName), options_}};
-  }
-
   Status OpenReadOnly() {
-    rocksdb::DBOptions options = options_;
+    rocksdb::Options options = options_;
     options.avoid_unnecessary_blocking_io = false;  // Fails an assertion if read-only.
     rocksdb::DB* database = nullptr;
-    RETURN_IF_ERROR(ConvertStatus(rocksdb::DB::OpenForReadOnly(
-        options, directory_, DescribeColumnFamilies(), &column_families_, &database)));
+    RETURN_IF_ERROR(ConvertStatus(rocksdb::DB::OpenForReadOnly(options, directory_, &database)));
     database_.reset(database);
     return MakeOkStatus();
   }
 
   Status OpenWritable(bool is_new) {
     if (is_new) RETURN_IF_ERROR(CreateDurableDirectory(GetPosixFileSystem(), directory_));
-    RETURN_IF_ERROR(SyncWriteAheadFiles(directory_));
-    rocksdb::DBOptions options = options_;
-    options.create_if_missing = options.create_missing_column_families = is_new;
+    rocksdb::Options options = options_;
+    options.create_if_missing = is_new;
     // TransactionDB::Open would retain flushed memtables, which costs memory and hides ingested
     // rows from HasNewerVersion.
     rocksdb::DB* database = nullptr;
-    RETURN_IF_ERROR(ConvertStatus(rocksdb::DB::Open(options, directory_, DescribeColumnFamilies(),
-                                                    &column_families_, &database)));
-    const rocksdb::Status status =
-        rocksdb::TransactionDB::WrapDB(database, {}, {}, column_families_, &transactions_);
-    if (!status.ok()) column_families_.clear();  // WrapDB has deleted them and the database.
-    RETURN_IF_ERROR(ConvertStatus(status));
+    std::vector<rocksdb::ColumnFamilyHandle*> handles;
+    RETURN_IF_ERROR(ConvertStatus(rocksdb::DB::Open(
+        options, directory_, {{rocksdb::kDefaultColumnFamilyName, options}}, &handles, &database)));
+    // On an error, WrapDB deletes the handle and the database.
+    RETURN_IF_ERROR(
+        ConvertStatus(rocksdb::TransactionDB::WrapDB(database, {}, {}, handles, &transactions_)));
+    database->DestroyColumnFamilyHandle(handles.front());
     database_.reset(transactions_);
 
     std::vector<rocksdb::Transaction*> recovered;
@@ -357,7 +344,6 @@ class RocksDbEngine final : public Engine {
   StagingArea staging_;
   std::unique_ptr<rocksdb::DB> database_;
   rocksdb::TransactionDB* transactions_ = nullptr;  // database_, unless that is read-only.
-  std::vector<rocksdb::ColumnFamilyHandle*> column_families_;
 
   std::mutex reload_mutex_;  // Acquired before mutex_.
   mutable std::mutex mutex_;

@@ -74,7 +74,8 @@ rocksdb::Options MakeOptions(const RocksDbOptions& settings) {
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
 
-  // The replication log repairs every hole, so a damaged record must not prevent the opening.
+  // The replication log repairs every hole, so a damaged record must not prevent the opening. This
+  // also lets a write-ahead file be deleted after its flush without ever reaching the disk.
   options.wal_recovery_mode = rocksdb::WALRecoveryMode::kSkipAnyCorruptedRecords;
   options.allow_2pc = true;
   options.two_write_queues = true;

@@ -101,6 +101,7 @@ class MemoryEngine final : public Engine {
   Status SyncPrepared() override {
     const std::lock_guard lock(mutex_);
     RETURN_IF_ERROR(CheckIsWritable());
+    last_committed_.clear();
     for (const auto& file : std::exchange(unsynced_files_, {})) RETURN_IF_ERROR(file->Sync());
     return file_system_.SyncDirectory(directory_);
   }
@@ -226,10 +227,11 @@ class MemoryEngine final : public Engine {
   Status DecideBranch(WriteAheadType type, BranchId id) {
     const std::lock_guard lock(mutex_);
     if (!prepared_.contains(id)) return MakeBranchMissingError(id);
+    if (type == WriteAheadType::kCommit) last_committed_ = {*prepared_.find(id)};
     return ExecuteRecord({type, id});
   }
 
-  Status ExecuteRecord(const WriteAheadRecord& record) {
+  Status WriteRecord(const WriteAheadRecord& record) {
     RETURN_IF_ERROR(CheckIsWritable());
     std::string payload;
     AppendRecord(payload, record);
@@ -238,6 +240,11 @@ class MemoryEngine final : public Engine {
     RETURN_IF_ERROR(file->Write(0, EncodeState(kFormatVersion, payload)));
     unsynced_files_.push_back(std::move(file));
     unflushed_bytes_ += payload.size();
+    return MakeOkStatus();
+  }
+
+  Status ExecuteRecord(const WriteAheadRecord& record) {
+    RETURN_IF_ERROR(WriteRecord(record));
     ApplyRecord(record);
     const bool is_full = next_record_number_ - first_record_number_ >= kMinimumRecordsPerFlush &&
                          unflushed_bytes_ >= image_size_bytes_ / 2;
@@ -274,7 +281,10 @@ class MemoryEngine final : public Engine {
 
   Status Flush() {
     RETURN_IF_ERROR(CheckIsWritable());
-    const std::string image = EncodeImage(prepared_);
+    // As in RocksDB, a flush makes the rows of a commit durable, but not its decision.
+    PreparedBranches branches = prepared_;
+    branches.insert(last_committed_.begin(), last_committed_.end());
+    const std::string image = EncodeImage(branches);
     RETURN_IF_ERROR(
         WriteStateFile(file_system_, JoinPath(directory_, kImageName), kFormatVersion, image));
     durable_index_ = applied_index_;
@@ -283,6 +293,9 @@ class MemoryEngine final : public Engine {
     unsynced_files_.clear();
     for (; first_record_number_ < next_record_number_; ++first_record_number_) {
       RETURN_IF_ERROR(file_system_.Remove(GetRecordPath(first_record_number_)));
+    }
+    for (const auto& [id, mutation_list] : std::exchange(last_committed_, {})) {
+      RETURN_IF_ERROR(WriteRecord({WriteAheadType::kRollback, id}));
     }
     return MakeOkStatus();
   }
@@ -294,6 +307,7 @@ class MemoryEngine final : public Engine {
 
   mutable std::mutex mutex_;
   PreparedBranches prepared_;
+  PreparedBranches last_committed_;  // At most one, since the last sync or flush.
   std::vector<std::unique_ptr<File>> unsynced_files_;
   uint64_t first_record_number_ = 0;
   uint64_t next_record_number_ = 0;
