@@ -133,6 +133,12 @@ IsolationLevel Transaction::GetIsolationLevel() const { return state_->isolation
 LogIndex Transaction::GetLastCommitIndex() const { return state_->last_commit_index; }
 bool Transaction::HasCatalogWrites() const { return state_->has_catalog_writes; }
 
+bool Transaction::TryAttachToPrimary() {
+  // The next Begin reports a step-down.
+  if (!state_->primary && !state_->is_active) std::ignore = state_->AttachToPrimary();
+  return IsOnPrimary();
+}
+
 bool Transaction::HasWrites() const {
   return state_->write_set.GetWriteCount() > 0 || !state_->dropped_keyspaces.empty() ||
          state_->deferred_update;

@@ -117,6 +117,9 @@ class Transaction {
   Status Begin(IsolationLevel isolation_level);
   bool IsActive() const;
   bool IsOnPrimary() const;
+  // As IsOnPrimary, but between transactions it first attaches to a primary as Begin does. Call it
+  // before a client learns the role: after true, this object never reads as a replica.
+  bool TryAttachToPrimary();
   // Returns the primary's epoch, or 0 on a replica.
   Epoch GetEpoch() const;
   bool HasWrites() const;

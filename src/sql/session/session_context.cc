@@ -86,10 +86,7 @@ void SessionContext::Cancel() {
   transaction_.Interrupt({StatusCode::kQueryCanceled, "canceling statement due to user request"});
 }
 
-bool SessionContext::IsInRecovery() {
-  return transaction_.IsActive() ? !transaction_.IsOnPrimary()
-                                 : node_.transaction_manager.GetRole() != NodeRole::kPrimary;
-}
+bool SessionContext::IsInRecovery() { return !transaction_.TryAttachToPrimary(); }
 
 Result<Oid> SessionContext::ResolveObjectName(TypeId alias_type, std::string_view name) {
   return sql::ResolveObjectName(GetCatalog(), alias_type, name);
@@ -160,7 +157,7 @@ Status SessionContext::SetSetting(std::string_view name, std::optional<std::stri
 }
 
 void SessionContext::ReportChangedParameters() {
-  const bool is_replica = node_.transaction_manager.GetRole() != NodeRole::kPrimary;
+  const bool is_replica = IsInRecovery();
   if (was_reported_as_replica_ != is_replica) {
     was_reported_as_replica_ = is_replica;
     connection_.SendParameterStatus("in_hot_standby", FormatBoolean(is_replica));
