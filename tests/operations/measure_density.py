@@ -1,0 +1,110 @@
+"""Starts many replica groups on this machine, and prints their memory, CPU, disk and elections as JSON.
+
+Usage: PYTHONPATH=tests python3 -m operations.measure_density DIRECTORY [--groups 60]
+"""
+
+import argparse
+import json
+import os
+import shlex
+import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from operations.node_service import kill_servers, read_pid
+from support.benchmark_process import format_options
+from support.commands import run_tallydb
+from support.waiting import wait_until
+
+MACHINE_NAMES = ["a", "b", "c", "d"]
+IDLE_SECONDS = 10
+
+
+def write_topology(path, group_count, base_port):
+    lines = ['data_directory = "data"', 'secrets_directory = "secrets"',
+             "settings = { memory_budget_mb = 128, log_segment_size_mb = 4 }", "[machines]"]
+    lines += [f'{name} = "127.0.17.{index + 1}"' for index, name in enumerate(MACHINE_NAMES)]
+    lines.append("[groups]")
+    lines += [f"g{index} = {{ port = {base_port + index // 10 * 30 + index % 10}, machines = {MACHINE_NAMES} }}"
+              for index in range(group_count)]
+    path.write_text("\n".join(lines))
+
+
+def get_cpu_seconds(pid):
+    return sum(int(path.read_text().split()[0]) for path in Path(f"/proc/{pid}/task").glob("*/schedstat")) / 1e9
+
+
+def get_private_memory_mb(pid):
+    lines = Path(f"/proc/{pid}/smaps_rollup").read_text().splitlines()
+    return sum(int(line.split()[1]) for line in lines if line.startswith("Private_")) / 1024
+
+
+def get_disk_usage_mb(directory):
+    return sum(path.stat().st_blocks for path in directory.rglob("*")) / 2048
+
+
+def measure_idle_nodes(node_directories):
+    pids = [read_pid(directory) for directory in node_directories]
+    initial_cpu_seconds = sum(map(get_cpu_seconds, pids))
+    time.sleep(IDLE_SECONDS)
+    cpu_seconds = sum(map(get_cpu_seconds, pids)) - initial_cpu_seconds
+    return {"mean_cpu_percent": round(100 * cpu_seconds / IDLE_SECONDS / len(pids), 2),
+            "maximum_private_memory_mb": round(max(map(get_private_memory_mb, pids)), 1),
+            "maximum_disk_mb": round(max(map(get_disk_usage_mb, node_directories)), 1)}
+
+
+def run_transfers(environment_path):
+    """Runs `tallydb bench`, which checks the ledger, and returns its report."""
+    variables = dict(word.split("=", 1) for word in shlex.split(environment_path.read_text()) if "=" in word)
+    options = format_options({"workload": "mix", "accounts": 10_000, "connections": 8, "threads": 1,
+                              "rate": 100, "warmup": 0, "duration": 15, "json": True})
+    return json.loads(run_tallydb("bench", *options, env={**os.environ, **variables}).stdout)
+
+
+def measure_fleet(directory, group_count, base_port):
+    topology_path = directory / "fleet.toml"
+    write_topology(topology_path, group_count, base_port)
+
+    def run_fleet(*arguments):
+        return run_tallydb("fleet", *arguments, "--topology", topology_path).stdout
+
+    def sum_epochs():
+        """Returns None unless every node serves."""
+        groups = json.loads(run_fleet("status", "--json")).values()
+        if all(node["role"] in ("primary", "replica") for group in groups for node in group["nodes"]):
+            return sum(max(node["epoch"] for node in group["nodes"]) for group in groups)
+        return None
+
+    run_fleet("init")
+    start_time = time.monotonic()
+    with ThreadPoolExecutor(group_count + len(MACHINE_NAMES)) as executor:
+        list(executor.map(lambda name: run_fleet("start", "--create", "--machine", name), MACHINE_NAMES))
+        initial_epoch_sum = wait_until(sum_epochs, "every node serves")
+        results = {"start_seconds": round(time.monotonic() - start_time, 1)}
+        node_directories = [path.parent for path in directory.glob("data/*/tallydb.toml")]
+        results["idle_after_start"] = measure_idle_nodes(node_directories)
+        reports = list(executor.map(run_transfers, directory.glob("secrets/*.env")))
+    results["commits_per_second"] = round(sum(report["commits_per_second"] for report in reports))
+    results["idle_after_load"] = measure_idle_nodes(node_directories)
+    results["election_count"] = wait_until(sum_epochs, "every node serves") - initial_epoch_sum
+    return results
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", type=Path, help="a new directory; it is deleted afterwards")
+    parser.add_argument("--groups", type=int, default=60)
+    parser.add_argument("--base-port", type=int, default=17100)
+    arguments = parser.parse_args()
+    directory = arguments.directory.resolve()
+    directory.mkdir()
+    try:
+        print(json.dumps(measure_fleet(directory, arguments.groups, arguments.base_port), indent=2))
+    finally:
+        kill_servers(directory)
+        shutil.rmtree(directory)
+
+
+if __name__ == "__main__":
+    main()
