@@ -7,6 +7,7 @@ from psycopg import pq
 TEXT_FORMAT = 0
 BINARY_FORMAT = 1
 FORMATS = [TEXT_FORMAT, BINARY_FORMAT]
+CONSTRAINT_VIOLATIONS = {"23502", "23503", "23505", "23514"}
 MAXIMUM_REPORTED_DIFFERENCE_COUNT = 40
 
 Outcome = collections.namedtuple("Outcome", "sqlstate command_tag columns rows")
@@ -50,11 +51,13 @@ class ServerPair:
         self.success_count = 0
 
     def compare(self, statement, is_ordered=False, parameters=None, result_format=TEXT_FORMAT,
-                ignores_modifiers=False):
+                ignores_modifiers=False, ignores_violation_kind=False):
         """Returns PostgreSQL's Outcome. """
         arguments = (statement, is_ordered, parameters, result_format, ignores_modifiers)
         expected, expected_message = run_statement(self._postgresql, *arguments)
         actual, actual_message = run_statement(self._tallydb, *arguments)
+        if ignores_violation_kind and {actual.sqlstate, expected.sqlstate} <= CONSTRAINT_VIOLATIONS:
+            actual = expected
         if actual == expected:
             self.success_count += expected.sqlstate is None
         else:

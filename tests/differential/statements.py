@@ -64,7 +64,8 @@ class StatementGenerator:
 
     def generate_write(self):
         generate = self._random.choices(
-            [self._generate_insert, self._generate_upsert, self._generate_insert_select, self._generate_update,
+            [self._generate_insert, self._generate_upsert, self._generate_insert_select,
+             self._generate_update,
              self._generate_update_from, self._generate_delete, self._generate_delete_using],
             weights=[20, 10, 2, 10, 2, 2, 1])[0]
         table = self._random.choice(self.tables)
@@ -99,7 +100,8 @@ class StatementGenerator:
         table = self._random.choice(self.tables)
         names = self._random.choice(self._index_column_names.get(table.name, [[]]) + [
             [column.name for column in key] for key in table.keys])
-        key = [column for name in names for column in table.columns if column.name == name] or table.columns[:1]
+        key = [column for name in names for column in table.columns
+               if column.name == name] or table.columns[:1]
         prefix_length = self._random.randrange(len(key))
         conditions = [f"{column.name} = {self._generate_typed_value(column)}" if self._is_drawn(0.8)
                       else self._generate_condition([column], 0) for column in key[:prefix_length]]
@@ -198,8 +200,9 @@ class StatementGenerator:
             table.columns.extend(children)
             definitions += [f"{column.name} {column.type_name}" for column in children]
             definitions.append(
-                f"FOREIGN KEY ({join_names(children)}) REFERENCES {parent.name} ({join_names(parent.keys[0])})"
-                + self._expand(" ON DELETE <NO ACTION|RESTRICT|CASCADE|SET NULL> ON UPDATE <NO ACTION|CASCADE>"))
+                f"FOREIGN KEY ({join_names(children)}) REFERENCES {parent.name} "
+                f"({join_names(parent.keys[0])}) ON UPDATE {self._expand('<NO ACTION|CASCADE>')} "
+                f"ON DELETE {self._expand('<NO ACTION|RESTRICT|CASCADE|SET NULL>')}")
         self.tables.append(table)
         return [f"CREATE TABLE {table.name} ({', '.join(definitions)})"] + [
             self._generate_index(table, self._is_drawn(0.1)) for _ in range(self._random.randint(0, 3))]
@@ -220,7 +223,7 @@ class StatementGenerator:
     def _pick_comparable(self, column, columns):
         """Returns the name of one of `columns` that is comparable with `column`, or a constant."""
         names = [other.name for other in columns if other.type_name in get_family(column.type_name)]
-        return self._random.choice(names) if names else f"({self._generate_value(column)})::{column.type_name}"
+        return self._random.choice(names or [f"({self._generate_value(column)})::{column.type_name}"])
 
     def _generate_condition(self, columns, depth):
         if depth > 0 and self._is_drawn(0.5):
@@ -314,10 +317,12 @@ class StatementGenerator:
             value += f" + {table.name}.{column.name}"
         condition = self._generate_condition(qualify_columns(table.name, table.columns), 0)
         return (f"{self._generate_insert(table)} ON CONFLICT ({join_names(self._random.choice(table.keys))}) "
-                f"DO UPDATE SET {column.name} = {value}" + (f" WHERE {condition}" if self._is_drawn(0.3) else ""))
+                f"DO UPDATE SET {column.name} = {value}" + (f" WHERE {condition}"
+                                                            if self._is_drawn(0.3) else ""))
 
     def _generate_insert_select(self, table):
-        items = ", ".join(f"({self._generate_value(column)})::{column.type_name}" if self._is_drawn(0.4) else column.name
+        items = ", ".join(f"({self._generate_value(column)})::{column.type_name}"
+                          if self._is_drawn(0.4) else column.name
                           for column in table.columns)
         positions = ", ".join(str(index + 1) for index in range(len(table.columns)))
         return (f"INSERT INTO {table.name} SELECT {items} FROM {table.name} ORDER BY {positions} LIMIT 3 "

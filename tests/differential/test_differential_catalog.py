@@ -28,8 +28,9 @@ CATALOG_QUERIES = [
     "attisdropped, format_type(atttypid, atttypmod) FROM pg_attribute JOIN pg_class c ON c.oid = attrelid "
     f"WHERE {USER_RELATIONS} AND attnum > 0 AND relkind IN ('r', 'i')",
     "SELECT adrelid::regclass::text, adnum, pg_get_expr(adbin, adrelid) FROM pg_attrdef",
-    "SELECT relname, indnatts, indisunique, indisprimary, indkey, indkey[0], indoption, pg_get_indexdef(c.oid), "
-    f"pg_get_indexdef(c.oid, 1, true) FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE {USER_RELATIONS}",
+    "SELECT relname, indnatts, indisunique, indisprimary, indkey, indkey[0], indoption, "
+    "pg_get_indexdef(c.oid), pg_get_indexdef(c.oid, 1, true) "
+    f"FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE {USER_RELATIONS}",
     "SELECT conname, contype, conrelid::regclass::text, confrelid::regclass::text, conindid::regclass::text, "
     "CASE WHEN contype <> 'c' THEN conkey END, confkey, confupdtype, confdeltype, "
     "pg_get_constraintdef(oid), pg_get_constraintdef(oid, true) FROM pg_constraint WHERE connamespace = 2200",
@@ -69,8 +70,8 @@ def test_every_type_has_the_properties_that_it_has_in_postgresql(servers, single
     with single_node_group.connect() as connection:
         type_oids = connection.execute("SELECT array_agg(oid)::text FROM pg_type").fetchone()[0]
     outcome = servers.compare(
-        "SELECT oid, typname, typlen, typbyval, typtype, typispreferred, typcategory, format_type(oid, NULL), "
-        f"format_type(oid, -1) FROM pg_type WHERE oid = ANY ('{type_oids}')")
+        "SELECT oid, typname, typlen, typbyval, typtype, typispreferred, typcategory, "
+        f"format_type(oid, NULL), format_type(oid, -1) FROM pg_type WHERE oid = ANY ('{type_oids}')")
     servers.assert_no_differences(minimum_success_count=1)
     assert len(outcome.rows) > 50
 
@@ -90,7 +91,8 @@ def test_every_system_table_can_be_read(servers, single_node_group):
 def test_psql_describes_relations(servers, single_node_group, postgresql, command):
     def describe(server):
         environment = server.get_environment()
-        process = run_command(POSTGRESQL_BIN_DIRECTORY / "psql", "-X", "--no-align", "-c", command, env=environment)
+        process = run_command(POSTGRESQL_BIN_DIRECTORY / "psql", "-X", "--no-align", "-c", command,
+                              env=environment)
         return process.stdout.replace("pg_database_owner", "OWNER").replace(environment["PGUSER"], "OWNER")
 
     servers.execute(SCHEMA)

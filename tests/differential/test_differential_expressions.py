@@ -99,7 +99,8 @@ def test_aggregates_and_sorting_of_every_type(servers, seed):
         for aggregate in ("count(v)", "count(DISTINCT v)", "sum(v)", "avg(v)", "bool_and(v)", "bit_or(v)",
                           "min(v) = max(v)", "string_agg(v, ',')", "jsonb_agg(v)", "json_object_agg(id, v)"):
             servers.compare(f"SELECT {aggregate} {source} WHERE id < {random.choice([0, 2, 6, 6])}")
-        servers.compare(f"SELECT id, v {source} ORDER BY v {random.choice(['ASC', 'DESC'])}, id", is_ordered=True)
+        servers.compare(f"SELECT id, v {source} ORDER BY v {random.choice(['ASC', 'DESC'])}, id",
+                        is_ordered=True)
         servers.compare(f"SELECT array_agg(id ORDER BY id) {source} GROUP BY v")
     servers.assert_no_differences(minimum_success_count=100)
 

@@ -10,6 +10,7 @@ ROUND_COUNT = 25
 WRITES_PER_ROUND = 20
 QUERIES_PER_ROUND = 20
 BEGIN_STATEMENTS = ["BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ", "BEGIN ISOLATION LEVEL SERIALIZABLE"]
+SCANNING_WRITE = re.compile(r"UPDATE \w+ SET|DELETE FROM")
 STRING_LITERAL = re.compile(r"'([^']*)'")
 
 
@@ -47,7 +48,9 @@ class Workload:
             statement = STRING_LITERAL.sub(lambda match: f"${next(numbers)}", statement)
         if self._is_in_block:
             self._servers.execute("SAVEPOINT before_statement")
-        outcome = self._servers.compare(statement, is_ordered, parameters, self._random.choice(FORMATS))
+        # If several rows violate different constraints, the order of the scan decides which one is reported.
+        outcome = self._servers.compare(statement, is_ordered, parameters, self._random.choice(FORMATS),
+                                        ignores_violation_kind=SCANNING_WRITE.search(statement) is not None)
         self._servers.assert_no_differences(minimum_success_count=0)
         if self._is_in_block and (outcome.sqlstate or self._random.random() < 0.1):
             self._servers.execute("ROLLBACK TO before_statement")

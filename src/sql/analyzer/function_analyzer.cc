@@ -13,13 +13,46 @@ struct AnalyzedCall {
   ExpressionList arguments;
 };
 
+// Puts named arguments at their positions, and the defaults at the positions that they skip.
+Result<ExpressionList> AnalyzeArguments(Scope& scope, std::string_view name, ParseNodeList nodes) {
+  const auto is_named = [](const ParseNode* node) {
+    return node->node_case == PG_QUERY__NODE__NODE_NAMED_ARG_EXPR;
+  };
+  const size_t positional_count = std::ranges::find_if(nodes, is_named) - nodes.begin();
+  ASSIGN_OR_RETURN(ExpressionList arguments,
+                   AnalyzeExpressions(scope, nodes.first(positional_count)));
+  if (positional_count == nodes.size()) return arguments;
+  const std::span<const NamedParameter> parameters = GetNamedParameters(name);
+  if (parameters.empty()) return MakeUnsupportedError(fmt::format("a named argument of {}", name));
+  arguments.resize(std::max(positional_count, parameters.size()));
+  for (const ParseNode* node : nodes.subspan(positional_count)) {
+    if (!is_named(node)) {
+      return MakeError(StatusCode::kSyntaxError,
+                       "positional argument cannot follow named argument");
+    }
+    const std::string_view parameter_name = node->named_arg_expr->name;
+    const size_t index =
+        std::ranges::find(parameters, parameter_name, &NamedParameter::name) - parameters.begin();
+    if (index == parameters.size() || arguments[index] != nullptr) {
+      return MakeError(StatusCode::kUndefinedFunction,
+                       "argument \"{}\" of {} is unknown or repeated", parameter_name, name);
+    }
+    ASSIGN_OR_RETURN(arguments[index], AnalyzeExpression(scope, *node->named_arg_expr->arg));
+  }
+  for (size_t index = 0; index < parameters.size(); ++index) {
+    if (arguments[index] == nullptr)
+      arguments[index] = scope.builder.MakeConstant(parameters[index].default_value);
+  }
+  return arguments;
+}
+
 Result<AnalyzedCall> ResolveCall(Scope& scope, const PgQuery__FuncCall& node) {
   if (node.over != nullptr) return MakeUnsupportedError("a window function");
   if (node.agg_within_group) return MakeUnsupportedError("WITHIN GROUP");
   if (node.func_variadic) return MakeUnsupportedError("VARIADIC");
   AnalyzedCall call;
   ASSIGN_OR_RETURN(call.name, GetBuiltinName(PARSE_LIST(node, funcname)));
-  ASSIGN_OR_RETURN(call.arguments, AnalyzeExpressions(scope, PARSE_LIST(node, args)));
+  ASSIGN_OR_RETURN(call.arguments, AnalyzeArguments(scope, call.name, PARSE_LIST(node, args)));
   ASSIGN_OR_RETURN(call.function, ResolveFunction(call.name, GetTypeIds(call.arguments)));
   if (call.function.kind != FunctionKind::kAggregate &&
       (node.agg_star || node.agg_distinct || node.n_agg_order > 0 || node.agg_filter != nullptr)) {

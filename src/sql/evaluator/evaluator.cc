@@ -229,6 +229,7 @@ Status Evaluator::EvaluateChoice(const Expression& expression, Value& result) {
 Status Evaluator::EvaluateArray(const Expression& expression, Value& result) {
   absl::FixedArray<Value, 8> elements(expression.arguments.size());
   RETURN_IF_ERROR(EvaluateAll(expression.arguments, elements.data()));
+  RETURN_IF_ERROR(CheckElementLimits(elements));
   result = MakeArray(expression.type.id, elements, *context_.arena);
   return {};
 }

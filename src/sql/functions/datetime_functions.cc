@@ -249,11 +249,21 @@ void RegisterIntervalFunctions(FunctionRegistry& registry) {
     return BuildInterval(days / kDaysPerMonth, days % kDaysPerMonth,
                          interval.GetSpan() % kMicrosecondsPerDay);
   });
-  const FunctionRegistry::Types field_types = {kInt4, kInt4, kInt4, kInt4, kInt4, kInt4, kFloat8};
-  for (int count = 0; count <= std::ssize(field_types); ++count) {
-    registry.Add<kInterval>("make_interval", {field_types.begin(), field_types.begin() + count},
-                            [](Arguments fields) { return MakeIntervalFromFields(fields); });
+  constexpr Value kZero = Value::MakeInt4(0);
+  static constexpr NamedParameter kFields[] = {{"years", kZero},
+                                               {"months", kZero},
+                                               {"weeks", kZero},
+                                               {"days", kZero},
+                                               {"hours", kZero},
+                                               {"mins", kZero},
+                                               {"secs", Value::MakeFloat8(0)}};
+  const auto make_interval = [](Arguments fields) { return MakeIntervalFromFields(fields); };
+  FunctionRegistry::Types types;
+  for (const NamedParameter& field : kFields) {
+    registry.Add<kInterval>("make_interval", types, make_interval);
+    types.push_back(field.default_value.GetType());
   }
+  registry.Add<kInterval>("make_interval", types, make_interval).named_parameters = kFields;
 }
 
 }  // namespace

@@ -89,6 +89,14 @@ Result<ResolvedFunction> ResolveFunction(std::string_view name,
 Result<ResolvedFunction> ResolveOperator(std::string_view name,
                                          std::span<const TypeId> operand_types);
 
+struct NamedParameter {
+  std::string_view name;
+  Value default_value;
+};
+
+// Returns the parameters of a function that accepts named arguments, and nothing for any other.
+std::span<const NamedParameter> GetNamedParameters(std::string_view name);
+
 // Returns true if `name` is the name of an aggregate function.
 bool IsAggregateName(std::string_view name);
 

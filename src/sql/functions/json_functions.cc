@@ -187,11 +187,15 @@ bool ContainsNested(Text json, Text probe) {
   if (GetJsonKind(json) == JsonKind::kNumber)
     return TrimJsonNumbers(json) == TrimJsonNumbers(probe);
   if (!IsContainer(json)) return json == probe;
-  const Members members = SplitJsonContainer(json);
+  // The members of an array all have the empty key.
+  Members members = SplitJsonContainer(json);
+  std::ranges::sort(members, {}, &JsonMember::key);
   return std::ranges::all_of(SplitJsonContainer(probe), [&members](const JsonMember& expected) {
-    return std::ranges::any_of(members, [&expected](const JsonMember& member) {
-      return member.key == expected.key && ContainsNested(member.value, expected.value);
-    });
+    return std::ranges::any_of(
+        std::ranges::equal_range(members, expected.key, {}, &JsonMember::key),
+        [&expected](const JsonMember& member) {
+          return ContainsNested(member.value, expected.value);
+        });
   });
 }
 

@@ -26,8 +26,9 @@ inline constexpr TypeId kAnyArray{0x73};
 constexpr bool IsPseudoType(TypeId type) { return type >= kAny && type <= kAnyArray; }
 
 struct FunctionDefinition {
-  ResolvedFunction function;  // Its types can be pseudo-types.
-  bool is_variadic = false;   // The last parameter can be repeated.
+  ResolvedFunction function;                         // Its types can be pseudo-types.
+  std::span<const NamedParameter> named_parameters;  // Only on the overload that has them all.
+  bool is_variadic = false;                          // The last parameter can be repeated.
   // If set, it replaces function.scalar with an implementation for the actual argument types.
   ScalarFunction (*select_scalar)(std::span<const TypeId> argument_types) = nullptr;
 
@@ -160,6 +161,7 @@ class FunctionRegistry {
   void AddAlias(std::string_view name, std::string_view existing_name);
 
   std::span<const FunctionDefinition> FindOverloads(std::string_view name) const;
+  const auto& GetOverloadsByName() const { return overloads_; }
 
  private:
   FunctionDefinition& AddDefinition(std::string_view name, ResolvedFunction function);

@@ -273,6 +273,13 @@ Result<ResolvedFunction> ResolveOperator(std::string_view name, ArgumentTypes op
                   FormatType(operand_types.back())));
 }
 
+std::span<const NamedParameter> GetNamedParameters(std::string_view name) {
+  for (const FunctionDefinition& definition : GetFunctionRegistry().FindOverloads(name)) {
+    if (!definition.named_parameters.empty()) return definition.named_parameters;
+  }
+  return {};
+}
+
 bool IsAggregateName(std::string_view name) {
   const std::span<const FunctionDefinition> overloads = GetFunctionRegistry().FindOverloads(name);
   return !overloads.empty() && overloads.front().function.kind == FunctionKind::kAggregate;

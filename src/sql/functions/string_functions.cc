@@ -2,6 +2,7 @@
 #include <utf8cpp/utf8/unchecked.h>
 
 #include <charconv>
+#include <unordered_map>
 
 #include "sql/functions/registry.h"
 #include "sql/types/array.h"
@@ -15,24 +16,34 @@ namespace {
 using enum TypeId;
 using Text = std::string_view;
 
-std::vector<Text> SplitCharacters(Text text) {
-  std::vector<Text> characters;
-  for (; !text.empty(); text.remove_prefix(characters.back().size())) {
-    characters.push_back(GetCharacterPrefix(text, 1));
-  }
-  return characters;
+// Requires !text.empty().
+Text ConsumeFirstCharacter(Text& text) {
+  const Text character = GetCharacterPrefix(text, 1);
+  text.remove_prefix(character.size());
+  return character;
 }
 
-// An empty delimiter matches nowhere.
-std::vector<Text> SplitFields(Text text, Text delimiter) {
-  std::vector<Text> fields;
-  for (size_t end = 0; !delimiter.empty() && (end = text.find(delimiter)) != Text::npos;) {
-    fields.push_back(text.substr(0, end));
-    text.remove_prefix(end + delimiter.size());
+// Iterates over the fields between delimiters. An empty delimiter matches nowhere.
+class FieldReader {
+ public:
+  FieldReader(Text text, Text delimiter) : remaining_(text), delimiter_(delimiter) {}
+
+  bool IsAtEnd() const { return is_at_end_; }
+
+  // Returns an empty field after the last one.
+  Text ReadField() {
+    const size_t end = delimiter_.empty() ? Text::npos : remaining_.find(delimiter_);
+    const Text field = remaining_.substr(0, end);
+    is_at_end_ = end == Text::npos;
+    remaining_.remove_prefix(field.size() + (is_at_end_ ? 0 : delimiter_.size()));
+    return field;
   }
-  fields.push_back(text);
-  return fields;
-}
+
+ private:
+  Text remaining_;
+  Text delimiter_;
+  bool is_at_end_ = false;
+};
 
 // Positions and lengths count characters of text, and bytes of bytea.
 Text GetPrefix(TypeId type, Text text, int64_t count) {
@@ -248,30 +259,55 @@ void RegisterConcatenation(FunctionRegistry& registry) {
       .AcceptNulls();
 }
 
+// A negative `position` counts from the last field.
+Result<Text> GetField(Text text, Text delimiter, int64_t position) {
+  if (position == 0) {
+    return Status(StatusCode::kInvalidParameterValue, "field position must not be zero");
+  }
+  if (position < 0) {
+    ++position;
+    for (FieldReader counter(text, delimiter); !counter.IsAtEnd(); counter.ReadField()) ++position;
+    if (position <= 0) return Text();
+  }
+  FieldReader reader(text, delimiter);
+  for (; position > 1 && !reader.IsAtEnd(); --position) reader.ReadField();
+  return reader.ReadField();
+}
+
+Result<std::string> ReplaceText(Text text, Text from, Text to) {
+  FieldReader reader(text, from);
+  std::string replaced(reader.ReadField());
+  while (!reader.IsAtEnd()) {
+    RETURN_IF_ERROR(CheckValueSize(replaced.append(to).append(reader.ReadField()).size()));
+  }
+  return replaced;
+}
+
+// Returns the encoded elements of string_to_array. A NULL delimiter separates every character.
+Result<std::string> SplitIntoElements(Text text, const Value& delimiter, const Value& null_text) {
+  std::string bytes;
+  for (FieldReader reader(text, delimiter.GetBytes()); !text.empty() && !reader.IsAtEnd();) {
+    const Text field = delimiter.IsNull() ? ConsumeFirstCharacter(text) : reader.ReadField();
+    const bool is_null = !null_text.IsNull() && field == null_text.GetBytes();
+    AppendRowValue(bytes, is_null ? Value() : Value::MakeText(field));
+    RETURN_IF_ERROR(CheckValueSize(bytes.size()));
+  }
+  return bytes;
+}
+
 void RegisterSplitting(FunctionRegistry& registry) {
   registry.Add<kText>("split_part", {kText, kText, kInt4},
-                      [](Text text, Text delimiter, int64_t position) -> Result<Text> {
-                        if (position == 0) {
-                          return Status(StatusCode::kInvalidParameterValue,
-                                        "field position must not be zero");
-                        }
-                        const std::vector<Text> fields = SplitFields(text, delimiter);
-                        if (std::abs(position) > std::ssize(fields)) return Text();
-                        return fields[position > 0 ? position - 1 : std::ssize(fields) + position];
+                      [](Text text, Text delimiter, int64_t position) {
+                        return GetField(text, delimiter, position);
                       });
+  registry.Add<kText>("replace", {kText, kText, kText},
+                      [](Text text, Text from, Text to) { return ReplaceText(text, from, to); });
   constexpr TypeId kTextArray = MakeArrayType(kText);
-  const auto split = [](EvaluationContext& context, const Value& text, const Value& delimiter,
-                        Arguments null_text) {
-    if (text.IsNull()) return Value();
-    std::vector<Value> elements;
-    for (const Text field : delimiter.IsNull() || text.GetBytes().empty()
-                                ? SplitCharacters(text.GetBytes())
-                                : SplitFields(text.GetBytes(), delimiter.GetBytes())) {
-      const bool is_null =
-          !null_text.empty() && !null_text[0].IsNull() && field == null_text[0].GetBytes();
-      elements.push_back(is_null ? Value() : Value::MakeText(field));
-    }
-    return MakeArray(kTextArray, elements, *context.arena);
+  const auto split = [](const Value& text, const Value& delimiter,
+                        Arguments null_text) -> std::optional<Result<std::string>> {
+    if (text.IsNull()) return std::nullopt;
+    return SplitIntoElements(text.GetBytes(), delimiter,
+                             null_text.empty() ? Value() : null_text[0]);
   };
   registry.Add<kTextArray>("string_to_array", {kText, kText}, split).AcceptNulls();
   registry.Add<kTextArray>("string_to_array", {kText, kText, kText}, split).AcceptNulls();
@@ -306,20 +342,24 @@ void RegisterCharacterFunctions(FunctionRegistry& registry) {
     return character;
   });
   registry.Add<kText>("reverse", {kText}, [](Text text) {
-    const std::vector<Text> characters = SplitCharacters(text);
-    return fmt::to_string(fmt::join(characters.rbegin(), characters.rend(), ""));
+    std::string reversed(text.size(), '\0');
+    while (!text.empty()) {
+      const Text character = ConsumeFirstCharacter(text);
+      character.copy(&reversed[text.size()], character.size());
+    }
+    return reversed;
   });
   registry.Add<kText>("translate", {kText, kText, kText}, [](Text text, Text from, Text to) {
-    const std::vector<Text> replacements = SplitCharacters(to);
+    std::unordered_map<Text, Text> replacements;
+    while (!from.empty()) {
+      replacements.emplace(ConsumeFirstCharacter(from),
+                           to.empty() ? Text() : ConsumeFirstCharacter(to));
+    }
     std::string translated;
-    for (const Text character : SplitCharacters(text)) {
-      const size_t offset = from.find(character);
-      if (offset == Text::npos) {
-        translated += character;
-      } else if (const size_t index = CountCharacters(from.substr(0, offset));
-                 index < replacements.size()) {
-        translated += replacements[index];
-      }
+    while (!text.empty()) {
+      const Text character = ConsumeFirstCharacter(text);
+      const auto entry = replacements.find(character);
+      translated += entry == replacements.end() ? character : entry->second;
     }
     return translated;
   });
@@ -358,12 +398,6 @@ void RegisterStringFunctions(FunctionRegistry& registry) {
   });
   registry.Add<kText>("repeat", {kText, kInt4},
                       [](Text text, int64_t count) { return RepeatText(text, count); });
-  registry.Add<kText>("replace", {kText, kText, kText},
-                      [](Text text, Text from, Text to) -> Result<std::string> {
-                        const std::vector<Text> fields = SplitFields(text, from);
-                        RETURN_IF_ERROR(CheckValueSize((fields.size() - 1) * to.size()));
-                        return fmt::to_string(fmt::join(fields, to));
-                      });
   registry.Add<kBool>("starts_with", {kText, kText},
                       [](Text text, Text prefix) { return text.starts_with(prefix); });
   registry.AddAlias("^@", "starts_with");

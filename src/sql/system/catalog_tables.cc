@@ -19,7 +19,8 @@ void ProduceTypes(RowWriter& writer) {
                    0, properties.size_bytes == -1 ? 'x' : 'p', collation});
     if (properties.array_oid == 0) continue;
     writer.AddRow({properties.array_oid, fmt::format("_{}", properties.catalog_name), -1, false,
-                   kind, 'A', false, properties.oid, 0, kArrayInputFunction.oid, 'x', collation});
+                   kind, kind == 'p' ? 'P' : 'A', false, properties.oid, 0, kArrayInputFunction.oid,
+                   'x', collation});
   }
 }
 

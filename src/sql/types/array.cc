@@ -1,6 +1,35 @@
 #include "sql/types/array.h"
 
+#include "sql/types/errors.h"
+
 namespace tallydb::sql {
+namespace {
+
+constexpr int kMaximumRecordDepth = 6;
+
+bool HasMoreRecordLevels(const Value& value, int level_count) {
+  if (GetElementType(value.GetType()) != TypeId::kRecord) return false;
+  if (level_count == 0) return true;
+  Value element;
+  for (ElementReader reader(value); reader.ReadNext(element);) {
+    if (HasMoreRecordLevels(element, level_count - 1)) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+Status CheckElementLimits(std::span<const Value> elements) {
+  size_t size_bytes = 0;
+  for (const Value& element : elements) {
+    if (element.HasBytes()) size_bytes += element.GetBytes().size();
+    if (HasMoreRecordLevels(element, kMaximumRecordDepth - 1)) {
+      return MakeError(StatusCode::kProgramLimitExceeded, "record nesting depth exceeds {}",
+                       kMaximumRecordDepth);
+    }
+  }
+  return CheckValueSize(size_bytes);
+}
 
 Value MakeArray(TypeId type, std::span<const Value> elements, Arena& arena) {
   std::string bytes;

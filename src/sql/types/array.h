@@ -13,6 +13,10 @@ namespace tallydb::sql {
 // `type` is an array type, whose element type every non-NULL element must have, or kRecord.
 Value MakeArray(TypeId type, std::span<const Value> elements, Arena& arena);
 
+// Fails with 54000 if a new array or record of `elements` would be too large or too deeply nested.
+// Each level can double the size of the text form, and adds a recursive call to every operation.
+Status CheckElementLimits(std::span<const Value> elements);
+
 // Iterates over the elements of an array or record that is not NULL. They are views into it.
 // Usage: Value element; for (ElementReader reader(array); reader.ReadNext(element);) {...}
 class ElementReader {
