@@ -32,6 +32,8 @@ class ClientThread(threading.Thread):
     nodes. Otherwise it stays with a node that answers, and so observes what a deposed primary tells clients.
     """
 
+    pause_seconds = 0.005  # Between two steps.
+
     def __init__(self, group, seed, target_session_attrs="read-write"):
         super().__init__(name=type(self).__name__, daemon=True)
         self.generator = random.Random(seed)
@@ -43,9 +45,6 @@ class ClientThread(threading.Thread):
 
     def run_step(self, connection):
         raise NotImplementedError
-
-    def get_pause_seconds(self):
-        return 0.005
 
     def run(self):
         while not self._stop_event.wait(RETRY_DELAY_SECONDS):
@@ -74,7 +73,7 @@ class ClientThread(threading.Thread):
         connection = node.connect(target_session_attrs=self._target_session_attrs, prepare_threshold=None)
         self.node = node
         with contextlib.closing(connection):
-            while not self._stop_event.wait(self.get_pause_seconds()):
+            while not self._stop_event.wait(self.pause_seconds):
                 self.run_step(connection)
                 self.step_count += 1
                 if self._target_session_attrs == "any" and self.generator.random() < NODE_CHANGE_PROBABILITY:

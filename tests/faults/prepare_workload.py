@@ -105,6 +105,8 @@ class Hold:
 class Coordinator(ClientThread):
     """Never decides its first `permanent_count` holds while it runs."""
 
+    pause_seconds = 0.02
+
     def __init__(self, group, seed, name, permanent_count):
         super().__init__(group, seed)
         self.open_holds = []  # The prepare was acknowledged, and no decision was sent.
@@ -113,9 +115,6 @@ class Coordinator(ClientThread):
         self._permanent_count = permanent_count
         self._prefix = f"{name}-"
         self._numbers = itertools.count()
-
-    def get_pause_seconds(self):
-        return 0.02
 
     def run_step(self, connection):
         self.finish_decision(connection)

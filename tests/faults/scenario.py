@@ -23,7 +23,9 @@ DEFAULT_BENCHMARK_OPTIONS = {
 class Scenario:
     """`benchmark_options` are options of `tallydb bench`. Call `finish`, and then `close`."""
 
-    def __init__(self, group, seed, isolation_level=SERIALIZABLE, **benchmark_options):
+    def __init__(
+        self, group, seed, isolation_level=SERIALIZABLE, minimum_pause_seconds=0, **benchmark_options
+    ):
         print(f"seed={seed} directory={group.directory}")
         self.group = group
         self.generator = random.Random(seed)
@@ -41,6 +43,7 @@ class Scenario:
         )
         for workload in self._workloads:
             for client in workload.clients:
+                client.pause_seconds = max(client.pause_seconds, minimum_pause_seconds)
                 self.add_client(client)
 
     def add_client(self, client):

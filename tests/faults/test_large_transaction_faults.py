@@ -28,13 +28,12 @@ PHASES = {
 
 
 class GenerationReader(ClientThread):
+    pause_seconds = 0.1
+
     def __init__(self, group, size_mb):
         super().__init__(group, seed=1, target_session_attrs="any")
         self._size_mb = size_mb
         self._generations = collections.Counter()
-
-    def get_pause_seconds(self):
-        return 0.1
 
     def run_step(self, connection):
         generation = read_generation(connection, self._size_mb)

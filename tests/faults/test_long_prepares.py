@@ -16,11 +16,10 @@ FILLER_SIZE_BYTES = 64 << 10
 class LogFiller(ClientThread):
     """Overwrites one large row, which fills the log but not the engine."""
 
+    pause_seconds = 0.02
+
     def run_step(self, connection):
         connection.execute("UPDATE filler SET content = %s", (self.generator.randbytes(FILLER_SIZE_BYTES),))
-
-    def get_pause_seconds(self):
-        return 0.02
 
 
 @pytest.mark.parametrize(
@@ -36,7 +35,8 @@ def test_prepares_outlive_the_log(start_fault_group, start_scenario, segment_cou
     )
     with group.connect() as connection:
         connection.execute("CREATE TABLE filler (content bytea); INSERT INTO filler VALUES (NULL)")
-    scenario = start_scenario(group, seed=1)
+    # The pause bounds the size of an hour's history.
+    scenario = start_scenario(group, seed=1, minimum_pause_seconds=0.05)
     filler = scenario.add_client(LogFiller(group, seed=1))
     end_time = time.monotonic() + duration_seconds
 

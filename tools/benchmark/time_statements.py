@@ -38,11 +38,11 @@ STATEMENTS = {
     "Key range, sum of 100": "SELECT sum(amount) FROM timing_entries WHERE id >= :entry AND id < :entry::bigint + 100",
     "Index range, 10 rows": "SELECT * FROM timing_entries WHERE account_id = :account ORDER BY created_at",
     "Index range, newest row": "SELECT * FROM timing_entries WHERE account_id = :account "
-                               "ORDER BY created_at DESC LIMIT 1",
+    "ORDER BY created_at DESC LIMIT 1",
     "Index range, count": "SELECT count(*) FROM timing_entries WHERE account_id = :account",
     "max of the key": "SELECT max(id) FROM timing_entries",
     "Join of one account": "SELECT a.code, sum(e.amount) FROM timing_accounts a JOIN timing_entries e "
-                           "ON e.account_id = a.id WHERE a.id = :account GROUP BY a.code",
+    "ON e.account_id = a.id WHERE a.id = :account GROUP BY a.code",
     "FOR UPDATE": "SELECT id FROM timing_accounts WHERE id = :account FOR UPDATE",
     "Scan: count": "SELECT count(*) FROM timing_entries",
     "Scan: filter and sum": "SELECT sum(amount) FROM timing_entries WHERE amount > 5000 AND memo LIKE '%7'",
@@ -51,21 +51,21 @@ STATEMENTS = {
     "Scan: GROUP BY": "SELECT max(total) FROM (SELECT sum(amount) AS total FROM timing_entries GROUP BY account_id) t",
     "Scan: count DISTINCT": "SELECT count(DISTINCT memo) FROM timing_entries",
     "Scan: join": "SELECT a.region, sum(e.amount) FROM timing_entries e JOIN timing_accounts a "
-                  "ON a.id = e.account_id GROUP BY 1 ORDER BY 1",
+    "ON a.id = e.account_id GROUP BY 1 ORDER BY 1",
     "Scan: NOT EXISTS": "SELECT count(*) FROM timing_accounts a WHERE NOT EXISTS "
-                        "(SELECT 1 FROM timing_entries e WHERE e.account_id = a.id AND e.amount = 1)",
+    "(SELECT 1 FROM timing_entries e WHERE e.account_id = a.id AND e.amount = 1)",
     "Scan: all rows": "SELECT * FROM timing_entries ORDER BY id",
     "UPDATE by key": "UPDATE timing_accounts SET balance = balance + 1 WHERE id = :account",
     "UPDATE by unique index": "UPDATE timing_accounts SET balance = balance + 1 "
-                              "WHERE code = 'code' || :account::bigint",
+    "WHERE code = 'code' || :account::bigint",
     "UPDATE of 100 rows": "UPDATE timing_entries SET amount = amount + 1 "
-                          "WHERE id >= :entry AND id < :entry::bigint + 100",
+    "WHERE id >= :entry AND id < :entry::bigint + 100",
     "INSERT with foreign key": "INSERT INTO timing_scratch VALUES (:fresh, :account, 1)",
     "INSERT of 100 rows": "INSERT INTO timing_scratch SELECT :fresh::bigint + n, NULL, n FROM generate_series(1, 100) n",
     "Upsert": "INSERT INTO timing_scratch VALUES (:account, NULL, 1) "
-              "ON CONFLICT (id) DO UPDATE SET amount = timing_scratch.amount + 1",
+    "ON CONFLICT (id) DO UPDATE SET amount = timing_scratch.amount + 1",
     "INSERT and DELETE by key": "INSERT INTO timing_scratch VALUES (:fresh, NULL, 1);\n"
-                                "DELETE FROM timing_scratch WHERE id = :fresh",
+    "DELETE FROM timing_scratch WHERE id = :fresh",
     "UPDATE of every account": "UPDATE timing_accounts SET balance = balance + 1",
 }
 
@@ -102,13 +102,28 @@ def get_sample_result(connection_string, statement):
 
 def measure_latency_us(arguments, connection_string, statement, sizes):
     with tempfile.NamedTemporaryFile("w", suffix=".sql") as script:
-        script.write(f"\\set account random(1, {sizes['account_count']})\n"
-                     f"\\set entry random(1, {sizes['entry_count'] - 100})\n"
-                     f"\\set fresh random(1000000000, 4000000000000000000)\n{statement};\n")
+        script.write(
+            f"\\set account random(1, {sizes['account_count']})\n"
+            f"\\set entry random(1, {sizes['entry_count'] - 100})\n"
+            f"\\set fresh random(1000000000, 4000000000000000000)\n{statement};\n"
+        )
         script.flush()
-        output = subprocess.run([arguments.pgbench, "-n", "-M", "prepared", "-T", str(arguments.seconds),
-                                 "-f", script.name, connection_string],
-                                check=True, stdout=subprocess.PIPE, text=True).stdout
+        output = subprocess.run(
+            [
+                arguments.pgbench,
+                "-n",
+                "-M",
+                "prepared",
+                "-T",
+                str(arguments.seconds),
+                "-f",
+                script.name,
+                connection_string,
+            ],
+            check=True,
+            stdout=subprocess.PIPE,
+            text=True,
+        ).stdout
     return 1e6 / float(re.search(r"tps = ([0-9.]+)", output)[1])
 
 
@@ -123,18 +138,24 @@ def main():
     if not arguments.skip_load:
         for server in servers:
             load_tables(server, sizes)
-    statements = {name: text.format(**sizes) for name, text in STATEMENTS.items()
-                  if re.search(arguments.filter, name)}
+    statements = {
+        name: text.format(**sizes) for name, text in STATEMENTS.items() if re.search(arguments.filter, name)
+    }
     for name, statement in statements.items():
         if get_sample_result(servers[0], statement) != get_sample_result(servers[1], statement):
             sys.exit(f"the servers return different results for {name!r}")
     print("| Statement | TallyDB, µs | PostgreSQL, µs | Speedup |\n|---|--:|--:|--:|")
     for name, statement in statements.items():
-        runs = [[measure_latency_us(arguments, server, statement, sizes) for server in servers]
-                for _ in range(arguments.repeat_count)]
+        runs = [
+            [measure_latency_us(arguments, server, statement, sizes) for server in servers]
+            for _ in range(arguments.repeat_count)
+        ]
         ours, theirs = zip(*runs)
-        print(f"| {name} | {format_latencies(ours)} | {format_latencies(theirs)} | "
-              f"{statistics.median(theirs) / statistics.median(ours):.2f} |", flush=True)
+        print(
+            f"| {name} | {format_latencies(ours)} | {format_latencies(theirs)} | "
+            f"{statistics.median(theirs) / statistics.median(ours):.2f} |",
+            flush=True,
+        )
 
 
 if __name__ == "__main__":
