@@ -39,6 +39,11 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "A log sync of {{ $labels.instance }} takes {{ $value }} s"}
+      - alert: TallyDbArchiveStalled
+        expr: tallydb_log_archive_lag_entries > 0 and changes(tallydb_log_archived_index[2m]) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} cannot archive its log, which is growing"}
       - alert: TallyDbLockTimeouts
         expr: rate(tallydb_lock_timeouts_total[5m]) > 1
         for: 5m

@@ -63,10 +63,18 @@ class BackupRun {
   }
 
  private:
+  // If the node has purged the checkpoint's entry, the current time is an upper bound.
+  WallTime FindCheckpointTime() const {
+    const Result<RemoteEntries> batch =
+        ReadRemoteEntries(transport_, options_.peer_address, report_.description.checkpoint_index);
+    return batch.IsOk() && !batch->entries.empty() ? batch->entries.front().GetTime()
+                                                   : GetSystemWallTime();
+  }
+
   // The checkpoint holds parts of later entries, but of none after the node's commit index.
   Status DownloadEntries() {
     BackupDescription& description = report_.description;
-    description.end_time = GetSystemWallTime();  // Stays if no entry follows the checkpoint.
+    description.end_time = FindCheckpointTime();
     std::optional<LogIndex> end_index;
     const MonotonicTime deadline = GetSystemMonotonicTime() + kApplyTimeout;
     while (!end_index || description.end_position.index < *end_index) {
@@ -117,9 +125,10 @@ class BackupRun {
   Status RunDownload(FileDownloadOptions download_options) {
     std::promise<Status> promise;
     std::future<Status> outcome = promise.get_future();
-    const FileDownload download(std::move(download_options), transport_, GetPosixFileSystem(),
-                                GetSystemClock(), GetThreadExecutorFactory(),
-                                [&promise](Status status) { promise.set_value(std::move(status)); });
+    const FileDownload download(
+        std::move(download_options), transport_, GetPosixFileSystem(), GetSystemClock(),
+        GetThreadExecutorFactory(),
+        [&promise](Status status) { promise.set_value(std::move(status)); });
     while (outcome.wait_for(kPollInterval) != std::future_status::ready) {
       const FileDownloadProgress progress = download.GetProgress();
       options_.report_progress("copying", static_cast<double>(progress.copied_size_bytes) /
@@ -182,7 +191,9 @@ Result<BackupReport> CreateBackup(const Repository& repository, const BackupOpti
   const std::string incomplete_path = JoinPath(repository.GetBackupsPath(), "incomplete");
   RETURN_IF_ERROR(file_system.Remove(incomplete_path));
   RETURN_IF_ERROR(CreateDurableDirectory(file_system, incomplete_path));
-  const absl::Cleanup remove_incomplete = [&] { std::ignore = file_system.Remove(incomplete_path); };
+  const absl::Cleanup remove_incomplete = [&] {
+    std::ignore = file_system.Remove(incomplete_path);
+  };
 
   std::map<FileFingerprint, std::string> reusable_paths;
   if (options.is_incremental) {

@@ -159,6 +159,13 @@ std::string CollectMetrics(const NodeComponents& node) {
   AddReplicationMetrics(report, metrics);
   AddCommitMetrics(status, metrics);
   AddStorageMetrics(status, metrics);
+  if (node.log_archiver) {
+    const LogIndex archived_index =
+        std::min(node.log_archiver->GetArchivedIndex(), status.applied_index);
+    metrics.Add("log_archived_index", "The last entry in the archive.", ToInteger(archived_index));
+    metrics.Add("log_archive_lag_entries", "Applied entries that are not archived.",
+                status.applied_index - archived_index);
+  }
   AddTransactionMetrics(node.transaction_manager, report, metrics);
   AddConnectionMetrics(node, metrics);
   AddProcessMetrics(metrics);

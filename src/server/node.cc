@@ -74,8 +74,8 @@ class ServerNode final : public Node {
     wire_server_ =
         std::make_unique<pgwire::WireServer>(std::move(listener), options.wire, *database_);
 
-    const NodeComponents components{config_, *commit_node_, *transaction_manager_, *database_,
-                                    *wire_server_};
+    const NodeComponents components{config_,    *commit_node_, *transaction_manager_,
+                                    *database_, *wire_server_, log_archiver_};
     if (!config_.http_address.empty()) {
       ASSIGN_OR_RETURN(http_server_,
                        HttpServer::Start(config_.http_address, [components](std::string_view path) {

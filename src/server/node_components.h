@@ -1,5 +1,6 @@
 #pragma once
 
+#include "backup/log_archiver.h"
 #include "commit/commit_node.h"
 #include "pgwire/wire_server.h"
 #include "server/node_config.h"
@@ -15,6 +16,7 @@ struct NodeComponents {
   TransactionManager& transaction_manager;
   sql::Database& database;
   const pgwire::WireServer& wire_server;
+  const std::optional<backup::LogArchiver>& log_archiver;
 };
 
 }  // namespace tallydb

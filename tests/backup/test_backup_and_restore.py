@@ -3,13 +3,14 @@
 import contextlib
 import json
 import shutil
+import urllib.request
 
 import psycopg
 import pytest
 
 from support.benchmark_process import BenchmarkProcess
 from support.commands import run_tallydb
-from support.replica_group import query_value
+from support.replica_group import HOST, query_value
 from support.standalone_node import StandaloneNode
 from support.waiting import wait_until
 
@@ -203,6 +204,8 @@ def test_log_is_not_purged_while_the_archive_is_unavailable(start_archiving_grou
     group.stop()
     group.start()
     assert group.get_node_status(group.nodes[0])["first_log_index"] == 1
+    with urllib.request.urlopen(f"http://{HOST}:{group.nodes[0].sql_port + 20}/metrics") as response:
+        assert b"\ntallydb_log_archived_index 0\n" in response.read()
 
     repository.unlink()
     wait_until(lambda: group.get_node_status(group.nodes[0])["first_log_index"] > 1, "the log is purged")

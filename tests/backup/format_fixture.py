@@ -1,0 +1,61 @@
+"""Creates the stored data directory and repository that later releases must open.
+
+Usage, once for each new format version: PYTHONPATH=tests python3 tests/backup/format_fixture.py NAME
+"""
+
+import sys
+import tarfile
+import tempfile
+from pathlib import Path
+
+from support.commands import run_tallydb
+from support.replica_group import query_value
+from support.standalone_node import StandaloneNode
+from support.waiting import wait_until
+
+FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
+PASSWORD = "fixture"
+# The configuration and the credentials are not stored; a test generates its own.
+DATA_NAMES = ["identity", "raft_state", "durable_point", "log", "engine"]
+
+STATEMENTS_BEFORE_BACKUP = [
+    "CREATE TABLE accounts (id serial PRIMARY KEY, owner text UNIQUE,"
+    " balance numeric(12, 2) CHECK (balance >= 0), tag uuid DEFAULT '00000000-0000-0000-0000-000000000001',"
+    " opened timestamptz DEFAULT '2027-01-01 00:00+00', details jsonb DEFAULT '{\"tier\": 1}')",
+    "INSERT INTO accounts (owner, balance) VALUES ('a', 100), ('b', 100)",
+    "CREATE TABLE dropped (id int); INSERT INTO dropped VALUES (1)",
+    "DROP TABLE dropped",
+    "BEGIN; UPDATE accounts SET balance = balance + 0.25 WHERE owner = 'b'; PREPARE TRANSACTION 'decided'",
+    "COMMIT PREPARED 'decided'",
+    "BEGIN; UPDATE accounts SET balance = balance - 30 WHERE owner = 'a'; PREPARE TRANSACTION 'open'",
+]
+STATEMENT_AFTER_BACKUP = "INSERT INTO accounts (owner, balance) VALUES ('c', 5)"
+
+
+def initialize_node(node, *arguments):
+    password_path = node.data_directory.parent / "password"
+    password_path.write_text(PASSWORD)
+    node.create("init", "--password-file", password_path, *arguments)
+
+
+def create_fixture(directory, archive_path):
+    repository = directory / "repository"
+    with StandaloneNode(directory / "node", PASSWORD) as node:
+        initialize_node(node, f"--set=log_archive_directory={repository}")
+        connection = node.start()
+        for statement in STATEMENTS_BEFORE_BACKUP:
+            connection.execute(statement)
+        run_tallydb("backup", "--data-dir", node.data_directory, "--repository", repository)
+        connection.execute(STATEMENT_AFTER_BACKUP)
+        index = query_value(connection, "SELECT tallydb_last_commit_index()")
+        wait_until(lambda: list(repository.glob(f"archive/*/*-{index:014}-*.entries")), "the log is archived")
+    # The node was killed, so its last commit is in the log and the write-ahead log only.
+    with tarfile.open(archive_path, "x:gz") as archive:
+        archive.add(repository, "repository")
+        for name in DATA_NAMES:
+            archive.add(node.data_directory / name, f"node/{name}")
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        create_fixture(Path(temporary_directory), FIXTURE_DIRECTORY / f"{sys.argv[1]}.tar.gz")

@@ -1,0 +1,63 @@
+"""Opens the files that earlier releases wrote. format_fixture.py describes their content."""
+
+import shutil
+import tarfile
+from decimal import Decimal
+
+import psycopg
+import pytest
+
+from format_fixture import DATA_NAMES, FIXTURE_DIRECTORY, PASSWORD, initialize_node
+from support.commands import run_tallydb
+from support.replica_group import query_value
+from support.standalone_node import StandaloneNode
+
+
+@pytest.fixture(params=["version-1"])
+def stored_directory(request, tmp_path):
+    with tarfile.open(FIXTURE_DIRECTORY / f"{request.param}.tar.gz") as archive:
+        archive.extractall(tmp_path / "stored")
+    return tmp_path / "stored"
+
+
+@pytest.fixture
+def node(tmp_path):
+    with StandaloneNode(tmp_path / "node", PASSWORD) as standalone_node:
+        yield standalone_node
+
+
+def check_content(connection):
+    assert query_value(connection, "SELECT gid FROM pg_prepared_xacts") == "open"
+    with pytest.raises(psycopg.errors.LockNotAvailable):
+        connection.execute("SELECT FROM accounts WHERE id = 1 FOR UPDATE NOWAIT")
+    connection.execute("COMMIT PREPARED 'decided'")
+    connection.execute("COMMIT PREPARED 'open'")
+    with pytest.raises(psycopg.errors.UniqueViolation):
+        connection.execute("INSERT INTO accounts (owner) VALUES ('c')")
+    with pytest.raises(psycopg.errors.CheckViolation):
+        connection.execute("INSERT INTO accounts (balance) VALUES (-1)")
+    rows = connection.execute(
+        "SELECT id, owner, balance FROM accounts WHERE details ->> 'tier' = '1'"
+        " AND opened = '2027-01-01 00:00+00' AND tag = '00000000-0000-0000-0000-000000000001' ORDER BY id"
+    )
+    assert rows.fetchall() == [(1, "a", 70), (2, "b", Decimal("100.25")), (3, "c", 5)]
+
+
+def test_opens_stored_data_directory(stored_directory, node):
+    initialize_node(node)
+    for name in DATA_NAMES:
+        shutil.rmtree(node.data_directory / name, ignore_errors=True)
+        (stored_directory / "node" / name).replace(node.data_directory / name)
+    run_tallydb("verify", "--data-dir", node.data_directory)
+
+    with node.start() as connection:
+        check_content(connection)
+    node.stop_and_verify()
+
+
+def test_restores_stored_backup_and_archive(stored_directory, node):
+    node.create("restore", "--repository", stored_directory / "repository")
+
+    with node.start() as connection:
+        check_content(connection)
+    node.stop_and_verify()
