@@ -102,6 +102,7 @@ enum class StatusCode : uint64_t {
   kInvalidObjectDefinition = PackSqlState("42P17"),
   kIndeterminateDatatype = PackSqlState("42P18"),
   kInvalidRecursion = PackSqlState("42P19"),
+  kWindowingError = PackSqlState("42P20"),
   kDiskFull = PackSqlState("53100"),
   kOutOfMemory = PackSqlState("53200"),
   kTooManyConnections = PackSqlState("53300"),

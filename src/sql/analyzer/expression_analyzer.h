@@ -48,6 +48,13 @@ Result<SortKey> MakeSortKey(StatementBuilder& builder, Expression* value,
 // Fails with 42883 if the type of `value` has no comparison operators.
 Status CheckComparable(const Expression& value);
 
+// Analyzes the arguments, ORDER BY and FILTER of an aggregate call, without a result slot.
+Result<AggregateCall> AnalyzeAggregateCall(Scope& scope, const PgQuery__FuncCall& node);
+
+// window_analyzer.cc
+
+Result<Expression*> AnalyzeWindowCall(Scope& scope, const PgQuery__FuncCall& node);
+
 // column_name.cc
 
 // Returns the name that PostgreSQL gives to a result column without an alias.

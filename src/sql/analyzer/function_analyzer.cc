@@ -47,7 +47,6 @@ Result<ExpressionList> AnalyzeArguments(Scope& scope, std::string_view name, Par
 }
 
 Result<AnalyzedCall> ResolveCall(Scope& scope, const PgQuery__FuncCall& node) {
-  if (node.over != nullptr) return MakeUnsupportedError("a window function");
   if (node.agg_within_group) return MakeUnsupportedError("WITHIN GROUP");
   if (node.func_variadic) return MakeUnsupportedError("VARIADIC");
   AnalyzedCall call;
@@ -55,10 +54,11 @@ Result<AnalyzedCall> ResolveCall(Scope& scope, const PgQuery__FuncCall& node) {
   ASSIGN_OR_RETURN(call.arguments, AnalyzeArguments(scope, call.name, PARSE_LIST(node, args)));
   ASSIGN_OR_RETURN(call.function, ResolveFunction(call.name, GetTypeIds(call.arguments)));
   if (call.function.kind != FunctionKind::kAggregate &&
-      (node.agg_star || node.agg_distinct || node.n_agg_order > 0 || node.agg_filter != nullptr)) {
+      (node.agg_star || node.agg_distinct || node.n_agg_order > 0 || node.agg_filter != nullptr ||
+       node.over != nullptr)) {
     return MakeError(
         StatusCode::kWrongObjectType,
-        "*, DISTINCT, ORDER BY or FILTER specified, but {} is not an aggregate function",
+        "*, DISTINCT, ORDER BY, FILTER or OVER specified, but {} is not an aggregate function",
         call.name);
   }
   RETURN_IF_ERROR(scope.builder.CoerceArguments(call.function, call.arguments));
@@ -120,27 +120,14 @@ Result<Expression*> AnalyzeAggregate(Scope& scope, const PgQuery__FuncCall& node
   const ScopedValue clause(scope.clause,
                            Clause{.name = "the arguments of an aggregate function",
                                   .allows_subqueries = outer_clause.allows_subqueries});
-  ASSIGN_OR_RETURN(AnalyzedCall resolved, ResolveCall(scope, node));
-  if (scope.query != nullptr && ReadsOnlyOuterColumns(*scope.query, resolved.arguments)) {
+  ASSIGN_OR_RETURN(AggregateCall call, AnalyzeAggregateCall(scope, node));
+  if (scope.query != nullptr && ReadsOnlyOuterColumns(*scope.query, call.arguments)) {
     return MakeUnsupportedError("an aggregate over columns of an enclosing query");
   }
   if (!outer_clause.allows_aggregates) {
     return MakeError(StatusCode::kGroupingError, "aggregate functions are not allowed in {}",
                      outer_clause.name);
   }
-  if (resolved.arguments.empty() && !node.agg_star) {
-    return MakeError(StatusCode::kWrongObjectType,
-                     "{}(*) must be used to call a parameterless aggregate function",
-                     resolved.name);
-  }
-  AggregateCall call{.name = scope.builder.CopyText(resolved.name),
-                     .function = resolved.function.aggregate,
-                     .is_strict = resolved.function.is_strict,
-                     .is_distinct = node.agg_distinct != 0,
-                     .result_type = resolved.function.result_type,
-                     .arguments = std::move(resolved.arguments)};
-  RETURN_IF_ERROR(AnalyzeAggregateOrder(scope, node, call));
-  ASSIGN_OR_RETURN(call.filter, AnalyzeCondition(scope, node.agg_filter, {"FILTER"}));
   std::vector<AggregateCall>& aggregates = scope.query->aggregates;
   for (const AggregateCall& other : aggregates) {
     if (CanShareResult(call, other)) return scope.builder.MakeSlot(other.result_slot);
@@ -193,7 +180,7 @@ Result<SlotRange> AddSetCall(Scope& scope, AnalyzedCall call) {
 Result<Expression*> AnalyzeFunctionStyleCast(Scope& scope, const PgQuery__FuncCall& node,
                                              Status lookup_error) {
   const Result<Type> type = ResolveTypeName(GetStringValue(*PARSE_LIST(node, funcname).back()));
-  if (!type.IsOk() || node.n_args != 1 || node.over != nullptr) return lookup_error;
+  if (!type.IsOk() || node.n_args != 1) return lookup_error;
   ASSIGN_OR_RETURN(Expression* const value, AnalyzeExpression(scope, *node.args[0]));
   if (!CanCast(value->type.id, type->id, CastContext::kExplicit)) return lookup_error;
   return scope.builder.Coerce(value, *type, CastContext::kExplicit);
@@ -201,9 +188,28 @@ Result<Expression*> AnalyzeFunctionStyleCast(Scope& scope, const PgQuery__FuncCa
 
 }  // namespace
 
+Result<AggregateCall> AnalyzeAggregateCall(Scope& scope, const PgQuery__FuncCall& node) {
+  ASSIGN_OR_RETURN(AnalyzedCall resolved, ResolveCall(scope, node));
+  if (resolved.arguments.empty() && !node.agg_star) {
+    return MakeError(StatusCode::kWrongObjectType,
+                     "{}(*) must be used to call a parameterless aggregate function",
+                     resolved.name);
+  }
+  AggregateCall call{.name = scope.builder.CopyText(resolved.name),
+                     .function = resolved.function.aggregate,
+                     .is_strict = resolved.function.is_strict,
+                     .is_distinct = node.agg_distinct != 0,
+                     .result_type = resolved.function.result_type,
+                     .arguments = std::move(resolved.arguments)};
+  RETURN_IF_ERROR(AnalyzeAggregateOrder(scope, node, call));
+  ASSIGN_OR_RETURN(call.filter, AnalyzeCondition(scope, node.agg_filter, {"FILTER"}));
+  return call;
+}
+
 Result<Expression*> AnalyzeFunctionCall(Scope& scope, const PgQuery__FuncCall& node) {
   StatementBuilder& builder = scope.builder;
   const std::string_view name = GetStringValue(*PARSE_LIST(node, funcname).back());
+  if (node.over != nullptr) return AnalyzeWindowCall(scope, node);
   if (IsAggregateName(name)) return AnalyzeAggregate(scope, node);
   if (node.n_args == 1 && ResolveTypeName(name).IsOk()) {
     return AnalyzeFunctionStyleCast(

@@ -64,14 +64,9 @@ Status ReplaceGroupKeys(Scope& scope, Expression& expression) {
 Status ApplyGrouping(Scope& scope) {
   Query& query = *scope.query;
   if (!query.is_grouped) return {};
-  ExpressionList expressions = query.outputs;
-  expressions.insert(expressions.end(), query.distinct_keys.begin(), query.distinct_keys.end());
-  for (const SortKey& key : query.sort_keys) expressions.push_back(key.value);
-  for (const SetCall& call : query.set_calls) {
-    expressions.insert(expressions.end(), call.arguments.begin(), call.arguments.end());
+  for (Expression* expression : ListUpperExpressions(query)) {
+    RETURN_IF_ERROR(ReplaceGroupKeys(scope, *expression));
   }
-  if (query.having != nullptr) expressions.push_back(query.having);
-  for (Expression* expression : expressions) RETURN_IF_ERROR(ReplaceGroupKeys(scope, *expression));
   return {};
 }
 

@@ -33,6 +33,19 @@ struct AggregateCall {
   SlotIndex result_slot = 0;
 };
 
+enum class WindowFunction : uint8_t { kAggregate, kRowNumber, kRank, kDenseRank };
+
+// The last row of a window frame, whose first row is always that of the partition.
+enum class FrameEnd : uint8_t { kCurrentRow, kLastPeer, kPartitionEnd };
+
+struct WindowCall {
+  WindowFunction function = WindowFunction::kAggregate;
+  AggregateCall call;  // A ranking function uses only its name and result slot.
+  std::vector<SortKey> partition_keys;
+  std::vector<SortKey> order_keys;
+  FrameEnd frame_end = FrameEnd::kLastPeer;
+};
+
 struct GroupKey {
   Expression* value = nullptr;
   SlotIndex slot = 0;         // Receives the value. A column of the FROM clause keeps its own slot.
@@ -175,6 +188,7 @@ struct Query {
   std::vector<GroupKey> group_keys;
   std::vector<AggregateCall> aggregates;
   Expression* having = nullptr;
+  std::vector<WindowCall> window_calls;
   std::vector<SetCall> set_calls;
   ExpressionList outputs;
   std::vector<ResultColumn> output_columns;
@@ -187,6 +201,12 @@ struct Query {
   Expression* offset = nullptr;
   Expression* limit = nullptr;
 };
+
+// These append the expressions that a call evaluates.
+void AppendExpressions(const AggregateCall& call, ExpressionList& expressions);
+void AppendExpressions(const WindowCall& call, ExpressionList& expressions);
+// Returns the expressions that `query` evaluates after its grouping, except for LIMIT and OFFSET.
+ExpressionList ListUpperExpressions(const Query& query);
 
 struct SlotDescription {
   std::string relation_name;

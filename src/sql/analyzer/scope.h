@@ -27,6 +27,7 @@ struct Clause {
   std::string_view name;
   bool allows_aggregates = false;
   bool allows_set_functions = false;
+  bool allows_windows = false;
   bool allows_subqueries = true;
 };
 
@@ -42,6 +43,7 @@ struct Scope {
   // The query of WITH RECURSIVE that is being analyzed, and its parse node.
   CommonTable* recursive_table = nullptr;
   const PgQuery__CommonTableExpr* recursive_node = nullptr;
+  ParseNodeList window_definitions;  // The WINDOW clause.
   Clause clause;
 
   Scope MakeChild(Query* child_query) { return {builder, this, child_query}; }

@@ -184,10 +184,13 @@ Status AnalyzeSetOperation(Scope& scope, const PgQuery__SelectStmt& node) {
 
 Status AnalyzeSimpleSelect(Scope& scope, const PgQuery__SelectStmt& node) {
   Query& query = *scope.query;
+  scope.window_definitions = PARSE_LIST(node, window_clause);
   RETURN_IF_ERROR(AnalyzeFromList(scope, PARSE_LIST(node, from_clause)));
-  RETURN_IF_ERROR(AnalyzeTargetList(
-      scope, PARSE_LIST(node, target_list),
-      {.name = "SELECT", .allows_aggregates = true, .allows_set_functions = true}));
+  RETURN_IF_ERROR(AnalyzeTargetList(scope, PARSE_LIST(node, target_list),
+                                    {.name = "SELECT",
+                                     .allows_aggregates = true,
+                                     .allows_set_functions = true,
+                                     .allows_windows = true}));
   ASSIGN_OR_RETURN(query.where, AnalyzeCondition(scope, node.where_clause, {"WHERE"}));
   ASSIGN_OR_RETURN(query.having, AnalyzeCondition(scope, node.having_clause,
                                                   {.name = "HAVING", .allows_aggregates = true}));
@@ -200,7 +203,6 @@ Result<Query*> AnalyzeSelect(Scope& parent, const PgQuery__SelectStmt& node,
     return MakeError(StatusCode::kStatementTooComplex, "stack depth limit exceeded");
   }
   if (node.into_clause != nullptr) return MakeUnsupportedError("SELECT INTO");
-  if (node.n_window_clause > 0) return MakeUnsupportedError("a WINDOW clause");
   Scope scope = parent.MakeChild(parent.builder.BeginQuery());
   const absl::Cleanup end_query = [&] { parent.builder.EndQuery(); };
   RETURN_IF_ERROR(AnalyzeWithClause(scope, node.with_clause));

@@ -76,6 +76,10 @@ Status AnalyzeGroupKey(Scope& scope, const ParseNode& node) {
     if (!ReadsSlotIn(*value, {call.result_slot, call.result_slot + 1})) continue;
     return MakeError(StatusCode::kGroupingError, "aggregate functions are not allowed in GROUP BY");
   }
+  for (const WindowCall& window : query.window_calls) {
+    if (!ReadsSlotIn(*value, {window.call.result_slot, window.call.result_slot + 1})) continue;
+    return MakeError(StatusCode::kWindowingError, "window functions are not allowed in GROUP BY");
+  }
   for (const SetCall& call : query.set_calls) {
     if (ReadsSlotIn(*value, call.slots)) {
       return MakeUnsupportedError("a set-returning function in GROUP BY");
@@ -94,11 +98,11 @@ Status AnalyzeOrderBy(Scope& scope, const PgQuery__SelectStmt& node) {
   Query& query = *scope.query;
   const bool is_set_operation = node.larg != nullptr;
   for (const ParseNode* item : PARSE_LIST(node, sort_clause)) {
-    ASSIGN_OR_RETURN(Expression* const value,
-                     AnalyzeKey(scope, *item->sort_by->node,
-                                {.name = "ORDER BY",
-                                 .allows_aggregates = !is_set_operation,
-                                 .allows_set_functions = !is_set_operation}));
+    ASSIGN_OR_RETURN(Expression* const value, AnalyzeKey(scope, *item->sort_by->node,
+                                                         {.name = "ORDER BY",
+                                                          .allows_aggregates = !is_set_operation,
+                                                          .allows_set_functions = !is_set_operation,
+                                                          .allows_windows = !is_set_operation}));
     if (is_set_operation && !ContainsEqual(query.outputs, *value)) {
       return MakeUnsupportedError("an expression in the ORDER BY clause of a set operation");
     }
@@ -220,9 +224,10 @@ Status LockSource(Scope& scope, Source& source, RowLock lock) {
 
 Status AnalyzeLockingClause(Scope& scope, const PgQuery__LockingClause& node) {
   const Query& query = *scope.query;
-  if (query.is_distinct || query.is_grouped || !query.set_calls.empty()) {
+  if (query.is_distinct || query.is_grouped || !query.set_calls.empty() ||
+      !query.window_calls.empty()) {
     return MakeUnsupportedError(
-        "FOR UPDATE with DISTINCT, GROUP BY, aggregates or set-returning functions");
+        "FOR UPDATE with DISTINCT, GROUP BY, or aggregate, window or set-returning functions");
   }
   const RowLock lock = ConvertLockingClause(node);
   if (node.n_locked_rels == 0 && query.from != nullptr) return LockSource(scope, *query.from, lock);

@@ -2,7 +2,6 @@
 // and aggregated one group at a time. Aggregates with DISTINCT or ORDER BY always take the second
 // way.
 
-#include <absl/container/fixed_array.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
@@ -19,6 +18,7 @@ class Aggregate final : public BasicOperator {
   Aggregate(const PlanNode& node, Execution& execution) : BasicOperator(node, execution) {
     for (const GroupKey& key : node.group_keys) key_slots_.push_back(key.slot);
     for (const AggregateCall& call : node.aggregates) {
+      arguments_.resize(std::max(arguments_.size(), call.arguments.size()));
       has_ordered_call_ |= !call.order.empty();
       argument_sorters_.push_back(call.order.empty()
                                       ? nullptr
@@ -138,13 +138,9 @@ class Aggregate final : public BasicOperator {
     AggregateState* states = states_.data() + group_index * node_.aggregates.size();
     for (size_t index = 0; index < node_.aggregates.size(); ++index) {
       const AggregateCall& call = node_.aggregates[index];
-      if (call.filter != nullptr) {
-        ASSIGN_OR_RETURN(const bool is_match, evaluator_.Test({&call.filter, 1}));
-        if (!is_match) continue;
-      }
-      absl::FixedArray<Value, 2> arguments(call.arguments.size());
-      RETURN_IF_ERROR(evaluator_.EvaluateAll(call.arguments, arguments.data()));
-      if (call.is_strict && std::ranges::any_of(arguments, &Value::IsNull)) continue;
+      const std::span<Value> arguments(arguments_.data(), call.arguments.size());
+      ASSIGN_OR_RETURN(const bool is_input, EvaluateAggregateInput(call, evaluator_, arguments));
+      if (!is_input) continue;
       if (call.order.empty()) {
         const size_t old_capacity = states[index].bytes.capacity();
         RETURN_IF_ERROR(
@@ -163,7 +159,7 @@ class Aggregate final : public BasicOperator {
   Status AccumulateSortedArguments(const AggregateCall& call, RecordSorter& sorter,
                                    AggregateState& state) {
     RETURN_IF_ERROR(sorter.Finish());
-    absl::FixedArray<Value, 2> arguments(call.arguments.size());
+    const std::span<Value> arguments(arguments_.data(), call.arguments.size());
     const Arena::Mark mark = arena_.GetMark();
     argument_key_.clear();
     for (Record record;;) {
@@ -197,6 +193,7 @@ class Aggregate final : public BasicOperator {
   }
 
   std::vector<SlotIndex> key_slots_;
+  std::vector<Value> arguments_;
   bool has_ordered_call_ = false;
   // For each call with an order, the arguments of the only group in the table.
   std::vector<std::unique_ptr<RecordSorter>> argument_sorters_;

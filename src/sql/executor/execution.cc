@@ -39,6 +39,8 @@ OperatorPointer CreateOperatorOfKind(const PlanNode& node, Execution& execution)
       return CreateAggregate(node, execution);
     case PlanKind::kSort:
       return CreateSort(node, execution);
+    case PlanKind::kWindow:
+      return CreateWindow(node, execution);
     case PlanKind::kUnique:
       return CreateUnique(node, execution);
     case PlanKind::kLimit:

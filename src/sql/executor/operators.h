@@ -49,15 +49,30 @@ OperatorPointer CreateJoin(const PlanNode& node, Execution& execution);
 OperatorPointer CreateSort(const PlanNode& node, Execution& execution);
 OperatorPointer CreateHashLookup(const PlanNode& node, Execution& execution);
 OperatorPointer CreateAggregate(const PlanNode& node, Execution& execution);
+OperatorPointer CreateWindow(const PlanNode& node, Execution& execution);
 OperatorPointer CreateRecursiveUnion(const PlanNode& node, Execution& execution);
 OperatorPointer CreateLockRows(const PlanNode& node, Execution& execution);
 OperatorPointer CreateModify(const PlanNode& node, Execution& execution);
 
-struct RowWindow {
+// Evaluates the arguments of `call`. Returns false if the call skips the current row.
+inline Result<bool> EvaluateAggregateInput(const AggregateCall& call, Evaluator& evaluator,
+                                           std::span<Value> arguments) {
+  if (call.filter != nullptr) {
+    ASSIGN_OR_RETURN(const bool is_match, evaluator.Test({&call.filter, 1}));
+    if (!is_match) return false;
+  }
+  for (size_t index = 0; index < arguments.size(); ++index) {
+    RETURN_IF_ERROR(evaluator.Evaluate(*call.arguments[index], arguments[index]));
+    if (call.is_strict && arguments[index].IsNull()) return false;
+  }
+  return true;
+}
+
+struct RowLimits {
   uint64_t offset = 0;
   uint64_t limit = INT64_MAX;
 };
 // Evaluates node.offset and node.limit.
-Result<RowWindow> EvaluateRowWindow(const PlanNode& node, Evaluator& evaluator);
+Result<RowLimits> EvaluateRowLimits(const PlanNode& node, Evaluator& evaluator);
 
 }  // namespace tallydb::sql

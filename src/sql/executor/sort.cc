@@ -10,9 +10,9 @@ class Sort final : public BasicOperator {
 
   Status Open() override {
     evaluator_.ResetArena(arena_);
-    ASSIGN_OR_RETURN(const RowWindow window, EvaluateRowWindow(node_, evaluator_));
+    ASSIGN_OR_RETURN(const RowLimits limits, EvaluateRowLimits(node_, evaluator_));
     RETURN_IF_ERROR(input_->Open());
-    return sorter_.Sort(*input_, window.offset + window.limit);
+    return sorter_.Sort(*input_, limits.offset + limits.limit);
   }
 
   Result<bool> Next() override { return sorter_.ReadNext(); }

@@ -100,7 +100,7 @@ class Limit final : public BasicOperator {
 
   Status Open() override {
     evaluator_.ResetArena(arena_);
-    ASSIGN_OR_RETURN(remaining_, EvaluateRowWindow(node_, evaluator_));
+    ASSIGN_OR_RETURN(remaining_, EvaluateRowLimits(node_, evaluator_));
     return remaining_.limit == 0 ? MakeOkStatus() : input_->Open();
   }
 
@@ -115,7 +115,7 @@ class Limit final : public BasicOperator {
   }
 
  private:
-  RowWindow remaining_;
+  RowLimits remaining_;
 };
 
 // Leaves `count` unchanged if `expression` is null or its value is NULL.
@@ -131,14 +131,14 @@ Status EvaluateRowCount(Evaluator& evaluator, const Expression* expression, std:
 
 }  // namespace
 
-Result<RowWindow> EvaluateRowWindow(const PlanNode& node, Evaluator& evaluator) {
-  RowWindow window;
+Result<RowLimits> EvaluateRowLimits(const PlanNode& node, Evaluator& evaluator) {
+  RowLimits limits;
   RETURN_IF_ERROR(EvaluateRowCount(evaluator, node.offset, "OFFSET",
                                    StatusCode::kInvalidRowCountInResultOffsetClause,
-                                   window.offset));
+                                   limits.offset));
   RETURN_IF_ERROR(EvaluateRowCount(evaluator, node.limit, "LIMIT",
-                                   StatusCode::kInvalidRowCountInLimitClause, window.limit));
-  return window;
+                                   StatusCode::kInvalidRowCountInLimitClause, limits.limit));
+  return limits;
 }
 
 OperatorPointer CreateAppend(const PlanNode& node, Execution& execution) {

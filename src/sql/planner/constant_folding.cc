@@ -160,20 +160,13 @@ Status FoldConstants(Expression* expression, Arena& constants) {
 }
 
 Status FoldQueryConstants(Query& query, Arena& constants) {
-  ExpressionList expressions = query.outputs;
+  ExpressionList expressions = ListUpperExpressions(query);
   const auto append = [&](const ExpressionList& others) {
     expressions.insert(expressions.end(), others.begin(), others.end());
   };
-  append({query.where, query.having, query.offset, query.limit});
-  append(query.distinct_keys);
-  for (const SortKey& key : query.sort_keys) expressions.push_back(key.value);
+  append({query.where, query.offset, query.limit});
   for (const GroupKey& key : query.group_keys) expressions.push_back(key.value);
-  for (const SetCall& call : query.set_calls) append(call.arguments);
-  for (const AggregateCall& call : query.aggregates) {
-    append(call.arguments);
-    expressions.push_back(call.filter);
-    for (const SortKey& key : call.order) expressions.push_back(key.value);
-  }
+  for (const AggregateCall& call : query.aggregates) AppendExpressions(call, expressions);
   if (const std::optional<Modification>& modification = query.modification) {
     append(modification->inserted_values);
     for (const Assignment& assignment : modification->assignments) append({assignment.value});

@@ -224,6 +224,8 @@ class PlanPrinter {
         return DescribeAggregate(node);
       case PlanKind::kSort:
         return (node.limit == nullptr ? "Sort by " : "Top-N Sort by ") + FormatKeys(node.keys);
+      case PlanKind::kWindow:
+        return "Window: " + FormatCall(node.window->call.name, node.window->call.arguments);
       case PlanKind::kUnique:
         return "Unique by " + FormatKeys(node.keys);
       case PlanKind::kLimit:

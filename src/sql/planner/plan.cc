@@ -17,11 +17,10 @@ void VisitNodeExpressions(const PlanNode& node, absl::FunctionRef<void(Expressio
   visit_all({node.offset, node.limit});
   for (const SortKey& key : node.keys) visit_one(key.value);
   for (const GroupKey& key : node.group_keys) visit_one(key.value);
-  for (const AggregateCall& call : node.aggregates) {
-    visit_all(call.arguments);
-    visit_one(call.filter);
-    for (const SortKey& key : call.order) visit_one(key.value);
-  }
+  ExpressionList call_expressions;
+  for (const AggregateCall& call : node.aggregates) AppendExpressions(call, call_expressions);
+  if (node.window != nullptr) AppendExpressions(*node.window, call_expressions);
+  visit_all(call_expressions);
   for (const SetCall& call : node.calls) visit_all(call.arguments);
   for (const OuterJoinRecheck& join : node.outer_joins) visit_one(join.condition);
   if (node.kind == PlanKind::kValues) {

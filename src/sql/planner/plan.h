@@ -66,6 +66,7 @@ enum class PlanKind : uint8_t {
   kHashLookup,
   kAggregate,  // group_keys, aggregates
   kSort,       // keys; `offset` and `limit`, if set, bound the rows needed.
+  kWindow,     // window. Its input is a kSort or kWindow in the order of the window's keys.
   kUnique,     // Skips a row whose `keys` equal those of the previous row.
   kLimit,      // offset, limit
   kLockRows,   // query; rechecks `outer_joins` and `conditions` if a row has changed.
@@ -77,6 +78,7 @@ struct PlanNode {
   std::vector<PlanNode*> inputs;
   const Source* source = nullptr;
   const Query* query = nullptr;
+  const WindowCall* window = nullptr;
   AccessPath access;
   ExpressionList conditions;
   ExpressionList values;

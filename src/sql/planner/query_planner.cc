@@ -49,6 +49,7 @@ class QueryPlanner {
       RETURN_IF_ERROR(AddModification());
     } else {
       AddGrouping();
+      AddWindows();
       AddSetCalls();
       AddDistinctAndSort();
       AddRowLocks();
@@ -119,6 +120,7 @@ class QueryPlanner {
     const std::vector<Source*> sources = CollectSources();
     const std::optional<SortKey> extremum_order = FindExtremumOrder();
     const bool keeps_order = !query_.is_grouped && query_.set_calls.empty() &&
+                             query_.window_calls.empty() &&
                              (!query_.is_distinct || query_.is_distinct_on);
     RequestedOrder order;
     if (extremum_order) {
@@ -149,6 +151,22 @@ class QueryPlanner {
     ExpressionList conditions;
     AppendConjuncts(query_.having, conditions);
     node_ = planner_.MakeFilter(node_, std::move(conditions));
+  }
+
+  void AddWindows() {
+    const auto are_keys_equal = [](const SortKey& left, const SortKey& right) {
+      return left.order == right.order && AreExpressionsEqual(*left.value, *right.value);
+    };
+    std::optional<std::vector<SortKey>> current_keys;
+    for (const WindowCall& window : query_.window_calls) {
+      std::vector<SortKey> keys = window.partition_keys;
+      keys.insert(keys.end(), window.order_keys.begin(), window.order_keys.end());
+      if (!current_keys || !std::ranges::equal(*current_keys, keys, are_keys_equal)) {
+        AddNode({.kind = PlanKind::kSort, .keys = keys});
+      }
+      current_keys = std::move(keys);
+      AddNode({.kind = PlanKind::kWindow, .window = &window});
+    }
   }
 
   void AddSetCalls() {

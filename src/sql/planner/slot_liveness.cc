@@ -42,6 +42,7 @@ void AddWrittenSlots(const PlanNode& node, SlotSet& slots) {
   for (const SlotIndex slot : node.slots) slots.set(slot);
   for (const GroupKey& key : node.group_keys) slots.set(key.slot);
   for (const AggregateCall& call : node.aggregates) slots.set(call.result_slot);
+  if (node.window != nullptr) slots.set(node.window->call.result_slot);
   for (const SetCall& call : node.calls) AddRange(slots, call.slots);
 }
 
@@ -76,8 +77,10 @@ void AssignSlots(PlanNode& node, SlotSet live_slots) {
   if (node.kind == PlanKind::kJoin && !node.keys.empty()) {
     AddSubtreeSlots(*node.inputs[1], kept_slots, AddReadSlots);
   }
+  if (node.kind == PlanKind::kWindow) AddReadSlots(node, kept_slots);
   if (node.kind == PlanKind::kSort || node.kind == PlanKind::kHashLookup ||
-      node.kind == PlanKind::kAggregate || (node.kind == PlanKind::kJoin && !node.keys.empty())) {
+      node.kind == PlanKind::kWindow || node.kind == PlanKind::kAggregate ||
+      (node.kind == PlanKind::kJoin && !node.keys.empty())) {
     SlotSet written(slot_count);
     AddSubtreeSlots(*node.inputs[0], written, AddWrittenSlots);
     SlotSet stored = kept_slots & written;

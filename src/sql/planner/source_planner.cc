@@ -22,7 +22,7 @@ double SumCosts(const std::vector<ScanChoice>& scans) {
 // Returns true if filtering the input of `query` is the same as filtering its output.
 bool CanPushConditions(const Query& query) {
   return query.limit == nullptr && query.offset == nullptr && !query.has_side_effects &&
-         !query.is_distinct_on && query.set_calls.empty() &&
+         !query.is_distinct_on && query.set_calls.empty() && query.window_calls.empty() &&
          (!query.is_grouped || !query.group_keys.empty());
 }
 

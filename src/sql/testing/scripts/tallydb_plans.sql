@@ -85,7 +85,7 @@ EXPLAIN WITH totals AS (SELECT debit, count(*) FROM transfers GROUP BY debit) SE
 > Aggregate: count() by transfers.debit
 >  -> Index Only Scan using by_debit on transfers: debit = 1
 -- Unsupported features are refused.
-SELECT sum(balance) OVER () FROM accounts;
+SELECT sum(balance) OVER (ROWS 1 PRECEDING) FROM accounts;
 > ERROR 0A000
 SELECT 1 FROM accounts FULL JOIN transfers USING (id);
 > ERROR 0A000
