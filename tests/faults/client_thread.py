@@ -58,11 +58,13 @@ class ClientThread(threading.Thread):
     def request_stop(self):
         self._stop_event.set()
 
-    def wait_for_step(self):
+    def wait_for_step(self, timeout_seconds):
         """Waits for a step that starts after this call."""
         expected_count = self.step_count + 2
         wait_until(
-            lambda: self.raise_failure() or self.step_count >= expected_count, f"{self} completes a step"
+            lambda: self.raise_failure() or self.step_count >= expected_count,
+            f"{self} completes a step",
+            timeout_seconds,
         )
 
     def raise_failure(self):

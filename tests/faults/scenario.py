@@ -60,11 +60,11 @@ class Scenario:
         self._benchmark.wait_for_commits()
         self._raise_client_failures()
 
-    def wait_for_clients(self):
+    def wait_for_clients(self, timeout_seconds=DEFAULT_TIMEOUT_SECONDS):
         """Waits until each client has completed a step, and so has checked what the last fault has left."""
         self.wait_for_commits()
         for client in self._clients:
-            client.wait_for_step()
+            client.wait_for_step(timeout_seconds)
 
     def finish(self):
         """Restarts the nodes that are down, checks every history, and returns the benchmark's report."""

@@ -72,15 +72,17 @@ class LargeTransactionTest:
         self.group.cut_power(self.group.nodes if self.cuts_all_nodes else [replica], self.scenario.generator)
         self.group.start()
 
+    def read_node_generation(self, node):
+        with node.connect() as connection:
+            return read_generation(connection, self.size_mb)
+
     def check_generation(self, possible_generations):
         self.group.wait_for_replicas(TIMEOUT_SECONDS)
-        generations = set()
-        for node in self.group.nodes:
-            with node.connect() as connection:
-                generations.add(read_generation(connection, self.size_mb))
+        with ThreadPoolExecutor() as executor:
+            generations = set(executor.map(self.read_node_generation, self.group.nodes))
         assert len(generations) == 1 and generations <= possible_generations
         self.visible_generation = generations.pop()
-        self.scenario.wait_for_clients()
+        self.scenario.wait_for_clients(TIMEOUT_SECONDS)
 
     def cut_while_rows_arrive(self):
         replica = self.group.get_replicas()[0]
@@ -143,21 +145,30 @@ class LargeTransactionTest:
                 assert query_value(connection, "SELECT content FROM documents WHERE id = 7") == "later"
 
 
-@pytest.mark.parametrize(
-    "size_mb, cuts_all_nodes",
-    [
-        (20, True),
-        pytest.param(20, False, marks=pytest.mark.long),
-        pytest.param(500, False, marks=pytest.mark.long),
-        pytest.param(500, True, marks=pytest.mark.long),
-    ],
-)
-def test_cut_in_each_phase(start_fault_group, start_scenario, size_mb, cuts_all_nodes):
-    group = start_fault_group(log_retention_size_mb=2 * size_mb)
-    create_tables(group)
-    scenario = start_scenario(group, seed=size_mb)
-    scenario.add_client(GenerationReader(group, size_mb))
-    test = LargeTransactionTest(scenario, size_mb, cuts_all_nodes)
+@pytest.fixture
+def start_test(start_fault_group, start_scenario):
+    def start(size_mb, cuts_all_nodes):
+        group = start_fault_group(log_retention_size_mb=2 * size_mb)
+        create_tables(group)
+        scenario = start_scenario(group, seed=size_mb, minimum_pause_seconds=0.02)
+        scenario.add_client(GenerationReader(group, size_mb))
+        return LargeTransactionTest(scenario, size_mb, cuts_all_nodes)
+
+    return start
+
+
+def test_cut_during_ingestion_and_while_prepared(start_test):
+    test = start_test(size_mb=20, cuts_all_nodes=True)
+    test.cut_in_phase("ingested")
+    test.cut_while_prepared("COMMIT")
+    test.scenario.finish()
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("cuts_all_nodes", [False, True], ids=["replica", "all_nodes"])
+@pytest.mark.parametrize("size_mb", [20, 500])
+def test_cut_in_each_phase(start_test, size_mb, cuts_all_nodes):
+    test = start_test(size_mb, cuts_all_nodes)
     test.cut_after_a_later_update()
     test.cut_while_rows_arrive()
     for name in PHASES:
@@ -165,4 +176,4 @@ def test_cut_in_each_phase(start_fault_group, start_scenario, size_mb, cuts_all_
         test.cut_in_phase(name)
     test.cut_while_prepared("COMMIT")
     test.cut_while_prepared("ROLLBACK")
-    scenario.finish()
+    test.scenario.finish()

@@ -94,7 +94,7 @@ def cut_and_restart(scenario, boundary, cuts_all_nodes, interrupts_recovery):
     "node_count, cuts_all_nodes, sync_engine_prepare",
     [
         pytest.param(1, True, True, id="single_node-synced_prepare"),
-        pytest.param(4, False, False, id="primary"),
+        pytest.param(4, False, False, id="primary", marks=pytest.mark.long),
         pytest.param(4, True, False, id="all_nodes"),
         pytest.param(1, True, False, id="single_node", marks=pytest.mark.long),
         pytest.param(4, False, True, id="primary-synced_prepare", marks=pytest.mark.long),

@@ -39,7 +39,7 @@ def start_random_scenario(start_fault_group, start_scenario, seed):
     return start_scenario(group, seed, ISOLATION_LEVELS[seed % len(ISOLATION_LEVELS)])
 
 
-@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("seed", [0, 1, pytest.param(2, marks=pytest.mark.long)])
 def test_each_fault_alone(start_fault_group, start_scenario, seed):
     scenario = start_random_scenario(start_fault_group, start_scenario, seed)
     for fault in TRANSIENT_FAULTS + DISK_LOSS_FAULTS:
