@@ -50,7 +50,7 @@ const Index* Table::FindIndex(ObjectId index_id) const {
 }
 
 Relation Catalog::FindRelation(std::string_view name) const {
-  const auto entry = relations_by_name_.find(std::string(name));
+  const auto entry = relations_by_name_.find(name);
   return entry == relations_by_name_.end() ? Relation{} : entry->second;
 }
 
@@ -170,6 +170,12 @@ void Catalog::Put(Sequence sequence) {
 void Catalog::Put(Role role) {
   auto& stored = roles_[role.id];
   stored = std::make_shared<const Role>(std::move(role));
+}
+
+std::shared_ptr<const void> Catalog::ShareObject(ObjectId id) const {
+  if (tables_.contains(id)) return tables_.at(id);
+  if (sequences_.contains(id)) return sequences_.at(id);
+  return roles_.contains(id) ? roles_.at(id) : nullptr;
 }
 
 void Catalog::Remove(ObjectId id) {

@@ -75,13 +75,15 @@ class Catalog {
   void Put(DatabaseDefinition database) { database_ = std::move(database); }
   // Removes a table, sequence or role.
   void Remove(ObjectId id);
+  // Returns a reference that keeps the table, sequence or role alive after its removal, or nullptr.
+  std::shared_ptr<const void> ShareObject(ObjectId id) const;
 
  private:
   ObjectMap<Table> tables_;
   ObjectMap<Sequence> sequences_;
   ObjectMap<Role> roles_;
   DatabaseDefinition database_;
-  absl::flat_hash_map<std::string, Relation> relations_by_name_;
+  absl::flat_hash_map<std::string_view, Relation> relations_by_name_;  // Views into the objects.
   absl::flat_hash_map<ObjectId, Relation> relations_by_id_;
 };
 

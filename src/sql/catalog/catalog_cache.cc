@@ -14,26 +14,50 @@ Result<CatalogVersion> CatalogCache::GetCatalog(Transaction& transaction, ReadSc
   if (scope == ReadScope::kStatement) {
     ASSIGN_OR_RETURN(version, transaction.GetCatalogVersion());
   }
+  const auto make_result = [&](const std::shared_ptr<const Entry>& entry) {
+    return CatalogVersion{version, {entry, &entry->catalog}};
+  };
+  std::shared_ptr<const Entry> previous;
   {
     const std::lock_guard lock(mutex_);
-    if (const auto entry = catalogs_.find(version); entry != catalogs_.end()) {
-      return CatalogVersion{version, entry->second};
-    }
+    if (const auto entry = entries_.find(version); entry != entries_.end())
+      return make_result(entry->second);
+    previous = entries_.empty() ? std::make_shared<Entry>() : entries_.rbegin()->second;
   }
-
-  auto catalog = std::make_shared<Catalog>();
   ASSIGN_OR_RETURN(const auto cursor, transaction.ScanCatalog(scope, version));
-  for (;;) {
-    ASSIGN_OR_RETURN(const bool has_row, cursor->Advance());
-    if (!has_row) break;
-    ASSIGN_OR_RETURN(CatalogObject object, DecodeCatalogObject(cursor->GetValue()));
-    std::visit([&](auto& fields) { catalog->Put(std::move(fields)); }, object);
-  }
-
+  ASSIGN_OR_RETURN(const auto entry, LoadEntry(*cursor, *previous));
   const std::lock_guard lock(mutex_);
-  CatalogVersion result{version, catalogs_.try_emplace(version, std::move(catalog)).first->second};
-  if (catalogs_.size() > kMaximumCachedVersionCount) catalogs_.erase(catalogs_.begin());
+  CatalogVersion result = make_result(entries_.try_emplace(version, entry).first->second);
+  if (entries_.size() > kMaximumCachedVersionCount) entries_.erase(entries_.begin());
   return result;
+}
+
+Result<std::shared_ptr<const CatalogCache::Entry>> CatalogCache::LoadEntry(RowCursor& cursor,
+                                                                           const Entry& previous) {
+  auto entry = std::make_shared<Entry>(Entry{previous.catalog});
+  std::vector<CatalogObject> changed_objects;
+  auto old_row = previous.rows.begin();
+  for (;;) {
+    ASSIGN_OR_RETURN(const bool has_row, cursor.Advance());
+    if (!has_row) break;
+    ASSIGN_OR_RETURN(const ObjectId id, DecodeCatalogKey(cursor.GetKey()));
+    const auto is_unchanged = [&] {
+      return old_row->first == id && *old_row->second == cursor.GetValue();
+    };
+    for (; old_row != previous.rows.end() && old_row->first <= id && !is_unchanged(); ++old_row) {
+      entry->catalog.Remove(old_row->first);
+    }
+    if (old_row != previous.rows.end() && old_row->first == id) {
+      entry->rows.push_back(*old_row++);
+      continue;
+    }
+    ASSIGN_OR_RETURN(changed_objects.emplace_back(), DecodeCatalogObject(cursor.GetValue()));
+    entry->rows.emplace_back(id, std::make_shared<std::string>(cursor.GetValue()));
+  }
+  for (; old_row != previous.rows.end(); ++old_row) entry->catalog.Remove(old_row->first);
+  // After every removal, because objects can have exchanged names.
+  for (CatalogObject& object : changed_objects) PutCatalogObject(entry->catalog, std::move(object));
+  return entry;
 }
 
 }  // namespace tallydb::sql

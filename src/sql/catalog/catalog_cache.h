@@ -4,6 +4,8 @@
 
 #include <memory>
 #include <mutex>
+#include <string>
+#include <vector>
 
 #include "sql/catalog/catalog.h"
 #include "transaction/transaction.h"
@@ -23,8 +25,16 @@ class CatalogCache {
   Result<CatalogVersion> GetCatalog(Transaction& transaction, ReadScope scope);
 
  private:
+  struct Entry {
+    Catalog catalog;
+    // The stored rows, in key order. The next version decodes only those that differ.
+    std::vector<std::pair<ObjectId, std::shared_ptr<const std::string>>> rows;
+  };
+
+  static Result<std::shared_ptr<const Entry>> LoadEntry(RowCursor& cursor, const Entry& previous);
+
   std::mutex mutex_;
-  absl::btree_map<LogIndex, std::shared_ptr<const Catalog>> catalogs_;
+  absl::btree_map<LogIndex, std::shared_ptr<const Entry>> entries_;
 };
 
 }  // namespace tallydb::sql

@@ -54,10 +54,22 @@ Result<CatalogObject> ConvertToObject(size_t variant_index, const nlohmann::json
 
 }  // namespace
 
+void PutCatalogObject(Catalog& catalog, CatalogObject object) {
+  std::visit([&](auto& fields) { catalog.Put(std::move(fields)); }, object);
+}
+
 std::string MakeCatalogKey(ObjectId id) {
   std::string key = MakeKey(kCatalogKeyspace);
   AppendBigEndian(key, id);
   return key;
+}
+
+Result<ObjectId> DecodeCatalogKey(std::string_view key) {
+  if (key.size() == kKeyspacePrefixSizeBytes + sizeof(ObjectId)) {
+    return LoadBigEndian<ObjectId>(key.data() + kKeyspacePrefixSizeBytes);
+  }
+  return MakeError(StatusCode::kDataCorrupted, "catalog key is malformed: size_bytes={}",
+                   key.size());
 }
 
 std::string EncodeCatalogObject(const CatalogObject& object) {

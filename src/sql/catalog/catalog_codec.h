@@ -7,7 +7,7 @@
 #include <variant>
 
 #include "base/status.h"
-#include "sql/catalog/schema_objects.h"
+#include "sql/catalog/catalog.h"
 
 namespace tallydb::sql {
 
@@ -15,7 +15,10 @@ using CatalogObject = std::variant<DatabaseDefinition, Table, Sequence, Role>;
 
 inline constexpr ObjectId kDatabaseObjectId = 1;
 
+void PutCatalogObject(Catalog& catalog, CatalogObject object);
+
 std::string MakeCatalogKey(ObjectId id);
+Result<ObjectId> DecodeCatalogKey(std::string_view key);
 
 // A format version byte, the variant index, and the object's fields as a CBOR map.
 std::string EncodeCatalogObject(const CatalogObject& object);

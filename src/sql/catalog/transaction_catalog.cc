@@ -61,8 +61,16 @@ void TransactionCatalog::Remove(ObjectId id) { ChangeObject(id, nullptr); }
 
 void TransactionCatalog::ChangeObject(ObjectId id, std::shared_ptr<const CatalogObject> object) {
   const Relation old_relation = catalog_->FindRelation(id);
+  // The catalog is modified in place unless it is committed or a plan refers to it.
+  if (changes_.objects.empty() || catalog_.use_count() > 1) {
+    stale_objects_.push_back(catalog_);
+    catalog_ = std::make_shared<Catalog>(*catalog_);
+  }
+  auto& catalog = const_cast<Catalog&>(*catalog_);
+  stale_objects_.push_back(catalog.ShareObject(id));
+  catalog.Remove(id);
+  if (object) PutCatalogObject(catalog, *object);
   changes_.objects[id] = std::move(object);
-  MergeChanges();
   std::ranges::set_difference(ListKeyspaces(old_relation.table, true),
                               ListKeyspaces(catalog_->FindTable(id), true),
                               std::back_inserter(changes_.dropped_keyspaces));
@@ -73,20 +81,21 @@ void TransactionCatalog::ChangeObject(ObjectId id, std::shared_ptr<const Catalog
   }
 }
 
-void TransactionCatalog::RestoreChanges(Changes changes) {
-  changes_ = std::move(changes);
-  if (catalog_) MergeChanges();
+void TransactionCatalog::RestoreChanges(const Changes& changes) {
+  if (changes_ == changes) return;
+  changes_ = changes;
+  MergeChanges();
 }
 
 void TransactionCatalog::MergeChanges() {
-  if (catalog_) stale_catalogs_.push_back(std::move(catalog_));
+  if (catalog_) stale_objects_.push_back(std::move(catalog_));
   catalog_ = committed_.catalog;
   if (changes_.objects.empty()) return;
   auto merged = std::make_shared<Catalog>(*catalog_);
   // Removing first keeps the name index right when objects have exchanged names.
   for (const auto& [id, object] : changes_.objects) merged->Remove(id);
   for (const auto& [id, object] : changes_.objects) {
-    if (object) std::visit([&](const auto& fields) { merged->Put(fields); }, *object);
+    if (object) PutCatalogObject(*merged, *object);
   }
   catalog_ = std::move(merged);
 }

@@ -18,15 +18,17 @@ class TransactionCatalog {
     std::map<ObjectId, std::shared_ptr<const CatalogObject>> objects;  // Null if removed.
     std::vector<KeyspaceId> dropped_keyspaces;
     std::vector<ObjectId> dropped_counter_ids;
+
+    bool operator==(const Changes&) const = default;
   };
 
   TransactionCatalog(CatalogCache& cache, Transaction& transaction)
       : cache_(cache), transaction_(transaction) {}
 
-  // Requires an earlier Refresh. A reference to the Catalog stays valid, although it can become
-  // stale, until ReleaseStaleCatalogs.
+  // Requires an earlier Refresh. References to the Catalog and to its objects stay valid, although
+  // they can become stale, until ReleaseStaleObjects. Put and Remove invalidate its iterators.
   const std::shared_ptr<const Catalog>& Get() const { return catalog_; }
-  void ReleaseStaleCatalogs() { stale_catalogs_.clear(); }
+  void ReleaseStaleObjects() { stale_objects_.clear(); }
 
   // Moves to the newest committed version. Call it again after each wait for a table lock.
   Status Refresh() {
@@ -46,7 +48,7 @@ class TransactionCatalog {
   void Remove(ObjectId id);
 
   const Changes& GetChanges() const { return changes_; }
-  void RestoreChanges(Changes changes);
+  void RestoreChanges(const Changes& changes);
   // Call immediately before Commit or Prepare.
   Status WriteChanges();
   // Call when the transaction has ended.
@@ -65,7 +67,7 @@ class TransactionCatalog {
   CatalogVersion snapshot_;  // The last one that CheckSnapshotCoversTable needed.
   Changes changes_;
   std::shared_ptr<const Catalog> catalog_;
-  std::vector<std::shared_ptr<const Catalog>> stale_catalogs_;
+  std::vector<std::shared_ptr<const void>> stale_objects_;
 };
 
 }  // namespace tallydb::sql

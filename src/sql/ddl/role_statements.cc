@@ -220,7 +220,7 @@ Status DropRoles(SchemaEditor& editor, const PgQuery__DropRoleStmt& statement) {
                        "role \"{}\" cannot be dropped because some objects depend on it", role.name)
           .WithDetail(fmt::format("It owns or has privileges on {}.", *object));
     }
-    for (const auto& [id, other_role] : catalog.GetRoles()) {
+    for (const auto roles = catalog.GetRoles(); const auto& [id, other_role] : roles) {
       Role member = *other_role;
       if (std::erase(member.granted_role_ids, role.id) > 0) editor.Put(std::move(member));
     }

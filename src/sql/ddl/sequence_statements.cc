@@ -1,5 +1,8 @@
 #include "sql/ddl/sequence_statements.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+
 #include <map>
 
 #include "sql/analyzer/schema_expressions.h"
@@ -148,29 +151,44 @@ Status PutWithNewCounter(SchemaEditor& editor, Sequence sequence, bool should_ke
   return MakeOkStatus();
 }
 
+// Returns the default of `column` if it uses `sequence`.
+Result<std::optional<StoredExpression>> FindDependentDefault(const Catalog& catalog,
+                                                             const Column& column,
+                                                             const Sequence& sequence) {
+  // Avoids parsing every default. Only quotation marks are spelled differently in a literal.
+  const std::string name_prefix = sequence.name.substr(0, sequence.name.find_first_of("\"'\\"));
+  if (column.default_expression.empty() ||
+      !absl::StrContains(absl::AsciiStrToLower(column.default_expression),
+                         absl::AsciiStrToLower(name_prefix))) {
+    return std::nullopt;
+  }
+  ASSIGN_OR_RETURN(auto expression, StoredExpression::Parse(column.default_expression));
+  if (!expression.UsesSequence(catalog, sequence.id)) return std::nullopt;
+  return std::optional(std::move(expression));
+}
+
 // Calls `update` for each column whose default uses the sequence, under a lock on its table.
 Status UpdateDependentDefaults(
-    SchemaEditor& editor, ObjectId sequence_id,
+    SchemaEditor& editor, const Sequence& sequence,
     absl::FunctionRef<Status(const Table&, Column&, StoredExpression&)> update) {
-  const Catalog& unlocked_catalog = editor.GetCatalog();
-  for (const auto& [table_id, unlocked_table] : unlocked_catalog.GetTables()) {
-    for (size_t i = 0; i < unlocked_table->columns.size(); ++i) {
-      // The first pass selects the table to lock; the second sees its locked definition.
-      for (const bool is_locked : {false, true}) {
-        const Table* table = editor.GetCatalog().FindTable(table_id);
-        if (table == nullptr || table->columns[i].default_expression.empty()) break;
-        ASSIGN_OR_RETURN(auto expression,
-                         StoredExpression::Parse(table->columns[i].default_expression));
-        if (!expression.UsesSequence(editor.GetCatalog(), sequence_id)) break;
-        if (!is_locked) {
-          RETURN_IF_ERROR(editor.LockObject(table_id, TableLockMode::kAccessExclusive));
-          continue;
-        }
-        Table changed_table = *table;
-        RETURN_IF_ERROR(update(*table, changed_table.columns[i], expression));
-        editor.Put(std::move(changed_table));
-      }
+  std::vector<std::pair<ObjectId, size_t>> columns;
+  for (const auto& [table_id, table] : editor.GetCatalog().GetTables()) {
+    for (size_t i = 0; i < table->columns.size(); ++i) {
+      ASSIGN_OR_RETURN(const auto expression,
+                       FindDependentDefault(editor.GetCatalog(), table->columns[i], sequence));
+      if (expression) columns.emplace_back(table_id, i);
     }
+  }
+  for (const auto& [table_id, column_index] : columns) {
+    RETURN_IF_ERROR(editor.LockObject(table_id, TableLockMode::kAccessExclusive));
+    const Table* locked_table = editor.GetCatalog().FindTable(table_id);
+    if (locked_table == nullptr) continue;
+    Table table = *locked_table;
+    Column& column = table.columns[column_index];
+    ASSIGN_OR_RETURN(auto expression, FindDependentDefault(editor.GetCatalog(), column, sequence));
+    if (!expression) continue;
+    RETURN_IF_ERROR(update(table, column, *expression));
+    editor.Put(std::move(table));
   }
   return MakeOkStatus();
 }
@@ -279,8 +297,7 @@ Status RestartSequence(SchemaEditor& editor, Sequence sequence) {
 Status RenameSequence(SchemaEditor& editor, Sequence sequence, std::string_view new_name) {
   RETURN_IF_ERROR(editor.ReserveName(new_name));
   RETURN_IF_ERROR(UpdateDependentDefaults(
-      editor, sequence.id,
-      [&](const Table&, Column& column, StoredExpression& expression) -> Status {
+      editor, sequence, [&](const Table&, Column& column, StoredExpression& expression) -> Status {
         expression.RenameSequence(editor.GetCatalog(), sequence.id, new_name);
         ASSIGN_OR_RETURN(column.default_expression, expression.Format());
         return MakeOkStatus();
@@ -292,7 +309,7 @@ Status RenameSequence(SchemaEditor& editor, Sequence sequence, std::string_view 
 
 Status RemoveSequence(SchemaEditor& editor, const Sequence& sequence, bool should_cascade) {
   RETURN_IF_ERROR(UpdateDependentDefaults(
-      editor, sequence.id, [&](const Table& table, Column& column, StoredExpression&) {
+      editor, sequence, [&](const Table& table, Column& column, StoredExpression&) {
         const std::string dependent_object =
             fmt::format("default value for column {} of table {}", column.name, table.name);
         if (!should_cascade || column.identity != IdentityKind::kNone) {

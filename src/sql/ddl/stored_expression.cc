@@ -71,12 +71,7 @@ bool IsOperatorNode(const ParseNode& node) {
 
 StoredExpression::StoredExpression(const ParseNode& expression,
                                    const std::map<int, std::string>& resolved_literals) {
-  ProtobufCAllocator allocator{
-      .alloc = [](void* arena, size_t size_bytes) -> void* {
-        return static_cast<Arena*>(arena)->AllocateArray<uint64_t>(size_bytes / 8 + 1).data();
-      },
-      .free = [](void*, void*) {},
-      .allocator_data = &arena_};
+  ProtobufCAllocator allocator = MakeArenaAllocator(arena_);
   const std::string bytes = PackNode(expression);
   root_ = reinterpret_cast<ParseNode*>(
       protobuf_c_message_unpack(&pg_query__node__descriptor, &allocator, bytes.size(),

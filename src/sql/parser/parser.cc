@@ -15,7 +15,7 @@ constexpr std::string_view kExpressionPrefix = "SELECT ";
 // Longer texts take more than a millisecond, and are parsed outside the event loop.
 constexpr size_t kInlineParseLimitBytes = 4096;
 
-Result<PgQuery__ParseResult*> RunParser(const std::string& text) {
+Result<PgQuery__ParseResult*> RunParser(const std::string& text, Arena& arena) {
   RETURN_IF_ERROR(CheckStatementDepth(text));
   const PgQueryProtobufParseResult result = pg_query_parse_protobuf(text.c_str());
   const absl::Cleanup free_result = [&] { pg_query_free_protobuf_parse_result(result); };
@@ -24,8 +24,9 @@ Result<PgQuery__ParseResult*> RunParser(const std::string& text) {
     error.GetMutableFields().position = result.error->cursorpos;
     return error;
   }
+  ProtobufCAllocator allocator = MakeArenaAllocator(arena);
   PgQuery__ParseResult* tree = pg_query__parse_result__unpack(
-      nullptr, result.parse_tree.len, reinterpret_cast<const uint8_t*>(result.parse_tree.data));
+      &allocator, result.parse_tree.len, reinterpret_cast<const uint8_t*>(result.parse_tree.data));
   if (tree == nullptr) return MakeError(StatusCode::kInternalError, "cannot unpack the parse tree");
   return tree;
 }
@@ -42,15 +43,17 @@ Result<std::shared_ptr<const ParseTree>> ParseTree::Parse(std::string_view text)
     return MakeError(StatusCode::kCharacterNotInRepertoire, "statement contains a NUL byte");
   }
   std::string owned_text(text);
+  Arena arena;
   std::optional<Result<PgQuery__ParseResult*>> result;
-  const auto parse = [&] { result.emplace(RunParser(owned_text)); };
+  const auto parse = [&] { result.emplace(RunParser(owned_text, arena)); };
   if (text.size() > kInlineParseLimitBytes) {
     RunBlocking(parse);
   } else {
     parse();
   }
   ASSIGN_OR_RETURN(PgQuery__ParseResult* const tree, *std::move(result));
-  return std::shared_ptr<const ParseTree>(new ParseTree(std::move(owned_text), tree));
+  return std::shared_ptr<const ParseTree>(
+      new ParseTree(std::move(owned_text), std::move(arena), tree));
 }
 
 Result<std::shared_ptr<const ParseTree>> ParseTree::ParseExpression(std::string_view text) {
@@ -61,7 +64,13 @@ Result<std::shared_ptr<const ParseTree>> ParseTree::ParseExpression(std::string_
   return tree;
 }
 
-ParseTree::~ParseTree() { pg_query__parse_result__free_unpacked(tree_, nullptr); }
+ProtobufCAllocator MakeArenaAllocator(Arena& arena) {
+  return {.alloc = [](void* data, size_t size_bytes) -> void* {
+            return static_cast<Arena*>(data)->AllocateArray<uint64_t>(size_bytes / 8 + 1).data();
+          },
+          .free = [](void*, void*) {},
+          .allocator_data = &arena};
+}
 
 std::string_view ParseTree::GetStatementText(size_t index) const {
   const PgQuery__RawStmt& statement = *tree_->stmts[index];

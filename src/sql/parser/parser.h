@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "base/status.h"
+#include "sql/types/arena.h"
 
 namespace tallydb::sql {
 
@@ -29,7 +30,6 @@ class ParseTree {
   static Result<std::shared_ptr<const ParseTree>> ParseExpression(std::string_view text);
 
   ParseTree(const ParseTree&) = delete;
-  ~ParseTree();
 
   // The `location` fields of the nodes are byte offsets in this text.
   const std::string& GetText() const { return text_; }
@@ -40,11 +40,16 @@ class ParseTree {
   const ParseNode& GetExpression() const;
 
  private:
-  ParseTree(std::string text, PgQuery__ParseResult* tree) : text_(std::move(text)), tree_(tree) {}
+  ParseTree(std::string text, Arena arena, PgQuery__ParseResult* tree)
+      : text_(std::move(text)), arena_(std::move(arena)), tree_(tree) {}
 
   const std::string text_;
+  const Arena arena_;  // Owns the nodes.
   PgQuery__ParseResult* const tree_;
 };
+
+// Returns an allocator for unpacking nodes, whose memory lives as long as `arena`.
+ProtobufCAllocator MakeArenaAllocator(Arena& arena);
 
 // Returns SQL text that parses back to `expression`. The catalog stores expressions in this form.
 Result<std::string> DeparseExpression(const ParseNode& expression);

@@ -2,14 +2,19 @@
 
 #include <algorithm>
 
+#include "base/fiber.h"
 #include "sql/types/cast.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {
 namespace {
 
-// A longer query goes to the parser, and its buffers are not kept.
-constexpr size_t kMaximumExtractedQuerySizeBytes = 16 << 10;
+// A longer query goes to the parser, which runs outside the event loop.
+constexpr size_t kMaximumExtractedQuerySizeBytes = 256 << 10;
+// The buffers of a longer query are freed after it.
+constexpr size_t kMaximumRetainedQuerySizeBytes = 8 << 10;
+// A short transaction in one query runs without a yield, so that it holds its locks briefly.
+constexpr size_t kStatementsPerYield = 16;
 
 // Returns the literals in the predicates of the partial indexes that `plan` could use.
 std::vector<std::string> ListPredicateLiterals(const CompiledStatement& plan) {
@@ -43,7 +48,7 @@ Status SimpleQueryRunner::Run(std::string_view text) {
   Status status = RunStatements(text);
   // The parameters of the portal are views into `text`.
   runner_.GetPortals().Close("");
-  if (text.size() > kMaximumExtractedQuerySizeBytes) {
+  if (text.size() > kMaximumRetainedQuerySizeBytes) {
     items_ = std::vector<Item>();
     statement_->Reset(nullptr);
   }
@@ -61,6 +66,7 @@ Status SimpleQueryRunner::RunStatements(std::string_view text) {
     return runner_.CommitImplicitTransaction(nullptr);
   }
   for (size_t i = 0; i < *item_count; ++i) {
+    if (i % kStatementsPerYield == kStatementsPerYield - 1) YieldIfTimeSliceExpired();
     Status status = RunItem(items_[i], /*is_last=*/i + 1 == *item_count);
     if (status.IsOk()) continue;
     // The position refers to the statement's own text, or to its template.
@@ -84,6 +90,7 @@ std::optional<size_t> SimpleQueryRunner::SplitWithoutParser(std::string_view tex
   size_t item_count = 0;
   while (!text.empty()) {
     Item& item = GetItem(item_count);
+    if (item_count % kStatementsPerYield == kStatementsPerYield - 1) YieldIfTimeSliceExpired();
     if (!ExtractLiterals(text, item.statement)) return std::nullopt;
     if (item.statement.text.empty()) continue;
     item.parsed = item.statement.literals.empty() ? nullptr : ParseTemplate(item.statement);

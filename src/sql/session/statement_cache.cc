@@ -14,8 +14,8 @@ namespace tallydb::sql {
 namespace {
 
 // A parse tree and its plan take about 60 times the size of their text.
-constexpr size_t kMaximumCachedTextSizeBytes = 16 << 10;
-constexpr size_t kGenerationSizeBytes = 64 << 10;
+constexpr size_t kMaximumCachedTextSizeBytes = 48 << 10;
+constexpr size_t kGenerationSizeBytes = 96 << 10;
 
 // Approximates LRU with two generations: a full new generation replaces the old one, and a hit in
 // the old one moves the entry.

@@ -154,7 +154,7 @@ Status TransactionBlock::CheckWritable(std::string_view command_name) const {
 Status TransactionBlock::BeginStatement(const StatementOptions& options) {
   RETURN_IF_ERROR(EnsureStarted());
   has_statement_ = true;
-  catalog_.ReleaseStaleCatalogs();
+  catalog_.ReleaseStaleObjects();
   RETURN_IF_ERROR(transaction_.BeginStatement(options));
   return catalog_.RefreshForStatement();
 }
