@@ -27,7 +27,9 @@ intact logs cover every commit.
 - **Stale acknowledgements.** The primary resets a replica's progress when its nonce changes.
 - **Replacing a node.** Removing the erased identity first passes through three voters, which have
   no slack. Promoting the new identity first passes through five of which one never answers, so
-  majorities still share two nodes.
+  majorities still share two nodes. I first used that order for every group size, which was wrong
+  for three voters: the intermediate four need the new node, so a second loss of that disk stopped
+  the group for good. An odd group now removes first.
 - **A change from four voters to five** could commit on one old voter's disk, the new node and the
   primary. The entry now also needs a majority of the old voters.
 - **A copy from before the group grew** names one voter, and needs no vote at all. This cannot be

@@ -16,12 +16,33 @@ void EraseMember(Membership& membership, NodeId id) {
   std::erase_if(membership.members, [id](const Member& member) { return member.id == id; });
 }
 
+// The replacement of a voter passes through one voter more or one fewer. Of the two, this order
+// takes the one that needs no more responding nodes than before.
+bool MustRemoveBeforePromotion(const Membership& membership) {
+  return membership.GetVoterCount() % 2 == 1;
+}
+
+bool IsReadyForPromotion(const RaftContext& context, const ReplicaProgress& replica,
+                         LogIndex recent_commit_index) {
+  const Membership& membership = context.log.GetMembership();
+  const bool replaces_voter = std::ranges::any_of(membership.members, [&](const Member& member) {
+    return member.IsVoter() && member.peer_address == replica.member.peer_address;
+  });
+  return replica.member.role == MemberRole::kJoiningVoter &&
+         !(replaces_voter && MustRemoveBeforePromotion(membership)) &&
+         replica.catch_up_index != LogIndex{} &&
+         replica.durable_position.index >= std::max(recent_commit_index, replica.catch_up_index) &&
+         context.now < replica.last_response_time + 2 * context.GetHeartbeatInterval();
+}
+
 // True if `successor` answered at the address of `replica` long after `replica` last did.
-bool IsReplacedBy(const ReplicaProgress& replica, const Member& successor,
-                  MonotonicTime successor_response_time, Duration timeout) {
-  return successor.peer_address == replica.member.peer_address &&
-         (successor.IsVoter() || !replica.member.IsVoter()) &&
-         successor_response_time > replica.last_response_time + timeout;
+bool IsReplacedBy(const RaftContext& context, const ReplicaProgress& replica,
+                  const Member& successor, MonotonicTime successor_response_time) {
+  const bool keeps_voter_count = !replica.member.IsVoter() || successor.IsVoter() ||
+                                 (successor.role == MemberRole::kJoiningVoter &&
+                                  MustRemoveBeforePromotion(context.log.GetMembership()));
+  return successor.peer_address == replica.member.peer_address && keeps_voter_count &&
+         successor_response_time > replica.last_response_time + context.options.election_timeout;
 }
 
 }  // namespace
@@ -61,11 +82,8 @@ Result<Membership> MakeMembershipWithout(Membership membership, NodeId id, NodeI
 std::optional<Membership> FindAutomaticMembershipChange(const RaftContext& context,
                                                         std::span<const ReplicaProgress> replicas,
                                                         LogIndex recent_commit_index) {
-  const Duration timeout = context.options.election_timeout;
   for (const ReplicaProgress& replica : replicas) {
-    if (replica.member.role == MemberRole::kJoiningVoter && replica.catch_up_index != LogIndex{} &&
-        replica.durable_position.index >= std::max(recent_commit_index, replica.catch_up_index) &&
-        context.now < replica.last_response_time + 2 * context.GetHeartbeatInterval()) {
+    if (IsReadyForPromotion(context, replica, recent_commit_index)) {
       Membership membership = context.log.GetMembership();
       std::ranges::find(membership.members, replica.member.id, &Member::id)->role =
           MemberRole::kVoter;
@@ -76,9 +94,9 @@ std::optional<Membership> FindAutomaticMembershipChange(const RaftContext& conte
   for (const ReplicaProgress& replica : replicas) {
     const auto is_successor = [&](const ReplicaProgress& other) {
       return other.boot_nonce != 0 &&
-             IsReplacedBy(replica, other.member, other.last_response_time, timeout);
+             IsReplacedBy(context, replica, other.member, other.last_response_time);
     };
-    if (IsReplacedBy(replica, primary, context.now, timeout) ||
+    if (IsReplacedBy(context, replica, primary, context.now) ||
         std::ranges::any_of(replicas, is_successor)) {
       Membership membership = context.log.GetMembership();
       EraseMember(membership, replica.member.id);

@@ -17,8 +17,7 @@ Result<Membership> MakeMembershipWith(Membership membership, Member member, Node
 Result<Membership> MakeMembershipWithout(Membership membership, NodeId id, NodeId primary_id);
 
 // Promotes a joining member that holds `recent_commit_index`, or else removes a member whose peer
-// address now belongs to another one. Promotion comes first, so that the replacement of a disk
-// never passes through fewer voters.
+// address now belongs to another one.
 std::optional<Membership> FindAutomaticMembershipChange(const RaftContext& context,
                                                         std::span<const ReplicaProgress> replicas,
                                                         LogIndex recent_commit_index);

@@ -32,6 +32,15 @@ TEST_F(MembershipChangeTest, ErasedNodeReplacesItsOldIdentityWithoutFewerVoters)
   EXPECT_TRUE(GetRaft(0).GetCommittedMembership().IsVoter(GetId(3)));
 }
 
+TEST_F(MembershipChangeTest, TwoOfThreeVotersRemainMajorityDuringReplacement) {
+  StartGroup(3);
+  StartEmptyNode(2);
+  ASSERT_TRUE(
+      scheduler_.RunUntil([&] { return GetRaft(0).GetMembership().IsVoter(GetId(2)); }, kTimeout));
+  StopNodes({2});
+  EXPECT_TRUE(CommitEntry(0, "entry"));
+}
+
 TEST_F(MembershipChangeTest, NonVoterReplicatesButDoesNotCount) {
   StartGroup(2);
   StartEmptyNode(2, MemberRole::kNonVoter);

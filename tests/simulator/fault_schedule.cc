@@ -228,7 +228,7 @@ void FaultSchedule::ChangeMembership() {
 
 // Alternately copies a disk and puts the copy back.
 void FaultSchedule::RestoreOldDisk() {
-  if (!CanLoseDisk()) return;
+  if (CountVoters() % 2 == 1 || !CanLoseDisk()) return;
   if (!disk_copy_ || disk_copy_->node_id != disk_copy_->machine->GetMember().id) {
     Machine& machine = DrawMachine();
     world_.TraceEvent("the disk of {} is copied", machine.GetName());
@@ -246,9 +246,15 @@ void FaultSchedule::RestoreOldDisk() {
   if (random_.DrawPercent(50)) CrashAllMachines();
 }
 
+// An empty disk takes a new identity, so any majority of others suffices, and it can be erased
+// again at once.
 void FaultSchedule::EraseDisk() {
-  if (!CanLoseDisk()) return;
-  recovering_machine_ = &DrawMachine();
+  if (CountVoters() < 3) return;
+  if (CanLoseDisk()) {
+    recovering_machine_ = &DrawMachine();
+  } else if (recovering_machine_ == nullptr) {
+    return;
+  }
   world_.TraceEvent("{} gets an empty disk", recovering_machine_->GetName());
   recovering_machine_->Crash(CrashKind::kKill, DrawFaultDuration());
   recovering_machine_->EraseDisk();
@@ -257,7 +263,7 @@ void FaultSchedule::EraseDisk() {
 }
 
 void FaultSchedule::CorruptLog() {
-  if (!CanLoseDisk()) return;
+  if (CountVoters() % 2 == 1 || !CanLoseDisk()) return;
   Machine& machine = DrawMachine();
   machine.Crash(DrawCrashKind(), DrawFaultDuration());
   has_latent_corruption_ = machine.CorruptLog();
@@ -268,9 +274,12 @@ bool FaultSchedule::CanLoseDisk() {
   if (recovering_machine_ != nullptr && HasRecovered(*recovering_machine_)) {
     recovering_machine_ = nullptr;
   }
-  const auto is_voter = [](const Machine& machine) { return machine.GetMember().IsVoter(); };
-  return recovering_machine_ == nullptr && !has_latent_corruption_ &&
-         std::ranges::count_if(machines_, is_voter) == 4;
+  return recovering_machine_ == nullptr && !has_latent_corruption_;
+}
+
+size_t FaultSchedule::CountVoters() const {
+  return std::ranges::count_if(
+      machines_, [](const Machine& machine) { return machine.GetMember().IsVoter(); });
 }
 
 // True if `machine` serves reads and has applied a membership of exactly the present identities.

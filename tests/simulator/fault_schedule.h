@@ -17,7 +17,8 @@ Machine* FindPrimary(std::deque<Machine>& machines);
 // high rate reach states that a mix of all of them rarely does.
 //
 // Crashes, pauses, partitions and disk errors are unlimited. The faults that destroy synced data
-// stay within the promise: one node at a time, and only while the group has four voters.
+// stay within the promise: one node at a time, and a silent loss only with an even number of
+// voters.
 class FaultSchedule {
  public:
   FaultSchedule(World& world, std::deque<Machine>& machines, Duration election_timeout);
@@ -64,6 +65,7 @@ class FaultSchedule {
   Duration DrawFaultDuration();
   void ScheduleNetworkRepair();
   bool CanLoseDisk();
+  size_t CountVoters() const;
   bool HasRecovered(Machine& machine) const;
   StatusCallback MakeCountingCallback(Counter counter);
 
