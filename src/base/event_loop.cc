@@ -13,6 +13,9 @@ namespace {
 thread_local EventLoop* current_loop = nullptr;
 
 constexpr int kMaximumEventCount = 128;
+constexpr size_t kMaximumPriorityHandlerCount = 4;
+// The loop polls without sleeping while recent idle periods were mostly short.
+constexpr int kMaximumPollCredit = 4;
 
 }  // namespace
 
@@ -35,11 +38,17 @@ struct EventLoop::State {
   std::vector<Task> after_poll_tasks;
   absl::btree_map<TimerId, Task> timers;
   uint64_t timer_count = 0;
+  std::vector<std::pair<IoHandler*, MonotonicTime>> priority_handlers;  // With end times.
+  bool has_worked = false;
+  int poll_credit = 0;
+  MonotonicTime idle_start_time;
+  MonotonicTime poll_end_time;
   std::array<epoll_event, kMaximumEventCount> events{};
   int event_count = 0;
 };
 
-EventLoop::EventLoop(std::string name) : state_(std::make_unique<State>()) {
+EventLoop::EventLoop(std::string name, Duration busy_poll_duration)
+    : busy_poll_duration_(busy_poll_duration), state_(std::make_unique<State>()) {
   // Edge-triggered, so the counter is never read.
   epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.ptr = nullptr}};
   CHECK(epoll_ctl(state_->epoll_descriptor, EPOLL_CTL_ADD, state_->wakeup_descriptor, &event) == 0,
@@ -104,6 +113,7 @@ Status EventLoop::Watch(int descriptor, uint32_t epoll_events, IoHandler& handle
 
 void EventLoop::Unwatch(int descriptor, IoHandler& handler) {
   epoll_ctl(state_->epoll_descriptor, EPOLL_CTL_DEL, descriptor, nullptr);
+  EndPriority(handler);
   for (int index = 0; index < state_->event_count; ++index) {
     if (state_->events[index].data.ptr == &handler) state_->events[index].data.ptr = nullptr;
   }
@@ -124,6 +134,7 @@ void EventLoop::RunPostedTasks() {
     state_->running_tasks.swap(state_->posted_tasks);
     state_->has_posted_tasks.store(false, std::memory_order_relaxed);
   }
+  state_->has_worked = true;
   for (Task& task : state_->running_tasks) task();
   state_->running_tasks.clear();
 }
@@ -138,33 +149,76 @@ void EventLoop::RunDueTimers() {
   }
 }
 
+void EventLoop::BeginPriority(IoHandler& handler, Duration duration) {
+  auto& handlers = state_->priority_handlers;
+  if (handlers.size() == kMaximumPriorityHandlerCount) return;
+  handlers.emplace_back(&handler, GetSystemMonotonicTime() + duration);
+}
+
+void EventLoop::EndPriority(IoHandler& handler) {
+  std::erase_if(state_->priority_handlers,
+                [&](const auto& entry) { return entry.first == &handler; });
+}
+
+void EventLoop::RunUrgentWork() {
+  RunPostedTasks();
+  auto& handlers = state_->priority_handlers;
+  if (handlers.empty()) return;
+  const MonotonicTime now = GetSystemMonotonicTime();
+  std::erase_if(handlers, [&](const auto& entry) { return entry.second < now; });
+  // A handler can add and remove elements.
+  for (size_t index = 0; index < handlers.size(); ++index)
+    handlers[index].first->HandleIoEvents(EPOLLIN);
+}
+
+// Returns 0 if the loop must not sleep.
+int EventLoop::GetPollTimeoutMs() {
+  State& state = *state_;
+  if (!state.after_poll_tasks.empty()) return 0;
+  const MonotonicTime now = GetSystemMonotonicTime();
+  if (std::exchange(state.has_worked, false)) {
+    const bool was_idle_briefly =
+        state.poll_end_time - state.idle_start_time < 2 * busy_poll_duration_;
+    state.poll_credit =
+        std::clamp(state.poll_credit + (was_idle_briefly ? 1 : -1), 0, kMaximumPollCredit);
+    state.idle_start_time = now;
+  }
+  if (!state.priority_handlers.empty() ||
+      (state.poll_credit > 1 && now < state.idle_start_time + busy_poll_duration_)) {
+    // Any other runnable thread gets this core. The first poll is likely to find work without that.
+    if (now != state.idle_start_time) std::this_thread::yield();
+    return 0;
+  }
+  state.is_sleeping.store(true);
+  if (state.has_posted_tasks.load()) return 0;
+  if (state.timers.empty()) return -1;
+  const auto delay =
+      std::chrono::ceil<std::chrono::milliseconds>(state.timers.begin()->first.first - now);
+  return static_cast<int>(std::clamp<int64_t>(delay.count(), 0, 60000));
+}
+
 void EventLoop::PollAndDispatch() {
   State& state = *state_;
-  int timeout_ms = state.after_poll_tasks.empty() ? -1 : 0;
-  if (timeout_ms != 0 && !state.timers.empty()) {
-    const auto delay = std::chrono::ceil<std::chrono::milliseconds>(
-        state.timers.begin()->first.first - GetSystemMonotonicTime());
-    timeout_ms = static_cast<int>(std::clamp<int64_t>(delay.count(), 0, 60000));
-  }
-  if (timeout_ms != 0) {
-    state.is_sleeping.store(true);
-    if (state.has_posted_tasks.load()) timeout_ms = 0;
-  }
-  state.event_count =
-      epoll_wait(state.epoll_descriptor, state.events.data(), kMaximumEventCount, timeout_ms);
+  state.event_count = epoll_wait(state.epoll_descriptor, state.events.data(), kMaximumEventCount,
+                                 GetPollTimeoutMs());
   state.is_sleeping.store(false, std::memory_order_relaxed);
+  state.has_worked |= state.event_count > 0;
+  if (busy_poll_duration_ > Duration::zero()) state.poll_end_time = GetSystemMonotonicTime();
 
   std::vector<Task> after_poll_tasks;
   after_poll_tasks.swap(state.after_poll_tasks);
   for (int index = 0; index < state.event_count; ++index) {
-    RunPostedTasks();
+    RunUrgentWork();
     const epoll_event& event = state.events[index];
     if (event.data.ptr) static_cast<IoHandler*>(event.data.ptr)->HandleIoEvents(event.events);
   }
   state.event_count = 0;
-  for (Task& task : after_poll_tasks) task();
+  for (Task& task : after_poll_tasks) {
+    RunUrgentWork();
+    task();
+  }
   RunDueTimers();
-  RunPostedTasks();
+  RunUrgentWork();
 }
 
 }  // namespace tallydb

@@ -30,8 +30,9 @@ class EventLoop final : public Executor {
  public:
   using TimerId = std::pair<MonotonicTime, uint64_t>;
 
-  // Starts the thread.
-  explicit EventLoop(std::string name);
+  // Starts the thread. Under load, the loop polls for `busy_poll_duration` before it sleeps,
+  // because a wakeup costs more than a statement (journal/event_loop_polling.md).
+  explicit EventLoop(std::string name, Duration busy_poll_duration = {});
   // Runs the tasks already posted, then stops the thread. Every fiber must have returned.
   ~EventLoop() override;
 
@@ -47,6 +48,11 @@ class EventLoop final : public Executor {
   // Runs `task` after the next poll for I/O events.
   void PostAfterPoll(Task task);
 
+  // For `duration`, or until EndPriority, the loop does not sleep and offers EPOLLIN to `handler`
+  // before every other piece of work. The handler must tolerate a socket without input.
+  void BeginPriority(IoHandler& handler, Duration duration);
+  void EndPriority(IoHandler& handler);
+
   TimerId AddTimer(MonotonicTime deadline, Task task);
   // Does nothing if the timer has run.
   void CancelTimer(TimerId id);
@@ -60,9 +66,12 @@ class EventLoop final : public Executor {
   struct State;
   void Run();
   void RunPostedTasks();
+  void RunUrgentWork();
+  int GetPollTimeoutMs();
   void RunDueTimers();
   void PollAndDispatch();
 
+  const Duration busy_poll_duration_;
   const std::unique_ptr<State> state_;
   std::thread thread_;
 };

@@ -70,7 +70,18 @@ void Connection::Activate() {
     UpdateIdleDeadline();
     stream_.ReleaseBuffers();
     state_ = State::kIdle;
+    // Every microsecond until the client's next message also delays the lock's waiters.
+    SetPriority(processor_.GetSession()->HoldsContendedLock());
   });
+}
+
+void Connection::SetPriority(bool has_priority) {
+  if (has_priority == std::exchange(has_priority_, has_priority)) return;
+  if (has_priority) {
+    loop_.BeginPriority(*this, context_.options.lock_holder_priority_duration);
+  } else {
+    loop_.EndPriority(*this);
+  }
 }
 
 Status Connection::LogIn() {
@@ -126,6 +137,7 @@ Status Connection::ProcessAvailableInput() {
 
 // Thousands of connections wait here at once, and a fiber's stack would leave the CPU caches.
 void Connection::WaitForBarrierWithoutFiber() {
+  SetPriority(false);
   state_ = State::kWaitingForBarrier;
   processor_.GetSession()->NotifyAtReplyBarrier([this](Status status) {
     if (!status.IsOk()) {

@@ -50,6 +50,7 @@ class Connection final : public IoHandler {
   enum class State : uint8_t { kIdle, kActive, kWaitingForBarrier, kClosed };
 
   void Activate();
+  void SetPriority(bool has_priority);
   Status LogIn();
   Status ProcessAvailableInput();
   void WaitForBarrierWithoutFiber();
@@ -60,6 +61,7 @@ class Connection final : public IoHandler {
 
   State state_ = State::kIdle;
   bool is_logged_in_ = false;
+  bool has_priority_ = false;
   MessageStream stream_;
   CommandProcessor processor_;
   MonotonicTime idle_deadline_ = kNoDeadline;

@@ -14,6 +14,9 @@ enum class TlsRequirement : uint8_t { kNever, kOffLoopback, kAlways };
 
 struct WireOptions {
   size_t event_loop_count = 1;  // Loops start on demand.
+  // See EventLoop's constructor and EventLoop::BeginPriority.
+  Duration busy_poll_duration{};
+  Duration lock_holder_priority_duration{};
   size_t maximum_session_count = 100;
   size_t maximum_pending_login_count = 100;
   // Sessions plus pending logins; keeps file descriptors free for the log and the engine.

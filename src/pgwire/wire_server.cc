@@ -34,7 +34,8 @@ void EnableKeepalive(int listener) {
 
 // One event loop and its connections.
 struct WireServer::Shard {
-  explicit Shard(size_t index) : loop(fmt::format("sql-{}", index)) {}
+  Shard(size_t index, Duration busy_poll_duration)
+      : loop(fmt::format("sql-{}", index), busy_poll_duration) {}
 
   std::atomic<size_t> connection_count = 0;
   absl::flat_hash_map<Connection*, std::unique_ptr<Connection>> connections;  // Belongs to `loop`.
@@ -137,7 +138,8 @@ WireServer::Shard& WireServer::SelectShard() {
                                         shards_.size() >= context_->options.event_loop_count)) {
     return **least_loaded;
   }
-  return *shards_.emplace_back(std::make_unique<Shard>(shards_.size()));
+  return *shards_.emplace_back(
+      std::make_unique<Shard>(shards_.size(), context_->options.busy_poll_duration));
 }
 
 }  // namespace tallydb::pgwire

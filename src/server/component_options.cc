@@ -11,6 +11,7 @@
 namespace tallydb {
 namespace {
 
+using std::chrono::microseconds;
 using std::chrono::milliseconds;
 using std::chrono::seconds;
 
@@ -58,6 +59,8 @@ pgwire::WireOptions MakeWireOptions(const NodeConfig& config, const MachineResou
   pgwire::WireOptions options;
   options.event_loop_count =
       config.sql_thread_count != 0 ? config.sql_thread_count : (machine.core_count + 1) / 2;
+  options.busy_poll_duration = microseconds(config.busy_poll_us);
+  options.lock_holder_priority_duration = microseconds(config.lock_holder_priority_us);
   options.maximum_session_count = config.max_connections;
   options.maximum_pending_login_count = config.max_pending_logins;
   options.maximum_socket_count = machine.descriptor_limit - machine.descriptor_limit / 4;
@@ -126,6 +129,9 @@ ComponentOptions MakeComponentOptions(const NodeConfig& config, const std::strin
   options.transaction.maximum_transaction_size_bytes =
       ConvertMebibytes(config.max_transaction_size_mb);
   options.transaction.maximum_prepared_transaction_count = config.max_prepared_transactions;
+  options.transaction.releases_locks_early = config.early_lock_release;
+  options.transaction.defers_contended_updates =
+      config.defer_contended_updates && config.early_lock_release;
   options.transaction.outcome_retention = seconds(config.outcome_retention_seconds);
   options.database.default_settings = ListDefaultSqlSettings(config);
   return options;

@@ -32,6 +32,10 @@ struct NodeConfig {
   // Zero selects a value from the machine's memory or core count.
   int64_t memory_budget_mb = 0;
   int64_t sql_thread_count = 0;
+  int64_t busy_poll_us = 100;
+  int64_t lock_holder_priority_us = 500;
+  bool early_lock_release = true;
+  bool defer_contended_updates = true;
   int64_t disk_read_thread_count = 64;
   int64_t apply_worker_count = 16;
 

@@ -72,9 +72,18 @@ void PublicationQueue::DrainLane(Lane& lane) {
   lane.items.erase(lane.items.begin(), end);
   lock.unlock();
 
-  auto run_callbacks = [items = std::move(items), published_index]() mutable {
+  auto run_callbacks = [items = std::move(items), published_index, loop = lane.loop]() mutable {
     for (Lane::Item& item : items) {
-      item.callback(item.index <= published_index ? Status() : MakeStepDownError());
+      auto run_callback = [is_published = item.index <= published_index,
+                           callback = std::move(item.callback)]() mutable {
+        callback(is_published ? Status() : MakeStepDownError());
+      };
+      // As separate tasks, hundreds of replies do not delay a lock handoff.
+      if (loop) {
+        loop->PostAfterPoll(std::move(run_callback));
+      } else {
+        run_callback();
+      }
     }
   };
   if (lane.loop) {

@@ -180,6 +180,7 @@ bool RowTable::FinishWait(RowLockAttempt& attempt) {
   ShardGuard guard(GetShard(lock.hash));
   if (attempt.is_granted.load()) {
     ReadVersion(*lock.entry, attempt);
+    attempt.has_waiters = !lock.waiters.empty();
     attempt.owner->row_locks.push_back({&lock, attempt.previous_modes});
     return true;
   }

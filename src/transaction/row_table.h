@@ -40,6 +40,7 @@ struct RowLockAttempt : boost::intrusive::list_base_hook<> {
   RowModeSet previous_modes = 0;
   bool was_held = false;  // The owner already had a lock on the key, so it may have written it.
   bool is_upgrade = false;
+  bool has_waiters = false;  // Set by FinishWait.
   std::atomic<bool> is_granted = false;
 };
 

@@ -98,7 +98,8 @@ void TransactionState::EndTransaction() {
     if (footprint) primary->validator.UnregisterReader(validator_reader_index);
     ClearBuffer(owner->row_locks);
   }
-  is_active = has_catalog_writes = has_savepoints = is_last_lock_undoable = false;
+  is_active = has_catalog_writes = has_savepoints = false;
+  holds_contended_lock = is_last_lock_undoable = false;
   statement_options = {};
   snapshot.reset();
   write_set.Clear();
@@ -138,6 +139,8 @@ bool Transaction::TryAttachToPrimary() {
   if (!state_->primary && !state_->is_active) std::ignore = state_->AttachToPrimary();
   return IsOnPrimary();
 }
+
+bool Transaction::HoldsContendedLock() const { return state_->holds_contended_lock; }
 
 bool Transaction::HasWrites() const {
   return state_->write_set.GetWriteCount() > 0 || !state_->dropped_keyspaces.empty() ||

@@ -214,6 +214,8 @@ class Transaction {
   // READ COMMITTED it needs no snapshot. A lock failure is kLockNotAvailable or kDeadlockDetected.
   Result<LockedRowState> LockRow(std::string_view key, const RowLockRequest& request,
                                  std::string& value);
+  // True if the transaction holds a row lock that others were waiting for when it was granted.
+  bool HoldsContendedLock() const;
   // Releases the lock that the immediately preceding LockRow acquired, if it acquired one, for a
   // row that fails the statement's filter.
   void UndoLastRowLock();

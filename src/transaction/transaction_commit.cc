@@ -128,7 +128,8 @@ Status TransactionState::FinishCommit(LockOwner& lock_owner, std::span<const Mut
       std::any_of(lock_owner.table_locks.begin(), lock_owner.table_locks.end(),
                   [](const HeldTableLock& lock) { return !IsWeakMode(lock.mode); });
   RecordCommit(index);
-  if (has_schema_changes || has_strong_table_lock || lock_owner.compacted_lock_count > 0) {
+  if (!options.releases_locks_early || has_schema_changes || has_strong_table_lock ||
+      lock_owner.compacted_lock_count > 0) {
     if (Status status = primary->WaitForPublication(index); !status.IsOk()) {
       primary->ReleaseAllLocks(lock_owner);
       return MakeUnknownOutcomeError();

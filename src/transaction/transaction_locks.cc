@@ -127,6 +127,7 @@ Result<RowTable::Outcome> TransactionState::AcquireRowLock(LockOwner& lock_owner
       return status;
     }
     outcome = RowTable::Outcome::kGranted;
+    holds_contended_lock |= attempt.has_waiters;
   }
   if (outcome != RowTable::Outcome::kBlocked) AddDependency(attempt.version.dependency_index);
   has_unconfirmed_read = true;

@@ -31,6 +31,8 @@ struct TransactionManagerOptions {
   size_t large_write_threshold_bytes = 2 << 20;
   // A transaction with more row locks stores them as hashes.
   size_t compact_lock_threshold = 16384;
+  // False holds row locks until publication.
+  bool releases_locks_early = true;
   // See Transaction::TryDeferUpdate and journal/contended_rows.md.
   bool defers_contended_updates = true;
   size_t maximum_transaction_size_bytes = size_t{2} << 30;

@@ -120,6 +120,7 @@ struct TransactionState {
   bool is_active = false;
   bool has_catalog_writes = false;
   bool has_savepoints = false;
+  bool holds_contended_lock = false;
   bool is_last_lock_undoable = false;
   IsolationLevel isolation_level = IsolationLevel::kReadCommitted;
   StatementOptions statement_options;

@@ -44,6 +44,7 @@ class ScriptedSession final : public sql::Session {
   void AbortTransaction() override {}
   sql::TransactionStatus FinishCommandCycle() override { return sql::TransactionStatus::kIdle; }
 
+  bool HoldsContendedLock() const override { return false; }
   bool IsReplyBarrierPassed() override {
     return !has_committed_ || database_.barrier_state == BarrierState::kPassed;
   }

@@ -108,6 +108,9 @@ class ProtocolSession final : public Session {
   }
 
   Status WaitForReplyBarrier() override { return PrepareReplyBarrier().WaitForReplyBarrier(); }
+  bool HoldsContendedLock() const override {
+    return context_->GetTransaction().HoldsContendedLock();
+  }
   bool IsReplyBarrierPassed() override { return PrepareReplyBarrier().IsReplyBarrierPassed(); }
   void NotifyAtReplyBarrier(StatusCallback callback) override {
     PrepareReplyBarrier().NotifyAtReplyBarrier(std::move(callback));

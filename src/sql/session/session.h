@@ -65,6 +65,9 @@ class Session {
   virtual bool IsReplyBarrierPassed() = 0;
   virtual void NotifyAtReplyBarrier(absl::AnyInvocable<void(Status)> callback) = 0;
 
+  // True while other transactions are queued behind a row lock of this one.
+  virtual bool HoldsContendedLock() const = 0;
+
   // If no message arrives within this time after ReadyForQuery, send MakeIdleTimeoutError as FATAL
   // and close the connection. Zero is unlimited.
   virtual Duration GetIdleTimeout() const = 0;
