@@ -25,6 +25,18 @@ def is_outcome_unknown(connection, error):
     return connection.broken or error.sqlstate is None or error.sqlstate.startswith("08")
 
 
+def commit_state(connection, possible_states, new_state):
+    """Sends COMMIT, and updates the set of the states that the database can be in."""
+    try:
+        connection.execute("COMMIT")
+    except psycopg.Error as error:
+        if is_outcome_unknown(connection, error):
+            possible_states.add(new_state)
+        raise
+    possible_states.clear()
+    possible_states.add(new_state)
+
+
 class ClientThread(threading.Thread):
     """Calls `run_step` until `stop`, with a new connection after each transient error.
 

@@ -81,6 +81,8 @@ class Hold:
             if self.is_empty
             else [
                 f"UPDATE holds SET amount = 9 WHERE id = '{self.gid}/updated'",
+                f"UPDATE holds SET amount = amount + 1 WHERE id = '{self.gid}/locked'",
+                "TRUNCATE holds",
                 f"DELETE FROM holds WHERE id = '{self.gid}/locked'",
                 f"INSERT INTO holds VALUES ('{self.gid}/inserted', NULL, 9)",
                 f"INSERT INTO holds VALUES ('{self.gid}/other', '{self.gid}', 9)",

@@ -47,6 +47,20 @@ def pause_nodes(group, primary, generator):
 
 
 @contextlib.contextmanager
+def isolate_primary(group, primary, generator):
+    group.isolate_nodes([primary])
+    yield group.wait_for_primary(excluded_nodes=[primary])
+    group.heal_network()
+
+
+@contextlib.contextmanager
+def switch_over(group, primary, generator):
+    """The command may refuse while another fault is active."""
+    node = generator.choice(group.nodes)
+    yield node, group.promote_node(node, check=False).returncode
+
+
+@contextlib.contextmanager
 def partition_network(group, primary, generator):
     replicas = [node for node in group.nodes if node is not primary]
     generator.shuffle(replicas)
@@ -121,6 +135,6 @@ def revert_disk(group, primary, generator):
     group.restore_disk(node, saved_directory)
 
 
-TRANSIENT_FAULTS = [kill_nodes, cut_power, pause_nodes, partition_network, inject_disk_fault]
+TRANSIENT_FAULTS = [kill_nodes, cut_power, pause_nodes, partition_network, inject_disk_fault, switch_over]
 # The promises cover the loss of one disk at a time.
 DISK_LOSS_FAULTS = [erase_disk, revert_disk]

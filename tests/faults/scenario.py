@@ -3,12 +3,15 @@
 import contextlib
 import random
 
+from faults.hot_row_workload import HotRowWorkload
 from faults.list_append_checker import SERIALIZABLE
 from faults.list_append_workload import ListAppendWorkload
 from faults.log_checker import check_logs
 from faults.prepare_workload import PrepareWorkload
+from faults.schema_workload import SchemaWorkload
 from faults.transfer_checker import check_tables, read_committed_transfers
 from support.benchmark_process import BenchmarkProcess
+from support.commands import run_tallydb
 from support.waiting import DEFAULT_TIMEOUT_SECONDS
 
 DEFAULT_BENCHMARK_OPTIONS = {
@@ -34,7 +37,10 @@ class Scenario:
         self._workloads = [
             ListAppendWorkload(group, self.generator, isolation_level),
             PrepareWorkload(group, self.generator),
+            HotRowWorkload(group, self.generator),
+            SchemaWorkload(group, self.generator),
         ]
+        group.wait_for_replicas()
         self._clients = []
         self._benchmark = self._resources.enter_context(
             BenchmarkProcess(
@@ -85,6 +91,7 @@ class Scenario:
         for workload in self._workloads:
             workload.check(self.group)
         self.group.wait_for_replicas()
+        run_tallydb("compare", "--dir", self.group.directory)
         self.group.stop()
         self.group.verify_nodes(self.group.nodes)
         check_logs(self.group.nodes, transfers)

@@ -1,12 +1,16 @@
 """Random faults, alone and in pairs, while every client records its history (P1 to P6, H6 to H10)."""
 
 import contextlib
+import json
+import subprocess
 import time
 
 import pytest
 
 from faults.list_append_checker import READ_COMMITTED, REPEATABLE_READ, SERIALIZABLE
-from faults.random_faults import DISK_LOSS_FAULTS, TRANSIENT_FAULTS
+from faults.random_faults import DISK_LOSS_FAULTS, TRANSIENT_FAULTS, cut_power, isolate_primary
+from support.paths import TALLYDB_EXECUTABLE
+from support.waiting import wait_until
 
 ISOLATION_LEVELS = [SERIALIZABLE, READ_COMMITTED, REPEATABLE_READ]
 # Some faults end before an election can start, and others outlast it.
@@ -56,3 +60,30 @@ def test_combined_faults(start_fault_group, start_scenario, seed):
         disk_losses = generator.sample(DISK_LOSS_FAULTS, 1 if generator.random() < 0.3 else 0)
         run_faults(scenario, disk_losses + generator.sample(TRANSIENT_FAULTS, generator.randint(1, 2)))
     scenario.finish()
+
+
+def test_log_follower_prints_exactly_the_final_log(start_fault_group, start_scenario, tmp_path):
+    """H8: no printed transaction is lost later, and none is skipped or repeated."""
+    group = start_fault_group()
+    group.insert_proxy()
+    scenario = start_scenario(group, seed=1)
+    command = [TALLYDB_EXECUTABLE, "log", "dump", "--follow", "--dir", group.directory]
+    output_path = tmp_path / "changes.jsonl"
+    with output_path.open("w") as output, subprocess.Popen(command, stdout=output) as follower:
+        try:
+            for fault in (isolate_primary, cut_power, isolate_primary):
+                run_faults(scenario, [fault])
+            last_index = group.get_node_status(group.wait_for_primary())["applied_index"]
+            wait_until(
+                lambda: any(record["index"] > last_index for record in read_records(output_path)),
+                f"the follower passes index {last_index}",
+            )
+        finally:
+            follower.kill()
+    scenario.finish()
+    records = read_records(output_path)
+    assert records == group.nodes[0].dump_log()[: len(records)]
+
+
+def read_records(path):
+    return [json.loads(line) for line in path.read_text().split("\n")[:-1]]

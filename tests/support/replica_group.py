@@ -154,8 +154,8 @@ class ReplicaGroup:
     def get_node_status(self, node):
         return self.get_status()["nodes"][node.index]
 
-    def promote_node(self, node):
-        run_tallydb("promote", "--dir", self.directory, "--node", node.index)
+    def promote_node(self, node, **options):
+        return run_tallydb("promote", "--dir", self.directory, "--node", node.index, **options)
 
     def wait_for_voters(self):
         """Waits until the members are exactly the group's nodes, each an active voter."""
