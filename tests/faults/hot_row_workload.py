@@ -1,7 +1,7 @@
 """Clients that change one hot row in every possible way, near its CHECK constraint (P1, P2, P4, H24, H27).
 
-Each transaction adds the same amount to the hot row and to its client's own row. In every snapshot, the hot row
-therefore equals the sum of the others. The clients also pass one unique token between their rows.
+Each transaction adds the same amount to the hot row and to its client's own row. In every snapshot, the
+hot row therefore equals the sum of the others. The clients also pass one unique token around.
 """
 
 import psycopg
@@ -20,7 +20,8 @@ POOL_UPDATES = [
     f"{ADD_TO_POOL}; SELECT balance FROM pool",
     f"SELECT balance FROM pool WHERE id = 1 FOR UPDATE; {ADD_TO_POOL}",
     f"SAVEPOINT first; {ADD_TO_POOL}; ROLLBACK TO first; {ADD_TO_POOL}",
-    f"UPDATE pool SET balance = balance + 5 WHERE id = 1; {ADD_TO_POOL}; UPDATE pool SET balance = balance - 5",
+    f"UPDATE pool SET balance = balance + 5 WHERE id = 1; {ADD_TO_POOL};"
+    "UPDATE pool SET balance = balance - 5",
     "INSERT INTO pool VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET balance = pool.balance + {amount}",
 ]
 

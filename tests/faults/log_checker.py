@@ -12,9 +12,15 @@ def group_by_index(records):
     return {index: list(group) for index, group in itertools.groupby(records, lambda record: record["index"])}
 
 
+def remove_changing_table(record):
+    """The dump cannot name a table whose definition it has not seen, so this table depends on its start."""
+    rows = [row for row in record["rows"] if not row["table"].startswith(("changing", "keyspace_"))]
+    return {**record, "rows": rows}
+
+
 def read_log(node):
     """Omits the open prepares whose entries are purged; they have no index."""
-    return [record for record in node.dump_log() if record["index"] is not None]
+    return [remove_changing_table(record) for record in node.dump_log() if record["index"] is not None]
 
 
 def check_logs(nodes, transfers):

@@ -8,6 +8,7 @@ import time
 import pytest
 
 from faults.list_append_checker import READ_COMMITTED, REPEATABLE_READ, SERIALIZABLE
+from faults.log_checker import read_log, remove_changing_table
 from faults.random_faults import DISK_LOSS_FAULTS, TRANSIENT_FAULTS, cut_power, isolate_primary
 from support.paths import TALLYDB_EXECUTABLE
 from support.waiting import wait_until
@@ -82,8 +83,8 @@ def test_log_follower_prints_exactly_the_final_log(start_fault_group, start_scen
             follower.kill()
     scenario.finish()
     records = read_records(output_path)
-    assert records == group.nodes[0].dump_log()[: len(records)]
+    assert records == read_log(group.nodes[0])[: len(records)]
 
 
 def read_records(path):
-    return [json.loads(line) for line in path.read_text().split("\n")[:-1]]
+    return [remove_changing_table(json.loads(line)) for line in path.read_text().split("\n")[:-1]]
