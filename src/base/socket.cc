@@ -50,6 +50,7 @@ Result<HostAndPort> HostAndPort::Parse(std::string_view text) {
   std::string_view host = text.substr(0, colon_index);
   uint32_t port = 0;
   if (colon_index == std::string_view::npos || host.empty() ||
+      host.find_first_of(" \t,/") != std::string_view::npos ||
       !absl::SimpleAtoi(std::string(text.substr(colon_index + 1)), &port) || port > UINT16_MAX) {
     return MakeError(StatusCode::kInvalidParameterValue,
                      "invalid address \"{}\": expected HOST:PORT", text);

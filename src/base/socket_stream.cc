@@ -19,6 +19,16 @@ Status GetSocketStatus(int error_number) {
                    std::system_category().message(error_number));
 }
 
+// Sets the BIO's callback argument to a non-null value if a read has emptied the socket.
+long RecordShortRead(BIO* bio, int operation, const char* /*buffer*/, size_t requested_size_bytes,
+                     int /*unused*/, long /*unused*/, int return_code, size_t* size_bytes) {
+  if (operation == (BIO_CB_READ | BIO_CB_RETURN)) {
+    const bool is_short = return_code > 0 && *size_bytes < requested_size_bytes;
+    BIO_set_callback_arg(bio, is_short ? reinterpret_cast<char*>(bio) : nullptr);
+  }
+  return return_code;
+}
+
 }  // namespace
 
 Status MakeTlsError(StatusCode code, std::string_view operation) {
@@ -45,6 +55,7 @@ Status SocketStream::StartTls(SSL_CTX& context, TlsRole role) {
   SSL_set_options(session, SSL_OP_IGNORE_UNEXPECTED_EOF | SSL_OP_NO_RENEGOTIATION);
   // Without read-ahead, each record costs one system call for its header and one for its body.
   SSL_set_read_ahead(session, 1);
+  BIO_set_callback_ex(SSL_get_rbio(session), RecordShortRead);
   if (role == TlsRole::kServer) {
     SSL_set_accept_state(session);
   } else {
@@ -77,6 +88,8 @@ Result<size_t> SocketStream::Write(std::string_view bytes) {
 }
 
 Result<size_t> SocketStream::ReadTls(std::span<char> buffer) {
+  BIO* const bio = SSL_get_rbio(tls_session_.get());
+  BIO_set_callback_arg(bio, nullptr);
   size_t total_size_bytes = 0;
   while (total_size_bytes < buffer.size()) {
     size_t size_bytes = 0;
@@ -89,6 +102,8 @@ Result<size_t> SocketStream::ReadTls(std::span<char> buffer) {
       break;
     }
     total_size_bytes += size_bytes;
+    // Saves the read that would only report an empty socket.
+    if (BIO_get_callback_arg(bio) != nullptr && SSL_has_pending(tls_session_.get()) == 0) break;
   }
   return total_size_bytes;
 }

@@ -1,6 +1,10 @@
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <csignal>
 
 #include "base/file_system.h"
+#include "base/socket.h"
 #include "cli/admin_client.h"
 #include "cli/client_environment.h"
 #include "cli/cluster_directory.h"
@@ -21,6 +25,16 @@ struct ClusterOptions {
   bool prints_json = false;
 };
 
+// Creates `path`, and waits for any other `cluster start` in it.
+Result<UniqueDescriptor> LockDirectory(const std::string& path) {
+  RETURN_IF_ERROR(CreateMissingDirectories(path));
+  UniqueDescriptor descriptor(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!descriptor.IsOpen() || flock(descriptor.Get(), LOCK_EX) != 0) {
+    return MakeSystemError(errno, "lock", path);
+  }
+  return descriptor;
+}
+
 Status FoundCluster(const std::string& directory, const ClusterConfig& config) {
   const GroupSpec group = MakeClusterSpec(directory, config);
   for (const NodeSpec& node : group.nodes) {
@@ -30,7 +44,6 @@ Status FoundCluster(const std::string& directory, const ClusterConfig& config) {
                      node.data_directory)
         .WithHint("Restore cluster.toml, or delete the nodes of a creation that was interrupted.");
   }
-  RETURN_IF_ERROR(CreateMissingDirectories(directory));
   RETURN_IF_ERROR(CreateGroupSecrets(group));
   return FoundLocalNodes(group);
 }
@@ -67,6 +80,7 @@ Status StartCluster(const ClusterOptions& options) {
     if (!settings.contains(name) || (name == "http_address" && settings.at(name).empty())) continue;
     return MakeError(StatusCode::kInvalidParameterValue, "--base-port determines {}", name);
   }
+  ASSIGN_OR_RETURN(const UniqueDescriptor lock, LockDirectory(options.directory));
   ASSIGN_OR_RETURN(const ClusterConfig config, PrepareCluster(options, settings));
   const GroupSpec group = MakeClusterSpec(options.directory, config);
   ASSIGN_OR_RETURN(const std::vector<StartedNode> started_nodes, StartLocalNodes(group));

@@ -155,9 +155,8 @@ Result<std::vector<StartedNode>> StartLocalNodes(const GroupSpec& group) {
     if (exists) {
       RETURN_IF_ERROR(UpdateNodeConfig(node.data_directory, group.settings));
     } else {
-      RETURN_IF_ERROR(CreatePrivateDirectory(node.data_directory));
-      RETURN_IF_ERROR(
-          WriteNodeFiles(node.data_directory, MakeNodeSettings(group, node), credentials));
+      RETURN_IF_ERROR(CreateNodeDirectory(node.data_directory, MakeNodeSettings(group, node),
+                                          credentials, /*foundation=*/std::nullopt));
     }
     ASSIGN_OR_RETURN(const pid_t pid, SpawnServer(node));
     started_nodes.push_back({&node, pid});

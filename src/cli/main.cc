@@ -17,7 +17,7 @@ int main(int argument_count, char** arguments) {
 
   CLI::App app("TallyDB: a replicated transactional SQL server", "tallydb");
   app.set_version_flag("--version", "tallydb " TALLYDB_VERSION);
-  app.require_subcommand(1);
+  app.require_subcommand(0, 1);
   app.option_defaults()->always_capture_default();
   RegisterServerCommand(app);
   RegisterInitCommand(app);
@@ -34,5 +34,7 @@ int main(int argument_count, char** arguments) {
   RegisterBackupCommand(app);
   RegisterRestoreCommand(app);
   CLI11_PARSE(app, argument_count, arguments);
-  return EXIT_SUCCESS;
+  if (!app.get_subcommands().empty()) return EXIT_SUCCESS;
+  fmt::print(stderr, "{}", app.help());
+  return EXIT_FAILURE;
 }

@@ -23,6 +23,11 @@ Status RunPromote(const PromoteOptions& options) {
   if (!options.member_name.empty() || !target.node_address.empty()) {
     ASSIGN_OR_RETURN(const MemberReport member, SelectMember(target, primary, options.member_name));
     request.node_id = member.node_id;
+    // The primary would hand over to a successor that has died since its last heartbeat.
+    RETURN_IF_ERROR(
+        target.client
+            .GetReport(options.member_name.empty() ? target.node_address : member.peer_address)
+            .GetStatus());
   }
   if (request.node_id != primary.node_id) {
     RETURN_IF_ERROR(

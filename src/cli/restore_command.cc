@@ -22,15 +22,6 @@ struct RestoreCommandOptions {
   bool prints_json = false;
 };
 
-Status CreateEmptyDirectory(const std::string& path) {
-  RETURN_IF_ERROR(CreateMissingDirectories(path));
-  ASSIGN_OR_RETURN(std::vector<std::string> names, GetPosixFileSystem().ListDirectory(path));
-  std::erase(names, "lost+found");  // A mount point has it.
-  if (names.empty()) return CreatePrivateDirectory(path);
-  return MakeError(StatusCode::kDuplicateFile, "\"{}\" is not empty: it holds \"{}\"", path,
-                   names.front());
-}
-
 Result<backup::RestoreReport> RestoreNode(const RestoreCommandOptions& options) {
   ASSIGN_OR_RETURN(SettingTexts settings, ParseSettingAssignments(options.assignments));
   settings.merge(MakeAddressSettings(options.host, options.sql_port));
@@ -41,7 +32,7 @@ Result<backup::RestoreReport> RestoreNode(const RestoreCommandOptions& options) 
   if (options.target_time) {
     ASSIGN_OR_RETURN(restore_options.target_time, backup::ParseTargetTime(*options.target_time));
   }
-  RETURN_IF_ERROR(CreateEmptyDirectory(options.data_directory));
+  RETURN_IF_ERROR(ClaimEmptyDirectory(options.data_directory));
 
   const DataDirectory directory(GetPosixFileSystem(), options.data_directory);
   const std::unique_ptr<EngineFactory> engine_factory = CreateRestoreEngineFactory();
@@ -87,8 +78,9 @@ void RegisterRestoreCommand(CLI::App& app) {
   AddRepositoryOptions(command, options.source)->required();
   AddPathOption(command, "--data-dir", options.data_directory, "A new or empty directory")
       ->required();
-  CLI::Option* index = command.add_option("--to-index", options.target_index,
-                                          "The last entry to apply; default: the last archived one");
+  CLI::Option* index =
+      command.add_option("--to-index", options.target_index,
+                         "The last entry to apply; default: the last archived one");
   command.add_option("--to-time", options.target_time, "Such as \"2027-01-06 09:30:00+01\"")
       ->excludes(index);
   AddAddressOptions(command, options.host, options.sql_port);

@@ -144,6 +144,11 @@ Result<std::string> AssignField(const AddressField& field, const std::string& te
   if (!(text.empty() && field.allows_empty) && !HostAndPort::Parse(text).IsOk()) {
     return MakeConfigError("expected HOST:PORT");
   }
+  if (field.member == &NodeConfig::peer_address &&
+      (text.starts_with("0.0.0.0:") || text.starts_with("[::]:"))) {
+    return MakeConfigError(
+        "other nodes cannot reach a wildcard; set peer_listen_address to it instead");
+  }
   config.*field.member = text;
   return FormatToml(toml::value(text));
 }

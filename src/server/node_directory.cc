@@ -52,6 +52,21 @@ Status CreatePrivateDirectory(const std::string& path) {
   return MakeOkStatus();
 }
 
+Status ClaimEmptyDirectory(const std::string& path) {
+  RETURN_IF_ERROR(CreateMissingDirectories(path));
+  ASSIGN_OR_RETURN(const auto names, GetPosixFileSystem().ListDirectory(path));
+  for (const std::string& name : names) {
+    // A mount point has the first; an interrupted WriteNodeFiles leaves the others.
+    if (name == "lost+found" || name == fmt::format("{}.tmp", kConfigFileName) ||
+        name.starts_with(kCredentialsFileName)) {
+      continue;
+    }
+    return MakeError(StatusCode::kDuplicateFile, "\"{}\" is not empty: it holds \"{}\"", path,
+                     name);
+  }
+  return CreatePrivateDirectory(path);
+}
+
 Status CreateNodeDirectory(const std::string& path, const SettingTexts& settings,
                            const GroupCredentials& credentials,
                            const std::optional<GroupFoundation>& foundation) {
@@ -63,7 +78,7 @@ Status CreateNodeDirectory(const std::string& path, const SettingTexts& settings
   if (has_config || has_data) {
     return MakeError(StatusCode::kDuplicateFile, "\"{}\" already holds a node", path);
   }
-  RETURN_IF_ERROR(CreatePrivateDirectory(path));
+  RETURN_IF_ERROR(ClaimEmptyDirectory(path));
   if (foundation) RETURN_IF_ERROR(FoundGroup(directory, config, *foundation));
   return WriteNodeFiles(path, settings, credentials);
 }

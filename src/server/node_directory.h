@@ -37,6 +37,8 @@ std::string GeneratePassword();
 Status CreateMissingDirectories(const std::string& path);
 // Also makes an existing `path` private to its owner.
 Status CreatePrivateDirectory(const std::string& path);
+// As CreatePrivateDirectory, but refuses a directory with files that a new node could destroy.
+Status ClaimEmptyDirectory(const std::string& path);
 
 // Writes the configuration and the credentials into a new or empty directory. With `foundation` the
 // node is a member of a new group; without, it joins the group at its first start. Refuses a

@@ -34,6 +34,17 @@ def test_configuration_error_names_key_and_line(work_directory):
     assert 'unknown setting "colour"' in get_error("cluster", "start", "--dir", work_directory, "--set=colour=1")
 
 
+def test_init_leaves_foreign_files_alone(work_directory):
+    (work_directory / "log").mkdir()
+    (work_directory / "log/notes").write_text("kept")
+    assert "is not empty" in get_error("init", "--data-dir", work_directory)
+    assert (work_directory / "log/notes").read_text() == "kept"
+
+
+def test_init_refuses_wildcard_as_peer_address(work_directory):
+    assert "peer_listen_address" in get_error("init", "--data-dir", work_directory, "--host", "0.0.0.0")
+
+
 def test_start_reports_port_in_use(single_node_group, work_directory):
     assert "Address already in use" in get_error("cluster", "start", "--dir", work_directory, "--nodes", 1,
                                                  "--base-port", single_node_group.base_port)

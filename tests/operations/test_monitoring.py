@@ -50,7 +50,8 @@ def test_metrics_count_commits_and_prepares(single_node_group):
     assert metrics['tallydb_role{role="primary"}'] == 1
 
 
-def test_alert_rules_use_existing_metrics(single_node_group):
-    exported_names = {name.split("{")[0] for name in fetch_metrics(single_node_group.nodes[0])}
+def test_alert_rules_use_existing_metrics(start_group):
+    group = start_group(node_count=1, log_archive_directory="archive")
+    exported_names = {name.split("{")[0] for name in fetch_metrics(group.nodes[0])}
     rules = (REPOSITORY_DIRECTORY / "packaging/alert_rules.yml").read_text()
     assert set(re.findall(r"tallydb_\w+", rules)) <= exported_names
