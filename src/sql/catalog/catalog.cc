@@ -49,6 +49,15 @@ const Index* Table::FindIndex(ObjectId index_id) const {
   return nullptr;
 }
 
+bool Table::HasConstraint(std::string_view constraint_name) const {
+  const auto has_name = [&](const auto& constraint) { return constraint.name == constraint_name; };
+  const auto is_named_key = [&](const Index& index) {
+    return index.constraint_id != kNoObjectId && has_name(index);
+  };
+  return std::ranges::any_of(checks, has_name) || std::ranges::any_of(foreign_keys, has_name) ||
+         (primary_key && has_name(*primary_key)) || std::ranges::any_of(indexes, is_named_key);
+}
+
 Relation Catalog::FindRelation(std::string_view name) const {
   const auto entry = relations_by_name_.find(name);
   return entry == relations_by_name_.end() ? Relation{} : entry->second;

@@ -126,6 +126,7 @@ struct Table {
   // Returns the primary key, if any, and then the secondary indexes.
   std::vector<const Index*> ListIndexes() const;
   const Index* FindIndex(ObjectId index_id) const;
+  bool HasConstraint(std::string_view constraint_name) const;
 };
 
 struct Sequence {

@@ -122,7 +122,8 @@ Status DropIndexes(SchemaEditor& editor, const PgQuery__DropStmt& statement) {
     ASSIGN_OR_RETURN(const Relation relation,
                      editor.LockRelation(RelationName::FromParts(PARSE_LIST(*name->list, items)),
                                          {.kind = RelationKind::kIndex,
-                                          .is_missing_ok = statement.missing_ok != 0}));
+                                          .is_missing_ok = statement.missing_ok != 0,
+                                          .missing_code = StatusCode::kUndefinedObject}));
     if (!relation.Exists()) continue;
     if (relation.index->constraint_id != kNoObjectId) {
       return MakeError(StatusCode::kDependentObjectsStillExist,

@@ -80,9 +80,7 @@ Result<Relation> SchemaEditor::LockRelation(RelationName name, const RelationReq
         return relation;
       }
       if (!IsPublicSchema(name.schema)) return MakeUnknownSchemaError(name.schema);
-      return Status(request.kind == RelationKind::kIndex ? StatusCode::kUndefinedObject
-                                                         : StatusCode::kUndefinedTable,
-                    message);
+      return Status(request.missing_code, message);
     }
     if (request.kind && GetKind(relation) != *request.kind) {
       return MakeError(StatusCode::kWrongObjectType, "\"{}\" is not a{} {}", name.name,
@@ -148,11 +146,12 @@ Status SchemaEditor::ReserveName(std::string_view name) {
   return GetCatalog().FindRelation(name).Exists() ? MakeDuplicateError(name) : MakeOkStatus();
 }
 
-Result<std::string> SchemaEditor::ReserveGeneratedName(std::string_view table_name,
+Result<std::string> SchemaEditor::ReserveGeneratedName(const Table& table,
                                                        std::string_view column_names,
                                                        std::string_view label) {
   for (int attempt = 0;; ++attempt) {
-    std::string name = MakeObjectName(table_name, column_names, label, attempt);
+    std::string name = MakeObjectName(table.name, column_names, label, attempt);
+    if (table.HasConstraint(name)) continue;
     Status status = ReserveName(name);
     if (status.IsOk()) return name;
     if (status.GetCode() != StatusCode::kDuplicateTable) return status;

@@ -37,6 +37,7 @@ struct RelationRequest {
   WaitPolicy wait_policy = WaitPolicy::kWait;
   PrivilegeSet accepted_privileges = 0;  // The role needs one of them; 0 requires ownership.
   bool is_missing_ok = false;
+  StatusCode missing_code = StatusCode::kUndefinedTable;
 };
 
 // Locking, naming and permission checks for one DDL statement. An object is changed only under a
@@ -89,9 +90,10 @@ class SchemaEditor {
   Result<bool> BeginCreate(const PgQuery__RangeVar& variable, bool is_existing_ok);
   // Keeps other transactions from taking the relation name. Fails with kDuplicateTable.
   Status ReserveName(std::string_view name);
-  // Reserves "<table>_<columns>_<label>" or, if that is in use, appends a number.
-  Result<std::string> ReserveGeneratedName(std::string_view table_name,
-                                           std::string_view column_names, std::string_view label);
+  // Reserves "<table>_<columns>_<label>" or, if a relation or a constraint of `table` has that
+  // name, appends a number.
+  Result<std::string> ReserveGeneratedName(const Table& table, std::string_view column_names,
+                                           std::string_view label);
   // Returns the grants of a new object of the current role.
   Result<AccessControl> MakeOwnerAccess(PrivilegeSet privileges);
 

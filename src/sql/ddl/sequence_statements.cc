@@ -250,7 +250,7 @@ Result<std::string> CreateColumnSequence(SchemaEditor& editor, const Table& tabl
         RelationName::FromParts(PARSE_LIST(*options.at("sequence_name")->arg->list, items)).name;
     RETURN_IF_ERROR(editor.ReserveName(sequence.name));
   } else {
-    ASSIGN_OR_RETURN(sequence.name, editor.ReserveGeneratedName(table.name, column.name, "seq"));
+    ASSIGN_OR_RETURN(sequence.name, editor.ReserveGeneratedName(table, column.name, "seq"));
   }
   RETURN_IF_ERROR(AddSequence(editor, sequence, options));
   return fmt::format("nextval({}::regclass)", QuoteLiteral(QuoteIdentifier(sequence.name)));

@@ -110,6 +110,21 @@ bool IsWideningConversion(Type old_type, Type new_type) {
           GetModifierScale(old_type.modifier) == GetModifierScale(new_type.modifier));
 }
 
+// Returns the expression that converts the stored values, or an empty string if they need no
+// change.
+Result<std::string> ChangeColumnType(Column& column, const PgQuery__ColumnDef& definition) {
+  const Type old_type = column.type;
+  ASSIGN_OR_RETURN(column.type, ResolveColumnType(definition));
+  if (definition.raw_default != nullptr) return StoredExpression(*definition.raw_default).Format();
+  if (!CanCast(old_type.id, column.type.id, CastContext::kAssignment)) {
+    return MakeError(StatusCode::kDatatypeMismatch,
+                     "column \"{}\" cannot be cast automatically to type {}", column.name,
+                     FormatType(column.type))
+        .WithHint("Specify a USING expression.");
+  }
+  return IsWideningConversion(old_type, column.type) ? "" : QuoteIdentifier(column.name);
+}
+
 // Checks that the default, constraints and indexes are still valid after a column's type changed.
 Status CheckDefinitionsAcceptType(const Table& table, int column_index) {
   const auto check_analysis = [](const Result<SchemaExpressionProperties>& properties) {
@@ -255,34 +270,32 @@ Status TableEditor::SetDefault(int column_index, const ParseNode* expression) {
   return MakeOkStatus();
 }
 
-Status TableEditor::SetType(int column_index, const PgQuery__ColumnDef& definition) {
+Status TableEditor::SetTypes(
+    const std::map<int, const PgQuery__ColumnDef*>& definitions_by_column) {
   Table table = GetTable();
-  Column& column = table.columns[column_index];
-  const Type old_type = column.type;
-  ASSIGN_OR_RETURN(column.type, ResolveColumnType(definition));
   std::vector<std::string> expressions(table.columns.size());
-  if (definition.raw_default != nullptr) {
-    ASSIGN_OR_RETURN(expressions[column_index], StoredExpression(*definition.raw_default).Format());
-  } else if (!CanCast(old_type.id, column.type.id, CastContext::kAssignment)) {
-    return MakeError(StatusCode::kDatatypeMismatch,
-                     "column \"{}\" cannot be cast automatically to type {}", column.name,
-                     FormatType(column.type))
-        .WithHint("Specify a USING expression.");
-  } else if (IsWideningConversion(old_type, column.type)) {
+  std::vector<int> converted_column_indexes;
+  for (const auto& [column_index, definition] : definitions_by_column) {
+    ASSIGN_OR_RETURN(expressions[column_index],
+                     ChangeColumnType(table.columns[column_index], *definition));
+    if (!expressions[column_index].empty()) converted_column_indexes.push_back(column_index);
+  }
+  if (converted_column_indexes.empty()) {
     editor_.Put(std::move(table));
     return MakeOkStatus();
-  } else {
-    expressions[column_index] = QuoteIdentifier(column.name);
   }
-  RETURN_IF_ERROR(CheckDefinitionsAcceptType(table, column_index));
-  if (column.identity != IdentityKind::kNone) {
+  for (const int column_index : converted_column_indexes) {
+    RETURN_IF_ERROR(CheckDefinitionsAcceptType(table, column_index));
+    if (table.columns[column_index].identity == IdentityKind::kNone) continue;
     ASSIGN_OR_RETURN(const auto sequences, LockOwnedSequences(editor_, table_id_, column_index));
     for (const Sequence& sequence : sequences) {
-      RETURN_IF_ERROR(ChangeSequenceType(editor_, sequence, column.type));
+      RETURN_IF_ERROR(ChangeSequenceType(editor_, sequence, table.columns[column_index].type));
     }
   }
   RETURN_IF_ERROR(Rewrite(std::move(table), std::move(expressions)));
-  return RevalidateForeignKeys(column_index);
+  for (const int column_index : converted_column_indexes)
+    RETURN_IF_ERROR(RevalidateForeignKeys(column_index));
+  return MakeOkStatus();
 }
 
 Status TableEditor::AddIdentity(int column_index, const PgQuery__Constraint& constraint) {

@@ -84,12 +84,6 @@ auto* FindByName(auto& constraints, std::string_view name) {
   return entry == constraints.end() ? nullptr : &*entry;
 }
 
-bool HasConstraint(const Table& table, std::string_view name) {
-  return FindByName(table.checks, name) != nullptr ||
-         FindByName(table.foreign_keys, name) != nullptr ||
-         FindConstraintIndex(table, name) != nullptr;
-}
-
 Index& GetMutableIndex(Table& table, ObjectId index_id) {
   return const_cast<Index&>(*table.FindIndex(index_id));
 }
@@ -307,7 +301,7 @@ Status TableEditor::AddForeignKey(const PgQuery__Constraint& constraint,
 
 Status TableEditor::CheckConstraintNameIsUnused(std::string_view name) const {
   const Table& table = GetTable();
-  if (!HasConstraint(table, name)) return MakeOkStatus();
+  if (!table.HasConstraint(name)) return MakeOkStatus();
   return MakeError(StatusCode::kDuplicateObject,
                    "constraint \"{}\" for relation \"{}\" already exists", name, table.name);
 }
@@ -323,7 +317,7 @@ Result<std::string> TableEditor::ChooseConstraintName(std::string_view given_nam
   for (int attempt = 0;; ++attempt) {
     std::string name = MakeObjectName(GetTable().name, column_names, label, attempt);
     // As in PostgreSQL, a generated name is unique among all tables.
-    const auto uses_name = [&](const auto& entry) { return HasConstraint(*entry.second, name); };
+    const auto uses_name = [&](const auto& entry) { return entry.second->HasConstraint(name); };
     if (std::ranges::none_of(editor_.GetCatalog().GetTables(), uses_name)) return name;
   }
 }
@@ -396,7 +390,7 @@ Status TableEditor::CompleteIndex(Index& index, std::string_view column_names,
   }
   if (index.name.empty()) {
     ASSIGN_OR_RETURN(index.name,
-                     editor_.ReserveGeneratedName(GetTable().name, column_names, name_label));
+                     editor_.ReserveGeneratedName(GetTable(), column_names, name_label));
   } else {
     RETURN_IF_ERROR(editor_.ReserveName(index.name));
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -26,7 +27,8 @@ class TableEditor {
   Status RenameColumn(int column_index, std::string_view new_name);
   Status SetNotNull(int column_index, bool is_not_null);
   Status SetDefault(int column_index, const ParseNode* expression);  // Null drops the default.
-  Status SetType(int column_index, const PgQuery__ColumnDef& definition);
+  // Changes the types together, in at most one rewrite: every USING expression reads the old row.
+  Status SetTypes(const std::map<int, const PgQuery__ColumnDef*>& definitions_by_column);
   Status AddIdentity(int column_index, const PgQuery__Constraint& constraint);
   Status ChangeIdentity(int column_index, ParseNodeList options);
   Status DropIdentity(int column_index, bool is_missing_ok);

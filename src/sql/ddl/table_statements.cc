@@ -53,8 +53,6 @@ Status AlterColumn(SchemaEditor& editor, TableEditor& table,
       return table.SetNotNull(index, true);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropNotNull:
       return table.SetNotNull(index, false);
-    case PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType:
-      return table.SetType(index, *command.def->column_def);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_AddIdentity:
       return table.AddIdentity(index, *command.def->constraint);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetIdentity:
@@ -92,7 +90,6 @@ Status ApplyCommand(SchemaEditor& editor, TableEditor& table,
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetNotNull:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropNotNull:
-    case PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_AddIdentity:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetIdentity:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropIdentity:
@@ -100,6 +97,42 @@ Status ApplyCommand(SchemaEditor& editor, TableEditor& table,
     default:
       return MakeUnsupportedCommandError(command);
   }
+}
+
+// Returns the step in which a command runs. As in PostgreSQL, what a statement drops does not
+// constrain its type changes, and what it adds sees the new types.
+int GetCommandStep(const ParseNode* node) {
+  const PgQuery__AlterTableCmd& command = *node->alter_table_cmd;
+  switch (command.subtype) {
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault:
+      return command.def == nullptr ? 0 : 4;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropColumn:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropConstraint:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropIdentity:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropNotNull:
+      return 0;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType:
+      return 1;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AddColumn:
+      return 2;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetNotNull:
+      return 3;
+    default:
+      return 4;
+  }
+}
+
+Status ApplyTypeChanges(TableEditor& table, ParseNodeList commands) {
+  std::map<int, const PgQuery__ColumnDef*> definitions_by_column;
+  for (const ParseNode* node : commands) {
+    const PgQuery__AlterTableCmd& command = *node->alter_table_cmd;
+    if (command.subtype != PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType) continue;
+    ASSIGN_OR_RETURN(const int column_index, table.GetTable().ResolveColumn(command.name));
+    if (!definitions_by_column.emplace(column_index, command.def->column_def).second) {
+      return MakeUnsupportedError("changing the type of a column twice");
+    }
+  }
+  return table.SetTypes(definitions_by_column);
 }
 
 // ALTER TABLE accepts every kind of relation.
@@ -135,7 +168,8 @@ Status CreateTable(SchemaEditor& editor, const PgQuery__CreateStmt& statement) {
 }
 
 Status AlterTable(SchemaEditor& editor, const PgQuery__AlterTableStmt& statement) {
-  const ParseNodeList commands = PARSE_LIST(statement, cmds);
+  std::vector<ParseNode*> commands(statement.cmds, statement.cmds + statement.n_cmds);
+  std::ranges::stable_sort(commands, {}, GetCommandStep);
   // Writers already obey a constraint that is not validated, so its validation lets them run.
   const bool only_validates = std::ranges::all_of(commands, [](const ParseNode* command) {
     return command->alter_table_cmd->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ValidateConstraint;
@@ -148,6 +182,7 @@ Status AlterTable(SchemaEditor& editor, const PgQuery__AlterTableStmt& statement
       const Relation relation,
       editor.LockRelation(RelationName::FromRangeVariable(*statement.relation), request));
   if (!relation.Exists()) return MakeOkStatus();
+  bool has_changed_types = false;
   for (const ParseNode* node : commands) {
     const PgQuery__AlterTableCmd& command = *node->alter_table_cmd;
     if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner &&
@@ -156,7 +191,11 @@ Status AlterTable(SchemaEditor& editor, const PgQuery__AlterTableStmt& statement
       RETURN_IF_ERROR(ChangeOwner(editor, id, *command.newowner));
     } else if (relation.IsTable()) {
       TableEditor table(editor, relation.table->id);
-      RETURN_IF_ERROR(ApplyCommand(editor, table, command));
+      if (command.subtype != PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType) {
+        RETURN_IF_ERROR(ApplyCommand(editor, table, command));
+      } else if (!std::exchange(has_changed_types, true)) {
+        RETURN_IF_ERROR(ApplyTypeChanges(table, commands));
+      }
     } else {
       return MakeError(StatusCode::kWrongObjectType, "\"{}\" is not a table",
                        statement.relation->relname);

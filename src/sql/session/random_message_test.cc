@@ -12,18 +12,45 @@ namespace {
 
 // A statement keeps the sum of v only if it writes all of its rows or none.
 constexpr std::string_view kStatements[] = {
-    "", "BEGIN", "BEGIN", "BEGIN ISOLATION LEVEL SERIALIZABLE", "COMMIT", "COMMIT AND CHAIN", "ROLLBACK",
-    "SAVEPOINT s", "SAVEPOINT s", "ROLLBACK TO s", "ROLLBACK TO s", "RELEASE s",
-    "SELECT * FROM t", "SELECT id, 1 / (3 - id) FROM t FOR UPDATE", "SELECT $1 || id FROM t ORDER BY v",
+    "",
+    "BEGIN",
+    "BEGIN",
+    "BEGIN ISOLATION LEVEL SERIALIZABLE",
+    "COMMIT",
+    "COMMIT AND CHAIN",
+    "ROLLBACK",
+    "SAVEPOINT s",
+    "SAVEPOINT s",
+    "ROLLBACK TO s",
+    "ROLLBACK TO s",
+    "RELEASE s",
+    "SELECT * FROM t",
+    "SELECT id, 1 / (3 - id) FROM t FOR UPDATE",
+    "SELECT $1 || id FROM t ORDER BY v",
     "UPDATE t SET v = v + 2 * id - 5 RETURNING *",
     "UPDATE t SET v = v + 2 * id - 5 RETURNING 1 / (3 - id)",
     "INSERT INTO t (id, v) VALUES (9, 1), (1, -1)",
-    "PREPARE a (text) AS SELECT $1, * FROM t", "EXECUTE a ('text')", "EXECUTE b", "DEALLOCATE a",
-    "DECLARE a CURSOR FOR SELECT * FROM t", "DECLARE b CURSOR WITH HOLD FOR SELECT 1 / (4 - id) FROM t",
-    "FETCH a", "FETCH 2 b", "MOVE ALL a", "CLOSE a", "CLOSE ALL", "DISCARD ALL", "SHOW ALL",
-    "SET LOCAL application_name = 'x'", "COPY t TO STDOUT", "LOCK t",
-    "ALTER TABLE t ADD w serial", "ALTER TABLE t DROP w", "ALTER TABLE t ALTER v TYPE bigint",
-    "CREATE INDEX CONCURRENTLY by_v ON t (v)", "DROP INDEX by_v"};
+    "PREPARE a (text) AS SELECT $1, * FROM t",
+    "EXECUTE a ('text')",
+    "EXECUTE b",
+    "DEALLOCATE a",
+    "DECLARE a CURSOR FOR SELECT * FROM t",
+    "DECLARE b CURSOR WITH HOLD FOR SELECT 1 / (4 - id) FROM t",
+    "FETCH a",
+    "FETCH 2 b",
+    "MOVE ALL a",
+    "CLOSE a",
+    "CLOSE ALL",
+    "DISCARD ALL",
+    "SHOW ALL",
+    "SET LOCAL application_name = 'x'",
+    "COPY t TO STDOUT",
+    "LOCK t",
+    "ALTER TABLE t ADD w serial",
+    "ALTER TABLE t DROP w",
+    "ALTER TABLE t ALTER v TYPE bigint",
+    "CREATE INDEX CONCURRENTLY by_v ON t (v)",
+    "DROP INDEX by_v"};
 
 constexpr std::string_view kNames[] = {"", "", "a", "b"};
 
@@ -65,8 +92,10 @@ TEST(RandomMessageTest, KeepsStatementsAtomicAndReleasesEveryLock) {
     std::mt19937 random(seed);
     TestNode node;
     TestClient observer(node);
-    ASSERT_OK(observer.Query("CREATE TABLE t (id int PRIMARY KEY, v int); "
-                             "INSERT INTO t SELECT i, 0 FROM generate_series(1, 4) i").error);
+    ASSERT_OK(observer
+                  .Query("CREATE TABLE t (id int PRIMARY KEY, v int); "
+                         "INSERT INTO t SELECT i, 0 FROM generate_series(1, 4) i")
+                  .error);
     {
       TestClient client(node);
       for (int i = 0; i < 400; ++i) {
@@ -81,7 +110,8 @@ TEST(RandomMessageTest, KeepsStatementsAtomicAndReleasesEveryLock) {
         }
       }
     }
-    const ClientOutput output = observer.Query("BEGIN; LOCK t NOWAIT; SELECT count(*), sum(v) FROM t");
+    const ClientOutput output =
+        observer.Query("BEGIN; LOCK t NOWAIT; SELECT count(*), sum(v) FROM t");
     ASSERT_EQ(output.lines, std::vector<std::string>{"4|0"});
   }
 }

@@ -142,6 +142,23 @@ Status ApplyClientEncoding(Assignment& assignment) {
   return MakeOkStatus();
 }
 
+// Names always resolve in "public". A path of other schemas would expect separate tables, such as
+// those of one tenant. pg_dump scripts set an empty path and qualify every name.
+Status ApplySearchPath(Assignment& assignment) {
+  std::string names = ToLower(assignment.text);
+  std::erase_if(names, [](char character) { return character == ' ' || character == '"'; });
+  const std::vector<std::string> schemas = absl::StrSplit(names, ',');
+  for (const std::string& schema : schemas) {
+    if (schema.empty() || schema == "public" || schema == "$user" || schema == "pg_catalog" ||
+        schema == "pg_temp")
+      continue;
+    return MakeError(StatusCode::kFeatureNotSupported,
+                     "schema \"{}\" in search_path is not supported; the only schema is \"public\"",
+                     schema);
+  }
+  return MakeOkStatus();
+}
+
 constexpr bool kReported = true;
 
 const SettingDefinition kDefinitions[] = {
@@ -168,6 +185,9 @@ const SettingDefinition kDefinitions[] = {
     {"lock_timeout", "30s", ApplyTimeout<&SettingValues::lock_timeout>},
     {"max_identifier_length", "63"},
     {"max_index_keys", "32"},
+    {"password_encryption", "scram-sha-256",
+     [](Assignment& set) { return RequireValue(set, "scram-sha-256", {"scram-sha-256"}); }},
+    {"search_path", "\"$user\", public", ApplySearchPath},
     {"server_encoding", "UTF8", nullptr, kReported},
     {"server_version", "15.1 (TallyDB " TALLYDB_VERSION ")", nullptr, kReported},
     {"server_version_num", "150001"},
@@ -178,16 +198,21 @@ const SettingDefinition kDefinitions[] = {
      kReported},
     {"statement_timeout", "0", ApplyTimeout<&SettingValues::statement_timeout>},
     {"TimeZone", "UTC", ApplyTimeZone, kReported},
+    {"transaction_timeout", "0", [](Assignment& set) { return RequireValue(set, "0", {"0"}); }},
     // Drivers and pg_dump scripts set these. They have no effect; docs/sql-sessions.md says why.
     {"check_function_bodies", "on", ApplyBoolean},
+    {"deadlock_timeout", "1s", AcceptAnyValue},
     {"default_table_access_method", "heap", AcceptAnyValue},
     {"default_tablespace", "", AcceptAnyValue},
     {"default_transaction_deferrable", "off", ApplyBoolean},
+    {"enable_bitmapscan", "on", ApplyBoolean},
+    {"enable_indexscan", "on", ApplyBoolean},
+    {"enable_seqscan", "on", ApplyBoolean},
     {"escape_string_warning", "on", ApplyBoolean},
     {"jit", "off", ApplyBoolean},
     {"maintenance_work_mem", "64MB", AcceptAnyValue},
+    {"plan_cache_mode", "auto", AcceptAnyValue},
     {"row_security", "on", ApplyBoolean},
-    {"search_path", "\"$user\", public", AcceptAnyValue},
     {"synchronous_commit", "on", AcceptAnyValue},
     {"transaction_deferrable", "off", ApplyBoolean},
     {"work_mem", "4MB", AcceptAnyValue},

@@ -185,7 +185,7 @@ Result<std::string> StatementRunner::DeclareCursor(const Portal& portal) {
 Result<std::string> StatementRunner::FetchFromCursor(Portal& portal,
                                                      const PgQuery__FetchStmt& statement) {
   if (statement.direction != PG_QUERY__FETCH_DIRECTION__FETCH_FORWARD || statement.how_many <= 0) {
-    return Status(StatusCode::kObjectNotInPrerequisiteState, "cursor can only scan forward");
+    return MakeUnsupportedError("moving a cursor in any direction but forward");
   }
   ASSIGN_OR_RETURN(const auto cursor, portals_.Find(statement.portalname));
   const auto& plan = cursor->statement->GetPlan();

@@ -75,6 +75,16 @@ ALTER TABLE postings ALTER account TYPE bigint USING account + 5;
 SELECT * FROM postings WHERE id = 2;
 > 2|2|22|old|NULL
 
+-- The actions of one statement run in PostgreSQL's order, and each USING reads the old row.
+CREATE TABLE pair (a int, b int DEFAULT 0 CONSTRAINT pair_a_key CHECK (b >= 0));
+INSERT INTO pair VALUES (1, 2);
+ALTER TABLE pair ADD UNIQUE (a), ADD CHECK (c > 0), ADD c int, ALTER a TYPE bigint USING b, ALTER b TYPE bigint USING a;
+ALTER TABLE pair ALTER b TYPE bool USING b > 0, ALTER b DROP DEFAULT, DROP CONSTRAINT pair_a_key;
+SELECT * FROM pair;
+> 2|t|NULL
+DROP INDEX pair_a_key1;
+> ERROR 2BP01
+
 -- Constraints on existing rows.
 ALTER TABLE postings ALTER memo SET NOT NULL;
 > ERROR 23502
