@@ -5,10 +5,10 @@
 
 #include <atomic>
 #include <future>
-#include <thread>
 
 #include "base/socket.h"
 #include "base/testing/status_assertions.h"
+#include "replication/testing/reserved_port.h"
 
 namespace tallydb {
 namespace {
@@ -18,18 +18,7 @@ constexpr Duration kTimeout = 30s;
 
 class TcpTransportTest : public testing::Test {
  protected:
-  void SetUp() override {
-    // The port stays bound, without listening, so that no other test can take it.
-    const SocketAddress any_port = *ResolveAddress("127.0.0.1:0");
-    const int is_enabled = 1;
-    ASSERT_EQ(setsockopt(reservation_.Get(), SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(int)),
-              0);
-    ASSERT_EQ(bind(reservation_.Get(), reinterpret_cast<const sockaddr*>(&any_port.storage),
-                   any_port.size_bytes),
-              0);
-    address_ = GetLocalAddress(reservation_.Get())->ToHostAndPort().ToString();
-    StartServer();
-  }
+  void SetUp() override { StartServer(); }
 
   void StartServer() {
     server_.reset();
@@ -45,8 +34,8 @@ class TcpTransportTest : public testing::Test {
   }
 
   const GroupCredentials credentials_ = *GenerateGroupCredentials();
-  const UniqueDescriptor reservation_{socket(AF_INET, SOCK_STREAM, 0)};
-  std::string address_;
+  const ReservedPort port_;
+  const std::string& address_ = port_.GetAddress();
   std::atomic<int> request_count_ = 0;
   std::unique_ptr<Transport> server_;
   std::unique_ptr<Transport> client_ = *CreateTcpTransport({.credentials = credentials_});

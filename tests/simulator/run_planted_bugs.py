@@ -49,13 +49,8 @@ def run_build_command(directory: Path, *command: str) -> None:
 
 
 def copy_repository(directory: Path) -> None:
-    for name in ("cmake", "src", "tests/simulator"):
-        shutil.copytree(REPOSITORY_DIRECTORY / name, directory / name)
-    shutil.copy(REPOSITORY_DIRECTORY / "CMakeLists.txt", directory)
-    # The simulator needs only the components up to `commit`.
-    for component in (directory / "src").iterdir():
-        if component.name not in ("base", "engine", "log", "replication", "commit"):
-            shutil.rmtree(component)
+    shutil.copytree(REPOSITORY_DIRECTORY, directory, dirs_exist_ok=True,
+                    ignore=shutil.ignore_patterns(".git", "build", "build-*"))
 
 
 def find_violation(directory: Path, seed_count: int, job_count: int) -> str | None:
