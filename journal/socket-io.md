@@ -24,3 +24,19 @@ alternating runs gave 14.4, 14.5, 13.8, 14.2 µs with `bbr` and 14.9, 13.6, 13.6
 
 **Decision.** epoll. It costs the same, works with OpenSSL's socket calls, and is available in containers that block io_uring. The
 io_uring variant stays in the benchmark. What does reduce the cost is fewer round trips: pipelining.
+
+# The cost of TLS
+
+One node with three SQL threads and `tallydb bench` (`transfer`, 1,000,000 accounts, 1,000 connections) on an otherwise idle 8-core
+virtual machine; three alternating runs of 6 s. The figure is the SQL threads' CPU time per transfer.
+
+| Variant | µs per transfer | Transfers/s |
+|---|---|---|
+| Plaintext | 140, 145, 133 | 21,400, 21,000, 23,200 |
+| TLS, reading until `SSL_read` would block | 204, 205, 183 | 15,300, 15,000, 16,700 |
+| TLS, stopping after a short socket read (kept) | 189, 182, 185 | 16,500, 17,300, 16,800 |
+| The same with AES-128 and without `SSL_MODE_RELEASE_BUFFERS` | 185, 172, 198 | 16,300, 17,600, 15,600 |
+
+OpenSSL does not say whether its last read emptied the socket, so an edge-triggered reader pays a second `recv` per round trip. A BIO
+callback now records it, which gained 6% on average. Keeping the record buffers gained nothing measurable and costs 33 KiB per
+connection, so they are still released. The remaining 9 µs per round trip was not profiled.

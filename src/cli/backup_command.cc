@@ -24,9 +24,8 @@ Status RunBackup(const BackupCommandOptions& options) {
                      target.client.WaitForPrimary(target.group_addresses, kPrimaryTimeout));
     peer_address = primary.peer_address;
   }
-  ASSIGN_OR_RETURN(
-      const auto repository,
-      backup::Repository::OpenForGroup(options.repository_path, target.client.GetGroupId()));
+  ASSIGN_OR_RETURN(const auto repository, backup::Repository::OpenForGroup(
+                                              options.repository_path, target.client.GetGroupId()));
   const backup::BackupOptions backup_options{
       .peer_address = peer_address,
       .rate_limit_bytes_per_second = uint64_t{options.rate_mb_per_second} << 20,

@@ -1,3 +1,5 @@
+#include <random>
+
 #include "base/fiber.h"
 #include "cli/admin_target.h"
 #include "cli/command.h"
@@ -76,7 +78,7 @@ Status FollowChanges(const DumpOptions& options) {
   const std::chrono::seconds timeout(options.timeout_seconds);
   const std::vector<std::string> addresses =
       target.node_address.empty() ? target.group_addresses : std::vector{target.node_address};
-  IndexMessage next{options.first_index.value_or(0)};  // Zero asks for the first retained entry.
+  ChangeRequest next{std::random_device()(), options.first_index.value_or(0)};
   MonotonicTime deadline = GetSystemMonotonicTime() + timeout;
   for (size_t address_index = 0, refusal_count = 0;;) {
     const Result<ChangeBatch> batch =

@@ -49,6 +49,12 @@ struct KeyspaceSummary {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(KeyspaceSummary, keyspace, row_count, checksum)
 
+struct ChangeRequest {
+  uint64_t stream_id = 0;  // Random, and equal in all requests of one follower.
+  uint64_t index = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ChangeRequest, stream_id, index)
+
 struct ChangeBatch {
   std::string json_lines;
   uint64_t next_index = 0;
@@ -67,7 +73,7 @@ inline constexpr AdminMethod<IndexMessage, std::vector<KeyspaceSummary>> kSummar
     "summarize_keyspaces"};
 // Returns the committed transactions from an index, or from the first retained one if it is zero.
 // A purged index is kObjectNotInPrerequisiteState.
-inline constexpr AdminMethod<IndexMessage, ChangeBatch> kReadChangesMethod{"read_changes"};
+inline constexpr AdminMethod<ChangeRequest, ChangeBatch> kReadChangesMethod{"read_changes"};
 
 // Replaces invalid UTF-8 with U+FFFD.
 template <typename Json>

@@ -2,15 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/wait_for_callback.h"
 #include "commit/verification.h"
 #include "server/admin_protocol.h"
-#include "server/log_formatter.h"
-#include "base/wait_for_callback.h"
+#include "server/change_reader.h"
 
 namespace tallydb {
 namespace {
-
-constexpr size_t kChangeBatchSizeBytes = 256 << 10;
 
 using MemberOperation = void (CommitNode::*)(NodeId, Duration, StatusCallback);
 
@@ -41,28 +39,6 @@ Result<std::vector<KeyspaceSummary>> SummarizeKeyspaces(CommitNode& node, LogInd
     summaries.push_back({ToInteger(keyspace), checksum.row_count, checksum.checksum});
   }
   return summaries;
-}
-
-Result<ChangeBatch> ReadChanges(CommitNode& node, LogIndex first_index) {
-  const std::shared_ptr<const ReadView> view = node.GetReadView();
-  if (!view) return MakeError(StatusCode::kCannotConnectNow, "the node is catching up");
-  if (first_index == LogIndex{0}) first_index = node.GetStatus().first_log_index;
-  ChangeBatch batch{.next_index = ToInteger(first_index)};
-  if (first_index > view->applied_index) return batch;
-  ASSIGN_OR_RETURN(const std::vector<LogEntry> entries,
-                   WaitForCallback<Result<std::vector<LogEntry>>>([&](auto callback) {
-                     node.ReadCommittedEntries(first_index, kChangeBatchSizeBytes,
-                                               std::move(callback));
-                   }));
-  LogFormatter formatter(LogFormat::kJson);
-  RETURN_IF_ERROR(formatter.LoadCatalog(*view->snapshot));
-  for (const LogEntry& entry : entries) {
-    // The view's catalog can lack the tables of later entries.
-    if (entry.GetIndex() > view->applied_index) break;
-    RETURN_IF_ERROR(formatter.AppendEntry(entry, batch.json_lines));
-    ++batch.next_index;
-  }
-  return batch;
 }
 
 }  // namespace
@@ -114,9 +90,10 @@ AdminService::AdminService(Transport& transport, const NodeComponents& node)
   Register(kSummarizeKeyspacesMethod, *comparison_executor_, [&commit_node](IndexMessage request) {
     return SummarizeKeyspaces(commit_node, LogIndex{request.index});
   });
-  Register(kReadChangesMethod, *change_executor_, [&commit_node](IndexMessage request) {
-    return ReadChanges(commit_node, LogIndex{request.index});
-  });
+  Register(kReadChangesMethod, *change_executor_,
+           [reader = std::make_shared<ChangeReader>(commit_node)](const ChangeRequest& request) {
+             return reader->ReadChanges(request);
+           });
 }
 
 AdminService::~AdminService() {

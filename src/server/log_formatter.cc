@@ -33,13 +33,15 @@ bool HasGid(GroupRecordType type) {
 Status VisitRecords(const LogEntry& entry, absl::FunctionRef<Status(const GroupRecord&)> visit) {
   if (entry.GetType() != EntryType::kCommitGroup) return MakeOkStatus();
   CommitGroupReader reader(entry.GetPayload());
-  while (const std::optional<GroupRecord> record = reader.ReadRecord()) RETURN_IF_ERROR(visit(*record));
+  while (const std::optional<GroupRecord> record = reader.ReadRecord())
+    RETURN_IF_ERROR(visit(*record));
   return reader.GetStatus();
 }
 
 Result<std::map<std::string, PrepareRecord>> ReadOpenPrepares(const EngineSnapshot& snapshot) {
   std::map<std::string, PrepareRecord> prepares;
-  const auto cursor = snapshot.OpenCursor(MakeKeyspaceRange(kPreparedKeyspace), ScanDirection::kForward);
+  const auto cursor =
+      snapshot.OpenCursor(MakeKeyspaceRange(kPreparedKeyspace), ScanDirection::kForward);
   while (true) {
     ASSIGN_OR_RETURN(const ReadOutcome outcome, cursor->Advance(ReadTier::kAllowDisk));
     if (outcome != ReadOutcome::kFound) return prepares;
@@ -51,7 +53,8 @@ Result<std::map<std::string, PrepareRecord>> ReadOpenPrepares(const EngineSnapsh
 }  // namespace
 
 Status LogFormatter::AppendEntry(const LogEntry& entry, std::string& output) {
-  return VisitRecords(entry, [&](const auto& record) { return AppendRecord(record, &entry, output); });
+  return VisitRecords(entry,
+                      [&](const auto& record) { return AppendRecord(record, &entry, output); });
 }
 
 Status LogFormatter::WritePurgedPrepares(const EngineSnapshot& snapshot, const Log& log,
@@ -68,8 +71,9 @@ Status LogFormatter::WritePurgedPrepares(const EngineSnapshot& snapshot, const L
     }
     return MakeOkStatus();
   };
-  RETURN_IF_ERROR(VisitEntries(log, log.GetStartPosition().index + 1, log.GetLastPosition().index,
-                               [&](const LogEntry& entry) { return VisitRecords(entry, note_record); }));
+  RETURN_IF_ERROR(
+      VisitEntries(log, log.GetStartPosition().index + 1, log.GetLastPosition().index,
+                   [&](const LogEntry& entry) { return VisitRecords(entry, note_record); }));
 
   const auto write_record = [&](const GroupRecord& record) {
     std::string line;
@@ -82,11 +86,12 @@ Status LogFormatter::WritePurgedPrepares(const EngineSnapshot& snapshot, const L
       const std::string key = MakeChunkKey(*prepare.large_write_id, number);
       ASSIGN_OR_RETURN(const ReadOutcome outcome, snapshot.Get(key, ReadTier::kAllowDisk, chunk));
       if (outcome != ReadOutcome::kFound || logged_chunk_keys.contains(key)) break;
-      RETURN_IF_ERROR(write_record({GroupRecordType::kLargeWriteChunk, "", chunk, prepare.large_write_id}));
+      RETURN_IF_ERROR(
+          write_record({GroupRecordType::kLargeWriteChunk, "", chunk, prepare.large_write_id}));
     }
     if (logged_gids.contains(gid)) continue;
-    RETURN_IF_ERROR(
-        write_record({GroupRecordType::kPrepare, gid, prepare.mutation_list, prepare.large_write_id}));
+    RETURN_IF_ERROR(write_record(
+        {GroupRecordType::kPrepare, gid, prepare.mutation_list, prepare.large_write_id}));
   }
   return MakeOkStatus();
 }

@@ -25,8 +25,8 @@ class LogFormatter {
   // Call in log order.
   Status AppendEntry(const LogEntry& entry, std::string& output);
 
-  // Renders the open prepares of `snapshot` whose entries, or some of whose chunks, `log` has purged.
-  // Passes each line to `write_line`.
+  // Renders the open prepares of `snapshot` whose entries, or some of whose chunks, `log` has
+  // purged. Passes each line to `write_line`.
   Status WritePurgedPrepares(const EngineSnapshot& snapshot, const Log& log,
                              absl::FunctionRef<Status(std::string_view)> write_line);
 

@@ -80,15 +80,17 @@ std::vector<std::string> MakeSeedInputs() {
           EncodeFrontendMessage('p', "SCRAM-SHA-256\0\0\0\0\x0An,,n=,r=ab"s) +
           EncodeFrontendMessage('p', "c=biws,r=ab,p=AAAA"),
       pgwire::EncodeStartupPacket(80877102, "12345678"),
-      create_table + EncodeQuery("COPY t FROM STDIN") + EncodeFrontendMessage('d', "1\t2.5\ta\\n\n2\t") +
+      create_table + EncodeQuery("COPY t FROM STDIN") +
+          EncodeFrontendMessage('d', "1\t2.5\ta\\n\n2\t") +
           EncodeFrontendMessage('d', "\\N\tb\r\n") + EncodeFrontendMessage('c') +
           EncodeQuery("COPY t TO STDOUT (FORMAT csv)") + EncodeFrontendMessage('X'),
-      create_table + EncodeQuery("COPY t FROM STDIN CSV") + EncodeFrontendMessage('d', "1,2,\"a\"\"\n\"\n") +
-          EncodeFrontendMessage('f', "reason\0"s),
+      create_table + EncodeQuery("COPY t FROM STDIN CSV") +
+          EncodeFrontendMessage('d', "1,2,\"a\"\"\n\"\n") + EncodeFrontendMessage('f', "reason\0"s),
       create_table + EncodeExtendedQuery("INSERT INTO t VALUES ($1) RETURNING *", false, "7"),
       EncodeExtendedQuery("SELECT generate_series(1, $1::int2)", true, "\0\3"s),
       EncodeExtendedQuery("SELECT $1::numeric::text", true, "\0\2\0\0\0\0\0\2\0\1\x13\x88"s),
-      EncodeExtendedQuery("SELECT $1::int4[]", true, "\0\0\0\1\0\0\0\0\0\0\0\x17\0\0\0\1\0\0\0\1\0\0\0\4\0\0\0\7"s),
+      EncodeExtendedQuery("SELECT $1::int4[]", true,
+                          "\0\0\0\1\0\0\0\0\0\0\0\x17\0\0\0\1\0\0\0\1\0\0\0\4\0\0\0\7"s),
       EncodeExtendedQuery("SELECT $1::jsonb -> 'a'", true, "\1{\"a\": [1.5, \"\\u00e9\"]}"),
       EncodeExtendedQuery("SELECT $1::timestamptz::text", true, "\0\2\xB0\0\0\0\0\0"s),
       EncodeExtendedQuery("SELECT $1::interval::text", true, std::string(16, '\1')),

@@ -26,13 +26,15 @@ def write_topology(path, group_count, base_port):
              "settings = { memory_budget_mb = 128, log_segment_size_mb = 4 }", "[machines]"]
     lines += [f'{name} = "127.0.17.{index + 1}"' for index, name in enumerate(MACHINE_NAMES)]
     lines.append("[groups]")
-    lines += [f"g{index} = {{ port = {base_port + index // 10 * 30 + index % 10}, machines = {MACHINE_NAMES} }}"
-              for index in range(group_count)]
+    for index in range(group_count):
+        port = base_port + index // 10 * 30 + index % 10
+        lines.append(f"g{index} = {{ port = {port}, machines = {MACHINE_NAMES} }}")
     path.write_text("\n".join(lines))
 
 
 def get_cpu_seconds(pid):
-    return sum(int(path.read_text().split()[0]) for path in Path(f"/proc/{pid}/task").glob("*/schedstat")) / 1e9
+    paths = Path(f"/proc/{pid}/task").glob("*/schedstat")
+    return sum(int(path.read_text().split()[0]) for path in paths) / 1e9
 
 
 def get_private_memory_mb(pid):

@@ -1,7 +1,9 @@
 """The command line: local groups, fleets, log dumps and error messages."""
 
+import contextlib
 import json
 import shutil
+import signal
 import subprocess
 
 import psycopg
@@ -19,6 +21,16 @@ def get_error(*arguments):
     return result.stderr
 
 
+@contextlib.contextmanager
+def follow_changes(group, first_index):
+    with subprocess.Popen([TALLYDB_EXECUTABLE, "log", "dump", "--follow", "--dir", group.directory,
+                           f"--from-index={first_index}"], stdout=subprocess.PIPE) as follower:
+        try:
+            yield follower
+        finally:
+            follower.kill()
+
+
 def test_directory_in_use_is_refused(single_node_group):
     node = single_node_group.nodes[0]
     for command in ("server", "verify", "force-new-group"):
@@ -31,7 +43,8 @@ def test_configuration_error_names_key_and_line(work_directory):
     (work_directory / "tallydb.toml").write_text("# Comment\nmemory_budget_mb = 'lots'\n")
     assert 'tallydb.toml:2: invalid value "lots" for memory_budget_mb' in get_error(
         "server", "--data-dir", work_directory)
-    assert 'unknown setting "colour"' in get_error("cluster", "start", "--dir", work_directory, "--set=colour=1")
+    assert 'unknown setting "colour"' in get_error(
+        "cluster", "start", "--dir", work_directory, "--set=colour=1")
 
 
 def test_init_leaves_foreign_files_alone(work_directory):
@@ -97,16 +110,26 @@ def test_follow_continues_through_failover(group):
         connection.execute("CREATE TABLE items (id int PRIMARY KEY)")
         first_index = query_value(connection, "SELECT tallydb_last_commit_index()") + 1
     run_tallydb("promote", "--dir", group.directory, "--node", 0)
-    with subprocess.Popen([TALLYDB_EXECUTABLE, "log", "dump", "--follow", "--dir", group.directory,
-                           f"--from-index={first_index}"], stdout=subprocess.PIPE) as follower:
-        try:
-            for item_id in (1, 2):
-                with group.wait_for_primary().connect() as connection:
-                    connection.execute(f"INSERT INTO items VALUES ({item_id})")
-                assert json.loads(follower.stdout.readline())["rows"][0]["values"] == {"id": str(item_id)}
-                group.nodes[0].kill()
-        finally:
-            follower.kill()
+    with follow_changes(group, first_index) as follower:
+        for item_id in (1, 2):
+            with group.wait_for_primary().connect() as connection:
+                connection.execute(f"INSERT INTO items VALUES ({item_id})")
+            assert json.loads(follower.stdout.readline())["rows"][0]["values"] == {"id": str(item_id)}
+            group.nodes[0].kill()
+
+
+def test_follow_names_rows_of_a_table_that_is_dropped_while_it_lags(single_node_group):
+    with single_node_group.connect() as connection:
+        connection.execute("CREATE TABLE drafts (id int PRIMARY KEY); INSERT INTO drafts VALUES (1)")
+        first_index = query_value(connection, "SELECT tallydb_last_commit_index()")
+        with follow_changes(single_node_group, first_index) as follower:
+            follower.stdout.readline()
+            follower.send_signal(signal.SIGSTOP)
+            connection.execute("INSERT INTO drafts VALUES (2)")
+            connection.execute("DROP TABLE drafts")
+            follower.send_signal(signal.SIGCONT)
+
+            assert json.loads(follower.stdout.readline())["rows"][0]["table"] == "drafts"
 
 
 def test_purge_keeps_open_prepare_in_dump_and_refuses_old_index(start_group):
