@@ -85,6 +85,14 @@ public class JdbcClient {
           List.of("serial", "uuid", "numeric", "timestamptz"));
       checkEqual(readColumn(metadata.getPrimaryKeys(null, "public", "payments"), "COLUMN_NAME"),
           List.of("id"));
+      checkEqual(readColumn(metadata.getIndexInfo(null, "public", "payments", false, true),
+                     "COLUMN_NAME"), List.of("id", "reference"));
+      connection.createStatement().execute("CREATE TABLE refunds (payment int REFERENCES payments)");
+      checkEqual(readColumn(metadata.getImportedKeys(null, "public", "refunds"), "PKTABLE_NAME"),
+          List.of("payments"));
+      checkEqual(readColumn(metadata.getSchemas(null, "public"), "TABLE_SCHEM"), List.of("public"));
+      checkEqual(readColumn(metadata.getTypeInfo(), "TYPE_NAME").contains("numeric"), true);
+      checkEqual(metadata.getSQLKeywords().isEmpty(), false);
       checkEqual(connection.isValid(30), true);
     }
   }

@@ -72,6 +72,16 @@ GeneratorResult CreateSubscripts(EvaluationContext& /*context*/, Arguments argum
   return std::make_unique<RowList>(std::move(rows));
 }
 
+// Returns each element with its position, which starts at 1 whatever the lower bound is.
+GeneratorResult CreateExpandedArray(EvaluationContext& /*context*/, Arguments arguments) {
+  std::string rows;
+  int position = 0;
+  for (const Value& element : GetElements(arguments[0])) {
+    AppendRow(rows, {{element, Value::MakeInt4(++position)}});
+  }
+  return std::make_unique<RowList>(std::move(rows));
+}
+
 }  // namespace
 
 void RegisterArrayFunctions(FunctionRegistry& registry) {
@@ -129,6 +139,9 @@ void RegisterArrayFunctions(FunctionRegistry& registry) {
   });
   registry.AddSetReturning("unnest", {kAnyArray}, kAnyElement, CreateUnnest);
   registry.AddSetReturning("generate_subscripts", {kAnyArray, kInt4}, kInt4, CreateSubscripts);
+  // pgJDBC lists the columns of an index with this function of information_schema.
+  registry.AddSetReturning("_pg_expandarray", {kInt2Vector}, kRecord, CreateExpandedArray,
+                           {{"x", kInt2}, {"n", kInt4}});
 }
 
 }  // namespace tallydb::sql
