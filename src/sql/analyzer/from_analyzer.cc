@@ -2,8 +2,8 @@
 
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/query_analyzer.h"
-#include "sql/executor/virtual_table.h"
 #include "sql/system/system_tables.h"
+#include "sql/system/virtual_table.h"
 
 namespace tallydb::sql {
 namespace {

@@ -129,6 +129,7 @@ Result<Expression*> AnalyzeAggregate(Scope& scope, const PgQuery__FuncCall& node
                      outer_clause.name);
   }
   std::vector<AggregateCall>& aggregates = scope.query->aggregates;
+  RETURN_IF_ERROR(CheckListSize(aggregates.size() + 1, "aggregate calls"));
   for (const AggregateCall& other : aggregates) {
     if (CanShareResult(call, other)) return scope.builder.MakeSlot(other.result_slot);
   }
@@ -158,6 +159,7 @@ Result<SlotRange> AddSetCall(Scope& scope, AnalyzedCall call) {
     return MakeError(StatusCode::kFeatureNotSupported,
                      "set-returning functions are not allowed in {}", scope.clause.name);
   }
+  RETURN_IF_ERROR(CheckListSize(scope.query->set_calls.size() + 1, "set-returning calls"));
   for (const SetCall& other : scope.query->set_calls) {
     if (other.name == call.name && AreListsEqual(other.arguments, call.arguments)) {
       return other.slots;

@@ -2,6 +2,12 @@
 
 namespace tallydb::sql {
 
+Status CheckListSize(size_t size, std::string_view item_name) {
+  if (size <= kMaximumListSize) return {};
+  return MakeError(StatusCode::kTooManyColumns, "a query can have at most {} {}", kMaximumListSize,
+                   item_name);
+}
+
 void AppendExpressions(const AggregateCall& call, ExpressionList& expressions) {
   expressions.insert(expressions.end(), call.arguments.begin(), call.arguments.end());
   if (call.filter != nullptr) expressions.push_back(call.filter);

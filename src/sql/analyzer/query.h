@@ -16,6 +16,9 @@ namespace tallydb::sql {
 
 struct VirtualTable;
 
+// The limit on the outputs, sort keys, group keys and aggregates of one query.
+inline constexpr size_t kMaximumListSize = 1664;
+
 struct SortKey {
   Expression* value = nullptr;
   KeyOrder order;
@@ -201,6 +204,9 @@ struct Query {
   Expression* offset = nullptr;
   Expression* limit = nullptr;
 };
+
+// Fails with 54011 above kMaximumListSize.
+Status CheckListSize(size_t size, std::string_view item_name);
 
 // These append the expressions that a call evaluates.
 void AppendExpressions(const AggregateCall& call, ExpressionList& expressions);

@@ -9,7 +9,6 @@
 namespace tallydb::sql {
 namespace {
 
-constexpr size_t kMaximumOutputCount = 1664;
 constexpr size_t kMaximumCommonTableCount = 500;
 
 Result<Query*> AnalyzeSelect(Scope& parent, const PgQuery__SelectStmt& node,
@@ -49,6 +48,7 @@ Status AnalyzeValues(Scope& scope, const PgQuery__SelectStmt& node) {
     }
     YieldIfTimeSliceExpired();
   }
+  RETURN_IF_ERROR(CheckListSize(rows[0].size(), "result columns"));
   std::vector<ResultColumn> columns(rows[0].size());
   for (size_t index = 0; index < columns.size(); ++index) {
     columns[index].name = fmt::format("column{}", index + 1);
@@ -327,10 +327,7 @@ Status AnalyzeTargetList(Scope& scope, ParseNodeList targets, Clause clause) {
       ASSIGN_OR_RETURN(query.outputs.emplace_back(), AnalyzeExpression(scope, *target.val, clause));
       query.output_columns.push_back(DescribeOutput(scope, target));
     }
-    if (query.outputs.size() > kMaximumOutputCount) {
-      return MakeError(StatusCode::kTooManyColumns, "target lists can have at most {} entries",
-                       kMaximumOutputCount);
-    }
+    RETURN_IF_ERROR(CheckListSize(query.outputs.size(), "result columns"));
   }
   return {};
 }

@@ -70,6 +70,7 @@ Status AnalyzeGroupKey(Scope& scope, const ParseNode& node) {
     }
     return {};
   }
+  RETURN_IF_ERROR(CheckListSize(query.group_keys.size() + 1, "group keys"));
   ASSIGN_OR_RETURN(Expression* const value, AnalyzeKey(scope, node, {"GROUP BY"}));
   RETURN_IF_ERROR(CheckComparable(*value));
   for (const AggregateCall& call : query.aggregates) {
@@ -250,6 +251,7 @@ Status AnalyzeLockingClause(Scope& scope, const PgQuery__LockingClause& node) {
 
 Status AnalyzeSelectClauses(Scope& scope, const PgQuery__SelectStmt& node) {
   Query& query = *scope.query;
+  RETURN_IF_ERROR(CheckListSize(std::max(node.n_sort_clause, node.n_distinct_clause), "sort keys"));
   RETURN_IF_ERROR(AnalyzeOrderBy(scope, node));
   for (const ParseNode* item : PARSE_LIST(node, group_clause)) {
     RETURN_IF_ERROR(AnalyzeGroupKey(scope, *item));

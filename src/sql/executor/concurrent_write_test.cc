@@ -7,6 +7,7 @@
 
 #include "base/testing/status_assertions.h"
 #include "sql/testing/test_client.h"
+#include "transaction/testing/fake_commit_service.h"
 
 namespace tallydb::sql {
 namespace {
@@ -108,6 +109,42 @@ TEST_F(ConcurrentWriteTest, ForeignKeyHoldsInBothOrders) {
   EXPECT_THAT(RunBehind("DELETE FROM holds WHERE id = 11; DELETE FROM accounts WHERE id = 2",
                         "INSERT INTO holds VALUES (12, 2)"),
               ElementsAre("ERROR 23503"));
+}
+
+TEST_F(ConcurrentWriteTest, UpdateThroughUniqueIndexReadsVersionsThatAreNotYetPublished) {
+  node_.GetStorage().GetCommitService().SetPaused(true);
+  ASSERT_OK(holder_.GetSession().ExecuteSimpleQuery("UPDATE accounts SET code = 'z' WHERE id = 1"));
+  ASSERT_OK(waiter_.GetSession().ExecuteSimpleQuery(
+      "BEGIN; UPDATE accounts SET balance = 1 WHERE code = 'z';"
+      " UPDATE accounts SET balance = 2 WHERE code = 'b'"));
+  EXPECT_TRUE(waiter_.GetSession().IsReplyBarrierPassed());
+  ASSERT_OK(waiter_.GetSession().ExecuteSimpleQuery("DELETE FROM accounts WHERE code = 'a'"));
+  EXPECT_FALSE(waiter_.GetSession().IsReplyBarrierPassed())
+      << "a skipped row depends on the commit";
+  node_.GetStorage().GetCommitService().SetPaused(false);
+  EXPECT_THAT(waiter_.Query("COMMIT; SELECT code, balance FROM accounts ORDER BY id").lines,
+              ElementsAre("z|1", "b|2"));
+}
+
+TEST_F(ConcurrentWriteTest, CommutingUpsertsAreAllApplied) {
+  constexpr int kThreadCount = 4;
+  constexpr int kUpsertCount = 200;
+  const auto run_upserts = [&] {
+    TestClient client(node_);
+    for (int index = 0; index < kUpsertCount; ++index) {
+      EXPECT_OK(client
+                    .Query("BEGIN; INSERT INTO accounts AS a VALUES (7, NULL, 3) ON CONFLICT (id)"
+                           " DO UPDATE SET balance = a.balance + excluded.balance")
+                    .error);
+      std::this_thread::yield();
+      EXPECT_OK(client.Query("COMMIT").error);
+    }
+  };
+  std::vector<std::jthread> threads(kThreadCount);
+  for (std::jthread& thread : threads) thread = std::jthread(run_upserts);
+  threads.clear();
+  EXPECT_THAT(holder_.Query("SELECT balance FROM accounts WHERE id = 7").lines,
+              ElementsAre(std::to_string(3 * kThreadCount * kUpsertCount)));
 }
 
 // Debits stop exactly at zero whether or not they were deferred.

@@ -124,7 +124,7 @@ class LockRows final : public BasicOperator {
     const Source& source = *sources_[0];
     Transaction& transaction = execution_.GetTransaction();
     LockedRowState state = LockedRowState::kSkipped;
-    if (!node_.conditions.empty() && !source.reads_latest) {
+    if (node_.has_filter && !source.reads_latest) {
       if (transaction.GetIsolationLevel() == IsolationLevel::kReadCommitted) {
         ASSIGN_OR_RETURN(state, LockRow(source, WaitPolicy::kSkipLocked, rows_[0]));
       }

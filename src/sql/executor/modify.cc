@@ -102,6 +102,12 @@ class Insert final : public Modify {
       evaluator_.ResetArena(arena_);
       RETURN_IF_ERROR(evaluator_.EvaluateAll(modification_.inserted_values, inserted_row_.data()));
       RETURN_IF_ERROR(CheckRowConstraints(*modification_.rules, inserted_row_, evaluator_));
+      if (!node_.increments.empty()) {
+        EncodeIndexColumns(*table_.primary_key, inserted_row_, conflicting_key_);
+        ASSIGN_OR_RETURN(const bool is_deferred,
+                         TryDeferIncrements(node_, execution_, conflicting_key_));
+        if (is_deferred) return true;
+      }
       bool has_conflict = false;
       if (modification_.on_conflict) {
         ASSIGN_OR_RETURN(has_conflict, FindConflict());

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "sql/executor/operators.h"
-#include "sql/executor/virtual_table.h"
+#include "sql/system/virtual_table.h"
 #include "sql/types/row_codec.h"
 
 namespace tallydb::sql {

@@ -30,11 +30,7 @@ class TableScan final : public BasicOperator {
   }
 
   Result<bool> Next() override {
-    if (access_.is_unread) {
-      if (!ranges_.Advance()) return false;
-      SetBytesSlot(source_.key_slot, ranges_.GetPrefix());
-      return true;
-    }
+    if (access_.is_unread) return ProduceKey();
     while (true) {
       ASSIGN_OR_RETURN(const bool has_entry,
                        access_.is_point ? ReadNextPoint() : ReadNextInRange());
@@ -59,6 +55,37 @@ class TableScan final : public BasicOperator {
  private:
   void SetBytesSlot(SlotIndex slot, std::string_view bytes) {
     evaluator_.GetSlot(slot) = Value::MakeBytes(TypeId::kBytea, bytes);
+  }
+
+  // Unlike a snapshot, a lock does not wait for the commits whose rows the transaction has read.
+  Result<bool> ReadNewestIndexEntry(std::string_view key) {
+    Transaction& transaction = execution_.GetTransaction();
+    if (source_.reads_latest || transaction.GetIsolationLevel() == IsolationLevel::kReadCommitted) {
+      const RowLockRequest request{.mode = RowLockMode::kKeyShare,
+                                   .wait_policy = WaitPolicy::kSkipLocked,
+                                   .check_snapshot = false};
+      ASSIGN_OR_RETURN(const LockedRowState state, transaction.LockRow(key, request, point_value_));
+      transaction.UndoLastRowLock();  // Writers lock a row before its index entries.
+      if (state == LockedRowState::kPresent) return true;
+      if (state == LockedRowState::kAbsent) return false;
+    }
+    return transaction.Get(key, point_value_, scope_);
+  }
+
+  Result<bool> ProduceKey() {
+    if (!ranges_.Advance()) return false;
+    std::string_view key = ranges_.GetPrefix();
+    if (access_.index != nullptr) {
+      ASSIGN_OR_RETURN(const bool is_found, ReadNewestIndexEntry(key));
+      if (!is_found) {
+        execution_.GetTransaction().RaiseReplyBarrier();
+        return false;
+      }
+      RETURN_IF_ERROR(DecodeRowKey(table_, *access_.index, key, point_value_, row_key_));
+      key = row_key_;
+    }
+    SetBytesSlot(source_.key_slot, key);
+    return true;
   }
 
   Result<bool> ReadNextPoint() {

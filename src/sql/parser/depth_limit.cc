@@ -11,6 +11,8 @@
 namespace tallydb::sql {
 namespace {
 
+constexpr size_t kMaximumEncodedTokenSizeBytes = 17;
+
 // An upper bound on the depth of the tokens between one pair of brackets.
 struct BracketLevel {
   size_t chain_length = 0;     // Set operations and joins, which nest across list separators.
@@ -90,30 +92,41 @@ void AddToken(PgQuery__Token token, std::vector<BracketLevel>& levels) {
   }
 }
 
+Status MakeTokenCountError() {
+  return MakeError(StatusCode::kProgramLimitExceeded, "statement has more than {} tokens",
+                   kMaximumTokenCount)
+      .WithHint("Use COPY, or pass the values as array parameters.");
+}
+
 }  // namespace
 
-Status CheckStatementDepth(const std::string& text) {
-  if (text.size() <= kMaximumStatementDepth) return {};
+Result<size_t> MeasureStatementDepth(const std::string& text) {
   const PgQueryScanResult result = pg_query_scan(text.c_str());
   const absl::Cleanup free_result = [&] { pg_query_free_scan_result(result); };
-  if (result.error != nullptr) return {};
+  if (result.error != nullptr) return size_t{0};
+  if (result.pbuf.len > kMaximumTokenCount * kMaximumEncodedTokenSizeBytes)
+    return MakeTokenCountError();
   PgQuery__ScanResult* scan = pg_query__scan_result__unpack(
       nullptr, result.pbuf.len, reinterpret_cast<const uint8_t*>(result.pbuf.data));
   if (scan == nullptr) return MakeError(StatusCode::kInternalError, "cannot unpack the tokens");
   const absl::Cleanup free_scan = [&] { pg_query__scan_result__free_unpacked(scan, nullptr); };
 
+  if (scan->n_tokens > kMaximumTokenCount) return MakeTokenCountError();
+
   std::vector<BracketLevel> levels(1);
   const auto is_too_deep = [&] {
     return levels.size() - 1 + levels.back().GetDepth() > kMaximumStatementDepth;
   };
+  size_t deepest_statement = 0;
   bool follows_period = false;  // A keyword is then a name.
   for (size_t index = 0; index < scan->n_tokens && !is_too_deep(); ++index) {
     const PgQuery__Token token = scan->tokens[index]->token;
     if (token == PG_QUERY__TOKEN__SQL_COMMENT || token == PG_QUERY__TOKEN__C_COMMENT) continue;
     if (!std::exchange(follows_period, token == '.')) AddToken(token, levels);
+    deepest_statement = std::max(deepest_statement, levels[0].GetDepth());
   }
   while (levels.size() > 1 && !is_too_deep()) CloseLevel(levels);
-  if (!is_too_deep()) return {};
+  if (!is_too_deep()) return std::max(deepest_statement, levels[0].GetDepth());
   return MakeError(StatusCode::kStatementTooComplex,
                    "statement is nested too deeply: the limit is {} levels",
                    kMaximumStatementDepth);

@@ -6,9 +6,10 @@
 
 namespace tallydb::sql {
 
-// Returns kStatementTooComplex if the parse tree of `text` can be deeper than
-// kMaximumStatementDepth. libpg_query serializes its tree recursively without a stack check, so
-// the bound is computed from the tokens before parsing. Lexical errors are left to the parser.
-Status CheckStatementDepth(const std::string& text);
+// Returns an upper bound on the depth of the parse tree of `text`, or an error if that or the
+// number of tokens exceeds its limit. libpg_query serializes its tree recursively without a stack
+// check, so the bound is computed from the tokens before parsing. Lexical errors are left to the
+// parser.
+Result<size_t> MeasureStatementDepth(const std::string& text);
 
 }  // namespace tallydb::sql

@@ -12,11 +12,21 @@ namespace tallydb::sql {
 namespace {
 
 constexpr std::string_view kExpressionPrefix = "SELECT ";
-// Longer texts take more than a millisecond, and are parsed outside the event loop.
-constexpr size_t kInlineParseLimitBytes = 4096;
+// The tree of a text up to this size always fits the stack of a fiber.
+constexpr size_t kUnmeasuredSizeBytes = 400;
+// Longer texts would hold up the event loop, and deeper ones need the stack of a thread.
+constexpr size_t kMaximumInlineSizeBytes = 4096;
+constexpr size_t kMaximumInlineDepth = 200;
+
+template <typename Function>
+auto RunInlineIf(bool is_inline, Function function) {
+  if (is_inline) return function();
+  std::optional<decltype(function())> result;
+  RunBlocking([&] { result.emplace(function()); });
+  return *std::move(result);
+}
 
 Result<PgQuery__ParseResult*> RunParser(const std::string& text, Arena& arena) {
-  RETURN_IF_ERROR(CheckStatementDepth(text));
   const PgQueryProtobufParseResult result = pg_query_parse_protobuf(text.c_str());
   const absl::Cleanup free_result = [&] { pg_query_free_protobuf_parse_result(result); };
   if (result.error != nullptr) {
@@ -44,14 +54,15 @@ Result<std::shared_ptr<const ParseTree>> ParseTree::Parse(std::string_view text)
   }
   std::string owned_text(text);
   Arena arena;
-  std::optional<Result<PgQuery__ParseResult*>> result;
-  const auto parse = [&] { result.emplace(RunParser(owned_text, arena)); };
-  if (text.size() > kInlineParseLimitBytes) {
-    RunBlocking(parse);
-  } else {
-    parse();
+  const bool is_short = text.size() <= kMaximumInlineSizeBytes;
+  size_t depth = 0;
+  if (text.size() > kUnmeasuredSizeBytes) {
+    ASSIGN_OR_RETURN(depth,
+                     RunInlineIf(is_short, [&] { return MeasureStatementDepth(owned_text); }));
   }
-  ASSIGN_OR_RETURN(PgQuery__ParseResult* const tree, *std::move(result));
+  ASSIGN_OR_RETURN(PgQuery__ParseResult* const tree,
+                   RunInlineIf(is_short && depth <= kMaximumInlineDepth,
+                               [&] { return RunParser(owned_text, arena); }));
   return std::shared_ptr<const ParseTree>(
       new ParseTree(std::move(owned_text), std::move(arena), tree));
 }
@@ -108,7 +119,9 @@ Result<std::string> DeparseExpression(const ParseNode& expression) {
 
   std::string packed(pg_query__parse_result__get_packed_size(&tree), '\0');
   pg_query__parse_result__pack(&tree, reinterpret_cast<uint8_t*>(packed.data()));
-  const PgQueryDeparseResult result = pg_query_deparse_protobuf({packed.size(), packed.data()});
+  const PgQueryDeparseResult result = RunInlineIf(packed.size() <= kMaximumInlineSizeBytes, [&] {
+    return pg_query_deparse_protobuf({packed.size(), packed.data()});
+  });
   const absl::Cleanup free_result = [&] { pg_query_free_deparse_result(result); };
   if (result.error != nullptr) {
     return MakeError(StatusCode::kFeatureNotSupported, "cannot store the expression: {}",

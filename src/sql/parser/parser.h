@@ -18,6 +18,8 @@ using ParseNode = PgQuery__Node;
 using ParseNodeList = std::span<ParseNode* const>;
 
 inline constexpr size_t kMaximumStatementSizeBytes = 16 << 20;
+// A token takes about 300 bytes of memory while its statement is compiled.
+inline constexpr size_t kMaximumTokenCount = 1'000'000;
 // Limit on the nesting of one statement; each operator in a chain such as a+b+c adds a level.
 inline constexpr size_t kMaximumStatementDepth = 1000;
 

@@ -20,6 +20,12 @@ bool IsIndexed(const WriteRules& rules, int column_index) {
          std::ranges::any_of(rules.index_predicates, reads_column);
 }
 
+bool IsInForeignKey(const Table& table, int column_index) {
+  return std::ranges::any_of(table.foreign_keys, [&](const ForeignKey& key) {
+    return std::ranges::find(key.column_indexes, column_index) != key.column_indexes.end();
+  });
+}
+
 // Returns true if the values of the column that pass the checks form one interval.
 bool HasOnlyRangeChecks(const WriteRules& rules, const Increment& increment) {
   const SlotIndex slot = rules.row_slots.begin + increment.column_index;
@@ -39,7 +45,7 @@ bool HasOnlyRangeChecks(const WriteRules& rules, const Increment& increment) {
 Result<Increment> MatchIncrement(StatementBuilder& builder, const Assignment& assignment,
                                  SlotRange row) {
   const auto is_invariant = [&](const Expression* value) {
-    return !value->IsVolatile() && !ReadsSlotIn(*value, row);
+    return !value->IsVolatile() && !ReadsSlotIn(*value, row) && !ContainsSubquery(*value);
   };
   Increment increment{assignment.column_index};
   if (is_invariant(assignment.value)) {
@@ -71,15 +77,13 @@ Result<Increment> MatchIncrement(StatementBuilder& builder, const Assignment& as
 Result<std::vector<Increment>> MatchCommutingUpdate(StatementBuilder& builder, const Query& query) {
   const Modification& modification = *query.modification;
   std::vector<Increment> increments;
-  if (modification.command != CommandKind::kUpdate || !query.outputs.empty() ||
-      !modification.triggers.empty()) {
-    return increments;
-  }
+  if (!query.outputs.empty()) return increments;
   bool has_sum = false;
   for (const Assignment& assignment : modification.assignments) {
     ASSIGN_OR_RETURN(const Increment increment,
                      MatchIncrement(builder, assignment, modification.target->columns));
     if (increment.value == nullptr || IsIndexed(*modification.rules, increment.column_index) ||
+        IsInForeignKey(*modification.rules->table, increment.column_index) ||
         !HasOnlyRangeChecks(*modification.rules, increment)) {
       return std::vector<Increment>();
     }

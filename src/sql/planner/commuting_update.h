@@ -18,7 +18,7 @@ struct Increment {
   ScalarFunction multiply = nullptr;
 };
 
-// Returns the assignments of the UPDATE `query`, or an empty list unless at least one is an
+// Returns the assignments of `query`, or an empty list unless at least one is an
 // increment, and their only other effect is on CHECK constraints that bound a column by constants.
 Result<std::vector<Increment>> MatchCommutingUpdate(StatementBuilder& builder, const Query& query);
 

@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "sql/executor/virtual_table.h"
+#include "sql/system/virtual_table.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {
@@ -231,7 +231,7 @@ class PlanPrinter {
       case PlanKind::kLimit:
         return "Limit";
       case PlanKind::kLockRows:
-        if (!node.inputs[0]->access.is_unread || node.conditions.empty()) return "Lock Rows";
+        if (!node.has_filter) return "Lock Rows";
         return "Lock Rows: " + FormatList(node.conditions, " AND ");
       case PlanKind::kModify:
         break;

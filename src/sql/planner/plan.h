@@ -91,8 +91,9 @@ struct PlanNode {
   Expression* offset = nullptr;
   Expression* limit = nullptr;
   bool is_left_join = false;
-  bool is_lazy = false;               // kHashLookup: the first time, it passes its input through.
-  bool matches_nulls = false;         // kHashLookup: a NULL on either side matches every key.
+  bool has_filter = false;     // kLockRows above an unread key: not every condition is on that key.
+  bool is_lazy = false;        // kHashLookup: the first time, it passes its input through.
+  bool matches_nulls = false;  // kHashLookup: a NULL on either side matches every key.
   std::vector<Increment> increments;  // kModify: not empty if the update can be deferred.
 
   // The input slots that an operator keeps for each row that it stores.

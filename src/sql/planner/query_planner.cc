@@ -232,12 +232,11 @@ class QueryPlanner {
     }
   }
 
-  // Returns the scan if the input is one primary key lookup that needs no snapshot. With a second
+  // Returns the scan if the input is one unique key lookup that needs no snapshot. With a second
   // row or table, reading the newest versions one after another could see part of a transaction.
   PlanNode* FindDirectLookup() const {
     PlanNode* scan = node_->kind == PlanKind::kFilter ? node_->inputs[0] : node_;
     if (scan->kind != PlanKind::kTableScan || !scan->access.is_point ||
-        scan->access.index != nullptr ||
         std::ranges::any_of(scan->access.equalities, [](const KeyEquality& equality) {
           return equality.kind != KeyEquality::Kind::kValue;
         })) {
@@ -255,7 +254,9 @@ class QueryPlanner {
     PlanNode lock{.kind = PlanKind::kLockRows, .query = &query_};
     if (PlanNode* scan = FindDirectLookup()) {
       scan->access.is_unread = true;
-      lock.conditions = node_->conditions;
+      lock.has_filter = node_ != scan;
+      // The columns of a secondary index can change between its lookup and the lock of the row.
+      lock.conditions = scan->access.index != nullptr ? conditions_ : node_->conditions;
       node_ = scan;
     } else {
       lock.conditions = conditions_;
@@ -269,15 +270,26 @@ class QueryPlanner {
     AddNode({.kind = PlanKind::kLimit, .offset = query_.offset, .limit = query_.limit});
   }
 
-  bool IsOnlyQuery() const { return builder_.GetStatement().queries.size() == 1; }
+  // Returns true if the statement changes just one row, which it finds by its primary key alone.
+  bool IsSingleKeyWrite() const {
+    const AnalyzedStatement& statement = builder_.GetStatement();
+    if (statement.root != &query_ || !statement.common_tables.empty()) return false;
+    if (node_->kind == PlanKind::kLockRows) {
+      const AccessPath& access = node_->inputs[0]->access;
+      return access.is_unread && access.index == nullptr && !node_->has_filter;
+    }
+    const Modification& modification = *query_.modification;
+    const std::optional<ConflictClause>& conflict = modification.on_conflict;
+    return query_.from == nullptr && conflict && conflict->condition == nullptr &&
+           conflict->arbiters.size() == 1 &&
+           conflict->arbiters[0]->keyspace == modification.target->table->keyspace;
+  }
 
   Status AddModification() {
     AddRowLocks();
-    const bool is_plain_lookup = node_->kind == PlanKind::kLockRows &&
-                                 node_->inputs[0]->access.is_unread && node_->conditions.empty() &&
-                                 IsOnlyQuery();
+    const bool is_single_key_write = IsSingleKeyWrite();
     AddNode({.kind = PlanKind::kModify, .query = &query_});
-    if (is_plain_lookup) {
+    if (is_single_key_write) {
       ASSIGN_OR_RETURN(node_->increments, MatchCommutingUpdate(builder_, query_));
     }
     return {};

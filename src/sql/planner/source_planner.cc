@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "sql/analyzer/write_rules.h"
-#include "sql/executor/virtual_table.h"
 #include "sql/planner/constant_folding.h"
 #include "sql/planner/plan_builder.h"
+#include "sql/system/virtual_table.h"
 
 namespace tallydb::sql {
 namespace {

@@ -5,7 +5,7 @@
 #include <span>
 #include <string_view>
 
-#include "sql/executor/virtual_table.h"
+#include "sql/system/virtual_table.h"
 
 namespace tallydb::sql {
 

@@ -8,6 +8,9 @@ EXPLAIN UPDATE accounts SET balance = balance - 5, version = version + 1, update
 > Update on accounts (commutative)
 >  -> Lock Rows
 >      -> Index Lookup using accounts_pkey on accounts: id = 1
+EXPLAIN INSERT INTO accounts AS a VALUES (1, 'a', 5) ON CONFLICT (id) DO UPDATE SET balance = a.balance + excluded.balance;
+> Insert on accounts (commutative)
+>  -> Single Row
 EXPLAIN UPDATE accounts SET balance = balance * 2 WHERE id = 1;
 > Update on accounts
 >  -> Lock Rows
