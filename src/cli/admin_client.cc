@@ -19,6 +19,21 @@ Result<AdminClient> AdminClient::Create(const GroupCredentials& credentials) {
   return AdminClient(std::move(transport), std::move(group_id));
 }
 
+Result<std::string> AdminClient::CallWhileResponsive(const std::string& peer_address,
+                                                     std::string_view method, std::string request,
+                                                     Duration timeout) const {
+  std::promise<Result<std::string>> promise;
+  std::future<Result<std::string>> future = promise.get_future();
+  transport_->Call(peer_address, method, std::move(request), std::chrono::days(30),
+                   [promise = std::move(promise)](Result<std::string> response) mutable {
+                     promise.set_value(std::move(response));
+                   });
+  while (future.wait_for(std::chrono::seconds(1)) != std::future_status::ready) {
+    RETURN_IF_ERROR(GetReport(peer_address, timeout).GetStatus());
+  }
+  return future.get();
+}
+
 Result<NodeReport> AdminClient::GetReport(const std::string& peer_address, Duration timeout) const {
   return Call(peer_address, kGetStatusMethod, {}, timeout);
 }

@@ -27,6 +27,18 @@ class AdminClient {
     return DecodeAdminMessage<Response>(response);
   }
 
+  // For a call of unbounded duration: fails only if the node answers no status request within
+  // `timeout` meanwhile.
+  template <typename Request, typename Response>
+  Result<Response> CallWhileResponsive(const std::string& peer_address,
+                                       AdminMethod<Request, Response> method,
+                                       const Request& request, Duration timeout) const {
+    ASSIGN_OR_RETURN(
+        const std::string response,
+        CallWhileResponsive(peer_address, method.name, EncodeAdminMessage(request), timeout));
+    return DecodeAdminMessage<Response>(response);
+  }
+
   Result<NodeReport> GetReport(const std::string& peer_address,
                                Duration timeout = kStatusTimeout) const;
   // Repeats GetReport until it succeeds, for a node that is starting.
@@ -46,6 +58,9 @@ class AdminClient {
  private:
   AdminClient(std::unique_ptr<Transport> transport, std::string group_id)
       : transport_(std::move(transport)), group_id_(std::move(group_id)) {}
+
+  Result<std::string> CallWhileResponsive(const std::string& peer_address, std::string_view method,
+                                          std::string request, Duration timeout) const;
 
   std::unique_ptr<Transport> transport_;
   std::string group_id_;

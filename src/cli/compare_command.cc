@@ -8,9 +8,6 @@
 namespace tallydb::cli {
 namespace {
 
-// A node reads all its rows for one call. A lost connection fails the call earlier.
-constexpr auto kScanTimeout = std::chrono::hours(24);
-
 struct CompareOptions {
   TargetOptions target;
   int timeout_seconds = 30;
@@ -23,9 +20,8 @@ Result<Summaries> SummarizeNode(const AdminClient& client, const std::string& ad
                                 IndexMessage point, Duration timeout) {
   for (const MonotonicTime deadline = GetSystemMonotonicTime() + timeout;;
        SleepFor(kPollInterval)) {
-    RETURN_IF_ERROR(client.GetReport(address, timeout).GetStatus());
     Result<Summaries> summaries =
-        client.Call(address, kSummarizeKeyspacesMethod, point, kScanTimeout);
+        client.CallWhileResponsive(address, kSummarizeKeyspacesMethod, point, timeout);
     if (summaries.GetStatus().GetCode() != StatusCode::kObjectNotInPrerequisiteState ||
         GetSystemMonotonicTime() >= deadline) {
       return summaries;

@@ -129,8 +129,7 @@ Status AuthenticateClient(MessageStream& stream, const WireOptions& options,
   const std::string& user_name = user->second;
   ASSIGN_OR_RETURN(const std::string verifier_text, database.FindPasswordVerifier(user_name));
   std::optional<ScramVerifier> verifier = ParseScramVerifier(verifier_text);
-  static const std::string mock_secret = GenerateRandomBytes(32);
-  if (!verifier) verifier = MakeMockScramVerifier(mock_secret, user_name);
+  if (!verifier) verifier = MakeMockScramVerifier(options.mock_salt_secret, user_name);
   const std::string certificate_hash =
       stream.IsEncrypted() ? options.tls_context->GetCertificateHash() : "";
   ScramServer scram(*std::move(verifier), certificate_hash);

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstddef>
 #include <memory>
+#include <string>
 
 #include "base/clock.h"
 
@@ -25,6 +26,10 @@ struct WireOptions {
   // The sum of the input buffers that exceed 64 KiB.
   size_t input_memory_limit_bytes = 256 << 20;
   Duration authentication_timeout = std::chrono::seconds(30);
+  // Closes the connection of a remote client that acknowledges or accepts no bytes for this long.
+  std::chrono::seconds client_timeout{60};
+  // Determines the SCRAM salt of unknown users; equal on all nodes, as real salts are.
+  std::string mock_salt_secret;
   std::shared_ptr<TlsContext> tls_context;  // nullptr declines every SSLRequest.
   TlsRequirement tls_requirement = TlsRequirement::kOffLoopback;
 };

@@ -18,16 +18,18 @@ namespace {
 constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(200);
 constexpr auto kTerminationRetryDelay = std::chrono::milliseconds(5);
 
-// A client whose machine has lost power releases its locks after about 30 s. Accepted sockets
-// inherit these options.
-void EnableKeepalive(int listener) {
-  const auto set_option = [listener](int level, int option, int value) {
-    setsockopt(listener, level, option, &value, sizeof(value));
+// A client whose machine has lost power must not keep its locks. Keepalive probes cover an idle
+// connection, and TCP_USER_TIMEOUT covers the probes and a reply that is being retransmitted.
+void SetClientTimeout(int descriptor, std::chrono::seconds timeout) {
+  const auto set_option = [descriptor](int level, int option, int64_t value) {
+    const auto narrow_value = static_cast<int>(value);
+    setsockopt(descriptor, level, option, &narrow_value, sizeof(narrow_value));
   };
+  const int64_t probe_interval_seconds = (timeout.count() + 3) / 4;
   set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_option(IPPROTO_TCP, TCP_KEEPIDLE, 15);
-  set_option(IPPROTO_TCP, TCP_KEEPINTVL, 5);
-  set_option(IPPROTO_TCP, TCP_KEEPCNT, 3);
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, probe_interval_seconds);
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, probe_interval_seconds);
+  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, std::chrono::milliseconds(timeout).count());
 }
 
 }  // namespace
@@ -46,7 +48,6 @@ WireServer::WireServer(UniqueDescriptor listener, WireOptions options, sql::Data
     : context_(std::make_unique<ServerContext>(std::move(options), database)),
       listener_(std::move(listener)),
       accept_loop_(std::make_unique<EventLoop>("sql-accept")) {
-  EnableKeepalive(listener_.Get());
   accept_loop_->Post([this] {
     const Status status = accept_loop_->Watch(listener_.Get(), EPOLLIN | EPOLLET, *this);
     CHECK(status.IsOk(), "{}", status.ToString());
@@ -113,6 +114,7 @@ void WireServer::AddConnection(UniqueDescriptor descriptor, const SocketAddress&
     std::ignore = SocketStream(std::move(descriptor)).Write(output);
     return;
   }
+  if (!peer_address.IsLoopback()) SetClientTimeout(descriptor.Get(), options.client_timeout);
   ++accepted_connection_count_;
   ++socket_count_;
   Shard& shard = SelectShard();

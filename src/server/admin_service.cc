@@ -59,12 +59,12 @@ void AdminService::Register(AdminMethod<Request, Response> method, Executor& exe
   });
 }
 
-AdminService::AdminService(Transport& transport, const NodeComponents& node)
+AdminService::AdminService(Transport& transport, const NodeComponents& node,
+                           Executor& scan_executor)
     : transport_(transport),
       node_(node),
       status_executor_(GetThreadExecutorFactory().CreateExecutor("admin-status")),
       membership_executor_(GetThreadExecutorFactory().CreateExecutor("admin-members")),
-      comparison_executor_(GetThreadExecutorFactory().CreateExecutor("admin-compare")),
       change_executor_(GetThreadExecutorFactory().CreateExecutor("admin-changes")) {
   CommitNode& commit_node = node.commit_node;
   Register(kGetStatusMethod, *status_executor_,
@@ -82,12 +82,12 @@ AdminService::AdminService(Transport& transport, const NodeComponents& node)
              spdlog::info("an administrator removes node {}", request.node_id);
              return RunMemberOperation(commit_node, &CommitNode::RemoveMember, request);
            });
-  Register(kLogComparisonPointMethod, *comparison_executor_,
+  Register(kLogComparisonPointMethod, scan_executor,
            [&commit_node](EmptyMessage) -> Result<IndexMessage> {
              ASSIGN_OR_RETURN(const LogIndex index, commit_node.LogComparisonPoint());
              return IndexMessage{ToInteger(index)};
            });
-  Register(kSummarizeKeyspacesMethod, *comparison_executor_, [&commit_node](IndexMessage request) {
+  Register(kSummarizeKeyspacesMethod, scan_executor, [&commit_node](IndexMessage request) {
     return SummarizeKeyspaces(commit_node, LogIndex{request.index});
   });
   Register(kReadChangesMethod, *change_executor_,

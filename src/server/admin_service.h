@@ -16,8 +16,9 @@ struct AdminMethod;
 // Answers the RPCs of admin_protocol.h. The transport has authenticated every caller.
 class AdminService {
  public:
-  // `transport` and the components must outlive the service.
-  AdminService(Transport& transport, const NodeComponents& node);
+  // The arguments must outlive the service. A task of `scan_executor` can read all rows; it uses
+  // only the commit node, whose Shutdown ends it.
+  AdminService(Transport& transport, const NodeComponents& node, Executor& scan_executor);
   ~AdminService();
 
  private:
@@ -31,7 +32,6 @@ class AdminService {
   // Separate, so that a slow call of one kind does not delay the others.
   const std::unique_ptr<Executor> status_executor_;
   const std::unique_ptr<Executor> membership_executor_;
-  const std::unique_ptr<Executor> comparison_executor_;
   const std::unique_ptr<Executor> change_executor_;
 };
 

@@ -68,6 +68,7 @@ pgwire::WireOptions MakeWireOptions(const NodeConfig& config, const MachineResou
   options.input_memory_limit_bytes =
       std::max(2 * options.maximum_message_size_bytes, memory_budget_bytes / 8);
   options.authentication_timeout = seconds(config.authentication_timeout_seconds);
+  options.client_timeout = seconds(config.client_timeout_seconds);
   options.tls_requirement = config.tls_mode == "required" ? pgwire::TlsRequirement::kAlways
                             : config.tls_mode == "auto"   ? pgwire::TlsRequirement::kOffLoopback
                                                           : pgwire::TlsRequirement::kNever;

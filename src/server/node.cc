@@ -51,6 +51,7 @@ class ServerNode final : public Node {
 
   ~ServerNode() override {
     StopServices();
+    scan_executor_.reset();
     commit_node_.reset();
     pid_file_.Remove();
   }
@@ -67,7 +68,10 @@ class ServerNode final : public Node {
     ASSIGN_OR_RETURN(const auto sql_address, ResolveAddress(config_.GetSqlListenAddress()));
     ASSIGN_OR_RETURN(options.wire.tls_context,
                      LoadClientTlsContext(config_, data_directory_, sql_address.IsLoopback()));
-    RETURN_IF_ERROR(OpenCommitNode(options));
+    ASSIGN_OR_RETURN(GroupCredentials credentials,
+                     LoadGroupCredentials(JoinPath(data_directory_, kCredentialsFileName)));
+    options.wire.mock_salt_secret = credentials.pem_text;
+    RETURN_IF_ERROR(OpenCommitNode(options, std::move(credentials)));
     RETURN_IF_ERROR(OpenDatabase(options));
     // Until now a client is refused at once, and tries its next host.
     ASSIGN_OR_RETURN(UniqueDescriptor listener, ListenOn(sql_address));
@@ -82,7 +86,7 @@ class ServerNode final : public Node {
                          return HandleMonitoringRequest(components, path);
                        }));
     }
-    admin_service_ = std::make_unique<AdminService>(*transport_, components);
+    admin_service_ = std::make_unique<AdminService>(*transport_, components, *scan_executor_);
     spdlog::info(
         "TallyDB {} started: node_id={}, sql_address={}, peer_address={}, memory_budget_mb={}, "
         "sql_thread_count={}",
@@ -113,9 +117,7 @@ class ServerNode final : public Node {
   }
 
  private:
-  Status OpenCommitNode(const ComponentOptions& options) {
-    ASSIGN_OR_RETURN(GroupCredentials credentials,
-                     LoadGroupCredentials(JoinPath(data_directory_, kCredentialsFileName)));
+  Status OpenCommitNode(const ComponentOptions& options, GroupCredentials credentials) {
     ASSIGN_OR_RETURN(const std::string group_id, GetGroupId(credentials));
     ASSIGN_OR_RETURN(transport_,
                      CreateTcpTransport({config_.GetPeerListenAddress(), std::move(credentials)}));
@@ -202,6 +204,8 @@ class ServerNode final : public Node {
   std::unique_ptr<pgwire::WireServer> wire_server_;
   std::unique_ptr<HttpServer> http_server_;
   std::unique_ptr<AdminService> admin_service_;
+  std::unique_ptr<Executor> scan_executor_ =
+      GetThreadExecutorFactory().CreateExecutor("admin-scan");
 };
 
 }  // namespace

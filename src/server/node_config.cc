@@ -61,6 +61,7 @@ const std::vector<Setting>& GetSettings() {
       SETTING(tls_certificate_file, TextField),
       SETTING(tls_key_file, TextField),
       SETTING(authentication_timeout_seconds, IntegerField, 1, 600),
+      SETTING(client_timeout_seconds, IntegerField, 1, 86'400),
       SETTING(max_connections, IntegerField, 1, 1'000'000),
       SETTING(max_pending_logins, IntegerField, 1, 1'000'000),
       SETTING(max_message_size_mb, IntegerField, 1, 1024),

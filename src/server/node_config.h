@@ -25,6 +25,7 @@ struct NodeConfig {
   std::string tls_certificate_file;
   std::string tls_key_file;
   int64_t authentication_timeout_seconds = 30;
+  int64_t client_timeout_seconds = 60;
   int64_t max_connections = 12000;
   int64_t max_pending_logins = 12000;
   int64_t max_message_size_mb = 128;

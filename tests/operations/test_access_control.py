@@ -36,23 +36,41 @@ def test_generated_certificate_supports_verification_and_channel_binding(tls_gro
         assert query_value(connection, "SELECT %s::text", [text]) == text
 
 
-def test_plaintext_off_loopback_is_refused_by_default(work_directory):
-    """Runs in a private network namespace, where the address 192.0.2.1 belongs to the test."""
-    if run_command("unshare", "--net", "--map-root-user", "ip", "link", check=False).returncode != 0:
+def run_with_remote_node(work_directory, script):
+    """Runs `script` in a private network namespace, beside a node at the address 192.0.2.1."""
+    namespace_command = ["unshare", "--net", "--map-root-user"]
+    if run_command(*namespace_command, "ip", "link", check=False).returncode != 0:
         pytest.skip("network namespaces are not available")
-    script = """
+    setup = """
         ip link set lo up
         ip address add 192.0.2.1/32 dev lo
-        "$0" init --data-dir node --host 192.0.2.1 --set memory_budget_mb=64
+        "$0" init --data-dir node --host 192.0.2.1 --set memory_budget_mb=64 \\
+            --set sql_listen_address=0.0.0.0:15432 --set client_timeout_seconds=1
         "$0" server --data-dir "$PWD/node" &>node.log &
-        trap 'kill $!' EXIT
+        trap 'kill $(jobs -p)' EXIT
         . node/client.env
-        until PGSSLMODE=require psql -c 'SELECT 1' &>/dev/null; do sleep 0.1; done
-        PGSSLMODE=disable psql -c 'SELECT 1'
+        until psql -c 'CREATE TABLE items (id int PRIMARY KEY)' &>/dev/null; do sleep 0.1; done
     """
-    result = run_command("unshare", "--net", "--map-root-user", "bash", "-ec", script, TALLYDB_EXECUTABLE,
-                         cwd=work_directory, check=False, timeout_seconds=60)
+    return run_command(*namespace_command, "bash", "-ec", setup + script, TALLYDB_EXECUTABLE,
+                       cwd=work_directory, check=False, timeout_seconds=120)
+
+
+def test_plaintext_off_loopback_is_refused_by_default(work_directory):
+    result = run_with_remote_node(work_directory, "PGSSLMODE=disable psql -c 'SELECT 1'")
     assert "the server requires TLS" in result.stderr
+
+
+def test_unreachable_client_loses_its_locks(work_directory):
+    result = run_with_remote_node(work_directory, """
+        mkfifo statements
+        psql <statements >client.log &
+        exec 3>statements
+        echo 'BEGIN; INSERT INTO items VALUES (1); SELECT pg_sleep(0.5);' >&3
+        until grep -q INSERT client.log; do sleep 0.01; done
+        ip address delete 192.0.2.1/32 dev lo
+        psql --host 127.0.0.1 -c 'INSERT INTO items VALUES (1)'
+    """)
+    assert "INSERT 0 1" in result.stdout, result.stderr
 
 
 def test_node_and_administrator_of_another_group_are_refused(tls_group, work_directory, base_port):

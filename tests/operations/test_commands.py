@@ -86,6 +86,13 @@ def test_start_restores_erased_node_under_new_identity(group):
         stopped_node.verify()
 
 
+def test_compare_fails_for_a_paused_replica(group):
+    group.get_replicas()[0].pause()
+    result = run_tallydb("compare", "--dir", group.directory, "--timeout=3", "--json", check=False)
+    verdicts = [verdict.split(":")[0] for verdict in json.loads(result.stdout)["replicas"].values()]
+    assert result.returncode == 1 and sorted(verdicts) == ["equal", "equal", "not compared"]
+
+
 def test_log_dump_decodes_rows_of_commits_and_prepares(single_node_group):
     node = single_node_group.nodes[0]
     with single_node_group.connect() as connection:
