@@ -55,8 +55,9 @@ int VerifyPeerCertificate(X509_STORE_CTX* store, void* own_certificate) {
 }  // namespace
 
 Result<GroupCredentials> GenerateGroupCredentials() {
-  ASSIGN_OR_RETURN(const SelfSignedCertificate generated,
-                   GenerateSelfSignedCertificate("TallyDB replica group", /*alternative_names=*/""));
+  ASSIGN_OR_RETURN(
+      const SelfSignedCertificate generated,
+      GenerateSelfSignedCertificate("TallyDB replica group", /*alternative_names=*/""));
   return GroupCredentials{generated.key_pem + generated.certificate_pem};
 }
 

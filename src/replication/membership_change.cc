@@ -61,12 +61,20 @@ Result<Membership> MakeMembershipWith(Membership membership, Member member, Node
   const auto existing = std::ranges::find(membership.members, member.id, &Member::id);
   if (existing != membership.members.end()) {
     *existing = std::move(member);
-  } else if (membership.members.size() < kMaximumMemberCount) {
-    membership.members.push_back(std::move(member));
-  } else {
-    return MakeError(StatusCode::kProgramLimitExceeded, "a replica group has at most {} members",
-                     kMaximumMemberCount);
+    return membership;
   }
+  if (membership.members.size() == kMaximumMemberCount) {
+    // A node that is erased repeatedly before it catches up leaves one identity behind each time.
+    const auto predecessor = std::ranges::find_if(membership.members, [&](const Member& other) {
+      return !other.IsVoter() && other.peer_address == member.peer_address;
+    });
+    if (predecessor == membership.members.end()) {
+      return MakeError(StatusCode::kProgramLimitExceeded, "a replica group has at most {} members",
+                       kMaximumMemberCount);
+    }
+    membership.members.erase(predecessor);
+  }
+  membership.members.push_back(std::move(member));
   return membership;
 }
 

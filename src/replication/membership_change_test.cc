@@ -41,6 +41,19 @@ TEST_F(MembershipChangeTest, TwoOfThreeVotersRemainMajorityDuringReplacement) {
   EXPECT_TRUE(CommitEntry(0, "entry"));
 }
 
+TEST_F(MembershipChangeTest, AdmitsNodeThatWasErasedMoreOftenThanMemberLimit) {
+  StartGroup(4);
+  for (size_t count = 0; count < 2 * kMaximumMemberCount; ++count) {
+    StartEmptyNode(3);
+    GetNode(3).GetProcess().StallExecutor(RaftTestNode::kLogExecutorName, 1s);
+    scheduler_.RunFor(20ms);
+  }
+  ASSERT_EQ(GetRaft(0).GetMembership().members.size(), kMaximumMemberCount);
+  scheduler_.RunFor(kTimeout);
+  EXPECT_TRUE(GetRaft(0).GetMembership().IsVoter(GetId(3)));
+  EXPECT_EQ(GetRaft(0).GetMembership().members.size(), 4);
+}
+
 TEST_F(MembershipChangeTest, NonVoterReplicatesButDoesNotCount) {
   StartGroup(2);
   StartEmptyNode(2, MemberRole::kNonVoter);

@@ -29,7 +29,7 @@ RaftInitialState ReadInitialState(const RaftTestDisk& disk) {
 }  // namespace
 
 RaftTestNode::RaftTestNode(SimulatedScheduler& scheduler, MemoryNetwork& network,
-                           RaftOptions options, RaftTestDisk& disk)
+                           const RaftOptions& options, RaftTestDisk& disk)
     : process_(scheduler),
       disk_(disk),
       raft_(options, ReadInitialState(disk), process_.GetMonotonicTime()),

@@ -19,7 +19,7 @@ struct RaftTestDisk {
 // The smallest driver of a Raft object, for protocol tests. Destroying it is a crash.
 class RaftTestNode {
  public:
-  RaftTestNode(SimulatedScheduler& scheduler, MemoryNetwork& network, RaftOptions options,
+  RaftTestNode(SimulatedScheduler& scheduler, MemoryNetwork& network, const RaftOptions& options,
                RaftTestDisk& disk);
 
   Raft& GetRaft() { return raft_; }
