@@ -37,8 +37,12 @@ class StatementPlanner {
       RETURN_IF_ERROR(PlanDependencies(plan_.nodes[index]));
     }
     for (const PlanNode& node : plan_.nodes) {
-      if (node.kind != PlanKind::kFilter) continue;
-      for (Expression* condition : node.conditions) CacheInvariants(*condition);
+      // These evaluate each expression once, or belong to a write that is usually of one row.
+      if (node.kind == PlanKind::kValues || node.kind == PlanKind::kTableScan ||
+          node.kind == PlanKind::kLockRows || node.kind == PlanKind::kModify) {
+        continue;
+      }
+      VisitNodeExpressions(node, [&](Expression& expression) { CacheInvariants(expression); });
     }
     AssignStoredSlots(plan_);
     return {};
@@ -95,7 +99,7 @@ class StatementPlanner {
                                .arguments = {expression}});
   }
 
-  // Makes a filter evaluate its row-independent parts, such as now() - $1, once per execution.
+  // Makes `expression` evaluate its row-independent parts, such as now() - $1, once per execution.
   void CacheInvariants(Expression& expression) {
     for (Expression*& argument : expression.arguments) {
       if (argument->kind == ExpressionKind::kCached) continue;
