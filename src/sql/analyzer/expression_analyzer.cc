@@ -211,16 +211,14 @@ Result<Expression*> ApplySubscript(Scope& scope, Expression* value, const PgQuer
 
 Result<Expression*> AnalyzeIndirection(Scope& scope, const PgQuery__AIndirection& node) {
   const ParseNodeList steps = PARSE_LIST(node, indirection);
-  if (node.arg->node_case == PG_QUERY__NODE__NODE_FUNC_CALL && steps.size() == 1 &&
-      steps[0]->node_case == PG_QUERY__NODE__NODE_STRING) {
-    return AnalyzeFunctionField(scope, *node.arg->func_call, GetStringValue(*steps[0]));
-  }
   ASSIGN_OR_RETURN(Expression * value, AnalyzeExpression(scope, *node.arg));
   for (const ParseNode* step : steps) {
     if (step->node_case != PG_QUERY__NODE__NODE_A_INDICES) {
-      return MakeUnsupportedError("field selection from a record");
+      if (step->node_case != PG_QUERY__NODE__NODE_STRING) return MakeUnsupportedError("(record).*");
+      ASSIGN_OR_RETURN(value, scope.builder.MakeFieldSelection(value, GetStringValue(*step)));
+    } else {
+      ASSIGN_OR_RETURN(value, ApplySubscript(scope, value, *step->a_indices));
     }
-    ASSIGN_OR_RETURN(value, ApplySubscript(scope, value, *step->a_indices));
   }
   return value;
 }

@@ -34,9 +34,6 @@ Result<Expression*> AnalyzeSubLink(Scope& scope, const PgQuery__SubLink& node);
 
 Result<Expression*> AnalyzeFunctionCall(Scope& scope, const PgQuery__FuncCall& node);
 Result<Expression*> AnalyzeValueFunction(Scope& scope, const PgQuery__SQLValueFunction& node);
-// Analyzes `(call).field_name`, where `call` is a set-returning function with named columns.
-Result<Expression*> AnalyzeFunctionField(Scope& scope, const PgQuery__FuncCall& call,
-                                         std::string_view field_name);
 // Analyzes a function in FROM, and appends its columns to `columns`; the caller adds their slots.
 // `default_name` names the column of a function without named output columns.
 Result<SetCall> AnalyzeTableFunction(Scope& scope, const ParseNode& node,

@@ -221,26 +221,14 @@ Result<Expression*> AnalyzeFunctionCall(Scope& scope, const PgQuery__FuncCall& n
   if (call.function.kind == FunctionKind::kScalar) {
     return builder.MakeCall(call.name, call.function, std::move(call.arguments));
   }
+  const Type record_type = builder.RegisterRecordType(call.function.output_columns);
   ASSIGN_OR_RETURN(const SlotRange slots, AddSetCall(scope, std::move(call)));
   if (slots.GetSize() == 1) return builder.MakeSlot(slots.begin);
   ExpressionList fields;
   for (SlotIndex slot = slots.begin; slot < slots.end; ++slot) {
     fields.push_back(builder.MakeSlot(slot));
   }
-  return builder.Make(ExpressionKind::kArray, {TypeId::kRecord}, std::move(fields));
-}
-
-Result<Expression*> AnalyzeFunctionField(Scope& scope, const PgQuery__FuncCall& call,
-                                         std::string_view field_name) {
-  ASSIGN_OR_RETURN(AnalyzedCall resolved, ResolveCall(scope, call));
-  const std::vector<OutputColumn> columns = resolved.function.output_columns;
-  const auto field = std::ranges::find(columns, field_name, &OutputColumn::name);
-  if (field == columns.end()) {
-    return MakeError(StatusCode::kUndefinedColumn, "function {} has no output column \"{}\"",
-                     resolved.name, field_name);
-  }
-  ASSIGN_OR_RETURN(const SlotRange slots, AddSetCall(scope, std::move(resolved)));
-  return scope.builder.MakeSlot(slots.begin + static_cast<int>(field - columns.begin()));
+  return builder.Make(ExpressionKind::kArray, record_type, std::move(fields));
 }
 
 Result<Expression*> AnalyzeValueFunction(Scope& scope, const PgQuery__SQLValueFunction& node) {

@@ -111,6 +111,26 @@ Expression* StatementBuilder::Make(ExpressionKind kind, Type type, ExpressionLis
   return Add({.kind = kind, .type = type, .arguments = std::move(arguments)});
 }
 
+Type StatementBuilder::RegisterRecordType(std::vector<OutputColumn> fields) {
+  record_types_.push_back(std::move(fields));
+  return {TypeId::kRecord, static_cast<int32_t>(record_types_.size() - 1)};
+}
+
+Result<Expression*> StatementBuilder::MakeFieldSelection(Expression* record,
+                                                         std::string_view field_name) {
+  if (record->type.id != TypeId::kRecord || record->type.modifier == kNoTypeModifier) {
+    return MakeUnsupportedError("field selection from a value other than a function's result");
+  }
+  const std::vector<OutputColumn>& fields = record_types_[record->type.modifier];
+  const auto field = std::ranges::find(fields, field_name, &OutputColumn::name);
+  if (field == fields.end()) {
+    return MakeError(StatusCode::kUndefinedColumn,
+                     "could not identify column \"{}\" in record data type", field_name);
+  }
+  const Value subscript = Value::MakeInt4(static_cast<int32_t>(field - fields.begin() + 1));
+  return Make(ExpressionKind::kSubscript, {field->type}, {record, MakeConstant(subscript)});
+}
+
 Expression* StatementBuilder::MakeConstant(const Value& value, Type type) {
   return Add({.type = type, .constant = value.CopyTo(statement_.constants)});
 }

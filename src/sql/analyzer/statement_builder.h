@@ -57,6 +57,10 @@ class StatementBuilder {
   // Derives the volatility and node count from the arguments of `expression`.
   Expression* Add(Expression expression);
   Expression* Make(ExpressionKind kind, Type type, ExpressionList arguments = {});
+  // The modifier of the returned type identifies `fields` within this statement.
+  Type RegisterRecordType(std::vector<OutputColumn> fields);
+  // `record` must have a registered type.
+  Result<Expression*> MakeFieldSelection(Expression* record, std::string_view field_name);
   Expression* MakeConstant(const Value& value, Type type);
   Expression* MakeConstant(const Value& value) { return MakeConstant(value, {value.GetType()}); }
   Expression* MakeSlot(SlotIndex slot);  // Records the use.
@@ -96,6 +100,7 @@ class StatementBuilder {
   const Catalog* const catalog_;
   std::string_view text_;
   std::vector<OpenQuery> open_queries_;
+  std::vector<std::vector<OutputColumn>> record_types_;
   std::optional<EvaluationContext> literal_context_;
   std::map<int, std::string> resolved_literals_;
 };
