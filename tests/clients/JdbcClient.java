@@ -92,7 +92,7 @@ public class JdbcClient {
           List.of("payments"));
       checkEqual(readColumn(metadata.getSchemas(null, "public"), "TABLE_SCHEM"), List.of("public"));
       checkEqual(readColumn(metadata.getTypeInfo(), "TYPE_NAME").contains("numeric"), true);
-      checkEqual(metadata.getSQLKeywords().isEmpty(), false);
+      checkEqual(metadata.getSQLKeywords().contains("abort,"), true);
       checkEqual(connection.isValid(30), true);
     }
   }

@@ -190,9 +190,16 @@ void RegisterSchemaFunctions(FunctionRegistry& registry) {
                    [](Oid oid) { return FindTypeByOid(oid) ? Value::MakeBool(true) : Value(); });
 }
 
+GeneratorResult CreateKeywordList(Context& /*context*/, Arguments /*arguments*/) {
+  std::string rows;
+  for (const std::string& keyword : ListKeywords()) AppendRowValue(rows, Value::MakeText(keyword));
+  return std::make_unique<RowList>(std::move(rows));
+}
+
 }  // namespace
 
 void RegisterCatalogFunctions(FunctionRegistry& registry) {
+  registry.AddSetReturning("pg_get_keywords", {}, kText, CreateKeywordList, {{"word", kText}});
   RegisterPrivilegeFunctions(registry);
   RegisterAbsentFeatures(registry);
   RegisterSchemaFunctions(registry);

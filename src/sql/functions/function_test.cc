@@ -67,6 +67,7 @@ const std::map<TypeId, std::vector<std::string_view>> kExtremeTexts = {
     {kJson, {" 1 ", "[ ]", "\"\\u0000\"", R"( {"\u0000": [{ }], "": "\\"} )"}},
     {kJsonb,
      {"null", "1e300", "[]", "{}", R"([[1], "-1", {"": null}])", R"({"": {"\"": [0]}, "-1": 2})"}},
+    {kInt2Vector, {"", "1 -32768"}},
     {MakeArrayType(kText), {"{}", "{NULL}", R"({"","\"",-2147483648})", "{-1,\"\"}"}},
 };
 

@@ -165,16 +165,16 @@ Status ParseScalar(EvaluationContext& context, Type type, std::string_view text,
 }
 
 // Returns true if the parser does not accept the lower-case `word` as a column name.
-bool IsReservedWord(const std::string& word) {
+PgQuery__KeywordKind GetKeywordKind(const std::string& word) {
   const PgQueryScanResult scanned = pg_query_scan(word.c_str());
   PgQuery__ScanResult* tokens = pg_query__scan_result__unpack(
       nullptr, scanned.pbuf.len, reinterpret_cast<const uint8_t*>(scanned.pbuf.data));
-  const bool is_reserved =
-      tokens == nullptr || tokens->n_tokens != 1 ||
-      tokens->tokens[0]->keyword_kind > PG_QUERY__KEYWORD_KIND__UNRESERVED_KEYWORD;
+  const bool is_one_token = tokens != nullptr && tokens->n_tokens == 1;
+  const PgQuery__KeywordKind kind =
+      is_one_token ? tokens->tokens[0]->keyword_kind : PG_QUERY__KEYWORD_KIND__RESERVED_KEYWORD;
   pg_query__scan_result__free_unpacked(tokens, nullptr);
   pg_query_free_scan_result(scanned);
-  return is_reserved;
+  return kind;
 }
 
 }  // namespace
@@ -259,8 +259,21 @@ std::string QuoteIdentifier(std::string_view identifier) {
   const bool is_plain_word =
       !text.empty() && !absl::ascii_isdigit(text.front()) &&
       text.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789_") == std::string::npos;
-  if (is_plain_word && !IsReservedWord(text)) return text;
+  if (is_plain_word && GetKeywordKind(text) <= PG_QUERY__KEYWORD_KIND__UNRESERVED_KEYWORD)
+    return text;
   return '"' + absl::StrReplaceAll(text, {{"\"", "\"\""}}) + '"';
+}
+
+std::vector<std::string> ListKeywords() {
+  std::vector<std::string> keywords;
+  for (const auto& token :
+       std::span(pg_query__token__descriptor.values, pg_query__token__descriptor.n_values)) {
+    // The grammar names the token of ABORT "ABORT_P".
+    std::string word = absl::AsciiStrToLower(token.name);
+    if (word.ends_with("_p")) word.resize(word.size() - 2);
+    if (GetKeywordKind(word) != PG_QUERY__KEYWORD_KIND__NO_KEYWORD) keywords.push_back(word);
+  }
+  return keywords;
 }
 
 std::string QuoteLiteral(std::string_view text) {

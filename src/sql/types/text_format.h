@@ -4,6 +4,7 @@
 
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "sql/types/evaluation_context.h"
 #include "sql/types/value.h"
@@ -25,6 +26,8 @@ Status ValidateUtf8(std::string_view text);
 
 // Returns `identifier`, in double quotes if the parser requires them.
 std::string QuoteIdentifier(std::string_view identifier);
+// Returns the keywords of the grammar, in lower case.
+std::vector<std::string> ListKeywords();
 // Returns `text` as a SQL string literal.
 std::string QuoteLiteral(std::string_view text);
 
