@@ -66,6 +66,11 @@ class ServerPair:
                 f"{actual_message or expected_message or ''}")
         return expected
 
+    def compare_if_accepted(self, statement):
+        """As compare, except that TallyDB can reject what PostgreSQL accepts, with any SQLSTATE."""
+        if self._tallydb.pgconn.exec_(statement.encode()).status != pq.ExecStatus.FATAL_ERROR:
+            self.compare(statement)
+
     def execute(self, statement):
         """Runs a statement that must succeed on both servers."""
         self._postgresql.execute(statement)

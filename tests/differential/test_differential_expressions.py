@@ -54,6 +54,18 @@ def test_sample_and_invalid_input(servers):
     servers.assert_no_differences(minimum_success_count=sum(map(len, SAMPLES.values())))
 
 
+def test_mistyped_input_is_rejected_or_has_the_value_that_it_has_in_postgresql(servers, seed):
+    random = Random(seed)
+    type_names = [name for name in SAMPLES if name not in ("text", "varchar", "bpchar")]
+    for type_name in (type_names + ["timestamptz", "interval"] * 4) * 150:
+        text = generate_text(random, type_name)
+        for _ in range(random.randint(1, 2)):
+            index = random.randint(0, len(text))
+            text = text[:index] + random.choice(["", *"0019  -+.:,/eT\"\\"]) + text[index + random.randint(0, 1):]
+        servers.compare_if_accepted(f"SELECT {quote_literal(text)}::{type_name}")
+    servers.assert_no_differences(minimum_success_count=500)
+
+
 def test_text_and_binary_parameters(servers, seed):
     random = Random(seed)
     for type_name in list(SAMPLES) * 20:

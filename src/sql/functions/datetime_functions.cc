@@ -157,9 +157,9 @@ Status CallCurrentTime(EvaluationContext& context, Arguments precision, Value& r
 template <TypeId kType>
 void RegisterShifts(FunctionRegistry& registry) {
   constexpr TypeId kResultType = kType == kDate ? kTimestamp : kType;
-  const auto add_operator = [&](std::string_view name, FunctionRegistry::Types types, auto lambda) {
-    registry.Add<kResultType>(name, std::move(types), lambda)
-        .SetVolatility(GetZoneVolatility(kType));
+  const auto add_operator = [&](std::string_view name, const FunctionRegistry::Types& types,
+                                auto lambda) {
+    registry.Add<kResultType>(name, types, lambda).SetVolatility(GetZoneVolatility(kType));
   };
   add_operator("+", {kType, kInterval},
                [](EvaluationContext& context, const Value& value, Interval interval,

@@ -180,20 +180,20 @@ Result<std::string> ReplaceMatches(Text text, Text pattern, Text replacement, Te
 
 template <bool kIgnoresCase, bool kIsNegated>
 void RegisterMatchOperators(FunctionRegistry& registry) {
-  const std::string prefix = kIsNegated ? "!" : "";
-  const std::string suffix = kIgnoresCase ? "*" : "";
+  const auto make_name = [](Text symbol) {
+    return fmt::format("{}{}{}", kIsNegated ? "!" : "", symbol, kIgnoresCase ? "*" : "");
+  };
   const auto like = [](const Value& value, Text pattern) -> Result<bool> {
     ASSIGN_OR_RETURN(const bool matches, MatchLike(value, pattern, kIgnoresCase));
     return matches != kIsNegated;
   };
-  if (!kIgnoresCase) registry.Add<kBool>(prefix + "~~", {kBytea, kBytea}, like);
+  if (!kIgnoresCase) registry.Add<kBool>(make_name("~~"), {kBytea, kBytea}, like);
   for (const TypeId type : {kText, kBpchar, kName}) {
-    registry.Add<kBool>(prefix + "~~" + suffix, {type, kText}, like);
-    registry.Add<kBool>(prefix + "~" + suffix, {type, kText},
-                        [](Text text, Text pattern) -> Result<bool> {
-                          ASSIGN_OR_RETURN(const RE2* regex, CompileRegex(pattern, kIgnoresCase));
-                          return RE2::PartialMatch(text, *regex) != kIsNegated;
-                        });
+    registry.Add<kBool>(make_name("~~"), {type, kText}, like);
+    registry.Add<kBool>(make_name("~"), {type, kText}, [](Text text, Text pattern) -> Result<bool> {
+      ASSIGN_OR_RETURN(const RE2* regex, CompileRegex(pattern, kIgnoresCase));
+      return RE2::PartialMatch(text, *regex) != kIsNegated;
+    });
   }
 }
 

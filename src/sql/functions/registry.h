@@ -145,8 +145,8 @@ class FunctionRegistry {
   // (NULL) or a Result. An integer is range-checked. Alternatively, its last parameter is the
   // Value& to store to, and it returns a Status.
   template <TypeId kResultType, typename Lambda>
-  FunctionDefinition& Add(std::string_view name, Types parameter_types, Lambda /*lambda*/) {
-    return AddScalar(name, std::move(parameter_types), kResultType,
+  FunctionDefinition& Add(std::string_view name, const Types& parameter_types, Lambda /*lambda*/) {
+    return AddScalar(name, parameter_types, kResultType,
                      &internal::LambdaAdapter<kResultType, Lambda>::Call);
   }
 

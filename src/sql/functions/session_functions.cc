@@ -54,8 +54,8 @@ void RegisterAdvisoryLocks(FunctionRegistry& registry) {
 
 template <TypeId kResultType, typename Lambda>
 FunctionDefinition& AddVolatile(FunctionRegistry& registry, Text name,
-                                FunctionRegistry::Types types, Lambda lambda) {
-  return registry.Add<kResultType>(name, std::move(types), lambda).MarkVolatile();
+                                const FunctionRegistry::Types& types, Lambda lambda) {
+  return registry.Add<kResultType>(name, types, lambda).MarkVolatile();
 }
 
 void RegisterSequenceFunctions(FunctionRegistry& registry) {

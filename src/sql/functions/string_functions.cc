@@ -227,8 +227,9 @@ void RegisterConcatenation(FunctionRegistry& registry) {
   };
   registry.Add<kText>("||", {kText, kAnyNonArray}, concatenate).MarkStable();
   registry.Add<kText>("||", {kAnyNonArray, kText}, concatenate).MarkStable();
-  const auto add_variadic = [&registry](Text name, FunctionRegistry::Types types, auto lambda) {
-    registry.Add<kText>(name, std::move(types), lambda).MarkStable().MarkVariadic().AcceptNulls();
+  const auto add_variadic = [&registry](Text name, const FunctionRegistry::Types& types,
+                                        auto lambda) {
+    registry.Add<kText>(name, types, lambda).MarkStable().MarkVariadic().AcceptNulls();
   };
   add_variadic("concat", {kAny}, [](EvaluationContext& context, Arguments values) {
     return JoinValues(context, "", values);

@@ -15,6 +15,8 @@
 namespace tallydb::sql {
 namespace {
 
+constexpr std::string_view kDateSeparators = "-/.";
+
 // Returns the 0-based index of the name that `word` spells in full or in its first three letters.
 std::optional<int> FindName(std::span<const std::string_view> names, std::string_view word) {
   for (size_t index = 0; index < names.size(); ++index) {
@@ -22,6 +24,11 @@ std::optional<int> FindName(std::span<const std::string_view> names, std::string
     if (word == name || word == name.substr(0, 3)) return index;
   }
   return std::nullopt;
+}
+
+std::optional<int> FindMonth(std::string_view word) {
+  const std::optional<int> index = FindName(kMonthNames, word == "sept" ? "sep" : word);
+  return index ? std::optional(*index + 1) : std::nullopt;
 }
 
 // Saturates, so that a long field fails its range check.
@@ -93,29 +100,60 @@ class DateTimeParser {
 
   Status ParseField() {
     const char first = remaining_.front();
+    if (!HasCompleteDate() && StartsSeparatedDate()) return ParseSeparatedDate();
     if (absl::ascii_isalpha(first)) return ParseWord();
     if (first == '+' || first == '-') return ParseUtcOffset();
     const std::string_view digits = ConsumeWhile(remaining_, kDigitCharacters);
     if (digits.empty()) return MakeSyntaxError();
     if (ConsumeCharacter(remaining_, ':')) return ParseClockTime(digits);
     if (HasCompleteDate()) {
-      if (has_time_ || (digits.size() != 4 && digits.size() != 6)) return MakeSyntaxError();
+      if (has_time_ || month_ || (digits.size() != 4 && digits.size() != 6))
+        return MakeSyntaxError();
+      if (remaining_ == ".") return MakeSyntaxError();
       SetClockTime(digits.substr(0, 2), digits.substr(2, 2), digits.substr(4));
-    } else if (date_numbers_.empty() && !month_ && (digits.size() == 8 || digits.size() == 6) &&
-               !remaining_.starts_with('-')) {
+    } else if (date_numbers_.empty() && !month_ && (digits.size() == 8 || digits.size() == 6)) {
       const size_t year_size = digits.size() - 4;
       date_numbers_ = {digits.substr(0, year_size), digits.substr(year_size, 2),
                        digits.substr(year_size + 2)};
       is_year_first_ = true;
     } else {
+      if (digits.size() > 5) return MakeSyntaxError();
       date_numbers_.push_back(digits);
-      ConsumeDateSeparator();
+      needs_month_name_ = true;
     }
     return MakeOkStatus();
   }
 
-  void ConsumeDateSeparator() {
-    if (!HasCompleteDate()) ConsumeWhile(remaining_, "-/.");
+  static std::string_view ConsumeDatePart(std::string_view& text) {
+    const std::string_view digits = ConsumeWhile(text, kDigitCharacters);
+    return digits.empty() ? ConsumeWhile(text, kLowercaseLetters) : digits;
+  }
+
+  bool StartsSeparatedDate() const {
+    std::string_view text = remaining_;
+    return !ConsumeDatePart(text).empty() && text.find_first_of(kDateSeparators) == 0;
+  }
+
+  // Parses three numbers, or two and the name of a month, with one separator character between
+  // them.
+  Status ParseSeparatedDate() {
+    if (!date_numbers_.empty() || month_) return MakeSyntaxError();
+    char separator = '\0';
+    for (int index = 0; index < 3; ++index) {
+      if (index == 1) separator = remaining_.front();
+      if (index > 0 && !ConsumeCharacter(remaining_, separator)) return MakeSyntaxError();
+      const std::string_view part = ConsumeDatePart(remaining_);
+      if (part.empty() || (index == 1 && part.size() > 2 && absl::ascii_isdigit(part.front())))
+        return MakeSyntaxError();
+      if (absl::ascii_isdigit(part.front())) {
+        date_numbers_.push_back(part);
+      } else if (month_ || index == 2 || !(month_ = FindMonth(part))) {
+        return MakeSyntaxError();
+      }
+    }
+    const bool is_delimited =
+        remaining_.empty() || remaining_.find_first_of(month_ ? ", \t\r\n" : ", \t\r\n+tz") == 0;
+    return is_delimited ? MakeOkStatus() : MakeSyntaxError();
   }
 
   // Also consumes the fraction of a second.
@@ -170,16 +208,17 @@ class DateTimeParser {
     const std::string_view field = remaining_.substr(0, remaining_.find_first_of(", \t\r\n"));
     const std::string_view word = ConsumeWhile(remaining_, kLowercaseLetters);
     constexpr std::string_view kRelativeDays[] = {"yesterday", "today", "tomorrow"};
-    if (word == "t" && HasCompleteDate() && !remaining_.empty()) return MakeOkStatus();
+    if (word == "t" && HasCompleteDate() && !has_time_ &&
+        remaining_.find_first_of(kDigitCharacters) == 0) {
+      return MakeOkStatus();
+    }
     if (word == "am" || word == "pm") {
       meridiem_hours_ = word == "pm" ? 12 : 0;
     } else if (word == "bc" || word == "ad") {
       is_before_christ_ = word == "bc";
-    } else if (const std::optional<int> index =
-                   FindName(kMonthNames, word == "sept" ? "sep" : word)) {
+    } else if (const std::optional<int> month = FindMonth(word)) {
       if (month_ || HasCompleteDate()) return MakeSyntaxError();
-      month_ = *index + 1;
-      ConsumeDateSeparator();
+      month_ = month;
     } else if (const auto* day = std::ranges::find(kRelativeDays, word);
                day != std::end(kRelativeDays)) {
       relative_day_ = day - kRelativeDays - 1;
@@ -197,7 +236,8 @@ class DateTimeParser {
 
   Result<absl::CivilDay> ResolveDay() const {
     const size_t field_count = date_numbers_.size() + (month_ ? 1 : 0);
-    if (field_count != (relative_day_ ? 0 : 3)) return MakeSyntaxError();
+    if (field_count != (relative_day_ ? 0 : 3) || (needs_month_name_ && !month_))
+      return MakeSyntaxError();
     if (relative_day_) return GetCurrentTime().day + *relative_day_;
     const bool is_year_first = is_year_first_ || date_numbers_.front().size() > 2;
     const std::string_view year_digits =
@@ -223,6 +263,7 @@ class DateTimeParser {
   absl::InlinedVector<std::string_view, 3> date_numbers_;
   std::optional<int> month_;  // Only if it was given by name.
   std::optional<int> relative_day_;
+  bool needs_month_name_ = false;  // Some number of the date stands alone.
   bool is_year_first_ = false;
   bool is_before_christ_ = false;
   bool has_time_ = false;

@@ -41,7 +41,7 @@ std::vector<ModifierField> GetModifierFields(int32_t modifier) {
 class IntervalParser {
  public:
   IntervalParser(std::string_view text, int32_t modifier)
-      : text_(text), lowercase_text_(ConvertToLowercase(TrimWhitespace(text))) {
+      : text_(text), lowercase_text_(ConvertToLowercase(text)) {
     const std::vector<ModifierField> fields = GetModifierFields(modifier);
     if (!fields.empty()) default_unit_ = fields.back().unit;
     is_minute_to_second_ = fields.size() == 2 && fields.front().unit == kMinute;
@@ -67,19 +67,19 @@ class IntervalParser {
     int sign = 1;
     int64_t whole = 0;
     double fraction = 0;
+    bool has_fraction = false;
   };
 
-  std::optional<Quantity> ReadQuantity() {
-    Quantity quantity{.sign = ConsumeSign(remaining_) ? -1 : 1};
-    ConsumeWhile(remaining_, kWhitespaceCharacters);
+  std::optional<Quantity> ReadQuantity(bool is_negative = false) {
+    Quantity quantity{.sign = is_negative ? -1 : 1};
     const std::string_view whole = ConsumeWhile(remaining_, kDigitCharacters);
     has_overflow_ |= std::from_chars(whole.begin(), whole.end(), quantity.whole).ec ==
                      std::errc::result_out_of_range;
     const char* point = remaining_.data();
-    const bool has_fraction =
-        ConsumeCharacter(remaining_, '.') && !ConsumeWhile(remaining_, kDigitCharacters).empty();
-    if (has_fraction) std::from_chars(point, remaining_.data(), quantity.fraction);
-    if (whole.empty() && !has_fraction) return std::nullopt;
+    quantity.has_fraction = ConsumeCharacter(remaining_, '.');
+    if (quantity.has_fraction ? ConsumeWhile(remaining_, kDigitCharacters).empty() : whole.empty())
+      return std::nullopt;
+    std::from_chars(point, remaining_.data(), quantity.fraction);
     return quantity;
   }
 
@@ -110,13 +110,14 @@ class IntervalParser {
 
   // Parses the rest of "h:m", "h:m:s" or "m:s.fraction" after the first colon.
   bool ParseClockTime(Quantity first) {
+    if (remaining_.starts_with('.')) return false;
     std::optional<Quantity> second = ReadQuantity();
-    if (!second || first.fraction != 0 || second->sign < 0) return false;
+    if (!second || first.has_fraction) return false;
     std::optional<Quantity> third = Quantity();
     if (ConsumeCharacter(remaining_, ':')) {
       third = ReadQuantity();
-      if (!third || second->fraction != 0 || third->sign < 0) return false;
-    } else if (second->fraction != 0 || is_minute_to_second_) {
+      if (!third || second->has_fraction) return false;
+    } else if (second->has_fraction || is_minute_to_second_) {
       third = std::exchange(second, first);
       first.whole = 0;
     }
@@ -128,8 +129,9 @@ class IntervalParser {
 
   bool ParseYearAndMonth(const Quantity& years) {
     std::optional<Quantity> months = ReadQuantity();
-    if (!months || years.fraction != 0 || months->fraction != 0) return false;
-    has_overflow_ |= months->whole >= kMonthsPerYear || months->sign < 0;
+    if (!months || years.has_fraction || months->has_fraction || remaining_.starts_with('-'))
+      return false;
+    has_overflow_ |= months->whole >= kMonthsPerYear;
     months->sign = years.sign;
     return AddQuantity(years, kYear) && AddQuantity(*months, kMonth);
   }
@@ -145,17 +147,25 @@ class IntervalParser {
              AddQuantity(quantity, kDay);
     }
     const std::optional<TimeUnit> unit = FindTimeUnit(name);
-    return unit && AddQuantity(quantity, *unit);
+    // Only a one-letter unit can touch the next number, as in "1h30m".
+    const bool is_delimited =
+        remaining_.empty() || remaining_.find_first_of(", \t\r\n") == 0 ||
+        (name.size() == 1 && unit != kWeek && remaining_.find_first_of(kDigitCharacters) == 0);
+    return unit && is_delimited && AddQuantity(quantity, *unit);
   }
 
   bool ParseFields() {
     for (ConsumeWhile(remaining_, "@ \t\r\n"); !remaining_.empty();
          ConsumeWhile(remaining_, ", \t\r\n")) {
-      if (remaining_ == "ago") {
+      if (TrimWhitespace(remaining_) == "ago") {
         sign_ = -1;
         return true;
       }
-      const std::optional<Quantity> quantity = ReadQuantity();
+      const bool has_sign = remaining_.find_first_of("+-") == 0;
+      const bool is_negative = ConsumeSign(remaining_);
+      ConsumeWhile(remaining_, kWhitespaceCharacters);
+      if (has_sign && remaining_.starts_with('.')) return false;
+      const std::optional<Quantity> quantity = ReadQuantity(is_negative);
       if (!quantity) return false;
       const bool is_valid = ConsumeCharacter(remaining_, ':')   ? ParseClockTime(*quantity)
                             : ConsumeCharacter(remaining_, '-') ? ParseYearAndMonth(*quantity)
@@ -168,8 +178,10 @@ class IntervalParser {
   bool ParseIso8601() {
     for (bool is_time_part = false; !remaining_.empty();) {
       if (ConsumeCharacter(remaining_, 't')) is_time_part = true;
-      const std::optional<Quantity> quantity = ReadQuantity();
+      std::optional<Quantity> quantity = ReadQuantity(ConsumeCharacter(remaining_, '-'));
       if (!quantity || remaining_.empty()) return false;
+      // In this form PostgreSQL takes the fraction from the whole number as a double.
+      quantity->fraction = std::fmod(static_cast<double>(quantity->whole) + quantity->fraction, 1);
       std::optional<TimeUnit> unit = FindTimeUnit(remaining_.substr(0, 1));
       remaining_.remove_prefix(1);
       if (unit == kMinute && !is_time_part) unit = kMonth;

@@ -53,7 +53,7 @@ std::optional<NamedTimeZone> FindNamedZone(std::string_view text) {
   if (absl::TimeZone zone; entry != GetZoneNames().end() && LoadTimeZone(entry->second, &zone)) {
     return NamedTimeZone{zone, entry->second};
   }
-  static const RE2 kPosixOffset(R"((?:[a-z]*|<[^>]*>)([+-]?)(\d{1,2})(?::([0-5]\d))?)");
+  static const RE2 kPosixOffset(R"((?:|[a-z]{3,}|<[^>]*>)([+-]?)(\d{1,2})(?::([0-5]\d))?)");
   std::string sign;
   int hours = 0;
   std::string minutes;
