@@ -61,7 +61,8 @@ def test_mistyped_input_is_rejected_or_has_the_value_that_it_has_in_postgresql(s
         text = generate_text(random, type_name)
         for _ in range(random.randint(1, 2)):
             index = random.randint(0, len(text))
-            text = text[:index] + random.choice(["", *"0019  -+.:,/eT\"\\"]) + text[index + random.randint(0, 1):]
+            inserted = random.choice(["", *"0019  -+.:,/eT\"\\"])
+            text = text[:index] + inserted + text[index + random.randint(0, 1):]
         servers.compare_if_accepted(f"SELECT {quote_literal(text)}::{type_name}")
     servers.assert_no_differences(minimum_success_count=500)
 

@@ -42,6 +42,16 @@ std::vector<const Index*> Table::ListIndexes() const {
   return all_indexes;
 }
 
+std::vector<ObjectId> Table::ListConstraintIds() const {
+  std::vector<ObjectId> ids;
+  for (const Index* index : ListIndexes()) {
+    if (index->constraint_id != kNoObjectId) ids.push_back(index->constraint_id);
+  }
+  for (const CheckConstraint& check : checks) ids.push_back(check.id);
+  for (const ForeignKey& key : foreign_keys) ids.push_back(key.id);
+  return ids;
+}
+
 const Index* Table::FindIndex(ObjectId index_id) const {
   for (const Index* index : ListIndexes()) {
     if (index->id == index_id) return index;
@@ -76,6 +86,11 @@ const Table* Catalog::FindTable(std::string_view name) const {
 const Table* Catalog::FindTable(ObjectId id) const {
   const Relation relation = FindRelation(id);
   return relation.IsTable() ? relation.table : nullptr;
+}
+
+const Table* Catalog::FindConstraintTable(ObjectId constraint_id) const {
+  const auto entry = tables_by_constraint_id_.find(constraint_id);
+  return entry == tables_by_constraint_id_.end() ? nullptr : entry->second;
 }
 
 const Role* Catalog::FindRole(std::string_view name) const {
@@ -167,6 +182,7 @@ void Catalog::Put(Table table) {
   for (const Index* index : stored->ListIndexes()) {
     relations_by_name_[index->name] = relations_by_id_[index->id] = {stored.get(), index};
   }
+  for (const ObjectId id : stored->ListConstraintIds()) tables_by_constraint_id_[id] = stored.get();
 }
 
 void Catalog::Put(Sequence sequence) {
@@ -193,6 +209,9 @@ void Catalog::Remove(ObjectId id) {
     for (const Index* index : relation.table->ListIndexes()) {
       relations_by_name_.erase(index->name);
       relations_by_id_.erase(index->id);
+    }
+    for (const ObjectId constraint_id : relation.table->ListConstraintIds()) {
+      tables_by_constraint_id_.erase(constraint_id);
     }
     relations_by_name_.erase(relation.table->name);
   } else if (relation.sequence != nullptr) {

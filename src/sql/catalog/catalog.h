@@ -44,6 +44,7 @@ class Catalog {
   Relation FindRelation(ObjectId id) const;
   const Table* FindTable(std::string_view name) const;
   const Table* FindTable(ObjectId id) const;
+  const Table* FindConstraintTable(ObjectId constraint_id) const;
   const Role* FindRole(std::string_view name) const;
   const Role* FindRole(ObjectId id) const;
 
@@ -85,6 +86,7 @@ class Catalog {
   DatabaseDefinition database_;
   absl::flat_hash_map<std::string_view, Relation> relations_by_name_;  // Views into the objects.
   absl::flat_hash_map<ObjectId, Relation> relations_by_id_;
+  absl::flat_hash_map<ObjectId, const Table*> tables_by_constraint_id_;
 };
 
 }  // namespace tallydb::sql

@@ -125,6 +125,7 @@ struct Table {
   Result<int> ResolveColumn(std::string_view column_name) const;
   // Returns the primary key, if any, and then the secondary indexes.
   std::vector<const Index*> ListIndexes() const;
+  std::vector<ObjectId> ListConstraintIds() const;
   const Index* FindIndex(ObjectId index_id) const;
   bool HasConstraint(std::string_view constraint_name) const;
 };

@@ -16,9 +16,16 @@ namespace {
 using enum TypeId;
 using Text = std::string_view;
 
+template <typename Convert>
+bool StartsWithConverted(Text format, Text keyword, Convert convert) {
+  return format.size() >= keyword.size() && (format.front() | 0x20) == (keyword.front() | 0x20) &&
+         std::ranges::equal(format.substr(0, keyword.size()), keyword, {}, {}, convert);
+}
+
 // Removes the upper-case `keyword`, or its lower-case form, from the start of `format`.
 bool ConsumeKeyword(Text& format, Text keyword) {
-  if (!format.starts_with(keyword) && !format.starts_with(ConvertToLowercase(keyword)))
+  if (!StartsWithConverted(format, keyword, absl::ascii_toupper) &&
+      !StartsWithConverted(format, keyword, absl::ascii_tolower))
     return false;
   format.remove_prefix(keyword.size());
   return true;
@@ -57,6 +64,10 @@ class TimestampFormatter {
 
   Result<std::string> Format() {
     while (!format_.empty()) {
+      if (!absl::ascii_isalpha(format_.front())) {
+        output_ += ConsumeLiteral(format_);
+        continue;
+      }
       is_compact_ = ConsumeKeyword(format_, "FM");
       if (format_.empty() || AppendName() || AppendZoneOffset()) continue;
       RETURN_IF_ERROR(CheckSupportedPattern(format_, {"A.D.", "A.M.", "B.C.", "P.M.", "CC", "FF",
@@ -92,14 +103,12 @@ class TimestampFormatter {
                                 {"AM", meridiem},    {"PM", meridiem},
                                 {"AD", era},         {"BC", era}};
     for (const NameField& field : fields) {
+      const bool is_uppercase = StartsWithConverted(format_, field.keyword, absl::ascii_toupper);
+      const bool is_lowercase = StartsWithConverted(format_, field.keyword, absl::ascii_tolower);
+      if (!is_uppercase && !is_lowercase && !format_.starts_with(field.keyword)) continue;
       std::string name = fmt::format("{:{}}", field.name, is_compact_ ? 0 : field.width);
-      if (format_.starts_with(absl::AsciiStrToUpper(std::string(field.keyword)))) {
-        absl::AsciiStrToUpper(&name);
-      } else if (format_.starts_with(ConvertToLowercase(field.keyword))) {
-        absl::AsciiStrToLower(&name);
-      } else if (!format_.starts_with(field.keyword)) {
-        continue;
-      }
+      if (is_uppercase) absl::AsciiStrToUpper(&name);
+      if (is_lowercase) absl::AsciiStrToLower(&name);
       format_.remove_prefix(field.keyword.size());
       output_ += name;
       return true;

@@ -6,6 +6,7 @@
 #include "sql/types/datetime.h"
 #include "sql/types/errors.h"
 #include "sql/types/json.h"
+#include "sql/types/strings.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {
@@ -60,8 +61,15 @@ Status AppendJsonPair(const EvaluationContext& context, const Value& key, const 
 }
 
 Status StoreJson(EvaluationContext& context, TypeId type, std::string_view text, Value& result) {
-  return ParseText(context, {type}, type == TypeId::kJson ? context.arena->CopyBytes(text) : text,
-                   result);
+  RETURN_IF_ERROR(CheckJsonDepth(text));
+  std::string canonical_text;
+  if (type == TypeId::kJsonb) {
+    RETURN_IF_ERROR(AppendCanonicalJson(TrimWhitespace(text), canonical_text));
+    text = canonical_text;
+  }
+  RETURN_IF_ERROR(CheckValueSize(text.size()));
+  result = Value::MakeBytes(type, context.arena->CopyBytes(text));
+  return MakeOkStatus();
 }
 
 }  // namespace tallydb::sql

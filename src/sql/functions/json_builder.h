@@ -15,7 +15,7 @@ Status AppendJsonValue(const EvaluationContext& context, const Value& value, std
 Status AppendJsonPair(const EvaluationContext& context, const Value& key, const Value& value,
                       std::string& output);
 
-// Stores a copy of the JSON `text` as `type`, which is json or jsonb.
+// Stores a copy of the valid JSON `text` as `type`, which is json or jsonb.
 Status StoreJson(EvaluationContext& context, TypeId type, std::string_view text, Value& result);
 
 }  // namespace tallydb::sql

@@ -61,14 +61,11 @@ std::vector<Constraint> ListConstraints(const Catalog& catalog) {
 }
 
 std::optional<Constraint> FindConstraint(const Catalog& catalog, ObjectId constraint_id) {
+  const Table* table = catalog.FindConstraintTable(constraint_id);
+  if (table == nullptr) return std::nullopt;
   std::vector<Constraint> constraints;
-  for (const auto& [id, table] : catalog.GetTables()) {
-    constraints.clear();
-    AppendConstraints(*table, constraints);
-    const auto entry = std::ranges::find(constraints, constraint_id, &Constraint::id);
-    if (entry != constraints.end()) return std::move(*entry);
-  }
-  return std::nullopt;
+  AppendConstraints(*table, constraints);
+  return std::move(*std::ranges::find(constraints, constraint_id, &Constraint::id));
 }
 
 std::string_view GetActionName(ReferentialAction action) {

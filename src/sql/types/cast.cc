@@ -117,6 +117,14 @@ Status ConvertScalar(EvaluationContext& context, const Value& value, Type target
                      IsStringType(target.id) ? GetSignificantBytes(value) : value.GetBytes(),
                      result);
   }
+  // A quotient of two exact doubles is correctly rounded, as the conversion through text is.
+  if (source == kNumeric && target.id == kFloat8 && !value.HasBytes() &&
+      value.GetInlineScale() <= 22 && std::abs(static_cast<double>(value.GetInteger())) < 0x1p53) {
+    double divisor = 1;
+    for (uint32_t count = value.GetInlineScale(); count > 0; --count) divisor *= 10;
+    result = Value::MakeFloat8(static_cast<double>(value.GetInteger()) / divisor);
+    return MakeOkStatus();
+  }
   if (IsStringType(target.id) || (source == kNumeric && IsFloatType(target.id))) {
     const std::string text = source == kBool && target.id != kName
                                  ? (value.GetBool() ? "true" : "false")

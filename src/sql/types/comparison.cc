@@ -55,7 +55,9 @@ int CompareValues(const Value& left, const Value& right) {
   if (type == TypeId::kInterval) {
     return CompareOrdered(GetInterval(left).GetSpan(), GetInterval(right).GetSpan());
   }
-  if (type == TypeId::kJsonb) return EncodeKey(left).compare(EncodeKey(right));
+  if (type == TypeId::kJsonb) {
+    return left.GetBytes() == right.GetBytes() ? 0 : EncodeKey(left).compare(EncodeKey(right));
+  }
   if (type == TypeId::kRecord || IsArrayType(type)) return CompareElements(left, right);
   return GetSignificantBytes(left).compare(GetSignificantBytes(right));
 }

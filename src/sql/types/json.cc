@@ -12,14 +12,15 @@ namespace {
 
 // Returns the offset after the string that starts at `offset`.
 size_t SkipString(std::string_view json, size_t offset) {
-  for (++offset; offset < json.size() && json[offset] != '"'; ++offset) {
-    if (json[offset] == '\\') ++offset;
+  while ((offset = json.find('"', offset + 1)) != std::string_view::npos) {
+    const size_t backslash_count = offset - 1 - json.find_last_not_of('\\', offset - 1);
+    if (backslash_count % 2 == 0) return offset + 1;
   }
-  return offset + 1;
+  return json.size();
 }
 
 // Tracks the nesting depth in the JSON text at `offset`. Returns the offset of the next token.
-size_t SkipToken(std::string_view json, size_t offset, int& depth) {
+[[gnu::always_inline]] inline size_t SkipToken(std::string_view json, size_t offset, int& depth) {
   const char character = json[offset];
   if (character == '"') return SkipString(json, offset);
   if (character == '[' || character == '{') ++depth;
@@ -67,10 +68,13 @@ class JsonCanonicalizer {
   // Unescapes the keys and orders them by length, then by bytes. The last duplicate is kept.
   std::vector<JsonMember> SortMembers(std::vector<JsonMember> members) {
     for (JsonMember& member : members) member.key = UnescapeJsonString(member.key, arena_);
-    std::ranges::reverse(members);
-    std::ranges::stable_sort(members, {}, [](const JsonMember& member) {
+    const auto get_rank = [](const JsonMember& member) {
       return std::pair(member.key.size(), member.key);
-    });
+    };
+    if (std::ranges::adjacent_find(members, std::greater_equal(), get_rank) == members.end())
+      return members;
+    std::ranges::reverse(members);
+    std::ranges::stable_sort(members, {}, get_rank);
     members.erase(std::ranges::unique(members, {}, &JsonMember::key).begin(), members.end());
     return members;
   }
@@ -96,7 +100,7 @@ class JsonCanonicalizer {
 
 }  // namespace
 
-Status ValidateJson(std::string_view text) {
+Status CheckJsonDepth(std::string_view text) {
   int depth = 0;
   for (size_t offset = 0; offset < text.size();) {
     offset = SkipToken(text, offset, depth);
@@ -105,6 +109,11 @@ Status ValidateJson(std::string_view text) {
                        kMaximumJsonDepth);
     }
   }
+  return MakeOkStatus();
+}
+
+Status ValidateJson(std::string_view text) {
+  RETURN_IF_ERROR(CheckJsonDepth(text));
   // The library accepts a byte order mark; PostgreSQL does not.
   if (text.starts_with('\xEF') || !nlohmann::json::accept(text)) {
     return {StatusCode::kInvalidTextRepresentation, "invalid input syntax for type json"};
@@ -147,7 +156,9 @@ std::string_view GetJsonKindName(JsonKind kind) {
 }
 
 std::vector<JsonMember> SplitJsonContainer(std::string_view json) {
+  constexpr size_t kUsualMemberCount = 8;
   std::vector<JsonMember> members;
+  members.reserve(kUsualMemberCount);
   std::string_view key;
   size_t begin = 1;
   int depth = 0;

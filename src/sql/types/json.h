@@ -1,8 +1,8 @@
 #pragma once
 
 // json is stored as typed and jsonb as PostgreSQL prints it, so both are valid JSON text and share
-// their accessors. Except for ValidateJson, every function requires valid JSON without surrounding
-// white space.
+// their accessors. Except for the two checks, every function requires valid JSON without
+// surrounding white space.
 
 #include <string>
 #include <string_view>
@@ -23,7 +23,9 @@ struct JsonMember {
   std::string_view value;
 };
 
-// Fails with 22P02, or with 54001 above kMaximumJsonDepth.
+// Fails with 54001 above kMaximumJsonDepth.
+Status CheckJsonDepth(std::string_view text);
+// Includes CheckJsonDepth. Fails with 22P02.
 Status ValidateJson(std::string_view text);
 
 // Appends the jsonb form: keys sorted and unique, numbers as numeric, minimal string escapes.

@@ -15,9 +15,17 @@ inline constexpr std::string_view kWhitespaceCharacters = " \t\n\r\f\v";
 inline constexpr std::string_view kDigitCharacters = "0123456789";
 inline constexpr std::string_view kLowercaseLetters = "abcdefghijklmnopqrstuvwxyz";
 
+// Unlike std::string_view::find, this makes no call to memchr.
+constexpr bool IsOneOf(char character, std::string_view characters) {
+  return std::ranges::find(characters, character) != characters.end();
+}
+
 // Removes the longest prefix of `text` that consists of `characters`, and returns it.
 inline std::string_view ConsumeWhile(std::string_view& text, std::string_view characters) {
-  const std::string_view prefix = text.substr(0, text.find_first_not_of(characters));
+  const std::string_view prefix(text.begin(),
+                                std::ranges::find_if_not(text, [characters](char character) {
+                                  return IsOneOf(character, characters);
+                                }));
   text.remove_prefix(prefix.size());
   return prefix;
 }
@@ -35,7 +43,8 @@ inline bool ConsumeSign(std::string_view& text) {
 
 inline std::string_view TrimWhitespace(std::string_view text) {
   ConsumeWhile(text, kWhitespaceCharacters);
-  return text.substr(0, text.find_last_not_of(kWhitespaceCharacters) + 1);
+  while (!text.empty() && IsOneOf(text.back(), kWhitespaceCharacters)) text.remove_suffix(1);
+  return text;
 }
 
 inline void AppendZeroPadded(uint64_t number, size_t width, std::string& output) {

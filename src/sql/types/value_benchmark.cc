@@ -4,6 +4,7 @@
 
 #include "base/testing/status_assertions.h"
 #include "sql/types/comparison.h"
+#include "sql/types/json.h"
 #include "sql/types/key_codec.h"
 #include "sql/types/numeric.h"
 #include "sql/types/row_codec.h"
@@ -22,7 +23,11 @@ class ValueBenchmark {
     MeasureType(kText, "payment for order 000123456789");
     MeasureType(kUuid, "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11");
     MeasureType(kTimestampTz, "2026-01-06 09:30:12.345678+00");
-    MeasureType(kJsonb, R"({"id": 123456, "tags": ["a", "b"], "order": "000123456789"})");
+    constexpr std::string_view kJson =
+        R"({"id": 123456, "tags": ["a", "b"], "order": "000123456789"})";
+    MeasureType(kJsonb, kJson);
+    Measure("jsonb: find the members",
+            [&] { CHECK(!SplitJsonContainer(kJson).empty(), "{}", kJson); });
     for (const std::string& text : {std::string("12345678.90"), "12345678." + std::string(18, '9'),
                                     std::string(13'000, '7'), std::string(130'000, '7')}) {
       MeasureType(kNumeric, text);
