@@ -13,7 +13,7 @@ def fetch_rows(connection, query, parameters=None):
 def test_lock_wait_names_the_row_and_its_blocking_connection_or_gid(single_node_group):
     with (single_node_group.connect() as monitor, single_node_group.connect() as holder,
           single_node_group.connect(application_name="waiter") as waiter, ThreadPoolExecutor() as executor):
-        monitor.execute("CREATE TABLE holds (id bigint, currency text, memo text, PRIMARY KEY (id, currency))")
+        monitor.execute("CREATE TABLE holds (id int8, currency text, memo text, PRIMARY KEY (id, currency))")
         monitor.execute("INSERT INTO holds VALUES (42, 'EUR')")
         holder.execute("BEGIN; UPDATE holds SET memo = 'first'")
         waiter.execute("SET lock_timeout = '60s'")
@@ -27,7 +27,8 @@ def test_lock_wait_names_the_row_and_its_blocking_connection_or_gid(single_node_
 
         wait_for_blocker(holder_id, None)
         assert query_value(monitor, "SELECT pg_blocking_pids(%s)", [waiter_id]) == [holder_id]
-        activity = "SELECT application_name, state, wait_event_type, query FROM pg_stat_activity WHERE pid = %s"
+        activity = ("SELECT application_name, state, wait_event_type, query FROM pg_stat_activity "
+                    "WHERE pid = %s")
         assert fetch_rows(monitor, activity, [waiter_id]) == [
             ("waiter", "active", "Lock", "UPDATE holds SET memo = $1")]
         assert fetch_rows(monitor, activity, [holder_id])[0][1:3] == ("idle in transaction", None)

@@ -56,6 +56,7 @@ const std::map<TypeId, std::vector<std::string_view>> kExtremeTexts = {
     {kInternalChar, {"", "a"}},
     {kOid, {"4294967295"}},
     {kXid, {"1"}},
+    {kInt2Vector, {"", "1 -32768"}},
     {kDate, {"-infinity", "4714-11-24 BC", "5874897-12-31", "infinity"}},
     {kTimestamp,
      {"-infinity", "4714-11-24 BC", "2011-12-30 12:00", "294276-12-31 23:59:59.999999"}},
