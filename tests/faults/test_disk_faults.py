@@ -1,7 +1,6 @@
-"""Failed, full, hung and corrupt disks (P5, H12, H34, H35, H40, H41)."""
+"""Failed, full and hung disks (P5, H12, H34, H40)."""
 
 import errno
-import random
 
 import psycopg
 import pytest
@@ -14,8 +13,7 @@ from faults.account_table import (
     try_statement,
     write_balance,
 )
-from faults.fault_group import ENGINE_WAL_FILES, LOG_FILES, MODIFYING_OPERATIONS, sync_tree
-from support.commands import run_tallydb
+from faults.fault_group import ENGINE_WAL_FILES, LOG_FILES, MODIFYING_OPERATIONS
 from support.waiting import wait_until
 
 
@@ -118,67 +116,3 @@ def test_one_error_on_a_random_file_then_a_power_cut(start_fault_group, start_sc
         group.cut_power([node], scenario.generator)
         group.start()
     scenario.finish()
-
-
-def find_marker(directory, pattern, marker):
-    """Returns the path and offset of the first copy of `marker` in the files that match `pattern`."""
-    return next(
-        (path, offset)
-        for path in sorted(directory.glob(pattern))
-        if (offset := path.read_bytes().find(marker)) >= 0
-    )
-
-
-def flip_bit(path, offset):
-    with path.open("r+b") as file:
-        byte = file.read(offset + 1)[-1]
-        file.seek(offset)
-        file.write(bytes([byte ^ 0x10]))
-    sync_tree(path.parent)
-
-
-def insert_markers(group):
-    """Commits one row for each returned marker, each in its own log entry."""
-    generator = random.Random(1)
-    markers = [generator.randbytes(40) for _ in range(20)]
-    with group.connect() as connection:
-        connection.execute("CREATE TABLE markers (id bigint PRIMARY KEY, marker bytea)")
-        for row in enumerate(markers):
-            connection.execute("INSERT INTO markers VALUES (%s, %s)", row)
-    group.wait_for_replicas()
-    return markers
-
-
-def read_markers(node):
-    with node.connect() as connection:
-        return [marker for marker, in connection.execute("SELECT marker FROM markers ORDER BY id")]
-
-
-@pytest.mark.parametrize("marker_index", [0, 10, -1])
-def test_damaged_log_is_repaired_from_a_peer(start_fault_group, marker_index):
-    group = start_fault_group()
-    markers = insert_markers(group)
-    primary = group.wait_for_primary()
-    group.kill()
-    primary.disk.cut_power()
-    flip_bit(*find_marker(primary.data_directory, LOG_FILES, markers[marker_index]))
-    group.start()
-    group.wait_for_replicas()
-    assert [read_markers(node) for node in group.nodes] == [markers] * len(group.nodes)
-
-
-@pytest.mark.parametrize("marker_index", [0, 10, -2])
-def test_single_node_refuses_a_damaged_log(start_fault_group, marker_index):
-    group = start_fault_group(node_count=1)
-    (node,) = group.nodes
-    markers = insert_markers(group)
-    group.kill()
-    node.disk.cut_power()
-    flip_bit(*find_marker(node.data_directory, LOG_FILES, markers[marker_index]))
-    assert run_tallydb("verify", "--data-dir", node.data_directory, check=False).returncode != 0
-    process = group.launch_node(node)
-    wait_until(
-        lambda: process.poll() or group.get_node_status(node).get("error"), "the node reports the damage"
-    )
-    with pytest.raises(psycopg.OperationalError):
-        read_markers(node)

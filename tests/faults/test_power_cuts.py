@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from faults.fault_group import ENGINE_WAL_FILES, LOG_FILES, MODIFYING_OPERATIONS
+from faults.fault_group import ENGINE_TABLE_FILES, ENGINE_WAL_FILES, LOG_FILES, MODIFYING_OPERATIONS
 from support.waiting import wait_until
 
 Boundary = collections.namedtuple("Boundary", "is_on_primary action operation pattern")
@@ -175,3 +175,30 @@ def test_cut_with_nearly_every_committer_between_prepare_and_log(
     print(f"prepared_count={count_transfers_in_engine_wal(primary) - initial_count}")
     group.cut_power(group.nodes, scenario.generator)
     scenario.finish()
+
+
+@pytest.mark.parametrize(
+    "operation, pattern",
+    [
+        ("sync", LOG_FILES),
+        pytest.param("sync_directory", "*", marks=pytest.mark.long),
+        pytest.param("sync", ENGINE_TABLE_FILES, marks=pytest.mark.long),
+    ],
+)
+def test_scenario_fails_if_a_sync_has_no_effect(start_fault_group, start_scenario, operation, pattern):
+    """Shows that the other tests would notice a missing sync in the server."""
+    group = start_fault_group(node_count=1, log_segment_size_mb=1, log_retention_seconds=0)
+    (node,) = group.nodes
+    scenario = start_scenario(group, seed=1)
+    node.disk.add_rule("ignore", [operation], pattern)
+    initial_index = group.get_node_status(node)["last_log_index"]
+    node.disk.wait_for_fault()
+    wait_until(
+        lambda: group.get_node_status(node)["engine_durable_index"] > initial_index or pattern == LOG_FILES,
+        "the engine has synced",
+    )
+    scenario.wait_for_clients()
+    group.kill()
+    node.disk.cut_power()
+    with pytest.raises(AssertionError, match="P[1-6]|ledger check failed|unexpected answer|cluster start"):
+        scenario.finish()

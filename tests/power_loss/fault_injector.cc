@@ -30,6 +30,8 @@ void FaultInjector::Submit(std::string_view operation, const std::string& path, 
   switch (rule->action) {
     case FaultAction::kFail:
       return request.fail(rule->error_number);
+    case FaultAction::kIgnore:
+      return request.reply();
     case FaultAction::kHangAfter:
       std::exchange(request.perform, [] {})();
       break;

@@ -16,6 +16,7 @@ namespace tallydb::power_loss {
 
 enum class FaultAction {
   kFail,       // Returns error_number.
+  kIgnore,     // Reports success without any effect.
   kHang,       // Neither takes effect nor returns until the rules are cleared.
   kHangAfter,  // Takes effect, but does not return until the rules are cleared.
   kDelay,      // Takes effect and returns after delay_ms.
@@ -50,7 +51,7 @@ class FaultInjector {
   // Completes the delayed requests that are due, and returns when the next one is.
   MonotonicTime CompleteDueRequests();
 
-  // Counts the requests that a rule has failed or hung since the last ClearRules.
+  // Counts the requests that a rule has failed, ignored or hung since the last ClearRules.
   int64_t GetInjectedFaultCount() const { return injected_fault_count_; }
 
  private:

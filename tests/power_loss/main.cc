@@ -15,6 +15,7 @@
 namespace tallydb::power_loss {
 
 NLOHMANN_JSON_SERIALIZE_ENUM(FaultAction, {{FaultAction::kFail, "fail"},
+                                           {FaultAction::kIgnore, "ignore"},
                                            {FaultAction::kHang, "hang"},
                                            {FaultAction::kHangAfter, "hang_after"},
                                            {FaultAction::kDelay, "delay"}})
