@@ -16,7 +16,7 @@ using ProgressCallback = std::function<void(std::string_view activity, double co
 struct BackupOptions {
   std::string peer_address;                  // Of any running node of the repository's group.
   uint64_t rate_limit_bytes_per_second = 0;  // Zero is unlimited.
-  bool is_incremental = true;  // Shares unchanged table files with the newest backup.
+  bool is_incremental = true;                // Shares unchanged table files with the newest backup.
   ProgressCallback report_progress;
 };
 

@@ -25,8 +25,8 @@ LogService::LogService(Transport& transport, CommitNode& node) : transport_(tran
       kReadEntriesMethod, [&node](const std::string& request, RpcCallback respond) {
         node.ReadCommittedEntries(
             LogIndex{ByteReader(request).ReadVarint()}, kEntryFileSizeBytes,
-            [commit_index = node.GetStatus().commit_index, respond = std::move(respond)](
-                const Result<std::vector<LogEntry>>& entries) mutable {
+            [commit_index = node.GetStatus().commit_index,
+             respond = std::move(respond)](const Result<std::vector<LogEntry>>& entries) mutable {
               respond(EncodeResponse(commit_index, entries));
             });
       });

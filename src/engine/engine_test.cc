@@ -3,6 +3,7 @@
 #include "engine/engine.h"
 
 #include <gmock/gmock.h>
+#include <malloc.h>
 
 #include <algorithm>
 #include <random>
@@ -288,6 +289,19 @@ TEST_P(EngineTest, SnapshotsMatchAModelUnderRandomWrites) {
     }
   }
   EXPECT_GT(engine_->GetDurableIndex(), LogIndex{0}) << "a flush must advance it without Sync";
+}
+
+TEST_P(EngineTest, ReadsRetainNoMemory) {
+  Write(1, MutationBuffer().Put(key_a_, "1"));
+  const auto older_snapshot = engine_->TakeSnapshot();
+  Write(2, MutationBuffer().Put(key_b_, "2"));
+  const size_t initial_bytes = mallinfo2().uordblks;
+  for (int count = 0; count < 20000; ++count) {
+    ASSERT_OK(ReadRow(*engine_->TakeSnapshot(), key_a_));
+    ASSERT_OK(older_snapshot->HasNewerVersion(key_a_ + std::to_string(count)));
+    ASSERT_EQ(ScanAll().size(), 2);
+  }
+  EXPECT_LT(mallinfo2().uordblks, initial_bytes + (256 << 10));
 }
 
 TEST_P(EngineTest, ScanPassesLongRunsOfDeletedRows) {

@@ -120,7 +120,7 @@ ComponentOptions MakeComponentOptions(const NodeConfig& config, const std::strin
                            .wire = MakeWireOptions(config, machine, budget_bytes)};
   options.engine.memory_budget_bytes = budget_bytes / 100 * kEnginePercent;
   options.engine.background_thread_count =
-      std::clamp(static_cast<int>(machine.core_count / 4), 2, 16);
+      std::clamp(static_cast<int>(machine.core_count / 2), 2, 16);
   options.commit.data_directory = data_directory;
   options.commit.log_cache_size_bytes =
       std::min(budget_bytes / 100 * kLogCachePercent, ConvertMebibytes(128));

@@ -26,9 +26,8 @@ from servers import HOST, PostgresqlProtocolServer, PostgresqlServer, TallydbSer
 LEDGER_ROWS_PER_ACCOUNT = 5
 ROWS_PER_INSERT = 10_000
 INSERTS_PER_PROCESS = 20
-# Ledger ids are a permutation of the row numbers, spread over the range that the workload uses.
-ID_MODULUS = 4_294_967_291
-ID_SCALE = 1_000_000_007
+# The loaded ledger ids are spread evenly over the range from which the workload draws its ids.
+ID_RANGE = 2**62
 DELETE_STATEMENT_COUNT = 32
 SECTOR_SIZE_BYTES = 512
 HTTP_PORT_OFFSET = 20
@@ -136,8 +135,9 @@ class Measurement:
             end_row = min(first_row + ROWS_PER_INSERT * INSERTS_PER_PROCESS, self.arguments.rows)
             self.server.run_sql(
                 *(
-                    f"INSERT INTO transfers SELECT n * 2654435761 % {ID_MODULUS} * {ID_SCALE}, "
-                    f"n * 48271 % {self.account_count} + 1, n % 9973 + 1, n % 100 + 1, md5(n::text) "
+                    f"INSERT INTO transfers SELECT n * {ID_RANGE // self.arguments.rows}, "
+                    f"n / {LEDGER_ROWS_PER_ACCOUNT} + 1, n % 9973 + 1, n % 100 + 1, md5(n::text), "
+                    "clock_timestamp() "
                     f"FROM generate_series({row}::bigint, {min(row + ROWS_PER_INSERT, end_row) - 1}) AS n"
                     for row in range(first_row, end_row, ROWS_PER_INSERT)
                 )
@@ -250,7 +250,7 @@ class Measurement:
 
     def measure_delete(self) -> None:
         """Deletes the lower half of the id range."""
-        stride = ID_MODULUS * ID_SCALE // 2 // DELETE_STATEMENT_COUNT
+        stride = ID_RANGE // 2 // DELETE_STATEMENT_COUNT
         statements = [
             f"DELETE FROM transfers WHERE id >= {number * stride} AND id < {(number + 1) * stride}"
             for number in range(DELETE_STATEMENT_COUNT)

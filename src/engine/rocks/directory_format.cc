@@ -6,6 +6,7 @@
 
 #include "base/file_system.h"
 #include "base/state_file.h"
+#include "engine/rocks/compatibility.h"
 #include "engine/rocks/conversions.h"
 
 namespace tallydb::rocks {
@@ -43,13 +44,7 @@ Status CreateCheckpointDirectory(rocksdb::DB& database, const std::string& direc
   if (exists) return MakeSystemError(EEXIST, "create the checkpoint", directory);
   RETURN_IF_ERROR(CreateDurableDirectory(GetPosixFileSystem(), directory));
   RETURN_IF_ERROR(ConvertStatus(database.DisableFileDeletions()));
-  const absl::Cleanup enable_deletions = [&] {
-#if ROCKSDB_MAJOR >= 9
-    database.EnableFileDeletions();
-#else
-    database.EnableFileDeletions(/*force=*/false);
-#endif
-  };
+  const absl::Cleanup enable_deletions = [&] { EnableFileDeletions(database); };
   std::vector<std::string> live_files;  // Each is a name with a leading slash.
   uint64_t manifest_size_bytes = 0;
   RETURN_IF_ERROR(ConvertStatus(

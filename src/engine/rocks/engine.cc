@@ -11,6 +11,7 @@
 
 #include "base/file_system.h"
 #include "engine/engine_common.h"
+#include "engine/rocks/compatibility.h"
 #include "engine/rocks/conversions.h"
 #include "engine/rocks/directory_format.h"
 #include "engine/rocks/durability_tracker.h"
@@ -226,10 +227,9 @@ class RocksDbEngine final : public Engine {
   Status OpenReadOnly() {
     rocksdb::Options options = options_;
     options.avoid_unnecessary_blocking_io = false;  // Fails an assertion if read-only.
-    rocksdb::DB* database = nullptr;
-    RETURN_IF_ERROR(ConvertStatus(rocksdb::DB::OpenForReadOnly(options, directory_, &database)));
-    database_.reset(database);
-    return MakeOkStatus();
+    return ConvertStatus(OpenDatabase(database_, [&](auto* database) {
+      return rocksdb::DB::OpenForReadOnly(options, directory_, database);
+    }));
   }
 
   Status OpenWritable(bool is_new) {
@@ -238,14 +238,15 @@ class RocksDbEngine final : public Engine {
     options.create_if_missing = is_new;
     // TransactionDB::Open would retain flushed memtables, which costs memory and hides ingested
     // rows from HasNewerVersion.
-    rocksdb::DB* database = nullptr;
     std::vector<rocksdb::ColumnFamilyHandle*> handles;
-    RETURN_IF_ERROR(ConvertStatus(rocksdb::DB::Open(
-        options, directory_, {{rocksdb::kDefaultColumnFamilyName, options}}, &handles, &database)));
+    RETURN_IF_ERROR(ConvertStatus(OpenDatabase(database_, [&](auto* database) {
+      return rocksdb::DB::Open(options, directory_, {{rocksdb::kDefaultColumnFamilyName, options}},
+                               &handles, database);
+    })));
     // On an error, WrapDB deletes the handle and the database.
-    RETURN_IF_ERROR(
-        ConvertStatus(rocksdb::TransactionDB::WrapDB(database, {}, {}, handles, &transactions_)));
-    database->DestroyColumnFamilyHandle(handles.front());
+    RETURN_IF_ERROR(ConvertStatus(
+        rocksdb::TransactionDB::WrapDB(database_.release(), {}, {}, handles, &transactions_)));
+    transactions_->DestroyColumnFamilyHandle(handles.front());
     database_.reset(transactions_);
 
     std::vector<rocksdb::Transaction*> recovered;

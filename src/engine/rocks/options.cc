@@ -1,7 +1,10 @@
 #include "engine/rocks/options.h"
 
+#include <rocksdb/listener.h>
 #include <rocksdb/table_properties.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -26,6 +29,17 @@ class ErrorLogger final : public rocksdb::Logger {
     std::vsnprintf(message.data(), message.size(), format, arguments);
     const std::string_view text = message.data();
     spdlog::error("rocksdb: {}", text.substr(0, text.find('\n')));
+  }
+};
+
+// Lets commits preempt compactions. The lowest priority would be worse: a compaction thread that
+// gets no CPU can hold the database mutex, which commits need.
+class CompactionPriorityListener final : public rocksdb::EventListener {
+ public:
+  void OnCompactionBegin(rocksdb::DB* /*database*/,
+                         const rocksdb::CompactionJobInfo& /*compaction*/) override {
+    constexpr int kNiceIncrement = 8;
+    setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + kNiceIncrement);
   }
 };
 
@@ -89,6 +103,7 @@ rocksdb::Options MakeOptions(const RocksDbOptions& settings) {
   options.skip_stats_update_on_db_open = true;
   options.bytes_per_sync = kMebibyte;
   options.compaction_readahead_size = kMebibyte;
+  options.listeners = {std::make_shared<CompactionPriorityListener>()};
   options.max_background_flushes = 1;
   options.max_background_compactions = std::max(1, settings.background_thread_count - 1);
 

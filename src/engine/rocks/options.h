@@ -6,7 +6,7 @@
 
 namespace tallydb::rocks {
 
-// Everything except the environment, the listeners and the creation flags.
+// Everything except the environment and the creation flags.
 rocksdb::Options MakeOptions(const RocksDbOptions& settings);
 
 }  // namespace tallydb::rocks

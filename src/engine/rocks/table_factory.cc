@@ -1,7 +1,8 @@
 #include "engine/rocks/table_factory.h"
 
-#include <rocksdb/cache.h>
 #include <rocksdb/filter_policy.h>
+
+#include "engine/rocks/compatibility.h"
 
 namespace tallydb::rocks {
 namespace {
@@ -28,14 +29,20 @@ std::unique_ptr<rocksdb::TableFactory> CreateBlockBasedFactory(
 
 class AdaptiveTableFactory final : public rocksdb::TableFactory {
  public:
-  explicit AdaptiveTableFactory(size_t cache_size_bytes)
-      : cache_(rocksdb::NewLRUCache(cache_size_bytes)),
+  explicit AdaptiveTableFactory(std::shared_ptr<rocksdb::Cache> cache)
+      : cache_(std::move(cache)),
         whole_factory_(CreateBlockBasedFactory(cache_, /*is_partitioned=*/false)),
         partitioned_factory_(CreateBlockBasedFactory(cache_, /*is_partitioned=*/true)) {}
 
   const char* Name() const override { return "AdaptiveTableFactory"; }
   const Customizable* Inner() const override { return partitioned_factory_.get(); }
   bool IsDeleteRangeSupported() const override { return true; }
+
+#if ROCKSDB_MAJOR >= 10 || (ROCKSDB_MAJOR == 9 && ROCKSDB_MINOR >= 8)
+  std::unique_ptr<TableFactory> Clone() const override {
+    return std::make_unique<AdaptiveTableFactory>(cache_);
+  }
+#endif
 
   // A file describes its own layout, so either factory reads both kinds.
   using TableFactory::NewTableReader;
@@ -64,7 +71,7 @@ class AdaptiveTableFactory final : public rocksdb::TableFactory {
 }  // namespace
 
 std::shared_ptr<rocksdb::TableFactory> CreateTableFactory(size_t cache_size_bytes) {
-  return std::make_shared<AdaptiveTableFactory>(cache_size_bytes);
+  return std::make_shared<AdaptiveTableFactory>(rocksdb::NewLRUCache(cache_size_bytes));
 }
 
 }  // namespace tallydb::rocks

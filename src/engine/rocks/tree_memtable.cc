@@ -79,6 +79,18 @@ class ArenaModeIterator final : public TreeIterator {
   };
 };
 
+// MemTableRep::Get requests an iterator for each lookup and never deletes it. It cannot be
+// overridden, because its key class is not public. Each thread therefore reuses one memory block.
+class LookupIterator final : public TreeIterator {
+ public:
+  using TreeIterator::TreeIterator;
+  static void* operator new(size_t /*size_bytes*/) {
+    alignas(LookupIterator) thread_local char memory[sizeof(LookupIterator)];
+    return memory;
+  }
+  static void operator delete(void* /*memory*/) {}
+};
+
 class TreeMemtable final : public rocksdb::MemTableRep {
  public:
   using MemTableRep::MemTableRep;
@@ -101,6 +113,11 @@ class TreeMemtable final : public rocksdb::MemTableRep {
 
   Iterator* GetIterator(rocksdb::Arena* arena) override {
     return arena == nullptr ? new TreeIterator(tree_) : new ArenaModeIterator(tree_);
+  }
+
+  // Without a prefix extractor, only MemTableRep::Get calls this.
+  Iterator* GetDynamicPrefixIterator(rocksdb::Arena* /*arena*/) override {
+    return new LookupIterator(tree_);
   }
 
  private:
