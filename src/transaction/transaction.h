@@ -50,6 +50,9 @@ struct RowLockRequest {
   // (for kKeyShare: if it was deleted), and treat a row that the snapshot lacks as absent unless
   // lock_absent_key is set. False returns the newest version at every isolation level.
   bool check_snapshot = true;
+  // The row as a kStatement read of this statement has returned it. Saves reading it again if it
+  // has not changed.
+  std::optional<std::string_view> snapshot_value;
 };
 
 enum class LockedRowState : uint8_t {

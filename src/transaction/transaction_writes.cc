@@ -101,7 +101,12 @@ Result<LockedRowState> TransactionState::LockRow(std::string_view key,
 
   bool is_present = outcome == Outcome::kGranted && version.presence == RowPresence::kPresent;
   if (outcome == Outcome::kGranted && version.presence == RowPresence::kUnknown) {
-    ASSIGN_OR_RETURN(is_present, ReadPublishedRow(*this, key, value, attempt->lock));
+    if (request.snapshot_value && snapshot && version.write_index <= snapshot->applied_index) {
+      value.assign(*request.snapshot_value);
+      is_present = true;
+    } else {
+      ASSIGN_OR_RETURN(is_present, ReadPublishedRow(*this, key, value, attempt->lock));
+    }
   }
   if (checks_snapshot) {
     // Without the lock, `version` can be older than the state that was read.

@@ -16,6 +16,13 @@ Status SearchRelation(const ScopeRelation& relation, std::string_view name,
   return {};
 }
 
+Status RefuseSystemColumn(std::string_view name) {
+  for (const std::string_view system_name : {"ctid", "xmin", "xmax", "cmin", "cmax", "tableoid"}) {
+    if (name == system_name) return MakeUnsupportedError(fmt::format("the system column {}", name));
+  }
+  return {};
+}
+
 // Resolves the qualifier of relation.column or schema.relation.column.
 Result<const ScopeRelation*> ResolveQualifier(const Scope& scope, ParseNodeList fields) {
   const std::string_view name = GetStringValue(*fields[fields.size() - 2]);
@@ -88,6 +95,7 @@ Result<const ScopeColumn*> Scope::ResolveColumn(ParseNodeList fields) const {
     ASSIGN_OR_RETURN(const ScopeRelation* relation, ResolveQualifier(*this, fields));
     RETURN_IF_ERROR(SearchRelation(*relation, name, found));
     if (found != nullptr) return found;
+    RETURN_IF_ERROR(RefuseSystemColumn(name));
     return MakeError(StatusCode::kUndefinedColumn, "column {}.{} does not exist", relation->name,
                      name);
   }
@@ -95,6 +103,7 @@ Result<const ScopeColumn*> Scope::ResolveColumn(ParseNodeList fields) const {
     ASSIGN_OR_RETURN(found, scope->FindLocalColumn(name));
     if (found != nullptr) return found;
   }
+  RETURN_IF_ERROR(RefuseSystemColumn(name));
   if (ResolveRelation(name).IsOk()) return MakeUnsupportedError("a whole-row reference");
   return MakeError(StatusCode::kUndefinedColumn, "column \"{}\" does not exist", name);
 }

@@ -27,8 +27,7 @@ class Aggregate final : public BasicOperator {
   }
 
   Status Open() override {
-    ClearGroups();
-    overflow_rows_.Clear();
+    ClearRows();
     RETURN_IF_ERROR(input_->Open());
     has_overflow_row_ = false;
     if (node_.group_keys.empty()) {
@@ -56,11 +55,7 @@ class Aggregate final : public BasicOperator {
   }
 
   void Close() override {
-    ClearGroups();
-    overflow_rows_.Clear();
-    for (const auto& sorter : argument_sorters_) {
-      if (sorter != nullptr) sorter->Clear();
-    }
+    ClearRows();
     TrimBuffer(key_);
     TrimBuffer(argument_key_);
     TrimBuffer(payload_);
@@ -68,6 +63,14 @@ class Aggregate final : public BasicOperator {
   }
 
  private:
+  void ClearRows() {
+    ClearGroups();
+    overflow_rows_.Clear();
+    for (const auto& sorter : argument_sorters_) {
+      if (sorter != nullptr) sorter->Clear();
+    }
+  }
+
   void ClearGroups() {
     constexpr size_t kMaximumRetainedGroupCount = 16;
     group_indexes_.clear();
@@ -110,7 +113,8 @@ class Aggregate final : public BasicOperator {
       return overflow_rows_.Add({key_, payload_});
     }
     const size_t group_index = group_key_rows_.size();
-    group_indexes_.emplace(group_arena_.CopyBytes(key_), group_index);
+    group_indexes_.emplace(key_, group_index);
+    state_size_bytes_ += key_.size();
     AddGroup();
     const size_t size_bytes = group_arena_.GetSizeBytes() + state_size_bytes_ +
                               states_.capacity() * sizeof(AggregateState) +
@@ -198,7 +202,7 @@ class Aggregate final : public BasicOperator {
   // For each call with an order, the arguments of the only group in the table.
   std::vector<std::unique_ptr<RecordSorter>> argument_sorters_;
 
-  absl::flat_hash_map<std::string_view, size_t> group_indexes_;
+  absl::flat_hash_map<std::string, size_t> group_indexes_;
   std::vector<std::string_view> group_key_rows_;  // The encoded values of key_slots_.
   std::vector<AggregateState> states_;            // By group, then by call.
   Arena group_arena_;

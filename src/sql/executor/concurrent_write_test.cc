@@ -126,6 +126,40 @@ TEST_F(ConcurrentWriteTest, UpdateThroughUniqueIndexReadsVersionsThatAreNotYetPu
               ElementsAre("z|1", "b|2"));
 }
 
+TEST_F(ConcurrentWriteTest, ParentDeletionSeesAChildThatIsNotYetPublished) {
+  FakeCommitService& commit_service = node_.GetStorage().GetCommitService();
+  commit_service.SetPaused(true);
+  ASSERT_OK(holder_.GetSession().ExecuteSimpleQuery("INSERT INTO holds VALUES (11, 2)"));
+  auto deletion = std::async(std::launch::async,
+                             [&] { return waiter_.Query("DELETE FROM accounts WHERE id = 2"); });
+  // The deletion cannot finish while commits are paused, so this only lets it reach its check.
+  EXPECT_EQ(deletion.wait_for(std::chrono::milliseconds(50)), std::future_status::timeout);
+  commit_service.SetPaused(false);
+  EXPECT_THAT(deletion.get().lines, ElementsAre("ERROR 23503"));
+}
+
+TEST(ConcurrentScanTest, UpdatesLoseNoWriteWhoseRowLeavesTheCache) {
+  constexpr int kThreadCount = 3;
+  constexpr int kUpdateCount = 20;
+  TestNode node({.row_cache_size_bytes = 0});
+  TestClient client(node);
+  ASSERT_OK(client
+                .Query("CREATE TABLE counters (id int PRIMARY KEY, total int);"
+                       "INSERT INTO counters SELECT n, 0 FROM generate_series(1, 300) n")
+                .error);
+  const auto run_updates = [&] {
+    TestClient writer(node);
+    for (int index = 0; index < kUpdateCount; ++index) {
+      EXPECT_OK(writer.Query("UPDATE counters SET total = total + 1").error);
+    }
+  };
+  std::vector<std::jthread> threads(kThreadCount);
+  for (std::jthread& thread : threads) thread = std::jthread(run_updates);
+  threads.clear();
+  EXPECT_THAT(client.Query("SELECT DISTINCT total FROM counters").lines,
+              ElementsAre(std::to_string(kThreadCount * kUpdateCount)));
+}
+
 TEST_F(ConcurrentWriteTest, CommutingUpsertsAreAllApplied) {
   constexpr int kThreadCount = 4;
   constexpr int kUpsertCount = 200;

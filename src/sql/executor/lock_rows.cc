@@ -63,12 +63,14 @@ class LockRows final : public BasicOperator {
   }
 
   Result<LockedRowState> LockRow(const Source& source, WaitPolicy wait_policy, std::string& row) {
+    RowLockRequest request{.mode = source.lock->mode,
+                           .wait_policy = wait_policy,
+                           .check_snapshot = !source.reads_latest};
+    if (!is_direct_ && !source.reads_latest) {
+      request.snapshot_value = evaluator_.GetSlot(source.row_slot).GetBytes();
+    }
     Result<LockedRowState> state =
-        execution_.GetTransaction().LockRow(GetKey(source),
-                                            {.mode = source.lock->mode,
-                                             .wait_policy = wait_policy,
-                                             .check_snapshot = !source.reads_latest},
-                                            row);
+        execution_.GetTransaction().LockRow(GetKey(source), request, row);
     if (wait_policy == WaitPolicy::kNoWait &&
         state.GetStatus().GetCode() == StatusCode::kLockNotAvailable) {
       return MakeError(StatusCode::kLockNotAvailable,

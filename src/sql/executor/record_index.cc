@@ -8,21 +8,21 @@ namespace {
 // A lookup decodes half a block on average.
 constexpr size_t kLookupBlockSizeBytes = 4 << 10;
 
+absl::string_view ToAbslView(std::string_view text) { return {text.data(), text.size()}; }
+
 }  // namespace
 
 Status RecordIndex::Add(Record record) {
   if (is_full_ && spilled_records_ == nullptr) RETURN_IF_ERROR(MoveEntriesToSorter());
   if (is_full_) return sorter_.Add(record);
-  const auto index = static_cast<uint32_t>(entries_.size());
-  entries_.push_back({arena_.CopyBytes(record.payload)});
-  const auto chain = chains_.lazy_emplace(record.key, [&](const auto& construct) {
-    construct(arena_.CopyBytes(record.key), Chain{index, index});
-  });
-  if (chain->second.last_index != index) {
-    entries_[std::exchange(chain->second.last_index, index)].next_index = index;
-  }
-  const size_t size_bytes = arena_.GetSizeBytes() + entries_.capacity() * sizeof(Entry) +
-                            chains_.capacity() * sizeof(*chain);
+  Entry* entry = arena_.AllocateArray<Entry>(1).data();
+  entry->payload = arena_.CopyBytes(record.payload);
+  Chain& chain = chains_[ToAbslView(record.key)];
+  if (chain.first == nullptr) key_size_bytes_ += record.key.size();
+  (chain.first == nullptr ? chain.first : chain.last->next) = entry;
+  chain.last = entry;
+  const size_t size_bytes =
+      arena_.GetSizeBytes() + key_size_bytes_ + chains_.capacity() * sizeof(ChainMap::value_type);
   is_full_ = !reservation_.TryGrowTo(*environment_.memory_budget, size_bytes);
   return {};
 }
@@ -32,9 +32,8 @@ Status RecordIndex::MoveEntriesToSorter() {
       std::make_unique<RecordStore>(environment_, /*is_on_disk=*/false, kLookupBlockSizeBytes);
   for (const auto& [key, chain] : chains_) {
     RETURN_IF_ERROR(environment_.transaction->CheckInterrupts());
-    for (uint32_t index = chain.first_index; index != kNoEntry;
-         index = entries_[index].next_index) {
-      RETURN_IF_ERROR(sorter_.Add({key, entries_[index].payload}));
+    for (const Entry* entry = chain.first; entry != nullptr; entry = entry->next) {
+      RETURN_IF_ERROR(sorter_.Add({key, entry->payload}));
     }
   }
   ClearEntries();
@@ -59,19 +58,21 @@ void RecordIndex::Seek(std::optional<std::string_view> key) {
   if (reader_) {
     reader_->SeekNear(key.value_or(std::string_view()));
   } else if (!key) {
-    next_index_ = 0;
+    next_entry_ = nullptr;
+    next_chain_ = chains_.begin();
   } else {
-    const auto chain = chains_.find(*key);
-    next_index_ = chain == chains_.end() ? kNoEntry : chain->second.first_index;
+    const auto chain = chains_.find(ToAbslView(*key));
+    next_entry_ = chain == chains_.end() ? nullptr : chain->second.first;
   }
 }
 
 Result<bool> RecordIndex::ReadNext(std::string_view& payload) {
   if (!reader_) {
-    if (next_index_ >= entries_.size()) return false;
-    const Entry& entry = entries_[next_index_];
-    payload = entry.payload;
-    next_index_ = selected_key_ ? entry.next_index : next_index_ + 1;
+    if (next_entry_ == nullptr) {
+      if (selected_key_ || next_chain_ == chains_.end()) return false;
+      next_entry_ = (next_chain_++)->second.first;
+    }
+    payload = std::exchange(next_entry_, next_entry_->next)->payload;
     return true;
   }
   for (Record record;;) {
@@ -84,8 +85,8 @@ Result<bool> RecordIndex::ReadNext(std::string_view& payload) {
 }
 
 void RecordIndex::ClearEntries() {
-  chains_ = decltype(chains_)();
-  entries_ = std::vector<Entry>();
+  chains_ = ChainMap();
+  key_size_bytes_ = 0;
   arena_.Reset();
   reservation_.Release();
 }

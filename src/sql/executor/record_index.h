@@ -4,7 +4,7 @@
 
 #include <memory>
 #include <optional>
-#include <vector>
+#include <string>
 
 #include "sql/executor/record_sorter.h"
 
@@ -32,24 +32,25 @@ class RecordIndex {
   void Clear();
 
  private:
-  static constexpr uint32_t kNoEntry = UINT32_MAX;
-
+  // Its payload follows it in the arena.
   struct Entry {
+    Entry* next = nullptr;  // The next entry with the same key.
     std::string_view payload;
-    uint32_t next_index = kNoEntry;  // The next entry with the same key.
   };
   struct Chain {
-    uint32_t first_index;
-    uint32_t last_index;
+    Entry* first = nullptr;
+    Entry* last = nullptr;
   };
+  // A short key is stored in its slot, which saves a cache miss per lookup.
+  using ChainMap = absl::flat_hash_map<std::string, Chain>;
 
   Status MoveEntriesToSorter();
   void ClearEntries();
 
   const ExecutionEnvironment& environment_;
   Arena arena_;
-  std::vector<Entry> entries_;
-  absl::flat_hash_map<std::string_view, Chain> chains_;
+  ChainMap chains_;
+  size_t key_size_bytes_ = 0;
   MemoryReservation reservation_;
   bool is_full_ = false;
 
@@ -58,7 +59,8 @@ class RecordIndex {
   std::optional<RecordStore::Reader> reader_;
 
   std::optional<std::string_view> selected_key_;
-  uint32_t next_index_ = kNoEntry;
+  const Entry* next_entry_ = nullptr;
+  ChainMap::const_iterator next_chain_;  // Without a selected key.
 };
 
 }  // namespace tallydb::sql
