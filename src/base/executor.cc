@@ -1,6 +1,9 @@
 #include "base/executor.h"
 
+#include <linux/sched.h>
 #include <pthread.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <condition_variable>
 #include <deque>
@@ -37,6 +40,8 @@ class ThreadExecutor final : public Executor {
     WakeThread(lock);
   }
 
+  void MarkLatencyCritical() override { is_latency_critical_ = true; }
+
  private:
   void WakeThread(std::unique_lock<std::mutex>& lock) {
     if (!is_stopping_ && !thread_.joinable()) thread_ = std::thread([this] { RunTasks(); });
@@ -46,6 +51,7 @@ class ThreadExecutor final : public Executor {
 
   void RunTasks() {
     SetThreadName(name_);
+    if (is_latency_critical_) RequestLowWakeupLatency();
     std::unique_lock lock(mutex_);
     while (!is_stopping_) {
       const MonotonicTime now = delayed_tasks_.empty() ? MonotonicTime() : GetSystemMonotonicTime();
@@ -68,6 +74,7 @@ class ThreadExecutor final : public Executor {
   }
 
   const std::string name_;
+  bool is_latency_critical_ = false;
   std::mutex mutex_;
   std::condition_variable condition_;
   std::deque<Task> ready_tasks_;
@@ -93,6 +100,25 @@ ExecutorFactory& GetThreadExecutorFactory() {
 void SetThreadName(std::string_view name) {
   constexpr size_t kMaximumLength = 15;
   pthread_setname_np(pthread_self(), std::string(name.substr(0, kMaximumLength)).c_str());
+}
+
+void RequestLowWakeupLatency() {
+  // The argument of sched_setattr(2), which glibc 2.36 does not declare.
+  struct {
+    uint32_t size;
+    uint32_t policy;
+    uint64_t flags;
+    int32_t nice;
+    uint32_t priority;
+    uint64_t runtime_nanoseconds;
+    uint64_t deadline_nanoseconds;
+    uint64_t period_nanoseconds;
+  } attributes{};
+  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) != 0) return;
+  // A shorter time slice means an earlier virtual deadline. This is a hint, so it can fail.
+  attributes.runtime_nanoseconds = 300'000;
+  attributes.flags = SCHED_FLAG_RESET_ON_FORK;
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 }  // namespace tallydb

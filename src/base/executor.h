@@ -20,6 +20,8 @@ class Executor {
   virtual ~Executor() = default;
   virtual void Post(Task task) = 0;
   virtual void PostAfter(Duration delay, Task task) = 0;
+  // Has the executor's thread, if it has one, call RequestLowWakeupLatency. Call before any Post.
+  virtual void MarkLatencyCritical() {}
 };
 
 class ExecutorFactory {
@@ -33,5 +35,9 @@ ExecutorFactory& GetThreadExecutorFactory();
 
 // Names the calling thread for debuggers and profilers; the kernel keeps 15 bytes.
 void SetThreadName(std::string_view name);
+
+// Lets the calling thread preempt others when it wakes, without giving it a larger share of the
+// CPU. For threads with short tasks that many requests wait for. Has no effect before Linux 6.12.
+void RequestLowWakeupLatency();
 
 }  // namespace tallydb

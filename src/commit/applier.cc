@@ -29,6 +29,7 @@ Applier::Applier(NodeContext& context, Storage& storage, PreparedGroups& prepare
       executor_(context.environment.executor_factory, "apply"),
       workers_(context.environment.executor_factory, executor_,
                context.options.apply_worker_count) {
+  executor_.MarkLatencyCritical();
   engine_.MarkApplied(std::max(start.position.index, ingested_index_));
 }
 

@@ -96,10 +96,10 @@ class CommitService {
   // Concurrent calls share a round.
   virtual void ConfirmEpoch(Epoch epoch, StatusCallback callback) = 0;
 
-  // A large write set is staged as mutation lists of about 1 MiB, with strictly ascending keys over
-  // all chunks and no kDropKeyspace. The caller waits for each callback before its next call; the
-  // delay of AppendChunk's callback paces the upload. After FinishLargeWrite succeeds, a record can
-  // name the id. A later epoch discards staged data that no record names.
+  // A large write set is staged as mutation lists of about 256 KiB, with strictly ascending keys
+  // over all chunks, no kDropKeyspace and no catalog row. The caller waits for each callback before
+  // its next call; the delay of AppendChunk's callback paces the upload. After FinishLargeWrite
+  // succeeds, a record can name the id. A later epoch discards staged data that no record names.
   virtual Result<LargeWriteId> BeginLargeWrite(Epoch epoch) = 0;
   virtual void AppendChunk(LargeWriteId id, std::string mutation_list, StatusCallback callback) = 0;
   virtual void FinishLargeWrite(LargeWriteId id, StatusCallback callback) = 0;

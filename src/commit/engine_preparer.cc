@@ -14,7 +14,9 @@ EnginePreparer::EnginePreparer(NodeContext& context, Engine& engine,
       executor_(
           std::make_shared<StoppableExecutor>(context.environment.executor_factory, "prepare")),
       wake_function_(std::make_shared<std::function<void()>>(
-          [this, executor = executor_] { executor->Post([this] { PrepareNextEntry(); }); })) {}
+          [this, executor = executor_] { executor->Post([this] { PrepareNextEntry(); }); })) {
+  executor_->MarkLatencyCritical();
+}
 
 void EnginePreparer::PrepareNextEntry() {
   std::optional<LogEntry> entry = context_.sequencer.TakeEntry();

@@ -8,7 +8,9 @@ LogWriter::LogWriter(NodeContext& context, Log& log, std::function<void(uint64_t
       log_(log),
       handle_written_(std::move(handle_written)),
       handle_failure_(std::move(handle_failure)),
-      executor_(context.environment.executor_factory, "log-write") {}
+      executor_(context.environment.executor_factory, "log-write") {
+  executor_.MarkLatencyCritical();
+}
 
 void LogWriter::EnqueueWrites(std::vector<LogWrite> writes) {
   std::unique_lock lock(mutex_);

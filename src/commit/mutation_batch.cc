@@ -39,8 +39,6 @@ Status MutationBatch::AddRecord(const GroupRecord& record) {
       return MakeOkStatus();
     }
     effects_.changes_large_write_state = true;
-    // The staged rows are not inspected, and can include catalog rows.
-    effects_.changes_catalog |= record.CommitsLargeWrite();
   }
   return AddMutationList(record.mutation_list);
 }

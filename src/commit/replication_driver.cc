@@ -14,7 +14,9 @@ constexpr Duration kLagResolution = std::chrono::milliseconds(5);
 ReplicationDriver::ReplicationDriver(NodeContext& context, Dependencies dependencies)
     : context_(context),
       dependencies_(std::move(dependencies)),
-      timer_executor_(context.environment.executor_factory, "raft-timer") {}
+      timer_executor_(context.environment.executor_factory, "raft-timer") {
+  timer_executor_.MarkLatencyCritical();
+}
 
 void ReplicationDriver::Start(RaftInitialState initial_state, uint64_t random_seed) {
   const CommitOptions& options = context_.options;

@@ -31,6 +31,8 @@ class StoppableExecutor final : public Executor {
     if (executor_) executor_->PostAfter(delay, std::move(task));
   }
 
+  void MarkLatencyCritical() override { executor_->MarkLatencyCritical(); }
+
   // Waits for the running task.
   void Stop() {
     std::unique_lock lock(mutex_);

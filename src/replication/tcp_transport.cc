@@ -65,6 +65,7 @@ class TcpTransport final : public HandlerRegistry,
   }
 
   Status StartAccepting() {
+    loop_.Post(RequestLowWakeupLatency);
     return RunOnLoop([this] { return loop_.Watch(listener_.Get(), EPOLLIN | EPOLLET, *this); });
   }
 

@@ -9,7 +9,8 @@
 namespace tallydb {
 namespace {
 
-constexpr size_t kChunkSizeBytes = 1 << 20;
+// A small commit waits behind one chunk in each stage; see journal/large-transactions.md.
+constexpr size_t kChunkSizeBytes = 256 << 10;
 
 bool IsDropped(const TransactionState& state, std::string_view key) {
   const auto& keyspaces = state.dropped_keyspaces;

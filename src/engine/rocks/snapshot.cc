@@ -146,8 +146,12 @@ class Snapshot final : public EngineSnapshot, private Reader {
     if (context_.IsHidden(key)) return ReadOutcome::kNotFound;
     const ReadTierScope scope(tier);
     rocksdb::PinnableSlice found;
+    rocksdb::ReadOptions options = read_options_;
+    // A chunk of a large write is read once, and would evict rows that are in use.
+    options.fill_cache =
+        key.size() < kKeyspacePrefixSizeBytes || GetKeyspace(key) != kChunkKeyspace;
     const rocksdb::Status status =
-        context_.database.Get(read_options_, context_.database.DefaultColumnFamily(), key, &found);
+        context_.database.Get(options, context_.database.DefaultColumnFamily(), key, &found);
     if (scope.NeedsDisk()) return ReadOutcome::kNeedsDisk;
     if (status.IsNotFound()) return ReadOutcome::kNotFound;
     RETURN_IF_ERROR(ConvertStatus(status));
