@@ -34,8 +34,8 @@ groups:
         annotations: {summary: "{{ $labels.instance }} applies {{ $value }} s behind"}
       - alert: TallyDbSlowLogSync
         expr: >-
-          rate(tallydb_commit_stage_seconds_total{stage="log_sync"}[5m])
-          / rate(tallydb_commit_stage_runs_total{stage="log_sync"}[5m]) > 0.01
+          rate(tallydb_commit_stage_seconds_sum{stage="log_sync"}[5m])
+          / rate(tallydb_commit_stage_seconds_count{stage="log_sync"}[5m]) > 0.01
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "A log sync of {{ $labels.instance }} takes {{ $value }} s"}

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <mutex>
 
 #include "commit/commit_options.h"
 #include "commit/data_directory.h"
@@ -24,8 +25,8 @@ class StageTimer {
   void Stop() {
     const MonotonicTime start_time = start_time_.exchange(kNoDeadline);
     if (start_time == kNoDeadline) return;
-    ++count_;
-    total_nanoseconds_ += (clock_.GetMonotonicTime() - start_time).count();
+    const std::lock_guard lock(mutex_);
+    timing_.Add(clock_.GetMonotonicTime() - start_time);
   }
   Status Measure(const auto& step) {
     Start();
@@ -35,13 +36,16 @@ class StageTimer {
   }
 
   bool IsRunningSince(MonotonicTime time) const { return start_time_.load() <= time; }
-  StageTiming GetTiming() const { return {count_, Duration(total_nanoseconds_.load())}; }
+  StageTiming GetTiming() const {
+    const std::lock_guard lock(mutex_);
+    return timing_;
+  }
 
  private:
   const Clock& clock_;
   std::atomic<MonotonicTime> start_time_ = kNoDeadline;
-  std::atomic<uint64_t> count_ = 0;
-  std::atomic<Duration::rep> total_nanoseconds_ = 0;
+  mutable std::mutex mutex_;
+  StageTiming timing_;
 };
 
 // The parts of a node that outlive a reopen of its storage.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -23,8 +24,22 @@ struct RecoveryReport {
   uint64_t in_doubt_count = 0;
 };
 
-// Counts the executions of one step and their total duration.
+// A histogram of the durations of one step.
 struct StageTiming {
+  // Bucket `number` counts the durations up to this limit that no earlier bucket counts.
+  static constexpr Duration GetBucketLimit(size_t number) {
+    return std::chrono::microseconds(125) * (1 << number);
+  }
+
+  void Add(Duration duration) {
+    ++count;
+    total_duration += duration;
+    size_t number = 0;
+    while (number < bucket_counts.size() && duration > GetBucketLimit(number)) ++number;
+    if (number < bucket_counts.size()) ++bucket_counts[number];
+  }
+
+  std::array<uint64_t, 14> bucket_counts{};
   uint64_t count = 0;
   Duration total_duration{};
 };
@@ -41,7 +56,7 @@ struct CommitStatistics {
   StageTiming engine_prepare;  // Per commit group.
   StageTiming log_write;       // Per sync.
   StageTiming engine_commit;   // Per published batch.
-  StageTiming commit_group;    // From the end of stage 1 to publication.
+  StageTiming commit_group;    // From its first record to its publication.
   StageTiming engine_sync;
 };
 

@@ -157,7 +157,7 @@ std::optional<LogEntry> Sequencer::TakeEntry() {
   const LogPosition position{epoch_, entry.index};
   previous_size_bytes_ = std::min(entry.buffer.size(), kFullGroupSizeBytes / 16);
   in_flight_entries_.push_back(
-      {entry.index, entry.buffer.size() - LogEntry::kHeaderSizeBytes, now});
+      {entry.index, entry.buffer.size() - LogEntry::kHeaderSizeBytes, entry.open_time});
   lock.unlock();
   return LogEntry::CreateFromBuffer(position, entry.type, clock_.GetWallTime(),
                                     std::move(entry.buffer));
@@ -169,8 +169,7 @@ void Sequencer::HandlePublication(LogPosition position) {
   const MonotonicTime now = clock_.GetMonotonicTime();
   while (!in_flight_entries_.empty() && in_flight_entries_.front().index <= position.index) {
     unpublished_size_bytes_ -= in_flight_entries_.front().size_bytes;
-    ++group_timing_.count;
-    group_timing_.total_duration += now - in_flight_entries_.front().take_time;
+    group_timing_.Add(now - in_flight_entries_.front().open_time);
     in_flight_entries_.pop_front();
   }
   FinishUpdate(lock, now);
@@ -178,7 +177,7 @@ void Sequencer::HandlePublication(LogPosition position) {
 
 bool Sequencer::IsStalledSince(MonotonicTime time) const {
   const std::lock_guard lock(mutex_);
-  if (!in_flight_entries_.empty()) return in_flight_entries_.front().take_time <= time;
+  if (!in_flight_entries_.empty()) return in_flight_entries_.front().open_time <= time;
   return !pending_entries_.empty() && pending_entries_.front().open_time <= time;
 }
 

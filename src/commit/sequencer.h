@@ -42,7 +42,7 @@ class Sequencer {
 
   std::optional<LogEntry> TakeEntry();
   void HandlePublication(LogPosition position);
-  // True if the oldest unpublished entry has been in its queue since `time`.
+  // True if the oldest unpublished entry was opened at or before `time`.
   bool IsStalledSince(MonotonicTime time) const;
 
   // Sets the fields that describe stage 1 and whole commit groups.
@@ -59,7 +59,7 @@ class Sequencer {
   struct InFlightEntry {
     LogIndex index;
     size_t size_bytes;
-    MonotonicTime take_time;
+    MonotonicTime open_time;
   };
 
   Status CheckRecord(Epoch epoch, const GroupRecord& record) const;

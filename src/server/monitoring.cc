@@ -21,26 +21,43 @@ constexpr auto kMaximumHealthyApplyLag = std::chrono::seconds(5);
 double ToDouble(Duration duration) { return FloatSeconds(duration).count(); }
 double ToDouble(auto number) { return static_cast<double>(number); }
 
-// One scrape. A name that ends with "_total" is a counter, and any other a gauge.
+// One scrape. For Add, a name that ends with "_total" is a counter, and any other a gauge.
 class MetricList {
  public:
   template <typename Value>
   void Add(std::string_view suffix, const char* help, Value value, Labels labels = {}) {
-    const std::string name = fmt::format("tallydb_{}", suffix);
-    auto family = std::ranges::find(families_, name, &prometheus::MetricFamily::name);
-    if (family == families_.end()) {
-      family = families_.insert(family, {name, help,
-                                         name.ends_with("_total") ? prometheus::MetricType::Counter
-                                                                  : prometheus::MetricType::Gauge});
-    }
-    prometheus::ClientMetric& metric = family->metric.emplace_back();
-    metric.label = std::move(labels);
+    const auto type = suffix.ends_with("_total") ? prometheus::MetricType::Counter
+                                                 : prometheus::MetricType::Gauge;
+    prometheus::ClientMetric& metric = AddMetric(suffix, help, type, std::move(labels));
     metric.counter.value = metric.gauge.value = ToDouble(value);
+  }
+
+  void AddHistogram(std::string_view suffix, const char* help, const StageTiming& timing,
+                    Labels labels) {
+    prometheus::ClientMetric::Histogram& histogram =
+        AddMetric(suffix, help, prometheus::MetricType::Histogram, std::move(labels)).histogram;
+    histogram.sample_count = timing.count;
+    histogram.sample_sum = ToDouble(timing.total_duration);
+    uint64_t cumulative_count = 0;
+    for (size_t number = 0; number < timing.bucket_counts.size(); ++number) {
+      cumulative_count += timing.bucket_counts[number];
+      histogram.bucket.push_back({cumulative_count, ToDouble(StageTiming::GetBucketLimit(number))});
+    }
   }
 
   std::string Serialize() const { return prometheus::TextSerializer().Serialize(families_); }
 
  private:
+  prometheus::ClientMetric& AddMetric(std::string_view suffix, const char* help,
+                                      prometheus::MetricType type, Labels labels) {
+    const std::string name = fmt::format("tallydb_{}", suffix);
+    auto family = std::ranges::find(families_, name, &prometheus::MetricFamily::name);
+    if (family == families_.end()) family = families_.insert(family, {name, help, type});
+    prometheus::ClientMetric& metric = family->metric.emplace_back();
+    metric.label = std::move(labels);
+    return metric;
+  }
+
   std::vector<prometheus::MetricFamily> families_;
 };
 
@@ -83,10 +100,8 @@ void AddCommitMetrics(const CommitNodeStatus& status, MetricList& metrics) {
                                       {"engine_commit", statistics.engine_commit},
                                       {"whole_group", statistics.commit_group},
                                       {"engine_sync", statistics.engine_sync}}) {
-    metrics.Add("commit_stage_runs_total", "Executions of a commit stage.", timing.count,
-                {{"stage", stage}});
-    metrics.Add("commit_stage_seconds_total", "Time in a commit stage.", timing.total_duration,
-                {{"stage", stage}});
+    metrics.AddHistogram("commit_stage_seconds", "Durations of a commit stage.", timing,
+                         {{"stage", stage}});
   }
   metrics.Add("throttled", "1 while new writers wait for the pipeline.", status.is_throttled);
   metrics.Add("applied_mutations_total", "Keys written to the engine.",

@@ -27,7 +27,7 @@ class TableSequenceWriter {
     if (!table_ || keyspace != keyspace_ || table_->FileSize() >= options_.target_file_size_base) {
       RETURN_IF_ERROR(Finish());
       keyspace_ = keyspace;
-      table_.emplace(rocksdb::EnvOptions(), options_, /*column_family=*/nullptr,
+      table_.emplace(rocksdb::EnvOptions(options_), options_, /*column_family=*/nullptr,
                      /*invalidate_page_cache=*/false);
       RETURN_IF_ERROR(
           ConvertStatus(table_->Open(fmt::format("{}{:06}.sst", path_prefix_, ++table_count_))));
