@@ -42,8 +42,9 @@ FaultSchedule::FaultSchedule(World& world, std::deque<Machine>& machines, Durati
   if (random_.DrawPercent(25)) {
     injectors_.push_back(&Self::ChangeMembership);
   } else {
-    candidates.insert(candidates.end(), {&Self::RestoreOldDisk, &Self::RestoreOldDisk,
-                                         &Self::EraseDisk, &Self::CorruptLog});
+    candidates.insert(candidates.end(),
+                      {&Self::RestoreOldDisk, &Self::RestoreOldDiskInMinimalQuorum,
+                       &Self::EraseDisk, &Self::CorruptLog});
   }
   for (uint64_t count = 2 + random_.DrawBelow(7); count > 0; --count) {
     injectors_.push_back(candidates[random_.DrawBelow(candidates.size())]);
@@ -244,6 +245,25 @@ void FaultSchedule::RestoreOldDisk() {
   world_.coverage.AddCount(Counter::kOldDisks);
   // Without an election at this moment, the primary would simply refill the disk.
   if (random_.DrawPercent(50)) CrashAllMachines();
+}
+
+// The primary commits on as few nodes as it can. Then one of them forgets that, the primary
+// crashes, and the nodes that missed the commits return.
+void FaultSchedule::RestoreOldDiskInMinimalQuorum() {
+  Machine* primary = FindPrimary(machines_);
+  disk_copy_.reset();
+  RestoreOldDisk();
+  if (primary == nullptr || !disk_copy_) return;
+  for (const Machine& machine : machines_) {
+    if (&machine != primary && &machine != disk_copy_->machine && random_.DrawPercent(60)) {
+      world_.network.IsolateAddress(machine.GetName());
+    }
+  }
+  world_.scheduler.ScheduleAfter(election_timeout_ / 2, [this, primary] {
+    RestoreOldDisk();
+    primary->Crash(DrawCrashKind(), 4 * election_timeout_);
+    world_.network.HealLinks();
+  });
 }
 
 // An empty disk takes a new identity, so any majority of others suffices, and it can be erased

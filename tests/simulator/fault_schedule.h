@@ -56,6 +56,7 @@ class FaultSchedule {
   void StartSwitchover();
   void ChangeMembership();
   void RestoreOldDisk();
+  void RestoreOldDiskInMinimalQuorum();
   void EraseDisk();
   void CorruptLog();
 

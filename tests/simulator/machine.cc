@@ -9,6 +9,27 @@
 #include "engine/testing/memory_engine.h"
 
 namespace tallydb {
+namespace {
+
+class MonitoredEngineFactory final : public EngineFactory {
+ public:
+  MonitoredEngineFactory(FileSystem& file_system, ProtocolMonitor& monitor, NodeId node_id)
+      : factory_(CreateMemoryEngineFactory(file_system)), monitor_(monitor), node_id_(node_id) {}
+
+  Result<std::unique_ptr<Engine>> OpenEngine(const std::string& directory,
+                                             EngineOpenMode mode) override {
+    ASSIGN_OR_RETURN(std::unique_ptr<Engine> engine, factory_->OpenEngine(directory, mode));
+    monitor_.SetEngine(node_id_, *engine);
+    return engine;
+  }
+
+ private:
+  const std::unique_ptr<EngineFactory> factory_;
+  ProtocolMonitor& monitor_;
+  const NodeId node_id_;
+};
+
+}  // namespace
 
 Machine::Machine(World& world, CommitOptions options)
     : world_(world), options_(std::move(options)) {
@@ -62,7 +83,8 @@ void Machine::StartProcess() {
   const Duration task_delay = options_.election_timeout / (random.DrawPercent(15) ? 40 : 400);
   process_.reset(new Process{SimulatedProcess(world_.scheduler, clock_rate, task_delay)});
   Process& process = *process_;
-  process.engine_factory = CreateMemoryEngineFactory(*disk_);
+  process.engine_factory =
+      std::make_unique<MonitoredEngineFactory>(*disk_, world_.monitor, node_id_);
   process.transport = world_.network.CreateTransport(GetName(), process.threads);
   const bool had_disk_fault = disk_fault_.has_value();
   Result<std::unique_ptr<CommitNode>> node =

@@ -2,21 +2,24 @@
 
 #include <algorithm>
 
+#include "commit/commit_group.h"
 #include "replication/wire_format.h"
 
 namespace tallydb {
 
 void ProtocolMonitor::CheckMessage(const OutgoingMessage& outgoing) {
-  if (outgoing.channel == PeerChannel::kEntries) {
-    transition_count_ +=
-        std::ranges::count(outgoing.message.entries, EntryType::kMembership, &LogEntry::GetType);
-    return;
-  }
   wire::Message message;
   CHECK(message.ParseFromString(outgoing.message.header), "a node sent a malformed message");
   const NodeId sender_id{message.sender_id()};
   const Epoch epoch{message.epoch()};
   const ProcessId sender{sender_id, message.sender_boot_nonce()};
+  for (const LogEntry& entry : outgoing.message.entries) {
+    if (entry.GetType() == EntryType::kMembership) ++transition_count_;
+    if (entry.GetEpoch() == epoch && entry.GetPosition() > last_sent_position_) {
+      last_sent_position_ = entry.GetPosition();
+      CheckEnginePrepare(sender_id, entry);
+    }
+  }
   const auto record_vote = [&](ProcessId candidate) {
     const auto [vote, is_new] = votes_.emplace(std::pair(sender_id, epoch), candidate);
     CHECK(vote->second == candidate, "node {} votes twice in epoch {}", sender_id, epoch);
@@ -34,6 +37,18 @@ void ProtocolMonitor::CheckMessage(const OutgoingMessage& outgoing) {
   } else if (message.has_resignation()) {
     ++transition_count_;
   }
+}
+
+void ProtocolMonitor::CheckEnginePrepare(NodeId primary_id, const LogEntry& entry) const {
+  if (entry.GetType() != EntryType::kCommitGroup) return;
+  const std::optional<GroupRecord> record = CommitGroupReader(entry.GetPayload()).ReadRecord();
+  // The staged files of a large write are its engine prepare.
+  if (!record || record->type > GroupRecordType::kRollbackPrepared || record->large_write_id)
+    return;
+  const Engine& engine = *engines_.at(primary_id);
+  CHECK(engine.GetHighestWrittenIndex() >= entry.GetIndex() ||
+            std::ranges::count(engine.ListPrepared(), entry.GetPosition(), &BranchId::position) > 0,
+        "node {} sends entry {} before its engine prepare", primary_id, entry.GetIndex());
 }
 
 void ProtocolMonitor::ForgetVotes(NodeId voter_id) {

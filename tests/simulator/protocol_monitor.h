@@ -5,15 +5,18 @@
 #include <utility>
 
 #include "base/ids.h"
+#include "engine/engine.h"
 #include "replication/peer_message.h"
 
 namespace tallydb {
 
-// Checks the rules of elections on the messages that nodes send. A broken rule rarely changes what
-// clients see, because four voters tolerate one wrong vote.
+// Checks rules on the messages that nodes send. A broken rule rarely changes what clients see: four
+// voters tolerate one wrong vote, and the log can replace a missing engine prepare.
 class ProtocolMonitor {
  public:
   void CheckMessage(const OutgoingMessage& outgoing);
+  // `engine` must live as long as the node sends entries.
+  void SetEngine(NodeId node_id, const Engine& engine) { engines_[node_id] = &engine; }
   // The node has an old disk, so it can repeat a vote.
   void ForgetVotes(NodeId voter_id);
 
@@ -24,6 +27,10 @@ class ProtocolMonitor {
  private:
   using ProcessId = std::pair<NodeId, uint64_t>;  // With the boot nonce.
 
+  void CheckEnginePrepare(NodeId primary_id, const LogEntry& entry) const;
+
+  std::map<NodeId, const Engine*> engines_;
+  LogPosition last_sent_position_;
   std::map<Epoch, ProcessId> primaries_;
   std::map<std::pair<NodeId, Epoch>, ProcessId> votes_;
   uint64_t transition_count_ = 0;
