@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <array>
 #include <atomic>
 #include <mutex>
 #include <shared_mutex>
@@ -24,7 +25,7 @@ class ReaderRegistry {
   // The database stays open while the result owns its lock. It owns none after Close.
   AccessLock AcquireAccess() {
     if (is_closed_) return {};  // Keeps new readers from starving Close.
-    AccessLock access(access_mutex_);
+    AccessLock access(GetThreadMutex());
     return is_closed_ ? AccessLock() : std::move(access);
   }
 
@@ -36,7 +37,7 @@ class ReaderRegistry {
 
   // Releases the reader's resources, unless Close has.
   void Unregister(Reader& reader) {
-    const AccessLock access(access_mutex_);
+    const AccessLock access(GetThreadMutex());
     std::unique_lock lock(readers_mutex_);
     if (readers_.erase(&reader) == 0) return;
     lock.unlock();
@@ -46,14 +47,26 @@ class ReaderRegistry {
   // Waits for the running reads.
   void Close() {
     is_closed_ = true;
-    const std::scoped_lock lock(access_mutex_);
+    for (Stripe& stripe : stripes_) stripe.mutex.lock();
     for (Reader* reader : readers_) reader->ReleaseResources();
     readers_.clear();
+    for (Stripe& stripe : stripes_) stripe.mutex.unlock();
   }
 
  private:
+  // One mutex for all threads would move its cache line between cores on every read.
+  struct alignas(64) Stripe {
+    std::shared_mutex mutex;
+  };
+
+  std::shared_mutex& GetThreadMutex() {
+    static std::atomic<size_t> thread_count = 0;
+    thread_local const size_t thread_index = thread_count++;
+    return stripes_[thread_index % stripes_.size()].mutex;
+  }
+
   std::atomic<bool> is_closed_ = false;
-  alignas(64) std::shared_mutex access_mutex_;
+  std::array<Stripe, 32> stripes_;
   std::mutex readers_mutex_;
   absl::flat_hash_set<Reader*> readers_;
 };
