@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs the formatter check and the linters on the given files, or on every tracked file.
-# Usage: lint.sh [FILE]...    Requires build/compile_commands.json and the generated headers.
+# Usage: lint.sh [FILE]...    Requires the generated headers in build/.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -12,5 +12,8 @@ select_files '\.(cc|h)$' | xargs -r clang-format-16 --dry-run --Werror
 select_files '\.sh$|^\.ci/run$' | xargs -r shellcheck -x
 select_files '\.py$' | xargs -r /usr/bin/python3 -m flake8
 select_files '^(tools|scripts)/.*\.py$' | xargs -r /usr/bin/python3 -m mypy --strict --ignore-missing-imports
-select_files '\.cc$' | xargs -r -n 1 -P "${LINT_JOB_COUNT:-$(nproc)}" clang-tidy-16 -p build --quiet \
+# clang-tidy needs a compile command for each file, which the unity build in build/ does not have.
+cmake -S . -B build/lint -G Ninja -DTALLYDB_BUILD_TESTS=ON -DCMAKE_UNITY_BUILD=OFF >/dev/null
+select_files '\.cc$' | xargs -r -n 1 -P "${LINT_JOB_COUNT:-$(nproc)}" clang-tidy-16 -p build/lint --quiet \
+    --extra-arg="-isystem$PWD/build/src" \
     --extra-arg=-Wno-unknown-warning-option --extra-arg=-w 2> >(grep -v 'warnings\? generated' >&2)

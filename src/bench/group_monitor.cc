@@ -9,7 +9,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kPollInterval = 20ms;
+constexpr Duration kMonitorPollInterval = 20ms;
 constexpr size_t kMaximumTrackedHeartbeatCount = 100'000;
 
 // Returns true for the errors that another attempt would repeat.
@@ -57,7 +57,7 @@ Result<std::unique_ptr<client::Connection>> GroupMonitor::ConnectToPrimary() con
           std::make_unique<client::Connection>(options_.endpoints[*index], options_.connection);
       if (connection->Open().IsOk()) return connection;
     }
-    SleepFor(kPollInterval);
+    SleepFor(kMonitorPollInterval);
     const std::lock_guard lock(mutex_);
     causes.clear();
     for (const NodeState& node : nodes_) {
@@ -98,7 +98,7 @@ Result<bool> GroupMonitor::WaitUntilCaughtUp(size_t node_index) const {
                        node.last_error.ToString());
     }
     lock.unlock();
-    SleepFor(kPollInterval);
+    SleepFor(kMonitorPollInterval);
     lock.lock();
   }
   return true;
@@ -112,7 +112,7 @@ void GroupMonitor::MonitorNode(size_t node_index) {
       const std::lock_guard lock(mutex_);
       nodes_[node_index].last_error = std::move(status);
     }
-    SleepFor(kPollInterval);
+    SleepFor(kMonitorPollInterval);
   }
   nodes_[node_index].connection.reset();
   --running_fiber_count_;

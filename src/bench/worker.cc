@@ -5,7 +5,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kPollInterval = 10ms;
+constexpr Duration kWorkerPollInterval = 10ms;
 constexpr Duration kMaximumSleep = 200ms;  // Bounds the time to notice the end of the run.
 
 }  // namespace
@@ -39,7 +39,7 @@ void Worker::DrainStatistics(Statistics& total) {
 Status Worker::RunConnection(TransferClient& client) {
   RETURN_IF_ERROR(client.EnsureConnected());
   ++connected_count_;
-  while (!is_started_ && !context_.is_stopping) SleepFor(kPollInterval);
+  while (!is_started_ && !context_.is_stopping) SleepFor(kWorkerPollInterval);
 
   int64_t committed_transfer_id = 0;
   while (!context_.is_stopping) {
@@ -91,7 +91,7 @@ void Worker::SuperviseConnections() {
     for (std::optional<TransferClient>& client : clients_) {
       if (client) client->InterruptIfObsolete();
     }
-    SleepFor(kPollInterval);
+    SleepFor(kWorkerPollInterval);
   }
   --running_fiber_count_;
 }

@@ -3,7 +3,7 @@
 namespace tallydb {
 namespace {
 
-constexpr uint8_t kFormatVersion = 1;
+constexpr uint8_t kGroupFormatVersion = 1;
 
 // The first byte of a record is its type and these flags.
 constexpr uint8_t kTypeMask = 0x0F;
@@ -38,7 +38,7 @@ std::string_view GetRecordTypeName(GroupRecordType type) {
   return "unknown";
 }
 
-void AppendGroupHeader(std::string& payload) { AppendBigEndian(payload, kFormatVersion); }
+void AppendGroupHeader(std::string& payload) { AppendBigEndian(payload, kGroupFormatVersion); }
 
 void AppendGroupRecord(std::string& payload, const GroupRecord& record) {
   payload.push_back(static_cast<char>(ToInteger(record.type) | (record.gid.empty() ? 0 : kHasGid) |
@@ -54,7 +54,7 @@ void AppendGroupRecord(std::string& payload, const GroupRecord& record) {
 
 CommitGroupReader::CommitGroupReader(std::string_view payload)
     : reader_(payload), format_version_(reader_.ReadBigEndian<uint8_t>()) {
-  if (format_version_ != kFormatVersion) reader_.MarkFailed();
+  if (format_version_ != kGroupFormatVersion) reader_.MarkFailed();
 }
 
 std::optional<GroupRecord> CommitGroupReader::ReadRecord() {
@@ -77,10 +77,10 @@ std::optional<GroupRecord> CommitGroupReader::ReadRecord() {
 }
 
 Status CommitGroupReader::GetStatus() const {
-  if (format_version_ != kFormatVersion) {
+  if (format_version_ != kGroupFormatVersion) {
     return MakeError(StatusCode::kFeatureNotSupported,
                      "commit group has format version {}, but this build supports version {}",
-                     format_version_, kFormatVersion);
+                     format_version_, kGroupFormatVersion);
   }
   if (reader_.HasFailed()) {
     return MakeError(StatusCode::kDataCorrupted, "commit group has a malformed record");

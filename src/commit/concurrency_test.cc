@@ -28,7 +28,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-std::string MakePut(const std::string& key) {
+std::string MakeKeyPut(const std::string& key) {
   std::string mutation_list;
   AppendMutation(mutation_list, {MutationType::kPut, key, "value"});
   return mutation_list;
@@ -91,7 +91,7 @@ class ThreadedNode final : public CommitListener {
     UseNode([&](CommitNode& node) {
       const Epoch epoch = primary_epoch_;
       if (epoch == Epoch{} || node.IsThrottled()) return;
-      const std::string mutation_list = MakePut(key);
+      const std::string mutation_list = MakeKeyPut(key);
       TransactionRecord record{.mutation_list = mutation_list};
       if (is_large) {
         const Result<LargeWriteId> id = UploadLargeWrite(node, epoch, mutation_list);

@@ -7,10 +7,6 @@
 namespace tallydb::sql {
 namespace {
 
-bool IsPublicSchema(std::string_view schema_name) {
-  return schema_name.empty() || schema_name == kPublicSchemaName;
-}
-
 Status MakeUndefinedRelationError(std::string_view schema_name, std::string_view name) {
   return MakeError(StatusCode::kUndefinedTable, "relation \"{}{}{}\" does not exist", schema_name,
                    schema_name.empty() ? "" : ".", name);

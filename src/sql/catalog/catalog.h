@@ -16,6 +16,10 @@ namespace tallydb::sql {
 
 inline constexpr std::string_view kPublicSchemaName = "public";
 
+inline bool IsPublicSchema(std::string_view schema_name) {
+  return schema_name.empty() || schema_name == kPublicSchemaName;
+}
+
 // Tables, indexes and sequences share one namespace. An index sets `table` and `index`.
 struct Relation {
   const Table* table = nullptr;

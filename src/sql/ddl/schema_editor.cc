@@ -24,10 +24,6 @@ ObjectId GetLockId(const Relation& relation) {
   return relation.sequence != nullptr ? relation.sequence->id : relation.table->id;
 }
 
-bool IsPublicSchema(std::string_view schema) {
-  return schema.empty() || schema == kPublicSchemaName;
-}
-
 Status MakeDuplicateError(std::string_view name) {
   return MakeError(StatusCode::kDuplicateTable, "relation \"{}\" already exists", name);
 }

@@ -21,7 +21,7 @@ constexpr size_t kMaximumChangedSettingCount = 1000;
 std::string ToLower(std::string_view text) { return absl::AsciiStrToLower(std::string(text)); }
 
 // One SET command. An apply function updates `values` and can normalize `text`.
-struct Assignment {
+struct SettingAssignment {
   std::string_view name;
   std::string text;
   SettingValues& values;
@@ -30,7 +30,7 @@ struct Assignment {
 struct SettingDefinition {
   std::string_view name;
   std::string_view default_text;
-  Status (*apply)(Assignment&) = nullptr;  // Null if the setting cannot be changed.
+  Status (*apply)(SettingAssignment&) = nullptr;  // Null if the setting cannot be changed.
   bool is_reported = false;
 };
 
@@ -44,11 +44,11 @@ Status MakeUnknownSettingError(std::string_view name) {
                    name);
 }
 
-Status AcceptAnyValue(Assignment&) { return MakeOkStatus(); }
+Status AcceptAnyValue(SettingAssignment&) { return MakeOkStatus(); }
 
 // For a setting of which only `canonical_text` is implemented. The comma-separated items of the
 // value must be among `spellings`.
-Status RequireValue(Assignment& assignment, std::string_view canonical_text,
+Status RequireValue(SettingAssignment& assignment, std::string_view canonical_text,
                     std::initializer_list<std::string_view> spellings) {
   for (const auto item : absl::StrSplit(ToLower(assignment.text), ',')) {
     if (std::ranges::count(spellings, std::string(absl::StripAsciiWhitespace(item))) == 0) {
@@ -61,7 +61,7 @@ Status RequireValue(Assignment& assignment, std::string_view canonical_text,
 }
 
 template <Duration SettingValues::*kMember>
-Status ApplyTimeout(Assignment& assignment) {
+Status ApplyTimeout(SettingAssignment& assignment) {
   static constexpr std::pair<const char*, double> kUnitMilliseconds[] = {
       {"d", 86'400'000}, {"h", 3'600'000}, {"min", 60'000}, {"s", 1000}, {"ms", 1}, {"us", 0.001}};
   const std::string text(absl::StripAsciiWhitespace(assignment.text));
@@ -86,33 +86,33 @@ Status ApplyTimeout(Assignment& assignment) {
   return MakeOkStatus();
 }
 
-Status ApplyBoolean(Assignment& assignment) {
+Status ApplyBoolean(SettingAssignment& assignment) {
   ASSIGN_OR_RETURN(const bool is_on, ParseBooleanSetting(assignment.name, assignment.text));
   assignment.text = is_on ? "on" : "off";
   return MakeOkStatus();
 }
 
-Status ApplyDefaultReadOnly(Assignment& assignment) {
+Status ApplyDefaultReadOnly(SettingAssignment& assignment) {
   RETURN_IF_ERROR(ApplyBoolean(assignment));
   assignment.values.is_read_only_by_default = assignment.text == "on";
   return MakeOkStatus();
 }
 
-Status ApplyDefaultIsolation(Assignment& assignment) {
+Status ApplyDefaultIsolation(SettingAssignment& assignment) {
   ASSIGN_OR_RETURN(assignment.values.default_isolation_level,
                    ParseIsolationLevel(assignment.name, assignment.text));
   assignment.text = ToLower(assignment.text);
   return MakeOkStatus();
 }
 
-Status ApplyTimeZone(Assignment& assignment) {
+Status ApplyTimeZone(SettingAssignment& assignment) {
   ASSIGN_OR_RETURN(NamedTimeZone time_zone, ParseTimeZone(assignment.text));
   assignment.values.time_zone = time_zone.zone;
   assignment.text = std::move(time_zone.name);
   return MakeOkStatus();
 }
 
-Status ApplyExtraFloatDigits(Assignment& assignment) {
+Status ApplyExtraFloatDigits(SettingAssignment& assignment) {
   int& digit_count = assignment.values.extra_float_digits;
   if (absl::SimpleAtoi(assignment.text, &digit_count) && digit_count >= -15 && digit_count <= 3) {
     return MakeOkStatus();
@@ -120,7 +120,7 @@ Status ApplyExtraFloatDigits(Assignment& assignment) {
   return MakeInvalidValueError(assignment.name, assignment.text);
 }
 
-Status ApplyMessageLevel(Assignment& assignment) {
+Status ApplyMessageLevel(SettingAssignment& assignment) {
   static constexpr std::string_view kLevels[] = {"error",  "warning", "notice", "log",    "debug",
                                                  "debug1", "debug2",  "debug3", "debug4", "debug5"};
   const auto* level = std::ranges::find(kLevels, ToLower(assignment.text));
@@ -131,7 +131,7 @@ Status ApplyMessageLevel(Assignment& assignment) {
   return MakeOkStatus();
 }
 
-Status ApplyClientEncoding(Assignment& assignment) {
+Status ApplyClientEncoding(SettingAssignment& assignment) {
   // Clients also write 'utf-8', with the quotes. SQL_ASCII means no conversion.
   std::string name = ToLower(assignment.text);
   std::erase_if(name, [](char character) { return !absl::ascii_isalnum(character); });
@@ -144,7 +144,7 @@ Status ApplyClientEncoding(Assignment& assignment) {
 
 // Names always resolve in "public". A path of other schemas would expect separate tables, such as
 // those of one tenant. pg_dump scripts set an empty path and qualify every name.
-Status ApplySearchPath(Assignment& assignment) {
+Status ApplySearchPath(SettingAssignment& assignment) {
   std::string names = ToLower(assignment.text);
   std::erase_if(names, [](char character) { return character == ' ' || character == '"'; });
   const std::vector<std::string> schemas = absl::StrSplit(names, ',');
@@ -163,11 +163,12 @@ constexpr bool kReported = true;
 
 const SettingDefinition kDefinitions[] = {
     {"application_name", "", AcceptAnyValue, kReported},
-    {"bytea_output", "hex", [](Assignment& set) { return RequireValue(set, "hex", {"hex"}); }},
+    {"bytea_output", "hex",
+     [](SettingAssignment& set) { return RequireValue(set, "hex", {"hex"}); }},
     {"client_encoding", "UTF8", ApplyClientEncoding, kReported},
     {"client_min_messages", "notice", ApplyMessageLevel},
     {"DateStyle", "ISO, MDY",
-     [](Assignment& set) {
+     [](SettingAssignment& set) {
        return RequireValue(set, "ISO, MDY", {"iso", "mdy", "us"});
      },
      kReported},
@@ -179,26 +180,27 @@ const SettingDefinition kDefinitions[] = {
     {"idle_session_timeout", "0", ApplyTimeout<&SettingValues::idle_session_timeout>},
     {"integer_datetimes", "on", nullptr, kReported},
     {"IntervalStyle", "postgres",
-     [](Assignment& set) { return RequireValue(set, "postgres", {"postgres"}); }, kReported},
+     [](SettingAssignment& set) { return RequireValue(set, "postgres", {"postgres"}); }, kReported},
     {"lc_collate", "C"},
     {"lc_ctype", "C"},
     {"lock_timeout", "30s", ApplyTimeout<&SettingValues::lock_timeout>},
     {"max_identifier_length", "63"},
     {"max_index_keys", "32"},
     {"password_encryption", "scram-sha-256",
-     [](Assignment& set) { return RequireValue(set, "scram-sha-256", {"scram-sha-256"}); }},
+     [](SettingAssignment& set) { return RequireValue(set, "scram-sha-256", {"scram-sha-256"}); }},
     {"search_path", "\"$user\", public", ApplySearchPath},
     {"server_encoding", "UTF8", nullptr, kReported},
     {"server_version", "15.1 (TallyDB " TALLYDB_VERSION ")", nullptr, kReported},
     {"server_version_num", "150001"},
     {"standard_conforming_strings", "on",
-     [](Assignment& set) {
+     [](SettingAssignment& set) {
        return RequireValue(set, "on", {"on", "true"});
      },
      kReported},
     {"statement_timeout", "0", ApplyTimeout<&SettingValues::statement_timeout>},
     {"TimeZone", "UTC", ApplyTimeZone, kReported},
-    {"transaction_timeout", "0", [](Assignment& set) { return RequireValue(set, "0", {"0"}); }},
+    {"transaction_timeout", "0",
+     [](SettingAssignment& set) { return RequireValue(set, "0", {"0"}); }},
     // Drivers and pg_dump scripts set these. They have no effect; docs/sql-sessions.md says why.
     {"check_function_bodies", "on", ApplyBoolean},
     {"deadlock_timeout", "1s", AcceptAnyValue},
@@ -250,7 +252,7 @@ Status SettingValues::Set(std::string_view name, std::string_view text) {
                      "a session can have {} settings of {} bytes each", kMaximumChangedSettingCount,
                      kMaximumSettingSizeBytes);
   }
-  Assignment assignment{name, std::string(text), *this};
+  SettingAssignment assignment{name, std::string(text), *this};
   const SettingDefinition* definition = FindDefinition(name);
   if (definition == nullptr) {
     if (!IsCustomSetting(name)) return MakeUnknownSettingError(name);

@@ -8,41 +8,40 @@
 namespace tallydb::sql {
 namespace {
 
-using enum Representation;
-
 // Indexed by TypeId.
 constexpr std::array<TypeProperties, kScalarTypeCount> kTypeProperties = {{
-    {"unknown", "unknown", 705, 0, -2, 'X', false, kBytes},
-    {"bool", "boolean", 16, 1000, 1, 'B', true, kInteger},
-    {"int2", "smallint", 21, 1005, 2, 'N', false, kInteger},
-    {"int4", "integer", 23, 1007, 4, 'N', false, kInteger},
-    {"int8", "bigint", 20, 1016, 8, 'N', false, kInteger},
-    {"float4", "real", 700, 1021, 4, 'N', false, kFloat},
-    {"float8", "double precision", 701, 1022, 8, 'N', true, kFloat},
-    {"numeric", "numeric", 1700, 1231, -1, 'N', false, kNumeric},
-    {"text", "text", 25, 1009, -1, 'S', true, kBytes},
-    {"varchar", "character varying", 1043, 1015, -1, 'S', false, kBytes},
-    {"bpchar", "character", 1042, 1014, -1, 'S', false, kBytes},
-    {"bytea", "bytea", 17, 1001, -1, 'U', false, kBytes},
-    {"uuid", "uuid", 2950, 2951, 16, 'U', false, kBytes},
-    {"date", "date", 1082, 1182, 4, 'D', false, kInteger},
-    {"timestamp", "timestamp without time zone", 1114, 1115, 8, 'D', false, kInteger},
-    {"timestamptz", "timestamp with time zone", 1184, 1185, 8, 'D', true, kInteger},
-    {"interval", "interval", 1186, 1187, 16, 'T', true, kBytes},
-    {"json", "json", 114, 199, -1, 'U', false, kBytes},
-    {"jsonb", "jsonb", 3802, 3807, -1, 'U', false, kBytes},
-    {"name", "name", 19, 1003, 64, 'S', false, kBytes},
-    {"char", "\"char\"", 18, 1002, 1, 'Z', false, kInteger},
-    {"oid", "oid", 26, 1028, 4, 'N', true, kInteger},
-    {"xid", "xid", 28, 1011, 4, 'U', false, kInteger},
-    {"regclass", "regclass", 2205, 2210, 4, 'N', false, kInteger},
-    {"regtype", "regtype", 2206, 2211, 4, 'N', false, kInteger},
-    {"regnamespace", "regnamespace", 4089, 4090, 4, 'N', false, kInteger},
-    {"regproc", "regproc", 24, 1008, 4, 'N', false, kInteger},
-    {"int2vector", "int2vector", 22, 0, -1, 'A', false, kBytes},
-    {"oidvector", "oidvector", 30, 0, -1, 'A', false, kBytes},
-    {"void", "void", 2278, 0, 4, 'P', false, kInteger},
-    {"record", "record", 2249, 2287, -1, 'P', false, kBytes},
+    {"unknown", "unknown", 705, 0, -2, 'X', false, Representation::kBytes},
+    {"bool", "boolean", 16, 1000, 1, 'B', true, Representation::kInteger},
+    {"int2", "smallint", 21, 1005, 2, 'N', false, Representation::kInteger},
+    {"int4", "integer", 23, 1007, 4, 'N', false, Representation::kInteger},
+    {"int8", "bigint", 20, 1016, 8, 'N', false, Representation::kInteger},
+    {"float4", "real", 700, 1021, 4, 'N', false, Representation::kFloat},
+    {"float8", "double precision", 701, 1022, 8, 'N', true, Representation::kFloat},
+    {"numeric", "numeric", 1700, 1231, -1, 'N', false, Representation::kNumeric},
+    {"text", "text", 25, 1009, -1, 'S', true, Representation::kBytes},
+    {"varchar", "character varying", 1043, 1015, -1, 'S', false, Representation::kBytes},
+    {"bpchar", "character", 1042, 1014, -1, 'S', false, Representation::kBytes},
+    {"bytea", "bytea", 17, 1001, -1, 'U', false, Representation::kBytes},
+    {"uuid", "uuid", 2950, 2951, 16, 'U', false, Representation::kBytes},
+    {"date", "date", 1082, 1182, 4, 'D', false, Representation::kInteger},
+    {"timestamp", "timestamp without time zone", 1114, 1115, 8, 'D', false,
+     Representation::kInteger},
+    {"timestamptz", "timestamp with time zone", 1184, 1185, 8, 'D', true, Representation::kInteger},
+    {"interval", "interval", 1186, 1187, 16, 'T', true, Representation::kBytes},
+    {"json", "json", 114, 199, -1, 'U', false, Representation::kBytes},
+    {"jsonb", "jsonb", 3802, 3807, -1, 'U', false, Representation::kBytes},
+    {"name", "name", 19, 1003, 64, 'S', false, Representation::kBytes},
+    {"char", "\"char\"", 18, 1002, 1, 'Z', false, Representation::kInteger},
+    {"oid", "oid", 26, 1028, 4, 'N', true, Representation::kInteger},
+    {"xid", "xid", 28, 1011, 4, 'U', false, Representation::kInteger},
+    {"regclass", "regclass", 2205, 2210, 4, 'N', false, Representation::kInteger},
+    {"regtype", "regtype", 2206, 2211, 4, 'N', false, Representation::kInteger},
+    {"regnamespace", "regnamespace", 4089, 4090, 4, 'N', false, Representation::kInteger},
+    {"regproc", "regproc", 24, 1008, 4, 'N', false, Representation::kInteger},
+    {"int2vector", "int2vector", 22, 0, -1, 'A', false, Representation::kBytes},
+    {"oidvector", "oidvector", 30, 0, -1, 'A', false, Representation::kBytes},
+    {"void", "void", 2278, 0, 4, 'P', false, Representation::kInteger},
+    {"record", "record", 2249, 2287, -1, 'P', false, Representation::kBytes},
 }};
 
 constexpr std::string_view kUnsupportedTypeNames[] = {
@@ -105,7 +104,7 @@ const TypeProperties& GetTypeProperties(TypeId type) {
 }
 
 Representation GetRepresentation(TypeId type) {
-  return HasArrayFlag(type) ? kBytes : GetTypeProperties(type).representation;
+  return HasArrayFlag(type) ? Representation::kBytes : GetTypeProperties(type).representation;
 }
 
 char GetTypeCategory(TypeId type) {
