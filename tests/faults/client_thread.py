@@ -3,6 +3,7 @@
 import contextlib
 import random
 import threading
+import uuid
 
 import psycopg
 
@@ -10,6 +11,7 @@ from support.waiting import wait_until
 
 RETRY_DELAY_SECONDS = 0.02
 NODE_CHANGE_PROBABILITY = 0.01
+ENDING_WEIGHTS = {"commit": 80, "two_phase": 14, "short_timeout": 4, "disconnect": 2}
 # Connection, concurrency, resource, shutdown and I/O errors; lock timeout; write on a replica.
 TRANSIENT_SQLSTATE_PREFIXES = ("080", "40", "53", "57", "58", "55P03", "25006")
 
@@ -25,16 +27,12 @@ def is_outcome_unknown(connection, error):
     return connection.broken or error.sqlstate is None or error.sqlstate.startswith("08")
 
 
-def commit_state(connection, possible_states, new_state):
-    """Sends COMMIT, and updates the set of the states that the database can be in."""
+def send_decision(connection, decision, gid):
     try:
-        connection.execute("COMMIT")
+        connection.execute(f"{decision} PREPARED '{gid}'")
     except psycopg.Error as error:
-        if is_outcome_unknown(connection, error):
-            possible_states.add(new_state)
+        assert is_outcome_unknown(connection, error), f"P3: {decision} of {gid} answered {error!r}"
         raise
-    possible_states.clear()
-    possible_states.add(new_state)
 
 
 class ClientThread(threading.Thread):
@@ -51,6 +49,7 @@ class ClientThread(threading.Thread):
         self.generator = random.Random(seed)
         self.step_count = 0
         self.failure = None
+        self._unsent_decision = None  # (decision, gid)
         self._nodes = group.nodes
         self._target_session_attrs = target_session_attrs
         self._stop_event = threading.Event()
@@ -59,13 +58,45 @@ class ClientThread(threading.Thread):
         raise NotImplementedError
 
     def run(self):
-        while not self._stop_event.wait(RETRY_DELAY_SECONDS):
+        while not self._stop_event.wait(RETRY_DELAY_SECONDS) or self._unsent_decision:
             try:
                 self._run_connection(self.generator.choice(self._nodes))
             except Exception as error:
                 if not (isinstance(error, psycopg.Error) and is_transient(error)):
                     self.failure = error
                     return
+
+    def commit_transaction(self, connection, on_unknown_outcome):
+        """Ends the transaction in one of several ways, and returns only if its commit is acknowledged.
+
+        Before it raises, it calls `on_unknown_outcome` if the transaction may have committed.
+        """
+        (ending,) = self.generator.choices(list(ENDING_WEIGHTS), ENDING_WEIGHTS.values())
+        if ending == "two_phase":
+            gid = uuid.uuid4().hex
+            self._unsent_decision = "ROLLBACK", gid
+            connection.execute(f"PREPARE TRANSACTION '{gid}'")
+            self._unsent_decision = "COMMIT", gid
+        elif ending == "short_timeout":
+            connection.execute("SET LOCAL statement_timeout = 1")
+        try:
+            if ending == "two_phase":
+                self._finish_decision(connection)
+            elif ending == "disconnect":
+                connection.pgconn.send_query(b"COMMIT")
+                raise psycopg.OperationalError("the client disconnects without reading the answer")
+            else:
+                assert connection.execute("COMMIT").statusmessage == "COMMIT"
+        except psycopg.Error as error:
+            if is_outcome_unknown(connection, error):
+                on_unknown_outcome()
+            raise
+
+    def commit_state(self, connection, possible_states, new_state):
+        """As commit_transaction; updates the set of the states that the database can be in."""
+        self.commit_transaction(connection, lambda: possible_states.add(new_state))
+        possible_states.clear()
+        possible_states.add(new_state)
 
     def request_stop(self):
         self._stop_event.set()
@@ -83,12 +114,19 @@ class ClientThread(threading.Thread):
         if self.failure:
             raise self.failure
 
+    def _finish_decision(self, connection):
+        if self._unsent_decision:
+            send_decision(connection, *self._unsent_decision)
+            self._unsent_decision = None
+
     def _run_connection(self, node):
         connection = node.connect(target_session_attrs=self._target_session_attrs, prepare_threshold=None)
         self.node = node
         with contextlib.closing(connection):
+            self._finish_decision(connection)
             while not self._stop_event.wait(self.pause_seconds):
                 self.run_step(connection)
+                self._finish_decision(connection)
                 self.step_count += 1
                 if self._target_session_attrs == "any" and self.generator.random() < NODE_CHANGE_PROBABILITY:
                     return

@@ -6,7 +6,7 @@ hot row therefore equals the sum of the others. The clients also pass one unique
 
 import psycopg
 
-from faults.client_thread import ClientThread, commit_state
+from faults.client_thread import ClientThread
 from faults.list_append_checker import READ_COMMITTED, REPEATABLE_READ, SERIALIZABLE
 from support.replica_group import query_value
 
@@ -58,7 +58,7 @@ class ShareWriter(ClientThread):
         try:
             for statement in [f"BEGIN ISOLATION LEVEL {isolation_level}", *statements]:
                 connection.execute(statement)
-            commit_state(connection, self._possible_balances, balance + amount)
+            self.commit_state(connection, self._possible_balances, balance + amount)
         except (
             psycopg.errors.CheckViolation,
             psycopg.errors.SerializationFailure,

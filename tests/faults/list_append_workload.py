@@ -5,7 +5,7 @@ import time
 
 import psycopg
 
-from faults.client_thread import ClientThread, is_outcome_unknown
+from faults.client_thread import ClientThread
 from faults.list_append_checker import COMMITTED, REPEATABLE_READ, UNKNOWN, Transaction, find_violations
 from support.replica_group import query_value
 
@@ -25,6 +25,7 @@ class ListAppendWorkload:
         self.transactions = []
         self._elements = itertools.count(1)
         self._last_element = 0
+        self.committed_index = 0  # Of a recent commit.
         with group.connect() as connection:
             connection.execute("CREATE TABLE lists (id bigint PRIMARY KEY, elements text NOT NULL)")
         self.clients = [
@@ -74,7 +75,7 @@ class ListWriter(ClientThread):
             ):
                 operation = self._append_element if self.generator.random() < 0.5 else self._read_list
                 operation(connection, transaction, key)
-            self._commit_transaction(connection, transaction)
+            self._record_commit(connection, transaction)
         except (psycopg.errors.SerializationFailure, psycopg.errors.DeadlockDetected):
             connection.execute("ROLLBACK")
 
@@ -97,17 +98,13 @@ class ListWriter(ClientThread):
         assert elements[foreign_count:] == own_elements, f"read {elements} misses an append of {transaction}"
         transaction.reads.append((key, elements[:foreign_count]))
 
-    def _commit_transaction(self, connection, transaction):
-        try:
-            assert connection.execute("COMMIT").statusmessage == "COMMIT"
-        except psycopg.Error as error:
-            if is_outcome_unknown(connection, error):
-                transaction.outcome = UNKNOWN
-            raise
+    def _record_commit(self, connection, transaction):
+        self.commit_transaction(connection, lambda: setattr(transaction, "outcome", UNKNOWN))
         transaction.outcome = COMMITTED
         transaction.end_time = time.monotonic()
         if transaction.appends:
             transaction.commit_index = query_value(connection, "SELECT tallydb_last_commit_index()")
+            self._workload.committed_index = transaction.commit_index
 
 
 class SnapshotReader(ClientThread):
@@ -125,6 +122,9 @@ class SnapshotReader(ClientThread):
         transaction = self._workload.begin_transaction(
             is_on_primary=self._requires_primary, node_name=str(self.node)
         )
+        awaited_index = self._workload.committed_index if self.generator.random() < 0.02 else 0
+        if awaited_index:
+            connection.execute("SELECT tallydb_wait_for_index(%s)", (awaited_index,))
         connection.execute(f"BEGIN ISOLATION LEVEL {REPEATABLE_READ} READ ONLY")
         lists = dict(
             connection.execute(
@@ -134,6 +134,7 @@ class SnapshotReader(ClientThread):
         transaction.reads = [(key, parse_elements(lists.get(key, ""))) for key in keys]
         transaction.snapshot_index = index = query_value(connection, "SELECT tallydb_applied_index()")
         connection.execute("ROLLBACK")
+        assert index >= awaited_index, f"P4: snapshot {index} after a wait for {awaited_index}"
         # This also holds across restarts and old disks, because a node catches up before it answers.
         highest_index = self._highest_indexes.get(self.node, 0)
         assert index >= highest_index, f"P4/P6: {self.node} went back from index {highest_index} to {index}"

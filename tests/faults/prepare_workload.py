@@ -8,7 +8,7 @@ import itertools
 
 import psycopg
 
-from faults.client_thread import ClientThread, is_outcome_unknown, is_transient
+from faults.client_thread import ClientThread, is_transient, send_decision
 from support.replica_group import query_value
 
 COORDINATOR_COUNT = 2
@@ -59,11 +59,7 @@ class Hold:
         connection.execute(f"PREPARE TRANSACTION '{self.gid}'")
 
     def send_decision(self, connection):
-        try:
-            connection.execute(f"{self.decision} PREPARED '{self.gid}'")
-        except psycopg.Error as error:
-            assert is_outcome_unknown(connection, error), f"P3: {self} answered {error.sqlstate}: {error}"
-            raise
+        send_decision(connection, self.decision, self.gid)
 
     def check_effect(self, connection):
         """Requires that the hold is undecided or that its decision was acknowledged."""

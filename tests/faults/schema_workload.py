@@ -5,7 +5,7 @@ One client takes a table through a cycle of changes. Each change commits togethe
 
 import psycopg
 
-from faults.client_thread import ClientThread, commit_state
+from faults.client_thread import ClientThread
 from support.replica_group import query_value
 
 # A change, and the rows of the table after it; None if there is no table.
@@ -45,7 +45,7 @@ class SchemaChanger(ClientThread):
         connection.execute(
             f"BEGIN; UPDATE schema_step SET number = {next_number}; {STEPS[next_number % len(STEPS)][0]}"
         )
-        commit_state(connection, self._possible_step_numbers, next_number)
+        self.commit_state(connection, self._possible_step_numbers, next_number)
 
 
 class SequenceReader(ClientThread):

@@ -1,15 +1,14 @@
 """Power cuts in every phase of a large transaction: no gap, second apply or partial read (H23, H36)."""
 
-import collections
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
 
-from faults.client_thread import ClientThread, is_outcome_unknown, is_transient
+from faults.client_thread import is_outcome_unknown, is_transient
 from faults.fault_group import LOG_FILES
-from faults.large_transaction import create_tables, read_generation, write_generation
+from faults.large_transaction import GenerationReader, create_tables, read_generation, write_generation
 from faults.prepare_workload import expect_error, list_prepared_gids
 from support.replica_group import query_value
 from support.waiting import wait_until
@@ -25,22 +24,6 @@ PHASES = {
     "manifest_written": {"action": "hang", "operations": ["sync"], "pattern": "engine/MANIFEST*"},
     "ingested": {"action": "hang", "operations": ["remove"], "pattern": STAGED_FILES},
 }
-
-
-class GenerationReader(ClientThread):
-    pause_seconds = 0.1
-
-    def __init__(self, group, size_mb):
-        super().__init__(group, seed=1, target_session_attrs="any")
-        self._size_mb = size_mb
-        self._generations = collections.Counter()
-
-    def run_step(self, connection):
-        generation = read_generation(connection, self._size_mb)
-        assert (
-            generation >= self._generations[self.node]
-        ), f"P4: {self.node} went back to generation {generation}"
-        self._generations[self.node] = generation
 
 
 class LargeTransactionTest:

@@ -7,6 +7,7 @@ import time
 
 import pytest
 
+from faults.large_transaction import GenerationReader, GenerationWriter, create_tables
 from faults.list_append_checker import READ_COMMITTED, REPEATABLE_READ, SERIALIZABLE
 from faults.log_checker import read_log, remove_changing_table
 from faults.random_faults import DISK_LOSS_FAULTS, TRANSIENT_FAULTS, cut_power, isolate_primary
@@ -38,10 +39,10 @@ def run_faults(scenario, faults):
     group.wait_for_voters()
 
 
-def start_random_scenario(start_fault_group, start_scenario, seed):
+def start_random_scenario(start_fault_group, start_scenario, seed, **load):
     group = start_fault_group(disk_timeout_ms=2000, **(RAPID_PURGE_SETTINGS if seed % 2 else {}))
     group.insert_proxy()
-    return start_scenario(group, seed, ISOLATION_LEVELS[seed % len(ISOLATION_LEVELS)])
+    return start_scenario(group, seed, ISOLATION_LEVELS[seed % len(ISOLATION_LEVELS)], **load)
 
 
 @pytest.mark.parametrize("seed", [0, 1, pytest.param(2, marks=pytest.mark.long)])
@@ -53,10 +54,23 @@ def test_each_fault_alone(start_fault_group, start_scenario, seed):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("seed", range(100, 124))
-def test_combined_faults(start_fault_group, start_scenario, seed):
-    scenario = start_random_scenario(start_fault_group, start_scenario, seed)
+@pytest.mark.parametrize("seed", range(100, 112))
+@pytest.mark.parametrize(
+    "load, large_size_mb",
+    [
+        pytest.param({}, 0, id="light"),
+        pytest.param({"connections": 1000, "rate": 5000}, 0, id="heavy"),
+        pytest.param({"minimum_pause_seconds": 0.02}, 8, id="large_transactions"),
+    ],
+)
+def test_combined_faults(start_fault_group, start_scenario, seed, load, large_size_mb):
+    scenario = start_random_scenario(start_fault_group, start_scenario, seed, **load)
     generator = scenario.generator
+    if large_size_mb:
+        create_tables(scenario.group)
+        scenario.group.wait_for_replicas()
+        scenario.add_client(GenerationWriter(scenario.group, seed, large_size_mb))
+        scenario.add_client(GenerationReader(scenario.group, large_size_mb))
     for _ in range(15):
         disk_losses = generator.sample(DISK_LOSS_FAULTS, 1 if generator.random() < 0.3 else 0)
         run_faults(scenario, disk_losses + generator.sample(TRANSIENT_FAULTS, generator.randint(1, 2)))
