@@ -276,7 +276,9 @@ TEST_F(RocksFaultTest, WritesResumeAfterAStall) {
 }
 
 TEST_F(RocksFaultTest, ReclaimsTheSpaceOfDeletedRowsAndDroppedKeyspaces) {
-  for (const bool drops_keyspace : {false, true}) {
+  for (const std::string_view method : {"write", "ingest", "drop"}) {
+    SCOPED_TRACE(method);
+    const bool drops_keyspace = method == "drop";
     CreateSortedRun();
     options_.level0_file_num_compaction_trigger = 8;
     ASSERT_OK(Open());
@@ -286,7 +288,14 @@ TEST_F(RocksFaultTest, ReclaimsTheSpaceOfDeletedRowsAndDroppedKeyspaces) {
     for (const auto& [key, value] : drops_keyspace ? RowList() : ReplayInModel(150)) {
       deletions.Delete(key);
     }
-    ASSERT_OK(engine_->Write(LogIndex{151}, deletions.GetMutations()));
+    if (method == "ingest") {
+      const auto writer = GetValueOrAbort(engine_->CreateStagingWriter({}));
+      ASSERT_OK(writer->AppendMutations(deletions.GetMutationList()));
+      ASSERT_OK(writer->Finish());
+      ASSERT_OK(engine_->Ingest(LogIndex{151}, {}, {}));
+    } else {
+      ASSERT_OK(engine_->Write(LogIndex{151}, deletions.GetMutations()));
+    }
     ASSERT_OK(engine_->Sync());
 
     EXPECT_TRUE(WaitUntil(

@@ -1,7 +1,6 @@
 #include "engine/rocks/options.h"
 
 #include <rocksdb/listener.h>
-#include <rocksdb/table_properties.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -10,6 +9,7 @@
 #include <array>
 #include <cstdio>
 
+#include "engine/rocks/space_reclamation.h"
 #include "engine/rocks/table_factory.h"
 #include "engine/rocks/tree_memtable.h"
 
@@ -41,43 +41,6 @@ class CompactionPriorityListener final : public rocksdb::EventListener {
     constexpr int kNiceIncrement = 8;
     setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + kNiceIncrement);
   }
-};
-
-// Requests the compaction of a table file that drops a keyspace or consists largely of deletions.
-// The output files repeat the request, level by level, until the space is free.
-class DeletionCollector final : public rocksdb::TablePropertiesCollector {
- public:
-  rocksdb::Status AddUserKey(const rocksdb::Slice& /*key*/, const rocksdb::Slice& /*value*/,
-                             rocksdb::EntryType type, rocksdb::SequenceNumber /*sequence*/,
-                             uint64_t /*file_size_bytes*/) override {
-    ++entry_count_;
-    deletion_count_ += type == rocksdb::kEntryDelete;
-    has_range_deletion_ |= type == rocksdb::kEntryRangeDeletion;
-    return rocksdb::Status::OK();
-  }
-  bool NeedCompact() const override {
-    return has_range_deletion_ ||
-           (deletion_count_ >= kMinimumDeletionCount && deletion_count_ * 3 >= entry_count_);
-  }
-  rocksdb::Status Finish(rocksdb::UserCollectedProperties* /*properties*/) override {
-    return rocksdb::Status::OK();
-  }
-  rocksdb::UserCollectedProperties GetReadableProperties() const override { return {}; }
-  const char* Name() const override { return "DeletionCollector"; }
-
- private:
-  static constexpr uint64_t kMinimumDeletionCount = 1000;
-  uint64_t entry_count_ = 0;
-  uint64_t deletion_count_ = 0;
-  bool has_range_deletion_ = false;
-};
-
-class DeletionCollectorFactory final : public rocksdb::TablePropertiesCollectorFactory {
- public:
-  rocksdb::TablePropertiesCollector* CreateTablePropertiesCollector(Context /*context*/) override {
-    return new DeletionCollector;
-  }
-  const char* Name() const override { return "DeletionCollectorFactory"; }
 };
 
 }  // namespace
@@ -129,7 +92,7 @@ rocksdb::Options MakeOptions(const RocksDbOptions& settings) {
   options.compression_per_level = {rocksdb::kNoCompression, rocksdb::kNoCompression,
                                    rocksdb::kNoCompression, rocksdb::kLZ4Compression};
   options.compression = rocksdb::kLZ4Compression;
-  options.table_properties_collector_factories = {std::make_shared<DeletionCollectorFactory>()};
+  EnableSpaceReclamation(options);
   return options;
 }
 
