@@ -85,6 +85,18 @@ def read_payments(group):
     return payments
 
 
+def check_payments(groups, drivers):
+    """Recovers the stopped `drivers`, and checks both groups against their answers."""
+    for driver in drivers:
+        driver.recover()
+
+    debits, credits = map(read_payments, groups)
+    assert {payment_id: -amount for payment_id, amount in debits.items()} == credits
+    for driver in drivers:
+        for payment_id, answer in driver.answers.items():
+            assert (payment_id in credits) == (answer == "committed"), f"payment {payment_id} was {answer}"
+
+
 def wait_for_payments(drivers):
     for driver in drivers:
         initial_count = driver.get_commit_count()
@@ -119,11 +131,4 @@ def test_money_is_conserved_across_two_groups(start_fault_group, tmp_path, round
         for driver in drivers:
             driver.is_stopping = True
             wait_until(lambda: driver.process.kill() or not driver.is_alive(), "the orchestrator has exited")
-    for driver in drivers:
-        driver.recover()
-
-    debits, credits = map(read_payments, groups)
-    assert {payment_id: -amount for payment_id, amount in debits.items()} == credits
-    for driver in drivers:
-        for payment_id, answer in driver.answers.items():
-            assert (payment_id in credits) == (answer == "committed"), f"payment {payment_id} was {answer}"
+    check_payments(groups, drivers)

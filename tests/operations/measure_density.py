@@ -5,15 +5,13 @@ Usage: PYTHONPATH=tests python3 -m operations.measure_density DIRECTORY [--group
 
 import argparse
 import json
-import os
-import shlex
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from operations.fleet_load import RemoteGroup, run_transfers
 from operations.node_service import kill_servers, read_pid
-from support.benchmark_process import format_options
 from support.commands import run_tallydb
 from support.waiting import wait_until
 
@@ -56,14 +54,6 @@ def measure_idle_nodes(node_directories):
             "maximum_disk_mb": round(max(map(get_disk_usage_mb, node_directories)), 1)}
 
 
-def run_transfers(environment_path):
-    """Runs `tallydb bench`, which checks the ledger, and returns its report."""
-    variables = dict(word.split("=", 1) for word in shlex.split(environment_path.read_text()) if "=" in word)
-    options = format_options({"workload": "mix", "accounts": 10_000, "connections": 8, "threads": 1,
-                              "rate": 100, "warmup": 0, "duration": 15, "json": True})
-    return json.loads(run_tallydb("bench", *options, env={**os.environ, **variables}).stdout)
-
-
 def measure_fleet(directory, group_count, base_port):
     topology_path = directory / "fleet.toml"
     write_topology(topology_path, group_count, base_port)
@@ -86,7 +76,8 @@ def measure_fleet(directory, group_count, base_port):
         results = {"start_seconds": round(time.monotonic() - start_time, 1)}
         node_directories = [path.parent for path in directory.glob("data/*/tallydb.toml")]
         results["idle_after_start"] = measure_idle_nodes(node_directories)
-        reports = list(executor.map(run_transfers, directory.glob("secrets/*.env")))
+        reports = list(executor.map(lambda path: run_transfers(RemoteGroup(path), directory, seconds=15, rate=100),
+                                    directory.glob("secrets/*.env")))
     results["commits_per_second"] = round(sum(report["commits_per_second"] for report in reports))
     results["idle_after_load"] = measure_idle_nodes(node_directories)
     results["election_count"] = wait_until(sum_epochs, "every node serves") - initial_epoch_sum

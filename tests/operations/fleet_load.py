@@ -1,0 +1,112 @@
+"""Runs checked load on the groups of a fleet, and prints one JSON line for each group or pair of groups.
+
+Usage: PYTHONPATH=tests python3 -m operations.fleet_load [--rate 50] [--pairs 5] SECRETS/g1.env ...
+"""
+
+import argparse
+import csv
+import itertools
+import json
+import os
+import shlex
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import psycopg
+
+from faults.test_orchestrator import OrchestratorDriver, check_payments, create_tables
+from faults.transfer_checker import check_tables, read_committed_transfers
+from support.benchmark_process import run_benchmark
+from support.waiting import wait_until
+
+# A longer time without an acknowledged commit is reported as a pause.
+PAUSE_THRESHOLD_SECONDS = 0.4
+
+
+class RemoteGroup:
+    """The nodes of a `<group>.env` file, or a subset of them."""
+
+    def __init__(self, environment_path, **overrides):
+        self._path = environment_path
+        words = shlex.split(environment_path.read_text())
+        self._variables = {**dict(word.split("=", 1) for word in words if word != "export"), **overrides}
+
+    def __repr__(self):
+        return self._path.stem
+
+    def get_environment(self):
+        return {**os.environ, **self._variables}
+
+    def get_connection_options(self):
+        keywords = {"host": "PGHOST", "port": "PGPORT", "user": "PGUSER", "password": "PGPASSWORD",
+                    "target_session_attrs": "PGTARGETSESSIONATTRS"}
+        return {keyword: self._variables[name] for keyword, name in keywords.items()}
+
+    def connect(self):
+        return wait_until(lambda: psycopg.connect(**self.get_connection_options(), autocommit=True),
+                          f"{self} accepts a connection", ignored_errors=psycopg.OperationalError)
+
+    def list_nodes(self):
+        addresses = zip(self._variables["PGHOST"].split(","), self._variables["PGPORT"].split(","))
+        return [RemoteGroup(self._path, PGHOST=host, PGPORT=port, PGTARGETSESSIONATTRS="any")
+                for host, port in addresses]
+
+
+def list_pauses(history_path):
+    """Returns (start as Unix time, duration) in seconds."""
+    with history_path.open() as file:
+        times = sorted(int(event["end_us"]) / 1e6 for event in csv.DictReader(file)
+                       if event["outcome"] == "succeeded")
+    return [(round(start, 3), round(end - start, 3)) for start, end in itertools.pairwise(times)
+            if end - start > PAUSE_THRESHOLD_SECONDS]
+
+
+def run_transfers(group, directory, seconds, rate):
+    """With `rate`, also checks every node row by row against the history."""
+    options = {"workload": "mix", "accounts": 10_000, "connections": 8, "threads": 1, "duration": seconds,
+               "rate": rate, "reload": True}
+    history_path = directory / f"{group}.csv"
+    report = run_benchmark(group, **options, **({"history": history_path} if rate else {}))
+    del report["intervals"]
+    if rate:
+        check_tables(group.list_nodes(), read_committed_transfers(history_path))
+        report["pauses"] = list_pauses(history_path)
+    return report
+
+
+def run_payments(groups, directory, seconds):
+    """Moves money from the first group to the second with two-phase commit."""
+    for group in groups:
+        create_tables(group)
+    driver = OrchestratorDriver(directory / f"{groups[0]}.state", groups, itertools.count())
+    driver.start()
+    time.sleep(seconds)
+    driver.is_stopping = True
+    driver.join()
+    check_payments(groups, [driver])
+    return {"payment_count": driver.get_commit_count()}
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("environment_paths", type=Path, nargs="+")
+    parser.add_argument("--seconds", type=float, default=30)
+    parser.add_argument("--rate", type=float, default=0, help="transfers/s per group; 0 is a closed loop")
+    parser.add_argument("--pairs", type=int, default=0, help="pairs of empty groups for cross-group payments")
+    arguments = parser.parse_args()
+    groups = [RemoteGroup(path) for path in arguments.environment_paths]
+    pairs = [(groups.pop(), groups.pop()) for _ in range(arguments.pairs)]
+    with tempfile.TemporaryDirectory() as name, ThreadPoolExecutor(len(groups) + len(pairs)) as executor:
+        futures = {pair: executor.submit(run_payments, pair, Path(name), arguments.seconds) for pair in pairs}
+        for group in groups:
+            futures[group] = executor.submit(run_transfers, group, Path(name), arguments.seconds, arguments.rate)
+        for key, future in futures.items():
+            result = {"failure": repr(future.exception())} if future.exception() else future.result()
+            print(json.dumps({"group": str(key), **result}), flush=True)
+    return any(future.exception() for future in futures.values())
+
+
+if __name__ == "__main__":
+    raise SystemExit(main())
