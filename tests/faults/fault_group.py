@@ -13,6 +13,7 @@ from support.power_loss_disk import PowerLossDisk
 from support.replica_group import HOST, ReplicaGroup, signal_nodes, wait_for_exit
 
 FIRST_PEER_LISTEN_PORT_OFFSET = 24
+RAPID_PURGE_SETTINGS = {"log_segment_size_mb": 1, "log_retention_seconds": 1, "engine_sync_interval_ms": 500}
 CONFIGURATION_FILES = ["tallydb.toml", "group.pem"]
 LOG_FILES = "log/*"
 ENGINE_WAL_FILES = "engine/*.log"
@@ -96,11 +97,11 @@ class FaultGroup(ReplicaGroup):
         for node in nodes:
             node.disk.cut_power(generator.getrandbits(32) if generator.random() < 0.75 else None)
 
-    def erase_disk(self, node):
+    def erase_disk(self, node, keeps_configuration=False):
         """Behind a proxy the configuration stays, because `cluster start` does not know the listen port."""
         self.kill_nodes([node])
         for path in node.data_directory.iterdir():
-            if not (self._proxy and path.name in CONFIGURATION_FILES):
+            if not ((keeps_configuration or self._proxy) and path.name in CONFIGURATION_FILES):
                 shutil.rmtree(path) if path.is_dir() else path.unlink()
         sync_tree(node.data_directory)
 

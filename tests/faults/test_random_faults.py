@@ -7,6 +7,7 @@ import time
 
 import pytest
 
+from faults.fault_group import RAPID_PURGE_SETTINGS
 from faults.large_transaction import GenerationReader, GenerationWriter, create_tables
 from faults.list_append_checker import READ_COMMITTED, REPEATABLE_READ, SERIALIZABLE
 from faults.log_checker import read_log, remove_changing_table
@@ -17,7 +18,6 @@ from support.waiting import wait_until
 ISOLATION_LEVELS = [SERIALIZABLE, READ_COMMITTED, REPEATABLE_READ]
 # Some faults end before an election can start, and others outlast it.
 FAULT_DURATIONS_SECONDS = [0.1, 0.8, 1.5, 3]
-RAPID_PURGE_SETTINGS = {"log_segment_size_mb": 1, "log_retention_seconds": 1, "engine_sync_interval_ms": 500}
 
 
 def run_faults(scenario, faults):
