@@ -73,6 +73,9 @@ struct Index {
   std::string predicate;  // Empty unless the index is partial.
   // False during CREATE INDEX CONCURRENTLY: writers maintain the index, and no plan reads it.
   bool is_valid = true;
+  // Not stored. The open transaction has built the index from rows that can be newer than its
+  // snapshot, so no plan of that transaction reads it.
+  bool is_newer_than_snapshot = false;
 
   bool HasColumn(int column_index) const;
 };

@@ -239,7 +239,7 @@ ScanChoice ChooseAccessPath(const Source& source, const ExpressionList& conditio
           .Match(order);
   for (size_t position = 0; position < table.indexes.size(); ++position) {
     Expression* predicate = index_predicates[position];
-    if (!table.indexes[position].is_valid ||
+    if (!table.indexes[position].is_valid || table.indexes[position].is_newer_than_snapshot ||
         (predicate != nullptr && !ImpliesPredicate(conditions, *predicate))) {
       continue;
     }

@@ -159,11 +159,13 @@ TEST_F(SessionTest, ConcurrentIndexBuildMatchesConcurrentWrites) {
   std::atomic<bool> is_built = false;
   std::thread writer([&] {
     for (int i = 0; !is_built; ++i) {
-      EXPECT_OK(other_client_
-                    .Query(fmt::format("UPDATE t SET v = v + 1 WHERE id = {}; DELETE FROM t WHERE "
-                                       "id = {}; INSERT INTO t VALUES ({}, 1)",
-                                       i * 7919L % 20000, i * 104729L % 20000, -i))
-                    .error);
+      EXPECT_OK(
+          other_client_
+              .Query(fmt::format(
+                  "UPDATE t SET v = v + 1 WHERE id = {0}; DELETE FROM t WHERE id = {1}; INSERT "
+                  "INTO t VALUES ({2}, 1); UPDATE t SET id = -id - 1000000 WHERE id = {1} + 1",
+                  i * 7919L % 20000, i * 104729L % 20000, -i))
+              .error);
     }
   });
   EXPECT_OK(client_.Query("CREATE INDEX CONCURRENTLY by_v ON t (v)").error);

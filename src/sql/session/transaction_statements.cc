@@ -54,6 +54,11 @@ class TransactionStatement {
  private:
   std::string_view GetGid() const { return portal_.statement->GetParsed()->GetGid(); }
 
+  void WarnAboutMissingBlock() {
+    context_.SendNotice(NoticeSeverity::kWarning, {StatusCode::kNoActiveSqlTransaction,
+                                                   "there is no transaction in progress"});
+  }
+
   Result<std::string_view> Begin(std::string_view tag) {
     if (block_.IsInBlock()) {
       context_.SendNotice(NoticeSeverity::kWarning, {StatusCode::kActiveSqlTransaction,
@@ -69,8 +74,7 @@ class TransactionStatement {
     const std::string_view tag = should_commit ? "COMMIT" : "ROLLBACK";
     if (!block_.IsInBlock()) {
       if (statement_.chain) return MakeNoBlockError(fmt::format("{} AND CHAIN", tag));
-      context_.SendNotice(NoticeSeverity::kWarning, {StatusCode::kNoActiveSqlTransaction,
-                                                     "there is no transaction in progress"});
+      WarnAboutMissingBlock();
       if (block_.GetState() == BlockState::kIdle) return tag;
     }
     const IsolationLevel isolation_level = context_.GetTransaction().GetIsolationLevel();
@@ -109,9 +113,12 @@ class TransactionStatement {
     return "ROLLBACK";
   }
 
-  // Outside a block or in a failed one, PostgreSQL answers ROLLBACK instead of an error.
+  // Without a transaction or in a failed block, PostgreSQL answers ROLLBACK instead of an error.
   Result<std::string_view> Prepare() {
-    if (block_.GetState() != BlockState::kExplicit) return End(/*should_commit=*/false);
+    const BlockState state = block_.GetState();
+    if (state == BlockState::kIdle || state == BlockState::kFailed)
+      return End(/*should_commit=*/false);
+    if (state == BlockState::kImplicit) WarnAboutMissingBlock();
     portals_.CloseBeforeRollback(&portal_);
     RETURN_IF_ERROR(block_.Prepare(context_.MakeStatementOptions(), GetGid(),
                                    context_.GetUserName(), context_.GetDatabaseName()));

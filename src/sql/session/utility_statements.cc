@@ -179,6 +179,8 @@ Result<std::string> StatementRunner::DeclareCursor(const Portal& portal) {
     RETURN_IF_ERROR(CastValue(evaluation, value, {types[i]}, CastContext::kImplicit, value));
   }
   RETURN_IF_ERROR(StartQuery(*cursor));
+  // Takes the snapshot now instead of at the first FETCH.
+  RETURN_IF_ERROR(context_.GetTransaction().GetSnapshotIndex().GetStatus());
   return "DECLARE CURSOR";
 }
 

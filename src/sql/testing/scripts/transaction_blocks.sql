@@ -124,7 +124,35 @@ SELECT count(*) FROM t;
 > 2
 COMMIT;
 
+-- An index built in a transaction does not change what its older snapshot sees.
+BEGIN ISOLATION LEVEL REPEATABLE READ;
+SELECT 1;
+> 1
+@other
+UPDATE t SET v = 20 WHERE id = 2;
+@
+CREATE INDEX ON t (v);
+SELECT id FROM t WHERE v = 2;
+> 2
+SELECT id FROM t WHERE v = 20;
+COMMIT;
+
+-- A cursor takes its snapshot when it is declared.
+BEGIN;
+DECLARE c CURSOR FOR SELECT v FROM t WHERE id = 2;
+@other
+UPDATE t SET v = 2 WHERE id = 2;
+@
+FETCH c;
+> 20
+COMMIT;
+
 -- Two-phase commit.
+PREPARE TRANSACTION 'empty';
+= ROLLBACK
+UPDATE t SET v = 6 WHERE id = 1; PREPARE TRANSACTION 'implicit';
+= PREPARE TRANSACTION
+ROLLBACK PREPARED 'implicit';
 BEGIN;
 UPDATE t SET v = 7 WHERE id = 1;
 CREATE TABLE prepared_table (id int);
