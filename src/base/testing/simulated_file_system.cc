@@ -9,7 +9,8 @@
 #include <random>
 
 namespace tallydb {
-namespace {
+// Not anonymous, because these types are fields of SimulatedFileSystem::State.
+inline namespace simulated_files {
 
 struct Inode;
 using InodePointer = std::shared_ptr<Inode>;
@@ -94,7 +95,7 @@ InodePointer CloneInode(const Inode& source) {
   return copy;
 }
 
-}  // namespace
+}  // namespace simulated_files
 
 struct SimulatedFileSystem::State {
   Status InjectFault(FileOperation operation, const std::string& path) const {

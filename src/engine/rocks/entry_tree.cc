@@ -13,6 +13,17 @@ constexpr size_t kCacheLineSizeBytes = 64;
 constexpr size_t kTrailerSizeBytes = 8;
 constexpr size_t kMaximumVarintSizeBytes = 5;
 
+std::string_view GetUserKey(std::string_view internal_key) {
+  return {internal_key.data(), internal_key.size() - kTrailerSizeBytes};
+}
+
+uint64_t GetTrailer(std::string_view internal_key) {
+  return boost::endian::load_little_u64(
+      reinterpret_cast<const unsigned char*>(GetUserKey(internal_key).end()));
+}
+
+}  // namespace
+
 // A field that readers load while a writer changes it; the node's version validates the result.
 template <typename T>
 class SharedField {
@@ -40,17 +51,6 @@ struct Slot {
   SharedField<uint64_t> prefix_low;
   SharedField<const char*> entry;
 };
-
-std::string_view GetUserKey(std::string_view internal_key) {
-  return {internal_key.data(), internal_key.size() - kTrailerSizeBytes};
-}
-
-uint64_t GetTrailer(std::string_view internal_key) {
-  return boost::endian::load_little_u64(
-      reinterpret_cast<const unsigned char*>(GetUserKey(internal_key).end()));
-}
-
-}  // namespace
 
 std::string_view GetInternalKey(const char* entry) {
   ByteReader reader({entry, kMaximumVarintSizeBytes});
