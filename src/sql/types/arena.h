@@ -33,9 +33,10 @@ class Arena {
   template <typename T>
     requires std::is_trivially_destructible_v<T>
   std::span<T> AllocateArray(size_t count) {
-    size_t size_bytes = count * sizeof(T) + alignof(T) - 1;
+    const size_t array_size_bytes = count * sizeof(T);  // NOLINT(bugprone-sizeof-expression)
+    size_t size_bytes = array_size_bytes + alignof(T) - 1;
     void* bytes = AllocateBytes(size_bytes);
-    T* objects = static_cast<T*>(std::align(alignof(T), count * sizeof(T), bytes, size_bytes));
+    T* objects = static_cast<T*>(std::align(alignof(T), array_size_bytes, bytes, size_bytes));
     std::uninitialized_value_construct_n(objects, count);
     return {objects, count};
   }

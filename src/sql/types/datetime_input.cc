@@ -147,7 +147,9 @@ class DateTimeParser {
         return MakeSyntaxError();
       if (absl::ascii_isdigit(part.front())) {
         date_numbers_.push_back(part);
-      } else if (month_ || index == 2 || !(month_ = FindMonth(part))) {
+      } else if (!month_ && index < 2 && FindMonth(part)) {
+        month_ = FindMonth(part);
+      } else {
         return MakeSyntaxError();
       }
     }
