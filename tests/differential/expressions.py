@@ -70,7 +70,7 @@ TEMPLATES = {
     "float4": ["<float4> <+|-|*|/> <float4>", "<NUMBER>::float4"],
     "float8": ["<float8> <+|-|*|/> <NUMBER>", "<float4> * <NUMBER>::float8", "<NUMBER>::float8",
                "<abs|sign|ceil|floor|round|trunc|sqrt|cbrt|ln|log|exp>(<float8>)", "<float8> ^ (<FACTOR>)",
-               "date_part('<UNIT>', <TIME>)"],
+               "date_part('<microseconds|hour|day|week|year|dow>', <TIME>)"],
     "text": [
         "<STRING> || <STRING>", "<text> || <NUMBER>", "<TIME> || <text>", "<ANY>::text",
         "<lower|upper|initcap|reverse|md5|quote_ident|quote_literal|btrim|ltrim|rtrim>(<STRING>)",

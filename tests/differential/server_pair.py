@@ -8,9 +8,18 @@ TEXT_FORMAT = 0
 BINARY_FORMAT = 1
 FORMATS = [TEXT_FORMAT, BINARY_FORMAT]
 CONSTRAINT_VIOLATIONS = {"23502", "23503", "23505", "23514"}
+# By type OID and negative NaN.
+POSITIVE_NANS = {(700, b"\xff\xc0" + bytes(2)): b"\x7f\xc0" + bytes(2),
+                 (701, b"\xff\xf8" + bytes(6)): b"\x7f\xf8" + bytes(6)}
 MAXIMUM_REPORTED_DIFFERENCE_COUNT = 40
 
 Outcome = collections.namedtuple("Outcome", "sqlstate command_tag columns rows")
+
+
+def get_value(result, row_index, column_index):
+    """The sign of a binary NaN depends on the order of the operands in the machine code."""
+    value = result.get_value(row_index, column_index)
+    return value and POSITIVE_NANS.get((result.ftype(column_index), bytes(value)), value)
 
 
 def run_statement(connection, statement, is_ordered, parameters, result_format, ignores_modifiers):
@@ -27,7 +36,7 @@ def run_statement(connection, statement, is_ordered, parameters, result_format, 
     column_indexes = range(result.nfields)
     columns = [(result.fname(index), result.ftype(index), None if ignores_modifiers else result.fmod(index))
                for index in column_indexes]
-    rows = [tuple(result.get_value(row_index, index) for index in column_indexes)
+    rows = [tuple(get_value(result, row_index, index) for index in column_indexes)
             for row_index in range(result.ntuples)]
     return Outcome(None, result.command_status, columns, rows if is_ordered else sorted(rows, key=repr)), None
 

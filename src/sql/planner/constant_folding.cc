@@ -15,10 +15,9 @@ void ReplaceByConstant(Expression& expression, const Value& value) {
   expression = {.type = expression.type, .constant = value};
 }
 
+// The argument keeps its own type modifier, which is what a cast rounds or truncates to.
 void ReplaceByArgument(Expression& expression, const Expression& argument) {
-  const Type type = expression.type;
   expression = Expression(argument);
-  expression.type = type;
 }
 
 Status FoldConnective(Expression& expression, Arena& constants) {

@@ -117,7 +117,8 @@ class DateTimeParser {
                        digits.substr(year_size + 2)};
       is_year_first_ = true;
     } else {
-      if (digits.size() > 5) return MakeSyntaxError();
+      if (digits.size() > 5 || remaining_.find_first_of(kLowercaseLetters) == 0)
+        return MakeSyntaxError();
       date_numbers_.push_back(digits);
       needs_month_name_ = true;
     }
@@ -137,7 +138,7 @@ class DateTimeParser {
   // Parses three numbers, or two and the name of a month, with one separator character between
   // them.
   Status ParseSeparatedDate() {
-    if (!date_numbers_.empty() || month_) return MakeSyntaxError();
+    if (!date_numbers_.empty() || month_ || has_time_) return MakeSyntaxError();
     char separator = '\0';
     for (int index = 0; index < 3; ++index) {
       if (index == 1) separator = remaining_.front();

@@ -86,9 +86,11 @@ class IntervalParser {
   // A fraction of a year is rounded to months; any other fraction moves to the shorter fields.
   // Returns false if `unit` is repeated.
   bool AddQuantity(const Quantity& quantity, TimeUnit unit) {
-    const uint32_t unit_bit = 1U << static_cast<int>(unit);
-    if (unit > kMillennium || unit == kQuarter || (used_units_ & unit_bit) != 0) return false;
-    used_units_ |= unit_bit;
+    // Seconds with a fraction also give the two shorter units.
+    const uint32_t unit_bits =
+        unit == kSecond && quantity.has_fraction ? 0b111 : 1U << static_cast<int>(unit);
+    if (unit > kMillennium || unit == kQuarter || (used_units_ & unit_bits) != 0) return false;
+    used_units_ |= unit_bits;
     const Interval length = GetUnitLength(unit);
     const __int128 whole = __int128{quantity.whole} * quantity.sign;
     const double fraction = quantity.fraction * quantity.sign;
