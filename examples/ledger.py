@@ -66,8 +66,9 @@ class Ledger:
                                 ORDER BY created_at LIMIT %s FOR UPDATE SKIP LOCKED)
                    RETURNING id, payer_id, payee_id, amount""", (batch_size,)).fetchall()
             # Locking in id order avoids deadlocks with other entries.
-            connection.execute("SELECT 1 FROM ledger_accounts WHERE id = ANY(%s) ORDER BY id FOR NO KEY UPDATE",
-                               ([account_id for hold in holds for account_id in hold[1:3]],))
+            connection.execute(
+                "SELECT 1 FROM ledger_accounts WHERE id = ANY(%s) ORDER BY id FOR NO KEY UPDATE",
+                ([account_id for hold in holds for account_id in hold[1:3]], ))
             for hold_id, payer_id, payee_id, amount in holds:
                 connection.execute("UPDATE ledger_accounts SET held_amount = held_amount - %s WHERE id = %s",
                                    (amount, payer_id))
@@ -82,13 +83,14 @@ class Ledger:
 
     def list_inconsistencies(self):
         """Returns the accounts and entries that break an invariant, from one snapshot."""
-        return self._run_transaction(lambda connection: connection.execute(
-            """SELECT 'account ' || a.name FROM ledger_accounts a
+        return self._run_transaction(
+            lambda connection: connection.execute("""SELECT 'account ' || a.name FROM ledger_accounts a
                LEFT JOIN ledger_postings p ON p.account_id = a.id
                GROUP BY a.name, a.balance HAVING a.balance <> coalesce(sum(p.amount), 0)
                UNION ALL
                SELECT 'holds of ' || name FROM ledger_accounts a WHERE held_amount <>
-                   (SELECT coalesce(sum(amount), 0) FROM ledger_holds WHERE payer_id = a.id AND NOT is_captured)
+                   (SELECT coalesce(sum(amount), 0) FROM ledger_holds
+                    WHERE payer_id = a.id AND NOT is_captured)
                UNION ALL
                SELECT 'entry ' || entry_id FROM ledger_postings GROUP BY entry_id HAVING sum(amount) <> 0
                """).fetchall())
@@ -120,7 +122,8 @@ def insert_entry(connection, entry_id, amounts_by_account, details):
     for account_id, amount in sorted(amounts_by_account.items()):
         connection.execute("INSERT INTO ledger_postings (entry_id, account_id, amount) VALUES (%s, %s, %s)",
                            (entry_id, account_id, amount))
-        connection.execute("UPDATE ledger_accounts SET balance = balance + %s WHERE id = %s", (amount, account_id))
+        connection.execute("UPDATE ledger_accounts SET balance = balance + %s WHERE id = %s",
+                           (amount, account_id))
 
 
 def main():

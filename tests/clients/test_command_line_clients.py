@@ -56,7 +56,8 @@ def test_psql_describes_tables_as_on_postgresql(module_group, postgresql):
 def test_psql_copy_reads_a_file_as_users_save_it(module_group, tmp_path, content):
     (tmp_path / "in.csv").write_bytes(content)
     run_psql(module_group, "DROP TABLE IF EXISTS names", "CREATE TABLE names (id int PRIMARY KEY, name text)",
-             r"\copy names FROM in.csv (FORMAT csv, HEADER MATCH)", r"\copy names TO out.csv CSV", cwd=tmp_path)
+             r"\copy names FROM in.csv (FORMAT csv, HEADER MATCH)", r"\copy names TO out.csv CSV",
+             cwd=tmp_path)
     assert (tmp_path / "out.csv").read_bytes() == b'1,"a,b"\n2,\xc3\xa9\n'
 
 
@@ -88,10 +89,12 @@ def test_pgbench_runs_its_built_in_scripts(module_group, initialization_steps, p
 
 def test_sysbench_runs_oltp_read_write(module_group):
     options = module_group.get_connection_options()
-    arguments = ["sysbench", "oltp_read_write", "--db-driver=pgsql", f"--pgsql-host={HOST}",
-                 f"--pgsql-port={module_group.wait_for_primary().sql_port}", f"--pgsql-user={options['user']}",
-                 f"--pgsql-password={options['password']}", f"--pgsql-db={options['dbname']}",
-                 "--tables=2", "--table-size=5000", "--threads=4", "--events=400", "--time=0"]
+    arguments = [
+        "sysbench", "oltp_read_write", "--db-driver=pgsql", f"--pgsql-host={HOST}",
+        f"--pgsql-port={module_group.wait_for_primary().sql_port}", f"--pgsql-user={options['user']}",
+        f"--pgsql-password={options['password']}", f"--pgsql-db={options['dbname']}", "--tables=2",
+        "--table-size=5000", "--threads=4", "--events=400", "--time=0"
+    ]
     run_command(*arguments, "prepare")
     assert re.search(r"transactions: +400 ", run_command(*arguments, "run").stdout)
     with module_group.connect() as connection:

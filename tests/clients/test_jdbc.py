@@ -48,7 +48,8 @@ def test_xa_manager_recovers_after_its_crash_and_a_failover(
     groups = [module_group, single_node_group]
     for group in groups:
         with group.connect() as connection:
-            connection.execute("""DROP TABLE IF EXISTS balances; CREATE TABLE balances (id int PRIMARY KEY, balance int);
+            connection.execute(
+                """DROP TABLE IF EXISTS balances; CREATE TABLE balances (id int PRIMARY KEY, balance int);
                                   INSERT INTO balances VALUES (1, 100)""")
     result = run_client(tmp_path, mode, *groups, check=False)
     assert result.returncode == HALT_EXIT_CODE, result.stderr

@@ -34,7 +34,8 @@ def test_each_payment_is_posted_once_through_a_failover(module_group, fail_over)
         generator = random.Random(seed)
         with contextlib.closing(example["Ledger"](**connection_options)) as client:
             while not should_stop.is_set():
-                (payer, payee), amount = generator.sample(wallets, 2), Decimal(generator.randint(1, 6000)) / 100
+                (payer, payee), amount = generator.sample(wallets,
+                                                          2), Decimal(generator.randint(1, 6000)) / 100
                 with contextlib.suppress(example["InsufficientFundsError"]):
                     if generator.random() < 0.5:
                         client.post_entry(uuid.uuid4(), {payer: -amount, payee: amount})

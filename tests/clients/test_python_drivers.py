@@ -18,9 +18,18 @@ from support.replica_group import query_value
 from support.waiting import wait_until
 
 VALUES_BY_TYPE = {
-    "smallint": -32768, "integer": 2**31 - 1, "bigint": -2**63, "numeric(20, 4)": Decimal("-1234567890123.4500"),
-    "double precision": 0.1, "boolean": True, "text": "it's \\ é", "varchar(5)": "abc", "char(3)": "abc",
-    "bytea": b"\x00\xff", "uuid": uuid.UUID(int=2**100 + 7), "date": datetime.date(2024, 2, 29),
+    "smallint": -32768,
+    "integer": 2**31 - 1,
+    "bigint": -2**63,
+    "numeric(20, 4)": Decimal("-1234567890123.4500"),
+    "double precision": 0.1,
+    "boolean": True,
+    "text": "it's \\ é",
+    "varchar(5)": "abc",
+    "char(3)": "abc",
+    "bytea": b"\x00\xff",
+    "uuid": uuid.UUID(int=2**100 + 7),
+    "date": datetime.date(2024, 2, 29),
     "timestamp": datetime.datetime(1999, 12, 31, 23, 59, 59, 999999),
     "timestamptz": datetime.datetime(2024, 1, 1, 12, tzinfo=datetime.timezone.utc),
     "interval": datetime.timedelta(days=3, microseconds=5),
@@ -69,7 +78,8 @@ def test_psycopg_cancels_a_lock_wait(module_group, connection):
         with connection.transaction():
             connection.execute("INSERT INTO items VALUES (1)")
             future = executor.submit(waiter.execute, "INSERT INTO items VALUES (1)")
-            wait_until(lambda: query_value(connection, "SELECT count(*) FROM tallydb_lock_waits"), "a lock wait")
+            wait_until(lambda: query_value(connection, "SELECT count(*) FROM tallydb_lock_waits"),
+                       "a lock wait")
             waiter.cancel()
             assert isinstance(future.exception(), psycopg.errors.QueryCanceled)
         assert query_value(waiter, "SELECT count(*) FROM items") == 1
@@ -113,9 +123,12 @@ def test_psycopg2_round_trips_each_type_and_batches(module_group, connection):
     client.set_session(isolation_level="SERIALIZABLE")
     with client, client.cursor() as cursor:
         cursor.execute("INSERT INTO typed VALUES %s RETURNING *", (VALUES,))
-        assert tuple(bytes(value) if isinstance(value, memoryview) else value for value in cursor.fetchone()) == VALUES
-        psycopg2.extras.execute_values(cursor, "INSERT INTO items VALUES %s", [(index, "a") for index in range(250)])
-        psycopg2.extras.execute_batch(cursor, "DELETE FROM items WHERE id = %s", [(index,) for index in range(240)])
+        assert tuple(bytes(value) if isinstance(value, memoryview) else value
+                     for value in cursor.fetchone()) == VALUES
+        psycopg2.extras.execute_values(cursor, "INSERT INTO items VALUES %s",
+                                       [(index, "a") for index in range(250)])
+        psycopg2.extras.execute_batch(cursor, "DELETE FROM items WHERE id = %s",
+                                      [(index, ) for index in range(240)])
     client.close()
     assert query_value(connection, "SELECT count(*) FROM items") == 10
 
@@ -141,7 +154,8 @@ def test_asyncpg_uses_binary_formats_cursors_and_a_pool(module_group, connection
             placeholders = ", ".join(f"${index + 1}" for index in range(len(VALUES)))
             assert tuple(await pool.fetchrow(f"INSERT INTO typed VALUES ({placeholders}) RETURNING *",
                                              *VALUES)) == VALUES
-            await pool.executemany("INSERT INTO items VALUES ($1, $2)", [(index, "a") for index in range(200)])
+            await pool.executemany("INSERT INTO items VALUES ($1, $2)",
+                                   [(index, "a") for index in range(200)])
             assert await pool.fetchval("SELECT count(*) FROM items WHERE id = ANY($1)", [1, 2, -1]) == 2
             assert await pool.fetchval("SELECT $1::jsonb ->> 'a'", '{"a": "b"}') == "b"
             async with pool.acquire() as client, client.transaction(isolation="repeatable_read"):
@@ -179,7 +193,8 @@ def test_sqlalchemy_maps_reflects_and_reconnects(module_group, fail_over):
         session.add(Customer(name="a", payments=[Payment(amount=Decimal("1.25")), Payment(amount=2)]))
     fail_over()
     with sqlalchemy.orm.Session(engine) as session, session.begin():
-        total = session.query(Customer.name, sqlalchemy.func.sum(Payment.amount)).join(Payment).group_by(Customer.name)
+        total = session.query(Customer.name,
+                              sqlalchemy.func.sum(Payment.amount)).join(Payment).group_by(Customer.name)
         assert total.all() == [("a", Decimal("3.25"))]
         session.delete(session.query(Customer).with_for_update().one())
         assert session.query(Payment).count() == 0

@@ -1,4 +1,4 @@
-"""Random DDL: compared with PostgreSQL on one connection, and checked for consistency beside concurrent writes."""
+"""Random DDL: compared with PostgreSQL, and checked for consistency beside concurrent writes."""
 
 import concurrent.futures
 import random
@@ -27,8 +27,9 @@ def generate_statement(generator, step_index):
     value, cascade = choose(["1", "2", "3", "4", "NULL"]), choose(["", "CASCADE"])
     integer_type = choose(["smallint", "int", "bigint"])
     action = choose(["NO ACTION", "CASCADE", "SET NULL"])
+    constraint = choose(["", "", "NOT NULL", f"CHECK ({column} < 4)"])
     alter_action = choose([
-        f"ADD {column} {integer_type} DEFAULT {value} {choose(['', '', 'NOT NULL', f'CHECK ({column} < 4)'])}",
+        f"ADD {column} {integer_type} DEFAULT {value} {constraint}",
         f"DROP {column} {cascade}", f"RENAME {column} TO {other_column}", f"RENAME TO {other_table}",
         f"ALTER {column} SET DEFAULT {value}", f"ALTER {column} {choose(['SET', 'DROP'])} NOT NULL",
         f"ALTER {column} TYPE {integer_type} {choose(['', f'USING {other_column} + 1'])}",
@@ -54,7 +55,7 @@ def generate_statement(generator, step_index):
 
 
 def run_statement(connection, statement):
-    """Returns the sorted rows, the command tag or the error. A statement that fails in a block is undone alone."""
+    """Returns the sorted rows, command tag or error. An error in a block undoes only its statement."""
     needs_savepoint = connection.info.transaction_status == psycopg.pq.TransactionStatus.INTRANS
     if needs_savepoint:
         connection.execute("SAVEPOINT statement")
@@ -69,9 +70,10 @@ def run_statement(connection, statement):
 
 def compare_with_postgresql(group, postgresql, seed):
     generator, history = random.Random(seed), []
-    with group.connect(prepare_threshold=None) as actual, postgresql.connect(prepare_threshold=None) as expected:
+    options = {"prepare_threshold": None}
+    with group.connect(**options) as actual, postgresql.connect(**options) as expected:
         def compare(statement):
-            """A statement with two faults can report either, so two errors are equal unless one is internal."""
+            """A statement with two faults can report either, so errors are equal unless one is internal."""
             results = [run_statement(connection, statement) for connection in (actual, expected)]
             if all(isinstance(result, psycopg.Error) and result.sqlstate[:2] != "XX" for result in results):
                 return False
@@ -88,17 +90,18 @@ def compare_with_postgresql(group, postgresql, seed):
         assert len(history) > 30
 
 
-@pytest.mark.parametrize("seeds", [range(3), pytest.param(range(3, 200), marks=pytest.mark.long)], ids=["3", "200"])
+@pytest.mark.parametrize("seeds", [range(3), pytest.param(range(3, 200), marks=pytest.mark.long)], ids=str)
 def test_random_ddl_has_the_effects_that_it_has_on_postgresql(single_node_group, postgresql, seeds):
     for seed in seeds:
         compare_with_postgresql(single_node_group, postgresql, seed)
 
 
 def test_schema_changes_under_load_lose_no_write(module_group):
-    """Writers keep the sum at zero. Readers on the primary and on a replica check it through every access path."""
+    """Writers keep the sum at zero. Readers on the primary and a replica check it through each index."""
     with module_group.connect() as connection:
-        connection.execute("""CREATE TABLE busy (id int PRIMARY KEY, balance int NOT NULL, update_count int NOT NULL);
-                              INSERT INTO busy SELECT i, 0, 0 FROM generate_series(1, 2000) i""")
+        connection.execute("""
+            CREATE TABLE busy (id int PRIMARY KEY, balance int NOT NULL, update_count int NOT NULL);
+            INSERT INTO busy SELECT i, 0, 0 FROM generate_series(1, 2000) i""")
     module_group.wait_for_replicas()
     should_stop = threading.Event()
     retryable_errors = (psycopg.errors.SerializationFailure, psycopg.errors.DeadlockDetected)
@@ -110,8 +113,9 @@ def test_schema_changes_under_load_lose_no_write(module_group):
                 try:
                     with client.transaction():
                         for row_id, amount in zip(sorted(generator.sample(range(1, 2001), 2)), (-3, 3)):
-                            client.execute("""UPDATE busy SET balance = balance + %s, update_count = update_count + 1
-                                              WHERE id = %s""", (amount, row_id))
+                            client.execute("""
+                                UPDATE busy SET balance = balance + %s, update_count = update_count + 1
+                                WHERE id = %s""", (amount, row_id))
                     commit_count += 1
                 except retryable_errors:
                     pass
@@ -136,10 +140,13 @@ def test_schema_changes_under_load_lose_no_write(module_group):
         try:
             for statement in 5 * [
                     "CREATE INDEX CONCURRENTLY by_balance ON busy (balance)",
-                    "ALTER TABLE busy ADD note text DEFAULT 'x'", "ALTER TABLE busy ALTER balance TYPE numeric",
-                    "ALTER TABLE busy DROP CONSTRAINT busy_pkey, ADD PRIMARY KEY (id)", "DROP INDEX by_balance",
+                    "ALTER TABLE busy ADD note text DEFAULT 'x'",
+                    "ALTER TABLE busy ALTER balance TYPE numeric",
+                    "ALTER TABLE busy DROP CONSTRAINT busy_pkey, ADD PRIMARY KEY (id)",
+                    "DROP INDEX by_balance",
                     "CREATE INDEX by_balance ON busy (balance DESC)",
-                    "ALTER TABLE busy DROP note, ALTER balance TYPE int", "DROP INDEX CONCURRENTLY by_balance"]:
+                    "ALTER TABLE busy DROP note, ALTER balance TYPE int",
+                    "DROP INDEX CONCURRENTLY by_balance"]:
                 connection.execute(statement)
         finally:
             should_stop.set()
@@ -152,13 +159,14 @@ def test_schema_changes_under_load_lose_no_write(module_group):
 def test_ddl_that_waits_for_a_prepared_transaction_lets_other_statements_run(module_group, fail_over):
     with module_group.connect() as connection:
         connection.execute("CREATE TABLE waited (id int PRIMARY KEY)")
-        connection.execute("BEGIN; INSERT INTO waited VALUES (0); CREATE TABLE reserved (); PREPARE TRANSACTION 'ddl'")
+        connection.execute("BEGIN; INSERT INTO waited VALUES (0); CREATE TABLE reserved ()")
+        connection.execute("PREPARE TRANSACTION 'ddl'")
     fail_over()
-    with (module_group.connect(options="-c lock_timeout=0") as migration, module_group.connect() as connection,
-          concurrent.futures.ThreadPoolExecutor(1) as executor):
+    with (module_group.connect(options="-c lock_timeout=0") as migration,
+          module_group.connect() as connection, concurrent.futures.ThreadPoolExecutor(1) as executor):
         future = executor.submit(migration.execute, "ALTER TABLE waited ADD note text DEFAULT 'x'")
-        wait_until(lambda: connection.execute("SELECT 1 FROM tallydb_lock_waits WHERE blocking_gid = 'ddl'").fetchone(),
-                   "ALTER TABLE waits for the prepared transaction")
+        query = "SELECT count(*) FROM tallydb_lock_waits WHERE blocking_gid = 'ddl'"
+        wait_until(lambda: query_value(connection, query), "ALTER TABLE waits for the prepared transaction")
         for row_id in range(1, 100):
             connection.execute("INSERT INTO waited VALUES (%s)", (row_id,))
         with pytest.raises(psycopg.errors.LockNotAvailable):
@@ -166,4 +174,5 @@ def test_ddl_that_waits_for_a_prepared_transaction_lets_other_statements_run(mod
         assert not future.done()
         connection.execute("COMMIT PREPARED 'ddl'")
         future.result()
-        assert query_value(connection, "SELECT count(note) + (SELECT count(*) FROM reserved) FROM waited") == 100
+        assert query_value(connection, "SELECT count(note) FROM waited") == 100
+        assert query_value(connection, "SELECT count(*) FROM reserved") == 0

@@ -1,4 +1,4 @@
-"""Runs the SQL scripts of the in-process tests on PostgreSQL, which confirms their expected results, and on a server."""
+"""Runs the SQL test scripts on PostgreSQL, which confirms their expected results, and on a server."""
 
 import dataclasses
 import pathlib
@@ -82,8 +82,12 @@ def list_mismatches(path, connection_options):
                          ids=lambda path: path.stem)
 def test_postgresql_returns_the_expected_results(postgresql, path):
     with postgresql.connect() as connection:
-        connection.execute(f"CREATE DATABASE script_{path.stem} TEMPLATE template0 LOCALE 'C' ENCODING 'UTF8'")
-    options = {**postgresql.get_connection_options(), "dbname": f"script_{path.stem}", "options": "-c TimeZone=UTC"}
+        connection.execute(
+            f"CREATE DATABASE script_{path.stem} TEMPLATE template0 LOCALE 'C' ENCODING 'UTF8'")
+    options = {
+        **postgresql.get_connection_options(), "dbname": f"script_{path.stem}",
+        "options": "-c TimeZone=UTC"
+    }
     mismatches = list_mismatches(path, options)
     assert not mismatches, "\n".join(mismatches)
 

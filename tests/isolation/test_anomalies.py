@@ -53,90 +53,86 @@ class Anomaly:
 
 
 ANOMALIES = [
-    Anomaly("G0_write_cycle",
-            [(1, write(1, 11)), (2, write(1, 12)), (2, write(2, 22)), (1, write(2, 21)), (2, "COMMIT"), (1, "COMMIT")],
-            lambda history: history.final_values not in ([11, 21], [12, 22])),
-    Anomaly("G1a_aborted_read",
-            [(1, write(1, 11)), (2, read(1)), (1, "ROLLBACK"), (2, read(1)), (2, "COMMIT")],
-            lambda history: history.reads[2] != [10, 10]),
-    Anomaly("G1a_read_of_prepared_write",
-            [(1, write(1, 11)), (1, "PREPARE"), (2, read(1)), (1, "ROLLBACK PREPARED"), (2, "COMMIT")],
+    Anomaly("G0_write_cycle", [(1, write(1, 11)), (2, write(1, 12)), (2, write(2, 22)), (1, write(2, 21)),
+                               (2, "COMMIT"), (1, "COMMIT")], lambda history: history.final_values not in
+            ([11, 21], [12, 22])),
+    Anomaly("G1a_aborted_read", [(1, write(1, 11)), (2, read(1)), (1, "ROLLBACK"), (2, read(1)),
+                                 (2, "COMMIT")], lambda history: history.reads[2] != [10, 10]),
+    Anomaly("G1a_read_of_prepared_write", [(1, write(1, 11)), (1, "PREPARE"), (2, read(1)),
+                                           (1, "ROLLBACK PREPARED"), (2, "COMMIT")],
             lambda history: 11 in history.reads[2]),
-    Anomaly("G1b_intermediate_read",
-            [(1, write(1, 99)), (2, read(1)), (1, write(1, 11)), (1, "COMMIT"), (2, read(1)), (2, "COMMIT")],
-            lambda history: 99 in history.reads[2]),
-    Anomaly("G1c_circular_information_flow",
-            [(1, write(1, 11)), (2, write(2, 22)), (1, read(2)), (2, read(1)), (1, "COMMIT"), (2, "COMMIT")],
+    Anomaly("G1b_intermediate_read", [(1, write(1, 99)), (2, read(1)), (1, write(1, 11)), (1, "COMMIT"),
+                                      (2, read(1)), (2, "COMMIT")], lambda history: 99 in history.reads[2]),
+    Anomaly("G1c_circular_information_flow", [(1, write(1, 11)), (2, write(2, 22)), (1, read(2)),
+                                              (2, read(1)), (1, "COMMIT"), (2, "COMMIT")],
             lambda history: 22 in history.reads[1] or 11 in history.reads[2]),
-    Anomaly("OTV_observed_transaction_vanishes",
-            [(1, write(1, 11)), (1, write(2, 21)), (2, write(1, 12)), (1, "COMMIT"), (3, read(1)), (2, write(2, 22)),
-             (3, read(2)), (2, "COMMIT"), (3, "COMMIT")],
+    Anomaly("OTV_observed_transaction_vanishes", [(1, write(1, 11)), (1, write(2, 21)), (2, write(1, 12)),
+                                                  (1, "COMMIT"), (3, read(1)), (2, write(2, 22)),
+                                                  (3, read(2)), (2, "COMMIT"), (3, "COMMIT")],
             lambda history: history.reads[3] != [11, 21]),
-    Anomaly("lost_increment",
-            [(1, write(1, "value + 1")), (2, write(1, "value + 1")), (1, "COMMIT"), (2, "COMMIT")],
+    Anomaly("lost_increment", [(1, write(1, "value + 1")), (2, write(1, "value + 1")), (1, "COMMIT"),
+                               (2, "COMMIT")],
             lambda history: history.final_values[0] != 12 - len(history.aborted_numbers)),
-    Anomaly("PMP_phantom_read",
-            [(1, COUNT_LARGE), (2, insert(3, 30)), (2, "COMMIT"), (1, COUNT_LARGE), (1, "COMMIT")],
-            lambda history: history.reads[1] == [0, 1], (READ_COMMITTED,)),
-    Anomaly("PMP_write_predicate",
-            [(1, "UPDATE items SET value = value + 10"), (2, "DELETE FROM items WHERE value = 20"), (1, "COMMIT"),
-             (2, "COMMIT")],
-            lambda history: history.has_no_abort() and history.final_values == [20, 30], (READ_COMMITTED,)),
-    Anomaly("P4_lost_update",
-            [(1, read(1)), (2, read(1)), (1, write(1, 11)), (2, write(1, 11)), (1, "COMMIT"), (2, "COMMIT")],
-            History.has_no_abort, (READ_COMMITTED,)),
-    Anomaly("P4_update_of_restored_value",
-            [(1, read(1)), (2, write(1, 11)), (2, "COMMIT"), (3, write(1, 10)), (3, "COMMIT"), (1, write(1, 12)),
-             (1, "COMMIT")],
-            History.has_no_abort, (READ_COMMITTED,)),
-    Anomaly("P4_update_of_deleted_row",
-            [(1, read(1)), (2, "DELETE FROM items WHERE id = 1"), (2, "COMMIT"), (1, write(1, 11)), (1, "COMMIT")],
-            History.has_no_abort, (READ_COMMITTED,)),
-    Anomaly("G_single_read_skew",
-            [(1, read(1)), (2, write(1, 12)), (2, write(2, 18)), (2, "COMMIT"), (1, read(2)), (1, "COMMIT")],
-            lambda history: history.reads[1] == [10, 18], (READ_COMMITTED,)),
-    Anomaly("G2_item_write_skew",
-            [(1, read(2)), (2, read(1)), (1, write(1, 11)), (2, write(2, 21)), (1, "COMMIT"), (2, "COMMIT")],
+    Anomaly("PMP_phantom_read", [(1, COUNT_LARGE), (2, insert(3, 30)), (2, "COMMIT"), (1, COUNT_LARGE),
+                                 (1, "COMMIT")], lambda history: history.reads[1] == [0, 1],
+            (READ_COMMITTED, )),
+    Anomaly("PMP_write_predicate", [(1, "UPDATE items SET value = value + 10"),
+                                    (2, "DELETE FROM items WHERE value = 20"), (1, "COMMIT"), (2, "COMMIT")],
+            lambda history: history.has_no_abort() and history.final_values == [20, 30], (READ_COMMITTED, )),
+    Anomaly("P4_lost_update", [(1, read(1)), (2, read(1)), (1, write(1, 11)), (2, write(1, 11)),
+                               (1, "COMMIT"), (2, "COMMIT")], History.has_no_abort, (READ_COMMITTED, )),
+    Anomaly("P4_update_of_restored_value", [(1, read(1)), (2, write(1, 11)), (2, "COMMIT"), (3, write(1, 10)),
+                                            (3, "COMMIT"), (1, write(1, 12)), (1, "COMMIT")],
+            History.has_no_abort, (READ_COMMITTED, )),
+    Anomaly("P4_update_of_deleted_row", [(1, read(1)), (2, "DELETE FROM items WHERE id = 1"), (2, "COMMIT"),
+                                         (1, write(1, 11)), (1, "COMMIT")], History.has_no_abort,
+            (READ_COMMITTED, )),
+    Anomaly("G_single_read_skew", [(1, read(1)), (2, write(1, 12)), (2, write(2, 18)), (2, "COMMIT"),
+                                   (1, read(2)), (1, "COMMIT")], lambda history: history.reads[1] == [10, 18],
+            (READ_COMMITTED, )),
+    Anomaly("G2_item_write_skew", [(1, read(2)), (2, read(1)), (1, write(1, 11)), (2, write(2, 21)),
+                                   (1, "COMMIT"), (2, "COMMIT")], History.has_no_abort,
+            (READ_COMMITTED, REPEATABLE_READ)),
+    Anomaly("G2_item_absent_keys", [(1, read(4)), (2, read(3)), (1, insert(3, 1)), (2, insert(4, 1)),
+                                    (1, "COMMIT"), (2, "COMMIT")], History.has_no_abort,
+            (READ_COMMITTED, REPEATABLE_READ)),
+    Anomaly("G2_predicate_write_skew", [(1, COUNT_LARGE), (2, COUNT_LARGE), (1, insert(3, 30)),
+                                        (2, insert(4, 40)), (1, "COMMIT"), (2, "COMMIT")],
             History.has_no_abort, (READ_COMMITTED, REPEATABLE_READ)),
-    Anomaly("G2_item_absent_keys",
-            [(1, read(4)), (2, read(3)), (1, insert(3, 1)), (2, insert(4, 1)), (1, "COMMIT"), (2, "COMMIT")],
-            History.has_no_abort, (READ_COMMITTED, REPEATABLE_READ)),
-    Anomaly("G2_predicate_write_skew",
-            [(1, COUNT_LARGE), (2, COUNT_LARGE), (1, insert(3, 30)), (2, insert(4, 40)), (1, "COMMIT"), (2, "COMMIT")],
-            History.has_no_abort, (READ_COMMITTED, REPEATABLE_READ)),
-    Anomaly("G2_writes_that_match_no_row",
-            [(1, "DELETE FROM items WHERE id = 4"), (2, "DELETE FROM items WHERE id = 3"), (1, insert(3, 1)),
-             (2, insert(4, 1)), (1, "COMMIT"), (2, "COMMIT")],
+    Anomaly("G2_writes_that_match_no_row", [(1, "DELETE FROM items WHERE id = 4"),
+                                            (2, "DELETE FROM items WHERE id = 3"), (1, insert(3, 1)),
+                                            (2, insert(4, 1)), (1, "COMMIT"), (2, "COMMIT")],
             lambda history: len(history.final_values) == 4, (READ_COMMITTED, REPEATABLE_READ)),
-    Anomaly("G2_writes_whose_filter_fails",
-            [(1, write(2, 0) + " AND value = 21"), (2, write(1, 0) + " AND value = 11"), (1, write(1, 11)),
-             (2, write(2, 21)), (1, "COMMIT"), (2, "COMMIT")],
+    Anomaly("G2_writes_whose_filter_fails", [(1, write(2, 0) + " AND value = 21"),
+                                             (2, write(1, 0) + " AND value = 11"), (1, write(1, 11)),
+                                             (2, write(2, 21)), (1, "COMMIT"), (2, "COMMIT")],
             lambda history: history.final_values == [11, 21], (READ_COMMITTED, REPEATABLE_READ)),
-    Anomaly("G2_read_only_transaction",
-            [(1, READ_ALL), (2, write(2, 25)), (2, "COMMIT"), (3, READ_ALL), (3, "COMMIT"), (1, write(1, 0)),
-             (1, "COMMIT")],
-            lambda history: history.has_no_abort() and history.reads[3] == [10, 25], (READ_COMMITTED, REPEATABLE_READ)),
-    Anomaly("G2_both_prepared",
-            [(1, COUNT_LARGE), (2, COUNT_LARGE), (1, insert(3, 30)), (2, insert(4, 40)), (1, "PREPARE"), (2, "PREPARE"),
-             (1, "COMMIT PREPARED"), (2, "COMMIT PREPARED")],
-            History.has_no_abort, (READ_COMMITTED, REPEATABLE_READ)),
-    Anomaly("G2_begins_after_prepare",
-            [(1, read(2)), (1, write(1, 11)), (1, "PREPARE"), (2, read(1)), (2, write(2, 21)), (2, "COMMIT"),
-             (1, "COMMIT PREPARED")],
-            lambda history: history.has_no_abort() and history.reads[2] == [10], (READ_COMMITTED, REPEATABLE_READ)),
-    Anomaly("G2_read_only_transaction_before_decision",
-            [(1, read(2)), (1, write(1, 11)), (1, "PREPARE"), (2, write(2, 21)), (2, "COMMIT"), (3, READ_ALL),
-             (3, "COMMIT"), (1, "COMMIT PREPARED")],
-            lambda history: history.has_no_abort() and history.reads[3] == [10, 21], (READ_COMMITTED, REPEATABLE_READ)),
-    Anomaly("G2_read_inside_rolled_back_savepoint",
-            [(1, "SAVEPOINT s"), (1, read(2)), (1, "ROLLBACK TO s"), (2, read(1)), (2, write(2, 21)), (2, "COMMIT"),
-             (1, write(1, 11)), (1, "COMMIT")],
-            History.has_no_abort, (READ_COMMITTED, REPEATABLE_READ)),
+    Anomaly("G2_read_only_transaction", [(1, READ_ALL), (2, write(2, 25)), (2, "COMMIT"), (3, READ_ALL),
+                                         (3, "COMMIT"), (1, write(1, 0)), (1, "COMMIT")],
+            lambda history: history.has_no_abort() and history.reads[3] == [10, 25],
+            (READ_COMMITTED, REPEATABLE_READ)),
+    Anomaly("G2_both_prepared", [(1, COUNT_LARGE), (2, COUNT_LARGE), (1, insert(3, 30)), (2, insert(4, 40)),
+                                 (1, "PREPARE"), (2, "PREPARE"), (1, "COMMIT PREPARED"),
+                                 (2, "COMMIT PREPARED")], History.has_no_abort,
+            (READ_COMMITTED, REPEATABLE_READ)),
+    Anomaly("G2_begins_after_prepare", [(1, read(2)), (1, write(1, 11)), (1, "PREPARE"), (2, read(1)),
+                                        (2, write(2, 21)), (2, "COMMIT"), (1, "COMMIT PREPARED")],
+            lambda history: history.has_no_abort() and history.reads[2] == [10],
+            (READ_COMMITTED, REPEATABLE_READ)),
+    Anomaly("G2_read_only_transaction_before_decision", [(1, read(2)), (1, write(1, 11)), (1, "PREPARE"),
+                                                         (2, write(2, 21)), (2, "COMMIT"), (3, READ_ALL),
+                                                         (3, "COMMIT"), (1, "COMMIT PREPARED")],
+            lambda history: history.has_no_abort() and history.reads[3] == [10, 21],
+            (READ_COMMITTED, REPEATABLE_READ)),
+    Anomaly("G2_read_inside_rolled_back_savepoint", [(1, "SAVEPOINT s"), (1, read(2)), (1, "ROLLBACK TO s"),
+                                                     (2, read(1)), (2, write(2, 21)), (2, "COMMIT"),
+                                                     (1, write(1, 11)), (1, "COMMIT")], History.has_no_abort,
+            (READ_COMMITTED, REPEATABLE_READ)),
 ]
 
 
 class Transaction:
-    """Runs statements in order on its own thread, and skips them after a serialization failure or deadlock."""
+    """Runs statements in order on its own thread, and skips them after a conflict has aborted it."""
 
     def __init__(self, server, level, gid):
         self.connection = server.connect()
@@ -167,8 +163,10 @@ def run_schedule(server, level, steps, gid_prefix):
         for number, statement in steps:
             transaction = transactions[number]
             futures.append(transaction.executor.submit(transaction.execute, statement))
-            wait_until(lambda: futures[-1].done() or query_value(
-                observer, "SELECT pg_blocking_pids(%s)", (transaction.connection.info.backend_pid,)), statement)
+            wait_until(
+                lambda: futures[-1].done() or query_value(observer, "SELECT pg_blocking_pids(%s)",
+                                                          (transaction.connection.info.backend_pid, )),
+                statement)
         for future in futures:
             future.result()
         for transaction in transactions.values():
@@ -189,10 +187,12 @@ def test_anomaly_occurs_exactly_at_its_documented_levels(server, anomaly):
     for has_index in (False, True):
         for level in LEVELS:
             with server.connect() as connection:
-                connection.execute("""DROP TABLE IF EXISTS items; CREATE TABLE items (id int PRIMARY KEY, value int);
+                connection.execute(
+                    """DROP TABLE IF EXISTS items; CREATE TABLE items (id int PRIMARY KEY, value int);
                                       INSERT INTO items VALUES (1, 10), (2, 20)""")
                 if has_index:
                     connection.execute("CREATE INDEX ON items (value)")
             history = run_schedule(server, level, anomaly.steps, f"{anomaly.name}-{level}-{has_index}")
-            assert anomaly.has_occurred(history) == (level in anomaly.possible_levels), (level, has_index, history)
+            assert anomaly.has_occurred(history) == (level
+                                                     in anomaly.possible_levels), (level, has_index, history)
             assert len(history.aborted_numbers) <= 1, (level, has_index, history)

@@ -90,7 +90,8 @@ def test_repeatable_read_sees_one_snapshot_on_the_primary_and_on_a_replica(modul
         for account_id, amount in zip(generator.sample(range(6), 2), (-7, 7)):
             client.execute("UPDATE accounts SET balance = balance + %s WHERE id = %s", (amount, account_id))
 
-    with concurrent.futures.ThreadPoolExecutor(1) as executor, module_group.get_replicas()[0].connect() as replica:
+    with concurrent.futures.ThreadPoolExecutor(
+            1) as executor, module_group.get_replicas()[0].connect() as replica:
         future = executor.submit(run_clients, module_group, "REPEATABLE READ", transfer_or_audit)
         while not future.done():
             replica.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
@@ -109,7 +110,8 @@ def test_serializable_keeps_a_limit_that_spans_rows(module_group, connection):
 
     run_clients(module_group, "SERIALIZABLE", withdraw_or_deposit)
 
-    assert {row[0] for row in connection.execute("SELECT sum(balance) FROM accounts GROUP BY owner")} <= {100, 300}
+    assert {row[0]
+            for row in connection.execute("SELECT sum(balance) FROM accounts GROUP BY owner")} <= {100, 300}
 
 
 def test_serializable_prevents_phantoms(module_group, connection):
@@ -131,9 +133,12 @@ def test_foreign_key_never_has_an_orphan(module_group, connection, level):
     def change_parent_or_child(client, generator):
         assert query_value(client, """SELECT count(*) FROM holds h LEFT JOIN accounts a ON a.id = h.account_id
                                       WHERE a.id IS NULL""") == 0
-        client.execute(generator.choice([
-            "INSERT INTO accounts VALUES (%s, 0, 0) ON CONFLICT DO NOTHING", "DELETE FROM accounts WHERE id = %s",
-            "INSERT INTO holds (account_id) VALUES (%s)", "DELETE FROM holds WHERE account_id = %s",
-        ]), (generator.randrange(2),))
+        client.execute(
+            generator.choice([
+                "INSERT INTO accounts VALUES (%s, 0, 0) ON CONFLICT DO NOTHING",
+                "DELETE FROM accounts WHERE id = %s",
+                "INSERT INTO holds (account_id) VALUES (%s)",
+                "DELETE FROM holds WHERE account_id = %s",
+            ]), (generator.randrange(2), ))
 
     run_clients(module_group, level, change_parent_or_child, (psycopg.errors.ForeignKeyViolation,))
