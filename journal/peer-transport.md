@@ -28,3 +28,11 @@ second, unauthenticated mode, or batching records through a memory BIO.
 
 `Send` writes on the caller's thread, which saves a thread wake-up per commit group. Frames above
 64 KiB go to the transport's thread, because the caller holds the Raft mutex.
+
+## Commit notices
+
+An idle replica learns the commit index from a notice 2 ms after the commit. At first the notice
+went out 2 ms after the *first* unreported commit, so a busy primary sent it all the time. Now each
+commit postpones it. CPU time of the transport and timer threads of four nodes on one 8-core virtual
+machine, 10 s at 10,000 transfers/s, alternating: 4.39, 4.40 and 4.37 s before; 4.09, 4.22 and 3.93 s
+after. Latency did not change beyond the noise.

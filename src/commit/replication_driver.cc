@@ -131,6 +131,10 @@ void ReplicationDriver::UpdateRole(Completions& completions) {
     ScheduleNotifications();
   }
   context_.publisher.SetLeaseExpiry(raft_->GetLeaseExpiry());
+  const NodeId primary_id = raft_->GetPrimaryId();
+  if (!is_elected_ && primary_id != NodeId{} && std::exchange(followed_epoch_, epoch_) != epoch_) {
+    spdlog::info("following node {}, the primary of epoch {}", primary_id, epoch_);
+  }
 }
 
 void ReplicationDriver::FailConfirmations(Completions& completions) {

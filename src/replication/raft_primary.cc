@@ -150,9 +150,8 @@ void RaftPrimary::AdvanceCommitIndex() {
   log.AdvanceCommitIndex(index);
   if (had_uncommitted_membership) UpdateReplicaList();
   if (!context_.catch_up_index) context_.catch_up_index = index;
-  if (!replicas_.empty()) {
-    commit_notice_time_ = std::min(commit_notice_time_, context_.now + kCommitNoticeDelay);
-  }
+  // While commits follow each other closely, the next entries carry the commit index.
+  if (!replicas_.empty()) commit_notice_time_ = context_.now + kCommitNoticeDelay;
 }
 
 void RaftPrimary::HandleLogRead(const LogRead& read, std::vector<LogEntry> entries) {
