@@ -75,6 +75,43 @@ class TransientErrorFileSystem final : public rocksdb::FileSystemWrapper {
   const IOStatus error_;
 };
 
+// Records file creations (C), renames to CURRENT (R) and directory syncs (S).
+class NameRecordingFileSystem final : public rocksdb::FileSystemWrapper {
+ public:
+  NameRecordingFileSystem() : FileSystemWrapper(Default()) {}
+
+  const char* Name() const override { return "NameRecordingFileSystem"; }
+  IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
+                           std::unique_ptr<rocksdb::FSWritableFile>* file,
+                           IODebugContext* debug) override {
+    events += 'C';
+    return target()->NewWritableFile(path, options, file, debug);
+  }
+  IOStatus RenameFile(const std::string& from, const std::string& to, const IOOptions& options,
+                      IODebugContext* debug) override {
+    if (to.ends_with("CURRENT")) events += 'R';
+    return target()->RenameFile(from, to, options, debug);
+  }
+  IOStatus NewDirectory(const std::string& /*path*/, const IOOptions& /*options*/,
+                        std::unique_ptr<rocksdb::FSDirectory>* directory,
+                        IODebugContext* /*debug*/) override {
+    *directory = std::make_unique<Directory>(events);
+    return IOStatus::OK();
+  }
+
+  std::string events;
+
+ private:
+  struct Directory final : rocksdb::FSDirectory {
+    explicit Directory(std::string& all_events) : events(all_events) {}
+    IOStatus Fsync(const IOOptions& /*options*/, IODebugContext* /*debug*/) override {
+      events += 'S';
+      return IOStatus::OK();
+    }
+    std::string& events;
+  };
+};
+
 // The log entry at `index`: it overwrites some rows of earlier entries.
 MutationBuffer MakeEntry(uint64_t index) {
   MutationBuffer buffer;
@@ -192,20 +229,50 @@ TEST_F(RocksFaultTest, StopsAtATransientErrorInEachKindOfFileAndRecoversByReplay
   }
 }
 
-TEST_F(RocksFaultTest, OpensWithHolesInTheWriteAheadLog) {
+// Prepares of several blocks each stay open, so the first file is retained after its flush.
+TEST_F(RocksFaultTest, OpensWithAHoleAnywhereInTheWriteAheadLog) {
   options_.write_buffer_size = 64 << 20;
+  const auto large_branch = MutationBuffer().Put(MakeKey(kTable), std::string(70'000, 'x'));
   ASSERT_OK(Open());
-  CommitEntries(99);
-  engine_.reset();
-  const std::string path = ListFiles(".log").back();
-  for (const uint64_t offset : {0, 100 << 10, 200 << 10}) {
-    Overwrite(path, offset, std::string(4096, offset == 0 ? '\0' : 'x'));
+  for (uint64_t index = 1; index <= 14; ++index) {
+    ASSERT_OK(CommitEntry(index));
+    if (index == 7) {
+      ASSERT_OK(engine_->Sync());
+    }
+    if (index % 3 != 0) continue;
+    ASSERT_OK(engine_->Prepare({{Epoch{2}, LogIndex{index}}}, large_branch.GetMutations()));
   }
+  engine_.reset();
+  const std::string original_path = directory_.GetChildPath("original");
+  std::filesystem::copy(path_, original_path);
 
-  ASSERT_OK(Open());
-  EXPECT_EQ(engine_->GetHighestWrittenIndex(), LogIndex{99});
-  EXPECT_FALSE(GetValueOrAbort(ScanRows(*engine_->TakeSnapshot())) == ReplayInModel(99));
-  ExpectRecoveryByReplay(LogIndex{0}, 99);
+  int hole_count = 0;
+  for (const std::string& path : ListFiles(".log")) {
+    const uint64_t size_bytes =
+        std::filesystem::file_size(original_path / std::filesystem::path(path).filename());
+    // The stride also hits each block's first sector, which holds a fragment header.
+    for (uint64_t offset = 0; offset < size_bytes; offset += 32 * kSectorSizeBytes) {
+      SCOPED_TRACE(fmt::format("path={}, offset={}", path, offset));
+      engine_.reset();
+      std::filesystem::remove_all(path_);
+      std::filesystem::copy(original_path, path_);
+      Overwrite(path, offset, std::string(kSectorSizeBytes, ++hole_count % 3 == 0 ? 'y' : '\0'));
+      ASSERT_NO_FATAL_FAILURE(ExpectRecoveryByReplay(LogIndex{7}, 14));
+    }
+  }
+  EXPECT_GE(hole_count, 20);
+}
+
+// A power loss can keep a rename and lose the earlier creation of the file that CURRENT names.
+TEST_F(RocksFaultTest, SyncsTheDirectoryBeforeAndAfterReplacingCurrent) {
+  const auto file_system = std::make_shared<NameRecordingFileSystem>();
+  ASSERT_OK(Open(file_system));
+  CommitEntries(3);
+  ASSERT_OK(Open(file_system));
+  engine_.reset();
+
+  EXPECT_GE(std::ranges::count(file_system->events, 'R'), 2);
+  EXPECT_THAT(file_system->events, ::testing::Not(::testing::ContainsRegex("[^S]R|R[^S]")));
 }
 
 TEST_F(RocksFaultTest, DurableIndexNeedsNoWriteAheadFile) {

@@ -8,7 +8,9 @@
 #include <cerrno>
 #include <cstring>
 
+#include "base/file_system.h"
 #include "engine/rocks/conversions.h"
+#include "engine/rocks/write_ahead_reader.h"
 
 namespace tallydb::rocks {
 namespace {
@@ -162,6 +164,14 @@ class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
     return IOStatus::OK();
   }
 
+  IOStatus NewSequentialFile(const std::string& path, const rocksdb::FileOptions& options,
+                             std::unique_ptr<rocksdb::FSSequentialFile>* file,
+                             IODebugContext* debug) override {
+    IOStatus status = target()->NewSequentialFile(path, options, file, debug);
+    if (status.ok() && path.ends_with(".log")) *file = CreateValidPrefixReader(std::move(*file));
+    return status;
+  }
+
   IOStatus DeleteFile(const std::string& path, const IOOptions& options,
                       IODebugContext* debug) override {
     return RunUnlessLatched([&] { return target()->DeleteFile(path, options, debug); });
@@ -169,10 +179,24 @@ class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
 
   IOStatus RenameFile(const std::string& from, const std::string& to, const IOOptions& options,
                       IODebugContext* debug) override {
-    return RunUnlessLatched([&] { return target()->RenameFile(from, to, options, debug); });
+    // CURRENT must not become durable before the names of the files that it refers to.
+    const bool is_current_file = to.ends_with("/CURRENT");
+    if (is_current_file) SyncParentDirectory(to);
+    IOStatus status =
+        RunUnlessLatched([&] { return target()->RenameFile(from, to, options, debug); });
+    if (is_current_file) SyncParentDirectory(to);
+    return status;
   }
 
  private:
+  void SyncParentDirectory(const std::string& path) {
+    std::ignore = RunMasked(*latch_, [&] {
+      std::unique_ptr<rocksdb::FSDirectory> directory;
+      IOStatus status = target()->NewDirectory(GetParentDirectory(path), {}, &directory, nullptr);
+      return status.ok() ? directory->Fsync({}, nullptr) : status;
+    });
+  }
+
   IOStatus RunUnlessLatched(absl::FunctionRef<IOStatus()> change) const {
     return latch_->HasError() ? IOStatus::IOError("refused after an earlier error") : change();
   }

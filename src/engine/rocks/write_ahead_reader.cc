@@ -1,0 +1,85 @@
+#include "engine/rocks/write_ahead_reader.h"
+
+#include <rocksdb/file_checksum.h>
+
+#include <bit>
+#include <boost/endian/conversion.hpp>
+#include <string>
+
+#include "base/coding.h"
+
+namespace tallydb::rocks {
+namespace {
+
+// The file consists of blocks, and no fragment crosses a block boundary. A fragment is a masked
+// CRC-32C (4 bytes), the payload size (2), a type (1) and the payload, all little-endian. The CRC
+// covers the type and the payload.
+constexpr size_t kWriteAheadBlockSizeBytes = 32 << 10;
+constexpr size_t kFragmentSizeOffset = 4;
+constexpr size_t kFragmentTypeOffset = 6;
+constexpr size_t kFragmentHeaderSizeBytes = 7;
+
+uint32_t ComputeMaskedCrc(std::string_view bytes) {
+  const auto generator =
+      rocksdb::GetFileChecksumGenCrc32cFactory()->CreateFileChecksumGenerator({});
+  generator->Update(bytes.data(), bytes.size());
+  generator->Finalize();
+  return std::rotr(LoadBigEndian<uint32_t>(generator->GetChecksum().data()), 15) + 0xa282ead8;
+}
+
+size_t FindValidSizeBytes(std::string_view block) {
+  for (size_t offset = 0; offset + kFragmentHeaderSizeBytes <= block.size();) {
+    const auto* header = reinterpret_cast<const unsigned char*>(block.data() + offset);
+    const size_t size_bytes =
+        kFragmentHeaderSizeBytes + boost::endian::load_little_u16(header + kFragmentSizeOffset);
+    if (size_bytes > block.size() - offset ||
+        boost::endian::load_little_u32(header) !=
+            ComputeMaskedCrc(block.substr(offset, size_bytes).substr(kFragmentTypeOffset))) {
+      return offset;
+    }
+    offset += size_bytes;
+  }
+  return block.size();
+}
+
+class ValidPrefixReader final : public rocksdb::FSSequentialFile {
+ public:
+  explicit ValidPrefixReader(std::unique_ptr<FSSequentialFile> file) : file_(std::move(file)) {}
+
+  rocksdb::IOStatus Read(size_t size_bytes, const rocksdb::IOOptions& options,
+                         rocksdb::Slice* result, char* buffer,
+                         rocksdb::IODebugContext* debug) override {
+    *result = rocksdb::Slice();
+    while (valid_bytes_.size() < size_bytes && !is_at_end_) {
+      rocksdb::Slice block;
+      rocksdb::IOStatus status =
+          file_->Read(block_buffer_.size(), options, &block, block_buffer_.data(), debug);
+      if (!status.ok()) return status;
+      const size_t valid_size_bytes = FindValidSizeBytes(block.ToStringView());
+      valid_bytes_.append(block.data(), valid_size_bytes);
+      is_at_end_ = valid_size_bytes < kWriteAheadBlockSizeBytes;
+    }
+    *result = rocksdb::Slice(buffer, valid_bytes_.copy(buffer, size_bytes));
+    valid_bytes_.erase(0, size_bytes);
+    return rocksdb::IOStatus::OK();
+  }
+
+  rocksdb::IOStatus Skip(uint64_t /*size_bytes*/) override {
+    return rocksdb::IOStatus::NotSupported("write-ahead recovery reads every byte");
+  }
+
+ private:
+  const std::unique_ptr<FSSequentialFile> file_;
+  std::string block_buffer_ = std::string(kWriteAheadBlockSizeBytes, '\0');
+  std::string valid_bytes_;
+  bool is_at_end_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<rocksdb::FSSequentialFile> CreateValidPrefixReader(
+    std::unique_ptr<rocksdb::FSSequentialFile> file) {
+  return std::make_unique<ValidPrefixReader>(std::move(file));
+}
+
+}  // namespace tallydb::rocks
