@@ -1,6 +1,5 @@
 #include "sql/analyzer/expression_analyzer.h"
 
-#include "base/fiber.h"
 #include "sql/analyzer/schema_expressions.h"
 
 namespace tallydb::sql {
@@ -291,9 +290,7 @@ Result<Expression*> AnalyzeNode(Scope& scope, const ParseNode& node, int& locati
 }  // namespace
 
 Result<Expression*> AnalyzeExpression(Scope& scope, const ParseNode& node) {
-  if (IsStackNearlyFull()) {
-    return MakeError(StatusCode::kStatementTooComplex, "stack depth limit exceeded");
-  }
+  RETURN_IF_ERROR(CheckStackDepth());
   int location = -1;
   Result<Expression*> result = AnalyzeNode(scope, node, location);
   if (!result.IsOk()) return scope.builder.Locate(std::move(result).GetStatus(), location);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/fiber.h"
 #include "sql/analyzer/conflict_arbiters.h"
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/query_analyzer.h"
@@ -214,7 +213,6 @@ class ModificationAnalyzer {
         return MakeError(StatusCode::kSyntaxError, "VALUES lists must all be the same length");
       }
       ASSIGN_OR_RETURN(rows.emplace_back(), AnalyzeInsertedRow(PARSE_LIST(*row->list, items)));
-      YieldIfTimeSliceExpired();
     }
     SetInsertedRows(std::move(rows), {}, first_slot);
     return {};

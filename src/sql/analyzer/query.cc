@@ -1,6 +1,13 @@
 #include "sql/analyzer/query.h"
 
+#include "base/fiber.h"
+
 namespace tallydb::sql {
+
+Status CheckStackDepth() {
+  if (!IsStackNearlyFull()) return {};
+  return MakeError(StatusCode::kStatementTooComplex, "stack depth limit exceeded");
+}
 
 Status CheckListSize(size_t size, std::string_view item_name) {
   if (size <= kMaximumListSize) return {};

@@ -205,6 +205,8 @@ struct Query {
   Expression* limit = nullptr;
 };
 
+// Recursive functions call this. Fails with 54001 if the stack is nearly full.
+Status CheckStackDepth();
 // Fails with 54011 above kMaximumListSize.
 Status CheckListSize(size_t size, std::string_view item_name);
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/fiber.h"
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/query_analyzer.h"
 
@@ -46,7 +45,6 @@ Status AnalyzeValues(Scope& scope, const PgQuery__SelectStmt& node) {
     if (rows.back().size() != rows[0].size()) {
       return MakeError(StatusCode::kSyntaxError, "VALUES lists must all be the same length");
     }
-    YieldIfTimeSliceExpired();
   }
   RETURN_IF_ERROR(CheckListSize(rows[0].size(), "result columns"));
   std::vector<ResultColumn> columns(rows[0].size());
@@ -199,9 +197,7 @@ Status AnalyzeSimpleSelect(Scope& scope, const PgQuery__SelectStmt& node) {
 
 Result<Query*> AnalyzeSelect(Scope& parent, const PgQuery__SelectStmt& node,
                              bool resolves_unknowns) {
-  if (IsStackNearlyFull()) {
-    return MakeError(StatusCode::kStatementTooComplex, "stack depth limit exceeded");
-  }
+  RETURN_IF_ERROR(CheckStackDepth());
   if (node.into_clause != nullptr) return MakeUnsupportedError("SELECT INTO");
   Scope scope = parent.MakeChild(parent.builder.BeginQuery());
   const absl::Cleanup end_query = [&] { parent.builder.EndQuery(); };

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/fiber.h"
 #include "sql/analyzer/expression_analyzer.h"
 
 namespace tallydb::sql {
@@ -109,9 +108,7 @@ Result<const ReferentialTrigger*> GetTrigger(StatementBuilder& builder, const Ta
   for (const ReferentialTrigger& trigger : triggers) {
     if (trigger.foreign_key == &foreign_key && trigger.event == event) return &trigger;
   }
-  if (IsStackNearlyFull()) {
-    return MakeError(StatusCode::kStatementTooComplex, "foreign key actions are nested too deeply");
-  }
+  RETURN_IF_ERROR(CheckStackDepth());
   const bool is_self_reference = foreign_key.parent_table_id == child_table.id;
   ReferentialTrigger& trigger = triggers.emplace_back(ReferentialTrigger{
       .index = static_cast<int>(triggers.size()),

@@ -2,7 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "base/fiber.h"
 #include "sql/executor/operators.h"
 #include "sql/types/array.h"
 #include "sql/types/row_codec.h"
@@ -52,6 +51,28 @@ OperatorPointer CreateOperatorOfKind(const PlanNode& node, Execution& execution)
   }
   return CreateModify(node, execution);
 }
+
+// Interrupts the recursion of creating, opening and advancing the operators of a deep plan.
+class StackCheck final : public Operator {
+ public:
+  StackCheck(const PlanNode& node, Execution& execution) : node_(node), execution_(execution) {}
+
+  Status Open() override {
+    RETURN_IF_ERROR(CheckStackDepth());
+    if (input_ == nullptr) input_ = &execution_.CreateOperator(node_);
+    return input_->Open();
+  }
+
+  Result<bool> Next() override {
+    RETURN_IF_ERROR(CheckStackDepth());
+    return input_->Next();
+  }
+
+ private:
+  const PlanNode& node_;
+  Execution& execution_;
+  Operator* input_ = nullptr;
+};
 
 Status ReadSingleValue(Operator& rows, const Value& output, Arena& arena, Value& result) {
   result = {};
@@ -120,16 +141,19 @@ void Execution::End() {
 }
 
 Operator& Execution::CreateOperator(const PlanNode& node) {
-  OperatorPointer created = CreateOperatorOfKind(node, *this);
+  constexpr int kLevelsPerStackCheck = 64;
+  ++creation_depth_;
+  OperatorPointer created = creation_depth_ > kLevelsPerStackCheck
+                                ? std::make_unique<StackCheck>(node, *this)
+                                : CreateOperatorOfKind(node, *this);
+  --creation_depth_;
   return *operators_.emplace_back(std::move(created));
 }
 
 Result<Operator*> Execution::OpenQuery(const Query& query) {
+  if (&query != plan_.statement.root) RETURN_IF_ERROR(CheckStackDepth());
   Operator*& root = queries_[query.index].root;
   if (root == nullptr) {
-    if (IsStackNearlyFull()) {
-      return MakeError(StatusCode::kStatementTooComplex, "stack depth limit exceeded");
-    }
     root = &CreateOperator(plan_.GetPlan(query));
   }
   RETURN_IF_ERROR(root->Open());

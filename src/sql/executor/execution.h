@@ -91,6 +91,7 @@ class Execution final : private Evaluator::SubqueryRunner {
   std::vector<CommonTableState> common_tables_;
   TriggerQueue trigger_queue_;
   uint64_t read_cost_ = 0;
+  int creation_depth_ = 0;  // The nesting of CreateOperator calls.
 };
 
 // Calls `visit`, which returns Status, for each remaining row of `input`.

@@ -2,6 +2,7 @@
 
 #include "sql/analyzer/query_analyzer.h"
 #include "sql/executor/statement.h"
+#include "sql/parser/offloading.h"
 #include "sql/planner/planner.h"
 
 namespace tallydb::sql {
@@ -65,8 +66,10 @@ Result<std::shared_ptr<const CompiledStatement>> CompileStatement(
     query = statement.explain_stmt->query;
   }
   StatementBuilder builder(plan->statement, catalog.get(), text);
-  RETURN_IF_ERROR(AnalyzeStatement(builder, *query));
-  RETURN_IF_ERROR(PlanStatement(builder, *plan));
+  RETURN_IF_ERROR(RunInlineIf(text.size() <= kMaximumInlineSizeBytes, [&]() -> Status {
+    RETURN_IF_ERROR(AnalyzeStatement(builder, *query));
+    return PlanStatement(builder, *plan);
+  }));
   if (plan->is_explain) {
     description.command = CommandKind::kExplain;
     description.returns_rows = true;

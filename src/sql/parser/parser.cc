@@ -5,8 +5,8 @@
 
 #include <algorithm>
 
-#include "base/fiber.h"
 #include "sql/parser/depth_limit.h"
+#include "sql/parser/offloading.h"
 
 namespace tallydb::sql {
 namespace {
@@ -14,17 +14,8 @@ namespace {
 constexpr std::string_view kExpressionPrefix = "SELECT ";
 // The tree of a text up to this size always fits the stack of a fiber.
 constexpr size_t kUnmeasuredSizeBytes = 400;
-// Longer texts would hold up the event loop, and deeper ones need the stack of a thread.
-constexpr size_t kMaximumInlineSizeBytes = 4096;
+// A deeper tree needs the stack of a thread.
 constexpr size_t kMaximumInlineDepth = 200;
-
-template <typename Function>
-auto RunInlineIf(bool is_inline, Function function) {
-  if (is_inline) return function();
-  std::optional<decltype(function())> result;
-  RunBlocking([&] { result.emplace(function()); });
-  return *std::move(result);
-}
 
 Result<PgQuery__ParseResult*> RunParser(const std::string& text, Arena& arena) {
   const PgQueryProtobufParseResult result = pg_query_parse_protobuf(text.c_str());

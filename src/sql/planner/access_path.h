@@ -14,6 +14,8 @@ inline constexpr double kAssumedTableRowCount = 1e6;
 struct Estimate {
   double row_count = 1;
   double cost = 1;  // In rows read.
+
+  void operator+=(Estimate other) { *this = {row_count + other.row_count, cost + other.cost}; }
 };
 
 // The order that would save a sort.

@@ -76,8 +76,15 @@ struct JoinStep {
   bool uses_hash_lookup = false;
   bool has_single_outer_row = false;  // By the estimate.
   bool is_correlated =
-      false;          // The outer rows are those of an enclosing query, so their number is unknown.
+      false;  // The outer rows are those of an enclosing query, so their number is unknown.
+  bool is_cross_product = false;
   Estimate estimate;  // Of the join so far.
+
+  // A cross product multiplies the cost of every later step, which its own cost does not show.
+  bool IsBetterThan(const JoinStep& other) const {
+    return std::pair(is_cross_product, estimate.cost) <
+           std::pair(other.is_cross_product, other.estimate.cost);
+  }
 };
 
 class JoinPlanner {
@@ -157,6 +164,7 @@ class JoinPlanner {
       return step;
     }
     step.uses_hash_lookup = true;
+    step.is_cross_product = step.probe_conditions.empty() && build.row_count > 1;
     step.estimate.row_count = outer.row_count * match_count;
     step.estimate.cost = outer.cost + build.cost + build.row_count + step.estimate.row_count;
     return step;
@@ -185,7 +193,7 @@ class JoinPlanner {
           step.estimate = EstimateSource(*input, step.conditions);
           step.estimate.row_count = std::min(step.estimate.row_count, step.estimate.cost);
         }
-        if (best.source == nullptr || step.estimate.cost < best.estimate.cost) {
+        if (best.source == nullptr || step.IsBetterThan(best)) {
           best = std::move(step);
           best_remaining = std::move(remaining);
         }

@@ -76,6 +76,7 @@ enum class PlanKind : uint8_t {
 struct PlanNode {
   PlanKind kind = PlanKind::kSingleRow;
   std::vector<PlanNode*> inputs;
+  int depth = 1;  // Of the subtree.
   const Source* source = nullptr;
   const Query* query = nullptr;
   const WindowCall* window = nullptr;

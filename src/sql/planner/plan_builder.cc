@@ -27,6 +27,11 @@ std::vector<SlotIndex> ListColumnSlots(const Source& source) {
   return slots;
 }
 
+PlanNode* PlanBuilder::MakeNode(PlanNode node) {
+  for (const PlanNode* input : node.inputs) node.depth = std::max(node.depth, input->depth + 1);
+  return &plan_.nodes.emplace_back(std::move(node));
+}
+
 PlanNode* PlanBuilder::MakeFilter(PlanNode* input, ExpressionList conditions) {
   if (conditions.empty()) return input;
   // Subqueries and volatile functions run only for the rows that pass the other conditions.

@@ -20,7 +20,7 @@ class PlanBuilder {
 
   StatementBuilder& GetStatementBuilder() { return builder_; }
 
-  PlanNode* MakeNode(PlanNode node) { return &plan_.nodes.emplace_back(std::move(node)); }
+  PlanNode* MakeNode(PlanNode node);
   // These return `input` itself if there is nothing to do.
   PlanNode* MakeFilter(PlanNode* input, ExpressionList conditions);
   PlanNode* MakeProject(PlanNode* input, ExpressionList values, std::vector<SlotIndex> slots);
@@ -46,7 +46,8 @@ class PlanBuilder {
 
   // source_planner.cc
 
-  // Compiles the index predicates of the tables in `source`, and inlines its WITH queries.
+  // Compiles the index predicates of the tables in `source` and its subqueries, and inlines its
+  // WITH queries.
   Status PrepareSource(Source& source);
   // These two are for a source that is not a join.
   Result<PlannedSource> PlanLeaf(Source& source, const ExpressionList& conditions,
@@ -59,11 +60,12 @@ class PlanBuilder {
                                       RequestedOrder order);
   PlannedSource PlanTable(const Source& source, const ExpressionList& conditions,
                           RequestedOrder order);
+  Estimate EstimateSubquery(const Source& source, size_t index, const ExpressionList& conditions);
   Result<PlanNode*> PlanSubqueries(const Source& source, const ExpressionList& conditions);
 
   StatementBuilder& builder_;
   StatementPlan& plan_;
-  absl::flat_hash_map<const Source*, ExpressionList> index_predicates_;
+  absl::flat_hash_map<const Source*, ExpressionList> index_predicates_;  // Of each prepared source.
 };
 
 std::vector<SlotIndex> ListSlots(SlotRange range);

@@ -4,10 +4,14 @@
 
 #include "base/fiber.h"
 #include "sql/planner/constant_folding.h"
+#include "sql/planner/outer_join_reduction.h"
 #include "sql/planner/plan_builder.h"
 
 namespace tallydb::sql {
 namespace {
+
+// Functions that walk a plan recurse without a stack check.
+constexpr int kMaximumPlanDepth = 3100;
 
 // Returns true for `value IN (subquery)` where the subquery is not correlated.
 bool IsSemiJoin(const Expression& condition) {
@@ -43,7 +47,13 @@ class QueryPlanner {
 
   Result<PlanNode*> Plan(const ExpressionList& pushed_conditions) {
     AppendConjuncts(query_.where, conditions_);
-    for (Expression* condition : pushed_conditions) AppendConjuncts(condition, conditions_);
+    for (Expression* condition : pushed_conditions) {
+      AppendConjuncts(condition, conditions_);
+      VisitSlots(*condition, [&](SlotIndex slot) {
+        if (query_.from != nullptr && !query_.from->extent.Contains(slot))
+          outer_slots_.push_back(slot);
+      });
+    }
     RETURN_IF_ERROR(PlanInput());
     if (query_.modification) {
       RETURN_IF_ERROR(AddModification());
@@ -116,8 +126,9 @@ class QueryPlanner {
   }
 
   Status PlanInput() {
-    if (query_.from != nullptr) RETURN_IF_ERROR(planner_.PrepareSource(*query_.from));
+    if (query_.from != nullptr) ReduceOuterJoins(*query_.from, conditions_);
     const std::vector<Source*> sources = CollectSources();
+    for (Source* source : sources) RETURN_IF_ERROR(planner_.PrepareSource(*source));
     const std::optional<SortKey> extremum_order = FindExtremumOrder();
     const bool keeps_order = !query_.is_grouped && query_.set_calls.empty() &&
                              query_.window_calls.empty() &&
@@ -128,10 +139,9 @@ class QueryPlanner {
     } else if (keeps_order) {
       order = {query_.sort_keys, query_.limit != nullptr};
     }
-    std::span<const SlotIndex> outer_slots;
-    if (!query_.has_side_effects && query_.locked_sources.empty()) outer_slots = query_.outer_slots;
+    if (query_.has_side_effects || !query_.locked_sources.empty()) outer_slots_.clear();
     ASSIGN_OR_RETURN(const PlannedSource input,
-                     planner_.PlanJoin(sources, conditions_, order, outer_slots));
+                     planner_.PlanJoin(sources, conditions_, order, outer_slots_));
     node_ = input.node;
     is_ordered_ = keeps_order && input.is_ordered;
     if (extremum_order && input.is_ordered) {
@@ -299,6 +309,7 @@ class QueryPlanner {
   StatementBuilder& builder_;
   Query& query_;
   ExpressionList conditions_;
+  std::vector<SlotIndex> outer_slots_ = query_.outer_slots;  // With those of pushed conditions.
   PlanNode* node_ = nullptr;
   bool is_ordered_ = false;
   std::vector<bool> is_computed_ = std::vector<bool>(query_.outputs.size());
@@ -307,16 +318,19 @@ class QueryPlanner {
 }  // namespace
 
 Result<PlanNode*> PlanBuilder::PlanQuery(Query& query, const ExpressionList& pushed_conditions) {
-  if (IsStackNearlyFull()) {
-    return MakeError(StatusCode::kStatementTooComplex, "stack depth limit exceeded");
-  }
+  RETURN_IF_ERROR(CheckStackDepth());
   YieldIfTimeSliceExpired();
   RETURN_IF_ERROR(FoldQueryConstants(query, plan_.statement.constants));
   for (Expression* condition : pushed_conditions) {
     RETURN_IF_ERROR(FoldConstants(condition, plan_.statement.constants));
   }
   plan_.has_modification |= query.modification.has_value();
-  return QueryPlanner(*this, query).Plan(pushed_conditions);
+  ASSIGN_OR_RETURN(PlanNode* const node, QueryPlanner(*this, query).Plan(pushed_conditions));
+  if (node->depth > kMaximumPlanDepth) {
+    return MakeError(StatusCode::kStatementTooComplex, "plan has more than {} levels of operators",
+                     kMaximumPlanDepth);
+  }
+  return node;
 }
 
 }  // namespace tallydb::sql

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/fiber.h"
 #include "sql/analyzer/write_rules.h"
 #include "sql/planner/constant_folding.h"
 #include "sql/planner/plan_builder.h"
@@ -83,6 +84,8 @@ Expression* FindLookupValue(const Source& source, const ExpressionList& conditio
 }  // namespace
 
 Status PlanBuilder::PrepareSource(Source& source) {
+  RETURN_IF_ERROR(CheckStackDepth());
+  if (!index_predicates_.try_emplace(&source).second) return {};
   if (source.IsJoin()) {
     RETURN_IF_ERROR(PrepareSource(*source.left));
     return PrepareSource(*source.right);
@@ -97,6 +100,9 @@ Status PlanBuilder::PrepareSource(Source& source) {
     for (const SlotIndex slot : ListSlots(table->query->output_slots)) {
       row.push_back(builder_.MakeSlot(slot));
     }
+  }
+  for (const Query* query : source.subqueries) {
+    if (query->from != nullptr) RETURN_IF_ERROR(PrepareSource(*query->from));
   }
   if (source.kind != SourceKind::kTable) return {};
   ExpressionList predicates;
@@ -215,12 +221,34 @@ Result<PlannedSource> PlanBuilder::PlanLeaf(Source& source, const ExpressionList
   return PlannedSource{MakeFilter(node, conditions)};
 }
 
+Estimate PlanBuilder::EstimateSubquery(const Source& source, size_t index,
+                                       const ExpressionList& conditions) {
+  const Query& query = *source.subqueries[index];
+  if (query.from == nullptr) return {};
+  if (!CanPushConditions(query) || IsStackNearlyFull()) {
+    return {kAssumedSubqueryRowCount, kAssumedSubqueryRowCount};
+  }
+  ExpressionList input_conditions;
+  AppendConjuncts(query.where, input_conditions);
+  for (Expression* condition : conditions) {
+    AppendConjuncts(PushCondition(builder_, source, index, condition), input_conditions);
+  }
+  return EstimateSource(*query.from, input_conditions);
+}
+
 Estimate PlanBuilder::EstimateLeaf(Source& source, const ExpressionList& conditions,
                                    RequestedOrder order) {
   if (source.kind == SourceKind::kTable) {
     Estimate total{0, 0};
     for (const ScanChoice& scan : ChooseScans(source, conditions, order)) {
-      total = {total.row_count + scan.estimate.row_count, total.cost + scan.estimate.cost};
+      total += scan.estimate;
+    }
+    return total;
+  }
+  if (source.kind == SourceKind::kSubqueries && source.recursive_table == nullptr) {
+    Estimate total{0, 0};
+    for (size_t index = 0; index < source.subqueries.size(); ++index) {
+      total += EstimateSubquery(source, index, conditions);
     }
     return total;
   }

@@ -87,6 +87,42 @@ EXPLAIN SELECT * FROM accounts a LEFT JOIN transfers t ON t.state = a.code;
 EXPLAIN WITH totals AS (SELECT debit, count(*) FROM transfers GROUP BY debit) SELECT * FROM totals WHERE debit = 1;
 > Aggregate: count() by transfers.debit
 >  -> Index Only Scan using by_debit on transfers: debit = 1
+EXPLAIN SELECT a.code FROM accounts a LEFT JOIN transfers t ON t.credit = a.id WHERE t.id = 5;
+> Join
+>  -> Index Lookup using transfers_pkey on transfers t: id = 5
+>  -> Index Lookup using accounts_pkey on accounts a: id = t.credit
+EXPLAIN SELECT * FROM accounts a JOIN (SELECT debit, count(*) FROM transfers GROUP BY debit) t ON t.debit = a.id WHERE a.id = 1;
+> Join
+>  -> Index Lookup using accounts_pkey on accounts a: id = 1
+>  -> Aggregate: count() by transfers.debit
+>      -> Filter: (transfers.debit = a.id)
+>          -> Adaptive Lookup by transfers.debit
+>              -> Table Scan on transfers
+>              -> Index Only Scan using by_debit on transfers: debit = a.id
+EXPLAIN SELECT id FROM transfers WHERE id = 1 AND debit IN (SELECT id FROM accounts WHERE balance > 0);
+> Join
+>  -> Index Lookup using transfers_pkey on transfers: id = 1
+>  -> Distinct by IN.value
+>      -> Filter: (transfers.debit = accounts.id)
+>          -> Adaptive Lookup by accounts.id
+>              -> Table Scan on accounts
+>              -> Filter: (accounts.balance > 0)
+>                  -> Index Lookup using accounts_pkey on accounts: id = transfers.debit
+EXPLAIN SELECT id FROM accounts WHERE id IN (SELECT credit FROM transfers WHERE debit = 1);
+> Join
+>  -> Distinct by IN.value
+>      -> Index Scan using by_debit on transfers: debit = 1
+>  -> Filter: (accounts.id = IN.value)
+>      -> Adaptive Lookup by accounts.id
+>          -> Table Scan on accounts
+>          -> Index Lookup using accounts_pkey on accounts: id = IN.value
+EXPLAIN SELECT id FROM accounts a WHERE EXISTS (SELECT FROM transfers t WHERE t.credit = a.id AND t.id = 1);
+> Filter: EXISTS (SubPlan 1)
+>  -> Table Scan on accounts a
+> SubPlan 1
+>  -> Filter: (t.credit = a.id)
+>      -> Hash Lookup by t.credit
+>          -> Index Lookup using transfers_pkey on transfers t: id = 1
 -- Unsupported features are refused.
 SELECT sum(balance) OVER (ROWS 1 PRECEDING) FROM accounts;
 > ERROR 0A000

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "sql/analyzer/query.h"
+
+namespace tallydb::sql {
+
+// Turns each left join in `source` into an inner join if one of `conditions`, which filter the rows
+// of `source`, rejects its null-extended rows. The nullable side can then start the join.
+void ReduceOuterJoins(Source& source, ExpressionList conditions);
+
+}  // namespace tallydb::sql
