@@ -36,3 +36,7 @@ went out 2 ms after the *first* unreported commit, so a busy primary sent it all
 commit postpones it. CPU time of the transport and timer threads of four nodes on one 8-core virtual
 machine, 10 s at 10,000 transfers/s, alternating: 4.39, 4.40 and 4.37 s before; 4.09, 4.22 and 3.93 s
 after. Latency did not change beyond the noise.
+
+A profile of the transport threads at that rate shows about 40% in thread wake-ups and 14% in the
+TCP acknowledgements that one-directional connections cannot piggyback. Responses on the request's
+connection would save the latter, under 1% of a node's CPU, so I did not build that.
