@@ -46,8 +46,7 @@ void InstallVersion(RowCache& cache, RowLock& lock, std::optional<std::string_vi
   version.write_index = index;
   version.is_write_index_exact = true;
   version.dependency_index = std::max(version.dependency_index, index);
-  if (!lock.waiters.empty() ||
-      (lock.holders.size() > 1 && (lock.GetHeldModes() & kIncrementMode))) {
+  if (!lock.waiters.empty() || (lock.holders.size() > 1 && lock.HasIncrementHolder())) {
     lock.contended_commit_count = std::min(lock.contended_commit_count + 1, 1000U);
   }
 }
@@ -90,9 +89,9 @@ void RowTable::ShardGuard::RemoveWaiter(RowLock& lock, RowLockAttempt& attempt) 
 }
 
 void RowTable::ShardGuard::GrantWaiters(RowLock& lock) {
-  // Increments are granted together, when the first of them reaches the front. A continuous stream
-  // of them would otherwise starve every other writer.
-  bool is_granting_increments = false;
+  // Increments are granted together: when the first of them reaches the front, or when the previous
+  // ones have ended. A continuous stream of them would otherwise starve every other writer.
+  bool is_granting_increments = !lock.HasIncrementHolder();
   for (auto iterator = lock.waiters.begin(); iterator != lock.waiters.end();) {
     const bool is_first = iterator == lock.waiters.begin();
     RowLockAttempt& attempt = *iterator++;
@@ -161,7 +160,8 @@ RowTable::Outcome RowTable::Acquire(RowLockAttempt& attempt) {
   if (requires_row && presence == RowPresence::kAbsent && !shard.HasWriter(*entry)) {
     outcome = Outcome::kAbsent;
   } else if (!guard.IsBlocked(lock, attempt) &&
-             (attempt.mode != kIncrementMode || attempt.is_upgrade || lock.waiters.empty())) {
+             (attempt.mode != kIncrementMode || attempt.is_upgrade || lock.waiters.empty() ||
+              !lock.HasIncrementHolder())) {
     GrantAttempt(lock, attempt);
     attempt.owner->row_locks.push_back({&lock, attempt.previous_modes});
     return Outcome::kGranted;

@@ -34,6 +34,8 @@ struct RowLock {
     return modes;
   }
 
+  bool HasIncrementHolder() const { return (GetHeldModes() & kIncrementMode) != 0; }
+
   const uint64_t hash;
   RowEntry* entry;
   absl::InlinedVector<Holder, 1> holders;

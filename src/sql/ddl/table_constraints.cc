@@ -60,6 +60,7 @@ Result<std::vector<int>> ResolveColumns(const Table& table, ParseNodeList names,
 
 std::vector<int> ListColumnIndexes(const Index& index) {
   std::vector<int> column_indexes;
+  column_indexes.reserve(index.columns.size());
   for (const IndexColumn& column : index.columns) column_indexes.push_back(column.column_index);
   return column_indexes;
 }

@@ -18,8 +18,8 @@ constexpr int kAccountCount = 10'000;
 constexpr const char* kStatements[] = {
     "BEGIN",
     "UPDATE accounts SET balance = balance - $1, version = version + 1 WHERE id = $2",
-    "INSERT INTO transfers (id, debit_account, credit_account, amount, memo) "
-    "VALUES ($1, $2, $3, $4, 'payment for order 000123456789')",
+    ("INSERT INTO transfers (id, debit_account, credit_account, amount, memo) "
+     "VALUES ($1, $2, $3, $4, 'payment for order 000123456789')"),
     "UPDATE accounts SET balance = balance + $1, version = version + 1 WHERE id = $2",
     "COMMIT",
 };

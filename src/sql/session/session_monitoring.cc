@@ -111,6 +111,7 @@ Result<bool> SessionContext::SignalConnection(int32_t process_id, bool should_te
 Result<std::vector<SystemState::PreparedTransaction>> SessionContext::ListPreparedTransactions() {
   ASSIGN_OR_RETURN(auto infos, transaction_.ListPreparedTransactions());
   std::vector<PreparedTransaction> transactions;
+  transactions.reserve(infos.size());
   for (PreparedTransactionInfo& info : infos) {
     transactions.push_back({std::move(info.gid), std::move(info.owner), info.prepared_at});
   }

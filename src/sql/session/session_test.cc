@@ -184,6 +184,7 @@ TEST_F(SessionTest, SequenceNeverRepeatsAcrossConnectionsAndEpochs) {
   for (int epoch = 0; epoch < 3; ++epoch) {
     std::vector<ClientOutput> outputs(4);
     std::vector<std::jthread> threads;
+    threads.reserve(outputs.size());
     for (ClientOutput& output : outputs) {
       threads.emplace_back([&] {
         output = TestClient(node_).Query("SELECT nextval('s') FROM generate_series(1, 1000)");

@@ -1,0 +1,104 @@
+// SQL results on a row whose increments are deferred; see transaction/README.md.
+
+#include <gmock/gmock.h>
+
+#include <future>
+#include <thread>
+
+#include "base/testing/status_assertions.h"
+#include "sql/testing/test_client.h"
+
+namespace tallydb::sql {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr char kIncrement[] = "UPDATE t SET v = v + 1 WHERE id = 1";
+
+class ContendedRowTest : public testing::Test {
+ protected:
+  // Row 1 becomes contended and has v = 4. The key share lock keeps it so.
+  void SetUp() override {
+    ASSERT_OK(first_
+                  .Query("CREATE TABLE t (id int PRIMARY KEY, v int CHECK (v >= 0)); "
+                         "INSERT INTO t VALUES (1, 0), (2, 0)")
+                  .error);
+    ASSERT_OK(key_sharer_.Query("BEGIN; SELECT FROM t WHERE id = 1 FOR KEY SHARE").error);
+    for (int round = 0; round < 2; ++round) {
+      ASSERT_OK(first_.Query(fmt::format("BEGIN; {}", kIncrement)).error);
+      auto waiter = StartWaitingQuery(second_, kIncrement);
+      ASSERT_OK(first_.Query("COMMIT").error);
+      ASSERT_OK(waiter.get().error);
+    }
+  }
+
+  // Returns once the query waits for a lock.
+  std::future<ClientOutput> StartWaitingQuery(TestClient& client, std::string text) {
+    const TransactionManager& manager = node_.GetStorage().GetManager();
+    const size_t wait_count = manager.ListLockWaits().size();
+    auto output = std::async(std::launch::async, [&client, text] { return client.Query(text); });
+    while (manager.ListLockWaits().size() == wait_count) {
+      if (output.wait_for(std::chrono::milliseconds(1)) != std::future_status::ready) continue;
+      ADD_FAILURE() << text << " did not wait";
+      break;
+    }
+    return output;
+  }
+
+  void BeginDeferredIncrement(TestClient& client) {
+    const TransactionManager& manager = node_.GetStorage().GetManager();
+    const uint64_t deferred_count = manager.GetStatistics().deferred_update_count;
+    ASSERT_OK(client.Query(fmt::format("BEGIN; {}", kIncrement)).error);
+    ASSERT_EQ(manager.GetStatistics().deferred_update_count, deferred_count + 1);
+  }
+
+  TestNode node_;
+  TestClient key_sharer_{node_};
+  TestClient first_{node_};
+  TestClient second_{node_};
+  TestClient third_{node_};
+};
+
+TEST_F(ContendedRowTest, NextStatementSeesEarlierCommitsAndExcludesLaterOnes) {
+  BeginDeferredIncrement(first_);
+  BeginDeferredIncrement(second_);
+  BeginDeferredIncrement(third_);
+  ASSERT_OK(first_.Query("COMMIT").error);
+  EXPECT_THAT(second_.Query("SELECT v FROM t WHERE id = 1").lines, ElementsAre("6"));
+  auto commit = StartWaitingQuery(third_, "COMMIT");
+  ASSERT_OK(second_.Query("PREPARE TRANSACTION 'g'; COMMIT PREPARED 'g'").error);
+  ASSERT_OK(commit.get().error);
+  EXPECT_THAT(first_.Query("SELECT v FROM t WHERE id = 1").lines, ElementsAre("7"));
+}
+
+TEST_F(ContendedRowTest, CommitFailsWholeIfTheRowNoLongerAcceptsTheIncrement) {
+  ASSERT_OK(first_.Query("BEGIN; UPDATE t SET v = 9 WHERE id = 2").error);
+  BeginDeferredIncrement(first_);
+  BeginDeferredIncrement(second_);
+  ASSERT_OK(second_.Query("UPDATE t SET v = 2147483647 WHERE id = 1; COMMIT").error);
+  EXPECT_THAT(first_.Query("COMMIT").lines, ElementsAre("ERROR 22003"));
+  EXPECT_THAT(first_.Query("SELECT v FROM t").lines, ElementsAre("2147483647", "0"));
+}
+
+TEST_F(ContendedRowTest, IncrementPassesAWaiterThatAKeyShareLockBlocks) {
+  ASSERT_OK(key_sharer_.Query("PREPARE TRANSACTION 'forgotten'").error);
+  auto deletion = StartWaitingQuery(third_, "DELETE FROM t WHERE id = 1 RETURNING v");
+  ASSERT_OK(first_.Query("SET lock_timeout = '5s'").error);
+  EXPECT_OK(first_.Query(kIncrement).error);
+  ASSERT_OK(second_.Query("ROLLBACK PREPARED 'forgotten'").error);
+  EXPECT_THAT(deletion.get().lines, ElementsAre("5"));
+}
+
+TEST_F(ContendedRowTest, QueuedIncrementResumesIfTheWaiterBeforeItStaysBlocked) {
+  BeginDeferredIncrement(first_);
+  auto deletion = StartWaitingQuery(third_, "DELETE FROM t WHERE id = 1 RETURNING v");
+  auto increment =
+      StartWaitingQuery(second_, fmt::format("SET lock_timeout = '5s'; {}", kIncrement));
+  ASSERT_OK(first_.Query("COMMIT").error);
+  EXPECT_OK(increment.get().error);
+  ASSERT_OK(key_sharer_.Query("COMMIT").error);
+  EXPECT_THAT(deletion.get().lines, ElementsAre("6"));
+}
+
+}  // namespace
+}  // namespace tallydb::sql
