@@ -7,16 +7,22 @@ the tallydb executable or a peer's bin directory, and CONNECTIONS is a comma-sep
     compare.py --directory /var/tmp/compare --workloads transfer,mix \\
         TallyDB:tallydb:build/tallydb:3000 PostgreSQL:postgresql:/usr/lib/postgresql/15/bin:64,256
 
+Each line of a --plan file is one measurement on the same loaded servers. It holds options from the group
+"measurement", which override those of the command line.
+
 MySQL runs the closed-loop workloads of workloads/transfer.lua, always with sysbench.
 """
 
 import argparse
 import contextlib
+import copy
 import dataclasses
 import itertools
 import json
 import resource
+import shlex
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from clients import Result, Run, run_bench, run_pgbench, run_sysbench
@@ -49,6 +55,18 @@ def parse_server(text: str) -> ServerSpecification:
         raise argparse.ArgumentTypeError(f"{text!r} is not LABEL:TYPE:PATH:CONNECTIONS: {error}") from error
 
 
+def add_measurement_options(parser: argparse.ArgumentParser) -> None:
+    group = parser.add_argument_group("measurement")
+    group.add_argument("--workloads", default="transfer", help="comma-separated")
+    group.add_argument("--clients", default="bench", choices=["bench", "pgbench", "bench,pgbench"])
+    group.add_argument("--rates", default="0", help="transfers per second, comma-separated; 0: closed loop")
+    group.add_argument(
+        "--only", nargs="+", metavar="LABEL[:CONNECTIONS]", help="these servers, with these connection counts"
+    )
+    for name, default in [("runs", 3), ("warmup", 3), ("duration", 15)]:
+        group.add_argument(f"--{name}", type=int, default=default, help=f"default: {default}")
+
+
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
@@ -63,25 +81,31 @@ def parse_arguments() -> argparse.Namespace:
         default=WORKLOAD_DIRECTORY.parent / "build/tallydb",
         help="the executable whose bench command is the client",
     )
-    parser.add_argument("--workloads", default="transfer", help="comma-separated")
-    parser.add_argument("--clients", default="bench", help="bench, pgbench or both, comma-separated")
-    parser.add_argument(
-        "--rates", default="0", help="transfers per second, comma-separated; 0 is a closed loop"
-    )
-    for name, default in [
-        ("accounts", 10_000_000),
-        ("runs", 3),
-        ("warmup", 3),
-        ("duration", 15),
-        ("base-port", 15600),
-    ]:
+    parser.add_argument("--plan", type=Path, help="a file with one measurement on each line")
+    for name, default in [("accounts", 10_000_000), ("base-port", 15600)]:
         parser.add_argument(f"--{name}", type=int, default=default, help=f"default: {default}")
+    add_measurement_options(parser)
     arguments = parser.parse_args()
-    if not set(arguments.clients.split(",")) <= {"bench", "pgbench"}:
-        parser.error(f"--clients {arguments.clients}: expected bench or pgbench")
     if arguments.directory.exists():
         parser.error(f"--directory {arguments.directory} exists")
     return arguments
+
+
+def read_plan(arguments: argparse.Namespace) -> list[argparse.Namespace]:
+    if not arguments.plan:
+        return [arguments]
+    parser = argparse.ArgumentParser(prog=str(arguments.plan))
+    add_measurement_options(parser)
+    lines = [shlex.split(line, comments=True) for line in arguments.plan.read_text().splitlines()]
+    return [parser.parse_args(words, copy.copy(arguments)) for words in lines if words]
+
+
+def select_connection_counts(specification: ServerSpecification, selection: list[str] | None) -> list[int]:
+    for item in selection or [specification.label]:
+        label, _, counts = item.partition(":")
+        if label == specification.label:
+            return [int(count) for count in counts.split(",")] if counts else specification.connection_counts
+    return []
 
 
 def measure_run(server: Server, run: Run, clients: list[str]) -> list[Result]:
@@ -102,6 +126,7 @@ def measure_run(server: Server, run: Run, clients: list[str]) -> list[Result]:
 
 
 def load_server(server: Server, tallydb_path: Path, account_count: int) -> None:
+    server.start()
     if isinstance(server, MysqlServer):
         server.load_accounts(account_count)
     elif isinstance(server, PostgresqlProtocolServer):
@@ -120,8 +145,27 @@ def load_server(server: Server, tallydb_path: Path, account_count: int) -> None:
     server.reset()
 
 
+def run_measurement(options: argparse.Namespace, servers: list[tuple[ServerSpecification, Server]]) -> None:
+    for workload, rate, _, (specification, server) in itertools.product(
+        options.workloads.split(","), map(int, options.rates.split(",")), range(options.runs), servers
+    ):
+        for count in select_connection_counts(specification, options.only):
+            run = Run(
+                options.tallydb, workload, options.accounts, count, rate, options.warmup, options.duration
+            )
+            labels = {
+                "server": specification.label,
+                "workload": workload,
+                "rate_per_second": rate,
+                "connection_count": count,
+            }
+            for result in measure_run(server, run, options.clients.split(",")):
+                print(json.dumps({**labels, **result}), flush=True)
+
+
 def main() -> None:
     arguments = parse_arguments()
+    plan = read_plan(arguments)
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     with contextlib.ExitStack() as cleanup:
@@ -136,39 +180,16 @@ def main() -> None:
                 specification.settings,
             )
             cleanup.callback(server.stop)
-            server.start()
-            load_server(server, arguments.tallydb, arguments.accounts)
             servers.append((specification, server))
-
-        for workload, rate, _, (specification, server) in itertools.product(
-            arguments.workloads.split(","),
-            map(int, arguments.rates.split(",")),
-            range(arguments.runs),
-            servers,
-        ):
-            for connection_count in specification.connection_counts:
-                run = Run(
-                    arguments.tallydb,
-                    workload,
-                    arguments.accounts,
-                    connection_count,
-                    rate,
-                    arguments.warmup,
-                    arguments.duration,
-                )
-                for result in measure_run(server, run, arguments.clients.split(",")):
-                    print(
-                        json.dumps(
-                            {
-                                "server": specification.label,
-                                "workload": workload,
-                                "rate_per_second": rate,
-                                "connection_count": connection_count,
-                                **result,
-                            }
-                        ),
-                        flush=True,
-                    )
+        with ThreadPoolExecutor() as executor:
+            loads = [
+                executor.submit(load_server, server, arguments.tallydb, arguments.accounts)
+                for _, server in servers
+            ]
+        for load in loads:
+            load.result()
+        for options in plan:
+            run_measurement(options, servers)
 
 
 if __name__ == "__main__":
