@@ -69,6 +69,13 @@ def cut_during_recovery(scenario, nodes):
 def cut_and_restart(scenario, boundary, cuts_all_nodes, interrupts_recovery):
     """Returns the number of prepared engine transactions by their fate in the old primary's recovery."""
     group = scenario.group
+    wait_until(
+        lambda: any(
+            report.get("session_count", 0) >= COMMITTERS["connections"]
+            for report in group.get_status()["nodes"]
+        ),
+        "every committer has reconnected",
+    )
     primary = stop_at_boundary(scenario, boundary) if boundary else group.wait_for_primary()
     nodes = group.nodes if cuts_all_nodes else [primary]
     group.cut_power(nodes, scenario.generator)
