@@ -263,6 +263,29 @@ TEST_F(RocksFaultTest, OpensWithAHoleAnywhereInTheWriteAheadLog) {
   EXPECT_GE(hole_count, 20);
 }
 
+TEST_F(RocksFaultTest, DiscardsATornManifestRecordButRefusesDamageToASyncedOne) {
+  ASSERT_OK(Open());
+  CommitEntries(20);
+  ASSERT_OK(engine_->Sync());
+  engine_.reset();
+  const std::string current =
+      GetValueOrAbort(ReadWholeFile(GetPosixFileSystem(), path_ + "/CURRENT"));
+  const std::string path = JoinPath(path_, current.substr(0, current.size() - 1));
+  const std::string synced = GetValueOrAbort(ReadWholeFile(GetPosixFileSystem(), path));
+  const auto open_with_manifest = [&](const std::string& content) {
+    EXPECT_OK(WriteSyncedFile(GetPosixFileSystem(), path, content));
+    return Open().GetCode();
+  };
+
+  EXPECT_EQ(open_with_manifest(synced.substr(0, synced.size() - 1) + "?"),
+            StatusCode::kDataCorrupted);
+  EXPECT_EQ(open_with_manifest(synced.substr(0, synced.size() - 1)), StatusCode::kDataCorrupted);
+  // The header of the first record, with lost sectors in place of its payload.
+  ASSERT_EQ(open_with_manifest(synced + synced.substr(0, 7) + std::string(1024, '\0')),
+            StatusCode::kSuccessfulCompletion);
+  ExpectRecoveryByReplay(LogIndex{20}, 20);
+}
+
 // A power loss can keep a rename and lose the earlier creation of the file that CURRENT names.
 TEST_F(RocksFaultTest, SyncsTheDirectoryBeforeAndAfterReplacingCurrent) {
   const auto file_system = std::make_shared<NameRecordingFileSystem>();

@@ -10,7 +10,8 @@
 
 #include "base/file_system.h"
 #include "engine/rocks/conversions.h"
-#include "engine/rocks/write_ahead_reader.h"
+#include "engine/rocks/manifest_size_file.h"
+#include "engine/rocks/valid_prefix_reader.h"
 
 namespace tallydb::rocks {
 namespace {
@@ -32,8 +33,11 @@ IOStatus RunMasked(ErrorLatch& latch, absl::FunctionRef<IOStatus()> change) {
 
 class GuardedWritableFile final : public rocksdb::FSWritableFileOwnerWrapper {
  public:
-  GuardedWritableFile(std::unique_ptr<FSWritableFile> file, std::shared_ptr<ErrorLatch> latch)
-      : FSWritableFileOwnerWrapper(std::move(file)), latch_(std::move(latch)) {}
+  GuardedWritableFile(std::unique_ptr<FSWritableFile> file, std::string path,
+                      std::shared_ptr<ErrorLatch> latch)
+      : FSWritableFileOwnerWrapper(std::move(file)),
+        path_(std::move(path)),
+        latch_(std::move(latch)) {}
 
   IOStatus Append(const Slice& data, const IOOptions& options, IODebugContext* debug) override {
     return RunMasked(*latch_, [&] { return target()->Append(data, options, debug); });
@@ -50,10 +54,14 @@ class GuardedWritableFile final : public rocksdb::FSWritableFileOwnerWrapper {
     return RunMasked(*latch_, [&] { return target()->Close(options, debug); });
   }
   IOStatus Sync(const IOOptions& options, IODebugContext* debug) override {
-    return RunMasked(*latch_, [&] { return target()->Sync(options, debug); });
+    IOStatus status = RunMasked(*latch_, [&] { return target()->Sync(options, debug); });
+    if (IsManifestPath(path_) && !latch_->HasError()) {
+      std::ignore = latch_->Update(WriteSyncedSize(path_, GetFileSize(options, debug)));
+    }
+    return status;
   }
   IOStatus Fsync(const IOOptions& options, IODebugContext* debug) override {
-    return RunMasked(*latch_, [&] { return target()->Fsync(options, debug); });
+    return Sync(options, debug);
   }
   IOStatus RangeSync(uint64_t offset, uint64_t size_bytes, const IOOptions& options,
                      IODebugContext* debug) override {
@@ -62,6 +70,7 @@ class GuardedWritableFile final : public rocksdb::FSWritableFileOwnerWrapper {
   }
 
  private:
+  const std::string path_;
   const std::shared_ptr<ErrorLatch> latch_;
 };
 
@@ -138,7 +147,7 @@ class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
                            IODebugContext* debug) override {
     IOStatus status =
         RunUnlessLatched([&] { return target()->NewWritableFile(path, options, file, debug); });
-    if (status.ok()) *file = std::make_unique<GuardedWritableFile>(std::move(*file), latch_);
+    if (status.ok()) *file = std::make_unique<GuardedWritableFile>(std::move(*file), path, latch_);
     std::ignore = latch_->Update(ConvertStatus(status));
     return status;
   }
@@ -168,13 +177,23 @@ class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
                              std::unique_ptr<rocksdb::FSSequentialFile>* file,
                              IODebugContext* debug) override {
     IOStatus status = target()->NewSequentialFile(path, options, file, debug);
-    if (status.ok() && path.ends_with(".log")) *file = CreateValidPrefixReader(std::move(*file));
+    std::optional<uint64_t> synced_size_bytes;
+    if (path.ends_with(".log")) synced_size_bytes = 0;
+    if (IsManifestPath(path)) synced_size_bytes = ReadSyncedSize(path);
+    if (status.ok() && synced_size_bytes) {
+      *file = CreateValidPrefixReader(std::move(*file), path, *synced_size_bytes);
+    }
     return status;
   }
 
   IOStatus DeleteFile(const std::string& path, const IOOptions& options,
                       IODebugContext* debug) override {
-    return RunUnlessLatched([&] { return target()->DeleteFile(path, options, debug); });
+    return RunUnlessLatched([&] {
+      if (IsManifestPath(path)) {
+        std::ignore = target()->DeleteFile(GetSyncedSizePath(path), options, debug);
+      }
+      return target()->DeleteFile(path, options, debug);
+    });
   }
 
   IOStatus RenameFile(const std::string& from, const std::string& to, const IOOptions& options,

@@ -15,7 +15,8 @@ namespace tallydb::rocks {
 //   holds what a crash at that moment would have left. Writes to open files report success to
 //   RocksDB, whose error paths can fail assertions or delete the valid MANIFEST; the engine
 //   therefore checks `latch` after every call.
-// - A write-ahead file ends at its first damage, and CURRENT is replaced between directory syncs.
+// - Torn write-ahead and MANIFEST records are hidden, and CURRENT is replaced between directory
+// syncs.
 // - Table reads honor ReadTierScope.
 std::shared_ptr<rocksdb::FileSystem> CreateGuardedFileSystem(
     const std::shared_ptr<rocksdb::FileSystem>& base, std::shared_ptr<ErrorLatch> latch);

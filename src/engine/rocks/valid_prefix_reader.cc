@@ -1,5 +1,6 @@
-#include "engine/rocks/write_ahead_reader.h"
+#include "engine/rocks/valid_prefix_reader.h"
 
+#include <fmt/format.h>
 #include <rocksdb/file_checksum.h>
 
 #include <bit>
@@ -14,7 +15,7 @@ namespace {
 // The file consists of blocks, and no fragment crosses a block boundary. A fragment is a masked
 // CRC-32C (4 bytes), the payload size (2), a type (1) and the payload, all little-endian. The CRC
 // covers the type and the payload.
-constexpr size_t kWriteAheadBlockSizeBytes = 32 << 10;
+constexpr size_t kFragmentBlockSizeBytes = 32 << 10;
 constexpr size_t kFragmentSizeOffset = 4;
 constexpr size_t kFragmentTypeOffset = 6;
 constexpr size_t kFragmentHeaderSizeBytes = 7;
@@ -44,7 +45,9 @@ size_t FindValidSizeBytes(std::string_view block) {
 
 class ValidPrefixReader final : public rocksdb::FSSequentialFile {
  public:
-  explicit ValidPrefixReader(std::unique_ptr<FSSequentialFile> file) : file_(std::move(file)) {}
+  ValidPrefixReader(std::unique_ptr<FSSequentialFile> file, std::string path,
+                    uint64_t synced_size_bytes)
+      : file_(std::move(file)), path_(std::move(path)), synced_size_bytes_(synced_size_bytes) {}
 
   rocksdb::IOStatus Read(size_t size_bytes, const rocksdb::IOOptions& options,
                          rocksdb::Slice* result, char* buffer,
@@ -57,7 +60,12 @@ class ValidPrefixReader final : public rocksdb::FSSequentialFile {
       if (!status.ok()) return status;
       const size_t valid_size_bytes = FindValidSizeBytes(block.ToStringView());
       valid_bytes_.append(block.data(), valid_size_bytes);
-      is_at_end_ = valid_size_bytes < kWriteAheadBlockSizeBytes;
+      is_at_end_ = valid_size_bytes < kFragmentBlockSizeBytes;
+      offset_ += valid_size_bytes;
+    }
+    if (is_at_end_ && offset_ < synced_size_bytes_) {
+      return rocksdb::IOStatus::Corruption(fmt::format(
+          "{} is damaged at offset {} of {} synced bytes", path_, offset_, synced_size_bytes_));
     }
     *result = rocksdb::Slice(buffer, valid_bytes_.copy(buffer, size_bytes));
     valid_bytes_.erase(0, size_bytes);
@@ -65,12 +73,15 @@ class ValidPrefixReader final : public rocksdb::FSSequentialFile {
   }
 
   rocksdb::IOStatus Skip(uint64_t /*size_bytes*/) override {
-    return rocksdb::IOStatus::NotSupported("write-ahead recovery reads every byte");
+    return rocksdb::IOStatus::NotSupported("recovery reads every byte");
   }
 
  private:
   const std::unique_ptr<FSSequentialFile> file_;
-  std::string block_buffer_ = std::string(kWriteAheadBlockSizeBytes, '\0');
+  const std::string path_;
+  const uint64_t synced_size_bytes_;
+  uint64_t offset_ = 0;
+  std::string block_buffer_ = std::string(kFragmentBlockSizeBytes, '\0');
   std::string valid_bytes_;
   bool is_at_end_ = false;
 };
@@ -78,8 +89,8 @@ class ValidPrefixReader final : public rocksdb::FSSequentialFile {
 }  // namespace
 
 std::unique_ptr<rocksdb::FSSequentialFile> CreateValidPrefixReader(
-    std::unique_ptr<rocksdb::FSSequentialFile> file) {
-  return std::make_unique<ValidPrefixReader>(std::move(file));
+    std::unique_ptr<rocksdb::FSSequentialFile> file, std::string path, uint64_t synced_size_bytes) {
+  return std::make_unique<ValidPrefixReader>(std::move(file), std::move(path), synced_size_bytes);
 }
 
 }  // namespace tallydb::rocks
