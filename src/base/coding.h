@@ -3,6 +3,7 @@
 #include <boost/endian/conversion.hpp>
 #include <cstdint>
 #include <cstring>
+#include <iterator>
 #include <string>
 #include <string_view>
 
@@ -28,10 +29,16 @@ void AppendBigEndian(std::string& output, Integer value) {
   output.append(bytes, sizeof(bytes));
 }
 
-// Unsigned LEB128.
+// Writes at most 10 bytes of unsigned LEB128, and returns the iterator after them.
+template <typename OutputIterator>
+OutputIterator WriteVarint(OutputIterator output, uint64_t value) {
+  for (; value >= 0x80; value >>= 7) *output++ = static_cast<char>(value | 0x80);
+  *output++ = static_cast<char>(value);
+  return output;
+}
+
 inline void AppendVarint(std::string& output, uint64_t value) {
-  for (; value >= 0x80; value >>= 7) output.push_back(static_cast<char>(value | 0x80));
-  output.push_back(static_cast<char>(value));
+  WriteVarint(std::back_inserter(output), value);
 }
 
 inline void AppendLengthPrefixed(std::string& output, std::string_view bytes) {

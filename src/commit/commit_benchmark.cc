@@ -14,6 +14,7 @@
 
 #include "base/fiber.h"
 #include "base/testing/temporary_directory.h"
+#include "base/wait_for_callback.h"
 #include "commit/commit_node.h"
 #include "commit/verification.h"
 #include "engine/rocksdb_engine.h"
@@ -45,15 +46,6 @@ std::string EncodeIntegers(std::initializer_list<uint64_t> integers) {
   std::string bytes;
   for (const uint64_t integer : integers) AppendBigEndian(bytes, integer);
   return bytes;
-}
-
-Status WaitForCallback(absl::FunctionRef<void(StatusCallback)> request) {
-  std::promise<Status> promise;
-  std::future<Status> future = promise.get_future();
-  request([promise = std::move(promise)](Status status) mutable {
-    promise.set_value(std::move(status));
-  });
-  return future.get();
 }
 
 // Returns the CPU seconds of this process's threads, by name without a trailing number.
@@ -155,7 +147,7 @@ class GroupBenchmark final : public CommitListener {
           settings_.rate > 0 ? get_time(id / settings_.rate) : GetSystemMonotonicTime();
       std::this_thread::sleep_for(time - GetSystemMonotonicTime());
       if (primary_->IsThrottled()) {
-        RETURN_IF_ERROR(WaitForCallback([&](StatusCallback callback) {
+        RETURN_IF_ERROR(WaitForCallback<Status>([&](StatusCallback callback) {
           primary_->NotifyWhenUnthrottled(epoch_, std::move(callback));
         }));
       }
@@ -186,12 +178,12 @@ class GroupBenchmark final : public CommitListener {
         AppendMutation(chunk,
                        {MutationType::kPut, MakeKey(kBulkRows, EncodeIntegers({++row})), value});
       }
-      RETURN_IF_ERROR(WaitForCallback([&](StatusCallback callback) {
+      RETURN_IF_ERROR(WaitForCallback<Status>([&](StatusCallback callback) {
         primary_->AppendChunk(id, std::move(chunk), std::move(callback));
       }));
     }
     const MonotonicTime upload_end_time = GetSystemMonotonicTime();
-    RETURN_IF_ERROR(WaitForCallback(
+    RETURN_IF_ERROR(WaitForCallback<Status>(
         [&](StatusCallback callback) { primary_->FinishLargeWrite(id, std::move(callback)); }));
     fmt::print("large write: upload {} ms, staging {} ms\n", (upload_end_time - start_time) / 1ms,
                (GetSystemMonotonicTime() - upload_end_time) / 1ms);

@@ -101,7 +101,7 @@ Status Connection::LogIn() {
     });
   };
   const sql::SessionOptions session_options{std::get<sql::SettingList>(std::move(request)),
-                                            peer_address_.host, peer_address_.port, terminate};
+                                            peer_address_.host, terminate};
   RETURN_IF_ERROR(
       AuthenticateClient(stream_, options, session_options.startup_parameters, context_.database));
   stream_.SetDeadline(kNoDeadline);

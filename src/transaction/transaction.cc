@@ -132,7 +132,6 @@ bool Transaction::IsOnPrimary() const { return state_->primary != nullptr; }
 Epoch Transaction::GetEpoch() const { return state_->primary ? state_->primary->epoch : Epoch{}; }
 IsolationLevel Transaction::GetIsolationLevel() const { return state_->isolation_level; }
 LogIndex Transaction::GetLastCommitIndex() const { return state_->last_commit_index; }
-bool Transaction::HasCatalogWrites() const { return state_->has_catalog_writes; }
 
 bool Transaction::TryAttachToPrimary() {
   // The next Begin reports a step-down.

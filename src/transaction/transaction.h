@@ -202,8 +202,6 @@ class Transaction {
   // or GetLatestCatalogVersion (kLatest, or no active transaction) describes, and sets `version` to
   // the version that it scans. Never waits for a commit and records no serializable read.
   Result<std::unique_ptr<RowCursor>> ScanCatalog(ReadScope scope, LogIndex& version);
-  // True if the transaction has written to kCatalogKeyspace.
-  bool HasCatalogWrites() const;
 
   // ---- Locks and writes ----
 

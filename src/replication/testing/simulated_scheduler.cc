@@ -33,7 +33,6 @@ bool SimulatedScheduler::RunUntil(absl::FunctionRef<bool()> condition, Duration 
     const Event event = events_.back();
     events_.pop_back();
     elapsed_time_ = event.time;
-    ++executed_event_count_;
     Task task = std::exchange(tasks_[event.slot], nullptr);
     free_slots_.push_back(event.slot);
     task();

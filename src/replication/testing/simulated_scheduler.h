@@ -43,7 +43,6 @@ class SimulatedScheduler {
 
   SeededRandom& GetRandom() { return random_; }
   Duration GetElapsedTime() const { return elapsed_time_; }
-  uint64_t GetEventCount() const { return executed_event_count_; }
 
   void ScheduleAfter(Duration delay, Task task);
   // Returns false if `condition`, which is checked after each event, is not true within `timeout`.
@@ -62,7 +61,6 @@ class SimulatedScheduler {
   SeededRandom random_;
   Duration elapsed_time_{};
   uint64_t scheduled_event_count_ = 0;
-  uint64_t executed_event_count_ = 0;
   std::vector<Event> events_;  // A min-heap.
   std::vector<Task> tasks_;
   std::vector<size_t> free_slots_;
@@ -82,7 +80,6 @@ class SimulatedProcess final : public Clock, public ExecutorFactory {
 
   // No task runs for `duration`, while the clocks advance.
   void Pause(Duration duration);
-  bool IsPaused() const { return scheduler_.GetElapsedTime() < pause_end_; }
   // As Pause, for the executors named `name`: a blocked system call.
   void StallExecutor(const std::string& name, Duration duration);
   std::vector<std::string> ListExecutorNames() const;

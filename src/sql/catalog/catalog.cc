@@ -38,6 +38,13 @@ std::vector<const Index*> Table::ListIndexes() const {
   return all_indexes;
 }
 
+std::vector<int> Index::ListColumnIndexes() const {
+  std::vector<int> column_indexes;
+  column_indexes.reserve(columns.size());
+  for (const IndexColumn& column : columns) column_indexes.push_back(column.column_index);
+  return column_indexes;
+}
+
 std::vector<ObjectId> Table::ListConstraintIds() const {
   std::vector<ObjectId> ids;
   for (const Index* index : ListIndexes()) {
@@ -109,16 +116,6 @@ Result<const Table*> Catalog::ResolveTable(std::string_view schema_name,
     return MakeError(StatusCode::kWrongObjectType, "\"{}\" is not a table", name);
   }
   return relation.table;
-}
-
-Result<const Sequence*> Catalog::ResolveSequence(std::string_view schema_name,
-                                                 std::string_view name) const {
-  const Relation relation = IsPublicSchema(schema_name) ? FindRelation(name) : Relation{};
-  if (!relation.Exists()) return MakeUndefinedRelationError(schema_name, name);
-  if (relation.sequence == nullptr) {
-    return MakeError(StatusCode::kWrongObjectType, "\"{}\" is not a sequence", name);
-  }
-  return relation.sequence;
 }
 
 Result<const Role*> Catalog::ResolveRole(std::string_view name) const {

@@ -54,8 +54,6 @@ class Catalog {
 
   // `schema_name` can be empty. Fails with kUndefinedTable or kWrongObjectType.
   Result<const Table*> ResolveTable(std::string_view schema_name, std::string_view name) const;
-  Result<const Sequence*> ResolveSequence(std::string_view schema_name,
-                                          std::string_view name) const;
   Result<const Role*> ResolveRole(std::string_view name) const;
 
   const ObjectMap<Table>& GetTables() const { return tables_; }

@@ -77,6 +77,7 @@ struct Index {
   // snapshot, so no plan of that transaction reads it.
   bool is_newer_than_snapshot = false;
 
+  std::vector<int> ListColumnIndexes() const;
   bool HasColumn(int column_index) const;
 };
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <map>
 
-#include "sql/ddl/option_list.h"
+#include "sql/parser/option_list.h"
 
 namespace tallydb::sql {
 namespace {

@@ -5,8 +5,8 @@
 
 #include "base/fiber.h"
 #include "base/scram.h"
-#include "sql/ddl/option_list.h"
 #include "sql/ddl/sequence_statements.h"
+#include "sql/parser/option_list.h"
 
 namespace tallydb::sql {
 namespace {

@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include "sql/types/strings.h"
+
 namespace tallydb::sql {
 namespace {
 
@@ -30,12 +32,6 @@ Status MakeDuplicateError(std::string_view name) {
 
 Status MakeUnknownSchemaError(std::string_view schema) {
   return MakeError(StatusCode::kInvalidSchemaName, "schema \"{}\" does not exist", schema);
-}
-
-void RemoveLastCharacter(std::string_view& text) {
-  size_t size_bytes = text.size() - 1;
-  while (size_bytes > 0 && (text[size_bytes] & 0xC0) == 0x80) --size_bytes;
-  text = text.substr(0, size_bytes);
 }
 
 }  // namespace
@@ -169,7 +165,8 @@ std::string MakeObjectName(std::string_view table_name, std::string_view column_
       fmt::format("_{}{}", label, attempt > 0 ? std::to_string(attempt) : "");
   while (table_name.size() + separator.size() + column_names.size() + suffix.size() >
          kMaximumIdentifierSizeBytes) {
-    RemoveLastCharacter(table_name.size() > column_names.size() ? table_name : column_names);
+    std::string_view& longer = table_name.size() > column_names.size() ? table_name : column_names;
+    longer = DropLastCharacter(longer);
   }
   return fmt::format("{}{}{}{}", table_name, separator, column_names, suffix);
 }

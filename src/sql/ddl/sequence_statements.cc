@@ -6,8 +6,8 @@
 #include <map>
 
 #include "sql/analyzer/schema_expressions.h"
-#include "sql/ddl/option_list.h"
 #include "sql/ddl/stored_expression.h"
+#include "sql/parser/option_list.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {

@@ -3,11 +3,11 @@
 #include <algorithm>
 
 #include "sql/analyzer/schema_expressions.h"
-#include "sql/ddl/option_list.h"
 #include "sql/ddl/sequence_statements.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/executor/table_operations.h"
+#include "sql/parser/option_list.h"
 #include "sql/types/row_codec.h"
 #include "sql/types/text_format.h"
 

@@ -58,13 +58,6 @@ Result<std::vector<int>> ResolveColumns(const Table& table, ParseNodeList names,
   return column_indexes;
 }
 
-std::vector<int> ListColumnIndexes(const Index& index) {
-  std::vector<int> column_indexes;
-  column_indexes.reserve(index.columns.size());
-  for (const IndexColumn& column : index.columns) column_indexes.push_back(column.column_index);
-  return column_indexes;
-}
-
 std::string JoinColumnNames(const Table& table, const std::vector<int>& column_indexes) {
   return absl::StrJoin(column_indexes, "_", [&](std::string* output, int column_index) {
     output->append(table.columns[column_index].name);
@@ -99,14 +92,14 @@ Status ResolveParentKey(const Table& parent, ParseNodeList column_names, Foreign
   if (!column_names.empty()) {
     ASSIGN_OR_RETURN(key.parent_column_indexes, ResolveColumns(parent, column_names));
   } else if (parent.primary_key) {
-    key.parent_column_indexes = ListColumnIndexes(*parent.primary_key);
+    key.parent_column_indexes = parent.primary_key->ListColumnIndexes();
   } else {
     return MakeError(StatusCode::kUndefinedObject,
                      "there is no primary key for referenced table \"{}\"", parent.name);
   }
   for (const Index* index : parent.ListIndexes()) {
     if (index->is_unique && index->is_valid && index->predicate.empty() &&
-        std::ranges::is_permutation(ListColumnIndexes(*index), key.parent_column_indexes)) {
+        std::ranges::is_permutation(index->ListColumnIndexes(), key.parent_column_indexes)) {
       key.parent_index_id = index->id;
       return MakeOkStatus();
     }
@@ -221,7 +214,7 @@ Status TableEditor::AddKey(const PgQuery__Constraint& constraint, std::string_vi
   }
   // As in PostgreSQL, CREATE TABLE makes one index for keys that repeat each other.
   for (const Index* other_index : GetTable().ListIndexes()) {
-    if (is_new_ && index.name.empty() && ListColumnIndexes(*other_index) == column_indexes) {
+    if (is_new_ && index.name.empty() && other_index->ListColumnIndexes() == column_indexes) {
       return MakeOkStatus();
     }
   }
@@ -403,7 +396,7 @@ Status TableEditor::CompleteIndex(Index& index, std::string_view column_names,
 
 Result<ObjectId> TableEditor::AddIndex(Index index, std::string_view name_label) {
   RETURN_IF_ERROR(
-      CompleteIndex(index, JoinColumnNames(GetTable(), ListColumnIndexes(index)), name_label));
+      CompleteIndex(index, JoinColumnNames(GetTable(), index.ListColumnIndexes()), name_label));
   Table table = GetTable();
   index.is_newer_than_snapshot =
       !is_new_ && editor_.GetTransaction().GetIsolationLevel() != IsolationLevel::kReadCommitted;

@@ -1,22 +1,11 @@
-#include <absl/strings/numbers.h>
-
 #include "sql/analyzer/query_analyzer.h"
 #include "sql/executor/statement.h"
 #include "sql/parser/offloading.h"
+#include "sql/parser/option_list.h"
 #include "sql/planner/planner.h"
 
 namespace tallydb::sql {
 namespace {
-
-Result<bool> ParseBooleanOption(const PgQuery__DefElem& option) {
-  if (option.arg == nullptr) return true;
-  const std::string text = option.arg->node_case == PG_QUERY__NODE__NODE_INTEGER
-                               ? std::to_string(option.arg->integer->ival)
-                               : std::string(GetStringValue(*option.arg));
-  bool is_enabled = text == "on";
-  if (is_enabled || text == "off" || absl::SimpleAtob(text, &is_enabled)) return is_enabled;
-  return MakeError(StatusCode::kSyntaxError, "{} requires a Boolean value", option.defname);
-}
 
 // The output has no estimates, buffer counts or timing per operator, so those can only be off.
 Status ApplyExplainOptions(const PgQuery__ExplainStmt& node, StatementPlan& plan) {
@@ -28,7 +17,7 @@ Status ApplyExplainOptions(const PgQuery__ExplainStmt& node, StatementPlan& plan
       if (option.arg != nullptr && GetStringValue(*option.arg) == "text") continue;
       return MakeUnsupportedError("an EXPLAIN format other than text");
     }
-    ASSIGN_OR_RETURN(const bool is_enabled, ParseBooleanOption(option));
+    ASSIGN_OR_RETURN(const bool is_enabled, GetOptionBoolean(option));
     if (name == "analyze") {
       plan.is_explain_analyze = is_enabled;
     } else if (is_enabled) {

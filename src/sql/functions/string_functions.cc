@@ -69,7 +69,7 @@ std::optional<int64_t> GetOptionalInteger(Arguments arguments) {
 }
 
 template <TypeId kType>
-void RegisterSequenceFunctions(FunctionRegistry& registry) {
+void RegisterSubstringFunctions(FunctionRegistry& registry) {
   const auto get_substring = [](const Value& value, int64_t start, Arguments length) {
     return GetSubstring(value, start, GetOptionalInteger(length));
   };
@@ -110,8 +110,7 @@ void AddTrim(FunctionRegistry& registry, std::string_view name) {
       text.remove_prefix(first.size());
     }
     while (kTrimsRight && !text.empty()) {
-      size_t offset = text.size() - 1;
-      while (offset > 0 && IsContinuationByte(text[offset])) --offset;
+      const size_t offset = DropLastCharacter(text).size();
       if (characters.find(text.substr(offset)) == Text::npos) break;
       text = text.substr(0, offset);
     }
@@ -369,9 +368,9 @@ void RegisterCharacterFunctions(FunctionRegistry& registry) {
 }  // namespace
 
 void RegisterStringFunctions(FunctionRegistry& registry) {
-  RegisterSequenceFunctions<kText>(registry);
+  RegisterSubstringFunctions<kText>(registry);
   registry.AddAlias("strpos", "position");
-  RegisterSequenceFunctions<kBytea>(registry);
+  RegisterSubstringFunctions<kBytea>(registry);
   registry.AddAlias("substring", "substr");
   RegisterConcatenation(registry);
   RegisterSplitting(registry);

@@ -7,6 +7,7 @@
 
 #include "sql/parser/depth_limit.h"
 #include "sql/parser/offloading.h"
+#include "sql/types/strings.h"
 
 namespace tallydb::sql {
 namespace {
@@ -137,9 +138,7 @@ Status AttachPosition(Status error, std::string_view text, int location) {
       static_cast<size_t>(location) >= text.size()) {
     return error;
   }
-  const auto is_first_byte_of_character = [](char byte) { return (byte & 0xC0) != 0x80; };
-  error.GetMutableFields().position =
-      1 + std::ranges::count_if(text.substr(0, location), is_first_byte_of_character);
+  error.GetMutableFields().position = 1 + CountCharacters(text.substr(0, location));
   return error;
 }
 

@@ -7,6 +7,7 @@
 #include "sql/copy/copy_options.h"
 #include "sql/executor/table_operations.h"
 #include "sql/session/prepared_statement.h"
+#include "sql/types/strings.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {
@@ -17,9 +18,7 @@ constexpr size_t kMaximumQuotedTextSizeBytes = 100;
 // Returns the start of `text` for an error message.
 std::string AbbreviateText(std::string_view text) {
   if (text.size() <= kMaximumQuotedTextSizeBytes) return std::string(text);
-  size_t size_bytes = kMaximumQuotedTextSizeBytes;
-  while (size_bytes > 0 && (text[size_bytes] & 0xC0) == 0x80) --size_bytes;
-  return std::string(text.substr(0, size_bytes)) + "...";
+  return std::string(GetBytePrefix(text, kMaximumQuotedTextSizeBytes)) + "...";
 }
 
 // The table of a COPY statement and its copied columns.

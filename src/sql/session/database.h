@@ -31,7 +31,6 @@ struct SessionOptions {
   // Every pair of the StartupMessage: user, database, options, application_name and so on.
   SettingList startup_parameters;
   std::string client_address;
-  int client_port = 0;
   // Makes the caller close the connection with kAdminShutdown, for pg_terminate_backend. Runs on
   // any thread while the session exists, and must not block. Can be empty.
   std::function<void()> terminate;

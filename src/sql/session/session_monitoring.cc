@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include "sql/session/session_context.h"
+#include "sql/types/strings.h"
 #include "sql/types/time_zone.h"
 
 namespace tallydb::sql {
@@ -23,10 +24,7 @@ std::string FormatQueryText(const ParsedStatement& statement) {
       return "<role statement>";  // It can contain a password.
     }
   }
-  const std::string& text = tree.GetText();
-  size_t size_bytes = std::min(text.size(), kMaximumReportedQuerySizeBytes);
-  while ((text[size_bytes] & 0xC0) == 0x80) --size_bytes;  // A UTF-8 continuation byte.
-  return text.substr(0, size_bytes);
+  return std::string(GetBytePrefix(tree.GetText(), kMaximumReportedQuerySizeBytes));
 }
 
 const char* FormatIdleState(BlockState state) {

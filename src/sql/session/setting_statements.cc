@@ -2,7 +2,7 @@
 
 #include <absl/strings/str_join.h>
 
-#include "sql/ddl/option_list.h"
+#include "sql/parser/option_list.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {

@@ -9,6 +9,7 @@
 #include <cmath>
 #include <initializer_list>
 
+#include "sql/types/strings.h"
 #include "sql/types/text_format.h"
 #include "sql/types/time_zone.h"
 
@@ -17,8 +18,6 @@ namespace {
 
 constexpr size_t kMaximumSettingSizeBytes = 8 << 10;
 constexpr size_t kMaximumChangedSettingCount = 1000;
-
-std::string ToLower(std::string_view text) { return absl::AsciiStrToLower(std::string(text)); }
 
 // One SET command. An apply function updates `values` and can normalize `text`.
 struct SettingAssignment {
@@ -50,7 +49,7 @@ Status AcceptAnyValue(SettingAssignment&) { return MakeOkStatus(); }
 // value must be among `spellings`.
 Status RequireValue(SettingAssignment& assignment, std::string_view canonical_text,
                     std::initializer_list<std::string_view> spellings) {
-  for (const auto item : absl::StrSplit(ToLower(assignment.text), ',')) {
+  for (const auto item : absl::StrSplit(ConvertToLowercase(assignment.text), ',')) {
     if (std::ranges::count(spellings, std::string(absl::StripAsciiWhitespace(item))) == 0) {
       return MakeError(StatusCode::kFeatureNotSupported, "{} \"{}\" is not supported; use \"{}\"",
                        assignment.name, assignment.text, canonical_text);
@@ -101,7 +100,7 @@ Status ApplyDefaultReadOnly(SettingAssignment& assignment) {
 Status ApplyDefaultIsolation(SettingAssignment& assignment) {
   ASSIGN_OR_RETURN(assignment.values.default_isolation_level,
                    ParseIsolationLevel(assignment.name, assignment.text));
-  assignment.text = ToLower(assignment.text);
+  assignment.text = ConvertToLowercase(assignment.text);
   return MakeOkStatus();
 }
 
@@ -123,7 +122,7 @@ Status ApplyExtraFloatDigits(SettingAssignment& assignment) {
 Status ApplyMessageLevel(SettingAssignment& assignment) {
   static constexpr std::string_view kLevels[] = {"error",  "warning", "notice", "log",    "debug",
                                                  "debug1", "debug2",  "debug3", "debug4", "debug5"};
-  const auto* level = std::ranges::find(kLevels, ToLower(assignment.text));
+  const auto* level = std::ranges::find(kLevels, ConvertToLowercase(assignment.text));
   if (level == std::end(kLevels)) return MakeInvalidValueError(assignment.name, assignment.text);
   assignment.text = *level;
   assignment.values.should_send_warnings = *level != "error";
@@ -133,7 +132,7 @@ Status ApplyMessageLevel(SettingAssignment& assignment) {
 
 Status ApplyClientEncoding(SettingAssignment& assignment) {
   // Clients also write 'utf-8', with the quotes. SQL_ASCII means no conversion.
-  std::string name = ToLower(assignment.text);
+  std::string name = ConvertToLowercase(assignment.text);
   std::erase_if(name, [](char character) { return !absl::ascii_isalnum(character); });
   if (name != "utf8" && name != "unicode" && name != "sqlascii") {
     return RequireValue(assignment, "UTF8", {});
@@ -145,7 +144,7 @@ Status ApplyClientEncoding(SettingAssignment& assignment) {
 // Names always resolve in "public". A path of other schemas would expect separate tables, such as
 // those of one tenant. pg_dump scripts set an empty path and qualify every name.
 Status ApplySearchPath(SettingAssignment& assignment) {
-  std::string names = ToLower(assignment.text);
+  std::string names = ConvertToLowercase(assignment.text);
   std::erase_if(names, [](char character) { return character == ' ' || character == '"'; });
   const std::vector<std::string> schemas = absl::StrSplit(names, ',');
   for (const std::string& schema : schemas) {
@@ -263,15 +262,16 @@ Status SettingValues::Set(std::string_view name, std::string_view text) {
     RETURN_IF_ERROR(definition->apply(assignment));
   }
   if (definition != nullptr && assignment.text == definition->default_text) {
-    texts.erase(ToLower(name));
+    texts.erase(ConvertToLowercase(name));
   } else {
-    texts[ToLower(name)] = std::move(assignment.text);
+    texts[ConvertToLowercase(name)] = std::move(assignment.text);
   }
   return MakeOkStatus();
 }
 
 Result<std::string> SettingValues::Get(std::string_view name) const {
-  if (const auto entry = texts.find(ToLower(name)); entry != texts.end()) return entry->second;
+  if (const auto entry = texts.find(ConvertToLowercase(name)); entry != texts.end())
+    return entry->second;
   const SettingDefinition* definition = FindDefinition(name);
   if (definition == nullptr) return MakeUnknownSettingError(name);
   return std::string(definition->default_text);
@@ -280,7 +280,7 @@ Result<std::string> SettingValues::Get(std::string_view name) const {
 void SettingValues::Visit(
     absl::FunctionRef<void(std::string_view, std::string_view, bool)> visit) const {
   for (const SettingDefinition& definition : kDefinitions) {
-    const auto entry = texts.find(ToLower(definition.name));
+    const auto entry = texts.find(ConvertToLowercase(definition.name));
     visit(definition.name, entry == texts.end() ? definition.default_text : entry->second,
           definition.is_reported);
   }
@@ -288,7 +288,7 @@ void SettingValues::Visit(
 
 std::string GetCanonicalSettingName(std::string_view name) {
   const SettingDefinition* definition = FindDefinition(name);
-  return definition != nullptr ? std::string(definition->name) : ToLower(name);
+  return definition != nullptr ? std::string(definition->name) : ConvertToLowercase(name);
 }
 
 Result<bool> ParseBooleanSetting(std::string_view name, std::string_view text) {
@@ -300,7 +300,7 @@ Result<bool> ParseBooleanSetting(std::string_view name, std::string_view text) {
 }
 
 Result<IsolationLevel> ParseIsolationLevel(std::string_view name, std::string_view text) {
-  const std::string level_name = ToLower(text);
+  const std::string level_name = ConvertToLowercase(text);
   if (level_name == "read uncommitted") return IsolationLevel::kReadCommitted;
   const auto* entry = std::ranges::find(kIsolationLevelNames, level_name);
   if (entry == std::end(kIsolationLevelNames)) return MakeInvalidValueError(name, text);

@@ -4,6 +4,7 @@
 
 #include "base/fiber.h"
 #include "sql/types/cast.h"
+#include "sql/types/strings.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {
@@ -72,8 +73,7 @@ Status SimpleQueryRunner::RunStatements(std::string_view text) {
     // The position refers to the statement's own text, or to its template.
     const StatementTemplate& statement = items_[i].statement;
     if (int& position = status.GetMutableFields().position; position > 0) {
-      position += std::count_if(text.data(), statement.source_text.data(),
-                                [](char byte) { return (byte & 0xC0) != 0x80; });
+      position += CountCharacters({text.data(), statement.source_text.data()});
       if (!statement.literals.empty()) position = 0;
     }
     return status;

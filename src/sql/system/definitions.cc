@@ -36,11 +36,8 @@ void AppendConstraints(const Table& table, std::vector<Constraint>& constraints)
   for (const Index* index : table.ListIndexes()) {
     if (index->constraint_id == kNoObjectId) continue;
     const bool is_primary = table.primary_key && table.primary_key->id == index->id;
-    Constraint& constraint = constraints.emplace_back(Constraint{
-        index->constraint_id, index->name, is_primary ? 'p' : 'u', &table, {}, true, index});
-    for (const IndexColumn& column : index->columns) {
-      constraint.column_indexes.push_back(column.column_index);
-    }
+    constraints.push_back({index->constraint_id, index->name, is_primary ? 'p' : 'u', &table,
+                           index->ListColumnIndexes(), true, index});
   }
   for (const CheckConstraint& check : table.checks) {
     constraints.push_back(

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "sql/types/value.h"
 
@@ -77,6 +78,8 @@ Interval GetUnitLength(TimeUnit unit);
 Result<Interval> ParseInterval(std::string_view text, int32_t modifier);
 void AppendIntervalText(const Interval& interval, std::string& output);
 
+// Returns the fields that `modifier` names, from long to short; none for an unrestricted interval.
+std::vector<TimeUnit> GetModifierUnits(int32_t modifier);
 // Drops the fields below the modifier's last field and rounds to its precision.
 Result<Interval> ApplyIntervalModifier(Interval interval, int32_t modifier);
 std::string FormatIntervalType(int32_t modifier);

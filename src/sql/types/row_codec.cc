@@ -31,12 +31,6 @@ const std::array<Payload, 256> kPayloadByTag = [] {
   return payloads;
 }();
 
-char* WriteVarint(char* output, uint64_t value) {
-  for (; value >= 0x80; value >>= 7) *output++ = static_cast<char>(value | 0x80);
-  *output++ = static_cast<char>(value);
-  return output;
-}
-
 uint64_t EncodeZigzag(int64_t value) { return static_cast<uint64_t>(value) << 1 ^ (value >> 63); }
 int64_t DecodeZigzag(uint64_t value) { return static_cast<int64_t>(value >> 1 ^ -(value & 1)); }
 

@@ -72,12 +72,19 @@ inline std::string_view GetCharacterPrefix(std::string_view text, size_t charact
   return text.substr(0, offset);
 }
 
-// Truncates `text` to the 63 bytes of the type `name`, at a character boundary.
-inline std::string_view TruncateName(std::string_view text) {
-  size_t size_bytes = 63;
+// Returns the longest prefix of at most `size_bytes` that ends at a character boundary.
+inline std::string_view GetBytePrefix(std::string_view text, size_t size_bytes) {
   if (text.size() <= size_bytes) return text;
-  while (IsContinuationByte(text[size_bytes])) --size_bytes;
+  while (size_bytes > 0 && IsContinuationByte(text[size_bytes])) --size_bytes;
   return text.substr(0, size_bytes);
 }
+
+// Requires !text.empty().
+inline std::string_view DropLastCharacter(std::string_view text) {
+  return GetBytePrefix(text, text.size() - 1);
+}
+
+// Truncates `text` to the size of the type `name`.
+inline std::string_view TruncateName(std::string_view text) { return GetBytePrefix(text, 63); }
 
 }  // namespace tallydb::sql

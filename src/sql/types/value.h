@@ -45,7 +45,6 @@ class Value {
   static constexpr Value MakeInt2(int16_t integer) { return MakeInteger(TypeId::kInt2, integer); }
   static constexpr Value MakeInt4(int32_t integer) { return MakeInteger(TypeId::kInt4, integer); }
   static constexpr Value MakeInt8(int64_t integer) { return MakeInteger(TypeId::kInt8, integer); }
-  static constexpr Value MakeOid(Oid oid) { return MakeInteger(TypeId::kOid, oid); }
   static constexpr Value MakeVoid() { return MakeInteger(TypeId::kVoid, 0); }
   static constexpr Value MakeFloat8(double number) { return MakeFloat(TypeId::kFloat8, number); }
   static Value MakeText(std::string_view text) { return MakeBytes(TypeId::kText, text); }

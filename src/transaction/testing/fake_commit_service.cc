@@ -33,11 +33,6 @@ void FakeCommitService::SetSequenceError(Status status) {
   sequence_error_ = std::move(status);
 }
 
-size_t FakeCommitService::GetUnpublishedCount() const {
-  const std::lock_guard lock(mutex_);
-  return unpublished_entries_.size();
-}
-
 size_t FakeCommitService::GetRecordCount() const {
   const std::lock_guard lock(mutex_);
   return record_count_;

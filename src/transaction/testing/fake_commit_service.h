@@ -23,7 +23,6 @@ class FakeCommitService final : public CommitService {
   // Makes Sequence fail with `status`, unless it is OK.
   void SetSequenceError(Status status);
   void SetHasLease(bool has_lease) { has_lease_ = has_lease; }
-  size_t GetUnpublishedCount() const;
   size_t GetRecordCount() const;
   size_t GetStagedWriteCount() const;
   size_t GetConfirmationCount() const { return confirmation_count_; }

@@ -1,4 +1,4 @@
-#include "sql/ddl/option_list.h"
+#include "sql/parser/option_list.h"
 
 #include <set>
 
