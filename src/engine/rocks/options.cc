@@ -1,5 +1,6 @@
 #include "engine/rocks/options.h"
 
+#include <rocksdb/experimental.h>
 #include <rocksdb/listener.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
@@ -8,6 +9,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdio>
+#include <tuple>
 
 #include "engine/rocks/space_reclamation.h"
 #include "engine/rocks/table_factory.h"
@@ -43,6 +45,19 @@ class CompactionPriorityListener final : public rocksdb::EventListener {
   }
 };
 
+// RocksDB before 8.7 computes compaction scores while a finished compaction still owns its input
+// files, and can then schedule nothing until the next flush, which a write stall prevents.
+// Suggesting an empty range marks no file and repeats the computation.
+class CompactionSchedulingListener final : public rocksdb::EventListener {
+ public:
+  void OnCompactionCompleted(rocksdb::DB* database,
+                             const rocksdb::CompactionJobInfo& /*compaction*/) override {
+    const rocksdb::Slice key_before_every_row;
+    std::ignore = rocksdb::experimental::SuggestCompactRange(database, &key_before_every_row,
+                                                             &key_before_every_row);
+  }
+};
+
 }  // namespace
 
 rocksdb::Options MakeOptions(const RocksDbOptions& settings) {
@@ -69,7 +84,8 @@ rocksdb::Options MakeOptions(const RocksDbOptions& settings) {
   options.bytes_per_sync = kMebibyte;
   options.strict_bytes_per_sync = true;
   options.compaction_readahead_size = kMebibyte;
-  options.listeners = {std::make_shared<CompactionPriorityListener>()};
+  options.listeners = {std::make_shared<CompactionPriorityListener>(),
+                       std::make_shared<CompactionSchedulingListener>()};
   options.max_background_flushes = 1;
   options.max_background_compactions = std::max(1, settings.background_thread_count - 1);
 
