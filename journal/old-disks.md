@@ -36,3 +36,11 @@ intact logs cover every commit.
   closed without making a single node depend on others. `cluster start` founds a group with all of
   its members, and an only voter waits three heartbeat intervals, which lets a running primary
   reach it. The remaining case is a documented limit.
+
+## An engine that is older than the rest of its directory
+
+Reading RocksDB's log reader showed that it takes a record length beyond the end of the MANIFEST
+for a torn tail. I flipped one such bit on a stopped single node: it started, and returned a balance
+of 5 after an acknowledged update to 0, because replay begins at `engine_durable_index`. Restoring
+only `engine/` from a copy has the same effect. Now every applied entry, even a no-op, stores its
+index in the engine, and recovery and `verify` refuse an engine that ends before the durable point.

@@ -241,6 +241,10 @@ Status Applier::PublishBatch() {
   for (const BranchId& branch : prepared_groups_.TakeSuperseded(batch_end_)) {
     RETURN_IF_ERROR(engine_.Rollback(branch));
   }
+  // An entry without rows stores its index too, so that recovery can recognize an older engine.
+  if (engine_.GetHighestWrittenIndex() < batch_end_.index) {
+    RETURN_IF_ERROR(engine_.Write(batch_end_.index, {}));
+  }
   if (batch_end_.index > ingested_index_) engine_.MarkApplied(batch_end_.index);
 
   std::unique_lock lock(mutex_);

@@ -36,6 +36,14 @@ Result<DurablePoint> DecodeDurablePoint(std::string_view bytes) {
   return point;
 }
 
+Status CheckEngineHoldsPoint(const Engine& engine, const DurablePoint& point) {
+  if (engine.GetHighestWrittenIndex() >= point.position.index) return MakeOkStatus();
+  return MakeError(StatusCode::kDataCorrupted,
+                   "the engine ends at entry {}, but it once held entry {} durably",
+                   engine.GetHighestWrittenIndex(), point.position.index)
+      .WithHint("Erase the data directory and let the node join again, or restore a backup.");
+}
+
 Result<bool> DataDirectory::IsInitialized() const {
   return file_system_.HasPath(JoinPath(path_, kIdentityFile));
 }
@@ -50,7 +58,7 @@ Status DataDirectory::Initialize(EngineFactory& engine_factory, NodeId node_id,
   ASSIGN_OR_RETURN(const std::unique_ptr<Engine> engine,
                    engine_factory.OpenEngine(GetEnginePath(), EngineOpenMode::kCreate));
   // A directory that has lost only its identity file must not be mistaken for a new one.
-  if (engine->GetHighestWrittenIndex() > base_position.index) {
+  if (engine->GetHighestWrittenIndex() > base_position.index + 1) {
     return MakeError(StatusCode::kDataCorrupted, "directory {} holds data but no {} file", path_,
                      kIdentityFile);
   }
@@ -63,6 +71,8 @@ Status DataDirectory::Initialize(EngineFactory& engine_factory, NodeId node_id,
     const LogEntry entry = LogEntry::Create(point.position, EntryType::kMembership, WallTime(),
                                             EncodeMembership(initial_membership));
     RETURN_IF_ERROR(log->Append({&entry, 1}));
+    RETURN_IF_ERROR(engine->Write(point.position.index, {}));
+    RETURN_IF_ERROR(engine->Sync());
   }
   RETURN_IF_ERROR(WriteDurablePoint(point));
   RETURN_IF_ERROR(WriteRaftState({}));

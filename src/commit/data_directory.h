@@ -24,6 +24,9 @@ struct DurablePoint {
 std::string EncodeDurablePoint(const DurablePoint& point);
 Result<DurablePoint> DecodeDurablePoint(std::string_view bytes);
 
+// Fails if `engine` has returned to an older state, which a replay from `point` would not repair.
+Status CheckEngineHoldsPoint(const Engine& engine, const DurablePoint& point);
+
 // Methods block on the disk, and their effects are durable on return.
 class DataDirectory {
  public:

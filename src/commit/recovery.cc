@@ -128,6 +128,7 @@ Result<RecoveredState> RecoverNode(const NodeContext& context) {
   ASSIGN_OR_RETURN(state.storage.engine,
                    context.environment.engine_factory.OpenEngine(directory.GetEnginePath(),
                                                                  EngineOpenMode::kReadWrite));
+  RETURN_IF_ERROR(CheckEngineHoldsPoint(*state.storage.engine, state.durable_point));
   RETURN_IF_ERROR(OpenOrRepairLog(context, state));
   DescribeLog(state);
   RETURN_IF_ERROR(CheckPreparedBranches(state));

@@ -144,6 +144,18 @@ TEST_F(RecoveryTest, RefusesADamagedLogOnTheOnlyVoter) {
   EXPECT_EQ(Verify(0).GetStatus().GetCode(), StatusCode::kDataCorrupted);
 }
 
+TEST_F(RecoveryTest, RefusesAnEngineThatIsOlderThanItsDurablePoint) {
+  StartGroup(1);
+  ASSERT_OK(CommitPut(0, "balance", "100"));
+  const std::string image_path = JoinPath(kDirectory, "engine/image");
+  const std::string old_image = *ReadWholeFile(GetFileSystem(0), image_path);
+  ASSERT_OK(CommitPut(0, "balance", "0"));
+  ASSERT_OK(GetNode(0).Shutdown());
+  KillNode(0);
+  ASSERT_OK(WriteSyncedFile(GetFileSystem(0), image_path, old_image));
+  EXPECT_EQ(OpenNode(0).GetCode(), StatusCode::kDataCorrupted);
+}
+
 TEST_F(RecoveryTest, RepairsADamagedLogFromAPeer) {
   const size_t primary = StartGroup(4);
   ASSERT_OK(CommitPut(primary, "a", "damaged value"));

@@ -230,6 +230,7 @@ Result<VerificationReport> VerifyDataDirectory(FileSystem& file_system,
         return CountRecords(entry, report.record_count);
       }));
 
+  RETURN_IF_ERROR(CheckEngineHoldsPoint(*engine, point));
   const LogIndex held_index =
       std::max(report.engine_durable_index, engine->GetHighestWrittenIndex());
   // A new seed holds rows of entries that its log has not received yet.
