@@ -81,6 +81,17 @@ TEST_F(AdministrationTest, AnErasedNodeIsSeededAndReplacesItsOldIdentity) {
   EXPECT_EQ(ReadValue(erased, "a"), "1");
 }
 
+TEST_F(AdministrationTest, RemovesAPartialSeedThatIsNoLongerNeeded) {
+  StartGroup(1);
+  const std::string seed_path = JoinPath(kDirectory, "seed");
+  ASSERT_OK(CreateDurableDirectory(GetFileSystem(0), seed_path));
+  ASSERT_OK(OpenNode(0));
+  scheduler_.RunFor(1min);
+  EXPECT_TRUE(*GetFileSystem(0).HasPath(seed_path));
+  scheduler_.RunFor(10min);
+  EXPECT_FALSE(*GetFileSystem(0).HasPath(seed_path));
+}
+
 TEST_F(AdministrationTest, ANodeWithAnOldDiskServesNoReadBeforeItHasCaughtUp) {
   options_.log_retention = 0s;
   const size_t primary = StartGroup(4);

@@ -163,6 +163,9 @@ class RecoveringNode final : public CommitNode {
   Status OpenPipeline() {
     const std::lock_guard opening_lock(opening_mutex_);
     ASSIGN_OR_RETURN(RecoveredState state, RecoverNode(context_));
+    ASSIGN_OR_RETURN(const bool has_partial_seed,
+                     context_.environment.file_system.HasPath(context_.directory.GetSeedPath()));
+    if (has_partial_seed) seeder_.ScheduleRemoval();
     const auto pipeline = std::make_shared<Pipeline>(
         context_, std::move(state),
         [this, number = ++pipeline_number_](const Status& status) {

@@ -7,6 +7,8 @@ namespace {
 
 // Creating a checkpoint includes a memtable flush.
 constexpr Duration kExportTimeout = std::chrono::seconds(20);
+// A partial download is kept this long for a retry.
+constexpr Duration kPartialSeedRetention = std::chrono::minutes(10);
 
 }  // namespace
 
@@ -60,6 +62,19 @@ void Seeder::StartDownload(uint64_t attempt, const std::string& peer_address,
 void Seeder::AbandonAttempt(const Status& status) {
   spdlog::warn("seeding failed and will be retried: {}", status.GetMessage());
   Cancel();
+  ScheduleRemoval();
+}
+
+void Seeder::ScheduleRemoval() {
+  const std::lock_guard lock(mutex_);
+  executor_->PostAfter(kPartialSeedRetention, [this, attempt = attempt_] {
+    std::unique_lock task_lock(mutex_);
+    if (attempt != attempt_ || is_running_) return;
+    task_lock.unlock();
+    // A download starts on this executor, so none can start meanwhile.
+    const Status status = context_.environment.file_system.Remove(context_.directory.GetSeedPath());
+    if (!status.IsOk()) spdlog::warn("cannot remove a partial seed: {}", status.GetMessage());
+  });
 }
 
 void Seeder::Cancel() {

@@ -26,6 +26,8 @@ class Seeder {
   void RequestSeed(const std::string& peer_address);
   // Ignores the requests made so far. Call on the executor, or after it has stopped.
   void Cancel();
+  // Removes the seed directory after a delay, unless another download starts before that.
+  void ScheduleRemoval();
   std::optional<FileDownloadProgress> GetProgress() const;
 
  private:
