@@ -4,6 +4,7 @@ Values come from small domains, so that keys collide and conditions select rows.
 """
 
 import collections
+import re
 
 from differential.expressions import expand_template
 
@@ -84,11 +85,16 @@ class StatementGenerator:
         selected = self._sample(columns, 3)
         query = f"SELECT {self._random.choice(['', '', 'DISTINCT '])}{join_names(selected)} FROM {source}"
         if self._is_drawn(0.1):
-            return f"{query} UNION ALL {query}", False
+            window_calls = ", ".join(self._generate_window_call(selected) for _ in range(2))
+            return f"SELECT {join_names(selected)}, {window_calls} FROM {source}", False
+        if self._is_drawn(0.15):
+            items = ", ".join(self._pick_same_type(column, columns) for column in selected)
+            operator = self._expand("<UNION ALL|UNION|INTERSECT|EXCEPT>")
+            return f"{query} {operator} SELECT {items} FROM {source}", False
         if self._is_drawn(0.05):
             return f"WITH shared AS ({query}) SELECT * FROM shared UNION ALL SELECT * FROM shared", False
         if self._is_drawn(0.4):
-            is_locking = self._is_drawn(0.3) and "LEFT JOIN" not in source and "(SELECT *" not in source
+            is_locking = self._is_drawn(0.3) and not re.search(r"LEFT|RIGHT|(^|JOIN |LATERAL )\(", source)
             return query + (" FOR UPDATE" if is_locking else ""), False
         direction = self._expand("<|DESC>")
         order = ", ".join(f"{column.name} {direction if self._is_drawn(0.7) else self._generate_direction()}"
@@ -121,7 +127,10 @@ class StatementGenerator:
         names = join_names(self._sample(table.columns, 2))
         prefix = f"ALTER TABLE {table.name}"
         default = f" DEFAULT {self._generate_value(new_column)}" if self._is_drawn(0.7) else ""
-        wider_column = Column(column.name, WIDER_TYPES.get(column.type_name, column.type_name))
+        wider_type = WIDER_TYPES.get(column.type_name, column.type_name)
+        is_key = column in sum(table.keys, [])
+        # TallyDB has no foreign key from an integer to a numeric.
+        wider_column = column if is_key and column.type_name == "bigint" else Column(column.name, wider_type)
         alterations = [
             (self._generate_index(table, is_unique=self._is_drawn(0.2)), None),
             (f"{prefix} ADD COLUMN {new_column.name} {new_column.type_name}{default}",
@@ -135,7 +144,7 @@ class StatementGenerator:
             (f"{prefix} RENAME {column.name} TO {new_column.name}",
              lambda: self._replace_column(table, column, Column(new_column.name, column.type_name))),
             (f"TRUNCATE {table.name} {self._expand('<|CASCADE>')}", None)]
-        if len(table.columns) > 3 and column not in sum(table.keys, []):
+        if len(table.columns) > 3 and not is_key:
             alterations.append((f"{prefix} DROP {column.name}", lambda: table.columns.remove(column)))
         statement, update_model = self._random.choices(alterations, [3, 3, *[1] * (len(alterations) - 2)])[0]
         if "UNIQUE" in statement:
@@ -225,6 +234,39 @@ class StatementGenerator:
         names = [other.name for other in columns if other.type_name in get_family(column.type_name)]
         return self._random.choice(names or [f"({self._generate_value(column)})::{column.type_name}"])
 
+    def _pick_same_type(self, column, columns):
+        return self._random.choice([other.name for other in columns if other.type_name == column.type_name])
+
+    def _generate_order(self, columns):
+        return ", ".join(f"{column.name} {self._generate_direction()}" for column in columns)
+
+    def _generate_window_call(self, columns):
+        partition = self._random.choice(["", f"PARTITION BY {join_names(self._sample(columns, 2))}"])
+        column = self._random.choice(columns)
+        aggregate = f"{'sum' if column.type_name in EXACT_TYPES else 'count'}({column.name})"
+        function = self._random.choice(["rank()", "dense_rank()", aggregate, aggregate])
+        return self._random.choice([
+            f"{function} OVER ({partition} ORDER BY {self._generate_order(self._sample(columns, 2))})",
+            f"{function} OVER ({partition})"])
+
+    def _generate_derived_table(self, table, outer_columns):
+        """Returns a subquery with the columns of `table`."""
+        names = join_names(table.columns)
+        source = f"FROM {table.name} WHERE {self._generate_condition(table.columns, 0)}"
+        prefix = ""
+        if outer_columns and self._is_drawn(0.4):
+            prefix = "LATERAL "
+            source += f" AND {self._generate_join_condition(outer_columns, table.columns)}"
+        order = self._generate_order(table.columns)
+        first_name = table.columns[0].name
+        numbered = f"SELECT *, row_number() OVER (PARTITION BY {first_name} ORDER BY {order}) AS n {source}"
+        return prefix + "(" + self._random.choice([
+            f"SELECT * {source}", f"SELECT * {source}", f"SELECT DISTINCT * {source}",
+            f"SELECT * {source} ORDER BY {order} LIMIT 3", f"SELECT {names} {source} GROUP BY {names}",
+            f"SELECT DISTINCT ON ({first_name}) * {source} ORDER BY {order}",
+            f"SELECT * {source} UNION ALL SELECT * FROM {table.name}",
+            f"SELECT {names} FROM ({numbered}) numbered WHERE n <= 2"]) + ")"
+
     def _generate_condition(self, columns, depth):
         if depth > 0 and self._is_drawn(0.5):
             left, right = (self._generate_condition(columns, depth - 1) for _ in range(2))
@@ -270,13 +312,14 @@ class StatementGenerator:
         for _ in range(self._random.choice([1, 1, 1, 2, 2, 3])):
             table, alias = self._random.choice(self.tables), self._make_name("a")
             item = table.name
-            if self._is_drawn(0.15):
-                item = f"(SELECT * FROM {item} WHERE {self._generate_condition(table.columns, 0)})"
+            if self._is_drawn(0.25):
+                item = self._generate_derived_table(table, columns)
+            join = self._expand("<INNER|LEFT> JOIN" if "LATERAL" in item else "<|INNER|LEFT|RIGHT> JOIN")
             joined_columns = qualify_columns(alias, table.columns)
             if not source:
                 source = f"{item} {alias}"
             else:
-                source += (f" {self._expand('<JOIN|LEFT JOIN>')} {item} {alias} ON "
+                source += (f" {join} {item} {alias} ON "
                            + self._generate_join_condition(columns, joined_columns))
                 if self._is_drawn(0.3):
                     source += f" AND {self._generate_condition(columns + joined_columns, 0)}"
