@@ -22,6 +22,14 @@ import psycopg
 from psycopg import sql
 
 RETRY_DELAY_SECONDS = 0.05
+# Without keepalives, a client waits for hours for the reply of a machine that has lost power.
+CONNECTION_OPTIONS = {
+    "target_session_attrs": "read-write",
+    "connect_timeout": 2,
+    "keepalives_idle": 1,
+    "keepalives_interval": 1,
+    "tcp_user_timeout": 3000,
+}
 
 
 class Participant:
@@ -62,9 +70,7 @@ class Participant:
 
     def _get_connection(self):
         if self._connection is None:
-            self._connection = psycopg.connect(
-                self._conninfo, autocommit=True, connect_timeout=5, target_session_attrs="read-write"
-            )
+            self._connection = psycopg.connect(self._conninfo, autocommit=True, **CONNECTION_OPTIONS)
         return self._connection
 
     def _disconnect(self):

@@ -52,7 +52,7 @@ Status CommandProcessor::ProcessMessage() {
   if (type == FrontendType::kSync) is_skipping_to_sync_ = false;
   if (is_skipping_to_sync_ && type != FrontendType::kTerminate) return MakeOkStatus();
 
-  const Status status = HandleMessage(message);
+  Status status = HandleMessage(message);
   const bool ends_cycle = type == FrontendType::kSync || type == FrontendType::kQuery ||
                           type == FrontendType::kFunctionCall;
   RETURN_IF_ERROR(connection_error_);

@@ -101,7 +101,8 @@ def main():
     with tempfile.TemporaryDirectory() as name, ThreadPoolExecutor(len(groups) + len(pairs)) as executor:
         futures = {pair: executor.submit(run_payments, pair, Path(name), arguments.seconds) for pair in pairs}
         for group in groups:
-            futures[group] = executor.submit(run_transfers, group, Path(name), arguments.seconds, arguments.rate)
+            futures[group] = executor.submit(
+                run_transfers, group, Path(name), arguments.seconds, arguments.rate)
         for key, future in futures.items():
             result = {"failure": repr(future.exception())} if future.exception() else future.result()
             print(json.dumps({"group": str(key), **result}), flush=True)

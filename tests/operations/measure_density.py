@@ -76,8 +76,8 @@ def measure_fleet(directory, group_count, base_port):
         results = {"start_seconds": round(time.monotonic() - start_time, 1)}
         node_directories = [path.parent for path in directory.glob("data/*/tallydb.toml")]
         results["idle_after_start"] = measure_idle_nodes(node_directories)
-        reports = list(executor.map(lambda path: run_transfers(RemoteGroup(path), directory, seconds=15, rate=100),
-                                    directory.glob("secrets/*.env")))
+        groups = map(RemoteGroup, directory.glob("secrets/*.env"))
+        reports = list(executor.map(lambda group: run_transfers(group, directory, 15, rate=100), groups))
     results["commits_per_second"] = round(sum(report["commits_per_second"] for report in reports))
     results["idle_after_load"] = measure_idle_nodes(node_directories)
     results["election_count"] = wait_until(sum_epochs, "every node serves") - initial_epoch_sum
