@@ -12,9 +12,9 @@ from comparison, casts and decoding. Only this design was built. An account row 
 decodes in 13 to 22 ns (two runs of the same code).
 
 `jsonb` is canonical text, not a tree, so output is a copy and `json` shares its accessors. The cost is that a field access scans the whole
-document: 109 ns for 59 bytes. In SQL, `j->>'order'` over 100,000 rows of 110-byte documents took about 95 ms more than the bare scan, against
-about 20 ms in PostgreSQL 15 (busy machine, best of three). It is the largest remaining gap in this component; an offset table is the fix if
-large documents matter.
+document: 109 ns for 59 bytes. In SQL, `j->>'order'` over 100,000 documents of 110 bytes adds about 25 ms to the scan, against 20 ms in
+PostgreSQL 15 (busy machine, best of three). Comparing two unequal documents encodes both as keys, and takes 2 to 4 µs against 0.1 µs: the
+largest remaining gap in this component. Access to large documents was not measured.
 
 ## Numeric
 
@@ -43,5 +43,6 @@ kept, so differences under 50% are noise.
 | `to_char(ts, 'YYYY-MM-DD')` over 100,000 rows: no string per keyword (PostgreSQL: 60 to 71 ms) | 1,061 ms | 244 ms |
 | `jsonb_set` over 100,000 rows: no validation of its own output, no sort of sorted keys (PostgreSQL: 63 to 114 ms) | 526 ms | 210 ms |
 | `pg_get_constraintdef` of 4,000 constraints: a map instead of a scan of all tables (PostgreSQL: 16 to 29 ms) | 361 ms | 8 ms |
+| `gen_random_uuid()`, 100,000 calls beyond the scan: random bytes in batches of 32 (PostgreSQL: 168 ms) | 177 ms | 6 ms |
 
-The last three are server CPU times on a busy 32-core machine, best of three.
+The last four are server CPU times on a busy 32-core machine, best of three.

@@ -2,9 +2,9 @@
 
 #include <absl/strings/escaping.h>
 #include <openssl/evp.h>
-#include <openssl/rand.h>
 #include <xxhash.h>
 
+#include "base/scram.h"
 #include "sql/functions/registry.h"
 #include "sql/types/bytea.h"
 #include "sql/types/strings.h"
@@ -74,15 +74,18 @@ Result<Text> ConvertEncoding(Text bytes, Text encoding_name) {
   return bytes;
 }
 
-Result<Text> GenerateUuid(Arena& arena) {
-  const int size_bytes = GetTypeSizeBytes(kUuid);
+Text GenerateUuid(Arena& arena) {
+  // One call of the random generator costs about as much for 32 identifiers as for one.
+  constexpr size_t kBatchCount = 32;
+  thread_local std::string random_bytes;
+  const size_t size_bytes = GetTypeSizeBytes(kUuid);
+  if (random_bytes.empty()) random_bytes = GenerateRandomBytes(kBatchCount * size_bytes);
   char* bytes = arena.AllocateBytes(size_bytes);
-  if (RAND_bytes(reinterpret_cast<unsigned char*>(bytes), size_bytes) != 1) {
-    return Status(StatusCode::kInternalError, "could not generate random values");
-  }
+  random_bytes.copy(bytes, size_bytes, random_bytes.size() - size_bytes);
+  random_bytes.resize(random_bytes.size() - size_bytes);
   bytes[6] = static_cast<char>((bytes[6] & 0x0F) | 0x40);  // Version 4.
   bytes[8] = static_cast<char>((bytes[8] & 0x3F) | 0x80);  // The variant of RFC 4122.
-  return Text(bytes, size_bytes);
+  return {bytes, size_bytes};
 }
 
 }  // namespace
@@ -90,7 +93,9 @@ Result<Text> GenerateUuid(Arena& arena) {
 void RegisterBinaryFunctions(FunctionRegistry& registry) {
   for (const TypeId type : {kText, kBytea}) {
     registry.Add<kText>("md5", {type}, [](Text bytes) {
-      return EncodeBytes(ComputeDigest(EVP_md5(), bytes), "hex");
+      // EVP_md5() would look the algorithm up in every call.
+      static const EVP_MD* const kMd5 = EVP_MD_fetch(nullptr, "MD5", nullptr);
+      return EncodeBytes(ComputeDigest(kMd5, bytes), "hex");
     });
   }
   registry.Add<kBytea>("sha256", {kBytea},
