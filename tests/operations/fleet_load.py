@@ -11,7 +11,7 @@ import os
 import shlex
 import tempfile
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import psycopg
@@ -98,7 +98,7 @@ def main():
     arguments = parser.parse_args()
     groups = [RemoteGroup(path) for path in arguments.environment_paths]
     pairs = [(groups.pop(), groups.pop()) for _ in range(arguments.pairs)]
-    with tempfile.TemporaryDirectory() as name, ThreadPoolExecutor(len(groups) + len(pairs)) as executor:
+    with tempfile.TemporaryDirectory() as name, ProcessPoolExecutor(len(groups) + len(pairs)) as executor:
         futures = {pair: executor.submit(run_payments, pair, Path(name), arguments.seconds) for pair in pairs}
         for group in groups:
             futures[group] = executor.submit(
