@@ -21,7 +21,14 @@ from pathlib import Path
 from typing import Any
 
 from clients import Result, Run, check_equal, find_number, run_bench
-from servers import HOST, PostgresqlProtocolServer, PostgresqlServer, TallydbServer, run_command
+from servers import (
+    HOST,
+    INITIAL_BALANCE,
+    PostgresqlProtocolServer,
+    PostgresqlServer,
+    TallydbServer,
+    run_command,
+)
 
 LEDGER_ROWS_PER_ACCOUNT = 5
 ROWS_PER_INSERT = 10_000
@@ -117,9 +124,21 @@ class Measurement:
         return size_bytes
 
     def check_ledger(self) -> int:
-        """Returns the number of ledger rows."""
-        run = Run(self.arguments.tallydb, "transfer", self.account_count, 8, 0, 0, 0)
-        return int(run_bench(self.server, run)["ledger_row_count"])
+        """Checks the sum of the balances and returns the number of ledger rows, in parallel scans."""
+
+        def query_integer(statement: str) -> int:
+            return int(
+                run_command("psql", "-XAtc", statement, environment=self.server.get_client_variables())
+            )
+
+        statements = ["SELECT sum(balance) FROM accounts"] + [
+            f"SELECT count(*) FROM transfers WHERE id BETWEEN {first_id} AND {first_id + ID_RANGE // 8 - 1}"
+            for first_id in range(0, 2**63, ID_RANGE // 8)
+        ]
+        with concurrent.futures.ThreadPoolExecutor(os.cpu_count()) as pool:
+            balance, *row_counts = pool.map(query_integer, statements)
+        check_equal("the sum of the balances", balance, self.account_count * INITIAL_BALANCE)
+        return sum(row_counts)
 
     def run_transfers(self, seconds: int, connection_count: int, rate: int = 0) -> Result:
         """Without the ledger check, whose scans would dominate the disk counters."""
@@ -145,7 +164,7 @@ class Measurement:
 
         start_time = time.monotonic()
         self.server.start()
-        self.check_ledger()
+        run_bench(self.server, Run(self.arguments.tallydb, "transfer", self.account_count, 8, 0, 0, 0))
         account_bytes = self.get_stored_bytes()
         with concurrent.futures.ThreadPoolExecutor(os.cpu_count()) as pool:
             list(pool.map(insert_rows, range(0, self.arguments.rows, ROWS_PER_INSERT * INSERTS_PER_PROCESS)))
