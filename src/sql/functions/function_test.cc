@@ -189,6 +189,8 @@ TEST_F(FunctionTest, DeeplyNestedJsonAndRecordsAreRefused) {
 TEST_F(FunctionTest, MissingFunctionOfPostgresqlIsUnsupportedAndAnyOtherIsUndefined) {
   EXPECT_EQ(ResolveFunction("stddev", std::array{kInt4}).GetStatus().GetCode(),
             StatusCode::kFeatureNotSupported);
+  EXPECT_EQ(ResolveOperator("@?", std::array{kJsonb, kUnknown}).GetStatus().GetCode(),
+            StatusCode::kFeatureNotSupported);
   EXPECT_EQ(ResolveFunction("absent", {}).GetStatus().GetCode(), StatusCode::kUndefinedFunction);
 }
 
