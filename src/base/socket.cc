@@ -22,9 +22,8 @@ Status MakeSocketError(int error_number, std::string_view operation) {
                    std::system_category().message(error_number));
 }
 
-void EnableOption(int descriptor, int level, int option) {
-  const int is_enabled = 1;
-  setsockopt(descriptor, level, option, &is_enabled, sizeof(is_enabled));
+void SetSocketOption(int descriptor, int level, int option, int value) {
+  setsockopt(descriptor, level, option, &value, sizeof(value));
 }
 
 const sockaddr* GetGenericAddress(const SocketAddress& address) {
@@ -35,7 +34,7 @@ const sockaddr* GetGenericAddress(const SocketAddress& address) {
 Result<UniqueDescriptor> OpenSocket(const SocketAddress& address) {
   UniqueDescriptor descriptor(socket(address.storage.ss_family, SOCK_STREAM | kSocketFlags, 0));
   if (!descriptor.IsOpen()) return MakeSocketError(errno, "create a socket");
-  EnableOption(descriptor.Get(), IPPROTO_TCP, TCP_NODELAY);
+  SetSocketOption(descriptor.Get(), IPPROTO_TCP, TCP_NODELAY, 1);
   return descriptor;
 }
 
@@ -99,7 +98,7 @@ Result<SocketAddress> ResolveAddress(std::string_view host_and_port) {
 
 Result<UniqueDescriptor> ListenOn(const SocketAddress& address) {
   ASSIGN_OR_RETURN(UniqueDescriptor listener, OpenSocket(address));
-  EnableOption(listener.Get(), SOL_SOCKET, SO_REUSEADDR);
+  SetSocketOption(listener.Get(), SOL_SOCKET, SO_REUSEADDR, 1);
   if (bind(listener.Get(), GetGenericAddress(address), address.size_bytes) != 0 ||
       listen(listener.Get(), INT_MAX) != 0) {
     const int error_number = errno;
@@ -143,6 +142,17 @@ Status GetConnectStatus(int descriptor) {
     error_number = errno;
   }
   return error_number == 0 ? MakeOkStatus() : MakeSocketError(error_number, "connect");
+}
+
+void EnableKeepalive(int descriptor, std::chrono::seconds probe_interval,
+                     std::chrono::milliseconds user_timeout) {
+  const auto interval_seconds = static_cast<int>(probe_interval.count());
+  SetSocketOption(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
+  SetSocketOption(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, interval_seconds);
+  SetSocketOption(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, interval_seconds);
+  SetSocketOption(descriptor, IPPROTO_TCP, TCP_KEEPCNT, 3);
+  SetSocketOption(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT,
+                  static_cast<int>(user_timeout.count()));
 }
 
 uint64_t RaiseDescriptorLimit() {

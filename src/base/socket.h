@@ -4,6 +4,7 @@
 
 #include <sys/socket.h>
 
+#include <chrono>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -64,6 +65,12 @@ Result<UniqueDescriptor> AcceptConnection(int listener, SocketAddress& peer_addr
 // Starts a connection. When the descriptor is writable, GetConnectStatus returns the outcome.
 Result<UniqueDescriptor> StartConnect(const SocketAddress& address);
 Status GetConnectStatus(int descriptor);
+
+// Makes the connection fail if the peer's machine stops answering: after three unanswered probes
+// while it is idle. A nonzero `user_timeout` replaces that count, and also limits how long sent
+// bytes can stay unacknowledged or wait for the peer to read.
+void EnableKeepalive(int descriptor, std::chrono::seconds probe_interval,
+                     std::chrono::milliseconds user_timeout = {});
 
 // Raises the soft RLIMIT_NOFILE to the hard limit, and returns it.
 uint64_t RaiseDescriptorLimit();

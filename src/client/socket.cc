@@ -52,6 +52,8 @@ Status Socket::Connect() {
   RETURN_IF_ERROR(AddEndpoint(address.GetStatus()));
   Result<UniqueDescriptor> descriptor = StartConnect(*address);
   RETURN_IF_ERROR(AddEndpoint(descriptor.GetStatus()));
+  // A machine that loses power after it has received a request never closes the connection.
+  if (!address->IsLoopback()) EnableKeepalive(descriptor->Get(), std::chrono::seconds(1));
   stream_.emplace(*std::move(descriptor));
   if (IsInFiber()) {
     RETURN_IF_ERROR(AddEndpoint(EventLoop::GetCurrent()->Watch(

@@ -1,8 +1,6 @@
 #include "pgwire/wire_server.h"
 
 #include <absl/container/flat_hash_map.h>
-#include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 
@@ -17,20 +15,6 @@ namespace {
 
 constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(200);
 constexpr auto kTerminationRetryDelay = std::chrono::milliseconds(5);
-
-// A client whose machine has lost power must not keep its locks. Keepalive probes cover an idle
-// connection, and TCP_USER_TIMEOUT covers the probes and a reply that is being retransmitted.
-void SetClientTimeout(int descriptor, std::chrono::seconds timeout) {
-  const auto set_option = [descriptor](int level, int option, int64_t value) {
-    const auto narrow_value = static_cast<int>(value);
-    setsockopt(descriptor, level, option, &narrow_value, sizeof(narrow_value));
-  };
-  const int64_t probe_interval_seconds = (timeout.count() + 3) / 4;
-  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_option(IPPROTO_TCP, TCP_KEEPIDLE, probe_interval_seconds);
-  set_option(IPPROTO_TCP, TCP_KEEPINTVL, probe_interval_seconds);
-  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, std::chrono::milliseconds(timeout).count());
-}
 
 }  // namespace
 
@@ -114,7 +98,11 @@ void WireServer::AddConnection(UniqueDescriptor descriptor, const SocketAddress&
     std::ignore = SocketStream(std::move(descriptor)).Write(output);
     return;
   }
-  if (!peer_address.IsLoopback()) SetClientTimeout(descriptor.Get(), options.client_timeout);
+  // A client whose machine has lost power must not keep its locks.
+  if (!peer_address.IsLoopback()) {
+    EnableKeepalive(descriptor.Get(), options.client_timeout / 4 + std::chrono::seconds(1),
+                    options.client_timeout);
+  }
   ++accepted_connection_count_;
   ++socket_count_;
   Shard& shard = SelectShard();
