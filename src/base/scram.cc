@@ -127,6 +127,21 @@ std::optional<ScramVerifier> ParseScramVerifier(std::string_view text) {
   return verifier;
 }
 
+std::string MakeRandomPasswordVerifiers(std::string_view password) {
+  return MakeScramVerifier(password) + " " + MakeScramVerifier(password, /*iteration_count=*/1);
+}
+
+std::optional<ScramVerifier> SelectScramVerifier(std::string_view text,
+                                                 std::string_view client_first) {
+  const size_t separator_index = text.find(' ');
+  if (separator_index == std::string_view::npos) return ParseScramVerifier(text);
+  // libpq sends an empty user name and accepts any iteration count. pgJDBC sends a name, and
+  // refuses fewer than 4,096 iterations.
+  const bool has_empty_user_name = client_first.find(",,n=,") != std::string_view::npos;
+  return ParseScramVerifier(has_empty_user_name ? text.substr(separator_index + 1)
+                                                : text.substr(0, separator_index));
+}
+
 ScramVerifier MakeMockScramVerifier(std::string_view secret, std::string_view user_name) {
   return {kDefaultScramIterationCount, ComputeHmac(secret, user_name).substr(0, kSaltSizeBytes),
           GenerateRandomBytes(kKeySizeBytes), GenerateRandomBytes(kKeySizeBytes)};

@@ -31,6 +31,14 @@ std::string MakeScramVerifier(std::string_view password,
                               int iteration_count = kDefaultScramIterationCount);
 std::optional<ScramVerifier> ParseScramVerifier(std::string_view text);
 
+// For a password of at least 128 random bits, which gains nothing from iterations. Returns two
+// verifiers, separated by a space: the usual one, and one with a single iteration.
+std::string MakeRandomPasswordVerifiers(std::string_view password);
+// Returns the verifier in `text`, a result of either Make function, for the client that sent the
+// message `client_first`.
+std::optional<ScramVerifier> SelectScramVerifier(std::string_view text,
+                                                 std::string_view client_first);
+
 // Returns a verifier that no password matches, with a salt that depends only on the arguments. An
 // exchange with it does not reveal that `user_name` has no password.
 ScramVerifier MakeMockScramVerifier(std::string_view secret, std::string_view user_name);

@@ -25,6 +25,18 @@ TEST(ScramTest, AcceptsOnlyTheRightPassword) {
   EXPECT_EQ(RunExchange(verifier, "Secret").GetCode(), StatusCode::kInvalidPassword);
 }
 
+TEST(ScramTest, RandomPasswordHasOneIterationOnlyForClientsWithoutUserName) {
+  const std::string verifiers = MakeRandomPasswordVerifiers("secret");
+  const ScramVerifier short_verifier = SelectScramVerifier(verifiers, "n,,n=,r=nonce").value();
+  const ScramVerifier usual_verifier = SelectScramVerifier(verifiers, "n,,n=*,r=nonce").value();
+  EXPECT_EQ(short_verifier.iteration_count, 1);
+  EXPECT_EQ(usual_verifier.iteration_count, kDefaultScramIterationCount);
+  EXPECT_OK(RunExchange(short_verifier, "secret"));
+  EXPECT_OK(RunExchange(usual_verifier, "secret"));
+  EXPECT_EQ(SelectScramVerifier(MakeScramVerifier("secret"), "n,,n=,r=nonce")->iteration_count,
+            kDefaultScramIterationCount);
+}
+
 TEST(ScramTest, NormalizesUnicodePasswords) {
   EXPECT_OK(RunExchange(MakeVerifier("caf\u00e9"), "cafe\u0301"));
   EXPECT_OK(RunExchange(MakeVerifier("\xff\xfe"), "\xff\xfe"));

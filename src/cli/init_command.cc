@@ -1,5 +1,4 @@
 #include "base/file_system.h"
-#include "base/scram.h"
 #include "base/socket.h"
 #include "cli/client_environment.h"
 #include "cli/command.h"
@@ -27,8 +26,9 @@ Status FoundNewGroup(const InitOptions& options, const SettingTexts& settings) {
   }
   ASSIGN_OR_RETURN(const GroupCredentials credentials, GenerateGroupCredentials());
   const Member self{GenerateNodeId(), settings.at("peer_address"), settings.at("sql_address")};
-  RETURN_IF_ERROR(CreateNodeDirectory(options.data_directory, settings, credentials,
-                                      GroupFoundation{{{self}}, MakeScramVerifier(password)}));
+  RETURN_IF_ERROR(
+      CreateNodeDirectory(options.data_directory, settings, credentials,
+                          GroupFoundation{{{self}}, MakeAdministratorVerifier(password)}));
   const std::string environment_path = JoinPath(options.data_directory, kClientEnvironmentFileName);
   RETURN_IF_ERROR(WriteClientEnvironment(environment_path, {self.sql_address}, password));
   fmt::print(

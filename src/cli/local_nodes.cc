@@ -14,7 +14,6 @@
 #include "base/checksum.h"
 #include "base/fiber.h"
 #include "base/file_system.h"
-#include "base/scram.h"
 #include "cli/admin_client.h"
 #include "cli/client_environment.h"
 #include "server/node_directory.h"
@@ -128,7 +127,7 @@ Status FoundLocalNodes(const GroupSpec& group) {
   ASSIGN_OR_RETURN(const auto credentials, LoadGroupCredentials(group.credentials_path));
   ASSIGN_OR_RETURN(const std::string group_id, GetGroupId(credentials));
   ASSIGN_OR_RETURN(const std::string password, ReadPasswordFile(group.password_path));
-  GroupFoundation foundation{.administrator_verifier = MakeScramVerifier(password)};
+  GroupFoundation foundation{.administrator_verifier = MakeAdministratorVerifier(password)};
   for (const NodeSpec& node : group.nodes) {
     foundation.membership.members.push_back(
         {MakeNodeId(ComputeChecksum(group_id + node.GetPeerAddress())), node.GetPeerAddress(),

@@ -128,11 +128,8 @@ Status AuthenticateClient(MessageStream& stream, const WireOptions& options,
   }
   const std::string& user_name = user->second;
   ASSIGN_OR_RETURN(const std::string verifier_text, database.FindPasswordVerifier(user_name));
-  std::optional<ScramVerifier> verifier = ParseScramVerifier(verifier_text);
-  if (!verifier) verifier = MakeMockScramVerifier(options.mock_salt_secret, user_name);
   const std::string certificate_hash =
       stream.IsEncrypted() ? options.tls_context->GetCertificateHash() : "";
-  ScramServer scram(*std::move(verifier), certificate_hash);
 
   std::string mechanisms;
   if (!certificate_hash.empty()) AppendString(mechanisms, kScramPlusMechanism);
@@ -143,6 +140,9 @@ Status AuthenticateClient(MessageStream& stream, const WireOptions& options,
   ByteReader reader(initial_response);
   const std::string_view mechanism = reader.ReadNulTerminated();
   const std::string_view client_first = reader.ReadBytes(reader.ReadBigEndian<uint32_t>());
+  std::optional<ScramVerifier> verifier = SelectScramVerifier(verifier_text, client_first);
+  if (!verifier) verifier = MakeMockScramVerifier(options.mock_salt_secret, user_name);
+  ScramServer scram(*std::move(verifier), certificate_hash);
   ASSIGN_OR_RETURN(const auto server_first, scram.HandleClientFirst(mechanism, client_first));
   ASSIGN_OR_RETURN(const std::string_view client_final,
                    ExchangeSaslStep(stream, AuthenticationStep::kSaslContinue, server_first));

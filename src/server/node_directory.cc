@@ -37,7 +37,20 @@ NodeId GenerateNodeId() {
   return MakeNodeId(LoadBigEndian<uint64_t>(GenerateRandomBytes(sizeof(uint64_t)).data()));
 }
 
-std::string GeneratePassword() { return absl::BytesToHexString(GenerateRandomBytes(16)); }
+constexpr std::string_view kGeneratedPasswordPrefix = "generated-";
+constexpr size_t kGeneratedPasswordByteCount = 16;
+
+std::string GeneratePassword() {
+  return std::string(kGeneratedPasswordPrefix) +
+         absl::BytesToHexString(GenerateRandomBytes(kGeneratedPasswordByteCount));
+}
+
+std::string MakeAdministratorVerifier(std::string_view password) {
+  const bool is_generated =
+      password.starts_with(kGeneratedPasswordPrefix) &&
+      password.size() == kGeneratedPasswordPrefix.size() + 2 * kGeneratedPasswordByteCount;
+  return is_generated ? MakeRandomPasswordVerifiers(password) : MakeScramVerifier(password);
+}
 
 Status CreateMissingDirectories(const std::string& path) {
   ASSIGN_OR_RETURN(const bool exists, GetPosixFileSystem().HasPath(path));

@@ -32,6 +32,8 @@ NodeId MakeNodeId(uint64_t random_bits);
 NodeId GenerateNodeId();
 // Returns a random password that needs no quoting in a shell or a URI.
 std::string GeneratePassword();
+// Returns the value of GroupFoundation::administrator_verifier.
+std::string MakeAdministratorVerifier(std::string_view password);
 
 // Creates `path` and its missing parents durably.
 Status CreateMissingDirectories(const std::string& path);
