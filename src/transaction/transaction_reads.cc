@@ -98,6 +98,7 @@ bool UsesLatestCatalog(const TransactionState& state) {
 
 Result<std::shared_ptr<const ReadView>> TransactionState::GetLatestView() {
   if (primary) {
+    ExpediteIfContended(dependency_index);
     RETURN_IF_ERROR(primary->WaitForPublication(dependency_index));
     has_unconfirmed_read = true;
   }
