@@ -133,6 +133,13 @@ std::vector<ReferencingKey> Catalog::ListReferencingKeys(ObjectId table_id) cons
   return keys;
 }
 
+ReferencingKey Catalog::FindForeignKey(ObjectId constraint_id) const {
+  const Table* table = FindConstraintTable(constraint_id);
+  if (table == nullptr) return {};
+  const auto key = std::ranges::find(table->foreign_keys, constraint_id, &ForeignKey::id);
+  return key == table->foreign_keys.end() ? ReferencingKey{} : ReferencingKey{table, &*key};
+}
+
 bool Catalog::IsSuperuser(ObjectId role_id) const {
   const Role* role = FindRole(role_id);
   return role != nullptr && role->is_superuser;

@@ -64,6 +64,9 @@ class Catalog {
   // Returns the foreign keys whose parent is `table_id`. Linear in the number of tables.
   std::vector<ReferencingKey> ListReferencingKeys(ObjectId table_id) const;
 
+  // Both members are null if there is no such foreign key.
+  ReferencingKey FindForeignKey(ObjectId constraint_id) const;
+
   bool IsSuperuser(ObjectId role_id) const;
   // True for the role itself and for the roles granted to it, directly or indirectly.
   bool InheritsRole(ObjectId role_id, ObjectId other_role_id) const;

@@ -23,18 +23,19 @@ namespace tallydb::sql {
 DEFINE_STORED_FIELDS(Type, id, modifier)
 DEFINE_STORED_FIELDS(AccessControl, owner_id, grants)
 DEFINE_STORED_FIELDS(Column, name, type, is_not_null, is_dropped, default_expression, identity,
-                     missing_value_row)
+                     missing_value_row, comment)
 DEFINE_STORED_FIELDS(IndexColumn, column_index, is_descending, is_nulls_first)
 DEFINE_STORED_FIELDS(Index, id, name, keyspace, columns, is_unique, constraint_id, predicate,
-                     is_valid)
+                     is_valid, included_column_indexes, comment)
 DEFINE_STORED_FIELDS(CheckConstraint, id, name, expression, is_validated)
 DEFINE_STORED_FIELDS(ForeignKey, id, name, column_indexes, parent_column_indexes, parent_table_id,
-                     parent_index_id, on_update, on_delete, is_validated)
+                     parent_index_id, on_update, on_delete, is_validated, is_deferrable,
+                     is_initially_deferred)
 DEFINE_STORED_FIELDS(Table, id, name, keyspace, columns, primary_key, indexes, checks, foreign_keys,
-                     access)
+                     access, comment)
 DEFINE_STORED_FIELDS(Sequence, id, name, type, counter_id, first_value, start_value, increment,
                      minimum_value, maximum_value, cache_size, is_cyclic, owner_table_id,
-                     owner_column_index, access)
+                     owner_column_index, access, comment)
 DEFINE_STORED_FIELDS(Role, id, name, is_superuser, can_login, password_verifier, granted_role_ids)
 DEFINE_STORED_FIELDS(DatabaseDefinition, name, schema_access)
 

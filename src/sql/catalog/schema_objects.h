@@ -54,6 +54,7 @@ struct Column {
   // A one-column encoded row: the value of this column in stored rows that end before it, which
   // were written before ADD COLUMN. Empty for NULL.
   std::string missing_value_row;
+  std::string comment;
 };
 
 struct IndexColumn {
@@ -76,6 +77,9 @@ struct Index {
   // Not stored. The open transaction has built the index from rows that can be newer than its
   // snapshot, so no plan of that transaction reads it.
   bool is_newer_than_snapshot = false;
+  // INCLUDE: part of the definition only. Entries do not store these columns.
+  std::vector<int> included_column_indexes;
+  std::string comment;
 
   std::vector<int> ListColumnIndexes() const;
   bool HasColumn(int column_index) const;
@@ -97,7 +101,7 @@ enum class ReferentialAction : char {
   kSetDefault = 'd',
 };
 
-// MATCH SIMPLE and not deferrable.
+// MATCH SIMPLE.
 struct ForeignKey {
   ObjectId id = kNoObjectId;
   std::string name;
@@ -109,6 +113,8 @@ struct ForeignKey {
   ReferentialAction on_update = ReferentialAction::kNoAction;
   ReferentialAction on_delete = ReferentialAction::kNoAction;
   bool is_validated = true;
+  bool is_deferrable = false;
+  bool is_initially_deferred = false;
 };
 
 struct Table {
@@ -122,6 +128,7 @@ struct Table {
   std::vector<CheckConstraint> checks;   // Sorted by name, which is their evaluation order.
   std::vector<ForeignKey> foreign_keys;  // Those in which this table is the child.
   AccessControl access;
+  std::string comment;
 
   // Skips dropped columns.
   std::optional<int> FindColumn(std::string_view column_name) const;
@@ -131,6 +138,8 @@ struct Table {
   std::vector<const Index*> ListIndexes() const;
   std::vector<ObjectId> ListConstraintIds() const;
   const Index* FindIndex(ObjectId index_id) const;
+  // Requires that the index exists.
+  Index& GetMutableIndex(ObjectId index_id) { return const_cast<Index&>(*FindIndex(index_id)); }
   bool HasConstraint(std::string_view constraint_name) const;
 };
 
@@ -151,6 +160,7 @@ struct Sequence {
   ObjectId owner_table_id = kNoObjectId;
   int owner_column_index = 0;
   AccessControl access;
+  std::string comment;
 };
 
 struct Role {

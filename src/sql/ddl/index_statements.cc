@@ -16,7 +16,6 @@ Result<Index> MakeIndex(const Table& table, const PgQuery__IndexStmt& statement,
   if (std::string_view(statement.access_method) != "btree") {
     return MakeUnsupportedError(fmt::format("index access method \"{}\"", statement.access_method));
   }
-  if (statement.n_index_including_params != 0) return MakeUnsupportedError("INCLUDE");
   if (statement.nulls_not_distinct) return MakeUnsupportedError("NULLS NOT DISTINCT");
   if (*statement.table_space != '\0') return MakeUnsupportedError("TABLESPACE");
   RETURN_IF_ERROR(CheckStorageOptions(PARSE_LIST(statement, options)));
@@ -26,7 +25,11 @@ Result<Index> MakeIndex(const Table& table, const PgQuery__IndexStmt& statement,
   for (const ParseNode* node : PARSE_LIST(statement, index_params)) {
     const PgQuery__IndexElem& element = *node->index_elem;
     if (element.expr != nullptr) return MakeUnsupportedError("an index on an expression");
-    if (element.n_opclass != 0) return MakeUnsupportedError("an operator class");
+    // The pattern classes compare bytes, as every index here does.
+    if (element.n_opclass != 0 &&
+        !GetStringValue(*element.opclass[element.n_opclass - 1]).ends_with("_pattern_ops")) {
+      return MakeUnsupportedError("an operator class");
+    }
     RETURN_IF_ERROR(CheckCollation(PARSE_LIST(element, collation)));
     IndexColumn& column = index.columns.emplace_back();
     ASSIGN_OR_RETURN(column.column_index, table.ResolveColumn(element.name));
@@ -35,6 +38,11 @@ Result<Index> MakeIndex(const Table& table, const PgQuery__IndexStmt& statement,
         element.nulls_ordering == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_DEFAULT
             ? column.is_descending
             : element.nulls_ordering == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_FIRST;
+  }
+  for (const ParseNode* node : PARSE_LIST(statement, index_including_params)) {
+    if (node->index_elem->expr != nullptr) return MakeUnsupportedError("an expression in INCLUDE");
+    ASSIGN_OR_RETURN(index.included_column_indexes.emplace_back(),
+                     table.ResolveColumn(node->index_elem->name));
   }
   if (statement.where_clause != nullptr) {
     ASSIGN_OR_RETURN(const auto properties,

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 
+#include "sql/ddl/comment_statement.h"
 #include "sql/ddl/index_statements.h"
 #include "sql/ddl/role_statements.h"
 #include "sql/ddl/sequence_statements.h"
@@ -107,6 +108,8 @@ Result<SchemaCommand> ClassifySchemaStatement(const ParseNode& statement) {
     case PG_QUERY__NODE__NODE_GRANT_ROLE_STMT:
       return SchemaCommand{statement.grant_role_stmt->is_grant ? "GRANT ROLE" : "REVOKE ROLE",
                            Execute<ChangeMemberships, &ParseNode::grant_role_stmt>};
+    case PG_QUERY__NODE__NODE_COMMENT_STMT:
+      return SchemaCommand{"COMMENT", Execute<SetComment, &ParseNode::comment_stmt>};
     case PG_QUERY__NODE__NODE_LOCK_STMT:
       return SchemaCommand{.tag = "LOCK TABLE",
                            .execute = Execute<LockListedTables, &ParseNode::lock_stmt>,

@@ -256,6 +256,28 @@ Result<std::string> CreateColumnSequence(SchemaEditor& editor, const Table& tabl
   return fmt::format("nextval({}::regclass)", QuoteLiteral(QuoteIdentifier(sequence.name)));
 }
 
+Result<std::string> CopyColumnSequence(SchemaEditor& editor, const Table& source,
+                                       int source_column_index, const Table& table,
+                                       int column_index) {
+  ASSIGN_OR_RETURN(std::string default_expression,
+                   CreateColumnSequence(editor, table, column_index, {}));
+  ASSIGN_OR_RETURN(const auto sequences, LockOwnedSequences(editor, table.id, column_index));
+  Sequence copy = sequences.at(0);
+  for (const auto& [id, original] : editor.GetCatalog().GetSequences()) {
+    if (original->owner_table_id != source.id ||
+        original->owner_column_index != source_column_index)
+      continue;
+    for (const auto field : {&Sequence::start_value, &Sequence::increment, &Sequence::minimum_value,
+                             &Sequence::maximum_value, &Sequence::cache_size}) {
+      copy.*field = (*original).*field;
+    }
+    copy.is_cyclic = original->is_cyclic;
+    copy.first_value = original->start_value;
+  }
+  editor.Put(std::move(copy));
+  return default_expression;
+}
+
 Result<std::vector<Sequence>> LockOwnedSequences(SchemaEditor& editor, ObjectId table_id,
                                                  std::optional<int> column_index) {
   const auto is_owned = [&](const Sequence* sequence) {

@@ -13,6 +13,10 @@ Status DropSequences(SchemaEditor& editor, const PgQuery__DropStmt& statement);
 // Creates the sequence of a serial or identity column and returns the column's default.
 Result<std::string> CreateColumnSequence(SchemaEditor& editor, const Table& table, int column_index,
                                          ParseNodeList options);
+// The same, with the options of the sequence of an identity column of `source`.
+Result<std::string> CopyColumnSequence(SchemaEditor& editor, const Table& source,
+                                       int source_column_index, const Table& table,
+                                       int column_index);
 // Locks and returns the sequences that `table_id` owns, through any column or through one.
 Result<std::vector<Sequence>> LockOwnedSequences(SchemaEditor& editor, ObjectId table_id,
                                                  std::optional<int> column_index = std::nullopt);

@@ -16,6 +16,13 @@ namespace {
 
 constexpr size_t kMaximumColumnCount = 1600;
 
+// The bits of TableLikeClause.options. The others include what TallyDB's tables do not have.
+constexpr uint32_t kLikeComments = 1 << 0;
+constexpr uint32_t kLikeChecks = 1 << 2;
+constexpr uint32_t kLikeDefaults = 1 << 3;
+constexpr uint32_t kLikeIdentity = 1 << 5;
+constexpr uint32_t kLikeIndexes = 1 << 6;
+
 std::optional<TypeId> FindSerialType(const PgQuery__TypeName& type_name) {
   if (type_name.n_names != 1 || type_name.n_array_bounds != 0) return std::nullopt;
   const std::string_view name = GetStringValue(*type_name.names[0]);
@@ -100,6 +107,12 @@ Status CheckColumnNameIsUnused(const Table& table, std::string_view name) {
                    name, table.name);
 }
 
+Status CheckCanAddColumn(const Table& table, std::string_view name) {
+  if (table.columns.size() < kMaximumColumnCount) return CheckColumnNameIsUnused(table, name);
+  return MakeError(StatusCode::kTooManyColumns, "tables can have at most {} columns",
+                   kMaximumColumnCount);
+}
+
 // True if every stored value of `old_type` is already a value of `new_type`.
 bool IsWideningConversion(Type old_type, Type new_type) {
   if (old_type.id != new_type.id) return false;
@@ -163,11 +176,7 @@ Status MakeNotIdentityError(const Table& table, int column_index) {
 
 Status TableEditor::AddColumn(const PgQuery__ColumnDef& definition) {
   Table table = GetTable();
-  RETURN_IF_ERROR(CheckColumnNameIsUnused(table, definition.colname));
-  if (table.columns.size() == kMaximumColumnCount) {
-    return MakeError(StatusCode::kTooManyColumns, "tables can have at most {} columns",
-                     kMaximumColumnCount);
-  }
+  RETURN_IF_ERROR(CheckCanAddColumn(table, definition.colname));
   const int column_index = table.columns.size();
   Column& column = table.columns.emplace_back(Column{.name = definition.colname});
   const std::optional<TypeId> serial_type = FindSerialType(*definition.type_name);
@@ -202,6 +211,65 @@ Status TableEditor::AddColumn(const PgQuery__ColumnDef& definition) {
   }
   if (!is_new_ && column.is_not_null && column.missing_value_row.empty()) {
     RETURN_IF_ERROR(ValidateNotNull(table, column_index, editor_.GetEnvironment()));
+  }
+  editor_.Put(std::move(table));
+  return MakeOkStatus();
+}
+
+Status TableEditor::CopyDefinition(const PgQuery__TableLikeClause& clause) {
+  ASSIGN_OR_RETURN(const Relation relation,
+                   editor_.LockRelation(RelationName::FromRangeVariable(*clause.relation),
+                                        {.lock_mode = TableLockMode::kAccessShare,
+                                         .accepted_privileges = kPrivilegeSelect}));
+  const Table& source = *relation.table;
+  if (source.id == table_id_)
+    return MakeError(StatusCode::kUndefinedTable, "relation \"{}\" does not exist", source.name);
+  for (size_t i = 0; i < source.columns.size(); ++i) {
+    if (!source.columns[i].is_dropped) RETURN_IF_ERROR(CopyColumn(source, i, clause.options));
+  }
+  if ((clause.options & kLikeChecks) != 0) {
+    for (CheckConstraint check : source.checks) {
+      RETURN_IF_ERROR(CheckConstraintNameIsUnused(check.name));
+      check.is_validated = true;
+      RETURN_IF_ERROR(StoreCheck(std::move(check)));
+    }
+  }
+  if ((clause.options & kLikeIndexes) == 0) return MakeOkStatus();
+  const auto translate = [&](int& column_index) {
+    column_index = *GetTable().FindColumn(source.columns[column_index].name);
+  };
+  for (const Index* source_index : source.ListIndexes()) {
+    Index index = *source_index;
+    index.name.clear();
+    index.is_valid = true;
+    if ((clause.options & kLikeComments) == 0) index.comment.clear();
+    for (IndexColumn& column : index.columns) translate(column.column_index);
+    std::ranges::for_each(index.included_column_indexes, translate);
+    const bool is_key = index.constraint_id != kNoObjectId;
+    if (is_key) {
+      ASSIGN_OR_RETURN(index.constraint_id, editor_.AllocateId());
+    }
+    RETURN_IF_ERROR(index.keyspace == source.keyspace
+                        ? AddPrimaryKey(index)
+                        : AddIndex(index, is_key ? "key" : "idx").GetStatus());
+  }
+  return MakeOkStatus();
+}
+
+Status TableEditor::CopyColumn(const Table& source, int column_index, uint32_t options) {
+  const Column& original = source.columns[column_index];
+  Table table = GetTable();
+  RETURN_IF_ERROR(CheckCanAddColumn(table, original.name));
+  const int new_index = table.columns.size();
+  Column& column =
+      table.columns.emplace_back(Column{original.name, original.type, original.is_not_null});
+  if ((options & kLikeComments) != 0) column.comment = original.comment;
+  if (original.identity == IdentityKind::kNone) {
+    if ((options & kLikeDefaults) != 0) column.default_expression = original.default_expression;
+  } else if ((options & kLikeIdentity) != 0) {
+    column.identity = original.identity;
+    ASSIGN_OR_RETURN(column.default_expression,
+                     CopyColumnSequence(editor_, source, column_index, table, new_index));
   }
   editor_.Put(std::move(table));
   return MakeOkStatus();

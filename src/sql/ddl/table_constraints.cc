@@ -18,16 +18,13 @@ constexpr size_t kMaximumIndexColumnCount = 32;
 struct ConstraintElement {
   const PgQuery__Constraint* constraint = nullptr;
   std::string_view column_name;
+  bool is_deferrable = false;
+  bool is_initially_deferred = false;
 };
 
 // Returns the step in which a constraint is added, or nullopt if it is a property of its column. A
 // foreign key can reference a key of the same statement.
 Result<std::optional<int>> GetConstraintStep(const PgQuery__Constraint& constraint) {
-  if (constraint.deferrable ||
-      constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_DEFERRABLE ||
-      constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_DEFERRED) {
-    return MakeUnsupportedError("a DEFERRABLE constraint");
-  }
   switch (constraint.contype) {
     case PG_QUERY__CONSTR_TYPE__CONSTR_CHECK:
       return 0;
@@ -78,10 +75,6 @@ auto* FindByName(auto& constraints, std::string_view name) {
   return entry == constraints.end() ? nullptr : &*entry;
 }
 
-Index& GetMutableIndex(Table& table, ObjectId index_id) {
-  return const_cast<Index&>(*table.FindIndex(index_id));
-}
-
 Status MakeUnknownConstraintError(const Table& table, std::string_view name) {
   return MakeError(StatusCode::kUndefinedObject,
                    "constraint \"{}\" of relation \"{}\" does not exist", name, table.name);
@@ -122,7 +115,8 @@ Status CheckForeignKeyTypes(const Table& child, const Table& parent, const Forei
     const auto is_varying_text = [](TypeId id) {
       return id == TypeId::kText || id == TypeId::kVarchar;
     };
-    if (type == parent_type || (IsIntegerType(type) && IsIntegerType(parent_type)) ||
+    if (type == parent_type ||
+        (IsIntegerType(type) && (IsIntegerType(parent_type) || parent_type == TypeId::kNumeric)) ||
         (is_varying_text(type) && is_varying_text(parent_type))) {
       continue;
     }
@@ -149,20 +143,34 @@ Status TableEditor::AddConstraints(ParseNodeList elements) {
   std::multimap<int, ConstraintElement> elements_by_step;
   for (ParseNode* const& element : elements) {
     const bool is_column = element->node_case == PG_QUERY__NODE__NODE_COLUMN_DEF;
+    ConstraintElement* previous = nullptr;
     for (const ParseNode* node :
          is_column ? PARSE_LIST(*element->column_def, constraints) : ParseNodeList(&element, 1)) {
-      ASSIGN_OR_RETURN(const std::optional<int> step, GetConstraintStep(*node->constraint));
-      if (!step) continue;
-      elements_by_step.insert(
-          {*step, {node->constraint, is_column ? element->column_def->colname : ""}});
+      const PgQuery__Constraint& constraint = *node->constraint;
+      // After a column, DEFERRABLE and INITIALLY DEFERRED are nodes of their own.
+      const bool is_deferred = constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_DEFERRED;
+      if (is_deferred || constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_DEFERRABLE) {
+        if (previous == nullptr) return {StatusCode::kSyntaxError, "misplaced DEFERRABLE clause"};
+        previous->is_deferrable = true;
+        previous->is_initially_deferred |= is_deferred;
+      }
+      if (constraint.contype >= PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_DEFERRABLE) continue;
+      ASSIGN_OR_RETURN(const std::optional<int> step, GetConstraintStep(constraint));
+      const ConstraintElement item{&constraint, is_column ? element->column_def->colname : "",
+                                   constraint.deferrable != 0, constraint.initdeferred != 0};
+      previous = step ? &elements_by_step.emplace(*step, item)->second : nullptr;
     }
   }
   for (const auto& [step, element] : elements_by_step) {
     const PgQuery__Constraint& constraint = *element.constraint;
-    if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_CHECK) {
+    if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_FOREIGN) {
+      RETURN_IF_ERROR(AddForeignKey(constraint, element.column_name,
+                                    {.is_deferrable = element.is_deferrable,
+                                     .is_initially_deferred = element.is_initially_deferred}));
+    } else if (element.is_deferrable) {
+      return MakeUnsupportedError("DEFERRABLE on a constraint other than a foreign key");
+    } else if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_CHECK) {
       RETURN_IF_ERROR(AddCheck(constraint));
-    } else if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_FOREIGN) {
-      RETURN_IF_ERROR(AddForeignKey(constraint, element.column_name));
     } else {
       RETURN_IF_ERROR(AddKey(constraint, element.column_name));
     }
@@ -171,7 +179,7 @@ Status TableEditor::AddConstraints(ParseNodeList elements) {
 }
 
 Status TableEditor::AddCheck(const PgQuery__Constraint& constraint) {
-  Table table = GetTable();
+  const Table& table = GetTable();
   ASSIGN_OR_RETURN(auto properties, AnalyzeCheckConstraint(*constraint.raw_expr, table,
                                                            editor_.GetEvaluationContext()));
   // A generated name includes the column only if there is exactly one.
@@ -181,6 +189,11 @@ Status TableEditor::AddCheck(const PgQuery__Constraint& constraint) {
                    ChooseConstraintName(constraint.conname, properties.column_indexes, "check"));
   ASSIGN_OR_RETURN(check.expression,
                    StoredExpression(*constraint.raw_expr, properties.resolved_literals).Format());
+  return StoreCheck(std::move(check));
+}
+
+Status TableEditor::StoreCheck(CheckConstraint check) {
+  Table table = GetTable();
   ASSIGN_OR_RETURN(check.id, editor_.AllocateId());
   if (!is_new_ && check.is_validated) {
     RETURN_IF_ERROR(ValidateCheck(editor_.GetCatalog(), table, check, editor_.GetEnvironment()));
@@ -194,14 +207,9 @@ Status TableEditor::AddCheck(const PgQuery__Constraint& constraint) {
 Status TableEditor::AddKey(const PgQuery__Constraint& constraint, std::string_view column_name) {
   if (*constraint.indexname != '\0') return AdoptIndex(constraint);
   if (*constraint.indexspace != '\0') return MakeUnsupportedError("TABLESPACE");
-  if (constraint.n_including != 0) return MakeUnsupportedError("INCLUDE");
   if (constraint.nulls_not_distinct) return MakeUnsupportedError("NULLS NOT DISTINCT");
   RETURN_IF_ERROR(CheckStorageOptions(PARSE_LIST(constraint, options)));
   const bool is_primary = constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY;
-  if (is_primary && GetTable().primary_key) {
-    return MakeError(StatusCode::kInvalidTableDefinition,
-                     "multiple primary keys for table \"{}\" are not allowed", GetTable().name);
-  }
   ASSIGN_OR_RETURN(const std::vector<int> column_indexes,
                    ResolveColumns(GetTable(), PARSE_LIST(constraint, keys), column_name));
   Index index{.name = constraint.conname, .is_unique = true};
@@ -212,18 +220,31 @@ Status TableEditor::AddKey(const PgQuery__Constraint& constraint, std::string_vi
     }
     index.columns.push_back({column_index});
   }
+  if (constraint.n_including != 0) {
+    ASSIGN_OR_RETURN(index.included_column_indexes,
+                     ResolveColumns(GetTable(), PARSE_LIST(constraint, including)));
+  }
   // As in PostgreSQL, CREATE TABLE makes one index for keys that repeat each other.
   for (const Index* other_index : GetTable().ListIndexes()) {
-    if (is_new_ && index.name.empty() && other_index->ListColumnIndexes() == column_indexes) {
+    if (is_new_ && !is_primary && index.name.empty() &&
+        other_index->ListColumnIndexes() == column_indexes) {
       return MakeOkStatus();
     }
   }
   ASSIGN_OR_RETURN(index.constraint_id, editor_.AllocateId());
-  if (!is_primary) return AddIndex(std::move(index), "key").GetStatus();
+  return is_primary ? AddPrimaryKey(std::move(index))
+                    : AddIndex(std::move(index), "key").GetStatus();
+}
 
+Status TableEditor::AddPrimaryKey(Index index) {
+  if (GetTable().primary_key) {
+    return MakeError(StatusCode::kInvalidTableDefinition,
+                     "multiple primary keys for table \"{}\" are not allowed", GetTable().name);
+  }
   RETURN_IF_ERROR(CompleteIndex(index, "", "pkey"));
   Table table = GetTable();
-  for (const int column_index : column_indexes) table.columns[column_index].is_not_null = true;
+  for (const IndexColumn& column : index.columns)
+    table.columns[column.column_index].is_not_null = true;
   index.keyspace = table.keyspace;
   table.primary_key = std::move(index);
   if (!is_new_) return Rewrite(std::move(table));
@@ -257,13 +278,13 @@ Status TableEditor::AdoptIndex(const PgQuery__Constraint& constraint) {
   RETURN_IF_ERROR(CheckConstraintNameIsUnused(name));
   if (name != index->name) RETURN_IF_ERROR(RenameIndex(index->id, name));
   Table table = GetTable();
-  ASSIGN_OR_RETURN(GetMutableIndex(table, index->id).constraint_id, editor_.AllocateId());
+  ASSIGN_OR_RETURN(table.GetMutableIndex(index->id).constraint_id, editor_.AllocateId());
   editor_.Put(std::move(table));
   return MakeOkStatus();
 }
 
 Status TableEditor::AddForeignKey(const PgQuery__Constraint& constraint,
-                                  std::string_view column_name) {
+                                  std::string_view column_name, ForeignKey key) {
   if (constraint.n_fk_del_set_cols != 0) return MakeUnsupportedError("ON DELETE SET with columns");
   // With one column, MATCH FULL and MATCH SIMPLE are the same.
   if (*constraint.fk_matchtype == 'f' && constraint.n_fk_attrs > 1) {
@@ -275,10 +296,10 @@ Status TableEditor::AddForeignKey(const PgQuery__Constraint& constraint,
                                         {.lock_mode = TableLockMode::kShareRowExclusive,
                                          .accepted_privileges = kPrivilegeReferences}));
   Table table = GetTable();
-  ForeignKey key{.parent_table_id = parent.table->id,
-                 .on_update = ReferentialAction{*constraint.fk_upd_action},
-                 .on_delete = ReferentialAction{*constraint.fk_del_action},
-                 .is_validated = is_new_ || !constraint.skip_validation};
+  key.parent_table_id = parent.table->id;
+  key.on_update = ReferentialAction{*constraint.fk_upd_action};
+  key.on_delete = ReferentialAction{*constraint.fk_del_action};
+  key.is_validated = is_new_ || !constraint.skip_validation;
   ASSIGN_OR_RETURN(key.column_indexes,
                    ResolveColumns(table, PARSE_LIST(constraint, fk_attrs), column_name));
   ASSIGN_OR_RETURN(key.name, ChooseConstraintName(constraint.conname, key.column_indexes, "fkey"));
@@ -395,8 +416,9 @@ Status TableEditor::CompleteIndex(Index& index, std::string_view column_names,
 }
 
 Result<ObjectId> TableEditor::AddIndex(Index index, std::string_view name_label) {
-  RETURN_IF_ERROR(
-      CompleteIndex(index, JoinColumnNames(GetTable(), index.ListColumnIndexes()), name_label));
+  std::vector<int> column_indexes = index.ListColumnIndexes();
+  std::ranges::copy(index.included_column_indexes, std::back_inserter(column_indexes));
+  RETURN_IF_ERROR(CompleteIndex(index, JoinColumnNames(GetTable(), column_indexes), name_label));
   Table table = GetTable();
   index.is_newer_than_snapshot =
       !is_new_ && editor_.GetTransaction().GetIsolationLevel() != IsolationLevel::kReadCommitted;
@@ -425,7 +447,7 @@ Status TableEditor::DropIndex(ObjectId index_id, bool should_cascade) {
 Status TableEditor::RenameIndex(ObjectId index_id, std::string_view new_name) {
   RETURN_IF_ERROR(editor_.ReserveName(new_name));
   Table table = GetTable();
-  Index& index = GetMutableIndex(table, index_id);
+  Index& index = table.GetMutableIndex(index_id);
   if (index.constraint_id != kNoObjectId) RETURN_IF_ERROR(CheckConstraintNameIsUnused(new_name));
   index.name = new_name;
   editor_.Put(std::move(table));
@@ -434,7 +456,7 @@ Status TableEditor::RenameIndex(ObjectId index_id, std::string_view new_name) {
 
 void TableEditor::MarkIndexValid(ObjectId index_id) {
   Table table = GetTable();
-  GetMutableIndex(table, index_id).is_valid = true;
+  table.GetMutableIndex(index_id).is_valid = true;
   editor_.Put(std::move(table));
 }
 
@@ -473,7 +495,8 @@ Status TableEditor::DropColumnConstraints(int column_index, bool should_cascade)
   }
   for (const Index* index : table.ListIndexes()) {
     ASSIGN_OR_RETURN(const bool uses_column, UsesColumn(index->predicate, column_name));
-    if (uses_column || index->HasColumn(column_index)) {
+    if (uses_column || index->HasColumn(column_index) ||
+        std::ranges::count(index->included_column_indexes, column_index) != 0) {
       RETURN_IF_ERROR(DropIndex(index->id, should_cascade));
     }
   }

@@ -23,6 +23,8 @@ class TableEditor {
 
   // Does not add the CHECK, key and foreign key constraints of the column; see AddConstraints.
   Status AddColumn(const PgQuery__ColumnDef& definition);
+  // LIKE: appends the columns of another table, with the parts that the clause includes.
+  Status CopyDefinition(const PgQuery__TableLikeClause& clause);
   Status DropColumn(int column_index, bool should_cascade);
   Status RenameColumn(int column_index, std::string_view new_name);
   Status SetNotNull(int column_index, bool is_not_null);
@@ -54,10 +56,14 @@ class TableEditor {
 
  private:
   Status AddCheck(const PgQuery__Constraint& constraint);
+  Status StoreCheck(CheckConstraint check);                  // Assigns its identifier.
   Status AdoptIndex(const PgQuery__Constraint& constraint);  // UNIQUE USING INDEX.
   // `column_name` is empty for a table constraint.
   Status AddKey(const PgQuery__Constraint& constraint, std::string_view column_name);
-  Status AddForeignKey(const PgQuery__Constraint& constraint, std::string_view column_name);
+  // `key` has its deferral fields set.
+  Status AddForeignKey(const PgQuery__Constraint& constraint, std::string_view column_name,
+                       ForeignKey key);
+  Status AddPrimaryKey(Index index);
   // Checks the columns, reserves the name and allocates the identifier and the keyspace.
   Status CompleteIndex(Index& index, std::string_view column_names, std::string_view name_label);
   Status CheckConstraintNameIsUnused(std::string_view name) const;
@@ -68,6 +74,7 @@ class TableEditor {
   // Checks the foreign keys, in both directions, that include the column.
   Status RevalidateForeignKeys(int column_index);
   Status DropColumnConstraints(int column_index, bool should_cascade);
+  Status CopyColumn(const Table& source, int column_index, uint32_t options);
   Status CheckIsNotIdentity(int column_index) const;
 
   // Moves the rows to new keyspaces with the definition `table`. See RewriteTable for

@@ -157,14 +157,17 @@ Status CreateTable(SchemaEditor& editor, const PgQuery__CreateStmt& statement) {
   RETURN_IF_ERROR(editor.LockObject(table.id, TableLockMode::kAccessExclusive));
   editor.Put(table);
   TableEditor table_editor(editor, table.id, /*is_new=*/true);
-  for (const ParseNode* element : PARSE_LIST(statement, table_elts)) {
-    if (element->node_case == PG_QUERY__NODE__NODE_COLUMN_DEF) {
-      RETURN_IF_ERROR(table_editor.AddColumn(*element->column_def));
-    } else if (element->node_case != PG_QUERY__NODE__NODE_CONSTRAINT) {
-      return MakeUnsupportedError("CREATE TABLE with LIKE");
+  std::vector<ParseNode*> elements;
+  for (ParseNode* element : PARSE_LIST(statement, table_elts)) {
+    if (element->node_case == PG_QUERY__NODE__NODE_TABLE_LIKE_CLAUSE) {
+      RETURN_IF_ERROR(table_editor.CopyDefinition(*element->table_like_clause));
+      continue;
     }
+    if (element->node_case == PG_QUERY__NODE__NODE_COLUMN_DEF)
+      RETURN_IF_ERROR(table_editor.AddColumn(*element->column_def));
+    elements.push_back(element);
   }
-  return table_editor.AddConstraints(PARSE_LIST(statement, table_elts));
+  return table_editor.AddConstraints(elements);
 }
 
 Status AlterTable(SchemaEditor& editor, const PgQuery__AlterTableStmt& statement) {

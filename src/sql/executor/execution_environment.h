@@ -11,6 +11,8 @@ class Transaction;
 
 namespace tallydb::sql {
 
+class DeferredChecks;
+
 // What the executor needs from the session. Everything must outlive the execution.
 struct ExecutionEnvironment {
   // The session begins the statement in this transaction, and holds the table locks.
@@ -20,6 +22,8 @@ struct ExecutionEnvironment {
   // Shared by the sorts, joins and aggregates of the node; they spill when it is exhausted.
   MemoryBudget* memory_budget = nullptr;
   std::string_view spill_directory;
+  // If null, a deferred foreign key is checked at the end of the statement like any other.
+  DeferredChecks* deferred_checks = nullptr;
 };
 
 }  // namespace tallydb::sql

@@ -225,6 +225,34 @@ Status ValidateForeignKey(const Catalog& catalog, const Table& table, const Fore
   });
 }
 
+Status CheckDeferredKeys(const Catalog& catalog, const Table& table, const ForeignKey& foreign_key,
+                         const RecordStore& keys, const ExecutionEnvironment& environment) {
+  InternalStatement statement(catalog);
+  ASSIGN_OR_RETURN(const ReferentialTrigger* trigger,
+                   GetChildTrigger(statement.GetBuilder(), table, foreign_key));
+  RETURN_IF_ERROR(statement.Start(environment));
+  std::vector<Value> values(foreign_key.column_indexes.size());
+  RecordStore::Reader reader(keys);
+  for (Record record;;) {
+    ASSIGN_OR_RETURN(const bool has_record, reader.ReadNext(record));
+    if (!has_record) return {};
+    RETURN_IF_ERROR(environment.transaction->CheckInterrupts());
+    RETURN_IF_ERROR(DecodeRow(record.payload, values).GetStatus());
+    // A value has the type of the parent's column or an earlier type of the child's. No child row
+    // has a value that its type cannot represent.
+    EvaluationContext& context = statement.BeginRow().GetContext();
+    bool is_representable = true;
+    for (size_t i = 0; i < values.size(); ++i) {
+      const TypeId type = table.columns[foreign_key.column_indexes[i]].type.id;
+      is_representable &=
+          CanCast(values[i].GetType(), type, CastContext::kAssignment) &&
+          CastValue(context, values[i], {type}, CastContext::kAssignment, values[i]).IsOk();
+    }
+    if (is_representable)
+      RETURN_IF_ERROR(statement.GetExecution().GetTriggerQueue().CheckKey(*trigger, values));
+  }
+}
+
 Status RewriteTable(const Catalog& catalog, const Table& old_table, const Table& new_table,
                     std::span<const std::string> expressions,
                     const ExecutionEnvironment& environment) {

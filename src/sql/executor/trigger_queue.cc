@@ -4,6 +4,7 @@
 
 #include "base/coding.h"
 #include "sql/executor/constraint_checks.h"
+#include "sql/executor/deferred_checks.h"
 #include "sql/executor/execution.h"
 #include "sql/types/comparison.h"
 #include "sql/types/row_codec.h"
@@ -68,6 +69,27 @@ Status TriggerQueue::RunEvent(Record event) {
   return trigger.IsOnChild() ? CheckChildRow(trigger, event.key) : HandleRemovedKey(trigger);
 }
 
+Status TriggerQueue::CheckKey(const ReferentialTrigger& trigger, std::span<const Value> values) {
+  std::ranges::copy(values, execution_.GetEvaluator().GetSlots(trigger.key_slots).begin());
+  // No row has this key, so the children are searched.
+  return CheckChildRow(trigger, MakeKey(trigger.child_table->keyspace));
+}
+
+// Of the referential actions, only NO ACTION can be deferred.
+bool TriggerQueue::IsDeferred(const ReferentialTrigger& trigger) const {
+  const DeferredChecks* checks = execution_.GetEnvironment().deferred_checks;
+  const ForeignKey& key = *trigger.foreign_key;
+  const ReferentialAction action =
+      trigger.event == CommandKind::kDelete ? key.on_delete : key.on_update;
+  return checks != nullptr && checks->IsDeferred(key) &&
+         (trigger.IsOnChild() || action == ReferentialAction::kNoAction);
+}
+
+Status TriggerQueue::DeferCheck(const ReferentialTrigger& trigger) {
+  return execution_.GetEnvironment().deferred_checks->AddKey(
+      *trigger.foreign_key, execution_.GetEvaluator().GetSlots(trigger.key_slots));
+}
+
 Result<bool> TriggerQueue::HasRow(const Query& query) {
   ASSIGN_OR_RETURN(Operator* const rows, execution_.OpenQuery(query));
   return rows->Next();
@@ -76,6 +98,7 @@ Result<bool> TriggerQueue::HasRow(const Query& query) {
 Status TriggerQueue::CheckChildRow(const ReferentialTrigger& trigger, std::string_view row_key) {
   ASSIGN_OR_RETURN(const bool has_parent, HasRow(*trigger.parent_lookup));
   if (has_parent) return {};
+  if (IsDeferred(trigger)) return DeferCheck(trigger);
   const Table& child = *trigger.child_table;
   const ForeignKey& key = *trigger.foreign_key;
   Evaluator& evaluator = execution_.GetEvaluator();
@@ -119,6 +142,7 @@ Status TriggerQueue::HandleRemovedKey(const ReferentialTrigger& trigger) {
   }
   ASSIGN_OR_RETURN(const bool has_child, HasRow(*trigger.child_lookup));
   if (!has_child) return {};
+  if (IsDeferred(trigger)) return DeferCheck(trigger);
   const Table& parent = *trigger.parent_table;
   const Table& child = *trigger.child_table;
   const ForeignKey& key = *trigger.foreign_key;

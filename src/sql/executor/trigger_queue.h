@@ -23,6 +23,9 @@ class TriggerQueue {
              RowView new_row);
   // Runs the queued triggers and those that their actions queue. Fails with 23503.
   Status RunAll() { return pending_events_ == nullptr ? MakeOkStatus() : RunPendingEvents(); }
+  // Fails with 23503 if a child row has the key `values` and no parent row has. `trigger` is on the
+  // child.
+  Status CheckKey(const ReferentialTrigger& trigger, std::span<const Value> values);
   void Clear() { pending_events_.reset(); }
 
  private:
@@ -30,6 +33,8 @@ class TriggerQueue {
   Status RunEvent(Record event);
   Status CheckChildRow(const ReferentialTrigger& trigger, std::string_view row_key);
   Status HandleRemovedKey(const ReferentialTrigger& trigger);
+  bool IsDeferred(const ReferentialTrigger& trigger) const;
+  Status DeferCheck(const ReferentialTrigger& trigger);
   Result<bool> HasRow(const Query& query);
 
   Execution& execution_;

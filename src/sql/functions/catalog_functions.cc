@@ -153,9 +153,7 @@ void AddNameLookup(FunctionRegistry& registry) {
 // statistics. These are the results that PostgreSQL gives for an object without them.
 void RegisterAbsentFeatures(FunctionRegistry& registry) {
   const auto return_null = [] { return Value(); };
-  AddStable<kText>(registry, "obj_description", {{kOid}, {kOid, kName}}, return_null);
   AddStable<kText>(registry, "shobj_description", {{kOid, kName}}, return_null);
-  AddStable<kText>(registry, "col_description", {{kOid, kInt4}}, return_null);
   for (const Text name :
        {"pg_get_triggerdef", "pg_get_viewdef", "pg_get_ruledef", "pg_get_partkeydef",
         "pg_get_statisticsobjdef_columns", "pg_get_function_result", "pg_get_function_arguments"}) {
@@ -190,6 +188,11 @@ void RegisterSchemaFunctions(FunctionRegistry& registry) {
                    [](Oid oid) { return FindTypeByOid(oid) ? Value::MakeBool(true) : Value(); });
 }
 
+OptionalText DescribeObject(Context& context, Oid oid, int column_number) {
+  const Text comment = FindComment(GetCatalog(context), oid, column_number);
+  return comment.empty() ? std::nullopt : OptionalText(comment);
+}
+
 GeneratorResult CreateKeywordList(Context& /*context*/, Arguments /*arguments*/) {
   std::string rows;
   for (const std::string& keyword : ListKeywords()) AppendRowValue(rows, Value::MakeText(keyword));
@@ -199,6 +202,12 @@ GeneratorResult CreateKeywordList(Context& /*context*/, Arguments /*arguments*/)
 }  // namespace
 
 void RegisterCatalogFunctions(FunctionRegistry& registry) {
+  AddStable<kText>(registry, "obj_description", {{kOid}, {kOid, kName}},
+                   [](Context& context, Oid oid) { return DescribeObject(context, oid, 0); });
+  AddStable<kText>(registry, "col_description", {{kOid, kInt4}},
+                   [](Context& context, Oid oid, int column_number) {
+                     return DescribeObject(context, oid, column_number);
+                   });
   registry.AddSetReturning("pg_get_keywords", {}, kText, CreateKeywordList, {{"word", kText}});
   RegisterPrivilegeFunctions(registry);
   RegisterAbsentFeatures(registry);

@@ -42,10 +42,11 @@ SessionContext::SessionContext(NodeState& node, ClientConnection& connection,
       transaction_(node.transaction_manager, process_id_),
       catalog_(node.catalog_cache, transaction_),
       settings_(settings),
-      block_(transaction_, catalog_, settings_),
       evaluation_{.session = this},
       environment_{&transaction_, &evaluation_, &node.transaction_manager.GetWorkMemoryBudget(),
-                   node.transaction_manager.GetOptions().temporary_directory} {
+                   node.transaction_manager.GetOptions().temporary_directory},
+      block_(environment_, catalog_, settings_) {
+  environment_.deferred_checks = &block_.GetDeferredChecks();
   const std::lock_guard lock(node_.sessions_mutex);
   node_.sessions[process_id_] = this;
 }

@@ -111,9 +111,9 @@ class SessionContext final : public SessionServices, private SystemState {
   Transaction transaction_;
   TransactionCatalog catalog_;
   SessionSettings settings_;
-  TransactionBlock block_;
   EvaluationContext evaluation_;
   ExecutionEnvironment environment_;
+  TransactionBlock block_;
 
   absl::flat_hash_map<ObjectId, int64_t> current_sequence_values_;
   std::optional<ObjectId> last_sequence_id_;

@@ -12,6 +12,12 @@ bool IsShowAll(const PgQuery__VariableShowStmt& statement) {
   return std::string_view(statement.name) == "all";
 }
 
+void WarnAboutSetOutsideBlock(SessionContext& context, std::string_view form) {
+  context.SendNotice(NoticeSeverity::kWarning,
+                     MakeError(StatusCode::kNoActiveSqlTransaction,
+                               "SET {} can only be used in transaction blocks", form));
+}
+
 Status SetValue(SessionContext& context, const PgQuery__VariableSetStmt& statement) {
   const std::string name = GetCanonicalSettingName(statement.name);
   if (statement.n_args > 1 && name != "search_path" && name != "DateStyle") {
@@ -31,10 +37,7 @@ Result<std::string_view> ExecuteSet(SessionContext& context,
                                     const PgQuery__VariableSetStmt& statement) {
   const std::string_view name = statement.name;
   if ((statement.is_local || name == "TRANSACTION") && !context.GetBlock().IsInBlock()) {
-    context.SendNotice(NoticeSeverity::kWarning,
-                       MakeError(StatusCode::kNoActiveSqlTransaction,
-                                 "SET {} can only be used in transaction blocks",
-                                 statement.is_local ? "LOCAL" : name));
+    WarnAboutSetOutsideBlock(context, statement.is_local ? "LOCAL" : name);
   }
   switch (statement.kind) {
     case PG_QUERY__VARIABLE_SET_KIND__VAR_SET_VALUE:
@@ -67,6 +70,32 @@ Status SetTransactionModes(SessionContext& context, ParseNodeList modes,
                                        /*is_local=*/name_prefix.empty()));
   }
   return MakeOkStatus();
+}
+
+Status SetConstraintModes(SessionContext& context, const PgQuery__ConstraintsSetStmt& statement) {
+  TransactionBlock& block = context.GetBlock();
+  if (!block.IsInBlock()) WarnAboutSetOutsideBlock(context, "CONSTRAINTS");
+  RETURN_IF_ERROR(block.EnsureStarted());
+  RETURN_IF_ERROR(context.GetTransactionCatalog().Refresh());
+  DeferredChecks::Modes& modes = block.GetDeferredChecks().GetModes();
+  if (statement.n_constraints == 0) modes = {.are_all_deferred = statement.deferred != 0};
+  for (const ParseNode* node : PARSE_LIST(statement, constraints)) {
+    const std::string_view name = node->range_var->relname;
+    bool is_found = false;
+    for (const auto& [id, table] : context.GetCatalog().GetTables()) {
+      if (!table->HasConstraint(name)) continue;
+      is_found = true;
+      const auto key = std::ranges::find(table->foreign_keys, name, &ForeignKey::name);
+      if (key != table->foreign_keys.end() && key->is_deferrable) {
+        modes.is_deferred_by_id[key->id] = statement.deferred != 0;
+      } else if (statement.deferred) {
+        return MakeError(StatusCode::kWrongObjectType, "constraint \"{}\" is not deferrable", name);
+      }
+    }
+    if (!is_found)
+      return MakeError(StatusCode::kUndefinedObject, "constraint \"{}\" does not exist", name);
+  }
+  return block.RunDeferredChecks(context.MakeStatementOptions(), /*is_commit=*/false);
 }
 
 std::vector<ResultColumn> DescribeShow(const PgQuery__VariableShowStmt& statement) {

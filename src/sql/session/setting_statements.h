@@ -16,6 +16,9 @@ Result<std::string_view> ExecuteSet(SessionContext& context,
 Status SetTransactionModes(SessionContext& context, ParseNodeList modes,
                            std::string_view name_prefix = "");
 
+// Runs SET CONSTRAINTS, and the pending checks of the constraints that become immediate.
+Status SetConstraintModes(SessionContext& context, const PgQuery__ConstraintsSetStmt& statement);
+
 std::vector<ResultColumn> DescribeShow(const PgQuery__VariableShowStmt& statement);
 Status ExecuteShow(SessionContext& context, const PgQuery__VariableShowStmt& statement,
                    RowQueue& rows);

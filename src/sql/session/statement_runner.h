@@ -66,6 +66,7 @@ class StatementRunner {
   Result<std::string> DeclareCursor(const Portal& portal);
   Result<std::string> FetchFromCursor(Portal& portal, const PgQuery__FetchStmt& statement);
   Result<std::string> CloseCursor(const Portal& portal, const PgQuery__ClosePortalStmt& statement);
+  Result<std::string> CreateTableFromQuery(const ParsedStatement& parsed);
   Result<std::string> ExecuteSchemaStatement(const ParseNode& statement);
 
   SessionContext& context_;

@@ -1,5 +1,7 @@
 #include "sql/session/transaction_block.h"
 
+#include "sql/executor/table_operations.h"
+
 namespace tallydb::sql {
 namespace {
 
@@ -36,8 +38,7 @@ Status TransactionBlock::Begin() {
 }
 
 Status TransactionBlock::Commit(const StatementOptions& options) {
-  transaction_.SetStatementOptions(options);
-  Status status = catalog_.WriteChanges();
+  Status status = FinishWrites(options);
   if (status.IsOk()) status = transaction_.Commit();
   Finish(status.IsOk());
   return status;
@@ -45,11 +46,36 @@ Status TransactionBlock::Commit(const StatementOptions& options) {
 
 Status TransactionBlock::Prepare(const StatementOptions& options, std::string_view gid,
                                  std::string_view owner, std::string_view database) {
-  transaction_.SetStatementOptions(options);
-  Status status = catalog_.WriteChanges();
+  Status status = FinishWrites(options);
   if (status.IsOk()) status = transaction_.Prepare(gid, owner, database);
   Finish(status.IsOk());
   return status;
+}
+
+Status TransactionBlock::FinishWrites(const StatementOptions& options) {
+  transaction_.SetStatementOptions(options);
+  RETURN_IF_ERROR(RunDeferredChecks(options, /*is_commit=*/true));
+  return catalog_.WriteChanges();
+}
+
+Status TransactionBlock::RunDeferredChecks(const StatementOptions& options, bool is_commit) {
+  for (const auto& [constraint_id, keys] : deferred_checks_.GetKeys()) {
+    RETURN_IF_ERROR(BeginStatement(options));
+    // ROLLBACK TO SAVEPOINT can have released the table locks, and DDL can have dropped the key.
+    ReferencingKey key = catalog_.Get()->FindForeignKey(constraint_id);
+    if (key.foreign_key == nullptr || (!is_commit && deferred_checks_.IsDeferred(*key.foreign_key)))
+      continue;
+    for (const ObjectId table_id : {key.child_table->id, key.foreign_key->parent_table_id}) {
+      RETURN_IF_ERROR(transaction_.LockTable(table_id, TableLockMode::kRowShare));
+    }
+    RETURN_IF_ERROR(catalog_.Refresh());
+    key = catalog_.Get()->FindForeignKey(constraint_id);
+    if (key.foreign_key == nullptr) continue;
+    RETURN_IF_ERROR(CheckDeferredKeys(*catalog_.Get(), *key.child_table, *key.foreign_key, *keys,
+                                      environment_));
+    transaction_.RaiseReplyBarrier();
+  }
+  return MakeOkStatus();
 }
 
 void TransactionBlock::Rollback() { Finish(/*is_committed=*/false); }
@@ -59,6 +85,7 @@ void TransactionBlock::Finish(bool is_committed) {
   catalog_.DiscardChanges();
   settings_.EndTransaction(is_committed);
   savepoints_.clear();
+  deferred_checks_.Clear();
   state_ = BlockState::kIdle;
   has_statement_ = false;
 }
@@ -81,7 +108,7 @@ Status TransactionBlock::CreateSavepoint(std::string_view name) {
   }
   ASSIGN_OR_RETURN(const Savepoint position, transaction_.CreateSavepoint());
   savepoints_.push_back({std::string(name), savepoint_number_++, position, catalog_.GetChanges(),
-                         settings_.GetState(), is_read_only_});
+                         settings_.GetState(), is_read_only_, deferred_checks_.GetModes()});
   return MakeOkStatus();
 }
 
@@ -119,6 +146,7 @@ void TransactionBlock::RestoreLastSavepoint() {
   catalog_.RestoreChanges(savepoint.catalog_changes);
   settings_.RestoreState(savepoint.settings);
   is_read_only_ = savepoint.is_read_only;
+  deferred_checks_.GetModes() = savepoint.constraint_modes;
 }
 
 Status TransactionBlock::SetReadOnly(bool is_read_only) {

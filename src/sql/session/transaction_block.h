@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "sql/catalog/transaction_catalog.h"
+#include "sql/executor/deferred_checks.h"
 #include "sql/session/settings.h"
 #include "transaction/transaction.h"
 
@@ -21,8 +22,13 @@ enum class BlockState : uint8_t {
 // changes and the settings together. The caller closes its cursors before any of them.
 class TransactionBlock {
  public:
-  TransactionBlock(Transaction& transaction, TransactionCatalog& catalog, SessionSettings& settings)
-      : transaction_(transaction), catalog_(catalog), settings_(settings) {}
+  // The block ends the transaction of `environment`, which must not defer foreign key checks.
+  TransactionBlock(const ExecutionEnvironment& environment, TransactionCatalog& catalog,
+                   SessionSettings& settings)
+      : environment_(environment),
+        transaction_(*environment.transaction),
+        catalog_(catalog),
+        settings_(settings) {}
 
   BlockState GetState() const { return state_; }
   bool IsInBlock() const { return state_ >= BlockState::kExplicit; }
@@ -59,6 +65,10 @@ class TransactionBlock {
   // Fails in a read-only transaction and on a replica. `command_name` is for the message.
   Status CheckWritable(std::string_view command_name) const;
 
+  DeferredChecks& GetDeferredChecks() { return deferred_checks_; }
+  // Checks the violations of the foreign keys that are no longer deferred, or of all.
+  Status RunDeferredChecks(const StatementOptions& options, bool is_commit);
+
   // Starts a statement that reads or writes data.
   Status BeginStatement(const StatementOptions& options);
 
@@ -70,15 +80,19 @@ class TransactionBlock {
     TransactionCatalog::Changes catalog_changes;
     SessionSettings::State settings;
     bool is_read_only = false;
+    DeferredChecks::Modes constraint_modes;
   };
 
   Result<size_t> FindSavepoint(std::string_view name) const;
   void RestoreLastSavepoint();
+  Status FinishWrites(const StatementOptions& options);
   void Finish(bool is_committed);
 
+  const ExecutionEnvironment environment_;
   Transaction& transaction_;
   TransactionCatalog& catalog_;
   SessionSettings& settings_;
+  DeferredChecks deferred_checks_{environment_};
   BlockState state_ = BlockState::kIdle;
   bool is_read_only_ = false;
   bool has_statement_ = false;

@@ -6,6 +6,7 @@
 #include "sql/session/copy_statement.h"
 #include "sql/session/setting_statements.h"
 #include "sql/session/statement_runner.h"
+#include "sql/session/table_from_query.h"
 #include "sql/types/cast.h"
 
 namespace tallydb::sql {
@@ -64,6 +65,14 @@ Result<std::string> StatementRunner::ExecuteUtility(Portal& portal) {
       return CloseCursor(portal, *node.close_portal_stmt);
     case PG_QUERY__NODE__NODE_UNLISTEN_STMT:  // Pools send it; without LISTEN it has no effect.
       return "UNLISTEN";
+    case PG_QUERY__NODE__NODE_CHECK_POINT_STMT:  // Every acknowledged commit is already durable.
+      return "CHECKPOINT";
+    case PG_QUERY__NODE__NODE_CONSTRAINTS_SET_STMT:
+      RETURN_IF_ERROR(portals_.QueueRemainingRows());
+      RETURN_IF_ERROR(SetConstraintModes(context_, *node.constraints_set_stmt));
+      return "SET CONSTRAINTS";
+    case PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT:
+      return CreateTableFromQuery(*parsed);
     case PG_QUERY__NODE__NODE_COPY_STMT: {
       RETURN_IF_ERROR(BeginQuery());
       ASSIGN_OR_RETURN(const uint64_t row_count, ExecuteCopy(context_, *parsed));
@@ -219,6 +228,32 @@ Result<std::string> StatementRunner::CloseCursor(const Portal& portal,
   return "CLOSE CURSOR";
 }
 
+Result<std::string> StatementRunner::CreateTableFromQuery(const ParsedStatement& parsed) {
+  const PgQuery__CreateTableAsStmt& statement = *parsed.GetNode().create_table_as_stmt;
+  if (statement.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE)
+    return MakeUnsupportedError("CREATE MATERIALIZED VIEW");
+  if (!IsCompilableStatement(*statement.query))
+    return MakeUnsupportedError("CREATE TABLE AS EXECUTE");
+  RETURN_IF_ERROR(BeginQuery());
+  ASSIGN_OR_RETURN(const auto query,
+                   PreparedStatement::Create(context_, parsed.GetInnerQuery(*statement.query, {})));
+  ASSIGN_OR_RETURN(const auto definition, MakeTableDefinition(context_, statement, *query));
+  const Status status = ExecuteSchemaStatement(definition->GetNode()).GetStatus();
+  if (statement.if_not_exists && status.GetCode() == StatusCode::kDuplicateTable) {
+    context_.SendNotice(NoticeSeverity::kNotice,
+                        MakeError(status.GetCode(), "{}, skipping", status.GetMessage()));
+    return "CREATE TABLE AS";
+  }
+  RETURN_IF_ERROR(status);
+  if (statement.into->skip_data) return "CREATE TABLE AS";
+  RETURN_IF_ERROR(BeginQuery());
+  ASSIGN_OR_RETURN(const uint64_t row_count,
+                   FillTableFromQuery(context_, statement.into->rel->relname, *query));
+  context_.GetTransaction().RaiseReplyBarrier();
+  context_.GetTransaction().EndStatement();
+  return fmt::format("SELECT {}", row_count);
+}
+
 Result<std::string> StatementRunner::ExecuteSchemaStatement(const ParseNode& statement) {
   TransactionBlock& block = context_.GetBlock();
   Transaction& transaction = context_.GetTransaction();
@@ -251,7 +286,9 @@ Result<std::string> StatementRunner::ExecuteSchemaStatement(const ParseNode& sta
     context_.SendNotice(NoticeSeverity::kNotice, notice);
   };
   RETURN_IF_ERROR(begin_statement());
-  SchemaEditor editor({context_.GetEnvironment(), context_.GetTransactionCatalog(),
+  ExecutionEnvironment environment = context_.GetEnvironment();
+  environment.deferred_checks = nullptr;
+  SchemaEditor editor({environment, context_.GetTransactionCatalog(),
                        context_.GetNode().sequence_allocator, context_.GetRoleId(), send_notice,
                        restart_transaction});
   RETURN_IF_ERROR(command.execute(editor, statement));

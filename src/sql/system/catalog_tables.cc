@@ -54,8 +54,6 @@ void ProduceRoleMembers(RowWriter& writer) {
 }
 
 void AddEmptyTables(TableBuilder& builder) {
-  builder.AddTable("pg_description", 2609,
-                   "objoid:oid classoid:oid objsubid:int4 description:text");
   builder.AddTable("pg_shdescription", 2396, "objoid:oid classoid:oid description:text");
   builder.AddTable("pg_enum", 3501, "oid:oid enumtypid:oid enumsortorder:float4 enumlabel:name");
   builder.AddTable("pg_range", 3541,

@@ -14,6 +14,11 @@ std::string FormatColumnList(const Table& table, const std::vector<int>& column_
   return fmt::format("({})", fmt::join(names, ", "));
 }
 
+std::string FormatIncludeClause(const Table& table, const Index& index) {
+  const std::vector<int>& columns = index.included_column_indexes;
+  return columns.empty() ? "" : " INCLUDE " + FormatColumnList(table, columns);
+}
+
 std::string FormatCondition(const std::string& expression, bool is_pretty) {
   return is_pretty ? expression : "(" + expression + ")";
 }
@@ -29,6 +34,8 @@ std::string FormatForeignKey(const Catalog& catalog, const Table& table, const F
       text += fmt::format(" ON {} {}", event, GetActionName(action));
     }
   }
+  if (key.is_deferrable) text += " DEFERRABLE";
+  if (key.is_initially_deferred) text += " INITIALLY DEFERRED";
   return text;
 }
 
@@ -86,6 +93,18 @@ bool HasVisibleDefault(const Column& column) {
          column.identity == IdentityKind::kNone;
 }
 
+std::string_view FindComment(const Catalog& catalog, ObjectId relation_id, int column_number) {
+  const Relation relation = catalog.FindRelation(relation_id);
+  if (column_number != 0) {
+    const bool exists = relation.IsTable() && column_number > 0 &&
+                        column_number <= std::ssize(relation.table->columns);
+    return exists ? relation.table->columns[column_number - 1].comment : std::string_view();
+  }
+  if (relation.sequence != nullptr) return relation.sequence->comment;
+  if (relation.index != nullptr) return relation.index->comment;
+  return relation.Exists() ? relation.table->comment : std::string_view();
+}
+
 std::string GetRoleName(const Catalog& catalog, ObjectId role_id) {
   const Role* role = catalog.FindRole(role_id);
   return role != nullptr ? role->name : fmt::format("unknown (OID={})", role_id);
@@ -100,7 +119,8 @@ std::string FormatConstraintDefinition(const Catalog& catalog, const Constraint&
     text = FormatForeignKey(catalog, *constraint.table, *constraint.foreign_key);
   } else {
     text = (constraint.kind == 'p' ? "PRIMARY KEY " : "UNIQUE ") +
-           FormatColumnList(*constraint.table, constraint.column_indexes);
+           FormatColumnList(*constraint.table, constraint.column_indexes) +
+           FormatIncludeClause(*constraint.table, *constraint.index);
   }
   return constraint.is_validated ? text : text + " NOT VALID";
 }
@@ -116,9 +136,9 @@ std::string FormatIndexDefinition(const Table& table, const Index& index, bool i
     }
   }
   return fmt::format(
-      "CREATE {}INDEX {} ON {}{} USING btree ({}){}", index.is_unique ? "UNIQUE " : "",
+      "CREATE {}INDEX {} ON {}{} USING btree ({}){}{}", index.is_unique ? "UNIQUE " : "",
       QuoteIdentifier(index.name), is_pretty ? "" : "public.", QuoteIdentifier(table.name),
-      fmt::join(columns, ", "),
+      fmt::join(columns, ", "), FormatIncludeClause(table, index),
       index.predicate.empty() ? "" : " WHERE " + FormatCondition(index.predicate, is_pretty));
 }
 

@@ -32,6 +32,9 @@ std::string_view GetActionName(ReferentialAction action);
 // False for the nextval call of an identity column, which PostgreSQL does not show.
 bool HasVisibleDefault(const Column& column);
 
+// Returns the comment on a relation or, unless `column_number` is 0, on its column. Empty if none.
+std::string_view FindComment(const Catalog& catalog, ObjectId relation_id, int column_number);
+
 std::string GetRoleName(const Catalog& catalog, ObjectId role_id);
 
 // The results of pg_get_constraintdef and pg_get_indexdef.

@@ -63,12 +63,15 @@ void ProduceColumns(RowWriter& writer) {
 
 void ProduceTableConstraints(RowWriter& writer) {
   for (const Constraint& constraint : ListConstraints(writer.GetCatalog())) {
+    const ForeignKey* key = constraint.foreign_key;
     const std::string_view kind = constraint.kind == 'p'   ? "PRIMARY KEY"
                                   : constraint.kind == 'u' ? "UNIQUE"
                                   : constraint.kind == 'f' ? "FOREIGN KEY"
                                                            : "CHECK";
     writer.AddRow({GetDatabaseName(writer), constraint.name, GetDatabaseName(writer),
-                   constraint.table->name, kind});
+                   constraint.table->name, kind,
+                   key != nullptr && key->is_deferrable ? "YES" : "NO",
+                   key != nullptr && key->is_initially_deferred ? "YES" : "NO"});
   }
 }
 
@@ -160,11 +163,10 @@ void AddInformationSchemaViews(TableBuilder& builder) {
           "is_identity:varchar identity_generation:varchar is_generated:varchar=NEVER "
           "generation_expression:varchar=null is_updatable:varchar=YES",
       ProduceColumns);
-  builder.AddTable(
-      "table_constraints", 0,
-      constraint + " " + table +
-          "constraint_type:varchar is_deferrable:varchar=NO initially_deferred:varchar=NO",
-      ProduceTableConstraints);
+  builder.AddTable("table_constraints", 0,
+                   constraint + " " + table +
+                       "constraint_type:varchar is_deferrable:varchar initially_deferred:varchar",
+                   ProduceTableConstraints);
   builder.AddTable("key_column_usage", 0,
                    constraint + " " + table +
                        "column_name:name ordinal_position:int4 position_in_unique_constraint:int4",

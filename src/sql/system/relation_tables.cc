@@ -120,8 +120,8 @@ void ProduceConstraints(RowWriter& writer) {
   for (const Constraint& constraint : ListConstraints(writer.GetCatalog())) {
     const ForeignKey& key = constraint.foreign_key != nullptr ? *constraint.foreign_key : no_key;
     writer.AddRow(
-        {constraint.id, constraint.name, constraint.kind, constraint.is_validated,
-         constraint.table->id,
+        {constraint.id, constraint.name, constraint.kind, key.is_deferrable,
+         key.is_initially_deferred, constraint.is_validated, constraint.table->id,
          constraint.index != nullptr ? constraint.index->id : key.parent_index_id,
          key.parent_table_id, key.on_update, key.on_delete, constraint.kind == 'f' ? 's' : ' ',
          constraint.kind != 'c', MakeColumnNumbers(writer, constraint.column_indexes),
@@ -136,6 +136,20 @@ void ProduceSequences(RowWriter& writer) {
                    sequence->maximum_value, sequence->minimum_value, sequence->cache_size,
                    sequence->is_cyclic});
   }
+}
+
+void ProduceComments(RowWriter& writer) {
+  const auto add_comment = [&](ObjectId id, size_t column_number, const std::string& comment) {
+    if (!comment.empty()) writer.AddRow({id, kClassTableOid, column_number, comment});
+  };
+  for (const auto& [id, table] : writer.GetCatalog().GetTables()) {
+    add_comment(id, 0, table->comment);
+    for (size_t i = 0; i < table->columns.size(); ++i)
+      add_comment(id, i + 1, table->columns[i].comment);
+    for (const Index* index : table->ListIndexes()) add_comment(index->id, 0, index->comment);
+  }
+  for (const auto& [id, sequence] : writer.GetCatalog().GetSequences())
+    add_comment(id, 0, sequence->comment);
 }
 
 // Lists only the dependency of a sequence on its column, which is the one that clients read.
@@ -220,12 +234,14 @@ void AddRelationTables(TableBuilder& builder) {
       ProduceIndexes);
   builder.AddTable(
       "pg_constraint", 2606,
-      "oid:oid conname:name connamespace:oid=2200 contype:char condeferrable:bool=f "
-      "condeferred:bool=f convalidated:bool conrelid:oid contypid:oid=0 conindid:oid "
+      "oid:oid conname:name connamespace:oid=2200 contype:char condeferrable:bool "
+      "condeferred:bool convalidated:bool conrelid:oid contypid:oid=0 conindid:oid "
       "conparentid:oid=0 confrelid:oid confupdtype:char confdeltype:char confmatchtype:char "
       "conislocal:bool=t coninhcount:int4=0 connoinherit:bool conkey:_int2 confkey:_int2 "
       "conbin:text",
       ProduceConstraints);
+  builder.AddTable("pg_description", 2609, "objoid:oid classoid:oid objsubid:int4 description:text",
+                   ProduceComments);
   builder.AddTable(
       "pg_sequence", 2224,
       "seqrelid:oid seqtypid:oid seqstart:int8 seqincrement:int8 seqmax:int8 seqmin:int8 "
