@@ -140,7 +140,7 @@ Status TransferClient::SendDecision(const Transfer& transfer, int attempt_number
   // PostgreSQL answers 42704 to a repeated decision, and to the rollback of a failed prepare.
   for (bool accepts_unknown_gid = !is_commit;; accepts_unknown_gid = true) {
     RETURN_IF_ERROR(EnsureConnected());
-    const Status status =
+    Status status =
         FinishAttempt(is_commit ? "commit_prepared" : "rollback_prepared", transfer, attempt_number,
                       /*is_sent=*/true, connection_->RunQuery(sql))
             .status;

@@ -77,7 +77,8 @@ void HandleLookup(fuse_req_t request, fuse_ino_t parent, const char* name) {
 
 void HandleForget(fuse_req_t request, fuse_ino_t number, uint64_t lookup_count) {
   auto& references = GetDisk(request).references;
-  if ((references.at(number).lookup_count -= lookup_count) == 0) references.erase(number);
+  references.at(number).lookup_count -= lookup_count;
+  if (references.at(number).lookup_count == 0) references.erase(number);
   fuse_reply_none(request);
 }
 
