@@ -1,6 +1,7 @@
 #include "base/spill_file.h"
 
 #include <fcntl.h>
+#include <sys/uio.h>
 #include <unistd.h>
 #include <xxhash.h>
 
@@ -65,10 +66,15 @@ Result<SpillFile::BlockHandle> SpillFile::AppendBlock(std::string_view bytes) {
 
 Status SpillFile::ReadBlock(const BlockHandle& handle, std::string& bytes) const {
   bytes.resize(handle.size_bytes);
-  const int error_number = TransferAll(bytes.size(), [&](size_t completed_bytes) {
+  // A block in the page cache is read without a switch to the blocking pool.
+  const iovec vector{bytes.data(), bytes.size()};
+  const bool is_cached = preadv2(descriptor_, &vector, 1, static_cast<off_t>(handle.offset),
+                                 RWF_NOWAIT) == std::ssize(bytes);
+  const auto read_rest = [&](size_t completed_bytes) {
     return pread(descriptor_, bytes.data() + completed_bytes, bytes.size() - completed_bytes,
                  static_cast<off_t>(handle.offset + completed_bytes));
-  });
+  };
+  const int error_number = is_cached ? 0 : TransferAll(bytes.size(), read_rest);
   if (error_number != 0) return MakeSystemError(error_number, "reading a spill file", directory_);
   if (XXH3_64bits(bytes.data(), bytes.size()) != handle.checksum) {
     return MakeError(StatusCode::kDataCorrupted,

@@ -6,8 +6,8 @@ namespace tallydb::sql {
 namespace {
 
 // The cost of a lookup and of opening a cursor, relative to that of reading its next row.
-constexpr uint64_t kLookupCost = 8;
-constexpr uint64_t kSeekCost = 24;
+constexpr uint64_t kLookupCost = 20;
+constexpr uint64_t kSeekCost = 50;
 
 class TableScan final : public BasicOperator {
  public:
