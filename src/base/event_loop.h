@@ -31,7 +31,7 @@ class EventLoop final : public Executor {
   using TimerId = std::pair<MonotonicTime, uint64_t>;
 
   // Starts the thread. Under load, the loop polls for `busy_poll_duration` before it sleeps,
-  // because a wakeup costs more than a statement (journal/event_loop_polling.md).
+  // because a wakeup costs more than a statement (journal/event-loop-polling.md).
   explicit EventLoop(std::string name, Duration busy_poll_duration = {});
   // Runs the tasks already posted, then stops the thread. Every fiber must have returned.
   ~EventLoop() override;

@@ -33,7 +33,7 @@ struct TransactionManagerOptions {
   size_t compact_lock_threshold = 16384;
   // False holds row locks until publication.
   bool releases_locks_early = true;
-  // See Transaction::TryDeferUpdate and journal/contended_rows.md.
+  // See Transaction::TryDeferUpdate and journal/contended-rows.md.
   bool defers_contended_updates = true;
   size_t maximum_transaction_size_bytes = size_t{2} << 30;
   size_t maximum_prepared_transaction_count = 100000;

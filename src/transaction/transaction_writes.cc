@@ -213,7 +213,11 @@ Result<bool> Transaction::TryDeferUpdate(
   }
   RETURN_IF_ERROR(state.PrepareForRowLock(key));
   LockOwner& owner = *state.owner;
-  if (owner.compacted_lock_count > 0) return false;
+  // An increment lock has no compact form.
+  if (owner.compacted_lock_count > 0 ||
+      owner.row_locks.size() + 1 >= state.options.compact_lock_threshold) {
+    return false;
+  }
 
   const size_t lock_count = owner.row_locks.size();
   RowLockAttempt attempt;

@@ -1,0 +1,49 @@
+# Where transaction state lives
+
+These choices were made by reasoning about the customer's limits. The rejected options were not built, so they have no figures.
+
+## One table for locks, pending versions and the row cache
+
+Early lock release needs the newest version of a key next to its lock. Keeping the entry after publication makes the same table a
+row cache: a hit costs one hash lookup that the lock needs anyway, and a miss 6.9 µs in the engine. Inserted keys leave as soon as
+they are published, because ledger rows are rarely read again and would displace the accounts. The table belongs to one epoch and
+is abandoned at a step-down, which is simpler than proving that a cleanup misses nothing.
+
+## REPEATABLE READ after an eviction
+
+A writer must fail if the row has any newer version.
+
+| Option | Why not |
+|---|---|
+| Compare values | Misses `UPDATE t SET x = x`, which applications use to force a conflict |
+| A version number in every row | 8 bytes per row in the log and the engine, for a level that the main job does not use |
+| Pin entries while an older snapshot exists | One long transaction exhausts the memory |
+| Fail whenever the entry is gone | A long batch job could never finish under load |
+
+Chosen: each shard keeps an upper bound of the evicted write indexes, and only a snapshot older than that bound asks the engine
+for the key's sequence number.
+
+## SERIALIZABLE
+
+PostgreSQL tracks read-write dependencies and aborts on dangerous structures. Here visibility order is log order, so a simpler rule
+is enough: a writer is sequenced only if nothing that it read was written since its snapshot, and a read-only transaction is never
+checked. This aborts some schedules that PostgreSQL accepts. A prepared transaction cannot abort, so its read set is stored in its
+prepare record and fails later writers.
+
+## Prepare records by slot
+
+Keyed by gid, each decided transaction leaves a tombstone in the range that a promotion scans, so failover time would grow with the
+two-phase traffic since the last full compaction. Records are keyed by a reused slot number instead, which bounds the distinct keys
+by the peak number of open prepares.
+
+## A waiting schema change
+
+PostgreSQL queues every statement behind a waiting `ALTER TABLE`, so one forgotten prepare stops a table for hours. Never queueing
+would starve the schema change at 40,000 transactions/s. A strong request therefore blocks new statements only in windows: 100 ms,
+doubling to 1.6 s, with four times as long in between, and 20 ms with a growing backoff while a prepared transaction blocks it.
+
+## Logins
+
+Stock pgbench 15 needed 16 s for 3,000 logins, all of it client CPU for 4,096 SCRAM iterations each, and it counts that time against
+`-T`: a 12 s run committed nothing. Lowering the count for everyone would lock out pgJDBC before 42.7.4 (from memory of its SCRAM
+library; not tested). The generated password now has a second verifier with one iteration for libpq clients: 0.46 s.
