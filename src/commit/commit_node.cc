@@ -55,8 +55,6 @@ class RecoveringNode final : public CommitNode {
                 .large_write_id = record.large_write_id});
   }
 
-  void ExpediteEntry(LogIndex index) override { context_.sequencer.ExpediteEntry(index); }
-
   bool IsThrottled() const override { return context_.publisher.IsThrottled(); }
 
   void NotifyWhenUnthrottled(Epoch epoch, StatusCallback callback) override {

@@ -85,10 +85,6 @@ class CommitService {
   // group's log entry. After an error nothing was sequenced; low disk space is kDiskFull.
   virtual Result<LogIndex> Sequence(Epoch epoch, const TransactionRecord& record) = 0;
 
-  // Starts the commit group at `index` without waiting for more records, because a transaction
-  // waits for it while it holds a contended lock.
-  virtual void ExpediteEntry(LogIndex index) = 0;
-
   // Backpressure: true while unpublished bytes or replica apply lag exceed their limits. Sequence
   // still succeeds; a writer waits for `callback` before it takes its first lock.
   virtual bool IsThrottled() const = 0;

@@ -43,7 +43,6 @@ void Sequencer::StopEpoch() {
   const std::lock_guard lock(mutex_);
   epoch_ = Epoch{};
   is_paused_ = false;
-  expedited_index_ = LogIndex{};
   is_consumer_awake_ = false;
   wake_consumer_ = nullptr;
   pending_entries_.clear();
@@ -56,14 +55,6 @@ LogIndex Sequencer::SetPaused(Epoch epoch, bool is_paused) {
   const std::lock_guard lock(mutex_);
   if (epoch == epoch_) is_paused_ = is_paused;
   return last_index_;
-}
-
-void Sequencer::ExpediteEntry(LogIndex index) {
-  const MonotonicTime now = clock_.GetMonotonicTime();
-  std::unique_lock lock(mutex_);
-  // The group still accepts records until the consumer takes it, so groups grow under overload.
-  expedited_index_ = std::max(expedited_index_, index);
-  if (epoch_ != Epoch{}) FinishUpdate(lock, now);
 }
 
 void Sequencer::SetDiskSpaceLow(bool is_low) {
@@ -140,7 +131,7 @@ bool Sequencer::IsEntryReady(MonotonicTime now) const {
   }
   // No timer is needed: the publication of an in-flight entry evaluates this again.
   const PendingEntry& entry = pending_entries_.front();
-  return in_flight_entries_.empty() || !entry.accepts_records || entry.index <= expedited_index_ ||
+  return in_flight_entries_.empty() || !entry.accepts_records ||
          now - entry.open_time >= options_.group_delay;
 }
 

@@ -34,8 +34,6 @@ class Sequencer {
 
   // While paused, for a switchover, nothing is sequenced. Returns the last assigned index.
   LogIndex SetPaused(Epoch epoch, bool is_paused);
-  // See CommitService::ExpediteEntry.
-  void ExpediteEntry(LogIndex index);
   void SetDiskSpaceLow(bool is_low);
 
   // Returns the index of the entry that holds `record`. After an error nothing was sequenced.
@@ -77,7 +75,6 @@ class Sequencer {
   mutable std::mutex mutex_;
   Epoch epoch_{};  // Zero outside an epoch.
   LogIndex last_index_{};
-  LogIndex expedited_index_{};
   bool is_paused_ = false;
   bool is_disk_space_low_ = false;
   bool is_consumer_awake_ = false;

@@ -236,7 +236,6 @@ void Transaction::NotifyAtReplyBarrier(StatusCallback callback) {
   CHECK(state.primary, "connection {} has no reply barrier", state.connection->GetId());
   PublicationQueue& publications = state.primary->publications;
   if (!state.lane) state.lane = &publications.GetCurrentLane();
-  state.ExpediteIfContended(state.barrier_index);
   if (!state.barrier_needs_lease) {
     publications.NotifyAtIndex(*state.lane, state.barrier_index, std::move(callback));
     return;

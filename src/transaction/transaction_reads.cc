@@ -98,7 +98,6 @@ bool UsesLatestCatalog(const TransactionState& state) {
 
 Result<std::shared_ptr<const ReadView>> TransactionState::GetLatestView() {
   if (primary) {
-    ExpediteIfContended(dependency_index);
     RETURN_IF_ERROR(primary->WaitForPublication(dependency_index));
     has_unconfirmed_read = true;
   }

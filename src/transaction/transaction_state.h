@@ -52,11 +52,6 @@ struct TransactionState {
   // Suspends until `is_done`, which is tested after each signal, or until `end_time`.
   Status WaitUntil(absl::FunctionRef<bool()> is_done, MonotonicTime end_time);
   void AddDependency(LogIndex index) { dependency_index = std::max(dependency_index, index); }
-  // Call before waiting for the publication of `index`.
-  void ExpediteIfContended(LogIndex index) {
-    if (holds_contended_lock && index > primary->publications.GetPublishedIndex())
-      commit_service.ExpediteEntry(index);
-  }
   void RaiseReplyBarrier();
   void RecordCommit(LogIndex index);
   // Releases whatever the transaction still holds.

@@ -30,7 +30,6 @@ class FakeCommitService final : public CommitService {
   void SetListener(CommitListener* listener) override;
   std::shared_ptr<const ReadView> GetReadView() const override;
   Result<LogIndex> Sequence(Epoch epoch, const TransactionRecord& record) override;
-  void ExpediteEntry(LogIndex /*index*/) override {}
   bool IsThrottled() const override { return false; }
   void NotifyWhenUnthrottled(Epoch epoch, StatusCallback callback) override;
   bool HasLease(Epoch epoch) const override;
