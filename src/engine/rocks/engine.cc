@@ -366,3 +366,14 @@ Result<std::unique_ptr<Engine>> OpenEngine(
 }
 
 }  // namespace tallydb::rocks
+
+#ifdef __SANITIZE_THREAD__
+// RocksDB is not instrumented, so its atomics are invisible. These functions free or copy memory
+// that another thread has handed over through one.
+extern "C" const char* __tsan_default_suppressions() {
+  return "race:rocksdb::WriteBatchInternal::Append\n"
+         "race:rocksdb::FlushScheduler\n"
+         "race:rocksdb::Version::Unref\n"
+         "race:rocksdb::SuperVersion::Cleanup\n";
+}
+#endif
