@@ -55,3 +55,9 @@ just created needs neither, but the lock also tells the write set when to search
 A range is committed before its first value is used. It starts at 32 values and quadruples, up to 65,536, while
 a range lasts less than a second: an idle sequence leaves a small gap after a failover and a busy one seldom
 waits. 1,000,000 `nextval` calls took 0.13 to 0.25 s (PostgreSQL: 0.33 to 0.55 s).
+
+## Deferred foreign keys
+
+PostgreSQL queues every deferred check until commit. Here the check still runs at the end of the statement, and
+only a key that fails it is stored and checked again at commit. A key that passes has its parent locked, so it
+stays valid, and a transaction that writes parents first pays nothing for `DEFERRABLE`.

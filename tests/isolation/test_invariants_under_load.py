@@ -53,7 +53,7 @@ def connection(module_group):
             DROP TABLE IF EXISTS holds, accounts;
             CREATE TABLE accounts (id int PRIMARY KEY, owner int NOT NULL, balance int NOT NULL);
             CREATE INDEX ON accounts (owner);
-            CREATE TABLE holds (id serial PRIMARY KEY, account_id int NOT NULL REFERENCES accounts);
+            CREATE TABLE holds (id serial PRIMARY KEY, account_id int REFERENCES accounts DEFERRABLE);
             INSERT INTO accounts SELECT i, i % 2, 100 FROM generate_series(0, 5) i""")
         yield connection
 
@@ -129,16 +129,17 @@ def test_serializable_prevents_phantoms(module_group, connection):
 
 
 @pytest.mark.parametrize("level", ["READ COMMITTED", "REPEATABLE READ"])
-def test_foreign_key_never_has_an_orphan(module_group, connection, level):
+@pytest.mark.parametrize("mode", ["IMMEDIATE", "DEFERRED"])
+def test_foreign_key_never_has_an_orphan(module_group, connection, level, mode):
+    statements = [
+        "INSERT INTO accounts VALUES (%s, 0, 0) ON CONFLICT DO NOTHING", "DELETE FROM accounts WHERE id = %s",
+        "INSERT INTO holds (account_id) VALUES (%s)", "DELETE FROM holds WHERE account_id = %s"]
+
     def change_parent_or_child(client, generator):
         assert query_value(client, """SELECT count(*) FROM holds h LEFT JOIN accounts a ON a.id = h.account_id
                                       WHERE a.id IS NULL""") == 0
-        client.execute(
-            generator.choice([
-                "INSERT INTO accounts VALUES (%s, 0, 0) ON CONFLICT DO NOTHING",
-                "DELETE FROM accounts WHERE id = %s",
-                "INSERT INTO holds (account_id) VALUES (%s)",
-                "DELETE FROM holds WHERE account_id = %s",
-            ]), (generator.randrange(2), ))
+        client.execute(f"SET CONSTRAINTS ALL {mode}")
+        for statement in generator.choices(statements, k=2):
+            client.execute(statement, (generator.randrange(2),))
 
     run_clients(module_group, level, change_parent_or_child, (psycopg.errors.ForeignKeyViolation,))

@@ -8,6 +8,7 @@
 #include "sql/catalog/schema_objects.h"
 #include "sql/executor/execution_environment.h"
 #include "sql/executor/record_store.h"
+#include "sql/types/value.h"
 
 namespace tallydb::sql {
 

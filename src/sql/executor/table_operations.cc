@@ -8,6 +8,7 @@
 #include "sql/executor/constraint_checks.h"
 #include "sql/executor/table_writer.h"
 #include "sql/planner/planner.h"
+#include "sql/types/row_codec.h"
 
 namespace tallydb::sql {
 namespace {

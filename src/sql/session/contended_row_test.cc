@@ -33,7 +33,7 @@ class ContendedRowTest : public testing::Test {
   }
 
   // Returns once the query waits for a lock.
-  std::future<ClientOutput> StartWaitingQuery(TestClient& client, std::string text) {
+  std::future<ClientOutput> StartWaitingQuery(TestClient& client, const std::string& text) {
     const TransactionManager& manager = node_.GetStorage().GetManager();
     const size_t wait_count = manager.ListLockWaits().size();
     auto output = std::async(std::launch::async, [&client, text] { return client.Query(text); });
