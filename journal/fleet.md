@@ -1,0 +1,33 @@
+# Running a fleet
+
+## Founding groups without a coordinator
+
+**Problem.** Each machine runs one command, in any order, and the same command must restore a machine whose disk is empty. The two cases
+look alike from that machine, but must differ: a new group needs founding members, and an erased founder must not vote again.
+
+| Option | Why not, or why |
+|---|---|
+| The first node of each group founds it alone, and the others join | If that node is erased while it cannot reach the others, it founds a second group with the same credentials |
+| Found unless a peer answers | The same, with every node |
+| An explicit `--create`, with node ids derived from the group's key and the address | Chosen. Founders need no contact, and a start without the flag can only join. With the flag, a node still joins if it reaches a peer that has committed |
+
+## The first 1,000-node run found two client faults
+
+The setup is in `docs/fleet.md`. The first power-loss run lost nothing (1,678,162 transfers and 27,571 payments checked), but:
+
+- Seven of the 20 example orchestrators hung until they were restarted, each leaving a prepare open in the other group. `ss` showed a
+  connection to a machine that had lost power, with its keepalive due in two hours.
+- Three groups paused for 40 to 60 s, and the benchmark could compare only two or three nodes in 76 groups. The node logs of two of these
+  groups showed a primary about as soon as a majority was up. The client's monitor was still waiting on a connection from before that
+  node's restart.
+
+Both have one cause: a machine acknowledges a request at the TCP level, loses power, and never sends anything again. Tests on one machine
+cannot show this, because the kernel resets the connections of a killed process. Both clients now use keepalives, the manual's connection
+string has them, and the server uses `TCP_USER_TIMEOUT` for the opposite direction. The second run had the same faults on the same machines,
+and no pause above 1.8 s in a group that kept its majority.
+
+## Throughput of a saturated small machine
+
+A two-core machine with 15 nodes committed only 260 to 430 transfers/s. I suspected the event loops' busy polling. The profile did not
+show it: it was flat, at 35,000 context switches/s, with 17% stolen time, 19% in the network tunnel and 17% in the SQL threads. With eight
+connections per group, commit groups are probably too small to share their syncs and thread wake-ups. This was not tuned.
