@@ -24,6 +24,7 @@ using rocksdb::Slice;
 thread_local bool is_cache_only = false;
 thread_local bool has_cache_miss = false;
 thread_local size_t current_readahead_bytes = 0;
+std::atomic<bool> is_page_cache_inaccessible = false;
 
 // Runs `change` unless the latch is set, and reports success in any case.
 IOStatus RunMasked(ErrorLatch& latch, absl::FunctionRef<IOStatus()> change) {
@@ -101,7 +102,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
                 char* buffer, IODebugContext* /*debug*/) const override {
     size_t total_bytes = 0;
     *result = Slice();
-    if (current_readahead_bytes > 0) {
+    if (current_readahead_bytes > 0 && !is_page_cache_inaccessible) {
       posix_fadvise(descriptor_, offset, size_bytes + current_readahead_bytes, POSIX_FADV_WILLNEED);
     }
     while (total_bytes < size_bytes) {
@@ -112,6 +113,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
         total_bytes += read_bytes;
       } else if (is_cache_only) {
         has_cache_miss = true;
+        if (read_bytes < 0 && errno == EOPNOTSUPP) is_page_cache_inaccessible = true;
         return IOStatus::Busy();
       } else if (read_bytes == 0) {
         break;
@@ -240,6 +242,8 @@ ReadTierScope::~ReadTierScope() {
   is_cache_only = false;
   current_readahead_bytes = 0;
 }
+
+bool IsPageCacheInaccessible() { return is_page_cache_inaccessible; }
 
 bool ReadTierScope::NeedsDisk() const { return has_cache_miss; }
 

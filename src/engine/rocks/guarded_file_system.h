@@ -35,4 +35,7 @@ class ReadTierScope {
   bool NeedsDisk() const;
 };
 
+// True once a file system has refused RWF_NOWAIT. Cache-only reads then hit only the block cache.
+bool IsPageCacheInaccessible();
+
 }  // namespace tallydb::rocks

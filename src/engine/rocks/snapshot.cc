@@ -54,7 +54,9 @@ class Cursor final : public EngineCursor, private Reader {
       has_cache_miss_ = scope.NeedsDisk();
       if (has_cache_miss_) return ReadOutcome::kNeedsDisk;
       if (iterator_->Valid()) {
-        if (AcceptRow()) return ReadOutcome::kFound;
+        if (!AcceptRow()) continue;
+        if (is_retry && tier != ReadTier::kCacheOnly && IsPageCacheInaccessible()) LoadNextBlocks();
+        return ReadOutcome::kFound;
       } else if (iterator_->status().IsIncomplete() && has_skip_limit_) {
         if (tier == ReadTier::kCacheOnly) return ReadOutcome::kNeedsDisk;
         CreateIterator(/*has_skip_limit=*/false);
@@ -74,6 +76,15 @@ class Cursor final : public EngineCursor, private Reader {
 
   // Grows with the scan, so that a short scan reads nothing extra.
   size_t ComputeReadaheadBytes() const { return std::min(returned_bytes_, kMaximumReadaheadBytes); }
+
+  // Reads ahead into the block cache. The next Advance seeks back, and reports any error itself.
+  void LoadNextBlocks() {
+    for (size_t size_bytes = 0; iterator_->Valid() && size_bytes < ComputeReadaheadBytes();) {
+      size_bytes += iterator_->key().size() + iterator_->value().size();
+      is_forward_ ? iterator_->Next() : iterator_->Prev();
+    }
+    CreateIterator(/*has_skip_limit=*/true);
+  }
 
   void CreateIterator(bool has_skip_limit) {
     rocksdb::ReadOptions options = MakeReadOptions(context_.snapshot);
