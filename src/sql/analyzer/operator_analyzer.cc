@@ -306,6 +306,7 @@ Result<Expression*> AnalyzeSubLink(Scope& scope, const PgQuery__SubLink& node) {
   if (node.testexpr != nullptr) return AnalyzeQuantifiedSubLink(scope, node);
   ASSIGN_OR_RETURN(Query* const query, AnalyzeSubquery(scope, *node.subselect));
   if (node.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK) {
+    if (!query->is_distinct) query->outputs.clear();  // As in PostgreSQL, they are not evaluated.
     return MakeSubquery(builder, ExpressionKind::kExistsSubquery, kBoolType, query);
   }
   if (query->outputs.size() != 1) {

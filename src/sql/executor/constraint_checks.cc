@@ -4,13 +4,24 @@
 
 #include <algorithm>
 
+#include "sql/catalog/catalog.h"
+#include "sql/types/session_services.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {
 namespace {
 
+// An updated row has values that the statement did not supply.
+bool MayShowRow(const Table& table, const EvaluationContext& context) {
+  if (context.session == nullptr) return true;  // A deferred update, which has read its columns.
+  const Catalog& catalog = context.session->GetCatalog();
+  const Role* role = catalog.FindRole(context.session->GetUserName());
+  return role != nullptr && (catalog.GetPrivileges(role->id, table.access) & kPrivilegeSelect) != 0;
+}
+
 std::string DescribeFailingRow(const Table& table, RowView row, const EvaluationContext& context) {
   constexpr size_t kMaximumValueLength = 64;
+  if (!MayShowRow(table, context)) return {};
   std::vector<std::string> values;
   for (size_t index = 0; index < row.size(); ++index) {
     if (table.columns[index].is_dropped) continue;
@@ -62,6 +73,7 @@ Status NameConstraint(Status error, const Table& table, std::string_view constra
 
 std::string FormatKey(const Table& table, std::span<const int> column_indexes,
                       std::span<const Value> values, const EvaluationContext& context) {
+  if (!MayShowRow(table, context)) return "Key";
   std::vector<std::string> names;
   std::vector<std::string> texts;
   for (size_t position = 0; position < column_indexes.size(); ++position) {

@@ -14,7 +14,8 @@ Status CheckRowConstraints(const WriteRules& rules, RowView row, Evaluator& eval
 
 // Adds the fields that name a violated constraint to `error`.
 Status NameConstraint(Status error, const Table& table, std::string_view constraint_name);
-// Returns "Key (a, b)=(1, 2)"; `values` is parallel to `column_indexes`.
+// Returns "Key (a, b)=(1, 2)", or "Key" if the session's role cannot select from `table`. `values`
+// is parallel to `column_indexes`.
 std::string FormatKey(const Table& table, std::span<const int> column_indexes,
                       std::span<const Value> values, const EvaluationContext& context);
 // The same for the columns of `index` in `row`.
