@@ -12,15 +12,18 @@ def group_by_index(records):
     return {index: list(group) for index, group in itertools.groupby(records, lambda record: record["index"])}
 
 
-def remove_changing_table(record):
-    """The dump cannot name a table whose definition it has not seen, so this table depends on its start."""
+def normalize_record(record):
+    # The dump cannot name a table whose definition it has not seen, so these rows depend on its start.
     rows = [row for row in record["rows"] if not row["table"].startswith(("changing", "keyspace_"))]
-    return {**record, "rows": rows}
+    # The rows of the large transactions would not fit in memory.
+    documents = [row for row in rows if row["table"] == "documents"]
+    rows = [row for row in rows if row["table"] != "documents"]
+    return {**record, "rows": rows, "documents_hash": hash(repr(documents))}
 
 
 def read_log(node):
     """Omits the open prepares whose entries are purged; they have no index."""
-    return [remove_changing_table(record) for record in node.dump_log() if record["index"] is not None]
+    return [normalize_record(record) for record in node.iterate_log() if record["index"] is not None]
 
 
 def check_logs(nodes, transfers):

@@ -10,7 +10,7 @@ import pytest
 from faults.fault_group import RAPID_PURGE_SETTINGS
 from faults.large_transaction import GenerationReader, GenerationWriter, create_tables
 from faults.list_append_checker import READ_COMMITTED, REPEATABLE_READ, SERIALIZABLE
-from faults.log_checker import read_log, remove_changing_table
+from faults.log_checker import normalize_record, read_log
 from faults.random_faults import DISK_LOSS_FAULTS, TRANSIENT_FAULTS, cut_power, isolate_primary
 from support.paths import TALLYDB_EXECUTABLE
 from support.waiting import wait_until
@@ -101,4 +101,4 @@ def test_log_follower_prints_exactly_the_final_log(start_fault_group, start_scen
 
 
 def read_records(path):
-    return [remove_changing_table(json.loads(line)) for line in path.read_text().split("\n")[:-1]]
+    return [normalize_record(json.loads(line)) for line in path.read_text().split("\n")[:-1]]

@@ -6,11 +6,13 @@ import os
 import select
 import shlex
 import signal
+import subprocess
 from pathlib import Path
 
 import psycopg
 
 from support.commands import run_tallydb
+from support.paths import TALLYDB_EXECUTABLE
 from support.ports import PortBlock
 from support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 
@@ -81,9 +83,14 @@ class Node:
             return False
 
     def dump_log(self):
-        """Returns the lines of `tallydb log dump --json` as dictionaries."""
-        output = run_tallydb("log", "dump", "--data-dir", self.data_directory, "--json").stdout
-        return [json.loads(line) for line in output.splitlines()]
+        return list(self.iterate_log())
+
+    def iterate_log(self):
+        """Yields the lines of `tallydb log dump --json` as dictionaries."""
+        command = [TALLYDB_EXECUTABLE, "log", "dump", "--data-dir", self.data_directory, "--json"]
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+            yield from map(json.loads, process.stdout)
+        assert process.returncode == 0, f"log dump of {self} exited with {process.returncode}"
 
     def verify(self):
         """Asserts that `tallydb verify` passes. The node must be down."""
