@@ -45,5 +45,5 @@ doubling to 1.6 s, with four times as long in between, and 20 ms with a growing 
 ## Logins
 
 Stock pgbench 15 needed 16 s for 3,000 logins, all of it client CPU for 4,096 SCRAM iterations each, and it counts that time against
-`-T`: a 12 s run committed nothing. Lowering the count for everyone would lock out pgJDBC before 42.7.4 (from memory of its SCRAM
-library; not tested). The generated password now has a second verifier with one iteration for libpq clients: 0.46 s.
+`-T`: a 12 s run committed nothing. Lowering the count for everyone would lock out pgJDBC (42.5.5 fails with "iteration must be
+>= 4096"). The generated password now has a second verifier with one iteration for libpq clients: 0.46 s.
