@@ -15,7 +15,7 @@ look alike from that machine, but must differ: a new group needs founding member
 
 The setup is in `docs/fleet.md`. The first power-loss run lost nothing (1,678,162 transfers and 27,571 payments checked), but:
 
-- Seven of the 20 example orchestrators hung until they were restarted, each leaving a prepare open in the other group. `ss` showed a
+- Eight of the 20 example orchestrators hung until they were restarted, each leaving a prepare open in the other group. `ss` showed a
   connection to a machine that had lost power, with its keepalive due in two hours.
 - Three groups paused for 40 to 60 s, and the benchmark could compare only two or three nodes in 76 groups. The node logs of two of these
   groups showed a primary about as soon as a majority was up. The client's monitor was still waiting on a connection from before that

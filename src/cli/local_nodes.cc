@@ -3,7 +3,9 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/functional/function_ref.h>
 #include <fcntl.h>
+#include <poll.h>
 #include <spawn.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -190,24 +192,30 @@ Status WaitForProcesses(const GroupSpec& group, const std::vector<StartedNode>& 
 Result<size_t> StopLocalNodes(const std::vector<GroupSpec>& groups, int signal_number,
                               Duration timeout) {
   RaiseDescriptorLimit();
-  std::vector<std::pair<const NodeSpec*, PidFile>> running_nodes;
+  struct RunningNode {
+    const NodeSpec* spec;
+    PidFile pid_file;
+    UniqueDescriptor process;  // Readable after the exit; not open if the kernel lacks pidfd_open.
+  };
+  std::vector<RunningNode> running_nodes;
   for (const GroupSpec& group : groups) {
     for (const NodeSpec& node : group.nodes) {
       if (!node.IsLocal()) continue;
       ASSIGN_OR_RETURN(PidFile pid_file, PidFile::Observe(node.data_directory));
       const std::optional<pid_t> pid = pid_file.FindOwner();
       if (!pid) continue;
+      UniqueDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, *pid, 0)));
       // The kernel reports 0 for a process of another PID namespace.
       if (*pid <= 0 || (kill(*pid, signal_number) != 0 && errno != ESRCH)) {
         return MakeError(StatusCode::kInsufficientPrivilege, "cannot signal process {} of {}", *pid,
                          node.name);
       }
       kill(*pid, SIGCONT);
-      running_nodes.emplace_back(&node, std::move(pid_file));
+      running_nodes.push_back({&node, std::move(pid_file), std::move(process)});
     }
   }
   const MonotonicTime deadline = GetSystemMonotonicTime() + timeout;
-  for (const auto& [node, pid_file] : running_nodes) {
+  for (const auto& [node, pid_file, process] : running_nodes) {
     while (const std::optional<pid_t> pid = pid_file.FindOwner()) {
       if (GetSystemMonotonicTime() >= deadline) {
         return MakeError(StatusCode::kObjectInUse, "timeout waiting for {} (process {}) to stop",
@@ -215,6 +223,10 @@ Result<size_t> StopLocalNodes(const std::vector<GroupSpec>& groups, int signal_n
       }
       SleepFor(kPollInterval);
     }
+    // The process releases its directory shortly before it exits.
+    pollfd request{.fd = process.Get(), .events = POLLIN};
+    if (process.IsOpen())
+      poll(&request, 1, static_cast<int>(timeout / std::chrono::milliseconds(1)));
   }
   return running_nodes.size();
 }

@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/coding.h"
 #include "base/status.h"
 #include "server/node_report.h"
 
@@ -55,11 +56,11 @@ struct ChangeRequest {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ChangeRequest, stream_id, index)
 
+// Encoded as a big-endian next_index followed by the lines, which saves quoting them again.
 struct ChangeBatch {
   std::string json_lines;
   uint64_t next_index = 0;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ChangeBatch, json_lines, next_index)
 
 inline constexpr AdminMethod<EmptyMessage, NodeReport> kGetStatusMethod{"get_status"};
 // These four need the primary.
@@ -94,6 +95,22 @@ Result<Message> DecodeAdminMessage(std::string_view text) {
     return MakeError(StatusCode::kProtocolViolation, "malformed administrative message: {}",
                      error.what());
   }
+}
+
+template <>
+inline std::string EncodeAdminMessage(const ChangeBatch& message) {
+  std::string bytes;
+  AppendBigEndian(bytes, message.next_index);
+  return bytes.append(message.json_lines);
+}
+
+template <>
+inline Result<ChangeBatch> DecodeAdminMessage(std::string_view text) {
+  ByteReader reader(text);
+  const auto next_index = reader.ReadBigEndian<uint64_t>();
+  if (reader.HasFailed())
+    return MakeError(StatusCode::kProtocolViolation, "malformed change batch");
+  return ChangeBatch{std::string(reader.GetRemaining()), next_index};
 }
 
 }  // namespace tallydb

@@ -2,6 +2,7 @@
 
 #include <absl/time/time.h>
 
+#include <algorithm>
 #include <map>
 #include <nlohmann/json.hpp>
 #include <set>
@@ -14,7 +15,6 @@
 namespace tallydb {
 namespace {
 
-using Json = nlohmann::ordered_json;
 using Target = sql::FormattedMutation::Target;
 
 std::string_view GetOperationName(MutationType type) {
@@ -23,6 +23,30 @@ std::string_view GetOperationName(MutationType type) {
 
 std::string FormatTime(WallTime time) {
   return absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ", absl::FromChrono(time), absl::UTCTimeZone());
+}
+
+// Appends a JSON string. The text format uses it too, so that users' text cannot break a line.
+void AppendQuoted(std::string& output, std::string_view text) {
+  const auto is_plain = [](char byte) {
+    return byte >= ' ' && byte <= '~' && byte != '"' && byte != '\\';
+  };
+  if (std::ranges::all_of(text, is_plain)) {
+    output.append(1, '"').append(text).push_back('"');
+  } else {
+    output.append(FormatJson(nlohmann::json(text)));
+  }
+}
+
+// Appends a JSON object, and returns `output`.
+std::string& AppendValues(std::string& output, const std::vector<sql::FormattedColumn>& columns) {
+  output.push_back('{');
+  for (const sql::FormattedColumn& column : columns) {
+    if (&column != &columns.front()) output.push_back(',');
+    AppendQuoted(output, column.name);
+    output.append(column.text ? ":" : ":null");
+    if (column.text) AppendQuoted(output, *column.text);
+  }
+  return output.append(1, '}');
 }
 
 bool HasGid(GroupRecordType type) {
@@ -53,8 +77,12 @@ Result<std::map<std::string, PrepareRecord>> ReadOpenPrepares(const EngineSnapsh
 }  // namespace
 
 Status LogFormatter::AppendEntry(const LogEntry& entry, std::string& output) {
-  return VisitRecords(entry,
-                      [&](const auto& record) { return AppendRecord(record, &entry, output); });
+  const std::string entry_fields = fmt::format(
+      fmt::runtime(format_ == LogFormat::kJson ? R"({{"epoch":{},"index":{},"time":"{}",)"
+                                               : "epoch={} index={} time={} "),
+      entry.GetEpoch(), entry.GetIndex(), FormatTime(entry.GetTime()));
+  return VisitRecords(
+      entry, [&](const GroupRecord& record) { return AppendRecord(record, entry_fields, output); });
 }
 
 Status LogFormatter::WritePurgedPrepares(const EngineSnapshot& snapshot, const Log& log,
@@ -75,9 +103,11 @@ Status LogFormatter::WritePurgedPrepares(const EngineSnapshot& snapshot, const L
       VisitEntries(log, log.GetStartPosition().index + 1, log.GetLastPosition().index,
                    [&](const LogEntry& entry) { return VisitRecords(entry, note_record); }));
 
+  const std::string_view entry_fields =
+      format_ == LogFormat::kJson ? R"({"epoch":null,"index":null,"time":null,)" : "";
   const auto write_record = [&](const GroupRecord& record) {
     std::string line;
-    RETURN_IF_ERROR(AppendRecord(record, /*entry=*/nullptr, line));
+    RETURN_IF_ERROR(AppendRecord(record, entry_fields, line));
     return write_line(line);
   };
   for (const auto& [gid, prepare] : prepares) {
@@ -96,65 +126,51 @@ Status LogFormatter::WritePurgedPrepares(const EngineSnapshot& snapshot, const L
   return MakeOkStatus();
 }
 
-Status LogFormatter::AppendRecord(const GroupRecord& record, const LogEntry* entry,
+// The lines are written without a JSON document, because a follower must keep up with the primary.
+Status LogFormatter::AppendRecord(const GroupRecord& record, std::string_view entry_fields,
                                   std::string& output) {
   if (record.type == GroupRecordType::kComparisonPoint) return MakeOkStatus();
-  Json line = {{"epoch", entry ? Json(entry->GetEpoch()) : Json()},
-               {"index", entry ? Json(entry->GetIndex()) : Json()},
-               {"time", entry ? Json(FormatTime(entry->GetTime())) : Json()},
-               {"type", GetRecordTypeName(record.type)},
-               {"gid", HasGid(record.type) ? Json(record.gid) : Json()}};
+  const bool is_json = format_ == LogFormat::kJson;
+  output.append(entry_fields).append(is_json ? R"("type":")" : "type=");
+  output.append(GetRecordTypeName(record.type));
+  if (is_json) output.append(HasGid(record.type) ? R"(","gid":)" : R"(","gid":null)");
+  if (HasGid(record.type)) AppendQuoted(output.append(is_json ? "" : " gid="), record.gid);
   if (const auto& id = record.large_write_id) {
-    line["large_write_id"] = fmt::format("{}.{}", id->epoch, id->index);
+    const std::string text = fmt::format("{}.{}", id->epoch, id->index);
+    AppendQuoted(output.append(is_json ? R"(,"large_write_id":)" : " large_write_id="), text);
   }
-  RETURN_IF_ERROR(DecodeRows(record.mutation_list, line["rows"] = Json::array()));
-  AppendLine(line, output);
+  if (is_json) output.append(R"(,"rows":[)");
+  RETURN_IF_ERROR(AppendRows(record.mutation_list, output));
+  output.append(is_json ? "]}\n" : "\n");
   return MakeOkStatus();
 }
 
-Status LogFormatter::DecodeRows(std::string_view mutation_list, Json& rows) {
+Status LogFormatter::AppendRows(std::string_view mutation_list, std::string& output) {
   ByteReader reader(mutation_list);
   while (const std::optional<Mutation> mutation = ReadMutation(reader)) {
     const KeyspaceId keyspace = GetKeyspace(mutation->key);
     if (keyspace == kPreparedKeyspace && mutation->type == MutationType::kPut) {
       ASSIGN_OR_RETURN(const PrepareRecord prepare, DecodePrepareRecord(mutation->value));
-      RETURN_IF_ERROR(DecodeRows(prepare.mutation_list, rows));
+      RETURN_IF_ERROR(AppendRows(prepare.mutation_list, output));
     }
     if (keyspace < kFirstUserKeyspace && keyspace != kCatalogKeyspace) continue;
-    sql::FormattedMutation formatted = rows_.Format(*mutation);
-    if (formatted.target == Target::kIndex) continue;
-    Json values = Json::object();
-    for (sql::FormattedColumn& column : formatted.columns) {
-      values[column.name] = column.text ? Json(*std::move(column.text)) : Json();
+    sql::FormattedMutation row = rows_.Format(*mutation);
+    if (row.target == Target::kIndex) continue;
+    if (row.target == Target::kCatalog) row.relation_name = "pg_catalog";
+    if (row.relation_name.empty()) row.relation_name = fmt::format("keyspace_{}", keyspace);
+    const std::string_view operation = GetOperationName(mutation->type);
+    if (format_ == LogFormat::kJson) {
+      AppendQuoted(output.append(output.ends_with('[') ? R"({"table":)" : R"(,{"table":)"),
+                   row.relation_name);
+      output.append(R"(,"operation":")").append(operation).append(R"(","values":)");
+      AppendValues(output, row.columns).push_back('}');
+    } else {
+      AppendQuoted(output.append(" | ").append(operation).append(" "), row.relation_name);
+      AppendValues(output.append(" "), row.columns);
     }
-    if (formatted.target == Target::kCatalog) formatted.relation_name = "pg_catalog";
-    if (formatted.relation_name.empty()) {
-      formatted.relation_name = fmt::format("keyspace_{}", keyspace);
-    }
-    rows.push_back({{"table", std::move(formatted.relation_name)},
-                    {"operation", GetOperationName(mutation->type)},
-                    {"values", std::move(values)}});
   }
   if (reader.HasFailed()) return MakeError(StatusCode::kDataCorrupted, "malformed mutation list");
   return MakeOkStatus();
-}
-
-void LogFormatter::AppendLine(const Json& line, std::string& output) const {
-  if (format_ == LogFormat::kJson) {
-    output.append(FormatJson(line)).push_back('\n');
-    return;
-  }
-  // Users' text keeps its JSON quoting, so that it cannot break the line.
-  for (const auto& [name, value] : line.items()) {
-    if (name == "rows" || value.is_null()) continue;
-    const bool is_quoted = name == "gid" || !value.is_string();
-    output += fmt::format("{}={} ", name, is_quoted ? FormatJson(value) : value.get<std::string>());
-  }
-  for (const Json& row : line["rows"]) {
-    output += fmt::format("| {} {} {} ", row["operation"].get<std::string>(),
-                          FormatJson(row["table"]), FormatJson(row["values"]));
-  }
-  output.back() = '\n';
 }
 
 }  // namespace tallydb

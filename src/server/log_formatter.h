@@ -2,7 +2,6 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <nlohmann/json_fwd.hpp>
 #include <string>
 #include <string_view>
 
@@ -31,11 +30,11 @@ class LogFormatter {
                              absl::FunctionRef<Status(std::string_view)> write_line);
 
  private:
-  // `entry` is nullptr for a record that is no longer in the log.
-  Status AppendRecord(const GroupRecord& record, const LogEntry* entry, std::string& output);
-  // Appends the table and catalog rows of `mutation_list` to the array `rows`.
-  Status DecodeRows(std::string_view mutation_list, nlohmann::ordered_json& rows);
-  void AppendLine(const nlohmann::ordered_json& line, std::string& output) const;
+  // `entry_fields` is the start of the line, with the epoch, index and time.
+  Status AppendRecord(const GroupRecord& record, std::string_view entry_fields,
+                      std::string& output);
+  // Appends the table and catalog rows of `mutation_list`.
+  Status AppendRows(std::string_view mutation_list, std::string& output);
 
   const LogFormat format_;
   sql::RowFormatter rows_;

@@ -5,6 +5,7 @@ import json
 import shutil
 import signal
 import subprocess
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -19,6 +20,13 @@ def get_error(*arguments):
     result = run_tallydb(*arguments, check=False)
     assert result.returncode != 0, result.stdout
     return result.stderr
+
+
+def is_running(command_line_path):
+    try:
+        return bool(command_line_path.read_bytes())  # Empty for a zombie.
+    except OSError:
+        return False
 
 
 @contextlib.contextmanager
@@ -80,7 +88,9 @@ def test_start_restores_erased_node_under_new_identity(group):
     assert old_id not in member_ids and len(member_ids) == 4
     with node.connect() as connection:
         assert query_value(connection, "SELECT count(*) FROM items") == 1
+    command_line_paths = [Path(f"/proc/{member.get_pid()}/cmdline") for member in group.nodes]
     group.stop()
+    assert not any(map(is_running, command_line_paths))
     for stopped_node in group.nodes:
         assert not (stopped_node.data_directory / "tallydb.pid").exists()
         stopped_node.verify()
