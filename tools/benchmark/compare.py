@@ -22,6 +22,7 @@ import json
 import resource
 import shlex
 import shutil
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -145,7 +146,9 @@ def load_server(server: Server, tallydb_path: Path, account_count: int) -> None:
     server.reset()
 
 
-def run_measurement(options: argparse.Namespace, servers: list[tuple[ServerSpecification, Server]]) -> None:
+def run_measurement(options: argparse.Namespace, servers: list[tuple[ServerSpecification, Server]]) -> int:
+    """Returns the number of failed runs."""
+    failure_count = 0
     for workload, rate, _, (specification, server) in itertools.product(
         options.workloads.split(","), map(int, options.rates.split(",")), range(options.runs), servers
     ):
@@ -159,8 +162,15 @@ def run_measurement(options: argparse.Namespace, servers: list[tuple[ServerSpeci
                 "rate_per_second": rate,
                 "connection_count": count,
             }
-            for result in measure_run(server, run, options.clients.split(",")):
+            try:
+                results = measure_run(server, run, options.clients.split(","))
+            except SystemExit as failure:
+                print(f"{labels}: {failure}", file=sys.stderr, flush=True)
+                failure_count += 1
+                continue
+            for result in results:
                 print(json.dumps({**labels, **result}), flush=True)
+    return failure_count
 
 
 def main() -> None:
@@ -188,8 +198,8 @@ def main() -> None:
             ]
         for load in loads:
             load.result()
-        for options in plan:
-            run_measurement(options, servers)
+        if failure_count := sum(run_measurement(options, servers) for options in plan):
+            raise SystemExit(f"{failure_count} runs failed")
 
 
 if __name__ == "__main__":
