@@ -37,7 +37,8 @@ commit.
 ## Wrong guesses and harness faults
 
 - Bug 3 looked like two record fragments spliced across the hole. It was a stale checksum state.
-- The first 1,000 cuts had only about 1,100 commits in flight each, because the next cut came before all clients had reconnected.
-  The test now waits for 3,000 sessions.
+- A random cut leaves only 500 to 1,500 of the 3,000 committers with an unknown outcome. The guess was that the others had not
+  reconnected yet, and the test now waits for 3,000 sessions, but the number did not rise: the others are earlier in their
+  transactions. Only the two-step hang above reaches 3,000.
 - The tests assumed that ports below 32768 are never ephemeral; on some machines the range starts at 16384.
 - The log check held every row of the large transactions in memory, and was killed at 11 GB. It now hashes them.
