@@ -39,4 +39,6 @@ virtual machine; three alternating runs of 6 s. The figure is the SQL threads' C
 
 OpenSSL does not say whether its last read emptied the socket, so an edge-triggered reader pays a second `recv` per round trip. A BIO
 callback now records it, which gained 6% on average. Keeping the record buffers gained nothing measurable and costs 33 KiB per
-connection, so they are still released. The remaining 9 µs per round trip was not profiled.
+connection, so they are still released. With 3,000 connections and 16 SQL threads the remaining cost was about 19 µs per round trip
+(`docs/deployment.md`). A profile with 3,000 connections put 15% of the node's time in libssl and libcrypto, spread evenly, with trivial accessors such as
+`SSL_get_rbio` near the top: cache misses on each connection's OpenSSL objects, not encryption. Kernel TLS was not tried.
