@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/coding.h"
+#include "base/format_version.h"
 
 namespace tallydb {
 
@@ -37,14 +38,6 @@ Result<std::optional<std::string>> ReadStateFile(FileSystem& file_system, const 
   RETURN_IF_ERROR(content.GetStatus());
   ASSIGN_OR_RETURN(const std::string_view payload, DecodeState(path, format_version, *content));
   return std::string(payload);
-}
-
-Status CheckFormatVersion(std::string_view path, uint32_t found_version,
-                          uint32_t supported_version) {
-  if (found_version == supported_version) return MakeOkStatus();
-  return MakeError(StatusCode::kFeatureNotSupported,
-                   "{} has format version {}, but this build supports only version {}", path,
-                   found_version, supported_version);
 }
 
 }  // namespace tallydb

@@ -27,8 +27,4 @@ std::string EncodeState(uint32_t format_version, std::string_view payload);
 Result<std::string_view> DecodeState(std::string_view path, uint32_t format_version,
                                      std::string_view content);
 
-// Returns kFeatureNotSupported, naming `path` and both versions, unless they are equal.
-Status CheckFormatVersion(std::string_view path, uint32_t found_version,
-                          uint32_t supported_version);
-
 }  // namespace tallydb

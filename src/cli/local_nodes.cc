@@ -150,7 +150,7 @@ Result<std::vector<StartedNode>> StartLocalNodes(const GroupSpec& group) {
   std::vector<StartedNode> started_nodes;
   for (const NodeSpec& node : group.nodes) {
     if (!node.IsLocal()) continue;
-    ASSIGN_OR_RETURN(const PidFile pid_file, PidFile::Observe(node.data_directory));
+    ASSIGN_OR_RETURN(const PidFile pid_file, PidFile::OpenForObservation(node.data_directory));
     if (pid_file.FindOwner()) continue;
     ASSIGN_OR_RETURN(const bool exists, HasNodeConfig(node.data_directory));
     if (exists) {
@@ -201,7 +201,7 @@ Result<size_t> StopLocalNodes(const std::vector<GroupSpec>& groups, int signal_n
   for (const GroupSpec& group : groups) {
     for (const NodeSpec& node : group.nodes) {
       if (!node.IsLocal()) continue;
-      ASSIGN_OR_RETURN(PidFile pid_file, PidFile::Observe(node.data_directory));
+      ASSIGN_OR_RETURN(PidFile pid_file, PidFile::OpenForObservation(node.data_directory));
       const std::optional<pid_t> pid = pid_file.FindOwner();
       if (!pid) continue;
       UniqueDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, *pid, 0)));

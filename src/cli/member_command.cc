@@ -37,9 +37,9 @@ Result<MemberReport> WaitForMember(const AdminTarget& target, MemberRole role, D
       return member;
     }
     if (node->seed_total_bytes > 0) {
-      progress.Report("seeding", 1.0 * node->seed_received_bytes / node->seed_total_bytes);
+      progress.ReportProgress("seeding", 1.0 * node->seed_received_bytes / node->seed_total_bytes);
     } else {
-      progress.Report("catching up", 1.0 * node->applied_index / primary.applied_index);
+      progress.ReportProgress("catching up", 1.0 * node->applied_index / primary.applied_index);
     }
     const uint64_t new_progress = node->seed_received_bytes + node->applied_index;
     if (std::exchange(last_progress, new_progress) != new_progress) {

@@ -12,7 +12,7 @@ namespace tallydb::cli {
 // operation that takes less.
 class ProgressPrinter {
  public:
-  void Report(std::string_view activity, double completed_fraction) {
+  void ReportProgress(std::string_view activity, double completed_fraction) {
     const MonotonicTime now = GetSystemMonotonicTime();
     if (now - last_print_time_ < std::chrono::seconds(1)) return;
     last_print_time_ = now;

@@ -27,7 +27,7 @@ inline CLI::Option* AddRepositoryOptions(CLI::App& command, RepositoryOptions& o
 }
 
 inline backup::ProgressCallback MakeProgressCallback() {
-  return std::bind_front(&ProgressPrinter::Report, ProgressPrinter());
+  return std::bind_front(&ProgressPrinter::ReportProgress, ProgressPrinter());
 }
 
 inline Result<backup::RestoreOptions> MakeRestoreOptions(const RepositoryOptions& options) {

@@ -31,7 +31,7 @@ Result<uint64_t> CompareWithRepository(const VerifyOptions& options) {
 }
 
 Status RunVerify(const VerifyOptions& options) {
-  ASSIGN_OR_RETURN(const PidFile pid_file, PidFile::Observe(options.data_directory));
+  ASSIGN_OR_RETURN(const PidFile pid_file, PidFile::OpenForObservation(options.data_directory));
   if (const std::optional<pid_t> pid = pid_file.FindOwner()) {
     return MakeError(StatusCode::kObjectInUse, "data directory \"{}\" is in use by process {}",
                      options.data_directory, *pid)
@@ -41,7 +41,7 @@ Status RunVerify(const VerifyOptions& options) {
   ASSIGN_OR_RETURN(const VerificationReport report,
                    VerifyDataDirectory(GetPosixFileSystem(), *CreateRocksDbEngineFactory({}),
                                        options.data_directory, [&progress](double fraction) {
-                                         progress.Report("verifying", fraction);
+                                         progress.ReportProgress("verifying", fraction);
                                        }));
   std::optional<uint64_t> backup_row_count;
   if (!options.source.repository_path.empty()) {

@@ -37,7 +37,7 @@ class Switchover {
         context_.publisher.GetDeliveredIndex() < last_index) {
       return std::nullopt;
     }
-    raft.Resign(successor_id_, now);
+    raft.ResignAsPrimary(successor_id_, now);
     has_resigned_ = true;
     deadline_ = std::max(deadline_, now + 3 * context_.options.election_timeout);
     return std::nullopt;

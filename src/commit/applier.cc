@@ -276,7 +276,7 @@ Status Applier::CollectLargeWrites(const std::shared_ptr<const ReadView>& view) 
       sealed_ids.insert(write.id);
     }
   }
-  stager_.Reconcile(view, std::move(sealed_ids));
+  stager_.ReconcileStagedWrites(view, std::move(sealed_ids));
   if (deletions.empty()) return MakeOkStatus();
   mutation_batch_.Clear();
   RETURN_IF_ERROR(mutation_batch_.AddMutationList(deletions));

@@ -1,5 +1,7 @@
 #include "commit/commit_group.h"
 
+#include "base/format_version.h"
+
 namespace tallydb {
 namespace {
 
@@ -77,11 +79,7 @@ std::optional<GroupRecord> CommitGroupReader::ReadRecord() {
 }
 
 Status CommitGroupReader::GetStatus() const {
-  if (format_version_ != kGroupFormatVersion) {
-    return MakeError(StatusCode::kFeatureNotSupported,
-                     "commit group has format version {}, but this build supports version {}",
-                     format_version_, kGroupFormatVersion);
-  }
+  RETURN_IF_ERROR(CheckFormatVersion("commit group", format_version_, kGroupFormatVersion));
   if (reader_.HasFailed()) {
     return MakeError(StatusCode::kDataCorrupted, "commit group has a malformed record");
   }

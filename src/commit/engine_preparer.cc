@@ -21,7 +21,7 @@ EnginePreparer::EnginePreparer(NodeContext& context, Engine& engine,
 void EnginePreparer::PrepareNextEntry() {
   std::optional<LogEntry> entry = context_.sequencer.TakeEntry();
   if (!entry) return;
-  Status status = context_.prepare_timer.Measure([&] { return PrepareEntry(*entry); });
+  Status status = context_.prepare_timer.MeasureStep([&] { return PrepareEntry(*entry); });
   if (!status.IsOk()) return handle_failure_(std::move(status));
   append_entry_(*std::move(entry));
   executor_->Post([this] { PrepareNextEntry(); });

@@ -10,8 +10,8 @@ LargeWriteStager::LargeWriteStager(NodeContext& context, Engine& engine,
       staged_ids_(staged_ids.begin(), staged_ids.end()),
       executor_(context.environment.executor_factory, "staging") {}
 
-void LargeWriteStager::Reconcile(std::shared_ptr<const ReadView> view,
-                                 std::set<LargeWriteId> sealed_ids) {
+void LargeWriteStager::ReconcileStagedWrites(std::shared_ptr<const ReadView> view,
+                                             std::set<LargeWriteId> sealed_ids) {
   // A node that never sees a large write never starts the thread.
   if (!has_reconciled_ && sealed_ids.empty() && GetStagedIds().empty()) return;
   has_reconciled_ = true;

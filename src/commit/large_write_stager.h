@@ -21,9 +21,10 @@ class LargeWriteStager {
 
   // `sealed_ids` are the writes that an entry after view->applied_index can commit. Builds their
   // files, discards all others, and then advances GetStagedIndex to that index.
-  void Reconcile(std::shared_ptr<const ReadView> view, std::set<LargeWriteId> sealed_ids);
+  void ReconcileStagedWrites(std::shared_ptr<const ReadView> view,
+                             std::set<LargeWriteId> sealed_ids);
   // Builds the files of `id` unless they exist, then calls `on_staged` on any thread. They are kept
-  // until a Reconcile at or after `commit_index`.
+  // until ReconcileStagedWrites at or after `commit_index`.
   void EnsureStaged(LargeWriteId id, LogIndex commit_index, Task on_staged);
 
   LogIndex GetStagedIndex() const { return staged_index_; }

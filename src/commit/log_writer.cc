@@ -31,7 +31,7 @@ void LogWriter::EnqueueOperation(absl::AnyInvocable<Status()> operation, Task on
 
 void LogWriter::RunOperation(absl::AnyInvocable<Status()>& operation, Task& on_success) {
   if (has_failed_) return;
-  Status status = context_.log_timer.Measure([&] { return operation(); });
+  Status status = context_.log_timer.MeasureStep([&] { return operation(); });
   if (!status.IsOk()) {
     has_failed_ = true;
     return handle_failure_(std::move(status));

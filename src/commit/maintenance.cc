@@ -74,7 +74,7 @@ bool Maintenance::NeedsEngineSync(LogIndex purge_index) const {
 }
 
 Status Maintenance::SyncEngine() {
-  RETURN_IF_ERROR(context_.engine_sync_timer.Measure([this] { return engine_.Sync(); }));
+  RETURN_IF_ERROR(context_.engine_sync_timer.MeasureStep([this] { return engine_.Sync(); }));
   return StoreDurablePoint();
 }
 

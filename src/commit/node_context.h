@@ -28,7 +28,7 @@ class StageTimer {
     const std::lock_guard lock(mutex_);
     timing_.Add(clock_.GetMonotonicTime() - start_time);
   }
-  Status Measure(const auto& step) {
+  Status MeasureStep(const auto& step) {
     Start();
     Status status = step();
     Stop();

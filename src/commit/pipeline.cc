@@ -59,7 +59,7 @@ void Pipeline::Start(uint64_t random_seed) {
 }
 
 void Pipeline::Stop() {
-  driver_.Halt();
+  driver_.HaltReplication();
   context_.environment.transport.SetMessageHandler(nullptr);
   context_.environment.transport.SetRpcHandler(kExportCheckpointMethod, nullptr);
   driver_.Stop();
@@ -95,7 +95,7 @@ FailureHandler Pipeline::MakeFailureHandler() {
 
 void Pipeline::HandleFailure(Status status) {
   if (has_failed_.exchange(true)) return;
-  driver_.Halt();
+  driver_.HaltReplication();
   report_failure_(std::move(status));
 }
 

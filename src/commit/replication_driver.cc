@@ -35,13 +35,13 @@ void ReplicationDriver::Start(RaftInitialState initial_state, uint64_t random_se
   HandleInput([](Raft& raft, MonotonicTime now) { raft.HandleTimer(now); });
 }
 
-void ReplicationDriver::Halt() {
+void ReplicationDriver::HaltReplication() {
   Completions completions;
   std::unique_lock lock(mutex_);
   if (!raft_) return;
   context_.sequencer.StopEpoch();
   context_.publisher.Stop();
-  raft_->Resign(NodeId{}, context_.GetTime());
+  raft_->ResignAsPrimary(NodeId{}, context_.GetTime());
   for (OutgoingMessage& message : raft_->TakeOutput().messages) {
     context_.environment.transport.Send(std::move(message));
   }
@@ -234,7 +234,7 @@ void ReplicationDriver::CheckDiskTimeout(MonotonicTime now) {
   // A stalled entry also reveals hung disks on a majority of the replicas.
   if (is_elected_ && (is_disk_hung || context_.sequencer.IsStalledSince(limit))) {
     spdlog::warn("the commit pipeline has made no progress for {} ms", timeout_ms);
-    raft_->Resign(NodeId{}, now);
+    raft_->ResignAsPrimary(NodeId{}, now);
   }
 }
 

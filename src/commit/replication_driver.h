@@ -43,10 +43,11 @@ class ReplicationDriver {
   void Start(RaftInitialState initial_state, uint64_t random_seed);
   // Steps down, makes the node unavailable and fails the pending requests. Later inputs are
   // ignored. Does not block.
-  void Halt();
+  void HaltReplication();
   void Stop() { timer_executor_.Stop(); }
 
-  // Calls `input` under the mutex and executes the resulting output. Returns false after Halt.
+  // Calls `input` under the mutex and executes the resulting output. Returns false after
+  // HaltReplication.
   bool HandleInput(absl::FunctionRef<void(Raft&, MonotonicTime now)> input);
   // Calls `callback`, without locks, with the result of `condition`, which can also give inputs.
   void WaitForCondition(Condition condition, StatusCallback callback);
@@ -88,7 +89,7 @@ class ReplicationDriver {
   const Dependencies dependencies_;
 
   std::mutex mutex_;
-  std::unique_ptr<Raft> raft_;  // Null before Start and after Halt.
+  std::unique_ptr<Raft> raft_;  // Null before Start and after HaltReplication.
   // The state of Raft after the previous input.
   Epoch epoch_{};
   bool is_elected_ = false;

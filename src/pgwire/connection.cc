@@ -35,14 +35,14 @@ void Connection::Start() {
   Status status =
       loop_.Watch(stream_.GetDescriptor(), EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, *this);
   if (!status.IsOk()) stream_.Interrupt(std::move(status));
-  Activate();
+  ActivateFiber();
 }
 
 void Connection::Terminate(Status reason) {
   if (state_ == State::kClosed) return;
   stream_.Interrupt(std::move(reason));
   if (state_ == State::kIdle) {
-    Activate();
+    ActivateFiber();
   } else if (is_logged_in_) {
     processor_.GetSession()->Cancel();
   }
@@ -51,14 +51,14 @@ void Connection::Terminate(Status reason) {
 void Connection::HandleIoEvents(uint32_t epoll_events) {
   stream_.HandleIoEvents(epoll_events);
   if (state_ == State::kIdle) {
-    if (stream_.IsReadable()) Activate();
+    if (stream_.IsReadable()) ActivateFiber();
   } else if ((epoll_events & (EPOLLRDHUP | EPOLLERR)) != 0 && is_logged_in_) {
     // The client is gone; its statement must not keep locks while it waits for another one.
     processor_.GetSession()->Cancel();
   }
 }
 
-void Connection::Activate() {
+void Connection::ActivateFiber() {
   state_ = State::kActive;
   StartFiber([this] {
     stream_.AcquireBuffers();
@@ -144,7 +144,7 @@ void Connection::WaitForBarrierWithoutFiber() {
       stream_.Interrupt(status);
       processor_.HandleBarrierFailure(std::move(status));
     }
-    Activate();
+    ActivateFiber();
   });
 }
 

@@ -49,7 +49,7 @@ class Connection final : public IoHandler {
  private:
   enum class State : uint8_t { kIdle, kActive, kWaitingForBarrier, kClosed };
 
-  void Activate();
+  void ActivateFiber();
   void SetPriority(bool has_priority);
   Status LogIn();
   Status ProcessAvailableInput();

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/coding.h"
+#include "base/format_version.h"
 
 namespace tallydb {
 namespace {
@@ -67,11 +68,7 @@ Status FrameDecoder::DecodePrefix() {
   frame_.kind = FrameKind{reader.ReadBigEndian<uint8_t>()};
   header_size_bytes_ = reader.ReadBigEndian<uint32_t>();
   body_size_bytes_ = reader.ReadBigEndian<uint32_t>();
-  if (format_version != kFrameFormatVersion) {
-    return MakeError(StatusCode::kFeatureNotSupported,
-                     "peer frame has format version {}; this build supports version {}",
-                     format_version, kFrameFormatVersion);
-  }
+  RETURN_IF_ERROR(CheckFormatVersion("peer frame", format_version, kFrameFormatVersion));
   if (frame_.kind < FrameKind::kMessage || frame_.kind > FrameKind::kRpcResponse ||
       header_size_bytes_ > kMaximumFrameHeaderSizeBytes ||
       body_size_bytes_ > kMaximumFrameBodySizeBytes) {

@@ -44,7 +44,7 @@ void Raft::HandleTimer(MonotonicTime now) {
     BecomePrimaryIfElected();
   } else if ((can_time_out && !primary_->HasQuorum()) ||
              !context_->log.CanBeVoter(context_->GetSelfId())) {
-    Resign(NodeId{}, now);
+    ResignAsPrimary(NodeId{}, now);
   } else {
     primary_->HandleTimer();
   }
@@ -156,7 +156,7 @@ uint64_t Raft::RequestConfirmation() {
   return primary_->RequestConfirmation();
 }
 
-void Raft::Resign(NodeId successor_id, MonotonicTime now) {
+void Raft::ResignAsPrimary(NodeId successor_id, MonotonicTime now) {
   AdvanceTime(now);
   if (primary_ == nullptr) return;
   primary_->SendResignation(successor_id);
@@ -244,7 +244,7 @@ ApplyProgress Raft::GetMajorityApplyProgress() const {
 void Raft::AdvanceTime(MonotonicTime now) { context_->now = std::max(context_->now, now); }
 
 void Raft::AdoptEpoch(Epoch epoch) {
-  Resign(NodeId{}, context_->now);
+  ResignAsPrimary(NodeId{}, context_->now);
   context_->SetVote(epoch, NodeId{}, 0);
   election_->ReturnToReplica();
 }

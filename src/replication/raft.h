@@ -27,7 +27,7 @@ class RaftContext;
 //   3. executes the output, and acts on changes of GetRole, GetEpoch and GetCommitIndex;
 //   4. arranges a call of HandleTimer at GetNextDeadline (an early or extra call is harmless).
 // When the role becomes kPrimary, the driver appends a no-op entry after GetLastPosition.
-// After a disk error the driver calls Resign, sends the messages and destroys the object.
+// After a disk error the driver calls ResignAsPrimary, sends the messages and destroys the object.
 class Raft {
  public:
   Raft(RaftOptions options, RaftInitialState initial_state, MonotonicTime now);
@@ -62,7 +62,7 @@ class Raft {
   // timeout. `successor_id`, if not zero, campaigns at once. For a switchover, first stop
   // sequencing and wait until the successor's durable_index is the last index. Does nothing in
   // another role.
-  void Resign(NodeId successor_id, MonotonicTime now);
+  void ResignAsPrimary(NodeId successor_id, MonotonicTime now);
   // Both start a change that is complete when GetCommittedMembership shows it. kObjectInUse means
   // that another change is in progress: retry. SetMember adds a member or changes its addresses or
   // role; a new voter is kJoiningVoter until it has caught up. A member that has caught up replaces

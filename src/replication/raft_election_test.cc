@@ -91,7 +91,7 @@ TEST_P(RaftElectionTest, RestartedVotersRespectLease) {
 
 TEST_P(RaftElectionTest, SuccessorTakesOverWithoutTimeout) {
   StartGroup(4);
-  GetRaft(0).Resign(GetId(2), GetNode(0).GetProcess().GetMonotonicTime());
+  GetRaft(0).ResignAsPrimary(GetId(2), GetNode(0).GetProcess().GetMonotonicTime());
   EXPECT_FALSE(GetNode(0).HasLease());
   GetNode(0).ExecuteOutput();
   EXPECT_TRUE(WaitUntilOtherPrimary(10ms));

@@ -49,8 +49,8 @@ class FailoverRun final : public RaftTestGroup {
     } else if (fault == Fault::kGroupRestart) {
       for (const size_t index : {0, 1, 2, 3}) RestartNode(index);
     } else {
-      GetRaft(0).Resign(fault == Fault::kSwitchover ? GetId(1) : NodeId{},
-                        GetNode(0).GetProcess().GetMonotonicTime());
+      GetRaft(0).ResignAsPrimary(fault == Fault::kSwitchover ? GetId(1) : NodeId{},
+                                 GetNode(0).GetProcess().GetMonotonicTime());
       GetNode(0).ExecuteOutput();
     }
   }

@@ -35,7 +35,7 @@ Result<PidFile> PidFile::Acquire(const std::string& data_directory) {
   }
 }
 
-Result<PidFile> PidFile::Observe(const std::string& data_directory) {
+Result<PidFile> PidFile::OpenForObservation(const std::string& data_directory) {
   std::string path = JoinPath(data_directory, kPidFileName);
   UniqueDescriptor descriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!descriptor.IsOpen() && errno != ENOENT) return MakeSystemError(errno, "open", path);

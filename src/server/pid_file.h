@@ -17,7 +17,7 @@ class PidFile {
   // Locks the directory for this process. Fails with kObjectInUse if another process has it.
   static Result<PidFile> Acquire(const std::string& data_directory);
   // Observes the lock from another process: closing the file would release the caller's own lock.
-  static Result<PidFile> Observe(const std::string& data_directory);
+  static Result<PidFile> OpenForObservation(const std::string& data_directory);
 
   // Returns the other process that holds the lock.
   std::optional<pid_t> FindOwner() const;
@@ -30,7 +30,7 @@ class PidFile {
       : path_(std::move(path)), descriptor_(std::move(descriptor)) {}
 
   std::string path_;
-  UniqueDescriptor descriptor_;  // Not open if Observe found no file.
+  UniqueDescriptor descriptor_;  // Not open if OpenForObservation found no file.
 };
 
 }  // namespace tallydb

@@ -74,7 +74,7 @@ TEST_P(IsolationTest, ReadsOfPreparedSerializableTransactionStayProtectedAfterPr
 
   const auto reader = Begin(kSerializable);
   EXPECT_EQ(ReadRow(*reader, "b"), "2");
-  ASSERT_OK(Connect()->Decide({"gid", Decision::kCommit, "user"}));
+  ASSERT_OK(Connect()->DecidePrepared({"gid", Decision::kCommit, "user"}));
   ASSERT_OK(WriteRow(*reader, "a", "10"));
   EXPECT_EQ(reader->Commit().GetCode(), StatusCode::kSerializationFailure);
 }

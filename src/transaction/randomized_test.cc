@@ -53,8 +53,8 @@ TEST_P(RandomizedTest, WritesSavepointsAndScansMatchModel) {
       const std::string gid = std::to_string(round);
       ASSERT_OK(transaction->Prepare(gid, "user", "database"));
       if (random() % 2 == 0) database_.ChangeRole(NodeRole::kPrimary);
-      ASSERT_OK(
-          Connect()->Decide({gid, is_commit ? Decision::kCommit : Decision::kRollback, "user"}));
+      ASSERT_OK(Connect()->DecidePrepared(
+          {gid, is_commit ? Decision::kCommit : Decision::kRollback, "user"}));
     } else if (is_commit) {
       ASSERT_OK(transaction->Commit());
     }
@@ -115,7 +115,7 @@ TEST_P(RandomizedTest, ConcurrentTransfersConserveEveryBalance) {
         }
         if (random() % 20 != 0) return transaction->Commit();
         RETURN_IF_ERROR(transaction->Prepare(gid, "user", "database"));
-        return transaction->Decide({gid, Decision::kCommit, "user"}).GetStatus();
+        return transaction->DecidePrepared({gid, Decision::kCommit, "user"}).GetStatus();
       }();
       transaction->Rollback();
       if (status.IsOk()) {

@@ -89,7 +89,7 @@ Result<LogIndex> SerializableValidator::SequenceCommit(const SerializableFootpri
                                                        LogIndex snapshot_index,
                                                        Sequencer sequence) {
   const std::lock_guard lock(mutex_);
-  RETURN_IF_ERROR(Validate(footprint, snapshot_index));
+  RETURN_IF_ERROR(ValidateFootprint(footprint, snapshot_index));
   ASSIGN_OR_RETURN(const LogIndex index, sequence());
   RecordWrites(footprint.writes, index);
   return index;
@@ -99,7 +99,7 @@ Result<LogIndex> SerializableValidator::SequencePrepare(const SerializableFootpr
                                                         LogIndex snapshot_index,
                                                         Sequencer sequence) {
   const std::lock_guard lock(mutex_);
-  RETURN_IF_ERROR(Validate(footprint, snapshot_index));
+  RETURN_IF_ERROR(ValidateFootprint(footprint, snapshot_index));
   for (const SerializableFootprint* prepared : prepared_footprints_) {
     if (prepared->writes.Intersects(footprint.reads)) {
       return MakeDependencyError("A prepared transaction has written data that this one read.");
@@ -124,8 +124,8 @@ void SerializableValidator::RestorePrepare(const SerializableFootprint& footprin
   prepared_footprints_.insert(&footprint);
 }
 
-Status SerializableValidator::Validate(const SerializableFootprint& footprint,
-                                       LogIndex snapshot_index) const {
+Status SerializableValidator::ValidateFootprint(const SerializableFootprint& footprint,
+                                                LogIndex snapshot_index) const {
   if (HasWriteAfter(footprint.reads, snapshot_index)) {
     return MakeDependencyError("A concurrent transaction has written data that this one read.");
   }

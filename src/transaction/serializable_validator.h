@@ -71,7 +71,7 @@ class SerializableValidator {
   void RestorePrepare(const SerializableFootprint& footprint);
 
  private:
-  Status Validate(const SerializableFootprint& footprint, LogIndex snapshot_index) const;
+  Status ValidateFootprint(const SerializableFootprint& footprint, LogIndex snapshot_index) const;
   bool HasWriteAfter(const KeySet& reads, LogIndex snapshot_index) const;
   void RecordWrites(const KeySet& writes, LogIndex index);
   void PruneWrites();

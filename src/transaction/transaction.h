@@ -256,7 +256,7 @@ class Transaction {
   // Returns after the prepare is committed. In every case the transaction has ended.
   Status Prepare(std::string_view gid, std::string_view owner, std::string_view database);
   // Requires that no transaction is active. Every transient failure is kConnectionFailure.
-  Result<DecisionResult> Decide(const DecisionRequest& request);
+  Result<DecisionResult> DecidePrepared(const DecisionRequest& request);
   // A recovery scan: a primary confirms its epoch first.
   Result<std::vector<PreparedTransactionInfo>> ListPreparedTransactions();
   Result<std::optional<OutcomeInfo>> FindOutcome(std::string_view gid);

@@ -237,7 +237,7 @@ Status Transaction::Prepare(std::string_view gid, std::string_view owner,
   return primary.WaitForPublication(*index).IsOk() ? Status() : MakeUnknownOutcomeError();
 }
 
-Result<DecisionResult> Transaction::Decide(const DecisionRequest& request) {
+Result<DecisionResult> Transaction::DecidePrepared(const DecisionRequest& request) {
   CHECK(!state_->is_active, "connection {} is in a transaction", state_->connection->GetId());
   RETURN_IF_ERROR(CheckGidSize(request.gid));
   auto answer = TryDecide(*state_, request);

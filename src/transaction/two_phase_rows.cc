@@ -2,18 +2,12 @@
 
 #include <algorithm>
 
+#include "base/format_version.h"
+
 namespace tallydb {
 namespace {
 
 constexpr uint8_t kFormatVersion = 1;
-
-Status CheckFormatVersion(ByteReader& reader, std::string_view row_kind) {
-  const auto version = reader.ReadBigEndian<uint8_t>();
-  if (version == kFormatVersion) return {};
-  return MakeError(StatusCode::kDataCorrupted,
-                   "{} has format version {}; this build reads version {}", row_kind, version,
-                   kFormatVersion);
-}
 
 void AppendTime(std::string& output, WallTime time) {
   AppendBigEndian<int64_t>(output, time.time_since_epoch().count());
@@ -114,7 +108,8 @@ std::string EncodePrepareRecord(const PrepareRecord& record) {
 
 Result<PrepareRecord> DecodePrepareRecord(std::string_view value) {
   ByteReader reader(value);
-  RETURN_IF_ERROR(CheckFormatVersion(reader, "prepare record"));
+  RETURN_IF_ERROR(
+      CheckFormatVersion("prepare record", reader.ReadBigEndian<uint8_t>(), kFormatVersion));
   PrepareRecord record;
   record.info.gid = reader.ReadLengthPrefixed();
   record.info.owner = reader.ReadLengthPrefixed();
@@ -153,7 +148,8 @@ std::string EncodeOutcomeValue(Decision decision, WallTime decided_at) {
 
 Result<OutcomeInfo> DecodeOutcomeRow(std::string_view key, std::string_view value) {
   ByteReader reader(value);
-  RETURN_IF_ERROR(CheckFormatVersion(reader, "gid outcome"));
+  RETURN_IF_ERROR(
+      CheckFormatVersion("gid outcome", reader.ReadBigEndian<uint8_t>(), kFormatVersion));
   OutcomeInfo outcome{std::string(key.substr(kKeyspacePrefixSizeBytes)),
                       ReadEnumeration(reader, Decision::kRollback), ReadTime(reader)};
   if (reader.HasFailed() || !reader.IsAtEnd() || outcome.decision < Decision::kCommit) {

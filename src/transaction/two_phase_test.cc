@@ -17,8 +17,9 @@ class TwoPhaseTest : public TransactionFixture {
   }
 
   // Returns the DecisionResult as a digit, or the SQLSTATE of the error.
-  std::string Decide(std::string_view gid, Decision decision, std::string_view user = "user") {
-    const auto result = Connect()->Decide({gid, decision, user});
+  std::string DecidePrepared(std::string_view gid, Decision decision,
+                             std::string_view user = "user") {
+    const auto result = Connect()->DecidePrepared({gid, decision, user});
     return result.IsOk() ? std::to_string(ToInteger(*result))
                          : FormatSqlState(result.GetStatus().GetCode());
   }
@@ -36,7 +37,7 @@ TEST_F(TwoPhaseTest, PromotionRestoresEveryKindOfLock) {
   }
   database_.ChangeRole(NodeRole::kReplica);
   EXPECT_EQ(GetValueOrAbort(Begin()->ListPreparedTransactions()).at(0).gid, "gid");
-  EXPECT_EQ(Decide("gid", Decision::kCommit), "08006");
+  EXPECT_EQ(DecidePrepared("gid", Decision::kCommit), "08006");
   database_.ChangeRole(NodeRole::kPrimary);
 
   EXPECT_TRUE(IsLocked("a") && IsLocked("b") && IsLocked("c"));
@@ -46,7 +47,7 @@ TEST_F(TwoPhaseTest, PromotionRestoresEveryKindOfLock) {
       GetValueOrAbort(Begin()->AcquireAdvisoryLock("name", true, false, WaitPolicy::kNoWait)));
   EXPECT_EQ(ReadRow(*Begin(), "a"), "1");
 
-  EXPECT_EQ(Decide("gid", Decision::kCommit), "0");
+  EXPECT_EQ(DecidePrepared("gid", Decision::kCommit), "0");
   EXPECT_EQ(ScanRows(*Begin()), (Rows{{"a", "10"}, {"b", "2"}, {"c", "3"}}));
   EXPECT_EQ(LockRow(*Begin(), "a"), "10");
   EXPECT_OK(Begin()->LockTable(7, TableLockMode::kAccessExclusive, WaitPolicy::kNoWait));
@@ -56,21 +57,21 @@ TEST_F(TwoPhaseTest, PromotionRestoresEveryKindOfLock) {
 TEST_F(TwoPhaseTest, DecisionsAreIdempotentAndFinal) {
   ASSERT_OK(PrepareRows("gid", {{"a", "10"}}));
   EXPECT_EQ(PrepareRows("gid", {}).GetCode(), StatusCode::kDuplicateObject);
-  EXPECT_EQ(Decide("gid", Decision::kCommit, "other"), "42501");
-  EXPECT_EQ(Decide("gid", Decision::kCommit), "0");
+  EXPECT_EQ(DecidePrepared("gid", Decision::kCommit, "other"), "42501");
+  EXPECT_EQ(DecidePrepared("gid", Decision::kCommit), "0");
   database_.ChangeRole(NodeRole::kPrimary);
 
   const size_t record_count = GetService().GetRecordCount();
-  EXPECT_EQ(Decide("gid", Decision::kCommit), "1");
-  EXPECT_EQ(Decide("gid", Decision::kRollback), "55000");
-  EXPECT_EQ(Decide("unknown", Decision::kCommit), "42704");
+  EXPECT_EQ(DecidePrepared("gid", Decision::kCommit), "1");
+  EXPECT_EQ(DecidePrepared("gid", Decision::kRollback), "55000");
+  EXPECT_EQ(DecidePrepared("unknown", Decision::kCommit), "42704");
   EXPECT_EQ(PrepareRows("gid", {}).GetCode(), StatusCode::kDuplicateObject);
   EXPECT_EQ(GetService().GetRecordCount(), record_count);
   EXPECT_EQ(GetService().GetConfirmationCount(), 3);
 }
 
 TEST_F(TwoPhaseTest, RollbackOfUnknownGidRejectsDelayedPrepare) {
-  EXPECT_EQ(Decide("late", Decision::kRollback), "2");
+  EXPECT_EQ(DecidePrepared("late", Decision::kRollback), "2");
   EXPECT_EQ(PrepareRows("late", {{"a", "10"}}).GetCode(), StatusCode::kDuplicateObject);
   EXPECT_FALSE(IsLocked("a"));
 }
@@ -78,10 +79,10 @@ TEST_F(TwoPhaseTest, RollbackOfUnknownGidRejectsDelayedPrepare) {
 TEST_F(TwoPhaseTest, RefusedDecisionIsTransientAndKeepsLocks) {
   ASSERT_OK(PrepareRows("gid", {{"a", "10"}}));
   GetService().SetSequenceError(MakeError(StatusCode::kDiskFull, "disk is full"));
-  EXPECT_EQ(Decide("gid", Decision::kRollback), "08006");
+  EXPECT_EQ(DecidePrepared("gid", Decision::kRollback), "08006");
   EXPECT_TRUE(IsLocked("a"));
   GetService().SetSequenceError({});
-  EXPECT_EQ(Decide("gid", Decision::kRollback), "0");
+  EXPECT_EQ(DecidePrepared("gid", Decision::kRollback), "0");
   EXPECT_EQ(LockRow(*Begin(), "a"), "1");
 }
 
@@ -89,8 +90,8 @@ TEST_F(TwoPhaseTest, ConcurrentOppositeDecisionsHaveOneOutcome) {
   for (int round = 0; round < 50; ++round) {
     const std::string gid = std::to_string(round);
     ASSERT_OK(PrepareRows(gid, {{gid, "committed"}}));
-    auto commit = RunAsync([&] { return Decide(gid, Decision::kCommit); });
-    const std::string rollback = Decide(gid, Decision::kRollback);
+    auto commit = RunAsync([&] { return DecidePrepared(gid, Decision::kCommit); });
+    const std::string rollback = DecidePrepared(gid, Decision::kRollback);
     const std::string outcome = commit.get() + " " + rollback + " " + ReadRow(*Begin(), gid);
     EXPECT_TRUE(outcome == "0 55000 committed" || outcome == "55000 0 absent") << outcome;
   }
@@ -108,7 +109,7 @@ TEST_F(TwoPhaseTest, CompactLocksSurvivePromotionAndTheirRowsAreDeleted) {
   auto value = RunAsync([&] { return LockRow(*waiter, "a"); });
   WaitForLockWaiters(1);
   EXPECT_EQ(database_.GetManager().ListLockWaits().at(0).blockers.at(0).gid, "gid");
-  EXPECT_EQ(Decide("gid", Decision::kCommit), "0");
+  EXPECT_EQ(DecidePrepared("gid", Decision::kCommit), "0");
   EXPECT_EQ(value.get(), "10");
   const auto reader = Begin();
   const auto cursor = GetValueOrAbort(
@@ -123,7 +124,7 @@ TEST_F(TwoPhaseTest, SchemaChangeBehindPreparedTransactionLetsStatementsThrough)
   auto status = RunAsync([&] { return Begin()->LockTable(7, TableLockMode::kAccessExclusive); });
   WaitForLockWaiters(1);
   EXPECT_OK(Begin()->LockTable(7, TableLockMode::kRowExclusive));
-  EXPECT_EQ(Decide("gid", Decision::kCommit), "0");
+  EXPECT_EQ(DecidePrepared("gid", Decision::kCommit), "0");
   EXPECT_OK(status.get());
 }
 
@@ -134,9 +135,9 @@ class OutcomeExpiryTest : public TwoPhaseTest {
 
 TEST_F(OutcomeExpiryTest, ExpiresOutcomeButNeverOpenPrepare) {
   ASSERT_OK(PrepareRows("open", {{"a", "10"}}));
-  EXPECT_EQ(Decide("decided", Decision::kRollback), "2");
+  EXPECT_EQ(DecidePrepared("decided", Decision::kRollback), "2");
   WaitUntil([&] { return !GetValueOrAbort(Begin()->FindOutcome("decided")); });
-  EXPECT_EQ(Decide("open", Decision::kCommit), "0");
+  EXPECT_EQ(DecidePrepared("open", Decision::kCommit), "0");
 }
 
 }  // namespace

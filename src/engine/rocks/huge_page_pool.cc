@@ -39,7 +39,7 @@ HugePagePool& HugePagePool::GetInstance() {
 
 char* HugePagePool::AcquirePage() {
   std::unique_lock lock(mutex_);
-  if (free_pages_.size() <= kMinimumFreePageCount) executor_->Post([this] { Refill(); });
+  if (free_pages_.size() <= kMinimumFreePageCount) executor_->Post([this] { RefillPool(); });
   if (free_pages_.empty()) {
     lock.unlock();
     return MapHugePage();
@@ -56,7 +56,7 @@ void HugePagePool::ReleasePage(char* page) {
   munmap(page, kHugePageSizeBytes);
 }
 
-void HugePagePool::Refill() {
+void HugePagePool::RefillPool() {
   for (std::unique_lock lock(mutex_); free_pages_.size() < kMinimumFreePageCount;) {
     lock.unlock();
     char* const page = MapHugePage();

@@ -25,7 +25,7 @@ class HugePagePool {
   void ReleasePage(char* page);
 
  private:
-  void Refill();
+  void RefillPool();
 
   std::mutex mutex_;
   std::vector<char*> free_pages_;

@@ -28,11 +28,12 @@ class MemoryNetwork::MemoryTransport final : public HandlerRegistry {
 
   void Send(OutgoingMessage outgoing) override {
     if (network_.observer_ && !is_muted_) network_.observer_(outgoing);
-    network_.Transmit(address_, outgoing.peer_address, ToInteger(outgoing.channel),
-                      /*can_duplicate=*/true,
-                      [message = std::move(outgoing.message)](MemoryTransport& receiver) mutable {
-                        receiver.DispatchMessage(std::move(message));
-                      });
+    network_.TransmitMessage(
+        address_, outgoing.peer_address, ToInteger(outgoing.channel),
+        /*can_duplicate=*/true,
+        [message = std::move(outgoing.message)](MemoryTransport& receiver) mutable {
+          receiver.DispatchMessage(std::move(message));
+        });
   }
 
   void Call(std::string_view peer_address, std::string_view method, std::string request,
@@ -42,21 +43,21 @@ class MemoryNetwork::MemoryTransport final : public HandlerRegistry {
     executor_->PostAfter(timeout, [this, call_id] {
       FinishCall(call_id, MakeError(StatusCode::kConnectionFailure, "call {} timed out", call_id));
     });
-    network_.Transmit(address_, std::string(peer_address), kRpcChannel, /*can_duplicate=*/false,
-                      [caller = address_, call_id, method = std::string(method),
-                       request = std::move(request)](MemoryTransport& receiver) {
-                        receiver.DispatchRequest(method, request,
-                                                 receiver.MakeResponder(caller, call_id));
-                      });
+    network_.TransmitMessage(
+        address_, std::string(peer_address), kRpcChannel, /*can_duplicate=*/false,
+        [caller = address_, call_id, method = std::string(method),
+         request = std::move(request)](MemoryTransport& receiver) {
+          receiver.DispatchRequest(method, request, receiver.MakeResponder(caller, call_id));
+        });
   }
 
  private:
   RpcCallback MakeResponder(const std::string& caller, uint64_t call_id) {
     return [&network = network_, source = address_, caller, call_id](Result<std::string> result) {
-      network.Transmit(source, caller, kRpcChannel, /*can_duplicate=*/false,
-                       [call_id, result = std::move(result)](MemoryTransport& receiver) {
-                         receiver.FinishCall(call_id, result);
-                       });
+      network.TransmitMessage(source, caller, kRpcChannel, /*can_duplicate=*/false,
+                              [call_id, result = std::move(result)](MemoryTransport& receiver) {
+                                receiver.FinishCall(call_id, result);
+                              });
     };
   }
 
@@ -88,8 +89,8 @@ void MemoryNetwork::HealLinks() {
 
 void MemoryNetwork::MuteTransport(const std::string& address) { transports_.at(address)->Mute(); }
 
-void MemoryNetwork::Transmit(const std::string& source, const std::string& destination, int channel,
-                             bool can_duplicate, Delivery delivery) {
+void MemoryNetwork::TransmitMessage(const std::string& source, const std::string& destination,
+                                    int channel, bool can_duplicate, Delivery delivery) {
   SeededRandom& random = scheduler_.GetRandom();
   const auto sender = transports_.find(source);
   if (sender == transports_.end() || sender->second->IsMuted() ||

@@ -49,8 +49,8 @@ class MemoryNetwork {
   class MemoryTransport;
   using Delivery = std::function<void(MemoryTransport&)>;
 
-  void Transmit(const std::string& source, const std::string& destination, int channel,
-                bool can_duplicate, Delivery delivery);
+  void TransmitMessage(const std::string& source, const std::string& destination, int channel,
+                       bool can_duplicate, Delivery delivery);
   void DeliverAfter(Duration delay, const std::string& destination, Delivery delivery);
 
   SimulatedScheduler& scheduler_;

@@ -51,9 +51,9 @@ Result<Expression*> AnalyzeArray(Scope& scope, const PgQuery__AArrayExpr& node,
     }
     ASSIGN_OR_RETURN(element_type, scope.builder.CoerceToCommonType(elements, "ARRAY"));
   }
-  return scope.builder.Make(ExpressionKind::kArray,
-                            {MakeArrayType(element_type->id), element_type->modifier},
-                            std::move(elements));
+  return scope.builder.MakeExpression(ExpressionKind::kArray,
+                                      {MakeArrayType(element_type->id), element_type->modifier},
+                                      std::move(elements));
 }
 
 Result<Expression*> AnalyzeCast(Scope& scope, const PgQuery__TypeCast& node) {
@@ -83,26 +83,26 @@ Result<Expression*> AnalyzeConnective(Scope& scope, const PgQuery__BoolExpr& nod
     ASSIGN_OR_RETURN(operands.emplace_back(), AnalyzeBoolean(scope, *argument, name));
   }
   if (is_not) return scope.builder.MakeNot(operands[0]);
-  return scope.builder.Combine(is_and ? ExpressionKind::kAnd : ExpressionKind::kOr,
-                               std::move(operands));
+  return scope.builder.CombineConditions(is_and ? ExpressionKind::kAnd : ExpressionKind::kOr,
+                                         std::move(operands));
 }
 
 Result<Expression*> AnalyzeNullTest(Scope& scope, const PgQuery__NullTest& node) {
   StatementBuilder& builder = scope.builder;
   ASSIGN_OR_RETURN(ExpressionList fields, AnalyzeRowFields(scope, *node.arg));
   for (Expression*& field : fields) {
-    field = builder.Make(ExpressionKind::kIsNull, kBoolType, {field});
+    field = builder.MakeExpression(ExpressionKind::kIsNull, kBoolType, {field});
     if (node.nulltesttype == PG_QUERY__NULL_TEST_TYPE__IS_NOT_NULL) field = builder.MakeNot(field);
   }
   if (fields.empty()) return builder.MakeConstant(Value::MakeBool(true));
-  return builder.Combine(ExpressionKind::kAnd, std::move(fields));
+  return builder.CombineConditions(ExpressionKind::kAnd, std::move(fields));
 }
 
 Result<Expression*> AnalyzeBooleanTest(Scope& scope, const PgQuery__BooleanTest& node) {
   StatementBuilder& builder = scope.builder;
   ASSIGN_OR_RETURN(Expression* const value, AnalyzeBoolean(scope, *node.arg, "IS"));
   const auto make_is_true = [&](Expression* operand) {
-    return builder.Make(ExpressionKind::kIsTrue, kBoolType, {operand});
+    return builder.MakeExpression(ExpressionKind::kIsTrue, kBoolType, {operand});
   };
   switch (node.booltesttype) {
     case PG_QUERY__BOOL_TEST_TYPE__IS_TRUE:
@@ -114,9 +114,9 @@ Result<Expression*> AnalyzeBooleanTest(Scope& scope, const PgQuery__BooleanTest&
     case PG_QUERY__BOOL_TEST_TYPE__IS_NOT_FALSE:
       return builder.MakeNot(make_is_true(builder.MakeNot(value)));
     case PG_QUERY__BOOL_TEST_TYPE__IS_UNKNOWN:
-      return builder.Make(ExpressionKind::kIsNull, kBoolType, {value});
+      return builder.MakeExpression(ExpressionKind::kIsNull, kBoolType, {value});
     default:
-      return builder.MakeNot(builder.Make(ExpressionKind::kIsNull, kBoolType, {value}));
+      return builder.MakeNot(builder.MakeExpression(ExpressionKind::kIsNull, kBoolType, {value}));
   }
 }
 
@@ -146,7 +146,7 @@ Result<Expression*> AnalyzeCaseBranches(Scope& scope, const PgQuery__CaseExpr& n
     arguments.insert(arguments.end(), {conditions[index], results[index + 1]});
   }
   arguments.push_back(results[0]);
-  return builder.Make(ExpressionKind::kCase, type, std::move(arguments));
+  return builder.MakeExpression(ExpressionKind::kCase, type, std::move(arguments));
 }
 
 Clause ForbidSetFunctions(Clause clause, std::string_view construct_name) {
@@ -168,7 +168,7 @@ Result<Expression*> AnalyzeCoalesce(Scope& scope, const PgQuery__CoalesceExpr& n
   const ScopedValue clause(scope.clause, ForbidSetFunctions(scope.clause, "COALESCE"));
   ASSIGN_OR_RETURN(ExpressionList values, AnalyzeExpressions(scope, PARSE_LIST(node, args)));
   ASSIGN_OR_RETURN(const Type type, scope.builder.CoerceToCommonType(values, "COALESCE"));
-  return scope.builder.Make(ExpressionKind::kCoalesce, type, std::move(values));
+  return scope.builder.MakeExpression(ExpressionKind::kCoalesce, type, std::move(values));
 }
 
 Result<Expression*> AnalyzeExtremum(Scope& scope, const PgQuery__MinMaxExpr& node) {
@@ -190,7 +190,7 @@ Result<Expression*> AnalyzeRecord(Scope& scope, const ParseNode& node) {
   for (Expression*& field : fields) {
     ASSIGN_OR_RETURN(field, scope.builder.ResolveUnknown(field));
   }
-  return scope.builder.Make(ExpressionKind::kArray, {TypeId::kRecord}, std::move(fields));
+  return scope.builder.MakeExpression(ExpressionKind::kArray, {TypeId::kRecord}, std::move(fields));
 }
 
 Result<Expression*> ApplySubscript(Scope& scope, Expression* value, const PgQuery__AIndices& node) {
@@ -204,8 +204,9 @@ Result<Expression*> ApplySubscript(Scope& scope, Expression* value, const PgQuer
                      FormatType(value->type.id));
   }
   ASSIGN_OR_RETURN(subscript, builder.CoerceArgument(subscript, TypeId::kInt4, "a subscript"));
-  return builder.Make(ExpressionKind::kSubscript,
-                      {GetElementType(value->type.id), value->type.modifier}, {value, subscript});
+  return builder.MakeExpression(ExpressionKind::kSubscript,
+                                {GetElementType(value->type.id), value->type.modifier},
+                                {value, subscript});
 }
 
 Result<Expression*> AnalyzeIndirection(Scope& scope, const PgQuery__AIndirection& node) {
@@ -293,7 +294,7 @@ Result<Expression*> AnalyzeExpression(Scope& scope, const ParseNode& node) {
   RETURN_IF_ERROR(CheckStackDepth());
   int location = -1;
   Result<Expression*> result = AnalyzeNode(scope, node, location);
-  if (!result.IsOk()) return scope.builder.Locate(std::move(result).GetStatus(), location);
+  if (!result.IsOk()) return scope.builder.AttachLocation(std::move(result).GetStatus(), location);
   Expression* expression = *result;
   if (expression->node_count > kMaximumNodeCount) {
     return MakeError(StatusCode::kStatementTooComplex, "expression has more than {} nodes",
@@ -339,8 +340,8 @@ Result<Expression*> BindOperand(StatementBuilder& builder, Expression* operand,
     return make_body(operand);
   }
   ASSIGN_OR_RETURN(Expression* const body,
-                   make_body(builder.Make(ExpressionKind::kOperand, operand->type)));
-  return builder.Make(ExpressionKind::kLet, body->type, {operand, body});
+                   make_body(builder.MakeExpression(ExpressionKind::kOperand, operand->type)));
+  return builder.MakeExpression(ExpressionKind::kLet, body->type, {operand, body});
 }
 
 Result<std::string_view> GetBuiltinName(ParseNodeList names) {

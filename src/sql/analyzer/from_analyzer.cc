@@ -25,7 +25,8 @@ class FromAnalyzer {
     }
     switch (node.node_case) {
       case PG_QUERY__NODE__NODE_RANGE_VAR:
-        return builder_.Locate(AnalyzeNamedRelation(*node.range_var), node.range_var->location);
+        return builder_.AttachLocation(AnalyzeNamedRelation(*node.range_var),
+                                       node.range_var->location);
       case PG_QUERY__NODE__NODE_RANGE_SUBSELECT:
         return AnalyzeDerivedTable(*node.range_subselect);
       case PG_QUERY__NODE__NODE_RANGE_FUNCTION:
@@ -257,10 +258,11 @@ class FromAnalyzer {
     result.columns.insert(result.columns.end(), left.columns.begin(), left.columns.end());
     result.columns.insert(result.columns.end(), right.columns.begin(), right.columns.end());
     if (is_right_join) std::swap(left, right);
-    result.source = builder_.MakeJoin(
-        node.jointype == PG_QUERY__JOIN_TYPE__JOIN_INNER ? SourceKind::kInnerJoin
-                                                         : SourceKind::kLeftJoin,
-        left.source, right.source, builder_.Combine(ExpressionKind::kAnd, std::move(conditions)));
+    result.source =
+        builder_.MakeJoin(node.jointype == PG_QUERY__JOIN_TYPE__JOIN_INNER ? SourceKind::kInnerJoin
+                                                                           : SourceKind::kLeftJoin,
+                          left.source, right.source,
+                          builder_.CombineConditions(ExpressionKind::kAnd, std::move(conditions)));
     for (Source* conversion : conversions) {
       result.source = builder_.MakeJoin(SourceKind::kInnerJoin, result.source, conversion, nullptr);
     }

@@ -228,7 +228,7 @@ Result<Expression*> AnalyzeFunctionCall(Scope& scope, const PgQuery__FuncCall& n
   for (SlotIndex slot = slots.begin; slot < slots.end; ++slot) {
     fields.push_back(builder.MakeSlot(slot));
   }
-  return builder.Make(ExpressionKind::kArray, record_type, std::move(fields));
+  return builder.MakeExpression(ExpressionKind::kArray, record_type, std::move(fields));
 }
 
 Result<Expression*> AnalyzeValueFunction(Scope& scope, const PgQuery__SQLValueFunction& node) {

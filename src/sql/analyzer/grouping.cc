@@ -31,11 +31,12 @@ Status CheckSlotIsGrouped(Scope& scope, SlotIndex slot, int location) {
     return {};
   }
   const SlotDescription& column = scope.builder.GetStatement().slots[slot];
-  return scope.builder.Locate(MakeError(StatusCode::kGroupingError,
-                                        "column \"{}.{}\" must appear in the GROUP BY clause or be "
-                                        "used in an aggregate function",
-                                        column.relation_name, column.name),
-                              location);
+  return scope.builder.AttachLocation(
+      MakeError(StatusCode::kGroupingError,
+                "column \"{}.{}\" must appear in the GROUP BY clause or be "
+                "used in an aggregate function",
+                column.relation_name, column.name),
+      location);
 }
 
 Status ReplaceGroupKeys(Scope& scope, Expression& expression) {

@@ -81,7 +81,7 @@ class ModificationAnalyzer {
   Status ResolveTarget(const PgQuery__RangeVar& node, CommandKind command, PrivilegeSet privilege,
                        std::string_view command_name) {
     const Result<const Table*> table = ResolveStoredTable(builder_, node);
-    RETURN_IF_ERROR(builder_.Locate(table.GetStatus(), node.location));
+    RETURN_IF_ERROR(builder_.AttachLocation(table.GetStatus(), node.location));
     table_ = *table;
     builder_.RecordTableUse(*table_, privilege, /*is_written=*/true);
     builder_.RecordSideEffect();
@@ -109,7 +109,7 @@ class ModificationAnalyzer {
   Result<int> ResolveTargetColumn(const PgQuery__ResTarget& target) {
     const std::optional<int> index = table_->FindColumn(target.name);
     if (!index) {
-      return builder_.Locate(
+      return builder_.AttachLocation(
           MakeError(StatusCode::kUndefinedColumn, "column \"{}\" of relation \"{}\" does not exist",
                     target.name, table_->name),
           target.location);

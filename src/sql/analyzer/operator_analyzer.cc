@@ -46,10 +46,10 @@ Result<Expression*> CompareRows(StatementBuilder& builder, std::string_view name
   ASSIGN_OR_RETURN(ExpressionList fields, CompareFields(builder, name, left, right));
   const Comparison comparison = FindComparison(name);
   if (fields.size() == 1 || comparison == Comparison::kEqual) {
-    return builder.Combine(ExpressionKind::kAnd, std::move(fields));
+    return builder.CombineConditions(ExpressionKind::kAnd, std::move(fields));
   }
   if (comparison == Comparison::kNotEqual) {
-    return builder.Combine(ExpressionKind::kOr, std::move(fields));
+    return builder.CombineConditions(ExpressionKind::kOr, std::move(fields));
   }
   if (comparison == Comparison::kNone || fields.size() > kMaximumOrderedFieldCount ||
       std::ranges::any_of(fields, &Expression::IsVolatile)) {
@@ -62,8 +62,9 @@ Result<Expression*> CompareRows(StatementBuilder& builder, std::string_view name
     Expression* exclusive = builder.Add(**field);
     exclusive->comparison = is_less ? Comparison::kLess : Comparison::kGreater;
     (*field)->comparison = is_less ? Comparison::kLessOrEqual : Comparison::kGreaterOrEqual;
-    result = builder.Combine(ExpressionKind::kAnd,
-                             {*field, builder.Combine(ExpressionKind::kOr, {exclusive, result})});
+    result = builder.CombineConditions(
+        ExpressionKind::kAnd,
+        {*field, builder.CombineConditions(ExpressionKind::kOr, {exclusive, result})});
   }
   return result;
 }
@@ -114,8 +115,8 @@ Result<Expression*> CompareWithList(StatementBuilder& builder, std::string_view 
     for (Expression*& item : constants) {
       ASSIGN_OR_RETURN(item, builder.Coerce(item, {*type}, CastContext::kImplicit));
     }
-    Expression* array =
-        builder.Make(ExpressionKind::kArray, {MakeArrayType(*type)}, std::move(constants));
+    Expression* array = builder.MakeExpression(ExpressionKind::kArray, {MakeArrayType(*type)},
+                                               std::move(constants));
     ASSIGN_OR_RETURN(
         tests.emplace_back(),
         MakeQuantifiedComparison(builder,
@@ -127,7 +128,8 @@ Result<Expression*> CompareWithList(StatementBuilder& builder, std::string_view 
   for (Expression* item : others) {
     ASSIGN_OR_RETURN(tests.emplace_back(), MakePredicate(builder, name, left, item));
   }
-  return builder.Combine(is_in ? ExpressionKind::kOr : ExpressionKind::kAnd, std::move(tests));
+  return builder.CombineConditions(is_in ? ExpressionKind::kOr : ExpressionKind::kAnd,
+                                   std::move(tests));
 }
 
 Result<Expression*> AnalyzeInList(Scope& scope, const PgQuery__AExpr& node, std::string_view name) {
@@ -145,15 +147,15 @@ Result<Expression*> AnalyzeInList(Scope& scope, const PgQuery__AExpr& node, std:
     ASSIGN_OR_RETURN(const ExpressionList right, AnalyzeRowFields(scope, *item));
     ASSIGN_OR_RETURN(tests.emplace_back(), CompareRows(builder, name, left, right));
   }
-  return builder.Combine(name == "=" ? ExpressionKind::kOr : ExpressionKind::kAnd,
-                         std::move(tests));
+  return builder.CombineConditions(name == "=" ? ExpressionKind::kOr : ExpressionKind::kAnd,
+                                   std::move(tests));
 }
 
 Result<Expression*> MakeRangeTest(StatementBuilder& builder, Expression* value, Expression* low,
                                   Expression* high) {
   ASSIGN_OR_RETURN(Expression* const above_low, builder.MakeOperator(">=", {value, low}));
   ASSIGN_OR_RETURN(Expression* const below_high, builder.MakeOperator("<=", {value, high}));
-  return builder.Combine(ExpressionKind::kAnd, {above_low, below_high});
+  return builder.CombineConditions(ExpressionKind::kAnd, {above_low, below_high});
 }
 
 Result<Expression*> AnalyzeBetween(Scope& scope, const PgQuery__AExpr& node, bool is_symmetric,
@@ -167,7 +169,7 @@ Result<Expression*> AnalyzeBetween(Scope& scope, const PgQuery__AExpr& node, boo
     if (is_symmetric) {
       ASSIGN_OR_RETURN(Expression* const swapped,
                        MakeRangeTest(builder, value, bounds[1], bounds[0]));
-      test = builder.Combine(ExpressionKind::kOr, {test, swapped});
+      test = builder.CombineConditions(ExpressionKind::kOr, {test, swapped});
     }
     return is_negated ? builder.MakeNot(test) : test;
   });
@@ -182,15 +184,15 @@ Result<Expression*> AnalyzeDistinct(Scope& scope, const PgQuery__AExpr& node, bo
   };
   if (left.size() == 1 && right.size() == 1 &&
       (is_null_literal(*node.lexpr) || is_null_literal(*node.rexpr))) {
-    Expression* test = builder.Make(ExpressionKind::kIsNull, kBoolType,
-                                    is_null_literal(*node.rexpr) ? left : right);
+    Expression* test = builder.MakeExpression(ExpressionKind::kIsNull, kBoolType,
+                                              is_null_literal(*node.rexpr) ? left : right);
     return is_negated ? test : builder.MakeNot(test);
   }
   ASSIGN_OR_RETURN(ExpressionList fields, CompareFields(builder, "=", left, right));
   for (Expression*& field : fields) {
-    field = builder.Make(ExpressionKind::kIsDistinct, kBoolType, field->arguments);
+    field = builder.MakeExpression(ExpressionKind::kIsDistinct, kBoolType, field->arguments);
   }
-  Expression* test = builder.Combine(ExpressionKind::kOr, std::move(fields));
+  Expression* test = builder.CombineConditions(ExpressionKind::kOr, std::move(fields));
   return is_negated ? builder.MakeNot(test) : test;
 }
 
@@ -200,7 +202,7 @@ Result<Expression*> AnalyzeNullIf(StatementBuilder& builder, const ExpressionLis
   return BindOperand(builder, test->arguments[0], [&](Expression* value) -> Result<Expression*> {
     Expression bound_test = *test;
     bound_test.arguments[0] = value;
-    return builder.Make(
+    return builder.MakeExpression(
         ExpressionKind::kCase, value->type,
         {builder.Add(std::move(bound_test)), builder.MakeConstant(Value(), value->type), value});
   });

@@ -79,9 +79,10 @@ Status GroupSetOperation(Scope& scope, bool is_intersection) {
   };
   ASSIGN_OR_RETURN(Expression* const is_only_left, add_aggregate("bool_and"));
   ASSIGN_OR_RETURN(Expression* const is_in_left, add_aggregate("bool_or"));
-  query.having = is_intersection ? builder.Combine(ExpressionKind::kAnd,
-                                                   {is_in_left, builder.MakeNot(is_only_left)})
-                                 : is_only_left;
+  query.having = is_intersection
+                     ? builder.CombineConditions(ExpressionKind::kAnd,
+                                                 {is_in_left, builder.MakeNot(is_only_left)})
+                     : is_only_left;
   return {};
 }
 

@@ -19,7 +19,7 @@ std::vector<TypeId> GetTypeIds(std::span<Expression* const> expressions) {
   return types;
 }
 
-Status StatementBuilder::Locate(Status error, int location) const {
+Status StatementBuilder::AttachLocation(Status error, int location) const {
   return AttachPosition(std::move(error), text_, location);
 }
 
@@ -107,7 +107,8 @@ Expression* StatementBuilder::Add(Expression expression) {
   return &statement_.expressions.emplace_back(std::move(expression));
 }
 
-Expression* StatementBuilder::Make(ExpressionKind kind, Type type, ExpressionList arguments) {
+Expression* StatementBuilder::MakeExpression(ExpressionKind kind, Type type,
+                                             ExpressionList arguments) {
   return Add({.kind = kind, .type = type, .arguments = std::move(arguments)});
 }
 
@@ -128,7 +129,8 @@ Result<Expression*> StatementBuilder::MakeFieldSelection(Expression* record,
                      "could not identify column \"{}\" in record data type", field_name);
   }
   const Value subscript = Value::MakeInt4(static_cast<int32_t>(field - fields.begin() + 1));
-  return Make(ExpressionKind::kSubscript, {field->type}, {record, MakeConstant(subscript)});
+  return MakeExpression(ExpressionKind::kSubscript, {field->type},
+                        {record, MakeConstant(subscript)});
 }
 
 Expression* StatementBuilder::MakeConstant(const Value& value, Type type) {
@@ -140,10 +142,10 @@ Expression* StatementBuilder::MakeSlot(SlotIndex slot) {
   return Add({.kind = ExpressionKind::kSlot, .type = statement_.slots[slot].type, .index = slot});
 }
 
-Expression* StatementBuilder::Combine(ExpressionKind kind, ExpressionList operands) {
+Expression* StatementBuilder::CombineConditions(ExpressionKind kind, ExpressionList operands) {
   std::erase(operands, nullptr);
   if (operands.size() <= 1) return operands.empty() ? nullptr : operands[0];
-  return Make(kind, kBoolType, std::move(operands));
+  return MakeExpression(kind, kBoolType, std::move(operands));
 }
 
 Result<Expression*> StatementBuilder::MakeParameter(int number) {
@@ -202,7 +204,7 @@ Expression* StatementBuilder::MakeCast(Expression* value, Type target, CastConte
 Result<Expression*> StatementBuilder::CoerceParameter(const Expression& parameter, TypeId target) {
   TypeId& type = statement_.description.parameter_types[parameter.index];
   if (type != TypeId::kUnknown && type != target) {
-    return Locate(
+    return AttachLocation(
         MakeError(StatusCode::kAmbiguousParameter, "inconsistent types deduced for parameter ${}",
                   parameter.index + 1)
             .WithDetail(fmt::format("{} versus {}", FormatType(type), FormatType(target))),
@@ -221,8 +223,8 @@ Result<Expression*> StatementBuilder::CoerceLiteral(Expression* literal, TypeId 
   EvaluationContext context = literal_context_.value_or(EvaluationContext());
   context.arena = &statement_.constants;
   Value value;
-  RETURN_IF_ERROR(Locate(CastValue(context, literal->constant, {target}, cast_context, value),
-                         literal->location));
+  RETURN_IF_ERROR(AttachLocation(
+      CastValue(context, literal->constant, {target}, cast_context, value), literal->location));
   if (GetLiteralVolatility(literal->constant.GetBytes(), target) != Volatility::kImmutable) {
     if (!literal_context_) return cast;
     resolved_literals_[literal->location] = FormatValue(value, context);
@@ -258,7 +260,7 @@ Result<Expression*> StatementBuilder::Coerce(Expression* value, Type target,
 Result<Expression*> StatementBuilder::CoerceArgument(Expression* value, TypeId target,
                                                      std::string_view construct_name) {
   if (!CanCast(value->type.id, target, CastContext::kAssignment)) {
-    return Locate(
+    return AttachLocation(
         MakeError(StatusCode::kDatatypeMismatch, "argument of {} must be type {}, not type {}",
                   construct_name, FormatType(target), FormatType(value->type.id)),
         value->location);
@@ -268,11 +270,12 @@ Result<Expression*> StatementBuilder::CoerceArgument(Expression* value, TypeId t
 
 Result<Expression*> StatementBuilder::CoerceToColumn(Expression* value, const Column& column) {
   if (!CanCast(value->type.id, column.type.id, CastContext::kAssignment)) {
-    return Locate(MakeError(StatusCode::kDatatypeMismatch,
-                            "column \"{}\" is of type {} but expression is of type {}", column.name,
-                            FormatType(column.type.id), FormatType(value->type.id))
-                      .WithHint("Add an explicit cast."),
-                  value->location);
+    return AttachLocation(
+        MakeError(StatusCode::kDatatypeMismatch,
+                  "column \"{}\" is of type {} but expression is of type {}", column.name,
+                  FormatType(column.type.id), FormatType(value->type.id))
+            .WithHint("Add an explicit cast."),
+        value->location);
   }
   return Coerce(value, column.type, CastContext::kAssignment);
 }

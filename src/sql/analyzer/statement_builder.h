@@ -26,7 +26,7 @@ class StatementBuilder {
   std::string_view CopyText(std::string_view text) { return statement_.constants.CopyBytes(text); }
 
   // Returns `error` with the position of byte `location` of the statement text.
-  Status Locate(Status error, int location) const;
+  Status AttachLocation(Status error, int location) const;
   // Replaces the text that locations refer to, and returns the previous one.
   std::string_view ExchangeText(std::string_view text) { return std::exchange(text_, text); }
 
@@ -56,7 +56,7 @@ class StatementBuilder {
 
   // Derives the volatility and node count from the arguments of `expression`.
   Expression* Add(Expression expression);
-  Expression* Make(ExpressionKind kind, Type type, ExpressionList arguments = {});
+  Expression* MakeExpression(ExpressionKind kind, Type type, ExpressionList arguments = {});
   // The modifier of the returned type identifies `fields` within this statement.
   Type RegisterRecordType(std::vector<OutputColumn> fields);
   // `record` must have a registered type.
@@ -64,9 +64,11 @@ class StatementBuilder {
   Expression* MakeConstant(const Value& value, Type type);
   Expression* MakeConstant(const Value& value) { return MakeConstant(value, {value.GetType()}); }
   Expression* MakeSlot(SlotIndex slot);  // Records the use.
-  Expression* MakeNot(Expression* value) { return Make(ExpressionKind::kNot, kBoolType, {value}); }
+  Expression* MakeNot(Expression* value) {
+    return MakeExpression(ExpressionKind::kNot, kBoolType, {value});
+  }
   // `kind` is kAnd or kOr. Returns a single operand itself, and null if there is none.
-  Expression* Combine(ExpressionKind kind, ExpressionList operands);
+  Expression* CombineConditions(ExpressionKind kind, ExpressionList operands);
   Result<Expression*> MakeParameter(int number);
 
   // Resolves and applies a prefix or infix operator.

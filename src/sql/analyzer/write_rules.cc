@@ -41,7 +41,7 @@ Result<Query*> MakeKeyLookup(StatementBuilder& builder, const Table& table,
                                                 builder.MakeSlot(key_slot++)}));
   }
   query->from = source;
-  query->where = builder.Combine(ExpressionKind::kAnd, std::move(conditions));
+  query->where = builder.CombineConditions(ExpressionKind::kAnd, std::move(conditions));
   query->locked_sources = {source};
   return query;
 }

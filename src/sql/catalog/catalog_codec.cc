@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/format_version.h"
 #include "engine/keyspace.h"
 
 // An optional is an array of zero or one elements.
@@ -83,11 +84,7 @@ Result<CatalogObject> DecodeCatalogObject(std::string_view bytes) {
   ByteReader reader(bytes);
   const auto version = reader.ReadBigEndian<uint8_t>();
   const auto variant_index = reader.ReadBigEndian<uint8_t>();
-  if (version != kFormatVersion) {
-    return MakeError(StatusCode::kFeatureNotSupported,
-                     "catalog row has format version {}; this server reads version {}", version,
-                     kFormatVersion);
-  }
+  RETURN_IF_ERROR(CheckFormatVersion("catalog row", version, kFormatVersion));
   try {
     return ConvertToObject(variant_index, nlohmann::json::from_cbor(reader.GetRemaining()));
   } catch (const nlohmann::json::exception& error) {

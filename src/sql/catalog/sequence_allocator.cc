@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/format_version.h"
+
 namespace tallydb::sql {
 namespace {
 
@@ -136,10 +138,10 @@ Status SequenceAllocator::RunCounterTransaction(
   const auto version = reader.ReadBigEndian<uint8_t>();
   const bool is_called = reader.ReadBigEndian<uint8_t>() != 0;
   const auto last_value = reader.ReadBigEndian<int64_t>();
-  if (version != kCounterFormatVersion || reader.HasFailed()) {
-    return MakeError(StatusCode::kDataCorrupted,
-                     "counter of sequence \"{}\" is malformed or has unknown format version {}",
-                     sequence.name, version);
+  RETURN_IF_ERROR(CheckFormatVersion("sequence counter", version, kCounterFormatVersion));
+  if (reader.HasFailed()) {
+    return MakeError(StatusCode::kDataCorrupted, "counter of sequence \"{}\" is malformed",
+                     sequence.name);
   }
   return function(transaction, {last_value, is_called});
 }

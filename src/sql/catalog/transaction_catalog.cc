@@ -24,7 +24,7 @@ ObjectId GetObjectId(const auto& object) { return object.id; }
 }  // namespace
 
 Status TransactionCatalog::RefreshForStatement() {
-  if (transaction_.IsOnPrimary()) return Refresh();
+  if (transaction_.IsOnPrimary()) return RefreshCatalog();
   ASSIGN_OR_RETURN(const LogIndex version, transaction_.GetCatalogVersion());
   return catalog_ && version == committed_.version ? MakeOkStatus() : Load(ReadScope::kStatement);
 }

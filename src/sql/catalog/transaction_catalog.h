@@ -25,17 +25,18 @@ class TransactionCatalog {
   TransactionCatalog(CatalogCache& cache, Transaction& transaction)
       : cache_(cache), transaction_(transaction) {}
 
-  // Requires an earlier Refresh. References to the Catalog and to its objects stay valid, although
-  // they can become stale, until ReleaseStaleObjects. Put and Remove invalidate its iterators.
+  // Requires an earlier RefreshCatalog. References to the Catalog and to its objects stay valid,
+  // although they can become stale, until ReleaseStaleObjects. Put and Remove invalidate its
+  // iterators.
   const std::shared_ptr<const Catalog>& Get() const { return catalog_; }
   void ReleaseStaleObjects() { stale_objects_.clear(); }
 
   // Moves to the newest committed version. Call it again after each wait for a table lock.
-  Status Refresh() {
+  Status RefreshCatalog() {
     if (catalog_ && transaction_.GetLatestCatalogVersion() == committed_.version) return {};
     return Load(ReadScope::kLatest);
   }
-  // Like Refresh, but a replica, which takes no locks, moves to the statement's snapshot.
+  // Like RefreshCatalog, but a replica, which takes no locks, moves to the statement's snapshot.
   Status RefreshForStatement();
 
   // Fails with kSerializationFailure if the transaction's snapshot is older than a keyspace of the

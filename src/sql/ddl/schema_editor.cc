@@ -56,7 +56,7 @@ Result<KeyspaceId> SchemaEditor::AllocateKeyspace() {
 
 Status SchemaEditor::LockObject(ObjectId id, TableLockMode mode, WaitPolicy wait_policy) {
   RETURN_IF_ERROR(GetTransaction().LockTable(id, mode, wait_policy));
-  return inputs_.catalog.Refresh();
+  return inputs_.catalog.RefreshCatalog();
 }
 
 Result<Relation> SchemaEditor::LockRelation(RelationName name, const RelationRequest& request) {

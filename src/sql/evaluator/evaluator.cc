@@ -41,7 +41,7 @@ Status Evaluator::EvaluateAll(const ExpressionList& expressions, Value* results)
   return {};
 }
 
-Result<bool> Evaluator::Test(std::span<Expression* const> conditions) {
+Result<bool> Evaluator::TestConditions(std::span<Expression* const> conditions) {
   for (const Expression* condition : conditions) {
     Value value;
     RETURN_IF_ERROR(Evaluate(*condition, value));

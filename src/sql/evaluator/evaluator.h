@@ -64,7 +64,7 @@ class Evaluator {
   }
   Status EvaluateAll(const ExpressionList& expressions, Value* results);
   // Returns whether every one of `conditions` is true.
-  Result<bool> Test(std::span<Expression* const> conditions);
+  Result<bool> TestConditions(std::span<Expression* const> conditions);
 
  private:
   struct Cache {

@@ -119,7 +119,7 @@ class HashLookup final : public BasicOperator {
 
   Status StoreRow() {
     evaluator_.ResetArena(arena_);
-    ASSIGN_OR_RETURN(const bool is_match, evaluator_.Test(node_.conditions));
+    ASSIGN_OR_RETURN(const bool is_match, evaluator_.TestConditions(node_.conditions));
     if (!is_match) return {};
     ASSIGN_OR_RETURN(const bool is_complete, execution_.EncodeKey(node_.keys, key_));
     if (!is_complete && !node_.matches_nulls) return {};

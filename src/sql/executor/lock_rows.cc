@@ -92,11 +92,11 @@ class LockRows final : public BasicOperator {
   Result<bool> TestConditions() {
     evaluator_.ResetArena(arena_);
     for (const OuterJoinRecheck& join : node_.outer_joins) {
-      ASSIGN_OR_RETURN(const bool is_joined, evaluator_.Test({&join.condition, 1}));
+      ASSIGN_OR_RETURN(const bool is_joined, evaluator_.TestConditions({&join.condition, 1}));
       if (is_joined) continue;
       for (const SlotIndex slot : join.nullable_slots) evaluator_.GetSlot(slot) = {};
     }
-    return evaluator_.Test(node_.conditions);
+    return evaluator_.TestConditions(node_.conditions);
   }
 
   Result<bool> LockSnapshotRows() {

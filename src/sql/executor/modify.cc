@@ -191,7 +191,7 @@ class Insert final : public Modify {
                        "ON CONFLICT DO UPDATE command cannot affect row a second time");
     }
     if (clause.condition != nullptr) {
-      ASSIGN_OR_RETURN(const bool is_match, evaluator_.Test({&clause.condition, 1}));
+      ASSIGN_OR_RETURN(const bool is_match, evaluator_.TestConditions({&clause.condition, 1}));
       if (!is_match) return false;
     }
     RETURN_IF_ERROR(UpdateRow(conflicting_key_));

@@ -58,7 +58,7 @@ OperatorPointer CreateModify(const PlanNode& node, Execution& execution);
 inline Result<bool> EvaluateAggregateInput(const AggregateCall& call, Evaluator& evaluator,
                                            std::span<Value> arguments) {
   if (call.filter != nullptr) {
-    ASSIGN_OR_RETURN(const bool is_match, evaluator.Test({&call.filter, 1}));
+    ASSIGN_OR_RETURN(const bool is_match, evaluator.TestConditions({&call.filter, 1}));
     if (!is_match) return false;
   }
   for (size_t index = 0; index < arguments.size(); ++index) {

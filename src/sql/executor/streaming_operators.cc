@@ -38,7 +38,7 @@ class Filter final : public BasicOperator {
       ASSIGN_OR_RETURN(const bool has_row, input_->Next());
       if (!has_row) return false;
       evaluator_.ResetArena(arena_);
-      ASSIGN_OR_RETURN(const bool is_match, evaluator_.Test(node_.conditions));
+      ASSIGN_OR_RETURN(const bool is_match, evaluator_.TestConditions(node_.conditions));
       if (is_match) return true;
     }
   }

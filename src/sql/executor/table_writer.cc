@@ -106,7 +106,7 @@ Status TableWriter::ComputeEntry(const Index& index, RowView row, std::string_vi
   if (Expression* predicate = rules_.index_predicates[&index - table_.indexes.data()]) {
     Evaluator& evaluator = execution_.GetEvaluator();
     std::ranges::copy(row, evaluator.GetSlots(rules_.row_slots).begin());
-    ASSIGN_OR_RETURN(const bool is_indexed, evaluator.Test({&predicate, 1}));
+    ASSIGN_OR_RETURN(const bool is_indexed, evaluator.TestConditions({&predicate, 1}));
     entry.key.clear();
     if (!is_indexed) return {};
   }

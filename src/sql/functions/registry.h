@@ -107,8 +107,8 @@ struct LambdaAdapter<kResultType, Lambda, Return (Lambda::*)(Parameters...) cons
   static constexpr bool kStoresResult = (std::is_same_v<Parameters, Value&> || ...);
 
   template <typename Parameter>
-  static Parameter Load(EvaluationContext& context, Arguments arguments, Value& result,
-                        size_t index) {
+  static Parameter LoadParameter(EvaluationContext& context, Arguments arguments, Value& result,
+                                 size_t index) {
     if constexpr (std::is_same_v<Parameter, EvaluationContext&>) {
       return context;
     } else if constexpr (std::is_same_v<Parameter, Value&>) {
@@ -120,7 +120,7 @@ struct LambdaAdapter<kResultType, Lambda, Return (Lambda::*)(Parameters...) cons
 
   static Status Call(EvaluationContext& context, Arguments arguments, Value& result) {
     const auto invoke = [&]<size_t... kIndexes>(std::index_sequence<kIndexes...>) {
-      return Lambda()(Load<Parameters>(context, arguments, result, kIndexes)...);
+      return Lambda()(LoadParameter<Parameters>(context, arguments, result, kIndexes)...);
     };
     if constexpr (kStoresResult) {
       return invoke(std::index_sequence_for<Parameters...>());

@@ -146,7 +146,7 @@ class QueryPlanner {
     is_ordered_ = keeps_order && input.is_ordered;
     if (extremum_order && input.is_ordered) {
       Expression* is_null =
-          builder_.Make(ExpressionKind::kIsNull, kBoolType, {extremum_order->value});
+          builder_.MakeExpression(ExpressionKind::kIsNull, kBoolType, {extremum_order->value});
       node_ = planner_.MakeFilter(node_, {builder_.MakeNot(is_null)});
       AddNode({.kind = PlanKind::kLimit, .limit = builder_.MakeConstant(Value::MakeInt8(1))});
     }

@@ -140,7 +140,7 @@ std::vector<ScanChoice> PlanBuilder::ChooseScans(const Source& source,
       scan.is_ordered = false;
       std::ranges::copy(exclusions, std::back_inserter(scan.residual_conditions));
       exclusions.push_back(
-          builder_.MakeNot(builder_.Make(ExpressionKind::kIsTrue, kBoolType, {operand})));
+          builder_.MakeNot(builder_.MakeExpression(ExpressionKind::kIsTrue, kBoolType, {operand})));
     }
     if (SumCosts(scans) < SumCosts(best)) best = std::move(scans);
   }

@@ -57,10 +57,10 @@ class NodeDatabase final : public Database {
     TransactionCatalog catalog(node_.catalog_cache, transaction);
     RETURN_IF_ERROR(transaction.Begin(IsolationLevel::kReadCommitted));
     RETURN_IF_ERROR(transaction.BeginStatement({}));
-    RETURN_IF_ERROR(catalog.Refresh());
+    RETURN_IF_ERROR(catalog.RefreshCatalog());
     if (IsBootstrapped(*catalog.Get())) return MakeOkStatus();
     RETURN_IF_ERROR(transaction.LockTable(kDatabaseObjectId, TableLockMode::kAccessExclusive));
-    RETURN_IF_ERROR(catalog.Refresh());
+    RETURN_IF_ERROR(catalog.RefreshCatalog());
     if (IsBootstrapped(*catalog.Get())) return MakeOkStatus();
     const AccessControl schema_access{.grants = {
                                           {kBootstrapRoleId, kPrivilegeUsage | kPrivilegeCreate},
@@ -118,7 +118,7 @@ class NodeDatabase final : public Database {
     }
     auto context = std::make_unique<SessionContext>(node_, connection, options, *role,
                                                     expected_name, std::move(settings));
-    RETURN_IF_ERROR(context->GetTransactionCatalog().Refresh());
+    RETURN_IF_ERROR(context->GetTransactionCatalog().RefreshCatalog());
     return CreateProtocolSession(std::move(context));
   }
 

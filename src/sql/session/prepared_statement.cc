@@ -9,7 +9,7 @@ Result<std::shared_ptr<PreparedStatement>> PreparedStatement::Create(
   auto statement = std::make_shared<PreparedStatement>();
   statement->parsed_ = std::move(parsed);
   if (statement->parsed_ && statement->parsed_->IsQuery()) {
-    RETURN_IF_ERROR(context.GetTransactionCatalog().Refresh());
+    RETURN_IF_ERROR(context.GetTransactionCatalog().RefreshCatalog());
     RETURN_IF_ERROR(statement->UpdatePlan(context));
     statement->has_fixed_types_ = true;
   } else if (statement->parsed_) {
@@ -67,7 +67,7 @@ Result<bool> LockTables(SessionContext& context, const Catalog& catalog,
                                                              : TableLockMode::kAccessShare));
   }
   TransactionCatalog& transaction_catalog = context.GetTransactionCatalog();
-  RETURN_IF_ERROR(transaction_catalog.Refresh());
+  RETURN_IF_ERROR(transaction_catalog.RefreshCatalog());
   if (transaction_catalog.Get().get() != &catalog) return false;
   if (transaction.GetIsolationLevel() != IsolationLevel::kReadCommitted) {
     for (const TableUse& use : tables) {

@@ -117,7 +117,7 @@ std::vector<SystemState::Setting> SessionContext::ListComputedSettings() {
 
 std::vector<SystemState::Setting> SessionContext::ListSettings() {
   std::vector<Setting> settings = ListComputedSettings();
-  settings_.Get()->Visit([&](std::string_view name, std::string_view text, bool) {
+  settings_.Get()->VisitSettings([&](std::string_view name, std::string_view text, bool) {
     settings.push_back({std::string(name), std::string(text)});
   });
   std::ranges::sort(settings, {},
@@ -169,11 +169,12 @@ void SessionContext::ReportChangedParameters() {
                                     FormatBoolean(GetCatalog().IsSuperuser(role_id_)));
     connection_.SendParameterStatus("session_authorization", user_name_);
   }
-  settings_.Get()->Visit([&](std::string_view name, std::string_view text, bool is_reported) {
-    if (is_reported && (!reported_settings_ || *reported_settings_->Get(name) != text)) {
-      connection_.SendParameterStatus(name, text);
-    }
-  });
+  settings_.Get()->VisitSettings(
+      [&](std::string_view name, std::string_view text, bool is_reported) {
+        if (is_reported && (!reported_settings_ || *reported_settings_->Get(name) != text)) {
+          connection_.SendParameterStatus(name, text);
+        }
+      });
   reported_settings_ = settings_.Get();
   const std::lock_guard lock(activity_.mutex);
   activity_.application_name = *reported_settings_->Get("application_name");
@@ -184,7 +185,7 @@ void SessionContext::ReportChangedParameters() {
 Result<const Sequence*> SessionContext::OpenSequence(Oid sequence_id, PrivilegeSet privileges) {
   if (transaction_.IsOnPrimary()) {
     RETURN_IF_ERROR(transaction_.LockTable(sequence_id, TableLockMode::kRowExclusive));
-    RETURN_IF_ERROR(catalog_.Refresh());
+    RETURN_IF_ERROR(catalog_.RefreshCatalog());
   }
   const Catalog& catalog = GetCatalog();
   const Relation relation = catalog.FindRelation(sequence_id);

@@ -76,7 +76,7 @@ Status SetConstraintModes(SessionContext& context, const PgQuery__ConstraintsSet
   TransactionBlock& block = context.GetBlock();
   if (!block.IsInBlock()) WarnAboutSetOutsideBlock(context, "CONSTRAINTS");
   RETURN_IF_ERROR(block.EnsureStarted());
-  RETURN_IF_ERROR(context.GetTransactionCatalog().Refresh());
+  RETURN_IF_ERROR(context.GetTransactionCatalog().RefreshCatalog());
   DeferredChecks::Modes& modes = block.GetDeferredChecks().GetModes();
   if (statement.n_constraints == 0) modes = {.are_all_deferred = statement.deferred != 0};
   for (const ParseNode* node : PARSE_LIST(statement, constraints)) {

@@ -277,7 +277,7 @@ Result<std::string> SettingValues::Get(std::string_view name) const {
   return std::string(definition->default_text);
 }
 
-void SettingValues::Visit(
+void SettingValues::VisitSettings(
     absl::FunctionRef<void(std::string_view, std::string_view, bool)> visit) const {
   for (const SettingDefinition& definition : kDefinitions) {
     const auto entry = texts.find(ConvertToLowercase(definition.name));

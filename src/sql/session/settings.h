@@ -36,8 +36,9 @@ struct SettingValues {
   Status Set(std::string_view name, std::string_view text);
   Result<std::string> Get(std::string_view name) const;
   // `is_reported` is true for the settings of ParameterStatus messages.
-  void Visit(absl::FunctionRef<void(std::string_view name, std::string_view text, bool is_reported)>
-                 visit) const;
+  void VisitSettings(
+      absl::FunctionRef<void(std::string_view name, std::string_view text, bool is_reported)> visit)
+      const;
 };
 
 // Returns the spelling of `name` in the result of SHOW, such as "TimeZone".

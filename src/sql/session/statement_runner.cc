@@ -37,7 +37,7 @@ Status StatementRunner::AddStatement(std::string_view name, ParsedStatementPoint
     // Drivers parse the same unnamed statement again for each execution.
     const bool is_unchanged =
         unnamed_statement_ && unnamed_statement_->GetParsed() == parsed &&
-        unnamed_statement_->GetPlan() && context_.GetTransactionCatalog().Refresh().IsOk() &&
+        unnamed_statement_->GetPlan() && context_.GetTransactionCatalog().RefreshCatalog().IsOk() &&
         unnamed_statement_->GetPlan()->catalog == context_.GetTransactionCatalog().Get();
     if (is_unchanged) return MakeOkStatus();
     unnamed_statement_.reset();

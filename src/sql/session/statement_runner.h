@@ -62,7 +62,7 @@ class StatementRunner {
   Status StartPreparedStatement(Portal& portal, const PgQuery__ExecuteStmt& statement);
   Result<std::string> Prepare(const ParsedStatement& parsed);
   Result<std::string> Deallocate(const PgQuery__DeallocateStmt& statement);
-  Result<std::string> Discard(const Portal& portal, const PgQuery__DiscardStmt& statement);
+  Result<std::string> RunDiscard(const Portal& portal, const PgQuery__DiscardStmt& statement);
   Result<std::string> DeclareCursor(const Portal& portal);
   Result<std::string> FetchFromCursor(Portal& portal, const PgQuery__FetchStmt& statement);
   Result<std::string> CloseCursor(const Portal& portal, const PgQuery__ClosePortalStmt& statement);

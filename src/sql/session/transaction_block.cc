@@ -68,7 +68,7 @@ Status TransactionBlock::RunDeferredChecks(const StatementOptions& options, bool
     for (const ObjectId table_id : {key.child_table->id, key.foreign_key->parent_table_id}) {
       RETURN_IF_ERROR(transaction_.LockTable(table_id, TableLockMode::kRowShare));
     }
-    RETURN_IF_ERROR(catalog_.Refresh());
+    RETURN_IF_ERROR(catalog_.RefreshCatalog());
     key = catalog_.Get()->FindForeignKey(constraint_id);
     if (key.foreign_key == nullptr) continue;
     RETURN_IF_ERROR(CheckDeferredKeys(*catalog_.Get(), *key.child_table, *key.foreign_key, *keys,

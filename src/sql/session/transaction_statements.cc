@@ -43,9 +43,9 @@ class TransactionStatement {
       case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_PREPARE:
         return Prepare();
       case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_COMMIT_PREPARED:
-        return Decide(Decision::kCommit, "COMMIT PREPARED");
+        return DecidePrepared(Decision::kCommit, "COMMIT PREPARED");
       case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK_PREPARED:
-        return Decide(Decision::kRollback, "ROLLBACK PREPARED");
+        return DecidePrepared(Decision::kRollback, "ROLLBACK PREPARED");
       default:
         return MakeUnsupportedError("this transaction statement");
     }
@@ -125,16 +125,17 @@ class TransactionStatement {
     return "PREPARE TRANSACTION";
   }
 
-  Result<std::string_view> Decide(Decision decision, std::string_view tag) {
+  Result<std::string_view> DecidePrepared(Decision decision, std::string_view tag) {
     RETURN_IF_ERROR(block_.CheckOutsideTransaction(tag));
-    if (Status status = context_.GetTransactionCatalog().Refresh(); !status.IsOk()) {
+    if (Status status = context_.GetTransactionCatalog().RefreshCatalog(); !status.IsOk()) {
       // Coordinators retry a decision only after an error of class 08.
       return Status(StatusCode::kConnectionFailure, std::string(status.GetMessage()));
     }
     context_.GetTransaction().SetStatementOptions(context_.MakeStatementOptions());
     const DecisionRequest request{GetGid(), decision, context_.GetUserName(),
                                   context_.GetCatalog().IsSuperuser(context_.GetRoleId())};
-    ASSIGN_OR_RETURN(const DecisionResult result, context_.GetTransaction().Decide(request));
+    ASSIGN_OR_RETURN(const DecisionResult result,
+                     context_.GetTransaction().DecidePrepared(request));
     if (result == DecisionResult::kUnknownGidRejected) {
       context_.SendNotice(NoticeSeverity::kNotice,
                           MakeError(StatusCode::kSuccessfulCompletion,

@@ -56,7 +56,7 @@ Result<std::string> StatementRunner::ExecuteUtility(Portal& portal) {
     case PG_QUERY__NODE__NODE_DEALLOCATE_STMT:
       return Deallocate(*node.deallocate_stmt);
     case PG_QUERY__NODE__NODE_DISCARD_STMT:
-      return Discard(portal, *node.discard_stmt);
+      return RunDiscard(portal, *node.discard_stmt);
     case PG_QUERY__NODE__NODE_DECLARE_CURSOR_STMT:
       return DeclareCursor(portal);
     case PG_QUERY__NODE__NODE_FETCH_STMT:
@@ -136,8 +136,8 @@ Result<std::string> StatementRunner::Deallocate(const PgQuery__DeallocateStmt& s
   return "DEALLOCATE";
 }
 
-Result<std::string> StatementRunner::Discard(const Portal& portal,
-                                             const PgQuery__DiscardStmt& statement) {
+Result<std::string> StatementRunner::RunDiscard(const Portal& portal,
+                                                const PgQuery__DiscardStmt& statement) {
   // Plans never outlive their catalog version, and there are no temporary tables.
   if (statement.target == PG_QUERY__DISCARD_MODE__DISCARD_PLANS) return "DISCARD PLANS";
   if (statement.target == PG_QUERY__DISCARD_MODE__DISCARD_TEMP) return "DISCARD TEMP";
@@ -275,7 +275,7 @@ Result<std::string> StatementRunner::ExecuteSchemaStatement(const ParseNode& sta
     if (!is_lock_table) return block.BeginStatement(options);
     // LOCK TABLE takes no snapshot, so that the first query sees what the lock waited for.
     transaction.SetStatementOptions(options);
-    return context_.GetTransactionCatalog().Refresh();
+    return context_.GetTransactionCatalog().RefreshCatalog();
   };
   const auto restart_transaction = [&](bool should_commit) -> Status {
     if (should_commit) RETURN_IF_ERROR(block.Commit(options));
