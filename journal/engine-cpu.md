@@ -23,7 +23,7 @@ were shared, and the same binary varied by a factor of two between hours, so onl
 |---|---|---|---|---|---|
 | Quiet, side by side | Skip list | 8.1, 9.6, 14.9 | 3.4, 3.5, 4.7 | 3.1, 3.7, 5.1 | 7.8, 8.8, 12.4 |
 | | B+tree | 3.7, 3.4, 4.6 | 4.1, 4.3, 5.7 | 2.3, 2.2, 2.9 | 6.9, 6.7, 9.1 |
-| Busy, alternating | Skip list | 28.6, 29.1, SKIP3W | 7.4, 7.4, SKIP3B | 9.6, 9.7, SKIP3A | 21.9, 22.2, SKIP3P |
+| Busy, alternating | Skip list | 28.6, 29.1, 23.6 | 7.4, 7.4, 5.8 | 9.6, 9.7, 7.7 | 21.9, 22.2, 18.3 |
 | | B+tree | 7.1, 7.6, 5.5 | 6.4, 7.4, 6.8 | 3.7, 4.1, 3.4 | 14.5, 15.8, 12.4 |
 
 The tree's nodes take more memory, so a memtable holds fewer rows and compactions write more (450 against 335 bytes per
