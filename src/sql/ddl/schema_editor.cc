@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include "base/fiber.h"
 #include "sql/types/strings.h"
 
 namespace tallydb::sql {
@@ -55,6 +56,7 @@ Result<KeyspaceId> SchemaEditor::AllocateKeyspace() {
 }
 
 Status SchemaEditor::LockObject(ObjectId id, TableLockMode mode, WaitPolicy wait_policy) {
+  YieldIfTimeSliceExpired();  // One statement can name thousands of objects.
   RETURN_IF_ERROR(GetTransaction().LockTable(id, mode, wait_policy));
   return inputs_.catalog.RefreshCatalog();
 }

@@ -69,6 +69,7 @@ Status SimpleQueryRunner::RunStatements(std::string_view text) {
   for (size_t i = 0; i < *item_count; ++i) {
     if (i % kStatementsPerYield == kStatementsPerYield - 1) YieldIfTimeSliceExpired();
     Status status = RunItem(items_[i], /*is_last=*/i + 1 == *item_count);
+    items_[i].parsed.reset();  // A long script must not keep the plan of every statement.
     if (status.IsOk()) continue;
     // The position refers to the statement's own text, or to its template.
     const StatementTemplate& statement = items_[i].statement;
