@@ -44,3 +44,19 @@ nodes and crowded machines do not pay. Huge pages for the whole heap are off: th
 must stay below 48 MB.
 
 Wrong guess: more loops would raise the saturated rate. With the client on the same cores, 22 loops were slower than 16.
+
+## One connection
+
+A lone commit passes through four threads on the primary and two on each replica, all asleep, and a single connection was no faster
+than on PostgreSQL. Polling for 1 ms in every such thread confirmed the cause (one node: 0.85 to 0.94 ms per transfer, then 0.51 to
+0.66), but under load it would burn a dozen cores for nothing. The threads therefore poll only while the log sees a run of small
+writes less than 2.5 ms apart, and stop as soon as a yield runs another thread. Running the stages inline on one thread was not built:
+it would change the threading of the commit path, where polling changes only the timing.
+
+Four nodes on one 8-core virtual machine, 10,000 accounts, `transfer`, commits/s in three alternating runs:
+
+| Server | 1 connection | 8 connections |
+|---|---|---|
+| `busy_poll_us = 0` | 404, 379, 644 | 2,567, 2,430, 4,371 |
+| Default | 544, 517, 734 | 2,751, 3,205, 3,936 |
+| PostgreSQL 15, one synchronous replica | 392, 414, 478 | 2,164, 3,058 |

@@ -1,5 +1,6 @@
 #include "base/event_loop.h"
 
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <unistd.h>
@@ -7,12 +8,16 @@
 #include <array>
 #include <cerrno>
 
+#include "base/serial_commit_polling.h"
+
 namespace tallydb {
 namespace {
 
 thread_local EventLoop* current_loop = nullptr;
 
 constexpr int kMaximumEventCount = 128;
+// Covers the peer connections of a replica group.
+constexpr int kMaximumSerialDescriptorCount = 20;
 constexpr size_t kMaximumPriorityHandlerCount = 4;
 // The loop polls without sleeping while recent idle periods were mostly short.
 constexpr int kMaximumPollCredit = 4;
@@ -38,6 +43,7 @@ struct EventLoop::State {
   std::vector<Task> after_poll_tasks;
   absl::btree_map<TimerId, Task> timers;
   uint64_t timer_count = 0;
+  int watched_count = 0;
   std::vector<std::pair<IoHandler*, MonotonicTime>> priority_handlers;  // With end times.
   bool has_worked = false;
   int poll_credit = 0;
@@ -103,7 +109,10 @@ void EventLoop::CancelTimer(TimerId id) { state_->timers.erase(id); }
 
 Status EventLoop::Watch(int descriptor, uint32_t epoll_events, IoHandler& handler) {
   epoll_event event{.events = epoll_events, .data = {.ptr = &handler}};
-  if (epoll_ctl(state_->epoll_descriptor, EPOLL_CTL_ADD, descriptor, &event) == 0) return {};
+  if (epoll_ctl(state_->epoll_descriptor, EPOLL_CTL_ADD, descriptor, &event) == 0) {
+    ++state_->watched_count;
+    return {};
+  }
   if (errno == EEXIST &&
       epoll_ctl(state_->epoll_descriptor, EPOLL_CTL_MOD, descriptor, &event) == 0) {
     return {};
@@ -112,7 +121,8 @@ Status EventLoop::Watch(int descriptor, uint32_t epoll_events, IoHandler& handle
 }
 
 void EventLoop::Unwatch(int descriptor, IoHandler& handler) {
-  epoll_ctl(state_->epoll_descriptor, EPOLL_CTL_DEL, descriptor, nullptr);
+  if (epoll_ctl(state_->epoll_descriptor, EPOLL_CTL_DEL, descriptor, nullptr) == 0)
+    --state_->watched_count;
   EndPriority(handler);
   for (int index = 0; index < state_->event_count; ++index) {
     if (state_->events[index].data.ptr == &handler) state_->events[index].data.ptr = nullptr;
@@ -171,18 +181,31 @@ void EventLoop::RunUrgentWork() {
     handlers[index].first->HandleIoEvents(EPOLLIN);
 }
 
+// Returns whether work has arrived. A loop with many connections polls only by its own measure.
+bool EventLoop::PollForSerialCommit() {
+  if (state_->watched_count > kMaximumSerialDescriptorCount) return false;
+  bool has_work = false;
+  PollDuringSerialCommits([&] {
+    pollfd events{.fd = state_->epoll_descriptor, .events = POLLIN};
+    return has_work = state_->has_posted_tasks.load() || poll(&events, 1, 0) > 0;
+  });
+  return has_work;
+}
+
 // Returns 0 if the loop must not sleep.
 int EventLoop::GetPollTimeoutMs() {
   State& state = *state_;
   if (!state.after_poll_tasks.empty()) return 0;
   const MonotonicTime now = GetSystemMonotonicTime();
-  if (std::exchange(state.has_worked, false)) {
+  const bool has_worked = std::exchange(state.has_worked, false);
+  if (has_worked) {
     const bool was_idle_briefly =
         state.poll_end_time - state.idle_start_time < 2 * busy_poll_duration_;
     state.poll_credit =
         std::clamp(state.poll_credit + (was_idle_briefly ? 1 : -1), 0, kMaximumPollCredit);
     state.idle_start_time = now;
   }
+  if (has_worked && state.priority_handlers.empty() && PollForSerialCommit()) return 0;
   if (!state.priority_handlers.empty() ||
       (state.poll_credit > 1 && now < state.idle_start_time + busy_poll_duration_)) {
     // Any other runnable thread gets this core. The first poll is likely to find work without that.

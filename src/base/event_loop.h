@@ -67,6 +67,7 @@ class EventLoop final : public Executor {
   void Run();
   void RunPostedTasks();
   void RunUrgentWork();
+  bool PollForSerialCommit();
   int GetPollTimeoutMs();
   void RunDueTimers();
   void PollAndDispatch();

@@ -5,12 +5,15 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <map>
 #include <mutex>
 #include <string>
 #include <thread>
+
+#include "base/serial_commit_polling.h"
 
 namespace tallydb {
 namespace {
@@ -46,6 +49,7 @@ class ThreadExecutor final : public Executor {
   void WakeThread(std::unique_lock<std::mutex>& lock) {
     if (!is_stopping_ && !thread_.joinable()) thread_ = std::thread([this] { RunTasks(); });
     lock.unlock();
+    has_new_task_ = true;
     condition_.notify_one();
   }
 
@@ -61,9 +65,11 @@ class ThreadExecutor final : public Executor {
       if (!ready_tasks_.empty()) {
         Task task = std::move(ready_tasks_.front());
         ready_tasks_.pop_front();
+        has_new_task_ = !ready_tasks_.empty();
         lock.unlock();
         task();
         task = nullptr;
+        if (is_latency_critical_) PollDuringSerialCommits([this] { return has_new_task_.load(); });
         lock.lock();
       } else if (delayed_tasks_.empty()) {
         condition_.wait(lock);
@@ -75,6 +81,7 @@ class ThreadExecutor final : public Executor {
 
   const std::string name_;
   bool is_latency_critical_ = false;
+  std::atomic<bool> has_new_task_ = false;  // Only ends the polling early.
   std::mutex mutex_;
   std::condition_variable condition_;
   std::deque<Task> ready_tasks_;

@@ -1,5 +1,7 @@
 #include "commit/log_writer.h"
 
+#include "base/serial_commit_polling.h"
+
 namespace tallydb {
 
 LogWriter::LogWriter(NodeContext& context, Log& log, std::function<void(uint64_t)> handle_written,
@@ -59,9 +61,10 @@ Status LogWriter::WriteQueuedEntries() {
 Status LogWriter::AppendCollectedEntries() {
   if (collected_entries_.empty()) return MakeOkStatus();
   RETURN_IF_ERROR(log_.Append(collected_entries_));
-  for (const LogEntry& entry : collected_entries_) {
-    context_.logged_bytes += entry.GetEncoded().size();
-  }
+  size_t size_bytes = 0;
+  for (const LogEntry& entry : collected_entries_) size_bytes += entry.GetEncoded().size();
+  context_.logged_bytes += size_bytes;
+  RecordLogWrite(size_bytes);
   collected_entries_.clear();
   return MakeOkStatus();
 }

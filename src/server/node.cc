@@ -9,6 +9,7 @@
 #include "backup/log_service.h"
 #include "base/fiber.h"
 #include "base/scram.h"
+#include "base/serial_commit_polling.h"
 #include "base/wait_for_callback.h"
 #include "commit/commit_node.h"
 #include "pgwire/wire_server.h"
@@ -64,6 +65,7 @@ class ServerNode final : public Node {
     ComponentOptions options =
         MakeComponentOptions(config_, data_directory_, DetectMachineResources());
     SetMaximumBlockingThreadCount(config_.disk_read_thread_count);
+    if (config_.busy_poll_us > 0) EnableSerialCommitPolling();
 
     ASSIGN_OR_RETURN(const auto sql_address, ResolveAddress(config_.GetSqlListenAddress()));
     ASSIGN_OR_RETURN(options.wire.tls_context,
