@@ -304,6 +304,31 @@ TEST_P(EngineTest, ReadsRetainNoMemory) {
   EXPECT_LT(mallinfo2().uordblks, initial_bytes + (256 << 10));
 }
 
+TEST_P(EngineTest, LongScanPassesLargeValuesDeletedRowsAndDroppedKeyspaces) {
+  constexpr KeyspaceId kLastTable{20002};
+  MutationBuffer buffer;
+  RowList expected;
+  for (const KeyspaceId keyspace : {kTable, kOtherTable, kLastTable}) {
+    for (int row = 1000; row < 4000; ++row) {
+      const std::string key = MakeKey(keyspace, std::to_string(row));
+      if (row >= 1400 && row < 3600) {
+        buffer.Delete(key);
+        continue;
+      }
+      const std::string value(row % 97 == 0 ? 20000 : row % 500, static_cast<char>(row));
+      buffer.Put(key, value);
+      if (keyspace != kOtherTable) expected.emplace_back(key, value);
+    }
+  }
+  Write(1, buffer);
+  Write(2, MutationBuffer().DropKeyspace(kOtherTable));
+  const auto snapshot = engine_->TakeSnapshot();
+  EXPECT_TRUE(GetValueOrAbort(ScanRows(*snapshot)) == expected);
+  std::ranges::reverse(expected);
+  EXPECT_TRUE(GetValueOrAbort(ScanRows(*snapshot, MakeFullRange(), ScanDirection::kBackward)) ==
+              expected);
+}
+
 TEST_P(EngineTest, ScanPassesLongRunsOfDeletedRows) {
   MutationBuffer buffer;
   for (int row = 0; row < 5000; ++row) buffer.Delete(key_a_ + std::to_string(row));

@@ -1,6 +1,7 @@
 #include "engine/rocks/snapshot.h"
 
 #include <algorithm>
+#include <array>
 
 #include "engine/engine_common.h"
 #include "engine/rocks/conversions.h"
@@ -12,6 +13,53 @@ namespace {
 // A kCacheOnly step that passes more deleted or hidden versions moves off the event loop.
 constexpr uint64_t kSkippedVersionLimit = 2000;
 constexpr size_t kMaximumReadaheadBytes = 1 << 20;
+// A cursor reads this many rows singly. Later batches hold at most a quarter of the rows returned
+// before, which bounds the wasted work of a scan that stops early.
+constexpr size_t kUnbatchedRowCount = 32;
+
+// Copies of consecutive rows, which are read in the order in which they were added.
+class RowBatch {
+ public:
+  static constexpr size_t kMaximumRowCount = 64;
+
+  void Clear() { row_count_ = next_row_index_ = size_bytes_ = 0; }
+  bool IsEmpty() const { return row_count_ == 0; }
+  std::string_view GetLastKey() const { return rows_[row_count_ - 1].key; }
+  size_t GetSizeBytes() const { return size_bytes_; }
+
+  // Returns false if the row does not fit. Requires fewer than kMaximumRowCount rows.
+  bool TryAdd(std::string_view key, std::string_view value) {
+    if (key.size() + value.size() > bytes_.size() - size_bytes_) return false;
+    rows_[row_count_++] = {CopyBytes(key), CopyBytes(value)};
+    return true;
+  }
+
+  bool ReadNext(std::string_view& key, std::string_view& value) {
+    if (next_row_index_ == row_count_) return false;
+    key = rows_[next_row_index_].key;
+    value = rows_[next_row_index_++].value;
+    return true;
+  }
+
+ private:
+  struct Row {
+    std::string_view key;
+    std::string_view value;
+  };
+
+  std::string_view CopyBytes(std::string_view source) {
+    char* const target = bytes_.data() + size_bytes_;
+    source.copy(target, source.size());
+    size_bytes_ += source.size();
+    return {target, source.size()};
+  }
+
+  std::array<Row, kMaximumRowCount> rows_;
+  std::array<char, 12 << 10> bytes_;
+  size_t row_count_ = 0;
+  size_t next_row_index_ = 0;
+  size_t size_bytes_ = 0;
+};
 
 // What a snapshot shares with its cursors.
 struct ReadContext {
@@ -40,10 +88,24 @@ class Cursor final : public EngineCursor, private Reader {
   ~Cursor() override { context_.registry->Unregister(*this); }
 
   Result<ReadOutcome> Advance(ReadTier tier) override {
+    if (batch_ && batch_->ReadNext(key_, value_)) return ReadOutcome::kFound;
+    return ReadFromIterator(tier);
+  }
+
+  std::string_view GetKey() const override { return key_; }
+  std::string_view GetValue() const override { return value_; }
+
+ private:
+  enum class Position : uint8_t { kUnknown, kAtCopiedRow, kAtUnreadRow };
+
+  void ReleaseResources() override { iterator_.reset(); }
+
+  // Not inlined, so that a row from the batch does not pay for its stack frame.
+  [[gnu::noinline]] Result<ReadOutcome> ReadFromIterator(ReadTier tier) {
     const auto access = context_.registry->AcquireAccess();
     if (!access) return MakeEngineClosedError();
     // A failed iterator repeats its error, so the retry after a cache miss needs a new one.
-    const bool is_retry = std::exchange(has_cache_miss_, false);
+    const bool is_retry = std::exchange(needs_new_iterator_, false);
     const ReadTierScope scope(tier, is_retry && is_forward_ ? ComputeReadaheadBytes() : 0);
     if (!iterator_) context_.registry->Register(*this);
     if (!iterator_ || is_retry || (tier == ReadTier::kCacheOnly && !has_skip_limit_)) {
@@ -51,11 +113,15 @@ class Cursor final : public EngineCursor, private Reader {
     }
     while (!is_at_end_) {
       MoveIterator();
-      has_cache_miss_ = scope.NeedsDisk();
-      if (has_cache_miss_) return ReadOutcome::kNeedsDisk;
+      needs_new_iterator_ = scope.NeedsDisk();
+      if (needs_new_iterator_) return ReadOutcome::kNeedsDisk;
       if (iterator_->Valid()) {
         if (!AcceptRow()) continue;
-        if (is_retry && tier != ReadTier::kCacheOnly && IsPageCacheInaccessible()) LoadNextBlocks();
+        if (is_retry && tier != ReadTier::kCacheOnly && IsPageCacheInaccessible()) {
+          LoadNextBlocks();
+        } else if (returned_row_count_ >= kUnbatchedRowCount) {
+          FillBatch(scope);
+        }
         return ReadOutcome::kFound;
       } else if (iterator_->status().IsIncomplete() && has_skip_limit_) {
         if (tier == ReadTier::kCacheOnly) return ReadOutcome::kNeedsDisk;
@@ -68,11 +134,29 @@ class Cursor final : public EngineCursor, private Reader {
     return ReadOutcome::kNotFound;
   }
 
-  std::string_view GetKey() const override { return {seek_key_.data(), key_size_bytes_}; }
-  std::string_view GetValue() const override { return value_; }
-
- private:
-  void ReleaseResources() override { iterator_.reset(); }
+  // Copies the rows after the current one, so that they share one acquisition of the access lock.
+  // Anything but a visible row ends the batch, and is handled by the next ReadFromIterator.
+  void FillBatch(const ReadTierScope& scope) {
+    if (!batch_) batch_ = std::make_unique_for_overwrite<RowBatch>();
+    batch_->Clear();
+    const size_t row_limit = std::min(returned_row_count_ / 4, RowBatch::kMaximumRowCount);
+    for (size_t row_index = 0; row_index < row_limit; ++row_index) {
+      is_forward_ ? iterator_->Next() : iterator_->Prev();
+      if (scope.NeedsDisk() || !iterator_->Valid()) {
+        is_at_end_ = !scope.NeedsDisk() && iterator_->status().ok();
+        needs_new_iterator_ = !is_at_end_;
+        break;
+      }
+      const std::string_view key = iterator_->key().ToStringView();
+      if (context_.IsHidden(key) || !batch_->TryAdd(key, iterator_->value().ToStringView())) {
+        position_ = Position::kAtUnreadRow;
+        break;
+      }
+      ++returned_row_count_;
+    }
+    returned_bytes_ += batch_->GetSizeBytes();
+    if (!batch_->IsEmpty()) SetSeekKeyAfter(batch_->GetLastKey());
+  }
 
   // Grows with the scan, so that a short scan reads nothing extra.
   size_t ComputeReadaheadBytes() const { return std::min(returned_bytes_, kMaximumReadaheadBytes); }
@@ -88,16 +172,18 @@ class Cursor final : public EngineCursor, private Reader {
 
   void CreateIterator(bool has_skip_limit) {
     rocksdb::ReadOptions options = MakeReadOptions(context_.snapshot);
-    options.iterate_lower_bound = &lower_bound_;
+    if (!is_forward_) options.iterate_lower_bound = &lower_bound_;  // Else seek_key_ is the bound.
     options.iterate_upper_bound = &upper_bound_;
     options.max_skippable_internal_keys = has_skip_limit ? kSkippedVersionLimit : 0;
     iterator_.reset(context_.database.NewIterator(options));
     has_skip_limit_ = has_skip_limit;
-    is_positioned_ = false;
+    position_ = Position::kUnknown;
   }
 
   void MoveIterator() {
-    if (std::exchange(is_positioned_, false)) {
+    const Position position = std::exchange(position_, Position::kUnknown);
+    if (position == Position::kAtUnreadRow) return;
+    if (position == Position::kAtCopiedRow) {
       is_forward_ ? iterator_->Next() : iterator_->Prev();
     } else if (is_forward_) {
       iterator_->Seek(seek_key_);
@@ -115,13 +201,19 @@ class Cursor final : public EngineCursor, private Reader {
       seek_key_ = is_forward_ ? hidden.end : hidden.begin;
       return false;
     }
-    seek_key_ = key;
-    key_size_bytes_ = key.size();
-    if (is_forward_) seek_key_.push_back('\0');
-    value_ = iterator_->value().ToStringView();
-    returned_bytes_ += key.size() + value_.size();
-    is_positioned_ = true;
+    SetSeekKeyAfter(key);
+    row_bytes_.assign(key).append(iterator_->value().ToStringView());
+    key_ = std::string_view(row_bytes_).substr(0, key.size());
+    value_ = std::string_view(row_bytes_).substr(key.size());
+    returned_bytes_ += row_bytes_.size();
+    ++returned_row_count_;
+    position_ = Position::kAtCopiedRow;
     return true;
+  }
+
+  void SetSeekKeyAfter(std::string_view key) {
+    seek_key_ = key;
+    if (is_forward_) seek_key_.push_back('\0');
   }
 
   const ReadContext& context_;
@@ -132,12 +224,15 @@ class Cursor final : public EngineCursor, private Reader {
   std::unique_ptr<rocksdb::Iterator> iterator_;
   // The bound of the unread keys: inclusive in a forward scan, exclusive in a backward scan.
   std::string seek_key_;
-  size_t key_size_bytes_ = 0;  // The current key is a prefix of seek_key_.
-  std::string value_;
-  size_t returned_bytes_ = 0;
-  bool has_cache_miss_ = false;
+  std::string row_bytes_;  // The key and value of the row that precedes the batch.
+  std::unique_ptr<RowBatch> batch_;
+  std::string_view key_;
+  std::string_view value_;
+  size_t returned_bytes_ = 0;  // These two include the batch.
+  size_t returned_row_count_ = 0;
+  bool needs_new_iterator_ = false;
   bool is_at_end_;
-  bool is_positioned_ = false;  // The iterator is at the last returned row.
+  Position position_ = Position::kUnknown;  // Of the iterator.
   bool has_skip_limit_ = false;
 };
 
