@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "sql/executor/operators.h"
 #include "sql/executor/record_index.h"
 
@@ -16,10 +18,15 @@ class HashLookup final : public BasicOperator {
       build_state_ = BuildState::kNotStarted;
       index_cost_ = 0;
       build_cost_ = kFreeIndexCost;
+      lookup_count_ = 0;
+      counted_row_count_ = 0;
+      driving_cursor_.reset();
+      is_count_complete_ = node_.driving_table == nullptr;
       if (node_.is_lazy) return PassThrough(*input_);
     }
     if (build_state_ != BuildState::kComplete) {
       RETURN_IF_ERROR(ContinueBuild());
+      ++lookup_count_;
       if (build_state_ != BuildState::kComplete) return PassThrough(*index_scan_);
     }
     evaluator_.ResetArena(arena_);
@@ -58,6 +65,7 @@ class HashLookup final : public BasicOperator {
   void Close() override {
     if (!outer_values_) return;
     rows_.Clear();
+    driving_cursor_.reset();
     outer_values_.reset();
     TrimBuffer(key_);
     TrimBuffer(payload_);
@@ -74,6 +82,8 @@ class HashLookup final : public BasicOperator {
   static constexpr std::string_view kNullKey{&kNullsLastKeyByte, 1};
   // Index lookups up to this cost never start a build.
   static constexpr uint64_t kFreeIndexCost = 4096;
+  // Bounds the wasted build if the first lookups cost more than the later ones.
+  static constexpr uint64_t kMaximumProjectionFactor = 8;
 
   Status PassThrough(Operator& input) {
     phase_ = Phase::kPassThrough;
@@ -81,17 +91,40 @@ class HashLookup final : public BasicOperator {
     return input.Open();
   }
 
-  // With an index, the build may cost as much as the lookups have, so the total is at most about
-  // twice that of the better method.
-  bool MayContinueBuild() const {
+  // Returns whether node_.driving_table has at least `row_count` rows, and reads no more than that.
+  Result<bool> HasDrivingRows(uint64_t row_count) {
+    while (counted_row_count_ < row_count && !is_count_complete_) {
+      if (driving_cursor_ == nullptr) {
+        ASSIGN_OR_RETURN(driving_cursor_, execution_.GetTransaction().Scan(
+                                              MakeKeyspaceRange(node_.driving_table->keyspace),
+                                              ScanDirection::kForward, ReadScope::kStatement));
+      }
+      ASSIGN_OR_RETURN(const bool has_row, driving_cursor_->Advance());
+      counted_row_count_ += has_row ? 1 : 0;
+      is_count_complete_ = !has_row;
+    }
+    return counted_row_count_ >= row_count;
+  }
+
+  // With an index, the build may cost as much as the lookups have, or are expected to for the rows
+  // of the driving table, so the total is at most about twice that of the better method.
+  Result<bool> MayContinueBuild() {
     if (index_scan_ == nullptr) return true;
     // A scan would make a serializable transaction conflict with every write to the table.
-    return build_cost_ < index_cost_ && build_state_ != BuildState::kAbandoned &&
-           execution_.GetTransaction().GetIsolationLevel() != IsolationLevel::kSerializable;
+    if (index_cost_ <= kFreeIndexCost || build_state_ == BuildState::kAbandoned ||
+        execution_.GetTransaction().GetIsolationLevel() == IsolationLevel::kSerializable) {
+      return false;
+    }
+    if (build_cost_ < index_cost_) return true;
+    if (build_cost_ >= index_cost_ * kMaximumProjectionFactor) return false;
+    const uint64_t mean_lookup_cost = index_cost_ / std::max<uint64_t>(lookup_count_, 1) + 1;
+    return HasDrivingRows(build_cost_ / mean_lookup_cost + 1);
   }
 
   Status ContinueBuild() {
-    while (MayContinueBuild()) {
+    while (true) {
+      ASSIGN_OR_RETURN(const bool may_continue, MayContinueBuild());
+      if (!may_continue) return {};
       if (build_state_ == BuildState::kNotStarted) {
         rows_.Clear();
         has_null_key_ = false;
@@ -114,7 +147,6 @@ class HashLookup final : public BasicOperator {
         rows_.Clear();
       }
     }
-    return {};
   }
 
   Status StoreRow() {
@@ -136,6 +168,10 @@ class HashLookup final : public BasicOperator {
   BuildState build_state_ = BuildState::kNotStarted;
   uint64_t index_cost_ = 0;  // See Execution::GetReadCost.
   uint64_t build_cost_ = 0;
+  uint64_t lookup_count_ = 0;
+  std::unique_ptr<RowCursor> driving_cursor_;  // Counts the rows of node_.driving_table.
+  uint64_t counted_row_count_ = 0;
+  bool is_count_complete_ = true;
   bool has_null_key_ = false;
   Phase phase_ = Phase::kEmpty;
   std::string key_;

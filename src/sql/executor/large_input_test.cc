@@ -78,6 +78,18 @@ TEST_P(LargeInputTest, JoinChangesFromIndexToHashTable) {
       "20000|8000|0");
 }
 
+TEST_P(LargeInputTest, ExistsOverAWholeTableChangesFromIndexToHashTable) {
+  ASSERT_OK(client_.Query("CREATE INDEX ON items (grp)").error);
+  const std::string subquery = "(SELECT FROM items i WHERE i.grp = l.grp AND i.id > 17500)";
+  EXPECT_EQ(QueryText("SELECT count(*) FROM labels l WHERE EXISTS " + subquery), "1250");
+  ASSERT_OK(client_.Query("BEGIN; INSERT INTO labels VALUES (5000, 'unused')").error);
+  EXPECT_EQ(client_.Query("DELETE FROM labels l WHERE NOT EXISTS " + subquery + " RETURNING grp")
+                .lines.size(),
+            1251);
+  ASSERT_OK(client_.Query("COMMIT").error);
+  EXPECT_EQ(QueryText("SELECT count(*) FROM labels l WHERE NOT EXISTS " + subquery), "0");
+}
+
 TEST_P(LargeInputTest, HashTableBuildIgnoresErrorsInRowsThatNoLookupReads) {
   EXPECT_EQ(QueryText("SELECT count(l.grp) FROM items i LEFT JOIN labels l"
                       " ON l.grp = i.grp % 100 AND 1 / (l.grp - 200) = 0"),

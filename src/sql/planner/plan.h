@@ -96,6 +96,8 @@ struct PlanNode {
   bool is_lazy = false;        // kHashLookup: the first time, it passes its input through.
   bool matches_nulls = false;  // kHashLookup: a NULL on either side matches every key.
   std::vector<Increment> increments;  // kModify: not empty if the update can be deferred.
+  // kHashLookup: if set, it is expected to be opened once per row of this table. Only a cost hint.
+  const Table* driving_table = nullptr;
 
   // The input slots that an operator keeps for each row that it stores.
   std::vector<SlotIndex> stored_slots;

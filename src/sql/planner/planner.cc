@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "sql/planner/constant_folding.h"
+#include "sql/planner/lookup_drivers.h"
 #include "sql/planner/plan_builder.h"
 #include "sql/planner/slot_liveness.h"
 
@@ -45,6 +46,7 @@ class StatementPlanner {
       VisitNodeExpressions(node, [&](Expression& expression) { CacheInvariants(expression); });
     }
     AssignStoredSlots(plan_);
+    AssignDrivingTables(plan_);
     return {};
   }
 
