@@ -13,8 +13,12 @@ def group_by_index(records):
 
 
 def normalize_record(record):
-    # The dump cannot name a table whose definition it has not seen, so these rows depend on its start.
-    rows = [row for row in record["rows"] if not row["table"].startswith(("changing", "keyspace_"))]
+    # The dump cannot name a table whose definition it has not seen, so the rows of the schema
+    # workload depend on where it starts.
+    rows = record["rows"]
+    if any(row["table"] == "schema_step" for row in rows):
+        rows = [row for row in rows if row["table"] in ("schema_step", "pg_catalog")]
+    assert not any(row["table"].startswith("keyspace_") for row in rows), f"unnamed table in {record}"
     # The rows of the large transactions would not fit in memory.
     documents = [row for row in rows if row["table"] == "documents"]
     rows = [row for row in rows if row["table"] != "documents"]
