@@ -25,9 +25,15 @@ Status StageWritesWithCursor(TransactionState& state, StagedWrites& staged) {
     if (!staged.large_write_id) {
       ASSIGN_OR_RETURN(staged.large_write_id, service.BeginLargeWrite(state.primary->epoch));
     }
-    return AwaitCallback([&](StatusCallback callback) {
+    const MonotonicTime start_time = GetSystemMonotonicTime();
+    const LogIndex last_index = state.primary->last_sequenced_index.load();
+    RETURN_IF_ERROR(AwaitCallback([&](StatusCallback callback) {
       service.AppendChunk(*staged.large_write_id, std::exchange(chunk, {}), std::move(callback));
-    });
+    }));
+    // Other transactions get at least half of the commit pipeline's time.
+    if (state.primary->last_sequenced_index.load() != last_index)
+      SleepFor(GetSystemMonotonicTime() - start_time);
+    return {};
   };
 
   const auto cursor =
