@@ -111,7 +111,7 @@ ReplicationDriver::Condition MakeSwitchover(NodeContext& context, NodeId success
   return Switchover(context, successor_id, timeout);
 }
 
-ReplicationDriver::Condition MakeMemberUpdate(NodeContext& context, Member member,
+ReplicationDriver::Condition MakeMemberUpdate(NodeContext& context, const Member& member,
                                               Duration timeout) {
   return MakeMembershipChange(
       context, timeout, [member](Raft& raft) { return raft.SetMember(member); },

@@ -10,7 +10,7 @@ namespace tallydb {
 
 ReplicationDriver::Condition MakeSwitchover(NodeContext& context, NodeId successor_id,
                                             Duration timeout);
-ReplicationDriver::Condition MakeMemberUpdate(NodeContext& context, Member member,
+ReplicationDriver::Condition MakeMemberUpdate(NodeContext& context, const Member& member,
                                               Duration timeout);
 ReplicationDriver::Condition MakeMemberRemoval(NodeContext& context, NodeId id, Duration timeout);
 

@@ -33,6 +33,7 @@ std::optional<LockWait> SharedConnection::GetLockWait() const {
   return lock_wait_;
 }
 
+// NOLINTNEXTLINE(performance-unnecessary-value-param): the check misses the move into emplace.
 void ConnectionRegistry::AddConnection(std::shared_ptr<SharedConnection> connection) {
   const ConnectionId id = connection->GetId();
   const std::lock_guard lock(mutex_);
