@@ -111,6 +111,50 @@ TEST_F(ConcurrentWriteTest, ForeignKeyHoldsInBothOrders) {
               ElementsAre("ERROR 23503"));
 }
 
+TEST_F(ConcurrentWriteTest, ParentDeletionFindsAChildWhosePrimaryKeyChanges) {
+  EXPECT_THAT(RunBehind("UPDATE holds SET id = 5", "DELETE FROM accounts WHERE id = 1"),
+              ElementsAre("ERROR 23503"));
+}
+
+TEST_F(ConcurrentWriteTest, CascadeFindsAChildWhosePrimaryKeyChanges) {
+  ASSERT_OK(
+      holder_
+          .Query("CREATE TABLE cards (id int PRIMARY KEY,"
+                 "  account_id int REFERENCES accounts ON DELETE CASCADE);"
+                 "CREATE INDEX ON cards (account_id); INSERT INTO cards VALUES (1, 2), (2, 2)")
+          .error);
+  EXPECT_THAT(RunBehind("UPDATE cards SET id = 0 WHERE id = 2",
+                        "DELETE FROM accounts WHERE id = 2; SELECT count(*) FROM cards"),
+              ElementsAre("0"));
+}
+
+TEST_F(ConcurrentWriteTest, ChildInsertionFindsAParentWhosePrimaryKeyChanges) {
+  ASSERT_OK(holder_.Query("CREATE TABLE cards (code text REFERENCES accounts (code))").error);
+  EXPECT_THAT(RunBehind("UPDATE accounts SET id = 3 WHERE id = 2",
+                        "INSERT INTO cards VALUES ('b') RETURNING code"),
+              ElementsAre("b"));
+}
+
+TEST_F(ConcurrentWriteTest, StatementFailsInsteadOfSkippingARowWhosePrimaryKeyChanges) {
+  for (const char* text : {"UPDATE accounts SET balance = 0 WHERE code = 'b'",
+                           "UPDATE accounts SET balance = 0 WHERE code = 'b' AND balance > 0",
+                           "DELETE FROM accounts WHERE balance = 200",
+                           "SELECT id FROM accounts WHERE balance = 200 FOR UPDATE"}) {
+    EXPECT_THAT(RunBehind("UPDATE accounts SET id = id + 1 WHERE code = 'b'", text),
+                ElementsAre("ERROR 40001"))
+        << text;
+  }
+}
+
+TEST_F(ConcurrentWriteTest, UpdateSkipsADeletedRowAndAPrimaryKeyThatNoLongerMatches) {
+  EXPECT_THAT(RunBehind("UPDATE accounts SET id = 3 WHERE id = 2",
+                        "UPDATE accounts SET balance = 0 WHERE id = 2 RETURNING id"),
+              IsEmpty());
+  EXPECT_THAT(RunBehind("DELETE FROM accounts WHERE id = 3",
+                        "UPDATE accounts SET balance = 0 RETURNING id"),
+              ElementsAre("1"));
+}
+
 TEST_F(ConcurrentWriteTest, UpdateThroughUniqueIndexReadsVersionsThatAreNotYetPublished) {
   node_.GetStorage().GetCommitService().SetPaused(true);
   ASSERT_OK(holder_.GetSession().ExecuteSimpleQuery("UPDATE accounts SET code = 'z' WHERE id = 1"));

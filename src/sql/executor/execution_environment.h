@@ -12,6 +12,7 @@ class Transaction;
 namespace tallydb::sql {
 
 class DeferredChecks;
+class MovedKeyFilter;
 
 // What the executor needs from the session. Everything must outlive the execution.
 struct ExecutionEnvironment {
@@ -24,6 +25,8 @@ struct ExecutionEnvironment {
   std::string_view spill_directory;
   // If null, a deferred foreign key is checked at the end of the statement like any other.
   DeferredChecks* deferred_checks = nullptr;
+  // Shared by the sessions of the node. Required by statements that lock or write rows.
+  MovedKeyFilter* moved_keys = nullptr;
 };
 
 }  // namespace tallydb::sql

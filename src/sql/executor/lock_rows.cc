@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "sql/executor/moved_key_filter.h"
 #include "sql/executor/operators.h"
 #include "sql/executor/table_layout.h"
 
@@ -85,6 +86,23 @@ class LockRows final : public BasicOperator {
            (state == LockedRowState::kWrittenByStatement && source.reads_latest);
   }
 
+  // Handles a row that the input has found, and that a concurrent transaction has since removed or
+  // replaced. It can still match under another primary key, which the input would not find.
+  Status HandleStaleRow(const Source& source) {
+    if (source.reads_latest) {
+      execution_.GetTriggerQueue().RequestQueryRestart();
+      return {};
+    }
+    if (source.lock->wait_policy == WaitPolicy::kSkipLocked ||
+        !execution_.GetEnvironment().moved_keys->MayContainKey(GetKey(source))) {
+      return {};
+    }
+    return MakeError(StatusCode::kSerializationFailure,
+                     "could not serialize access due to concurrent update of a primary key of "
+                     "relation \"{}\"",
+                     source.table->name);
+  }
+
   Status LoadRow(const Source& source, std::string_view row) {
     return DecodeTableRow(*source.table, row, evaluator_.GetSlots(source.columns));
   }
@@ -100,16 +118,20 @@ class LockRows final : public BasicOperator {
   }
 
   Result<bool> LockSnapshotRows() {
-    bool has_changed = false;
+    const Source* changed_source = nullptr;
     for (size_t index = 0; index < sources_.size(); ++index) {
       const Source& source = *sources_[index];
       ASSIGN_OR_RETURN(const LockedRowState state,
                        LockRow(source, source.lock->wait_policy, rows_[index]));
+      if (state == LockedRowState::kAbsent) RETURN_IF_ERROR(HandleStaleRow(source));
       if (!IsUsable(source, state)) return false;
-      has_changed |= rows_[index] != evaluator_.GetSlot(source.row_slot).GetBytes();
+      if (rows_[index] != evaluator_.GetSlot(source.row_slot).GetBytes()) changed_source = &source;
       RETURN_IF_ERROR(LoadRow(source, rows_[index]));
     }
-    return has_changed ? TestConditions() : true;
+    if (changed_source == nullptr) return true;
+    ASSIGN_OR_RETURN(const bool is_match, TestConditions());
+    if (!is_match) RETURN_IF_ERROR(HandleStaleRow(*changed_source));
+    return is_match;
   }
 
   Result<bool> MatchesInSnapshot(const Source& source) {
@@ -137,6 +159,9 @@ class LockRows final : public BasicOperator {
     }
     if (state == LockedRowState::kSkipped) {
       ASSIGN_OR_RETURN(state, LockRow(source, source.lock->wait_policy, rows_[0]));
+    }
+    if (state == LockedRowState::kAbsent && node_.inputs[0]->access.index != nullptr) {
+      RETURN_IF_ERROR(HandleStaleRow(source));
     }
     if (!IsUsable(source, state)) return false;
     RETURN_IF_ERROR(LoadRow(source, rows_[0]));

@@ -91,8 +91,24 @@ Status TriggerQueue::DeferCheck(const ReferentialTrigger& trigger) {
 }
 
 Result<bool> TriggerQueue::HasRow(const Query& query) {
-  ASSIGN_OR_RETURN(Operator* const rows, execution_.OpenQuery(query));
-  return rows->Next();
+  while (true) {
+    should_restart_query_ = false;
+    ASSIGN_OR_RETURN(Operator* const rows, execution_.OpenQuery(query));
+    ASSIGN_OR_RETURN(const bool has_row, rows->Next());
+    if (has_row || !should_restart_query_) return has_row;
+    RETURN_IF_ERROR(execution_.GetTransaction().CheckInterrupts());
+  }
+}
+
+// A repetition changes no row twice, because an action removes the old key from each row.
+Status TriggerQueue::RunAction(const Query& query) {
+  while (true) {
+    should_restart_query_ = false;
+    ASSIGN_OR_RETURN(Operator* const rows, execution_.OpenQuery(query));
+    RETURN_IF_ERROR(VisitRows(*rows, MakeOkStatus));
+    if (!should_restart_query_) return {};
+    RETURN_IF_ERROR(execution_.GetTransaction().CheckInterrupts());
+  }
 }
 
 Status TriggerQueue::CheckChildRow(const ReferentialTrigger& trigger, std::string_view row_key) {
@@ -131,10 +147,7 @@ Status TriggerQueue::CheckChildRow(const ReferentialTrigger& trigger, std::strin
 }
 
 Status TriggerQueue::HandleRemovedKey(const ReferentialTrigger& trigger) {
-  if (trigger.action != nullptr) {
-    ASSIGN_OR_RETURN(Operator* const rows, execution_.OpenQuery(*trigger.action));
-    RETURN_IF_ERROR(VisitRows(*rows, MakeOkStatus));
-  }
+  if (trigger.action != nullptr) RETURN_IF_ERROR(RunAction(*trigger.action));
   if (trigger.child_lookup == nullptr) return {};
   if (trigger.parent_lookup != nullptr) {
     ASSIGN_OR_RETURN(const bool is_key_replaced, HasRow(*trigger.parent_lookup));

@@ -26,6 +26,8 @@ class TriggerQueue {
   // Fails with 23503 if a child row has the key `values` and no parent row has. `trigger` is on the
   // child.
   Status CheckKey(const ReferentialTrigger& trigger, std::span<const Value> values);
+  // Makes the running trigger query start again after its last row, with a new snapshot.
+  void RequestQueryRestart() { should_restart_query_ = true; }
   void Clear() { pending_events_.reset(); }
 
  private:
@@ -36,11 +38,13 @@ class TriggerQueue {
   bool IsDeferred(const ReferentialTrigger& trigger) const;
   Status DeferCheck(const ReferentialTrigger& trigger);
   Result<bool> HasRow(const Query& query);
+  Status RunAction(const Query& query);
 
   Execution& execution_;
   // The key of an event is that of its row. The payload is the trigger's index and its key slots.
   std::unique_ptr<RecordStore> pending_events_;
   std::string payload_;
+  bool should_restart_query_ = false;
 };
 
 }  // namespace tallydb::sql

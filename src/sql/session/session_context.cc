@@ -43,8 +43,11 @@ SessionContext::SessionContext(NodeState& node, ClientConnection& connection,
       catalog_(node.catalog_cache, transaction_),
       settings_(settings),
       evaluation_{.session = this},
-      environment_{&transaction_, &evaluation_, &node.transaction_manager.GetWorkMemoryBudget(),
-                   node.transaction_manager.GetOptions().temporary_directory},
+      environment_{.transaction = &transaction_,
+                   .evaluation = &evaluation_,
+                   .memory_budget = &node.transaction_manager.GetWorkMemoryBudget(),
+                   .spill_directory = node.transaction_manager.GetOptions().temporary_directory,
+                   .moved_keys = &node.moved_keys},
       block_(environment_, catalog_, settings_) {
   environment_.deferred_checks = &block_.GetDeferredChecks();
   const std::lock_guard lock(node_.sessions_mutex);
