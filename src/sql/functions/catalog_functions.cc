@@ -110,6 +110,23 @@ Result<Oid> ResolvePrivilegeObject(const Context& context, TypeId alias_type, Ar
   return ResolveObjectName(GetCatalog(context), alias_type, object.GetBytes());
 }
 
+// `arguments` are an optional member name, a role name, and MEMBER or USAGE. The two are
+// equivalent, because every member inherits the privileges of its roles.
+Result<bool> HasRole(Context& context, Arguments arguments) {
+  const Catalog& catalog = GetCatalog(context);
+  ASSIGN_OR_RETURN(const Role* member,
+                   catalog.ResolveRole(arguments.size() == 3 ? arguments[0].GetBytes()
+                                                             : context.session->GetUserName()));
+  ASSIGN_OR_RETURN(const Role* role, catalog.ResolveRole(arguments.end()[-2].GetBytes()));
+  const std::string privilege = ConvertToLowercase(TrimWhitespace(arguments.back().GetBytes()));
+  if (privilege != "member" && privilege != "usage") {
+    return MakeError(StatusCode::kFeatureNotSupported,
+                     "pg_has_role with privilege \"{}\" is not supported; use MEMBER or USAGE",
+                     arguments.back().GetBytes());
+  }
+  return catalog.HasPrivilegesOfRole(member->id, role->id);
+}
+
 void RegisterPrivilegeFunctions(FunctionRegistry& registry) {
   static const AccessControl kSystemAccess{
       .grants = {{kPublicRoleId, kPrivilegeSelect | kPrivilegeUsage}}};
@@ -127,6 +144,9 @@ void RegisterPrivilegeFunctions(FunctionRegistry& registry) {
             context, relation.table != nullptr ? relation.table->access : relation.sequence->access,
             arguments);
       });
+  AddStable<kBool>(
+      registry, "pg_has_role", {{kName, kText}, {kName, kName, kText}},
+      [](Context& context, Arguments arguments) { return HasRole(context, arguments); });
   registry.AddAlias("has_sequence_privilege", "has_table_privilege");
   AddStable<kBool>(registry, "has_schema_privilege", overloads,
                    [](Context& context, Arguments arguments) -> Result<bool> {

@@ -55,6 +55,24 @@ TEST_F(SessionTest, BindParameterDoesNotReplaceGid) {
   EXPECT_THAT(client_.Query("SELECT gid FROM pg_prepared_xacts").lines, ElementsAre("literal"));
 }
 
+TEST_F(SessionTest, AnswersARecoveryScanThatFiltersByRoleMembership) {
+  ASSERT_OK(client_.Query("CREATE ROLE payments; CREATE ROLE teller IN ROLE payments").error);
+  ASSERT_OK(client_.Query("BEGIN; PREPARE TRANSACTION 'branch'").error);
+  EXPECT_THAT(client_
+                  .Query("SELECT gid FROM pg_prepared_xacts WHERE database = current_database()"
+                         " AND pg_has_role(current_user, owner, 'member')")
+                  .lines,
+              ElementsAre("branch"));
+  EXPECT_THAT(
+      client_
+          .Query("SELECT pg_has_role('teller', 'payments', 'USAGE'),"
+                 " pg_has_role('payments', 'teller', 'MEMBER'), pg_has_role('teller', 'member')")
+          .lines,
+      ElementsAre("t|f|t"));
+  EXPECT_THAT(client_.Query("SELECT pg_has_role('missing', 'member')").lines,
+              ElementsAre("ERROR 42704"));
+}
+
 TEST_F(SessionTest, StatementsBeforeSyncAreOneTransaction) {
   OpenPortal("", "DELETE FROM t");
   ASSERT_OK(session_.Execute("", 0));
