@@ -1,6 +1,6 @@
 # Where transaction state lives
 
-These choices were made by reasoning about the customer's limits. The rejected options were not built, so they have no figures.
+These choices were made by reasoning about the design's limits. The rejected options were not built, so they have no figures.
 
 ## One table for locks, pending versions and the row cache
 
@@ -35,6 +35,18 @@ prepare record and fails later writers.
 Keyed by gid, each decided transaction leaves a tombstone in the range that a promotion scans, so failover time would grow with the
 two-phase traffic since the last full compaction. Records are keyed by a reused slot number instead, which bounds the distinct keys
 by the peak number of open prepares.
+
+## A row whose primary key changes during a lock wait
+
+Rows are stored by primary key, so such an update is a deletion and an insertion, and a waiter first took it for a `DELETE`.
+`UPDATE ... WHERE code = 'b'` then changed no row, and deleting a parent left its moved child as an orphan. Both were reproduced.
+
+| Option | Result |
+|---|---|
+| A forwarding key in the deletion | Exact, but changes the log and prepare formats. Not built |
+| 40001 for every row that vanishes | Fails ordinary concurrent deletes. Not built |
+| Run the query again with a new snapshot | Chosen for foreign key queries, which are idempotent |
+| 40001 if a per-table bitmap in memory has the vacated key | Chosen for other statements. It misses a change that was prepared before a restart or failover |
 
 ## A waiting schema change
 
