@@ -66,10 +66,64 @@ Private memory grew by at most 10 MB during each of these, and during a sort and
 | Pass the scanned row to `LockRow`, which skips its engine read if the row is unchanged | `UPDATE` of 300,000 rows: 1,160 to 1,350 ms of CPU before, 580 to 700 ms after |
 | Short hash keys inside the table's slots | No gain that the noise allowed to show; cache misses still dominate |
 
+## Reads that were slower than PostgreSQL's
+
+`time_statements.py` showed secondary index ranges at 0.75 to 0.92 times PostgreSQL's speed, most scans at
+0.25 to 0.7 and `NOT EXISTS` at 0.14. The figures in this section are wall times with 1,000,000 entries, from
+three alternating one-second runs at a load average of 20 to 40: the median and the range, or every run.
+
+### Scans (two changes kept)
+
+1. The engine cursor copies up to 64 rows under one acquisition of the reader lock, after its first 32 rows.
+   A forward scan also sets no `iterate_lower_bound`; that was not timed by itself.
+2. An adaptive lookup that is opened for every row of a table counts those rows with a second cursor, only as
+   far as needed, and lets the build cost as much as their lookups are expected to. The projection is limited
+   to 8 times the lookups so far, so skew (costly lookups first) can cost 9 times the lookups instead of
+   twice. That case was not timed.
+
+| Statement | Changes that apply | Before, ms | After, ms |
+|---|---|--:|--:|
+| Count | 1 | 339 (226 to 361) | 269 (187 to 306) |
+| Filter and sum | 1 | 447 (412 to 475) | 372 (369 to 372) |
+| Top 10 | 1 | 342 (316 to 432) | 295 (260 to 354) |
+| `GROUP BY` | 1 | 851 (850 to 864) | 510 (463 to 728) |
+| Join | 1, 2 | 1,470 (1,329 to 1,513) | 1,229 (1,171 to 1,319) |
+| `NOT EXISTS`, 100,000 outer rows | 1, 2 | 497 (464 to 786) | 339 (292 to 381) |
+| `NOT EXISTS`, 5,000 outer rows | 1, 2 | 678 (529 to 721) | 387 (364 to 408) |
+| `NOT EXISTS`, 200 outer rows | 1, 2 | 33 (33 to 38) | 30 (25 to 31) |
+| Count after a restart, table files evicted from the page cache (one statement a run) | 1 | 528 (515 to 538) | 455 (391 to 523) |
+| Key range, 100 rows | 1 | 0.163 (0.120 to 0.170) | 0.167 (0.155 to 0.177) |
+| Index range, 10 rows | Neither | 0.152 (0.101 to 0.163) | 0.139 (0.106 to 0.158) |
+
+The profile is steadier than the clock: RocksDB's share of a count rose from 62% to 71%, so the first change
+saves about 13%, and most of the `GROUP BY` difference is probably noise. The second change was not timed
+without the first; `NOT EXISTS` now costs about one scan of the inner table. The first version of the batch
+copied with `std::ranges::copy`, which did not become `memmove` with GCC 12, and reached only 68%.
+
+### Rows fetched through a secondary index (nothing kept)
+
+Index-only scans already existed. A fetch is one RocksDB `Get` of 5 to 6 µs, and about 90% of a statement
+that fetches 1,000 scattered rows is inside RocksDB: mostly the searches of the index block, the block cache's
+table and the data block.
+
+| Attempt | 1,000 rows, µs | 10 rows, µs |
+|---|--:|--:|
+| `Get` (unchanged) | 5,895, 5,098, 6,129 | 166, 192, 130 |
+| One reused iterator with `Seek` | 5,477, 5,394, 5,417 | 167, 157, 140 |
+| RocksDB's performance counters disabled | 5,955, 7,084, 5,773 | 174, 143, 139 |
+| Huge pages for the heap (`MALLOC_CONF=thp:always`) | 6,188, 6,104, 5,801 | 152, 160, 151 |
+| PostgreSQL 15 | 2,878, 2,483, 2,761 | 182, 172, 153 |
+
+None is outside the noise. The 10-row figure of PostgreSQL was 70 µs in another measurement, against 179 µs
+for TallyDB, so the ratio of 1.49 in docs/sql.md is no gain: that path did not change. `MultiGet` is excluded
+by hazard H38. Filling the row cache on reads was not tried; it changes the state that locks rely on.
+
 ## What remains
 
-A full scan costs 0.2 to 0.3 µs per row against PostgreSQL's 0.09, and about 85% of that is RocksDB's
-iterator and the cursors above it. Batching in the executor would not close the gap.
+A full scan costs 0.16 to 0.3 µs per row against PostgreSQL's 0.09. About 70% of a count is RocksDB's
+iterator, which alone takes longer than PostgreSQL's statement. Debian's `librocksdb.a` is compiled with
+assertions, and `status()` calls that the cursor does not make are 7 to 8% of the profile. A build without
+assertions was not measured.
 
 ## Parser limits
 
