@@ -85,3 +85,14 @@ confirm that.
 On the quiet host a node spends about 8 µs per transfer, or 2 µs per key. A tree insert needs about two cache misses, roughly
 0.3 µs here. Most of the rest is RocksDB's work per key in Debian's build, which has assertions and a software CRC. A row that
 misses the row cache costs about as much as all four writes.
+
+## Large data
+
+[docs/capacity.md](../docs/capacity.md) has the results.
+
+- A load of random ids reached about 6 GB with one compaction thread (a quarter of 8 cores, less the flush thread), and had
+  3.6 GB of pending compactions by then. The limit is now half of the cores. RocksDB still runs only one compaction until level 0
+  has 14 files, so I saw no gain from it in the load.
+- One run ended with 370 more ledger rows than acknowledged commits. A benchmark process from the run before had survived its
+  `SIGTERM`, as designed, and retried its unfinished transfers on the restarted server. Repeating that sequence gave 70 such late
+  rows; twelve counts of a cold or just-written ledger without it were exact, and so was the repeated run.
