@@ -70,3 +70,31 @@ def test_replication_view_shows_the_replica_that_is_behind(group):
         assert fetch_rows(connection, "SELECT role, count(*) FROM tallydb_replication WHERE is_voter "
                           "GROUP BY role ORDER BY role") == [("primary", 1), ("replica", 3)]
     paused_replica.resume()
+
+
+def test_lock_wait_shows_its_key_only_to_a_role_that_can_read_the_table(single_node_group):
+    with single_node_group.connect() as owner, single_node_group.connect() as waiter:
+        owner.execute("CREATE USER auditor PASSWORD 'secret'; CREATE TABLE cards (number text PRIMARY KEY)")
+        owner.execute("INSERT INTO cards VALUES ('4111')")
+        owner.execute("BEGIN; DELETE FROM cards; PREPARE TRANSACTION 'card-1'")
+        query = "SELECT relation, key FROM tallydb_lock_waits"
+        with (single_node_group.connect(user="auditor", password="secret") as auditor,
+              ThreadPoolExecutor() as executor):
+            deletion = executor.submit(waiter.execute, "DELETE FROM cards")
+            wait_until(lambda: fetch_rows(auditor, query), "a lock wait")
+            assert fetch_rows(auditor, query) == [("cards", None)]
+            owner.execute("GRANT SELECT ON cards TO auditor")
+            assert fetch_rows(auditor, query) == [("cards", "(4111)")]
+            owner.execute("ROLLBACK PREPARED 'card-1'")
+            assert deletion.result().rowcount == 1
+
+
+def test_prepare_of_a_dropped_role_does_not_fail_a_recovery_scan(single_node_group):
+    with single_node_group.connect() as connection:
+        connection.execute("CREATE USER teller PASSWORD 'secret'")
+        with single_node_group.connect(user="teller", password="secret") as teller:
+            teller.execute("BEGIN; PREPARE TRANSACTION 'teller-1'")
+        connection.execute("DROP ROLE teller")
+
+        query = "SELECT gid, owner, pg_has_role(current_user, owner, 'member') FROM pg_prepared_xacts"
+        assert fetch_rows(connection, query) == [("teller-1", None, None)]

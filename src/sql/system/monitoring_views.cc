@@ -16,7 +16,9 @@ void ProducePreparedTransactions(RowWriter& writer) {
   auto transactions = writer.GetSystemState().ListPreparedTransactions();
   if (!transactions.IsOk()) return writer.SetError(std::move(transactions).GetStatus());
   for (const SystemState::PreparedTransaction& transaction : *transactions) {
-    writer.AddRow({transaction.gid, transaction.prepare_time, transaction.owner,
+    const bool has_owner = writer.GetCatalog().FindRole(transaction.owner) != nullptr;
+    writer.AddRow({transaction.gid, transaction.prepare_time,
+                   has_owner ? Cell(transaction.owner) : std::nullopt,
                    writer.GetContext().session->GetDatabaseName()});
   }
 }
@@ -47,16 +49,20 @@ void ProduceActivity(RowWriter& writer) {
   }
 }
 
-// Returns the name of the table or index that owns `key`.
-std::optional<std::string_view> FindKeyOwner(const Catalog& catalog, std::string_view key) {
-  if (key.size() < kKeyspacePrefixSizeBytes) return std::nullopt;
+struct KeyOwner {
+  const Table* table = nullptr;
+  std::optional<std::string_view> relation_name;  // Of the table, or of one of its indexes.
+};
+
+KeyOwner FindKeyOwner(const Catalog& catalog, std::string_view key) {
+  if (key.size() < kKeyspacePrefixSizeBytes) return {};
   for (const auto& [id, table] : catalog.GetTables()) {
-    if (table->keyspace == GetKeyspace(key)) return table->name;
+    if (table->keyspace == GetKeyspace(key)) return {&*table, table->name};
     for (const Index& index : table->indexes) {
-      if (index.keyspace == GetKeyspace(key)) return index.name;
+      if (index.keyspace == GetKeyspace(key)) return {&*table, index.name};
     }
   }
-  return std::nullopt;
+  return {};
 }
 
 // Returns, for example, "(42, EUR)".
@@ -71,13 +77,19 @@ std::string FormatKey(std::string_view key) {
 }
 
 void ProduceLockWaits(RowWriter& writer) {
+  const Catalog& catalog = writer.GetCatalog();
+  const Role* role = catalog.FindRole(writer.GetContext().session->GetUserName());
   for (const SystemState::LockWait& wait : writer.GetSystemState().ListLockWaits()) {
-    const std::optional<std::string_view> relation = FindKeyOwner(writer.GetCatalog(), wait.key);
+    const auto [table, relation] = FindKeyOwner(catalog, wait.key);
+    // A key consists of column values.
+    const bool can_read_key =
+        table != nullptr && role != nullptr &&
+        (catalog.GetPrivileges(role->id, table->access) & kPrivilegeSelect) != 0;
     const Interval duration{
         std::chrono::duration_cast<std::chrono::microseconds>(wait.wait_duration).count()};
-    writer.AddRow({wait.process_id, relation, relation ? FormatKey(wait.key) : Cell(std::nullopt),
-                   MakeInterval(duration, writer.GetArena()), wait.blocking_process_id,
-                   wait.blocking_gid});
+    writer.AddRow(
+        {wait.process_id, relation, can_read_key ? FormatKey(wait.key) : Cell(std::nullopt),
+         MakeInterval(duration, writer.GetArena()), wait.blocking_process_id, wait.blocking_gid});
   }
 }
 
