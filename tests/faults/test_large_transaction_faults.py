@@ -1,6 +1,6 @@
 """Power cuts in every phase of a large transaction: no gap, second apply or partial read (H23, H36)."""
 
-import time
+import operator
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -147,16 +147,31 @@ def test_cut_during_ingestion_and_while_prepared(start_test):
     test.scenario.finish()
 
 
+STEPS = {
+    "later_update": LargeTransactionTest.cut_after_a_later_update,
+    "rows_arriving": LargeTransactionTest.cut_while_rows_arrive,
+    **{name: operator.methodcaller("cut_in_phase", name) for name in PHASES},
+    "prepared_commit": operator.methodcaller("cut_while_prepared", "COMMIT"),
+    "prepared_rollback": operator.methodcaller("cut_while_prepared", "ROLLBACK"),
+}
+
+
 @pytest.mark.long
 @pytest.mark.parametrize("cuts_all_nodes", [False, True], ids=["replica", "all_nodes"])
-@pytest.mark.parametrize("size_mb", [20, 500])
-def test_cut_in_each_phase(start_test, size_mb, cuts_all_nodes):
-    test = start_test(size_mb, cuts_all_nodes)
-    test.cut_after_a_later_update()
-    test.cut_while_rows_arrive()
-    for name in PHASES:
-        print(time.strftime("%T"), name)
-        test.cut_in_phase(name)
-    test.cut_while_prepared("COMMIT")
-    test.cut_while_prepared("ROLLBACK")
+def test_cut_in_each_phase(start_test, cuts_all_nodes):
+    test = start_test(20, cuts_all_nodes)
+    for name, run_step in STEPS.items():
+        print(name)
+        run_step(test)
+    test.scenario.finish()
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("cuts_all_nodes", [False, True], ids=["replica", "all_nodes"])
+@pytest.mark.parametrize("step", STEPS)
+def test_cut_in_a_500_mb_transaction(start_test, step, cuts_all_nodes):
+    """Each step has its own group, because the disks are in memory."""
+    test = start_test(500, cuts_all_nodes)
+    test.check_generation(test.run_transaction("COMMIT"))
+    STEPS[step](test)
     test.scenario.finish()

@@ -32,6 +32,12 @@ void RestoreDurableState(Inode& directory, SurvivalPolicy& policy, std::set<Inod
   }
 }
 
+void CollectDurableDirectories(const Inode& inode, std::set<const Inode*>& directories) {
+  if (!inode.IsDirectory() || !directories.insert(&inode).second) return;
+  for (const auto& [name, child] : inode.durable_entries)
+    CollectDurableDirectories(*child, directories);
+}
+
 }  // namespace
 
 InodePointer FileTree::CreateInode(mode_t mode) {
@@ -62,6 +68,22 @@ void FileTree::SyncDirectory(const Inode& directory) {
         changes, [&](const EntryChange& change) { return change.directory.get() == &directory; }));
   }
   PersistOperations(is_selected);
+  DiscardUnreachableOperations();
+}
+
+void FileTree::DiscardUnreachableOperations() {
+  std::set<const Inode*> reachable;
+  CollectDurableDirectories(*root_, reachable);
+  for (const std::vector<EntryChange>& changes : unsynced_operations_) {
+    for (const EntryChange& change : changes) {
+      if (change.target) CollectDurableDirectories(*change.target, reachable);
+    }
+  }
+  std::erase_if(unsynced_operations_, [&](const std::vector<EntryChange>& changes) {
+    return std::ranges::none_of(changes, [&](const EntryChange& change) {
+      return reachable.contains(change.directory.get());
+    });
+  });
 }
 
 void FileTree::CutPower(SurvivalPolicy& policy) {

@@ -55,6 +55,8 @@ class FileTree {
  private:
   // Persists the selected unsynced operations, and the earlier ones on the same names.
   void PersistOperations(const std::vector<bool>& is_selected);
+  // Frees the files of the directories that no cut can bring back.
+  void DiscardUnreachableOperations();
 
   uint64_t next_inode_number_ = kRootNumber;
   const InodePointer root_;
