@@ -34,7 +34,15 @@ One run each, so small differences mean nothing.
   was still dominated by queueing.
 - The leak (300 to 400 bytes per read) caused page faults on fresh memory, which are slow on a virtual machine. It
   inflated the first three rows, so their gains are upper bounds.
-- A pause after each chunk was planned and not needed.
+- A pause after each chunk seemed unnecessary after that one good run. Repeated runs missed the p99 in half of the cases, so the
+  uploader now pauses for as long as a chunk took if other transactions committed meanwhile. Six alternating pairs on two machines:
+
+  | | p99 ms | Maximum ms | Duration s |
+  |---|---|---|---|
+  | Without the pause | 51, 76, 96; 66, 184, 63 | 94, 113, 156; 107, 257, 99 | 18 to 22 |
+  | With it | 16, 14, 70; 59, 60, 121 | 103, 74, 168; 121, 184, 236 | 23 to 30 |
+
+  It lowers the p99 in five pairs, leaves the maximum alone, and makes the large transaction a third slower under load.
 
 What remains is the ingestion: 50 to 80 ms in which no commit is published. It flushes the memtable twice and syncs the
 manifest three times.

@@ -46,7 +46,7 @@ Rows are stored by primary key, so such an update is a deletion and an insertion
 | A forwarding key in the deletion | Exact, but changes the log and prepare formats. Not built |
 | 40001 for every row that vanishes | Fails ordinary concurrent deletes. Not built |
 | Run the query again with a new snapshot | Chosen for foreign key queries, which are idempotent |
-| 40001 if a per-table bitmap in memory has the vacated key | Chosen for other statements. It misses a change that was prepared before a restart or failover |
+| 40001 if a per-table bitmap in memory has the vacated key | Chosen for other statements. The bitmap misses a change that was prepared before a failover, so every exclusive lock of a restored prepare counts as such a key too |
 
 ## A waiting schema change
 

@@ -86,6 +86,8 @@ Status PrimaryState::RestorePreparedTransactions(const ReadView& view) {
     tables.AddOwner(owner);
     for (const HeldTableLock& lock : record.table_locks) tables.RestoreLock(owner, lock);
     for (const ExportedRowLock& lock : std::exchange(record.row_locks, {})) {
+      if (lock.mode == RowLockMode::kUpdate)
+        restored_update_locks.set(GetRestoredLockBit(HashRowKey(lock.key)));
       RowLockAttempt attempt;
       attempt.owner = &owner;
       attempt.key = lock.key;
@@ -110,7 +112,10 @@ Status PrimaryState::RestorePreparedTransactions(const ReadView& view) {
       return {};
     }
     for (ByteReader reader(value); !reader.IsAtEnd();) {
-      rows.RestoreCompactLock(*transaction->second->owner, reader.ReadBigEndian<uint64_t>());
+      const auto lock = reader.ReadBigEndian<uint64_t>();
+      if ((lock & kCompactModeMask) == ToInteger(RowLockMode::kUpdate))
+        restored_update_locks.set(GetRestoredLockBit(lock));
+      rows.RestoreCompactLock(*transaction->second->owner, lock);
     }
     return {};
   };

@@ -217,6 +217,9 @@ class Transaction {
                                  std::string& value);
   // True if the transaction holds a row lock that others were waiting for when it was granted.
   bool HoldsContendedLock() const;
+  // True if a transaction that was prepared before this epoch held a kUpdate lock on `key`, and
+  // rarely otherwise. SQL cannot know which statements such a transaction ran.
+  bool MayBeDeletedByRestoredPrepare(std::string_view key) const;
   // Releases the lock that the immediately preceding LockRow acquired, if it acquired one, for a
   // row that fails the statement's filter.
   void UndoLastRowLock();

@@ -159,6 +159,11 @@ Result<LockedRowState> Transaction::LockRow(std::string_view key, const RowLockR
   return state_->LockRow(key, request, value, version);
 }
 
+bool Transaction::MayBeDeletedByRestoredPrepare(std::string_view key) const {
+  return state_->primary &&
+         state_->primary->restored_update_locks.test(GetRestoredLockBit(HashRowKey(key)));
+}
+
 void Transaction::UndoLastRowLock() { state_->UndoLastRowLock(); }
 
 Result<bool> Transaction::Insert(std::string_view key, std::string_view value) {

@@ -146,6 +146,25 @@ TEST_F(ConcurrentWriteTest, StatementFailsInsteadOfSkippingARowWhosePrimaryKeyCh
   }
 }
 
+TEST_F(ConcurrentWriteTest, StatementFailsIfARestoredPrepareChangesThePrimaryKey) {
+  // A deletion and an insertion are all that a promoted node knows of such an update.
+  ASSERT_OK(holder_
+                .Query("BEGIN; DELETE FROM accounts WHERE id = 2;"
+                       "INSERT INTO accounts VALUES (3, 'b', 200); PREPARE TRANSACTION 'move'")
+                .error);
+  node_.GetStorage().ChangeRole(NodeRole::kPrimary);
+  TestClient waiter(node_);
+  TestClient coordinator(node_);
+  auto output = std::async(std::launch::async, [&] {
+    return waiter.Query("UPDATE accounts SET balance = 0 WHERE balance = 200");
+  });
+  while (coordinator.Query("SELECT 1 FROM tallydb_lock_waits").lines.empty()) {
+    ASSERT_EQ(output.wait_for(std::chrono::milliseconds(1)), std::future_status::timeout);
+  }
+  ASSERT_OK(coordinator.Query("COMMIT PREPARED 'move'").error);
+  EXPECT_THAT(output.get().lines, ElementsAre("ERROR 40001"));
+}
+
 TEST_F(ConcurrentWriteTest, UpdateSkipsADeletedRowAndAPrimaryKeyThatNoLongerMatches) {
   EXPECT_THAT(RunBehind("UPDATE accounts SET id = 3 WHERE id = 2",
                         "UPDATE accounts SET balance = 0 WHERE id = 2 RETURNING id"),

@@ -93,10 +93,10 @@ class LockRows final : public BasicOperator {
       execution_.GetTriggerQueue().RequestQueryRestart();
       return {};
     }
-    if (source.lock->wait_policy == WaitPolicy::kSkipLocked ||
-        !execution_.GetEnvironment().moved_keys->MayContainKey(GetKey(source))) {
-      return {};
-    }
+    const std::string_view key = GetKey(source);
+    const bool may_have_moved = execution_.GetEnvironment().moved_keys->MayContainKey(key) ||
+                                execution_.GetTransaction().MayBeDeletedByRestoredPrepare(key);
+    if (source.lock->wait_policy == WaitPolicy::kSkipLocked || !may_have_moved) return {};
     return MakeError(StatusCode::kSerializationFailure,
                      "could not serialize access due to concurrent update of a primary key of "
                      "relation \"{}\"",
