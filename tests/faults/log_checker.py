@@ -1,7 +1,8 @@
 """Checks `tallydb log dump` of stopped nodes against each other and against the clients' history."""
 
+import hashlib
 import itertools
-from concurrent.futures import ThreadPoolExecutor
+import json
 
 from faults.transfer_checker import assert_rows_equal, compute_accounts
 
@@ -25,15 +26,25 @@ def normalize_record(record):
     return {**record, "rows": rows, "documents_hash": hash(repr(documents))}
 
 
-def read_log(node):
-    """Omits the open prepares whose entries are purged; they have no index."""
-    return [normalize_record(record) for record in node.iterate_log() if record["index"] is not None]
+def read_logs(nodes):
+    """Returns each node's records, without the open prepares of purged entries; they have no index."""
+    records_by_digest = {}  # The nodes print mostly the same lines.
+
+    def parse_line(line):
+        digest = hashlib.sha1(line).digest()
+        if digest not in records_by_digest:
+            records_by_digest[digest] = normalize_record(json.loads(line))
+        return records_by_digest[digest]
+
+    return [
+        [record for record in map(parse_line, node.iterate_log_lines()) if record["index"] is not None]
+        for node in nodes
+    ]
 
 
 def check_logs(nodes, transfers):
     """`transfers` is the result of read_committed_transfers."""
-    with ThreadPoolExecutor() as executor:
-        logs = list(executor.map(read_log, nodes))
+    logs = read_logs(nodes)
     longest_log = max(logs, key=len)
     expected_entries = group_by_index(longest_log)
     for node, records in zip(nodes, logs):

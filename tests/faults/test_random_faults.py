@@ -10,7 +10,7 @@ import pytest
 from faults.fault_group import RAPID_PURGE_SETTINGS
 from faults.large_transaction import GenerationReader, GenerationWriter, create_tables
 from faults.list_append_checker import READ_COMMITTED, REPEATABLE_READ, SERIALIZABLE
-from faults.log_checker import normalize_record, read_log
+from faults.log_checker import normalize_record, read_logs
 from faults.random_faults import DISK_LOSS_FAULTS, TRANSIENT_FAULTS, cut_power, isolate_primary
 from support.paths import TALLYDB_EXECUTABLE
 from support.waiting import wait_until
@@ -97,7 +97,7 @@ def test_log_follower_prints_exactly_the_final_log(start_fault_group, start_scen
             follower.kill()
     scenario.finish()
     records = read_records(output_path)
-    assert records == read_log(group.nodes[0])[: len(records)]
+    assert records == read_logs(group.nodes[:1])[0][: len(records)]
 
 
 def read_records(path):

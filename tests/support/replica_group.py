@@ -83,13 +83,13 @@ class Node:
             return False
 
     def dump_log(self):
-        return list(self.iterate_log())
+        """Returns the lines of `tallydb log dump --json` as dictionaries."""
+        return [json.loads(line) for line in self.iterate_log_lines()]
 
-    def iterate_log(self):
-        """Yields the lines of `tallydb log dump --json` as dictionaries."""
+    def iterate_log_lines(self):
         command = [TALLYDB_EXECUTABLE, "log", "dump", "--data-dir", self.data_directory, "--json"]
         with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
-            yield from map(json.loads, process.stdout)
+            yield from process.stdout
         assert process.returncode == 0, f"log dump of {self} exited with {process.returncode}"
 
     def verify(self):
