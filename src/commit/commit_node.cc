@@ -110,8 +110,8 @@ class RecoveringNode final : public CommitNode {
     RunRequest(MakeSwitchover(context_, successor_id, timeout), std::move(callback));
   }
 
-  void SetMember(Member member, Duration timeout, StatusCallback callback) override {
-    RunRequest(MakeMemberUpdate(context_, std::move(member), timeout), std::move(callback));
+  void SetMember(const Member& member, Duration timeout, StatusCallback callback) override {
+    RunRequest(MakeMemberUpdate(context_, member, timeout), std::move(callback));
   }
 
   void RemoveMember(NodeId id, Duration timeout, StatusCallback callback) override {

@@ -40,7 +40,7 @@ class CommitNode : public CommitService {
   // `timeout`, this node stays the primary and the call fails.
   virtual void TransferPrimary(NodeId successor_id, Duration timeout, StatusCallback callback) = 0;
   // Both succeed when the change is committed, and wait for other changes until `timeout`.
-  virtual void SetMember(Member member, Duration timeout, StatusCallback callback) = 0;
+  virtual void SetMember(const Member& member, Duration timeout, StatusCallback callback) = 0;
   virtual void RemoveMember(NodeId id, Duration timeout, StatusCallback callback) = 0;
 
   // Online comparison: log a point on the primary, then get each node's view at its index and pass
