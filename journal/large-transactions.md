@@ -46,3 +46,5 @@ One run each, so small differences mean nothing.
 
 What remains is the ingestion: 50 to 80 ms in which no commit is published. It flushes the memtable twice and syncs the
 manifest three times.
+
+On 32 cores, before the pause, one run each gave a p99 and maximum of 61 and 120 ms (`COMMIT`) and of 131 and 201 ms (prepared).

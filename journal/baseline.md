@@ -1,0 +1,23 @@
+# The baseline
+
+The baseline is commit `0e4d402`. It runs the main job end to end.
+It is not an untuned system: it already has early lock release, deferred increments, the
+row cache, the B+tree memtable and the unsynced engine prepare, so the gains of those are in their own entries and not below.
+
+Commits/s in alternating runs of 5 s on 32 cores, 10,000,000 accounts, 3,000 connections; the method is in
+[docs/performance.md](../docs/performance.md).
+
+| Workload | Baseline, three runs | `0707f30`, three runs | Ratio of medians |
+|---|--:|--:|--:|
+| `transfer` | 74,063, 92,856, 68,720 | 99,853, 110,968, 69,099 | 1.35 |
+| `transfer_returning` | 27,678, 11,427, 32,693 | 11,761, 13,487, 23,254 | 0.49 |
+| `transfer_pipelined` | 192,504, 205,229, 198,810 | 199,223, 197,232, 223,130 | 1.00 |
+| `transfer_uniform` | 102,985, 97,463, 97,035 | 89,984, 125,929, 74,094 | 0.92 |
+| `transfer_two_phase` | 47,329, 71,990, 70,559 | 74,320, 75,773, 74,726 | 1.06 |
+
+The ranges overlap in every row except the last, so these runs prove little about throughput. The p99 of `transfer` fell from
+102 to 139 ms to 55 to 92 ms. `transfer_returning` may have regressed: it is bound by wake-up latency around one lock, varies
+threefold between runs of the same binary, and needs longer runs on a quiet host to decide.
+
+A mistake in the method: to fit about 80 runs into 30 minutes, each lasted 5 s. That is too short for a shared host, and it puts
+all of a PostgreSQL run just after a checkpoint. The plan was stopped at its time limit before its last lines.
