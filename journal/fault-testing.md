@@ -42,4 +42,5 @@ commit.
   transactions. Only the two-step hang above reaches 3,000.
 - The tests assumed that ports below 32768 are never ephemeral; on some machines the range starts at 16384.
 - The log check held every row of the large transactions in memory, and was killed at 11 GB. It now hashes them.
+- The log check took over eight minutes after long runs. Parsing was blamed first; the cause was a `min` inside a comprehension.
 - The file system kept the files of removed directories until the next cut, so a primary that was never cut reached 9.6 GB.

@@ -51,10 +51,11 @@ def check_logs(nodes, transfers):
         positions = [(record["epoch"], record["index"]) for record in records]
         assert positions == sorted(positions) == sorted(positions, key=lambda position: position[1])
         if entries := group_by_index(records):
+            first_index = min(entries)
             assert_rows_equal(
                 f"P1: log of {node}",
                 entries,
-                {index: entry for index, entry in expected_entries.items() if index >= min(entries)},
+                {index: entry for index, entry in expected_entries.items() if index >= first_index},
             )
     check_replay(longest_log, transfers)
     check_decisions(longest_log)
