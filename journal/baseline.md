@@ -19,5 +19,9 @@ The ranges overlap in every row except the last, so these runs prove little abou
 102 to 139 ms to 55 to 92 ms. `transfer_returning` may have regressed: it is bound by wake-up latency around one lock, varies
 threefold between runs of the same binary, and needs longer runs on a quiet host to decide.
 
+Commit `029241d` alone on the machine then ran it at 37,166, 39,792 and 39,839/s, and `03405ab` had given 40,008 to 45,338/s, so
+there is no regression of that size. Why the comparison's runs were slow is not known. The baseline itself was never run with
+pgbench at 3,000 connections: its logins took longer than the runs (see transaction-state.md).
+
 A mistake in the method: to fit about 80 runs into 30 minutes, each lasted 5 s. That is too short for a shared host, and it puts
 all of a PostgreSQL run just after a checkpoint. The plan was stopped at its time limit before its last lines.
