@@ -54,6 +54,7 @@ def test_gid_moves_from_the_prepared_view_to_the_outcome_view(single_node_group)
             ("order-1", "committed"), ("order-2", "rolled back")]
         assert fetch_rows(connection, outcomes + "= %s", ["order-2"]) == [("order-2", "rolled back")]
         assert fetch_rows(connection, outcomes + "= 'order-3'") == []
+        connection.execute("ROLLBACK PREPARED 'order-3'")
 
 
 def test_replication_view_shows_the_replica_that_is_behind(group):
@@ -98,3 +99,4 @@ def test_prepare_of_a_dropped_role_does_not_fail_a_recovery_scan(single_node_gro
 
         query = "SELECT gid, owner, pg_has_role(current_user, owner, 'member') FROM pg_prepared_xacts"
         assert fetch_rows(connection, query) == [("teller-1", None, None)]
+        connection.execute("ROLLBACK PREPARED 'teller-1'")
