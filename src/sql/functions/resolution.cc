@@ -5,6 +5,7 @@
 
 #include "sql/functions/function.h"
 #include "sql/functions/registry.h"
+#include "sql/functions/unsupported_builtins.h"
 
 namespace tallydb::sql {
 namespace {
@@ -14,26 +15,6 @@ using ArgumentTypes = std::span<const TypeId>;
 using Candidates = std::vector<const FunctionDefinition*>;
 
 constexpr size_t kMaximumArgumentCount = 100;
-
-// Operators and functions of PostgreSQL that get 0A000 instead of "does not exist", between spaces.
-constexpr std::string_view kUnsupportedNames =
-    " @? @@ |/ ||/ acos array_dims array_fill array_positions array_replace array_to_json asin atan"
-    " atan2 bit_count convert corr cos cosh cot covar_pop covar_samp cume_dist current_query"
-    " current_time daterange degrees dense_rank factorial first_value gcd get_bit"
-    " has_column_privilege has_database_privilege inet_client_addr inet_server_addr"
-    " inet_server_port int4range int8range json_object json_populate_record json_populate_recordset"
-    " json_strip_nulls json_to_record json_to_recordset jsonb_insert jsonb_object jsonb_path_exists"
-    " jsonb_path_match jsonb_path_query jsonb_path_query_array jsonb_path_query_first"
-    " jsonb_populate_record jsonb_populate_recordset jsonb_pretty jsonb_set_lax jsonb_to_record"
-    " jsonb_to_recordset lag last_value lcm lead localtime make_time min_scale mode normalize"
-    " nth_value ntile numrange overlaps parse_ident percent_rank percentile_cont percentile_disc"
-    " pg_database_size pg_indexes_size pg_notify pg_relation_size pg_table_size"
-    " pg_total_relation_size radians rank regexp_count regexp_instr regexp_like regexp_matches"
-    " regexp_split_to_array regexp_split_to_table regexp_substr row_number row_to_json set_bit"
-    " set_byte setseed sha224 sha384 similar_to_escape sin sinh stddev stddev_pop stddev_samp"
-    " string_to_table tan tanh timeofday to_ascii to_char to_date to_number to_timestamp to_tsquery"
-    " to_tsvector trim_array tsrange tstzrange txid_current unistr var_pop var_samp variance"
-    " width_bucket ";
 
 TypeId GetParameterType(const FunctionDefinition& definition, size_t index) {
   const std::vector<TypeId>& types = definition.function.argument_types;
@@ -201,12 +182,9 @@ std::optional<ResolvedFunction> FindCastFunction(std::string_view name, Argument
 }
 
 // `call` is a description such as "function abs(text)".
-Status MakeResolutionError(std::string_view name, const Candidates& candidates,
+Status MakeResolutionError(std::string_view name, ArgumentTypes types, const Candidates& candidates,
                            std::string_view call) {
-  const bool is_known_to_postgresql =
-      kUnsupportedNames.find(fmt::format(" {} ", name)) != std::string_view::npos ||
-      (name.starts_with("pg_") && GetFunctionRegistry().FindOverloads(name).empty());
-  if (candidates.empty() && is_known_to_postgresql) {
+  if (candidates.empty() && IsUnsupportedBuiltin(name, types)) {
     return MakeError(StatusCode::kFeatureNotSupported, "{} is not supported", call);
   }
   return (candidates.empty() ? MakeError(StatusCode::kUndefinedFunction, "{} does not exist", call)
@@ -228,7 +206,7 @@ Result<ResolvedFunction> ResolveFunction(std::string_view name, ArgumentTypes ar
   }
   std::vector<std::string> type_names;
   for (const TypeId type : argument_types) type_names.push_back(FormatType(type));
-  return MakeResolutionError(name, candidates,
+  return MakeResolutionError(name, argument_types, candidates,
                              fmt::format("function {}({})", name, fmt::join(type_names, ", ")));
 }
 
@@ -237,7 +215,7 @@ Result<ResolvedFunction> ResolveOperator(std::string_view name, ArgumentTypes op
   if (candidates.size() == 1) return InstantiateFunction(*candidates[0], operand_types);
   const std::string left = operand_types.size() == 2 ? FormatType(operand_types.front()) + " " : "";
   return MakeResolutionError(
-      name, candidates,
+      name, operand_types, candidates,
       fmt::format("operator {}{} {}", left, name, FormatType(operand_types.back())));
 }
 

@@ -1,0 +1,47 @@
+"""A built-in function or operator of PostgreSQL either resolves or fails with 0A000."""
+
+import psycopg
+
+# Omits the functions that implement operators, types, casts, aggregates and access methods.
+FUNCTION_CALLS_QUERY = r"""
+    SELECT format('%I(%s)', proname, (
+               SELECT string_agg(format('NULL::%s', format_type(type, NULL)), ', ' ORDER BY number)
+               FROM unnest(proargtypes[:pronargs - 1]) WITH ORDINALITY AS argument(type, number)))
+    FROM pg_proc AS p
+    WHERE pronamespace = 'pg_catalog'::regnamespace
+      AND NOT (proargtypes::oid[] || prorettype) && '{internal, cstring, trigger, pg_mcv_list}'::regtype[]::oid[]
+      AND coalesce(obj_description(p.oid, 'pg_proc'), '') !~
+          ('^(implementation of|I/O|aggregate (transition|final|combine|inverse)|less-equal|hash|deprecated|larger|'
+           || 'smaller|for use by|\(internal\)|.* comparison$|convert )')
+"""
+OPERATOR_CALLS_QUERY = """
+    SELECT format('%s OPERATOR(pg_catalog.%s) NULL::%s',
+                  'NULL::' || format_type(nullif(oprleft, 0), NULL), oprname, format_type(oprright, NULL))
+    FROM pg_operator
+"""
+CONCRETE_TYPES = {"anycompatiblearray": "int[]", "anyarray": "int[]", "anycompatible": "int", "anynonarray": "int",
+                  "anyelement": "int", "anyenum": "int", "anyrange": "int4range", "anymultirange": "int4multirange",
+                  '"any"[]': "text[]", '"any"': "text"}
+
+
+def get_sqlstate(connection, expression):
+    try:
+        connection.execute(f"SELECT {expression} WHERE false")
+    except psycopg.Error as error:
+        return error.sqlstate
+    return None
+
+
+def test_no_builtin_is_reported_as_undefined(single_node_group, postgresql):
+    with single_node_group.connect() as connection, postgresql.connect() as reference:
+        undefined_calls = []
+        for query in (FUNCTION_CALLS_QUERY, OPERATOR_CALLS_QUERY):
+            for (call,) in reference.execute(query).fetchall():
+                for pseudo_type, concrete_type in CONCRETE_TYPES.items():
+                    call = call.replace(pseudo_type, concrete_type)
+                if get_sqlstate(connection, call) in ("42883", "42704"):
+                    undefined_calls.append(call)
+
+        assert not undefined_calls
+        assert get_sqlstate(connection, "no_such_function(1)") == "42883"
+        assert get_sqlstate(connection, "abs('a'::text)") == "42883"
