@@ -58,7 +58,7 @@ Status DumpFiles(const DumpOptions& options) {
   // The log of a node with a damaged engine is still printed; the command then fails.
   if (engine.IsOk()) {
     const std::shared_ptr<const EngineSnapshot> snapshot = (*engine)->TakeSnapshot();
-    RETURN_IF_ERROR(formatter.LoadCatalog(*snapshot));
+    RETURN_IF_ERROR(formatter.LoadCatalog(*snapshot, first_index));
     if (!options.first_index) {
       RETURN_IF_ERROR(formatter.WritePurgedPrepares(*snapshot, *log, WriteOutput));
     }

@@ -26,6 +26,8 @@ inline constexpr KeyspaceId kCatalogKeyspace{4};
 inline constexpr KeyspaceId kCounterKeyspace{5};
 // Staging data of large transactions.
 inline constexpr KeyspaceId kChunkKeyspace{6};
+// Earlier definitions of tables, with which `log dump` decodes the rows of earlier entries.
+inline constexpr KeyspaceId kTableHistoryKeyspace{7};
 inline constexpr KeyspaceId kFirstUserKeyspace{16384};
 
 inline void AppendKeyspacePrefix(std::string& key, KeyspaceId keyspace) {

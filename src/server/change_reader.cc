@@ -47,7 +47,7 @@ Result<ChangeReader::Stream> ChangeReader::TakeStream(const ChangeRequest& reque
   }
   Stream stream{request.stream_id,
                 request.index == 0 ? node_.GetStatus().first_log_index : LogIndex{request.index}};
-  RETURN_IF_ERROR(stream.formatter.LoadCatalog(*view.snapshot));
+  RETURN_IF_ERROR(stream.formatter.LoadCatalog(*view.snapshot, stream.next_index));
   return stream;
 }
 

@@ -140,21 +140,23 @@ Status LogFormatter::AppendRecord(const GroupRecord& record, std::string_view en
     AppendQuoted(output.append(is_json ? R"(,"large_write_id":)" : " large_write_id="), text);
   }
   if (is_json) output.append(R"(,"rows":[)");
-  RETURN_IF_ERROR(AppendRows(record.mutation_list, output));
+  RETURN_IF_ERROR(
+      AppendRows(record.mutation_list, record.type == GroupRecordType::kPrepare, output));
   output.append(is_json ? "]}\n" : "\n");
   return MakeOkStatus();
 }
 
-Status LogFormatter::AppendRows(std::string_view mutation_list, std::string& output) {
+Status LogFormatter::AppendRows(std::string_view mutation_list, bool is_undecided,
+                                std::string& output) {
   ByteReader reader(mutation_list);
   while (const std::optional<Mutation> mutation = ReadMutation(reader)) {
     const KeyspaceId keyspace = GetKeyspace(mutation->key);
     if (keyspace == kPreparedKeyspace && mutation->type == MutationType::kPut) {
       ASSIGN_OR_RETURN(const PrepareRecord prepare, DecodePrepareRecord(mutation->value));
-      RETURN_IF_ERROR(AppendRows(prepare.mutation_list, output));
+      RETURN_IF_ERROR(AppendRows(prepare.mutation_list, is_undecided, output));
     }
     if (keyspace < kFirstUserKeyspace && keyspace != kCatalogKeyspace) continue;
-    sql::FormattedMutation row = rows_.Format(*mutation);
+    sql::FormattedMutation row = rows_.Format(*mutation, is_undecided);
     if (row.target == Target::kIndex) continue;
     if (row.target == Target::kCatalog) row.relation_name = "pg_catalog";
     if (row.relation_name.empty()) row.relation_name = fmt::format("keyspace_{}", keyspace);

@@ -20,7 +20,9 @@ class LogFormatter {
  public:
   explicit LogFormatter(LogFormat format) : format_(format) {}
 
-  Status LoadCatalog(const EngineSnapshot& snapshot) { return rows_.LoadCatalog(snapshot); }
+  Status LoadCatalog(const EngineSnapshot& snapshot, LogIndex first_index) {
+    return rows_.LoadCatalog(snapshot, first_index);
+  }
   // Call in log order.
   Status AppendEntry(const LogEntry& entry, std::string& output);
 
@@ -34,7 +36,7 @@ class LogFormatter {
   Status AppendRecord(const GroupRecord& record, std::string_view entry_fields,
                       std::string& output);
   // Appends the table and catalog rows of `mutation_list`.
-  Status AppendRows(std::string_view mutation_list, std::string& output);
+  Status AppendRows(std::string_view mutation_list, bool is_undecided, std::string& output);
 
   const LogFormat format_;
   sql::RowFormatter rows_;

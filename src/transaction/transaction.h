@@ -185,6 +185,8 @@ class Transaction {
                                           ReadScope scope = ReadScope::kStatement);
   // Returns the log index of the statement's snapshot.
   Result<LogIndex> GetSnapshotIndex();
+  // Returns the log index of the newest published state.
+  Result<LogIndex> GetPublishedIndex() const;
   // Returns the index of this connection's last commit, prepare or decision, or 0.
   LogIndex GetLastCommitIndex() const;
   // Waits until this node has published `index`; a later READ COMMITTED snapshot includes it.

@@ -154,6 +154,11 @@ Result<LogIndex> Transaction::GetSnapshotIndex() {
   return state_->snapshot->applied_index;
 }
 
+Result<LogIndex> Transaction::GetPublishedIndex() const {
+  ASSIGN_OR_RETURN(const auto view, GetPublishedView(*state_));
+  return view->applied_index;
+}
+
 Result<LogIndex> Transaction::GetCatalogVersion() {
   if (UsesLatestCatalog(*state_)) return GetLatestCatalogVersion();
   RETURN_IF_ERROR(state_->EnsureSnapshot());

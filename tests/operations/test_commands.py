@@ -122,6 +122,29 @@ def test_log_dump_decodes_rows_of_commits_and_prepares(single_node_group):
     assert len(text.splitlines()) == 3
 
 
+def test_log_dump_uses_the_schema_of_each_entry(single_node_group):
+    with single_node_group.connect() as connection:
+        connection.execute("CREATE TABLE letters (id int PRIMARY KEY, body text UNIQUE)")
+        first_index = query_value(connection, "SELECT tallydb_last_commit_index()") + 1
+        for statement in ("INSERT INTO letters VALUES (1, 'a')", "TRUNCATE letters",
+                          "BEGIN; ALTER TABLE letters RENAME TO unused; PREPARE TRANSACTION 'rename'",
+                          "ROLLBACK PREPARED 'rename'", "INSERT INTO letters VALUES (2, 'b')",
+                          "ALTER TABLE letters DROP COLUMN body", "ALTER TABLE letters RENAME TO mail",
+                          "INSERT INTO mail VALUES (3)", "DROP TABLE mail"):
+            connection.execute(statement)
+    expected_rows = [("letters", {"id": "1", "body": "a"}), ("letters", {"id": "2", "body": "b"}),
+                     ("mail", {"id": "3"})]
+
+    dump = run_tallydb("log", "dump", "--json", "--data-dir", single_node_group.nodes[0].data_directory,
+                       "--from-index", first_index).stdout
+
+    assert [(row["table"], row["values"]) for line in dump.splitlines() for row in json.loads(line)["rows"]
+            if row["operation"] == "put" and row["table"] != "pg_catalog"] == expected_rows
+    assert "keyspace_" not in dump
+    with follow_changes(single_node_group, first_index) as follower:
+        assert [follower.stdout.readline().decode() for _ in dump.splitlines()] == dump.splitlines(keepends=True)
+
+
 def test_follow_continues_through_failover(group):
     with group.connect() as connection:
         connection.execute("CREATE TABLE items (id int PRIMARY KEY)")

@@ -66,6 +66,13 @@ std::string MakeCatalogKey(ObjectId id) {
   return key;
 }
 
+std::string MakeTableHistoryKey(LogIndex last_index, ObjectId table_id) {
+  std::string key = MakeKey(kTableHistoryKeyspace);
+  AppendBigEndian(key, ToInteger(last_index));
+  AppendBigEndian(key, table_id);
+  return key;
+}
+
 Result<ObjectId> DecodeCatalogKey(std::string_view key) {
   if (key.size() == kKeyspacePrefixSizeBytes + sizeof(ObjectId)) {
     return LoadBigEndian<ObjectId>(key.data() + kKeyspacePrefixSizeBytes);

@@ -19,6 +19,8 @@ void PutCatalogObject(Catalog& catalog, CatalogObject object);
 
 std::string MakeCatalogKey(ObjectId id);
 Result<ObjectId> DecodeCatalogKey(std::string_view key);
+// The key of a definition of `table_id` that was replaced after the log entry `last_index`.
+std::string MakeTableHistoryKey(LogIndex last_index, ObjectId table_id);
 
 // A format version byte, the variant index, and the object's fields as a CBOR map.
 std::string EncodeCatalogObject(const CatalogObject& object);

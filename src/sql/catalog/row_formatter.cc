@@ -40,18 +40,26 @@ void AddKeyColumns(const Table& table, const Index& index, std::string_view key,
 
 }  // namespace
 
-Status RowFormatter::LoadCatalog(const EngineSnapshot& snapshot) {
-  const auto cursor =
-      snapshot.OpenCursor(MakeKeyspaceRange(kCatalogKeyspace), ScanDirection::kForward);
+Status RowFormatter::LoadCatalog(const EngineSnapshot& snapshot, LogIndex first_index) {
+  RETURN_IF_ERROR(LoadTables(snapshot, MakeKeyspaceRange(kCatalogKeyspace)));
+  return LoadTables(snapshot, {MakeTableHistoryKey(first_index, kNoObjectId),
+                               MakeKeyspaceRange(kTableHistoryKeyspace).end});
+}
+
+Status RowFormatter::LoadTables(const EngineSnapshot& snapshot, const KeyRange& range) {
+  // The oldest definition of a keyspace is registered last, and replaces the others.
+  const auto cursor = snapshot.OpenCursor(range, ScanDirection::kBackward);
   for (;;) {
     ASSIGN_OR_RETURN(const ReadOutcome outcome, cursor->Advance(ReadTier::kAllowDisk));
     if (outcome != ReadOutcome::kFound) return MakeOkStatus();
     ASSIGN_OR_RETURN(CatalogObject object, DecodeCatalogObject(cursor->GetValue()));
-    if (Table* table = std::get_if<Table>(&object)) RegisterTable(std::move(*table));
+    if (Table* table = std::get_if<Table>(&object)) {
+      RegisterTable(std::move(*table), /*should_replace=*/true);
+    }
   }
 }
 
-FormattedMutation RowFormatter::Format(const Mutation& mutation) {
+FormattedMutation RowFormatter::Format(const Mutation& mutation, bool is_undecided) {
   using Target = FormattedMutation::Target;
   const KeyspaceId keyspace = GetKeyspace(mutation.key);
   FormattedMutation output;
@@ -63,7 +71,9 @@ FormattedMutation RowFormatter::Format(const Mutation& mutation) {
     output.columns = {
         {"kind", kKindNames[object->index()]},
         {"name", std::visit([](const auto& fields) { return fields.name; }, *object)}};
-    if (Table* table = std::get_if<Table>(&*object)) RegisterTable(std::move(*table));
+    if (Table* table = std::get_if<Table>(&*object)) {
+      RegisterTable(std::move(*table), /*should_replace=*/!is_undecided);
+    }
     return output;
   }
   const auto entry = tables_.find(keyspace);
@@ -87,10 +97,13 @@ FormattedMutation RowFormatter::Format(const Mutation& mutation) {
   return output;
 }
 
-void RowFormatter::RegisterTable(Table table) {
+void RowFormatter::RegisterTable(Table table, bool should_replace) {
   const auto shared_table = std::make_shared<const Table>(std::move(table));
-  tables_[shared_table->keyspace] = shared_table;
-  for (const Index& index : shared_table->indexes) tables_[index.keyspace] = shared_table;
+  const auto register_keyspace = [&](KeyspaceId keyspace) {
+    if (should_replace || !tables_.contains(keyspace)) tables_[keyspace] = shared_table;
+  };
+  register_keyspace(shared_table->keyspace);
+  for (const Index& index : shared_table->indexes) register_keyspace(index.keyspace);
 }
 
 }  // namespace tallydb::sql

@@ -29,13 +29,16 @@ struct FormattedMutation {
 // Decodes the mutations of log entries for `log dump`. Not thread-safe.
 class RowFormatter {
  public:
-  // Learns the tables of `snapshot`. Optional: without it, names come from the log alone.
-  Status LoadCatalog(const EngineSnapshot& snapshot);
-  // Call in log order: a mutation of kCatalogKeyspace updates the names for later calls.
-  FormattedMutation Format(const Mutation& mutation);
+  // Loads from `snapshot` the tables as they were at the log entry `first_index`, and those created
+  // later. Optional: without it, names come from the log alone.
+  Status LoadCatalog(const EngineSnapshot& snapshot, LogIndex first_index);
+  // Call in log order: a mutation of kCatalogKeyspace updates the names for later calls. If it
+  // `is_undecided`, it can still be rolled back, and only names new keyspaces.
+  FormattedMutation Format(const Mutation& mutation, bool is_undecided = false);
 
  private:
-  void RegisterTable(Table table);
+  Status LoadTables(const EngineSnapshot& snapshot, const KeyRange& range);
+  void RegisterTable(Table table, bool should_replace);
 
   // By keyspace. A table stays after its keyspace is dropped, because ids are never reused.
   absl::flat_hash_map<KeyspaceId, std::shared_ptr<const Table>> tables_;

@@ -18,6 +18,15 @@ std::set<KeyspaceId> ListKeyspaces(const Table* table, bool should_include_inval
   return keyspaces;
 }
 
+// Returns whether `new_table`, which can be null, names the stored rows of `old_table` as it does.
+bool DescribesOldRows(const Table& old_table, const Table* new_table) {
+  return new_table != nullptr && new_table->name == old_table.name &&
+         std::ranges::includes(ListKeyspaces(new_table, true), ListKeyspaces(&old_table, true)) &&
+         std::ranges::mismatch(old_table.columns, new_table->columns, {}, &Column::name,
+                               &Column::name)
+                 .in1 == old_table.columns.end();
+}
+
 ObjectId GetObjectId(const DatabaseDefinition&) { return kDatabaseObjectId; }
 ObjectId GetObjectId(const auto& object) { return object.id; }
 
@@ -109,6 +118,14 @@ Status TransactionCatalog::WriteChanges() {
     RETURN_IF_ERROR(LockSystemRow(transaction_, key, unused_value).GetStatus());
     RETURN_IF_ERROR(object ? transaction_.Put(key, EncodeCatalogObject(*object))
                            : transaction_.Delete(key));
+    const Table* old_table = committed_.catalog->FindTable(id);
+    if (old_table != nullptr && !DescribesOldRows(*old_table, catalog_->FindTable(id))) {
+      // The table's exclusive lock has waited for the publication of every write to it.
+      ASSIGN_OR_RETURN(const LogIndex last_index, transaction_.GetPublishedIndex());
+      const std::string history_key = MakeTableHistoryKey(last_index, id);
+      RETURN_IF_ERROR(LockSystemRow(transaction_, history_key, unused_value).GetStatus());
+      RETURN_IF_ERROR(transaction_.Put(history_key, EncodeCatalogObject(*old_table)));
+    }
   }
   for (const ObjectId counter_id : changes_.dropped_counter_ids) {
     const std::string key = MakeCounterKey(counter_id);
