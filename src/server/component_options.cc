@@ -118,6 +118,9 @@ ComponentOptions MakeComponentOptions(const NodeConfig& config, const std::strin
   ComponentOptions options{.memory_budget_bytes = budget_bytes,
                            .commit = MakeCommitOptions(config),
                            .wire = MakeWireOptions(config, machine, budget_bytes)};
+  // A parameter of the maximum message size must fit together with a copy.
+  options.large_value_memory_bytes =
+      std::max(3 * options.wire.maximum_message_size_bytes, budget_bytes / 8);
   options.engine.memory_budget_bytes = budget_bytes / 100 * kEnginePercent;
   options.engine.background_thread_count =
       std::clamp(static_cast<int>(machine.core_count / 2), 2, 16);

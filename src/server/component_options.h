@@ -27,6 +27,7 @@ MachineResources DetectMachineResources();
 
 struct ComponentOptions {
   uint64_t memory_budget_bytes = 0;
+  uint64_t large_value_memory_bytes = 0;
   RocksDbOptions engine;
   CommitOptions commit;
   TransactionManagerOptions transaction;

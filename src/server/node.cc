@@ -22,6 +22,7 @@
 #include "server/node_directory.h"
 #include "server/node_report.h"
 #include "server/pid_file.h"
+#include "sql/types/large_values.h"
 
 namespace tallydb {
 namespace {
@@ -74,6 +75,7 @@ class ServerNode final : public Node {
                      LoadGroupCredentials(JoinPath(data_directory_, kCredentialsFileName)));
     options.wire.mock_salt_secret = credentials.pem_text;
     RETURN_IF_ERROR(OpenCommitNode(options, std::move(credentials)));
+    sql::SetLargeValueMemoryLimit(options.large_value_memory_bytes);
     RETURN_IF_ERROR(OpenDatabase(options));
     // Until now a client is refused at once, and tries its next host.
     ASSIGN_OR_RETURN(UniqueDescriptor listener, ListenOn(sql_address));

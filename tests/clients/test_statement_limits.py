@@ -1,4 +1,7 @@
-"""Statements near a nesting limit run on a server's small stacks, and those past it are refused."""
+"""Statements near a limit of nesting or memory run, and those past it are refused."""
+
+import re
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -39,3 +42,58 @@ def test_too_deep_statement_is_refused(single_node_group, name):
         with pytest.raises(psycopg.errors.StatementTooComplex):
             connection.execute(REFUSED_STATEMENTS[name])
         assert connection.execute("SELECT 1").fetchall() == [(1,)]
+
+
+def test_statement_with_too_many_tokens_is_refused_before_it_is_scanned(start_group):
+    group = start_group(node_count=1)
+    with group.connect() as connection:
+        with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="tokens"):
+            connection.execute("SELECT 1" + ",1" * 8_000_000)
+        assert get_peak_memory_mb(group.nodes[0]) < 400
+
+
+@pytest.mark.parametrize("template", ["'{}'", "E'\\'{}'", "$a$ $$ {}$a$", "/* /* */ {} */ ''", "-- {}\n''"])
+def test_tokens_in_literals_and_comments_are_not_counted(single_node_group, template):
+    with single_node_group.connect() as connection:
+        connection.execute(f"SELECT length({template.format('1,' * 1_000_000)})")
+
+
+def get_peak_memory_mb(node):
+    status = Path(f"/proc/{node.get_pid()}/status").read_text()
+    return int(re.search(r"VmHWM:\s+(\d+) kB", status)[1]) // 1024
+
+
+@pytest.fixture(scope="module")
+def small_group(start_module_group):
+    """A node whose large values are limited to 48 MiB."""
+    return start_module_group(node_count=1, memory_budget_mb=64, max_message_size_mb=16)
+
+
+OVERSIZED_STATEMENTS = {
+    "one_value": "SELECT length(repeat('x', 100000000))",
+    "many_values": "SELECT " + ", ".join(f"length(repeat('x', 1000000 + {index}))" for index in range(100)),
+    "copies_in_result": "SELECT " + ", ".join(["a"] * 100) + " FROM (SELECT repeat('x', 1000000) OFFSET 0) t(a)",
+    "aggregate": "SELECT length(string_agg(repeat('x', 1000), '')) FROM generate_series(1, 100000)",
+    "groups": "SELECT length(string_agg(repeat('x', 1000), '')) FROM generate_series(1, 100000) i GROUP BY i % 1000",
+    "tokens": "SELECT 1 WHERE 1 IN (1" + ",1" * 200_000 + ")",
+}
+
+
+@pytest.mark.parametrize("name", OVERSIZED_STATEMENTS)
+def test_statement_above_large_value_memory_is_refused_and_releases_it(small_group, name):
+    with small_group.connect() as connection:
+        with pytest.raises(psycopg.errors.OutOfMemory):
+            connection.execute(OVERSIZED_STATEMENTS[name])
+        assert connection.execute("SELECT length(repeat('x', 45000000))").fetchall() == [(45_000_000,)]
+
+
+def test_large_value_memory_is_shared_by_connections(small_group):
+    statement = "SELECT length(repeat('x', 40000000))"
+    with small_group.connect() as holder, small_group.connect() as connection:
+        holder.execute("BEGIN")
+        with holder.cursor("held") as cursor:
+            cursor.execute("SELECT %s::text", ["x" * 15_000_000])
+            with pytest.raises(psycopg.errors.OutOfMemory):
+                connection.execute(statement)
+        holder.execute("COMMIT")
+        assert connection.execute(statement).fetchall() == [(40_000_000,)]

@@ -30,6 +30,7 @@ class Aggregate final : public BasicOperator {
     ClearRows();
     RETURN_IF_ERROR(input_->Open());
     has_overflow_row_ = false;
+    is_table_full_ = has_ordered_call_;
     if (node_.group_keys.empty()) {
       AddGroup();
       return VisitRows(*input_, [this] {
@@ -37,7 +38,6 @@ class Aggregate final : public BasicOperator {
         return AccumulateRow(/*group_index=*/0);
       });
     }
-    is_table_full_ = has_ordered_call_;
     RETURN_IF_ERROR(VisitRows(*input_, [this] { return AddRow(); }));
     RETURN_IF_ERROR(overflow_rows_.Finish());
     ASSIGN_OR_RETURN(has_overflow_row_, overflow_rows_.ReadNext(overflow_row_));
@@ -82,7 +82,8 @@ class Aggregate final : public BasicOperator {
     }
     group_arena_.Reset();
     reservation_.Release();
-    state_size_bytes_ = 0;
+    excess_charge_ = {};
+    state_size_bytes_ = excess_size_bytes_ = 0;
     next_group_index_ = 0;
   }
 
@@ -116,13 +117,26 @@ class Aggregate final : public BasicOperator {
     group_indexes_.emplace(key_, group_index);
     state_size_bytes_ += key_.size();
     AddGroup();
+    ReserveTableMemory();
+    return AccumulateRow(group_index);
+  }
+
+  void ReserveTableMemory() {
     const size_t size_bytes = group_arena_.GetSizeBytes() + state_size_bytes_ +
                               states_.capacity() * sizeof(AggregateState) +
                               group_key_rows_.capacity() * sizeof(std::string_view) +
-                              group_indexes_.capacity() * sizeof(*found);
+                              group_indexes_.capacity() * sizeof(*group_indexes_.begin());
     is_table_full_ =
         !reservation_.TryGrowTo(*execution_.GetEnvironment().memory_budget, size_bytes);
-    return AccumulateRow(group_index);
+  }
+
+  // The state of a group cannot spill, so its growth in a full table counts as a large value.
+  Status AccountForStateGrowth(size_t step_bytes) {
+    state_size_bytes_ += step_bytes;
+    if (!is_table_full_) ReserveTableMemory();
+    if (!is_table_full_) return {};
+    excess_size_bytes_ += step_bytes;
+    return excess_charge_.GrowTo(excess_size_bytes_);
   }
 
   Status AccumulateOverflowGroup() {
@@ -149,7 +163,9 @@ class Aggregate final : public BasicOperator {
         const size_t old_capacity = states[index].bytes.capacity();
         RETURN_IF_ERROR(
             call.function.accumulate(evaluator_.GetContext(), arguments, states[index]));
-        state_size_bytes_ += states[index].bytes.capacity() - old_capacity;
+        if (const size_t step_bytes = states[index].bytes.capacity() - old_capacity) {
+          RETURN_IF_ERROR(AccountForStateGrowth(step_bytes));
+        }
       } else {
         RETURN_IF_ERROR(execution_.EncodeKey(call.order, argument_key_).GetStatus());
         payload_.clear();
@@ -187,6 +203,7 @@ class Aggregate final : public BasicOperator {
       AggregateState& state = states_[group_index * node_.aggregates.size() + index];
       if (!call.order.empty()) {
         RETURN_IF_ERROR(AccumulateSortedArguments(call, *argument_sorters_[index], state));
+        RETURN_IF_ERROR(AccountForStateGrowth(state.bytes.size()));
       }
       Value& result = evaluator_.GetSlot(call.result_slot);
       result = {};
@@ -208,6 +225,8 @@ class Aggregate final : public BasicOperator {
   Arena group_arena_;
   size_t state_size_bytes_ = 0;
   MemoryReservation reservation_;
+  size_t excess_size_bytes_ = 0;
+  LargeValueCharge excess_charge_;
   bool is_table_full_ = false;
   size_t next_group_index_ = 0;
 

@@ -11,8 +11,6 @@
 namespace tallydb::sql {
 namespace {
 
-constexpr size_t kMaximumEncodedTokenSizeBytes = 17;
-
 // An upper bound on the depth of the tokens between one pair of brackets.
 struct BracketLevel {
   size_t chain_length = 0;     // Set operations and joins, which nest across list separators.
@@ -92,26 +90,16 @@ void AddToken(PgQuery__Token token, std::vector<BracketLevel>& levels) {
   }
 }
 
-Status MakeTokenCountError() {
-  return MakeError(StatusCode::kProgramLimitExceeded, "statement has more than {} tokens",
-                   kMaximumTokenCount)
-      .WithHint("Use COPY, or pass the values as array parameters.");
-}
-
 }  // namespace
 
 Result<size_t> MeasureStatementDepth(const std::string& text) {
   const PgQueryScanResult result = pg_query_scan(text.c_str());
   const absl::Cleanup free_result = [&] { pg_query_free_scan_result(result); };
   if (result.error != nullptr) return size_t{0};
-  if (result.pbuf.len > kMaximumTokenCount * kMaximumEncodedTokenSizeBytes)
-    return MakeTokenCountError();
   PgQuery__ScanResult* scan = pg_query__scan_result__unpack(
       nullptr, result.pbuf.len, reinterpret_cast<const uint8_t*>(result.pbuf.data));
   if (scan == nullptr) return MakeError(StatusCode::kInternalError, "cannot unpack the tokens");
   const absl::Cleanup free_scan = [&] { pg_query__scan_result__free_unpacked(scan, nullptr); };
-
-  if (scan->n_tokens > kMaximumTokenCount) return MakeTokenCountError();
 
   std::vector<BracketLevel> levels(1);
   const auto is_too_deep = [&] {

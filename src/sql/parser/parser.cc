@@ -7,6 +7,7 @@
 
 #include "sql/parser/depth_limit.h"
 #include "sql/parser/offloading.h"
+#include "sql/parser/token_count.h"
 #include "sql/types/strings.h"
 
 namespace tallydb::sql {
@@ -17,6 +18,24 @@ constexpr std::string_view kExpressionPrefix = "SELECT ";
 constexpr size_t kUnmeasuredSizeBytes = 400;
 // A deeper tree needs the stack of a thread.
 constexpr size_t kMaximumInlineDepth = 200;
+// A text up to this size can stay in a statement cache, which has a limit of its own.
+constexpr size_t kUnchargedSizeBytes = 64 << 10;
+// The memory that a token takes while its statement is compiled.
+constexpr size_t kTokenSizeBytes = 300;
+
+Result<LargeValueCharge> ChargeStatementMemory(std::string_view text) {
+  LargeValueCharge charge;
+  if (text.size() <= kUnchargedSizeBytes) return charge;
+  size_t token_count = 0;
+  RunBlocking([&] { token_count = EstimateTokenCount(text, kMaximumTokenCount + 1); });
+  if (token_count > kMaximumTokenCount) {
+    return MakeError(StatusCode::kProgramLimitExceeded, "statement has more than {} tokens",
+                     kMaximumTokenCount)
+        .WithHint("Use COPY, or pass the values as array parameters.");
+  }
+  RETURN_IF_ERROR(charge.GrowTo(text.size() + token_count * kTokenSizeBytes));
+  return charge;
+}
 
 Result<PgQuery__ParseResult*> RunParser(const std::string& text, Arena& arena) {
   const PgQueryProtobufParseResult result = pg_query_parse_protobuf(text.c_str());
@@ -44,6 +63,7 @@ Result<std::shared_ptr<const ParseTree>> ParseTree::Parse(std::string_view text)
   if (text.find('\0') != std::string_view::npos) {
     return MakeError(StatusCode::kCharacterNotInRepertoire, "statement contains a NUL byte");
   }
+  ASSIGN_OR_RETURN(LargeValueCharge charge, ChargeStatementMemory(text));
   std::string owned_text(text);
   Arena arena;
   const bool is_short = text.size() <= kMaximumInlineSizeBytes;
@@ -56,7 +76,7 @@ Result<std::shared_ptr<const ParseTree>> ParseTree::Parse(std::string_view text)
                    RunInlineIf(is_short && depth <= kMaximumInlineDepth,
                                [&] { return RunParser(owned_text, arena); }));
   return std::shared_ptr<const ParseTree>(
-      new ParseTree(std::move(owned_text), std::move(arena), tree));
+      new ParseTree(std::move(owned_text), std::move(arena), tree, std::move(charge)));
 }
 
 Result<std::shared_ptr<const ParseTree>> ParseTree::ParseExpression(std::string_view text) {

@@ -18,7 +18,6 @@ using ParseNode = PgQuery__Node;
 using ParseNodeList = std::span<ParseNode* const>;
 
 inline constexpr size_t kMaximumStatementSizeBytes = 16 << 20;
-// A token takes about 300 bytes of memory while its statement is compiled.
 inline constexpr size_t kMaximumTokenCount = 1'000'000;
 // Limit on the nesting of one statement; each operator in a chain such as a+b+c adds a level.
 inline constexpr size_t kMaximumStatementDepth = 1000;
@@ -26,7 +25,8 @@ inline constexpr size_t kMaximumStatementDepth = 1000;
 // The statements of one SQL string. Immutable, so threads can share it.
 class ParseTree {
  public:
-  // Errors: kSyntaxError (with a position), kProgramLimitExceeded, kStatementTooComplex.
+  // Errors: kSyntaxError (with a position), kProgramLimitExceeded, kStatementTooComplex,
+  // kOutOfMemory.
   static Result<std::shared_ptr<const ParseTree>> Parse(std::string_view text);
   // Parses one scalar expression, as DeparseExpression prints it; see GetExpression.
   static Result<std::shared_ptr<const ParseTree>> ParseExpression(std::string_view text);
@@ -42,12 +42,13 @@ class ParseTree {
   const ParseNode& GetExpression() const;
 
  private:
-  ParseTree(std::string text, Arena arena, PgQuery__ParseResult* tree)
-      : text_(std::move(text)), arena_(std::move(arena)), tree_(tree) {}
+  ParseTree(std::string text, Arena arena, PgQuery__ParseResult* tree, LargeValueCharge charge)
+      : text_(std::move(text)), arena_(std::move(arena)), tree_(tree), charge_(std::move(charge)) {}
 
   const std::string text_;
   const Arena arena_;  // Owns the nodes.
   PgQuery__ParseResult* const tree_;
+  const LargeValueCharge charge_;  // For the tree and the plans of its statements.
 };
 
 // Returns an allocator for unpacking nodes, whose memory lives as long as `arena`.

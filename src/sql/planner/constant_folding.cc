@@ -112,9 +112,15 @@ Status FoldOperation(Expression& expression, Arena& constants) {
              std::ranges::all_of(expression.arguments, &Expression::IsConstant)) {
     Evaluator evaluator;
     evaluator.SetArena(constants);
+    const Arena::Mark mark = constants.GetMark();
     Value value;
     RETURN_IF_ERROR(evaluator.Evaluate(expression, value));
-    ReplaceByConstant(expression, value);
+    if (expression.kind == ExpressionKind::kCall && value.HasBytes() &&
+        value.GetBytes().size() >= kLargeValueSizeBytes) {
+      constants.Rewind(mark);  // A cached plan would hold this memory indefinitely.
+    } else {
+      ReplaceByConstant(expression, value);
+    }
   }
   return {};
 }

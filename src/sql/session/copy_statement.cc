@@ -7,6 +7,7 @@
 #include "sql/copy/copy_options.h"
 #include "sql/executor/table_operations.h"
 #include "sql/session/prepared_statement.h"
+#include "sql/types/errors.h"
 #include "sql/types/strings.h"
 #include "sql/types/text_format.h"
 
@@ -202,12 +203,14 @@ Status SendCopyRow(SessionContext& context, const CopyOptions& options, std::spa
   // Rows of a locking query can depend on commits that are not durable yet.
   context.GetTransaction().RaiseReplyBarrier();
   std::string& output = context.GetConnection().BeginCopyData();
+  LargeValueCharge charge;  // Lasts until the client has read the row.
   for (size_t i = 0; i < row.size(); ++i) {
     if (i > 0) output.push_back(options.format.delimiter);
     if (row[i].IsNull()) {
       output.append(options.format.null_text);
       continue;
     }
+    RETURN_IF_ERROR(ChargeRowValue(output.size(), row[i], charge));
     text_buffer.clear();
     AppendText(context.GetEvaluationContext(), row[i], text_buffer);
     AppendCopyField(options.format, text_buffer, options.columns[i].force_quote && !is_header,

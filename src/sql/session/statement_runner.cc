@@ -5,6 +5,7 @@
 #include "sql/session/setting_statements.h"
 #include "sql/session/transaction_statements.h"
 #include "sql/types/binary_format.h"
+#include "sql/types/errors.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {
@@ -179,10 +180,12 @@ Status StatementRunner::SendRow(const Portal& portal, const ColumnList& columns,
   ClientConnection& connection = context_.GetConnection();
   std::string& output = connection.BeginDataRow();
   AppendBigEndian(output, static_cast<int16_t>(row.size()));
+  LargeValueCharge charge;  // Lasts until the client has read the row.
   for (size_t i = 0; i < row.size(); ++i) {
     AppendBigEndian(output, int32_t{-1});
     if (row[i].IsNull()) continue;
     const size_t offset = output.size();
+    RETURN_IF_ERROR(ChargeRowValue(offset, row[i], charge));
     if (portal.IsBinaryColumn(i)) {
       AppendBinary(columns[i].type.id, row[i], output);
     } else {

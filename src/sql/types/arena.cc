@@ -18,7 +18,8 @@ void Arena::AddBlock(size_t minimum_size_bytes) {
     const size_t size_bytes =
         std::max(minimum_size_bytes,
                  std::clamp(size_bytes_, kMinimumBlockSizeBytes, kMaximumBlockSizeBytes));
-    blocks_.push_back({std::make_unique_for_overwrite<char[]>(size_bytes), size_bytes});
+    blocks_.push_back({std::make_unique_for_overwrite<char[]>(size_bytes), size_bytes,
+                       LargeValueCharge(size_bytes)});
   }
   size_bytes_ += blocks_.back().size_bytes;
   used_bytes_ = 0;

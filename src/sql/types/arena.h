@@ -9,6 +9,8 @@
 #include <utility>
 #include <vector>
 
+#include "sql/types/large_values.h"
+
 namespace tallydb::sql {
 
 // A bump allocator for the variable-length data of values. An unused arena owns no memory.
@@ -66,6 +68,7 @@ class Arena {
   struct Block {
     std::unique_ptr<char[]> data;
     size_t size_bytes = 0;
+    LargeValueCharge charge;
   };
 
   void AddBlock(size_t minimum_size_bytes);

@@ -28,10 +28,23 @@ namespace tallydb::sql {
   return {StatusCode::kDivisionByZero, "division by zero"};
 }
 
+// Call before a value of `size_bytes` is built, or while it grows.
 inline Status CheckValueSize(size_t size_bytes) {
-  if (size_bytes <= kMaximumValueSizeBytes) return MakeOkStatus();
+  if (size_bytes < kLargeValueSizeBytes) [[likely]]
+    return MakeOkStatus();
+  if (size_bytes <= kMaximumValueSizeBytes) return CheckLargeValueMemory(size_bytes);
   return MakeError(StatusCode::kProgramLimitExceeded, "value of {} bytes exceeds the limit of {}",
                    size_bytes, kMaximumValueSizeBytes);
+}
+
+// Call before `value` is appended to a row that has `row_size_bytes` so far.
+inline Status ChargeRowValue(size_t row_size_bytes, const Value& value, LargeValueCharge& charge) {
+  if (!value.HasBytes()) return MakeOkStatus();
+  const size_t size_bytes = row_size_bytes + value.GetBytes().size();
+  if (size_bytes <= kMaximumRowSizeBytes) [[likely]]
+    return charge.GrowTo(size_bytes);
+  return MakeError(StatusCode::kProgramLimitExceeded, "row of {} bytes exceeds the limit of {}",
+                   size_bytes, kMaximumRowSizeBytes);
 }
 
 }  // namespace tallydb::sql

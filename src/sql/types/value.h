@@ -12,6 +12,8 @@ namespace tallydb::sql {
 
 // The largest variable-length value. Functions that can enlarge a value fail with 54000 above it.
 inline constexpr size_t kMaximumValueSizeBytes = size_t{256} << 20;
+// The text form of a row of this size still fits the 32-bit length of a protocol message.
+inline constexpr size_t kMaximumRowSizeBytes = size_t{512} << 20;
 
 // One SQL value with its type, or an untyped NULL. A value does not own its variable-length data,
 // which is in an Arena, a row buffer, a protocol message or a constant.

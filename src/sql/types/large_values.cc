@@ -1,0 +1,49 @@
+#include "sql/types/large_values.h"
+
+#include <atomic>
+#include <cstdint>
+
+namespace tallydb::sql {
+namespace {
+
+std::atomic<size_t> large_value_limit_bytes = SIZE_MAX;
+std::atomic<size_t> large_value_usage_bytes = 0;
+
+Status CheckLargeValueTotal(size_t usage_bytes, size_t size_bytes) {
+  const size_t limit_bytes = large_value_limit_bytes.load();
+  if (usage_bytes + size_bytes <= limit_bytes) return {};
+  return MakeError(StatusCode::kOutOfMemory,
+                   "cannot allocate {} bytes: the large values, rows and statements of all "
+                   "connections use {} bytes and are limited to {}",
+                   size_bytes, usage_bytes, limit_bytes)
+      .WithHint("Retry later, or raise memory_budget_mb or max_message_size_mb.");
+}
+
+}  // namespace
+
+void SetLargeValueMemoryLimit(size_t limit_bytes) { large_value_limit_bytes = limit_bytes; }
+
+size_t GetLargeValueMemoryUsage() { return large_value_usage_bytes.load(); }
+
+Status CheckLargeValueMemory(size_t size_bytes) {
+  return CheckLargeValueTotal(GetLargeValueMemoryUsage(), size_bytes);
+}
+
+LargeValueCharge::LargeValueCharge(size_t size_bytes) {
+  if (size_bytes < kLargeValueSizeBytes) return;
+  size_bytes_ = size_bytes;
+  large_value_usage_bytes += size_bytes;
+}
+
+Status LargeValueCharge::Reserve(size_t step_bytes) {
+  size_t usage_bytes = GetLargeValueMemoryUsage();
+  do {
+    RETURN_IF_ERROR(CheckLargeValueTotal(usage_bytes, step_bytes));
+  } while (!large_value_usage_bytes.compare_exchange_weak(usage_bytes, usage_bytes + step_bytes));
+  size_bytes_ += step_bytes;
+  return {};
+}
+
+void LargeValueCharge::Release() { large_value_usage_bytes -= std::exchange(size_bytes_, 0); }
+
+}  // namespace tallydb::sql
