@@ -86,8 +86,7 @@ Status PrimaryState::RestorePreparedTransactions(const ReadView& view) {
     tables.AddOwner(owner);
     for (const HeldTableLock& lock : record.table_locks) tables.RestoreLock(owner, lock);
     for (const ExportedRowLock& lock : std::exchange(record.row_locks, {})) {
-      if (lock.mode == RowLockMode::kUpdate)
-        restored_update_locks.set(GetRestoredLockBit(HashRowKey(lock.key)));
+      if (lock.mode == RowLockMode::kUpdate) moved_keys.AddRestoredLock(HashRowKey(lock.key));
       RowLockAttempt attempt;
       attempt.owner = &owner;
       attempt.key = lock.key;
@@ -114,7 +113,7 @@ Status PrimaryState::RestorePreparedTransactions(const ReadView& view) {
     for (ByteReader reader(value); !reader.IsAtEnd();) {
       const auto lock = reader.ReadBigEndian<uint64_t>();
       if ((lock & kCompactModeMask) == ToInteger(RowLockMode::kUpdate))
-        restored_update_locks.set(GetRestoredLockBit(lock));
+        moved_keys.AddRestoredLock(lock);
       rows.RestoreCompactLock(*transaction->second->owner, lock);
     }
     return {};

@@ -3,10 +3,10 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <atomic>
-#include <bitset>
 #include <memory>
 #include <mutex>
 
+#include "transaction/moved_key_filter.h"
 #include "transaction/row_table.h"
 #include "transaction/serializable_validator.h"
 #include "transaction/table_locks.h"
@@ -45,11 +45,6 @@ class PreparedTransactions {
   PrepareSlot slot_count_ = 0;
 };
 
-inline constexpr size_t kRestoredLockBitCount = size_t{1} << 20;
-
-// Accepts the hash of a key or a compact lock.
-constexpr size_t GetRestoredLockBit(uint64_t hash) { return (hash >> 2) % kRestoredLockBitCount; }
-
 // Everything that is valid for one epoch of a primary. A step-down stops it and the next epoch
 // starts with a new one, so no lock or pending version can leak from one epoch into another.
 struct PrimaryState {
@@ -79,8 +74,7 @@ struct PrimaryState {
   TableLocks tables;
   SerializableValidator validator;
   PreparedTransactions prepared;
-  // A filter of the kUpdate locks that RestorePreparedTransactions found; constant afterwards.
-  std::bitset<kRestoredLockBitCount> restored_update_locks;
+  MovedKeyFilter moved_keys;
   // Serializes deadlock searches, so that each cycle has one victim.
   std::mutex deadlock_mutex;
   alignas(64) std::atomic<LogIndex> last_sequenced_index;

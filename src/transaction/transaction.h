@@ -219,9 +219,10 @@ class Transaction {
                                  std::string& value);
   // True if the transaction holds a row lock that others were waiting for when it was granted.
   bool HoldsContendedLock() const;
-  // True if a transaction that was prepared before this epoch held a kUpdate lock on `key`, and
-  // rarely otherwise. SQL cannot know which statements such a transaction ran.
-  bool MayBeDeletedByRestoredPrepare(std::string_view key) const;
+  // Records that the row at `key`, which this transaction has locked, gets another key.
+  void MarkKeyAsMoved(std::string_view key);
+  // False if no transaction for which this one can have waited has given the row another key.
+  bool MayKeyHaveMoved(std::string_view key) const;
   // Releases the lock that the immediately preceding LockRow acquired, if it acquired one, for a
   // row that fails the statement's filter.
   void UndoLastRowLock();

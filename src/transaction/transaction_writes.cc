@@ -159,9 +159,10 @@ Result<LockedRowState> Transaction::LockRow(std::string_view key, const RowLockR
   return state_->LockRow(key, request, value, version);
 }
 
-bool Transaction::MayBeDeletedByRestoredPrepare(std::string_view key) const {
-  return state_->primary &&
-         state_->primary->restored_update_locks.test(GetRestoredLockBit(HashRowKey(key)));
+void Transaction::MarkKeyAsMoved(std::string_view key) { state_->primary->moved_keys.AddKey(key); }
+
+bool Transaction::MayKeyHaveMoved(std::string_view key) const {
+  return state_->primary && state_->primary->moved_keys.MayContainKey(key);
 }
 
 void Transaction::UndoLastRowLock() { state_->UndoLastRowLock(); }

@@ -12,7 +12,6 @@ class Transaction;
 namespace tallydb::sql {
 
 class DeferredChecks;
-class MovedKeyFilter;
 
 // What the executor needs from the session. Everything must outlive the execution.
 struct ExecutionEnvironment {
@@ -26,7 +25,6 @@ struct ExecutionEnvironment {
   // If null, a deferred foreign key is checked at the end of the statement like any other.
   DeferredChecks* deferred_checks = nullptr;
   // Shared by the sessions of the node. Required by statements that lock or write rows.
-  MovedKeyFilter* moved_keys = nullptr;
 };
 
 }  // namespace tallydb::sql

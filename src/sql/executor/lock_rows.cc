@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "sql/executor/moved_key_filter.h"
 #include "sql/executor/operators.h"
 #include "sql/executor/table_layout.h"
 
@@ -93,9 +92,7 @@ class LockRows final : public BasicOperator {
       execution_.GetTriggerQueue().RequestQueryRestart();
       return {};
     }
-    const std::string_view key = GetKey(source);
-    const bool may_have_moved = execution_.GetEnvironment().moved_keys->MayContainKey(key) ||
-                                execution_.GetTransaction().MayBeDeletedByRestoredPrepare(key);
+    const bool may_have_moved = execution_.GetTransaction().MayKeyHaveMoved(GetKey(source));
     if (source.lock->wait_policy == WaitPolicy::kSkipLocked || !may_have_moved) return {};
     return MakeError(StatusCode::kSerializationFailure,
                      "could not serialize access due to concurrent update of a primary key of "

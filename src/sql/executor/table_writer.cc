@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "sql/executor/constraint_checks.h"
-#include "sql/executor/moved_key_filter.h"
 #include "sql/types/row_codec.h"
 
 namespace tallydb::sql {
@@ -69,7 +68,7 @@ Status TableWriter::Update(std::string_view key, RowView old_row, RowView new_ro
     EncodeIndexColumns(*table_.primary_key, new_row, key_);
     if (key_ != key) {
       RETURN_IF_ERROR(LockExclusively(key).GetStatus());
-      execution_.GetEnvironment().moved_keys->AddKey(key);
+      execution_.GetTransaction().MarkKeyAsMoved(key);
       RETURN_IF_ERROR(DeleteRowAndEntries(key, old_row));
       RETURN_IF_ERROR(InsertRowAndEntries(new_row));
       return QueueTriggers(key_, old_row, new_row);

@@ -8,7 +8,6 @@
 
 #include "sql/catalog/catalog_cache.h"
 #include "sql/catalog/sequence_allocator.h"
-#include "sql/executor/moved_key_filter.h"
 #include "sql/session/database.h"
 #include "sql/session/settings.h"
 #include "transaction/transaction_manager.h"
@@ -26,7 +25,6 @@ struct NodeState {
   std::atomic<ConnectionId> next_connection_id = 1;
   CatalogCache catalog_cache;
   SequenceAllocator sequence_allocator{next_connection_id};
-  MovedKeyFilter moved_keys;
 
   std::mutex sessions_mutex;
   absl::btree_map<int32_t, SessionContext*> sessions;  // By process id.

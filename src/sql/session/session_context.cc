@@ -46,8 +46,7 @@ SessionContext::SessionContext(NodeState& node, ClientConnection& connection,
       environment_{.transaction = &transaction_,
                    .evaluation = &evaluation_,
                    .memory_budget = &node.transaction_manager.GetWorkMemoryBudget(),
-                   .spill_directory = node.transaction_manager.GetOptions().temporary_directory,
-                   .moved_keys = &node.moved_keys},
+                   .spill_directory = node.transaction_manager.GetOptions().temporary_directory},
       block_(environment_, catalog_, settings_) {
   environment_.deferred_checks = &block_.GetDeferredChecks();
   const std::lock_guard lock(node_.sessions_mutex);
