@@ -21,6 +21,12 @@ Status CheckFormatCodes(std::span<const int16_t> formats) {
   return MakeOkStatus();
 }
 
+// Returns 0 for a statement that is not a query.
+size_t GetResultColumnCount(const PreparedStatement& statement) {
+  const auto& plan = statement.GetPlan();
+  return plan && plan->returns_rows ? plan->result_columns.size() : 0;
+}
+
 class ProtocolSession final : public Session {
  public:
   explicit ProtocolSession(std::unique_ptr<SessionContext> context)
@@ -37,7 +43,7 @@ class ProtocolSession final : public Session {
 
   Status Parse(std::string_view statement_name, std::string_view text,
                std::span<const uint32_t> parameter_type_oids) override {
-    return HandleMessage([&]() -> Status {
+    Status status = HandleMessage([&]() -> Status {
       absl::InlinedVector<TypeId, 16> types;
       for (const Oid oid : parameter_type_oids) {
         const std::optional<TypeId> type = oid == 0 ? TypeId::kUnknown : FindTypeByOid(oid);
@@ -48,13 +54,16 @@ class ProtocolSession final : public Session {
       RETURN_IF_ERROR(runner_.CheckStatementIsAllowed(parsed.get()));
       return runner_.AddStatement(statement_name, std::move(parsed));
     });
+    // A later Bind must not find the statement that this one was to replace.
+    if (!status.IsOk() && statement_name.empty()) runner_.RemoveStatement("");
+    return status;
   }
 
   Status Bind(const BindRequest& request) override {
     return HandleMessage([&]() -> Status {
       ASSIGN_OR_RETURN(const auto* statement, runner_.FindStatement(request.statement_name));
       RETURN_IF_ERROR(runner_.CheckStatementIsAllowed((*statement)->GetParsed().get()));
-      RETURN_IF_ERROR(CheckBindRequest(request, (*statement)->GetParameterTypes().size()));
+      RETURN_IF_ERROR(CheckBindRequest(request, **statement));
       ASSIGN_OR_RETURN(const auto portal, runner_.GetPortals().Open(request.portal_name));
       portal->statement = *statement;
       portal->result_formats.assign(request.result_formats.begin(), request.result_formats.end());
@@ -67,6 +76,7 @@ class ProtocolSession final : public Session {
   Status DescribeStatement(std::string_view statement_name) override {
     return HandleMessage([&]() -> Status {
       ASSIGN_OR_RETURN(const auto* statement, runner_.FindStatement(statement_name));
+      RETURN_IF_ERROR(CheckDescriptionIsAllowed(**statement));
       std::vector<uint32_t> type_oids;
       for (const TypeId type : (*statement)->GetParameterTypes()) {
         type_oids.push_back(GetTypeOid(type));
@@ -79,6 +89,7 @@ class ProtocolSession final : public Session {
   Status DescribePortal(std::string_view portal_name) override {
     return HandleMessage([&]() -> Status {
       ASSIGN_OR_RETURN(const auto portal, runner_.GetPortals().Find(portal_name));
+      RETURN_IF_ERROR(CheckDescriptionIsAllowed(*portal->statement));
       return runner_.SendDescription(*portal->statement, portal.get());
     });
   }
@@ -150,7 +161,13 @@ class ProtocolSession final : public Session {
     return transaction;
   }
 
-  static Status CheckBindRequest(const BindRequest& request, size_t parameter_count) {
+  Status CheckDescriptionIsAllowed(const PreparedStatement& statement) {
+    if (GetResultColumnCount(statement) == 0) return MakeOkStatus();
+    return runner_.CheckStatementIsAllowed(statement.GetParsed().get());
+  }
+
+  static Status CheckBindRequest(const BindRequest& request, const PreparedStatement& statement) {
+    const size_t parameter_count = statement.GetParameterTypes().size();
     const size_t value_count = request.parameter_values.size();
     const size_t format_count = request.parameter_formats.size();
     if (value_count != parameter_count) {
@@ -163,6 +180,9 @@ class ProtocolSession final : public Session {
       return MakeError(StatusCode::kProtocolViolation,
                        "bind message has {} parameter formats but {} parameters", format_count,
                        value_count);
+    }
+    if (const size_t column_count = GetResultColumnCount(statement); column_count > 0) {
+      RETURN_IF_ERROR(CheckResultFormatCount(request.result_formats.size(), column_count));
     }
     RETURN_IF_ERROR(CheckFormatCodes(request.parameter_formats));
     return CheckFormatCodes(request.result_formats);

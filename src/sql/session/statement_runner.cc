@@ -23,15 +23,14 @@ const std::vector<ResultColumn>* GetPortalColumns(const Portal& portal) {
   return portal.queue ? &portal.utility_columns : nullptr;
 }
 
-Status CheckFormatCount(const Portal& portal, size_t column_count) {
-  const size_t format_count = portal.result_formats.size();
+}  // namespace
+
+Status CheckResultFormatCount(size_t format_count, size_t column_count) {
   if (format_count <= 1 || format_count == column_count) return MakeOkStatus();
   return MakeError(StatusCode::kProtocolViolation,
                    "bind message has {} result formats but query has {} columns", format_count,
                    column_count);
 }
-
-}  // namespace
 
 Status StatementRunner::AddStatement(std::string_view name, ParsedStatementPointer parsed) {
   if (name.empty()) {
@@ -114,7 +113,8 @@ Status StatementRunner::SendRowDescription(const Portal& portal) {
 }
 
 Status StatementRunner::SendColumns(const ColumnList& columns, const Portal* portal) {
-  if (portal != nullptr) RETURN_IF_ERROR(CheckFormatCount(*portal, columns.size()));
+  if (portal != nullptr)
+    RETURN_IF_ERROR(CheckResultFormatCount(portal->result_formats.size(), columns.size()));
   absl::InlinedVector<FieldDescription, 16> fields;
   for (const ResultColumn& column : columns) {
     fields.push_back({column.name, column.table_id, column.column_number,
@@ -162,7 +162,8 @@ void StatementRunner::StartExecution(Portal& portal) {
 
 Result<uint64_t> StatementRunner::SendRows(Portal& portal, uint64_t maximum_row_count) {
   const ColumnList* columns = GetPortalColumns(portal);
-  if (columns != nullptr) RETURN_IF_ERROR(CheckFormatCount(portal, columns->size()));
+  if (columns != nullptr)
+    RETURN_IF_ERROR(CheckResultFormatCount(portal.result_formats.size(), columns->size()));
   uint64_t row_count = 0;
   for (std::span<const Value> row; row_count < maximum_row_count; ++row_count) {
     ASSIGN_OR_RETURN(const bool has_row, portals_.FetchRow(portal, row));
@@ -202,8 +203,8 @@ void StatementRunner::SendCommandComplete(const Portal& portal, uint64_t sent_ro
   const CommandKind command = portal.plan->command;
   if (command == CommandKind::kExplain) return connection.SendCommandComplete("EXPLAIN");
   static constexpr std::string_view kTagPrefixes[] = {"SELECT ", "INSERT 0 ", "UPDATE ", "DELETE "};
-  const fmt::format_int count(command == CommandKind::kSelect ? sent_row_count
-                                                              : portal.written_row_count);
+  const fmt::format_int count(GetPortalColumns(portal) != nullptr ? sent_row_count
+                                                                  : portal.written_row_count);
   fmt::basic_memory_buffer<char, 32> tag;
   tag.append(kTagPrefixes[static_cast<size_t>(command)]);
   tag.append(count.data(), count.data() + count.size());

@@ -12,6 +12,9 @@
 
 namespace tallydb::sql {
 
+// A Bind message has no result format, one for all columns, or one for each.
+Status CheckResultFormatCount(size_t format_count, size_t column_count);
+
 // Runs the statements of one session and sends their results. The simple and the extended protocol
 // both go through a portal. After an error the caller calls AbortTransaction.
 class StatementRunner {
