@@ -142,20 +142,12 @@ class BackupRun {
   BackupReport& report_;
 };
 
-// An existing backup with the same end has the same rows; the new one replaces it.
 Status PublishBackup(const Repository& repository, BackupReport& report) {
   FileSystem& file_system = GetPosixFileSystem();
   RETURN_IF_ERROR(report.directory.WriteDescription(report.description));
-  const BackupDirectory target = repository.GetBackup(report.description.end_position.index);
-  ASSIGN_OR_RETURN(const bool exists, file_system.HasPath(target.path));
-  if (exists) {
-    if (renameat2(AT_FDCWD, report.directory.path.c_str(), AT_FDCWD, target.path.c_str(),
-                  RENAME_EXCHANGE) != 0) {
-      return MakeSystemError(errno, "replace", target.path);
-    }
-  } else {
-    RETURN_IF_ERROR(file_system.Rename(report.directory.path, target.path));
-  }
+  ASSIGN_OR_RETURN(const BackupDirectory target,
+                   repository.ChooseBackupDirectory(report.description.end_position.index));
+  RETURN_IF_ERROR(file_system.Rename(report.directory.path, target.path));
   report.directory = target;
   return file_system.SyncDirectory(repository.GetBackupsPath());
 }

@@ -5,7 +5,6 @@
 #include <condition_variable>
 #include <mutex>
 
-#include "backup/repository.h"
 #include "base/wait_for_callback.h"
 
 namespace tallydb::backup {
@@ -43,13 +42,33 @@ void LogArchiver::SetArchivedIndex(LogIndex index) {
   node_.SetPurgeLimit(index);
 }
 
+// A node creates a repository only once. One that is missing later can be on an unmounted file
+// system, and a new one below the mount point would split the archive.
+Result<Repository> LogArchiver::OpenRepository() const {
+  const std::string marker = fmt::format("{}\n{}\n", options_.group_id, options_.repository_path);
+  const Result<std::string> old_marker = ReadWholeFile(GetPosixFileSystem(), options_.marker_path);
+  if (!old_marker.IsOk() || *old_marker != marker) {
+    ASSIGN_OR_RETURN(Repository repository,
+                     Repository::OpenForGroup(options_.repository_path, options_.group_id));
+    RETURN_IF_ERROR(ReplaceFileAtomically(GetPosixFileSystem(), options_.marker_path, marker));
+    return repository;
+  }
+  Result<Repository> repository = Repository::OpenExisting(options_.repository_path);
+  if (repository.GetStatus().GetCode() == StatusCode::kUndefinedFile) {
+    return MakeError(StatusCode::kUndefinedFile,
+                     "repository \"{}\" is missing: mount it, or create it with `tallydb backup`",
+                     options_.repository_path);
+  }
+  if (repository.IsOk()) RETURN_IF_ERROR(repository->CheckGroupId(options_.group_id));
+  return repository;
+}
+
 Status LogArchiver::ArchiveEntries(bool is_stopping) {
   const CommitNodeStatus status = node_.GetStatus();
   if (status.role == NodeRole::kUnavailable || status.applied_index <= GetArchivedIndex()) {
     return MakeOkStatus();
   }
-  ASSIGN_OR_RETURN(const Repository repository,
-                   Repository::OpenForGroup(options_.repository_path, options_.group_id));
+  ASSIGN_OR_RETURN(const Repository repository, OpenRepository());
   const EntryFiles archive = repository.GetArchive();
   ASSIGN_OR_RETURN(const LogIndex last_index, archive.FindLastIndex());
   rounds_without_other_writer_ =

@@ -4,6 +4,7 @@
 #include <string>
 #include <thread>
 
+#include "backup/repository.h"
 #include "base/clock.h"
 #include "commit/commit_node.h"
 
@@ -12,6 +13,8 @@ namespace tallydb::backup {
 struct LogArchiverOptions {
   std::string repository_path;
   std::string group_id;
+  // A file in which the node records that it has used the repository.
+  std::string marker_path;
   Duration interval = std::chrono::seconds(1);
 };
 
@@ -30,6 +33,7 @@ class LogArchiver {
 
  private:
   void Run(const std::stop_token& stop_token);
+  Result<Repository> OpenRepository() const;
   Status ArchiveEntries(bool is_stopping);
   void SetArchivedIndex(LogIndex index);
 

@@ -92,8 +92,19 @@ Status Repository::CheckGroupId(const std::string& group_id) const {
       .WithHint("Use one directory for each group. A restored copy is a new group.");
 }
 
-BackupDirectory Repository::GetBackup(LogIndex end_index) const {
-  return {JoinPath(GetBackupsPath(), fmt::format("{:014}", end_index))};
+// A backup never replaces another, because NFS cannot exchange two directories atomically.
+Result<BackupDirectory> Repository::ChooseBackupDirectory(LogIndex end_index) const {
+  const std::string base_path = JoinPath(GetBackupsPath(), fmt::format("{:014}", end_index));
+  ASSIGN_OR_RETURN(const std::vector<BackupDirectory> backups, ListBackups());
+  std::string path = base_path;
+  for (const BackupDirectory& backup : backups) {
+    if (!backup.path.starts_with(base_path)) continue;
+    int number = 0;
+    if (backup.path != base_path)
+      std::ignore = absl::SimpleAtoi(backup.path.substr(base_path.size() + 1), &number);
+    path = fmt::format("{}.{:06}", base_path, number + 1);
+  }
+  return BackupDirectory{path};
 }
 
 Result<std::vector<BackupDirectory>> Repository::ListBackups() const {
@@ -102,7 +113,7 @@ Result<std::vector<BackupDirectory>> Repository::ListBackups() const {
   if (names.GetStatus().GetCode() == StatusCode::kUndefinedFile) return backups;
   RETURN_IF_ERROR(names.GetStatus());
   for (const std::string& name : *names) {
-    if (uint64_t end_index = 0; absl::SimpleAtoi(name, &end_index)) {
+    if (name.find_first_not_of("0123456789.") == std::string::npos) {
       backups.push_back({JoinPath(GetBackupsPath(), name)});
     }
   }

@@ -54,7 +54,8 @@ class Repository {
   Status CheckGroupId(const std::string& group_id) const;
   EntryFiles GetArchive() const { return {GetPosixFileSystem(), JoinPath(path_, "archive")}; }
   std::string GetBackupsPath() const { return JoinPath(path_, "backups"); }
-  BackupDirectory GetBackup(LogIndex end_index) const;
+  // Returns an unused directory that sorts after every backup up to `end_index`.
+  Result<BackupDirectory> ChooseBackupDirectory(LogIndex end_index) const;
   // Returns the complete backups, oldest first.
   Result<std::vector<BackupDirectory>> ListBackups() const;
 

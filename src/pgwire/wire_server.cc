@@ -48,9 +48,11 @@ WireServer::~WireServer() {
   listener_closed.Wait();
   accept_loop_.reset();
 
-  // A cancellation affects only a running statement, so it is repeated.
-  const Status reason(StatusCode::kAdminShutdown,
+  // Not PostgreSQL's 57P01: a client can read this as the reply to COMMIT PREPARED, which XA
+  // managers retry only after an error of class 08.
+  const Status reason(StatusCode::kConnectionFailure,
                       "terminating connection because the server is shutting down");
+  // A cancellation affects only a running statement, so it is repeated.
   while (socket_count_ > 0) {
     for (const std::unique_ptr<Shard>& shard : shards_) {
       shard->loop.Post([&shard = *shard, reason] {

@@ -27,7 +27,7 @@ class WireServer final : private IoHandler {
  public:
   // Starts accepting from `listener`. `database` must outlive the server.
   WireServer(UniqueDescriptor listener, WireOptions options, sql::Database& database);
-  // Ends every connection with 57P01. Waits for the replies that wait for a commit.
+  // Ends every connection with 08006. Waits for the replies that wait for a commit.
   ~WireServer() override;
 
   // Thread-safe.

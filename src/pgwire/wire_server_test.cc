@@ -225,8 +225,8 @@ TEST_F(WireServerTest, ShutdownEndsIdleWaitingAndUnreadConnections) {
 
   server_.reset();
 
-  EXPECT_EQ(idle_client.ReadTranscript(), "E(57P01)$");
-  EXPECT_EQ(waiting_client.ReadTranscript(), "E(57P01)$");
+  EXPECT_EQ(idle_client.ReadTranscript(), "E(08006)$");
+  EXPECT_EQ(waiting_client.ReadTranscript(), "E(08006)$");
   EXPECT_EQ(database_.open_session_count, 0);
 }
 

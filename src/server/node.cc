@@ -22,6 +22,7 @@
 #include "server/node_directory.h"
 #include "server/node_report.h"
 #include "server/pid_file.h"
+#include "server/read_index.h"
 #include "sql/types/large_values.h"
 
 namespace tallydb {
@@ -141,10 +142,11 @@ class ServerNode final : public Node {
         *transport_,          LoadBigEndian<uint64_t>(GenerateRandomBytes(8).data())};
     ASSIGN_OR_RETURN(commit_node_, CommitNode::Open(options.commit, environment));
     log_service_.emplace(*transport_, *commit_node_);
+    read_index_service_.emplace(*transport_, *commit_node_);
     if (!config_.log_archive_directory.empty()) {
       log_archiver_.emplace(
           backup::LogArchiverOptions{JoinPath(data_directory_, config_.log_archive_directory),
-                                     group_id,
+                                     group_id, JoinPath(data_directory_, kArchiveMarkerFileName),
                                      std::chrono::milliseconds(config_.log_archive_interval_ms)},
           *commit_node_);
     }
@@ -157,6 +159,7 @@ class ServerNode final : public Node {
     database_options.list_group_members = [this] {
       return ListGroupMembers(commit_node_->GetStatus());
     };
+    database_options.fetch_read_index = [this] { return read_index_service_->FetchReadIndex(); };
     ASSIGN_OR_RETURN(database_, sql::Database::Create(*transaction_manager_, database_options));
     const std::string path = JoinPath(data_directory_, kBootstrapFileName);
     Result<std::string> verifier = ReadWholeFile(GetPosixFileSystem(), path);
@@ -191,6 +194,7 @@ class ServerNode final : public Node {
     database_.reset();
     transaction_manager_.reset();
     log_archiver_.reset();
+    read_index_service_.reset();
     log_service_.reset();
   }
 
@@ -201,6 +205,7 @@ class ServerNode final : public Node {
   std::unique_ptr<EngineFactory> engine_factory_;
   std::unique_ptr<CommitNode> commit_node_;
   std::optional<backup::LogService> log_service_;
+  std::optional<ReadIndexService> read_index_service_;
   std::optional<backup::LogArchiver> log_archiver_;
   std::unique_ptr<TransactionManager> transaction_manager_;
   std::unique_ptr<sql::Database> database_;

@@ -18,6 +18,8 @@ inline constexpr std::string_view kConfigFileName = "tallydb.toml";
 inline constexpr std::string_view kCredentialsFileName = "group.pem";
 // The SCRAM verifier of the first administrator, until a primary has committed it.
 inline constexpr std::string_view kBootstrapFileName = "bootstrap.verifier";
+// Names the log archive that the node has used.
+inline constexpr std::string_view kArchiveMarkerFileName = "log-archive-marker";
 inline constexpr std::string_view kDatabaseName = "tallydb";
 inline constexpr std::string_view kAdministratorName = "tallydb";
 

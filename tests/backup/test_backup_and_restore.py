@@ -212,6 +212,41 @@ def test_log_is_not_purged_while_the_archive_is_unavailable(start_archiving_grou
     assert list_archive_files(repository)[0][0] == 1
 
 
+def test_unmounted_archive_is_not_replaced_by_a_new_one(start_archiving_group, repository):
+    group = start_archiving_group()
+    create_backup(group.nodes[0], repository)
+    with group.connect() as connection:
+        commit_event(connection, 0)
+    group.stop()
+    unmounted_path = repository.rename(repository.with_suffix(".unmounted"))
+    group.start()
+    with group.connect() as connection:
+        commit_event(connection, 1)
+    group.stop()
+    assert not repository.exists()
+
+    unmounted_path.rename(repository)
+    group.start()
+    group.stop()
+    with restore_and_connect(group, repository) as restored:
+        assert list_events(restored) == [0, 1]
+
+
+def test_backups_of_one_state_are_all_kept(start_group, repository):
+    group = start_group(1)
+    with group.connect() as connection:
+        commit_event(connection, 0)
+    for _ in range(3):
+        create_backup(group.nodes[0], repository)
+
+    *old_backups, _ = sorted(repository.glob("backups/0*"))
+    assert len(old_backups) == 2
+    for backup in old_backups:
+        (backup / "description").write_text("damaged")
+    with restore_and_connect(group, repository) as restored:
+        assert list_events(restored) == [0]
+
+
 def test_refuses_a_damaged_or_incomplete_repository(start_archiving_group, repository):
     group = start_archiving_group()
     create_backup(group.nodes[0], repository)

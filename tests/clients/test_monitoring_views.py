@@ -2,6 +2,9 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
+import pytest
+
 from support.replica_group import query_value
 from support.waiting import wait_until
 
@@ -100,3 +103,22 @@ def test_prepare_of_a_dropped_role_does_not_fail_a_recovery_scan(single_node_gro
         query = "SELECT gid, owner, pg_has_role(current_user, owner, 'member') FROM pg_prepared_xacts"
         assert fetch_rows(connection, query) == [("teller-1", None, None)]
         connection.execute("ROLLBACK PREPARED 'teller-1'")
+
+
+def test_replica_lists_every_acknowledged_prepare_or_fails(group):
+    query = "SELECT count(*) FROM pg_prepared_xacts"
+    primary, replica = group.wait_for_primary(), group.get_replicas()[0]
+    group.wait_for_voters()
+    with primary.connect() as writer, replica.connect() as reader, ThreadPoolExecutor() as executor:
+        for prepare_count in range(1, 21):
+            replica.pause()
+            writer.execute(f"BEGIN; PREPARE TRANSACTION 'branch-{prepare_count}'")
+            listing = executor.submit(query_value, reader, query)
+            replica.resume()
+            assert listing.result() == prepare_count
+
+        for node in group.nodes:
+            if node is not replica:
+                node.kill()
+        with pytest.raises(psycopg.errors.CannotConnectNow):
+            reader.execute(query)

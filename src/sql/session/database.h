@@ -25,6 +25,9 @@ struct DatabaseOptions {
   SettingList default_settings;
   // Supplies the rows of the replication view. Can be empty.
   std::function<std::vector<SystemState::GroupMember>()> list_group_members;
+  // Returns an index that includes every acknowledged commit; a replica asks the primary. Can
+  // suspend. If it is empty, a replica lists its prepared transactions without catching up.
+  std::function<Result<LogIndex>()> fetch_read_index;
 };
 
 struct SessionOptions {

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "base/fiber.h"
 #include "sql/session/session_context.h"
 #include "sql/types/strings.h"
 #include "sql/types/time_zone.h"
@@ -34,6 +35,24 @@ const char* FormatIdleState(BlockState state) {
 
 SystemState::GidOutcome ConvertOutcome(OutcomeInfo outcome) {
   return {std::move(outcome.gid), outcome.decision == Decision::kCommit, outcome.decided_at};
+}
+
+Status CatchUpWithPrimary(Transaction& transaction, const DatabaseOptions& options) {
+  constexpr auto kElectionWaitTimeout = std::chrono::seconds(5);
+  constexpr auto kReadIndexRetryDelay = std::chrono::milliseconds(50);
+  const MonotonicTime deadline = GetSystemMonotonicTime() + kElectionWaitTimeout;
+  while (true) {
+    const Result<LogIndex> index = options.fetch_read_index();
+    if (index.IsOk()) return transaction.WaitForIndex(*index);
+    if (GetSystemMonotonicTime() >= deadline) {
+      return MakeError(StatusCode::kCannotConnectNow,
+                       "this replica cannot confirm its prepared transactions with a primary: {}",
+                       index.GetStatus().GetMessage())
+          .WithHint("`tallydb log dump` shows the prepares that this node has.");
+    }
+    SleepFor(kReadIndexRetryDelay);
+    RETURN_IF_ERROR(transaction.CheckInterrupts());
+  }
 }
 
 }  // namespace
@@ -107,6 +126,10 @@ Result<bool> SessionContext::SignalConnection(int32_t process_id, bool should_te
 }
 
 Result<std::vector<SystemState::PreparedTransaction>> SessionContext::ListPreparedTransactions() {
+  // A transaction manager discards its decision for a branch that a recovery scan omits.
+  if (!transaction_.IsOnPrimary() && node_.options.fetch_read_index) {
+    RETURN_IF_ERROR(CatchUpWithPrimary(transaction_, node_.options));
+  }
   ASSIGN_OR_RETURN(auto infos, transaction_.ListPreparedTransactions());
   std::vector<PreparedTransaction> transactions;
   transactions.reserve(infos.size());
