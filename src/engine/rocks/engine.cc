@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <mutex>
+#include <optional>
 
 #include "base/file_system.h"
 #include "engine/engine_common.h"
@@ -19,6 +20,7 @@
 #include "engine/rocks/metadata.h"
 #include "engine/rocks/snapshot.h"
 #include "engine/rocks/staging_area.h"
+#include "engine/rocks/table_opener.h"
 
 namespace tallydb::rocks {
 namespace {
@@ -51,6 +53,7 @@ class RocksDbEngine final : public Engine {
         staging_(JoinPath(directory, "staging"), options_, *latch_) {}
 
   ~RocksDbEngine() override {
+    table_opener_.reset();
     readers_->Close();
     prepared_.clear();  // Leaves the branches prepared in the write-ahead log.
     database_.reset();
@@ -236,6 +239,7 @@ class RocksDbEngine final : public Engine {
     if (is_new) RETURN_IF_ERROR(CreateDurableDirectory(GetPosixFileSystem(), directory_));
     rocksdb::Options options = options_;
     options.create_if_missing = is_new;
+    DeferTableOpening(options);
     // TransactionDB::Open would retain flushed memtables, which costs memory and hides ingested
     // rows from HasNewerVersion.
     std::vector<rocksdb::ColumnFamilyHandle*> handles;
@@ -260,6 +264,7 @@ class RocksDbEngine final : public Engine {
       transaction->SetWriteOptions({});  // Recovery enables a sync for each decision.
       prepared_[*id].transaction.reset(transaction);
     }
+    table_opener_.emplace(*database_, *readers_, *latch_);
     RETURN_IF_ERROR(latch_->GetStatus());
     RETURN_IF_ERROR(staging_.Recover());
     return is_new ? WriteFormatFile(directory_) : MakeOkStatus();
@@ -345,6 +350,7 @@ class RocksDbEngine final : public Engine {
   StagingArea staging_;
   std::unique_ptr<rocksdb::DB> database_;
   rocksdb::TransactionDB* transactions_ = nullptr;  // database_, unless that is read-only.
+  std::optional<TableOpener> table_opener_;
 
   std::mutex reload_mutex_;  // Acquired before mutex_.
   mutable std::mutex mutex_;

@@ -112,6 +112,37 @@ class NameRecordingFileSystem final : public rocksdb::FileSystemWrapper {
   };
 };
 
+// Delays the threads other than its creator when they read the size of a table file.
+class PausingFileSystem final : public rocksdb::FileSystemWrapper {
+ public:
+  PausingFileSystem() : FileSystemWrapper(Default()) {}
+
+  const char* Name() const override { return "PausingFileSystem"; }
+  IOStatus GetFileSize(const std::string& path, const IOOptions& options, uint64_t* size_bytes,
+                       IODebugContext* debug) override {
+    if (path.ends_with(".sst")) {
+      while (is_paused && std::this_thread::get_id() != creator_id_) std::this_thread::yield();
+      ++size_check_count;
+    }
+    return target()->GetFileSize(path, options, size_bytes, debug);
+  }
+
+  std::atomic<bool> is_paused = true;
+  std::atomic<int> size_check_count = 0;
+
+ private:
+  const std::thread::id creator_id_ = std::this_thread::get_id();
+};
+
+// Counts the descriptors of this process that refer to a table file.
+size_t CountOpenTableFiles() {
+  return std::ranges::count_if(
+      std::filesystem::directory_iterator("/proc/self/fd"), [](const auto& entry) {
+        std::error_code error;
+        return std::filesystem::read_symlink(entry, error).extension() == ".sst";
+      });
+}
+
 // The log entry at `index`: it overwrites some rows of earlier entries.
 MutationBuffer MakeEntry(uint64_t index) {
   MutationBuffer buffer;
@@ -189,7 +220,7 @@ class RocksFaultTest : public ::testing::Test {
 
   // Leaves all rows in several files of one level below level 0.
   void CreateSortedRun() {
-    options_.target_file_size_base = 64 << 10;
+    options_.target_file_size_base = 32 << 10;
     options_.level0_file_num_compaction_trigger = 1;
     ASSERT_OK(Open());
     CommitEntries(150);
@@ -197,6 +228,19 @@ class RocksFaultTest : public ::testing::Test {
     ASSERT_TRUE(WaitUntil([&] { return engine_->GetStatistics().level0_file_count == 0; }));
     ASSERT_OK(Open());
     ASSERT_GE(ListFiles(".sst").size(), 4);
+  }
+
+  // Writes the same `row_count` keys in each call, and waits until level 0 is empty.
+  void WriteSmallRows(uint32_t row_count) {
+    for (uint32_t row_number = 0; row_number < row_count;) {
+      MutationBuffer rows;
+      for (int count = 0; count < 1000; ++count) {
+        rows.Put(MakeKey(kTable, fmt::format("{:08}", row_number++)), "");
+      }
+      ASSERT_OK(engine_->Write(LogIndex{1}, rows.GetMutations()));
+    }
+    ASSERT_OK(engine_->Sync());
+    ASSERT_TRUE(WaitUntil([&] { return engine_->GetStatistics().level0_file_count == 0; }));
   }
 
   TemporaryDirectory directory_;
@@ -391,6 +435,96 @@ TEST_F(RocksFaultTest, ReclaimsTheSpaceOfDeletedRowsAndDroppedKeyspaces) {
     EXPECT_TRUE(WaitUntil(
         [&] { return engine_->GetStatistics().table_file_bytes < full_size_bytes / 10; }));
   }
+}
+
+TEST_F(RocksFaultTest, OpensAndServesBeforeAllTableFilesAreOpen) {
+  CreateSortedRun();
+  ASSERT_GT(ListFiles(".sst").size(), 8);
+  const auto file_system = std::make_shared<PausingFileSystem>();
+  ASSERT_OK(Open(file_system));
+  const auto snapshot = engine_->TakeSnapshot();
+  const RowList expected = ReplayInModel(150);
+  std::string value;
+  const auto read_last_row = [&](ReadTier tier) {
+    return GetValueOrAbort(snapshot->Get(expected.back().first, tier, value));
+  };
+
+  EXPECT_LE(CountOpenTableFiles(), 4);
+  EXPECT_EQ(file_system->size_check_count, 0);
+  EXPECT_EQ(read_last_row(ReadTier::kCacheOnly), ReadOutcome::kNeedsDisk);
+  EXPECT_EQ(GetValueOrAbort(snapshot->OpenCursor(MakeFullRange(), ScanDirection::kForward)
+                                ->Advance(ReadTier::kCacheOnly)),
+            ReadOutcome::kNeedsDisk);
+  EXPECT_EQ(read_last_row(ReadTier::kAllowDisk), ReadOutcome::kFound);
+  EXPECT_EQ(value, expected.back().second);
+
+  file_system->is_paused = false;
+  ASSERT_TRUE(
+      WaitUntil([&] { return read_last_row(ReadTier::kCacheOnly) == ReadOutcome::kFound; }));
+  EXPECT_EQ(CountOpenTableFiles(), ListFiles(".sst").size());
+  EXPECT_TRUE(GetValueOrAbort(ScanRows(*snapshot)) == expected);
+}
+
+TEST_F(RocksFaultTest, ReportsAMissingResizedOrDamagedTableFileWithoutARead) {
+  CreateSortedRun();
+  engine_.reset();
+  const std::string copy_path = directory_.GetChildPath("copy");
+  for (const std::string& path : ListFiles(".sst")) {
+    const uint64_t size_bytes = std::filesystem::file_size(path);
+    std::filesystem::rename(path, copy_path);
+    EXPECT_EQ(Open().GetCode(), StatusCode::kDataCorrupted);
+    for (const uint64_t new_size_bytes : {size_bytes - 1, size_bytes, size_bytes + 1}) {
+      std::filesystem::copy(copy_path, path);
+      std::filesystem::resize_file(path, new_size_bytes);
+      if (new_size_bytes == size_bytes) Overwrite(path, size_bytes - 6, "damage");
+      Status status = Open();
+      if (status.IsOk())
+        WaitUntil([&] { return !(status = engine_->GetBackgroundError()).IsOk(); });
+      EXPECT_EQ(status.GetCode(), StatusCode::kDataCorrupted) << path << " " << new_size_bytes;
+      engine_.reset();
+      std::filesystem::remove(path);
+    }
+    std::filesystem::rename(copy_path, path);
+  }
+  ExpectRecoveryByReplay(LogIndex{150}, 150);
+}
+
+TEST_F(RocksFaultTest, DeletedTableFilesLeaveNothingInTheCache) {
+  options_ = MakeOptions({.memory_budget_bytes = size_t{256} << 20});
+  options_.level0_file_num_compaction_trigger = 1;
+  ASSERT_OK(Open());
+  uint64_t first_size_bytes = 0;
+  for (int round = 0; round < 8; ++round) {
+    WriteSmallRows(200'000);
+    if (round == 0) first_size_bytes = engine_->GetStatistics().block_cache_bytes;
+  }
+  EXPECT_TRUE(WaitUntil(
+      [&] { return engine_->GetStatistics().block_cache_bytes <= 2 * first_size_bytes; }));
+}
+
+TEST_F(RocksFaultTest, FiltersFitIntoALoweredMemoryBudget) {
+  constexpr uint32_t kRowCount = 2'000'000;
+  constexpr size_t kLoweredBudgetBytes = 2 << 20;
+  options_ = MakeOptions({.memory_budget_bytes = size_t{256} << 20});
+  options_.write_buffer_size = 4 << 20;
+  options_.level0_file_num_compaction_trigger = 1;
+  options_.target_file_size_base = 1 << 20;
+  ASSERT_OK(Open());
+  WriteSmallRows(kRowCount);
+  ASSERT_GT(engine_->GetStatistics().block_cache_bytes, kLoweredBudgetBytes);
+  const std::vector<std::string> old_paths = ListFiles(".sst");
+
+  options_ = MakeOptions({.memory_budget_bytes = kLoweredBudgetBytes});
+  options_.max_bytes_for_level_base = 1 << 30;  // No other compaction starts.
+  ASSERT_OK(Open());
+
+  EXPECT_TRUE(WaitUntil([&] {
+    return std::ranges::none_of(
+        old_paths, [](const std::string& path) { return std::filesystem::exists(path); });
+  }));
+  EXPECT_LT(engine_->GetStatistics().block_cache_bytes, kLoweredBudgetBytes);
+  EXPECT_EQ(GetValueOrAbort(ScanRows(*engine_->TakeSnapshot())).size(), kRowCount);
+  EXPECT_OK(engine_->GetBackgroundError());
 }
 
 TEST_F(RocksFaultTest, RefusesUnknownFormatVersion) {

@@ -44,6 +44,12 @@ class ReaderRegistry {
     reader.ReleaseResources();
   }
 
+  // While true, a read can wait for the opening of a table file, so none is cache-only.
+  bool HasUnopenedTables() const { return has_unopened_tables_; }
+  void SetHasUnopenedTables(bool has_unopened_tables) {
+    has_unopened_tables_ = has_unopened_tables;
+  }
+
   // Waits for the running reads.
   void Close() {
     is_closed_ = true;
@@ -66,6 +72,7 @@ class ReaderRegistry {
   }
 
   std::atomic<bool> is_closed_ = false;
+  std::atomic<bool> has_unopened_tables_ = false;
   std::array<Stripe, 32> stripes_;
   std::mutex readers_mutex_;
   absl::flat_hash_set<Reader*> readers_;

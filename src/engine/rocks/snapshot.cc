@@ -73,6 +73,10 @@ struct ReadContext {
     return keyspace == kEngineMetadataKeyspace ||
            std::ranges::binary_search(*dropped_keyspaces, keyspace);
   }
+
+  bool CanRead(ReadTier tier) const {
+    return tier != ReadTier::kCacheOnly || !registry->HasUnopenedTables();
+  }
 };
 
 class Cursor final : public EngineCursor, private Reader {
@@ -104,6 +108,7 @@ class Cursor final : public EngineCursor, private Reader {
   [[gnu::noinline]] Result<ReadOutcome> ReadFromIterator(ReadTier tier) {
     const auto access = context_.registry->AcquireAccess();
     if (!access) return MakeEngineClosedError();
+    if (!context_.CanRead(tier)) return ReadOutcome::kNeedsDisk;
     // A failed iterator repeats its error, so the retry after a cache miss needs a new one.
     const bool is_retry = std::exchange(needs_new_iterator_, false);
     const ReadTierScope scope(tier, is_retry && is_forward_ ? ComputeReadaheadBytes() : 0);
@@ -250,6 +255,7 @@ class Snapshot final : public EngineSnapshot, private Reader {
     const auto access = context_.registry->AcquireAccess();
     if (!access) return MakeEngineClosedError();
     if (context_.IsHidden(key)) return ReadOutcome::kNotFound;
+    if (!context_.CanRead(tier)) return ReadOutcome::kNeedsDisk;
     const ReadTierScope scope(tier);
     rocksdb::PinnableSlice found;
     rocksdb::ReadOptions options = read_options_;

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <rocksdb/db.h>
+
+#include <atomic>
+#include <memory>
+#include <stop_token>
+#include <thread>
+#include <vector>
+
+#include "engine/rocks/error_latch.h"
+#include "engine/rocks/reader_registry.h"
+
+namespace tallydb::rocks {
+
+// Makes DB::Open check only the names of the table files. A TableOpener must follow.
+void DeferTableOpening(rocksdb::Options& options);
+
+// Opens and checks the table files in the background, so that a restart does not wait for them.
+// Until all are open, `readers` refuses cache-only reads, and a read opens the files that it needs.
+// Afterwards, it rewrites the files whose whole filters exceed a lowered memory budget.
+class TableOpener {
+ public:
+  // A missing or damaged file sets `latch`. The arguments must outlive this object.
+  TableOpener(rocksdb::DB& database, ReaderRegistry& readers, ErrorLatch& latch);
+
+ private:
+  void Run(const std::stop_token& stop_token);
+  void OpenAllFiles(const std::stop_token& stop_token);
+  void OpenRemainingFiles(const std::stop_token& stop_token);
+  Status OpenKeyRange(size_t file_index) const;
+  Status RewriteUnpartitionedFiles(const std::stop_token& stop_token);
+
+  rocksdb::DB& database_;
+  ReaderRegistry& readers_;
+  ErrorLatch& latch_;
+  std::vector<rocksdb::LiveFileMetaData> files_;  // In the order of their smallest keys.
+  std::atomic<size_t> next_file_index_ = 0;
+  std::jthread thread_;
+};
+
+}  // namespace tallydb::rocks
