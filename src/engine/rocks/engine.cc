@@ -20,6 +20,7 @@
 #include "engine/rocks/metadata.h"
 #include "engine/rocks/snapshot.h"
 #include "engine/rocks/staging_area.h"
+#include "engine/rocks/table_factory.h"
 #include "engine/rocks/table_opener.h"
 
 namespace tallydb::rocks {
@@ -224,6 +225,7 @@ class RocksDbEngine final : public Engine {
   rocksdb::Options AddEnvironment(rocksdb::Options options) const {
     options.env = environment_.get();
     options.listeners.push_back(tracker_);
+    ObservePointReads(options, readers_);
     return options;
   }
 

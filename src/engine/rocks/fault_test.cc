@@ -502,6 +502,23 @@ TEST_F(RocksFaultTest, DeletedTableFilesLeaveNothingInTheCache) {
       [&] { return engine_->GetStatistics().block_cache_bytes <= 2 * first_size_bytes; }));
 }
 
+TEST_F(RocksFaultTest, PinsManyFiltersOnlyAfterPointReads) {
+  options_ = MakeOptions({.memory_budget_bytes = size_t{1} << 30, .unread_filter_limit_bytes = 0});
+  options_.level0_file_num_compaction_trigger = 1;
+  ASSERT_OK(Open());
+  const auto measure_filter_bytes = [&] {
+    for (int round = 0; round < 2; ++round) WriteSmallRows(800'000);
+    EXPECT_TRUE(WaitUntil([&] { return ListFiles(".sst").size() == 1; }));
+    return engine_->GetStatistics().block_cache_bytes;
+  };
+  const size_t unread_bytes = measure_filter_bytes();
+
+  for (int count = 0; count < 1024; ++count)
+    ASSERT_OK(ReadRow(*engine_->TakeSnapshot(), MakeKey(kTable, "absent")).GetStatus());
+
+  EXPECT_GT(measure_filter_bytes(), unread_bytes + 500'000);
+}
+
 TEST_F(RocksFaultTest, FiltersFitIntoALoweredMemoryBudget) {
   constexpr uint32_t kRowCount = 2'000'000;
   constexpr size_t kLoweredBudgetBytes = 2 << 20;

@@ -94,8 +94,10 @@ rocksdb::Options MakeOptions(const RocksDbOptions& settings) {
   options.write_buffer_size =
       std::clamp<size_t>(settings.memory_budget_bytes / 8, 64 << 10, 64 * kMebibyte);
   options.max_total_wal_size = 8 * options.write_buffer_size;
-  options.table_factory = CreateTableFactory(
-      settings.memory_budget_bytes - options.max_write_buffer_number * options.write_buffer_size);
+  InstallTableFactory(
+      options,
+      settings.memory_budget_bytes - options.max_write_buffer_number * options.write_buffer_size,
+      settings.unread_filter_limit_bytes);
 
   options.level_compaction_dynamic_level_bytes = true;
   options.level0_file_num_compaction_trigger = 8;

@@ -7,6 +7,8 @@
 #include <mutex>
 #include <shared_mutex>
 
+#include "base/clock.h"
+
 namespace tallydb::rocks {
 
 // A snapshot or cursor, which can outlive its database.
@@ -50,6 +52,15 @@ class ReaderRegistry {
     has_unopened_tables_ = has_unopened_tables;
   }
 
+  // Samples the calls, so that they rarely write a shared cache line and a few have no effect.
+  void CountPointRead() {
+    thread_local uint32_t read_count = 0;
+    if (++read_count % 1024 == 0) point_read_time_ = GetSystemMonotonicTime();
+  }
+  bool HasRecentPointReads() const {
+    return point_read_time_.load() > GetSystemMonotonicTime() - std::chrono::minutes(10);
+  }
+
   // Waits for the running reads.
   void Close() {
     is_closed_ = true;
@@ -74,6 +85,7 @@ class ReaderRegistry {
   std::atomic<bool> is_closed_ = false;
   std::atomic<bool> has_unopened_tables_ = false;
   std::array<Stripe, 32> stripes_;
+  std::atomic<MonotonicTime> point_read_time_ = MonotonicTime::min();
   std::mutex readers_mutex_;
   absl::flat_hash_set<Reader*> readers_;
 };

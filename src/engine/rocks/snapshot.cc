@@ -256,6 +256,7 @@ class Snapshot final : public EngineSnapshot, private Reader {
     if (!access) return MakeEngineClosedError();
     if (context_.IsHidden(key)) return ReadOutcome::kNotFound;
     if (!context_.CanRead(tier)) return ReadOutcome::kNeedsDisk;
+    context_.registry->CountPointRead();
     const ReadTierScope scope(tier);
     rocksdb::PinnableSlice found;
     rocksdb::ReadOptions options = read_options_;

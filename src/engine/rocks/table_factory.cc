@@ -1,7 +1,10 @@
 #include "engine/rocks/table_factory.h"
 
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/listener.h>
+#include <rocksdb/table.h>
 
+#include <algorithm>
 #include <atomic>
 
 #include "engine/rocks/compatibility.h"
@@ -10,6 +13,16 @@ namespace tallydb::rocks {
 namespace {
 
 using rocksdb::BlockBasedTableOptions;
+
+thread_local bool is_writing_flush_output = false;
+
+// The type that tells NewTableBuilder the purpose of its file is not in RocksDB's public headers.
+class FlushListener final : public rocksdb::EventListener {
+ public:
+  void OnTableFileCreationStarted(const rocksdb::TableFileCreationBriefInfo& file) override {
+    is_writing_flush_output = file.reason == rocksdb::TableFileCreationReason::kFlush;
+  }
+};
 
 std::unique_ptr<rocksdb::TableFactory> CreateBlockBasedFactory(
     std::shared_ptr<rocksdb::Cache> cache, bool is_partitioned) {
@@ -34,8 +47,9 @@ std::unique_ptr<rocksdb::TableFactory> CreateBlockBasedFactory(
 
 class AdaptiveTableFactory final : public rocksdb::TableFactory {
  public:
-  explicit AdaptiveTableFactory(std::shared_ptr<rocksdb::Cache> cache)
+  AdaptiveTableFactory(std::shared_ptr<rocksdb::Cache> cache, size_t unread_filter_limit_bytes)
       : cache_(std::move(cache)),
+        unread_filter_limit_bytes_(unread_filter_limit_bytes),
         whole_factory_(CreateBlockBasedFactory(cache_, /*is_partitioned=*/false)),
         partitioned_factory_(CreateBlockBasedFactory(cache_, /*is_partitioned=*/true)) {}
 
@@ -45,10 +59,13 @@ class AdaptiveTableFactory final : public rocksdb::TableFactory {
 
 #if ROCKSDB_MAJOR >= 10 || (ROCKSDB_MAJOR == 9 && ROCKSDB_MINOR >= 8)
   std::unique_ptr<TableFactory> Clone() const override {
-    return std::make_unique<AdaptiveTableFactory>(cache_);
+    auto clone = std::make_unique<AdaptiveTableFactory>(cache_, unread_filter_limit_bytes_);
+    clone->SetReaders(readers_);
+    return clone;
   }
 #endif
 
+  void SetReaders(std::shared_ptr<const ReaderRegistry> readers) { readers_ = std::move(readers); }
   bool HasReachedPinningLimit() const { return has_reached_pinning_limit_; }
 
   // A file describes its own layout, so either factory reads both kinds. They differ in who owns a
@@ -60,7 +77,7 @@ class AdaptiveTableFactory final : public rocksdb::TableFactory {
                                  uint64_t file_size_bytes,
                                  std::unique_ptr<rocksdb::TableReader>* reader,
                                  bool /*prefetches_metadata*/) const override {
-    const bool can_pin = cache_->GetPinnedUsage() < cache_->GetCapacity() / 2;
+    const bool can_pin = cache_->GetPinnedUsage() < cache_->GetCapacity() / 3 * 2;
     if (!can_pin) has_reached_pinning_limit_ = true;
     return (can_pin ? whole_factory_ : partitioned_factory_)
         ->NewTableReader(read_options, reader_options, std::move(file), file_size_bytes, reader,
@@ -69,25 +86,43 @@ class AdaptiveTableFactory final : public rocksdb::TableFactory {
 
   rocksdb::TableBuilder* NewTableBuilder(const rocksdb::TableBuilderOptions& options,
                                          rocksdb::WritableFileWriter* file) const override {
-    const bool has_room = cache_->GetPinnedUsage() < cache_->GetCapacity() / 3;
+    const bool has_room = cache_->GetPinnedUsage() < GetWholeFilterLimitBytes();
     return (has_room ? whole_factory_ : partitioned_factory_)->NewTableBuilder(options, file);
   }
 
  private:
+  size_t GetWholeFilterLimitBytes() const {
+    // Every lookup probes every file of level 0, and RocksDB always prefetches their partitions.
+    if (is_writing_flush_output) return cache_->GetCapacity() / 2;
+    const size_t limit_bytes = cache_->GetCapacity() / 3;
+    return readers_->HasRecentPointReads() ? limit_bytes
+                                           : std::min(limit_bytes, unread_filter_limit_bytes_);
+  }
+
   const std::shared_ptr<rocksdb::Cache> cache_;
+  const size_t unread_filter_limit_bytes_;
   const std::unique_ptr<rocksdb::TableFactory> whole_factory_;
   const std::unique_ptr<rocksdb::TableFactory> partitioned_factory_;
+  std::shared_ptr<const ReaderRegistry> readers_;
   mutable std::atomic<bool> has_reached_pinning_limit_ = false;
 };
 
 }  // namespace
 
-std::shared_ptr<rocksdb::TableFactory> CreateTableFactory(size_t cache_size_bytes) {
-  return std::make_shared<AdaptiveTableFactory>(rocksdb::NewLRUCache(cache_size_bytes));
+void InstallTableFactory(rocksdb::Options& options, size_t cache_size_bytes,
+                         size_t unread_filter_limit_bytes) {
+  options.table_factory = std::make_shared<AdaptiveTableFactory>(
+      rocksdb::NewLRUCache(cache_size_bytes), unread_filter_limit_bytes);
+  options.listeners.push_back(std::make_shared<FlushListener>());
 }
 
-bool HasReachedPinningLimit(const rocksdb::TableFactory& factory) {
-  return dynamic_cast<const AdaptiveTableFactory&>(factory).HasReachedPinningLimit();
+void ObservePointReads(const rocksdb::Options& options,
+                       std::shared_ptr<const ReaderRegistry> readers) {
+  dynamic_cast<AdaptiveTableFactory&>(*options.table_factory).SetReaders(std::move(readers));
+}
+
+bool HasReachedPinningLimit(const rocksdb::Options& options) {
+  return dynamic_cast<AdaptiveTableFactory&>(*options.table_factory).HasReachedPinningLimit();
 }
 
 }  // namespace tallydb::rocks

@@ -1,23 +1,28 @@
 #pragma once
 
-#include <rocksdb/table.h>
+#include <rocksdb/options.h>
 
 #include <cstddef>
 #include <memory>
 
+#include "engine/rocks/reader_registry.h"
+
 namespace tallydb::rocks {
 
-// Block-based tables whose data, filters and indexes are charged to one cache.
+// Selects block-based tables whose data, filters and indexes are charged to one cache.
 //
-// A new file gets a whole filter and index while pinned memory takes less than a third of the
-// cache; otherwise it gets partitioned ones, which are read on demand. Lookups in the first kind
-// are faster, and the second kind bounds memory at any data size.
-//
-// An open file owns its whole filter and index, so they are freed when it is deleted. Once pinned
-// memory takes half of the cache, further files keep them in evictable cache entries instead.
-std::shared_ptr<rocksdb::TableFactory> CreateTableFactory(size_t cache_size_bytes);
+// A file has either a whole filter and index, which are faster and stay in memory until the file is
+// deleted, or partitioned ones, which are read on demand. README.md has the rules for the choice.
+void InstallTableFactory(rocksdb::Options& options, size_t cache_size_bytes,
+                         size_t unread_filter_limit_bytes);
 
-// True once `factory`, a result of CreateTableFactory, has opened a file beyond that half.
-bool HasReachedPinningLimit(const rocksdb::TableFactory& factory);
+// The following functions require `options` from InstallTableFactory.
+
+// Makes the choice depend on the point reads of `readers`. Call before opening the database.
+void ObservePointReads(const rocksdb::Options& options,
+                       std::shared_ptr<const ReaderRegistry> readers);
+
+// True once a file has been opened with no room to keep a whole filter in memory.
+bool HasReachedPinningLimit(const rocksdb::Options& options);
 
 }  // namespace tallydb::rocks

@@ -54,7 +54,7 @@ void TableOpener::Run(const std::stop_token& stop_token) {
   SetThreadName("table-opener");
   if (readers_.HasUnopenedTables()) OpenAllFiles(stop_token);
   files_ = std::vector<rocksdb::LiveFileMetaData>();
-  if (HasReachedPinningLimit(*database_.GetOptions().table_factory)) {
+  if (HasReachedPinningLimit(database_.GetOptions())) {
     std::ignore = latch_.Update(RewriteUnpartitionedFiles(stop_token));
   }
 }
