@@ -14,8 +14,9 @@
 namespace tallydb {
 namespace {
 
-// The keys of this much log are held in memory at once; a longer log takes several passes.
-constexpr uint64_t kLogBytesPerPass = uint64_t{256} << 20;
+// The memory of a LogModel; a log with more keys takes several passes.
+constexpr uint64_t kModelBytesPerPass = uint64_t{256} << 20;
+constexpr uint64_t kModelOverheadBytesPerKey = 96;
 
 // Each node deletes obsolete chunk rows at a time of its own.
 bool IsComparable(KeyspaceId keyspace) {
@@ -78,11 +79,16 @@ class LogModel {
       }));
       if (remaining_key_count == 0) return MakeOkStatus();
     }
+    // In key order, each block is read from the disk once.
+    std::vector<std::pair<std::string_view, const KeyHistory*>> sorted_keys;
+    sorted_keys.reserve(keys_.size());
+    for (const auto& [key, history] : keys_) sorted_keys.emplace_back(key, &history);
+    std::ranges::sort(sorted_keys);
     std::string value;
-    for (const auto& [key, history] : keys_) {
+    for (const auto& [key, history] : sorted_keys) {
       ASSIGN_OR_RETURN(const ReadOutcome outcome, snapshot.Get(key, ReadTier::kAllowDisk, value));
       RETURN_IF_ERROR(CheckImage(
-          key, history, outcome == ReadOutcome::kFound ? ComputeChecksum(value) : RowImage()));
+          key, *history, outcome == ReadOutcome::kFound ? ComputeChecksum(value) : RowImage()));
     }
     return MakeOkStatus();
   }
@@ -172,10 +178,16 @@ class LogModel {
   LogIndex unknown_write_index_{};
 };
 
-Status CountRecords(const LogEntry& entry, uint64_t& record_count) {
+Status MeasureEntry(const LogEntry& entry, uint64_t& record_count, uint64_t& model_size_bytes) {
   if (entry.GetType() != EntryType::kCommitGroup) return MakeOkStatus();
   CommitGroupReader reader(entry.GetPayload());
-  while (reader.ReadRecord()) ++record_count;
+  while (const std::optional<GroupRecord> record = reader.ReadRecord()) {
+    ++record_count;
+    ByteReader mutations(record->mutation_list);
+    while (const std::optional<Mutation> mutation = ReadMutation(mutations)) {
+      model_size_bytes += kModelOverheadBytesPerKey + mutation->key.size();
+    }
+  }
   return reader.GetStatus();
 }
 
@@ -223,11 +235,10 @@ Result<VerificationReport> VerifyDataDirectory(FileSystem& file_system,
         "the log holds entries {} to {}, which do not continue engine_durable_index {}",
         report.first_log_index, report.last_log_index, point.position.index);
   }
-  uint64_t log_size_bytes = 0;
+  uint64_t model_size_bytes = 0;
   RETURN_IF_ERROR(
       VisitEntries(*log, report.first_log_index, report.last_log_index, [&](const LogEntry& entry) {
-        log_size_bytes += entry.GetEncoded().size();
-        return CountRecords(entry, report.record_count);
+        return MeasureEntry(entry, report.record_count, model_size_bytes);
       }));
 
   RETURN_IF_ERROR(CheckEngineHoldsPoint(*engine, point));
@@ -241,7 +252,7 @@ Result<VerificationReport> VerifyDataDirectory(FileSystem& file_system,
                      held_index, report.last_log_index);
   }
   const std::shared_ptr<const EngineSnapshot> snapshot = engine->TakeSnapshot();
-  const uint64_t pass_count = log_size_bytes / kLogBytesPerPass + 1;
+  const uint64_t pass_count = model_size_bytes / kModelBytesPerPass + 1;
   for (uint64_t pass = 0; pass < pass_count; ++pass) {
     if (report_progress) report_progress(static_cast<double>(pass + 1) / (pass_count + 1));
     LogModel model(report, pass, pass_count);
