@@ -4,7 +4,10 @@ import shutil
 import pytest
 
 from faults.fault_group import FaultGroup
+from faults.libpq_calls import keep_gil_in_nonblocking_calls
 from faults.scenario import Scenario
+
+keep_gil_in_nonblocking_calls()
 
 
 @pytest.fixture

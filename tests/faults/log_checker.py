@@ -3,6 +3,7 @@
 import hashlib
 import itertools
 import json
+from concurrent.futures import ThreadPoolExecutor
 
 from faults.transfer_checker import assert_rows_equal, compute_accounts
 
@@ -36,10 +37,11 @@ def read_logs(nodes):
             records_by_digest[digest] = normalize_record(json.loads(line))
         return records_by_digest[digest]
 
-    return [
-        [record for record in map(parse_line, node.iterate_log_lines()) if record["index"] is not None]
-        for node in nodes
-    ]
+    def read_log(node):
+        return [record for record in map(parse_line, node.iterate_log_lines()) if record["index"] is not None]
+
+    with ThreadPoolExecutor() as executor:
+        return list(executor.map(read_log, nodes))
 
 
 def check_logs(nodes, transfers):

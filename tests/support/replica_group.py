@@ -88,7 +88,7 @@ class Node:
 
     def iterate_log_lines(self):
         command = [TALLYDB_EXECUTABLE, "log", "dump", "--data-dir", self.data_directory, "--json"]
-        with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        with subprocess.Popen(command, stdout=subprocess.PIPE, bufsize=1 << 20) as process:
             yield from process.stdout
         assert process.returncode == 0, f"log dump of {self} exited with {process.returncode}"
 
