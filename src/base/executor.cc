@@ -2,6 +2,7 @@
 
 #include <linux/sched.h>
 #include <pthread.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -44,6 +45,7 @@ class ThreadExecutor final : public Executor {
   }
 
   void MarkLatencyCritical() override { is_latency_critical_ = true; }
+  void MarkBackground() override { is_background_ = true; }
 
  private:
   void WakeThread(std::unique_lock<std::mutex>& lock) {
@@ -56,6 +58,7 @@ class ThreadExecutor final : public Executor {
   void RunTasks() {
     SetThreadName(name_);
     if (is_latency_critical_) RequestLowWakeupLatency();
+    if (is_background_) LowerThreadPriority();
     std::unique_lock lock(mutex_);
     while (!is_stopping_) {
       const MonotonicTime now = delayed_tasks_.empty() ? MonotonicTime() : GetSystemMonotonicTime();
@@ -81,6 +84,7 @@ class ThreadExecutor final : public Executor {
 
   const std::string name_;
   bool is_latency_critical_ = false;
+  bool is_background_ = false;
   std::atomic<bool> has_new_task_ = false;  // Only ends the polling early.
   std::mutex mutex_;
   std::condition_variable condition_;
@@ -107,6 +111,11 @@ ExecutorFactory& GetThreadExecutorFactory() {
 void SetThreadName(std::string_view name) {
   constexpr size_t kMaximumLength = 15;
   pthread_setname_np(pthread_self(), std::string(name.substr(0, kMaximumLength)).c_str());
+}
+
+void LowerThreadPriority() {
+  constexpr int kNiceIncrement = 8;
+  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + kNiceIncrement);
 }
 
 void RequestLowWakeupLatency() {

@@ -22,6 +22,8 @@ class Executor {
   virtual void PostAfter(Duration delay, Task task) = 0;
   // Has the executor's thread, if it has one, call RequestLowWakeupLatency. Call before any Post.
   virtual void MarkLatencyCritical() {}
+  // The same for LowerThreadPriority.
+  virtual void MarkBackground() {}
 };
 
 class ExecutorFactory {
@@ -39,5 +41,9 @@ void SetThreadName(std::string_view name);
 // Lets the calling thread preempt others when it wakes, without giving it a larger share of the
 // CPU. For threads with short tasks that many requests wait for. Has no effect before Linux 6.12.
 void RequestLowWakeupLatency();
+
+// Lets commits preempt the calling thread. It does not get the lowest priority, because a thread
+// that gets no CPU can hold a mutex that commits need.
+void LowerThreadPriority();
 
 }  // namespace tallydb

@@ -57,6 +57,8 @@ class FileSystem {
   virtual Status Rename(const std::string& from, const std::string& to) = 0;
   // Removes a file, or a directory with its content. Succeeds if `path` does not exist.
   virtual Status Remove(const std::string& path) = 0;
+  // Removes a file without waiting until its space is free; see base/file_reclaimer.h.
+  virtual Status RemoveGradually(const std::string& path) { return Remove(path); }
   virtual Status SyncDirectory(const std::string& path) = 0;
   virtual Result<DiskSpace> GetDiskSpace(const std::string& path) = 0;
 };

@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <filesystem>
 
+#include "base/file_reclaimer.h"
 #include "base/file_system.h"
 
 namespace tallydb {
@@ -128,6 +129,12 @@ class PosixFileSystem final : public FileSystem {
     std::error_code error;
     std::filesystem::remove_all(path, error);
     return error ? MakeSystemError(error.value(), "remove", path) : MakeOkStatus();
+  }
+
+  Status RemoveGradually(const std::string& path) override {
+    Status status;
+    RemoveFileGradually(path, [&] { status = Remove(path); });
+    return status;
   }
 
   Status SyncDirectory(const std::string& path) override {

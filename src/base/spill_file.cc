@@ -7,12 +7,14 @@
 
 #include <cerrno>
 #include <cstdlib>
-#include <thread>
 
 #include "base/fiber.h"
+#include "base/file_reclaimer.h"
 
 namespace tallydb {
 namespace {
+
+constexpr uint64_t kWritebackStepBytes = 1 << 20;
 
 // Repeats `transfer`, a pread or pwrite that starts at the given count of completed bytes, until
 // `size_bytes` are transferred. Returns 0 or an errno.
@@ -51,7 +53,7 @@ SpillFile::SpillFile(int descriptor, std::string directory)
 
 // The last close frees the file's pages and extents, which can take long, and a destructor must not
 // suspend.
-SpillFile::~SpillFile() { std::thread(close, descriptor_).detach(); }
+SpillFile::~SpillFile() { ReclaimFileGradually(descriptor_, size_bytes_); }
 
 Result<SpillFile::BlockHandle> SpillFile::AppendBlock(std::string_view bytes) {
   const BlockHandle handle{size_bytes_, bytes.size(), XXH3_64bits(bytes.data(), bytes.size())};
@@ -62,6 +64,21 @@ Result<SpillFile::BlockHandle> SpillFile::AppendBlock(std::string_view bytes) {
   if (error_number != 0) return MakeSystemError(error_number, "writing a spill file", directory_);
   size_bytes_ += bytes.size();
   return handle;
+}
+
+// Without SYNC_FILE_RANGE_WAIT_AFTER, this waits only for the previous call's writes.
+Status SpillFile::WriteBack() {
+  if (size_bytes_ - written_back_bytes_ < kWritebackStepBytes) return {};
+  int error_number = 0;
+  RunBlocking([&] {
+    const int flags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE;
+    if (sync_file_range(descriptor_, 0, static_cast<off_t>(size_bytes_), flags) != 0) {
+      error_number = errno;
+    }
+  });
+  if (error_number != 0) return MakeSystemError(error_number, "writing a spill file", directory_);
+  written_back_bytes_ = size_bytes_;
+  return {};
 }
 
 Status SpillFile::ReadBlock(const BlockHandle& handle, std::string& bytes) const {

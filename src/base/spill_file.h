@@ -25,6 +25,9 @@ class SpillFile {
   ~SpillFile();
 
   Result<BlockHandle> AppendBlock(std::string_view bytes);
+  // Starts the writeback of each completed mebibyte. For a file that can live longer than 30 s: the
+  // kernel would then write all of it at once, which delays the log's syncs.
+  Status WriteBack();
   // Replaces the content of `bytes`. A checksum mismatch is kDataCorrupted.
   Status ReadBlock(const BlockHandle& handle, std::string& bytes) const;
 
@@ -34,6 +37,7 @@ class SpillFile {
   const int descriptor_;
   const std::string directory_;
   uint64_t size_bytes_ = 0;
+  uint64_t written_back_bytes_ = 0;
 };
 
 }  // namespace tallydb

@@ -85,6 +85,12 @@ class RecoveringNode final : public CommitNode {
 
   void AbortLargeWrite(LargeWriteId id) override { uploader_.AbortWrite(id); }
 
+  void FlushBeforeLargeCommit(StatusCallback callback) override {
+    const std::shared_ptr<Pipeline> pipeline = GetPipeline();
+    if (!pipeline) return callback(MakeUnavailableError());
+    pipeline->FlushBeforeIngestion(std::move(callback));
+  }
+
   CommitNodeStatus GetStatus() const override {
     CommitNodeStatus status{.node_id = context_.node_id};
     if (const std::shared_ptr<Pipeline> pipeline = GetPipeline()) pipeline->FillStatus(status);

@@ -104,6 +104,9 @@ class CommitService {
   virtual void AppendChunk(LargeWriteId id, std::string mutation_list, StatusCallback callback) = 0;
   virtual void FinishLargeWrite(LargeWriteId id, StatusCallback callback) = 0;
   virtual void AbortLargeWrite(LargeWriteId id) = 0;
+  // Call just before sequencing the commit of a large write. Its ingestion stalls all commits while
+  // it flushes the memtable, so this flushes it beforehand. Succeeds after at most two seconds.
+  virtual void FlushBeforeLargeCommit(StatusCallback callback) = 0;
 };
 
 }  // namespace tallydb

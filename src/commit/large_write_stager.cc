@@ -8,7 +8,9 @@ LargeWriteStager::LargeWriteStager(NodeContext& context, Engine& engine,
     : engine_(engine),
       handle_failure_(std::move(handle_failure)),
       staged_ids_(staged_ids.begin(), staged_ids.end()),
-      executor_(context.environment.executor_factory, "staging") {}
+      executor_(context.environment.executor_factory, "staging") {
+  executor_.MarkBackground();
+}
 
 void LargeWriteStager::ReconcileStagedWrites(std::shared_ptr<const ReadView> view,
                                              std::set<LargeWriteId> sealed_ids) {
@@ -72,7 +74,7 @@ Status LargeWriteStager::ReconcileFiles(const ReadView& view,
 Status LargeWriteStager::BuildFiles(const EngineSnapshot& snapshot, LargeWriteId id) {
   if (GetStagedIds().contains(id)) return MakeOkStatus();
   RETURN_IF_ERROR(BuildStagedFiles(engine_, snapshot, id, is_stopping_));
-  // The ingestion stalls commits while it flushes the memtable, so that is flushed beforehand.
+  // The ingestion stalls the applier while it flushes the memtable, so that is flushed beforehand.
   RETURN_IF_ERROR(engine_.Sync());
   const std::lock_guard lock(mutex_);
   staged_ids_.insert(id);

@@ -54,6 +54,18 @@ TEST_F(LargeWriteTest, BecomesVisibleAtomicallyWithItsCommitRecord) {
           .GetStatus());
 }
 
+TEST_F(LargeWriteTest, FlushBeforeLargeCommitMakesEarlierCommitsDurableInTheEngine) {
+  StartGroup(1);
+  ASSERT_OK(CommitPut(0, "a", "earlier"));
+  const LogIndex index = GetStatus(0).applied_index;
+  ASSERT_LT(GetStatus(0).engine_durable_index, index);
+  const uint64_t sync_count = GetStatus(0).statistics.engine_sync.count;
+  ASSERT_OK(RunRequest(
+      [&](StatusCallback callback) { GetNode(0).FlushBeforeLargeCommit(std::move(callback)); }));
+  EXPECT_GT(GetStatus(0).statistics.engine_sync.count, sync_count);
+  EXPECT_TRUE(RunUntil([&] { return GetStatus(0).engine_durable_index == index; }));
+}
+
 TEST_F(LargeWriteTest, AnAbortOrALaterEpochDiscardsTheChunks) {
   StartGroup(1);
   GetNode(0).AbortLargeWrite(StageTwoChunks(0));

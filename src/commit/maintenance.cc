@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kRetentionGracePeriod = std::chrono::seconds(10);
 // A very short retention must not rotate the log after each commit.
 constexpr Duration kMinimumRotationAge = std::chrono::minutes(1);
+constexpr int kMaximumDrainSyncCount = 3;
+constexpr Duration kShortSyncDuration = std::chrono::milliseconds(20);
 
 }  // namespace
 
@@ -76,6 +78,19 @@ bool Maintenance::NeedsEngineSync(LogIndex purge_index) const {
 Status Maintenance::SyncEngine() {
   RETURN_IF_ERROR(context_.engine_sync_timer.MeasureStep([this] { return engine_.Sync(); }));
   return StoreDurablePoint();
+}
+
+// Each sync flushes what was written during the previous one, so their durations shrink.
+void Maintenance::DrainMemtable(Task on_drained) {
+  executor_.Post([this, on_drained = std::move(on_drained)]() mutable {
+    for (int sync_count = 0; sync_count < kMaximumDrainSyncCount; ++sync_count) {
+      const MonotonicTime start_time = context_.GetTime();
+      Status status = context_.engine_sync_timer.MeasureStep([this] { return engine_.Sync(); });
+      if (!status.IsOk()) return handle_failure_(std::move(status));
+      if (context_.GetTime() - start_time < kShortSyncDuration) break;
+    }
+    on_drained();
+  });
 }
 
 Status Maintenance::StoreDurablePoint() {

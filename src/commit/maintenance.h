@@ -24,6 +24,8 @@ class Maintenance {
   void Stop() { executor_.Stop(); }
   // Makes every applied entry durable in the engine. Blocks. Call after Stop.
   Status SyncEngine();
+  // Syncs the engine until the memtable is nearly empty, then calls `on_drained`.
+  void DrainMemtable(Task on_drained);
 
   // Keeps the entries after the current engine_durable_index, within the size limit of the log, as
   // long as the result lives and for a grace period afterwards.

@@ -139,6 +139,20 @@ void Pipeline::WaitForStaging(LogPosition seal_position, StatusCallback callback
       std::move(callback));
 }
 
+void Pipeline::FlushBeforeIngestion(StatusCallback callback) {
+  // A hung flush must not keep the caller from learning of a step-down.
+  const MonotonicTime deadline = context_.GetTime() + std::chrono::seconds(2);
+  const auto is_flushed = std::make_shared<std::atomic<bool>>(false);
+  maintenance_.DrainMemtable([this, is_flushed] {
+    driver_.HandleInput([&](Raft&, MonotonicTime) { *is_flushed = true; });
+  });
+  driver_.WaitForCondition(
+      [is_flushed, deadline](Raft&, MonotonicTime now) {
+        return *is_flushed || now >= deadline ? std::optional(MakeOkStatus()) : std::nullopt;
+      },
+      std::move(callback));
+}
+
 void Pipeline::ReadCommittedEntries(LogIndex first_index, size_t size_limit_bytes,
                                     ResultCallback<std::vector<LogEntry>> callback) {
   read_executor_.Post([this, first_index, size_limit_bytes,

@@ -46,6 +46,7 @@ class Pipeline {
   // Succeeds when this node and a majority have built the files of the large write sealed at
   // `seal_position`, so that its commit stalls no node that decides commits.
   void WaitForStaging(LogPosition seal_position, StatusCallback callback);
+  void FlushBeforeIngestion(StatusCallback callback);
   void ReadCommittedEntries(LogIndex first_index, size_t size_limit_bytes,
                             ResultCallback<std::vector<LogEntry>> callback);
   void FillStatus(CommitNodeStatus& status);

@@ -32,6 +32,7 @@ class StoppableExecutor final : public Executor {
   }
 
   void MarkLatencyCritical() override { executor_->MarkLatencyCritical(); }
+  void MarkBackground() override { executor_->MarkBackground(); }
 
   // Waits for the running task.
   void Stop() {

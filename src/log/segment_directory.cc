@@ -47,7 +47,7 @@ Status SegmentDirectory::ReleaseUnlistedFiles(const LogManifest& manifest) {
     std::string path = JoinPath(directory_, name);
     if ((!is_segment && !name.ends_with(kSpareSuffix)) || retained_paths.contains(path)) continue;
     if (spare_paths_.size() >= kMaximumSpareCount) {
-      RETURN_IF_ERROR(file_system_.Remove(path));
+      RETURN_IF_ERROR(file_system_.RemoveGradually(path));
       continue;
     }
     std::string spare_path = path.substr(0, path.rfind('.')).append(kSpareSuffix);

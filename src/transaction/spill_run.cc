@@ -80,7 +80,7 @@ Status SpillRun::Finish() {
   if (open_block_bytes_.empty()) return {};
   ASSIGN_OR_RETURN(const auto handle, file_.AppendBlock(std::exchange(open_block_bytes_, {})));
   block_index_.push_back({last_key_, handle});
-  return {};
+  return file_.WriteBack();
 }
 
 bool SpillRun::MayContain(std::string_view key, uint64_t key_hash) const {

@@ -22,9 +22,6 @@ Status StageWritesWithCursor(TransactionState& state, StagedWrites& staged) {
   CommitService& service = state.commit_service;
   std::string chunk;
   const auto upload_chunk = [&]() -> Status {
-    if (!staged.large_write_id) {
-      ASSIGN_OR_RETURN(staged.large_write_id, service.BeginLargeWrite(state.primary->epoch));
-    }
     const MonotonicTime start_time = GetSystemMonotonicTime();
     const LogIndex last_index = state.primary->last_sequenced_index.load();
     RETURN_IF_ERROR(AwaitCallback([&](StatusCallback callback) {
@@ -47,9 +44,15 @@ Status StageWritesWithCursor(TransactionState& state, StagedWrites& staged) {
     // The commit pipeline must see catalog writes, to advance ReadView::catalog_index.
     const bool is_system_row = GetKeyspace(mutation->key) < kFirstUserKeyspace;
     AppendMutation(is_system_row ? staged.mutation_list : chunk, *mutation);
-    if (chunk.size() >
-        (staged.large_write_id ? kChunkSizeBytes : state.options.large_write_threshold_bytes)) {
-      RETURN_IF_ERROR(upload_chunk());
+    if (staged.large_write_id) {
+      if (chunk.size() > kChunkSizeBytes) RETURN_IF_ERROR(upload_chunk());
+    } else if (chunk.size() > state.options.large_write_threshold_bytes) {
+      ASSIGN_OR_RETURN(staged.large_write_id, service.BeginLargeWrite(state.primary->epoch));
+      const std::string collected = std::exchange(chunk, {});
+      for (ByteReader reader(collected); const auto collected_mutation = ReadMutation(reader);) {
+        AppendMutation(chunk, *collected_mutation);
+        if (chunk.size() > kChunkSizeBytes || reader.IsAtEnd()) RETURN_IF_ERROR(upload_chunk());
+      }
     }
   }
   if (!staged.large_write_id) {
@@ -98,6 +101,7 @@ Result<LogIndex> SequenceTransaction(TransactionState& state) {
   }
   RETURN_IF_ERROR(state.ApplyDeferredUpdate());
   RETURN_IF_ERROR(state.StageWrites(staged));
+  if (staged.large_write_id) state.FlushBeforeLargeCommit();
   const auto sequence = [&] {
     return state.primary->Sequence(
         {.mutation_list = staged.mutation_list, .large_write_id = staged.large_write_id});
@@ -127,6 +131,12 @@ Status TransactionState::StageWrites(StagedWrites& staged) {
     AppendMutation(staged.mutation_list, {MutationType::kDropKeyspace, MakeKey(keyspace)});
   }
   return {};
+}
+
+// After an error, sequencing fails too, and reports the cause.
+void TransactionState::FlushBeforeLargeCommit() {
+  std::ignore = AwaitCallback(
+      [&](StatusCallback callback) { commit_service.FlushBeforeLargeCommit(std::move(callback)); });
 }
 
 Status TransactionState::FinishCommit(LockOwner& lock_owner, std::span<const Mutation> mutations,

@@ -81,6 +81,7 @@ struct TransactionState {
 
   // ---- transaction_commit.cc ----
   Status StageWrites(StagedWrites& staged);
+  void FlushBeforeLargeCommit();
   void AbortStagedWrites() {
     if (staged_writes.large_write_id) commit_service.AbortLargeWrite(*staged_writes.large_write_id);
   }

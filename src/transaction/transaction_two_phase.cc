@@ -130,6 +130,9 @@ Result<LogIndex> SequenceDecision(PrimaryState& primary, const PreparedTransacti
 Status DecideOpenTransaction(TransactionState& state, const PreparedTransaction& open_transaction,
                              const DecisionRequest& request) {
   PrimaryState& primary = *state.primary;
+  if (open_transaction.record.large_write_id && request.decision == Decision::kCommit) {
+    state.FlushBeforeLargeCommit();
+  }
   ASSIGN_OR_RETURN(const LogIndex index, SequenceDecision(primary, open_transaction, request));
   const auto transaction = primary.prepared.RemoveTransaction(request.gid);
   LockOwner& owner = *transaction->owner;

@@ -8,6 +8,7 @@
 #include <cerrno>
 #include <cstring>
 
+#include "base/file_reclaimer.h"
 #include "base/file_system.h"
 #include "engine/rocks/conversions.h"
 #include "engine/rocks/manifest_size_file.h"
@@ -92,6 +93,12 @@ class GuardedDirectory final : public rocksdb::FSDirectoryWrapper {
   const std::shared_ptr<ErrorLatch> latch_;
 };
 
+bool SupportsNonblockingReads(int descriptor) {
+  char byte = 0;
+  const iovec vector{&byte, sizeof(byte)};
+  return preadv2(descriptor, &vector, 1, 0, RWF_NOWAIT) >= 0 || errno != EOPNOTSUPP;
+}
+
 // RocksDB's own file class does not expose its descriptor, which RWF_NOWAIT needs.
 class TableFile final : public rocksdb::FSRandomAccessFile {
  public:
@@ -113,7 +120,6 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
         total_bytes += read_bytes;
       } else if (is_cache_only) {
         has_cache_miss = true;
-        if (read_bytes < 0 && errno == EOPNOTSUPP) is_page_cache_inaccessible = true;
         return IOStatus::Busy();
       } else if (read_bytes == 0) {
         break;
@@ -127,6 +133,8 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
 
   IOStatus Prefetch(uint64_t offset, size_t size_bytes, const IOOptions& /*options*/,
                     IODebugContext* /*debug*/) override {
+    // RocksDB then reads ahead into a buffer, instead of sending one request for each block.
+    if (is_page_cache_inaccessible) return IOStatus::NotSupported();
     if (!is_cache_only) posix_fadvise(descriptor_, offset, size_bytes, POSIX_FADV_WILLNEED);
     return IOStatus::OK();
   }
@@ -154,6 +162,14 @@ class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
     return status;
   }
 
+  // An ingestion reopens each file only to sync it, while commits wait. Staged files are synced.
+  IOStatus ReopenWritableFile(const std::string& path, const rocksdb::FileOptions& options,
+                              std::unique_ptr<rocksdb::FSWritableFile>* file,
+                              IODebugContext* debug) override {
+    if (path.ends_with(".sst")) return IOStatus::NotSupported();
+    return target()->ReopenWritableFile(path, options, file, debug);
+  }
+
   IOStatus NewDirectory(const std::string& path, const IOOptions& options,
                         std::unique_ptr<rocksdb::FSDirectory>* directory,
                         IODebugContext* debug) override {
@@ -171,6 +187,7 @@ class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
       return IOStatus::IOError("cannot open " + path, std::strerror(errno));
     }
     posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);
+    if (!SupportsNonblockingReads(descriptor)) is_page_cache_inaccessible = true;
     *file = std::make_unique<TableFile>(descriptor, path);
     return IOStatus::OK();
   }
@@ -194,7 +211,9 @@ class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
       if (IsManifestPath(path)) {
         std::ignore = target()->DeleteFile(GetSyncedSizePath(path), options, debug);
       }
-      return target()->DeleteFile(path, options, debug);
+      IOStatus status;
+      RemoveFileGradually(path, [&] { status = target()->DeleteFile(path, options, debug); });
+      return status;
     });
   }
 

@@ -3,14 +3,13 @@
 #include <rocksdb/experimental.h>
 #include <rocksdb/listener.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <cstdio>
 #include <tuple>
 
+#include "base/executor.h"
 #include "engine/rocks/space_reclamation.h"
 #include "engine/rocks/table_factory.h"
 #include "engine/rocks/tree_memtable.h"
@@ -34,14 +33,11 @@ class ErrorLogger final : public rocksdb::Logger {
   }
 };
 
-// Lets commits preempt compactions. The lowest priority would be worse: a compaction thread that
-// gets no CPU can hold the database mutex, which commits need.
 class CompactionPriorityListener final : public rocksdb::EventListener {
  public:
   void OnCompactionBegin(rocksdb::DB* /*database*/,
                          const rocksdb::CompactionJobInfo& /*compaction*/) override {
-    constexpr int kNiceIncrement = 8;
-    setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + kNiceIncrement);
+    LowerThreadPriority();
   }
 };
 

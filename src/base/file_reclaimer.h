@@ -1,0 +1,19 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <string>
+
+namespace tallydb {
+
+// Takes over `descriptor`, which must be writable, and closes it on a background thread. If the
+// file has no name and no other descriptor, that thread first truncates it in small steps: freeing
+// 64 MiB at once can delay the log's syncs by tens of milliseconds. Does not block. Thread-safe.
+void ReclaimFileGradually(int descriptor, uint64_t size_bytes);
+
+// Calls `remove_path`, which unlinks `path`, and leaves a large file to ReclaimFileGradually. Until
+// the directory is synced, a crash can restore the name with a part of the content.
+void RemoveFileGradually(const std::string& path, absl::FunctionRef<void()> remove_path);
+
+}  // namespace tallydb

@@ -1,0 +1,67 @@
+#include "base/file_reclaimer.h"
+
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <set>
+#include <thread>
+
+#include "base/file_system.h"
+#include "base/testing/status_assertions.h"
+#include "base/testing/temporary_directory.h"
+
+namespace tallydb {
+namespace {
+
+class FileReclaimerTest : public ::testing::Test {
+ protected:
+  static constexpr size_t kSizeBytes = 20 << 20;
+
+  void SetUp() override {
+    ASSERT_OK(WriteSyncedFile(GetPosixFileSystem(), path_, std::string(kSizeBytes, 'x')));
+  }
+
+  // Unlinks path_, and returns the sizes that the file has until its descriptor is closed.
+  std::set<size_t> ReclaimAndCollectSizes() {
+    const int descriptor = open(path_.c_str(), O_WRONLY | O_CLOEXEC);
+    unlink(path_.c_str());
+    ReclaimFileGradually(descriptor, kSizeBytes);
+    std::set<size_t> sizes;
+    for (struct stat attributes{}; fstat(descriptor, &attributes) == 0;) {
+      sizes.insert(attributes.st_size);
+      std::this_thread::yield();
+    }
+    return sizes;
+  }
+
+  const TemporaryDirectory directory_;
+  const std::string path_ = directory_.GetChildPath("file");
+};
+
+TEST_F(FileReclaimerTest, TruncatesAnUnreferencedFileInSteps) {
+  EXPECT_THAT(ReclaimAndCollectSizes(), ::testing::Contains(::testing::Lt(kSizeBytes)));
+}
+
+TEST_F(FileReclaimerTest, KeepsTheContentOfAHardLink) {
+  const std::string link_path = directory_.GetChildPath("link");
+  ASSERT_OK(CreateHardLink(path_, link_path));
+  ReclaimAndCollectSizes();
+  EXPECT_EQ(GetValueOrAbort(ReadWholeFile(GetPosixFileSystem(), link_path)).size(), kSizeBytes);
+}
+
+TEST_F(FileReclaimerTest, KeepsTheContentForAReader) {
+  const auto file = GetValueOrAbort(GetPosixFileSystem().OpenFile(path_, OpenMode::kReadOnly));
+  ReclaimAndCollectSizes();
+  EXPECT_EQ(GetValueOrAbort(file->GetSizeBytes()), kSizeBytes);
+}
+
+TEST_F(FileReclaimerTest, RemovesTheNameAtOnce) {
+  ASSERT_OK(GetPosixFileSystem().RemoveGradually(path_));
+  EXPECT_FALSE(GetValueOrAbort(GetPosixFileSystem().HasPath(path_)));
+  EXPECT_OK(GetPosixFileSystem().RemoveGradually(path_));
+}
+
+}  // namespace
+}  // namespace tallydb
