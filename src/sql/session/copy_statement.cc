@@ -90,22 +90,25 @@ class RowImporter {
     return error;
   }
 
+  static std::vector<std::string> NormalizeColumnNames(std::vector<std::string> names) {
+    for (std::string& name : names) name = ConvertToLowercase(TrimWhitespace(name));
+    return names;
+  }
+
   Status CheckHeader() const {
     std::vector<std::string> names;
     for (const CopyField& field : reader_.GetFields()) names.emplace_back(field.text);
     if (names == target_.column_names) return MakeOkStatus();
-    if (options_.header != CopyHeader::kMatch) {
-      // PostgreSQL skips the header, and so loads exchanged columns of one type without a message.
-      if (std::ranges::is_permutation(names, target_.column_names)) {
-        context_.SendNotice(
-            NoticeSeverity::kWarning,
-            MakeError(StatusCode::kWarning,
-                      "the header has the columns in another order; fields are read as {}",
-                      absl::StrJoin(target_.column_names, ", "))
-                .WithHint("List the columns after the table name, in the order of the file."));
-      }
-      return MakeOkStatus();
+    // PostgreSQL skips the header, and so exchanges the values of two columns of one type.
+    const std::vector<std::string> header_names = NormalizeColumnNames(std::move(names));
+    const std::vector<std::string> column_names = NormalizeColumnNames(target_.column_names);
+    if (header_names != column_names && std::ranges::is_permutation(header_names, column_names)) {
+      return MakeError(StatusCode::kBadCopyFileFormat,
+                       "header line has the columns in another order: expected {}",
+                       absl::StrJoin(target_.column_names, ", "))
+          .WithHint("List the columns after the table name, in the order of the file.");
     }
+    if (options_.header != CopyHeader::kMatch) return MakeOkStatus();
     return MakeError(StatusCode::kBadCopyFileFormat,
                      "header line does not match the column names: expected {}",
                      absl::StrJoin(target_.column_names, ", "));
@@ -123,7 +126,13 @@ class RowImporter {
     Status error = MakeError(StatusCode::kBadCopyFileFormat, "missing data for column \"{}\"",
                              target_.column_names[field_count]);
     if (is_empty_line) return std::move(error).WithHint("The line is empty; remove it.");
-    if (field_count > 1) return error;
+    if (field_count > 1) {
+      return std::move(error)
+          .WithDetail(
+              fmt::format("The line has {} fields; expected {}.", field_count, values_.size()))
+          .WithHint(fmt::format("If the separator is not {:?}, set DELIMITER.",
+                                options_.format.delimiter));
+    }
     return std::move(error).WithHint(
         fmt::format("The line has no {:?}. If it has another separator, set DELIMITER; if it is a "
                     "title, remove it.",

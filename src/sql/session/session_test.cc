@@ -121,12 +121,6 @@ TEST_F(SessionTest, ErrorPositionCountsCharactersOfTheWholeQuery) {
   EXPECT_EQ(client_.Query("SELECT 'é'; SELECT 1234 1").error.GetFields().position, 25);
 }
 
-TEST_F(SessionTest, CopyWarnsAboutHeaderInAnotherOrder) {
-  client_.SetCopyData({"v,id\n6,7\n"});
-  EXPECT_THAT(client_.Query("COPY t FROM STDIN CSV HEADER").notices,
-              ElementsAre(testing::HasSubstr("read as id, v")));
-}
-
 TEST_F(SessionTest, ReportsChangedParameters) {
   ASSERT_OK(client_.Query("BEGIN; SET LOCAL TIME ZONE 'Europe/Berlin'").error);
   EXPECT_EQ(client_.GetParameters().at("TimeZone"), "Europe/Berlin");

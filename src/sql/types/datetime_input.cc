@@ -91,7 +91,8 @@ class DateTimeParser {
 
   Status MakeFieldRangeError() const {
     return MakeError(StatusCode::kDatetimeFieldOverflow,
-                     "date/time field value out of range: \"{}\"", text_);
+                     "date/time field value out of range: \"{}\"", text_)
+        .WithHint("A date is read as year-month-day or as month/day/year.");
   }
 
   bool HasCompleteDate() const {

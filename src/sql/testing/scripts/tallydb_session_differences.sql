@@ -80,3 +80,15 @@ COPY t FROM STDIN CSV;
 < \.
 < 4,1,1
 > ERROR 22P04
+
+-- PostgreSQL ignores the header and exchanges the two accounts.
+CREATE TABLE payments (payer int, payee int);
+COPY payments FROM STDIN (FORMAT csv, HEADER);
+< Payee, Payer
+< 1,2
+> ERROR 22P04
+COPY payments (payee, payer) FROM STDIN (FORMAT csv, HEADER);
+< Payee, Payer
+< 1,2
+SELECT payer, payee FROM payments;
+> 2|1
