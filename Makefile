@@ -14,6 +14,7 @@ all:
 	$(BUILD) --target tallydb
 
 demo: all
+	scripts/install_packages.sh demo
 	scripts/demo.sh
 
 package: all
