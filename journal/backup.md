@@ -33,3 +33,9 @@ after the first backup. Under load, compactions likewise limit the sharing to th
 | Every node, always | Four copies in a shared directory |
 | Only the primary | A replica with its own directory could never purge |
 | The primary, and a replica when the archive has stopped growing | Chosen. Committed entries are identical everywhere, so overlapping files are harmless |
+
+## Network file systems
+
+Two faults came from reading the code against `rename(2)` and mount semantics. A backup with the index of an existing one replaced it with
+`RENAME_EXCHANGE`, which not every file system supports; it now gets a suffix. The archiver created a missing repository at every round, so
+an unmounted one was replaced by a local directory and the log was purged into it; a marker in the data directory now prevents that.

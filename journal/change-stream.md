@@ -12,3 +12,17 @@ One run each. The two changes were measured together, but the offline column sho
 
 The node formats the lines, not the command, because only it has the schema. Decoding every batch with the node's current schema lost the
 name of a table that was dropped while the follower lagged, so the node now keeps each follower's schema between requests.
+
+## The schema of earlier entries
+
+The formatter started from the node's current catalog. Rows of a table that had since been dropped or truncated were printed as
+`keyspace_N`, a dropped column vanished, and a renamed table had its later name, so two consumers could get different lines for one entry.
+
+| Option | Result |
+|---|---|
+| Log the old definition with the DDL, and scan ahead for it | Stores nothing, but each new stream first reads the retained log, up to 4 GB. Not built |
+| A ring of 65,536 retired keyspaces | Bounded, but two keyspaces can collide, and renames are not covered. Not built |
+| A row for each replaced definition, keyed by the last published index | Chosen. A stream reads only the rows at or after its first index |
+
+The DDL does not know its own log index when it writes the row. It does not need it: its exclusive lock has waited for every write to
+the table, so the published index separates the two definitions. The rows are never deleted; each is one table definition.

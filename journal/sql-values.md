@@ -46,3 +46,21 @@ kept, so differences under 50% are noise.
 | `gen_random_uuid()`, 100,000 calls beyond the scan: random bytes in batches of 32 (PostgreSQL: 168 ms) | 177 ms | 6 ms |
 
 The last four are server CPU times on a busy 32-core machine, best of three.
+
+## Memory of large values
+
+A value may have 256 MiB, and nothing counted it, so the memory of a node grew with its connections.
+
+| Option | Result |
+|---|---|
+| Compare jemalloc's total with the budget | Covers every copy, but the engine's use would fail statements, and sanitizer builds have no jemalloc. Not built |
+| A high-water mark per session | Misses a statement with many large values. Not built |
+| Count arena blocks, result rows, aggregate states and parse trees from 256 KiB on | Chosen. Smaller ones cost one comparison |
+
+The first version only checked the limit before `repeat` built a temporary string. Eight connections that each built 200 MB passed
+the check together and reached 1,538 MB under a limit of 384 MiB. With the result allocated in the arena, the peak is 794 MB;
+the rest is probably freed pages that jemalloc has not yet returned.
+Constant folding also had to stop at large results, or a cached plan would have held its share indefinitely.
+
+Refusing a 16 MB statement of 16 million tokens took 2.7 s and 1 GB in libpg_query's scanner. Counting tokens first, with one regular
+expression and an early exit, takes 0.13 s, and the process peaks at 46 MB. Each figure is one run on a shared 32-core machine.

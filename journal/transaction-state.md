@@ -48,6 +48,10 @@ Rows are stored by primary key, so such an update is a deletion and an insertion
 | Run the query again with a new snapshot | Chosen for foreign key queries, which are idempotent |
 | 40001 if a per-table bitmap in memory has the vacated key | Chosen for other statements. The bitmap misses a change that was prepared before a failover, so every exclusive lock of a restored prepare counts as such a key too |
 
+A flag in the write set and the prepare record would make the restored half exact. It was not built: a committed move still needs
+the bitmap, because its write set is gone when the waiter wakes, so the flag adds a format and removes nothing. Both halves are one
+class, `MovedKeyFilter`.
+
 ## A waiting schema change
 
 PostgreSQL queues every statement behind a waiting `ALTER TABLE`, so one forgotten prepare stops a table for hours. Never queueing

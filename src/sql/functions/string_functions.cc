@@ -120,23 +120,25 @@ void AddTrim(FunctionRegistry& registry, std::string_view name) {
   registry.Add<kText>(name, {kText, kText}, trim);
 }
 
-Result<std::string> RepeatText(Text text, int64_t count) {
-  std::string repeated;
-  if (count <= 0 || text.empty()) return repeated;
-  RETURN_IF_ERROR(CheckValueSize(text.size() * count));
-  repeated.reserve(text.size() * count);
-  for (; count > 0; --count) repeated += text;
-  return repeated;
+// Writes to the arena, so that the result counts as a large value before it is filled.
+Result<Text> RepeatText(Arena& arena, Text text, int64_t count) {
+  if (count <= 0 || text.empty()) return Text();
+  const size_t size_bytes = text.size() * count;
+  RETURN_IF_ERROR(CheckValueSize(size_bytes));
+  char* const bytes = arena.AllocateBytes(size_bytes);
+  for (char* end = bytes; count > 0; --count) end = std::ranges::copy(text, end).out;
+  return Text(bytes, size_bytes);
 }
 
 template <bool kPadsLeft>
 void AddPad(FunctionRegistry& registry, std::string_view name) {
-  const auto pad = [](Text text, int64_t length, Arguments rest) -> Result<std::string> {
+  const auto pad = [](EvaluationContext& context, Text text, int64_t length,
+                      Arguments rest) -> Result<std::string> {
     const Text fill = rest.empty() ? " " : rest[0].GetBytes();
     const int64_t missing_count = length - GetLength(kText, text);
     if (missing_count <= 0 || fill.empty()) return std::string(GetPrefix(kText, text, length));
-    ASSIGN_OR_RETURN(const std::string repeated,
-                     RepeatText(fill, missing_count / GetLength(kText, fill) + 1));
+    ASSIGN_OR_RETURN(const Text repeated,
+                     RepeatText(*context.arena, fill, missing_count / GetLength(kText, fill) + 1));
     const Text padding = GetCharacterPrefix(repeated, missing_count);
     return kPadsLeft ? std::string(padding).append(text) : std::string(text).append(padding);
   };
@@ -397,7 +399,9 @@ void RegisterStringFunctions(FunctionRegistry& registry) {
         GetPrefix(kText, text, count < 0 ? -count : GetLength(kText, text) - count).size());
   });
   registry.Add<kText>("repeat", {kText, kInt4},
-                      [](Text text, int64_t count) { return RepeatText(text, count); });
+                      [](EvaluationContext& context, Text text, int64_t count) {
+                        return RepeatText(*context.arena, text, count);
+                      });
   registry.Add<kBool>("starts_with", {kText, kText},
                       [](Text text, Text prefix) { return text.starts_with(prefix); });
   registry.AddAlias("^@", "starts_with");
