@@ -95,12 +95,6 @@ ProtobufCAllocator MakeArenaAllocator(Arena& arena) {
           .allocator_data = &arena};
 }
 
-std::string_view ParseTree::GetStatementText(size_t index) const {
-  const PgQuery__RawStmt& statement = *tree_->stmts[index];
-  return std::string_view(text_).substr(
-      statement.stmt_location, statement.stmt_len == 0 ? std::string::npos : statement.stmt_len);
-}
-
 const ParseNode& ParseTree::GetExpression() const {
   return *GetStatement(0).select_stmt->target_list[0]->res_target->val;
 }

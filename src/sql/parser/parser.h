@@ -37,7 +37,6 @@ class ParseTree {
   const std::string& GetText() const { return text_; }
   size_t GetStatementCount() const { return tree_->n_stmts; }
   const ParseNode& GetStatement(size_t index) const { return *tree_->stmts[index]->stmt; }
-  std::string_view GetStatementText(size_t index) const;
   // Requires a tree from ParseExpression.
   const ParseNode& GetExpression() const;
 

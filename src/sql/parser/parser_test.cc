@@ -18,8 +18,6 @@ StatusCode GetParseCode(const std::string& text) {
 TEST(ParserTest, SplitsStatements) {
   const auto tree = GetValueOrAbort(ParseTree::Parse("SELECT ';';COMMIT"));
   ASSERT_EQ(tree->GetStatementCount(), 2);
-  EXPECT_EQ(tree->GetStatementText(0), "SELECT ';'");
-  EXPECT_EQ(tree->GetStatementText(1), "COMMIT");
   EXPECT_EQ(GetNodeTypeName(tree->GetStatement(1)), "TransactionStmt");
 }
 

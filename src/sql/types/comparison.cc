@@ -1,7 +1,5 @@
 #include "sql/types/comparison.h"
 
-#include <xxhash.h>
-
 #include <cmath>
 
 #include "sql/types/array.h"
@@ -60,17 +58,6 @@ int CompareValues(const Value& left, const Value& right) {
   }
   if (type == TypeId::kRecord || IsArrayType(type)) return CompareElements(left, right);
   return GetSignificantBytes(left).compare(GetSignificantBytes(right));
-}
-
-uint64_t HashValue(const Value& value, uint64_t seed) {
-  const auto hash_bytes = [seed](std::string_view bytes) {
-    return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
-  };
-  const TypeId type = value.GetType();
-  if (!IsKeyEncodingLossless(type) || IsArrayType(type)) return hash_bytes(EncodeKey(value));
-  if (value.HasBytes()) return hash_bytes(value.GetBytes());
-  const int64_t integer = value.GetInteger();
-  return hash_bytes({reinterpret_cast<const char*>(&integer), sizeof(integer)});
 }
 
 bool HaveSameOrdering(TypeId left, TypeId right) {

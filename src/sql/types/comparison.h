@@ -10,10 +10,7 @@ namespace tallydb::sql {
 // types. NULL equals NULL and is greater than any other value. Strings are in byte order.
 int CompareValues(const Value& left, const Value& right);
 
-// Values for which CompareValues returns zero have equal hashes. Not stable between processes.
-uint64_t HashValue(const Value& value, uint64_t seed = 0);
-
-// Returns true if values of the two types can be compared, hashed and key-encoded together without
+// Returns true if values of the two types can be compared and key-encoded together without
 // a cast: int4 and int8, or varchar and text. An index on one type then serves the other.
 bool HaveSameOrdering(TypeId left, TypeId right);
 

@@ -23,10 +23,8 @@ Status CheckLargeValueTotal(size_t usage_bytes, size_t size_bytes) {
 
 void SetLargeValueMemoryLimit(size_t limit_bytes) { large_value_limit_bytes = limit_bytes; }
 
-size_t GetLargeValueMemoryUsage() { return large_value_usage_bytes.load(); }
-
 Status CheckLargeValueMemory(size_t size_bytes) {
-  return CheckLargeValueTotal(GetLargeValueMemoryUsage(), size_bytes);
+  return CheckLargeValueTotal(large_value_usage_bytes.load(), size_bytes);
 }
 
 LargeValueCharge::LargeValueCharge(size_t size_bytes) {
@@ -36,7 +34,7 @@ LargeValueCharge::LargeValueCharge(size_t size_bytes) {
 }
 
 Status LargeValueCharge::Reserve(size_t step_bytes) {
-  size_t usage_bytes = GetLargeValueMemoryUsage();
+  size_t usage_bytes = large_value_usage_bytes.load();
   do {
     RETURN_IF_ERROR(CheckLargeValueTotal(usage_bytes, step_bytes));
   } while (!large_value_usage_bytes.compare_exchange_weak(usage_bytes, usage_bytes + step_bytes));

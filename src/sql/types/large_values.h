@@ -15,7 +15,6 @@ inline constexpr size_t kLargeValueSizeBytes = 256 << 10;
 
 // The default is unlimited.
 void SetLargeValueMemoryLimit(size_t limit_bytes);
-size_t GetLargeValueMemoryUsage();
 
 // Fails with kOutOfMemory if `size_bytes` more would exceed the limit. Reserves nothing.
 Status CheckLargeValueMemory(size_t size_bytes);
