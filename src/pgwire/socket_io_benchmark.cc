@@ -1,6 +1,9 @@
-// Measures the server's CPU time per round trip with epoll and with io_uring, without any SQL.
-// Usage: socket_io_benchmark epoll|io_uring CONNECTION_COUNT SERVER_THREAD_COUNT
-// CLIENT_THREAD_COUNT journal/socket-io.md has the results.
+// Measures round trips without any SQL. journal/socket-io.md has the results.
+//
+// The server's CPU time per round trip on loopback:
+//   socket_io_benchmark epoll|io_uring CONNECTION_COUNT SERVER_THREAD_COUNT CLIENT_THREAD_COUNT
+// The limit of a network, with one server for the total CONNECTION_COUNT of several clients:
+//   socket_io_benchmark serve|connect CONNECTION_COUNT THREAD_COUNT HOST:PORT
 
 #include <liburing.h>
 #include <poll.h>
@@ -23,6 +26,7 @@ namespace {
 constexpr size_t kMessageSizeBytes = 80;
 constexpr int kBatchSize = 128;
 constexpr auto kDuration = std::chrono::seconds(3);
+constexpr auto kRemoteDuration = std::chrono::seconds(10);
 
 using Sockets = std::vector<UniqueDescriptor>;
 using Message = std::array<char, kMessageSizeBytes>;
@@ -43,7 +47,7 @@ uint64_t EchoWithEpoll(const Sockets& sockets) {
     const int event_count = epoll_wait(epoll.Get(), events.data(), kBatchSize, 100);
     for (int index = 0; index < event_count; ++index, ++message_count) {
       recv(events[index].data.fd, message.data(), message.size(), 0);
-      send(events[index].data.fd, message.data(), message.size(), 0);
+      send(events[index].data.fd, message.data(), message.size(), MSG_NOSIGNAL);
     }
   }
   return message_count;
@@ -106,20 +110,57 @@ Duration GetThreadCpuTime() {
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
-void RunBenchmark(std::string_view method, size_t connection_count, size_t server_thread_count,
-                  size_t client_thread_count) {
-  RaiseDescriptorLimit();
+void WaitForEvent(const UniqueDescriptor& socket, short event) {
+  pollfd request{.fd = socket.Get(), .events = event};
+  CHECK(poll(&request, 1, 60'000) == 1, "no connection within 60 s");
+}
+
+UniqueDescriptor WaitForConnection(const UniqueDescriptor& listener) {
+  WaitForEvent(listener, POLLIN);
+  SocketAddress peer_address;
+  return GetValueOrAbort(AcceptConnection(listener.Get(), peer_address));
+}
+
+// Only the server's figure is exact: a client's duration includes the wait for the other clients.
+void RunRemoteBenchmark(bool is_server, size_t connection_count, size_t thread_count,
+                        const SocketAddress& address) {
+  const auto listener = is_server ? GetValueOrAbort(ListenOn(address)) : UniqueDescriptor();
+  std::vector<Sockets> sockets(thread_count);
+  for (size_t index = 0; index < connection_count; ++index) {
+    sockets[index % thread_count].push_back(is_server ? WaitForConnection(listener)
+                                                      : GetValueOrAbort(StartConnect(address)));
+  }
+  std::atomic<uint64_t> round_trip_count = 0;
+  std::vector<std::jthread> threads;
+  threads.reserve(thread_count);
+  for (const Sockets& thread_sockets : sockets) {
+    threads.emplace_back([&] {
+      if (!is_server) {
+        for (const UniqueDescriptor& socket : thread_sockets) {
+          WaitForEvent(socket, POLLOUT);
+          send(socket.Get(), Message{}.data(), kMessageSizeBytes, MSG_NOSIGNAL);
+        }
+      }
+      round_trip_count += EchoWithEpoll(thread_sockets);
+    });
+  }
+  // The clients outlast the server's measurement.
+  const auto duration = is_server ? kRemoteDuration : kRemoteDuration + kDuration;
+  std::this_thread::sleep_for(duration);
+  is_stopping = true;
+  threads.clear();
+  fmt::print("{} round trips/s\n", round_trip_count / duration.count());
+}
+
+void RunLoopbackBenchmark(std::string_view method, size_t connection_count,
+                          size_t server_thread_count, size_t client_thread_count) {
   const auto listener = GetValueOrAbort(ListenOn(GetValueOrAbort(ResolveAddress("127.0.0.1:0"))));
   const SocketAddress address = GetValueOrAbort(GetLocalAddress(listener.Get()));
   std::vector<Sockets> server_sockets(server_thread_count);
   std::vector<Sockets> client_sockets(client_thread_count);
   for (size_t index = 0; index < connection_count; ++index) {
     UniqueDescriptor client = GetValueOrAbort(StartConnect(address));
-    pollfd request{.fd = listener.Get(), .events = POLLIN};
-    poll(&request, 1, -1);
-    SocketAddress peer_address;
-    server_sockets[index % server_thread_count].push_back(
-        GetValueOrAbort(AcceptConnection(listener.Get(), peer_address)));
+    server_sockets[index % server_thread_count].push_back(WaitForConnection(listener));
     send(client.Get(), Message{}.data(), kMessageSizeBytes, 0);
     client_sockets[index * client_thread_count / connection_count].push_back(std::move(client));
   }
@@ -147,7 +188,16 @@ void RunBenchmark(std::string_view method, size_t connection_count, size_t serve
 }  // namespace tallydb
 
 int main(int argument_count, char** arguments) {
-  CHECK(argument_count == 5, "expected: epoll|io_uring CONNECTIONS SERVER_THREADS CLIENT_THREADS");
-  tallydb::RunBenchmark(arguments[1], std::stoul(arguments[2]), std::stoul(arguments[3]),
-                        std::stoul(arguments[4]));
+  CHECK(argument_count == 5,
+        "expected: epoll|io_uring CONNECTIONS SERVER_THREADS CLIENT_THREADS, or serve|connect "
+        "CONNECTIONS THREADS HOST:PORT");
+  tallydb::RaiseDescriptorLimit();
+  const std::string_view mode = arguments[1];
+  if (mode == "serve" || mode == "connect") {
+    tallydb::RunRemoteBenchmark(mode == "serve", std::stoul(arguments[2]), std::stoul(arguments[3]),
+                                tallydb::GetValueOrAbort(tallydb::ResolveAddress(arguments[4])));
+  } else {
+    tallydb::RunLoopbackBenchmark(mode, std::stoul(arguments[2]), std::stoul(arguments[3]),
+                                  std::stoul(arguments[4]));
+  }
 }
