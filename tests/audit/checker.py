@@ -1,0 +1,340 @@
+"""Replays the clients' transactions in log order in SQLite, and compares every reply with that model.
+
+A *position* is a count of log records; the model's state at position n is the effect of the first n.
+
+1. A reply that locks keep valid until the commit must equal the model's at the commit's position. On the
+   tables that only serializable transactions write, that is every reply.
+2. A snapshot read must equal the model's at the snapshot's index, on every node.
+3. Every other reply must equal the model's at some position between the last commit that was acknowledged
+   before the statement and the last one that was requested before its reply. The results of successful
+   writes in transactions that do not commit are exempt, because they are tentative.
+"""
+
+import bisect
+import collections
+import itertools
+import sqlite3
+from dataclasses import dataclass
+
+from audit import workload
+from audit.workload import Kind
+
+CONSTRAINT_VIOLATION = "constraint violation"
+# Connection, concurrency, resource, shutdown and I/O errors; lock timeout; write on a replica; a statement
+# in a failed transaction, and its missing savepoint.
+TRANSIENT_SQLSTATE_PREFIXES = ("08", "40", "53", "57", "58", "55P03", "25006", "25P02", "3B001")
+# A schema change after one that has failed: the index exists, or the constraint does or does not.
+SCHEMA_SQLSTATES = ("42P07", "42710", "42704")
+READ_KINDS = (Kind.READ, Kind.LOCKED_READ)
+
+
+@dataclass
+class LogRecord:
+    index: int
+    type: str
+    gid: str
+    receipt_id: int
+
+
+@dataclass
+class Observation:
+    """`statement`, run after `own_writes`, must have its reply at a position in the closed interval."""
+
+    transaction: object
+    own_writes: list
+    statement: object
+    first_position: int
+    last_position: int
+    model_reply: object = None
+
+
+def get_reply(statement):
+    return CONSTRAINT_VIOLATION if statement.sqlstate else statement.reply
+
+
+def is_successful_write(statement):
+    if statement.kind in (Kind.CONTROL, *READ_KINDS) or statement.sqlstate:
+        return False
+    return bool(statement.reply) or statement.end_time is None
+
+
+def get_snapshot(transaction):
+    """Returns the snapshot's statement, its index and whether the node is a replica; or None."""
+    for statement in transaction.statements[1:2]:
+        if statement.template == workload.SNAPSHOT_QUERY and statement.end_time and not statement.sqlstate:
+            return statement, int(statement.reply[0][0]), statement.reply[0][1] == "t"
+    return None
+
+
+def iterate_statements(transaction):
+    """Yields each statement with the earlier ones that are not rolled back, then None with the final ones."""
+    retained, savepoints = [], {}
+    for statement in transaction.statements:
+        yield statement, retained
+        command, _, name = statement.template.rpartition(" ")
+        if statement.sqlstate:
+            continue
+        if command == "SAVEPOINT":
+            savepoints[name] = retained
+        elif command == "ROLLBACK TO":
+            retained = savepoints.get(name, retained)
+        elif statement.kind != Kind.CONTROL:
+            retained = retained + [statement]
+    yield None, retained
+
+
+class Model:
+    def __init__(self):
+        self._database = sqlite3.connect(":memory:", isolation_level=None, cached_statements=1000)
+        self.execute = self._database.execute
+        self.execute("PRAGMA foreign_keys = ON")
+        self.execute("CREATE TABLE pg_prepared_xacts (gid text PRIMARY KEY)")
+        for text in workload.list_schema_statements():
+            self.execute(text)
+
+    def run_statement(self, statement):
+        try:
+            cursor = self.execute(statement.template.format("?1", "?2"), statement.parameters)
+            rows = [tuple(None if value is None else str(value) for value in row) for row in cursor]
+        except sqlite3.IntegrityError:
+            return CONSTRAINT_VIOLATION
+        return rows if cursor.description else cursor.rowcount
+
+    def evaluate_observation(self, observation):
+        self.execute("BEGIN")
+        for statement in observation.own_writes:
+            self.run_statement(statement)
+        reply = self.run_statement(observation.statement)
+        self.execute("ROLLBACK")
+        return reply
+
+
+class HistoryChecker:
+    """Call `find_violations` once. `records` is the log since the creation of the tables."""
+
+    def __init__(self, transactions, records):
+        self.counts = collections.Counter()
+        self._violations = []
+        self._transactions = transactions
+        self._records = records
+        self._indexes = [record.index for record in records]
+        self._commit_positions = {}  # By receipt id.
+        self._committed = {}  # Transactions by position.
+        self._request_times = [float("-inf")] * (len(records) + 1)  # By position.
+        self._acknowledgements = []  # (time, position)
+
+    def find_violations(self):
+        """Returns (rule, description) pairs."""
+        self._check_outcomes()
+        self._acknowledgements.sort()
+        self._acknowledgement_times = [time for time, _ in self._acknowledgements]
+        positions = (position for _, position in self._acknowledgements)
+        self._acknowledged_positions = [0, *itertools.accumulate(positions, max)]
+        for position, time in enumerate(self._request_times):
+            if position and self._get_acknowledged_position(time) >= position:
+                self._report("real-time order", self._records[position - 1])
+        self._request_times = list(itertools.accumulate(self._request_times, max))
+        self._check_errors()
+        self._check_sequence()
+        self._check_snapshots()
+        self._replay_log([item for each in self._transactions for item in self._list_observations(each)])
+        return self._violations
+
+    def _report(self, rule, *details):
+        self._violations.append((rule, "\n".join(str(detail)[:4000] for detail in details)))
+
+    def _get_acknowledged_position(self, time):
+        return self._acknowledged_positions[bisect.bisect_left(self._acknowledgement_times, time)]
+
+    def _get_requested_position(self, time):
+        return bisect.bisect_right(self._request_times, time) - 1
+
+    def _check_outcomes(self):
+        positions = {}  # By record type, and gid or receipt id.
+        for position, record in enumerate(self._records, 1):
+            if (name := record.gid or record.receipt_id) is not None:
+                if positions.setdefault((record.type, name), position) != position:
+                    self._report("logged twice", record)
+        for transaction in filter(lambda transaction: transaction.receipt_id is not None, self._transactions):
+            ending, gid = transaction.ending, transaction.gid
+            if gid:
+                self._check_outcome(
+                    transaction, [ending], "PREPARE TRANSACTION", positions.pop(("prepare", gid), None)
+                )
+                for decision in ("COMMIT", "ROLLBACK"):
+                    attempts = [each for each in transaction.decisions if each.template.startswith(decision)]
+                    position = positions.pop((f"{decision.lower()}_prepared", gid), None)
+                    self._check_outcome(transaction, attempts, f"{decision} PREPARED", position)
+            else:
+                attempts = [ending] if ending.template == "COMMIT" else []
+                position = positions.pop(("commit", transaction.receipt_id), None)
+                self._check_outcome(transaction, attempts, "COMMIT", position)
+                if (
+                    transaction.commit_index
+                    and position
+                    and self._indexes[position - 1] != transaction.commit_index
+                ):
+                    self._report("commit index", transaction, self._records[position - 1])
+        for position in positions.values():
+            self._report("logged without a request", self._records[position - 1])
+
+    def _check_outcome(self, transaction, attempts, success_tag, position):
+        """`position` is that of the log record that `attempts` have requested, or None."""
+        attempts = [attempt for attempt in attempts if attempt.start_time]
+        acknowledged = [attempt for attempt in attempts if attempt.reply == success_tag]
+        is_unknown = any(not each.end_time or (each.sqlstate or "").startswith("08") for each in attempts)
+        if attempts:
+            outcome = "acknowledged" if acknowledged else "refused"
+            if is_unknown and not acknowledged:
+                outcome = "unknown, logged" if position else "unknown, not logged"
+            self.counts[f"{success_tag}: {outcome}"] += 1
+        if acknowledged and not position:
+            self._report("acknowledged but not logged", transaction)
+        if not position:
+            return
+        if not acknowledged and not is_unknown:
+            self._report("refused but logged", transaction)
+            return
+        self._request_times[position] = attempts[0].start_time
+        if acknowledged:
+            self._acknowledgements.append((acknowledged[0].end_time, position))
+        if success_tag.startswith("COMMIT"):
+            self._commit_positions[transaction.receipt_id] = position
+            self._committed[position] = transaction
+
+    def _check_errors(self):
+        for transaction in self._transactions:
+            allowed = TRANSIENT_SQLSTATE_PREFIXES + (
+                SCHEMA_SQLSTATES if transaction.prefix == "schema" else ("235",)
+            )
+            for statement in filter(None, [*transaction.statements, transaction.ending]):
+                self.counts["statements"] += bool(statement.end_time)
+                self.counts["schema changes"] += transaction.prefix == "schema" and not statement.sqlstate
+                if statement.sqlstate:
+                    self.counts[f"SQLSTATE {statement.sqlstate}"] += 1
+                    is_stale_plan = "cached plan must not change result type" in statement.reply
+                    if not (statement.sqlstate.startswith(allowed) or is_stale_plan):
+                        self._report("unexpected error", statement, transaction)
+            for decision in transaction.decisions:
+                if decision.sqlstate and not decision.sqlstate.startswith("08"):
+                    self._report("decision error outside class 08", decision, transaction)
+
+    def _check_sequence(self):
+        values = collections.Counter(
+            statement.reply[0][0]
+            for transaction in self._transactions
+            for statement in transaction.statements
+            if statement.template == workload.SEQUENCE_QUERY and statement.end_time and not statement.sqlstate
+        )
+        self.counts["sequence values"] = len(values)
+        for value in (value for value, count in values.items() if count > 1):
+            self._report("repeated sequence value", value)
+
+    def _check_snapshots(self):
+        """A primary's snapshot has every acknowledged commit, and no node's index decreases."""
+        events = []  # (time, is_reply, transaction, index)
+        for transaction in self._transactions:
+            if snapshot := get_snapshot(transaction):
+                statement, index, is_replica = snapshot
+                self.counts["replica snapshots" if is_replica else "primary snapshots"] += 1
+                position = bisect.bisect_right(self._indexes, index)
+                if not is_replica and position < self._get_acknowledged_position(statement.start_time):
+                    self._report("stale snapshot on the primary", transaction)
+                if transaction.prefix != "restored_state":
+                    events += [(statement.start_time, False, transaction, index)]
+                    events += [(statement.end_time, True, transaction, index)]
+        highest_indexes = collections.defaultdict(int)
+        for _, is_reply, transaction, index in sorted(events, key=lambda event: event[:2]):
+            if is_reply:
+                highest_indexes[transaction.node] = max(highest_indexes[transaction.node], index)
+            elif index < highest_indexes[transaction.node]:
+                self._report("applied index decreases", highest_indexes[transaction.node], transaction)
+
+    def _list_observations(self, transaction):
+        """Yields the observations of rules 2 and 3."""
+        snapshot = get_snapshot(transaction)
+        snapshot_position = snapshot and bisect.bisect_right(self._indexes, snapshot[1])
+        may_have_deferred_update = False
+        for statement, retained in iterate_statements(transaction):
+            if not (statement and statement.end_time):
+                return
+            own_writes = [
+                each for each in retained if is_successful_write(each) and "receipts" not in each.template
+            ]
+            if statement.kind == Kind.CONTROL or not (statement.sqlstate or "235").startswith("235"):
+                continue
+            if snapshot and not statement.sqlstate and statement.kind != Kind.CONSTRAINED_WRITE:
+                is_tentative = (
+                    is_successful_write(statement) and transaction.receipt_id not in self._commit_positions
+                )
+                if not is_tentative and all(each.kind != Kind.CONSTRAINED_WRITE for each in own_writes):
+                    yield Observation(
+                        transaction, own_writes, statement, snapshot_position, snapshot_position
+                    )
+            elif is_successful_write(statement):
+                may_have_deferred_update = not snapshot and statement.parameters[0] in workload.HOT_ACCOUNTS
+            elif statement.sqlstate == "23514" and may_have_deferred_update:
+                continue
+            elif statement.kind != Kind.UPDATE_BY_CODE or statement.sqlstate:
+                first_position = (
+                    snapshot_position if snapshot else self._get_acknowledged_position(statement.start_time)
+                )
+                last_position = self._get_requested_position(statement.end_time)
+                if commit_position := self._commit_positions.get(transaction.receipt_id):
+                    last_position = min(last_position, commit_position - 1)
+                yield Observation(transaction, own_writes, statement, first_position, last_position)
+
+    def _replay_log(self, observations):
+        model = Model()
+        by_first_position = collections.defaultdict(list)
+        for observation in observations:
+            by_first_position[observation.first_position].append(observation)
+        self.counts["replies compared with a snapshot or an interval"] = len(observations)
+        unexplained = []
+        for position in range(len(self._records) + 1):
+            if position:
+                self._apply_record(model, position)
+            candidates, unexplained = unexplained + by_first_position.pop(position, []), []
+            for observation in candidates:
+                observation.model_reply = model.evaluate_observation(observation)
+                if observation.model_reply == get_reply(observation.statement):
+                    continue
+                if position < observation.last_position:
+                    unexplained.append(observation)
+                else:
+                    self._report(
+                        "reply matches no committed state",
+                        f"positions {observation.first_position} to {position}: {observation.statement}",
+                        f"model_reply={observation.model_reply}",
+                        observation.transaction,
+                    )
+
+    def _apply_record(self, model, position):
+        record = self._records[position - 1]
+        if record.type == "prepare":
+            model.execute("INSERT OR IGNORE INTO pg_prepared_xacts VALUES (?)", (record.gid,))
+        elif record.gid:
+            model.execute("DELETE FROM pg_prepared_xacts WHERE gid = ?", (record.gid,))
+        if transaction := self._committed.get(position):
+            *_, (_, retained) = iterate_statements(transaction)
+            model.execute("BEGIN")
+            for statement in retained:
+                is_locked = is_successful_write(statement) or (
+                    statement.kind == Kind.LOCKED_READ and statement.reply
+                )
+                is_validated = transaction.prefix == workload.SERIAL_PREFIX
+                if is_locked or is_validated:
+                    self.counts["replies compared at the commit"] += 1
+                    model_reply = model.run_statement(statement)
+                    if model_reply != statement.reply and (statement.end_time or model_reply != 1):
+                        self._report(
+                            "reply differs from the serial replay",
+                            f"position {position}, {record}: {statement}",
+                            f"model_reply={model_reply}",
+                            transaction,
+                        )
+            try:
+                model.execute("COMMIT")
+            except sqlite3.IntegrityError:
+                self._report("commit violates a deferred foreign key", record, transaction)
+                model.execute("ROLLBACK")

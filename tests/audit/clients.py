@@ -1,0 +1,301 @@
+"""Clients that record every statement and reply. They judge nothing; checker.py does."""
+
+import contextlib
+import itertools
+import multiprocessing
+import pickle
+import random
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+
+import psycopg
+from psycopg import pq
+
+from audit import workload
+from audit.workload import Kind, Statement, StatementGenerator
+
+ROLE_WEIGHTS = {"transfer": 10, "mix": 8, "serial": 3, "guarded": 1, "bulk_access": 1, "reader": 3}
+SINGLE_ROLES = ["bulk_update", "schema", "long_prepare", "long_prepare", "long_prepare"]
+PROTOCOLS = ["simple", "extended", "prepared", "pipeline"]
+RETRY_DELAY_SECONDS = 0.05
+RECEIPT_IDS_PER_CLIENT = 10**7
+
+
+@dataclass
+class Transaction:
+    node: str
+    prefix: str
+    isolation_level: str
+    statements: list
+    receipt_id: int = None  # Identifies the transaction in the log; None if it writes nothing.
+    gid: str = None
+    ending: Statement = None  # COMMIT, ROLLBACK or PREPARE TRANSACTION.
+    decisions: list = field(default_factory=list)  # Every attempt of COMMIT PREPARED or ROLLBACK PREPARED.
+    commit_index: int = None  # From tallydb_last_commit_index().
+
+
+class Connection:
+    """A blocking libpq connection that stores each reply in its Statement."""
+
+    def __init__(self, connection_string):
+        self._handle = pq.PGconn.connect(connection_string.encode())
+        if self._handle.status != pq.ConnStatus.OK:
+            raise psycopg.OperationalError(self._handle.error_message.decode())
+        self._statement_names = {}  # By text.
+        self._handle.notice_handler = lambda notice: None
+        self.node = f"{self._handle.host.decode()}:{self._handle.port.decode()}"
+
+    def close(self):
+        self._handle.finish()
+
+    def run_text(self, text):
+        self.run_statements([statement := Statement(Kind.CONTROL, text)], "simple")
+        return statement
+
+    def run_statements(self, statements, protocol):
+        """`protocol` is one of PROTOCOLS. Raises OperationalError if the connection ends."""
+        if protocol != "pipeline":
+            for statement in statements:
+                self._send_statement(statement, protocol)
+                self._receive_reply(statement)
+            return
+        # One Sync message can replace the others only if no statement recovers from an error.
+        *leading, last = statements
+        has_one_sync = last.kind == Kind.CONTROL and all(each.always_writes for each in leading[1:])
+        batches = [statements] if has_one_sync else [[statement] for statement in statements]
+        self._handle.enter_pipeline_mode()
+        for batch in batches:
+            for statement in batch:
+                self._send_statement(statement, protocol)
+            self._handle.pipeline_sync()
+        for batch in batches:
+            for statement in batch:
+                self._receive_reply(statement)
+            self._handle.get_result()  # Of the Sync message.
+        self._handle.exit_pipeline_mode()
+        if has_one_sync and last.sqlstate == "25P02":
+            self.run_text("ROLLBACK")
+
+    def _send_statement(self, statement, protocol):
+        statement.start_time = time.monotonic()
+        if protocol == "simple":
+            self._handle.send_query((statement.get_text() + statement.suffix).encode())
+            return
+        text = (statement.template.format("$1", "$2") + statement.suffix).encode()
+        parameters = [b"%d" % value for value in statement.parameters]
+        if protocol == "prepared" and statement.kind != Kind.CONTROL and text not in self._statement_names:
+            name = b"statement_%d" % len(self._statement_names)
+            if self._handle.prepare(name, text).status == pq.ExecStatus.COMMAND_OK:
+                self._statement_names[text] = name
+        if text in self._statement_names:
+            self._handle.send_query_prepared(self._statement_names[text], parameters)
+        else:
+            self._handle.send_query_params(text, parameters)
+
+    def _receive_reply(self, statement):
+        result = self._handle.get_result()
+        sqlstate = result and result.error_field(pq.DiagnosticField.SQLSTATE)
+        if result is None or (result.status == pq.ExecStatus.FATAL_ERROR and not sqlstate):
+            raise psycopg.OperationalError("the connection is lost")
+        # This error ends the connection, and can replace a withheld reply in a pipeline.
+        if sqlstate and sqlstate.startswith(b"08") and statement.kind != Kind.CONTROL:
+            raise psycopg.OperationalError(result.error_message.decode())
+        statement.end_time = time.monotonic()
+        if sqlstate:
+            statement.sqlstate, statement.reply = sqlstate.decode(), result.error_message.decode()
+        elif result.status == pq.ExecStatus.PIPELINE_ABORTED:
+            statement.sqlstate, statement.reply = "25P02", "skipped after an error in the pipeline"
+        elif result.status == pq.ExecStatus.TUPLES_OK:
+            values = [[result.get_value(i, j) for j in range(result.nfields)] for i in range(result.ntuples)]
+            statement.reply = [tuple(value and value.decode() for value in row) for row in values]
+        else:
+            is_control = statement.kind == Kind.CONTROL
+            statement.reply = result.command_status.decode() if is_control else result.command_tuples
+        if self._handle.get_result() is not None:
+            raise psycopg.OperationalError("the connection is lost")
+
+
+class Client:
+    def __init__(self, client_id, role, seed, connection_strings, stop_event):
+        self._role = role
+        self._generator = random.Random(f"{seed}-{client_id}")
+        self._receipt_ids = itertools.count(client_id * RECEIPT_IDS_PER_CLIENT)
+        self._connection_strings = connection_strings
+        self._stop_event = stop_event
+        self._undecided = None  # (transaction, decision)
+        self._history = []
+
+    def run(self):
+        """Returns the history. A writer stays with a node that answers, even if that node is deposed."""
+        while not self._stop_event.is_set() or self._undecided:
+            attributes = "any" if self._role == "reader" else "read-write"
+            connection_string = self._generator.choice(self._connection_strings)
+            try:
+                connection = Connection(f"{connection_string} target_session_attrs={attributes}")
+                with contextlib.closing(connection):
+                    self._run_connection(connection)
+            except psycopg.OperationalError:
+                time.sleep(RETRY_DELAY_SECONDS)
+        return self._history
+
+    def _run_connection(self, connection):
+        connection.run_text(f"SET lock_timeout = {3000 if self._role in ('bulk_update', 'schema') else 250}")
+        self._send_decision(connection)
+        for _ in range(200):
+            if self._stop_event.is_set():
+                return
+            if self._role == "schema":
+                statements = [
+                    Statement(Kind.CONTROL, text) for text in workload.list_schema_changes(self._generator)
+                ]
+                self._history.append(Transaction(connection.node, "schema", None, statements))
+                connection.run_statements(statements, "simple")
+            else:
+                self._run_transaction(connection)
+            self._stop_event.wait(
+                {"bulk_update": 8, "schema": 2}.get(self._role, 0) * self._generator.random()
+            )
+
+    def _generate_body(self):
+        """Returns the table prefix, the isolation level and the statements."""
+        generator, role = self._generator, self._role
+        if role == "long_prepare":
+            role = generator.choice(["cold_mix", "cold_mix", "serial", "guarded"])
+        prefix, level = workload.MIXED_PREFIX, workload.READ_COMMITTED
+        if role in ("mix", "cold_mix", "bulk_access") and generator.random() < 0.35:
+            level = generator.choice([workload.REPEATABLE_READ, workload.SERIALIZABLE])
+        if role == "reader":
+            prefix = generator.choice([workload.MIXED_PREFIX, workload.SERIAL_PREFIX])
+            level = generator.choice([workload.REPEATABLE_READ, workload.SERIALIZABLE])
+        if role == "serial":
+            prefix, level = workload.SERIAL_PREFIX, workload.SERIALIZABLE
+        statements = StatementGenerator(generator, prefix, level)
+        contended_ranges = [workload.CHURN_ACCOUNTS] * 4 + [workload.WARM_ACCOUNTS, workload.HOT_ACCOUNTS]
+        body = {
+            "transfer": statements.generate_transfer,
+            "mix": lambda: statements.generate_mix(contended_ranges),
+            "serial": lambda: statements.generate_mix(contended_ranges),
+            "cold_mix": lambda: statements.generate_mix([workload.WARM_ACCOUNTS]),
+            "guarded": statements.generate_guarded_access,
+            "bulk_update": statements.generate_bulk_update,
+            "bulk_access": statements.generate_bulk_accesses,
+            "reader": statements.generate_reads,
+        }[role]()
+        if role == "transfer" and generator.random() < 0.1:
+            body += statements.generate_mix([workload.HOT_ACCOUNTS])
+        if role == "reader" and generator.random() < 0.2:
+            body.append(
+                Statement(Kind.READ, "SELECT version FROM bulk_rows WHERE id IN (2000, 16999) ORDER BY id")
+            )
+        if role == "mix" and generator.random() < 0.3:
+            body.insert(0, Statement(Kind.CONTROL, workload.SEQUENCE_QUERY))
+        if role == "mix" and level == workload.READ_COMMITTED and generator.random() < 0.05:
+            body.insert(0, Statement(Kind.READ, workload.PREPARED_QUERY))
+        return prefix, level, body
+
+    def _run_transaction(self, connection):
+        generator = self._generator
+        prefix, level, body = self._generate_body()
+        transaction = Transaction(
+            connection.node, prefix, level, [Statement(Kind.CONTROL, f"BEGIN ISOLATION LEVEL {level}")]
+        )
+        self._history.append(transaction)
+        if level != workload.READ_COMMITTED:
+            transaction.statements.append(Statement(Kind.CONTROL, workload.SNAPSHOT_QUERY))
+        ending = "COMMIT"
+        if self._role != "reader":
+            transaction.receipt_id = next(self._receipt_ids)
+            receipt = "INSERT INTO receipts VALUES ({0})", (transaction.receipt_id,)
+            body.insert(0, Statement(Kind.CONSTRAINED_WRITE, *receipt, always_writes=True))
+            prepare_weight = {"long_prepare": 1000, "bulk_update": 80}.get(self._role, 6)
+            (ending,) = generator.choices(["COMMIT", "ROLLBACK", "PREPARE"], [90, 4, prepare_weight])
+        if ending == "PREPARE":
+            transaction.gid = f"g{transaction.receipt_id}"
+            ending = f"PREPARE TRANSACTION '{transaction.gid}'"
+            self._undecided = transaction, "ROLLBACK"
+        transaction.statements += body
+        transaction.ending = Statement(Kind.CONTROL, ending)
+        protocol = generator.choice(PROTOCOLS)
+        if all(statement.always_writes for statement in body):
+            connection.run_statements([*transaction.statements, transaction.ending], protocol)
+        else:
+            connection.run_statements(transaction.statements, protocol)
+            connection.run_statements([transaction.ending], protocol)
+        if transaction.ending.reply == "PREPARE TRANSACTION":
+            self._undecided = transaction, generator.choices(["COMMIT", "ROLLBACK"], [4, 1])[0]
+            if self._role in ("long_prepare", "bulk_update"):
+                self._stop_event.wait(generator.expovariate(2 if prefix == workload.SERIAL_PREFIX else 0.7))
+        elif (
+            transaction.receipt_id is not None
+            and transaction.ending.reply == "COMMIT"
+            and generator.random() < 0.1
+        ):
+            index_query = connection.run_text("SELECT tallydb_last_commit_index()")
+            transaction.commit_index = None if index_query.sqlstate else int(index_query.reply[0][0])
+        self._send_decision(connection)
+        if any(statement.sqlstate == "25006" for statement in body):
+            raise psycopg.OperationalError("the node is a replica")
+
+    def _send_decision(self, connection):
+        if self._undecided:
+            transaction, decision = self._undecided
+            for _ in range(self._generator.choice([1, 1, 2])):
+                transaction.decisions.append(
+                    Statement(Kind.CONTROL, f"{decision} PREPARED '{transaction.gid}'")
+                )
+                connection.run_statements(transaction.decisions[-1:], "simple")
+                if (transaction.decisions[-1].sqlstate or "").startswith("08"):
+                    raise psycopg.OperationalError("the decision must be repeated")
+            self._undecided = None
+
+
+def run_clients(roles_by_id, seed, connection_strings, stop_event, output_path):
+    clients = [Client(*item, seed, connection_strings, stop_event) for item in roles_by_id]
+    with ThreadPoolExecutor(len(clients)) as executor:
+        histories = list(executor.map(Client.run, clients))
+    output_path.write_bytes(pickle.dumps(list(itertools.chain(*histories))))
+
+
+class ClientProcesses:
+    """Runs the clients from construction until `stop`. `connection_strings` has one element per node."""
+
+    def __init__(self, connection_strings, seed, process_count, output_directory):
+        context = multiprocessing.get_context("spawn")
+        roles = [role for role, weight in ROLE_WEIGHTS.items() for _ in range(weight)]
+        roles_by_id = list(enumerate(SINGLE_ROLES + roles * max(process_count // 3, 1)))
+        self._stop_event = context.Event()
+        self._paths = [output_directory / f"history-{i}.pickle" for i in range(process_count)]
+        self._processes = [
+            context.Process(
+                target=run_clients,
+                args=(roles_by_id[i::process_count], seed, connection_strings, self._stop_event, path),
+                daemon=True,
+            )
+            for i, path in enumerate(self._paths)
+        ]
+        for process in self._processes:
+            process.start()
+
+    def stop(self, timeout_seconds=120):
+        """Returns the transactions of all clients."""
+        self._stop_event.set()
+        for process in self._processes:
+            process.join(timeout_seconds)
+            assert process.exitcode == 0, f"a client process has exitcode={process.exitcode}"
+        return [transaction for path in self._paths for transaction in pickle.loads(path.read_bytes())]
+
+    def close(self):
+        for process in self._processes:
+            process.kill()
+
+
+def read_full_state(connection_string):
+    """Returns a transaction that reads every row from one snapshot."""
+    statements = [Statement(Kind.CONTROL, "BEGIN ISOLATION LEVEL REPEATABLE READ")]
+    statements.append(Statement(Kind.CONTROL, workload.SNAPSHOT_QUERY))
+    statements += [Statement(Kind.READ, query) for query in workload.list_full_state_queries()]
+    with contextlib.closing(Connection(connection_string)) as connection:
+        connection.run_statements(statements, "simple")
+    assert not any(statement.sqlstate for statement in statements), statements
+    return Transaction(connection.node, "full_state", workload.REPEATABLE_READ, statements)

@@ -1,0 +1,276 @@
+"""Records a history on a group while nodes fail, and checks it (see checker.py).
+
+Without --peer, it starts a local group and injects the faults. With --peer, it uses an empty running group,
+which the libpq variables describe, and the caller injects them.
+"""
+
+import argparse
+import collections
+import contextlib
+import json
+import os
+import pickle
+import random
+import shutil
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+
+import psycopg
+from psycopg.conninfo import make_conninfo
+
+from audit import workload
+from audit.checker import HistoryChecker, LogRecord
+from audit.clients import ClientProcesses, read_full_state
+from faults.fault_group import FaultGroup
+from faults.random_faults import DISK_LOSS_FAULTS, TRANSIENT_FAULTS, isolate_primary
+from support.commands import run_tallydb
+from support.paths import TALLYDB_EXECUTABLE
+from support.ports import PortBlock
+from support.replica_group import HOST, query_value
+from support.waiting import wait_until
+
+FAULT_DURATIONS_SECONDS = [0.1, 0.8, 1.5, 3]
+TIMEOUT_OPTIONS = {
+    "connect_timeout": 3,
+    "tcp_user_timeout": 15_000,
+    "keepalives_idle": 5,
+    "keepalives_interval": 2,
+}
+
+
+class LogFollower(threading.Thread):
+    """Collects `log dump --follow` from `first_index` on. `targets` are tried in turn after a failure."""
+
+    def __init__(self, targets, first_index):
+        super().__init__(daemon=True)
+        self.records = []
+        self._targets = targets
+        self._large_receipt_ids = {}  # By large_write_id.
+        self._next_index = first_index
+        self._is_closed = False
+        self._process = None
+        self.start()
+
+    def run(self):
+        while not self._is_closed:
+            command = [TALLYDB_EXECUTABLE, "log", "dump", "--follow", "--from-index", str(self._next_index)]
+            with subprocess.Popen(
+                command + random.choice(self._targets), stdout=subprocess.PIPE
+            ) as self._process:
+                for line in self._process.stdout:
+                    is_needed = b'"type":"chunk"' not in line or b'"receipts"' in line  # Saves parsing time.
+                    if is_needed and line.endswith(b"\n"):
+                        self._add_record(json.loads(line))
+            while not self._is_closed and self.records and self.records[-1].index == self._next_index:
+                self.records.pop()  # The entry can be incomplete.
+            time.sleep(0.1)
+
+    def close(self):
+        self._is_closed = True
+        self._process.kill()
+
+    def _add_record(self, record):
+        receipt_id = next(
+            (int(row["values"]["id"]) for row in record["rows"] if row["table"] == "receipts"), None
+        )
+        large_write_id = str(record.get("large_write_id"))
+        if record["type"] == "chunk":
+            self._large_receipt_ids[large_write_id] = receipt_id
+        elif record["index"] is not None and record["type"] not in ("seal", "abort"):
+            receipt_id = self._large_receipt_ids.get(large_write_id, receipt_id)
+            self.records.append(LogRecord(record["index"], record["type"], record["gid"], receipt_id))
+            self._next_index = record["index"]
+
+
+def read_applied_index(connection_string):
+    with psycopg.connect(connection_string, autocommit=True) as connection:
+        return query_value(connection, "SELECT tallydb_applied_index()")
+
+
+def commit_marker(primary_string):
+    """Commits a transaction that changes no row of the model, and returns its index."""
+    with psycopg.connect(primary_string, autocommit=True) as connection:
+        connection.execute("UPDATE markers SET id = id + 1")
+        return query_value(connection, "SELECT tallydb_last_commit_index()")
+
+
+def wait_for_nodes(primary_string, node_strings):
+    """Waits until the group commits and every node has applied that commit. Returns its index."""
+    index = wait_until(lambda: commit_marker(primary_string), "a commit", ignored_errors=psycopg.Error)
+    for node_string in node_strings:
+        wait_until(lambda: read_applied_index(node_string) >= index, f"index {index}", 120, psycopg.Error)
+    return index
+
+
+def record_history(options, follower_targets, arguments, inject_faults):
+    """Returns the transactions and the log records. `options` are the libpq keywords of the primary."""
+    primary_string = make_conninfo(**options, **TIMEOUT_OPTIONS)
+    node_strings = [
+        make_conninfo(primary_string, host=host, port=port, target_session_attrs="any")
+        for host, port in zip(options["host"].split(","), options["port"].split(","))
+    ]
+    with psycopg.connect(primary_string, autocommit=True) as connection:
+        for text in workload.list_schema_statements():
+            connection.execute(text)
+        connection.execute(
+            "CREATE SEQUENCE numbers; CREATE TABLE markers (id int); INSERT INTO markers VALUES (0)"
+        )
+    first_index = wait_for_nodes(primary_string, node_strings)
+    with contextlib.ExitStack() as resources:
+        follower = resources.enter_context(contextlib.closing(LogFollower(follower_targets, first_index)))
+        clients = ClientProcesses(node_strings, arguments.seed, arguments.process_count, arguments.directory)
+        resources.callback(clients.close)
+        inject_faults(lambda: wait_for_nodes(primary_string, node_strings))
+        transactions = clients.stop()
+        last_index = wait_for_nodes(primary_string, node_strings)
+        transactions += map(read_full_state, node_strings)
+        wait_until(
+            lambda: follower.records[-1].index >= last_index, f"the follower has index {last_index}", 300
+        )
+        return transactions, list(follower.records)
+
+
+@contextlib.contextmanager
+def demote_replica(group, primary, generator):
+    """The commands may refuse while another fault is active."""
+    node = generator.choice([node for node in group.nodes if node is not primary])
+    command = ["member", "add", "--dir", group.directory, "--node", node.index]
+    yield node, run_tallydb(*command, "--non-voter", "--timeout", 3, check=False).returncode
+    group.start()
+    wait_until(lambda: run_tallydb(*command, check=False).returncode == 0, f"{node} is a voter", 120)
+
+
+def read_restored_state(repository, index, directory):
+    """Restores `repository` to `index`, and returns a transaction that reads every row of the result."""
+    with PortBlock() as ports:
+        arguments = ["--data-dir", directory, "--port", ports.base_port, "--to-index", index]
+        run_tallydb("restore", "--repository", repository, *arguments, "--set", "memory_budget_mb=128")
+        command = [TALLYDB_EXECUTABLE, "server", "--data-dir", directory]
+        with subprocess.Popen(command, stderr=subprocess.DEVNULL) as server:
+            try:
+                yield f"host={HOST} port={ports.base_port}"
+            finally:
+                server.kill()
+    shutil.rmtree(directory)
+
+
+def restore_random_states(group, repository, indexes):
+    transactions = []
+    for index in indexes:
+        with contextlib.contextmanager(read_restored_state)(
+            repository, index, group.directory / "restored"
+        ) as address:
+            text = f"{make_conninfo(**group.get_connection_options())} {address}"
+            transaction = wait_until(
+                lambda: read_full_state(text), "a restored node", ignored_errors=psycopg.Error
+            )
+        transaction.prefix = "restored_state"
+        transaction.statements[1].reply = [(str(index), "t")]  # The new group has appended entries.
+        transactions.append(transaction)
+    return transactions
+
+
+def audit_local_group(arguments, fault_counts):
+    generator = random.Random(arguments.seed)
+    repository = arguments.directory / "repository"
+    settings = {
+        "memory_budget_mb": [32, 256][arguments.seed % 2],
+        "log_segment_size_mb": 1,
+        "log_retention_seconds": 20,
+        "engine_sync_interval_ms": 2000,
+        "disk_timeout_ms": 2000,
+        "log_archive_directory": repository,
+    }
+    repository.mkdir()
+    backup_indexes = []
+
+    def inject_faults(wait_for_group):
+        end_time = time.monotonic() + arguments.seconds
+        while time.monotonic() < end_time:
+            faults = generator.sample(TRANSIENT_FAULTS, generator.randint(1, 2))
+            # These tolerate no simultaneous disk loss, or need a working group to start.
+            faults[:0] = generator.choice(
+                [[]] * 4 + [[each] for each in (*DISK_LOSS_FAULTS, demote_replica, isolate_primary)]
+            )
+            time.sleep(2)
+            primary = group.wait_for_primary()
+            backup = None
+            if not backup_indexes or generator.random() < 0.2:
+                command = ["backup", "--dir", group.directory, "--repository", repository]
+                backup = run_tallydb(*command, "--node", generator.randrange(len(group.nodes)), check=False)
+            with contextlib.ExitStack() as active_faults:
+                for fault in faults:
+                    description = active_faults.enter_context(fault(group, primary, generator))
+                    print(
+                        f"{time.monotonic():.3f} primary={primary} {fault.__name__} {description}", flush=True
+                    )
+                    fault_counts[fault.__name__] += 1
+                    time.sleep(generator.choice(FAULT_DURATIONS_SECONDS))
+            group.start()
+            index = wait_for_group()
+            group.wait_for_voters()
+            if backup and backup.returncode == 0:
+                backup_indexes.append(index)
+
+    with contextlib.closing(FaultGroup(arguments.directory / "group", **settings)) as group:
+        group.start()
+        group.insert_proxy()
+        targets = [["--dir", str(group.directory)]]
+        transactions, records = record_history(
+            group.get_connection_options(), targets, arguments, inject_faults
+        )
+        indexes = [record.index for record in records if record.index >= backup_indexes[0]]
+        fault_counts["backup"], fault_counts["restore"] = len(backup_indexes), 3
+        time.sleep(2)  # Two intervals of the archiver.
+        transactions += restore_random_states(group, repository, generator.sample(indexes, 3))
+        run_tallydb("compare", "--dir", group.directory)
+        group.stop()
+        group.verify_nodes(group.nodes)
+    return transactions, records
+
+
+def audit_running_group(arguments):
+    options = {
+        "host": os.environ["PGHOST"],
+        "port": os.environ["PGPORT"],
+        "target_session_attrs": "read-write",
+    }
+    targets = [["--peer", peer, "--credentials", arguments.credentials] for peer in arguments.peer]
+    return record_history(options, targets, arguments, lambda wait_for_group: time.sleep(arguments.seconds))
+
+
+def parse_arguments(argument_list=None):
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--directory", type=Path, required=True, help="a new directory for the history")
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--seconds", type=float, default=120)
+    parser.add_argument("--process-count", type=int, default=3)
+    parser.add_argument("--peer", action="append", help="HOST:PORT of each node of a running group")
+    parser.add_argument("--credentials", help="with --peer: the group's group.pem")
+    return parser.parse_args(argument_list)
+
+
+def main():
+    arguments = parse_arguments()
+    arguments.directory.mkdir(parents=True)
+    fault_counts = collections.Counter()
+    history = audit_running_group(arguments) if arguments.peer else audit_local_group(arguments, fault_counts)
+    (arguments.directory / "history.pickle").write_bytes(pickle.dumps(history))
+    checker = HistoryChecker(*history)
+    violations = checker.find_violations()
+    for rule, description in violations[:20]:
+        print(f"VIOLATION: {rule}\n{description}\n")
+    violation_counts = collections.Counter(rule for rule, _ in violations)
+    print(
+        json.dumps(
+            {"counts": checker.counts, "faults": fault_counts, "violations": violation_counts}, sort_keys=True
+        )
+    )
+    return 1 if violations else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,84 @@
+"""A short history without faults passes the checker, and fails it after each kind of falsification."""
+
+import pickle
+import time
+
+import pytest
+
+from audit import workload
+from audit.checker import HistoryChecker, get_snapshot
+from audit.run_audit import parse_arguments, record_history
+from audit.workload import Kind
+
+
+@pytest.fixture(scope="module")
+def pickled_history(start_module_group):
+    group = start_module_group(node_count=2)
+    arguments = parse_arguments(["--directory", str(group.directory), "--process-count", "1"])
+    targets = [["--dir", str(group.directory)]]
+    return pickle.dumps(
+        record_history(group.get_connection_options(), targets, arguments, lambda _: time.sleep(3))
+    )
+
+
+def list_commits(transactions):
+    return [each for each in transactions if each.receipt_id is not None and each.ending.reply == "COMMIT"]
+
+
+def lose_commit(transactions, records):
+    receipt_id = list_commits(transactions)[0].receipt_id
+    records[:] = [record for record in records if record.receipt_id != receipt_id]
+
+
+def refuse_commit(transactions, records):
+    ending = list_commits(transactions)[0].ending
+    ending.sqlstate, ending.reply = "40001", "could not serialize access"
+
+
+def repeat_commit(transactions, records):
+    receipt_id = list_commits(transactions)[0].receipt_id
+    records.append(next(record for record in records if record.receipt_id == receipt_id))
+
+
+def change_increment(transactions, records):
+    statements = (statement for each in list_commits(transactions) for statement in each.statements)
+    increment = next(
+        statement
+        for statement in statements
+        if statement.always_writes and "balance" in statement.template and statement.reply == 1
+        if statement.parameters[0] in workload.COLD_ACCOUNTS
+    )
+    increment.parameters = increment.parameters[0], increment.parameters[1] + 1
+
+
+def change_read(transactions, records):
+    read = next(each for each in transactions[-1].statements if each.kind == Kind.READ)
+    read.reply.pop()
+
+
+def make_snapshot_stale(transactions, records):
+    primary_snapshots = [
+        snapshot for each in transactions if (snapshot := get_snapshot(each)) and not snapshot[2]
+    ]
+    primary_snapshots[-1][0].reply = [(str(records[0].index), "f")]
+
+
+def test_recorded_history_has_no_violation(pickled_history):
+    assert HistoryChecker(*pickle.loads(pickled_history)).find_violations() == []
+
+
+@pytest.mark.parametrize(
+    "falsify_history, expected_rule",
+    [
+        (lose_commit, "acknowledged but not logged"),
+        (refuse_commit, "refused but logged"),
+        (repeat_commit, "logged twice"),
+        (change_increment, "reply matches no committed state"),
+        (change_read, "reply matches no committed state"),
+        (make_snapshot_stale, "stale snapshot on the primary"),
+    ],
+)
+def test_falsified_history_has_a_violation(pickled_history, falsify_history, expected_rule):
+    history = pickle.loads(pickled_history)
+    falsify_history(*history)
+    assert expected_rule in dict(HistoryChecker(*history).find_violations())
