@@ -59,6 +59,10 @@ struct CommitOptions {
   Duration maintenance_interval = std::chrono::milliseconds(500);
 
   Duration election_timeout = std::chrono::milliseconds(1000);
+  // The primary answers reads under a clock lease instead of after a round trip to a majority. That
+  // saves the round trip, but a machine whose clock stops while it is paused can then answer from
+  // an older state. Turn it on where no clock stops. See journal/read-confirmation.md.
+  bool read_lease = false;
   // A primary steps down if one commit group, or one disk operation of its path, takes longer.
   Duration disk_timeout = std::chrono::seconds(5);
   // The delay before a node that was stopped by a disk error recovers from disk.

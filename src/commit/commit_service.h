@@ -90,7 +90,8 @@ class CommitService {
   virtual bool IsThrottled() const = 0;
   virtual void NotifyWhenUnthrottled(Epoch epoch, StatusCallback callback) = 0;
 
-  // True if no other node can have committed an entry of a later epoch by now.
+  // True if no other node can have committed an entry of a later epoch by now. Without
+  // CommitOptions::read_lease, that is known only in a group of one voter.
   virtual bool HasLease(Epoch epoch) const = 0;
   // Succeeds when a majority has confirmed `epoch` in a round that started after this call.
   // Concurrent calls share a round.

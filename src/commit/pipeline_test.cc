@@ -110,6 +110,7 @@ TEST_F(PipelineTest, NeverAcknowledgesAnEntryThatAnotherPrimaryReplaces) {
 }
 
 TEST_F(PipelineTest, ConfirmsTheEpochAndHoldsALeaseWithAMajority) {
+  options_.read_lease = true;
   const size_t primary = StartGroup(4);
   KillNode((primary + 1) % 4);
   scheduler_.RunFor(5s);
@@ -117,6 +118,16 @@ TEST_F(PipelineTest, ConfirmsTheEpochAndHoldsALeaseWithAMajority) {
   EXPECT_OK(RunRequest(
       [&](StatusCallback callback) { GetNode(primary).ConfirmEpoch(epoch, std::move(callback)); }));
   EXPECT_TRUE(GetNode(primary).HasLease(epoch));
+}
+
+TEST_F(PipelineTest, HoldsNoClockLeaseByDefault) {
+  const size_t primary = StartGroup(4);
+  EXPECT_FALSE(GetNode(primary).HasLease(GetStatus(primary).epoch));
+}
+
+TEST_F(PipelineTest, OnlyVoterNeedsNoConfirmation) {
+  const size_t primary = StartGroup(1);
+  EXPECT_TRUE(GetNode(primary).HasLease(GetStatus(primary).epoch));
 }
 
 TEST_F(PipelineTest, StopsAfterASyncFailureAndRecoversByItself) {

@@ -29,6 +29,7 @@ void ReplicationDriver::Start(RaftInitialState initial_state, uint64_t random_se
   context_.publisher.Start();
   {
     const std::lock_guard lock(mutex_);
+    has_lost_entries_ = initial_state.persistent_state.has_lost_entries;
     raft_ = std::make_unique<Raft>(std::move(raft_options), std::move(initial_state),
                                    context_.GetTime());
   }
@@ -130,7 +131,11 @@ void ReplicationDriver::UpdateRole(Completions& completions) {
     }
     ScheduleNotifications();
   }
-  context_.publisher.SetLeaseExpiry(raft_->GetLeaseExpiry());
+  // The lease of an only voter has no deadline, and so depends on no clock.
+  const MonotonicTime lease_expiry = raft_->GetLeaseExpiry();
+  context_.publisher.SetLeaseExpiry(context_.options.read_lease || lease_expiry == kNoDeadline
+                                        ? lease_expiry
+                                        : MonotonicTime::min());
   const NodeId primary_id = raft_->GetPrimaryId();
   if (!is_elected_ && primary_id != NodeId{} && std::exchange(followed_epoch_, epoch_) != epoch_) {
     spdlog::info("following node {}, the primary of epoch {}", primary_id, epoch_);
@@ -146,6 +151,11 @@ void ReplicationDriver::FailConfirmations(Completions& completions) {
 
 void ReplicationDriver::ExecuteOutput(RaftOutput output) {
   if (output.state_to_persist) {
+    const bool has_lost_entries = output.state_to_persist->has_lost_entries;
+    if (std::exchange(has_lost_entries_, has_lost_entries) && !has_lost_entries) {
+      spdlog::info("caught up after the loss of entries, at log index {}; the node votes again",
+                   raft_->GetLastPosition().index);
+    }
     dependencies_.log_writer.EnqueueOperation(
         [this, state = *output.state_to_persist] {
           return context_.directory.WriteRaftState(state);

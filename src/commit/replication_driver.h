@@ -93,6 +93,7 @@ class ReplicationDriver {
   // The state of Raft after the previous input.
   Epoch epoch_{};
   bool is_elected_ = false;
+  bool has_lost_entries_ = false;
   Epoch followed_epoch_{};  // The last epoch whose primary was logged.
   LogIndex commit_index_{};
   std::optional<LogIndex> catch_up_index_;

@@ -44,6 +44,7 @@ CommitOptions MakeCommitOptions(const NodeConfig& config) {
   options.apply_worker_count = config.apply_worker_count;
   options.sync_engine_prepare = config.sync_engine_prepare;
   options.engine_sync_interval = milliseconds(config.engine_sync_interval_ms);
+  options.read_lease = config.read_lease;
   options.election_timeout = milliseconds(config.election_timeout_ms);
   options.disk_timeout = milliseconds(config.disk_timeout_ms);
   options.maximum_apply_lag = milliseconds(config.max_apply_lag_ms);

@@ -82,6 +82,7 @@ const std::vector<Setting>& GetSettings() {
       SETTING(engine_sync_interval_ms, IntegerField, 1),
       SETTING(sync_engine_prepare, BooleanField),
       SETTING(election_timeout_ms, IntegerField, 50, 600'000),
+      SETTING(read_lease, BooleanField),
       SETTING(disk_timeout_ms, IntegerField, 100),
       SETTING(max_apply_lag_ms, IntegerField, 10),
       SETTING(seed_rate_mb_per_second, IntegerField, 1),

@@ -74,10 +74,19 @@ TEST_F(LockingTest, ReadWithoutLeaseConfirmsEpochBeforeReply) {
   const auto reader = Begin();
   EXPECT_EQ(ReadRow(*reader, "a"), "1");
   GetService().SetHasLease(false);
+  GetService().SetDefersConfirmations(true);
   reader->RaiseReplyBarrier();
   EXPECT_FALSE(reader->IsReplyBarrierPassed());
+
+  // A round that started before a later read does not confirm that read.
+  EXPECT_OK(reader->BeginStatement({}));
+  EXPECT_EQ(ReadRow(*reader, "a"), "1");
+  reader->RaiseReplyBarrier();
+  GetService().FinishConfirmation(MakeOkStatus());
+  EXPECT_FALSE(reader->IsReplyBarrierPassed());
+  GetService().FinishConfirmation(MakeOkStatus());
   EXPECT_OK(reader->WaitForReplyBarrier());
-  EXPECT_EQ(GetService().GetConfirmationCount(), 1);
+  EXPECT_EQ(GetService().GetConfirmationCount(), 2);
 }
 
 TEST_F(LockingTest, UpdateDoesNotWaitForUncommittedInsert) {

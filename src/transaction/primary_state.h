@@ -6,6 +6,7 @@
 #include <memory>
 #include <mutex>
 
+#include "transaction/confirmation_queue.h"
 #include "transaction/moved_key_filter.h"
 #include "transaction/row_table.h"
 #include "transaction/serializable_validator.h"
@@ -70,6 +71,8 @@ struct PrimaryState {
   CommitService& commit_service;
   const Epoch epoch;
   PublicationQueue publications;
+  const std::shared_ptr<ConfirmationQueue> confirmations =
+      std::make_shared<ConfirmationQueue>(commit_service, epoch);
   RowTable rows;
   TableLocks tables;
   SerializableValidator validator;

@@ -81,7 +81,7 @@ Status TransactionState::WaitUntil(absl::FunctionRef<bool()> is_done, MonotonicT
 
 void TransactionState::RaiseReplyBarrier() {
   barrier_index = dependency_index;
-  barrier_needs_lease |= std::exchange(has_unconfirmed_read, false);
+  barrier_needs_confirmation |= std::exchange(has_unconfirmed_read, false);
 }
 
 void TransactionState::RecordCommit(LogIndex index) {
@@ -89,7 +89,8 @@ void TransactionState::RecordCommit(LogIndex index) {
   last_commit_index = index;
   barrier_index = dependency_index;
   // A majority accepts the entry after every earlier read, which confirms the epoch.
-  has_unconfirmed_read = barrier_needs_lease = false;
+  has_unconfirmed_read = barrier_needs_confirmation = false;
+  barrier_round = 0;
 }
 
 void TransactionState::EndTransaction() {
@@ -219,9 +220,14 @@ void Transaction::RaiseReplyBarrier() { state_->RaiseReplyBarrier(); }
 bool Transaction::IsReplyBarrierPassed() {
   TransactionState& state = *state_;
   if (!state.primary) return true;
-  if (state.barrier_needs_lease) {
-    if (!state.commit_service.HasLease(state.primary->epoch)) return false;
-    state.barrier_needs_lease = false;
+  ConfirmationQueue& confirmations = *state.primary->confirmations;
+  if (std::exchange(state.barrier_needs_confirmation, false) &&
+      !state.commit_service.HasLease(state.primary->epoch)) {
+    state.barrier_round = confirmations.RequestRound();
+  }
+  if (state.barrier_round != 0) {
+    if (!confirmations.IsConfirmed(state.barrier_round)) return false;
+    state.barrier_round = 0;
   }
   return state.barrier_index <= state.primary->publications.GetPublishedIndex();
 }
@@ -236,22 +242,20 @@ void Transaction::NotifyAtReplyBarrier(StatusCallback callback) {
   CHECK(state.primary, "connection {} has no reply barrier", state.connection->GetId());
   PublicationQueue& publications = state.primary->publications;
   if (!state.lane) state.lane = &publications.GetCurrentLane();
-  if (!state.barrier_needs_lease) {
+  if (IsReplyBarrierPassed() || state.barrier_round == 0) {
     publications.NotifyAtIndex(*state.lane, state.barrier_index, std::move(callback));
     return;
   }
-  // The lease has lapsed, perhaps only because heartbeats are late.
-  state.commit_service.ConfirmEpoch(
-      state.primary->epoch, [&state, primary = state.primary,
-                             callback = std::move(callback)](Status confirmation) mutable {
-        const LogIndex index = confirmation.IsOk() ? state.barrier_index : LogIndex{};
-        primary->publications.NotifyAtIndex(
-            *state.lane, index,
-            [&state, confirmation = std::move(confirmation),
-             callback = std::move(callback)](Status publication) mutable {
-              state.barrier_needs_lease = !confirmation.IsOk();
-              callback(confirmation.IsOk() ? std::move(publication) : std::move(confirmation));
-            });
+  ConfirmationQueue& confirmations = *state.primary->confirmations;
+  if (!state.confirmation_lane) state.confirmation_lane = &confirmations.GetCurrentLane();
+  confirmations.NotifyAtRound(
+      *state.confirmation_lane, state.barrier_round,
+      [primary = state.primary, lane = state.lane, index = state.barrier_index,
+       callback = std::move(callback)](Status status) mutable {
+        if (!status.IsOk() || index <= primary->publications.GetPublishedIndex()) {
+          return callback(std::move(status));
+        }
+        primary->publications.NotifyAtIndex(*lane, index, std::move(callback));
       });
 }
 

@@ -155,7 +155,7 @@ class Transaction {
 
   // Call after every statement, successful or not, except a successful write that skipped no row:
   // the replies produced so far then wait for the versions that this connection has read, and for
-  // a valid lease. Commit, Rollback and the two-phase methods call it themselves.
+  // a confirmation of the epoch. Commit, Rollback and the two-phase methods call it themselves.
   void RaiseReplyBarrier();
   // No buffered reply may be written to the socket while this returns false.
   bool IsReplyBarrierPassed();

@@ -100,6 +100,7 @@ struct TransactionState {
   // Set at the first transaction on a primary and never replaced: a step-down ends the connection.
   std::shared_ptr<PrimaryState> primary;
   PublicationQueue::Lane* lane = nullptr;
+  PublicationQueue::Lane* confirmation_lane = nullptr;
   std::unique_ptr<LockOwner> owner;  // Of the transaction; set with `primary`.
   struct SessionLock {
     std::unique_ptr<LockOwner> owner;
@@ -109,7 +110,8 @@ struct TransactionState {
   LogIndex dependency_index{};  // The newest entry that this connection has observed or written.
   LogIndex barrier_index{};
   bool has_unconfirmed_read = false;
-  bool barrier_needs_lease = false;
+  bool barrier_needs_confirmation = false;
+  uint64_t barrier_round = 0;  // Of the ConfirmationQueue; zero if the barrier waits for none.
   LogIndex last_commit_index{};
   uint64_t next_unique_id = 0;
   uint64_t unique_id_end = 0;

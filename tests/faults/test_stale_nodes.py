@@ -131,6 +131,15 @@ def test_deposed_primary_gives_no_stale_answer(group, executor, fault):
     assert read_balances(group) == {1}
 
 
+def test_isolated_primary_answers_no_read(group):
+    """No clock is trusted: the read fails even within one election timeout of the last heartbeat."""
+    primary = group.wait_for_primary()
+    with primary.connect() as connection:
+        connection.execute(READ_BALANCE)
+        group.isolate_nodes([primary])
+        assert try_statement(connection, READ_BALANCE) is None
+
+
 def test_replica_does_not_answer_a_decision(group):
     with group.get_replicas()[0].connect() as connection, pytest.raises(psycopg.Error) as raised:
         connection.execute("COMMIT PREPARED 'unknown'")

@@ -101,7 +101,8 @@ bool FakeCommitService::HasLease(Epoch epoch) const {
 
 void FakeCommitService::ConfirmEpoch(Epoch epoch, StatusCallback callback) {
   ++confirmation_count_;
-  callback(CheckEpoch(epoch));
+  if (!defers_confirmations_) return callback(CheckEpoch(epoch));
+  deferred_confirmation_ = std::move(callback);
 }
 
 Result<LargeWriteId> FakeCommitService::BeginLargeWrite(Epoch epoch) {

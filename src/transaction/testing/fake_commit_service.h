@@ -23,6 +23,13 @@ class FakeCommitService final : public CommitService {
   // Makes Sequence fail with `status`, unless it is OK.
   void SetSequenceError(Status status);
   void SetHasLease(bool has_lease) { has_lease_ = has_lease; }
+  // While set, ConfirmEpoch completes only through FinishConfirmation, one call at a time.
+  void SetDefersConfirmations(bool defers_confirmations) {
+    defers_confirmations_ = defers_confirmations;
+  }
+  void FinishConfirmation(Status status) {
+    std::exchange(deferred_confirmation_, nullptr)(std::move(status));
+  }
   size_t GetRecordCount() const;
   size_t GetStagedWriteCount() const;
   size_t GetConfirmationCount() const { return confirmation_count_; }
@@ -58,6 +65,8 @@ class FakeCommitService final : public CommitService {
   Status sequence_error_;
   std::atomic<bool> has_lease_ = true;
   std::atomic<size_t> confirmation_count_ = 0;
+  bool defers_confirmations_ = false;
+  StatusCallback deferred_confirmation_;
 };
 
 }  // namespace tallydb

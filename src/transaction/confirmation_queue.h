@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <mutex>
+
+#include "commit/commit_service.h"
+#include "transaction/publication_queue.h"
+
+namespace tallydb {
+
+// Batches the epoch confirmations that replies to reads wait for. One round is in flight at a time,
+// and all requests that arrive meanwhile share the next. Thread-safe.
+class ConfirmationQueue : public std::enable_shared_from_this<ConfirmationQueue> {
+ public:
+  ConfirmationQueue(CommitService& commit_service, Epoch epoch)
+      : commit_service_(commit_service), epoch_(epoch) {}
+
+  // Returns the number, from 1, of a round that starts after the call begins.
+  uint64_t RequestRound();
+  bool IsConfirmed(uint64_t round) const { return LogIndex{round} <= rounds_.GetPublishedIndex(); }
+
+  // As in PublicationQueue.
+  PublicationQueue::Lane& GetCurrentLane() { return rounds_.GetCurrentLane(); }
+  void NotifyAtRound(PublicationQueue::Lane& lane, uint64_t round, StatusCallback callback) {
+    rounds_.NotifyAtIndex(lane, LogIndex{round}, std::move(callback));
+  }
+
+ private:
+  void StartRound(uint64_t round);
+  void FinishRound(uint64_t round, const Status& status);
+
+  CommitService& commit_service_;
+  const Epoch epoch_;
+  PublicationQueue rounds_{LogIndex{}};  // Its indexes are round numbers.
+
+  alignas(64) std::mutex mutex_;
+  uint64_t started_round_ = 0;
+  bool is_in_flight_ = false;  // Stays set after a failure, which ends the epoch.
+  bool is_next_requested_ = false;
+};
+
+}  // namespace tallydb

@@ -1,0 +1,45 @@
+#include "transaction/confirmation_queue.h"
+
+#include <gtest/gtest.h>
+
+#include "transaction/testing/fake_commit_service.h"
+
+namespace tallydb {
+namespace {
+
+class ConfirmationQueueTest : public testing::Test {
+ protected:
+  ConfirmationQueueTest() { service_.SetDefersConfirmations(true); }
+
+  FakeCommitService service_;
+  std::shared_ptr<ConfirmationQueue> queue_ =
+      std::make_shared<ConfirmationQueue>(service_, Epoch{1});
+};
+
+TEST_F(ConfirmationQueueTest, RequestsDuringOneRoundShareTheNext) {
+  const uint64_t first_round = queue_->RequestRound();
+  const uint64_t second_round = queue_->RequestRound();
+  EXPECT_EQ(queue_->RequestRound(), second_round);
+  EXPECT_EQ(service_.GetConfirmationCount(), 1);
+  service_.FinishConfirmation(MakeOkStatus());
+  EXPECT_TRUE(queue_->IsConfirmed(first_round));
+  EXPECT_FALSE(queue_->IsConfirmed(second_round));
+  service_.FinishConfirmation(MakeOkStatus());
+  EXPECT_TRUE(queue_->IsConfirmed(second_round));
+  EXPECT_EQ(service_.GetConfirmationCount(), 2);
+}
+
+TEST_F(ConfirmationQueueTest, FailedRoundFailsPresentAndLaterWaiters) {
+  int failure_count = 0;
+  const auto wait_for_round = [&] {
+    queue_->NotifyAtRound(queue_->GetCurrentLane(), queue_->RequestRound(),
+                          [&](const Status& status) { failure_count += status.IsOk() ? 0 : 1; });
+  };
+  wait_for_round();
+  service_.FinishConfirmation(MakeStepDownError());
+  wait_for_round();
+  EXPECT_EQ(failure_count, 2);
+}
+
+}  // namespace
+}  // namespace tallydb
