@@ -75,14 +75,6 @@ Status InitializeFleet(const FleetOptions& options) {
   return MakeOkStatus();
 }
 
-// A machine that starts after its group has held an election joins it instead.
-Status FoundGroupUnlessRunning(const GroupSpec& group) {
-  ASSIGN_OR_RETURN(const Reports reports, GetGroupReports(group));
-  const bool has_run = std::ranges::any_of(
-      reports, [](const auto& report) { return report.IsOk() && report->commit_index > 1; });
-  return has_run ? MakeOkStatus() : FoundLocalNodes(group);
-}
-
 Status StartFleet(const FleetOptions& options) {
   RaiseDescriptorLimit();
   ASSIGN_OR_RETURN(const Topology topology, LoadTopology(options));
@@ -90,7 +82,7 @@ Status StartFleet(const FleetOptions& options) {
   Status status = RunForEachGroup(topology, [&](size_t index) -> Status {
     const GroupSpec& group = topology.groups[index];
     if (std::ranges::none_of(group.nodes, &NodeSpec::IsLocal)) return MakeOkStatus();
-    if (options.creates_groups) RETURN_IF_ERROR(FoundGroupUnlessRunning(group));
+    if (options.creates_groups) RETURN_IF_ERROR(FoundLocalNodes(group, FoundingMode::kHandshake));
     ASSIGN_OR_RETURN(const std::vector<StartedNode> nodes, StartLocalNodes(group));
     started_count += nodes.size();
     return WaitForProcesses(group, nodes, std::chrono::seconds(options.timeout_seconds));
@@ -179,7 +171,7 @@ void RegisterFleetCommand(CLI::App& app) {
   FleetOptions& start_options = BindFleetCommand(start, StartFleet);
   AddMachineOptions(start, start_options);
   start.add_flag("--create", start_options.creates_groups,
-                 "Found the groups; only for their first start, never on a replacement machine");
+                 "Found each group whose nodes are all new, once all of them run");
 
   CLI::App& stop = *fleet.add_subcommand("stop", "Hand over and stop the nodes of this machine");
   AddMachineOptions(stop, BindFleetCommand(stop, StopFleet));

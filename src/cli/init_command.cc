@@ -1,3 +1,5 @@
+#include <set>
+
 #include "base/file_system.h"
 #include "base/socket.h"
 #include "cli/client_environment.h"
@@ -13,22 +15,41 @@ struct InitOptions {
   std::string host = "127.0.0.1";
   int sql_port = kDefaultBasePort;
   std::vector<std::string> join_addresses;
+  std::vector<std::string> cofounder_addresses;
   std::string credentials_path;
   std::string password_path;
   bool is_non_voter = false;
   std::vector<std::string> assignments;
 };
 
-Status FoundNewGroup(const InitOptions& options, const SettingTexts& settings) {
+Status CheckCofounderAddresses(const std::vector<std::string>& addresses,
+                               const std::string& own_address) {
+  std::set<std::string> distinct_addresses(addresses.begin(), addresses.end());
+  distinct_addresses.insert(own_address);
+  if (distinct_addresses.size() == addresses.size() + 1 &&
+      distinct_addresses.size() <= kMaximumMemberCount)
+    return MakeOkStatus();
+  return MakeError(StatusCode::kInvalidParameterValue,
+                   "--found-with takes at most {} distinct peer addresses other than {}",
+                   kMaximumMemberCount - 1, own_address);
+}
+
+Status FoundNewGroup(const InitOptions& options, SettingTexts settings) {
   std::string password = GeneratePassword();
   if (!options.password_path.empty()) {
     ASSIGN_OR_RETURN(password, ReadPasswordFile(options.password_path));
   }
   ASSIGN_OR_RETURN(const GroupCredentials credentials, GenerateGroupCredentials());
   const Member self{GenerateNodeId(), settings.at("peer_address"), settings.at("sql_address")};
-  RETURN_IF_ERROR(
-      CreateNodeDirectory(options.data_directory, settings, credentials,
-                          GroupFoundation{{{self}}, MakeAdministratorVerifier(password)}));
+  GroupFoundation foundation{.administrator_verifier = MakeAdministratorVerifier(password),
+                             .is_founder = !options.cofounder_addresses.empty()};
+  if (foundation.is_founder) {
+    RETURN_IF_ERROR(CheckCofounderAddresses(options.cofounder_addresses, self.peer_address));
+    settings["join_addresses"] = fmt::to_string(fmt::join(options.cofounder_addresses, ","));
+  } else {
+    foundation.membership.members = {self};
+  }
+  RETURN_IF_ERROR(CreateNodeDirectory(options.data_directory, settings, credentials, foundation));
   const std::string environment_path = JoinPath(options.data_directory, kClientEnvironmentFileName);
   RETURN_IF_ERROR(WriteClientEnvironment(environment_path, {self.sql_address}, password));
   fmt::print(
@@ -37,6 +58,8 @@ Status FoundNewGroup(const InitOptions& options, const SettingTexts& settings) {
       "  tallydb init --data-dir DIR --host HOST --join {} --credentials {}\n",
       environment_path, JoinPath(options.data_directory, kCredentialsFileName), self.peer_address,
       kCredentialsFileName);
+  if (foundation.is_founder)
+    fmt::print("The group starts once the nodes at {} run.\n", settings["join_addresses"]);
   return MakeOkStatus();
 }
 
@@ -71,6 +94,14 @@ void RegisterInitCommand(CLI::App& app) {
                                            "A copy of that group's group.pem");
   join->needs(credentials);
   credentials->needs(join);
+  command
+      .add_option(
+          "--found-with", options.cofounder_addresses,
+          "Peer addresses of the new group's other nodes, so that it never has only one voter")
+      ->type_name("HOST:PORT")
+      ->delimiter(',')
+      ->default_str("")
+      ->excludes(join);
   command.add_flag("--non-voter", options.is_non_voter, "Join as a replica without a vote")
       ->needs(join);
   AddPathOption(command, "--password-file", options.password_path,

@@ -13,7 +13,6 @@
 #include <filesystem>
 #include <fstream>
 
-#include "base/checksum.h"
 #include "base/fiber.h"
 #include "base/file_system.h"
 #include "cli/admin_client.h"
@@ -125,20 +124,22 @@ Status PollGroup(const GroupSpec& group, const std::vector<StartedNode>& started
 
 }  // namespace
 
-Status FoundLocalNodes(const GroupSpec& group) {
+Status FoundLocalNodes(const GroupSpec& group, FoundingMode mode) {
   ASSIGN_OR_RETURN(const auto credentials, LoadGroupCredentials(group.credentials_path));
-  ASSIGN_OR_RETURN(const std::string group_id, GetGroupId(credentials));
   ASSIGN_OR_RETURN(const std::string password, ReadPasswordFile(group.password_path));
   GroupFoundation foundation{.administrator_verifier = MakeAdministratorVerifier(password)};
-  for (const NodeSpec& node : group.nodes) {
-    foundation.membership.members.push_back(
-        {MakeNodeId(ComputeChecksum(group_id + node.GetPeerAddress())), node.GetPeerAddress(),
-         node.GetSqlAddress()});
+  const bool needs_handshake = mode == FoundingMode::kHandshake && group.nodes.size() > 1;
+  if (!needs_handshake) {
+    for (const NodeSpec& node : group.nodes) {
+      foundation.membership.members.push_back(
+          {GenerateNodeId(), node.GetPeerAddress(), node.GetSqlAddress()});
+    }
   }
   for (const NodeSpec& node : group.nodes) {
     if (!node.IsLocal()) continue;
     ASSIGN_OR_RETURN(const bool exists, HasNodeConfig(node.data_directory));
     if (exists) continue;
+    foundation.is_founder = needs_handshake && &node == &group.nodes.front();
     RETURN_IF_ERROR(CreateNodeDirectory(node.data_directory, MakeNodeSettings(group, node),
                                         credentials, foundation));
   }

@@ -11,10 +11,15 @@
 
 namespace tallydb::cli {
 
-// Creates each local node that has no configuration as a founding member of `group`. Machines that
-// call this with equal specs and secrets found one group. Never call it for a group that has run: a
-// founding identity with an empty disk would vote as if it had lost nothing.
-Status FoundLocalNodes(const GroupSpec& group);
+enum class FoundingMode : uint8_t {
+  kAllNodesAtOnce,  // Every node is local and new.
+  // The first node founds the group once every other node runs and is empty; otherwise the nodes
+  // join the existing group.
+  kHandshake,
+};
+
+// Creates each local node of `group` that has no configuration, with a new identity.
+Status FoundLocalNodes(const GroupSpec& group, FoundingMode mode);
 
 struct StartedNode {
   const NodeSpec* spec;

@@ -37,9 +37,10 @@ CheckpointExporter::CheckpointExporter(NodeContext& context, Storage& storage, A
                    context.environment.clock, context.environment.executor_factory),
       executor_(context.environment.executor_factory, "checkpoint") {}
 
-void CheckpointExporter::ExportCheckpoint(ResultCallback<CommitNode::ExportedCheckpoint> callback) {
-  executor_.Post([this, callback = GuaranteedCallback(std::move(callback))]() mutable {
-    callback(CreateExport());
+void CheckpointExporter::ExportCheckpoint(CheckpointPurpose purpose,
+                                          ResultCallback<CommitNode::ExportedCheckpoint> callback) {
+  executor_.Post([this, purpose, callback = GuaranteedCallback(std::move(callback))]() mutable {
+    callback(CreateExport(purpose));
   });
 }
 
@@ -48,10 +49,10 @@ void CheckpointExporter::Stop() {
   file_server_.reset();
 }
 
-Result<CommitNode::ExportedCheckpoint> CheckpointExporter::CreateExport() {
-  // An elected node cannot finish its recovery before a majority holds its no-op entry, and that
+Result<CommitNode::ExportedCheckpoint> CheckpointExporter::CreateExport(CheckpointPurpose purpose) {
+  // No node finishes its recovery before a majority votes and holds a no-op entry, and that
   // majority can need a seed first.
-  const bool can_seed_voters = context_.publisher.IsElected() &&
+  const bool can_seed_voters = purpose == CheckpointPurpose::kSeed &&
                                applier_.GetAppliedIndex() >= storage_.engine->GetDurableIndex();
   if (context_.publisher.GetRoleAndEpoch().first == NodeRole::kUnavailable && !can_seed_voters) {
     return MakeError(StatusCode::kCannotConnectNow, "the node has not finished its recovery");

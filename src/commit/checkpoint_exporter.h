@@ -11,6 +11,11 @@
 
 namespace tallydb {
 
+// The request of kExportCheckpointMethod that a node sends for a seed.
+inline constexpr std::string_view kSeedRequest = "seed";
+
+enum class CheckpointPurpose : uint8_t { kBackup, kSeed };
+
 // The source side of seeds and backups. Thread-safe.
 class CheckpointExporter {
  public:
@@ -18,12 +23,13 @@ class CheckpointExporter {
                      Maintenance& maintenance);
 
   // As CommitNode::ExportCheckpoint.
-  void ExportCheckpoint(ResultCallback<CommitNode::ExportedCheckpoint> callback);
+  void ExportCheckpoint(CheckpointPurpose purpose,
+                        ResultCallback<CommitNode::ExportedCheckpoint> callback);
   // Blocks.
   void Stop();
 
  private:
-  Result<CommitNode::ExportedCheckpoint> CreateExport();
+  Result<CommitNode::ExportedCheckpoint> CreateExport(CheckpointPurpose purpose);
   Result<CommitNode::ExportedCheckpoint> ExportToDirectory(const std::string& directory);
   void RemoveCheckpoint(const std::string& directory);
 

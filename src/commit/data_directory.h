@@ -50,6 +50,10 @@ class DataDirectory {
   Status Initialize(EngineFactory& engine_factory, NodeId node_id,
                     const Membership& initial_membership, LogPosition base_position = {}) const;
 
+  // Makes a node that was initialized to join found the group instead, if every node at its join
+  // addresses is empty too.
+  Status MarkFounder() const { return WriteRaftState({.is_founder = true}); }
+
   Result<NodeId> ReadNodeId() const;
   Result<RaftPersistentState> ReadRaftState() const;
   Status WriteRaftState(const RaftPersistentState& state) const;

@@ -47,13 +47,17 @@ void Pipeline::Start(uint64_t random_seed) {
   Transport& transport = context_.environment.transport;
   transport.SetMessageHandler(
       [this](PeerMessage message) { HandlePeerMessage(std::move(message)); });
-  transport.SetRpcHandler(kExportCheckpointMethod, [this](const std::string&, RpcCallback respond) {
-    exporter_.ExportCheckpoint([respond = std::move(respond)](
-                                   const Result<CommitNode::ExportedCheckpoint>& result) mutable {
-      if (!result.IsOk()) return respond(result.GetStatus());
-      respond(EncodeExportedCheckpoint(*result));
-    });
-  });
+  transport.SetRpcHandler(
+      kExportCheckpointMethod, [this](const std::string& request, RpcCallback respond) {
+        const auto purpose =
+            request == kSeedRequest ? CheckpointPurpose::kSeed : CheckpointPurpose::kBackup;
+        exporter_.ExportCheckpoint(
+            purpose, [respond = std::move(respond)](
+                         const Result<CommitNode::ExportedCheckpoint>& result) mutable {
+              if (!result.IsOk()) return respond(result.GetStatus());
+              respond(EncodeExportedCheckpoint(*result));
+            });
+      });
   driver_.Start(std::move(state_.raft_state), random_seed);
   maintenance_.Start();
 }

@@ -144,11 +144,6 @@ std::pair<NodeRole, Epoch> Publisher::GetRoleAndEpoch() const {
   return {state_.role, state_.epoch};
 }
 
-bool Publisher::IsElected() const {
-  const std::lock_guard lock(mutex_);
-  return is_elected_;
-}
-
 LogIndex Publisher::GetPublishedIndex() const {
   const std::lock_guard lock(mutex_);
   return state_.published_index;

@@ -47,8 +47,6 @@ class Publisher {
   void NotifyWhenWritable(Epoch epoch, LogIndex index, StatusCallback callback);
 
   std::pair<NodeRole, Epoch> GetRoleAndEpoch() const;
-  // True from the election on, which precedes kPrimary.
-  bool IsElected() const;
   // Zero unless the role is kPrimary.
   Epoch GetPrimaryEpoch() const { return primary_epoch_; }
   // Never decreases, even across Stop and Start.

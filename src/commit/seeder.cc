@@ -29,7 +29,7 @@ void Seeder::RequestSeed(const std::string& peer_address) {
   if (std::exchange(is_running_, true)) return;
   spdlog::info("the log is behind the purge point of {}; requesting a seed", peer_address);
   context_.environment.transport.Call(
-      peer_address, kExportCheckpointMethod, "", kExportTimeout,
+      peer_address, kExportCheckpointMethod, std::string(kSeedRequest), kExportTimeout,
       BindToAttempt(attempt_,
                     [this, attempt = attempt_, peer_address](const Result<std::string>& response) {
                       StartDownload(attempt, peer_address, response);

@@ -6,7 +6,9 @@
 #include "replication/membership_change.h"
 #include "replication/raft_context.h"
 #include "replication/raft_election.h"
+#include "replication/raft_founder.h"
 #include "replication/raft_primary.h"
+#include "replication/raft_repair.h"
 #include "replication/raft_replica.h"
 
 namespace tallydb {
@@ -25,7 +27,9 @@ Raft::Raft(RaftOptions options, RaftInitialState initial_state, MonotonicTime no
     : context_(std::make_unique<RaftContext>(std::move(options), initial_state, now)),
       election_(std::make_unique<RaftElection>(
           *context_, /*is_first_start=*/initial_state.persistent_state.epoch == Epoch{})),
-      replica_(std::make_unique<RaftReplica>(*context_)) {}
+      replica_(std::make_unique<RaftReplica>(*context_)),
+      repair_(std::make_unique<RaftRepair>(*context_)),
+      founder_(std::make_unique<RaftFounder>(*context_)) {}
 
 Raft::~Raft() = default;
 
@@ -40,6 +44,8 @@ void Raft::HandleTimer(MonotonicTime now) {
   const bool can_time_out = now >= grace_end_;
   if (primary_ == nullptr) {
     replica_->HandleTimer();
+    repair_->HandleTimer();
+    founder_->HandleTimer();
     if (can_time_out) election_->HandleTimer();
     BecomePrimaryIfElected();
   } else if ((can_time_out && !primary_->HasQuorum()) ||
@@ -62,6 +68,10 @@ Status Raft::HandleMessage(PeerMessage message, MonotonicTime now) {
   }
   if (NodeId{header.sender_id()} == context_->GetSelfId()) return MakeOkStatus();
   if (header.has_join_request()) return HandleJoinRequest(header);
+  if (header.has_founding_request()) {
+    founder_->HandleRequest(header);
+    return MakeOkStatus();
+  }
   // After an erased disk, messages for the old identity still arrive at this address.
   if (NodeId{header.recipient_id()} != context_->GetSelfId()) return MakeOkStatus();
   RETURN_IF_ERROR(DispatchMessage(header, std::move(message.entries)));
@@ -91,9 +101,10 @@ Status Raft::DispatchMessage(const wire::Message& message, std::vector<LogEntry>
   }
   if (epoch > GetEpoch()) AdoptEpoch(epoch);
   if (message.has_vote_request()) {
-    election_->HandleVoteRequest(message);
+    election_->HandleVoteRequest(message, repair_->NeedsDonor());
     return MakeOkStatus();
   }
+  if (message.has_founding_response()) return founder_->HandleResponse(message);
   if (epoch < GetEpoch()) {
     if (message.has_append_request() && message.append_request().requests_response()) {
       // Only tells the deposed primary the epoch. An AppendResponse could be taken for an
@@ -112,7 +123,14 @@ Status Raft::DispatchMessage(const wire::Message& message, std::vector<LogEntry>
     election_->HandleResignation(epoch, NodeId{message.resignation().successor_id()});
   } else if (message.has_append_request() && !election_->HasPrimaryResigned(epoch)) {
     election_->HandlePrimaryContact();
+    repair_->Cancel();
     return replica_->HandleAppendRequest(message, std::move(entries));
+  } else if (message.has_repair_offer() && replica_->GetPrimaryId() == NodeId{}) {
+    repair_->HandleOffer(message);
+  } else if (message.has_repair_request()) {
+    repair_->HandleRequest(message);
+  } else if (message.has_repair_response()) {
+    return repair_->HandleResponse(message, std::move(entries));
   }
   return MakeOkStatus();
 }
@@ -133,8 +151,11 @@ void Raft::HandleLogWritten(uint64_t write_id, MonotonicTime now) {
 
 void Raft::HandleLogRead(const LogRead& read, std::vector<LogEntry> entries, MonotonicTime now) {
   AdvanceTime(now);
-  if (primary_ != nullptr && read.epoch == GetEpoch()) {
+  if (read.epoch != GetEpoch()) return;
+  if (primary_ != nullptr) {
     primary_->HandleLogRead(read, std::move(entries));
+  } else {
+    repair_->HandleLogRead(read, std::move(entries));
   }
 }
 
@@ -184,6 +205,7 @@ RaftOutput Raft::TakeOutput() {
     primary_->Flush();
   } else {
     replica_->Flush();
+    repair_->Flush();
   }
   if (context_->catch_up_index && GetCommitIndex() >= *context_->catch_up_index) {
     context_->SetHasLostEntries(false);
@@ -197,7 +219,8 @@ RaftOutput Raft::TakeOutput() {
 
 MonotonicTime Raft::GetNextDeadline() const {
   if (primary_ != nullptr) return primary_->GetDeadline();
-  return std::min(std::max(election_->GetDeadline(), grace_end_), replica_->GetDeadline());
+  return std::min({std::max(election_->GetDeadline(), grace_end_), replica_->GetDeadline(),
+                   repair_->GetDeadline(), founder_->GetDeadline()});
 }
 
 RaftRole Raft::GetRole() const {

@@ -16,7 +16,9 @@ namespace wire {
 class Message;
 }
 class RaftElection;
+class RaftFounder;
 class RaftPrimary;
+class RaftRepair;
 class RaftReplica;
 class RaftContext;
 
@@ -108,6 +110,8 @@ class Raft {
   const std::unique_ptr<RaftContext> context_;
   const std::unique_ptr<RaftElection> election_;
   const std::unique_ptr<RaftReplica> replica_;
+  const std::unique_ptr<RaftRepair> repair_;
+  const std::unique_ptr<RaftFounder> founder_;
   std::unique_ptr<RaftPrimary> primary_;  // Not null in kPrimary.
   MonotonicTime grace_end_;               // No election or step-down starts before this time.
 };

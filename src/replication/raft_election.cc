@@ -33,7 +33,7 @@ RaftElection::RaftElection(RaftContext& context, bool is_first_start)
 }
 
 bool RaftElection::HasWon() const {
-  return role_ == RaftRole::kCandidate && context_.IsVoteDurable() && HasEnoughVotes();
+  return role_ == RaftRole::kCandidate && context_.IsVoteDurable() && HasMajority();
 }
 
 void RaftElection::HandleTimer() {
@@ -79,7 +79,7 @@ void RaftElection::HandleOwnResignation() {
   PostponeCampaign(2 * GetRetryDelay());
 }
 
-void RaftElection::HandleVoteRequest(const wire::Message& message) {
+void RaftElection::HandleVoteRequest(const wire::Message& message, bool needs_donor) {
   const wire::VoteRequest& request = message.vote_request();
   const RaftPersistentState& state = context_.GetState();
   const NodeId candidate_id{message.sender_id()};
@@ -87,7 +87,7 @@ void RaftElection::HandleVoteRequest(const wire::Message& message) {
   const bool has_voted_for_sender =
       state.voted_for == candidate_id && state.voted_for_boot_nonce == message.sender_boot_nonce();
   const bool is_granted =
-      Epoch{message.epoch()} == context_.GetEpoch() &&
+      Epoch{message.epoch()} == context_.GetEpoch() && !state.has_lost_entries &&
       DecodePosition(request.last_position()) >= context_.log.GetLastPosition() &&
       (request.is_pre_vote() || !has_voted || has_voted_for_sender);
   if (is_granted && request.is_pre_vote()) {
@@ -105,7 +105,7 @@ void RaftElection::HandleVoteRequest(const wire::Message& message) {
   response.set_is_pre_vote(request.is_pre_vote());
   response.set_is_granted(is_granted);
   response.set_candidate_boot_nonce(message.sender_boot_nonce());
-  response.set_has_lost_entries(state.has_lost_entries);
+  response.set_needs_donor(needs_donor);
   context_.SendReply(message, reply);
 }
 
@@ -113,12 +113,19 @@ void RaftElection::HandleVoteResponse(const wire::Message& message) {
   const wire::VoteResponse& response = message.vote_response();
   const RaftRole expected_role =
       response.is_pre_vote() ? RaftRole::kPreCandidate : RaftRole::kCandidate;
-  if (role_ != expected_role || !response.is_granted() ||
-      response.candidate_boot_nonce() != context_.boot_nonce) {
-    return;
+  if (role_ != expected_role || response.candidate_boot_nonce() != context_.boot_nonce) return;
+  const NodeId sender_id{message.sender_id()};
+  if (response.is_granted()) {
+    votes_.insert(sender_id);
+    damaged_voters_.erase(sender_id);
+  } else if (response.needs_donor() && context_.log.GetMembership().IsVoter(sender_id)) {
+    damaged_voters_[sender_id] = message.sender_boot_nonce();
   }
-  votes_[NodeId{message.sender_id()}] = response.has_lost_entries();
-  if (role_ == RaftRole::kPreCandidate && HasEnoughVotes()) StartRound(RaftRole::kCandidate);
+  if (role_ == RaftRole::kPreCandidate) {
+    if (HasMajority() || CanBeDonor()) StartRound(RaftRole::kCandidate);
+  } else if (!HasMajority() && CanBeDonor()) {
+    SendRepairOffers();
+  }
 }
 
 void RaftElection::HandleVoteDurable() {
@@ -130,29 +137,43 @@ void RaftElection::ReturnToReplica() { role_ = RaftRole::kReplica; }
 // A node whose removal is uncommitted can have the only log that gets a majority, so it campaigns
 // too, without counting its own vote.
 bool RaftElection::CanCampaign() const {
-  return is_eligible_ && !HasEmbargo() && !context_.log.HasPendingWrites() &&
-         context_.log.CanBeVoter(context_.GetSelfId());
+  return is_eligible_ && !HasEmbargo() && !context_.GetState().has_lost_entries &&
+         !context_.log.HasPendingWrites() && context_.log.CanBeVoter(context_.GetSelfId());
 }
 
-// A majority makes the primary of an epoch unique. A voter that has lost entries cannot attest that
-// the candidate holds every committed entry, so the intact voters alone must intersect every
-// majority.
-bool RaftElection::HasEnoughVotes() const {
+size_t RaftElection::CountVotes() const {
+  return std::ranges::count_if(
+      votes_, [this](NodeId id) { return context_.log.GetMembership().IsVoter(id); });
+}
+
+bool RaftElection::HasMajority() const {
+  return CountVotes() >= context_.log.GetMembership().GetMajorityCount();
+}
+
+// True if the votes intersect every majority, and the damaged voters would complete one. With an
+// even number of voters, half of them are enough.
+bool RaftElection::CanBeDonor() const {
   const Membership& membership = context_.log.GetMembership();
-  size_t vote_count = 0;
-  size_t intact_vote_count = 0;
-  for (const auto& [voter_id, has_lost_entries] : votes_) {
-    if (!membership.IsVoter(voter_id)) continue;
-    ++vote_count;
-    if (!has_lost_entries) ++intact_vote_count;
+  return CountVotes() + membership.GetMajorityCount() > membership.GetVoterCount() &&
+         CountVotes() + damaged_voters_.size() >= membership.GetMajorityCount();
+}
+
+// Pre-votes would not suffice: only a vote ends the voter's earlier epoch, whose primary could
+// still commit with an acknowledgement that the damaged voter has forgotten.
+void RaftElection::SendRepairOffers() {
+  wire::Message message;
+  wire::RepairOffer& offer = *message.mutable_repair_offer();
+  EncodePosition(context_.log.GetLastPosition(), *offer.mutable_last_position());
+  for (const auto& [id, boot_nonce] : damaged_voters_) {
+    offer.set_recipient_boot_nonce(boot_nonce);
+    context_.SendMessage(id, context_.log.GetMembership().FindMember(id)->peer_address, message);
   }
-  return vote_count >= membership.GetMajorityCount() &&
-         intact_vote_count + membership.GetMajorityCount() > membership.GetVoterCount();
 }
 
 void RaftElection::StartRound(RaftRole role) {
-  votes_ = {{context_.GetSelfId(), context_.GetState().has_lost_entries}};
-  role_ = HasEnoughVotes() ? RaftRole::kCandidate : role;
+  votes_ = {context_.GetSelfId()};
+  damaged_voters_.clear();
+  role_ = HasMajority() ? RaftRole::kCandidate : role;
   deadline_ = context_.now;
   if (role_ == RaftRole::kCandidate) {
     context_.SetVote(Epoch{ToInteger(context_.GetEpoch()) + 1}, context_.GetSelfId(),

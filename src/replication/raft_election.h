@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "replication/raft_context.h"
 
@@ -28,7 +29,8 @@ class RaftElection {
   // The primary of `epoch` has revoked its lease.
   void HandleResignation(Epoch epoch, NodeId successor_id);
   void HandleOwnResignation();
-  void HandleVoteRequest(const wire::Message& message);
+  // `needs_donor` is the result of RaftRepair::NeedsDonor.
+  void HandleVoteRequest(const wire::Message& message, bool needs_donor);
   void HandleVoteResponse(const wire::Message& message);
   void HandleVoteDurable();
   // Abandons the campaign, if any.
@@ -36,7 +38,10 @@ class RaftElection {
 
  private:
   bool CanCampaign() const;
-  bool HasEnoughVotes() const;
+  size_t CountVotes() const;
+  bool HasMajority() const;
+  bool CanBeDonor() const;
+  void SendRepairOffers();
   void StartRound(RaftRole role);
   void PostponeCampaign(Duration delay);
   Duration GetRetryDelay() const;
@@ -50,8 +55,9 @@ class RaftElection {
   Epoch resigned_epoch_{};
   // Epochs in which this node voted since it last heard from a primary.
   int failed_election_count_ = 0;
-  // For each node that granted the current round, whether it has lost entries.
-  absl::btree_map<NodeId, bool> votes_;
+  absl::btree_set<NodeId> votes_;  // The nodes that granted the current round.
+  // The boot nonce of each voter that refused the current round and needs a donor.
+  absl::btree_map<NodeId, uint64_t> damaged_voters_;
 };
 
 }  // namespace tallydb

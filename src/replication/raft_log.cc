@@ -6,6 +6,21 @@
 
 namespace tallydb {
 
+Status ValidateEntries(LogPosition previous, const std::vector<LogEntry>& entries,
+                       Epoch current_epoch) {
+  for (const LogEntry& entry : entries) {
+    const LogPosition position = entry.GetPosition();
+    if (position.index != previous.index + 1 || position.epoch < previous.epoch ||
+        position.epoch > current_epoch) {
+      return MakeError(StatusCode::kProtocolViolation,
+                       "entry ({}, {}) cannot follow ({}, {}) in epoch {}", position.epoch,
+                       position.index, previous.epoch, previous.index, current_epoch);
+    }
+    previous = position;
+  }
+  return MakeOkStatus();
+}
+
 RaftLog::RaftLog(RaftInitialState& initial_state)
     : epoch_starts_{initial_state.base_position},
       last_index_(initial_state.last_index),
@@ -63,6 +78,21 @@ Status RaftLog::AppendEntry(LogEntry entry) {
   if (untaken_writes_.empty()) BeginWrite();
   untaken_writes_.back().entries.push_back(std::move(entry));
   pending_writes_.back().last_index = last_index_;
+  return MakeOkStatus();
+}
+
+Status RaftLog::MergeEntries(std::vector<LogEntry> entries, LogIndex fixed_index) {
+  for (LogEntry& entry : entries) {
+    if (HasPosition(entry.GetPosition())) continue;
+    const LogIndex index = entry.GetIndex();
+    if (index <= fixed_index) {
+      return MakeError(StatusCode::kDataCorrupted,
+                       "entry ({}, {}) contradicts the local entry of epoch {}: commit_index={}",
+                       entry.GetEpoch(), index, GetPosition(index).epoch, commit_index_);
+    }
+    if (index <= last_index_) TruncateAfter(index - 1);
+    RETURN_IF_ERROR(AppendEntry(std::move(entry)));
+  }
   return MakeOkStatus();
 }
 

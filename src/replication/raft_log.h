@@ -11,6 +11,11 @@
 
 namespace tallydb {
 
+// Fails unless `entries` are consecutive, follow `previous` and have no epoch after
+// `current_epoch`.
+Status ValidateEntries(LogPosition previous, const std::vector<LogEntry>& entries,
+                       Epoch current_epoch);
+
 // Raft's view of the local log: positions and memberships without payloads, and the writes that the
 // driver has yet to complete.
 class RaftLog {
@@ -42,8 +47,10 @@ class RaftLog {
   // `entry` must follow the last position. Fails, and changes nothing, if it is a malformed
   // membership entry.
   Status AppendEntry(LogEntry entry);
-  // Requires `index` in [commit index, last index).
-  void TruncateAfter(LogIndex index);
+  // Appends those of another node's `entries` that the log lacks, and truncates the ones that they
+  // contradict; fails if one of these is at or below `fixed_index`, which is at least the commit
+  // index. The log must hold the predecessor of the first entry.
+  Status MergeEntries(std::vector<LogEntry> entries, LogIndex fixed_index);
   // Requires `index` <= last index. Ignores a lower value than the current one.
   void AdvanceCommitIndex(LogIndex index);
   void HandlePurge(LogIndex index);
@@ -57,6 +64,8 @@ class RaftLog {
     LogIndex last_index{};  // Lowered by a later truncation.
   };
 
+  // Requires `index` in [commit index, last index).
+  void TruncateAfter(LogIndex index);
   void BeginWrite();
 
   // The base position, then the first position of each later epoch.

@@ -22,7 +22,7 @@ Status RaftReplica::HandleAppendRequest(const wire::Message& message,
   const wire::AppendRequest& request = message.append_request();
   RaftLog& log = context_.log;
   const LogPosition previous = DecodePosition(request.previous_position());
-  RETURN_IF_ERROR(ValidateEntries(previous, entries));
+  RETURN_IF_ERROR(ValidateEntries(previous, entries, context_.GetEpoch()));
   if (GetPrimaryId() == NodeId{}) {
     primary_epoch_ = context_.GetEpoch();
     primary_commit_index_ = LogIndex{};
@@ -51,7 +51,8 @@ Status RaftReplica::HandleAppendRequest(const wire::Message& message,
 
   if (log.HasPosition(previous)) {
     const LogIndex last_index = previous.index + entries.size();
-    RETURN_IF_ERROR(AppendEntries(std::move(entries)));
+    RETURN_IF_ERROR(
+        log.MergeEntries(std::move(entries), std::max(log.GetCommitIndex(), received_index_)));
     received_index_ = std::max(received_index_, last_index);
   } else {
     RejectRequest(request);
@@ -59,39 +60,6 @@ Status RaftReplica::HandleAppendRequest(const wire::Message& message,
   // A heartbeat can overtake the entries that it reports as committed.
   primary_commit_index_ = std::max(primary_commit_index_, LogIndex{request.commit_index()});
   log.AdvanceCommitIndex(std::min(primary_commit_index_, received_index_));
-  return MakeOkStatus();
-}
-
-Status RaftReplica::ValidateEntries(LogPosition previous,
-                                    const std::vector<LogEntry>& entries) const {
-  for (const LogEntry& entry : entries) {
-    const LogPosition position = entry.GetPosition();
-    if (position.index != previous.index + 1 || position.epoch < previous.epoch ||
-        position.epoch > context_.GetEpoch()) {
-      return MakeError(StatusCode::kProtocolViolation,
-                       "entry ({}, {}) cannot follow ({}, {}) in epoch {}", position.epoch,
-                       position.index, previous.epoch, previous.index, context_.GetEpoch());
-    }
-    previous = position;
-  }
-  return MakeOkStatus();
-}
-
-Status RaftReplica::AppendEntries(std::vector<LogEntry> entries) {
-  RaftLog& log = context_.log;
-  for (LogEntry& entry : entries) {
-    if (log.HasPosition(entry.GetPosition())) continue;
-    const LogIndex index = entry.GetIndex();
-    if (index <= std::max(log.GetCommitIndex(), received_index_)) {
-      return MakeError(StatusCode::kDataCorrupted,
-                       "entry ({}, {}) of node {} contradicts the local entry of epoch {}: "
-                       "commit_index={}",
-                       entry.GetEpoch(), index, primary_id_, log.GetPosition(index).epoch,
-                       log.GetCommitIndex());
-    }
-    if (index <= log.GetLastIndex()) log.TruncateAfter(index - 1);
-    RETURN_IF_ERROR(log.AppendEntry(std::move(entry)));
-  }
   return MakeOkStatus();
 }
 

@@ -24,8 +24,6 @@ class RaftReplica {
   void Flush();
 
  private:
-  Status ValidateEntries(LogPosition previous, const std::vector<LogEntry>& entries) const;
-  Status AppendEntries(std::vector<LogEntry> entries);
   void RejectRequest(const wire::AppendRequest& request);
   LogIndex GetDurableMatchIndex() const;
   void SendResponse(wire::Message& message);

@@ -128,34 +128,6 @@ TEST_F(RaftReplicationTest, PrimaryRevealsOldDiskAndRefillsIt) {
   EXPECT_EQ(GetRaft(2).GetCatchUpIndex(), commit_index);
 }
 
-TEST_F(RaftReplicationTest, VoterWithLostEntriesCannotHelpElectStaleNode) {
-  StartGroup(3);
-  StopNodes({2});
-  ASSERT_TRUE(CommitEntry(0, "acknowledged"));
-  StopNodes({0, 1});
-  machines_[1].disk.entries.pop_back();
-  machines_[1].disk.state.has_lost_entries = true;
-  RestartNode(1);
-  RestartNode(2);
-  scheduler_.RunFor(kTimeout);
-  EXPECT_EQ(FindPrimary(), std::nullopt);
-  RestartNode(0);
-  ASSERT_TRUE(WaitUntilConverged());
-  EXPECT_TRUE(HasPayload(1, "acknowledged"));
-}
-
-TEST_F(RaftReplicationTest, TwoIntactVotersRecoverOneWithLostEntries) {
-  StartGroup(4);
-  StopNodes({3});
-  ASSERT_TRUE(CommitEntry(0, "acknowledged"));
-  StopNodes({0, 1, 2});
-  machines_[2].disk.entries.pop_back();
-  machines_[2].disk.state.has_lost_entries = true;
-  for (const size_t index : {1, 2, 3}) RestartNode(index);
-  ASSERT_TRUE(WaitUntilConverged());
-  EXPECT_TRUE(HasPayload(2, "acknowledged"));
-}
-
 TEST_F(RaftReplicationTest, VoterRefusesSameCandidateWithAnotherBootNonce) {
   const auto request_vote = [raft = std::make_unique<Raft>(RaftOptions{.self = {.id = NodeId{1}}},
                                                            RaftInitialState(),

@@ -39,10 +39,13 @@ struct RaftPersistentState {
   Epoch epoch{};
   NodeId voted_for{};
   uint64_t voted_for_boot_nonce = 0;
-  // The log can lack entries that this node has acknowledged. The driver sets and persists this
-  // before it discards a damaged part of the synced log; Raft clears it after catching up.
+  // The log can lack entries that this node has acknowledged, so it neither votes nor campaigns.
+  // The driver sets and persists this before it discards a damaged part of the synced log; Raft
+  // clears it after catching up.
   bool has_lost_entries = false;
   bool has_joined = false;
+  // While its log is empty, this node tries to found a group (raft_founder.h).
+  bool is_founder = false;
 
   bool operator==(const RaftPersistentState&) const = default;
 };
@@ -101,9 +104,9 @@ struct RaftOutput {
   std::vector<OutgoingMessage> messages;
   // Primary: sequence one membership entry with this content in the current epoch.
   std::optional<Membership> membership_to_append;
-  // Replica: the primary at this peer address has purged entries that this log lacks. Download a
-  // checkpoint, destroy this object, install the checkpoint unless the log contains its position
-  // by then, and construct a new object. Repeats while the condition lasts.
+  // Replica: the primary or donor at this peer address has purged entries that this log lacks.
+  // Download a checkpoint, destroy this object, install the checkpoint unless the log contains its
+  // position by then, and construct a new object. Repeats while the condition lasts.
   std::optional<std::string> seed_source_address;
 };
 

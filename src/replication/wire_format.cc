@@ -61,6 +61,7 @@ std::string EncodeRaftState(const RaftPersistentState& state) {
   message.set_voted_for_boot_nonce(state.voted_for_boot_nonce);
   message.set_has_lost_entries(state.has_lost_entries);
   message.set_has_joined(state.has_joined);
+  message.set_is_founder(state.is_founder);
   return message.SerializeAsString();
 }
 
@@ -71,7 +72,8 @@ Result<RaftPersistentState> DecodeRaftState(std::string_view bytes) {
                              .voted_for = NodeId{message.voted_for()},
                              .voted_for_boot_nonce = message.voted_for_boot_nonce(),
                              .has_lost_entries = message.has_lost_entries(),
-                             .has_joined = message.has_joined()};
+                             .has_joined = message.has_joined(),
+                             .is_founder = message.is_founder()};
 }
 
 }  // namespace tallydb

@@ -22,19 +22,21 @@ Status FoundGroup(const DataDirectory& directory, const NodeConfig& config,
                   const GroupFoundation& foundation) {
   const std::vector<Member>& members = foundation.membership.members;
   const auto self = std::ranges::find(members, config.peer_address, &Member::peer_address);
-  CHECK(self != members.end(), "peer_address={} is not a founding member", config.peer_address);
+  CHECK(self != members.end() || members.empty(), "peer_address={} is not a founding member",
+        config.peer_address);
   RETURN_IF_ERROR(ReplaceFileAtomically(GetPosixFileSystem(),
                                         JoinPath(directory.GetPath(), kBootstrapFileName),
                                         foundation.administrator_verifier));
-  return directory.Initialize(*CreateRocksDbEngineFactory({}), self->id, foundation.membership);
+  RETURN_IF_ERROR(directory.Initialize(*CreateRocksDbEngineFactory({}),
+                                       members.empty() ? GenerateNodeId() : self->id,
+                                       foundation.membership));
+  return foundation.is_founder ? directory.MarkFounder() : MakeOkStatus();
 }
 
 }  // namespace
 
-NodeId MakeNodeId(uint64_t random_bits) { return NodeId{random_bits >> 11 | 1}; }
-
 NodeId GenerateNodeId() {
-  return MakeNodeId(LoadBigEndian<uint64_t>(GenerateRandomBytes(sizeof(uint64_t)).data()));
+  return NodeId{LoadBigEndian<uint64_t>(GenerateRandomBytes(sizeof(uint64_t)).data()) >> 11 | 1};
 }
 
 constexpr std::string_view kGeneratedPasswordPrefix = "generated-";

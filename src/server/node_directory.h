@@ -25,12 +25,14 @@ inline constexpr std::string_view kAdministratorName = "tallydb";
 
 // What the founding nodes of a new replica group have in common.
 struct GroupFoundation {
-  Membership membership;  // Must contain each node's peer_address.
+  // Must contain each node's peer_address. If it is empty, the node starts with an empty log, and
+  // the one founder forms the group of the nodes at its join_addresses (raft_founder.h).
+  Membership membership;
   std::string administrator_verifier;
+  bool is_founder = false;  // Only with an empty membership.
 };
 
 // An id has 53 bits, which are exact in every JSON parser.
-NodeId MakeNodeId(uint64_t random_bits);
 NodeId GenerateNodeId();
 // Returns a random password that needs no quoting in a shell or a URI.
 std::string GeneratePassword();

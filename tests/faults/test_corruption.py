@@ -1,6 +1,7 @@
 """A flipped bit in any kind of file is repaired or refused, and never changes an answer (H35, H41)."""
 
 import random
+import re
 
 import psycopg
 import pytest
@@ -55,6 +56,50 @@ def test_damaged_log_is_repaired_from_a_peer(start_fault_group, marker_index):
     group.start()
     group.wait_for_replicas()
     assert [read_markers(node) for node in group.nodes] == [markers] * len(group.nodes)
+
+
+@pytest.mark.parametrize("needs_seed", [False, True])
+def test_damaged_node_catches_up_from_a_voter_before_it_votes(start_fault_group, needs_seed):
+    """Of four voters, the primary stays down, one is damaged, and one may have missed the last commit."""
+    settings = {"log_segment_size_mb": 1, "log_retention_seconds": 1} if needs_seed else {}
+    group = start_fault_group(**settings)
+    markers = insert_markers(group)
+    primary = group.wait_for_primary()
+    damaged_node, *intact_nodes = group.get_replicas()
+    last_index = group.get_node_status(damaged_node)["last_log_index"]
+    if needs_seed:
+        group.kill_nodes([damaged_node])
+        with group.connect() as connection:
+            connection.execute("CREATE TABLE filler (id bigserial PRIMARY KEY, content text)")
+
+            def are_entries_purged():
+                connection.execute("INSERT INTO filler (content) VALUES (repeat('x', 200000))")
+                return all(
+                    group.get_node_status(node)["first_log_index"] > last_index + 1 for node in intact_nodes
+                )
+
+            wait_until(are_entries_purged, "both donors have purged the entries")
+    else:
+        group.kill_nodes(intact_nodes[:1])
+    markers.append(b"last")
+    with group.connect() as connection:
+        connection.execute("INSERT INTO markers VALUES (%s, %s)", (len(markers), markers[-1]))
+    group.kill()
+    damaged_node.disk.cut_power()
+    flip_bit(*find_marker(damaged_node.data_directory, LOG_FILES, markers[10]))
+
+    for node in (damaged_node, *intact_nodes):
+        group.launch_node(node)
+    new_primary = group.wait_for_primary(excluded_nodes=[primary])
+    for node in (new_primary, damaged_node):
+        assert wait_until(
+            lambda node=node: read_markers(node), f"{node} answers", ignored_errors=psycopg.OperationalError
+        ) == markers
+    # The election needs the damaged node's vote, so its log must show the catch-up before any primary.
+    output = group.get_output_path(damaged_node).read_text().partition("will catch up from its peers")[2]
+    before_election = re.split("following node|elected as the primary", output)[0]
+    assert "caught up after the loss of entries" in before_election, output
+    assert ("installed a seed" in before_election) == needs_seed, output
 
 
 @pytest.mark.parametrize("marker_index", [0, 10, -2])

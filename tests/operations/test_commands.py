@@ -5,11 +5,13 @@ import json
 import shutil
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import psycopg
 import pytest
 
+from operations.node_service import start_server
 from support.commands import run_tallydb
 from support.paths import TALLYDB_EXECUTABLE
 from support.replica_group import query_value
@@ -64,6 +66,26 @@ def test_init_leaves_foreign_files_alone(work_directory):
 
 def test_init_refuses_wildcard_as_peer_address(work_directory):
     assert "peer_listen_address" in get_error("init", "--data-dir", work_directory, "--host", "0.0.0.0")
+
+
+def test_init_founds_group_of_several_voters(work_directory, base_port):
+    directories = [work_directory / f"node{index}" for index in range(3)]
+    peers = [f"127.0.0.1:{base_port + 10 + index}" for index in range(3)]
+    init = ("init", "--set=memory_budget_mb=64", "--set=log_segment_size_mb=4")
+    first_node = (*init, "--data-dir", directories[0], "--port", base_port, "--found-with")
+    assert "distinct peer addresses" in get_error(*first_node, ",".join(peers))
+    run_tallydb(*first_node, ",".join(peers[1:]))
+    for index in (1, 2):
+        run_tallydb(*init, "--data-dir", directories[index], "--port", base_port + index, "--join", peers[0],
+                    "--credentials", directories[0] / "group.pem")
+    for directory in directories[:2]:
+        start_server(directory)
+    time.sleep(2)  # Two election timeouts.
+    assert "elected" not in (work_directory / "node0.log").read_text()
+    start_server(directories[2])
+    run_tallydb("member", "add", "--data-dir", directories[2])
+    members = json.loads(run_tallydb("status", "--data-dir", directories[0], "--json").stdout)["nodes"][0]["members"]
+    assert [(member["peer_address"], member["role"]) for member in members] == [(peer, "voter") for peer in peers]
 
 
 def test_start_reports_port_in_use(single_node_group, work_directory):
@@ -203,24 +225,45 @@ def test_fleet_starts_machine_by_machine(work_directory, base_port):
     def run_fleet(*arguments):
         return run_tallydb("fleet", *arguments, "--topology", topology_path).stdout
 
+    def get_groups():
+        return json.loads(run_fleet("status", "--json")).values()
+
     def has_serving_count(count):
         return all(group["primary"] and count == sum(node["role"] in ("primary", "replica")
                                                      for node in group["nodes"])
-                   for group in json.loads(run_fleet("status", "--json")).values())
+                   for group in get_groups())
+
+    def has_three_voters():
+        return all([member["role"] for member in node["members"]] == ["voter"] * 3
+                   for group in get_groups() for node in group["nodes"])
+
+    def list_member_ids():
+        return {node["node_id"] for group in get_groups() for node in group["nodes"]}
+
+    def erase_machine(machine):
+        assert "Stopped 2 nodes" in run_fleet("stop", f"--machine={machine}")
+        for data_directory in (work_directory / "data").glob(f"*@{machine}"):
+            shutil.rmtree(data_directory)
 
     run_fleet("init")
-    run_fleet("start", "--create", "--machine=a")
-    run_fleet("start", "--create", "--machine=b")
-    wait_until(lambda: has_serving_count(2), "two machines serve")
-    run_fleet("start", "--create", "--machine=c")
-    for data_directory in (work_directory / "data").glob("*@c"):
-        run_tallydb("member", "add", "--data-dir", data_directory)
-    assert has_serving_count(3)
-    assert "Stopped 2 nodes" in run_fleet("stop", "--machine=c")
-    for data_directory in (work_directory / "data").glob("*@c"):
-        shutil.rmtree(data_directory)
+    for machine in "abc":
+        run_fleet("start", "--create", f"--machine={machine}")
+    wait_until(lambda: has_serving_count(3), "three machines serve")
+    erase_machine("c")
     run_fleet("start", "--machine=c")
-    wait_until(lambda: has_serving_count(3), "the replacement machine serves")
+    wait_until(lambda: has_serving_count(3) and has_three_voters(), "the replacement machine votes")
+
+    # The first machine of `wallets` is erased, and founds nothing while the others are unreachable.
+    old_ids = list_member_ids()
+    for machine in "bc":
+        run_fleet("stop", f"--machine={machine}")
+    erase_machine("a")
+    run_fleet("start", "--create", "--machine=a")
+    nodes = [node for group in get_groups() for node in group["nodes"] if "node_id" in node]
+    assert [(node["last_log_index"], node["node_id"] in old_ids) for node in nodes] == [(0, False)] * 2
+    for machine in "bc":
+        run_fleet("start", "--create", f"--machine={machine}")
+    wait_until(lambda: has_serving_count(3), "the erased machine serves")
 
     assert run_fleet("status").count("3/3") == 2
     password = (work_directory / "secrets/wallets.password").read_text().strip()

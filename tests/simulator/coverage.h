@@ -27,6 +27,10 @@ enum class Counter : uint8_t {
   kOldDisks,
   kEmptyDisks,
   kCorruptedLogs,
+  kRepairsFromDonor,
+  kSeedsFromDonor,
+  kVotesAfterCatchUp,
+  kSuspensions,
   kSwitchovers,
   kMembershipChanges,
   kCount,
@@ -50,6 +54,10 @@ inline constexpr std::array<std::string_view, ToInteger(Counter::kCount)> kCount
     "old_disks",
     "empty_disks",
     "corrupted_logs",
+    "repairs_from_donor",
+    "seeds_from_donor",
+    "votes_after_catch_up",
+    "suspensions",
     "switchovers",
     "membership_changes"};
 

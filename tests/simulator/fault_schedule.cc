@@ -146,7 +146,10 @@ void FaultSchedule::PauseProcess() {
   Machine& machine = DrawMachine();
   if (machine.GetProcess() == nullptr) return;
   world_.TraceEvent("{} pauses", machine.GetName());
-  machine.GetProcess()->Pause(DrawFaultDuration());
+  if (world_.uses_read_lease || random_.DrawPercent(50))
+    return machine.GetProcess()->Pause(DrawFaultDuration());
+  world_.coverage.AddCount(Counter::kSuspensions);
+  machine.GetProcess()->Suspend(DrawFaultDuration());
 }
 
 void FaultSchedule::StallThread() {
@@ -278,16 +281,44 @@ void FaultSchedule::EraseDisk() {
   world_.TraceEvent("{} gets an empty disk", recovering_machine_->GetName());
   recovering_machine_->Crash(CrashKind::kKill, DrawFaultDuration());
   recovering_machine_->EraseDisk();
-  recovering_machine_->InitializeDirectory({});
+  recovering_machine_->InitializeForHandshake();
   world_.coverage.AddCount(Counter::kEmptyDisks);
 }
 
 void FaultSchedule::CorruptLog() {
-  if (CountVoters() % 2 == 1 || !CanLoseDisk()) return;
-  Machine& machine = DrawMachine();
+  if (!CanCorruptLog()) return;
+  CorruptLogOf(DrawMachine());
+  // Without a primary, the node depends on a donor.
+  if (random_.DrawPercent(50)) CrashAllMachines();
+}
+
+bool FaultSchedule::CanCorruptLog() {
+  return CountVoters() % 2 == 0 && CanLoseDisk() &&
+         world_.monitor.GetCommittedPosition() != LogPosition{};
+}
+
+void FaultSchedule::CorruptLogOf(Machine& machine) {
   machine.Crash(DrawCrashKind(), DrawFaultDuration());
   has_latent_corruption_ = machine.CorruptLog();
   if (has_latent_corruption_) world_.coverage.AddCount(Counter::kCorruptedLogs);
+}
+
+Machine* FaultSchedule::StopPrimaryAndCorruptReplica(Duration downtime) {
+  Machine* primary = FindPrimary(machines_);
+  Machine& replica = machines_[random_.DrawBelow(machines_.size())];
+  if (&replica == primary || !CanCorruptLog() ||
+      primary->GetNode()->GetStatus().membership.GetVoterCount() != 4)
+    return nullptr;
+  CorruptLogOf(replica);
+  // The others commit and purge entries that the replica will need.
+  if (random_.DrawPercent(50)) {
+    replica.StartAfter(downtime);
+    world_.scheduler.RunFor(random_.DrawDuration({}, 5 * election_timeout_));
+    replica.StartAfter(Duration::zero());
+  }
+  if (random_.DrawPercent(50)) CrashAllMachines();
+  primary->Crash(DrawCrashKind(), downtime);
+  return primary;
 }
 
 bool FaultSchedule::CanLoseDisk() {

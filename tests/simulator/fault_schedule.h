@@ -27,6 +27,9 @@ class FaultSchedule {
   // Disables one machine in one way for `duration`: it crashes, pauses, loses its links in one or
   // both directions, or has a disk that hangs or fails.
   void InjectMinorityFault(Duration duration);
+  // In a group of four voters, stops the primary for `downtime` and damages another node's log.
+  // Returns the stopped machine, or nullptr if this fault is not possible now.
+  Machine* StopPrimaryAndCorruptReplica(Duration downtime);
   // Ends every fault that does not end by itself.
   void HealFaults();
 
@@ -65,6 +68,8 @@ class FaultSchedule {
   CrashKind DrawCrashKind();
   Duration DrawFaultDuration();
   void ScheduleNetworkRepair();
+  void CorruptLogOf(Machine& machine);
+  bool CanCorruptLog();
   bool CanLoseDisk();
   size_t CountVoters() const;
   bool HasRecovered(Machine& machine) const;

@@ -43,12 +43,14 @@ Member Machine::GetMember() const {
 }
 
 void Machine::EraseDisk() {
+  ++erasure_count_;
   node_id_ = NodeId{world_.random.DrawBelow(1'000'000'000) + 1};
+  world_.monitor.SetSendObserver(node_id_,
+                                 [this](bool is_vote) { CheckCatchUpBeforeVote(is_vote); });
   ReplaceDisk(std::make_unique<SimulatedFileSystem>(world_.random.DrawInteger()));
 }
 
 void Machine::InitializeDirectory(const Membership& initial_membership) {
-  is_founding_member_ = !initial_membership.members.empty();
   Status status = CreateDurableDirectory(*disk_, options_.data_directory);
   if (status.IsOk()) {
     status = DataDirectory(*disk_, options_.data_directory)
@@ -57,9 +59,17 @@ void Machine::InitializeDirectory(const Membership& initial_membership) {
   CHECK(status.IsOk(), "cannot initialize {}: {}", GetName(), status.ToString());
 }
 
+void Machine::InitializeForHandshake() {
+  InitializeDirectory({});
+  if (GetName() != options_.join_addresses.front()) return;
+  CHECK(DataDirectory(*disk_, options_.data_directory).MarkFounder().IsOk(),
+        "cannot mark {} as the founder", GetName());
+}
+
 void Machine::ReplaceDisk(std::unique_ptr<SimulatedFileSystem> disk) {
   CHECK(process_ == nullptr, "{} is running", GetName());
   disk_ = std::move(disk);
+  position_required_for_vote_.reset();
   disk_->SetFaultInjector(
       [this](FileOperation, const std::string& path) { return InjectDiskFault(path); });
 }
@@ -77,6 +87,7 @@ void Machine::ScheduleUnlessRestarted(Duration delay, Task task) {
 
 void Machine::StartProcess() {
   world_.TraceEvent("{} starts as node {}", GetName(), node_id_);
+  committed_position_at_start_ = world_.monitor.GetCommittedPosition();
   SeededRandom& random = world_.random;
   // The lease tolerates a difference of a tenth between two clock rates.
   const double clock_rate = 0.96 + static_cast<double>(random.DrawBelow(81)) / 1000;
@@ -154,7 +165,8 @@ void Machine::FailOperations(uint64_t operation_count, uint64_t failure_count, i
 void Machine::ClearDiskFaults() { disk_fault_.reset(); }
 
 int Machine::InjectDiskFault(const std::string& path) {
-  if (process_ == nullptr) return 0;
+  if (process_ == nullptr || is_inspecting_disk_) return 0;
+  has_accessed_raft_state_ |= path.find("raft_state") != std::string::npos;
   if (process_->is_dead) return EIO;
   if (!disk_fault_) return 0;
   if (disk_fault_->remaining_operation_count > 0) {
@@ -171,6 +183,29 @@ int Machine::InjectDiskFault(const std::string& path) {
   }
   if (--disk_fault_->failure_count == 0) disk_fault_.reset();
   return fault.error_number;
+}
+
+// After a node has recorded a loss, its log must again cover the earlier commits before it votes.
+void Machine::CheckCatchUpBeforeVote(bool is_vote) {
+  is_inspecting_disk_ = true;
+  if (std::exchange(has_accessed_raft_state_, false) && !position_required_for_vote_) {
+    const auto state = DataDirectory(*disk_, options_.data_directory).ReadRaftState();
+    if (state.IsOk() && state->has_lost_entries)
+      position_required_for_vote_ = committed_position_at_start_;
+  }
+  if (is_vote && position_required_for_vote_) {
+    const Result<std::unique_ptr<Log>> log = OpenLogReadOnly(*disk_, options_.data_directory);
+    if (log.IsOk()) {
+      const LogPosition last = (*log)->GetLastPosition();
+      CHECK(last >= *position_required_for_vote_,
+            "P6: {} lost entries and votes with a log that ends at ({}, {}), before ({}, {})",
+            GetName(), last.epoch, last.index, position_required_for_vote_->epoch,
+            position_required_for_vote_->index);
+      world_.coverage.AddCount(Counter::kVotesAfterCatchUp);
+    }
+    position_required_for_vote_.reset();
+  }
+  is_inspecting_disk_ = false;
 }
 
 bool Machine::CorruptLog() {

@@ -22,7 +22,7 @@ class Machine {
   const std::string& GetName() const { return options_.peer_address; }
   Member GetMember() const;
   // False after its disk was erased; it must then join by itself.
-  bool IsFoundingMember() const { return is_founding_member_; }
+  bool IsFoundingMember() const { return erasure_count_ == 1; }
   SimulatedFileSystem& GetDisk() { return *disk_; }
   // These three return nullptr while the process is down.
   CommitNode* GetNode() { return IsRunning() ? process_->node.get() : nullptr; }
@@ -30,10 +30,12 @@ class Machine {
   SimulatedProcess* GetProcess() { return IsRunning() ? &process_->threads : nullptr; }
   NodeRole GetRole() const { return IsRunning() ? GetClient()->GetRole() : NodeRole::kUnavailable; }
 
-  // These three require that the process is down.
+  // These four require that the process is down.
   // Installs an empty disk and draws a new identity.
   void EraseDisk();
   void InitializeDirectory(const Membership& initial_membership);
+  // The node starts empty, and the first machine founds the group by a handshake.
+  void InitializeForHandshake();
   void ReplaceDisk(std::unique_ptr<SimulatedFileSystem> disk);
 
   void StartAfter(Duration delay);
@@ -74,14 +76,20 @@ class Machine {
   void DestroyProcess();
   void ScheduleUnlessRestarted(Duration delay, Task task);
   int InjectDiskFault(const std::string& path);
+  void CheckCatchUpBeforeVote(bool is_vote);
 
   World& world_;
   CommitOptions options_;
   NodeId node_id_{};
   std::unique_ptr<SimulatedFileSystem> disk_;
   std::optional<DiskFault> disk_fault_;
-  bool is_founding_member_ = false;
+  int erasure_count_ = 0;  // Includes the first, empty disk.
   bool has_corrupted_log_ = false;
+  bool is_inspecting_disk_ = false;       // Such reads are not subject to disk faults.
+  bool has_accessed_raft_state_ = false;  // Since the last inspection.
+  LogPosition committed_position_at_start_;
+  // Set from the time that the node records lost entries until its next vote.
+  std::optional<LogPosition> position_required_for_vote_;
   uint64_t schedule_generation_ = 0;
   std::unique_ptr<Process> process_;
 };

@@ -17,9 +17,11 @@ void ProtocolMonitor::CheckMessage(const OutgoingMessage& outgoing) {
     if (entry.GetType() == EntryType::kMembership) ++transition_count_;
     if (entry.GetEpoch() == epoch && entry.GetPosition() > last_sent_position_) {
       last_sent_position_ = entry.GetPosition();
+      epoch_start_indexes_.emplace(epoch, entry.GetIndex());
       CheckEnginePrepare(sender_id, entry);
     }
   }
+  send_observers_.at(sender_id)(message.has_vote_request() || message.vote_response().is_granted());
   const auto record_vote = [&](ProcessId candidate) {
     const auto [vote, is_new] = votes_.emplace(std::pair(sender_id, epoch), candidate);
     CHECK(vote->second == candidate, "node {} votes twice in epoch {}", sender_id, epoch);
@@ -30,12 +32,21 @@ void ProtocolMonitor::CheckMessage(const OutgoingMessage& outgoing) {
     CHECK(primary->second == sender, "epoch {} has two primaries: nodes {} and {}", epoch,
           primary->second.first, sender_id);
     if (is_new) ++transition_count_;
+    const LogIndex commit_index{message.append_request().commit_index()};
+    const auto epoch_start = epoch_start_indexes_.find(epoch);
+    if (epoch_start != epoch_start_indexes_.end() && commit_index >= epoch_start->second) {
+      committed_position_ = std::max(committed_position_, {epoch, commit_index});
+    }
   } else if (message.has_vote_request() && !message.vote_request().is_pre_vote()) {
     record_vote(sender);
   } else if (message.vote_response().is_granted() && !message.vote_response().is_pre_vote()) {
     record_vote({NodeId{message.recipient_id()}, message.vote_response().candidate_boot_nonce()});
-  } else if (message.has_resignation()) {
+  } else if (message.has_resignation() || message.has_repair_request()) {
     ++transition_count_;
+  } else if (message.has_repair_response()) {
+    coverage_.AddCount(message.repair_response().has_previous_position()
+                           ? Counter::kRepairsFromDonor
+                           : Counter::kSeedsFromDonor);
   }
 }
 

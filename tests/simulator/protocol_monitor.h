@@ -1,10 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <utility>
 
 #include "base/ids.h"
+#include "coverage.h"
 #include "engine/engine.h"
 #include "replication/peer_message.h"
 
@@ -14,14 +16,24 @@ namespace tallydb {
 // voters tolerate one wrong vote, and the log can replace a missing engine prepare.
 class ProtocolMonitor {
  public:
+  // `is_vote` is true for a vote or pre-vote, also the one that a candidate gives to itself.
+  using SendObserver = std::function<void(bool is_vote)>;
+
+  explicit ProtocolMonitor(Coverage& coverage) : coverage_(coverage) {}
+
   void CheckMessage(const OutgoingMessage& outgoing);
+  void SetSendObserver(NodeId node_id, SendObserver observer) {
+    send_observers_[node_id] = std::move(observer);
+  }
+  // The newest position that a primary has announced as committed.
+  LogPosition GetCommittedPosition() const { return committed_position_; }
   // `engine` must live as long as the node sends entries.
   void SetEngine(NodeId node_id, const Engine& engine) { engines_[node_id] = &engine; }
   // The node has an old disk, so it can repeat a vote.
   void ForgetVotes(NodeId voter_id);
 
-  // Counts granted votes, new primaries, resignations and membership entries: the moments at which
-  // a fault is most likely to expose a bug.
+  // Counts granted votes, new primaries, resignations, repair requests and membership entries: the
+  // moments at which a fault is most likely to expose a bug.
   uint64_t GetTransitionCount() const { return transition_count_; }
 
  private:
@@ -29,6 +41,10 @@ class ProtocolMonitor {
 
   void CheckEnginePrepare(NodeId primary_id, const LogEntry& entry) const;
 
+  Coverage& coverage_;
+  std::map<NodeId, SendObserver> send_observers_;
+  std::map<Epoch, LogIndex> epoch_start_indexes_;
+  LogPosition committed_position_;
   std::map<NodeId, const Engine*> engines_;
   LogPosition last_sent_position_;
   std::map<Epoch, ProcessId> primaries_;

@@ -37,6 +37,7 @@ CommitOptions DrawOptions(SeededRandom& random) {
   options.engine_sync_size_bytes = uint64_t{4096} << random.DrawBelow(8);
   options.maintenance_interval = 50ms;
   options.election_timeout = kElectionTimeout;
+  options.read_lease = random.DrawPercent(60);
   options.disk_timeout = 2 * kElectionTimeout;
   options.reopen_delay = kElectionTimeout;
   options.maximum_apply_lag = 50ms;
@@ -69,6 +70,7 @@ class Simulation {
       faults.HealFaults();
       RequireRecovery();
     }
+    if (world_.random.DrawPercent(25)) RequireProgressWithStoppedAndDamagedNode(faults);
     for (Machine& machine : machines_) machine.Crash(CrashKind::kPowerLoss, 1h);
     for (Machine& machine : machines_) machine.VerifyDirectory();
     world_.coverage.AddCount(Counter::kLostTransactions, world_.history.GetUncommittedCount());
@@ -83,6 +85,7 @@ class Simulation {
     const size_t machine_count = voter_count + (random.DrawPercent(15) ? 1 : 0);
     world_.client_interval = random.DrawDuration(2ms, 25ms);
     CommitOptions options = DrawOptions(random);
+    world_.uses_read_lease = options.read_lease;
     for (size_t index = 0; index < machine_count; ++index) {
       options.join_addresses.push_back(fmt::format("node{}", index));
     }
@@ -92,8 +95,13 @@ class Simulation {
       options.member_role = index < voter_count ? MemberRole::kVoter : MemberRole::kNonVoter;
       membership.members.push_back(machines_.emplace_back(world_, options).GetMember());
     }
+    const bool uses_handshake = machine_count > 1 && random.DrawPercent(25);
     for (Machine& machine : machines_) {
-      machine.InitializeDirectory(membership);
+      if (uses_handshake) {
+        machine.InitializeForHandshake();
+      } else {
+        machine.InitializeDirectory(membership);
+      }
       machine.StartAfter(random.DrawDuration({}, 5ms));
     }
   }
@@ -126,6 +134,15 @@ class Simulation {
     faults.InjectMinorityFault(4 * kMaximumOutage);
     while (world_.scheduler.GetElapsedTime() < fault_start + 2 * kMaximumOutage) {
       RequireCommit("with one faulty machine", kMaximumOutage);
+    }
+  }
+
+  void RequireProgressWithStoppedAndDamagedNode(FaultSchedule& faults) {
+    world_.accepts_new_work = true;
+    if (Machine* stopped_machine = faults.StopPrimaryAndCorruptReplica(2 * kRecoveryTimeout)) {
+      RequireCommit("with one stopped and one damaged machine", kRecoveryTimeout);
+      stopped_machine->StartAfter(Duration::zero());
+      RequireRecovery();
     }
   }
 

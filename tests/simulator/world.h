@@ -34,11 +34,12 @@ struct World {
   SeededRandom& random = scheduler.GetRandom();
   MemoryNetwork network{scheduler};
   History history;
-  ProtocolMonitor monitor;
-  std::vector<const Client*> clients;  // Of the running processes.
   Coverage coverage;
+  ProtocolMonitor monitor{coverage};
+  std::vector<const Client*> clients;  // Of the running processes.
   // The mean time between two bursts of a client.
   Duration client_interval{};
+  bool uses_read_lease = false;
   // While false, clients only decide their open prepares.
   bool accepts_new_work = true;
 };

@@ -28,6 +28,8 @@ class RaftTestGroup : public testing::Test {
   void StartGroup(size_t voter_count);
   // Starts a machine with an empty disk and a new identity, replacing machine `index` if it exists.
   void StartEmptyNode(size_t index, MemberRole role = MemberRole::kVoter);
+  // As StartEmptyNode, but leaves the machine stopped and without join addresses.
+  void ResetMachine(size_t index, MemberRole role);
   void RestartNode(size_t index);
   void StopNodes(std::initializer_list<size_t> indexes);
 
@@ -51,8 +53,6 @@ class RaftTestGroup : public testing::Test {
   std::deque<Machine> machines_;
 
  private:
-  void ResetMachine(size_t index, MemberRole role);
-
   uint64_t last_node_id_ = 0;
 };
 

@@ -122,8 +122,10 @@ SimulatedProcess::SimulatedProcess(SimulatedScheduler& scheduler, double clock_r
           scheduler.GetRandom().DrawDuration(std::chrono::seconds(1), std::chrono::hours(1))) {}
 
 MonotonicTime SimulatedProcess::GetMonotonicTime() const {
+  const Duration running_time =
+      std::max(scheduler_.GetElapsedTime(), suspension_end_) - suspended_time_;
   return MonotonicTime(monotonic_offset_ +
-                       std::chrono::floor<Duration>(scheduler_.GetElapsedTime() * clock_rate_));
+                       std::chrono::floor<Duration>(running_time * clock_rate_));
 }
 
 WallTime SimulatedProcess::GetWallTime() const {
@@ -137,6 +139,12 @@ std::unique_ptr<Executor> SimulatedProcess::CreateExecutor(std::string_view name
 
 void SimulatedProcess::Pause(Duration duration) {
   pause_end_ = std::max(pause_end_, scheduler_.GetElapsedTime() + duration);
+}
+
+void SimulatedProcess::Suspend(Duration duration) {
+  suspension_end_ = std::max(suspension_end_, scheduler_.GetElapsedTime()) + duration;
+  suspended_time_ += duration;
+  pause_end_ = std::max(pause_end_, suspension_end_);
 }
 
 void SimulatedProcess::StallExecutor(const std::string& name, Duration duration) {

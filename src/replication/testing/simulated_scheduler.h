@@ -80,6 +80,8 @@ class SimulatedProcess final : public Clock, public ExecutorFactory {
 
   // No task runs for `duration`, while the clocks advance.
   void Pause(Duration duration);
+  // As Pause, but the monotonic clock stops too, as in a suspended virtual machine.
+  void Suspend(Duration duration);
   // As Pause, for the executors named `name`: a blocked system call.
   void StallExecutor(const std::string& name, Duration duration);
   std::vector<std::string> ListExecutorNames() const;
@@ -94,6 +96,8 @@ class SimulatedProcess final : public Clock, public ExecutorFactory {
   const Duration monotonic_offset_;
   Duration wall_time_offset_ = std::chrono::years(56);
   Duration pause_end_{};
+  Duration suspension_end_{};
+  Duration suspended_time_{};  // The sum of all suspensions up to suspension_end_.
   std::map<std::string, Duration, std::less<>> stall_ends_;
 };
 

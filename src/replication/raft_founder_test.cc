@@ -1,0 +1,56 @@
+#include <gtest/gtest.h>
+
+#include "replication/testing/raft_test_group.h"
+
+namespace tallydb {
+namespace {
+
+class RaftFounderTest : public RaftTestGroup {
+ protected:
+  // Starts machine `index` of three with an empty disk. Machine 0 is the founder.
+  void StartNewMachine(size_t index) {
+    ResetMachine(index, MemberRole::kVoter);
+    machines_[index].options.join_addresses = {GetAddress(0), GetAddress(1), GetAddress(2)};
+    machines_[index].disk.state.is_founder = index == 0;
+    RestartNode(index);
+  }
+};
+
+TEST_F(RaftFounderTest, FoundsGroupOnceEveryNodeHasAnswered) {
+  StartNewMachine(0);
+  StartNewMachine(1);
+  scheduler_.RunFor(kTimeout);
+  EXPECT_TRUE(machines_[0].disk.entries.empty());
+  StartNewMachine(2);
+  ASSERT_TRUE(WaitUntilConverged());
+  EXPECT_EQ(GetRaft(2).GetCommittedMembership().GetVoterCount(), 3);
+}
+
+TEST_F(RaftFounderTest, ErasedFounderJoinsInsteadOfFoundingAgain) {
+  for (const size_t index : {0, 1, 2}) StartNewMachine(index);
+  ASSERT_TRUE(WaitUntilConverged());
+  ASSERT_TRUE(CommitEntry(0, "acknowledged"));
+  ASSERT_TRUE(WaitUntilConverged());
+  const NodeId erased_id = GetId(0);
+  network_.IsolateAddress(GetAddress(0));
+  StartNewMachine(0);
+  scheduler_.RunFor(kTimeout);
+  EXPECT_TRUE(machines_[0].disk.entries.empty());
+  network_.HealLinks();
+  scheduler_.RunFor(kTimeout);
+  EXPECT_TRUE(HasPayload(0, "acknowledged"));
+  EXPECT_TRUE(GetRaft(1).GetCommittedMembership().IsVoter(GetId(0)));
+  EXPECT_FALSE(GetRaft(1).GetCommittedMembership().IsVoter(erased_id));
+}
+
+TEST_F(RaftFounderTest, OneNodeWithDataPreventsFounding) {
+  for (const size_t index : {0, 1, 2}) StartNewMachine(index);
+  ASSERT_TRUE(WaitUntilConverged());
+  StartNewMachine(0);
+  StartNewMachine(1);
+  scheduler_.RunFor(kTimeout);
+  EXPECT_TRUE(machines_[0].disk.entries.empty());
+}
+
+}  // namespace
+}  // namespace tallydb
