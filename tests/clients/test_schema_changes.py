@@ -176,3 +176,16 @@ def test_ddl_that_waits_for_a_prepared_transaction_lets_other_statements_run(mod
         future.result()
         assert query_value(connection, "SELECT count(note) FROM waited") == 100
         assert query_value(connection, "SELECT count(*) FROM reserved") == 0
+
+
+def test_unnamed_statement_that_waits_for_ddl_returns_the_new_columns(single_node_group):
+    with (single_node_group.connect() as editor, single_node_group.connect() as reader,
+          concurrent.futures.ThreadPoolExecutor() as executor):
+        editor.execute("CREATE TABLE rates (id int); INSERT INTO rates VALUES (1)")
+        editor.execute("BEGIN; ALTER TABLE rates ALTER id TYPE bigint, ADD rate int DEFAULT 7")
+        cursor = executor.submit(reader.execute, "SELECT * FROM rates WHERE id = %s", [1], binary=True)
+        wait_until(lambda: query_value(editor, "SELECT count(*) FROM tallydb_lock_waits"), "the reader waits")
+        editor.execute("COMMIT")
+
+        assert cursor.result().fetchall() == [(1, 7)]
+        editor.execute("DROP TABLE rates")

@@ -72,9 +72,11 @@ def small_group(start_module_group):
 OVERSIZED_STATEMENTS = {
     "one_value": "SELECT length(repeat('x', 100000000))",
     "many_values": "SELECT " + ", ".join(f"length(repeat('x', 1000000 + {index}))" for index in range(100)),
-    "copies_in_result": "SELECT " + ", ".join(["a"] * 100) + " FROM (SELECT repeat('x', 1000000) OFFSET 0) t(a)",
+    "copies_in_result": "SELECT " + ", ".join(["a"] * 100)
+                        + " FROM (SELECT repeat('x', 1000000) OFFSET 0) t(a)",
     "aggregate": "SELECT length(string_agg(repeat('x', 1000), '')) FROM generate_series(1, 100000)",
-    "groups": "SELECT length(string_agg(repeat('x', 1000), '')) FROM generate_series(1, 100000) i GROUP BY i % 1000",
+    "groups": "SELECT length(string_agg(repeat('x', 1000), '')) FROM generate_series(1, 100000) i "
+              "GROUP BY i % 1000",
     "tokens": "SELECT 1 WHERE 1 IN (1" + ",1" * 200_000 + ")",
 }
 

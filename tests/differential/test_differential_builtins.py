@@ -9,19 +9,22 @@ FUNCTION_CALLS_QUERY = r"""
                FROM unnest(proargtypes[:pronargs - 1]) WITH ORDINALITY AS argument(type, number)))
     FROM pg_proc AS p
     WHERE pronamespace = 'pg_catalog'::regnamespace
-      AND NOT (proargtypes::oid[] || prorettype) && '{internal, cstring, trigger, pg_mcv_list}'::regtype[]::oid[]
+      AND NOT (proargtypes::oid[] || prorettype)
+          && '{internal, cstring, trigger, pg_mcv_list}'::regtype[]::oid[]
       AND coalesce(obj_description(p.oid, 'pg_proc'), '') !~
-          ('^(implementation of|I/O|aggregate (transition|final|combine|inverse)|less-equal|hash|deprecated|larger|'
-           || 'smaller|for use by|\(internal\)|.* comparison$|convert )')
+          ('^(implementation of|I/O|aggregate (transition|final|combine|inverse)|less-equal|hash|'
+           || 'deprecated|larger|smaller|for use by|\(internal\)|.* comparison$|convert )')
 """
 OPERATOR_CALLS_QUERY = """
     SELECT format('%s OPERATOR(pg_catalog.%s) NULL::%s',
                   'NULL::' || format_type(nullif(oprleft, 0), NULL), oprname, format_type(oprright, NULL))
     FROM pg_operator
 """
-CONCRETE_TYPES = {"anycompatiblearray": "int[]", "anyarray": "int[]", "anycompatible": "int", "anynonarray": "int",
-                  "anyelement": "int", "anyenum": "int", "anyrange": "int4range", "anymultirange": "int4multirange",
-                  '"any"[]': "text[]", '"any"': "text"}
+CONCRETE_TYPES = {
+    "anycompatiblearray": "int[]", "anyarray": "int[]", "anycompatible": "int", "anynonarray": "int",
+    "anyelement": "int", "anyenum": "int", "anyrange": "int4range", "anymultirange": "int4multirange",
+    '"any"[]': "text[]", '"any"': "text",
+}
 
 
 def get_sqlstate(connection, expression):

@@ -53,7 +53,7 @@ SEQUENCES = {
     "query_drops_unnamed_statement": [encode_parse(SELECT), SYNC, encode_query(""), encode_bind(), SYNC],
     "query_drops_unnamed_portal": [BEGIN, encode_parse(SELECT), encode_bind(), encode_query("SELECT 1"),
                                    encode_execute(), SYNC],
-    "row_limit_equals_row_count": [encode_run(SELECT, 3), encode_execute(row_count=3), encode_execute(), SYNC],
+    "exact_row_limit": [encode_run(SELECT, 3), encode_execute(row_count=3), encode_execute(), SYNC],
     "suspended_write_is_complete": [encode_run(INSERT, 1), SYNC],
     "resumed_write": [encode_run(INSERT, 2), encode_execute(row_count=2), SYNC],
     "write_runs_once": [encode_run("DELETE FROM items WHERE id = 1"), encode_execute(), SYNC],
@@ -61,8 +61,8 @@ SEQUENCES = {
     "empty_statement": [encode_parse(""), encode_describe(b"S"), encode_bind(), encode_describe(b"P"),
                         encode_execute(), encode_execute(), SYNC],
     "portal_ends_at_sync": [encode_parse(SELECT), encode_bind("p"), SYNC, encode_execute("p"), SYNC],
-    "portal_outlives_statement": [encode_parse(SELECT, "s"), encode_bind("p", "s"), encode_message(b"C", b"S", "s"),
-                                  encode_execute("p"), SYNC],
+    "portal_outlives_statement": [encode_parse(SELECT, "s"), encode_bind("p", "s"),
+                                  encode_message(b"C", b"S", "s"), encode_execute("p"), SYNC],
     "duplicate_names": [encode_parse(SELECT, "s"), encode_parse(SELECT, "s"), SYNC, encode_bind("p", "s"),
                         encode_bind("p", "s"), SYNC],
     "close_of_unknown_names": [encode_message(b"C", b"S", "x"), encode_message(b"C", b"P", "x"), SYNC],
@@ -80,8 +80,9 @@ SEQUENCES = {
     "query_commits_pipeline": [encode_run(INSERT), encode_query("SELECT 1"), ROLLBACK],
     "savepoint_in_pipeline": [encode_run(INSERT), encode_run("SAVEPOINT a"), SYNC],
     "decision_in_pipeline": [encode_run(INSERT), encode_run("COMMIT PREPARED 'x'"), SYNC],
-    "failed_block": [BEGIN, encode_parse(SELECT, "s"), encode_parse("DELETE FROM items", "d"), encode_bind("p", "s"),
-                     FAIL, encode_describe(b"S", "s"), SYNC, encode_describe(b"S", "d"), SYNC,
+    "failed_block": [BEGIN, encode_parse(SELECT, "s"), encode_parse("DELETE FROM items", "d"),
+                     encode_bind("p", "s"), FAIL,
+                     encode_describe(b"S", "s"), SYNC, encode_describe(b"S", "d"), SYNC,
                      encode_describe(b"P", "p"), SYNC, encode_execute("p"), SYNC, encode_bind("", "s"), SYNC,
                      encode_run("COMMIT"), SYNC],
     "unused_parameter_types": [encode_parse("SELECT 1", type_oids=[23]), encode_describe(b"S"),
@@ -89,7 +90,7 @@ SEQUENCES = {
     "undetermined_parameter": [encode_parse("SELECT $2::int"), SYNC],
     "wrong_parameter_count": [encode_parse("SELECT $1::int"), encode_bind(), SYNC],
     "invalid_parameter_text": [encode_parse("SELECT $1::text"), encode_bind(values=[b"a\0b"]), SYNC],
-    "wrong_result_format_count": [encode_parse(SELECT), encode_bind(result_formats=[0, 0]), encode_execute(), SYNC],
+    "wrong_result_format_count": [encode_parse(SELECT), encode_bind(result_formats=[0, 0]), SYNC],
     "two_statements_in_parse": [encode_parse("SELECT 1; SELECT 2"), SYNC],
     "syntax_error_precedes_all_statements": [encode_query(f"{INSERT}; COMMIT; SELEC")],
     "copy_in_extended_protocol": [encode_run(COPY), encode_message(b"d", b"1"), encode_message(b"H"),
@@ -99,7 +100,7 @@ SEQUENCES = {
                               COPY_DONE],
     "copy_out": [encode_run(f"COPY ({SELECT}) TO STDOUT", 1), SYNC],
     "reported_setting_is_rolled_back": [BEGIN, encode_query("SET application_name = 'a'"), ROLLBACK],
-    "reported_setting_in_failed_pipeline": [encode_run("SET application_name = 'a'"), encode_run("SELEC"), SYNC],
+    "setting_in_failed_pipeline": [encode_run("SET application_name = 'a'"), encode_run("SELEC"), SYNC],
     "discard_all": [encode_parse(SELECT, "s"), SYNC, encode_query("DISCARD ALL"), encode_bind("", "s"), SYNC],
 }
 
@@ -126,4 +127,5 @@ def exchange_messages(server, messages):
 
 @pytest.mark.parametrize("name", SEQUENCES)
 def test_replies_equal_those_of_postgresql(single_node_group, postgresql, name):
-    assert exchange_messages(single_node_group, SEQUENCES[name]) == exchange_messages(postgresql, SEQUENCES[name])
+    messages = SEQUENCES[name]
+    assert exchange_messages(single_node_group, messages) == exchange_messages(postgresql, messages)

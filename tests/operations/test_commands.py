@@ -164,7 +164,8 @@ def test_log_dump_uses_the_schema_of_each_entry(single_node_group):
             if row["operation"] == "put" and row["table"] != "pg_catalog"] == expected_rows
     assert "keyspace_" not in dump
     with follow_changes(single_node_group, first_index) as follower:
-        assert [follower.stdout.readline().decode() for _ in dump.splitlines()] == dump.splitlines(keepends=True)
+        for line in dump.splitlines(keepends=True):
+            assert follower.stdout.readline().decode() == line
 
 
 def test_follow_continues_through_failover(group):

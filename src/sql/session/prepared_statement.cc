@@ -33,7 +33,8 @@ Status PreparedStatement::UpdatePlan(SessionContext& context) {
       ASSIGN_OR_RETURN(plan, CompileStatement(parsed_->GetNode(), parsed_->GetTree()->GetText(),
                                               catalog, plan_->parameter_types));
     }
-    if (!std::ranges::equal(plan->result_columns, plan_->result_columns, {}, &ResultColumn::type,
+    if (!has_deferred_result_types_ &&
+        !std::ranges::equal(plan->result_columns, plan_->result_columns, {}, &ResultColumn::type,
                             &ResultColumn::type)) {
       return {StatusCode::kFeatureNotSupported, "cached plan must not change result type"};
     }
@@ -53,6 +54,18 @@ Status PreparedStatement::LockAndAuthorize(SessionContext& context) {
     is_authorized_ = true;
     ASSIGN_OR_RETURN(is_plan_current, LockTables(context, *plan_->catalog, plan_->tables));
   }
+  has_deferred_result_types_ = false;
+  return MakeOkStatus();
+}
+
+Status PreparedStatement::LockDescribedTables(SessionContext& context) {
+  for (bool is_plan_current = false; !is_plan_current;) {
+    RETURN_IF_ERROR(UpdatePlan(context));
+    // A role without the privileges must not delay DDL.
+    if (!is_authorized_ && !CheckTablePrivileges(context, plan_->tables).IsOk()) break;
+    ASSIGN_OR_RETURN(is_plan_current, LockTables(context, *plan_->catalog, plan_->tables));
+  }
+  has_deferred_result_types_ = false;
   return MakeOkStatus();
 }
 

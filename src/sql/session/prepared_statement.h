@@ -19,6 +19,11 @@ class PreparedStatement {
   // Replaces the statement by one that runs once, and whose types are therefore not fixed.
   void Reset(ParsedStatementPointer parsed);
 
+  // Lets DDL change the result types until the tables are next locked, because the client cannot
+  // know them yet.
+  void DeferResultTypes() { has_deferred_result_types_ = true; }
+  bool HasDeferredResultTypes() const { return has_deferred_result_types_; }
+
   const ParsedStatementPointer& GetParsed() const { return parsed_; }  // Null if it is empty.
   const std::vector<TypeId>& GetParameterTypes() const {
     return plan_ ? plan_->parameter_types : declared_types_;
@@ -31,12 +36,15 @@ class PreparedStatement {
   // Call after TransactionBlock::BeginStatement. Locks the tables of the query and checks the
   // privileges. The plan is then current until the transaction ends or runs DDL.
   Status LockAndAuthorize(SessionContext& context);
+  // The same without the checks, which belong to the execution.
+  Status LockDescribedTables(SessionContext& context);
 
  private:
   ParsedStatementPointer parsed_;
   std::vector<TypeId> declared_types_;  // Of a utility statement.
   std::shared_ptr<const CompiledStatement> plan_;
   bool has_fixed_types_ = false;
+  bool has_deferred_result_types_ = false;
   bool is_authorized_ = false;  // For `plan_`, whose catalog includes the grants.
 };
 

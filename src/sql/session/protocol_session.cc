@@ -76,7 +76,7 @@ class ProtocolSession final : public Session {
   Status DescribeStatement(std::string_view statement_name) override {
     return HandleMessage([&]() -> Status {
       ASSIGN_OR_RETURN(const auto* statement, runner_.FindStatement(statement_name));
-      RETURN_IF_ERROR(CheckDescriptionIsAllowed(**statement));
+      RETURN_IF_ERROR(PrepareDescription(**statement));
       std::vector<uint32_t> type_oids;
       for (const TypeId type : (*statement)->GetParameterTypes()) {
         type_oids.push_back(GetTypeOid(type));
@@ -89,7 +89,7 @@ class ProtocolSession final : public Session {
   Status DescribePortal(std::string_view portal_name) override {
     return HandleMessage([&]() -> Status {
       ASSIGN_OR_RETURN(const auto portal, runner_.GetPortals().Find(portal_name));
-      RETURN_IF_ERROR(CheckDescriptionIsAllowed(*portal->statement));
+      RETURN_IF_ERROR(PrepareDescription(*portal->statement));
       return runner_.SendDescription(*portal->statement, portal.get());
     });
   }
@@ -161,9 +161,16 @@ class ProtocolSession final : public Session {
     return transaction;
   }
 
-  Status CheckDescriptionIsAllowed(const PreparedStatement& statement) {
+  // PostgreSQL locks the tables at Parse, so an unnamed statement that waits for DDL gets the new
+  // result types instead of an error. Here the first description of its rows takes the locks.
+  Status PrepareDescription(PreparedStatement& statement) {
     if (GetResultColumnCount(statement) == 0) return MakeOkStatus();
-    return runner_.CheckStatementIsAllowed(statement.GetParsed().get());
+    RETURN_IF_ERROR(runner_.CheckStatementIsAllowed(statement.GetParsed().get()));
+    if (!statement.HasDeferredResultTypes()) return MakeOkStatus();
+    RETURN_IF_ERROR(runner_.BeginQuery());
+    RETURN_IF_ERROR(statement.LockDescribedTables(*context_));
+    context_->GetTransaction().EndStatement();
+    return MakeOkStatus();
   }
 
   static Status CheckBindRequest(const BindRequest& request, const PreparedStatement& statement) {

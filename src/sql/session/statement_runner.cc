@@ -39,9 +39,11 @@ Status StatementRunner::AddStatement(std::string_view name, ParsedStatementPoint
         unnamed_statement_ && unnamed_statement_->GetParsed() == parsed &&
         unnamed_statement_->GetPlan() && context_.GetTransactionCatalog().RefreshCatalog().IsOk() &&
         unnamed_statement_->GetPlan()->catalog == context_.GetTransactionCatalog().Get();
-    if (is_unchanged) return MakeOkStatus();
-    unnamed_statement_.reset();
-    ASSIGN_OR_RETURN(unnamed_statement_, PreparedStatement::Create(context_, std::move(parsed)));
+    if (!is_unchanged) {
+      unnamed_statement_.reset();
+      ASSIGN_OR_RETURN(unnamed_statement_, PreparedStatement::Create(context_, std::move(parsed)));
+    }
+    unnamed_statement_->DeferResultTypes();
     return MakeOkStatus();
   }
   if (named_statements_.size() == kMaximumPreparedStatementCount) {
