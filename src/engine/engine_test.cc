@@ -291,6 +291,97 @@ TEST_P(EngineTest, SnapshotsMatchAModelUnderRandomWrites) {
   EXPECT_GT(engine_->GetDurableIndex(), LogIndex{0}) << "a flush must advance it without Sync";
 }
 
+// Consumes a queue from its head. Some rows return to the consumed range through each kind of
+// write, and one row has many versions.
+TEST_P(EngineTest, QueueScansMatchAModel) {
+  std::mt19937_64 random(2);
+  const auto make_key = [](uint64_t number) {
+    return MakeKey(kTable, fmt::format("{:06}", number));
+  };
+  std::map<std::string, std::string> model;
+  std::vector<std::pair<std::shared_ptr<const EngineSnapshot>, RowList>> snapshots;
+  uint64_t last_number = 0;
+  for (uint64_t index = 1; index <= 600; ++index) {
+    MutationBuffer buffer;
+    std::map<std::string, std::string> new_rows;
+    for (uint64_t count = random() % 30; count > 0; --count)
+      new_rows[make_key(++last_number)] = "new";
+    if (random() % 10 == 0) new_rows[make_key(random() % (last_number + 1))] = "returned";
+    new_rows[make_key(999999)] = std::to_string(index);
+    uint64_t deletion_count = random() % 60;
+    for (auto row = model.begin(); row != model.end() && deletion_count-- > 0; ++row) {
+      if (random() % 20 != 0) new_rows.emplace(row->first, "");
+    }
+    for (const auto& [key, value] : new_rows)
+      value.empty() ? buffer.Delete(key) : buffer.Put(key, value);
+    buffer.ApplyTo(model);
+    if (random() % 60 == 0) {
+      Stage(buffer);
+      ASSERT_OK(engine_->Ingest(LogIndex{index}, kStagingId, {}));
+      ASSERT_OK(engine_->DiscardStaged(kStagingId));
+    } else if (random() % 2 == 0) {
+      ASSERT_OK(engine_->Prepare(MakeBranchId(index), buffer.GetMutations()));
+      ScanAll();
+      ASSERT_OK(engine_->Commit(MakeBranchId(index)));
+    } else {
+      Write(index, buffer);
+    }
+    snapshots.emplace_back(engine_->TakeSnapshot(), RowList(model.begin(), model.end()));
+    for (int count = 0; count < 3; ++count) {
+      const auto& [snapshot, rows] =
+          snapshots[index - 1 - random() % std::min<uint64_t>(index, 1 + 4 * count)];
+      ASSERT_EQ(GetValueOrAbort(ScanRows(*snapshot, MakeKeyspaceRange(kTable))), rows)
+          << "index=" << index;
+    }
+  }
+}
+
+// Each writer moves its one row to an unused key, forward or back into the deleted range.
+TEST_P(EngineTest, ScansOfADeletedRangeSeeConcurrentWrites) {
+  constexpr size_t kWriterCount = 3;
+  std::atomic<size_t> running_count = kWriterCount;
+  const auto make_key = [](uint64_t number, size_t writer) {
+    return MakeKey(kTable, fmt::format("{:06}-{}", number, writer));
+  };
+  std::vector<std::jthread> writers;
+  for (size_t writer = 0; writer < kWriterCount; ++writer)
+    Write(1, MutationBuffer().Put(make_key(0, writer), ""));
+  for (size_t writer = 0; writer < kWriterCount; ++writer) {
+    writers.emplace_back([&, writer] {
+      std::mt19937_64 random(writer);
+      for (uint64_t step = 1, number = 0; step < 3000; ++step) {
+        MutationBuffer buffer;
+        const uint64_t new_number =
+            number == step - 1 && random() % 50 == 0 && step > 1 ? random() % number : step;
+        buffer.Delete(make_key(number, writer)).Put(make_key(new_number, writer), "");
+        EXPECT_OK(engine_->Write(LogIndex{1}, buffer.GetMutations()));
+        number = new_number;
+        std::this_thread::yield();
+      }
+      --running_count;
+    });
+  }
+  while (running_count > 0) {
+    ASSERT_EQ(GetValueOrAbort(ScanRows(*engine_->TakeSnapshot(), MakeKeyspaceRange(kTable))).size(),
+              kWriterCount);
+  }
+}
+
+TEST_P(EngineTest, RepeatedScanOfADeletedRangeStaysOnTheEventLoop) {
+  Write(1, MutationBuffer().Put(key_b_, "1"));
+  MutationBuffer buffer;
+  for (int number = 0; number < 2500; ++number)
+    buffer.Delete(MakeKey(kTable, std::to_string(number)));
+  const auto older_snapshot = engine_->TakeSnapshot();  // Retains the tombstones in a compaction.
+  Write(2, buffer);
+  const auto snapshot = engine_->TakeSnapshot();
+  for (int count = 0; count < 2; ++count) ASSERT_OK(ScanRows(*snapshot, MakeKeyspaceRange(kTable)));
+
+  const auto cursor = snapshot->OpenCursor(MakeKeyspaceRange(kTable), ScanDirection::kForward);
+
+  EXPECT_EQ(GetValueOrAbort(cursor->Advance(ReadTier::kCacheOnly)), ReadOutcome::kFound);
+}
+
 TEST_P(EngineTest, ReadsRetainNoMemory) {
   Write(1, MutationBuffer().Put(key_a_, "1"));
   const auto older_snapshot = engine_->TakeSnapshot();

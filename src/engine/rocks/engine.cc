@@ -16,6 +16,7 @@
 #include "engine/rocks/conversions.h"
 #include "engine/rocks/directory_format.h"
 #include "engine/rocks/durability_tracker.h"
+#include "engine/rocks/empty_range_cache.h"
 #include "engine/rocks/guarded_file_system.h"
 #include "engine/rocks/metadata.h"
 #include "engine/rocks/snapshot.h"
@@ -95,6 +96,8 @@ class RocksDbEngine final : public Engine {
 
   Status Commit(BranchId id) override {
     ASSIGN_OR_RETURN(const Branch branch, ExtractBranch(id));
+    const EmptyRangeCache::WriteScope scope(*empty_ranges_,
+                                            branch.transaction->GetWriteBatch()->GetWriteBatch());
     RETURN_IF_ERROR(WriteWithIndex(id.position.index,
                                    *branch.transaction->GetCommitTimeWriteBatch(),
                                    [&] { return branch.transaction->Commit(); }));
@@ -123,6 +126,7 @@ class RocksDbEngine final : public Engine {
     }
     rocksdb::WriteBatch batch(size_bytes);
     RETURN_IF_ERROR(AppendToBatch(batch, mutations));
+    const EmptyRangeCache::WriteScope scope(*empty_ranges_, &batch);
     RETURN_IF_ERROR(WriteWithIndex(index, batch, [&] { return WriteUnlogged(batch); }));
     return HasDroppedKeyspace(mutations) ? ReloadMetadata().GetStatus() : MakeOkStatus();
   }
@@ -149,6 +153,7 @@ class RocksDbEngine final : public Engine {
   }
 
   std::shared_ptr<const EngineSnapshot> TakeSnapshot() override {
+    const uint64_t finished_write_number = empty_ranges_->GetFinishedWriteNumber();
     std::unique_ptr<rocksdb::Transaction> transaction;
     if (transactions_ != nullptr) {
       rocksdb::TransactionOptions options;
@@ -156,7 +161,7 @@ class RocksDbEngine final : public Engine {
       transaction.reset(transactions_->BeginTransaction({}, options));
     }
     return CreateSnapshot(readers_, *database_->GetRootDB(), std::move(transaction),
-                          GetDroppedKeyspaces());
+                          GetDroppedKeyspaces(), empty_ranges_, finished_write_number);
   }
 
   Result<std::unique_ptr<StagingWriter>> CreateStagingWriter(StagingId id) override {
@@ -175,6 +180,7 @@ class RocksDbEngine final : public Engine {
   // the sequence numbers of a memtable enclose those of an ingested file.
   Status Ingest(LogIndex index, StagingId id, std::span<const Mutation> mutations) override {
     RETURN_IF_ERROR(Sync());
+    const EmptyRangeCache::WriteScope scope(*empty_ranges_, /*batch=*/nullptr);
     RETURN_IF_ERROR(latch_->Update(staging_.Ingest(*database_, index, id, mutations)));
     RETURN_IF_ERROR(AdoptFlushedState());
     // HasNewerVersion ignores table files for a snapshot that is younger than the memtable, so
@@ -347,6 +353,7 @@ class RocksDbEngine final : public Engine {
   const std::shared_ptr<ErrorLatch> latch_ = std::make_shared<ErrorLatch>();
   const std::shared_ptr<DurabilityTracker> tracker_ = std::make_shared<DurabilityTracker>(latch_);
   const std::shared_ptr<ReaderRegistry> readers_ = std::make_shared<ReaderRegistry>();
+  const std::shared_ptr<EmptyRangeCache> empty_ranges_ = std::make_shared<EmptyRangeCache>();
   const std::unique_ptr<rocksdb::Env> environment_;
   const rocksdb::Options options_;
   StagingArea staging_;

@@ -1,6 +1,5 @@
 #include "engine/rocks/entry_tree.h"
 
-#include <boost/endian/conversion.hpp>
 #include <new>
 #include <thread>
 
@@ -10,17 +9,7 @@ namespace tallydb::rocks {
 namespace {
 
 constexpr size_t kCacheLineSizeBytes = 64;
-constexpr size_t kTrailerSizeBytes = 8;
 constexpr size_t kMaximumVarintSizeBytes = 5;
-
-std::string_view GetUserKey(std::string_view internal_key) {
-  return {internal_key.data(), internal_key.size() - kTrailerSizeBytes};
-}
-
-uint64_t GetTrailer(std::string_view internal_key) {
-  return boost::endian::load_little_u64(
-      reinterpret_cast<const unsigned char*>(GetUserKey(internal_key).end()));
-}
 
 }  // namespace
 

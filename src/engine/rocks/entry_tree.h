@@ -2,6 +2,7 @@
 
 #include <array>
 #include <atomic>
+#include <boost/endian/conversion.hpp>
 #include <cstdint>
 #include <string_view>
 
@@ -12,6 +13,16 @@ namespace tallydb::rocks {
 // Returns the internal key of a memtable entry: the user key, then eight little-endian bytes of
 // sequence number and type. The entry starts with that key's size as a varint.
 std::string_view GetInternalKey(const char* entry);
+
+inline constexpr size_t kTrailerSizeBytes = 8;
+inline std::string_view GetUserKey(std::string_view internal_key) {
+  return {internal_key.data(), internal_key.size() - kTrailerSizeBytes};
+}
+// Returns the sequence number times 256, plus the type.
+inline uint64_t GetTrailer(std::string_view internal_key) {
+  return boost::endian::load_little_u64(
+      reinterpret_cast<const unsigned char*>(GetUserKey(internal_key).end()));
+}
 
 // An insert-only B+tree of memtable entries, ordered by user key and then newest first. Nodes hold
 // the first 16 bytes of each key, so a search rarely reads an entry, and costs about two cache

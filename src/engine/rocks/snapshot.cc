@@ -1,17 +1,22 @@
 #include "engine/rocks/snapshot.h"
 
+#include <rocksdb/perf_context.h>
+
 #include <algorithm>
 #include <array>
 
 #include "engine/engine_common.h"
 #include "engine/rocks/conversions.h"
 #include "engine/rocks/guarded_file_system.h"
+#include "engine/rocks/tree_memtable.h"
 
 namespace tallydb::rocks {
 namespace {
 
 // A kCacheOnly step that passes more deleted or hidden versions moves off the event loop.
 constexpr uint64_t kSkippedVersionLimit = 2000;
+// A forward step that passes this many tombstones reports its range to the EmptyRangeCache.
+constexpr uint64_t kEmptyRangeTombstoneCount = 32;
 constexpr size_t kMaximumReadaheadBytes = 1 << 20;
 // A cursor reads this many rows singly. Later batches hold at most a quarter of the rows returned
 // before, which bounds the wasted work of a scan that stops early.
@@ -67,6 +72,8 @@ struct ReadContext {
   rocksdb::DB& database;
   const rocksdb::Snapshot* snapshot;
   std::shared_ptr<const KeyspaceList> dropped_keyspaces;
+  std::shared_ptr<EmptyRangeCache> empty_ranges;
+  EmptyRangeCache::SnapshotPosition position;
 
   bool IsHidden(std::string_view key) const {
     const KeyspaceId keyspace = GetKeyspace(key);
@@ -117,9 +124,14 @@ class Cursor final : public EngineCursor, private Reader {
       CreateIterator(/*has_skip_limit=*/true);
     }
     while (!is_at_end_) {
+      const uint64_t initial_tombstone_count = GetSkippedTombstoneCount();
       MoveIterator();
       needs_new_iterator_ = scope.NeedsDisk();
       if (needs_new_iterator_) return ReadOutcome::kNeedsDisk;
+      if (is_forward_ &&
+          GetSkippedTombstoneCount() - initial_tombstone_count >= kEmptyRangeTombstoneCount) {
+        RecordEmptyRange();
+      }
       if (iterator_->Valid()) {
         if (!AcceptRow()) continue;
         if (is_retry && tier != ReadTier::kCacheOnly && IsPageCacheInaccessible()) {
@@ -137,6 +149,17 @@ class Cursor final : public EngineCursor, private Reader {
       }
     }
     return ReadOutcome::kNotFound;
+  }
+
+  static uint64_t GetSkippedTombstoneCount() {
+    return rocksdb::get_perf_context()->internal_delete_skipped_count;
+  }
+
+  void RecordEmptyRange() {
+    if (!iterator_->status().ok()) return;
+    context_.empty_ranges->RecordRange(
+        context_.position, seek_key_,
+        iterator_->Valid() ? iterator_->key().ToStringView() : range_.end);
   }
 
   // Copies the rows after the current one, so that they share one acquisition of the access lock.
@@ -180,6 +203,7 @@ class Cursor final : public EngineCursor, private Reader {
     if (!is_forward_) options.iterate_lower_bound = &lower_bound_;  // Else seek_key_ is the bound.
     options.iterate_upper_bound = &upper_bound_;
     options.max_skippable_internal_keys = has_skip_limit ? kSkippedVersionLimit : 0;
+    const VisibleSequenceScope scope(is_forward_ ? context_.position.sequence : 0);
     iterator_.reset(context_.database.NewIterator(options));
     has_skip_limit_ = has_skip_limit;
     position_ = Position::kUnknown;
@@ -188,7 +212,11 @@ class Cursor final : public EngineCursor, private Reader {
   void MoveIterator() {
     const Position position = std::exchange(position_, Position::kUnknown);
     if (position == Position::kAtUnreadRow) return;
-    if (position == Position::kAtCopiedRow) {
+    std::string empty_range_end;
+    if (is_forward_ &&
+        context_.empty_ranges->FindRangeEnd(context_.position, seek_key_, empty_range_end)) {
+      iterator_->Seek(std::min(empty_range_end, range_.end));
+    } else if (position == Position::kAtCopiedRow) {
       is_forward_ ? iterator_->Next() : iterator_->Prev();
     } else if (is_forward_) {
       iterator_->Seek(seek_key_);
@@ -308,10 +336,15 @@ class Snapshot final : public EngineSnapshot, private Reader {
 std::shared_ptr<const EngineSnapshot> CreateSnapshot(
     std::shared_ptr<ReaderRegistry> registry, rocksdb::DB& database,
     std::unique_ptr<rocksdb::Transaction> transaction,
-    std::shared_ptr<const KeyspaceList> dropped_keyspaces) {
-  ReadContext context{std::move(registry), database,
-                      transaction ? transaction->GetSnapshot() : nullptr,
-                      std::move(dropped_keyspaces)};
+    std::shared_ptr<const KeyspaceList> dropped_keyspaces,
+    std::shared_ptr<EmptyRangeCache> empty_ranges, uint64_t finished_write_number) {
+  const rocksdb::Snapshot* const snapshot = transaction ? transaction->GetSnapshot() : nullptr;
+  ReadContext context{std::move(registry),
+                      database,
+                      snapshot,
+                      std::move(dropped_keyspaces),
+                      std::move(empty_ranges),
+                      {finished_write_number, snapshot ? snapshot->GetSequenceNumber() : 0}};
   return std::make_shared<Snapshot>(std::move(context), std::move(transaction));
 }
 

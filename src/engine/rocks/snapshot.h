@@ -5,6 +5,7 @@
 
 #include <memory>
 
+#include "engine/rocks/empty_range_cache.h"
 #include "engine/rocks/metadata.h"
 #include "engine/rocks/reader_registry.h"
 #include "engine/snapshot.h"
@@ -16,6 +17,7 @@ namespace tallydb::rocks {
 std::shared_ptr<const EngineSnapshot> CreateSnapshot(
     std::shared_ptr<ReaderRegistry> registry, rocksdb::DB& database,
     std::unique_ptr<rocksdb::Transaction> transaction,
-    std::shared_ptr<const KeyspaceList> dropped_keyspaces);
+    std::shared_ptr<const KeyspaceList> dropped_keyspaces,
+    std::shared_ptr<EmptyRangeCache> empty_ranges, uint64_t finished_write_number);
 
 }  // namespace tallydb::rocks

@@ -1,12 +1,15 @@
 #include "engine/rocks/tree_memtable.h"
 
 #include <new>
+#include <string>
 
 #include "engine/rocks/bump_allocator.h"
 #include "engine/rocks/entry_tree.h"
 
 namespace tallydb::rocks {
 namespace {
+
+thread_local rocksdb::SequenceNumber thread_visible_sequence = 0;
 
 class TreeIterator : public rocksdb::MemTableRep::Iterator {
  public:
@@ -16,12 +19,11 @@ class TreeIterator : public rocksdb::MemTableRep::Iterator {
   const char* key() const override { return leaf_.entries[index_]; }
 
   void Next() override {
-    if (++index_ < leaf_.entry_count || !EnterNextLeaf()) return;
-    // Entries lie in insertion order, so a scan would miss the cache on each of them.
-    for (int index = 0; index < leaf_.entry_count; ++index) {
-      __builtin_prefetch(leaf_.entries[index]);
-      __builtin_prefetch(leaf_.entries[index] + 64);
-    }
+    const char* const previous_entry = key();
+    AdvanceEntry();
+    if (visible_sequence_ == 0) return;
+    const std::string_view previous_key = GetInternalKey(previous_entry);
+    if (GetTrailer(previous_key) >> 8 <= visible_sequence_) SkipVersions(GetUserKey(previous_key));
   }
 
   void Prev() override {
@@ -51,6 +53,28 @@ class TreeIterator : public rocksdb::MemTableRep::Iterator {
   }
 
  private:
+  void AdvanceEntry() {
+    if (++index_ < leaf_.entry_count || !EnterNextLeaf()) return;
+    // Entries lie in insertion order, so a scan would miss the cache on each of them.
+    for (int index = 0; index < leaf_.entry_count; ++index) {
+      __builtin_prefetch(leaf_.entries[index]);
+      __builtin_prefetch(leaf_.entries[index] + 64);
+    }
+  }
+
+  void SkipVersions(std::string_view user_key) {
+    const auto is_version = [&](int index) {
+      return GetUserKey(GetInternalKey(leaf_.entries[index])) == user_key;
+    };
+    if (!Valid() || !is_version(index_)) return;
+    if (is_version(leaf_.entry_count - 1)) {
+      // A zero trailer follows every version.
+      Seek(std::string(user_key).append(kTrailerSizeBytes, '\0'), nullptr);
+    } else {
+      while (is_version(index_)) ++index_;
+    }
+  }
+
   bool EnterNextLeaf() {
     if (leaf_.next_leaf == nullptr) return false;
     EntryTree::CopyNextLeaf(leaf_);
@@ -59,6 +83,7 @@ class TreeIterator : public rocksdb::MemTableRep::Iterator {
   }
 
   const EntryTree& tree_;
+  const rocksdb::SequenceNumber visible_sequence_ = thread_visible_sequence;
   EntryTree::LeafCopy leaf_;
   int index_ = 0;
 };
@@ -143,5 +168,11 @@ class TreeMemtableFactory final : public rocksdb::MemTableRepFactory {
 std::shared_ptr<rocksdb::MemTableRepFactory> CreateTreeMemtableFactory() {
   return std::make_shared<TreeMemtableFactory>();
 }
+
+VisibleSequenceScope::VisibleSequenceScope(rocksdb::SequenceNumber sequence) {
+  thread_visible_sequence = sequence;
+}
+
+VisibleSequenceScope::~VisibleSequenceScope() { thread_visible_sequence = 0; }
 
 }  // namespace tallydb::rocks
