@@ -23,6 +23,31 @@ TEST_P(IsolationTest, RepeatableReadRejectsNewerVersionWithEqualValue) {
   EXPECT_EQ(LockRow(*transaction, "a"), "40001");
 }
 
+TEST_P(IsolationTest, ReadOfAnOldSnapshotDoesNotHideANewerVersion) {
+  const auto reader = Begin(kRepeatableRead);
+  CommitRows({{"a", "absent"}, {"b", "3"}});
+  // A large transaction installs no versions.
+  Rows rows = {{"b", "4"}};
+  for (int number = 0; number < 20000; ++number) rows[std::to_string(number)] = "0";
+  CommitRows(rows);
+
+  EXPECT_EQ(ReadRow(*reader, "a"), "1");
+  EXPECT_EQ(ReadRow(*reader, "b"), "2");
+
+  EXPECT_EQ(ReadRow(*Begin(), "a"), "absent");
+  EXPECT_EQ(ReadRow(*Begin(), "b"), "4");
+  EXPECT_EQ(ReadRow(*reader, "b"), "2");
+  EXPECT_EQ(LockRow(*reader, "b"), "40001");
+}
+
+TEST_P(IsolationTest, SnapshotReadCachesTheRowForALock) {
+  EXPECT_EQ(ReadRow(*Begin(), "a"), "1");
+  const uint64_t miss_count = database_.GetManager().GetStatistics().row_cache_miss_count;
+  EXPECT_EQ(LockRow(*Begin(), "a"), "1");
+  EXPECT_EQ(database_.GetManager().GetStatistics().row_cache_miss_count - miss_count,
+            GetParam() == 0 ? 1 : 0);
+}
+
 TEST_P(IsolationTest, RepeatableReadRejectsPendingDeletionAndIgnoresNewRow) {
   const auto transaction = Begin(kRepeatableRead);
   CommitRows({{"c", "3"}});

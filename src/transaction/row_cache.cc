@@ -54,11 +54,11 @@ RowEntry* RowCache::FindEntry(std::string_view key, uint64_t hash) const {
   return entry;
 }
 
-RowEntry& RowCache::AddEntry(std::string_view key, uint64_t hash) {
+RowEntry& RowCache::AddEntry(std::string_view key, uint64_t hash, size_t value_capacity) {
   if (++entry_count_ > buckets_.size()) GrowBuckets();
   RowEntry*& head = buckets_[GetBucketIndex(hash)];
   head = AllocateEntry({.next = head, .hash = hash, .version = {.write_index = GetWriteBound(key)}},
-                       key, 0);
+                       key, value_capacity);
   size_bytes_ += GetEntrySize(*head);
   return *head;
 }

@@ -58,7 +58,7 @@ class RowCache {
 
   RowEntry* FindEntry(std::string_view key, uint64_t hash) const;
   // Adds an entry with unknown presence. The key must have none.
-  RowEntry& AddEntry(std::string_view key, uint64_t hash);
+  RowEntry& AddEntry(std::string_view key, uint64_t hash, size_t value_capacity = 0);
   // Can move the entry; returns its new address.
   RowEntry& SetValue(RowEntry& entry, std::string_view value);
   // Call after `entry` has lost its lock. Can erase it and other entries.
@@ -68,6 +68,8 @@ class RowCache {
   void InvalidateEntries(uint64_t hash, LogIndex index);
   // Records that keys without an entry can have been written as late as `index`.
   void RaiseWriteBounds(LogIndex index);
+  // If `key` has no entry, it was not written after this index.
+  LogIndex& GetWriteBound(std::string_view key);
   void EraseUnlockedEntries();
 
   size_t GetSizeBytes() const { return size_bytes_ + buckets_.size() * sizeof(RowEntry*); }
@@ -75,7 +77,6 @@ class RowCache {
  private:
   size_t GetBucketIndex(uint64_t hash) const { return hash >> 2 & (buckets_.size() - 1); }
   RowEntry** FindLink(const RowEntry& entry);
-  LogIndex& GetWriteBound(std::string_view key);
   void EraseEntry(RowEntry** link);
   void EraseTransientEntries(LogIndex published_index);
   void EvictEntries(LogIndex published_index, size_t capacity_bytes);

@@ -217,6 +217,20 @@ RowPresence RowTable::ReadAtIndex(std::string_view key, LogIndex view_index, std
   return entry->version.presence;
 }
 
+void RowTable::CacheRow(std::string_view key, LogIndex view_index, std::string_view value) {
+  const uint64_t hash = HashRowKey(key);
+  Shard& shard = GetShard(hash);
+  const ShardGuard guard(shard);
+  if (shard.cache.GetWriteBound(key) > view_index || shard.cache.FindEntry(key, hash) ||
+      shard.FindHolder(nullptr, hash, [](const LockOwner&, RowModeSet) { return true; })) {
+    return;
+  }
+  RowEntry& entry = shard.cache.SetValue(shard.cache.AddEntry(key, hash, value.size()), value);
+  entry.version.presence = RowPresence::kPresent;
+  entry.is_worth_caching = true;
+  shard.cache.RetireEntry(entry, publications_.GetPublishedIndex(), shard_capacity_bytes_);
+}
+
 void RowTable::SetHolderModes(ShardGuard& guard, RowLock& lock, LockOwner& owner,
                               RowModeSet modes) {
   RowLock::Holder* holder = lock.FindHolder(owner);

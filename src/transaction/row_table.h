@@ -70,6 +70,9 @@ class RowTable {
 
   // Returns the cached state of `key` if it is the state at `view_index`, and otherwise kUnknown.
   RowPresence ReadAtIndex(std::string_view key, LogIndex view_index, std::string& value);
+  // Caches the row that a snapshot read has found at `view_index`, unless `key` has an entry or can
+  // have a later version. Every writer of `key` must lock it.
+  void CacheRow(std::string_view key, LogIndex view_index, std::string_view value);
 
   // Undoes the acquisitions of `owner` after its first `retained_count`, except compacted ones.
   // Later lockers of those keys depend on `dependency_index`.

@@ -179,6 +179,7 @@ Status Transaction::BeginStatement(const StatementOptions& options) {
   RETURN_IF_ERROR(state.connection->TakeInterrupt());
   RETURN_IF_ERROR(state.ApplyDeferredUpdate());
   state.statement_write_count = state.write_set.GetWriteCount();
+  state.statement_engine_read_count = 0;
   if (state.isolation_level != IsolationLevel::kReadCommitted) return state.EnsureSnapshot();
   state.snapshot.reset();
   return {};

@@ -231,7 +231,7 @@ class Transaction {
   // key.
   Result<bool> Insert(std::string_view key, std::string_view value);
   // These require a kNoKeyUpdate or kUpdate lock on `key`, except in a keyspace whose keys are
-  // never passed to LockRow or Insert (a non-unique index, which the row's lock protects).
+  // never passed to Get, LockRow or Insert (a non-unique index, which the row's lock protects).
   Status Put(std::string_view key, std::string_view value);
   Status Delete(std::string_view key);
   // Deletes the keyspace at commit, own writes to it included. Requires kAccessExclusive on its

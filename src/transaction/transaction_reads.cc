@@ -6,6 +6,10 @@
 namespace tallydb {
 namespace {
 
+// Larger reads would displace the rows that other transactions use.
+constexpr size_t kMaximumCachedRowsPerStatement = 2048;
+constexpr size_t kMaximumCachedRowSizeBytes = 2048;
+
 class MergedCursor final : public RowCursor {
  public:
   MergedCursor(TransactionState& state, std::shared_ptr<const ReadView> view, KeyRange range,
@@ -120,7 +124,13 @@ Result<bool> TransactionState::ReadCommittedRow(const ReadView& view, std::strin
   const RowPresence presence =
       primary ? primary->rows.ReadAtIndex(key, view.applied_index, value) : RowPresence::kUnknown;
   if (presence != RowPresence::kUnknown) return presence == RowPresence::kPresent;
-  return ReadEngineRow(*view.snapshot, key, value);
+  ASSIGN_OR_RETURN(const bool is_present, ReadEngineRow(*view.snapshot, key, value));
+  if (is_present && primary && GetKeyspace(key) >= kFirstUserKeyspace &&
+      key.size() + value.size() <= kMaximumCachedRowSizeBytes &&
+      ++statement_engine_read_count <= kMaximumCachedRowsPerStatement) {
+    primary->rows.CacheRow(key, view.applied_index, value);
+  }
+  return is_present;
 }
 
 Result<bool> Transaction::Get(std::string_view key, std::string& value, ReadScope scope) {

@@ -130,6 +130,7 @@ struct TransactionState {
   std::shared_ptr<const ReadView> snapshot;
   WriteSet write_set;
   uint64_t statement_write_count = 0;  // The writes of earlier statements.
+  uint64_t statement_engine_read_count = 0;
   std::vector<KeyspaceId> dropped_keyspaces;
   std::optional<SerializableFootprint> footprint;
   LogIndex validator_reader_index{};  // Valid with `footprint`.
