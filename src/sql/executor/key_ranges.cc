@@ -5,8 +5,31 @@
 #include "sql/executor/memory_reservation.h"
 #include "sql/executor/table_layout.h"
 #include "sql/types/array.h"
+#include "sql/types/datetime.h"
 
 namespace tallydb::sql {
+namespace {
+
+// Returns an inclusive bound for the dates or timestamps whose conversion to the type of `bound`
+// lies within `bound`. Near a change of the zone's offset, it allows both offsets.
+Value ConvertDateTimeBound(const Value& bound, bool is_lower, TypeId type,
+                           const absl::TimeZone& zone) {
+  if (const int sign = GetInfinitySign(bound); sign != 0) return MakeInfiniteDateTime(type, sign);
+  constexpr int kSampledDayCount = 3;
+  int64_t result = is_lower ? INT64_MAX : INT64_MIN;
+  for (int day = -kSampledDayCount; day <= kSampledDayCount; ++day) {
+    const Value sample =
+        Value::MakeInt8(bound.GetInteger() + day * kMicrosecondsPerDay).WithType(bound.GetType());
+    const int64_t local_time =
+        bound.GetInteger() + GetLocalTime(sample, zone).utc_offset_seconds * kMicrosecondsPerSecond;
+    result = is_lower ? std::min(result, local_time) : std::max(result, local_time);
+  }
+  // Rounding in either direction excludes no matching date.
+  return Value::MakeInt8(type == TypeId::kDate ? result / kMicrosecondsPerDay : result)
+      .WithType(type);
+}
+
+}  // namespace
 
 Status KeyRanges::Evaluate(Evaluator& evaluator) {
   remaining_count_ = 0;
@@ -71,7 +94,13 @@ Result<bool> KeyRanges::EvaluateBounds(Evaluator& evaluator) {
     if (bound->value == nullptr) continue;
     RETURN_IF_ERROR(evaluator.Evaluate(*bound->value, value));
     if (value.IsNull()) return false;
-    ApplyBound(value, /*is_lower=*/bound == &path_.lower_bound, bound->is_inclusive);
+    const bool is_lower = bound == &path_.lower_bound;
+    if (bound->needs_conversion) {
+      const int column_index = path_.key_columns[path_.equalities.size()].column_index;
+      value = ConvertDateTimeBound(value, is_lower, table_.columns[column_index].type.id,
+                                   evaluator.GetContext().time_zone);
+    }
+    ApplyBound(value, is_lower, bound->is_inclusive);
   }
   if (path_.like_pattern != nullptr) {
     RETURN_IF_ERROR(evaluator.Evaluate(*path_.like_pattern, value));

@@ -14,7 +14,9 @@ class KeyRanges {
  public:
   // `path` and `table` outlive this object's use.
   KeyRanges(const AccessPath& path, const Table& table)
-      : path_(path), keyspace_(path.index != nullptr ? path.index->keyspace : table.keyspace) {}
+      : path_(path),
+        table_(table),
+        keyspace_(path.index != nullptr ? path.index->keyspace : table.keyspace) {}
 
   // Evaluates the conditions of the path, and moves before the first range.
   Status Evaluate(Evaluator& evaluator);
@@ -32,6 +34,7 @@ class KeyRanges {
   void ApplyBound(const Value& value, bool is_lower, bool is_inclusive);
 
   const AccessPath& path_;
+  const Table& table_;
   const KeyspaceId keyspace_;
   // With an array, each prefix is prefix_, one of elements_, and suffix_.
   std::string prefix_;

@@ -5,8 +5,26 @@ namespace tallydb::sql {
 Status RowSorter::Sort(Operator& input, uint64_t read_limit) {
   records_.Clear();
   records_.SetReadLimit(read_limit);
-  RETURN_IF_ERROR(VisitRows(input, [this] { return AddRow(); }));
+  RETURN_IF_ERROR(node_.presorted_key_count > 0 ? AddLeadingGroups(input, read_limit)
+                                                : VisitRows(input, [this] { return AddRow(); }));
   return records_.Finish();
+}
+
+// Stops after the group of equal presorted keys that has row number `read_limit`.
+Status RowSorter::AddLeadingGroups(Operator& input, uint64_t read_limit) {
+  const auto presorted_keys = std::span(node_.keys).first(node_.presorted_key_count);
+  std::string last_group_key;
+  for (uint64_t row_number = 1;; ++row_number) {
+    ASSIGN_OR_RETURN(const bool has_row, input.Next());
+    if (!has_row) return {};
+    if (row_number >= read_limit) {
+      execution_.GetEvaluator().ResetArena(arena_);
+      RETURN_IF_ERROR(execution_.EncodeKey(presorted_keys, key_).GetStatus());
+      if (row_number == read_limit) last_group_key = key_;
+      if (key_ != last_group_key) return {};
+    }
+    RETURN_IF_ERROR(AddRow());
+  }
 }
 
 Status RowSorter::AddRow() {

@@ -20,6 +20,7 @@ class RowSorter {
   void Clear();
 
  private:
+  Status AddLeadingGroups(Operator& input, uint64_t read_limit);
   Status AddRow();
 
   const PlanNode& node_;

@@ -18,12 +18,43 @@ constexpr double kSortCostFactor = 3;
 // An ordered scan below a LIMIT is assumed to read this many rows for each filter.
 constexpr double kLimitedScanRowCount = 2000;
 
+// An uncorrelated subquery runs once per execution, even if it locks rows or is volatile.
+bool IsRepeatable(const Expression& value) {
+  if (!value.IsVolatile()) return true;
+  if (value.kind == ExpressionKind::kCast) return IsRepeatable(*value.arguments[0]);
+  return value.subquery != nullptr && value.kind != ExpressionKind::kAnySubquery &&
+         value.subquery->outer_slots.empty();
+}
+
 bool IsKeyValue(const Expression& value, SlotRange row) {
-  return !value.IsVolatile() && !ReadsSlotIn(value, row);
+  return IsRepeatable(value) && !ReadsSlotIn(value, row);
 }
 
 bool IsColumn(Expression* expression, SlotIndex slot) {
   return StripOrderPreservingCasts(expression)->IsSlot(slot);
+}
+
+// For a condition that only tests the boolean column `slot`, returns the value that passes it.
+Expression* MatchBooleanTest(const Expression& condition, SlotIndex slot) {
+  static Expression true_constant{.type = kBoolType, .constant = Value::MakeBool(true)};
+  static Expression false_constant{.type = kBoolType, .constant = Value::MakeBool(false)};
+  const Expression* test =
+      condition.kind == ExpressionKind::kIsTrue ? condition.arguments[0] : &condition;
+  if (test->IsSlot(slot)) return &true_constant;
+  const bool is_negation = test->kind == ExpressionKind::kNot && test->arguments[0]->IsSlot(slot);
+  return is_negation ? &false_constant : nullptr;
+}
+
+bool IsConvertedDateTimeColumn(const Expression& expression, SlotIndex slot) {
+  if (expression.kind != ExpressionKind::kCast || !expression.arguments[0]->IsSlot(slot) ||
+      expression.type.modifier != kNoTypeModifier) {
+    return false;
+  }
+  const TypeId source = expression.arguments[0]->type.id;
+  const TypeId target = expression.type.id;
+  return (source == TypeId::kDate && target == TypeId::kTimestamp) ||
+         ((source == TypeId::kDate || source == TypeId::kTimestamp) &&
+          target == TypeId::kTimestampTz);
 }
 
 // Matches conditions with the columns of one index.
@@ -51,8 +82,7 @@ class IndexMatcher {
     if (path_.equalities.size() < column_count) MatchBounds();
     path_.is_point =
         is_unique && path_.equalities.size() == column_count && !Has(KeyEquality::Kind::kNull);
-    choice_.is_ordered = MatchOrder(order.keys, /*is_backward=*/false) ||
-                         MatchOrder(order.keys, /*is_backward=*/true);
+    MatchOrder(order);
     EstimateCost(order);
     return std::move(choice_);
   }
@@ -72,6 +102,8 @@ class IndexMatcher {
       Comparison comparison = Comparison::kNone;
       Expression* value = MatchSlotComparison(condition, slot, source_.columns, comparison);
       if (comparison == Comparison::kEqual) return KeyEquality{kind, value};
+      if (Expression* constant = MatchBooleanTest(condition, slot))
+        return KeyEquality{kind, constant};
     } else if (kind == KeyEquality::Kind::kNull) {
       if (condition.kind == ExpressionKind::kIsNull && IsColumn(condition.arguments[0], slot)) {
         return KeyEquality{kind};
@@ -118,12 +150,31 @@ class IndexMatcher {
     return true;
   }
 
+  // Sets the missing bounds from a condition such as `timestamp_column > now()`.
+  void MatchConvertedBound(const Expression& condition, SlotIndex slot) {
+    if (condition.kind != ExpressionKind::kCompare || condition.comparison == Comparison::kNotEqual)
+      return;
+    for (const int side : {0, 1}) {
+      Expression* value = condition.arguments[1 - side];
+      if (!IsConvertedDateTimeColumn(*condition.arguments[side], slot) ||
+          !IsKeyValue(*value, source_.columns))
+        continue;
+      const int greater_order = side == 0 ? 1 : -1;
+      const KeyBound bound{value, /*is_inclusive=*/true, /*needs_conversion=*/true};
+      if (!path_.lower_bound.value && !SatisfiesComparison(condition.comparison, -greater_order))
+        path_.lower_bound = bound;
+      if (!path_.upper_bound.value && !SatisfiesComparison(condition.comparison, greater_order))
+        path_.upper_bound = bound;
+    }
+  }
+
   void MatchBounds() {
     const SlotIndex slot = GetSlot(path_.equalities.size());
     ExpressionList remaining;
     for (Expression* condition : choice_.residual_conditions) {
       if (!MatchBound(*condition, slot)) remaining.push_back(condition);
     }
+    for (const Expression* condition : remaining) MatchConvertedBound(*condition, slot);
     choice_.residual_conditions = std::move(remaining);
   }
 
@@ -143,13 +194,25 @@ class IndexMatcher {
     return value->IsConstant();
   }
 
-  bool MatchOrder(std::span<const SortKey> keys, bool is_backward) {
+  void MatchOrder(RequestedOrder order) {
+    const size_t forward_count = CountOrderedKeys(order.keys, /*is_backward=*/false);
+    const size_t count =
+        std::max(forward_count, CountOrderedKeys(order.keys, /*is_backward=*/true));
+    choice_.is_ordered = count == order.keys.size();
+    if (!choice_.is_ordered && !order.has_limit) return;
+    if (!choice_.is_ordered) choice_.presorted_key_count = count;
+    path_.is_backward = count > forward_count;
+  }
+
+  // Returns how many leading `keys` are in the order of the scan, or 0 if those have fixed values.
+  size_t CountOrderedKeys(std::span<const SortKey> keys, bool is_backward) const {
     size_t position = 0;
+    size_t count = 0;
     for (const SortKey& key : keys) {
       if (IsFixedValue(key.value)) continue;
       while (IsFixed(position)) ++position;
       if (position == path_.key_columns.size() || !IsColumn(key.value, GetSlot(position))) {
-        return false;
+        return count;
       }
       const IndexColumn& column = path_.key_columns[position];
       const bool excludes_nulls = source_.table->columns[column.column_index].is_not_null ||
@@ -158,17 +221,25 @@ class IndexMatcher {
       if ((column.is_descending != is_backward) != key.order.is_descending ||
           (!excludes_nulls &&
            (column.is_nulls_first != is_backward) != key.order.has_nulls_first)) {
-        return false;
+        return count;
       }
       ++position;
+      count = &key - keys.data() + 1;
     }
-    path_.is_backward = is_backward;
-    return true;
+    return keys.size();
   }
 
   int GetBoundCount() const {
     return static_cast<int>(path_.lower_bound.value != nullptr) +
            static_cast<int>(path_.upper_bound.value != nullptr);
+  }
+
+  bool HasOnlyBooleanEqualities() const {
+    return std::ranges::all_of(std::span(path_.key_columns).first(path_.equalities.size()),
+                               [&](const IndexColumn& column) {
+                                 return source_.table->columns[column.column_index].type.id ==
+                                        TypeId::kBool;
+                               });
   }
 
   double EstimateScannedRowCount() const {
@@ -177,7 +248,8 @@ class IndexMatcher {
       // A condition on more columns is more selective, but never as much as a unique key.
       row_count = kFirstEqualityRowCount / std::pow(4, path_.equalities.size() - 1);
       if (GetBoundCount() > 0) row_count /= 1 + GetBoundCount();
-      if (path_.equalities[0].kind == KeyEquality::Kind::kNull) row_count *= kFirstEqualityRowCount;
+      if (path_.equalities[0].kind == KeyEquality::Kind::kNull || HasOnlyBooleanEqualities())
+        row_count *= kFirstEqualityRowCount;
     } else if (GetBoundCount() > 0) {
       row_count *= GetBoundCount() == 2 ? kClosedRangeSelectivity : kOpenRangeSelectivity;
     } else if (path_.like_pattern != nullptr) {
@@ -195,7 +267,8 @@ class IndexMatcher {
     double scanned_row_count = EstimateScannedRowCount();
     choice_.estimate.row_count =
         std::max(1.0, scanned_row_count * EstimateSelectivity(filter_count));
-    if (choice_.is_ordered && order.has_limit && !order.keys.empty()) {
+    if ((choice_.is_ordered || choice_.presorted_key_count > 0) && order.has_limit &&
+        !order.keys.empty()) {
       const double limit_row_count = kLimitedScanRowCount * static_cast<double>(1 + filter_count);
       // The small share of the whole range keeps a narrower range cheaper than a wider one.
       scanned_row_count = std::min(scanned_row_count, limit_row_count + scanned_row_count / 1000);

@@ -29,6 +29,8 @@ struct ScanChoice {
   ExpressionList residual_conditions;  // Those that the key ranges do not enforce.
   Estimate estimate;
   bool is_ordered = false;
+  size_t presorted_key_count =
+      0;  // Below a LIMIT and unless is_ordered: the keys that are in order.
 };
 
 // `conditions` can read slots outside `source`. `index_predicates` is parallel to the secondary

@@ -223,6 +223,7 @@ class PlanPrinter {
       case PlanKind::kAggregate:
         return DescribeAggregate(node);
       case PlanKind::kSort:
+        if (node.presorted_key_count > 0) return "Incremental Sort by " + FormatKeys(node.keys);
         return (node.limit == nullptr ? "Sort by " : "Top-N Sort by ") + FormatKeys(node.keys);
       case PlanKind::kWindow:
         return "Window: " + FormatCall(node.window->call.name, node.window->call.arguments);

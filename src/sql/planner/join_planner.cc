@@ -126,6 +126,7 @@ class JoinPlanner {
     for (const JoinStep& step : std::span(best).subspan(1)) {
       ASSIGN_OR_RETURN(const PlannedSource inner, PlanStep(step, {}));
       result.node = MakeJoin(result.node, inner.node, order_.keys.empty() || !result.is_ordered);
+      result.presorted_key_count = 0;
     }
     return result;
   }

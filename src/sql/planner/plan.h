@@ -21,6 +21,9 @@ struct KeyEquality {
 struct KeyBound {
   Expression* value = nullptr;  // Null if there is no bound.
   bool is_inclusive = false;
+  // The comparison converts the date or timestamp column to the type of `value`. The key range is
+  // then slightly too wide, and a filter repeats the comparison.
+  bool needs_conversion = false;
 };
 
 // The key ranges that a table scan reads.
@@ -65,7 +68,7 @@ enum class PlanKind : uint8_t {
   // index scan for the same rows, it uses that until it has stored the rows that pass `conditions`.
   kHashLookup,
   kAggregate,  // group_keys, aggregates
-  kSort,       // keys; `offset` and `limit`, if set, bound the rows needed.
+  kSort,       // keys, presorted_key_count; `offset` and `limit`, if set, bound the rows needed.
   kWindow,     // window. Its input is a kSort or kWindow in the order of the window's keys.
   kUnique,     // Skips a row whose `keys` equal those of the previous row.
   kLimit,      // offset, limit
@@ -91,6 +94,7 @@ struct PlanNode {
   std::vector<OuterJoinRecheck> outer_joins;
   Expression* offset = nullptr;
   Expression* limit = nullptr;
+  size_t presorted_key_count = 0;  // The input is already in the order of this many `keys`.
   bool is_left_join = false;
   bool has_filter = false;     // kLockRows above an unread key: not every condition is on that key.
   bool is_lazy = false;        // kHashLookup: the first time, it passes its input through.

@@ -11,7 +11,8 @@ namespace tallydb::sql {
 
 struct PlannedSource {
   PlanNode* node = nullptr;
-  bool is_ordered = false;  // Its rows are in the requested order.
+  bool is_ordered = false;         // Its rows are in the requested order.
+  size_t presorted_key_count = 0;  // See ScanChoice.
 };
 
 class PlanBuilder {

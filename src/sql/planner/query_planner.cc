@@ -144,6 +144,7 @@ class QueryPlanner {
                      planner_.PlanJoin(sources, conditions_, order, outer_slots_));
     node_ = input.node;
     is_ordered_ = keeps_order && input.is_ordered;
+    if (keeps_order) presorted_key_count_ = input.presorted_key_count;
     if (extremum_order && input.is_ordered) {
       Expression* is_null =
           builder_.MakeExpression(ExpressionKind::kIsNull, kBoolType, {extremum_order->value});
@@ -234,6 +235,7 @@ class QueryPlanner {
           is_repeatable(query_.offset)) {
         node_->limit = query_.limit;
         node_->offset = query_.offset;
+        node_->presorted_key_count = presorted_key_count_;
       }
     }
     if (query_.is_distinct_on) {
@@ -312,6 +314,7 @@ class QueryPlanner {
   std::vector<SlotIndex> outer_slots_ = query_.outer_slots;  // With those of pushed conditions.
   PlanNode* node_ = nullptr;
   bool is_ordered_ = false;
+  size_t presorted_key_count_ = 0;
   std::vector<bool> is_computed_ = std::vector<bool>(query_.outputs.size());
 };
 

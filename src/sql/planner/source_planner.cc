@@ -161,7 +161,7 @@ PlannedSource PlanBuilder::PlanTable(const Source& source, const ExpressionList&
         MakeNode({.kind = PlanKind::kTableScan, .source = &source, .access = std::move(scan.path)});
     inputs.push_back(MakeFilter(node, std::move(scan.residual_conditions)));
   }
-  if (inputs.size() == 1) return {inputs[0], scans[0].is_ordered};
+  if (inputs.size() == 1) return {inputs[0], scans[0].is_ordered, scans[0].presorted_key_count};
   return {MakeNode({.kind = PlanKind::kAppend, .inputs = std::move(inputs)})};
 }
 

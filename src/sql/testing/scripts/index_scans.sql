@@ -139,3 +139,53 @@ SELECT sequence FROM entries WHERE amount = 9 ORDER BY sequence;
 > 5
 > 8
 ROLLBACK;
+-- A subquery that locks rows as the key of a lookup.
+CREATE TABLE jobs (id int PRIMARY KEY, is_done bool, priority int, due timestamp, due_day date);
+CREATE INDEX ON jobs (is_done, priority DESC);
+CREATE INDEX ON jobs (due);
+CREATE INDEX ON jobs (due_day DESC);
+INSERT INTO jobs SELECT n, CASE WHEN n < 12 THEN n % 4 = 0 END, n / 3, timestamp '2024-03-31 00:30' + n * interval '30 min', date '1999-12-26' + n FROM generate_series(1, 12) n;
+DELETE FROM jobs WHERE id = (SELECT id FROM jobs ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING id;
+> 1
+UPDATE jobs SET priority = priority WHERE id = ANY (ARRAY(SELECT id FROM jobs ORDER BY id LIMIT 2 FOR UPDATE));
+= UPDATE 2
+-- Boolean columns.
+SELECT id FROM jobs WHERE is_done ORDER BY id;
+> 4
+> 8
+SELECT count(*) FROM jobs WHERE NOT is_done;
+> 8
+SELECT count(*) FROM jobs WHERE is_done IS FALSE;
+> 8
+SELECT count(*) FROM jobs WHERE is_done IS NOT TRUE;
+> 9
+-- An index that gives only the first sort key.
+SELECT id FROM jobs WHERE NOT is_done ORDER BY priority DESC, id DESC LIMIT 2;
+> 11
+> 10
+SELECT id FROM jobs WHERE NOT is_done ORDER BY priority, id LIMIT 2 OFFSET 2;
+> 5
+> 6
+SELECT id FROM jobs WHERE NOT is_done ORDER BY is_done, priority DESC, -id LIMIT 1 OFFSET 3;
+> 7
+SELECT id FROM jobs WHERE NOT is_done ORDER BY priority DESC, id DESC LIMIT 0;
+-- Columns without a time zone, compared with a timestamptz. 02:00 and 02:30 do not exist on that day.
+SET TimeZone = 'Europe/Berlin';
+SELECT id FROM jobs WHERE due >= timestamptz '2024-03-31 01:00+00' AND timestamptz '2024-03-31 02:00+00' > due ORDER BY id;
+> 3
+> 4
+> 5
+> 6
+SELECT id FROM jobs WHERE due = timestamptz '2024-03-31 01:30+00' ORDER BY id;
+> 4
+> 6
+SELECT count(*) FROM jobs WHERE due > timestamptz '-infinity' AND due < timestamptz '294276-12-31 00:00+00';
+> 11
+SELECT id FROM jobs WHERE due_day > timestamptz '1999-12-29 22:30+00' AND due_day <= timestamptz '2000-01-01 23:00+00' ORDER BY id;
+> 4
+> 5
+> 6
+> 7
+SELECT id FROM jobs WHERE due_day < timestamp '1999-12-29 00:00:01' ORDER BY id;
+> 2
+> 3

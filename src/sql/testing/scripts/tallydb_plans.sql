@@ -140,3 +140,21 @@ SELECT code COLLATE "en_US" FROM accounts;
 > ERROR 0A000
 EXPLAIN (FORMAT JSON) SELECT 1;
 > ERROR 0A000
+CREATE TABLE jobs (id int PRIMARY KEY, is_done bool, priority int, due timestamp);
+CREATE INDEX by_priority ON jobs (is_done, priority DESC);
+CREATE INDEX by_due ON jobs (due);
+EXPLAIN DELETE FROM jobs WHERE id = (SELECT id FROM jobs ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED);
+> Delete on jobs
+>  -> Lock Rows
+>      -> Index Lookup using jobs_pkey on jobs: id = (SubPlan 1)
+> SubPlan 1
+>  -> Limit
+>      -> Lock Rows
+>          -> Table Scan on jobs
+EXPLAIN SELECT * FROM jobs WHERE NOT is_done ORDER BY priority DESC, id DESC LIMIT 2;
+> Limit
+>  -> Incremental Sort by jobs.priority DESC, jobs.id DESC
+>      -> Index Scan using by_priority on jobs: is_done = false
+EXPLAIN SELECT * FROM jobs WHERE due > now();
+> Filter: (jobs.due::timestamp with time zone > now())
+>  -> Index Scan using by_due on jobs: due >= now()
