@@ -12,8 +12,9 @@ UPDATES_PER_CONNECTION = 150
 # The totals stay positive, so rounding after each update gives the same total in any order.
 SCHEMA = """
 CREATE TABLE totals (id integer PRIMARY KEY, small smallint, whole bigint CHECK (whole >= 0), missing integer,
-                     cents numeric(12, 2) CHECK (cents > 0), tokens numeric(38, 18), exact numeric);
-INSERT INTO totals VALUES (1, 10000, 1000000000, NULL, 100000000, 1e15, 1);
+                     cents numeric(12, 2) CHECK (cents > 0), tokens numeric(38, 18), exact numeric,
+                     code text UNIQUE);
+INSERT INTO totals VALUES (1, 10000, 1000000000, NULL, 100000000, 1e15, 1, 'a');
 """
 ASSIGNMENTS = [
     "small = totals.small + <0|0|1>", "whole = totals.whole <+|-> <1|7|'3'|2::smallint>",
@@ -22,6 +23,9 @@ ASSIGNMENTS = [
     "cents = totals.cents - 0.004 - 0.004", "tokens = totals.tokens <+|-> <0.0000000000000000005|12.5>",
     "exact = totals.exact <+|-> <0.10|1e-30|1e25|7>"]
 STATEMENTS = ["UPDATE totals SET {} WHERE id = 1",
+              "UPDATE totals SET {} WHERE id = 1 AND whole >= 10 AND tokens - 1 > 0 AND id IS NOT NULL",
+              "UPDATE totals SET {} WHERE id = 1 AND whole < 10",
+              "UPDATE totals SET {} WHERE code = 'a'",
               "INSERT INTO totals (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET {}"]
 
 

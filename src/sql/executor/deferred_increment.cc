@@ -2,6 +2,7 @@
 
 #include <absl/container/fixed_array.h>
 
+#include <algorithm>
 #include <array>
 
 #include "sql/executor/constraint_checks.h"
@@ -15,35 +16,55 @@ constexpr int64_t kMarginFactor = 65536;
 
 using ValueArray = absl::FixedArray<Value, 16>;
 
-// Outlives its statement, so it owns its operands and shares the plan.
+// Outlives its statement, so it owns its operands and parameters, and shares the plan.
 class DeferredIncrement final : public DeferredUpdate {
  public:
   DeferredIncrement(const StatementPlan& plan, const PlanNode& node,
-                    std::span<const Value> operands)
+                    std::span<const Value> operands, std::span<const Value> parameters)
       : plan_(plan.shared_from_this()),
         increments_(node.increments),
+        conditions_(node.conditions),
+        target_slots_(node.query->modification->target->columns),
         rules_(*node.query->modification->rules),
-        evaluator_(rules_.row_slots.end) {
+        evaluator_(std::max(rules_.row_slots.end, target_slots_.end), plan.cache_count) {
     AppendRow(operands_, operands);
-    evaluator_.SetArena(evaluator_.GetExecutionArena());
+    if (conditions_.empty()) return;
+    for (const Value& parameter : parameters)
+      parameters_.push_back(parameter.CopyTo(evaluator_.GetExecutionArena()));
+    evaluator_.SetParameters(parameters_);
   }
 
   Status ComputeValue(std::string_view current_value, std::string& new_value) override {
     ValueArray row(rules_.table->columns.size());
+    if (!conditions_.empty()) {
+      RETURN_IF_ERROR(DecodeTableRow(*rules_.table, current_value, row));
+      if (!PassesConditions(row)) {
+        return MakeError(StatusCode::kSerializationFailure,
+                         "could not serialize access due to concurrent update");
+      }
+    }
     RETURN_IF_ERROR(ComputeRow(current_value, /*factor=*/1, row));
     new_value.clear();
     AppendRow(new_value, row);
     return {};
   }
 
-  // The constraints allow an interval, so every factor between the two that are tried passes too.
+  // The constraints and conditions allow an interval, so every factor between the two that are
+  // tried passes too.
   bool HasMargin(std::string_view current_value) override {
     ValueArray row(rules_.table->columns.size());
-    return ComputeRow(current_value, /*factor=*/0, row).IsOk() &&
-           ComputeRow(current_value, kMarginFactor, row).IsOk();
+    return ComputeRow(current_value, /*factor=*/0, row).IsOk() && PassesConditions(row) &&
+           ComputeRow(current_value, kMarginFactor, row).IsOk() && PassesConditions(row);
   }
 
  private:
+  bool PassesConditions(std::span<const Value> row) {
+    if (conditions_.empty()) return true;
+    std::ranges::copy(row, evaluator_.GetSlots(target_slots_).begin());
+    const Result<bool> is_match = evaluator_.TestConditions(conditions_);
+    return is_match.IsOk() && *is_match;
+  }
+
   Status AddOperand(const Increment& increment, Value operand, int64_t factor, Value& column) {
     if (column.IsNull()) return {};
     EvaluationContext& context = evaluator_.GetContext();
@@ -61,7 +82,7 @@ class DeferredIncrement final : public DeferredUpdate {
   }
 
   Status ComputeRow(std::string_view current_value, int64_t factor, std::span<Value> row) {
-    evaluator_.GetExecutionArena().Reset();
+    evaluator_.ResetArena(arena_);
     RETURN_IF_ERROR(DecodeTableRow(*rules_.table, current_value, row));
     std::string_view operands = operands_;
     for (const Increment& increment : increments_) {
@@ -78,8 +99,12 @@ class DeferredIncrement final : public DeferredUpdate {
 
   const std::shared_ptr<const StatementPlan> plan_;
   const std::vector<Increment>& increments_;
+  const ExpressionList& conditions_;
+  const SlotRange target_slots_;  // Read by conditions_.
   const WriteRules& rules_;
-  std::string operands_;  // Encoded; one for each increment.
+  std::string operands_;           // Encoded; one for each increment.
+  Arena arena_;                    // For one computation of the row.
+  std::vector<Value> parameters_;  // Empty without conditions_.
   Evaluator evaluator_;
 };
 
@@ -96,7 +121,8 @@ Result<bool> TryDeferIncrements(const PlanNode& node, Execution& execution, std:
     }
   }
   return execution.GetTransaction().TryDeferUpdate(key, [&]() -> std::unique_ptr<DeferredUpdate> {
-    return std::make_unique<DeferredIncrement>(execution.GetPlan(), node, operands);
+    return std::make_unique<DeferredIncrement>(execution.GetPlan(), node, operands,
+                                               execution.GetEvaluator().GetParameters());
   });
 }
 

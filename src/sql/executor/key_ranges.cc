@@ -19,14 +19,13 @@ Value ConvertDateTimeBound(const Value& bound, bool is_lower, TypeId type,
   int64_t result = is_lower ? INT64_MAX : INT64_MIN;
   for (int day = -kSampledDayCount; day <= kSampledDayCount; ++day) {
     const Value sample =
-        Value::MakeInt8(bound.GetInteger() + day * kMicrosecondsPerDay).WithType(bound.GetType());
+        Value::MakeInteger(bound.GetType(), bound.GetInteger() + day * kMicrosecondsPerDay);
     const int64_t local_time =
         bound.GetInteger() + GetLocalTime(sample, zone).utc_offset_seconds * kMicrosecondsPerSecond;
     result = is_lower ? std::min(result, local_time) : std::max(result, local_time);
   }
   // Rounding in either direction excludes no matching date.
-  return Value::MakeInt8(type == TypeId::kDate ? result / kMicrosecondsPerDay : result)
-      .WithType(type);
+  return Value::MakeInteger(type, type == TypeId::kDate ? result / kMicrosecondsPerDay : result);
 }
 
 }  // namespace

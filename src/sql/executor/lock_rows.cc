@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "sql/executor/deferred_increment.h"
 #include "sql/executor/operators.h"
 #include "sql/executor/table_layout.h"
 
@@ -144,6 +145,15 @@ class LockRows final : public BasicOperator {
   Result<bool> LockUnreadRow() {
     const Source& source = *sources_[0];
     Transaction& transaction = execution_.GetTransaction();
+    if (!node_.increments.empty()) {
+      evaluator_.ResetArena(arena_);
+      ASSIGN_OR_RETURN(const bool is_deferred,
+                       TryDeferIncrements(node_, execution_, GetKey(source)));
+      if (is_deferred) {
+        evaluator_.GetSlot(source.key_slot) = {};  // Modify must not write the row.
+        return true;
+      }
+    }
     LockedRowState state = LockedRowState::kSkipped;
     if (node_.has_filter && !source.reads_latest) {
       if (transaction.GetIsolationLevel() == IsolationLevel::kReadCommitted) {

@@ -4,7 +4,6 @@
 
 #include "sql/executor/constraint_checks.h"
 #include "sql/executor/deferred_increment.h"
-#include "sql/executor/key_ranges.h"
 #include "sql/executor/operators.h"
 #include "sql/executor/table_writer.h"
 
@@ -56,39 +55,19 @@ class Modify : public BasicOperator {
 // The input is a LockRows operator.
 class UpdateOrDelete final : public Modify {
  public:
-  UpdateOrDelete(const PlanNode& node, Execution& execution) : Modify(node, execution) {
-    if (!node.increments.empty()) deferred_key_.emplace(node.inputs[0]->inputs[0]->access, table_);
-  }
-
-  Status Open() override {
-    is_deferred_ = false;
-    if (deferred_key_) {
-      evaluator_.ResetArena(arena_);
-      RETURN_IF_ERROR(deferred_key_->Evaluate(evaluator_));
-      if (deferred_key_->Advance()) {
-        ASSIGN_OR_RETURN(is_deferred_,
-                         TryDeferIncrements(node_, execution_, deferred_key_->GetPrefix()));
-      }
-      has_deferred_row_ = is_deferred_;
-    }
-    return is_deferred_ ? MakeOkStatus() : input_->Open();
-  }
+  using Modify::Modify;
 
   Result<bool> Next() override {
-    if (is_deferred_) return std::exchange(has_deferred_row_, false);
     ASSIGN_OR_RETURN(const bool has_row, input_->Next());
     if (!has_row) return false;
+    const Value& key_value = evaluator_.GetSlot(modification_.target->key_slot);
+    if (key_value.IsNull()) return true;  // LockRows has deferred the update.
     evaluator_.ResetArena(arena_);
-    const std::string_view key = evaluator_.GetSlot(modification_.target->key_slot).GetBytes();
+    const std::string_view key = key_value.GetBytes();
     RETURN_IF_ERROR(modification_.command == CommandKind::kDelete ? writer_.Delete(key, row_)
                                                                   : UpdateRow(key));
     return true;
   }
-
- private:
-  std::optional<KeyRanges> deferred_key_;
-  bool is_deferred_ = false;
-  bool has_deferred_row_ = false;
 };
 
 class Insert final : public Modify {

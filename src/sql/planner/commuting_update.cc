@@ -1,8 +1,7 @@
 #include "sql/planner/commuting_update.h"
 
 #include <algorithm>
-
-#include "sql/planner/access_path.h"
+#include <array>
 
 namespace tallydb::sql {
 namespace {
@@ -26,29 +25,53 @@ bool IsInForeignKey(const Table& table, int column_index) {
   });
 }
 
-// Returns true if the values of the column that pass the checks form one interval.
-bool HasOnlyRangeChecks(const WriteRules& rules, const Increment& increment) {
-  const SlotIndex slot = rules.row_slots.begin + increment.column_index;
-  ExpressionList conditions;
-  for (Expression* check : rules.checks) AppendConjuncts(check, conditions);
-  return std::ranges::all_of(conditions, [&](Expression* condition) {
+bool IsInvariant(const Expression& value, SlotRange row) {
+  return !value.IsVolatile() && !ReadsSlotIn(value, row) && !ContainsSubquery(value);
+}
+
+// For `slot + value`, `value + slot` or `slot - value` on exact numbers, returns `value`.
+Expression* MatchSum(const Expression& sum, SlotIndex slot, SlotRange row) {
+  if (sum.kind != ExpressionKind::kCall || (sum.name != "+" && sum.name != "-") ||
+      sum.arguments.size() != 2 ||
+      (!IsIntegerType(sum.type.id) && sum.type.id != TypeId::kNumeric)) {
+    return nullptr;
+  }
+  for (int side = 0; side < (sum.name == "+" ? 2 : 1); ++side) {
+    Expression* value = sum.arguments[1 - side];
+    if (StripOrderPreservingCasts(sum.arguments[side])->IsSlot(slot) && IsInvariant(*value, row))
+      return value;
+  }
+  return nullptr;
+}
+
+// Returns true if `condition` gives `slot` a lower or an upper bound that is independent of `row`.
+bool IsBound(const Expression& condition, SlotIndex slot, SlotRange row) {
+  if (condition.kind != ExpressionKind::kCompare || condition.comparison == Comparison::kEqual ||
+      condition.comparison == Comparison::kNotEqual) {
+    return false;
+  }
+  return std::ranges::any_of(std::array{0, 1}, [&](int side) {
+    Expression* operand = StripOrderPreservingCasts(condition.arguments[side]);
+    return (operand->IsSlot(slot) || MatchSum(*operand, slot, row) != nullptr) &&
+           IsInvariant(*condition.arguments[1 - side], row);
+  });
+}
+
+// Returns true if the values of the column that pass `conditions` form one interval.
+bool HasOnlyBounds(const ExpressionList& conditions, SlotRange row, const Increment& increment) {
+  const SlotIndex slot = row.begin + increment.column_index;
+  return std::ranges::all_of(conditions, [&](const Expression* condition) {
     if (condition->volatility != Volatility::kImmutable) return false;
     if (!ReadsSlotIn(*condition, {slot, slot + 1})) return true;
-    Comparison comparison = Comparison::kNone;
-    return increment.combine != nullptr &&
-           MatchSlotComparison(*condition, slot, rules.row_slots, comparison) != nullptr &&
-           comparison != Comparison::kNotEqual;
+    return increment.combine != nullptr && IsBound(*condition, slot, row);
   });
 }
 
 // Returns an increment without a value if `assignment` does not commute.
 Result<Increment> MatchIncrement(StatementBuilder& builder, const Assignment& assignment,
                                  SlotRange row) {
-  const auto is_invariant = [&](const Expression* value) {
-    return !value->IsVolatile() && !ReadsSlotIn(*value, row) && !ContainsSubquery(*value);
-  };
   Increment increment{assignment.column_index};
-  if (is_invariant(assignment.value)) {
+  if (IsInvariant(*assignment.value, row)) {
     increment.value = assignment.value;
     return increment;
   }
@@ -56,35 +79,34 @@ Result<Increment> MatchIncrement(StatementBuilder& builder, const Assignment& as
   if (sum->kind == ExpressionKind::kCast && sum->cast_context != CastContext::kExplicit) {
     sum = sum->arguments[0];
   }
-  if (sum->kind != ExpressionKind::kCall || (sum->name != "+" && sum->name != "-") ||
-      sum->arguments.size() != 2 || !is_invariant(sum->arguments[1]) ||
-      !StripOrderPreservingCasts(sum->arguments[0])->IsSlot(row.begin + assignment.column_index) ||
-      (!IsIntegerType(sum->type.id) && sum->type.id != TypeId::kNumeric)) {
-    return increment;
-  }
+  Expression* operand = MatchSum(*sum, row.begin + assignment.column_index, row);
+  if (operand == nullptr) return increment;
   const TypeId type = IsIntegerType(sum->type.id) ? TypeId::kInt8 : TypeId::kNumeric;
   ASSIGN_OR_RETURN(const ResolvedFunction combine, ResolveOperator(sum->name, {{type, type}}));
   ASSIGN_OR_RETURN(const ResolvedFunction multiply, ResolveOperator("*", {{type, type}}));
   increment.combine = combine.scalar;
   increment.multiply = multiply.scalar;
-  ASSIGN_OR_RETURN(increment.value,
-                   builder.Coerce(sum->arguments[1], {type}, CastContext::kImplicit));
+  ASSIGN_OR_RETURN(increment.value, builder.Coerce(operand, {type}, CastContext::kImplicit));
   return increment;
 }
 
 }  // namespace
 
-Result<std::vector<Increment>> MatchCommutingUpdate(StatementBuilder& builder, const Query& query) {
+Result<std::vector<Increment>> MatchCommutingUpdate(StatementBuilder& builder, const Query& query,
+                                                    const ExpressionList& conditions) {
   const Modification& modification = *query.modification;
   std::vector<Increment> increments;
   if (!query.outputs.empty()) return increments;
+  ExpressionList checks;
+  for (Expression* check : modification.rules->checks) AppendConjuncts(check, checks);
   bool has_sum = false;
   for (const Assignment& assignment : modification.assignments) {
     ASSIGN_OR_RETURN(const Increment increment,
                      MatchIncrement(builder, assignment, modification.target->columns));
     if (increment.value == nullptr || IsIndexed(*modification.rules, increment.column_index) ||
         IsInForeignKey(*modification.rules->table, increment.column_index) ||
-        !HasOnlyRangeChecks(*modification.rules, increment)) {
+        !HasOnlyBounds(checks, modification.rules->row_slots, increment) ||
+        !HasOnlyBounds(conditions, modification.target->columns, increment)) {
       return std::vector<Increment>();
     }
     has_sum |= increment.combine != nullptr;

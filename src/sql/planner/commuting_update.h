@@ -18,8 +18,10 @@ struct Increment {
   ScalarFunction multiply = nullptr;
 };
 
-// Returns the assignments of `query`, or an empty list unless at least one is an
-// increment, and their only other effect is on CHECK constraints that bound a column by constants.
-Result<std::vector<Increment>> MatchCommutingUpdate(StatementBuilder& builder, const Query& query);
+// Returns the assignments of `query`, or an empty list unless at least one is an increment, and
+// their only other effect is on CHECK constraints and `conditions` that bound a column by
+// constants. `conditions` are those that the row must pass besides having its primary key.
+Result<std::vector<Increment>> MatchCommutingUpdate(StatementBuilder& builder, const Query& query,
+                                                    const ExpressionList& conditions);
 
 }  // namespace tallydb::sql

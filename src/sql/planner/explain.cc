@@ -187,8 +187,9 @@ class PlanPrinter {
     const Modification& modification = *node.query->modification;
     std::string_view verb = modification.command == CommandKind::kInsert ? "Insert" : "Update";
     if (modification.command == CommandKind::kDelete) verb = "Delete";
-    return fmt::format("{} on {}{}", verb, modification.target->table->name,
-                       node.increments.empty() ? "" : " (commutative)");
+    return fmt::format(
+        "{} on {}{}", verb, modification.target->table->name,
+        node.increments.empty() && node.inputs[0]->increments.empty() ? "" : " (commutative)");
   }
 
   std::string DescribeNode(const PlanNode& node) {

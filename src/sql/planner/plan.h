@@ -99,7 +99,8 @@ struct PlanNode {
   bool has_filter = false;     // kLockRows above an unread key: not every condition is on that key.
   bool is_lazy = false;        // kHashLookup: the first time, it passes its input through.
   bool matches_nulls = false;  // kHashLookup: a NULL on either side matches every key.
-  std::vector<Increment> increments;  // kModify: not empty if the update can be deferred.
+  // kLockRows of an UPDATE, or kModify of an upsert: not empty if the update can be deferred.
+  std::vector<Increment> increments;
   // kHashLookup: if set, it is expected to be opened once per row of this table. Only a cost hint.
   const Table* driving_table = nullptr;
 

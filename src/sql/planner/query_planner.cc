@@ -282,14 +282,11 @@ class QueryPlanner {
     AddNode({.kind = PlanKind::kLimit, .offset = query_.offset, .limit = query_.limit});
   }
 
-  // Returns true if the statement changes just one row, which it finds by its primary key alone.
+  // Returns true if the statement changes just one row, which it finds by a unique key.
   bool IsSingleKeyWrite() const {
     const AnalyzedStatement& statement = builder_.GetStatement();
     if (statement.root != &query_ || !statement.common_tables.empty()) return false;
-    if (node_->kind == PlanKind::kLockRows) {
-      const AccessPath& access = node_->inputs[0]->access;
-      return access.is_unread && access.index == nullptr && !node_->has_filter;
-    }
+    if (node_->kind == PlanKind::kLockRows) return node_->inputs[0]->access.is_unread;
     const Modification& modification = *query_.modification;
     const std::optional<ConflictClause>& conflict = modification.on_conflict;
     return query_.from == nullptr && conflict && conflict->condition == nullptr &&
@@ -300,9 +297,11 @@ class QueryPlanner {
   Status AddModification() {
     AddRowLocks();
     const bool is_single_key_write = IsSingleKeyWrite();
+    PlanNode* const lock = query_.locked_sources.empty() ? nullptr : node_;
     AddNode({.kind = PlanKind::kModify, .query = &query_});
     if (is_single_key_write) {
-      ASSIGN_OR_RETURN(node_->increments, MatchCommutingUpdate(builder_, query_));
+      PlanNode& node = lock != nullptr ? *lock : *node_;
+      ASSIGN_OR_RETURN(node.increments, MatchCommutingUpdate(builder_, query_, node.conditions));
     }
     return {};
   }

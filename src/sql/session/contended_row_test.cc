@@ -20,8 +20,9 @@ class ContendedRowTest : public testing::Test {
   // Row 1 becomes contended and has v = 4. The key share lock keeps it so.
   void SetUp() override {
     ASSERT_OK(first_
-                  .Query("CREATE TABLE t (id int PRIMARY KEY, v int CHECK (v >= 0)); "
-                         "INSERT INTO t VALUES (1, 0), (2, 0)")
+                  .Query("CREATE TABLE t (id int PRIMARY KEY, v int CHECK (v >= 0), code text "
+                         "UNIQUE, is_open bool); "
+                         "INSERT INTO t VALUES (1, 0, 'a', true), (2, 0, 'b', true)")
                   .error);
     ASSERT_OK(key_sharer_.Query("BEGIN; SELECT FROM t WHERE id = 1 FOR KEY SHARE").error);
     for (int round = 0; round < 2; ++round) {
@@ -45,10 +46,11 @@ class ContendedRowTest : public testing::Test {
     return output;
   }
 
-  void BeginDeferredIncrement(TestClient& client) {
+  void BeginDeferredIncrement(TestClient& client, std::string_view update = kIncrement) {
     const TransactionManager& manager = node_.GetStorage().GetManager();
     const uint64_t deferred_count = manager.GetStatistics().deferred_update_count;
-    ASSERT_OK(client.Query(fmt::format("BEGIN; {}", kIncrement)).error);
+    ASSERT_OK(client.Query("BEGIN").error);
+    ASSERT_THAT(client.Query(std::string(update)).command_tags, ElementsAre("UPDATE 1"));
     ASSERT_EQ(manager.GetStatistics().deferred_update_count, deferred_count + 1);
   }
 
@@ -78,6 +80,33 @@ TEST_F(ContendedRowTest, CommitFailsWholeIfTheRowNoLongerAcceptsTheIncrement) {
   ASSERT_OK(second_.Query("UPDATE t SET v = 2147483647 WHERE id = 1; COMMIT").error);
   EXPECT_THAT(first_.Query("COMMIT").lines, ElementsAre("ERROR 22003"));
   EXPECT_THAT(first_.Query("SELECT v FROM t").lines, ElementsAre("2147483647", "0"));
+}
+
+TEST_F(ContendedRowTest, DefersUpdatesWithConditionsAndByUniqueIndex) {
+  ASSERT_OK(first_.Query("UPDATE t SET v = 1000000 WHERE id = 1").error);
+  BeginDeferredIncrement(first_, "UPDATE t SET v = 1 + v WHERE code = lower('A') AND is_open");
+  BeginDeferredIncrement(second_, "UPDATE t SET v = v - 10 WHERE id = 1 AND v >= 10");
+  BeginDeferredIncrement(third_, "UPDATE t SET v = v - 3 WHERE id = 1 AND v - 3 >= 0");
+  for (TestClient* client : {&third_, &second_, &first_}) ASSERT_OK(client->Query("COMMIT").error);
+  EXPECT_THAT(first_.Query("SELECT v FROM t WHERE id = 1").lines, ElementsAre("999988"));
+  EXPECT_THAT(first_.Query("UPDATE t SET v = v + 1 WHERE id = 1 AND NOT is_open").command_tags,
+              ElementsAre("UPDATE 0"));
+}
+
+TEST_F(ContendedRowTest, UpdateNearTheBoundOfItsConditionWaits) {
+  ASSERT_OK(first_.Query("UPDATE t SET v = 1000000 WHERE id = 1").error);
+  BeginDeferredIncrement(first_, "UPDATE t SET v = v - 1 WHERE id = 1 AND v >= 1");
+  auto update = StartWaitingQuery(second_, "UPDATE t SET v = v - 1 WHERE id = 1 AND v >= 1000000");
+  ASSERT_OK(first_.Query("COMMIT").error);
+  EXPECT_THAT(update.get().command_tags, ElementsAre("UPDATE 0"));
+}
+
+TEST_F(ContendedRowTest, CommitFailsIfTheRowNoLongerPassesTheCondition) {
+  BeginDeferredIncrement(first_, "UPDATE t SET v = v + 1 WHERE id = 1 AND is_open");
+  BeginDeferredIncrement(second_);
+  ASSERT_OK(second_.Query("UPDATE t SET is_open = false WHERE id = 1; COMMIT").error);
+  EXPECT_THAT(first_.Query("COMMIT").lines, ElementsAre("ERROR 40001"));
+  EXPECT_THAT(first_.Query("SELECT v FROM t WHERE id = 1").lines, ElementsAre("5"));
 }
 
 TEST_F(ContendedRowTest, IncrementPassesAWaiterThatAKeyShareLockBlocks) {

@@ -176,7 +176,7 @@ SELECT id FROM jobs WHERE due >= timestamptz '2024-03-31 01:00+00' AND timestamp
 > 4
 > 5
 > 6
-SELECT id FROM jobs WHERE due = timestamptz '2024-03-31 01:30+00' ORDER BY id;
+SELECT id FROM jobs WHERE due::timestamptz = timestamptz '2024-03-31 01:30+00' ORDER BY id;
 > 4
 > 6
 SELECT count(*) FROM jobs WHERE due > timestamptz '-infinity' AND due < timestamptz '294276-12-31 00:00+00';

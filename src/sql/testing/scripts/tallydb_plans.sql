@@ -15,9 +15,13 @@ EXPLAIN UPDATE accounts SET balance = balance * 2 WHERE id = 1;
 > Update on accounts
 >  -> Lock Rows
 >      -> Index Lookup using accounts_pkey on accounts: id = 1
-EXPLAIN UPDATE accounts SET balance = balance - 5 WHERE id = 1 AND version = 3;
+EXPLAIN UPDATE accounts SET balance = balance - 5, version = version + 1 WHERE id = 1 AND version = 3;
 > Update on accounts
 >  -> Lock Rows: (accounts.version = 3)
+>      -> Index Lookup using accounts_pkey on accounts: id = 1
+EXPLAIN UPDATE accounts SET balance = 5 + balance WHERE id = 1 AND balance + 5 >= 0;
+> Update on accounts (commutative)
+>  -> Lock Rows: ((accounts.balance + 5) >= 0)
 >      -> Index Lookup using accounts_pkey on accounts: id = 1
 EXPLAIN SELECT * FROM accounts WHERE code = 'a';
 > Index Lookup using accounts_code_key on accounts: code = 'a'
