@@ -9,7 +9,10 @@ look alike from that machine, but must differ: a new group needs founding member
 |---|---|
 | The first node of each group founds it alone, and the others join | If that node is erased while it cannot reach the others, it founds a second group with the same credentials |
 | Found unless a peer answers | The same, with every node |
-| An explicit `--create`, with node ids derived from the group's key and the address | Chosen. Founders need no contact, and a start without the flag can only join. With the flag, a node still joins if it reaches a peer that has committed |
+| An explicit `--create`, with node ids derived from the group's key and the address | The first design. Founders need no contact, but the flag on an erased machine that reaches no peer brought back the old identity with an empty disk |
+| Keep those ids, and let a founder vote only after it has seen the others empty or has caught up | The erased node has also forgotten its votes, so with three voters it can confirm a deposed primary |
+| A handshake in the `fleet` command | The first machine would have to run last, or wait |
+| Random ids. The first node asks all others, and appends the founding entry once each has reported an empty log to this process | Chosen (`raft_founder.h`). It is part of the state machine, so the simulator runs it, with erased founders. The price is that all machines must be up once |
 
 ## The first 1,000-node run found two client faults
 

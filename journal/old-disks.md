@@ -13,12 +13,22 @@ These are safety arguments, so they were compared by reasoning and by tests, not
 |---|---|
 | Treat every restart as a possible loss, and recover from a quorum before voting | Safe for any group size, but a group of three with one dead node could not survive a restart of its primary, and a group-wide power loss would need every node back |
 | Rely on four voters, whose majorities share two nodes | Chosen for silent loss. Costs no availability beyond the fourth machine |
-| A node with *known* loss copies the log from the most advanced of enough voters, then votes | Needs a second replication path that runs without a primary |
-| A node with known loss votes, but the other votes must alone intersect every majority | Chosen. The same set of nodes attests the candidate's log, with one flag and no new message. Nothing commits until a majority holds that log |
+| A node with *known* loss votes at once, but the other votes must alone intersect every majority | The first design. It loses no commit and needs no message, but P6 says "catches up before it votes", and I should not have reinterpreted that |
+| It refuses to vote until a primary has refilled it | Four voters with one dead and one damaged node elect nobody, although two intact logs cover every commit |
+| It asks the voters for their positions, and copies the most recent log | Rejected on paper, twice. Its own membership can be among the lost entries, so it does not know whom to ask. And a question ends no epoch: with five voters, an old primary can still commit on the forgotten acknowledgement and one more that arrives after the answer |
+| A candidate with half of the votes acts as a provisional primary | It would reuse the entry stream, but the candidate must go on voting and campaigning while a seed takes hours, in case the dead node returns |
+| A candidate whose votes intersect every majority offers its log, and the damaged node pulls it | Chosen (`raft_repair.h`) |
 
-The last option differs from the wording "catches up before it votes". Refusing the vote altogether
-would leave four voters with one dead and one damaged node unable to elect a primary, although two
-intact logs cover every commit.
+The votes end the earlier epochs and show that the candidate has the most recent of enough logs, under
+its own membership. The donor keeps no state. With an odd number of voters such a candidate has a
+majority already, so only even groups ever use this path.
+
+- While a repair runs, the damaged node stops asking for a donor, so pre-votes fail and the epoch stays.
+  Otherwise a seed of three hours would use up about 3,000 of the 2 million epochs that row
+  identifiers allow.
+- A donor that has restarted serves no reads, and used to refuse checkpoints too. It now refuses only backups.
+- In `test_damaged_node_catches_up_from_a_voter_before_it_votes`, the election ends 1.3 s after the
+  three nodes start, or 2.2 s with a seed, whose installation restarts the vote embargo.
 
 ## Where the slack of four voters leaked
 
@@ -33,8 +43,8 @@ intact logs cover every commit.
 - **A change from four voters to five** could commit on one old voter's disk, the new node and the
   primary. The entry now also needs a majority of the old voters.
 - **A copy from before the group grew** names one voter, and needs no vote at all. This cannot be
-  closed without making a single node depend on others. `cluster start` founds a group with all of
-  its members, and an only voter waits three heartbeat intervals, which lets a running primary
+  closed without making a single node depend on others. `cluster start`, `fleet start` and
+  `init --found-with` found a group with all of its members, and an only voter waits three heartbeat intervals, which lets a running primary
   reach it. The remaining case is a documented limit.
 
 ## An engine that is older than the rest of its directory

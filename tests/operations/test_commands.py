@@ -84,8 +84,9 @@ def test_init_founds_group_of_several_voters(work_directory, base_port):
     assert "elected" not in (work_directory / "node0.log").read_text()
     start_server(directories[2])
     run_tallydb("member", "add", "--data-dir", directories[2])
-    members = json.loads(run_tallydb("status", "--data-dir", directories[0], "--json").stdout)["nodes"][0]["members"]
-    assert [(member["peer_address"], member["role"]) for member in members] == [(peer, "voter") for peer in peers]
+    status = json.loads(run_tallydb("status", "--data-dir", directories[0], "--json").stdout)
+    roles = {member["peer_address"]: member["role"] for member in status["nodes"][0]["members"]}
+    assert roles == dict.fromkeys(peers, "voter")
 
 
 def test_start_reports_port_in_use(single_node_group, work_directory):
