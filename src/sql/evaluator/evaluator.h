@@ -42,6 +42,7 @@ class Evaluator {
   std::span<Value> GetSlots(SlotRange range) {
     return {slots_.data() + range.begin, static_cast<size_t>(range.GetSize())};
   }
+  std::span<const Value> GetParameters() const { return parameters_; }
   void SetParameters(std::span<const Value> parameters) { parameters_ = parameters; }
 
   // `result` can be a view into the arena, a constant, a parameter or the data of a slot. It must
