@@ -7,7 +7,6 @@ its best connection count.
 """
 
 import argparse
-import collections
 import contextlib
 import re
 import statistics
@@ -104,7 +103,9 @@ def format_best_rate(rates_by_connection_count: dict[int, list[float]]) -> str:
 
 def main() -> None:
     arguments = parse_arguments()
-    programs = [(TallydbServer, path, arguments.tallydb_connections) for path in arguments.tallydb]
+    programs: list[tuple[type[TallydbServer | PostgresqlServer], Path, list[int]]] = [
+        (TallydbServer, path, arguments.tallydb_connections) for path in arguments.tallydb
+    ]
     if arguments.postgresql:
         programs.append((PostgresqlServer, arguments.postgresql, arguments.postgresql_connections))
     with contextlib.ExitStack() as stack:
@@ -119,13 +120,13 @@ def main() -> None:
             servers[server] = connection_counts
         lines = [f"| Pattern | {' | '.join(str(server.program_path) for server in servers)} |"]
         for pattern in arguments.patterns:
-            rates = {server: collections.defaultdict(list) for server in servers}
+            rates: dict[object, dict[int, list[float]]] = {server: {} for server in servers}
             for _ in range(arguments.repeat_count):
                 for server, connection_counts in servers.items():
                     for count in connection_counts:
                         rate = measure_rate(arguments, server, pattern, count)
                         check_balances(server, pattern)
-                        rates[server][count].append(rate)
+                        rates[server].setdefault(count, []).append(rate)
                         print(f"{pattern} {server.program_path} {count}: {rate:,.0f}/s", flush=True)
             lines.append(f"| {pattern} | {' | '.join(map(format_best_rate, rates.values()))} |")
         print(*lines, sep="\n")
