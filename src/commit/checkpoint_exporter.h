@@ -11,9 +11,6 @@
 
 namespace tallydb {
 
-// The request of kExportCheckpointMethod that a node sends for a seed.
-inline constexpr std::string_view kSeedRequest = "seed";
-
 enum class CheckpointPurpose : uint8_t { kBackup, kSeed };
 
 // The source side of seeds and backups. Thread-safe.
