@@ -42,7 +42,7 @@ became slower during the first round, so compare within the second and third. Th
 |---|---|---|
 | Branch-free sort of the keys | 328 to 372 ns a transfer, against 351 to 470 | Under 0.1 µs; reverted |
 | `RWF_DSYNC` instead of a write and `fdatasync` | 123 to 174 µs, against 144 to 190 | Not adopted |
-| A 300 µs scheduler slice for the pipeline threads | 8 cores, closed loop: 20,995, 22,468, 22,244/s with it; 23,111, 23,390, 22,360/s without. Open-loop p99 51, 39, 55 ms against 49, 24, 46. On 32 cores, no difference beyond noise | No gain, and slightly worse in all three pairs. It is still on, because all final figures and fault runs include it; `RequestLowWakeupLatency` should be removed next |
+| A 300 µs scheduler slice for the pipeline threads | 8 cores, closed loop: 20,995, 22,468, 22,244/s with it; 23,111, 23,390, 22,360/s without. Open-loop p99 51, 39, 55 ms against 49, 24, 46. On 32 cores, no difference beyond noise | No gain, and slightly worse in all three pairs. Removed |
 
 ## Stalls
 

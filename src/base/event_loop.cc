@@ -7,6 +7,7 @@
 
 #include <array>
 #include <cerrno>
+#include <deque>
 
 #include "base/serial_commit_polling.h"
 
@@ -16,6 +17,7 @@ namespace {
 thread_local EventLoop* current_loop = nullptr;
 
 constexpr int kMaximumEventCount = 128;
+constexpr int kLowPriorityTaskCountPerPoll = 8;
 // Covers the peer connections of a replica group.
 constexpr int kMaximumSerialDescriptorCount = 20;
 constexpr size_t kMaximumPriorityHandlerCount = 4;
@@ -41,6 +43,7 @@ struct EventLoop::State {
   alignas(64) bool is_stopping = false;
   std::vector<Task> running_tasks;
   std::vector<Task> after_poll_tasks;
+  std::deque<Task> low_priority_tasks;
   absl::btree_map<TimerId, Task> timers;
   uint64_t timer_count = 0;
   int watched_count = 0;
@@ -99,6 +102,10 @@ void EventLoop::PostAfter(Duration delay, Task task) {
 
 void EventLoop::PostAfterPoll(Task task) { state_->after_poll_tasks.push_back(std::move(task)); }
 
+void EventLoop::PostLowPriority(Task task) {
+  state_->low_priority_tasks.push_back(std::move(task));
+}
+
 EventLoop::TimerId EventLoop::AddTimer(MonotonicTime deadline, Task task) {
   const TimerId id(deadline, ++state_->timer_count);
   state_->timers.emplace(id, std::move(task));
@@ -135,6 +142,7 @@ void EventLoop::Run() {
   while (state_->has_posted_tasks.load()) RunPostedTasks();
   state_->timers.clear();
   state_->after_poll_tasks.clear();
+  state_->low_priority_tasks.clear();
 }
 
 void EventLoop::RunPostedTasks() {
@@ -147,6 +155,16 @@ void EventLoop::RunPostedTasks() {
   state_->has_worked = true;
   for (Task& task : state_->running_tasks) task();
   state_->running_tasks.clear();
+}
+
+void EventLoop::RunLowPriorityTasks() {
+  std::deque<Task>& tasks = state_->low_priority_tasks;
+  for (int count = 0; count < kLowPriorityTaskCountPerPoll && !tasks.empty(); ++count) {
+    RunUrgentWork();
+    Task task = std::move(tasks.front());
+    tasks.pop_front();
+    task();
+  }
 }
 
 void EventLoop::RunDueTimers() {
@@ -195,7 +213,7 @@ bool EventLoop::PollForSerialCommit() {
 // Returns 0 if the loop must not sleep.
 int EventLoop::GetPollTimeoutMs() {
   State& state = *state_;
-  if (!state.after_poll_tasks.empty()) return 0;
+  if (!state.after_poll_tasks.empty() || !state.low_priority_tasks.empty()) return 0;
   const MonotonicTime now = GetSystemMonotonicTime();
   const bool has_worked = std::exchange(state.has_worked, false);
   if (has_worked) {
@@ -240,6 +258,7 @@ void EventLoop::PollAndDispatch() {
     RunUrgentWork();
     task();
   }
+  RunLowPriorityTasks();
   RunDueTimers();
   RunUrgentWork();
 }

@@ -48,6 +48,10 @@ class EventLoop final : public Executor {
   // Runs `task` after the next poll for I/O events.
   void PostAfterPoll(Task task);
 
+  // Runs such tasks in order, only a few after each poll, so that a backlog of them does not delay
+  // I/O events.
+  void PostLowPriority(Task task);
+
   // For `duration`, or until EndPriority, the loop does not sleep and offers EPOLLIN to `handler`
   // before every other piece of work. The handler must tolerate a socket without input.
   void BeginPriority(IoHandler& handler, Duration duration);
@@ -69,6 +73,7 @@ class EventLoop final : public Executor {
   void RunUrgentWork();
   bool PollForSerialCommit();
   int GetPollTimeoutMs();
+  void RunLowPriorityTasks();
   void RunDueTimers();
   void PollAndDispatch();
 

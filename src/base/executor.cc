@@ -1,9 +1,7 @@
 #include "base/executor.h"
 
-#include <linux/sched.h>
 #include <pthread.h>
 #include <sys/resource.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -57,7 +55,6 @@ class ThreadExecutor final : public Executor {
 
   void RunTasks() {
     SetThreadName(name_);
-    if (is_latency_critical_) RequestLowWakeupLatency();
     if (is_background_) LowerThreadPriority();
     std::unique_lock lock(mutex_);
     while (!is_stopping_) {
@@ -116,25 +113,6 @@ void SetThreadName(std::string_view name) {
 void LowerThreadPriority() {
   constexpr int kNiceIncrement = 8;
   setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + kNiceIncrement);
-}
-
-void RequestLowWakeupLatency() {
-  // The argument of sched_setattr(2), which glibc 2.36 does not declare.
-  struct {
-    uint32_t size;
-    uint32_t policy;
-    uint64_t flags;
-    int32_t nice;
-    uint32_t priority;
-    uint64_t runtime_nanoseconds;
-    uint64_t deadline_nanoseconds;
-    uint64_t period_nanoseconds;
-  } attributes{};
-  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) != 0) return;
-  // A shorter time slice means an earlier virtual deadline. This is a hint, so it can fail.
-  attributes.runtime_nanoseconds = 300'000;
-  attributes.flags = SCHED_FLAG_RESET_ON_FORK;
-  syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 }  // namespace tallydb

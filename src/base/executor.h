@@ -20,9 +20,9 @@ class Executor {
   virtual ~Executor() = default;
   virtual void Post(Task task) = 0;
   virtual void PostAfter(Duration delay, Task task) = 0;
-  // Has the executor's thread, if it has one, call RequestLowWakeupLatency. Call before any Post.
+  // Has the executor's thread, if it has one, poll during serial commits. Call before any Post.
   virtual void MarkLatencyCritical() {}
-  // The same for LowerThreadPriority.
+  // Has that thread call LowerThreadPriority. Call before any Post.
   virtual void MarkBackground() {}
 };
 
@@ -37,10 +37,6 @@ ExecutorFactory& GetThreadExecutorFactory();
 
 // Names the calling thread for debuggers and profilers; the kernel keeps 15 bytes.
 void SetThreadName(std::string_view name);
-
-// Lets the calling thread preempt others when it wakes, without giving it a larger share of the
-// CPU. For threads with short tasks that many requests wait for. Has no effect before Linux 6.12.
-void RequestLowWakeupLatency();
 
 // Lets commits preempt the calling thread. It does not get the lowest priority, because a thread
 // that gets no CPU can hold a mutex that commits need.

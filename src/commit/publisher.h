@@ -6,6 +6,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/adaptive_mutex.h"
 #include "base/clock.h"
 #include "commit/commit_service.h"
 
@@ -77,7 +78,7 @@ class Publisher {
   std::atomic<LogIndex> delivered_index_{};
   std::atomic<uint8_t> throttle_reasons_ = 0;
 
-  mutable std::mutex mutex_;
+  mutable AdaptiveMutex mutex_;
   bool is_started_ = false;
   bool is_elected_ = false;
   Epoch applied_epoch_{};
@@ -85,7 +86,7 @@ class Publisher {
   std::shared_ptr<const ReadView> view_;
   std::vector<PendingCallback> pending_callbacks_;
 
-  std::mutex listener_mutex_;  // Locked before mutex_.
+  AdaptiveMutex listener_mutex_;  // Locked before mutex_.
   CommitListener* listener_ = nullptr;
   State delivered_state_;
 };

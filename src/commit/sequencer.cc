@@ -135,7 +135,7 @@ bool Sequencer::IsEntryReady(MonotonicTime now) const {
          now - entry.open_time >= options_.group_delay;
 }
 
-void Sequencer::FinishUpdate(std::unique_lock<std::mutex>& lock, MonotonicTime now) {
+void Sequencer::FinishUpdate(std::unique_lock<AdaptiveMutex>& lock, MonotonicTime now) {
   publisher_.SetThrottleReason(ThrottleReason::kUnpublishedBytes,
                                unpublished_size_bytes_ > options_.log_cache_size_bytes / 2);
   if (is_consumer_awake_ || !IsEntryReady(now)) return lock.unlock();

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "base/adaptive_mutex.h"
 #include "commit/commit_group.h"
 #include "commit/commit_options.h"
 #include "commit/node_status.h"
@@ -66,13 +67,13 @@ class Sequencer {
   PendingEntry& OpenEntry(EntryType type, MonotonicTime now);
   bool IsEntryReady(MonotonicTime now) const;
   // Updates the throttle, unlocks, and wakes the consumer if it has work.
-  void FinishUpdate(std::unique_lock<std::mutex>& lock, MonotonicTime now);
+  void FinishUpdate(std::unique_lock<AdaptiveMutex>& lock, MonotonicTime now);
 
   const CommitOptions& options_;
   const Clock& clock_;
   Publisher& publisher_;
 
-  mutable std::mutex mutex_;
+  mutable AdaptiveMutex mutex_;
   Epoch epoch_{};  // Zero outside an epoch.
   LogIndex last_index_{};
   bool is_paused_ = false;

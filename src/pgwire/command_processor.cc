@@ -229,9 +229,10 @@ void CommandProcessor::SendFinalReplies(const Status& reason) {
 }
 
 void CommandProcessor::SendReadyForQuery() {
-  const auto transaction_status = static_cast<char>(session_->FinishCommandCycle());
+  const sql::TransactionStatus status = session_->FinishCommandCycle();
+  is_in_transaction_block_ = status != sql::TransactionStatus::kIdle;
   const char message[] = {
-      static_cast<char>(BackendType::kReadyForQuery), 0, 0, 0, 5, transaction_status};
+      static_cast<char>(BackendType::kReadyForQuery), 0, 0, 0, 5, static_cast<char>(status)};
   stream_.GetOutput().append(message, sizeof(message));
 }
 

@@ -30,6 +30,8 @@ class CommandProcessor final : public sql::ClientConnection {
   Status ProcessMessage();
   // True if the client can be waiting for buffered replies.
   bool NeedsFlush() const { return needs_flush_; }
+  // As of the last ReadyForQuery.
+  bool IsInTransactionBlock() const { return is_in_transaction_block_; }
   // Waits for the reply barrier, and writes all buffered replies.
   Status FlushOutput();
   // Writes what can be written at once. Can be called while the fiber is suspended.
@@ -81,6 +83,7 @@ class CommandProcessor final : public sql::ClientConnection {
   std::optional<size_t> row_offset_;  // Between BeginRow and FinishMessage.
   bool has_barrier_failed_ = false;
   bool needs_flush_ = false;
+  bool is_in_transaction_block_ = false;
   bool is_skipping_to_sync_ = false;  // After an error in an extended query.
   std::unique_ptr<sql::Session> session_;
 };

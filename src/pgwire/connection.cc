@@ -51,11 +51,20 @@ void Connection::Terminate(Status reason) {
 void Connection::HandleIoEvents(uint32_t epoll_events) {
   stream_.HandleIoEvents(epoll_events);
   if (state_ == State::kIdle) {
-    if (stream_.IsReadable()) ActivateFiber();
+    if (stream_.IsReadable()) ScheduleActivation();
   } else if ((epoll_events & (EPOLLRDHUP | EPOLLERR)) != 0 && is_logged_in_) {
     // The client is gone; its statement must not keep locks while it waits for another one.
     processor_.GetSession()->Cancel();
   }
+}
+
+// Under a backlog, open transactions finish before new ones start. Fewer are then open at once, so
+// their locks are held for less time and their state stays in the CPU caches.
+void Connection::ScheduleActivation() {
+  if (processor_.IsInTransactionBlock() || has_priority_) return ActivateFiber();
+  state_ = State::kQueued;
+  idle_deadline_ = kNoDeadline;
+  loop_.PostLowPriority([this] { ActivateFiber(); });
 }
 
 void Connection::ActivateFiber() {

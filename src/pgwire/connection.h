@@ -47,8 +47,9 @@ class Connection final : public IoHandler {
   void HandleIoEvents(uint32_t epoll_events) override;
 
  private:
-  enum class State : uint8_t { kIdle, kActive, kWaitingForBarrier, kClosed };
+  enum class State : uint8_t { kIdle, kQueued, kActive, kWaitingForBarrier, kClosed };
 
+  void ScheduleActivation();
   void ActivateFiber();
   void SetPriority(bool has_priority);
   Status LogIn();

@@ -65,7 +65,6 @@ class TcpTransport final : public HandlerRegistry,
   }
 
   Status StartAccepting() {
-    loop_.Post(RequestLowWakeupLatency);
     return RunOnLoop([this] { return loop_.Watch(listener_.Get(), EPOLLIN | EPOLLET, *this); });
   }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/event_loop.h"
 #include "transaction/row_table_shard.h"
 
 namespace tallydb {
@@ -21,6 +22,28 @@ constexpr std::array<RowModeSet, 5> kConflictingModes = {
 };
 
 constexpr uint32_t kContendedCommitThreshold = 2;
+
+// A handoff within one event loop needs no wakeup (journal/transaction-scheduling.md). Moves the
+// first waiter of the calling loop to the front of a long queue, within limits that keep it fair.
+void PreferLocalWaiter(RowLock& lock) {
+  constexpr uint32_t kMinimumWaiterCount = 32;
+  constexpr int kMaximumBypassCount = 16;
+  constexpr int kMaximumSearchLength = 128;
+  RowLockAttempt& first = lock.waiters.front();
+  if (lock.waiter_counts[std::countr_zero(first.mode)] < kMinimumWaiterCount ||
+      first.bypass_count == kMaximumBypassCount) {
+    return;
+  }
+  const EventLoop* const loop = EventLoop::GetCurrent();
+  int search_length = 0;
+  for (RowLockAttempt& waiter : lock.waiters) {
+    if (waiter.mode != first.mode || ++search_length > kMaximumSearchLength) return;
+    if (waiter.loop != loop) continue;
+    ++first.bypass_count;
+    return lock.waiters.splice(lock.waiters.begin(), lock.waiters,
+                               lock.waiters.iterator_to(waiter));
+  }
+}
 
 void GrantAttempt(RowLock& lock, RowLockAttempt& attempt) {
   if (RowLock::Holder* holder =
@@ -78,6 +101,7 @@ void RowTable::ShardGuard::AddWaiter(RowLock& lock, RowLockAttempt& attempt) {
     position = std::find_if(lock.waiters.begin(), position,
                             [](const RowLockAttempt& waiter) { return !waiter.is_upgrade; });
   }
+  attempt.loop = EventLoop::GetCurrent();
   lock.waiters.insert(position, attempt);
   ++lock.waiter_counts[std::countr_zero(attempt.mode)];
 }
@@ -89,6 +113,7 @@ void RowTable::ShardGuard::RemoveWaiter(RowLock& lock, RowLockAttempt& attempt) 
 }
 
 void RowTable::ShardGuard::GrantWaiters(RowLock& lock) {
+  if (lock.holders.empty() && !lock.waiters.empty()) PreferLocalWaiter(lock);
   // Increments are granted together: when the first of them reaches the front, or when the previous
   // ones have ended. A continuous stream of them would otherwise starve every other writer.
   bool is_granting_increments = !lock.HasIncrementHolder();
@@ -188,6 +213,16 @@ bool RowTable::FinishWait(RowLockAttempt& attempt) {
   guard.GrantWaiters(lock);
   DeleteLockIfUnused(guard.GetShard(), lock);
   return false;
+}
+
+bool RowTable::HasWaiters(const LockOwner& owner) {
+  constexpr size_t kMaximumLockCount = 16;
+  const auto recent_locks =
+      std::span(owner.row_locks).last(std::min(owner.row_locks.size(), kMaximumLockCount));
+  return std::any_of(recent_locks.begin(), recent_locks.end(), [&](const HeldRowLock& held) {
+    const ShardGuard guard(GetShard(held.lock->hash));
+    return !held.lock->waiters.empty();
+  });
 }
 
 void RowTable::FillVersion(RowLock& lock, LogIndex view_index,

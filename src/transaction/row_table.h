@@ -18,6 +18,8 @@
 
 namespace tallydb {
 
+class EventLoop;
+
 // One request for a row lock. Lives on the requester's stack.
 struct RowLockAttempt : boost::intrusive::list_base_hook<> {
   enum class Outcome : uint8_t { kGranted, kQueued, kBlocked, kAbsent, kBlockedOnUnknownRow };
@@ -42,6 +44,10 @@ struct RowLockAttempt : boost::intrusive::list_base_hook<> {
   bool is_upgrade = false;
   bool has_waiters = false;  // Set by FinishWait.
   std::atomic<bool> is_granted = false;
+
+  // While queued.
+  const EventLoop* loop = nullptr;
+  int bypass_count = 0;  // The grants to later waiters while this was the first.
 };
 
 struct ExportedRowLock {
@@ -53,7 +59,7 @@ struct ExportedRowLock {
 // given owner is used by one thread at a time.
 //
 // A request is granted as soon as no holder conflicts with it, so a waiter always waits for
-// holders, and a release hands the lock to the first waiter.
+// holders. A release hands the lock to the first waiter or, in a long queue, to one near the front.
 class RowTable {
  public:
   using Outcome = RowLockAttempt::Outcome;
@@ -65,6 +71,8 @@ class RowTable {
   Outcome Acquire(RowLockAttempt& attempt);
   // Ends the wait of a queued attempt. Returns whether it was granted, with Acquire's effects.
   bool FinishWait(RowLockAttempt& attempt);
+  // True if a request waits for one of the most recent row locks of `owner`.
+  bool HasWaiters(const LockOwner& owner);
   // Caches what the engine held at `view_index` for a locked key of unknown presence.
   void FillVersion(RowLock& lock, LogIndex view_index, std::optional<std::string_view> value);
 

@@ -10,6 +10,7 @@
 #include <boost/intrusive/list.hpp>
 #include <mutex>
 
+#include "base/adaptive_mutex.h"
 #include "transaction/row_table.h"
 
 namespace tallydb {
@@ -96,7 +97,7 @@ struct alignas(64) RowTable::Shard {
     });
   }
 
-  std::mutex mutex;
+  AdaptiveMutex mutex;
   std::vector<CompactLockSet> compact_sets;
   RowCache cache;
   absl::flat_hash_set<RowLock*> locks_with_waiters;

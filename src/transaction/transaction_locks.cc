@@ -12,8 +12,8 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// The last connection to join a cycle finds it in its first search. Later searches cover waits
-// whose blockers have changed.
+// The last connection to join a cycle finds it in its first search, which has no delay if others
+// are known to wait for that connection. Later searches cover waits whose blockers have changed.
 constexpr Duration kFirstDeadlockSearchDelay = milliseconds(5);
 constexpr Duration kDeadlockSearchInterval = milliseconds(1000);
 
@@ -88,7 +88,8 @@ Status TransactionState::WaitForLock(LockWait wait, absl::FunctionRef<bool()> is
   };
 
   bool has_lock = false;
-  MonotonicTime search_time = start_time + kFirstDeadlockSearchDelay;
+  MonotonicTime search_time =
+      primary->rows.HasWaiters(*owner) ? start_time : start_time + kFirstDeadlockSearchDelay;
   for (MonotonicTime now = start_time;;) {
     RETURN_IF_ERROR(WaitUntil([&] { return has_lock = is_granted(); },
                               std::min({timeout_time, search_time, now + poll_interval})));

@@ -1,0 +1,51 @@
+#include "base/event_loop.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <latch>
+
+namespace tallydb {
+namespace {
+
+TEST(EventLoopTest, LowPriorityBacklogRunsInOrderAndLetsLaterWorkPass) {
+  constexpr int kTaskCount = 100;
+  constexpr int kLaterTaskId = -1;
+  std::vector<int> task_ids;
+  std::latch finished(kTaskCount + 1);
+  const auto record_task = [&](int task_id) {
+    task_ids.push_back(task_id);
+    finished.count_down();
+  };
+  EventLoop loop("test");
+  loop.Post([&] {
+    for (int task_id = 0; task_id < kTaskCount; ++task_id) {
+      loop.PostLowPriority([&, task_id] {
+        if (task_id == 0) loop.PostAfterPoll([&] { record_task(kLaterTaskId); });
+        record_task(task_id);
+      });
+    }
+  });
+  finished.wait();
+
+  EXPECT_LT(std::ranges::find(task_ids, kLaterTaskId) - task_ids.begin(), kTaskCount / 4);
+  std::erase(task_ids, kLaterTaskId);
+  EXPECT_TRUE(std::ranges::is_sorted(task_ids));
+}
+
+TEST(EventLoopTest, LowPriorityTaskRunsWhileOtherWorkNeverEnds) {
+  std::latch finished(1);
+  bool has_run = false;
+  std::function<void()> repeat_work;
+  EventLoop loop("test");
+  repeat_work = [&] { has_run ? finished.count_down() : loop.PostAfterPoll(repeat_work); };
+  loop.Post([&] {
+    repeat_work();
+    loop.PostLowPriority([&] { has_run = true; });
+  });
+  finished.wait();
+  EXPECT_TRUE(has_run);
+}
+
+}  // namespace
+}  // namespace tallydb
