@@ -15,7 +15,15 @@ from psycopg import pq
 from audit import workload
 from audit.workload import Kind, Statement, StatementGenerator
 
-ROLE_WEIGHTS = {"transfer": 10, "mix": 8, "serial": 3, "guarded": 1, "bulk_access": 1, "reader": 3}
+ROLE_WEIGHTS = {
+    "transfer": 10,
+    "mix": 8,
+    "serial": 3,
+    "queue": 1,
+    "guarded": 1,
+    "bulk_access": 1,
+    "reader": 3,
+}
 SINGLE_ROLES = ["bulk_update", "schema", "long_prepare", "long_prepare", "long_prepare"]
 PROTOCOLS = ["simple", "extended", "prepared", "pipeline"]
 RETRY_DELAY_SECONDS = 0.05
@@ -98,8 +106,9 @@ class Connection:
         sqlstate = result and result.error_field(pq.DiagnosticField.SQLSTATE)
         if result is None or (result.status == pq.ExecStatus.FATAL_ERROR and not sqlstate):
             raise psycopg.OperationalError("the connection is lost")
-        # This error ends the connection, and can replace a withheld reply in a pipeline.
-        if sqlstate and sqlstate.startswith(b"08") and statement.kind != Kind.CONTROL:
+        # This error can replace the withheld reply of any statement of a pipeline.
+        severity = result.error_field(pq.DiagnosticField.SEVERITY_NONLOCALIZED)
+        if severity == b"FATAL" and sqlstate.startswith(b"08"):
             raise psycopg.OperationalError(result.error_message.decode())
         statement.end_time = time.monotonic()
         if sqlstate:
@@ -168,7 +177,7 @@ class Client:
         if role == "reader":
             prefix = generator.choice([workload.MIXED_PREFIX, workload.SERIAL_PREFIX])
             level = generator.choice([workload.REPEATABLE_READ, workload.SERIALIZABLE])
-        if role == "serial":
+        if role in ("serial", "queue"):
             prefix, level = workload.SERIAL_PREFIX, workload.SERIALIZABLE
         statements = StatementGenerator(generator, prefix, level)
         contended_ranges = [workload.CHURN_ACCOUNTS] * 4 + [workload.WARM_ACCOUNTS, workload.HOT_ACCOUNTS]
@@ -177,6 +186,7 @@ class Client:
             "mix": lambda: statements.generate_mix(contended_ranges),
             "serial": lambda: statements.generate_mix(contended_ranges),
             "cold_mix": lambda: statements.generate_mix([workload.WARM_ACCOUNTS]),
+            "queue": statements.generate_queue_access,
             "guarded": statements.generate_guarded_access,
             "bulk_update": statements.generate_bulk_update,
             "bulk_access": statements.generate_bulk_accesses,
@@ -192,6 +202,8 @@ class Client:
             body.insert(0, Statement(Kind.CONTROL, workload.SEQUENCE_QUERY))
         if role == "mix" and level == workload.READ_COMMITTED and generator.random() < 0.05:
             body.insert(0, Statement(Kind.READ, workload.PREPARED_QUERY))
+        if role == "reader" and generator.random() < 0.01:  # The list is current on a replica too.
+            level, body = workload.READ_COMMITTED, [Statement(Kind.READ, workload.PREPARED_QUERY)]
         return prefix, level, body
 
     def _run_transaction(self, connection):
@@ -234,8 +246,8 @@ class Client:
             index_query = connection.run_text("SELECT tallydb_last_commit_index()")
             transaction.commit_index = None if index_query.sqlstate else int(index_query.reply[0][0])
         self._send_decision(connection)
-        if any(statement.sqlstate == "25006" for statement in body):
-            raise psycopg.OperationalError("the node is a replica")
+        if any(statement.sqlstate in ("25006", "0A000") for statement in body):
+            raise psycopg.OperationalError("the node is a replica, or a prepared statement is stale")
 
     def _send_decision(self, connection):
         if self._undecided:

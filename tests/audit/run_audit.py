@@ -143,34 +143,27 @@ def demote_replica(group, primary, generator):
     wait_until(lambda: run_tallydb(*command, check=False).returncode == 0, f"{node} is a voter", 120)
 
 
-def read_restored_state(repository, index, directory):
+def read_restored_state(group, repository, index):
     """Restores `repository` to `index`, and returns a transaction that reads every row of the result."""
-    with PortBlock() as ports:
-        arguments = ["--data-dir", directory, "--port", ports.base_port, "--to-index", index]
-        run_tallydb("restore", "--repository", repository, *arguments, "--set", "memory_budget_mb=128")
+    directory = group.directory / "restored"
+    with PortBlock() as ports, contextlib.ExitStack() as resources:
+        arguments = ["--data-dir", directory, "--port", ports.base_port, "--set", "memory_budget_mb=128"]
+        run_tallydb("restore", "--repository", repository, "--to-index", index, *arguments)
+        resources.callback(shutil.rmtree, directory)
         command = [TALLYDB_EXECUTABLE, "server", "--data-dir", directory]
-        with subprocess.Popen(command, stderr=subprocess.DEVNULL) as server:
-            try:
-                yield f"host={HOST} port={ports.base_port}"
-            finally:
-                server.kill()
-    shutil.rmtree(directory)
-
-
-def restore_random_states(group, repository, indexes):
-    transactions = []
-    for index in indexes:
-        with contextlib.contextmanager(read_restored_state)(
-            repository, index, group.directory / "restored"
-        ) as address:
-            text = f"{make_conninfo(**group.get_connection_options())} {address}"
-            transaction = wait_until(
-                lambda: read_full_state(text), "a restored node", ignored_errors=psycopg.Error
-            )
-        transaction.prefix = "restored_state"
-        transaction.statements[1].reply = [(str(index), "t")]  # The new group has appended entries.
-        transactions.append(transaction)
-    return transactions
+        resources.callback(resources.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL)).kill)
+        text = make_conninfo(**{**group.get_connection_options(), "host": HOST, "port": ports.base_port})
+        with wait_until(
+            lambda: psycopg.connect(text, autocommit=True), "a restored node", ignored_errors=psycopg.Error
+        ) as connection:
+            prepared_rows = connection.execute(workload.PREPARED_QUERY).fetchall()
+            for (gid,) in prepared_rows:  # A prepared schema change blocks reads.
+                connection.execute(f"ROLLBACK PREPARED '{gid}'")
+        transaction = read_full_state(text)
+    transaction.prefix = "restored_state"
+    transaction.statements[1].reply = [(str(index), "t")]  # The new group has appended entries.
+    transaction.statements[-1].reply = prepared_rows
+    return transaction
 
 
 def audit_local_group(arguments, fault_counts):
@@ -225,7 +218,9 @@ def audit_local_group(arguments, fault_counts):
         indexes = [record.index for record in records if record.index >= backup_indexes[0]]
         fault_counts["backup"], fault_counts["restore"] = len(backup_indexes), 3
         time.sleep(2)  # Two intervals of the archiver.
-        transactions += restore_random_states(group, repository, generator.sample(indexes, 3))
+        transactions += [
+            read_restored_state(group, repository, index) for index in generator.sample(indexes, 3)
+        ]
         run_tallydb("compare", "--dir", group.directory)
         group.stop()
         group.verify_nodes(group.nodes)

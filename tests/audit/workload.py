@@ -69,6 +69,8 @@ def list_schema_statements():
 
     statements = [
         "CREATE TABLE receipts (id bigint PRIMARY KEY)",
+        "CREATE TABLE jobs (id int PRIMARY KEY, priority int NOT NULL)",
+        "CREATE INDEX jobs_priority_index ON jobs (priority)",
         "CREATE TABLE bulk_rows (id int PRIMARY KEY, version bigint NOT NULL, padding text)",
         insert_rows("bulk_rows", BULK_ROW_COUNT, f"n, 0, '{'x' * 300}'"),
     ]
@@ -101,6 +103,7 @@ def list_schema_statements():
 
 def list_full_state_queries():
     queries = ["SELECT id FROM receipts ORDER BY id", "SELECT id, version FROM bulk_rows ORDER BY id"]
+    queries.append("SELECT * FROM jobs ORDER BY id")
     queries += [f"SELECT * FROM {table}_counters ORDER BY id" for table in ("advisory", "table")]
     for prefix in (MIXED_PREFIX, SERIAL_PREFIX):
         queries += [
@@ -156,7 +159,35 @@ class StatementGenerator:
         ]
         if self._generator.random() < 0.2:
             accounts.append(self._choose_account([HOT_ACCOUNTS, COLD_ACCOUNTS]))
-        return [self._generate_increment(account) for account in accounts]
+        statements = [self._generate_increment(account) for account in accounts]
+        last = statements[-1]
+        if last.kind == Kind.UPDATE and self._generator.random() < 0.3:
+            kind, condition = self._generator.choice(
+                [(Kind.UPDATE, "id = {0} AND balance + {1} >= 0"), (Kind.UPDATE_BY_CODE, "code = {0} * 2")]
+            )
+            statements[-1] = Statement(kind, last.template.replace("id = {0}", condition), last.parameters)
+        return statements
+
+    def generate_queue_access(self):
+        """At SERIALIZABLE. Leaves long runs of tombstones, and inserts rows into them."""
+        first_id = self._generator.randrange(400)
+        insert = (
+            "INSERT INTO jobs WITH RECURSIVE series(n) AS (SELECT CAST({0} AS int) UNION ALL "
+            "SELECT n + 1 FROM series WHERE n < {1}) SELECT n, 400 - n FROM series"
+        )
+        write = self._generator.choice(
+            [
+                Statement(Kind.CONSTRAINED_WRITE, insert, (first_id, first_id + 40)),
+                Statement(Kind.CONSTRAINED_WRITE, insert, (first_id, first_id)),
+                Statement(Kind.UPDATE, "DELETE FROM jobs WHERE id <= {0}", (first_id + 60,)),
+            ]
+        )
+        return [write, self._generate_queue_read()]
+
+    def _generate_queue_read(self):
+        order = self._generator.choice(["id", "priority"])
+        query = f"SELECT id FROM jobs WHERE {order} >= {{0}} ORDER BY {order} LIMIT 3"
+        return Statement(Kind.READ, query, (self._generator.choice([-100, 200]),))
 
     def generate_mix(self, account_ranges):
         statements = []
@@ -169,7 +200,8 @@ class StatementGenerator:
 
     def generate_reads(self):
         all_accounts = [HOT_ACCOUNTS, CHURN_ACCOUNTS, WARM_ACCOUNTS, COLD_ACCOUNTS]
-        return [self._generate_read(self._choose_account(all_accounts), can_lock=False) for _ in range(3)]
+        reads = [self._generate_read(self._choose_account(all_accounts), can_lock=False) for _ in range(3)]
+        return [*reads, self._generate_queue_read()]
 
     def generate_guarded_access(self):
         """A plain read that an advisory lock or a table lock keeps valid, at READ COMMITTED."""
