@@ -12,7 +12,7 @@ struct RocksDbOptions {
   size_t memory_budget_bytes = size_t{64} << 20;
   // Upper limit of the concurrent flushes and compactions; at least 2.
   int background_thread_count = 2;
-  // A node without point reads, such as a replica, keeps about this much of filters and indexes in
+  // A node with few point reads, such as a replica, keeps about this much of filters and indexes in
   // memory, however large its data.
   size_t unread_filter_limit_bytes = size_t{32} << 20;
 };

@@ -502,7 +502,7 @@ TEST_F(RocksFaultTest, DeletedTableFilesLeaveNothingInTheCache) {
       [&] { return engine_->GetStatistics().block_cache_bytes <= 2 * first_size_bytes; }));
 }
 
-TEST_F(RocksFaultTest, PinsManyFiltersOnlyAfterPointReads) {
+TEST_F(RocksFaultTest, PinsManyFiltersOnlyAfterFrequentPointReads) {
   options_ = MakeOptions({.memory_budget_bytes = size_t{1} << 30, .unread_filter_limit_bytes = 0});
   options_.level0_file_num_compaction_trigger = 1;
   ASSERT_OK(Open());
@@ -513,7 +513,7 @@ TEST_F(RocksFaultTest, PinsManyFiltersOnlyAfterPointReads) {
   };
   const size_t unread_bytes = measure_filter_bytes();
 
-  for (int count = 0; count < 1024; ++count)
+  for (int count = 0; count < 2 * 65536; ++count)
     ASSERT_OK(ReadRow(*engine_->TakeSnapshot(), MakeKey(kTable, "absent")).GetStatus());
 
   EXPECT_GT(measure_filter_bytes(), unread_bytes + 500'000);

@@ -52,13 +52,17 @@ class ReaderRegistry {
     has_unopened_tables_ = has_unopened_tables;
   }
 
-  // Samples the calls, so that they rarely write a shared cache line and a few have no effect.
+  // Point reads are frequent if a window of 65,536 takes less than 10 seconds. A thread adds its
+  // reads in batches, so that it rarely writes a shared cache line.
   void CountPointRead() {
     thread_local uint32_t read_count = 0;
-    if (++read_count % 1024 == 0) point_read_time_ = GetSystemMonotonicTime();
+    if (++read_count % 1024 != 0 || ++read_batch_count_ % 64 != 0) return;
+    const MonotonicTime time = GetSystemMonotonicTime();
+    if (time - window_start_time_.exchange(time) < std::chrono::seconds(10))
+      frequent_read_time_ = time;
   }
-  bool HasRecentPointReads() const {
-    return point_read_time_.load() > GetSystemMonotonicTime() - std::chrono::minutes(10);
+  bool HadFrequentPointReads() const {
+    return frequent_read_time_.load() > GetSystemMonotonicTime() - std::chrono::minutes(10);
   }
 
   // Waits for the running reads.
@@ -85,7 +89,9 @@ class ReaderRegistry {
   std::atomic<bool> is_closed_ = false;
   std::atomic<bool> has_unopened_tables_ = false;
   std::array<Stripe, 32> stripes_;
-  std::atomic<MonotonicTime> point_read_time_ = MonotonicTime::min();
+  std::atomic<uint32_t> read_batch_count_ = 0;
+  std::atomic<MonotonicTime> window_start_time_ = GetSystemMonotonicTime();
+  std::atomic<MonotonicTime> frequent_read_time_ = MonotonicTime::min();
   std::mutex readers_mutex_;
   absl::flat_hash_set<Reader*> readers_;
 };

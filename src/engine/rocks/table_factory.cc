@@ -95,8 +95,8 @@ class AdaptiveTableFactory final : public rocksdb::TableFactory {
     // Every lookup probes every file of level 0, and RocksDB always prefetches their partitions.
     if (is_writing_flush_output) return cache_->GetCapacity() / 2;
     const size_t limit_bytes = cache_->GetCapacity() / 3;
-    return readers_->HasRecentPointReads() ? limit_bytes
-                                           : std::min(limit_bytes, unread_filter_limit_bytes_);
+    return readers_->HadFrequentPointReads() ? limit_bytes
+                                             : std::min(limit_bytes, unread_filter_limit_bytes_);
   }
 
   const std::shared_ptr<rocksdb::Cache> cache_;
