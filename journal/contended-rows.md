@@ -39,6 +39,10 @@ documented. The increment is computed and sequenced under the row's shard mutex.
 measurement: at 10,000 commits/s on one row, a 2 µs exclusive lock collides 2% of the time, each collision hands the lock
 over through a thread wakeup of about 50 µs, and a queue then sustains itself.
 
+An update that is followed by an `INSERT` therefore holds the exclusive lock for two round trips. Keeping it deferred across an `INSERT`
+was not built. The row's lock is what makes a ledger's generated ids and timestamps increase in commit order for each account, and a
+transaction that took the key's lock before the row's could deadlock where PostgreSQL does not.
+
 ## `SELECT ... FOR UPDATE` on the busy row
 
 The reply must wait until the previous version is published, so the row commits once per commit group however early the lock

@@ -19,7 +19,7 @@ client turns (the median is near 100 µs), and 81 µs from a release until the n
 
 | Handoff | Mean µs | `transfer_returning`/s, two rounds | The same with pgbench, 128 threads |
 |---|--:|---|---|
-| First waiter, on any event loop | 81 | 45,325; 39,468 | 29,770; 29,891 |
+| First waiter, on any event loop | 81 (at 5% steal) | 45,325; 39,468 | 29,770; 29,891 |
 | The same, and the second waiter's loop polls in advance | 54 | 50,861; 43,765 | 31,559; 30,905 |
 | That, without yielding, and priority for 2 ms | 43 | 49,242; 46,639 | 31,760; 25,661 |
 | **A waiter on the releasing loop, if the queue is long** | 33 | 51,758; 44,148 | 35,115; 30,305 |

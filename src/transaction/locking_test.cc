@@ -116,6 +116,19 @@ TEST_F(LockingTest, WaitEndsWithTimeoutInterruptOrStepDown) {
   EXPECT_EQ(LockRow(*Begin(), "a"), "25006");
 }
 
+TEST_F(LockingTest, ThrottledWriterHonorsItsDeadlineAndResumesLater) {
+  GetService().SetThrottled(true);
+  const auto writer = Begin();
+  ASSERT_OK(writer->BeginStatement({.deadline = GetSystemMonotonicTime() + milliseconds(10)}));
+  EXPECT_EQ(LockRow(*writer, "a"), "57014");
+
+  ASSERT_OK(writer->BeginStatement({}));
+  auto value = RunAsync([&] { return LockRow(*writer, "a"); });
+  EXPECT_EQ(value.wait_for(milliseconds(5)), std::future_status::timeout);
+  GetService().SetThrottled(false);
+  EXPECT_EQ(value.get(), "1");
+}
+
 TEST_F(LockingTest, DeadlockAcrossRowAndTableLockHasOneVictim) {
   const auto first = Begin();
   const auto second = Begin();

@@ -72,6 +72,23 @@ std::string DescribeBlockers(const std::vector<LockHolderInfo>& blockers) {
              : fmt::format("Connection {} holds the lock.", blockers.front().connection_id);
 }
 
+Status WaitUntilUnthrottled(TransactionState& state) {
+  // Outlives a wait that a cancellation or a timeout ends.
+  struct Notification {
+    Status status;
+    std::atomic<bool> has_arrived = false;
+  };
+  const auto notification = std::make_shared<Notification>();
+  state.commit_service.NotifyWhenUnthrottled(
+      state.primary->epoch, [notification, connection = state.connection](Status status) {
+        notification->status = std::move(status);
+        notification->has_arrived = true;
+        connection->GetWaiter().Signal();
+      });
+  RETURN_IF_ERROR(state.WaitUntil([&] { return notification->has_arrived.load(); }, kNoDeadline));
+  return notification->status;
+}
+
 }  // namespace
 
 Status TransactionState::WaitForLock(LockWait wait, absl::FunctionRef<bool()> is_granted,
@@ -154,9 +171,7 @@ Status TransactionState::PrepareForRowLock(std::string_view key) {
   // Waiting with a lock held would pass the delay on to other transactions.
   if (owner->row_locks.empty() && owner->compacted_lock_count == 0 &&
       commit_service.IsThrottled()) {
-    return AwaitCallback([&](StatusCallback callback) {
-      commit_service.NotifyWhenUnthrottled(primary->epoch, std::move(callback));
-    });
+    return WaitUntilUnthrottled(*this);
   }
   return {};
 }

@@ -92,7 +92,16 @@ void FakeCommitService::PublishEntries() {
 }
 
 void FakeCommitService::NotifyWhenUnthrottled(Epoch epoch, StatusCallback callback) {
-  callback(CheckEpoch(epoch));
+  const std::lock_guard lock(mutex_);
+  if (!is_throttled_) return callback(CheckEpoch(epoch));
+  throttle_callbacks_.push_back(std::move(callback));
+}
+
+void FakeCommitService::SetThrottled(bool is_throttled) {
+  const std::lock_guard lock(mutex_);
+  is_throttled_ = is_throttled;
+  if (is_throttled) return;
+  for (StatusCallback& callback : std::exchange(throttle_callbacks_, {})) callback(MakeOkStatus());
 }
 
 bool FakeCommitService::HasLease(Epoch epoch) const {

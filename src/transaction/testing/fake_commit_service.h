@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <mutex>
+#include <vector>
 
 #include "commit/commit_service.h"
 
@@ -22,6 +23,8 @@ class FakeCommitService final : public CommitService {
   void ChangeRole(NodeRole role);
   // Makes Sequence fail with `status`, unless it is OK.
   void SetSequenceError(Status status);
+  // Clearing it runs the callbacks of NotifyWhenUnthrottled.
+  void SetThrottled(bool is_throttled);
   void SetHasLease(bool has_lease) { has_lease_ = has_lease; }
   // While set, ConfirmEpoch completes only through FinishConfirmation, one call at a time.
   void SetDefersConfirmations(bool defers_confirmations) {
@@ -37,7 +40,7 @@ class FakeCommitService final : public CommitService {
   void SetListener(CommitListener* listener) override;
   std::shared_ptr<const ReadView> GetReadView() const override;
   Result<LogIndex> Sequence(Epoch epoch, const TransactionRecord& record) override;
-  bool IsThrottled() const override { return false; }
+  bool IsThrottled() const override { return is_throttled_; }
   void NotifyWhenUnthrottled(Epoch epoch, StatusCallback callback) override;
   bool HasLease(Epoch epoch) const override;
   void ConfirmEpoch(Epoch epoch, StatusCallback callback) override;
@@ -62,6 +65,8 @@ class FakeCommitService final : public CommitService {
   uint64_t large_write_count_ = 0;
   size_t record_count_ = 0;
   bool is_paused_ = false;
+  std::atomic<bool> is_throttled_ = false;
+  std::vector<StatusCallback> throttle_callbacks_;
   Status sequence_error_;
   std::atomic<bool> has_lease_ = true;
   std::atomic<size_t> confirmation_count_ = 0;
