@@ -54,3 +54,12 @@ for a torn tail. I flipped one such bit on a stopped single node: it started, an
 of 5 after an acknowledged update to 0, because replay begins at `engine_durable_index`. Restoring
 only `engine/` from a copy has the same effect. Now every applied entry, even a no-op, stores its
 index in the engine, and recovery and `verify` refuse an engine that ends before the durable point.
+
+## What 100,000 seeds found after these changes
+
+- **A live node was removed in favour of a dead one** (one seed). A machine was erased twice, and a
+  response of its earlier identity arrived while the later one was silent. The primary compared arrival
+  times, so the dead identity seemed to have replaced the live one. It now uses the send time of the
+  request that the successor answered. This bug was older than the changes.
+- **A founder was erased when only a non-voter held its first entry** (one seed). The voters had no
+  membership, and the non-voter's log prevented a second founding. Non-voters now join afterwards.

@@ -35,14 +35,14 @@ bool IsReadyForPromotion(const RaftContext& context, const ReplicaProgress& repl
          context.now < replica.last_response_time + 2 * context.GetHeartbeatInterval();
 }
 
-// True if `successor` answered at the address of `replica` long after `replica` last did.
+// True if `successor` was running at the address of `replica` long after `replica` last responded.
 bool IsReplacedBy(const RaftContext& context, const ReplicaProgress& replica,
-                  const Member& successor, MonotonicTime successor_response_time) {
+                  const Member& successor, MonotonicTime successor_running_time) {
   const bool keeps_voter_count = !replica.member.IsVoter() || successor.IsVoter() ||
                                  (successor.role == MemberRole::kJoiningVoter &&
                                   MustRemoveBeforePromotion(context.log.GetMembership()));
   return successor.peer_address == replica.member.peer_address && keeps_voter_count &&
-         successor_response_time > replica.last_response_time + context.options.election_timeout;
+         successor_running_time > replica.last_response_time + context.options.election_timeout;
 }
 
 }  // namespace
@@ -101,8 +101,10 @@ std::optional<Membership> FindAutomaticMembershipChange(const RaftContext& conte
   const Member& primary = *context.log.GetMembership().FindMember(context.GetSelfId());
   for (const ReplicaProgress& replica : replicas) {
     const auto is_successor = [&](const ReplicaProgress& other) {
-      return other.boot_nonce != 0 &&
-             IsReplacedBy(context, replica, other.member, other.last_response_time);
+      // The send time of the last request that it answered. A response can arrive long after its
+      // sender was erased.
+      return other.boot_nonce != 0 && IsReplacedBy(context, replica, other.member,
+                                                   other.lease_expiry - context.GetLeaseDuration());
     };
     if (IsReplacedBy(context, replica, primary, context.now) ||
         std::ranges::any_of(replicas, is_successor)) {

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "replication/testing/raft_test_group.h"
+#include "replication/wire_format.h"
 
 namespace tallydb {
 namespace {
@@ -61,6 +62,28 @@ TEST_F(MembershipChangeTest, NonVoterReplicatesButDoesNotCount) {
   StopNodes({1});
   EXPECT_FALSE(CommitEntry(0, "entry"));
   EXPECT_TRUE(HasPayload(2, "entry"));
+}
+
+TEST_F(MembershipChangeTest, DelayedResponseOfErasedIdentityDoesNotRemoveItsSuccessor) {
+  StartGroup(4);
+  std::optional<PeerMessage> delayed_response;
+  network_.SetObserver([&, erased_id = GetId(3)](const OutgoingMessage& outgoing) {
+    wire::Message message;
+    if (message.ParseFromString(outgoing.message.header) &&
+        NodeId{message.sender_id()} == erased_id)
+      delayed_response = outgoing.message;
+  });
+  scheduler_.RunFor(1s);
+  StartEmptyNode(3);
+  ASSERT_TRUE(scheduler_.RunUntil(
+      [&] { return GetRaft(0).GetCommittedMembership().IsVoter(GetId(3)); }, kTimeout));
+  StopNodes({3});
+  scheduler_.RunFor(3s);
+  ASSERT_TRUE(GetRaft(0)
+                  .HandleMessage(*delayed_response, GetNode(0).GetProcess().GetMonotonicTime())
+                  .IsOk());
+  scheduler_.RunFor(1s);
+  EXPECT_TRUE(GetRaft(0).GetMembership().IsVoter(GetId(3)));
 }
 
 TEST_F(MembershipChangeTest, ChangesOneMemberAtATime) {

@@ -34,7 +34,8 @@ Status RaftFounder::HandleResponse(const wire::Message& message) {
     if (address == context_.options.self.peer_address) continue;
     const auto node = empty_nodes_.find(address);
     if (node == empty_nodes_.end()) return MakeOkStatus();
-    membership.members.push_back(node->second);
+    // A non-voter joins later: as the only holder of the entry, it would block a second attempt.
+    if (node->second.IsVoter()) membership.members.push_back(node->second);
   }
   // The epoch exceeds that of every response, so the position differs from that of an entry which
   // an earlier founder at this address has sent.

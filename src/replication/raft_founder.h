@@ -7,7 +7,7 @@
 
 namespace tallydb {
 
-// Founds a group of this node and the nodes at its join addresses, once every one of them has
+// Founds a group of this node and the voters at its join addresses, once every node there has
 // reported an empty log to this process. A founder whose disk was erased gets no such report from
 // the nodes that hold the group's data, and joins them under its new identity.
 class RaftFounder {

@@ -8,8 +8,8 @@ namespace {
 class RaftFounderTest : public RaftTestGroup {
  protected:
   // Starts machine `index` of three with an empty disk. Machine 0 is the founder.
-  void StartNewMachine(size_t index) {
-    ResetMachine(index, MemberRole::kVoter);
+  void StartNewMachine(size_t index, MemberRole role = MemberRole::kVoter) {
+    ResetMachine(index, role);
     machines_[index].options.join_addresses = {GetAddress(0), GetAddress(1), GetAddress(2)};
     machines_[index].disk.state.is_founder = index == 0;
     RestartNode(index);
@@ -24,6 +24,14 @@ TEST_F(RaftFounderTest, FoundsGroupOnceEveryNodeHasAnswered) {
   StartNewMachine(2);
   ASSERT_TRUE(WaitUntilConverged());
   EXPECT_EQ(GetRaft(2).GetCommittedMembership().GetVoterCount(), 3);
+}
+
+TEST_F(RaftFounderTest, NonVoterJoinsAfterTheFoundingEntry) {
+  StartNewMachine(0);
+  StartNewMachine(1);
+  StartNewMachine(2, MemberRole::kNonVoter);
+  ASSERT_TRUE(WaitUntilConverged());
+  EXPECT_EQ(DecodeMembership(machines_[2].disk.entries[0].GetPayload())->members.size(), 2);
 }
 
 TEST_F(RaftFounderTest, ErasedFounderJoinsInsteadOfFoundingAgain) {

@@ -113,8 +113,8 @@ void RaftReplica::SendResponse(wire::Message& message) {
   EncodePosition(context_.log.GetPosition(reported_durable_index_),
                  *response.mutable_durable_position());
   response.set_round(round_);
-  // The embargo began after the request was sent. A tenth of it is the margin for clock drift.
-  const Duration lease = context_.options.election_timeout - context_.GetHeartbeatInterval();
+  // The embargo began after the request was sent.
+  const Duration lease = context_.GetLeaseDuration();
   response.set_lease_expiry_nanoseconds(
       static_cast<int64_t>(static_cast<uint64_t>(primary_send_time_nanoseconds_) + lease.count()));
   response.set_applied_index(ToInteger(context_.apply_progress.applied_index));
