@@ -1,6 +1,7 @@
 #include "base/socket.h"
 
 #include <absl/strings/numbers.h>
+#include <fcntl.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -160,6 +161,12 @@ uint64_t RaiseDescriptorLimit() {
   getrlimit(RLIMIT_NOFILE, &limit);
   const rlimit raised_limit{limit.rlim_max, limit.rlim_max};
   return setrlimit(RLIMIT_NOFILE, &raised_limit) == 0 ? limit.rlim_max : limit.rlim_cur;
+}
+
+void ReserveDescriptorTable() {
+  const uint64_t entry_count = std::min<uint64_t>(RaiseDescriptorLimit(), 16384);
+  const int descriptor = fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, static_cast<int>(entry_count - 1));
+  if (descriptor >= 0) close(descriptor);
 }
 
 }  // namespace tallydb

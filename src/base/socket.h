@@ -75,4 +75,8 @@ void EnableKeepalive(int descriptor, std::chrono::seconds probe_interval,
 // Raises the soft RLIMIT_NOFILE to the hard limit, and returns it.
 uint64_t RaiseDescriptorLimit();
 
+// Grows the kernel's descriptor table to 16,384 entries, or to the limit. Each later doubling waits
+// for an RCU grace period, about 20 ms, in whichever open or accept call causes it.
+void ReserveDescriptorTable();
+
 }  // namespace tallydb

@@ -14,7 +14,7 @@
 namespace tallydb {
 namespace {
 
-constexpr uint64_t kWritebackStepBytes = 1 << 20;
+constexpr uint64_t kWritebackStepBytes = 256 << 10;
 
 // Repeats `transfer`, a pread or pwrite that starts at the given count of completed bytes, until
 // `size_bytes` are transferred. Returns 0 or an errno.

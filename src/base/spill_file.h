@@ -25,7 +25,7 @@ class SpillFile {
   ~SpillFile();
 
   Result<BlockHandle> AppendBlock(std::string_view bytes);
-  // Starts the writeback of each completed mebibyte. For a file that can live longer than 30 s: the
+  // Starts the writeback in steps of 256 KiB. For a file that can live longer than 30 s: the
   // kernel would then write all of it at once, which delays the log's syncs.
   Status WriteBack();
   // Replaces the content of `bytes`. A checksum mismatch is kDataCorrupted.

@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "base/socket.h"
 #include "cli/command.h"
 #include "server/node.h"
 
@@ -23,6 +24,7 @@ Status RunServer(const ServerOptions& options) {
     sigaddset(&stop_signals, signal_number);
   }
   pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+  ReserveDescriptorTable();
 
   ASSIGN_OR_RETURN(std::unique_ptr<Node> node, Node::Start(options.data_directory));
   int signal_number = 0;

@@ -176,6 +176,7 @@ Status Applier::CommitPreparedGroups() {
     is_parallel = *branch_count > 1;
     if (is_parallel || effects_.is_comparison_point) break;
   }
+  stager_.RecordSmallCommit();
   if (is_parallel) {
     RunParts(branches_.size(), [this](size_t number) { return engine_.Commit(branches_[number]); });
     return MakeOkStatus();
@@ -207,6 +208,9 @@ Status Applier::WriteRowImages() {
   effects_ = mutation_batch_.GetEffects();
   const std::span<const Mutation> mutations = mutation_batch_.Coalesce();
   context_.applied_mutation_count += mutations.size();
+  if (!mutations.empty() && GetKeyspace(mutations.back().key) >= kFirstUserKeyspace) {
+    stager_.RecordSmallCommit();
+  }
   const size_t part_count = context_.GetPartCount(mutations.size());
   RunParts(part_count, [this, mutations, part_count](size_t number) {
     if (mutations.empty()) return MakeOkStatus();

@@ -97,13 +97,13 @@ Result<std::vector<LargeWriteSummary>> ListLargeWrites(const EngineSnapshot& sna
 }
 
 Status BuildStagedFiles(Engine& engine, const EngineSnapshot& snapshot, LargeWriteId id,
-                        const std::atomic<bool>& is_cancelled) {
+                        absl::FunctionRef<Status()> before_chunk) {
   ASSIGN_OR_RETURN(const std::string count_row,
                    ReadRequiredRow(snapshot, id, MakeSummaryKey(id, kCountField)));
   const auto chunk_count = ByteReader(count_row).ReadBigEndian<uint32_t>();
   ASSIGN_OR_RETURN(const std::unique_ptr<StagingWriter> writer, engine.CreateStagingWriter(id));
   for (uint32_t number = 0; number < chunk_count; ++number) {
-    if (is_cancelled) return MakeError(StatusCode::kQueryCanceled, "staging was cancelled");
+    RETURN_IF_ERROR(before_chunk());
     ASSIGN_OR_RETURN(const std::string chunk,
                      ReadRequiredRow(snapshot, id, MakeChunkKey(id, number)));
     RETURN_IF_ERROR(writer->AppendMutations(chunk));

@@ -3,7 +3,8 @@
 // Large writes are staged as ordinary rows of kChunkKeyspace, so that purge, seeds and backups
 // carry them like any other data. Each has one row per chunk, a chunk count row and a state row.
 
-#include <atomic>
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -44,8 +45,8 @@ void AppendLargeWriteDeletions(std::string& mutation_list, const LargeWriteSumma
 Result<std::vector<LargeWriteSummary>> ListLargeWrites(const EngineSnapshot& snapshot);
 
 // The engine prepare of a large write: builds its staged files from the chunk rows of `snapshot`.
-// Fails with kQueryCanceled soon after `is_cancelled` is set.
+// Calls `before_chunk` for each chunk, and stops at its first error.
 Status BuildStagedFiles(Engine& engine, const EngineSnapshot& snapshot, LargeWriteId id,
-                        const std::atomic<bool>& is_cancelled);
+                        absl::FunctionRef<Status()> before_chunk);
 
 }  // namespace tallydb

@@ -1,11 +1,20 @@
 #include "commit/large_write_stager.h"
 
+#include <thread>
+
 namespace tallydb {
+namespace {
+
+constexpr Duration kSmallCommitWindow = std::chrono::milliseconds(50);
+constexpr Duration kMaximumBuildPause = std::chrono::milliseconds(20);
+
+}  // namespace
 
 LargeWriteStager::LargeWriteStager(NodeContext& context, Engine& engine,
                                    const std::vector<StagingId>& staged_ids,
                                    FailureHandler handle_failure)
-    : engine_(engine),
+    : clock_(context.environment.clock),
+      engine_(engine),
       handle_failure_(std::move(handle_failure)),
       staged_ids_(staged_ids.begin(), staged_ids.end()),
       executor_(context.environment.executor_factory, "staging") {
@@ -71,9 +80,22 @@ Status LargeWriteStager::ReconcileFiles(const ReadView& view,
   return MakeOkStatus();
 }
 
+// While small commits are applied, a build runs half of the time; see
+// journal/large-transactions.md.
+Status LargeWriteStager::PaceBuild(MonotonicTime& resume_time) {
+  if (is_stopping_) return MakeError(StatusCode::kQueryCanceled, "staging was cancelled");
+  const MonotonicTime now = clock_.GetMonotonicTime();
+  if (now - small_commit_time_.load() < kSmallCommitWindow) {
+    std::this_thread::sleep_for(std::min(now - resume_time, kMaximumBuildPause));
+  }
+  resume_time = clock_.GetMonotonicTime();
+  return MakeOkStatus();
+}
+
 Status LargeWriteStager::BuildFiles(const EngineSnapshot& snapshot, LargeWriteId id) {
   if (GetStagedIds().contains(id)) return MakeOkStatus();
-  RETURN_IF_ERROR(BuildStagedFiles(engine_, snapshot, id, is_stopping_));
+  MonotonicTime resume_time = clock_.GetMonotonicTime();
+  RETURN_IF_ERROR(BuildStagedFiles(engine_, snapshot, id, [&] { return PaceBuild(resume_time); }));
   // The ingestion stalls the applier while it flushes the memtable, so that is flushed beforehand.
   RETURN_IF_ERROR(engine_.Sync());
   const std::lock_guard lock(mutex_);

@@ -27,18 +27,24 @@ class LargeWriteStager {
   // until ReconcileStagedWrites at or after `commit_index`.
   void EnsureStaged(LargeWriteId id, LogIndex commit_index, Task on_staged);
 
+  // Declares that a transaction other than a large write is being applied, which slows builds down.
+  void RecordSmallCommit() { small_commit_time_ = clock_.GetMonotonicTime(); }
+
   LogIndex GetStagedIndex() const { return staged_index_; }
   void Stop();
 
  private:
   std::set<LargeWriteId> GetStagedIds() const;
   Status ReconcileFiles(const ReadView& view, const std::set<LargeWriteId>& sealed_ids);
+  Status PaceBuild(MonotonicTime& resume_time);
   Status BuildFiles(const EngineSnapshot& snapshot, LargeWriteId id);
   void PostStep(absl::AnyInvocable<Status()> step);
 
+  const Clock& clock_;
   Engine& engine_;
   const FailureHandler handle_failure_;
   std::atomic<LogIndex> staged_index_{};
+  std::atomic<MonotonicTime> small_commit_time_{};
   std::atomic<bool> has_reconciled_ = false;
   std::atomic<bool> is_stopping_ = false;
 

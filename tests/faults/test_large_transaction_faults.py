@@ -1,7 +1,9 @@
 """Power cuts in every phase of a large transaction: no gap, second apply or partial read (H23, H36)."""
 
 import operator
+import re
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -145,6 +147,24 @@ def test_cut_during_ingestion_and_while_prepared(start_test):
     test.cut_in_phase("ingested")
     test.cut_while_prepared("COMMIT")
     test.scenario.finish()
+
+
+def count_read_calls(node):
+    return int(re.search(r"syscr: (\d+)", Path(f"/proc/{node.get_pid()}/io").read_text())[1])
+
+
+def test_scan_without_page_cache_reads_ahead(start_fault_group):
+    """The simulated disk has no page cache, so each read of a table file is a request to it."""
+    size_mb = 20
+    group = start_fault_group(node_count=1)
+    create_tables(group)
+    with group.connect() as connection:
+        write_generation(connection, 1, size_mb)
+        connection.execute("COMMIT")
+        initial_call_count = count_read_calls(group.nodes[0])
+        assert read_generation(connection, size_mb) == 1
+    block_count = (size_mb << 20) // 4096
+    assert count_read_calls(group.nodes[0]) - initial_call_count < block_count / 5
 
 
 STEPS = {

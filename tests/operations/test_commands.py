@@ -2,6 +2,8 @@
 
 import contextlib
 import json
+import re
+import resource
 import shutil
 import signal
 import subprocess
@@ -46,6 +48,12 @@ def test_directory_in_use_is_refused(single_node_group):
     for command in ("server", "verify", "force-new-group"):
         assert f"in use by process {node.get_pid()}" in get_error(command, "--data-dir", node.data_directory)
     assert "already holds a node" in get_error("init", "--data-dir", node.data_directory)
+
+
+def test_server_reserves_its_descriptor_table(single_node_group):
+    status = Path(f"/proc/{single_node_group.nodes[0].get_pid()}/status").read_text()
+    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    assert int(re.search(r"FDSize:\s+(\d+)", status)[1]) >= min(hard_limit, 16384)
 
 
 def test_configuration_error_names_key_and_line(work_directory):

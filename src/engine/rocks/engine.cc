@@ -182,7 +182,10 @@ class RocksDbEngine final : public Engine {
     RETURN_IF_ERROR(Sync());
     const EmptyRangeCache::WriteScope scope(*empty_ranges_, /*batch=*/nullptr);
     RETURN_IF_ERROR(latch_->Update(staging_.Ingest(*database_, index, id, mutations)));
-    RETURN_IF_ERROR(AdoptFlushedState());
+    const rocksdb::SequenceNumber sequence = database_->GetLatestSequenceNumber();
+    tracker_->MarkFlushed(sequence);
+    tracker_->MarkApplied(index, sequence);
+    if (HasDroppedKeyspace(mutations)) RETURN_IF_ERROR(ReloadMetadata().GetStatus());
     // HasNewerVersion ignores table files for a snapshot that is younger than the memtable, so
     // replace the memtable. Only one that is not empty can be flushed.
     RETURN_IF_ERROR(Write(index, {}));
@@ -278,7 +281,7 @@ class RocksDbEngine final : public Engine {
     return is_new ? WriteFormatFile(directory_) : MakeOkStatus();
   }
 
-  // Requires empty memtables, as after opening or an ingestion.
+  // Requires empty memtables, as after opening.
   Status AdoptFlushedState() {
     const rocksdb::SequenceNumber sequence = database_->GetLatestSequenceNumber();
     ASSIGN_OR_RETURN(const Metadata metadata, ReloadMetadata());
