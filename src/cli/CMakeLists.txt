@@ -1,5 +1,5 @@
 find_package(CLI11 REQUIRED)
-tallydb_add_component(cli DEPENDS tallydb_server tallydb_bench CLI11::CLI11)
+tallydb_add_component(cli DEPENDS tallydb_server tallydb_bench tallydb_proxy CLI11::CLI11)
 
 add_executable(tallydb main.cc)
 target_link_libraries(tallydb PRIVATE tallydb_cli)

@@ -43,6 +43,7 @@ void RegisterMemberCommand(CLI::App& app);
 void RegisterForceNewGroupCommand(CLI::App& app);
 void RegisterCompareCommand(CLI::App& app);
 void RegisterBenchCommand(CLI::App& app);
+void RegisterProxyCommand(CLI::App& app);
 void RegisterLogCommand(CLI::App& app);
 void RegisterVerifyCommand(CLI::App& app);
 void RegisterBackupCommand(CLI::App& app);

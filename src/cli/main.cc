@@ -29,6 +29,7 @@ int main(int argument_count, char** arguments) {
   RegisterForceNewGroupCommand(app);
   RegisterCompareCommand(app);
   RegisterBenchCommand(app);
+  RegisterProxyCommand(app);
   RegisterLogCommand(app);
   RegisterVerifyCommand(app);
   RegisterBackupCommand(app);

@@ -9,7 +9,6 @@ namespace tallydb::client {
 namespace {
 
 constexpr uint32_t kProtocolVersion = 3 << 16;
-constexpr uint32_t kTlsRequestCode = 80877103;
 constexpr uint32_t kAuthenticationOk = 0;
 constexpr uint32_t kAuthenticationSasl = 10;
 constexpr uint32_t kAuthenticationSaslContinue = 11;
@@ -82,7 +81,7 @@ Connection::Connection(HostAndPort endpoint, const ConnectionOptions& options)
 
 Status Connection::Open() {
   RETURN_IF_ERROR(socket_.Connect());
-  if (options_.tls_mode != TlsMode::kDisable) RETURN_IF_ERROR(NegotiateTls());
+  RETURN_IF_ERROR(socket_.NegotiateTls(options_));
   length_offset_ = 0;  // The startup message has no type byte.
   AppendInteger<uint32_t>(output_, 0);
   AppendInteger(output_, kProtocolVersion);
@@ -95,17 +94,6 @@ Status Connection::Open() {
   RETURN_IF_ERROR(ReadResults());
   is_open_ = true;
   return MakeOkStatus();
-}
-
-Status Connection::NegotiateTls() {
-  AppendInteger<uint32_t>(output_, 2 * sizeof(uint32_t));
-  AppendInteger(output_, kTlsRequestCode);
-  RETURN_IF_ERROR(Flush());
-  char answer = 0;
-  RETURN_IF_ERROR(socket_.ReceiveBytes({&answer, 1}).GetStatus());
-  if (answer == 'S') return socket_.StartTls(options_);
-  if (answer == 'N' && options_.tls_mode == TlsMode::kPrefer) return MakeOkStatus();
-  return socket_.MakeFailure("the server refused TLS");
 }
 
 Status Connection::Authenticate() {

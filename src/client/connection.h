@@ -55,7 +55,6 @@ class Connection {
     std::string_view body;  // Valid until the next ReadMessage.
   };
 
-  Status NegotiateTls();
   Status Authenticate();
   // Returns the data of the next authentication request, which must have `expected_code`.
   Result<std::string_view> ReadAuthenticationRequest(uint32_t expected_code);

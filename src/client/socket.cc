@@ -9,10 +9,13 @@
 #include <map>
 #include <mutex>
 
+#include "base/coding.h"
+
 namespace tallydb::client {
 namespace {
 
 static_assert(POLLIN == EPOLLIN && POLLOUT == EPOLLOUT);
+constexpr uint32_t kTlsRequestCode = 80877103;
 constexpr uint32_t kClosedEvents = EPOLLERR | EPOLLHUP | EPOLLRDHUP;
 
 // Returns the process-wide context that trusts `root_certificate_path`, or nullptr if the file is
@@ -50,10 +53,14 @@ Socket::~Socket() {
 Status Socket::Connect() {
   const Result<SocketAddress> address = ResolveAddress(endpoint_.ToString());
   RETURN_IF_ERROR(AddEndpoint(address.GetStatus()));
-  Result<UniqueDescriptor> descriptor = StartConnect(*address);
+  return ConnectTo(*address);
+}
+
+Status Socket::ConnectTo(const SocketAddress& address) {
+  Result<UniqueDescriptor> descriptor = StartConnect(address);
   RETURN_IF_ERROR(AddEndpoint(descriptor.GetStatus()));
   // A machine that loses power after it has received a request never closes the connection.
-  if (!address->IsLoopback()) EnableKeepalive(descriptor->Get(), std::chrono::seconds(1));
+  if (!address.IsLoopback()) EnableKeepalive(descriptor->Get(), std::chrono::seconds(1));
   stream_.emplace(*std::move(descriptor));
   if (IsInFiber()) {
     RETURN_IF_ERROR(AddEndpoint(EventLoop::GetCurrent()->Watch(
@@ -62,6 +69,29 @@ Status Socket::Connect() {
   }
   RETURN_IF_ERROR(WaitForEvent(POLLOUT));
   return AddEndpoint(GetConnectStatus(stream_->GetDescriptor()));
+}
+
+Result<char> Socket::ExchangeRequestCode(uint32_t code) {
+  std::string request;
+  AppendBigEndian<uint32_t>(request, 2 * sizeof(code));
+  AppendBigEndian(request, code);
+  RETURN_IF_ERROR(SendBytes(request));
+  char answer = 0;
+  RETURN_IF_ERROR(ReceiveBytes({&answer, 1}).GetStatus());
+  return answer;
+}
+
+Status Socket::NegotiateTls(const ConnectionOptions& options) {
+  if (options.tls_mode == TlsMode::kDisable) return MakeOkStatus();
+  ASSIGN_OR_RETURN(const char answer, ExchangeRequestCode(kTlsRequestCode));
+  if (answer == 'S') return StartTls(options);
+  if (answer == 'N' && options.tls_mode == TlsMode::kPrefer) return MakeOkStatus();
+  return MakeFailure("the server refused TLS");
+}
+
+SocketStream Socket::ReleaseStream() {
+  if (loop_ != nullptr) std::exchange(loop_, nullptr)->Unwatch(stream_->GetDescriptor(), *this);
+  return *std::move(stream_);
 }
 
 Status Socket::StartTls(const ConnectionOptions& options) {

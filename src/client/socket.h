@@ -26,7 +26,14 @@ class Socket final : private IoHandler {
   void SetTimeout(Duration timeout) { timeout_ = timeout; }
 
   Status Connect();
-  Status StartTls(const ConnectionOptions& options);
+  // `address` is that of the endpoint.
+  Status ConnectTo(const SocketAddress& address);
+  // Sends PostgreSQL's SSLRequest and starts TLS, as options.tls_mode says.
+  Status NegotiateTls(const ConnectionOptions& options);
+  // Sends a startup packet that has only `code`, and returns the first byte of the answer.
+  Result<char> ExchangeRequestCode(uint32_t code);
+  // Requires Connect. Only the destructor can follow.
+  SocketStream ReleaseStream();
   Status SendBytes(std::string_view bytes);
   // Returns the number of bytes stored in `buffer`, at least one.
   Result<size_t> ReceiveBytes(std::span<char> buffer);
@@ -37,6 +44,7 @@ class Socket final : private IoHandler {
 
  private:
   void HandleIoEvents(uint32_t epoll_events) override;
+  Status StartTls(const ConnectionOptions& options);
   Status WaitForEvent(short poll_event);
   // Adds the endpoint to the message of an error.
   Status AddEndpoint(const Status& status) const;

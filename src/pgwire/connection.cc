@@ -16,10 +16,10 @@ constexpr auto kBackgroundFlushDelay = std::chrono::milliseconds(2);
 
 }  // namespace
 
-Connection::Connection(ServerContext& context, EventLoop& loop, UniqueDescriptor descriptor,
+Connection::Connection(ServerContext& context, EventLoop& loop, ClientStream socket,
                        const SocketAddress& peer_address,
                        absl::AnyInvocable<void(Connection&)> on_closed)
-    : stream_(std::move(descriptor), context.input_budget),
+    : stream_(std::move(socket), context.input_budget),
       processor_(stream_, context.options.maximum_message_size_bytes),
       context_(context),
       loop_(loop),
@@ -32,8 +32,9 @@ Connection::~Connection() {
 }
 
 void Connection::Start() {
-  Status status =
-      loop_.Watch(stream_.GetDescriptor(), EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, *this);
+  // For a socket, the kernel enforces this timeout.
+  if (stream_.IsChannel()) stream_.SetWriteTimeout(context_.options.client_timeout);
+  Status status = stream_.GetClientStream().Watch(loop_, *this);
   if (!status.IsOk()) stream_.Interrupt(std::move(status));
   ActivateFiber();
 }
@@ -46,6 +47,11 @@ void Connection::Terminate(Status reason) {
   } else if (is_logged_in_) {
     processor_.GetSession()->Cancel();
   }
+}
+
+std::optional<SocketStream> Connection::TakeMultiplexedSocket() {
+  if (!is_multiplexed_) return std::nullopt;
+  return std::move(stream_.GetClientStream().GetSocket());
 }
 
 void Connection::HandleIoEvents(uint32_t epoll_events) {
@@ -80,7 +86,7 @@ void Connection::ActivateFiber() {
     stream_.ReleaseBuffers();
     state_ = State::kIdle;
     // Every microsecond until the client's next message also delays the lock's waiters.
-    SetPriority(processor_.GetSession()->HoldsContendedLock());
+    SetPriority(!stream_.IsChannel() && processor_.GetSession()->HoldsContendedLock());
   });
 }
 
@@ -101,6 +107,8 @@ Status Connection::LogIn() {
     context_.sessions.CancelStatement(*cancel_request);
     return MakeNormalClosure();
   }
+  is_multiplexed_ = std::holds_alternative<MultiplexRequest>(request);
+  if (is_multiplexed_) return MakeNormalClosure();
   const auto terminate = [&loop = loop_, weak_self = std::weak_ptr(self_)] {
     loop.Post([weak_self] {
       if (const auto self = weak_self.lock()) {
@@ -183,7 +191,7 @@ void Connection::Close(Status reason) {
                  absl::Utf8SafeCEscape(reason.ToString()));
   }
   state_ = State::kClosed;
-  loop_.Unwatch(stream_.GetDescriptor(), *this);
+  stream_.GetClientStream().Unwatch(loop_, *this);
   if (idle_timer_) loop_.CancelTimer(*idle_timer_);
   loop_.Post([this, on_closed = std::move(on_closed_)]() mutable { on_closed(*this); });
 }

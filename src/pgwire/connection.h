@@ -35,7 +35,7 @@ struct ServerContext {
 class Connection final : public IoHandler {
  public:
   // `on_closed` is posted to `loop` when the connection has ended, and must destroy it.
-  Connection(ServerContext& context, EventLoop& loop, UniqueDescriptor descriptor,
+  Connection(ServerContext& context, EventLoop& loop, ClientStream socket,
              const SocketAddress& peer_address, absl::AnyInvocable<void(Connection&)> on_closed);
   ~Connection() override;
 
@@ -43,6 +43,9 @@ class Connection final : public IoHandler {
   void Start();
   // Cancels the running statement and ends the connection with `reason`. Can be repeated.
   void Terminate(Status reason);
+
+  // For `on_closed`: returns the socket if the connection has ended with a MultiplexRequest.
+  std::optional<SocketStream> TakeMultiplexedSocket();
 
   void HandleIoEvents(uint32_t epoll_events) override;
 
@@ -63,6 +66,7 @@ class Connection final : public IoHandler {
   State state_ = State::kIdle;
   bool is_logged_in_ = false;
   bool has_priority_ = false;
+  bool is_multiplexed_ = false;
   MessageStream stream_;
   CommandProcessor processor_;
   MonotonicTime idle_deadline_ = kNoDeadline;

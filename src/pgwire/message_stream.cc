@@ -46,8 +46,8 @@ class MessageStream::BufferPool {
   }
 };
 
-MessageStream::MessageStream(UniqueDescriptor descriptor, MemoryBudget& input_budget)
-    : socket_(std::move(descriptor)), input_budget_(input_budget) {}
+MessageStream::MessageStream(ClientStream socket, MemoryBudget& input_budget)
+    : socket_(std::move(socket)), input_budget_(input_budget) {}
 
 MessageStream::~MessageStream() { input_budget_.Release(reserved_size_bytes_); }
 
@@ -127,10 +127,15 @@ Result<std::string_view> MessageStream::ReadStartupPacket(size_t maximum_body_si
 Status MessageStream::Flush() {
   std::string_view remaining = buffers_->output;
   has_incomplete_flush_ = true;
+  MonotonicTime write_deadline = kNoDeadline;
   while (!remaining.empty()) {
     ASSIGN_OR_RETURN(const size_t size_bytes, socket_.Write(remaining));
     remaining.remove_prefix(size_bytes);
-    if (!remaining.empty()) RETURN_IF_ERROR(WaitForEvent());
+    if (remaining.empty()) break;
+    if (write_timeout_ > Duration::zero() && (size_bytes > 0 || write_deadline == kNoDeadline)) {
+      write_deadline = GetSystemMonotonicTime() + write_timeout_;
+    }
+    RETURN_IF_ERROR(WaitForEvent(write_deadline));
   }
   has_incomplete_flush_ = false;
   buffers_->output.clear();
@@ -148,9 +153,9 @@ Status MessageStream::AcceptTls(SSL_CTX& context) {
   if (GetBufferedSize() > 0) {
     return MakeError(StatusCode::kProtocolViolation, "received unencrypted data after SSLRequest");
   }
-  RETURN_IF_ERROR(socket_.StartTls(context, TlsRole::kServer));
+  RETURN_IF_ERROR(socket_.GetSocket().StartTls(context, TlsRole::kServer));
   while (true) {
-    ASSIGN_OR_RETURN(const bool is_complete, socket_.ContinueHandshake());
+    ASSIGN_OR_RETURN(const bool is_complete, socket_.GetSocket().ContinueHandshake());
     if (is_complete) break;
     RETURN_IF_ERROR(WaitForEvent());
   }
@@ -206,10 +211,10 @@ Status MessageStream::ReadFromSocket() {
   return MakeOkStatus();
 }
 
-Status MessageStream::WaitForEvent() {
+Status MessageStream::WaitForEvent(MonotonicTime deadline) {
   RETURN_IF_ERROR(interrupt_reason_);
   is_waiting_ = true;
-  const bool is_signaled = waiter_.Wait(deadline_);
+  const bool is_signaled = waiter_.Wait(std::min(deadline, deadline_));
   is_waiting_ = false;
   if (!is_signaled) return MakeError(StatusCode::kQueryCanceled, "timeout waiting for the client");
   return interrupt_reason_;

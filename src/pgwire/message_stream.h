@@ -8,8 +8,8 @@
 #include "base/clock.h"
 #include "base/fiber.h"
 #include "base/memory_budget.h"
-#include "base/socket_stream.h"
 #include "base/status.h"
+#include "pgwire/client_stream.h"
 
 namespace tallydb::pgwire {
 
@@ -47,7 +47,7 @@ struct FrontendMessage {
 class MessageStream {
  public:
   // Input buffers above 64 KiB are charged to `input_budget`.
-  MessageStream(UniqueDescriptor descriptor, MemoryBudget& input_budget);
+  MessageStream(ClientStream socket, MemoryBudget& input_budget);
   ~MessageStream();
 
   // These two can be called while the fiber is suspended.
@@ -55,12 +55,15 @@ class MessageStream {
   // Makes the current and every later wait for the socket fail with `reason`.
   void Interrupt(Status reason);
 
-  int GetDescriptor() const { return socket_.GetDescriptor(); }
+  ClientStream& GetClientStream() { return socket_; }
+  bool IsChannel() const { return socket_.IsChannel(); }
   bool IsReadable() const { return is_readable_; }
-  bool IsEncrypted() const { return socket_.GetTlsSession() != nullptr; }
+  bool IsEncrypted() const { return socket_.IsEncrypted(); }
   const Status& GetInterruptReason() const { return interrupt_reason_; }
   // A wait that passes `deadline` fails with kQueryCanceled.
   void SetDeadline(MonotonicTime deadline) { deadline_ = deadline; }
+  // So does a Flush that can write nothing for `timeout`. Zero is no limit.
+  void SetWriteTimeout(Duration timeout) { write_timeout_ = timeout; }
 
   // The remaining methods require AcquireBuffers. ReleaseBuffers keeps buffers that hold data.
   void AcquireBuffers();
@@ -98,9 +101,9 @@ class MessageStream {
   // Requires ReserveInput(size_bytes).
   Status WaitForInput(size_t size_bytes);
   Status ReadFromSocket();
-  Status WaitForEvent();
+  Status WaitForEvent(MonotonicTime deadline = kNoDeadline);
 
-  SocketStream socket_;
+  ClientStream socket_;
   std::unique_ptr<Buffers> buffers_;
   size_t input_begin_ = 0;
   size_t input_end_ = 0;
@@ -111,6 +114,7 @@ class MessageStream {
   bool is_waiting_ = false;
   bool has_incomplete_flush_ = false;
   MonotonicTime deadline_ = kNoDeadline;
+  Duration write_timeout_{};
   Status interrupt_reason_;
   Waiter waiter_;
   MemoryBudget& input_budget_;

@@ -12,9 +12,6 @@ namespace {
 
 constexpr size_t kMaximumLoginMessageSizeBytes = 10'000;
 constexpr uint32_t kProtocolVersion = 3 << 16;
-constexpr uint32_t kCancelRequestCode = 1234 << 16 | 5678;
-constexpr uint32_t kSslRequestCode = 1234 << 16 | 5679;
-constexpr uint32_t kGssEncryptionRequestCode = 1234 << 16 | 5680;
 
 enum class AuthenticationStep : uint32_t {
   kOk = 0,
@@ -82,7 +79,8 @@ Result<sql::SettingList> ParseStartupMessage(uint32_t version, ByteReader& reade
 
 Status CheckTlsRequirement(const MessageStream& stream, TlsRequirement requirement,
                            bool is_loopback) {
-  if (stream.IsEncrypted() || requirement == TlsRequirement::kNever ||
+  // The multiplexed connection of a channel has passed this check.
+  if (stream.IsEncrypted() || stream.IsChannel() || requirement == TlsRequirement::kNever ||
       (requirement == TlsRequirement::kOffLoopback && is_loopback)) {
     return MakeOkStatus();
   }
@@ -107,11 +105,21 @@ Result<StartupRequest> ReadStartupRequest(MessageStream& stream, const WireOptio
     }
     if ((code == kSslRequestCode && !std::exchange(has_requested_ssl, true)) ||
         (code == kGssEncryptionRequestCode && !std::exchange(has_requested_gss, true))) {
-      const bool accepts_tls = code == kSslRequestCode && options.tls_context != nullptr;
+      const bool accepts_tls =
+          code == kSslRequestCode && options.tls_context != nullptr && !stream.IsChannel();
       stream.GetOutput().push_back(accepts_tls ? 'S' : 'N');
       RETURN_IF_ERROR(stream.Flush());
       if (accepts_tls) RETURN_IF_ERROR(stream.AcceptTls(options.tls_context->GetNativeContext()));
       continue;
+    }
+    if (code == kMultiplexRequestCode && !stream.IsChannel()) {
+      RETURN_IF_ERROR(CheckTlsRequirement(stream, options.tls_requirement, is_loopback));
+      if (stream.HasBufferedInput()) {
+        return MakeError(StatusCode::kProtocolViolation, "received data after MultiplexRequest");
+      }
+      stream.GetOutput().push_back(kMultiplexAcceptance);
+      RETURN_IF_ERROR(stream.Flush());
+      return MultiplexRequest{};
     }
     ASSIGN_OR_RETURN(auto parameters, ParseStartupMessage(code, reader, stream.GetOutput()));
     RETURN_IF_ERROR(CheckTlsRequirement(stream, options.tls_requirement, is_loopback));

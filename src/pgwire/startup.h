@@ -11,13 +11,20 @@
 
 namespace tallydb::pgwire {
 
+inline constexpr uint32_t kCancelRequestCode = 1234 << 16 | 5678;
+inline constexpr uint32_t kSslRequestCode = 1234 << 16 | 5679;
+inline constexpr uint32_t kGssEncryptionRequestCode = 1234 << 16 | 5680;
+
 struct CancelRequest {
   int32_t process_id = 0;
   uint32_t cancel_key = 0;
 };
 
-// A CancelRequest, or the parameters of a StartupMessage.
-using StartupRequest = std::variant<CancelRequest, sql::SettingList>;
+// Accepted: all further bytes on the socket are frames of a Multiplexer.
+struct MultiplexRequest {};
+
+// The last alternative holds the parameters of a StartupMessage.
+using StartupRequest = std::variant<CancelRequest, MultiplexRequest, sql::SettingList>;
 
 // Answers the encryption requests that precede the request, and enforces options.tls_requirement.
 Result<StartupRequest> ReadStartupRequest(MessageStream& stream, const WireOptions& options,

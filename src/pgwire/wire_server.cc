@@ -1,6 +1,7 @@
 #include "pgwire/wire_server.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 
@@ -23,8 +24,10 @@ struct WireServer::Shard {
   Shard(size_t index, Duration busy_poll_duration)
       : loop(fmt::format("sql-{}", index), busy_poll_duration) {}
 
+  // Without channels, so that the connections of each proxy are spread over the shards.
   std::atomic<size_t> connection_count = 0;
   absl::flat_hash_map<Connection*, std::unique_ptr<Connection>> connections;  // Belongs to `loop`.
+  absl::flat_hash_set<std::shared_ptr<Multiplexer>> multiplexers;             // Belongs to `loop`.
   EventLoop loop;
 };
 
@@ -39,6 +42,7 @@ WireServer::WireServer(UniqueDescriptor listener, WireOptions options, sql::Data
 }
 
 WireServer::~WireServer() {
+  is_stopping_ = true;
   Waiter listener_closed;
   accept_loop_->Post([&] {
     accept_loop_->Unwatch(listener_.Get(), *this);
@@ -57,6 +61,9 @@ WireServer::~WireServer() {
     for (const std::unique_ptr<Shard>& shard : shards_) {
       shard->loop.Post([&shard = *shard, reason] {
         for (const auto& [key, connection] : shard.connections) connection->Terminate(reason);
+        for (const std::shared_ptr<Multiplexer>& multiplexer : shard.multiplexers) {
+          if (!multiplexer->HasChannels()) multiplexer->Close(reason);
+        }
       });
     }
     SleepFor(kTerminationRetryDelay);
@@ -66,11 +73,13 @@ WireServer::~WireServer() {
 
 WireStatistics WireServer::GetStatistics() const {
   const uint64_t session_count = context_->sessions.GetSessionCount();
-  return {.session_count = session_count,
-          .pending_login_count = std::max(socket_count_.load(), session_count) - session_count,
-          .accepted_connection_count = accepted_connection_count_,
-          .refused_connection_count = refused_connection_count_,
-          .failed_login_count = context_->failed_login_count};
+  const uint64_t established_count = session_count + multiplexer_count_;
+  return {
+      .session_count = session_count,
+      .pending_login_count = std::max(socket_count_.load(), established_count) - established_count,
+      .accepted_connection_count = accepted_connection_count_,
+      .refused_connection_count = refused_connection_count_,
+      .failed_login_count = context_->failed_login_count};
 }
 
 void WireServer::HandleIoEvents(uint32_t /*epoll_events*/) {
@@ -87,40 +96,80 @@ void WireServer::HandleIoEvents(uint32_t /*epoll_events*/) {
   }
 }
 
-void WireServer::AddConnection(UniqueDescriptor descriptor, const SocketAddress& peer_address) {
+bool WireServer::AdmitClient(ClientStream& client) {
   const WireOptions& options = context_->options;
   const WireStatistics statistics = GetStatistics();
-  if (statistics.pending_login_count >= options.maximum_pending_login_count ||
-      socket_count_ >= options.maximum_socket_count) {
-    ++refused_connection_count_;
-    std::string output;
-    AppendFatalError(output, MakeError(StatusCode::kTooManyConnections,
+  if (!is_stopping_ && statistics.pending_login_count < options.maximum_pending_login_count &&
+      socket_count_ < options.maximum_socket_count) {
+    ++accepted_connection_count_;
+    ++socket_count_;
+    return true;
+  }
+  ++refused_connection_count_;
+  std::string output;
+  AppendFatalError(
+      output, is_stopping_ ? MakeError(StatusCode::kCannotConnectNow, "the server is shutting down")
+                           : MakeError(StatusCode::kTooManyConnections,
                                        "too many clients already: {} sessions, {} pending logins",
                                        statistics.session_count, statistics.pending_login_count));
-    std::ignore = SocketStream(std::move(descriptor)).Write(output);
-    return;
-  }
+  std::ignore = client.Write(output);
+  return false;
+}
+
+void WireServer::AddConnection(UniqueDescriptor descriptor, const SocketAddress& peer_address) {
+  const WireOptions& options = context_->options;
   // A client whose machine has lost power must not keep its locks.
   if (!peer_address.IsLoopback()) {
     EnableKeepalive(descriptor.Get(), options.client_timeout / 4 + std::chrono::seconds(1),
                     options.client_timeout);
   }
-  ++accepted_connection_count_;
-  ++socket_count_;
+  ClientStream client(std::move(descriptor));
+  if (!AdmitClient(client)) return;
   Shard& shard = SelectShard();
   ++shard.connection_count;
-  shard.loop.Post([this, &shard, descriptor = std::move(descriptor), peer_address]() mutable {
-    auto connection =
-        std::make_unique<Connection>(*context_, shard.loop, std::move(descriptor), peer_address,
-                                     [this, &shard](Connection& closed) {
-                                       shard.connections.erase(&closed);
-                                       --shard.connection_count;
-                                       --socket_count_;
-                                     });
-    Connection* added = connection.get();
-    shard.connections.emplace(added, std::move(connection));
-    added->Start();
+  shard.loop.Post([this, &shard, client = std::move(client), peer_address]() mutable {
+    StartConnection(shard, std::move(client), peer_address);
   });
+}
+
+void WireServer::StartConnection(Shard& shard, ClientStream client,
+                                 const SocketAddress& peer_address) {
+  auto on_closed = [this, &shard, peer_address,
+                    is_channel = client.IsChannel()](Connection& closed) {
+    std::optional<SocketStream> socket = closed.TakeMultiplexedSocket();
+    shard.connections.erase(&closed);
+    if (socket) return StartMultiplexer(shard, *std::move(socket), peer_address);
+    if (!is_channel) --shard.connection_count;
+    --socket_count_;
+  };
+  auto connection = std::make_unique<Connection>(*context_, shard.loop, std::move(client),
+                                                 peer_address, std::move(on_closed));
+  Connection* added = connection.get();
+  shard.connections.emplace(added, std::move(connection));
+  added->Start();
+}
+
+void WireServer::StartMultiplexer(Shard& shard, SocketStream socket,
+                                  const SocketAddress& peer_address) {
+  auto on_open = [this, &shard, peer_address](std::unique_ptr<Multiplexer::Channel> channel) {
+    ClientStream client(std::move(channel));
+    if (AdmitClient(client)) StartConnection(shard, std::move(client), peer_address);
+  };
+  auto on_closed = [this, &shard, peer_address](Multiplexer& closed, const Status& cause) {
+    if (cause.GetCode() == StatusCode::kProtocolViolation) {
+      spdlog::warn("proxy {}: {}", peer_address.ToHostAndPort().ToString(), cause.GetMessage());
+    }
+    shard.multiplexers.erase(closed.shared_from_this());
+    --shard.connection_count;
+    --multiplexer_count_;
+    --socket_count_;
+  };
+  const auto multiplexer = std::make_shared<Multiplexer>(
+      shard.loop,
+      Multiplexer::Options{context_->options.authentication_timeout, on_open, on_closed});
+  shard.multiplexers.insert(multiplexer);
+  ++multiplexer_count_;
+  multiplexer->Start(std::move(socket));
 }
 
 WireServer::Shard& WireServer::SelectShard() {

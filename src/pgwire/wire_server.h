@@ -7,6 +7,7 @@
 
 #include "base/event_loop.h"
 #include "base/socket.h"
+#include "pgwire/client_stream.h"
 #include "pgwire/wire_options.h"
 #include "sql/session/database.h"
 
@@ -39,9 +40,16 @@ class WireServer final : private IoHandler {
   void HandleIoEvents(uint32_t epoll_events) override;
   void AddConnection(UniqueDescriptor descriptor, const SocketAddress& peer_address);
   Shard& SelectShard();
+  // Counts the client and returns true, or sends it the reason for its refusal.
+  bool AdmitClient(ClientStream& client);
+  // These two run on the loop of `shard`.
+  void StartConnection(Shard& shard, ClientStream client, const SocketAddress& peer_address);
+  void StartMultiplexer(Shard& shard, SocketStream socket, const SocketAddress& peer_address);
 
   const std::unique_ptr<ServerContext> context_;
-  std::atomic<uint64_t> socket_count_ = 0;
+  std::atomic<uint64_t> socket_count_ = 0;  // Includes multiplexers and their channels.
+  std::atomic<uint64_t> multiplexer_count_ = 0;
+  std::atomic<bool> is_stopping_ = false;
   std::atomic<uint64_t> accepted_connection_count_ = 0;
   std::atomic<uint64_t> refused_connection_count_ = 0;
   // These belong to accept_loop_.

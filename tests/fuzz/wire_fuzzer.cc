@@ -35,7 +35,7 @@ class FuzzedServer {
     pgwire::RawClient client{UniqueDescriptor(descriptors[0])};
     loop_.Post([&] {
       connection_ = std::make_unique<pgwire::Connection>(
-          context_, loop_, UniqueDescriptor(descriptors[1]), peer_address_,
+          context_, loop_, pgwire::ClientStream(UniqueDescriptor(descriptors[1])), peer_address_,
           [this](pgwire::Connection&) { connection_.reset(); });
       connection_->Start();
     });

@@ -1,0 +1,1 @@
+tallydb_add_component(proxy DEPENDS tallydb_client tallydb_pgwire)

@@ -1,0 +1,93 @@
+#include "proxy/forwarder.h"
+
+#include <sys/epoll.h>
+
+#include <algorithm>
+
+#include "base/coding.h"
+#include "pgwire/backend_messages.h"
+#include "pgwire/startup.h"
+
+namespace tallydb::proxy {
+
+Forwarder::Forwarder(EventLoop& loop, UniqueDescriptor descriptor, ChannelFactory open_channel,
+                     absl::AnyInvocable<void(Forwarder&)> on_closed)
+    : loop_(loop),
+      socket_(std::move(descriptor)),
+      open_channel_(std::move(open_channel)),
+      on_closed_(std::move(on_closed)) {
+  const uint32_t events = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET;
+  if (!loop_.Watch(socket_.GetDescriptor(), events, *this).IsOk()) Close();
+}
+
+void Forwarder::HandleIoEvents(uint32_t epoll_events) {
+  if (is_closed_) return;
+  has_client_closed_ |= (epoll_events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
+  is_readable_ |= (epoll_events & EPOLLIN) != 0 || has_client_closed_;
+  Status status = ReadStartupHeader();
+  if (status.IsOk() && channel_) status = ForwardRequests();
+  if (status.IsOk() && channel_) status = ForwardReplies();
+  if (!status.IsOk()) Close();
+}
+
+Result<size_t> Forwarder::ReadSocket(std::span<char> buffer) {
+  ASSIGN_OR_RETURN(const size_t size_bytes, socket_.Read(buffer));
+  is_readable_ = size_bytes == buffer.size() || (has_client_closed_ && size_bytes > 0);
+  return size_bytes;
+}
+
+// Declines encryption itself: libpq tries its next host only after an error to the startup packet.
+Status Forwarder::ReadStartupHeader() {
+  while (!channel_ && is_readable_) {
+    ASSIGN_OR_RETURN(const size_t size_bytes,
+                     ReadSocket(std::span(startup_header_).subspan(startup_header_size_bytes_)));
+    startup_header_size_bytes_ += size_bytes;
+    if (startup_header_size_bytes_ < startup_header_.size()) continue;
+    startup_header_size_bytes_ = 0;
+    const auto code = LoadBigEndian<uint32_t>(startup_header_.data() + sizeof(uint32_t));
+    if (code == pgwire::kSslRequestCode || code == pgwire::kGssEncryptionRequestCode) {
+      RETURN_IF_ERROR(socket_.Write("N").GetStatus());
+      continue;
+    }
+    channel_ = open_channel_();
+    channel_->SetHandler(&channel_handler_);
+    RETURN_IF_ERROR(channel_->Write({startup_header_.data(), startup_header_.size()}).GetStatus());
+  }
+  return MakeOkStatus();
+}
+
+Status Forwarder::ForwardRequests() {
+  char buffer[Multiplexer::kWindowSizeBytes];
+  while (is_readable_ && channel_->GetCloseCause().IsOk() && channel_->GetWritableSize() > 0) {
+    ASSIGN_OR_RETURN(const size_t size_bytes, ReadSocket({buffer, channel_->GetWritableSize()}));
+    RETURN_IF_ERROR(channel_->Write({buffer, size_bytes}).GetStatus());
+  }
+  return MakeOkStatus();
+}
+
+Status Forwarder::ForwardReplies() {
+  if (!channel_->GetInput().empty()) {
+    has_server_replied_ = true;
+    ASSIGN_OR_RETURN(const size_t size_bytes, socket_.Write(channel_->GetInput()));
+    channel_->ConsumeInput(size_bytes);
+    if (!channel_->GetInput().empty()) return MakeOkStatus();
+  }
+  const Status& cause = channel_->GetCloseCause();
+  const auto code = LoadBigEndian<uint32_t>(startup_header_.data() + sizeof(uint32_t));
+  if (!cause.IsOk() && !has_server_replied_ && code != pgwire::kCancelRequestCode) {
+    // libpq tries its next host only for 57P03.
+    std::string output;
+    pgwire::AppendFatalError(
+        output, MakeError(StatusCode::kCannotConnectNow, "proxy: {}", cause.GetMessage()));
+    std::ignore = socket_.Write(output);
+  }
+  return cause;
+}
+
+void Forwarder::Close() {
+  is_closed_ = true;
+  loop_.Unwatch(socket_.GetDescriptor(), *this);
+  loop_.Post([this, on_closed = std::move(on_closed_)]() mutable { on_closed(*this); });
+}
+
+}  // namespace tallydb::proxy
