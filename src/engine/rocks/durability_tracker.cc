@@ -1,5 +1,7 @@
 #include "engine/rocks/durability_tracker.h"
 
+#include <rocksdb/db.h>
+
 #include <algorithm>
 
 #include "engine/rocks/conversions.h"
@@ -39,8 +41,22 @@ void DurabilityTracker::OnCompactionCompleted(rocksdb::DB* /*database*/,
 }
 
 void DurabilityTracker::OnStallConditionsChanged(const rocksdb::WriteStallInfo& stall) {
-  const bool is_stalled = stall.condition.cur != rocksdb::WriteStallCondition::kNormal;
-  if (!is_stalled_.exchange(is_stalled) && is_stalled) ++stall_count_;
+  if (stall.condition.prev == rocksdb::WriteStallCondition::kNormal) ++stall_count_;
+  ++stall_notification_count_;
+}
+
+// The start of a stall can be reported after its end, so a notification only prompts a query. The
+// query takes the database mutex, which the usual call avoids.
+bool DurabilityTracker::IsStalled(rocksdb::DB& database) {
+  const uint64_t notification_count = stall_notification_count_;
+  if (notification_count == checked_notification_count_) return false;
+  using Properties = rocksdb::DB::Properties;
+  for (const auto& name : {Properties::kIsWriteStopped, Properties::kActualDelayedWriteRate}) {
+    uint64_t value = 0;
+    if (database.GetIntProperty(name, &value) && value != 0) return true;
+  }
+  checked_notification_count_ = notification_count;
+  return false;
 }
 
 void DurabilityTracker::OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/,

@@ -25,7 +25,7 @@ class DurabilityTracker final : public rocksdb::EventListener {
   uint64_t GetFlushedBytes() const { return flushed_bytes_; }
   uint64_t GetCompactedBytes() const { return compacted_bytes_; }
   uint64_t GetStallCount() const { return stall_count_; }
-  bool IsOverloaded() const { return is_stalled_; }
+  bool IsStalled(rocksdb::DB& database);
 
   void OnFlushCompleted(rocksdb::DB* database, const rocksdb::FlushJobInfo& flush) override;
   void OnCompactionCompleted(rocksdb::DB* database,
@@ -51,7 +51,10 @@ class DurabilityTracker final : public rocksdb::EventListener {
   std::atomic<uint64_t> flushed_bytes_ = 0;
   std::atomic<uint64_t> compacted_bytes_ = 0;
   std::atomic<uint64_t> stall_count_ = 0;
-  std::atomic<bool> is_stalled_ = false;
+  // Counts the opening too, because a database can open in a stall without a notification.
+  std::atomic<uint64_t> stall_notification_count_ = 1;
+  // The value of that count before the last query that found no stall.
+  std::atomic<uint64_t> checked_notification_count_ = 0;
 };
 
 }  // namespace tallydb::rocks

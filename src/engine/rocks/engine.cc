@@ -207,7 +207,7 @@ class RocksDbEngine final : public Engine {
   }
 
   Status GetBackgroundError() const override { return latch_->GetStatus(); }
-  bool IsOverloaded() const override { return tracker_->IsOverloaded(); }
+  bool IsOverloaded() const override { return tracker_->IsStalled(*database_); }
 
   EngineStatistics GetStatistics() const override {
     using Properties = rocksdb::DB::Properties;
