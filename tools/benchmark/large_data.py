@@ -3,17 +3,24 @@
 
 Loads the ledger without a limit, then restarts the server in a new memory cgroup with an empty page
 cache. Prints one JSON line for each measurement. Needs root, and a disk without other activity.
+
+For a group, pass the same --hosts and --secrets-directory on every machine. The first host runs the
+measurements, and only ever kills or erases its own node. The others run the step "serve".
 """
 
 import argparse
 import concurrent.futures
 import contextlib
 import json
+import math
 import os
+import re
 import select
+import shlex
 import shutil
 import signal
 import subprocess
+import threading
 import time
 import urllib.request
 from collections.abc import Callable, Iterator
@@ -26,7 +33,7 @@ from servers import (
     INITIAL_BALANCE,
     PostgresqlProtocolServer,
     PostgresqlServer,
-    TallydbServer,
+    format_settings,
     run_command,
 )
 
@@ -35,10 +42,12 @@ ROWS_PER_INSERT = 10_000
 INSERTS_PER_PROCESS = 20
 # The loaded ledger ids are spread evenly over the range from which the workload draws its ids.
 ID_RANGE = 2**62
-DELETE_STATEMENT_COUNT = 32
+ROWS_PER_DELETE = 300_000
+DELETE_CONNECTION_COUNT = 2
+POLL_INTERVAL_SECONDS = 0.01
 SECTOR_SIZE_BYTES = 512
 HTTP_PORT_OFFSET = 20
-STEP_NAMES = ["transfers", "restart", "failover", "seed", "delete"]
+STEP_NAMES = ["transfers", "restart", "failover", "seed", "delete", "serve"]
 
 
 class MemoryCgroup:
@@ -72,6 +81,93 @@ class MemoryCgroup:
             self._path.rmdir()
 
 
+class TallydbNode(PostgresqlProtocolServer):
+    """This machine's node of a group that `tallydb fleet` starts."""
+
+    def __init__(self, arguments: argparse.Namespace) -> None:
+        settings = {"memory_budget_mb": str(arguments.memory_mb // 2), "tls_mode": '"off"'}
+        settings.update(log_retention_size_mb="256", seed_rate_mb_per_second="2000")
+        super().__init__(arguments.tallydb, arguments.directory.resolve(), arguments.port, settings, 1)
+        self.hosts: list[str] = arguments.hosts
+        self.host = self.hosts[arguments.host_index]
+        self.machine_option = f"--machine=machine{arguments.host_index}"
+        self.data_directory = self.directory / f"ledger@machine{arguments.host_index}"
+        self.secrets_directory = (arguments.secrets_directory or self.directory / "secrets").resolve()
+
+    def run_fleet_command(self, *arguments: str) -> str:
+        topology_path = self.directory / "topology.toml"
+        machines: dict[str, object] = {
+            f"machine{index}": f'"{host}"' for index, host in enumerate(self.hosts)
+        }
+        self.directory.mkdir(exist_ok=True)
+        topology_path.write_text(
+            f'data_directory = "{self.directory}"\nsecrets_directory = "{self.secrets_directory}"\n'
+            f"[settings]\n{format_settings({**self.settings})}[machines]\n{format_settings(machines)}"
+            f"[groups]\nledger = {{ port = {self.ports[0]}, machines = {json.dumps(list(machines))} }}\n"
+        )
+        return run_command(self.program_path, "fleet", *arguments, "--topology", topology_path)
+
+    def start(self) -> None:
+        self.run_fleet_command("init")
+        self.run_fleet_command("start", "--create", self.machine_option)
+
+    def resume(self) -> None:
+        self.run_fleet_command("start", self.machine_option, "--timeout=3600")
+
+    def stop(self) -> None:
+        self.run_fleet_command("stop", self.machine_option)
+
+    def reset(self) -> None:
+        self.run_sql("TRUNCATE transfers")
+
+    def get_client_variables(self) -> dict[str, str]:
+        words = shlex.split((self.secrets_directory / "ledger.env").read_text(), comments=True)
+        variables = dict(word.split("=", 1) for word in words if word != "export")
+        variables.update(PGHOST=",".join(self.hosts), PGPORT=str(self.ports[0]), PGSSLMODE="disable")
+        return variables
+
+    def get_pid(self) -> int:
+        return int((self.data_directory / "tallydb.pid").read_text())
+
+    def kill(self) -> None:
+        descriptor = os.pidfd_open(self.get_pid())
+        signal.pidfd_send_signal(descriptor, signal.SIGKILL)
+        select.select([descriptor], [], [])
+        os.close(descriptor)
+
+    def wait_for_statement(self, statement: str, host: str) -> None:
+        environment = {**os.environ, **self.get_client_variables(), "PGTARGETSESSIONATTRS": "any"}
+        command = ["psql", "-Xc", statement, "-h", host]
+        while subprocess.run(command, env=environment, capture_output=True).returncode:
+            time.sleep(POLL_INTERVAL_SECONDS)
+
+    def become_primary(self) -> None:
+        """Waits until every node serves, and has had time to become a voter."""
+        for host in self.hosts:
+            self.wait_for_statement("SELECT 1", host)
+        if len(self.hosts) > 1:
+            time.sleep(5)
+            run_command(self.program_path, "promote", "--data-dir", self.data_directory, "--timeout=60")
+
+    def get_write_stall_count(self) -> float:
+        with urllib.request.urlopen(
+            f"http://{self.host}:{self.ports[0] + HTTP_PORT_OFFSET}/metrics"
+        ) as response:
+            return find_number(r"\ntallydb_engine_write_stalls_total", response.read().decode())
+
+    def measure_event_loop_disk_wait_percent(self, stop_event: threading.Event) -> float:
+        """Samples the event loops, and returns how often they were in uninterruptible sleep."""
+        tasks = Path(f"/proc/{self.get_pid()}/task")
+        paths = []
+        for path in tasks.glob("*/stat"):
+            with contextlib.suppress(OSError):  # Other threads can exit.
+                paths += [path] if re.search(r"\(sql-\d", path.read_text()) else []
+        states = []
+        while not stop_event.wait(POLL_INTERVAL_SECONDS):
+            states += [path.read_text().split()[2] for path in paths]
+        return 100 * states.count("D") / len(states)
+
+
 def list_files(directory: Path) -> Iterator[Path]:
     return (Path(parent) / name for parent, _, names in os.walk(directory) for name in names)
 
@@ -103,6 +199,7 @@ class Measurement:
         self.arguments = arguments
         self.cgroup = cgroup
         self.account_count = arguments.rows // LEDGER_ROWS_PER_ACCOUNT
+        self.expected_row_count = 0
         self.server: PostgresqlProtocolServer
         if arguments.postgresql:
             settings = {"synchronous_standby_names": "''", "min_wal_size": "1GB", "max_wal_size": "2GB"}
@@ -110,13 +207,14 @@ class Measurement:
                 arguments.postgresql, arguments.directory, arguments.port, settings, 1
             )
         else:
-            settings = {"log_retention_size_mb": "256", "seed_rate_mb_per_second": "2000"}
-            self.server = TallydbServer(
-                arguments.tallydb, arguments.directory, arguments.port, settings, arguments.nodes
-            )
+            self.server = self.node = TallydbNode(arguments)
 
     def get_stored_bytes(self) -> int:
-        path = self.arguments.directory / "node0" / ("base" if self.arguments.postgresql else "engine")
+        path = (
+            self.arguments.directory / "node0/base"
+            if self.arguments.postgresql
+            else self.node.data_directory / "engine"
+        )
         size_bytes = 0
         for file_path in list_files(path):
             with contextlib.suppress(FileNotFoundError):
@@ -140,14 +238,18 @@ class Measurement:
         check_equal("the sum of the balances", balance, self.account_count * INITIAL_BALANCE)
         return sum(row_counts)
 
-    def run_transfers(self, seconds: int, connection_count: int, rate: int = 0) -> Result:
+    def start_transfers(self, seconds: int, connection_count: int, rate: int) -> subprocess.Popen[str]:
         """Without the ledger check, whose scans would dominate the disk counters."""
-        output = run_command(
-            *(self.arguments.tallydb, "bench", "--json", "--no-check", "--warmup=0", f"--duration={seconds}"),
-            *(f"--accounts={self.account_count}", f"--connections={connection_count}", f"--rate={rate}"),
-            environment=self.server.get_client_variables(),
-        )
-        return dict(json.loads(output))
+        command = [str(self.arguments.tallydb), "bench", "--json", "--no-check", "--warmup=0"]
+        command += [f"--duration={seconds}", f"--accounts={self.account_count}"]
+        command += [f"--connections={connection_count}", f"--rate={rate}", "--progress-interval=100000"]
+        environment = {**os.environ, **self.server.get_client_variables()}
+        return subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, text=True)
+
+    def finish_transfers(self, process: subprocess.Popen[str]) -> Result:
+        report = dict(json.loads(process.communicate()[0]))
+        self.expected_row_count += report["commit_count"]
+        return report
 
     def load(self) -> None:
         def insert_rows(first_row: int) -> None:
@@ -163,6 +265,8 @@ class Measurement:
             )
 
         start_time = time.monotonic()
+        if not self.arguments.postgresql:
+            self.server.settings["sql_thread_count"] = str(os.cpu_count())
         self.server.start()
         run_bench(self.server, Run(self.arguments.tallydb, "transfer", self.account_count, 8, 0, 0, 0))
         account_bytes = self.get_stored_bytes()
@@ -183,103 +287,127 @@ class Measurement:
             self.server.settings.update(shared_buffers=f"{limit_mb // 4}MB", max_connections="300")
             self.server.settings.update(max_prepared_transactions="0", wal_buffers="16MB")
         else:
-            self.server.settings["memory_budget_mb"] = str(limit_mb // 2)
+            self.server.settings["sql_thread_count"] = "0"
         drop_page_cache(self.arguments.directory)
         self.cgroup.run_inside(self.server.resume)
 
+    def run_steps(self) -> None:
+        if self.arguments.steps == ["serve"]:
+            signal.pause()
+        if not self.arguments.postgresql:
+            self.node.become_primary()
+        self.expected_row_count = self.check_ledger()
+        for step in self.arguments.steps:
+            getattr(self, f"measure_{step}")()
+        check_equal("the number of ledger rows", self.check_ledger(), self.expected_row_count)
+        if len(self.arguments.hosts) > 1:
+            self.node.become_primary()
+            run_command(
+                self.arguments.tallydb, "compare", "--data-dir", self.node.data_directory, "--timeout=3600"
+            )
+        print_result("check", ledger_row_count=self.expected_row_count)
+
     def measure_transfers(self) -> None:
-        row_count = self.check_ledger()
-        seconds = self.arguments.seconds
-        row_count += self.run_transfers(seconds, self.arguments.connections[0])["commit_count"]
-        for connection_count in self.arguments.connections * self.arguments.runs:
-            before = read_disk_counters(self.arguments.directory)
-            report = self.run_transfers(seconds, connection_count, self.arguments.rate)
-            after = read_disk_counters(self.arguments.directory)
-            row_count += report["commit_count"]
-            print_result(
-                "transfers",
-                connection_count=connection_count,
-                **{name: report[name] for name in ("commits_per_second", "p50_ms", "p99_ms", "maximum_ms")},
-                **{
-                    f"{name}_per_commit": (after[name] - before[name]) / report["commit_count"]
-                    for name in after
-                },
-                anonymous_mb=self.cgroup.get_anonymous_bytes() >> 20,
-                write_stall_count=self.get_write_stall_count(),
-            )
-        check_equal("the number of ledger rows", self.check_ledger(), row_count)
+        arguments = self.arguments
+        self.finish_transfers(self.start_transfers(arguments.seconds, arguments.connections[0], 0))
+        for connection_count in arguments.connections * arguments.runs:
+            if arguments.schedule:
+                period_seconds, offset_seconds = arguments.schedule
+                time.sleep((offset_seconds - time.time()) % period_seconds)
+            fields = {"start_time": time.strftime("%T"), **self.measure_transfer_run(connection_count)}
+            print_result("transfers", connection_count=connection_count, **fields)
 
-    def find_primary_index(self) -> int:
-        output = run_command(
-            self.arguments.tallydb, "cluster", "status", "--json", "--dir", self.server.directory
-        )
-        return [node["role"] for node in json.loads(output)["nodes"]].index("primary")
-
-    def get_write_stall_count(self) -> float | None:
-        if self.arguments.postgresql:
-            return None
-        url = f"http://{HOST}:{self.server.ports[self.find_primary_index()] + HTTP_PORT_OFFSET}/metrics"
-        with urllib.request.urlopen(url) as response:
-            return find_number(r"\ntallydb_engine_write_stalls_total", response.read().decode())
-
-    def kill_node(self, index: int) -> None:
-        pid = int((self.server.directory / f"node{index}" / "tallydb.pid").read_text())
-        descriptor = os.pidfd_open(pid)
-        os.kill(pid, signal.SIGKILL)
-        select.select([descriptor], [], [])
-        os.close(descriptor)
-
-    def run_beside_transfers(self, step: str, action: Callable[[], None]) -> None:
+    def measure_transfer_run(self, connection_count: int) -> Result:
+        stop_event = threading.Event()
+        before = read_disk_counters(self.arguments.directory)
+        stored_bytes = self.get_stored_bytes()
         with concurrent.futures.ThreadPoolExecutor(1) as pool:
-            load = pool.submit(
-                self.run_transfers, self.arguments.seconds, 256, self.arguments.background_rate
-            )
+            if not self.arguments.postgresql:
+                disk_wait = pool.submit(self.node.measure_event_loop_disk_wait_percent, stop_event)
+            try:
+                report = self.finish_transfers(
+                    self.start_transfers(self.arguments.seconds, connection_count, self.arguments.rate)
+                )
+            finally:
+                stop_event.set()
+        after = read_disk_counters(self.arguments.directory)
+        fields = {name: report[name] for name in ("commits_per_second", "p50_ms", "p99_ms", "maximum_ms")}
+        for name in after:
+            fields[f"{name}_per_commit"] = (after[name] - before[name]) / report["commit_count"]
+        fields.update(stored_bytes=stored_bytes, anonymous_mb=self.cgroup.get_anonymous_bytes() >> 20)
+        if not self.arguments.postgresql:
+            fields["write_stall_count"] = self.node.get_write_stall_count()
+            fields["event_loop_disk_wait_percent"] = disk_wait.result()
+        return fields
+
+    @contextlib.contextmanager
+    def run_beside_transfers(self, step: str) -> Iterator[Result]:
+        """The caller can add fields to the printed result."""
+        self.node.become_primary()
+        process = self.start_transfers(86400, 256, self.arguments.background_rate)
+        fields: Result = {}
+        try:
             time.sleep(self.arguments.seconds / 3)
-            start_time = time.monotonic()
-            action()
+            yield fields
+            time.sleep(self.arguments.seconds / 6)
+        finally:
+            process.send_signal(signal.SIGINT)
+            report = self.finish_transfers(process)
+        for name in ("commits_per_second", "longest_commit_gap_ms", "p99_ms"):
+            fields[name] = report[name]
+        print_result(step, stored_bytes=self.get_stored_bytes(), **fields)
+
+    def start_and_wait(self, statement: str) -> float:
+        """Returns the seconds from the start of the node until it has executed `statement`."""
+        start_time = time.monotonic()
+        with concurrent.futures.ThreadPoolExecutor(1) as pool:
+            start = pool.submit(self.cgroup.run_inside, self.node.resume)
+            self.node.wait_for_statement(statement, self.node.host)
             seconds = time.monotonic() - start_time
-            fields = {name: load.result()[name] for name in ("longest_commit_gap_ms", "p99_ms")}
-        print_result(step, seconds=seconds, stored_bytes=self.get_stored_bytes(), **fields)
+            start.result()
+        return seconds
 
     def measure_restart(self) -> None:
-        def restart_all_nodes() -> None:
-            for index in range(self.arguments.nodes):
-                self.kill_node(index)
-            self.start_with_memory_limit()
-
-        self.run_beside_transfers("restart", restart_all_nodes)
+        with self.run_beside_transfers("restart") as fields:
+            self.node.kill()
+            drop_page_cache(self.arguments.directory)
+            fields["seconds"] = self.start_and_wait("UPDATE accounts SET balance = balance WHERE id = 1")
 
     def measure_failover(self) -> None:
-        self.run_beside_transfers("failover", lambda: self.kill_node(self.find_primary_index()))
-        self.cgroup.run_inside(self.server.resume)
+        with self.run_beside_transfers("failover"):
+            self.node.kill()
+        self.cgroup.run_inside(self.node.resume)
 
     def measure_seed(self) -> None:
-        index = (self.find_primary_index() + 1) % self.arguments.nodes
-
-        def replace_disk() -> None:
-            self.kill_node(index)
-            shutil.rmtree(self.server.directory / f"node{index}")
-            self.cgroup.run_inside(self.server.resume)
-            environment = {**self.server.get_client_variables(), "PGTARGETSESSIONATTRS": "standby"}
-            command = ["psql", "-Xc", "SELECT 1", "-h", HOST, "-p", str(self.server.ports[index])]
-            while subprocess.run(command, env={**os.environ, **environment}, capture_output=True).returncode:
-                time.sleep(0.1)
-
-        self.run_beside_transfers("seed", replace_disk)
+        with self.run_beside_transfers("seed") as fields:
+            self.node.stop()
+            shutil.rmtree(self.node.data_directory)
+            fields["seconds"] = self.start_and_wait("SELECT 1")
 
     def measure_delete(self) -> None:
-        """Deletes the lower half of the id range."""
-        stride = ID_RANGE // 2 // DELETE_STATEMENT_COUNT
-        statements = [
-            f"DELETE FROM transfers WHERE id >= {number * stride} AND id < {(number + 1) * stride}"
-            for number in range(DELETE_STATEMENT_COUNT)
-        ]
-        size_bytes = self.get_stored_bytes()
-        print_result("before_delete", stored_bytes=size_bytes)
-        self.run_beside_transfers("delete", lambda: self.server.run_sql(*statements))
-        while size_bytes != (size_bytes := self.get_stored_bytes()):
-            time.sleep(self.arguments.seconds)
-        print_result("after_delete", stored_bytes=size_bytes, ledger_row_count=self.check_ledger())
+        """Deletes the lower half of the id range, and waits until the stored size stops falling."""
+        statement_count = max(1, self.arguments.rows // 2 // ROWS_PER_DELETE)
+        stride = ID_RANGE // 2 // statement_count
+
+        def delete_rows(first_id: int) -> int:
+            statement = f"DELETE FROM transfers WHERE id >= {first_id} AND id < {first_id + stride}"
+            output = run_command("psql", "-XAtc", statement, environment=self.node.get_client_variables())
+            return int(output.split()[-1])
+
+        with self.run_beside_transfers("delete") as fields:
+            fields["initial_stored_bytes"] = self.get_stored_bytes()
+            start_time = time.monotonic()
+            with concurrent.futures.ThreadPoolExecutor(DELETE_CONNECTION_COUNT) as pool:
+                row_counts = pool.map(delete_rows, range(0, statement_count * stride, stride))
+                fields["deleted_row_count"] = sum(row_counts)
+            fields["seconds"] = time.monotonic() - start_time
+            self.expected_row_count -= fields["deleted_row_count"]
+            previous_bytes = math.inf
+            while (size_bytes := self.get_stored_bytes()) < previous_bytes:
+                previous_bytes = size_bytes
+                fields["seconds_until_reclaimed"] = time.monotonic() - start_time
+                time.sleep(self.arguments.seconds)
+            fields["write_stall_count"] = self.node.get_write_stall_count()
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -290,7 +418,16 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--tallydb", type=Path, default=Path("build/tallydb"), help="the executable")
     parser.add_argument("--postgresql", type=Path, help="measure the single server in this bin directory")
     parser.add_argument("--rows", type=int, required=True, help="ledger rows; accounts are a fifth of that")
-    parser.add_argument("--nodes", type=int, default=1, help="failover and seed need at least 3")
+    parser.add_argument("--hosts", nargs="+", default=[HOST], help="failover and seed need at least 3")
+    parser.add_argument("--host-index", type=int, default=0, help="of this machine in --hosts")
+    parser.add_argument("--secrets-directory", type=Path, help="written by the load; default: in --directory")
+    parser.add_argument(
+        "--schedule",
+        type=int,
+        nargs=2,
+        metavar=("PERIOD", "OFFSET"),
+        help="start each run when the Unix time modulo PERIOD is OFFSET, to alternate machines",
+    )
     parser.add_argument("--memory-mb", type=int, default=1024, help="for each node, page cache included")
     parser.add_argument("--connections", type=int, nargs="+", default=[256], help="one run for each")
     parser.add_argument("--rate", type=int, default=0, help="of the transfers step; 0 is a closed loop")
@@ -304,15 +441,16 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> None:
     arguments = parse_arguments()
-    with contextlib.closing(MemoryCgroup(arguments.memory_mb * arguments.nodes << 20)) as cgroup:
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with contextlib.closing(MemoryCgroup(arguments.memory_mb << 20)) as cgroup:
         measurement = Measurement(arguments, cgroup)
         try:
-            if not arguments.directory.exists():
+            if arguments.host_index == 0 and not arguments.directory.exists():
                 measurement.load()
                 measurement.server.stop()
             measurement.start_with_memory_limit()
-            for step in arguments.steps:
-                getattr(measurement, f"measure_{step}")()
+            if arguments.steps:
+                measurement.run_steps()
         finally:
             measurement.server.stop()
 
