@@ -2,6 +2,7 @@
 
 import dataclasses
 import json
+import os
 import re
 import statistics
 import tempfile
@@ -11,7 +12,6 @@ from typing import Any
 from servers import (
     HOST,
     INITIAL_BALANCE,
-    GROUP_SIZE,
     WORKLOAD_DIRECTORY,
     MysqlServer,
     PostgresqlProtocolServer,
@@ -21,7 +21,8 @@ from servers import (
 Result = dict[str, Any]
 
 ACCOUNTS_PER_MERCHANT = 100
-PGBENCH_THREAD_COUNT = 16
+PGBENCH_THREAD_COUNT = 10
+CONNECTIONS_PER_LATENCY_BOUND_THREAD = 4
 PGBENCH_SAMPLING_RATE = 0.1
 
 
@@ -43,6 +44,24 @@ def check_equal(quantity: str, actual: object, expected: object) -> None:
 
 def find_number(pattern: str, output: str) -> float:
     return float(re.findall(pattern + r"\s*([\d.]+)", output)[-1])
+
+
+def read_steal_seconds() -> float:
+    """Returns the time that all virtual CPUs together have waited for the host's since the boot."""
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+
+
+def compute_steal_percent(initial_steal_seconds: float, load_seconds: float) -> float:
+    """Attributes all steal since `initial_steal_seconds` to the load, so the result is an upper bound."""
+    cpu_seconds = load_seconds * len(os.sched_getaffinity(0))
+    return round(100 * (read_steal_seconds() - initial_steal_seconds) / cpu_seconds, 1)
+
+
+def choose_pgbench_thread_count(run: Run) -> int:
+    """A pgbench thread polls all its sockets for each reply, which delays the holder of a contended lock."""
+    if run.workload == "transfer_returning":
+        return max(run.connection_count // CONNECTIONS_PER_LATENCY_BOUND_THREAD, 1)
+    return min(run.connection_count, PGBENCH_THREAD_COUNT)
 
 
 def run_bench(server: PostgresqlProtocolServer, run: Run) -> Result:
@@ -73,10 +92,7 @@ def run_bench(server: PostgresqlProtocolServer, run: Run) -> Result:
 
 
 def run_pgbench(server: PostgresqlProtocolServer, run: Run) -> Result:
-    """`tallydb bench` does the warm-up and the checks. The percentiles are of a random sample."""
-    initial_row_count = run_bench(
-        server, dataclasses.replace(run, warmup_seconds=0, duration_seconds=run.warmup_seconds)
-    )["ledger_row_count"]
+    """Expects an empty ledger. The warm-up is measured too, and the percentiles are of a random sample."""
     with tempfile.TemporaryDirectory() as log_directory:
         output = run_command(
             "pgbench",
@@ -88,8 +104,8 @@ def run_pgbench(server: PostgresqlProtocolServer, run: Run) -> Result:
             f"-Daccount_count={run.account_count}",
             f"-Dmerchant_count={run.account_count // ACCOUNTS_PER_MERCHANT}",
             f"--client={run.connection_count}",
-            f"--jobs={PGBENCH_THREAD_COUNT}",
-            f"--time={run.duration_seconds}",
+            f"--jobs={choose_pgbench_thread_count(run)}",
+            f"--time={run.warmup_seconds + run.duration_seconds}",
             "--log",
             f"--log-prefix={log_directory}/log",
             f"--sampling-rate={PGBENCH_SAMPLING_RATE}",
@@ -102,14 +118,11 @@ def run_pgbench(server: PostgresqlProtocolServer, run: Run) -> Result:
             for line in path.read_text().splitlines()
         ]
     row_count = run_bench(server, dataclasses.replace(run, duration_seconds=0))["ledger_row_count"]
-    check_equal(
-        "the number of new ledger rows",
-        row_count - initial_row_count,
-        find_number("transactions actually processed:", output),
-    )
+    check_equal("the number of ledger rows", row_count, find_number("actually processed:", output))
     quantiles = statistics.quantiles(latencies_ms, n=1000, method="inclusive")
     return {
         "commits_per_second": find_number("tps =", output),
+        "connect_seconds": find_number("initial connection time =", output) / 1000,
         "p50_ms": quantiles[499],
         "p99_ms": quantiles[989],
         "p999_ms": quantiles[998],
@@ -143,10 +156,8 @@ def run_sysbench(server: MysqlServer, run: Run) -> Result:
     output = run_for(run.duration_seconds)
     commit_count = find_number("total number of events:", output)
     server.wait_for_replicas()
-    for index in range(GROUP_SIZE):
-        totals = server.run_sql(
-            "SELECT sum(balance) FROM wallet.accounts; SELECT count(*) FROM wallet.transfers", index
-        )
+    query = "SELECT sum(balance) FROM wallet.accounts; SELECT count(*) FROM wallet.transfers"
+    for index, totals in enumerate(server.run_sql_on_all_nodes(query)):
         check_equal(
             f"(sum of balances, ledger rows) of node {index}",
             list(map(int, totals.split())),

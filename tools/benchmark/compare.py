@@ -11,6 +11,9 @@ Each line of a --plan file is one measurement on the same loaded servers. It hol
 "measurement", which override those of the command line.
 
 MySQL runs the closed-loop workloads of workloads/transfer.lua, always with sysbench.
+
+A run whose CPU steal exceeds --steal-limit is repeated once, while --repeat-budget lasts. Both attempts are
+printed, and the one with more steal has "is_superseded".
 """
 
 import argparse
@@ -19,18 +22,36 @@ import copy
 import dataclasses
 import itertools
 import json
+import operator
+import os
 import resource
 import shlex
 import shutil
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from clients import Result, Run, run_bench, run_pgbench, run_sysbench
-from servers import SERVER_TYPES, WORKLOAD_DIRECTORY, MysqlServer, PostgresqlProtocolServer, Server
+from clients import (
+    Result,
+    Run,
+    compute_steal_percent,
+    read_steal_seconds,
+    run_bench,
+    run_pgbench,
+    run_sysbench,
+)
+from servers import (
+    SERVER_TYPES,
+    WORKLOAD_DIRECTORY,
+    MysqlServer,
+    PostgresqlProtocolServer,
+    PostgresqlServer,
+    Server,
+)
 
 PORTS_PER_SERVER = 30
-SYSBENCH_WORKLOADS = ["transfer", "transfer_uniform", "transfer_pipelined", "transfer_two_phase"]
+TABLE_PREFIXES = {"typed_columns": "typed_"}
 
 
 @dataclasses.dataclass
@@ -64,6 +85,10 @@ def add_measurement_options(parser: argparse.ArgumentParser) -> None:
     group.add_argument(
         "--only", nargs="+", metavar="LABEL[:CONNECTIONS]", help="these servers, with these connection counts"
     )
+    group.add_argument("--discard", action="store_true", help="print nothing: the runs only warm the servers")
+    group.add_argument(
+        "--postgresql-settings", nargs="+", default=[], metavar="KEY=VALUE", help="for PostgreSQL's sessions"
+    )
     for name, default in [("runs", 3), ("warmup", 3), ("duration", 15)]:
         group.add_argument(f"--{name}", type=int, default=default, help=f"default: {default}")
 
@@ -83,6 +108,8 @@ def parse_arguments() -> argparse.Namespace:
         help="the executable whose bench command is the client",
     )
     parser.add_argument("--plan", type=Path, help="a file with one measurement on each line")
+    parser.add_argument("--steal-limit", type=float, default=3, help="percent; default: 3")
+    parser.add_argument("--repeat-budget", type=float, default=600, help="seconds in all; default: 600")
     for name, default in [("accounts", 10_000_000), ("base-port", 15600)]:
         parser.add_argument(f"--{name}", type=int, default=default, help=f"default: {default}")
     add_measurement_options(parser)
@@ -109,67 +136,89 @@ def select_connection_counts(specification: ServerSpecification, selection: list
     return []
 
 
-def measure_run(server: Server, run: Run, clients: list[str]) -> list[Result]:
-    """Returns one result for each client that can send this workload to this server."""
-    results = []
-    if isinstance(server, MysqlServer) and run.workload in SYSBENCH_WORKLOADS and run.rate == 0:
-        results.append({**run_sysbench(server, run), "client": "sysbench"})
-        server.reset()
-    for client in clients:
-        if isinstance(server, PostgresqlProtocolServer) and (
-            client == "bench" or (WORKLOAD_DIRECTORY / f"{run.workload}.pgbench").exists()
-        ):
-            results.append(
-                {**(run_bench if client == "bench" else run_pgbench)(server, run), "client": client}
-            )
-            server.reset()
-    return results
-
-
-def load_server(server: Server, tallydb_path: Path, account_count: int) -> None:
-    server.start()
+def select_clients(server: Server, run: Run, clients: list[str]) -> list[str]:
+    """Returns the clients that can send this workload to this server."""
+    has_script = (WORKLOAD_DIRECTORY / f"{run.workload}.pgbench").exists()
     if isinstance(server, MysqlServer):
-        server.load_accounts(account_count)
+        return ["sysbench"] if has_script and run.rate == 0 else []
+    return [client for client in clients if client == "bench" or has_script]
+
+
+def measure_attempt(server: Server, run: Run, client: str) -> Result:
+    os.sync()  # Otherwise this run pays for the previous server's dirty pages.
+    initial_steal_seconds = read_steal_seconds()
+    try:
+        if isinstance(server, PostgresqlProtocolServer):
+            result = (run_bench if client == "bench" else run_pgbench)(server, run)
+        elif isinstance(server, MysqlServer):
+            result = run_sysbench(server, run)
+        load_seconds = run.warmup_seconds + run.duration_seconds
+        return {**result, "steal_percent": compute_steal_percent(initial_steal_seconds, load_seconds)}
+    finally:
+        server.reset()
+
+
+@dataclasses.dataclass
+class StealPolicy:
+    limit_percent: float
+    remaining_seconds: float
+
+    def measure_run(self, server: Server, run: Run, client: str) -> list[Result]:
+        """Returns one or two attempts. The choice between two ignores their rates and latencies."""
+        attempts = [measure_attempt(server, run, client)]
+        if attempts[0]["steal_percent"] > self.limit_percent and self.remaining_seconds > 0:
+            start_time = time.monotonic()
+            attempts.append(measure_attempt(server, run, client))
+            self.remaining_seconds -= time.monotonic() - start_time
+            max(attempts, key=operator.itemgetter("steal_percent"))["is_superseded"] = True
+        return attempts
+
+
+def load_server(server: Server, arguments: argparse.Namespace, workloads: set[str]) -> None:
+    server.start()
+    if isinstance(server, PostgresqlServer):
+        server.run_sql(server.FILLFACTOR_TRIGGER_SQL)
+    if isinstance(server, MysqlServer):
+        server.load_accounts(arguments.accounts)
     elif isinstance(server, PostgresqlProtocolServer):
-        run_bench(
-            server,
-            Run(
-                tallydb_path,
-                "transfer",
-                account_count,
-                connection_count=1,
-                rate=0,
-                warmup_seconds=0,
-                duration_seconds=0,
-            ),
-        )
-    server.reset()
+        for workload in ["transfer", *workloads.intersection(TABLE_PREFIXES)]:
+            run_bench(server, Run(arguments.tallydb, workload, arguments.accounts, 1, 0, 0, 0))
+            server.table_prefixes.add(TABLE_PREFIXES.get(workload, ""))
+    server.finish_load()
 
 
-def run_measurement(options: argparse.Namespace, servers: list[tuple[ServerSpecification, Server]]) -> int:
+def run_measurement(
+    options: argparse.Namespace, servers: list[tuple[ServerSpecification, Server]], policy: StealPolicy
+) -> int:
     """Returns the number of failed runs."""
+    for _, server in servers:
+        if isinstance(server, PostgresqlServer):
+            server.set_session_defaults(options.postgresql_settings)
     failure_count = 0
-    for workload, rate, _, (specification, server) in itertools.product(
-        options.workloads.split(","), map(int, options.rates.split(",")), range(options.runs), servers
+    for workload, _, rate, (specification, server) in itertools.product(
+        options.workloads.split(","), range(options.runs), map(int, options.rates.split(",")), servers
     ):
         for count in select_connection_counts(specification, options.only):
             run = Run(
                 options.tallydb, workload, options.accounts, count, rate, options.warmup, options.duration
             )
-            labels = {
-                "server": specification.label,
-                "workload": workload,
-                "rate_per_second": rate,
-                "connection_count": count,
-            }
-            try:
-                results = measure_run(server, run, options.clients.split(","))
-            except SystemExit as failure:
-                print(f"{labels}: {failure}", file=sys.stderr, flush=True)
-                failure_count += 1
-                continue
-            for result in results:
-                print(json.dumps({**labels, **result}), flush=True)
+            for client in select_clients(server, run, options.clients.split(",")):
+                labels = {
+                    "server": specification.label,
+                    "workload": workload,
+                    "client": client,
+                    "rate_per_second": rate,
+                    "connection_count": count,
+                }
+                try:
+                    if options.discard:
+                        measure_attempt(server, run, client)
+                        continue
+                    for result in policy.measure_run(server, run, client):
+                        print(json.dumps({**labels, **result}), flush=True)
+                except SystemExit as failure:
+                    print(f"{labels}: {failure}", file=sys.stderr, flush=True)
+                    failure_count += 1
     return failure_count
 
 
@@ -191,14 +240,13 @@ def main() -> None:
             )
             cleanup.callback(server.stop)
             servers.append((specification, server))
+        workloads = {workload for options in plan for workload in options.workloads.split(",")}
         with ThreadPoolExecutor() as executor:
-            loads = [
-                executor.submit(load_server, server, arguments.tallydb, arguments.accounts)
-                for _, server in servers
-            ]
+            loads = [executor.submit(load_server, server, arguments, workloads) for _, server in servers]
         for load in loads:
             load.result()
-        if failure_count := sum(run_measurement(options, servers) for options in plan):
+        policy = StealPolicy(arguments.steal_limit, arguments.repeat_budget)
+        if failure_count := sum(run_measurement(options, servers, policy) for options in plan):
             raise SystemExit(f"{failure_count} runs failed")
 
 

@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """Runs one long open-loop benchmark on four nodes, and prints the JSON report of `tallydb bench`.
 
-The report also has "samples": each node's private memory, and the primary's log size and purged segments.
+The report also has "samples": each node's private memory, the primary's log size and purged segments,
+and the CPU steal since the previous sample.
 """
 
 import argparse
@@ -15,7 +16,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
-from clients import Result
+from clients import Result, compute_steal_percent, read_steal_seconds
 from servers import WORKLOAD_DIRECTORY, TallydbServer, run_command
 from stage_report import find_primary, read_metrics, wait_for_load
 
@@ -43,13 +44,17 @@ def run_load(server: TallydbServer, arguments: argparse.Namespace) -> Result:
     with ThreadPoolExecutor() as executor:
         load = executor.submit(run_command, *command, "--warmup=5", environment=environment)
         wait_for_load(address)
+        initial_steal_seconds = sample_steal_seconds = read_steal_seconds()
         if arguments.kill_after:
             time.sleep(arguments.kill_after)
             os.kill(pid, signal.SIGKILL)
         else:
             while not wait([load], SAMPLE_INTERVAL_SECONDS).done:
-                samples.append(take_sample(server.directory, address))
-    return {**json.loads(load.result()), "samples": samples}
+                steal_percent = compute_steal_percent(sample_steal_seconds, SAMPLE_INTERVAL_SECONDS)
+                sample_steal_seconds = read_steal_seconds()
+                samples.append({**take_sample(server.directory, address), "steal_percent": steal_percent})
+    steal_percent = compute_steal_percent(initial_steal_seconds, arguments.duration)
+    return {**json.loads(load.result()), "steal_percent": steal_percent, "samples": samples}
 
 
 def main() -> None:

@@ -1,11 +1,16 @@
 """Starts the compared servers, each as one primary and three replicas on loopback."""
 
 import abc
+import base64
+import contextlib
+import hashlib
+import hmac
 import os
 import shlex
 import shutil
+import signal
 import subprocess
-import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 GROUP_SIZE = 4
@@ -46,6 +51,15 @@ def format_settings(settings: dict[str, object]) -> str:
     return "".join(f"{name} = {value}\n" for name, value in settings.items())
 
 
+def make_single_iteration_verifier(password: str) -> str:
+    """Returns a SCRAM-SHA-256 verifier in PostgreSQL's format."""
+    salt = os.urandom(16)
+    key = hashlib.pbkdf2_hmac("sha256", password.encode(), salt, iterations=1)
+    stored_key = hashlib.sha256(hmac.digest(key, b"Client Key", "sha256")).digest()
+    fields = (salt, stored_key, hmac.digest(key, b"Server Key", "sha256"))
+    return "SCRAM-SHA-256$1:{}${}:{}".format(*(base64.b64encode(field).decode() for field in fields))
+
+
 class Server(abc.ABC):
     """`program_path` is the tallydb executable, or a peer's bin directory. `settings` override the tuning."""
 
@@ -61,6 +75,7 @@ class Server(abc.ABC):
         self.directory = directory
         self.ports = range(base_port, base_port + node_count)
         self.settings = settings
+        self.table_prefixes = {""}  # One for each loaded pair of tables.
 
     @abc.abstractmethod
     def start(self) -> None:
@@ -72,7 +87,10 @@ class Server(abc.ABC):
 
     @abc.abstractmethod
     def reset(self) -> None:
-        """Empties the ledger, and finishes background work that would disturb another server's run."""
+        """Empties the ledger."""
+
+    def finish_load(self) -> None:
+        """Does the maintenance that the server needs after a bulk load."""
 
     def create_peer_directory(self) -> None:
         self.directory.mkdir()
@@ -88,6 +106,9 @@ class PostgresqlProtocolServer(Server):
     @abc.abstractmethod
     def resume(self) -> None:
         """Starts the stopped nodes with the current `settings`."""
+
+    def reset(self) -> None:
+        self.run_sql(*(f"TRUNCATE {prefix}transfers" for prefix in sorted(self.table_prefixes)))
 
     def run_sql(self, *statements: str) -> None:
         run_command(
@@ -120,8 +141,11 @@ class TallydbServer(PostgresqlProtocolServer):
     def stop(self) -> None:
         run_command(self.program_path, "cluster", "stop", "--dir", self.directory)
 
-    def reset(self) -> None:
-        self.run_sql("TRUNCATE transfers")
+    def finish_load(self) -> None:
+        """pgbench counts its logins against --time; with older builds, 3,000 of them take 16 s."""
+        variables = self.get_client_variables()
+        verifier = make_single_iteration_verifier(variables["PGPASSWORD"])
+        self.run_sql(f"ALTER ROLE {variables['PGUSER']} PASSWORD '{verifier}'")
 
     def get_client_variables(self) -> dict[str, str]:
         words = shlex.split((self.directory / "client.env").read_text(), comments=True)
@@ -143,9 +167,19 @@ class PostgresqlServer(PostgresqlProtocolServer):
         "min_wal_size": "5GB",
         "max_wal_size": "5GB",
         "checkpoint_timeout": "30min",
+        "maintenance_work_mem": f"{MEMORY_SIZE_MB // 128}MB",
+        "deadlock_timeout": "10s",
         "random_page_cost": 1.1,
         "jit": "off",
     }
+    # `tallydb bench` creates the tables. Free space in a page lets an update skip the index.
+    FILLFACTOR_TRIGGER_SQL = """
+        CREATE FUNCTION set_fillfactor() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+            ALTER TABLE IF EXISTS accounts SET (fillfactor = 90);
+            ALTER TABLE IF EXISTS typed_accounts SET (fillfactor = 90);
+        END $$;
+        CREATE EVENT TRIGGER set_fillfactor ON ddl_command_end WHEN TAG IN ('CREATE TABLE')
+            EXECUTE FUNCTION set_fillfactor()"""
 
     def start(self) -> None:
         self.create_peer_directory()
@@ -187,14 +221,22 @@ class PostgresqlServer(PostgresqlProtocolServer):
     def _start_node(self, index: int) -> None:
         node_directory = self.directory / f"node{index}"
         options = [f"--log={node_directory}.log", "--timeout=3600", f"-o-p{self.ports[index]}"]
+        if index > 0:
+            options.append("-o--huge_pages=off")  # The reserved huge pages are for the primaries.
         self._run_program("pg_ctl", node_directory, "start", *options)
 
     def stop(self) -> None:
         for pid_path in self.directory.glob("node*/postmaster.pid"):
             self._run_program("pg_ctl", pid_path.parent, "stop", "--mode=immediate")
 
-    def reset(self) -> None:
-        self.run_sql("TRUNCATE transfers", "VACUUM (FREEZE, ANALYZE)", "CHECKPOINT")
+    def finish_load(self) -> None:
+        self.run_sql("VACUUM (FREEZE, ANALYZE)", "CHECKPOINT")
+
+    def set_session_defaults(self, assignments: list[str]) -> None:
+        """Replaces the settings of later sessions with `assignments`, each KEY=VALUE."""
+        self.run_sql(
+            "ALTER ROLE postgres RESET ALL", *(f"ALTER ROLE postgres SET {text}" for text in assignments)
+        )
 
     def get_client_variables(self) -> dict[str, str]:
         return {
@@ -230,6 +272,7 @@ class MysqlServer(Server):
         "innodb_io_capacity": 2000,
         "innodb_io_capacity_max": 20000,
         "binlog_row_image": "MINIMAL",
+        "max_binlog_size": "256M",
         "gtid_mode": "ON",
         "enforce_gtid_consistency": "ON",
         "replica_parallel_workers": 16,
@@ -238,6 +281,7 @@ class MysqlServer(Server):
         "replication_sender_observe_commit_only": "ON",
     }
     PRIMARY_TUNING: dict[str, object] = {
+        "large_pages": "ON",
         "loose_rpl_semi_sync_source_enabled": 1,
         "loose_rpl_semi_sync_source_timeout": 2**32 - 1,
     }
@@ -288,16 +332,15 @@ class MysqlServer(Server):
                 )
 
     def stop(self) -> None:
-        for index in range(GROUP_SIZE):
-            pid_path = self.directory / f"node{index}.pid"
-            if pid_path.exists():
-                self.run_sql("SHUTDOWN", index)
-            while pid_path.exists():
-                time.sleep(0.2)
+        for pid_path in self.directory.glob("node*.pid"):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(int(pid_path.read_text()), signal.SIGKILL)
+            pid_path.unlink()
 
     def reset(self) -> None:
-        self.run_sql("TRUNCATE wallet.transfers; FLUSH BINARY LOGS")
+        self.run_sql("TRUNCATE wallet.transfers")
         self.wait_for_replicas()
+        self.run_sql_on_all_nodes("PURGE BINARY LOGS BEFORE now()")
 
     def load_accounts(self, account_count: int) -> None:
         schema = (WORKLOAD_DIRECTORY / "schema.mysql.sql").read_text()
@@ -308,12 +351,19 @@ class MysqlServer(Server):
             f"SELECT id, {INITIAL_BALANCE}, 0, concat('account-', left(sha2(id, 256), 32)) FROM ids;\n"
             for first_id in range(1, account_count + 1, self.LOAD_BATCH_SIZE)
         )
-        self.run_sql(f"USE wallet; SET cte_max_recursion_depth = {self.LOAD_BATCH_SIZE};\n{schema}{inserts}")
+        self.run_sql_on_all_nodes(
+            f"USE wallet; SET sql_log_bin = 0, cte_max_recursion_depth = {self.LOAD_BATCH_SIZE};\n"
+            f"{schema}{inserts}"
+        )
 
     def wait_for_replicas(self) -> None:
         executed_set = self.run_sql("SELECT @@gtid_executed").strip()
         for index in range(1, GROUP_SIZE):
             self.run_sql(f"SELECT wait_for_executed_gtid_set('{executed_set}')", index)
+
+    def run_sql_on_all_nodes(self, statements: str) -> list[str]:
+        with ThreadPoolExecutor() as executor:
+            return list(executor.map(lambda index: self.run_sql(statements, index), range(GROUP_SIZE)))
 
     def run_sql(self, statements: str, node_index: int = 0) -> str:
         return run_command(

@@ -24,6 +24,7 @@ VALUE_COLUMNS = {
     "p99_ms": "p99 ms",
     "p999_ms": "p99.9 ms",
     "replica_lag_ms": "Lag ms",
+    "steal_percent": "Steal %",
 }
 
 
@@ -125,6 +126,7 @@ def main() -> None:
     results = [
         json.loads(line) for path in arguments.results for line in path.read_text().splitlines() if line
     ]
+    results = [result for result in results if not result.get("is_superseded")]
     print_table(results)
     if arguments.latency_plot:
         plot_latency_by_throughput(results, arguments.latency_plot)
