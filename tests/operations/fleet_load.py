@@ -7,51 +7,18 @@ import argparse
 import csv
 import itertools
 import json
-import os
-import shlex
 import tempfile
 import time
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-import psycopg
-
 from faults.test_orchestrator import OrchestratorDriver, check_payments, create_tables
 from faults.transfer_checker import check_tables, read_committed_transfers
 from support.benchmark_process import run_benchmark
-from support.waiting import wait_until
+from support.remote_group import RemoteGroup
 
 # A longer time without an acknowledged commit is reported as a pause.
 PAUSE_THRESHOLD_SECONDS = 0.4
-
-
-class RemoteGroup:
-    """The nodes of a `<group>.env` file, or a subset of them."""
-
-    def __init__(self, environment_path, **overrides):
-        self._path = environment_path
-        words = shlex.split(environment_path.read_text())
-        self._variables = {**dict(word.split("=", 1) for word in words if word != "export"), **overrides}
-
-    def __repr__(self):
-        return self._path.stem
-
-    def get_environment(self):
-        return {**os.environ, **self._variables}
-
-    def get_connection_options(self):
-        keywords = {"host": "PGHOST", "port": "PGPORT", "user": "PGUSER", "password": "PGPASSWORD",
-                    "target_session_attrs": "PGTARGETSESSIONATTRS"}
-        return {keyword: self._variables[name] for keyword, name in keywords.items()}
-
-    def connect(self):
-        return wait_until(lambda: psycopg.connect(**self.get_connection_options(), autocommit=True),
-                          f"{self} accepts a connection", ignored_errors=psycopg.OperationalError)
-
-    def list_nodes(self):
-        addresses = zip(self._variables["PGHOST"].split(","), self._variables["PGPORT"].split(","))
-        return [RemoteGroup(self._path, PGHOST=host, PGPORT=port, PGTARGETSESSIONATTRS="any")
-                for host, port in addresses]
 
 
 def list_pauses(history_path):
@@ -71,7 +38,8 @@ def run_transfers(group, directory, seconds, rate):
     report = run_benchmark(group, **options, **({"history": history_path} if rate else {}))
     del report["intervals"]
     if rate:
-        check_tables(group.list_nodes(), read_committed_transfers(history_path))
+        group.wait_for_replicas()
+        check_tables(group.nodes, read_committed_transfers(history_path))
         report["pauses"] = list_pauses(history_path)
     return report
 

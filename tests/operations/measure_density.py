@@ -10,9 +10,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from operations.fleet_load import RemoteGroup, run_transfers
+from operations.fleet_load import run_transfers
 from operations.node_service import kill_servers, read_pid
 from support.commands import run_tallydb
+from support.remote_group import RemoteGroup
 from support.waiting import wait_until
 
 MACHINE_NAMES = ["a", "b", "c", "d"]
