@@ -107,6 +107,13 @@ TEST_P(RandomizedTest, ConcurrentTransfersConserveEveryBalance) {
       const std::string gid = fmt::format("{}-{}", seed, round);
       const Status status = [&]() -> Status {
         RETURN_IF_ERROR(transaction->Begin(level));
+        if (std::string value; random() % 3 == 0) {
+          RETURN_IF_ERROR(transaction->BeginStatement({}));
+          RETURN_IF_ERROR(transaction
+                              ->LockRow(MakeRowKey(std::to_string(accounts[1])),
+                                        {.mode = RowLockMode::kKeyShare}, value)
+                              .GetStatus());
+        }
         for (const int amount : {-1, 1}) {
           RETURN_IF_ERROR(AddToBalance(*transaction,
                                        MakeRowKey(std::to_string(accounts[amount > 0])), amount,

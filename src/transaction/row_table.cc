@@ -96,24 +96,34 @@ bool RowTable::ShardGuard::IsBlocked(const RowLock& lock, const RowLockAttempt& 
 
 void RowTable::ShardGuard::AddWaiter(RowLock& lock, RowLockAttempt& attempt) {
   if (lock.waiters.empty()) shard_.locks_with_waiters.insert(&lock);
-  auto position = lock.waiters.end();
-  if (attempt.is_upgrade) {
-    position = std::find_if(lock.waiters.begin(), position,
-                            [](const RowLockAttempt& waiter) { return !waiter.is_upgrade; });
+  if (!attempt.is_upgrade) {
+    lock.waiters.push_back(attempt);
+  } else if (lock.last_upgrade == nullptr || (attempt.previous_modes & kWriteModes) != 0) {
+    lock.waiters.push_front(attempt);
+    if (lock.last_upgrade == nullptr) lock.last_upgrade = &attempt;
+  } else {
+    lock.waiters.insert(std::next(lock.waiters.iterator_to(*lock.last_upgrade)), attempt);
+    lock.last_upgrade = &attempt;
   }
   attempt.loop = EventLoop::GetCurrent();
-  lock.waiters.insert(position, attempt);
   ++lock.waiter_counts[std::countr_zero(attempt.mode)];
 }
 
 void RowTable::ShardGuard::RemoveWaiter(RowLock& lock, RowLockAttempt& attempt) {
-  lock.waiters.erase(lock.waiters.iterator_to(attempt));
+  const auto position = lock.waiters.iterator_to(attempt);
+  if (lock.last_upgrade == &attempt) {
+    lock.last_upgrade = position == lock.waiters.begin() ? nullptr : &*std::prev(position);
+  }
+  lock.waiters.erase(position);
   --lock.waiter_counts[std::countr_zero(attempt.mode)];
   if (lock.waiters.empty()) shard_.locks_with_waiters.erase(&lock);
 }
 
 void RowTable::ShardGuard::GrantWaiters(RowLock& lock) {
-  if (lock.holders.empty() && !lock.waiters.empty()) PreferLocalWaiter(lock);
+  if (!lock.waiters.empty() && lock.last_upgrade == nullptr &&
+      (lock.GetHeldModes() & ~kKeyShareMode) == 0) {
+    PreferLocalWaiter(lock);
+  }
   // Increments are granted together: when the first of them reaches the front, or when the previous
   // ones have ended. A continuous stream of them would otherwise starve every other writer.
   bool is_granting_increments = !lock.HasIncrementHolder();
@@ -122,7 +132,9 @@ void RowTable::ShardGuard::GrantWaiters(RowLock& lock) {
     RowLockAttempt& attempt = *iterator++;
     const bool is_increment = attempt.mode == kIncrementMode;
     if ((is_increment && !is_first && !is_granting_increments) || IsBlocked(lock, attempt)) {
-      if (attempt.is_upgrade || HasGrantableMode(lock, is_granting_increments)) continue;
+      // A writer blocks every upgrade but its own, which is first. Thousands can be queued.
+      const bool can_grant_upgrade = attempt.is_upgrade && (lock.GetHeldModes() & kWriteModes) == 0;
+      if (can_grant_upgrade || HasGrantableMode(lock, is_granting_increments)) continue;
       return;
     }
     is_granting_increments |= is_increment;
@@ -163,9 +175,11 @@ RowTable::Outcome RowTable::Acquire(RowLockAttempt& attempt) {
   ReadVersion(*entry, attempt);
 
   const ConnectionId connection_id = attempt.owner->connection_id.load(std::memory_order_relaxed);
-  shard.FindHolder(&lock, hash, [&](const LockOwner& owner, RowModeSet) {
+  attempt.conflicting_modes = kConflictingModes[std::countr_zero(attempt.mode)];
+  shard.FindHolder(&lock, hash, [&](const LockOwner& owner, RowModeSet modes) {
     attempt.was_held |= &owner == attempt.owner;
-    attempt.is_upgrade |= owner.connection_id.load(std::memory_order_relaxed) == connection_id;
+    attempt.is_upgrade |= (modes & attempt.conflicting_modes) != 0 &&
+                          owner.connection_id.load(std::memory_order_relaxed) == connection_id;
     return false;
   });
   if (const RowLock::Holder* holder =
@@ -174,7 +188,6 @@ RowTable::Outcome RowTable::Acquire(RowLockAttempt& attempt) {
     // The bit order of the four SQL modes is their order of strength.
     if ((holder->modes & ~kIncrementMode) >= attempt.mode) return Outcome::kGranted;
   }
-  attempt.conflicting_modes = kConflictingModes[std::countr_zero(attempt.mode)];
   // Holders of kIncrementMode that need the row exclusively take turns instead of deadlocking.
   if (attempt.previous_modes & kIncrementMode) attempt.conflicting_modes &= ~kIncrementMode;
 
@@ -338,7 +351,7 @@ void RowTable::CommitIncrement(LockOwner& owner, const std::string& new_value,
   if (shard.HasWriter(entry) || entry.version.presence != RowPresence::kPresent) return;
   if (const auto index = sequence(entry.GetValue(), entry.version.dependency_index)) {
     InstallVersion(shard.cache, lock, new_value, *index);
-    SetHolderModes(guard, lock, owner, 0);
+    SetHolderModes(guard, lock, owner, owner.row_locks.back().previous_modes);
     owner.row_locks.pop_back();
   }
 }

@@ -40,8 +40,8 @@ struct RowLockAttempt : boost::intrusive::list_base_hook<> {
   RowVersion version;
   RowModeSet conflicting_modes = 0;
   RowModeSet previous_modes = 0;
-  bool was_held = false;  // The owner already had a lock on the key, so it may have written it.
-  bool is_upgrade = false;
+  bool was_held = false;     // The owner already had a lock on the key, so it may have written it.
+  bool is_upgrade = false;   // The connection holds a mode that conflicts with `mode`.
   bool has_waiters = false;  // Set by FinishWait.
   std::atomic<bool> is_granted = false;
 
@@ -93,7 +93,7 @@ class RowTable {
   bool IsContended(std::string_view key);
   // For the owner's last acquisition, which must be kIncrementMode: unless a writer holds the row,
   // calls `sequence` with the newest value while no other transaction can change it. If that
-  // returns an index, installs `new_value` and releases the lock.
+  // returns an index, installs `new_value` and undoes that acquisition.
   using IncrementSequencer =
       absl::FunctionRef<std::optional<LogIndex>(std::string_view value, LogIndex dependency_index)>;
   void CommitIncrement(LockOwner& owner, const std::string& new_value, IncrementSequencer sequence);

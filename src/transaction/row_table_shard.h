@@ -40,8 +40,9 @@ struct RowLock {
   const uint64_t hash;
   RowEntry* entry;
   absl::InlinedVector<Holder, 1> holders;
-  // Upgrades first, then in order of arrival.
+  // The writer's upgrade, then other upgrades, then the rest, each in order of arrival.
   boost::intrusive::list<RowLockAttempt> waiters;
+  RowLockAttempt* last_upgrade = nullptr;
   std::array<uint32_t, 5> waiter_counts{};  // By mode.
   // The writes that were committed while another transaction held or awaited the lock.
   uint32_t contended_commit_count = 0;

@@ -232,8 +232,12 @@ Result<bool> Transaction::TryDeferUpdate(
   attempt.value = &state.value_buffer;
   RETURN_IF_ERROR(state.AcquireRowLock(owner, attempt).GetStatus());
   std::unique_ptr<DeferredUpdate> update;
-  if (!attempt.was_held && attempt.version.presence == RowPresence::kPresent)
+  // A foreign key check often precedes the update. With any stronger lock, the transaction may have
+  // written the row.
+  if ((!attempt.was_held || attempt.previous_modes == ToModeSet(RowLockMode::kKeyShare)) &&
+      attempt.version.presence == RowPresence::kPresent) {
     update = create_update();
+  }
   if (!update || !update->HasMargin(state.value_buffer)) {
     state.primary->rows.ReleaseLocks(owner, lock_count);
     return false;

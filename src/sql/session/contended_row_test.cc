@@ -109,6 +109,34 @@ TEST_F(ContendedRowTest, CommitFailsIfTheRowNoLongerPassesTheCondition) {
   EXPECT_THAT(first_.Query("SELECT v FROM t WHERE id = 1").lines, ElementsAre("5"));
 }
 
+TEST_F(ContendedRowTest, DefersAnIncrementAfterAKeyShareLock) {
+  for (TestClient* client : {&first_, &second_}) {
+    ASSERT_OK(client->Query("BEGIN; SELECT FROM t WHERE id = 1 FOR KEY SHARE").error);
+  }
+  ASSERT_OK(key_sharer_.Query("COMMIT").error);
+  auto deletion = StartWaitingQuery(third_, "DELETE FROM t WHERE id = 1 RETURNING v");
+  BeginDeferredIncrement(first_);
+  auto increment = StartWaitingQuery(second_, kIncrement);  // Behind the deletion.
+  ASSERT_OK(first_.Query("COMMIT").error);
+  ASSERT_OK(increment.get().error);
+  EXPECT_THAT(second_.Query("SELECT v FROM t WHERE id = 1; COMMIT").lines, ElementsAre("6"));
+  EXPECT_THAT(deletion.get().lines, ElementsAre("6"));
+}
+
+TEST_F(ContendedRowTest, WriterUpgradesBeforeTheIncrementsThatItBlocks) {
+  BeginDeferredIncrement(first_);
+  BeginDeferredIncrement(second_);
+  BeginDeferredIncrement(third_);
+  ASSERT_OK(first_.Query("SELECT v FROM t WHERE id = 1").error);
+  auto second_read = StartWaitingQuery(second_, "SELECT v FROM t WHERE id = 1; COMMIT");
+  auto third_read = StartWaitingQuery(third_, "SELECT v FROM t WHERE id = 1; COMMIT");
+  auto upgrade = StartWaitingQuery(first_, "SELECT v FROM t WHERE id = 1 FOR UPDATE; COMMIT");
+  ASSERT_OK(key_sharer_.Query("COMMIT").error);
+  EXPECT_THAT(upgrade.get().lines, ElementsAre("5"));
+  EXPECT_THAT(second_read.get().lines, ElementsAre("6"));
+  EXPECT_THAT(third_read.get().lines, ElementsAre("7"));
+}
+
 TEST_F(ContendedRowTest, IncrementPassesAWaiterThatAKeyShareLockBlocks) {
   ASSERT_OK(key_sharer_.Query("PREPARE TRANSACTION 'forgotten'").error);
   auto deletion = StartWaitingQuery(third_, "DELETE FROM t WHERE id = 1 RETURNING v");
