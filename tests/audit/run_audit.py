@@ -29,6 +29,7 @@ from faults.random_faults import DISK_LOSS_FAULTS, TRANSIENT_FAULTS, isolate_pri
 from support.commands import run_tallydb
 from support.paths import TALLYDB_EXECUTABLE
 from support.ports import PortBlock
+from support.proxy_process import ProxyProcess
 from support.replica_group import HOST, query_value
 from support.waiting import wait_until
 
@@ -202,19 +203,28 @@ def audit_local_group(arguments, fault_counts):
                     )
                     fault_counts[fault.__name__] += 1
                     time.sleep(generator.choice(FAULT_DURATIONS_SECONDS))
+            if proxy and generator.random() < 0.2:
+                proxy.kill()
+                proxy.start()
+                fault_counts["kill_proxy"] += 1
             group.start()
             index = wait_for_group()
             group.wait_for_voters()
             if backup and backup.returncode == 0:
                 backup_indexes.append(index)
 
-    with contextlib.closing(FaultGroup(arguments.directory / "group", **settings)) as group:
+    with contextlib.ExitStack() as resources:
+        group = resources.enter_context(
+            contextlib.closing(FaultGroup(arguments.directory / "group", **settings))
+        )
         group.start()
         group.insert_proxy()
+        options = group.get_connection_options()
+        proxy = resources.enter_context(ProxyProcess(group)) if arguments.client_proxy else None
+        if proxy:
+            options["port"] = proxy.get_environment()["PGPORT"]
         targets = [["--dir", str(group.directory)]]
-        transactions, records = record_history(
-            group.get_connection_options(), targets, arguments, inject_faults
-        )
+        transactions, records = record_history(options, targets, arguments, inject_faults)
         indexes = [record.index for record in records if record.index >= backup_indexes[0]]
         fault_counts["backup"], fault_counts["restore"] = len(backup_indexes), 3
         time.sleep(2)  # Two intervals of the archiver.
@@ -243,6 +253,7 @@ def parse_arguments(argument_list=None):
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--seconds", type=float, default=120)
     parser.add_argument("--process-count", type=int, default=3)
+    parser.add_argument("--client-proxy", action="store_true", help="connect through `tallydb proxy`")
     parser.add_argument("--peer", action="append", help="HOST:PORT of each node of a running group")
     parser.add_argument("--credentials", help="with --peer: the group's group.pem")
     return parser.parse_args(argument_list)

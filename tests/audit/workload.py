@@ -166,6 +166,11 @@ class StatementGenerator:
                 [(Kind.UPDATE, "id = {0} AND balance + {1} >= 0"), (Kind.UPDATE_BY_CODE, "code = {0} * 2")]
             )
             statements[-1] = Statement(kind, last.template.replace("id = {0}", condition), last.parameters)
+        if self._generator.random() < 0.03:
+            # Drains the row past the other holders of its increment lock, or fills it again.
+            balance = self._generator.choice([0, FULL_BALANCE, FULL_BALANCE, FULL_BALANCE])
+            drain = f"UPDATE {self._accounts} SET balance = {{1}} WHERE id = {{0}}"
+            statements.append(Statement(Kind.UPDATE, drain, (accounts[1], balance), always_writes=True))
         return statements
 
     def generate_queue_access(self):
