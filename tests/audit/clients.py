@@ -15,16 +15,34 @@ from psycopg import pq
 from audit import workload
 from audit.workload import Kind, Statement, StatementGenerator
 
-ROLE_WEIGHTS = {
-    "transfer": 10,
-    "mix": 8,
-    "serial": 3,
-    "queue": 1,
-    "guarded": 1,
-    "bulk_access": 1,
-    "reader": 3,
-}
-SINGLE_ROLES = ["bulk_update", "schema", "long_prepare", "long_prepare", "long_prepare"]
+
+@dataclass(frozen=True)
+class Role:
+    workload: str  # See Client._generate_body.
+    maximum_pause_seconds: float = 0  # After each transaction.
+    mean_prepared_seconds: float = 0  # If set, most transactions prepare, and so outlast a failover.
+    transactions_per_connection: int = 200
+    target_session_attrs: str = "read-write"
+    lock_timeout_ms: int = 250
+
+
+SCALED_ROLES = [
+    *[Role("transfer")] * 10,
+    *[Role("mix")] * 8,
+    *[Role("serial")] * 3,
+    *[Role("reader", target_session_attrs="any")] * 3,
+    *(Role(name) for name in ("queue", "guarded", "bulk_access")),
+]
+SINGLE_ROLES = [
+    Role("bulk_update", maximum_pause_seconds=8, mean_prepared_seconds=1.4, lock_timeout_ms=3000),
+    Role("schema", maximum_pause_seconds=2, lock_timeout_ms=3000),
+    *[Role("cold_mix", mean_prepared_seconds=1.4)] * 2,
+    Role("serial", maximum_pause_seconds=2, mean_prepared_seconds=0.5),
+    Role("guarded", maximum_pause_seconds=1, mean_prepared_seconds=1.4),
+    # While the other clients wait for a paused primary, these commit on its successor and query it.
+    *[Role("transfer", maximum_pause_seconds=1, transactions_per_connection=1)] * 4,
+    *[Role("reader", maximum_pause_seconds=5)] * 12,
+]
 PROTOCOLS = ["simple", "extended", "prepared", "pipeline"]
 RETRY_DELAY_SECONDS = 0.05
 RECEIPT_IDS_PER_CLIENT = 10**7
@@ -138,7 +156,7 @@ class Client:
     def run(self):
         """Returns the history. A writer stays with a node that answers, even if that node is deposed."""
         while not self._stop_event.is_set() or self._undecided:
-            attributes = "any" if self._role == "reader" else "read-write"
+            attributes = self._role.target_session_attrs
             connection_string = self._generator.choice(self._connection_strings)
             try:
                 connection = Connection(f"{connection_string} target_session_attrs={attributes}")
@@ -149,12 +167,12 @@ class Client:
         return self._history
 
     def _run_connection(self, connection):
-        connection.run_text(f"SET lock_timeout = {3000 if self._role in ('bulk_update', 'schema') else 250}")
+        connection.run_text(f"SET lock_timeout = {self._role.lock_timeout_ms}")
         self._send_decision(connection)
-        for _ in range(200):
+        for _ in range(self._role.transactions_per_connection):
             if self._stop_event.is_set():
                 return
-            if self._role == "schema":
+            if self._role.workload == "schema":
                 statements = [
                     Statement(Kind.CONTROL, text) for text in workload.list_schema_changes(self._generator)
                 ]
@@ -162,22 +180,18 @@ class Client:
                 connection.run_statements(statements, "simple")
             else:
                 self._run_transaction(connection)
-            self._stop_event.wait(
-                {"bulk_update": 8, "schema": 2}.get(self._role, 0) * self._generator.random()
-            )
+            self._stop_event.wait(self._role.maximum_pause_seconds * self._generator.random())
 
     def _generate_body(self):
         """Returns the table prefix, the isolation level and the statements."""
-        generator, role = self._generator, self._role
-        if role == "long_prepare":
-            role = generator.choice(["cold_mix", "cold_mix", "serial", "guarded"])
+        generator, name = self._generator, self._role.workload
         prefix, level = workload.MIXED_PREFIX, workload.READ_COMMITTED
-        if role in ("mix", "cold_mix", "bulk_access") and generator.random() < 0.35:
+        if name in ("mix", "cold_mix", "bulk_access") and generator.random() < 0.35:
             level = generator.choice([workload.REPEATABLE_READ, workload.SERIALIZABLE])
-        if role == "reader":
+        if name == "reader":
             prefix = generator.choice([workload.MIXED_PREFIX, workload.SERIAL_PREFIX])
             level = generator.choice([workload.REPEATABLE_READ, workload.SERIALIZABLE])
-        if role in ("serial", "queue"):
+        if name in ("serial", "queue"):
             prefix, level = workload.SERIAL_PREFIX, workload.SERIALIZABLE
         statements = StatementGenerator(generator, prefix, level)
         contended_ranges = [workload.CHURN_ACCOUNTS] * 4 + [workload.WARM_ACCOUNTS, workload.HOT_ACCOUNTS]
@@ -191,18 +205,18 @@ class Client:
             "bulk_update": statements.generate_bulk_update,
             "bulk_access": statements.generate_bulk_accesses,
             "reader": statements.generate_reads,
-        }[role]()
-        if role == "transfer" and generator.random() < 0.1:
+        }[name]()
+        if name == "transfer" and generator.random() < 0.1:
             body += statements.generate_mix([workload.HOT_ACCOUNTS])
-        if role == "reader" and generator.random() < 0.2:
+        if name == "reader" and generator.random() < 0.2:
             body.append(
                 Statement(Kind.READ, "SELECT version FROM bulk_rows WHERE id IN (2000, 16999) ORDER BY id")
             )
-        if role == "mix" and generator.random() < 0.3:
+        if name == "mix" and generator.random() < 0.3:
             body.insert(0, Statement(Kind.CONTROL, workload.SEQUENCE_QUERY))
-        if role == "mix" and level == workload.READ_COMMITTED and generator.random() < 0.05:
+        if name == "mix" and level == workload.READ_COMMITTED and generator.random() < 0.05:
             body.insert(0, Statement(Kind.READ, workload.PREPARED_QUERY))
-        if role == "reader" and generator.random() < 0.01:  # The list is current on a replica too.
+        if name == "reader" and generator.random() < 0.01:  # The list is current on a replica too.
             level, body = workload.READ_COMMITTED, [Statement(Kind.READ, workload.PREPARED_QUERY)]
         return prefix, level, body
 
@@ -216,11 +230,11 @@ class Client:
         if level != workload.READ_COMMITTED:
             transaction.statements.append(Statement(Kind.CONTROL, workload.SNAPSHOT_QUERY))
         ending = "COMMIT"
-        if self._role != "reader":
+        if self._role.workload != "reader":
             transaction.receipt_id = next(self._receipt_ids)
             receipt = "INSERT INTO receipts VALUES ({0})", (transaction.receipt_id,)
             body.insert(0, Statement(Kind.CONSTRAINED_WRITE, *receipt, always_writes=True))
-            prepare_weight = {"long_prepare": 1000, "bulk_update": 80}.get(self._role, 6)
+            prepare_weight = 200 if self._role.mean_prepared_seconds else 6
             (ending,) = generator.choices(["COMMIT", "ROLLBACK", "PREPARE"], [90, 4, prepare_weight])
         if ending == "PREPARE":
             transaction.gid = f"g{transaction.receipt_id}"
@@ -236,8 +250,7 @@ class Client:
             connection.run_statements([transaction.ending], protocol)
         if transaction.ending.reply == "PREPARE TRANSACTION":
             self._undecided = transaction, generator.choices(["COMMIT", "ROLLBACK"], [4, 1])[0]
-            if self._role in ("long_prepare", "bulk_update"):
-                self._stop_event.wait(generator.expovariate(2 if prefix == workload.SERIAL_PREFIX else 0.7))
+            self._stop_event.wait(self._role.mean_prepared_seconds * generator.expovariate(1))
         elif (
             transaction.receipt_id is not None
             and transaction.ending.reply == "COMMIT"
@@ -274,8 +287,7 @@ class ClientProcesses:
 
     def __init__(self, connection_strings, seed, process_count, output_directory):
         context = multiprocessing.get_context("spawn")
-        roles = [role for role, weight in ROLE_WEIGHTS.items() for _ in range(weight)]
-        roles_by_id = list(enumerate(SINGLE_ROLES + roles * max(process_count // 3, 1)))
+        roles_by_id = list(enumerate(SINGLE_ROLES + SCALED_ROLES * max(process_count // 3, 1)))
         self._stop_event = context.Event()
         self._paths = [output_directory / f"history-{i}.pickle" for i in range(process_count)]
         self._processes = [

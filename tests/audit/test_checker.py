@@ -1,7 +1,6 @@
 """A short history without faults passes the checker, and fails it after each kind of falsification."""
 
 import pickle
-import time
 
 import pytest
 
@@ -9,6 +8,10 @@ from audit import workload
 from audit.checker import HistoryChecker, get_snapshot
 from audit.run_audit import parse_arguments, record_history
 from audit.workload import Kind
+from support.replica_group import query_value
+from support.waiting import wait_until
+
+MINIMUM_COMMIT_COUNT = 2000
 
 
 @pytest.fixture(scope="module")
@@ -16,9 +19,16 @@ def pickled_history(start_module_group):
     group = start_module_group(node_count=2)
     arguments = parse_arguments(["--directory", str(group.directory), "--process-count", "1"])
     targets = [["--dir", str(group.directory)]]
-    return pickle.dumps(
-        record_history(group.get_connection_options(), targets, arguments, lambda _: time.sleep(3))
-    )
+
+    def wait_for_commits(wait_for_group):
+        with group.connect() as connection:
+            wait_until(
+                lambda: query_value(connection, "SELECT count(*) FROM receipts") >= MINIMUM_COMMIT_COUNT,
+                f"{MINIMUM_COMMIT_COUNT} commits",
+                timeout_seconds=180,
+            )
+
+    return pickle.dumps(record_history(group.get_connection_options(), targets, arguments, wait_for_commits))
 
 
 def list_commits(transactions):
