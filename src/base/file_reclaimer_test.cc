@@ -29,7 +29,9 @@ class FileReclaimerTest : public ::testing::Test {
     unlink(path_.c_str());
     ReclaimFileGradually(descriptor, kSizeBytes);
     std::set<size_t> sizes;
-    for (struct stat attributes{}; fstat(descriptor, &attributes) == 0;) {
+    // An fstat of the descriptor would race with its close.
+    const std::string descriptor_path = "/proc/self/fd/" + std::to_string(descriptor);
+    for (struct stat attributes{}; stat(descriptor_path.c_str(), &attributes) == 0;) {
       sizes.insert(attributes.st_size);
       std::this_thread::yield();
     }
