@@ -4,7 +4,7 @@ BUILD_DIRECTORY ?= build$(if $(SANITIZER),-$(SANITIZER))
 JOB_COUNT ?= $(shell nproc)
 CONFIGURE = cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING -DTALLYDB_SANITIZER=$(SANITIZER)
 BUILD = cmake --build $(BUILD_DIRECTORY) -j $(JOB_COUNT)
-PYTEST = TALLYDB_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) /usr/bin/python3 -m pytest
+PYTHON = TALLYDB_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) /usr/bin/python3
 
 .PHONY: all demo package build-tests test test-long lint format clean
 
@@ -28,11 +28,10 @@ build-tests:
 
 test: build-tests
 	ctest --test-dir $(BUILD_DIRECTORY) -j $(JOB_COUNT) --output-on-failure --label-exclude long
-	$(PYTEST) -n $$(( ($(JOB_COUNT) + 3) / 4 )) -m "not long"
+	$(PYTHON) -m pytest -n $$(( ($(JOB_COUNT) + 3) / 4 )) -m "not long"
 
 test-long: build-tests
-	ctest --test-dir $(BUILD_DIRECTORY) -j $(JOB_COUNT) --output-on-failure --label-regex long
-	$(PYTEST) -n $$(( ($(JOB_COUNT) + 7) / 8 )) -m long
+	$(PYTHON) tests/run_long_tests.py --core-count $(JOB_COUNT)
 
 lint: build-tests
 	scripts/install_packages.sh lint
