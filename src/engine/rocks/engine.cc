@@ -386,11 +386,17 @@ Result<std::unique_ptr<Engine>> OpenEngine(
 }  // namespace tallydb::rocks
 
 #ifdef __SANITIZE_THREAD__
-// RocksDB is not instrumented, so its atomics are invisible. These functions free or copy memory
-// that another thread has handed over through one.
+// RocksDB is not instrumented, so its atomics are invisible. These functions initialize, free or
+// copy memory that one thread hands over to another through one. See journal/long-tests.md.
 extern "C" const char* __tsan_default_suppressions() {
   return "race:rocksdb::WriteBatchInternal::Append\n"
+         "race:rocksdb::WriteThread::SetState\n"
          "race:rocksdb::FlushScheduler\n"
+         "race:rocksdb::MemTable::MemTable\n"
+         "race:rocksdb::MemTable::~MemTable\n"
+         "race:rocksdb::Arena::~Arena\n"
+         "race:rocksdb::BinarySearchIndexReader::~BinarySearchIndexReader\n"
+         "race:rocksdb::BlockBasedTable::Rep::~Rep\n"
          "race:rocksdb::Version::Unref\n"
          "race:rocksdb::SuperVersion::Cleanup\n";
 }
