@@ -33,7 +33,7 @@ simulator has none, and runs under `SCHED_IDLE` on whatever is left.
 ## ThreadSanitizer and RocksDB
 
 Debian's RocksDB is not instrumented, so ThreadSanitizer does not see the atomics through which it hands a memtable or a table
-reader from one thread to another. A loaded group with frequent flushes and large transactions gave 323 reports. Each had the
+reader from one thread to another. A loaded group with frequent flushes and large transactions gave about 370 reports. Each had the
 constructor or destructor of such an object, or `WriteThread::SetState`, on one side. A suppression could hide a real race in our
 memtable, so we checked them first: RocksDB 7.8.3 built with `-fsanitize=thread -DNDEBUG` and selected with
 `-DROCKSDB_STATIC_LIBRARY=PATH` gives no report on the same kind of run.

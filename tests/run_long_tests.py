@@ -20,7 +20,7 @@ from support.paths import BUILD_DIRECTORY, REPOSITORY_DIRECTORY
 
 PYTEST_COMMAND = [sys.executable, "-m", "pytest", "-q", "-m", "long", "-p", "no:cacheprovider"]
 CTEST_COMMAND = ["ctest", "--test-dir", str(BUILD_DIRECTORY), "--label-regex", "long"]
-USABLE_MEMORY_FRACTION = 0.85
+USABLE_MEMORY_FRACTION = 0.7
 FAILURE_OUTPUT_LINE_COUNT = 60
 
 
@@ -30,18 +30,18 @@ class Resources:
     memory_gb: float
 
 
-# The average cores and the peak memory of a job, by the first key that its name contains. Jobs start in this
+# The cores and the memory reserved for a job, by the first key that its name contains. Jobs start in this
 # order, longest first. The simulator has no real-time timeouts, so it runs at idle priority on unused cores.
 RESOURCES_BY_NAME = {
     "one_hour": Resources(4, 8),
     "simulator": Resources(0, 3),
-    "500_mb": Resources(4, 18),
+    "500_mb": Resources(4, 20),
     "tests/differential": Resources(1, 1),
     "test_schema_changes": Resources(1, 1),
-    "large_transaction": Resources(2.6, 6),
+    "large_transaction": Resources(3, 6),
     "test_orchestrator": Resources(2, 1),
-    "test_combined_faults": Resources(2.6, 3),
-    "": Resources(2.5, 1.5),
+    "test_combined_faults": Resources(3, 3),
+    "": Resources(3, 1.5),
 }
 
 
