@@ -68,3 +68,17 @@ ordinary waiters still do not search. Queue priority for blockers, which MySQL h
 
 The rest of the profile is flat. The kernel takes 54% of the primary's time, and RocksDB's `Get` for the wallet and the absent ledger key
 about 18 µs per transfer, a third of that in cache misses on filters.
+
+## Together
+
+Commits f76640d and 6885c5e in three alternating runs, commits/s; the first run before had up to 3.3% steal.
+
+| Workload | Before | After |
+|---|---|---|
+| `transfer_returning` | 40,821; 39,046; 42,817 | 47,478; 46,065; 47,675 |
+| `deadlocks` | 8,912; 7,932; 7,956 | 24,171; 22,231; 22,341 |
+| `transfer_uniform` | 86,041; 101,006; 110,570 | 107,799; 111,519; 102,105 |
+| `transfer_pipelined` | 173,922; 175,157; 184,534 | 178,352; 179,816; 190,660 |
+| `for_update_both` | 7,239; 7,982; 7,356 | 7,617; 7,443; 6,944 |
+
+Only the first two gains are outside the noise. The spinning mutex is glibc's adaptive one here, and was a loop of 200 attempts above.
