@@ -5,6 +5,7 @@
 #include "sql/types/array.h"
 #include "sql/types/integer.h"
 #include "sql/types/interval.h"
+#include "sql/types/json.h"
 #include "sql/types/key_codec.h"
 #include "sql/types/numeric.h"
 #include "sql/types/ordering.h"
@@ -24,6 +25,38 @@ int CompareFloats(double left, double right) {
     return CompareOrdered(std::isnan(left), std::isnan(right));
   }
   return CompareOrdered(left, right);
+}
+
+// Gives the order of AppendKeyValue, but stops at the first difference.
+int CompareJson(std::string_view left, std::string_view right, Arena& arena) {
+  if (left == right) return 0;
+  const JsonKind kind = GetJsonKind(left);
+  if (kind != GetJsonKind(right)) return CompareOrdered(kind, GetJsonKind(right));
+  if (kind == JsonKind::kString) {
+    return UnescapeJsonString(left, arena).compare(UnescapeJsonString(right, arena));
+  }
+  if (Value left_number, right_number; kind == JsonKind::kNumber &&
+                                       ParseNumeric(left, arena, left_number).IsOk() &&
+                                       ParseNumeric(right, arena, right_number).IsOk()) {
+    return CompareNumerics(left_number, right_number);
+  }
+  if (kind != JsonKind::kArray && kind != JsonKind::kObject) return left.compare(right);
+  const std::vector<JsonMember> left_members = SplitJsonContainer(left);
+  const std::vector<JsonMember> right_members = SplitJsonContainer(right);
+  int order = CompareOrdered(left_members.size(), right_members.size());
+  for (size_t index = 0; order == 0 && index < left_members.size(); ++index) {
+    order = CompareJson(left_members[index].key, right_members[index].key, arena);
+    if (order == 0)
+      order = CompareJson(left_members[index].value, right_members[index].value, arena);
+  }
+  return order;
+}
+
+int CompareJsonb(std::string_view left, std::string_view right) {
+  // PostgreSQL sorts an empty top-level array before every other value.
+  if (left == "[]" || right == "[]") return CompareOrdered(left != "[]", right != "[]");
+  Arena arena;
+  return CompareJson(left, right, arena);
 }
 
 int CompareElements(const Value& left, const Value& right) {
@@ -53,9 +86,7 @@ int CompareValues(const Value& left, const Value& right) {
   if (type == TypeId::kInterval) {
     return CompareOrdered(GetInterval(left).GetSpan(), GetInterval(right).GetSpan());
   }
-  if (type == TypeId::kJsonb) {
-    return left.GetBytes() == right.GetBytes() ? 0 : EncodeKey(left).compare(EncodeKey(right));
-  }
+  if (type == TypeId::kJsonb) return CompareJsonb(left.GetBytes(), right.GetBytes());
   if (type == TypeId::kRecord || IsArrayType(type)) return CompareElements(left, right);
   return GetSignificantBytes(left).compare(GetSignificantBytes(right));
 }

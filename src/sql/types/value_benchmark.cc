@@ -28,6 +28,11 @@ class ValueBenchmark {
     MeasureType(kJsonb, kJson);
     Measure("jsonb: find the members",
             [&] { CHECK(!SplitJsonContainer(kJson).empty(), "{}", kJson); });
+    const Value document = Value::MakeBytes(kJsonb, kJson);
+    const Value other_document =
+        Value::MakeBytes(kJsonb, R"({"id": 123456, "tags": ["a", "b"], "order": "000123456780"})");
+    Measure("jsonb: compare unequal documents",
+            [&] { CHECK(CompareValues(document, other_document) > 0, "{}", kJson); });
     for (const std::string& text : {std::string("12345678.90"), "12345678." + std::string(18, '9'),
                                     std::string(13'000, '7'), std::string(130'000, '7')}) {
       MeasureType(kNumeric, text);
