@@ -199,7 +199,7 @@ class IndexMatcher {
     const size_t count =
         std::max(forward_count, CountOrderedKeys(order.keys, /*is_backward=*/true));
     choice_.is_ordered = count == order.keys.size();
-    if (!choice_.is_ordered && !order.has_limit) return;
+    if (!choice_.is_ordered && !order.has_bounded_sort) return;
     if (!choice_.is_ordered) choice_.presorted_key_count = count;
     path_.is_backward = count > forward_count;
   }

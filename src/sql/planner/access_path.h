@@ -22,6 +22,7 @@ struct Estimate {
 struct RequestedOrder {
   std::span<const SortKey> keys;
   bool has_limit = false;
+  bool has_bounded_sort = false;  // A sort would know the limit, and so gain from presorted keys.
 };
 
 struct ScanChoice {
@@ -30,7 +31,7 @@ struct ScanChoice {
   Estimate estimate;
   bool is_ordered = false;
   size_t presorted_key_count =
-      0;  // Below a LIMIT and unless is_ordered: the keys that are in order.
+      0;  // With has_bounded_sort and unless is_ordered: the keys that are in order.
 };
 
 // `conditions` can read slots outside `source`. `index_predicates` is parallel to the secondary

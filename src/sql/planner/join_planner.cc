@@ -125,8 +125,7 @@ class JoinPlanner {
     ASSIGN_OR_RETURN(PlannedSource result, PlanStep(best[0], order_));
     for (const JoinStep& step : std::span(best).subspan(1)) {
       ASSIGN_OR_RETURN(const PlannedSource inner, PlanStep(step, {}));
-      result.node = MakeJoin(result.node, inner.node, order_.keys.empty() || !result.is_ordered);
-      result.presorted_key_count = 0;
+      result.node = MakeJoin(result.node, inner.node, !result.HasUsefulOrder(order_));
     }
     return result;
   }
@@ -282,10 +281,11 @@ class JoinPlanner {
                       planner_.EstimateSource(*source.left, left_conditions));
     ASSIGN_OR_RETURN(const PlannedSource left, PlanSource(*source.left, left_conditions, order));
     ASSIGN_OR_RETURN(const PlannedSource right, PlanStep(step, {}));
-    PlanNode* join = MakeJoin(left.node, right.node, order.keys.empty() || !left.is_ordered);
+    PlanNode* join = MakeJoin(left.node, right.node, !left.HasUsefulOrder(order));
     join->slots = ListColumnSlots(*source.right);
     join->is_left_join = true;
-    return PlannedSource{planner_.MakeFilter(join, std::move(conditions)), left.is_ordered};
+    return PlannedSource{planner_.MakeFilter(join, std::move(conditions)), left.is_ordered,
+                         left.presorted_key_count};
   }
 
   PlanBuilder& planner_;

@@ -13,6 +13,10 @@ struct PlannedSource {
   PlanNode* node = nullptr;
   bool is_ordered = false;         // Its rows are in the requested order.
   size_t presorted_key_count = 0;  // See ScanChoice.
+
+  bool HasUsefulOrder(RequestedOrder order) const {
+    return !order.keys.empty() && (is_ordered || presorted_key_count > 0);
+  }
 };
 
 class PlanBuilder {

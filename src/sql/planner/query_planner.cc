@@ -125,6 +125,15 @@ class QueryPlanner {
     return SortKey{call.arguments[0], {is_descending, is_descending}};
   }
 
+  // Returns true if the sort can discard the rows after the OFFSET and LIMIT.
+  bool CanBoundSort() const {
+    const auto is_repeatable = [](const Expression* count) {
+      return count == nullptr || count->volatility == Volatility::kImmutable;
+    };
+    return !query_.is_distinct_on && query_.locked_sources.empty() && is_repeatable(query_.limit) &&
+           is_repeatable(query_.offset);
+  }
+
   Status PlanInput() {
     if (query_.from != nullptr) ReduceOuterJoins(*query_.from, conditions_);
     const std::vector<Source*> sources = CollectSources();
@@ -137,7 +146,8 @@ class QueryPlanner {
     if (extremum_order) {
       order = {{&*extremum_order, 1}, /*has_limit=*/true};
     } else if (keeps_order) {
-      order = {query_.sort_keys, query_.limit != nullptr};
+      order = {query_.sort_keys, query_.limit != nullptr,
+               query_.limit != nullptr && CanBoundSort()};
     }
     if (query_.has_side_effects || !query_.locked_sources.empty()) outer_slots_.clear();
     ASSIGN_OR_RETURN(const PlannedSource input,
@@ -228,11 +238,7 @@ class QueryPlanner {
       AddOutputs([&](const Expression& output) { return IsNeededForSort(output); });
       AddNode({.kind = PlanKind::kSort, .keys = query_.sort_keys});
       for (SortKey& key : node_->keys) key.value = ReuseOutput(key.value);
-      const auto is_repeatable = [](const Expression* count) {
-        return count == nullptr || count->volatility == Volatility::kImmutable;
-      };
-      if (!query_.is_distinct_on && query_.locked_sources.empty() && is_repeatable(query_.limit) &&
-          is_repeatable(query_.offset)) {
+      if (CanBoundSort()) {
         node_->limit = query_.limit;
         node_->offset = query_.offset;
         node_->presorted_key_count = presorted_key_count_;

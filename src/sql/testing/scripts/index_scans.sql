@@ -169,6 +169,12 @@ SELECT id FROM jobs WHERE NOT is_done ORDER BY priority, id LIMIT 2 OFFSET 2;
 SELECT id FROM jobs WHERE NOT is_done ORDER BY is_done, priority DESC, -id LIMIT 1 OFFSET 3;
 > 7
 SELECT id FROM jobs WHERE NOT is_done ORDER BY priority DESC, id DESC LIMIT 0;
+SELECT a.id, b.id FROM jobs a LEFT JOIN jobs b ON b.priority = a.priority AND b.id <> a.id WHERE NOT a.is_done ORDER BY a.priority DESC, b.id, a.id LIMIT 3;
+> 10|9
+> 11|9
+> 9|10
+SELECT a.id FROM jobs a JOIN jobs b ON b.id = a.id + 1 WHERE NOT a.is_done ORDER BY a.priority DESC, b.id DESC LIMIT 1;
+> 11
 -- Columns without a time zone, compared with a timestamptz. 02:00 and 02:30 do not exist on that day.
 SET TimeZone = 'Europe/Berlin';
 SELECT id FROM jobs WHERE due >= timestamptz '2024-03-31 01:00+00' AND timestamptz '2024-03-31 02:00+00' > due ORDER BY id;
