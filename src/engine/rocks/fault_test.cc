@@ -14,6 +14,7 @@
 #include "base/testing/status_assertions.h"
 #include "base/testing/temporary_directory.h"
 #include "engine/rocks/engine.h"
+#include "engine/rocks/guarded_file_system.h"
 #include "engine/rocks/options.h"
 #include "engine/testing/engine_test_support.h"
 
@@ -395,6 +396,27 @@ TEST_F(RocksFaultTest, ReadsAreCompleteAfterPageCacheMisses) {
   const auto snapshot = engine_->TakeSnapshot();
   for (const auto& [key, value] : expected)
     ASSERT_EQ(GetValueOrAbort(ReadRow(*snapshot, key)), value);
+}
+
+TEST_F(RocksFaultTest, PointReadStartsNoReadAfterItsFirstPageCacheMiss) {
+  CreateSortedRun();
+  const auto file_system =
+      CreateGuardedFileSystem(rocksdb::FileSystem::Default(), std::make_shared<ErrorLatch>());
+  const std::string path = ListFiles(".sst")[0];
+  std::unique_ptr<rocksdb::FSRandomAccessFile> file;
+  ASSERT_TRUE(file_system->NewRandomAccessFile(path, {}, &file, nullptr).ok());
+  const auto can_read_byte = [&](uint64_t offset) {
+    char byte = 0;
+    rocksdb::Slice result;
+    return file->Read(offset, 1, {}, &result, &byte, nullptr).ok();
+  };
+  ASSERT_TRUE(can_read_byte(0));
+  {
+    const ReadTierScope scope(ReadTier::kCacheOnly, ReadTierScope::PointRead{});
+    EXPECT_FALSE(can_read_byte(std::filesystem::file_size(path)));  // Counts as a miss.
+    EXPECT_FALSE(can_read_byte(0));
+  }
+  EXPECT_TRUE(can_read_byte(0));
 }
 
 TEST_F(RocksFaultTest, WritesResumeAfterAStall) {

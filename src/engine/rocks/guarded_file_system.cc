@@ -24,6 +24,7 @@ using rocksdb::Slice;
 
 thread_local bool is_cache_only = false;
 thread_local bool has_cache_miss = false;
+thread_local bool stops_at_cache_miss = false;
 thread_local size_t current_readahead_bytes = 0;
 std::atomic<bool> is_page_cache_inaccessible = false;
 
@@ -109,6 +110,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
                 char* buffer, IODebugContext* /*debug*/) const override {
     size_t total_bytes = 0;
     *result = Slice();
+    if (stops_at_cache_miss && has_cache_miss) return IOStatus::Busy();
     if (current_readahead_bytes > 0 && !is_page_cache_inaccessible) {
       posix_fadvise(descriptor_, offset, size_bytes + current_readahead_bytes, POSIX_FADV_WILLNEED);
     }
@@ -257,7 +259,12 @@ ReadTierScope::ReadTierScope(ReadTier tier, size_t readahead_bytes) {
   current_readahead_bytes = is_cache_only ? 0 : readahead_bytes;
 }
 
+ReadTierScope::ReadTierScope(ReadTier tier, PointRead /*tag*/) : ReadTierScope(tier) {
+  stops_at_cache_miss = true;
+}
+
 ReadTierScope::~ReadTierScope() {
+  stops_at_cache_miss = false;
   is_cache_only = false;
   current_readahead_bytes = 0;
 }

@@ -28,6 +28,10 @@ class ReadTierScope {
   // With kAllowDisk, each table read also starts an asynchronous read of the next
   // `readahead_bytes`.
   explicit ReadTierScope(ReadTier tier, size_t readahead_bytes = 0);
+  // Refuses every read after the first miss. RocksDB treats a filter that it could not read as a
+  // match, and each further miss would start a disk read of a block that the retry does not need.
+  struct PointRead {};
+  ReadTierScope(ReadTier tier, PointRead /*tag*/);
   ReadTierScope(const ReadTierScope&) = delete;
   ~ReadTierScope();
 

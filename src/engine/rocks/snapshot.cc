@@ -285,7 +285,7 @@ class Snapshot final : public EngineSnapshot, private Reader {
     if (context_.IsHidden(key)) return ReadOutcome::kNotFound;
     if (!context_.CanRead(tier)) return ReadOutcome::kNeedsDisk;
     context_.registry->CountPointRead();
-    const ReadTierScope scope(tier);
+    const ReadTierScope scope(tier, ReadTierScope::PointRead{});
     rocksdb::PinnableSlice found;
     rocksdb::ReadOptions options = read_options_;
     // A chunk of a large write is read once, and would evict rows that are in use.
