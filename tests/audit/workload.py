@@ -166,6 +166,10 @@ class StatementGenerator:
                 [(Kind.UPDATE, "id = {0} AND balance + {1} >= 0"), (Kind.UPDATE_BY_CODE, "code = {0} * 2")]
             )
             statements[-1] = Statement(kind, last.template.replace("id = {0}", condition), last.parameters)
+        if self._generator.random() < 0.2:  # The foreign key locks the contended row first.
+            insert = f"INSERT INTO {self._prefix}_entries VALUES ({{0}}, {{1}}, 1)"
+            parameters = self._generator.randrange(10**6, 10**9), accounts[1]
+            statements.insert(1, Statement(Kind.CONSTRAINED_WRITE, insert, parameters, always_writes=True))
         if self._generator.random() < 0.03:
             # Drains the row past the other holders of its increment lock, or fills it again.
             balance = self._generator.choice([0, FULL_BALANCE, FULL_BALANCE, FULL_BALANCE])
