@@ -44,7 +44,60 @@ One run each, so small differences mean nothing.
 
   It lowers the p99 in five pairs, leaves the maximum alone, and makes the large transaction a third slower under load.
 
-What remains is the ingestion: 50 to 80 ms in which no commit is published. It flushes the memtable twice and syncs the
-manifest three times.
-
 On 32 cores, before the pause, one run each gave a p99 and maximum of 61 and 120 ms (`COMMIT`) and of 131 and 201 ms (prepared).
+
+## Where the slow commits waited
+
+With the pause, five of nine runs still missed the p99. The guess was the ingestion, which stalled publication for 50 to 85 ms.
+That was wrong: one such stall delays about 400 of 160,000 commits, and the p99 needs 1,600. A temporary trace of every log write,
+engine call, file deletion and fiber run above 10 to 15 ms, beside the client's 100 ms intervals, showed this:
+
+| Event | Slowest commit | Cause | Change |
+|---|--:|---|---|
+| The end of the level-0 compaction of the chunk rows | 50 to 154 ms, for 0.5 s | Each node unlinks eight 64 MiB files. With `discard`, each takes 10 to 44 ms, and log syncs wait behind it | `base/file_reclaimer.h` truncates unlinked table, log and spill files by 2 MiB every 8 ms |
+| That compaction itself | Up to 205 ms, for 2 s | Four nodes keep 1 MiB or more each in the disk queue. Once a commit takes over 13 ms, 64 connections carry less than 5,000/s, and the backlog grows until the compaction ends | Writeback in steps of 256 KiB |
+| The first chunk | 33 to 66 ms | It held all 2 MiB below the large-write threshold | It is split like the others |
+| 30 s after the first spill | 38 ms | Probably the kernel's writeback of the whole spill file; not isolated | Spill files of write sets are written back as they grow |
+| 2.5 to 3.5 s into the build | 32 to 57 ms | Four builders at full speed | Nice +8, and a pause as long as each chunk took while small commits run |
+| Ingestion | 83 to 97 ms | `strace`: 22 ms in one `openat`, the first to return descriptor 128. The kernel doubles the descriptor table and waits for an RCU grace period | The server reserves 16,384 entries at startup |
+| | | One sync per staged file; reading the metadata back loaded a 256 KiB chunk from each level-0 file (7 ms) | Both are skipped |
+| `COMMIT PREPARED` 25 s after the prepare | | The memtable had filled again, and its flush, 175 ms, would have been inside the ingestion | `FlushBeforeLargeCommit`; the slowest commit of that run took 69 ms |
+
+The second flush of an ingestion takes 3 to 13 ms. It stays, because the conflict check depends on it.
+
+Prepared runs on two 8-core machines, in alternating order. All have the reclaimer, the split first chunk, the spill writeback and
+the flush before the commit; none has the ingestion changes for descriptors and metadata.
+
+| Writeback step | Chunk | Build pauses | p99 ms | Maximum ms | Duration s |
+|---|---|---|---|---|---|
+| 1 MiB | 128 KiB | Yes | 59, 22; 159, 14 | 88, 84; 205, 74 | 24 to 59 |
+| 256 KiB | 128 KiB | No | 18, 20; 15 | 73, 82; 72 | 33 to 41 |
+| 256 KiB | 128 KiB | Yes | 14, 15; 11 | 101, 80; 68 | 38 to 47 |
+| 256 KiB | 256 KiB | Yes (chosen) | 19, 27; 15, 12 | 90, 76; 63, 79 | 31 to 42 |
+
+- The writeback step decides the result. Flushing a memtable takes as long with either step (105 to 145 ms).
+- Build pauses gain about 4 ms of p99, and stretch the build from 4 to 9 s. They are off while only large writes run, so that
+  parallel bulk loads keep their speed.
+- Chunks of 128 KiB gain about as much, but halve the upload rate wherever the round trip limits it, so they stay at 256 KiB.
+- The reclaimer, the split chunk, the spill writeback and the builder's priority were measured only together: the p99 of two runs was 37 and
+  24 ms, against 50 and 23 ms before, and no slow interval coincided with a deletion any more.
+- Reserving the descriptor table and not reading the metadata cut the ingestion from 60 to 83 ms to 20 to 57 ms on the same machine.
+- Blob files would avoid the compaction, but not the deletions, and they add a file type to checkpoints, backups and `verify`. Not built.
+
+## The slow scan of the 500 MB fault tests
+
+On the simulated disk, a scan of 500 MB took 11 to 13 s, and over 30 s on a slower machine after a second generation, so that two scans
+exceeded a client's timeout of 60 s. Tombstones and chunk rows were the suspects; neither mattered. FUSE with direct I/O has no page cache,
+so the engine's readahead, a `posix_fadvise`, did nothing, and each 4 KiB block was one request. Every file system without `RWF_NOWAIT` now
+gets RocksDB's buffered readahead.
+
+| Part of one test | Before | After | Change |
+|---|--:|--:|---|
+| One scan | 11 to 13 s | 2 s | Buffered readahead |
+| `verify` of four nodes | 97 s | 66 s | Passes are sized by keys instead of log bytes: one instead of five |
+| | 66 s | 10 to 20 s | Keys are read in order instead of in hash order |
+| Log check | 28 to 46 s | 12 to 14 s | The four dumps run in parallel |
+| Python clients | 1.7 cores | 0.7 cores | psycopg's ctypes binding released the GIL in each libpq call; 70% of the time was futex calls |
+| Whole test | 276 s | 115 s | The two prepared tests take 170 to 200 s |
+
+The first and the last two rows compare a 32-core machine (before) with an 8-core one (after). No limit, workload or check of the tests changed.

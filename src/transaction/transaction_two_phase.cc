@@ -10,7 +10,7 @@
 namespace tallydb {
 namespace {
 
-constexpr size_t kLockRowSizeBytes = 512 << 10;
+constexpr size_t kLockRowSizeBytes = 128 << 10;
 
 // Serializes the prepare and the decisions of one gid. Held until their entry is published, so the
 // next holder finds their effect in the engine.
