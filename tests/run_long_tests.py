@@ -5,9 +5,11 @@ Each job is a process with its own directory, which is deleted if the job passes
 """
 
 import argparse
+import atexit
 import os
 import re
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -22,6 +24,7 @@ PYTEST_COMMAND = [sys.executable, "-m", "pytest", "-q", "-m", "long", "-p", "no:
 CTEST_COMMAND = ["ctest", "--test-dir", str(BUILD_DIRECTORY), "--label-regex", "long"]
 USABLE_MEMORY_FRACTION = 0.7
 FAILURE_OUTPUT_LINE_COUNT = 60
+SUMMARY_PATTERN = re.compile(r"^result: |seeds passed|planted bugs were detected")
 
 
 @dataclass(frozen=True)
@@ -59,16 +62,24 @@ class Job:
         self.directory = Path(tempfile.mkdtemp(prefix="", dir=output_directory))
         self.output_path = self.directory / "output.txt"
         self.start_time = time.monotonic()
+        # Linux's autogroup scheduling divides the CPU by session, and each server has its own. In one shared
+        # session, the file systems and clients of all jobs together would have the weight of one server.
         with self.output_path.open("w") as output:
             self.process = subprocess.Popen(
                 self.command, cwd=REPOSITORY_DIRECTORY, stdout=output, stderr=subprocess.STDOUT,
+                stdin=subprocess.DEVNULL, start_new_session=True,
                 env={**os.environ, "PYTEST_ADDOPTS": f"--basetemp={self.directory / 'data'}"})
+
+    def interrupt(self) -> None:
+        if self.process.poll() is None:
+            os.killpg(self.process.pid, signal.SIGINT)
 
     def report_result(self) -> None:
         description = f"{self.name} ({time.monotonic() - self.start_time:.0f} s)"
         lines = self.output_path.read_text(errors="replace").splitlines()
         if self.process.returncode == 0:
-            print(f"{time.strftime('%T')} PASSED {description}", flush=True)
+            print(f"{time.strftime('%T')} PASSED {description}",
+                  *filter(SUMMARY_PATTERN.search, lines), sep="\n    ", flush=True)
             shutil.rmtree(self.directory)
         else:
             print(f"{time.strftime('%T')} FAILED {description}; its files are in {self.directory}",
@@ -82,8 +93,8 @@ def collect_jobs() -> list[Job]:
         line if line.startswith("tests/faults/") else line.partition("::")[0]
         for line in pytest_output.splitlines() if "::" in line)
     ctest_names = re.findall(r"Test +#\d+: (\S+)", run_command(*CTEST_COMMAND, "--show-only").stdout)
-    jobs = [Job(name, [*PYTEST_COMMAND, name]) for name in pytest_names] + [
-        Job(name, ["chrt", "--idle", "0", *CTEST_COMMAND, "--output-on-failure", "-R", f"^{name}$"])
+    jobs = [Job(name, [*PYTEST_COMMAND, "-rP", name]) for name in pytest_names] + [
+        Job(name, ["chrt", "--idle", "0", *CTEST_COMMAND, "--verbose", "-R", f"^{name}$"])
         for name in ctest_names]
     return sorted(jobs, key=lambda job: job.rank)
 
@@ -101,6 +112,7 @@ def run_jobs(jobs: list[Job], capacity: Resources, output_directory: Path) -> No
         for job in list(pending_jobs):
             if not running_jobs or fits_capacity([*running_jobs, job], capacity):
                 job.start(output_directory)
+                atexit.register(job.interrupt)
                 pending_jobs.remove(job)
                 running_jobs.append(job)
                 break  # One start per iteration, so that the jobs' loading phases do not coincide.
