@@ -113,6 +113,11 @@ class Cursor final : public EngineCursor, private Reader {
 
   // Not inlined, so that a row from the batch does not pay for its stack frame.
   [[gnu::noinline]] Result<ReadOutcome> ReadFromIterator(ReadTier tier) {
+    if (!readahead_reader_.IsAtEnd()) {
+      key_ = readahead_reader_.ReadLengthPrefixed();
+      value_ = readahead_reader_.ReadLengthPrefixed();
+      return ReadOutcome::kFound;
+    }
     const auto access = context_.registry->AcquireAccess();
     if (!access) return MakeEngineClosedError();
     if (!context_.CanRead(tier)) return ReadOutcome::kNeedsDisk;
@@ -135,7 +140,7 @@ class Cursor final : public EngineCursor, private Reader {
       if (iterator_->Valid()) {
         if (!AcceptRow()) continue;
         if (is_retry && tier != ReadTier::kCacheOnly && IsPageCacheInaccessible()) {
-          LoadNextBlocks();
+          CopyReadaheadRows();
         } else if (returned_row_count_ >= kUnbatchedRowCount) {
           FillBatch(scope);
         }
@@ -189,13 +194,30 @@ class Cursor final : public EngineCursor, private Reader {
   // Grows with the scan, so that a short scan reads nothing extra.
   size_t ComputeReadaheadBytes() const { return std::min(returned_bytes_, kMaximumReadaheadBytes); }
 
-  // Reads ahead into the block cache. The next Advance seeks back, and reports any error itself.
-  void LoadNextBlocks() {
-    for (size_t size_bytes = 0; iterator_->Valid() && size_bytes < ComputeReadaheadBytes();) {
-      size_bytes += iterator_->key().size() + iterator_->value().size();
+  // As FillBatch, for a readahead without the page cache. The block cache cannot hold it: a shard
+  // that is full of pinned blocks drops a block at once, and each drop would repeat the readahead.
+  void CopyReadaheadRows() {
+    const size_t size_limit_bytes = ComputeReadaheadBytes();
+    readahead_bytes_.clear();
+    while (readahead_bytes_.size() < size_limit_bytes) {
       is_forward_ ? iterator_->Next() : iterator_->Prev();
+      if (!iterator_->Valid()) {
+        is_at_end_ = iterator_->status().ok();
+        needs_new_iterator_ = !is_at_end_;
+        break;
+      }
+      const std::string_view key = iterator_->key().ToStringView();
+      if (context_.IsHidden(key)) {
+        position_ = Position::kAtUnreadRow;
+        break;
+      }
+      AppendLengthPrefixed(readahead_bytes_, key);
+      AppendLengthPrefixed(readahead_bytes_, iterator_->value().ToStringView());
+      SetSeekKeyAfter(key);
+      ++returned_row_count_;
     }
-    CreateIterator(/*has_skip_limit=*/true);
+    returned_bytes_ += readahead_bytes_.size();
+    readahead_reader_ = ByteReader(readahead_bytes_);
   }
 
   void CreateIterator(bool has_skip_limit) {
@@ -259,6 +281,8 @@ class Cursor final : public EngineCursor, private Reader {
   std::string seek_key_;
   std::string row_bytes_;  // The key and value of the row that precedes the batch.
   std::unique_ptr<RowBatch> batch_;
+  std::string readahead_bytes_;  // Length-prefixed keys and values.
+  ByteReader readahead_reader_{std::string_view()};
   std::string_view key_;
   std::string_view value_;
   size_t returned_bytes_ = 0;  // These two include the batch.
