@@ -44,9 +44,7 @@ void ProtocolMonitor::CheckMessage(const OutgoingMessage& outgoing) {
   } else if (message.has_resignation() || message.has_repair_request()) {
     ++transition_count_;
   } else if (message.has_repair_response()) {
-    coverage_.AddCount(message.repair_response().has_previous_position()
-                           ? Counter::kRepairsFromDonor
-                           : Counter::kSeedsFromDonor);
+    coverage_.AddCount(Counter::kDonorResponses);
   }
 }
 
