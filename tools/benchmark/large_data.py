@@ -42,6 +42,8 @@ ROWS_PER_INSERT = 10_000
 INSERTS_PER_PROCESS = 20
 # The loaded ledger ids are spread evenly over the range from which the workload draws its ids.
 ID_RANGE = 2**62
+# The load outruns the compactions, and would fill a disk that the loaded data almost fills.
+PENDING_COMPACTION_LIMIT_BYTES = 4 << 30
 ROWS_PER_DELETE = 300_000
 DELETE_CONNECTION_COUNT = 2
 POLL_INTERVAL_SECONDS = 0.01
@@ -149,11 +151,15 @@ class TallydbNode(PostgresqlProtocolServer):
             time.sleep(5)
             run_command(self.program_path, "promote", "--data-dir", self.data_directory, "--timeout=60")
 
-    def get_write_stall_count(self) -> float:
+    def read_metric(self, name: str) -> float:
         with urllib.request.urlopen(
             f"http://{self.host}:{self.ports[0] + HTTP_PORT_OFFSET}/metrics"
         ) as response:
-            return find_number(r"\ntallydb_engine_write_stalls_total", response.read().decode())
+            return find_number(rf"\ntallydb_{name}", response.read().decode())
+
+    def wait_for_compactions(self, pending_limit_bytes: int) -> None:
+        while self.read_metric("engine_pending_compaction_bytes") > pending_limit_bytes:
+            time.sleep(1)
 
     def measure_event_loop_disk_wait_percent(self, stop_event: threading.Event) -> float:
         """Samples the event loops, and returns how often they were in uninterruptible sleep."""
@@ -253,6 +259,8 @@ class Measurement:
 
     def load(self) -> None:
         def insert_rows(first_row: int) -> None:
+            if not self.arguments.postgresql:
+                self.node.wait_for_compactions(PENDING_COMPACTION_LIMIT_BYTES)
             end_row = min(first_row + ROWS_PER_INSERT * INSERTS_PER_PROCESS, self.arguments.rows)
             self.server.run_sql(
                 *(
@@ -274,6 +282,8 @@ class Measurement:
             list(pool.map(insert_rows, range(0, self.arguments.rows, ROWS_PER_INSERT * INSERTS_PER_PROCESS)))
         if self.arguments.postgresql:
             self.server.run_sql("VACUUM (FREEZE, ANALYZE)", "CHECKPOINT")
+        else:
+            self.node.wait_for_compactions(0)
         print_result(
             "load",
             seconds=time.monotonic() - start_time,
@@ -336,7 +346,7 @@ class Measurement:
             fields[f"{name}_per_commit"] = (after[name] - before[name]) / report["commit_count"]
         fields.update(stored_bytes=stored_bytes, anonymous_mb=self.cgroup.get_anonymous_bytes() >> 20)
         if not self.arguments.postgresql:
-            fields["write_stall_count"] = self.node.get_write_stall_count()
+            fields["write_stall_count"] = self.node.read_metric("engine_write_stalls_total")
             fields["event_loop_disk_wait_percent"] = disk_wait.result()
         return fields
 
@@ -407,7 +417,7 @@ class Measurement:
                 previous_bytes = size_bytes
                 fields["seconds_until_reclaimed"] = time.monotonic() - start_time
                 time.sleep(self.arguments.seconds)
-            fields["write_stall_count"] = self.node.get_write_stall_count()
+            fields["write_stall_count"] = self.node.read_metric("engine_write_stalls_total")
 
 
 def parse_arguments() -> argparse.Namespace:
