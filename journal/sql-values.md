@@ -13,8 +13,8 @@ decodes in 13 to 22 ns (two runs of the same code).
 
 `jsonb` is canonical text, not a tree, so output is a copy and `json` shares its accessors. The cost is that a field access scans the whole
 document: 109 ns for 59 bytes. In SQL, `j->>'order'` over 100,000 documents of 110 bytes adds about 25 ms to the scan, against 20 ms in
-PostgreSQL 15 (busy machine, best of three). Comparing two unequal documents encodes both as keys, and takes 2 to 4 µs against 0.1 µs: the
-largest remaining gap in this component. Access to large documents was not measured.
+PostgreSQL 15 (busy machine, best of three). Comparing two unequal documents first encoded both as keys, and took 2 to 4 µs against 0.1 µs.
+It now stops at the first difference: 479 ns for 59 bytes, in a run where encoding one key took 1,720 ns. Access to large documents was not measured.
 
 ## Numeric
 
