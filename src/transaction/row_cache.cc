@@ -85,7 +85,7 @@ void RowCache::RetireEntry(RowEntry& entry, LogIndex published_index, size_t cap
     }
   }
   EraseTransientEntries(published_index);
-  if (size_bytes_ > capacity_bytes) EvictEntries(published_index, capacity_bytes);
+  if (GetSizeBytes() > capacity_bytes) EvictEntries(published_index, capacity_bytes);
 }
 
 void RowCache::InvalidateEntries(uint64_t hash, LogIndex index) {
@@ -153,7 +153,7 @@ void RowCache::EraseTransientEntries(LogIndex published_index) {
 
 void RowCache::EvictEntries(LogIndex published_index, size_t capacity_bytes) {
   constexpr int kMaximumBucketCount = 32;
-  for (int count = 0; count < kMaximumBucketCount && size_bytes_ > capacity_bytes; ++count) {
+  for (int count = 0; count < kMaximumBucketCount && GetSizeBytes() > capacity_bytes; ++count) {
     clock_bucket_index_ = (clock_bucket_index_ + 1) & (buckets_.size() - 1);
     for (RowEntry** link = &buckets_[clock_bucket_index_]; *link;) {
       RowEntry& entry = **link;
