@@ -6,6 +6,7 @@ import os
 import re
 import statistics
 import tempfile
+import time
 from pathlib import Path
 from typing import Any
 
@@ -20,6 +21,8 @@ from servers import (
 
 Result = dict[str, Any]
 
+TABLE_PREFIXES = {"typed_columns": "typed_"}
+CATCH_UP_TIMEOUT_SECONDS = 120
 ACCOUNTS_PER_MERCHANT = 100
 PGBENCH_THREAD_COUNT = 10
 CONNECTIONS_PER_LATENCY_BOUND_THREAD = 4
@@ -64,7 +67,25 @@ def choose_pgbench_thread_count(run: Run) -> int:
     return min(run.connection_count, PGBENCH_THREAD_COUNT)
 
 
-def run_bench(server: PostgresqlProtocolServer, run: Run) -> Result:
+def check_ledger(server: PostgresqlProtocolServer, run: Run, commit_count: int) -> None:
+    """Checks a run that began with an empty ledger. Unlike `tallydb bench`, needs no scan before the run."""
+    prefix = TABLE_PREFIXES.get(run.workload, "")
+    deadline = time.monotonic() + CATCH_UP_TIMEOUT_SECONDS
+    while len(set(ledgers := server.query_nodes(f"SELECT count(*), sum(amount) FROM {prefix}transfers"))) > 1:
+        if time.monotonic() > deadline:
+            raise SystemExit(f"check failed: the nodes' ledgers differ: {ledgers}")
+    check_equal("the number of ledger rows", int(ledgers[0][0]), commit_count)
+    totals = server.query_nodes(
+        f"SELECT sum(balance), sum(version), sum(balance * (version % 1009)) FROM {prefix}accounts"
+    )
+    check_equal("the list of the nodes' account totals", totals, totals[:1] * len(totals))
+    balance_sum, version_sum, _ = (int(total.replace(".", "")) for total in totals[0])
+    check_equal("the sum of balances", balance_sum, run.account_count * INITIAL_BALANCE)
+    previous_version_sum, server.version_sums[prefix] = server.version_sums[prefix], version_sum
+    check_equal("the number of account updates", version_sum - previous_version_sum, 2 * commit_count)
+
+
+def run_bench(server: PostgresqlProtocolServer, run: Run, checks_ledger: bool = True) -> Result:
     """With run.duration_seconds = 0, only loads and checks the tables."""
     result: Result = json.loads(
         run_command(
@@ -84,15 +105,17 @@ def run_bench(server: PostgresqlProtocolServer, run: Run) -> Result:
             "--duration",
             run.duration_seconds,
             "--failover-timeout=600",
+            *([] if checks_ledger else ["--no-check"]),
             environment=server.get_client_variables(),
         )
     )
-    check_equal("the number of equal nodes", result["verified_node_count"], len(server.ports))
+    if checks_ledger:
+        check_equal("the number of equal nodes", result["verified_node_count"], len(server.ports))
     return result
 
 
 def run_pgbench(server: PostgresqlProtocolServer, run: Run) -> Result:
-    """Expects an empty ledger. The warm-up is measured too, and the percentiles are of a random sample."""
+    """The warm-up is measured too, and the percentiles are of a random sample."""
     with tempfile.TemporaryDirectory() as log_directory:
         output = run_command(
             "pgbench",
@@ -117,10 +140,9 @@ def run_pgbench(server: PostgresqlProtocolServer, run: Run) -> Result:
             for path in Path(log_directory).iterdir()
             for line in path.read_text().splitlines()
         ]
-    row_count = run_bench(server, dataclasses.replace(run, duration_seconds=0))["ledger_row_count"]
-    check_equal("the number of ledger rows", row_count, find_number("actually processed:", output))
     quantiles = statistics.quantiles(latencies_ms, n=1000, method="inclusive")
     return {
+        "commit_count": int(find_number("actually processed:", output)),
         "commits_per_second": find_number("tps =", output),
         "connect_seconds": find_number("initial connection time =", output) / 1000,
         "p50_ms": quantiles[499],

@@ -33,8 +33,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from clients import (
+    TABLE_PREFIXES,
     Result,
     Run,
+    check_ledger,
     compute_steal_percent,
     read_steal_seconds,
     run_bench,
@@ -51,7 +53,6 @@ from servers import (
 )
 
 PORTS_PER_SERVER = 30
-TABLE_PREFIXES = {"typed_columns": "typed_"}
 
 
 @dataclasses.dataclass
@@ -149,7 +150,11 @@ def measure_attempt(server: Server, run: Run, client: str) -> Result:
     initial_steal_seconds = read_steal_seconds()
     try:
         if isinstance(server, PostgresqlProtocolServer):
-            result = (run_bench if client == "bench" else run_pgbench)(server, run)
+            if client == "bench":
+                result = run_bench(server, run, checks_ledger=False)
+            else:
+                result = run_pgbench(server, run)
+            check_ledger(server, run, result["commit_count"])
         elif isinstance(server, MysqlServer):
             result = run_sysbench(server, run)
         load_seconds = run.warmup_seconds + run.duration_seconds
@@ -182,8 +187,9 @@ def load_server(server: Server, arguments: argparse.Namespace, workloads: set[st
         server.load_accounts(arguments.accounts)
     elif isinstance(server, PostgresqlProtocolServer):
         for workload in ["transfer", *workloads.intersection(TABLE_PREFIXES)]:
-            run_bench(server, Run(arguments.tallydb, workload, arguments.accounts, 1, 0, 0, 0))
-            server.table_prefixes.add(TABLE_PREFIXES.get(workload, ""))
+            empty_run = Run(arguments.tallydb, workload, arguments.accounts, 1, 0, 0, 0)
+            run_bench(server, empty_run, checks_ledger=False)
+            server.version_sums[TABLE_PREFIXES.get(workload, "")] = 0
     server.finish_load()
 
 

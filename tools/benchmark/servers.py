@@ -75,7 +75,8 @@ class Server(abc.ABC):
         self.directory = directory
         self.ports = range(base_port, base_port + node_count)
         self.settings = settings
-        self.table_prefixes = {""}  # One for each loaded pair of tables.
+        # Maps the name prefix of each loaded pair of tables to sum(version) at the last check.
+        self.version_sums = {"": 0}
 
     @abc.abstractmethod
     def start(self) -> None:
@@ -108,7 +109,18 @@ class PostgresqlProtocolServer(Server):
         """Starts the stopped nodes with the current `settings`."""
 
     def reset(self) -> None:
-        self.run_sql(*(f"TRUNCATE {prefix}transfers" for prefix in sorted(self.table_prefixes)))
+        self.run_sql(*(f"TRUNCATE {prefix}transfers" for prefix in self.version_sums))
+
+    def query_nodes(self, query: str) -> list[tuple[str, ...]]:
+        """Returns the single result row of each node."""
+        variables = {**self.get_client_variables(), "PGHOST": HOST, "PGTARGETSESSIONATTRS": "any"}
+
+        def query_node(port: str) -> tuple[str, ...]:
+            output = run_command("psql", "-XAt", f"--port={port}", "-c", query, environment=variables)
+            return tuple(output.strip().split("|"))
+
+        with ThreadPoolExecutor() as executor:
+            return list(executor.map(query_node, variables["PGPORT"].split(",")))
 
     def run_sql(self, *statements: str) -> None:
         run_command(
