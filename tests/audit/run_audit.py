@@ -144,6 +144,22 @@ def demote_replica(group, primary, generator):
     wait_until(lambda: run_tallydb(*command, check=False).returncode == 0, f"{node} is a voter", 120)
 
 
+@contextlib.contextmanager
+def resume_deposed_primary(group, primary, generator):
+    """The primary runs again without learning of its successor, which has committed by then."""
+    group.isolate_nodes([primary])
+    primary.pause()
+    successor = group.wait_for_primary(excluded_nodes=[primary])
+    time.sleep(max(FAULT_DURATIONS_SECONDS))
+    primary.resume()
+    yield successor
+    group.heal_network()
+
+
+# At most one of these starts a round, because each needs a working group.
+FIRST_FAULTS = [*DISK_LOSS_FAULTS, demote_replica, isolate_primary, resume_deposed_primary]
+
+
 def read_restored_state(group, repository, index):
     """Restores `repository` to `index`, and returns a transaction that reads every row of the result."""
     directory = group.directory / "restored"
@@ -185,10 +201,8 @@ def audit_local_group(arguments, fault_counts):
         end_time = time.monotonic() + arguments.seconds
         while time.monotonic() < end_time:
             faults = generator.sample(TRANSIENT_FAULTS, generator.randint(1, 2))
-            # These tolerate no simultaneous disk loss, or need a working group to start.
-            faults[:0] = generator.choice(
-                [[]] * 4 + [[each] for each in (*DISK_LOSS_FAULTS, demote_replica, isolate_primary)]
-            )
+            if generator.random() < 0.55:
+                faults.insert(0, generator.choice(FIRST_FAULTS))
             time.sleep(2)
             primary = group.wait_for_primary()
             backup = None
