@@ -1,0 +1,51 @@
+# Reads on the primary: lease or confirmation
+
+## Problem
+
+The primary answered reads under a lease on its monotonic clock. A hypervisor can stop that clock
+while it pauses a virtual machine. The others then elect a new primary and commit, and the old one
+resumes with up to 0.9 s of lease left. The manual listed this as a limit, but P6 promises that a
+pause costs time and never a right answer. The simulator now has this fault
+(`SimulatedProcess::Suspend`), and the planted bug `reads_trust_a_stopped_clock` is the old behaviour.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Also compare the wall clock, or `CLOCK_BOOTTIME` | Not built. A guest derives all its clocks from one source, so they can stop together |
+| One `ConfirmEpoch` call per reply, which was the fallback for a lapsed lease | Not timed. Each reply would take the Raft mutex, which the commit path needs, and wake its event loop separately. It also cleared the barrier in a callback, whichever reads had followed |
+| Numbered rounds, shared by all replies (`ConfirmationQueue`) | Chosen. One Raft call per round, and one wake-up per event loop and round |
+| Several rounds in flight | Not built. It would save about half a round trip under load, at one message to each replica per read |
+
+A reply asks for its round only when it is about to be sent. A pipeline that ends in `COMMIT` needs
+none, because a majority accepts the commit after its reads. Neither does a group of one voter.
+
+## Measurement
+
+`faults.measure_read_confirmation`: pgbench and four nodes on one 8-core AMD EPYC virtual machine,
+200,000 accounts, three alternating runs of 4 s. Transactions per second.
+
+| Script | Connections | Lease | Confirmation |
+|---|--:|---|---|
+| Point read | 1 | 23,151; 25,827; 24,060 | 2,728; 4,447; 4,018 |
+| | 16 | 262,536; 258,613; 256,669 | 45,072; 50,322; 55,324 |
+| | 512 | 242,201; 294,870; 271,880 | 224,228; 231,045; 220,630 |
+| Transfer | 1 | 639; 966; 497 | 695; 742; 855 |
+| | 16 | 7,396; 9,255; 5,998 | 8,371; 8,575; 7,642 |
+| | 512 | 25,665; 31,337; 23,796 | 26,512; 29,094; 27,124 |
+| Read, then transfer | 1 | 683; 933; 728 | 311; 681; 509 |
+| | 16 | 7,643; 9,356; 6,822 | 3,821; 5,689; 4,723 |
+| | 512 | 25,783; 26,462; 26,237 | 19,611; 23,505; 19,458 |
+
+The run with 311/s made me suspect a second round or a timer. `pgbench -r` on another machine showed
+neither: the `SELECT` takes 0.29 ms instead of about 0.06 ms, and the other statements do not change.
+
+A repetition on the final code was noisier; `docs/replication.md` has its ranges. One connection made
+1,500 to 5,073 reads/s against 21,664 to 30,057. At 512 connections, each pair of runs differed by 0 to
+23% for point reads and by 6 to 15% for a read with a transfer.
+
+## Decision
+
+Confirmation is the default. It adds one round trip to a read (0.2 to 0.6 ms on loopback) and costs up to
+26% of the saturated throughput of workloads that read. The main job does not pay, since its
+statements only write. `read_lease = true` keeps the lease for machines whose clocks never stop.
