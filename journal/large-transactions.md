@@ -83,6 +83,24 @@ the flush before the commit; none has the ingestion changes for descriptors and 
   24 ms, against 50 and 23 ms before, and no slow interval coincided with a deletion any more.
 - Reserving the descriptor table and not reading the metadata cut the ingestion from 60 to 83 ms to 20 to 57 ms on the same machine.
 - Blob files would avoid the compaction, but not the deletions, and they add a file type to checkpoints, backups and `verify`. Not built.
+- A longer chunk pause while chunks take over three times as long as the fastest one gave a p99 of 16, 15, 13 and 13 ms, against 16, 15,
+  20 and 13 ms. That is within the noise, so it was dropped.
+- A large prepare's lock rows shrank from 512 to 128 KiB, because storing them delayed commits by up to 52 ms. Not measured by itself.
+
+Before (4533c11) and after (c6a0c7f), alternating on one machine:
+
+| | p99 ms | Maximum ms | Duration s |
+|---|---|---|---|
+| `COMMIT`, before | 101, 89, 49, 155, 97 | 217, 140, 136, 268, 179 | 22 to 36 |
+| `COMMIT`, after | 13, 12, 13, 31, 11 | 34, 32, 28, 72, 33 | 31 to 34 |
+| Prepared, before | 174, 149, 141, 241, 75 | 286, 224, 274, 355, 183 | 26 to 35 |
+| Prepared, after | 13, 13, 16, 53, 11 | 54, 54, 39, 96, 31 | 31 to 47 |
+
+The fourth round was slow for both versions. In the same minutes, five consecutive runs on a second machine had a p99 of 210, 8,782, 73, 209
+and 1,180 ms, between runs of 10 to 20 ms, and an unrelated virtual machine of the same pool showed 40 to 50% steal time. The second machine had
+1,641 s of steal time since its boot, and the first 344 s. Steal time was not recorded per run, so the cause is inferred. Twelve further runs on
+each of the two, with steal time recorded (at most 0.15 of 8 cores), had a p99 of 6 to 13 ms and a maximum of 17 to 56 ms. Ten runs on a third
+machine had 7 to 12 ms and 22 to 45 ms.
 
 ## The slow scan of the 500 MB fault tests
 
@@ -101,3 +119,9 @@ gets RocksDB's buffered readahead.
 | Whole test | 276 s | 115 s | The two prepared tests take 170 to 200 s |
 
 The first and the last two rows compare a 32-core machine (before) with an 8-core one (after). No limit, workload or check of the tests changed.
+
+Single scans still took 25 s, and 38 s with two tests on 8 cores. The cursor read 1 MiB ahead into the block cache and then read the rows again,
+so a block that the cache had dropped meanwhile repeated the readahead. That explanation was not isolated. With the rows kept in the cursor, the
+slowest scan of two tests on 8 cores took 13 s.
+
+In `make test-long` on 32 cores (c6a0c7f), all 20 tests passed in 22 minutes, three at a time, in 124 to 260 s each.
