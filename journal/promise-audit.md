@@ -86,3 +86,30 @@ step-down's FATAL 08006 can replace the withheld reply to a pipeline's `BEGIN` a
 then reports the later statements as aborted. A client must treat every statement of that pipeline as having an unknown outcome.
 
 The changes to `tests/faults/log_checker.py` (d35f0df, 680eb36, 9d56aed, 8d9455e) were reviewed, and are as strict as before or stricter.
+
+## The final audit
+
+Commit c6a0c7f, after the last fix. **No violation.** The one-machine runs used two 8-core virtual machines, each with two runs at a
+time: seeds 1 to 28 and 32 to 39, of which 11 to 20 had `--client-proxy`. The other run had four 2-core nodes and a 4-core client.
+
+| | One machine: 36 runs of 120 s | Separate machines: 420 s |
+|---|--:|--:|
+| Statements answered | 18,165,797 | 1,496,649 |
+| Acknowledged `COMMIT` | 1,250,220 | 115,588 |
+| `COMMIT` with an unknown outcome: logged, not logged | 1,890, 2,649 | 115, 56 |
+| Acknowledged `PREPARE TRANSACTION` | 90,097 | 8,598 |
+| Replies compared at the commit | 3,975,468 | 369,138 |
+| Replies compared with a snapshot or an interval | 4,906,196 | 349,605 |
+| Snapshots on replicas | 637,929 | 41,089 |
+| Schema changes; sequence values | 2,345; 156,264 | 154; 14,105 |
+| Kills of nodes; of the proxy | 163; 42 | |
+| Pauses; pauses of a primary that is also cut off | 154; 68 | 7 |
+| Power losses | 157 | 14, of which 8 on all nodes |
+| Partitions | 226 | 17 |
+| Disk errors, hangs and delays | 172 | |
+| Erased disks; old disks | 67; 67 | 5 |
+| Requested switchovers; demotions of a voter | 167; 79 | 6 |
+| Backups; restores | 166; 108 | |
+
+The log rotates at 1 MB and is purged after 20 s (60 s on separate machines). The load is a few hundred commits/s with heavy
+contention; thousands of connections are left to `tests/faults`. Two earlier runs with AddressSanitizer and UBSan were clean too.
