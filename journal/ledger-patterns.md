@@ -73,6 +73,14 @@ correlated `EXISTS` that should drive the outer table.
   in caches that the deferred update did not have. The concurrent differential test found it; the unit test had only a literal.
 - A build seemed four times slower than its predecessor at 2,000 connections. In alternating runs it was 1.2 times faster, and the machine had 7%
   CPU steal.
+- The first full comparison was discarded: from its sixth pattern on, both servers were several times slower, and the machine had 40 to 50% CPU
+  steal. It was repeated on other machines, with the steal of each run recorded.
+
+## Result
+
+docs/sql.md has the comparison at c6a0c7f. The goal was 3 times PostgreSQL 18 on each pattern. Eight of the 14 exceed it, and
+`hold_and_release` is at it. `ordered_locks` and the two higher isolation levels reach 2.4 to 2.6: they have no busy row, and take five
+or six round trips on cores that the client and the replicas share. The history read and sysbench reach 1.1.
 
 ## Not tried
 
