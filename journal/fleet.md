@@ -34,3 +34,17 @@ and no pause above 1.8 s in a group that kept its majority.
 A two-core machine with 15 nodes committed only 260 to 430 transfers/s. I suspected the event loops' busy polling. The profile did not
 show it: it was flat, at 35,000 context switches/s, with 17% stolen time, 19% in the network tunnel and 17% in the SQL threads. With eight
 connections per group, commit groups are probably too small to share their syncs and thread wake-ups. This was not tuned.
+
+## Scaling looked worse at 60 groups than at 250
+
+The first measurement gave 78% of linear at 60 groups and 89% at 250, against a target of 80%. A cost that grows with the fleet cannot be
+larger at 60 groups than at 250, and each size had run on different machines, so I suspected the method and looked for both.
+
+**The product.** A node connects only to its three peers, and heartbeats are per group. Measured per machine at 15, 60 and 250 groups:
+689, 689 and 681 connections; 16,300, 15,200 and 15,700 packets/s; 17, 16 and 17% of the CPU in the tunnel. Nothing grows, so I changed nothing.
+
+**The method.** 17 disjoint sets of four machines gave 1,056 to 1,424 commits/s for the same 15 groups, so a baseline from a few sets can be
+15% off in either direction. The primaries were also wherever the elections had put them. With all 17 sets as the baseline, the primaries spread
+with `tallydb promote`, and the sizes alternating, the ratios are 89% and 94% (`docs/fleet.md`). I did not separate these changes. The four fleets of 60 groups
+reached 73.8 per group one at a time and 77.8 when loaded together, which shows that about 5% is still noise. Another benchmark of mine ran on seven other machines during
+part of this measurement.
