@@ -37,3 +37,21 @@ reader from one thread to another. A loaded group with frequent flushes and larg
 constructor or destructor of such an object, or `WriteThread::SetState`, on one side. A suppression could hide a real race in our
 memtable, so we checked them first: RocksDB 7.8.3 built with `-fsanitize=thread -DNDEBUG` and selected with
 `-DROCKSDB_STATIC_LIBRARY=PATH` gives no report on the same kind of run.
+
+At c6a0c7f, with the suppressions disabled, the unit tests and the loaded group give no report with that library. With Debian's
+library and the longer suppression list, 11 reports remain: the leader of a write group copies a follower's batch through
+`std::string::append`, and a writer fills the inline block of a new memtable. The first has no RocksDB function on either stack,
+so a suppression would have to match our own write path. We document the instrumented library instead.
+
+## What the rehearsals found
+
+Without a page cache, a scan read ahead into the block cache; a full shard dropped the blocks at once,
+and each drop repeated the readahead. A 500 MB test timed out on it. The one-hour test's final scan of the ledger had not ended after
+108 s, and we stopped that run. With the readahead in the cursor (41f4e1e), all final checks of 1.6 million transfers on four nodes
+take 71 s. The other fault tests passed in every rehearsal.
+
+## Result
+
+The first whole run, at c6a0c7f on 32 cores, passed: 166 jobs in 62.4 minutes. The 1,000 cuts acknowledged 2,535,365 transfers.
+While the simulator ran, the cores were saturated, and the first 500 MB tests took 250 s against 110 to 130 s alone. We had
+expected `SCHED_IDLE` to prevent that; the simulator and the compiler still used 8 cores.
