@@ -99,3 +99,14 @@ for the compactions.
 The fault audit found a primary that stayed throttled. RocksDB reports the start of a memtable stall when the stalled write
 returns, which is after the flush thread has reported its end. A signed count of the notifications would be wrong for a
 database that opens in a stall, so a notification now only prompts a query of the current state.
+
+## Final measurements
+
+- The ratio to PostgreSQL at 20 GB is 3.6 in alternating runs on two machines, and 2.8 on one machine without alternation. The hosts'
+  load moved both servers by more than that difference, so the target of 3 is not reached reliably.
+- Two concurrent bulk deletions stalled the engine once. With one, level 0 peaked at 22 files against a slowdown trigger of 32, so the
+  likely cause is the files that each ingestion adds. Large transactions should wait for level 0 before small commits do; that is not built.
+- A seed raised the p99 of commits to 18 s at 20 GB. I blamed the tunnel's bandwidth, but at 64 MiB/s it was still 4.7 s, so the cause is
+  open. That slower seed also outlasted the 256 MB of retained log, and its repetition filled the disk. Fetching the log during the seed
+  would remove that dependency.
+- At 20 GB only 15% of the ledger was deleted, because half would have taken an hour.

@@ -45,7 +45,6 @@ ID_RANGE = 2**62
 # The load outruns the compactions, and would fill a disk that the loaded data almost fills.
 PENDING_COMPACTION_LIMIT_BYTES = 4 << 30
 ROWS_PER_DELETE = 300_000
-DELETE_CONNECTION_COUNT = 2
 POLL_INTERVAL_SECONDS = 0.01
 SECTOR_SIZE_BYTES = 512
 HTTP_PORT_OFFSET = 20
@@ -88,7 +87,7 @@ class TallydbNode(PostgresqlProtocolServer):
 
     def __init__(self, arguments: argparse.Namespace) -> None:
         settings = {"memory_budget_mb": str(arguments.memory_mb // 2), "tls_mode": '"off"'}
-        settings.update(log_retention_size_mb="256", seed_rate_mb_per_second="2000")
+        settings.update(log_retention_size_mb="256", seed_rate_mb_per_second=str(arguments.seed_rate_mb))
         super().__init__(arguments.tallydb, arguments.directory.resolve(), arguments.port, settings, 1)
         self.hosts: list[str] = arguments.hosts
         self.host = self.hosts[arguments.host_index]
@@ -395,9 +394,11 @@ class Measurement:
             fields["seconds"] = self.start_and_wait("SELECT 1")
 
     def measure_delete(self) -> None:
-        """Deletes the lower half of the id range, and waits until the stored size stops falling."""
-        statement_count = max(1, self.arguments.rows // 2 // ROWS_PER_DELETE)
-        stride = ID_RANGE // 2 // statement_count
+        """Deletes the lowest ids, and waits until the stored size stops falling."""
+        statement_count = max(
+            1, self.arguments.rows * self.arguments.delete_percent // 100 // ROWS_PER_DELETE
+        )
+        stride = ID_RANGE * self.arguments.delete_percent // 100 // statement_count
 
         def delete_rows(first_id: int) -> int:
             statement = f"DELETE FROM transfers WHERE id >= {first_id} AND id < {first_id + stride}"
@@ -407,7 +408,7 @@ class Measurement:
         with self.run_beside_transfers("delete") as fields:
             fields["initial_stored_bytes"] = self.get_stored_bytes()
             start_time = time.monotonic()
-            with concurrent.futures.ThreadPoolExecutor(DELETE_CONNECTION_COUNT) as pool:
+            with concurrent.futures.ThreadPoolExecutor(self.arguments.delete_connections) as pool:
                 row_counts = pool.map(delete_rows, range(0, statement_count * stride, stride))
                 fields["deleted_row_count"] = sum(row_counts)
             fields["seconds"] = time.monotonic() - start_time
@@ -442,6 +443,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--connections", type=int, nargs="+", default=[256], help="one run for each")
     parser.add_argument("--rate", type=int, default=0, help="of the transfers step; 0 is a closed loop")
     parser.add_argument("--background-rate", type=int, default=5000, help="transfers/s in the other steps")
+    parser.add_argument("--seed-rate-mb", type=int, default=2000, help="seed_rate_mb_per_second")
+    parser.add_argument("--delete-percent", type=int, default=50, help="of the ledger rows")
+    parser.add_argument("--delete-connections", type=int, default=1, help="concurrent DELETE statements")
     parser.add_argument("--seconds", type=int, default=30, help="of each run")
     parser.add_argument("--runs", type=int, default=3, help="repetitions of the transfers step")
     parser.add_argument("--port", type=int, default=15432, help="the first port")
