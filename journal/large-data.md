@@ -108,5 +108,6 @@ database that opens in a stall, so a notification now only prompts a query of th
   likely cause is the files that each ingestion adds. Large transactions should wait for level 0 before small commits do; that is not built.
 - A seed raised the p99 of commits to 18 s at 20 GB. I blamed the tunnel's bandwidth, but at 64 MiB/s it was still 4.7 s, so the cause is
   open. That slower seed also outlasted the 256 MB of retained log, and its repetition filled the disk. Fetching the log during the seed
-  would remove that dependency.
+  would remove that dependency. On loopback, with warm caches and no memory limit, seeds at the default rate raised the p99 at 40,000/s only
+  to 43 ms, so the tunnel, the memory limit and the cold primary remain as candidates.
 - At 20 GB only 15% of the ledger was deleted, because half would have taken an hour.
