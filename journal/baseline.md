@@ -25,3 +25,21 @@ pgbench at 3,000 connections: its logins took longer than the runs (see transact
 
 A mistake in the method: to fit about 80 runs into 30 minutes, each lasted 5 s. That is too short for a shared host, and it puts
 all of a PostgreSQL run just after a checkpoint. The plan was stopped at its time limit before its last lines.
+
+## The second comparison
+
+Commit `c6a0c7f`, with runs of 8 s and at most 1.5% CPU steal; [docs/performance.md](../docs/performance.md) has the ranges. Ratios of medians to the baseline:
+
+| Workload | `tallydb bench` | pgbench |
+|---|--:|--:|
+| `transfer` | 1.08 | 1.32 |
+| `transfer_returning` | 1.48 | 1.55 |
+| `transfer_uniform` | 1.05 (the ranges overlap) | 1.39 |
+| `transfer_pipelined` | 1.10 | 1.37 |
+| `transfer_two_phase` | 1.07 | 1.18 |
+
+The median p99 at 40,000/s fell from 17.5 to 7.2 ms. A password verifier with one SCRAM iteration let pgbench run on the baseline.
+
+PostgreSQL became fair after four changes made together, so their shares are unknown: no `CHECKPOINT` between runs, a 20 s warm-up after
+the one that follows the load, a fill factor of 90, and huge pages. With those and a quiet host, `transfer_uniform` rose from 9,599 to
+25,409/s, and TallyDB's ratio fell from 9.4 to 4.8, below its target.
