@@ -10,7 +10,7 @@ remain after directed tests need two or three faults at exact moments.
 | Question | Options | Choice |
 |---|---|---|
 | Oracle | Decode the nodes' logs and replay them; or record what clients send | Client side. Each transaction writes its number to one row, so a view names its own expected content, and the check shares no apply code with the product |
-| Unit of interleaving | A task; or every disk operation, with fibers | A task. The log holds a mutex across some disk operations, which one thread cannot interleave. A crash can still strike at any disk operation, and `commit/concurrency_test.cc` covers real threads |
+| Unit of interleaving | A task; or every disk operation, with fibers | A task. The log holds a mutex across some disk operations, which one thread cannot interleave. A crash can still strike at any disk operation, and `commit/pipeline/concurrency_test.cc` covers real threads |
 | Isolation of seeds | One process; or worker processes | Workers, so that a failed `CHECK` or a deadlock in product code fails one seed |
 
 ## Sensitivity

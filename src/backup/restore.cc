@@ -5,9 +5,9 @@
 
 #include <filesystem>
 
-#include "commit/data_directory.h"
-#include "commit/offline_log.h"
-#include "commit/verification.h"
+#include "commit/storage/data_directory.h"
+#include "commit/storage/offline_log.h"
+#include "commit/storage/verification.h"
 
 namespace tallydb::backup {
 namespace {

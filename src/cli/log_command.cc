@@ -3,8 +3,8 @@
 #include "base/fiber.h"
 #include "cli/admin_target.h"
 #include "cli/command.h"
-#include "commit/data_directory.h"
-#include "commit/offline_log.h"
+#include "commit/storage/data_directory.h"
+#include "commit/storage/offline_log.h"
 #include "engine/rocksdb_engine.h"
 #include "server/log_formatter.h"
 

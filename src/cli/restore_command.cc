@@ -4,7 +4,7 @@
 #include "cli/command.h"
 #include "cli/group_spec.h"
 #include "cli/repository_options.h"
-#include "commit/data_directory.h"
+#include "commit/storage/data_directory.h"
 #include "server/admin_protocol.h"
 #include "server/node_directory.h"
 

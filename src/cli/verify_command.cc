@@ -1,7 +1,7 @@
 #include "cli/command.h"
 #include "cli/progress.h"
 #include "cli/repository_options.h"
-#include "commit/verification.h"
+#include "commit/storage/verification.h"
 #include "engine/rocksdb_engine.h"
 #include "server/admin_protocol.h"
 #include "server/node_directory.h"

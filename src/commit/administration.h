@@ -4,7 +4,7 @@
 // their contracts.
 
 #include "commit/node_context.h"
-#include "commit/replication_driver.h"
+#include "commit/pipeline/replication_driver.h"
 
 namespace tallydb {
 

@@ -16,7 +16,7 @@
 #include "base/testing/temporary_directory.h"
 #include "base/wait_for_callback.h"
 #include "commit/commit_node.h"
-#include "commit/verification.h"
+#include "commit/storage/verification.h"
 #include "engine/rocksdb_engine.h"
 #include "replication/tcp_transport.h"
 

@@ -5,9 +5,9 @@
 #include <random>
 
 #include "commit/administration.h"
-#include "commit/large_write_uploader.h"
-#include "commit/pipeline.h"
-#include "commit/seeder.h"
+#include "commit/large_write/large_write_uploader.h"
+#include "commit/pipeline/pipeline.h"
+#include "commit/seeding/seeder.h"
 
 namespace tallydb {
 namespace {

@@ -8,8 +8,8 @@
 
 #include "commit/commit_options.h"
 #include "commit/commit_service.h"
-#include "commit/data_directory.h"
 #include "commit/node_status.h"
+#include "commit/storage/data_directory.h"
 #include "log/log_entry.h"
 
 namespace tallydb {

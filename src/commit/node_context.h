@@ -7,10 +7,10 @@
 #include <mutex>
 
 #include "commit/commit_options.h"
-#include "commit/data_directory.h"
 #include "commit/node_status.h"
-#include "commit/publisher.h"
-#include "commit/sequencer.h"
+#include "commit/pipeline/publisher.h"
+#include "commit/pipeline/sequencer.h"
+#include "commit/storage/data_directory.h"
 #include "log/log.h"
 
 namespace tallydb {

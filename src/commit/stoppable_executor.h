@@ -9,7 +9,7 @@
 
 #include "base/executor.h"
 #include "base/status.h"
-#include "commit/publisher.h"
+#include "commit/pipeline/publisher.h"
 
 namespace tallydb {
 

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/wait_for_callback.h"
-#include "commit/verification.h"
+#include "commit/storage/verification.h"
 #include "server/admin_protocol.h"
 #include "server/change_reader.h"
 

@@ -1,7 +1,7 @@
 #include "server/forced_group.h"
 
-#include "commit/data_directory.h"
-#include "commit/offline_log.h"
+#include "commit/storage/data_directory.h"
+#include "commit/storage/offline_log.h"
 #include "server/node_directory.h"
 
 namespace tallydb {

@@ -7,8 +7,8 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "commit/large_write_rows.h"
-#include "commit/offline_log.h"
+#include "commit/large_write/large_write_rows.h"
+#include "commit/storage/offline_log.h"
 #include "server/admin_protocol.h"
 #include "transaction/two_phase_rows.h"
 

@@ -6,7 +6,7 @@
 #include <string_view>
 
 #include "base/status.h"
-#include "commit/commit_group.h"
+#include "commit/pipeline/commit_group.h"
 #include "engine/snapshot.h"
 #include "log/log.h"
 #include "sql/catalog/row_formatter.h"

@@ -9,7 +9,7 @@
 #include "base/coding.h"
 #include "base/file_system.h"
 #include "base/scram.h"
-#include "commit/data_directory.h"
+#include "commit/storage/data_directory.h"
 #include "engine/rocksdb_engine.h"
 
 namespace tallydb {

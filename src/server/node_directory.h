@@ -1,6 +1,7 @@
 #pragma once
 
-// The files that the server adds to a data directory; commit/data_directory.h has the others.
+// The files that the server adds to a data directory; commit/storage/data_directory.h has the
+// others.
 
 #include <optional>
 #include <string>

@@ -1,9 +1,9 @@
 // The input is tried as the last segment of a log, as encoded entries and as a commit group.
 
 #include "base/testing/simulated_file_system.h"
-#include "commit/commit_group.h"
-#include "commit/data_directory.h"
-#include "commit/offline_log.h"
+#include "commit/pipeline/commit_group.h"
+#include "commit/storage/data_directory.h"
+#include "commit/storage/offline_log.h"
 #include "engine/testing/memory_engine.h"
 #include "fuzz_target.h"
 #include "log/log.h"

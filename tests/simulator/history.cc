@@ -7,8 +7,8 @@
 #include <utility>
 
 #include "base/checksum.h"
-#include "commit/commit_group.h"
-#include "commit/offline_log.h"
+#include "commit/pipeline/commit_group.h"
+#include "commit/storage/offline_log.h"
 
 namespace tallydb {
 namespace {

@@ -3,9 +3,9 @@
 #include <cerrno>
 #include <utility>
 
-#include "commit/data_directory.h"
-#include "commit/offline_log.h"
-#include "commit/verification.h"
+#include "commit/storage/data_directory.h"
+#include "commit/storage/offline_log.h"
+#include "commit/storage/verification.h"
 #include "engine/testing/memory_engine.h"
 
 namespace tallydb {

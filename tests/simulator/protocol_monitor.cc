@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "commit/commit_group.h"
+#include "commit/pipeline/commit_group.h"
 #include "replication/wire_format.h"
 
 namespace tallydb {

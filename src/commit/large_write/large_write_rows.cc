@@ -1,0 +1,114 @@
+#include "commit/large_write/large_write_rows.h"
+
+namespace tallydb {
+namespace {
+
+// The byte after the keyspace prefix. Summary rows sort after all chunks, so that a scan of them
+// reads no chunk.
+constexpr char kChunkTag = 'c';
+constexpr char kSummaryTag = 's';
+// The last byte of a summary row's key.
+constexpr char kCountField = 'n';
+constexpr char kStateField = 's';
+
+std::string MakeTagPrefix(char tag) { return MakeKey(kChunkKeyspace, {&tag, 1}); }
+
+std::string MakeWritePrefix(char tag, LargeWriteId id) {
+  std::string key = MakeTagPrefix(tag);
+  AppendBigEndian(key, ToInteger(id.epoch));
+  AppendBigEndian(key, ToInteger(id.index));
+  return key;
+}
+
+std::string MakeSummaryKey(LargeWriteId id, char field) {
+  return MakeWritePrefix(kSummaryTag, id) + field;
+}
+
+void AppendSummaryRow(std::string& mutation_list, LargeWriteId id, char field, uint32_t number) {
+  std::string value;
+  AppendBigEndian(value, number);
+  AppendMutation(mutation_list, {MutationType::kPut, MakeSummaryKey(id, field), value});
+}
+
+LargeWriteState GetStateAfter(GroupRecordType type) {
+  if (type == GroupRecordType::kLargeWriteSeal) return LargeWriteState::kSealed;
+  return type == GroupRecordType::kPrepare ? LargeWriteState::kPrepared
+                                           : LargeWriteState::kFinished;
+}
+
+Result<std::string> ReadRequiredRow(const EngineSnapshot& snapshot, LargeWriteId id,
+                                    std::string_view key) {
+  std::string value;
+  ASSIGN_OR_RETURN(const ReadOutcome outcome, snapshot.Get(key, ReadTier::kAllowDisk, value));
+  if (outcome != ReadOutcome::kFound) {
+    return MakeError(StatusCode::kDataCorrupted, "large write ({}, {}) lacks a staged row",
+                     id.epoch, id.index);
+  }
+  return value;
+}
+
+}  // namespace
+
+std::string MakeChunkKey(LargeWriteId id, uint32_t chunk_number) {
+  std::string key = MakeWritePrefix(kChunkTag, id);
+  AppendBigEndian(key, chunk_number);
+  return key;
+}
+
+void AppendLargeWriteMutation(std::string& mutation_list, const GroupRecord& record) {
+  const LargeWriteId id = *record.large_write_id;
+  if (record.type == GroupRecordType::kLargeWriteChunk) {
+    AppendSummaryRow(mutation_list, id, kCountField, record.chunk_number + 1);
+    return;
+  }
+  if (record.type == GroupRecordType::kLargeWriteSeal) {
+    AppendSummaryRow(mutation_list, id, kCountField, record.chunk_number);
+  }
+  AppendSummaryRow(mutation_list, id, kStateField, ToInteger(GetStateAfter(record.type)));
+}
+
+void AppendLargeWriteDeletions(std::string& mutation_list, const LargeWriteSummary& write) {
+  for (uint32_t number = 0; number < write.chunk_count; ++number) {
+    AppendMutation(mutation_list, {MutationType::kDelete, MakeChunkKey(write.id, number)});
+  }
+  for (const char field : {kCountField, kStateField}) {
+    AppendMutation(mutation_list, {MutationType::kDelete, MakeSummaryKey(write.id, field)});
+  }
+}
+
+Result<std::vector<LargeWriteSummary>> ListLargeWrites(const EngineSnapshot& snapshot) {
+  const std::string prefix = MakeTagPrefix(kSummaryTag);
+  const auto cursor = snapshot.OpenCursor(MakePrefixRange(prefix), ScanDirection::kForward);
+  std::vector<LargeWriteSummary> writes;
+  while (true) {
+    ASSIGN_OR_RETURN(const ReadOutcome outcome, cursor->Advance(ReadTier::kAllowDisk));
+    if (outcome != ReadOutcome::kFound) return writes;
+    ByteReader key(cursor->GetKey().substr(prefix.size()));
+    const LargeWriteId id{Epoch{key.ReadBigEndian<uint64_t>()},
+                          LogIndex{key.ReadBigEndian<uint64_t>()}};
+    const auto number = ByteReader(cursor->GetValue()).ReadBigEndian<uint32_t>();
+    if (writes.empty() || writes.back().id != id) writes.push_back({.id = id});
+    if (key.GetRemaining().starts_with(kCountField)) {
+      writes.back().chunk_count = number;
+    } else {
+      writes.back().state = static_cast<LargeWriteState>(number);
+    }
+  }
+}
+
+Status BuildStagedFiles(Engine& engine, const EngineSnapshot& snapshot, LargeWriteId id,
+                        absl::FunctionRef<Status()> before_chunk) {
+  ASSIGN_OR_RETURN(const std::string count_row,
+                   ReadRequiredRow(snapshot, id, MakeSummaryKey(id, kCountField)));
+  const auto chunk_count = ByteReader(count_row).ReadBigEndian<uint32_t>();
+  ASSIGN_OR_RETURN(const std::unique_ptr<StagingWriter> writer, engine.CreateStagingWriter(id));
+  for (uint32_t number = 0; number < chunk_count; ++number) {
+    RETURN_IF_ERROR(before_chunk());
+    ASSIGN_OR_RETURN(const std::string chunk,
+                     ReadRequiredRow(snapshot, id, MakeChunkKey(id, number)));
+    RETURN_IF_ERROR(writer->AppendMutations(chunk));
+  }
+  return writer->Finish();
+}
+
+}  // namespace tallydb

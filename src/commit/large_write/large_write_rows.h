@@ -1,0 +1,52 @@
+#pragma once
+
+// Large writes are staged as ordinary rows of kChunkKeyspace, so that purge, seeds and backups
+// carry them like any other data. Each has one row per chunk, a chunk count row and a state row.
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "commit/pipeline/commit_group.h"
+#include "engine/engine.h"
+
+namespace tallydb {
+
+enum class LargeWriteState : uint8_t {
+  kUploading = 0,  // No state row yet.
+  kSealed = 1,
+  kPrepared = 2,  // An external prepare retains it until its decision.
+  kFinished = 3,  // Committed, rolled back or aborted.
+};
+
+struct LargeWriteSummary {
+  LargeWriteId id;
+  uint32_t chunk_count = 0;
+  LargeWriteState state = LargeWriteState::kUploading;
+
+  // True if no entry after one of `applied_epoch` can commit this write.
+  bool IsObsolete(Epoch applied_epoch) const {
+    return state == LargeWriteState::kFinished ||
+           (state != LargeWriteState::kPrepared && id.epoch < applied_epoch);
+  }
+};
+
+std::string MakeChunkKey(LargeWriteId id, uint32_t chunk_number);
+
+// Appends the change that `record`, which names a large write, makes to its count or state row.
+void AppendLargeWriteMutation(std::string& mutation_list, const GroupRecord& record);
+// Appends the deletion of every row of `write`.
+void AppendLargeWriteDeletions(std::string& mutation_list, const LargeWriteSummary& write);
+
+// Returns the large writes in ascending order, without reading their chunks.
+Result<std::vector<LargeWriteSummary>> ListLargeWrites(const EngineSnapshot& snapshot);
+
+// The engine prepare of a large write: builds its staged files from the chunk rows of `snapshot`.
+// Calls `before_chunk` for each chunk, and stops at its first error.
+Status BuildStagedFiles(Engine& engine, const EngineSnapshot& snapshot, LargeWriteId id,
+                        absl::FunctionRef<Status()> before_chunk);
+
+}  // namespace tallydb

@@ -1,0 +1,106 @@
+#include "commit/large_write/large_write_stager.h"
+
+#include <thread>
+
+namespace tallydb {
+namespace {
+
+constexpr Duration kSmallCommitWindow = std::chrono::milliseconds(50);
+constexpr Duration kMaximumBuildPause = std::chrono::milliseconds(20);
+
+}  // namespace
+
+LargeWriteStager::LargeWriteStager(NodeContext& context, Engine& engine,
+                                   const std::vector<StagingId>& staged_ids,
+                                   FailureHandler handle_failure)
+    : clock_(context.environment.clock),
+      engine_(engine),
+      handle_failure_(std::move(handle_failure)),
+      staged_ids_(staged_ids.begin(), staged_ids.end()),
+      executor_(context.environment.executor_factory, "staging") {
+  executor_.MarkBackground();
+}
+
+void LargeWriteStager::ReconcileStagedWrites(std::shared_ptr<const ReadView> view,
+                                             std::set<LargeWriteId> sealed_ids) {
+  // A node that never sees a large write never starts the thread.
+  if (!has_reconciled_ && sealed_ids.empty() && GetStagedIds().empty()) return;
+  has_reconciled_ = true;
+  PostStep([this, view = std::move(view), sealed_ids = std::move(sealed_ids)] {
+    return ReconcileFiles(*view, sealed_ids);
+  });
+}
+
+void LargeWriteStager::EnsureStaged(LargeWriteId id, LogIndex commit_index, Task on_staged) {
+  {
+    const std::lock_guard lock(mutex_);
+    minimum_discard_index_ = commit_index;
+  }
+  // The commit must not wait behind the build of another large write.
+  if (GetStagedIds().contains(id)) return on_staged();
+  PostStep([this, id, snapshot = engine_.TakeSnapshot(),
+            on_staged = std::move(on_staged)]() mutable -> Status {
+    RETURN_IF_ERROR(BuildFiles(*snapshot, id));
+    on_staged();
+    return MakeOkStatus();
+  });
+}
+
+void LargeWriteStager::Stop() {
+  is_stopping_ = true;
+  executor_.Stop();
+}
+
+std::set<LargeWriteId> LargeWriteStager::GetStagedIds() const {
+  const std::lock_guard lock(mutex_);
+  return staged_ids_;
+}
+
+void LargeWriteStager::PostStep(absl::AnyInvocable<Status()> step) {
+  executor_.Post([this, step = std::move(step)]() mutable {
+    if (is_stopping_) return;
+    Status status = step();
+    if (!status.IsOk() && !is_stopping_.exchange(true)) handle_failure_(std::move(status));
+  });
+}
+
+Status LargeWriteStager::ReconcileFiles(const ReadView& view,
+                                        const std::set<LargeWriteId>& sealed_ids) {
+  for (const LargeWriteId id : GetStagedIds()) {
+    if (sealed_ids.contains(id)) continue;
+    {
+      const std::lock_guard lock(mutex_);
+      if (view.applied_index < minimum_discard_index_) break;
+      staged_ids_.erase(id);
+    }
+    RETURN_IF_ERROR(engine_.DiscardStaged(id));
+  }
+  for (const LargeWriteId id : sealed_ids) RETURN_IF_ERROR(BuildFiles(*view.snapshot, id));
+  staged_index_ = view.applied_index;
+  return MakeOkStatus();
+}
+
+// While small commits are applied, a build runs half of the time; see
+// journal/large-transactions.md.
+Status LargeWriteStager::PaceBuild(MonotonicTime& resume_time) {
+  if (is_stopping_) return MakeError(StatusCode::kQueryCanceled, "staging was cancelled");
+  const MonotonicTime now = clock_.GetMonotonicTime();
+  if (now - small_commit_time_.load() < kSmallCommitWindow) {
+    std::this_thread::sleep_for(std::min(now - resume_time, kMaximumBuildPause));
+  }
+  resume_time = clock_.GetMonotonicTime();
+  return MakeOkStatus();
+}
+
+Status LargeWriteStager::BuildFiles(const EngineSnapshot& snapshot, LargeWriteId id) {
+  if (GetStagedIds().contains(id)) return MakeOkStatus();
+  MonotonicTime resume_time = clock_.GetMonotonicTime();
+  RETURN_IF_ERROR(BuildStagedFiles(engine_, snapshot, id, [&] { return PaceBuild(resume_time); }));
+  // The ingestion stalls the applier while it flushes the memtable, so that is flushed beforehand.
+  RETURN_IF_ERROR(engine_.Sync());
+  const std::lock_guard lock(mutex_);
+  staged_ids_.insert(id);
+  return MakeOkStatus();
+}
+
+}  // namespace tallydb

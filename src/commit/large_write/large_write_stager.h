@@ -1,0 +1,57 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <set>
+#include <vector>
+
+#include "commit/large_write/large_write_rows.h"
+#include "commit/node_context.h"
+#include "commit/stoppable_executor.h"
+
+namespace tallydb {
+
+// Keeps the engine's staged files equal to the sealed large writes, off the commit path. The files
+// are derived from the chunk rows, so they are rebuilt after a seed or a crash. Thread-safe.
+class LargeWriteStager {
+ public:
+  LargeWriteStager(NodeContext& context, Engine& engine, const std::vector<StagingId>& staged_ids,
+                   FailureHandler handle_failure);
+
+  // `sealed_ids` are the writes that an entry after view->applied_index can commit. Builds their
+  // files, discards all others, and then advances GetStagedIndex to that index.
+  void ReconcileStagedWrites(std::shared_ptr<const ReadView> view,
+                             std::set<LargeWriteId> sealed_ids);
+  // Builds the files of `id` unless they exist, then calls `on_staged` on any thread. They are kept
+  // until ReconcileStagedWrites at or after `commit_index`.
+  void EnsureStaged(LargeWriteId id, LogIndex commit_index, Task on_staged);
+
+  // Declares that a transaction other than a large write is being applied, which slows builds down.
+  void RecordSmallCommit() { small_commit_time_ = clock_.GetMonotonicTime(); }
+
+  LogIndex GetStagedIndex() const { return staged_index_; }
+  void Stop();
+
+ private:
+  std::set<LargeWriteId> GetStagedIds() const;
+  Status ReconcileFiles(const ReadView& view, const std::set<LargeWriteId>& sealed_ids);
+  Status PaceBuild(MonotonicTime& resume_time);
+  Status BuildFiles(const EngineSnapshot& snapshot, LargeWriteId id);
+  void PostStep(absl::AnyInvocable<Status()> step);
+
+  const Clock& clock_;
+  Engine& engine_;
+  const FailureHandler handle_failure_;
+  std::atomic<LogIndex> staged_index_{};
+  std::atomic<MonotonicTime> small_commit_time_{};
+  std::atomic<bool> has_reconciled_ = false;
+  std::atomic<bool> is_stopping_ = false;
+
+  mutable std::mutex mutex_;
+  std::set<LargeWriteId> staged_ids_;
+  LogIndex minimum_discard_index_{};
+  StoppableExecutor executor_;
+};
+
+}  // namespace tallydb

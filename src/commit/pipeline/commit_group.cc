@@ -1,0 +1,89 @@
+#include "commit/pipeline/commit_group.h"
+
+#include "base/format_version.h"
+
+namespace tallydb {
+namespace {
+
+constexpr uint8_t kGroupFormatVersion = 1;
+
+// The first byte of a record is its type and these flags.
+constexpr uint8_t kTypeMask = 0x0F;
+constexpr uint8_t kHasGid = 0x10;
+constexpr uint8_t kHasLargeWrite = 0x20;
+
+bool RequiresLargeWrite(GroupRecordType type) {
+  return type >= GroupRecordType::kLargeWriteChunk && type <= GroupRecordType::kLargeWriteAbort;
+}
+
+}  // namespace
+
+std::string_view GetRecordTypeName(GroupRecordType type) {
+  switch (type) {
+    case GroupRecordType::kCommit:
+      return "commit";
+    case GroupRecordType::kPrepare:
+      return "prepare";
+    case GroupRecordType::kCommitPrepared:
+      return "commit_prepared";
+    case GroupRecordType::kRollbackPrepared:
+      return "rollback_prepared";
+    case GroupRecordType::kLargeWriteChunk:
+      return "chunk";
+    case GroupRecordType::kLargeWriteSeal:
+      return "seal";
+    case GroupRecordType::kLargeWriteAbort:
+      return "abort";
+    case GroupRecordType::kComparisonPoint:
+      return "comparison_point";
+  }
+  return "unknown";
+}
+
+void AppendGroupHeader(std::string& payload) { AppendBigEndian(payload, kGroupFormatVersion); }
+
+void AppendGroupRecord(std::string& payload, const GroupRecord& record) {
+  payload.push_back(static_cast<char>(ToInteger(record.type) | (record.gid.empty() ? 0 : kHasGid) |
+                                      (record.large_write_id ? kHasLargeWrite : 0)));
+  if (!record.gid.empty()) AppendLengthPrefixed(payload, record.gid);
+  if (record.large_write_id) {
+    AppendVarint(payload, ToInteger(record.large_write_id->epoch));
+    AppendVarint(payload, ToInteger(record.large_write_id->index));
+    AppendBigEndian(payload, record.chunk_number);
+  }
+  AppendLengthPrefixed(payload, record.mutation_list);
+}
+
+CommitGroupReader::CommitGroupReader(std::string_view payload)
+    : reader_(payload), format_version_(reader_.ReadBigEndian<uint8_t>()) {
+  if (format_version_ != kGroupFormatVersion) reader_.MarkFailed();
+}
+
+std::optional<GroupRecord> CommitGroupReader::ReadRecord() {
+  if (reader_.IsAtEnd()) return std::nullopt;
+  const auto tag = reader_.ReadBigEndian<uint8_t>();
+  GroupRecord record{.type = static_cast<GroupRecordType>(tag & kTypeMask)};
+  if (tag & kHasGid) record.gid = reader_.ReadLengthPrefixed();
+  if (tag & kHasLargeWrite) {
+    record.large_write_id = {Epoch{reader_.ReadVarint()}, LogIndex{reader_.ReadVarint()}};
+    record.chunk_number = reader_.ReadBigEndian<uint32_t>();
+  }
+  record.mutation_list = reader_.ReadLengthPrefixed();
+  if ((tag & ~(kTypeMask | kHasGid | kHasLargeWrite)) != 0 ||
+      record.type < GroupRecordType::kCommit || record.type > GroupRecordType::kComparisonPoint ||
+      (RequiresLargeWrite(record.type) && !record.large_write_id)) {
+    reader_.MarkFailed();
+  }
+  if (reader_.HasFailed()) return std::nullopt;
+  return record;
+}
+
+Status CommitGroupReader::GetStatus() const {
+  RETURN_IF_ERROR(CheckFormatVersion("commit group", format_version_, kGroupFormatVersion));
+  if (reader_.HasFailed()) {
+    return MakeError(StatusCode::kDataCorrupted, "commit group has a malformed record");
+  }
+  return MakeOkStatus();
+}
+
+}  // namespace tallydb

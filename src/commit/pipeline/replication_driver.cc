@@ -1,0 +1,267 @@
+#include "commit/pipeline/replication_driver.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tallydb {
+namespace {
+
+// Requests have timeouts, so their conditions are evaluated at least this often.
+constexpr Duration kRequestPollInterval = std::chrono::milliseconds(20);
+constexpr Duration kLagResolution = std::chrono::milliseconds(5);
+
+}  // namespace
+
+ReplicationDriver::ReplicationDriver(NodeContext& context, Dependencies dependencies)
+    : context_(context),
+      dependencies_(std::move(dependencies)),
+      timer_executor_(context.environment.executor_factory, "raft-timer") {
+  timer_executor_.MarkLatencyCritical();
+}
+
+void ReplicationDriver::Start(RaftInitialState initial_state, uint64_t random_seed) {
+  const CommitOptions& options = context_.options;
+  RaftOptions raft_options{
+      .self = {context_.node_id, options.peer_address, options.sql_address, options.member_role},
+      .join_addresses = options.join_addresses,
+      .random_seed = random_seed,
+      .election_timeout = options.election_timeout,
+      .entry_cache_size_bytes = options.log_cache_size_bytes};
+  context_.publisher.Start();
+  {
+    const std::lock_guard lock(mutex_);
+    has_lost_entries_ = initial_state.persistent_state.has_lost_entries;
+    raft_ = std::make_unique<Raft>(std::move(raft_options), std::move(initial_state),
+                                   context_.GetTime());
+  }
+  HandleInput([](Raft& raft, MonotonicTime now) { raft.HandleTimer(now); });
+}
+
+void ReplicationDriver::HaltReplication() {
+  Completions completions;
+  std::unique_lock lock(mutex_);
+  if (!raft_) return;
+  context_.sequencer.StopEpoch();
+  context_.publisher.Stop();
+  raft_->ResignAsPrimary(NodeId{}, context_.GetTime());
+  for (OutgoingMessage& message : raft_->TakeOutput().messages) {
+    context_.environment.transport.Send(std::move(message));
+  }
+  raft_ = nullptr;
+  FailConfirmations(completions);
+  for (Request& request : std::exchange(requests_, {})) {
+    completions.emplace_back(std::move(request.callback), MakeUnavailableError());
+  }
+  lock.unlock();
+  context_.publisher.DeliverNotifications();
+  for (auto& [callback, status] : completions) callback(std::move(status));
+}
+
+bool ReplicationDriver::HandleInput(absl::FunctionRef<void(Raft&, MonotonicTime)> input) {
+  Completions completions;
+  std::unique_lock lock(mutex_);
+  if (!raft_) return false;
+  const MonotonicTime now = context_.GetTime();
+  raft_->SetApplyProgress(
+      {dependencies_.applier.GetAppliedIndex(), dependencies_.stager.GetStagedIndex()});
+  input(*raft_, now);
+  ProcessOutput(now, completions);
+  lock.unlock();
+  for (auto& [callback, status] : completions) callback(std::move(status));
+  return true;
+}
+
+void ReplicationDriver::WaitForCondition(Condition condition, StatusCallback callback) {
+  Request request{std::move(condition), std::move(callback)};
+  if (!HandleInput([&](Raft&, MonotonicTime) { requests_.push_back(std::move(request)); })) {
+    request.callback(MakeUnavailableError());
+  }
+}
+
+void ReplicationDriver::ConfirmEpoch(Epoch epoch, StatusCallback callback) {
+  bool is_requested = false;
+  HandleInput([&](Raft& raft, MonotonicTime) {
+    is_requested = is_elected_ && epoch == epoch_;
+    if (is_requested) confirmations_.push_back({raft.RequestConfirmation(), std::move(callback)});
+  });
+  if (!is_requested) callback(MakeNotPrimaryError(epoch));
+}
+
+void ReplicationDriver::ProcessOutput(MonotonicTime now, Completions& completions) {
+  EvaluateRequests(now, completions);
+  RaftOutput output = raft_->TakeOutput();
+  // The role and the lease change before any message is sent, and before the applier can see an
+  // entry of another primary.
+  UpdateRole(completions);
+  ExecuteOutput(std::move(output));
+  UpdateCommitIndex(now);
+  UpdateThrottle(now);
+  while (!confirmations_.empty() && confirmations_.front().round <= raft_->GetConfirmedRound()) {
+    completions.emplace_back(std::move(confirmations_.front().callback), MakeOkStatus());
+    confirmations_.pop_front();
+  }
+  ScheduleTimer(now);
+}
+
+void ReplicationDriver::EvaluateRequests(MonotonicTime now, Completions& completions) {
+  for (auto request = requests_.begin(); request != requests_.end();) {
+    if (std::optional<Status> result = request->condition(*raft_, now)) {
+      completions.emplace_back(std::move(request->callback), *std::move(result));
+      request = requests_.erase(request);
+    } else {
+      ++request;
+    }
+  }
+}
+
+void ReplicationDriver::UpdateRole(Completions& completions) {
+  const bool is_elected = raft_->GetRole() == RaftRole::kPrimary;
+  if (is_elected != is_elected_ || raft_->GetEpoch() != epoch_) {
+    if (is_elected_) {
+      spdlog::info("stepped down as the primary of epoch {}", epoch_);
+      context_.sequencer.StopEpoch();
+      FailConfirmations(completions);
+    }
+    epoch_ = raft_->GetEpoch();
+    is_elected_ = is_elected;
+    context_.publisher.SetConsensusState(epoch_, is_elected_);
+    if (is_elected_) {
+      const LogIndex first_index = raft_->GetLastPosition().index + 1;
+      spdlog::info("elected as the primary of epoch {} at log index {}", epoch_, first_index);
+      context_.sequencer.StartEpoch({epoch_, first_index}, dependencies_.wake_preparer);
+    }
+    ScheduleNotifications();
+  }
+  // The lease of an only voter has no deadline, and so depends on no clock.
+  const MonotonicTime lease_expiry = raft_->GetLeaseExpiry();
+  context_.publisher.SetLeaseExpiry(context_.options.read_lease || lease_expiry == kNoDeadline
+                                        ? lease_expiry
+                                        : MonotonicTime::min());
+  const NodeId primary_id = raft_->GetPrimaryId();
+  if (!is_elected_ && primary_id != NodeId{} && std::exchange(followed_epoch_, epoch_) != epoch_) {
+    spdlog::info("following node {}, the primary of epoch {}", primary_id, epoch_);
+  }
+}
+
+void ReplicationDriver::FailConfirmations(Completions& completions) {
+  for (Confirmation& confirmation : confirmations_) {
+    completions.emplace_back(std::move(confirmation.callback), MakeNotPrimaryError(epoch_));
+  }
+  confirmations_.clear();
+}
+
+void ReplicationDriver::ExecuteOutput(RaftOutput output) {
+  if (output.state_to_persist) {
+    const bool has_lost_entries = output.state_to_persist->has_lost_entries;
+    if (std::exchange(has_lost_entries_, has_lost_entries) && !has_lost_entries) {
+      spdlog::info("caught up after the loss of entries, at log index {}; the node votes again",
+                   raft_->GetLastPosition().index);
+    }
+    dependencies_.log_writer.EnqueueOperation(
+        [this, state = *output.state_to_persist] {
+          return context_.directory.WriteRaftState(state);
+        },
+        [this] {
+          HandleInput([](Raft& raft, MonotonicTime now) { raft.HandleStatePersisted(now); });
+        });
+  }
+  if (!output.log_writes.empty()) {
+    for (const LogWrite& write : output.log_writes) dependencies_.applier.CacheEntries(write);
+    dependencies_.log_writer.EnqueueWrites(std::move(output.log_writes));
+  }
+  // Sending under the mutex keeps the messages to one peer in order.
+  for (OutgoingMessage& message : output.messages) {
+    context_.environment.transport.Send(std::move(message));
+  }
+  for (const LogRead& read : output.log_reads) dependencies_.read_log(read);
+  if (output.membership_to_append) {
+    context_.sequencer.SequenceMembership(epoch_, *output.membership_to_append);
+  }
+  if (output.seed_source_address) dependencies_.request_seed(*output.seed_source_address);
+}
+
+void ReplicationDriver::UpdateCommitIndex(MonotonicTime now) {
+  if (raft_->GetCommitIndex() == commit_index_ && raft_->GetCatchUpIndex() == catch_up_index_) {
+    return;
+  }
+  commit_index_ = raft_->GetCommitIndex();
+  catch_up_index_ = raft_->GetCatchUpIndex();
+  dependencies_.applier.AdvanceCommitIndex(commit_index_, catch_up_index_, is_elected_);
+  if (unapplied_commit_times_.empty() ||
+      now - unapplied_commit_times_.back().time >= kLagResolution) {
+    unapplied_commit_times_.push_back({commit_index_, now});
+  }
+}
+
+void ReplicationDriver::UpdateThrottle(MonotonicTime now) {
+  const LogIndex applied_index = is_elected_ ? raft_->GetMajorityApplyProgress().applied_index
+                                             : dependencies_.applier.GetAppliedIndex();
+  while (!unapplied_commit_times_.empty() &&
+         unapplied_commit_times_.front().index <= applied_index) {
+    unapplied_commit_times_.pop_front();
+  }
+  Publisher& publisher = context_.publisher;
+  const bool is_lagging = is_elected_ && GetApplyLag(now) > context_.options.maximum_apply_lag;
+  const bool is_overloaded = is_elected_ && dependencies_.engine.IsOverloaded();
+  if (publisher.SetThrottleReason(ThrottleReason::kApplyLag, is_lagging)) ScheduleNotifications();
+  if (publisher.SetThrottleReason(ThrottleReason::kEngineOverload, is_overloaded)) {
+    ScheduleNotifications();
+  }
+}
+
+Duration ReplicationDriver::GetApplyLag(MonotonicTime now) const {
+  return unapplied_commit_times_.empty() ? Duration() : now - unapplied_commit_times_.front().time;
+}
+
+// Executors cannot cancel a timer, so a later deadline leaves the earlier timer in place.
+void ReplicationDriver::ScheduleTimer(MonotonicTime now) {
+  const Duration interval =
+      requests_.empty() ? context_.options.election_timeout / 2 : kRequestPollInterval;
+  const MonotonicTime deadline = std::clamp(raft_->GetNextDeadline(), now, now + interval);
+  if (deadline >= timer_deadline_) return;
+  timer_deadline_ = deadline;
+  timer_executor_.PostAfter(deadline - now, [this, deadline] { HandleTimer(deadline); });
+}
+
+void ReplicationDriver::HandleTimer(MonotonicTime deadline) {
+  HandleInput([&](Raft& raft, MonotonicTime now) {
+    if (deadline == timer_deadline_) timer_deadline_ = kNoDeadline;
+    CheckDiskTimeout(now);
+    raft.HandleTimer(now);
+  });
+}
+
+void ReplicationDriver::CheckDiskTimeout(MonotonicTime now) {
+  const MonotonicTime limit = now - context_.options.disk_timeout;
+  const bool is_disk_hung = context_.prepare_timer.IsRunningSince(limit) ||
+                            context_.log_timer.IsRunningSince(limit) ||
+                            context_.apply_timer.IsRunningSince(limit);
+  const auto timeout_ms = context_.options.disk_timeout / std::chrono::milliseconds(1);
+  if (std::exchange(is_disk_hung_, is_disk_hung) != is_disk_hung) {
+    raft_->SetEligible(!is_disk_hung);
+    spdlog::warn("the disk {} within {} ms", is_disk_hung ? "does not respond" : "responds again",
+                 timeout_ms);
+  }
+  // A stalled entry also reveals hung disks on a majority of the replicas.
+  if (is_elected_ && (is_disk_hung || context_.sequencer.IsStalledSince(limit))) {
+    spdlog::warn("the commit pipeline has made no progress for {} ms", timeout_ms);
+    raft_->ResignAsPrimary(NodeId{}, now);
+  }
+}
+
+// The caller of an input can hold a lock that the listener needs, so another thread notifies it.
+void ReplicationDriver::ScheduleNotifications() {
+  timer_executor_.Post([this] { context_.publisher.DeliverNotifications(); });
+}
+
+void ReplicationDriver::FillStatus(CommitNodeStatus& status) {
+  HandleInput([&](Raft& raft, MonotonicTime now) {
+    UpdateThrottle(now);
+    status.primary_id = raft.GetPrimaryId();
+    status.membership = raft.GetMembership();
+    status.replicas = raft.GetReplicaStatuses();
+    status.commit_index = raft.GetCommitIndex();
+    status.apply_lag = GetApplyLag(now);
+  });
+}
+
+}  // namespace tallydb

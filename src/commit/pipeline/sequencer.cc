@@ -1,0 +1,191 @@
+#include "commit/pipeline/sequencer.h"
+
+#include <algorithm>
+
+namespace tallydb {
+namespace {
+
+// A group of this size accepts no further record.
+constexpr size_t kFullGroupSizeBytes = size_t{1} << 20;
+constexpr size_t kMaximumRecordSizeBytes = LogEntry::kMaximumPayloadSizeBytes / 2;
+// When a later stage is the bottleneck, this limit makes the groups grow instead of their number.
+constexpr size_t kMaximumInFlightEntryCount = 8;
+
+// With little free space, decisions must still succeed (a coordinator abandons the branch
+// otherwise), and so must the records that release space.
+bool IsAllowedWithLowSpace(const GroupRecord& record) {
+  if (record.type == GroupRecordType::kPrepare ||
+      record.type == GroupRecordType::kLargeWriteChunk) {
+    return false;
+  }
+  if (record.type != GroupRecordType::kCommit) return true;
+  ByteReader reader(record.mutation_list);
+  while (const std::optional<Mutation> mutation = ReadMutation(reader)) {
+    if (mutation->type == MutationType::kDropKeyspace) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+void Sequencer::StartEpoch(LogPosition first_position, WakeFunction wake_consumer) {
+  const MonotonicTime now = clock_.GetMonotonicTime();
+  std::unique_lock lock(mutex_);
+  CHECK(epoch_ == Epoch{}, "epoch {} was not stopped", epoch_);
+  epoch_ = first_position.epoch;
+  last_index_ = first_position.index - 1;
+  wake_consumer_ = std::move(wake_consumer);
+  OpenEntry(EntryType::kNoOp, now);
+  FinishUpdate(lock, now);
+}
+
+void Sequencer::StopEpoch() {
+  const std::lock_guard lock(mutex_);
+  epoch_ = Epoch{};
+  is_paused_ = false;
+  is_consumer_awake_ = false;
+  wake_consumer_ = nullptr;
+  pending_entries_.clear();
+  in_flight_entries_.clear();
+  unpublished_size_bytes_ = 0;
+  publisher_.SetThrottleReason(ThrottleReason::kUnpublishedBytes, false);
+}
+
+LogIndex Sequencer::SetPaused(Epoch epoch, bool is_paused) {
+  const std::lock_guard lock(mutex_);
+  if (epoch == epoch_) is_paused_ = is_paused;
+  return last_index_;
+}
+
+void Sequencer::SetDiskSpaceLow(bool is_low) {
+  const std::lock_guard lock(mutex_);
+  is_disk_space_low_ = is_low;
+}
+
+Status Sequencer::CheckRecord(Epoch epoch, const GroupRecord& record) const {
+  if (epoch != epoch_ || epoch == Epoch{}) return MakeNotPrimaryError(epoch);
+  // A switchover can be refused, and then no later epoch discards the chunks of an aborted write.
+  if (is_paused_ && record.type != GroupRecordType::kLargeWriteAbort) {
+    return MakeError(StatusCode::kConnectionFailure,
+                     "the primary of epoch {} is switching over to another node", epoch);
+  }
+  if (record.mutation_list.size() > kMaximumRecordSizeBytes) {
+    return MakeError(StatusCode::kProgramLimitExceeded,
+                     "log record of {} bytes exceeds the limit of {} bytes",
+                     record.mutation_list.size(), kMaximumRecordSizeBytes);
+  }
+  if (is_disk_space_low_ && !IsAllowedWithLowSpace(record)) {
+    return MakeError(StatusCode::kDiskFull,
+                     "cannot commit: the data directory has less than {} MiB of free space",
+                     options_.minimum_free_space_bytes >> 20)
+        .WithHint("Commits resume by themselves when space is available.");
+  }
+  return MakeOkStatus();
+}
+
+Result<LogIndex> Sequencer::SequenceRecord(Epoch epoch, const GroupRecord& record) {
+  const bool needs_own_entry =
+      record.BypassesEnginePrepare() || record.type == GroupRecordType::kComparisonPoint;
+  const MonotonicTime now = clock_.GetMonotonicTime();
+  std::unique_lock lock(mutex_);
+  RETURN_IF_ERROR(CheckRecord(epoch, record));
+
+  const bool joins_open_group =
+      !needs_own_entry && !pending_entries_.empty() && pending_entries_.back().accepts_records;
+  PendingEntry& group =
+      joins_open_group ? pending_entries_.back() : OpenEntry(EntryType::kCommitGroup, now);
+  const size_t old_size_bytes = group.buffer.size();
+  if (!joins_open_group) AppendGroupHeader(group.buffer);
+  AppendGroupRecord(group.buffer, record);
+  group.accepts_records = !needs_own_entry && group.buffer.size() < kFullGroupSizeBytes;
+  unpublished_size_bytes_ += group.buffer.size() - old_size_bytes;
+  ++record_count_;
+
+  const LogIndex index = group.index;
+  FinishUpdate(lock, now);
+  return index;
+}
+
+void Sequencer::SequenceMembership(Epoch epoch, const Membership& membership) {
+  const std::string payload = EncodeMembership(membership);
+  const MonotonicTime now = clock_.GetMonotonicTime();
+  std::unique_lock lock(mutex_);
+  if (epoch != epoch_) return;
+  OpenEntry(EntryType::kMembership, now).buffer += payload;
+  unpublished_size_bytes_ += payload.size();
+  FinishUpdate(lock, now);
+}
+
+Sequencer::PendingEntry& Sequencer::OpenEntry(EntryType type, MonotonicTime now) {
+  if (!pending_entries_.empty()) pending_entries_.back().accepts_records = false;
+  std::string buffer;
+  // Entries stay in caches that count their size, so the unused capacity must be small.
+  buffer.reserve(previous_size_bytes_ + previous_size_bytes_ / 4);
+  buffer.resize(LogEntry::kHeaderSizeBytes);
+  return pending_entries_.emplace_back(PendingEntry{++last_index_, type, std::move(buffer), now});
+}
+
+bool Sequencer::IsEntryReady(MonotonicTime now) const {
+  if (pending_entries_.empty() || in_flight_entries_.size() >= kMaximumInFlightEntryCount) {
+    return false;
+  }
+  // No timer is needed: the publication of an in-flight entry evaluates this again.
+  const PendingEntry& entry = pending_entries_.front();
+  return in_flight_entries_.empty() || !entry.accepts_records ||
+         now - entry.open_time >= options_.group_delay;
+}
+
+void Sequencer::FinishUpdate(std::unique_lock<AdaptiveMutex>& lock, MonotonicTime now) {
+  publisher_.SetThrottleReason(ThrottleReason::kUnpublishedBytes,
+                               unpublished_size_bytes_ > options_.log_cache_size_bytes / 2);
+  if (is_consumer_awake_ || !IsEntryReady(now)) return lock.unlock();
+  is_consumer_awake_ = true;
+  const WakeFunction wake_consumer = wake_consumer_;
+  lock.unlock();
+  (*wake_consumer)();
+}
+
+std::optional<LogEntry> Sequencer::TakeEntry() {
+  std::unique_lock lock(mutex_);
+  const MonotonicTime now = clock_.GetMonotonicTime();
+  if (!IsEntryReady(now)) {
+    is_consumer_awake_ = false;
+    return std::nullopt;
+  }
+  PendingEntry entry = std::move(pending_entries_.front());
+  pending_entries_.pop_front();
+  const LogPosition position{epoch_, entry.index};
+  previous_size_bytes_ = std::min(entry.buffer.size(), kFullGroupSizeBytes / 16);
+  in_flight_entries_.push_back(
+      {entry.index, entry.buffer.size() - LogEntry::kHeaderSizeBytes, entry.open_time});
+  lock.unlock();
+  return LogEntry::CreateFromBuffer(position, entry.type, clock_.GetWallTime(),
+                                    std::move(entry.buffer));
+}
+
+void Sequencer::HandlePublication(LogPosition position) {
+  std::unique_lock lock(mutex_);
+  if (position.epoch != epoch_) return;
+  const MonotonicTime now = clock_.GetMonotonicTime();
+  while (!in_flight_entries_.empty() && in_flight_entries_.front().index <= position.index) {
+    unpublished_size_bytes_ -= in_flight_entries_.front().size_bytes;
+    group_timing_.Add(now - in_flight_entries_.front().open_time);
+    in_flight_entries_.pop_front();
+  }
+  FinishUpdate(lock, now);
+}
+
+bool Sequencer::IsStalledSince(MonotonicTime time) const {
+  const std::lock_guard lock(mutex_);
+  if (!in_flight_entries_.empty()) return in_flight_entries_.front().open_time <= time;
+  return !pending_entries_.empty() && pending_entries_.front().open_time <= time;
+}
+
+void Sequencer::FillStatistics(CommitStatistics& statistics) const {
+  const std::lock_guard lock(mutex_);
+  statistics.sequenced_record_count = record_count_;
+  statistics.commit_group_count = group_timing_.count;
+  statistics.commit_group = group_timing_;
+}
+
+}  // namespace tallydb

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "base/adaptive_mutex.h"
+#include "commit/commit_options.h"
+#include "commit/node_status.h"
+#include "commit/pipeline/commit_group.h"
+#include "commit/pipeline/publisher.h"
+#include "log/log_entry.h"
+
+namespace tallydb {
+
+// Commit stage 1: fixes the order of records, and forms the log entries of one epoch from them.
+//
+// An idle pipeline takes the open commit group at once. While earlier entries are unpublished, the
+// group stays open for CommitOptions::group_delay, so that its fixed costs are shared. Thread-safe.
+class Sequencer {
+ public:
+  using WakeFunction = std::shared_ptr<const std::function<void()>>;
+
+  Sequencer(const CommitOptions& options, const Clock& clock, Publisher& publisher)
+      : options_(options), clock_(clock), publisher_(publisher) {}
+
+  // Starts an epoch with its no-op entry at `first_position`. Whenever TakeEntry has returned
+  // nullopt and has an entry again, `wake_consumer` is called once; it must not block.
+  void StartEpoch(LogPosition first_position, WakeFunction wake_consumer);
+  // Discards the entries that TakeEntry has not returned.
+  void StopEpoch();
+
+  // While paused, for a switchover, nothing is sequenced. Returns the last assigned index.
+  LogIndex SetPaused(Epoch epoch, bool is_paused);
+  void SetDiskSpaceLow(bool is_low);
+
+  // Returns the index of the entry that holds `record`. After an error nothing was sequenced.
+  Result<LogIndex> SequenceRecord(Epoch epoch, const GroupRecord& record);
+  void SequenceMembership(Epoch epoch, const Membership& membership);
+
+  std::optional<LogEntry> TakeEntry();
+  void HandlePublication(LogPosition position);
+  // True if the oldest unpublished entry was opened at or before `time`.
+  bool IsStalledSince(MonotonicTime time) const;
+
+  // Sets the fields that describe stage 1 and whole commit groups.
+  void FillStatistics(CommitStatistics& statistics) const;
+
+ private:
+  struct PendingEntry {
+    LogIndex index;
+    EntryType type;
+    std::string buffer;  // For LogEntry::CreateFromBuffer.
+    MonotonicTime open_time;
+    bool accepts_records = false;
+  };
+  struct InFlightEntry {
+    LogIndex index;
+    size_t size_bytes;
+    MonotonicTime open_time;
+  };
+
+  Status CheckRecord(Epoch epoch, const GroupRecord& record) const;
+  PendingEntry& OpenEntry(EntryType type, MonotonicTime now);
+  bool IsEntryReady(MonotonicTime now) const;
+  // Updates the throttle, unlocks, and wakes the consumer if it has work.
+  void FinishUpdate(std::unique_lock<AdaptiveMutex>& lock, MonotonicTime now);
+
+  const CommitOptions& options_;
+  const Clock& clock_;
+  Publisher& publisher_;
+
+  mutable AdaptiveMutex mutex_;
+  Epoch epoch_{};  // Zero outside an epoch.
+  LogIndex last_index_{};
+  bool is_paused_ = false;
+  bool is_disk_space_low_ = false;
+  bool is_consumer_awake_ = false;
+  WakeFunction wake_consumer_;
+  std::deque<PendingEntry> pending_entries_;     // Only the last one can accept records.
+  std::deque<InFlightEntry> in_flight_entries_;  // Taken, but not published.
+  size_t unpublished_size_bytes_ = 0;            // The payloads of both queues.
+  size_t previous_size_bytes_ = 0;               // Predicts the size of the next group.
+  uint64_t record_count_ = 0;
+  StageTiming group_timing_;
+};
+
+}  // namespace tallydb

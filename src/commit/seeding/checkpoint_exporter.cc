@@ -1,0 +1,93 @@
+#include "commit/seeding/checkpoint_exporter.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tallydb {
+namespace {
+
+constexpr Duration kDownloadIdleTimeout = std::chrono::seconds(30);
+
+}  // namespace
+
+std::string EncodeExportedCheckpoint(const CommitNode::ExportedCheckpoint& checkpoint) {
+  std::string bytes;
+  AppendLengthPrefixed(bytes, EncodeDurablePoint(checkpoint.point));
+  AppendVarint(bytes, ToInteger(checkpoint.epoch));
+  return bytes + checkpoint.manifest;
+}
+
+Result<CommitNode::ExportedCheckpoint> DecodeExportedCheckpoint(std::string_view bytes) {
+  ByteReader reader(bytes);
+  ASSIGN_OR_RETURN(DurablePoint point, DecodeDurablePoint(reader.ReadLengthPrefixed()));
+  const Epoch epoch{reader.ReadVarint()};
+  if (reader.HasFailed()) {
+    return MakeError(StatusCode::kProtocolViolation, "malformed checkpoint description");
+  }
+  return CommitNode::ExportedCheckpoint{std::move(point), epoch,
+                                        std::string(reader.GetRemaining())};
+}
+
+CheckpointExporter::CheckpointExporter(NodeContext& context, Storage& storage, Applier& applier,
+                                       Maintenance& maintenance)
+    : context_(context),
+      storage_(storage),
+      applier_(applier),
+      maintenance_(maintenance),
+      file_server_(std::in_place, context.environment.transport, context.environment.file_system,
+                   context.environment.clock, context.environment.executor_factory),
+      executor_(context.environment.executor_factory, "checkpoint") {}
+
+void CheckpointExporter::ExportCheckpoint(CheckpointPurpose purpose,
+                                          ResultCallback<CommitNode::ExportedCheckpoint> callback) {
+  executor_.Post([this, purpose, callback = GuaranteedCallback(std::move(callback))]() mutable {
+    callback(CreateExport(purpose));
+  });
+}
+
+void CheckpointExporter::Stop() {
+  executor_.Stop();
+  file_server_.reset();
+}
+
+Result<CommitNode::ExportedCheckpoint> CheckpointExporter::CreateExport(CheckpointPurpose purpose) {
+  // No node finishes its recovery before a majority votes and holds a no-op entry, and that
+  // majority can need a seed first.
+  const bool can_seed_voters = purpose == CheckpointPurpose::kSeed &&
+                               applier_.GetAppliedIndex() >= storage_.engine->GetDurableIndex();
+  if (context_.publisher.GetRoleAndEpoch().first == NodeRole::kUnavailable && !can_seed_voters) {
+    return MakeError(StatusCode::kCannotConnectNow, "the node has not finished its recovery");
+  }
+  const std::string parent = context_.directory.GetCheckpointsPath();
+  RETURN_IF_ERROR(context_.environment.file_system.CreateDirectory(parent));
+  const std::string directory = JoinPath(parent, std::to_string(++checkpoint_count_));
+  Result<CommitNode::ExportedCheckpoint> checkpoint = ExportToDirectory(directory);
+  if (!checkpoint.IsOk()) RemoveCheckpoint(directory);
+  return checkpoint;
+}
+
+Result<CommitNode::ExportedCheckpoint> CheckpointExporter::ExportToDirectory(
+    const std::string& directory) {
+  std::shared_ptr<void> log_retention = maintenance_.RetainLog();
+  ASSIGN_OR_RETURN(const LogIndex index, storage_.engine->CreateCheckpoint(directory));
+  const std::optional<Epoch> epoch = storage_.log->FindEpoch(index);
+  if (!epoch) {
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "entry {} was purged while its checkpoint was created", index);
+  }
+  ASSIGN_OR_RETURN(
+      std::string manifest,
+      file_server_->ExportDirectory(directory, kDownloadIdleTimeout,
+                                    [this, directory, log_retention = std::move(log_retention)] {
+                                      RemoveCheckpoint(directory);
+                                    }));
+  return CommitNode::ExportedCheckpoint{{{*epoch, index}, applier_.GetMembershipAt(index)},
+                                        context_.publisher.GetRoleAndEpoch().second,
+                                        std::move(manifest)};
+}
+
+void CheckpointExporter::RemoveCheckpoint(const std::string& directory) {
+  const Status status = context_.environment.file_system.Remove(directory);
+  if (!status.IsOk()) spdlog::warn("cannot remove a checkpoint: {}", status.GetMessage());
+}
+
+}  // namespace tallydb

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+
+#include "commit/commit_node.h"
+#include "commit/node_context.h"
+#include "commit/pipeline/applier.h"
+#include "commit/stoppable_executor.h"
+#include "commit/storage/maintenance.h"
+#include "replication/file_transfer.h"
+
+namespace tallydb {
+
+enum class CheckpointPurpose : uint8_t { kBackup, kSeed };
+
+// The source side of seeds and backups. Thread-safe.
+class CheckpointExporter {
+ public:
+  CheckpointExporter(NodeContext& context, Storage& storage, Applier& applier,
+                     Maintenance& maintenance);
+
+  // As CommitNode::ExportCheckpoint.
+  void ExportCheckpoint(CheckpointPurpose purpose,
+                        ResultCallback<CommitNode::ExportedCheckpoint> callback);
+  // Blocks.
+  void Stop();
+
+ private:
+  Result<CommitNode::ExportedCheckpoint> CreateExport(CheckpointPurpose purpose);
+  Result<CommitNode::ExportedCheckpoint> ExportToDirectory(const std::string& directory);
+  void RemoveCheckpoint(const std::string& directory);
+
+  NodeContext& context_;
+  Storage& storage_;
+  Applier& applier_;
+  Maintenance& maintenance_;
+  uint64_t checkpoint_count_ = 0;
+  std::optional<FileServer> file_server_;
+  StoppableExecutor executor_;
+};
+
+}  // namespace tallydb

@@ -1,0 +1,201 @@
+#include "commit/storage/maintenance.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace tallydb {
+namespace {
+
+// After a checkpoint is downloaded, its receiver needs time to open it and request the log.
+constexpr Duration kRetentionGracePeriod = std::chrono::seconds(10);
+// A very short retention must not rotate the log after each commit.
+constexpr Duration kMinimumRotationAge = std::chrono::minutes(1);
+constexpr int kMaximumDrainSyncCount = 3;
+constexpr Duration kShortSyncDuration = std::chrono::milliseconds(20);
+
+}  // namespace
+
+Maintenance::Maintenance(NodeContext& context, Storage& storage, Applier& applier,
+                         LogWriter& log_writer, ReplicationDriver& driver,
+                         const DurablePoint& durable_point, FailureHandler handle_failure)
+    : context_(context),
+      log_(*storage.log),
+      engine_(*storage.engine),
+      applier_(applier),
+      log_writer_(log_writer),
+      driver_(driver),
+      handle_failure_(std::move(handle_failure)),
+      durable_index_(durable_point.position.index),
+      durable_time_(context.GetTime()),
+      durable_logged_bytes_(context.logged_bytes),
+      executor_(context.environment.executor_factory, "maintenance") {}
+
+void Maintenance::Start() {
+  executor_.Post([this] { RunPeriodically(); });
+}
+
+void Maintenance::RunPeriodically() {
+  Status status = RunOnce();
+  if (!status.IsOk()) return handle_failure_(std::move(status));
+  executor_.PostAfter(context_.options.maintenance_interval, [this] { RunPeriodically(); });
+}
+
+Status Maintenance::RunOnce() {
+  RETURN_IF_ERROR(engine_.GetBackgroundError());
+  RETURN_IF_ERROR(CheckFreeSpace());
+  RETURN_IF_ERROR(StoreDurablePoint());
+  const LogIndex purge_index = FindPurgeIndex();
+  if (NeedsEngineSync(purge_index)) RETURN_IF_ERROR(SyncEngine());
+  PurgeLog(purge_index);
+  CloseIdleLog();
+  return MakeOkStatus();
+}
+
+Status Maintenance::CheckFreeSpace() {
+  ASSIGN_OR_RETURN(const DiskSpace space,
+                   context_.environment.file_system.GetDiskSpace(context_.directory.GetPath()));
+  available_bytes_ = space.available_bytes;
+  const bool is_low = space.available_bytes < context_.options.minimum_free_space_bytes;
+  context_.sequencer.SetDiskSpaceLow(is_low);
+  if (is_space_low_.exchange(is_low) != is_low) {
+    spdlog::warn("{} MiB of disk space are free: commits are {}", space.available_bytes >> 20,
+                 is_low ? "refused" : "accepted again");
+  }
+  return MakeOkStatus();
+}
+
+bool Maintenance::NeedsEngineSync(LogIndex purge_index) const {
+  const LogIndex applied_index = applier_.GetAppliedIndex();
+  if (applied_index <= durable_index_) return false;
+  const CommitOptions& options = context_.options;
+  return purge_index > durable_index_ ||
+         applier_.GetMembershipAt(applied_index).index > durable_index_ ||
+         context_.GetTime() - durable_time_ >= options.engine_sync_interval ||
+         context_.logged_bytes - durable_logged_bytes_ >= options.engine_sync_size_bytes;
+}
+
+Status Maintenance::SyncEngine() {
+  RETURN_IF_ERROR(context_.engine_sync_timer.MeasureStep([this] { return engine_.Sync(); }));
+  return StoreDurablePoint();
+}
+
+// Each sync flushes what was written during the previous one, so their durations shrink.
+void Maintenance::DrainMemtable(Task on_drained) {
+  executor_.Post([this, on_drained = std::move(on_drained)]() mutable {
+    for (int sync_count = 0; sync_count < kMaximumDrainSyncCount; ++sync_count) {
+      const MonotonicTime start_time = context_.GetTime();
+      Status status = context_.engine_sync_timer.MeasureStep([this] { return engine_.Sync(); });
+      if (!status.IsOk()) return handle_failure_(std::move(status));
+      if (context_.GetTime() - start_time < kShortSyncDuration) break;
+    }
+    on_drained();
+  });
+}
+
+Status Maintenance::StoreDurablePoint() {
+  const LogIndex applied_index = applier_.GetAppliedIndex();
+  const LogIndex index = std::min(engine_.GetDurableIndex(), applied_index);
+  if (index > durable_index_ || applied_index == durable_index_) {
+    durable_time_ = context_.GetTime();
+    durable_logged_bytes_ = context_.logged_bytes;
+  }
+  if (index <= durable_index_) return MakeOkStatus();
+  const std::optional<Epoch> epoch = log_.FindEpoch(index);
+  CHECK(epoch.has_value(), "applied entry {} is not in the log", index);
+  RETURN_IF_ERROR(
+      context_.directory.WriteDurablePoint({{*epoch, index}, applier_.GetMembershipAt(index)}));
+  durable_index_ = index;
+  return MakeOkStatus();
+}
+
+std::shared_ptr<void> Maintenance::RetainLog() {
+  std::shared_ptr<void> holder = std::make_shared<char>();
+  const std::lock_guard lock(mutex_);
+  retentions_.push_back({durable_index_, holder, context_.GetTime() + kRetentionGracePeriod});
+  return holder;
+}
+
+bool Maintenance::DiscardDamagedEntry(LogIndex index) {
+  if (index > durable_index_) return false;
+  damaged_index_ = index;
+  return true;
+}
+
+// Returns the highest index that neither a checkpoint nor a reachable replica needs.
+LogIndex Maintenance::GetRetainedIndex() {
+  LogIndex index{UINT64_MAX};
+  driver_.HandleInput([&](Raft& raft, MonotonicTime) {
+    for (const ReplicaStatus& replica : raft.GetReplicaStatuses()) {
+      if (replica.is_active && !replica.needs_seed) index = std::min(index, replica.durable_index);
+    }
+  });
+  const MonotonicTime now = context_.GetTime();
+  const std::lock_guard lock(mutex_);
+  for (LogRetention& retention : retentions_) {
+    if (!retention.holder.expired()) retention.expiry = now + kRetentionGracePeriod;
+    index = std::min(index, retention.index);
+  }
+  std::erase_if(retentions_, [&](const LogRetention& retention) { return retention.expiry < now; });
+  return index;
+}
+
+// Returns the end of the last segment that can be purged once the engine is synced.
+LogIndex Maintenance::FindPurgeIndex() {
+  const std::vector<SegmentSummary> segments = log_.ListSegments();
+  const LogIndex required_index = std::min(applier_.GetAppliedIndex(), context_.purge_limit.load());
+  const LogIndex retained_index = GetRetainedIndex();
+  const WallTime now = context_.environment.clock.GetWallTime();
+  uint64_t size_bytes = 0;
+  for (const SegmentSummary& segment : segments) size_bytes += segment.size_bytes;
+
+  LogIndex purge_index{};
+  for (const SegmentSummary& segment : std::span(segments).first(segments.size() - 1)) {
+    const bool is_expired = now - segment.last_entry_time >= context_.options.log_retention &&
+                            segment.last_index <= retained_index;
+    const bool is_forced = size_bytes > context_.options.log_retention_size_bytes ||
+                           is_space_low_ || segment.first_index <= damaged_index_;
+    if (segment.last_index > required_index || !(is_expired || is_forced)) break;
+    // The founding entry has no time, so its segment expires with the next one.
+    if (is_forced || segment.last_entry_time != WallTime()) purge_index = segment.last_index;
+    size_bytes -= segment.size_bytes;
+  }
+  return purge_index;
+}
+
+void Maintenance::PurgeLog(LogIndex purge_index) {
+  if (purge_index <= purged_index_ || purge_index > durable_index_) return;
+  purged_index_ = purge_index;
+  driver_.HandleInput([&](Raft& raft, MonotonicTime) { raft.HandleLogPurged(purge_index); });
+  log_writer_.EnqueueOperation([this, purge_index] {
+    const size_t segment_count = log_.ListSegments().size();
+    RETURN_IF_ERROR(log_.PurgeThrough(purge_index));
+    context_.purged_segment_count += segment_count - log_.ListSegments().size();
+    return MakeOkStatus();
+  });
+}
+
+// Confirms the tail of an idle log, and rotates an expired or damaged open segment for its purge.
+void Maintenance::CloseIdleLog() {
+  const LogPosition last_position = log_.GetLastPosition();
+  if (std::exchange(previous_last_position_, last_position) == last_position &&
+      std::exchange(confirmed_position_, last_position) != last_position) {
+    log_writer_.EnqueueOperation([this] { return log_.ConfirmTail(); });
+  }
+  const SegmentSummary segment = log_.ListSegments().back();
+  const bool is_expired = segment.last_entry_time != WallTime() &&
+                          context_.environment.clock.GetWallTime() - segment.last_entry_time >=
+                              std::max(context_.options.log_retention, kMinimumRotationAge);
+  if (segment.last_index >= segment.first_index &&
+      (is_expired || segment.first_index <= damaged_index_)) {
+    log_writer_.EnqueueOperation([this] { return log_.Rotate(); });
+  }
+}
+
+void Maintenance::FillStatus(CommitNodeStatus& status) const {
+  status.engine_durable_index = durable_index_;
+  status.is_disk_space_low = is_space_low_;
+  status.available_disk_bytes = available_bytes_;
+}
+
+}  // namespace tallydb

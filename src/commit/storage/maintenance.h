@@ -1,0 +1,81 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <mutex>
+
+#include "commit/node_context.h"
+#include "commit/pipeline/applier.h"
+#include "commit/pipeline/log_writer.h"
+#include "commit/pipeline/replication_driver.h"
+#include "commit/stoppable_executor.h"
+
+namespace tallydb {
+
+// The periodic work off the commit path: advances engine_durable_index, purges the log and watches
+// the free space. Thread-safe.
+class Maintenance {
+ public:
+  Maintenance(NodeContext& context, Storage& storage, Applier& applier, LogWriter& log_writer,
+              ReplicationDriver& driver, const DurablePoint& durable_point,
+              FailureHandler handle_failure);
+
+  void Start();
+  void Stop() { executor_.Stop(); }
+  // Makes every applied entry durable in the engine. Blocks. Call after Stop.
+  Status SyncEngine();
+  // Syncs the engine until the memtable is nearly empty, then calls `on_drained`.
+  void DrainMemtable(Task on_drained);
+
+  // Keeps the entries after the current engine_durable_index, within the size limit of the log, as
+  // long as the result lives and for a grace period afterwards.
+  std::shared_ptr<void> RetainLog();
+  // Has the segment of the unreadable entry at `index` purged, so that replicas are seeded instead.
+  // Returns false if recovery still needs that entry.
+  bool DiscardDamagedEntry(LogIndex index);
+
+  // Sets the fields about engine_durable_index and the free space.
+  void FillStatus(CommitNodeStatus& status) const;
+
+ private:
+  struct LogRetention {
+    LogIndex index;
+    std::weak_ptr<void> holder;
+    MonotonicTime expiry;
+  };
+
+  void RunPeriodically();
+  Status RunOnce();
+  Status CheckFreeSpace();
+  bool NeedsEngineSync(LogIndex purge_index) const;
+  Status StoreDurablePoint();
+  LogIndex GetRetainedIndex();
+  LogIndex FindPurgeIndex();
+  void PurgeLog(LogIndex purge_index);
+  void CloseIdleLog();
+
+  NodeContext& context_;
+  Log& log_;
+  Engine& engine_;
+  Applier& applier_;
+  LogWriter& log_writer_;
+  ReplicationDriver& driver_;
+  const FailureHandler handle_failure_;
+  std::atomic<LogIndex> durable_index_;
+  std::atomic<LogIndex> damaged_index_{};
+  std::atomic<uint64_t> available_bytes_ = 0;
+  std::atomic<bool> is_space_low_ = false;
+
+  std::mutex mutex_;
+  std::vector<LogRetention> retentions_;
+
+  // Used only on the executor.
+  MonotonicTime durable_time_;         // When no applied entry was last known to be undurable.
+  uint64_t durable_logged_bytes_ = 0;  // NodeContext::logged_bytes at that time.
+  LogIndex purged_index_{};
+  LogPosition previous_last_position_;
+  LogPosition confirmed_position_;
+  StoppableExecutor executor_;
+};
+
+}  // namespace tallydb

@@ -1,0 +1,213 @@
+#include <gmock/gmock.h>
+
+#include <cerrno>
+
+#include "commit/storage/verification.h"
+#include "commit/testing/simulated_group.h"
+
+namespace tallydb {
+namespace {
+
+using namespace std::chrono_literals;
+
+class RecoveryTest : public SimulatedGroupTest {
+ protected:
+  Result<VerificationReport> Verify(size_t index) {
+    return VerifyDataDirectory(GetFileSystem(index), *machines_[index].engine_factory, kDirectory);
+  }
+
+  // Returns once a put of `name` has passed stage 2 on the node, whose `executor_name` is stalled.
+  void PrepareWithStalledStage(size_t index, const char* executor_name, std::string_view name) {
+    machines_[index].process->StallExecutor(executor_name, 1h);
+    ASSERT_TRUE(Sequence(index, {.mutation_list = MakePut(name, "1")}).IsOk());
+    scheduler_.RunFor(50ms);
+  }
+
+  // Inverts a bit of the only copy of `text` in the log.
+  void CorruptLogText(size_t index, std::string_view text) {
+    const std::string directory = JoinPath(kDirectory, "log");
+    const Result<std::vector<std::string>> names = GetFileSystem(index).ListDirectory(directory);
+    for (const std::string& name : *names) {
+      const std::string path = JoinPath(directory, name);
+      const size_t offset = ReadWholeFile(GetFileSystem(index), path)->find(text);
+      if (offset != std::string::npos) return GetFileSystem(index).CorruptByte(path, offset);
+    }
+    FAIL() << "the log does not contain " << text;
+  }
+
+  void WriteToEngine(size_t index, const Mutation& mutation) {
+    const Result<std::unique_ptr<Engine>> engine = machines_[index].engine_factory->OpenEngine(
+        JoinPath(kDirectory, "engine"), EngineOpenMode::kReadWrite);
+    ASSERT_OK((*engine)->Write((*engine)->GetHighestWrittenIndex(), {&mutation, 1}));
+    ASSERT_OK((*engine)->Sync());
+  }
+};
+
+TEST_F(RecoveryTest, RollsBackAPreparedGroupThatIsNotInTheLog) {
+  StartGroup(1);
+  PrepareWithStalledStage(0, "log-write", "unlogged");
+  ASSERT_OK(OpenNode(0));
+  WaitForPrimary();
+  EXPECT_EQ(ReadValue(0, "unlogged"), std::nullopt);
+  EXPECT_THAT(GetStatus(0).recovery, testing::FieldsAre(0, 1, 0));
+}
+
+TEST_F(RecoveryTest, CommitsAPreparedGroupThatIsInTheLog) {
+  StartGroup(1);
+  PrepareWithStalledStage(0, "apply", "logged");
+  ASSERT_OK(OpenNode(0));
+  WaitForPrimary();
+  EXPECT_EQ(ReadValue(0, "logged"), "1");
+  EXPECT_THAT(GetStatus(0).recovery, testing::FieldsAre(1, 0, 0));
+}
+
+TEST_F(RecoveryTest, LeavesAnUnreplicatedEntryInDoubtUntilAPrimaryTruncatesIt) {
+  const size_t old_primary = StartGroup(4);
+  network_.IsolateAddress(GetAddress(old_primary));
+  PrepareWithStalledStage(old_primary, "apply", "unreplicated");
+  ASSERT_OK(OpenNode(old_primary));
+  scheduler_.RunFor(5s);
+  EXPECT_THAT(GetStatus(old_primary).recovery, testing::FieldsAre(0, 0, 1));
+  EXPECT_EQ(GetNode(old_primary).GetReadView(), nullptr);
+
+  network_.HealLinks();
+  ASSERT_TRUE(WaitUntilConverged());
+  EXPECT_THAT(GetStatus(old_primary).recovery, testing::FieldsAre(0, 1, 0));
+  EXPECT_EQ(ReadValue(old_primary, "unreplicated"), std::nullopt);
+}
+
+TEST_F(RecoveryTest, KeepsTheNewestAcknowledgedValueThroughRepeatedPowerLoss) {
+  options_.log_retention = 0s;
+  options_.engine_sync_interval = 100ms;
+  options_.maintenance_interval = 20ms;
+  options_.log_segment_size_bytes = 16 << 10;
+  size_t primary = StartGroup(4);
+  int counter = 0;
+  for (int round = 0; round < 20; ++round) {
+    for (int count = 0; count < 40; ++count) {
+      ASSERT_OK(CommitPut(primary, "counter", std::to_string(++counter)));
+    }
+    for (size_t index = 0; index < 4; ++index) {
+      CutPower(index);
+      EXPECT_OK(Verify(index).GetStatus());
+    }
+    for (size_t index = 0; index < 4; ++index) ASSERT_OK(OpenNode(index));
+    ASSERT_TRUE(WaitUntilConverged());
+    for (size_t index = 0; index < 4; ++index) {
+      ASSERT_EQ(ReadValue(index, "counter"), std::to_string(counter));
+    }
+    primary = WaitForPrimary();
+  }
+  EXPECT_GT(GetStatus(primary).first_log_index, LogIndex{1});
+}
+
+TEST_F(RecoveryTest, SurvivesPowerLossAtEachOperationOfRecovery) {
+  StartGroup(1);
+  ASSERT_OK(CommitPut(0, "acknowledged", "1"));
+  PrepareWithStalledStage(0, "log-write", "unlogged");
+  KillNode(0);
+  const std::unique_ptr<SimulatedFileSystem> crashed_disk = GetFileSystem(0).Clone();
+  for (int allowed_count = 0, remaining_count = -1; remaining_count < 0; ++allowed_count) {
+    machines_[0].file_system = crashed_disk->Clone(allowed_count);
+    remaining_count = allowed_count;
+    GetFileSystem(0).SetFaultInjector(
+        [&](FileOperation, const std::string&) { return --remaining_count < 0 ? EIO : 0; });
+    if (OpenNode(0).IsOk()) scheduler_.RunFor(100ms);
+    GetFileSystem(0).SetFaultInjector(nullptr);
+    CutPower(0);
+    ASSERT_OK(OpenNode(0)) << allowed_count;
+    WaitForPrimary();
+    EXPECT_EQ(ReadValue(0, "acknowledged"), "1");
+    EXPECT_EQ(ReadValue(0, "unlogged"), std::nullopt);
+    KillNode(0);
+  }
+}
+
+TEST_F(RecoveryTest, ReplaysNothingAfterACleanShutdown) {
+  StartGroup(1);
+  ASSERT_OK(CommitPut(0, "a", "1"));
+  ASSERT_OK(GetNode(0).Shutdown());
+  CutPower(0, PowerLossMode::kDropUnsynced);
+  ASSERT_OK(OpenNode(0));
+  WaitForPrimary();
+  EXPECT_EQ(ReadValue(0, "a"), "1");
+  EXPECT_EQ(GetStatus(0).statistics.applied_mutation_count, 0);
+}
+
+TEST_F(RecoveryTest, RefusesADamagedLogOnTheOnlyVoter) {
+  StartGroup(1);
+  ASSERT_OK(CommitPut(0, "a", "damaged value"));
+  ASSERT_OK(CommitPut(0, "b", "2"));
+  KillNode(0);
+  CorruptLogText(0, "damaged value");
+  EXPECT_EQ(OpenNode(0).GetCode(), StatusCode::kDataCorrupted);
+  EXPECT_EQ(Verify(0).GetStatus().GetCode(), StatusCode::kDataCorrupted);
+}
+
+TEST_F(RecoveryTest, RefusesAnEngineThatIsOlderThanItsDurablePoint) {
+  StartGroup(1);
+  ASSERT_OK(CommitPut(0, "balance", "100"));
+  const std::string image_path = JoinPath(kDirectory, "engine/image");
+  const std::string old_image = *ReadWholeFile(GetFileSystem(0), image_path);
+  ASSERT_OK(CommitPut(0, "balance", "0"));
+  ASSERT_OK(GetNode(0).Shutdown());
+  KillNode(0);
+  ASSERT_OK(WriteSyncedFile(GetFileSystem(0), image_path, old_image));
+  EXPECT_EQ(OpenNode(0).GetCode(), StatusCode::kDataCorrupted);
+}
+
+TEST_F(RecoveryTest, RepairsADamagedLogFromAPeer) {
+  const size_t primary = StartGroup(4);
+  ASSERT_OK(CommitPut(primary, "a", "damaged value"));
+  ASSERT_OK(CommitPut(primary, "b", "2"));
+  CutPower(primary, PowerLossMode::kDropUnsynced);
+  CorruptLogText(primary, "damaged value");
+  ASSERT_OK(OpenNode(primary));
+  ASSERT_TRUE(WaitUntilConverged());
+  EXPECT_EQ(ReadValue(primary, "a"), "damaged value");
+  KillNode(primary);
+  EXPECT_OK(Verify(primary).GetStatus());
+}
+
+TEST_F(RecoveryTest, SeedsAReplicaThatNeedsADamagedEntry) {
+  const size_t primary = StartGroup(4);
+  const size_t replica = (primary + 1) % 4;
+  KillNode(replica);
+  ASSERT_OK(CommitPut(primary, "a", "damaged value"));
+  options_.log_cache_size_bytes = 0;
+  scheduler_.RunFor(2 * options_.engine_sync_interval);
+  for (size_t index = 0; index < 4; ++index) {
+    if (index == replica) continue;
+    ASSERT_OK(OpenNode(index));
+    CorruptLogText(index, "damaged value");
+  }
+  WaitForPrimary();
+  ASSERT_OK(OpenNode(replica));
+  ASSERT_TRUE(WaitUntilConverged());
+  EXPECT_EQ(ReadValue(replica, "a"), "damaged value");
+  EXPECT_EQ(GetStatus(replica).statistics.seed_count, 1);
+}
+
+TEST_F(RecoveryTest, VerificationFindsAChangedAnExtraAndAMissingRow) {
+  StartGroup(1);
+  ASSERT_OK(CommitPut(0, "a", "old"));
+  ASSERT_OK(CommitPut(0, "a", "new"));
+  ASSERT_OK(GetNode(0).Shutdown());
+  KillNode(0);
+  const Result<VerificationReport> report = Verify(0);
+  ASSERT_OK(report.GetStatus());
+  EXPECT_EQ(report->record_count, 2);
+  EXPECT_EQ(report->compared_key_count, 1);
+
+  const std::string key = MakeKey(kFirstUserKeyspace, "a");
+  WriteToEngine(0, {MutationType::kPut, key, "old"});
+  EXPECT_THAT(Verify(0).GetStatus().ToString(), testing::HasSubstr("the value differs"));
+  WriteToEngine(0, {MutationType::kDelete, key});
+  EXPECT_THAT(Verify(0).GetStatus().ToString(), testing::HasSubstr("the engine lacks it"));
+  WriteToEngine(0, {MutationType::kPut, key, "new"});
+  WriteToEngine(0, {MutationType::kPut, MakeKey(kFirstUserKeyspace, "extra"), "1"});
+  EXPECT_THAT(Verify(0).GetStatus().ToString(), testing::HasSubstr("no log entry wrote it"));
+}
+
+}  // namespace
+}  // namespace tallydb

@@ -1,0 +1,268 @@
+#include "commit/storage/verification.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "commit/pipeline/commit_group.h"
+#include "commit/storage/data_directory.h"
+#include "commit/storage/offline_log.h"
+
+namespace tallydb {
+namespace {
+
+// The memory of a LogModel; a log with more keys takes several passes.
+constexpr uint64_t kModelBytesPerPass = uint64_t{256} << 20;
+constexpr uint64_t kModelOverheadBytesPerKey = 96;
+
+// Each node deletes obsolete chunk rows at a time of its own.
+bool IsComparable(KeyspaceId keyspace) {
+  return keyspace != kEngineMetadataKeyspace && keyspace != kChunkKeyspace;
+}
+
+Status VisitComparableRows(const EngineSnapshot& snapshot,
+                           absl::FunctionRef<Status(std::string_view, std::string_view)> visitor) {
+  const KeyRange ranges[] = {
+      {MakeKeyspaceRange(kEngineMetadataKeyspace).end, MakeKey(kChunkKeyspace)},
+      {MakeKeyspaceRange(kChunkKeyspace).end, MakeKey(KeyspaceId{UINT32_MAX})}};
+  for (const KeyRange& range : ranges) {
+    const auto cursor = snapshot.OpenCursor(range, ScanDirection::kForward);
+    while (true) {
+      ASSIGN_OR_RETURN(const ReadOutcome outcome, cursor->Advance(ReadTier::kAllowDisk));
+      if (outcome != ReadOutcome::kFound) break;
+      RETURN_IF_ERROR(visitor(cursor->GetKey(), cursor->GetValue()));
+    }
+  }
+  return MakeOkStatus();
+}
+
+// The checksum of a value, or nullopt for an absent key.
+using RowImage = std::optional<uint64_t>;
+
+// Computes from the log which images of each key the engine can hold, for the keys of one pass. It
+// shares no code with the applier beyond the decoders.
+//
+// Up to engine_durable_index the last image replaces all earlier ones. A crash can keep any later
+// write up to the engine's highest written index, so each of those adds an alternative.
+class LogModel {
+ public:
+  LogModel(const VerificationReport& report, uint64_t pass, uint64_t pass_count)
+      : report_(report), pass_(pass), pass_count_(pass_count) {}
+
+  Status AddEntry(const Log& log, const LogEntry& entry) {
+    if (entry.GetType() != EntryType::kCommitGroup) return MakeOkStatus();
+    CommitGroupReader reader(entry.GetPayload());
+    while (const std::optional<GroupRecord> record = reader.ReadRecord()) {
+      if (record->type == GroupRecordType::kLargeWriteChunk) {
+        chunk_indexes_[*record->large_write_id].emplace(record->chunk_number, entry.GetIndex());
+        continue;
+      }
+      if (record->CommitsLargeWrite()) RETURN_IF_ERROR(AddLargeWrite(log, *record, entry));
+      RETURN_IF_ERROR(AddMutations(record->mutation_list, entry.GetIndex()));
+    }
+    return reader.GetStatus();
+  }
+
+  Status Compare(const EngineSnapshot& snapshot, uint64_t& compared_key_count) const {
+    uint64_t remaining_key_count = keys_.size();
+    compared_key_count += keys_.size();
+    if (report_.is_log_complete) {
+      RETURN_IF_ERROR(VisitComparableRows(snapshot, [&](auto key, auto value) {
+        if (!IsInPass(key)) return MakeOkStatus();
+        const auto found = keys_.find(absl::string_view(key.data(), key.size()));
+        if (found == keys_.end()) return MakeMismatchError(key, "no log entry wrote it");
+        --remaining_key_count;
+        return CheckImage(key, found->second, ComputeChecksum(value));
+      }));
+      if (remaining_key_count == 0) return MakeOkStatus();
+    }
+    // In key order, each block is read from the disk once.
+    std::vector<std::pair<std::string_view, const KeyHistory*>> sorted_keys;
+    sorted_keys.reserve(keys_.size());
+    for (const auto& [key, history] : keys_) sorted_keys.emplace_back(key, &history);
+    std::ranges::sort(sorted_keys);
+    std::string value;
+    for (const auto& [key, history] : sorted_keys) {
+      ASSIGN_OR_RETURN(const ReadOutcome outcome, snapshot.Get(key, ReadTier::kAllowDisk, value));
+      RETURN_IF_ERROR(CheckImage(
+          key, *history, outcome == ReadOutcome::kFound ? ComputeChecksum(value) : RowImage()));
+    }
+    return MakeOkStatus();
+  }
+
+ private:
+  struct KeyHistory {
+    LogIndex durable_index{};  // The last durable entry that wrote the key, if it is retained.
+    absl::InlinedVector<RowImage, 1> images;
+  };
+
+  bool IsInPass(std::string_view key) const {
+    return pass_count_ == 1 || ComputeChecksum(key) % pass_count_ == pass_;
+  }
+
+  Status AddLargeWrite(const Log& log, const GroupRecord& commit, const LogEntry& entry) {
+    const std::map<uint32_t, LogIndex>& chunks = chunk_indexes_[*commit.large_write_id];
+    // Purged chunks can have overwritten any key, so earlier images prove nothing.
+    if (!chunks.contains(0) && !report_.is_log_complete) unknown_write_index_ = entry.GetIndex();
+    for (const auto& [number, index] : chunks) {
+      ASSIGN_OR_RETURN(const std::vector<LogEntry> entries, log.ReadEntries(index, index, 1));
+      CommitGroupReader reader(entries.front().GetPayload());
+      while (const std::optional<GroupRecord> record = reader.ReadRecord()) {
+        if (record->type == GroupRecordType::kLargeWriteChunk &&
+            record->large_write_id == commit.large_write_id && record->chunk_number == number) {
+          RETURN_IF_ERROR(AddMutations(record->mutation_list, entry.GetIndex()));
+        }
+      }
+    }
+    return MakeOkStatus();
+  }
+
+  Status AddMutations(std::string_view mutation_list, LogIndex index) {
+    ByteReader reader(mutation_list);
+    while (const std::optional<Mutation> mutation = ReadMutation(reader)) {
+      if (mutation->type == MutationType::kDropKeyspace) {
+        drop_indexes_.emplace(GetKeyspace(mutation->key), index);
+      } else if (IsComparable(GetKeyspace(mutation->key)) && IsInPass(mutation->key)) {
+        AddImage(*mutation, index);
+      }
+    }
+    if (!reader.HasFailed()) return MakeOkStatus();
+    return MakeError(StatusCode::kDataCorrupted, "log entry {} has a malformed mutation list",
+                     index);
+  }
+
+  void AddImage(const Mutation& mutation, LogIndex index) {
+    const auto [found, is_new] = keys_.try_emplace(std::string(mutation.key));
+    KeyHistory& history = found->second;
+    if (index <= report_.engine_durable_index) {
+      history.durable_index = index;
+      history.images.clear();
+    } else if (is_new) {
+      history.images.emplace_back();
+    }
+    history.images.push_back(mutation.type == MutationType::kPut ? ComputeChecksum(mutation.value)
+                                                                 : RowImage());
+  }
+
+  Status CheckImage(std::string_view key, const KeyHistory& history, RowImage image) const {
+    if (const auto drop = drop_indexes_.find(GetKeyspace(key)); drop != drop_indexes_.end()) {
+      if (!image) return MakeOkStatus();
+      if (drop->second <= report_.engine_durable_index) {
+        return MakeMismatchError(key, "its keyspace was dropped");
+      }
+    }
+    const bool is_durable_image_known =
+        report_.is_log_complete ||
+        (history.durable_index != LogIndex{} && history.durable_index >= unknown_write_index_);
+    if (!is_durable_image_known || std::ranges::count(history.images, image) > 0) {
+      return MakeOkStatus();
+    }
+    return MakeMismatchError(key, image ? "the value differs" : "the engine lacks it");
+  }
+
+  static Status MakeMismatchError(std::string_view key, std::string_view reason) {
+    return MakeError(StatusCode::kDataCorrupted,
+                     "the engine differs from a replay of the log at key {}: {}",
+                     absl::BytesToHexString({key.data(), key.size()}), reason);
+  }
+
+  const VerificationReport& report_;
+  const uint64_t pass_;
+  const uint64_t pass_count_;
+  absl::flat_hash_map<std::string, KeyHistory> keys_;
+  std::map<KeyspaceId, LogIndex> drop_indexes_;
+  std::map<LargeWriteId, std::map<uint32_t, LogIndex>> chunk_indexes_;
+  LogIndex unknown_write_index_{};
+};
+
+Status MeasureEntry(const LogEntry& entry, uint64_t& record_count, uint64_t& model_size_bytes) {
+  if (entry.GetType() != EntryType::kCommitGroup) return MakeOkStatus();
+  CommitGroupReader reader(entry.GetPayload());
+  while (const std::optional<GroupRecord> record = reader.ReadRecord()) {
+    ++record_count;
+    ByteReader mutations(record->mutation_list);
+    while (const std::optional<Mutation> mutation = ReadMutation(mutations)) {
+      model_size_bytes += kModelOverheadBytesPerKey + mutation->key.size();
+    }
+  }
+  return reader.GetStatus();
+}
+
+}  // namespace
+
+Result<std::map<KeyspaceId, KeyspaceChecksum>> ComputeKeyspaceChecksums(
+    const EngineSnapshot& snapshot) {
+  std::map<KeyspaceId, KeyspaceChecksum> checksums;
+  RETURN_IF_ERROR(VisitComparableRows(snapshot, [&](std::string_view key, std::string_view value) {
+    KeyspaceChecksum& keyspace = checksums[GetKeyspace(key)];
+    ++keyspace.row_count;
+    keyspace.checksum = ComputeChecksum(value, ComputeChecksum(key, keyspace.checksum));
+    return MakeOkStatus();
+  }));
+  return checksums;
+}
+
+Result<VerificationReport> VerifyDataDirectory(FileSystem& file_system,
+                                               EngineFactory& engine_factory,
+                                               const std::string& data_directory,
+                                               const std::function<void(double)>& report_progress) {
+  const DataDirectory directory(file_system, data_directory);
+  ASSIGN_OR_RETURN(const bool is_installing_seed, directory.IsInstallingSeed());
+  if (is_installing_seed) {
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "node {} stopped while it installed a seed; start it once before verify",
+                     data_directory);
+  }
+  ASSIGN_OR_RETURN(const std::unique_ptr<Log> log, OpenLogReadOnly(file_system, data_directory));
+  RETURN_IF_ERROR(directory.ReadRaftState().GetStatus());
+  ASSIGN_OR_RETURN(const DurablePoint point, directory.ReadDurablePoint());
+  ASSIGN_OR_RETURN(const std::unique_ptr<Engine> engine,
+                   engine_factory.OpenEngine(directory.GetEnginePath(), EngineOpenMode::kReadOnly));
+  RETURN_IF_ERROR(engine->VerifyChecksums());
+
+  VerificationReport report{
+      .first_log_index = log->GetStartPosition().index + 1,
+      .last_log_index = log->GetLastPosition().index,
+      .engine_durable_index = std::max(point.position.index, engine->GetDurableIndex()),
+      .is_log_complete = log->GetStartPosition().index == LogIndex{},
+      .prepared_branch_count = engine->ListPrepared().size()};
+  if (log->FindEpoch(point.position.index) != point.position.epoch) {
+    return MakeError(
+        StatusCode::kDataCorrupted,
+        "the log holds entries {} to {}, which do not continue engine_durable_index {}",
+        report.first_log_index, report.last_log_index, point.position.index);
+  }
+  uint64_t model_size_bytes = 0;
+  RETURN_IF_ERROR(
+      VisitEntries(*log, report.first_log_index, report.last_log_index, [&](const LogEntry& entry) {
+        return MeasureEntry(entry, report.record_count, model_size_bytes);
+      }));
+
+  RETURN_IF_ERROR(CheckEngineHoldsPoint(*engine, point));
+  const LogIndex held_index =
+      std::max(report.engine_durable_index, engine->GetHighestWrittenIndex());
+  // A new seed holds rows of entries that its log has not received yet.
+  if (held_index > report.last_log_index) {
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "the engine holds entry {}, but the log ends at entry {}; the node must catch "
+                     "up from its peers before verify",
+                     held_index, report.last_log_index);
+  }
+  const std::shared_ptr<const EngineSnapshot> snapshot = engine->TakeSnapshot();
+  const uint64_t pass_count = model_size_bytes / kModelBytesPerPass + 1;
+  for (uint64_t pass = 0; pass < pass_count; ++pass) {
+    if (report_progress) report_progress(static_cast<double>(pass + 1) / (pass_count + 1));
+    LogModel model(report, pass, pass_count);
+    RETURN_IF_ERROR(
+        VisitEntries(*log, report.first_log_index, held_index,
+                     [&](const LogEntry& entry) { return model.AddEntry(*log, entry); }));
+    RETURN_IF_ERROR(model.Compare(*snapshot, report.compared_key_count));
+  }
+  if (report_progress) report_progress(1);
+  return report;
+}
+
+}  // namespace tallydb
