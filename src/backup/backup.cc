@@ -11,8 +11,8 @@
 #include "backup/log_service.h"
 #include "base/socket.h"
 #include "commit/commit_node.h"
-#include "replication/file_transfer.h"
-#include "replication/tcp_transport.h"
+#include "replication/file_transfer/file_transfer.h"
+#include "replication/transport/tcp_transport.h"
 
 namespace tallydb::backup {
 namespace {

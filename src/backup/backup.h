@@ -7,7 +7,7 @@
 
 #include "backup/repository.h"
 #include "engine/engine.h"
-#include "replication/transport.h"
+#include "replication/transport/transport.h"
 
 namespace tallydb::backup {
 

@@ -1,7 +1,7 @@
 #include "backup/log_service.h"
 
 #include "backup/entry_files.h"
-#include "replication/tcp_transport.h"
+#include "replication/transport/tcp_transport.h"
 
 namespace tallydb::backup {
 namespace {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "commit/commit_node.h"
-#include "replication/transport.h"
+#include "replication/transport/transport.h"
 
 namespace tallydb::backup {
 

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/status.h"
-#include "replication/tcp_transport.h"
+#include "replication/transport/tcp_transport.h"
 #include "server/admin_protocol.h"
 
 namespace tallydb::cli {

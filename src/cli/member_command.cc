@@ -2,7 +2,7 @@
 #include "cli/admin_target.h"
 #include "cli/command.h"
 #include "cli/progress.h"
-#include "replication/membership.h"
+#include "replication/membership/membership.h"
 
 namespace tallydb::cli {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "cli/admin_client.h"
-#include "replication/membership.h"
+#include "replication/membership/membership.h"
 
 namespace tallydb::cli {
 namespace {

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "base/file_system.h"
-#include "replication/membership.h"
+#include "replication/membership/membership.h"
 #include "server/toml_file.h"
 
 namespace tallydb::cli {

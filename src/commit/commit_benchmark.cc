@@ -18,7 +18,7 @@
 #include "commit/commit_node.h"
 #include "commit/storage/verification.h"
 #include "engine/rocksdb_engine.h"
-#include "replication/tcp_transport.h"
+#include "replication/transport/tcp_transport.h"
 
 namespace tallydb {
 namespace {

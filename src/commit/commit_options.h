@@ -10,8 +10,8 @@
 #include "base/executor.h"
 #include "base/file_system.h"
 #include "engine/engine.h"
-#include "replication/membership.h"
-#include "replication/transport.h"
+#include "replication/membership/membership.h"
+#include "replication/transport/transport.h"
 
 namespace tallydb {
 

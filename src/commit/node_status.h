@@ -10,9 +10,9 @@
 #include "base/ids.h"
 #include "commit/commit_service.h"
 #include "engine/engine.h"
-#include "replication/file_transfer.h"
-#include "replication/membership.h"
-#include "replication/raft_types.h"
+#include "replication/file_transfer/file_transfer.h"
+#include "replication/membership/membership.h"
+#include "replication/raft/raft_types.h"
 
 namespace tallydb {
 

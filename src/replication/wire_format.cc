@@ -3,7 +3,7 @@
 #include <string>
 #include <utility>
 
-#include "replication/raft_types.h"
+#include "replication/raft/raft_types.h"
 
 namespace tallydb {
 

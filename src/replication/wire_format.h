@@ -7,7 +7,7 @@
 
 #include "base/ids.h"
 #include "base/status.h"
-#include "replication/membership.h"
+#include "replication/membership/membership.h"
 #include "replication/replication.pb.h"
 
 namespace tallydb {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/executor.h"
-#include "replication/transport.h"
+#include "replication/transport/transport.h"
 #include "server/node_components.h"
 
 namespace tallydb {

@@ -13,7 +13,7 @@
 #include "base/wait_for_callback.h"
 #include "commit/commit_node.h"
 #include "pgwire/wire_server.h"
-#include "replication/tcp_transport.h"
+#include "replication/transport/tcp_transport.h"
 #include "server/admin_service.h"
 #include "server/client_tls.h"
 #include "server/component_options.h"

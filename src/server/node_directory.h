@@ -9,8 +9,8 @@
 
 #include "base/ids.h"
 #include "base/status.h"
-#include "replication/group_credentials.h"
-#include "replication/membership.h"
+#include "replication/membership/membership.h"
+#include "replication/transport/group_credentials.h"
 #include "server/node_config.h"
 
 namespace tallydb {

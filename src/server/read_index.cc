@@ -4,7 +4,7 @@
 
 #include "base/coding.h"
 #include "base/fiber.h"
-#include "replication/tcp_transport.h"
+#include "replication/transport/tcp_transport.h"
 
 namespace tallydb {
 namespace {

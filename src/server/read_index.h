@@ -4,7 +4,7 @@
 // been acknowledged so far (Raft's read index).
 
 #include "commit/commit_node.h"
-#include "replication/transport.h"
+#include "replication/transport/transport.h"
 
 namespace tallydb {
 

@@ -2,8 +2,8 @@
 
 #include "base/checksum.h"
 #include "fuzz_target.h"
-#include "replication/frame.h"
-#include "replication/raft.h"
+#include "replication/raft/raft.h"
+#include "replication/transport/frame.h"
 #include "replication/wire_format.h"
 
 namespace tallydb {

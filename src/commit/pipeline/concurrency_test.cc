@@ -20,8 +20,8 @@
 #include "commit/storage/data_directory.h"
 #include "engine/mutation.h"
 #include "engine/testing/memory_engine.h"
-#include "replication/tcp_transport.h"
 #include "replication/testing/reserved_port.h"
+#include "replication/transport/tcp_transport.h"
 
 namespace tallydb {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "commit/node_context.h"
 #include "commit/stoppable_executor.h"
-#include "replication/raft_types.h"
+#include "replication/raft/raft_types.h"
 
 namespace tallydb {
 

@@ -13,7 +13,7 @@
 #include "commit/pipeline/applier.h"
 #include "commit/pipeline/log_writer.h"
 #include "commit/stoppable_executor.h"
-#include "replication/raft.h"
+#include "replication/raft/raft.h"
 
 namespace tallydb {
 

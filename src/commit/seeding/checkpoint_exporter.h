@@ -7,7 +7,7 @@
 #include "commit/pipeline/applier.h"
 #include "commit/stoppable_executor.h"
 #include "commit/storage/maintenance.h"
-#include "replication/file_transfer.h"
+#include "replication/file_transfer/file_transfer.h"
 
 namespace tallydb {
 

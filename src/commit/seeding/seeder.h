@@ -9,7 +9,7 @@
 #include "commit/commit_node.h"
 #include "commit/node_context.h"
 #include "commit/stoppable_executor.h"
-#include "replication/file_transfer.h"
+#include "replication/file_transfer/file_transfer.h"
 
 namespace tallydb {
 

@@ -10,8 +10,8 @@
 #include "base/status.h"
 #include "engine/engine.h"
 #include "log/log.h"
-#include "replication/membership.h"
-#include "replication/raft_types.h"
+#include "replication/membership/membership.h"
+#include "replication/raft/raft_types.h"
 
 namespace tallydb {
 

@@ -5,7 +5,7 @@
 
 #include "commit/node_context.h"
 #include "commit/pipeline/prepared_groups.h"
-#include "replication/raft_types.h"
+#include "replication/raft/raft_types.h"
 
 namespace tallydb {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "replication/handler_registry.h"
+#include "replication/transport/handler_registry.h"
 
 namespace tallydb {
 namespace {

@@ -9,7 +9,7 @@
 #include <utility>
 
 #include "replication/testing/simulated_scheduler.h"
-#include "replication/transport.h"
+#include "replication/transport/transport.h"
 
 namespace tallydb {
 

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "replication/raft.h"
+#include "replication/raft/raft.h"
 #include "replication/testing/memory_network.h"
 
 namespace tallydb {

@@ -1,0 +1,255 @@
+#include <absl/container/btree_map.h>
+
+#include <algorithm>
+#include <atomic>
+#include <deque>
+#include <mutex>
+#include <utility>
+#include <vector>
+
+#include "replication/file_transfer/file_transfer.h"
+#include "replication/wire_format.h"
+
+namespace tallydb {
+namespace {
+
+constexpr size_t kMaximumPendingChunkCount = 4;
+// Bounds the dirty pages whose writeback could delay a log sync on the same disk.
+constexpr uint64_t kSyncIntervalBytes = 8 << 20;
+constexpr Duration kRequestTimeout = std::chrono::seconds(5);
+constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
+// A file has this suffix until it is complete and synced.
+constexpr std::string_view kPartialSuffix = ".partial";
+// While a download is incomplete, an empty file with this prefix names its FileServer.
+constexpr std::string_view kSourceMarkerPrefix = ".source-";
+
+bool IsPlainFileName(std::string_view name) {
+  return !name.empty() && !name.starts_with('.') && !name.ends_with(kPartialSuffix) &&
+         name.find_first_of(std::string_view("/\0", 2)) == std::string_view::npos;
+}
+
+}  // namespace
+
+// Requests several chunks ahead and writes them in order. Runs on executor_, except where noted.
+class FileDownload::State : public std::enable_shared_from_this<State> {
+ public:
+  State(FileDownloadOptions options, Transport& transport, FileSystem& file_system,
+        const Clock& clock, ExecutorFactory& executor_factory,
+        absl::AnyInvocable<void(Status)> callback)
+      : options_(std::move(options)),
+        transport_(transport),
+        file_system_(file_system),
+        clock_(clock),
+        callback_(std::move(callback)),
+        executor_(executor_factory.CreateExecutor("file-download")) {}
+
+  // Thread-safe. An error of `step` ends the download.
+  void PostStep(absl::AnyInvocable<Status()> step, Duration delay = Duration::zero()) {
+    const std::lock_guard lock(executor_mutex_);
+    if (executor_ == nullptr) return;
+    executor_->PostAfter(delay, [this, step = std::move(step)]() mutable {
+      if (!callback_) return;
+      Status status = step();
+      if (!status.IsOk()) Finish(std::move(status));
+    });
+  }
+
+  // Thread-safe.
+  void Cancel() {
+    std::unique_lock lock(executor_mutex_);
+    const std::unique_ptr<Executor> executor = std::move(executor_);
+    lock.unlock();
+  }
+
+  // Thread-safe.
+  FileDownloadProgress GetProgress() const { return {copied_size_bytes_, total_size_bytes_}; }
+
+  Status Start() {
+    RETURN_IF_ERROR(ParseVersionedMessage(options_.manifest, "file manifest", manifest_));
+    for (const wire::FileManifest::File& file : manifest_.files()) {
+      if (!IsPlainFileName(file.name())) {
+        return MakeError(StatusCode::kProtocolViolation, "file manifest names \"{}\"", file.name());
+      }
+      total_size_bytes_ += file.size_bytes();
+    }
+    RETURN_IF_ERROR(PrepareDirectory());
+    last_success_time_ = next_request_time_ = clock_.GetMonotonicTime();
+    return RequestChunks();
+  }
+
+ private:
+  struct Chunk {
+    int file_index = 0;
+    uint64_t offset = 0;
+    uint32_t size_bytes = 0;
+    std::optional<std::string> bytes;
+  };
+
+  std::string GetPath(std::string_view name) const { return JoinPath(options_.directory, name); }
+  std::string GetMarkerName() const {
+    return fmt::format("{}{:016x}", kSourceMarkerPrefix, manifest_.server_id());
+  }
+
+  // Removes what an earlier download left, except complete reusable files from the same server.
+  Status PrepareDirectory() {
+    RETURN_IF_ERROR(CreateDurableDirectory(file_system_, options_.directory));
+    ASSIGN_OR_RETURN(std::vector<std::string> names,
+                     file_system_.ListDirectory(options_.directory));
+    const bool has_same_source = std::erase(names, GetMarkerName()) == 1;
+    for (int index = 0; index < manifest_.files_size(); ++index) {
+      const wire::FileManifest::File& file = manifest_.files(index);
+      if (options_.is_omitted_file &&
+          options_.is_omitted_file({file.name(), file.size_bytes(), file.tail_checksum()})) {
+        total_size_bytes_ -= file.size_bytes();
+      } else if (has_same_source && options_.is_reusable_file &&
+                 options_.is_reusable_file(file.name()) && std::erase(names, file.name()) == 1) {
+        copied_size_bytes_ += file.size_bytes();
+      } else {
+        unrequested_file_indexes_.push_back(index);
+      }
+    }
+    for (const std::string& name : names) RETURN_IF_ERROR(file_system_.Remove(GetPath(name)));
+    RETURN_IF_ERROR(file_system_.SyncDirectory(options_.directory));
+    return WriteSyncedFile(file_system_, GetPath(GetMarkerName()), "");
+  }
+
+  Status RequestChunks() {
+    while (pending_chunks_.size() < kMaximumPendingChunkCount &&
+           !unrequested_file_indexes_.empty()) {
+      const int file_index = unrequested_file_indexes_.front();
+      const uint64_t file_size_bytes = manifest_.files(file_index).size_bytes();
+      const auto size_bytes = static_cast<uint32_t>(
+          std::min<uint64_t>(kFileChunkSizeBytes, file_size_bytes - request_offset_));
+      const uint64_t chunk_id = ++last_chunk_id_;
+      pending_chunks_[chunk_id] = {file_index, request_offset_, size_bytes};
+      request_offset_ += size_bytes;
+      if (request_offset_ == file_size_bytes) {
+        unrequested_file_indexes_.pop_front();
+        request_offset_ = 0;
+      }
+      PostStep([this, chunk_id] { return SendRequest(chunk_id); }, ReserveBandwidth(size_bytes));
+    }
+    if (!pending_chunks_.empty()) return MakeOkStatus();
+    RETURN_IF_ERROR(file_system_.Remove(GetPath(GetMarkerName())));
+    RETURN_IF_ERROR(file_system_.SyncDirectory(options_.directory));
+    Finish(MakeOkStatus());
+    return MakeOkStatus();
+  }
+
+  // Returns how long a request of `size_bytes` must wait.
+  Duration ReserveBandwidth(uint64_t size_bytes) {
+    if (options_.rate_limit_bytes_per_second == 0) return Duration::zero();
+    const MonotonicTime now = clock_.GetMonotonicTime();
+    const MonotonicTime request_time = std::max(now, next_request_time_);
+    next_request_time_ = request_time + Duration(std::chrono::seconds(1)) * size_bytes /
+                                            options_.rate_limit_bytes_per_second;
+    return request_time - now;
+  }
+
+  wire::ReadFileRequest MakeRequest() const {
+    wire::ReadFileRequest request;
+    request.set_server_id(manifest_.server_id());
+    request.set_export_id(manifest_.export_id());
+    return request;
+  }
+
+  Status SendRequest(uint64_t chunk_id) {
+    const Chunk& chunk = pending_chunks_.at(chunk_id);
+    wire::ReadFileRequest request = MakeRequest();
+    request.set_file_index(chunk.file_index);
+    request.set_offset(chunk.offset);
+    request.set_size_bytes(chunk.size_bytes);
+    transport_.Call(
+        options_.peer_address, kReadFileMethod, request.SerializeAsString(), kRequestTimeout,
+        [self = shared_from_this(), chunk_id](Result<std::string> response) {
+          self->PostStep([state = self.get(), chunk_id, response = std::move(response)]() mutable {
+            return state->HandleResponse(chunk_id, std::move(response));
+          });
+        });
+    return MakeOkStatus();
+  }
+
+  Status HandleResponse(uint64_t chunk_id, Result<std::string> response) {
+    const MonotonicTime now = clock_.GetMonotonicTime();
+    if (response.GetStatus().GetCode() == StatusCode::kConnectionFailure &&
+        now < last_success_time_ + options_.retry_timeout) {
+      PostStep([this, chunk_id] { return SendRequest(chunk_id); }, kRetryDelay);
+      return MakeOkStatus();
+    }
+    Chunk& chunk = pending_chunks_.at(chunk_id);
+    ASSIGN_OR_RETURN(chunk.bytes, std::move(response));
+    if (chunk.bytes->size() != chunk.size_bytes) {
+      return MakeError(StatusCode::kDataCorrupted, "{} returned {} of {} bytes of \"{}\" at {}",
+                       options_.peer_address, chunk.bytes->size(), chunk.size_bytes,
+                       manifest_.files(chunk.file_index).name(), chunk.offset);
+    }
+    last_success_time_ = now;
+    while (!pending_chunks_.empty() && pending_chunks_.begin()->second.bytes) {
+      RETURN_IF_ERROR(WriteChunk(pending_chunks_.begin()->second));
+      pending_chunks_.erase(pending_chunks_.begin());
+    }
+    return RequestChunks();
+  }
+
+  Status WriteChunk(const Chunk& chunk) {
+    const wire::FileManifest::File& description = manifest_.files(chunk.file_index);
+    const std::string path = GetPath(description.name());
+    const std::string partial_path = path + std::string(kPartialSuffix);
+    if (chunk.offset == 0) {
+      ASSIGN_OR_RETURN(file_, file_system_.OpenFile(partial_path, OpenMode::kCreate));
+    }
+    RETURN_IF_ERROR(file_->Write(chunk.offset, *chunk.bytes));
+    copied_size_bytes_ += chunk.size_bytes;
+    const uint64_t end_offset = chunk.offset + chunk.size_bytes;
+    const bool is_complete = end_offset == description.size_bytes();
+    if (is_complete || end_offset % kSyncIntervalBytes == 0) RETURN_IF_ERROR(file_->Sync());
+    if (!is_complete) return MakeOkStatus();
+    file_.reset();
+    return file_system_.Rename(partial_path, path);
+  }
+
+  void Finish(Status status) {
+    file_.reset();
+    wire::ReadFileRequest request = MakeRequest();
+    request.set_releases_export(true);
+    // If this request is lost, the export expires.
+    transport_.Call(options_.peer_address, kReadFileMethod, request.SerializeAsString(),
+                    kRequestTimeout, [](const Result<std::string>&) {});
+    std::exchange(callback_, nullptr)(std::move(status));
+  }
+
+  const FileDownloadOptions options_;
+  Transport& transport_;
+  FileSystem& file_system_;
+  const Clock& clock_;
+  absl::AnyInvocable<void(Status)> callback_;  // Null once it has run.
+
+  wire::FileManifest manifest_;
+  std::deque<int> unrequested_file_indexes_;
+  uint64_t request_offset_ = 0;  // In the first of those files.
+  absl::btree_map<uint64_t, Chunk> pending_chunks_;
+  uint64_t last_chunk_id_ = 0;
+  std::unique_ptr<File> file_;
+  MonotonicTime last_success_time_;
+  MonotonicTime next_request_time_;
+  std::atomic<uint64_t> copied_size_bytes_ = 0;
+  std::atomic<uint64_t> total_size_bytes_ = 0;
+
+  std::mutex executor_mutex_;
+  std::unique_ptr<Executor> executor_;  // Null after Cancel.
+};
+
+FileDownload::FileDownload(FileDownloadOptions options, Transport& transport,
+                           FileSystem& file_system, const Clock& clock,
+                           ExecutorFactory& executor_factory,
+                           absl::AnyInvocable<void(Status)> callback)
+    : state_(std::make_shared<State>(std::move(options), transport, file_system, clock,
+                                     executor_factory, std::move(callback))) {
+  state_->PostStep([state = state_.get()] { return state->Start(); });
+}
+
+FileDownload::~FileDownload() { state_->Cancel(); }
+
+FileDownloadProgress FileDownload::GetProgress() const { return state_->GetProgress(); }
+
+}  // namespace tallydb

@@ -1,0 +1,135 @@
+#include "replication/file_transfer/file_transfer.h"
+
+#include <gmock/gmock.h>
+
+#include "base/testing/simulated_file_system.h"
+#include "base/testing/status_assertions.h"
+#include "replication/testing/memory_network.h"
+#include "replication/wire_format.h"
+
+namespace tallydb {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+class FileTransferTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(source_disk_.CreateDirectory("/export"));
+    ASSERT_OK(WriteSyncedFile(source_disk_, "/export/1.sst", "first"));
+    while (large_content_.size() < 10 * kFileChunkSizeBytes) {
+      large_content_ += std::to_string(large_content_.size());
+    }
+    ASSERT_OK(WriteSyncedFile(source_disk_, "/export/2.sst", large_content_));
+    ASSERT_OK(WriteSyncedFile(source_disk_, "/export/EMPTY", ""));
+  }
+
+  std::string ExportFiles() {
+    return *server_->ExportDirectory("/export", 20s, [this] { ++release_count_; });
+  }
+
+  void StartDownload(std::string manifest, uint64_t rate_limit_bytes_per_second = 0) {
+    result_.reset();
+    download_ = std::make_unique<FileDownload>(
+        FileDownloadOptions{
+            .peer_address = "source",
+            .manifest = std::move(manifest),
+            .directory = "/copy",
+            .is_reusable_file = [](std::string_view name) { return name.ends_with(".sst"); },
+            .rate_limit_bytes_per_second = rate_limit_bytes_per_second},
+        *target_transport_, target_disk_, process_, process_,
+        [this](Status status) { result_ = std::move(status); });
+  }
+
+  Status WaitForResult() {
+    EXPECT_TRUE(scheduler_.RunUntil([&] { return result_.has_value(); }, 60s));
+    return result_.value_or(MakeError(StatusCode::kInternalError, "no result"));
+  }
+
+  // Leaves 1.sst complete at the target, then changes it at the source to show whether it is
+  // reread.
+  void InterruptDownload() {
+    StartDownload(ExportFiles(), 1 << 20);
+    scheduler_.RunFor(3s);
+    download_.reset();
+    ASSERT_OK(WriteSyncedFile(source_disk_, "/export/1.sst", "other"));
+  }
+
+  SimulatedScheduler scheduler_{1};
+  SimulatedProcess process_{scheduler_};
+  MemoryNetwork network_{scheduler_};
+  SimulatedFileSystem source_disk_;
+  SimulatedFileSystem target_disk_;
+  std::unique_ptr<Transport> source_transport_ = network_.CreateTransport("source", process_);
+  std::unique_ptr<Transport> target_transport_ = network_.CreateTransport("target", process_);
+  std::optional<FileServer> server_{std::in_place, *source_transport_, source_disk_, process_,
+                                    process_};
+  std::unique_ptr<FileDownload> download_;
+  std::optional<Status> result_;
+  std::string large_content_;
+  int release_count_ = 0;
+};
+
+TEST_F(FileTransferTest, CopiesDurablyThroughOutageAndReleasesExport) {
+  network_.SetConditions({.reorder_percent = 50});
+  StartDownload(ExportFiles());
+  scheduler_.RunFor(2ms);
+  network_.IsolateAddress("source");
+  scheduler_.RunFor(2s);
+  network_.HealLinks();
+  ASSERT_OK(WaitForResult());
+  target_disk_.LosePower(PowerLossMode::kDropUnsynced);
+  EXPECT_THAT(*target_disk_.ListDirectory("/copy"), ElementsAre("1.sst", "2.sst", "EMPTY"));
+  EXPECT_TRUE(*ReadWholeFile(target_disk_, "/copy/2.sst") == large_content_);
+  EXPECT_EQ(download_->GetProgress().copied_size_bytes, large_content_.size() + 5);
+  scheduler_.RunFor(1s);
+  EXPECT_EQ(release_count_, 1);
+}
+
+TEST_F(FileTransferTest, KeepsRateLimit) {
+  StartDownload(ExportFiles(), 2 << 20);
+  ASSERT_OK(WaitForResult());
+  EXPECT_GE(scheduler_.GetElapsedTime(), 5s);
+  EXPECT_LT(scheduler_.GetElapsedTime(), 6s);
+}
+
+TEST_F(FileTransferTest, ReusesCompleteFilesOfSameServer) {
+  InterruptDownload();
+  StartDownload(ExportFiles());
+  ASSERT_OK(WaitForResult());
+  EXPECT_EQ(*ReadWholeFile(target_disk_, "/copy/1.sst"), "first");
+}
+
+TEST_F(FileTransferTest, DiscardsFilesOfAnotherServer) {
+  InterruptDownload();
+  server_.emplace(*source_transport_, source_disk_, process_, process_);
+  StartDownload(ExportFiles());
+  ASSERT_OK(WaitForResult());
+  EXPECT_EQ(*ReadWholeFile(target_disk_, "/copy/1.sst"), "other");
+}
+
+TEST_F(FileTransferTest, IdleExportExpires) {
+  const std::string manifest = ExportFiles();
+  scheduler_.RunFor(21s);
+  EXPECT_EQ(release_count_, 1);
+  StartDownload(manifest);
+  EXPECT_EQ(WaitForResult().GetCode(), StatusCode::kUndefinedObject);
+}
+
+TEST_F(FileTransferTest, FailsAfterRetryTimeout) {
+  network_.IsolateAddress("source");
+  StartDownload(ExportFiles());
+  EXPECT_EQ(WaitForResult().GetCode(), StatusCode::kConnectionFailure);
+}
+
+TEST_F(FileTransferTest, RefusesNameOutsideDirectory) {
+  wire::FileManifest manifest;
+  ASSERT_TRUE(manifest.ParseFromString(ExportFiles()));
+  manifest.mutable_files(0)->set_name("../outside");
+  StartDownload(manifest.SerializeAsString());
+  EXPECT_EQ(WaitForResult().GetCode(), StatusCode::kProtocolViolation);
+}
+
+}  // namespace
+}  // namespace tallydb

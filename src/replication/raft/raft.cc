@@ -1,0 +1,281 @@
+#include "replication/raft/raft.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "replication/membership/membership_change.h"
+#include "replication/raft/raft_context.h"
+#include "replication/raft/raft_election.h"
+#include "replication/raft/raft_founder.h"
+#include "replication/raft/raft_primary.h"
+#include "replication/raft/raft_repair.h"
+#include "replication/raft/raft_replica.h"
+
+namespace tallydb {
+namespace {
+
+// Keeps the increment of an epoch from overflowing.
+constexpr uint64_t kMaximumEpoch = uint64_t{1} << 62;
+
+Status MakeNotPrimaryError(NodeId id) {
+  return MakeError(StatusCode::kConnectionFailure, "node {} is not the primary", id);
+}
+
+}  // namespace
+
+Raft::Raft(RaftOptions options, RaftInitialState initial_state, MonotonicTime now)
+    : context_(std::make_unique<RaftContext>(std::move(options), initial_state, now)),
+      election_(std::make_unique<RaftElection>(
+          *context_, /*is_first_start=*/initial_state.persistent_state.epoch == Epoch{})),
+      replica_(std::make_unique<RaftReplica>(*context_)),
+      repair_(std::make_unique<RaftRepair>(*context_)),
+      founder_(std::make_unique<RaftFounder>(*context_)) {}
+
+Raft::~Raft() = default;
+
+void Raft::HandleTimer(MonotonicTime now) {
+  AdvanceTime(now);
+  // A late timer means that this process was not running. The other nodes' messages can be waiting
+  // in its sockets, so their silence proves nothing until they have had time to arrive.
+  const Duration interval = context_->GetHeartbeatInterval();
+  if (now > GetNextDeadline() + interval && now > grace_end_ + interval) {
+    grace_end_ = now + 2 * interval;
+  }
+  const bool can_time_out = now >= grace_end_;
+  if (primary_ == nullptr) {
+    replica_->HandleTimer();
+    repair_->HandleTimer();
+    founder_->HandleTimer();
+    if (can_time_out) election_->HandleTimer();
+    BecomePrimaryIfElected();
+  } else if ((can_time_out && !primary_->HasQuorum()) ||
+             !context_->log.CanBeVoter(context_->GetSelfId())) {
+    ResignAsPrimary(NodeId{}, now);
+  } else {
+    primary_->HandleTimer();
+  }
+}
+
+Status Raft::HandleMessage(PeerMessage message, MonotonicTime now) {
+  AdvanceTime(now);
+  wire::Message header;
+  RETURN_IF_ERROR(ParseVersionedMessage(message.header, "peer message", header));
+  if (header.sender_id() == 0 || header.sender_boot_nonce() == 0 ||
+      header.epoch() > kMaximumEpoch) {
+    return MakeError(StatusCode::kProtocolViolation,
+                     "malformed peer message: sender_id={}, sender_boot_nonce={}, epoch={}",
+                     header.sender_id(), header.sender_boot_nonce(), header.epoch());
+  }
+  if (NodeId{header.sender_id()} == context_->GetSelfId()) return MakeOkStatus();
+  if (header.has_join_request()) return HandleJoinRequest(header);
+  if (header.has_founding_request()) {
+    founder_->HandleRequest(header);
+    return MakeOkStatus();
+  }
+  // After an erased disk, messages for the old identity still arrive at this address.
+  if (NodeId{header.recipient_id()} != context_->GetSelfId()) return MakeOkStatus();
+  RETURN_IF_ERROR(DispatchMessage(header, std::move(message.entries)));
+  BecomePrimaryIfElected();
+  return MakeOkStatus();
+}
+
+Status Raft::HandleJoinRequest(const wire::Message& message) {
+  if (primary_ == nullptr) {
+    replica_->ForwardJoinRequest(message.join_request());
+    return MakeOkStatus();
+  }
+  ASSIGN_OR_RETURN(Member member, DecodeMember(message.join_request().member()));
+  if (GetMembership().FindMember(member.id) != nullptr) return MakeOkStatus();
+  // The node repeats its request.
+  Status status = SetMember(std::move(member));
+  return status.GetCode() == StatusCode::kObjectInUse ? MakeOkStatus() : status;
+}
+
+Status Raft::DispatchMessage(const wire::Message& message, std::vector<LogEntry> entries) {
+  const Epoch epoch{message.epoch()};
+  if (message.has_vote_request()) {
+    const Epoch resigned_epoch{message.vote_request().resigned_epoch()};
+    if (primary_ == nullptr)
+      election_->HandleResignation(std::min(resigned_epoch, epoch), NodeId{});
+    if (primary_ != nullptr || election_->HasEmbargo()) return MakeOkStatus();
+  }
+  if (epoch > GetEpoch()) AdoptEpoch(epoch);
+  if (message.has_vote_request()) {
+    election_->HandleVoteRequest(message, repair_->NeedsDonor());
+    return MakeOkStatus();
+  }
+  if (message.has_founding_response()) return founder_->HandleResponse(message);
+  if (epoch < GetEpoch()) {
+    if (message.has_append_request() && message.append_request().requests_response()) {
+      // Only tells the deposed primary the epoch. An AppendResponse could be taken for an
+      // acknowledgement if that node has become the primary of this epoch meanwhile.
+      wire::Message reply;
+      context_->SendReply(message, reply);
+    }
+    return MakeOkStatus();
+  }
+  if (primary_ != nullptr) {
+    return message.has_append_response() ? primary_->HandleAppendResponse(message) : MakeOkStatus();
+  }
+  if (message.has_vote_response()) {
+    election_->HandleVoteResponse(message);
+  } else if (message.has_resignation()) {
+    election_->HandleResignation(epoch, NodeId{message.resignation().successor_id()});
+  } else if (message.has_append_request() && !election_->HasPrimaryResigned(epoch)) {
+    election_->HandlePrimaryContact();
+    repair_->Cancel();
+    return replica_->HandleAppendRequest(message, std::move(entries));
+  } else if (message.has_repair_offer() && replica_->GetPrimaryId() == NodeId{}) {
+    repair_->HandleOffer(message);
+  } else if (message.has_repair_request()) {
+    repair_->HandleRequest(message);
+  } else if (message.has_repair_response()) {
+    return repair_->HandleResponse(message, std::move(entries));
+  }
+  return MakeOkStatus();
+}
+
+void Raft::HandleStatePersisted(MonotonicTime now) {
+  AdvanceTime(now);
+  const bool was_vote_durable = context_->IsVoteDurable();
+  context_->HandleStatePersisted();
+  if (!was_vote_durable) election_->HandleVoteDurable();
+  BecomePrimaryIfElected();
+}
+
+void Raft::HandleLogWritten(uint64_t write_id, MonotonicTime now) {
+  AdvanceTime(now);
+  context_->log.HandleWritten(write_id);
+  if (primary_ != nullptr) primary_->AdvanceCommitIndex();
+}
+
+void Raft::HandleLogRead(const LogRead& read, std::vector<LogEntry> entries, MonotonicTime now) {
+  AdvanceTime(now);
+  if (read.epoch != GetEpoch()) return;
+  if (primary_ != nullptr) {
+    primary_->HandleLogRead(read, std::move(entries));
+  } else {
+    repair_->HandleLogRead(read, std::move(entries));
+  }
+}
+
+void Raft::HandleLogPurged(LogIndex index) { context_->log.HandlePurge(index); }
+
+void Raft::SetApplyProgress(ApplyProgress progress) { context_->apply_progress = progress; }
+
+void Raft::SetEligible(bool is_eligible) { election_->SetEligible(is_eligible); }
+
+bool Raft::AppendEntry(LogEntry entry, MonotonicTime now) {
+  AdvanceTime(now);
+  if (primary_ == nullptr || entry.GetEpoch() != GetEpoch()) return false;
+  primary_->AppendEntry(std::move(entry));
+  return true;
+}
+
+uint64_t Raft::RequestConfirmation() {
+  CHECK(primary_ != nullptr, "node {} is not the primary", context_->GetSelfId());
+  return primary_->RequestConfirmation();
+}
+
+void Raft::ResignAsPrimary(NodeId successor_id, MonotonicTime now) {
+  AdvanceTime(now);
+  if (primary_ == nullptr) return;
+  primary_->SendResignation(successor_id);
+  primary_.reset();
+  context_->output.membership_to_append.reset();
+  election_->HandleOwnResignation();
+}
+
+Status Raft::SetMember(Member member) {
+  if (primary_ == nullptr) return MakeNotPrimaryError(context_->GetSelfId());
+  ASSIGN_OR_RETURN(Membership membership,
+                   MakeMembershipWith(GetMembership(), std::move(member), context_->GetSelfId()));
+  return primary_->ProposeMembership(std::move(membership));
+}
+
+Status Raft::RemoveMember(NodeId id) {
+  if (primary_ == nullptr) return MakeNotPrimaryError(context_->GetSelfId());
+  ASSIGN_OR_RETURN(Membership membership,
+                   MakeMembershipWithout(GetMembership(), id, context_->GetSelfId()));
+  return primary_->ProposeMembership(std::move(membership));
+}
+
+RaftOutput Raft::TakeOutput() {
+  if (primary_ != nullptr) {
+    primary_->Flush();
+  } else {
+    replica_->Flush();
+    repair_->Flush();
+  }
+  if (context_->catch_up_index && GetCommitIndex() >= *context_->catch_up_index) {
+    context_->SetHasLostEntries(false);
+    if (GetCommittedMembership().FindMember(context_->GetSelfId()) != nullptr &&
+        !context_->options.join_addresses.empty()) {
+      context_->MarkJoined();
+    }
+  }
+  return context_->TakeOutput();
+}
+
+MonotonicTime Raft::GetNextDeadline() const {
+  if (primary_ != nullptr) return primary_->GetDeadline();
+  return std::min({std::max(election_->GetDeadline(), grace_end_), replica_->GetDeadline(),
+                   repair_->GetDeadline(), founder_->GetDeadline()});
+}
+
+RaftRole Raft::GetRole() const {
+  return primary_ != nullptr ? RaftRole::kPrimary : election_->GetRole();
+}
+
+Epoch Raft::GetEpoch() const { return context_->GetEpoch(); }
+
+NodeId Raft::GetPrimaryId() const {
+  if (primary_ != nullptr) return context_->GetSelfId();
+  return election_->HasEmbargo() ? replica_->GetPrimaryId() : NodeId{};
+}
+
+LogPosition Raft::GetLastPosition() const { return context_->log.GetLastPosition(); }
+
+LogIndex Raft::GetCommitIndex() const {
+  return std::min(context_->log.GetCommitIndex(), context_->log.GetDurableIndex());
+}
+
+std::optional<LogIndex> Raft::GetCatchUpIndex() const { return context_->catch_up_index; }
+
+const Membership& Raft::GetMembership() const { return context_->log.GetMembership(); }
+
+const Membership& Raft::GetCommittedMembership() const {
+  return context_->log.GetCommittedMembership();
+}
+
+MonotonicTime Raft::GetLeaseExpiry() const {
+  return primary_ != nullptr ? primary_->GetLeaseExpiry() : MonotonicTime::min();
+}
+
+uint64_t Raft::GetConfirmedRound() const {
+  return primary_ != nullptr ? primary_->GetConfirmedRound() : 0;
+}
+
+std::vector<ReplicaStatus> Raft::GetReplicaStatuses() const {
+  return primary_ != nullptr ? primary_->GetReplicaStatuses() : std::vector<ReplicaStatus>();
+}
+
+ApplyProgress Raft::GetMajorityApplyProgress() const {
+  return primary_ != nullptr ? primary_->GetMajorityApplyProgress() : ApplyProgress();
+}
+
+void Raft::AdvanceTime(MonotonicTime now) { context_->now = std::max(context_->now, now); }
+
+void Raft::AdoptEpoch(Epoch epoch) {
+  ResignAsPrimary(NodeId{}, context_->now);
+  context_->SetVote(epoch, NodeId{}, 0);
+  election_->ReturnToReplica();
+}
+
+void Raft::BecomePrimaryIfElected() {
+  if (!election_->HasWon()) return;
+  election_->ReturnToReplica();
+  primary_ = std::make_unique<RaftPrimary>(*context_);
+}
+
+}  // namespace tallydb

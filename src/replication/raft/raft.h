@@ -1,0 +1,119 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/ids.h"
+#include "base/status.h"
+#include "replication/raft/raft_types.h"
+
+namespace tallydb {
+
+namespace wire {
+class Message;
+}
+class RaftElection;
+class RaftFounder;
+class RaftPrimary;
+class RaftRepair;
+class RaftReplica;
+class RaftContext;
+
+// Elections, log replication and membership of one node, as a deterministic state machine without
+// I/O. Not thread-safe. After one or more inputs, the driver
+//   1. calls TakeOutput;
+//   2. publishes GetLeaseExpiry to its readers, before it sends any message of that output;
+//   3. executes the output, and acts on changes of GetRole, GetEpoch and GetCommitIndex;
+//   4. arranges a call of HandleTimer at GetNextDeadline (an early or extra call is harmless).
+// When the role becomes kPrimary, the driver appends a no-op entry after GetLastPosition.
+// After a disk error the driver calls ResignAsPrimary, sends the messages and destroys the object.
+class Raft {
+ public:
+  Raft(RaftOptions options, RaftInitialState initial_state, MonotonicTime now);
+  ~Raft();
+
+  // Inputs in every role. `now` never decreases.
+
+  void HandleTimer(MonotonicTime now);
+  // Returns an error, for the driver to log, if `message` is malformed or contradicts a committed
+  // entry; such a message is ignored.
+  Status HandleMessage(PeerMessage message, MonotonicTime now);
+  void HandleStatePersisted(MonotonicTime now);
+  // Every LogWrite up to `write_id` is durable.
+  void HandleLogWritten(uint64_t write_id, MonotonicTime now);
+  // `entries` is empty if the read failed or the range was purged.
+  void HandleLogRead(const LogRead& read, std::vector<LogEntry> entries, MonotonicTime now);
+  // The entries up to `index`, which is committed and durable, are or will be purged.
+  void HandleLogPurged(LogIndex index);
+  void SetApplyProgress(ApplyProgress progress);
+  // An ineligible node (hung disk, seeding, shutdown) votes but does not campaign.
+  void SetEligible(bool is_eligible);
+
+  // Inputs in kPrimary.
+
+  // Appends `entry`, which has been prepared in the engine and follows GetLastPosition. Returns
+  // false, and does nothing, unless this node is the primary of the entry's epoch.
+  [[nodiscard]] bool AppendEntry(LogEntry entry, MonotonicTime now);
+  // Returns a round number. Once GetConfirmedRound has reached it in the same epoch, a majority has
+  // confirmed the epoch after this call. Requires kPrimary.
+  uint64_t RequestConfirmation();
+  // Revokes the lease and steps down; the other nodes elect a primary without waiting for a
+  // timeout. `successor_id`, if not zero, campaigns at once. For a switchover, first stop
+  // sequencing and wait until the successor's durable_index is the last index. Does nothing in
+  // another role.
+  void ResignAsPrimary(NodeId successor_id, MonotonicTime now);
+  // Both start a change that is complete when GetCommittedMembership shows it. kObjectInUse means
+  // that another change is in progress: retry. SetMember adds a member or changes its addresses or
+  // role; a new voter is kJoiningVoter until it has caught up. A member that has caught up replaces
+  // an inactive one with the same peer address. The primary cannot remove or demote itself.
+  Status SetMember(Member member);
+  Status RemoveMember(NodeId id);
+
+  // Outputs.
+
+  RaftOutput TakeOutput();
+  MonotonicTime GetNextDeadline() const;
+
+  RaftRole GetRole() const;
+  Epoch GetEpoch() const;
+  NodeId GetPrimaryId() const;  // Zero if unknown.
+  LogPosition GetLastPosition() const;
+  // Entries up to this index are committed, and durable in the local log. Never decreases.
+  LogIndex GetCommitIndex() const;
+  // An index that covers every commit acknowledged before this object was constructed. Reads are
+  // served only once it is known and applied.
+  std::optional<LogIndex> GetCatchUpIndex() const;
+  // The newest membership in the log, which is the one in effect; empty until a new node has one.
+  const Membership& GetMembership() const;
+  const Membership& GetCommittedMembership() const;
+
+  // No other node can commit an entry of a later epoch before this time. MonotonicTime::min()
+  // unless kPrimary; kNoDeadline for the only voter.
+  MonotonicTime GetLeaseExpiry() const;
+  uint64_t GetConfirmedRound() const;  // Zero unless kPrimary.
+  // Empty unless kPrimary.
+  std::vector<ReplicaStatus> GetReplicaStatuses() const;
+  // For each field, the highest value that a majority of the voters has reached, with the value of
+  // SetApplyProgress for this node. Zero unless kPrimary.
+  ApplyProgress GetMajorityApplyProgress() const;
+
+ private:
+  Status DispatchMessage(const wire::Message& message, std::vector<LogEntry> entries);
+  Status HandleJoinRequest(const wire::Message& message);
+  void AdvanceTime(MonotonicTime now);
+  void AdoptEpoch(Epoch epoch);
+  void BecomePrimaryIfElected();
+
+  const std::unique_ptr<RaftContext> context_;
+  const std::unique_ptr<RaftElection> election_;
+  const std::unique_ptr<RaftReplica> replica_;
+  const std::unique_ptr<RaftRepair> repair_;
+  const std::unique_ptr<RaftFounder> founder_;
+  std::unique_ptr<RaftPrimary> primary_;  // Not null in kPrimary.
+  MonotonicTime grace_end_;               // No election or step-down starts before this time.
+};
+
+}  // namespace tallydb

@@ -1,0 +1,88 @@
+#include "replication/raft/raft_context.h"
+
+#include <algorithm>
+#include <iterator>
+#include <string>
+#include <utility>
+
+namespace tallydb {
+namespace {
+
+// Bounds the queue while the disk hangs. Any message can be lost.
+constexpr size_t kMaximumWithheldMessageCount = 64;
+
+}  // namespace
+
+RaftContext::RaftContext(RaftOptions raft_options, RaftInitialState& initial_state,
+                         MonotonicTime start_time)
+    : options(std::move(raft_options)),
+      now(start_time),
+      log(initial_state),
+      random_(options.random_seed),
+      state_(initial_state.persistent_state) {
+  boot_nonce = random_() | 1;
+  // Entries can reach the disk before the state that records their epoch.
+  const Epoch last_epoch = log.GetLastPosition().epoch;
+  if (last_epoch > state_.epoch) SetVote(last_epoch, NodeId{}, 0);
+}
+
+Duration RaftContext::DrawDuration(Duration limit) { return Duration(random_() % limit.count()); }
+
+void RaftContext::SetVote(Epoch epoch, NodeId candidate_id, uint64_t candidate_boot_nonce) {
+  state_.epoch = epoch;
+  state_.voted_for = candidate_id;
+  state_.voted_for_boot_nonce = candidate_boot_nonce;
+  vote_version_ = ++state_version_;
+}
+
+void RaftContext::SetHasLostEntries(bool has_lost_entries) {
+  if (std::exchange(state_.has_lost_entries, has_lost_entries) == has_lost_entries) return;
+  ++state_version_;
+  if (has_lost_entries) withheld_messages_.clear();  // They can include a vote.
+}
+
+void RaftContext::MarkJoined() {
+  if (!std::exchange(state_.has_joined, true)) ++state_version_;
+}
+
+void RaftContext::HandleStatePersisted() {
+  durable_version_ = written_version_;
+  if (!IsVoteDurable()) return;
+  std::ranges::move(withheld_messages_, std::back_inserter(output.messages));
+  withheld_messages_.clear();
+}
+
+void RaftContext::SendMessage(NodeId recipient_id, std::string_view peer_address,
+                              wire::Message& message, PeerChannel channel,
+                              std::vector<LogEntry> entries) {
+  message.set_format_version(kReplicationFormatVersion);
+  message.set_sender_id(ToInteger(GetSelfId()));
+  message.set_sender_address(options.self.peer_address);
+  message.set_sender_boot_nonce(boot_nonce);
+  message.set_recipient_id(ToInteger(recipient_id));
+  message.set_epoch(ToInteger(GetEpoch()));
+  OutgoingMessage outgoing{.peer_address = std::string(peer_address),
+                           .channel = channel,
+                           .message = {message.SerializeAsString(), std::move(entries)}};
+  if (IsVoteDurable()) {
+    output.messages.push_back(std::move(outgoing));
+    return;
+  }
+  if (withheld_messages_.size() == kMaximumWithheldMessageCount) withheld_messages_.pop_front();
+  withheld_messages_.push_back(std::move(outgoing));
+}
+
+void RaftContext::SendReply(const wire::Message& request, wire::Message& reply) {
+  SendMessage(NodeId{request.sender_id()}, request.sender_address(), reply);
+}
+
+RaftOutput RaftContext::TakeOutput() {
+  if (written_version_ == durable_version_ && state_version_ > written_version_) {
+    output.state_to_persist = state_;
+    written_version_ = state_version_;
+  }
+  output.log_writes = log.TakeWrites();
+  return std::exchange(output, {});
+}
+
+}  // namespace tallydb

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <random>
+#include <string_view>
+#include <vector>
+
+#include "base/clock.h"
+#include "replication/raft/raft_log.h"
+#include "replication/raft/raft_types.h"
+#include "replication/wire_format.h"
+
+namespace tallydb {
+
+// The state that the roles of one Raft object share, and their path to the output.
+class RaftContext {
+ public:
+  RaftContext(RaftOptions raft_options, RaftInitialState& initial_state, MonotonicTime start_time);
+
+  NodeId GetSelfId() const { return options.self.id; }
+  Epoch GetEpoch() const { return state_.epoch; }
+  Duration GetHeartbeatInterval() const { return options.election_timeout / 10; }
+  // A tenth of the vote embargo is the margin for clock drift.
+  Duration GetLeaseDuration() const { return options.election_timeout - GetHeartbeatInterval(); }
+  // Uniform in [0, limit).
+  Duration DrawDuration(Duration limit);
+
+  const RaftPersistentState& GetState() const { return state_; }
+  // Every later message is withheld until this epoch and vote are durable.
+  void SetVote(Epoch epoch, NodeId candidate_id, uint64_t candidate_boot_nonce);
+  void SetHasLostEntries(bool has_lost_entries);
+  void MarkJoined();
+  bool IsVoteDurable() const { return durable_version_ >= vote_version_; }
+  void HandleStatePersisted();
+
+  // Sets the sender's fields of `message` and queues it.
+  void SendMessage(NodeId recipient_id, std::string_view peer_address, wire::Message& message,
+                   PeerChannel channel = PeerChannel::kControl, std::vector<LogEntry> entries = {});
+  void SendReply(const wire::Message& request, wire::Message& reply);
+
+  RaftOutput TakeOutput();
+
+  const RaftOptions options;
+  MonotonicTime now;
+  RaftLog log;
+  ApplyProgress apply_progress;
+  std::optional<LogIndex> catch_up_index;
+  RaftOutput output;
+  // Distinguishes this object from every earlier one of the same node, whatever its disk holds.
+  uint64_t boot_nonce = 0;
+
+ private:
+  std::mt19937_64 random_;
+  RaftPersistentState state_;
+  // Each change of state_ increments state_version_.
+  uint64_t state_version_ = 0;
+  uint64_t vote_version_ = 0;
+  uint64_t written_version_ = 0;  // Passed to the driver.
+  uint64_t durable_version_ = 0;
+  std::deque<OutgoingMessage> withheld_messages_;
+};
+
+}  // namespace tallydb

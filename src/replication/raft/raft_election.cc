@@ -1,0 +1,209 @@
+#include "replication/raft/raft_election.h"
+
+#include <algorithm>
+
+namespace tallydb {
+namespace {
+
+constexpr int kMaximumBackoffExponent = 5;
+
+}  // namespace
+
+RaftElection::RaftElection(RaftContext& context, bool is_first_start)
+    : context_(context),
+      deadline_(context.now),
+      embargo_end_(context.now),
+      embargo_epoch_(context.GetEpoch()) {
+  const Membership& membership = context.log.GetMembership();
+  const bool is_only_voter =
+      membership.GetVoterCount() == 1 && membership.IsVoter(context.GetSelfId());
+  if (is_only_voter) {
+    // The disk can be a copy from before the group grew. A running primary then makes contact
+    // before this node elects itself.
+    deadline_ += 3 * context.GetHeartbeatInterval();
+    return;
+  }
+  if (!is_first_start) embargo_end_ += context.options.election_timeout;
+  const auto first_voter = std::ranges::find_if(membership.members, &Member::IsVoter);
+  if (is_first_start && first_voter != membership.members.end() &&
+      first_voter->id == context.GetSelfId()) {
+    return;
+  }
+  PostponeCampaign(context.options.election_timeout);
+}
+
+bool RaftElection::HasWon() const {
+  return role_ == RaftRole::kCandidate && context_.IsVoteDurable() && HasMajority();
+}
+
+void RaftElection::HandleTimer() {
+  if (context_.now < deadline_) return;
+  // A vote that is still being written has not reached the other nodes, so it has not failed.
+  const bool is_vote_pending =
+      context_.GetState().voted_for != NodeId{} && !context_.IsVoteDurable();
+  if (CanCampaign() && !is_vote_pending) {
+    StartRound(RaftRole::kPreCandidate);
+  } else {
+    PostponeCampaign(context_.GetHeartbeatInterval());
+  }
+}
+
+void RaftElection::HandlePrimaryContact() {
+  role_ = RaftRole::kReplica;
+  failed_election_count_ = 0;
+  embargo_end_ = context_.now + context_.options.election_timeout;
+  embargo_epoch_ = context_.GetEpoch();
+  deadline_ = context_.now;
+  PostponeCampaign(context_.options.election_timeout);
+}
+
+void RaftElection::HandleResignation(Epoch epoch, NodeId successor_id) {
+  if (HasPrimaryResigned(epoch)) return;
+  resigned_epoch_ = epoch;
+  if (epoch < embargo_epoch_) return;
+  embargo_end_ = context_.now;
+  if (epoch != context_.GetEpoch()) return;
+  failed_election_count_ = 0;
+  if (successor_id == context_.GetSelfId() && CanCampaign()) {
+    StartRound(RaftRole::kCandidate);
+    return;
+  }
+  deadline_ = context_.now;
+  PostponeCampaign(successor_id == NodeId{} ? Duration::zero() : GetRetryDelay());
+}
+
+void RaftElection::HandleOwnResignation() {
+  resigned_epoch_ = context_.GetEpoch();
+  failed_election_count_ = 0;
+  deadline_ = context_.now;
+  PostponeCampaign(2 * GetRetryDelay());
+}
+
+void RaftElection::HandleVoteRequest(const wire::Message& message, bool needs_donor) {
+  const wire::VoteRequest& request = message.vote_request();
+  const RaftPersistentState& state = context_.GetState();
+  const NodeId candidate_id{message.sender_id()};
+  const bool has_voted = state.voted_for != NodeId{};
+  const bool has_voted_for_sender =
+      state.voted_for == candidate_id && state.voted_for_boot_nonce == message.sender_boot_nonce();
+  const bool is_granted =
+      Epoch{message.epoch()} == context_.GetEpoch() && !state.has_lost_entries &&
+      DecodePosition(request.last_position()) >= context_.log.GetLastPosition() &&
+      (request.is_pre_vote() || !has_voted || has_voted_for_sender);
+  if (is_granted && request.is_pre_vote()) {
+    // Of two simultaneous pre-candidates, the one with the higher id withdraws.
+    if (role_ == RaftRole::kPreCandidate && candidate_id < context_.GetSelfId()) ReturnToReplica();
+    if (role_ == RaftRole::kReplica) PostponeCampaign(context_.GetHeartbeatInterval());
+  } else if (is_granted && !has_voted) {
+    context_.SetVote(context_.GetEpoch(), candidate_id, message.sender_boot_nonce());
+    ++failed_election_count_;
+    ReturnToReplica();
+    PostponeCampaign(GetRetryDelay());
+  }
+  wire::Message reply;
+  wire::VoteResponse& response = *reply.mutable_vote_response();
+  response.set_is_pre_vote(request.is_pre_vote());
+  response.set_is_granted(is_granted);
+  response.set_candidate_boot_nonce(message.sender_boot_nonce());
+  response.set_needs_donor(needs_donor);
+  context_.SendReply(message, reply);
+}
+
+void RaftElection::HandleVoteResponse(const wire::Message& message) {
+  const wire::VoteResponse& response = message.vote_response();
+  const RaftRole expected_role =
+      response.is_pre_vote() ? RaftRole::kPreCandidate : RaftRole::kCandidate;
+  if (role_ != expected_role || response.candidate_boot_nonce() != context_.boot_nonce) return;
+  const NodeId sender_id{message.sender_id()};
+  if (response.is_granted()) {
+    votes_.insert(sender_id);
+    damaged_voters_.erase(sender_id);
+  } else if (response.needs_donor() && context_.log.GetMembership().IsVoter(sender_id)) {
+    damaged_voters_[sender_id] = message.sender_boot_nonce();
+  }
+  if (role_ == RaftRole::kPreCandidate) {
+    if (HasMajority() || CanBeDonor()) StartRound(RaftRole::kCandidate);
+  } else if (!HasMajority() && CanBeDonor()) {
+    SendRepairOffers();
+  }
+}
+
+void RaftElection::HandleVoteDurable() {
+  if (context_.GetState().voted_for != NodeId{}) PostponeCampaign(GetRetryDelay());
+}
+
+void RaftElection::ReturnToReplica() { role_ = RaftRole::kReplica; }
+
+// A node whose removal is uncommitted can have the only log that gets a majority, so it campaigns
+// too, without counting its own vote.
+bool RaftElection::CanCampaign() const {
+  return is_eligible_ && !HasEmbargo() && !context_.GetState().has_lost_entries &&
+         !context_.log.HasPendingWrites() && context_.log.CanBeVoter(context_.GetSelfId());
+}
+
+size_t RaftElection::CountVotes() const {
+  return std::ranges::count_if(
+      votes_, [this](NodeId id) { return context_.log.GetMembership().IsVoter(id); });
+}
+
+bool RaftElection::HasMajority() const {
+  return CountVotes() >= context_.log.GetMembership().GetMajorityCount();
+}
+
+// True if the votes intersect every majority, and the damaged voters would complete one. With an
+// even number of voters, half of them are enough.
+bool RaftElection::CanBeDonor() const {
+  const Membership& membership = context_.log.GetMembership();
+  return CountVotes() + membership.GetMajorityCount() > membership.GetVoterCount() &&
+         CountVotes() + damaged_voters_.size() >= membership.GetMajorityCount();
+}
+
+// Pre-votes would not suffice: only a vote ends the voter's earlier epoch, whose primary could
+// still commit with an acknowledgement that the damaged voter has forgotten.
+void RaftElection::SendRepairOffers() {
+  wire::Message message;
+  wire::RepairOffer& offer = *message.mutable_repair_offer();
+  EncodePosition(context_.log.GetLastPosition(), *offer.mutable_last_position());
+  for (const auto& [id, boot_nonce] : damaged_voters_) {
+    offer.set_recipient_boot_nonce(boot_nonce);
+    context_.SendMessage(id, context_.log.GetMembership().FindMember(id)->peer_address, message);
+  }
+}
+
+void RaftElection::StartRound(RaftRole role) {
+  votes_ = {context_.GetSelfId()};
+  damaged_voters_.clear();
+  role_ = HasMajority() ? RaftRole::kCandidate : role;
+  deadline_ = context_.now;
+  if (role_ == RaftRole::kCandidate) {
+    context_.SetVote(Epoch{ToInteger(context_.GetEpoch()) + 1}, context_.GetSelfId(),
+                     context_.boot_nonce);
+    ++failed_election_count_;
+    PostponeCampaign(GetRetryDelay());
+  } else {
+    PostponeCampaign(context_.GetHeartbeatInterval() / 2);
+  }
+  wire::Message message;
+  wire::VoteRequest& request = *message.mutable_vote_request();
+  request.set_is_pre_vote(role_ == RaftRole::kPreCandidate);
+  EncodePosition(context_.log.GetLastPosition(), *request.mutable_last_position());
+  request.set_resigned_epoch(ToInteger(resigned_epoch_));
+  for (const Member& member : context_.log.GetMembership().members) {
+    if (member.IsVoter() && member.id != context_.GetSelfId()) {
+      context_.SendMessage(member.id, member.peer_address, message);
+    }
+  }
+}
+
+void RaftElection::PostponeCampaign(Duration delay) {
+  const Duration jitter = context_.DrawDuration(2 * context_.GetHeartbeatInterval());
+  deadline_ = std::max(deadline_, context_.now + delay + jitter);
+}
+
+// Short after one split vote; grows until it exceeds the time that a slow disk needs for a vote.
+Duration RaftElection::GetRetryDelay() const {
+  return context_.GetHeartbeatInterval() *
+         (1 << std::clamp(failed_election_count_, 1, kMaximumBackoffExponent));
+}
+
+}  // namespace tallydb

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include "replication/raft/raft_context.h"
+
+namespace tallydb {
+
+// Votes and campaigns. The primary's lease rests on the vote embargo: a node that has heard from a
+// primary, or has just started, neither votes nor campaigns for one election timeout, unless it
+// learns that the primary has resigned.
+class RaftElection {
+ public:
+  // `is_first_start` is true if the node has never stored an epoch, and so has granted no lease.
+  RaftElection(RaftContext& context, bool is_first_start);
+
+  // Never kPrimary.
+  RaftRole GetRole() const { return role_; }
+  MonotonicTime GetDeadline() const { return deadline_; }
+  bool HasEmbargo() const { return context_.now < embargo_end_; }
+  bool HasPrimaryResigned(Epoch epoch) const { return epoch <= resigned_epoch_; }
+  // True if this node can become the primary of the current epoch.
+  bool HasWon() const;
+
+  void SetEligible(bool is_eligible) { is_eligible_ = is_eligible; }
+  void HandleTimer();
+  void HandlePrimaryContact();
+  // The primary of `epoch` has revoked its lease.
+  void HandleResignation(Epoch epoch, NodeId successor_id);
+  void HandleOwnResignation();
+  // `needs_donor` is the result of RaftRepair::NeedsDonor.
+  void HandleVoteRequest(const wire::Message& message, bool needs_donor);
+  void HandleVoteResponse(const wire::Message& message);
+  void HandleVoteDurable();
+  // Abandons the campaign, if any.
+  void ReturnToReplica();
+
+ private:
+  bool CanCampaign() const;
+  size_t CountVotes() const;
+  bool HasMajority() const;
+  bool CanBeDonor() const;
+  void SendRepairOffers();
+  void StartRound(RaftRole role);
+  void PostponeCampaign(Duration delay);
+  Duration GetRetryDelay() const;
+
+  RaftContext& context_;
+  RaftRole role_ = RaftRole::kReplica;
+  bool is_eligible_ = true;
+  MonotonicTime deadline_;
+  MonotonicTime embargo_end_;
+  Epoch embargo_epoch_;  // The newest epoch whose lease the embargo can support.
+  Epoch resigned_epoch_{};
+  // Epochs in which this node voted since it last heard from a primary.
+  int failed_election_count_ = 0;
+  absl::btree_set<NodeId> votes_;  // The nodes that granted the current round.
+  // The boot nonce of each voter that refused the current round and needs a donor.
+  absl::btree_map<NodeId, uint64_t> damaged_voters_;
+};
+
+}  // namespace tallydb

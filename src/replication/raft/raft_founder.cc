@@ -1,0 +1,48 @@
+#include "replication/raft/raft_founder.h"
+
+#include <utility>
+
+namespace tallydb {
+
+void RaftFounder::HandleTimer() {
+  if (context_.now < GetDeadline()) return;
+  request_time_ = context_.now + context_.GetHeartbeatInterval();
+  wire::Message message;
+  message.mutable_founding_request();
+  for (const std::string& address : context_.options.join_addresses) {
+    context_.SendMessage(NodeId{}, address, message);
+  }
+}
+
+void RaftFounder::HandleRequest(const wire::Message& message) {
+  if (!HasEmptyLog() || context_.GetState().has_lost_entries) return;
+  wire::Message reply;
+  wire::FoundingResponse& response = *reply.mutable_founding_response();
+  EncodeMember(context_.options.self, *response.mutable_member());
+  response.set_founder_boot_nonce(message.sender_boot_nonce());
+  context_.SendReply(message, reply);
+}
+
+Status RaftFounder::HandleResponse(const wire::Message& message) {
+  const wire::FoundingResponse& response = message.founding_response();
+  if (!IsFounding() || response.founder_boot_nonce() != context_.boot_nonce) return MakeOkStatus();
+  ASSIGN_OR_RETURN(const Member member, DecodeMember(response.member()));
+  empty_nodes_[member.peer_address] = member;
+
+  Membership membership{{context_.options.self}};
+  for (const std::string& address : context_.options.join_addresses) {
+    if (address == context_.options.self.peer_address) continue;
+    const auto node = empty_nodes_.find(address);
+    if (node == empty_nodes_.end()) return MakeOkStatus();
+    // A non-voter joins later: as the only holder of the entry, it would block a second attempt.
+    if (node->second.IsVoter()) membership.members.push_back(node->second);
+  }
+  // The epoch exceeds that of every response, so the position differs from that of an entry which
+  // an earlier founder at this address has sent.
+  context_.SetVote(Epoch{ToInteger(context_.GetEpoch()) + 1}, NodeId{}, 0);
+  return context_.log.AppendEntry(LogEntry::Create({context_.GetEpoch(), LogIndex{1}},
+                                                   EntryType::kMembership, WallTime(),
+                                                   EncodeMembership(membership)));
+}
+
+}  // namespace tallydb

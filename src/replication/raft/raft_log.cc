@@ -1,0 +1,144 @@
+#include "replication/raft/raft_log.h"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+namespace tallydb {
+
+Status ValidateEntries(LogPosition previous, const std::vector<LogEntry>& entries,
+                       Epoch current_epoch) {
+  for (const LogEntry& entry : entries) {
+    const LogPosition position = entry.GetPosition();
+    if (position.index != previous.index + 1 || position.epoch < previous.epoch ||
+        position.epoch > current_epoch) {
+      return MakeError(StatusCode::kProtocolViolation,
+                       "entry ({}, {}) cannot follow ({}, {}) in epoch {}", position.epoch,
+                       position.index, previous.epoch, previous.index, current_epoch);
+    }
+    previous = position;
+  }
+  return MakeOkStatus();
+}
+
+RaftLog::RaftLog(RaftInitialState& initial_state)
+    : epoch_starts_{initial_state.base_position},
+      last_index_(initial_state.last_index),
+      durable_index_(last_index_),
+      commit_index_(initial_state.base_position.index),
+      memberships_(1) {
+  for (const LogPosition start : initial_state.epoch_start_positions) {
+    if (start.epoch > epoch_starts_.back().epoch) epoch_starts_.push_back(start);
+  }
+  CHECK(epoch_starts_.back().index <= last_index_, "epoch start {} follows last_index={}",
+        epoch_starts_.back().index, last_index_);
+  std::ranges::move(initial_state.memberships, std::back_inserter(memberships_));
+  AdvanceCommitIndex(initial_state.commit_index);
+}
+
+LogPosition RaftLog::GetPosition(LogIndex index) const {
+  CHECK(index >= GetBasePosition().index && index <= last_index_,
+        "index={} is outside the log [{}, {}]", index, GetBasePosition().index, last_index_);
+  const auto next_start = std::ranges::upper_bound(epoch_starts_, index, {}, &LogPosition::index);
+  return {std::prev(next_start)->epoch, index};
+}
+
+bool RaftLog::HasPosition(LogPosition position) const {
+  if (position.index < GetBasePosition().index) return true;
+  return position.index <= last_index_ && GetPosition(position.index) == position;
+}
+
+std::optional<LogPosition> RaftLog::FindLastPossibleMatch(LogPosition bound) const {
+  const auto later_start =
+      std::ranges::upper_bound(epoch_starts_, bound.epoch, {}, &LogPosition::epoch);
+  if (later_start == epoch_starts_.begin() || bound.index < GetBasePosition().index) {
+    return std::nullopt;
+  }
+  const LogIndex limit = later_start == epoch_starts_.end() ? last_index_ : later_start->index - 1;
+  return GetPosition(std::min(bound.index, limit));
+}
+
+bool RaftLog::CanBeVoter(NodeId id) const {
+  return std::ranges::any_of(
+      memberships_, [id](const MembershipRecord& record) { return record.membership.IsVoter(id); });
+}
+
+Status RaftLog::AppendEntry(LogEntry entry) {
+  const LogPosition position = entry.GetPosition();
+  const LogPosition last = GetLastPosition();
+  CHECK(position.index == last.index + 1 && position.epoch >= last.epoch,
+        "entry ({}, {}) does not follow ({}, {})", position.epoch, position.index, last.epoch,
+        last.index);
+  if (entry.GetType() == EntryType::kMembership) {
+    ASSIGN_OR_RETURN(Membership membership, DecodeMembership(entry.GetPayload()));
+    memberships_.push_back({position.index, std::move(membership)});
+  }
+  if (position.epoch > last.epoch) epoch_starts_.push_back(position);
+  last_index_ = position.index;
+  if (untaken_writes_.empty()) BeginWrite();
+  untaken_writes_.back().entries.push_back(std::move(entry));
+  pending_writes_.back().last_index = last_index_;
+  return MakeOkStatus();
+}
+
+Status RaftLog::MergeEntries(std::vector<LogEntry> entries, LogIndex fixed_index) {
+  for (LogEntry& entry : entries) {
+    if (HasPosition(entry.GetPosition())) continue;
+    const LogIndex index = entry.GetIndex();
+    if (index <= fixed_index) {
+      return MakeError(StatusCode::kDataCorrupted,
+                       "entry ({}, {}) contradicts the local entry of epoch {}: commit_index={}",
+                       entry.GetEpoch(), index, GetPosition(index).epoch, commit_index_);
+    }
+    if (index <= last_index_) TruncateAfter(index - 1);
+    RETURN_IF_ERROR(AppendEntry(std::move(entry)));
+  }
+  return MakeOkStatus();
+}
+
+void RaftLog::TruncateAfter(LogIndex index) {
+  CHECK(index >= commit_index_ && index < last_index_,
+        "cannot truncate after index={}: commit_index={}, last_index={}", index, commit_index_,
+        last_index_);
+  last_index_ = index;
+  durable_index_ = std::min(durable_index_, index);
+  while (epoch_starts_.back().index > index) epoch_starts_.pop_back();
+  while (memberships_.back().index > index) memberships_.pop_back();
+  for (PendingWrite& write : pending_writes_) write.last_index = std::min(write.last_index, index);
+  BeginWrite();
+  untaken_writes_.back().truncate_after_index = index;
+}
+
+void RaftLog::AdvanceCommitIndex(LogIndex index) {
+  CHECK(index <= last_index_, "commit index {} exceeds last_index={}", index, last_index_);
+  commit_index_ = std::max(commit_index_, index);
+  while (memberships_.size() > 1 && memberships_[1].index <= commit_index_) {
+    memberships_.pop_front();
+  }
+}
+
+void RaftLog::HandlePurge(LogIndex index) {
+  if (index <= GetBasePosition().index) return;
+  CHECK(index <= std::min(commit_index_, durable_index_),
+        "cannot purge index={}: commit_index={}, durable_index={}", index, commit_index_,
+        durable_index_);
+  const LogPosition base = GetPosition(index);
+  std::erase_if(epoch_starts_, [&](LogPosition start) { return start.epoch < base.epoch; });
+  epoch_starts_.front() = base;
+}
+
+std::vector<LogWrite> RaftLog::TakeWrites() { return std::exchange(untaken_writes_, {}); }
+
+void RaftLog::HandleWritten(uint64_t write_id) {
+  while (!pending_writes_.empty() && pending_writes_.front().id <= write_id) {
+    durable_index_ = pending_writes_.front().last_index;
+    pending_writes_.pop_front();
+  }
+}
+
+void RaftLog::BeginWrite() {
+  untaken_writes_.push_back({.id = ++last_write_id_});
+  pending_writes_.push_back({.id = last_write_id_, .last_index = last_index_});
+}
+
+}  // namespace tallydb

@@ -1,0 +1,402 @@
+#include "replication/raft/raft_primary.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+
+#include "replication/membership/membership_change.h"
+
+namespace tallydb {
+namespace {
+
+constexpr Duration kCommitNoticeDelay = std::chrono::milliseconds(2);
+constexpr int kMaximumFailedReadCount = 10;
+
+}  // namespace
+
+RaftPrimary::RaftPrimary(RaftContext& context)
+    : context_(context),
+      epoch_start_index_(context.log.GetLastIndex() + 1),
+      heartbeat_time_(context.now) {
+  UpdateReplicaList();
+  HandleTimer();
+}
+
+template <typename Value, typename Getter>
+Value RaftPrimary::GetMajorityValue(const Membership& membership, Value own_value,
+                                    Getter get_value) const {
+  absl::InlinedVector<Value, kMaximumMemberCount> values;
+  if (membership.IsVoter(context_.GetSelfId())) values.push_back(own_value);
+  for (const ReplicaProgress& replica : replicas_) {
+    if (membership.IsVoter(replica.member.id)) values.push_back(std::invoke(get_value, replica));
+  }
+  const size_t majority_count = membership.GetMajorityCount();
+  CHECK(values.size() >= majority_count, "progress of {} voters is known; a majority is {}",
+        values.size(), majority_count);
+  std::ranges::sort(values, std::greater());
+  return values[majority_count - 1];
+}
+
+void RaftPrimary::AppendEntry(LogEntry entry) {
+  const bool is_membership = entry.GetType() == EntryType::kMembership;
+  cache_size_bytes_ += entry.GetEncoded().size();
+  cached_entries_.push_back(entry);
+  const Status status = context_.log.AppendEntry(std::move(entry));
+  CHECK(status.IsOk(), "the primary's own entry is malformed: {}", status.GetMessage());
+  if (!is_membership) return;
+  CHECK(has_unappended_membership_, "membership entry {} was not proposed",
+        context_.log.GetLastIndex());
+  has_unappended_membership_ = false;
+  own_membership_index_ = context_.log.GetLastIndex();
+  UpdateReplicaList();
+}
+
+// Tracks the members of the newest membership, and a removed one until its removal is committed.
+void RaftPrimary::UpdateReplicaList() {
+  const RaftLog& log = context_.log;
+  std::erase_if(replicas_, [&](const ReplicaProgress& replica) {
+    return log.GetMembership().FindMember(replica.member.id) == nullptr &&
+           log.GetCommittedMembership().FindMember(replica.member.id) == nullptr;
+  });
+  for (const Member& member : log.GetMembership().members) {
+    if (member.id == context_.GetSelfId()) continue;
+    if (ReplicaProgress* replica = FindReplica(member.id)) {
+      replica->member = member;
+      continue;
+    }
+    replicas_.push_back({.member = member,
+                         .last_response_time = context_.now,
+                         .next_index = log.GetLastIndex() + 1,
+                         .needs_probe = true});
+  }
+}
+
+Status RaftPrimary::HandleAppendResponse(const wire::Message& message) {
+  ReplicaProgress* replica = FindReplica(NodeId{message.sender_id()});
+  if (replica == nullptr) return MakeOkStatus();
+  const wire::AppendResponse& response = message.append_response();
+  const LogPosition durable_position = DecodePosition(response.durable_position());
+  const LogIndex received_index{response.received_index()};
+  if (!context_.log.HasPosition(durable_position) || durable_position.index > received_index ||
+      received_index > context_.log.GetLastIndex() || response.round() > round_) {
+    return MakeError(StatusCode::kProtocolViolation,
+                     "node {} acknowledges what this primary did not send: durable_position=({}, "
+                     "{}), received_index={}, round={}",
+                     message.sender_id(), durable_position.epoch, durable_position.index,
+                     received_index, response.round());
+  }
+  if (replica->boot_nonce != message.sender_boot_nonce()) {
+    HandleReplicaRestart(*replica, message.sender_boot_nonce());
+  }
+  replica->last_response_time = context_.now;
+  replica->received_index = std::max(replica->received_index, received_index);
+  replica->durable_position = std::max(replica->durable_position, durable_position);
+  ApplyProgress& apply = replica->apply_progress;
+  apply.applied_index = std::max(apply.applied_index, LogIndex{response.applied_index()});
+  apply.staged_index = std::max(apply.staged_index, LogIndex{response.staged_index()});
+  replica->confirmed_round = std::max(replica->confirmed_round, response.round());
+  replica->lease_expiry =
+      std::max(replica->lease_expiry, MonotonicTime(Duration(response.lease_expiry_nanoseconds())));
+
+  auto& in_flight = replica->in_flight_messages;
+  while (!in_flight.empty() && in_flight.front().last_index <= replica->durable_position.index) {
+    replica->in_flight_size_bytes -= in_flight.front().size_bytes;
+    in_flight.pop_front();
+  }
+  if (response.has_rejection()) HandleRejection(*replica, response.rejection());
+  if (replica->received_index >= GetLastUnsendableIndex()) replica->needs_seed = false;
+  replica->next_index = std::max(replica->next_index, replica->received_index + 1);
+  AdvanceCommitIndex();
+  return MakeOkStatus();
+}
+
+// The new process can have an older disk, so nothing that an earlier one acknowledged counts.
+void RaftPrimary::HandleReplicaRestart(ReplicaProgress& replica, uint64_t boot_nonce) {
+  replica.boot_nonce = boot_nonce;
+  replica.received_index = LogIndex{};
+  replica.durable_position = {};
+  replica.apply_progress = {};
+  replica.catch_up_index = LogIndex{};
+  replica.catch_up_round = RequestConfirmation();
+  replica.needs_probe = true;
+}
+
+void RaftPrimary::HandleRejection(ReplicaProgress& replica,
+                                  const wire::AppendResponse::Rejection& rejection) {
+  if (rejection.stream_id() != replica.stream_id || replica.needs_seed) return;
+  const std::optional<LogPosition> match =
+      context_.log.FindLastPossibleMatch(DecodePosition(rejection.hint_position()));
+  replica.RestartStream(std::max(match ? match->index : LogIndex{}, replica.received_index) + 1);
+}
+
+void RaftPrimary::AdvanceCommitIndex() {
+  RaftLog& log = context_.log;
+  const auto get_majority_index = [&](const Membership& membership) {
+    return GetMajorityValue(membership, log.GetDurableIndex(), [](const ReplicaProgress& replica) {
+      return replica.durable_position.index;
+    });
+  };
+  LogIndex index = std::min(get_majority_index(log.GetMembership()), log.GetDurableIndex());
+  // A change also needs a majority of the old voters. Otherwise two of four could be unaware of it
+  // and, with one that has an old disk, elect a primary under the old membership.
+  if (own_membership_index_ > log.GetCommitIndex()) {
+    index = std::min(index, get_majority_index(log.GetCommittedMembership()));
+  }
+  // An entry of an earlier epoch can be replaced although a majority holds it.
+  if (index < epoch_start_index_ || index <= log.GetCommitIndex()) return;
+  const bool had_uncommitted_membership = log.HasUncommittedMembership();
+  log.AdvanceCommitIndex(index);
+  if (had_uncommitted_membership) UpdateReplicaList();
+  if (!context_.catch_up_index) context_.catch_up_index = index;
+  // While commits follow each other closely, the next entries carry the commit index.
+  if (!replicas_.empty()) commit_notice_time_ = context_.now + kCommitNoticeDelay;
+}
+
+void RaftPrimary::HandleLogRead(const LogRead& read, std::vector<LogEntry> entries) {
+  ReplicaProgress* replica = FindReplica(read.replica_id);
+  if (replica == nullptr) return;
+  replica->has_pending_read = false;
+  if (read.first_index != replica->next_index || read.first_index <= GetLastUnsendableIndex()) {
+    return;
+  }
+  if (!entries.empty()) {
+    failed_read_count_ = 0;
+    SendEntries(*replica, std::move(entries));
+    return;
+  }
+  replica->is_read_deferred = true;
+  if (++failed_read_count_ >= kMaximumFailedReadCount) {
+    unreadable_index_ =
+        std::min({read.last_index, context_.log.GetCommitIndex(), context_.log.GetDurableIndex()});
+  }
+}
+
+void RaftPrimary::HandleTimer() {
+  if (context_.now >= heartbeat_time_) {
+    heartbeat_time_ = context_.now + context_.GetHeartbeatInterval();
+    for (ReplicaProgress& replica : replicas_) {
+      // The last entries sent can have been lost; only a later request reveals that.
+      if (replica.received_index == replica.received_index_at_heartbeat) replica.needs_probe = true;
+      replica.received_index_at_heartbeat = replica.received_index;
+      replica.is_read_deferred = false;
+    }
+    StartRound();
+    if (CanChangeMembership()) {
+      std::optional<Membership> membership =
+          FindAutomaticMembershipChange(context_, replicas_, commit_index_at_heartbeat_);
+      // A refused change is found again at a later heartbeat.
+      if (membership) static_cast<void>(ProposeMembership(*std::move(membership)));
+    }
+    commit_index_at_heartbeat_ = context_.log.GetCommitIndex();
+  }
+  if (context_.now >= commit_notice_time_) {
+    commit_notice_time_ = kNoDeadline;
+    for (ReplicaProgress& replica : replicas_) {
+      if (replica.sent_commit_index < context_.log.GetCommitIndex() && IsActive(replica)) {
+        SendHeartbeat(replica, /*requests_response=*/false);
+      }
+    }
+  }
+}
+
+uint64_t RaftPrimary::RequestConfirmation() { return requested_round_ = round_ + 1; }
+
+void RaftPrimary::StartRound() {
+  ++round_;
+  for (ReplicaProgress& replica : replicas_) SendHeartbeat(replica, /*requests_response=*/true);
+}
+
+Status RaftPrimary::ProposeMembership(Membership membership) {
+  if (!CanChangeMembership()) {
+    return MakeError(StatusCode::kObjectInUse, "another membership change is in progress");
+  }
+  if (membership == context_.log.GetMembership()) return MakeOkStatus();
+  const size_t active_voter_count =
+      1 + std::ranges::count_if(replicas_, [&](const ReplicaProgress& replica) {
+        return membership.IsVoter(replica.member.id) && IsActive(replica);
+      });
+  if (active_voter_count < membership.GetMajorityCount()) {
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "the change would leave {} responding voters of {}, which is not a majority",
+                     active_voter_count, membership.GetVoterCount());
+  }
+  has_unappended_membership_ = true;
+  context_.output.membership_to_append = std::move(membership);
+  return MakeOkStatus();
+}
+
+void RaftPrimary::SendResignation(NodeId successor_id) {
+  wire::Message message;
+  message.mutable_resignation()->set_successor_id(ToInteger(successor_id));
+  for (const ReplicaProgress& replica : replicas_) {
+    context_.SendMessage(replica.member.id, replica.member.peer_address, message);
+  }
+}
+
+void RaftPrimary::Flush() {
+  if (requested_round_ > round_ && GetConfirmedRound() == round_) StartRound();
+  for (ReplicaProgress& replica : replicas_) FlushReplica(replica);
+  EvictCachedEntries();
+}
+
+void RaftPrimary::FlushReplica(ReplicaProgress& replica) {
+  const RaftOptions& options = context_.options;
+  const LogIndex last_index = context_.log.GetLastIndex();
+  if (replica.catch_up_index == LogIndex{} && replica.boot_nonce != 0 && HasCommittedOwnEntry() &&
+      GetConfirmedRound() >= replica.catch_up_round) {
+    replica.catch_up_index = context_.log.GetCommitIndex();
+    SendHeartbeat(replica, /*requests_response=*/false);
+  }
+  const LogIndex first_sendable_index = GetLastUnsendableIndex() + 1;
+  if (replica.next_index < first_sendable_index) {
+    replica.RestartStream(first_sendable_index);
+    replica.needs_probe |= !std::exchange(replica.needs_seed, true);
+  }
+  const LogIndex first_cached_index = last_index + 1 - cached_entries_.size();
+  while (!replica.needs_seed && replica.next_index <= last_index &&
+         replica.in_flight_size_bytes < options.maximum_in_flight_size_bytes) {
+    if (replica.next_index < first_cached_index) {
+      if (!replica.has_pending_read && !replica.is_read_deferred && IsActive(replica)) {
+        replica.has_pending_read = true;
+        context_.output.log_reads.push_back(
+            {.epoch = context_.GetEpoch(),
+             .replica_id = replica.member.id,
+             .first_index = replica.next_index,
+             .last_index = first_cached_index - 1,
+             .maximum_size_bytes = options.maximum_message_size_bytes});
+      }
+      break;
+    }
+    std::vector<LogEntry> entries;
+    size_t size_bytes = 0;
+    for (size_t offset = replica.next_index - first_cached_index;
+         offset < cached_entries_.size() && size_bytes < options.maximum_message_size_bytes;
+         ++offset) {
+      size_bytes += entries.emplace_back(cached_entries_[offset]).GetEncoded().size();
+    }
+    SendEntries(replica, std::move(entries));
+  }
+  if (std::exchange(replica.needs_probe, false) &&
+      replica.received_index + 1 < replica.next_index) {
+    SendEntries(replica, {});
+  }
+}
+
+void RaftPrimary::SendHeartbeat(ReplicaProgress& replica, bool requests_response) {
+  wire::Message message;
+  FillRequest(replica, *message.mutable_append_request());
+  message.mutable_append_request()->set_requests_response(requests_response);
+  context_.SendMessage(replica.member.id, replica.member.peer_address, message);
+}
+
+void RaftPrimary::SendEntries(ReplicaProgress& replica, std::vector<LogEntry> entries) {
+  wire::Message message;
+  wire::AppendRequest& request = *message.mutable_append_request();
+  FillRequest(replica, request);
+  EncodePosition(context_.log.GetPosition(replica.next_index - 1),
+                 *request.mutable_previous_position());
+  request.set_is_log_start(replica.needs_seed);
+  request.set_stream_id(replica.stream_id);
+  request.set_requests_response(entries.empty());
+  if (!entries.empty()) {
+    size_t size_bytes = 0;
+    for (const LogEntry& entry : entries) size_bytes += entry.GetEncoded().size();
+    replica.next_index = replica.next_index + entries.size();
+    replica.in_flight_messages.push_back({replica.next_index - 1, size_bytes});
+    replica.in_flight_size_bytes += size_bytes;
+    replica.needs_probe = false;
+  }
+  context_.SendMessage(replica.member.id, replica.member.peer_address, message,
+                       PeerChannel::kEntries, std::move(entries));
+}
+
+void RaftPrimary::FillRequest(ReplicaProgress& replica, wire::AppendRequest& request) const {
+  replica.sent_commit_index = context_.log.GetCommitIndex();
+  request.set_commit_index(ToInteger(replica.sent_commit_index));
+  EncodePosition(replica.durable_position, *request.mutable_acknowledged_position());
+  request.set_round(round_);
+  request.set_send_time_nanoseconds(context_.now.time_since_epoch().count());
+  request.set_catch_up_index(ToInteger(replica.catch_up_index));
+  request.set_recipient_boot_nonce(replica.boot_nonce);
+}
+
+void RaftPrimary::EvictCachedEntries() {
+  LogIndex received_by_all_index = context_.log.GetLastIndex();
+  for (const ReplicaProgress& replica : replicas_) {
+    received_by_all_index = std::min(received_by_all_index, replica.received_index);
+  }
+  while (!cached_entries_.empty()) {
+    const LogEntry& entry = cached_entries_.front();
+    const bool is_needed = entry.GetIndex() > received_by_all_index &&
+                           cache_size_bytes_ <= context_.options.entry_cache_size_bytes;
+    if (is_needed || entry.GetIndex() > context_.log.GetDurableIndex()) break;
+    cache_size_bytes_ -= entry.GetEncoded().size();
+    cached_entries_.pop_front();
+  }
+}
+
+bool RaftPrimary::HasQuorum() const {
+  const MonotonicTime contact_time = GetMajorityValue(context_.log.GetMembership(), context_.now,
+                                                      &ReplicaProgress::last_response_time);
+  return context_.now < contact_time + context_.options.election_timeout;
+}
+
+MonotonicTime RaftPrimary::GetLeaseExpiry() const {
+  return GetMajorityValue(context_.log.GetMembership(), kNoDeadline,
+                          &ReplicaProgress::lease_expiry);
+}
+
+uint64_t RaftPrimary::GetConfirmedRound() const {
+  return GetMajorityValue(context_.log.GetMembership(), round_, &ReplicaProgress::confirmed_round);
+}
+
+std::vector<ReplicaStatus> RaftPrimary::GetReplicaStatuses() const {
+  std::vector<ReplicaStatus> statuses;
+  statuses.reserve(replicas_.size());
+  for (const ReplicaProgress& replica : replicas_) {
+    statuses.push_back({.member = replica.member,
+                        .durable_index = replica.durable_position.index,
+                        .apply_progress = replica.apply_progress,
+                        .is_active = IsActive(replica),
+                        .needs_seed = replica.needs_seed});
+  }
+  return statuses;
+}
+
+ApplyProgress RaftPrimary::GetMajorityApplyProgress() const {
+  const auto get_majority_index = [&](LogIndex ApplyProgress::*field) {
+    return GetMajorityValue(
+        context_.log.GetMembership(), context_.apply_progress.*field,
+        [field](const ReplicaProgress& replica) { return replica.apply_progress.*field; });
+  };
+  return {.applied_index = get_majority_index(&ApplyProgress::applied_index),
+          .staged_index = get_majority_index(&ApplyProgress::staged_index)};
+}
+
+ReplicaProgress* RaftPrimary::FindReplica(NodeId id) {
+  const auto iterator = std::ranges::find_if(
+      replicas_, [id](const ReplicaProgress& replica) { return replica.member.id == id; });
+  return iterator == replicas_.end() ? nullptr : &*iterator;
+}
+
+bool RaftPrimary::IsActive(const ReplicaProgress& replica) const {
+  return replica.boot_nonce != 0 &&
+         context_.now < replica.last_response_time + context_.options.election_timeout;
+}
+
+bool RaftPrimary::HasCommittedOwnEntry() const {
+  return context_.log.GetCommitIndex() >= epoch_start_index_;
+}
+
+bool RaftPrimary::CanChangeMembership() const {
+  return HasCommittedOwnEntry() && !has_unappended_membership_ &&
+         !context_.log.HasUncommittedMembership() && context_.log.CanBeVoter(context_.GetSelfId());
+}
+
+LogIndex RaftPrimary::GetLastUnsendableIndex() const {
+  return std::max(context_.log.GetBasePosition().index, unreadable_index_);
+}
+
+}  // namespace tallydb

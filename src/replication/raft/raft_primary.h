@@ -1,0 +1,82 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "replication/raft/raft_context.h"
+#include "replication/raft/replica_progress.h"
+
+namespace tallydb {
+
+// The primary of one epoch: entry streams, the commit decision, heartbeats and the lease.
+class RaftPrimary {
+ public:
+  explicit RaftPrimary(RaftContext& context);
+
+  void AppendEntry(LogEntry entry);
+  Status HandleAppendResponse(const wire::Message& message);
+  void HandleLogRead(const LogRead& read, std::vector<LogEntry> entries);
+  void HandleTimer();
+  // Commit stage 4. Call when the local durable index has advanced.
+  void AdvanceCommitIndex();
+  uint64_t RequestConfirmation();
+  // Starts a change to `membership`, which differs from the current one by at most one voter.
+  Status ProposeMembership(Membership membership);
+  void SendResignation(NodeId successor_id);
+  // Emits the messages and reads that the inputs since the last call have made possible.
+  void Flush();
+
+  // False if no majority has responded within the election timeout.
+  bool HasQuorum() const;
+  MonotonicTime GetDeadline() const { return std::min(heartbeat_time_, commit_notice_time_); }
+  MonotonicTime GetLeaseExpiry() const;
+  uint64_t GetConfirmedRound() const;
+  std::vector<ReplicaStatus> GetReplicaStatuses() const;
+  ApplyProgress GetMajorityApplyProgress() const;
+
+ private:
+  // Returns the highest value that a majority of the voters of `membership` has reached.
+  template <typename Value, typename Getter>
+  Value GetMajorityValue(const Membership& membership, Value own_value, Getter get_value) const;
+  ReplicaProgress* FindReplica(NodeId id);
+  bool IsActive(const ReplicaProgress& replica) const;
+  bool HasCommittedOwnEntry() const;
+  bool CanChangeMembership() const;
+  // No entry up to this index can be sent.
+  LogIndex GetLastUnsendableIndex() const;
+
+  void UpdateReplicaList();
+  void HandleReplicaRestart(ReplicaProgress& replica, uint64_t boot_nonce);
+  void HandleRejection(ReplicaProgress& replica, const wire::AppendResponse::Rejection& rejection);
+  void StartRound();
+  void FlushReplica(ReplicaProgress& replica);
+  void SendHeartbeat(ReplicaProgress& replica, bool requests_response);
+  // Sends a probe if `entries` is empty.
+  void SendEntries(ReplicaProgress& replica, std::vector<LogEntry> entries);
+  void FillRequest(ReplicaProgress& replica, wire::AppendRequest& request) const;
+  void EvictCachedEntries();
+
+  RaftContext& context_;
+  const LogIndex epoch_start_index_;
+  std::vector<ReplicaProgress> replicas_;
+
+  // The newest entries; always includes those that are not durable yet.
+  std::deque<LogEntry> cached_entries_;
+  size_t cache_size_bytes_ = 0;
+  int failed_read_count_ = 0;
+  // Entries up to this index failed to read repeatedly; a replica that needs them is seeded.
+  LogIndex unreadable_index_{};
+
+  uint64_t round_ = 0;
+  uint64_t requested_round_ = 0;
+  MonotonicTime heartbeat_time_;
+  // When to tell idle replicas the commit index, if no entry has carried it by then.
+  MonotonicTime commit_notice_time_ = kNoDeadline;
+  LogIndex commit_index_at_heartbeat_{};
+  bool has_unappended_membership_ = false;
+  // The index of the last membership entry that this primary appended.
+  LogIndex own_membership_index_{};
+};
+
+}  // namespace tallydb

@@ -1,0 +1,112 @@
+#include "replication/raft/raft_repair.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tallydb {
+
+bool RaftRepair::NeedsDonor() const {
+  return context_.GetState().has_lost_entries &&
+         (!HasDonor() ||
+          context_.now >= donor_->last_response_time + context_.options.election_timeout);
+}
+
+MonotonicTime RaftRepair::GetDeadline() const {
+  return HasDonor() ? donor_->retry_time.value_or(kNoDeadline) : kNoDeadline;
+}
+
+void RaftRepair::HandleOffer(const wire::Message& message) {
+  const wire::RepairOffer& offer = message.repair_offer();
+  // An offer to an earlier process can precede the entries that this node has lost.
+  if (offer.recipient_boot_nonce() != context_.boot_nonce || !NeedsDonor()) return;
+  donor_ = Donor{.id = NodeId{message.sender_id()},
+                 .peer_address = message.sender_address(),
+                 .epoch = context_.GetEpoch(),
+                 .last_position = DecodePosition(offer.last_position()),
+                 .hint_position = context_.log.GetLastPosition(),
+                 .last_response_time = context_.now};
+}
+
+Status RaftRepair::HandleResponse(const wire::Message& message, std::vector<LogEntry> entries) {
+  const wire::RepairResponse& response = message.repair_response();
+  // Two logs with the same last position are equal.
+  if (!HasDonor() || DecodePosition(response.last_position()) != donor_->last_position) {
+    return MakeOkStatus();
+  }
+  donor_->last_response_time = context_.now;
+  if (!response.has_previous_position()) {
+    context_.output.seed_source_address = donor_->peer_address;
+    return MakeOkStatus();
+  }
+  RaftLog& log = context_.log;
+  const LogPosition previous = DecodePosition(response.previous_position());
+  RETURN_IF_ERROR(ValidateEntries(previous, entries, context_.GetEpoch()));
+  LogPosition hint;
+  if (log.HasPosition(previous)) {
+    hint = entries.empty() ? previous : entries.back().GetPosition();
+    RETURN_IF_ERROR(log.MergeEntries(std::move(entries), log.GetCommitIndex()));
+    log.AdvanceCommitIndex(std::min(LogIndex{response.commit_index()}, hint.index));
+  } else {
+    hint = log.FindLastPossibleMatch(previous).value_or(log.GetBasePosition());
+  }
+  // A duplicate response must not start a second chain of requests.
+  if (std::exchange(donor_->hint_position, hint) != hint) donor_->retry_time.reset();
+  return MakeOkStatus();
+}
+
+void RaftRepair::HandleTimer() {
+  if (context_.now >= GetDeadline()) donor_->retry_time.reset();
+}
+
+void RaftRepair::Flush() {
+  if (!HasDonor() || context_.log.HasPendingWrites()) return;
+  if (context_.log.HasPosition(donor_->last_position)) {
+    context_.SetHasLostEntries(false);
+    donor_.reset();
+  } else if (!donor_->retry_time) {
+    donor_->retry_time = context_.now + context_.options.election_timeout / 2;
+    wire::Message message;
+    EncodePosition(donor_->hint_position,
+                   *message.mutable_repair_request()->mutable_hint_position());
+    context_.SendMessage(donor_->id, donor_->peer_address, message);
+  }
+}
+
+void RaftRepair::HandleRequest(const wire::Message& message) {
+  const RaftLog& log = context_.log;
+  const NodeId sender_id{message.sender_id()};
+  const std::optional<LogPosition> match =
+      log.FindLastPossibleMatch(DecodePosition(message.repair_request().hint_position()));
+  if (!match || match->index >= log.GetDurableIndex()) return SendResponse(sender_id, match, {});
+  context_.output.log_reads.push_back(
+      {.epoch = context_.GetEpoch(),
+       .replica_id = sender_id,
+       .first_index = match->index + 1,
+       .last_index = log.GetDurableIndex(),
+       .maximum_size_bytes = context_.options.maximum_message_size_bytes});
+}
+
+void RaftRepair::HandleLogRead(const LogRead& read, std::vector<LogEntry> entries) {
+  const RaftLog& log = context_.log;
+  if (entries.empty() || read.first_index <= log.GetBasePosition().index) {
+    // The entry is purged or damaged.
+    if (read.first_index <= log.GetCommitIndex()) SendResponse(read.replica_id, std::nullopt, {});
+  } else if (log.HasPosition(entries.back().GetPosition())) {
+    SendResponse(read.replica_id, log.GetPosition(read.first_index - 1), std::move(entries));
+  }
+}
+
+void RaftRepair::SendResponse(NodeId recipient_id, std::optional<LogPosition> previous_position,
+                              std::vector<LogEntry> entries) {
+  const Member* recipient = context_.log.GetMembership().FindMember(recipient_id);
+  if (recipient == nullptr) return;
+  wire::Message message;
+  wire::RepairResponse& response = *message.mutable_repair_response();
+  if (previous_position) EncodePosition(*previous_position, *response.mutable_previous_position());
+  EncodePosition(context_.log.GetLastPosition(), *response.mutable_last_position());
+  response.set_commit_index(ToInteger(context_.log.GetCommitIndex()));
+  context_.SendMessage(recipient_id, recipient->peer_address, message, PeerChannel::kEntries,
+                       std::move(entries));
+}
+
+}  // namespace tallydb

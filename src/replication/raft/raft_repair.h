@@ -1,0 +1,57 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "replication/raft/raft_context.h"
+
+namespace tallydb {
+
+// The catch-up of a voter with lost entries while the group has no primary. It copies the log of a
+// donor: a candidate whose votes intersect every majority, and which therefore holds every entry
+// that an earlier epoch has committed or can still commit. The voter pulls one message at a time,
+// so the donor keeps no state.
+class RaftRepair {
+ public:
+  explicit RaftRepair(RaftContext& context) : context_(context) {}
+
+  // The voter's side. Messages must be of the current epoch.
+
+  // True if this node has lost entries and no donor has responded within the election timeout.
+  bool NeedsDonor() const;
+  MonotonicTime GetDeadline() const;
+  void HandleOffer(const wire::Message& message);
+  Status HandleResponse(const wire::Message& message, std::vector<LogEntry> entries);
+  void HandleTimer();
+  // A primary takes over, and can change the log.
+  void Cancel() { donor_.reset(); }
+  // Once the received entries are durable, requests more or clears has_lost_entries.
+  void Flush();
+
+  // The donor's side.
+
+  void HandleRequest(const wire::Message& message);
+  void HandleLogRead(const LogRead& read, std::vector<LogEntry> entries);
+
+ private:
+  struct Donor {
+    NodeId id{};
+    std::string peer_address;
+    Epoch epoch{};  // Of its candidacy. A later epoch ends the repair.
+    LogPosition last_position;
+    LogPosition hint_position;  // As in wire::RepairRequest.
+    MonotonicTime last_response_time;
+    std::optional<MonotonicTime> retry_time;  // Unset if the next request is due.
+  };
+
+  bool HasDonor() const { return donor_ && donor_->epoch == context_.GetEpoch(); }
+  // Without `previous_position`, the recipient needs a seed.
+  void SendResponse(NodeId recipient_id, std::optional<LogPosition> previous_position,
+                    std::vector<LogEntry> entries);
+
+  RaftContext& context_;
+  std::optional<Donor> donor_;
+};
+
+}  // namespace tallydb

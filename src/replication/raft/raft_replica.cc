@@ -1,0 +1,125 @@
+#include "replication/raft/raft_replica.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tallydb {
+
+RaftReplica::RaftReplica(RaftContext& context) : context_(context), next_join_time_(context.now) {}
+
+MonotonicTime RaftReplica::GetDeadline() const {
+  const bool is_joining =
+      !context_.GetState().has_joined && !context_.options.join_addresses.empty();
+  return is_joining ? next_join_time_ : kNoDeadline;
+}
+
+NodeId RaftReplica::GetPrimaryId() const {
+  return primary_epoch_ == context_.GetEpoch() ? primary_id_ : NodeId{};
+}
+
+Status RaftReplica::HandleAppendRequest(const wire::Message& message,
+                                        std::vector<LogEntry> entries) {
+  const wire::AppendRequest& request = message.append_request();
+  RaftLog& log = context_.log;
+  const LogPosition previous = DecodePosition(request.previous_position());
+  RETURN_IF_ERROR(ValidateEntries(previous, entries, context_.GetEpoch()));
+  if (GetPrimaryId() == NodeId{}) {
+    primary_epoch_ = context_.GetEpoch();
+    primary_commit_index_ = LogIndex{};
+    primary_id_ = NodeId{message.sender_id()};
+    primary_address_ = message.sender_address();
+    received_index_ = log.GetCommitIndex();
+    round_ = 0;
+    primary_send_time_nanoseconds_ = request.send_time_nanoseconds();
+    has_pending_response_ = true;
+  } else if (primary_id_ != NodeId{message.sender_id()}) {
+    return MakeError(StatusCode::kProtocolViolation, "nodes {} and {} both claim epoch {}",
+                     primary_id_, message.sender_id(), context_.GetEpoch());
+  }
+  round_ = std::max(round_, request.round());
+  primary_send_time_nanoseconds_ =
+      std::max(primary_send_time_nanoseconds_, request.send_time_nanoseconds());
+  next_join_time_ = context_.now + context_.options.election_timeout;
+  if (request.requests_response()) has_pending_response_ = true;
+  if (!log.HasPosition(DecodePosition(request.acknowledged_position()))) {
+    context_.SetHasLostEntries(true);
+  }
+  if (!context_.catch_up_index && request.catch_up_index() != 0 &&
+      request.recipient_boot_nonce() == context_.boot_nonce) {
+    context_.catch_up_index = LogIndex{request.catch_up_index()};
+  }
+
+  if (log.HasPosition(previous)) {
+    const LogIndex last_index = previous.index + entries.size();
+    RETURN_IF_ERROR(
+        log.MergeEntries(std::move(entries), std::max(log.GetCommitIndex(), received_index_)));
+    received_index_ = std::max(received_index_, last_index);
+  } else {
+    RejectRequest(request);
+  }
+  // A heartbeat can overtake the entries that it reports as committed.
+  primary_commit_index_ = std::max(primary_commit_index_, LogIndex{request.commit_index()});
+  log.AdvanceCommitIndex(std::min(primary_commit_index_, received_index_));
+  return MakeOkStatus();
+}
+
+void RaftReplica::RejectRequest(const wire::AppendRequest& request) {
+  if (request.is_log_start()) context_.output.seed_source_address = primary_address_;
+  const RaftLog& log = context_.log;
+  const LogPosition hint = log.FindLastPossibleMatch(DecodePosition(request.previous_position()))
+                               .value_or(log.GetBasePosition());
+  wire::Message message;
+  auto& rejection = *message.mutable_append_response()->mutable_rejection();
+  rejection.set_stream_id(request.stream_id());
+  EncodePosition(hint, *rejection.mutable_hint_position());
+  SendResponse(message);
+}
+
+void RaftReplica::ForwardJoinRequest(const wire::JoinRequest& request) {
+  if (GetPrimaryId() == NodeId{} || request.is_forwarded()) return;
+  wire::Message message;
+  *message.mutable_join_request() = request;
+  message.mutable_join_request()->set_is_forwarded(true);
+  context_.SendMessage(NodeId{}, primary_address_, message);
+}
+
+void RaftReplica::HandleTimer() {
+  if (context_.now < GetDeadline()) return;
+  next_join_time_ = context_.now + 2 * context_.GetHeartbeatInterval();
+  wire::Message message;
+  EncodeMember(context_.options.self, *message.mutable_join_request()->mutable_member());
+  for (const std::string& address : context_.options.join_addresses) {
+    context_.SendMessage(NodeId{}, address, message);
+  }
+}
+
+void RaftReplica::Flush() {
+  if (GetPrimaryId() == NodeId{}) return;
+  if (has_pending_response_ || GetDurableMatchIndex() > reported_durable_index_) {
+    wire::Message message;
+    SendResponse(message);
+  }
+}
+
+LogIndex RaftReplica::GetDurableMatchIndex() const {
+  return std::min(received_index_, context_.log.GetDurableIndex());
+}
+
+void RaftReplica::SendResponse(wire::Message& message) {
+  has_pending_response_ = false;
+  reported_durable_index_ = GetDurableMatchIndex();
+  wire::AppendResponse& response = *message.mutable_append_response();
+  response.set_received_index(ToInteger(received_index_));
+  EncodePosition(context_.log.GetPosition(reported_durable_index_),
+                 *response.mutable_durable_position());
+  response.set_round(round_);
+  // The embargo began after the request was sent.
+  const Duration lease = context_.GetLeaseDuration();
+  response.set_lease_expiry_nanoseconds(
+      static_cast<int64_t>(static_cast<uint64_t>(primary_send_time_nanoseconds_) + lease.count()));
+  response.set_applied_index(ToInteger(context_.apply_progress.applied_index));
+  response.set_staged_index(ToInteger(context_.apply_progress.staged_index));
+  context_.SendMessage(primary_id_, primary_address_, message);
+}
+
+}  // namespace tallydb

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "replication/raft/raft_context.h"
+
+namespace tallydb {
+
+// The receiving side of log replication, and the admission of a new node.
+class RaftReplica {
+ public:
+  explicit RaftReplica(RaftContext& context);
+
+  // Zero before the first request of the current epoch.
+  NodeId GetPrimaryId() const;
+  MonotonicTime GetDeadline() const;
+
+  // Requires a message of the current epoch.
+  Status HandleAppendRequest(const wire::Message& message, std::vector<LogEntry> entries);
+  void ForwardJoinRequest(const wire::JoinRequest& request);
+  void HandleTimer();
+  // Sends a response if one was requested or further entries have become durable.
+  void Flush();
+
+ private:
+  void RejectRequest(const wire::AppendRequest& request);
+  LogIndex GetDurableMatchIndex() const;
+  void SendResponse(wire::Message& message);
+
+  RaftContext& context_;
+  // The fields up to next_join_time_ describe the primary of this epoch.
+  Epoch primary_epoch_{};
+  NodeId primary_id_{};
+  std::string primary_address_;
+  // The log equals the primary's up to this index.
+  LogIndex received_index_{};
+  LogIndex reported_durable_index_{};
+  LogIndex primary_commit_index_{};
+  uint64_t round_ = 0;
+  int64_t primary_send_time_nanoseconds_ = 0;
+  bool has_pending_response_ = false;
+  MonotonicTime next_join_time_;
+};
+
+}  // namespace tallydb

@@ -1,0 +1,122 @@
+#pragma once
+
+// The options, inputs and outputs of the Raft state machine (raft.h).
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/ids.h"
+#include "base/status.h"
+#include "log/log_entry.h"
+#include "replication/membership/membership.h"
+#include "replication/peer_message.h"
+
+namespace tallydb {
+
+struct RaftOptions {
+  // This node. `role` is the role that it requests when it joins.
+  Member self;
+  // Peer addresses that this node asks for admission until it has become a member.
+  std::vector<std::string> join_addresses;
+  // Seeds the election timers and the boot nonce. Must differ for each Raft object of a node.
+  uint64_t random_seed = 0;
+
+  // The heartbeat interval is a tenth of this, and the lease nine tenths.
+  Duration election_timeout = std::chrono::milliseconds(1000);
+  // The primary keeps this many bytes of entries for replicas that have not acknowledged them.
+  size_t entry_cache_size_bytes = 8 << 20;
+  size_t maximum_message_size_bytes = 1 << 20;    // A larger entry is sent alone.
+  size_t maximum_in_flight_size_bytes = 4 << 20;  // Unacknowledged bytes per replica.
+};
+
+// What a node must remember besides its log.
+struct RaftPersistentState {
+  Epoch epoch{};
+  NodeId voted_for{};
+  uint64_t voted_for_boot_nonce = 0;
+  // The log can lack entries that this node has acknowledged, so it neither votes nor campaigns.
+  // The driver sets and persists this before it discards a damaged part of the synced log; Raft
+  // clears it after catching up.
+  bool has_lost_entries = false;
+  bool has_joined = false;
+  // While its log is empty, this node tries to found a group (raft_founder.h).
+  bool is_founder = false;
+
+  bool operator==(const RaftPersistentState&) const = default;
+};
+
+std::string EncodeRaftState(const RaftPersistentState& state);
+Result<RaftPersistentState> DecodeRaftState(std::string_view bytes);
+
+// The durable state at startup. Everything in it must have been synced.
+struct RaftInitialState {
+  RaftPersistentState persistent_state;
+  // The entry before the first retained one: {0, 0}, the last purged entry or the seed position.
+  LogPosition base_position;
+  // The first retained entry of each epoch, ascending.
+  std::vector<LogPosition> epoch_start_positions;
+  LogIndex last_index{};
+  // Known to be committed; in [base_position.index, last_index].
+  LogIndex commit_index{};
+  // The newest membership at or before commit_index, if any, then every later one in the log.
+  std::vector<MembershipRecord> memberships;
+};
+
+enum class RaftRole : uint8_t { kReplica, kPreCandidate, kCandidate, kPrimary };
+
+// Reported by a replica in each response. Raft does not interpret it.
+struct ApplyProgress {
+  LogIndex applied_index{};
+  LogIndex staged_index{};  // Progress of the engine prepare of large writes.
+};
+
+// Durably remove the entries after `truncate_after_index`, if set; then append and sync `entries`.
+struct LogWrite {
+  uint64_t id = 0;  // Ascending. Pass it to HandleLogWritten.
+  std::optional<LogIndex> truncate_after_index;
+  std::vector<LogEntry> entries;
+};
+
+// Read consecutive entries from `first_index`: at least one, none after `last_index` (which is
+// durable), and about `maximum_size_bytes` at most.
+struct LogRead {
+  Epoch epoch{};
+  NodeId replica_id{};
+  LogIndex first_index{};
+  LogIndex last_index{};
+  size_t maximum_size_bytes = 0;
+};
+
+// The fields are independent of each other: Raft itself withholds a message until the state and
+// the entries that it depends on are durable.
+struct RaftOutput {
+  // Replace the stored state, sync, and call HandleStatePersisted. At most one is outstanding.
+  std::optional<RaftPersistentState> state_to_persist;
+  // Execute in order, over all outputs. Consecutive writes can share one sync.
+  std::vector<LogWrite> log_writes;
+  // Answer each with HandleLogRead.
+  std::vector<LogRead> log_reads;
+  std::vector<OutgoingMessage> messages;
+  // Primary: sequence one membership entry with this content in the current epoch.
+  std::optional<Membership> membership_to_append;
+  // Replica: the primary or donor at this peer address has purged entries that this log lacks.
+  // Download a checkpoint, destroy this object, install the checkpoint unless the log contains its
+  // position by then, and construct a new object. Repeats while the condition lasts.
+  std::optional<std::string> seed_source_address;
+};
+
+// The primary's view of another member.
+struct ReplicaStatus {
+  Member member;
+  LogIndex durable_index{};  // Its log is durable and equal to the primary's up to here.
+  ApplyProgress apply_progress;
+  bool is_active = false;  // It has responded within the election timeout.
+  bool needs_seed = false;
+};
+
+}  // namespace tallydb

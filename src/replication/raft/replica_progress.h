@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+
+#include "base/clock.h"
+#include "replication/raft/raft_types.h"
+
+namespace tallydb {
+
+// What the primary knows about one other member, and the state of the entry stream to it.
+struct ReplicaProgress {
+  struct InFlightMessage {
+    LogIndex last_index{};
+    size_t size_bytes = 0;
+  };
+
+  // Moves the send position; the rejections of earlier requests are then ignored.
+  void RestartStream(LogIndex first_index) {
+    next_index = first_index;
+    ++stream_id;
+    in_flight_messages.clear();
+    in_flight_size_bytes = 0;
+  }
+
+  Member member;
+
+  // From its responses. The indexes decrease only when its boot nonce changes.
+  uint64_t boot_nonce = 0;           // Zero before the first response.
+  MonotonicTime last_response_time;  // Before the first response, the creation of this object.
+  LogIndex received_index{};
+  LogPosition durable_position;
+  ApplyProgress apply_progress;
+  uint64_t confirmed_round = 0;
+  MonotonicTime lease_expiry = MonotonicTime::min();
+
+  // The first confirmation round after its boot nonce was seen, and the commit index after it.
+  uint64_t catch_up_round = 0;
+  LogIndex catch_up_index{};
+
+  LogIndex next_index{};
+  uint64_t stream_id = 0;
+  std::deque<InFlightMessage> in_flight_messages;  // Not acknowledged as durable.
+  size_t in_flight_size_bytes = 0;
+  // It is not known to hold the entry before the first one that the primary can send.
+  bool needs_seed = false;
+  bool has_pending_read = false;
+  bool is_read_deferred = false;  // A read failed; the next heartbeat permits another.
+  bool needs_probe = false;
+  LogIndex received_index_at_heartbeat{};
+  LogIndex sent_commit_index{};
+};
+
+}  // namespace tallydb

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <mutex>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "replication/transport/transport.h"
+
+namespace tallydb {
+
+// The receiving half of every Transport implementation.
+class HandlerRegistry : public Transport {
+ public:
+  void SetMessageHandler(MessageHandler handler) final {
+    const std::lock_guard lock(mutex_);
+    message_handler_ = std::move(handler);
+  }
+
+  void SetRpcHandler(std::string_view method, RpcHandler handler) final {
+    const std::lock_guard lock(mutex_);
+    rpc_handlers_[std::string(method)] = std::move(handler);
+  }
+
+  void DispatchMessage(PeerMessage message) {
+    const std::lock_guard lock(mutex_);
+    if (message_handler_) message_handler_(std::move(message));
+  }
+
+  void DispatchRequest(const std::string& method, std::string request, RpcCallback respond) {
+    const std::lock_guard lock(mutex_);
+    const auto iterator = rpc_handlers_.find(method);
+    if (iterator == rpc_handlers_.end() || !iterator->second) {
+      respond(MakeError(StatusCode::kCannotConnectNow,
+                        "the node does not serve method \"{}\" at present", method));
+      return;
+    }
+    iterator->second(std::move(request), std::move(respond));
+  }
+
+ private:
+  std::mutex mutex_;  // Held while a handler runs.
+  MessageHandler message_handler_;
+  absl::flat_hash_map<std::string, RpcHandler> rpc_handlers_;
+};
+
+}  // namespace tallydb

@@ -1,0 +1,179 @@
+#include "replication/transport/peer_connection.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <openssl/ssl.h>
+#include <sys/epoll.h>
+
+#include <utility>
+#include <vector>
+
+namespace tallydb {
+namespace {
+
+constexpr Duration kHandshakeTimeout = std::chrono::seconds(5);
+constexpr size_t kMaximumQueuedSizeBytes = 16 << 20;
+// A larger frame is encrypted on the loop's thread, because the sender can hold a contended mutex.
+constexpr size_t kMaximumInlineWriteSizeBytes = 64 << 10;
+// After one slice, the other connections of the loop get their turn.
+constexpr size_t kIoSliceSizeBytes = 256 << 10;
+
+// After a partition, TCP's exponential backoff would delay recovery for up to minutes, so a
+// connection with unacknowledged data is dropped early. Keepalive reaps those of dead peers.
+Status ConfigureFailureDetection(int descriptor) {
+  struct Option {
+    int level;
+    int name;
+    int value;
+  };
+  for (const Option option : {Option{SOL_SOCKET, SO_KEEPALIVE, 1},
+                              {IPPROTO_TCP, TCP_KEEPIDLE, 30},
+                              {IPPROTO_TCP, TCP_KEEPINTVL, 1},
+                              {IPPROTO_TCP, TCP_USER_TIMEOUT, 3000}}) {
+    if (setsockopt(descriptor, option.level, option.name, &option.value, sizeof(int)) != 0) {
+      return MakeSystemError(errno, "setsockopt", "peer socket");
+    }
+  }
+  return MakeOkStatus();
+}
+
+}  // namespace
+
+PeerConnection::PeerConnection(EventLoop& loop, Observer& observer, std::string peer_address,
+                               TlsRole role)
+    : loop_(loop), observer_(observer), peer_address_(std::move(peer_address)), role_(role) {}
+
+void PeerConnection::Start(UniqueDescriptor descriptor, SSL_CTX& tls_context) {
+  if (is_closed_) return;
+  const int socket = descriptor.Get();
+  {
+    const std::lock_guard lock(mutex_);
+    stream_.emplace(std::move(descriptor));
+  }
+  handshake_timer_ = loop_.AddTimer(GetSystemMonotonicTime() + kHandshakeTimeout, [this] {
+    Close(MakeError(StatusCode::kConnectionFailure, "the connection setup timed out"));
+  });
+  Status status = ConfigureFailureDetection(socket);
+  if (status.IsOk()) status = stream_->StartTls(tls_context, role_);
+  if (status.IsOk()) status = loop_.Watch(socket, EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, *this);
+  if (!status.IsOk()) Close(status);
+}
+
+void PeerConnection::Close(const Status& cause) {
+  if (is_closed_) return;
+  const std::shared_ptr<PeerConnection> self = shared_from_this();
+  if (handshake_timer_) loop_.CancelTimer(*handshake_timer_);
+  if (stream_) loop_.Unwatch(stream_->GetDescriptor(), *this);
+  {
+    const std::lock_guard lock(mutex_);
+    is_closed_ = true;
+    stream_.reset();
+    queued_buffers_.clear();
+  }
+  observer_.HandleClose(*this, cause);
+}
+
+bool PeerConnection::SendFrame(FrameKind kind, std::string_view header,
+                               std::span<const std::string_view> body_parts) {
+  std::string buffer;
+  AppendFrame(buffer, kind, header, body_parts);
+  const size_t size_bytes = buffer.size();
+  const std::lock_guard lock(mutex_);
+  if (is_closed_ || queued_size_bytes_ > kMaximumQueuedSizeBytes) return false;
+  queued_size_bytes_ += size_bytes;
+  queued_buffers_.push_back(std::move(buffer));
+  // An earlier buffer is waiting for an event, which also writes this one.
+  if (!is_authenticated_ || queued_buffers_.size() > 1) return true;
+  if (size_bytes > kMaximumInlineWriteSizeBytes || !WriteFirstBuffer().IsOk()) ScheduleIo();
+  return true;
+}
+
+void PeerConnection::HandleIoEvents(uint32_t epoll_events) {
+  if (is_closed_) return;
+  const std::shared_ptr<PeerConnection> self = shared_from_this();
+  has_hangup_ |= (epoll_events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
+  Status status = ContinueHandshake();
+  if (status.IsOk() && is_authenticated_) status = ReadFrames();
+  if (status.IsOk() && is_authenticated_ && !is_closed_) status = WriteQueuedBytes();
+  if (!status.IsOk()) Close(status);
+}
+
+Status PeerConnection::ContinueHandshake() {
+  if (is_authenticated_) return MakeOkStatus();
+  RETURN_IF_ERROR(GetConnectStatus(stream_->GetDescriptor()));
+  const Result<bool> is_complete = stream_->ContinueHandshake();
+  if (SSL_get_verify_result(stream_->GetTlsSession()) != X509_V_OK) {
+    return MakeError(StatusCode::kInvalidAuthorizationSpecification,
+                     "the peer belongs to another replica group: its certificate differs from the "
+                     "group credentials");
+  }
+  RETURN_IF_ERROR(is_complete.GetStatus());
+  if (*is_complete) {
+    loop_.CancelTimer(*handshake_timer_);
+    const std::lock_guard lock(mutex_);
+    is_authenticated_ = true;
+  }
+  return MakeOkStatus();
+}
+
+Status PeerConnection::ReadFrames() {
+  thread_local std::vector<char> buffer(kIoSliceSizeBytes);
+  size_t size_bytes = 0;
+  {
+    const std::lock_guard lock(mutex_);
+    ASSIGN_OR_RETURN(size_bytes, stream_->Read(buffer));
+    if (size_bytes == buffer.size() || (has_hangup_ && size_bytes > 0)) ScheduleIo();
+  }
+  return decoder_.ConsumeBytes({buffer.data(), size_bytes}, [this](Frame frame) {
+    return observer_.HandleFrame(*this, std::move(frame));
+  });
+}
+
+Status PeerConnection::WriteQueuedBytes() {
+  const std::lock_guard lock(mutex_);
+  const size_t initial_size_bytes = queued_size_bytes_;
+  while (!queued_buffers_.empty()) {
+    if (initial_size_bytes - queued_size_bytes_ >= kIoSliceSizeBytes) {
+      ScheduleIo();
+      break;
+    }
+    ASSIGN_OR_RETURN(const bool can_continue, WriteFirstBuffer());
+    if (!can_continue) break;
+  }
+  return MakeOkStatus();
+}
+
+// Writes at most one slice. Returns false if the socket is full.
+Result<bool> PeerConnection::WriteFirstBuffer() {
+  RETURN_IF_ERROR(write_status_);
+  const std::string_view buffer = queued_buffers_.front();
+  const std::string_view slice = buffer.substr(first_buffer_offset_, kIoSliceSizeBytes);
+  const Result<size_t> size_bytes = stream_->Write(slice);
+  write_status_ = size_bytes.GetStatus();
+  RETURN_IF_ERROR(write_status_);
+  queued_size_bytes_ -= *size_bytes;
+  first_buffer_offset_ += *size_bytes;
+  if (first_buffer_offset_ == buffer.size()) {
+    first_buffer_offset_ = 0;
+    queued_buffers_.pop_front();
+  }
+  return *size_bytes == slice.size();
+}
+
+void PeerConnection::ScheduleIo() {
+  if (std::exchange(is_io_scheduled_, true)) return;
+  Task continue_io = [self = shared_from_this()] {
+    {
+      const std::lock_guard lock(self->mutex_);
+      self->is_io_scheduled_ = false;
+    }
+    self->HandleIoEvents(0);
+  };
+  if (EventLoop::GetCurrent() == &loop_) {
+    loop_.PostAfterPoll(std::move(continue_io));
+  } else {
+    loop_.Post(std::move(continue_io));
+  }
+}
+
+}  // namespace tallydb

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <openssl/types.h>
+
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/event_loop.h"
+#include "base/socket_stream.h"
+#include "replication/transport/frame.h"
+
+namespace tallydb {
+
+// One TLS connection that carries frames. SendFrame is thread-safe; every other method, and every
+// call of the observer, runs on the loop's thread.
+class PeerConnection final : public IoHandler, public std::enable_shared_from_this<PeerConnection> {
+ public:
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    // An error closes the connection.
+    virtual Status HandleFrame(PeerConnection& connection, Frame frame) = 0;
+    virtual void HandleClose(PeerConnection& connection, const Status& cause) = 0;
+  };
+
+  // `loop` and `observer` must live until Close.
+  PeerConnection(EventLoop& loop, Observer& observer, std::string peer_address, TlsRole role);
+
+  const std::string& GetPeerAddress() const { return peer_address_; }
+  TlsRole GetRole() const { return role_; }
+  bool IsAuthenticated() const { return is_authenticated_; }
+
+  // Takes an accepted or connecting socket. Does nothing after Close.
+  void Start(UniqueDescriptor descriptor, SSL_CTX& tls_context);
+  // Does nothing the second time.
+  void Close(const Status& cause);
+
+  // Queues a frame, also before Start. Returns false if the connection is closed or its queue is
+  // full.
+  bool SendFrame(FrameKind kind, std::string_view header,
+                 std::span<const std::string_view> body_parts);
+
+ private:
+  void HandleIoEvents(uint32_t epoll_events) override;
+  Status ContinueHandshake();
+  Status ReadFrames();
+  Status WriteQueuedBytes();
+  // These two require mutex_.
+  Result<bool> WriteFirstBuffer();
+  void ScheduleIo();
+
+  EventLoop& loop_;
+  Observer& observer_;
+  const std::string peer_address_;
+  const TlsRole role_;
+  FrameDecoder decoder_;
+  std::optional<EventLoop::TimerId> handshake_timer_;
+  bool has_hangup_ = false;
+
+  // Guards the fields below. The loop's thread alone writes the first three, and reads them without
+  // the mutex.
+  std::mutex mutex_;
+  std::optional<SocketStream> stream_;
+  bool is_authenticated_ = false;
+  bool is_closed_ = false;
+  bool is_io_scheduled_ = false;
+  Status write_status_;
+  std::deque<std::string> queued_buffers_;
+  size_t first_buffer_offset_ = 0;
+  size_t queued_size_bytes_ = 0;
+};
+
+}  // namespace tallydb

@@ -1,0 +1,329 @@
+#include "replication/transport/tcp_transport.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+#include <spdlog/spdlog.h>
+#include <sys/epoll.h>
+
+#include <array>
+#include <future>
+#include <mutex>
+#include <utility>
+#include <vector>
+
+#include "base/event_loop.h"
+#include "base/socket.h"
+#include "replication/replication.pb.h"
+#include "replication/transport/group_tls.h"
+#include "replication/transport/handler_registry.h"
+#include "replication/transport/peer_connection.h"
+
+namespace tallydb {
+namespace {
+
+constexpr Duration kReconnectDelay = std::chrono::milliseconds(20);
+constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
+constexpr Duration kWarningInterval = std::chrono::seconds(10);
+constexpr size_t kMaximumUnauthenticatedCount = 128;
+
+// The outgoing connections to one peer: one for each PeerChannel, then one for calls.
+constexpr size_t kRpcLinkIndex = 2;
+struct Link {
+  std::shared_ptr<PeerConnection> connection;
+  MonotonicTime reconnect_time;
+};
+using PeerLinks = std::array<Link, kRpcLinkIndex + 1>;
+
+void SendResponse(PeerConnection& connection, uint64_t call_id, Result<std::string> result) {
+  if (result.IsOk() && result->size() > kMaximumFrameBodySizeBytes) {
+    result = MakeError(StatusCode::kProgramLimitExceeded, "response of {} bytes exceeds {} bytes",
+                       result->size(), kMaximumFrameBodySizeBytes);
+  }
+  wire::RpcHeader header;
+  header.set_call_id(call_id);
+  if (!result.IsOk()) {
+    const ErrorFields& fields = result.GetStatus().GetFields();
+    header.set_error_code(ToInteger(fields.code));
+    header.set_error_message(fields.message);
+    header.set_error_detail(fields.detail);
+    header.set_error_hint(fields.hint);
+  }
+  const std::string_view body = result.IsOk() ? std::string_view(*result) : std::string_view();
+  connection.SendFrame(FrameKind::kRpcResponse, header.SerializeAsString(), {&body, 1});
+}
+
+class TcpTransport final : public HandlerRegistry,
+                           private PeerConnection::Observer,
+                           private IoHandler {
+ public:
+  TcpTransport(std::shared_ptr<SSL_CTX> tls_context, UniqueDescriptor listener)
+      : tls_context_(std::move(tls_context)), listener_(std::move(listener)) {}
+
+  ~TcpTransport() override {
+    static_cast<void>(RunOnLoop([this] { return CloseEverything(); }));
+    resolver_.reset();
+  }
+
+  Status StartAccepting() {
+    return RunOnLoop([this] { return loop_.Watch(listener_.Get(), EPOLLIN | EPOLLET, *this); });
+  }
+
+  void Send(OutgoingMessage outgoing) override {
+    const std::shared_ptr<PeerConnection> connection =
+        GetConnection(outgoing.peer_address, ToInteger(outgoing.channel));
+    if (connection == nullptr) return;
+    absl::InlinedVector<std::string_view, 8> body_parts;
+    for (const LogEntry& entry : outgoing.message.entries) body_parts.push_back(entry.GetEncoded());
+    connection->SendFrame(FrameKind::kMessage, outgoing.message.header, body_parts);
+  }
+
+  void Call(std::string_view peer_address, std::string_view method, std::string request,
+            Duration timeout, RpcCallback callback) override {
+    loop_.Post([this, peer_address = std::string(peer_address), method = std::string(method),
+                request = std::move(request), timeout, callback = std::move(callback)]() mutable {
+      StartCall(peer_address, method, request, timeout, std::move(callback));
+    });
+  }
+
+ private:
+  struct PendingCall {
+    const PeerConnection* connection = nullptr;
+    EventLoop::TimerId timer;
+    RpcCallback callback;
+  };
+
+  Status RunOnLoop(absl::AnyInvocable<Status()> function) {
+    std::packaged_task<Status()> task(std::move(function));
+    std::future<Status> result = task.get_future();
+    loop_.Post(std::move(task));
+    return result.get();
+  }
+
+  // Returns nullptr shortly after a failure, except for calls, and during destruction.
+  std::shared_ptr<PeerConnection> GetConnection(const std::string& address, size_t link_index) {
+    const std::lock_guard lock(links_mutex_);
+    if (is_stopped_) return nullptr;
+    Link& link = links_[address][link_index];
+    if (link.connection == nullptr &&
+        (link_index == kRpcLinkIndex || GetSystemMonotonicTime() >= link.reconnect_time)) {
+      link.connection = CreateConnection(address, TlsRole::kClient);
+      // A numeric address does not wait behind the DNS query for another peer.
+      const bool is_numeric = address.find_first_not_of("0123456789.:") == std::string::npos ||
+                              address.starts_with('[');
+      Executor& executor = is_numeric ? loop_ : *resolver_;
+      executor.Post([this, connection = link.connection] { ResolveAndConnect(connection); });
+    }
+    return link.connection;
+  }
+
+  std::shared_ptr<PeerConnection> CreateConnection(std::string address, TlsRole role) {
+    Observer& observer = *this;
+    return std::make_shared<PeerConnection>(loop_, observer, std::move(address), role);
+  }
+
+  void ResolveAndConnect(const std::shared_ptr<PeerConnection>& connection) {
+    const Result<SocketAddress> address = ResolveAddress(connection->GetPeerAddress());
+    Result<UniqueDescriptor> descriptor =
+        address.IsOk() ? StartConnect(*address) : Result<UniqueDescriptor>(address.GetStatus());
+    loop_.Post([this, connection, descriptor = std::move(descriptor)]() mutable {
+      if (descriptor.IsOk()) {
+        connection->Start(*std::move(descriptor), *tls_context_);
+      } else {
+        connection->Close(descriptor.GetStatus());
+      }
+    });
+  }
+
+  // The remaining methods run on the loop's thread.
+
+  void HandleIoEvents(uint32_t /*epoll_events*/) override {
+    while (listener_.IsOpen()) {
+      SocketAddress address;
+      Result<UniqueDescriptor> descriptor = AcceptConnection(listener_.Get(), address);
+      if (!descriptor.IsOk()) {
+        LogWarning("the peer port", descriptor.GetStatus());
+        loop_.CancelTimer(accept_timer_);
+        accept_timer_ = loop_.AddTimer(GetSystemMonotonicTime() + kAcceptRetryDelay,
+                                       [this] { HandleIoEvents(0); });
+        return;
+      }
+      if (!descriptor->IsOpen()) return;
+      LimitUnauthenticatedConnections();
+      const auto connection =
+          CreateConnection(address.ToHostAndPort().ToString(), TlsRole::kServer);
+      accepted_connections_.push_back(connection);
+      connection->Start(*std::move(descriptor), *tls_context_);
+    }
+  }
+
+  // Closes the oldest one, so that idle sockets cannot lock the group's own nodes out.
+  void LimitUnauthenticatedConnections() {
+    const auto is_unauthenticated = [](const auto& connection) {
+      return !connection->IsAuthenticated();
+    };
+    const size_t count = std::ranges::count_if(accepted_connections_, is_unauthenticated);
+    if (count < kMaximumUnauthenticatedCount) return;
+    (*std::ranges::find_if(accepted_connections_, is_unauthenticated))
+        ->Close(MakeError(StatusCode::kTooManyConnections, "{} connections are unauthenticated",
+                          count));
+  }
+
+  void StartCall(const std::string& peer_address, const std::string& method,
+                 std::string_view request, Duration timeout, RpcCallback callback) {
+    const std::shared_ptr<PeerConnection> connection = GetConnection(peer_address, kRpcLinkIndex);
+    if (connection == nullptr) return;
+    const uint64_t call_id = ++last_call_id_;
+    const EventLoop::TimerId timer = loop_.AddTimer(GetSystemMonotonicTime() + timeout, [=, this] {
+      FinishCall(call_id, MakeError(StatusCode::kConnectionFailure,
+                                    "call \"{}\" to {} timed out after {} ms", method, peer_address,
+                                    timeout / std::chrono::milliseconds(1)));
+    });
+    pending_calls_[call_id] = {connection.get(), timer, std::move(callback)};
+    wire::RpcHeader header;
+    header.set_call_id(call_id);
+    header.set_method(method);
+    if (!connection->SendFrame(FrameKind::kRpcRequest, header.SerializeAsString(), {&request, 1})) {
+      FinishCall(call_id, MakeError(StatusCode::kConnectionFailure, "the send queue to {} is full",
+                                    peer_address));
+    }
+  }
+
+  void FinishCall(uint64_t call_id, Result<std::string> result) {
+    auto node = pending_calls_.extract(call_id);
+    if (node.empty()) return;
+    loop_.CancelTimer(node.mapped().timer);
+    node.mapped().callback(std::move(result));
+  }
+
+  Status HandleFrame(PeerConnection& connection, Frame frame) override {
+    if (frame.kind == FrameKind::kMessage) {
+      ASSIGN_OR_RETURN(PeerMessage message, DecodePeerMessage(std::move(frame)));
+      DispatchMessage(std::move(message));
+      return MakeOkStatus();
+    }
+    wire::RpcHeader header;
+    if (!header.ParseFromString(frame.header)) {
+      return MakeError(StatusCode::kProtocolViolation, "malformed RPC header: size_bytes={}",
+                       frame.header.size());
+    }
+    if (frame.kind == FrameKind::kRpcRequest) {
+      DispatchRequest(
+          header.method(), std::move(frame.body),
+          [caller = connection.shared_from_this(), call_id = header.call_id()](
+              Result<std::string> result) { SendResponse(*caller, call_id, std::move(result)); });
+    } else if (header.error_code() == 0) {
+      FinishCall(header.call_id(), std::move(frame.body));
+    } else {
+      FinishCall(header.call_id(), Status(StatusCode{header.error_code()}, header.error_message())
+                                       .WithDetail(header.error_detail())
+                                       .WithHint(header.error_hint()));
+    }
+    return MakeOkStatus();
+  }
+
+  void HandleClose(PeerConnection& connection, const Status& cause) override {
+    const std::string& address = connection.GetPeerAddress();
+    const bool is_refusal = cause.GetCode() == StatusCode::kInvalidAuthorizationSpecification;
+    if (connection.GetRole() == TlsRole::kServer) {
+      std::erase(accepted_connections_, connection.shared_from_this());
+      if (cause.GetCode() != StatusCode::kConnectionFailure || !connection.IsAuthenticated()) {
+        LogWarning(address, cause);
+      }
+      return;
+    }
+    bool carried_messages = false;
+    {
+      const std::lock_guard lock(links_mutex_);
+      PeerLinks& links = links_[address];
+      carried_messages = links[kRpcLinkIndex].connection.get() != &connection;
+      for (Link& link : links) {
+        if (link.connection.get() != &connection) continue;
+        link = {.reconnect_time = GetSystemMonotonicTime() + kReconnectDelay};
+      }
+    }
+    if (carried_messages) LogWarning(address, cause);
+    std::vector<uint64_t> call_ids;
+    for (const auto& [call_id, call] : pending_calls_) {
+      if (call.connection == &connection) call_ids.push_back(call_id);
+    }
+    for (const uint64_t call_id : call_ids) {
+      FinishCall(call_id, MakeError(is_refusal ? cause.GetCode() : StatusCode::kConnectionFailure,
+                                    "connection to {} failed: {}", address, cause.GetMessage()));
+    }
+  }
+
+  // At most one line per error code and interval.
+  void LogWarning(std::string_view address, const Status& cause) {
+    const MonotonicTime now = GetSystemMonotonicTime();
+    MonotonicTime& next_time = next_warning_times_[cause.GetCode()];
+    if (is_stopped_ || now < next_time) return;
+    next_time = now + kWarningInterval;
+    spdlog::warn("peer connection with {} failed: {}", address, cause.GetMessage());
+  }
+
+  Status CloseEverything() {
+    for (const auto& [call_id, call] : pending_calls_) loop_.CancelTimer(call.timer);
+    pending_calls_.clear();
+    if (listener_.IsOpen()) loop_.Unwatch(listener_.Get(), *this);
+    listener_ = UniqueDescriptor();
+    std::vector<std::shared_ptr<PeerConnection>> connections = accepted_connections_;
+    {
+      const std::lock_guard lock(links_mutex_);
+      is_stopped_ = true;
+      for (const auto& [address, links] : links_) {
+        for (const Link& link : links) {
+          if (link.connection != nullptr) connections.push_back(link.connection);
+        }
+      }
+    }
+    for (const auto& connection : connections) {
+      connection->Close(MakeError(StatusCode::kAdminShutdown, "the transport is stopping"));
+    }
+    return MakeOkStatus();
+  }
+
+  const std::shared_ptr<SSL_CTX> tls_context_;
+
+  std::mutex links_mutex_;
+  absl::flat_hash_map<std::string, PeerLinks> links_;
+  bool is_stopped_ = false;  // Written on the loop's thread, with links_mutex_.
+
+  // Accessed only on the loop's thread.
+  UniqueDescriptor listener_;
+  EventLoop::TimerId accept_timer_;
+  std::vector<std::shared_ptr<PeerConnection>> accepted_connections_;  // Oldest first.
+  absl::flat_hash_map<uint64_t, PendingCall> pending_calls_;
+  uint64_t last_call_id_ = 0;
+  absl::flat_hash_map<StatusCode, MonotonicTime> next_warning_times_;
+
+  std::unique_ptr<Executor> resolver_ = GetThreadExecutorFactory().CreateExecutor("peer-resolver");
+  EventLoop loop_{"peer-transport"};  // Last, so that its thread stops first.
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Transport>> CreateTcpTransport(const TcpTransportOptions& options) {
+  ASSIGN_OR_RETURN(std::shared_ptr<SSL_CTX> tls_context,
+                   CreateGroupTlsContext(options.credentials));
+  UniqueDescriptor listener;
+  if (!options.listen_address.empty()) {
+    ASSIGN_OR_RETURN(const SocketAddress address, ResolveAddress(options.listen_address));
+    ASSIGN_OR_RETURN(listener, ListenOn(address));
+  }
+  auto transport = std::make_unique<TcpTransport>(std::move(tls_context), std::move(listener));
+  if (!options.listen_address.empty()) RETURN_IF_ERROR(transport->StartAccepting());
+  return transport;
+}
+
+Result<std::string> CallAndWait(Transport& transport, std::string_view peer_address,
+                                std::string_view method, std::string request, Duration timeout) {
+  std::promise<Result<std::string>> promise;
+  std::future<Result<std::string>> result = promise.get_future();
+  transport.Call(peer_address, method, std::move(request), timeout,
+                 [promise = std::move(promise)](Result<std::string> response) mutable {
+                   promise.set_value(std::move(response));
+                 });
+  return result.get();
+}
+
+}  // namespace tallydb

@@ -1,0 +1,127 @@
+#include "replication/transport/tcp_transport.h"
+
+#include <gmock/gmock.h>
+#include <poll.h>
+
+#include <atomic>
+#include <future>
+
+#include "base/socket.h"
+#include "base/testing/status_assertions.h"
+#include "replication/testing/reserved_port.h"
+
+namespace tallydb {
+namespace {
+
+using namespace std::chrono_literals;
+constexpr Duration kTimeout = 30s;
+
+class TcpTransportTest : public testing::Test {
+ protected:
+  void SetUp() override { StartServer(); }
+
+  void StartServer() {
+    server_.reset();
+    server_ = *CreateTcpTransport({.listen_address = address_, .credentials = credentials_});
+    server_->SetRpcHandler("echo", [this](std::string request, RpcCallback respond) {
+      ++request_count_;
+      respond(std::move(request));
+    });
+  }
+
+  Result<std::string> CallServer(std::string_view method, std::string request = "request") {
+    return CallAndWait(*client_, address_, method, std::move(request), kTimeout);
+  }
+
+  const GroupCredentials credentials_ = *GenerateGroupCredentials();
+  const ReservedPort port_;
+  const std::string& address_ = port_.GetAddress();
+  std::atomic<int> request_count_ = 0;
+  std::unique_ptr<Transport> server_;
+  std::unique_ptr<Transport> client_ = *CreateTcpTransport({.credentials = credentials_});
+};
+
+TEST_F(TcpTransportTest, DeliversSmallAndLargeMessagesInOrder) {
+  constexpr uint64_t kMessageCount = 400;
+  const auto make_entry = [](uint64_t number) {
+    return LogEntry::Create({Epoch{1}, LogIndex{number}}, EntryType::kCommitGroup, {},
+                            std::string(number % 100 == 50 ? 2 << 20 : number * 50, 'x'));
+  };
+  uint64_t received_count = 0;
+  std::promise<void> completion;
+  server_->SetMessageHandler([&](const PeerMessage& message) {
+    EXPECT_EQ(message.header, std::to_string(++received_count));
+    EXPECT_EQ(message.entries.at(0).GetChecksum(), make_entry(received_count).GetChecksum());
+    if (received_count == kMessageCount) completion.set_value();
+  });
+  for (uint64_t number = 1; number <= kMessageCount; ++number) {
+    client_->Send(
+        {address_, PeerChannel::kEntries, {std::to_string(number), {make_entry(number)}}});
+  }
+  EXPECT_EQ(completion.get_future().wait_for(kTimeout), std::future_status::ready);
+  server_->SetMessageHandler(nullptr);
+}
+
+TEST_F(TcpTransportTest, ReturnsResponsesAndErrors) {
+  const std::string large_request(5 << 20, 'x');
+  EXPECT_TRUE(*CallServer("echo", large_request) == large_request);
+  EXPECT_EQ(CallServer("missing").GetStatus().GetCode(), StatusCode::kCannotConnectNow);
+  server_->SetRpcHandler("fail", [](const std::string&, RpcCallback respond) {
+    respond(MakeError(StatusCode::kObjectInUse, "message").WithHint("hint"));
+  });
+  const Status status = CallServer("fail").GetStatus();
+  EXPECT_EQ(status.GetCode(), StatusCode::kObjectInUse);
+  EXPECT_EQ(status.GetFields().hint, "hint");
+}
+
+TEST_F(TcpTransportTest, CallTimesOutAndLateResponseIsHarmless) {
+  std::promise<RpcCallback> responder;
+  server_->SetRpcHandler("hang", [&](const std::string&, RpcCallback respond) {
+    responder.set_value(std::move(respond));
+  });
+  EXPECT_EQ(CallAndWait(*client_, address_, "hang", "", 10ms).GetStatus().GetCode(),
+            StatusCode::kConnectionFailure);
+  RpcCallback respond = responder.get_future().get();
+  server_.reset();
+  respond(std::string("late"));
+}
+
+TEST_F(TcpTransportTest, ReconnectsAfterServerRestart) {
+  ASSERT_OK(CallServer("echo").GetStatus());
+  server_.reset();
+  EXPECT_EQ(CallServer("echo").GetStatus().GetCode(), StatusCode::kConnectionFailure);
+  StartServer();
+  EXPECT_OK(CallServer("echo").GetStatus());
+}
+
+TEST_F(TcpTransportTest, RefusesAnotherGroup) {
+  client_ = *CreateTcpTransport({.credentials = *GenerateGroupCredentials()});
+  const Status status = CallServer("echo").GetStatus();
+  EXPECT_EQ(status.GetCode(), StatusCode::kInvalidAuthorizationSpecification);
+  EXPECT_THAT(status.ToString(), testing::HasSubstr("another replica group"));
+  EXPECT_EQ(request_count_, 0);
+}
+
+TEST_F(TcpTransportTest, ClosesPlaintextConnection) {
+  const UniqueDescriptor descriptor = *StartConnect(*ResolveAddress(address_));
+  pollfd request{.fd = descriptor.Get(), .events = POLLOUT};
+  ASSERT_EQ(poll(&request, 1, 30'000), 1);
+  const std::string_view text = "this is not a TLS handshake";
+  ASSERT_GT(send(descriptor.Get(), text.data(), text.size(), 0), 0);
+  request.events = POLLRDHUP;
+  EXPECT_EQ(poll(&request, 1, 30'000), 1);
+}
+
+TEST_F(TcpTransportTest, IdleSocketsDoNotBlockMembers) {
+  std::vector<UniqueDescriptor> idle_sockets(200);
+  for (UniqueDescriptor& idle : idle_sockets) idle = *StartConnect(*ResolveAddress(address_));
+  EXPECT_OK(CallServer("echo").GetStatus());
+}
+
+TEST(GroupCredentialsTest, RefusesMalformedText) {
+  EXPECT_EQ(GetGroupId({"not PEM"}).GetStatus().GetCode(), StatusCode::kConfigFileError);
+  EXPECT_EQ(GetGroupId(*GenerateGroupCredentials())->size(), 16);
+}
+
+}  // namespace
+}  // namespace tallydb
