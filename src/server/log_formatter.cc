@@ -10,7 +10,7 @@
 #include "commit/large_write/large_write_rows.h"
 #include "commit/storage/offline_log.h"
 #include "server/admin_protocol.h"
-#include "transaction/two_phase_rows.h"
+#include "transaction/two_phase/two_phase_rows.h"
 
 namespace tallydb {
 namespace {

@@ -6,12 +6,12 @@
 #include <memory>
 #include <mutex>
 
-#include "transaction/confirmation_queue.h"
-#include "transaction/moved_key_filter.h"
-#include "transaction/row_table.h"
-#include "transaction/serializable_validator.h"
-#include "transaction/table_locks.h"
-#include "transaction/two_phase_rows.h"
+#include "transaction/barrier/confirmation_queue.h"
+#include "transaction/isolation/serializable_validator.h"
+#include "transaction/locks/moved_key_filter.h"
+#include "transaction/locks/row_table.h"
+#include "transaction/locks/table_locks.h"
+#include "transaction/two_phase/two_phase_rows.h"
 
 namespace tallydb {
 

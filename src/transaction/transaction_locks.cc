@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "transaction/deadlock_detector.h"
+#include "transaction/locks/deadlock_detector.h"
 #include "transaction/transaction_state.h"
 
 namespace tallydb {

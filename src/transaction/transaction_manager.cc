@@ -4,8 +4,8 @@
 
 #include <thread>
 
-#include "transaction/deadlock_detector.h"
 #include "transaction/engine_reads.h"
+#include "transaction/locks/deadlock_detector.h"
 #include "transaction/transaction_state.h"
 
 namespace tallydb {

@@ -9,7 +9,7 @@
 #include "transaction/primary_state.h"
 #include "transaction/transaction.h"
 #include "transaction/transaction_manager.h"
-#include "transaction/write_set.h"
+#include "transaction/writes/write_set.h"
 
 namespace tallydb {
 

@@ -1,4 +1,4 @@
-#include "transaction/confirmation_queue.h"
+#include "transaction/barrier/confirmation_queue.h"
 
 #include <gtest/gtest.h>
 

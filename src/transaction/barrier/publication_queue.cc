@@ -1,4 +1,4 @@
-#include "transaction/publication_queue.h"
+#include "transaction/barrier/publication_queue.h"
 
 #include <algorithm>
 #include <vector>

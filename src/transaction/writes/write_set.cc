@@ -1,11 +1,11 @@
-#include "transaction/write_set.h"
+#include "transaction/writes/write_set.h"
 
 #include <algorithm>
 #include <memory_resource>
 #include <set>
 
 #include "base/fiber.h"
-#include "transaction/row_cache.h"
+#include "transaction/locks/row_cache.h"
 #include "transaction/transaction_manager.h"
 
 namespace tallydb {

@@ -5,7 +5,7 @@
 #include <mutex>
 
 #include "commit/commit_service.h"
-#include "transaction/publication_queue.h"
+#include "transaction/barrier/publication_queue.h"
 
 namespace tallydb {
 

@@ -1,9 +1,9 @@
-#include "transaction/row_table.h"
+#include "transaction/locks/row_table.h"
 
 #include <algorithm>
 
 #include "base/event_loop.h"
-#include "transaction/row_table_shard.h"
+#include "transaction/locks/row_table_shard.h"
 
 namespace tallydb {
 namespace {

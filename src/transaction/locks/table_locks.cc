@@ -1,4 +1,4 @@
-#include "transaction/table_locks.h"
+#include "transaction/locks/table_locks.h"
 
 #include <algorithm>
 

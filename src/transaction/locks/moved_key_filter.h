@@ -8,7 +8,7 @@
 #include <string_view>
 
 #include "engine/keyspace.h"
-#include "transaction/row_table.h"
+#include "transaction/locks/row_table.h"
 
 namespace tallydb {
 

@@ -1,4 +1,4 @@
-#include "transaction/deadlock_detector.h"
+#include "transaction/locks/deadlock_detector.h"
 
 #include <algorithm>
 

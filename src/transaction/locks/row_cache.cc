@@ -1,4 +1,4 @@
-#include "transaction/row_cache.h"
+#include "transaction/locks/row_cache.h"
 
 #include <xxhash.h>
 

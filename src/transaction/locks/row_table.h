@@ -11,10 +11,10 @@
 #include <vector>
 
 #include "engine/mutation.h"
+#include "transaction/barrier/publication_queue.h"
 #include "transaction/connection_registry.h"
-#include "transaction/lock_owner.h"
-#include "transaction/publication_queue.h"
-#include "transaction/row_cache.h"
+#include "transaction/locks/lock_owner.h"
+#include "transaction/locks/row_cache.h"
 
 namespace tallydb {
 

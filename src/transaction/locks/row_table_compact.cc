@@ -4,7 +4,7 @@
 #include <algorithm>
 
 #include "base/fiber.h"
-#include "transaction/row_table_shard.h"
+#include "transaction/locks/row_table_shard.h"
 
 namespace tallydb {
 namespace {

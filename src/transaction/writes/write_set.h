@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/memory_budget.h"
-#include "transaction/spill_run.h"
+#include "transaction/writes/spill_run.h"
 
 namespace tallydb {
 

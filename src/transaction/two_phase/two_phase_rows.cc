@@ -1,4 +1,4 @@
-#include "transaction/two_phase_rows.h"
+#include "transaction/two_phase/two_phase_rows.h"
 
 #include <algorithm>
 

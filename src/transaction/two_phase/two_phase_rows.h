@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "commit/commit_service.h"
-#include "transaction/lock_owner.h"
-#include "transaction/row_table.h"
-#include "transaction/serializable_validator.h"
+#include "transaction/isolation/serializable_validator.h"
+#include "transaction/locks/lock_owner.h"
+#include "transaction/locks/row_table.h"
 
 namespace tallydb {
 

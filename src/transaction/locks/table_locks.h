@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "transaction/connection_registry.h"
-#include "transaction/lock_owner.h"
+#include "transaction/locks/lock_owner.h"
 
 namespace tallydb {
 

@@ -1,9 +1,9 @@
-#include "transaction/spill_run.h"
+#include "transaction/writes/spill_run.h"
 
 #include <algorithm>
 #include <span>
 
-#include "transaction/row_cache.h"
+#include "transaction/locks/row_cache.h"
 
 namespace tallydb {
 namespace {

@@ -12,7 +12,7 @@
 
 #include "base/status.h"
 #include "engine/keyspace.h"
-#include "transaction/publication_queue.h"
+#include "transaction/barrier/publication_queue.h"
 
 namespace tallydb {
 

@@ -11,7 +11,7 @@
 #include <mutex>
 
 #include "base/adaptive_mutex.h"
-#include "transaction/row_table.h"
+#include "transaction/locks/row_table.h"
 
 namespace tallydb {
 

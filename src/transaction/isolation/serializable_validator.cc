@@ -1,4 +1,4 @@
-#include "transaction/serializable_validator.h"
+#include "transaction/isolation/serializable_validator.h"
 
 #include <algorithm>
 
