@@ -55,6 +55,7 @@ class RecoveringNode final : public CommitNode {
                 .large_write_id = record.large_write_id});
   }
 
+  GroupFormat GetGroupFormat() const override { return context_.publisher.GetGroupFormat(); }
   bool IsThrottled() const override { return context_.publisher.IsThrottled(); }
 
   void NotifyWhenUnthrottled(Epoch epoch, StatusCallback callback) override {

@@ -11,6 +11,7 @@
 #include <string_view>
 
 #include "base/clock.h"
+#include "base/group_format.h"
 #include "base/ids.h"
 #include "base/status.h"
 #include "engine/snapshot.h"
@@ -24,6 +25,7 @@ struct ReadView {
   // Two views of one process with equal values have equal content in kCatalogKeyspace. Never
   // decreases, and never exceeds applied_index.
   LogIndex catalog_index{};
+  GroupFormat group_format = kLatestGroupFormat;
 };
 
 // Identifies the staged write set of a large transaction. Never reused in a replica group.
@@ -80,6 +82,8 @@ class CommitService {
 
   // Returns the newest published state, or nullptr in kUnavailable.
   virtual std::shared_ptr<const ReadView> GetReadView() const = 0;
+  // Returns the group_format of the newest view, or kVersion1 before the first. One atomic load.
+  virtual GroupFormat GetGroupFormat() const = 0;
 
   // Commit stage 1: copies `record` into the open commit group and returns the index of that
   // group's log entry. After an error nothing was sequenced; low disk space is kDiskFull.

@@ -44,6 +44,7 @@ void Publisher::PublishView(std::shared_ptr<const ReadView> view, Epoch applied_
         view->applied_index, state_.published_index);
   state_.published_index = view->applied_index;
   applied_epoch_ = applied_epoch;
+  if (view->group_format > group_format_) group_format_ = view->group_format;
   view_.swap(view);  // The previous view is released after the mutex.
   UpdateRole();
 }

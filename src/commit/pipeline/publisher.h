@@ -41,6 +41,7 @@ class Publisher {
   // As in CommitService.
   void SetListener(CommitListener* listener);
   std::shared_ptr<const ReadView> GetReadView() const;
+  GroupFormat GetGroupFormat() const { return group_format_; }
   bool IsThrottled() const { return throttle_reasons_.load(std::memory_order_relaxed) != 0; }
   bool HasLease(Epoch epoch) const;
 
@@ -76,6 +77,7 @@ class Publisher {
   std::atomic<Epoch> primary_epoch_{};
   std::atomic<MonotonicTime> lease_expiry_ = MonotonicTime::min();
   std::atomic<LogIndex> delivered_index_{};
+  std::atomic<GroupFormat> group_format_ = GroupFormat::kVersion1;
   std::atomic<uint8_t> throttle_reasons_ = 0;
 
   mutable AdaptiveMutex mutex_;

@@ -40,6 +40,8 @@ class FakeCommitService final : public CommitService {
   void SetListener(CommitListener* listener) override;
   std::shared_ptr<const ReadView> GetReadView() const override;
   Result<LogIndex> Sequence(Epoch epoch, const TransactionRecord& record) override;
+  GroupFormat GetGroupFormat() const override { return group_format_; }
+  void SetGroupFormat(GroupFormat format) { group_format_ = format; }
   bool IsThrottled() const override { return is_throttled_; }
   void NotifyWhenUnthrottled(Epoch epoch, StatusCallback callback) override;
   bool HasLease(Epoch epoch) const override;
@@ -72,6 +74,7 @@ class FakeCommitService final : public CommitService {
   std::atomic<size_t> confirmation_count_ = 0;
   bool defers_confirmations_ = false;
   StatusCallback deferred_confirmation_;
+  std::atomic<GroupFormat> group_format_ = kLatestGroupFormat;
 };
 
 }  // namespace tallydb
