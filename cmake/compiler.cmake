@@ -21,6 +21,8 @@ endif()
 # reads in std::optional and absl::InlinedVector.
 add_compile_options(-O2 -g1 -fno-omit-frame-pointer -Wall -Wextra -Wno-missing-field-initializers
                     -Wno-restrict -Wno-maybe-uninitialized -Werror=return-type -Werror=unused-result -Werror=switch)
+# The output does not depend on the location of the checkout.
+add_compile_options(-ffile-prefix-map=${PROJECT_SOURCE_DIR}=.)
 # libpg_query exports its own xxHash symbols.
 add_compile_definitions(XXH_INLINE_ALL TALLYDB_VERSION="${PROJECT_VERSION}")
 
@@ -32,4 +34,9 @@ elseif(TALLYDB_SANITIZER STREQUAL "thread")
   add_link_options(-fsanitize=thread)
 elseif(TALLYDB_SANITIZER)
   message(FATAL_ERROR "TALLYDB_SANITIZER=${TALLYDB_SANITIZER}: expected address or thread")
+else()
+  # Debian's hardening flags (dpkg-buildflags with hardening=+all). Its GCC enables PIE by default.
+  add_compile_options(-fstack-protector-strong -Wformat -Werror=format-security)
+  add_compile_definitions(_FORTIFY_SOURCE=2)
+  add_link_options(LINKER:-z,relro,-z,now)
 endif()
