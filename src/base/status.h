@@ -21,10 +21,16 @@ struct ErrorFields {
   std::string detail;
   std::string hint;
   std::string context;
+  std::string schema_name;
   std::string table_name;
   std::string column_name;
   std::string constraint_name;
+  std::string data_type_name;
   int position = 0;  // 1-based character offset in the statement text; 0 if unknown.
+  // If set, `position` refers to this text, such as a statement in the body of a function.
+  std::string internal_query;
+  // RAISE has chosen `code`, which therefore says nothing about the state of the server.
+  bool is_user_defined = false;
 };
 
 // Success, or an error. Success costs one null pointer.

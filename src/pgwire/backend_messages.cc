@@ -16,11 +16,16 @@ void AppendReport(std::string& output, BackendType type, std::string_view severi
   append_field('M', fields.message);
   append_field('D', fields.detail);
   append_field('H', fields.hint);
-  if (fields.position > 0) append_field('P', std::to_string(fields.position));
+  if (fields.position > 0) {
+    append_field(fields.internal_query.empty() ? 'P' : 'p', std::to_string(fields.position));
+  }
+  append_field('q', fields.internal_query);
   append_field('W', fields.context);
-  if (!fields.table_name.empty()) append_field('s', "public");
+  const bool has_default_schema = fields.schema_name.empty() && !fields.table_name.empty();
+  append_field('s', has_default_schema && !fields.is_user_defined ? "public" : fields.schema_name);
   append_field('t', fields.table_name);
   append_field('c', fields.column_name);
+  append_field('d', fields.data_type_name);
   append_field('n', fields.constraint_name);
   output.push_back('\0');
   EndMessage(output, offset);
