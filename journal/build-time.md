@@ -13,3 +13,18 @@ went to parsing headers and instantiating the same templates again.
 **Decision.** Unity build by default. It costs unique file-local names within a component (five collisions, one of them duplicated logic)
 and a slower rebuild after a change to one file. `-DCMAKE_UNITY_BUILD=OFF` restores separate units; `scripts/lint.sh` uses that, so a
 missing `#include` is still found.
+
+## Incremental builds
+
+Batches of consecutive files shift when a file is added, which recompiled all later units of the component. Batches are now formed within
+each directory. Cheaper compilation was tried on one executor unit of 12 files (CPU-seconds on a busy machine, one run each), all with a
+precompiled header of the libraries:
+
+| Compiler | The unit | One of its files alone |
+|---|--:|--:|
+| GCC `-O2` | 15.9 | 2.5 to 5.8 |
+| GCC `-Og` | 10.9 | 2.0 to 4.0 |
+| Clang 16 `-O1` | 10.1 | 0.9 to 2.6 |
+| Clang 16 `-O0` | 5.9 | 0.9 to 1.9 |
+
+The guess that the precompiled header would make separate files as cheap as a batch was wrong: the time is in template instantiation.
