@@ -40,6 +40,7 @@ void RegisterFleetCommand(CLI::App& app);
 void RegisterStatusCommand(CLI::App& app);
 void RegisterPromoteCommand(CLI::App& app);
 void RegisterMemberCommand(CLI::App& app);
+void RegisterUpgradeCommand(CLI::App& app);
 void RegisterForceNewGroupCommand(CLI::App& app);
 void RegisterCompareCommand(CLI::App& app);
 void RegisterBenchCommand(CLI::App& app);

@@ -26,6 +26,7 @@ int main(int argument_count, char** arguments) {
   RegisterStatusCommand(app);
   RegisterPromoteCommand(app);
   RegisterMemberCommand(app);
+  RegisterUpgradeCommand(app);
   RegisterForceNewGroupCommand(app);
   RegisterCompareCommand(app);
   RegisterBenchCommand(app);

@@ -130,4 +130,10 @@ ReplicationDriver::Condition MakeMemberRemoval(NodeContext& context, NodeId id, 
       [id](const Membership& membership) { return membership.FindMember(id) == nullptr; });
 }
 
+ReplicationDriver::Condition MakeUpgradeFinalization(NodeContext& context, Duration timeout) {
+  return MakeMembershipChange(
+      context, timeout, [](Raft& raft) { return raft.FinalizeUpgrade(); },
+      [](const Membership& membership) { return membership.group_format == kLatestGroupFormat; });
+}
+
 }  // namespace tallydb

@@ -13,5 +13,6 @@ ReplicationDriver::Condition MakeSwitchover(NodeContext& context, NodeId success
 ReplicationDriver::Condition MakeMemberUpdate(NodeContext& context, const Member& member,
                                               Duration timeout);
 ReplicationDriver::Condition MakeMemberRemoval(NodeContext& context, NodeId id, Duration timeout);
+ReplicationDriver::Condition MakeUpgradeFinalization(NodeContext& context, Duration timeout);
 
 }  // namespace tallydb

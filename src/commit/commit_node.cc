@@ -125,6 +125,10 @@ class RecoveringNode final : public CommitNode {
     RunRequest(MakeMemberRemoval(context_, id, timeout), std::move(callback));
   }
 
+  void FinalizeUpgrade(Duration timeout, StatusCallback callback) override {
+    RunRequest(MakeUpgradeFinalization(context_, timeout), std::move(callback));
+  }
+
   Result<LogIndex> LogComparisonPoint() override {
     return context_.sequencer.SequenceRecord(context_.publisher.GetPrimaryEpoch(),
                                              {.type = GroupRecordType::kComparisonPoint});

@@ -28,15 +28,16 @@ Result<Member> DecodeMember(const wire::Member& member) {
 
 std::string EncodeMembership(const Membership& membership) {
   wire::Membership message;
-  message.set_format_version(kReplicationFormatVersion);
+  message.set_format_version(ToInteger(membership.group_format));
   for (const Member& member : membership.members) EncodeMember(member, *message.add_members());
   return message.SerializeAsString();
 }
 
 Result<Membership> DecodeMembership(std::string_view bytes) {
   wire::Membership message;
-  RETURN_IF_ERROR(ParseVersionedMessage(bytes, "membership", message));
-  Membership membership;
+  RETURN_IF_ERROR(
+      ParseVersionedMessage(bytes, "membership", message, ToInteger(kLatestGroupFormat)));
+  Membership membership{.group_format = GroupFormat{message.format_version()}};
   for (const wire::Member& encoded_member : message.members()) {
     ASSIGN_OR_RETURN(Member member, DecodeMember(encoded_member));
     if (membership.FindMember(member.id) != nullptr ||

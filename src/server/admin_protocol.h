@@ -63,10 +63,12 @@ struct ChangeBatch {
 };
 
 inline constexpr AdminMethod<EmptyMessage, NodeReport> kGetStatusMethod{"get_status"};
-// These four need the primary.
+// These need the primary.
 inline constexpr AdminMethod<MemberRequest, EmptyMessage> kPromoteMethod{"promote"};
 inline constexpr AdminMethod<MemberRequest, EmptyMessage> kSetMemberMethod{"set_member"};
 inline constexpr AdminMethod<MemberRequest, EmptyMessage> kRemoveMemberMethod{"remove_member"};
+inline constexpr AdminMethod<MemberRequest, EmptyMessage> kFinalizeUpgradeMethod{
+    "finalize_upgrade"};
 inline constexpr AdminMethod<EmptyMessage, IndexMessage> kLogComparisonPointMethod{
     "log_comparison_point"};
 // kObjectNotInPrerequisiteState until the node has applied the comparison point.

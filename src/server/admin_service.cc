@@ -82,6 +82,15 @@ AdminService::AdminService(Transport& transport, const NodeComponents& node,
              spdlog::info("an administrator removes node {}", request.node_id);
              return RunMemberOperation(commit_node, &CommitNode::RemoveMember, request);
            });
+  Register(kFinalizeUpgradeMethod, *membership_executor_,
+           [&commit_node](const MemberRequest& request) -> Result<EmptyMessage> {
+             spdlog::info("an administrator finalizes the upgrade");
+             RETURN_IF_ERROR(WaitForCallback<Status>([&](StatusCallback callback) {
+               commit_node.FinalizeUpgrade(std::chrono::milliseconds(request.timeout_ms),
+                                           std::move(callback));
+             }));
+             return EmptyMessage{};
+           });
   Register(kLogComparisonPointMethod, scan_executor,
            [&commit_node](EmptyMessage) -> Result<IndexMessage> {
              ASSIGN_OR_RETURN(const LogIndex index, commit_node.LogComparisonPoint());

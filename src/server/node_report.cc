@@ -55,6 +55,7 @@ NodeReport CollectNodeReport(const NodeComponents& node) {
   const std::string_view role_name = GetServingRoleName(node);
   const CommitNodeStatus status = node.commit_node.GetStatus();
   NodeReport report{.version = TALLYDB_VERSION,
+                    .group_format = ToInteger(node.commit_node.GetGroupFormat()),
                     .pid = getpid(),
                     .node_id = ToInteger(status.node_id),
                     .sql_address = node.config.sql_address,

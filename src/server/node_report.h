@@ -33,6 +33,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberReport, node_id, peer_addr
 
 struct NodeReport {
   std::string version;
+  uint32_t group_format = 1;
   int pid = 0;
   uint64_t node_id = 0;
   std::string sql_address;
@@ -64,9 +65,9 @@ struct NodeReport {
   std::string error;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
-    NodeReport, version, pid, node_id, sql_address, peer_address, role, epoch, primary_id, members,
-    first_log_index, last_log_index, commit_index, applied_index, engine_durable_index,
-    log_size_bytes, apply_lag_seconds, open_prepare_count, oldest_prepare_gid,
+    NodeReport, version, group_format, pid, node_id, sql_address, peer_address, role, epoch,
+    primary_id, members, first_log_index, last_log_index, commit_index, applied_index,
+    engine_durable_index, log_size_bytes, apply_lag_seconds, open_prepare_count, oldest_prepare_gid,
     oldest_prepare_age_seconds, session_count, is_disk_space_low, seed_received_bytes,
     seed_total_bytes, recovery_committed_count, recovery_rolled_back_count, recovery_in_doubt_count,
     error)

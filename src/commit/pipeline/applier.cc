@@ -255,11 +255,12 @@ Status Applier::PublishBatch() {
   applied_index_ = batch_end_.index;
   if (!CanPublish()) return MakeOkStatus();
   const bool is_first_publication = !std::exchange(has_published_, true);
+  const GroupFormat group_format = memberships_.back().membership.group_format;
   lock.unlock();
 
   if (effects_.changes_catalog || is_first_publication) catalog_index_ = batch_end_.index;
   const auto view = std::make_shared<const ReadView>(
-      ReadView{engine_.TakeSnapshot(), batch_end_.index, catalog_index_});
+      ReadView{engine_.TakeSnapshot(), batch_end_.index, catalog_index_, group_format});
   if (effects_.is_comparison_point) RetainComparisonView(view);
   context_.publisher.PublishView(view, batch_end_.epoch);
   context_.sequencer.HandlePublication(batch_end_);

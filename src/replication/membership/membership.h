@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/group_format.h"
 #include "base/ids.h"
 #include "base/status.h"
 
@@ -30,6 +31,9 @@ struct Member {
 
 struct Membership {
   std::vector<Member> members;
+  // Also the version of the encoding, so that an older release refuses the entry. A newer format
+  // may be used only once a membership with it is committed.
+  GroupFormat group_format = kLatestGroupFormat;
 
   // Returns nullptr if `id` is not a member.
   const Member* FindMember(NodeId id) const;

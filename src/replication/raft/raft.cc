@@ -67,6 +67,12 @@ Status Raft::HandleMessage(PeerMessage message, MonotonicTime now) {
                      header.sender_id(), header.sender_boot_nonce(), header.epoch());
   }
   if (NodeId{header.sender_id()} == context_->GetSelfId()) return MakeOkStatus();
+  if (const Membership& membership = GetCommittedMembership();
+      !membership.members.empty() && DecodeSupportedGroupFormat(header) < membership.group_format) {
+    return MakeError(StatusCode::kFeatureNotSupported,
+                     "the node at {} must be upgraded: the replica group has format version {}",
+                     header.sender_address(), ToInteger(membership.group_format));
+  }
   if (header.has_join_request()) return HandleJoinRequest(header);
   if (header.has_founding_request()) {
     founder_->HandleRequest(header);
@@ -197,6 +203,20 @@ Status Raft::RemoveMember(NodeId id) {
   if (primary_ == nullptr) return MakeNotPrimaryError(context_->GetSelfId());
   ASSIGN_OR_RETURN(Membership membership,
                    MakeMembershipWithout(GetMembership(), id, context_->GetSelfId()));
+  return primary_->ProposeMembership(std::move(membership));
+}
+
+Status Raft::FinalizeUpgrade() {
+  if (primary_ == nullptr) return MakeNotPrimaryError(context_->GetSelfId());
+  for (const ReplicaStatus& replica : GetReplicaStatuses()) {
+    if (replica.is_active && replica.supported_group_format < kLatestGroupFormat) {
+      return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                       "the node at {} runs an older release; upgrade it first",
+                       replica.member.peer_address);
+    }
+  }
+  Membership membership = GetMembership();
+  membership.group_format = kLatestGroupFormat;
   return primary_->ProposeMembership(std::move(membership));
 }
 

@@ -71,6 +71,8 @@ class Raft {
   // an inactive one with the same peer address. The primary cannot remove or demote itself.
   Status SetMember(Member member);
   Status RemoveMember(NodeId id);
+  // Starts a change, as above, to kLatestGroupFormat. Every responding member must support it.
+  Status FinalizeUpgrade();
 
   // Outputs.
 

@@ -61,6 +61,7 @@ void RaftContext::SendMessage(NodeId recipient_id, std::string_view peer_address
   message.set_sender_boot_nonce(boot_nonce);
   message.set_recipient_id(ToInteger(recipient_id));
   message.set_epoch(ToInteger(GetEpoch()));
+  message.set_supported_group_format(ToInteger(kLatestGroupFormat));
   OutgoingMessage outgoing{.peer_address = std::string(peer_address),
                            .channel = channel,
                            .message = {message.SerializeAsString(), std::move(entries)}};

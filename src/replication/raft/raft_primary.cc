@@ -91,6 +91,7 @@ Status RaftPrimary::HandleAppendResponse(const wire::Message& message) {
     HandleReplicaRestart(*replica, message.sender_boot_nonce());
   }
   replica->last_response_time = context_.now;
+  replica->supported_group_format = DecodeSupportedGroupFormat(message);
   replica->received_index = std::max(replica->received_index, received_index);
   replica->durable_position = std::max(replica->durable_position, durable_position);
   ApplyProgress& apply = replica->apply_progress;
@@ -360,7 +361,8 @@ std::vector<ReplicaStatus> RaftPrimary::GetReplicaStatuses() const {
                         .durable_index = replica.durable_position.index,
                         .apply_progress = replica.apply_progress,
                         .is_active = IsActive(replica),
-                        .needs_seed = replica.needs_seed});
+                        .needs_seed = replica.needs_seed,
+                        .supported_group_format = replica.supported_group_format});
   }
   return statuses;
 }

@@ -117,6 +117,7 @@ struct ReplicaStatus {
   ApplyProgress apply_progress;
   bool is_active = false;  // It has responded within the election timeout.
   bool needs_seed = false;
+  GroupFormat supported_group_format = GroupFormat::kVersion1;
 };
 
 }  // namespace tallydb

@@ -28,6 +28,7 @@ struct ReplicaProgress {
   // From its responses. The indexes decrease only when its boot nonce changes.
   uint64_t boot_nonce = 0;           // Zero before the first response.
   MonotonicTime last_response_time;  // Before the first response, the creation of this object.
+  GroupFormat supported_group_format = GroupFormat::kVersion1;
   LogIndex received_index{};
   LogPosition durable_position;
   ApplyProgress apply_progress;
