@@ -82,6 +82,12 @@ bool ReadsSlotIn(const Expression& expression, SlotRange range) {
   return is_found;
 }
 
+bool ReadsOnlySlotsIn(const Expression& expression, SlotRange range) {
+  bool has_other_slot = false;
+  VisitSlots(expression, [&](SlotIndex slot) { has_other_slot |= !range.Contains(slot); });
+  return !has_other_slot;
+}
+
 bool ContainsSubquery(const Expression& expression) {
   return expression.subquery != nullptr ||
          std::ranges::any_of(expression.arguments, [](const Expression* argument) {

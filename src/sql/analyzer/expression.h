@@ -66,13 +66,18 @@ enum class ExpressionKind : uint8_t {
   kCached,          // A value that is the same throughout an execution; `index` names its cache.
 };
 
-// Nodes are owned by their AnalyzedStatement, and can be shared between parents.
-struct Expression {
+struct ExpressionNode;
+
+// A node is owned by its AnalyzedStatement and can be shared between parents and clauses, so it is
+// immutable. A rewrite copies it to an ExpressionNode and passes that to StatementBuilder::Add.
+using Expression = const ExpressionNode;
+
+struct ExpressionNode {
   ExpressionKind kind = ExpressionKind::kConstant;
   Comparison comparison = Comparison::kNone;
   CastContext cast_context = CastContext::kImplicit;
   bool is_strict = true;
-  Volatility volatility = Volatility::kImmutable;  // Of the whole subtree.
+  Volatility volatility = Volatility::kImmutable;  // Of the subtree; see properties.h.
   Type type;
   int index = 0;  // Of the slot, the parameter (from 0) or the cache.
   Value constant;
@@ -83,12 +88,13 @@ struct Expression {
   int location = -1;      // Byte offset in the statement text, for errors.
   size_t node_count = 1;  // Of the subtree, counting a shared node once per parent.
 
-  bool IsVolatile() const { return volatility == Volatility::kVolatile; }
   bool IsConstant() const { return kind == ExpressionKind::kConstant; }
   bool IsSlot(SlotIndex slot) const { return kind == ExpressionKind::kSlot && index == slot; }
 };
 
 using ExpressionList = std::vector<Expression*>;
+// The members of a query or plan node that point to expressions. A member can be null.
+using ExpressionReferences = std::vector<Expression**>;
 
 // Returns kNone if `operator_name` is not one of the six comparison operators.
 Comparison FindComparison(std::string_view operator_name);
@@ -123,6 +129,7 @@ bool AreExpressionsEqual(const Expression& left, const Expression& right);
 // Visits each slot that `expression` reads and does not compute itself, possibly several times.
 void VisitSlots(const Expression& expression, absl::FunctionRef<void(SlotIndex)> visit);
 bool ReadsSlotIn(const Expression& expression, SlotRange range);
+bool ReadsOnlySlotsIn(const Expression& expression, SlotRange range);
 bool ContainsSubquery(const Expression& expression);
 
 // Appends the operands of the top-level AND of `condition`, which can be null, to `conjuncts`.

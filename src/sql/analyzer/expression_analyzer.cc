@@ -1,5 +1,6 @@
 #include "sql/analyzer/expression_analyzer.h"
 
+#include "sql/analyzer/properties.h"
 #include "sql/analyzer/schema_expressions.h"
 
 namespace tallydb::sql {
@@ -300,7 +301,7 @@ Result<Expression*> AnalyzeExpression(Scope& scope, const ParseNode& node) {
     return MakeError(StatusCode::kStatementTooComplex, "expression has more than {} nodes",
                      kMaximumNodeCount);
   }
-  if (expression->location < 0) expression->location = location;
+  scope.builder.SetLocation(expression, location);
   return expression;
 }
 
@@ -335,8 +336,7 @@ Result<Expression*> BindOperand(StatementBuilder& builder, Expression* operand,
                                 absl::FunctionRef<Result<Expression*>(Expression*)> make_body) {
   // Repeating a small operand keeps the body usable as an index condition.
   constexpr size_t kMaximumRepeatedNodeCount = 4;
-  if (operand->node_count <= kMaximumRepeatedNodeCount && !operand->IsVolatile() &&
-      !ContainsSubquery(*operand)) {
+  if (operand->node_count <= kMaximumRepeatedNodeCount && CanRepeatCheaply(operand)) {
     return make_body(operand);
   }
   ASSIGN_OR_RETURN(Expression* const body,

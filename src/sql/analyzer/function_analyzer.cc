@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/analyzer/expression_analyzer.h"
+#include "sql/analyzer/properties.h"
 
 namespace tallydb::sql {
 namespace {
@@ -74,7 +75,7 @@ bool AreListsEqual(const ExpressionList& left, const ExpressionList& right) {
 bool CanShareResult(const AggregateCall& left, const AggregateCall& right) {
   const auto is_plain = [](const AggregateCall& call) {
     return call.filter == nullptr && call.order.empty() &&
-           std::ranges::none_of(call.arguments, &Expression::IsVolatile);
+           std::ranges::all_of(call.arguments, CanRepeat);
   };
   return is_plain(left) && is_plain(right) && left.name == right.name &&
          left.is_distinct == right.is_distinct && AreListsEqual(left.arguments, right.arguments);
@@ -103,11 +104,13 @@ Status AnalyzeAggregateOrder(Scope& scope, const PgQuery__FuncCall& node, Aggreg
 }
 
 // SQL assigns such an aggregate to the enclosing query.
-bool ReadsOnlyOuterColumns(const Query& query, const ExpressionList& arguments) {
+bool ReadsOnlyOuterColumns(const Query& query, AggregateCall& call) {
+  ExpressionReferences inputs;
+  AppendReferences(call, inputs);
   bool has_outer_slot = false;
   bool has_local_slot = false;
-  for (const Expression* argument : arguments) {
-    VisitSlots(*argument, [&](SlotIndex slot) {
+  for (Expression** input : inputs) {
+    VisitSlots(**input, [&](SlotIndex slot) {
       const bool is_outer = std::ranges::find(query.outer_slots, slot) != query.outer_slots.end();
       (is_outer ? has_outer_slot : has_local_slot) = true;
     });
@@ -121,7 +124,7 @@ Result<Expression*> AnalyzeAggregate(Scope& scope, const PgQuery__FuncCall& node
                            Clause{.name = "the arguments of an aggregate function",
                                   .allows_subqueries = outer_clause.allows_subqueries});
   ASSIGN_OR_RETURN(AggregateCall call, AnalyzeAggregateCall(scope, node));
-  if (scope.query != nullptr && ReadsOnlyOuterColumns(*scope.query, call.arguments)) {
+  if (scope.query != nullptr && ReadsOnlyOuterColumns(*scope.query, call)) {
     return MakeUnsupportedError("an aggregate over columns of an enclosing query");
   }
   if (!outer_clause.allows_aggregates) {
@@ -140,7 +143,9 @@ Result<Expression*> AnalyzeAggregate(Scope& scope, const PgQuery__FuncCall& node
 
 SetCall MakeSetCall(StatementBuilder& builder, AnalyzedCall call, std::string_view default_name,
                     std::vector<ResultColumn>& columns) {
-  if (call.function.volatility == Volatility::kVolatile) builder.RecordSideEffect();
+  const bool is_volatile = call.function.volatility == Volatility::kVolatile;
+  if (is_volatile) builder.RecordSideEffect();
+  builder.GetStatement().calls_volatile_function |= is_volatile;
   if (call.function.output_columns.empty()) {
     columns.push_back({std::string(default_name), {call.function.result_type}});
   }
@@ -150,7 +155,8 @@ SetCall MakeSetCall(StatementBuilder& builder, AnalyzedCall call, std::string_vi
   return {.name = builder.CopyText(call.name),
           .create_generator = call.function.create_generator,
           .is_strict = call.function.is_strict,
-          .arguments = std::move(call.arguments)};
+          .arguments = std::move(call.arguments),
+          .is_volatile = is_volatile};
 }
 
 // Adds a call in a select list to its query, and returns the slots of its columns.

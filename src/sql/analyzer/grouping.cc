@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "sql/analyzer/expression_rewriter.h"
 #include "sql/analyzer/query_analyzer.h"
 
 namespace tallydb::sql {
@@ -39,25 +40,27 @@ Status CheckSlotIsGrouped(Scope& scope, SlotIndex slot, int location) {
       location);
 }
 
-Status ReplaceGroupKeys(Scope& scope, Expression& expression) {
-  if (expression.IsConstant()) return {};
-  for (const GroupKey& key : scope.query->group_keys) {
-    if (!AreExpressionsEqual(*key.value, expression)) continue;
-    expression = *scope.builder.MakeSlot(key.slot);
-    return {};
-  }
-  if (expression.kind == ExpressionKind::kSlot) {
-    return CheckSlotIsGrouped(scope, expression.index, expression.location);
-  }
-  if (expression.subquery != nullptr) {
-    for (const SlotIndex slot : expression.subquery->outer_slots) {
-      RETURN_IF_ERROR(CheckSlotIsGrouped(scope, slot, expression.location));
-    }
-  }
-  for (Expression* argument : expression.arguments) {
-    RETURN_IF_ERROR(ReplaceGroupKeys(scope, *argument));
+Status CheckNodeIsGrouped(Scope& scope, const Expression& node) {
+  if (node.kind == ExpressionKind::kSlot)
+    return CheckSlotIsGrouped(scope, node.index, node.location);
+  if (node.subquery == nullptr) return {};
+  for (const SlotIndex slot : node.subquery->outer_slots) {
+    RETURN_IF_ERROR(CheckSlotIsGrouped(scope, slot, node.location));
   }
   return {};
+}
+
+Status ReplaceGroupKeys(Scope& scope, Expression*& expression) {
+  Status status;
+  expression = RewriteExpression(scope.builder, expression, [&](Expression* node) -> Expression* {
+    if (node->IsConstant() || !status.IsOk()) return node;
+    for (const GroupKey& key : scope.query->group_keys) {
+      if (AreExpressionsEqual(*key.value, *node)) return scope.builder.MakeSlot(key.slot);
+    }
+    status = CheckNodeIsGrouped(scope, *node);
+    return nullptr;
+  });
+  return status;
 }
 
 }  // namespace
@@ -65,7 +68,7 @@ Status ReplaceGroupKeys(Scope& scope, Expression& expression) {
 Status ApplyGrouping(Scope& scope) {
   Query& query = *scope.query;
   if (!query.is_grouped) return {};
-  for (Expression* expression : ListUpperExpressions(query)) {
+  for (Expression** expression : ListUpperExpressions(query)) {
     RETURN_IF_ERROR(ReplaceGroupKeys(scope, *expression));
   }
   return {};

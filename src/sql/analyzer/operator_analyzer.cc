@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/analyzer/expression_analyzer.h"
+#include "sql/analyzer/properties.h"
 #include "sql/analyzer/query_analyzer.h"
 
 namespace tallydb::sql {
@@ -52,19 +53,19 @@ Result<Expression*> CompareRows(StatementBuilder& builder, std::string_view name
     return builder.CombineConditions(ExpressionKind::kOr, std::move(fields));
   }
   if (comparison == Comparison::kNone || fields.size() > kMaximumOrderedFieldCount ||
-      std::ranges::any_of(fields, &Expression::IsVolatile)) {
+      !std::ranges::all_of(fields, CanRepeat)) {
     return MakeUnsupportedError(fmt::format("this row comparison with operator {}", name));
   }
   // (a, b) > (x, y) becomes a >= x AND (a > x OR b > y), whose first part can bound an index scan.
   const bool is_less = comparison == Comparison::kLess || comparison == Comparison::kLessOrEqual;
   Expression* result = fields.back();
   for (auto field = fields.rbegin() + 1; field != fields.rend(); ++field) {
-    Expression* exclusive = builder.Add(**field);
-    exclusive->comparison = is_less ? Comparison::kLess : Comparison::kGreater;
-    (*field)->comparison = is_less ? Comparison::kLessOrEqual : Comparison::kGreaterOrEqual;
-    result = builder.CombineConditions(
-        ExpressionKind::kAnd,
-        {*field, builder.CombineConditions(ExpressionKind::kOr, {exclusive, result})});
+    ExpressionNode exclusive = **field;
+    ExpressionNode inclusive = **field;
+    exclusive.comparison = is_less ? Comparison::kLess : Comparison::kGreater;
+    inclusive.comparison = is_less ? Comparison::kLessOrEqual : Comparison::kGreaterOrEqual;
+    result = builder.CombineConditions(ExpressionKind::kOr, {builder.Add(exclusive), result});
+    result = builder.CombineConditions(ExpressionKind::kAnd, {builder.Add(inclusive), result});
   }
   return result;
 }
@@ -200,7 +201,7 @@ Result<Expression*> AnalyzeNullIf(StatementBuilder& builder, const ExpressionLis
   ASSIGN_OR_RETURN(Expression* const test, builder.MakeOperator("=", operands));
   // The result has the type that the comparison gave to the first operand.
   return BindOperand(builder, test->arguments[0], [&](Expression* value) -> Result<Expression*> {
-    Expression bound_test = *test;
+    ExpressionNode bound_test = *test;
     bound_test.arguments[0] = value;
     return builder.MakeExpression(
         ExpressionKind::kCase, value->type,
@@ -242,7 +243,7 @@ Result<Expression*> AnalyzeQuantifiedSubLink(Scope& scope, const PgQuery__SubLin
     return builder.MakeNot(MakeSubquery(builder, ExpressionKind::kAnySubquery, kBoolType, query,
                                         {builder.MakeNot(test)}));
   };
-  if (std::ranges::none_of(left, &Expression::IsVolatile)) return make_test(left);
+  if (std::ranges::all_of(left, CanRepeat)) return make_test(left);
   if (left.size() > 1) return MakeUnsupportedError("a volatile row compared with a subquery");
   return BindOperand(builder, left[0], [&](Expression* bound) { return make_test({bound}); });
 }
@@ -308,6 +309,7 @@ Result<Expression*> AnalyzeSubLink(Scope& scope, const PgQuery__SubLink& node) {
   if (node.testexpr != nullptr) return AnalyzeQuantifiedSubLink(scope, node);
   ASSIGN_OR_RETURN(Query* const query, AnalyzeSubquery(scope, *node.subselect));
   if (node.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK) {
+    query->is_existence_test = true;
     if (!query->is_distinct) query->outputs.clear();  // As in PostgreSQL, they are not evaluated.
     return MakeSubquery(builder, ExpressionKind::kExistsSubquery, kBoolType, query);
   }

@@ -15,28 +15,41 @@ Status CheckListSize(size_t size, std::string_view item_name) {
                    item_name);
 }
 
-void AppendExpressions(const AggregateCall& call, ExpressionList& expressions) {
-  expressions.insert(expressions.end(), call.arguments.begin(), call.arguments.end());
-  if (call.filter != nullptr) expressions.push_back(call.filter);
-  for (const SortKey& key : call.order) expressions.push_back(key.value);
+void AppendReferences(ExpressionList& expressions, ExpressionReferences& references) {
+  for (Expression*& expression : expressions) references.push_back(&expression);
 }
 
-void AppendExpressions(const WindowCall& call, ExpressionList& expressions) {
-  AppendExpressions(call.call, expressions);
-  for (const SortKey& key : call.partition_keys) expressions.push_back(key.value);
-  for (const SortKey& key : call.order_keys) expressions.push_back(key.value);
+void AppendReferences(std::vector<SortKey>& keys, ExpressionReferences& references) {
+  for (SortKey& key : keys) references.push_back(&key.value);
 }
 
-ExpressionList ListUpperExpressions(const Query& query) {
-  ExpressionList expressions = query.outputs;
-  expressions.insert(expressions.end(), query.distinct_keys.begin(), query.distinct_keys.end());
-  for (const SortKey& key : query.sort_keys) expressions.push_back(key.value);
-  for (const WindowCall& call : query.window_calls) AppendExpressions(call, expressions);
-  for (const SetCall& call : query.set_calls) {
-    expressions.insert(expressions.end(), call.arguments.begin(), call.arguments.end());
-  }
-  if (query.having != nullptr) expressions.push_back(query.having);
-  return expressions;
+void AppendReferences(AggregateCall& call, ExpressionReferences& references) {
+  AppendReferences(call.arguments, references);
+  if (call.filter != nullptr) references.push_back(&call.filter);
+  AppendReferences(call.order, references);
+}
+
+void AppendReferences(WindowCall& call, ExpressionReferences& references) {
+  AppendReferences(call.call, references);
+  AppendReferences(call.partition_keys, references);
+  AppendReferences(call.order_keys, references);
+}
+
+void AppendReferences(Modification& modification, ExpressionReferences& references) {
+  AppendReferences(modification.inserted_values, references);
+  for (Assignment& assignment : modification.assignments) references.push_back(&assignment.value);
+  if (modification.on_conflict) references.push_back(&modification.on_conflict->condition);
+}
+
+ExpressionReferences ListUpperExpressions(Query& query) {
+  ExpressionReferences references;
+  AppendReferences(query.outputs, references);
+  AppendReferences(query.distinct_keys, references);
+  AppendReferences(query.sort_keys, references);
+  for (WindowCall& call : query.window_calls) AppendReferences(call, references);
+  for (SetCall& call : query.set_calls) AppendReferences(call.arguments, references);
+  if (query.having != nullptr) references.push_back(&query.having);
+  return references;
 }
 
 }  // namespace tallydb::sql

@@ -62,6 +62,7 @@ struct SetCall {
   bool is_strict = true;
   ExpressionList arguments;
   SlotRange slots;
+  bool is_volatile = false;
 };
 
 struct RowLock {
@@ -118,6 +119,9 @@ struct Source {
   CommonTable* common_table = nullptr;
   // If set, the second subquery is repeated on the working table until it returns no new row.
   const CommonTable* recursive_table = nullptr;
+
+  // Set by the planner if a join opens the item once for each row of its other input.
+  bool is_reopened = false;
 
   Source* left = nullptr;
   Source* right = nullptr;
@@ -183,6 +187,12 @@ struct Query {
   int index = 0;                       // In AnalyzedStatement::queries.
   std::vector<SlotIndex> outer_slots;  // The slots of enclosing queries that this one reads.
   bool has_side_effects = false;       // Calls a volatile function, or locks or writes rows.
+  // If `counts_invocations`, this slot changes each time the query is opened. It is an outer slot
+  // of the nested queries whose stored rows must not be reused for the next outer row.
+  SlotIndex invocation_slot = -1;
+  bool counts_invocations = false;
+  bool is_existence_test = false;  // The subquery of EXISTS.
+  bool is_set_difference = false;  // The grouping that implements EXCEPT.
 
   Source* from = nullptr;
   Expression* where = nullptr;
@@ -197,12 +207,19 @@ struct Query {
   std::vector<ResultColumn> output_columns;
   SlotRange output_slots;
   std::vector<SortKey> sort_keys;
+  bool has_order_by = false;  // Otherwise only DISTINCT ON has added sort_keys.
   bool is_distinct = false;
   bool is_distinct_on = false;  // sort_keys start with distinct_keys, and the first row is kept.
   ExpressionList distinct_keys;
   std::vector<Source*> locked_sources;  // By FOR UPDATE and the like, or as the target.
   Expression* offset = nullptr;
   Expression* limit = nullptr;
+
+  // Returns true if no result row depends on input rows outside its own group.
+  bool CommutesWithFilter() const {
+    return limit == nullptr && offset == nullptr && !modification && !is_distinct_on &&
+           set_calls.empty() && window_calls.empty() && (!is_grouped || !group_keys.empty());
+  }
 };
 
 // Recursive functions call this. Fails with 54001 if the stack is nearly full.
@@ -210,11 +227,14 @@ Status CheckStackDepth();
 // Fails with 54011 above kMaximumListSize.
 Status CheckListSize(size_t size, std::string_view item_name);
 
-// These append the expressions that a call evaluates.
-void AppendExpressions(const AggregateCall& call, ExpressionList& expressions);
-void AppendExpressions(const WindowCall& call, ExpressionList& expressions);
+// These append references to the expressions of their first argument.
+void AppendReferences(ExpressionList& expressions, ExpressionReferences& references);
+void AppendReferences(std::vector<SortKey>& keys, ExpressionReferences& references);
+void AppendReferences(AggregateCall& call, ExpressionReferences& references);
+void AppendReferences(WindowCall& call, ExpressionReferences& references);
+void AppendReferences(Modification& modification, ExpressionReferences& references);
 // Returns the expressions that `query` evaluates after its grouping, except for LIMIT and OFFSET.
-ExpressionList ListUpperExpressions(const Query& query);
+ExpressionReferences ListUpperExpressions(Query& query);
 
 struct SlotDescription {
   std::string relation_name;
@@ -228,13 +248,14 @@ struct AnalyzedStatement {
   StatementDescription description;
   Query* root = nullptr;
   std::vector<SlotDescription> slots;
-  std::deque<Expression> expressions;
+  std::deque<ExpressionNode> expressions;
   std::deque<Source> sources;
   std::deque<Query> queries;
   std::deque<CommonTable> common_tables;
   std::deque<WriteRules> write_rules;
   std::deque<ReferentialTrigger> triggers;
   Arena constants;
+  bool calls_volatile_function = false;
 };
 
 }  // namespace tallydb::sql

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/analyzer/expression_analyzer.h"
+#include "sql/analyzer/properties.h"
 #include "sql/analyzer/query_analyzer.h"
 
 namespace tallydb::sql {
@@ -79,6 +80,7 @@ Status GroupSetOperation(Scope& scope, bool is_intersection) {
   };
   ASSIGN_OR_RETURN(Expression* const is_only_left, add_aggregate("bool_and"));
   ASSIGN_OR_RETURN(Expression* const is_in_left, add_aggregate("bool_or"));
+  query.is_set_difference = !is_intersection;
   query.having = is_intersection
                      ? builder.CombineConditions(ExpressionKind::kAnd,
                                                  {is_in_left, builder.MakeNot(is_only_left)})
@@ -240,7 +242,7 @@ Status AnalyzeCommonTable(Scope& scope, const PgQuery__CommonTableExpr& node, Co
     return MakeUnsupportedError("a data-modifying statement in a WITH clause below the top level");
   }
   ASSIGN_OR_RETURN(table.query, AnalyzeSubquery(scope, *node.ctequery));
-  table.must_materialize = table.query->has_side_effects ||
+  table.must_materialize = !CanInline(*table.query) ||
                            node.ctematerialized == PG_QUERY__CTEMATERIALIZE__CTEMaterializeAlways;
   return SetCommonTableColumns(table, node, table.query->output_columns);
 }

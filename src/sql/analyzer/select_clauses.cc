@@ -88,16 +88,15 @@ Status AnalyzeGroupKey(Scope& scope, const ParseNode& node) {
   }
   const bool is_column = value->kind == ExpressionKind::kSlot && query.from != nullptr &&
                          query.from->extent.Contains(value->index);
-  // The key is a copy, because ApplyGrouping overwrites the output that it can be.
   query.group_keys.push_back(
-      {scope.builder.Add(*value),
-       is_column ? value->index : scope.builder.AddSlot("", "group key", value->type)});
+      {value, is_column ? value->index : scope.builder.AddSlot("", "group key", value->type)});
   return {};
 }
 
 Status AnalyzeOrderBy(Scope& scope, const PgQuery__SelectStmt& node) {
   Query& query = *scope.query;
   const bool is_set_operation = node.larg != nullptr;
+  query.has_order_by = node.n_sort_clause > 0;
   for (const ParseNode* item : PARSE_LIST(node, sort_clause)) {
     ASSIGN_OR_RETURN(Expression* const value, AnalyzeKey(scope, *item->sort_by->node,
                                                          {.name = "ORDER BY",

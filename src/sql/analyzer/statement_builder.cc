@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/analyzer/properties.h"
 #include "sql/parser/parser.h"
 #include "sql/types/text_format.h"
 
@@ -27,7 +28,26 @@ Query* StatementBuilder::BeginQuery() {
   Query& query = statement_.queries.emplace_back();
   query.index = static_cast<int>(statement_.queries.size()) - 1;
   open_queries_.push_back({&query, GetSlotCount()});
+  if (open_queries_.size() > 1) query.invocation_slot = AddSlot("", "invocation", {TypeId::kInt8});
   return &query;
+}
+
+void StatementBuilder::EndQuery() {
+  Query& query = *open_queries_.back().query;
+  if (!CanReuseForEqualOuterValues(query)) {
+    for (const SlotIndex slot : std::vector(query.outer_slots)) {
+      // The outermost query to which `slot` is external is opened once for each of its rows.
+      const auto invoked =
+          std::ranges::upper_bound(open_queries_, slot, {}, &OpenQuery::first_slot);
+      if (invoked == open_queries_.begin() || invoked >= open_queries_.end() - 1 ||
+          slot == std::prev(invoked)->query->invocation_slot) {
+        continue;
+      }
+      RecordSlotUse(invoked->query->invocation_slot);
+      invoked->query->counts_invocations = query.counts_invocations = true;
+    }
+  }
+  open_queries_.pop_back();
 }
 
 void StatementBuilder::RecordSideEffect() {
@@ -98,7 +118,20 @@ Source* StatementBuilder::MakeJoin(SourceKind kind, Source* left, Source* right,
   return join;
 }
 
-Expression* StatementBuilder::Add(Expression expression) {
+Expression* StatementBuilder::ReplaceArguments(Expression* expression, ExpressionList arguments) {
+  if (arguments == expression->arguments) return expression;
+  ExpressionNode copy = *expression;
+  copy.arguments = std::move(arguments);
+  return Add(std::move(copy));
+}
+
+void StatementBuilder::SetLocation(Expression* expression, int location) {
+  ExpressionNode& newest = statement_.expressions.back();
+  if (expression == &newest && newest.location < 0) newest.location = location;
+}
+
+Expression* StatementBuilder::Add(ExpressionNode expression) {
+  statement_.calls_volatile_function |= expression.subquery == nullptr && !CanRepeat(&expression);
   expression.node_count = 1;
   for (const Expression* argument : expression.arguments) {
     expression.volatility = std::max(expression.volatility, argument->volatility);

@@ -37,7 +37,7 @@ class StatementBuilder {
 
   // Queries nest: each BeginQuery is followed by the EndQuery of the same query.
   Query* BeginQuery();
-  void EndQuery() { open_queries_.pop_back(); }
+  void EndQuery();
   // Marks every open query.
   void RecordSideEffect();
   void RecordTableUse(const Table& table, PrivilegeSet privileges, bool is_written);
@@ -55,7 +55,11 @@ class StatementBuilder {
   Source* MakeJoin(SourceKind kind, Source* left, Source* right, Expression* condition);
 
   // Derives the volatility and node count from the arguments of `expression`.
-  Expression* Add(Expression expression);
+  Expression* Add(ExpressionNode expression);
+  // Returns a copy of `expression` with `arguments`, or `expression` if it already has them.
+  Expression* ReplaceArguments(Expression* expression, ExpressionList arguments);
+  // Sets the location of `expression` if it has none and is the newest node, which has no parent.
+  void SetLocation(Expression* expression, int location);
   Expression* MakeExpression(ExpressionKind kind, Type type, ExpressionList arguments = {});
   // The modifier of the returned type identifies `fields` within this statement.
   Type RegisterRecordType(std::vector<OutputColumn> fields);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/analyzer/expression_analyzer.h"
+#include "sql/analyzer/properties.h"
 
 namespace tallydb::sql {
 namespace {
@@ -55,7 +56,7 @@ Status AnalyzeWindowDefinition(Scope& scope, const PgQuery__WindowDef& node, Win
     ASSIGN_OR_RETURN(window.order_keys.emplace_back(),
                      MakeSortKey(scope.builder, value, *item->sort_by));
   }
-  const auto is_volatile = [](const SortKey& key) { return key.value->IsVolatile(); };
+  const auto is_volatile = [](const SortKey& key) { return !CanRepeat(key.value); };
   if (std::ranges::any_of(window.partition_keys, is_volatile) ||
       std::ranges::any_of(window.order_keys, is_volatile)) {
     return MakeUnsupportedError("a volatile function in a window definition");

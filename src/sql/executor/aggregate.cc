@@ -13,11 +13,11 @@
 namespace tallydb::sql {
 namespace {
 
-class Aggregate final : public BasicOperator {
+class Aggregate final : public BasicOperator<AggregatePlan> {
  public:
   Aggregate(const PlanNode& node, Execution& execution) : BasicOperator(node, execution) {
-    for (const GroupKey& key : node.group_keys) key_slots_.push_back(key.slot);
-    for (const AggregateCall& call : node.aggregates) {
+    for (const GroupKey& key : node_.group_keys) key_slots_.push_back(key.slot);
+    for (const AggregateCall& call : node_.aggregates) {
       arguments_.resize(std::max(arguments_.size(), call.arguments.size()));
       has_ordered_call_ |= !call.order.empty();
       argument_sorters_.push_back(call.order.empty()

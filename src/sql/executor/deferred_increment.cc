@@ -19,7 +19,7 @@ using ValueArray = absl::FixedArray<Value, 16>;
 // Outlives its statement, so it owns its operands and parameters, and shares the plan.
 class DeferredIncrement final : public DeferredUpdate {
  public:
-  DeferredIncrement(const StatementPlan& plan, const PlanNode& node,
+  DeferredIncrement(const StatementPlan& plan, const RowAccessPlan& node,
                     std::span<const Value> operands, std::span<const Value> parameters)
       : plan_(plan.shared_from_this()),
         increments_(node.increments),
@@ -110,7 +110,8 @@ class DeferredIncrement final : public DeferredUpdate {
 
 }  // namespace
 
-Result<bool> TryDeferIncrements(const PlanNode& node, Execution& execution, std::string_view key) {
+Result<bool> TryDeferIncrements(const RowAccessPlan& node, Execution& execution,
+                                std::string_view key) {
   ValueArray operands(node.increments.size());
   for (size_t index = 0; index < operands.size(); ++index) {
     const Increment& increment = node.increments[index];

@@ -6,6 +6,7 @@ namespace tallydb::sql {
 
 // Offers the commuting update `node` of the row `key` to Transaction::TryDeferUpdate. Returns true
 // if the transaction will apply it. Uses the arena of the evaluator.
-Result<bool> TryDeferIncrements(const PlanNode& node, Execution& execution, std::string_view key);
+Result<bool> TryDeferIncrements(const RowAccessPlan& node, Execution& execution,
+                                std::string_view key);
 
 }  // namespace tallydb::sql

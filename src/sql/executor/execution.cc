@@ -10,46 +10,25 @@ namespace tallydb::sql {
 namespace {
 
 OperatorPointer CreateOperatorOfKind(const PlanNode& node, Execution& execution) {
-  switch (node.kind) {
-    case PlanKind::kSingleRow:
-    case PlanKind::kValues:
-      return CreateValuesScan(node, execution);
-    case PlanKind::kTableScan:
-      return CreateTableScan(node, execution);
-    case PlanKind::kVirtualScan:
-    case PlanKind::kCommonTableScan:
-    case PlanKind::kWorkingTableScan:
-      return CreateStoredRowScan(node, execution);
-    case PlanKind::kFunctionScan:
-      return CreateFunctionScan(node, execution);
-    case PlanKind::kRecursiveUnion:
-      return CreateRecursiveUnion(node, execution);
-    case PlanKind::kAppend:
-      return CreateAppend(node, execution);
-    case PlanKind::kFilter:
-      return CreateFilter(node, execution);
-    case PlanKind::kProject:
-      return CreateProject(node, execution);
-    case PlanKind::kJoin:
-      return CreateJoin(node, execution);
-    case PlanKind::kHashLookup:
-      return CreateHashLookup(node, execution);
-    case PlanKind::kAggregate:
-      return CreateAggregate(node, execution);
-    case PlanKind::kSort:
-      return CreateSort(node, execution);
-    case PlanKind::kWindow:
-      return CreateWindow(node, execution);
-    case PlanKind::kUnique:
-      return CreateUnique(node, execution);
-    case PlanKind::kLimit:
-      return CreateLimit(node, execution);
-    case PlanKind::kLockRows:
-      return CreateLockRows(node, execution);
-    case PlanKind::kModify:
-      break;
-  }
-  return CreateModify(node, execution);
+  const auto create_operator = VisitPayload(
+      node, [](const ValuesPlan&) { return &CreateValuesScan; },
+      [](const TableScanPlan&) { return &CreateTableScan; },
+      [](const StoredRowScanPlan&) { return &CreateStoredRowScan; },
+      [](const FunctionScanPlan&) { return &CreateFunctionScan; },
+      [](const RecursiveUnionPlan&) { return &CreateRecursiveUnion; },
+      [](const AppendPlan&) { return &CreateAppend; },
+      [](const InvocationPlan&) { return &CreateInvocation; },
+      [](const FilterPlan&) { return &CreateFilter; },
+      [](const ProjectPlan&) { return &CreateProject; },
+      [](const JoinPlan&) { return &CreateJoin; },
+      [](const HashLookupPlan&) { return &CreateHashLookup; },
+      [](const AggregatePlan&) { return &CreateAggregate; },
+      [](const SortPlan&) { return &CreateSort; }, [](const WindowPlan&) { return &CreateWindow; },
+      [](const UniquePlan&) { return &CreateUnique; },
+      [](const LimitPlan&) { return &CreateLimit; },
+      [](const LockRowsPlan&) { return &CreateLockRows; },
+      [](const ModifyPlan&) { return &CreateModify; });
+  return create_operator(node, execution);
 }
 
 // Interrupts the recursion of creating, opening and advancing the operators of a deep plan.

@@ -6,10 +6,10 @@
 namespace tallydb::sql {
 namespace {
 
-class HashLookup final : public BasicOperator {
+class HashLookup final : public BasicOperator<HashLookupPlan> {
  public:
   HashLookup(const PlanNode& node, Execution& execution) : BasicOperator(node, execution) {
-    for (Expression* value : node.values) probe_keys_.push_back({value});
+    for (Expression* value : node_.values) probe_keys_.push_back({value});
     if (node.inputs.size() > 1) index_scan_ = &execution.CreateOperator(*node.inputs[1]);
   }
 

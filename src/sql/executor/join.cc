@@ -4,7 +4,7 @@
 namespace tallydb::sql {
 namespace {
 
-class Join final : public BasicOperator {
+class Join final : public BasicOperator<JoinPlan> {
  public:
   using BasicOperator::BasicOperator;
 
@@ -27,7 +27,7 @@ class Join final : public BasicOperator {
       if (has_inner_row) return true;
       has_outer_row_ = false;
       if (is_first_match && node_.is_left_join) {
-        for (const SlotIndex slot : node_.slots) evaluator_.GetSlot(slot) = {};
+        for (const SlotIndex slot : node_.nullable_slots) evaluator_.GetSlot(slot) = {};
         return true;
       }
     }
@@ -41,15 +41,15 @@ class Join final : public BasicOperator {
 
   // In key order, lookups read each block of a spilled inner side once, as a merge join does.
   Result<bool> AdvanceOuter() {
-    if (++outer_row_count_ == kUnsortedRowCount && !node_.keys.empty() &&
+    if (++outer_row_count_ == kUnsortedRowCount && !node_.outer_sort.keys.empty() &&
         inner_.HasSpilledLookup()) {
-      sorted_outer_rows_ = std::make_unique<RowSorter>(node_, execution_);
+      sorted_outer_rows_ = std::make_unique<RowSorter>(node_.outer_sort, execution_);
       RETURN_IF_ERROR(sorted_outer_rows_->Sort(*input_));
     }
     return sorted_outer_rows_ != nullptr ? sorted_outer_rows_->ReadNext() : input_->Next();
   }
 
-  Operator& inner_ = execution_.CreateOperator(*node_.inputs[1]);
+  Operator& inner_ = execution_.CreateOperator(*input_nodes_[1]);
   bool has_outer_row_ = false;
   uint64_t outer_row_count_ = 0;
   std::unique_ptr<RowSorter> sorted_outer_rows_;

@@ -11,12 +11,12 @@
 namespace tallydb::sql {
 namespace {
 
-class LockRows final : public BasicOperator {
+class LockRows final : public BasicOperator<LockRowsPlan> {
  public:
   LockRows(const PlanNode& node, Execution& execution)
       : BasicOperator(node, execution),
-        sources_(node.query->locked_sources),
-        is_direct_(node.inputs[0]->access.is_unread),
+        sources_(node_.query->locked_sources),
+        is_direct_(node.inputs[0]->IsUnreadScan()),
         rows_(sources_.size()) {
     if (is_direct_) return;
     for (const Source* source : sources_) {
@@ -24,7 +24,7 @@ class LockRows final : public BasicOperator {
         overwritten_slots_.emplace_back(slot, Value());
       }
     }
-    for (const OuterJoinRecheck& join : node.outer_joins) {
+    for (const OuterJoinRecheck& join : node_.outer_joins) {
       for (const SlotIndex slot : join.nullable_slots)
         overwritten_slots_.emplace_back(slot, Value());
     }
@@ -167,7 +167,8 @@ class LockRows final : public BasicOperator {
     if (state == LockedRowState::kSkipped) {
       ASSIGN_OR_RETURN(state, LockRow(source, source.lock->wait_policy, rows_[0]));
     }
-    if (state == LockedRowState::kAbsent && node_.inputs[0]->access.index != nullptr) {
+    if (state == LockedRowState::kAbsent &&
+        input_nodes_[0]->As<TableScanPlan>().access.index != nullptr) {
       RETURN_IF_ERROR(HandleStaleRow(source));
     }
     if (!IsUsable(source, state)) return false;

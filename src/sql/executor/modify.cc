@@ -10,7 +10,7 @@
 namespace tallydb::sql {
 namespace {
 
-class Modify : public BasicOperator {
+class Modify : public BasicOperator<ModifyPlan> {
  public:
   using BasicOperator::BasicOperator;
 
@@ -188,7 +188,7 @@ class Insert final : public Modify {
 }  // namespace
 
 OperatorPointer CreateModify(const PlanNode& node, Execution& execution) {
-  if (node.query->modification->command == CommandKind::kInsert) {
+  if (node.As<ModifyPlan>().query->modification->command == CommandKind::kInsert) {
     return std::make_unique<Insert>(node, execution);
   }
   return std::make_unique<UpdateOrDelete>(node, execution);

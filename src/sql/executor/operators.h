@@ -9,10 +9,12 @@
 namespace tallydb::sql {
 
 // What most operators need.
+template <typename Payload>
 class BasicOperator : public Operator {
  public:
   BasicOperator(const PlanNode& node, Execution& execution)
-      : node_(node),
+      : node_(node.As<Payload>()),
+        input_nodes_(node.inputs),
         execution_(execution),
         evaluator_(execution.GetEvaluator()),
         input_(node.inputs.empty() ? nullptr : &execution.CreateOperator(*node.inputs[0])) {}
@@ -23,7 +25,8 @@ class BasicOperator : public Operator {
  protected:
   Status CheckInterrupts() { return execution_.GetTransaction().CheckInterrupts(); }
 
-  const PlanNode& node_;
+  const Payload& node_;
+  const std::vector<PlanNode*>& input_nodes_;
   Execution& execution_;
   Evaluator& evaluator_;
   Operator* const input_;
@@ -40,6 +43,7 @@ OperatorPointer CreateFunctionScan(const PlanNode& node, Execution& execution);
 OperatorPointer CreateStoredRowScan(const PlanNode& node, Execution& execution);
 // streaming_operators.cc
 OperatorPointer CreateAppend(const PlanNode& node, Execution& execution);
+OperatorPointer CreateInvocation(const PlanNode& node, Execution& execution);
 OperatorPointer CreateFilter(const PlanNode& node, Execution& execution);
 OperatorPointer CreateProject(const PlanNode& node, Execution& execution);
 OperatorPointer CreateUnique(const PlanNode& node, Execution& execution);
@@ -73,6 +77,6 @@ struct RowLimits {
   uint64_t limit = INT64_MAX;
 };
 // Evaluates node.offset and node.limit.
-Result<RowLimits> EvaluateRowLimits(const PlanNode& node, Evaluator& evaluator);
+Result<RowLimits> EvaluateRowLimits(const LimitPlan& node, Evaluator& evaluator);
 
 }  // namespace tallydb::sql

@@ -6,7 +6,7 @@
 namespace tallydb::sql {
 namespace {
 
-class RecursiveUnion final : public BasicOperator {
+class RecursiveUnion final : public BasicOperator<RecursiveUnionPlan> {
  public:
   using BasicOperator::BasicOperator;
 
@@ -68,7 +68,7 @@ class RecursiveUnion final : public BasicOperator {
                      seen_rows_.size());
   }
 
-  Operator& recursive_input_ = execution_.CreateOperator(*node_.inputs[1]);
+  Operator& recursive_input_ = execution_.CreateOperator(*input_nodes_[1]);
   const std::span<Value> row_ = evaluator_.GetSlots(node_.source->columns);
   Operator* current_input_ = nullptr;
   int64_t iteration_count_ = 0;  // Never reset, so no two iterations have the same number.

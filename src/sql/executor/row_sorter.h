@@ -10,7 +10,7 @@ namespace tallydb::sql {
 // Sorts rows by node.keys, keeping node.stored_slots.
 class RowSorter {
  public:
-  RowSorter(const PlanNode& node, Execution& execution)
+  RowSorter(const SortPlan& node, Execution& execution)
       : node_(node), execution_(execution), records_(execution.GetEnvironment()) {}
 
   // Sorts the remaining rows of `input`, of which at most `read_limit` will be read.
@@ -23,7 +23,7 @@ class RowSorter {
   Status AddLeadingGroups(Operator& input, uint64_t read_limit);
   Status AddRow();
 
-  const PlanNode& node_;
+  const SortPlan& node_;
   Execution& execution_;
   RecordSorter records_;
   Arena arena_;

@@ -4,13 +4,13 @@
 namespace tallydb::sql {
 namespace {
 
-class Sort final : public BasicOperator {
+class Sort final : public BasicOperator<SortPlan> {
  public:
   using BasicOperator::BasicOperator;
 
   Status Open() override {
     evaluator_.ResetArena(arena_);
-    ASSIGN_OR_RETURN(const RowLimits limits, EvaluateRowLimits(node_, evaluator_));
+    ASSIGN_OR_RETURN(const RowLimits limits, EvaluateRowLimits(node_.bound, evaluator_));
     RETURN_IF_ERROR(input_->Open());
     return sorter_.Sort(*input_, limits.offset + limits.limit);
   }

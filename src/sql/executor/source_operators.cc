@@ -10,7 +10,7 @@ namespace tallydb::sql {
 namespace {
 
 // Without a source, it produces one row of no columns.
-class ValuesScan final : public BasicOperator {
+class ValuesScan final : public BasicOperator<ValuesPlan> {
  public:
   using BasicOperator::BasicOperator;
 
@@ -34,7 +34,7 @@ class ValuesScan final : public BasicOperator {
   size_t next_row_index_ = 0;
 };
 
-class FunctionScan final : public BasicOperator {
+class FunctionScan final : public BasicOperator<FunctionScanPlan> {
  public:
   using BasicOperator::BasicOperator;
 
@@ -97,15 +97,15 @@ class FunctionScan final : public BasicOperator {
 };
 
 // Reads the rows of a WITH query, or of a virtual table, which it stores first.
-class StoredRowScan final : public BasicOperator {
+class StoredRowScan final : public BasicOperator<StoredRowScanPlan> {
  public:
   using BasicOperator::BasicOperator;
 
   Status Open() override {
     const RecordStore* rows = &virtual_rows_;
-    if (node_.kind == PlanKind::kCommonTableScan) {
+    if (node_.source->kind == SourceKind::kCommonTable) {
       ASSIGN_OR_RETURN(rows, execution_.GetCommonTableRows(*node_.source->common_table));
-    } else if (node_.kind == PlanKind::kWorkingTableScan) {
+    } else if (node_.source->kind == SourceKind::kWorkingTable) {
       rows = execution_.GetWorkingRows(*node_.source->common_table).get();
     } else if (!has_virtual_rows_ || !node_.values.empty()) {
       RETURN_IF_ERROR(StoreVirtualRows());

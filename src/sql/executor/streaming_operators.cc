@@ -29,7 +29,22 @@ class Append final : public Operator {
   size_t input_index_ = 0;
 };
 
-class Filter final : public BasicOperator {
+class Invocation final : public BasicOperator<InvocationPlan> {
+ public:
+  using BasicOperator::BasicOperator;
+
+  Status Open() override {
+    evaluator_.GetSlot(node_.query->invocation_slot) = Value::MakeInt8(++invocation_count_);
+    return input_->Open();
+  }
+
+  Result<bool> Next() override { return input_->Next(); }
+
+ private:
+  int64_t invocation_count_ = 0;
+};
+
+class Filter final : public BasicOperator<FilterPlan> {
  public:
   using BasicOperator::BasicOperator;
 
@@ -46,7 +61,7 @@ class Filter final : public BasicOperator {
   bool HasSpilledLookup() const override { return input_->HasSpilledLookup(); }
 };
 
-class Project final : public BasicOperator {
+class Project final : public BasicOperator<ProjectPlan> {
  public:
   using BasicOperator::BasicOperator;
 
@@ -62,7 +77,7 @@ class Project final : public BasicOperator {
   }
 };
 
-class Unique final : public BasicOperator {
+class Unique final : public BasicOperator<UniquePlan> {
  public:
   using BasicOperator::BasicOperator;
 
@@ -94,7 +109,7 @@ class Unique final : public BasicOperator {
   std::optional<std::string> previous_key_;
 };
 
-class Limit final : public BasicOperator {
+class Limit final : public BasicOperator<LimitPlan> {
  public:
   using BasicOperator::BasicOperator;
 
@@ -131,7 +146,7 @@ Status EvaluateRowCount(Evaluator& evaluator, const Expression* expression, std:
 
 }  // namespace
 
-Result<RowLimits> EvaluateRowLimits(const PlanNode& node, Evaluator& evaluator) {
+Result<RowLimits> EvaluateRowLimits(const LimitPlan& node, Evaluator& evaluator) {
   RowLimits limits;
   RETURN_IF_ERROR(EvaluateRowCount(evaluator, node.offset, "OFFSET",
                                    StatusCode::kInvalidRowCountInResultOffsetClause,
@@ -143,6 +158,10 @@ Result<RowLimits> EvaluateRowLimits(const PlanNode& node, Evaluator& evaluator) 
 
 OperatorPointer CreateAppend(const PlanNode& node, Execution& execution) {
   return std::make_unique<Append>(node, execution);
+}
+
+OperatorPointer CreateInvocation(const PlanNode& node, Execution& execution) {
+  return std::make_unique<Invocation>(node, execution);
 }
 
 OperatorPointer CreateFilter(const PlanNode& node, Execution& execution) {

@@ -9,13 +9,13 @@ namespace {
 constexpr uint64_t kLookupCost = 20;
 constexpr uint64_t kSeekCost = 50;
 
-class TableScan final : public BasicOperator {
+class TableScan final : public BasicOperator<TableScanPlan> {
  public:
   TableScan(const PlanNode& node, Execution& execution)
       : BasicOperator(node, execution),
-        source_(*node.source),
+        source_(*node_.source),
         table_(*source_.table),
-        access_(node.access),
+        access_(node_.access),
         scope_(source_.reads_latest ? ReadScope::kLatest : ReadScope::kStatement),
         columns_(evaluator_.GetSlots(source_.columns)),
         ranges_(access_, table_) {}

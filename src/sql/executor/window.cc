@@ -5,7 +5,7 @@
 namespace tallydb::sql {
 namespace {
 
-class Window final : public BasicOperator {
+class Window final : public BasicOperator<WindowPlan> {
  public:
   using BasicOperator::BasicOperator;
 
@@ -102,7 +102,7 @@ class Window final : public BasicOperator {
     return {};
   }
 
-  const WindowCall& window_ = *node_.window;
+  const WindowCall& window_ = node_.window;
   std::vector<Value> arguments_ = std::vector<Value>(window_.call.arguments.size());
   RecordStore rows_{execution_.GetEnvironment()};  // Those that share result_.
   RecordStore::Reader reader_{rows_};

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "sql/analyzer/implication.h"
+#include "sql/analyzer/properties.h"
 
 namespace tallydb::sql {
 namespace {
@@ -18,16 +19,8 @@ constexpr double kSortCostFactor = 3;
 // An ordered scan below a LIMIT is assumed to read this many rows for each filter.
 constexpr double kLimitedScanRowCount = 2000;
 
-// An uncorrelated subquery runs once per execution, even if it locks rows or is volatile.
-bool IsRepeatable(const Expression& value) {
-  if (!value.IsVolatile()) return true;
-  if (value.kind == ExpressionKind::kCast) return IsRepeatable(*value.arguments[0]);
-  return value.subquery != nullptr && value.kind != ExpressionKind::kAnySubquery &&
-         value.subquery->outer_slots.empty();
-}
-
 bool IsKeyValue(const Expression& value, SlotRange row) {
-  return IsRepeatable(value) && !ReadsSlotIn(value, row);
+  return CanEvaluateOncePerScan(&value) && !ReadsSlotIn(value, row);
 }
 
 bool IsColumn(Expression* expression, SlotIndex slot) {

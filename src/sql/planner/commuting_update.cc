@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/analyzer/properties.h"
+
 namespace tallydb::sql {
 namespace {
 
@@ -26,7 +28,7 @@ bool IsInForeignKey(const Table& table, int column_index) {
 }
 
 bool IsInvariant(const Expression& value, SlotRange row) {
-  return !value.IsVolatile() && !ReadsSlotIn(value, row) && !ContainsSubquery(value);
+  return CanRepeatCheaply(&value) && !ReadsSlotIn(value, row);
 }
 
 // For `slot + value`, `value + slot` or `slot - value` on exact numbers, returns `value`.
@@ -61,7 +63,7 @@ bool IsBound(const Expression& condition, SlotIndex slot, SlotRange row) {
 bool HasOnlyBounds(const ExpressionList& conditions, SlotRange row, const Increment& increment) {
   const SlotIndex slot = row.begin + increment.column_index;
   return std::ranges::all_of(conditions, [&](const Expression* condition) {
-    if (condition->volatility != Volatility::kImmutable) return false;
+    if (!IsImmutable(condition)) return false;
     if (!ReadsSlotIn(*condition, {slot, slot + 1})) return true;
     return increment.combine != nullptr && IsBound(*condition, slot, row);
   });

@@ -1,7 +1,11 @@
 #include "sql/planner/constant_folding.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 
+#include "sql/analyzer/expression_rewriter.h"
+#include "sql/analyzer/properties.h"
 #include "sql/evaluator/evaluator.h"
 
 namespace tallydb::sql {
@@ -11,174 +15,183 @@ bool IsNullConstant(const Expression* expression) {
   return expression->IsConstant() && expression->constant.IsNull();
 }
 
-void ReplaceByConstant(Expression& expression, const Value& value) {
-  expression = {.type = expression.type, .constant = value};
-}
+class ConstantFolder {
+ public:
+  explicit ConstantFolder(StatementBuilder& builder) : builder_(builder) {}
 
-// The argument keeps its own type modifier, which is what a cast rounds or truncates to.
-void ReplaceByArgument(Expression& expression, const Expression& argument) {
-  expression = Expression(argument);
-}
+  Result<Expression*> Fold(Expression* expression) {
+    if (expression->node_count < kMinimumMemoizedNodeCount) return FoldNode(expression);
+    if (const auto known = results_.find(expression); known != results_.end()) return known->second;
+    RETURN_IF_ERROR(CheckStackDepth());
+    ASSIGN_OR_RETURN(Expression* const result, FoldNode(expression));
+    results_[expression] = result;
+    return result;
+  }
 
-Status FoldConnective(Expression& expression, Arena& constants) {
-  const bool deciding_value = expression.kind == ExpressionKind::kOr;
-  ExpressionList remaining;
-  for (Expression* argument : expression.arguments) {
-    RETURN_IF_ERROR(FoldConstants(argument, constants));
-    if (!argument->IsConstant() || argument->constant.IsNull()) {
+ private:
+  Result<Expression*> FoldNode(Expression* expression) {
+    switch (expression->kind) {
+      case ExpressionKind::kConstant:
+      case ExpressionKind::kParameter:
+      case ExpressionKind::kSlot:
+      case ExpressionKind::kOperand:
+      case ExpressionKind::kCached:
+        return expression;
+      case ExpressionKind::kAnd:
+      case ExpressionKind::kOr:
+        return FoldConnective(expression);
+      case ExpressionKind::kCase:
+        return FoldCase(expression);
+      case ExpressionKind::kCoalesce:
+        return FoldCoalesce(expression);
+      case ExpressionKind::kLet:
+        return FoldLet(expression);
+      default:
+        return FoldOperation(expression);
+    }
+  }
+
+  // The data of `value` must already belong to the statement.
+  Expression* MakeValueOf(Expression* expression, const Value& value) {
+    return builder_.Add({.type = expression->type, .constant = value});
+  }
+
+  Result<Expression*> FoldConnective(Expression* expression) {
+    const bool deciding_value = expression->kind == ExpressionKind::kOr;
+    ExpressionList remaining;
+    for (Expression* argument : expression->arguments) {
+      ASSIGN_OR_RETURN(argument, Fold(argument));
+      if (!argument->IsConstant() || argument->constant.IsNull()) {
+        remaining.push_back(argument);
+      } else if (argument->constant.GetBool() == deciding_value) {
+        return argument;
+      }
+    }
+    if (remaining.empty()) return MakeValueOf(expression, Value::MakeBool(!deciding_value));
+    if (remaining.size() == 1 || std::ranges::all_of(remaining, IsNullConstant))
+      return remaining[0];
+    return builder_.ReplaceArguments(expression, std::move(remaining));
+  }
+
+  Result<Expression*> FoldCase(Expression* expression) {
+    const ExpressionList& arguments = expression->arguments;
+    ExpressionList remaining;
+    Expression* last_result = arguments.back();
+    for (size_t index = 0; index + 1 < arguments.size(); index += 2) {
+      ASSIGN_OR_RETURN(Expression* const condition, Fold(arguments[index]));
+      if (!condition->IsConstant()) {
+        remaining.push_back(condition);
+        ASSIGN_OR_RETURN(remaining.emplace_back(), Fold(arguments[index + 1]));
+      } else if (condition->constant.GetBool()) {
+        last_result = arguments[index + 1];
+        break;
+      }
+    }
+    ASSIGN_OR_RETURN(remaining.emplace_back(), Fold(last_result));
+    if (remaining.size() == 1) return remaining[0];
+    return builder_.ReplaceArguments(expression, std::move(remaining));
+  }
+
+  Result<Expression*> FoldCoalesce(Expression* expression) {
+    ExpressionList remaining;
+    for (Expression* argument : expression->arguments) {
+      ASSIGN_OR_RETURN(argument, Fold(argument));
+      if (IsNullConstant(argument)) continue;
       remaining.push_back(argument);
-    } else if (argument->constant.GetBool() == deciding_value) {
-      ReplaceByConstant(expression, argument->constant);
-      return {};
+      if (argument->IsConstant()) break;
     }
+    if (remaining.empty()) return MakeValueOf(expression, Value());
+    if (remaining.size() == 1) return remaining[0];
+    return builder_.ReplaceArguments(expression, std::move(remaining));
   }
-  if (remaining.empty()) {
-    ReplaceByConstant(expression, Value::MakeBool(!deciding_value));
-  } else if (remaining.size() == 1 || std::ranges::all_of(remaining, IsNullConstant)) {
-    ReplaceByArgument(expression, *remaining[0]);
-  } else {
-    expression.arguments = std::move(remaining);
-  }
-  return {};
-}
 
-Status FoldCase(Expression& expression, Arena& constants) {
-  ExpressionList remaining;
-  Expression* last_result = expression.arguments.back();
-  for (size_t index = 0; index + 1 < expression.arguments.size(); index += 2) {
-    Expression* condition = expression.arguments[index];
-    Expression* result = expression.arguments[index + 1];
-    RETURN_IF_ERROR(FoldConstants(condition, constants));
-    if (!condition->IsConstant()) {
-      RETURN_IF_ERROR(FoldConstants(result, constants));
-      remaining.insert(remaining.end(), {condition, result});
-    } else if (condition->constant.GetBool()) {
-      last_result = result;
-      break;
+  // Replaces the references to the operand of the innermost kLet.
+  Expression* SubstituteOperand(Expression* body, Expression* operand) {
+    return RewriteExpression(builder_, body, [&](Expression* node) -> Expression* {
+      if (node->kind == ExpressionKind::kOperand) return operand;
+      if (node->kind != ExpressionKind::kLet) return nullptr;
+      return builder_.ReplaceArguments(
+          node, {SubstituteOperand(node->arguments[0], operand), node->arguments[1]});
+    });
+  }
+
+  Result<Expression*> FoldLet(Expression* expression) {
+    ASSIGN_OR_RETURN(Expression* const operand, Fold(expression->arguments[0]));
+    if (operand->IsConstant()) return Fold(SubstituteOperand(expression->arguments[1], operand));
+    ASSIGN_OR_RETURN(Expression* const body, Fold(expression->arguments[1]));
+    return builder_.ReplaceArguments(expression, {operand, body});
+  }
+
+  Result<Expression*> FoldOperation(Expression* expression) {
+    ExpressionList arguments = expression->arguments;
+    for (Expression*& argument : arguments) {
+      ASSIGN_OR_RETURN(argument, Fold(argument));
     }
+    expression = builder_.ReplaceArguments(expression, std::move(arguments));
+    if (expression->subquery != nullptr) return expression;
+    const bool is_strict = (expression->kind == ExpressionKind::kCall && expression->is_strict) ||
+                           expression->kind == ExpressionKind::kCompare ||
+                           expression->kind == ExpressionKind::kCast;
+    if (is_strict && std::ranges::any_of(expression->arguments, IsNullConstant)) {
+      return MakeValueOf(expression, Value());
+    }
+    if (!IsImmutable(expression) ||
+        !std::ranges::all_of(expression->arguments, &Expression::IsConstant)) {
+      return expression;
+    }
+    return EvaluateOperation(expression);
   }
-  RETURN_IF_ERROR(FoldConstants(last_result, constants));
-  remaining.push_back(last_result);
-  expression.arguments = std::move(remaining);
-  if (expression.arguments.size() == 1) ReplaceByArgument(expression, *last_result);
-  return {};
-}
 
-Status FoldCoalesce(Expression& expression, Arena& constants) {
-  ExpressionList remaining;
-  for (Expression* argument : expression.arguments) {
-    RETURN_IF_ERROR(FoldConstants(argument, constants));
-    if (IsNullConstant(argument)) continue;
-    remaining.push_back(argument);
-    if (argument->IsConstant()) break;
-  }
-  expression.arguments = std::move(remaining);
-  if (expression.arguments.empty()) {
-    ReplaceByConstant(expression, Value());
-  } else if (expression.arguments.size() == 1) {
-    ReplaceByArgument(expression, *expression.arguments[0]);
-  }
-  return {};
-}
-
-// Replaces the references to the operand of the innermost kLet.
-void SubstituteOperand(Expression& body, const Value& operand) {
-  if (body.kind == ExpressionKind::kOperand) return ReplaceByConstant(body, operand);
-  if (body.kind == ExpressionKind::kLet) return SubstituteOperand(*body.arguments[0], operand);
-  for (Expression* argument : body.arguments) SubstituteOperand(*argument, operand);
-}
-
-Status FoldLet(Expression& expression, Arena& constants) {
-  Expression* operand = expression.arguments[0];
-  Expression* body = expression.arguments[1];
-  RETURN_IF_ERROR(FoldConstants(operand, constants));
-  if (operand->IsConstant()) SubstituteOperand(*body, operand->constant);
-  RETURN_IF_ERROR(FoldConstants(body, constants));
-  if (operand->IsConstant()) ReplaceByArgument(expression, *body);
-  return {};
-}
-
-Status FoldOperation(Expression& expression, Arena& constants) {
-  for (Expression* argument : expression.arguments) {
-    RETURN_IF_ERROR(FoldConstants(argument, constants));
-  }
-  if (expression.subquery != nullptr) return {};
-  const bool is_strict = (expression.kind == ExpressionKind::kCall && expression.is_strict) ||
-                         expression.kind == ExpressionKind::kCompare ||
-                         expression.kind == ExpressionKind::kCast;
-  if (is_strict && std::ranges::any_of(expression.arguments, IsNullConstant)) {
-    ReplaceByConstant(expression, Value());
-  } else if (expression.volatility == Volatility::kImmutable &&
-             std::ranges::all_of(expression.arguments, &Expression::IsConstant)) {
+  Result<Expression*> EvaluateOperation(Expression* expression) {
+    Arena& constants = builder_.GetStatement().constants;
     Evaluator evaluator;
     evaluator.SetArena(constants);
     const Arena::Mark mark = constants.GetMark();
     Value value;
-    RETURN_IF_ERROR(evaluator.Evaluate(expression, value));
-    if (expression.kind == ExpressionKind::kCall && value.HasBytes() &&
+    RETURN_IF_ERROR(evaluator.Evaluate(*expression, value));
+    if (expression->kind == ExpressionKind::kCall && value.HasBytes() &&
         value.GetBytes().size() >= kLargeValueSizeBytes) {
       constants.Rewind(mark);  // A cached plan would hold this memory indefinitely.
-    } else {
-      ReplaceByConstant(expression, value);
+      return expression;
     }
+    return MakeValueOf(expression, value);
   }
-  return {};
-}
 
-Status FoldAll(const ExpressionList& expressions, Arena& constants) {
-  for (Expression* expression : expressions) RETURN_IF_ERROR(FoldConstants(expression, constants));
-  return {};
-}
+  StatementBuilder& builder_;
+  absl::flat_hash_map<Expression*, Expression*> results_;
+};
 
-Status FoldSource(const Source* source, Arena& constants) {
-  if (source == nullptr) return {};
-  for (const SetCall& call : source->calls) RETURN_IF_ERROR(FoldAll(call.arguments, constants));
-  for (const ExpressionList& row : source->rows) RETURN_IF_ERROR(FoldAll(row, constants));
-  RETURN_IF_ERROR(FoldConstants(source->condition, constants));
-  RETURN_IF_ERROR(FoldSource(source->left, constants));
-  return FoldSource(source->right, constants);
+void AppendSourceReferences(Source* source, ExpressionReferences& references) {
+  if (source == nullptr) return;
+  for (SetCall& call : source->calls) AppendReferences(call.arguments, references);
+  for (ExpressionList& row : source->rows) AppendReferences(row, references);
+  references.push_back(&source->condition);
+  AppendSourceReferences(source->left, references);
+  AppendSourceReferences(source->right, references);
 }
 
 }  // namespace
 
-Status FoldConstants(Expression* expression, Arena& constants) {
-  if (expression == nullptr) return {};
-  switch (expression->kind) {
-    case ExpressionKind::kConstant:
-    case ExpressionKind::kParameter:
-    case ExpressionKind::kSlot:
-    case ExpressionKind::kOperand:
-    case ExpressionKind::kCached:
-      return {};
-    case ExpressionKind::kAnd:
-    case ExpressionKind::kOr:
-      return FoldConnective(*expression, constants);
-    case ExpressionKind::kCase:
-      return FoldCase(*expression, constants);
-    case ExpressionKind::kCoalesce:
-      return FoldCoalesce(*expression, constants);
-    case ExpressionKind::kLet:
-      return FoldLet(*expression, constants);
-    default:
-      return FoldOperation(*expression, constants);
-  }
+Result<Expression*> FoldConstants(StatementBuilder& builder, Expression* expression) {
+  if (expression == nullptr) return nullptr;
+  return ConstantFolder(builder).Fold(expression);
 }
 
-Status FoldQueryConstants(Query& query, Arena& constants) {
-  ExpressionList expressions = ListUpperExpressions(query);
-  const auto append = [&](const ExpressionList& others) {
-    expressions.insert(expressions.end(), others.begin(), others.end());
-  };
-  append({query.where, query.offset, query.limit});
-  for (const GroupKey& key : query.group_keys) expressions.push_back(key.value);
-  for (const AggregateCall& call : query.aggregates) AppendExpressions(call, expressions);
-  if (const std::optional<Modification>& modification = query.modification) {
-    append(modification->inserted_values);
-    for (const Assignment& assignment : modification->assignments) append({assignment.value});
-    if (modification->on_conflict) append({modification->on_conflict->condition});
+Status FoldQueryConstants(StatementBuilder& builder, Query& query) {
+  ExpressionReferences references = ListUpperExpressions(query);
+  references.insert(references.end(), {&query.where, &query.offset, &query.limit});
+  for (GroupKey& key : query.group_keys) references.push_back(&key.value);
+  for (AggregateCall& call : query.aggregates) AppendReferences(call, references);
+  if (std::optional<Modification>& modification = query.modification) {
+    AppendReferences(*modification, references);
   }
-  RETURN_IF_ERROR(FoldAll(expressions, constants));
-  return FoldSource(query.from, constants);
+  AppendSourceReferences(query.from, references);
+  ConstantFolder folder(builder);
+  for (Expression** reference : references) {
+    if (*reference == nullptr) continue;
+    ASSIGN_OR_RETURN(*reference, folder.Fold(*reference));
+  }
+  return {};
 }
 
 }  // namespace tallydb::sql

@@ -1,15 +1,15 @@
 #pragma once
 
-#include "sql/analyzer/query.h"
+#include "sql/analyzer/statement_builder.h"
 
 namespace tallydb::sql {
 
-// Replaces the immutable subexpressions of `expression`, which can be null, by their values, whose
-// data goes to `constants`. As in PostgreSQL, an error in one fails the statement, unless a
-// constant makes its branch of CASE, COALESCE, AND or OR unreachable. Does not enter subqueries.
-Status FoldConstants(Expression* expression, Arena& constants);
+// Returns `expression`, which can be null, with its immutable subexpressions replaced by their
+// values. As in PostgreSQL, an error in one fails the statement, unless a constant makes its branch
+// of CASE, COALESCE, AND or OR unreachable. Does not enter subqueries.
+Result<Expression*> FoldConstants(StatementBuilder& builder, Expression* expression);
 
 // Applies FoldConstants to every expression of `query` and of its FROM clause.
-Status FoldQueryConstants(Query& query, Arena& constants);
+Status FoldQueryConstants(StatementBuilder& builder, Query& query);
 
 }  // namespace tallydb::sql

@@ -153,7 +153,7 @@ class PlanPrinter {
     return texts;
   }
 
-  std::string DescribeTableScan(const PlanNode& node) {
+  std::string DescribeTableScan(const TableScanPlan& node) {
     const Table& table = *node.source->table;
     const AccessPath& access = node.access;
     const std::string relation =
@@ -170,7 +170,7 @@ class PlanPrinter {
                        absl::StrJoin(conditions, " AND "));
   }
 
-  std::string DescribeAggregate(const PlanNode& node) {
+  std::string DescribeAggregate(const AggregatePlan& node) {
     std::string text = node.aggregates.empty() ? "Distinct" : "Aggregate";
     std::string_view separator = ": ";
     for (const AggregateCall& call : node.aggregates) {
@@ -184,68 +184,71 @@ class PlanPrinter {
   }
 
   static std::string DescribeModification(const PlanNode& node) {
-    const Modification& modification = *node.query->modification;
+    const Modification& modification = *node.As<ModifyPlan>().query->modification;
+    const PlanNode& input = *node.inputs[0];
+    const bool is_commutative =
+        !node.As<ModifyPlan>().increments.empty() ||
+        (input.Is<LockRowsPlan>() && !input.As<LockRowsPlan>().increments.empty());
     std::string_view verb = modification.command == CommandKind::kInsert ? "Insert" : "Update";
     if (modification.command == CommandKind::kDelete) verb = "Delete";
-    return fmt::format(
-        "{} on {}{}", verb, modification.target->table->name,
-        node.increments.empty() && node.inputs[0]->increments.empty() ? "" : " (commutative)");
+    return fmt::format("{} on {}{}", verb, modification.target->table->name,
+                       is_commutative ? " (commutative)" : "");
+  }
+
+  static std::string DescribeStoredRowScan(const Source& source) {
+    if (source.kind == SourceKind::kVirtualTable)
+      return "System Scan on " + source.virtual_table->name;
+    return (source.kind == SourceKind::kCommonTable ? "CTE Scan on " : "Working Table Scan on ") +
+           source.common_table->name;
   }
 
   std::string DescribeNode(const PlanNode& node) {
-    switch (node.kind) {
-      case PlanKind::kSingleRow:
-        return "Single Row";
-      case PlanKind::kTableScan:
-        return DescribeTableScan(node);
-      case PlanKind::kVirtualScan:
-        return "System Scan on " + node.source->virtual_table->name;
-      case PlanKind::kFunctionScan:
-        return "Function Scan: " + FormatCall(node.calls[0].name, node.calls[0].arguments);
-      case PlanKind::kValues:
-        return fmt::format("Values Scan: {} rows", node.source->rows.size());
-      case PlanKind::kCommonTableScan:
-        return "CTE Scan on " + node.source->common_table->name;
-      case PlanKind::kWorkingTableScan:
-        return "Working Table Scan on " + node.source->common_table->name;
-      case PlanKind::kRecursiveUnion:
-        return "Recursive Union";
-      case PlanKind::kAppend:
-        return "Append";
-      case PlanKind::kFilter:
-        return "Filter: " + FormatList(node.conditions, " AND ");
-      case PlanKind::kProject:
-        return "Project: " + FormatList(node.values, ", ");
-      case PlanKind::kJoin:
-        return node.is_left_join ? "Left Join" : "Join";
-      case PlanKind::kHashLookup:
-        if (node.inputs.size() > 1) return "Adaptive Lookup by " + FormatKeys(node.keys);
-        return node.keys.empty() ? "Materialize" : "Hash Lookup by " + FormatKeys(node.keys);
-      case PlanKind::kAggregate:
-        return DescribeAggregate(node);
-      case PlanKind::kSort:
-        if (node.presorted_key_count > 0) return "Incremental Sort by " + FormatKeys(node.keys);
-        return (node.limit == nullptr ? "Sort by " : "Top-N Sort by ") + FormatKeys(node.keys);
-      case PlanKind::kWindow:
-        return "Window: " + FormatCall(node.window->call.name, node.window->call.arguments);
-      case PlanKind::kUnique:
-        return "Unique by " + FormatKeys(node.keys);
-      case PlanKind::kLimit:
-        return "Limit";
-      case PlanKind::kLockRows:
-        if (!node.has_filter) return "Lock Rows";
-        return "Lock Rows: " + FormatList(node.conditions, " AND ");
-      case PlanKind::kModify:
-        break;
-    }
-    return DescribeModification(node);
+    return VisitPayload(
+        node,
+        [](const ValuesPlan& plan) {
+          return plan.source == nullptr
+                     ? "Single Row"
+                     : fmt::format("Values Scan: {} rows", plan.source->rows.size());
+        },
+        [&](const TableScanPlan& plan) { return DescribeTableScan(plan); },
+        [](const StoredRowScanPlan& plan) { return DescribeStoredRowScan(*plan.source); },
+        [&](const FunctionScanPlan& plan) {
+          return "Function Scan: " + FormatCall(plan.calls[0].name, plan.calls[0].arguments);
+        },
+        [](const RecursiveUnionPlan&) { return std::string("Recursive Union"); },
+        [](const AppendPlan&) { return std::string("Append"); },
+        [](const InvocationPlan&) { return std::string("Invocation"); },
+        [&](const FilterPlan& plan) { return "Filter: " + FormatList(plan.conditions, " AND "); },
+        [&](const ProjectPlan& plan) { return "Project: " + FormatList(plan.values, ", "); },
+        [](const JoinPlan& plan) { return std::string(plan.is_left_join ? "Left Join" : "Join"); },
+        [&](const HashLookupPlan& plan) {
+          if (node.inputs.size() > 1) return "Adaptive Lookup by " + FormatKeys(plan.keys);
+          return plan.keys.empty() ? "Materialize" : "Hash Lookup by " + FormatKeys(plan.keys);
+        },
+        [&](const AggregatePlan& plan) { return DescribeAggregate(plan); },
+        [&](const SortPlan& plan) {
+          if (plan.presorted_key_count > 0) return "Incremental Sort by " + FormatKeys(plan.keys);
+          return (plan.bound.limit == nullptr ? "Sort by " : "Top-N Sort by ") +
+                 FormatKeys(plan.keys);
+        },
+        [&](const WindowPlan& plan) {
+          return "Window: " + FormatCall(plan.window.call.name, plan.window.call.arguments);
+        },
+        [&](const UniquePlan& plan) { return "Unique by " + FormatKeys(plan.keys); },
+        [](const LimitPlan&) { return std::string("Limit"); },
+        [&](const LockRowsPlan& plan) {
+          return plan.has_filter ? "Lock Rows: " + FormatList(plan.conditions, " AND ")
+                                 : "Lock Rows";
+        },
+        [&](const ModifyPlan&) { return DescribeModification(node); });
   }
 
   void PrintNode(const PlanNode& node, size_t depth) {
     const auto is_slot = [](const Expression* value) {
       return value->kind == ExpressionKind::kSlot;
     };
-    if (node.kind == PlanKind::kProject && std::ranges::all_of(node.values, is_slot)) {
+    if (node.Is<InvocationPlan>() ||
+        (node.Is<ProjectPlan>() && std::ranges::all_of(node.As<ProjectPlan>().values, is_slot))) {
       return PrintNode(*node.inputs[0], depth);
     }
     const std::string indent = depth == 0 ? "" : std::string(4 * depth - 3, ' ') + "-> ";

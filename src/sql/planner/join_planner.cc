@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "sql/analyzer/properties.h"
 #include "sql/planner/plan_builder.h"
 
 namespace tallydb::sql {
@@ -59,7 +60,7 @@ ExpressionList ExtractConditions(ExpressionList& conditions,
   ExpressionList remaining;
   for (Expression* condition : conditions) {
     const bool must_wait =
-        !unavailable.empty() && (condition->IsVolatile() || ReadsAny(*condition, unavailable));
+        !unavailable.empty() && (!CanRepeat(condition) || ReadsAny(*condition, unavailable));
     (must_wait ? remaining : extracted).push_back(condition);
   }
   conditions = std::move(remaining);
@@ -73,6 +74,7 @@ struct JoinStep {
   // These two divide `conditions` by whether they read the earlier inputs.
   ExpressionList local_conditions;
   ExpressionList probe_conditions;
+  ExpressionList deferred_conditions;  // Removed from both, to be tested after the hash lookup.
   bool uses_hash_lookup = false;
   bool has_single_outer_row = false;  // By the estimate.
   bool is_correlated =
@@ -124,7 +126,7 @@ class JoinPlanner {
     ConsiderHashingCorrelatedInput(best[0], outer_slots);
     ASSIGN_OR_RETURN(PlannedSource result, PlanStep(best[0], order_));
     for (const JoinStep& step : std::span(best).subspan(1)) {
-      ASSIGN_OR_RETURN(const PlannedSource inner, PlanStep(step, {}));
+      ASSIGN_OR_RETURN(const PlannedSource inner, PlanInnerStep(step));
       result.node = MakeJoin(result.node, inner.node, !result.HasUsefulOrder(order_));
     }
     return result;
@@ -214,40 +216,60 @@ class JoinPlanner {
     for (const SlotIndex slot : outer_slots) outer_extents.push_back({slot, slot + 1});
     JoinStep hashed = MakeInnerStep(*step.source, step.conditions, outer_extents, {});
     hashed.is_correlated = true;
-    if (std::ranges::any_of(hashed.probe_conditions, IsEquality)) step = std::move(hashed);
+    if (std::ranges::none_of(hashed.probe_conditions, IsEquality)) return;
+    if (hashed.uses_hash_lookup) DeferFallibleConditions(hashed);
+    step = std::move(hashed);
+  }
+
+  // The hash table is built from all rows, including those that the correlation always rejects.
+  static void DeferFallibleConditions(JoinStep& step) {
+    const auto can_fail = [&](const Expression* condition) {
+      return CanFailForSomeRow(condition, step.source->extent);
+    };
+    if (std::ranges::all_of(step.probe_conditions, [&](const Expression* condition) {
+          return !IsEquality(condition) || can_fail(condition);
+        })) {
+      return;
+    }
+    std::ranges::copy_if(step.conditions, std::back_inserter(step.deferred_conditions), can_fail);
+    std::erase_if(step.local_conditions, can_fail);
+    std::erase_if(step.probe_conditions, can_fail);
   }
 
   // Whether index lookups or a hash table cost less depends on the sizes of both inputs, which are
   // not known. The operator starts with the lookups, and builds the table as their cost grows.
   Result<PlannedSource> AddHashAlternative(const JoinStep& step, PlannedSource probe) {
-    const auto is_repeatable = [](const Expression* condition) {
-      return !condition->IsVolatile() && !ContainsSubquery(*condition);
-    };
     Source& source = *step.source;
     if (source.kind != SourceKind::kTable || source.lock ||
         (step.has_single_outer_row && !step.is_correlated) ||
         std::ranges::none_of(step.probe_conditions, IsEquality) ||
-        !std::ranges::all_of(step.conditions, is_repeatable)) {
+        !std::ranges::all_of(step.conditions, CanRepeatCheaply)) {
       return probe;
     }
     ASSIGN_OR_RETURN(const PlannedSource input, PlanSource(source, step.local_conditions, {}));
-    PlanNode* scan = input.node->kind == PlanKind::kFilter ? input.node->inputs[0] : input.node;
-    if (scan->kind != PlanKind::kTableScan) return probe;
+    PlanNode* scan = input.node->SkipFilter();
+    if (!scan->Is<TableScanPlan>()) return probe;
     PlanNode* lookup = planner_.MakeHashLookup(scan, step.probe_conditions, source.extent);
-    if (lookup->keys.empty()) return probe;
+    if (lookup->As<HashLookupPlan>().keys.empty()) return probe;
     lookup->inputs.push_back(probe.node);
-    lookup->conditions = input.node->conditions;
+    lookup->As<HashLookupPlan>().conditions = input.node->GetFilterConditions();
     return PlannedSource{planner_.MakeFilter(lookup, step.probe_conditions)};
   }
 
   // `can_reorder` is true if nothing relies on the order of the outer rows.
   PlanNode* MakeJoin(PlanNode* outer, PlanNode* inner, bool can_reorder) {
-    PlanNode* join = planner_.MakeNode({.kind = PlanKind::kJoin, .inputs = {outer, inner}});
-    const PlanNode* lookup = inner->kind == PlanKind::kFilter ? inner->inputs[0] : inner;
-    if (can_reorder && lookup->kind == PlanKind::kHashLookup && lookup->inputs.size() == 1) {
-      for (Expression* value : lookup->values) join->keys.push_back({value});
+    JoinPlan join;
+    const PlanNode* lookup = inner->SkipFilter();
+    if (can_reorder && lookup->Is<HashLookupPlan>() && lookup->inputs.size() == 1) {
+      for (Expression* value : lookup->As<HashLookupPlan>().values)
+        join.outer_sort.keys.push_back({value});
     }
-    return join;
+    return planner_.MakeNode(std::move(join), {outer, inner});
+  }
+
+  Result<PlannedSource> PlanInnerStep(const JoinStep& step) {
+    if (!step.uses_hash_lookup) MarkReopened(*step.source);
+    return PlanStep(step, {});
   }
 
   Result<PlannedSource> PlanStep(const JoinStep& step, RequestedOrder order) {
@@ -259,8 +281,11 @@ class JoinPlanner {
                      PlanSource(*step.source, step.local_conditions, {}));
     PlanNode* lookup =
         planner_.MakeHashLookup(input.node, step.probe_conditions, step.source->extent);
-    lookup->is_lazy = step.has_single_outer_row && step.source->kind == SourceKind::kTable;
-    return PlannedSource{planner_.MakeFilter(lookup, step.probe_conditions)};
+    lookup->As<HashLookupPlan>().is_lazy =
+        step.has_single_outer_row && step.source->kind == SourceKind::kTable;
+    ExpressionList conditions = step.probe_conditions;
+    std::ranges::copy(step.deferred_conditions, std::back_inserter(conditions));
+    return PlannedSource{planner_.MakeFilter(lookup, std::move(conditions))};
   }
 
   Result<PlannedSource> PlanSource(Source& source, const ExpressionList& conditions,
@@ -280,10 +305,10 @@ class JoinPlanner {
         MakeInnerStep(*source.right, std::move(join_conditions), {{source.left->extent}},
                       planner_.EstimateSource(*source.left, left_conditions));
     ASSIGN_OR_RETURN(const PlannedSource left, PlanSource(*source.left, left_conditions, order));
-    ASSIGN_OR_RETURN(const PlannedSource right, PlanStep(step, {}));
+    ASSIGN_OR_RETURN(const PlannedSource right, PlanInnerStep(step));
     PlanNode* join = MakeJoin(left.node, right.node, !left.HasUsefulOrder(order));
-    join->slots = ListColumnSlots(*source.right);
-    join->is_left_join = true;
+    join->As<JoinPlan>().nullable_slots = ListColumnSlots(*source.right);
+    join->As<JoinPlan>().is_left_join = true;
     return PlannedSource{planner_.MakeFilter(join, std::move(conditions)), left.is_ordered,
                          left.presorted_key_count};
   }
@@ -298,7 +323,8 @@ Result<PlannedSource> PlanBuilder::PlanJoin(const std::vector<Source*>& sources,
                                             ExpressionList conditions, RequestedOrder order,
                                             std::span<const SlotIndex> outer_slots) {
   if (sources.empty()) {
-    return PlannedSource{MakeFilter(MakeNode({}), std::move(conditions)), /*is_ordered=*/true};
+    return PlannedSource{MakeFilter(MakeNode(ValuesPlan{}), std::move(conditions)),
+                         /*is_ordered=*/true};
   }
   return JoinPlanner(*this, order).PlanInnerJoin(sources, std::move(conditions), outer_slots);
 }

@@ -2,35 +2,52 @@
 
 namespace tallydb::sql {
 
+ExpressionReferences ListNodeExpressions(PlanNode& node) {
+  ExpressionReferences references;
+  const auto add = [&](auto&... members) { (AppendReferences(members, references), ...); };
+  const auto add_single = [&](auto&... members) { (references.push_back(&members), ...); };
+  VisitPayload(
+      node,
+      [&](ValuesPlan& plan) {
+        if (plan.source == nullptr) return;
+        for (ExpressionList& row : plan.source->rows) add(row);
+      },
+      [&](TableScanPlan& plan) {
+        AccessPath& access = plan.access;
+        for (KeyEquality& equality : access.equalities) add_single(equality.value);
+        add_single(access.lower_bound.value, access.upper_bound.value, access.like_pattern);
+      },
+      [&](StoredRowScanPlan& plan) { add(plan.values); },
+      [&](FunctionScanPlan& plan) {
+        for (SetCall& call : plan.calls) add(call.arguments);
+      },
+      [](RecursiveUnionPlan&) {}, [](AppendPlan&) {}, [](InvocationPlan&) {},
+      [&](FilterPlan& plan) { add(plan.conditions); }, [&](ProjectPlan& plan) { add(plan.values); },
+      [&](LimitPlan& plan) { add_single(plan.offset, plan.limit); },
+      [&](SortPlan& plan) {
+        add_single(plan.bound.offset, plan.bound.limit);
+        add(plan.keys);
+      },
+      [&](JoinPlan& plan) { add(plan.outer_sort.keys); },
+      [&](HashLookupPlan& plan) { add(plan.conditions, plan.values, plan.keys); },
+      [&](AggregatePlan& plan) {
+        for (GroupKey& key : plan.group_keys) add_single(key.value);
+        for (AggregateCall& call : plan.aggregates) add(call);
+      },
+      [&](WindowPlan& plan) { add(plan.window); }, [&](UniquePlan& plan) { add(plan.keys); },
+      [&](LockRowsPlan& plan) {
+        add(plan.conditions);
+        for (OuterJoinRecheck& join : plan.outer_joins) add_single(join.condition);
+      },
+      [&](ModifyPlan& plan) { add(*plan.query->modification); });
+  std::erase_if(references, [](Expression** reference) { return *reference == nullptr; });
+  return references;
+}
+
 void VisitNodeExpressions(const PlanNode& node, absl::FunctionRef<void(Expression&)> visit) {
-  const auto visit_one = [&](Expression* expression) {
-    if (expression != nullptr) visit(*expression);
-  };
-  const auto visit_all = [&](const ExpressionList& expressions) {
-    for (Expression* expression : expressions) visit_one(expression);
-  };
-  for (const KeyEquality& equality : node.access.equalities) visit_one(equality.value);
-  visit_all(
-      {node.access.lower_bound.value, node.access.upper_bound.value, node.access.like_pattern});
-  visit_all(node.conditions);
-  visit_all(node.values);
-  visit_all({node.offset, node.limit});
-  for (const SortKey& key : node.keys) visit_one(key.value);
-  for (const GroupKey& key : node.group_keys) visit_one(key.value);
-  ExpressionList call_expressions;
-  for (const AggregateCall& call : node.aggregates) AppendExpressions(call, call_expressions);
-  if (node.window != nullptr) AppendExpressions(*node.window, call_expressions);
-  visit_all(call_expressions);
-  for (const SetCall& call : node.calls) visit_all(call.arguments);
-  for (const OuterJoinRecheck& join : node.outer_joins) visit_one(join.condition);
-  if (node.kind == PlanKind::kValues) {
-    for (const ExpressionList& row : node.source->rows) visit_all(row);
-  } else if (node.kind == PlanKind::kModify) {
-    const Modification& modification = *node.query->modification;
-    visit_all(modification.inserted_values);
-    for (const Assignment& assignment : modification.assignments) visit_one(assignment.value);
-    if (modification.on_conflict) visit_one(modification.on_conflict->condition);
-  }
+  // The references are only read.
+  for (Expression** reference : ListNodeExpressions(const_cast<PlanNode&>(node)))
+    visit(**reference);
 }
 
 }  // namespace tallydb::sql

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <memory>
+#include <variant>
 #include <vector>
 
 #include "sql/analyzer/query.h"
@@ -38,7 +39,7 @@ struct AccessPath {
   bool is_backward = false;
   bool is_point = false;     // The equalities give complete keys, which are read without a cursor.
   bool is_covering = false;  // The index key has every column that the statement reads.
-  bool is_unread = false;    // Only the key is produced; kLockRows reads the row under its lock.
+  bool is_unread = false;    // Only the key is produced; LockRowsPlan reads the row under its lock.
 };
 
 // Repeats the ON condition of a left join after a locked row has changed.
@@ -47,69 +48,161 @@ struct OuterJoinRecheck {
   std::vector<SlotIndex> nullable_slots;
 };
 
-// The comments name the members of PlanNode that each kind uses.
-enum class PlanKind : uint8_t {
-  kSingleRow,
-  kTableScan,         // source, access
-  kVirtualScan,       // source; `values` has the lookup value, if any.
-  kFunctionScan,      // calls; `source`, if any, for its ordinality.
-  kValues,            // source
-  kCommonTableScan,   // source
-  kWorkingTableScan,  // source
-  kRecursiveUnion,    // source
-  kAppend,            // Any number of inputs.
-  kFilter,            // conditions
-  kProject,           // Stores `values` in `slots`.
-  // Reopens inputs[1] for each row of inputs[0]; a left join nulls `slots`. If `keys` is set and
-  // the inner side has spilled, the remaining outer rows are sorted by `keys`.
-  kJoin,
-  // Stores its input by `keys`. Each time it is opened it produces the rows whose keys equal
-  // `values`, and possibly others, so a filter above repeats the comparison. With inputs[1], an
-  // index scan for the same rows, it uses that until it has stored the rows that pass `conditions`.
-  kHashLookup,
-  kAggregate,  // group_keys, aggregates
-  kSort,       // keys, presorted_key_count; `offset` and `limit`, if set, bound the rows needed.
-  kWindow,     // window. Its input is a kSort or kWindow in the order of the window's keys.
-  kUnique,     // Skips a row whose `keys` equal those of the previous row.
-  kLimit,      // offset, limit
-  kLockRows,   // query; rechecks `outer_joins` and `conditions` if a row has changed.
-  kModify,     // query
+// The payloads of PlanNode, one for each kind of operator. `stored_slots` are the input slots that
+// an operator keeps for each row that it stores.
+
+struct TableScanPlan {
+  const Source* source = nullptr;
+  AccessPath access;
+  int decoded_column_count = 0;  // The leading columns that are read.
 };
 
-struct PlanNode {
-  PlanKind kind = PlanKind::kSingleRow;
-  std::vector<PlanNode*> inputs;
-  int depth = 1;  // Of the subtree.
+// Reads a virtual table, a WITH query or a working table, according to source->kind.
+struct StoredRowScanPlan {
   const Source* source = nullptr;
+  ExpressionList values;  // The lookup value of a virtual table, if any.
+};
+
+struct FunctionScanPlan {
+  const Source* source = nullptr;  // Null for the calls of a select list.
+  std::vector<SetCall> calls;
+};
+
+struct ValuesPlan {
+  Source* source = nullptr;  // If null, there is one row of no columns.
+};
+
+struct RecursiveUnionPlan {
+  const Source* source = nullptr;
+};
+
+// Concatenates any number of inputs.
+struct AppendPlan {};
+
+// Changes query->invocation_slot each time it is opened.
+struct InvocationPlan {
   const Query* query = nullptr;
-  const WindowCall* window = nullptr;
-  AccessPath access;
+};
+
+struct FilterPlan {
   ExpressionList conditions;
+};
+
+// Stores `values` in `slots`.
+struct ProjectPlan {
   ExpressionList values;
   std::vector<SlotIndex> slots;
-  std::vector<SortKey> keys;
-  std::vector<GroupKey> group_keys;
-  std::vector<AggregateCall> aggregates;
-  std::vector<SetCall> calls;
-  std::vector<OuterJoinRecheck> outer_joins;
+};
+
+struct LimitPlan {
   Expression* offset = nullptr;
   Expression* limit = nullptr;
-  size_t presorted_key_count = 0;  // The input is already in the order of this many `keys`.
-  bool is_left_join = false;
-  bool has_filter = false;     // kLockRows above an unread key: not every condition is on that key.
-  bool is_lazy = false;        // kHashLookup: the first time, it passes its input through.
-  bool matches_nulls = false;  // kHashLookup: a NULL on either side matches every key.
-  // kLockRows of an UPDATE, or kModify of an upsert: not empty if the update can be deferred.
-  std::vector<Increment> increments;
-  // kHashLookup: if set, it is expected to be opened once per row of this table. Only a cost hint.
-  const Table* driving_table = nullptr;
+};
 
-  // The input slots that an operator keeps for each row that it stores.
+struct SortPlan {
+  std::vector<SortKey> keys;
+  size_t presorted_key_count = 0;  // The input is already in the order of this many `keys`.
+  LimitPlan bound;                 // Of the rows that will be read.
+  std::vector<SlotIndex> stored_slots;
+};
+
+// Reopens inputs[1] for each row of inputs[0].
+struct JoinPlan {
+  bool is_left_join = false;
+  std::vector<SlotIndex> nullable_slots;
+  // If it has keys and the inner side has spilled, it is applied to the remaining outer rows.
+  SortPlan outer_sort;
+};
+
+// Stores its input by `keys`. Each time it is opened it produces the rows whose keys equal
+// `values`, and possibly others, so a filter above repeats the comparison. With inputs[1], an
+// index scan for the same rows, it uses that until it has stored the rows that pass `conditions`.
+struct HashLookupPlan {
+  std::vector<SortKey> keys;
+  ExpressionList values;
+  ExpressionList conditions;
+  bool is_lazy = false;        // The first time, it passes its input through.
+  bool matches_nulls = false;  // A NULL on either side matches every key.
+  // If set, it is expected to be opened once per row of this table. Only a cost hint.
+  const Table* driving_table = nullptr;
   std::vector<SlotIndex> stored_slots;
   // Stored rows stay valid while these slots, which the input reads from outside, are unchanged.
   std::vector<SlotIndex> outer_slots;
-  int decoded_column_count = 0;  // kTableScan: the leading columns that are read.
 };
+
+struct AggregatePlan {
+  std::vector<GroupKey> group_keys;
+  std::vector<AggregateCall> aggregates;
+  std::vector<SlotIndex> stored_slots;
+};
+
+// Its input is a sort or window in the order of the window's keys.
+struct WindowPlan {
+  WindowCall window;
+  std::vector<SlotIndex> stored_slots;
+};
+
+// Skips a row whose `keys` equal those of the previous row.
+struct UniquePlan {
+  std::vector<SortKey> keys;
+};
+
+// The members that LockRowsPlan and ModifyPlan share.
+struct RowAccessPlan {
+  Query* query = nullptr;
+  ExpressionList conditions;  // A row that has changed must pass them again.
+  // For the lock of an UPDATE, or the write of an upsert: not empty if the update commutes.
+  std::vector<Increment> increments;
+};
+
+struct LockRowsPlan : RowAccessPlan {
+  std::vector<OuterJoinRecheck> outer_joins;
+  bool has_filter = false;  // Above an unread key: not every condition is on that key.
+};
+
+struct ModifyPlan : RowAccessPlan {};
+
+using PlanPayload =
+    std::variant<ValuesPlan, TableScanPlan, StoredRowScanPlan, FunctionScanPlan, RecursiveUnionPlan,
+                 AppendPlan, InvocationPlan, FilterPlan, ProjectPlan, LimitPlan, SortPlan, JoinPlan,
+                 HashLookupPlan, AggregatePlan, WindowPlan, UniquePlan, LockRowsPlan, ModifyPlan>;
+
+struct PlanNode {
+  PlanPayload payload;
+  std::vector<PlanNode*> inputs;
+  int depth = 1;  // Of the subtree.
+
+  template <typename Payload>
+  bool Is() const {
+    return std::holds_alternative<Payload>(payload);
+  }
+  // These require Is<Payload>().
+  template <typename Payload>
+  Payload& As() {
+    return std::get<Payload>(payload);
+  }
+  template <typename Payload>
+  const Payload& As() const {
+    return std::get<Payload>(payload);
+  }
+
+  // Returns the input of a filter, and any other node itself.
+  PlanNode* SkipFilter() { return Is<FilterPlan>() ? inputs[0] : this; }
+  // Returns an empty list unless this is a filter.
+  ExpressionList GetFilterConditions() const {
+    return Is<FilterPlan>() ? As<FilterPlan>().conditions : ExpressionList();
+  }
+  bool IsUnreadScan() const { return Is<TableScanPlan>() && As<TableScanPlan>().access.is_unread; }
+};
+
+// Calls the one of `handlers` that accepts the payload of `node`, and returns its result.
+template <typename Node, typename... Handlers>
+decltype(auto) VisitPayload(Node& node, Handlers... handlers) {
+  struct Visitor : Handlers... {
+    using Handlers::operator()...;
+  };
+  return std::visit(Visitor{handlers...}, node.payload);
+}
 
 // Immutable once it is built.
 struct StatementPlan : std::enable_shared_from_this<StatementPlan> {
@@ -127,7 +220,8 @@ struct StatementPlan : std::enable_shared_from_this<StatementPlan> {
   const PlanNode& GetPlan(const Query& query) const { return *query_plans[query.index]; }
 };
 
-// Visits the expressions that `node` itself evaluates.
+// These two give the expressions that `node` itself evaluates, none of which is null.
+ExpressionReferences ListNodeExpressions(PlanNode& node);
 void VisitNodeExpressions(const PlanNode& node, absl::FunctionRef<void(Expression&)> visit);
 
 }  // namespace tallydb::sql

@@ -3,16 +3,16 @@
 #include <algorithm>
 #include <numeric>
 
+#include "sql/analyzer/properties.h"
+
 namespace tallydb::sql {
-namespace {
 
-bool ReadsOnlySlotsIn(const Expression& expression, SlotRange range) {
-  bool has_other_slot = false;
-  VisitSlots(expression, [&](SlotIndex slot) { has_other_slot |= !range.Contains(slot); });
-  return !has_other_slot;
+void MarkReopened(Source& source) {
+  source.is_reopened = true;
+  if (!source.IsJoin()) return;
+  MarkReopened(*source.left);
+  MarkReopened(*source.right);
 }
-
-}  // namespace
 
 std::vector<SlotIndex> ListSlots(SlotRange range) {
   std::vector<SlotIndex> slots(range.GetSize());
@@ -27,47 +27,41 @@ std::vector<SlotIndex> ListColumnSlots(const Source& source) {
   return slots;
 }
 
-PlanNode* PlanBuilder::MakeNode(PlanNode node) {
+PlanNode* PlanBuilder::MakeNode(PlanPayload payload, std::vector<PlanNode*> inputs) {
+  PlanNode& node = plan_.nodes.emplace_back(PlanNode{std::move(payload), std::move(inputs)});
   for (const PlanNode* input : node.inputs) node.depth = std::max(node.depth, input->depth + 1);
-  return &plan_.nodes.emplace_back(std::move(node));
+  return &node;
 }
 
 PlanNode* PlanBuilder::MakeFilter(PlanNode* input, ExpressionList conditions) {
   if (conditions.empty()) return input;
   // Subqueries and volatile functions run only for the rows that pass the other conditions.
-  std::ranges::stable_partition(conditions, [](const Expression* condition) {
-    return !condition->IsVolatile() && !ContainsSubquery(*condition);
-  });
-  return MakeNode(
-      {.kind = PlanKind::kFilter, .inputs = {input}, .conditions = std::move(conditions)});
+  std::ranges::stable_partition(conditions, CanRepeatCheaply);
+  return MakeNode(FilterPlan{std::move(conditions)}, {input});
 }
 
 PlanNode* PlanBuilder::MakeProject(PlanNode* input, ExpressionList values,
                                    std::vector<SlotIndex> slots) {
   if (values.empty()) return input;
-  return MakeNode({.kind = PlanKind::kProject,
-                   .inputs = {input},
-                   .values = std::move(values),
-                   .slots = std::move(slots)});
+  return MakeNode(ProjectPlan{std::move(values), std::move(slots)}, {input});
 }
 
 PlanNode* PlanBuilder::MakeDistinct(PlanNode* input, SlotRange range) {
-  if (range.GetSize() == 0) {  // A key is needed, or an empty input would give one group.
-    return MakeNode({.kind = PlanKind::kUnique, .inputs = {input}});
-  }
-  PlanNode* node = MakeNode({.kind = PlanKind::kAggregate, .inputs = {input}});
+  // A grouping needs a key, or an empty input would give one group.
+  if (range.GetSize() == 0) return MakeNode(UniquePlan{}, {input});
+  AggregatePlan grouping;
   for (const SlotIndex slot : ListSlots(range)) {
-    node->group_keys.push_back({builder_.MakeSlot(slot), slot});
+    grouping.group_keys.push_back({builder_.MakeSlot(slot), slot});
   }
-  return node;
+  return MakeNode(std::move(grouping), {input});
 }
 
 PlanNode* PlanBuilder::MakeHashLookup(PlanNode* input, const ExpressionList& conditions,
                                       SlotRange inner) {
-  PlanNode* node = MakeNode({.kind = PlanKind::kHashLookup, .inputs = {input}});
+  HashLookupPlan lookup;
   for (const Expression* condition : conditions) {
     if (condition->kind != ExpressionKind::kCompare ||
-        condition->comparison != Comparison::kEqual || condition->IsVolatile()) {
+        condition->comparison != Comparison::kEqual || !CanRepeat(condition)) {
       continue;
     }
     for (const int side : {0, 1}) {
@@ -75,12 +69,12 @@ PlanNode* PlanBuilder::MakeHashLookup(PlanNode* input, const ExpressionList& con
       Expression* probe = condition->arguments[1 - side];
       if (ReadsSlotIn(*key, inner) && ReadsOnlySlotsIn(*key, inner) &&
           !ReadsSlotIn(*probe, inner)) {
-        node->keys.push_back({key});
-        node->values.push_back(probe);
+        lookup.keys.push_back({key});
+        lookup.values.push_back(probe);
       }
     }
   }
-  return node;
+  return MakeNode(std::move(lookup), {input});
 }
 
 }  // namespace tallydb::sql

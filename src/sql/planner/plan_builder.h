@@ -25,7 +25,7 @@ class PlanBuilder {
 
   StatementBuilder& GetStatementBuilder() { return builder_; }
 
-  PlanNode* MakeNode(PlanNode node);
+  PlanNode* MakeNode(PlanPayload payload, std::vector<PlanNode*> inputs = {});
   // These return `input` itself if there is nothing to do.
   PlanNode* MakeFilter(PlanNode* input, ExpressionList conditions);
   PlanNode* MakeProject(PlanNode* input, ExpressionList values, std::vector<SlotIndex> slots);
@@ -37,8 +37,8 @@ class PlanBuilder {
 
   // query_planner.cc
 
-  // `pushed_conditions` are added to the WHERE clause; see CanPushConditions.
-  Result<PlanNode*> PlanQuery(Query& query, const ExpressionList& pushed_conditions = {});
+  // `pushed_conditions` are added to the WHERE clause; see CanPushCondition.
+  Result<PlanNode*> PlanQuery(Query& query, ExpressionList pushed_conditions = {});
 
   // join_planner.cc
 
@@ -65,6 +65,8 @@ class PlanBuilder {
                                       RequestedOrder order);
   PlannedSource PlanTable(const Source& source, const ExpressionList& conditions,
                           RequestedOrder order);
+  // Filters `rows`, which are those of `source`, and stores them if they must be computed once.
+  PlanNode* FilterSourceRows(const Source& source, PlanNode* rows, ExpressionList conditions);
   Estimate EstimateSubquery(const Source& source, size_t index, const ExpressionList& conditions);
   Result<PlanNode*> PlanSubqueries(const Source& source, const ExpressionList& conditions);
 
@@ -73,6 +75,8 @@ class PlanBuilder {
   absl::flat_hash_map<const Source*, ExpressionList> index_predicates_;  // Of each prepared source.
 };
 
+// Sets Source::is_reopened on every input of `source`.
+void MarkReopened(Source& source);
 std::vector<SlotIndex> ListSlots(SlotRange range);
 // Returns the column slots of every input of `source`.
 std::vector<SlotIndex> ListColumnSlots(const Source& source);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <atomic>
 
+#include "sql/analyzer/expression_rewriter.h"
+#include "sql/analyzer/properties.h"
 #include "sql/planner/constant_folding.h"
 #include "sql/planner/lookup_drivers.h"
 #include "sql/planner/plan_builder.h"
@@ -28,22 +30,23 @@ class StatementPlanner {
         RETURN_IF_ERROR(PlanSeparately(query));
       }
     }
-    for (const WriteRules& rules : statement.write_rules) {
-      for (Expression* check : rules.checks) {
-        RETURN_IF_ERROR(FoldConstants(check, statement.constants));
+    for (WriteRules& rules : statement.write_rules) {
+      for (Expression*& check : rules.checks) {
+        ASSIGN_OR_RETURN(check, FoldConstants(builder_, check));
       }
     }
     // Planning a subquery appends nodes, which this loop then reaches.
     for (size_t index = 0; index < plan_.nodes.size(); ++index) {  // NOLINT(modernize-loop-convert)
       RETURN_IF_ERROR(PlanDependencies(plan_.nodes[index]));
     }
-    for (const PlanNode& node : plan_.nodes) {
+    for (PlanNode& node : plan_.nodes) {
       // These evaluate each expression once, or belong to a write that is usually of one row.
-      if (node.kind == PlanKind::kValues || node.kind == PlanKind::kTableScan ||
-          node.kind == PlanKind::kLockRows || node.kind == PlanKind::kModify) {
+      if (node.Is<ValuesPlan>() || node.Is<TableScanPlan>() || node.Is<LockRowsPlan>() ||
+          node.Is<ModifyPlan>()) {
         continue;
       }
-      VisitNodeExpressions(node, [&](Expression& expression) { CacheInvariants(expression); });
+      for (Expression** reference : ListNodeExpressions(node))
+        *reference = CacheInvariants(*reference);
     }
     AssignStoredSlots(plan_);
     AssignDrivingTables(plan_);
@@ -58,8 +61,10 @@ class StatementPlanner {
   }
 
   Status PlanDependencies(const PlanNode& node) {
-    if (node.kind == PlanKind::kCommonTableScan) {
-      return PlanSeparately(node.source->common_table->query);
+    if (node.Is<StoredRowScanPlan>()) {
+      const Source& source = *node.As<StoredRowScanPlan>().source;
+      if (source.kind == SourceKind::kCommonTable)
+        return PlanSeparately(source.common_table->query);
     }
     Status status;
     VisitNodeExpressions(node, [&](Expression& expression) {
@@ -81,37 +86,22 @@ class StatementPlanner {
       PlanNode*& node = plan_.query_plans[query->index];
       node = planner_.MakeHashLookup(planner_.MakeDistinct(node, query->output_slots), tests,
                                      query->output_slots);
-      node->matches_nulls = true;
+      node->As<HashLookupPlan>().matches_nulls = true;
     }
     return {};
   }
 
-  static bool IsInvariant(const Expression& expression) {
-    return expression.kind != ExpressionKind::kSlot &&
-           expression.kind != ExpressionKind::kOperand && expression.subquery == nullptr &&
-           !expression.IsVolatile() &&
-           std::ranges::all_of(expression.arguments,
-                               [](const Expression* argument) { return IsInvariant(*argument); });
-  }
-
-  void WrapInCache(Expression*& expression) {
-    expression = builder_.Add({.kind = ExpressionKind::kCached,
-                               .type = expression->type,
-                               .index = plan_.cache_count++,
-                               .arguments = {expression}});
-  }
-
-  // Makes `expression` evaluate its row-independent parts, such as now() - $1, once per execution.
-  void CacheInvariants(Expression& expression) {
-    for (Expression*& argument : expression.arguments) {
-      if (argument->kind == ExpressionKind::kCached) continue;
-      if (!IsInvariant(*argument)) {
-        CacheInvariants(*argument);
-      } else if ((!argument->IsConstant() && argument->kind != ExpressionKind::kParameter) ||
-                 IsArrayType(argument->type.id)) {
-        WrapInCache(argument);
-      }
-    }
+  // Makes `root` evaluate its row-independent parts, such as now() - $1, once per execution.
+  Expression* CacheInvariants(Expression* root) {
+    return RewriteExpression(builder_, root, [&](Expression* node) -> Expression* {
+      if (node == root || !CanCacheForExecution(plan_.statement, node)) return nullptr;
+      const bool is_leaf = node->IsConstant() || node->kind == ExpressionKind::kParameter;
+      if (is_leaf && !IsArrayType(node->type.id)) return node;
+      return builder_.Add({.kind = ExpressionKind::kCached,
+                           .type = node->type,
+                           .index = plan_.cache_count++,
+                           .arguments = {node}});
+    });
   }
 
   StatementBuilder& builder_;

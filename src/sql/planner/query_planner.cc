@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/fiber.h"
+#include "sql/analyzer/properties.h"
 #include "sql/planner/constant_folding.h"
 #include "sql/planner/outer_join_reduction.h"
 #include "sql/planner/plan_builder.h"
@@ -24,12 +25,12 @@ bool IsSemiJoin(const Expression& condition) {
   return std::ssize(tests) == outputs.GetSize() &&
          std::ranges::all_of(tests, [&](const Expression* test) {
            return test->kind == ExpressionKind::kCompare &&
-                  test->comparison == Comparison::kEqual && !test->IsVolatile() &&
+                  test->comparison == Comparison::kEqual && CanRepeat(test) &&
                   ReadsSlotIn(*test->arguments[1], outputs);
          });
 }
 
-void CollectJoinRechecks(const Source& source, PlanNode& lock) {
+void CollectJoinRechecks(const Source& source, LockRowsPlan& lock) {
   if (!source.IsJoin()) return;
   CollectJoinRechecks(*source.left, lock);
   if (source.kind == SourceKind::kInnerJoin) {
@@ -60,20 +61,20 @@ class QueryPlanner {
     } else {
       AddGrouping();
       AddWindows();
-      AddSetCalls();
+      const bool expands_last = ExpandsSetsAfterDistinct();
+      if (!expands_last) AddSetCalls();
       AddDistinctAndSort();
+      if (expands_last) AddSetCalls();
       AddRowLocks();
       AddLimit();
     }
     AddOutputs([](const Expression&) { return true; });
+    if (query_.counts_invocations) AddNode(InvocationPlan{&query_});
     return node_;
   }
 
  private:
-  void AddNode(PlanNode node) {
-    node.inputs.insert(node.inputs.begin(), node_);
-    node_ = planner_.MakeNode(std::move(node));
-  }
+  void AddNode(PlanPayload payload) { node_ = planner_.MakeNode(std::move(payload), {node_}); }
 
   // Replaces `condition` by a join with the distinct rows of its subquery, so that those rows can
   // drive index lookups.
@@ -86,7 +87,7 @@ class QueryPlanner {
     const SlotIndex first_slot = builder_.GetSlotCount();
     ExpressionList& row = source->rows.emplace_back();
     for (const Expression* test : tests) {
-      Expression comparison = *test;
+      ExpressionNode comparison = *test;
       row.push_back(test->arguments[1]);
       comparison.arguments[1] =
           builder_.MakeSlot(builder_.AddSlot("IN", "value", row.back()->type));
@@ -128,7 +129,7 @@ class QueryPlanner {
   // Returns true if the sort can discard the rows after the OFFSET and LIMIT.
   bool CanBoundSort() const {
     const auto is_repeatable = [](const Expression* count) {
-      return count == nullptr || count->volatility == Volatility::kImmutable;
+      return count == nullptr || IsImmutable(count);
     };
     return !query_.is_distinct_on && query_.locked_sources.empty() && is_repeatable(query_.limit) &&
            is_repeatable(query_.offset);
@@ -149,7 +150,11 @@ class QueryPlanner {
       order = {query_.sort_keys, query_.limit != nullptr,
                query_.limit != nullptr && CanBoundSort()};
     }
-    if (query_.has_side_effects || !query_.locked_sources.empty()) outer_slots_.clear();
+    // As in PostgreSQL, EXISTS is a semi-join, whose inner side is the FROM clause.
+    if (query_.is_existence_test && query_.from != nullptr && !outer_slots_.empty())
+      MarkReopened(*query_.from);
+    if (!CanReuseForEqualOuterValues(query_) || !query_.locked_sources.empty())
+      outer_slots_.clear();
     ASSIGN_OR_RETURN(const PlannedSource input,
                      planner_.PlanJoin(sources, conditions_, order, outer_slots_));
     node_ = input.node;
@@ -159,16 +164,14 @@ class QueryPlanner {
       Expression* is_null =
           builder_.MakeExpression(ExpressionKind::kIsNull, kBoolType, {extremum_order->value});
       node_ = planner_.MakeFilter(node_, {builder_.MakeNot(is_null)});
-      AddNode({.kind = PlanKind::kLimit, .limit = builder_.MakeConstant(Value::MakeInt8(1))});
+      AddNode(LimitPlan{.limit = builder_.MakeConstant(Value::MakeInt8(1))});
     }
     return {};
   }
 
   void AddGrouping() {
     if (!query_.is_grouped) return;
-    AddNode({.kind = PlanKind::kAggregate,
-             .group_keys = query_.group_keys,
-             .aggregates = query_.aggregates});
+    AddNode(AggregatePlan{.group_keys = query_.group_keys, .aggregates = query_.aggregates});
     ExpressionList conditions;
     AppendConjuncts(query_.having, conditions);
     node_ = planner_.MakeFilter(node_, std::move(conditions));
@@ -178,23 +181,39 @@ class QueryPlanner {
     const auto are_keys_equal = [](const SortKey& left, const SortKey& right) {
       return left.order == right.order && AreExpressionsEqual(*left.value, *right.value);
     };
-    std::optional<std::vector<SortKey>> current_keys;
+    // Calls with equal keys share one sort, so that they see peers in the same order.
+    std::vector<std::pair<std::vector<SortKey>, std::vector<const WindowCall*>>> groups;
     for (const WindowCall& window : query_.window_calls) {
       std::vector<SortKey> keys = window.partition_keys;
       keys.insert(keys.end(), window.order_keys.begin(), window.order_keys.end());
-      if (!current_keys || !std::ranges::equal(*current_keys, keys, are_keys_equal)) {
-        AddNode({.kind = PlanKind::kSort, .keys = keys});
-      }
-      current_keys = std::move(keys);
-      AddNode({.kind = PlanKind::kWindow, .window = &window});
+      auto group = std::ranges::find_if(groups, [&](const auto& other) {
+        return std::ranges::equal(other.first, keys, are_keys_equal);
+      });
+      if (group == groups.end()) group = groups.insert(group, {std::move(keys), {}});
+      group->second.push_back(&window);
     }
+    for (const auto& [keys, windows] : groups) {
+      AddNode(SortPlan{keys});
+      for (const WindowCall* window : windows) AddNode(WindowPlan{*window});
+    }
+  }
+
+  // As in PostgreSQL, with ORDER BY a set-returning function that is not a key runs after DISTINCT
+  // ON.
+  bool ExpandsSetsAfterDistinct() const {
+    const auto is_sorted = [&](const SetCall& call) {
+      return std::ranges::any_of(query_.sort_keys, [&](const SortKey& key) {
+        return ReadsSlotIn(*key.value, call.slots);
+      });
+    };
+    return query_.is_distinct_on && query_.has_order_by &&
+           std::ranges::none_of(query_.set_calls, is_sorted);
   }
 
   void AddSetCalls() {
     if (query_.set_calls.empty()) return;
-    AddNode({.kind = PlanKind::kJoin,
-             .inputs = {
-                 planner_.MakeNode({.kind = PlanKind::kFunctionScan, .calls = query_.set_calls})}});
+    node_ = planner_.MakeNode(
+        JoinPlan{}, {node_, planner_.MakeNode(FunctionScanPlan{.calls = query_.set_calls})});
   }
 
   // Computes those of the remaining outputs that `should_compute` selects.
@@ -223,7 +242,7 @@ class QueryPlanner {
   // Other outputs are computed after the sort, the locks and the limit: they can have side effects,
   // and must show the locked version of a row.
   bool IsNeededForSort(const Expression& output) const {
-    return (output.IsVolatile() || (query_.locked_sources.empty() && output.node_count > 1)) &&
+    return (!CanRepeat(&output) || (query_.locked_sources.empty() && output.node_count > 1)) &&
            std::ranges::any_of(query_.sort_keys, [&](const SortKey& key) {
              return AreExpressionsEqual(*key.value, output);
            });
@@ -236,45 +255,49 @@ class QueryPlanner {
     }
     if (!is_ordered_ && !query_.sort_keys.empty()) {
       AddOutputs([&](const Expression& output) { return IsNeededForSort(output); });
-      AddNode({.kind = PlanKind::kSort, .keys = query_.sort_keys});
-      for (SortKey& key : node_->keys) key.value = ReuseOutput(key.value);
+      SortPlan sort{query_.sort_keys};
+      for (SortKey& key : sort.keys) key.value = ReuseOutput(key.value);
       if (CanBoundSort()) {
-        node_->limit = query_.limit;
-        node_->offset = query_.offset;
-        node_->presorted_key_count = presorted_key_count_;
+        sort.bound = {query_.offset, query_.limit};
+        sort.presorted_key_count = presorted_key_count_;
       }
+      AddNode(std::move(sort));
     }
     if (query_.is_distinct_on) {
-      AddNode({.kind = PlanKind::kUnique});
-      for (Expression* key : query_.distinct_keys) node_->keys.push_back({ReuseOutput(key)});
+      UniquePlan unique;
+      for (Expression* key : query_.distinct_keys) unique.keys.push_back({ReuseOutput(key)});
+      AddNode(std::move(unique));
     }
   }
 
   // Returns the scan if the input is one unique key lookup that needs no snapshot. With a second
   // row or table, reading the newest versions one after another could see part of a transaction.
   PlanNode* FindDirectLookup() const {
-    PlanNode* scan = node_->kind == PlanKind::kFilter ? node_->inputs[0] : node_;
-    if (scan->kind != PlanKind::kTableScan || !scan->access.is_point ||
-        std::ranges::any_of(scan->access.equalities, [](const KeyEquality& equality) {
+    PlanNode* scan = node_->SkipFilter();
+    if (!scan->Is<TableScanPlan>()) return nullptr;
+    const TableScanPlan& lookup = scan->As<TableScanPlan>();
+    if (!lookup.access.is_point ||
+        std::ranges::any_of(lookup.access.equalities, [](const KeyEquality& equality) {
           return equality.kind != KeyEquality::Kind::kValue;
         })) {
       return nullptr;
     }
     const std::deque<Source>& sources = builder_.GetStatement().sources;
     const bool is_only_table = std::ranges::all_of(sources, [&](const Source& source) {
-      return &source == scan->source || source.reads_latest || source.kind != SourceKind::kTable;
+      return &source == lookup.source || source.reads_latest || source.kind != SourceKind::kTable;
     });
-    return scan->source->reads_latest || is_only_table ? scan : nullptr;
+    return lookup.source->reads_latest || is_only_table ? scan : nullptr;
   }
 
   void AddRowLocks() {
     if (query_.locked_sources.empty()) return;
-    PlanNode lock{.kind = PlanKind::kLockRows, .query = &query_};
+    LockRowsPlan lock{{&query_}};
     if (PlanNode* scan = FindDirectLookup()) {
-      scan->access.is_unread = true;
+      AccessPath& access = scan->As<TableScanPlan>().access;
+      access.is_unread = true;
       lock.has_filter = node_ != scan;
       // The columns of a secondary index can change between its lookup and the lock of the row.
-      lock.conditions = scan->access.index != nullptr ? conditions_ : node_->conditions;
+      lock.conditions = access.index != nullptr ? conditions_ : node_->GetFilterConditions();
       node_ = scan;
     } else {
       lock.conditions = conditions_;
@@ -285,14 +308,14 @@ class QueryPlanner {
 
   void AddLimit() {
     if (query_.limit == nullptr && query_.offset == nullptr) return;
-    AddNode({.kind = PlanKind::kLimit, .offset = query_.offset, .limit = query_.limit});
+    AddNode(LimitPlan{.offset = query_.offset, .limit = query_.limit});
   }
 
   // Returns true if the statement changes just one row, which it finds by a unique key.
   bool IsSingleKeyWrite() const {
     const AnalyzedStatement& statement = builder_.GetStatement();
     if (statement.root != &query_ || !statement.common_tables.empty()) return false;
-    if (node_->kind == PlanKind::kLockRows) return node_->inputs[0]->access.is_unread;
+    if (node_->Is<LockRowsPlan>()) return node_->inputs[0]->IsUnreadScan();
     const Modification& modification = *query_.modification;
     const std::optional<ConflictClause>& conflict = modification.on_conflict;
     return query_.from == nullptr && conflict && conflict->condition == nullptr &&
@@ -303,10 +326,11 @@ class QueryPlanner {
   Status AddModification() {
     AddRowLocks();
     const bool is_single_key_write = IsSingleKeyWrite();
-    PlanNode* const lock = query_.locked_sources.empty() ? nullptr : node_;
-    AddNode({.kind = PlanKind::kModify, .query = &query_});
+    RowAccessPlan* const lock =
+        query_.locked_sources.empty() ? nullptr : &node_->As<LockRowsPlan>();
+    AddNode(ModifyPlan{{&query_}});
     if (is_single_key_write) {
-      PlanNode& node = lock != nullptr ? *lock : *node_;
+      RowAccessPlan& node = lock != nullptr ? *lock : node_->As<ModifyPlan>();
       ASSIGN_OR_RETURN(node.increments, MatchCommutingUpdate(builder_, query_, node.conditions));
     }
     return {};
@@ -325,12 +349,12 @@ class QueryPlanner {
 
 }  // namespace
 
-Result<PlanNode*> PlanBuilder::PlanQuery(Query& query, const ExpressionList& pushed_conditions) {
+Result<PlanNode*> PlanBuilder::PlanQuery(Query& query, ExpressionList pushed_conditions) {
   RETURN_IF_ERROR(CheckStackDepth());
   YieldIfTimeSliceExpired();
-  RETURN_IF_ERROR(FoldQueryConstants(query, plan_.statement.constants));
-  for (Expression* condition : pushed_conditions) {
-    RETURN_IF_ERROR(FoldConstants(condition, plan_.statement.constants));
+  RETURN_IF_ERROR(FoldQueryConstants(builder_, query));
+  for (Expression*& condition : pushed_conditions) {
+    ASSIGN_OR_RETURN(condition, FoldConstants(builder_, condition));
   }
   plan_.has_modification |= query.modification.has_value();
   ASSIGN_OR_RETURN(PlanNode* const node, QueryPlanner(*this, query).Plan(pushed_conditions));

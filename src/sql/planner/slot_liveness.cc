@@ -3,12 +3,18 @@
 #include <algorithm>
 #include <boost/dynamic_bitset.hpp>
 
+#include "sql/analyzer/properties.h"
+
 namespace tallydb::sql {
 namespace {
 
 using SlotSet = boost::dynamic_bitset<>;
 
 void AddRange(SlotSet& slots, SlotRange range) { slots.set(range.begin, range.GetSize(), true); }
+
+void AddList(SlotSet& slots, std::span<const SlotIndex> list) {
+  for (const SlotIndex slot : list) slots.set(slot);
+}
 
 std::vector<SlotIndex> ListMembers(const SlotSet& slots) {
   std::vector<SlotIndex> members;
@@ -22,28 +28,51 @@ void AddReadSlots(const PlanNode& node, SlotSet& slots) {
   VisitNodeExpressions(node, [&](const Expression& expression) {
     VisitSlots(expression, [&](SlotIndex slot) { slots.set(slot); });
   });
-  if (node.kind == PlanKind::kCommonTableScan) {
-    for (const SlotIndex slot : node.source->common_table->query->outer_slots) slots.set(slot);
-  } else if (node.kind == PlanKind::kWorkingTableScan) {
-    slots.set(*node.source->common_table->iteration_slot);
-  } else if (node.kind == PlanKind::kRecursiveUnion) {
-    AddRange(slots, node.source->columns);
-  } else if (node.kind == PlanKind::kLockRows) {
-    for (const Source* source : node.query->locked_sources) {
-      slots.set(source->key_slot).set(source->row_slot);
-    }
-  }
+  VisitPayload(
+      node,
+      [&](const StoredRowScanPlan& plan) {
+        const CommonTable* table = plan.source->common_table;
+        if (plan.source->kind == SourceKind::kCommonTable)
+          AddList(slots, table->query->outer_slots);
+        if (plan.source->kind == SourceKind::kWorkingTable) slots.set(*table->iteration_slot);
+      },
+      [&](const InvocationPlan& plan) { AddList(slots, plan.query->outer_slots); },
+      [&](const RecursiveUnionPlan& plan) { AddRange(slots, plan.source->columns); },
+      [&](const LockRowsPlan& plan) {
+        for (const Source* source : plan.query->locked_sources) {
+          slots.set(source->key_slot).set(source->row_slot);
+        }
+      },
+      [](const auto&) {});
 }
 
 void AddWrittenSlots(const PlanNode& node, SlotSet& slots) {
-  if (node.source != nullptr) AddRange(slots, node.source->columns);
-  if (node.kind == PlanKind::kTableScan)
-    slots.set(node.source->key_slot).set(node.source->row_slot);
-  for (const SlotIndex slot : node.slots) slots.set(slot);
-  for (const GroupKey& key : node.group_keys) slots.set(key.slot);
-  for (const AggregateCall& call : node.aggregates) slots.set(call.result_slot);
-  if (node.window != nullptr) slots.set(node.window->call.result_slot);
-  for (const SetCall& call : node.calls) AddRange(slots, call.slots);
+  const auto add_columns = [&](const Source* source) {
+    if (source != nullptr) AddRange(slots, source->columns);
+  };
+  VisitPayload(
+      node, [&](const ValuesPlan& plan) { add_columns(plan.source); },
+      [&](const StoredRowScanPlan& plan) { add_columns(plan.source); },
+      [&](const TableScanPlan& plan) {
+        add_columns(plan.source);
+        slots.set(plan.source->key_slot).set(plan.source->row_slot);
+      },
+      [&](const FunctionScanPlan& plan) {
+        add_columns(plan.source);
+        for (const SetCall& call : plan.calls) AddRange(slots, call.slots);
+      },
+      [&](const RecursiveUnionPlan& plan) {
+        add_columns(plan.source);
+        slots.set(*plan.source->recursive_table->iteration_slot);
+      },
+      [&](const InvocationPlan& plan) { slots.set(plan.query->invocation_slot); },
+      [&](const ProjectPlan& plan) { AddList(slots, plan.slots); },
+      [&](const JoinPlan& plan) { AddList(slots, plan.nullable_slots); },
+      [&](const AggregatePlan& plan) {
+        for (const GroupKey& key : plan.group_keys) slots.set(key.slot);
+        for (const AggregateCall& call : plan.aggregates) slots.set(call.result_slot);
+      },
+      [&](const WindowPlan& plan) { slots.set(plan.window.call.result_slot); }, [](const auto&) {});
 }
 
 void AddSubtreeSlots(const PlanNode& node, SlotSet& slots,
@@ -52,7 +81,7 @@ void AddSubtreeSlots(const PlanNode& node, SlotSet& slots,
   for (const PlanNode* input : node.inputs) AddSubtreeSlots(*input, slots, add_slots);
 }
 
-void ChooseDecodedColumns(PlanNode& scan, const SlotSet& live_slots) {
+void ChooseDecodedColumns(TableScanPlan& scan, const SlotSet& live_slots) {
   const Source& source = *scan.source;
   AccessPath& access = scan.access;
   access.is_covering = access.index != nullptr && !source.lock;
@@ -65,38 +94,66 @@ void ChooseDecodedColumns(PlanNode& scan, const SlotSet& live_slots) {
   }
 }
 
+SlotSet CollectSlots(const PlanNode& root, size_t slot_count,
+                     void (*add_slots)(const PlanNode&, SlotSet&)) {
+  SlotSet slots(slot_count);
+  AddSubtreeSlots(root, slots, add_slots);
+  return slots;
+}
+
+// As in PostgreSQL, a column of a subquery that nothing reads cannot fail the statement.
+void RemoveUnreadValues(ProjectPlan& project, const SlotSet& live_slots) {
+  ProjectPlan remaining;
+  for (size_t index = 0; index < project.values.size(); ++index) {
+    if (!live_slots[project.slots[index]] && CanRepeat(project.values[index])) continue;
+    remaining.values.push_back(project.values[index]);
+    remaining.slots.push_back(project.slots[index]);
+  }
+  project = std::move(remaining);
+}
+
+std::vector<SlotIndex> ListLookupOuterSlots(const PlanNode& node, size_t slot_count) {
+  SlotSet read = CollectSlots(*node.inputs[0], slot_count, AddReadSlots);
+  for (const Expression* condition : node.As<HashLookupPlan>().conditions) {
+    VisitSlots(*condition, [&](SlotIndex slot) { read.set(slot); });
+  }
+  return ListMembers(read - CollectSlots(*node.inputs[0], slot_count, AddWrittenSlots));
+}
+
 // `live_slots` are those that can be read after `node` has produced a row.
 void AssignSlots(PlanNode& node, SlotSet live_slots) {
-  if (node.kind == PlanKind::kTableScan) return ChooseDecodedColumns(node, live_slots);
   const size_t slot_count = live_slots.size();
-  if (node.kind == PlanKind::kAggregate) {
-    live_slots.reset();
-    AddReadSlots(node, live_slots);
-  }
-  SlotSet kept_slots = live_slots;
-  if (node.kind == PlanKind::kJoin && !node.keys.empty()) {
-    AddSubtreeSlots(*node.inputs[1], kept_slots, AddReadSlots);
-  }
-  if (node.kind == PlanKind::kWindow) AddReadSlots(node, kept_slots);
-  if (node.kind == PlanKind::kSort || node.kind == PlanKind::kHashLookup ||
-      node.kind == PlanKind::kWindow || node.kind == PlanKind::kAggregate ||
-      (node.kind == PlanKind::kJoin && !node.keys.empty())) {
-    SlotSet written(slot_count);
-    AddSubtreeSlots(*node.inputs[0], written, AddWrittenSlots);
-    SlotSet stored = kept_slots & written;
-    for (const GroupKey& key : node.group_keys) stored.set(key.slot);
-    node.stored_slots = ListMembers(stored);
-    SlotSet read(slot_count);
-    AddSubtreeSlots(*node.inputs[0], read, AddReadSlots);
-    for (const Expression* condition : node.conditions) {
-      VisitSlots(*condition, [&](SlotIndex slot) { read.set(slot); });
-    }
-    node.outer_slots = ListMembers(read - written);
-  }
+  const auto select_input_slots = [&](const SlotSet& slots) {
+    return slots & CollectSlots(*node.inputs[0], slot_count, AddWrittenSlots);
+  };
+  VisitPayload(
+      node, [&](TableScanPlan& plan) { ChooseDecodedColumns(plan, live_slots); },
+      [&](ProjectPlan& plan) { RemoveUnreadValues(plan, live_slots); },
+      [&](SortPlan& plan) { plan.stored_slots = ListMembers(select_input_slots(live_slots)); },
+      [&](HashLookupPlan& plan) {
+        plan.stored_slots = ListMembers(select_input_slots(live_slots));
+        plan.outer_slots = ListLookupOuterSlots(node, slot_count);
+      },
+      [&](JoinPlan& plan) {
+        if (plan.outer_sort.keys.empty()) return;
+        plan.outer_sort.stored_slots = ListMembers(select_input_slots(
+            live_slots | CollectSlots(*node.inputs[1], slot_count, AddReadSlots)));
+      },
+      [&](WindowPlan& plan) {
+        AddReadSlots(node, live_slots);
+        plan.stored_slots = ListMembers(select_input_slots(live_slots));
+      },
+      [&](AggregatePlan& plan) {
+        AddReadSlots(node, live_slots.reset());
+        SlotSet stored = select_input_slots(live_slots);
+        for (const GroupKey& key : plan.group_keys) stored.set(key.slot);
+        plan.stored_slots = ListMembers(stored);
+      },
+      [](auto&) {});
   AddReadSlots(node, live_slots);
   for (auto input = node.inputs.rbegin(); input != node.inputs.rend(); ++input) {
     AssignSlots(**input, live_slots);
-    if (node.kind == PlanKind::kJoin && *input != node.inputs[0]) {
+    if (node.Is<JoinPlan>() && *input != node.inputs[0]) {
       AddSubtreeSlots(**input, live_slots, AddReadSlots);
     }
   }

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/fiber.h"
+#include "sql/analyzer/expression_rewriter.h"
+#include "sql/analyzer/properties.h"
 #include "sql/analyzer/write_rules.h"
 #include "sql/planner/constant_folding.h"
 #include "sql/planner/plan_builder.h"
@@ -20,28 +22,20 @@ double SumCosts(const std::vector<ScanChoice>& scans) {
   return cost;
 }
 
-// Returns true if filtering the input of `query` is the same as filtering its output.
-bool CanPushConditions(const Query& query) {
-  return query.limit == nullptr && query.offset == nullptr && !query.has_side_effects &&
-         !query.is_distinct_on && query.set_calls.empty() && query.window_calls.empty() &&
-         (!query.is_grouped || !query.group_keys.empty());
-}
-
-// Returns a copy of `expression` in which `replace` has substituted each slot, or null if `replace`
-// returns null or a subquery would have to be changed.
+// Returns `expression` with each slot substituted by `replace`, or null if `replace` returns null
+// or a subquery would have to be changed.
 Expression* ReplaceSlots(StatementBuilder& builder, Expression* expression,
                          absl::FunctionRef<Expression*(Expression*)> replace) {
   constexpr size_t kMaximumNodeCount = 10'000;
-  if (expression == nullptr || expression->subquery != nullptr) return nullptr;
-  if (expression->kind == ExpressionKind::kSlot) return replace(expression);
-  if (expression->arguments.empty()) return expression;
-  Expression copy = *expression;
-  for (Expression*& argument : copy.arguments) {
-    argument = ReplaceSlots(builder, argument, replace);
-    if (argument == nullptr) return nullptr;
-  }
-  Expression* result = builder.Add(std::move(copy));
-  return result->node_count > kMaximumNodeCount ? nullptr : result;
+  if (expression == nullptr || ContainsSubquery(*expression)) return nullptr;
+  bool is_complete = true;
+  Expression* result = RewriteExpression(builder, expression, [&](Expression* node) -> Expression* {
+    if (node->kind != ExpressionKind::kSlot) return nullptr;
+    Expression* replacement = replace(node);
+    is_complete &= replacement != nullptr;
+    return replacement;
+  });
+  return is_complete && result->node_count <= kMaximumNodeCount ? result : nullptr;
 }
 
 Expression* ReplaceSlotRange(StatementBuilder& builder, Expression* expression, SlotRange range,
@@ -56,11 +50,10 @@ Expression* ReplaceSlotRange(StatementBuilder& builder, Expression* expression, 
 Expression* PushCondition(StatementBuilder& builder, const Source& source, size_t index,
                           Expression* condition) {
   const Query& query = *source.subqueries[index];
-  if (!CanPushConditions(query) || condition->IsVolatile()) return nullptr;
+  if (!CanPushCondition(query, condition, source.columns)) return nullptr;
   condition = ReplaceSlotRange(builder, condition, source.columns, source.rows[index]);
   condition = ReplaceSlotRange(builder, condition, query.output_slots, query.outputs);
-  if (!query.is_grouped) return condition;
-  return ReplaceSlots(builder, condition, [&](Expression* slot) -> Expression* {
+  condition = ReplaceSlots(builder, condition, [&](Expression* slot) -> Expression* {
     const auto key = std::ranges::find(query.group_keys, slot->index, &GroupKey::slot);
     if (key != query.group_keys.end()) return key->value;
     const bool is_aggregate =
@@ -68,6 +61,7 @@ Expression* PushCondition(StatementBuilder& builder, const Source& source, size_
         query.aggregates.end();
     return is_aggregate ? nullptr : slot;
   });
+  return condition != nullptr && CanRepeat(condition) ? condition : nullptr;
 }
 
 Expression* FindLookupValue(const Source& source, const ExpressionList& conditions) {
@@ -111,7 +105,7 @@ Status PlanBuilder::PrepareSource(Source& source) {
     if (index.predicate.empty()) continue;
     ASSIGN_OR_RETURN(predicate, AnalyzeStoredCondition(builder_, index.predicate, *source.table,
                                                        source.columns));
-    RETURN_IF_ERROR(FoldConstants(predicate, plan_.statement.constants));
+    ASSIGN_OR_RETURN(predicate, FoldConstants(builder_, predicate));
   }
   index_predicates_[&source] = std::move(predicates);
   return {};
@@ -124,7 +118,7 @@ std::vector<ScanChoice> PlanBuilder::ChooseScans(const Source& source,
   std::vector<ScanChoice> best = {ChooseAccessPath(source, conditions, predicates, order)};
   if (!best[0].path.equalities.empty()) return best;
   for (Expression* condition : conditions) {
-    if (condition->kind != ExpressionKind::kOr || condition->IsVolatile() ||
+    if (condition->kind != ExpressionKind::kOr || !CanRepeat(condition) ||
         condition->arguments.size() > kMaximumScanUnionSize) {
       continue;
     }
@@ -157,12 +151,17 @@ PlannedSource PlanBuilder::PlanTable(const Source& source, const ExpressionList&
       has_partial_index && !conditions.empty() && !source.reads_latest && !scans[0].path.is_point;
   std::vector<PlanNode*> inputs;
   for (ScanChoice& scan : scans) {
-    PlanNode* node =
-        MakeNode({.kind = PlanKind::kTableScan, .source = &source, .access = std::move(scan.path)});
+    PlanNode* node = MakeNode(TableScanPlan{&source, std::move(scan.path)});
     inputs.push_back(MakeFilter(node, std::move(scan.residual_conditions)));
   }
   if (inputs.size() == 1) return {inputs[0], scans[0].is_ordered, scans[0].presorted_key_count};
-  return {MakeNode({.kind = PlanKind::kAppend, .inputs = std::move(inputs)})};
+  return {MakeNode(AppendPlan{}, std::move(inputs))};
+}
+
+PlanNode* PlanBuilder::FilterSourceRows(const Source& source, PlanNode* rows,
+                                        ExpressionList conditions) {
+  if (MustRunOnce(source)) rows = MakeHashLookup(rows, conditions, source.columns);
+  return MakeFilter(rows, std::move(conditions));
 }
 
 Result<PlanNode*> PlanBuilder::PlanSubqueries(const Source& source,
@@ -183,16 +182,13 @@ Result<PlanNode*> PlanBuilder::PlanSubqueries(const Source& source,
     PlanNode* rows = MakeProject(input, source.rows[index], ListSlots(source.columns));
     if (source.is_distinct && source.recursive_table == nullptr)
       rows = MakeDistinct(rows, source.columns);
-    inputs.push_back(MakeFilter(rows, std::move(remaining)));
+    inputs.push_back(FilterSourceRows(source, rows, std::move(remaining)));
   }
   if (source.recursive_table != nullptr) {
-    return MakeNode({.kind = PlanKind::kRecursiveUnion,
-                     .inputs = std::move(inputs),
-                     .source = &source,
-                     .slots = {*source.recursive_table->iteration_slot}});
+    return MakeNode(RecursiveUnionPlan{&source}, std::move(inputs));
   }
   if (inputs.size() == 1) return inputs[0];
-  return MakeNode({.kind = PlanKind::kAppend, .inputs = std::move(inputs)});
+  return MakeNode(AppendPlan{}, std::move(inputs));
 }
 
 Result<PlannedSource> PlanBuilder::PlanLeaf(Source& source, const ExpressionList& conditions,
@@ -206,26 +202,23 @@ Result<PlannedSource> PlanBuilder::PlanLeaf(Source& source, const ExpressionList
     ASSIGN_OR_RETURN(PlanNode* const node, PlanSubqueries(source, conditions));
     return PlannedSource{node};
   }
-  PlanNode* node = MakeNode({.kind = PlanKind::kValues, .source = &source});
-  if (source.kind == SourceKind::kVirtualTable) {
-    node->kind = PlanKind::kVirtualScan;
-    if (Expression* value = FindLookupValue(source, conditions)) node->values = {value};
+  PlanPayload scan = StoredRowScanPlan{&source};
+  if (source.kind == SourceKind::kValues) {
+    scan = ValuesPlan{&source};
   } else if (source.kind == SourceKind::kFunctions) {
-    node->kind = PlanKind::kFunctionScan;
-    node->calls = source.calls;
-  } else if (source.kind == SourceKind::kCommonTable) {
-    node->kind = PlanKind::kCommonTableScan;
-  } else if (source.kind == SourceKind::kWorkingTable) {
-    node->kind = PlanKind::kWorkingTableScan;
+    scan = FunctionScanPlan{&source, source.calls};
+  } else if (source.kind == SourceKind::kVirtualTable) {
+    if (Expression* value = FindLookupValue(source, conditions))
+      scan = StoredRowScanPlan{&source, {value}};
   }
-  return PlannedSource{MakeFilter(node, conditions)};
+  return PlannedSource{FilterSourceRows(source, MakeNode(std::move(scan)), conditions)};
 }
 
 Estimate PlanBuilder::EstimateSubquery(const Source& source, size_t index,
                                        const ExpressionList& conditions) {
   const Query& query = *source.subqueries[index];
   if (query.from == nullptr) return {};
-  if (!CanPushConditions(query) || IsStackNearlyFull()) {
+  if (!query.CommutesWithFilter() || !CanInline(query) || IsStackNearlyFull()) {
     return {kAssumedSubqueryRowCount, kAssumedSubqueryRowCount};
   }
   ExpressionList input_conditions;

@@ -1,0 +1,96 @@
+#include "sql/analyzer/properties.h"
+
+#include <algorithm>
+
+namespace tallydb::sql {
+namespace {
+
+bool IsIndependentOfRows(const Expression* expression) {
+  return expression->kind != ExpressionKind::kSlot &&
+         expression->kind != ExpressionKind::kOperand && expression->subquery == nullptr &&
+         std::ranges::all_of(expression->arguments, IsIndependentOfRows);
+}
+
+// Returns true if `condition` reads a value that is equal to a different one, as 1.0 is to 1.00.
+bool CanDistinguishEqualValues(const Query& query, const Expression& condition, SlotRange columns) {
+  bool is_found = false;
+  VisitSlots(condition, [&](SlotIndex slot) {
+    is_found |= columns.Contains(slot) &&
+                !IsKeyEncodingLossless(query.output_columns[slot - columns.begin].type.id);
+  });
+  return is_found;
+}
+
+}  // namespace
+
+bool IsImmutable(const Expression* expression) {
+  return expression->volatility == Volatility::kImmutable;
+}
+
+bool CanRepeat(const Expression* expression) {
+  return expression->volatility != Volatility::kVolatile;
+}
+
+bool CanRepeatCheaply(const Expression* expression) {
+  return CanRepeat(expression) && !ContainsSubquery(*expression);
+}
+
+bool CanEvaluateOncePerScan(const Expression* expression) {
+  if (CanRepeat(expression)) return true;
+  if (expression->kind == ExpressionKind::kCast) {
+    return CanEvaluateOncePerScan(expression->arguments[0]);
+  }
+  // An uncorrelated subquery runs once per execution, even if it has side effects.
+  return expression->subquery != nullptr && expression->kind != ExpressionKind::kAnySubquery &&
+         expression->subquery->outer_slots.empty();
+}
+
+bool CanCacheForExecution(const AnalyzedStatement& statement, const Expression* expression) {
+  // A volatile function can change a setting that a stable function reads.
+  return (IsImmutable(expression) ||
+          (CanRepeat(expression) && !statement.calls_volatile_function)) &&
+         IsIndependentOfRows(expression);
+}
+
+bool CanFailForSomeRow(const Expression* expression, SlotRange row) {
+  expression = StripOrderPreservingCasts(expression);
+  const bool is_fallible =
+      expression->kind == ExpressionKind::kCall || expression->kind == ExpressionKind::kCast ||
+      expression->subquery != nullptr ||
+      (expression->function != nullptr && expression->comparison == Comparison::kNone);
+  if (is_fallible) return ReadsSlotIn(*expression, row);
+  return std::ranges::any_of(expression->arguments, [&](const Expression* argument) {
+    return CanFailForSomeRow(argument, row);
+  });
+}
+
+bool CanPushCondition(const Query& query, const Expression* condition, SlotRange columns) {
+  if (!CanRepeat(condition) || !query.CommutesWithFilter()) return false;
+  // A condition on other slots would repeat the side effects for each of their values.
+  if (query.has_side_effects && !ReadsOnlySlotsIn(*condition, columns)) return false;
+  return !query.is_set_difference || !CanDistinguishEqualValues(query, *condition, columns);
+}
+
+bool CanInline(const Query& query) { return !query.has_side_effects; }
+
+bool MustRunOnce(const Source& source) {
+  if (source.kind == SourceKind::kFunctions) {
+    const auto is_uncorrelated = [](const SetCall& call) {
+      return std::ranges::all_of(call.arguments, [](const Expression* argument) {
+        return ReadsOnlySlotsIn(*argument, {});
+      });
+    };
+    const auto is_volatile = [](const SetCall& call) {
+      return call.is_volatile || !std::ranges::all_of(call.arguments, CanRepeat);
+    };
+    return std::ranges::any_of(source.calls, is_volatile) &&
+           std::ranges::all_of(source.calls, is_uncorrelated);
+  }
+  return source.is_reopened && std::ranges::any_of(source.subqueries, &Query::has_side_effects) &&
+         std::ranges::all_of(source.subqueries,
+                             [](const Query* query) { return query->outer_slots.empty(); });
+}
+
+bool CanReuseForEqualOuterValues(const Query& query) { return !query.has_side_effects; }
+
+}  // namespace tallydb::sql

@@ -1,0 +1,37 @@
+#pragma once
+
+// The preconditions of rewrites and caches. Code that evaluates an expression or query at another
+// time, on other rows, or more or less often than the statement specifies must ask here, and must
+// not interpret Expression::volatility or Query::has_side_effects itself.
+
+#include "sql/analyzer/query.h"
+
+namespace tallydb::sql {
+
+// Returns true if the value depends only on slots and parameters, in every session and at any time.
+bool IsImmutable(const Expression* expression);
+
+// Returns true if `expression` can be evaluated more or less often than written, or not at all.
+bool CanRepeat(const Expression* expression);
+// Returns true if CanRepeat holds and a repetition runs no subquery.
+bool CanRepeatCheaply(const Expression* expression);
+// Returns true if one evaluation can replace one for each row of a scan, as for an index key.
+// Requires that `expression` does not read that row.
+bool CanEvaluateOncePerScan(const Expression* expression);
+// Returns true if the first value of `expression` is valid until the execution of `statement` ends.
+bool CanCacheForExecution(const AnalyzedStatement& statement, const Expression* expression);
+// Returns true if some values in the slots `row` could make `expression` fail, so that it must not
+// see the rows that another condition rejects.
+bool CanFailForSomeRow(const Expression* expression, SlotRange row);
+
+// Returns true if `condition`, on the slots `columns` that hold the outputs of `query`, can filter
+// the input of `query` instead. CanRepeat must also hold once the outputs are substituted.
+bool CanPushCondition(const Query& query, const Expression* condition, SlotRange columns);
+// Returns true if the only reference to a WITH query can run `query` as a subquery.
+bool CanInline(const Query& query);
+// Returns true if reopening the FROM item `source` must return the stored rows of its first run.
+bool MustRunOnce(const Source& source);
+// Returns true if stored rows of `query` are valid for another outer row with equal values.
+bool CanReuseForEqualOuterValues(const Query& query);
+
+}  // namespace tallydb::sql
