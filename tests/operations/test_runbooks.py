@@ -159,16 +159,44 @@ def test_rolling_upgrade(loaded_group):
     assert "switchover before shutdown: OK" in (loaded_group.directory / f"{node}.log").read_text()
 
 
+def run_migration_block(group, block_index, source, target, source_options="", **variables):
+    return run_runbook(
+        group, "Move data in from PostgreSQL and back", group.directory, block_index,
+        SOURCE=psycopg.conninfo.make_conninfo(**source.get_connection_options(), options=source_options),
+        TARGET=psycopg.conninfo.make_conninfo(**target.get_connection_options()), **variables)
+
+
+def test_moved_values_do_not_depend_on_source_settings(start_group, postgresql):
+    group = start_group(node_count=1)
+    values = "date '2024-02-03', interval '-1 day -2 hours', 0.1::float8 + 0.2::float8"
+    with postgresql.connect() as source, group.connect() as target:
+        for connection in (source, target):
+            connection.execute("CREATE TABLE terms (due_on date, grace interval, rate float8)")
+        source.execute(f"INSERT INTO terms VALUES ({values})")
+
+        run_migration_block(group, 1, postgresql, group, TABLE="terms", source_options=(
+            "-c DateStyle=SQL,DMY -c IntervalStyle=sql_standard -c extra_float_digits=0"))
+
+        assert query_value(target, f"SELECT (due_on, grace, rate) = ({values}) FROM terms")
+
+
+def test_collation_check_lists_columns_with_another_order(start_group, postgresql):
+    group = start_group(node_count=1)
+    with postgresql.connect() as source:
+        source.execute('CREATE TABLE payees (code text COLLATE "C", memo text)')
+        run_migration_block(group, 0, postgresql, group)
+        source.execute('ALTER TABLE payees ADD name text COLLATE "en-x-icu"')
+        with pytest.raises(AssertionError, match=r"payees\.name"):
+            run_migration_block(group, 0, postgresql, group)
+
+
 def test_move_data_in_from_postgresql_and_back(start_group, postgresql):
     group = start_group(node_count=1)
     run_benchmark(postgresql, accounts=2000, connections=2, warmup=0, duration=0.5)
     query = "SELECT * FROM transfers ORDER BY id"
 
     def copy_transfers(source, target):
-        source_text, target_text = (
-            psycopg.conninfo.make_conninfo(**server.get_connection_options()) for server in (source, target))
-        run_runbook(group, "Move data in from PostgreSQL and back", group.directory, TABLE="transfers",
-                    SOURCE=source_text, TARGET=target_text)
+        run_migration_block(group, 1, source, target, TABLE="transfers")
 
     with postgresql.connect() as postgresql_connection, group.connect() as connection:
         expected_rows = postgresql_connection.execute(query).fetchall()
