@@ -1,9 +1,10 @@
 // The thread pool behind RunBlocking (see base/fiber.h).
 
+#include <pthread.h>
+
 #include <condition_variable>
 #include <deque>
 #include <mutex>
-#include <thread>
 
 #include "base/fiber.h"
 
@@ -11,6 +12,10 @@ namespace tallydb {
 namespace {
 
 constexpr Duration kIdleThreadTimeout = std::chrono::seconds(10);
+constexpr Duration kThreadRetryDelay = std::chrono::milliseconds(10);
+// The parser's depth limit relies on this size. The default follows RLIMIT_STACK, and is 2 MiB if
+// that is unlimited.
+constexpr size_t kBlockingStackSizeBytes = 8 << 20;
 
 class BlockingPool {
  public:
@@ -27,10 +32,13 @@ class BlockingPool {
         jobs_.size() > idle_thread_count_ && thread_count_ < maximum_thread_count_;
     if (needs_thread) ++thread_count_;
     lock.unlock();
-    if (needs_thread) {
-      std::thread([this] { RunJobs(); }).detach();
-    } else {
-      condition_.notify_one();
+    if (!needs_thread) condition_.notify_one();
+    while (needs_thread && !TryStartThread()) {
+      // Meanwhile another thread can run the job.
+      if (!job.completion.Wait(GetSystemMonotonicTime() + kThreadRetryDelay)) continue;
+      lock.lock();
+      --thread_count_;
+      return;
     }
     job.completion.Wait();
   }
@@ -40,6 +48,21 @@ class BlockingPool {
     absl::FunctionRef<void()> function;
     Waiter completion;
   };
+
+  bool TryStartThread() {
+    pthread_attr_t attributes;
+    pthread_attr_init(&attributes);
+    pthread_attr_setstacksize(&attributes, kBlockingStackSizeBytes);
+    pthread_attr_setdetachstate(&attributes, PTHREAD_CREATE_DETACHED);
+    const auto run_jobs = [](void* pool) -> void* {
+      static_cast<BlockingPool*>(pool)->RunJobs();
+      return nullptr;
+    };
+    pthread_t thread{};
+    const bool is_started = pthread_create(&thread, &attributes, run_jobs, this) == 0;
+    pthread_attr_destroy(&attributes);
+    return is_started;
+  }
 
   void RunJobs() {
     SetThreadName("blocking");

@@ -56,8 +56,11 @@ struct EventLoop::State {
   int event_count = 0;
 };
 
-EventLoop::EventLoop(std::string name, Duration busy_poll_duration)
-    : busy_poll_duration_(busy_poll_duration), state_(std::make_unique<State>()) {
+EventLoop::EventLoop(std::string name, Duration busy_poll_duration,
+                     const SerialCommitPolling* serial_polling)
+    : busy_poll_duration_(busy_poll_duration),
+      serial_polling_(serial_polling),
+      state_(std::make_unique<State>()) {
   // Edge-triggered, so the counter is never read.
   epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.ptr = nullptr}};
   CHECK(epoll_ctl(state_->epoll_descriptor, EPOLL_CTL_ADD, state_->wakeup_descriptor, &event) == 0,
@@ -201,9 +204,10 @@ void EventLoop::RunUrgentWork() {
 
 // Returns whether work has arrived. A loop with many connections polls only by its own measure.
 bool EventLoop::PollForSerialCommit() {
-  if (state_->watched_count > kMaximumSerialDescriptorCount) return false;
+  if (serial_polling_ == nullptr || state_->watched_count > kMaximumSerialDescriptorCount)
+    return false;
   bool has_work = false;
-  PollDuringSerialCommits([&] {
+  serial_polling_->PollForWork([&] {
     pollfd events{.fd = state_->epoll_descriptor, .events = POLLIN};
     return has_work = state_->has_posted_tasks.load() || poll(&events, 1, 0) > 0;
   });

@@ -17,6 +17,8 @@
 
 namespace tallydb {
 
+class SerialCommitPolling;
+
 // Receives the epoll events of one file descriptor, on the loop's thread.
 class IoHandler {
  public:
@@ -32,7 +34,9 @@ class EventLoop final : public Executor {
 
   // Starts the thread. Under load, the loop polls for `busy_poll_duration` before it sleeps,
   // because a wakeup costs more than a statement (journal/event-loop-polling.md).
-  explicit EventLoop(std::string name, Duration busy_poll_duration = {});
+  // `serial_polling` can be null, and must outlive the loop.
+  explicit EventLoop(std::string name, Duration busy_poll_duration = {},
+                     const SerialCommitPolling* serial_polling = nullptr);
   // Runs the tasks already posted, then stops the thread. Every fiber must have returned.
   ~EventLoop() override;
 
@@ -78,6 +82,7 @@ class EventLoop final : public Executor {
   void PollAndDispatch();
 
   const Duration busy_poll_duration_;
+  const SerialCommitPolling* const serial_polling_;
   const std::unique_ptr<State> state_;
   std::thread thread_;
 };

@@ -19,7 +19,8 @@ namespace {
 
 class ThreadExecutor final : public Executor {
  public:
-  explicit ThreadExecutor(std::string_view name) : name_(name) {}
+  ThreadExecutor(std::string_view name, const SerialCommitPolling* serial_polling)
+      : name_(name), serial_polling_(serial_polling) {}
 
   ~ThreadExecutor() override {
     {
@@ -69,7 +70,9 @@ class ThreadExecutor final : public Executor {
         lock.unlock();
         task();
         task = nullptr;
-        if (is_latency_critical_) PollDuringSerialCommits([this] { return has_new_task_.load(); });
+        if (is_latency_critical_ && serial_polling_ != nullptr) {
+          serial_polling_->PollForWork([this] { return has_new_task_.load(); });
+        }
         lock.lock();
       } else if (delayed_tasks_.empty()) {
         condition_.wait(lock);
@@ -80,6 +83,7 @@ class ThreadExecutor final : public Executor {
   }
 
   const std::string name_;
+  const SerialCommitPolling* const serial_polling_;
   bool is_latency_critical_ = false;
   bool is_background_ = false;
   std::atomic<bool> has_new_task_ = false;  // Only ends the polling early.
@@ -93,16 +97,27 @@ class ThreadExecutor final : public Executor {
 
 class ThreadExecutorFactory final : public ExecutorFactory {
  public:
+  explicit ThreadExecutorFactory(const SerialCommitPolling* serial_polling)
+      : serial_polling_(serial_polling) {}
+
   std::unique_ptr<Executor> CreateExecutor(std::string_view name) override {
-    return std::make_unique<ThreadExecutor>(name);
+    return std::make_unique<ThreadExecutor>(name, serial_polling_);
   }
+
+ private:
+  const SerialCommitPolling* const serial_polling_;
 };
 
 }  // namespace
 
 ExecutorFactory& GetThreadExecutorFactory() {
-  static ThreadExecutorFactory factory;
+  static ThreadExecutorFactory factory(nullptr);
   return factory;
+}
+
+std::unique_ptr<ExecutorFactory> CreateThreadExecutorFactory(
+    const SerialCommitPolling* serial_polling) {
+  return std::make_unique<ThreadExecutorFactory>(serial_polling);
 }
 
 void SetThreadName(std::string_view name) {

@@ -9,6 +9,8 @@
 
 namespace tallydb {
 
+class SerialCommitPolling;
+
 using Task = absl::AnyInvocable<void()>;
 
 // Runs tasks one at a time, in the order of the Post calls. The server gives each executor a
@@ -34,6 +36,9 @@ class ExecutorFactory {
 
 // Its executors start their thread at the first task.
 ExecutorFactory& GetThreadExecutorFactory();
+// Its latency-critical executors use `serial_polling`, which can be null and must outlive them.
+std::unique_ptr<ExecutorFactory> CreateThreadExecutorFactory(
+    const SerialCommitPolling* serial_polling);
 
 // Names the calling thread for debuggers and profilers; the kernel keeps 15 bytes.
 void SetThreadName(std::string_view name);

@@ -42,12 +42,21 @@ thread_local Fiber* current_fiber = nullptr;
 // A stack that runs one body after another.
 class Fiber {
  public:
-  Fiber() : loop_(*EventLoop::GetCurrent()) {
-    void* mapping = mmap(nullptr, kFiberStackSizeBytes, PROT_READ | PROT_WRITE,
-                         MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK | MAP_NORESERVE, -1, 0);
-    CHECK(mapping != MAP_FAILED && mprotect(mapping, kGuardSizeBytes, PROT_NONE) == 0,
-          "cannot allocate a fiber stack of {} bytes: errno={}", kFiberStackSizeBytes, errno);
-    stack_ = static_cast<char*>(mapping);
+  // Returns nullptr if the process is at its limit of address space or of mappings.
+  static Fiber* Create() {
+    // MAP_GROWSDOWN makes the kernel account for the mapping as a stack, which RLIMIT_DATA
+    // excludes. It never grows, because its lowest pages are the guard.
+    void* mapping =
+        mmap(nullptr, kFiberStackSizeBytes, PROT_READ | PROT_WRITE,
+             MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK | MAP_GROWSDOWN | MAP_NORESERVE, -1, 0);
+    if (mapping == MAP_FAILED) return nullptr;
+    if (mprotect(mapping, kGuardSizeBytes, PROT_NONE) == 0)
+      return new Fiber(static_cast<char*>(mapping));
+    munmap(mapping, kFiberStackSizeBytes);
+    return nullptr;
+  }
+
+  explicit Fiber(char* stack) : loop_(*EventLoop::GetCurrent()), stack_(stack) {
     // Stacks at equal offsets would compete for the same cache sets.
     thread_local size_t fiber_count = 0;
     const size_t size_bytes = kFiberStackSizeBytes - (fiber_count++ % 61) * 1088;
@@ -133,7 +142,7 @@ class FiberPool {
   Fiber* AcquireFiber() {
     if (idle_fibers_.empty()) {
       ScheduleTrim();
-      return new Fiber();
+      return Fiber::Create();
     }
     Fiber* fiber = idle_fibers_.back().release();
     idle_fibers_.pop_back();
@@ -202,9 +211,17 @@ void Fiber::Resume() {
   if (!body_) fiber_pool.ReleaseFiber(this);
 }
 
-void StartFiber(Task body) {
+bool TryStartFiber(Task body) {
   CHECK(EventLoop::GetCurrent() && !current_fiber, "StartFiber requires an event loop's own stack");
-  fiber_pool.AcquireFiber()->Start(std::move(body));
+  Fiber* const fiber = fiber_pool.AcquireFiber();
+  if (fiber != nullptr) fiber->Start(std::move(body));
+  return fiber != nullptr;
+}
+
+void StartFiber(Task body) {
+  const bool is_started = TryStartFiber(std::move(body));
+  CHECK(is_started, "cannot allocate a fiber stack of {} bytes: errno={}", kFiberStackSizeBytes,
+        errno);
 }
 
 bool IsInFiber() { return current_fiber != nullptr; }

@@ -25,6 +25,8 @@ inline constexpr size_t kFiberStackSizeBytes = 2 << 20;
 // Runs `body` on a pooled stack, and returns when it has finished or first suspends. Must be called
 // on an event loop's thread, outside a fiber. Costs two context switches (about 20 ns).
 void StartFiber(Task body);
+// Returns false, where StartFiber aborts, if no stack can be allocated.
+[[nodiscard]] bool TryStartFiber(Task body);
 
 bool IsInFiber();
 

@@ -1,10 +1,7 @@
 #include "base/serial_commit_polling.h"
 
-#include <atomic>
 #include <thread>
 #include <utility>
-
-#include "base/clock.h"
 
 namespace tallydb {
 namespace {
@@ -16,32 +13,25 @@ constexpr Duration kMaximumPollDuration = std::chrono::milliseconds(1);
 constexpr Duration kMaximumUncontendedPollDuration = std::chrono::microseconds(20);
 constexpr int kMinimumSerialWriteCount = 8;
 
-std::atomic<bool> is_serial_polling_enabled = false;
-std::atomic<int> serial_write_count = 0;
-std::atomic<MonotonicTime> last_log_write_time;
-
 }  // namespace
 
-void EnableSerialCommitPolling() { is_serial_polling_enabled = true; }
-
-void RecordLogWrite(size_t size_bytes) {
-  if (!is_serial_polling_enabled) return;
-  const MonotonicTime now = GetSystemMonotonicTime();
-  const bool is_prompt = now - last_log_write_time.exchange(now) <= kMaximumSerialInterval;
+void SerialCommitPolling::RecordLogWrite(size_t size_bytes) {
+  const MonotonicTime now = clock_.GetMonotonicTime();
+  const bool is_prompt = now - last_log_write_time_.exchange(now) <= kMaximumSerialInterval;
   if (!is_prompt || size_bytes > kMaximumSerialWriteSizeBytes) {
-    serial_write_count = 0;
-  } else if (serial_write_count < kMinimumSerialWriteCount) {
-    ++serial_write_count;
+    serial_write_count_ = 0;
+  } else if (serial_write_count_ < kMinimumSerialWriteCount) {
+    ++serial_write_count_;
   }
 }
 
-void PollDuringSerialCommits(absl::FunctionRef<bool()> has_work) {
-  if (serial_write_count < kMinimumSerialWriteCount) return;
-  MonotonicTime now = GetSystemMonotonicTime();
-  if (now - last_log_write_time.load() > kMaximumSerialInterval) return;
+void SerialCommitPolling::PollForWork(absl::FunctionRef<bool()> has_work) const {
+  if (serial_write_count_ < kMinimumSerialWriteCount) return;
+  MonotonicTime now = clock_.GetMonotonicTime();
+  if (now - last_log_write_time_.load() > kMaximumSerialInterval) return;
   for (const MonotonicTime end_time = now + kMaximumPollDuration; now < end_time && !has_work();) {
     std::this_thread::yield();
-    const MonotonicTime previous_time = std::exchange(now, GetSystemMonotonicTime());
+    const MonotonicTime previous_time = std::exchange(now, clock_.GetMonotonicTime());
     if (now - previous_time > kMaximumUncontendedPollDuration) return;
   }
 }

@@ -6,18 +6,30 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
 #include <cstddef>
+
+#include "base/clock.h"
 
 namespace tallydb {
 
-// Applies to the process, and is off at its start.
-void EnableSerialCommitPolling();
+// One for each node. Thread-safe.
+class SerialCommitPolling {
+ public:
+  // `clock` must outlive the object.
+  explicit SerialCommitPolling(const Clock& clock) : clock_(clock) {}
 
-// Call after each log write.
-void RecordLogWrite(size_t size_bytes);
+  // Call after each log write.
+  void RecordLogWrite(size_t size_bytes);
 
-// While commits are serial, calls `has_work` until it returns true, for at most about a
-// millisecond. Returns at once if another thread needs this core.
-void PollDuringSerialCommits(absl::FunctionRef<bool()> has_work);
+  // While commits are serial, calls `has_work` until it returns true, for at most about a
+  // millisecond. Returns at once if another thread needs this core.
+  void PollForWork(absl::FunctionRef<bool()> has_work) const;
+
+ private:
+  const Clock& clock_;
+  std::atomic<int> serial_write_count_ = 0;
+  std::atomic<MonotonicTime> last_log_write_time_;
+};
 
 }  // namespace tallydb

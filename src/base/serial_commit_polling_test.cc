@@ -5,27 +5,37 @@
 namespace tallydb {
 namespace {
 
-// Returns whether a thread polls after `write_count` further log writes of `size_bytes`.
-bool PollsAfterWrites(int write_count, size_t size_bytes) {
-  for (int count = 0; count < write_count; ++count) RecordLogWrite(size_bytes);
-  bool has_polled = false;
-  PollDuringSerialCommits([&] { return has_polled = true; });
-  return has_polled;
-}
+class SerialCommitPollingTest : public ::testing::Test, public Clock {
+ public:
+  MonotonicTime GetMonotonicTime() const override { return now_; }
+  WallTime GetWallTime() const override { return {}; }
 
-TEST(SerialCommitPollingTest, OnlyRunOfSmallWritesStartsPolling) {
-  constexpr size_t kSmallSizeBytes = 200;
-  EXPECT_FALSE(PollsAfterWrites(20, kSmallSizeBytes));
+ protected:
+  static constexpr size_t kSmallSizeBytes = 200;
 
-  EnableSerialCommitPolling();
-  // A preemption between two writes ends the run, so one attempt is not conclusive.
-  bool has_polled = false;
-  for (int attempt = 0; attempt < 1000 && !has_polled; ++attempt)
-    has_polled = PollsAfterWrites(20, kSmallSizeBytes);
-  EXPECT_TRUE(has_polled);
+  // Returns whether a thread polls after `write_count` further log writes of `size_bytes`.
+  bool PollsAfterWrites(int write_count, size_t size_bytes) {
+    for (int count = 0; count < write_count; ++count) polling_.RecordLogWrite(size_bytes);
+    bool has_polled = false;
+    polling_.PollForWork([&] { return has_polled = true; });
+    return has_polled;
+  }
 
+  MonotonicTime now_;
+  SerialCommitPolling polling_{*this};
+};
+
+TEST_F(SerialCommitPollingTest, OnlyRunOfSmallWritesStartsPolling) {
+  EXPECT_TRUE(PollsAfterWrites(20, kSmallSizeBytes));
   EXPECT_FALSE(PollsAfterWrites(1, 100'000));
   EXPECT_FALSE(PollsAfterWrites(3, kSmallSizeBytes));
+}
+
+TEST_F(SerialCommitPollingTest, IdleLogEndsPolling) {
+  EXPECT_TRUE(PollsAfterWrites(20, kSmallSizeBytes));
+  now_ += std::chrono::milliseconds(10);
+  EXPECT_FALSE(PollsAfterWrites(0, kSmallSizeBytes));
+  EXPECT_FALSE(PollsAfterWrites(1, kSmallSizeBytes));
 }
 
 }  // namespace

@@ -31,6 +31,8 @@ struct ErrorFields {
   std::string internal_query;
   // RAISE has chosen `code`, which therefore says nothing about the state of the server.
   bool is_user_defined = false;
+  // The PostgreSQL function that reports this error, if drivers recognize the error by it.
+  std::string routine_name;
 };
 
 // Success, or an error. Success costs one null pointer.

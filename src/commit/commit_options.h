@@ -15,6 +15,8 @@
 
 namespace tallydb {
 
+class SerialCommitPolling;
+
 struct CommitOptions {
   // Holds log/, engine/ and the state files; see README.md.
   std::string data_directory;
@@ -84,7 +86,8 @@ struct CommitEnvironment {
   const Clock& clock;
   ExecutorFactory& executor_factory;
   Transport& transport;
-  uint64_t random_seed = 0;  // Must differ at each start of a node.
+  uint64_t random_seed = 0;                       // Must differ at each start of a node.
+  SerialCommitPolling* serial_polling = nullptr;  // If set, it is told of each log write.
 };
 
 }  // namespace tallydb

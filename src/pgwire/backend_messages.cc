@@ -27,6 +27,7 @@ void AppendReport(std::string& output, BackendType type, std::string_view severi
   append_field('c', fields.column_name);
   append_field('d', fields.data_type_name);
   append_field('n', fields.constraint_name);
+  append_field('R', fields.routine_name);
   output.push_back('\0');
   EndMessage(output, offset);
 }

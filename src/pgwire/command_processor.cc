@@ -46,13 +46,13 @@ Status CommandProcessor::OpenSession(sql::Database& database, const sql::Session
   return MakeOkStatus();
 }
 
-Status CommandProcessor::ProcessMessage() {
-  ASSIGN_OR_RETURN(const FrontendMessage message, stream_.ReadMessage(maximum_message_size_bytes_));
+Status CommandProcessor::ProcessMessage(const FrontendMessage& message) {
   const FrontendType type = message.type;
   if (type == FrontendType::kSync) is_skipping_to_sync_ = false;
   if (is_skipping_to_sync_ && type != FrontendType::kTerminate) return MakeOkStatus();
 
   Status status = HandleMessage(message);
+  stream_.ReleaseMessage();
   const bool ends_cycle = type == FrontendType::kSync || type == FrontendType::kQuery ||
                           type == FrontendType::kFunctionCall;
   RETURN_IF_ERROR(connection_error_);
@@ -283,6 +283,7 @@ void CommandProcessor::SendCopyOutResponse(int column_count) {
 }
 
 Status CommandProcessor::BeginCopyIn(int column_count) {
+  stream_.RetainMessage();  // It can contain further statements.
   AppendCopyResponse(stream_.GetOutput(), BackendType::kCopyInResponse, column_count);
   return FlushOutput();
 }

@@ -25,9 +25,9 @@ class CommandProcessor final : public sql::ClientConnection {
   // Returns nullptr before OpenSession has succeeded.
   sql::Session* GetSession() const { return session_.get(); }
 
-  // Reads and handles one message. A statement's error goes to the client; a returned error ends
-  // the connection.
-  Status ProcessMessage();
+  // Handles the last message of the stream. A statement's error goes to the client; a returned
+  // error ends the connection.
+  Status ProcessMessage(const FrontendMessage& message);
   // True if the client can be waiting for buffered replies.
   bool NeedsFlush() const { return needs_flush_; }
   // As of the last ReadyForQuery.

@@ -12,6 +12,7 @@ namespace tallydb::pgwire {
 namespace {
 
 constexpr int kMessageCountPerYieldCheck = 64;
+constexpr auto kQueuedRetryDelay = std::chrono::milliseconds(10);
 constexpr auto kBackgroundFlushDelay = std::chrono::milliseconds(2);
 
 }  // namespace
@@ -69,13 +70,12 @@ void Connection::HandleIoEvents(uint32_t epoll_events) {
 void Connection::ScheduleActivation() {
   if (processor_.IsInTransactionBlock() || has_priority_) return ActivateFiber();
   state_ = State::kQueued;
-  idle_deadline_ = kNoDeadline;
   loop_.PostLowPriority([this] { ActivateFiber(); });
 }
 
 void Connection::ActivateFiber() {
   state_ = State::kActive;
-  StartFiber([this] {
+  const bool is_started = TryStartFiber([this] {
     stream_.AcquireBuffers();
     Status status = is_logged_in_ ? MakeOkStatus() : LogIn();
     if (status.IsOk()) status = ProcessAvailableInput();
@@ -88,6 +88,19 @@ void Connection::ActivateFiber() {
     // Every microsecond until the client's next message also delays the lock's waiters.
     SetPriority(!stream_.IsChannel() && processor_.GetSession()->HoldsContendedLock());
   });
+  if (!is_started) [[unlikely]]
+    HandleStackAllocationFailure();
+}
+
+// A session waits for a stack. A new client is refused, so that it cannot take the next one.
+void Connection::HandleStackAllocationFailure() {
+  if (!is_logged_in_) {
+    stream_.AcquireBuffers();
+    return Close({StatusCode::kTooManyConnections,
+                  "too many clients already: cannot allocate a stack for the connection"});
+  }
+  state_ = State::kQueued;
+  loop_.AddTimer(GetSystemMonotonicTime() + kQueuedRetryDelay, [this] { ActivateFiber(); });
 }
 
 void Connection::SetPriority(bool has_priority) {
@@ -146,8 +159,13 @@ Status Connection::ProcessAvailableInput() {
     ASSIGN_OR_RETURN(const bool has_input, stream_.PollInput());
     if (!has_input) return MakeOkStatus();
     if (processor_.NeedsFlush()) ScheduleBackgroundFlush();
+    const bool is_incomplete = !stream_.HasCompleteMessage();
+    if (is_incomplete) UpdateIdleDeadline();
+    ASSIGN_OR_RETURN(const FrontendMessage message,
+                     stream_.ReadMessage(context_.options.maximum_message_size_bytes));
     idle_deadline_ = kNoDeadline;
-    RETURN_IF_ERROR(processor_.ProcessMessage());
+    if (is_incomplete || message_count == 1) processor_.GetSession()->DiscardCancellation();
+    RETURN_IF_ERROR(processor_.ProcessMessage(message));
     if (message_count % kMessageCountPerYieldCheck == 0) YieldIfTimeSliceExpired();
   }
 }
@@ -207,11 +225,14 @@ void Connection::UpdateIdleDeadline() {
 
 void Connection::HandleIdleTimer() {
   idle_timer_.reset();
-  if (idle_deadline_ <= GetSystemMonotonicTime()) {
-    Terminate(processor_.GetSession()->MakeIdleTimeoutError());
-  } else if (idle_deadline_ != kNoDeadline) {
-    idle_timer_ = loop_.AddTimer(idle_deadline_, [this] { HandleIdleTimer(); });
+  if (idle_deadline_ == kNoDeadline) return;
+  const MonotonicTime now = GetSystemMonotonicTime();
+  // The input of a queued connection has arrived in time.
+  if (idle_deadline_ <= now && state_ != State::kQueued) {
+    return Terminate(processor_.GetSession()->MakeIdleTimeoutError());
   }
+  idle_timer_ = loop_.AddTimer(std::max(idle_deadline_, now + kQueuedRetryDelay),
+                               [this] { HandleIdleTimer(); });
 }
 
 }  // namespace tallydb::pgwire

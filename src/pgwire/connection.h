@@ -20,7 +20,7 @@ struct ServerContext {
   ServerContext(WireOptions wire_options, sql::Database& sql_database)
       : options(std::move(wire_options)),
         database(sql_database),
-        sessions(options.maximum_session_count),
+        sessions(options.maximum_session_count, options.maximum_socket_count),
         input_budget(options.input_memory_limit_bytes) {}
 
   const WireOptions options;
@@ -54,6 +54,7 @@ class Connection final : public IoHandler {
 
   void ScheduleActivation();
   void ActivateFiber();
+  void HandleStackAllocationFailure();
   void SetPriority(bool has_priority);
   Status LogIn();
   Status ProcessAvailableInput();

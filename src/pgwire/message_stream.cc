@@ -1,5 +1,6 @@
 #include "pgwire/message_stream.h"
 
+#include <absl/base/config.h>
 #include <sys/epoll.h>
 
 #include <algorithm>
@@ -15,6 +16,11 @@ namespace {
 constexpr size_t kInitialInputSizeBytes = 2 << 10;
 constexpr size_t kMaximumPooledSizeBytes = 64 << 10;
 constexpr size_t kMaximumPooledBufferCount = 512;
+#ifdef ABSL_HAVE_ADDRESS_SANITIZER
+constexpr bool kHasAddressSanitizer = true;
+#else
+constexpr bool kHasAddressSanitizer = false;
+#endif
 
 }  // namespace
 
@@ -49,7 +55,9 @@ class MessageStream::BufferPool {
 MessageStream::MessageStream(ClientStream socket, MemoryBudget& input_budget)
     : socket_(std::move(socket)), input_budget_(input_budget) {}
 
-MessageStream::~MessageStream() { input_budget_.Release(reserved_size_bytes_); }
+MessageStream::~MessageStream() {
+  input_budget_.Release(reserved_size_bytes_ + retained_reserved_size_bytes_);
+}
 
 void MessageStream::HandleIoEvents(uint32_t epoll_events) {
   if ((epoll_events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0) has_peer_closed_ = true;
@@ -78,6 +86,11 @@ Result<bool> MessageStream::PollInput() {
   return GetBufferedSize() > 0;
 }
 
+bool MessageStream::HasCompleteMessage() const {
+  return GetBufferedSize() >= kMessageHeaderSizeBytes &&
+         GetBufferedSize() > LoadBigEndian<uint32_t>(GetBufferedInput() + 1);
+}
+
 Result<FrontendMessage> MessageStream::ReadMessage(size_t maximum_body_size_bytes) {
   if (GetBufferedSize() < kMessageHeaderSizeBytes) {
     RETURN_IF_ERROR(WaitForInput(kMessageHeaderSizeBytes));
@@ -104,12 +117,25 @@ Result<FrontendMessage> MessageStream::ReadMessage(size_t maximum_body_size_byte
     }
   }
   if (message.size_status.IsOk()) [[likely]] {
-    message.body = ConsumeInput(body_size_bytes);
+    message.body = ConsumeBody(body_size_bytes);
   } else {
     discard_size_bytes_ =
         body_size_bytes - ConsumeInput(std::min(body_size_bytes, GetBufferedSize())).size();
   }
   return message;
+}
+
+void MessageStream::RetainMessage() {
+  if (retained_input_) return;
+  const size_t capacity_bytes = std::max(kInitialInputSizeBytes, GetBufferedSize());
+  retained_input_ = ReplaceInputBuffer(capacity_bytes);
+  retained_reserved_size_bytes_ = std::exchange(reserved_size_bytes_, 0);
+  if (isolated_body_) retained_input_ = std::move(isolated_body_);
+}
+
+void MessageStream::FreeRetainedInput() {
+  retained_input_.reset();
+  input_budget_.Release(std::exchange(retained_reserved_size_bytes_, 0));
 }
 
 Result<std::string_view> MessageStream::ReadStartupPacket(size_t maximum_body_size_bytes) {
@@ -121,7 +147,7 @@ Result<std::string_view> MessageStream::ReadStartupPacket(size_t maximum_body_si
     return MakeError(StatusCode::kProtocolViolation, "invalid startup packet length {}", length);
   }
   RETURN_IF_ERROR(WaitForInput(body_size_bytes));
-  return ConsumeInput(body_size_bytes);
+  return ConsumeBody(body_size_bytes);
 }
 
 Status MessageStream::Flush() {
@@ -169,17 +195,30 @@ std::string_view MessageStream::ConsumeInput(size_t size_bytes) {
   return bytes;
 }
 
+// Under AddressSanitizer each body has an allocation of its own, which the next read frees. The
+// sanitizer then reports a read of a consumed message, or past the end of the current one.
+std::string_view MessageStream::ConsumeBody(size_t size_bytes) {
+  const std::string_view body = ConsumeInput(size_bytes);
+  if (!kHasAddressSanitizer) return body;
+  isolated_body_ = std::make_unique_for_overwrite<char[]>(size_bytes);
+  return {isolated_body_.get(), body.copy(isolated_body_.get(), size_bytes)};
+}
+
+std::unique_ptr<char[]> MessageStream::ReplaceInputBuffer(size_t capacity_bytes) {
+  auto input = std::make_unique_for_overwrite<char[]>(capacity_bytes);
+  std::memcpy(input.get(), GetBufferedInput(), GetBufferedSize());
+  input_end_ -= std::exchange(input_begin_, 0);
+  buffers_->input_capacity_bytes = capacity_bytes;
+  return std::exchange(buffers_->input, std::move(input));
+}
+
 bool MessageStream::ReserveInput(size_t size_bytes) {
   if (size_bytes <= buffers_->input_capacity_bytes) return true;
   if (size_bytes > kMaximumPooledSizeBytes) {
     if (!input_budget_.TryReserve(size_bytes - reserved_size_bytes_)) return false;
     reserved_size_bytes_ = size_bytes;
   }
-  auto input = std::make_unique_for_overwrite<char[]>(size_bytes);
-  std::memcpy(input.get(), GetBufferedInput(), GetBufferedSize());
-  input_end_ -= std::exchange(input_begin_, 0);
-  buffers_->input = std::move(input);
-  buffers_->input_capacity_bytes = size_bytes;
+  ReplaceInputBuffer(size_bytes);
   return true;
 }
 

@@ -35,7 +35,7 @@ inline Status MakeNormalClosure() { return {StatusCode::kSuccessfulCompletion, "
 
 struct FrontendMessage {
   FrontendType type{};
-  std::string_view body;  // Valid until the next read.
+  std::string_view body;  // Valid until the next read; see MessageStream::RetainMessage.
   // If not OK, the message exceeded a size limit, and its body is being discarded.
   Status size_status;
 };
@@ -70,9 +70,18 @@ class MessageStream {
   void ReleaseBuffers();
 
   bool HasBufferedInput() const { return GetBufferedSize() > 0; }
+  // True if ReadMessage would not read from the socket.
+  bool HasCompleteMessage() const;
   // Returns whether input is buffered, after reading what the socket has. Does not suspend.
   Result<bool> PollInput();
   Result<FrontendMessage> ReadMessage(size_t maximum_body_size_bytes);
+  // Keeps the body of the last message valid through further reads, until ReleaseMessage. Does
+  // nothing while a message is retained.
+  void RetainMessage();
+  void ReleaseMessage() {
+    if (retained_input_) [[unlikely]]
+      FreeRetainedInput();
+  }
   // Reads a message without a type byte, and returns its body.
   Result<std::string_view> ReadStartupPacket(size_t maximum_body_size_bytes);
 
@@ -96,6 +105,10 @@ class MessageStream {
   size_t GetBufferedSize() const { return input_end_ - input_begin_; }
   const char* GetBufferedInput() const { return buffers_->input.get() + input_begin_; }
   std::string_view ConsumeInput(size_t size_bytes);
+  std::string_view ConsumeBody(size_t size_bytes);
+  void FreeRetainedInput();
+  // Moves the buffered input to a new buffer, and returns the old one.
+  std::unique_ptr<char[]> ReplaceInputBuffer(size_t capacity_bytes);
   // Makes room for `size_bytes` of buffered input. Returns false if the budget is exhausted.
   bool ReserveInput(size_t size_bytes);
   // Requires ReserveInput(size_bytes).
@@ -109,7 +122,10 @@ class MessageStream {
   size_t input_end_ = 0;
   size_t discard_size_bytes_ = 0;  // What remains of an oversized message.
   size_t reserved_size_bytes_ = 0;
-  bool is_readable_ = false;  // False if the next input raises an event.
+  std::unique_ptr<char[]> retained_input_;
+  size_t retained_reserved_size_bytes_ = 0;
+  std::unique_ptr<char[]> isolated_body_;  // Only under AddressSanitizer; see ConsumeBody.
+  bool is_readable_ = false;               // False if the next input raises an event.
   bool has_peer_closed_ = false;
   bool is_waiting_ = false;
   bool has_incomplete_flush_ = false;

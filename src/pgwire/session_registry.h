@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <mutex>
 
@@ -14,13 +15,20 @@ namespace tallydb::pgwire {
 // Limits the number of open sessions and routes cancel requests to them. Thread-safe.
 class SessionRegistry {
  public:
-  explicit SessionRegistry(size_t maximum_session_count)
-      : maximum_session_count_(maximum_session_count) {}
+  // Superusers can open this many sessions beyond the limit, to end whatever uses up the others.
+  static constexpr size_t kReservedSessionCount = 8;
+
+  // If sockets are the tighter limit, the reserve is taken from them.
+  SessionRegistry(size_t maximum_session_count, size_t maximum_socket_count)
+      : maximum_session_count_(std::min(
+            maximum_session_count,
+            maximum_socket_count - std::min(kReservedSessionCount, maximum_socket_count / 2))) {}
 
   // Fails with kTooManyConnections at the limit. `session` must live until Remove.
   Status Add(sql::Session& session, uint32_t cancel_key) {
+    const size_t reserved_count = session.IsSuperuser() ? kReservedSessionCount : 0;
     const std::lock_guard lock(mutex_);
-    if (entries_.size() >= maximum_session_count_) {
+    if (entries_.size() >= maximum_session_count_ + reserved_count) {
       return MakeError(StatusCode::kTooManyConnections,
                        "too many clients already: max_connections={}", maximum_session_count_);
     }

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/clock.h"
+#include "base/serial_commit_polling.h"
 
 namespace tallydb::pgwire {
 
@@ -17,6 +18,7 @@ struct WireOptions {
   size_t event_loop_count = 1;  // Loops start on demand.
   // See EventLoop's constructor and EventLoop::BeginPriority.
   Duration busy_poll_duration{};
+  const SerialCommitPolling* serial_polling = nullptr;
   Duration lock_holder_priority_duration{};
   size_t maximum_session_count = 100;
   size_t maximum_pending_login_count = 100;

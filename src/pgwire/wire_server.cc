@@ -21,8 +21,8 @@ constexpr auto kTerminationRetryDelay = std::chrono::milliseconds(5);
 
 // One event loop and its connections.
 struct WireServer::Shard {
-  Shard(size_t index, Duration busy_poll_duration)
-      : loop(fmt::format("sql-{}", index), busy_poll_duration) {}
+  Shard(size_t index, const WireOptions& options)
+      : loop(fmt::format("sql-{}", index), options.busy_poll_duration, options.serial_polling) {}
 
   // Without channels, so that the connections of each proxy are spread over the shards.
   std::atomic<size_t> connection_count = 0;
@@ -179,8 +179,7 @@ WireServer::Shard& WireServer::SelectShard() {
                                         shards_.size() >= context_->options.event_loop_count)) {
     return **least_loaded;
   }
-  return *shards_.emplace_back(
-      std::make_unique<Shard>(shards_.size(), context_->options.busy_poll_duration));
+  return *shards_.emplace_back(std::make_unique<Shard>(shards_.size(), context_->options));
 }
 
 }  // namespace tallydb::pgwire

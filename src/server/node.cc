@@ -67,7 +67,7 @@ class ServerNode final : public Node {
     ComponentOptions options =
         MakeComponentOptions(config_, data_directory_, DetectMachineResources());
     SetMaximumBlockingThreadCount(config_.disk_read_thread_count);
-    if (config_.busy_poll_us > 0) EnableSerialCommitPolling();
+    options.wire.serial_polling = serial_polling_.get();
 
     ASSIGN_OR_RETURN(const auto sql_address, ResolveAddress(config_.GetSqlListenAddress()));
     ASSIGN_OR_RETURN(options.wire.tls_context,
@@ -125,7 +125,8 @@ class ServerNode final : public Node {
   Status OpenCommitNode(const ComponentOptions& options, GroupCredentials credentials) {
     ASSIGN_OR_RETURN(const std::string group_id, GetGroupId(credentials));
     ASSIGN_OR_RETURN(transport_,
-                     CreateTcpTransport({config_.GetPeerListenAddress(), std::move(credentials)}));
+                     CreateTcpTransport({config_.GetPeerListenAddress(), std::move(credentials),
+                                         serial_polling_.get()}));
     engine_factory_ = CreateRocksDbEngineFactory(options.engine);
     const DataDirectory directory(GetPosixFileSystem(), data_directory_);
     ASSIGN_OR_RETURN(const bool is_initialized, directory.IsInitialized());
@@ -138,8 +139,9 @@ class ServerNode final : public Node {
     }
     const CommitEnvironment environment{
         GetPosixFileSystem(), *engine_factory_,
-        GetSystemClock(),     GetThreadExecutorFactory(),
-        *transport_,          LoadBigEndian<uint64_t>(GenerateRandomBytes(8).data())};
+        GetSystemClock(),     *executor_factory_,
+        *transport_,          LoadBigEndian<uint64_t>(GenerateRandomBytes(8).data()),
+        serial_polling_.get()};
     ASSIGN_OR_RETURN(commit_node_, CommitNode::Open(options.commit, environment));
     log_service_.emplace(*transport_, *commit_node_);
     read_index_service_.emplace(*transport_, *commit_node_);
@@ -201,6 +203,10 @@ class ServerNode final : public Node {
   const std::string data_directory_;
   const NodeConfig config_;
   const PidFile pid_file_;
+  const std::unique_ptr<SerialCommitPolling> serial_polling_ =
+      config_.busy_poll_us > 0 ? std::make_unique<SerialCommitPolling>(GetSystemClock()) : nullptr;
+  const std::unique_ptr<ExecutorFactory> executor_factory_ =
+      CreateThreadExecutorFactory(serial_polling_.get());
   std::unique_ptr<Transport> transport_;
   std::unique_ptr<EngineFactory> engine_factory_;
   std::unique_ptr<CommitNode> commit_node_;

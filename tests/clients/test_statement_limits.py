@@ -1,8 +1,5 @@
 """Statements near a limit of nesting or memory run, and those past it are refused."""
 
-import re
-from pathlib import Path
-
 import psycopg
 import pytest
 
@@ -49,18 +46,13 @@ def test_statement_with_too_many_tokens_is_refused_before_it_is_scanned(start_gr
     with group.connect() as connection:
         with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="tokens"):
             connection.execute("SELECT 1" + ",1" * 8_000_000)
-        assert get_peak_memory_mb(group.nodes[0]) < 400
+        assert group.nodes[0].get_memory_mb("VmHWM") < 400
 
 
 @pytest.mark.parametrize("template", ["'{}'", "E'\\'{}'", "$a$ $$ {}$a$", "/* /* */ {} */ ''", "-- {}\n''"])
 def test_tokens_in_literals_and_comments_are_not_counted(single_node_group, template):
     with single_node_group.connect() as connection:
         connection.execute(f"SELECT length({template.format('1,' * 1_000_000)})")
-
-
-def get_peak_memory_mb(node):
-    status = Path(f"/proc/{node.get_pid()}/status").read_text()
-    return int(re.search(r"VmHWM:\s+(\d+) kB", status)[1]) // 1024
 
 
 @pytest.fixture(scope="module")

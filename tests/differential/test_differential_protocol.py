@@ -1,45 +1,11 @@
 """Sequences of protocol messages that no driver sends by default get PostgreSQL's replies."""
 
-import os
-import socket
-import struct
-
 import pytest
 
+from support.protocol_client import (COPY_DONE, SYNC, ProtocolClient, decode_columns, decode_sqlstate,
+                                     encode_bind, encode_describe, encode_execute, encode_message,
+                                     encode_parse, encode_query, encode_run)
 
-def encode_message(message_type, *fields):
-    body = b"".join(field.encode() + b"\0" if isinstance(field, str) else field for field in fields)
-    return message_type + struct.pack("!i", len(body) + 4) + body
-
-
-def encode_query(text):
-    return encode_message(b"Q", text)
-
-
-def encode_parse(text, name="", type_oids=()):
-    return encode_message(b"P", name, text, struct.pack(f"!h{len(type_oids)}i", len(type_oids), *type_oids))
-
-
-def encode_bind(portal="", statement="", values=(), result_formats=()):
-    return encode_message(b"B", portal, statement, struct.pack("!hh", 0, len(values)),
-                          *(struct.pack("!i", len(value)) + value for value in values),
-                          struct.pack(f"!h{len(result_formats)}h", len(result_formats), *result_formats))
-
-
-def encode_execute(portal="", row_count=0):
-    return encode_message(b"E", portal, struct.pack("!i", row_count))
-
-
-def encode_describe(kind, name=""):
-    return encode_message(b"D", kind, name)
-
-
-def encode_run(text, row_count=0):
-    return encode_parse(text) + encode_bind() + encode_execute(row_count=row_count)
-
-
-SYNC = encode_message(b"S")
-COPY_DONE = encode_message(b"c")
 BEGIN = encode_query("BEGIN")
 FAIL = encode_query("SELECT no_such_column")
 ROLLBACK = encode_query("ROLLBACK")
@@ -47,7 +13,16 @@ SELECT = "SELECT id FROM items ORDER BY id"
 INSERT = "INSERT INTO items VALUES (4), (5), (6) RETURNING id"
 COPY = "COPY items FROM STDIN"
 
+
+def encode_copy_with_statement(statement, line):
+    return [encode_query(f"{COPY};{statement}"), encode_message(b"d", f"{line}\n".encode()), COPY_DONE]
+
+
 SEQUENCES = {
+    "literal_after_copy": encode_copy_with_statement("UPDATE items SET id = id + 12.50", "9".rjust(100)),
+    "literal_after_large_copy": encode_copy_with_statement("SELECT 'batch'", "9".rjust(200_000)),
+    "text_after_copy": encode_copy_with_statement("SELECT id % 2 FROM items GROUP BY id % 2 ORDER BY 1",
+                                                  "9".rjust(100)),
     "failed_parse_drops_unnamed_statement": [encode_parse(INSERT), SYNC, encode_parse("SELEC"), SYNC,
                                              encode_bind(), encode_execute(), SYNC],
     "query_drops_unnamed_statement": [encode_parse(SELECT), SYNC, encode_query(""), encode_bind(), SYNC],
@@ -107,22 +82,18 @@ SEQUENCES = {
 
 def exchange_messages(server, messages):
     """Returns the replies, without the parts that may differ, and then those to a query of the table."""
-    with server.connect(sslmode="disable") as connection:
-        connection.execute("DROP TABLE IF EXISTS items; CREATE TABLE items (id int PRIMARY KEY);"
-                           "INSERT INTO items VALUES (1), (2), (3); SET TimeZone = 'UTC'")
-        with socket.socket(fileno=os.dup(connection.fileno())) as stream:
-            stream.settimeout(30)
-            stream.sendall(b"".join(messages) + encode_query(SELECT) + encode_query("last_statement"))
-            reader = stream.makefile("rb")
-            replies = []
-            while True:
-                message_type, length = struct.unpack("!ci", reader.read(5))
-                body = reader.read(length - 4)
-                if message_type in b"EN":
-                    if b"last_statement" in body:  # The syntax error marks the end.
-                        return replies
-                    body = next(field[1:] for field in body.split(b"\0") if field.startswith(b"C"))
-                replies.append((message_type, body[:2] if message_type == b"T" else body))
+    with ProtocolClient(server) as client:
+        setup = client.run_query("DROP TABLE IF EXISTS items; CREATE TABLE items (id int PRIMARY KEY);"
+                                 "INSERT INTO items VALUES (1), (2), (3); SET TimeZone = 'UTC'")
+        assert setup.sqlstate is None
+        client.send_messages(*messages, encode_query(SELECT), encode_query("last_statement"))
+        decoders = {b"E": decode_sqlstate, b"N": decode_sqlstate, b"T": decode_columns}
+        replies = []
+        while True:
+            message_type, body = client.read_message()
+            if message_type == b"E" and b"last_statement" in body:  # The syntax error marks the end.
+                return replies
+            replies.append((message_type, decoders.get(message_type, bytes)(body)))
 
 
 @pytest.mark.parametrize("name", SEQUENCES)

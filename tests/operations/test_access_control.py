@@ -9,6 +9,7 @@ import pytest
 from operations.node_service import start_server
 from support.commands import run_command, run_tallydb
 from support.paths import TALLYDB_EXECUTABLE
+from support.prerequisites import report_missing_prerequisite
 from support.replica_group import HOST, query_value
 from support.waiting import wait_until
 
@@ -21,6 +22,12 @@ def tls_group(start_module_group):
 def test_wrong_password_is_refused(tls_group):
     with pytest.raises(psycopg.OperationalError, match='password authentication failed for user "tallydb"'):
         tls_group.connect(password="wrong")
+
+
+def test_password_parameter_is_refused_and_keeps_the_password(tls_group):
+    with tls_group.connect() as connection, pytest.raises(psycopg.errors.SyntaxError):
+        connection.execute("ALTER ROLE tallydb PASSWORD %b", ["new"])
+    tls_group.connect().close()
 
 
 def test_plaintext_is_refused_if_tls_is_required(tls_group):
@@ -40,7 +47,7 @@ def run_with_remote_node(work_directory, script):
     """Runs `script` in a private network namespace, beside a node at the address 192.0.2.1."""
     namespace_command = ["unshare", "--net", "--map-root-user"]
     if run_command(*namespace_command, "ip", "link", check=False).returncode != 0:
-        pytest.skip("network namespaces are not available")
+        report_missing_prerequisite("namespaces", "network namespaces are not available")
     setup = """
         ip link set lo up
         ip address add 192.0.2.1/32 dev lo

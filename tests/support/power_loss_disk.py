@@ -5,9 +5,8 @@ import os
 import subprocess
 import threading
 
-import pytest
-
 from support.paths import BUILD_DIRECTORY
+from support.prerequisites import report_missing_prerequisite
 from support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 
 
@@ -16,7 +15,7 @@ class PowerLossDisk:
 
     def __init__(self, mount_point):
         if not os.access("/dev/fuse", os.R_OK | os.W_OK):
-            pytest.skip("this user cannot open /dev/fuse")
+            report_missing_prerequisite("fuse", "this user cannot open /dev/fuse")
         mount_point.mkdir(mode=0o700, parents=True, exist_ok=True)
         self.mount_point = mount_point
         self._lock = threading.Lock()

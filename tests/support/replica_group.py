@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import select
 import shlex
 import signal
@@ -51,6 +52,11 @@ class Node:
         except OSError:
             return False
         return os.fsencode(self.data_directory) in command_line
+
+    def get_memory_mb(self, field):
+        """Returns a field of the process status, such as VmHWM."""
+        status = Path(f"/proc/{self.get_pid()}/status").read_text()
+        return int(re.search(rf"{field}:\s+(\d+) kB", status)[1]) // 1024
 
     def send_signal(self, signal_number):
         """Signals the node's process. Does nothing if the node is down."""

@@ -64,7 +64,7 @@ Status LogWriter::AppendCollectedEntries() {
   size_t size_bytes = 0;
   for (const LogEntry& entry : collected_entries_) size_bytes += entry.GetEncoded().size();
   context_.logged_bytes += size_bytes;
-  RecordLogWrite(size_bytes);
+  if (auto* polling = context_.environment.serial_polling) polling->RecordLogWrite(size_bytes);
   collected_entries_.clear();
   return MakeOkStatus();
 }

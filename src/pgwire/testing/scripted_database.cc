@@ -72,6 +72,8 @@ class ScriptedSession final : public sql::Session {
     return MakeError(StatusCode::kIdleSessionTimeout, "idle timeout");
   }
   int32_t GetProcessId() const override { return process_id_; }
+  void DiscardCancellation() override {}
+  bool IsSuperuser() const override { return false; }
   void Cancel() override { is_canceled_ = true; }
 
  private:

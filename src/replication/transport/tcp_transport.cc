@@ -56,8 +56,11 @@ class TcpTransport final : public HandlerRegistry,
                            private PeerConnection::Observer,
                            private IoHandler {
  public:
-  TcpTransport(std::shared_ptr<SSL_CTX> tls_context, UniqueDescriptor listener)
-      : tls_context_(std::move(tls_context)), listener_(std::move(listener)) {}
+  TcpTransport(std::shared_ptr<SSL_CTX> tls_context, UniqueDescriptor listener,
+               const SerialCommitPolling* serial_polling)
+      : tls_context_(std::move(tls_context)),
+        listener_(std::move(listener)),
+        loop_("peer-transport", {}, serial_polling) {}
 
   ~TcpTransport() override {
     static_cast<void>(RunOnLoop([this] { return CloseEverything(); }));
@@ -297,7 +300,7 @@ class TcpTransport final : public HandlerRegistry,
   absl::flat_hash_map<StatusCode, MonotonicTime> next_warning_times_;
 
   std::unique_ptr<Executor> resolver_ = GetThreadExecutorFactory().CreateExecutor("peer-resolver");
-  EventLoop loop_{"peer-transport"};  // Last, so that its thread stops first.
+  EventLoop loop_;  // Last, so that its thread stops first.
 };
 
 }  // namespace
@@ -310,7 +313,8 @@ Result<std::unique_ptr<Transport>> CreateTcpTransport(const TcpTransportOptions&
     ASSIGN_OR_RETURN(const SocketAddress address, ResolveAddress(options.listen_address));
     ASSIGN_OR_RETURN(listener, ListenOn(address));
   }
-  auto transport = std::make_unique<TcpTransport>(std::move(tls_context), std::move(listener));
+  auto transport = std::make_unique<TcpTransport>(std::move(tls_context), std::move(listener),
+                                                  options.serial_polling);
   if (!options.listen_address.empty()) RETURN_IF_ERROR(transport->StartAccepting());
   return transport;
 }

@@ -11,9 +11,12 @@
 
 namespace tallydb {
 
+class SerialCommitPolling;
+
 struct TcpTransportOptions {
   std::string listen_address;  // "host:port"; empty for a client that only makes calls.
   GroupCredentials credentials;
+  const SerialCommitPolling* serial_polling = nullptr;  // See EventLoop's constructor.
 };
 
 // Returns a transport over TLS 1.3 with mutual authentication, with one thread of its own. Send

@@ -30,6 +30,10 @@ Result<Role> CopyRole(SchemaEditor& editor, const PgQuery__RoleSpec& specificati
 }
 
 Status SetPassword(Role& role, const PgQuery__DefElem& option) {
+  // Unlike PostgreSQL's grammar, that of libpg_query accepts a parameter here.
+  if (option.arg != nullptr && option.arg->node_case != PG_QUERY__NODE__NODE_STRING) {
+    return {StatusCode::kSyntaxError, "PASSWORD requires a string literal, not a parameter"};
+  }
   const std::string password(option.arg != nullptr ? GetStringValue(*option.arg) : "");
   if (password.empty() || ParseScramVerifier(password)) {
     role.password_verifier = password;

@@ -11,6 +11,13 @@
 namespace tallydb::sql {
 namespace {
 
+constexpr size_t kMaximumCopiedSizeBytes = 64 << 20;
+constexpr size_t kNamePartSizeBytes = 64;  // The scanner truncates longer identifiers.
+
+bool IsComment(int token) {
+  return token == PG_QUERY__TOKEN__SQL_COMMENT || token == PG_QUERY__TOKEN__C_COMMENT;
+}
+
 // An upper bound on the depth of the tokens between one pair of brackets.
 struct BracketLevel {
   size_t chain_length = 0;     // Set operations and joins, which nest across list separators.
@@ -34,7 +41,35 @@ void CloseLevel(std::vector<BracketLevel>& levels) {
   levels.back().nested_depth = std::max(levels.back().nested_depth, depth);
 }
 
+// No CASE expression contains these tokens directly. An open CASE was then a column label.
+bool EndsCaseExpression(int token) {
+  return token == ')' || token == ']' || token == ',' || token == ';' ||
+         token == PG_QUERY__TOKEN__UNION || token == PG_QUERY__TOKEN__INTERSECT ||
+         token == PG_QUERY__TOKEN__EXCEPT || token == PG_QUERY__TOKEN__JOIN;
+}
+
+// Two grammar actions take quadratic memory: each period of a setting's name copies the name so
+// far, and each minus sign before a number copies the number.
+size_t CountCopiedBytes(std::span<PgQuery__ScanToken* const> tokens) {
+  size_t copied_size_bytes = 0;
+  size_t name_size_bytes = 0;
+  size_t sign_count = 0;
+  bool follows_period = false;
+  for (const PgQuery__ScanToken* token : tokens) {
+    const int kind = token->token;
+    if (IsComment(kind)) continue;
+    const size_t size_bytes = std::max(token->end - token->start, 0);
+    if (kind == '.') copied_size_bytes += name_size_bytes;
+    if (kind == PG_QUERY__TOKEN__FCONST) copied_size_bytes += sign_count * size_bytes;
+    if (kind != '.') name_size_bytes = (follows_period ? name_size_bytes : 0) + kNamePartSizeBytes;
+    if (kind != '(') sign_count = kind == '-' ? sign_count + 1 : 0;
+    follows_period = kind == '.';
+  }
+  return copied_size_bytes;
+}
+
 void AddToken(PgQuery__Token token, std::vector<BracketLevel>& levels) {
+  while (levels.back().is_case && EndsCaseExpression(token)) CloseLevel(levels);
   BracketLevel& level = levels.back();
   switch (static_cast<int>(token)) {
     case '(':
@@ -43,8 +78,7 @@ void AddToken(PgQuery__Token token, std::vector<BracketLevel>& levels) {
       levels.push_back({.is_case = token == PG_QUERY__TOKEN__CASE});
       break;
     case ')':
-    case ']':  // CASE and END can also be column labels, which do not pair up.
-      while (levels.back().is_case) CloseLevel(levels);
+    case ']':
       if (levels.size() > 1) CloseLevel(levels);
       break;
     case PG_QUERY__TOKEN__END_P:
@@ -101,6 +135,10 @@ Result<size_t> MeasureStatementDepth(const std::string& text) {
   if (scan == nullptr) return MakeError(StatusCode::kInternalError, "cannot unpack the tokens");
   const absl::Cleanup free_scan = [&] { pg_query__scan_result__free_unpacked(scan, nullptr); };
 
+  if (CountCopiedBytes({scan->tokens, scan->n_tokens}) > kMaximumCopiedSizeBytes) {
+    return Status(StatusCode::kStatementTooComplex,
+                  "statement has names with too many parts, or numbers with too many signs");
+  }
   std::vector<BracketLevel> levels(1);
   const auto is_too_deep = [&] {
     return levels.size() - 1 + levels.back().GetDepth() > kMaximumStatementDepth;
@@ -109,7 +147,7 @@ Result<size_t> MeasureStatementDepth(const std::string& text) {
   bool follows_period = false;  // A keyword is then a name.
   for (size_t index = 0; index < scan->n_tokens && !is_too_deep(); ++index) {
     const PgQuery__Token token = scan->tokens[index]->token;
-    if (token == PG_QUERY__TOKEN__SQL_COMMENT || token == PG_QUERY__TOKEN__C_COMMENT) continue;
+    if (IsComment(token)) continue;
     if (!std::exchange(follows_period, token == '.')) AddToken(token, levels);
     deepest_statement = std::max(deepest_statement, levels[0].GetDepth());
   }

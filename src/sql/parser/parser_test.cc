@@ -41,6 +41,12 @@ TEST(ParserTest, RefusesEveryFormOfDeepNesting) {
            "SELECT 1" + Repeat("+t.or", kCount),
            "SELECT 1, 2" + Repeat(" UNION SELECT 1, 2", kCount),
            "SELECT FROM t" + Repeat(" JOIN t ON a AND b", kCount),
+           "SELECT 1" +
+               Repeat(" AS case" + Repeat(" UNION SELECT 1", 500) + " AS end UNION SELECT 1", 60),
+           "SELECT 1" +
+               Repeat(" case" + Repeat(" UNION SELECT 1", 500) + " end UNION SELECT 1", 60),
+           "SET " + Repeat("a.", 30'000) + "a = 1",
+           "SELECT " + Repeat("- ", 900) + "1." + Repeat("0", 1'000'000),
            "SELECT " + Repeat("(", 600) + "1" + Repeat(Repeat("+1", 600) + ")", 600),
        }) {
     EXPECT_EQ(GetParseCode(text), StatusCode::kStatementTooComplex) << text.substr(0, 60);
@@ -53,6 +59,7 @@ TEST(ParserTest, AcceptsLongFlatLists) {
            "INSERT INTO t VALUES (1, 'a')" + Repeat(", (-1, 'a'::text)", kCount),
            "SELECT a = 1" + Repeat(" OR a BETWEEN 1 AND 2 AND b < 2", kCount),
            "SELECT CASE a" + Repeat(" WHEN 1 THEN -2", kCount) + " END",
+           "SELECT 1" + Repeat(" AS case, 1", kCount),
            Repeat("BEGIN; SELECT 1 UNION SELECT 2; END;", kCount),
        }) {
     EXPECT_EQ(GetParseCode(text), StatusCode::kSuccessfulCompletion) << text.substr(0, 60);

@@ -129,12 +129,13 @@ class ProtocolSession final : public Session {
 
   Duration GetIdleTimeout() const override {
     const SettingValues& settings = *context_->GetSettings().Get();
-    return context_->GetBlock().IsInBlock() ? settings.idle_in_transaction_timeout
-                                            : settings.idle_session_timeout;
+    if (context_->GetBlock().GetState() != BlockState::kIdle)
+      return settings.idle_in_transaction_timeout;
+    return is_in_command_cycle_ ? Duration::zero() : settings.idle_session_timeout;
   }
 
   Status MakeIdleTimeoutError() const override {
-    if (context_->GetBlock().IsInBlock()) {
+    if (context_->GetBlock().GetState() != BlockState::kIdle) {
       return {StatusCode::kIdleInTransactionSessionTimeout,
               "terminating connection due to idle-in-transaction timeout"};
     }
@@ -143,6 +144,10 @@ class ProtocolSession final : public Session {
 
   int32_t GetProcessId() const override { return context_->GetProcessId(); }
   void Cancel() override { context_->Cancel(); }
+  void DiscardCancellation() override { context_->GetTransaction().ClearInterrupt(); }
+  bool IsSuperuser() const override {
+    return context_->GetCatalog().IsSuperuser(context_->GetRoleId());
+  }
 
  private:
   Status HandleMessage(const auto& handle) {

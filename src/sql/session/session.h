@@ -25,8 +25,8 @@ struct BindRequest {
 };
 
 // The SQL state of one connection; Database::OpenSession creates it. One fiber at a time calls it,
-// and every method that returns Status can suspend. Arguments need to be valid only until the call
-// returns or, during COPY FROM, until ClientConnection::BeginCopyIn.
+// and every method that returns Status can suspend. Arguments must stay valid until the call
+// returns, however many messages COPY FROM reads meanwhile.
 //
 // The session sends the messages of ClientConnection. The caller sends ParseComplete,
 // BindComplete, CloseComplete, ErrorResponse and ReadyForQuery. When a method returns an error, the
@@ -68,7 +68,7 @@ class Session {
   // True while other transactions are queued behind a row lock of this one.
   virtual bool HoldsContendedLock() const = 0;
 
-  // If no message arrives within this time after ReadyForQuery, send MakeIdleTimeoutError as FATAL
+  // If the next message is not complete within this time, send MakeIdleTimeoutError as FATAL
   // and close the connection. Zero is unlimited.
   virtual Duration GetIdleTimeout() const = 0;
   virtual Status MakeIdleTimeoutError() const = 0;
@@ -77,6 +77,9 @@ class Session {
   virtual int32_t GetProcessId() const = 0;
   // Thread-safe. Makes the running statement, if there is one, fail with kQueryCanceled.
   virtual void Cancel() = 0;
+  // Call after a wait for the next message: no statement was running.
+  virtual void DiscardCancellation() = 0;
+  virtual bool IsSuperuser() const = 0;
 };
 
 // True if `status` must be sent as FATAL and the connection closed.
