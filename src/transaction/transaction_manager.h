@@ -63,6 +63,7 @@ class TransactionManager final : private CommitListener {
   // Becomes kPrimary only after the locks of the open prepared transactions are in force.
   NodeRole GetRole() const { return role_.load(); }
 
+  GroupFormat GetGroupFormat() const { return commit_service_.GetGroupFormat(); }
   const TransactionManagerOptions& GetOptions() const { return options_; }
   MemoryBudget& GetWorkMemoryBudget() { return work_memory_budget_; }
 

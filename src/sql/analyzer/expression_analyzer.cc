@@ -58,7 +58,7 @@ Result<Expression*> AnalyzeArray(Scope& scope, const PgQuery__AArrayExpr& node,
 }
 
 Result<Expression*> AnalyzeCast(Scope& scope, const PgQuery__TypeCast& node) {
-  ASSIGN_OR_RETURN(const Type type, ResolveTypeNode(*node.type_name));
+  ASSIGN_OR_RETURN(const Type type, ResolveTypeNode(scope.builder.GetCatalog(), *node.type_name));
   Expression* value = nullptr;
   if (node.arg->node_case == PG_QUERY__NODE__NODE_A_ARRAY_EXPR && IsArrayType(type.id)) {
     ASSIGN_OR_RETURN(value, AnalyzeArray(scope, *node.arg->a_array_expr,

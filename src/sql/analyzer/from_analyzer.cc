@@ -2,6 +2,7 @@
 
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/query_analyzer.h"
+#include "sql/system/name_resolver.h"
 #include "sql/system/system_tables.h"
 #include "sql/system/virtual_table.h"
 
@@ -95,9 +96,9 @@ class FromAnalyzer {
         return AddCommonTable(*table, node);
       }
     }
-    if (const VirtualTable* table = FindVirtualTable(node.schemaname, node.relname)) {
-      return AddVirtualTable(*table, node);
-    }
+    ASSIGN_OR_RETURN(const Relation named, ResolveRelation(builder_.GetCatalog(),
+                                                           QualifiedName::FromRangeVariable(node)));
+    if (named.system_table != nullptr) return AddVirtualTable(*named.system_table, node);
     ASSIGN_OR_RETURN(const Table* table, ResolveStoredTable(builder_, node));
     builder_.RecordTableUse(*table, kPrivilegeSelect, /*is_written=*/false);
     Source* source = builder_.MakeTableSource(*table, GetRelationAlias(node));
@@ -307,15 +308,7 @@ Source* MakeRowSource(StatementBuilder& builder, std::string_view alias,
 }
 
 Result<const Table*> ResolveStoredTable(StatementBuilder& builder, const PgQuery__RangeVar& node) {
-  const Catalog& catalog = builder.GetCatalog();
-  if (*node.catalogname != '\0' && node.catalogname != catalog.GetDatabase().name) {
-    return MakeUnsupportedError("a reference to another database");
-  }
-  if (FindVirtualTable(node.schemaname, node.relname) != nullptr) {
-    return MakeError(StatusCode::kWrongObjectType, "system relation \"{}\" is read-only",
-                     node.relname);
-  }
-  return catalog.ResolveTable(node.schemaname, node.relname);
+  return ResolveTable(builder.GetCatalog(), QualifiedName::FromRangeVariable(node));
 }
 
 std::string_view GetRelationAlias(const PgQuery__RangeVar& node) {

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "sql/analyzer/expression_analyzer.h"
+#include "sql/types/session_services.h"
 
 namespace tallydb::sql {
 namespace {
@@ -13,7 +14,7 @@ Result<SchemaExpressionProperties> AnalyzeSchemaExpression(const ParseNode& node
                                                            const Table* table, const Column* column,
                                                            const EvaluationContext& context) {
   AnalyzedStatement statement;
-  StatementBuilder builder(statement, /*catalog=*/nullptr, /*text=*/{});
+  StatementBuilder builder(statement, &context.session->GetCatalog(), /*text=*/{});
   builder.SetLiteralContext(context);
   Scope scope{builder};
   if (table != nullptr) {
@@ -42,20 +43,6 @@ Result<SchemaExpressionProperties> AnalyzeSchemaExpression(const ParseNode& node
 }
 
 }  // namespace
-
-Result<Type> ResolveTypeNode(const PgQuery__TypeName& type_name) {
-  if (type_name.setof || type_name.pct_type) return MakeUnsupportedError("SETOF or %TYPE");
-  ASSIGN_OR_RETURN(const std::string_view name, GetBuiltinName(PARSE_LIST(type_name, names)));
-  std::vector<int32_t> modifiers;
-  for (const ParseNode* modifier : PARSE_LIST(type_name, typmods)) {
-    if (modifier->node_case != PG_QUERY__NODE__NODE_A_CONST ||
-        modifier->a_const->val_case != PG_QUERY__A__CONST__VAL_IVAL) {
-      return MakeError(StatusCode::kSyntaxError, "type modifiers must be integer constants");
-    }
-    modifiers.push_back(modifier->a_const->ival->ival);
-  }
-  return ResolveTypeName(name, modifiers, type_name.n_array_bounds > 0);
-}
 
 Result<SchemaExpressionProperties> AnalyzeColumnDefault(const ParseNode& expression,
                                                         const Column& column,

@@ -1,6 +1,6 @@
 #pragma once
 
-// Analysis of the type names and expressions in DDL statements.
+// Analysis of the expressions in DDL statements.
 
 #include <map>
 #include <string>
@@ -8,11 +8,10 @@
 
 #include "sql/catalog/schema_objects.h"
 #include "sql/parser/parser.h"
+#include "sql/system/name_resolver.h"
 #include "sql/types/cast.h"
 
 namespace tallydb::sql {
-
-Result<Type> ResolveTypeNode(const PgQuery__TypeName& type_name);
 
 struct SchemaExpressionProperties {
   Volatility volatility = Volatility::kImmutable;

@@ -12,12 +12,12 @@
 
 namespace tallydb::sql {
 
-inline constexpr Type kBoolType{TypeId::kBool};
+inline const Type kBoolType{TypeId::kBool};
 
 // Creates the nodes of an AnalyzedStatement, and applies PostgreSQL's type conversion rules.
 class StatementBuilder {
  public:
-  // `catalog` can be null if no expression has a subquery. All arguments outlive the builder.
+  // All arguments outlive the builder.
   StatementBuilder(AnalyzedStatement& statement, const Catalog* catalog, std::string_view text)
       : statement_(statement), catalog_(catalog), text_(text) {}
 

@@ -4,15 +4,59 @@
 
 #include <algorithm>
 
+#include "sql/types/text_format.h"
+
 namespace tallydb::sql {
 namespace {
 
-Status MakeUndefinedRelationError(std::string_view schema_name, std::string_view name) {
-  return MakeError(StatusCode::kUndefinedTable, "relation \"{}{}{}\" does not exist", schema_name,
-                   schema_name.empty() ? "" : ".", name);
+// Each calls `visit` for the types that an object stores.
+void VisitTypes(Table& table, const auto& visit) {
+  for (Column& column : table.columns) visit(column.type);
+}
+void VisitTypes(UserType& type, const auto& visit) { visit(type.base_type); }
+void VisitTypes(auto& /*object*/, const auto& /*visit*/) {}
+
+auto FindOrDefault(const auto& map, const auto& key) {
+  const auto entry = map.find(key);
+  return entry == map.end() ? decltype(entry->second){} : entry->second;
 }
 
 }  // namespace
+
+ObjectId GetObjectId(const CatalogObject& object) {
+  return std::visit([](const auto& fields) { return fields.id; }, object);
+}
+
+const std::string& GetObjectName(const CatalogObject& object) {
+  return *std::visit([](const auto& fields) { return &fields.name; }, object);
+}
+
+ObjectId GetObjectSchemaId(const CatalogObject& object) {
+  return std::visit(
+      [](const auto& fields) -> ObjectId {
+        if constexpr (requires { fields.schema_id; }) return fields.schema_id;
+        return kNoObjectId;
+      },
+      object);
+}
+
+const AccessControl* FindObjectAccess(const CatalogObject& object) {
+  return std::visit(
+      [](const auto& fields) -> const AccessControl* {
+        if constexpr (requires { fields.access; }) return &fields.access;
+        return nullptr;
+      },
+      object);
+}
+
+std::string_view GetObjectKindName(const CatalogObject& object) {
+  static constexpr std::string_view kNames[] = {"database", "table",  "sequence",
+                                                "role",     "schema", "type"};
+  static_assert(std::size(kNames) == std::variant_size_v<CatalogObject>);
+  const Table* table = std::get_if<Table>(&object);
+  if (table == nullptr || table->IsStored()) return kNames[object.index()];
+  return table->kind == TableKind::kView ? "view" : "type";
+}
 
 bool Index::HasColumn(int column_index) const {
   return std::ranges::find(columns, column_index, &IndexColumn::column_index) != columns.end();
@@ -71,19 +115,17 @@ bool Table::HasConstraint(std::string_view constraint_name) const {
          (primary_key && has_name(*primary_key)) || std::ranges::any_of(indexes, is_named_key);
 }
 
-Relation Catalog::FindRelation(std::string_view name) const {
-  const auto entry = relations_by_name_.find(name);
-  return entry == relations_by_name_.end() ? Relation{} : entry->second;
+const CatalogObject* Catalog::FindObject(ObjectId id) const {
+  const auto entry = contents_->objects.find(id);
+  return entry == contents_->objects.end() ? nullptr : entry->second.get();
+}
+
+Relation Catalog::FindRelation(ObjectId schema_id, std::string_view name) const {
+  return FindOrDefault(contents_->relations_by_name, NameKey(schema_id, name));
 }
 
 Relation Catalog::FindRelation(ObjectId id) const {
-  const auto entry = relations_by_id_.find(id);
-  return entry == relations_by_id_.end() ? Relation{} : entry->second;
-}
-
-const Table* Catalog::FindTable(std::string_view name) const {
-  const Relation relation = FindRelation(name);
-  return relation.IsTable() ? relation.table : nullptr;
+  return FindOrDefault(contents_->relations_by_id, id);
 }
 
 const Table* Catalog::FindTable(ObjectId id) const {
@@ -92,30 +134,32 @@ const Table* Catalog::FindTable(ObjectId id) const {
 }
 
 const Table* Catalog::FindConstraintTable(ObjectId constraint_id) const {
-  const auto entry = tables_by_constraint_id_.find(constraint_id);
-  return entry == tables_by_constraint_id_.end() ? nullptr : entry->second;
+  return FindOrDefault(contents_->tables_by_constraint_id, constraint_id);
+}
+
+const Schema* Catalog::FindSchema(std::string_view name) const {
+  return FindOrDefault(contents_->schemas_by_name, name);
+}
+
+const UserType* Catalog::FindUserType(ObjectId schema_id, std::string_view name) const {
+  return FindOrDefault(contents_->user_types_by_name, NameKey(schema_id, name));
+}
+
+std::optional<Type> Catalog::FindType(Oid oid) const {
+  if (const std::optional<TypeId> id = FindTypeByOid(oid)) return Type{*id};
+  const Type* type = &GetRefcursorType();
+  if (const Table* table = FindTable(GetTypeObjectId(oid))) type = &table->row_type;
+  if (const UserType* user_type = FindUserType(GetTypeObjectId(oid))) type = &user_type->type;
+  if (oid == type->descriptor->oid) return *type;
+  if (oid == type->descriptor->array_oid && !IsArrayType(type->id)) return MakeArrayType(*type);
+  return std::nullopt;
 }
 
 const Role* Catalog::FindRole(std::string_view name) const {
-  for (const auto& [id, role] : roles_) {
+  for (const auto& [id, role] : GetRoles()) {
     if (role->name == name) return role.get();
   }
   return nullptr;
-}
-
-const Role* Catalog::FindRole(ObjectId id) const {
-  const auto entry = roles_.find(id);
-  return entry == roles_.end() ? nullptr : entry->second.get();
-}
-
-Result<const Table*> Catalog::ResolveTable(std::string_view schema_name,
-                                           std::string_view name) const {
-  const Relation relation = IsPublicSchema(schema_name) ? FindRelation(name) : Relation{};
-  if (!relation.Exists()) return MakeUndefinedRelationError(schema_name, name);
-  if (!relation.IsTable()) {
-    return MakeError(StatusCode::kWrongObjectType, "\"{}\" is not a table", name);
-  }
-  return relation.table;
 }
 
 Result<const Role*> Catalog::ResolveRole(std::string_view name) const {
@@ -125,7 +169,7 @@ Result<const Role*> Catalog::ResolveRole(std::string_view name) const {
 
 std::vector<ReferencingKey> Catalog::ListReferencingKeys(ObjectId table_id) const {
   std::vector<ReferencingKey> keys;
-  for (const auto& [id, table] : tables_) {
+  for (const auto& [id, table] : GetTables()) {
     for (const ForeignKey& foreign_key : table->foreign_keys) {
       if (foreign_key.parent_table_id == table_id) keys.push_back({table.get(), &foreign_key});
     }
@@ -174,53 +218,178 @@ PrivilegeSet Catalog::GetPrivileges(ObjectId role_id, const AccessControl& acces
   return privileges;
 }
 
-void Catalog::Put(Table table) {
-  Remove(table.id);
-  auto& stored = tables_[table.id];
-  stored = std::make_shared<const Table>(std::move(table));
-  relations_by_name_[stored->name] = relations_by_id_[stored->id] = {.table = stored.get()};
-  for (const Index* index : stored->ListIndexes()) {
-    relations_by_name_[index->name] = relations_by_id_[index->id] = {stored.get(), index};
+std::shared_ptr<const Catalog> Catalog::ShareWithSearchPath(const SearchPath& path) const {
+  auto& [mutex, by_path] = contents_->shared_catalogs;
+  const std::lock_guard lock(mutex);
+  if (auto catalog = FindOrDefault(by_path, path).lock()) return catalog;
+  std::erase_if(by_path, [](const auto& entry) { return entry.second.expired(); });
+  auto catalog = std::make_shared<Catalog>(*this);
+  catalog->search_path_ = path;
+  by_path[path] = catalog;
+  return catalog;
+}
+
+Catalog Catalog::CopyForStoredDefinitions() const {
+  Catalog catalog = *this;
+  catalog.search_path_ = {.accepts_object_ids = true};
+  return catalog;
+}
+
+void Catalog::Put(CatalogObject object) {
+  const ObjectId id = GetObjectId(object);
+  Remove(id);
+  BindTypes(object);
+  const auto stored = std::make_shared<const CatalogObject>(std::move(object));
+  contents_->objects[id] = stored;
+  std::visit(
+      [&]<typename Object>(const Object& fields) {
+        contents_->AddToIndexes(std::shared_ptr<const Object>(stored, &fields));
+      },
+      *stored);
+  if (id == kDatabaseObjectId) PutBuiltinSchemas();
+  for (const ObjectId other_id : ListObjectsToRebind(id)) {
+    if (const CatalogObject* other = FindObject(other_id)) Put(*other);
   }
-  for (const ObjectId id : stored->ListConstraintIds()) tables_by_constraint_id_[id] = stored.get();
-}
-
-void Catalog::Put(Sequence sequence) {
-  Remove(sequence.id);
-  auto& stored = sequences_[sequence.id];
-  stored = std::make_shared<const Sequence>(std::move(sequence));
-  relations_by_name_[stored->name] = relations_by_id_[stored->id] = {.sequence = stored.get()};
-}
-
-void Catalog::Put(Role role) {
-  auto& stored = roles_[role.id];
-  stored = std::make_shared<const Role>(std::move(role));
-}
-
-std::shared_ptr<const void> Catalog::ShareObject(ObjectId id) const {
-  if (tables_.contains(id)) return tables_.at(id);
-  if (sequences_.contains(id)) return sequences_.at(id);
-  return roles_.contains(id) ? roles_.at(id) : nullptr;
 }
 
 void Catalog::Remove(ObjectId id) {
-  const Relation relation = FindRelation(id);
-  if (relation.IsTable()) {
-    for (const Index* index : relation.table->ListIndexes()) {
-      relations_by_name_.erase(index->name);
-      relations_by_id_.erase(index->id);
-    }
-    for (const ObjectId constraint_id : relation.table->ListConstraintIds()) {
-      tables_by_constraint_id_.erase(constraint_id);
-    }
-    relations_by_name_.erase(relation.table->name);
-  } else if (relation.sequence != nullptr) {
-    relations_by_name_.erase(relation.sequence->name);
+  if (contents_.use_count() > 1) contents_ = std::make_shared<Contents>(*contents_);
+  auto entry = contents_->objects.extract(id);
+  if (entry.empty()) return;
+  std::visit([&](const auto& fields) { contents_->RemoveFromIndexes(fields); }, *entry.mapped());
+  CatalogObject object = *entry.mapped();
+  const auto remove_use = [&](const Type& type) {
+    if (type.descriptor) contents_->type_uses.erase({GetTypeObjectId(GetTypeOid(type)), id});
+  };
+  std::visit([&](auto& fields) { VisitTypes(fields, remove_use); }, object);
+  replaced_objects_.push_back(std::move(entry.mapped()));
+}
+
+void Catalog::BindTypes(CatalogObject& object) {
+  const ObjectId id = GetObjectId(object);
+  const auto bind_type = [&](Type& type) {
+    if (!type.descriptor || type.descriptor->oid == 0) return;
+    contents_->type_uses.emplace(GetTypeObjectId(GetTypeOid(type)), id);
+    // During a load, the definition can follow its first use.
+    type = FindType(GetTypeOid(type)).value_or(type);
+  };
+  std::visit([&](auto& fields) { VisitTypes(fields, bind_type); }, object);
+
+  Table* table = std::get_if<Table>(&object);
+  UserType* type = std::get_if<UserType>(&object);
+  if (table == nullptr && type == nullptr) return;
+  const Oid oid = table != nullptr ? id | kRowTypeOidFlag : id;
+  TypeDescriptor descriptor{.oid = oid,
+                            .array_oid = oid | kArrayTypeOidFlag,
+                            .sql_name = QuoteIdentifier(GetObjectName(object))};
+  if (const Schema* schema = FindSchema(GetObjectSchemaId(object));
+      schema != nullptr && schema->id != kPublicSchemaOid) {
+    descriptor.sql_name.insert(0, QuoteIdentifier(schema->name) + '.');
   }
-  relations_by_id_.erase(id);
-  tables_.erase(id);
-  sequences_.erase(id);
-  roles_.erase(id);
+  if (table != nullptr) {
+    for (const Column& column : table->columns) {
+      if (!column.is_dropped) descriptor.fields.push_back({column.name, column.type});
+    }
+  } else {
+    descriptor.kind = type->kind;
+    descriptor.labels = type->labels;
+    descriptor.base_type = type->base_type;
+  }
+  (table != nullptr ? table->row_type : type->type) = MakeDescribedType(std::move(descriptor));
+}
+
+std::vector<ObjectId> Catalog::ListObjectsToRebind(ObjectId id) {
+  std::vector<ObjectId> ids;
+  const auto& uses = contents_->type_uses;
+  for (auto use = uses.lower_bound({id, 0}); use != uses.end() && use->first == id; ++use) {
+    ids.push_back(use->second);
+  }
+  if (FindSchema(id) == nullptr || id == kPublicSchemaOid) return ids;
+  for (const auto& [other_id, other] : GetObjects()) {
+    if (GetObjectSchemaId(*other) == id) ids.push_back(other_id);
+  }
+  return ids;
+}
+
+void Catalog::PutBuiltinSchemas() {
+  const AccessControl system_access{
+      .grants = {{kBootstrapRoleId, kPrivilegeUsage | kPrivilegeCreate},
+                 {kPublicRoleId, kPrivilegeUsage}}};
+  Put(Schema{kCatalogSchemaOid, "pg_catalog", system_access});
+  Put(Schema{kInformationSchemaOid, "information_schema", system_access});
+  const DatabaseDefinition& database = GetDatabase();
+  if (!database.has_public_schema) return Remove(kPublicSchemaOid);
+  Put(Schema{kPublicSchemaOid, std::string(kPublicSchemaName), database.schema_access,
+             database.schema_comment});
+}
+
+void Catalog::Contents::AddToIndexes(const std::shared_ptr<const DatabaseDefinition>& definition) {
+  database = *definition;
+}
+
+void Catalog::Contents::RemoveFromIndexes(const DatabaseDefinition& /*definition*/) {
+  database = {};
+}
+
+void Catalog::Contents::AddToIndexes(const std::shared_ptr<const Table>& table) {
+  tables[table->id] = table;
+  if (table->IsStored()) stored_tables[table->id] = table;
+  relations_by_name[{table->schema_id, table->name}] = relations_by_id[table->id] = {table.get()};
+  for (const Index* index : table->ListIndexes()) {
+    relations_by_name[{table->schema_id, index->name}] =
+        relations_by_id[index->id] = {table.get(), index};
+  }
+  for (const ObjectId id : table->ListConstraintIds()) tables_by_constraint_id[id] = table.get();
+}
+
+void Catalog::Contents::RemoveFromIndexes(const Table& table) {
+  for (const Index* index : table.ListIndexes()) {
+    relations_by_name.erase({table.schema_id, index->name});
+    relations_by_id.erase(index->id);
+  }
+  for (const ObjectId id : table.ListConstraintIds()) tables_by_constraint_id.erase(id);
+  relations_by_name.erase({table.schema_id, table.name});
+  relations_by_id.erase(table.id);
+  tables.erase(table.id);
+  stored_tables.erase(table.id);
+}
+
+void Catalog::Contents::AddToIndexes(const std::shared_ptr<const Sequence>& sequence) {
+  sequences[sequence->id] = sequence;
+  relations_by_name[{sequence->schema_id, sequence->name}] =
+      relations_by_id[sequence->id] = {.sequence = sequence.get()};
+}
+
+void Catalog::Contents::RemoveFromIndexes(const Sequence& sequence) {
+  relations_by_name.erase({sequence.schema_id, sequence.name});
+  relations_by_id.erase(sequence.id);
+  sequences.erase(sequence.id);
+}
+
+void Catalog::Contents::AddToIndexes(const std::shared_ptr<const Role>& role) {
+  roles[role->id] = role;
+}
+
+void Catalog::Contents::RemoveFromIndexes(const Role& role) { roles.erase(role.id); }
+
+void Catalog::Contents::AddToIndexes(const std::shared_ptr<const Schema>& schema) {
+  schemas[schema->id] = schema;
+  schemas_by_name[schema->name] = schema.get();
+}
+
+void Catalog::Contents::RemoveFromIndexes(const Schema& schema) {
+  schemas_by_name.erase(schema.name);
+  schemas.erase(schema.id);
+}
+
+void Catalog::Contents::AddToIndexes(const std::shared_ptr<const UserType>& type) {
+  user_types[type->id] = type;
+  user_types_by_name[{type->schema_id, type->name}] = type.get();
+}
+
+void Catalog::Contents::RemoveFromIndexes(const UserType& type) {
+  user_types_by_name.erase({type.schema_id, type.name});
+  user_types.erase(type.id);
 }
 
 }  // namespace tallydb::sql

@@ -1,12 +1,16 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
+#include <map>
 #include <memory>
+#include <mutex>
 #include <string>
 #include <string_view>
+#include <variant>
 #include <vector>
 
 #include "base/status.h"
@@ -16,18 +20,53 @@ namespace tallydb::sql {
 
 inline constexpr std::string_view kPublicSchemaName = "public";
 
-inline bool IsPublicSchema(std::string_view schema_name) {
-  return schema_name.empty() || schema_name == kPublicSchemaName;
+constexpr bool IsSystemSchema(ObjectId id) {
+  return id == kCatalogSchemaOid || id == kInformationSchemaOid;
 }
 
-// Tables, indexes and sequences share one namespace. An index sets `table` and `index`.
+// Each is one row of kCatalogKeyspace. The indexes of the alternatives are stored.
+using CatalogObject = std::variant<DatabaseDefinition, Table, Sequence, Role, Schema, UserType>;
+
+ObjectId GetObjectId(const CatalogObject& object);
+const std::string& GetObjectName(const CatalogObject& object);
+// Returns kNoObjectId for an object that is not in a schema.
+ObjectId GetObjectSchemaId(const CatalogObject& object);
+// Returns nullptr for an object without an owner.
+const AccessControl* FindObjectAccess(const CatalogObject& object);
+// Returns, for example, "view".
+std::string_view GetObjectKindName(const CatalogObject& object);
+
+struct SystemTable;  // sql/system/system_tables.h
+
+// Tables, indexes and sequences share the names of their schema. An index sets `table` and `index`.
 struct Relation {
   const Table* table = nullptr;
   const Index* index = nullptr;
   const Sequence* sequence = nullptr;
+  const SystemTable* system_table = nullptr;  // Set only by name resolution.
 
-  bool Exists() const { return table != nullptr || sequence != nullptr; }
+  bool Exists() const { return table != nullptr || sequence != nullptr || system_table != nullptr; }
+  // True for every TableKind.
   bool IsTable() const { return table != nullptr && index == nullptr; }
+
+  // These require a table, index or sequence.
+  ObjectId GetId() const { return index ? index->id : table ? table->id : sequence->id; }
+  const std::string& GetName() const {
+    return index ? index->name : table ? table->name : sequence->name;
+  }
+  ObjectId GetSchemaId() const { return table ? table->schema_id : sequence->schema_id; }
+  const AccessControl& GetAccess() const { return table ? table->access : sequence->access; }
+};
+
+// Everything besides the objects that name resolution depends on.
+struct SearchPath {
+  // The schemas of the setting that exist and that the role can use. pg_catalog is searched first
+  // unless it is listed.
+  std::vector<ObjectId> schema_ids = {kPublicSchemaOid};
+  std::vector<ObjectId> denied_schema_ids;  // Those on which the role lacks USAGE.
+  bool accepts_object_ids = false;          // Only for stored definitions; see bound_text.h.
+
+  auto operator<=>(const SearchPath&) const = default;
 };
 
 struct ReferencingKey {
@@ -35,31 +74,45 @@ struct ReferencingKey {
   const ForeignKey* foreign_key = nullptr;
 };
 
-// One version of the schema. It is immutable once it is shared, and thread-safe from then on: DDL
-// modifies a copy, which shares the unchanged objects. Returned pointers live as long as the
-// catalog that is not modified.
+// One version of the objects, with the search path in which names resolve. It is immutable once it
+// is shared, and thread-safe from then on: DDL modifies a copy, which shares the unchanged objects.
+// Returned pointers live as long as the catalog that is not modified.
 class Catalog {
  public:
   template <typename Object>
   using ObjectMap = absl::btree_map<ObjectId, std::shared_ptr<const Object>>;
 
   // The Find methods return nullptr if there is no such object.
-  Relation FindRelation(std::string_view name) const;
+  const CatalogObject* FindObject(ObjectId id) const;
+  Relation FindRelation(ObjectId schema_id, std::string_view name) const;
   Relation FindRelation(ObjectId id) const;
-  const Table* FindTable(std::string_view name) const;
-  const Table* FindTable(ObjectId id) const;
+  const Table* FindTable(ObjectId id) const;  // Of any TableKind.
   const Table* FindConstraintTable(ObjectId constraint_id) const;
   const Role* FindRole(std::string_view name) const;
-  const Role* FindRole(ObjectId id) const;
+  const Role* FindRole(ObjectId id) const { return std::get_if<Role>(FindObject(id)); }
+  const Schema* FindSchema(std::string_view name) const;
+  const Schema* FindSchema(ObjectId id) const { return std::get_if<Schema>(FindObject(id)); }
+  const UserType* FindUserType(ObjectId schema_id, std::string_view name) const;
+  const UserType* FindUserType(ObjectId id) const { return std::get_if<UserType>(FindObject(id)); }
+  // Finds built-in types too.
+  std::optional<Type> FindType(Oid oid) const;
 
-  // `schema_name` can be empty. Fails with kUndefinedTable or kWrongObjectType.
-  Result<const Table*> ResolveTable(std::string_view schema_name, std::string_view name) const;
   Result<const Role*> ResolveRole(std::string_view name) const;
 
-  const ObjectMap<Table>& GetTables() const { return tables_; }
-  const ObjectMap<Sequence>& GetSequences() const { return sequences_; }
-  const ObjectMap<Role>& GetRoles() const { return roles_; }
-  const DatabaseDefinition& GetDatabase() const { return database_; }
+  const ObjectMap<CatalogObject>& GetObjects() const { return contents_->objects; }
+  const ObjectMap<Table>& GetTables() const { return contents_->stored_tables; }
+  const ObjectMap<Table>& GetTablesOfAllKinds() const { return contents_->tables; }
+  const ObjectMap<Sequence>& GetSequences() const { return contents_->sequences; }
+  const ObjectMap<Role>& GetRoles() const { return contents_->roles; }
+  const ObjectMap<Schema>& GetSchemas() const { return contents_->schemas; }
+  const ObjectMap<UserType>& GetUserTypes() const { return contents_->user_types; }
+  const DatabaseDefinition& GetDatabase() const { return contents_->database; }
+
+  const SearchPath& GetSearchPath() const { return search_path_; }
+  // Returns these objects with `path`. Equal paths give the same pointer while it is in use.
+  std::shared_ptr<const Catalog> ShareWithSearchPath(const SearchPath& path) const;
+  // Returns these objects with the path of stored expressions, which no session setting changes.
+  Catalog CopyForStoredDefinitions() const;
 
   // Returns the foreign keys whose parent is `table_id`. Linear in the number of tables.
   std::vector<ReferencingKey> ListReferencingKeys(ObjectId table_id) const;
@@ -74,24 +127,68 @@ class Catalog {
   bool HasPrivilegesOfRole(ObjectId role_id, ObjectId other_role_id) const;
   PrivilegeSet GetPrivileges(ObjectId role_id, const AccessControl& access) const;
 
-  // Each adds the object, or replaces the one with the same id.
-  void Put(Table table);
-  void Put(Sequence sequence);
-  void Put(Role role);
-  void Put(DatabaseDefinition database) { database_ = std::move(database); }
-  // Removes a table, sequence or role.
+  // Adds the object, or replaces the one with the same id. Gives its types, and the objects that
+  // use the type that it defines, the current descriptors.
+  void Put(CatalogObject object);
   void Remove(ObjectId id);
-  // Returns a reference that keeps the table, sequence or role alive after its removal, or nullptr.
-  std::shared_ptr<const void> ShareObject(ObjectId id) const;
+  // Returns the objects that Put and Remove have replaced, which the catalog has kept alive so far.
+  std::vector<std::shared_ptr<const void>> TakeReplacedObjects() {
+    return std::exchange(replaced_objects_, {});
+  }
 
  private:
-  ObjectMap<Table> tables_;
-  ObjectMap<Sequence> sequences_;
-  ObjectMap<Role> roles_;
-  DatabaseDefinition database_;
-  absl::flat_hash_map<std::string_view, Relation> relations_by_name_;  // Views into the objects.
-  absl::flat_hash_map<ObjectId, Relation> relations_by_id_;
-  absl::flat_hash_map<ObjectId, const Table*> tables_by_constraint_id_;
+  // A schema and a view into the name of an object.
+  using NameKey = std::pair<ObjectId, std::string_view>;
+
+  // The results of ShareWithSearchPath. A copy starts empty.
+  struct SharedCatalogs {
+    SharedCatalogs() = default;
+    SharedCatalogs(const SharedCatalogs& /*other*/) {}
+
+    std::mutex mutex;
+    std::map<SearchPath, std::weak_ptr<const Catalog>> by_path;
+  };
+
+  struct Contents {
+    ObjectMap<CatalogObject> objects;
+    ObjectMap<Table> tables;
+    ObjectMap<Table> stored_tables;
+    ObjectMap<Sequence> sequences;
+    ObjectMap<Role> roles;
+    ObjectMap<Schema> schemas;
+    ObjectMap<UserType> user_types;
+    DatabaseDefinition database;
+    absl::flat_hash_map<NameKey, Relation> relations_by_name;
+    absl::flat_hash_map<ObjectId, Relation> relations_by_id;
+    absl::flat_hash_map<ObjectId, const Table*> tables_by_constraint_id;
+    absl::flat_hash_map<std::string_view, const Schema*> schemas_by_name;
+    absl::flat_hash_map<NameKey, const UserType*> user_types_by_name;
+    // An object that defines a type, and one that uses it.
+    absl::btree_set<std::pair<ObjectId, ObjectId>> type_uses;
+    SharedCatalogs shared_catalogs;
+
+    void AddToIndexes(const std::shared_ptr<const DatabaseDefinition>& definition);
+    void AddToIndexes(const std::shared_ptr<const Table>& table);
+    void AddToIndexes(const std::shared_ptr<const Sequence>& sequence);
+    void AddToIndexes(const std::shared_ptr<const Role>& role);
+    void AddToIndexes(const std::shared_ptr<const Schema>& schema);
+    void AddToIndexes(const std::shared_ptr<const UserType>& type);
+    void RemoveFromIndexes(const DatabaseDefinition& definition);
+    void RemoveFromIndexes(const Table& table);
+    void RemoveFromIndexes(const Sequence& sequence);
+    void RemoveFromIndexes(const Role& role);
+    void RemoveFromIndexes(const Schema& schema);
+    void RemoveFromIndexes(const UserType& type);
+  };
+
+  void BindTypes(CatalogObject& object);
+  void PutBuiltinSchemas();
+  // Returns the objects whose types contain a descriptor that depends on object `id`.
+  std::vector<ObjectId> ListObjectsToRebind(ObjectId id);
+
+  std::shared_ptr<Contents> contents_ = std::make_shared<Contents>();  // Copied on write.
+  SearchPath search_path_;
+  std::vector<std::shared_ptr<const void>> replaced_objects_;
 };
 
 }  // namespace tallydb::sql

@@ -56,7 +56,8 @@ Result<std::shared_ptr<const CatalogCache::Entry>> CatalogCache::LoadEntry(RowCu
   }
   for (; old_row != previous.rows.end(); ++old_row) entry->catalog.Remove(old_row->first);
   // After every removal, because objects can have exchanged names.
-  for (CatalogObject& object : changed_objects) PutCatalogObject(entry->catalog, std::move(object));
+  for (CatalogObject& object : changed_objects) entry->catalog.Put(std::move(object));
+  entry->catalog.TakeReplacedObjects();
   return entry;
 }
 

@@ -19,30 +19,82 @@ struct nlohmann::adl_serializer<std::optional<T>> {
 
 namespace tallydb::sql {
 
+// Of a descriptor only the OID is stored. Catalog::Put replaces the decoded placeholder.
+void to_json(nlohmann::json& output, const Type& type) {
+  output = {{"id", type.id}, {"modifier", type.modifier}};
+  if (type.descriptor && type.descriptor->oid != 0) output["oid"] = GetTypeOid(type);
+}
+
+void from_json(const nlohmann::json& input, Type& type) {
+  type = {input.at("id"), input.at("modifier")};
+  if (const Oid oid = input.value("oid", Oid{0})) {
+    type.descriptor =
+        std::make_shared<TypeDescriptor>(TypeDescriptor{.oid = oid, .array_oid = oid});
+  }
+}
+
 // The field names are part of the stored format. A missing field takes its default value.
 #define DEFINE_STORED_FIELDS NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT
-DEFINE_STORED_FIELDS(Type, id, modifier)
+
 DEFINE_STORED_FIELDS(AccessControl, owner_id, grants)
 DEFINE_STORED_FIELDS(Column, name, type, is_not_null, is_dropped, default_expression, identity,
                      missing_value_row, comment)
 DEFINE_STORED_FIELDS(IndexColumn, column_index, is_descending, is_nulls_first)
 DEFINE_STORED_FIELDS(Index, id, name, keyspace, columns, is_unique, constraint_id, predicate,
-                     is_valid, included_column_indexes, comment)
+                     is_valid, included_column_indexes, comment, storage_parameters)
 DEFINE_STORED_FIELDS(CheckConstraint, id, name, expression, is_validated)
 DEFINE_STORED_FIELDS(ForeignKey, id, name, column_indexes, parent_column_indexes, parent_table_id,
                      parent_index_id, on_update, on_delete, is_validated, is_deferrable,
                      is_initially_deferred)
+DEFINE_STORED_FIELDS(ViewSource, table_id, column_names, used_column_indexes)
 DEFINE_STORED_FIELDS(Table, id, name, keyspace, columns, primary_key, indexes, checks, foreign_keys,
-                     access, comment)
+                     access, comment, schema_id, kind, row_locking, storage_parameters, view_query,
+                     view_sources)
 DEFINE_STORED_FIELDS(Sequence, id, name, type, counter_id, first_value, start_value, increment,
                      minimum_value, maximum_value, cache_size, is_cyclic, owner_table_id,
-                     owner_column_index, access, comment)
+                     owner_column_index, access, comment, schema_id)
 DEFINE_STORED_FIELDS(Role, id, name, is_superuser, can_login, password_verifier, granted_role_ids)
-DEFINE_STORED_FIELDS(DatabaseDefinition, name, schema_access)
+DEFINE_STORED_FIELDS(DatabaseDefinition, name, schema_access, schema_comment, has_public_schema,
+                     comment)
+DEFINE_STORED_FIELDS(Schema, id, name, access, comment)
+DEFINE_STORED_FIELDS(EnumLabel, id, name, sort_key)
+DEFINE_STORED_FIELDS(UserType, id, name, schema_id, kind, labels, base_type, is_not_null,
+                     default_expression, checks, access, comment)
 
 namespace {
 
-constexpr uint8_t kFormatVersion = 1;
+// A row has version 2 only if it has a feature of that version, so that release 0.1.0 refuses it.
+constexpr uint8_t kLatestCatalogFormatVersion = 2;
+
+constexpr char kSchemaFeature[] = "a schema other than \"public\"";
+
+std::string FindNewFeature(const DatabaseDefinition& database) {
+  const auto grant = database.schema_access.grants.find(kPublicRoleId);
+  const bool is_usable =
+      grant != database.schema_access.grants.end() && (grant->second & kPrivilegeUsage) != 0;
+  return database.has_public_schema && is_usable
+             ? ""
+             : "dropping the schema \"public\" or revoking its USAGE";
+}
+
+std::string FindNewFeature(const Table& table) {
+  if (!table.IsStored()) return "a view or composite type";
+  if (table.schema_id != kPublicSchemaOid) return kSchemaFeature;
+  for (const Column& column : table.columns) {
+    if (column.type.descriptor || GetElementType(column.type.id) >= TypeId::kRecord) {
+      return "a column of type " + FormatType(column.type);
+    }
+  }
+  return "";
+}
+
+std::string FindNewFeature(const Sequence& sequence) {
+  return sequence.schema_id != kPublicSchemaOid ? kSchemaFeature : "";
+}
+
+std::string FindNewFeature(const Role& /*role*/) { return ""; }
+std::string FindNewFeature(const Schema& /*schema*/) { return kSchemaFeature; }
+std::string FindNewFeature(const UserType& /*type*/) { return "an enum or domain"; }
 
 template <size_t kIndex = 0>
 Result<CatalogObject> ConvertToObject(size_t variant_index, const nlohmann::json& fields) {
@@ -56,8 +108,8 @@ Result<CatalogObject> ConvertToObject(size_t variant_index, const nlohmann::json
 
 }  // namespace
 
-void PutCatalogObject(Catalog& catalog, CatalogObject object) {
-  std::visit([&](auto& fields) { catalog.Put(std::move(fields)); }, object);
+std::string FindVersion2Feature(const CatalogObject& object) {
+  return std::visit([](const auto& fields) { return FindNewFeature(fields); }, object);
 }
 
 std::string MakeCatalogKey(ObjectId id) {
@@ -82,7 +134,8 @@ Result<ObjectId> DecodeCatalogKey(std::string_view key) {
 }
 
 std::string EncodeCatalogObject(const CatalogObject& object) {
-  std::string bytes = {kFormatVersion, static_cast<char>(object.index())};
+  const char version = FindVersion2Feature(object).empty() ? 1 : kLatestCatalogFormatVersion;
+  std::string bytes = {version, static_cast<char>(object.index())};
   std::visit([&](const auto& fields) { nlohmann::json::to_cbor(fields, bytes); }, object);
   return bytes;
 }
@@ -91,7 +144,9 @@ Result<CatalogObject> DecodeCatalogObject(std::string_view bytes) {
   ByteReader reader(bytes);
   const auto version = reader.ReadBigEndian<uint8_t>();
   const auto variant_index = reader.ReadBigEndian<uint8_t>();
-  RETURN_IF_ERROR(CheckFormatVersion("catalog row", version, kFormatVersion));
+  if (version != 1) {
+    RETURN_IF_ERROR(CheckFormatVersion("catalog row", version, kLatestCatalogFormatVersion));
+  }
   try {
     return ConvertToObject(variant_index, nlohmann::json::from_cbor(reader.GetRemaining()));
   } catch (const nlohmann::json::exception& error) {

@@ -1,26 +1,23 @@
 #pragma once
 
-// Each table, sequence, role and the database definition is one row of kCatalogKeyspace.
+// Each CatalogObject is one row of kCatalogKeyspace.
 
 #include <string>
 #include <string_view>
-#include <variant>
 
 #include "base/status.h"
 #include "sql/catalog/catalog.h"
 
 namespace tallydb::sql {
 
-using CatalogObject = std::variant<DatabaseDefinition, Table, Sequence, Role>;
-
-inline constexpr ObjectId kDatabaseObjectId = 1;
-
-void PutCatalogObject(Catalog& catalog, CatalogObject object);
-
 std::string MakeCatalogKey(ObjectId id);
 Result<ObjectId> DecodeCatalogKey(std::string_view key);
 // The key of a definition of `table_id` that was replaced after the log entry `last_index`.
 std::string MakeTableHistoryKey(LogIndex last_index, ObjectId table_id);
+
+// Returns a feature of `object` that release 0.1.0 would refuse or misread, or an empty string.
+// Storing such an object needs GroupFormat::kVersion2.
+std::string FindVersion2Feature(const CatalogObject& object);
 
 // A format version byte, the variant index, and the object's fields as a CBOR map.
 std::string EncodeCatalogObject(const CatalogObject& object);

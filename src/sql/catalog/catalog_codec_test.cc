@@ -31,7 +31,7 @@ TEST(CatalogCodecTest, RefusesTruncatedRowAndUnknownVersion) {
   std::string bytes = EncodeCatalogObject(kTable);
   EXPECT_EQ(DecodeCatalogObject(bytes.substr(0, bytes.size() - 1)).GetStatus().GetCode(),
             StatusCode::kDataCorrupted);
-  bytes[0] = 2;
+  bytes[0] = 3;
   EXPECT_EQ(DecodeCatalogObject(bytes).GetStatus().GetCode(), StatusCode::kFeatureNotSupported);
 }
 

@@ -67,10 +67,8 @@ FormattedMutation RowFormatter::Format(const Mutation& mutation, bool is_undecid
     output.target = Target::kCatalog;
     Result<CatalogObject> object = DecodeCatalogObject(mutation.value);
     if (!object.IsOk()) return output;
-    static constexpr const char* kKindNames[] = {"database", "table", "sequence", "role"};
-    output.columns = {
-        {"kind", kKindNames[object->index()]},
-        {"name", std::visit([](const auto& fields) { return fields.name; }, *object)}};
+    output.columns = {{"kind", std::string(GetObjectKindName(*object))},
+                      {"name", GetObjectName(*object)}};
     if (Table* table = std::get_if<Table>(&*object)) {
       RegisterTable(std::move(*table), /*should_replace=*/!is_undecided);
     }
@@ -98,6 +96,7 @@ FormattedMutation RowFormatter::Format(const Mutation& mutation, bool is_undecid
 }
 
 void RowFormatter::RegisterTable(Table table, bool should_replace) {
+  if (!table.IsStored()) return;
   const auto shared_table = std::make_shared<const Table>(std::move(table));
   const auto register_keyspace = [&](KeyspaceId keyspace) {
     if (should_replace || !tables_.contains(keyspace)) tables_[keyspace] = shared_table;

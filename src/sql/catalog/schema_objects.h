@@ -1,7 +1,7 @@
 #pragma once
 
-// The objects of the catalog. All of them are in the schema "public". Expressions are stored as
-// SQL text with unqualified column names, and are compiled with the statement that needs them.
+// The objects of the catalog. Expressions are stored as SQL text with unqualified column names, and
+// are compiled with the statement that needs them.
 
 #include <cstdint>
 #include <map>
@@ -11,17 +11,30 @@
 #include <vector>
 
 #include "base/ids.h"
-#include "sql/types/type.h"
+#include "sql/types/user_type.h"
 
 namespace tallydb::sql {
 
-// The pg_catalog OID of a table, index, constraint, sequence or role. Object identifiers and user
+// The pg_catalog OID of an object, index or constraint. Object identifiers and user
 // keyspaces come from one counter, so neither is ever reused.
 using ObjectId = uint32_t;
 
 inline constexpr ObjectId kNoObjectId = 0;
 inline constexpr ObjectId kPublicRoleId = 0;  // The grantee PUBLIC.
 inline constexpr ObjectId kBootstrapRoleId = 10;
+inline constexpr ObjectId kDatabaseObjectId = 1;
+inline constexpr ObjectId kCatalogSchemaOid = 11;
+inline constexpr ObjectId kPublicSchemaOid = 2200;
+inline constexpr ObjectId kInformationSchemaOid = 13000;
+
+// A row type and an array type have no object of their own. Their OIDs are the identifier of their
+// table or element type with these bits set.
+inline constexpr Oid kRowTypeOidFlag = 1 << 29;
+inline constexpr Oid kArrayTypeOidFlag = 1 << 30;
+inline constexpr ObjectId kMaximumObjectId = kRowTypeOidFlag - 1;
+
+// Returns the object that defines the type with `type_oid`.
+constexpr ObjectId GetTypeObjectId(Oid type_oid) { return type_oid & kMaximumObjectId; }
 
 // A set of the kPrivilege bits.
 using PrivilegeSet = uint32_t;
@@ -34,6 +47,7 @@ inline constexpr PrivilegeSet kPrivilegeReferences = 1 << 5;
 inline constexpr PrivilegeSet kPrivilegeUsage = 1 << 6;
 inline constexpr PrivilegeSet kPrivilegeCreate = 1 << 7;
 inline constexpr PrivilegeSet kPrivilegeTrigger = 1 << 8;
+inline constexpr PrivilegeSet kPrivilegeExecute = 1 << 9;
 
 struct AccessControl {
   ObjectId owner_id = kBootstrapRoleId;
@@ -80,6 +94,7 @@ struct Index {
   // INCLUDE: part of the definition only. Entries do not store these columns.
   std::vector<int> included_column_indexes;
   std::string comment;
+  std::vector<std::string> storage_parameters;
 
   std::vector<int> ListColumnIndexes() const;
   bool HasColumn(int column_index) const;
@@ -117,6 +132,21 @@ struct ForeignKey {
   bool is_initially_deferred = false;
 };
 
+// The storage parameter row_locking.
+enum class RowLocking : uint8_t { kExclusive, kEscrow };
+
+// The values are those of pg_class.relkind. Only a kTable has rows, a keyspace and constraints.
+enum class TableKind : char { kTable = 'r', kView = 'v', kCompositeType = 'c' };
+
+// A table or view that a view reads.
+struct ViewSource {
+  ObjectId table_id = kNoObjectId;
+  // By column index, the names when the view was created; empty for a column dropped by then. The
+  // view's query resolves against these, so later renames and additions cannot change its meaning.
+  std::vector<std::string> column_names;
+  std::vector<int> used_column_indexes;
+};
+
 struct Table {
   ObjectId id = kNoObjectId;  // Constant; names the table lock.
   std::string name;
@@ -129,7 +159,15 @@ struct Table {
   std::vector<ForeignKey> foreign_keys;  // Those in which this table is the child.
   AccessControl access;
   std::string comment;
+  ObjectId schema_id = kPublicSchemaOid;  // Also that of its indexes.
+  TableKind kind = TableKind::kTable;
+  RowLocking row_locking = RowLocking::kExclusive;
+  std::vector<std::string> storage_parameters;  // pg_class.reloptions: "name=value".
+  std::string view_query;
+  std::vector<ViewSource> view_sources;
+  Type row_type;  // Not stored: Catalog::Put derives it.
 
+  bool IsStored() const { return kind == TableKind::kTable; }
   // Skips dropped columns.
   std::optional<int> FindColumn(std::string_view column_name) const;
   // Fails with kUndefinedColumn.
@@ -161,6 +199,7 @@ struct Sequence {
   int owner_column_index = 0;
   AccessControl access;
   std::string comment;
+  ObjectId schema_id = kPublicSchemaOid;
 };
 
 struct Role {
@@ -173,10 +212,38 @@ struct Role {
   std::vector<ObjectId> granted_role_ids;  // The roles whose privileges this role inherits.
 };
 
-// The one database of a replica group, with its schema "public".
+struct Schema {
+  ObjectId id = kNoObjectId;
+  std::string name;
+  AccessControl access;
+  std::string comment;
+};
+
+// An enum or a domain. A composite type is a Table.
+struct UserType {
+  ObjectId id = kNoObjectId;
+  std::string name;
+  ObjectId schema_id = kPublicSchemaOid;
+  TypeKind kind = TypeKind::kEnum;
+  std::vector<EnumLabel> labels;  // In sort order.
+  // These four define a domain. Its checks read the column "value", and are sorted by name.
+  Type base_type;
+  bool is_not_null = false;
+  std::string default_expression;
+  std::vector<CheckConstraint> checks;
+  AccessControl access;
+  std::string comment;
+  Type type;  // Not stored: Catalog::Put derives it.
+};
+
+// The one database of a replica group. It stores the schema with kPublicSchemaOid.
 struct DatabaseDefinition {
   std::string name;
   AccessControl schema_access;
+  std::string schema_comment = "standard public schema";
+  bool has_public_schema = true;
+  std::string comment;
+  ObjectId id = kDatabaseObjectId;
 };
 
 }  // namespace tallydb::sql

@@ -70,11 +70,11 @@ Result<int64_t> SequenceAllocator::AllocateValue(Transaction& caller, const Sequ
 }
 
 Result<ObjectId> SequenceAllocator::AllocateObjectId(Transaction& caller) {
-  // Larger identifiers name the locks on relation names.
+  // Larger identifiers name derived types and the locks on names.
   const Sequence object_ids{.name = "object identifiers",
                             .counter_id = kObjectCounterId,
                             .first_value = ToInteger(kFirstUserKeyspace),
-                            .maximum_value = INT32_MAX};
+                            .maximum_value = kMaximumObjectId};
   ASSIGN_OR_RETURN(const int64_t id, AllocateValue(caller, object_ids));
   return static_cast<ObjectId>(id);
 }

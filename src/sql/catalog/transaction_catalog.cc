@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "sql/catalog/search_path.h"
 #include "sql/catalog/sequence_allocator.h"
 
 namespace tallydb::sql {
@@ -10,7 +11,7 @@ namespace {
 
 // `table` can be null.
 std::set<KeyspaceId> ListKeyspaces(const Table* table, bool should_include_invalid_indexes) {
-  if (table == nullptr) return {};
+  if (table == nullptr || !table->IsStored()) return {};
   std::set<KeyspaceId> keyspaces = {table->keyspace};
   for (const Index& index : table->indexes) {
     if (index.is_valid || should_include_invalid_indexes) keyspaces.insert(index.keyspace);
@@ -27,15 +28,34 @@ bool DescribesOldRows(const Table& old_table, const Table* new_table) {
                  .in1 == old_table.columns.end();
 }
 
-ObjectId GetObjectId(const DatabaseDefinition&) { return kDatabaseObjectId; }
-ObjectId GetObjectId(const auto& object) { return object.id; }
-
 }  // namespace
 
 Status TransactionCatalog::RefreshForStatement() {
   if (transaction_.IsOnPrimary()) return RefreshCatalog();
   ASSIGN_OR_RETURN(const LogIndex version, transaction_.GetCatalogVersion());
   return catalog_ && version == committed_.version ? MakeOkStatus() : Load(ReadScope::kStatement);
+}
+
+void TransactionCatalog::ApplyNameSettings(const NameSettings& settings) {
+  constexpr size_t kMaximumOtherPathCount = 8;
+  if (!catalog_) return;
+  for (auto& [source, catalog] : other_paths_) {
+    if (!source.Matches(settings)) continue;
+    std::swap(source, path_source_);
+    return catalog.swap(catalog_);
+  }
+  if (other_paths_.size() == kMaximumOtherPathCount) ForgetSearchPaths();
+  if (path_source_.role_id != kNoObjectId) other_paths_.emplace_back(path_source_, catalog_);
+  path_source_ = {std::string(settings.search_path), settings.role_id};
+  const SearchPath path = ResolveSearchPath(*catalog_, settings.search_path, settings.role_id);
+  if (!changes_.objects.empty() && path == catalog_->GetSearchPath()) return;
+  stale_objects_.push_back(std::exchange(catalog_, catalog_->ShareWithSearchPath(path)));
+}
+
+void TransactionCatalog::ForgetSearchPaths() {
+  for (auto& [source, catalog] : other_paths_) stale_objects_.push_back(std::move(catalog));
+  other_paths_.clear();
+  path_source_.role_id = kNoObjectId;
 }
 
 Status TransactionCatalog::Load(ReadScope scope) {
@@ -62,13 +82,14 @@ Status TransactionCatalog::CheckSnapshotCoversTable(ObjectId table_id) {
 }
 
 void TransactionCatalog::Put(CatalogObject object) {
-  const ObjectId id = std::visit([](const auto& fields) { return GetObjectId(fields); }, object);
+  const ObjectId id = GetObjectId(object);
   ChangeObject(id, std::make_shared<const CatalogObject>(std::move(object)));
 }
 
 void TransactionCatalog::Remove(ObjectId id) { ChangeObject(id, nullptr); }
 
 void TransactionCatalog::ChangeObject(ObjectId id, std::shared_ptr<const CatalogObject> object) {
+  ForgetSearchPaths();
   const Relation old_relation = catalog_->FindRelation(id);
   // The catalog is modified in place unless it is committed or a plan refers to it.
   if (changes_.objects.empty() || catalog_.use_count() > 1) {
@@ -76,9 +97,9 @@ void TransactionCatalog::ChangeObject(ObjectId id, std::shared_ptr<const Catalog
     catalog_ = std::make_shared<Catalog>(*catalog_);
   }
   auto& catalog = const_cast<Catalog&>(*catalog_);
-  stale_objects_.push_back(catalog.ShareObject(id));
   catalog.Remove(id);
-  if (object) PutCatalogObject(catalog, *object);
+  if (object) catalog.Put(*object);
+  std::ranges::move(catalog.TakeReplacedObjects(), std::back_inserter(stale_objects_));
   changes_.objects[id] = std::move(object);
   std::ranges::set_difference(ListKeyspaces(old_relation.table, true),
                               ListKeyspaces(catalog_->FindTable(id), true),
@@ -97,6 +118,7 @@ void TransactionCatalog::RestoreChanges(const Changes& changes) {
 }
 
 void TransactionCatalog::MergeChanges() {
+  ForgetSearchPaths();
   if (catalog_) stale_objects_.push_back(std::move(catalog_));
   catalog_ = committed_.catalog;
   if (changes_.objects.empty()) return;
@@ -104,8 +126,9 @@ void TransactionCatalog::MergeChanges() {
   // Removing first keeps the name index right when objects have exchanged names.
   for (const auto& [id, object] : changes_.objects) merged->Remove(id);
   for (const auto& [id, object] : changes_.objects) {
-    if (object) PutCatalogObject(*merged, *object);
+    if (object) merged->Put(*object);
   }
+  merged->TakeReplacedObjects();
   catalog_ = std::move(merged);
 }
 

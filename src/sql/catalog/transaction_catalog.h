@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <vector>
@@ -22,13 +23,32 @@ class TransactionCatalog {
     bool operator==(const Changes&) const = default;
   };
 
-  TransactionCatalog(CatalogCache& cache, Transaction& transaction)
-      : cache_(cache), transaction_(transaction) {}
+  // What the session's search path is resolved from.
+  struct NameSettings {
+    std::string_view search_path;
+    ObjectId role_id;
+  };
+
+  TransactionCatalog(
+      CatalogCache& cache, Transaction& transaction,
+      std::function<NameSettings()> get_name_settings =
+          [] {
+            return NameSettings{kPublicSchemaName, kBootstrapRoleId};
+          })
+      : cache_(cache),
+        transaction_(transaction),
+        get_name_settings_(std::move(get_name_settings)) {}
 
   // Requires an earlier RefreshCatalog. References to the Catalog and to its objects stay valid,
   // although they can become stale, until ReleaseStaleObjects. Put and Remove invalidate its
-  // iterators.
-  const std::shared_ptr<const Catalog>& Get() const { return catalog_; }
+  // iterators. The catalog has the search path of the current NameSettings, and sessions with equal
+  // versions and paths get the same pointer.
+  const std::shared_ptr<const Catalog>& Get() {
+    const NameSettings settings = get_name_settings_();
+    if (!path_source_.Matches(settings)) [[unlikely]]
+      ApplyNameSettings(settings);
+    return catalog_;
+  }
   void ReleaseStaleObjects() { stale_objects_.clear(); }
 
   // Moves to the newest committed version. Call it again after each wait for a table lock.
@@ -58,16 +78,31 @@ class TransactionCatalog {
   }
 
  private:
+  struct PathSource {
+    std::string search_path;
+    ObjectId role_id = kNoObjectId;  // No role if the path must be resolved again.
+
+    bool Matches(const NameSettings& settings) const {
+      return role_id == settings.role_id && search_path == settings.search_path;
+    }
+  };
+
+  void ApplyNameSettings(const NameSettings& settings);
+  void ForgetSearchPaths();
   Status Load(ReadScope scope);
   void ChangeObject(ObjectId id, std::shared_ptr<const CatalogObject> object);
   void MergeChanges();
 
   CatalogCache& cache_;
   Transaction& transaction_;
+  const std::function<NameSettings()> get_name_settings_;
   CatalogVersion committed_;
   CatalogVersion snapshot_;  // The last one that CheckSnapshotCoversTable needed.
   Changes changes_;
   std::shared_ptr<const Catalog> catalog_;
+  PathSource path_source_;  // Of `catalog_`.
+  // The same objects with recent other paths, between which a function with a SET clause switches.
+  std::vector<std::pair<PathSource, std::shared_ptr<const Catalog>>> other_paths_;
   std::vector<std::shared_ptr<const void>> stale_objects_;
 };
 

@@ -17,7 +17,7 @@ Status SetComment(SchemaEditor& editor, const PgQuery__CommentStmt& statement) {
     return {StatusCode::kSyntaxError, "column name must be qualified"};
   ASSIGN_OR_RETURN(
       const Relation relation,
-      editor.LockRelation(RelationName::FromParts(name.first(name.size() - (is_column ? 1 : 0))),
+      editor.LockRelation(QualifiedName::FromParts(name.first(name.size() - (is_column ? 1 : 0))),
                           request));
   if (relation.sequence != nullptr) {
     Sequence sequence = *relation.sequence;

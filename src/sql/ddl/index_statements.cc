@@ -1,6 +1,7 @@
 #include "sql/ddl/index_statements.h"
 
 #include "sql/analyzer/schema_expressions.h"
+#include "sql/ddl/storage_parameters.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/executor/table_operations.h"
@@ -18,10 +19,12 @@ Result<Index> MakeIndex(const Table& table, const PgQuery__IndexStmt& statement,
   }
   if (statement.nulls_not_distinct) return MakeUnsupportedError("NULLS NOT DISTINCT");
   if (*statement.table_space != '\0') return MakeUnsupportedError("TABLESPACE");
-  RETURN_IF_ERROR(CheckStorageOptions(PARSE_LIST(statement, options)));
+
   Index index{.name = statement.idxname,
               .is_unique = statement.unique != 0,
               .is_valid = !statement.concurrent};
+  RETURN_IF_ERROR(SetStorageParameters(RelationKind::kIndex, PARSE_LIST(statement, options),
+                                       index.storage_parameters));
   for (const ParseNode* node : PARSE_LIST(statement, index_params)) {
     const PgQuery__IndexElem& element = *node->index_elem;
     if (element.expr != nullptr) return MakeUnsupportedError("an index on an expression");
@@ -105,12 +108,13 @@ Status DropInvalidIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_
 
 Status CreateIndex(SchemaEditor& editor, const PgQuery__IndexStmt& statement) {
   ASSIGN_OR_RETURN(const Relation relation,
-                   editor.LockRelation(RelationName::FromRangeVariable(*statement.relation),
+                   editor.LockRelation(QualifiedName::FromRangeVariable(*statement.relation),
                                        {.lock_mode = TableLockMode::kShareRowExclusive}));
   ASSIGN_OR_RETURN(Index index,
                    MakeIndex(*relation.table, statement, editor.GetEvaluationContext()));
   const ObjectId table_id = relation.table->id;
-  if (statement.if_not_exists && editor.GetCatalog().FindRelation(index.name).Exists()) {
+  if (statement.if_not_exists &&
+      editor.GetCatalog().FindRelation(relation.table->schema_id, index.name).Exists()) {
     editor.SendNotice(fmt::format("relation \"{}\" already exists, skipping", index.name),
                       StatusCode::kDuplicateTable);
     return MakeOkStatus();
@@ -128,7 +132,7 @@ Status CreateIndex(SchemaEditor& editor, const PgQuery__IndexStmt& statement) {
 Status DropIndexes(SchemaEditor& editor, const PgQuery__DropStmt& statement) {
   for (const ParseNode* name : PARSE_LIST(statement, objects)) {
     ASSIGN_OR_RETURN(const Relation relation,
-                     editor.LockRelation(RelationName::FromParts(PARSE_LIST(*name->list, items)),
+                     editor.LockRelation(QualifiedName::FromParts(PARSE_LIST(*name->list, items)),
                                          {.kind = RelationKind::kIndex,
                                           .is_missing_ok = statement.missing_ok != 0,
                                           .missing_code = StatusCode::kUndefinedObject}));

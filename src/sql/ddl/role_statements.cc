@@ -123,7 +123,7 @@ Status PutWithGrants(SchemaEditor& editor, const PgQuery__GrantStmt& statement, 
 }
 
 Status ChangeRelationPrivileges(SchemaEditor& editor, const PgQuery__GrantStmt& statement,
-                                RelationName name) {
+                                QualifiedName name) {
   RelationRequest request{.kind = std::nullopt, .lock_mode = TableLockMode::kShareUpdateExclusive};
   if (statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE) {
     request.kind = RelationKind::kSequence;
@@ -267,10 +267,10 @@ Status ChangePrivileges(SchemaEditor& editor, const PgQuery__GrantStmt& statemen
   if (!is_for_tables && statement.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE) {
     return MakeUnsupportedError("a privilege on an object other than a table, sequence or schema");
   }
-  std::vector<RelationName> names;
+  std::vector<QualifiedName> names;
   if (statement.targtype == PG_QUERY__GRANT_TARGET_TYPE__ACL_TARGET_OBJECT) {
     for (const ParseNode* node : PARSE_LIST(statement, objects)) {
-      names.push_back(RelationName::FromRangeVariable(*node->range_var));
+      names.push_back(QualifiedName::FromRangeVariable(*node->range_var));
     }
   } else {
     RETURN_IF_ERROR(CheckSchemaNames(statement));
@@ -280,7 +280,7 @@ Status ChangePrivileges(SchemaEditor& editor, const PgQuery__GrantStmt& statemen
     const Catalog& catalog = editor.GetCatalog();
     is_for_tables ? add_names(catalog.GetTables()) : add_names(catalog.GetSequences());
   }
-  for (const RelationName& name : names) {
+  for (const QualifiedName& name : names) {
     RETURN_IF_ERROR(ChangeRelationPrivileges(editor, statement, name));
   }
   return MakeOkStatus();

@@ -4,6 +4,7 @@
 
 #include "base/fiber.h"
 #include "sql/types/strings.h"
+#include "transaction/transaction_manager.h"
 
 namespace tallydb::sql {
 namespace {
@@ -13,13 +14,9 @@ constexpr size_t kMaximumIdentifierSizeBytes = 63;
 constexpr uint32_t kRolesLockId = 2;
 constexpr uint32_t kNameLockFlag = 1U << 31;
 
-RelationKind GetKind(const Relation& relation) {
-  if (relation.sequence != nullptr) return RelationKind::kSequence;
-  return relation.index != nullptr ? RelationKind::kIndex : RelationKind::kTable;
-}
-
 std::string_view GetKindName(RelationKind kind) {
-  static constexpr std::string_view kNames[] = {"table", "index", "sequence"};
+  static constexpr std::string_view kNames[] = {"table", "index", "sequence", "view",
+                                                "composite type"};
   return kNames[static_cast<size_t>(kind)];
 }
 
@@ -31,15 +28,50 @@ Status MakeDuplicateError(std::string_view name) {
   return MakeError(StatusCode::kDuplicateTable, "relation \"{}\" already exists", name);
 }
 
-Status MakeUnknownSchemaError(std::string_view schema) {
-  return MakeError(StatusCode::kInvalidSchemaName, "schema \"{}\" does not exist", schema);
-}
-
 }  // namespace
 
-RelationName RelationName::FromParts(ParseNodeList parts) {
-  return {parts.size() > 1 ? GetStringValue(*parts[parts.size() - 2]) : "",
-          GetStringValue(*parts.back())};
+RelationKind GetRelationKind(const Relation& relation) {
+  if (relation.sequence != nullptr) return RelationKind::kSequence;
+  if (relation.index != nullptr) return RelationKind::kIndex;
+  if (relation.table->IsStored()) return RelationKind::kTable;
+  return relation.table->kind == TableKind::kView ? RelationKind::kView
+                                                  : RelationKind::kCompositeType;
+}
+
+void SchemaEditor::Put(CatalogObject object) {
+  if (const Schema* schema = std::get_if<Schema>(&object);
+      schema && schema->id == kPublicSchemaOid) {
+    DatabaseDefinition database = GetCatalog().GetDatabase();
+    database.has_public_schema = true;
+    database.schema_access = schema->access;
+    database.schema_comment = schema->comment;
+    object = std::move(database);
+  }
+  const ObjectId id = GetObjectId(object);
+  old_objects_.try_emplace(id, GetCatalog().FindObject(id));
+  inputs_.catalog.Put(std::move(object));
+}
+
+void SchemaEditor::Remove(ObjectId id) {
+  if (id != kPublicSchemaOid) return inputs_.catalog.Remove(id);
+  DatabaseDefinition database = GetCatalog().GetDatabase();
+  database.has_public_schema = false;
+  Put(std::move(database));
+}
+
+GroupFormat SchemaEditor::GetGroupFormat() const {
+  return GetTransaction().GetManager().GetGroupFormat();
+}
+
+Status SchemaEditor::FinishStatement() {
+  for (const auto& [id, old_object] : std::exchange(old_objects_, {})) {
+    const CatalogObject* object = GetCatalog().FindObject(id);
+    if (object == nullptr) continue;
+    if (const std::string feature = FindVersion2Feature(*object); !feature.empty()) {
+      RETURN_IF_ERROR(RequireGroupFormat(GetGroupFormat(), GroupFormat::kVersion2, feature));
+    }
+  }
+  return MakeOkStatus();
 }
 
 void SchemaEditor::SendNotice(std::string message, StatusCode code) {
@@ -61,22 +93,26 @@ Status SchemaEditor::LockObject(ObjectId id, TableLockMode mode, WaitPolicy wait
   return inputs_.catalog.RefreshCatalog();
 }
 
-Result<Relation> SchemaEditor::LockRelation(RelationName name, const RelationRequest& request) {
+Result<Relation> SchemaEditor::LockRelation(QualifiedName name, const RelationRequest& request) {
   for (ObjectId locked_id = kNoObjectId;;) {
-    const Relation relation =
-        IsPublicSchema(name.schema) ? GetCatalog().FindRelation(name.name) : Relation{};
-    if (!relation.Exists()) {
-      const std::string message =
-          fmt::format("{} \"{}\" does not exist",
-                      request.kind ? GetKindName(*request.kind) : "relation", name.name);
-      if (request.is_missing_ok) {
-        SendNotice(message + ", skipping");
-        return relation;
-      }
-      if (!IsPublicSchema(name.schema)) return MakeUnknownSchemaError(name.schema);
-      return Status(request.missing_code, message);
+    Result<Relation> found = LookUpRelation(GetCatalog(), name);
+    const bool is_missing = found.IsOk()
+                                ? !found->Exists()
+                                : found.GetStatus().GetCode() == StatusCode::kInvalidSchemaName;
+    if (found.IsOk() && is_missing) {
+      found = MakeError(request.missing_code, "{} \"{}\" does not exist",
+                        request.kind ? GetKindName(*request.kind) : "relation", name.name);
     }
-    if (request.kind && GetKind(relation) != *request.kind) {
+    if (is_missing && request.is_missing_ok) {
+      SendNotice(fmt::format("{}, skipping", found.GetStatus().GetMessage()));
+      return Relation{};
+    }
+    ASSIGN_OR_RETURN(const Relation relation, std::move(found));
+    if (relation.system_table != nullptr) {
+      return MakeError(StatusCode::kFeatureNotSupported,
+                       "system relation \"{}\" supports only SELECT", name.name);
+    }
+    if (request.kind && GetRelationKind(relation) != *request.kind) {
       return MakeError(StatusCode::kWrongObjectType, "\"{}\" is not a{} {}", name.name,
                        request.kind == RelationKind::kIndex ? "n" : "", GetKindName(*request.kind));
     }
@@ -115,29 +151,53 @@ Result<ObjectId> SchemaEditor::ResolveRole(const PgQuery__RoleSpec& role) {
   return resolved_role->id;
 }
 
-Result<bool> SchemaEditor::BeginCreate(const PgQuery__RangeVar& variable, bool is_existing_ok) {
+Result<ObjectId> SchemaEditor::ResolveCreationSchema(const QualifiedName& name) {
+  for (ObjectId locked_id = kNoObjectId;;) {
+    ASSIGN_OR_RETURN(const Schema* schema, FindCreationSchema(GetCatalog(), name));
+    if (IsSystemSchema(schema->id) ||
+        (GetCatalog().GetPrivileges(GetRoleId(), schema->access) & kPrivilegeCreate) == 0) {
+      return MakeError(StatusCode::kInsufficientPrivilege, "permission denied for schema {}",
+                       schema->name);
+    }
+    if (std::exchange(locked_id, schema->id) == schema->id) return locked_id;
+    RETURN_IF_ERROR(LockObject(locked_id, TableLockMode::kAccessShare));
+  }
+}
+
+Result<ObjectId> SchemaEditor::BeginCreate(const PgQuery__RangeVar& variable, bool is_existing_ok) {
   if (*variable.relpersistence == 't' || *variable.relpersistence == 'u') {
     return MakeUnsupportedError("a TEMPORARY or UNLOGGED relation");
   }
-  if (!IsPublicSchema(variable.schemaname)) return MakeUnknownSchemaError(variable.schemaname);
-  const Catalog& catalog = GetCatalog();
-  if ((catalog.GetPrivileges(GetRoleId(), catalog.GetDatabase().schema_access) &
-       kPrivilegeCreate) == 0) {
-    return Status(StatusCode::kInsufficientPrivilege, "permission denied for schema public");
-  }
-  Status status = ReserveName(variable.relname);
-  if (status.IsOk()) return true;
+  ASSIGN_OR_RETURN(const ObjectId schema_id,
+                   ResolveCreationSchema(QualifiedName::FromRangeVariable(variable)));
+  Status status = ReserveName(schema_id, variable.relname);
+  if (status.IsOk()) return schema_id;
   if (!is_existing_ok || status.GetCode() != StatusCode::kDuplicateTable) return status;
   SendNotice(fmt::format("{}, skipping", status.GetMessage()), status.GetCode());
-  return false;
+  return kNoObjectId;
 }
 
-Status SchemaEditor::ReserveName(std::string_view name) {
-  if (GetCatalog().FindRelation(name).Exists()) return MakeDuplicateError(name);
+Status SchemaEditor::LockName(ObjectId schema_id, std::string_view name) {
   // Prepared transactions store their locks, so the hash function must never change.
-  RETURN_IF_ERROR(
-      LockObject(XXH32(name.data(), name.size(), 0) | kNameLockFlag, TableLockMode::kExclusive));
-  return GetCatalog().FindRelation(name).Exists() ? MakeDuplicateError(name) : MakeOkStatus();
+  const uint32_t seed = schema_id ^ kPublicSchemaOid;
+  return LockObject(XXH32(name.data(), name.size(), seed) | kNameLockFlag,
+                    TableLockMode::kExclusive);
+}
+
+Status SchemaEditor::ReserveName(ObjectId schema_id, std::string_view name) {
+  const auto is_taken = [&] { return GetCatalog().FindRelation(schema_id, name).Exists(); };
+  if (!is_taken()) RETURN_IF_ERROR(LockName(schema_id, name));
+  return is_taken() ? MakeDuplicateError(name) : MakeOkStatus();
+}
+
+Status SchemaEditor::ReserveTypeName(ObjectId schema_id, std::string_view name) {
+  const auto is_taken = [&] {
+    return GetCatalog().FindUserType(schema_id, name) != nullptr ||
+           GetCatalog().FindRelation(schema_id, name).IsTable();
+  };
+  if (!is_taken()) RETURN_IF_ERROR(LockName(schema_id, name));
+  if (!is_taken()) return MakeOkStatus();
+  return MakeError(StatusCode::kDuplicateObject, "type \"{}\" already exists", name);
 }
 
 Result<std::string> SchemaEditor::ReserveGeneratedName(const Table& table,
@@ -146,7 +206,7 @@ Result<std::string> SchemaEditor::ReserveGeneratedName(const Table& table,
   for (int attempt = 0;; ++attempt) {
     std::string name = MakeObjectName(table.name, column_names, label, attempt);
     if (table.HasConstraint(name)) continue;
-    Status status = ReserveName(name);
+    Status status = ReserveName(table.schema_id, name);
     if (status.IsOk()) return name;
     if (status.GetCode() != StatusCode::kDuplicateTable) return status;
   }

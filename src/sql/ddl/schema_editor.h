@@ -2,13 +2,16 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <map>
 #include <string>
 #include <string_view>
 
+#include "base/group_format.h"
 #include "sql/catalog/sequence_allocator.h"
 #include "sql/catalog/transaction_catalog.h"
 #include "sql/executor/execution_environment.h"
 #include "sql/parser/parser.h"
+#include "sql/system/name_resolver.h"
 
 namespace tallydb::sql {
 
@@ -18,18 +21,9 @@ inline constexpr PrivilegeSet kAllTablePrivileges =
 inline constexpr PrivilegeSet kAllSequencePrivileges =
     kPrivilegeSelect | kPrivilegeUpdate | kPrivilegeUsage;
 
-enum class RelationKind : uint8_t { kTable, kIndex, kSequence };
+enum class RelationKind : uint8_t { kTable, kIndex, kSequence, kView, kCompositeType };
 
-struct RelationName {
-  std::string_view schema;  // Can be empty.
-  std::string_view name;
-
-  static RelationName FromRangeVariable(const PgQuery__RangeVar& variable) {
-    return {variable.schemaname, variable.relname};
-  }
-  // `parts` is a non-empty dotted name.
-  static RelationName FromParts(ParseNodeList parts);
-};
+RelationKind GetRelationKind(const Relation& relation);
 
 struct RelationRequest {
   std::optional<RelationKind> kind = RelationKind::kTable;  // Any kind if missing.
@@ -65,31 +59,42 @@ class SchemaEditor {
   SequenceAllocator& GetSequenceAllocator() const { return inputs_.sequence_allocator; }
   ObjectId GetRoleId() const { return inputs_.role_id; }
   Status RestartTransaction(bool should_commit) {
+    if (should_commit) RETURN_IF_ERROR(FinishStatement());
+    old_objects_.clear();
     return inputs_.restart_transaction(should_commit);
   }
   void SendNotice(std::string message, StatusCode code = StatusCode::kSuccessfulCompletion);
 
-  void Put(CatalogObject object) { inputs_.catalog.Put(std::move(object)); }
-  void Remove(ObjectId id) { inputs_.catalog.Remove(id); }
+  void Put(CatalogObject object);
+  void Remove(ObjectId id);
+  // Call after the last change. Checks that the group's format can store the changed objects.
+  Status FinishStatement();
+  GroupFormat GetGroupFormat() const;
   Result<ObjectId> AllocateId();
   Result<KeyspaceId> AllocateKeyspace();
 
-  // `id` is that of a table or sequence, or kDatabaseObjectId.
+  // `id` is that of a CatalogObject.
   Status LockObject(ObjectId id, TableLockMode mode, WaitPolicy wait_policy = WaitPolicy::kWait);
   // Resolves `name`, checks the permission, and locks the relation (for an index, its table). If
   // request.is_missing_ok, sends a notice and returns an empty Relation for an unknown name.
-  Result<Relation> LockRelation(RelationName name, const RelationRequest& request);
+  Result<Relation> LockRelation(QualifiedName name, const RelationRequest& request);
   // kAccessShare keeps roles from being dropped, kShareUpdateExclusive allows changes to them, and
   // kAccessExclusive allows DROP ROLE.
   Status LockRoles(TableLockMode mode);
   // Returns kPublicRoleId for PUBLIC.
   Result<ObjectId> ResolveRole(const PgQuery__RoleSpec& role);
 
-  // Checks that the role can create `variable`, and reserves its name. Returns false, after a
-  // notice, if the relation exists and `is_existing_ok`.
-  Result<bool> BeginCreate(const PgQuery__RangeVar& variable, bool is_existing_ok);
-  // Keeps other transactions from taking the relation name. Fails with kDuplicateTable.
-  Status ReserveName(std::string_view name);
+  // Returns the schema of a new object with `name`, after checking the CREATE privilege.
+  Result<ObjectId> ResolveCreationSchema(const QualifiedName& name);
+  // Checks that the role can create `variable`, reserves its name and returns its schema. Returns
+  // kNoObjectId, after a notice, if the relation exists and `is_existing_ok`.
+  Result<ObjectId> BeginCreate(const PgQuery__RangeVar& variable, bool is_existing_ok);
+  // Keeps other transactions from taking the name. `schema_id` is kNoObjectId for that of a schema.
+  Status LockName(ObjectId schema_id, std::string_view name);
+  // Locks a relation name. Fails with kDuplicateTable.
+  Status ReserveName(ObjectId schema_id, std::string_view name);
+  // Locks the name of a type or of a table's row type. Fails with kDuplicateObject.
+  Status ReserveTypeName(ObjectId schema_id, std::string_view name);
   // Reserves "<table>_<columns>_<label>" or, if a relation or a constraint of `table` has that
   // name, appends a number.
   Result<std::string> ReserveGeneratedName(const Table& table, std::string_view column_names,
@@ -101,6 +106,8 @@ class SchemaEditor {
   Status CheckPermission(const Relation& relation, const RelationRequest& request) const;
 
   const Inputs inputs_;
+  // The objects that the statement has changed, as they were before it; null for a new one.
+  std::map<ObjectId, const CatalogObject*> old_objects_;
 };
 
 // Joins the non-empty parts with underscores, shortening the first two to fit an identifier. An

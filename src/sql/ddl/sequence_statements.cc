@@ -71,7 +71,8 @@ Status CheckSequence(const Sequence& sequence) {
 }
 
 // Applies every option that sets a field. A new sequence gets defaults for the absent ones.
-Status ApplyOptions(Sequence& sequence, const OptionMap& options, bool is_new) {
+Status ApplyOptions(const Catalog& catalog, Sequence& sequence, const OptionMap& options,
+                    bool is_new) {
   const auto apply = [&](std::string_view name, int64_t& field, int64_t default_value) -> Status {
     const auto entry = options.find(name);
     if (entry != options.end() && entry->second->arg != nullptr) {
@@ -82,7 +83,7 @@ Status ApplyOptions(Sequence& sequence, const OptionMap& options, bool is_new) {
     return MakeOkStatus();
   };
   if (options.contains("as")) {
-    ASSIGN_OR_RETURN(const Type type, ResolveTypeNode(*options.at("as")->arg->type_name));
+    ASSIGN_OR_RETURN(const Type type, ResolveTypeNode(catalog, *options.at("as")->arg->type_name));
     RETURN_IF_ERROR(SetType(sequence, type));
   }
   if (options.contains("cycle")) {
@@ -118,7 +119,7 @@ Status ApplyOwnedBy(SchemaEditor& editor, Sequence& sequence, const OptionMap& o
         .WithHint("Specify OWNED BY table.column or OWNED BY NONE.");
   }
   ASSIGN_OR_RETURN(const Relation owner,
-                   editor.LockRelation(RelationName::FromParts(parts.first(parts.size() - 1)),
+                   editor.LockRelation(QualifiedName::FromParts(parts.first(parts.size() - 1)),
                                        {.lock_mode = TableLockMode::kAccessShare}));
   ASSIGN_OR_RETURN(sequence.owner_column_index,
                    owner.table->ResolveColumn(GetStringValue(*parts.back())));
@@ -127,7 +128,7 @@ Status ApplyOwnedBy(SchemaEditor& editor, Sequence& sequence, const OptionMap& o
 }
 
 Status AddSequence(SchemaEditor& editor, Sequence sequence, const OptionMap& options) {
-  RETURN_IF_ERROR(ApplyOptions(sequence, options, /*is_new=*/true));
+  RETURN_IF_ERROR(ApplyOptions(editor.GetCatalog(), sequence, options, /*is_new=*/true));
   RETURN_IF_ERROR(ApplyOwnedBy(editor, sequence, options));
   ASSIGN_OR_RETURN(sequence.id, editor.AllocateId());
   sequence.counter_id = sequence.id;
@@ -196,21 +197,22 @@ Status UpdateDependentDefaults(
 }  // namespace
 
 Status CreateSequence(SchemaEditor& editor, const PgQuery__CreateSeqStmt& statement) {
-  ASSIGN_OR_RETURN(const bool is_new,
+  ASSIGN_OR_RETURN(const ObjectId schema_id,
                    editor.BeginCreate(*statement.sequence, statement.if_not_exists));
-  if (!is_new) return MakeOkStatus();
+  if (schema_id == kNoObjectId) return MakeOkStatus();
   ASSIGN_OR_RETURN(const OptionMap options, MakeOptionMap(PARSE_LIST(statement, options)));
   if (options.contains("sequence_name")) {
     return {StatusCode::kSyntaxError, "invalid sequence option SEQUENCE NAME"};
   }
-  Sequence sequence{.name = statement.sequence->relname, .type = {TypeId::kInt8}};
+  Sequence sequence{
+      .name = statement.sequence->relname, .type = {TypeId::kInt8}, .schema_id = schema_id};
   ASSIGN_OR_RETURN(sequence.access, editor.MakeOwnerAccess(kAllSequencePrivileges));
   return AddSequence(editor, std::move(sequence), options);
 }
 
 Status AlterSequence(SchemaEditor& editor, const PgQuery__AlterSeqStmt& statement) {
   ASSIGN_OR_RETURN(const Relation relation,
-                   editor.LockRelation(RelationName::FromRangeVariable(*statement.sequence),
+                   editor.LockRelation(QualifiedName::FromRangeVariable(*statement.sequence),
                                        {.kind = RelationKind::kSequence,
                                         .is_missing_ok = statement.missing_ok != 0}));
   if (!relation.Exists()) return MakeOkStatus();
@@ -220,7 +222,7 @@ Status AlterSequence(SchemaEditor& editor, const PgQuery__AlterSeqStmt& statemen
 Status DropSequences(SchemaEditor& editor, const PgQuery__DropStmt& statement) {
   for (const ParseNode* name : PARSE_LIST(statement, objects)) {
     ASSIGN_OR_RETURN(const Relation relation,
-                     editor.LockRelation(RelationName::FromParts(PARSE_LIST(*name->list, items)),
+                     editor.LockRelation(QualifiedName::FromParts(PARSE_LIST(*name->list, items)),
                                          {.kind = RelationKind::kSequence,
                                           .is_missing_ok = statement.missing_ok != 0}));
     if (!relation.Exists()) continue;
@@ -244,11 +246,12 @@ Result<std::string> CreateColumnSequence(SchemaEditor& editor, const Table& tabl
   Sequence sequence{.type = column.type,
                     .owner_table_id = table.id,
                     .owner_column_index = column_index,
-                    .access = {owner_id, {{owner_id, kAllSequencePrivileges}}}};
+                    .access = {owner_id, {{owner_id, kAllSequencePrivileges}}},
+                    .schema_id = table.schema_id};
   if (options.contains("sequence_name")) {
     sequence.name =
-        RelationName::FromParts(PARSE_LIST(*options.at("sequence_name")->arg->list, items)).name;
-    RETURN_IF_ERROR(editor.ReserveName(sequence.name));
+        QualifiedName::FromParts(PARSE_LIST(*options.at("sequence_name")->arg->list, items)).name;
+    RETURN_IF_ERROR(editor.ReserveName(sequence.schema_id, sequence.name));
   } else {
     ASSIGN_OR_RETURN(sequence.name, editor.ReserveGeneratedName(table, column.name, "seq"));
   }
@@ -300,7 +303,7 @@ Status ChangeSequenceOptions(SchemaEditor& editor, Sequence sequence, ParseNodeL
   if (options.contains("sequence_name")) {
     return {StatusCode::kSyntaxError, "invalid sequence option SEQUENCE NAME"};
   }
-  RETURN_IF_ERROR(ApplyOptions(sequence, options, /*is_new=*/false));
+  RETURN_IF_ERROR(ApplyOptions(editor.GetCatalog(), sequence, options, /*is_new=*/false));
   RETURN_IF_ERROR(ApplyOwnedBy(editor, sequence, options));
   return PutWithNewCounter(editor, std::move(sequence), !options.contains("restart"));
 }
@@ -317,7 +320,7 @@ Status RestartSequence(SchemaEditor& editor, Sequence sequence) {
 }
 
 Status RenameSequence(SchemaEditor& editor, Sequence sequence, std::string_view new_name) {
-  RETURN_IF_ERROR(editor.ReserveName(new_name));
+  RETURN_IF_ERROR(editor.ReserveName(sequence.schema_id, new_name));
   RETURN_IF_ERROR(UpdateDependentDefaults(
       editor, sequence, [&](const Table&, Column& column, StoredExpression& expression) -> Status {
         expression.RenameSequence(editor.GetCatalog(), sequence.id, new_name);

@@ -4,6 +4,7 @@
 
 #include "sql/analyzer/schema_expressions.h"
 #include "sql/ddl/sequence_statements.h"
+#include "sql/ddl/storage_parameters.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/executor/table_operations.h"
@@ -32,12 +33,12 @@ std::optional<TypeId> FindSerialType(const PgQuery__TypeName& type_name) {
   return std::nullopt;
 }
 
-Result<Type> ResolveColumnType(const PgQuery__ColumnDef& definition) {
+Result<Type> ResolveColumnType(const Catalog& catalog, const PgQuery__ColumnDef& definition) {
   if (definition.coll_clause != nullptr) {
     RETURN_IF_ERROR(CheckCollation(PARSE_LIST(*definition.coll_clause, collname)));
   }
   if (*definition.compression != '\0') return MakeUnsupportedError("column COMPRESSION");
-  ASSIGN_OR_RETURN(const Type type, ResolveTypeNode(*definition.type_name));
+  ASSIGN_OR_RETURN(const Type type, ResolveTypeNode(catalog, *definition.type_name));
   const TypeId element = GetElementType(type.id);
   if (element == TypeId::kUnknown || element == TypeId::kVoid || element == TypeId::kRecord) {
     return MakeError(StatusCode::kInvalidTableDefinition, "column has pseudo-type {}",
@@ -125,9 +126,10 @@ bool IsWideningConversion(Type old_type, Type new_type) {
 
 // Returns the expression that converts the stored values, or an empty string if they need no
 // change.
-Result<std::string> ChangeColumnType(Column& column, const PgQuery__ColumnDef& definition) {
+Result<std::string> ChangeColumnType(const Catalog& catalog, Column& column,
+                                     const PgQuery__ColumnDef& definition) {
   const Type old_type = column.type;
-  ASSIGN_OR_RETURN(column.type, ResolveColumnType(definition));
+  ASSIGN_OR_RETURN(column.type, ResolveColumnType(catalog, definition));
   if (definition.raw_default != nullptr) return StoredExpression(*definition.raw_default).Format();
   if (!CanCast(old_type.id, column.type.id, CastContext::kAssignment)) {
     return MakeError(StatusCode::kDatatypeMismatch,
@@ -139,7 +141,8 @@ Result<std::string> ChangeColumnType(Column& column, const PgQuery__ColumnDef& d
 }
 
 // Checks that the default, constraints and indexes are still valid after a column's type changed.
-Status CheckDefinitionsAcceptType(const Table& table, int column_index) {
+Status CheckDefinitionsAcceptType(const Table& table, int column_index,
+                                  const EvaluationContext& context) {
   const auto check_analysis = [](const Result<SchemaExpressionProperties>& properties) {
     if (!properties.IsOk() || properties->resolved_literals.empty()) return properties.GetStatus();
     return MakeUnsupportedError(
@@ -148,11 +151,11 @@ Status CheckDefinitionsAcceptType(const Table& table, int column_index) {
   const Column& column = table.columns[column_index];
   if (!column.default_expression.empty()) {
     ASSIGN_OR_RETURN(const auto expression, StoredExpression::Parse(column.default_expression));
-    RETURN_IF_ERROR(check_analysis(AnalyzeColumnDefault(expression.GetNode(), column, {})));
+    RETURN_IF_ERROR(check_analysis(AnalyzeColumnDefault(expression.GetNode(), column, context)));
   }
   for (const CheckConstraint& check : table.checks) {
     ASSIGN_OR_RETURN(const auto expression, StoredExpression::Parse(check.expression));
-    RETURN_IF_ERROR(check_analysis(AnalyzeCheckConstraint(expression.GetNode(), table, {})));
+    RETURN_IF_ERROR(check_analysis(AnalyzeCheckConstraint(expression.GetNode(), table, context)));
   }
   for (const Index* index : table.ListIndexes()) {
     if (index->HasColumn(column_index) && !IsComparableType(column.type.id)) {
@@ -161,7 +164,7 @@ Status CheckDefinitionsAcceptType(const Table& table, int column_index) {
     }
     if (index->predicate.empty()) continue;
     ASSIGN_OR_RETURN(const auto expression, StoredExpression::Parse(index->predicate));
-    RETURN_IF_ERROR(check_analysis(AnalyzeIndexPredicate(expression.GetNode(), table, {})));
+    RETURN_IF_ERROR(check_analysis(AnalyzeIndexPredicate(expression.GetNode(), table, context)));
   }
   return MakeOkStatus();
 }
@@ -180,7 +183,8 @@ Status TableEditor::AddColumn(const PgQuery__ColumnDef& definition) {
   const int column_index = table.columns.size();
   Column& column = table.columns.emplace_back(Column{.name = definition.colname});
   const std::optional<TypeId> serial_type = FindSerialType(*definition.type_name);
-  ASSIGN_OR_RETURN(column.type, serial_type ? Type{*serial_type} : ResolveColumnType(definition));
+  ASSIGN_OR_RETURN(column.type, serial_type ? Type{*serial_type}
+                                            : ResolveColumnType(editor_.GetCatalog(), definition));
   ASSIGN_OR_RETURN(const ColumnProperties properties,
                    ReadColumnProperties(definition, serial_type.has_value()));
   column.is_not_null = properties.is_not_null.value_or(false);
@@ -218,7 +222,7 @@ Status TableEditor::AddColumn(const PgQuery__ColumnDef& definition) {
 
 Status TableEditor::CopyDefinition(const PgQuery__TableLikeClause& clause) {
   ASSIGN_OR_RETURN(const Relation relation,
-                   editor_.LockRelation(RelationName::FromRangeVariable(*clause.relation),
+                   editor_.LockRelation(QualifiedName::FromRangeVariable(*clause.relation),
                                         {.lock_mode = TableLockMode::kAccessShare,
                                          .accepted_privileges = kPrivilegeSelect}));
   const Table& source = *relation.table;
@@ -344,8 +348,9 @@ Status TableEditor::SetTypes(
   std::vector<std::string> expressions(table.columns.size());
   std::vector<int> converted_column_indexes;
   for (const auto& [column_index, definition] : definitions_by_column) {
-    ASSIGN_OR_RETURN(expressions[column_index],
-                     ChangeColumnType(table.columns[column_index], *definition));
+    ASSIGN_OR_RETURN(
+        expressions[column_index],
+        ChangeColumnType(editor_.GetCatalog(), table.columns[column_index], *definition));
     if (!expressions[column_index].empty()) converted_column_indexes.push_back(column_index);
   }
   if (converted_column_indexes.empty()) {
@@ -353,7 +358,8 @@ Status TableEditor::SetTypes(
     return MakeOkStatus();
   }
   for (const int column_index : converted_column_indexes) {
-    RETURN_IF_ERROR(CheckDefinitionsAcceptType(table, column_index));
+    RETURN_IF_ERROR(
+        CheckDefinitionsAcceptType(table, column_index, editor_.GetEvaluationContext()));
     if (table.columns[column_index].identity == IdentityKind::kNone) continue;
     ASSIGN_OR_RETURN(const auto sequences, LockOwnedSequences(editor_, table_id_, column_index));
     for (const Sequence& sequence : sequences) {
@@ -459,13 +465,13 @@ Status CheckCollation(ParseNodeList name) {
   return MakeUnsupportedError(fmt::format("collation \"{}\"", collation));
 }
 
-Status CheckStorageOptions(ParseNodeList options) {
-  for (const ParseNode* option : options) {
-    const std::string_view name = option->def_elem->defname;
-    if (name != "fillfactor" && !name.starts_with("autovacuum_")) {
-      return MakeUnsupportedError(fmt::format("storage parameter \"{}\"", name));
-    }
-  }
+Status TableEditor::ChangeStorageParameters(ParseNodeList options, bool is_reset) {
+  Table table = GetTable();
+  std::vector<std::string>& parameters = table.storage_parameters;
+  RETURN_IF_ERROR(is_reset ? ResetStorageParameters(options, parameters)
+                           : SetStorageParameters(GetRelationKind({&table}), options, parameters));
+  table.row_locking = GetRowLocking(parameters);
+  editor_.Put(std::move(table));
   return MakeOkStatus();
 }
 

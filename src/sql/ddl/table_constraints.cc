@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sql/analyzer/schema_expressions.h"
+#include "sql/ddl/storage_parameters.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/executor/table_operations.h"
@@ -208,11 +209,13 @@ Status TableEditor::AddKey(const PgQuery__Constraint& constraint, std::string_vi
   if (*constraint.indexname != '\0') return AdoptIndex(constraint);
   if (*constraint.indexspace != '\0') return MakeUnsupportedError("TABLESPACE");
   if (constraint.nulls_not_distinct) return MakeUnsupportedError("NULLS NOT DISTINCT");
-  RETURN_IF_ERROR(CheckStorageOptions(PARSE_LIST(constraint, options)));
+
   const bool is_primary = constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY;
   ASSIGN_OR_RETURN(const std::vector<int> column_indexes,
                    ResolveColumns(GetTable(), PARSE_LIST(constraint, keys), column_name));
   Index index{.name = constraint.conname, .is_unique = true};
+  RETURN_IF_ERROR(SetStorageParameters(RelationKind::kIndex, PARSE_LIST(constraint, options),
+                                       index.storage_parameters));
   for (const int column_index : column_indexes) {
     if (index.HasColumn(column_index)) {
       return MakeError(StatusCode::kDuplicateColumn, "column \"{}\" appears twice in a key",
@@ -292,7 +295,7 @@ Status TableEditor::AddForeignKey(const PgQuery__Constraint& constraint,
   }
   // The lock makes the parent's writers compile their statements again.
   ASSIGN_OR_RETURN(const Relation parent,
-                   editor_.LockRelation(RelationName::FromRangeVariable(*constraint.pktable),
+                   editor_.LockRelation(QualifiedName::FromRangeVariable(*constraint.pktable),
                                         {.lock_mode = TableLockMode::kShareRowExclusive,
                                          .accepted_privileges = kPrivilegeReferences}));
   Table table = GetTable();
@@ -407,7 +410,7 @@ Status TableEditor::CompleteIndex(Index& index, std::string_view column_names,
     ASSIGN_OR_RETURN(index.name,
                      editor_.ReserveGeneratedName(GetTable(), column_names, name_label));
   } else {
-    RETURN_IF_ERROR(editor_.ReserveName(index.name));
+    RETURN_IF_ERROR(editor_.ReserveName(GetTable().schema_id, index.name));
   }
   if (index.constraint_id != kNoObjectId) RETURN_IF_ERROR(CheckConstraintNameIsUnused(index.name));
   ASSIGN_OR_RETURN(index.id, editor_.AllocateId());
@@ -445,7 +448,7 @@ Status TableEditor::DropIndex(ObjectId index_id, bool should_cascade) {
 }
 
 Status TableEditor::RenameIndex(ObjectId index_id, std::string_view new_name) {
-  RETURN_IF_ERROR(editor_.ReserveName(new_name));
+  RETURN_IF_ERROR(editor_.ReserveName(GetTable().schema_id, new_name));
   Table table = GetTable();
   Index& index = table.GetMutableIndex(index_id);
   if (index.constraint_id != kNoObjectId) RETURN_IF_ERROR(CheckConstraintNameIsUnused(new_name));

@@ -53,6 +53,7 @@ class TableEditor {
   Status DropReferencingKeys(std::optional<ObjectId> index_id, std::string_view object,
                              bool should_cascade);
   Status Truncate();
+  Status ChangeStorageParameters(ParseNodeList options, bool is_reset);
 
  private:
   Status AddCheck(const PgQuery__Constraint& constraint);
@@ -87,8 +88,6 @@ class TableEditor {
   const bool is_new_;
 };
 
-// Accepts the storage parameters that only tune PostgreSQL's heap, and refuses the others.
-Status CheckStorageOptions(ParseNodeList options);
 // Accepts the names of the only collation, which compares bytes.
 Status CheckCollation(ParseNodeList name);
 

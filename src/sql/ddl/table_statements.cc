@@ -25,7 +25,7 @@ Status CheckTableClauses(const PgQuery__CreateStmt& statement) {
   if (statement.oncommit != PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_NOOP) {
     return MakeUnsupportedError("ON COMMIT");
   }
-  return CheckStorageOptions(PARSE_LIST(statement, options));
+  return MakeOkStatus();
 }
 
 Status MakeUnsupportedCommandError(const PgQuery__AlterTableCmd& command) {
@@ -85,7 +85,9 @@ Status ApplyCommand(SchemaEditor& editor, TableEditor& table,
       return table.ValidateConstraint(command.name);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions:
-      return CheckStorageOptions(PARSE_LIST(*command.def->list, items));
+      return table.ChangeStorageParameters(
+          PARSE_LIST(*command.def->list, items),
+          command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropColumn:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetNotNull:
@@ -122,6 +124,24 @@ int GetCommandStep(const ParseNode* node) {
   }
 }
 
+TableLockMode GetCommandLockMode(const ParseNode* node) {
+  const PgQuery__AlterTableCmd& command = *node->alter_table_cmd;
+  switch (command.subtype) {
+    // Writers already obey a constraint that is not validated, and both kinds of row lock can be
+    // held on one table.
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ValidateConstraint:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions:
+      return TableLockMode::kShareUpdateExclusive;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AddConstraint:
+      if (command.def->constraint->contype != PG_QUERY__CONSTR_TYPE__CONSTR_FOREIGN) break;
+      return TableLockMode::kShareRowExclusive;
+    default:
+      break;
+  }
+  return TableLockMode::kAccessExclusive;
+}
+
 Status ApplyTypeChanges(TableEditor& table, ParseNodeList commands) {
   std::map<int, const PgQuery__ColumnDef*> definitions_by_column;
   for (const ParseNode* node : commands) {
@@ -147,16 +167,18 @@ std::optional<RelationKind> GetRequiredKind(PgQuery__ObjectType type) {
 
 Status CreateTable(SchemaEditor& editor, const PgQuery__CreateStmt& statement) {
   RETURN_IF_ERROR(CheckTableClauses(statement));
-  ASSIGN_OR_RETURN(const bool is_new,
+  ASSIGN_OR_RETURN(const ObjectId schema_id,
                    editor.BeginCreate(*statement.relation, statement.if_not_exists));
-  if (!is_new) return MakeOkStatus();
-  Table table{.name = statement.relation->relname};
+  if (schema_id == kNoObjectId) return MakeOkStatus();
+  Table table{.name = statement.relation->relname, .schema_id = schema_id};
   ASSIGN_OR_RETURN(table.id, editor.AllocateId());
   ASSIGN_OR_RETURN(table.access, editor.MakeOwnerAccess(kAllTablePrivileges));
   table.keyspace = KeyspaceId{table.id};
   RETURN_IF_ERROR(editor.LockObject(table.id, TableLockMode::kAccessExclusive));
   editor.Put(table);
   TableEditor table_editor(editor, table.id, /*is_new=*/true);
+  RETURN_IF_ERROR(
+      table_editor.ChangeStorageParameters(PARSE_LIST(statement, options), /*is_reset=*/false));
   std::vector<ParseNode*> elements;
   for (ParseNode* element : PARSE_LIST(statement, table_elts)) {
     if (element->node_case == PG_QUERY__NODE__NODE_TABLE_LIKE_CLAUSE) {
@@ -173,17 +195,13 @@ Status CreateTable(SchemaEditor& editor, const PgQuery__CreateStmt& statement) {
 Status AlterTable(SchemaEditor& editor, const PgQuery__AlterTableStmt& statement) {
   std::vector<ParseNode*> commands(statement.cmds, statement.cmds + statement.n_cmds);
   std::ranges::stable_sort(commands, {}, GetCommandStep);
-  // Writers already obey a constraint that is not validated, so its validation lets them run.
-  const bool only_validates = std::ranges::all_of(commands, [](const ParseNode* command) {
-    return command->alter_table_cmd->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ValidateConstraint;
-  });
-  const RelationRequest request{.kind = GetRequiredKind(statement.objtype),
-                                .lock_mode = only_validates ? TableLockMode::kShareUpdateExclusive
-                                                            : TableLockMode::kAccessExclusive,
-                                .is_missing_ok = statement.missing_ok != 0};
+  const RelationRequest request{
+      .kind = GetRequiredKind(statement.objtype),
+      .lock_mode = GetCommandLockMode(std::ranges::max(commands, {}, GetCommandLockMode)),
+      .is_missing_ok = statement.missing_ok != 0};
   ASSIGN_OR_RETURN(
       const Relation relation,
-      editor.LockRelation(RelationName::FromRangeVariable(*statement.relation), request));
+      editor.LockRelation(QualifiedName::FromRangeVariable(*statement.relation), request));
   if (!relation.Exists()) return MakeOkStatus();
   bool has_changed_types = false;
   for (const ParseNode* node : commands) {
@@ -209,7 +227,7 @@ Status AlterTable(SchemaEditor& editor, const PgQuery__AlterTableStmt& statement
 
 Status RenameObject(SchemaEditor& editor, const PgQuery__RenameStmt& statement) {
   ASSIGN_OR_RETURN(const Relation relation,
-                   editor.LockRelation(RelationName::FromRangeVariable(*statement.relation),
+                   editor.LockRelation(QualifiedName::FromRangeVariable(*statement.relation),
                                        {.kind = GetRequiredKind(statement.rename_type),
                                         .is_missing_ok = statement.missing_ok != 0}));
   if (!relation.Exists()) return MakeOkStatus();
@@ -227,7 +245,7 @@ Status RenameObject(SchemaEditor& editor, const PgQuery__RenameStmt& statement) 
     ASSIGN_OR_RETURN(const int column_index, relation.table->ResolveColumn(statement.subname));
     return table_editor.RenameColumn(column_index, statement.newname);
   }
-  RETURN_IF_ERROR(editor.ReserveName(statement.newname));
+  RETURN_IF_ERROR(editor.ReserveName(relation.table->schema_id, statement.newname));
   Table table = *relation.table;
   table.name = statement.newname;
   editor.Put(std::move(table));
@@ -238,7 +256,7 @@ Status DropTables(SchemaEditor& editor, const PgQuery__DropStmt& statement) {
   std::set<ObjectId> table_ids;
   for (const ParseNode* name : PARSE_LIST(statement, objects)) {
     ASSIGN_OR_RETURN(const Relation relation,
-                     editor.LockRelation(RelationName::FromParts(PARSE_LIST(*name->list, items)),
+                     editor.LockRelation(QualifiedName::FromParts(PARSE_LIST(*name->list, items)),
                                          {.is_missing_ok = statement.missing_ok != 0}));
     if (!relation.Exists()) continue;
     table_ids.insert(relation.table->id);
@@ -265,7 +283,7 @@ Status DropTables(SchemaEditor& editor, const PgQuery__DropStmt& statement) {
 
 Status TruncateTables(SchemaEditor& editor, const PgQuery__TruncateStmt& statement) {
   std::vector<ObjectId> table_ids;
-  const auto add_table = [&](RelationName name) -> Status {
+  const auto add_table = [&](QualifiedName name) -> Status {
     ASSIGN_OR_RETURN(const Relation relation,
                      editor.LockRelation(name, {.accepted_privileges = kPrivilegeTruncate}));
     const ObjectId id = relation.table->id;
@@ -273,7 +291,7 @@ Status TruncateTables(SchemaEditor& editor, const PgQuery__TruncateStmt& stateme
     return MakeOkStatus();
   };
   for (const ParseNode* node : PARSE_LIST(statement, relations)) {
-    RETURN_IF_ERROR(add_table(RelationName::FromRangeVariable(*node->range_var)));
+    RETURN_IF_ERROR(add_table(QualifiedName::FromRangeVariable(*node->range_var)));
   }
   // CASCADE appends to `table_ids`.
   for (size_t i = 0; i < table_ids.size(); ++i) {
@@ -312,7 +330,7 @@ Status LockListedTables(SchemaEditor& editor, const PgQuery__LockStmt& statement
     request.accepted_privileges |= kPrivilegeSelect;
   }
   for (const ParseNode* node : PARSE_LIST(statement, relations)) {
-    RETURN_IF_ERROR(editor.LockRelation(RelationName::FromRangeVariable(*node->range_var), request)
+    RETURN_IF_ERROR(editor.LockRelation(QualifiedName::FromRangeVariable(*node->range_var), request)
                         .GetStatus());
   }
   return MakeOkStatus();
@@ -322,7 +340,7 @@ Status CheckVacuumTargets(SchemaEditor& editor, const PgQuery__VacuumStmt& state
   for (const ParseNode* node : PARSE_LIST(statement, rels)) {
     const PgQuery__RangeVar& name = *node->vacuum_relation->relation;
     ASSIGN_OR_RETURN(const Table* table,
-                     editor.GetCatalog().ResolveTable(name.schemaname, name.relname));
+                     ResolveTable(editor.GetCatalog(), QualifiedName::FromRangeVariable(name)));
     for (const ParseNode* column : PARSE_LIST(*node->vacuum_relation, va_cols)) {
       RETURN_IF_ERROR(table->ResolveColumn(GetStringValue(*column)).GetStatus());
     }

@@ -9,6 +9,7 @@
 #include "sql/executor/table_writer.h"
 #include "sql/planner/planner.h"
 #include "sql/types/row_codec.h"
+#include "sql/types/session_services.h"
 
 namespace tallydb::sql {
 namespace {
@@ -295,7 +296,7 @@ Result<Value> EvaluateStandaloneExpression(const ParseNode& expression, Type typ
   AnalyzedStatement statement;
   std::vector<TypeId>& parameter_types = statement.description.parameter_types;
   for (const Value& parameter : parameters) parameter_types.push_back(parameter.GetType());
-  StatementBuilder builder(statement, /*catalog=*/nullptr, /*text=*/{});
+  StatementBuilder builder(statement, &context.session->GetCatalog(), /*text=*/{});
   Scope scope{builder};
   ASSIGN_OR_RETURN(Expression * value,
                    AnalyzeExpression(scope, expression,

@@ -7,6 +7,7 @@
 #include "sql/copy/copy_options.h"
 #include "sql/executor/table_operations.h"
 #include "sql/session/prepared_statement.h"
+#include "sql/system/name_resolver.h"
 #include "sql/types/errors.h"
 #include "sql/types/strings.h"
 #include "sql/types/text_format.h"
@@ -31,8 +32,8 @@ struct CopyTarget {
 
 Result<CopyTarget> ResolveTarget(const Catalog& catalog, const PgQuery__CopyStmt& statement) {
   CopyTarget target;
-  ASSIGN_OR_RETURN(target.table, catalog.ResolveTable(statement.relation->schemaname,
-                                                      statement.relation->relname));
+  ASSIGN_OR_RETURN(target.table,
+                   ResolveTable(catalog, QualifiedName::FromRangeVariable(*statement.relation)));
   const Table& table = *target.table;
   for (const ParseNode* name : PARSE_LIST(statement, attlist)) {
     ASSIGN_OR_RETURN(const int column_index, table.ResolveColumn(GetStringValue(*name)));

@@ -40,7 +40,10 @@ SessionContext::SessionContext(NodeState& node, ClientConnection& connection,
       client_address_(options.client_address),
       terminate_(options.terminate),
       transaction_(node.transaction_manager, process_id_),
-      catalog_(node.catalog_cache, transaction_),
+      catalog_(node.catalog_cache, transaction_,
+               [this] {
+                 return TransactionCatalog::NameSettings{settings_.Get()->search_path, GetRoleId()};
+               }),
       settings_(settings),
       evaluation_{.session = this},
       environment_{.transaction = &transaction_,

@@ -9,6 +9,7 @@
 #include <cmath>
 #include <initializer_list>
 
+#include "sql/catalog/search_path.h"
 #include "sql/types/strings.h"
 #include "sql/types/text_format.h"
 #include "sql/types/time_zone.h"
@@ -141,20 +142,13 @@ Status ApplyClientEncoding(SettingAssignment& assignment) {
   return MakeOkStatus();
 }
 
-// Names always resolve in "public". A path of other schemas would expect separate tables, such as
-// those of one tenant. pg_dump scripts set an empty path and qualify every name.
 Status ApplySearchPath(SettingAssignment& assignment) {
-  std::string names = ConvertToLowercase(assignment.text);
-  std::erase_if(names, [](char character) { return character == ' ' || character == '"'; });
-  const std::vector<std::string> schemas = absl::StrSplit(names, ',');
-  for (const std::string& schema : schemas) {
-    if (schema.empty() || schema == "public" || schema == "$user" || schema == "pg_catalog" ||
-        schema == "pg_temp")
-      continue;
-    return MakeError(StatusCode::kFeatureNotSupported,
-                     "schema \"{}\" in search_path is not supported; the only schema is \"public\"",
-                     schema);
+  if (!SplitIdentifiers(assignment.text, ',')) {
+    return MakeError(StatusCode::kInvalidParameterValue,
+                     "invalid value for parameter \"search_path\": \"{}\"", assignment.text)
+        .WithDetail("List syntax is invalid.");
   }
+  assignment.values.search_path = assignment.text;
   return MakeOkStatus();
 }
 

@@ -27,6 +27,7 @@ struct SettingValues {
   bool should_send_warnings = true;
   int extra_float_digits = 1;
   absl::TimeZone time_zone;
+  std::string search_path;
   // By lower-case name: the settings that differ from their built-in default.
   std::map<std::string, std::string, std::less<>> texts;
 

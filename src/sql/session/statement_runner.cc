@@ -120,7 +120,7 @@ Status StatementRunner::SendColumns(const ColumnList& columns, const Portal* por
   absl::InlinedVector<FieldDescription, 16> fields;
   for (const ResultColumn& column : columns) {
     fields.push_back({column.name, column.table_id, column.column_number,
-                      GetTypeOid(column.type.id), GetTypeSizeBytes(column.type.id),
+                      GetTypeOid(GetResultType(column.type)), GetTypeSizeBytes(column.type.id),
                       column.type.modifier, portal && portal->IsBinaryColumn(fields.size())});
   }
   context_.GetConnection().SendRowDescription({fields.data(), fields.size()});
@@ -190,7 +190,7 @@ Status StatementRunner::SendRow(const Portal& portal, const ColumnList& columns,
     const size_t offset = output.size();
     RETURN_IF_ERROR(ChargeRowValue(offset, row[i], charge));
     if (portal.IsBinaryColumn(i)) {
-      AppendBinary(columns[i].type.id, row[i], output);
+      AppendBinary(columns[i].type, row[i], output);
     } else {
       AppendText(context_.GetEvaluationContext(), row[i], output);
     }

@@ -2,8 +2,9 @@
 
 #include <numeric>
 
-#include "sql/ddl/table_editor.h"
+#include "sql/ddl/storage_parameters.h"
 #include "sql/executor/table_operations.h"
+#include "sql/system/definitions.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {
@@ -18,7 +19,9 @@ Result<ParsedStatementPointer> MakeTableDefinition(SessionContext& context,
     return MakeUnsupportedError(
         "CREATE TABLE AS with TEMPORARY, UNLOGGED, USING, TABLESPACE or ON COMMIT");
   }
-  RETURN_IF_ERROR(CheckStorageOptions(PARSE_LIST(target, options)));
+  std::vector<std::string> parameters;
+  RETURN_IF_ERROR(
+      SetStorageParameters(RelationKind::kTable, PARSE_LIST(target, options), parameters));
   RETURN_IF_ERROR(query.LockAndAuthorize(context));
   if (!query.GetParameterTypes().empty())
     return MakeUnsupportedError("a parameter in CREATE TABLE AS");
@@ -34,17 +37,22 @@ Result<ParsedStatementPointer> MakeTableDefinition(SessionContext& context,
     definitions.push_back(fmt::format("{} {}", QuoteIdentifier(name),
                                       type == Type{TypeId::kBpchar} ? "bpchar" : FormatType(type)));
   }
-  const std::string_view schema_name =
-      *target.rel->schemaname != '\0' ? target.rel->schemaname : kPublicSchemaName;
-  return ParseStatement(fmt::format("CREATE TABLE {}.{} ({})", QuoteIdentifier(schema_name),
+  ASSIGN_OR_RETURN(
+      const Schema* schema,
+      FindCreationSchema(context.GetCatalog(), QualifiedName::FromRangeVariable(*target.rel)));
+  return ParseStatement(fmt::format("CREATE TABLE {}.{} ({}){}", QuoteIdentifier(schema->name),
                                     QuoteIdentifier(target.rel->relname),
-                                    fmt::join(definitions, ", ")));
+                                    fmt::join(definitions, ", "),
+                                    FormatStorageParameters(parameters)));
 }
 
-Result<uint64_t> FillTableFromQuery(SessionContext& context, std::string_view table_name,
+Result<uint64_t> FillTableFromQuery(SessionContext& context, const PgQuery__RangeVar& table_name,
                                     PreparedStatement& query) {
   RETURN_IF_ERROR(query.LockAndAuthorize(context));
-  const Table& table = *context.GetCatalog().FindTable(table_name);
+  ASSIGN_OR_RETURN(
+      const Schema* schema,
+      FindCreationSchema(context.GetCatalog(), QualifiedName::FromRangeVariable(table_name)));
+  const Table& table = *context.GetCatalog().FindRelation(schema->id, table_name.relname).table;
   std::vector<int> column_indexes(table.columns.size());
   std::iota(column_indexes.begin(), column_indexes.end(), 0);
   ASSIGN_OR_RETURN(

@@ -14,7 +14,7 @@ Result<ParsedStatementPointer> MakeTableDefinition(SessionContext& context,
                                                    const PgQuery__CreateTableAsStmt& statement,
                                                    PreparedStatement& query);
 // Returns the number of inserted rows.
-Result<uint64_t> FillTableFromQuery(SessionContext& context, std::string_view table_name,
+Result<uint64_t> FillTableFromQuery(SessionContext& context, const PgQuery__RangeVar& table_name,
                                     PreparedStatement& query);
 
 }  // namespace tallydb::sql

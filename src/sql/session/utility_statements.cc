@@ -119,7 +119,8 @@ Result<std::string> StatementRunner::Prepare(const ParsedStatement& parsed) {
   }
   std::vector<TypeId> types;
   for (const ParseNode* type_node : PARSE_LIST(statement, argtypes)) {
-    ASSIGN_OR_RETURN(const Type type, ResolveTypeNode(*type_node->type_name));
+    ASSIGN_OR_RETURN(const Type type,
+                     ResolveTypeNode(context_.GetCatalog(), *type_node->type_name));
     types.push_back(type.id);
   }
   RETURN_IF_ERROR(AddStatement(statement.name, parsed.GetInnerQuery(*statement.query, types)));
@@ -248,7 +249,7 @@ Result<std::string> StatementRunner::CreateTableFromQuery(const ParsedStatement&
   if (statement.into->skip_data) return "CREATE TABLE AS";
   RETURN_IF_ERROR(BeginQuery());
   ASSIGN_OR_RETURN(const uint64_t row_count,
-                   FillTableFromQuery(context_, statement.into->rel->relname, *query));
+                   FillTableFromQuery(context_, *statement.into->rel, *query));
   context_.GetTransaction().RaiseReplyBarrier();
   context_.GetTransaction().EndStatement();
   return fmt::format("SELECT {}", row_count);
@@ -292,6 +293,7 @@ Result<std::string> StatementRunner::ExecuteSchemaStatement(const ParseNode& sta
                        context_.GetNode().sequence_allocator, context_.GetRoleId(), send_notice,
                        restart_transaction});
   RETURN_IF_ERROR(command.execute(editor, statement));
+  RETURN_IF_ERROR(editor.FinishStatement());
   transaction.RaiseReplyBarrier();
   transaction.EndStatement();
   if (command.is_nontransactional) RETURN_IF_ERROR(block.Commit(options));

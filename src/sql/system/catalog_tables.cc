@@ -9,6 +9,7 @@ namespace {
 void ProduceTypes(RowWriter& writer) {
   for (uint8_t id = 0; id < kScalarTypeCount; ++id) {
     const TypeId type{id};
+    if (type == TypeId::kEnum) continue;
     const TypeProperties& properties = GetTypeProperties(type);
     const Oid collation = IsStringType(type) ? kDefaultCollationOid : 0;
     const char kind = properties.category == 'P' || properties.category == 'X' ? 'p' : 'b';

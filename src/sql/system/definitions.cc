@@ -157,4 +157,21 @@ Value MakeAccessList(const Catalog& catalog, const AccessControl& access, Arena&
   return MakeArray(MakeArrayType(TypeId::kText), items, arena);
 }
 
+std::string FormatStorageParameters(const std::vector<std::string>& parameters) {
+  std::vector<std::string> items;
+  for (const std::string_view parameter : parameters) {
+    const size_t value_offset = parameter.find('=') + 1;
+    items.push_back(fmt::format("{}{}", parameter.substr(0, value_offset),
+                                QuoteLiteral(parameter.substr(value_offset))));
+  }
+  return items.empty() ? "" : fmt::format(" WITH ({})", fmt::join(items, ", "));
+}
+
+Value MakeTextArray(const std::vector<std::string>& texts, Arena& arena) {
+  if (texts.empty()) return {};
+  std::vector<Value> elements(texts.size());
+  std::ranges::transform(texts, elements.begin(), Value::MakeText);
+  return MakeArray(MakeArrayType(TypeId::kText), elements, arena);
+}
+
 }  // namespace tallydb::sql

@@ -37,6 +37,11 @@ std::string_view FindComment(const Catalog& catalog, ObjectId relation_id, int c
 
 std::string GetRoleName(const Catalog& catalog, ObjectId role_id);
 
+// Returns " WITH (name='value', ...)", or an empty string without parameters.
+std::string FormatStorageParameters(const std::vector<std::string>& parameters);
+// Returns a text[], or NULL if `texts` is empty.
+Value MakeTextArray(const std::vector<std::string>& texts, Arena& arena);
+
 // The results of pg_get_constraintdef and pg_get_indexdef.
 std::string FormatConstraintDefinition(const Catalog& catalog, const Constraint& constraint,
                                        bool is_pretty);

@@ -4,6 +4,8 @@
 #include <vector>
 
 #include "sql/catalog/catalog.h"
+#include "sql/catalog/search_path.h"
+#include "sql/system/name_resolver.h"
 #include "sql/system/system_tables.h"
 #include "sql/types/strings.h"
 #include "sql/types/text_format.h"
@@ -11,53 +13,7 @@
 namespace tallydb::sql {
 namespace {
 
-// Splits a name at its dots. Removes the quotes of quoted parts and folds the case of the others.
-Result<std::vector<std::string>> SplitQualifiedName(std::string_view text) {
-  const Status syntax_error(StatusCode::kInvalidName, "invalid name syntax");
-  std::vector<std::string> parts;
-  do {
-    ConsumeWhile(text, kWhitespaceCharacters);
-    std::string& part = parts.emplace_back();
-    if (!text.starts_with('"')) {
-      part = ConvertToLowercase(text.substr(0, text.find_first_of(". \t\r\n")));
-      text.remove_prefix(part.size());
-    } else {
-      while (ConsumeCharacter(text, '"')) {
-        const size_t end = text.find('"');
-        if (end == std::string_view::npos) return syntax_error;
-        part += text.substr(0, end);
-        text.remove_prefix(end + 1);
-        if (text.starts_with('"')) part += '"';
-      }
-    }
-    if (part.empty()) return syntax_error;
-    part.resize(TruncateName(part).size());
-    ConsumeWhile(text, kWhitespaceCharacters);
-  } while (ConsumeCharacter(text, '.'));
-  if (!text.empty()) return syntax_error;
-  return parts;
-}
-
-Result<Oid> ResolveSchema(std::string_view name) {
-  const BuiltinObject* schema = std::ranges::find(kSchemas, name, &BuiltinObject::name);
-  if (schema != std::end(kSchemas)) return schema->oid;
-  return MakeError(StatusCode::kInvalidSchemaName, "schema \"{}\" does not exist", name);
-}
-
-Result<Oid> ResolveRelation(const Catalog& catalog, const std::vector<std::string>& parts) {
-  const std::string_view schema_name = parts.size() > 1 ? parts.end()[-2] : std::string_view();
-  if (!schema_name.empty()) RETURN_IF_ERROR(ResolveSchema(schema_name).GetStatus());
-  if (const SystemTable* table = FindVirtualTable(schema_name, parts.back())) return table->oid;
-  const Relation relation = catalog.FindRelation(parts.back());
-  if (!relation.Exists() || (!schema_name.empty() && schema_name != kPublicSchemaName)) {
-    return MakeError(StatusCode::kUndefinedTable, "relation \"{}\" does not exist",
-                     fmt::join(parts, "."));
-  }
-  if (relation.index != nullptr) return relation.index->id;
-  return relation.table != nullptr ? relation.table->id : relation.sequence->id;
-}
-
-Result<Oid> ResolveType(std::string_view text) {
+Result<Oid> ResolveTypeText(std::string_view text) {
   std::string name = ConvertToLowercase(TrimWhitespace(text));
   if (const std::string_view prefix = "pg_catalog."; name.starts_with(prefix)) {
     name.erase(0, prefix.size());
@@ -95,10 +51,21 @@ std::optional<std::string> FindRelationName(const Catalog& catalog, Oid oid) {
 }  // namespace
 
 Result<Oid> ResolveObjectName(const Catalog& catalog, TypeId alias_type, std::string_view name) {
-  if (alias_type == TypeId::kRegtype) return ResolveType(name);
-  ASSIGN_OR_RETURN(const std::vector<std::string> parts, SplitQualifiedName(name));
-  if (alias_type == TypeId::kRegclass) return ResolveRelation(catalog, parts);
-  if (alias_type == TypeId::kRegnamespace) return ResolveSchema(parts.back());
+  if (alias_type == TypeId::kRegtype) return ResolveTypeText(name);
+  const std::vector<std::string> parts =
+      SplitIdentifiers(name, '.').value_or(std::vector<std::string>());
+  if (parts.empty()) return Status(StatusCode::kInvalidName, "invalid name syntax");
+  if (alias_type == TypeId::kRegclass) {
+    const QualifiedName qualified{parts.size() > 1 ? parts.end()[-2] : std::string_view(),
+                                  parts.back()};
+    RETURN_IF_ERROR(LookUpRelation(catalog, qualified).GetStatus());
+    ASSIGN_OR_RETURN(const Relation relation, ResolveRelation(catalog, qualified));
+    return relation.system_table != nullptr ? relation.system_table->oid : relation.GetId();
+  }
+  if (alias_type == TypeId::kRegnamespace) {
+    ASSIGN_OR_RETURN(const Schema* schema, ResolveSchema(catalog, parts.back()));
+    return schema->id;
+  }
   if (parts.back() == kArrayInputFunction.name) return kArrayInputFunction.oid;
   return MakeError(StatusCode::kFeatureNotSupported, "the OID of function \"{}\" is not supported",
                    name);

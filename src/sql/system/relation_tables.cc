@@ -33,20 +33,22 @@ void ProduceClasses(RowWriter& writer) {
     writer.AddRow({id, table->name, kPublicSchemaOid, table->access.owner_id,
                    kTableAccessMethod.oid, !indexes.empty(), 'r', table->columns.size(),
                    table->checks.size(), tables_with_foreign_keys.contains(id), 'd',
-                   MakeAccessList(catalog, table->access, writer.GetArena())});
+                   MakeAccessList(catalog, table->access, writer.GetArena()),
+                   MakeTextArray(table->storage_parameters, writer.GetArena())});
     for (const Index* index : indexes) {
       writer.AddRow({index->id, index->name, kPublicSchemaOid, table->access.owner_id,
                      kIndexAccessMethod.oid, false, 'i', index->columns.size(), 0, false, 'n',
-                     std::nullopt});
+                     std::nullopt, std::nullopt});
     }
   }
   for (const auto& [id, sequence] : catalog.GetSequences()) {
     writer.AddRow({id, sequence->name, kPublicSchemaOid, sequence->access.owner_id, 0, false, 'S',
-                   0, 0, false, 'n', MakeAccessList(catalog, sequence->access, writer.GetArena())});
+                   0, 0, false, 'n', MakeAccessList(catalog, sequence->access, writer.GetArena()),
+                   std::nullopt});
   }
   for (const SystemTable& table : GetSystemTables()) {
     writer.AddRow({table.oid, table.name, table.schema_oid, kBootstrapRoleId, 0, false, 'v',
-                   table.columns.size(), 0, false, 'n', std::nullopt});
+                   table.columns.size(), 0, false, 'n', std::nullopt, std::nullopt});
   }
 }
 
@@ -209,7 +211,7 @@ void AddRelationTables(TableBuilder& builder) {
       "relisshared:bool=f relpersistence:char=p relkind:char relnatts:int2 relchecks:int2 "
       "relhasrules:bool=f relhastriggers:bool relhassubclass:bool=f relrowsecurity:bool=f "
       "relforcerowsecurity:bool=f relispopulated:bool=t relreplident:char relispartition:bool=f "
-      "relacl:_text reloptions:_text=null relpartbound:text=null",
+      "relacl:_text reloptions:_text relpartbound:text=null",
       ProduceClasses);
   builder
       .AddTable(

@@ -5,14 +5,12 @@
 #include <span>
 #include <string_view>
 
+#include "sql/catalog/schema_objects.h"
 #include "sql/system/virtual_table.h"
 
 namespace tallydb::sql {
 
 // The OIDs of PostgreSQL's built-in objects, which clients use as constants.
-inline constexpr Oid kCatalogSchemaOid = 11;
-inline constexpr Oid kPublicSchemaOid = 2200;
-inline constexpr Oid kInformationSchemaOid = 13000;
 inline constexpr Oid kDatabaseOid = 5;
 inline constexpr Oid kDefaultCollationOid = 100;
 
@@ -39,8 +37,11 @@ struct SystemTable : VirtualTable {
 
 std::span<const SystemTable> GetSystemTables();
 
-// An empty `schema_name` means pg_catalog. Returns nullptr if there is no such table.
-const SystemTable* FindVirtualTable(std::string_view schema_name, std::string_view name);
+// Returns nullptr if there is no such table.
+const SystemTable* FindVirtualTable(ObjectId schema_id, std::string_view name);
 const SystemTable* FindVirtualTable(Oid oid);
+
+// Returns true if PostgreSQL has a system table or view with this name.
+bool IsPostgresqlSystemTable(ObjectId schema_id, std::string_view name);
 
 }  // namespace tallydb::sql

@@ -5,8 +5,10 @@
 #include <absl/strings/str_split.h>
 
 #include "sql/types/array.h"
+#include "sql/types/errors.h"
 #include "sql/types/strings.h"
 #include "sql/types/text_format.h"
+#include "sql/types/user_type.h"
 
 namespace tallydb::sql {
 namespace {
@@ -39,6 +41,22 @@ bool ConsumeElement(std::string_view& remaining, ElementText& element) {
   if (is_quoted ? !ConsumeCharacter(remaining, '"') : element.text.empty()) return false;
   ConsumeWhile(remaining, kWhitespaceCharacters);
   return true;
+}
+
+// Consumes one field of a record literal, up to its delimiter. Returns false if it is malformed.
+bool ConsumeField(std::string_view& remaining, ElementText& field) {
+  field = {.is_null = true};
+  for (bool is_quoted = false; !remaining.empty(); field.is_null = false) {
+    if (!is_quoted && (remaining.front() == ',' || remaining.front() == ')')) return true;
+    if (!ConsumeCharacter(remaining, '\\') && ConsumeCharacter(remaining, '"') &&
+        !(is_quoted && remaining.starts_with('"'))) {
+      is_quoted = !is_quoted;
+    } else if (!remaining.empty()) {
+      field.text += remaining.front();
+      remaining.remove_prefix(1);
+    }
+  }
+  return false;
 }
 
 Status ParseVectorText(EvaluationContext& context, TypeId type, std::string_view text,
@@ -91,7 +109,8 @@ void AppendElements(const EvaluationContext& context, const Value& container, bo
 
 }  // namespace
 
-Status ParseArrayText(EvaluationContext& context, Type type, std::string_view text, Value& result) {
+Status ParseArrayText(EvaluationContext& context, const Type& type, std::string_view text,
+                      Value& result) {
   if (GetLowerBound(type.id) == 0) return ParseVectorText(context, type.id, text, result);
   const auto make_error = [text] {
     return MakeError(StatusCode::kInvalidTextRepresentation, "malformed array literal: \"{}\"",
@@ -106,6 +125,7 @@ Status ParseArrayText(EvaluationContext& context, Type type, std::string_view te
   if (remaining.starts_with('{')) {
     return {StatusCode::kFeatureNotSupported, "multidimensional arrays are not supported"};
   }
+  const Type element_type = GetElementType(type);
   std::string bytes;
   ElementText element;
   for (bool has_element = remaining != "}"; has_element;
@@ -113,13 +133,39 @@ Status ParseArrayText(EvaluationContext& context, Type type, std::string_view te
     if (!ConsumeElement(remaining, element)) return make_error();
     Value value;
     if (!element.is_null) {
-      RETURN_IF_ERROR(
-          ParseText(context, {GetElementType(type.id), type.modifier}, element.text, value));
+      RETURN_IF_ERROR(ParseText(context, element_type, element.text, value));
     }
     AppendRowValue(bytes, value);
   }
   if (remaining != "}") return make_error();
   result = Value::MakeBytes(type.id, context.arena->CopyBytes(bytes));
+  return MakeOkStatus();
+}
+
+Status ParseRecordText(EvaluationContext& context, const Type& type, std::string_view text,
+                       Value& result) {
+  const std::vector<Field>* fields = FindFields(type);
+  if (fields == nullptr) return MakeAnonymousRecordInputError();
+  const auto make_error = [text](const char* detail) {
+    return MakeError(StatusCode::kInvalidTextRepresentation, "malformed record literal: \"{}\"",
+                     text)
+        .WithDetail(detail);
+  };
+  std::string_view remaining = TrimWhitespace(text);
+  if (!ConsumeCharacter(remaining, '(')) return make_error("Missing left parenthesis.");
+  std::string bytes;
+  ElementText field_text;
+  for (const Field& field : *fields) {
+    if (!bytes.empty() && !ConsumeCharacter(remaining, ',')) return make_error("Too few columns.");
+    if (!ConsumeField(remaining, field_text)) return make_error("Unexpected end of input.");
+    Value value;
+    if (!field_text.is_null)
+      RETURN_IF_ERROR(ParseText(context, field.type, field_text.text, value));
+    AppendRowValue(bytes, value);
+  }
+  if (!ConsumeCharacter(remaining, ')')) return make_error("Too many columns.");
+  if (!remaining.empty()) return make_error("Junk after right parenthesis.");
+  result = Value::MakeBytes(TypeId::kRecord, context.arena->CopyBytes(bytes));
   return MakeOkStatus();
 }
 

@@ -10,7 +10,10 @@
 
 namespace tallydb::sql {
 
-Status ParseArrayText(EvaluationContext& context, Type type, std::string_view text, Value& result);
+Status ParseArrayText(EvaluationContext& context, const Type& type, std::string_view text,
+                      Value& result);
+Status ParseRecordText(EvaluationContext& context, const Type& type, std::string_view text,
+                       Value& result);
 void AppendArrayText(const EvaluationContext& context, const Value& array, std::string& output);
 void AppendRecordText(const EvaluationContext& context, const Value& record, std::string& output);
 

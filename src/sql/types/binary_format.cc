@@ -10,6 +10,7 @@
 #include "sql/types/modifier.h"
 #include "sql/types/numeric.h"
 #include "sql/types/text_format.h"
+#include "sql/types/user_type.h"
 
 namespace tallydb::sql {
 namespace {
@@ -72,17 +73,51 @@ void AppendNumeric(const Value& value, std::string& output) {
   }
 }
 
-Status ReadArray(EvaluationContext& context, Type type, ByteReader& reader, Value& result) {
-  const Type element_type{GetElementType(type.id), type.modifier};
+// Reads the length and the value of an element or field, and appends the value to `row`.
+Status ReadElement(EvaluationContext& context, const Type& type, ByteReader& reader,
+                   std::string& row) {
+  Value element;
+  if (const auto length = reader.ReadBigEndian<int32_t>(); length != kNullLength) {
+    const std::string_view bytes = reader.ReadBytes(static_cast<uint32_t>(length));
+    if (!reader.HasFailed()) RETURN_IF_ERROR(ParseBinary(context, type, bytes, element));
+  }
+  AppendRowValue(row, element);
+  return MakeOkStatus();
+}
+
+Status ReadRecord(EvaluationContext& context, const Type& type, ByteReader& reader, Value& result) {
+  const std::vector<Field>* fields = FindFields(type);
+  if (fields == nullptr) return MakeAnonymousRecordInputError();
+  if (const auto count = reader.ReadBigEndian<int32_t>(); count != std::ssize(*fields)) {
+    return MakeError(StatusCode::kDatatypeMismatch, "wrong number of columns: {}, expected {}",
+                     count, fields->size());
+  }
+  std::string bytes;
+  for (const Field& field : *fields) {
+    const Oid oid = reader.ReadBigEndian<uint32_t>();
+    if (reader.HasFailed()) break;
+    if (oid != GetTypeOid(field.type)) {
+      return MakeError(StatusCode::kDatatypeMismatch,
+                       "binary data has type {} instead of expected {} in record column \"{}\"",
+                       oid, GetTypeOid(field.type), field.name);
+    }
+    RETURN_IF_ERROR(ReadElement(context, field.type, reader, bytes));
+  }
+  result = Value::MakeBytes(TypeId::kRecord, context.arena->CopyBytes(bytes));
+  return MakeOkStatus();
+}
+
+Status ReadArray(EvaluationContext& context, const Type& type, ByteReader& reader, Value& result) {
+  const Type element_type = GetElementType(type);
   const auto dimension_count = reader.ReadBigEndian<int32_t>();
   reader.ReadBigEndian<int32_t>();  // The "has nulls" flag is redundant.
   const Oid element_oid = reader.ReadBigEndian<uint32_t>();
   if (reader.HasFailed()) return MakeOkStatus();
   if (dimension_count < 0) return MakeBinaryError(type.id, "invalid number of dimensions");
-  if (element_oid != GetTypeOid(element_type.id)) {
+  if (element_oid != GetTypeOid(element_type)) {
     return MakeError(StatusCode::kDatatypeMismatch,
                      "binary data has array element type {} instead of expected {} ({})",
-                     element_oid, GetTypeOid(element_type.id), FormatType(element_type.id));
+                     element_oid, GetTypeOid(element_type), FormatType(element_type));
   }
   const int32_t element_count = dimension_count == 0 ? 0 : reader.ReadBigEndian<int32_t>();
   const int32_t lower_bound = dimension_count == 0 ? 0 : reader.ReadBigEndian<int32_t>();
@@ -93,19 +128,13 @@ Status ReadArray(EvaluationContext& context, Type type, ByteReader& reader, Valu
   }
   std::string bytes;
   for (int32_t index = 0; index < element_count && !reader.HasFailed(); ++index) {
-    Value element;
-    if (const auto length = reader.ReadBigEndian<int32_t>(); length != kNullLength) {
-      const std::string_view element_bytes = reader.ReadBytes(static_cast<uint32_t>(length));
-      if (reader.HasFailed()) break;
-      RETURN_IF_ERROR(ParseBinary(context, element_type, element_bytes, element));
-    }
-    AppendRowValue(bytes, element);
+    RETURN_IF_ERROR(ReadElement(context, element_type, reader, bytes));
   }
   result = Value::MakeBytes(type.id, context.arena->CopyBytes(bytes));
   return MakeOkStatus();
 }
 
-void AppendWithLength(TypeId type, const Value& value, std::string& output) {
+void AppendWithLength(const Type& type, const Value& value, std::string& output) {
   const size_t offset = output.size();
   AppendBigEndian(output, kNullLength);
   if (value.IsNull()) return;
@@ -113,23 +142,26 @@ void AppendWithLength(TypeId type, const Value& value, std::string& output) {
   StoreBigEndian(&output[offset], static_cast<int32_t>(output.size() - offset - sizeof(int32_t)));
 }
 
-void AppendArray(TypeId type, const Value& array, std::string& output) {
+void AppendArray(const Type& type, const Value& array, std::string& output) {
   const std::vector<Value> elements = GetElements(array);
   AppendBigEndian<int32_t>(output, elements.empty() ? 0 : 1);
   AppendBigEndian<int32_t>(output, std::ranges::any_of(elements, &Value::IsNull) ? 1 : 0);
   AppendBigEndian(output, GetTypeOid(GetElementType(type)));
   if (elements.empty()) return;
   AppendBigEndian(output, static_cast<int32_t>(elements.size()));
-  AppendBigEndian<int32_t>(output, GetLowerBound(type));
+  AppendBigEndian<int32_t>(output, GetLowerBound(type.id));
   for (const Value& element : elements) AppendWithLength(GetElementType(type), element, output);
 }
 
-void AppendRecord(const Value& record, std::string& output) {
-  const std::vector<Value> fields = GetElements(record);
-  AppendBigEndian(output, static_cast<int32_t>(fields.size()));
-  for (const Value& field : fields) {
-    AppendBigEndian(output, GetTypeOid(field.GetType()));
-    AppendWithLength(field.GetType(), field, output);
+void AppendRecord(const Type& type, const Value& record, std::string& output) {
+  const std::vector<Field>* fields = FindFields(type);
+  const std::vector<Value> values = GetElements(record);
+  AppendBigEndian(output, static_cast<int32_t>(values.size()));
+  for (size_t i = 0; i < values.size(); ++i) {
+    const Type field_type =
+        fields != nullptr && i < fields->size() ? (*fields)[i].type : Type{values[i].GetType()};
+    AppendBigEndian(output, GetTypeOid(field_type));
+    AppendWithLength(field_type, values[i], output);
   }
 }
 
@@ -154,7 +186,7 @@ void AppendInteger(TypeId type, int64_t integer, std::string& output) {
 }
 
 // The caller checks `reader` for missing and for excess bytes.
-Status ReadValue(EvaluationContext& context, Type type, ByteReader& reader, Value& result) {
+Status ReadValue(EvaluationContext& context, const Type& type, ByteReader& reader, Value& result) {
   if (IsArrayType(type.id)) return ReadArray(context, type, reader, result);
   switch (type.id) {
     case TypeId::kBool:
@@ -168,6 +200,8 @@ Status ReadValue(EvaluationContext& context, Type type, ByteReader& reader, Valu
       return MakeOkStatus();
     case TypeId::kNumeric:
       return ReadNumeric(reader, *context.arena, result);
+    case TypeId::kRecord:
+      return ReadRecord(context, type, reader, result);
     case TypeId::kDate:
     case TypeId::kTimestamp:
     case TypeId::kTimestampTz:
@@ -195,12 +229,13 @@ Status ReadValue(EvaluationContext& context, Type type, ByteReader& reader, Valu
   }
   const std::string_view text = reader.ReadBytes(reader.GetRemaining().size());
   RETURN_IF_ERROR(ValidateUtf8(text));
-  return ParseText(context, {type.id}, text, result);
+  return ParseText(context, {type.id, kNoTypeModifier, type.descriptor}, text, result);
 }
 
 }  // namespace
 
-Status ParseBinary(EvaluationContext& context, Type type, std::string_view bytes, Value& result) {
+Status ParseBinary(EvaluationContext& context, const Type& type, std::string_view bytes,
+                   Value& result) {
   ByteReader reader(bytes);
   RETURN_IF_ERROR(ReadValue(context, type, reader, result));
   if (reader.HasFailed()) {
@@ -212,9 +247,9 @@ Status ParseBinary(EvaluationContext& context, Type type, std::string_view bytes
   return ApplyTypeModifier(type.modifier, /*is_explicit_cast=*/false, *context.arena, result);
 }
 
-void AppendBinary(TypeId type, const Value& value, std::string& output) {
-  if (IsArrayType(type)) return AppendArray(type, value, output);
-  switch (type) {
+void AppendBinary(const Type& type, const Value& value, std::string& output) {
+  if (IsArrayType(type.id)) return AppendArray(type, value, output);
+  switch (type.id) {
     case TypeId::kFloat4:
       return AppendBigEndian(output, std::bit_cast<uint32_t>(static_cast<float>(value.GetFloat())));
     case TypeId::kFloat8:
@@ -222,12 +257,15 @@ void AppendBinary(TypeId type, const Value& value, std::string& output) {
     case TypeId::kNumeric:
       return AppendNumeric(value, output);
     case TypeId::kRecord:
-      return AppendRecord(value, output);
+      return AppendRecord(type, value, output);
+    case TypeId::kEnum:
+      output += GetEnumLabel(value);
+      return;
     case TypeId::kVoid:
       return;
     default:
-      if (!value.HasBytes()) return AppendInteger(type, value.GetInteger(), output);
-      if (type == TypeId::kJsonb) output += kJsonbVersion;
+      if (!value.HasBytes()) return AppendInteger(type.id, value.GetInteger(), output);
+      if (type.id == TypeId::kJsonb) output += kJsonbVersion;
       output += value.GetBytes();
   }
 }

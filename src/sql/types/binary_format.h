@@ -12,10 +12,11 @@ namespace tallydb::sql {
 
 // Parses untrusted `bytes` and enforces type.modifier as an assignment does. The result can be a
 // view into `bytes` or into context.arena.
-Status ParseBinary(EvaluationContext& context, Type type, std::string_view bytes, Value& result);
+Status ParseBinary(EvaluationContext& context, const Type& type, std::string_view bytes,
+                   Value& result);
 
 // Appends the binary form of `value`, which must not be NULL, without a length prefix. `type` is
 // the type that the client was told.
-void AppendBinary(TypeId type, const Value& value, std::string& output);
+void AppendBinary(const Type& type, const Value& value, std::string& output);
 
 }  // namespace tallydb::sql

@@ -14,6 +14,7 @@
 #include "sql/types/numeric.h"
 #include "sql/types/ordering.h"
 #include "sql/types/text_format.h"
+#include "sql/types/user_type.h"
 
 namespace tallydb::sql {
 namespace {
@@ -108,12 +109,13 @@ Status ConvertJsonScalar(EvaluationContext& context, std::string_view json, Type
 }
 
 // Converts a value that is not NULL to a different type.
-Status ConvertScalar(EvaluationContext& context, const Value& value, Type target, Value& result) {
+Status ConvertScalar(EvaluationContext& context, const Value& value, const Type& target,
+                     Value& result) {
   const TypeId source = value.GetType();
   if (source == kUnknown || IsStringType(source) || (IsJsonType(source) && IsJsonType(target.id))) {
     // Only the input of an interval depends on the modifier; the caller applies the others.
-    if (target.id != kInterval) target.modifier = kNoTypeModifier;
-    return ParseText(context, target,
+    const int32_t modifier = target.id == kInterval ? target.modifier : kNoTypeModifier;
+    return ParseText(context, {target.id, modifier, target.descriptor},
                      IsStringType(target.id) ? GetSignificantBytes(value) : value.GetBytes(),
                      result);
   }
@@ -175,7 +177,7 @@ Volatility GetLiteralVolatility(std::string_view text, TypeId target) {
   return is_constant ? Volatility::kImmutable : Volatility::kStable;
 }
 
-Status CastValue(EvaluationContext& context, const Value& value, Type target,
+Status CastValue(EvaluationContext& context, const Value& value, const Type& target,
                  CastContext cast_context, Value& result) {
   Value converted = value;
   const bool has_modifier = target.modifier >= 0;
@@ -194,9 +196,9 @@ Status CastValue(EvaluationContext& context, const Value& value, Type target,
         ApplyTypeModifier(target.modifier, cast_context == kExplicit, *context.arena, converted));
   } else if (has_modifier || converted.GetType() != target.id) {
     std::vector<Value> elements = GetElements(converted);
+    const Type element_type = GetElementType(target);
     for (Value& element : elements) {
-      RETURN_IF_ERROR(CastValue(context, element, {GetElementType(target.id), target.modifier},
-                                cast_context, element));
+      RETURN_IF_ERROR(CastValue(context, element, element_type, cast_context, element));
     }
     converted = MakeArray(target.id, elements, *context.arena);
   }

@@ -31,7 +31,7 @@ Volatility GetLiteralVolatility(std::string_view text, TypeId target);
 // Converts `value` to `target` and enforces target.modifier: an explicit cast truncates a long
 // string, the others fail. NULL stays NULL. Requires CanCast(value.GetType(), target.id, ...).
 // `result` can alias `value`, and can be a view into its data or into context.arena.
-Status CastValue(EvaluationContext& context, const Value& value, Type target,
+Status CastValue(EvaluationContext& context, const Value& value, const Type& target,
                  CastContext cast_context, Value& result);
 
 // Returns the result type of a CASE, COALESCE, UNION, VALUES, ARRAY, GREATEST or IN with inputs of

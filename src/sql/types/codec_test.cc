@@ -146,7 +146,7 @@ TEST_F(CodecTest, RowsAndBinaryValuesRoundTrip) {
     for (size_t index = 0; index < values.size(); ++index) {
       EXPECT_EQ(values[index].GetType(), sample.type);
       std::string bytes;
-      AppendBinary(sample.type, values[index], bytes);
+      AppendBinary({sample.type}, values[index], bytes);
       Value parsed;
       ASSERT_OK(ParseBinary(context_, {sample.type}, bytes, parsed));
       EXPECT_EQ(FormatValue(parsed), sample.texts[index]);
@@ -222,7 +222,7 @@ TEST_F(CodecTest, MutatedClientInputIsRejectedOrRoundTrips) {
     for (int iteration = 0; iteration < 400; ++iteration) {
       const bool is_binary = iteration % 2 == 0;
       std::string input = is_binary ? "" : FormatValue(original);
-      if (is_binary) AppendBinary(type.id, original, input);
+      if (is_binary) AppendBinary(type, original, input);
       for (uint32_t count = random() % 3 + 1; count > 0; --count) {
         input.replace(
             random() % (input.size() + 1), random() % 2, random() % 2,

@@ -28,6 +28,11 @@ namespace tallydb::sql {
   return {StatusCode::kDivisionByZero, "division by zero"};
 }
 
+[[gnu::cold]] inline Status MakeAnonymousRecordInputError() {
+  return {StatusCode::kFeatureNotSupported,
+          "input of anonymous composite types is not implemented"};
+}
+
 // Call before a value of `size_bytes` is built, or while it grows.
 inline Status CheckValueSize(size_t size_bytes) {
   if (size_bytes < kLargeValueSizeBytes) [[likely]]

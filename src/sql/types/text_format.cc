@@ -19,6 +19,7 @@
 #include "sql/types/numeric.h"
 #include "sql/types/session_services.h"
 #include "sql/types/strings.h"
+#include "sql/types/user_type.h"
 
 namespace tallydb::sql {
 namespace {
@@ -103,7 +104,8 @@ Status ParseOidAlias(EvaluationContext& context, TypeId type, std::string_view t
   return MakeOkStatus();
 }
 
-Status ParseScalar(EvaluationContext& context, Type type, std::string_view text, Value& result) {
+Status ParseScalar(EvaluationContext& context, const Type& type, std::string_view text,
+                   Value& result) {
   switch (type.id) {
     case TypeId::kBool:
       return ParseBool(text, result);
@@ -136,8 +138,9 @@ Status ParseScalar(EvaluationContext& context, Type type, std::string_view text,
       result = Value::MakeVoid();
       return MakeOkStatus();
     case TypeId::kRecord:
-      return {StatusCode::kFeatureNotSupported,
-              "input of anonymous composite types is not supported"};
+      return ParseRecordText(context, type, text, result);
+    case TypeId::kEnum:
+      return ParseEnum(type, text, *context.arena, result);
     case TypeId::kBytea: {
       ASSIGN_OR_RETURN(const std::string bytes, text.starts_with("\\x") ? DecodeHex(text.substr(2))
                                                                         : DecodeEscapedBytes(text));
@@ -179,7 +182,8 @@ PgQuery__KeywordKind GetKeywordKind(const std::string& word) {
 
 }  // namespace
 
-Status ParseText(EvaluationContext& context, Type type, std::string_view text, Value& result) {
+Status ParseText(EvaluationContext& context, const Type& type, std::string_view text,
+                 Value& result) {
   RETURN_IF_ERROR(CheckValueSize(text.size()));
   if (IsArrayType(type.id)) return ParseArrayText(context, type, text, result);
   RETURN_IF_ERROR(ParseScalar(context, type, text, result));
@@ -219,6 +223,9 @@ void AppendText(const EvaluationContext& context, const Value& value, std::strin
       return;
     case TypeId::kRecord:
       return AppendRecordText(context, value, output);
+    case TypeId::kEnum:
+      output += GetEnumLabel(value);
+      return;
     default:
       break;
   }

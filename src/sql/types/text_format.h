@@ -13,7 +13,8 @@ namespace tallydb::sql {
 
 // Parses `text` and enforces type.modifier as an assignment does. `text` must be valid UTF-8 (see
 // ValidateUtf8). The result can be a view into `text` or into context.arena.
-Status ParseText(EvaluationContext& context, Type type, std::string_view text, Value& result);
+Status ParseText(EvaluationContext& context, const Type& type, std::string_view text,
+                 Value& result);
 
 // Appends the text form of `value`, which must not be NULL. Does not use context.arena.
 void AppendText(const EvaluationContext& context, const Value& value, std::string& output);

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "sql/types/interval.h"
+#include "sql/types/user_type.h"
 
 namespace tallydb::sql {
 namespace {
@@ -42,6 +43,9 @@ constexpr std::array<TypeProperties, kScalarTypeCount> kTypeProperties = {{
     {"oidvector", "oidvector", 30, 0, -1, 'A', false, Representation::kBytes},
     {"void", "void", 2278, 0, 4, 'P', false, Representation::kInteger},
     {"record", "record", 2249, 2287, -1, 'P', false, Representation::kBytes},
+    {"anyenum", "anyenum", 3500, 2277, 4, 'E', false, Representation::kBytes},
+    {"regprocedure", "regprocedure", 2202, 2207, 4, 'N', false, Representation::kInteger},
+    {"regrole", "regrole", 4096, 4097, 4, 'N', false, Representation::kInteger},
 }};
 
 constexpr std::string_view kUnsupportedTypeNames[] = {"time",
@@ -81,14 +85,40 @@ constexpr std::string_view kUnsupportedTypeNames[] = {"time",
                                                       "cid",
                                                       "tid",
                                                       "xid8",
-                                                      "refcursor",
+
                                                       "regcollation",
                                                       "regconfig",
                                                       "regdictionary",
                                                       "regoper",
                                                       "regoperator",
-                                                      "regprocedure",
-                                                      "regrole",
+                                                      "gtsvector",
+                                                      "pg_brin_bloom_summary",
+                                                      "pg_brin_minmax_multi_summary",
+                                                      "pg_dependencies",
+                                                      "pg_mcv_list",
+                                                      "pg_ndistinct",
+                                                      "pg_ddl_command",
+                                                      "cstring",
+                                                      "internal",
+                                                      "any",
+                                                      "anyarray",
+                                                      "anyelement",
+                                                      "anyenum",
+                                                      "anynonarray",
+                                                      "anyrange",
+                                                      "anymultirange",
+                                                      "anycompatible",
+                                                      "anycompatiblearray",
+                                                      "anycompatiblenonarray",
+                                                      "anycompatiblerange",
+                                                      "anycompatiblemultirange",
+                                                      "trigger",
+                                                      "event_trigger",
+                                                      "fdw_handler",
+                                                      "index_am_handler",
+                                                      "table_am_handler",
+                                                      "tsm_handler",
+                                                      "language_handler",
                                                       "pg_node_tree",
                                                       "pg_snapshot",
                                                       "txid_snapshot"};
@@ -163,6 +193,18 @@ Oid GetTypeOid(TypeId type) {
                             : GetTypeProperties(type).oid;
 }
 
+Oid GetTypeOid(const Type& type) {
+  if (!type.descriptor || type.descriptor->oid == 0) return GetTypeOid(type.id);
+  return IsArrayOfDescribedType(type) ? type.descriptor->array_oid : type.descriptor->oid;
+}
+
+bool Type::operator==(const Type& other) const {
+  if (id != other.id || modifier != other.modifier) return false;
+  return descriptor == other.descriptor ||
+         (descriptor && other.descriptor && descriptor->oid == other.descriptor->oid &&
+          descriptor->fields == other.descriptor->fields);
+}
+
 int16_t GetTypeSizeBytes(TypeId type) {
   return HasArrayFlag(type) ? int16_t{-1} : GetTypeProperties(type).size_bytes;
 }
@@ -191,7 +233,10 @@ Result<Type> ResolveTypeName(std::string_view name, std::span<const int32_t> mod
   const std::string_view element_name = name.substr(has_array_prefix ? 1 : 0);
   const auto* properties =
       std::ranges::find(kTypeProperties, element_name, &TypeProperties::catalog_name);
-  if (properties == kTypeProperties.end()) {
+  if (element_name == "refcursor" && modifiers.empty()) {
+    return is_array || has_array_prefix ? MakeArrayType(GetRefcursorType()) : GetRefcursorType();
+  }
+  if (properties == kTypeProperties.end() || properties == &GetTypeProperties(TypeId::kEnum)) {
     if (std::ranges::count(kUnsupportedTypeNames, element_name) > 0) {
       return MakeError(StatusCode::kFeatureNotSupported, "type \"{}\" is not supported", name);
     }
@@ -206,7 +251,10 @@ Result<Type> ResolveTypeName(std::string_view name, std::span<const int32_t> mod
   return Type{MakeArrayType(element), modifier};
 }
 
-std::string FormatType(Type type) {
+std::string FormatType(const Type& type) {
+  if (type.descriptor && type.descriptor->oid != 0) {
+    return type.descriptor->sql_name + (IsArrayOfDescribedType(type) ? "[]" : "");
+  }
   if (HasArrayFlag(type.id)) return FormatType({GetElementType(type.id), type.modifier}) + "[]";
   const std::string_view name = GetTypeProperties(type.id).sql_name;
   if (type.modifier < 0) return std::string(name);

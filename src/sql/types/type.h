@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -44,9 +45,12 @@ enum class TypeId : uint8_t {
   kInt2Vector = 27,
   kOidVector = 28,
   kVoid = 29,
-  kRecord = 30,
+  kRecord = 30,  // Every composite type.
+  kEnum = 31,    // Every enumerated type.
+  kRegprocedure = 32,
+  kRegrole = 33,
 };
-inline constexpr int kScalarTypeCount = 31;
+inline constexpr int kScalarTypeCount = 34;
 
 // The TypeId of a one-dimensional array is that of its element with this bit set.
 inline constexpr uint8_t kArrayTypeFlag = 0x80;
@@ -75,16 +79,22 @@ constexpr bool IsStringType(TypeId type) {
 constexpr bool IsJsonType(TypeId type) { return type == TypeId::kJson || type == TypeId::kJsonb; }
 // True for the aliases of oid whose text form is the name of an object.
 constexpr bool IsOidAliasType(TypeId type) {
-  return type >= TypeId::kRegclass && type <= TypeId::kRegproc;
+  return (type >= TypeId::kRegclass && type <= TypeId::kRegproc) || type == TypeId::kRegprocedure ||
+         type == TypeId::kRegrole;
 }
 
 inline constexpr int32_t kNoTypeModifier = -1;
 
-struct Type {
-  TypeId id = TypeId::kUnknown;
-  int32_t modifier = kNoTypeModifier;  // PostgreSQL's typmod, as sent in RowDescription.
+struct TypeDescriptor;  // user_type.h
 
-  bool operator==(const Type&) const = default;
+struct Type {
+  TypeId id = TypeId::kUnknown;        // The physical tag: that of the base type for a domain.
+  int32_t modifier = kNoTypeModifier;  // PostgreSQL's typmod, as sent in RowDescription.
+  // The OID and definition of a composite type, enum or domain, or of an array's element type. Null
+  // for a built-in type, and for a record whose fields are unknown.
+  std::shared_ptr<const TypeDescriptor> descriptor;
+
+  bool operator==(const Type& other) const;
 };
 
 // How a Value of a type holds its data.
@@ -107,6 +117,7 @@ Representation GetRepresentation(TypeId type);
 char GetTypeCategory(TypeId type);
 bool IsPreferredType(TypeId type);
 Oid GetTypeOid(TypeId type);
+Oid GetTypeOid(const Type& type);
 // Returns the data type size of RowDescription: negative for variable-length types.
 int16_t GetTypeSizeBytes(TypeId type);
 // Returns false if `type` was decoded from a byte that names no type.
@@ -116,14 +127,14 @@ bool IsComparableType(TypeId type);
 
 std::optional<TypeId> FindTypeByOid(Oid oid);
 
-// Resolves a type name as the parser normalizes it ("int8", "bpchar"), without its schema.
+// Resolves a built-in type name as the parser normalizes it ("int8", "bpchar"), without its schema.
 // `modifiers` are the integers in parentheses. Fails with 0A000 for a PostgreSQL type that is not
 // supported, and with 42704 for any other unknown name.
 Result<Type> ResolveTypeName(std::string_view name, std::span<const int32_t> modifiers = {},
                              bool is_array = false);
 
 // Returns the SQL spelling, such as "character varying(10)" or "bigint[]".
-std::string FormatType(Type type);
+std::string FormatType(const Type& type);
 inline std::string FormatType(TypeId type) { return FormatType(Type{type}); }
 
 // Decodes the modifier of varchar(n) and character(n).

@@ -28,8 +28,6 @@ COPY t TO '/nonexistent';
 > ERROR 0A000
 COPY t TO STDOUT BINARY;
 > ERROR 0A000
-SET search_path = tenant, public;
-> ERROR 0A000
 SET DateStyle = German;
 > ERROR 0A000
 SET client_encoding = 'LATIN1';

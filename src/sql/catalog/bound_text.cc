@@ -1,0 +1,70 @@
+#include "sql/catalog/bound_text.h"
+
+#include <charconv>
+
+namespace tallydb::sql {
+namespace {
+
+// If `text` starts with a reference, removes and returns it.
+std::optional<BoundReference> ConsumeBoundReference(std::string_view& text) {
+  BoundReference reference{.is_literal = text.starts_with('\'')};
+  const std::string_view quote = reference.is_literal ? "'" : "";
+  const size_t digit_offset = quote.size() + kObjectIdSchemaName.size() + 2;
+  if (text.size() <= digit_offset || !text.substr(quote.size()).starts_with(kObjectIdSchemaName)) {
+    return std::nullopt;
+  }
+  std::from_chars(text.begin() + digit_offset, text.end(), reference.oid);
+  const std::string expected = fmt::format("{0}{1}{0}", quote, FormatBoundReference(reference.oid));
+  if (!text.starts_with(expected) || text.substr(expected.size()).starts_with(expected.back())) {
+    return std::nullopt;
+  }
+  // A bound constant always has a cast, which distinguishes it from a user's string.
+  if (reference.is_literal && !text.substr(expected.size()).starts_with("::reg"))
+    return std::nullopt;
+  text.remove_prefix(expected.size());
+  return reference;
+}
+
+// Returns the size of the quoted string or identifier at the start of `text`, and otherwise 1.
+size_t GetQuotedSize(std::string_view text) {
+  const char quote = text.front();
+  if (quote != '\'' && quote != '"') return 1;
+  size_t size = 0;
+  while (size < text.size() && text[size] == quote) {
+    size = std::min(text.find(quote, size + 1), text.size() - 1) + 1;
+  }
+  return size;
+}
+
+}  // namespace
+
+std::string FormatBoundReference(Oid oid) {
+  return fmt::format("{}.\"{}\"", kObjectIdSchemaName, oid);
+}
+
+std::string ReplaceBoundReferences(std::string_view text,
+                                   absl::FunctionRef<std::string(const BoundReference&)> replace) {
+  std::string output;
+  while (!text.empty()) {
+    if (const std::optional<BoundReference> reference = ConsumeBoundReference(text)) {
+      output += replace(*reference);
+    } else {
+      const size_t size = GetQuotedSize(text);
+      output += text.substr(0, size);
+      text.remove_prefix(size);
+    }
+  }
+  return output;
+}
+
+std::vector<Oid> ListBoundReferences(std::string_view text) {
+  std::vector<Oid> oids;
+  if (text.find(kObjectIdSchemaName) == std::string_view::npos) return oids;
+  ReplaceBoundReferences(text, [&](const BoundReference& reference) {
+    oids.push_back(reference.oid);
+    return std::string();
+  });
+  return oids;
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,33 @@
+#pragma once
+
+// The SQL text of a stored expression or view refers to each user-defined object by its OID, so
+// that neither a rename nor the search path can change its meaning.
+
+#include <absl/functional/function_ref.h>
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/types/type.h"
+
+namespace tallydb::sql {
+
+// A name in this schema is an OID. Users cannot create a schema whose name starts with "pg_".
+inline constexpr std::string_view kObjectIdSchemaName = "pg_oid";
+
+struct BoundReference {
+  Oid oid = 0;
+  bool is_literal = false;  // It is the content of a string constant, such as a regclass.
+};
+
+// Returns pg_oid."<oid>".
+std::string FormatBoundReference(Oid oid);
+
+// Returns `text` with the result of `replace` for each reference, including a constant's quotes.
+std::string ReplaceBoundReferences(std::string_view text,
+                                   absl::FunctionRef<std::string(const BoundReference&)> replace);
+
+std::vector<Oid> ListBoundReferences(std::string_view text);
+
+}  // namespace tallydb::sql

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/catalog/catalog.h"
+
+namespace tallydb::sql {
+
+// Splits `text` at `separator`. Removes the quotes of quoted identifiers and folds the case of the
+// others. Returns nullopt if the syntax is invalid.
+std::optional<std::vector<std::string>> SplitIdentifiers(std::string_view text, char separator);
+
+// `setting` is a valid value of search_path.
+SearchPath ResolveSearchPath(const Catalog& catalog, std::string_view setting, ObjectId role_id);
+
+}  // namespace tallydb::sql

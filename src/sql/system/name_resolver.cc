@@ -1,0 +1,185 @@
+#include "sql/system/name_resolver.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "sql/catalog/bound_text.h"
+#include "sql/system/system_tables.h"
+#include "sql/types/text_format.h"
+
+namespace tallydb::sql {
+namespace {
+
+Status CheckQualifiers(const Catalog& catalog, const QualifiedName& name) {
+  if (!name.database.empty() && name.database != catalog.GetDatabase().name) {
+    return MakeUnsupportedError("a reference to another database");
+  }
+  return name.schema == "pg_temp" ? MakeUnsupportedError("a temporary object") : MakeOkStatus();
+}
+
+std::optional<Type> FindTypeInSchema(const Catalog& catalog, ObjectId schema_id,
+                                     std::string_view name) {
+  if (const UserType* type = catalog.FindUserType(schema_id, name)) return type->type;
+  if (const Relation relation = catalog.FindRelation(schema_id, name); relation.IsTable()) {
+    return relation.table->row_type;
+  }
+  if (!name.starts_with('_')) return std::nullopt;
+  const std::optional<Type> element = FindTypeInSchema(catalog, schema_id, name.substr(1));
+  return element && !IsArrayType(element->id) ? std::optional(MakeArrayType(*element))
+                                              : std::nullopt;
+}
+
+// Resolves table.column%TYPE.
+Result<Type> ResolveColumnTypeReference(const Catalog& catalog, ParseNodeList names) {
+  if (names.size() < 2) {
+    return Status(StatusCode::kSyntaxError, "improper %TYPE reference (too few dotted names)");
+  }
+  ASSIGN_OR_RETURN(
+      const Relation relation,
+      ResolveRelation(catalog, QualifiedName::FromParts(names.first(names.size() - 1))));
+  if (!relation.IsTable())
+    return MakeUnsupportedError("%TYPE of an index, sequence or system table");
+  ASSIGN_OR_RETURN(const int index, relation.table->ResolveColumn(GetStringValue(*names.back())));
+  return relation.table->columns[index].type;
+}
+
+}  // namespace
+
+QualifiedName QualifiedName::FromParts(ParseNodeList parts) {
+  const auto get_part = [&](size_t position) {
+    return parts.size() >= position ? GetStringValue(*parts[parts.size() - position]) : "";
+  };
+  // A name of more than three parts is in no database.
+  return {get_part(2), get_part(1), parts.size() > 3 ? std::string_view("", 1) : get_part(3)};
+}
+
+std::string QualifiedName::Format() const {
+  return fmt::format("{}{}{}", schema, schema.empty() ? "" : ".", name);
+}
+
+Result<const Schema*> ResolveSchema(const Catalog& catalog, std::string_view name) {
+  if (const Schema* schema = catalog.FindSchema(name)) return schema;
+  return MakeError(StatusCode::kInvalidSchemaName, "schema \"{}\" does not exist", name);
+}
+
+Result<std::vector<ObjectId>> ListSearchedSchemas(const Catalog& catalog,
+                                                  const QualifiedName& name) {
+  RETURN_IF_ERROR(CheckQualifiers(catalog, name));
+  const SearchPath& path = catalog.GetSearchPath();
+  if (name.schema.empty()) {
+    std::vector<ObjectId> ids = path.schema_ids;
+    if (std::ranges::count(ids, kCatalogSchemaOid) == 0) ids.insert(ids.begin(), kCatalogSchemaOid);
+    return ids;
+  }
+
+  ASSIGN_OR_RETURN(const Schema* schema, ResolveSchema(catalog, name.schema));
+  if (std::ranges::binary_search(path.denied_schema_ids, schema->id)) {
+    return MakeError(StatusCode::kInsufficientPrivilege, "permission denied for schema {}",
+                     schema->name);
+  }
+  return std::vector{schema->id};
+}
+
+Result<const Schema*> FindCreationSchema(const Catalog& catalog, const QualifiedName& name) {
+  RETURN_IF_ERROR(CheckQualifiers(catalog, name));
+  if (!name.schema.empty()) return ResolveSchema(catalog, name.schema);
+  const std::vector<ObjectId>& ids = catalog.GetSearchPath().schema_ids;
+  if (!ids.empty()) return catalog.FindSchema(ids.front());
+  return Status(StatusCode::kInvalidSchemaName, "no schema has been selected to create in");
+}
+
+Oid FindBoundOid(const Catalog& catalog, const QualifiedName& name) {
+  Oid oid = 0;
+  if (catalog.GetSearchPath().accepts_object_ids && name.schema == kObjectIdSchemaName) {
+    std::from_chars(name.name.begin(), name.name.end(), oid);
+  }
+  return oid;
+}
+
+Result<Relation> LookUpRelation(const Catalog& catalog, const QualifiedName& name) {
+  if (const Oid oid = FindBoundOid(catalog, name)) return catalog.FindRelation(oid);
+  ASSIGN_OR_RETURN(const std::vector<ObjectId> schema_ids, ListSearchedSchemas(catalog, name));
+  for (const ObjectId schema_id : schema_ids) {
+    const Relation relation = IsSystemSchema(schema_id)
+                                  ? Relation{.system_table = FindVirtualTable(schema_id, name.name)}
+                                  : catalog.FindRelation(schema_id, name.name);
+    if (relation.Exists()) return relation;
+    if (IsPostgresqlSystemTable(schema_id, name.name)) {
+      return MakeUnsupportedError(fmt::format("system relation \"{}\"", name.Format()));
+    }
+  }
+  return Relation{};
+}
+
+Result<Relation> ResolveRelation(const Catalog& catalog, const QualifiedName& name) {
+  Result<Relation> relation = LookUpRelation(catalog, name);
+  if (relation.IsOk() ? relation->Exists()
+                      : relation.GetStatus().GetCode() != StatusCode::kInvalidSchemaName) {
+    return relation;
+  }
+  return MakeError(StatusCode::kUndefinedTable, "relation \"{}\" does not exist", name.Format());
+}
+
+Result<const Table*> ResolveTable(const Catalog& catalog, const QualifiedName& name) {
+  ASSIGN_OR_RETURN(const Relation relation, ResolveRelation(catalog, name));
+  if (relation.IsTable() && relation.table->IsStored()) return relation.table;
+  if (relation.system_table != nullptr) {
+    return MakeError(StatusCode::kFeatureNotSupported,
+                     "system relation \"{}\" supports only SELECT", name.name);
+  }
+  return MakeError(StatusCode::kWrongObjectType, "\"{}\" is not a table", name.name);
+}
+
+Result<Type> ResolveType(const Catalog& catalog, const QualifiedName& name,
+                         std::span<const int32_t> modifiers, bool is_array) {
+  std::optional<Type> type = catalog.FindType(FindBoundOid(catalog, name));
+  if (!type) {
+    ASSIGN_OR_RETURN(const std::vector<ObjectId> schema_ids, ListSearchedSchemas(catalog, name));
+    for (auto id = schema_ids.begin(); !type && id != schema_ids.end(); ++id) {
+      if (*id == kCatalogSchemaOid) {
+        Result<Type> builtin = ResolveTypeName(name.name, modifiers, is_array);
+        if (builtin.GetStatus().GetCode() != StatusCode::kUndefinedObject) return builtin;
+      }
+      if (IsPostgresqlSystemTable(*id, name.name) ||
+          (*id == kInformationSchemaOid && !name.schema.empty())) {
+        return MakeUnsupportedError(fmt::format("type \"{}\"", name.Format()));
+      }
+      type = FindTypeInSchema(catalog, *id, name.name);
+    }
+  }
+  if (!type)
+    return MakeError(StatusCode::kUndefinedObject, "type \"{}{}\" does not exist", name.Format(),
+                     is_array ? "[]" : "");
+  if (!modifiers.empty()) {
+    return MakeError(StatusCode::kSyntaxError, "type modifier is not allowed for type \"{}\"",
+                     name.Format());
+  }
+  if (is_array && IsArrayType(type->id)) return MakeUnsupportedError("an array of arrays");
+  return is_array ? MakeArrayType(*type) : *type;
+}
+
+Result<Type> ResolveTypeNode(const Catalog& catalog, const PgQuery__TypeName& type_name) {
+  if (type_name.setof) return MakeUnsupportedError("SETOF in this context");
+  if (type_name.pct_type) return ResolveColumnTypeReference(catalog, PARSE_LIST(type_name, names));
+  std::vector<int32_t> modifiers;
+  for (const ParseNode* modifier : PARSE_LIST(type_name, typmods)) {
+    if (modifier->node_case != PG_QUERY__NODE__NODE_A_CONST ||
+        modifier->a_const->val_case != PG_QUERY__A__CONST__VAL_IVAL) {
+      return MakeError(StatusCode::kSyntaxError, "type modifiers must be integer constants");
+    }
+    modifiers.push_back(modifier->a_const->ival->ival);
+  }
+  return ResolveType(catalog, QualifiedName::FromParts(PARSE_LIST(type_name, names)), modifiers,
+                     type_name.n_array_bounds > 0);
+}
+
+std::string FormatQualifiedName(const Catalog& catalog, ObjectId schema_id, std::string_view name) {
+  return QuoteIdentifier(GetSchemaName(catalog, schema_id)) + '.' + QuoteIdentifier(name);
+}
+
+std::string_view GetSchemaName(const Catalog& catalog, ObjectId schema_id) {
+  const Schema* schema = catalog.FindSchema(schema_id);
+  return schema != nullptr ? std::string_view(schema->name) : "???";
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,95 @@
+#include "sql/types/user_type.h"
+
+#include <algorithm>
+
+namespace tallydb::sql {
+
+Type MakeRecordType(std::vector<Field> fields) {
+  return MakeDescribedType({.fields = std::move(fields)});
+}
+
+Type MakeDescribedType(TypeDescriptor descriptor) {
+  Type type = descriptor.base_type;
+  if (descriptor.kind == TypeKind::kComposite) type.id = TypeId::kRecord;
+  if (descriptor.kind == TypeKind::kEnum) type.id = TypeId::kEnum;
+  type.descriptor = std::make_shared<const TypeDescriptor>(std::move(descriptor));
+  return type;
+}
+
+const Type& GetRefcursorType() {
+  static const Type kType = MakeDescribedType({.kind = TypeKind::kDomain,
+                                               .oid = 1790,
+                                               .array_oid = 2201,
+                                               .sql_name = "refcursor",
+                                               .base_type = {TypeId::kText}});
+  return kType;
+}
+
+Type MakeArrayType(const Type& element) {
+  return {MakeArrayType(element.id), element.modifier, element.descriptor};
+}
+
+Type GetElementType(const Type& type) {
+  if (!IsArrayType(type.id)) return type;
+  const Type& array = GetBaseType(type);
+  return {GetElementType(array.id), array.modifier, array.descriptor};
+}
+
+bool IsArrayOfDescribedType(const Type& type) {
+  return type.descriptor && IsArrayType(type.id) && type.descriptor->base_type.id != type.id;
+}
+
+bool IsDomainType(const Type& type) {
+  return type.descriptor && type.descriptor->kind == TypeKind::kDomain &&
+         !IsArrayOfDescribedType(type);
+}
+
+const Type& GetBaseType(const Type& type) {
+  return IsDomainType(type) ? GetBaseType(type.descriptor->base_type) : type;
+}
+
+const Type& GetResultType(const Type& type) {
+  return type.descriptor && type != GetRefcursorType() ? GetBaseType(type) : type;
+}
+
+const std::vector<Field>* FindFields(const Type& type) {
+  const Type& base = GetBaseType(type);
+  return base.id == TypeId::kRecord && base.descriptor ? &base.descriptor->fields : nullptr;
+}
+
+Status ParseEnum(const Type& type, std::string_view text, Arena& arena, Value& result) {
+  const Type& base = GetBaseType(type);
+  if (!base.descriptor) {
+    return {StatusCode::kFeatureNotSupported, "cannot accept a value of type anyenum"};
+  }
+  const std::vector<EnumLabel>& labels = base.descriptor->labels;
+  const auto label = std::ranges::find(labels, text, &EnumLabel::name);
+  if (label == labels.end()) {
+    return MakeError(StatusCode::kInvalidTextRepresentation,
+                     "invalid input value for enum {}: \"{}\"", FormatType(base), text);
+  }
+  result = Value::MakeBytes(TypeId::kEnum, arena.CopyBytes(label->sort_key + '\0' + label->name));
+  return MakeOkStatus();
+}
+
+std::string_view GetEnumLabel(const Value& value) {
+  const std::string_view bytes = value.GetBytes();
+  return bytes.substr(bytes.find('\0') + 1);
+}
+
+// A key is the fraction of a number in base 94. It never ends with the lowest digit, so there is
+// always a key below it.
+std::string MakeEnumSortKey(std::string_view lower_key, std::string_view upper_key) {
+  constexpr char kLowestDigit = '!';
+  constexpr char kHighestDigit = '~';
+  std::string key;
+  for (size_t index = 0;; ++index) {
+    const int lower_digit = index < lower_key.size() ? lower_key[index] : kLowestDigit;
+    const int upper_digit = index < upper_key.size() ? upper_key[index] : kHighestDigit + 1;
+    if (upper_digit - lower_digit > 1) return key + static_cast<char>(lower_digit + 1);
+    key += static_cast<char>(lower_digit);
+    if (lower_digit < upper_digit) upper_key = {};
+  }
+}
+
+}  // namespace tallydb::sql
