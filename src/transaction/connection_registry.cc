@@ -60,23 +60,4 @@ std::vector<std::shared_ptr<SharedConnection>> ConnectionRegistry::ListConnectio
   return connections;
 }
 
-ConnectionRegistry::IndexWaiters::iterator ConnectionRegistry::AddIndexWaiter(
-    LogIndex index, SharedConnection& connection) {
-  const std::lock_guard lock(index_mutex_);
-  return index_waiters_.emplace(index, &connection);
-}
-
-void ConnectionRegistry::RemoveIndexWaiter(IndexWaiters::iterator waiter) {
-  const std::lock_guard lock(index_mutex_);
-  index_waiters_.erase(waiter);
-}
-
-void ConnectionRegistry::SignalIndexWaiters(LogIndex applied_index) {
-  const std::lock_guard lock(index_mutex_);
-  for (const auto& [index, connection] : index_waiters_) {
-    if (index > applied_index) break;
-    connection->GetWaiter().Signal();
-  }
-}
-
 }  // namespace tallydb

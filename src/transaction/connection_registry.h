@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <atomic>
-#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -11,7 +10,6 @@
 #include <vector>
 
 #include "base/fiber.h"
-#include "base/ids.h"
 #include "base/status.h"
 #include "transaction/types.h"
 
@@ -59,23 +57,14 @@ class SharedConnection {
 // Every connection of a node. Thread-safe.
 class ConnectionRegistry {
  public:
-  using IndexWaiters = std::multimap<LogIndex, SharedConnection*>;
-
   void AddConnection(std::shared_ptr<SharedConnection> connection);
   void RemoveConnection(const SharedConnection& connection);
   std::shared_ptr<SharedConnection> FindConnection(ConnectionId id) const;
   std::vector<std::shared_ptr<SharedConnection>> ListConnections() const;
 
-  // Until it is removed, `connection` is signaled by each SignalIndexWaiters that covers `index`.
-  IndexWaiters::iterator AddIndexWaiter(LogIndex index, SharedConnection& connection);
-  void RemoveIndexWaiter(IndexWaiters::iterator waiter);
-  void SignalIndexWaiters(LogIndex applied_index);
-
  private:
   mutable std::mutex mutex_;
   absl::flat_hash_map<ConnectionId, std::shared_ptr<SharedConnection>> connections_;
-  std::mutex index_mutex_;
-  IndexWaiters index_waiters_;
 };
 
 }  // namespace tallydb

@@ -41,17 +41,18 @@ TEST_P(RandomizedTest, WritesSavepointsAndScansMatchModel) {
       } else if (action < 95) {
         ASSERT_EQ(ScanRows(*transaction, static_cast<ScanDirection>(random() % 2)), rows);
       } else if (action < 98) {
-        savepoints.emplace_back(GetValueOrAbort(transaction->CreateSavepoint()), rows);
+        savepoints.emplace_back(GetValueOrAbort(transaction->GetTransaction().CreateSavepoint()),
+                                rows);
       } else if (!savepoints.empty()) {
         savepoints.resize(1 + random() % savepoints.size());
-        transaction->RollbackToSavepoint(savepoints.back().first);
+        transaction->GetTransaction().RollbackToSavepoint(savepoints.back().first);
         rows = savepoints.back().second;
       }
     }
     const bool is_commit = random() % 4 != 0;
     if (random() % 2 == 0) {
       const std::string gid = std::to_string(round);
-      ASSERT_OK(transaction->Prepare(gid, "user", "database"));
+      ASSERT_OK(transaction->Prepare(gid));
       if (random() % 2 == 0) database_.ChangeRole(NodeRole::kPrimary);
       ASSERT_OK(Connect()->DecidePrepared(
           {gid, is_commit ? Decision::kCommit : Decision::kRollback, "user"}));
@@ -77,8 +78,9 @@ class AddAmount final : public DeferredUpdate {
   const int amount_;
 };
 
-Status AddToBalance(Transaction& transaction, const std::string& key, int amount, bool can_defer) {
-  RETURN_IF_ERROR(transaction.BeginStatement({}));
+Status AddToBalance(TestConnection& transaction, const std::string& key, int amount,
+                    bool can_defer) {
+  RETURN_IF_ERROR(transaction.Begin({}));
   if (can_defer) {
     ASSIGN_OR_RETURN(const bool is_deferred, transaction.TryDeferUpdate(key, [&] {
       return std::make_unique<AddAmount>(amount);
@@ -106,9 +108,9 @@ TEST_P(RandomizedTest, ConcurrentTransfersConserveEveryBalance) {
       if (random() % 50 == 0) std::swap(accounts[0], accounts[1]);
       const std::string gid = fmt::format("{}-{}", seed, round);
       const Status status = [&]() -> Status {
-        RETURN_IF_ERROR(transaction->Begin(level));
+        RETURN_IF_ERROR(transaction->BeginTransaction(level));
         if (std::string value; random() % 3 == 0) {
-          RETURN_IF_ERROR(transaction->BeginStatement({}));
+          RETURN_IF_ERROR(transaction->Begin({}));
           RETURN_IF_ERROR(transaction
                               ->LockRow(MakeRowKey(std::to_string(accounts[1])),
                                         {.mode = RowLockMode::kKeyShare}, value)
@@ -121,7 +123,7 @@ TEST_P(RandomizedTest, ConcurrentTransfersConserveEveryBalance) {
           SleepFor(std::chrono::microseconds(random() % 50));
         }
         if (random() % 20 != 0) return transaction->Commit();
-        RETURN_IF_ERROR(transaction->Prepare(gid, "user", "database"));
+        RETURN_IF_ERROR(transaction->Prepare(gid));
         return transaction->DecidePrepared({gid, Decision::kCommit, "user"}).GetStatus();
       }();
       transaction->Rollback();

@@ -2,11 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include <thread>
-
 #include "transaction/engine_reads.h"
 #include "transaction/locks/deadlock_detector.h"
-#include "transaction/transaction_state.h"
+#include "transaction/node_context.h"
 
 namespace tallydb {
 namespace {
@@ -26,12 +24,11 @@ Duration GetSweepInterval(const TransactionManagerOptions& options) {
 // Deletes the expired outcomes among the rows of one batch. Returns the key after the batch, or an
 // empty string after the last row.
 Result<std::string> DeleteExpiredOutcomes(PrimaryState& primary, std::string begin_key,
-                                          Duration retention) {
+                                          WallTime expiry_time) {
   ASSIGN_OR_RETURN(const auto view, primary.GetReadView());
   KeyRange range = MakeKeyspaceRange(kOutcomeKeyspace);
   if (!begin_key.empty()) range.begin = std::move(begin_key);
   const auto cursor = view->snapshot->OpenCursor(std::move(range), ScanDirection::kForward);
-  const auto expiry_time = GetSystemWallTime() - retention;
   std::string deletions;
   std::string next_key;
   for (size_t row_count = 0; next_key.empty(); ++row_count) {
@@ -60,9 +57,9 @@ TransactionManager::TransactionManager(CommitService& commit_service,
     : commit_service_(commit_service),
       options_(std::move(options)),
       work_memory_budget_(options_.work_memory_size_bytes),
-      connections_(std::make_unique<ConnectionRegistry>()),
-      counters_(std::make_unique<TransactionCounters>()),
-      executor_(GetThreadExecutorFactory().CreateExecutor("transactions")) {
+      node_(new NodeContext{commit_service_, options_, *options_.clock}),
+      cleanup_executor_(options_.executor_factory->CreateExecutor("epoch-cleanup")),
+      executor_(options_.executor_factory->CreateExecutor("transactions")) {
   executor_->PostAfter(GetSweepInterval(options_), [this] { SweepOutcomes({}); });
   commit_service_.SetListener(this);
 }
@@ -75,7 +72,7 @@ TransactionManager::~TransactionManager() {
 }
 
 void TransactionManager::HandleRoleChange(NodeRole role, Epoch epoch) {
-  UpdateCatalogVersion();
+  PublishNewestView();
   std::unique_lock lock(mutex_);
   const uint64_t role_change_count = ++role_change_count_;
   std::shared_ptr<PrimaryState> stopped_state = std::move(primary_state_);
@@ -85,32 +82,32 @@ void TransactionManager::HandleRoleChange(NodeRole role, Epoch epoch) {
 
   executor_->Post([this, role, epoch, role_change_count, stopped_state = std::move(stopped_state)] {
     if (stopped_state) {
-      for (const auto& connection : connections_->ListConnections())
+      for (const auto& connection : node_->connections.ListConnections())
         connection->GetWaiter().Signal();
     }
     // The report of a step-down must not be lost behind a promotion that follows at once.
     ReportRole(role == NodeRole::kPrimary ? NodeRole::kReplica : role);
     if (role == NodeRole::kPrimary) StartPrimary(epoch, role_change_count);
-    // Freeing millions of rows takes seconds: keep it off the event loops and the next promotion.
     if (stopped_state)
-      std::thread([stopped_state] { stopped_state->rows.EraseUnlockedEntries(); }).detach();
+      cleanup_executor_->Post([stopped_state] { stopped_state->rows.EraseUnlockedEntries(); });
   });
 }
 
 void TransactionManager::HandlePublication(LogIndex applied_index) {
-  UpdateCatalogVersion();
+  PublishNewestView();
   {
     const std::lock_guard lock(mutex_);
     published_index_ = applied_index;
     if (primary_state_) primary_state_->publications.Publish(applied_index);
   }
-  connections_->SignalIndexWaiters(applied_index);
 }
 
-void TransactionManager::UpdateCatalogVersion() {
+void TransactionManager::PublishNewestView() {
   const auto view = commit_service_.GetReadView();
-  if (view && view->catalog_index != catalog_version_.load())
-    catalog_version_.store(view->catalog_index);
+  if (!view) return;
+  if (view->catalog_index != node_->catalog_version.load())
+    node_->catalog_version.store(view->catalog_index);
+  node_->publications.Publish(view->applied_index);
 }
 
 void TransactionManager::StartPrimary(Epoch epoch, uint64_t role_change_count) {
@@ -146,7 +143,10 @@ void TransactionManager::ReportRole(NodeRole role) {
 void TransactionManager::SweepOutcomes(std::string begin_key) {
   std::string next_key;
   if (const auto primary = GetPrimaryState()) {
-    auto result = DeleteExpiredOutcomes(*primary, std::move(begin_key), options_.outcome_retention);
+    auto result = DeleteExpiredOutcomes(
+        *primary, std::move(begin_key),
+        node_->clock.GetWallTime() -
+            std::chrono::ceil<WallTime::duration>(options_.outcome_retention));
     if (result.IsOk()) {
       next_key = *std::move(result);
     } else {
@@ -164,7 +164,7 @@ std::shared_ptr<PrimaryState> TransactionManager::GetPrimaryState() const {
 
 TransactionStatistics TransactionManager::GetStatistics() const {
   TransactionStatistics statistics;
-  for (const TransactionCounters::Stripe& stripe : counters_->stripes) {
+  for (const TransactionCounters& stripe : node_->counter_stripes) {
     statistics.lock_wait_count += stripe.lock_wait_count;
     statistics.lock_wait_duration += Duration(stripe.lock_wait_nanoseconds);
     statistics.lock_timeout_count += stripe.lock_timeout_count;
@@ -182,11 +182,11 @@ std::vector<LockWaitInfo> TransactionManager::ListLockWaits() const {
   std::vector<LockWaitInfo> waits;
   const auto primary = GetPrimaryState();
   if (!primary) return waits;
-  for (const auto& connection : connections_->ListConnections()) {
+  for (const auto& connection : node_->connections.ListConnections()) {
     const std::optional<LockWait> wait = connection->GetLockWait();
     if (!wait) continue;
     waits.push_back({connection->GetId(), wait->key, wait->table_id,
-                     GetSystemMonotonicTime() - wait->start_time,
+                     node_->clock.GetMonotonicTime() - wait->start_time,
                      ListBlockers(*primary, connection->GetId(), *wait)});
   }
   return waits;

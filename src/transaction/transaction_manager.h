@@ -15,9 +15,8 @@
 
 namespace tallydb {
 
-class ConnectionRegistry;
+struct NodeContext;
 struct PrimaryState;
-struct TransactionCounters;
 
 struct TransactionManagerOptions {
   // Must exist. Spill files have no names.
@@ -33,13 +32,16 @@ struct TransactionManagerOptions {
   size_t compact_lock_threshold = 16384;
   // False holds row locks until publication.
   bool releases_locks_early = true;
-  // See Transaction::TryDeferUpdate and journal/contended-rows.md.
+  // See StatementScope::TryDeferUpdate and journal/contended-rows.md.
   bool defers_contended_updates = true;
   size_t maximum_transaction_size_bytes = size_t{2} << 30;
   size_t maximum_prepared_transaction_count = 100000;
   Duration outcome_retention = std::chrono::days(7);
   // Called on the manager's thread after GetRole has changed. Must not block.
   std::function<void(NodeRole)> role_change_callback;
+  // The simulator replaces these.
+  const Clock* clock = &GetSystemClock();
+  ExecutorFactory* executor_factory = &GetThreadExecutorFactory();
 };
 
 struct TransactionStatistics {
@@ -53,7 +55,7 @@ struct TransactionStatistics {
   uint64_t deferred_update_count = 0;
 };
 
-// The state that the transactions of one node share. Thread-safe. Must outlive every Transaction.
+// The state that the transactions of one node share. Thread-safe. Must outlive every connection.
 class TransactionManager final : private CommitListener {
  public:
   // `commit_service` must outlive the manager, which becomes its listener.
@@ -70,25 +72,27 @@ class TransactionManager final : private CommitListener {
   TransactionStatistics GetStatistics() const;
   std::vector<LockWaitInfo> ListLockWaits() const;
   // Lists the prepared transactions of the newest published state, for monitoring. Coordinators
-  // use Transaction::ListPreparedTransactions. Can read from disk (see base/fiber.h).
+  // use ScanPreparedTransactions. Can read from disk (see base/fiber.h).
   Result<std::vector<PreparedTransactionInfo>> ListLocalPreparedTransactions() const;
 
- private:
-  friend struct TransactionState;
+  // ---- For the transaction layer ----
 
+  NodeContext& GetNodeContext() { return *node_; }
+  // Returns nullptr unless the role is kPrimary.
+  std::shared_ptr<PrimaryState> GetPrimaryState() const;
+
+ private:
   void HandleRoleChange(NodeRole role, Epoch epoch) override;
   void HandlePublication(LogIndex applied_index) override;
   void StartPrimary(Epoch epoch, uint64_t role_change_count);
   void ReportRole(NodeRole role);
-  void UpdateCatalogVersion();
+  void PublishNewestView();
   void SweepOutcomes(std::string begin_key);
-  std::shared_ptr<PrimaryState> GetPrimaryState() const;
 
   CommitService& commit_service_;
   const TransactionManagerOptions options_;
   MemoryBudget work_memory_budget_;
-  const std::unique_ptr<ConnectionRegistry> connections_;
-  const std::unique_ptr<TransactionCounters> counters_;
+  const std::unique_ptr<NodeContext> node_;
 
   mutable std::mutex mutex_;
   std::shared_ptr<PrimaryState>
@@ -97,7 +101,8 @@ class TransactionManager final : private CommitListener {
   LogIndex published_index_{};      // Guarded by mutex_.
   NodeRole reported_role_ = NodeRole::kUnavailable;  // Owned by executor_.
   alignas(64) std::atomic<NodeRole> role_ = NodeRole::kUnavailable;
-  std::atomic<LogIndex> catalog_version_{};
+  // Frees the row cache of an ended epoch, which takes seconds for millions of rows.
+  const std::unique_ptr<Executor> cleanup_executor_;
   const std::unique_ptr<Executor> executor_;  // Last, so that it stops first.
 };
 

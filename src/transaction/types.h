@@ -27,6 +27,11 @@ enum class TableLockMode : uint8_t {
 
 enum class WaitPolicy : uint8_t { kWait, kNoWait, kSkipLocked };
 
+struct StatementOptions {
+  Duration lock_timeout{};  // Zero is unlimited.
+  MonotonicTime deadline = kNoDeadline;
+};
+
 // Identifies a connection in lock reports (pg_backend_pid); never 0.
 using ConnectionId = uint32_t;
 

@@ -9,10 +9,10 @@ constexpr size_t kMaximumCachedVersionCount = 4;
 
 }  // namespace
 
-Result<CatalogVersion> CatalogCache::GetCatalog(Transaction& transaction, ReadScope scope) {
-  LogIndex version = transaction.GetLatestCatalogVersion();
+Result<CatalogVersion> CatalogCache::GetCatalog(StatementScope& statement, ReadScope scope) {
+  LogIndex version = statement.GetConnection().GetLatestCatalogVersion();
   if (scope == ReadScope::kStatement) {
-    ASSIGN_OR_RETURN(version, transaction.GetCatalogVersion());
+    ASSIGN_OR_RETURN(version, statement.GetCatalogVersion());
   }
   const auto make_result = [&](const std::shared_ptr<const Entry>& entry) {
     return CatalogVersion{version, {entry, &entry->catalog}};
@@ -24,7 +24,7 @@ Result<CatalogVersion> CatalogCache::GetCatalog(Transaction& transaction, ReadSc
       return make_result(entry->second);
     previous = entries_.empty() ? std::make_shared<Entry>() : entries_.rbegin()->second;
   }
-  ASSIGN_OR_RETURN(const auto cursor, transaction.ScanCatalog(scope, version));
+  ASSIGN_OR_RETURN(const auto cursor, statement.ScanCatalog(scope, version));
   ASSIGN_OR_RETURN(const auto entry, LoadEntry(*cursor, *previous));
   const std::lock_guard lock(mutex_);
   CatalogVersion result = make_result(entries_.try_emplace(version, entry).first->second);

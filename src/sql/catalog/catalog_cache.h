@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "sql/catalog/catalog.h"
-#include "transaction/transaction.h"
+#include "transaction/statement_scope.h"
 
 namespace tallydb::sql {
 
@@ -22,7 +22,7 @@ struct CatalogVersion {
 class CatalogCache {
  public:
   // Returns the committed catalog of the statement's snapshot (kStatement) or the newest one.
-  Result<CatalogVersion> GetCatalog(Transaction& transaction, ReadScope scope);
+  Result<CatalogVersion> GetCatalog(StatementScope& statement, ReadScope scope);
 
  private:
   struct Entry {

@@ -26,12 +26,12 @@ int64_t AddSteps(int64_t value, uint64_t step_count, int64_t increment) {
                               step_count * static_cast<uint64_t>(increment));
 }
 
-Status CommitPosition(Transaction& transaction, const Sequence& sequence, Position position) {
+Status CommitPosition(StatementScope& statement, const Sequence& sequence, Position position) {
   std::string value = {kCounterFormatVersion, position.is_called};
   AppendBigEndian(value, position.last_value);
-  RETURN_IF_ERROR(transaction.Put(MakeCounterKey(sequence.counter_id), value));
-  RETURN_IF_ERROR(transaction.Commit());
-  return transaction.WaitForReplyBarrier();
+  RETURN_IF_ERROR(statement.Put(MakeCounterKey(sequence.counter_id), value));
+  RETURN_IF_ERROR(statement.GetConnection().Commit());
+  return statement.GetConnection().GetReplyBarrier().Wait();
 }
 
 }  // namespace
@@ -42,24 +42,25 @@ std::string MakeCounterKey(ObjectId counter_id) {
   return key;
 }
 
-Result<bool> LockSystemRow(Transaction& transaction, std::string_view key, std::string& value) {
+Result<bool> LockSystemRow(StatementScope& statement, std::string_view key, std::string& value) {
   const RowLockRequest request{
       .mode = RowLockMode::kUpdate, .lock_absent_key = true, .check_snapshot = false};
-  ASSIGN_OR_RETURN(const LockedRowState state, transaction.LockRow(key, request, value));
+  ASSIGN_OR_RETURN(const LockedRowState state, statement.LockRow(key, request, value));
   return state == LockedRowState::kPresent;
 }
 
-Result<int64_t> SequenceAllocator::AllocateValue(Transaction& caller, const Sequence& sequence) {
+Result<int64_t> SequenceAllocator::AllocateValue(TransactionConnection& caller,
+                                                 const Sequence& sequence) {
   const Epoch epoch = caller.GetEpoch();
   std::optional<int64_t> value = TakeValue(sequence, epoch);
   if (value) return *value;
-  const auto reserve_range = [&](Transaction& transaction, Position stored_position) -> Status {
+  const auto reserve_range = [&](StatementScope& statement, Position stored_position) -> Status {
     value = TakeValue(sequence, epoch);  // Another connection can have reserved a range by now.
     if (value) return MakeOkStatus();
     ASSIGN_OR_RETURN(Range range, PlanRange(sequence, stored_position, epoch));
     value = range.next_value;
     const int64_t last_value = AddSteps(*value, range.remaining_count, sequence.increment);
-    RETURN_IF_ERROR(CommitPosition(transaction, sequence, {last_value, true}));
+    RETURN_IF_ERROR(CommitPosition(statement, sequence, {last_value, true}));
     range.next_value = AddSteps(*value, 1, sequence.increment);
     const std::lock_guard lock(mutex_);
     ranges_[sequence.counter_id] = range;
@@ -69,7 +70,7 @@ Result<int64_t> SequenceAllocator::AllocateValue(Transaction& caller, const Sequ
   return *value;
 }
 
-Result<ObjectId> SequenceAllocator::AllocateObjectId(Transaction& caller) {
+Result<ObjectId> SequenceAllocator::AllocateObjectId(TransactionConnection& caller) {
   // Larger identifiers name derived types and the locks on names.
   const Sequence object_ids{.name = "object identifiers",
                             .counter_id = kObjectCounterId,
@@ -79,9 +80,10 @@ Result<ObjectId> SequenceAllocator::AllocateObjectId(Transaction& caller) {
   return static_cast<ObjectId>(id);
 }
 
-Result<Position> SequenceAllocator::GetPosition(Transaction& caller, const Sequence& sequence) {
+Result<Position> SequenceAllocator::GetPosition(TransactionConnection& caller,
+                                                const Sequence& sequence) {
   Position position;
-  RETURN_IF_ERROR(RunCounterTransaction(caller, sequence, [&](Transaction&, Position stored) {
+  RETURN_IF_ERROR(RunCounterTransaction(caller, sequence, [&](StatementScope&, Position stored) {
     const std::lock_guard lock(mutex_);
     const Range* range = FindRange(sequence.counter_id, caller.GetEpoch());
     position = range ? Position{range->next_value - sequence.increment, true} : stored;
@@ -90,14 +92,14 @@ Result<Position> SequenceAllocator::GetPosition(Transaction& caller, const Seque
   return position;
 }
 
-Status SequenceAllocator::SetPosition(Transaction& caller, const Sequence& sequence,
+Status SequenceAllocator::SetPosition(TransactionConnection& caller, const Sequence& sequence,
                                       Position position) {
-  return RunCounterTransaction(caller, sequence, [&](Transaction& transaction, Position) {
+  return RunCounterTransaction(caller, sequence, [&](StatementScope& statement, Position) {
     {
       const std::lock_guard lock(mutex_);
       ranges_.erase(sequence.counter_id);
     }
-    return CommitPosition(transaction, sequence, position);
+    return CommitPosition(statement, sequence, position);
   });
 }
 
@@ -117,23 +119,24 @@ std::optional<int64_t> SequenceAllocator::TakeValue(const Sequence& sequence, Ep
 }
 
 Status SequenceAllocator::RunCounterTransaction(
-    Transaction& caller, const Sequence& sequence,
-    absl::FunctionRef<Status(Transaction&, Position)> function) {
-  Transaction transaction(caller.GetManager(), next_connection_id_++);
-  if (!transaction.Begin(IsolationLevel::kReadCommitted).IsOk() || !transaction.IsOnPrimary() ||
-      transaction.GetEpoch() != caller.GetEpoch()) {
+    TransactionConnection& caller, const Sequence& sequence,
+    absl::FunctionRef<Status(StatementScope&, Position)> function) {
+  TransactionConnection connection(caller.GetManager(), next_connection_id_++);
+  if (!connection.BeginTransaction(IsolationLevel::kReadCommitted).IsOk() ||
+      !connection.IsOnPrimary() || connection.GetEpoch() != caller.GetEpoch()) {
     return {StatusCode::kConnectionFailure, "the primary has changed during the transaction"};
   }
-  RETURN_IF_ERROR(transaction.BeginStatement({}));
+  StatementScope statement(connection);
+  RETURN_IF_ERROR(statement.Begin({}));
   // The row lock ends when the commit is sequenced; this lock lasts until the range is installed.
   const std::string key = MakeCounterKey(sequence.counter_id);
-  RETURN_IF_ERROR(transaction
+  RETURN_IF_ERROR(statement
                       .AcquireAdvisoryLock(key, /*is_shared=*/false, /*is_session_level=*/true,
                                            WaitPolicy::kWait)
                       .GetStatus());
   std::string value;
-  ASSIGN_OR_RETURN(const bool has_row, LockSystemRow(transaction, key, value));
-  if (!has_row) return function(transaction, {sequence.first_value, false});
+  ASSIGN_OR_RETURN(const bool has_row, LockSystemRow(statement, key, value));
+  if (!has_row) return function(statement, {sequence.first_value, false});
   ByteReader reader(value);
   const auto version = reader.ReadBigEndian<uint8_t>();
   const bool is_called = reader.ReadBigEndian<uint8_t>() != 0;
@@ -143,7 +146,7 @@ Status SequenceAllocator::RunCounterTransaction(
     return MakeError(StatusCode::kDataCorrupted, "counter of sequence \"{}\" is malformed",
                      sequence.name);
   }
-  return function(transaction, {last_value, is_called});
+  return function(statement, {last_value, is_called});
 }
 
 // In the result, next_value is the first value and remaining_count excludes it.

@@ -10,7 +10,7 @@
 #include <string>
 
 #include "sql/catalog/schema_objects.h"
-#include "transaction/transaction.h"
+#include "transaction/statement_scope.h"
 
 namespace tallydb::sql {
 
@@ -18,7 +18,7 @@ std::string MakeCounterKey(ObjectId counter_id);
 
 // Locks a catalog or counter row for writing and reads its newest version at any isolation level.
 // Returns whether the row exists.
-Result<bool> LockSystemRow(Transaction& transaction, std::string_view key, std::string& value);
+Result<bool> LockSystemRow(StatementScope& statement, std::string_view key, std::string& value);
 
 // Issues the values of sequences from ranges that it commits first, in transactions of its own. A
 // range is valid for one epoch, so a restart or failover leaves a gap and never repeats a value.
@@ -35,10 +35,10 @@ class SequenceAllocator {
   explicit SequenceAllocator(std::atomic<ConnectionId>& next_connection_id)
       : next_connection_id_(next_connection_id) {}
 
-  Result<int64_t> AllocateValue(Transaction& caller, const Sequence& sequence);
-  Result<ObjectId> AllocateObjectId(Transaction& caller);
-  Result<Position> GetPosition(Transaction& caller, const Sequence& sequence);
-  Status SetPosition(Transaction& caller, const Sequence& sequence, Position position);
+  Result<int64_t> AllocateValue(TransactionConnection& caller, const Sequence& sequence);
+  Result<ObjectId> AllocateObjectId(TransactionConnection& caller);
+  Result<Position> GetPosition(TransactionConnection& caller, const Sequence& sequence);
+  Status SetPosition(TransactionConnection& caller, const Sequence& sequence, Position position);
 
  private:
   struct Range {
@@ -55,8 +55,8 @@ class SequenceAllocator {
   // Runs `function` in a new transaction, which excludes every other one for this counter until
   // the function has returned.
   Status RunCounterTransaction(
-      Transaction& caller, const Sequence& sequence,
-      absl::FunctionRef<Status(Transaction& transaction, Position stored_position)> function);
+      TransactionConnection& caller, const Sequence& sequence,
+      absl::FunctionRef<Status(StatementScope& statement, Position stored_position)> function);
   Result<Range> PlanRange(const Sequence& sequence, Position stored_position, Epoch epoch);
 
   std::atomic<ConnectionId>& next_connection_id_;

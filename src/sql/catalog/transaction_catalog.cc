@@ -30,10 +30,11 @@ bool DescribesOldRows(const Table& old_table, const Table* new_table) {
 
 }  // namespace
 
-Status TransactionCatalog::RefreshForStatement() {
-  if (transaction_.IsOnPrimary()) return RefreshCatalog();
-  ASSIGN_OR_RETURN(const LogIndex version, transaction_.GetCatalogVersion());
-  return catalog_ && version == committed_.version ? MakeOkStatus() : Load(ReadScope::kStatement);
+Status TransactionCatalog::RefreshForStatement(StatementScope& statement) {
+  if (connection_.IsOnPrimary()) return RefreshCatalog();
+  ASSIGN_OR_RETURN(const LogIndex version, statement.GetCatalogVersion());
+  return catalog_ && version == committed_.version ? MakeOkStatus()
+                                                   : Load(statement, ReadScope::kStatement);
 }
 
 void TransactionCatalog::ApplyNameSettings(const NameSettings& settings) {
@@ -58,17 +59,17 @@ void TransactionCatalog::ForgetSearchPaths() {
   path_source_.role_id = kNoObjectId;
 }
 
-Status TransactionCatalog::Load(ReadScope scope) {
-  ASSIGN_OR_RETURN(committed_, cache_.GetCatalog(transaction_, scope));
+Status TransactionCatalog::Load(StatementScope& statement, ReadScope scope) {
+  ASSIGN_OR_RETURN(committed_, cache_.GetCatalog(statement, scope));
   MergeChanges();
   return MakeOkStatus();
 }
 
-Status TransactionCatalog::CheckSnapshotCoversTable(ObjectId table_id) {
-  ASSIGN_OR_RETURN(const LogIndex version, transaction_.GetCatalogVersion());
+Status TransactionCatalog::CheckSnapshotCoversTable(StatementScope& statement, ObjectId table_id) {
+  ASSIGN_OR_RETURN(const LogIndex version, statement.GetCatalogVersion());
   if (version == committed_.version) return MakeOkStatus();
   if (!snapshot_.catalog || snapshot_.version != version) {
-    ASSIGN_OR_RETURN(snapshot_, cache_.GetCatalog(transaction_, ReadScope::kStatement));
+    ASSIGN_OR_RETURN(snapshot_, cache_.GetCatalog(statement, ReadScope::kStatement));
   }
   const Table* old_table = snapshot_.catalog->FindTable(table_id);
   const Table* new_table = committed_.catalog->FindTable(table_id);
@@ -134,29 +135,30 @@ void TransactionCatalog::MergeChanges() {
 
 Status TransactionCatalog::WriteChanges() {
   if (changes_.objects.empty()) return MakeOkStatus();
-  RETURN_IF_ERROR(transaction_.BeginStatement({}));
+  StatementScope statement(connection_);
+  RETURN_IF_ERROR(statement.Begin({}));
   std::string unused_value;
   for (const auto& [id, object] : changes_.objects) {
     const std::string key = MakeCatalogKey(id);
-    RETURN_IF_ERROR(LockSystemRow(transaction_, key, unused_value).GetStatus());
-    RETURN_IF_ERROR(object ? transaction_.Put(key, EncodeCatalogObject(*object))
-                           : transaction_.Delete(key));
+    RETURN_IF_ERROR(LockSystemRow(statement, key, unused_value).GetStatus());
+    RETURN_IF_ERROR(object ? statement.Put(key, EncodeCatalogObject(*object))
+                           : statement.Delete(key));
     const Table* old_table = committed_.catalog->FindTable(id);
     if (old_table != nullptr && !DescribesOldRows(*old_table, catalog_->FindTable(id))) {
       // The table's exclusive lock has waited for the publication of every write to it.
-      ASSIGN_OR_RETURN(const LogIndex last_index, transaction_.GetPublishedIndex());
+      ASSIGN_OR_RETURN(const LogIndex last_index, connection_.GetPublishedIndex());
       const std::string history_key = MakeTableHistoryKey(last_index, id);
-      RETURN_IF_ERROR(LockSystemRow(transaction_, history_key, unused_value).GetStatus());
-      RETURN_IF_ERROR(transaction_.Put(history_key, EncodeCatalogObject(*old_table)));
+      RETURN_IF_ERROR(LockSystemRow(statement, history_key, unused_value).GetStatus());
+      RETURN_IF_ERROR(statement.Put(history_key, EncodeCatalogObject(*old_table)));
     }
   }
   for (const ObjectId counter_id : changes_.dropped_counter_ids) {
     const std::string key = MakeCounterKey(counter_id);
-    RETURN_IF_ERROR(LockSystemRow(transaction_, key, unused_value).GetStatus());
-    RETURN_IF_ERROR(transaction_.Delete(key));
+    RETURN_IF_ERROR(LockSystemRow(statement, key, unused_value).GetStatus());
+    RETURN_IF_ERROR(statement.Delete(key));
   }
   for (const KeyspaceId keyspace : changes_.dropped_keyspaces) {
-    RETURN_IF_ERROR(transaction_.DropKeyspace(keyspace));
+    RETURN_IF_ERROR(statement.DropKeyspace(keyspace));
   }
   return MakeOkStatus();
 }

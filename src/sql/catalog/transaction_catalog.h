@@ -30,14 +30,12 @@ class TransactionCatalog {
   };
 
   TransactionCatalog(
-      CatalogCache& cache, Transaction& transaction,
+      CatalogCache& cache, TransactionConnection& connection,
       std::function<NameSettings()> get_name_settings =
           [] {
             return NameSettings{kPublicSchemaName, kBootstrapRoleId};
           })
-      : cache_(cache),
-        transaction_(transaction),
-        get_name_settings_(std::move(get_name_settings)) {}
+      : cache_(cache), connection_(connection), get_name_settings_(std::move(get_name_settings)) {}
 
   // Requires an earlier RefreshCatalog. References to the Catalog and to its objects stay valid,
   // although they can become stale, until ReleaseStaleObjects. Put and Remove invalidate its
@@ -53,15 +51,16 @@ class TransactionCatalog {
 
   // Moves to the newest committed version. Call it again after each wait for a table lock.
   Status RefreshCatalog() {
-    if (catalog_ && transaction_.GetLatestCatalogVersion() == committed_.version) return {};
-    return Load(ReadScope::kLatest);
+    if (catalog_ && connection_.GetLatestCatalogVersion() == committed_.version) return {};
+    StatementScope statement(connection_);
+    return Load(statement, ReadScope::kLatest);
   }
   // Like RefreshCatalog, but a replica, which takes no locks, moves to the statement's snapshot.
-  Status RefreshForStatement();
+  Status RefreshForStatement(StatementScope& statement);
 
   // Fails with kSerializationFailure if the transaction's snapshot is older than a keyspace of the
   // table, so that a read of that keyspace would miss rows.
-  Status CheckSnapshotCoversTable(ObjectId table_id);
+  Status CheckSnapshotCoversTable(StatementScope& statement, ObjectId table_id);
 
   // Each adds or replaces an object. Keyspaces and counters that only the replaced or removed
   // definition used are dropped at commit.
@@ -89,12 +88,12 @@ class TransactionCatalog {
 
   void ApplyNameSettings(const NameSettings& settings);
   void ForgetSearchPaths();
-  Status Load(ReadScope scope);
+  Status Load(StatementScope& statement, ReadScope scope);
   void ChangeObject(ObjectId id, std::shared_ptr<const CatalogObject> object);
   void MergeChanges();
 
   CatalogCache& cache_;
-  Transaction& transaction_;
+  TransactionConnection& connection_;
   const std::function<NameSettings()> get_name_settings_;
   CatalogVersion committed_;
   CatalogVersion snapshot_;  // The last one that CheckSnapshotCoversTable needed.

@@ -60,7 +60,7 @@ void SchemaEditor::Remove(ObjectId id) {
 }
 
 GroupFormat SchemaEditor::GetGroupFormat() const {
-  return GetTransaction().GetManager().GetGroupFormat();
+  return GetStatement().GetConnection().GetManager().GetGroupFormat();
 }
 
 Status SchemaEditor::FinishStatement() {
@@ -79,7 +79,7 @@ void SchemaEditor::SendNotice(std::string message, StatusCode code) {
 }
 
 Result<ObjectId> SchemaEditor::AllocateId() {
-  return inputs_.sequence_allocator.AllocateObjectId(GetTransaction());
+  return inputs_.sequence_allocator.AllocateObjectId(GetStatement().GetConnection());
 }
 
 Result<KeyspaceId> SchemaEditor::AllocateKeyspace() {
@@ -89,7 +89,7 @@ Result<KeyspaceId> SchemaEditor::AllocateKeyspace() {
 
 Status SchemaEditor::LockObject(ObjectId id, TableLockMode mode, WaitPolicy wait_policy) {
   YieldIfTimeSliceExpired();  // One statement can name thousands of objects.
-  RETURN_IF_ERROR(GetTransaction().LockTable(id, mode, wait_policy));
+  RETURN_IF_ERROR(GetStatement().LockTable(id, mode, wait_policy));
   return inputs_.catalog.RefreshCatalog();
 }
 

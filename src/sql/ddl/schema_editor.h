@@ -55,7 +55,7 @@ class SchemaEditor {
   const Catalog& GetCatalog() const { return *inputs_.catalog.Get(); }
   const ExecutionEnvironment& GetEnvironment() const { return inputs_.environment; }
   const EvaluationContext& GetEvaluationContext() const { return *GetEnvironment().evaluation; }
-  Transaction& GetTransaction() const { return *inputs_.environment.transaction; }
+  StatementScope& GetStatement() const { return *inputs_.environment.statement; }
   SequenceAllocator& GetSequenceAllocator() const { return inputs_.sequence_allocator; }
   ObjectId GetRoleId() const { return inputs_.role_id; }
   Status RestartTransaction(bool should_commit) {

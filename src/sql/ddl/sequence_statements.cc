@@ -144,9 +144,10 @@ Status PutWithNewCounter(SchemaEditor& editor, Sequence sequence, bool should_ke
   if (should_keep_position) {
     const Sequence& old_sequence = *editor.GetCatalog().FindRelation(sequence.id).sequence;
     ASSIGN_OR_RETURN(const auto position,
-                     allocator.GetPosition(editor.GetTransaction(), old_sequence));
+                     allocator.GetPosition(editor.GetStatement().GetConnection(), old_sequence));
     RETURN_IF_ERROR(CheckValueIsInBounds(sequence, "RESTART", position.last_value));
-    RETURN_IF_ERROR(allocator.SetPosition(editor.GetTransaction(), sequence, position));
+    RETURN_IF_ERROR(
+        allocator.SetPosition(editor.GetStatement().GetConnection(), sequence, position));
   }
   editor.Put(std::move(sequence));
   return MakeOkStatus();

@@ -424,7 +424,7 @@ Result<ObjectId> TableEditor::AddIndex(Index index, std::string_view name_label)
   RETURN_IF_ERROR(CompleteIndex(index, JoinColumnNames(GetTable(), column_indexes), name_label));
   Table table = GetTable();
   index.is_newer_than_snapshot =
-      !is_new_ && editor_.GetTransaction().GetIsolationLevel() != IsolationLevel::kReadCommitted;
+      !is_new_ && editor_.GetStatement().GetIsolationLevel() != IsolationLevel::kReadCommitted;
   table.indexes.push_back(index);
   if (!is_new_ && index.is_valid) {
     RETURN_IF_ERROR(

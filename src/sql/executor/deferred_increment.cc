@@ -121,7 +121,7 @@ Result<bool> TryDeferIncrements(const RowAccessPlan& node, Execution& execution,
       return false;
     }
   }
-  return execution.GetTransaction().TryDeferUpdate(key, [&]() -> std::unique_ptr<DeferredUpdate> {
+  return execution.GetStatement().TryDeferUpdate(key, [&]() -> std::unique_ptr<DeferredUpdate> {
     return std::make_unique<DeferredIncrement>(execution.GetPlan(), node, operands,
                                                execution.GetEvaluator().GetParameters());
   });

@@ -9,7 +9,7 @@
 #include "sql/executor/record_store.h"
 #include "sql/executor/trigger_queue.h"
 #include "sql/planner/plan.h"
-#include "transaction/transaction.h"
+#include "transaction/statement_scope.h"
 
 namespace tallydb::sql {
 
@@ -40,7 +40,7 @@ class Execution final : private Evaluator::SubqueryRunner {
 
   const StatementPlan& GetPlan() const { return plan_; }
   const ExecutionEnvironment& GetEnvironment() const { return environment_; }
-  Transaction& GetTransaction() const { return *environment_.transaction; }
+  StatementScope& GetStatement() const { return *environment_.statement; }
   Evaluator& GetEvaluator() { return evaluator_; }
   TriggerQueue& GetTriggerQueue() { return trigger_queue_; }
 

@@ -6,7 +6,7 @@
 #include "sql/types/evaluation_context.h"
 
 namespace tallydb {
-class Transaction;
+class StatementScope;
 }
 
 namespace tallydb::sql {
@@ -15,8 +15,8 @@ class DeferredChecks;
 
 // What the executor needs from the session. Everything must outlive the execution.
 struct ExecutionEnvironment {
-  // The session begins the statement in this transaction, and holds the table locks.
-  Transaction* transaction = nullptr;
+  // The session begins this statement, and holds the table locks.
+  StatementScope* statement = nullptr;
   // The executor works on a copy with its own arena.
   const EvaluationContext* evaluation = nullptr;
   // Shared by the sorts, joins and aggregates of the node; they spill when it is exhausted.

@@ -95,7 +95,7 @@ class HashLookup final : public BasicOperator<HashLookupPlan> {
   Result<bool> HasDrivingRows(uint64_t row_count) {
     while (counted_row_count_ < row_count && !is_count_complete_) {
       if (driving_cursor_ == nullptr) {
-        ASSIGN_OR_RETURN(driving_cursor_, execution_.GetTransaction().Scan(
+        ASSIGN_OR_RETURN(driving_cursor_, execution_.GetStatement().Scan(
                                               MakeKeyspaceRange(node_.driving_table->keyspace),
                                               ScanDirection::kForward, ReadScope::kStatement));
       }
@@ -112,7 +112,7 @@ class HashLookup final : public BasicOperator<HashLookupPlan> {
     if (index_scan_ == nullptr) return true;
     // A scan would make a serializable transaction conflict with every write to the table.
     if (index_cost_ <= kFreeIndexCost || build_state_ == BuildState::kAbandoned ||
-        execution_.GetTransaction().GetIsolationLevel() == IsolationLevel::kSerializable) {
+        execution_.GetStatement().GetIsolationLevel() == IsolationLevel::kSerializable) {
       return false;
     }
     if (build_cost_ < index_cost_) return true;

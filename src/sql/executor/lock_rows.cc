@@ -45,10 +45,6 @@ class LockRows final : public BasicOperator<LockRowsPlan> {
       if (!has_input_row_) return false;
       for (auto& [slot, value] : overwritten_slots_) value = evaluator_.GetSlot(slot);
       ASSIGN_OR_RETURN(const bool is_locked, is_direct_ ? LockUnreadRow() : LockSnapshotRows());
-      // Only a successful write may be reported before the version that it has read is durable.
-      if (!is_locked || (!node_.query->modification && !sources_[0]->reads_latest)) {
-        execution_.GetTransaction().RaiseReplyBarrier();
-      }
       if (is_locked) return true;
     }
   }
@@ -70,8 +66,7 @@ class LockRows final : public BasicOperator<LockRowsPlan> {
     if (!is_direct_ && !source.reads_latest) {
       request.snapshot_value = evaluator_.GetSlot(source.row_slot).GetBytes();
     }
-    Result<LockedRowState> state =
-        execution_.GetTransaction().LockRow(GetKey(source), request, row);
+    Result<LockedRowState> state = execution_.GetStatement().LockRow(GetKey(source), request, row);
     if (wait_policy == WaitPolicy::kNoWait &&
         state.GetStatus().GetCode() == StatusCode::kLockNotAvailable) {
       return MakeError(StatusCode::kLockNotAvailable,
@@ -93,7 +88,7 @@ class LockRows final : public BasicOperator<LockRowsPlan> {
       execution_.GetTriggerQueue().RequestQueryRestart();
       return {};
     }
-    const bool may_have_moved = execution_.GetTransaction().MayKeyHaveMoved(GetKey(source));
+    const bool may_have_moved = execution_.GetStatement().MayKeyHaveMoved(GetKey(source));
     if (source.lock->wait_policy == WaitPolicy::kSkipLocked || !may_have_moved) return {};
     return MakeError(StatusCode::kSerializationFailure,
                      "could not serialize access due to concurrent update of a primary key of "
@@ -133,8 +128,7 @@ class LockRows final : public BasicOperator<LockRowsPlan> {
   }
 
   Result<bool> MatchesInSnapshot(const Source& source) {
-    ASSIGN_OR_RETURN(const bool is_found,
-                     execution_.GetTransaction().Get(GetKey(source), rows_[0]));
+    ASSIGN_OR_RETURN(const bool is_found, execution_.GetStatement().Get(GetKey(source), rows_[0]));
     if (!is_found) return false;
     RETURN_IF_ERROR(LoadRow(source, rows_[0]));
     return TestConditions();
@@ -144,7 +138,7 @@ class LockRows final : public BasicOperator<LockRowsPlan> {
   // serialization failure. The snapshot is read only if the lock could cause one of those.
   Result<bool> LockUnreadRow() {
     const Source& source = *sources_[0];
-    Transaction& transaction = execution_.GetTransaction();
+    StatementScope& statement = execution_.GetStatement();
     if (!node_.increments.empty()) {
       evaluator_.ResetArena(arena_);
       ASSIGN_OR_RETURN(const bool is_deferred,
@@ -156,7 +150,7 @@ class LockRows final : public BasicOperator<LockRowsPlan> {
     }
     LockedRowState state = LockedRowState::kSkipped;
     if (node_.has_filter && !source.reads_latest) {
-      if (transaction.GetIsolationLevel() == IsolationLevel::kReadCommitted) {
+      if (statement.GetIsolationLevel() == IsolationLevel::kReadCommitted) {
         ASSIGN_OR_RETURN(state, LockRow(source, WaitPolicy::kSkipLocked, rows_[0]));
       }
       if (state == LockedRowState::kSkipped) {
@@ -175,7 +169,7 @@ class LockRows final : public BasicOperator<LockRowsPlan> {
     RETURN_IF_ERROR(LoadRow(source, rows_[0]));
     if (node_.conditions.empty()) return true;
     ASSIGN_OR_RETURN(const bool is_match, TestConditions());
-    if (!is_match) transaction.UndoLastRowLock();
+    if (!is_match) statement.UndoLastRowLock();
     return is_match;
   }
 

@@ -98,7 +98,6 @@ class Insert final : public Modify {
       }
       ASSIGN_OR_RETURN(const bool is_updated, ResolveConflict());
       if (is_updated) return true;
-      execution_.GetTransaction().RaiseReplyBarrier();
     }
   }
 
@@ -109,8 +108,8 @@ class Insert final : public Modify {
 
  private:
   Result<LockedRowState> LockKey(std::string_view key, bool lock_absent_key) {
-    return execution_.GetTransaction().LockRow(key, {.lock_absent_key = lock_absent_key},
-                                               conflicting_row_);
+    return execution_.GetStatement().LockRow(key, {.lock_absent_key = lock_absent_key},
+                                             conflicting_row_);
   }
 
   // Returns true if a row conflicts; for DO UPDATE it is then locked, and in the target's slots.
@@ -132,7 +131,7 @@ class Insert final : public Modify {
     if (modification_.on_conflict->is_update) {
       RETURN_IF_ERROR(DecodeTableRow(table_, conflicting_row_, row_));
     } else {
-      execution_.GetTransaction().UndoLastRowLock();
+      execution_.GetStatement().UndoLastRowLock();
     }
     return true;
   }
@@ -148,7 +147,7 @@ class Insert final : public Modify {
                        LockKey(inserted_entry_.key, /*lock_absent_key=*/true));
       if (!HasValue(entry_state)) return false;
       // Writers lock a row before its entries, so the entry is released while the row is awaited.
-      execution_.GetTransaction().UndoLastRowLock();
+      execution_.GetStatement().UndoLastRowLock();
       if (!modification_.on_conflict->is_update) return true;
       RETURN_IF_ERROR(
           DecodeRowKey(table_, index, inserted_entry_.key, conflicting_row_, conflicting_key_));
@@ -157,7 +156,7 @@ class Insert final : public Modify {
       RETURN_IF_ERROR(DecodeTableRow(table_, conflicting_row_, row_));
       RETURN_IF_ERROR(writer_.ComputeEntry(index, row_, conflicting_key_, conflicting_entry_));
       if (conflicting_entry_.key == inserted_entry_.key) return true;
-      execution_.GetTransaction().UndoLastRowLock();
+      execution_.GetStatement().UndoLastRowLock();
     }
   }
 

@@ -23,7 +23,7 @@ class BasicOperator : public Operator {
   void Close() override { arena_.Reset(); }
 
  protected:
-  Status CheckInterrupts() { return execution_.GetTransaction().CheckInterrupts(); }
+  Status CheckInterrupts() { return execution_.GetStatement().CheckInterrupts(); }
 
   const Payload& node_;
   const std::vector<PlanNode*>& input_nodes_;

@@ -1,6 +1,6 @@
 #include "sql/executor/record_index.h"
 
-#include "transaction/transaction.h"
+#include "transaction/statement_scope.h"
 
 namespace tallydb::sql {
 namespace {
@@ -31,7 +31,7 @@ Status RecordIndex::MoveEntriesToSorter() {
   spilled_records_ =
       std::make_unique<RecordStore>(environment_, /*is_on_disk=*/false, kLookupBlockSizeBytes);
   for (const auto& [key, chain] : chains_) {
-    RETURN_IF_ERROR(environment_.transaction->CheckInterrupts());
+    RETURN_IF_ERROR(environment_.statement->CheckInterrupts());
     for (const Entry* entry = chain.first; entry != nullptr; entry = entry->next) {
       RETURN_IF_ERROR(sorter_.Add({key, entry->payload}));
     }

@@ -5,7 +5,7 @@
 
 #include "base/coding.h"
 #include "base/fiber.h"
-#include "transaction/transaction.h"
+#include "transaction/statement_scope.h"
 
 namespace tallydb::sql {
 namespace {
@@ -140,7 +140,7 @@ Status RecordSorter::MergeLastRuns() {
   RunMerger merger;
   RETURN_IF_ERROR(merger.Open(std::span(runs_).last(kMergeFanIn)));
   for (Record record;;) {
-    RETURN_IF_ERROR(environment_.transaction->CheckInterrupts());
+    RETURN_IF_ERROR(environment_.statement->CheckInterrupts());
     ASSIGN_OR_RETURN(const bool has_record, merger.ReadNext(record));
     if (!has_record) break;
     RETURN_IF_ERROR(merged.records->Append(record));
@@ -163,7 +163,7 @@ Status RecordSorter::Finish() {
 }
 
 Result<bool> RecordSorter::ReadNext(Record& record) {
-  RETURN_IF_ERROR(environment_.transaction->CheckInterrupts());
+  RETURN_IF_ERROR(environment_.statement->CheckInterrupts());
   if (merger_ != nullptr) return merger_->ReadNext(record);
   if (next_entry_index_ == entries_.size()) return false;
   constexpr size_t kPrefetchDistance = 8;

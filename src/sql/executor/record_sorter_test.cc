@@ -6,8 +6,8 @@
 
 #include "base/testing/status_assertions.h"
 #include "sql/executor/record_index.h"
+#include "transaction/statement_scope.h"
 #include "transaction/testing/test_database.h"
-#include "transaction/transaction.h"
 
 namespace tallydb::sql {
 namespace {
@@ -54,10 +54,11 @@ class RecordSorterTest : public testing::TestWithParam<size_t> {
   }
 
   TestDatabase database_;
-  Transaction transaction_{database_.GetManager(), /*connection_id=*/1};
+  TransactionConnection connection_{database_.GetManager(), /*connection_id=*/1};
+  StatementScope statement_{connection_};
   MemoryBudget budget_{GetParam()};
   const std::string directory_ = testing::TempDir();
-  ExecutionEnvironment environment_{&transaction_, nullptr, &budget_, directory_};
+  ExecutionEnvironment environment_{&statement_, nullptr, &budget_, directory_};
 };
 
 TEST_P(RecordSorterTest, SortsStably) {

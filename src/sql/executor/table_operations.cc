@@ -58,7 +58,7 @@ class PlannedBulkInserter final : public BulkInserter {
 
   Status InsertRow(std::span<const Value> values) override {
     Execution& execution = statement_.GetExecution();
-    RETURN_IF_ERROR(execution.GetTransaction().CheckInterrupts());
+    RETURN_IF_ERROR(execution.GetStatement().CheckInterrupts());
     execution.GetEvaluator().SetParameters(values);
     ASSIGN_OR_RETURN(Operator* const insert, execution.OpenQuery(*analyzed_.root));
     return insert->Next().GetStatus();
@@ -74,8 +74,8 @@ class PlannedBulkInserter final : public BulkInserter {
 Status VisitKeyedRows(const Table& table, const ExecutionEnvironment& environment,
                       absl::FunctionRef<Status(std::string_view key, RowView row)> visit) {
   ASSIGN_OR_RETURN(const std::unique_ptr<RowCursor> cursor,
-                   environment.transaction->Scan(MakeKeyspaceRange(table.keyspace),
-                                                 ScanDirection::kForward, ReadScope::kLatest));
+                   environment.statement->Scan(MakeKeyspaceRange(table.keyspace),
+                                               ScanDirection::kForward, ReadScope::kLatest));
   std::vector<Value> row(table.columns.size());
   while (true) {
     ASSIGN_OR_RETURN(const bool has_row, cursor->Advance());
@@ -110,7 +110,7 @@ class IndexBuilder {
     if (is_inserted) return {};
     // A concurrent writer can have indexed this row already.
     std::string value;
-    ASSIGN_OR_RETURN(const LockedRowState state, statement_.GetExecution().GetTransaction().LockRow(
+    ASSIGN_OR_RETURN(const LockedRowState state, statement_.GetExecution().GetStatement().LockRow(
                                                      entry_.key, {.check_snapshot = false}, value));
     if (!HasValue(state)) return AddRow(key, row);
     if (value == entry_.value) return {};
@@ -157,11 +157,11 @@ Result<bool> BuildIndexBatch(const Catalog& catalog, const Table& table, const I
                              const ExecutionEnvironment& environment) {
   IndexBuilder builder(catalog, table, index);
   RETURN_IF_ERROR(builder.Start(environment));
-  Transaction& transaction = *environment.transaction;
+  StatementScope& statement = *environment.statement;
   KeyRange range = MakeKeyspaceRange(table.keyspace);
   range.begin = std::max(range.begin, resume_key);
   ASSIGN_OR_RETURN(const std::unique_ptr<RowCursor> cursor,
-                   transaction.Scan(std::move(range), ScanDirection::kForward, ReadScope::kLatest));
+                   statement.Scan(std::move(range), ScanDirection::kForward, ReadScope::kLatest));
   std::string bytes;
   std::vector<Value> row(table.columns.size());
   for (size_t row_count = 0;; ++row_count) {
@@ -174,7 +174,7 @@ Result<bool> BuildIndexBatch(const Catalog& catalog, const Table& table, const I
         .mode = RowLockMode::kShare,
         .wait_policy = row_count == 0 ? WaitPolicy::kWait : WaitPolicy::kSkipLocked,
         .check_snapshot = false};
-    ASSIGN_OR_RETURN(const LockedRowState state, transaction.LockRow(resume_key, request, bytes));
+    ASSIGN_OR_RETURN(const LockedRowState state, statement.LockRow(resume_key, request, bytes));
     if (state == LockedRowState::kSkipped) return true;
     if (!HasValue(state)) continue;
     RETURN_IF_ERROR(DecodeTableRow(table, bytes, row));
@@ -238,7 +238,7 @@ Status CheckDeferredKeys(const Catalog& catalog, const Table& table, const Forei
   for (Record record;;) {
     ASSIGN_OR_RETURN(const bool has_record, reader.ReadNext(record));
     if (!has_record) return {};
-    RETURN_IF_ERROR(environment.transaction->CheckInterrupts());
+    RETURN_IF_ERROR(environment.statement->CheckInterrupts());
     RETURN_IF_ERROR(DecodeRow(record.payload, values).GetStatus());
     // A value has the type of the parent's column or an earlier type of the child's. No child row
     // has a value that its type cannot represent.

@@ -22,9 +22,6 @@ class TableScan final : public BasicOperator<TableScanPlan> {
 
   Status Open() override {
     cursor_.reset();
-    if (!access_.is_unread && !source_.reads_latest && execution_.GetPlan().has_modification) {
-      execution_.GetTransaction().RaiseReplyBarrier();  // The rows that a write skips are a read.
-    }
     evaluator_.ResetArena(arena_);
     return ranges_.Evaluate(evaluator_);
   }
@@ -59,17 +56,17 @@ class TableScan final : public BasicOperator<TableScanPlan> {
 
   // Unlike a snapshot, a lock does not wait for the commits whose rows the transaction has read.
   Result<bool> ReadNewestIndexEntry(std::string_view key) {
-    Transaction& transaction = execution_.GetTransaction();
-    if (source_.reads_latest || transaction.GetIsolationLevel() == IsolationLevel::kReadCommitted) {
+    StatementScope& statement = execution_.GetStatement();
+    if (source_.reads_latest || statement.GetIsolationLevel() == IsolationLevel::kReadCommitted) {
       const RowLockRequest request{.mode = RowLockMode::kKeyShare,
                                    .wait_policy = WaitPolicy::kSkipLocked,
                                    .check_snapshot = false};
-      ASSIGN_OR_RETURN(const LockedRowState state, transaction.LockRow(key, request, point_value_));
-      transaction.UndoLastRowLock();  // Writers lock a row before its index entries.
+      ASSIGN_OR_RETURN(const LockedRowState state, statement.LockRow(key, request, point_value_));
+      statement.UndoLastRowLock();  // Writers lock a row before its index entries.
       if (state == LockedRowState::kPresent) return true;
       if (state == LockedRowState::kAbsent) return false;
     }
-    return transaction.Get(key, point_value_, scope_);
+    return statement.Get(key, point_value_, scope_);
   }
 
   Result<bool> ProduceKey() {
@@ -77,10 +74,7 @@ class TableScan final : public BasicOperator<TableScanPlan> {
     std::string_view key = ranges_.GetPrefix();
     if (access_.index != nullptr) {
       ASSIGN_OR_RETURN(const bool is_found, ReadNewestIndexEntry(key));
-      if (!is_found) {
-        execution_.GetTransaction().RaiseReplyBarrier();
-        return false;
-      }
+      if (!is_found) return false;
       RETURN_IF_ERROR(DecodeRowKey(table_, *access_.index, key, point_value_, row_key_));
       key = row_key_;
     }
@@ -92,7 +86,7 @@ class TableScan final : public BasicOperator<TableScanPlan> {
     while (ranges_.Advance()) {
       RETURN_IF_ERROR(CheckInterrupts());
       ASSIGN_OR_RETURN(const bool is_found,
-                       execution_.GetTransaction().Get(ranges_.GetPrefix(), point_value_, scope_));
+                       execution_.GetStatement().Get(ranges_.GetPrefix(), point_value_, scope_));
       execution_.AddReadCost(kLookupCost);
       entry_ = {ranges_.GetPrefix(), point_value_};
       if (is_found) return true;
@@ -109,7 +103,7 @@ class TableScan final : public BasicOperator<TableScanPlan> {
         const ScanDirection direction =
             access_.is_backward ? ScanDirection::kBackward : ScanDirection::kForward;
         ASSIGN_OR_RETURN(cursor_,
-                         execution_.GetTransaction().Scan(ranges_.GetRange(), direction, scope_));
+                         execution_.GetStatement().Scan(ranges_.GetRange(), direction, scope_));
       }
       ASSIGN_OR_RETURN(const bool has_entry, cursor_->Advance());
       if (has_entry) {
@@ -144,7 +138,7 @@ class TableScan final : public BasicOperator<TableScanPlan> {
       return true;
     }
     ASSIGN_OR_RETURN(const bool is_found,
-                     execution_.GetTransaction().Get(row_key_, row_value_, scope_));
+                     execution_.GetStatement().Get(row_key_, row_value_, scope_));
     execution_.AddReadCost(kLookupCost);
     if (!is_found) {
       if (source_.reads_latest) return false;  // Deleted after the index entry was read.

@@ -38,7 +38,7 @@ Status TableWriter::Insert(RowView row) {
   if (table_.primary_key) {
     EncodeIndexColumns(*table_.primary_key, row, key_);
   } else {
-    ASSIGN_OR_RETURN(const uint64_t row_id, execution_.GetTransaction().GenerateUniqueId());
+    ASSIGN_OR_RETURN(const uint64_t row_id, execution_.GetStatement().GenerateUniqueId());
     key_.clear();
     AppendKeyspacePrefix(key_, table_.keyspace);
     AppendKeyValue(key_, Value::MakeInt8(static_cast<int64_t>(row_id)));
@@ -50,7 +50,7 @@ Status TableWriter::Insert(RowView row) {
 Status TableWriter::InsertRowAndEntries(RowView row) {
   value_.clear();
   AppendRow(value_, row);
-  ASSIGN_OR_RETURN(const bool is_inserted, execution_.GetTransaction().Insert(key_, value_));
+  ASSIGN_OR_RETURN(const bool is_inserted, execution_.GetStatement().Insert(key_, value_));
   if (!is_inserted) {
     if (table_.primary_key) return MakeDuplicateError(*table_.primary_key, row);
     return MakeError(StatusCode::kInternalError, "generated key of table \"{}\" is in use",
@@ -68,7 +68,7 @@ Status TableWriter::Update(std::string_view key, RowView old_row, RowView new_ro
     EncodeIndexColumns(*table_.primary_key, new_row, key_);
     if (key_ != key) {
       RETURN_IF_ERROR(LockExclusively(key).GetStatus());
-      execution_.GetTransaction().MarkKeyAsMoved(key);
+      execution_.GetStatement().MarkKeyAsMoved(key);
       RETURN_IF_ERROR(DeleteRowAndEntries(key, old_row));
       RETURN_IF_ERROR(InsertRowAndEntries(new_row));
       return QueueTriggers(key_, old_row, new_row);
@@ -85,7 +85,7 @@ Status TableWriter::Update(std::string_view key, RowView old_row, RowView new_ro
   }
   value_.clear();
   AppendRow(value_, new_row);
-  RETURN_IF_ERROR(execution_.GetTransaction().Put(key, value_));
+  RETURN_IF_ERROR(execution_.GetStatement().Put(key, value_));
   return QueueTriggers(key, old_row, new_row);
 }
 
@@ -99,7 +99,7 @@ Status TableWriter::DeleteRowAndEntries(std::string_view key, RowView row) {
     RETURN_IF_ERROR(ComputeEntry(index, row, key, old_entry_));
     RETURN_IF_ERROR(DeleteEntry(index, old_entry_));
   }
-  return execution_.GetTransaction().Delete(key);
+  return execution_.GetStatement().Delete(key);
 }
 
 Status TableWriter::ComputeEntry(const Index& index, RowView row, std::string_view row_key,
@@ -117,8 +117,8 @@ Status TableWriter::ComputeEntry(const Index& index, RowView row, std::string_vi
 
 Result<bool> TableWriter::InsertEntry(const Index& index, const IndexEntry& entry) {
   if (entry.key.empty()) return true;
-  if (index.is_unique) return execution_.GetTransaction().Insert(entry.key, entry.value);
-  RETURN_IF_ERROR(execution_.GetTransaction().Put(entry.key, entry.value));
+  if (index.is_unique) return execution_.GetStatement().Insert(entry.key, entry.value);
+  RETURN_IF_ERROR(execution_.GetStatement().Put(entry.key, entry.value));
   return true;
 }
 
@@ -134,11 +134,11 @@ Status TableWriter::DeleteEntry(const Index& index, const IndexEntry& entry) {
     // An index that is being built can lack the entry, or have that of a duplicate row.
     if (!HasValue(state) || locked_value_ != entry.value) return {};
   }
-  return execution_.GetTransaction().Delete(entry.key);
+  return execution_.GetStatement().Delete(entry.key);
 }
 
 Result<LockedRowState> TableWriter::LockExclusively(std::string_view key) {
-  return execution_.GetTransaction().LockRow(
+  return execution_.GetStatement().LockRow(
       key, {.mode = RowLockMode::kUpdate, .check_snapshot = false}, locked_value_);
 }
 

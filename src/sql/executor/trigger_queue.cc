@@ -50,7 +50,7 @@ Status TriggerQueue::RunPendingEvents() {
   while (const std::unique_ptr<RecordStore> events = std::move(pending_events_)) {
     RecordStore::Reader reader(*events);
     for (Record event;;) {
-      RETURN_IF_ERROR(execution_.GetTransaction().CheckInterrupts());
+      RETURN_IF_ERROR(execution_.GetStatement().CheckInterrupts());
       ASSIGN_OR_RETURN(const bool has_event, reader.ReadNext(event));
       if (!has_event) break;
       RETURN_IF_ERROR(RunEvent(event));
@@ -96,7 +96,7 @@ Result<bool> TriggerQueue::HasRow(const Query& query) {
     ASSIGN_OR_RETURN(Operator* const rows, execution_.OpenQuery(query));
     ASSIGN_OR_RETURN(const bool has_row, rows->Next());
     if (has_row || !should_restart_query_) return has_row;
-    RETURN_IF_ERROR(execution_.GetTransaction().CheckInterrupts());
+    RETURN_IF_ERROR(execution_.GetStatement().CheckInterrupts());
   }
 }
 
@@ -107,7 +107,7 @@ Status TriggerQueue::RunAction(const Query& query) {
     ASSIGN_OR_RETURN(Operator* const rows, execution_.OpenQuery(query));
     RETURN_IF_ERROR(VisitRows(*rows, MakeOkStatus));
     if (!should_restart_query_) return {};
-    RETURN_IF_ERROR(execution_.GetTransaction().CheckInterrupts());
+    RETURN_IF_ERROR(execution_.GetStatement().CheckInterrupts());
   }
 }
 
@@ -124,7 +124,7 @@ Status TriggerQueue::CheckChildRow(const ReferentialTrigger& trigger, std::strin
   // is gone may have moved to another primary key, so the children are then searched.
   std::string bytes;
   ASSIGN_OR_RETURN(const bool has_row,
-                   execution_.GetTransaction().Get(row_key, bytes, ReadScope::kLatest));
+                   execution_.GetStatement().Get(row_key, bytes, ReadScope::kLatest));
   bool is_referencing = has_row;
   std::vector<Value> row(child.columns.size());
   if (has_row) RETURN_IF_ERROR(DecodeTableRow(child, bytes, row));

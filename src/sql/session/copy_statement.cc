@@ -71,7 +71,7 @@ class RowImporter {
       Result<bool> has_row = reader_.ReadRow();
       if (!has_row.IsOk()) return AddLineContext(std::move(has_row).GetStatus());
       if (!*has_row) return row_count;
-      RETURN_IF_ERROR(context_.GetTransaction().CheckInterrupts());
+      RETURN_IF_ERROR(context_.GetStatement().CheckInterrupts());
       const bool is_header = reader_.GetLineNumber() == 1 && options_.header != CopyHeader::kAbsent;
       if (Status status = is_header ? CheckHeader() : ImportRow(); !status.IsOk()) {
         return AddLineContext(std::move(status));
@@ -210,8 +210,6 @@ Result<ParsedStatementPointer> MakeSourceQuery(const Catalog& catalog,
 
 Status SendCopyRow(SessionContext& context, const CopyOptions& options, std::span<const Value> row,
                    bool is_header, std::string& text_buffer) {
-  // Rows of a locking query can depend on commits that are not durable yet.
-  context.GetTransaction().RaiseReplyBarrier();
   std::string& output = context.GetConnection().BeginCopyData();
   LargeValueCharge charge;  // Lasts until the client has read the row.
   for (size_t i = 0; i < row.size(); ++i) {
@@ -262,7 +260,6 @@ Result<uint64_t> CopyToClient(SessionContext& context, const ParsedStatement& pa
     RETURN_IF_ERROR(
         SendCopyRow(context, options, execution.GetRow(), /*is_header=*/false, text_buffer));
   }
-  context.GetTransaction().RaiseReplyBarrier();
   context.GetConnection().SendCopyDone();
   return row_count;
 }

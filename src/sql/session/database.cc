@@ -53,13 +53,14 @@ class NodeDatabase final : public Database {
 
   Status Bootstrap(std::string_view database_name, std::string_view user_name,
                    std::string_view password_verifier) override {
-    Transaction transaction(node_.transaction_manager, node_.next_connection_id++);
-    TransactionCatalog catalog(node_.catalog_cache, transaction);
-    RETURN_IF_ERROR(transaction.Begin(IsolationLevel::kReadCommitted));
-    RETURN_IF_ERROR(transaction.BeginStatement({}));
+    TransactionConnection connection(node_.transaction_manager, node_.next_connection_id++);
+    StatementScope statement(connection);
+    TransactionCatalog catalog(node_.catalog_cache, connection);
+    RETURN_IF_ERROR(connection.BeginTransaction(IsolationLevel::kReadCommitted));
+    RETURN_IF_ERROR(statement.Begin({}));
     RETURN_IF_ERROR(catalog.RefreshCatalog());
     if (IsBootstrapped(*catalog.Get())) return MakeOkStatus();
-    RETURN_IF_ERROR(transaction.LockTable(kDatabaseObjectId, TableLockMode::kAccessExclusive));
+    RETURN_IF_ERROR(statement.LockTable(kDatabaseObjectId, TableLockMode::kAccessExclusive));
     RETURN_IF_ERROR(catalog.RefreshCatalog());
     if (IsBootstrapped(*catalog.Get())) return MakeOkStatus();
     const AccessControl schema_access{.grants = {
@@ -73,8 +74,8 @@ class NodeDatabase final : public Database {
                      .can_login = true,
                      .password_verifier = std::string(password_verifier)});
     RETURN_IF_ERROR(catalog.WriteChanges());
-    RETURN_IF_ERROR(transaction.Commit());
-    return transaction.WaitForReplyBarrier();
+    RETURN_IF_ERROR(connection.Commit());
+    return connection.GetReplyBarrier().Wait();
   }
 
   Result<std::string> FindPasswordVerifier(std::string_view user_name) override {
@@ -129,9 +130,10 @@ class NodeDatabase final : public Database {
     if (node_.transaction_manager.GetRole() == NodeRole::kUnavailable) {
       return Status(StatusCode::kCannotConnectNow, "the node is recovering or catching up");
     }
-    Transaction transaction(node_.transaction_manager, node_.next_connection_id++);
+    TransactionConnection connection(node_.transaction_manager, node_.next_connection_id++);
+    StatementScope statement(connection);
     ASSIGN_OR_RETURN(CatalogVersion latest,
-                     node_.catalog_cache.GetCatalog(transaction, ReadScope::kLatest));
+                     node_.catalog_cache.GetCatalog(statement, ReadScope::kLatest));
     if (IsBootstrapped(*latest.catalog)) return std::move(latest.catalog);
     return Status(StatusCode::kCannotConnectNow, "the replica group is being initialized");
   }

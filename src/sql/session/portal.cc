@@ -9,6 +9,12 @@ constexpr uint64_t kHeldSavepointNumber = 0;
 
 }  // namespace
 
+void EndStatement(StatementScope& statement, const CompiledStatement& plan) {
+  if (plan.command == CommandKind::kSelect || plan.command == CommandKind::kExplain)
+    return statement.End();
+  statement.EndSuccessfulWrite();
+}
+
 void Portal::Close() {
   state = State::kClosed;
   execution.reset();
@@ -75,7 +81,7 @@ Result<bool> PortalTable::FetchRow(Portal& portal, std::span<const Value>& row) 
 
 Status PortalTable::QueueRowsOfRunningPortal() {
   Portal& portal = *running_portal_;
-  context_.GetTransaction().SetStatementOptions(context_.MakeStatementOptions());
+  context_.GetStatement().SetOptions(context_.MakeStatementOptions());
   auto queue = std::make_unique<RowQueue>(context_.GetEnvironment().spill_directory);
   for (std::span<const Value> row;;) {
     ASSIGN_OR_RETURN(const bool has_row, FetchRow(portal, row));
@@ -89,13 +95,7 @@ Status PortalTable::QueueRowsOfRunningPortal() {
 void PortalTable::StopExecution() {
   Portal& portal = *std::exchange(running_portal_, nullptr);
   portal.execution.reset();
-  Transaction& transaction = context_.GetTransaction();
-  // A write raises the barrier itself if it skips a row; its other results are tentative anyway.
-  const CommandKind command = portal.plan->command;
-  if (command == CommandKind::kSelect || command == CommandKind::kExplain) {
-    transaction.RaiseReplyBarrier();
-  }
-  transaction.EndStatement();
+  EndStatement(context_.GetStatement(), *portal.plan);
 }
 
 void PortalTable::ClosePortal(Portal& portal) {

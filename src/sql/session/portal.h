@@ -13,6 +13,9 @@
 
 namespace tallydb::sql {
 
+// Ends the execution or description of `plan`. An error is recorded separately.
+void EndStatement(StatementScope& statement, const CompiledStatement& plan);
+
 // A statement with its parameters, from Bind or DECLARE until it is closed or its transaction ends.
 // A closed portal keeps its buffers for the next statement.
 struct Portal {

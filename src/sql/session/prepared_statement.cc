@@ -71,20 +71,20 @@ Status PreparedStatement::LockDescribedTables(SessionContext& context) {
 
 Result<bool> LockTables(SessionContext& context, const Catalog& catalog,
                         std::span<const TableUse> tables) {
-  Transaction& transaction = context.GetTransaction();
+  StatementScope& statement = context.GetStatement();
   // A replica reads the catalog and the rows from one snapshot.
-  if (!transaction.IsOnPrimary()) return true;
+  if (!statement.GetConnection().IsOnPrimary()) return true;
   for (const TableUse& use : tables) {
-    RETURN_IF_ERROR(transaction.LockTable(use.table->id, use.is_written
-                                                             ? TableLockMode::kRowExclusive
-                                                             : TableLockMode::kAccessShare));
+    RETURN_IF_ERROR(statement.LockTable(use.table->id, use.is_written
+                                                           ? TableLockMode::kRowExclusive
+                                                           : TableLockMode::kAccessShare));
   }
   TransactionCatalog& transaction_catalog = context.GetTransactionCatalog();
   RETURN_IF_ERROR(transaction_catalog.RefreshCatalog());
   if (transaction_catalog.Get().get() != &catalog) return false;
-  if (transaction.GetIsolationLevel() != IsolationLevel::kReadCommitted) {
+  if (statement.GetIsolationLevel() != IsolationLevel::kReadCommitted) {
     for (const TableUse& use : tables) {
-      RETURN_IF_ERROR(transaction_catalog.CheckSnapshotCoversTable(use.table->id));
+      RETURN_IF_ERROR(transaction_catalog.CheckSnapshotCoversTable(statement, use.table->id));
     }
   }
   return true;

@@ -118,13 +118,13 @@ class ProtocolSession final : public Session {
     return state == BlockState::kIdle ? TransactionStatus::kIdle : TransactionStatus::kInBlock;
   }
 
-  Status WaitForReplyBarrier() override { return PrepareReplyBarrier().WaitForReplyBarrier(); }
+  Status WaitForReplyBarrier() override { return GetReplyBarrier().Wait(); }
   bool HoldsContendedLock() const override {
-    return context_->GetTransaction().HoldsContendedLock();
+    return context_->GetTransactionConnection().HoldsContendedLock();
   }
-  bool IsReplyBarrierPassed() override { return PrepareReplyBarrier().IsReplyBarrierPassed(); }
+  bool IsReplyBarrierPassed() override { return GetReplyBarrier().IsPassed(); }
   void NotifyAtReplyBarrier(StatusCallback callback) override {
-    PrepareReplyBarrier().NotifyAtReplyBarrier(std::move(callback));
+    GetReplyBarrier().Notify(std::move(callback));
   }
 
   Duration GetIdleTimeout() const override {
@@ -144,14 +144,15 @@ class ProtocolSession final : public Session {
 
   int32_t GetProcessId() const override { return context_->GetProcessId(); }
   void Cancel() override { context_->Cancel(); }
-  void DiscardCancellation() override { context_->GetTransaction().ClearInterrupt(); }
+  void DiscardCancellation() override { context_->GetTransactionConnection().ClearInterrupt(); }
   bool IsSuperuser() const override {
     return context_->GetCatalog().IsSuperuser(context_->GetRoleId());
   }
 
  private:
   Status HandleMessage(const auto& handle) {
-    if (!std::exchange(is_in_command_cycle_, true)) context_->GetTransaction().ClearInterrupt();
+    if (!std::exchange(is_in_command_cycle_, true))
+      context_->GetTransactionConnection().ClearInterrupt();
     Status status = handle();
     if (!status.IsOk()) [[unlikely]] {
       runner_.AbortTransaction();
@@ -159,12 +160,7 @@ class ProtocolSession final : public Session {
     return status;
   }
 
-  // The rows of an unfinished statement are buffered before that statement raises the barrier.
-  Transaction& PrepareReplyBarrier() {
-    Transaction& transaction = context_->GetTransaction();
-    if (runner_.GetPortals().HasRunningPortal()) transaction.RaiseReplyBarrier();
-    return transaction;
-  }
+  ReplyBarrier& GetReplyBarrier() { return context_->GetTransactionConnection().GetReplyBarrier(); }
 
   // PostgreSQL locks the tables at Parse, so an unnamed statement that waits for DDL gets the new
   // result types instead of an error. Here the first description of its rows takes the locks.
@@ -174,7 +170,7 @@ class ProtocolSession final : public Session {
     if (!statement.HasDeferredResultTypes()) return MakeOkStatus();
     RETURN_IF_ERROR(runner_.BeginQuery());
     RETURN_IF_ERROR(statement.LockDescribedTables(*context_));
-    context_->GetTransaction().EndStatement();
+    EndStatement(context_->GetStatement(), *statement.GetPlan());
     return MakeOkStatus();
   }
 
@@ -241,7 +237,7 @@ class ProtocolSession final : public Session {
                !(portal.plan && portal.plan->command == CommandKind::kSelect)) {
       return {StatusCode::kObjectNotInPrerequisiteState, "portal cannot be run again"};
     } else {
-      context_->GetTransaction().SetStatementOptions(context_->MakeStatementOptions());
+      context_->GetStatement().SetOptions(context_->MakeStatementOptions());
     }
     ASSIGN_OR_RETURN(const uint64_t row_count, runner_.SendRows(portal, maximum_row_count));
     if (portal.state == Portal::State::kFinished) {

@@ -39,14 +39,14 @@ SessionContext::SessionContext(NodeState& node, ClientConnection& connection,
       database_name_(std::move(database_name)),
       client_address_(options.client_address),
       terminate_(options.terminate),
-      transaction_(node.transaction_manager, process_id_),
-      catalog_(node.catalog_cache, transaction_,
+      transactions_(node.transaction_manager, process_id_),
+      catalog_(node.catalog_cache, transactions_,
                [this] {
                  return TransactionCatalog::NameSettings{settings_.Get()->search_path, GetRoleId()};
                }),
       settings_(settings),
       evaluation_{.session = this},
-      environment_{.transaction = &transaction_,
+      environment_{.statement = &statement_,
                    .evaluation = &evaluation_,
                    .memory_budget = &node.transaction_manager.GetWorkMemoryBudget(),
                    .spill_directory = node.transaction_manager.GetOptions().temporary_directory},
@@ -89,10 +89,10 @@ void SessionContext::SendNotice(NoticeSeverity severity, const Status& notice) {
 }
 
 void SessionContext::Cancel() {
-  transaction_.Interrupt({StatusCode::kQueryCanceled, "canceling statement due to user request"});
+  transactions_.Interrupt({StatusCode::kQueryCanceled, "canceling statement due to user request"});
 }
 
-bool SessionContext::IsInRecovery() { return !transaction_.TryAttachToPrimary(); }
+bool SessionContext::IsInRecovery() { return !transactions_.TryAttachToPrimary(); }
 
 Result<Oid> SessionContext::ResolveObjectName(TypeId alias_type, std::string_view name) {
   return sql::ResolveObjectName(GetCatalog(), alias_type, name);
@@ -105,8 +105,8 @@ std::string SessionContext::FormatObjectName(TypeId alias_type, Oid oid) {
 // ---- Settings ----
 
 std::vector<SystemState::Setting> SessionContext::ListComputedSettings() {
-  const IsolationLevel isolation_level = transaction_.IsActive()
-                                             ? transaction_.GetIsolationLevel()
+  const IsolationLevel isolation_level = transactions_.IsInTransaction()
+                                             ? transactions_.GetTransaction().GetIsolationLevel()
                                              : settings_.Get()->default_isolation_level;
   return {
       {"in_hot_standby", FormatBoolean(IsInRecovery())},
@@ -188,8 +188,8 @@ void SessionContext::ReportChangedParameters() {
 // ---- Sequences ----
 
 Result<const Sequence*> SessionContext::OpenSequence(Oid sequence_id, PrivilegeSet privileges) {
-  if (transaction_.IsOnPrimary()) {
-    RETURN_IF_ERROR(transaction_.LockTable(sequence_id, TableLockMode::kRowExclusive));
+  if (transactions_.IsOnPrimary()) {
+    RETURN_IF_ERROR(statement_.LockTable(sequence_id, TableLockMode::kRowExclusive));
     RETURN_IF_ERROR(catalog_.RefreshCatalog());
   }
   const Catalog& catalog = GetCatalog();
@@ -217,7 +217,7 @@ Result<int64_t> SessionContext::AdvanceSequence(Oid sequence_id) {
   ASSIGN_OR_RETURN(const Sequence* sequence,
                    OpenSequence(sequence_id, kPrivilegeUsage | kPrivilegeUpdate));
   ASSIGN_OR_RETURN(const int64_t value,
-                   node_.sequence_allocator.AllocateValue(transaction_, *sequence));
+                   node_.sequence_allocator.AllocateValue(transactions_, *sequence));
   last_sequence_id_ = sequence_id;
   return current_sequence_values_[sequence_id] = value;
 }
@@ -245,7 +245,7 @@ Status SessionContext::SetSequenceValue(Oid sequence_id, int64_t value, bool is_
                      sequence->name, sequence->minimum_value, sequence->maximum_value);
   }
   RETURN_IF_ERROR(
-      node_.sequence_allocator.SetPosition(transaction_, *sequence, {value, is_called}));
+      node_.sequence_allocator.SetPosition(transactions_, *sequence, {value, is_called}));
   if (is_called) current_sequence_values_[sequence_id] = value;
   return MakeOkStatus();
 }
@@ -258,13 +258,13 @@ void SessionContext::DiscardSequenceValues() {
 // ---- Advisory locks ----
 
 Result<bool> SessionContext::AcquireAdvisoryLock(const AdvisoryLock& lock, bool should_wait) {
-  return transaction_.AcquireAdvisoryLock(MakeAdvisoryLockName(lock), lock.is_shared,
-                                          !lock.is_transaction_scoped,
-                                          should_wait ? WaitPolicy::kWait : WaitPolicy::kNoWait);
+  return statement_.AcquireAdvisoryLock(MakeAdvisoryLockName(lock), lock.is_shared,
+                                        !lock.is_transaction_scoped,
+                                        should_wait ? WaitPolicy::kWait : WaitPolicy::kNoWait);
 }
 
 bool SessionContext::ReleaseAdvisoryLock(const AdvisoryLock& lock) {
-  if (transaction_.ReleaseSessionAdvisoryLock(MakeAdvisoryLockName(lock), lock.is_shared)) {
+  if (transactions_.ReleaseSessionAdvisoryLock(MakeAdvisoryLockName(lock), lock.is_shared)) {
     return true;
   }
   SendNotice(NoticeSeverity::kWarning,

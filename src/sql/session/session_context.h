@@ -27,7 +27,8 @@ class SessionContext final : public SessionServices, private SystemState {
 
   NodeState& GetNode() { return node_; }
   ClientConnection& GetConnection() { return connection_; }
-  Transaction& GetTransaction() { return transaction_; }
+  TransactionConnection& GetTransactionConnection() { return transactions_; }
+  StatementScope& GetStatement() { return statement_; }
   TransactionCatalog& GetTransactionCatalog() { return catalog_; }
   SessionSettings& GetSettings() { return settings_; }
   TransactionBlock& GetBlock() { return block_; }
@@ -63,13 +64,13 @@ class SessionContext final : public SessionServices, private SystemState {
   Status SetSequenceValue(Oid sequence_id, int64_t value, bool is_called) override;
   Result<bool> AcquireAdvisoryLock(const AdvisoryLock& lock, bool should_wait) override;
   bool ReleaseAdvisoryLock(const AdvisoryLock& lock) override;
-  void ReleaseAllAdvisoryLocks() override { transaction_.ReleaseSessionAdvisoryLocks(); }
-  Status SleepFor(Duration duration) override { return transaction_.Sleep(duration); }
+  void ReleaseAllAdvisoryLocks() override { transactions_.ReleaseSessionAdvisoryLocks(); }
+  Status SleepFor(Duration duration) override { return statement_.Sleep(duration); }
   Result<bool> SignalConnection(int32_t process_id, bool should_terminate) override;
   bool IsInRecovery() override;
-  LogIndex GetLastCommitIndex() override { return transaction_.GetLastCommitIndex(); }
-  Result<LogIndex> GetAppliedIndex() override { return transaction_.GetSnapshotIndex(); }
-  Status WaitForIndex(LogIndex index) override { return transaction_.WaitForIndex(index); }
+  LogIndex GetLastCommitIndex() override { return transactions_.GetLastCommitIndex(); }
+  Result<LogIndex> GetAppliedIndex() override { return statement_.GetSnapshotIndex(); }
+  Status WaitForIndex(LogIndex index) override { return statement_.WaitForIndex(index); }
 
  private:
   // What other sessions see of this one.
@@ -108,7 +109,8 @@ class SessionContext final : public SessionServices, private SystemState {
   const std::function<void()> terminate_;
   const WallTime connect_time_ = GetSystemWallTime();
 
-  Transaction transaction_;
+  TransactionConnection transactions_;
+  StatementScope statement_{transactions_};
   TransactionCatalog catalog_;
   SessionSettings settings_;
   EvaluationContext evaluation_;

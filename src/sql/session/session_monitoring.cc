@@ -6,6 +6,7 @@
 #include "sql/session/session_context.h"
 #include "sql/types/strings.h"
 #include "sql/types/time_zone.h"
+#include "transaction/two_phase/two_phase.h"
 
 namespace tallydb::sql {
 namespace {
@@ -37,13 +38,13 @@ SystemState::GidOutcome ConvertOutcome(OutcomeInfo outcome) {
   return {std::move(outcome.gid), outcome.decision == Decision::kCommit, outcome.decided_at};
 }
 
-Status CatchUpWithPrimary(Transaction& transaction, const DatabaseOptions& options) {
+Status CatchUpWithPrimary(StatementWaiter& waiter, const DatabaseOptions& options) {
   constexpr auto kElectionWaitTimeout = std::chrono::seconds(5);
   constexpr auto kReadIndexRetryDelay = std::chrono::milliseconds(50);
   const MonotonicTime deadline = GetSystemMonotonicTime() + kElectionWaitTimeout;
   while (true) {
     const Result<LogIndex> index = options.fetch_read_index();
-    if (index.IsOk()) return transaction.WaitForIndex(*index);
+    if (index.IsOk()) return waiter.WaitForIndex(*index);
     if (GetSystemMonotonicTime() >= deadline) {
       return MakeError(StatusCode::kCannotConnectNow,
                        "this replica cannot confirm its prepared transactions with a primary: {}",
@@ -51,7 +52,7 @@ Status CatchUpWithPrimary(Transaction& transaction, const DatabaseOptions& optio
           .WithHint("`tallydb log dump` shows the prepares that this node has.");
     }
     SleepFor(kReadIndexRetryDelay);
-    RETURN_IF_ERROR(transaction.CheckInterrupts());
+    RETURN_IF_ERROR(waiter.CheckInterrupts());
   }
 }
 
@@ -119,7 +120,7 @@ Result<bool> SessionContext::SignalConnection(int32_t process_id, bool should_te
     target.Cancel();
     return true;
   }
-  target.transaction_.Interrupt(
+  target.transactions_.Interrupt(
       {StatusCode::kAdminShutdown, "terminating connection due to administrator command"});
   if (target.terminate_) target.terminate_();
   return true;
@@ -127,10 +128,10 @@ Result<bool> SessionContext::SignalConnection(int32_t process_id, bool should_te
 
 Result<std::vector<SystemState::PreparedTransaction>> SessionContext::ListPreparedTransactions() {
   // A transaction manager discards its decision for a branch that a recovery scan omits.
-  if (!transaction_.IsOnPrimary() && node_.options.fetch_read_index) {
-    RETURN_IF_ERROR(CatchUpWithPrimary(transaction_, node_.options));
+  if (!transactions_.IsOnPrimary() && node_.options.fetch_read_index) {
+    RETURN_IF_ERROR(CatchUpWithPrimary(GetStatement().GetWaiter(), node_.options));
   }
-  ASSIGN_OR_RETURN(auto infos, transaction_.ListPreparedTransactions());
+  ASSIGN_OR_RETURN(auto infos, ScanPreparedTransactions(GetStatement()));
   std::vector<PreparedTransaction> transactions;
   transactions.reserve(infos.size());
   for (PreparedTransactionInfo& info : infos) {
@@ -142,18 +143,12 @@ Result<std::vector<SystemState::PreparedTransaction>> SessionContext::ListPrepar
 Status SessionContext::VisitGidOutcomes(const std::optional<std::string>& gid,
                                         absl::FunctionRef<Status(const GidOutcome&)> visit) {
   if (gid) {
-    ASSIGN_OR_RETURN(const auto outcome, transaction_.FindOutcome(*gid));
+    ASSIGN_OR_RETURN(const auto outcome, FindOutcome(GetStatement(), *gid));
     return outcome ? visit(ConvertOutcome(*outcome)) : MakeOkStatus();
   }
-  ASSIGN_OR_RETURN(const auto cursor,
-                   transaction_.Scan(MakeKeyspaceRange(kOutcomeKeyspace), ScanDirection::kForward));
-  for (;;) {
-    ASSIGN_OR_RETURN(const bool has_row, cursor->Advance());
-    if (!has_row) return MakeOkStatus();
-    ASSIGN_OR_RETURN(OutcomeInfo outcome,
-                     Transaction::DecodeOutcome(cursor->GetKey(), cursor->GetValue()));
-    RETURN_IF_ERROR(visit(ConvertOutcome(std::move(outcome))));
-  }
+  return VisitOutcomes(GetStatement(), [&](OutcomeInfo outcome) {
+    return visit(ConvertOutcome(std::move(outcome)));
+  });
 }
 
 std::vector<SystemState::LockWait> SessionContext::ListLockWaits() {

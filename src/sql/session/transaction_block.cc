@@ -1,6 +1,7 @@
 #include "sql/session/transaction_block.h"
 
 #include "sql/executor/table_operations.h"
+#include "transaction/two_phase/two_phase.h"
 
 namespace tallydb::sql {
 namespace {
@@ -12,7 +13,8 @@ constexpr size_t kMaximumSavepointCount = 1'000'000;
 Status TransactionBlock::EnsureStarted() {
   if (state_ != BlockState::kIdle) return CheckNotFailed();
   const SettingValues& settings = *settings_.Get();
-  RETURN_IF_ERROR(transaction_.Begin(settings.default_isolation_level));
+  RETURN_IF_ERROR(transactions_.BeginTransaction(settings.default_isolation_level));
+  isolation_level_ = settings.default_isolation_level;
   state_ = BlockState::kImplicit;
   is_read_only_ = settings.is_read_only_by_default;
   return MakeOkStatus();
@@ -39,7 +41,7 @@ Status TransactionBlock::Begin() {
 
 Status TransactionBlock::Commit(const StatementOptions& options) {
   Status status = FinishWrites(options);
-  if (status.IsOk()) status = transaction_.Commit();
+  if (status.IsOk()) status = transactions_.Commit(options);
   Finish(status.IsOk());
   return status;
 }
@@ -47,13 +49,12 @@ Status TransactionBlock::Commit(const StatementOptions& options) {
 Status TransactionBlock::Prepare(const StatementOptions& options, std::string_view gid,
                                  std::string_view owner, std::string_view database) {
   Status status = FinishWrites(options);
-  if (status.IsOk()) status = transaction_.Prepare(gid, owner, database);
+  if (status.IsOk()) status = PrepareTransaction(transactions_, {gid, owner, database}, options);
   Finish(status.IsOk());
   return status;
 }
 
 Status TransactionBlock::FinishWrites(const StatementOptions& options) {
-  transaction_.SetStatementOptions(options);
   RETURN_IF_ERROR(RunDeferredChecks(options, /*is_commit=*/true));
   return catalog_.WriteChanges();
 }
@@ -66,14 +67,14 @@ Status TransactionBlock::RunDeferredChecks(const StatementOptions& options, bool
     if (key.foreign_key == nullptr || (!is_commit && deferred_checks_.IsDeferred(*key.foreign_key)))
       continue;
     for (const ObjectId table_id : {key.child_table->id, key.foreign_key->parent_table_id}) {
-      RETURN_IF_ERROR(transaction_.LockTable(table_id, TableLockMode::kRowShare));
+      RETURN_IF_ERROR(statement_.LockTable(table_id, TableLockMode::kRowShare));
     }
     RETURN_IF_ERROR(catalog_.RefreshCatalog());
     key = catalog_.Get()->FindForeignKey(constraint_id);
     if (key.foreign_key == nullptr) continue;
     RETURN_IF_ERROR(CheckDeferredKeys(*catalog_.Get(), *key.child_table, *key.foreign_key, *keys,
                                       environment_));
-    transaction_.RaiseReplyBarrier();
+    statement_.End();
   }
   return MakeOkStatus();
 }
@@ -81,7 +82,8 @@ Status TransactionBlock::RunDeferredChecks(const StatementOptions& options, bool
 void TransactionBlock::Rollback() { Finish(/*is_committed=*/false); }
 
 void TransactionBlock::Finish(bool is_committed) {
-  if (!is_committed) transaction_.Rollback();
+  statement_.End();
+  if (!is_committed) transactions_.Rollback();
   catalog_.DiscardChanges();
   settings_.EndTransaction(is_committed);
   savepoints_.clear();
@@ -92,7 +94,8 @@ void TransactionBlock::Finish(bool is_committed) {
 
 void TransactionBlock::Abort() {
   const bool was_in_block = IsInBlock();
-  transaction_.RaiseReplyBarrier();
+  statement_.End();
+  transactions_.GetReplyBarrier().RecordError();
   if (savepoints_.empty()) {
     Rollback();
   } else {
@@ -106,7 +109,7 @@ Status TransactionBlock::CreateSavepoint(std::string_view name) {
     return MakeError(StatusCode::kProgramLimitExceeded,
                      "a transaction can have at most {} open savepoints", kMaximumSavepointCount);
   }
-  ASSIGN_OR_RETURN(const Savepoint position, transaction_.CreateSavepoint());
+  ASSIGN_OR_RETURN(const Savepoint position, transactions_.GetTransaction().CreateSavepoint());
   savepoints_.push_back({std::string(name), savepoint_number_++, position, catalog_.GetChanges(),
                          settings_.GetState(), is_read_only_, deferred_checks_.GetModes()});
   return MakeOkStatus();
@@ -142,7 +145,7 @@ Result<size_t> TransactionBlock::FindSavepoint(std::string_view name) const {
 
 void TransactionBlock::RestoreLastSavepoint() {
   const NamedSavepoint& savepoint = savepoints_.back();
-  transaction_.RollbackToSavepoint(savepoint.position);
+  transactions_.GetTransaction().RollbackToSavepoint(savepoint.position);
   catalog_.RestoreChanges(savepoint.catalog_changes);
   settings_.RestoreState(savepoint.settings);
   is_read_only_ = savepoint.is_read_only;
@@ -150,7 +153,7 @@ void TransactionBlock::RestoreLastSavepoint() {
 }
 
 Status TransactionBlock::SetReadOnly(bool is_read_only) {
-  if (!is_read_only && !transaction_.IsOnPrimary()) {
+  if (!is_read_only && !transactions_.IsOnPrimary()) {
     return {StatusCode::kFeatureNotSupported,
             "cannot set transaction read-write mode on a replica"};
   }
@@ -163,28 +166,29 @@ Status TransactionBlock::SetReadOnly(bool is_read_only) {
 }
 
 Status TransactionBlock::SetIsolationLevel(IsolationLevel level) {
-  if (level == transaction_.GetIsolationLevel()) return MakeOkStatus();
+  if (level == isolation_level_) return MakeOkStatus();
   if (has_statement_ || !savepoints_.empty()) {
     return {StatusCode::kActiveSqlTransaction,
             "SET TRANSACTION ISOLATION LEVEL must be called before any query or savepoint"};
   }
-  return transaction_.SetIsolationLevel(level);
+  isolation_level_ = level;
+  return transactions_.GetTransaction().SetIsolationLevel(level);
 }
 
 Status TransactionBlock::CheckWritable(std::string_view command_name) const {
-  if (!is_read_only_ && transaction_.IsOnPrimary()) return MakeOkStatus();
+  if (!is_read_only_ && transactions_.IsOnPrimary()) return MakeOkStatus();
   return MakeError(StatusCode::kReadOnlySqlTransaction,
                    "cannot execute {} in a read-only transaction", command_name)
-      .WithHint(transaction_.IsOnPrimary() ? ""
-                                           : "This node is a replica; connect to the primary.");
+      .WithHint(transactions_.IsOnPrimary() ? ""
+                                            : "This node is a replica; connect to the primary.");
 }
 
 Status TransactionBlock::BeginStatement(const StatementOptions& options) {
   RETURN_IF_ERROR(EnsureStarted());
   has_statement_ = true;
   catalog_.ReleaseStaleObjects();
-  RETURN_IF_ERROR(transaction_.BeginStatement(options));
-  return catalog_.RefreshForStatement();
+  RETURN_IF_ERROR(statement_.Begin(options));
+  return catalog_.RefreshForStatement(statement_);
 }
 
 }  // namespace tallydb::sql

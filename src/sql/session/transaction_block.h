@@ -7,7 +7,7 @@
 #include "sql/catalog/transaction_catalog.h"
 #include "sql/executor/deferred_checks.h"
 #include "sql/session/settings.h"
-#include "transaction/transaction.h"
+#include "transaction/statement_scope.h"
 
 namespace tallydb::sql {
 
@@ -26,7 +26,8 @@ class TransactionBlock {
   TransactionBlock(const ExecutionEnvironment& environment, TransactionCatalog& catalog,
                    SessionSettings& settings)
       : environment_(environment),
-        transaction_(*environment.transaction),
+        statement_(*environment.statement),
+        transactions_(statement_.GetConnection()),
         catalog_(catalog),
         settings_(settings) {}
 
@@ -59,6 +60,8 @@ class TransactionBlock {
   uint64_t GetSavepointNumber() const { return savepoint_number_; }
   Result<uint64_t> FindSavepointNumber(std::string_view name) const;
 
+  // Of the open transaction or, in kFailed, of the one that was rolled back.
+  IsolationLevel GetIsolationLevel() const { return isolation_level_; }
   bool IsReadOnly() const { return is_read_only_; }
   Status SetReadOnly(bool is_read_only);
   Status SetIsolationLevel(IsolationLevel level);
@@ -89,11 +92,13 @@ class TransactionBlock {
   void Finish(bool is_committed);
 
   const ExecutionEnvironment environment_;
-  Transaction& transaction_;
+  StatementScope& statement_;
+  TransactionConnection& transactions_;
   TransactionCatalog& catalog_;
   SessionSettings& settings_;
   DeferredChecks deferred_checks_{environment_};
   BlockState state_ = BlockState::kIdle;
+  IsolationLevel isolation_level_ = IsolationLevel::kReadCommitted;
   bool is_read_only_ = false;
   bool has_statement_ = false;
   uint64_t savepoint_number_ = 1;

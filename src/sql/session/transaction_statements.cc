@@ -1,6 +1,7 @@
 #include "sql/session/transaction_statements.h"
 
 #include "sql/session/setting_statements.h"
+#include "transaction/two_phase/two_phase.h"
 
 namespace tallydb::sql {
 namespace {
@@ -77,7 +78,7 @@ class TransactionStatement {
       WarnAboutMissingBlock();
       if (block_.GetState() == BlockState::kIdle) return tag;
     }
-    const IsolationLevel isolation_level = context_.GetTransaction().GetIsolationLevel();
+    const IsolationLevel isolation_level = block_.GetIsolationLevel();
     const bool is_read_only = block_.IsReadOnly();
     if (should_commit) {
       RETURN_IF_ERROR(ClosePortalsBeforeCommit());
@@ -131,11 +132,11 @@ class TransactionStatement {
       // Coordinators retry a decision only after an error of class 08.
       return Status(StatusCode::kConnectionFailure, std::string(status.GetMessage()));
     }
-    context_.GetTransaction().SetStatementOptions(context_.MakeStatementOptions());
     const DecisionRequest request{GetGid(), decision, context_.GetUserName(),
                                   context_.GetCatalog().IsSuperuser(context_.GetRoleId())};
     ASSIGN_OR_RETURN(const DecisionResult result,
-                     context_.GetTransaction().DecidePrepared(request));
+                     DecidePreparedTransaction(context_.GetTransactionConnection(), request,
+                                               context_.MakeStatementOptions()));
     if (result == DecisionResult::kUnknownGidRejected) {
       context_.SendNotice(NoticeSeverity::kNotice,
                           MakeError(StatusCode::kSuccessfulCompletion,

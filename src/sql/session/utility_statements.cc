@@ -76,7 +76,7 @@ Result<std::string> StatementRunner::ExecuteUtility(Portal& portal) {
     case PG_QUERY__NODE__NODE_COPY_STMT: {
       RETURN_IF_ERROR(BeginQuery());
       ASSIGN_OR_RETURN(const uint64_t row_count, ExecuteCopy(context_, *parsed));
-      context_.GetTransaction().EndStatement();
+      context_.GetStatement().End();
       return fmt::format("COPY {}", row_count);
     }
     default:
@@ -190,7 +190,7 @@ Result<std::string> StatementRunner::DeclareCursor(const Portal& portal) {
   }
   RETURN_IF_ERROR(StartQuery(*cursor));
   // Takes the snapshot now instead of at the first FETCH.
-  RETURN_IF_ERROR(context_.GetTransaction().GetSnapshotIndex().GetStatus());
+  RETURN_IF_ERROR(context_.GetStatement().TakeSnapshot());
   return "DECLARE CURSOR";
 }
 
@@ -203,8 +203,7 @@ Result<std::string> StatementRunner::FetchFromCursor(Portal& portal,
   const auto& plan = cursor->statement->GetPlan();
   if (!plan || !plan->returns_rows) return MakeUnsupportedError("FETCH from a portal without rows");
   if (cursor->state == Portal::State::kReady) RETURN_IF_ERROR(StartQuery(*cursor));
-  Transaction& transaction = context_.GetTransaction();
-  transaction.SetStatementOptions(context_.MakeStatementOptions());
+  context_.GetStatement().SetOptions(context_.MakeStatementOptions());
   auto rows = std::make_unique<RowQueue>(context_.GetEnvironment().spill_directory);
   int64_t row_count = 0;
   for (std::span<const Value> row; row_count < statement.how_many; ++row_count) {
@@ -250,14 +249,12 @@ Result<std::string> StatementRunner::CreateTableFromQuery(const ParsedStatement&
   RETURN_IF_ERROR(BeginQuery());
   ASSIGN_OR_RETURN(const uint64_t row_count,
                    FillTableFromQuery(context_, *statement.into->rel, *query));
-  context_.GetTransaction().RaiseReplyBarrier();
-  context_.GetTransaction().EndStatement();
+  context_.GetStatement().End();
   return fmt::format("SELECT {}", row_count);
 }
 
 Result<std::string> StatementRunner::ExecuteSchemaStatement(const ParseNode& statement) {
   TransactionBlock& block = context_.GetBlock();
-  Transaction& transaction = context_.GetTransaction();
   ASSIGN_OR_RETURN(const SchemaCommand command, ClassifySchemaStatement(statement));
   if (command.is_nontransactional) RETURN_IF_ERROR(block.CheckOutsideTransaction(command.tag));
   const bool is_lock_table = statement.node_case == PG_QUERY__NODE__NODE_LOCK_STMT;
@@ -275,7 +272,7 @@ Result<std::string> StatementRunner::ExecuteSchemaStatement(const ParseNode& sta
     if (command.is_write) RETURN_IF_ERROR(block.CheckWritable(command.tag));
     if (!is_lock_table) return block.BeginStatement(options);
     // LOCK TABLE takes no snapshot, so that the first query sees what the lock waited for.
-    transaction.SetStatementOptions(options);
+    context_.GetStatement().SetOptions(options);
     return context_.GetTransactionCatalog().RefreshCatalog();
   };
   const auto restart_transaction = [&](bool should_commit) -> Status {
@@ -294,8 +291,7 @@ Result<std::string> StatementRunner::ExecuteSchemaStatement(const ParseNode& sta
                        restart_transaction});
   RETURN_IF_ERROR(command.execute(editor, statement));
   RETURN_IF_ERROR(editor.FinishStatement());
-  transaction.RaiseReplyBarrier();
-  transaction.EndStatement();
+  context_.GetStatement().End();
   if (command.is_nontransactional) RETURN_IF_ERROR(block.Commit(options));
   return std::string(command.tag);
 }

@@ -21,8 +21,8 @@ class ConfirmationQueue : public std::enable_shared_from_this<ConfirmationQueue>
   bool IsConfirmed(uint64_t round) const { return LogIndex{round} <= rounds_.GetPublishedIndex(); }
 
   // As in PublicationQueue.
-  PublicationQueue::Lane& GetCurrentLane() { return rounds_.GetCurrentLane(); }
-  void NotifyAtRound(PublicationQueue::Lane& lane, uint64_t round, StatusCallback callback) {
+  WaitLane& GetCurrentLane() { return rounds_.GetCurrentLane(); }
+  void NotifyAtRound(WaitLane& lane, uint64_t round, StatusCallback callback) {
     rounds_.NotifyAtIndex(lane, LogIndex{round}, std::move(callback));
   }
 

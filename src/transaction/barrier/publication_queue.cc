@@ -7,40 +7,51 @@
 
 namespace tallydb {
 
-struct PublicationQueue::Lane {
+struct WaitLane {
   struct Item {
     LogIndex index;
+    uint64_t number;
     StatusCallback callback;
   };
 
   EventLoop* loop = nullptr;
   std::mutex mutex;
-  std::deque<Item> items;  // Guarded by mutex; ordered by index.
+  std::deque<Item> items;           // Guarded by mutex; ordered by index.
+  uint64_t notification_count = 0;  // Guarded by mutex.
 };
 
 PublicationQueue::PublicationQueue(LogIndex published_index) : published_index_(published_index) {}
 
 PublicationQueue::~PublicationQueue() = default;
 
-PublicationQueue::Lane& PublicationQueue::GetCurrentLane() {
+WaitLane& PublicationQueue::GetCurrentLane() {
   const std::lock_guard lock(mutex_);
   for (const auto& lane : lanes_) {
     if (lane->loop == EventLoop::GetCurrent()) return *lane;
   }
-  lanes_.emplace_back(std::make_unique<Lane>())->loop = EventLoop::GetCurrent();
+  lanes_.emplace_back(std::make_unique<WaitLane>())->loop = EventLoop::GetCurrent();
   return *lanes_.back();
 }
 
-void PublicationQueue::NotifyAtIndex(Lane& lane, LogIndex index, StatusCallback callback) {
+uint64_t PublicationQueue::NotifyAtIndex(WaitLane& lane, LogIndex index, StatusCallback callback) {
   bool is_resolved = false;
+  uint64_t number = 0;
   {
     const std::lock_guard lock(lane.mutex);
     auto position = lane.items.end();
     while (position != lane.items.begin() && std::prev(position)->index > index) --position;
-    lane.items.insert(position, {index, std::move(callback)});
+    number = ++lane.notification_count;
+    lane.items.insert(position, {index, number, std::move(callback)});
     is_resolved = index <= GetPublishedIndex() || IsStopped();
   }
   if (is_resolved) DrainLane(lane);
+  return number;
+}
+
+void PublicationQueue::CancelNotification(WaitLane& lane, uint64_t notification_number) {
+  const std::lock_guard lock(lane.mutex);
+  std::erase_if(lane.items,
+                [&](const WaitLane::Item& item) { return item.number == notification_number; });
 }
 
 void PublicationQueue::Publish(LogIndex index) {
@@ -59,7 +70,7 @@ void PublicationQueue::DrainLanes() {
   for (const auto& lane : lanes_) DrainLane(*lane);
 }
 
-void PublicationQueue::DrainLane(Lane& lane) {
+void PublicationQueue::DrainLane(WaitLane& lane) {
   std::unique_lock lock(lane.mutex);
   const bool is_stopped = IsStopped();
   const LogIndex published_index = GetPublishedIndex();
@@ -67,13 +78,13 @@ void PublicationQueue::DrainLane(Lane& lane) {
       lane.items.begin(), lane.items.end(),
       [&](const auto& item) { return is_stopped || item.index <= published_index; });
   if (end == lane.items.begin()) return;
-  std::vector<Lane::Item> items(std::make_move_iterator(lane.items.begin()),
-                                std::make_move_iterator(end));
+  std::vector<WaitLane::Item> items(std::make_move_iterator(lane.items.begin()),
+                                    std::make_move_iterator(end));
   lane.items.erase(lane.items.begin(), end);
   lock.unlock();
 
   auto run_callbacks = [items = std::move(items), published_index, loop = lane.loop]() mutable {
-    for (Lane::Item& item : items) {
+    for (WaitLane::Item& item : items) {
       auto run_callback = [is_published = item.index <= published_index,
                            callback = std::move(item.callback)]() mutable {
         callback(is_published ? Status() : MakeStepDownError());

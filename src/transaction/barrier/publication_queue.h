@@ -9,15 +9,13 @@
 
 namespace tallydb {
 
-class EventLoop;
+// The waiters of one event loop in one PublicationQueue.
+struct WaitLane;
 
-// Notifies connections when an index of one epoch is published, with one wakeup per event loop and
+// Notifies connections when an index is published, with one wakeup per event loop and
 // publication. Thread-safe.
 class PublicationQueue {
  public:
-  // The waiters of one event loop.
-  struct Lane;
-
   explicit PublicationQueue(LogIndex published_index);
   ~PublicationQueue();
 
@@ -25,23 +23,25 @@ class PublicationQueue {
   bool IsStopped() const { return is_stopped_.load(std::memory_order_acquire); }
 
   // Returns the lane of the calling thread's event loop.
-  Lane& GetCurrentLane();
+  WaitLane& GetCurrentLane();
   // Runs `callback` on the lane's loop (without a loop: on any thread) when `index` is published,
-  // or with an error if the epoch ends first.
-  void NotifyAtIndex(Lane& lane, LogIndex index, StatusCallback callback);
+  // or with an error if Stop comes first. Returns a number for CancelNotification.
+  uint64_t NotifyAtIndex(WaitLane& lane, LogIndex index, StatusCallback callback);
+  // Destroys the callback, unless it has run or is about to.
+  static void CancelNotification(WaitLane& lane, uint64_t notification_number);
 
   // Calls to these two are serialized.
   void Publish(LogIndex index);
   void Stop();
 
  private:
-  void DrainLane(Lane& lane);
+  void DrainLane(WaitLane& lane);
   void DrainLanes();
 
   std::atomic<LogIndex> published_index_;
   std::atomic<bool> is_stopped_ = false;
   alignas(64) std::mutex mutex_;
-  std::vector<std::unique_ptr<Lane>> lanes_;  // Guarded by mutex_.
+  std::vector<std::unique_ptr<WaitLane>> lanes_;  // Guarded by mutex_.
 };
 
 }  // namespace tallydb

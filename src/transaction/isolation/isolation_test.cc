@@ -90,7 +90,7 @@ TEST_P(IsolationTest, ReadsOfPreparedSerializableTransactionStayProtectedAfterPr
     const auto prepared = Begin(kSerializable);
     EXPECT_EQ(ReadRow(*prepared, "a"), "1");
     ASSERT_OK(WriteRow(*prepared, "b", "20"));
-    ASSERT_OK(prepared->Prepare("gid", "user", "database"));
+    ASSERT_OK(prepared->Prepare("gid"));
   }
   database_.ChangeRole(NodeRole::kPrimary);
   const auto writer = Begin(kSerializable);

@@ -46,6 +46,9 @@ struct LockOwner {
     return {id, id == 0 ? gid : std::string()};
   }
 
+  // Counts every acquisition and upgrade, compacted or not.
+  size_t GetRowLockCount() const { return compacted_lock_count + row_locks.size(); }
+
   void DetachFromConnection(std::string_view prepared_gid) {
     gid = prepared_gid;
     connection_id.store(0);

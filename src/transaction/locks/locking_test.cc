@@ -27,13 +27,11 @@ TEST_F(LockingTest, NextWriterReadsPendingVersionButItsReplyWaits) {
   CommitRows({{"a", "10"}});
   const auto second = Begin();
   EXPECT_EQ(LockRow(*second, "a"), "10");
-  EXPECT_TRUE(second->IsReplyBarrierPassed());
-  second->RaiseReplyBarrier();
-  EXPECT_FALSE(second->IsReplyBarrierPassed());
+  EXPECT_FALSE(second->GetReplyBarrier().IsPassed());
   EXPECT_EQ(ReadRow(*Begin(), "a"), "1");
 
   GetService().SetPaused(false);
-  EXPECT_OK(second->WaitForReplyBarrier());
+  EXPECT_OK(second->GetReplyBarrier().Wait());
 }
 
 TEST_F(LockingTest, StepDownFailsDependentsOfLostPendingVersion) {
@@ -48,7 +46,7 @@ TEST_F(LockingTest, StepDownFailsDependentsOfLostPendingVersion) {
 
   database_.ChangeRole(NodeRole::kPrimary);
 
-  EXPECT_EQ(inserter->WaitForReplyBarrier().GetCode(), StatusCode::kConnectionFailure);
+  EXPECT_EQ(inserter->GetReplyBarrier().Wait().GetCode(), StatusCode::kConnectionFailure);
   EXPECT_EQ(dependent->Commit().GetCode(), StatusCode::kConnectionFailure);
   EXPECT_EQ(LockRow(*Begin(), "a"), "1");
   EXPECT_EQ(LockRow(*Begin(), "new"), "absent");
@@ -62,8 +60,7 @@ TEST_F(LockingTest, SnapshotAfterLockIncludesCommitThatOnlyLockedTheRow) {
   ASSERT_OK(first->Commit());
   const auto second = Begin();
   ASSERT_EQ(LockRow(*second, "a", {RowLockMode::kUpdate}), "1");
-  second->RaiseReplyBarrier();
-  EXPECT_FALSE(second->IsReplyBarrierPassed());
+  EXPECT_FALSE(second->GetReplyBarrier().IsPassed());
 
   auto value = RunAsync([&] { return ReadRow(*second, "b"); });
   GetService().SetPaused(false);
@@ -75,17 +72,15 @@ TEST_F(LockingTest, ReadWithoutLeaseConfirmsEpochBeforeReply) {
   EXPECT_EQ(ReadRow(*reader, "a"), "1");
   GetService().SetHasLease(false);
   GetService().SetDefersConfirmations(true);
-  reader->RaiseReplyBarrier();
-  EXPECT_FALSE(reader->IsReplyBarrierPassed());
+  EXPECT_FALSE(reader->GetReplyBarrier().IsPassed());
 
   // A round that started before a later read does not confirm that read.
-  EXPECT_OK(reader->BeginStatement({}));
+  EXPECT_OK(reader->Begin({}));
   EXPECT_EQ(ReadRow(*reader, "a"), "1");
-  reader->RaiseReplyBarrier();
   GetService().FinishConfirmation(MakeOkStatus());
-  EXPECT_FALSE(reader->IsReplyBarrierPassed());
+  EXPECT_FALSE(reader->GetReplyBarrier().IsPassed());
   GetService().FinishConfirmation(MakeOkStatus());
-  EXPECT_OK(reader->WaitForReplyBarrier());
+  EXPECT_OK(reader->GetReplyBarrier().Wait());
   EXPECT_EQ(GetService().GetConfirmationCount(), 2);
 }
 
@@ -100,10 +95,10 @@ TEST_F(LockingTest, WaitEndsWithTimeoutInterruptOrStepDown) {
   const auto holder = Begin();
   ASSERT_EQ(LockRow(*holder, "a"), "1");
   const auto waiter = Begin();
-  ASSERT_OK(waiter->BeginStatement({.lock_timeout = milliseconds(10)}));
+  ASSERT_OK(waiter->Begin({.lock_timeout = milliseconds(10)}));
   EXPECT_EQ(LockRow(*waiter, "a"), "55P03");
 
-  ASSERT_OK(waiter->BeginStatement({}));
+  ASSERT_OK(waiter->Begin({}));
   auto interrupted = RunAsync([&] { return LockRow(*waiter, "a"); });
   WaitForLockWaiters(1);
   waiter->Interrupt(MakeError(StatusCode::kQueryCanceled, "canceled"));
@@ -119,10 +114,10 @@ TEST_F(LockingTest, WaitEndsWithTimeoutInterruptOrStepDown) {
 TEST_F(LockingTest, ThrottledWriterHonorsItsDeadlineAndResumesLater) {
   GetService().SetThrottled(true);
   const auto writer = Begin();
-  ASSERT_OK(writer->BeginStatement({.deadline = GetSystemMonotonicTime() + milliseconds(10)}));
+  ASSERT_OK(writer->Begin({.deadline = GetSystemMonotonicTime() + milliseconds(10)}));
   EXPECT_EQ(LockRow(*writer, "a"), "57014");
 
-  ASSERT_OK(writer->BeginStatement({}));
+  ASSERT_OK(writer->Begin({}));
   auto value = RunAsync([&] { return LockRow(*writer, "a"); });
   EXPECT_EQ(value.wait_for(milliseconds(5)), std::future_status::timeout);
   GetService().SetThrottled(false);
@@ -148,10 +143,10 @@ TEST_F(LockingTest, DeadlockAcrossRowAndTableLockHasOneVictim) {
 TEST_F(LockingTest, RollbackToSavepointRestoresWritesAndLockModes) {
   const auto transaction = Begin();
   ASSERT_EQ(LockRow(*transaction, "a", {RowLockMode::kKeyShare}), "1");
-  const Savepoint savepoint = GetValueOrAbort(transaction->CreateSavepoint());
+  const Savepoint savepoint = GetValueOrAbort(transaction->GetTransaction().CreateSavepoint());
   ASSERT_OK(WriteRow(*transaction, "a", "10"));
   ASSERT_OK(WriteRow(*transaction, "b", "20"));
-  transaction->RollbackToSavepoint(savepoint);
+  transaction->GetTransaction().RollbackToSavepoint(savepoint);
 
   EXPECT_EQ(ReadRow(*transaction, "a"), "1");
   EXPECT_FALSE(IsLocked("a"));

@@ -10,9 +10,24 @@
 #include "base/testing/status_assertions.h"
 #include "transaction/testing/fake_commit_service.h"
 #include "transaction/testing/test_database.h"
-#include "transaction/transaction.h"
+#include "transaction/two_phase/two_phase.h"
 
 namespace tallydb {
+
+// A connection with one statement at a time.
+class TestConnection : public TransactionConnection, public StatementScope {
+ public:
+  TestConnection(TransactionManager& manager, ConnectionId connection_id)
+      : TransactionConnection(manager, connection_id),
+        StatementScope(static_cast<TransactionConnection&>(*this)) {}
+
+  Status Prepare(std::string_view gid) {
+    return PrepareTransaction(*this, {gid, "user", "database"});
+  }
+  Result<DecisionResult> DecidePrepared(const DecisionRequest& request) {
+    return DecidePreparedTransaction(*this, request);
+  }
+};
 
 // Rows are short strings in one user keyspace. A missing row reads as "absent".
 class TransactionFixture : public ::testing::Test {
@@ -26,19 +41,20 @@ class TransactionFixture : public ::testing::Test {
 
   FakeCommitService& GetService() { return database_.GetCommitService(); }
 
-  std::unique_ptr<Transaction> Connect() {
-    return std::make_unique<Transaction>(database_.GetManager(), ++connection_count_);
+  std::unique_ptr<TestConnection> Connect() {
+    return std::make_unique<TestConnection>(database_.GetManager(), ++connection_count_);
   }
 
-  std::unique_ptr<Transaction> Begin(IsolationLevel level = IsolationLevel::kReadCommitted) {
+  std::unique_ptr<TestConnection> Begin(IsolationLevel level = IsolationLevel::kReadCommitted) {
     auto transaction = Connect();
-    EXPECT_OK(transaction->Begin(level));
-    EXPECT_OK(transaction->BeginStatement({}));
+    EXPECT_OK(transaction->BeginTransaction(level));
+    EXPECT_OK(transaction->Begin({}));
     return transaction;
   }
 
-  static Status WriteRow(Transaction& transaction, std::string_view name, std::string_view value) {
-    RETURN_IF_ERROR(transaction.BeginStatement({}));
+  static Status WriteRow(TestConnection& transaction, std::string_view name,
+                         std::string_view value) {
+    RETURN_IF_ERROR(transaction.Begin({}));
     std::string old_value;
     const std::string key = MakeRowKey(name);
     RETURN_IF_ERROR(transaction.LockRow(key, {.lock_absent_key = true}, old_value).GetStatus());
@@ -51,14 +67,14 @@ class TransactionFixture : public ::testing::Test {
     ASSERT_OK(transaction->Commit());
   }
 
-  static std::string ReadRow(Transaction& transaction, std::string_view name) {
-    EXPECT_OK(transaction.BeginStatement({}));
+  static std::string ReadRow(TestConnection& transaction, std::string_view name) {
+    EXPECT_OK(transaction.Begin({}));
     std::string value;
     return GetValueOrAbort(transaction.Get(MakeRowKey(name), value)) ? value : "absent";
   }
 
   // Returns the newest value, "absent", or the SQLSTATE of the error.
-  static std::string LockRow(Transaction& transaction, std::string_view name,
+  static std::string LockRow(TestConnection& transaction, std::string_view name,
                              const RowLockRequest& request = {}) {
     std::string value;
     const auto state = transaction.LockRow(MakeRowKey(name), request, value);
@@ -71,9 +87,9 @@ class TransactionFixture : public ::testing::Test {
            "55P03";
   }
 
-  static Rows ScanRows(Transaction& transaction,
+  static Rows ScanRows(TestConnection& transaction,
                        ScanDirection direction = ScanDirection::kForward) {
-    EXPECT_OK(transaction.BeginStatement({}));
+    EXPECT_OK(transaction.Begin({}));
     const auto cursor =
         GetValueOrAbort(transaction.Scan(MakeKeyspaceRange(kFirstUserKeyspace), direction));
     Rows rows;

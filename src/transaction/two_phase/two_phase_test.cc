@@ -13,7 +13,7 @@ class TwoPhaseTest : public TransactionFixture {
   Status PrepareRows(std::string_view gid, const Rows& rows) {
     const auto transaction = Begin();
     for (const auto& [name, value] : rows) RETURN_IF_ERROR(WriteRow(*transaction, name, value));
-    return transaction->Prepare(gid, "user", "database");
+    return transaction->Prepare(gid);
   }
 
   // Returns the DecisionResult as a digit, or the SQLSTATE of the error.
@@ -33,10 +33,10 @@ TEST_F(TwoPhaseTest, PromotionRestoresEveryKindOfLock) {
     ASSERT_TRUE(GetValueOrAbort(transaction->Insert(MakeRowKey("c"), "3")));
     ASSERT_OK(transaction->LockTable(7, TableLockMode::kShare));
     ASSERT_OK(transaction->AcquireAdvisoryLock("name", false, false, WaitPolicy::kWait));
-    ASSERT_OK(transaction->Prepare("gid", "user", "database"));
+    ASSERT_OK(transaction->Prepare("gid"));
   }
   database_.ChangeRole(NodeRole::kReplica);
-  EXPECT_EQ(GetValueOrAbort(Begin()->ListPreparedTransactions()).at(0).gid, "gid");
+  EXPECT_EQ(GetValueOrAbort(ScanPreparedTransactions(*Begin())).at(0).gid, "gid");
   EXPECT_EQ(DecidePrepared("gid", Decision::kCommit), "08006");
   database_.ChangeRole(NodeRole::kPrimary);
 
@@ -51,7 +51,7 @@ TEST_F(TwoPhaseTest, PromotionRestoresEveryKindOfLock) {
   EXPECT_EQ(ScanRows(*Begin()), (Rows{{"a", "10"}, {"b", "2"}, {"c", "3"}}));
   EXPECT_EQ(LockRow(*Begin(), "a"), "10");
   EXPECT_OK(Begin()->LockTable(7, TableLockMode::kAccessExclusive, WaitPolicy::kNoWait));
-  EXPECT_TRUE(GetValueOrAbort(Begin()->ListPreparedTransactions()).empty());
+  EXPECT_TRUE(GetValueOrAbort(ScanPreparedTransactions(*Begin())).empty());
 }
 
 TEST_F(TwoPhaseTest, DecisionsAreIdempotentAndFinal) {
@@ -120,7 +120,7 @@ TEST_F(TwoPhaseTest, CompactLocksSurvivePromotionAndTheirRowsAreDeleted) {
 TEST_F(TwoPhaseTest, SchemaChangeBehindPreparedTransactionLetsStatementsThrough) {
   const auto prepared = Begin();
   ASSERT_OK(prepared->LockTable(7, TableLockMode::kRowExclusive));
-  ASSERT_OK(prepared->Prepare("gid", "user", "database"));
+  ASSERT_OK(prepared->Prepare("gid"));
   auto status = RunAsync([&] { return Begin()->LockTable(7, TableLockMode::kAccessExclusive); });
   WaitForLockWaiters(1);
   EXPECT_OK(Begin()->LockTable(7, TableLockMode::kRowExclusive));
@@ -136,7 +136,7 @@ class OutcomeExpiryTest : public TwoPhaseTest {
 TEST_F(OutcomeExpiryTest, ExpiresOutcomeButNeverOpenPrepare) {
   ASSERT_OK(PrepareRows("open", {{"a", "10"}}));
   EXPECT_EQ(DecidePrepared("decided", Decision::kRollback), "2");
-  WaitUntil([&] { return !GetValueOrAbort(Begin()->FindOutcome("decided")); });
+  WaitUntil([&] { return !GetValueOrAbort(FindOutcome(*Begin(), "decided")); });
   EXPECT_EQ(DecidePrepared("open", Decision::kCommit), "0");
 }
 

@@ -1,11 +1,12 @@
-// Lock waits, table locks and advisory locks of Transaction.
+#include "transaction/locks/connection_locks.h"
 
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
 
 #include "transaction/locks/deadlock_detector.h"
-#include "transaction/transaction_state.h"
+#include "transaction/node_context.h"
+#include "transaction/writes/transaction_buffers.h"
 
 namespace tallydb {
 namespace {
@@ -72,129 +73,159 @@ std::string DescribeBlockers(const std::vector<LockHolderInfo>& blockers) {
              : fmt::format("Connection {} holds the lock.", blockers.front().connection_id);
 }
 
-Status WaitUntilUnthrottled(TransactionState& state) {
+}  // namespace
+
+ConnectionLocks::ConnectionLocks(NodeContext& node, PrimaryState& primary,
+                                 std::shared_ptr<SharedConnection> connection,
+                                 ReplyBarrier& reply_barrier)
+    : node_(node),
+      primary_(primary),
+      connection_(std::move(connection)),
+      reply_barrier_(reply_barrier),
+      owner_(CreateOwner()) {}
+
+ConnectionLocks::~ConnectionLocks() {
+  ReleaseSessionAdvisoryLocks();
+  primary_.tables.RemoveOwner(*owner_);
+}
+
+std::unique_ptr<LockOwner> ConnectionLocks::CreateOwner() {
+  auto owner = std::make_unique<LockOwner>(connection_->GetId());
+  primary_.tables.AddOwner(*owner);
+  return owner;
+}
+
+std::unique_ptr<LockOwner> ConnectionLocks::DetachOwner(std::string_view gid) {
+  owner_->DetachFromConnection(gid);
+  return std::exchange(owner_, CreateOwner());
+}
+
+void ConnectionLocks::ReleaseTransactionLocks() {
+  primary_.ReleaseAllLocks(*owner_);
+  TransactionBuffers::ClearBuffer(owner_->row_locks);
+  holds_contended_lock_ = false;
+}
+
+Status ConnectionLocks::WaitUntilUnthrottled(StatementWaiter& waiter) {
   // Outlives a wait that a cancellation or a timeout ends.
   struct Notification {
     Status status;
     std::atomic<bool> has_arrived = false;
   };
   const auto notification = std::make_shared<Notification>();
-  state.commit_service.NotifyWhenUnthrottled(
-      state.primary->epoch, [notification, connection = state.connection](Status status) {
+  node_.commit_service.NotifyWhenUnthrottled(
+      primary_.epoch, [notification, connection = connection_](Status status) {
         notification->status = std::move(status);
         notification->has_arrived = true;
         connection->GetWaiter().Signal();
       });
-  RETURN_IF_ERROR(state.WaitUntil([&] { return notification->has_arrived.load(); }, kNoDeadline));
+  RETURN_IF_ERROR(waiter.WaitUntil([&] { return notification->has_arrived.load(); }));
   return notification->status;
 }
 
-}  // namespace
-
-Status TransactionState::WaitForLock(LockWait wait, absl::FunctionRef<bool()> is_granted,
-                                     Duration poll_interval) {
-  const MonotonicTime start_time = wait.start_time = GetSystemMonotonicTime();
-  const Duration timeout = statement_options.lock_timeout;
+Status ConnectionLocks::WaitForLock(StatementWaiter& waiter, LockWait wait,
+                                    absl::FunctionRef<bool()> is_granted, Duration poll_interval) {
+  const MonotonicTime start_time = wait.start_time = node_.clock.GetMonotonicTime();
+  const Duration timeout = waiter.GetOptions().lock_timeout;
   const MonotonicTime timeout_time =
       timeout > Duration::zero() ? start_time + timeout : kNoDeadline;
-  connection->BeginLockWait(std::move(wait));
+  connection_->BeginLockWait(std::move(wait));
   const absl::Cleanup end_wait = [&] {
-    connection->EndLockWait();
-    ++counters.lock_wait_count;
-    counters.lock_wait_nanoseconds += (GetSystemMonotonicTime() - start_time).count();
+    connection_->EndLockWait();
+    ++node_.GetCounters().lock_wait_count;
+    node_.GetCounters().lock_wait_nanoseconds +=
+        (node_.clock.GetMonotonicTime() - start_time).count();
   };
 
   bool has_lock = false;
   MonotonicTime search_time =
-      primary->rows.HasWaiters(*owner) ? start_time : start_time + kFirstDeadlockSearchDelay;
+      primary_.rows.HasWaiters(*owner_) ? start_time : start_time + kFirstDeadlockSearchDelay;
   for (MonotonicTime now = start_time;;) {
-    RETURN_IF_ERROR(WaitUntil([&] { return has_lock = is_granted(); },
-                              std::min({timeout_time, search_time, now + poll_interval})));
+    RETURN_IF_ERROR(waiter.WaitUntil([&] { return has_lock = is_granted(); },
+                                     std::min({timeout_time, search_time, now + poll_interval})));
     if (has_lock) return {};
-    now = GetSystemMonotonicTime();
+    now = node_.clock.GetMonotonicTime();
     if (now >= search_time) {
       search_time = now + kDeadlockSearchInterval;
-      if (Status status = DetectDeadlock(*primary, connections, *connection); !status.IsOk()) {
-        ++counters.deadlock_count;
+      if (Status status = DetectDeadlock(primary_, node_.connections, *connection_);
+          !status.IsOk()) {
+        ++node_.GetCounters().deadlock_count;
         return status;
       }
     }
     if (now >= timeout_time) {
-      ++counters.lock_timeout_count;
+      ++node_.GetCounters().lock_timeout_count;
       return MakeError(StatusCode::kLockNotAvailable, "canceling statement due to lock timeout")
           .WithDetail(DescribeBlockers(
-              ListBlockers(*primary, connection->GetId(), *connection->GetLockWait())));
+              ListBlockers(primary_, connection_->GetId(), *connection_->GetLockWait())));
     }
   }
 }
 
-Result<RowTable::Outcome> TransactionState::AcquireRowLock(LockOwner& lock_owner,
-                                                           RowLockAttempt& attempt) {
+Result<RowTable::Outcome> ConnectionLocks::AcquireRowLock(StatementWaiter& waiter,
+                                                          LockOwner& lock_owner,
+                                                          RowLockAttempt& attempt) {
   attempt.owner = &lock_owner;
-  attempt.connection = &connection;
-  RowTable::Outcome outcome = primary->rows.Acquire(attempt);
+  attempt.connection = &connection_;
+  RowTable::Outcome outcome = primary_.rows.Acquire(attempt);
   if (outcome == RowTable::Outcome::kQueued) {
     Status status = WaitForLock(
-        {.key = std::string(attempt.key), .conflicting_modes = attempt.conflicting_modes},
+        waiter, {.key = std::string(attempt.key), .conflicting_modes = attempt.conflicting_modes},
         [&] { return attempt.is_granted.load(std::memory_order_acquire); },
         kDeadlockSearchInterval);
-    const size_t lock_count = lock_owner.compacted_lock_count + lock_owner.row_locks.size();
-    const bool is_granted = primary->rows.FinishWait(attempt);
+    const size_t lock_count = lock_owner.GetRowLockCount();
+    const bool is_granted = primary_.rows.FinishWait(attempt);
     if (!status.IsOk()) {
-      if (is_granted) primary->rows.ReleaseLocks(lock_owner, lock_count);
+      if (is_granted) primary_.rows.ReleaseLocks(lock_owner, lock_count);
       return status;
     }
     outcome = RowTable::Outcome::kGranted;
-    holds_contended_lock |= attempt.has_waiters;
+    holds_contended_lock_ |= attempt.has_waiters;
   }
-  if (outcome != RowTable::Outcome::kBlocked) AddDependency(attempt.version.dependency_index);
-  has_unconfirmed_read = true;
+  if (outcome != RowTable::Outcome::kBlocked)
+    reply_barrier_.AddDependency(attempt.version.dependency_index);
   return outcome;
 }
 
-Status TransactionState::PrepareForRowLock(std::string_view key) {
-  RETURN_IF_ERROR(CheckWritable());
-  RETURN_IF_ERROR(CheckInterrupts());
+Status ConnectionLocks::AdmitRowLock(StatementWaiter& waiter, std::string_view key) {
+  RETURN_IF_ERROR(waiter.CheckInterrupts());
   if (key.size() > kMaximumKeySizeBytes) [[unlikely]] {
     return MakeKeySizeError(key);
   }
-  RETURN_IF_ERROR(ApplyDeferredUpdate());
-  is_last_lock_undoable = false;
-  if (owner->row_locks.size() >= options.compact_lock_threshold) {
+  if (owner_->row_locks.size() >= node_.options.compact_lock_threshold) {
     // At up to 20 bytes each, the locks count against the size limit too.
-    if (owner->compacted_lock_count > options.maximum_transaction_size_bytes / 20) {
+    if (owner_->compacted_lock_count > node_.options.maximum_transaction_size_bytes / 20) {
       return MakeError(StatusCode::kProgramLimitExceeded, "transaction locks more than {} rows",
-                       options.maximum_transaction_size_bytes / 20);
+                       node_.options.maximum_transaction_size_bytes / 20);
     }
-    primary->rows.CompactLocks(*owner);
+    primary_.rows.CompactLocks(*owner_);
   }
   // Waiting with a lock held would pass the delay on to other transactions.
-  if (owner->row_locks.empty() && owner->compacted_lock_count == 0 &&
-      commit_service.IsThrottled()) {
-    return WaitUntilUnthrottled(*this);
+  if (owner_->row_locks.empty() && owner_->compacted_lock_count == 0 &&
+      node_.commit_service.IsThrottled()) {
+    return WaitUntilUnthrottled(waiter);
   }
   return {};
 }
 
-Status Transaction::LockTable(uint32_t table_id, TableLockMode mode, WaitPolicy wait_policy) {
-  TransactionState& state = *state_;
-  if (!state.primary && mode == TableLockMode::kAccessShare) return {};
-  RETURN_IF_ERROR(state.CheckWritable());
-  LockOwner& owner = *state.owner;
+Status ConnectionLocks::LockTable(StatementWaiter& waiter, HeldTableLock lock,
+                                  WaitPolicy wait_policy) {
+  const uint32_t table_id = lock.table_id;
+  const TableLockMode mode = lock.mode;
+  LockOwner& owner = *owner_;
   for (const HeldTableLock& held : owner.table_locks) {
     if (held.table_id == table_id && held.mode == mode) return {};
   }
-  RETURN_IF_ERROR(state.ApplyDeferredUpdate());
 
-  TableLocks& tables = state.primary->tables;
+  TableLocks& tables = primary_.tables;
   const bool can_wait = wait_policy == WaitPolicy::kWait;
   PriorityWindow window;
   const auto try_acquire = [&] {
     if (IsWeakMode(mode)) {
-      return tables.TryAcquireWeak(owner, {table_id, mode}, state.connection) ==
+      return tables.TryAcquireWeak(owner, {table_id, mode}, connection_) ==
              TableLocks::Outcome::kGranted;
     }
-    const MonotonicTime now = GetSystemMonotonicTime();
+    const MonotonicTime now = node_.clock.GetMonotonicTime();
     const auto outcome =
         tables.TryAcquireStrong(owner, {table_id, mode}, can_wait && window.HasPriority(now));
     if (outcome == TableLocks::Outcome::kBlockedByPrepared) window.HandlePreparedBlocker(now);
@@ -205,8 +236,8 @@ Status Transaction::LockTable(uint32_t table_id, TableLockMode mode, WaitPolicy 
       return MakeError(StatusCode::kLockNotAvailable, "could not obtain lock on relation {}",
                        table_id);
     }
-    Status status = state.WaitForLock(
-        {.table_id = table_id, .conflicting_modes = GetConflictingModes(mode)}, try_acquire,
+    Status status = WaitForLock(
+        waiter, {.table_id = table_id, .conflicting_modes = GetConflictingModes(mode)}, try_acquire,
         IsWeakMode(mode) ? kDeadlockSearchInterval : kStrongLockPollInterval);
     if (!status.IsOk()) {
       tables.WithdrawClaim(owner);
@@ -215,49 +246,48 @@ Status Transaction::LockTable(uint32_t table_id, TableLockMode mode, WaitPolicy 
   }
   if (IsWeakMode(mode)) return {};
   // Earlier holders released their weak locks when they were sequenced.
-  state.AddDependency(state.primary->last_sequenced_index.load());
-  return state.primary->WaitForPublication(state.dependency_index);
+  reply_barrier_.AddDependency(primary_.last_sequenced_index.load());
+  return primary_.WaitForPublication(reply_barrier_.GetDependencyIndex());
 }
 
-Result<bool> Transaction::AcquireAdvisoryLock(std::string_view name, bool is_shared,
-                                              bool is_session_level, WaitPolicy wait_policy) {
-  TransactionState& state = *state_;
+Result<bool> ConnectionLocks::AcquireAdvisoryLock(StatementWaiter& waiter, std::string_view name,
+                                                  bool is_shared, bool is_session_level,
+                                                  WaitPolicy wait_policy) {
   const std::string key = MakeAdvisoryKey(name);
-  RETURN_IF_ERROR(state.PrepareForRowLock(key));
+  RETURN_IF_ERROR(AdmitRowLock(waiter, key));
   std::pair session_key(std::string(name), is_shared);
   std::unique_ptr<LockOwner> session_owner;
   if (is_session_level) {
-    if (const auto held = state.session_locks.find(session_key);
-        held != state.session_locks.end()) {
+    if (const auto held = session_locks_.find(session_key); held != session_locks_.end()) {
       ++held->second.count;
       return true;
     }
-    session_owner = std::make_unique<LockOwner>(state.connection->GetId());
+    session_owner = std::make_unique<LockOwner>(connection_->GetId());
   }
   RowLockAttempt attempt;
   attempt.key = key;
   attempt.mode = ToModeSet(is_shared ? RowLockMode::kShare : RowLockMode::kUpdate);
   attempt.can_wait = wait_policy == WaitPolicy::kWait;
   ASSIGN_OR_RETURN(const auto outcome,
-                   state.AcquireRowLock(is_session_level ? *session_owner : *state.owner, attempt));
+                   AcquireRowLock(waiter, is_session_level ? *session_owner : *owner_, attempt));
   if (outcome != RowTable::Outcome::kGranted) return false;
-  if (is_session_level) state.session_locks[std::move(session_key)] = {std::move(session_owner), 1};
+  if (is_session_level) session_locks_[std::move(session_key)] = {std::move(session_owner), 1};
   return true;
 }
 
-bool Transaction::ReleaseSessionAdvisoryLock(std::string_view name, bool is_shared) {
-  const auto held = state_->session_locks.find({std::string(name), is_shared});
-  if (held == state_->session_locks.end()) return false;
+bool ConnectionLocks::ReleaseSessionAdvisoryLock(std::string_view name, bool is_shared) {
+  const auto held = session_locks_.find({std::string(name), is_shared});
+  if (held == session_locks_.end()) return false;
   if (--held->second.count == 0) {
-    state_->primary->rows.ReleaseLocks(*held->second.owner, 0, state_->dependency_index);
-    state_->session_locks.erase(held);
+    primary_.rows.ReleaseLocks(*held->second.owner, 0, reply_barrier_.GetDependencyIndex());
+    session_locks_.erase(held);
   }
   return true;
 }
 
-void Transaction::ReleaseSessionAdvisoryLocks() {
-  for (const auto& [name, held] : std::exchange(state_->session_locks, {})) {
-    state_->primary->rows.ReleaseLocks(*held.owner, 0, state_->dependency_index);
+void ConnectionLocks::ReleaseSessionAdvisoryLocks() {
+  for (const auto& [name, held] : std::exchange(session_locks_, {})) {
+    primary_.rows.ReleaseLocks(*held.owner, 0, reply_barrier_.GetDependencyIndex());
   }
 }
 

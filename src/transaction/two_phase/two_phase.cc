@@ -1,11 +1,13 @@
-// External two-phase commit: PREPARE TRANSACTION and its decisions.
+#include "transaction/two_phase/two_phase.h"
 
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
 
 #include "transaction/engine_reads.h"
-#include "transaction/transaction_state.h"
+#include "transaction/locks/connection_locks.h"
+#include "transaction/node_context.h"
+#include "transaction/writes/commit_sequence.h"
 
 namespace tallydb {
 namespace {
@@ -16,20 +18,21 @@ constexpr size_t kLockRowSizeBytes = 128 << 10;
 // next holder finds their effect in the engine.
 class GidLock {
  public:
-  explicit GidLock(TransactionState& state) : state_(state), owner_(state.connection->GetId()) {}
+  explicit GidLock(TransactionConnection& connection)
+      : connection_(connection), owner_(connection.GetShared()->GetId()) {}
   GidLock(const GidLock&) = delete;
-  ~GidLock() { state_.primary->rows.ReleaseLocks(owner_, 0); }
+  ~GidLock() { connection_.GetPrimary().rows.ReleaseLocks(owner_, 0); }
 
-  Status Acquire(std::string_view gid) {
+  Status Acquire(StatementWaiter& waiter, std::string_view gid) {
     const std::string key = MakeKey(kEngineMetadataKeyspace, "gid:").append(gid);
     RowLockAttempt attempt;
     attempt.key = key;
     attempt.mode = ToModeSet(RowLockMode::kUpdate);
-    return state_.AcquireRowLock(owner_, attempt).GetStatus();
+    return connection_.GetLocks().AcquireRowLock(waiter, owner_, attempt).GetStatus();
   }
 
  private:
-  TransactionState& state_;
+  TransactionConnection& connection_;
   LockOwner owner_;
 };
 
@@ -55,8 +58,8 @@ Result<std::optional<OutcomeInfo>> ReadNewestOutcome(PrimaryState& primary, std:
 }
 
 // Commits the compact locks of the transaction as rows that its prepare record then refers to.
-Status StoreCompactLocks(TransactionState& state, PreparedTransaction& transaction) {
-  PrimaryState& primary = *state.primary;
+Status StoreCompactLocks(PrimaryState& primary, const LockOwner& owner,
+                         PreparedTransaction& transaction) {
   std::string row;
   const auto store_row = [&]() -> Status {
     std::string mutation_list;
@@ -67,24 +70,29 @@ Status StoreCompactLocks(TransactionState& state, PreparedTransaction& transacti
     ASSIGN_OR_RETURN(const LogIndex index, primary.Sequence({.mutation_list = mutation_list}));
     return primary.WaitForPublication(index);
   };
-  RETURN_IF_ERROR(
-      primary.rows.ExportCompactLocks(*state.owner, [&](std::span<const uint64_t> locks) {
-        for (const uint64_t lock : locks) AppendBigEndian(row, lock);
-        return row.size() >= kLockRowSizeBytes ? store_row() : Status();
-      }));
+  RETURN_IF_ERROR(primary.rows.ExportCompactLocks(owner, [&](std::span<const uint64_t> locks) {
+    for (const uint64_t lock : locks) AppendBigEndian(row, lock);
+    return row.size() >= kLockRowSizeBytes ? store_row() : Status();
+  }));
   return row.empty() ? Status() : store_row();
 }
 
-Result<LogIndex> SequencePrepare(TransactionState& state, PreparedTransaction& transaction) {
-  PrimaryState& primary = *state.primary;
+Result<LogIndex> SequencePrepare(TransactionConnection& connection, StatementWaiter& waiter,
+                                 PreparedTransaction& transaction) {
+  Transaction& open_transaction = connection.GetTransaction();
+  const StagedWrites& staged_writes = open_transaction.GetBuffers().staged_writes;
+  const SerializableFootprint* footprint = open_transaction.GetFootprint();
+  const LockOwner& owner = connection.GetLocks().GetOwner();
+  PrimaryState& primary = connection.GetPrimary();
   PrepareRecord& record = transaction.record;
-  RETURN_IF_ERROR(state.StageWrites(state.staged_writes));
-  record.mutation_list = state.staged_writes.mutation_list;
-  record.large_write_id = state.staged_writes.large_write_id;
-  record.table_locks.assign(state.owner->table_locks.begin(), state.owner->table_locks.end());
-  record.row_locks = primary.rows.ExportLocks(*state.owner);
-  if (state.owner->compacted_lock_count > 0) RETURN_IF_ERROR(StoreCompactLocks(state, transaction));
-  if (state.footprint && !state.footprint->writes.IsEmpty()) record.footprint = *state.footprint;
+  RETURN_IF_ERROR(StageWrites(open_transaction, waiter));
+  record.mutation_list = staged_writes.mutation_list;
+  record.large_write_id = staged_writes.large_write_id;
+  record.table_locks.assign(owner.table_locks.begin(), owner.table_locks.end());
+  record.row_locks = primary.rows.ExportLocks(owner);
+  if (owner.compacted_lock_count > 0)
+    RETURN_IF_ERROR(StoreCompactLocks(primary, owner, transaction));
+  if (footprint && !footprint->writes.IsEmpty()) record.footprint = *footprint;
 
   std::string mutation_list;
   AppendMutation(mutation_list, {MutationType::kPut, MakePrepareKey(transaction.slot),
@@ -95,17 +103,21 @@ Result<LogIndex> SequencePrepare(TransactionState& state, PreparedTransaction& t
         {RecordType::kPrepare, record.info.gid, mutation_list, record.large_write_id});
   };
   if (!record.footprint) return sequence();
-  return state.CountSerializationFailure(primary.validator.SequencePrepare(
-      *record.footprint, state.snapshot->applied_index, sequence));
+  return CountSerializationFailure(
+      connection.GetNode(),
+      primary.validator.SequencePrepare(*record.footprint,
+                                        open_transaction.GetSnapshot().applied_index, sequence));
 }
 
-void AppendOutcome(std::string& mutation_list, const DecisionRequest& request) {
+void AppendOutcome(std::string& mutation_list, const DecisionRequest& request, const Clock& clock) {
   AppendMutation(mutation_list, {MutationType::kPut, MakeKey(kOutcomeKeyspace, request.gid),
-                                 EncodeOutcomeValue(request.decision, GetSystemWallTime())});
+                                 EncodeOutcomeValue(request.decision, clock.GetWallTime())});
 }
 
-Result<LogIndex> SequenceDecision(PrimaryState& primary, const PreparedTransaction& transaction,
+Result<LogIndex> SequenceDecision(TransactionConnection& connection,
+                                  const PreparedTransaction& transaction,
                                   const DecisionRequest& request) {
+  PrimaryState& primary = connection.GetPrimary();
   const PrepareRecord& record = transaction.record;
   const bool is_commit = request.decision == Decision::kCommit;
   std::string mutation_list;
@@ -116,7 +128,7 @@ Result<LogIndex> SequenceDecision(PrimaryState& primary, const PreparedTransacti
     AppendMutation(mutation_list,
                    {MutationType::kDelete, MakeLockRowKey(transaction.slot, row_index)});
   }
-  AppendOutcome(mutation_list, request);
+  AppendOutcome(mutation_list, request, connection.GetNode().clock);
   const auto sequence = [&] {
     return primary.Sequence(
         {is_commit ? RecordType::kCommitPrepared : RecordType::kRollbackPrepared, request.gid,
@@ -127,18 +139,19 @@ Result<LogIndex> SequenceDecision(PrimaryState& primary, const PreparedTransacti
              : sequence();
 }
 
-Status DecideOpenTransaction(TransactionState& state, const PreparedTransaction& open_transaction,
+Status DecideOpenTransaction(TransactionConnection& connection,
+                             const PreparedTransaction& open_transaction,
                              const DecisionRequest& request) {
-  PrimaryState& primary = *state.primary;
+  PrimaryState& primary = connection.GetPrimary();
   if (open_transaction.record.large_write_id && request.decision == Decision::kCommit) {
-    state.FlushBeforeLargeCommit();
+    FlushBeforeLargeCommit(primary.commit_service);
   }
-  ASSIGN_OR_RETURN(const LogIndex index, SequenceDecision(primary, open_transaction, request));
+  ASSIGN_OR_RETURN(const LogIndex index, SequenceDecision(connection, open_transaction, request));
   const auto transaction = primary.prepared.RemoveTransaction(request.gid);
   LockOwner& owner = *transaction->owner;
   const absl::Cleanup remove_owner = [&] { primary.tables.RemoveOwner(owner); };
   if (request.decision == Decision::kRollback) {
-    state.RecordCommit(index);
+    connection.RecordOwnEntry(index);
     // Until the rollback is published, a failover can bring the transaction back with its locks.
     primary.rows.ReleaseLocks(owner, 0, index);
     if (owner.compacted_lock_count == 0) primary.ReleaseAllLocks(owner);
@@ -155,19 +168,20 @@ Status DecideOpenTransaction(TransactionState& state, const PreparedTransaction&
     has_schema_changes |= is_drop || GetKeyspace(mutation->key) == kCatalogKeyspace;
     if (!is_drop) mutations.push_back(*mutation);
   }
-  RETURN_IF_ERROR(state.FinishCommit(owner, mutations, index, has_schema_changes));
+  RETURN_IF_ERROR(FinishCommit(connection, owner, mutations, index, has_schema_changes));
   return primary.WaitForPublication(index);
 }
 
 // Returns a transient failure as the outer error, and a final answer, which can be an error,
 // inside.
-Result<Result<DecisionResult>> TryDecide(TransactionState& state, const DecisionRequest& request) {
+Result<Result<DecisionResult>> TryDecide(TransactionConnection& connection, StatementWaiter& waiter,
+                                         const DecisionRequest& request) {
   using Answer = Result<DecisionResult>;
-  RETURN_IF_ERROR(state.AttachToPrimary());
-  RETURN_IF_ERROR(state.CheckWritable());
-  PrimaryState& primary = *state.primary;
-  GidLock gid_lock(state);
-  RETURN_IF_ERROR(gid_lock.Acquire(request.gid));
+  RETURN_IF_ERROR(connection.AttachToPrimary());
+  RETURN_IF_ERROR(connection.CheckWritable());
+  PrimaryState& primary = connection.GetPrimary();
+  GidLock gid_lock(connection);
+  RETURN_IF_ERROR(gid_lock.Acquire(waiter, request.gid));
 
   if (const PreparedTransaction* transaction = primary.prepared.FindTransaction(request.gid)) {
     if (!request.is_administrator && transaction->record.info.owner != request.user) {
@@ -175,17 +189,17 @@ Result<Result<DecisionResult>> TryDecide(TransactionState& state, const Decision
                               "permission denied to finish prepared transaction")
                         .WithHint("Only its owner or an administrator can decide it."));
     }
-    RETURN_IF_ERROR(DecideOpenTransaction(state, *transaction, request));
+    RETURN_IF_ERROR(DecideOpenTransaction(connection, *transaction, request));
     return Answer(DecisionResult::kDecided);
   }
 
   ASSIGN_OR_RETURN(const auto outcome, ReadNewestOutcome(primary, request.gid));
   if (!outcome && request.decision == Decision::kRollback) {
     std::string mutation_list;
-    AppendOutcome(mutation_list, request);
+    AppendOutcome(mutation_list, request, connection.GetNode().clock);
     ASSIGN_OR_RETURN(const LogIndex index,
                      primary.Sequence({RecordType::kRollbackPrepared, request.gid, mutation_list}));
-    state.RecordCommit(index);
+    connection.RecordOwnEntry(index);
     RETURN_IF_ERROR(primary.WaitForPublication(index));
     return Answer(DecisionResult::kUnknownGidRejected);
   }
@@ -196,25 +210,36 @@ Result<Result<DecisionResult>> TryDecide(TransactionState& state, const Decision
                             "prepared transaction with identifier \"{}\" does not exist",
                             request.gid));
   }
-  if (outcome->decision == request.decision) return Answer(DecisionResult::kAlreadyDecided);
+  if (outcome->decision == request.decision) {
+    ASSIGN_OR_RETURN(const LogIndex published_index, connection.GetPublishedIndex());
+    connection.RecordEarlierCommit(published_index);
+    return Answer(DecisionResult::kAlreadyDecided);
+  }
   return Answer(MakeError(StatusCode::kObjectNotInPrerequisiteState,
                           "prepared transaction with identifier \"{}\" was already {}", request.gid,
                           outcome->decision == Decision::kCommit ? "committed" : "rolled back"));
 }
 
+// A coordinator's answers depend on no clock, so the lease that passes the reply barrier is not
+// enough.
+Status ConfirmEpochForCoordinator(const StatementScope& statement) {
+  const TransactionConnection& connection = statement.GetConnection();
+  return connection.IsOnPrimary() ? connection.GetPrimary().ConfirmEpoch() : Status();
+}
+
 }  // namespace
 
-Status Transaction::Prepare(std::string_view gid, std::string_view owner,
-                            std::string_view database) {
-  TransactionState& state = *state_;
-  CHECK(state.is_active, "connection {} is not in a transaction", state.connection->GetId());
-  const absl::Cleanup end_transaction = [&] { state.EndTransaction(); };
+Status PrepareTransaction(TransactionConnection& connection, const PrepareRequest& request,
+                          const StatementOptions& options) {
+  const absl::Cleanup end_transaction = [&] { connection.Rollback(); };
+  const std::string_view gid = request.gid;
+  StatementWaiter waiter(connection, options);
   RETURN_IF_ERROR(CheckGidSize(gid));
-  RETURN_IF_ERROR(state.CheckWritable());
-  RETURN_IF_ERROR(state.ApplyDeferredUpdate());
-  PrimaryState& primary = *state.primary;
-  GidLock gid_lock(state);
-  RETURN_IF_ERROR(gid_lock.Acquire(gid));
+  RETURN_IF_ERROR(connection.CheckWritable());
+  RETURN_IF_ERROR(connection.GetTransaction().ApplyDeferredUpdate());
+  PrimaryState& primary = connection.GetPrimary();
+  GidLock gid_lock(connection);
+  RETURN_IF_ERROR(gid_lock.Acquire(waiter, gid));
   ASSIGN_OR_RETURN(const auto outcome, ReadNewestOutcome(primary, gid));
   if (outcome || primary.prepared.FindTransaction(gid)) {
     return MakeError(StatusCode::kDuplicateObject,
@@ -222,28 +247,33 @@ Status Transaction::Prepare(std::string_view gid, std::string_view owner,
   }
 
   auto transaction = std::make_unique<PreparedTransaction>();
-  ASSIGN_OR_RETURN(const uint64_t transaction_id, GenerateUniqueId());
-  transaction->record.info = {std::string(gid), std::string(owner), std::string(database),
-                              GetSystemWallTime(), transaction_id};
+  ASSIGN_OR_RETURN(const uint64_t transaction_id, connection.GenerateUniqueId());
+  transaction->record.info = {std::string(gid), std::string(request.owner),
+                              std::string(request.database),
+                              connection.GetNode().clock.GetWallTime(), transaction_id};
   ASSIGN_OR_RETURN(transaction->slot,
-                   primary.prepared.AllocateSlot(state.options.maximum_prepared_transaction_count));
-  const Result<LogIndex> index = SequencePrepare(state, *transaction);
+                   primary.prepared.AllocateSlot(
+                       connection.GetNode().options.maximum_prepared_transaction_count));
+  const Result<LogIndex> index = SequencePrepare(connection, waiter, *transaction);
   if (!index.IsOk()) {
     primary.prepared.FreeSlot(transaction->slot);
-    state.AbortStagedWrites();
+    AbortStagedWrites(connection.GetTransaction());
     return index.GetStatus();
   }
-  state.RecordCommit(*index);
-  transaction->owner = std::exchange(state.owner, state.CreateOwner());
-  transaction->owner->DetachFromConnection(gid);
+  connection.RecordOwnEntry(*index);
+  transaction->owner = connection.GetLocks().DetachOwner(gid);
   primary.prepared.AddTransaction(std::move(transaction));
   return primary.WaitForPublication(*index).IsOk() ? Status() : MakeUnknownOutcomeError();
 }
 
-Result<DecisionResult> Transaction::DecidePrepared(const DecisionRequest& request) {
-  CHECK(!state_->is_active, "connection {} is in a transaction", state_->connection->GetId());
+Result<DecisionResult> DecidePreparedTransaction(TransactionConnection& connection,
+                                                 const DecisionRequest& request,
+                                                 const StatementOptions& options) {
+  CHECK(!connection.IsInTransaction(), "connection {} is in a transaction",
+        connection.GetShared()->GetId());
   RETURN_IF_ERROR(CheckGidSize(request.gid));
-  auto answer = TryDecide(*state_, request);
+  StatementWaiter waiter(connection, options);
+  auto answer = TryDecide(connection, waiter, request);
   if (answer.IsOk()) return *std::move(answer);
   // Coordinators retry only after an error of class 08.
   return MakeError(StatusCode::kConnectionFailure, "cannot decide transaction \"{}\" now: {}",
@@ -251,19 +281,31 @@ Result<DecisionResult> Transaction::DecidePrepared(const DecisionRequest& reques
       .WithHint("Repeat the decision on the primary.");
 }
 
-Result<std::vector<PreparedTransactionInfo>> Transaction::ListPreparedTransactions() {
-  if (state_->primary) RETURN_IF_ERROR(state_->primary->ConfirmEpoch());
-  return state_->manager.ListLocalPreparedTransactions();
+Result<std::vector<PreparedTransactionInfo>> ScanPreparedTransactions(StatementScope& statement) {
+  RETURN_IF_ERROR(ConfirmEpochForCoordinator(statement));
+  RETURN_IF_ERROR(statement.ReadLatestView().GetStatus());
+  return statement.GetConnection().GetManager().ListLocalPreparedTransactions();
 }
 
-Result<std::optional<OutcomeInfo>> Transaction::FindOutcome(std::string_view gid) {
-  if (state_->primary) RETURN_IF_ERROR(state_->primary->ConfirmEpoch());
-  ASSIGN_OR_RETURN(const auto view, state_->GetLatestView());
-  return ReadGidOutcome(*view, gid);
+Result<std::optional<OutcomeInfo>> FindOutcome(StatementScope& statement, std::string_view gid) {
+  RETURN_IF_ERROR(ConfirmEpochForCoordinator(statement));
+  const std::string key = MakeKey(kOutcomeKeyspace, gid);
+  std::string value;
+  ASSIGN_OR_RETURN(const bool is_present, statement.Get(key, value));
+  if (!is_present) return std::optional<OutcomeInfo>();
+  ASSIGN_OR_RETURN(OutcomeInfo outcome, DecodeOutcomeRow(key, value));
+  return std::optional(std::move(outcome));
 }
 
-Result<OutcomeInfo> Transaction::DecodeOutcome(std::string_view key, std::string_view value) {
-  return DecodeOutcomeRow(key, value);
+Status VisitOutcomes(StatementScope& statement, absl::FunctionRef<Status(OutcomeInfo)> visit) {
+  ASSIGN_OR_RETURN(const auto cursor,
+                   statement.Scan(MakeKeyspaceRange(kOutcomeKeyspace), ScanDirection::kForward));
+  while (true) {
+    ASSIGN_OR_RETURN(const bool has_row, cursor->Advance());
+    if (!has_row) return {};
+    ASSIGN_OR_RETURN(OutcomeInfo outcome, DecodeOutcomeRow(cursor->GetKey(), cursor->GetValue()));
+    RETURN_IF_ERROR(visit(std::move(outcome)));
+  }
 }
 
 }  // namespace tallydb

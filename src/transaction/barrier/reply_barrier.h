@@ -1,0 +1,77 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <memory>
+
+#include "commit/commit_service.h"
+
+namespace tallydb {
+
+struct PrimaryState;
+struct WaitLane;
+
+// Decides when the buffered replies of one connection may be sent. Locks are released before a
+// commit is durable, and a primary can be deposed without knowing it. So replies wait until every
+// entry that the connection has observed is published, and until a majority has confirmed the epoch
+// after its reads. On a replica the barrier is always passed. Not thread-safe.
+class ReplyBarrier {
+ public:
+  // Identifies the registration of one statement.
+  using Ticket = uint64_t;
+
+  void AttachToPrimary(std::shared_ptr<PrimaryState> primary) { primary_ = std::move(primary); }
+
+  // ---- For the protocol layer ----
+
+  // No buffered reply may be written to the socket while this returns false.
+  bool IsPassed();
+  // An error means that the outcome is unknown: discard the buffered replies and close the
+  // connection. The callback runs on the calling event loop, never inline; until then the
+  // connection must be neither used nor destroyed.
+  Status Wait();
+  void Notify(StatusCallback callback);
+  // Call for every error that the client receives, because it reveals rows or the catalog.
+  void RecordError() {
+    has_unconfirmed_read_ = true;
+    Raise();
+  }
+
+  // ---- For the transaction layer ----
+
+  // The newest entry that the connection has observed or written. Never decreases.
+  LogIndex GetDependencyIndex() const { return dependency_index_; }
+  void AddDependency(LogIndex index) { dependency_index_ = std::max(dependency_index_, index); }
+
+  // Call before each step of a statement. The barrier is then raised before it is next tested,
+  // unless ExemptStatement comes first.
+  void RegisterStatement(Ticket& ticket) {
+    if (ticket == current_ticket_) return;
+    ticket = current_ticket_;
+    ++registered_statement_count_;
+    has_unconfirmed_read_ = true;
+  }
+  void ExemptStatement(Ticket& ticket);
+  // Makes the replies produced so far wait for everything that the connection has observed.
+  void Raise();
+  // Call when an entry of this connection has been sequenced at `index`.
+  void RecordOwnEntry(LogIndex index);
+
+ private:
+  std::shared_ptr<PrimaryState> primary_;
+  WaitLane* publication_lane_ = nullptr;
+  WaitLane* confirmation_lane_ = nullptr;
+
+  // What the connection has observed.
+  LogIndex dependency_index_{};
+  bool has_unconfirmed_read_ = false;
+  Ticket current_ticket_ = 1;
+  uint32_t registered_statement_count_ = 0;  // The statements that hold current_ticket_.
+
+  // What the buffered replies wait for.
+  LogIndex required_index_{};
+  bool requires_confirmation_ = false;
+  uint64_t required_round_ = 0;  // Of the ConfirmationQueue; zero for none.
+};
+
+}  // namespace tallydb

@@ -1,0 +1,140 @@
+#include "transaction/connection.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "transaction/locks/connection_locks.h"
+#include "transaction/node_context.h"
+#include "transaction/writes/commit_sequence.h"
+
+namespace tallydb {
+
+TransactionConnection::TransactionConnection(TransactionManager& manager,
+                                             ConnectionId connection_id)
+    : manager_(manager),
+      node_(manager.GetNodeContext()),
+      shared_(std::make_shared<SharedConnection>(connection_id)),
+      buffers_(std::make_unique<TransactionBuffers>(node_.options, manager.GetWorkMemoryBudget())) {
+  node_.connections.AddConnection(shared_);
+}
+
+TransactionConnection::~TransactionConnection() {
+  transaction_.reset();
+  locks_.reset();
+  node_.connections.RemoveConnection(*shared_);
+}
+
+Status TransactionConnection::AttachToPrimary() {
+  if (!primary_ && manager_.GetRole() == NodeRole::kPrimary) {
+    primary_ = manager_.GetPrimaryState();
+    if (!primary_) return {};
+    reply_barrier_.AttachToPrimary(primary_);
+    locks_ = std::make_unique<ConnectionLocks>(node_, *primary_, shared_, reply_barrier_);
+  }
+  return CheckUsable();
+}
+
+bool TransactionConnection::TryAttachToPrimary() {
+  // The next BeginTransaction reports a step-down.
+  if (!primary_ && !transaction_) std::ignore = AttachToPrimary();
+  return IsOnPrimary();
+}
+
+Epoch TransactionConnection::GetEpoch() const { return primary_ ? primary_->epoch : Epoch{}; }
+
+Status TransactionConnection::CheckUsable() const {
+  return primary_ && primary_->publications.IsStopped() ? MakeStepDownError() : Status();
+}
+
+Status TransactionConnection::CheckWritable() const {
+  if (primary_) return CheckUsable();
+  return MakeError(StatusCode::kReadOnlySqlTransaction, "cannot write or lock rows on a replica");
+}
+
+Status TransactionConnection::BeginTransaction(IsolationLevel isolation_level) {
+  CHECK(!transaction_, "connection {} is in a transaction", shared_->GetId());
+  RETURN_IF_ERROR(AttachToPrimary());
+  if (!primary_ && manager_.GetRole() == NodeRole::kUnavailable) return MakeRecoveringError();
+  ++transaction_count_;
+  transaction_.emplace(*this, *buffers_, isolation_level);
+  return {};
+}
+
+Transaction& TransactionConnection::GetTransaction() {
+  CHECK(transaction_, "connection {} is not in a transaction", shared_->GetId());
+  return *transaction_;
+}
+
+Status TransactionConnection::Commit(const StatementOptions& options) {
+  if (!transaction_) return {};
+  const absl::Cleanup end_transaction = [&] { transaction_.reset(); };
+  RETURN_IF_ERROR(CheckUsable());
+  return transaction_->HasWrites() ? CommitWrites(*transaction_, options) : Status();
+}
+
+void TransactionConnection::RecordOwnEntry(LogIndex index) {
+  reply_barrier_.RecordOwnEntry(index);
+  last_commit_index_ = index;
+}
+
+Result<std::shared_ptr<const ReadView>> TransactionConnection::GetPublishedView() const {
+  if (primary_) return primary_->GetReadView();
+  if (auto view = node_.commit_service.GetReadView()) return view;
+  return MakeRecoveringError();
+}
+
+Result<std::shared_ptr<const ReadView>> TransactionConnection::WaitForDependencies() {
+  const LogIndex dependency_index = reply_barrier_.GetDependencyIndex();
+  if (primary_) RETURN_IF_ERROR(primary_->WaitForPublication(dependency_index));
+  ASSIGN_OR_RETURN(auto view, GetPublishedView());
+  CHECK(view->applied_index >= dependency_index, "snapshot at {} lacks the dependency {}",
+        view->applied_index, dependency_index);
+  return view;
+}
+
+Result<LogIndex> TransactionConnection::GetPublishedIndex() const {
+  ASSIGN_OR_RETURN(const auto view, GetPublishedView());
+  return view->applied_index;
+}
+
+LogIndex TransactionConnection::GetLatestCatalogVersion() const {
+  return node_.catalog_version.load();
+}
+
+GroupFormat TransactionConnection::GetGroupFormat() const {
+  return node_.commit_service.GetGroupFormat();
+}
+
+void TransactionConnection::Interrupt(Status error) { shared_->Interrupt(std::move(error)); }
+
+void TransactionConnection::ClearInterrupt() { std::ignore = shared_->TakeInterrupt(); }
+
+bool TransactionConnection::HoldsContendedLock() const {
+  return locks_ && locks_->HoldsContendedLock();
+}
+
+bool TransactionConnection::ReleaseSessionAdvisoryLock(std::string_view name, bool is_shared) {
+  return locks_ && locks_->ReleaseSessionAdvisoryLock(name, is_shared);
+}
+
+void TransactionConnection::ReleaseSessionAdvisoryLocks() {
+  if (locks_) locks_->ReleaseSessionAdvisoryLocks();
+}
+
+Result<uint64_t> TransactionConnection::GenerateUniqueId() {
+  constexpr int kCounterBitCount = 42;
+  constexpr uint64_t kBlockSize = 16;
+  RETURN_IF_ERROR(CheckWritable());
+  if (next_unique_id_ == unique_id_end_) {
+    const uint64_t count = primary_->unique_id_count.fetch_add(kBlockSize);
+    const uint64_t epoch = ToInteger(primary_->epoch);
+    if (count >> kCounterBitCount != 0 || epoch >> (63 - kCounterBitCount) != 0) {
+      return MakeError(StatusCode::kProgramLimitExceeded,
+                       "row identifiers are exhausted: epoch={}, count={}", epoch, count);
+    }
+    next_unique_id_ = epoch << kCounterBitCount | count;
+    unique_id_end_ = next_unique_id_ + kBlockSize;
+  }
+  return next_unique_id_++;
+}
+
+}  // namespace tallydb

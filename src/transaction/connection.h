@@ -1,0 +1,123 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "transaction/barrier/reply_barrier.h"
+#include "transaction/transaction.h"
+
+namespace tallydb {
+
+class ConnectionLocks;
+struct NodeContext;
+class SharedConnection;
+class TransactionManager;
+
+// The state of one client connection, which runs one transaction after another. Methods that return
+// a Status can suspend the calling fiber. Only Interrupt is thread-safe.
+//
+// Its first transaction on a primary binds it to that epoch. After the step-down every operation
+// fails with kConnectionFailure, and the connection must be closed.
+class TransactionConnection {
+ public:
+  TransactionConnection(TransactionManager& manager, ConnectionId connection_id);
+  TransactionConnection(const TransactionConnection&) = delete;
+  // Rolls back, and releases the session's advisory locks. Does not suspend.
+  ~TransactionConnection();
+
+  TransactionManager& GetManager() const { return manager_; }
+  ReplyBarrier& GetReplyBarrier() { return reply_barrier_; }
+
+  bool IsOnPrimary() const { return primary_ != nullptr; }
+  // As IsOnPrimary, but between transactions it first attaches to a primary as BeginTransaction
+  // does. Call it before a client learns the role: after true, it never reads as a replica.
+  bool TryAttachToPrimary();
+  // Returns the primary's epoch, or 0 on a replica.
+  Epoch GetEpoch() const;
+
+  // ---- Transactions ----
+
+  // Fails with kCannotConnectNow if the node is unavailable. Takes no snapshot.
+  Status BeginTransaction(IsolationLevel isolation_level);
+  bool IsInTransaction() const { return transaction_.has_value(); }
+  // Requires IsInTransaction. The object is destroyed at the end of the transaction.
+  Transaction& GetTransaction();
+  // Returns once the transaction is sequenced and its locks are released; the reply barrier then
+  // covers the commit. With DDL or a spilled write set, it returns after publication. In every case
+  // the transaction has ended. An error means rollback, except kTransactionResolutionUnknown.
+  Status Commit(const StatementOptions& options = {});
+  // Does nothing without a transaction. Does not suspend.
+  void Rollback() { transaction_.reset(); }
+
+  // ---- The newest published state ----
+
+  Result<std::shared_ptr<const ReadView>> GetPublishedView() const;
+  Result<LogIndex> GetPublishedIndex() const;
+  // Returns a value that changes whenever the published content of kCatalogKeyspace does.
+  LogIndex GetLatestCatalogVersion() const;
+  GroupFormat GetGroupFormat() const;
+  // Returns an index that covers this connection's last commit, prepare or decision, or 0.
+  LogIndex GetLastCommitIndex() const { return last_commit_index_; }
+
+  // ---- Other state of the session ----
+
+  // Thread-safe. The next check for interrupts or the current wait fails once with `error`.
+  void Interrupt(Status error);
+  // Discards an interrupt that arrived while the connection was idle.
+  void ClearInterrupt();
+
+  // True if the transaction holds a row lock that others were waiting for when it was granted.
+  bool HoldsContendedLock() const;
+  // Returns false if the session does not hold the lock.
+  bool ReleaseSessionAdvisoryLock(std::string_view name, bool is_shared);
+  void ReleaseSessionAdvisoryLocks();
+
+  // Returns a positive 63-bit value that is never returned again in this replica group and that
+  // increases on each connection.
+  Result<uint64_t> GenerateUniqueId();
+
+  // ---- For the transaction layer ----
+
+  NodeContext& GetNode() const { return node_; }
+  const std::shared_ptr<SharedConnection>& GetShared() const { return shared_; }
+  // These two require IsOnPrimary.
+  PrimaryState& GetPrimary() const { return *primary_; }
+  ConnectionLocks& GetLocks() const { return *locks_; }
+  // Returns the open transaction if it has `number`, or nullptr.
+  Transaction* FindTransaction(uint64_t number) {
+    return transaction_ && transaction_count_ == number ? &*transaction_ : nullptr;
+  }
+  uint64_t GetTransactionNumber() const { return transaction_count_; }
+  // Binds the connection to the current epoch if the node is the primary.
+  Status AttachToPrimary();
+  // Fails after the step-down.
+  Status CheckUsable() const;
+  // Also fails on a replica, with kReadOnlySqlTransaction.
+  Status CheckWritable() const;
+  // Returns a published state that includes every entry that this connection has observed.
+  Result<std::shared_ptr<const ReadView>> WaitForDependencies();
+  // Call when a commit, prepare or decision of this connection has been sequenced at `index`.
+  void RecordOwnEntry(LogIndex index);
+  // Call when a client learns of a commit that the published state at `index` includes.
+  void RecordEarlierCommit(LogIndex index) {
+    last_commit_index_ = std::max(last_commit_index_, index);
+  }
+
+ private:
+  TransactionManager& manager_;
+  NodeContext& node_;
+  const std::shared_ptr<SharedConnection> shared_;
+  std::shared_ptr<PrimaryState> primary_;  // Never replaced.
+  ReplyBarrier reply_barrier_;
+  std::unique_ptr<ConnectionLocks> locks_;  // Set with primary_.
+  const std::unique_ptr<TransactionBuffers> buffers_;
+  std::optional<Transaction> transaction_;
+  uint64_t transaction_count_ = 0;
+  LogIndex last_commit_index_{};
+  uint64_t next_unique_id_ = 0;
+  uint64_t unique_id_end_ = 0;
+};
+
+}  // namespace tallydb

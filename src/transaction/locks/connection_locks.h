@@ -1,0 +1,67 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "transaction/barrier/reply_barrier.h"
+#include "transaction/primary_state.h"
+#include "transaction/statement_waiter.h"
+
+namespace tallydb {
+
+struct NodeContext;
+
+// The locks of one connection to a primary, and its waits for them. Each grant adds the previous
+// holder's entry to the dependencies of the reply barrier. Not thread-safe.
+class ConnectionLocks {
+ public:
+  ConnectionLocks(NodeContext& node, PrimaryState& primary,
+                  std::shared_ptr<SharedConnection> connection, ReplyBarrier& reply_barrier);
+  ConnectionLocks(const ConnectionLocks&) = delete;
+  // Releases the session's locks. Requires that no transaction is open.
+  ~ConnectionLocks();
+
+  // The owner of the open transaction's locks.
+  LockOwner& GetOwner() const { return *owner_; }
+  // Transfers the locks of the open transaction to the prepared transaction `gid`.
+  std::unique_ptr<LockOwner> DetachOwner(std::string_view gid);
+  void ReleaseTransactionLocks();
+  // True if the transaction holds a row lock that others were waiting for when it was granted.
+  bool HoldsContendedLock() const { return holds_contended_lock_; }
+
+  // Call before AcquireRowLock for the transaction. Applies the size limits and backpressure.
+  Status AdmitRowLock(StatementWaiter& waiter, std::string_view key);
+  // Returns an outcome other than kQueued.
+  Result<RowTable::Outcome> AcquireRowLock(StatementWaiter& waiter, LockOwner& lock_owner,
+                                           RowLockAttempt& attempt);
+
+  // StatementScope and TransactionConnection describe these.
+  Status LockTable(StatementWaiter& waiter, HeldTableLock lock, WaitPolicy wait_policy);
+  Result<bool> AcquireAdvisoryLock(StatementWaiter& waiter, std::string_view name, bool is_shared,
+                                   bool is_session_level, WaitPolicy wait_policy);
+  bool ReleaseSessionAdvisoryLock(std::string_view name, bool is_shared);
+  void ReleaseSessionAdvisoryLocks();
+
+ private:
+  struct SessionLock {
+    std::unique_ptr<LockOwner> owner;
+    size_t count = 0;
+  };
+
+  std::unique_ptr<LockOwner> CreateOwner();
+  // Suspends until `is_granted`, which is tested after each signal and every `poll_interval`.
+  Status WaitForLock(StatementWaiter& waiter, LockWait wait, absl::FunctionRef<bool()> is_granted,
+                     Duration poll_interval);
+  Status WaitUntilUnthrottled(StatementWaiter& waiter);
+
+  NodeContext& node_;
+  PrimaryState& primary_;
+  const std::shared_ptr<SharedConnection> connection_;
+  ReplyBarrier& reply_barrier_;
+  std::unique_ptr<LockOwner> owner_;
+  std::map<std::pair<std::string, bool>, SessionLock> session_locks_;  // By name and is_shared.
+  bool holds_contended_lock_ = false;
+};
+
+}  // namespace tallydb

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <memory>
+
+#include "commit/commit_service.h"
+#include "transaction/barrier/publication_queue.h"
+#include "transaction/connection_registry.h"
+#include "transaction/transaction_manager.h"
+
+namespace tallydb {
+
+struct alignas(64) TransactionCounters {
+  std::atomic<uint64_t> lock_wait_count = 0;
+  std::atomic<uint64_t> lock_wait_nanoseconds = 0;
+  std::atomic<uint64_t> lock_timeout_count = 0;
+  std::atomic<uint64_t> deadlock_count = 0;
+  std::atomic<uint64_t> serialization_failure_count = 0;
+  std::atomic<uint64_t> row_cache_miss_count = 0;
+  std::atomic<uint64_t> deferred_update_count = 0;
+};
+
+// What the connections of one node share in every role and epoch. Thread-safe.
+struct NodeContext {
+  // Returns the stripe of the calling thread, so that event loops share no cache line.
+  TransactionCounters& GetCounters() {
+    static std::atomic<size_t> thread_count = 0;
+    thread_local const size_t thread_index = thread_count++;
+    return counter_stripes[thread_index % counter_stripes.size()];
+  }
+
+  CommitService& commit_service;
+  const TransactionManagerOptions& options;
+  const Clock& clock;
+  ConnectionRegistry connections;
+  // Unlike the queue of a PrimaryState, it continues across role changes.
+  PublicationQueue publications{LogIndex{}};
+  // ReadView::catalog_index of the newest published state.
+  alignas(64) std::atomic<LogIndex> catalog_version{};
+  std::array<TransactionCounters, 64> counter_stripes;
+};
+
+}  // namespace tallydb

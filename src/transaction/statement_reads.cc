@@ -1,0 +1,202 @@
+// Snapshot reads of StatementScope.
+
+#include "transaction/engine_reads.h"
+#include "transaction/primary_state.h"
+#include "transaction/statement_scope.h"
+#include "transaction/writes/write_set.h"
+
+namespace tallydb {
+namespace {
+
+// Larger reads would displace the rows that other transactions use.
+constexpr size_t kMaximumCachedRowsPerStatement = 2048;
+constexpr size_t kMaximumCachedRowSizeBytes = 2048;
+
+class MergedCursor final : public RowCursor {
+ public:
+  // `write_cursor` and `recorded_reads` can be null.
+  MergedCursor(StatementWaiter& waiter, std::shared_ptr<const ReadView> view, KeyRange range,
+               ScanDirection direction, std::unique_ptr<WriteCursor> write_cursor,
+               KeySet* recorded_reads)
+      : waiter_(waiter),
+        recorded_reads_(recorded_reads),
+        view_(std::move(view)),
+        is_forward_(direction == ScanDirection::kForward),
+        write_cursor_(std::move(write_cursor)) {
+    if (recorded_reads) recorded_range_ = range;
+    engine_cursor_ = view_->snapshot->OpenCursor(std::move(range), direction);
+  }
+
+  ~MergedCursor() override {
+    if (!recorded_range_) return;
+    // A scan that stopped early, for a LIMIT, depends only on the keys that it passed.
+    if (is_on_row_ && is_forward_) recorded_range_->end = last_key_ + '\0';
+    if (is_on_row_ && !is_forward_) recorded_range_->begin = last_key_;
+    recorded_reads_->AddRange(*std::move(recorded_range_));
+  }
+
+  Result<bool> Advance() override {
+    is_on_row_ = false;
+    while (true) {
+      RETURN_IF_ERROR(waiter_.CheckInterrupts());
+      if (std::exchange(is_engine_row_consumed_, false)) {
+        ASSIGN_OR_RETURN(has_engine_row_, AdvanceEngineCursor(*engine_cursor_));
+      }
+      if (write_cursor_ && std::exchange(is_write_consumed_, false)) {
+        ASSIGN_OR_RETURN(write_, write_cursor_->ReadMutation());
+      }
+      if (!has_engine_row_ && !write_) return false;
+
+      int order = write_ ? 1 : -1;  // Negative if the engine's row comes first.
+      if (has_engine_row_ && write_) {
+        order = engine_cursor_->GetKey().compare(write_->key);
+        if (!is_forward_) order = order < 0 ? 1 : -std::min(order, 1);
+      }
+      is_engine_row_consumed_ = order <= 0;
+      is_write_consumed_ = order >= 0;
+      if (order >= 0 && write_->type == MutationType::kDelete) continue;
+      key_ = order < 0 ? engine_cursor_->GetKey() : write_->key;
+      value_ = order < 0 ? engine_cursor_->GetValue() : write_->value;
+      if (recorded_range_) last_key_ = key_;
+      is_on_row_ = true;
+      return true;
+    }
+  }
+
+  std::string_view GetKey() const override { return key_; }
+  std::string_view GetValue() const override { return value_; }
+
+ private:
+  StatementWaiter& waiter_;
+  KeySet* const recorded_reads_;
+  const std::shared_ptr<const ReadView> view_;
+  const bool is_forward_;
+  std::unique_ptr<EngineCursor> engine_cursor_;
+  std::unique_ptr<WriteCursor> write_cursor_;
+  const Mutation* write_ = nullptr;
+  bool has_engine_row_ = false;
+  bool is_engine_row_consumed_ = true;
+  bool is_write_consumed_ = true;
+  bool is_on_row_ = false;
+  std::string_view key_;
+  std::string_view value_;
+  std::optional<KeyRange> recorded_range_;
+  std::string last_key_;
+};
+
+bool UsesLatestCatalog(const StatementScope& statement) {
+  const TransactionConnection& connection = statement.GetConnection();
+  return !connection.IsInTransaction() ||
+         (connection.IsOnPrimary() &&
+          statement.GetIsolationLevel() == IsolationLevel::kReadCommitted);
+}
+
+}  // namespace
+
+Status StatementScope::TakeSnapshot() {
+  if (progress_.snapshot) return {};
+  RETURN_IF_ERROR(EnterTransaction().GetStatus());
+  ASSIGN_OR_RETURN(progress_.snapshot, connection_.WaitForDependencies());
+  // An enclosing statement must not see a later state than a nested one has seen.
+  for (StatementScope* ancestor = progress_.parent; ancestor && !ancestor->progress_.snapshot;
+       ancestor = ancestor->progress_.parent) {
+    if (ancestor->progress_.transaction_number == progress_.transaction_number)
+      ancestor->progress_.snapshot = progress_.snapshot;
+  }
+  return {};
+}
+
+Result<LogIndex> StatementScope::GetSnapshotIndex() {
+  RETURN_IF_ERROR(TakeSnapshot());
+  progress_.has_revealed_read = true;
+  return progress_.snapshot->applied_index;
+}
+
+Result<std::shared_ptr<const ReadView>> StatementScope::ReadLatestView() {
+  RegisterWithReplyBarrier();
+  progress_.has_revealed_read = true;
+  return connection_.WaitForDependencies();
+}
+
+Result<bool> StatementScope::ReadCommittedRow(const ReadView& view, std::string_view key,
+                                              std::string& value) {
+  // Some system rows are written without a row lock, so the cache does not cover them.
+  if (!connection_.IsOnPrimary() || GetKeyspace(key) < kFirstUserKeyspace) {
+    return ReadEngineRow(*view.snapshot, key, value);
+  }
+  RowTable& rows = connection_.GetPrimary().rows;
+  // The cache is not valid for a view of a later epoch, but then no reply passes the barrier.
+  const RowPresence presence = rows.ReadAtIndex(key, view.applied_index, value);
+  if (presence != RowPresence::kUnknown) return presence == RowPresence::kPresent;
+  ASSIGN_OR_RETURN(const bool is_present, ReadEngineRow(*view.snapshot, key, value));
+  if (is_present && key.size() + value.size() <= kMaximumCachedRowSizeBytes &&
+      ++progress_.engine_read_count <= kMaximumCachedRowsPerStatement) {
+    rows.CacheRow(key, view.applied_index, value);
+  }
+  return is_present;
+}
+
+Result<bool> StatementScope::Get(std::string_view key, std::string& value, ReadScope scope) {
+  ASSIGN_OR_RETURN(const Transaction* transaction, EnterTransaction());
+  RETURN_IF_ERROR(CheckInterrupts());
+  const bool is_latest = scope == ReadScope::kLatest;
+  progress_.has_revealed_read |= !is_latest;
+  ASSIGN_OR_RETURN(const auto write,
+                   transaction->GetWriteSet().FindWrite(
+                       key, is_latest ? WriteSet::kAllWrites : progress_.visible_write_count));
+  if (write) {
+    value.assign(write->mutation.value);
+    return write->mutation.type == MutationType::kPut;
+  }
+  if (is_latest) {
+    ASSIGN_OR_RETURN(const auto view, connection_.WaitForDependencies());
+    return ReadCommittedRow(*view, key, value);
+  }
+  RETURN_IF_ERROR(TakeSnapshot());
+  if (SerializableFootprint* footprint = transaction->GetFootprint()) footprint->reads.AddKey(key);
+  return ReadCommittedRow(*progress_.snapshot, key, value);
+}
+
+Result<std::unique_ptr<RowCursor>> StatementScope::Scan(KeyRange range, ScanDirection direction,
+                                                        ReadScope scope) {
+  ASSIGN_OR_RETURN(const Transaction* transaction, EnterTransaction());
+  std::shared_ptr<const ReadView> view;
+  uint64_t write_limit = transaction->GetWriteSet().GetWriteCount();
+  KeySet* recorded_reads = nullptr;
+  if (scope == ReadScope::kLatest) {
+    ASSIGN_OR_RETURN(view, connection_.WaitForDependencies());
+  } else {
+    RETURN_IF_ERROR(TakeSnapshot());
+    view = progress_.snapshot;
+    write_limit = progress_.visible_write_count;
+    progress_.has_revealed_read = true;
+    if (transaction->GetFootprint()) recorded_reads = &transaction->GetFootprint()->reads;
+  }
+  std::unique_ptr<WriteCursor> write_cursor;
+  if (write_limit > 0)
+    write_cursor = transaction->GetWriteSet().OpenCursor(range, direction, write_limit);
+  return std::make_unique<MergedCursor>(waiter_, std::move(view), std::move(range), direction,
+                                        std::move(write_cursor), recorded_reads);
+}
+
+Result<LogIndex> StatementScope::GetCatalogVersion() {
+  if (UsesLatestCatalog(*this)) return connection_.GetLatestCatalogVersion();
+  RETURN_IF_ERROR(TakeSnapshot());
+  return progress_.snapshot->catalog_index;
+}
+
+Result<std::unique_ptr<RowCursor>> StatementScope::ScanCatalog(ReadScope scope, LogIndex& version) {
+  std::shared_ptr<const ReadView> view;
+  if (scope == ReadScope::kLatest || UsesLatestCatalog(*this)) {
+    ASSIGN_OR_RETURN(view, connection_.GetPublishedView());
+  } else {
+    RETURN_IF_ERROR(TakeSnapshot());
+    view = progress_.snapshot;
+  }
+  version = view->catalog_index;
+  return std::make_unique<MergedCursor>(waiter_, std::move(view),
+                                        MakeKeyspaceRange(kCatalogKeyspace),
+                                        ScanDirection::kForward, nullptr, nullptr);
+}
+
+}  // namespace tallydb

@@ -1,0 +1,254 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "engine/keyspace.h"
+#include "transaction/connection.h"
+#include "transaction/statement_waiter.h"
+
+namespace tallydb {
+
+struct RowVersion;
+
+// Iterates over a snapshot merged with the transaction's own writes. Must be destroyed before its
+// StatementScope, and before the transaction ends or rolls back to a savepoint that precedes it.
+// Writes after its creation are invisible to it. Yields the fiber and checks for interrupts.
+class RowCursor {
+ public:
+  virtual ~RowCursor() = default;
+  // Moves to the first or next row; returns false at the end of the range.
+  virtual Result<bool> Advance() = 0;
+  // Valid until the next Advance.
+  virtual std::string_view GetKey() const = 0;
+  virtual std::string_view GetValue() const = 0;
+};
+
+enum class ReadScope : uint8_t {
+  // The statement's snapshot, plus the writes of earlier statements of this transaction.
+  kStatement,
+  // A new snapshot that includes every commit whose locks this transaction has taken over, plus all
+  // own writes, at any isolation level. For foreign key checks, DDL and the catalog.
+  kLatest,
+};
+
+struct RowLockRequest {
+  RowLockMode mode = RowLockMode::kNoKeyUpdate;
+  WaitPolicy wait_policy = WaitPolicy::kWait;
+  // False: an absent row is neither waited for nor left locked (UPDATE, DELETE, FOR UPDATE).
+  // True: the key is locked in any case (INSERT, ON CONFLICT).
+  bool lock_absent_key = false;
+  // Above READ COMMITTED, fail with kSerializationFailure if the row has changed since the snapshot
+  // (for kKeyShare: if it was deleted), and treat a row that the snapshot lacks as absent unless
+  // lock_absent_key is set. False returns the newest version at every isolation level.
+  bool check_snapshot = true;
+  // The row as a kStatement read of this statement has returned it. Saves reading it again if it
+  // has not changed.
+  std::optional<std::string_view> snapshot_value;
+};
+
+enum class LockedRowState : uint8_t {
+  kPresent,
+  kAbsent,
+  kSkipped,  // Only with kSkipLocked.
+  // The key was written or deleted since this statement began; `value` is set for kWritten.
+  kWrittenByStatement,
+  kDeletedByStatement,
+};
+
+// Computes a row's new value from its newest value; see StatementScope::TryDeferUpdate.
+class DeferredUpdate {
+ public:
+  virtual ~DeferredUpdate() = default;
+  // Neither method may suspend or call the transaction.
+
+  // Returns whether the update is so far from an overflow or a constraint violation on
+  // `current_value` that concurrent updates with the same property cannot make it fail.
+  virtual bool HasMargin(std::string_view current_value) = 0;
+  virtual Status ComputeValue(std::string_view current_value, std::string& new_value) = 0;
+};
+
+enum class NestedSnapshot : uint8_t {
+  // For a volatile function or a trigger: sees every earlier write of the transaction and, at READ
+  // COMMITTED, takes its own snapshot.
+  kNewSnapshot,
+  // For a stable function: sees exactly what the parent statement sees.
+  kParentSnapshot,
+};
+
+// One statement of a connection: its snapshot, the own writes that it sees, and its timeouts. Every
+// read, lock and write goes through one. Any number can be open, nested or interleaved, and an
+// object can be reused after End. Methods that return a Status can suspend the calling fiber.
+//
+// Reads, row locks and writes require a Begin in the connection's open transaction. LockTable and
+// advisory locks require only an open transaction. On a replica, locks and writes fail with
+// kReadOnlySqlTransaction.
+//
+// The replies that are buffered while a statement is open, or before its End, wait for the reply
+// barrier. EndSuccessfulWrite is the only exemption.
+class StatementScope {
+ public:
+  explicit StatementScope(TransactionConnection& connection)
+      : connection_(connection), waiter_(connection) {}
+  StatementScope(const StatementScope&) = delete;
+  ~StatementScope() { End(); }
+
+  TransactionConnection& GetConnection() const { return connection_; }
+  // Requires an open transaction.
+  IsolationLevel GetIsolationLevel() const;
+
+  // ---- Life cycle ----
+
+  // Makes the earlier writes of the transaction visible to kStatement reads. READ COMMITTED takes a
+  // new snapshot at the first snapshot read; the other levels use the transaction's. Can be called
+  // again, also in a later transaction.
+  Status Begin(const StatementOptions& options);
+  // As Begin, with the timeouts of `parent`, which must live until this statement's End. A parent
+  // that has no snapshot yet gets the first one that this statement takes.
+  Status BeginNested(StatementScope& parent, NestedSnapshot snapshot);
+  // Replaces the timeouts, for a portal that resumes or for a command that needs no Begin.
+  void SetOptions(const StatementOptions& options) { waiter_.SetOptions(options); }
+  const StatementOptions& GetOptions() const { return waiter_.GetOptions(); }
+  // Releases the snapshot and clears the timeouts. Does nothing if the statement is not open.
+  void End() {
+    if (is_open_) Close(/*is_exempt=*/false);
+  }
+  // As End, for an INSERT, UPDATE or DELETE that has succeeded, or whose result columns were only
+  // described. Its row count and RETURNING rows are tentative in any case, so they pass the reply
+  // barrier if they reveal nothing else: the statement is not nested, has read no snapshot, and has
+  // written every key that it tried to lock.
+  void EndSuccessfulWrite();
+
+  // ---- Waits ----
+
+  // Call once per row in loops that do not call a cursor. Costs about 2 ns; every 64th call checks
+  // the deadline (kQueryCanceled) and yields the fiber if its time slice has expired.
+  Status CheckInterrupts() { return waiter_.CheckInterrupts(); }
+  StatementWaiter& GetWaiter() { return waiter_; }
+  Status Sleep(Duration duration);
+  // Waits until this node has published `index`, so that later statements see it. Fails with
+  // kSerializationFailure if the transaction has a snapshot that lacks it.
+  Status WaitForIndex(LogIndex index);
+
+  // ---- Snapshot reads ----
+
+  // Takes the snapshot now, if the statement has none.
+  Status TakeSnapshot();
+  // Returns the log index of the statement's snapshot, which the call takes.
+  Result<LogIndex> GetSnapshotIndex();
+  // Returns whether the key exists, and replaces `value` if it does.
+  Result<bool> Get(std::string_view key, std::string& value,
+                   ReadScope scope = ReadScope::kStatement);
+  Result<std::unique_ptr<RowCursor>> Scan(KeyRange range, ScanDirection direction,
+                                          ReadScope scope = ReadScope::kStatement);
+  // Returns the newest published state, for a read that is independent of the snapshot.
+  Result<std::shared_ptr<const ReadView>> ReadLatestView();
+
+  // ---- Catalog ----
+
+  // Returns a value that changes whenever the published content of kCatalogKeyspace does. Costs one
+  // atomic load on a primary at READ COMMITTED, where it describes the newest state: check it after
+  // LockTable. Otherwise it describes the statement's snapshot, which the call takes.
+  Result<LogIndex> GetCatalogVersion();
+  // Scans the committed rows of kCatalogKeyspace in the state that GetCatalogVersion (kStatement)
+  // or the connection's GetLatestCatalogVersion (kLatest, which needs no transaction) describes,
+  // and sets `version` to the version that it scans. Records no serializable read.
+  Result<std::unique_ptr<RowCursor>> ScanCatalog(ReadScope scope, LogIndex& version);
+
+  // ---- Locks and writes ----
+
+  // Modes up to kRowExclusive touch no shared cache line. A stronger mode returns after every
+  // earlier commit is published, lasts until publication, and while it waits delays other requests
+  // only briefly. On a replica kAccessShare succeeds without a lock.
+  Status LockTable(uint32_t table_id, TableLockMode mode,
+                   WaitPolicy wait_policy = WaitPolicy::kWait);
+
+  // Locks `key` and reads its newest version: an own write, a pending version or the engine's. At
+  // READ COMMITTED it needs no snapshot. A lock failure is kLockNotAvailable or kDeadlockDetected.
+  Result<LockedRowState> LockRow(std::string_view key, const RowLockRequest& request,
+                                 std::string& value);
+  // After kWrittenByStatement or kDeletedByStatement: true if the newest write of `key` is that of
+  // a nested or later statement.
+  Result<bool> IsWrittenByLaterStatement(std::string_view key);
+  // Records that the row at `key`, which this transaction has locked, gets another key.
+  void MarkKeyAsMoved(std::string_view key);
+  // False if no transaction for which this one can have waited has given the row another key.
+  bool MayKeyHaveMoved(std::string_view key) const;
+  // Releases the lock that the immediately preceding LockRow acquired, if it acquired one, for a
+  // row that fails the statement's filter. Does nothing if the transaction has locked or written
+  // since.
+  void UndoLastRowLock();
+
+  // Locks `key` and writes it if it is absent. Returns false, without the lock, for a duplicate
+  // key.
+  Result<bool> Insert(std::string_view key, std::string_view value);
+  // These require a kNoKeyUpdate or kUpdate lock on `key`, except in a keyspace whose keys are
+  // never passed to Get, LockRow or Insert (a non-unique index, which the row's lock protects).
+  Status Put(std::string_view key, std::string_view value);
+  Status Delete(std::string_view key);
+  // Deletes the keyspace at commit, own writes to it included. Requires kAccessExclusive on its
+  // table.
+  Status DropKeyspace(KeyspaceId keyspace);
+
+  // For `UPDATE ... SET c = c + value WHERE key = value` without RETURNING or index changes. If the
+  // row is contended, takes a lock that only such updates share and returns true. The update is
+  // then applied in Commit or, under an exclusive lock, at the start of the next statement.
+  // False means that the caller must use LockRow and Put. `create_update` runs only for a contended
+  // row.
+  Result<bool> TryDeferUpdate(std::string_view key,
+                              absl::FunctionRef<std::unique_ptr<DeferredUpdate>()> create_update);
+
+  // Returns false if `wait_policy` is not kWait and the lock is held. `name` is any byte string.
+  Result<bool> AcquireAdvisoryLock(std::string_view name, bool is_shared, bool is_session_level,
+                                   WaitPolicy wait_policy);
+
+  // For rows without a primary key.
+  Result<uint64_t> GenerateUniqueId() { return connection_.GenerateUniqueId(); }
+
+ private:
+  struct WriteRange {
+    uint64_t begin;
+    uint64_t end;
+  };
+
+  void RegisterWithReplyBarrier();
+  void Close(bool is_exempt);
+  // Starts a step of the statement: returns the transaction in which it began.
+  Result<Transaction*> EnterTransaction();
+  Result<bool> ReadCommittedRow(const ReadView& view, std::string_view key, std::string& value);
+  Result<LockedRowState> LockRowVersion(std::string_view key, const RowLockRequest& request,
+                                        std::string& value, RowVersion& version);
+  Result<LockedRowState> AcquireAndReadRow(Transaction& transaction, std::string_view key,
+                                           const RowLockRequest& request, std::string& value,
+                                           RowVersion& version);
+  Status AddWrite(const Mutation& mutation);
+
+  TransactionConnection& connection_;
+  StatementWaiter waiter_;
+  bool is_open_ = false;
+  ReplyBarrier::Ticket barrier_ticket_ = 0;
+
+  // Replaced by Begin and End.
+  struct Progress {
+    uint64_t transaction_number = 0;  // Zero unless the statement has begun.
+    StatementScope* parent = nullptr;
+    std::shared_ptr<const ReadView> snapshot;
+    uint64_t visible_write_count = 0;               // The writes that kStatement reads see.
+    absl::InlinedVector<WriteRange, 1> own_writes;  // Write numbers; ascending.
+    uint64_t engine_read_count = 0;
+    // The transaction's operation that acquired a row lock for this statement most recently.
+    uint64_t undoable_operation_number = 0;
+    // These two decide whether EndSuccessfulWrite exempts the statement.
+    bool has_revealed_read = false;
+    absl::InlinedVector<uint64_t, 8> unwritten_key_hashes;
+  };
+  Progress progress_;
+};
+
+}  // namespace tallydb

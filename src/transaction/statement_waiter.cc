@@ -1,0 +1,45 @@
+#include "transaction/statement_waiter.h"
+
+#include "transaction/connection.h"
+#include "transaction/node_context.h"
+
+namespace tallydb {
+
+Status StatementWaiter::CheckInterruptsNow() {
+  YieldIfTimeSliceExpired();
+  return CheckNotCanceled();
+}
+
+Status StatementWaiter::CheckNotCanceled() {
+  RETURN_IF_ERROR(connection_.GetShared()->TakeInterrupt());
+  if (options_.deadline != kNoDeadline &&
+      connection_.GetNode().clock.GetMonotonicTime() >= options_.deadline) {
+    return MakeError(StatusCode::kQueryCanceled, "canceling statement due to statement timeout");
+  }
+  return connection_.CheckUsable();
+}
+
+Status StatementWaiter::WaitUntil(absl::FunctionRef<bool()> is_done, MonotonicTime end_time) {
+  while (!is_done()) {
+    RETURN_IF_ERROR(CheckNotCanceled());
+    if (end_time != kNoDeadline && connection_.GetNode().clock.GetMonotonicTime() >= end_time)
+      break;
+    connection_.GetShared()->GetWaiter().Wait(std::min(end_time, options_.deadline));
+  }
+  return {};
+}
+
+Status StatementWaiter::WaitForIndex(LogIndex index) {
+  PublicationQueue& publications = connection_.GetNode().publications;
+  const auto is_published = [&] { return publications.GetPublishedIndex() >= index; };
+  if (is_published()) return {};
+  WaitLane& lane = publications.GetCurrentLane();
+  const uint64_t notification_number = publications.NotifyAtIndex(
+      lane, index,
+      [shared = connection_.GetShared()](const Status&) { shared->GetWaiter().Signal(); });
+  Status status = WaitUntil(is_published);
+  if (!status.IsOk()) PublicationQueue::CancelNotification(lane, notification_number);
+  return status;
+}
+
+}  // namespace tallydb

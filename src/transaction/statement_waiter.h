@@ -1,0 +1,41 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+
+#include "base/ids.h"
+#include "base/status.h"
+#include "transaction/types.h"
+
+namespace tallydb {
+
+class TransactionConnection;
+
+// Ends the waits and loops of one statement at its deadline, at an interrupt of its connection or
+// at a step-down.
+class StatementWaiter {
+ public:
+  explicit StatementWaiter(TransactionConnection& connection, const StatementOptions& options = {})
+      : connection_(connection), options_(options) {}
+
+  const StatementOptions& GetOptions() const { return options_; }
+  void SetOptions(const StatementOptions& options) { options_ = options; }
+
+  // Only every 64th call checks, and yields the fiber if its time slice has expired.
+  Status CheckInterrupts() { return ++call_count_ % 64 != 0 ? Status() : CheckInterruptsNow(); }
+  // Suspends until `is_done`, which is tested after each signal of the connection, or `end_time`.
+  Status WaitUntil(absl::FunctionRef<bool()> is_done, MonotonicTime end_time = kNoDeadline);
+  // Suspends until this node has published `index`, in any role.
+  Status WaitForIndex(LogIndex index);
+
+ private:
+  Status CheckInterruptsNow();
+  Status CheckNotCanceled();
+
+  TransactionConnection& connection_;
+  StatementOptions options_;
+  uint32_t call_count_ = 0;
+};
+
+}  // namespace tallydb

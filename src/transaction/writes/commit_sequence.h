@@ -1,0 +1,29 @@
+#pragma once
+
+// Staging a transaction's writes, commit stage 1 and early lock release.
+
+#include <span>
+
+#include "transaction/connection.h"
+#include "transaction/locks/lock_owner.h"
+#include "transaction/statement_waiter.h"
+#include "transaction/writes/transaction_buffers.h"
+
+namespace tallydb {
+
+// Sequences the writes of `transaction` and releases its locks.
+Status CommitWrites(Transaction& transaction, const StatementOptions& options);
+
+// The steps that two-phase commit shares with CommitWrites.
+
+// Fills the staged_writes of the transaction's buffers.
+Status StageWrites(Transaction& transaction, StatementWaiter& waiter);
+// Call if no record that names the staged writes was sequenced.
+void AbortStagedWrites(Transaction& transaction);
+void FlushBeforeLargeCommit(CommitService& commit_service);
+// Releases the locks of `owner`, whose `mutations` (ordered by key) were sequenced at `index`.
+Status FinishCommit(TransactionConnection& connection, LockOwner& owner,
+                    std::span<const Mutation> mutations, LogIndex index, bool has_schema_changes);
+Result<LogIndex> CountSerializationFailure(NodeContext& node, Result<LogIndex> result);
+
+}  // namespace tallydb
