@@ -14,6 +14,10 @@ void VisitTypes(Table& table, const auto& visit) {
   for (Column& column : table.columns) visit(column.type);
 }
 void VisitTypes(UserType& type, const auto& visit) { visit(type.base_type); }
+void VisitTypes(Routine& routine, const auto& visit) {
+  for (RoutineParameter& parameter : routine.parameters) visit(parameter.type.type);
+  visit(routine.result_type.type);
+}
 void VisitTypes(auto& /*object*/, const auto& /*visit*/) {}
 
 auto FindOrDefault(const auto& map, const auto& key) {
@@ -50,12 +54,18 @@ const AccessControl* FindObjectAccess(const CatalogObject& object) {
 }
 
 std::string_view GetObjectKindName(const CatalogObject& object) {
-  static constexpr std::string_view kNames[] = {"database", "table",  "sequence",
-                                                "role",     "schema", "type"};
+  static constexpr std::string_view kNames[] = {"database", "table", "sequence", "role",
+                                                "schema",   "type",  "function"};
   static_assert(std::size(kNames) == std::variant_size_v<CatalogObject>);
+  if (const Routine* routine = std::get_if<Routine>(&object)) return routine->GetKindName();
   const Table* table = std::get_if<Table>(&object);
   if (table == nullptr || table->IsStored()) return kNames[object.index()];
   return table->kind == TableKind::kView ? "view" : "type";
+}
+
+std::string_view GetTriggerEventName(TriggerEvent event) {
+  static constexpr std::string_view kNames[] = {"INSERT", "DELETE", "UPDATE", "TRUNCATE"};
+  return kNames[std::ranges::find(kTriggerEvents, event) - kTriggerEvents];
 }
 
 bool Index::HasColumn(int column_index) const {
@@ -160,6 +170,17 @@ const Role* Catalog::FindRole(std::string_view name) const {
     if (role->name == name) return role.get();
   }
   return nullptr;
+}
+
+std::vector<const Routine*> Catalog::FindRoutines(ObjectId schema_id, std::string_view name) const {
+  const NameKey key{schema_id, name};
+  const auto& index = contents_->routines_by_name;
+  std::vector<const Routine*> routines;
+  for (auto entry = index.lower_bound({key, kNoObjectId});
+       entry != index.end() && entry->first.first == key; ++entry) {
+    routines.push_back(entry->second);
+  }
+  return routines;
 }
 
 Result<const Role*> Catalog::ResolveRole(std::string_view name) const {
@@ -390,6 +411,16 @@ void Catalog::Contents::AddToIndexes(const std::shared_ptr<const UserType>& type
 void Catalog::Contents::RemoveFromIndexes(const UserType& type) {
   user_types_by_name.erase({type.schema_id, type.name});
   user_types.erase(type.id);
+}
+
+void Catalog::Contents::AddToIndexes(const std::shared_ptr<const Routine>& routine) {
+  routines[routine->id] = routine;
+  routines_by_name[{{routine->schema_id, routine->name}, routine->id}] = routine.get();
+}
+
+void Catalog::Contents::RemoveFromIndexes(const Routine& routine) {
+  routines_by_name.erase({{routine.schema_id, routine.name}, routine.id});
+  routines.erase(routine.id);
 }
 
 }  // namespace tallydb::sql

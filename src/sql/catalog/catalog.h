@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "sql/catalog/routine.h"
 #include "sql/catalog/schema_objects.h"
 
 namespace tallydb::sql {
@@ -25,7 +26,8 @@ constexpr bool IsSystemSchema(ObjectId id) {
 }
 
 // Each is one row of kCatalogKeyspace. The indexes of the alternatives are stored.
-using CatalogObject = std::variant<DatabaseDefinition, Table, Sequence, Role, Schema, UserType>;
+using CatalogObject =
+    std::variant<DatabaseDefinition, Table, Sequence, Role, Schema, UserType, Routine>;
 
 ObjectId GetObjectId(const CatalogObject& object);
 const std::string& GetObjectName(const CatalogObject& object);
@@ -94,6 +96,9 @@ class Catalog {
   const Schema* FindSchema(ObjectId id) const { return std::get_if<Schema>(FindObject(id)); }
   const UserType* FindUserType(ObjectId schema_id, std::string_view name) const;
   const UserType* FindUserType(ObjectId id) const { return std::get_if<UserType>(FindObject(id)); }
+  const Routine* FindRoutine(ObjectId id) const { return std::get_if<Routine>(FindObject(id)); }
+  // Returns the overloads of a name, in the order of their identifiers.
+  std::vector<const Routine*> FindRoutines(ObjectId schema_id, std::string_view name) const;
   // Finds built-in types too.
   std::optional<Type> FindType(Oid oid) const;
 
@@ -106,6 +111,7 @@ class Catalog {
   const ObjectMap<Role>& GetRoles() const { return contents_->roles; }
   const ObjectMap<Schema>& GetSchemas() const { return contents_->schemas; }
   const ObjectMap<UserType>& GetUserTypes() const { return contents_->user_types; }
+  const ObjectMap<Routine>& GetRoutines() const { return contents_->routines; }
   const DatabaseDefinition& GetDatabase() const { return contents_->database; }
 
   const SearchPath& GetSearchPath() const { return search_path_; }
@@ -157,12 +163,14 @@ class Catalog {
     ObjectMap<Role> roles;
     ObjectMap<Schema> schemas;
     ObjectMap<UserType> user_types;
+    ObjectMap<Routine> routines;
     DatabaseDefinition database;
     absl::flat_hash_map<NameKey, Relation> relations_by_name;
     absl::flat_hash_map<ObjectId, Relation> relations_by_id;
     absl::flat_hash_map<ObjectId, const Table*> tables_by_constraint_id;
     absl::flat_hash_map<std::string_view, const Schema*> schemas_by_name;
     absl::flat_hash_map<NameKey, const UserType*> user_types_by_name;
+    absl::btree_map<std::pair<NameKey, ObjectId>, const Routine*> routines_by_name;
     // An object that defines a type, and one that uses it.
     absl::btree_set<std::pair<ObjectId, ObjectId>> type_uses;
     SharedCatalogs shared_catalogs;
@@ -173,12 +181,14 @@ class Catalog {
     void AddToIndexes(const std::shared_ptr<const Role>& role);
     void AddToIndexes(const std::shared_ptr<const Schema>& schema);
     void AddToIndexes(const std::shared_ptr<const UserType>& type);
+    void AddToIndexes(const std::shared_ptr<const Routine>& routine);
     void RemoveFromIndexes(const DatabaseDefinition& definition);
     void RemoveFromIndexes(const Table& table);
     void RemoveFromIndexes(const Sequence& sequence);
     void RemoveFromIndexes(const Role& role);
     void RemoveFromIndexes(const Schema& schema);
     void RemoveFromIndexes(const UserType& type);
+    void RemoveFromIndexes(const Routine& routine);
   };
 
   void BindTypes(CatalogObject& object);

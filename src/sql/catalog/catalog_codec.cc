@@ -46,10 +46,18 @@ DEFINE_STORED_FIELDS(CheckConstraint, id, name, expression, is_validated)
 DEFINE_STORED_FIELDS(ForeignKey, id, name, column_indexes, parent_column_indexes, parent_table_id,
                      parent_index_id, on_update, on_delete, is_validated, is_deferrable,
                      is_initially_deferred)
+DEFINE_STORED_FIELDS(Trigger, id, name, routine_id, arguments, is_before, is_row_level, events,
+                     updated_column_indexes, condition, constraint_id, is_deferrable,
+                     is_initially_deferred, firing_mode, comment)
+DEFINE_STORED_FIELDS(SignatureType, type, pseudo_type)
+DEFINE_STORED_FIELDS(RoutineParameter, name, mode, type, default_expression)
+DEFINE_STORED_FIELDS(Routine, id, name, schema_id, kind, language, parameters, result_type,
+                     returns_set, volatility, is_strict, is_security_definer, settings, body,
+                     is_leakproof, parallel_safety, cost, row_count, access, comment)
 DEFINE_STORED_FIELDS(ViewSource, table_id, column_names, used_column_indexes)
 DEFINE_STORED_FIELDS(Table, id, name, keyspace, columns, primary_key, indexes, checks, foreign_keys,
                      access, comment, schema_id, kind, row_locking, storage_parameters, view_query,
-                     view_sources)
+                     view_sources, triggers)
 DEFINE_STORED_FIELDS(Sequence, id, name, type, counter_id, first_value, start_value, increment,
                      minimum_value, maximum_value, cache_size, is_cyclic, owner_table_id,
                      owner_column_index, access, comment, schema_id)
@@ -79,6 +87,7 @@ std::string FindNewFeature(const DatabaseDefinition& database) {
 
 std::string FindNewFeature(const Table& table) {
   if (!table.IsStored()) return "a view or composite type";
+  if (!table.triggers.empty()) return "a trigger";
   if (table.schema_id != kPublicSchemaOid) return kSchemaFeature;
   for (const Column& column : table.columns) {
     if (column.type.descriptor || GetElementType(column.type.id) >= TypeId::kRecord) {
@@ -92,6 +101,7 @@ std::string FindNewFeature(const Sequence& sequence) {
   return sequence.schema_id != kPublicSchemaOid ? kSchemaFeature : "";
 }
 
+std::string FindNewFeature(const Routine& /*routine*/) { return "a function or procedure"; }
 std::string FindNewFeature(const Role& /*role*/) { return ""; }
 std::string FindNewFeature(const Schema& /*schema*/) { return kSchemaFeature; }
 std::string FindNewFeature(const UserType& /*type*/) { return "an enum or domain"; }

@@ -132,6 +132,35 @@ struct ForeignKey {
   bool is_initially_deferred = false;
 };
 
+// The values are bits of pg_trigger.tgtype.
+enum class TriggerEvent : uint8_t { kInsert = 4, kDelete = 8, kUpdate = 16, kTruncate = 32 };
+
+inline constexpr TriggerEvent kTriggerEvents[] = {TriggerEvent::kInsert, TriggerEvent::kDelete,
+                                                  TriggerEvent::kUpdate, TriggerEvent::kTruncate};
+
+// Returns, for example, "INSERT".
+std::string_view GetTriggerEventName(TriggerEvent event);
+
+struct Trigger {
+  ObjectId id = kNoObjectId;
+  std::string name;
+  ObjectId routine_id = kNoObjectId;
+  std::vector<std::string> arguments;
+  bool is_before = false;
+  bool is_row_level = false;
+  uint8_t events = 0;                       // A set of TriggerEvent bits.
+  std::vector<int> updated_column_indexes;  // UPDATE OF
+  std::string condition;                    // WHEN, on the relations "old" and "new". Can be empty.
+  ObjectId constraint_id = kNoObjectId;     // Set for a constraint trigger.
+  bool is_deferrable = false;
+  bool is_initially_deferred = false;
+  char firing_mode = 'O';  // pg_trigger.tgenabled. No session has the replica role of 'R'.
+  std::string comment;
+
+  bool HasEvent(TriggerEvent event) const { return (events & static_cast<uint8_t>(event)) != 0; }
+  bool IsEnabled() const { return firing_mode == 'O' || firing_mode == 'A'; }
+};
+
 // The storage parameter row_locking.
 enum class RowLocking : uint8_t { kExclusive, kEscrow };
 
@@ -163,6 +192,7 @@ struct Table {
   TableKind kind = TableKind::kTable;
   RowLocking row_locking = RowLocking::kExclusive;
   std::vector<std::string> storage_parameters;  // pg_class.reloptions: "name=value".
+  std::vector<Trigger> triggers;                // Sorted by name, which is their firing order.
   std::string view_query;
   std::vector<ViewSource> view_sources;
   Type row_type;  // Not stored: Catalog::Put derives it.
