@@ -11,7 +11,7 @@
 namespace tallydb {
 
 class ConnectionLocks;
-struct NodeContext;
+struct TransactionNodeContext;
 class SharedConnection;
 class TransactionManager;
 
@@ -80,7 +80,7 @@ class TransactionConnection {
 
   // ---- For the transaction layer ----
 
-  NodeContext& GetNode() const { return node_; }
+  TransactionNodeContext& GetNode() const { return node_; }
   const std::shared_ptr<SharedConnection>& GetShared() const { return shared_; }
   // These two require IsOnPrimary.
   PrimaryState& GetPrimary() const { return *primary_; }
@@ -107,7 +107,7 @@ class TransactionConnection {
 
  private:
   TransactionManager& manager_;
-  NodeContext& node_;
+  TransactionNodeContext& node_;
   const std::shared_ptr<SharedConnection> shared_;
   std::shared_ptr<PrimaryState> primary_;  // Never replaced.
   ReplyBarrier reply_barrier_;

@@ -22,7 +22,7 @@ struct alignas(64) TransactionCounters {
 };
 
 // What the connections of one node share in every role and epoch. Thread-safe.
-struct NodeContext {
+struct TransactionNodeContext {
   // Returns the stripe of the calling thread, so that event loops share no cache line.
   TransactionCounters& GetCounters() {
     static std::atomic<size_t> thread_count = 0;

@@ -245,7 +245,7 @@ Status StatementScope::DropKeyspace(KeyspaceId keyspace) {
 Result<bool> StatementScope::TryDeferUpdate(
     std::string_view key, absl::FunctionRef<std::unique_ptr<DeferredUpdate>()> create_update) {
   ASSIGN_OR_RETURN(Transaction * transaction, EnterTransaction());
-  NodeContext& node = connection_.GetNode();
+  TransactionNodeContext& node = connection_.GetNode();
   if (!connection_.IsOnPrimary() || !node.options.defers_contended_updates || progress_.parent ||
       transaction->GetIsolationLevel() != IsolationLevel::kReadCommitted ||
       !connection_.GetPrimary().rows.IsContended(key)) {

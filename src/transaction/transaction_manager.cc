@@ -57,7 +57,7 @@ TransactionManager::TransactionManager(CommitService& commit_service,
     : commit_service_(commit_service),
       options_(std::move(options)),
       work_memory_budget_(options_.work_memory_size_bytes),
-      node_(new NodeContext{commit_service_, options_, *options_.clock}),
+      node_(new TransactionNodeContext{commit_service_, options_, *options_.clock}),
       cleanup_executor_(options_.executor_factory->CreateExecutor("epoch-cleanup")),
       executor_(options_.executor_factory->CreateExecutor("transactions")) {
   executor_->PostAfter(GetSweepInterval(options_), [this] { SweepOutcomes({}); });

@@ -15,7 +15,7 @@
 
 namespace tallydb {
 
-struct NodeContext;
+struct TransactionNodeContext;
 struct PrimaryState;
 
 struct TransactionManagerOptions {
@@ -77,7 +77,7 @@ class TransactionManager final : private CommitListener {
 
   // ---- For the transaction layer ----
 
-  NodeContext& GetNodeContext() { return *node_; }
+  TransactionNodeContext& GetNodeContext() { return *node_; }
   // Returns nullptr unless the role is kPrimary.
   std::shared_ptr<PrimaryState> GetPrimaryState() const;
 
@@ -92,7 +92,7 @@ class TransactionManager final : private CommitListener {
   CommitService& commit_service_;
   const TransactionManagerOptions options_;
   MemoryBudget work_memory_budget_;
-  const std::unique_ptr<NodeContext> node_;
+  const std::unique_ptr<TransactionNodeContext> node_;
 
   mutable std::mutex mutex_;
   std::shared_ptr<PrimaryState>

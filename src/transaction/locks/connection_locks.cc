@@ -75,7 +75,7 @@ std::string DescribeBlockers(const std::vector<LockHolderInfo>& blockers) {
 
 }  // namespace
 
-ConnectionLocks::ConnectionLocks(NodeContext& node, PrimaryState& primary,
+ConnectionLocks::ConnectionLocks(TransactionNodeContext& node, PrimaryState& primary,
                                  std::shared_ptr<SharedConnection> connection,
                                  ReplyBarrier& reply_barrier)
     : node_(node),

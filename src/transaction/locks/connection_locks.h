@@ -10,13 +10,13 @@
 
 namespace tallydb {
 
-struct NodeContext;
+struct TransactionNodeContext;
 
 // The locks of one connection to a primary, and its waits for them. Each grant adds the previous
 // holder's entry to the dependencies of the reply barrier. Not thread-safe.
 class ConnectionLocks {
  public:
-  ConnectionLocks(NodeContext& node, PrimaryState& primary,
+  ConnectionLocks(TransactionNodeContext& node, PrimaryState& primary,
                   std::shared_ptr<SharedConnection> connection, ReplyBarrier& reply_barrier);
   ConnectionLocks(const ConnectionLocks&) = delete;
   // Releases the session's locks. Requires that no transaction is open.
@@ -55,7 +55,7 @@ class ConnectionLocks {
                      Duration poll_interval);
   Status WaitUntilUnthrottled(StatementWaiter& waiter);
 
-  NodeContext& node_;
+  TransactionNodeContext& node_;
   PrimaryState& primary_;
   const std::shared_ptr<SharedConnection> connection_;
   ReplyBarrier& reply_barrier_;

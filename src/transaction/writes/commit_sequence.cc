@@ -20,7 +20,7 @@ bool IsDropped(const Transaction& transaction, std::string_view key) {
 // Streams a write set that can be larger than memory into `staged`.
 Status StageWritesWithCursor(Transaction& transaction, StatementWaiter& waiter) {
   StagedWrites& staged = transaction.GetBuffers().staged_writes;
-  const NodeContext& node = transaction.GetConnection().GetNode();
+  const TransactionNodeContext& node = transaction.GetConnection().GetNode();
   const PrimaryState& primary = transaction.GetConnection().GetPrimary();
   CommitService& service = node.commit_service;
   std::string chunk;
@@ -101,7 +101,7 @@ std::optional<Result<LogIndex>> SequenceWithIncrement(Transaction& transaction) 
 }
 
 Result<LogIndex> SequenceTransaction(Transaction& transaction, StatementWaiter& waiter) {
-  NodeContext& node = transaction.GetConnection().GetNode();
+  TransactionNodeContext& node = transaction.GetConnection().GetNode();
   PrimaryState& primary = transaction.GetConnection().GetPrimary();
   StagedWrites& staged = transaction.GetBuffers().staged_writes;
   if (transaction.GetDeferredUpdate() && IsSmall(transaction)) {
@@ -179,7 +179,7 @@ Status FinishCommit(TransactionConnection& connection, LockOwner& owner,
   return {};
 }
 
-Result<LogIndex> CountSerializationFailure(NodeContext& node, Result<LogIndex> result) {
+Result<LogIndex> CountSerializationFailure(TransactionNodeContext& node, Result<LogIndex> result) {
   if (result.GetStatus().GetCode() == StatusCode::kSerializationFailure) {
     ++node.GetCounters().serialization_failure_count;
   }

@@ -24,6 +24,6 @@ void FlushBeforeLargeCommit(CommitService& commit_service);
 // Releases the locks of `owner`, whose `mutations` (ordered by key) were sequenced at `index`.
 Status FinishCommit(TransactionConnection& connection, LockOwner& owner,
                     std::span<const Mutation> mutations, LogIndex index, bool has_schema_changes);
-Result<LogIndex> CountSerializationFailure(NodeContext& node, Result<LogIndex> result);
+Result<LogIndex> CountSerializationFailure(TransactionNodeContext& node, Result<LogIndex> result);
 
 }  // namespace tallydb
