@@ -1,0 +1,94 @@
+// One change of the voters, one write, and one disk that returns to an older state.
+
+#include "raft_group.h"
+
+// When the old disk can return.
+enum OldDiskCondition {
+  kAtAnyTime,
+  kNever,
+  // The new voters are an odd number, which tolerates no old disk, so the run ends once they are
+  // certain to take over.
+  kBeforeCommitOfChange,
+  kChangeCommitted,
+  kNewVotersHoldChange,
+  // Also, the removed voter is neither a primary nor a candidate: its process has ended, or it has
+  // answered the primary that removed it.
+  kRemovedVoterIsReplica,
+};
+
+struct Options {
+  RaftRules raft = {};
+  OldDiskCondition old_disk_condition = kAtAnyTime;
+  BitSet old_disk_nodes = kAllNodes;
+};
+
+struct State : RaftGroup {
+  State GetCanonicalForm() const { return *this; }
+};
+
+struct Model : Options {
+  State MakeInitialState() const { return {}; }
+
+  void ExpandState(const State& state, StateSearch<State>& search) const {
+    if (old_disk_condition == kBeforeCommitOfChange && state.committed.FindEntry(kMembership)) return;
+    raft.ExpandState(state, search);
+    if (state.old_disk_count > 0 || !CanRestoreOldDisk(state)) return;
+    for (int id = 0; id < raft.GetNodeCount(); ++id) {
+      if (!HasBit(old_disk_nodes & ~raft.dead_nodes, id)) continue;
+      State next = state;
+      next.RestoreOldDisk(id);
+      search.AddSuccessor(next, "node %d restarts with an old disk", id);
+    }
+  }
+
+  bool CanRestoreOldDisk(const State& state) const {
+    if (old_disk_condition < kChangeCommitted) return old_disk_condition != kNever;
+    if (!state.committed.FindEntry(raft.GetLastEntryTypeOfChange())) return false;
+    for (int id = 0; id < raft.GetNodeCount(); ++id) {
+      const Node& node = state.nodes[id];
+      const bool is_unsettled =
+          HasBit(raft.new_voters, id)
+              ? old_disk_condition >= kNewVotersHoldChange && !node.log.FindEntry(kMembership)
+              : old_disk_condition == kRemovedVoterIsReplica && node.role != kReplica;
+      if (is_unsettled) return false;
+    }
+    return true;
+  }
+};
+
+int main(int argument_count, char** arguments) {
+  // Node 4 replaces node 3. Nodes 1 and 2 are symmetric.
+  const auto make_replacement = [](ChangeProtocol protocol, int maximum_epoch = 2) {
+    return RaftRules{.maximum_epoch = maximum_epoch, .new_voters = 0b10111, .protocol = protocol};
+  };
+  constexpr RaftRules kCompetingCampaigns = {
+      .maximum_epoch = 2, .new_voters = 0b10111, .has_competing_campaigns = true};
+  constexpr RaftRules kReplacePrimary = {.maximum_epoch = 2, .new_voters = 0b11110};
+  constexpr RaftRules kFourToThree = {.new_voters = 0b0111};
+  constexpr RaftRules kFourToFive = {.maximum_epoch = 2, .new_voters = kAllNodes};
+  constexpr RaftRules kThreeToFour = {.old_voters = 0b0111};
+  constexpr RaftRules kFiveToFour = {.maximum_epoch = 2, .old_voters = kAllNodes};
+  constexpr RaftRules kFiveToFourWithoutPrimary = {
+      .maximum_epoch = 2, .old_voters = kAllNodes, .new_voters = 0b11110};
+  const std::vector<Variant<Options>> variants = {
+      {"safe/replace_voter", kSafe, {kCompetingCampaigns, kAtAnyTime, 0b11011}},
+      {"safe/replace_voter_in_three_epochs", kSafe, {make_replacement(kJointChange, 3), kAtAnyTime, 0b00010}},
+      {"safe/replace_former_primary", kSafe, {kReplacePrimary}},
+      {"safe/four_to_three_voters", kSafe, {kFourToThree, kNever}},
+      {"safe/uncommitted_removal", kSafe, {kFourToThree, kBeforeCommitOfChange}},
+      {"safe/uncommitted_addition", kSafe, {kFourToFive, kBeforeCommitOfChange}},
+      {"safe/three_to_four_voters", kSafe, {kThreeToFour, kNewVotersHoldChange}},
+      {"safe/five_to_four_voters", kSafe, {kFiveToFour, kRemovedVoterIsReplica}},
+      {"safe/remove_former_primary", kSafe, {kFiveToFourWithoutPrimary, kRemovedVoterIsReplica}},
+      {"weakened/single_entry_replacement", "lost_commit", {make_replacement(kSingleEntry, 3), kAtAnyTime, 0b00010}},
+      {"weakened/single_entry_removal", "lost_commit", {{.new_voters = 0b0111, .protocol = kSingleEntry}, kBeforeCommitOfChange}},
+      {"weakened/final_entry_before_commit", "lost_commit", {make_replacement(kFinalEntryBeforeCommit)}},
+      {"weakened/election_ignores_old_voters", "lost_commit", {make_replacement(kElectionIgnoresOldVoters, 3), kAtAnyTime, 0b00010}},
+      {"weakened/election_ignores_new_voters", "lost_commit", {make_replacement(kElectionIgnoresNewVoters)}},
+      {"weakened/commit_ignores_old_voters", "lost_commit", {make_replacement(kCommitIgnoresOldVoters)}},
+      {"weakened/old_disk_right_after_addition", "lost_commit", {kThreeToFour, kChangeCommitted}},
+      {"weakened/old_disk_right_after_removal", "lost_commit", {kFiveToFour, kChangeCommitted}},
+      {"weakened/removed_voter_is_paused", "conflicting_commits", {kFiveToFourWithoutPrimary, kNewVotersHoldChange}},
+  };
+  return RunCommand<Model>(argument_count, arguments, variants);
+}
