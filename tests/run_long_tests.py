@@ -38,6 +38,7 @@ class Resources:
 RESOURCES_BY_NAME = {
     "one_hour": Resources(4, 8),
     "simulator": Resources(0, 3),
+    "_model": Resources(0, 6),
     "500_mb": Resources(4, 20),
     "tests/differential": Resources(1, 1),
     "test_schema_changes": Resources(1, 1),

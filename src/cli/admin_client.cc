@@ -89,6 +89,16 @@ Result<NodeReport> AdminClient::WaitForPrimary(std::vector<std::string> peer_add
   }
 }
 
+const NodeReport* FindNewestReport(const std::vector<Result<NodeReport>>& reports) {
+  const NodeReport* newest = nullptr;
+  for (const Result<NodeReport>& report : reports) {
+    if (report.IsOk() && (newest == nullptr || report->commit_index > newest->commit_index)) {
+      newest = &*report;
+    }
+  }
+  return newest;
+}
+
 const NodeReport* FindPrimary(const std::vector<Result<NodeReport>>& reports) {
   const NodeReport* primary = nullptr;
   for (const Result<NodeReport>& report : reports) {

@@ -68,5 +68,7 @@ class AdminClient {
 
 // Returns the report with the role "primary" and the highest epoch, or nullptr.
 const NodeReport* FindPrimary(const std::vector<Result<NodeReport>>& reports);
+// Returns the report with the highest commit index, or nullptr if no node answered.
+const NodeReport* FindNewestReport(const std::vector<Result<NodeReport>>& reports);
 
 }  // namespace tallydb::cli

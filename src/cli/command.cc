@@ -22,6 +22,16 @@ void SetCommandAction(CLI::App& command, std::function<Status()> action) {
   });
 }
 
+void RefuseEmptyValues(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    // As in libpq, an empty connection parameter does select the default.
+    if (!option->get_envname().empty()) continue;
+    option->check(
+        [](const std::string& value) { return value.empty() ? "the value is empty" : ""; });
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) RefuseEmptyValues(*subcommand);
+}
+
 CLI::Option* AddPathOption(CLI::App& command, const std::string& name, std::string& path,
                            const std::string& description) {
   const auto make_absolute = [](const std::string& text) {

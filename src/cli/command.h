@@ -23,6 +23,10 @@ Options& BindCommand(CLI::App& command, Status (*run)(const Options&)) {
   return *options;
 }
 
+// Makes an empty value an error for every option of `command` and its subcommands. It usually comes
+// from an unset shell variable, and must not select the option's default.
+void RefuseEmptyValues(CLI::App& command);
+
 // Adds an option whose value becomes an absolute path without symbolic links.
 CLI::Option* AddPathOption(CLI::App& command, const std::string& name, std::string& path,
                            const std::string& description);

@@ -27,7 +27,11 @@ struct FleetOptions {
   bool prints_json = false;
 };
 
-using Reports = std::vector<Result<NodeReport>>;
+// The nodes of the topology, then the members that it does not list. The vectors are parallel.
+struct GroupReports {
+  std::vector<std::string> names;
+  std::vector<Result<NodeReport>> reports;
+};
 
 Result<Topology> LoadTopology(const FleetOptions& options) {
   ASSIGN_OR_RETURN(const auto text, ReadWholeFile(GetPosixFileSystem(), options.topology_path));
@@ -56,10 +60,21 @@ Status RunForEachGroup(const Topology& topology, absl::FunctionRef<Status(size_t
                    failure_count.load(), topology.groups.size());
 }
 
-Result<Reports> GetGroupReports(const GroupSpec& group) {
+Result<GroupReports> GetGroupReports(const GroupSpec& group) {
   ASSIGN_OR_RETURN(const auto credentials, LoadGroupCredentials(group.credentials_path));
   ASSIGN_OR_RETURN(const AdminClient client, AdminClient::Create(credentials));
-  return client.GetReports(ListContactAddresses(group));
+  const std::vector<std::string> listed_addresses = ListContactAddresses(group);
+  GroupReports result{group.ListNodeNames(), client.GetReports(listed_addresses)};
+  const NodeReport* newest = FindNewestReport(result.reports);
+  if (newest == nullptr) return result;
+  std::vector<std::string> other_addresses;
+  for (const MemberReport& member : newest->members) {
+    if (std::ranges::count(listed_addresses, member.peer_address) == 0)
+      other_addresses.push_back(member.peer_address);
+  }
+  std::ranges::copy(other_addresses, std::back_inserter(result.names));
+  std::ranges::move(client.GetReports(other_addresses), std::back_inserter(result.reports));
+  return result;
 }
 
 Status InitializeFleet(const FleetOptions& options) {
@@ -100,15 +115,24 @@ Status StopFleet(const FleetOptions& options) {
   return MakeOkStatus();
 }
 
-TableRow SummarizeGroup(const GroupSpec& group, const Reports& reports) {
+TableRow SummarizeGroup(const GroupSpec& group, const std::vector<Result<NodeReport>>& reports) {
+  const NodeReport* newest = FindNewestReport(reports);
+  const auto members = newest != nullptr ? newest->members : std::vector<MemberReport>();
   size_t serving_count = 0;
   double lag_seconds = 0;
-  for (const Result<NodeReport>& report : reports) {
-    if (!report.IsOk() || report->role == kUnavailableRoleName) continue;
+  bool is_lag_known = true;
+  for (const MemberReport& member : members) {
+    const auto report = std::ranges::find_if(reports, [&](const Result<NodeReport>& candidate) {
+      return candidate.IsOk() && candidate->node_id == member.node_id &&
+             candidate->role != kUnavailableRoleName;
+    });
+    if (report == reports.end()) continue;
     ++serving_count;
-    lag_seconds = std::max(lag_seconds, report->apply_lag_seconds);
+    lag_seconds = std::max(lag_seconds, (*report)->apply_lag_seconds);
+    is_lag_known &= (*report)->is_apply_lag_known;
   }
-  const std::string serving = fmt::format("{}/{}", serving_count, reports.size());
+  const std::string serving =
+      fmt::format("{}/{}", serving_count, members.empty() ? reports.size() : members.size());
   const NodeReport* primary = FindPrimary(reports);
   if (primary == nullptr) return {group.name, "none", serving, "-", "-", "-", "-", "-"};
   return {group.name,
@@ -116,7 +140,7 @@ TableRow SummarizeGroup(const GroupSpec& group, const Reports& reports) {
           serving,
           std::to_string(primary->epoch),
           std::to_string(primary->commit_index),
-          fmt::format("{:.3f} s", lag_seconds),
+          FormatLag(lag_seconds, is_lag_known),
           std::to_string(primary->open_prepare_count),
           FormatOldestPrepare(*primary)};
 }
@@ -124,7 +148,7 @@ TableRow SummarizeGroup(const GroupSpec& group, const Reports& reports) {
 Status PrintFleetStatus(const FleetOptions& options) {
   RaiseDescriptorLimit();
   ASSIGN_OR_RETURN(const Topology topology, LoadTopology(options));
-  std::vector<Reports> reports(topology.groups.size());
+  std::vector<GroupReports> reports(topology.groups.size());
   RETURN_IF_ERROR(RunForEachGroup(topology, [&](size_t index) -> Status {
     ASSIGN_OR_RETURN(reports[index], GetGroupReports(topology.groups[index]));
     return MakeOkStatus();
@@ -134,15 +158,16 @@ Status PrintFleetStatus(const FleetOptions& options) {
       {"GROUP", "PRIMARY", "SERVING", "EPOCH", "COMMITTED", "LAG", "PREPARES", "OLDEST PREPARE"}};
   for (size_t index = 0; index < reports.size(); ++index) {
     const GroupSpec& group = topology.groups[index];
-    groups[group.name] = MakeGroupStatusJson(group.ListNodeNames(), reports[index]);
-    rows.push_back(SummarizeGroup(group, reports[index]));
+    groups[group.name] = MakeGroupStatusJson(reports[index].names, reports[index].reports);
+    rows.push_back(SummarizeGroup(group, reports[index].reports));
   }
   if (options.prints_json) {
     fmt::print("{}\n", FormatJson(groups, 2));
   } else {
     PrintTable(rows);
   }
-  return MakeOkStatus();
+  return RunForEachGroup(topology,
+                         [&](size_t index) { return RequirePrimary(reports[index].reports); });
 }
 
 FleetOptions& BindFleetCommand(CLI::App& command, Status (*run)(const FleetOptions&)) {
@@ -177,6 +202,7 @@ void RegisterFleetCommand(CLI::App& app) {
   AddMachineOptions(stop, BindFleetCommand(stop, StopFleet));
 
   CLI::App& status = *fleet.add_subcommand("status", "Print the state of every group");
+  status.footer("The exit code is 1 if a group has no primary.");
   AddJsonFlag(status, BindFleetCommand(status, PrintFleetStatus).prints_json);
 }
 

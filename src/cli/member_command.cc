@@ -60,6 +60,38 @@ Status PrintMember(const MemberOptions& options, const MemberReport& member,
   return MakeOkStatus();
 }
 
+size_t CountVoters(const NodeReport& report) {
+  return std::ranges::count(report.members, GetMemberRoleName(MemberRole::kVoter),
+                            &MemberReport::role);
+}
+
+// Commits `request` on `primary`. If that leaves an even number of voters in place of one more,
+// also waits for the tolerance of an old disk, which the operator expects of such a group.
+Status ChangeMembership(const AdminTarget& target, const NodeReport& primary,
+                        AdminMethod<MemberRequest, EmptyMessage> method, MemberRequest request,
+                        std::chrono::milliseconds timeout) {
+  request.timeout_ms = std::min(timeout, kChangeTimeout).count();
+  RETURN_IF_ERROR(
+      target.client.Call(primary.peer_address, method, request, kChangeTimeout + timeout)
+          .GetStatus());
+  for (const MonotonicTime deadline = GetSystemMonotonicTime() + timeout;;
+       SleepFor(kPollInterval)) {
+    ASSIGN_OR_RETURN(const NodeReport report,
+                     target.client.WaitForPrimary({primary.peer_address}, timeout));
+    const size_t voter_count = CountVoters(report);
+    if (voter_count % 2 == 1 || voter_count >= CountVoters(primary) || report.tolerates_old_disk) {
+      return MakeOkStatus();
+    }
+    if (GetSystemMonotonicTime() < deadline) continue;
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "node {} no longer votes, but the remaining {} voters do not tolerate an old "
+                     "disk yet: {}",
+                     request.node_id, voter_count, report.old_disk_risk)
+        .WithHint(
+            "Start or replace that voter. `tallydb status` shows when the tolerance has returned.");
+  }
+}
+
 Status AddMember(const MemberOptions& options) {
   ASSIGN_OR_RETURN(const AdminTarget target, ResolveTarget(options.target));
   RETURN_IF_ERROR(CheckTargetIsNode(target));
@@ -68,16 +100,27 @@ Status AddMember(const MemberOptions& options) {
                    target.client.WaitForReport(target.node_address, timeout));
   ASSIGN_OR_RETURN(const auto primary,
                    target.client.WaitForPrimary(target.group_addresses, timeout));
-  const MemberRequest request{node.node_id, kChangeTimeout.count(), node.peer_address,
-                              node.sql_address, !options.is_non_voter};
-  RETURN_IF_ERROR(
-      target.client.Call(primary.peer_address, kSetMemberMethod, request, kChangeTimeout + timeout)
-          .GetStatus());
+  MemberRequest request{.node_id = node.node_id,
+                        .peer_address = node.peer_address,
+                        .sql_address = node.sql_address,
+                        .is_voter = !options.is_non_voter};
+  if (!options.member_name.empty()) {
+    // A primary of release 0.1.0 would ignore predecessor_id, and add a voter.
+    RETURN_IF_ERROR(RequireGroupFormat(GroupFormat{primary.group_format}, GroupFormat::kVersion2,
+                                       "`member replace`"));
+    ASSIGN_OR_RETURN(const MemberReport predecessor,
+                     SelectMember(target, primary, options.member_name));
+    request.predecessor_id = predecessor.node_id;
+  }
+  RETURN_IF_ERROR(ChangeMembership(target, primary, kSetMemberMethod, request, timeout));
   ASSIGN_OR_RETURN(
       const MemberReport member,
       WaitForMember(target, request.is_voter ? MemberRole::kVoter : MemberRole::kNonVoter,
                     timeout));
-  return PrintMember(options, member, "a " + member.role);
+  return PrintMember(options, member,
+                     request.predecessor_id == 0
+                         ? "a " + member.role
+                         : fmt::format("a voter in place of node {}", request.predecessor_id));
 }
 
 Status RemoveMember(const MemberOptions& options) {
@@ -86,11 +129,8 @@ Status RemoveMember(const MemberOptions& options) {
   ASSIGN_OR_RETURN(const auto primary,
                    target.client.WaitForPrimary(target.group_addresses, timeout));
   ASSIGN_OR_RETURN(const MemberReport member, SelectMember(target, primary, options.member_name));
-  const MemberRequest request{member.node_id, kChangeTimeout.count()};
   RETURN_IF_ERROR(
-      target.client
-          .Call(primary.peer_address, kRemoveMemberMethod, request, kChangeTimeout + timeout)
-          .GetStatus());
+      ChangeMembership(target, primary, kRemoveMemberMethod, {member.node_id}, timeout));
   return PrintMember(options, member, "no longer a member");
 }
 
@@ -112,6 +152,14 @@ void RegisterMemberCommand(CLI::App& app) {
       "add", "Make the running target node a member, and wait until it has caught up");
   add.add_flag("--non-voter", BindMemberCommand(add, AddMember).is_non_voter,
                "The node replicates and serves reads, but does not vote");
+
+  CLI::App& replace = *member.add_subcommand(
+      "replace", "Make the running target node a voter in place of another, once it has caught up");
+  replace.footer("Create the target node with `tallydb init --non-voter`.");
+  replace
+      .add_option("--member", BindMemberCommand(replace, AddMember).member_name,
+                  "The id or address of the voter to replace, which can be down")
+      ->required();
 
   CLI::App& remove = *member.add_subcommand("remove", "Remove a member, which can be down");
   remove.add_option("--member", BindMemberCommand(remove, RemoveMember).member_name,

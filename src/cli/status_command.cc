@@ -13,12 +13,7 @@ struct StatusOptions {
 Status PrintStatus(const StatusOptions& options) {
   ASSIGN_OR_RETURN(const AdminTarget target, ResolveTarget(options.target));
   const auto first_reports = target.client.GetReports(target.group_addresses);
-  const NodeReport* newest = nullptr;
-  for (const Result<NodeReport>& report : first_reports) {
-    if (report.IsOk() && (newest == nullptr || report->commit_index > newest->commit_index)) {
-      newest = &*report;
-    }
-  }
+  const NodeReport* newest = FindNewestReport(first_reports);
   if (newest == nullptr) return first_reports.front().GetStatus();
 
   std::vector<std::string> addresses;
@@ -29,14 +24,16 @@ Status PrintStatus(const StatusOptions& options) {
       named.IsOk() && std::ranges::count(addresses, named->peer_address) == 0) {
     addresses.push_back(named->peer_address);
   }
-  PrintGroupStatus(addresses, target.client.GetReports(addresses), options.prints_json);
-  return MakeOkStatus();
+  const auto reports = target.client.GetReports(addresses);
+  PrintGroupStatus(addresses, reports, options.prints_json);
+  return RequirePrimary(reports);
 }
 
 }  // namespace
 
 void RegisterStatusCommand(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("status", "Print the state of each member of a group");
+  command.footer("The exit code is 1 if no member is the primary.");
   StatusOptions& options = BindCommand(command, PrintStatus);
   AddTargetOptions(command, options.target);
   AddJsonFlag(command, options.prints_json);

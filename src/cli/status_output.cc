@@ -18,7 +18,7 @@ std::string DescribeCondition(const NodeReport& report) {
                        report.seed_total_bytes >> 20);
   }
   if (report.is_disk_space_low) return "disk space is low";
-  if (self == report.members.end()) return "not a member";
+  if (self == report.members.end() || !report.is_member) return "not a member";
   return self->role == GetMemberRoleName(MemberRole::kVoter) ? "" : self->role;
 }
 
@@ -72,11 +72,26 @@ void PrintGroupStatus(const std::vector<std::string>& names,
     rows.push_back({names[index], report->role, report->sql_address, std::to_string(report->epoch),
                     fmt::format("{}..{}", report->first_log_index, report->last_log_index),
                     std::to_string(report->commit_index), std::to_string(report->applied_index),
-                    fmt::format("{:.3f} s", report->apply_lag_seconds),
+                    FormatLag(report->apply_lag_seconds, report->is_apply_lag_known),
                     std::to_string(report->open_prepare_count), FormatOldestPrepare(*report),
                     DescribeCondition(*report)});
   }
   PrintTable(rows);
+  const NodeReport* primary = FindPrimary(reports);
+  if (primary != nullptr && primary->tolerates_old_disk) {
+    fmt::print("The group tolerates one old disk.\n");
+  } else if (primary != nullptr && !primary->old_disk_risk.empty()) {
+    fmt::print("The group tolerates no old disk: {}.\n", primary->old_disk_risk);
+  }
+}
+
+Status RequirePrimary(const std::vector<Result<NodeReport>>& reports) {
+  if (FindPrimary(reports) != nullptr) return MakeOkStatus();
+  return MakeError(StatusCode::kConnectionFailure, "the group has no primary");
+}
+
+std::string FormatLag(double lag_seconds, bool is_known) {
+  return is_known ? fmt::format("{:.3f} s", lag_seconds) : "unknown";
 }
 
 std::string FormatOldestPrepare(const NodeReport& report) {

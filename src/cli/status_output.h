@@ -20,6 +20,10 @@ nlohmann::json MakeGroupStatusJson(const std::vector<std::string>& names,
 void PrintGroupStatus(const std::vector<std::string>& names,
                       const std::vector<Result<NodeReport>>& reports, bool prints_json);
 
+Status RequirePrimary(const std::vector<Result<NodeReport>>& reports);
+
+// Returns the lag in seconds, or "unknown".
+std::string FormatLag(double lag_seconds, bool is_known);
 // Returns "-", or the quoted gid and the age of the oldest open prepare.
 std::string FormatOldestPrepare(const NodeReport& report);
 

@@ -47,7 +47,7 @@ class Switchover {
   Result<ReplicaStatus> FindSuccessor(const Raft& raft, MonotonicTime now) const {
     std::vector<ReplicaStatus> replicas = raft.GetReplicaStatuses();
     std::erase_if(replicas, [this](const ReplicaStatus& replica) {
-      return !replica.member.IsVoter() || !replica.is_active ||
+      return !replica.member.IsVoter() || !replica.is_active || replica.has_lost_entries ||
              (successor_id_ != NodeId{} && replica.member.id != successor_id_);
     });
     if (replicas.empty()) {
@@ -96,7 +96,8 @@ ReplicationDriver::Condition MakeMembershipChange(
         return status;
       }
     }
-    if (is_started && is_complete(raft.GetCommittedMembership())) return MakeOkStatus();
+    const Membership& committed = raft.GetCommittedMembership();
+    if (is_started && !committed.IsJoint() && is_complete(committed)) return MakeOkStatus();
     if (now < deadline) return std::nullopt;
     return MakeError(StatusCode::kTransactionResolutionUnknown,
                      "the membership change was not committed within the timeout; it can still "
@@ -120,6 +121,7 @@ ReplicationDriver::Condition MakeMemberUpdate(NodeContext& context, const Member
         // A new voter is committed as kJoiningVoter first.
         return found != nullptr && found->peer_address == member.peer_address &&
                found->sql_address == member.sql_address &&
+               (found->IsVoter() || found->predecessor_id == member.predecessor_id) &&
                (found->role == MemberRole::kNonVoter) == (member.role == MemberRole::kNonVoter);
       });
 }

@@ -67,6 +67,9 @@ struct CommitNodeStatus {
   NodeId primary_id{};  // Zero if unknown.
   Membership membership;
   std::vector<ReplicaStatus> replicas;  // Empty unless this node is the primary.
+  bool is_member = false;
+  // As Raft::CheckOldDiskTolerance; meaningful only on the primary.
+  Status old_disk_tolerance;
 
   LogIndex first_log_index{};
   LogIndex last_log_index{};
@@ -75,8 +78,10 @@ struct CommitNodeStatus {
   LogIndex engine_durable_index{};
   uint64_t log_size_bytes = 0;
   // Primary: how long ago it published the oldest entry that a majority has not applied. Replica:
-  // how long its oldest unapplied entry has been known to be committed.
+  // how long ago the primary can have committed the oldest entry that this node has not applied.
   Duration apply_lag{};
+  // False without recent news from a primary; apply_lag is then at least the time since the last.
+  bool is_apply_lag_known = false;
 
   bool is_throttled = false;
   bool is_disk_space_low = false;

@@ -12,24 +12,28 @@ void EncodeMember(const Member& member, wire::Member& output) {
   output.set_peer_address(member.peer_address);
   output.set_sql_address(member.sql_address);
   output.set_role(ToInteger(member.role));
+  output.set_predecessor_id(ToInteger(member.predecessor_id));
 }
 
 Result<Member> DecodeMember(const wire::Member& member) {
   if (member.id() == 0 || member.role() < ToInteger(MemberRole::kVoter) ||
-      member.role() > ToInteger(MemberRole::kJoiningVoter)) {
+      member.role() > ToInteger(MemberRole::kLeavingVoter) ||
+      member.predecessor_id() == member.id()) {
     return MakeError(StatusCode::kDataCorrupted, "malformed member: id={}, role={}", member.id(),
                      member.role());
   }
   return Member{.id = NodeId{member.id()},
                 .peer_address = member.peer_address(),
                 .sql_address = member.sql_address(),
-                .role = static_cast<MemberRole>(member.role())};
+                .role = static_cast<MemberRole>(member.role()),
+                .predecessor_id = NodeId{member.predecessor_id()}};
 }
 
 std::string EncodeMembership(const Membership& membership) {
   wire::Membership message;
   message.set_format_version(ToInteger(membership.group_format));
   for (const Member& member : membership.members) EncodeMember(member, *message.add_members());
+  for (const NodeId id : membership.former_voter_ids) message.add_former_voter_ids(ToInteger(id));
   return message.SerializeAsString();
 }
 
@@ -48,6 +52,14 @@ Result<Membership> DecodeMembership(std::string_view bytes) {
     }
     membership.members.push_back(std::move(member));
   }
+  for (const uint64_t id : message.former_voter_ids()) {
+    if (membership.FindMember(NodeId{id}) == nullptr ||
+        (membership.IsJoint() && membership.former_voter_ids.back() >= NodeId{id})) {
+      return MakeError(StatusCode::kDataCorrupted,
+                       "former voter {} is not a member or is out of order", id);
+    }
+    membership.former_voter_ids.push_back(NodeId{id});
+  }
   if (!membership.members.empty() && membership.GetVoterCount() == 0) {
     return MakeError(StatusCode::kDataCorrupted, "membership has no voter");
   }
@@ -63,6 +75,7 @@ std::string EncodeRaftState(const RaftPersistentState& state) {
   message.set_has_lost_entries(state.has_lost_entries);
   message.set_has_joined(state.has_joined);
   message.set_is_founder(state.is_founder);
+  EncodePosition(state.removal_position, *message.mutable_removal_position());
   return message.SerializeAsString();
 }
 
@@ -74,7 +87,8 @@ Result<RaftPersistentState> DecodeRaftState(std::string_view bytes) {
                              .voted_for_boot_nonce = message.voted_for_boot_nonce(),
                              .has_lost_entries = message.has_lost_entries(),
                              .has_joined = message.has_joined(),
-                             .is_founder = message.is_founder()};
+                             .is_founder = message.is_founder(),
+                             .removal_position = DecodePosition(message.removal_position())};
 }
 
 }  // namespace tallydb

@@ -32,9 +32,10 @@ struct MemberRequest {
   std::string peer_address;
   std::string sql_address;
   bool is_voter = true;
+  uint64_t predecessor_id = 0;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberRequest, node_id, timeout_ms, peer_address,
-                                                sql_address, is_voter)
+                                                sql_address, is_voter, predecessor_id)
 
 struct IndexMessage {
   uint64_t index = 0;

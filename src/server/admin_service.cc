@@ -23,7 +23,8 @@ Result<EmptyMessage> RunMemberOperation(CommitNode& node, MemberOperation operat
 
 Result<EmptyMessage> SetMember(CommitNode& node, const MemberRequest& request) {
   Member member{NodeId{request.node_id}, request.peer_address, request.sql_address,
-                request.is_voter ? MemberRole::kVoter : MemberRole::kNonVoter};
+                request.is_voter ? MemberRole::kVoter : MemberRole::kNonVoter,
+                NodeId{request.predecessor_id}};
   RETURN_IF_ERROR(WaitForCallback<Status>([&](StatusCallback callback) {
     node.SetMember(member, std::chrono::milliseconds(request.timeout_ms), std::move(callback));
   }));
@@ -74,7 +75,8 @@ AdminService::AdminService(Transport& transport, const NodeComponents& node,
     return RunMemberOperation(commit_node, &CommitNode::TransferPrimary, request);
   });
   Register(kSetMemberMethod, *membership_executor_, [&commit_node](const MemberRequest& request) {
-    spdlog::info("an administrator adds node {}: is_voter={}", request.node_id, request.is_voter);
+    spdlog::info("an administrator adds node {}: is_voter={}, predecessor_id={}", request.node_id,
+                 request.is_voter, request.predecessor_id);
     return SetMember(commit_node, request);
   });
   Register(kRemoveMemberMethod, *membership_executor_,

@@ -15,7 +15,7 @@ namespace {
 using FloatSeconds = std::chrono::duration<double>;
 using Labels = std::vector<prometheus::ClientMetric::Label>;
 
-// /replica fails above this lag, so that a load balancer sends no reads to a stale node.
+// A replica is unhealthy above this lag, so that a load balancer sends no reads to a stale node.
 constexpr auto kMaximumHealthyApplyLag = std::chrono::seconds(5);
 
 double ToDouble(Duration duration) { return FloatSeconds(duration).count(); }
@@ -75,13 +75,19 @@ void AddReplicationMetrics(const NodeReport& report, MetricList& metrics) {
                                         {"engine_durable", report.engine_durable_index}}) {
     metrics.Add("log_index", "Log indexes of this node.", index, {{"position", position}});
   }
-  metrics.Add("apply_lag_seconds", "The age of the oldest unapplied committed entry.",
+  metrics.Add("apply_lag_seconds",
+              "The age of the node's data relative to the primary's newest commit.",
               report.apply_lag_seconds);
+  metrics.Add("apply_lag_known", "0 while the node hears from no primary or serves no reads.",
+              report.is_apply_lag_known);
   metrics.Add("seed_remaining_bytes", "Bytes of a seed that remain to be downloaded.",
               report.seed_total_bytes - report.seed_received_bytes);
   metrics.Add("stopped_by_error", "1 while a disk error has stopped the node.",
               !report.error.empty());
   if (report.role != kPrimaryRoleName) return;
+  metrics.Add("tolerates_old_disk",
+              "1 if no commit is lost should one disk return to an older state.",
+              report.tolerates_old_disk);
   for (const MemberReport& member : report.members) {
     const Labels labels = {{"member", member.peer_address}, {"member_role", member.role}};
     metrics.Add("member_active", "1 if the member answers the primary.", member.is_active, labels);
@@ -198,12 +204,12 @@ HttpResponse HandleMonitoringRequest(const NodeComponents& node, std::string_vie
   const auto respond = [role](bool is_healthy) {
     return HttpResponse{is_healthy ? 200 : 503, fmt::format("{}\n", role)};
   };
-  if (path == "/health") return respond(role != kUnavailableRoleName);
-  if (path == "/primary") return respond(role == kPrimaryRoleName);
-  if (path == "/replica") {
-    return respond(role == kReplicaRoleName && status.primary_id != NodeId{} &&
-                   status.apply_lag <= kMaximumHealthyApplyLag);
-  }
+  const bool is_primary = role == kPrimaryRoleName;
+  const bool is_current_replica = role == kReplicaRoleName && status.is_apply_lag_known &&
+                                  status.apply_lag <= kMaximumHealthyApplyLag;
+  if (path == "/health") return respond(is_primary || is_current_replica);
+  if (path == "/primary") return respond(is_primary);
+  if (path == "/replica") return respond(is_current_replica);
   return {404, "The paths are /metrics, /health, /primary and /replica.\n"};
 }
 

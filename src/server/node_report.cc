@@ -54,30 +54,37 @@ std::string_view GetServingRoleName(const NodeComponents& node) {
 NodeReport CollectNodeReport(const NodeComponents& node) {
   const std::string_view role_name = GetServingRoleName(node);
   const CommitNodeStatus status = node.commit_node.GetStatus();
-  NodeReport report{.version = TALLYDB_VERSION,
-                    .group_format = ToInteger(node.commit_node.GetGroupFormat()),
-                    .pid = getpid(),
-                    .node_id = ToInteger(status.node_id),
-                    .sql_address = node.config.sql_address,
-                    .peer_address = node.config.peer_address,
-                    .role = std::string(role_name),
-                    .epoch = ToInteger(status.epoch),
-                    .primary_id = ToInteger(status.primary_id),
-                    .first_log_index = ToInteger(status.first_log_index),
-                    .last_log_index = ToInteger(status.last_log_index),
-                    .commit_index = ToInteger(status.commit_index),
-                    .applied_index = ToInteger(status.applied_index),
-                    .engine_durable_index = ToInteger(status.engine_durable_index),
-                    .log_size_bytes = status.log_size_bytes,
-                    .apply_lag_seconds = FloatSeconds(status.apply_lag).count(),
-                    .session_count = node.wire_server.GetStatistics().session_count,
-                    .is_disk_space_low = status.is_disk_space_low,
-                    .recovery_committed_count = status.recovery.committed_count,
-                    .recovery_rolled_back_count = status.recovery.rolled_back_count,
-                    .recovery_in_doubt_count = status.recovery.in_doubt_count,
-                    .error = status.last_error};
+  NodeReport report{
+      .version = TALLYDB_VERSION,
+      .group_format = ToInteger(node.commit_node.GetGroupFormat()),
+      .pid = getpid(),
+      .node_id = ToInteger(status.node_id),
+      .sql_address = node.config.sql_address,
+      .peer_address = node.config.peer_address,
+      .role = std::string(role_name),
+      .epoch = ToInteger(status.epoch),
+      .primary_id = ToInteger(status.primary_id),
+      .is_member = status.is_member,
+      .first_log_index = ToInteger(status.first_log_index),
+      .last_log_index = ToInteger(status.last_log_index),
+      .commit_index = ToInteger(status.commit_index),
+      .applied_index = ToInteger(status.applied_index),
+      .engine_durable_index = ToInteger(status.engine_durable_index),
+      .log_size_bytes = status.log_size_bytes,
+      .apply_lag_seconds = FloatSeconds(status.apply_lag).count(),
+      .is_apply_lag_known = status.is_apply_lag_known && status.role != NodeRole::kUnavailable,
+      .session_count = node.wire_server.GetStatistics().session_count,
+      .is_disk_space_low = status.is_disk_space_low,
+      .recovery_committed_count = status.recovery.committed_count,
+      .recovery_rolled_back_count = status.recovery.rolled_back_count,
+      .recovery_in_doubt_count = status.recovery.in_doubt_count,
+      .error = status.last_error};
   for (const Member& member : status.membership.members) {
     report.members.push_back(MakeMemberReport(member, status));
+  }
+  if (status.role == NodeRole::kPrimary && status.primary_id == status.node_id) {
+    report.tolerates_old_disk = status.old_disk_tolerance.IsOk();
+    report.old_disk_risk = status.old_disk_tolerance.GetMessage();
   }
   if (status.seed_progress) {
     report.seed_received_bytes = status.seed_progress->copied_size_bytes;

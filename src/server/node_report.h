@@ -42,6 +42,11 @@ struct NodeReport {
   uint64_t epoch = 0;
   uint64_t primary_id = 0;
   std::vector<MemberReport> members;
+  bool is_member = true;
+  // Only the primary knows these: whether the group survives one disk that returns to an older
+  // state now, or else why not.
+  bool tolerates_old_disk = false;
+  std::string old_disk_risk;
 
   uint64_t first_log_index = 0;
   uint64_t last_log_index = 0;
@@ -50,6 +55,7 @@ struct NodeReport {
   uint64_t engine_durable_index = 0;
   uint64_t log_size_bytes = 0;
   double apply_lag_seconds = 0;
+  bool is_apply_lag_known = true;
 
   uint64_t open_prepare_count = 0;
   std::string oldest_prepare_gid;
@@ -67,7 +73,8 @@ struct NodeReport {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     NodeReport, version, group_format, pid, node_id, sql_address, peer_address, role, epoch,
     primary_id, members, first_log_index, last_log_index, commit_index, applied_index,
-    engine_durable_index, log_size_bytes, apply_lag_seconds, open_prepare_count, oldest_prepare_gid,
+    engine_durable_index, log_size_bytes, apply_lag_seconds, is_apply_lag_known, is_member,
+    tolerates_old_disk, old_disk_risk, open_prepare_count, oldest_prepare_gid,
     oldest_prepare_age_seconds, session_count, is_disk_space_low, seed_received_bytes,
     seed_total_bytes, recovery_committed_count, recovery_rolled_back_count, recovery_in_doubt_count,
     error)

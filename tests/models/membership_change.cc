@@ -20,6 +20,9 @@ struct Options {
   RaftRules raft = {};
   OldDiskCondition old_disk_condition = kAtAnyTime;
   BitSet old_disk_nodes = kAllNodes;
+  // Keeps three epochs of five nodes tractable: node 0 has appended the change, and campaigns only
+  // after node 2.
+  bool has_fixed_candidates = false;
 };
 
 struct State : RaftGroup {
@@ -27,14 +30,24 @@ struct State : RaftGroup {
 };
 
 struct Model : Options {
-  State MakeInitialState() const { return {}; }
+  State MakeInitialState() const {
+    State state;
+    if (has_fixed_candidates) state.AppendEntry(0, kMembership);
+    return state;
+  }
 
   void ExpandState(const State& state, StateSearch<State>& search) const {
-    if (old_disk_condition == kBeforeCommitOfChange && state.committed.FindEntry(kMembership)) return;
-    raft.ExpandState(state, search);
+    if (old_disk_condition == kBeforeCommitOfChange && state.committed.FindEntry(kMembership))
+      return;
+    RaftPermissions permissions;
+    if (has_fixed_candidates) {
+      if (state.campaign_epochs == MakeBit(3)) return;
+      permissions.can_campaign = MakeBit(state.campaign_epochs == 0 ? 2 : 0);
+    }
+    raft.ExpandState(state, search, permissions);
     if (state.old_disk_count > 0 || !CanRestoreOldDisk(state)) return;
     for (int id = 0; id < raft.GetNodeCount(); ++id) {
-      if (!HasBit(old_disk_nodes & ~raft.dead_nodes, id)) continue;
+      if (!HasBit(old_disk_nodes, id)) continue;
       State next = state;
       next.RestoreOldDisk(id);
       search.AddSuccessor(next, "node %d restarts with an old disk", id);
@@ -59,7 +72,10 @@ struct Model : Options {
 int main(int argument_count, char** arguments) {
   // Node 4 replaces node 3. Nodes 1 and 2 are symmetric.
   const auto make_replacement = [](ChangeProtocol protocol, int maximum_epoch = 2) {
-    return RaftRules{.maximum_epoch = maximum_epoch, .new_voters = 0b10111, .protocol = protocol};
+    return Options{
+        .raft = {.maximum_epoch = maximum_epoch, .new_voters = 0b10111, .protocol = protocol},
+        .old_disk_nodes = maximum_epoch == 2 ? kAllNodes : MakeBit(1),
+        .has_fixed_candidates = maximum_epoch == 3};
   };
   constexpr RaftRules kCompetingCampaigns = {
       .maximum_epoch = 2, .new_voters = 0b10111, .has_competing_campaigns = true};
@@ -72,7 +88,7 @@ int main(int argument_count, char** arguments) {
       .maximum_epoch = 2, .old_voters = kAllNodes, .new_voters = 0b11110};
   const std::vector<Variant<Options>> variants = {
       {"safe/replace_voter", kSafe, {kCompetingCampaigns, kAtAnyTime, 0b11011}},
-      {"safe/replace_voter_in_three_epochs", kSafe, {make_replacement(kJointChange, 3), kAtAnyTime, 0b00010}},
+      {"safe/replace_voter_in_three_epochs", kSafe, make_replacement(kJointChange, 3)},
       {"safe/replace_former_primary", kSafe, {kReplacePrimary}},
       {"safe/four_to_three_voters", kSafe, {kFourToThree, kNever}},
       {"safe/uncommitted_removal", kSafe, {kFourToThree, kBeforeCommitOfChange}},
@@ -80,15 +96,23 @@ int main(int argument_count, char** arguments) {
       {"safe/three_to_four_voters", kSafe, {kThreeToFour, kNewVotersHoldChange}},
       {"safe/five_to_four_voters", kSafe, {kFiveToFour, kRemovedVoterIsReplica}},
       {"safe/remove_former_primary", kSafe, {kFiveToFourWithoutPrimary, kRemovedVoterIsReplica}},
-      {"weakened/single_entry_replacement", "lost_commit", {make_replacement(kSingleEntry, 3), kAtAnyTime, 0b00010}},
-      {"weakened/single_entry_removal", "lost_commit", {{.new_voters = 0b0111, .protocol = kSingleEntry}, kBeforeCommitOfChange}},
-      {"weakened/final_entry_before_commit", "lost_commit", {make_replacement(kFinalEntryBeforeCommit)}},
-      {"weakened/election_ignores_old_voters", "lost_commit", {make_replacement(kElectionIgnoresOldVoters, 3), kAtAnyTime, 0b00010}},
-      {"weakened/election_ignores_new_voters", "lost_commit", {make_replacement(kElectionIgnoresNewVoters)}},
-      {"weakened/commit_ignores_old_voters", "lost_commit", {make_replacement(kCommitIgnoresOldVoters)}},
+      {"weakened/single_entry_replacement", "lost_commit", make_replacement(kSingleEntry, 3)},
+      {"weakened/single_entry_removal",
+       "lost_commit",
+       {{.new_voters = 0b0111, .protocol = kSingleEntry}, kBeforeCommitOfChange}},
+      {"weakened/final_entry_before_commit", "lost_commit",
+       make_replacement(kFinalEntryBeforeCommit)},
+      {"weakened/election_ignores_old_voters", "lost_commit",
+       make_replacement(kElectionIgnoresOldVoters, 3)},
+      {"weakened/election_ignores_new_voters", "lost_commit",
+       make_replacement(kElectionIgnoresNewVoters)},
+      {"weakened/commit_ignores_old_voters", "lost_commit",
+       make_replacement(kCommitIgnoresOldVoters)},
       {"weakened/old_disk_right_after_addition", "lost_commit", {kThreeToFour, kChangeCommitted}},
       {"weakened/old_disk_right_after_removal", "lost_commit", {kFiveToFour, kChangeCommitted}},
-      {"weakened/removed_voter_is_paused", "conflicting_commits", {kFiveToFourWithoutPrimary, kNewVotersHoldChange}},
+      {"weakened/removed_voter_is_paused",
+       "conflicting_commits",
+       {kFiveToFourWithoutPrimary, kNewVotersHoldChange}},
   };
   return RunCommand<Model>(argument_count, arguments, variants);
 }

@@ -59,12 +59,12 @@ def measure_fleet(directory, group_count, base_port):
     topology_path = directory / "fleet.toml"
     write_topology(topology_path, group_count, base_port)
 
-    def run_fleet(*arguments):
-        return run_tallydb("fleet", *arguments, "--topology", topology_path).stdout
+    def run_fleet(*arguments, check=True):
+        return run_tallydb("fleet", *arguments, "--topology", topology_path, check=check).stdout
 
     def sum_epochs():
         """Returns None unless every node serves."""
-        groups = json.loads(run_fleet("status", "--json")).values()
+        groups = json.loads(run_fleet("status", "--json", check=False)).values()
         if all(node["role"] in ("primary", "replica") for group in groups for node in group["nodes"]):
             return sum(max(node["epoch"] for node in group["nodes"]) for group in groups)
         return None

@@ -13,7 +13,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from operations.node_service import start_server
+from operations.node_service import start_server, stop_server
 from support.commands import run_tallydb
 from support.paths import TALLYDB_EXECUTABLE
 from support.replica_group import query_value
@@ -232,11 +232,11 @@ def test_fleet_starts_machine_by_machine(work_directory, base_port):
         merchants = {{ port = {base_port + 1}, machines = ["c", "a", "b"] }}
     """)
 
-    def run_fleet(*arguments):
-        return run_tallydb("fleet", *arguments, "--topology", topology_path).stdout
+    def run_fleet(*arguments, check=True):
+        return run_tallydb("fleet", *arguments, "--topology", topology_path, check=check).stdout
 
     def get_groups():
-        return json.loads(run_fleet("status", "--json")).values()
+        return json.loads(run_fleet("status", "--json", check=False)).values()
 
     def has_serving_count(count):
         return all(group["primary"] and count == sum(node["role"] in ("primary", "replica")
@@ -256,6 +256,7 @@ def test_fleet_starts_machine_by_machine(work_directory, base_port):
             shutil.rmtree(data_directory)
 
     run_fleet("init")
+    assert "2 of 2 groups failed" in get_error("fleet", "status", "--topology", topology_path)
     for machine in "abc":
         run_fleet("start", "--create", f"--machine={machine}")
     wait_until(lambda: has_serving_count(3), "three machines serve")
@@ -275,9 +276,20 @@ def test_fleet_starts_machine_by_machine(work_directory, base_port):
         run_fleet("start", "--create", f"--machine={machine}")
     wait_until(lambda: has_serving_count(3), "the erased machine serves")
 
-    assert run_fleet("status").count("3/3") == 2
+    wait_until(lambda: run_fleet("status").count("3/3") == 2, "the erased identities are replaced")
     password = (work_directory / "secrets/wallets.password").read_text().strip()
     options = {"host": "127.0.0.3", "user": "tallydb", "password": password}
     psycopg.connect(port=base_port, **options).close()
     with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
         psycopg.connect(port=base_port + 1, **options)
+
+    # A member that the topology does not list counts too.
+    extra_directory = work_directory / "extra"
+    run_tallydb("init", "--data-dir", extra_directory, "--port", base_port + 2, "--set=memory_budget_mb=64",
+                "--join", f"127.0.0.2:{base_port + 10}",
+                "--credentials", work_directory / "secrets/wallets.pem")
+    start_server(extra_directory)
+    run_tallydb("member", "add", "--data-dir", extra_directory)
+    wait_until(lambda: "4/4" in run_fleet("status", check=False), "four members serve")
+    stop_server(extra_directory)
+    wait_until(lambda: "3/4" in run_fleet("status", check=False), "three of four members serve")

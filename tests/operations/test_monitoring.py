@@ -2,8 +2,14 @@
 
 import re
 
+import psycopg
+import pytest
+
+from support.commands import run_tallydb
 from support.http_endpoints import fetch_metrics, fetch_page
 from support.paths import REPOSITORY_DIRECTORY
+from support.power_loss_disk import PowerLossDisk
+from support.replica_group import ReplicaGroup
 from support.waiting import wait_until
 
 
@@ -18,6 +24,55 @@ def test_health_endpoints_follow_the_role(group):
     replicas[2].kill()
 
     wait_until(lambda: fetch_page(primary, "/primary")[0] == 503, "the primary without a majority fails")
+    for node in (primary, replicas[0]):
+        wait_until(lambda: fetch_page(node, "/health")[0] == 503, f"{node} fails without a primary")
+        metrics = fetch_metrics(node)
+        assert metrics["tallydb_apply_lag_known"] == 0 and metrics["tallydb_apply_lag_seconds"] > 0
+    result = run_tallydb("status", "--dir", group.directory, check=False)
+    assert result.returncode == 1 and "no primary" in result.stderr and result.stdout.count("unknown") == 2
+
+
+def test_replica_with_hung_disk_reports_its_lag(work_directory):
+    disk = PowerLossDisk(work_directory / "node3")
+    group = ReplicaGroup(work_directory)
+    try:
+        group.start()
+        group.promote_node(group.nodes[0])
+        replica = group.nodes[3]
+        group.wait_for_replicas()
+        assert replica.get_pid() is not None
+        disk.add_rule("hang", ["write", "sync"], "*log/*")
+        with group.connect() as connection:
+            connection.execute("CREATE TABLE items (id int)")
+
+        wait_until(lambda: fetch_metrics(replica)["tallydb_apply_lag_seconds"] > 5, "the lag exceeds 5 s")
+
+        assert [fetch_page(replica, path)[0] for path in ("/health", "/replica")] == [503, 503]
+        disk.clear_rules()
+        wait_until(lambda: fetch_page(replica, "/replica")[0] == 200, "the replica has caught up")
+    finally:
+        disk.clear_rules()
+        group.close()
+        disk.close()
+
+
+def test_removed_node_refuses_reads(group):
+    def get_status_text():
+        return run_tallydb("status", "--dir", group.directory, check=False).stdout
+
+    wait_until(lambda: "tolerates one old disk" in get_status_text(), "four voters have caught up")
+    node = group.get_replicas()[0]
+    removal = ("member", "remove", "--data-dir", node.data_directory)
+    assert "--member: the value is empty" in run_tallydb(*removal, "--member", "", check=False).stderr
+    with group.connect() as connection:
+        connection.execute("CREATE TABLE items (id int)")
+    group.wait_for_replicas()
+    with node.connect() as connection:
+        run_tallydb(*removal)
+        wait_until(lambda: fetch_page(node, "/health") == (503, "unavailable\n"), "the node is unavailable")
+        with pytest.raises(psycopg.OperationalError):
+            connection.execute("SELECT * FROM items")
+    assert "tolerates no old disk: the number of voters, 3, is odd" in get_status_text()
 
 
 def test_metrics_count_commits_and_prepares(single_node_group):

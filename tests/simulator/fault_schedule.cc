@@ -39,8 +39,10 @@ FaultSchedule::FaultSchedule(World& world, std::deque<Machine>& machines, Durati
                                       &Self::CutRandomLinks,
                                       &Self::DegradeNetwork,
                                       &Self::StartSwitchover};
-  if (random_.DrawPercent(25)) {
-    injectors_.push_back(&Self::ChangeMembership);
+  if (random_.DrawPercent(35)) {
+    const uint64_t choice = random_.DrawBelow(3);
+    if (choice != 0) injectors_.push_back(&Self::ChangeMembership);
+    if (choice != 1) injectors_.push_back(&Self::RestoreOldDiskAroundChange);
   } else {
     candidates.insert(candidates.end(),
                       {&Self::RestoreOldDisk, &Self::RestoreOldDiskInMinimalQuorum,
@@ -214,38 +216,17 @@ void FaultSchedule::StartSwitchover() {
                                       MakeCountingCallback(Counter::kSwitchovers));
 }
 
-void FaultSchedule::ChangeMembership() {
-  Machine* primary = FindPrimary(machines_);
-  if (primary == nullptr) return;
-  Member member = machines_[random_.DrawBelow(machines_.size())].GetMember();
-  const uint64_t choice = random_.DrawBelow(5);
-  world_.TraceEvent("{} changes member {}: choice={}", primary->GetName(), member.peer_address,
-                    choice);
-  StatusCallback callback = MakeCountingCallback(Counter::kMembershipChanges);
-  if (choice == 0) {
-    primary->GetNode()->RemoveMember(member.id, election_timeout_, std::move(callback));
-  } else {
-    member.role = choice == 1 ? MemberRole::kNonVoter : MemberRole::kVoter;
-    primary->GetNode()->SetMember(member, election_timeout_, std::move(callback));
-  }
-}
-
 // Alternately copies a disk and puts the copy back.
 void FaultSchedule::RestoreOldDisk() {
   if (CountVoters() % 2 == 1 || !CanLoseDisk()) return;
   if (!disk_copy_ || disk_copy_->node_id != disk_copy_->machine->GetMember().id) {
     Machine& machine = DrawMachine();
-    world_.TraceEvent("the disk of {} is copied", machine.GetName());
-    disk_copy_ = {&machine, machine.GetMember().id, machine.GetDisk().Clone(random_.DrawInteger())};
+    disk_copy_ = {&machine, machine.GetMember().id, machine.CopyDisk()};
     return;
   }
   recovering_machine_ = disk_copy_->machine;
-  world_.TraceEvent("{} gets its old disk", recovering_machine_->GetName());
-  recovering_machine_->Crash(CrashKind::kKill, DrawFaultDuration());
-  recovering_machine_->ReplaceDisk(std::move(disk_copy_->disk));
-  world_.monitor.ForgetVotes(disk_copy_->node_id);
+  recovering_machine_->RestoreOldDisk(std::move(disk_copy_->disk), DrawFaultDuration());
   disk_copy_.reset();
-  world_.coverage.AddCount(Counter::kOldDisks);
   // Without an election at this moment, the primary would simply refill the disk.
   if (random_.DrawPercent(50)) CrashAllMachines();
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "machine.h"
+#include "membership_faults.h"
 #include "world.h"
 
 namespace tallydb {
@@ -57,7 +58,8 @@ class FaultSchedule {
   void CutRandomLinks();
   void DegradeNetwork();
   void StartSwitchover();
-  void ChangeMembership();
+  void ChangeMembership() { membership_faults_.ChangeMembership(); }
+  void RestoreOldDiskAroundChange() { membership_faults_.RestoreOldDiskAroundChange(); }
   void RestoreOldDisk();
   void RestoreOldDiskInMinimalQuorum();
   void EraseDisk();
@@ -79,6 +81,7 @@ class FaultSchedule {
   SeededRandom& random_;
   std::deque<Machine>& machines_;
   const Duration election_timeout_;
+  MembershipFaults membership_faults_{world_, machines_, election_timeout_};
   std::vector<Injector> injectors_;
   uint64_t network_fault_count_ = 0;
   std::optional<DiskCopy> disk_copy_;

@@ -146,6 +146,19 @@ void Machine::Crash(CrashKind kind, Duration downtime) {
   StartAfter(downtime);
 }
 
+std::unique_ptr<SimulatedFileSystem> Machine::CopyDisk() {
+  world_.TraceEvent("the disk of {} is copied", GetName());
+  return disk_->Clone(world_.random.DrawInteger());
+}
+
+void Machine::RestoreOldDisk(std::unique_ptr<SimulatedFileSystem> copy, Duration downtime) {
+  world_.TraceEvent("{} gets its old disk", GetName());
+  Crash(CrashKind::kKill, downtime);
+  ReplaceDisk(std::move(copy));
+  world_.monitor.ForgetVotes(node_id_);
+  world_.coverage.AddCount(Counter::kOldDisks);
+}
+
 void Machine::ShutDown(Duration downtime) {
   if (!IsRunning()) return;
   const Status status = process_->node->Shutdown();

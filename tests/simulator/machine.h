@@ -40,6 +40,9 @@ class Machine {
 
   void StartAfter(Duration delay);
   void Crash(CrashKind kind, Duration downtime);
+  std::unique_ptr<SimulatedFileSystem> CopyDisk();
+  // Kills the process, and restarts it on `copy`.
+  void RestoreOldDisk(std::unique_ptr<SimulatedFileSystem> copy, Duration downtime);
   // Stops the node cleanly, if the disk permits.
   void ShutDown(Duration downtime);
   // Crashes at the disk operation after `operation_count` more, which can be one of a recovery.

@@ -82,7 +82,7 @@ class Simulation {
     SeededRandom& random = world_.random;
     constexpr size_t kVoterCounts[] = {1, 2, 3, 3, 4, 4, 4, 4, 4, 4, 4, 5};
     const size_t voter_count = kVoterCounts[random.DrawBelow(std::size(kVoterCounts))];
-    const size_t machine_count = voter_count + (random.DrawPercent(15) ? 1 : 0);
+    const size_t machine_count = voter_count + (random.DrawPercent(35) ? 1 : 0);
     world_.client_interval = random.DrawDuration(2ms, 25ms);
     CommitOptions options = DrawOptions(random);
     world_.uses_read_lease = options.read_lease;

@@ -17,6 +17,7 @@ Status MakeUnavailableError() {
 void Publisher::Start() {
   const std::lock_guard lock(mutex_);
   is_started_ = true;
+  is_member_ = true;
 }
 
 void Publisher::Stop() {
@@ -37,6 +38,12 @@ void Publisher::SetConsensusState(Epoch epoch, bool is_elected) {
   UpdateRole();
 }
 
+void Publisher::SetMember(bool is_member) {
+  const std::lock_guard lock(mutex_);
+  is_member_ = is_member;
+  UpdateRole();
+}
+
 void Publisher::PublishView(std::shared_ptr<const ReadView> view, Epoch applied_epoch) {
   const std::lock_guard lock(mutex_);
   if (!is_started_) return;
@@ -51,7 +58,7 @@ void Publisher::PublishView(std::shared_ptr<const ReadView> view, Epoch applied_
 
 void Publisher::UpdateRole() {
   const bool is_primary = view_ && is_elected_ && applied_epoch_ == state_.epoch;
-  const NodeRole other_role = view_ ? NodeRole::kReplica : NodeRole::kUnavailable;
+  const NodeRole other_role = view_ && is_member_ ? NodeRole::kReplica : NodeRole::kUnavailable;
   state_.role = is_primary ? NodeRole::kPrimary : other_role;
   const Epoch primary_epoch = is_primary ? state_.epoch : Epoch{};
   if (primary_epoch_ != primary_epoch) primary_epoch_ = primary_epoch;
@@ -131,7 +138,7 @@ void Publisher::SetListener(CommitListener* listener) {
 
 std::shared_ptr<const ReadView> Publisher::GetReadView() const {
   const std::lock_guard lock(mutex_);
-  return view_;
+  return is_member_ ? view_ : nullptr;
 }
 
 bool Publisher::HasLease(Epoch epoch) const {

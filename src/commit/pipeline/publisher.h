@@ -31,6 +31,8 @@ class Publisher {
   void Stop();
 
   void SetConsensusState(Epoch epoch, bool is_elected);
+  // A node that is not a member is kUnavailable. Start makes it a member.
+  void SetMember(bool is_member);
   void SetLeaseExpiry(MonotonicTime expiry) { lease_expiry_ = expiry; }
   // `applied_epoch` is the epoch of the entry at view->applied_index.
   void PublishView(std::shared_ptr<const ReadView> view, Epoch applied_epoch);
@@ -83,6 +85,7 @@ class Publisher {
   mutable AdaptiveMutex mutex_;
   bool is_started_ = false;
   bool is_elected_ = false;
+  bool is_member_ = true;
   Epoch applied_epoch_{};
   State state_;
   std::shared_ptr<const ReadView> view_;

@@ -7,8 +7,6 @@ namespace {
 
 // Requests have timeouts, so their conditions are evaluated at least this often.
 constexpr Duration kRequestPollInterval = std::chrono::milliseconds(20);
-constexpr Duration kLagResolution = std::chrono::milliseconds(5);
-
 }  // namespace
 
 ReplicationDriver::ReplicationDriver(NodeContext& context, Dependencies dependencies)
@@ -93,7 +91,7 @@ void ReplicationDriver::ProcessOutput(MonotonicTime now, Completions& completion
   // entry of another primary.
   UpdateRole(completions);
   ExecuteOutput(std::move(output));
-  UpdateCommitIndex(now);
+  UpdateCommitIndex();
   UpdateThrottle(now);
   while (!confirmations_.empty() && confirmations_.front().round <= raft_->GetConfirmedRound()) {
     completions.emplace_back(std::move(confirmations_.front().callback), MakeOkStatus());
@@ -129,6 +127,13 @@ void ReplicationDriver::UpdateRole(Completions& completions) {
       spdlog::info("elected as the primary of epoch {} at log index {}", epoch_, first_index);
       context_.sequencer.StartEpoch({epoch_, first_index}, dependencies_.wake_preparer);
     }
+    ScheduleNotifications();
+  }
+  if (raft_->IsMember() != is_member_) {
+    is_member_ = !is_member_;
+    spdlog::info(is_member_ ? "this node is a member of the group"
+                            : "this node is not a member of the group, and refuses reads");
+    context_.publisher.SetMember(is_member_);
     ScheduleNotifications();
   }
   // The lease of an only voter has no deadline, and so depends on no clock.
@@ -179,37 +184,35 @@ void ReplicationDriver::ExecuteOutput(RaftOutput output) {
   if (output.seed_source_address) dependencies_.request_seed(*output.seed_source_address);
 }
 
-void ReplicationDriver::UpdateCommitIndex(MonotonicTime now) {
+void ReplicationDriver::UpdateCommitIndex() {
   if (raft_->GetCommitIndex() == commit_index_ && raft_->GetCatchUpIndex() == catch_up_index_) {
     return;
   }
   commit_index_ = raft_->GetCommitIndex();
   catch_up_index_ = raft_->GetCatchUpIndex();
   dependencies_.applier.AdvanceCommitIndex(commit_index_, catch_up_index_, is_elected_);
-  if (unapplied_commit_times_.empty() ||
-      now - unapplied_commit_times_.back().time >= kLagResolution) {
-    unapplied_commit_times_.push_back({commit_index_, now});
+}
+
+void ReplicationDriver::UpdateLag(MonotonicTime now) {
+  if (is_elected_) {
+    lag_tracker_.AddCommit(commit_index_, now);
+  } else if (const std::optional<CommitObservation> observation = raft_->GetCommitObservation()) {
+    lag_tracker_.AddObservation(observation->commit_index, observation->time);
   }
+  lag_tracker_.SetAppliedIndex(is_elected_ ? raft_->GetMajorityApplyProgress().applied_index
+                                           : dependencies_.applier.GetAppliedIndex());
 }
 
 void ReplicationDriver::UpdateThrottle(MonotonicTime now) {
-  const LogIndex applied_index = is_elected_ ? raft_->GetMajorityApplyProgress().applied_index
-                                             : dependencies_.applier.GetAppliedIndex();
-  while (!unapplied_commit_times_.empty() &&
-         unapplied_commit_times_.front().index <= applied_index) {
-    unapplied_commit_times_.pop_front();
-  }
+  UpdateLag(now);
   Publisher& publisher = context_.publisher;
-  const bool is_lagging = is_elected_ && GetApplyLag(now) > context_.options.maximum_apply_lag;
+  const bool is_lagging =
+      is_elected_ && lag_tracker_.GetLag(now) > context_.options.maximum_apply_lag;
   const bool is_overloaded = is_elected_ && dependencies_.engine.IsOverloaded();
   if (publisher.SetThrottleReason(ThrottleReason::kApplyLag, is_lagging)) ScheduleNotifications();
   if (publisher.SetThrottleReason(ThrottleReason::kEngineOverload, is_overloaded)) {
     ScheduleNotifications();
   }
-}
-
-Duration ReplicationDriver::GetApplyLag(MonotonicTime now) const {
-  return unapplied_commit_times_.empty() ? Duration() : now - unapplied_commit_times_.front().time;
 }
 
 // Executors cannot cancel a timer, so a later deadline leaves the earlier timer in place.
@@ -260,7 +263,14 @@ void ReplicationDriver::FillStatus(CommitNodeStatus& status) {
     status.membership = raft.GetMembership();
     status.replicas = raft.GetReplicaStatuses();
     status.commit_index = raft.GetCommitIndex();
-    status.apply_lag = GetApplyLag(now);
+    status.is_member = raft.IsMember();
+    status.old_disk_tolerance = raft.CheckOldDiskTolerance();
+    const std::optional<CommitObservation> observation = raft.GetCommitObservation();
+    const Duration observation_age = now - (observation ? observation->time : start_time_);
+    status.is_apply_lag_known =
+        is_elected_ || (observation && observation_age < context_.options.election_timeout);
+    status.apply_lag = lag_tracker_.GetLag(now);
+    if (!status.is_apply_lag_known) status.apply_lag = std::max(status.apply_lag, observation_age);
   });
 }
 

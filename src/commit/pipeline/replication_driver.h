@@ -11,6 +11,7 @@
 
 #include "commit/node_context.h"
 #include "commit/pipeline/applier.h"
+#include "commit/pipeline/lag_tracker.h"
 #include "commit/pipeline/log_writer.h"
 #include "commit/stoppable_executor.h"
 #include "replication/raft/raft.h"
@@ -66,10 +67,6 @@ class ReplicationDriver {
     uint64_t round;
     StatusCallback callback;
   };
-  struct CommitTime {
-    LogIndex index;
-    MonotonicTime time;
-  };
   using Completions = std::vector<std::pair<StatusCallback, Status>>;
 
   void ProcessOutput(MonotonicTime now, Completions& completions);
@@ -77,9 +74,9 @@ class ReplicationDriver {
   void UpdateRole(Completions& completions);
   void FailConfirmations(Completions& completions);
   void ExecuteOutput(RaftOutput output);
-  void UpdateCommitIndex(MonotonicTime now);
+  void UpdateCommitIndex();
   void UpdateThrottle(MonotonicTime now);
-  Duration GetApplyLag(MonotonicTime now) const;
+  void UpdateLag(MonotonicTime now);
   void ScheduleTimer(MonotonicTime now);
   void HandleTimer(MonotonicTime deadline);
   void CheckDiskTimeout(MonotonicTime now);
@@ -93,6 +90,7 @@ class ReplicationDriver {
   // The state of Raft after the previous input.
   Epoch epoch_{};
   bool is_elected_ = false;
+  bool is_member_ = true;
   bool has_lost_entries_ = false;
   Epoch followed_epoch_{};  // The last epoch whose primary was logged.
   LogIndex commit_index_{};
@@ -100,7 +98,8 @@ class ReplicationDriver {
 
   bool is_disk_hung_ = false;
   MonotonicTime timer_deadline_ = kNoDeadline;
-  std::deque<CommitTime> unapplied_commit_times_;
+  const MonotonicTime start_time_ = context_.GetTime();
+  LagTracker lag_tracker_{start_time_};
   std::deque<Confirmation> confirmations_;
   std::vector<Request> requests_;
   StoppableExecutor timer_executor_;

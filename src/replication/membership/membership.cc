@@ -18,6 +18,15 @@ size_t Membership::GetVoterCount() const {
   return std::ranges::count_if(members, &Member::IsVoter);
 }
 
+std::vector<NodeId> Membership::ListVoterIds() const {
+  std::vector<NodeId> ids;
+  for (const Member& member : members) {
+    if (member.IsVoter()) ids.push_back(member.id);
+  }
+  std::ranges::sort(ids);
+  return ids;
+}
+
 std::string_view GetMemberRoleName(MemberRole role) {
   switch (role) {
     case MemberRole::kVoter:
@@ -26,6 +35,8 @@ std::string_view GetMemberRoleName(MemberRole role) {
       return "non-voter";
     case MemberRole::kJoiningVoter:
       return "joining";
+    case MemberRole::kLeavingVoter:
+      return "leaving";
   }
   return "unknown";
 }

@@ -17,6 +17,7 @@ enum class MemberRole : uint8_t {
   kVoter = 1,
   kNonVoter = 2,
   kJoiningVoter = 3,  // A non-voter that the primary makes a voter once it has caught up.
+  kLeavingVoter = 4,  // A former voter of a joint membership that the final one omits.
 };
 
 struct Member {
@@ -24,6 +25,7 @@ struct Member {
   std::string peer_address;  // "host:port", as other nodes reach it.
   std::string sql_address;   // "host:port", as clients reach it.
   MemberRole role = MemberRole::kVoter;
+  NodeId predecessor_id{};  // kJoiningVoter: the voter that it replaces, or zero.
 
   bool IsVoter() const { return role == MemberRole::kVoter; }
   bool operator==(const Member&) const = default;
@@ -35,11 +37,16 @@ struct Membership {
   // may be used only once a membership with it is committed.
   GroupFormat group_format = kLatestGroupFormat;
 
+  // A change of the voters takes two entries. The first is a joint membership: it lists the voters
+  // before the change here, and every decision needs a majority of these too (quorum.h).
+  std::vector<NodeId> former_voter_ids;
+
+  bool IsJoint() const { return !former_voter_ids.empty(); }
   // Returns nullptr if `id` is not a member.
   const Member* FindMember(NodeId id) const;
   bool IsVoter(NodeId id) const;
   size_t GetVoterCount() const;
-  size_t GetMajorityCount() const { return GetVoterCount() / 2 + 1; }
+  std::vector<NodeId> ListVoterIds() const;  // Ascending.
 
   bool operator==(const Membership&) const = default;
 };
@@ -54,7 +61,7 @@ struct MembershipRecord {
 std::string EncodeMembership(const Membership& membership);
 Result<Membership> DecodeMembership(std::string_view bytes);
 
-// Returns "voter", "non-voter" or "joining".
+// Returns "voter", "non-voter", "joining" or "leaving".
 std::string_view GetMemberRoleName(MemberRole role);
 
 }  // namespace tallydb

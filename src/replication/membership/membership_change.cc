@@ -16,33 +16,85 @@ void EraseMember(Membership& membership, NodeId id) {
   std::erase_if(membership.members, [id](const Member& member) { return member.id == id; });
 }
 
-// The replacement of a voter passes through one voter more or one fewer. Of the two, this order
-// takes the one that needs no more responding nodes than before.
-bool MustRemoveBeforePromotion(const Membership& membership) {
-  return membership.GetVoterCount() % 2 == 1;
+Membership MakeFinalMembership(Membership membership) {
+  membership.former_voter_ids.clear();
+  std::erase_if(membership.members,
+                [](const Member& member) { return member.role == MemberRole::kLeavingVoter; });
+  return membership;
 }
 
 bool IsReadyForPromotion(const RaftContext& context, const ReplicaProgress& replica,
                          LogIndex recent_commit_index) {
-  const Membership& membership = context.log.GetMembership();
-  const bool replaces_voter = std::ranges::any_of(membership.members, [&](const Member& member) {
-    return member.IsVoter() && member.peer_address == replica.member.peer_address;
-  });
-  return replica.member.role == MemberRole::kJoiningVoter &&
-         !(replaces_voter && MustRemoveBeforePromotion(membership)) &&
-         replica.catch_up_index != LogIndex{} &&
-         replica.durable_position.index >= std::max(recent_commit_index, replica.catch_up_index) &&
+  return replica.member.role == MemberRole::kJoiningVoter && replica.HasCaughtUp() &&
+         replica.durable_position.index >= recent_commit_index &&
          context.now < replica.last_response_time + 2 * context.GetHeartbeatInterval();
+}
+
+// The send time of the last request that `replica` answered. A response can arrive long after its
+// sender was erased.
+MonotonicTime GetLastRunningTime(const RaftContext& context, const ReplicaProgress& replica) {
+  return replica.boot_nonce == 0 ? MonotonicTime::min()
+                                 : replica.lease_expiry - context.GetLeaseDuration();
 }
 
 // True if `successor` was running at the address of `replica` long after `replica` last responded.
 bool IsReplacedBy(const RaftContext& context, const ReplicaProgress& replica,
                   const Member& successor, MonotonicTime successor_running_time) {
-  const bool keeps_voter_count = !replica.member.IsVoter() || successor.IsVoter() ||
-                                 (successor.role == MemberRole::kJoiningVoter &&
-                                  MustRemoveBeforePromotion(context.log.GetMembership()));
-  return successor.peer_address == replica.member.peer_address && keeps_voter_count &&
+  return successor.id != replica.member.id &&
+         successor.peer_address == replica.member.peer_address &&
          successor_running_time > replica.last_response_time + context.options.election_timeout;
+}
+
+// Makes `successor` a voter in place of its predecessor, or of the voter that had its address.
+// Returns nullopt while that voter can still be the one that runs there.
+std::optional<Membership> MakePromotion(const RaftContext& context,
+                                        std::span<const ReplicaProgress> replicas,
+                                        const ReplicaProgress& successor) {
+  Membership membership = context.log.GetMembership();
+  NodeId predecessor_id = successor.member.predecessor_id;
+  if (!membership.IsVoter(predecessor_id)) {
+    const auto voter = std::ranges::find_if(membership.members, [&](const Member& member) {
+      return member.IsVoter() && member.peer_address == successor.member.peer_address;
+    });
+    if (voter != membership.members.end()) {
+      predecessor_id = voter->id;
+      const bool is_replaced = std::ranges::any_of(replicas, [&](const ReplicaProgress& replica) {
+        return replica.member.id == predecessor_id &&
+               IsReplacedBy(context, replica, successor.member,
+                            GetLastRunningTime(context, successor));
+      });
+      if (!is_replaced) return std::nullopt;
+    }
+  }
+  EraseMember(membership, predecessor_id);
+  Member& member = *std::ranges::find(membership.members, successor.member.id, &Member::id);
+  member.role = MemberRole::kVoter;
+  member.predecessor_id = NodeId{};
+  return membership;
+}
+
+// True if another member runs at the address of `replica`, and votes if `replica` does.
+bool IsObsolete(const RaftContext& context, std::span<const ReplicaProgress> replicas,
+                const ReplicaProgress& replica) {
+  const auto is_successor = [&](const Member& member, MonotonicTime running_time) {
+    return (!replica.member.IsVoter() || member.IsVoter()) &&
+           IsReplacedBy(context, replica, member, running_time);
+  };
+  return is_successor(*context.log.GetMembership().FindMember(context.GetSelfId()), context.now) ||
+         std::ranges::any_of(replicas, [&](const ReplicaProgress& other) {
+           return is_successor(other.member, GetLastRunningTime(context, other));
+         });
+}
+
+Status CheckPredecessor(const Membership& membership, const Member& member, NodeId primary_id) {
+  if (member.predecessor_id == primary_id) return MakePrimaryChangeError(primary_id);
+  if (!membership.IsVoter(member.predecessor_id)) {
+    return MakeError(StatusCode::kUndefinedObject, "node {} is not a voter", member.predecessor_id);
+  }
+  if (member.role == MemberRole::kJoiningVoter) return MakeOkStatus();
+  return MakeError(StatusCode::kInvalidParameterValue,
+                   "node {} cannot replace node {} in the role {}", member.id,
+                   member.predecessor_id, GetMemberRoleName(member.role));
 }
 
 }  // namespace
@@ -57,6 +109,9 @@ Result<Membership> MakeMembershipWith(Membership membership, Member member, Node
     member.role = membership.IsVoter(member.id) ? MemberRole::kVoter : MemberRole::kJoiningVoter;
   } else if (member.id == primary_id) {
     return MakePrimaryChangeError(primary_id);
+  }
+  if (member.predecessor_id != NodeId{}) {
+    RETURN_IF_ERROR(CheckPredecessor(membership, member, primary_id));
   }
   const auto existing = std::ranges::find(membership.members, member.id, &Member::id);
   if (existing != membership.members.end()) {
@@ -90,30 +145,38 @@ Result<Membership> MakeMembershipWithout(Membership membership, NodeId id, NodeI
 std::optional<Membership> FindAutomaticMembershipChange(const RaftContext& context,
                                                         std::span<const ReplicaProgress> replicas,
                                                         LogIndex recent_commit_index) {
+  const Membership& current = context.log.GetMembership();
+  if (current.IsJoint()) return MakeFinalMembership(current);
   for (const ReplicaProgress& replica : replicas) {
-    if (IsReadyForPromotion(context, replica, recent_commit_index)) {
-      Membership membership = context.log.GetMembership();
-      std::ranges::find(membership.members, replica.member.id, &Member::id)->role =
-          MemberRole::kVoter;
-      return membership;
+    if (IsReadyForPromotion(context, replica, recent_commit_index) &&
+        RequireJointFormat(current).IsOk()) {
+      if (auto membership = MakePromotion(context, replicas, replica)) return membership;
     }
   }
-  const Member& primary = *context.log.GetMembership().FindMember(context.GetSelfId());
   for (const ReplicaProgress& replica : replicas) {
-    const auto is_successor = [&](const ReplicaProgress& other) {
-      // The send time of the last request that it answered. A response can arrive long after its
-      // sender was erased.
-      return other.boot_nonce != 0 && IsReplacedBy(context, replica, other.member,
-                                                   other.lease_expiry - context.GetLeaseDuration());
-    };
-    if (IsReplacedBy(context, replica, primary, context.now) ||
-        std::ranges::any_of(replicas, is_successor)) {
-      Membership membership = context.log.GetMembership();
-      EraseMember(membership, replica.member.id);
-      return membership;
-    }
+    if (!IsObsolete(context, replicas, replica)) continue;
+    Membership membership = current;
+    EraseMember(membership, replica.member.id);
+    return membership;
   }
   return std::nullopt;
+}
+
+Result<Membership> MakeNextMembership(const Membership& current, Membership target) {
+  if (current.ListVoterIds() == target.ListVoterIds()) return target;
+  RETURN_IF_ERROR(RequireJointFormat(current));
+  target.former_voter_ids = current.ListVoterIds();
+  for (const Member& member : current.members) {
+    if (member.IsVoter() && target.FindMember(member.id) == nullptr) {
+      target.members.emplace_back(member).role = MemberRole::kLeavingVoter;
+    }
+  }
+  return target;
+}
+
+Status RequireJointFormat(const Membership& membership) {
+  return RequireGroupFormat(membership.group_format, GroupFormat::kVersion2,
+                            "a change of the voters");
 }
 
 }  // namespace tallydb

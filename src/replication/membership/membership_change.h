@@ -1,6 +1,6 @@
 #pragma once
 
-// Computes the next membership. Each result differs from its input by at most one voter.
+// Computes membership changes. The first three functions return a target, which is never joint.
 
 #include <optional>
 #include <span>
@@ -16,10 +16,17 @@ Result<Membership> MakeMembershipWith(Membership membership, Member member, Node
 
 Result<Membership> MakeMembershipWithout(Membership membership, NodeId id, NodeId primary_id);
 
-// Promotes a joining member that holds `recent_commit_index`, or else removes a member whose peer
-// address now belongs to another one.
+// Ends a joint membership; or else promotes a joining member that holds `recent_commit_index` and
+// removes its predecessor; or else removes a member whose peer address now belongs to another one.
 std::optional<Membership> FindAutomaticMembershipChange(const RaftContext& context,
                                                         std::span<const ReplicaProgress> replicas,
                                                         LogIndex recent_commit_index);
+
+// Returns the content of the entry that follows `current` on the way to `target`: a joint
+// membership if their voters differ.
+Result<Membership> MakeNextMembership(const Membership& current, Membership target);
+
+// Release 0.1.0 would misread a joint membership.
+Status RequireJointFormat(const Membership& membership);
 
 }  // namespace tallydb

@@ -7,7 +7,37 @@ namespace tallydb {
 namespace {
 
 using namespace std::chrono_literals;
-using MembershipChangeTest = RaftTestGroup;
+
+class MembershipChangeTest : public RaftTestGroup {
+ protected:
+  // Starts node 4 as a non-voter, and requests that it replaces node 3.
+  void StartReplacement() {
+    StartEmptyNode(4, MemberRole::kNonVoter);
+    ASSERT_TRUE(WaitUntilConverged());
+    ASSERT_TRUE(
+        GetRaft(0).SetMember({GetId(4), GetAddress(4), "", MemberRole::kVoter, GetId(3)}).IsOk());
+    GetNode(0).ExecuteOutput();
+    ASSERT_TRUE(scheduler_.RunUntil(
+        [&] {
+          return GetRaft(0).GetCommittedMembership().FindMember(GetId(4))->role ==
+                 MemberRole::kJoiningVoter;
+        },
+        kTimeout));
+  }
+
+  void RequestRemoval(size_t index) {
+    ASSERT_TRUE(GetRaft(0).RemoveMember(GetId(index)).IsOk());
+    GetNode(0).ExecuteOutput();
+  }
+
+  bool WaitForOldDiskTolerance() {
+    return scheduler_.RunUntil([&] { return GetRaft(0).CheckOldDiskTolerance().IsOk(); }, kTimeout);
+  }
+
+  bool ElectsPrimary() {
+    return scheduler_.RunUntil([&] { return FindPrimary().has_value(); }, kTimeout);
+  }
+};
 
 TEST_F(MembershipChangeTest, NewNodeVotesOnlyAfterCatchingUp) {
   StartGroup(3);
@@ -19,18 +49,115 @@ TEST_F(MembershipChangeTest, NewNodeVotesOnlyAfterCatchingUp) {
   EXPECT_TRUE(GetRaft(0).GetCommittedMembership().IsVoter(GetId(3)));
 }
 
-TEST_F(MembershipChangeTest, ErasedNodeReplacesItsOldIdentityWithoutFewerVoters) {
+TEST_F(MembershipChangeTest, ErasedNodeReplacesItsOldIdentityInOneChange) {
   StartGroup(4);
   const NodeId old_id = GetId(3);
   StartEmptyNode(3);
   EXPECT_TRUE(scheduler_.RunUntil(
       [&] {
         const Membership& membership = GetRaft(0).GetCommittedMembership();
-        EXPECT_GE(membership.GetVoterCount(), 4);
+        EXPECT_EQ(membership.GetVoterCount(), 4);
         return membership.FindMember(old_id) == nullptr;
       },
       kTimeout));
   EXPECT_TRUE(GetRaft(0).GetCommittedMembership().IsVoter(GetId(3)));
+}
+
+TEST_F(MembershipChangeTest, ReplacementNeedsMajorityOfFormerVoters) {
+  StartGroup(4);
+  StartReplacement();
+  StopNodes({2, 3});
+  ASSERT_TRUE(scheduler_.RunUntil([&] { return GetRaft(0).GetMembership().IsJoint(); }, kTimeout));
+  const uint64_t round = GetRaft(0).RequestConfirmation();
+  scheduler_.RunFor(300ms);
+  EXPECT_LT(GetRaft(0).GetConfirmedRound(), round);
+  EXPECT_FALSE(CommitEntry(0, "entry"));
+  EXPECT_FALSE(ElectsPrimary());
+
+  RestartNode(2);
+  scheduler_.RunFor(kTimeout);
+  const Membership& membership = GetRaft(WaitForPrimary()).GetCommittedMembership();
+  EXPECT_EQ(membership.ListVoterIds(), (std::vector{GetId(0), GetId(1), GetId(2), GetId(4)}));
+  EXPECT_EQ(membership.members.size(), 4);
+}
+
+TEST_F(MembershipChangeTest, UncommittedRemovalOfOldReleaseNeedsMajorityOfFormerVoters) {
+  StartGroup(4);
+  Membership membership = GetRaft(0).GetMembership();
+  membership.members.pop_back();
+  const LogPosition position{GetRaft(0).GetEpoch(), GetRaft(0).GetLastPosition().index + 1};
+  StopNodes({0, 2, 3});
+  machines_[0].disk.entries.push_back(
+      LogEntry::Create(position, EntryType::kMembership, {}, EncodeMembership(membership)));
+  RestartNode(0);
+  EXPECT_FALSE(ElectsPrimary());
+  RestartNode(3);
+  EXPECT_TRUE(ElectsPrimary());
+}
+
+TEST_F(MembershipChangeTest, VotersChangeOnlyAfterUpgradeIsFinalized) {
+  StartGroup(4, GroupFormat::kVersion1);
+  EXPECT_EQ(GetRaft(0).RemoveMember(GetId(3)).GetCode(), StatusCode::kObjectNotInPrerequisiteState);
+  StartEmptyNode(3);
+  scheduler_.RunFor(kTimeout);
+  EXPECT_EQ(GetRaft(0).GetMembership().FindMember(GetId(3))->role, MemberRole::kJoiningVoter);
+  EXPECT_EQ(GetRaft(0).SetMember(machines_[3].options.self).GetCode(),
+            StatusCode::kObjectNotInPrerequisiteState);
+  ASSERT_TRUE(GetRaft(0).FinalizeUpgrade().IsOk());
+  scheduler_.RunFor(1s);
+  EXPECT_TRUE(GetRaft(0).GetCommittedMembership().IsVoter(GetId(3)));
+}
+
+TEST_F(MembershipChangeTest, ToleratesOldDiskOnceEveryVoterHoldsTheRemovalOfTheFifth) {
+  StartGroup(5);
+  EXPECT_FALSE(WaitForOldDiskTolerance());
+  StopNodes({3, 4});
+  RequestRemoval(4);
+  EXPECT_FALSE(WaitForOldDiskTolerance());
+  EXPECT_EQ(GetRaft(0).GetCommittedMembership().members.size(), 4);
+  RestartNode(3);
+  EXPECT_TRUE(WaitForOldDiskTolerance());
+}
+
+TEST_F(MembershipChangeTest, ToleratesSecondOldDiskOnceOtherVotersHaveConfirmedTheEpoch) {
+  StartGroup(4);
+  ASSERT_TRUE(WaitForOldDiskTolerance());
+  network_.IsolateAddress(GetAddress(3));
+  RestartNode(1);
+  ASSERT_TRUE(
+      scheduler_.RunUntil([&] { return GetRaft(1).GetCatchUpIndex().has_value(); }, kTimeout));
+  EXPECT_FALSE(WaitForOldDiskTolerance());
+  network_.HealLinks();
+  EXPECT_TRUE(WaitForOldDiskTolerance());
+}
+
+TEST_F(MembershipChangeTest, AcknowledgementCountsOnlyAfterLostEntriesFlagIsDurablyCleared) {
+  StartGroup(4);
+  StopNodes({2, 3});
+  machines_[2].disk.state.has_lost_entries = true;
+  RestartNode(2);
+  GetNode(2).GetProcess().StallExecutor(RaftTestNode::kStateExecutorName, 1500ms);
+  EXPECT_FALSE(CommitEntry(0, "first"));
+  EXPECT_TRUE(HasPayload(2, "first"));
+  EXPECT_TRUE(CommitEntry(0, "second"));
+}
+
+TEST_F(MembershipChangeTest, NonVoterLearnsOfRemovalThatItMissed) {
+  StartGroup(2);
+  StartEmptyNode(2, MemberRole::kNonVoter);
+  scheduler_.RunFor(1s);
+  network_.IsolateAddress(GetAddress(2));
+  RequestRemoval(2);
+  scheduler_.RunFor(1s);
+  EXPECT_TRUE(GetRaft(2).IsMember());
+  network_.HealLinks();
+  scheduler_.RunFor(2s);
+  RestartNode(2);
+  EXPECT_FALSE(GetRaft(2).IsMember());
+
+  ASSERT_TRUE(GetRaft(0).SetMember(machines_[2].options.self).IsOk());
+  scheduler_.RunFor(1s);
+  EXPECT_TRUE(GetRaft(2).IsMember());
 }
 
 TEST_F(MembershipChangeTest, TwoOfThreeVotersRemainMajorityDuringReplacement) {
@@ -91,7 +218,7 @@ TEST_F(MembershipChangeTest, ChangesOneMemberAtATime) {
   ASSERT_TRUE(GetRaft(0).RemoveMember(GetId(3)).IsOk());
   GetNode(0).ExecuteOutput();
   EXPECT_EQ(GetRaft(0).RemoveMember(GetId(2)).GetCode(), StatusCode::kObjectInUse);
-  scheduler_.RunFor(10ms);
+  scheduler_.RunFor(200ms);
   EXPECT_TRUE(GetRaft(0).RemoveMember(GetId(2)).IsOk());
 }
 

@@ -93,11 +93,20 @@ Status Raft::HandleJoinRequest(const wire::Message& message) {
   ASSIGN_OR_RETURN(Member member, DecodeMember(message.join_request().member()));
   if (GetMembership().FindMember(member.id) != nullptr) return MakeOkStatus();
   // The node repeats its request.
-  Status status = SetMember(std::move(member));
+  Status status = ProposeMember(std::move(member));
   return status.GetCode() == StatusCode::kObjectInUse ? MakeOkStatus() : status;
 }
 
 Status Raft::DispatchMessage(const wire::Message& message, std::vector<LogEntry> entries) {
+  // The epoch of a removed node must not depose the primary.
+  if (message.has_membership_query()) {
+    if (primary_ != nullptr) primary_->HandleMembershipQuery(message);
+    return MakeOkStatus();
+  }
+  if (message.has_removal_notice()) {
+    if (primary_ == nullptr) replica_->HandleRemovalNotice(message.removal_notice());
+    return MakeOkStatus();
+  }
   const Epoch epoch{message.epoch()};
   if (message.has_vote_request()) {
     const Epoch resigned_epoch{message.vote_request().resigned_epoch()};
@@ -194,6 +203,13 @@ void Raft::ResignAsPrimary(NodeId successor_id, MonotonicTime now) {
 
 Status Raft::SetMember(Member member) {
   if (primary_ == nullptr) return MakeNotPrimaryError(context_->GetSelfId());
+  if (member.role != MemberRole::kNonVoter && !GetMembership().IsVoter(member.id)) {
+    RETURN_IF_ERROR(RequireJointFormat(GetMembership()));
+  }
+  return ProposeMember(std::move(member));
+}
+
+Status Raft::ProposeMember(Member member) {
   ASSIGN_OR_RETURN(Membership membership,
                    MakeMembershipWith(GetMembership(), std::move(member), context_->GetSelfId()));
   return primary_->ProposeMembership(std::move(membership));
@@ -266,6 +282,17 @@ const Membership& Raft::GetMembership() const { return context_->log.GetMembersh
 
 const Membership& Raft::GetCommittedMembership() const {
   return context_->log.GetCommittedMembership();
+}
+
+bool Raft::IsMember() const { return primary_ != nullptr || context_->IsMember(); }
+
+std::optional<CommitObservation> Raft::GetCommitObservation() const {
+  return context_->commit_observation;
+}
+
+Status Raft::CheckOldDiskTolerance() const {
+  if (primary_ == nullptr) return MakeNotPrimaryError(context_->GetSelfId());
+  return primary_->CheckOldDiskTolerance();
 }
 
 MonotonicTime Raft::GetLeaseExpiry() const {

@@ -67,8 +67,8 @@ class Raft {
   void ResignAsPrimary(NodeId successor_id, MonotonicTime now);
   // Both start a change that is complete when GetCommittedMembership shows it. kObjectInUse means
   // that another change is in progress: retry. SetMember adds a member or changes its addresses or
-  // role; a new voter is kJoiningVoter until it has caught up. A member that has caught up replaces
-  // an inactive one with the same peer address. The primary cannot remove or demote itself.
+  // role. A new voter is kJoiningVoter until it has caught up; it then replaces its predecessor, or
+  // an inactive member with its peer address. The primary cannot remove, replace or demote itself.
   Status SetMember(Member member);
   Status RemoveMember(NodeId id);
   // Starts a change, as above, to kLatestGroupFormat. Every responding member must support it.
@@ -91,6 +91,12 @@ class Raft {
   // The newest membership in the log, which is the one in effect; empty until a new node has one.
   const Membership& GetMembership() const;
   const Membership& GetCommittedMembership() const;
+  // False before the node's admission, and once it knows of its removal.
+  bool IsMember() const;
+  // The newest knowledge of the group's commit index; on the primary, as of its last heartbeat.
+  std::optional<CommitObservation> GetCommitObservation() const;
+  // See old_disk_tolerance.h. Fails unless kPrimary.
+  Status CheckOldDiskTolerance() const;
 
   // No other node can commit an entry of a later epoch before this time. MonotonicTime::min()
   // unless kPrimary; kNoDeadline for the only voter.
@@ -105,6 +111,7 @@ class Raft {
  private:
   Status DispatchMessage(const wire::Message& message, std::vector<LogEntry> entries);
   Status HandleJoinRequest(const wire::Message& message);
+  Status ProposeMember(Member member);
   void AdvanceTime(MonotonicTime now);
   void AdoptEpoch(Epoch epoch);
   void BecomePrimaryIfElected();

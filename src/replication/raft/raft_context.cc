@@ -37,12 +37,24 @@ void RaftContext::SetVote(Epoch epoch, NodeId candidate_id, uint64_t candidate_b
 
 void RaftContext::SetHasLostEntries(bool has_lost_entries) {
   if (std::exchange(state_.has_lost_entries, has_lost_entries) == has_lost_entries) return;
-  ++state_version_;
+  lost_entries_version_ = ++state_version_;
   if (has_lost_entries) withheld_messages_.clear();  // They can include a vote.
 }
 
 void RaftContext::MarkJoined() {
   if (!std::exchange(state_.has_joined, true)) ++state_version_;
+}
+
+void RaftContext::SetRemovalPosition(LogPosition position) {
+  state_.removal_position = position;
+  ++state_version_;
+}
+
+void RaftContext::ObserveCommitIndex(LogIndex commit_index, MonotonicTime time) {
+  const CommitObservation previous =
+      commit_observation.value_or(CommitObservation{commit_index, time});
+  commit_observation = {std::max(previous.commit_index, commit_index),
+                        std::max(previous.time, time)};
 }
 
 void RaftContext::HandleStatePersisted() {

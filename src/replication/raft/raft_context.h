@@ -31,9 +31,20 @@ class RaftContext {
   // Every later message is withheld until this epoch and vote are durable.
   void SetVote(Epoch epoch, NodeId candidate_id, uint64_t candidate_boot_nonce);
   void SetHasLostEntries(bool has_lost_entries);
+  // Stays true until the cleared flag is durable, because a restart would bring it back.
+  bool CanHaveLostEntriesFlag() const {
+    return state_.has_lost_entries || durable_version_ < lost_entries_version_;
+  }
   void MarkJoined();
+  void SetRemovalPosition(LogPosition position);
+  bool HasRemovalNotice() const { return !log.HasPosition(state_.removal_position); }
+  bool IsMember() const {
+    return !HasRemovalNotice() && log.GetMembership().FindMember(GetSelfId()) != nullptr;
+  }
   bool IsVoteDurable() const { return durable_version_ >= vote_version_; }
   void HandleStatePersisted();
+
+  void ObserveCommitIndex(LogIndex commit_index, MonotonicTime time);
 
   // Sets the sender's fields of `message` and queues it.
   void SendMessage(NodeId recipient_id, std::string_view peer_address, wire::Message& message,
@@ -47,6 +58,7 @@ class RaftContext {
   RaftLog log;
   ApplyProgress apply_progress;
   std::optional<LogIndex> catch_up_index;
+  std::optional<CommitObservation> commit_observation;
   RaftOutput output;
   // Distinguishes this object from every earlier one of the same node, whatever its disk holds.
   uint64_t boot_nonce = 0;
@@ -57,6 +69,7 @@ class RaftContext {
   // Each change of state_ increments state_version_.
   uint64_t state_version_ = 0;
   uint64_t vote_version_ = 0;
+  uint64_t lost_entries_version_ = 0;
   uint64_t written_version_ = 0;  // Passed to the driver.
   uint64_t durable_version_ = 0;
   std::deque<OutgoingMessage> withheld_messages_;

@@ -16,7 +16,7 @@ RaftElection::RaftElection(RaftContext& context, bool is_first_start)
       embargo_epoch_(context.GetEpoch()) {
   const Membership& membership = context.log.GetMembership();
   const bool is_only_voter =
-      membership.GetVoterCount() == 1 && membership.IsVoter(context.GetSelfId());
+      context.log.GetQuorum().HasMajority([&](NodeId id) { return id == context.GetSelfId(); });
   if (is_only_voter) {
     // The disk can be a copy from before the group grew. A running primary then makes contact
     // before this node elects itself.
@@ -87,7 +87,7 @@ void RaftElection::HandleVoteRequest(const wire::Message& message, bool needs_do
   const bool has_voted_for_sender =
       state.voted_for == candidate_id && state.voted_for_boot_nonce == message.sender_boot_nonce();
   const bool is_granted =
-      Epoch{message.epoch()} == context_.GetEpoch() && !state.has_lost_entries &&
+      Epoch{message.epoch()} == context_.GetEpoch() && CanVote() &&
       DecodePosition(request.last_position()) >= context_.log.GetLastPosition() &&
       (request.is_pre_vote() || !has_voted || has_voted_for_sender);
   if (is_granted && request.is_pre_vote()) {
@@ -118,7 +118,7 @@ void RaftElection::HandleVoteResponse(const wire::Message& message) {
   if (response.is_granted()) {
     votes_.insert(sender_id);
     damaged_voters_.erase(sender_id);
-  } else if (response.needs_donor() && context_.log.GetMembership().IsVoter(sender_id)) {
+  } else if (response.needs_donor() && context_.log.GetQuorum().IsVoter(sender_id)) {
     damaged_voters_[sender_id] = message.sender_boot_nonce();
   }
   if (role_ == RaftRole::kPreCandidate) {
@@ -137,25 +137,25 @@ void RaftElection::ReturnToReplica() { role_ = RaftRole::kReplica; }
 // A node whose removal is uncommitted can have the only log that gets a majority, so it campaigns
 // too, without counting its own vote.
 bool RaftElection::CanCampaign() const {
-  return is_eligible_ && !HasEmbargo() && !context_.GetState().has_lost_entries &&
-         !context_.log.HasPendingWrites() && context_.log.CanBeVoter(context_.GetSelfId());
+  return is_eligible_ && !HasEmbargo() && CanVote() && !context_.log.HasPendingWrites() &&
+         context_.log.CanBeVoter(context_.GetSelfId());
 }
 
-size_t RaftElection::CountVotes() const {
-  return std::ranges::count_if(
-      votes_, [this](NodeId id) { return context_.log.GetMembership().IsVoter(id); });
+bool RaftElection::CanVote() const {
+  return !context_.GetState().has_lost_entries && !context_.HasRemovalNotice();
 }
 
 bool RaftElection::HasMajority() const {
-  return CountVotes() >= context_.log.GetMembership().GetMajorityCount();
+  return context_.log.GetQuorum().HasMajority([this](NodeId id) { return votes_.contains(id); });
 }
 
 // True if the votes intersect every majority, and the damaged voters would complete one. With an
 // even number of voters, half of them are enough.
 bool RaftElection::CanBeDonor() const {
-  const Membership& membership = context_.log.GetMembership();
-  return CountVotes() + membership.GetMajorityCount() > membership.GetVoterCount() &&
-         CountVotes() + damaged_voters_.size() >= membership.GetMajorityCount();
+  const Quorum& quorum = context_.log.GetQuorum();
+  return quorum.IntersectsEveryMajority([this](NodeId id) { return votes_.contains(id); }) &&
+         quorum.HasMajority(
+             [this](NodeId id) { return votes_.contains(id) || damaged_voters_.contains(id); });
 }
 
 // Pre-votes would not suffice: only a vote ends the voter's earlier epoch, whose primary could
@@ -166,7 +166,7 @@ void RaftElection::SendRepairOffers() {
   EncodePosition(context_.log.GetLastPosition(), *offer.mutable_last_position());
   for (const auto& [id, boot_nonce] : damaged_voters_) {
     offer.set_recipient_boot_nonce(boot_nonce);
-    context_.SendMessage(id, context_.log.GetMembership().FindMember(id)->peer_address, message);
+    context_.SendMessage(id, context_.log.FindMember(id)->peer_address, message);
   }
 }
 
@@ -188,8 +188,8 @@ void RaftElection::StartRound(RaftRole role) {
   request.set_is_pre_vote(role_ == RaftRole::kPreCandidate);
   EncodePosition(context_.log.GetLastPosition(), *request.mutable_last_position());
   request.set_resigned_epoch(ToInteger(resigned_epoch_));
-  for (const Member& member : context_.log.GetMembership().members) {
-    if (member.IsVoter() && member.id != context_.GetSelfId()) {
+  for (const Member& member : context_.log.ListMembers()) {
+    if (context_.log.GetQuorum().IsVoter(member.id) && member.id != context_.GetSelfId()) {
       context_.SendMessage(member.id, member.peer_address, message);
     }
   }

@@ -38,7 +38,7 @@ class RaftElection {
 
  private:
   bool CanCampaign() const;
-  size_t CountVotes() const;
+  bool CanVote() const;
   bool HasMajority() const;
   bool CanBeDonor() const;
   void SendRepairOffers();

@@ -34,6 +34,7 @@ RaftLog::RaftLog(RaftInitialState& initial_state)
         epoch_starts_.back().index, last_index_);
   std::ranges::move(initial_state.memberships, std::back_inserter(memberships_));
   AdvanceCommitIndex(initial_state.commit_index);
+  UpdateQuorum();
 }
 
 LogPosition RaftLog::GetPosition(LogIndex index) const {
@@ -58,9 +59,39 @@ std::optional<LogPosition> RaftLog::FindLastPossibleMatch(LogPosition bound) con
   return GetPosition(std::min(bound.index, limit));
 }
 
+const Member* RaftLog::FindMember(NodeId id) const {
+  const Member* newest = nullptr;
+  for (const MembershipRecord& record : memberships_) {
+    if (const Member* member = record.membership.FindMember(id)) newest = member;
+  }
+  return newest;
+}
+
+std::vector<Member> RaftLog::ListMembers() const {
+  std::vector<Member> members;
+  for (const MembershipRecord& record : memberships_) {
+    for (const Member& member : record.membership.members) {
+      if (FindMember(member.id) == &member) members.push_back(member);
+    }
+  }
+  return members;
+}
+
 bool RaftLog::CanBeVoter(NodeId id) const {
-  return std::ranges::any_of(
-      memberships_, [id](const MembershipRecord& record) { return record.membership.IsVoter(id); });
+  return quorum_.IsVoter(id) ||
+         std::ranges::any_of(memberships_, [id](const MembershipRecord& record) {
+           return Quorum(record.membership).IsVoter(id);
+         });
+}
+
+void RaftLog::UpdateQuorum() {
+  quorum_ = Quorum(GetMembership());
+  // Release 0.1.0 changes the voters in one entry, which is joint until it is committed. An entry
+  // that starts an epoch is no change: it founds a group, or forces a new one.
+  const bool starts_epoch =
+      std::ranges::count(epoch_starts_, GetMembershipIndex(), &LogPosition::index) > 0;
+  if (HasUncommittedMembership() && !starts_epoch)
+    quorum_.AddVoterSet(memberships_.end()[-2].membership.ListVoterIds());
 }
 
 Status RaftLog::AppendEntry(LogEntry entry) {
@@ -75,6 +106,7 @@ Status RaftLog::AppendEntry(LogEntry entry) {
   }
   if (position.epoch > last.epoch) epoch_starts_.push_back(position);
   last_index_ = position.index;
+  if (entry.GetType() == EntryType::kMembership) UpdateQuorum();
   if (untaken_writes_.empty()) BeginWrite();
   untaken_writes_.back().entries.push_back(std::move(entry));
   pending_writes_.back().last_index = last_index_;
@@ -104,6 +136,7 @@ void RaftLog::TruncateAfter(LogIndex index) {
   durable_index_ = std::min(durable_index_, index);
   while (epoch_starts_.back().index > index) epoch_starts_.pop_back();
   while (memberships_.back().index > index) memberships_.pop_back();
+  UpdateQuorum();
   for (PendingWrite& write : pending_writes_) write.last_index = std::min(write.last_index, index);
   BeginWrite();
   untaken_writes_.back().truncate_after_index = index;
@@ -114,6 +147,7 @@ void RaftLog::AdvanceCommitIndex(LogIndex index) {
   commit_index_ = std::max(commit_index_, index);
   while (memberships_.size() > 1 && memberships_[1].index <= commit_index_) {
     memberships_.pop_front();
+    UpdateQuorum();
   }
 }
 

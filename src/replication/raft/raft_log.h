@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "base/status.h"
+#include "replication/membership/quorum.h"
 #include "replication/raft/raft_types.h"
 
 namespace tallydb {
@@ -40,7 +41,11 @@ class RaftLog {
 
   const Membership& GetMembership() const { return memberships_.back().membership; }
   const Membership& GetCommittedMembership() const { return memberships_.front().membership; }
-  // True if `id` is a voter in the committed membership or in a later one.
+  LogIndex GetMembershipIndex() const { return memberships_.back().index; }
+  const Quorum& GetQuorum() const { return quorum_; }
+  // These three cover the committed membership and the later ones, and prefer the newest.
+  const Member* FindMember(NodeId id) const;
+  std::vector<Member> ListMembers() const;
   bool CanBeVoter(NodeId id) const;
   bool HasUncommittedMembership() const { return memberships_.size() > 1; }
 
@@ -67,6 +72,7 @@ class RaftLog {
   // Requires `index` in [commit index, last index).
   void TruncateAfter(LogIndex index);
   void BeginWrite();
+  void UpdateQuorum();
 
   // The base position, then the first position of each later epoch.
   std::vector<LogPosition> epoch_starts_;
@@ -75,6 +81,7 @@ class RaftLog {
   LogIndex commit_index_;
   // The committed membership, then the uncommitted ones.
   std::deque<MembershipRecord> memberships_;
+  Quorum quorum_;
   uint64_t last_write_id_ = 0;
   std::vector<LogWrite> untaken_writes_;
   std::deque<PendingWrite> pending_writes_;

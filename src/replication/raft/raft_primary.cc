@@ -1,12 +1,11 @@
 #include "replication/raft/raft_primary.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
 #include <functional>
 #include <utility>
 
 #include "replication/membership/membership_change.h"
+#include "replication/membership/old_disk_tolerance.h"
 
 namespace tallydb {
 namespace {
@@ -19,24 +18,26 @@ constexpr int kMaximumFailedReadCount = 10;
 RaftPrimary::RaftPrimary(RaftContext& context)
     : context_(context),
       epoch_start_index_(context.log.GetLastIndex() + 1),
+      start_time_(context.now),
       heartbeat_time_(context.now) {
   UpdateReplicaList();
   HandleTimer();
 }
 
 template <typename Value, typename Getter>
-Value RaftPrimary::GetMajorityValue(const Membership& membership, Value own_value,
-                                    Getter get_value) const {
-  absl::InlinedVector<Value, kMaximumMemberCount> values;
-  if (membership.IsVoter(context_.GetSelfId())) values.push_back(own_value);
-  for (const ReplicaProgress& replica : replicas_) {
-    if (membership.IsVoter(replica.member.id)) values.push_back(std::invoke(get_value, replica));
-  }
-  const size_t majority_count = membership.GetMajorityCount();
-  CHECK(values.size() >= majority_count, "progress of {} voters is known; a majority is {}",
-        values.size(), majority_count);
-  std::ranges::sort(values, std::greater());
-  return values[majority_count - 1];
+auto RaftPrimary::MakeVoterGetter(Value own_value, Getter get_value) const {
+  return [this, own_value, get_value](NodeId id) -> Value {
+    for (const ReplicaProgress& replica : replicas_) {
+      if (replica.member.id == id) return std::invoke(get_value, replica);
+    }
+    CHECK(id == context_.GetSelfId(), "voter {} has no progress", id);
+    return own_value;
+  };
+}
+
+template <typename Value, typename Getter>
+Value RaftPrimary::GetMajorityValue(Value own_value, Getter get_value) const {
+  return context_.log.GetQuorum().GetMajorityValue(MakeVoterGetter(own_value, get_value));
 }
 
 void RaftPrimary::AppendEntry(LogEntry entry) {
@@ -49,7 +50,6 @@ void RaftPrimary::AppendEntry(LogEntry entry) {
   CHECK(has_unappended_membership_, "membership entry {} was not proposed",
         context_.log.GetLastIndex());
   has_unappended_membership_ = false;
-  own_membership_index_ = context_.log.GetLastIndex();
   UpdateReplicaList();
 }
 
@@ -57,10 +57,9 @@ void RaftPrimary::AppendEntry(LogEntry entry) {
 void RaftPrimary::UpdateReplicaList() {
   const RaftLog& log = context_.log;
   std::erase_if(replicas_, [&](const ReplicaProgress& replica) {
-    return log.GetMembership().FindMember(replica.member.id) == nullptr &&
-           log.GetCommittedMembership().FindMember(replica.member.id) == nullptr;
+    return log.FindMember(replica.member.id) == nullptr;
   });
-  for (const Member& member : log.GetMembership().members) {
+  for (const Member& member : log.ListMembers()) {
     if (member.id == context_.GetSelfId()) continue;
     if (ReplicaProgress* replica = FindReplica(member.id)) {
       replica->member = member;
@@ -91,6 +90,10 @@ Status RaftPrimary::HandleAppendResponse(const wire::Message& message) {
     HandleReplicaRestart(*replica, message.sender_boot_nonce());
   }
   replica->last_response_time = context_.now;
+  if (response.response_time_nanoseconds() >= replica->response_time_nanoseconds) {
+    replica->response_time_nanoseconds = response.response_time_nanoseconds();
+    replica->has_lost_entries = response.has_lost_entries();
+  }
   replica->supported_group_format = DecodeSupportedGroupFormat(message);
   replica->received_index = std::max(replica->received_index, received_index);
   replica->durable_position = std::max(replica->durable_position, durable_position);
@@ -119,6 +122,7 @@ void RaftPrimary::HandleReplicaRestart(ReplicaProgress& replica, uint64_t boot_n
   replica.received_index = LogIndex{};
   replica.durable_position = {};
   replica.apply_progress = {};
+  replica.response_time_nanoseconds = INT64_MIN;
   replica.catch_up_index = LogIndex{};
   replica.catch_up_round = RequestConfirmation();
   replica.needs_probe = true;
@@ -134,17 +138,9 @@ void RaftPrimary::HandleRejection(ReplicaProgress& replica,
 
 void RaftPrimary::AdvanceCommitIndex() {
   RaftLog& log = context_.log;
-  const auto get_majority_index = [&](const Membership& membership) {
-    return GetMajorityValue(membership, log.GetDurableIndex(), [](const ReplicaProgress& replica) {
-      return replica.durable_position.index;
-    });
-  };
-  LogIndex index = std::min(get_majority_index(log.GetMembership()), log.GetDurableIndex());
-  // A change also needs a majority of the old voters. Otherwise two of four could be unaware of it
-  // and, with one that has an old disk, elect a primary under the old membership.
-  if (own_membership_index_ > log.GetCommitIndex()) {
-    index = std::min(index, get_majority_index(log.GetCommittedMembership()));
-  }
+  const LogIndex index =
+      std::min(GetMajorityValue(log.GetDurableIndex(), &ReplicaProgress::GetCountedIndex),
+               log.GetDurableIndex());
   // An entry of an earlier epoch can be replaced although a majority holds it.
   if (index < epoch_start_index_ || index <= log.GetCommitIndex()) return;
   const bool had_uncommitted_membership = log.HasUncommittedMembership();
@@ -184,11 +180,14 @@ void RaftPrimary::HandleTimer() {
       replica.is_read_deferred = false;
     }
     StartRound();
-    if (CanChangeMembership()) {
+    if (HasCommittedOwnEntry()) {
+      context_.ObserveCommitIndex(context_.log.GetCommitIndex(), GetQuorumContactTime());
+    }
+    if (CanAppendMembership()) {
       std::optional<Membership> membership =
           FindAutomaticMembershipChange(context_, replicas_, commit_index_at_heartbeat_);
       // A refused change is found again at a later heartbeat.
-      if (membership) static_cast<void>(ProposeMembership(*std::move(membership)));
+      if (membership) static_cast<void>(AppendNextMembership(*std::move(membership)));
     }
     commit_index_at_heartbeat_ = context_.log.GetCommitIndex();
   }
@@ -209,23 +208,36 @@ void RaftPrimary::StartRound() {
   for (ReplicaProgress& replica : replicas_) SendHeartbeat(replica, /*requests_response=*/true);
 }
 
-Status RaftPrimary::ProposeMembership(Membership membership) {
-  if (!CanChangeMembership()) {
+Status RaftPrimary::ProposeMembership(Membership target) {
+  if (IsMembershipChanging()) {
     return MakeError(StatusCode::kObjectInUse, "another membership change is in progress");
   }
-  if (membership == context_.log.GetMembership()) return MakeOkStatus();
-  const size_t active_voter_count =
-      1 + std::ranges::count_if(replicas_, [&](const ReplicaProgress& replica) {
-        return membership.IsVoter(replica.member.id) && IsActive(replica);
-      });
-  if (active_voter_count < membership.GetMajorityCount()) {
+  if (target == context_.log.GetMembership()) return MakeOkStatus();
+  return AppendNextMembership(std::move(target));
+}
+
+Status RaftPrimary::AppendNextMembership(Membership target) {
+  const auto is_active =
+      MakeVoterGetter(true, [this](const auto& replica) { return IsActive(replica); });
+  if (!Quorum(target).HasMajority(is_active)) {
     return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                      "the change would leave {} responding voters of {}, which is not a majority",
-                     active_voter_count, membership.GetVoterCount());
+                     std::ranges::count_if(target.ListVoterIds(), is_active),
+                     target.GetVoterCount());
   }
+  ASSIGN_OR_RETURN(context_.output.membership_to_append,
+                   MakeNextMembership(context_.log.GetMembership(), std::move(target)));
   has_unappended_membership_ = true;
-  context_.output.membership_to_append = std::move(membership);
   return MakeOkStatus();
+}
+
+void RaftPrimary::HandleMembershipQuery(const wire::Message& message) {
+  const RaftLog& log = context_.log;
+  if (log.FindMember(NodeId{message.sender_id()}) != nullptr) return;
+  wire::Message reply;
+  EncodePosition(log.GetPosition(log.GetCommitIndex()),
+                 *reply.mutable_removal_notice()->mutable_position());
+  context_.SendReply(message, reply);
 }
 
 void RaftPrimary::SendResignation(NodeId successor_id) {
@@ -321,6 +333,8 @@ void RaftPrimary::FillRequest(ReplicaProgress& replica, wire::AppendRequest& req
   request.set_send_time_nanoseconds(context_.now.time_since_epoch().count());
   request.set_catch_up_index(ToInteger(replica.catch_up_index));
   request.set_recipient_boot_nonce(replica.boot_nonce);
+  if (HasCommittedOwnEntry())
+    request.set_response_time_nanoseconds(replica.response_time_nanoseconds);
 }
 
 void RaftPrimary::EvictCachedEntries() {
@@ -338,19 +352,25 @@ void RaftPrimary::EvictCachedEntries() {
   }
 }
 
+// A voter with lost entries gets its catch-up index only after the first commit of the epoch. If
+// that commit needs the voter, the primary must step down, and repair it as a donor.
+MonotonicTime RaftPrimary::GetQuorumContactTime() const {
+  return GetMajorityValue(context_.now, [this](const ReplicaProgress& replica) {
+    return replica.has_lost_entries && !HasCommittedOwnEntry() ? start_time_
+                                                               : replica.last_response_time;
+  });
+}
+
 bool RaftPrimary::HasQuorum() const {
-  const MonotonicTime contact_time = GetMajorityValue(context_.log.GetMembership(), context_.now,
-                                                      &ReplicaProgress::last_response_time);
-  return context_.now < contact_time + context_.options.election_timeout;
+  return context_.now < GetQuorumContactTime() + context_.options.election_timeout;
 }
 
 MonotonicTime RaftPrimary::GetLeaseExpiry() const {
-  return GetMajorityValue(context_.log.GetMembership(), kNoDeadline,
-                          &ReplicaProgress::lease_expiry);
+  return GetMajorityValue(kNoDeadline, &ReplicaProgress::lease_expiry);
 }
 
 uint64_t RaftPrimary::GetConfirmedRound() const {
-  return GetMajorityValue(context_.log.GetMembership(), round_, &ReplicaProgress::confirmed_round);
+  return GetMajorityValue(round_, &ReplicaProgress::confirmed_round);
 }
 
 std::vector<ReplicaStatus> RaftPrimary::GetReplicaStatuses() const {
@@ -362,6 +382,7 @@ std::vector<ReplicaStatus> RaftPrimary::GetReplicaStatuses() const {
                         .apply_progress = replica.apply_progress,
                         .is_active = IsActive(replica),
                         .needs_seed = replica.needs_seed,
+                        .has_lost_entries = replica.has_lost_entries,
                         .supported_group_format = replica.supported_group_format});
   }
   return statuses;
@@ -370,11 +391,16 @@ std::vector<ReplicaStatus> RaftPrimary::GetReplicaStatuses() const {
 ApplyProgress RaftPrimary::GetMajorityApplyProgress() const {
   const auto get_majority_index = [&](LogIndex ApplyProgress::*field) {
     return GetMajorityValue(
-        context_.log.GetMembership(), context_.apply_progress.*field,
+        context_.apply_progress.*field,
         [field](const ReplicaProgress& replica) { return replica.apply_progress.*field; });
   };
   return {.applied_index = get_majority_index(&ApplyProgress::applied_index),
           .staged_index = get_majority_index(&ApplyProgress::staged_index)};
+}
+
+Status RaftPrimary::CheckOldDiskTolerance() const {
+  if (!IsMembershipChanging()) return CheckVotersTolerateOldDisk(context_, replicas_);
+  return MakeError(StatusCode::kObjectInUse, "a membership change is in progress");
 }
 
 ReplicaProgress* RaftPrimary::FindReplica(NodeId id) {
@@ -384,15 +410,18 @@ ReplicaProgress* RaftPrimary::FindReplica(NodeId id) {
 }
 
 bool RaftPrimary::IsActive(const ReplicaProgress& replica) const {
-  return replica.boot_nonce != 0 &&
-         context_.now < replica.last_response_time + context_.options.election_timeout;
+  return replica.HasRespondedSince(context_.now - context_.options.election_timeout);
 }
 
 bool RaftPrimary::HasCommittedOwnEntry() const {
   return context_.log.GetCommitIndex() >= epoch_start_index_;
 }
 
-bool RaftPrimary::CanChangeMembership() const {
+bool RaftPrimary::IsMembershipChanging() const {
+  return !CanAppendMembership() || context_.log.GetMembership().IsJoint();
+}
+
+bool RaftPrimary::CanAppendMembership() const {
   return HasCommittedOwnEntry() && !has_unappended_membership_ &&
          !context_.log.HasUncommittedMembership() && context_.log.CanBeVoter(context_.GetSelfId());
 }

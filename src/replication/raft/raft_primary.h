@@ -21,8 +21,9 @@ class RaftPrimary {
   // Commit stage 4. Call when the local durable index has advanced.
   void AdvanceCommitIndex();
   uint64_t RequestConfirmation();
-  // Starts a change to `membership`, which differs from the current one by at most one voter.
-  Status ProposeMembership(Membership membership);
+  // Starts a change to `target`, which is not joint.
+  Status ProposeMembership(Membership target);
+  void HandleMembershipQuery(const wire::Message& message);
   void SendResignation(NodeId successor_id);
   // Emits the messages and reads that the inputs since the last call have made possible.
   void Flush();
@@ -34,19 +35,26 @@ class RaftPrimary {
   uint64_t GetConfirmedRound() const;
   std::vector<ReplicaStatus> GetReplicaStatuses() const;
   ApplyProgress GetMajorityApplyProgress() const;
+  Status CheckOldDiskTolerance() const;
 
  private:
-  // Returns the highest value that a majority of the voters of `membership` has reached.
+  // Returns a function from a voter's id to its value, for Quorum.
   template <typename Value, typename Getter>
-  Value GetMajorityValue(const Membership& membership, Value own_value, Getter get_value) const;
+  auto MakeVoterGetter(Value own_value, Getter get_value) const;
+  // Returns the highest value that a majority of the voters has reached.
+  template <typename Value, typename Getter>
+  Value GetMajorityValue(Value own_value, Getter get_value) const;
+  MonotonicTime GetQuorumContactTime() const;
   ReplicaProgress* FindReplica(NodeId id);
   bool IsActive(const ReplicaProgress& replica) const;
   bool HasCommittedOwnEntry() const;
-  bool CanChangeMembership() const;
+  bool CanAppendMembership() const;
+  bool IsMembershipChanging() const;
   // No entry up to this index can be sent.
   LogIndex GetLastUnsendableIndex() const;
 
   void UpdateReplicaList();
+  Status AppendNextMembership(Membership target);
   void HandleReplicaRestart(ReplicaProgress& replica, uint64_t boot_nonce);
   void HandleRejection(ReplicaProgress& replica, const wire::AppendResponse::Rejection& rejection);
   void StartRound();
@@ -59,6 +67,7 @@ class RaftPrimary {
 
   RaftContext& context_;
   const LogIndex epoch_start_index_;
+  const MonotonicTime start_time_;
   std::vector<ReplicaProgress> replicas_;
 
   // The newest entries; always includes those that are not durable yet.
@@ -75,8 +84,6 @@ class RaftPrimary {
   MonotonicTime commit_notice_time_ = kNoDeadline;
   LogIndex commit_index_at_heartbeat_{};
   bool has_unappended_membership_ = false;
-  // The index of the last membership entry that this primary appended.
-  LogIndex own_membership_index_{};
 };
 
 }  // namespace tallydb

@@ -98,7 +98,7 @@ void RaftRepair::HandleLogRead(const LogRead& read, std::vector<LogEntry> entrie
 
 void RaftRepair::SendResponse(NodeId recipient_id, std::optional<LogPosition> previous_position,
                               std::vector<LogEntry> entries) {
-  const Member* recipient = context_.log.GetMembership().FindMember(recipient_id);
+  const Member* recipient = context_.log.FindMember(recipient_id);
   if (recipient == nullptr) return;
   wire::Message message;
   wire::RepairResponse& response = *message.mutable_repair_response();

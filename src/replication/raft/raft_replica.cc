@@ -5,12 +5,17 @@
 
 namespace tallydb {
 
-RaftReplica::RaftReplica(RaftContext& context) : context_(context), next_join_time_(context.now) {}
+RaftReplica::RaftReplica(RaftContext& context)
+    : context_(context),
+      next_join_time_(context.now),
+      next_query_time_(context.now + context.options.election_timeout) {}
 
 MonotonicTime RaftReplica::GetDeadline() const {
-  const bool is_joining =
-      !context_.GetState().has_joined && !context_.options.join_addresses.empty();
-  return is_joining ? next_join_time_ : kNoDeadline;
+  return IsJoining() ? std::min(next_join_time_, next_query_time_) : next_query_time_;
+}
+
+bool RaftReplica::IsJoining() const {
+  return !context_.GetState().has_joined && !context_.options.join_addresses.empty();
 }
 
 NodeId RaftReplica::GetPrimaryId() const {
@@ -39,7 +44,8 @@ Status RaftReplica::HandleAppendRequest(const wire::Message& message,
   round_ = std::max(round_, request.round());
   primary_send_time_nanoseconds_ =
       std::max(primary_send_time_nanoseconds_, request.send_time_nanoseconds());
-  next_join_time_ = context_.now + context_.options.election_timeout;
+  next_join_time_ = next_query_time_ = context_.now + context_.options.election_timeout;
+  ObserveCommitIndex(message);
   if (request.requests_response()) has_pending_response_ = true;
   if (!log.HasPosition(DecodePosition(request.acknowledged_position()))) {
     context_.SetHasLostEntries(true);
@@ -63,6 +69,21 @@ Status RaftReplica::HandleAppendRequest(const wire::Message& message,
   return MakeOkStatus();
 }
 
+// A request can have waited in a socket for any time, so its commit index is as old as the response
+// that it echoes. Release 0.1.0 echoes none.
+void RaftReplica::ObserveCommitIndex(const wire::Message& message) {
+  const wire::AppendRequest& request = message.append_request();
+  MonotonicTime time = context_.now;
+  if (DecodeSupportedGroupFormat(message) > GroupFormat::kVersion1) {
+    if (request.recipient_boot_nonce() != context_.boot_nonce ||
+        request.response_time_nanoseconds() == 0)
+      return;
+    time = std::clamp(MonotonicTime(Duration(request.response_time_nanoseconds())), MonotonicTime(),
+                      time);
+  }
+  context_.ObserveCommitIndex(LogIndex{request.commit_index()}, time);
+}
+
 void RaftReplica::RejectRequest(const wire::AppendRequest& request) {
   if (request.is_log_start()) context_.output.seed_source_address = primary_address_;
   const RaftLog& log = context_.log;
@@ -83,8 +104,30 @@ void RaftReplica::ForwardJoinRequest(const wire::JoinRequest& request) {
   context_.SendMessage(NodeId{}, primary_address_, message);
 }
 
+void RaftReplica::HandleRemovalNotice(const wire::RemovalNotice& notice) {
+  const LogPosition position = DecodePosition(notice.position());
+  if (!context_.log.HasPosition(position)) context_.SetRemovalPosition(position);
+}
+
 void RaftReplica::HandleTimer() {
-  if (context_.now < GetDeadline()) return;
+  if (IsJoining() && context_.now >= next_join_time_) SendJoinRequests();
+  if (context_.now >= next_query_time_) SendMembershipQueries();
+}
+
+// The primary sends nothing to a removed node, which can have missed the entry.
+void RaftReplica::SendMembershipQueries() {
+  next_query_time_ = context_.now + context_.options.election_timeout;
+  const Membership& membership = context_.log.GetMembership();
+  if (!context_.IsMember() || membership.group_format < GroupFormat::kVersion2) return;
+  wire::Message message;
+  message.mutable_membership_query();
+  for (const Member& member : membership.members) {
+    if (member.id != context_.GetSelfId())
+      context_.SendMessage(member.id, member.peer_address, message);
+  }
+}
+
+void RaftReplica::SendJoinRequests() {
   next_join_time_ = context_.now + 2 * context_.GetHeartbeatInterval();
   wire::Message message;
   EncodeMember(context_.options.self, *message.mutable_join_request()->mutable_member());
@@ -119,6 +162,8 @@ void RaftReplica::SendResponse(wire::Message& message) {
       static_cast<int64_t>(static_cast<uint64_t>(primary_send_time_nanoseconds_) + lease.count()));
   response.set_applied_index(ToInteger(context_.apply_progress.applied_index));
   response.set_staged_index(ToInteger(context_.apply_progress.staged_index));
+  response.set_has_lost_entries(context_.CanHaveLostEntriesFlag());
+  response.set_response_time_nanoseconds(context_.now.time_since_epoch().count());
   context_.SendMessage(primary_id_, primary_address_, message);
 }
 

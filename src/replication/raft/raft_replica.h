@@ -7,7 +7,7 @@
 
 namespace tallydb {
 
-// The receiving side of log replication, and the admission of a new node.
+// The receiving side of log replication, the admission of a new node, and the news of its removal.
 class RaftReplica {
  public:
   explicit RaftReplica(RaftContext& context);
@@ -19,11 +19,16 @@ class RaftReplica {
   // Requires a message of the current epoch.
   Status HandleAppendRequest(const wire::Message& message, std::vector<LogEntry> entries);
   void ForwardJoinRequest(const wire::JoinRequest& request);
+  void HandleRemovalNotice(const wire::RemovalNotice& notice);
   void HandleTimer();
   // Sends a response if one was requested or further entries have become durable.
   void Flush();
 
  private:
+  bool IsJoining() const;
+  void SendJoinRequests();
+  void SendMembershipQueries();
+  void ObserveCommitIndex(const wire::Message& message);
   void RejectRequest(const wire::AppendRequest& request);
   LogIndex GetDurableMatchIndex() const;
   void SendResponse(wire::Message& message);
@@ -41,6 +46,7 @@ class RaftReplica {
   int64_t primary_send_time_nanoseconds_ = 0;
   bool has_pending_response_ = false;
   MonotonicTime next_join_time_;
+  MonotonicTime next_query_time_;
 };
 
 }  // namespace tallydb

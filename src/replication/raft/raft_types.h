@@ -46,6 +46,9 @@ struct RaftPersistentState {
   bool has_joined = false;
   // While its log is empty, this node tries to found a group (raft_founder.h).
   bool is_founder = false;
+  // A primary has reported that this node is not a member at this committed position. Until its log
+  // holds the position, the node neither votes nor serves reads.
+  LogPosition removal_position;
 
   bool operator==(const RaftPersistentState&) const = default;
 };
@@ -73,6 +76,12 @@ enum class RaftRole : uint8_t { kReplica, kPreCandidate, kCandidate, kPrimary };
 struct ApplyProgress {
   LogIndex applied_index{};
   LogIndex staged_index{};  // Progress of the engine prepare of large writes.
+};
+
+// The group had committed no entry after `commit_index` at `time`, on this node's clock.
+struct CommitObservation {
+  LogIndex commit_index{};
+  MonotonicTime time;
 };
 
 // Durably remove the entries after `truncate_after_index`, if set; then append and sync `entries`.
@@ -117,6 +126,7 @@ struct ReplicaStatus {
   ApplyProgress apply_progress;
   bool is_active = false;  // It has responded within the election timeout.
   bool needs_seed = false;
+  bool has_lost_entries = false;
   GroupFormat supported_group_format = GroupFormat::kVersion1;
 };
 

@@ -23,6 +23,18 @@ struct ReplicaProgress {
     in_flight_size_bytes = 0;
   }
 
+  bool HasRespondedSince(MonotonicTime time) const {
+    return boot_nonce != 0 && last_response_time > time;
+  }
+  // A voter with lost entries accepts a donor's log in place of its own, so its copies do not
+  // count.
+  LogIndex GetCountedIndex() const {
+    return has_lost_entries ? LogIndex{} : durable_position.index;
+  }
+  bool HasCaughtUp() const {
+    return catch_up_index != LogIndex{} && GetCountedIndex() >= catch_up_index;
+  }
+
   Member member;
 
   // From its responses. The indexes decrease only when its boot nonce changes.
@@ -34,6 +46,9 @@ struct ReplicaProgress {
   ApplyProgress apply_progress;
   uint64_t confirmed_round = 0;
   MonotonicTime lease_expiry = MonotonicTime::min();
+  // Of its newest response. The time is on its own clock.
+  int64_t response_time_nanoseconds = 0;
+  bool has_lost_entries = false;
 
   // The first confirmation round after its boot nonce was seen, and the commit index after it.
   uint64_t catch_up_round = 0;

@@ -12,8 +12,8 @@ void RaftTestGroup::ResetMachine(size_t index, MemberRole role) {
       .id = NodeId{++last_node_id_}, .peer_address = GetAddress(index), .role = role};
 }
 
-void RaftTestGroup::StartGroup(size_t voter_count) {
-  Membership membership;
+void RaftTestGroup::StartGroup(size_t voter_count, GroupFormat group_format) {
+  Membership membership{.group_format = group_format};
   for (size_t index = 0; index < voter_count; ++index) {
     ResetMachine(index, MemberRole::kVoter);
     membership.members.push_back(machines_[index].options.self);

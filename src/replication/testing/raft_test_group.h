@@ -25,7 +25,7 @@ class RaftTestGroup : public testing::Test {
   explicit RaftTestGroup(uint64_t seed = 1) : scheduler_(seed) {}
 
   // Founds a group and waits until every node has caught up.
-  void StartGroup(size_t voter_count);
+  void StartGroup(size_t voter_count, GroupFormat group_format = kLatestGroupFormat);
   // Starts a machine with an empty disk and a new identity, replacing machine `index` if it exists.
   void StartEmptyNode(size_t index, MemberRole role = MemberRole::kVoter);
   // As StartEmptyNode, but leaves the machine stopped and without join addresses.

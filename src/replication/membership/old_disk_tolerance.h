@@ -1,0 +1,18 @@
+#pragma once
+
+#include <span>
+
+#include "base/status.h"
+#include "replication/raft/raft_context.h"
+#include "replication/raft/replica_progress.h"
+
+namespace tallydb {
+
+// Succeeds if the primary knows that no acknowledged commit is lost should one disk return to an
+// older state now; the error says what is missing. Requires that no membership change is in
+// progress. The conditions are those of tests/models/membership_change.cc and of the two successive
+// old disks in tests/models/read_confirmation.cc.
+Status CheckVotersTolerateOldDisk(const RaftContext& context,
+                                  std::span<const ReplicaProgress> replicas);
+
+}  // namespace tallydb

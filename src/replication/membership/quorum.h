@@ -1,0 +1,69 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "replication/membership/membership.h"
+
+namespace tallydb {
+
+// The sets of voters that must agree: one, or two while the voters change. Elections, commits and
+// confirmation rounds all count with this class.
+class Quorum {
+ public:
+  Quorum() = default;
+  explicit Quorum(const Membership& membership) {
+    AddVoterSet(membership.ListVoterIds());
+    AddVoterSet(membership.former_voter_ids);
+  }
+
+  void AddVoterSet(std::vector<NodeId> ids) {
+    if (!ids.empty() && std::ranges::count(voter_sets_, ids) == 0)
+      voter_sets_.push_back(std::move(ids));
+  }
+
+  bool IsVoter(NodeId id) const {
+    return std::ranges::any_of(voter_sets_,
+                               [id](const auto& ids) { return std::ranges::count(ids, id) > 0; });
+  }
+
+  // `get_value` maps a NodeId to a value. Returns the highest one that a majority of each set has
+  // reached, or the default value if there is no voter.
+  auto GetMajorityValue(auto get_value) const {
+    return GetValueAtRank(get_value, [](size_t voter_count) { return voter_count / 2; });
+  }
+  // Likewise for nodes that share one with every majority: half of an even number of voters.
+  auto GetIntersectingValue(auto get_value) const {
+    return GetValueAtRank(get_value, [](size_t voter_count) { return (voter_count - 1) / 2; });
+  }
+
+  bool HasMajority(std::predicate<NodeId> auto is_counted) const {
+    return GetMajorityValue(is_counted);
+  }
+  bool IntersectsEveryMajority(std::predicate<NodeId> auto is_counted) const {
+    return GetIntersectingValue(is_counted);
+  }
+
+ private:
+  // The highest value of a set has rank 0.
+  template <typename Getter, typename Value = std::invoke_result_t<Getter, NodeId>>
+  Value GetValueAtRank(Getter get_value, auto get_rank) const {
+    std::optional<Value> result;
+    for (const std::vector<NodeId>& ids : voter_sets_) {
+      absl::InlinedVector<Value, kMaximumMemberCount> values;
+      for (const NodeId id : ids) values.push_back(get_value(id));
+      std::ranges::sort(values, std::greater());
+      const Value value = values[get_rank(ids.size())];
+      result = std::min(result.value_or(value), value);
+    }
+    return result.value_or(Value());
+  }
+
+  std::vector<std::vector<NodeId>> voter_sets_;
+};
+
+}  // namespace tallydb

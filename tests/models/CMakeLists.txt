@@ -1,0 +1,7 @@
+file(GLOB model_sources CONFIGURE_DEPENDS *.cc)
+foreach(source ${model_sources})
+  cmake_path(GET source STEM name)
+  add_executable(${name}_model ${source})
+  add_test(NAME ${name}_model COMMAND ${name}_model)
+  set_tests_properties(${name}_model PROPERTIES LABELS long TIMEOUT 14400)
+endforeach()
