@@ -42,6 +42,8 @@ class QueryShapeGenerator:
             left, right = (self.generate_query(depth - 1, outer_aliases, relations) for _ in range(2))
             operator = self._random.choice(["UNION ALL", "UNION ALL", "UNION", "INTERSECT", "EXCEPT"])
             return f"({left}) {operator} ({right})"
+        if self._is_drawn(0.08):
+            return f"SELECT {self._draw_value()} AS a, {self._draw_value()} AS b, {self._draw_value()} AS c"
         source, aliases = self._generate_source(depth, outer_aliases, relations)
         if self._is_drawn(0.6):
             source += f" WHERE {self._generate_condition(depth, aliases, outer_aliases, relations)}"
@@ -67,8 +69,15 @@ class QueryShapeGenerator:
 
     def _generate_value(self, aliases):
         first, second = self._draw_column(aliases), self._draw_column(aliases)
-        forms = [first, f"{first} + 1", f"coalesce({first}, 0)", f"least({first}, {second})", "1"]
-        return self._random.choices(forms, weights=[12, 1, 1, 1, 1])[0]
+        forms = [first, f"{first} + 1", f"coalesce({first}, 0)", f"least({first}, {second})", "1",
+                 f"nullif({self._generate_operand(aliases)}, 1)",
+                 f"CASE {self._generate_operand(aliases)} WHEN 0 THEN 1 WHEN 1 THEN {first} END"]
+        return self._random.choices(forms, weights=[12, 1, 1, 1, 1, 1, 1])[0]
+
+    def _generate_operand(self, aliases):
+        """Returns a value that is large enough to be bound once and shared by its comparisons."""
+        alias = self._random.choice(aliases)
+        return f"abs({self._draw_column([alias])} - {self._draw_column([alias])}) % 4"
 
     def _generate_select(self, depth, source, aliases, outer_aliases, relations):
         first, second, third = (self._generate_value(aliases + list(outer_aliases[-1:])) for _ in range(3))
@@ -78,14 +87,21 @@ class QueryShapeGenerator:
         plain = f"{first} AS a, {second} AS b, {third} AS c FROM {source}"
         aggregates = f"count({self._random.choice(['', 'DISTINCT '])}{argument}) AS b, min({argument}) AS c"
         window = f"OVER (PARTITION BY {key} ORDER BY {argument})"
+        running = f"OVER (ORDER BY {key} ROWS UNBOUNDED PRECEDING)"
         forms = {
             f"SELECT {plain}": 12,
             f"SELECT DISTINCT {plain}": 2,
             f"SELECT {key} AS a, {aggregates} FROM {source} GROUP BY 1": 3,
             f"SELECT max({key}) AS a, {aggregates} FROM {source}": 1,
             f"SELECT {key} AS a, rank() {window} AS b, count({first}) {window} AS c FROM {source}": 1,
+            f"SELECT DISTINCT ON (1) {key} AS a, {argument} AS b, generate_series(1, {argument} % 3) AS c "
+            f"FROM {source} ORDER BY 1, 2 DESC": 1,
+            # Calls over one window order their peers alike, so column a is 0.
+            f"SELECT row_number() {running} + 0 * rank() {window} - count(*) {running} AS a, "
+            f"{key} AS b, {argument} AS c FROM {source}": 1,
         }
-        return self._random.choices(list(forms), weights=forms.values())[0]
+        query = self._random.choices(list(forms), weights=forms.values())[0]
+        return f"SELECT * FROM ({query}) s" if query.startswith("SELECT DISTINCT ON") else query
 
     def _generate_condition(self, depth, aliases, outer_aliases, relations):
         column = self._draw_column(aliases)
@@ -103,6 +119,12 @@ class QueryShapeGenerator:
                 f"({column}, {self._draw_column(aliases)}) IN (SELECT a, c FROM {rows})",
             ]
             return self._random.choice(["", "NOT "]) + self._random.choice(tests)
+        if self._is_drawn(0.25):
+            test = self._random.choice(["BETWEEN 1 AND 2", "IN (0, 2)", "NOT BETWEEN 0 AND 1"])
+            return f"{self._generate_operand(aliases)} {test}"
+        if self._is_drawn(0.1):
+            bounds = " AND ".join(f"({self._draw_value()}, {self._draw_value()}.5)" for _ in range(2))
+            return f"({column}, {self._draw_column(aliases)}) BETWEEN SYMMETRIC {bounds}"
         other = self._draw_value() if self._is_drawn(0.7) else self._generate_value(aliases)
         return f"{column} " + self._random.choice([f"= {other}", f"< {other}", f">= {other}", "IS NULL"])
 

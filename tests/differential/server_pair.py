@@ -80,6 +80,12 @@ class ServerPair:
         if self._tallydb.pgconn.exec_(statement.encode()).status != pq.ExecStatus.FATAL_ERROR:
             self.compare(statement)
 
+    def compare_if_supported(self, statement):
+        """As compare, except that TallyDB can fail with 0A000."""
+        result = self._tallydb.pgconn.exec_(statement.encode())
+        if result.error_field(pq.DiagnosticField.SQLSTATE) != b"0A000":
+            self.compare(statement)
+
     def execute(self, statement):
         """Runs a statement that must succeed on both servers."""
         self._postgresql.execute(statement)

@@ -106,11 +106,10 @@ def test_aggregates_and_sorting_of_every_type(servers, seed):
     random = Random(seed)
     for type_name in SAMPLES:
         rows = ", ".join(f"({index}, {generate_literal(random, type_name)})" for index in range(6))
-        # PostgreSQL's avg fails if the sum of squares overflows.
-        rows = rows.replace("1e308", "1e100")
         source = f"FROM (VALUES {rows}) AS input (id, v)"
         for aggregate in ("count(v)", "count(DISTINCT v)", "sum(v)", "avg(v)", "bool_and(v)", "bit_or(v)",
-                          "min(v) = max(v)", "string_agg(v, ',')", "jsonb_agg(v)", "json_object_agg(id, v)"):
+                          "min(v) = max(v)", "string_agg(v, ',')", "jsonb_agg(v)", "json_agg(v)",
+                          "json_object_agg(id, v)"):
             servers.compare(f"SELECT {aggregate} {source} WHERE id < {random.choice([0, 2, 6, 6])}")
         servers.compare(f"SELECT id, v {source} ORDER BY v {random.choice(['ASC', 'DESC'])}, id",
                         is_ordered=True)

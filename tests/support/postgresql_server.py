@@ -16,7 +16,7 @@ PASSWORD = "test-password"
 
 
 class PostgresqlServer:
-    """Has the connection methods of ReplicaGroup. Uses the C locale, UTC and SCRAM-SHA-256."""
+    """Has the connection methods of ReplicaGroup. Uses byte order, C.UTF-8 letters, UTC and SCRAM-SHA-256."""
 
     def __init__(self):
         self._ports = PortBlock()
@@ -32,7 +32,7 @@ class PostgresqlServer:
         password_path = self.directory / "password"
         password_path.write_text(PASSWORD)
         self._run_program("initdb", "--username", USER, "--pwfile", password_path, "--auth", "scram-sha-256",
-                          "--locale", "C", "--encoding", "UTF8", "--no-sync")
+                          "--locale", "C", "--lc-ctype", "C.UTF-8", "--encoding", "UTF8", "--no-sync")
         self._run_program("pg_ctl", "start", "--wait", "--log", self.directory / "server.log", "-o",
                           f"-p {self.port} -h 127.0.0.1 -k '' -c fsync=off -c timezone=UTC "
                           "-c max_prepared_transactions=100 -c deadlock_timeout=50ms")

@@ -5,6 +5,7 @@
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/implication.h"
 #include "sql/analyzer/write_rules.h"
+#include "sql/planner/constant_folding.h"
 
 namespace tallydb::sql {
 namespace {
@@ -36,6 +37,59 @@ std::set<int> GetColumnSet(const Index& index) {
   return column_indexes;
 }
 
+Status MakeNoArbiterError() {
+  return {StatusCode::kInvalidColumnReference,
+          "there is no unique or exclusion constraint matching the ON CONFLICT specification"};
+}
+
+Status CheckArbiterCondition(EvaluationContext& /*context*/, Arguments arguments, Value& result) {
+  result = arguments[0];
+  return result.GetBool() ? Status() : MakeNoArbiterError();
+}
+
+// Returns the `candidates` that are complete or whose predicate follows from `condition`. If that
+// depends on parameters, the statement checks their values before it inserts a row.
+Result<std::vector<const Index*>> SelectImpliedIndexes(Scope& scope, const Source& target,
+                                                       std::span<const Index* const> candidates,
+                                                       Expression* condition) {
+  StatementBuilder& builder = scope.builder;
+  ASSIGN_OR_RETURN(condition, FoldConstants(builder, condition));
+  ExpressionList conjuncts;
+  AppendConjuncts(condition, conjuncts);
+  std::vector<const Index*> arbiters;
+  std::vector<const Index*> conditional_arbiters;
+  Expression* parameter_condition = nullptr;
+  for (const Index* index : candidates) {
+    Expression* predicate = nullptr;
+    if (!index->predicate.empty()) {
+      builder.GetStatement().description.prefers_constants |= condition != nullptr;
+      ASSIGN_OR_RETURN(predicate, AnalyzeStoredCondition(builder, index->predicate, *target.table,
+                                                         target.columns));
+      ASSIGN_OR_RETURN(predicate, FoldConstants(builder, predicate));
+    }
+    if (predicate == nullptr || ImpliesPredicate(conjuncts, *predicate)) {
+      arbiters.push_back(index);
+    } else if (Expression* derived = DeriveParameterCondition(builder, conjuncts, predicate)) {
+      conditional_arbiters.push_back(index);
+      parameter_condition = derived;
+      builder.GetStatement().description.distinguishes_literals = true;
+    }
+  }
+  if (!arbiters.empty()) return arbiters;
+  if (conditional_arbiters.empty()) return MakeNoArbiterError();
+  if (conditional_arbiters.size() > 1) {
+    return MakeUnsupportedError("a parameter that selects one of several indexes for ON CONFLICT");
+  }
+  Expression* check = builder.Add({.kind = ExpressionKind::kCall,
+                                   .is_strict = false,
+                                   .type = kBoolType,
+                                   .function = CheckArbiterCondition,
+                                   .arguments = {parameter_condition},
+                                   .name = "check_conflict_target"});
+  scope.query->where = builder.CombineConditions(ExpressionKind::kAnd, {check, scope.query->where});
+  return conditional_arbiters;
+}
+
 }  // namespace
 
 Result<std::vector<const Index*>> InferArbiters(Scope& scope, const Source& target,
@@ -60,24 +114,8 @@ Result<std::vector<const Index*>> InferArbiters(Scope& scope, const Source& targ
   ASSIGN_OR_RETURN(Expression* const condition,
                    AnalyzeCondition(scope, node->where_clause,
                                     {.name = "index predicate", .allows_subqueries = false}));
-  ExpressionList conjuncts;
-  AppendConjuncts(condition, conjuncts);
-  std::vector<const Index*> arbiters;
-  for (const Index* index : candidates) {
-    if (GetColumnSet(*index) != columns) continue;
-    if (!index->predicate.empty()) {
-      scope.builder.GetStatement().description.prefers_constants |= condition != nullptr;
-      ASSIGN_OR_RETURN(
-          Expression* const predicate,
-          AnalyzeStoredCondition(scope.builder, index->predicate, table, target.columns));
-      if (!ImpliesPredicate(conjuncts, *predicate)) continue;
-    }
-    arbiters.push_back(index);
-  }
-  if (!arbiters.empty()) return arbiters;
-  return MakeError(
-      StatusCode::kInvalidColumnReference,
-      "there is no unique or exclusion constraint matching the ON CONFLICT specification");
+  std::erase_if(candidates, [&](const Index* index) { return GetColumnSet(*index) != columns; });
+  return SelectImpliedIndexes(scope, target, candidates, condition);
 }
 
 }  // namespace tallydb::sql

@@ -52,7 +52,9 @@ bool AreExpressionsEqual(const Expression& left, const Expression& right) {
   if (&left == &right) return true;
   if (left.kind != right.kind || left.type != right.type || left.index != right.index ||
       left.comparison != right.comparison || left.function != right.function ||
-      left.name != right.name || left.subquery != right.subquery) {
+      left.name != right.name || left.subquery != right.subquery ||
+      (left.function != nullptr &&
+       HasOnlyAsciiLetters(left.collation) != HasOnlyAsciiLetters(right.collation))) {
     return false;
   }
   if (left.IsConstant()) return AreConstantsIdentical(left.constant, right.constant);

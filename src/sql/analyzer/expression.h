@@ -78,6 +78,7 @@ struct ExpressionNode {
   CastContext cast_context = CastContext::kImplicit;
   bool is_strict = true;
   Volatility volatility = Volatility::kImmutable;  // Of the subtree; see properties.h.
+  Collation collation = Collation::kDefault;
   Type type;
   int index = 0;  // Of the slot, the parameter (from 0) or the cache.
   Value constant;

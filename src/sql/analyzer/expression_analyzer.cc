@@ -1,7 +1,10 @@
 #include "sql/analyzer/expression_analyzer.h"
 
+#include <algorithm>
+
 #include "sql/analyzer/properties.h"
 #include "sql/analyzer/schema_expressions.h"
+#include "sql/types/array.h"
 
 namespace tallydb::sql {
 namespace {
@@ -88,9 +91,28 @@ Result<Expression*> AnalyzeConnective(Scope& scope, const PgQuery__BoolExpr& nod
                                          std::move(operands));
 }
 
+// IS NULL of a record value if kIsNull, else IS NOT NULL. Both require that every field passes.
+template <bool kIsNull>
+Status TestRecordFields(EvaluationContext& /*context*/, Arguments arguments, Value& result) {
+  const auto passes = [](const Value& field) { return field.IsNull() == kIsNull; };
+  result = Value::MakeBool(
+      arguments[0].IsNull() ? kIsNull : std::ranges::all_of(GetElements(arguments[0]), passes));
+  return {};
+}
+
 Result<Expression*> AnalyzeNullTest(Scope& scope, const PgQuery__NullTest& node) {
   StatementBuilder& builder = scope.builder;
   ASSIGN_OR_RETURN(ExpressionList fields, AnalyzeRowFields(scope, *node.arg));
+  if (node.arg->node_case != PG_QUERY__NODE__NODE_ROW_EXPR &&
+      fields[0]->type.id == TypeId::kRecord) {
+    const bool is_null_test = node.nulltesttype == PG_QUERY__NULL_TEST_TYPE__IS_NULL;
+    return builder.Add({.kind = ExpressionKind::kCall,
+                        .is_strict = false,
+                        .type = kBoolType,
+                        .function = is_null_test ? TestRecordFields<true> : TestRecordFields<false>,
+                        .arguments = std::move(fields),
+                        .name = is_null_test ? "has_only_null_fields" : "has_no_null_field"});
+  }
   for (Expression*& field : fields) {
     field = builder.MakeExpression(ExpressionKind::kIsNull, kBoolType, {field});
     if (node.nulltesttype == PG_QUERY__NULL_TEST_TYPE__IS_NOT_NULL) field = builder.MakeNot(field);
@@ -188,17 +210,29 @@ Result<Expression*> AnalyzeExtremum(Scope& scope, const PgQuery__MinMaxExpr& nod
 
 Result<Expression*> AnalyzeRecord(Scope& scope, const ParseNode& node) {
   ASSIGN_OR_RETURN(ExpressionList fields, AnalyzeRowFields(scope, node));
-  for (Expression*& field : fields) {
-    ASSIGN_OR_RETURN(field, scope.builder.ResolveUnknown(field));
+  return MakeRecord(scope.builder, std::move(fields));
+}
+
+// A subscript is a step of a path: unlike the operand of ->, its type does not select its meaning.
+Result<Expression*> ApplyJsonSubscript(StatementBuilder& builder, Expression* value,
+                                       Expression* subscript) {
+  if (!CanCast(subscript->type.id, TypeId::kInt4, CastContext::kImplicit) &&
+      !CanCast(subscript->type.id, TypeId::kText, CastContext::kImplicit)) {
+    return MakeError(StatusCode::kDatatypeMismatch,
+                     "jsonb subscript must be type integer or text, not type {}",
+                     FormatType(subscript->type.id));
   }
-  return scope.builder.MakeExpression(ExpressionKind::kArray, {TypeId::kRecord}, std::move(fields));
+  ASSIGN_OR_RETURN(subscript, builder.Coerce(subscript, {TypeId::kText}, CastContext::kExplicit));
+  return builder.MakeOperator(
+      "#>", {value, builder.MakeExpression(ExpressionKind::kArray, {MakeArrayType(TypeId::kText)},
+                                           {subscript})});
 }
 
 Result<Expression*> ApplySubscript(Scope& scope, Expression* value, const PgQuery__AIndices& node) {
   StatementBuilder& builder = scope.builder;
   if (node.is_slice) return MakeUnsupportedError("an array slice");
   ASSIGN_OR_RETURN(Expression * subscript, AnalyzeExpression(scope, *node.uidx));
-  if (value->type.id == TypeId::kJsonb) return builder.MakeOperator("->", {value, subscript});
+  if (value->type.id == TypeId::kJsonb) return ApplyJsonSubscript(builder, value, subscript);
   if (!IsArrayType(value->type.id)) {
     return MakeError(StatusCode::kDatatypeMismatch,
                      "cannot subscript type {} because it does not support subscripting",
@@ -213,11 +247,15 @@ Result<Expression*> ApplySubscript(Scope& scope, Expression* value, const PgQuer
 Result<Expression*> AnalyzeIndirection(Scope& scope, const PgQuery__AIndirection& node) {
   const ParseNodeList steps = PARSE_LIST(node, indirection);
   ASSIGN_OR_RETURN(Expression * value, AnalyzeExpression(scope, *node.arg));
+  bool follows_array_subscript = false;
   for (const ParseNode* step : steps) {
     if (step->node_case != PG_QUERY__NODE__NODE_A_INDICES) {
       if (step->node_case != PG_QUERY__NODE__NODE_STRING) return MakeUnsupportedError("(record).*");
       ASSIGN_OR_RETURN(value, scope.builder.MakeFieldSelection(value, GetStringValue(*step)));
+      follows_array_subscript = false;
     } else {
+      if (std::exchange(follows_array_subscript, IsArrayType(value->type.id)))
+        return MakeUnsupportedError("a multidimensional array subscript");
       ASSIGN_OR_RETURN(value, ApplySubscript(scope, value, *step->a_indices));
     }
   }
@@ -230,11 +268,9 @@ Result<Expression*> AnalyzeCollation(Scope& scope, const PgQuery__CollateClause&
     return MakeUnsupportedError(fmt::format("collation \"{}\"", name));
   }
   ASSIGN_OR_RETURN(Expression* const value, AnalyzeExpression(scope, *node.arg));
-  if (value->type.id != TypeId::kUnknown && !IsStringType(GetElementType(value->type.id))) {
-    return MakeError(StatusCode::kDatatypeMismatch, "collations are not supported by type {}",
-                     FormatType(value->type.id));
-  }
-  return value;
+  RETURN_IF_ERROR(CheckCollatable(value->type.id));
+  return scope.builder.ApplyCollation(
+      value, name == "default" ? Collation::kExplicitDefault : Collation::kExplicitC);
 }
 
 // Sets `location` to that of the node, if it has one.
@@ -330,6 +366,13 @@ Result<ExpressionList> AnalyzeRowFields(Scope& scope, const ParseNode& node) {
   }
   ASSIGN_OR_RETURN(Expression* const value, AnalyzeExpression(scope, node));
   return ExpressionList{value};
+}
+
+Result<Expression*> MakeRecord(StatementBuilder& builder, ExpressionList fields) {
+  for (Expression*& field : fields) {
+    ASSIGN_OR_RETURN(field, builder.ResolveUnknown(field));
+  }
+  return builder.MakeExpression(ExpressionKind::kArray, {TypeId::kRecord}, std::move(fields));
 }
 
 Result<Expression*> BindOperand(StatementBuilder& builder, Expression* operand,

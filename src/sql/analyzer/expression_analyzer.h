@@ -18,6 +18,8 @@ Result<ExpressionList> AnalyzeExpressions(Scope& scope, ParseNodeList nodes);
 Result<Expression*> AnalyzeCondition(Scope& scope, const ParseNode* node, Clause clause);
 // Returns the fields of a row constructor, or else the one value of `node`.
 Result<ExpressionList> AnalyzeRowFields(Scope& scope, const ParseNode& node);
+// Returns the value of a row constructor.
+Result<Expression*> MakeRecord(StatementBuilder& builder, ExpressionList fields);
 // Returns the expression that `make_body` builds from `operand`, which it can use several times
 // although it is evaluated once.
 Result<Expression*> BindOperand(StatementBuilder& builder, Expression* operand,

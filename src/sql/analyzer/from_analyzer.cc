@@ -12,6 +12,17 @@ namespace {
 // Join ordering takes time cubic in this number.
 constexpr size_t kMaximumRelationCount = 128;
 
+Status CheckNullableSide(const Source& source) {
+  if (source.IsJoin()) {
+    RETURN_IF_ERROR(CheckNullableSide(*source.left));
+    return CheckNullableSide(*source.right);
+  }
+  if (source.kind != SourceKind::kWorkingTable) return {};
+  return MakeError(StatusCode::kInvalidRecursion,
+                   "recursive reference to query \"{}\" must not appear within an outer join",
+                   source.common_table->name);
+}
+
 // Each function adds the relations of one FROM item to the scope. The last relation that it adds
 // has all the columns of the item, and its source.
 class FromAnalyzer {
@@ -75,6 +86,8 @@ class FromAnalyzer {
     ++table.reference_count;
     for (const SlotIndex slot : table.query->outer_slots) builder_.RecordSlotUse(slot);
     Source* source = MakeLeaf(SourceKind::kCommonTable, GetRelationAlias(node), table.columns);
+    for (SlotIndex slot = source->columns.begin; const Expression* output : table.query->outputs)
+      builder_.InheritCollation(slot++, *output);
     source->common_table = &table;
     return AddSource(source, table.columns, node.alias);
   }
@@ -165,6 +178,8 @@ class FromAnalyzer {
     for (SetCall& call : source->calls) {
       call.slots = {source->columns.begin + call.slots.begin,
                     source->columns.begin + call.slots.end};
+      for (const Expression* argument : call.arguments)
+        builder_.InheritCollation(call.slots.begin, *argument);
     }
     if (node.ordinality) source->ordinality_slot = source->columns.end - 1;
     return AddSource(source, columns, node.alias);
@@ -218,6 +233,7 @@ class FromAnalyzer {
     Source* conversion = MakeLeaf(SourceKind::kFunctions, "", {&column.description, 1});
     conversion->calls.push_back(
         {.name = "cast", .arguments = {value}, .slots = conversion->columns});
+    conversion->converted_slot = column.slot;
     conversions_.push_back(conversion);
     column.slot = conversion->columns.begin;
     return column;
@@ -230,12 +246,13 @@ class FromAnalyzer {
     const size_t first_relation = scope_.relations.size();
     RETURN_IF_ERROR(AnalyzeItem(*node.larg));
     ScopeRelation left = scope_.relations.back();
-    {
-      // The preserved side of a join cannot have a lateral reference to the other side.
-      const ScopedValue hidden(hidden_count_,
-                               is_right_join ? scope_.relations.size() : hidden_count_);
-      RETURN_IF_ERROR(AnalyzeItem(*node.rarg));
-    }
+    const auto mark_left_side = [&, end = scope_.relations.size()](bool is_reference_invalid) {
+      for (size_t index = first_relation; index < end; ++index)
+        scope_.relations[index].is_reference_invalid = is_reference_invalid;
+    };
+    mark_left_side(is_right_join);
+    RETURN_IF_ERROR(AnalyzeItem(*node.rarg));
+    mark_left_side(false);
     ScopeRelation right = scope_.relations.back();
 
     ScopeRelation result;
@@ -259,6 +276,8 @@ class FromAnalyzer {
     result.columns.insert(result.columns.end(), left.columns.begin(), left.columns.end());
     result.columns.insert(result.columns.end(), right.columns.begin(), right.columns.end());
     if (is_right_join) std::swap(left, right);
+    if (node.jointype != PG_QUERY__JOIN_TYPE__JOIN_INNER)
+      RETURN_IF_ERROR(CheckNullableSide(*right.source));
     result.source =
         builder_.MakeJoin(node.jointype == PG_QUERY__JOIN_TYPE__JOIN_INNER ? SourceKind::kInnerJoin
                                                                            : SourceKind::kLeftJoin,
@@ -279,7 +298,7 @@ class FromAnalyzer {
 
   Scope& scope_;
   StatementBuilder& builder_;
-  size_t hidden_count_;
+  const size_t hidden_count_;
   std::vector<Source*> conversions_;  // From MergeUsingColumn, for the current join.
 };
 
@@ -304,6 +323,10 @@ Source* MakeRowSource(StatementBuilder& builder, std::string_view alias,
   source->subqueries = std::move(subqueries);
   source->columns = builder.AddColumnSlots(alias, columns);
   source->extent = {first_slot, source->columns.end};
+  for (const ExpressionList& row : source->rows) {
+    for (SlotIndex slot = source->columns.begin; const Expression* value : row)
+      builder.InheritCollation(slot++, *value);
+  }
   return source;
 }
 

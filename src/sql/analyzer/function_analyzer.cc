@@ -103,42 +103,70 @@ Status AnalyzeAggregateOrder(Scope& scope, const PgQuery__FuncCall& node, Aggreg
   return {};
 }
 
-// SQL assigns such an aggregate to the enclosing query.
-bool ReadsOnlyOuterColumns(const Query& query, AggregateCall& call) {
+// Returns the scope whose query computes `call`: the innermost one whose columns it reads.
+Result<Scope*> FindAggregatingScope(Scope& scope, AggregateCall& call) {
   ExpressionReferences inputs;
   AppendReferences(call, inputs);
-  bool has_outer_slot = false;
-  bool has_local_slot = false;
+  std::vector<SlotIndex> slots;
+  bool is_movable = true;
   for (Expression** input : inputs) {
-    VisitSlots(**input, [&](SlotIndex slot) {
-      const bool is_outer = std::ranges::find(query.outer_slots, slot) != query.outer_slots.end();
-      (is_outer ? has_outer_slot : has_local_slot) = true;
-    });
+    VisitSlots(**input, [&](SlotIndex slot) { slots.push_back(slot); });
+    is_movable &= CanRepeatCheaply(*input);
   }
-  return has_outer_slot && !has_local_slot;
+  Scope* owner = &scope;
+  const auto is_outer = [&](SlotIndex slot) {
+    return std::ranges::count(owner->query->outer_slots, slot) > 0;
+  };
+  while (!slots.empty() && owner->query != nullptr && std::ranges::all_of(slots, is_outer))
+    owner = owner->parent;
+  if (owner == &scope || !owner->clause.allows_aggregates) return owner;
+  const auto is_column = [&](SlotIndex slot) {
+    return is_outer(slot) ||
+           (owner->query->from != nullptr && owner->query->from->extent.Contains(slot));
+  };
+  if (is_movable && std::ranges::all_of(slots, is_column)) return owner;
+  return MakeUnsupportedError(
+      "a subquery, aggregate or volatile function in an aggregate of an enclosing query");
+}
+
+Result<SlotIndex> AddAggregate(StatementBuilder& builder, Query& query, AggregateCall call) {
+  RETURN_IF_ERROR(CheckListSize(query.aggregates.size() + 1, "aggregate calls"));
+  for (const AggregateCall& other : query.aggregates) {
+    if (CanShareResult(call, other)) return other.result_slot;
+  }
+  call.result_slot = builder.AddSlot("", call.name, {call.result_type});
+  for (const Expression* argument : call.arguments)
+    builder.InheritCollation(call.result_slot, *argument);
+  return query.aggregates.emplace_back(std::move(call)).result_slot;
 }
 
 Result<Expression*> AnalyzeAggregate(Scope& scope, const PgQuery__FuncCall& node) {
-  const Clause outer_clause = scope.clause;
-  const ScopedValue clause(scope.clause,
-                           Clause{.name = "the arguments of an aggregate function",
-                                  .allows_subqueries = outer_clause.allows_subqueries});
-  ASSIGN_OR_RETURN(AggregateCall call, AnalyzeAggregateCall(scope, node));
-  if (scope.query != nullptr && ReadsOnlyOuterColumns(*scope.query, call)) {
-    return MakeUnsupportedError("an aggregate over columns of an enclosing query");
+  std::vector<size_t> outer_slot_counts;  // Of each query from the innermost, without the call.
+  for (const Scope* level = &scope; level != nullptr && level->query != nullptr;
+       level = level->parent) {
+    outer_slot_counts.push_back(level->query->outer_slots.size());
   }
-  if (!outer_clause.allows_aggregates) {
+  AggregateCall call;
+  {
+    const ScopedValue clause(scope.clause,
+                             Clause{.name = "the arguments of an aggregate function",
+                                    .allows_subqueries = scope.clause.allows_subqueries});
+    ASSIGN_OR_RETURN(call, AnalyzeAggregateCall(scope, node));
+  }
+  ASSIGN_OR_RETURN(const Scope* owner, FindAggregatingScope(scope, call));
+  if (!owner->clause.allows_aggregates) {
     return MakeError(StatusCode::kGroupingError, "aggregate functions are not allowed in {}",
-                     outer_clause.name);
+                     owner->clause.name);
   }
-  std::vector<AggregateCall>& aggregates = scope.query->aggregates;
-  RETURN_IF_ERROR(CheckListSize(aggregates.size() + 1, "aggregate calls"));
-  for (const AggregateCall& other : aggregates) {
-    if (CanShareResult(call, other)) return scope.builder.MakeSlot(other.result_slot);
+  ASSIGN_OR_RETURN(const SlotIndex slot,
+                   AddAggregate(scope.builder, *owner->query, std::move(call)));
+  // The queries inside the owner read the result instead of the arguments.
+  auto outer_slot_count = outer_slot_counts.begin();
+  for (const Scope* level = &scope; level != owner; level = level->parent) {
+    level->query->outer_slots.resize(*outer_slot_count++);
+    level->query->outer_slots.push_back(slot);
   }
-  call.result_slot = scope.builder.AddSlot("", call.name, {call.result_type});
-  aggregates.push_back(std::move(call));
-  return scope.builder.MakeSlot(aggregates.back().result_slot);
+  return scope.builder.MakeSlot(slot);
 }
 
 SetCall MakeSetCall(StatementBuilder& builder, AnalyzedCall call, std::string_view default_name,
@@ -181,6 +209,8 @@ Result<SlotRange> AddSetCall(Scope& scope, AnalyzedCall call) {
   SetCall& added = scope.query->set_calls.emplace_back(
       MakeSetCall(scope.builder, std::move(call), name, columns));
   added.slots = scope.builder.AddColumnSlots("", columns);
+  for (const Expression* argument : added.arguments)
+    scope.builder.InheritCollation(added.slots.begin, *argument);
   return added.slots;
 }
 

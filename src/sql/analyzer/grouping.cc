@@ -10,11 +10,16 @@ bool IsGrouped(const Query& query, SlotIndex slot) {
   return std::ranges::find(query.group_keys, slot, &GroupKey::slot) != query.group_keys.end();
 }
 
-// Returns true if `slot` is a column of a table in `source` whose primary key is grouped.
+// Returns true if `slot` is a column of a table in `source` whose primary key is grouped, or the
+// conversion of a grouped column.
 bool DependsOnGroupedKey(const Query& query, const Source& source, SlotIndex slot) {
   if (source.IsJoin()) {
     return DependsOnGroupedKey(query, *source.left, slot) ||
            DependsOnGroupedKey(query, *source.right, slot);
+  }
+  if (source.converted_slot && source.columns.Contains(slot)) {
+    return IsGrouped(query, *source.converted_slot) ||
+           DependsOnGroupedKey(query, *query.from, *source.converted_slot);
   }
   return source.columns.Contains(slot) && source.table != nullptr && source.table->primary_key &&
          std::ranges::all_of(source.table->primary_key->columns, [&](const IndexColumn& column) {

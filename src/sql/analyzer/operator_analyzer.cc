@@ -5,6 +5,8 @@
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/properties.h"
 #include "sql/analyzer/query_analyzer.h"
+#include "sql/parser/offloading.h"
+#include "sql/parser/tree_walker.h"
 
 namespace tallydb::sql {
 namespace {
@@ -68,6 +70,46 @@ Result<Expression*> CompareRows(StatementBuilder& builder, std::string_view name
     result = builder.CombineConditions(ExpressionKind::kAnd, {builder.Add(inclusive), result});
   }
   return result;
+}
+
+// Two row constructors are compared field by field, and any other pair as two values.
+struct ComparisonOperand {
+  ExpressionList fields;  // The one value, unless is_row.
+  bool is_row = false;
+};
+
+Result<ComparisonOperand> AnalyzeOperand(Scope& scope, const ParseNode& node) {
+  ASSIGN_OR_RETURN(ExpressionList fields, AnalyzeRowFields(scope, node));
+  return ComparisonOperand{std::move(fields), IsRow(&node)};
+}
+
+Result<Expression*> MakeOperandValue(StatementBuilder& builder, const ComparisonOperand& operand) {
+  if (operand.is_row) return MakeRecord(builder, operand.fields);
+  return operand.fields[0];
+}
+
+// Gives both operands one field, unless both are rows.
+Status AlignOperands(StatementBuilder& builder, ComparisonOperand& left, ComparisonOperand& right) {
+  if (left.is_row == right.is_row) return {};
+  ComparisonOperand& row = left.is_row ? left : right;
+  ASSIGN_OR_RETURN(Expression* const record, MakeOperandValue(builder, row));
+  row = {{record}};
+  return {};
+}
+
+Result<Expression*> CompareOperands(StatementBuilder& builder, std::string_view name,
+                                    ComparisonOperand left, ComparisonOperand right) {
+  RETURN_IF_ERROR(AlignOperands(builder, left, right));
+  return CompareRows(builder, name, left.fields, right.fields);
+}
+
+// As in PostgreSQL, BETWEEN and IN evaluate a volatile operand for each of their comparisons.
+Result<Expression*> BindComparedOperand(
+    StatementBuilder& builder, const ComparisonOperand& operand,
+    absl::FunctionRef<Result<Expression*>(const ComparisonOperand&)> make_body) {
+  if (operand.is_row || !CanRepeat(operand.fields[0])) return make_body(operand);
+  return BindOperand(builder, operand.fields[0],
+                     [&](Expression* bound) { return make_body({{bound}}); });
 }
 
 Result<Expression*> MakeQuantifiedComparison(StatementBuilder& builder, ExpressionKind kind,
@@ -135,61 +177,64 @@ Result<Expression*> CompareWithList(StatementBuilder& builder, std::string_view 
 
 Result<Expression*> AnalyzeInList(Scope& scope, const PgQuery__AExpr& node, std::string_view name) {
   StatementBuilder& builder = scope.builder;
-  ASSIGN_OR_RETURN(const ExpressionList left, AnalyzeRowFields(scope, *node.lexpr));
+  ASSIGN_OR_RETURN(const ComparisonOperand left, AnalyzeOperand(scope, *node.lexpr));
   const ParseNodeList item_nodes = PARSE_LIST(*node.rexpr->list, items);
-  if (!IsRow(node.lexpr)) {
+  if (!left.is_row) {
     ASSIGN_OR_RETURN(const ExpressionList items, AnalyzeExpressions(scope, item_nodes));
-    return BindOperand(builder, left[0], [&](Expression* bound) {
-      return CompareWithList(builder, name, bound, items);
+    return BindComparedOperand(builder, left, [&](const ComparisonOperand& bound) {
+      return CompareWithList(builder, name, bound.fields[0], items);
     });
   }
   ExpressionList tests;
   for (const ParseNode* item : item_nodes) {
-    ASSIGN_OR_RETURN(const ExpressionList right, AnalyzeRowFields(scope, *item));
-    ASSIGN_OR_RETURN(tests.emplace_back(), CompareRows(builder, name, left, right));
+    ASSIGN_OR_RETURN(const ComparisonOperand right, AnalyzeOperand(scope, *item));
+    ASSIGN_OR_RETURN(tests.emplace_back(), CompareOperands(builder, name, left, right));
   }
   return builder.CombineConditions(name == "=" ? ExpressionKind::kOr : ExpressionKind::kAnd,
                                    std::move(tests));
 }
 
-Result<Expression*> MakeRangeTest(StatementBuilder& builder, Expression* value, Expression* low,
-                                  Expression* high) {
-  ASSIGN_OR_RETURN(Expression* const above_low, builder.MakeOperator(">=", {value, low}));
-  ASSIGN_OR_RETURN(Expression* const below_high, builder.MakeOperator("<=", {value, high}));
+Result<Expression*> MakeRangeTest(StatementBuilder& builder, const ComparisonOperand& value,
+                                  const ComparisonOperand& low, const ComparisonOperand& high) {
+  ASSIGN_OR_RETURN(Expression* const above_low, CompareOperands(builder, ">=", value, low));
+  ASSIGN_OR_RETURN(Expression* const below_high, CompareOperands(builder, "<=", value, high));
   return builder.CombineConditions(ExpressionKind::kAnd, {above_low, below_high});
 }
 
 Result<Expression*> AnalyzeBetween(Scope& scope, const PgQuery__AExpr& node, bool is_symmetric,
                                    bool is_negated) {
   StatementBuilder& builder = scope.builder;
-  ASSIGN_OR_RETURN(Expression* const operand, AnalyzeExpression(scope, *node.lexpr));
-  ASSIGN_OR_RETURN(const ExpressionList bounds,
-                   AnalyzeExpressions(scope, PARSE_LIST(*node.rexpr->list, items)));
-  return BindOperand(builder, operand, [&](Expression* value) -> Result<Expression*> {
-    ASSIGN_OR_RETURN(Expression * test, MakeRangeTest(builder, value, bounds[0], bounds[1]));
-    if (is_symmetric) {
-      ASSIGN_OR_RETURN(Expression* const swapped,
-                       MakeRangeTest(builder, value, bounds[1], bounds[0]));
-      test = builder.CombineConditions(ExpressionKind::kOr, {test, swapped});
-    }
-    return is_negated ? builder.MakeNot(test) : test;
-  });
+  ASSIGN_OR_RETURN(const ComparisonOperand operand, AnalyzeOperand(scope, *node.lexpr));
+  ASSIGN_OR_RETURN(const ComparisonOperand first,
+                   AnalyzeOperand(scope, *node.rexpr->list->items[0]));
+  ASSIGN_OR_RETURN(const ComparisonOperand second,
+                   AnalyzeOperand(scope, *node.rexpr->list->items[1]));
+  return BindComparedOperand(
+      builder, operand, [&](const ComparisonOperand& value) -> Result<Expression*> {
+        ASSIGN_OR_RETURN(Expression * test, MakeRangeTest(builder, value, first, second));
+        if (is_symmetric) {
+          ASSIGN_OR_RETURN(Expression* const swapped, MakeRangeTest(builder, value, second, first));
+          test = builder.CombineConditions(ExpressionKind::kOr, {test, swapped});
+        }
+        return is_negated ? builder.MakeNot(test) : test;
+      });
 }
 
 Result<Expression*> AnalyzeDistinct(Scope& scope, const PgQuery__AExpr& node, bool is_negated) {
   StatementBuilder& builder = scope.builder;
-  ASSIGN_OR_RETURN(const ExpressionList left, AnalyzeRowFields(scope, *node.lexpr));
-  ASSIGN_OR_RETURN(const ExpressionList right, AnalyzeRowFields(scope, *node.rexpr));
+  ASSIGN_OR_RETURN(ComparisonOperand left, AnalyzeOperand(scope, *node.lexpr));
+  ASSIGN_OR_RETURN(ComparisonOperand right, AnalyzeOperand(scope, *node.rexpr));
   const auto is_null_literal = [](const ParseNode& operand) {
     return operand.node_case == PG_QUERY__NODE__NODE_A_CONST && operand.a_const->isnull;
   };
-  if (left.size() == 1 && right.size() == 1 &&
-      (is_null_literal(*node.lexpr) || is_null_literal(*node.rexpr))) {
-    Expression* test = builder.MakeExpression(ExpressionKind::kIsNull, kBoolType,
-                                              is_null_literal(*node.rexpr) ? left : right);
+  if (is_null_literal(*node.lexpr) || is_null_literal(*node.rexpr)) {
+    ASSIGN_OR_RETURN(Expression* const value,
+                     MakeOperandValue(builder, is_null_literal(*node.rexpr) ? left : right));
+    Expression* test = builder.MakeExpression(ExpressionKind::kIsNull, kBoolType, {value});
     return is_negated ? test : builder.MakeNot(test);
   }
-  ASSIGN_OR_RETURN(ExpressionList fields, CompareFields(builder, "=", left, right));
+  RETURN_IF_ERROR(AlignOperands(builder, left, right));
+  ASSIGN_OR_RETURN(ExpressionList fields, CompareFields(builder, "=", left.fields, right.fields));
   for (Expression*& field : fields) {
     field = builder.MakeExpression(ExpressionKind::kIsDistinct, kBoolType, field->arguments);
   }
@@ -214,6 +259,9 @@ Expression* MakeSubquery(StatementBuilder& builder, ExpressionKind kind, Type ty
   return builder.Add(
       {.kind = kind,
        .volatility = query->has_side_effects ? Volatility::kVolatile : Volatility::kStable,
+       .collation = query->outputs.empty()
+                        ? Collation::kDefault
+                        : builder.GetStatement().slots[query->output_slots.begin].collation,
        .type = type,
        .arguments = std::move(arguments),
        .subquery = query});
@@ -246,6 +294,31 @@ Result<Expression*> AnalyzeQuantifiedSubLink(Scope& scope, const PgQuery__SubLin
   if (std::ranges::all_of(left, CanRepeat)) return make_test(left);
   if (left.size() > 1) return MakeUnsupportedError("a volatile row compared with a subquery");
   return BindOperand(builder, left[0], [&](Expression* bound) { return make_test({bound}); });
+}
+
+Result<Expression*> AnalyzeNewSubLink(Scope& scope, const PgQuery__SubLink& node) {
+  StatementBuilder& builder = scope.builder;
+  if (!scope.clause.allows_subqueries) {
+    return MakeError(StatusCode::kFeatureNotSupported, "cannot use subquery in {}",
+                     scope.clause.name);
+  }
+  if (node.testexpr != nullptr) return AnalyzeQuantifiedSubLink(scope, node);
+  ASSIGN_OR_RETURN(Query* const query, AnalyzeSubquery(scope, *node.subselect));
+  if (node.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK) {
+    query->is_existence_test = true;
+    if (!query->is_distinct) query->outputs.clear();  // As in PostgreSQL, they are not evaluated.
+    return MakeSubquery(builder, ExpressionKind::kExistsSubquery, kBoolType, query);
+  }
+  if (query->outputs.size() != 1) {
+    return MakeError(StatusCode::kSyntaxError, "subquery must return only one column");
+  }
+  const Type type = query->output_columns[0].type;
+  if (node.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK) {
+    return MakeSubquery(builder, ExpressionKind::kScalarSubquery, type, query);
+  }
+  if (IsArrayType(type.id)) return MakeUnsupportedError("a multidimensional array");
+  return MakeSubquery(builder, ExpressionKind::kArraySubquery,
+                      {MakeArrayType(type.id), type.modifier}, query);
 }
 
 }  // namespace
@@ -301,28 +374,18 @@ Result<Expression*> AnalyzeOperator(Scope& scope, const PgQuery__AExpr& node) {
 }
 
 Result<Expression*> AnalyzeSubLink(Scope& scope, const PgQuery__SubLink& node) {
-  StatementBuilder& builder = scope.builder;
-  if (!scope.clause.allows_subqueries) {
-    return MakeError(StatusCode::kFeatureNotSupported, "cannot use subquery in {}",
-                     scope.clause.name);
+  // An output can match a key of GROUP BY or DISTINCT only if they have the same Query.
+  if (!scope.shared_subqueries ||
+      (!scope.clause.allows_aggregates && scope.clause.name != "GROUP BY")) {
+    return AnalyzeNewSubLink(scope, node);
   }
-  if (node.testexpr != nullptr) return AnalyzeQuantifiedSubLink(scope, node);
-  ASSIGN_OR_RETURN(Query* const query, AnalyzeSubquery(scope, *node.subselect));
-  if (node.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK) {
-    query->is_existence_test = true;
-    if (!query->is_distinct) query->outputs.clear();  // As in PostgreSQL, they are not evaluated.
-    return MakeSubquery(builder, ExpressionKind::kExistsSubquery, kBoolType, query);
-  }
-  if (query->outputs.size() != 1) {
-    return MakeError(StatusCode::kSyntaxError, "subquery must return only one column");
-  }
-  const Type type = query->output_columns[0].type;
-  if (node.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK) {
-    return MakeSubquery(builder, ExpressionKind::kScalarSubquery, type, query);
-  }
-  if (IsArrayType(type.id)) return MakeUnsupportedError("a multidimensional array");
-  return MakeSubquery(builder, ExpressionKind::kArraySubquery,
-                      {MakeArrayType(type.id), type.modifier}, query);
+  const std::string key =
+      RunInlineIf(/*is_inline=*/false, [&] { return SerializeWithoutLocations(node.base); });
+  const auto shared = scope.shared_subqueries->find(key);
+  if (shared != scope.shared_subqueries->end()) return shared->second;
+  ASSIGN_OR_RETURN(Expression* const subquery, AnalyzeNewSubLink(scope, node));
+  if (CanRepeat(subquery)) scope.shared_subqueries->emplace(key, subquery);
+  return subquery;
 }
 
 }  // namespace tallydb::sql

@@ -64,6 +64,11 @@ bool CanFailForSomeRow(const Expression* expression, SlotRange row) {
   });
 }
 
+bool CanCompareEncodedKeys(const Expression* condition) {
+  // The field types of records are checked only when they are compared.
+  return GetElementType(condition->arguments[0]->type.id) != TypeId::kRecord;
+}
+
 bool CanPushCondition(const Query& query, const Expression* condition, SlotRange columns) {
   if (!CanRepeat(condition) || !query.CommutesWithFilter()) return false;
   // A condition on other slots would repeat the side effects for each of their values.

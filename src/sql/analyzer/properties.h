@@ -24,6 +24,10 @@ bool CanCacheForExecution(const AnalyzedStatement& statement, const Expression* 
 // see the rows that another condition rejects.
 bool CanFailForSomeRow(const Expression* expression, SlotRange row);
 
+// Returns true if the comparison `condition` is false, and cannot fail, whenever the key encodings
+// of its operands differ.
+bool CanCompareEncodedKeys(const Expression* condition);
+
 // Returns true if `condition`, on the slots `columns` that hold the outputs of `query`, can filter
 // the input of `query` instead. CanRepeat must also hold once the outputs are substituted.
 bool CanPushCondition(const Query& query, const Expression* condition, SlotRange columns);

@@ -113,6 +113,7 @@ struct Source {
   const VirtualTable* virtual_table = nullptr;
   std::vector<SetCall> calls;  // Advanced together until all are exhausted.
   std::optional<SlotIndex> ordinality_slot;
+  std::optional<SlotIndex> converted_slot;  // The only call converts this column of USING.
   std::vector<ExpressionList> rows;
   std::vector<Query*> subqueries;
   bool is_distinct = false;  // Duplicate rows of the subqueries are removed.
@@ -241,6 +242,7 @@ struct SlotDescription {
   std::string name;
   Type type;
   bool is_used = false;  // Some expression reads it.
+  Collation collation = Collation::kDefault;
 };
 
 // Owns the nodes of one statement. Their addresses are stable.

@@ -3,6 +3,14 @@
 namespace tallydb::sql {
 namespace {
 
+Status CheckReference(const ScopeRelation& relation) {
+  if (!relation.is_reference_invalid) return {};
+  return MakeError(StatusCode::kInvalidColumnReference,
+                   "invalid reference to FROM-clause entry for table \"{}\"", relation.name)
+      .WithDetail(
+          "The right side of a RIGHT JOIN cannot have a lateral reference to its left side.");
+}
+
 // Sets `found` to the column `name` of `relation`, if it has one.
 Status SearchRelation(const ScopeRelation& relation, std::string_view name,
                       const ScopeColumn*& found) {
@@ -11,6 +19,7 @@ Status SearchRelation(const ScopeRelation& relation, std::string_view name,
     if (found != nullptr) {
       return MakeError(StatusCode::kAmbiguousColumn, "column reference \"{}\" is ambiguous", name);
     }
+    RETURN_IF_ERROR(CheckReference(relation));
     found = &column;
   }
   return {};
@@ -74,7 +83,9 @@ Result<const ScopeRelation*> Scope::ResolveRelation(std::string_view name) const
   for (const Scope* scope = this; scope != nullptr; scope = scope->parent) {
     for (const ScopeRelation& relation :
          std::span(scope->relations).subspan(scope->first_visible_relation)) {
-      if (relation.name == name) return &relation;
+      if (relation.name != name) continue;
+      RETURN_IF_ERROR(CheckReference(relation));
+      return &relation;
     }
   }
   return MakeError(StatusCode::kUndefinedTable, "missing FROM-clause entry for table \"{}\"", name);

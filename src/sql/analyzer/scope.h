@@ -20,6 +20,8 @@ struct ScopeRelation {
   std::vector<ScopeColumn> columns;
   Source* source = nullptr;
   bool are_columns_visible = true;  // False for an input of a join, which repeats the columns.
+  bool is_reference_invalid =
+      false;  // The left side of a RIGHT JOIN, while its right side is analyzed.
 };
 
 // The part of a statement that an expression belongs to.
@@ -45,6 +47,8 @@ struct Scope {
   const PgQuery__CommonTableExpr* recursive_node = nullptr;
   ParseNodeList window_definitions;  // The WINDOW clause.
   Clause clause;
+  // If set, the subqueries of the select list and of the keys, by their serialized parse tree.
+  std::optional<std::map<std::string, Expression*>> shared_subqueries;
 
   Scope MakeChild(Query* child_query) { return {builder, this, child_query}; }
 

@@ -1,10 +1,12 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <set>
 
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/properties.h"
 #include "sql/analyzer/query_analyzer.h"
+#include "sql/parser/tree_walker.h"
 
 namespace tallydb::sql {
 namespace {
@@ -186,6 +188,8 @@ Status AnalyzeSetOperation(Scope& scope, const PgQuery__SelectStmt& node) {
 Status AnalyzeSimpleSelect(Scope& scope, const PgQuery__SelectStmt& node) {
   Query& query = *scope.query;
   scope.window_definitions = PARSE_LIST(node, window_clause);
+  if (node.n_group_clause > 0 || (node.n_distinct_clause > 0 && node.n_sort_clause > 0))
+    scope.shared_subqueries.emplace();
   RETURN_IF_ERROR(AnalyzeFromList(scope, PARSE_LIST(node, from_clause)));
   RETURN_IF_ERROR(AnalyzeTargetList(scope, PARSE_LIST(node, target_list),
                                     {.name = "SELECT",
@@ -247,6 +251,35 @@ Status AnalyzeCommonTable(Scope& scope, const PgQuery__CommonTableExpr& node, Co
   return SetCommonTableColumns(table, node, table.query->output_columns);
 }
 
+// Returns the indexes of `tables` in the order of their analysis. In WITH RECURSIVE, a query
+// follows those whose names it mentions, unless they form a cycle.
+std::vector<size_t> OrderCommonTables(const PgQuery__WithClause& node,
+                                      std::span<CommonTable* const> tables) {
+  std::map<size_t, std::set<size_t>> dependencies;
+  for (size_t index = 0; index < tables.size(); ++index) {
+    std::set<size_t>& required_indexes = dependencies[index];
+    if (!node.recursive || tables.size() == 1) continue;
+    VisitParseMessages(node.ctes[index]->base, [&](const ProtobufCMessage& message) {
+      if (message.descriptor != &pg_query__range_var__descriptor) return;
+      const auto& name = reinterpret_cast<const PgQuery__RangeVar&>(message);
+      const size_t other =
+          std::ranges::find(tables, name.relname, &CommonTable::name) - tables.begin();
+      if (*name.schemaname == '\0' && other < tables.size() && other != index)
+        required_indexes.insert(other);
+    });
+  }
+  std::vector<size_t> order;
+  while (!dependencies.empty()) {
+    auto next =
+        std::ranges::find_if(dependencies, [](const auto& entry) { return entry.second.empty(); });
+    if (next == dependencies.end()) next = dependencies.begin();
+    order.push_back(next->first);
+    dependencies.erase(next);
+    for (auto& [index, required_indexes] : dependencies) required_indexes.erase(order.back());
+  }
+  return order;
+}
+
 // Copies the origin of a plain column reference into the description of its output.
 ResultColumn DescribeOutput(Scope& scope, const PgQuery__ResTarget& target) {
   ResultColumn column;
@@ -301,7 +334,7 @@ Status AnalyzeWithClause(Scope& scope, const PgQuery__WithClause* node) {
     tables.push_back(table);
   }
   if (node->recursive) scope.common_tables = tables;
-  for (size_t index = 0; index < tables.size(); ++index) {
+  for (const size_t index : OrderCommonTables(*node, tables)) {
     const PgQuery__CommonTableExpr& definition = *node->ctes[index]->common_table_expr;
     const ScopedValue table(scope.recursive_table, node->recursive ? tables[index] : nullptr);
     const ScopedValue table_node(scope.recursive_node, &definition);
@@ -341,6 +374,8 @@ Status FinishOutputs(Scope& scope, bool resolves_unknowns) {
     query.output_columns[index].type = output->type;
   }
   query.output_slots = scope.builder.AddColumnSlots("", query.output_columns);
+  for (SlotIndex slot = query.output_slots.begin; const Expression* output : query.outputs)
+    scope.builder.InheritCollation(slot++, *output);
   return {};
 }
 

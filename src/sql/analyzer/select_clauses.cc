@@ -90,6 +90,7 @@ Status AnalyzeGroupKey(Scope& scope, const ParseNode& node) {
                          query.from->extent.Contains(value->index);
   query.group_keys.push_back(
       {value, is_column ? value->index : scope.builder.AddSlot("", "group key", value->type)});
+  if (!is_column) scope.builder.InheritCollation(query.group_keys.back().slot, *value);
   return {};
 }
 
@@ -115,8 +116,11 @@ Status AnalyzeOrderBy(Scope& scope, const PgQuery__SelectStmt& node) {
 Status AnalyzeDistinctOn(Scope& scope, ParseNodeList items) {
   Query& query = *scope.query;
   for (const ParseNode* item : items) {
-    ASSIGN_OR_RETURN(query.distinct_keys.emplace_back(),
-                     AnalyzeKey(scope, *item, {.name = "DISTINCT ON", .allows_aggregates = true}));
+    ASSIGN_OR_RETURN(query.distinct_keys.emplace_back(), AnalyzeKey(scope, *item,
+                                                                    {.name = "DISTINCT ON",
+                                                                     .allows_aggregates = true,
+                                                                     .allows_set_functions = true,
+                                                                     .allows_windows = true}));
     RETURN_IF_ERROR(CheckComparable(*query.distinct_keys.back()));
   }
   // Rows with equal keys must be adjacent, so the keys lead the sort order.

@@ -11,6 +11,25 @@ namespace {
 
 constexpr int kMaximumParameterCount = 65535;  // The limit of a Bind message.
 
+// Unlike ||, the operators that compare arrays convert no elements.
+Status CheckArrayComparison(std::string_view name, const ExpressionList& operands) {
+  const TypeId left = operands.front()->type.id;
+  const TypeId right = operands.back()->type.id;
+  if (name == "||" || !IsArrayType(left) || !IsArrayType(right) ||
+      (GetElementType(left) == GetElementType(right) && IsComparableType(GetElementType(left)))) {
+    return {};
+  }
+  return MakeError(StatusCode::kUndefinedFunction, "operator {} {} {} does not exist",
+                   FormatType(left), name, FormatType(right))
+      .WithHint("Add explicit casts to the arguments.");
+}
+
+Collation GetResultCollation(const Expression& value) {
+  const TypeId type = GetElementType(value.type.id);
+  if (type == TypeId::kName) return std::max(value.collation, Collation::kImplicitC);
+  return IsStringType(type) || type == TypeId::kUnknown ? value.collation : Collation::kDefault;
+}
+
 }  // namespace
 
 std::vector<TypeId> GetTypeIds(std::span<Expression* const> expressions) {
@@ -79,7 +98,10 @@ SlotRange StatementBuilder::AddColumnSlots(std::string_view relation_name,
 
 SlotRange StatementBuilder::AddTableSlots(std::string_view relation_name, const Table& table) {
   const SlotIndex begin = GetSlotCount();
-  for (const Column& column : table.columns) AddSlot(relation_name, column.name, column.type);
+  for (const Column& column : table.columns) {
+    AddSlot(relation_name, column.name, column.type);
+    if (column.has_c_collation) statement_.slots.back().collation = Collation::kImplicitC;
+  }
   return {begin, GetSlotCount()};
 }
 
@@ -122,7 +144,23 @@ Expression* StatementBuilder::ReplaceArguments(Expression* expression, Expressio
   if (arguments == expression->arguments) return expression;
   ExpressionNode copy = *expression;
   copy.arguments = std::move(arguments);
-  return Add(std::move(copy));
+  Add(std::move(copy));
+  statement_.expressions.back().collation = expression->collation;  // It was fixed by analysis.
+  return &statement_.expressions.back();
+}
+
+Expression* StatementBuilder::ApplyCollation(Expression* value, Collation collation) {
+  if (value->collation == collation) return value;
+  // The collation of an operation also applies to its input, so its result needs another node.
+  if (!value->arguments.empty()) value = MakeCast(value, value->type, CastContext::kExplicit);
+  ExpressionNode& copy = statement_.expressions.emplace_back(*value);
+  copy.collation = collation;
+  return &copy;
+}
+
+void StatementBuilder::InheritCollation(SlotIndex slot, const Expression& value) {
+  if (HasOnlyAsciiLetters(GetResultCollation(value)))
+    statement_.slots[slot].collation = Collation::kImplicitC;
 }
 
 void StatementBuilder::SetLocation(Expression* expression, int location) {
@@ -135,6 +173,7 @@ Expression* StatementBuilder::Add(ExpressionNode expression) {
   expression.node_count = 1;
   for (const Expression* argument : expression.arguments) {
     expression.volatility = std::max(expression.volatility, argument->volatility);
+    expression.collation = std::max(expression.collation, GetResultCollation(*argument));
     expression.node_count += argument->node_count;
   }
   return &statement_.expressions.emplace_back(std::move(expression));
@@ -172,7 +211,10 @@ Expression* StatementBuilder::MakeConstant(const Value& value, Type type) {
 
 Expression* StatementBuilder::MakeSlot(SlotIndex slot) {
   RecordSlotUse(slot);
-  return Add({.kind = ExpressionKind::kSlot, .type = statement_.slots[slot].type, .index = slot});
+  return Add({.kind = ExpressionKind::kSlot,
+              .collation = statement_.slots[slot].collation,
+              .type = statement_.slots[slot].type,
+              .index = slot});
 }
 
 Expression* StatementBuilder::CombineConditions(ExpressionKind kind, ExpressionList operands) {
@@ -193,6 +235,8 @@ Result<Expression*> StatementBuilder::MakeParameter(int number) {
 
 Result<Expression*> StatementBuilder::MakeOperator(std::string_view name, ExpressionList operands) {
   ASSIGN_OR_RETURN(const ResolvedFunction function, ResolveOperator(name, GetTypeIds(operands)));
+  // A stored expression has no text. Release 0.1.0 accepted such comparisons in it.
+  if (!text_.empty()) RETURN_IF_ERROR(CheckArrayComparison(name, operands));
   const Comparison comparison = FindComparison(name);
   if (comparison == Comparison::kNone) return MakeCall(name, function, std::move(operands));
   RETURN_IF_ERROR(CoerceArguments(function, operands));
@@ -268,15 +312,18 @@ Result<Expression*> StatementBuilder::CoerceLiteral(Expression* literal, TypeId 
 Result<Expression*> StatementBuilder::Coerce(Expression* value, Type target,
                                              CastContext cast_context) {
   if (value->type.id == TypeId::kUnknown && target.id != TypeId::kUnknown) {
+    const Collation collation = value->collation;
+    // The fields of an interval modifier change how its literal is read.
+    const bool needs_modifier =
+        target.id == TypeId::kInterval && target.modifier != kNoTypeModifier;
     if (value->kind == ExpressionKind::kParameter) {
+      statement_.description.distinguishes_literals |= needs_modifier;
       ASSIGN_OR_RETURN(value, CoerceParameter(*value, target.id));
     } else if (value->IsConstant()) {
-      // The fields of an interval modifier change how its literal is read.
-      if (target.id == TypeId::kInterval && target.modifier != kNoTypeModifier) {
-        return MakeCast(value, target, cast_context);
-      }
+      if (needs_modifier) return MakeCast(value, target, cast_context);
       ASSIGN_OR_RETURN(value, CoerceLiteral(value, target.id, cast_context));
     }
+    value = ApplyCollation(value, collation);
   }
   if (value->type == target) return value;
   if (value->type.id == target.id && target.modifier == kNoTypeModifier &&

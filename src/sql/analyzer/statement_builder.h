@@ -58,6 +58,10 @@ class StatementBuilder {
   Expression* Add(ExpressionNode expression);
   // Returns a copy of `expression` with `arguments`, or `expression` if it already has them.
   Expression* ReplaceArguments(Expression* expression, ExpressionList arguments);
+  // Returns a copy of `value` that has `collation`, or `value` if it already has it.
+  Expression* ApplyCollation(Expression* value, Collation collation);
+  // Makes `slot` carry the collation of `value`, which it can receive.
+  void InheritCollation(SlotIndex slot, const Expression& value);
   // Sets the location of `expression` if it has none and is the newest node, which has no parent.
   void SetLocation(Expression* expression, int location);
   Expression* MakeExpression(ExpressionKind kind, Type type, ExpressionList arguments = {});

@@ -33,6 +33,8 @@ struct StatementDescription {
   std::string write_command_name;
   // True if a constant in place of a parameter could give a better plan, as with a partial index.
   bool prefers_constants = false;
+  // True if a literal in place of a parameter could have another value, as for `interval day`.
+  bool distinguishes_literals = false;
   std::vector<TypeId> parameter_types;
   std::vector<ResultColumn> result_columns;
   std::vector<TableUse> tables;  // One element per table, sorted by id.

@@ -106,6 +106,8 @@ Result<Expression*> AnalyzeWindowCall(Scope& scope, const PgQuery__FuncCall& nod
   RETURN_IF_ERROR(AnalyzeWindowDefinition(scope, *definition, window));
   RETURN_IF_ERROR(AnalyzeWindowFunction(scope, node, window));
   window.call.result_slot = scope.builder.AddSlot("", window.call.name, {window.call.result_type});
+  for (const Expression* argument : window.call.arguments)
+    scope.builder.InheritCollation(window.call.result_slot, *argument);
   scope.query->window_calls.push_back(std::move(window));
   return scope.builder.MakeSlot(scope.query->window_calls.back().call.result_slot);
 }

@@ -38,7 +38,7 @@ void from_json(const nlohmann::json& input, Type& type) {
 
 DEFINE_STORED_FIELDS(AccessControl, owner_id, grants)
 DEFINE_STORED_FIELDS(Column, name, type, is_not_null, is_dropped, default_expression, identity,
-                     missing_value_row, comment)
+                     missing_value_row, comment, has_c_collation)
 DEFINE_STORED_FIELDS(IndexColumn, column_index, is_descending, is_nulls_first)
 DEFINE_STORED_FIELDS(Index, id, name, keyspace, columns, is_unique, constraint_id, predicate,
                      is_valid, included_column_indexes, comment, storage_parameters)

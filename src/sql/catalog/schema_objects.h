@@ -69,6 +69,7 @@ struct Column {
   // were written before ADD COLUMN. Empty for NULL.
   std::string missing_value_row;
   std::string comment;
+  bool has_c_collation = false;  // Declared with a collation that has only ASCII letters.
 };
 
 struct IndexColumn {

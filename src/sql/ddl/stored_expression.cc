@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstddef>
 
+#include "sql/parser/tree_walker.h"
 #include "sql/system/object_names.h"
 #include "sql/types/text_format.h"
 
@@ -15,31 +16,6 @@ std::string PackNode(const ParseNode& node) {
   std::string bytes(protobuf_c_message_get_packed_size(&node.base), '\0');
   protobuf_c_message_pack(&node.base, reinterpret_cast<uint8_t*>(bytes.data()));
   return bytes;
-}
-
-template <typename Member>
-Member& GetMember(ProtobufCMessage& message, size_t offset) {
-  return *reinterpret_cast<Member*>(reinterpret_cast<char*>(&message) + offset);
-}
-
-// Visits `message` and every message below it, and zeroes their `location` fields.
-void NormalizeMessages(ProtobufCMessage& message,
-                       absl::FunctionRef<void(ProtobufCMessage&)> visit) {
-  visit(message);
-  for (const auto& field : std::span(message.descriptor->fields, message.descriptor->n_fields)) {
-    if (std::string_view(field.name) == "location") GetMember<int32_t>(message, field.offset) = 0;
-    const bool is_inactive_alternative =
-        (field.flags & PROTOBUF_C_FIELD_FLAG_ONEOF) != 0 &&
-        GetMember<uint32_t>(message, field.quantifier_offset) != field.id;
-    if (field.type != PROTOBUF_C_TYPE_MESSAGE || is_inactive_alternative) continue;
-    const auto children = field.label == PROTOBUF_C_LABEL_REPEATED
-                              ? std::span(GetMember<ProtobufCMessage**>(message, field.offset),
-                                          GetMember<size_t>(message, field.quantifier_offset))
-                              : std::span(&GetMember<ProtobufCMessage*>(message, field.offset), 1);
-    for (ProtobufCMessage* child : children) {
-      if (child != nullptr) NormalizeMessages(*child, visit);
-    }
-  }
 }
 
 // Returns the string constant that is the argument of a nextval call, or nullptr.

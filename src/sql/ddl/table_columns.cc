@@ -33,6 +33,11 @@ std::optional<TypeId> FindSerialType(const PgQuery__TypeName& type_name) {
   return std::nullopt;
 }
 
+bool DeclaresCCollation(const PgQuery__ColumnDef& definition) {
+  return definition.coll_clause != nullptr &&
+         GetStringValue(*PARSE_LIST(*definition.coll_clause, collname).back()) != "default";
+}
+
 Result<Type> ResolveColumnType(const Catalog& catalog, const PgQuery__ColumnDef& definition) {
   if (definition.coll_clause != nullptr) {
     RETURN_IF_ERROR(CheckCollation(PARSE_LIST(*definition.coll_clause, collname)));
@@ -40,6 +45,7 @@ Result<Type> ResolveColumnType(const Catalog& catalog, const PgQuery__ColumnDef&
   if (*definition.compression != '\0') return MakeUnsupportedError("column COMPRESSION");
   ASSIGN_OR_RETURN(const Type type, ResolveTypeNode(catalog, *definition.type_name));
   const TypeId element = GetElementType(type.id);
+  if (definition.coll_clause != nullptr) RETURN_IF_ERROR(CheckCollatable(type.id));
   if (element == TypeId::kUnknown || element == TypeId::kVoid || element == TypeId::kRecord) {
     return MakeError(StatusCode::kInvalidTableDefinition, "column has pseudo-type {}",
                      FormatType(type));
@@ -130,6 +136,8 @@ Result<std::string> ChangeColumnType(const Catalog& catalog, Column& column,
                                      const PgQuery__ColumnDef& definition) {
   const Type old_type = column.type;
   ASSIGN_OR_RETURN(column.type, ResolveColumnType(catalog, definition));
+  const bool had_c_collation =
+      std::exchange(column.has_c_collation, DeclaresCCollation(definition));
   if (definition.raw_default != nullptr) return StoredExpression(*definition.raw_default).Format();
   if (!CanCast(old_type.id, column.type.id, CastContext::kAssignment)) {
     return MakeError(StatusCode::kDatatypeMismatch,
@@ -137,7 +145,10 @@ Result<std::string> ChangeColumnType(const Catalog& catalog, Column& column,
                      FormatType(column.type))
         .WithHint("Specify a USING expression.");
   }
-  return IsWideningConversion(old_type, column.type) ? "" : QuoteIdentifier(column.name);
+  // Another collation can change the rows of a partial index.
+  return IsWideningConversion(old_type, column.type) && had_c_collation == column.has_c_collation
+             ? ""
+             : QuoteIdentifier(column.name);
 }
 
 // Checks that the default, constraints and indexes are still valid after a column's type changed.
@@ -185,6 +196,7 @@ Status TableEditor::AddColumn(const PgQuery__ColumnDef& definition) {
   const std::optional<TypeId> serial_type = FindSerialType(*definition.type_name);
   ASSIGN_OR_RETURN(column.type, serial_type ? Type{*serial_type}
                                             : ResolveColumnType(editor_.GetCatalog(), definition));
+  column.has_c_collation = DeclaresCCollation(definition);
   ASSIGN_OR_RETURN(const ColumnProperties properties,
                    ReadColumnProperties(definition, serial_type.has_value()));
   column.is_not_null = properties.is_not_null.value_or(false);

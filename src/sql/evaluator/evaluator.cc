@@ -20,6 +20,14 @@ int CompareNonNull(const Value& left, const Value& right) {
   return CompareValues(left, right);
 }
 
+bool ContainsRecord(const Value& value) {
+  return GetElementType(value.GetType()) == TypeId::kRecord;
+}
+
+Status CheckFieldTypes(const Value& left, const Value& right) {
+  return ContainsRecord(left) ? CheckRecordsComparable(left, right) : Status();
+}
+
 bool IsLess(const Value& left, const Value& right) { return CompareValues(left, right) < 0; }
 
 }  // namespace
@@ -104,6 +112,7 @@ Status Evaluator::EvaluateCall(const Expression& expression, Value& result) {
   }
   result = {};
   if (has_null && expression.is_strict) return {};
+  context_.collation = expression.collation;
   return expression.function(context_, arguments, result);
 }
 
@@ -130,11 +139,13 @@ Status Evaluator::EvaluateBinary(const Expression& expression, Value& result) {
   const bool has_null = left.IsNull() || right.IsNull();
   switch (expression.kind) {
     case ExpressionKind::kCompare:
+      RETURN_IF_ERROR(CheckFieldTypes(left, right));
       result = has_null ? Value()
                         : Value::MakeBool(SatisfiesComparison(expression.comparison,
                                                               CompareNonNull(left, right)));
       return {};
     case ExpressionKind::kIsDistinct:
+      RETURN_IF_ERROR(CheckFieldTypes(left, right));
       result = Value::MakeBool(CompareValues(left, right) != 0);
       return {};
     case ExpressionKind::kSubscript:
@@ -152,7 +163,7 @@ Status Evaluator::CompareWithElements(const Expression& expression, const Value&
   result = {};
   if (array.IsNull()) return {};
   const Expression& array_expression = *expression.arguments[1];
-  if (array_expression.kind == ExpressionKind::kCached && !left.IsNull() &&
+  if (array_expression.kind == ExpressionKind::kCached && !left.IsNull() && !ContainsRecord(left) &&
       expression.comparison == (is_any ? Comparison::kEqual : Comparison::kNotEqual) &&
       array.GetBytes().size() >= kMinimumSearchedSizeBytes) {
     result = SearchCachedArray(caches_[array_expression.index], left, is_any);
@@ -165,9 +176,11 @@ Status Evaluator::CompareWithElements(const Expression& expression, const Value&
     if (left.IsNull() || operands[1].IsNull()) {
       test = {};
     } else if (expression.comparison != Comparison::kNone) {
+      RETURN_IF_ERROR(CheckFieldTypes(left, operands[1]));
       test = Value::MakeBool(
           SatisfiesComparison(expression.comparison, CompareNonNull(left, operands[1])));
     } else {
+      context_.collation = expression.collation;
       RETURN_IF_ERROR(expression.function(context_, operands, test));
     }
     has_null |= test.IsNull();
@@ -217,6 +230,7 @@ Status Evaluator::EvaluateChoice(const Expression& expression, Value& result) {
     Value value;
     RETURN_IF_ERROR(Evaluate(*argument, value));
     if (value.IsNull()) continue;
+    RETURN_IF_ERROR(CheckFieldTypes(value, result));
     if (result.IsNull() ||
         SatisfiesComparison(expression.comparison, CompareNonNull(value, result))) {
       result = value;

@@ -301,7 +301,9 @@ Result<Value> EvaluateStandaloneExpression(const ParseNode& expression, Type typ
   ASSIGN_OR_RETURN(Expression * value,
                    AnalyzeExpression(scope, expression,
                                      {.name = "this expression", .allows_subqueries = false}));
-  ASSIGN_OR_RETURN(value, builder.CoerceArgument(value, type.id, "this statement"));
+  if (value->type.id != TypeId::kUnknown) {  // A literal is read with the modifier of `type`.
+    ASSIGN_OR_RETURN(value, builder.CoerceArgument(value, type.id, "this statement"));
+  }
   ASSIGN_OR_RETURN(value, builder.Coerce(value, type, CastContext::kAssignment));
   if (parameter_types.size() > parameters.size()) {
     return MakeError(StatusCode::kUndefinedParameter, "there is no parameter ${}",

@@ -72,6 +72,19 @@ Status AccumulateSum(EvaluationContext& context, Arguments arguments, AggregateS
   return MakeOkStatus();
 }
 
+// PostgreSQL's state for the average of floats includes the sum of squared deviations, which can
+// overflow.
+Status AccumulateFloatAverage(EvaluationContext& context, Arguments arguments,
+                              AggregateState& state) {
+  RETURN_IF_ERROR(AccumulateSum<kFloat8>(context, arguments, state));
+  if (state.row_count == 1 || !std::isfinite(state.value.GetFloat())) return MakeOkStatus();
+  const auto count = static_cast<double>(state.row_count);
+  const double deviation = arguments[0].GetFloat() * count - state.value.GetFloat();
+  state.squared_deviation_sum += deviation * deviation / (count * (count - 1));
+  Value checked_sum;
+  return StoreFloat(kFloat8, state.squared_deviation_sum, false, true, checked_sum);
+}
+
 Status FinalizeSum(EvaluationContext& context, const AggregateState& state, TypeId type,
                    Value& result) {
   result = GetStateValue(state);
@@ -140,7 +153,9 @@ Status FinalizeBytes(EvaluationContext& /*context*/, const AggregateState& state
 
 // One argument is an array element; two are a key and its value.
 Status AccumulateJson(EvaluationContext& context, Arguments arguments, AggregateState& state) {
-  if (state.row_count++ > 0) state.bytes += ", ";
+  const TypeId type = arguments[0].GetType();
+  const bool starts_line = arguments.size() == 1 && (IsArrayType(type) || type == kRecord);
+  if (state.row_count++ > 0) state.bytes += starts_line ? ", \n " : ", ";
   return arguments.size() == 1 ? AppendJsonValue(context, arguments[0], state.bytes)
                                : AppendJsonPair(context, arguments[0], arguments[1], state.bytes);
 }
@@ -169,7 +184,9 @@ void RegisterAggregateFunctions(FunctionRegistry& registry) {
   }
   for (const TypeId type : {kNumeric, kFloat8, kInterval}) {
     registry.AddAggregate("sum", {type}, type, {AccumulateSum<kFloat8>, FinalizeSum});
-    registry.AddAggregate("avg", {type}, type, {AccumulateSum<kFloat8>, FinalizeAverage});
+    registry.AddAggregate(
+        "avg", {type}, type,
+        {type == kFloat8 ? AccumulateFloatAverage : AccumulateSum<kFloat8>, FinalizeAverage});
   }
   registry.AddAggregate("sum", {kFloat4}, kFloat4, {AccumulateSum<kFloat4>, FinalizeSum});
   for (const TypeId type : {kInt2, kInt4, kInt8, kFloat4, kFloat8, kNumeric, kOid, kText, kBpchar,

@@ -1,11 +1,12 @@
 // Digests, encodings and identifiers.
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <openssl/evp.h>
-#include <xxhash.h>
 
 #include "base/scram.h"
 #include "sql/functions/registry.h"
+#include "sql/functions/text_hash.h"
 #include "sql/types/bytea.h"
 #include "sql/types/strings.h"
 #include "sql/types/text_format.h"
@@ -60,7 +61,12 @@ Result<std::string> DecodeBytes(Text text, Text format_name) {
   if (format == "hex") return DecodeHex(text);
   if (format == "escape") return DecodeEscapedBytes(text);
   if (format != "base64") return MakeUnknownFormatError(format_name);
-  if (std::string bytes; absl::Base64Unescape({text.data(), text.size()}, &bytes)) return bytes;
+  // The library also accepts a missing padding, and a period as padding.
+  const bool is_padded =
+      std::ranges::count_if(text, absl::ascii_isgraph) % 4 == 0 && text.find('.') == Text::npos;
+  if (std::string bytes; is_padded && absl::Base64Unescape({text.data(), text.size()}, &bytes)) {
+    return bytes;
+  }
   return Status(StatusCode::kInvalidParameterValue, "invalid base64 sequence");
 }
 
@@ -115,12 +121,10 @@ void RegisterBinaryFunctions(FunctionRegistry& registry) {
         return MakeError(StatusCode::kArraySubscriptError, "index {} out of valid range, 0..{}",
                          index, std::ssize(bytes) - 1);
       });
-  // Applications derive advisory lock keys from these. The values differ from PostgreSQL's.
-  registry.Add<kInt4>("hashtext", {kText}, [](Text text) {
-    return static_cast<int32_t>(XXH3_64bits(text.data(), text.size()));
-  });
+  registry.Add<kInt4>("hashtext", {kText},
+                      [](Text text) { return static_cast<int32_t>(ComputeTextHash(text, 0)); });
   registry.Add<kInt8>("hashtextextended", {kText, kInt8}, [](Text text, uint64_t seed) {
-    return static_cast<int64_t>(XXH3_64bits_withSeed(text.data(), text.size(), seed));
+    return static_cast<int64_t>(ComputeTextHash(text, seed));
   });
   registry
       .Add<kUuid>("gen_random_uuid", {},

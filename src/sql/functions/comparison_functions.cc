@@ -19,13 +19,14 @@ void RegisterRelation(FunctionRegistry& registry, std::string_view name) {
       registry.Add<kBool>(name, {left, right}, compare_integers);
     }
   }
-  for (const TypeId type : {kBool, kInternalChar, kOid, kXid, kDate, kTimestamp, kTimestampTz}) {
+  for (const TypeId type : {kBool, kInternalChar, kOid, kDate, kTimestamp, kTimestampTz}) {
     registry.Add<kBool>(name, {type, type}, compare_integers);
   }
   for (const TypeId type : {kFloat4, kFloat8, kNumeric, kText, kBpchar, kName, kBytea, kUuid,
                             kInterval, kJsonb, kRecord, kAnyArray}) {
     registry.Add<kBool>(name, {type, type}, compare_values);
   }
+  if (name == "=" || name == "<>") registry.Add<kBool>(name, {kXid, kXid}, compare_integers);
   for (const auto& [first, second] : {std::pair(kFloat4, kFloat8), std::pair(kName, kText)}) {
     registry.Add<kBool>(name, {first, second}, compare_values);
     registry.Add<kBool>(name, {second, first}, compare_values);

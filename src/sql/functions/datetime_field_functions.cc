@@ -18,15 +18,20 @@ struct Field {
   int scale = 0;
 };
 
-Result<TimeUnit> ParseUnit(std::string_view name, TypeId type) {
-  if (const std::optional<TimeUnit> unit = FindTimeUnit(ConvertToLowercase(name))) return *unit;
-  return MakeError(StatusCode::kInvalidParameterValue, "unit \"{}\" not recognized for type {}",
-                   name, FormatType(type));
-}
-
 Status MakeUnsupportedUnitError(std::string_view name, TypeId type) {
   return MakeError(StatusCode::kFeatureNotSupported, "unit \"{}\" not supported for type {}", name,
                    FormatType(type));
+}
+
+Result<TimeUnit> ParseUnit(std::string_view name, TypeId type) {
+  const std::string lowercase_name = ConvertToLowercase(name);
+  if (const std::optional<TimeUnit> unit = FindTimeUnit(lowercase_name)) return *unit;
+  for (const std::string_view unsupported_name :
+       {"j", "jd", "julian", "timezone_h", "timezone_m"}) {
+    if (lowercase_name == unsupported_name) return MakeUnsupportedUnitError(name, type);
+  }
+  return MakeError(StatusCode::kInvalidParameterValue, "unit \"{}\" not recognized for type {}",
+                   name, FormatType(type));
 }
 
 // Requires unit <= kHour.
@@ -128,10 +133,46 @@ Status CallExtract(EvaluationContext& context, Arguments arguments, Value& resul
   return MakeOkStatus();
 }
 
+// date_part adds the parts of a fractional field as doubles, so it can differ from the nearest one.
+double SumIntervalSeconds(const Interval& interval) {
+  constexpr double kDaySeconds = 86'400;
+  const int32_t year_count = interval.months / kMonthsPerYear;
+  return static_cast<double>(interval.microseconds) / 1e6 + 365.25 * kDaySeconds * year_count +
+         kDaysPerMonth * kDaySeconds * (interval.months % kMonthsPerYear) +
+         kDaySeconds * interval.days;
+}
+
+std::optional<double> ComputeFractionalField(TimeUnit unit, const Value& value,
+                                             absl::TimeZone zone) {
+  const bool is_interval = value.GetType() == kInterval;
+  if (!is_interval && GetInfinitySign(value) != 0) return std::nullopt;
+  if (unit == kEpoch) {
+    if (is_interval) return SumIntervalSeconds(GetInterval(value));
+    constexpr int64_t kOffset = kUnixSecondsAt2000 * kMicrosecondsPerSecond;
+    const int64_t timestamp = value.GetInteger();
+    return (timestamp < INT64_MAX - kOffset ? static_cast<double>(timestamp + kOffset)
+                                            : static_cast<double>(timestamp) + kOffset) /
+           1e6;
+  }
+  if (unit != kSecond && unit != kMillisecond) return std::nullopt;
+  const int64_t time =
+      is_interval ? GetInterval(value).microseconds : GetLocalTime(value, zone).microseconds;
+  const std::ldiv_t seconds = std::ldiv(time % kMicrosecondsPerMinute, kMicrosecondsPerSecond);
+  const double units_per_second = unit == kSecond ? 1 : 1000;
+  return static_cast<double>(seconds.quot) * units_per_second +
+         static_cast<double>(seconds.rem) / (1e6 / units_per_second);
+}
+
 Status CallDatePart(EvaluationContext& context, Arguments arguments, Value& result) {
   Value converted[] = {arguments[0], arguments[1]};
   if (arguments[1].GetType() == kDate) {
     RETURN_IF_ERROR(ConvertDateTime(arguments[1], kTimestamp, context.time_zone, converted[1]));
+  }
+  ASSIGN_OR_RETURN(const TimeUnit unit, ParseUnit(arguments[0].GetBytes(), converted[1].GetType()));
+  if (const std::optional<double> field =
+          ComputeFractionalField(unit, converted[1], context.time_zone)) {
+    result = Value::MakeFloat8(*field);
+    return MakeOkStatus();
   }
   RETURN_IF_ERROR(CallExtract(context, converted, result));
   return CastValue(context, result, {kFloat8}, CastContext::kImplicit, result);

@@ -47,6 +47,10 @@ Result<Interval> JustifyHours(int32_t months, __int128 microseconds) {
 
 // Subtracts field by field. Days are borrowed from the month of the earlier time.
 Result<Interval> ComputeAge(const Value& left, const Value& right, const absl::TimeZone& zone) {
+  if (GetInfinitySign(left) != 0 || GetInfinitySign(right) != 0) {
+    return Status(StatusCode::kFeatureNotSupported,
+                  "age of an infinite timestamp is not supported");
+  }
   ASSIGN_OR_RETURN(const __int128 difference, SubtractFinite(left, right));
   const int sign = difference < 0 ? -1 : 1;
   const LocalTime later = GetLocalTime(sign < 0 ? right : left, zone);

@@ -25,6 +25,7 @@ using ScalarFunction = Status (*)(EvaluationContext& context, Arguments argument
 struct AggregateState {
   __int128 integer_sum = 0;
   int64_t row_count = 0;
+  double squared_deviation_sum = 0;
   Value value;
   std::string bytes;
 

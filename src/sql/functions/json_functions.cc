@@ -39,7 +39,9 @@ std::string JoinMembers(const Members& members, bool is_object) {
 std::optional<int64_t> GetArrayIndex(const Value& step, int64_t element_count) {
   auto index = static_cast<int32_t>(step.GetInteger());
   if (step.HasBytes()) {
-    const Text text = step.GetBytes();
+    Text text = step.GetBytes();
+    ConsumeWhile(text, kWhitespaceCharacters);
+    if (!text.starts_with("+-")) ConsumeCharacter(text, '+');
     const auto [end, error] = std::from_chars(text.begin(), text.end(), index);
     if (error != std::errc() || end != text.end()) return std::nullopt;
   }
@@ -336,6 +338,8 @@ void RegisterJsonFunctions(FunctionRegistry& registry) {
   registry.AddAlias("jsonb_exists", "?");
   registry.AddScalar("?|", {kJsonb, kTextArray}, kBool, CallHasNames<false>);
   registry.AddScalar("?&", {kJsonb, kTextArray}, kBool, CallHasNames<true>);
+  registry.AddAlias("jsonb_exists_any", "?|");
+  registry.AddAlias("jsonb_exists_all", "?&");
   registry.AddScalar("||", {kJsonb, kJsonb}, kJsonb, CallConcatenate);
   for (const TypeId type : {kText, kTextArray, kInt4}) {
     registry.AddScalar("-", {kJsonb, type}, kJsonb, CallDelete);

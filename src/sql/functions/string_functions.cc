@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "sql/functions/registry.h"
+#include "sql/functions/unicode.h"
 #include "sql/types/array.h"
 #include "sql/types/ordering.h"
 #include "sql/types/strings.h"
@@ -316,18 +317,14 @@ void RegisterSplitting(FunctionRegistry& registry) {
 }
 
 void RegisterCharacterFunctions(FunctionRegistry& registry) {
-  registry.Add<kText>("lower", {kText}, [](Text text) { return ConvertToLowercase(text); });
-  registry.Add<kText>("upper", {kText}, [](Text text) {
-    return absl::AsciiStrToUpper({text.data(), text.size()});
+  registry.Add<kText>("lower", {kText}, [](EvaluationContext& context, Text text) {
+    return ConvertLetterCase(text, LetterCase::kLower, context.collation);
   });
-  registry.Add<kText>("initcap", {kText}, [](Text text) {
-    std::string words = ConvertToLowercase(text);
-    for (size_t index = 0; index < words.size(); ++index) {
-      if (index == 0 || !absl::ascii_isalnum(words[index - 1])) {
-        words[index] = absl::ascii_toupper(words[index]);
-      }
-    }
-    return words;
+  registry.Add<kText>("upper", {kText}, [](EvaluationContext& context, Text text) {
+    return ConvertLetterCase(text, LetterCase::kUpper, context.collation);
+  });
+  registry.Add<kText>("initcap", {kText}, [](EvaluationContext& context, Text text) {
+    return ConvertLetterCase(text, LetterCase::kInitialUpper, context.collation);
   });
   registry.Add<kInt4>("ascii", {kText}, [](Text text) {
     return text.empty() ? 0 : utf8::unchecked::peek_next(text.begin());

@@ -45,7 +45,7 @@ constexpr std::string_view kUnsupportedNames =
     " regexp_substr regr_avgx regr_avgy regr_count regr_intercept regr_r2 regr_slope regr_sxx"
     " regr_sxy regr_syy row_number row_security_active row_to_json schema_to_xml"
     " schema_to_xml_and_xmlschema schema_to_xmlschema set_bit set_byte setseed sha224 sha384"
-    " similar_to_escape sin sind sinh stddev stddev_pop stddev_samp string_to_table table_to_xml"
+    " sin sind sinh stddev stddev_pop stddev_samp string_to_table table_to_xml"
     " table_to_xml_and_xmlschema table_to_xmlschema tan tand tanh textlen timeofday to_ascii"
     " to_char to_date to_number to_timestamp to_tsquery to_tsvector trim_array ts_debug"
     " ts_headline ts_lexize ts_parse ts_stat ts_token_type tsmultirange tsrange tsrange_subdiff"
@@ -62,7 +62,7 @@ constexpr std::string_view kUnsupportedOverloads =
     " has_table_privilege:oid interval/2 isfinite:interval json_extract_path:array"
     " json_extract_path_text:array jsonb_extract_path:array jsonb_extract_path_text:array length/2"
     " ltrim:bytea make_timestamptz/7 numeric/2 regexp_replace/4 regexp_replace/5 regexp_replace/6"
-    " rtrim:bytea substring/3 timestamp/2 timestamptz/2 varchar/3 ";
+    " rtrim:bytea timestamp/2 timestamptz/2 varchar/3 ";
 
 bool ContainsEntry(std::string_view list, std::string_view entry) {
   return list.find(fmt::format(" {} ", entry)) != std::string_view::npos;

@@ -146,9 +146,12 @@ class ConstantFolder {
     Arena& constants = builder_.GetStatement().constants;
     Evaluator evaluator;
     evaluator.SetArena(constants);
+    evaluator.GetContext().is_folding_constants = true;
     const Arena::Mark mark = constants.GetMark();
     Value value;
-    RETURN_IF_ERROR(evaluator.Evaluate(*expression, value));
+    Status status = evaluator.Evaluate(*expression, value);
+    if (status.GetCode() == StatusCode::kQueryCanceled) return expression;
+    RETURN_IF_ERROR(std::move(status));
     if (expression->kind == ExpressionKind::kCall && value.HasBytes() &&
         value.GetBytes().size() >= kLargeValueSizeBytes) {
       constants.Rewind(mark);  // A cached plan would hold this memory indefinitely.

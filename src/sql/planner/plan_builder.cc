@@ -61,7 +61,8 @@ PlanNode* PlanBuilder::MakeHashLookup(PlanNode* input, const ExpressionList& con
   HashLookupPlan lookup;
   for (const Expression* condition : conditions) {
     if (condition->kind != ExpressionKind::kCompare ||
-        condition->comparison != Comparison::kEqual || !CanRepeat(condition)) {
+        condition->comparison != Comparison::kEqual || !CanRepeat(condition) ||
+        !CanCompareEncodedKeys(condition)) {
       continue;
     }
     for (const int side : {0, 1}) {

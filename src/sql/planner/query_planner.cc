@@ -323,7 +323,27 @@ class QueryPlanner {
            conflict->arbiters[0]->keyspace == modification.target->table->keyspace;
   }
 
+  // PostgreSQL converts constants while it plans, so one that fails consumes no sequence value.
+  void ConvertInsertedConstantsFirst() {
+    Modification& modification = *query_.modification;
+    ExpressionList values;
+    std::vector<SlotIndex> slots;
+    bool follows_side_effect = false;
+    for (SlotIndex slot = modification.inserted_slots.begin;
+         Expression * &value : modification.inserted_values) {
+      follows_side_effect |= !CanRepeat(value);
+      if (follows_side_effect && value->kind == ExpressionKind::kCast && IsImmutable(value) &&
+          ReadsOnlySlotsIn(*value, {})) {
+        values.push_back(std::exchange(value, builder_.MakeSlot(slot)));
+        slots.push_back(slot);
+      }
+      ++slot;
+    }
+    node_ = planner_.MakeProject(node_, std::move(values), std::move(slots));
+  }
+
   Status AddModification() {
+    if (query_.from == nullptr) ConvertInsertedConstantsFirst();
     AddRowLocks();
     const bool is_single_key_write = IsSingleKeyWrite();
     RowAccessPlan* const lock =

@@ -66,6 +66,7 @@ class SessionContext final : public SessionServices, private SystemState {
   bool ReleaseAdvisoryLock(const AdvisoryLock& lock) override;
   void ReleaseAllAdvisoryLocks() override { transactions_.ReleaseSessionAdvisoryLocks(); }
   Status SleepFor(Duration duration) override { return statement_.Sleep(duration); }
+  Status CheckInterrupts() override { return statement_.CheckInterrupts(); }
   Result<bool> SignalConnection(int32_t process_id, bool should_terminate) override;
   bool IsInRecovery() override;
   LogIndex GetLastCommitIndex() override { return transactions_.GetLastCommitIndex(); }

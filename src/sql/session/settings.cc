@@ -175,7 +175,7 @@ const SettingDefinition kDefinitions[] = {
     {"IntervalStyle", "postgres",
      [](SettingAssignment& set) { return RequireValue(set, "postgres", {"postgres"}); }, kReported},
     {"lc_collate", "C"},
-    {"lc_ctype", "C"},
+    {"lc_ctype", "C.UTF-8"},
     {"lock_timeout", "30s", ApplyTimeout<&SettingValues::lock_timeout>},
     {"max_identifier_length", "63"},
     {"max_index_keys", "32"},

@@ -154,7 +154,8 @@ Status SimpleQueryRunner::StartQuery(Item& item, Portal& portal) {
     statement_->Reset(item.parsed);
   }
   // A parameter is not valid everywhere that a literal is, and errors must quote the real text.
-  if (!item.statement.literals.empty() && !statement_->UpdatePlan(context_).IsOk()) {
+  if (!item.statement.literals.empty() &&
+      (!statement_->UpdatePlan(context_).IsOk() || statement_->GetPlan()->distinguishes_literals)) {
     RETURN_IF_ERROR(RestoreLiterals(item, nullptr));
     statement_->Reset(item.parsed);
   }

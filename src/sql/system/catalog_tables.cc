@@ -113,7 +113,7 @@ void AddCatalogTables(TableBuilder& builder) {
       "pg_database", 1262,
       "oid:oid datname:name datdba:oid=10 encoding:int4=6 datlocprovider:char=c "
       "datistemplate:bool=f datallowconn:bool=t datconnlimit:int4=-1 dattablespace:oid=0 "
-      "datcollate:text=C datctype:text=C daticulocale:text=null datacl:_text=null",
+      "datcollate:text=C datctype:text=C.UTF-8 daticulocale:text=null datacl:_text=null",
       [](RowWriter& writer) {
         writer.AddRow({kDatabaseOid, writer.GetCatalog().GetDatabase().name});
       });

@@ -157,7 +157,7 @@ Volatility GetCastVolatility(TypeId source, TypeId target) {
       source != target &&
       (source == kTimestampTz || target == kTimestampTz ||
        ((source == kUnknown || IsStringType(source)) && has_stable_text(target)) ||
-       (IsStringType(target) && has_stable_text(source)));
+       (IsStringType(target) && (has_stable_text(source) || IsFloatType(source))));
   return is_stable ? Volatility::kStable : Volatility::kImmutable;
 }
 

@@ -91,6 +91,30 @@ int CompareValues(const Value& left, const Value& right) {
   return GetSignificantBytes(left).compare(GetSignificantBytes(right));
 }
 
+Status CheckRecordsComparable(const Value& left, const Value& right) {
+  if (left.IsNull() || right.IsNull()) return {};
+  const TypeId type = left.GetType();
+  if (!HaveSameOrdering(type, right.GetType())) {
+    return MakeError(StatusCode::kDatatypeMismatch,
+                     "cannot compare record fields of types {} and {}", FormatType(type),
+                     FormatType(right.GetType()));
+  }
+  if (!IsComparableType(type)) {
+    return MakeError(StatusCode::kUndefinedFunction,
+                     "could not identify a comparison operator for type {}", FormatType(type));
+  }
+  if (GetElementType(type) != TypeId::kRecord) return {};
+  const std::vector<Value> left_fields = GetElements(left);
+  const std::vector<Value> right_fields = GetElements(right);
+  for (size_t index = 0; index < std::min(left_fields.size(), right_fields.size()); ++index) {
+    RETURN_IF_ERROR(CheckRecordsComparable(left_fields[index], right_fields[index]));
+    if (CompareValues(left_fields[index], right_fields[index]) != 0) return {};
+  }
+  if (IsArrayType(type) || left_fields.size() == right_fields.size()) return {};
+  return MakeError(StatusCode::kDatatypeMismatch, "cannot compare records of {} and {} fields",
+                   left_fields.size(), right_fields.size());
+}
+
 bool HaveSameOrdering(TypeId left, TypeId right) {
   return GetOrderingType(left) == GetOrderingType(right);
 }

@@ -14,4 +14,8 @@ int CompareValues(const Value& left, const Value& right);
 // a cast: int4 and int8, or varchar and text. An index on one type then serves the other.
 bool HaveSameOrdering(TypeId left, TypeId right);
 
+// The analyzer does not know the field types of every record. Fails with 42804 if CompareValues of
+// two records, or arrays of records, would reach fields that have no common ordering.
+Status CheckRecordsComparable(const Value& left, const Value& right);
+
 }  // namespace tallydb::sql

@@ -5,6 +5,7 @@
 
 #include "sql/types/errors.h"
 #include "sql/types/integer.h"
+#include "sql/types/posix_time_zone.h"
 #include "sql/types/strings.h"
 #include "sql/types/time_zone.h"
 
@@ -55,8 +56,10 @@ LocalTime GetLocalTime(const Value& value, const absl::TimeZone& zone) {
   if (value.GetType() == TypeId::kDate) return {ConvertToCivilDay(value.GetInteger())};
   int offset_seconds = 0;
   if (value.GetType() == TypeId::kTimestampTz && zone != absl::UTCTimeZone()) {
-    const int64_t seconds = DivideFloor(value.GetInteger(), kMicrosecondsPerSecond);
-    offset_seconds = zone.At(absl::FromUnixSeconds(seconds + kUnixSecondsAt2000)).offset;
+    const int64_t seconds =
+        DivideFloor(value.GetInteger(), kMicrosecondsPerSecond) + kUnixSecondsAt2000;
+    offset_seconds =
+        zone.At(absl::FromUnixSeconds(seconds) + GetZoneLookupShift(zone, seconds)).offset;
   }
   const int64_t local = value.GetInteger() + offset_seconds * kMicrosecondsPerSecond;
   return {ConvertToCivilDay(DivideFloor(local, kMicrosecondsPerDay)),
@@ -86,10 +89,14 @@ Status StoreLocalTime(TypeId type, const LocalTime& time, const absl::TimeZone& 
   if (type == TypeId::kTimestamp) {
     return StoreDateTime(type, days * kMicrosecondsPerDay + time.microseconds, result);
   }
-  const absl::TimeZone::TimeInfo candidates =
-      zone.At(absl::CivilSecond(time.day) + DivideFloor(time.microseconds, kMicrosecondsPerSecond));
+  const absl::CivilSecond local =
+      absl::CivilSecond(time.day) + DivideFloor(time.microseconds, kMicrosecondsPerSecond);
+  const int64_t shift_seconds =
+      absl::ToInt64Seconds(GetZoneLookupShift(zone, local - absl::CivilSecond()));
+  const absl::TimeZone::TimeInfo candidates = zone.At(local + shift_seconds);
   // The later instant: the offset before a skipped hour, and the offset after a repeated one.
-  const __int128 unix_seconds = absl::ToUnixSeconds(std::max(candidates.pre, candidates.post));
+  const __int128 unix_seconds =
+      absl::ToUnixSeconds(std::max(candidates.pre, candidates.post)) - shift_seconds;
   return StoreDateTime(type,
                        (unix_seconds - kUnixSecondsAt2000) * kMicrosecondsPerSecond +
                            GetFloorRemainder(time.microseconds, kMicrosecondsPerSecond),

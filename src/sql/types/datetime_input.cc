@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 #include <absl/strings/ascii.h>
+#include <re2/re2.h>
 
 #include <charconv>
 #include <cmath>
@@ -87,7 +88,15 @@ class DateTimeParser {
     return absl::FixedTimeZone(GetCurrentTime().utc_offset_seconds);
   }
 
-  Status MakeSyntaxError() const { return MakeInputSyntaxError(type_, text_); }
+  Status MakeSyntaxError() const {
+    // A Julian day, labeled fields, a day of the year, or three numbers between spaces.
+    static const RE2 kUnsupportedForm(
+        R"(^(j\d|y\d+m\d+d\d|(\d{4}[-./ ]?\d{3}|\d+ +\d+ +\d+)($|[ t])))");
+    if (!RE2::PartialMatch(lowercase_text_, kUnsupportedForm))
+      return MakeInputSyntaxError(type_, text_);
+    return MakeError(StatusCode::kFeatureNotSupported, "this date format is not supported: \"{}\"",
+                     text_);
+  }
 
   Status MakeFieldRangeError() const {
     return MakeError(StatusCode::kDatetimeFieldOverflow,
@@ -231,8 +240,10 @@ class DateTimeParser {
       if (zone_ || utc_offset_seconds_) return MakeSyntaxError();
       Result<absl::TimeZone> zone = ParseZoneSpecification(field);
       if (!zone.IsOk())
-        return field.find('/') == std::string_view::npos ? MakeSyntaxError()
-                                                         : std::move(zone).GetStatus();
+        return field.find('/') == std::string_view::npos &&
+                       zone.GetStatus().GetCode() != StatusCode::kFeatureNotSupported
+                   ? MakeSyntaxError()
+                   : std::move(zone).GetStatus();
       zone_ = *zone;
     }
     return MakeOkStatus();

@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "sql/types/arena.h"
+#include "sql/types/collation.h"
 
 namespace tallydb::sql {
 
@@ -18,6 +19,9 @@ struct EvaluationContext {
   int64_t transaction_timestamp = 0;   // timestamptz values; see ConvertToTimestamp.
   int64_t statement_timestamp = 0;
   int extra_float_digits = 1;
+  Collation collation = Collation::kDefault;  // Of the current call.
+  // A long call fails with kQueryCanceled, and the planner leaves it to the execution.
+  bool is_folding_constants = false;
 };
 
 }  // namespace tallydb::sql

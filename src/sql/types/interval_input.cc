@@ -1,5 +1,7 @@
 // Text input of interval.
 
+#include <re2/re2.h>
+
 #include <charconv>
 #include <cmath>
 
@@ -23,6 +25,12 @@ class IntervalParser {
   Result<Interval> Parse() {
     remaining_ = lowercase_text_;
     const bool is_valid = ConsumeCharacter(remaining_, 'p') ? ParseIso8601() : ParseFields();
+    static const RE2 kAlternativeForm(R"(p(\d+(-\d+){0,2})?(t\d+(:[\d.]+){0,2})?)");
+    if (!is_valid && text_.size() > 1 && text_[0] == 'P' &&
+        RE2::FullMatch(lowercase_text_, kAlternativeForm)) {
+      return MakeError(StatusCode::kFeatureNotSupported,
+                       "the alternative ISO 8601 interval format is not supported: \"{}\"", text_);
+    }
     if (!is_valid || (used_units_ == 0 && !has_overflow_)) {
       return MakeInputSyntaxError(TypeId::kInterval, text_);
     }
@@ -98,6 +106,7 @@ class IntervalParser {
     }
     has_overflow_ |= second->whole > 59 || third->whole > 60;
     second->sign = third->sign = first.sign;
+    third->has_fraction = true;  // A clock time also gives the units below a second.
     return AddQuantity(first, kHour) && AddQuantity(*second, kMinute) &&
            AddQuantity(*third, kSecond);
   }

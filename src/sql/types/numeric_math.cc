@@ -57,7 +57,7 @@ int EstimateLogarithmWeight(const BigFloat& number) {
   if (abs(number - 1) * 10 > 1 + BigFloat(1e-90)) {
     return static_cast<int>(std::log10(std::abs(static_cast<double>(log(number)))));
   }
-  return static_cast<int>(floor(log10(abs(number - 1)) + BigFloat(1e-70)));
+  return static_cast<int>(floor(log10(abs(number - 1) + BigFloat(1e-97))));
 }
 
 Status StoreExponential(const BigFloat& argument, int sign, const Value& first, const Value& second,

@@ -57,6 +57,8 @@ class SessionServices {
   virtual bool ReleaseAdvisoryLock(const AdvisoryLock& lock) = 0;
   virtual void ReleaseAllAdvisoryLocks() = 0;
 
+  // Yields if the time slice has expired. Fails on a cancel request or a statement timeout.
+  virtual Status CheckInterrupts() = 0;
   // pg_sleep. Fails on a cancel request or a statement timeout.
   virtual Status SleepFor(std::chrono::nanoseconds duration) = 0;
   // pg_cancel_backend and pg_terminate_backend. Returns false if there is no such connection.

@@ -24,6 +24,15 @@
 namespace tallydb::sql {
 namespace {
 
+// Reads a backslash and three octal digits as one byte, and any other text as its first byte.
+uint8_t ParseInternalChar(std::string_view text) {
+  if (text.size() != 4 || text[0] != '\\' ||
+      text.find_first_not_of("01234567", 1) != std::string_view::npos) {
+    return text.empty() ? 0 : static_cast<uint8_t>(text.front());
+  }
+  return static_cast<uint8_t>((text[1] - '0') * 64 + (text[2] - '0') * 8 + text[3] - '0');
+}
+
 constexpr size_t kUuidSizeBytes = 16;
 
 // Parses int2, int4, int8 and the unsigned 32-bit types.
@@ -132,7 +141,7 @@ Status ParseScalar(EvaluationContext& context, const Type& type, std::string_vie
       return MakeOkStatus();
     }
     case TypeId::kInternalChar:
-      result = Value::MakeInteger(type.id, text.empty() ? 0 : static_cast<uint8_t>(text.front()));
+      result = Value::MakeInteger(type.id, ParseInternalChar(text));
       return MakeOkStatus();
     case TypeId::kVoid:
       result = Value::MakeVoid();

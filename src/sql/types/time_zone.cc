@@ -9,6 +9,7 @@
 #include <filesystem>
 #include <optional>
 
+#include "sql/types/posix_time_zone.h"
 #include "sql/types/strings.h"
 
 namespace tallydb::sql {
@@ -25,6 +26,18 @@ constexpr std::pair<std::string_view, int> kAbbreviations[] = {
     {"kst", 540},  {"acst", 570}, {"aest", 600}, {"aedt", 660}, {"nzst", 720}, {"nzdt", 780},
     {"brt", -180}, {"ast", -240}, {"edt", -240}, {"est", -300}, {"cdt", -300}, {"cst", -360},
     {"mdt", -360}, {"mst", -420}, {"pdt", -420}, {"pst", -480}, {"hst", -600}};
+
+// The other abbreviations of that set. Each is between spaces.
+constexpr std::string_view kUnsupportedAbbreviations =
+    " acdt acsst act acwst adt aesst aft akdt akst almst almt amst amt anast anat arst art awsst "
+    "azost azot azst azt bdst bdt bnt bort bot bra brst btt cadt cast cct cetdst chadt chast chut "
+    "ckt clst clt cot cxt davt ddut easst east eetdst egst egt fet fjst fjt fkst fkt fnst fnt galt "
+    "gamt gest get gft gilt gyt ict idt iot irkst irkt irt ist jayt kdt kgst kgt kost krast krat "
+    "lhdt lhst ligt lint lkt magst magt mart mawt mest mesz metdst mez mht mmt mpt msd msk must "
+    "mut mvt myt ndt nft novst novt npt nst nut nzt omsst omst pet petst pett pgt pht pkst pkt "
+    "pmdt pmst pont pwt pyst pyt ret sadt sct sgt taht tft tjt tkt tmt tot trut tvt uct ulast ulat "
+    "uyst uyt uzst uzt vet vlast vlat volt vut wadt wakt wast wdt wetdst wft wgst wgt xjt yakst "
+    "yakt yapt yekst yekt ";
 
 // Maps lower-case names to the names of the installed zones. Only these names reach the loader,
 // which would otherwise open any path that a client supplies.
@@ -53,17 +66,28 @@ std::optional<NamedTimeZone> FindNamedZone(std::string_view text) {
   if (absl::TimeZone zone; entry != GetZoneNames().end() && LoadTimeZone(entry->second, &zone)) {
     return NamedTimeZone{zone, entry->second};
   }
-  static const RE2 kPosixOffset(R"((?:|[a-z]{3,}|<[^>]*>)([+-]?)(\d{1,2})(?::([0-5]\d))?)");
+  static const RE2 kPosixOffset(
+      R"((?:|[a-z]{3,}|<[^>]*>)([+-]?)(\d{1,2})(?::([0-5]?\d)(?::([0-5]?\d))?)?)");
   std::string sign;
   int hours = 0;
   std::string minutes;
-  if (!RE2::FullMatch(lowercase_name, kPosixOffset, &sign, &hours, &minutes) ||
+  std::string seconds;
+  if (!RE2::FullMatch(lowercase_name, kPosixOffset, &sign, &hours, &minutes, &seconds) ||
       hours >= kMaximumOffsetHours) {
     return std::nullopt;
   }
-  const int west_seconds = hours * 3600 + (minutes.empty() ? 0 : std::stoi(minutes) * 60);
+  const int west_seconds = hours * 3600 + std::stoi("0" + minutes) * 60 + std::stoi("0" + seconds);
   return NamedTimeZone{absl::FixedTimeZone(sign == "-" ? west_seconds : -west_seconds),
                        absl::AsciiStrToUpper(lowercase_name)};
+}
+
+Result<std::optional<NamedTimeZone>> FindZone(std::string_view text) {
+  std::optional<NamedTimeZone> named_zone = FindNamedZone(text);
+  if (named_zone) return named_zone;
+  const std::string specification = absl::AsciiStrToUpper(std::string(text));
+  ASSIGN_OR_RETURN(const std::optional<absl::TimeZone> zone, LoadPosixTimeZone(specification));
+  if (zone) named_zone = {*zone, specification};
+  return named_zone;
 }
 
 }  // namespace
@@ -79,7 +103,8 @@ Result<NamedTimeZone> ParseTimeZone(std::string_view text) {
         absl::FixedTimeZone((is_west ? -minutes : minutes) * 60),
         fmt::format("<{0}{2}>{1}{2}", is_west ? '-' : '+', is_west ? '+' : '-', offset)};
   }
-  if (std::optional<NamedTimeZone> zone = FindNamedZone(text)) return *std::move(zone);
+  ASSIGN_OR_RETURN(std::optional<NamedTimeZone> zone, FindZone(text));
+  if (zone) return *std::move(zone);
   return MakeError(StatusCode::kInvalidParameterValue,
                    "invalid value for parameter \"TimeZone\": \"{}\"", text);
 }
@@ -89,7 +114,12 @@ Result<absl::TimeZone> ParseZoneSpecification(std::string_view text) {
   for (const auto& [abbreviation, minutes] : kAbbreviations) {
     if (abbreviation == lowercase_name) return absl::FixedTimeZone(minutes * 60);
   }
-  if (const std::optional<NamedTimeZone> zone = FindNamedZone(text)) return zone->zone;
+  ASSIGN_OR_RETURN(const std::optional<NamedTimeZone> zone, FindZone(text));
+  if (zone) return zone->zone;
+  if (kUnsupportedAbbreviations.find(" " + lowercase_name + " ") != std::string_view::npos) {
+    return MakeError(StatusCode::kFeatureNotSupported,
+                     "time zone abbreviation \"{}\" is not supported", text);
+  }
   return MakeError(StatusCode::kInvalidParameterValue, "time zone \"{}\" not recognized", text);
 }
 

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <bitset>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "sql/functions/unicode.h"
+
+namespace tallydb::sql {
+
+// The characters that a literal, bracket expression or class escape matches. The Add methods and
+// Negate precede Finish, and Contains follows it.
+class CharacterSet {
+ public:
+  CharacterSet(locale_t locale, bool ignores_case) : locale_(locale), ignores_case_(ignores_case) {}
+
+  void AddCharacter(char32_t character);
+  void AddRange(char32_t first, char32_t last);
+  // Returns false if `name`, such as "alpha", is not that of a class.
+  bool AddClass(std::string_view name, bool is_complement = false);
+  void Negate() { is_negated_ = true; }
+  void Finish();
+
+  bool Contains(char32_t character) const {
+    return character < kAsciiCount ? ascii_members_[character] : ComputeMembership(character);
+  }
+
+ private:
+  using Ranges = std::vector<std::pair<char32_t, char32_t>>;
+  static constexpr char32_t kAsciiCount = 128;
+
+  bool ComputeMembership(char32_t character) const;
+
+  locale_t locale_;
+  bool ignores_case_;
+  bool is_negated_ = false;
+  Ranges ranges_;
+  Ranges folded_ranges_;  // The other cases of their characters are members too.
+  uint32_t class_mask_ = 0;
+  uint32_t complement_mask_ = 0;
+  std::bitset<kAsciiCount> ascii_members_;
+};
+
+inline bool IsWordCharacter(char32_t character, locale_t locale) {
+  return character == '_' || iswalnum_l(character, locale) != 0;
+}
+
+}  // namespace tallydb::sql
