@@ -14,6 +14,11 @@ std::string GetParentDirectory(std::string_view path) {
   return parent.empty() ? "." : parent;
 }
 
+bool IsReadError(const Status& status) {
+  return status.GetCode() == StatusCode::kIoError &&
+         status.GetMessage().find("read failed for ") != std::string_view::npos;
+}
+
 Result<std::string> ReadWholeFile(FileSystem& file_system, const std::string& path) {
   ASSIGN_OR_RETURN(const auto file, file_system.OpenFile(path, OpenMode::kReadOnly));
   ASSIGN_OR_RETURN(const uint64_t size_bytes, file->GetSizeBytes());

@@ -32,6 +32,7 @@ enum class OpenMode : uint8_t {
   // As kReadWrite, bypassing the page cache if the file system can. Offsets and sizes must be
   // multiples of kSectorSizeBytes, and buffer addresses multiples of kDirectBufferAlignment.
   kDirect,
+  kDirectReadOnly,  // Use it through DirectReader (direct_reader.h).
 };
 
 inline constexpr size_t kSectorSizeBytes = 512;
@@ -67,6 +68,9 @@ FileSystem& GetPosixFileSystem();
 
 std::string JoinPath(std::string_view directory, std::string_view name);
 std::string GetParentDirectory(std::string_view path);
+
+// True if `status` is, or quotes, the error of a File::Read.
+bool IsReadError(const Status& status);
 
 Result<std::string> ReadWholeFile(FileSystem& file_system, const std::string& path);
 // Creates or truncates `path`, writes `content` and syncs the file, but not its directory.

@@ -82,11 +82,13 @@ class PosixFile final : public File {
 };
 
 Result<std::unique_ptr<PosixFile>> OpenPosixFile(const std::string& path, OpenMode mode) {
-  int flags = O_CLOEXEC | (mode == OpenMode::kReadOnly ? O_RDONLY : O_RDWR);
+  const bool is_read_only = mode == OpenMode::kReadOnly || mode == OpenMode::kDirectReadOnly;
+  int flags = O_CLOEXEC | (is_read_only ? O_RDONLY : O_RDWR);
   if (mode == OpenMode::kCreate) flags |= O_CREAT | O_TRUNC;
   const int descriptor = open(path.c_str(), flags, 0600);
   if (descriptor < 0) return MakeSystemError(errno, "open", path);
-  const bool is_direct = mode == OpenMode::kDirect && fcntl(descriptor, F_SETFL, O_DIRECT) == 0;
+  const bool is_direct = (mode == OpenMode::kDirect || mode == OpenMode::kDirectReadOnly) &&
+                         fcntl(descriptor, F_SETFL, O_DIRECT) == 0;
   return std::make_unique<PosixFile>(descriptor, path, is_direct);
 }
 

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/file_set.h"
 #include "base/ids.h"
 #include "base/status.h"
 #include "engine/mutation.h"
@@ -98,22 +99,33 @@ class Engine {
   virtual Result<std::unique_ptr<StagingWriter>> CreateStagingWriter(StagingId id) = 0;
   // Returns the finished ids in ascending order.
   virtual Result<std::vector<StagingId>> ListStaged() = 0;
+  // Returns the recorded files of `id`, with names relative to the engine's directory.
+  virtual Result<std::vector<FileSetMember>> ListStagedFiles(StagingId id) = 0;
   // Succeeds if `id` has no files.
   virtual Status DiscardStaged(StagingId id) = 0;
   // The engine commit of entry `index`: syncs, then atomically and durably adds the staged files
   // and `mutations`, and sets GetDurableIndex to `index`, also for later Opens. Every earlier entry
   // must be applied and no Commit or Write may run. A Sync shortly before keeps this call short.
-  // The staged files stay until DiscardStaged.
+  // The staged files stay until DiscardStaged. If they differ from their record, the call fails
+  // with kObjectNotInPrerequisiteState, changes nothing, and can be repeated with new files.
   virtual Status Ingest(LogIndex index, StagingId id, std::span<const Mutation> mutations) = 0;
 
   // Creates `directory`, on the engine's file system, as a durable flat set of files that Open
   // accepts, without prepared branches. Files named *.sst are immutable. Writers can continue:
   // the copy holds every entry up to the returned MarkApplied index, and parts of later entries
-  // up to its own GetHighestWrittenIndex.
+  // up to its own GetHighestWrittenIndex. checkpoint.h verifies it against its record of files.
   virtual Result<LogIndex> CreateCheckpoint(const std::string& directory) = 0;
 
-  // Reads every table file; a mismatch is kDataCorrupted.
+  // Reads every file except the staged ones; a mismatch is kDataCorrupted.
   virtual Status VerifyChecksums() = 0;
+  // The parts of that call, for a scrub. A listed file can be deleted at any time.
+  virtual Status VerifyMetadataFiles() = 0;
+  virtual std::vector<FileSetMember> ListTableFiles() = 0;
+
+  // The first kDataCorrupted of any read, flush or compaction, or OK. Does not block.
+  virtual Status GetDamage() const = 0;
+  // Returns the names of the files in which a read has failed since the last call. Does not block.
+  virtual std::vector<std::string> TakeSuspectFiles() = 0;
   // The first error of a flush or compaction, or OK. Does not block.
   virtual Status GetBackgroundError() const = 0;
   // True while flushes or compactions are so far behind that writers should pause. Does not block.
@@ -132,6 +144,8 @@ class EngineFactory {
   virtual ~EngineFactory() = default;
   virtual Result<std::unique_ptr<Engine>> OpenEngine(const std::string& directory,
                                                      EngineOpenMode mode) = 0;
+  // Verifies a file whose FileSetMember has no checksum, by the checksums inside it.
+  virtual Status VerifyInternalChecksums(const std::string& path) = 0;
 };
 
 }  // namespace tallydb

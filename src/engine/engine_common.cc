@@ -58,6 +58,11 @@ Status StagingValidator::ForEachMutation(std::string_view mutation_list,
                    mutation_list.size());
 }
 
+Status MakeStagedFilesError(const Status& cause) {
+  return MakeError(StatusCode::kObjectNotInPrerequisiteState, "the staged files are unusable: {}",
+                   cause.GetMessage());
+}
+
 Status MakeEngineClosedError() {
   return MakeError(StatusCode::kConnectionFailure, "the snapshot's storage engine was closed");
 }

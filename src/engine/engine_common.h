@@ -32,6 +32,8 @@ class StagingValidator {
   std::string previous_key_;
 };
 
+// The error of Engine::Ingest for staged files that failed their verification with `cause`.
+Status MakeStagedFilesError(const Status& cause);
 Status MakeEngineClosedError();
 Status MakeEngineReadOnlyError();
 Status MakeBranchExistsError(BranchId id);

@@ -1,6 +1,7 @@
 #include "engine/rocksdb_engine.h"
 
 #include "engine/rocks/engine.h"
+#include "engine/rocks/file_checksums.h"
 #include "engine/rocks/options.h"
 
 namespace tallydb {
@@ -13,6 +14,10 @@ class RocksDbEngineFactory final : public EngineFactory {
   Result<std::unique_ptr<Engine>> OpenEngine(const std::string& directory,
                                              EngineOpenMode mode) override {
     return rocks::OpenEngine(directory, mode, rocks::MakeOptions(options_));
+  }
+
+  Status VerifyInternalChecksums(const std::string& path) override {
+    return rocks::VerifyTableBlocks(path);
   }
 
  private:

@@ -23,6 +23,10 @@ class MonitoredEngineFactory final : public EngineFactory {
     return engine;
   }
 
+  Status VerifyInternalChecksums(const std::string& path) override {
+    return factory_->VerifyInternalChecksums(path);
+  }
+
  private:
   const std::unique_ptr<EngineFactory> factory_;
   ProtocolMonitor& monitor_;

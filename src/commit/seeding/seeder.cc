@@ -45,7 +45,11 @@ void Seeder::StartDownload(uint64_t attempt, const std::string& peer_address,
       .peer_address = peer_address,
       .manifest = checkpoint->manifest,
       .directory = context_.directory.GetSeedPath(),
-      .is_reusable_file = [](std::string_view name) { return name.ends_with(".sst"); },
+      .verify_file =
+          [this](std::string_view name, const std::string& path) {
+            if (!name.ends_with(".sst")) return MakeOkStatus();
+            return context_.environment.engine_factory.VerifyInternalChecksums(path);
+          },
       .rate_limit_bytes_per_second = context_.options.seed_bytes_per_second};
   const CommitEnvironment& environment = context_.environment;
   auto download = std::make_unique<FileDownload>(

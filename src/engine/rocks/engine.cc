@@ -1,5 +1,6 @@
 #include "engine/rocks/engine.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
 #include <rocksdb/utilities/transaction_db.h>
@@ -17,6 +18,7 @@
 #include "engine/rocks/directory_format.h"
 #include "engine/rocks/durability_tracker.h"
 #include "engine/rocks/empty_range_cache.h"
+#include "engine/rocks/file_checksums.h"
 #include "engine/rocks/guarded_file_system.h"
 #include "engine/rocks/metadata.h"
 #include "engine/rocks/snapshot.h"
@@ -26,6 +28,8 @@
 
 namespace tallydb::rocks {
 namespace {
+
+constexpr std::string_view kStagingDirectoryName = "staging";
 
 bool HasDroppedKeyspace(std::span<const Mutation> mutations) {
   return std::ranges::count(mutations, MutationType::kDropKeyspace, &Mutation::type) > 0;
@@ -50,9 +54,10 @@ class RocksDbEngine final : public Engine {
   RocksDbEngine(const std::string& directory, rocksdb::Options options,
                 const std::shared_ptr<rocksdb::FileSystem>& base_file_system)
       : directory_(directory),
-        environment_(rocksdb::NewCompositeEnv(CreateGuardedFileSystem(base_file_system, latch_))),
+        environment_(
+            rocksdb::NewCompositeEnv(CreateGuardedFileSystem(base_file_system, latch_, damage_))),
         options_(AddEnvironment(std::move(options))),
-        staging_(JoinPath(directory, "staging"), options_, *latch_) {}
+        staging_(JoinPath(directory, kStagingDirectoryName), options_, *latch_) {}
 
   ~RocksDbEngine() override {
     table_opener_.reset();
@@ -66,6 +71,8 @@ class RocksDbEngine final : public Engine {
     if (!exists && mode != EngineOpenMode::kCreate) {
       return MakeSystemError(ENOENT, "open the storage engine", directory_);
     }
+    // RocksDB reports some damage to these files as an invalid argument.
+    if (exists) RETURN_IF_ERROR(VerifyMetadataFiles());
     RETURN_IF_ERROR(
         latch_->Update(mode == EngineOpenMode::kReadOnly ? OpenReadOnly() : OpenWritable(!exists)));
     return AdoptFlushedState();
@@ -160,7 +167,7 @@ class RocksDbEngine final : public Engine {
       options.set_snapshot = true;
       transaction.reset(transactions_->BeginTransaction({}, options));
     }
-    return CreateSnapshot(readers_, *database_->GetRootDB(), std::move(transaction),
+    return CreateSnapshot(readers_, damage_, *database_->GetRootDB(), std::move(transaction),
                           GetDroppedKeyspaces(), empty_ranges_, finished_write_number);
   }
 
@@ -171,6 +178,13 @@ class RocksDbEngine final : public Engine {
 
   Result<std::vector<StagingId>> ListStaged() override { return staging_.ListFinished(); }
 
+  Result<std::vector<FileSetMember>> ListStagedFiles(StagingId id) override {
+    ASSIGN_OR_RETURN(std::vector<FileSetMember> files, staging_.ListFiles(id));
+    const std::string prefix = JoinPath(kStagingDirectoryName, FormatStagingName(id));
+    for (FileSetMember& file : files) file.name = JoinPath(prefix, file.name);
+    return files;
+  }
+
   Status DiscardStaged(StagingId id) override {
     RETURN_IF_ERROR(CheckIsWritable());
     return staging_.Discard(id);
@@ -179,9 +193,13 @@ class RocksDbEngine final : public Engine {
   // The memtable is empty during the ingestion. RocksDB before 7.10 can misorder level-0 files if
   // the sequence numbers of a memtable enclose those of an ingested file.
   Status Ingest(LogIndex index, StagingId id, std::span<const Mutation> mutations) override {
+    RETURN_IF_ERROR(CheckIsWritable());
+    Result<std::vector<FileSetMember>> files = staging_.ListVerifiedFiles(id);
+    if (!files.IsOk()) return MakeStagedFilesError(files.GetStatus());
     RETURN_IF_ERROR(Sync());
     const EmptyRangeCache::WriteScope scope(*empty_ranges_, /*batch=*/nullptr);
-    RETURN_IF_ERROR(latch_->Update(staging_.Ingest(*database_, index, id, mutations)));
+    RETURN_IF_ERROR(
+        latch_->Update(staging_.Ingest(*database_, index, id, *std::move(files), mutations)));
     const rocksdb::SequenceNumber sequence = database_->GetLatestSequenceNumber();
     tracker_->MarkFlushed(sequence);
     tracker_->MarkApplied(index, sequence);
@@ -195,17 +213,34 @@ class RocksDbEngine final : public Engine {
   Result<LogIndex> CreateCheckpoint(const std::string& directory) override {
     RETURN_IF_ERROR(Sync());
     const LogIndex index = GetDurableIndex();
-    RETURN_IF_ERROR(CreateCheckpointDirectory(*database_, directory));
+    RETURN_IF_ERROR(CreateCheckpointDirectory(*database_, directory, index));
     RETURN_IF_ERROR(latch_->GetStatus());
     return index;
   }
 
   Status VerifyChecksums() override {
-    rocksdb::ReadOptions options;
-    options.readahead_size = options_.compaction_readahead_size;
-    return ConvertStatus(database_->VerifyChecksum(options));
+    // Only a writable database supports this, and only it deletes files.
+    const bool has_disabled_deletions = database_->DisableFileDeletions().ok();
+    const absl::Cleanup enable_deletions = [&] {
+      if (has_disabled_deletions) EnableFileDeletions(*database_);
+    };
+    RETURN_IF_ERROR(VerifyMetadataFiles());
+    for (const FileSetMember& file : ListTableFiles()) {
+      RETURN_IF_ERROR(FileVerifier(GetPosixFileSystem(), directory_, file).VerifyRemainingBlocks());
+      if (!file.checksum) RETURN_IF_ERROR(VerifyTableBlocks(JoinPath(directory_, file.name)));
+    }
+    return MakeOkStatus();
   }
 
+  Status VerifyMetadataFiles() override { return VerifyDirectoryMetadata(directory_); }
+  std::vector<FileSetMember> ListTableFiles() override { return DescribeTableFiles(*database_); }
+
+  Status GetDamage() const override {
+    Status error = latch_->GetStatus();
+    return error.GetCode() == StatusCode::kDataCorrupted ? error : damage_->GetDamage();
+  }
+
+  std::vector<std::string> TakeSuspectFiles() override { return damage_->TakeSuspectFiles(); }
   Status GetBackgroundError() const override { return latch_->GetStatus(); }
   bool IsOverloaded() const override { return tracker_->IsStalled(*database_); }
 
@@ -248,6 +283,8 @@ class RocksDbEngine final : public Engine {
 
   Status OpenWritable(bool is_new) {
     if (is_new) RETURN_IF_ERROR(CreateDurableDirectory(GetPosixFileSystem(), directory_));
+    // The files of a checkpoint change from here on.
+    RETURN_IF_ERROR(GetPosixFileSystem().Remove(JoinPath(directory_, kFileSetRecordName)));
     rocksdb::Options options = options_;
     options.create_if_missing = is_new;
     DeferTableOpening(options);
@@ -354,6 +391,7 @@ class RocksDbEngine final : public Engine {
 
   const std::string directory_;
   const std::shared_ptr<ErrorLatch> latch_ = std::make_shared<ErrorLatch>();
+  const std::shared_ptr<DamageTracker> damage_ = std::make_shared<DamageTracker>();
   const std::shared_ptr<DurabilityTracker> tracker_ = std::make_shared<DurabilityTracker>(latch_);
   const std::shared_ptr<ReaderRegistry> readers_ = std::make_shared<ReaderRegistry>();
   const std::shared_ptr<EmptyRangeCache> empty_ranges_ = std::make_shared<EmptyRangeCache>();

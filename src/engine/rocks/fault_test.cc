@@ -401,7 +401,8 @@ TEST_F(RocksFaultTest, ReadsAreCompleteAfterPageCacheMisses) {
 TEST_F(RocksFaultTest, PointReadStartsNoReadAfterItsFirstPageCacheMiss) {
   CreateSortedRun();
   const auto file_system =
-      CreateGuardedFileSystem(rocksdb::FileSystem::Default(), std::make_shared<ErrorLatch>());
+      CreateGuardedFileSystem(rocksdb::FileSystem::Default(), std::make_shared<ErrorLatch>(),
+                              std::make_shared<DamageTracker>());
   const std::string path = ListFiles(".sst")[0];
   std::unique_ptr<rocksdb::FSRandomAccessFile> file;
   ASSERT_TRUE(file_system->NewRandomAccessFile(path, {}, &file, nullptr).ok());

@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -22,6 +23,10 @@ using rocksdb::IOOptions;
 using rocksdb::IOStatus;
 using rocksdb::Slice;
 
+constexpr int kReadAttemptCount = 3;
+
+thread_local bool is_in_read_scope = false;
+thread_local int read_error_number = 0;
 thread_local bool is_cache_only = false;
 thread_local bool has_cache_miss = false;
 thread_local bool stops_at_cache_miss = false;
@@ -103,12 +108,18 @@ bool SupportsNonblockingReads(int descriptor) {
 // RocksDB's own file class does not expose its descriptor, which RWF_NOWAIT needs.
 class TableFile final : public rocksdb::FSRandomAccessFile {
  public:
-  TableFile(int descriptor, std::string path) : descriptor_(descriptor), path_(std::move(path)) {}
+  TableFile(int descriptor, std::string path, std::shared_ptr<ErrorLatch> latch,
+            std::shared_ptr<DamageTracker> damage)
+      : descriptor_(descriptor),
+        path_(std::move(path)),
+        latch_(std::move(latch)),
+        damage_(std::move(damage)) {}
   ~TableFile() override { close(descriptor_); }
 
   IOStatus Read(uint64_t offset, size_t size_bytes, const IOOptions& /*options*/, Slice* result,
                 char* buffer, IODebugContext* /*debug*/) const override {
     size_t total_bytes = 0;
+    int failure_count = 0;
     *result = Slice();
     if (stops_at_cache_miss && has_cache_miss) return IOStatus::Busy();
     if (current_readahead_bytes > 0 && !is_page_cache_inaccessible) {
@@ -126,7 +137,8 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
       } else if (read_bytes == 0) {
         break;
       } else if (errno != EINTR) {
-        return IOStatus::IOError("cannot read " + path_, std::strerror(errno));
+        IOStatus status = HandleReadError(errno, ++failure_count);
+        if (!status.ok()) return status;
       }
     }
     *result = Slice(buffer, total_bytes);
@@ -142,15 +154,31 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
   }
 
  private:
+  // Returns OK if the read can be repeated.
+  IOStatus HandleReadError(int error_number, int failure_count) const {
+    const Status error = MakeSystemError(error_number, "read", path_);
+    damage_->AddSuspectFile(path_);
+    if (failure_count == 1) spdlog::warn("{}", error.GetMessage());
+    if (failure_count < kReadAttemptCount) return IOStatus::OK();
+    if (is_in_read_scope) {
+      read_error_number = error_number;
+    } else {
+      std::ignore = latch_->Update(error);
+    }
+    return IOStatus::IOError(error.GetMessage());
+  }
+
   const int descriptor_;
   const std::string path_;
+  const std::shared_ptr<ErrorLatch> latch_;
+  const std::shared_ptr<DamageTracker> damage_;
 };
 
 class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
  public:
   GuardedFileSystem(const std::shared_ptr<rocksdb::FileSystem>& base,
-                    std::shared_ptr<ErrorLatch> latch)
-      : FileSystemWrapper(base), latch_(std::move(latch)) {}
+                    std::shared_ptr<ErrorLatch> latch, std::shared_ptr<DamageTracker> damage)
+      : FileSystemWrapper(base), latch_(std::move(latch)), damage_(std::move(damage)) {}
 
   const char* Name() const override { return "GuardedFileSystem"; }
 
@@ -190,7 +218,7 @@ class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
     }
     posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);
     if (!SupportsNonblockingReads(descriptor)) is_page_cache_inaccessible = true;
-    *file = std::make_unique<TableFile>(descriptor, path);
+    *file = std::make_unique<TableFile>(descriptor, path, latch_, damage_);
     return IOStatus::OK();
   }
 
@@ -198,12 +226,13 @@ class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
                              std::unique_ptr<rocksdb::FSSequentialFile>* file,
                              IODebugContext* debug) override {
     IOStatus status = target()->NewSequentialFile(path, options, file, debug);
-    std::optional<uint64_t> synced_size_bytes;
-    if (path.ends_with(".log")) synced_size_bytes = 0;
-    if (IsManifestPath(path)) synced_size_bytes = ReadSyncedSize(path);
-    if (status.ok() && synced_size_bytes) {
-      *file = CreateValidPrefixReader(std::move(*file), path, *synced_size_bytes);
+    if (!status.ok() || !(path.ends_with(".log") || IsManifestPath(path))) return status;
+    const Result<uint64_t> synced_size_bytes =
+        IsManifestPath(path) ? ReadSyncedSize(path) : Result<uint64_t>(0);
+    if (!synced_size_bytes.IsOk()) {
+      return IOStatus::IOError(synced_size_bytes.GetStatus().GetMessage());
     }
+    *file = CreateValidPrefixReader(std::move(*file), path, *synced_size_bytes, latch_);
     return status;
   }
 
@@ -244,18 +273,22 @@ class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
   }
 
   const std::shared_ptr<ErrorLatch> latch_;
+  const std::shared_ptr<DamageTracker> damage_;
 };
 
 }  // namespace
 
 std::shared_ptr<rocksdb::FileSystem> CreateGuardedFileSystem(
-    const std::shared_ptr<rocksdb::FileSystem>& base, std::shared_ptr<ErrorLatch> latch) {
-  return std::make_shared<GuardedFileSystem>(base, std::move(latch));
+    const std::shared_ptr<rocksdb::FileSystem>& base, std::shared_ptr<ErrorLatch> latch,
+    std::shared_ptr<DamageTracker> damage) {
+  return std::make_shared<GuardedFileSystem>(base, std::move(latch), std::move(damage));
 }
 
 ReadTierScope::ReadTierScope(ReadTier tier, size_t readahead_bytes) {
   is_cache_only = tier == ReadTier::kCacheOnly;
   has_cache_miss = false;
+  is_in_read_scope = true;
+  read_error_number = 0;
   current_readahead_bytes = is_cache_only ? 0 : readahead_bytes;
 }
 
@@ -264,6 +297,7 @@ ReadTierScope::ReadTierScope(ReadTier tier, PointRead /*tag*/) : ReadTierScope(t
 }
 
 ReadTierScope::~ReadTierScope() {
+  is_in_read_scope = false;
   stops_at_cache_miss = false;
   is_cache_only = false;
   current_readahead_bytes = 0;
@@ -272,5 +306,13 @@ ReadTierScope::~ReadTierScope() {
 bool IsPageCacheInaccessible() { return is_page_cache_inaccessible; }
 
 bool ReadTierScope::NeedsDisk() const { return has_cache_miss; }
+
+Status ReadTierScope::GetReadError() const {
+  if (read_error_number == 0) [[likely]] {
+    return MakeOkStatus();
+  }
+  return MakeError(StatusCode::kIoError, "storage engine: cannot read a table file: {}",
+                   std::strerror(read_error_number));
+}
 
 }  // namespace tallydb::rocks

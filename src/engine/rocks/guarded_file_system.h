@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "engine/rocks/damage_tracker.h"
 #include "engine/rocks/error_latch.h"
 #include "engine/snapshot.h"
 
@@ -18,8 +19,11 @@ namespace tallydb::rocks {
 // - Torn write-ahead and MANIFEST records are hidden, and CURRENT is replaced between directory
 // syncs.
 // - Table reads honor ReadTierScope.
+// - A failed table read is reported to `damage` and repeated. If it keeps failing, it fails its
+//   ReadTierScope or, without one, sets `latch`: RocksDB ignores some read errors.
 std::shared_ptr<rocksdb::FileSystem> CreateGuardedFileSystem(
-    const std::shared_ptr<rocksdb::FileSystem>& base, std::shared_ptr<ErrorLatch> latch);
+    const std::shared_ptr<rocksdb::FileSystem>& base, std::shared_ptr<ErrorLatch> latch,
+    std::shared_ptr<DamageTracker> damage);
 
 // With kCacheOnly, the calling thread's table reads fail unless the page cache holds the data.
 // Unlike RocksDB's kBlockCacheTier, this serves page cache hits without a change of thread.
@@ -37,6 +41,8 @@ class ReadTierScope {
 
   // True if a read failed because of kCacheOnly; the operation's result must then be discarded.
   bool NeedsDisk() const;
+  // The error of a read that failed on the disk, whatever RocksDB has made of it, or OK.
+  Status GetReadError() const;
 };
 
 // True once a file system has refused RWF_NOWAIT. Cache-only reads then hit only the block cache.

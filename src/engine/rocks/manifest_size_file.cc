@@ -31,11 +31,16 @@ Status WriteSyncedSize(const std::string& manifest_path, uint64_t size_bytes) {
   return file->Sync();
 }
 
-std::optional<uint64_t> ReadSyncedSize(const std::string& manifest_path) {
+Result<uint64_t> ReadSyncedSize(const std::string& manifest_path) {
+  FileSystem& file_system = GetPosixFileSystem();
   const auto payload =
-      ReadStateFile(GetPosixFileSystem(), GetSyncedSizePath(manifest_path), kSizeFileFormatVersion);
-  if (!payload.IsOk() || !payload->has_value()) return std::nullopt;
-  return ByteReader(**payload).ReadBigEndian<uint64_t>();
+      ReadStateFile(file_system, GetSyncedSizePath(manifest_path), kSizeFileFormatVersion);
+  if (payload.GetStatus().GetCode() != StatusCode::kDataCorrupted) {
+    RETURN_IF_ERROR(payload.GetStatus());
+    if (payload->has_value()) return ByteReader(**payload).ReadBigEndian<uint64_t>();
+  }
+  ASSIGN_OR_RETURN(const auto file, file_system.OpenFile(manifest_path, OpenMode::kReadOnly));
+  return file->GetSizeBytes();
 }
 
 }  // namespace tallydb::rocks

@@ -10,6 +10,7 @@
 #include <tuple>
 
 #include "base/executor.h"
+#include "engine/rocks/file_checksums.h"
 #include "engine/rocks/space_reclamation.h"
 #include "engine/rocks/table_factory.h"
 #include "engine/rocks/tree_memtable.h"
@@ -108,6 +109,7 @@ rocksdb::Options MakeOptions(const RocksDbOptions& settings) {
                                    rocksdb::kNoCompression, rocksdb::kLZ4Compression};
   options.compression = rocksdb::kLZ4Compression;
   EnableSpaceReclamation(options);
+  EnableFileChecksums(options);
   return options;
 }
 

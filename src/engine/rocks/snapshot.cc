@@ -6,7 +6,6 @@
 #include <array>
 
 #include "engine/engine_common.h"
-#include "engine/rocks/conversions.h"
 #include "engine/rocks/guarded_file_system.h"
 #include "engine/rocks/tree_memtable.h"
 
@@ -69,6 +68,7 @@ class RowBatch {
 // What a snapshot shares with its cursors.
 struct ReadContext {
   std::shared_ptr<ReaderRegistry> registry;
+  std::shared_ptr<DamageTracker> damage;
   rocksdb::DB& database;
   const rocksdb::Snapshot* snapshot;
   std::shared_ptr<const KeyspaceList> dropped_keyspaces;
@@ -124,6 +124,17 @@ class Cursor final : public EngineCursor, private Reader {
     // A failed iterator repeats its error, so the retry after a cache miss needs a new one.
     const bool is_retry = std::exchange(needs_new_iterator_, false);
     const ReadTierScope scope(tier, is_retry && is_forward_ ? ComputeReadaheadBytes() : 0);
+    Result<ReadOutcome> outcome =
+        read_error_.IsOk() ? ReadInScope(scope, tier, is_retry) : read_error_;
+    if (Status error = scope.GetReadError(); !error.IsOk()) [[unlikely]] {
+      batch_.reset();
+      readahead_reader_ = ByteReader(std::string_view());
+      return read_error_ = std::move(error);
+    }
+    return outcome;
+  }
+
+  Result<ReadOutcome> ReadInScope(const ReadTierScope& scope, ReadTier tier, bool is_retry) {
     if (!iterator_) context_.registry->Register(*this);
     if (!iterator_ || is_retry || (tier == ReadTier::kCacheOnly && !has_skip_limit_)) {
       CreateIterator(/*has_skip_limit=*/true);
@@ -149,7 +160,7 @@ class Cursor final : public EngineCursor, private Reader {
         if (tier == ReadTier::kCacheOnly) return ReadOutcome::kNeedsDisk;
         CreateIterator(/*has_skip_limit=*/false);
       } else {
-        RETURN_IF_ERROR(ConvertStatus(iterator_->status()));
+        RETURN_IF_ERROR(context_.damage->ConvertReadStatus(iterator_->status()));
         is_at_end_ = true;
       }
     }
@@ -287,6 +298,7 @@ class Cursor final : public EngineCursor, private Reader {
   std::string_view value_;
   size_t returned_bytes_ = 0;  // These two include the batch.
   size_t returned_row_count_ = 0;
+  Status read_error_;  // The position is unknown after it.
   bool needs_new_iterator_ = false;
   bool is_at_end_;
   Position position_ = Position::kUnknown;  // Of the iterator.
@@ -318,8 +330,9 @@ class Snapshot final : public EngineSnapshot, private Reader {
     const rocksdb::Status status =
         context_.database.Get(options, context_.database.DefaultColumnFamily(), key, &found);
     if (scope.NeedsDisk()) return ReadOutcome::kNeedsDisk;
+    RETURN_IF_ERROR(scope.GetReadError());
     if (status.IsNotFound()) return ReadOutcome::kNotFound;
-    RETURN_IF_ERROR(ConvertStatus(status));
+    RETURN_IF_ERROR(context_.damage->ConvertReadStatus(status));
     value = found.ToStringView();
     return ReadOutcome::kFound;
   }
@@ -337,11 +350,13 @@ class Snapshot final : public EngineSnapshot, private Reader {
       return false;
     }
     const std::lock_guard lock(transaction_mutex_);
+    const ReadTierScope scope(ReadTier::kAllowDisk);
     const rocksdb::Status status =
         transaction_->GetForUpdate(read_options_, context_.database.DefaultColumnFamily(), key,
                                    static_cast<std::string*>(nullptr), /*exclusive=*/false);
+    RETURN_IF_ERROR(scope.GetReadError());
     if (status.IsBusy()) return true;
-    RETURN_IF_ERROR(ConvertStatus(status));
+    RETURN_IF_ERROR(context_.damage->ConvertReadStatus(status));
     transaction_->UndoGetForUpdate(key);
     return false;
   }
@@ -358,12 +373,13 @@ class Snapshot final : public EngineSnapshot, private Reader {
 }  // namespace
 
 std::shared_ptr<const EngineSnapshot> CreateSnapshot(
-    std::shared_ptr<ReaderRegistry> registry, rocksdb::DB& database,
-    std::unique_ptr<rocksdb::Transaction> transaction,
+    std::shared_ptr<ReaderRegistry> registry, std::shared_ptr<DamageTracker> damage,
+    rocksdb::DB& database, std::unique_ptr<rocksdb::Transaction> transaction,
     std::shared_ptr<const KeyspaceList> dropped_keyspaces,
     std::shared_ptr<EmptyRangeCache> empty_ranges, uint64_t finished_write_number) {
   const rocksdb::Snapshot* const snapshot = transaction ? transaction->GetSnapshot() : nullptr;
   ReadContext context{std::move(registry),
+                      std::move(damage),
                       database,
                       snapshot,
                       std::move(dropped_keyspaces),

@@ -3,17 +3,24 @@
 #include <absl/cleanup/cleanup.h>
 #include <rocksdb/sst_file_writer.h>
 
+#include <algorithm>
+#include <filesystem>
 #include <map>
 
 #include "base/file_system.h"
 #include "engine/engine_common.h"
 #include "engine/rocks/conversions.h"
+#include "engine/rocks/file_checksums.h"
 #include "engine/rocks/metadata.h"
 
 namespace tallydb::rocks {
 namespace {
 
 constexpr std::string_view kTemporarySuffix = ".tmp";
+constexpr std::string_view kRecordSuffix = ".files";
+// Reading more would stall all commits. Damage inside a larger set is found by the scrub, or by
+// the block checksums after the ingestion.
+constexpr uint64_t kMaximumVerifiedSizeBytes = 32 << 20;
 
 // Writes ascending mutations to table files that each hold one keyspace, so that a file overlaps
 // no more of the database than it must.
@@ -30,7 +37,7 @@ class TableSequenceWriter {
       table_.emplace(rocksdb::EnvOptions(options_), options_, /*column_family=*/nullptr,
                      /*invalidate_page_cache=*/false);
       RETURN_IF_ERROR(
-          ConvertStatus(table_->Open(fmt::format("{}{:06}.sst", path_prefix_, ++table_count_))));
+          ConvertStatus(table_->Open(fmt::format("{}{:06}.sst", path_prefix_, files_.size() + 1))));
     }
     return ConvertStatus(mutation.type == MutationType::kPut
                              ? table_->Put(mutation.key, mutation.value)
@@ -39,24 +46,31 @@ class TableSequenceWriter {
 
   // Syncs the last file.
   Status Finish() {
-    Status status = table_ ? ConvertStatus(table_->Finish()) : MakeOkStatus();
+    if (!table_) return MakeOkStatus();
+    rocksdb::ExternalSstFileInfo file;
+    Status status = ConvertStatus(table_->Finish(&file));
     table_.reset();
+    files_.push_back({std::filesystem::path(file.file_path).filename(), file.file_size,
+                      DecodeFileChecksum(file.file_checksum_func_name, file.file_checksum)});
     return status;
   }
+
+  const std::vector<FileSetMember>& GetFinishedFiles() const { return files_; }
 
  private:
   const std::string path_prefix_;
   const rocksdb::Options& options_;
   std::optional<rocksdb::SstFileWriter> table_;
   KeyspaceId keyspace_{};
-  int table_count_ = 0;
+  std::vector<FileSetMember> files_;
 };
 
 class RocksStagingWriter final : public StagingWriter {
  public:
-  RocksStagingWriter(std::string temporary_path, std::string path, const rocksdb::Options& options,
-                     ErrorLatch& latch)
-      : temporary_path_(std::move(temporary_path)),
+  RocksStagingWriter(StagingId id, std::string temporary_path, std::string path,
+                     const rocksdb::Options& options, ErrorLatch& latch)
+      : id_(id),
+        temporary_path_(std::move(temporary_path)),
         path_(std::move(path)),
         tables_(JoinPath(temporary_path_, "rows-"), options),
         latch_(latch) {}
@@ -74,10 +88,12 @@ class RocksStagingWriter final : public StagingWriter {
     FileSystem& file_system = GetPosixFileSystem();
     RETURN_IF_ERROR(file_system.SyncDirectory(temporary_path_));
     RETURN_IF_ERROR(file_system.Rename(temporary_path_, path_));
-    return file_system.SyncDirectory(GetParentDirectory(path_));
+    return WriteFileSet(file_system, path_ + std::string(kRecordSuffix),
+                        {id_, tables_.GetFinishedFiles()});
   }
 
  private:
+  const StagingId id_;
   const std::string temporary_path_;
   const std::string path_;
   StagingValidator validator_;
@@ -85,8 +101,10 @@ class RocksStagingWriter final : public StagingWriter {
   ErrorLatch& latch_;
 };
 
-Status WriteCommitTables(const std::string& path_prefix, const rocksdb::Options& options,
-                         LogIndex index, std::span<const Mutation> mutations) {
+Result<std::vector<FileSetMember>> WriteCommitTables(const std::string& path_prefix,
+                                                     const rocksdb::Options& options,
+                                                     LogIndex index,
+                                                     std::span<const Mutation> mutations) {
   std::map<std::string, Mutation> sorted;
   for (const Mutation& mutation : mutations) {
     if (mutation.type == MutationType::kDropKeyspace) {
@@ -101,7 +119,15 @@ Status WriteCommitTables(const std::string& path_prefix, const rocksdb::Options&
   for (const auto& [key, mutation] : sorted) {
     RETURN_IF_ERROR(tables.Append({mutation.type, key, mutation.value}));
   }
-  return tables.Finish();
+  RETURN_IF_ERROR(tables.Finish());
+  return tables.GetFinishedFiles();
+}
+
+// True if the sorted `names` have both the subdirectory and the record that `name` belongs to.
+bool IsPartOfFinishedSet(const std::vector<std::string>& names, const std::string& name) {
+  const std::string set_name = name.substr(0, name.find('.'));
+  return std::ranges::binary_search(names, set_name) &&
+         std::ranges::binary_search(names, set_name + std::string(kRecordSuffix));
 }
 
 }  // namespace
@@ -116,29 +142,57 @@ Status StagingArea::Recover() {
   RETURN_IF_ERROR(file_system.SyncDirectory(directory_));
   ASSIGN_OR_RETURN(const auto names, file_system.ListDirectory(directory_));
   for (const std::string& name : names) {
-    if (!name.ends_with(kTemporarySuffix)) continue;
+    if (!name.ends_with(kTemporarySuffix) && IsPartOfFinishedSet(names, name)) continue;
     RETURN_IF_ERROR(file_system.Remove(JoinPath(directory_, name)));
   }
   return MakeOkStatus();
 }
 
 Result<std::unique_ptr<StagingWriter>> StagingArea::CreateWriter(StagingId id) {
+  RETURN_IF_ERROR(GetPosixFileSystem().CreateDirectory(directory_));
   RETURN_IF_ERROR(Discard(id));
   const std::string temporary_path = GetPath(id).append(kTemporarySuffix);
   RETURN_IF_ERROR(GetPosixFileSystem().CreateDirectory(temporary_path));
-  return std::make_unique<RocksStagingWriter>(temporary_path, GetPath(id), options_, latch_);
+  return std::make_unique<RocksStagingWriter>(id, temporary_path, GetPath(id), options_, latch_);
 }
 
 Result<std::vector<StagingId>> StagingArea::ListFinished() const {
   const auto names = GetPosixFileSystem().ListDirectory(directory_);
   if (names.GetStatus().GetCode() == StatusCode::kUndefinedFile) return std::vector<StagingId>();
   RETURN_IF_ERROR(names.GetStatus());
-  return ParseStagingNames(*names);
+  std::vector<StagingId> ids = ParseStagingNames(*names);
+  std::erase_if(ids,
+                [&](StagingId id) { return !IsPartOfFinishedSet(*names, FormatStagingName(id)); });
+  return ids;
+}
+
+Result<std::vector<FileSetMember>> StagingArea::ListFiles(StagingId id) const {
+  const std::string path = GetPath(id).append(kRecordSuffix);
+  ASSIGN_OR_RETURN(std::optional<FileSet> set, ReadFileSet(GetPosixFileSystem(), path));
+  if (set && set->position == id) return std::move(set->members);
+  return MakeError(StatusCode::kDataCorrupted, "file list {} {}", path,
+                   set ? "describes another transaction" : "is missing");
+}
+
+Result<std::vector<FileSetMember>> StagingArea::ListVerifiedFiles(StagingId id) const {
+  ASSIGN_OR_RETURN(std::vector<FileSetMember> files, ListFiles(id));
+  uint64_t total_size_bytes = 0;
+  for (FileSetMember file : files) {
+    total_size_bytes += file.size_bytes;
+    if (total_size_bytes > kMaximumVerifiedSizeBytes) file.checksum.reset();
+    // Through the page cache, from which the ingestion then reads the same bytes.
+    RETURN_IF_ERROR(FileVerifier(GetPosixFileSystem(), GetPath(id), file, OpenMode::kReadOnly)
+                        .VerifyRemainingBlocks());
+    // The ingestion would take a file with a damaged first block for an empty one.
+    if (!file.checksum) RETURN_IF_ERROR(VerifyTableBounds(JoinPath(GetPath(id), file.name)));
+  }
+  return files;
 }
 
 // The rename comes first, so that a crash cannot leave a part of the files under the final name.
 Status StagingArea::Discard(StagingId id) {
   FileSystem& file_system = GetPosixFileSystem();
+  RETURN_IF_ERROR(file_system.Remove(GetPath(id).append(kRecordSuffix)));
   ASSIGN_OR_RETURN(const bool exists, file_system.HasPath(GetPath(id)));
   if (!exists) return MakeOkStatus();
   const std::string temporary_path = GetPath(id).append(".discard").append(kTemporarySuffix);
@@ -148,25 +202,32 @@ Status StagingArea::Discard(StagingId id) {
 }
 
 Status StagingArea::Ingest(rocksdb::DB& database, LogIndex index, StagingId id,
-                           std::span<const Mutation> mutations) {
+                           std::vector<FileSetMember> files, std::span<const Mutation> mutations) {
   FileSystem& file_system = GetPosixFileSystem();
-  ASSIGN_OR_RETURN(const auto staged_names, file_system.ListDirectory(GetPath(id)));
   // The ingestion consumes its input names, so it gets hard links.
   const std::string input_path = GetPath(id).append(".ingest").append(kTemporarySuffix);
   RETURN_IF_ERROR(file_system.CreateDirectory(input_path));
   const absl::Cleanup remove_input = [&] { std::ignore = file_system.Remove(input_path); };
-  for (const std::string& name : staged_names) {
-    RETURN_IF_ERROR(CreateHardLink(JoinPath(GetPath(id), name), JoinPath(input_path, name)));
+  for (const FileSetMember& file : files) {
+    RETURN_IF_ERROR(
+        CreateHardLink(JoinPath(GetPath(id), file.name), JoinPath(input_path, file.name)));
   }
-  RETURN_IF_ERROR(latch_.Update(
-      WriteCommitTables(JoinPath(input_path, "commit-"), options_, index, mutations)));
+  const auto commit_files =
+      WriteCommitTables(JoinPath(input_path, "commit-"), options_, index, mutations);
+  RETURN_IF_ERROR(latch_.Update(commit_files.GetStatus()));
+  files.insert(files.end(), commit_files->begin(), commit_files->end());
 
-  ASSIGN_OR_RETURN(std::vector<std::string> paths, file_system.ListDirectory(input_path));
-  for (std::string& path : paths) path = JoinPath(input_path, path);
-  rocksdb::IngestExternalFileOptions options;
-  options.move_files = true;
-  options.write_global_seqno = false;
-  return ConvertStatus(database.IngestExternalFile(paths, options));
+  rocksdb::IngestExternalFileArg input;
+  input.column_family = database.DefaultColumnFamily();
+  input.options.move_files = true;
+  input.options.write_global_seqno = false;
+  input.options.verify_file_checksum = false;  // Stores the given checksums without a read.
+  for (const FileSetMember& file : files) {
+    input.external_files.push_back(JoinPath(input_path, file.name));
+    input.files_checksums.push_back(EncodeFileChecksum(file.checksum.value()));
+    input.files_checksum_func_names.emplace_back(kFileChecksumName);
+  }
+  return ConvertStatus(database.IngestExternalFiles({input}));
 }
 
 }  // namespace tallydb::rocks

@@ -13,7 +13,8 @@
 namespace tallydb::rocks {
 
 // The table files of large transactions: one subdirectory each, which gets its final name when all
-// its files are durable. Calls for different ids can run concurrently.
+// its files are durable, and then a record of these files. The record is beside the subdirectory,
+// because release 0.1.0 ingests every file inside it. Calls for different ids can run concurrently.
 class StagingArea {
  public:
   StagingArea(std::string directory, rocksdb::Options options, ErrorLatch& latch)
@@ -24,13 +25,17 @@ class StagingArea {
   Result<std::unique_ptr<StagingWriter>> CreateWriter(StagingId id);
   Result<std::vector<StagingId>> ListFinished() const;
   Status Discard(StagingId id);
-  // Adds the files of `id`, `mutations` and the ingested index in one MANIFEST record.
+
+  std::string GetPath(StagingId id) const;
+  // The names are relative to GetPath.
+  Result<std::vector<FileSetMember>> ListFiles(StagingId id) const;
+  // As ListFiles, and verifies the files as far as a waiting commit allows.
+  Result<std::vector<FileSetMember>> ListVerifiedFiles(StagingId id) const;
+  // Adds the `files` of `id`, `mutations` and the ingested index in one MANIFEST record.
   Status Ingest(rocksdb::DB& database, LogIndex index, StagingId id,
-                std::span<const Mutation> mutations);
+                std::vector<FileSetMember> files, std::span<const Mutation> mutations);
 
  private:
-  std::string GetPath(StagingId id) const;
-
   const std::string directory_;
   const rocksdb::Options options_;
   ErrorLatch& latch_;

@@ -46,8 +46,11 @@ size_t FindValidSizeBytes(std::string_view block) {
 class ValidPrefixReader final : public rocksdb::FSSequentialFile {
  public:
   ValidPrefixReader(std::unique_ptr<FSSequentialFile> file, std::string path,
-                    uint64_t synced_size_bytes)
-      : file_(std::move(file)), path_(std::move(path)), synced_size_bytes_(synced_size_bytes) {}
+                    uint64_t synced_size_bytes, std::shared_ptr<ErrorLatch> latch)
+      : file_(std::move(file)),
+        path_(std::move(path)),
+        synced_size_bytes_(synced_size_bytes),
+        latch_(std::move(latch)) {}
 
   rocksdb::IOStatus Read(size_t size_bytes, const rocksdb::IOOptions& options,
                          rocksdb::Slice* result, char* buffer,
@@ -55,9 +58,13 @@ class ValidPrefixReader final : public rocksdb::FSSequentialFile {
     *result = rocksdb::Slice();
     while (valid_bytes_.size() < size_bytes && !is_at_end_) {
       rocksdb::Slice block;
-      rocksdb::IOStatus status =
+      const rocksdb::IOStatus status =
           file_->Read(block_buffer_.size(), options, &block, block_buffer_.data(), debug);
-      if (!status.ok()) return status;
+      if (!status.ok()) {
+        // The recovery of a write-ahead file takes this error for its end.
+        return rocksdb::IOStatus::IOError(
+            latch_->Update(MakeSystemError(EIO, "read", path_)).GetMessage());
+      }
       const size_t valid_size_bytes = FindValidSizeBytes(block.ToStringView());
       valid_bytes_.append(block.data(), valid_size_bytes);
       is_at_end_ = valid_size_bytes < kFragmentBlockSizeBytes;
@@ -80,6 +87,7 @@ class ValidPrefixReader final : public rocksdb::FSSequentialFile {
   const std::unique_ptr<FSSequentialFile> file_;
   const std::string path_;
   const uint64_t synced_size_bytes_;
+  const std::shared_ptr<ErrorLatch> latch_;
   uint64_t offset_ = 0;
   std::string block_buffer_ = std::string(kFragmentBlockSizeBytes, '\0');
   std::string valid_bytes_;
@@ -89,8 +97,17 @@ class ValidPrefixReader final : public rocksdb::FSSequentialFile {
 }  // namespace
 
 std::unique_ptr<rocksdb::FSSequentialFile> CreateValidPrefixReader(
-    std::unique_ptr<rocksdb::FSSequentialFile> file, std::string path, uint64_t synced_size_bytes) {
-  return std::make_unique<ValidPrefixReader>(std::move(file), std::move(path), synced_size_bytes);
+    std::unique_ptr<rocksdb::FSSequentialFile> file, std::string path, uint64_t synced_size_bytes,
+    std::shared_ptr<ErrorLatch> latch) {
+  return std::make_unique<ValidPrefixReader>(std::move(file), std::move(path), synced_size_bytes,
+                                             std::move(latch));
+}
+
+size_t FindValidPrefixSize(std::string_view content) {
+  for (size_t offset = 0;; offset += kFragmentBlockSizeBytes) {
+    const size_t size_bytes = FindValidSizeBytes(content.substr(offset, kFragmentBlockSizeBytes));
+    if (size_bytes < kFragmentBlockSizeBytes) return offset + size_bytes;
+  }
 }
 
 }  // namespace tallydb::rocks

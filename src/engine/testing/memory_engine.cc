@@ -48,6 +48,13 @@ WriteAheadRecord ReadRecord(ByteReader& reader) {
           reader.ReadLengthPrefixed()};
 }
 
+Result<std::string> ReadRequiredState(FileSystem& file_system, const std::string& path) {
+  ASSIGN_OR_RETURN(std::optional<std::string> payload,
+                   ReadStateFile(file_system, path, kFormatVersion));
+  if (!payload) return MakeError(StatusCode::kDataCorrupted, "file {} is missing", path);
+  return *std::move(payload);
+}
+
 class MemoryStagingWriter final : public StagingWriter {
  public:
   MemoryStagingWriter(FileSystem& file_system, std::string path)
@@ -153,6 +160,11 @@ class MemoryEngine final : public Engine {
     return ParseStagingNames(names);
   }
 
+  Result<std::vector<FileSetMember>> ListStagedFiles(StagingId id) override {
+    ASSIGN_OR_RETURN(const std::string content, ReadWholeFile(file_system_, GetStagingPath(id)));
+    return std::vector<FileSetMember>{{FormatStagingName(id), content.size()}};
+  }
+
   Status DiscardStaged(StagingId id) override {
     RETURN_IF_ERROR(CheckIsWritable());
     return file_system_.Remove(GetStagingPath(id));
@@ -161,9 +173,8 @@ class MemoryEngine final : public Engine {
   Status Ingest(LogIndex index, StagingId id, std::span<const Mutation> mutations) override {
     const std::lock_guard lock(mutex_);
     RETURN_IF_ERROR(CheckIsWritable());
-    ASSIGN_OR_RETURN(const std::optional<std::string> staged,
-                     ReadStateFile(file_system_, GetStagingPath(id), kFormatVersion));
-    if (!staged) return MakeSystemError(ENOENT, "open", GetStagingPath(id));
+    const Result<std::string> staged = ReadRequiredState(file_system_, GetStagingPath(id));
+    if (!staged.IsOk()) return MakeStagedFilesError(staged.GetStatus());
     ApplyRecord({WriteAheadType::kWrite, {{.index = index}}, *staged + EncodeMutations(mutations)});
     applied_index_ = ingested_index_ = index;
     return Flush();
@@ -173,17 +184,25 @@ class MemoryEngine final : public Engine {
     const std::lock_guard lock(mutex_);
     RETURN_IF_ERROR(Flush());
     RETURN_IF_ERROR(CreateDurableDirectory(file_system_, directory));
-    RETURN_IF_ERROR(WriteStateFile(file_system_, JoinPath(directory, kImageName), kFormatVersion,
-                                   EncodeImage({})));
+    const std::string image = EncodeState(kFormatVersion, EncodeImage({}));
+    RETURN_IF_ERROR(WriteSyncedFile(file_system_, JoinPath(directory, kImageName), image));
+    RETURN_IF_ERROR(
+        WriteFileSet(file_system_, JoinPath(directory, kFileSetRecordName),
+                     {{.index = applied_index_},
+                      {{std::string(kImageName), image.size(), ComputeChecksum(image)}}}));
     return applied_index_;
   }
 
-  Status VerifyChecksums() override {
+  Status VerifyChecksums() override { return VerifyMetadataFiles(); }
+
+  Status VerifyMetadataFiles() override {
     const std::lock_guard lock(mutex_);
-    return ReadStateFile(file_system_, JoinPath(directory_, kImageName), kFormatVersion)
-        .GetStatus();
+    return ReadRequiredState(file_system_, JoinPath(directory_, kImageName)).GetStatus();
   }
 
+  std::vector<FileSetMember> ListTableFiles() override { return {}; }
+  Status GetDamage() const override { return MakeOkStatus(); }
+  std::vector<std::string> TakeSuspectFiles() override { return {}; }
   Status GetBackgroundError() const override { return MakeOkStatus(); }
   bool IsOverloaded() const override { return false; }
 
@@ -331,6 +350,10 @@ class MemoryEngineFactory final : public EngineFactory {
     auto engine = std::make_unique<MemoryEngine>(file_system_, directory, mode);
     RETURN_IF_ERROR(engine->Recover());
     return engine;
+  }
+
+  Status VerifyInternalChecksums(const std::string& path) override {
+    return ReadRequiredState(file_system_, path).GetStatus();
   }
 
  private:

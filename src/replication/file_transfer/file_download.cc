@@ -4,9 +4,11 @@
 #include <atomic>
 #include <deque>
 #include <mutex>
+#include <set>
 #include <utility>
 #include <vector>
 
+#include "base/checksum.h"
 #include "replication/file_transfer/file_transfer.h"
 #include "replication/wire_format.h"
 
@@ -20,8 +22,6 @@ constexpr Duration kRequestTimeout = std::chrono::seconds(5);
 constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 // A file has this suffix until it is complete and synced.
 constexpr std::string_view kPartialSuffix = ".partial";
-// While a download is incomplete, an empty file with this prefix names its FileServer.
-constexpr std::string_view kSourceMarkerPrefix = ".source-";
 
 bool IsPlainFileName(std::string_view name) {
   return !name.empty() && !name.starts_with('.') && !name.ends_with(kPartialSuffix) &&
@@ -86,31 +86,35 @@ class FileDownload::State : public std::enable_shared_from_this<State> {
   };
 
   std::string GetPath(std::string_view name) const { return JoinPath(options_.directory, name); }
-  std::string GetMarkerName() const {
-    return fmt::format("{}{:016x}", kSourceMarkerPrefix, manifest_.server_id());
+  bool IsReusableCopy(const wire::FileManifest::File& file) const {
+    if (!file.name().ends_with(".sst")) return false;
+    const Result<uint64_t> tail_checksum =
+        ComputeTailChecksum(file_system_, GetPath(file.name()), file.size_bytes());
+    return tail_checksum.IsOk() && *tail_checksum == file.tail_checksum();
   }
 
-  // Removes what an earlier download left, except complete reusable files from the same server.
+  // Removes what an earlier download left, except reusable files.
   Status PrepareDirectory() {
     RETURN_IF_ERROR(CreateDurableDirectory(file_system_, options_.directory));
-    ASSIGN_OR_RETURN(std::vector<std::string> names,
+    ASSIGN_OR_RETURN(const std::vector<std::string> names,
                      file_system_.ListDirectory(options_.directory));
-    const bool has_same_source = std::erase(names, GetMarkerName()) == 1;
+    std::set<std::string> obsolete_names(names.begin(), names.end());
     for (int index = 0; index < manifest_.files_size(); ++index) {
       const wire::FileManifest::File& file = manifest_.files(index);
       if (options_.is_omitted_file &&
           options_.is_omitted_file({file.name(), file.size_bytes(), file.tail_checksum()})) {
         total_size_bytes_ -= file.size_bytes();
-      } else if (has_same_source && options_.is_reusable_file &&
-                 options_.is_reusable_file(file.name()) && std::erase(names, file.name()) == 1) {
+      } else if (obsolete_names.contains(file.name()) && IsReusableCopy(file)) {
+        obsolete_names.erase(file.name());
         copied_size_bytes_ += file.size_bytes();
       } else {
         unrequested_file_indexes_.push_back(index);
       }
     }
-    for (const std::string& name : names) RETURN_IF_ERROR(file_system_.Remove(GetPath(name)));
-    RETURN_IF_ERROR(file_system_.SyncDirectory(options_.directory));
-    return WriteSyncedFile(file_system_, GetPath(GetMarkerName()), "");
+    for (const std::string& name : obsolete_names) {
+      RETURN_IF_ERROR(file_system_.Remove(GetPath(name)));
+    }
+    return file_system_.SyncDirectory(options_.directory);
   }
 
   Status RequestChunks() {
@@ -130,7 +134,6 @@ class FileDownload::State : public std::enable_shared_from_this<State> {
       PostStep([this, chunk_id] { return SendRequest(chunk_id); }, ReserveBandwidth(size_bytes));
     }
     if (!pending_chunks_.empty()) return MakeOkStatus();
-    RETURN_IF_ERROR(file_system_.Remove(GetPath(GetMarkerName())));
     RETURN_IF_ERROR(file_system_.SyncDirectory(options_.directory));
     Finish(MakeOkStatus());
     return MakeOkStatus();
@@ -197,7 +200,9 @@ class FileDownload::State : public std::enable_shared_from_this<State> {
     const std::string partial_path = path + std::string(kPartialSuffix);
     if (chunk.offset == 0) {
       ASSIGN_OR_RETURN(file_, file_system_.OpenFile(partial_path, OpenMode::kCreate));
+      file_checksum_.emplace();
     }
+    file_checksum_->AppendBytes(*chunk.bytes);
     RETURN_IF_ERROR(file_->Write(chunk.offset, *chunk.bytes));
     copied_size_bytes_ += chunk.size_bytes;
     const uint64_t end_offset = chunk.offset + chunk.size_bytes;
@@ -205,13 +210,27 @@ class FileDownload::State : public std::enable_shared_from_this<State> {
     if (is_complete || end_offset % kSyncIntervalBytes == 0) RETURN_IF_ERROR(file_->Sync());
     if (!is_complete) return MakeOkStatus();
     file_.reset();
+    Status status = VerifyCopy(description, partial_path);
+    if (status.GetCode() == StatusCode::kDataCorrupted) damaged_file_index_ = chunk.file_index;
+    RETURN_IF_ERROR(std::move(status));
     return file_system_.Rename(partial_path, path);
+  }
+
+  Status VerifyCopy(const wire::FileManifest::File& description, const std::string& path) const {
+    if (!description.has_checksum()) {
+      return options_.verify_file ? options_.verify_file(description.name(), path) : MakeOkStatus();
+    }
+    if (file_checksum_->GetChecksum() == description.checksum()) return MakeOkStatus();
+    return MakeError(StatusCode::kDataCorrupted, "checksum mismatch in file \"{}\" of node {}",
+                     description.name(), options_.peer_address);
   }
 
   void Finish(Status status) {
     file_.reset();
     wire::ReadFileRequest request = MakeRequest();
     request.set_releases_export(true);
+    request.set_reports_damage(damaged_file_index_.has_value());
+    request.set_file_index(damaged_file_index_.value_or(0));
     // If this request is lost, the export expires.
     transport_.Call(options_.peer_address, kReadFileMethod, request.SerializeAsString(),
                     kRequestTimeout, [](const Result<std::string>&) {});
@@ -230,6 +249,8 @@ class FileDownload::State : public std::enable_shared_from_this<State> {
   absl::btree_map<uint64_t, Chunk> pending_chunks_;
   uint64_t last_chunk_id_ = 0;
   std::unique_ptr<File> file_;
+  std::optional<IncrementalChecksum> file_checksum_;
+  std::optional<int> damaged_file_index_;
   MonotonicTime last_success_time_;
   MonotonicTime next_request_time_;
   std::atomic<uint64_t> copied_size_bytes_ = 0;

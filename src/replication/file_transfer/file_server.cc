@@ -4,10 +4,23 @@
 #include <utility>
 
 #include "base/checksum.h"
+#include "base/file_set.h"
 #include "replication/file_transfer/file_transfer.h"
 #include "replication/wire_format.h"
 
 namespace tallydb {
+
+Result<uint64_t> ComputeTailChecksum(FileSystem& file_system, const std::string& path,
+                                     uint64_t size_bytes) {
+  ASSIGN_OR_RETURN(const std::unique_ptr<File> file,
+                   file_system.OpenFile(path, OpenMode::kReadOnly));
+  const size_t tail_size_bytes = std::min<uint64_t>(size_bytes, 4096);
+  std::string tail(tail_size_bytes + 1, '\0');  // The additional byte reveals a longer file.
+  ASSIGN_OR_RETURN(const size_t read_bytes, file->Read(size_bytes - tail_size_bytes, tail));
+  if (read_bytes == tail_size_bytes) return ComputeChecksum({tail.data(), read_bytes});
+  return MakeError(StatusCode::kDataCorrupted, "file {} does not have the expected {} bytes", path,
+                   size_bytes);
+}
 
 struct FileServer::State {
   struct Export {
@@ -19,6 +32,10 @@ struct FileServer::State {
   };
 
   Result<std::string> HandleRequest(std::string_view encoded_request);
+  Result<std::string> ReadChunk(const std::string& path, const wire::ReadFileRequest& request);
+  void ReportSuspectFile(const std::string& name) const {
+    if (handle_suspect_file) handle_suspect_file(name);
+  }
   void ScheduleExpiry(uint64_t export_id, Duration delay);
   void ReleaseExport(uint64_t export_id);
   // The result stays valid on `executor`, which alone removes exports.
@@ -28,7 +45,9 @@ struct FileServer::State {
   FileSystem& file_system;
   const Clock& clock;
   const uint64_t server_id;
-  std::mutex mutex;  // Guards the next two fields.
+  const std::function<void(const std::string&)> handle_suspect_file;
+  DirectReader reader;  // Used on `executor`.
+  std::mutex mutex;     // Guards the next two fields.
   absl::btree_map<uint64_t, std::unique_ptr<Export>> exports;
   uint64_t last_export_id = 0;
   const std::unique_ptr<Executor> executor;
@@ -45,23 +64,30 @@ Result<std::string> FileServer::State::HandleRequest(std::string_view encoded_re
   if (exported == nullptr) {
     return MakeError(StatusCode::kUndefinedObject, "export {} has expired", request.export_id());
   }
-  if (request.releases_export()) {
-    ReleaseExport(request.export_id());
-    return std::string();
-  }
   if (request.file_index() >= static_cast<uint32_t>(exported->manifest.files_size())) {
     return MakeError(StatusCode::kProtocolViolation, "export {} has no file_index={}",
                      request.export_id(), request.file_index());
   }
+  const std::string& name = exported->manifest.files(static_cast<int>(request.file_index())).name();
+  if (request.reports_damage()) ReportSuspectFile(name);
+  if (request.releases_export()) {
+    ReleaseExport(request.export_id());
+    return std::string();
+  }
   exported->last_read_time = clock.GetMonotonicTime();
-  const std::string path = JoinPath(
-      exported->directory, exported->manifest.files(static_cast<int>(request.file_index())).name());
-  ASSIGN_OR_RETURN(const std::unique_ptr<File> file,
-                   file_system.OpenFile(path, OpenMode::kReadOnly));
-  std::string chunk(request.size_bytes(), '\0');
-  ASSIGN_OR_RETURN(const size_t size_bytes, file->Read(request.offset(), chunk));
-  chunk.resize(size_bytes);
+  Result<std::string> chunk = ReadChunk(JoinPath(exported->directory, name), request);
+  if (!chunk.IsOk() || chunk->size() != request.size_bytes()) ReportSuspectFile(name);
   return chunk;
+}
+
+// A copy through the page cache would evict every row that this node reads.
+Result<std::string> FileServer::State::ReadChunk(const std::string& path,
+                                                 const wire::ReadFileRequest& request) {
+  ASSIGN_OR_RETURN(const std::unique_ptr<File> file,
+                   file_system.OpenFile(path, OpenMode::kDirectReadOnly));
+  ASSIGN_OR_RETURN(const std::string_view bytes,
+                   reader.ReadRange(*file, request.offset(), request.size_bytes()));
+  return std::string(bytes);
 }
 
 void FileServer::State::ScheduleExpiry(uint64_t export_id, Duration delay) {
@@ -92,13 +118,15 @@ FileServer::State::Export* FileServer::State::FindExport(uint64_t export_id) {
 }
 
 FileServer::FileServer(Transport& transport, FileSystem& file_system, const Clock& clock,
-                       ExecutorFactory& executor_factory)
+                       ExecutorFactory& executor_factory,
+                       std::function<void(const std::string&)> handle_suspect_file)
     : state_(new State{.transport = transport,
                        .file_system = file_system,
                        .clock = clock,
                        .server_id = ComputeChecksum(
                            fmt::format("{} {}", clock.GetWallTime().time_since_epoch().count(),
                                        clock.GetMonotonicTime().time_since_epoch().count())),
+                       .handle_suspect_file = std::move(handle_suspect_file),
                        .executor = executor_factory.CreateExecutor("file-server")}) {
   State* const state = state_.get();
   transport.SetRpcHandler(kReadFileMethod, [state](std::string request, RpcCallback respond) {
@@ -117,18 +145,25 @@ Result<std::string> FileServer::ExportDirectory(const std::string& directory, Du
   wire::FileManifest manifest;
   manifest.set_format_version(kReplicationFormatVersion);
   manifest.set_server_id(state_->server_id);
-  ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system.ListDirectory(directory));
-  for (const std::string& name : names) {
-    ASSIGN_OR_RETURN(const std::unique_ptr<File> file,
-                     file_system.OpenFile(JoinPath(directory, name), OpenMode::kReadOnly));
-    ASSIGN_OR_RETURN(const uint64_t size_bytes, file->GetSizeBytes());
+  const std::string record_path = JoinPath(directory, kFileSetRecordName);
+  ASSIGN_OR_RETURN(const std::string record, ReadWholeFile(file_system, record_path));
+  ASSIGN_OR_RETURN(std::optional<FileSet> set, ReadFileSet(file_system, record_path));
+  if (!set) return MakeSystemError(ENOENT, "open", record_path);
+  set->members.push_back({std::string(kFileSetRecordName), record.size(), ComputeChecksum(record)});
+  for (const FileSetMember& member : set->members) {
+    const Result<uint64_t> tail_checksum =
+        ComputeTailChecksum(file_system, JoinPath(directory, member.name), member.size_bytes);
+    if (!tail_checksum.IsOk()) {
+      state_->ReportSuspectFile(member.name);
+      return tail_checksum.GetStatus();
+    }
     wire::FileManifest::File& description = *manifest.add_files();
-    description.set_name(name);
-    description.set_size_bytes(size_bytes);
-    std::string tail(std::min<uint64_t>(size_bytes, 4096), '\0');
-    RETURN_IF_ERROR(file->Read(size_bytes - tail.size(), tail).GetStatus());
-    description.set_tail_checksum(ComputeChecksum(tail));
+    description.set_name(member.name);
+    description.set_size_bytes(member.size_bytes);
+    description.set_tail_checksum(*tail_checksum);
+    if (member.checksum) description.set_checksum(*member.checksum);
   }
+
   const std::lock_guard lock(state_->mutex);
   manifest.set_export_id(++state_->last_export_id);
   state_->exports[manifest.export_id()] = std::make_unique<State::Export>(State::Export{

@@ -25,13 +25,17 @@ inline constexpr uint32_t kFileChunkSizeBytes = 1 << 20;
 // Serves exported directories through kReadFileMethod. Thread-safe.
 class FileServer {
  public:
+  // `handle_suspect_file`, if set, receives the name of each file that could not be read, or whose
+  // copy failed its verification. It must not block.
   FileServer(Transport& transport, FileSystem& file_system, const Clock& clock,
-             ExecutorFactory& executor_factory);
+             ExecutorFactory& executor_factory,
+             std::function<void(const std::string& name)> handle_suspect_file = nullptr);
   ~FileServer();
 
-  // Exports the files directly in `directory` and returns the manifest for FileDownload. Blocks on
-  // disk. When the download has finished, or has read nothing for `idle_timeout`, `release` runs
-  // on the server's executor and can delete the directory. The destructor does not run it.
+  // Exports the record of files in `directory` (base/file_set.h) and its members, and returns the
+  // manifest for FileDownload. Blocks on disk. When the download has finished, or has read nothing
+  // for `idle_timeout`, `release` runs on the server's executor and can delete the directory. The
+  // destructor does not run it.
   Result<std::string> ExportDirectory(const std::string& directory, Duration idle_timeout,
                                       Task release);
 
@@ -40,23 +44,28 @@ class FileServer {
   const std::unique_ptr<State> state_;
 };
 
+// Returns the checksum of the last 4 KiB of a file. Another size than `size_bytes` is
+// kDataCorrupted.
+Result<uint64_t> ComputeTailChecksum(FileSystem& file_system, const std::string& path,
+                                     uint64_t size_bytes);
+
 struct ExportedFile {
   std::string name;
   uint64_t size_bytes = 0;
-  uint64_t tail_checksum = 0;  // Of the last 4 KiB.
+  uint64_t tail_checksum = 0;
 };
 
 struct FileDownloadOptions {
   std::string peer_address;
   std::string manifest;
-  // Created if missing. After success it holds exactly the files of the manifest, synced.
+  // Created if missing. After success it holds exactly the files of the manifest, verified and
+  // synced. A complete table file of an earlier download is kept if its name, its size and its last
+  // 4 KiB, which hold its unique id, are the same.
   std::string directory;
-  // Returns true if a file of this name has the same content in every export of the source, as an
-  // SST file has while the source's engine stays open. An earlier download of such a file from the
-  // same FileServer object is kept. Can be null.
-  std::function<bool(std::string_view file_name)> is_reusable_file;
   // Called once for each file of the manifest; true leaves it out of the download. Can be null.
   std::function<bool(const ExportedFile& file)> is_omitted_file;
+  // Verifies the copy of a file that has no checksum in the manifest. Can be null.
+  std::function<Status(std::string_view name, const std::string& path)> verify_file;
   uint64_t rate_limit_bytes_per_second = 0;  // Zero is unlimited.
   // Failed requests are retried at the same offset until none has succeeded for this long.
   Duration retry_timeout = std::chrono::seconds(10);

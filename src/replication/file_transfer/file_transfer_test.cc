@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/file_set.h"
 #include "base/testing/simulated_file_system.h"
 #include "base/testing/status_assertions.h"
 #include "replication/testing/memory_network.h"
@@ -26,18 +27,22 @@ class FileTransferTest : public testing::Test {
   }
 
   std::string ExportFiles() {
+    FileSet set;
+    for (const char* name : {"1.sst", "2.sst", "EMPTY"}) {
+      const std::string content = *ReadWholeFile(source_disk_, JoinPath("/export", name));
+      set.members.push_back({name, content.size(), ComputeChecksum(content)});
+    }
+    EXPECT_OK(WriteFileSet(source_disk_, JoinPath("/export", kFileSetRecordName), set));
     return *server_->ExportDirectory("/export", 20s, [this] { ++release_count_; });
   }
 
   void StartDownload(std::string manifest, uint64_t rate_limit_bytes_per_second = 0) {
     result_.reset();
     download_ = std::make_unique<FileDownload>(
-        FileDownloadOptions{
-            .peer_address = "source",
-            .manifest = std::move(manifest),
-            .directory = "/copy",
-            .is_reusable_file = [](std::string_view name) { return name.ends_with(".sst"); },
-            .rate_limit_bytes_per_second = rate_limit_bytes_per_second},
+        FileDownloadOptions{.peer_address = "source",
+                            .manifest = std::move(manifest),
+                            .directory = "/copy",
+                            .rate_limit_bytes_per_second = rate_limit_bytes_per_second},
         *target_transport_, target_disk_, process_, process_,
         [this](Status status) { result_ = std::move(status); });
   }
@@ -47,13 +52,11 @@ class FileTransferTest : public testing::Test {
     return result_.value_or(MakeError(StatusCode::kInternalError, "no result"));
   }
 
-  // Leaves 1.sst complete at the target, then changes it at the source to show whether it is
-  // reread.
+  // Leaves 1.sst complete at the target.
   void InterruptDownload() {
     StartDownload(ExportFiles(), 1 << 20);
     scheduler_.RunFor(3s);
     download_.reset();
-    ASSERT_OK(WriteSyncedFile(source_disk_, "/export/1.sst", "other"));
   }
 
   SimulatedScheduler scheduler_{1};
@@ -63,8 +66,11 @@ class FileTransferTest : public testing::Test {
   SimulatedFileSystem target_disk_;
   std::unique_ptr<Transport> source_transport_ = network_.CreateTransport("source", process_);
   std::unique_ptr<Transport> target_transport_ = network_.CreateTransport("target", process_);
-  std::optional<FileServer> server_{std::in_place, *source_transport_, source_disk_, process_,
-                                    process_};
+  std::vector<std::string> suspect_names_;
+  std::optional<FileServer> server_{
+      std::in_place, *source_transport_,
+      source_disk_,  process_,
+      process_,      [this](const std::string& name) { suspect_names_.push_back(name); }};
   std::unique_ptr<FileDownload> download_;
   std::optional<Status> result_;
   std::string large_content_;
@@ -80,9 +86,10 @@ TEST_F(FileTransferTest, CopiesDurablyThroughOutageAndReleasesExport) {
   network_.HealLinks();
   ASSERT_OK(WaitForResult());
   target_disk_.LosePower(PowerLossMode::kDropUnsynced);
-  EXPECT_THAT(*target_disk_.ListDirectory("/copy"), ElementsAre("1.sst", "2.sst", "EMPTY"));
+  EXPECT_THAT(*target_disk_.ListDirectory("/copy"),
+              ElementsAre("1.sst", "2.sst", "EMPTY", "FILES"));
   EXPECT_TRUE(*ReadWholeFile(target_disk_, "/copy/2.sst") == large_content_);
-  EXPECT_EQ(download_->GetProgress().copied_size_bytes, large_content_.size() + 5);
+  EXPECT_EQ(download_->GetProgress().copied_size_bytes, download_->GetProgress().total_size_bytes);
   scheduler_.RunFor(1s);
   EXPECT_EQ(release_count_, 1);
 }
@@ -94,19 +101,30 @@ TEST_F(FileTransferTest, KeepsRateLimit) {
   EXPECT_LT(scheduler_.GetElapsedTime(), 6s);
 }
 
-TEST_F(FileTransferTest, ReusesCompleteFilesOfSameServer) {
+TEST_F(FileTransferTest, ReusesCompleteFilesAfterARestartOfTheServer) {
   InterruptDownload();
+  server_.emplace(*source_transport_, source_disk_, process_, process_);
   StartDownload(ExportFiles());
+  ASSERT_OK(source_disk_.Remove("/export/1.sst"));
   ASSERT_OK(WaitForResult());
   EXPECT_EQ(*ReadWholeFile(target_disk_, "/copy/1.sst"), "first");
 }
 
-TEST_F(FileTransferTest, DiscardsFilesOfAnotherServer) {
+TEST_F(FileTransferTest, DiscardsAnotherFileOfTheSameNameAndSize) {
   InterruptDownload();
-  server_.emplace(*source_transport_, source_disk_, process_, process_);
+  ASSERT_OK(WriteSyncedFile(source_disk_, "/export/1.sst", "other"));
   StartDownload(ExportFiles());
   ASSERT_OK(WaitForResult());
   EXPECT_EQ(*ReadWholeFile(target_disk_, "/copy/1.sst"), "other");
+}
+
+TEST_F(FileTransferTest, RefusesADamagedFileAndReportsItToTheServer) {
+  StartDownload(ExportFiles());
+  source_disk_.CorruptByte("/export/2.sst", 12345);
+  EXPECT_EQ(WaitForResult().GetCode(), StatusCode::kDataCorrupted);
+  EXPECT_FALSE(*target_disk_.HasPath("/copy/2.sst"));
+  scheduler_.RunFor(1s);
+  EXPECT_THAT(suspect_names_, ElementsAre("2.sst"));
 }
 
 TEST_F(FileTransferTest, IdleExportExpires) {
