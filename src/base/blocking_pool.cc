@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "base/fiber.h"
+#include "base/fiber_scheduler.h"
 
 namespace tallydb {
 namespace {
@@ -99,9 +100,13 @@ BlockingPool& GetBlockingPool() {
 
 }  // namespace
 
+void FiberScheduler::RunOnBlockingPool(absl::FunctionRef<void()> function) {
+  GetBlockingPool().RunAndWait(function);
+}
+
 void RunBlocking(absl::FunctionRef<void()> function) {
   if (IsInFiber()) {
-    GetBlockingPool().RunAndWait(function);
+    FiberScheduler::GetCurrent()->RunOnBlockingPool(function);
   } else {
     function();
   }

@@ -141,6 +141,7 @@ void EventLoop::Unwatch(int descriptor, IoHandler& handler) {
 
 void EventLoop::Run() {
   current_loop = this;
+  SetCurrent(this);
   while (!state_->is_stopping) PollAndDispatch();
   while (state_->has_posted_tasks.load()) RunPostedTasks();
   state_->timers.clear();

@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "base/clock.h"
-#include "base/executor.h"
+#include "base/fiber_scheduler.h"
 #include "base/status.h"
 
 namespace tallydb {
@@ -28,10 +28,8 @@ class IoHandler {
 
 // One thread that dispatches epoll events, timers and posted tasks. Posted tasks run before
 // each I/O event, so a lock handoff does not wait for a whole batch of events.
-class EventLoop final : public Executor {
+class EventLoop final : public FiberScheduler {
  public:
-  using TimerId = std::pair<MonotonicTime, uint64_t>;
-
   // Starts the thread. Under load, the loop polls for `busy_poll_duration` before it sleeps,
   // because a wakeup costs more than a statement (journal/event-loop-polling.md).
   // `serial_polling` can be null, and must outlive the loop.
@@ -49,8 +47,7 @@ class EventLoop final : public Executor {
 
   // The remaining methods must be called on the loop's thread.
 
-  // Runs `task` after the next poll for I/O events.
-  void PostAfterPoll(Task task);
+  void PostAfterPoll(Task task) override;
 
   // Runs such tasks in order, only a few after each poll, so that a backlog of them does not delay
   // I/O events.
@@ -61,9 +58,8 @@ class EventLoop final : public Executor {
   void BeginPriority(IoHandler& handler, Duration duration);
   void EndPriority(IoHandler& handler);
 
-  TimerId AddTimer(MonotonicTime deadline, Task task);
-  // Does nothing if the timer has run.
-  void CancelTimer(TimerId id);
+  TimerId AddTimer(MonotonicTime deadline, Task task) override;
+  void CancelTimer(TimerId id) override;
 
   // Adds `descriptor`, or changes its events. `handler` must live until Unwatch.
   Status Watch(int descriptor, uint32_t epoll_events, IoHandler& handler);

@@ -14,7 +14,7 @@
 #include <vector>
 
 #include "base/check.h"
-#include "base/event_loop.h"
+#include "base/fiber_scheduler.h"
 
 #ifdef __SANITIZE_ADDRESS__
 #include <sanitizer/asan_interface.h>
@@ -36,8 +36,12 @@ constexpr size_t kIdleFiberCount = 2;
 constexpr Duration kPoolTrimDelay = std::chrono::seconds(5);
 
 thread_local Fiber* current_fiber = nullptr;
+thread_local FiberScheduler* current_scheduler = nullptr;
 
 }  // namespace
+
+FiberScheduler* FiberScheduler::GetCurrent() { return current_scheduler; }
+void FiberScheduler::SetCurrent(FiberScheduler* scheduler) { current_scheduler = scheduler; }
 
 // A stack that runs one body after another.
 class Fiber {
@@ -56,7 +60,7 @@ class Fiber {
     return nullptr;
   }
 
-  explicit Fiber(char* stack) : loop_(*EventLoop::GetCurrent()), stack_(stack) {
+  explicit Fiber(char* stack) : stack_(stack) {
     // Stacks at equal offsets would compete for the same cache sets.
     thread_local size_t fiber_count = 0;
     const size_t size_bytes = kFiberStackSizeBytes - (fiber_count++ % 61) * 1088;
@@ -78,10 +82,11 @@ class Fiber {
     munmap(stack_, kFiberStackSizeBytes);
   }
 
-  EventLoop& GetLoop() const { return loop_; }
+  FiberScheduler& GetScheduler() const { return *scheduler_; }
   const char* GetStackLimit() const { return stack_ + kGuardSizeBytes; }
 
   void Start(Task body) {
+    scheduler_ = current_scheduler;
     body_ = std::move(body);
     Resume();
   }
@@ -100,7 +105,7 @@ class Fiber {
   }
 
   bool HasTimeSliceExpired() {
-    const MonotonicTime now = GetSystemMonotonicTime();
+    const MonotonicTime now = scheduler_->GetMonotonicTime();
     if (time_slice_end_ == kNoDeadline) time_slice_end_ = now + kTimeSlice;
     return now >= time_slice_end_;
   }
@@ -124,7 +129,7 @@ class Fiber {
     }
   }
 
-  EventLoop& loop_;
+  FiberScheduler* scheduler_ = nullptr;
   char* stack_ = nullptr;
   context::fcontext_t context_ = nullptr;  // Of whichever side is not running.
   Task body_;
@@ -159,7 +164,7 @@ class FiberPool {
   void ScheduleTrim() {
     if (std::exchange(is_trim_scheduled_, true)) return;
     unused_count_ = idle_fibers_.size();
-    EventLoop::GetCurrent()->AddTimer(GetSystemMonotonicTime() + kPoolTrimDelay, [this] {
+    current_scheduler->AddTimer(current_scheduler->GetMonotonicTime() + kPoolTrimDelay, [this] {
       // Each munmap interrupts every core that runs this process, so free a few stacks at a time.
       constexpr size_t kMaximumTrimCount = 32;
       const size_t trim_count = std::min(unused_count_, kMaximumTrimCount);
@@ -212,7 +217,7 @@ void Fiber::Resume() {
 }
 
 bool TryStartFiber(Task body) {
-  CHECK(EventLoop::GetCurrent() && !current_fiber, "StartFiber requires an event loop's own stack");
+  CHECK(current_scheduler && !current_fiber, "StartFiber requires an event loop's own stack");
   Fiber* const fiber = fiber_pool.AcquireFiber();
   if (fiber != nullptr) fiber->Start(std::move(body));
   return fiber != nullptr;
@@ -234,11 +239,15 @@ bool IsStackNearlyFull() {
 void YieldIfTimeSliceExpired() {
   Fiber* fiber = current_fiber;
   if (!fiber || !fiber->HasTimeSliceExpired()) return;
-  fiber->GetLoop().PostAfterPoll([fiber] { fiber->Resume(); });
+  fiber->GetScheduler().PostAfterPoll([fiber] { fiber->Resume(); });
   fiber->Suspend();
 }
 
-void SleepFor(Duration duration) { Waiter().Wait(GetSystemMonotonicTime() + duration); }
+void SleepFor(Duration duration) {
+  const MonotonicTime now =
+      current_fiber ? current_scheduler->GetMonotonicTime() : GetSystemMonotonicTime();
+  Waiter().Wait(now + duration);
+}
 
 bool Waiter::Wait(MonotonicTime deadline) {
   return current_fiber ? WaitInFiber(deadline) : WaitInThread(deadline);
@@ -249,15 +258,15 @@ bool Waiter::WaitInFiber(MonotonicTime deadline) {
   fiber_ = fiber;
   uint32_t expected_state = kIdle;
   if (state_.compare_exchange_strong(expected_state, kFiberWaiting)) {
-    std::optional<EventLoop::TimerId> timer;
+    std::optional<FiberScheduler::TimerId> timer;
     if (deadline != kNoDeadline) {
-      timer = fiber->GetLoop().AddTimer(deadline, [this] {
+      timer = fiber->GetScheduler().AddTimer(deadline, [this] {
         uint32_t expected_state = kFiberWaiting;
         if (state_.compare_exchange_strong(expected_state, kIdle)) fiber_->Resume();
       });
     }
     fiber->Suspend();
-    if (timer) fiber->GetLoop().CancelTimer(*timer);
+    if (timer) fiber->GetScheduler().CancelTimer(*timer);
   }
   return state_.exchange(kIdle) == kSignaled;
 }
@@ -280,7 +289,7 @@ void Waiter::Signal() {
   if (previous_state == kFiberWaiting) {
     // Only the posted task can resume the fiber now, so the object is still alive.
     Fiber* fiber = fiber_;
-    fiber->GetLoop().Post([fiber] { fiber->Resume(); });
+    fiber->GetScheduler().Post([fiber] { fiber->Resume(); });
   } else if (previous_state == kThreadWaiting) {
     // The kernel uses the address only as a key.
     syscall(SYS_futex, &state_, FUTEX_WAKE_PRIVATE, 1);
