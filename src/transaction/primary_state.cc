@@ -1,6 +1,7 @@
 #include "transaction/primary_state.h"
 
 #include <map>
+#include <set>
 
 #include "transaction/engine_reads.h"
 
@@ -85,12 +86,26 @@ Status PrimaryState::RestorePreparedTransactions(const ReadView& view) {
     owner.gid = record.info.gid;
     tables.AddOwner(owner);
     for (const HeldTableLock& lock : record.table_locks) tables.RestoreLock(owner, lock);
+    owner.removals = std::exchange(record.removals, {});
+    std::set<std::string_view> written_keys;
+    for (ByteReader reader(record.mutation_list); const auto mutation = ReadMutation(reader);) {
+      written_keys.insert(mutation->key);
+    }
+    // Version 1 does not say which rows were moved or replaced.
+    const bool lacks_removals = record.format < GroupFormat::kVersion2;
+    if (lacks_removals && record.lock_row_count > 0) {
+      owner.removals.Add(RowRemoval::Kind::kUnknown, MakeKey(kEveryKeyspace));
+    }
     for (const ExportedRowLock& lock : std::exchange(record.row_locks, {})) {
       if (lock.mode == RowLockMode::kUpdate) moved_keys.AddRestoredLock(HashRowKey(lock.key));
       RowLockAttempt attempt;
       attempt.owner = &owner;
       attempt.key = lock.key;
       attempt.mode = ToModeSet(lock.mode);
+      attempt.is_write = written_keys.contains(lock.key);
+      if (lacks_removals && attempt.is_write && lock.mode == RowLockMode::kUpdate) {
+        owner.removals.Add(RowRemoval::Kind::kUnknown, lock.key);
+      }
       CHECK(rows.Acquire(attempt) == RowTable::Outcome::kGranted, "gid={}", owner.gid);
     }
     if (record.footprint) validator.RestorePrepare(*record.footprint);
@@ -155,6 +170,8 @@ void PrimaryState::ReleaseAllLocks(LockOwner& owner) {
   rows.ReleaseLocks(owner, 0);
   rows.ReleaseCompactLocks(owner, std::nullopt);
   tables.ReleaseLocks(owner, 0);
+  owner.removals.Truncate(0);
+  owner.has_savepoint = false;
 }
 
 Status AwaitCallback(absl::FunctionRef<void(StatusCallback)> start) {

@@ -78,6 +78,7 @@ struct PrimaryState {
   SerializableValidator validator;
   PreparedTransactions prepared;
   MovedKeyFilter moved_keys;
+  RemovalHistory removals;
   // Serializes deadlock searches, so that each cycle has one victim.
   std::mutex deadlock_mutex;
   alignas(64) std::atomic<LogIndex> last_sequenced_index;

@@ -14,11 +14,13 @@ constexpr size_t kMaximumCachedRowSizeBytes = 2048;
 
 class MergedCursor final : public RowCursor {
  public:
-  // `write_cursor` and `recorded_reads` can be null.
+  // `write_cursor` and `recorded_reads` can be null. `reusing_transaction` is null unless it has
+  // reused keys, and `view` is its snapshot.
   MergedCursor(StatementWaiter& waiter, std::shared_ptr<const ReadView> view, KeyRange range,
                ScanDirection direction, std::unique_ptr<WriteCursor> write_cursor,
-               KeySet* recorded_reads)
+               KeySet* recorded_reads, const Transaction* reusing_transaction = nullptr)
       : waiter_(waiter),
+        reusing_transaction_(reusing_transaction),
         recorded_reads_(recorded_reads),
         view_(std::move(view)),
         is_forward_(direction == ScanDirection::kForward),
@@ -52,6 +54,10 @@ class MergedCursor final : public RowCursor {
         order = engine_cursor_->GetKey().compare(write_->key);
         if (!is_forward_) order = order < 0 ? 1 : -std::min(order, 1);
       }
+      if (order == 0 && reusing_transaction_ != nullptr) {
+        ASSIGN_OR_RETURN(const bool is_reused, reusing_transaction_->IsKeyReused(write_->key));
+        if (is_reused) order = -1;
+      }
       is_engine_row_consumed_ = order <= 0;
       is_write_consumed_ = order >= 0;
       if (order >= 0 && write_->type == MutationType::kDelete) continue;
@@ -65,9 +71,11 @@ class MergedCursor final : public RowCursor {
 
   std::string_view GetKey() const override { return key_; }
   std::string_view GetValue() const override { return value_; }
+  bool IsOwnWrite() const override { return is_write_consumed_; }
 
  private:
   StatementWaiter& waiter_;
+  const Transaction* const reusing_transaction_;
   KeySet* const recorded_reads_;
   const std::shared_ptr<const ReadView> view_;
   const bool is_forward_;
@@ -136,14 +144,19 @@ Result<bool> StatementScope::ReadCommittedRow(const ReadView& view, std::string_
   return is_present;
 }
 
+uint64_t StatementScope::GetWriteLimit(ReadScope scope) const {
+  if (scope == ReadScope::kStatement) return progress_.visible_write_count;
+  return scope == ReadScope::kSnapshotOnly ? 0 : GetWriteCount();
+}
+
 Result<bool> StatementScope::Get(std::string_view key, std::string& value, ReadScope scope) {
   ASSIGN_OR_RETURN(const Transaction* transaction, EnterTransaction());
   RETURN_IF_ERROR(CheckInterrupts());
   const bool is_latest = scope == ReadScope::kLatest;
-  progress_.has_revealed_read |= !is_latest;
+  const bool is_parent_lookup = scope == ReadScope::kSnapshotAndAllWrites;
+  progress_.has_revealed_read |= !is_latest && !is_parent_lookup;
   ASSIGN_OR_RETURN(const auto write,
-                   transaction->GetWriteSet().FindWrite(
-                       key, is_latest ? WriteSet::kAllWrites : progress_.visible_write_count));
+                   transaction->GetWriteSet().FindWrite(key, GetWriteLimit(scope)));
   if (write) {
     value.assign(write->mutation.value);
     return write->mutation.type == MutationType::kPut;
@@ -153,22 +166,25 @@ Result<bool> StatementScope::Get(std::string_view key, std::string& value, ReadS
     return ReadCommittedRow(*view, key, value);
   }
   RETURN_IF_ERROR(TakeSnapshot());
+  ASSIGN_OR_RETURN(const bool is_present, ReadCommittedRow(*progress_.snapshot, key, value));
+  if (is_present && is_parent_lookup) return true;
+  progress_.has_revealed_read = true;
   if (SerializableFootprint* footprint = transaction->GetFootprint()) footprint->reads.AddKey(key);
-  return ReadCommittedRow(*progress_.snapshot, key, value);
+  return is_present;
 }
 
 Result<std::unique_ptr<RowCursor>> StatementScope::Scan(KeyRange range, ScanDirection direction,
                                                         ReadScope scope) {
   ASSIGN_OR_RETURN(const Transaction* transaction, EnterTransaction());
   std::shared_ptr<const ReadView> view;
-  uint64_t write_limit = transaction->GetWriteSet().GetWriteCount();
+  const uint64_t write_limit = GetWriteLimit(scope);
+  const bool sees_reused_keys = scope != ReadScope::kLatest && transaction->HasReusedKeys();
   KeySet* recorded_reads = nullptr;
   if (scope == ReadScope::kLatest) {
     ASSIGN_OR_RETURN(view, connection_.WaitForDependencies());
   } else {
     RETURN_IF_ERROR(TakeSnapshot());
     view = progress_.snapshot;
-    write_limit = progress_.visible_write_count;
     progress_.has_revealed_read = true;
     if (transaction->GetFootprint()) recorded_reads = &transaction->GetFootprint()->reads;
   }
@@ -176,7 +192,7 @@ Result<std::unique_ptr<RowCursor>> StatementScope::Scan(KeyRange range, ScanDire
   if (write_limit > 0)
     write_cursor = transaction->GetWriteSet().OpenCursor(range, direction, write_limit);
   return std::make_unique<MergedCursor>(waiter_, std::move(view), std::move(range), direction,
-                                        std::move(write_cursor), recorded_reads);
+                                        std::move(write_cursor), recorded_reads, sees_reused_keys ? transaction : nullptr);
 }
 
 Result<LogIndex> StatementScope::GetCatalogVersion() {

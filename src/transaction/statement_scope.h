@@ -15,8 +15,6 @@
 
 namespace tallydb {
 
-struct RowVersion;
-
 // Iterates over a snapshot merged with the transaction's own writes. Must be destroyed before its
 // StatementScope, and before the transaction ends or rolls back to a savepoint that precedes it.
 // Writes after its creation are invisible to it. Yields the fiber and checks for interrupts.
@@ -28,6 +26,8 @@ class RowCursor {
   // Valid until the next Advance.
   virtual std::string_view GetKey() const = 0;
   virtual std::string_view GetValue() const = 0;
+  // False if the row is that of the snapshot.
+  virtual bool IsOwnWrite() const = 0;
 };
 
 enum class ReadScope : uint8_t {
@@ -36,6 +36,11 @@ enum class ReadScope : uint8_t {
   // A new snapshot that includes every commit whose locks this transaction has taken over, plus all
   // own writes, at any isolation level. For foreign key checks, DDL and the catalog.
   kLatest,
+  // The statement's snapshot, plus all own writes. For the lookup of a foreign key's parent row,
+  // which the caller then locks, so a Get that finds its key is no serializable read.
+  kSnapshotAndAllWrites,
+  // The statement's snapshot, without any own write.
+  kSnapshotOnly,
 };
 
 struct RowLockRequest {
@@ -44,10 +49,19 @@ struct RowLockRequest {
   // False: an absent row is neither waited for nor left locked (UPDATE, DELETE, FOR UPDATE).
   // True: the key is locked in any case (INSERT, ON CONFLICT).
   bool lock_absent_key = false;
-  // Above READ COMMITTED, fail with kSerializationFailure if the row has changed since the snapshot
-  // (for kKeyShare: if it was deleted), and treat a row that the snapshot lacks as absent unless
-  // lock_absent_key is set. False returns the newest version at every isolation level.
+  // Above READ COMMITTED, fail with kSerializationFailure if a row of the snapshot has been updated
+  // or deleted, and treat a row that the snapshot lacks as absent. False returns the newest version
+  // at every isolation level.
   bool check_snapshot = true;
+  // With check_snapshot, fail instead if the newest version is a row that the snapshot lacks, and
+  // accept a deletion. lock_absent_key implies it.
+  bool rejects_new_row = false;
+  // The caller has seen the row, so the holder of the key is waited for even if it seems absent.
+  bool expects_row = false;
+  // The caller will not write the row, so that ProbeRow need not wait for it.
+  bool is_lock_only = false;
+  // The presence of the key only lets the statement proceed to another read; see EndSuccessfulWrite.
+  bool is_precondition = false;
   // The row as a kStatement read of this statement has returned it. Saves reading it again if it
   // has not changed.
   std::optional<std::string_view> snapshot_value;
@@ -61,6 +75,10 @@ enum class LockedRowState : uint8_t {
   kWrittenByStatement,
   kDeletedByStatement,
 };
+
+inline bool HasValue(LockedRowState state) {
+  return state == LockedRowState::kPresent || state == LockedRowState::kWrittenByStatement;
+}
 
 // Computes a row's new value from its newest value; see StatementScope::TryDeferUpdate.
 class DeferredUpdate {
@@ -140,6 +158,8 @@ class StatementScope {
 
   // Takes the snapshot now, if the statement has none.
   Status TakeSnapshot();
+  // Returns null until the statement has a snapshot.
+  const ReadView* FindSnapshot() const { return progress_.snapshot.get(); }
   // Returns the log index of the statement's snapshot, which the call takes.
   Result<LogIndex> GetSnapshotIndex();
   // Returns whether the key exists, and replaces `value` if it does.
@@ -149,6 +169,15 @@ class StatementScope {
                                           ReadScope scope = ReadScope::kStatement);
   // Returns the newest published state, for a read that is independent of the snapshot.
   Result<std::shared_ptr<const ReadView>> ReadLatestView();
+
+  // A key is reused if the transaction's snapshot has it, another transaction has deleted it since,
+  // and this one has inserted it again. As in PostgreSQL, the row of the snapshot stays visible: Scan
+  // returns it before the own row. Get returns only the own one. Insert marks its key itself.
+  Status MarkKeyAsReused(std::string_view key);
+  bool HasReusedKeys() const { return connection_.GetTransaction().HasReusedKeys(); }
+  Result<bool> IsKeyReused(std::string_view key) const {
+    return connection_.GetTransaction().IsKeyReused(key);
+  }
 
   // ---- Catalog ----
 
@@ -173,6 +202,31 @@ class StatementScope {
   // READ COMMITTED it needs no snapshot. A lock failure is kLockNotAvailable or kDeadlockDetected.
   Result<LockedRowState> LockRow(std::string_view key, const RowLockRequest& request,
                                  std::string& value);
+  // As LockRow, for the row that had `key` at `read_index`. Returns kAbsent if it has been deleted,
+  // even if another row has the key now. If it has another key, READ COMMITTED locks it there and
+  // sets `moved_key`, which is otherwise cleared. Fails with kSerializationFailure if
+  // RemovalHistory cannot tell.
+  Result<LockedRowState> LockAndFollowRow(std::string_view key, LogIndex read_index,
+                                          RowLockRequest request, std::string& value,
+                                          std::string& moved_key);
+  // Returns the index that a snapshot would have at least, for a LockAndFollowRow without one.
+  LogIndex GetNewestKnownIndex() const;
+  // Reads the newest committed or own version of an index entry, and sets `read_index` to an index
+  // at which it is current. Waits for no lock, and for a publication only if the key has a writer.
+  Result<bool> ReadNewestVersion(std::string_view key, std::string& value, LogIndex& read_index);
+  // As LockRow, but waits only for a transaction that writes the key, and keeps no lock.
+  Result<LockedRowState> ProbeRow(std::string_view key, const RowLockRequest& request,
+                                  std::string& value);
+  // Locks `key` for an insertion if it is absent. Otherwise it acts as ProbeRow.
+  Result<LockedRowState> LockKeyIfAbsent(std::string_view key, const RowLockRequest& request,
+                                         std::string& value);
+  // Counts and returns the kSerializationFailure for a row that has changed since the snapshot.
+  Status ReportConcurrentWrite(bool is_present);
+
+  // The number of writes of the transaction.
+  uint64_t GetWriteCount() const;
+  // True if the transaction has written `key` since GetWriteCount returned `write_count`.
+  Result<bool> IsWrittenSince(std::string_view key, uint64_t write_count);
   // After kWrittenByStatement or kDeletedByStatement: true if the newest write of `key` is that of
   // a nested or later statement.
   Result<bool> IsWrittenByLaterStatement(std::string_view key);
@@ -184,10 +238,21 @@ class StatementScope {
   // row that fails the statement's filter. Does nothing if the transaction has locked or written
   // since.
   void UndoLastRowLock();
+  // Under the same conditions, keeps that lock as if it had been requested with is_lock_only.
+  void KeepLastRowLockWithoutWrite();
+  // Raises the lock on `key` to kUpdate if that needs no wait. Otherwise acts as UndoLastRowLock,
+  // and returns false.
+  Result<bool> UpgradeOrUndoLastRowLock(std::string_view key);
+  size_t GetRowLockCount() const;
+  // Releases the row locks that were acquired since GetRowLockCount returned `retained_count`.
+  // Requires that the transaction has written nothing since.
+  void ReleaseUnwrittenRowLocks(size_t retained_count);
+  // Call when a row leaves its primary key `key`. `new_key` is empty if it is deleted.
+  void RecordRowRemoval(std::string_view key, std::string_view new_key);
 
   // Locks `key` and writes it if it is absent. Returns false, without the lock, for a duplicate
-  // key.
-  Result<bool> Insert(std::string_view key, std::string_view value);
+  // key. `is_primary_key` is true in a keyspace for which RecordRowRemoval is called.
+  Result<bool> Insert(std::string_view key, std::string_view value, bool is_primary_key = false);
   // These require a kNoKeyUpdate or kUpdate lock on `key`, except in a keyspace whose keys are
   // never passed to Get, LockRow or Insert (a non-unique index, which the row's lock protects).
   Status Put(std::string_view key, std::string_view value);
@@ -212,6 +277,7 @@ class StatementScope {
   Result<uint64_t> GenerateUniqueId() { return connection_.GenerateUniqueId(); }
 
  private:
+  struct RowRead;
   struct WriteRange {
     uint64_t begin;
     uint64_t end;
@@ -223,10 +289,14 @@ class StatementScope {
   Result<Transaction*> EnterTransaction();
   Result<bool> ReadCommittedRow(const ReadView& view, std::string_view key, std::string& value);
   Result<LockedRowState> LockRowVersion(std::string_view key, const RowLockRequest& request,
-                                        std::string& value, RowVersion& version);
+                                        std::string& value, RowRead& read);
   Result<LockedRowState> AcquireAndReadRow(Transaction& transaction, std::string_view key,
                                            const RowLockRequest& request, std::string& value,
-                                           RowVersion& version);
+                                           RowRead& read);
+  Result<LockedRowState> LockKeyIfAbsent(std::string_view key, RowLockRequest request,
+                                         std::string& value, RowRead& read);
+  bool CanUndoLastRowLock() const;
+  uint64_t GetWriteLimit(ReadScope scope) const;
   Status AddWrite(const Mutation& mutation);
 
   TransactionConnection& connection_;

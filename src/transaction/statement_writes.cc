@@ -49,18 +49,32 @@ Result<bool> CheckAgainstSnapshot(const Transaction& transaction, std::string_vi
   const ReadView& snapshot = transaction.GetSnapshot();
   ASSIGN_OR_RETURN(const bool has_changed, HasChangedSinceSnapshot(snapshot, key, version));
   if (!has_changed) return is_present;
-  ASSIGN_OR_RETURN(const bool is_in_snapshot, ReadEngineRow(*snapshot.snapshot, key, value));
-  if (is_in_snapshot && is_present && request.mode == RowLockMode::kKeyShare) return true;
-  if (!is_in_snapshot && !(is_present && request.lock_absent_key)) return false;
+  bool is_conflict = is_present;
+  if (!request.rejects_new_row && !request.lock_absent_key) {
+    ASSIGN_OR_RETURN(is_conflict, ReadEngineRow(*snapshot.snapshot, key, value));
+  }
+  if (!is_conflict) return false;
   return MakeConcurrentUpdateError(transaction, is_present);
+}
+
+Status MakeUnknownRowError() {
+  return MakeError(StatusCode::kSerializationFailure,
+                   "could not serialize access due to concurrent update of primary keys")
+      .WithDetail("The row can have been replaced, or given another primary key.");
 }
 
 }  // namespace
 
+struct StatementScope::RowRead {
+  bool is_probe = false;  // The input: kProbeMode replaces the mode of the request.
+  bool is_own_write = false;
+  RowVersion version;
+};
+
 Result<LockedRowState> StatementScope::AcquireAndReadRow(Transaction& transaction,
                                                          std::string_view key,
                                                          const RowLockRequest& request,
-                                                         std::string& value, RowVersion& version) {
+                                                         std::string& value, RowRead& read) {
   RETURN_IF_ERROR(connection_.CheckWritable());
   RETURN_IF_ERROR(transaction.ApplyDeferredUpdate());
   const uint64_t operation_number = transaction.BeginOperation();
@@ -74,20 +88,39 @@ Result<LockedRowState> StatementScope::AcquireAndReadRow(Transaction& transactio
 
   const size_t lock_count = owner.row_locks.size();
   std::optional<RowLockAttempt> attempt;
-  Outcome outcome = Outcome::kBlockedOnUnknownRow;
-  for (bool requires_row = !request.lock_absent_key; outcome == Outcome::kBlockedOnUnknownRow;
-       requires_row = false) {
+  const auto acquire = [&](bool requires_row, bool can_wait) {
     attempt.emplace();
     attempt->key = key;
-    attempt->mode = ToModeSet(request.mode);
-    attempt->can_wait = request.wait_policy == WaitPolicy::kWait;
+    attempt->mode = read.is_probe ? kProbeMode : ToModeSet(request.mode);
+    attempt->is_write = (attempt->mode & kWriteModes) != 0 && !request.is_lock_only;
+    attempt->is_insertion = request.lock_absent_key && !read.is_probe;
+    attempt->can_wait = can_wait;
     attempt->requires_row = requires_row;
     attempt->value = &value;
-    ASSIGN_OR_RETURN(outcome, locks.AcquireRowLock(waiter_, owner, *attempt));
-    if (outcome == Outcome::kBlockedOnUnknownRow) {
-      // A row that another transaction is inserting is not waited for.
-      ASSIGN_OR_RETURN(const bool is_published, ReadPublishedRow(connection_, key, value, nullptr));
-      if (!is_published) outcome = Outcome::kAbsent;
+    return locks.AcquireRowLock(waiter_, owner, *attempt);
+  };
+  const bool can_wait = request.wait_policy == WaitPolicy::kWait;
+  // If the key has changed since the snapshot, the result does not depend on its current holder.
+  const bool checks_before_wait =
+      checks_snapshot && !request.rejects_new_row && !request.lock_absent_key;
+  ASSIGN_OR_RETURN(Outcome outcome, acquire(!request.lock_absent_key && !request.expects_row,
+                                            can_wait && !checks_before_wait));
+  if (checks_before_wait && outcome != Outcome::kGranted && outcome != Outcome::kAbsent) {
+    ASSIGN_OR_RETURN(const bool has_changed,
+                     HasChangedSinceSnapshot(transaction.GetSnapshot(), key, attempt->version));
+    if (has_changed) {
+      connection_.GetReplyBarrier().AddDependency(attempt->version.dependency_index);
+      outcome = Outcome::kAbsent;
+    } else if (outcome == Outcome::kBlocked && can_wait) {
+      ASSIGN_OR_RETURN(outcome, acquire(/*requires_row=*/false, can_wait));
+    }
+  }
+  if (outcome == Outcome::kBlockedOnUnknownRow) {
+    // A row that another transaction is inserting is not waited for.
+    ASSIGN_OR_RETURN(const bool is_published, ReadPublishedRow(connection_, key, value, nullptr));
+    outcome = Outcome::kAbsent;
+    if (is_published) {
+      ASSIGN_OR_RETURN(outcome, acquire(/*requires_row=*/false, can_wait));
     }
   }
   if (outcome == Outcome::kBlocked) {
@@ -95,12 +128,13 @@ Result<LockedRowState> StatementScope::AcquireAndReadRow(Transaction& transactio
     return MakeError(StatusCode::kLockNotAvailable, "could not obtain lock on row");
   }
   if (owner.row_locks.size() > lock_count) progress_.undoable_operation_number = operation_number;
-  version = attempt->version;
+  RowVersion& version = read.version = attempt->version;
 
   if (attempt->was_held) {
     ASSIGN_OR_RETURN(const auto write,
                      transaction.GetWriteSet().FindWrite(key, WriteSet::kAllWrites));
     if (write) {
+      read.is_own_write = true;
       value.assign(write->mutation.value);
       const bool is_put = write->mutation.type == MutationType::kPut;
       if (write->number >= progress_.visible_write_count) {
@@ -123,6 +157,7 @@ Result<LockedRowState> StatementScope::AcquireAndReadRow(Transaction& transactio
   if (checks_snapshot) {
     // Without the lock, `version` can be older than the state that was read.
     if (outcome == Outcome::kAbsent) {
+      is_present = version.presence == RowPresence::kPresent;  // Selects the error message.
       version = {.write_index = LogIndex{UINT64_MAX}, .is_write_index_exact = true};
     }
     ASSIGN_OR_RETURN(is_present,
@@ -135,13 +170,11 @@ Result<LockedRowState> StatementScope::AcquireAndReadRow(Transaction& transactio
 
 Result<LockedRowState> StatementScope::LockRowVersion(std::string_view key,
                                                       const RowLockRequest& request,
-                                                      std::string& value, RowVersion& version) {
+                                                      std::string& value, RowRead& read) {
   ASSIGN_OR_RETURN(Transaction * transaction, EnterTransaction());
   ASSIGN_OR_RETURN(const LockedRowState state,
-                   AcquireAndReadRow(*transaction, key, request, value, version));
-  // A key that a foreign key check or an index lookup has found only lets the write proceed.
-  const bool is_precondition = request.mode == RowLockMode::kKeyShare && !request.check_snapshot &&
-                               state == LockedRowState::kPresent;
+                   AcquireAndReadRow(*transaction, key, request, value, read));
+  const bool is_precondition = request.is_precondition && state == LockedRowState::kPresent;
   if (is_precondition || state >= LockedRowState::kWrittenByStatement ||
       progress_.has_revealed_read)
     return state;
@@ -157,8 +190,123 @@ Result<LockedRowState> StatementScope::LockRowVersion(std::string_view key,
 
 Result<LockedRowState> StatementScope::LockRow(std::string_view key, const RowLockRequest& request,
                                                std::string& value) {
-  RowVersion version;
-  return LockRowVersion(key, request, value, version);
+  RowRead read;
+  return LockRowVersion(key, request, value, read);
+}
+
+Result<LockedRowState> StatementScope::LockAndFollowRow(std::string_view key, LogIndex read_index,
+                                                        RowLockRequest request, std::string& value,
+                                                        std::string& moved_key) {
+  moved_key.clear();
+  ASSIGN_OR_RETURN(const Transaction* transaction, EnterTransaction());
+  const bool is_read_committed = transaction->GetIsolationLevel() == IsolationLevel::kReadCommitted;
+  if (!is_read_committed) {
+    if (request.check_snapshot) return LockRow(key, request, value);
+    // The snapshot can precede a removal that has made way for an own row.
+    ASSIGN_OR_RETURN(const bool is_own_row, IsWrittenSince(key, 0));
+    if (is_own_row) return LockRow(key, request, value);
+  }
+  RETURN_IF_ERROR(connection_.CheckWritable());
+  RemovalHistory& history = connection_.GetPrimary().removals;
+  RemovalHistory::Position position{read_index};
+  LockedRowState state = LockedRowState::kAbsent;
+  bool can_be_other_row = true;
+  while (true) {
+    std::optional<RowRemoval> removal = history.FindNextRemoval(key, position);
+    if (!removal) {
+      RowRead read;
+      ASSIGN_OR_RETURN(state, LockRowVersion(key, request, value, read));
+      removal = history.FindNextRemoval(key, position);
+      if (!removal) {
+        const bool has_changed = state == LockedRowState::kPresent && !read.is_own_write &&
+                                 read.version.write_index > read_index &&
+                                 value != request.snapshot_value;
+        can_be_other_row = has_changed || (state == LockedRowState::kAbsent && request.expects_row);
+        break;
+      }
+      UndoLastRowLock();
+      state = LockedRowState::kAbsent;
+    }
+    connection_.GetReplyBarrier().AddDependency(position.index);
+    progress_.has_revealed_read = true;
+    if (removal->kind == RowRemoval::Kind::kUnknown) return MakeUnknownRowError();
+    if (removal->kind != RowRemoval::Kind::kMoved || !is_read_committed) break;
+    key = moved_key = std::move(removal->new_key);
+    request.snapshot_value.reset();
+    request.expects_row = true;
+  }
+  if (can_be_other_row && history.IsIncomplete(key, read_index)) return MakeUnknownRowError();
+  return state;
+}
+
+LogIndex StatementScope::GetNewestKnownIndex() const {
+  if (!connection_.IsOnPrimary()) return {};
+  return std::max(connection_.GetPrimary().publications.GetPublishedIndex(),
+                  connection_.GetReplyBarrier().GetDependencyIndex());
+}
+
+Result<bool> StatementScope::ReadNewestVersion(std::string_view key, std::string& value,
+                                               LogIndex& read_index) {
+  const RowLockRequest request{.mode = RowLockMode::kKeyShare,
+                               .wait_policy = WaitPolicy::kSkipLocked,
+                               .check_snapshot = false,
+                               .is_precondition = true};
+  ASSIGN_OR_RETURN(const LockedRowState state, LockRow(key, request, value));
+  read_index = GetNewestKnownIndex();
+  UndoLastRowLock();  // Writers lock a row before its index entries.
+  if (state != LockedRowState::kSkipped) return HasValue(state);
+  ASSIGN_OR_RETURN(const auto view, ReadLatestView());
+  read_index = view->applied_index;
+  return ReadCommittedRow(*view, key, value);
+}
+
+Result<LockedRowState> StatementScope::ProbeRow(std::string_view key, const RowLockRequest& request,
+                                                std::string& value) {
+  RowRead read{.is_probe = true};
+  Result<LockedRowState> state = LockRowVersion(key, request, value, read);
+  UndoLastRowLock();
+  return state;
+}
+
+Result<LockedRowState> StatementScope::LockKeyIfAbsent(std::string_view key, RowLockRequest request,
+                                                       std::string& value, RowRead& read) {
+  request.mode = RowLockMode::kUpdate;
+  request.lock_absent_key = true;
+  const WaitPolicy wait_policy = std::exchange(request.wait_policy, WaitPolicy::kSkipLocked);
+  ASSIGN_OR_RETURN(LockedRowState state, LockRowVersion(key, request, value, read));
+  if (state == LockedRowState::kSkipped) {
+    request.wait_policy = wait_policy;
+    read.is_probe = true;
+    ASSIGN_OR_RETURN(state, LockRowVersion(key, request, value, read));
+    UndoLastRowLock();
+    if (state != LockedRowState::kAbsent) return state;
+    read.is_probe = false;
+    ASSIGN_OR_RETURN(state, LockRowVersion(key, request, value, read));
+  }
+  if (HasValue(state)) UndoLastRowLock();
+  return state;
+}
+
+Result<LockedRowState> StatementScope::LockKeyIfAbsent(std::string_view key,
+                                                       const RowLockRequest& request,
+                                                       std::string& value) {
+  RowRead read;
+  return LockKeyIfAbsent(key, request, value, read);
+}
+
+Status StatementScope::ReportConcurrentWrite(bool is_present) {
+  return MakeConcurrentUpdateError(connection_.GetTransaction(), is_present);
+}
+
+uint64_t StatementScope::GetWriteCount() const {
+  return connection_.GetTransaction().GetWriteSet().GetWriteCount();
+}
+
+Result<bool> StatementScope::IsWrittenSince(std::string_view key, uint64_t write_count) {
+  WriteSet& writes = connection_.GetTransaction().GetWriteSet();
+  if (writes.GetWriteCount() == write_count) return false;
+  ASSIGN_OR_RETURN(const auto write, writes.FindWrite(key, WriteSet::kAllWrites));
+  return write && write->number >= write_count;
 }
 
 Result<bool> StatementScope::IsWrittenByLaterStatement(std::string_view key) {
@@ -171,13 +319,46 @@ Result<bool> StatementScope::IsWrittenByLaterStatement(std::string_view key) {
   return range == progress_.own_writes.end() || range->begin > write->number;
 }
 
+bool StatementScope::CanUndoLastRowLock() const {
+  const Transaction* transaction = connection_.FindTransaction(progress_.transaction_number);
+  return transaction && transaction->GetOperationNumber() == progress_.undoable_operation_number;
+}
+
 void StatementScope::UndoLastRowLock() {
-  Transaction* transaction = connection_.FindTransaction(progress_.transaction_number);
-  if (!transaction || transaction->GetOperationNumber() != progress_.undoable_operation_number)
-    return;
-  transaction->BeginOperation();
-  LockOwner& owner = connection_.GetLocks().GetOwner();
-  connection_.GetPrimary().rows.ReleaseLocks(owner, owner.GetRowLockCount() - 1);
+  if (CanUndoLastRowLock()) ReleaseUnwrittenRowLocks(GetRowLockCount() - 1);
+}
+
+void StatementScope::KeepLastRowLockWithoutWrite() {
+  if (!CanUndoLastRowLock()) return;
+  connection_.GetPrimary().rows.UndoLastWriterFlag(connection_.GetLocks().GetOwner());
+}
+
+Result<bool> StatementScope::UpgradeOrUndoLastRowLock(std::string_view key) {
+  const size_t retained_count = GetRowLockCount() - (CanUndoLastRowLock() ? 1 : 0);
+  const RowLockRequest request{
+      .mode = RowLockMode::kUpdate, .wait_policy = WaitPolicy::kSkipLocked, .check_snapshot = false};
+  ASSIGN_OR_RETURN(const LockedRowState state,
+                   LockRow(key, request, connection_.GetTransaction().GetBuffers().row_value));
+  if (state == LockedRowState::kSkipped) ReleaseUnwrittenRowLocks(retained_count);
+  return state != LockedRowState::kSkipped;
+}
+
+size_t StatementScope::GetRowLockCount() const {
+  return connection_.IsOnPrimary() ? connection_.GetLocks().GetOwner().GetRowLockCount() : 0;
+}
+
+void StatementScope::ReleaseUnwrittenRowLocks(size_t retained_count) {
+  connection_.GetTransaction().BeginOperation();
+  connection_.GetPrimary().rows.ReleaseLocks(connection_.GetLocks().GetOwner(), retained_count);
+}
+
+void StatementScope::RecordRowRemoval(std::string_view key, std::string_view new_key) {
+  connection_.GetLocks().GetOwner().removals.Add(
+      new_key.empty() ? RowRemoval::Kind::kDeleted : RowRemoval::Kind::kMoved, key, new_key);
+}
+
+Status StatementScope::MarkKeyAsReused(std::string_view key) {
+  return connection_.GetTransaction().MarkKeyAsReused(key);
 }
 
 void StatementScope::MarkKeyAsMoved(std::string_view key) {
@@ -188,18 +369,27 @@ bool StatementScope::MayKeyHaveMoved(std::string_view key) const {
   return connection_.IsOnPrimary() && connection_.GetPrimary().moved_keys.MayContainKey(key);
 }
 
-Result<bool> StatementScope::Insert(std::string_view key, std::string_view value) {
+Result<bool> StatementScope::Insert(std::string_view key, std::string_view value,
+                                    bool is_primary_key) {
   ASSIGN_OR_RETURN(const Transaction* transaction, EnterTransaction());
-  const RowLockRequest request{
-      .mode = RowLockMode::kUpdate, .lock_absent_key = true, .check_snapshot = false};
-  RowVersion version;
+  std::string& old_value = transaction->GetBuffers().row_value;
+  RowRead read;
   ASSIGN_OR_RETURN(const LockedRowState row_state,
-                   LockRowVersion(key, request, transaction->GetBuffers().row_value, version));
-  if (row_state == LockedRowState::kAbsent || row_state == LockedRowState::kDeletedByStatement) {
+                   LockKeyIfAbsent(key, {.check_snapshot = false}, old_value, read));
+  const RowVersion& version = read.version;
+  if (!HasValue(row_state)) {
+    if (read.is_own_write && is_primary_key) {
+      connection_.GetLocks().GetOwner().removals.Add(RowRemoval::Kind::kReplaced, key);
+    }
+    if (!read.is_own_write && transaction->GetIsolationLevel() != IsolationLevel::kReadCommitted &&
+        version.write_index > transaction->GetSnapshot().applied_index) {
+      ASSIGN_OR_RETURN(const bool is_in_snapshot,
+                       ReadEngineRow(*transaction->GetSnapshot().snapshot, key, old_value));
+      if (is_in_snapshot) RETURN_IF_ERROR(MarkKeyAsReused(key));
+    }
     RETURN_IF_ERROR(Put(key, value));
     return true;
   }
-  UndoLastRowLock();
   if (SerializableFootprint* footprint = transaction->GetFootprint()) {
     // A transaction that has seen the key absent must not also see it present.
     ASSIGN_OR_RETURN(const bool has_changed,

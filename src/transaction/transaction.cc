@@ -51,7 +51,9 @@ Result<Savepoint> Transaction::CreateSavepoint() {
   Savepoint savepoint{.write_count = GetWriteSet().GetWriteCount(),
                       .dropped_keyspace_count = dropped_keyspaces_.size()};
   if (connection_.IsOnPrimary()) {
-    const LockOwner& owner = connection_.GetLocks().GetOwner();
+    LockOwner& owner = connection_.GetLocks().GetOwner();
+    owner.has_savepoint = true;
+    savepoint.removal_count = owner.removals.GetRemovals().size();
     savepoint.row_lock_count = owner.GetRowLockCount();
     savepoint.table_lock_count = owner.table_locks.size();
   }
@@ -66,6 +68,8 @@ void Transaction::RollbackToSavepoint(const Savepoint& savepoint) {
   if (!connection_.IsOnPrimary()) return;
   LockOwner& owner = connection_.GetLocks().GetOwner();
   connection_.GetPrimary().rows.ReleaseLocks(owner, savepoint.row_lock_count);
+  connection_.GetPrimary().rows.UndoCompactLocks(owner, savepoint.row_lock_count);
+  owner.removals.Truncate(savepoint.removal_count);
   connection_.GetPrimary().tables.ReleaseLocks(owner, savepoint.table_lock_count);
 }
 
@@ -78,6 +82,17 @@ Status Transaction::AddWrite(const Mutation& mutation) {
   has_catalog_writes_ |= GetKeyspace(mutation.key) == kCatalogKeyspace;
   if (footprint_) footprint_->writes.AddKey(mutation.key);
   return GetWriteSet().AddWrite(mutation);
+}
+
+Status Transaction::MarkKeyAsReused(std::string_view key) {
+  if (!reused_keys_) reused_keys_ = GetWriteSet().CreateEmptyCopy();
+  return reused_keys_->AddWrite({MutationType::kPut, key});
+}
+
+Result<bool> Transaction::IsKeyReused(std::string_view key) const {
+  if (!reused_keys_) return false;
+  ASSIGN_OR_RETURN(const auto entry, reused_keys_->FindWrite(key, WriteSet::kAllWrites));
+  return entry.has_value();
 }
 
 void Transaction::DropKeyspace(KeyspaceId keyspace) {

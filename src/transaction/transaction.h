@@ -23,6 +23,7 @@ struct Savepoint {
   size_t row_lock_count = 0;
   size_t table_lock_count = 0;
   size_t dropped_keyspace_count = 0;
+  size_t removal_count = 0;
 };
 
 // The state of one open transaction. TransactionConnection begins and ends it, and a StatementScope
@@ -62,6 +63,11 @@ class Transaction {
   const std::vector<KeyspaceId>& GetDroppedKeyspaces() const { return dropped_keyspaces_; }
   bool HasCatalogWrites() const { return has_catalog_writes_; }
 
+  // StatementScope describes these.
+  Status MarkKeyAsReused(std::string_view key);
+  bool HasReusedKeys() const { return reused_keys_ != nullptr; }
+  Result<bool> IsKeyReused(std::string_view key) const;
+
   // Advances with each lock request, write, savepoint and rollback to one.
   uint64_t GetOperationNumber() const { return operation_number_; }
   uint64_t BeginOperation() { return ++operation_number_; }
@@ -86,6 +92,7 @@ class Transaction {
   std::unique_ptr<SerializableFootprint> footprint_;
   LogIndex validator_reader_index_{};  // Valid with footprint_.
   std::vector<KeyspaceId> dropped_keyspaces_;
+  std::unique_ptr<WriteSet> reused_keys_;  // Used as a set of keys that can spill.
   std::unique_ptr<DeferredUpdate> deferred_update_;
   std::string deferred_key_;
   Duration deferred_lock_timeout_{};

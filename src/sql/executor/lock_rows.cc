@@ -62,7 +62,8 @@ class LockRows final : public BasicOperator<LockRowsPlan> {
   Result<LockedRowState> LockRow(const Source& source, WaitPolicy wait_policy, std::string& row) {
     RowLockRequest request{.mode = source.lock->mode,
                            .wait_policy = wait_policy,
-                           .check_snapshot = !source.reads_latest};
+                           .check_snapshot = !source.reads_latest,
+.is_precondition = source.reads_latest && !node_.query->modification};
     if (!is_direct_ && !source.reads_latest) {
       request.snapshot_value = evaluator_.GetSlot(source.row_slot).GetBytes();
     }

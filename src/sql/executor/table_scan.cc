@@ -60,7 +60,7 @@ class TableScan final : public BasicOperator<TableScanPlan> {
     if (source_.reads_latest || statement.GetIsolationLevel() == IsolationLevel::kReadCommitted) {
       const RowLockRequest request{.mode = RowLockMode::kKeyShare,
                                    .wait_policy = WaitPolicy::kSkipLocked,
-                                   .check_snapshot = false};
+                                   .check_snapshot = false, .is_precondition = true};
       ASSIGN_OR_RETURN(const LockedRowState state, statement.LockRow(key, request, point_value_));
       statement.UndoLastRowLock();  // Writers lock a row before its index entries.
       if (state == LockedRowState::kPresent) return true;

@@ -9,10 +9,6 @@
 
 namespace tallydb::sql {
 
-inline bool HasValue(LockedRowState state) {
-  return state == LockedRowState::kPresent || state == LockedRowState::kWrittenByStatement;
-}
-
 // Writes the rows of one table with their index entries, enforces its unique indexes, and queues
 // its foreign key triggers. The caller checks new rows with CheckRowConstraints, and selects the
 // arena of the evaluator.

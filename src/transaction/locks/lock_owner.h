@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "transaction/locks/removal_history.h"
 #include "transaction/types.h"
 
 namespace tallydb {
@@ -21,6 +22,10 @@ constexpr RowModeSet ToModeSet(RowLockMode mode) { return 1U << static_cast<unsi
 // Shared by deferred updates. Conflicts with the modes that kNoKeyUpdate conflicts with, except
 // itself.
 inline constexpr RowModeSet kIncrementMode = 1U << 4;
+// Waits only for holders that have kWriterFlag, and blocks no other request.
+inline constexpr RowModeSet kProbeMode = 1U << 5;
+// Accompanies one of kWriteModes if its holder writes the key, and does not only lock it.
+inline constexpr RowModeSet kWriterFlag = 1U << 6;
 inline constexpr RowModeSet kWriteModes =
     ToModeSet(RowLockMode::kNoKeyUpdate) | ToModeSet(RowLockMode::kUpdate);
 
@@ -60,6 +65,10 @@ struct LockOwner {
   // Accessed only by the owner's current user.
   std::vector<HeldRowLock> row_locks;
   size_t compacted_lock_count = 0;  // The acquisitions that have left row_locks.
+  // Undoes the most recent of those acquisitions; see row_table_compact.cc.
+  std::vector<uint64_t> compact_undo_log;
+  bool has_savepoint = false;  // Otherwise no undo log is written.
+  RemovalList removals;
 
   // Other threads read table_locks with table_lock_mutex; the owner's user writes it with the
   // mutex.

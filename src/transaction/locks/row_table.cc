@@ -13,12 +13,13 @@ constexpr RowModeSet kShareMode = ToModeSet(RowLockMode::kShare);
 constexpr RowModeSet kUpdateMode = ToModeSet(RowLockMode::kUpdate);
 
 // By the bit index of a mode.
-constexpr std::array<RowModeSet, 5> kConflictingModes = {
+constexpr std::array<RowModeSet, 6> kConflictingModes = {
     kUpdateMode,
     kWriteModes | kIncrementMode,
     kShareMode | kWriteModes | kIncrementMode,
     kKeyShareMode | kShareMode | kWriteModes | kIncrementMode,
     kShareMode | kWriteModes,
+    kWriterFlag,
 };
 
 constexpr uint32_t kContendedCommitThreshold = 2;
@@ -46,11 +47,12 @@ void PreferLocalWaiter(RowLock& lock) {
 }
 
 void GrantAttempt(RowLock& lock, RowLockAttempt& attempt) {
+  const RowModeSet modes = attempt.is_write ? attempt.mode | kWriterFlag : attempt.mode;
   if (RowLock::Holder* holder =
           attempt.previous_modes ? lock.FindHolder(*attempt.owner) : nullptr) {
-    holder->modes |= attempt.mode;
+    holder->modes |= modes;
   } else {
-    lock.holders.push_back({attempt.owner, attempt.mode});
+    lock.holders.push_back({attempt.owner, modes});
   }
 }
 
@@ -74,11 +76,19 @@ void InstallVersion(RowCache& cache, RowLock& lock, std::optional<std::string_vi
   }
 }
 
+// The waiters for a deleted row must skip it before an insertion of its key can delay them.
+void PreferWaitersForRow(RowLock& lock) {
+  if (lock.last_upgrade != nullptr) return;
+  lock.waiters.sort([](const RowLockAttempt& left, const RowLockAttempt& right) {
+    return !left.is_insertion && right.is_insertion;
+  });
+}
+
 // True if a waiter that is not an upgrade is compatible with the holders.
 bool HasGrantableMode(const RowLock& lock, bool includes_increments) {
   const RowModeSet held_modes = lock.GetHeldModes();
-  for (size_t index = 0; index < kConflictingModes.size() - (includes_increments ? 0 : 1);
-       ++index) {
+  for (size_t index = 0; index < kConflictingModes.size(); ++index) {
+    if (1U << index == kIncrementMode && !includes_increments) continue;
     if (lock.waiter_counts[index] > 0 && (kConflictingModes[index] & held_modes) == 0) return true;
   }
   return false;
@@ -186,7 +196,10 @@ RowTable::Outcome RowTable::Acquire(RowLockAttempt& attempt) {
           attempt.was_held ? lock.FindHolder(*attempt.owner) : nullptr) {
     attempt.previous_modes = holder->modes;
     // The bit order of the four SQL modes is their order of strength.
-    if ((holder->modes & ~kIncrementMode) >= attempt.mode) return Outcome::kGranted;
+    if ((holder->modes & (kIncrementMode - 1U)) >= attempt.mode &&
+        (!attempt.is_write || (holder->modes & kWriterFlag) != 0)) {
+      return Outcome::kGranted;
+    }
   }
   // Holders of kIncrementMode that need the row exclusively take turns instead of deadlocking.
   if (attempt.previous_modes & kIncrementMode) attempt.conflicting_modes &= ~kIncrementMode;
@@ -310,6 +323,13 @@ void RowTable::ReleaseLocks(LockOwner& owner, size_t retained_count, LogIndex de
   }
 }
 
+void RowTable::UndoLastWriterFlag(LockOwner& owner) {
+  const auto [lock, previous_modes] = owner.row_locks.back();
+  ShardGuard guard(GetShard(lock->hash));
+  SetHolderModes(guard, *lock, owner,
+                 (lock->FindHolder(owner)->modes & ~kWriterFlag) | previous_modes);
+}
+
 void RowTable::CommitAndRelease(LockOwner& owner, std::span<const Mutation> mutations,
                                 LogIndex index) {
   // Applications lock their busiest row last, so release in reverse order.
@@ -324,6 +344,7 @@ void RowTable::CommitAndRelease(LockOwner& owner, std::span<const Mutation> muta
       const bool is_put = mutation->type == MutationType::kPut;
       InstallVersion(guard.GetShard().cache, lock,
                      is_put ? std::optional(mutation->value) : std::nullopt, index);
+      if (!is_put) PreferWaitersForRow(lock);
     } else {
       LogIndex& dependency_index = lock.entry->version.dependency_index;
       dependency_index = std::max(dependency_index, index);

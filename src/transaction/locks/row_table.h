@@ -29,6 +29,8 @@ struct RowLockAttempt : boost::intrusive::list_base_hook<> {
   const std::shared_ptr<SharedConnection>* connection = nullptr;  // Signaled at the grant.
   std::string_view key;
   RowModeSet mode = 0;  // Exactly one bit.
+  bool is_write = false;  // The grant includes kWriterFlag.
+  bool is_insertion = false;  // The owner keeps the lock if the key is absent.
   bool can_wait = true;
   // Return kAbsent for a row known to be absent, and kBlockedOnUnknownRow instead of waiting for a
   // row that may be absent.
@@ -85,6 +87,8 @@ class RowTable {
   // Undoes the acquisitions of `owner` after its first `retained_count`, except compacted ones.
   // Later lockers of those keys depend on `dependency_index`.
   void ReleaseLocks(LockOwner& owner, size_t retained_count, LogIndex dependency_index = {});
+  // Removes the kWriterFlag that the last acquisition of `owner` has added, if any.
+  void UndoLastWriterFlag(LockOwner& owner);
   // Installs `mutations` (ordered by key), sequenced at `index`, as pending versions and releases
   // every lock of `owner`, which must have no compact lock.
   void CommitAndRelease(LockOwner& owner, std::span<const Mutation> mutations, LogIndex index);
@@ -100,6 +104,9 @@ class RowTable {
 
   // Replaces owner.row_locks by compact locks: a key's hash with the mode in its low bits.
   void CompactLocks(LockOwner& owner);
+  // Undoes the compacted acquisitions of `owner` after its first `retained_count`, which it had at
+  // a savepoint. Call it after ReleaseLocks.
+  void UndoCompactLocks(LockOwner& owner, size_t retained_count);
   // `written_index` is the published entry that applied the owner's writes, if it committed; the
   // call then yields the fiber between shards.
   void ReleaseCompactLocks(LockOwner& owner, std::optional<LogIndex> written_index);

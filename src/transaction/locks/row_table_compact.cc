@@ -14,6 +14,16 @@ auto FindCompactSet(std::vector<CompactLockSet>& sets, const LockOwner& owner) {
                       [&](const CompactLockSet& set) { return set.owner == &owner; });
 }
 
+// An entry of LockOwner::compact_undo_log is the hash of a key. Its low bits are 0 if the owner had
+// no lock on the key before, and otherwise its previous mode plus 1. Nothing exceeds kUpdate, so an
+// acquisition after that mode has this entry.
+constexpr uint64_t kNothingToUndo = 0;
+
+uint64_t MakeUndoEntry(uint64_t hash, RowModeSet previous_modes) {
+  const uint64_t mode_count = std::bit_width(previous_modes & (kIncrementMode - 1U));
+  return mode_count > kCompactModeMask ? kNothingToUndo : (hash & ~kCompactModeMask) | mode_count;
+}
+
 void InsertCompactLock(std::vector<CompactLockSet>& sets, const LockOwner& owner,
                        uint64_t compact_lock) {
   auto set = FindCompactSet(sets, owner);
@@ -27,6 +37,14 @@ void InsertCompactLock(std::vector<CompactLockSet>& sets, const LockOwner& owner
 }  // namespace
 
 void RowTable::CompactLocks(LockOwner& owner) {
+  for (size_t index = 0; owner.has_savepoint && index < owner.row_locks.size(); ++index) {
+    auto [lock, previous_modes] = owner.row_locks[index];
+    Shard& shard = GetShard(lock->hash);
+    const ShardGuard guard(shard);
+    const auto set = FindCompactSet(shard.compact_sets, owner);
+    if (set != shard.compact_sets.end()) previous_modes |= set->GetModes(lock->hash);
+    owner.compact_undo_log.push_back(MakeUndoEntry(lock->hash, previous_modes));
+  }
   for (const auto [lock, previous_modes] : owner.row_locks) {
     if (previous_modes != 0) continue;
     {
@@ -46,6 +64,27 @@ void RowTable::CompactLocks(LockOwner& owner) {
   owner.row_locks.clear();
 }
 
+void RowTable::UndoCompactLocks(LockOwner& owner, size_t retained_count) {
+  while (owner.compacted_lock_count > retained_count && !owner.compact_undo_log.empty()) {
+    const uint64_t entry = owner.compact_undo_log.back();
+    owner.compact_undo_log.pop_back();
+    --owner.compacted_lock_count;
+    if (entry == kNothingToUndo) continue;
+    Shard& shard = GetShard(entry);
+    ShardGuard guard(shard);
+    const auto set = FindCompactSet(shard.compact_sets, owner);
+    if (set == shard.compact_sets.end()) continue;  // Two keys had the same hash.
+    set->locks.erase(entry);
+    if ((entry & kCompactModeMask) != 0) set->locks.insert(entry - 1);
+    if (set->locks.empty()) shard.compact_sets.erase(set);
+    std::vector<RowLock*> locks;
+    std::ranges::copy_if(
+        shard.locks_with_waiters, std::back_inserter(locks),
+        [&](const RowLock* lock) { return CompactLockSet::Equal()(lock->hash, entry); });
+    for (RowLock* lock : locks) guard.GrantWaiters(*lock);
+  }
+}
+
 void RowTable::RestoreCompactLock(LockOwner& owner, uint64_t compact_lock) {
   Shard& shard = GetShard(compact_lock);
   const ShardGuard guard(shard);
@@ -55,6 +94,7 @@ void RowTable::RestoreCompactLock(LockOwner& owner, uint64_t compact_lock) {
 
 void RowTable::ReleaseCompactLocks(LockOwner& owner, std::optional<LogIndex> written_index) {
   if (std::exchange(owner.compacted_lock_count, 0) == 0) return;
+  owner.compact_undo_log = std::vector<uint64_t>();
   for (Shard& shard : shards_) {
     if (written_index) YieldIfTimeSliceExpired();
     ShardGuard guard(shard);

@@ -43,7 +43,7 @@ struct RowLock {
   // The writer's upgrade, then other upgrades, then the rest, each in order of arrival.
   boost::intrusive::list<RowLockAttempt> waiters;
   RowLockAttempt* last_upgrade = nullptr;
-  std::array<uint32_t, 5> waiter_counts{};  // By mode.
+  std::array<uint32_t, 6> waiter_counts{};  // By mode.
   // The writes that were committed while another transaction held or awaited the lock.
   uint32_t contended_commit_count = 0;
 };
@@ -69,7 +69,9 @@ struct CompactLockSet {
 
   RowModeSet GetModes(uint64_t hash) const {
     const auto iterator = locks.find(hash);
-    return iterator == locks.end() ? 0 : 1U << (*iterator & kCompactModeMask);
+    if (iterator == locks.end()) return 0;
+    const RowModeSet mode = 1U << (*iterator & kCompactModeMask);
+    return (mode & kWriteModes) != 0 ? mode | kWriterFlag : mode;
   }
 
   const LockOwner* owner;

@@ -86,6 +86,8 @@ Result<LogIndex> SequencePrepare(TransactionConnection& connection, StatementWai
   PrimaryState& primary = connection.GetPrimary();
   PrepareRecord& record = transaction.record;
   RETURN_IF_ERROR(StageWrites(open_transaction, waiter));
+  record.format = primary.commit_service.GetGroupFormat();
+  record.removals = owner.removals;
   record.mutation_list = staged_writes.mutation_list;
   record.large_write_id = staged_writes.large_write_id;
   record.table_locks.assign(owner.table_locks.begin(), owner.table_locks.end());
@@ -98,6 +100,7 @@ Result<LogIndex> SequencePrepare(TransactionConnection& connection, StatementWai
   AppendMutation(mutation_list, {MutationType::kPut, MakePrepareKey(transaction.slot),
                                  EncodePrepareRecord(record)});
   record.row_locks = {};
+  record.removals = {};
   const auto sequence = [&] {
     return primary.Sequence(
         {RecordType::kPrepare, record.info.gid, mutation_list, record.large_write_id});

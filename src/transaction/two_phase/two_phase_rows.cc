@@ -75,7 +75,7 @@ Result<PrepareSlot> DecodePrepareSlot(std::string_view key) {
 std::string EncodePrepareRecord(const PrepareRecord& record) {
   std::string output;
   output.reserve(record.mutation_list.size() + 256);
-  output.push_back(kFormatVersion);
+  output.push_back(static_cast<char>(record.format));
   AppendLengthPrefixed(output, record.info.gid);
   AppendLengthPrefixed(output, record.info.owner);
   AppendLengthPrefixed(output, record.info.database);
@@ -103,14 +103,21 @@ std::string EncodePrepareRecord(const PrepareRecord& record) {
     AppendKeySet(output, record.footprint->reads);
     AppendKeySet(output, record.footprint->writes);
   }
+  if (record.format < GroupFormat::kVersion2) return output;
+  AppendVarint(output, record.removals.GetRemovals().size());
+  for (const RowRemoval& removal : record.removals.GetRemovals()) {
+    output.push_back(static_cast<char>(removal.kind));
+    AppendLengthPrefixed(output, removal.key);
+    AppendLengthPrefixed(output, removal.new_key);
+  }
   return output;
 }
 
 Result<PrepareRecord> DecodePrepareRecord(std::string_view value) {
   ByteReader reader(value);
-  RETURN_IF_ERROR(
-      CheckFormatVersion("prepare record", reader.ReadBigEndian<uint8_t>(), kFormatVersion));
-  PrepareRecord record;
+  PrepareRecord record{.format = GroupFormat{reader.ReadBigEndian<uint8_t>()}};
+  RETURN_IF_ERROR(CheckFormatVersion("prepare record", ToInteger(record.format),
+                                     ToInteger(GroupFormat::kVersion2)));
   record.info.gid = reader.ReadLengthPrefixed();
   record.info.owner = reader.ReadLengthPrefixed();
   record.info.database = reader.ReadLengthPrefixed();
@@ -132,6 +139,14 @@ Result<PrepareRecord> DecodePrepareRecord(std::string_view value) {
   record.lock_row_count = static_cast<uint32_t>(reader.ReadVarint());
   if (reader.ReadBigEndian<uint8_t>() != 0) {
     record.footprint = SerializableFootprint{ReadKeySet(reader), ReadKeySet(reader)};
+  }
+  if (record.format >= GroupFormat::kVersion2) {
+    ReadElements(reader, [&] {
+      const auto kind = ReadEnumeration(reader, RowRemoval::Kind::kUnknown);
+      const std::string_view key = reader.ReadLengthPrefixed();
+      if (key.size() < kKeyspacePrefixSizeBytes) reader.MarkFailed();
+      record.removals.Add(kind, key, reader.ReadLengthPrefixed());
+    });
   }
   if (reader.HasFailed() || !reader.IsAtEnd()) {
     return MakeError(StatusCode::kDataCorrupted, "prepare record of gid \"{}\" is malformed",

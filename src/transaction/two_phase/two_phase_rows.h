@@ -18,6 +18,7 @@ namespace tallydb {
 using PrepareSlot = uint32_t;
 
 struct PrepareRecord {
+  GroupFormat format = GroupFormat::kVersion1;  // Also the version of the encoding.
   PreparedTransactionInfo info;
   std::string mutation_list;
   std::optional<LargeWriteId> large_write_id;
@@ -26,6 +27,7 @@ struct PrepareRecord {
   // The rows of kPreparedLocksKeyspace that hold the compact locks.
   uint32_t lock_row_count = 0;
   std::optional<SerializableFootprint> footprint;
+  RemovalList removals;  // Since version 2.
 };
 
 std::string MakePrepareKey(PrepareSlot slot);

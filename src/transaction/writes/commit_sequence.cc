@@ -173,6 +173,7 @@ Status FinishCommit(TransactionConnection& connection, LockOwner& owner,
       return MakeUnknownOutcomeError();
     }
   }
+  primary.removals.AddCommit(owner.removals, index);
   primary.rows.CommitAndRelease(owner, mutations, index);
   primary.rows.ReleaseCompactLocks(owner, index);
   primary.tables.ReleaseLocks(owner, 0);

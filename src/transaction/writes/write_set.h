@@ -22,6 +22,9 @@ class WriteSet {
 
   WriteSet(const TransactionManagerOptions& options, MemoryBudget& budget);
   ~WriteSet();
+  std::unique_ptr<WriteSet> CreateEmptyCopy() const {
+    return std::make_unique<WriteSet>(options_, budget_);
+  }
 
   uint64_t GetWriteCount() const { return write_count_; }
   // The sum of the key and value sizes of every version.

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <atomic>
+#include <deque>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "engine/keyspace.h"
+
+namespace tallydb {
+
+// A row has left `key`. Rows are stored by primary key, so without this record a statement that
+// waited for the row could neither find it again nor distinguish it from a new row with its key.
+struct RowRemoval {
+  enum class Kind : uint8_t {
+    kDeleted,
+    kMoved,     // To `new_key`.
+    kReplaced,  // Follows the removal if the same transaction inserts the key again.
+    // The row can have been moved or replaced. If `key` is only a keyspace, any of its rows can.
+    kUnknown,
+  };
+
+  Kind kind = Kind::kDeleted;
+  std::string key;
+  std::string new_key;
+
+  bool CoversKeyspace() const { return key.size() == kKeyspacePrefixSizeBytes; }
+};
+
+// As the keyspace of a kUnknown removal, it stands for all of them.
+inline constexpr KeyspaceId kEveryKeyspace{0};
+
+// The removals of one transaction, in order. Its size is bounded: further deletions are omitted,
+// and other removals become one kUnknown entry per keyspace.
+class RemovalList {
+ public:
+  void Add(RowRemoval::Kind kind, std::string_view key, std::string_view new_key = {});
+  void Truncate(size_t count);
+  const std::vector<RowRemoval>& GetRemovals() const { return removals_; }
+
+ private:
+  std::vector<RowRemoval> removals_;
+  size_t size_bytes_ = 0;
+};
+
+// The most recent committed removals of a primary. Thread-safe.
+class RemovalHistory {
+ public:
+  // Orders removals. The default `sequence` follows every removal of the log entry.
+  struct Position {
+    LogIndex index{};
+    uint32_t sequence = UINT32_MAX;
+
+    auto operator<=>(const Position&) const = default;
+  };
+
+  explicit RemovalHistory(size_t capacity_bytes = 16 << 20)
+      : shard_capacity_bytes_(capacity_bytes / kShardCount) {}
+
+  // Call after the commit is sequenced at `index`, and before its locks are released.
+  void AddCommit(const RemovalList& removals, LogIndex index);
+
+  // Returns the first removal from `key` after `position`, and advances `position` to it.
+  std::optional<RowRemoval> FindNextRemoval(std::string_view key, Position& position) {
+    if (Position{last_index_.load(), UINT32_MAX} <= position) return std::nullopt;
+    return SearchShard(key, position);
+  }
+  // True if a move or a replacement of the row at `key` after `index` can be missing.
+  bool IsIncomplete(std::string_view key, LogIndex index);
+
+ private:
+  static constexpr size_t kShardCount = 32;
+  using EntryKey = std::pair<std::string_view, Position>;
+  struct Entry {
+    RowRemoval removal;
+    Position position;
+    bool is_plain_deletion;  // Its eviction leaves the history complete.
+  };
+  struct alignas(64) Shard {
+    std::mutex mutex;
+    std::deque<Entry> entries;  // Oldest first.
+    absl::btree_map<EntryKey, const RowRemoval*> removals_by_key;
+    size_t size_bytes = 0;
+  };
+
+  Shard& GetShard(std::string_view key);
+  std::optional<RowRemoval> SearchShard(std::string_view key, Position& position);
+  void MarkIncomplete(std::string_view key, LogIndex index);
+
+  const size_t shard_capacity_bytes_;
+  std::array<Shard, kShardCount> shards_;
+  std::atomic<LogIndex> last_index_{};
+  std::atomic<LogIndex> last_incomplete_index_{};
+  std::mutex incomplete_mutex_;
+  absl::flat_hash_map<KeyspaceId, LogIndex> incomplete_indexes_;
+};
+
+}  // namespace tallydb
