@@ -97,7 +97,6 @@ Status PrimaryState::RestorePreparedTransactions(const ReadView& view) {
       owner.removals.Add(RowRemoval::Kind::kUnknown, MakeKey(kEveryKeyspace));
     }
     for (const ExportedRowLock& lock : std::exchange(record.row_locks, {})) {
-      if (lock.mode == RowLockMode::kUpdate) moved_keys.AddRestoredLock(HashRowKey(lock.key));
       RowLockAttempt attempt;
       attempt.owner = &owner;
       attempt.key = lock.key;
@@ -127,8 +126,6 @@ Status PrimaryState::RestorePreparedTransactions(const ReadView& view) {
     }
     for (ByteReader reader(value); !reader.IsAtEnd();) {
       const auto lock = reader.ReadBigEndian<uint64_t>();
-      if ((lock & kCompactModeMask) == ToInteger(RowLockMode::kUpdate))
-        moved_keys.AddRestoredLock(lock);
       rows.RestoreCompactLock(*transaction->second->owner, lock);
     }
     return {};

@@ -8,7 +8,7 @@
 
 #include "transaction/barrier/confirmation_queue.h"
 #include "transaction/isolation/serializable_validator.h"
-#include "transaction/locks/moved_key_filter.h"
+#include "transaction/locks/removal_history.h"
 #include "transaction/locks/row_table.h"
 #include "transaction/locks/table_locks.h"
 #include "transaction/two_phase/two_phase_rows.h"
@@ -77,7 +77,6 @@ struct PrimaryState {
   TableLocks tables;
   SerializableValidator validator;
   PreparedTransactions prepared;
-  MovedKeyFilter moved_keys;
   RemovalHistory removals;
   // Serializes deadlock searches, so that each cycle has one victim.
   std::mutex deadlock_mutex;

@@ -192,7 +192,8 @@ Result<std::unique_ptr<RowCursor>> StatementScope::Scan(KeyRange range, ScanDire
   if (write_limit > 0)
     write_cursor = transaction->GetWriteSet().OpenCursor(range, direction, write_limit);
   return std::make_unique<MergedCursor>(waiter_, std::move(view), std::move(range), direction,
-                                        std::move(write_cursor), recorded_reads, sees_reused_keys ? transaction : nullptr);
+                                        std::move(write_cursor), recorded_reads,
+                                        sees_reused_keys ? transaction : nullptr);
 }
 
 Result<LogIndex> StatementScope::GetCatalogVersion() {

@@ -60,7 +60,8 @@ struct RowLockRequest {
   bool expects_row = false;
   // The caller will not write the row, so that ProbeRow need not wait for it.
   bool is_lock_only = false;
-  // The presence of the key only lets the statement proceed to another read; see EndSuccessfulWrite.
+  // The presence of the key only lets the statement proceed to another read; see
+  // EndSuccessfulWrite.
   bool is_precondition = false;
   // The row as a kStatement read of this statement has returned it. Saves reading it again if it
   // has not changed.
@@ -171,8 +172,8 @@ class StatementScope {
   Result<std::shared_ptr<const ReadView>> ReadLatestView();
 
   // A key is reused if the transaction's snapshot has it, another transaction has deleted it since,
-  // and this one has inserted it again. As in PostgreSQL, the row of the snapshot stays visible: Scan
-  // returns it before the own row. Get returns only the own one. Insert marks its key itself.
+  // and this one has inserted it again. As in PostgreSQL, the row of the snapshot stays visible:
+  // Scan returns it before the own row. Get returns only the own one. Insert marks its key itself.
   Status MarkKeyAsReused(std::string_view key);
   bool HasReusedKeys() const { return connection_.GetTransaction().HasReusedKeys(); }
   Result<bool> IsKeyReused(std::string_view key) const {
@@ -230,10 +231,6 @@ class StatementScope {
   // After kWrittenByStatement or kDeletedByStatement: true if the newest write of `key` is that of
   // a nested or later statement.
   Result<bool> IsWrittenByLaterStatement(std::string_view key);
-  // Records that the row at `key`, which this transaction has locked, gets another key.
-  void MarkKeyAsMoved(std::string_view key);
-  // False if no transaction for which this one can have waited has given the row another key.
-  bool MayKeyHaveMoved(std::string_view key) const;
   // Releases the lock that the immediately preceding LockRow acquired, if it acquired one, for a
   // row that fails the statement's filter. Does nothing if the transaction has locked or written
   // since.

@@ -335,8 +335,9 @@ void StatementScope::KeepLastRowLockWithoutWrite() {
 
 Result<bool> StatementScope::UpgradeOrUndoLastRowLock(std::string_view key) {
   const size_t retained_count = GetRowLockCount() - (CanUndoLastRowLock() ? 1 : 0);
-  const RowLockRequest request{
-      .mode = RowLockMode::kUpdate, .wait_policy = WaitPolicy::kSkipLocked, .check_snapshot = false};
+  const RowLockRequest request{.mode = RowLockMode::kUpdate,
+                               .wait_policy = WaitPolicy::kSkipLocked,
+                               .check_snapshot = false};
   ASSIGN_OR_RETURN(const LockedRowState state,
                    LockRow(key, request, connection_.GetTransaction().GetBuffers().row_value));
   if (state == LockedRowState::kSkipped) ReleaseUnwrittenRowLocks(retained_count);
@@ -359,14 +360,6 @@ void StatementScope::RecordRowRemoval(std::string_view key, std::string_view new
 
 Status StatementScope::MarkKeyAsReused(std::string_view key) {
   return connection_.GetTransaction().MarkKeyAsReused(key);
-}
-
-void StatementScope::MarkKeyAsMoved(std::string_view key) {
-  connection_.GetPrimary().moved_keys.AddKey(key);
-}
-
-bool StatementScope::MayKeyHaveMoved(std::string_view key) const {
-  return connection_.IsOnPrimary() && connection_.GetPrimary().moved_keys.MayContainKey(key);
 }
 
 Result<bool> StatementScope::Insert(std::string_view key, std::string_view value,

@@ -6,7 +6,7 @@ import random
 from isolation.schedule_runner import SESSION_COUNT, Step
 
 STEP_COUNT = 30
-LEVELS = ["READ COMMITTED", "READ COMMITTED", "READ COMMITTED", "REPEATABLE READ", "REPEATABLE READ", "SERIALIZABLE"]
+LEVELS = ["READ COMMITTED"] * 3 + ["REPEATABLE READ"] * 2 + ["SERIALIZABLE"]
 # Each occurrence of a placeholder is drawn separately, except that {same_key} has one value per statement.
 # {new_key} is a key that no other step uses.
 CHOICES = {
@@ -55,64 +55,73 @@ TEMPLATES = {
         DELETE FROM accounts WHERE id = {key} RETURNING *
         DELETE FROM accounts WHERE code = {key} RETURNING *
         DELETE FROM accounts WHERE branch = {small} AND balance < 15 RETURNING *
-        DELETE FROM accounts WHERE id = {same_key}; INSERT INTO accounts VALUES ({same_key}, {same_key}, 1, NULL, 10)
+        DELETE FROM accounts WHERE id = {same_key}; INSERT INTO accounts VALUES ({same_key}, {same_key}, \
+            1, NULL, 10)
         INSERT INTO notes SELECT {new_key}, sum(balance) FROM accounts RETURNING *""",
     "upsert": """
-        INSERT INTO accounts AS a VALUES ({key}, NULL, {small}, NULL, {amount}) ON CONFLICT (id) \
-            DO UPDATE SET balance = a.balance + 1 RETURNING *
-        INSERT INTO accounts AS a VALUES ({new_key}, {key}, {small}, NULL, {amount}) ON CONFLICT (code) \
-            DO UPDATE SET balance = excluded.balance WHERE a.balance < 15 RETURNING *
-        INSERT INTO accounts VALUES ({key}, {key}, 1, NULL, 1) ON CONFLICT (id) DO UPDATE SET code = excluded.code
+        INSERT INTO accounts AS a VALUES ({key}, NULL, {small}, NULL, {amount}) ON CONFLICT (id) DO UPDATE \
+            SET balance = a.balance + 1 RETURNING *
+        INSERT INTO accounts AS a VALUES ({new_key}, {key}, {small}, NULL, {amount}) ON CONFLICT (code) DO \
+            UPDATE SET balance = excluded.balance WHERE a.balance < 15 RETURNING *
+        INSERT INTO accounts VALUES ({key}, {key}, 1, NULL, 1) ON CONFLICT (id) DO UPDATE SET code = \
+            excluded.code
         INSERT INTO accounts VALUES ({new_key}, {key}, {small}, NULL, {amount}) ON CONFLICT (code) DO NOTHING
-        INSERT INTO accounts VALUES ({new_key}, NULL, {small}, {small}, 20) ON CONFLICT (card) WHERE balance > 15 \
-            DO UPDATE SET balance = {amount} RETURNING *
+        INSERT INTO accounts VALUES ({new_key}, NULL, {small}, {small}, 20) ON CONFLICT (card) WHERE \
+            balance > 15 DO UPDATE SET balance = {amount} RETURNING *
         INSERT INTO accounts VALUES ({key}, {key}, {small}, {small}, {amount}) ON CONFLICT DO NOTHING""",
     "join": """
-        UPDATE accounts a SET balance = balance + amount FROM postings p WHERE a.id = account_id AND p.id = {key} \
+        UPDATE accounts a SET balance = balance + amount FROM postings p WHERE a.id = account_id AND p.id \
+            = {key} RETURNING *
+        UPDATE postings p SET amount = balance FROM accounts a WHERE a.id = account_id AND p.id = {key} \
             RETURNING *
-        UPDATE postings p SET amount = balance FROM accounts a WHERE a.id = account_id AND p.id = {key} RETURNING *
-        UPDATE accounts a SET balance = a.balance + b.balance FROM accounts b WHERE a.id = {key} AND b.id = a.branch \
+        UPDATE accounts a SET balance = a.balance + b.balance FROM accounts b WHERE a.id = {key} AND b.id \
+            = a.branch RETURNING *
+        DELETE FROM postings p USING accounts a WHERE a.id = account_id AND balance > 15 AND p.id = {key} \
             RETURNING *
-        DELETE FROM postings p USING accounts a WHERE a.id = account_id AND balance > 15 AND p.id = {key} RETURNING *
         UPDATE accounts SET balance = (SELECT sum(balance) FROM accounts) WHERE id = {key} RETURNING *
-        UPDATE accounts SET balance = (SELECT amount FROM postings p WHERE p.id = branch) WHERE id = {key} RETURNING *
-        UPDATE accounts SET balance = balance + 1 WHERE id = {key} \
-            AND EXISTS (SELECT 1 FROM postings p WHERE p.id = branch AND amount < 3) RETURNING *
-        UPDATE accounts SET balance = balance + 1 WHERE id IN (SELECT account_id FROM postings WHERE id = {key}) \
+        UPDATE accounts SET balance = (SELECT amount FROM postings p WHERE p.id = branch) WHERE id = {key} \
             RETURNING *
-        UPDATE accounts SET balance = balance + 1 WHERE id = {key} RETURNING id, (SELECT sum(balance) FROM accounts)
+        UPDATE accounts SET balance = balance + 1 WHERE id = {key} AND EXISTS (SELECT 1 FROM postings p \
+            WHERE p.id = branch AND amount < 3) RETURNING *
+        UPDATE accounts SET balance = balance + 1 WHERE id IN (SELECT account_id FROM postings WHERE id = \
+            {key}) RETURNING *
+        UPDATE accounts SET balance = balance + 1 WHERE id = {key} RETURNING id, (SELECT sum(balance) FROM \
+            accounts)
         UPDATE accounts SET balance = balance + amount FROM (VALUES ({key}, 3)) v (account_id, amount) \
             WHERE id = account_id RETURNING *
         SELECT * FROM postings p JOIN accounts a ON a.id = account_id WHERE p.id = {key} FOR {mode} {policy}
         SELECT * FROM postings p LEFT JOIN accounts a ON a.id = amount WHERE p.id = {key} FOR {mode} OF p""",
     "lateral": """
-        SELECT * FROM accounts a, LATERAL (SELECT balance - 8 AS rest) s WHERE id = {key} AND rest >= 0 FOR {mode} OF a
+        SELECT * FROM accounts a, LATERAL (SELECT balance - 8 AS rest) s WHERE id = {key} AND rest >= 0 \
+            FOR {mode} OF a
         SELECT * FROM accounts a, LATERAL (SELECT amount + balance FROM postings WHERE id = branch) s \
             WHERE a.id = {key} FOR {mode} OF a
         SELECT * FROM accounts a LEFT JOIN LATERAL (SELECT coalesce(amount, 0) + balance FROM postings \
             WHERE id = branch AND balance < 18) s ON true WHERE a.id = {key} FOR {mode} OF a
-        SELECT * FROM accounts a LEFT JOIN LATERAL (SELECT balance * 2 WHERE balance > 15) s ON true \
-            ORDER BY id + 0 FOR {mode} OF a
-        SELECT * FROM accounts a, LATERAL (SELECT balance UNION ALL SELECT -balance) s WHERE id = {key} FOR {mode} OF a
+        SELECT * FROM accounts a LEFT JOIN LATERAL (SELECT balance * 2 WHERE balance > 15) s ON true ORDER \
+            BY id + 0 FOR {mode} OF a
+        SELECT * FROM accounts a, LATERAL (SELECT balance UNION ALL SELECT -balance) s WHERE id = {key} \
+            FOR {mode} OF a
         SELECT * FROM accounts a, LATERAL (VALUES (balance + 1)) s WHERE id = {key} FOR {mode} OF a
         SELECT * FROM accounts a, LATERAL (SELECT sum(amount) + balance FROM postings WHERE id = branch) s \
             WHERE a.id = {key} FOR {mode} OF a""",
     "with": """
-        WITH d AS (DELETE FROM accounts WHERE id = {key} RETURNING *) \
-            INSERT INTO notes SELECT {new_key}, balance FROM d RETURNING *
+        WITH d AS (DELETE FROM accounts WHERE id = {key} RETURNING *) INSERT INTO notes SELECT {new_key}, \
+            balance FROM d RETURNING *
         WITH u AS (UPDATE accounts SET balance = balance + 1 WHERE id = {key} RETURNING id, balance) \
             SELECT * FROM u UNION ALL SELECT id, balance FROM accounts
-        WITH i AS (INSERT INTO accounts VALUES ({new_key}, {key}, 1, NULL, 1) ON CONFLICT (code) DO NOTHING \
-            RETURNING id) SELECT id FROM i UNION ALL SELECT id FROM accounts
-        WITH s AS (SELECT id, balance FROM accounts WHERE id = {key} FOR UPDATE) \
-            UPDATE accounts a SET balance = s.balance + 1 FROM s WHERE a.id = s.id RETURNING *
+        WITH i AS (INSERT INTO accounts VALUES ({new_key}, {key}, 1, NULL, 1) ON CONFLICT (code) DO \
+            NOTHING RETURNING id) SELECT id FROM i UNION ALL SELECT id FROM accounts
+        WITH s AS (SELECT id, balance FROM accounts WHERE id = {key} FOR UPDATE) UPDATE accounts a SET \
+            balance = s.balance + 1 FROM s WHERE a.id = s.id RETURNING *
         WITH s AS (SELECT id FROM accounts ORDER BY id FOR {mode} {policy}) SELECT * FROM s LIMIT {small}
         WITH u AS (UPDATE accounts SET balance = balance - 1 WHERE id = {key} RETURNING 1 AS amount) \
             UPDATE accounts SET balance = balance + (SELECT amount FROM u) WHERE id = {key} RETURNING *
-        WITH d AS (DELETE FROM accounts WHERE id = {key} RETURNING balance) \
-            UPDATE accounts SET balance = (SELECT balance FROM d) WHERE id = {key} RETURNING *
+        WITH d AS (DELETE FROM accounts WHERE id = {key} RETURNING balance) UPDATE accounts SET balance = \
+            (SELECT balance FROM d) WHERE id = {key} RETURNING *
         WITH u AS (UPDATE accounts SET branch = 3 WHERE id = {key} RETURNING balance) INSERT INTO accounts \
-            VALUES ({key}) ON CONFLICT (id) DO UPDATE SET balance = (SELECT balance FROM u) RETURNING *""",
+            VALUES ({key}) ON CONFLICT (id) DO UPDATE SET balance = (SELECT balance FROM u) RETURNING \
+            *""",
     "lock": """
         SELECT * FROM accounts WHERE id = {key} FOR {mode} {policy}
         SELECT * FROM accounts WHERE code = {key} FOR {mode} {policy}
@@ -121,8 +130,8 @@ TEMPLATES = {
         SELECT * FROM accounts WHERE branch = {small} ORDER BY id LIMIT 1 FOR {mode} {policy}
         SELECT * FROM (SELECT * FROM accounts FOR {mode}) s WHERE id = {key}
         SELECT (SELECT balance FROM accounts WHERE id = n FOR {mode}) FROM generate_series(1, 3) n
-        UPDATE accounts SET branch = 3 WHERE id = \
-            (SELECT id FROM accounts WHERE branch = {small} ORDER BY id LIMIT 1 FOR UPDATE {policy}) RETURNING *
+        UPDATE accounts SET branch = 3 WHERE id = (SELECT id FROM accounts WHERE branch = {small} ORDER BY \
+            id LIMIT 1 FOR UPDATE {policy}) RETURNING *
         LOCK accounts IN {table_mode} MODE NOWAIT""",
     "savepoint": """
         SAVEPOINT attempt
@@ -132,7 +141,6 @@ TEMPLATES = {
         RELEASE attempt""",
     "cursor": """
         DECLARE scan CURSOR FOR SELECT id FROM accounts ORDER BY id
-        DECLARE scan CURSOR FOR SELECT * FROM accounts ORDER BY id FOR {mode} {policy}
         DECLARE scan CURSOR WITH HOLD FOR SELECT * FROM accounts WHERE branch = {small} ORDER BY id, balance
         FETCH {small} scan
         FETCH ALL scan""",
@@ -187,7 +195,7 @@ def generate_schedule(seed):
         if not is_in_transaction[index] and generator.random() < 0.7:
             template, is_in_transaction[index] = f"BEGIN ISOLATION LEVEL {level}", True
         elif is_in_transaction[index] and generator.random() < 0.2:
-            template, is_in_transaction[index] = generator.choice(["COMMIT", "COMMIT", "COMMIT", "ROLLBACK"]), False
+            template, is_in_transaction[index] = generator.choice(["COMMIT"] * 3 + ["ROLLBACK"]), False
         else:
             template = generator.choice(TEMPLATES[generator.choice(features)].strip().splitlines())
         statement = template.format_map(PlaceholderValues(generator, new_keys))

@@ -8,12 +8,13 @@ import time
 from psycopg import pq
 
 SESSION_COUNT = 3
-STEP_TIMEOUT_SECONDS = 60
+STEP_TIMEOUT_SECONDS = 20
 WAITS = "waits"
 
 SCHEMA = """
 DROP TABLE IF EXISTS accounts, postings, notes CASCADE;
-CREATE TABLE accounts (id int PRIMARY KEY, code int UNIQUE, branch int, card int, balance int CHECK (balance >= 0));
+CREATE TABLE accounts (id int PRIMARY KEY, code int UNIQUE, branch int, card int,
+                       balance int CHECK (balance >= 0));
 CREATE INDEX ON accounts (branch, id);
 CREATE UNIQUE INDEX ON accounts (card) WHERE balance > 15;
 CREATE TABLE postings (id int PRIMARY KEY, account_id int, amount int);
@@ -42,6 +43,7 @@ class Difference:
     step: Step
     expected: str
     actual: str
+    has_waited: bool
     # Two statements have resumed together, in an order that neither server specifies.
     follows_race: bool
 
@@ -85,8 +87,9 @@ class Sessions:
         results, confirmation_count = {}, 0
         deadline = time.monotonic() + STEP_TIMEOUT_SECONDS
         while self._partial_results and confirmation_count < 2:
-            assert time.monotonic() < deadline, f"sessions {list(self._partial_results)} neither finish nor wait"
-            indexes_by_socket = {self._connections[index].pgconn.socket: index for index in self._partial_results}
+            assert time.monotonic() < deadline, "a statement neither finishes nor waits for a lock"
+            indexes_by_socket = {self._connections[index].pgconn.socket: index
+                                 for index in self._partial_results}
             ready_sockets, _, _ = select.select(list(indexes_by_socket), [], [], 0.002)
             for index in map(indexes_by_socket.get, ready_sockets):
                 if self._receive_results(index):
@@ -156,11 +159,13 @@ class ScheduleRunner:
         commits = [Step(index, "COMMIT") for index in range(SESSION_COUNT)] * SESSION_COUNT
         for step in steps + commits + [Step(0, query) for query in FINAL_QUERIES]:
             index, statement = step.session_index, step.statement.replace("@", gid_prefix)
-            if index in running_steps or (statement == "COMMIT" and not self._postgresql.is_in_transaction(index)):
+            is_idle_commit = statement == "COMMIT" and not self._postgresql.is_in_transaction(index)
+            if index in running_steps or is_idle_commit:
                 continue
             if gid_prefix in statement:  # Only TallyDB remembers the outcome of a gid.
                 gid = statement.split("'")[1]
-                if gid in used_gids if statement.startswith("PREPARE") else gid not in self._postgresql.list_gids():
+                is_prepare = statement.startswith("PREPARE")
+                if gid in used_gids if is_prepare else gid not in self._postgresql.list_gids():
                     continue
                 used_gids.add(gid)
             running_steps = {index: step, **running_steps}
@@ -169,15 +174,17 @@ class ScheduleRunner:
             actual, expected = self._tallydb.collect_results(), self._postgresql.collect_results()
             if all("ERROR 40P01" in str(results) for results in (actual, expected)):
                 break
-            has_released_locks = len(expected) > 1 or expected.get(index, "").startswith(("COMMIT", "ROLLBACK", "ERROR"))
-            follows_race |= len(running_steps) > 2 and has_released_locks
+            has_released_locks = expected.get(index, "").startswith(("COMMIT", "ROLLBACK", "ERROR"))
+            follows_race |= len(running_steps) > 2 and (has_released_locks or len(expected) > 1)
             comparison.wait_count += index not in expected
             for running_index, running_step in running_steps.items():
-                expected_result, actual_result = expected.get(running_index, WAITS), actual.get(running_index, WAITS)
+                expected_result = expected.get(running_index, WAITS)
+                actual_result = actual.get(running_index, WAITS)
                 if expected_result != actual_result:
                     comparison.trace.append(f"{running_step}\n   -- expected: {expected_result}\n"
                                             f"   -- actual: {actual_result}")
-                    comparison.difference = Difference(running_step, expected_result, actual_result, follows_race)
+                    comparison.difference = Difference(running_step, expected_result, actual_result,
+                                                       running_index != index, follows_race)
                     return comparison
                 if running_index == index or expected_result != WAITS:
                     comparison.trace.append(f"{running_step}  -- {expected_result}")

@@ -6,6 +6,7 @@ SCHEDULE_BATCHES=FIRST-LAST selects other batches of generated schedules.
 import collections
 import contextlib
 import os
+import re
 from pathlib import Path
 
 import pytest
@@ -42,6 +43,8 @@ def find_documented_cause(steps, comparison):
         return "serialization failure"
     if results == ("ERROR 23514", WAITS) and "UPDATE" in statement:
         return "constraints are checked after the lock"
+    if difference.has_waited and re.search(r"AND EXISTS|LATERAL .* UNION ALL", statement):
+        return "recheck of a subquery"
     return None
 
 

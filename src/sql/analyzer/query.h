@@ -107,8 +107,10 @@ struct Source {
   SlotIndex key_slot = 0;  // The stored key and the encoded row, if `lock` is set.
   SlotIndex row_slot = 0;
   std::optional<RowLock> lock;
-  // Reads the newest rows instead of the snapshot, as constraint checks do.
+  // Belongs to a foreign key query, which reads the newest rows and the statement's own writes.
   bool reads_latest = false;
+  // With `reads_latest`: above READ COMMITTED, it reads the transaction's snapshot instead.
+  bool requires_snapshot_row = false;
 
   const VirtualTable* virtual_table = nullptr;
   std::vector<SetCall> calls;  // Advanced together until all are exhausted.
@@ -117,6 +119,9 @@ struct Source {
   std::vector<ExpressionList> rows;
   std::vector<Query*> subqueries;
   bool is_distinct = false;  // Duplicate rows of the subqueries are removed.
+  // Set by the planner if a row lock's recheck computes the columns again. Receives the index of
+  // the subquery that has produced the row.
+  std::optional<SlotIndex> branch_slot;
   CommonTable* common_table = nullptr;
   // If set, the second subquery is repeated on the working table until it returns no new row.
   const CommonTable* recursive_table = nullptr;
@@ -146,7 +151,8 @@ struct ReferentialTrigger {
   Query* parent_lookup = nullptr;
   // Deletes or updates the child rows with the key.
   Query* action = nullptr;
-  // Returns the child rows with the key; one is a violation unless parent_lookup has a row.
+  // Returns the child rows with the key; one is a violation unless parent_lookup has a row. On a
+  // child, it is needed only if the table is rewritten before a deferred check.
   Query* child_lookup = nullptr;
 
   bool IsOnChild() const { return event == CommandKind::kInsert; }
@@ -197,6 +203,10 @@ struct Query {
 
   Source* from = nullptr;
   Expression* where = nullptr;
+  // Set by the planner for rechecks: the conjuncts of `where` after its rewrites, and the slots
+  // that hold the input row and the outputs.
+  ExpressionList planned_conditions;
+  std::vector<SlotIndex> planned_slots;
   std::optional<Modification> modification;
   bool is_grouped = false;
   std::vector<GroupKey> group_keys;

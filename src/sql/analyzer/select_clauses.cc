@@ -219,7 +219,8 @@ Status LockSource(Scope& scope, Source& source, RowLock lock) {
     query.locked_sources.push_back(&source);
   }
   source.lock = lock;
-  scope.builder.RecordTableUse(*source.table, kPrivilegeUpdate, /*is_written=*/true);
+  scope.builder.RecordTableUse(*source.table, kPrivilegeUpdate, /*is_written=*/false)
+      .has_row_locks = true;
   scope.builder.RecordSideEffect();
   std::string& command_name = scope.builder.GetStatement().description.write_command_name;
   if (command_name.empty()) command_name = "SELECT FOR UPDATE";

@@ -73,14 +73,15 @@ void StatementBuilder::RecordSideEffect() {
   for (const OpenQuery& open : open_queries_) open.query->has_side_effects = true;
 }
 
-void StatementBuilder::RecordTableUse(const Table& table, PrivilegeSet privileges,
-                                      bool is_written) {
+TableUse& StatementBuilder::RecordTableUse(const Table& table, PrivilegeSet privileges,
+                                           bool is_written) {
   std::vector<TableUse>& uses = statement_.description.tables;
   auto use = std::ranges::lower_bound(uses, table.id, {},
                                       [](const TableUse& other) { return other.table->id; });
   if (use == uses.end() || use->table->id != table.id) use = uses.insert(use, {&table});
   use->required_privileges |= privileges;
   use->is_written |= is_written;
+  return *use;
 }
 
 SlotIndex StatementBuilder::AddSlot(std::string_view relation_name, std::string_view name,

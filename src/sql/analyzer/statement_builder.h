@@ -40,7 +40,8 @@ class StatementBuilder {
   void EndQuery();
   // Marks every open query.
   void RecordSideEffect();
-  void RecordTableUse(const Table& table, PrivilegeSet privileges, bool is_written);
+  // The result is valid until the next call.
+  TableUse& RecordTableUse(const Table& table, PrivilegeSet privileges, bool is_written);
 
   SlotIndex GetSlotCount() const { return static_cast<SlotIndex>(statement_.slots.size()); }
   SlotIndex AddSlot(std::string_view relation_name, std::string_view name, Type type);

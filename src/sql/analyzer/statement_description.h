@@ -5,6 +5,7 @@
 
 #include "sql/catalog/schema_objects.h"
 #include "sql/types/type.h"
+#include "transaction/types.h"
 
 namespace tallydb::sql {
 
@@ -21,7 +22,13 @@ struct ResultColumn {
 struct TableUse {
   const Table* table = nullptr;
   PrivilegeSet required_privileges = 0;  // 0 for a table that only a foreign key reaches.
-  bool is_written = false;               // The statement can write or lock its rows.
+  bool is_written = false;               // The statement can write its rows.
+  bool has_row_locks = false;
+
+  TableLockMode GetLockMode() const {
+    if (is_written) return TableLockMode::kRowExclusive;
+    return has_row_locks ? TableLockMode::kRowShare : TableLockMode::kAccessShare;
+  }
 };
 
 // What a session needs to know about a statement without executing it.

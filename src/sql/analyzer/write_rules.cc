@@ -29,7 +29,7 @@ Result<Query*> MakeKeyLookup(StatementBuilder& builder, const Table& table,
                              std::span<const int> column_indexes, SlotRange key_slots) {
   Query* query = builder.BeginQuery();
   const absl::Cleanup end_query = [&] { builder.EndQuery(); };
-  builder.RecordTableUse(table, /*privileges=*/0, /*is_written=*/true);
+  builder.RecordTableUse(table, /*privileges=*/0, /*is_written=*/false).has_row_locks = true;
   Source* source = builder.MakeTableSource(table, table.name);
   source->reads_latest = true;
   source->lock = RowLock{RowLockMode::kKeyShare};
@@ -59,6 +59,7 @@ Result<Query*> MakeChildLookup(StatementBuilder& builder, const ReferentialTrigg
 Result<Query*> MakeAction(StatementBuilder& builder, const ReferentialTrigger& trigger,
                           ReferentialAction action) {
   ASSIGN_OR_RETURN(Query* const query, MakeChildLookup(builder, trigger));
+  builder.RecordTableUse(*trigger.child_table, /*privileges=*/0, /*is_written=*/true);
   Modification& modification = query->modification.emplace();
   modification.target = query->from;
   if (action == ReferentialAction::kCascade && trigger.event == CommandKind::kDelete) {
@@ -101,9 +102,13 @@ Status AnalyzeParentTrigger(StatementBuilder& builder, ReferentialTrigger& trigg
   return {};
 }
 
+}  // namespace
+
 // A trigger is registered before its queries are built, which ends cycles of cascading actions.
-Result<const ReferentialTrigger*> GetTrigger(StatementBuilder& builder, const Table& child_table,
-                                             const ForeignKey& foreign_key, CommandKind event) {
+Result<const ReferentialTrigger*> GetReferentialTrigger(StatementBuilder& builder,
+                                                        const Table& child_table,
+                                                        const ForeignKey& foreign_key,
+                                                        CommandKind event) {
   std::deque<ReferentialTrigger>& triggers = builder.GetStatement().triggers;
   for (const ReferentialTrigger& trigger : triggers) {
     if (trigger.foreign_key == &foreign_key && trigger.event == event) return &trigger;
@@ -121,14 +126,13 @@ Result<const ReferentialTrigger*> GetTrigger(StatementBuilder& builder, const Ta
   if (trigger.IsOnChild()) {
     trigger.key_slots = AddKeySlots(builder, child_table, foreign_key.column_indexes);
     ASSIGN_OR_RETURN(trigger.parent_lookup, MakeParentLookup(builder, trigger));
+    trigger.parent_lookup->from->requires_snapshot_row = true;
     ASSIGN_OR_RETURN(trigger.child_lookup, MakeChildLookup(builder, trigger));
   } else {
     RETURN_IF_ERROR(AnalyzeParentTrigger(builder, trigger));
   }
   return &trigger;
 }
-
-}  // namespace
 
 Result<Expression*> AnalyzeStoredExpression(StatementBuilder& builder, std::string_view text,
                                             const Table* table, SlotRange row_slots) {
@@ -180,7 +184,15 @@ Result<const WriteRules*> GetWriteRules(StatementBuilder& builder, const Table& 
 Result<const ReferentialTrigger*> GetChildTrigger(StatementBuilder& builder,
                                                   const Table& child_table,
                                                   const ForeignKey& foreign_key) {
-  return GetTrigger(builder, child_table, foreign_key, CommandKind::kInsert);
+  return GetReferentialTrigger(builder, child_table, foreign_key, CommandKind::kInsert);
+}
+
+Result<Query*> MakeUnlockedParentLookup(StatementBuilder& builder,
+                                        const ReferentialTrigger& trigger) {
+  ASSIGN_OR_RETURN(Query* const query, MakeParentLookup(builder, trigger));
+  query->from->lock.reset();
+  query->locked_sources.clear();
+  return query;
 }
 
 Status AttachWriteRules(StatementBuilder& builder, Query& query) {
@@ -196,12 +208,20 @@ Status AttachWriteRules(StatementBuilder& builder, Query& query) {
   for (const ReferencingKey& key : builder.GetCatalog().ListReferencingKeys(table.id)) {
     const bool is_delete = command == CommandKind::kDelete;
     if (!is_delete && !AssignsAny(modification, key.foreign_key->parent_column_indexes)) continue;
-    ASSIGN_OR_RETURN(modification.triggers.emplace_back(),
-                     GetTrigger(builder, *key.child_table, *key.foreign_key,
-                                is_delete ? CommandKind::kDelete : CommandKind::kUpdate));
+    ASSIGN_OR_RETURN(
+        modification.triggers.emplace_back(),
+        GetReferentialTrigger(builder, *key.child_table, *key.foreign_key,
+                              is_delete ? CommandKind::kDelete : CommandKind::kUpdate));
   }
+  // The pending check of a row must follow it to another primary key.
+  const bool can_move_row =
+      table.primary_key && std::ranges::any_of(table.primary_key->columns, [&](const auto& column) {
+        return AssignsAny(modification, {&column.column_index, 1});
+      });
   for (const ForeignKey& key : table.foreign_keys) {
-    if (command != CommandKind::kInsert && !AssignsAny(modification, key.column_indexes)) continue;
+    if (command != CommandKind::kInsert && !can_move_row &&
+        !AssignsAny(modification, key.column_indexes))
+      continue;
     ASSIGN_OR_RETURN(modification.triggers.emplace_back(), GetChildTrigger(builder, table, key));
   }
   return {};

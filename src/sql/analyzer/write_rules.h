@@ -21,6 +21,15 @@ Result<const ReferentialTrigger*> GetChildTrigger(StatementBuilder& builder,
                                                   const Table& child_table,
                                                   const ForeignKey& foreign_key);
 
+// Returns the trigger of `foreign_key` for `event`; see ReferentialTrigger::event.
+Result<const ReferentialTrigger*> GetReferentialTrigger(StatementBuilder& builder,
+                                                        const Table& child_table,
+                                                        const ForeignKey& foreign_key,
+                                                        CommandKind event);
+// As trigger.parent_lookup, but it reads the newest rows at every isolation level, and locks none.
+Result<Query*> MakeUnlockedParentLookup(StatementBuilder& builder,
+                                        const ReferentialTrigger& trigger);
+
 // Completes `query`, whose modification has its command, target and values: sets its rules and
 // triggers, and the row lock of an UPDATE or DELETE.
 Status AttachWriteRules(StatementBuilder& builder, Query& query);

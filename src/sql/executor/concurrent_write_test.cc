@@ -88,6 +88,15 @@ TEST_F(ConcurrentWriteTest, LockingSelectRechecksAnOuterJoin) {
       ElementsAre("14|NULL", "400|NULL"));
 }
 
+TEST_F(ConcurrentWriteTest, RecheckOfALateralUnionKeepsTheBranchOfEachRow) {
+  EXPECT_THAT(
+      RunBehind("UPDATE accounts SET balance = 7 WHERE id = 1",
+                "SELECT leg, v.* FROM accounts a,"
+                " LATERAL (SELECT balance AS leg UNION ALL SELECT -balance FROM holds) s,"
+                " LATERAL (VALUES (code || leg)) v WHERE id = 1 ORDER BY 1 FOR UPDATE OF a"),
+      ElementsAre("-7|a-7", "7|a7"));
+}
+
 TEST_F(ConcurrentWriteTest, UpsertUpdatesARowThatIsInsertedConcurrently) {
   EXPECT_THAT(
       RunBehind("INSERT INTO accounts VALUES (3, 'c', 1)",
@@ -135,34 +144,34 @@ TEST_F(ConcurrentWriteTest, ChildInsertionFindsAParentWhosePrimaryKeyChanges) {
               ElementsAre("b"));
 }
 
-TEST_F(ConcurrentWriteTest, StatementFailsInsteadOfSkippingARowWhosePrimaryKeyChanges) {
-  for (const char* text : {"UPDATE accounts SET balance = 0 WHERE code = 'b'",
-                           "UPDATE accounts SET balance = 0 WHERE code = 'b' AND balance > 0",
-                           "DELETE FROM accounts WHERE balance = 200",
-                           "SELECT id FROM accounts WHERE balance = 200 FOR UPDATE"}) {
+TEST_F(ConcurrentWriteTest, StatementFollowsARowWhosePrimaryKeyChanges) {
+  int expected_id = 2;
+  for (const char* text :
+       {"UPDATE accounts SET note = 'x' WHERE code = 'b' RETURNING id",
+        "UPDATE accounts SET note = 'y' WHERE code = 'b' AND balance > 0 RETURNING id",
+        "SELECT id FROM accounts WHERE balance = 200 FOR UPDATE",
+        "DELETE FROM accounts WHERE balance = 200 RETURNING id"}) {
     EXPECT_THAT(RunBehind("UPDATE accounts SET id = id + 1 WHERE code = 'b'", text),
-                ElementsAre("ERROR 40001"))
+                ElementsAre(std::to_string(++expected_id)))
         << text;
   }
 }
 
-TEST_F(ConcurrentWriteTest, StatementFailsIfARestoredPrepareChangesThePrimaryKey) {
-  // A deletion and an insertion are all that a promoted node knows of such an update.
-  ASSERT_OK(holder_
-                .Query("BEGIN; DELETE FROM accounts WHERE id = 2;"
-                       "INSERT INTO accounts VALUES (3, 'b', 200); PREPARE TRANSACTION 'move'")
-                .error);
+TEST_F(ConcurrentWriteTest, StatementFollowsARowThatARestoredPrepareMoves) {
+  ASSERT_OK(
+      holder_.Query("BEGIN; UPDATE accounts SET id = 3 WHERE id = 2; PREPARE TRANSACTION 'move'")
+          .error);
   node_.GetStorage().ChangeRole(NodeRole::kPrimary);
   TestClient waiter(node_);
   TestClient coordinator(node_);
   auto output = std::async(std::launch::async, [&] {
-    return waiter.Query("UPDATE accounts SET balance = 0 WHERE balance = 200");
+    return waiter.Query("UPDATE accounts SET balance = 0 WHERE balance = 200 RETURNING id");
   });
   while (coordinator.Query("SELECT 1 FROM tallydb_lock_waits").lines.empty()) {
     ASSERT_EQ(output.wait_for(std::chrono::milliseconds(1)), std::future_status::timeout);
   }
   ASSERT_OK(coordinator.Query("COMMIT PREPARED 'move'").error);
-  EXPECT_THAT(output.get().lines, ElementsAre("ERROR 40001"));
+  EXPECT_THAT(output.get().lines, ElementsAre("3"));
 }
 
 TEST_F(ConcurrentWriteTest, UpdateSkipsADeletedRowAndAPrimaryKeyThatNoLongerMatches) {

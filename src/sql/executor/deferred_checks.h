@@ -3,18 +3,19 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <span>
+#include <vector>
 
-#include "sql/catalog/schema_objects.h"
+#include "sql/catalog/catalog.h"
 #include "sql/executor/execution_environment.h"
 #include "sql/executor/record_store.h"
-#include "sql/types/value.h"
 
 namespace tallydb::sql {
 
-// The keys that violated a deferred foreign key at the end of a statement. A key that passed then
-// needs no entry: its parent is locked, and a later change of this transaction is checked itself.
-// The second check reads the current rows, so an entry of a rolled-back statement is harmless.
+struct ReferentialTrigger;
+struct StatementPlan;
+
+// The foreign key checks of a transaction that wait for its commit or for SET CONSTRAINTS. Until
+// then they neither read nor lock a row.
 class DeferredChecks {
  public:
   // The effect of SET CONSTRAINTS.
@@ -22,27 +23,43 @@ class DeferredChecks {
     std::optional<bool> are_all_deferred;
     std::map<ObjectId, bool> is_deferred_by_id;
   };
-  // By constraint id. The payload of a record is the encoded key.
-  using KeysByConstraint = std::map<ObjectId, std::unique_ptr<RecordStore>>;
+  // The event numbers [begin, end) of one queue.
+  struct EventRange {
+    uint64_t begin = 0;
+    uint64_t end = 0;
+  };
+  struct Savepoint {
+    Modes modes;
+    std::vector<EventRange> pending_events;  // By queue.
+  };
 
   // `environment` must outlive the object.
-  explicit DeferredChecks(const ExecutionEnvironment& environment) : environment_(environment) {}
+  explicit DeferredChecks(const ExecutionEnvironment& environment);
+  ~DeferredChecks();
 
   Modes& GetModes() { return modes_; }
   bool IsDeferred(const ForeignKey& key) const;
 
-  Status AddKey(const ForeignKey& key, std::span<const Value> values);
-  const KeysByConstraint& GetKeys() const { return keys_; }
+  // `trigger` belongs to `plan`. `event` has the key of the written row and the encoded key values.
+  Status AddEvent(const StatementPlan& plan, const ReferentialTrigger& trigger, Record event);
+  // Can list a constraint twice, and one that has been dropped.
+  std::vector<ObjectId> ListPendingConstraints() const;
+  // Runs the pending checks of `key`, a foreign key of `catalog`. Fails with 23503.
+  Status RunChecks(const Catalog& catalog, const ReferencingKey& key,
+                   const ExecutionEnvironment& environment);
 
-  void Clear() {
-    if (modes_.are_all_deferred || !modes_.is_deferred_by_id.empty()) modes_ = {};
-    if (!keys_.empty()) keys_.clear();
-  }
+  Savepoint CreateSavepoint();
+  // Discards later events. Checks that have run since are pending again, as their locks are gone.
+  void RollbackToSavepoint(const Savepoint& savepoint);
+  void Clear();
 
  private:
+  struct Queue;
+
   const ExecutionEnvironment& environment_;
   Modes modes_;
-  KeysByConstraint keys_;
+  bool has_savepoint_ = false;  // If so, the indexes of queues_ must not change.
+  std::vector<std::unique_ptr<Queue>> queues_;
 };
 
 }  // namespace tallydb::sql

@@ -78,8 +78,8 @@ Status ReadArray(Operator& rows, const Value& output, TypeId type, Arena& arena,
   return {};
 }
 
-Status TestAnyRow(Operator& rows, const Expression& test, Evaluator& evaluator, Arena& arena,
-                  Value& result) {
+Status TestAnyRow(Operator& rows, SlotRange outputs, const Expression& test, Evaluator& evaluator,
+                  Arena& arena, Value& result) {
   const Arena::Mark mark = arena.GetMark();
   bool has_null = false;
   while (true) {
@@ -90,6 +90,11 @@ Status TestAnyRow(Operator& rows, const Expression& test, Evaluator& evaluator, 
     arena.Rewind(mark);
     if (result.GetBool()) return {};
     has_null |= result.IsNull();
+    // If the left operand is NULL, every row gives this result.
+    if (result.IsNull() && test.kind == ExpressionKind::kCompare && outputs.GetSize() == 1 &&
+        !evaluator.GetSlot(outputs.begin).IsNull()) {
+      break;
+    }
   }
   result = has_null ? Value() : Value::MakeBool(false);
   return {};
@@ -139,26 +144,17 @@ Result<Operator*> Execution::OpenQuery(const Query& query) {
   return root;
 }
 
-Result<const RecordStore*> Execution::GetCommonTableRows(const CommonTable& table) {
-  CommonTableState& state = common_tables_[table.index];
-  if (!RefreshSlotValues(table.query->outer_slots, state.outer_values)) return state.rows.get();
-  state.rows = std::make_unique<RecordStore>(environment_);
-  ASSIGN_OR_RETURN(Operator* const rows, OpenQuery(*table.query));
-  std::string payload;
-  RETURN_IF_ERROR(VisitRows(*rows, [&]() -> Status {
-    if (table.reference_count == 0) return {};
-    payload.clear();
-    AppendRow(payload, evaluator_.GetSlots(table.query->output_slots));
-    return state.rows->Append({{}, payload});
-  }));
-  return state.rows.get();
+CommonTableRows& Execution::GetCommonTableRows(const CommonTable& table) {
+  std::unique_ptr<CommonTableRows>& rows = common_tables_[table.index].rows;
+  if (rows == nullptr) rows = std::make_unique<CommonTableRows>(*this, table);
+  return *rows;
 }
 
 Status Execution::FinishWrites() {
   if (!common_tables_.empty()) {
     const std::deque<CommonTable>& tables = plan_.statement.common_tables;
     for (auto table = tables.rbegin(); table != tables.rend(); ++table) {
-      if (table->query->modification) RETURN_IF_ERROR(GetCommonTableRows(*table).GetStatus());
+      if (table->query->modification) RETURN_IF_ERROR(GetCommonTableRows(*table).RunToEnd());
     }
   }
   return trigger_queue_.RunAll();
@@ -174,7 +170,8 @@ Status Execution::RunSubquery(const Expression& expression, Arena& arena, Value&
     return {};
   }
   if (expression.kind == ExpressionKind::kAnySubquery) {
-    return TestAnyRow(*rows, *expression.arguments[0], evaluator_, arena, result);
+    return TestAnyRow(*rows, query.output_slots, *expression.arguments[0], evaluator_, arena,
+                      result);
   }
   const Value& output = evaluator_.GetSlot(query.output_slots.begin);
   if (expression.kind == ExpressionKind::kArraySubquery) {

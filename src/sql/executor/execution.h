@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "sql/evaluator/evaluator.h"
+#include "sql/executor/common_table_rows.h"
 #include "sql/executor/record_store.h"
 #include "sql/executor/trigger_queue.h"
 #include "sql/planner/plan.h"
@@ -52,8 +53,7 @@ class Execution final : private Evaluator::SubqueryRunner {
   Operator& CreateOperator(const PlanNode& node);
   // Opens the plan of `query`.
   Result<Operator*> OpenQuery(const Query& query);
-  // Runs a WITH query to its end, unless that was done for the current values of its outer slots.
-  Result<const RecordStore*> GetCommonTableRows(const CommonTable& table);
+  CommonTableRows& GetCommonTableRows(const CommonTable& table);
   // The rows of the previous iteration of a recursive WITH query.
   std::unique_ptr<RecordStore>& GetWorkingRows(const CommonTable& table) {
     return common_tables_[table.index].working_rows;
@@ -75,8 +75,7 @@ class Execution final : private Evaluator::SubqueryRunner {
     std::optional<Value> result;  // Of a subquery that is not correlated.
   };
   struct CommonTableState {
-    std::unique_ptr<RecordStore> rows;
-    std::optional<std::string> outer_values;
+    std::unique_ptr<CommonTableRows> rows;
     std::unique_ptr<RecordStore> working_rows;
   };
 

@@ -1,187 +1,319 @@
-// Locks the rows that its input has read from the snapshot, and replaces them by their newest
-// versions. As in PostgreSQL's READ COMMITTED, a row that has changed must pass the conditions
-// again, joined with the same rows of the other tables.
+#include "sql/executor/lock_rows.h"
 
 #include <algorithm>
 
 #include "sql/executor/deferred_increment.h"
-#include "sql/executor/operators.h"
 #include "sql/executor/table_layout.h"
 
 namespace tallydb::sql {
-namespace {
 
-class LockRows final : public BasicOperator<LockRowsPlan> {
- public:
-  LockRows(const PlanNode& node, Execution& execution)
-      : BasicOperator(node, execution),
-        sources_(node_.query->locked_sources),
-        is_direct_(node.inputs[0]->IsUnreadScan()),
-        rows_(sources_.size()) {
-    if (is_direct_) return;
-    for (const Source* source : sources_) {
-      for (SlotIndex slot = source->columns.begin; slot < source->columns.end; ++slot) {
-        overwritten_slots_.emplace_back(slot, Value());
-      }
-    }
-    for (const OuterJoinRecheck& join : node_.outer_joins) {
-      for (const SlotIndex slot : join.nullable_slots)
-        overwritten_slots_.emplace_back(slot, Value());
-    }
+LockRows::LockRows(const PlanNode& node, Execution& execution)
+    : BasicOperator(node, execution),
+      sources_(node_.query->locked_sources),
+      rows_(sources_.size()) {
+  if (node.inputs[0]->IsUnreadScan()) {
+    direct_access_ = &node.inputs[0]->As<TableScanPlan>().access;
+    direct_keys_.emplace(*direct_access_, *sources_[0]->table);
   }
+  for (const Source* source : sources_) AddOverwrittenSlots(source->extent);
+  AddOverwrittenSlots(node_.from_recheck);
+}
 
-  Status Open() override {
-    has_input_row_ = false;
-    return input_->Open();
+void LockRows::AddOverwrittenSlots(SlotRange range) {
+  for (SlotIndex slot = range.begin; slot < range.end; ++slot) {
+    overwritten_slots_.emplace_back(slot, Value());
   }
+}
 
-  Result<bool> Next() override {
-    while (true) {
-      // A join continues with the values that it has read.
-      if (has_input_row_) {
-        for (const auto& [slot, value] : overwritten_slots_) evaluator_.GetSlot(slot) = value;
-      }
-      ASSIGN_OR_RETURN(has_input_row_, input_->Next());
-      if (!has_input_row_) return false;
-      for (auto& [slot, value] : overwritten_slots_) value = evaluator_.GetSlot(slot);
-      ASSIGN_OR_RETURN(const bool is_locked, is_direct_ ? LockUnreadRow() : LockSnapshotRows());
-      if (is_locked) return true;
-    }
+void LockRows::AddOverwrittenSlots(const Recheck& recheck) {
+  AddOverwrittenSlots(recheck.slots);
+  for (const SlotIndex slot : recheck.nullable_slots)
+    overwritten_slots_.emplace_back(slot, Value());
+  for (const Recheck& input : recheck.inputs) AddOverwrittenSlots(input);
+}
+
+void LockRows::RestoreInputSlots() {
+  if (!std::exchange(has_overwritten_slots_, false)) return;
+  for (const auto& [slot, value] : overwritten_slots_) evaluator_.GetSlot(slot) = value;
+}
+
+// A statement that has a snapshot must find exactly the rows of that snapshot.
+bool LockRows::CanLockDirectly() const {
+  if (direct_access_ == nullptr) return false;
+  const StatementScope& statement = execution_.GetStatement();
+  if (statement.FindSnapshot() == nullptr ||
+      GetReadScope(*sources_[0], statement) == ReadScope::kLatest) {
+    return true;
   }
+  // Here the lock request compares the row with the snapshot.
+  return statement.GetIsolationLevel() != IsolationLevel::kReadCommitted &&
+         direct_access_->index == nullptr && !node_.has_filter &&
+         sources_[0]->lock->mode != RowLockMode::kKeyShare && !statement.HasReusedKeys();
+}
 
-  void Close() override {
-    for (std::string& row : rows_) TrimBuffer(row);
-    BasicOperator::Close();
+Status LockRows::Open() {
+  has_overwritten_slots_ = false;
+  is_direct_ = CanLockDirectly();
+  if (!is_direct_) return input_->Open();
+  evaluator_.ResetArena(arena_);
+  return direct_keys_->Evaluate(evaluator_);
+}
+
+Result<bool> LockRows::Next() {
+  while (true) {
+    ASSIGN_OR_RETURN(const bool has_candidate, FindCandidate());
+    if (!has_candidate) return false;
+    ASSIGN_OR_RETURN(const Outcome outcome, LockCandidate());
+    if (outcome != Outcome::kSkipped) return true;
   }
+}
 
- private:
-  std::string_view GetKey(const Source& source) {
-    return evaluator_.GetSlot(source.key_slot).GetBytes();
-  }
+void LockRows::Close() {
+  for (LockedRow& row : rows_) TrimBuffer(row.value);
+  if (direct_keys_) direct_keys_->Clear();
+  BasicOperator::Close();
+}
 
-  Result<LockedRowState> LockRow(const Source& source, WaitPolicy wait_policy, std::string& row) {
-    RowLockRequest request{.mode = source.lock->mode,
-                           .wait_policy = wait_policy,
-                           .check_snapshot = !source.reads_latest,
-.is_precondition = source.reads_latest && !node_.query->modification};
-    if (!is_direct_ && !source.reads_latest) {
-      request.snapshot_value = evaluator_.GetSlot(source.row_slot).GetBytes();
-    }
-    Result<LockedRowState> state = execution_.GetStatement().LockRow(GetKey(source), request, row);
-    if (wait_policy == WaitPolicy::kNoWait &&
-        state.GetStatus().GetCode() == StatusCode::kLockNotAvailable) {
-      return MakeError(StatusCode::kLockNotAvailable,
-                       "could not obtain lock on row in relation \"{}\"", source.table->name);
-    }
-    return state;
-  }
-
-  // A statement changes a row at most once, but its foreign key triggers see its changes.
-  static bool IsUsable(const Source& source, LockedRowState state) {
-    return state == LockedRowState::kPresent ||
-           (state == LockedRowState::kWrittenByStatement && source.reads_latest);
-  }
-
-  // Handles a row that the input has found, and that a concurrent transaction has since removed or
-  // replaced. It can still match under another primary key, which the input would not find.
-  Status HandleStaleRow(const Source& source) {
-    if (source.reads_latest) {
-      execution_.GetTriggerQueue().RequestQueryRestart();
-      return {};
-    }
-    const bool may_have_moved = execution_.GetStatement().MayKeyHaveMoved(GetKey(source));
-    if (source.lock->wait_policy == WaitPolicy::kSkipLocked || !may_have_moved) return {};
-    return MakeError(StatusCode::kSerializationFailure,
-                     "could not serialize access due to concurrent update of a primary key of "
-                     "relation \"{}\"",
-                     source.table->name);
-  }
-
-  Status LoadRow(const Source& source, std::string_view row) {
-    return DecodeTableRow(*source.table, row, evaluator_.GetSlots(source.columns));
-  }
-
-  Result<bool> TestConditions() {
+Result<bool> LockRows::FindCandidate() {
+  if (is_direct_) return direct_keys_->Advance();
+  RestoreInputSlots();  // A join continues with the values that it has read.
+  for (bool is_match = false; !is_match;) {
+    ASSIGN_OR_RETURN(const bool has_row, input_->Next());
+    if (!has_row) return false;
+    if (direct_access_ == nullptr) break;  // The input has a filter.
     evaluator_.ResetArena(arena_);
-    for (const OuterJoinRecheck& join : node_.outer_joins) {
-      ASSIGN_OR_RETURN(const bool is_joined, evaluator_.TestConditions({&join.condition, 1}));
-      if (is_joined) continue;
-      for (const SlotIndex slot : join.nullable_slots) evaluator_.GetSlot(slot) = {};
-    }
-    return evaluator_.TestConditions(node_.conditions);
+    ASSIGN_OR_RETURN(is_match, evaluator_.TestConditions(node_.conditions));
   }
-
-  Result<bool> LockSnapshotRows() {
-    const Source* changed_source = nullptr;
-    for (size_t index = 0; index < sources_.size(); ++index) {
-      const Source& source = *sources_[index];
-      ASSIGN_OR_RETURN(const LockedRowState state,
-                       LockRow(source, source.lock->wait_policy, rows_[index]));
-      if (state == LockedRowState::kAbsent) RETURN_IF_ERROR(HandleStaleRow(source));
-      if (!IsUsable(source, state)) return false;
-      if (rows_[index] != evaluator_.GetSlot(source.row_slot).GetBytes()) changed_source = &source;
-      RETURN_IF_ERROR(LoadRow(source, rows_[index]));
-    }
-    if (changed_source == nullptr) return true;
-    ASSIGN_OR_RETURN(const bool is_match, TestConditions());
-    if (!is_match) RETURN_IF_ERROR(HandleStaleRow(*changed_source));
-    return is_match;
+  // A write needs every column, and the scan decodes only those that expressions read.
+  const Source& target = *sources_[0];
+  const Value& row = evaluator_.GetSlot(target.row_slot);
+  if (node_.query->modification && !row.IsNull()) {
+    RETURN_IF_ERROR(
+        DecodeTableRow(*target.table, row.GetBytes(), evaluator_.GetSlots(target.columns)));
   }
+  return true;
+}
 
-  Result<bool> MatchesInSnapshot(const Source& source) {
-    ASSIGN_OR_RETURN(const bool is_found, execution_.GetStatement().Get(GetKey(source), rows_[0]));
-    if (!is_found) return false;
-    RETURN_IF_ERROR(LoadRow(source, rows_[0]));
-    return TestConditions();
+Result<LockRows::Outcome> LockRows::LockCandidate(RowLockMode minimum_mode) {
+  return is_direct_ ? LockDirectly(minimum_mode) : LockScannedRows(minimum_mode);
+}
+
+RowLockRequest LockRows::MakeRequest(const Source& source, RowLockMode minimum_mode) const {
+  const bool is_write = node_.query->modification.has_value();
+  return {.mode = std::max(source.lock->mode, minimum_mode),
+          .wait_policy = source.lock->wait_policy,
+          .check_snapshot = is_write || !source.reads_latest,
+          .rejects_new_row = source.reads_latest,
+          .is_lock_only = !is_write,
+          .is_precondition = source.reads_latest && !is_write};
+}
+
+Status LockRows::LoadRow(const Source& source, const LockedRow& row) {
+  if (!row.moved_key.empty()) {
+    evaluator_.GetSlot(source.key_slot) = Value::MakeBytes(TypeId::kBytea, row.moved_key);
   }
+  return DecodeTableRow(*source.table, row.value, evaluator_.GetSlots(source.columns));
+}
 
-  // A row whose committed version fails the conditions must cause neither a wait nor a
-  // serialization failure. The snapshot is read only if the lock could cause one of those.
-  Result<bool> LockUnreadRow() {
-    const Source& source = *sources_[0];
-    StatementScope& statement = execution_.GetStatement();
-    if (!node_.increments.empty()) {
-      evaluator_.ResetArena(arena_);
-      ASSIGN_OR_RETURN(const bool is_deferred,
-                       TryDeferIncrements(node_, execution_, GetKey(source)));
-      if (is_deferred) {
-        evaluator_.GetSlot(source.key_slot) = {};  // Modify must not write the row.
-        return true;
-      }
-    }
-    LockedRowState state = LockedRowState::kSkipped;
-    if (node_.has_filter && !source.reads_latest) {
-      if (statement.GetIsolationLevel() == IsolationLevel::kReadCommitted) {
-        ASSIGN_OR_RETURN(state, LockRow(source, WaitPolicy::kSkipLocked, rows_[0]));
-      }
-      if (state == LockedRowState::kSkipped) {
-        ASSIGN_OR_RETURN(const bool is_match, MatchesInSnapshot(source));
-        if (!is_match) return false;
-      }
-    }
-    if (state == LockedRowState::kSkipped) {
-      ASSIGN_OR_RETURN(state, LockRow(source, source.lock->wait_policy, rows_[0]));
-    }
-    if (state == LockedRowState::kAbsent &&
-        input_nodes_[0]->As<TableScanPlan>().access.index != nullptr) {
-      RETURN_IF_ERROR(HandleStaleRow(source));
-    }
-    if (!IsUsable(source, state)) return false;
-    RETURN_IF_ERROR(LoadRow(source, rows_[0]));
-    if (node_.conditions.empty()) return true;
-    ASSIGN_OR_RETURN(const bool is_match, TestConditions());
-    if (!is_match) statement.UndoLastRowLock();
-    return is_match;
+// A statement changes a row at most once, but its foreign key triggers see its changes.
+Result<bool> LockRows::IsUsable(const Source& source, LockedRowState state, const LockedRow& row) {
+  if (state == LockedRowState::kPresent) return true;
+  if (source.reads_latest) return state == LockedRowState::kWrittenByStatement;
+  if (state >= LockedRowState::kWrittenByStatement && node_.query->modification) {
+    RETURN_IF_ERROR(CheckRepeatedWrite(
+        execution_.GetStatement(),
+        row.moved_key.empty() ? evaluator_.GetSlot(source.key_slot).GetBytes() : row.moved_key));
   }
+  return false;
+}
 
-  const std::vector<Source*>& sources_;
-  const bool is_direct_;
-  std::vector<std::string> rows_;  // The newest version of the row of each source.
-  std::vector<std::pair<SlotIndex, Value>> overwritten_slots_;  // With the input's values.
-  bool has_input_row_ = false;
-};
+Result<bool> LockRows::RunRecheck(const Recheck& recheck) {
+  if (recheck.branch != nullptr) {
+    const Value& number = evaluator_.GetSlot(recheck.branch->index);
+    if (number.IsNull() || number.GetInteger() != recheck.branch_number) return false;
+  }
+  bool is_match = true;
+  for (const Recheck& input : recheck.inputs) {
+    RETURN_IF_ERROR(CheckStackDepth());
+    ASSIGN_OR_RETURN(is_match, RunRecheck(input));
+    if (is_match == recheck.is_union) break;
+  }
+  if (is_match) {
+    ASSIGN_OR_RETURN(is_match, evaluator_.TestConditions(recheck.conditions));
+  }
+  if (!is_match) {
+    for (const SlotIndex slot : recheck.nullable_slots) evaluator_.GetSlot(slot) = {};
+    return recheck.is_optional;
+  }
+  RETURN_IF_ERROR(
+      evaluator_.EvaluateAll(recheck.values, evaluator_.GetSlots(recheck.slots).data()));
+  return true;
+}
 
-}  // namespace
+Result<bool> LockRows::TestLockedVersions(std::string_view original_key) {
+  // The conditions of a direct lookup by the primary key omit that key.
+  if (direct_access_ != nullptr && direct_access_->index == nullptr &&
+      !rows_[0].moved_key.empty() && rows_[0].moved_key != original_key) {
+    return false;
+  }
+  if (node_.conditions.empty() && node_.from_recheck.inputs.empty()) return true;
+  evaluator_.ResetArena(arena_);
+  ASSIGN_OR_RETURN(const bool is_joined, RunRecheck(node_.from_recheck));
+  if (!is_joined) return false;
+  return evaluator_.TestConditions(node_.conditions);
+}
+
+Result<LockRows::Outcome> LockRows::LockDirectly(RowLockMode minimum_mode) {
+  const Source& source = *sources_[0];
+  StatementScope& statement = execution_.GetStatement();
+  LockedRow& row = rows_[0];
+  RowLockRequest request = MakeRequest(source, minimum_mode);
+  std::string_view key = direct_keys_->GetPrefix();
+  LogIndex read_index = statement.GetNewestKnownIndex();
+  if (const Index* index = direct_access_->index) {
+    ASSIGN_OR_RETURN(const bool is_found, statement.ReadNewestVersion(key, row.value, read_index));
+    if (!is_found) return Outcome::kSkipped;
+    RETURN_IF_ERROR(DecodeRowKey(*source.table, *index, key, row.value, direct_row_key_));
+    key = direct_row_key_;
+    request.expects_row = true;
+  }
+  evaluator_.GetSlot(source.key_slot) = Value::MakeBytes(TypeId::kBytea, key);
+  ASSIGN_OR_RETURN(const bool is_deferred, TryDeferUpdate(key));
+  if (is_deferred) return Outcome::kDeferred;
+
+  // A row whose committed version fails the conditions must not cause a wait.
+  if (node_.has_filter) request.wait_policy = WaitPolicy::kSkipLocked;
+  ASSIGN_OR_RETURN(const LockedRowState state,
+                   statement.LockAndFollowRow(key, read_index, request, row.value, row.moved_key));
+  if (state == LockedRowState::kSkipped && node_.has_filter) {
+    is_direct_ = false;
+    RETURN_IF_ERROR(input_->Open());
+    ASSIGN_OR_RETURN(const bool has_candidate, FindCandidate());
+    if (!has_candidate) return Outcome::kSkipped;
+    return LockScannedRows(minimum_mode);
+  }
+  ASSIGN_OR_RETURN(const bool is_usable, IsUsable(source, state, row));
+  if (!is_usable) return Outcome::kSkipped;
+  RETURN_IF_ERROR(LoadRow(source, row));
+  ASSIGN_OR_RETURN(const bool is_match, TestLockedVersions(key));
+  if (is_match) return Outcome::kChanged;
+  if (node_.has_filter) {
+    statement.UndoLastRowLock();
+  } else {
+    statement.KeepLastRowLockWithoutWrite();
+  }
+  return Outcome::kSkipped;
+}
+
+Result<bool> LockRows::TryDeferUpdate(std::string_view key) {
+  if (node_.increments.empty()) return false;
+  evaluator_.ResetArena(arena_);
+  return TryDeferIncrements(node_, execution_, key);
+}
+
+Result<LockRows::Outcome> LockRows::LockScannedRows(RowLockMode minimum_mode) {
+  RestoreInputSlots();
+  for (auto& [slot, value] : overwritten_slots_) value = evaluator_.GetSlot(slot);
+  has_overwritten_slots_ = true;
+  StatementScope& statement = execution_.GetStatement();
+  const std::string_view first_key = evaluator_.GetSlot(sources_[0]->key_slot).GetBytes();
+  ASSIGN_OR_RETURN(const bool is_deferred, TryDeferUpdate(first_key));
+  if (is_deferred) return Outcome::kDeferred;
+  const bool reads_latest = GetReadScope(*sources_[0], statement) == ReadScope::kLatest;
+  bool has_changed = false;
+  for (size_t index = 0; index < sources_.size(); ++index) {
+    const Source& source = *sources_[index];
+    const RowLockRequest request = MakeRequest(source, minimum_mode);
+    ASSIGN_OR_RETURN(const Outcome outcome, reads_latest
+                                                ? LockLatestRow(source, request, rows_[index])
+                                                : LockSnapshotRow(source, request, rows_[index]));
+    if (outcome == Outcome::kSkipped) return outcome;
+    if (outcome == Outcome::kChanged) RETURN_IF_ERROR(LoadRow(source, rows_[index]));
+    has_changed |= outcome == Outcome::kChanged;
+  }
+  if (!has_changed) return Outcome::kUnchanged;
+  ASSIGN_OR_RETURN(const bool is_match, TestLockedVersions(first_key));
+  if (is_match) return Outcome::kChanged;
+  statement.KeepLastRowLockWithoutWrite();
+  if (reads_latest) execution_.GetTriggerQueue().RequestQueryRestart();
+  return Outcome::kSkipped;
+}
+
+Result<bool> LockRows::HasChangedKey(const Source& source, const LockedRow& row) {
+  const Table& table = *source.table;
+  std::vector<Value> old_row(table.columns.size());
+  std::vector<Value> new_row(table.columns.size());
+  RETURN_IF_ERROR(DecodeTableRow(table, evaluator_.GetSlot(source.row_slot).GetBytes(), old_row));
+  RETURN_IF_ERROR(DecodeTableRow(table, row.value, new_row));
+  return !HaveIdenticalColumns(old_row, new_row, ListKeyColumns(table));
+}
+
+Result<LockRows::Outcome> LockRows::LockSnapshotRow(const Source& source, RowLockRequest request,
+                                                    LockedRow& row) {
+  StatementScope& statement = execution_.GetStatement();
+  const std::string_view key = evaluator_.GetSlot(source.key_slot).GetBytes();
+  const Value& snapshot_row = evaluator_.GetSlot(source.row_slot);
+  if (snapshot_row.IsNull()) return statement.ReportConcurrentWrite(/*is_present=*/false);
+  request.snapshot_value = snapshot_row.GetBytes();
+  request.expects_row = true;
+  const bool is_read_committed = statement.GetIsolationLevel() == IsolationLevel::kReadCommitted;
+  // FOR KEY SHARE ignores an update with which it does not conflict.
+  bool ignores_update = request.mode == RowLockMode::kKeyShare;
+  request.check_snapshot &= !ignores_update;
+  RETURN_IF_ERROR(statement.TakeSnapshot());  // The scan can have read only an own write.
+  const LogIndex read_index = statement.FindSnapshot()->applied_index;
+  LockedRowState state = LockedRowState::kSkipped;
+  if (ignores_update) {
+    RowLockRequest attempt = request;
+    attempt.wait_policy = WaitPolicy::kSkipLocked;
+    ASSIGN_OR_RETURN(
+        state, statement.LockAndFollowRow(key, read_index, attempt, row.value, row.moved_key));
+  }
+  if (state == LockedRowState::kSkipped) {
+    ignores_update &= !is_read_committed;
+    ASSIGN_OR_RETURN(
+        state, statement.LockAndFollowRow(key, read_index, request, row.value, row.moved_key));
+  }
+  if (state == LockedRowState::kAbsent && !is_read_committed) {
+    return statement.ReportConcurrentWrite(/*is_present=*/false);
+  }
+  ASSIGN_OR_RETURN(const bool is_usable, IsUsable(source, state, row));
+  if (!is_usable) return Outcome::kSkipped;
+  if (row.value == request.snapshot_value) return Outcome::kUnchanged;
+  if (ignores_update) {
+    ASSIGN_OR_RETURN(const bool has_changed_key, HasChangedKey(source, row));
+    if (!has_changed_key) return Outcome::kUnchanged;
+  }
+  if (!is_read_committed) return statement.ReportConcurrentWrite(/*is_present=*/true);
+  return Outcome::kChanged;
+}
+
+// The query starts again instead of following a row, so integrity does not depend on a history.
+Result<LockRows::Outcome> LockRows::LockLatestRow(const Source& source,
+                                                  const RowLockRequest& request, LockedRow& row) {
+  StatementScope& statement = execution_.GetStatement();
+  row.moved_key.clear();
+  ASSIGN_OR_RETURN(
+      const LockedRowState state,
+      statement.LockRow(evaluator_.GetSlot(source.key_slot).GetBytes(), request, row.value));
+  if (state == LockedRowState::kAbsent) {
+    if (statement.GetIsolationLevel() != IsolationLevel::kReadCommitted) {
+      return statement.ReportConcurrentWrite(/*is_present=*/false);
+    }
+    execution_.GetTriggerQueue().RequestQueryRestart();
+  }
+  if (!HasValue(state)) return Outcome::kSkipped;
+  return row.value == evaluator_.GetSlot(source.row_slot).GetBytes() ? Outcome::kUnchanged
+                                                                     : Outcome::kChanged;
+}
+
+Status CheckRepeatedWrite(StatementScope& statement, std::string_view key) {
+  ASSIGN_OR_RETURN(const bool is_nested, statement.IsWrittenByLaterStatement(key));
+  if (!is_nested) return {};
+  return MakeError(StatusCode::kTriggeredDataChangeViolation,
+                   "row to be updated or deleted was already modified by an operation triggered "
+                   "by the current command");
+}
 
 OperatorPointer CreateLockRows(const PlanNode& node, Execution& execution) {
   return std::make_unique<LockRows>(node, execution);

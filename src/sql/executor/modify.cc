@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "sql/analyzer/properties.h"
+#include "sql/executor/conflict_finder.h"
 #include "sql/executor/constraint_checks.h"
 #include "sql/executor/deferred_increment.h"
-#include "sql/executor/operators.h"
+#include "sql/executor/lock_rows.h"
 #include "sql/executor/table_writer.h"
 
 namespace tallydb::sql {
@@ -20,22 +22,42 @@ class Modify : public BasicOperator<ModifyPlan> {
   }
 
  protected:
-  // Applies the assignments to the locked row `key`, which is in the target's slots.
-  Status UpdateRow(std::string_view key) {
+  // Applies the assignments to the row in the target's slots.
+  Status ComputeNewRow() {
+    evaluator_.SetArena(arena_);
     std::ranges::copy(row_, new_row_.begin());
     for (const int index : dropped_columns_) new_row_[index] = {};
     for (const Assignment& assignment : modification_.assignments) {
       RETURN_IF_ERROR(evaluator_.Evaluate(*assignment.value, new_row_[assignment.column_index]));
     }
+    return {};
+  }
+
+  // Deletes the locked row `key`, which is in the target's slots, or replaces it by new_row_. It
+  // was read when the transaction had `write_count` writes. Returns false, and writes nothing, if a
+  // condition or an assignment has since replaced that version.
+  Result<bool> WriteTestedVersion(std::string_view key, uint64_t write_count) {
+    StatementScope& statement = execution_.GetStatement();
+    ASSIGN_OR_RETURN(const bool is_replaced, statement.IsWrittenSince(key, write_count));
+    if (is_replaced) {
+      RETURN_IF_ERROR(CheckRepeatedWrite(statement, key));
+      return false;
+    }
+    evaluator_.SetArena(arena_);
+    if (modification_.command == CommandKind::kDelete) {
+      RETURN_IF_ERROR(writer_.Delete(key, row_));
+      return true;
+    }
     RETURN_IF_ERROR(CheckRowConstraints(*modification_.rules, new_row_, evaluator_));
     RETURN_IF_ERROR(writer_.Update(key, row_, new_row_));
     std::ranges::copy(new_row_, row_.begin());
-    return {};
+    return true;
   }
 
   const Modification& modification_ = *node_.query->modification;
   const Table& table_ = *modification_.target->table;
   const std::span<Value> row_ = evaluator_.GetSlots(modification_.target->columns);
+  std::vector<Value> new_row_ = std::vector<Value>(row_.size());
   TableWriter writer_{execution_, *modification_.rules, modification_.triggers,
                       modification_.assignments};
 
@@ -49,25 +71,57 @@ class Modify : public BasicOperator<ModifyPlan> {
   }
 
   const std::vector<int> dropped_columns_ = ListDroppedColumns();
-  std::vector<Value> new_row_ = std::vector<Value>(row_.size());
 };
 
-// The input is a LockRows operator.
 class UpdateOrDelete final : public Modify {
  public:
   using Modify::Modify;
 
   Result<bool> Next() override {
-    ASSIGN_OR_RETURN(const bool has_row, input_->Next());
-    if (!has_row) return false;
-    const Value& key_value = evaluator_.GetSlot(modification_.target->key_slot);
-    if (key_value.IsNull()) return true;  // LockRows has deferred the update.
-    evaluator_.ResetArena(arena_);
-    const std::string_view key = key_value.GetBytes();
-    RETURN_IF_ERROR(modification_.command == CommandKind::kDelete ? writer_.Delete(key, row_)
-                                                                  : UpdateRow(key));
-    return true;
+    while (true) {
+      ASSIGN_OR_RETURN(const bool has_candidate, rows_.FindCandidate());
+      if (!has_candidate) return false;
+      arena_.Reset();
+      ASSIGN_OR_RETURN(const bool is_written, WriteCandidate());
+      if (is_written) return true;
+    }
   }
+
+ private:
+  // Returns true if an assignment can lock or write, itself or by reading a WITH query.
+  bool HasAssignmentWithSideEffects() const {
+    const bool has_common_tables = !execution_.GetPlan().statement.common_tables.empty();
+    return std::ranges::any_of(modification_.assignments, [&](const Assignment& assignment) {
+      return !(has_common_tables ? CanRepeatCheaply(assignment.value)
+                                 : CanRepeat(assignment.value));
+    });
+  }
+
+  Result<bool> WriteCandidate() {
+    StatementScope& statement = execution_.GetStatement();
+    const bool is_update = modification_.command == CommandKind::kUpdate;
+    // As in PostgreSQL, the locks of an assignment precede that of the row.
+    bool is_computed = has_side_effects_ && rows_.IsCandidateRead();
+    if (is_computed) RETURN_IF_ERROR(ComputeNewRow());
+    for (RowLockMode mode = RowLockMode::kNoKeyUpdate;; mode = RowLockMode::kUpdate) {
+      const uint64_t write_count = statement.GetWriteCount();
+      ASSIGN_OR_RETURN(const LockRows::Outcome outcome, rows_.LockCandidate(mode));
+      if (outcome == LockRows::Outcome::kSkipped) return false;
+      if (outcome == LockRows::Outcome::kDeferred) return true;
+      is_computed &= outcome == LockRows::Outcome::kUnchanged;
+      if (is_update && !is_computed) RETURN_IF_ERROR(ComputeNewRow());
+      const std::string_view key = evaluator_.GetSlot(modification_.target->key_slot).GetBytes();
+      if (mode != RowLockMode::kUpdate && writer_.ChangesKey(row_, new_row_)) {
+        // A wait with the weaker lock would deadlock with a holder of KEY SHARE that then updates.
+        ASSIGN_OR_RETURN(const bool is_upgraded, statement.UpgradeOrUndoLastRowLock(key));
+        if (!is_upgraded) continue;
+      }
+      return WriteTestedVersion(key, write_count);
+    }
+  }
+
+  LockRows& rows_ = dynamic_cast<LockRows&>(*input_);
+  const bool has_side_effects_ = HasAssignmentWithSideEffects();
 };
 
 class Insert final : public Modify {
@@ -82,14 +136,14 @@ class Insert final : public Modify {
       RETURN_IF_ERROR(evaluator_.EvaluateAll(modification_.inserted_values, inserted_row_.data()));
       RETURN_IF_ERROR(CheckRowConstraints(*modification_.rules, inserted_row_, evaluator_));
       if (!node_.increments.empty()) {
-        EncodeIndexColumns(*table_.primary_key, inserted_row_, conflicting_key_);
+        EncodeIndexColumns(*table_.primary_key, inserted_row_, deferred_key_);
         ASSIGN_OR_RETURN(const bool is_deferred,
-                         TryDeferIncrements(node_, execution_, conflicting_key_));
+                         TryDeferIncrements(node_, execution_, deferred_key_));
         if (is_deferred) return true;
       }
       bool has_conflict = false;
       if (modification_.on_conflict) {
-        ASSIGN_OR_RETURN(has_conflict, FindConflict());
+        ASSIGN_OR_RETURN(has_conflict, conflicts_.FindConflict(inserted_row_, row_));
       }
       if (!has_conflict) {
         RETURN_IF_ERROR(writer_.Insert(inserted_row_));
@@ -102,86 +156,31 @@ class Insert final : public Modify {
   }
 
   void Close() override {
-    TrimBuffer(conflicting_row_);
+    conflicts_.TrimBuffers();
     Modify::Close();
   }
 
  private:
-  Result<LockedRowState> LockKey(std::string_view key, bool lock_absent_key) {
-    return execution_.GetStatement().LockRow(key, {.lock_absent_key = lock_absent_key},
-                                             conflicting_row_);
-  }
-
-  // Returns true if a row conflicts; for DO UPDATE it is then locked, and in the target's slots.
-  // Otherwise the keys of the arbiters stay locked, so that the insert cannot conflict on them.
-  Result<bool> FindConflict() {
-    for (const Index* index : modification_.on_conflict->arbiters) {
-      ASSIGN_OR_RETURN(const bool has_conflict, index->keyspace == table_.keyspace
-                                                    ? FindPrimaryKeyConflict(*index)
-                                                    : FindIndexConflict(*index));
-      if (has_conflict) return true;
-    }
-    return false;
-  }
-
-  Result<bool> FindPrimaryKeyConflict(const Index& index) {
-    EncodeIndexColumns(index, inserted_row_, conflicting_key_);
-    ASSIGN_OR_RETURN(conflict_state_, LockKey(conflicting_key_, /*lock_absent_key=*/true));
-    if (!HasValue(conflict_state_)) return false;
-    if (modification_.on_conflict->is_update) {
-      RETURN_IF_ERROR(DecodeTableRow(table_, conflicting_row_, row_));
-    } else {
-      execution_.GetStatement().UndoLastRowLock();
-    }
-    return true;
-  }
-
-  Result<bool> FindIndexConflict(const Index& index) {
-    if (!EncodeIndexColumns(index, inserted_row_, inserted_entry_.key)) return false;
-    RETURN_IF_ERROR(
-        writer_.ComputeEntry(index, inserted_row_, MakeKey(table_.keyspace), inserted_entry_));
-    if (inserted_entry_.key.empty()) return false;
-    while (true) {
-      RETURN_IF_ERROR(CheckInterrupts());
-      ASSIGN_OR_RETURN(const LockedRowState entry_state,
-                       LockKey(inserted_entry_.key, /*lock_absent_key=*/true));
-      if (!HasValue(entry_state)) return false;
-      // Writers lock a row before its entries, so the entry is released while the row is awaited.
-      execution_.GetStatement().UndoLastRowLock();
-      if (!modification_.on_conflict->is_update) return true;
-      RETURN_IF_ERROR(
-          DecodeRowKey(table_, index, inserted_entry_.key, conflicting_row_, conflicting_key_));
-      ASSIGN_OR_RETURN(conflict_state_, LockKey(conflicting_key_, /*lock_absent_key=*/false));
-      if (!HasValue(conflict_state_)) continue;
-      RETURN_IF_ERROR(DecodeTableRow(table_, conflicting_row_, row_));
-      RETURN_IF_ERROR(writer_.ComputeEntry(index, row_, conflicting_key_, conflicting_entry_));
-      if (conflicting_entry_.key == inserted_entry_.key) return true;
-      execution_.GetStatement().UndoLastRowLock();
-    }
-  }
-
   // Returns true if the conflicting row was updated.
   Result<bool> ResolveConflict() {
     const ConflictClause& clause = *modification_.on_conflict;
     if (!clause.is_update) return false;
-    if (conflict_state_ == LockedRowState::kWrittenByStatement) {
-      return MakeError(StatusCode::kCardinalityViolation,
-                       "ON CONFLICT DO UPDATE command cannot affect row a second time");
-    }
+    StatementScope& statement = execution_.GetStatement();
+    const uint64_t write_count = statement.GetWriteCount();
     if (clause.condition != nullptr) {
       ASSIGN_OR_RETURN(const bool is_match, evaluator_.TestConditions({&clause.condition, 1}));
-      if (!is_match) return false;
+      if (!is_match) {
+        statement.KeepLastRowLockWithoutWrite();
+        return false;
+      }
     }
-    RETURN_IF_ERROR(UpdateRow(conflicting_key_));
-    return true;
+    RETURN_IF_ERROR(ComputeNewRow());
+    return WriteTestedVersion(conflicts_.GetRowKey(), write_count);
   }
 
   const std::span<Value> inserted_row_ = evaluator_.GetSlots(modification_.inserted_slots);
-  IndexEntry inserted_entry_;
-  IndexEntry conflicting_entry_;
-  std::string conflicting_key_;
-  std::string conflicting_row_;
-  LockedRowState conflict_state_ = LockedRowState::kAbsent;
+  ConflictFinder conflicts_{execution_, modification_, writer_};
+  std::string deferred_key_;
 };
 
 }  // namespace

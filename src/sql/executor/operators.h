@@ -58,6 +58,14 @@ OperatorPointer CreateRecursiveUnion(const PlanNode& node, Execution& execution)
 OperatorPointer CreateLockRows(const PlanNode& node, Execution& execution);
 OperatorPointer CreateModify(const PlanNode& node, Execution& execution);
 
+inline ReadScope GetReadScope(const Source& source, const StatementScope& statement) {
+  if (!source.reads_latest) return ReadScope::kStatement;
+  return source.requires_snapshot_row &&
+                 statement.GetIsolationLevel() != IsolationLevel::kReadCommitted
+             ? ReadScope::kSnapshotAndAllWrites
+             : ReadScope::kLatest;
+}
+
 // Evaluates the arguments of `call`. Returns false if the call skips the current row.
 inline Result<bool> EvaluateAggregateInput(const AggregateCall& call, Evaluator& evaluator,
                                            std::span<Value> arguments) {

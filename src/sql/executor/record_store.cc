@@ -41,6 +41,27 @@ void RecordStore::Reader::SeekNear(std::string_view key) {
   remaining_ = {};
 }
 
+Result<std::string_view> RecordStore::GrowingReader::ReadNextPayload() {
+  while (buffer_offset_ == buffer_.size()) {
+    if (block_index_ == store_->blocks_.size()) {
+      buffer_.assign(store_->open_block_.bytes, copied_size_bytes_);
+      CHECK(!buffer_.empty(), "no record follows block_index={}", block_index_);
+      copied_size_bytes_ += buffer_.size();
+      buffer_offset_ = 0;
+    } else {
+      const Block& block = store_->blocks_[block_index_++];
+      buffer_ = block.bytes;
+      if (buffer_.empty()) RETURN_IF_ERROR(store_->file_->ReadBlock(block.handle, buffer_));
+      buffer_offset_ = std::exchange(copied_size_bytes_, 0);
+    }
+  }
+  ByteReader reader(std::string_view(buffer_).substr(buffer_offset_));
+  reader.ReadLengthPrefixed();
+  const std::string_view payload = reader.ReadLengthPrefixed();
+  buffer_offset_ = buffer_.size() - reader.GetRemaining().size();
+  return payload;
+}
+
 Status RecordStore::Append(Record record) {
   if (open_block_.bytes.empty()) open_block_.first_key = record.key;
   AppendLengthPrefixed(open_block_.bytes, record.key);

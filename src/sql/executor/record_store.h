@@ -40,6 +40,22 @@ class RecordStore {
     size_t buffered_block_index_ = SIZE_MAX;
   };
 
+  // Reads from the first record, and allows Append calls between its own.
+  class GrowingReader {
+   public:
+    explicit GrowingReader(const RecordStore& store) : store_(&store) {}
+
+    // Requires a further record. The result is valid until the next call.
+    Result<std::string_view> ReadNextPayload();
+
+   private:
+    const RecordStore* store_;
+    size_t block_index_ = 0;
+    size_t copied_size_bytes_ = 0;  // Of that block.
+    std::string buffer_;
+    size_t buffer_offset_ = 0;
+  };
+
   // `environment` outlives the store. If `is_on_disk`, every full block is spilled.
   explicit RecordStore(const ExecutionEnvironment& environment, bool is_on_disk = false,
                        size_t block_size_bytes = kDefaultBlockSizeBytes)

@@ -96,16 +96,38 @@ class FunctionScan final : public BasicOperator<FunctionScanPlan> {
   int64_t row_count_ = 0;
 };
 
-// Reads the rows of a WITH query, or of a virtual table, which it stores first.
+class CommonTableScan final : public BasicOperator<StoredRowScanPlan> {
+ public:
+  using BasicOperator::BasicOperator;
+
+  Status Open() override {
+    reader_.Open(execution_.GetCommonTableRows(*node_.source->common_table));
+    return {};
+  }
+
+  Result<bool> Next() override {
+    RETURN_IF_ERROR(CheckInterrupts());
+    std::string_view payload;
+    ASSIGN_OR_RETURN(const bool has_row, reader_.ReadNext(payload));
+    if (!has_row) return false;
+    RETURN_IF_ERROR(DecodeRow(payload, evaluator_.GetSlots(node_.source->columns)).GetStatus());
+    return true;
+  }
+
+  void Close() override { reader_.Close(); }
+
+ private:
+  CommonTableRows::Reader reader_;
+};
+
+// Reads the rows of a working table, or of a virtual table, which it stores first.
 class StoredRowScan final : public BasicOperator<StoredRowScanPlan> {
  public:
   using BasicOperator::BasicOperator;
 
   Status Open() override {
     const RecordStore* rows = &virtual_rows_;
-    if (node_.source->kind == SourceKind::kCommonTable) {
-      ASSIGN_OR_RETURN(rows, execution_.GetCommonTableRows(*node_.source->common_table));
-    } else if (node_.source->kind == SourceKind::kWorkingTable) {
+    if (node_.source->kind == SourceKind::kWorkingTable) {
       rows = execution_.GetWorkingRows(*node_.source->common_table).get();
     } else if (!has_virtual_rows_ || !node_.values.empty()) {
       RETURN_IF_ERROR(StoreVirtualRows());
@@ -164,6 +186,9 @@ OperatorPointer CreateFunctionScan(const PlanNode& node, Execution& execution) {
 }
 
 OperatorPointer CreateStoredRowScan(const PlanNode& node, Execution& execution) {
+  if (node.As<StoredRowScanPlan>().source->kind == SourceKind::kCommonTable) {
+    return std::make_unique<CommonTableScan>(node, execution);
+  }
   return std::make_unique<StoredRowScan>(node, execution);
 }
 

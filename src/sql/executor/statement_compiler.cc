@@ -66,7 +66,7 @@ Result<std::shared_ptr<const CompiledStatement>> CompileStatement(
     description.result_columns = {{"QUERY PLAN", {TypeId::kText}}};
     if (!plan->is_explain_analyze) {
       description.write_command_name.clear();
-      for (TableUse& table : description.tables) table.is_written = false;
+      for (TableUse& table : description.tables) table.is_written = table.has_row_locks = false;
     }
   }
   return std::make_shared<const CompiledStatement>(

@@ -16,6 +16,25 @@ bool EncodeIndexColumns(const Index& index, RowView row, std::string& key) {
   return !has_null;
 }
 
+std::vector<int> ListKeyColumns(const Table& table) {
+  std::vector<int> column_indexes;
+  for (const Index* index : table.ListIndexes()) {
+    if (!index->is_unique || !index->predicate.empty()) continue;
+    for (const IndexColumn& column : index->columns) column_indexes.push_back(column.column_index);
+  }
+  return column_indexes;
+}
+
+bool HaveIdenticalColumns(RowView left, RowView right, std::span<const int> column_indexes) {
+  std::string left_bytes;
+  std::string right_bytes;
+  for (const int index : column_indexes) {
+    AppendRowValue(left_bytes, left[index]);
+    AppendRowValue(right_bytes, right[index]);
+  }
+  return left_bytes == right_bytes;
+}
+
 void EncodeIndexEntry(const Index& index, RowView row, std::string_view row_key,
                       IndexEntry& entry) {
   const std::string_view locator = GetRowLocator(row_key);
@@ -43,6 +62,12 @@ Status DecodeRowKey(const Table& table, const Index& index, std::string_view ent
   AppendKeyspacePrefix(row_key, table.keyspace);
   row_key += locator;
   return {};
+}
+
+Status MakeDanglingEntryError(const Table& table, const Index& index) {
+  return MakeError(StatusCode::kIndexCorrupted,
+                   "index \"{}\" has an entry for a row that table \"{}\" does not have",
+                   index.name, table.name);
 }
 
 Status DecodeIndexColumns(const Table& table, const Index& index, std::string_view key,

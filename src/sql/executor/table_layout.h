@@ -26,6 +26,11 @@ inline std::string_view GetRowLocator(std::string_view row_key) {
 // Sets `key` to the keyspace and the columns of `index`. Returns false if a column is NULL.
 bool EncodeIndexColumns(const Index& index, RowView row, std::string& key);
 
+// Returns the columns that a foreign key can reference. FOR KEY SHARE prevents their change.
+std::vector<int> ListKeyColumns(const Table& table);
+// Compares the stored bytes, so 1.0 and 1.00 differ.
+bool HaveIdenticalColumns(RowView left, RowView right, std::span<const int> column_indexes);
+
 struct IndexEntry {
   std::string key;  // Empty if a partial index has no entry for the row.
   std::string value;
@@ -37,6 +42,8 @@ void EncodeIndexEntry(const Index& index, RowView row, std::string_view row_key,
 // Sets `row_key` to the key of the row that an entry of the secondary `index` refers to.
 Status DecodeRowKey(const Table& table, const Index& index, std::string_view entry_key,
                     std::string_view entry_value, std::string& row_key);
+// Returns XX002 for an entry of `index` without its row.
+Status MakeDanglingEntryError(const Table& table, const Index& index);
 // Sets the columns of `row` that `key`, a key of `index`, holds.
 Status DecodeIndexColumns(const Table& table, const Index& index, std::string_view key,
                           Arena& arena, std::span<Value> row);

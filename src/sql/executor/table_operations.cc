@@ -219,40 +219,23 @@ Status ValidateForeignKey(const Catalog& catalog, const Table& table, const Fore
   InternalStatement statement(catalog);
   ASSIGN_OR_RETURN(const ReferentialTrigger* trigger,
                    GetChildTrigger(statement.GetBuilder(), table, foreign_key));
+  Query*& lookup = statement.GetBuilder().GetStatement().root;
+  ASSIGN_OR_RETURN(lookup, MakeUnlockedParentLookup(statement.GetBuilder(), *trigger));
   RETURN_IF_ERROR(statement.Start(environment));
-  TriggerQueue& queue = statement.GetExecution().GetTriggerQueue();
+  Execution& execution = statement.GetExecution();
+  TriggerQueue& queue = execution.GetTriggerQueue();
   return VisitKeyedRows(table, environment, [&](std::string_view key, RowView row) -> Status {
+    // An existing parent needs no lock: a transaction that removes it either enforces the
+    // constraint already, or waits for the caller's table lock.
+    std::ranges::transform(foreign_key.column_indexes,
+                           execution.GetEvaluator().GetSlots(trigger->key_slots).begin(),
+                           [&](int index) { return row[index]; });
+    ASSIGN_OR_RETURN(Operator* const parents, execution.OpenQuery(*lookup));
+    ASSIGN_OR_RETURN(const bool has_parent, parents->Next());
+    if (has_parent) return {};
     RETURN_IF_ERROR(queue.Add(*trigger, key, {}, row));
     return queue.RunAll();
   });
-}
-
-Status CheckDeferredKeys(const Catalog& catalog, const Table& table, const ForeignKey& foreign_key,
-                         const RecordStore& keys, const ExecutionEnvironment& environment) {
-  InternalStatement statement(catalog);
-  ASSIGN_OR_RETURN(const ReferentialTrigger* trigger,
-                   GetChildTrigger(statement.GetBuilder(), table, foreign_key));
-  RETURN_IF_ERROR(statement.Start(environment));
-  std::vector<Value> values(foreign_key.column_indexes.size());
-  RecordStore::Reader reader(keys);
-  for (Record record;;) {
-    ASSIGN_OR_RETURN(const bool has_record, reader.ReadNext(record));
-    if (!has_record) return {};
-    RETURN_IF_ERROR(environment.statement->CheckInterrupts());
-    RETURN_IF_ERROR(DecodeRow(record.payload, values).GetStatus());
-    // A value has the type of the parent's column or an earlier type of the child's. No child row
-    // has a value that its type cannot represent.
-    EvaluationContext& context = statement.BeginRow().GetContext();
-    bool is_representable = true;
-    for (size_t i = 0; i < values.size(); ++i) {
-      const TypeId type = table.columns[foreign_key.column_indexes[i]].type.id;
-      is_representable &=
-          CanCast(values[i].GetType(), type, CastContext::kAssignment) &&
-          CastValue(context, values[i], {type}, CastContext::kAssignment, values[i]).IsOk();
-    }
-    if (is_representable)
-      RETURN_IF_ERROR(statement.GetExecution().GetTriggerQueue().CheckKey(*trigger, values));
-  }
 }
 
 Status RewriteTable(const Catalog& catalog, const Table& old_table, const Table& new_table,

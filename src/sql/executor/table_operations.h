@@ -9,7 +9,6 @@
 #include <string>
 #include <vector>
 
-#include "sql/executor/record_store.h"
 #include "sql/executor/statement.h"
 
 namespace tallydb::sql {
@@ -52,9 +51,6 @@ Status ValidateCheck(const Catalog& catalog, const Table& table, const CheckCons
                      const ExecutionEnvironment& environment);
 Status ValidateForeignKey(const Catalog& catalog, const Table& table, const ForeignKey& foreign_key,
                           const ExecutionEnvironment& environment);
-// Checks the `keys` of DeferredChecks again. `environment` must not defer them.
-Status CheckDeferredKeys(const Catalog& catalog, const Table& table, const ForeignKey& foreign_key,
-                         const RecordStore& keys, const ExecutionEnvironment& environment);
 // Copies the rows of `old_table` into the empty keyspaces of `new_table`, and checks its NOT NULL,
 // CHECK and unique constraints. Column i gets expressions[i], evaluated on the old row; if that is
 // empty, it gets the old column i, or its default if it is new.

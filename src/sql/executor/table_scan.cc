@@ -16,24 +16,27 @@ class TableScan final : public BasicOperator<TableScanPlan> {
         source_(*node_.source),
         table_(*source_.table),
         access_(node_.access),
-        scope_(source_.reads_latest ? ReadScope::kLatest : ReadScope::kStatement),
         columns_(evaluator_.GetSlots(source_.columns)),
         ranges_(access_, table_) {}
 
   Status Open() override {
     cursor_.reset();
+    const StatementScope& statement = execution_.GetStatement();
+    scope_ = GetReadScope(source_, statement);
+    sees_reused_keys_ = scope_ != ReadScope::kLatest && statement.HasReusedKeys();
     evaluator_.ResetArena(arena_);
     return ranges_.Evaluate(evaluator_);
   }
 
   Result<bool> Next() override {
-    if (access_.is_unread) return ProduceKey();
     while (true) {
-      ASSIGN_OR_RETURN(const bool has_entry,
-                       access_.is_point ? ReadNextPoint() : ReadNextInRange());
+      ASSIGN_OR_RETURN(const bool has_entry, access_.is_point && !sees_reused_keys_
+                                                 ? ReadNextPoint()
+                                                 : ReadNextInRange());
       if (!has_entry) return false;
       if (access_.index == nullptr) {
-        RETURN_IF_ERROR(ProduceRow(entry_.key, entry_.payload));
+        ASSIGN_OR_RETURN(const bool is_superseded, IsSuperseded(entry_.key));
+        RETURN_IF_ERROR(ProduceRow(entry_.key, entry_.payload, is_superseded));
         return true;
       }
       ASSIGN_OR_RETURN(const bool has_row, ProduceIndexedRow());
@@ -54,32 +57,11 @@ class TableScan final : public BasicOperator<TableScanPlan> {
     evaluator_.GetSlot(slot) = Value::MakeBytes(TypeId::kBytea, bytes);
   }
 
-  // Unlike a snapshot, a lock does not wait for the commits whose rows the transaction has read.
-  Result<bool> ReadNewestIndexEntry(std::string_view key) {
-    StatementScope& statement = execution_.GetStatement();
-    if (source_.reads_latest || statement.GetIsolationLevel() == IsolationLevel::kReadCommitted) {
-      const RowLockRequest request{.mode = RowLockMode::kKeyShare,
-                                   .wait_policy = WaitPolicy::kSkipLocked,
-                                   .check_snapshot = false, .is_precondition = true};
-      ASSIGN_OR_RETURN(const LockedRowState state, statement.LockRow(key, request, point_value_));
-      statement.UndoLastRowLock();  // Writers lock a row before its index entries.
-      if (state == LockedRowState::kPresent) return true;
-      if (state == LockedRowState::kAbsent) return false;
-    }
-    return statement.Get(key, point_value_, scope_);
-  }
-
-  Result<bool> ProduceKey() {
-    if (!ranges_.Advance()) return false;
-    std::string_view key = ranges_.GetPrefix();
-    if (access_.index != nullptr) {
-      ASSIGN_OR_RETURN(const bool is_found, ReadNewestIndexEntry(key));
-      if (!is_found) return false;
-      RETURN_IF_ERROR(DecodeRowKey(table_, *access_.index, key, point_value_, row_key_));
-      key = row_key_;
-    }
-    SetBytesSlot(source_.key_slot, key);
-    return true;
+  // Returns true if the current entry is that of a snapshot row whose key the transaction has
+  // reused.
+  Result<bool> IsSuperseded(std::string_view row_key) {
+    if (!sees_reused_keys_ || cursor_->IsOwnWrite()) return false;
+    return execution_.GetStatement().IsKeyReused(row_key);
   }
 
   Result<bool> ReadNextPoint() {
@@ -115,10 +97,11 @@ class TableScan final : public BasicOperator<TableScanPlan> {
     }
   }
 
-  Status ProduceRow(std::string_view key, std::string_view value) {
+  Status ProduceRow(std::string_view key, std::string_view value, bool is_superseded) {
     if (source_.lock) {
       SetBytesSlot(source_.key_slot, key);
       SetBytesSlot(source_.row_slot, value);
+      if (is_superseded) evaluator_.GetSlot(source_.row_slot) = {};  // It cannot be locked.
     }
     if (node_.decoded_column_count == 0) return {};
     return DecodeTableRow(table_, value, columns_.first(node_.decoded_column_count));
@@ -137,23 +120,25 @@ class TableScan final : public BasicOperator<TableScanPlan> {
       }
       return true;
     }
+    ASSIGN_OR_RETURN(const bool is_superseded, IsSuperseded(row_key_));
     ASSIGN_OR_RETURN(const bool is_found,
-                     execution_.GetStatement().Get(row_key_, row_value_, scope_));
+                     execution_.GetStatement().Get(
+                         row_key_, row_value_, is_superseded ? ReadScope::kSnapshotOnly : scope_));
     execution_.AddReadCost(kLookupCost);
     if (!is_found) {
-      if (source_.reads_latest) return false;  // Deleted after the index entry was read.
-      return MakeError(StatusCode::kIndexCorrupted,
-                       "index \"{}\" has an entry for a row that table \"{}\" does not have",
-                       index.name, table_.name);
+      if (scope_ == ReadScope::kLatest) return false;  // Deleted after the index entry was read.
+      return MakeDanglingEntryError(table_, index);
     }
-    RETURN_IF_ERROR(ProduceRow(row_key_, row_value_));
+    RETURN_IF_ERROR(ProduceRow(row_key_, row_value_, is_superseded));
     return true;
   }
 
   const Source& source_;
   const Table& table_;
   const AccessPath& access_;
-  const ReadScope scope_;
+  ReadScope scope_ = ReadScope::kStatement;
+  bool sees_reused_keys_ =
+      false;  // A key can have two rows, so even a point is read with a cursor.
   const std::span<Value> columns_;
   KeyRanges ranges_;
   std::unique_ptr<RowCursor> cursor_;

@@ -26,6 +26,10 @@ TableWriter::TableWriter(Execution& execution, const WriteRules& rules,
       triggers_(triggers),
       assigns_primary_key_(table_.primary_key &&
                            AssignsIndexColumn(assignments, *table_.primary_key)) {
+  std::ranges::copy_if(
+      ListKeyColumns(table_), std::back_inserter(assigned_key_columns_), [&](int index) {
+        return std::ranges::count(assignments, index, &Assignment::column_index) > 0;
+      });
   for (const Index& index : table_.indexes) {
     if (assigns_primary_key_ || !index.predicate.empty() ||
         AssignsIndexColumn(assignments, index)) {
@@ -50,7 +54,8 @@ Status TableWriter::Insert(RowView row) {
 Status TableWriter::InsertRowAndEntries(RowView row) {
   value_.clear();
   AppendRow(value_, row);
-  ASSIGN_OR_RETURN(const bool is_inserted, execution_.GetStatement().Insert(key_, value_));
+  ASSIGN_OR_RETURN(const bool is_inserted,
+                   execution_.GetStatement().Insert(key_, value_, table_.primary_key.has_value()));
   if (!is_inserted) {
     if (table_.primary_key) return MakeDuplicateError(*table_.primary_key, row);
     return MakeError(StatusCode::kInternalError, "generated key of table \"{}\" is in use",
@@ -58,7 +63,7 @@ Status TableWriter::InsertRowAndEntries(RowView row) {
   }
   for (const Index& index : table_.indexes) {
     RETURN_IF_ERROR(ComputeEntry(index, row, key_, new_entry_));
-    RETURN_IF_ERROR(InsertRowEntry(index, row));
+    RETURN_IF_ERROR(InsertRowEntry(index, key_, row));
   }
   return {};
 }
@@ -67,21 +72,19 @@ Status TableWriter::Update(std::string_view key, RowView old_row, RowView new_ro
   if (assigns_primary_key_) {
     EncodeIndexColumns(*table_.primary_key, new_row, key_);
     if (key_ != key) {
-      RETURN_IF_ERROR(LockExclusively(key).GetStatus());
-      execution_.GetStatement().MarkKeyAsMoved(key);
+      ASSIGN_OR_RETURN(const bool is_own_row, execution_.GetStatement().IsWrittenSince(key, 0));
+      execution_.GetStatement().RecordRowRemoval(key, key_);
       RETURN_IF_ERROR(DeleteRowAndEntries(key, old_row));
       RETURN_IF_ERROR(InsertRowAndEntries(new_row));
-      return QueueTriggers(key_, old_row, new_row);
+      return QueueTriggers(key_, old_row, new_row, is_own_row);
     }
   }
   for (const Index* index : updated_indexes_) {
     RETURN_IF_ERROR(ComputeEntry(*index, old_row, key, old_entry_));
     RETURN_IF_ERROR(ComputeEntry(*index, new_row, key, new_entry_));
     if (old_entry_.key == new_entry_.key) continue;
-    const bool can_be_referenced = index->is_unique && index->predicate.empty();
-    if (can_be_referenced) RETURN_IF_ERROR(LockExclusively(key).GetStatus());
     RETURN_IF_ERROR(DeleteEntry(*index, old_entry_));
-    RETURN_IF_ERROR(InsertRowEntry(*index, new_row));
+    RETURN_IF_ERROR(InsertRowEntry(*index, key, new_row));
   }
   value_.clear();
   AppendRow(value_, new_row);
@@ -90,6 +93,8 @@ Status TableWriter::Update(std::string_view key, RowView old_row, RowView new_ro
 }
 
 Status TableWriter::Delete(std::string_view key, RowView row) {
+  // A generated key is never reused.
+  if (table_.primary_key) execution_.GetStatement().RecordRowRemoval(key, {});
   RETURN_IF_ERROR(DeleteRowAndEntries(key, row));
   return QueueTriggers(key, row, {});
 }
@@ -122,24 +127,45 @@ Result<bool> TableWriter::InsertEntry(const Index& index, const IndexEntry& entr
   return true;
 }
 
-Status TableWriter::InsertRowEntry(const Index& index, RowView row) {
-  ASSIGN_OR_RETURN(const bool is_inserted, InsertEntry(index, new_entry_));
-  return is_inserted ? MakeOkStatus() : MakeDuplicateError(index, row);
+Status TableWriter::InsertRowEntry(const Index& index, std::string_view row_key, RowView row) {
+  StatementScope& statement = execution_.GetStatement();
+  if (statement.HasReusedKeys() && !index.is_unique && !new_entry_.key.empty()) {
+    // The row of the snapshot can have the same entry.
+    ASSIGN_OR_RETURN(const bool is_reused, statement.IsKeyReused(row_key));
+    if (is_reused) RETURN_IF_ERROR(statement.MarkKeyAsReused(new_entry_.key));
+  }
+  while (true) {
+    ASSIGN_OR_RETURN(const bool is_inserted, InsertEntry(index, new_entry_));
+    if (is_inserted) return {};
+    ASSIGN_OR_RETURN(const bool is_final, IsDuplicateFinal(index));
+    if (is_final) return MakeDuplicateError(index, row);
+  }
+}
+
+Result<bool> TableWriter::IsDuplicateFinal(const Index& index) {
+  StatementScope& statement = execution_.GetStatement();
+  const RowLockRequest request{.check_snapshot = false, .expects_row = true};
+  ASSIGN_OR_RETURN(LockedRowState state,
+                   statement.ProbeRow(new_entry_.key, request, locked_value_));
+  if (!HasValue(state)) return false;
+  std::string row_key;
+  RETURN_IF_ERROR(DecodeRowKey(table_, index, new_entry_.key, locked_value_, row_key));
+  RETURN_IF_ERROR(statement.ProbeRow(row_key, request, locked_value_).GetStatus());
+  ASSIGN_OR_RETURN(state, statement.ProbeRow(new_entry_.key, request, locked_value_));
+  return HasValue(state);
 }
 
 Status TableWriter::DeleteEntry(const Index& index, const IndexEntry& entry) {
   if (entry.key.empty()) return {};
   if (index.is_unique) {
-    ASSIGN_OR_RETURN(const LockedRowState state, LockExclusively(entry.key));
+    ASSIGN_OR_RETURN(
+        const LockedRowState state,
+        execution_.GetStatement().LockRow(
+            entry.key, {.mode = RowLockMode::kUpdate, .check_snapshot = false}, locked_value_));
     // An index that is being built can lack the entry, or have that of a duplicate row.
     if (!HasValue(state) || locked_value_ != entry.value) return {};
   }
   return execution_.GetStatement().Delete(entry.key);
-}
-
-Result<LockedRowState> TableWriter::LockExclusively(std::string_view key) {
-  return execution_.GetStatement().LockRow(
-      key, {.mode = RowLockMode::kUpdate, .check_snapshot = false}, locked_value_);
 }
 
 Status TableWriter::MakeDuplicateError(const Index& index, RowView row) {
@@ -151,9 +177,13 @@ Status TableWriter::MakeDuplicateError(const Index& index, RowView row) {
       .WithDetail(FormatIndexKey(table_, index, row, context) + " already exists.");
 }
 
-Status TableWriter::QueueTriggers(std::string_view key, RowView old_row, RowView new_row) {
+Status TableWriter::QueueTriggers(std::string_view key, RowView old_row, RowView new_row,
+                                  bool is_moved_own_row) {
   for (const ReferentialTrigger* trigger : triggers_) {
-    RETURN_IF_ERROR(execution_.GetTriggerQueue().Add(*trigger, key, old_row, new_row));
+    // A pending check would not find the row under its new key, so it is checked as a new row.
+    const bool is_new_child = is_moved_own_row && trigger->IsOnChild();
+    RETURN_IF_ERROR(execution_.GetTriggerQueue().Add(*trigger, key,
+                                                     is_new_child ? RowView() : old_row, new_row));
   }
   return {};
 }

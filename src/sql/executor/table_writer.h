@@ -20,7 +20,12 @@ class TableWriter {
               std::span<const Assignment> assignments = {});
 
   Status Insert(RowView row);
-  // These require the lock of the row `key`.
+  // These two refer to the columns of ListKeyColumns.
+  bool AssignsKey() const { return !assigned_key_columns_.empty(); }
+  bool ChangesKey(RowView old_row, RowView new_row) const {
+    return AssignsKey() && !HaveIdenticalColumns(old_row, new_row, assigned_key_columns_);
+  }
+  // These require the lock of the row `key`: kUpdate, or kNoKeyUpdate unless ChangesKey holds.
   Status Update(std::string_view key, RowView old_row, RowView new_row);
   Status Delete(std::string_view key, RowView row);
 
@@ -34,19 +39,22 @@ class TableWriter {
  private:
   Status InsertRowAndEntries(RowView row);
   Status DeleteRowAndEntries(std::string_view key, RowView row);
-  Status InsertRowEntry(const Index& index, RowView row);
+  Status InsertRowEntry(const Index& index, std::string_view row_key, RowView row);
   Status DeleteEntry(const Index& index, const IndexEntry& entry);
-  // Locks `key` against every other transaction, including its foreign key checks.
-  Result<LockedRowState> LockExclusively(std::string_view key);
+  // Waits for the writer of the row that has the key of new_entry_, and returns whether a row has
+  // that key afterwards.
+  Result<bool> IsDuplicateFinal(const Index& index);
   Status MakeDuplicateError(const Index& index, RowView row);
   // `old_row` is empty for an insert, and `new_row` for a delete.
-  Status QueueTriggers(std::string_view key, RowView old_row, RowView new_row);
+  Status QueueTriggers(std::string_view key, RowView old_row, RowView new_row,
+                       bool is_moved_own_row = false);
 
   Execution& execution_;
   const WriteRules& rules_;
   const Table& table_;
   const std::span<const ReferentialTrigger* const> triggers_;
   bool assigns_primary_key_ = false;
+  std::vector<int> assigned_key_columns_;
   std::vector<const Index*> updated_indexes_;  // Those whose entry an update can change.
   std::string key_;
   std::string value_;

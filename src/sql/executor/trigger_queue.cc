@@ -32,8 +32,9 @@ Status TriggerQueue::Add(const ReferentialTrigger& trigger, std::string_view row
       trigger.IsOnChild() ? key.column_indexes : key.parent_column_indexes;
   const RowView row = trigger.IsOnChild() ? new_row : old_row;
   if (row.empty() || HasNull(row, columns)) return {};
-  if (!old_row.empty() && !new_row.empty() && HaveEqualColumns(old_row, new_row, columns))
-    return {};
+  // A cascade copies even a parent key that only has another representation.
+  const auto is_unchanged = trigger.IsOnChild() ? HaveEqualColumns : HaveIdenticalColumns;
+  if (!old_row.empty() && !new_row.empty() && is_unchanged(old_row, new_row, columns)) return {};
   payload_.clear();
   AppendVarint(payload_, trigger.index);
   for (const int index : columns) AppendRowValue(payload_, row[index]);
@@ -62,17 +63,43 @@ Status TriggerQueue::RunPendingEvents() {
 Status TriggerQueue::RunEvent(Record event) {
   ByteReader reader(event.payload);
   const ReferentialTrigger& trigger = execution_.GetPlan().statement.triggers[reader.ReadVarint()];
+  if (IsDeferred(trigger)) {
+    return execution_.GetEnvironment().deferred_checks->AddEvent(
+        execution_.GetPlan(), trigger, {event.key, reader.GetRemaining()});
+  }
   const SlotRange slots{trigger.key_slots.begin,
                         std::max(trigger.key_slots.end, trigger.new_key_slots.end)};
   RETURN_IF_ERROR(
       DecodeRow(reader.GetRemaining(), execution_.GetEvaluator().GetSlots(slots)).GetStatus());
-  return trigger.IsOnChild() ? CheckChildRow(trigger, event.key) : HandleRemovedKey(trigger);
+  return RunTrigger(trigger, event.key);
 }
 
-Status TriggerQueue::CheckKey(const ReferentialTrigger& trigger, std::span<const Value> values) {
-  std::ranges::copy(values, execution_.GetEvaluator().GetSlots(trigger.key_slots).begin());
-  // No row has this key, so the children are searched.
-  return CheckChildRow(trigger, MakeKey(trigger.child_table->keyspace));
+Status TriggerQueue::RunTrigger(const ReferentialTrigger& trigger, std::string_view row_key) {
+  return trigger.IsOnChild() ? CheckChildRow(trigger, row_key) : HandleRemovedKey(trigger);
+}
+
+Status TriggerQueue::RunDeferredCheck(const ReferentialTrigger& trigger, Record event) {
+  Evaluator& evaluator = execution_.GetEvaluator();
+  const std::span<Value> values = evaluator.GetSlots(trigger.key_slots);
+  RETURN_IF_ERROR(DecodeRow(event.payload, values).GetStatus());
+  evaluator.ResetArena(cast_arena_);
+  SlotIndex slot = trigger.key_slots.begin;
+  for (Value& value : values) {
+    const TypeId type = execution_.GetPlan().statement.slots[slot++].type.id;
+    // No row has a value that the new type of its column cannot represent.
+    if (value.GetType() != type &&
+        !(CanCast(value.GetType(), type, CastContext::kAssignment) &&
+          CastValue(evaluator.GetContext(), value, {type}, CastContext::kAssignment, value)
+              .IsOk())) {
+      return {};
+    }
+  }
+  if (trigger.IsOnChild()) {
+    // A key that the transaction has since abandoned must not lock its parent.
+    ASSIGN_OR_RETURN(const bool is_referencing, IsStillReferencing(trigger, event.key));
+    if (!is_referencing) return {};
+  }
+  return RunTrigger(trigger, event.key);
 }
 
 // Of the referential actions, only NO ACTION can be deferred.
@@ -83,11 +110,6 @@ bool TriggerQueue::IsDeferred(const ReferentialTrigger& trigger) const {
       trigger.event == CommandKind::kDelete ? key.on_delete : key.on_update;
   return checks != nullptr && checks->IsDeferred(key) &&
          (trigger.IsOnChild() || action == ReferentialAction::kNoAction);
-}
-
-Status TriggerQueue::DeferCheck(const ReferentialTrigger& trigger) {
-  return execution_.GetEnvironment().deferred_checks->AddKey(
-      *trigger.foreign_key, execution_.GetEvaluator().GetSlots(trigger.key_slots));
 }
 
 Result<bool> TriggerQueue::HasRow(const Query& query) {
@@ -111,29 +133,29 @@ Status TriggerQueue::RunAction(const Query& query) {
   }
 }
 
+// A later write that has changed the row's foreign key or primary key has its own event.
+Result<bool> TriggerQueue::IsStillReferencing(const ReferentialTrigger& trigger,
+                                              std::string_view row_key) {
+  const Table& child = *trigger.child_table;
+  if (GetKeyspace(row_key) != child.keyspace) return HasRow(*trigger.child_lookup);  // Rewritten.
+  ASSIGN_OR_RETURN(const bool has_row,
+                   execution_.GetStatement().Get(row_key, child_bytes_, ReadScope::kLatest));
+  if (!has_row) return false;
+  child_row_.resize(child.columns.size());
+  RETURN_IF_ERROR(DecodeTableRow(child, child_bytes_, child_row_));
+  return std::ranges::equal(
+      trigger.foreign_key->column_indexes, execution_.GetEvaluator().GetSlots(trigger.key_slots),
+      [&](int index, const Value& value) { return CompareValues(child_row_[index], value) == 0; });
+}
+
 Status TriggerQueue::CheckChildRow(const ReferentialTrigger& trigger, std::string_view row_key) {
   ASSIGN_OR_RETURN(const bool has_parent, HasRow(*trigger.parent_lookup));
   if (has_parent) return {};
-  if (IsDeferred(trigger)) return DeferCheck(trigger);
   const Table& child = *trigger.child_table;
   const ForeignKey& key = *trigger.foreign_key;
   Evaluator& evaluator = execution_.GetEvaluator();
   const std::span<const Value> key_values = evaluator.GetSlots(trigger.key_slots);
-
-  // A cascading action can have given the row another key, which has its own event. A row that
-  // is gone may have moved to another primary key, so the children are then searched.
-  std::string bytes;
-  ASSIGN_OR_RETURN(const bool has_row,
-                   execution_.GetStatement().Get(row_key, bytes, ReadScope::kLatest));
-  bool is_referencing = has_row;
-  std::vector<Value> row(child.columns.size());
-  if (has_row) RETURN_IF_ERROR(DecodeTableRow(child, bytes, row));
-  for (size_t position = 0; position < key_values.size(); ++position) {
-    is_referencing &= CompareValues(row[key.column_indexes[position]], key_values[position]) == 0;
-  }
-  if (!is_referencing) {
-    ASSIGN_OR_RETURN(is_referencing, HasRow(*trigger.child_lookup));
-  }
+  ASSIGN_OR_RETURN(const bool is_referencing, IsStillReferencing(trigger, row_key));
   if (!is_referencing) return {};
   return NameConstraint(
              MakeError(StatusCode::kForeignKeyViolation,
@@ -155,7 +177,6 @@ Status TriggerQueue::HandleRemovedKey(const ReferentialTrigger& trigger) {
   }
   ASSIGN_OR_RETURN(const bool has_child, HasRow(*trigger.child_lookup));
   if (!has_child) return {};
-  if (IsDeferred(trigger)) return DeferCheck(trigger);
   const Table& parent = *trigger.parent_table;
   const Table& child = *trigger.child_table;
   const ForeignKey& key = *trigger.foreign_key;

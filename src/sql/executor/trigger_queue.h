@@ -23,12 +23,14 @@ class TriggerQueue {
              RowView new_row);
   // Runs the queued triggers and those that their actions queue. Fails with 23503.
   Status RunAll() { return pending_events_ == nullptr ? MakeOkStatus() : RunPendingEvents(); }
-  // Fails with 23503 if a child row has the key `values` and no parent row has. `trigger` is on the
-  // child.
-  Status CheckKey(const ReferentialTrigger& trigger, std::span<const Value> values);
+  // Runs `trigger` for an event of DeferredChecks, which can precede a change of the column types.
+  Status RunDeferredCheck(const ReferentialTrigger& trigger, Record event);
   // Makes the running trigger query start again after its last row, with a new snapshot.
   void RequestQueryRestart() { should_restart_query_ = true; }
-  void Clear() { pending_events_.reset(); }
+  void Clear() {
+    pending_events_.reset();
+    TrimBuffer(child_bytes_);
+  }
 
  private:
   Status RunPendingEvents();
@@ -36,7 +38,8 @@ class TriggerQueue {
   Status CheckChildRow(const ReferentialTrigger& trigger, std::string_view row_key);
   Status HandleRemovedKey(const ReferentialTrigger& trigger);
   bool IsDeferred(const ReferentialTrigger& trigger) const;
-  Status DeferCheck(const ReferentialTrigger& trigger);
+  Status RunTrigger(const ReferentialTrigger& trigger, std::string_view row_key);
+  Result<bool> IsStillReferencing(const ReferentialTrigger& trigger, std::string_view row_key);
   Result<bool> HasRow(const Query& query);
   Status RunAction(const Query& query);
 
@@ -44,6 +47,9 @@ class TriggerQueue {
   // The key of an event is that of its row. The payload is the trigger's index and its key slots.
   std::unique_ptr<RecordStore> pending_events_;
   std::string payload_;
+  Arena cast_arena_;
+  std::string child_bytes_;
+  std::vector<Value> child_row_;
   bool should_restart_query_ = false;
 };
 

@@ -1,6 +1,16 @@
 #include "sql/planner/plan.h"
 
 namespace tallydb::sql {
+namespace {
+
+void AppendRecheckReferences(Recheck& recheck, ExpressionReferences& references) {
+  for (Recheck& input : recheck.inputs) AppendRecheckReferences(input, references);
+  references.push_back(&recheck.branch);
+  AppendReferences(recheck.conditions, references);
+  AppendReferences(recheck.values, references);
+}
+
+}  // namespace
 
 ExpressionReferences ListNodeExpressions(PlanNode& node) {
   ExpressionReferences references;
@@ -37,7 +47,7 @@ ExpressionReferences ListNodeExpressions(PlanNode& node) {
       [&](WindowPlan& plan) { add(plan.window); }, [&](UniquePlan& plan) { add(plan.keys); },
       [&](LockRowsPlan& plan) {
         add(plan.conditions);
-        for (OuterJoinRecheck& join : plan.outer_joins) add_single(join.condition);
+        AppendRecheckReferences(plan.from_recheck, references);
       },
       [&](ModifyPlan& plan) { add(*plan.query->modification); });
   std::erase_if(references, [](Expression** reference) { return *reference == nullptr; });

@@ -39,13 +39,21 @@ struct AccessPath {
   bool is_backward = false;
   bool is_point = false;     // The equalities give complete keys, which are read without a cursor.
   bool is_covering = false;  // The index key has every column that the statement reads.
-  bool is_unread = false;    // Only the key is produced; LockRowsPlan reads the row under its lock.
+  bool is_unread = false;    // LockRowsPlan can lock the key instead of running the scan.
 };
 
-// Repeats the ON condition of a left join after a locked row has changed.
-struct OuterJoinRecheck {
-  Expression* condition = nullptr;
+// Joins the same rows of a FROM item again after a locked row has changed. The members are in the
+// order of their evaluation.
+struct Recheck {
+  Expression* branch = nullptr;  // If set, this slot must hold `branch_number`.
+  int branch_number = 0;
+  bool is_union = false;  // One of `inputs` must pass, instead of all.
+  std::vector<Recheck> inputs;
+  ExpressionList conditions;
+  bool is_optional = false;  // A failure only sets `nullable_slots` to NULL.
   std::vector<SlotIndex> nullable_slots;
+  ExpressionList values;  // Stored in `slots` after a success.
+  SlotRange slots;
 };
 
 // The payloads of PlanNode, one for each kind of operator. `stored_slots` are the input slots that
@@ -156,7 +164,7 @@ struct RowAccessPlan {
 };
 
 struct LockRowsPlan : RowAccessPlan {
-  std::vector<OuterJoinRecheck> outer_joins;
+  Recheck from_recheck;     // Precedes the test of `conditions`.
   bool has_filter = false;  // Above an unread key: not every condition is on that key.
 };
 

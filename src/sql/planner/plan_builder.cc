@@ -21,6 +21,14 @@ std::vector<SlotIndex> ListSlots(SlotRange range) {
 }
 
 std::vector<SlotIndex> ListColumnSlots(const Source& source) {
+  if (source.branch_slot) {
+    std::vector<SlotIndex> slots = ListSlots(source.columns);
+    slots.push_back(*source.branch_slot);
+    for (const Query* query : source.subqueries) {
+      std::ranges::copy(query->planned_slots, std::back_inserter(slots));
+    }
+    return slots;
+  }
   if (!source.IsJoin()) return ListSlots(source.columns);
   std::vector<SlotIndex> slots = ListColumnSlots(*source.left);
   std::ranges::copy(ListColumnSlots(*source.right), std::back_inserter(slots));

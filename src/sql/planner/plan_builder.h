@@ -78,7 +78,7 @@ class PlanBuilder {
 // Sets Source::is_reopened on every input of `source`.
 void MarkReopened(Source& source);
 std::vector<SlotIndex> ListSlots(SlotRange range);
-// Returns the column slots of every input of `source`.
+// Returns the column slots of every input of `source`, and the slots that their recheck reads.
 std::vector<SlotIndex> ListColumnSlots(const Source& source);
 
 }  // namespace tallydb::sql

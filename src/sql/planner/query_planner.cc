@@ -7,6 +7,7 @@
 #include "sql/planner/constant_folding.h"
 #include "sql/planner/outer_join_reduction.h"
 #include "sql/planner/plan_builder.h"
+#include "sql/planner/row_lock_planner.h"
 
 namespace tallydb::sql {
 namespace {
@@ -28,17 +29,6 @@ bool IsSemiJoin(const Expression& condition) {
                   test->comparison == Comparison::kEqual && CanRepeat(test) &&
                   ReadsSlotIn(*test->arguments[1], outputs);
          });
-}
-
-void CollectJoinRechecks(const Source& source, LockRowsPlan& lock) {
-  if (!source.IsJoin()) return;
-  CollectJoinRechecks(*source.left, lock);
-  if (source.kind == SourceKind::kInnerJoin) {
-    CollectJoinRechecks(*source.right, lock);
-    AppendConjuncts(source.condition, lock.conditions);
-  } else if (source.condition != nullptr) {
-    lock.outer_joins.push_back({source.condition, ListColumnSlots(*source.right)});
-  }
 }
 
 class QueryPlanner {
@@ -139,6 +129,7 @@ class QueryPlanner {
     if (query_.from != nullptr) ReduceOuterJoins(*query_.from, conditions_);
     const std::vector<Source*> sources = CollectSources();
     for (Source* source : sources) RETURN_IF_ERROR(planner_.PrepareSource(*source));
+    MarkRecheckedSubqueries(builder_, query_);
     const std::optional<SortKey> extremum_order = FindExtremumOrder();
     const bool keeps_order = !query_.is_grouped && query_.set_calls.empty() &&
                              query_.window_calls.empty() &&
@@ -158,6 +149,11 @@ class QueryPlanner {
     ASSIGN_OR_RETURN(const PlannedSource input,
                      planner_.PlanJoin(sources, conditions_, order, outer_slots_));
     node_ = input.node;
+    query_.planned_conditions = conditions_;
+    query_.planned_slots = ListSlots(query_.output_slots);
+    for (const Source* source : sources) {
+      std::ranges::copy(ListColumnSlots(*source), std::back_inserter(query_.planned_slots));
+    }
     is_ordered_ = keeps_order && input.is_ordered;
     if (keeps_order) presorted_key_count_ = input.presorted_key_count;
     if (extremum_order && input.is_ordered) {
@@ -270,40 +266,8 @@ class QueryPlanner {
     }
   }
 
-  // Returns the scan if the input is one unique key lookup that needs no snapshot. With a second
-  // row or table, reading the newest versions one after another could see part of a transaction.
-  PlanNode* FindDirectLookup() const {
-    PlanNode* scan = node_->SkipFilter();
-    if (!scan->Is<TableScanPlan>()) return nullptr;
-    const TableScanPlan& lookup = scan->As<TableScanPlan>();
-    if (!lookup.access.is_point ||
-        std::ranges::any_of(lookup.access.equalities, [](const KeyEquality& equality) {
-          return equality.kind != KeyEquality::Kind::kValue;
-        })) {
-      return nullptr;
-    }
-    const std::deque<Source>& sources = builder_.GetStatement().sources;
-    const bool is_only_table = std::ranges::all_of(sources, [&](const Source& source) {
-      return &source == lookup.source || source.reads_latest || source.kind != SourceKind::kTable;
-    });
-    return lookup.source->reads_latest || is_only_table ? scan : nullptr;
-  }
-
   void AddRowLocks() {
-    if (query_.locked_sources.empty()) return;
-    LockRowsPlan lock{{&query_}};
-    if (PlanNode* scan = FindDirectLookup()) {
-      AccessPath& access = scan->As<TableScanPlan>().access;
-      access.is_unread = true;
-      lock.has_filter = node_ != scan;
-      // The columns of a secondary index can change between its lookup and the lock of the row.
-      lock.conditions = access.index != nullptr ? conditions_ : node_->GetFilterConditions();
-      node_ = scan;
-    } else {
-      lock.conditions = conditions_;
-      CollectJoinRechecks(*query_.from, lock);
-    }
-    AddNode(std::move(lock));
+    if (!query_.locked_sources.empty()) node_ = PlanRowLocks(planner_, query_, node_);
   }
 
   void AddLimit() {

@@ -8,6 +8,7 @@
 #include "sql/analyzer/write_rules.h"
 #include "sql/planner/constant_folding.h"
 #include "sql/planner/plan_builder.h"
+#include "sql/planner/row_lock_planner.h"
 #include "sql/system/virtual_table.h"
 
 namespace tallydb::sql {
@@ -187,6 +188,7 @@ Result<PlanNode*> PlanBuilder::PlanSubqueries(const Source& source,
   if (source.recursive_table != nullptr) {
     return MakeNode(RecursiveUnionPlan{&source}, std::move(inputs));
   }
+  if (source.branch_slot) AddBranchNumbers(*this, source, inputs);
   if (inputs.size() == 1) return inputs[0];
   return MakeNode(AppendPlan{}, std::move(inputs));
 }

@@ -75,9 +75,7 @@ Result<bool> LockTables(SessionContext& context, const Catalog& catalog,
   // A replica reads the catalog and the rows from one snapshot.
   if (!statement.GetConnection().IsOnPrimary()) return true;
   for (const TableUse& use : tables) {
-    RETURN_IF_ERROR(statement.LockTable(use.table->id, use.is_written
-                                                           ? TableLockMode::kRowExclusive
-                                                           : TableLockMode::kAccessShare));
+    RETURN_IF_ERROR(statement.LockTable(use.table->id, use.GetLockMode()));
   }
   TransactionCatalog& transaction_catalog = context.GetTransactionCatalog();
   RETURN_IF_ERROR(transaction_catalog.RefreshCatalog());

@@ -60,7 +60,7 @@ Status TransactionBlock::FinishWrites(const StatementOptions& options) {
 }
 
 Status TransactionBlock::RunDeferredChecks(const StatementOptions& options, bool is_commit) {
-  for (const auto& [constraint_id, keys] : deferred_checks_.GetKeys()) {
+  for (const ObjectId constraint_id : deferred_checks_.ListPendingConstraints()) {
     RETURN_IF_ERROR(BeginStatement(options));
     // ROLLBACK TO SAVEPOINT can have released the table locks, and DDL can have dropped the key.
     ReferencingKey key = catalog_.Get()->FindForeignKey(constraint_id);
@@ -72,8 +72,7 @@ Status TransactionBlock::RunDeferredChecks(const StatementOptions& options, bool
     RETURN_IF_ERROR(catalog_.RefreshCatalog());
     key = catalog_.Get()->FindForeignKey(constraint_id);
     if (key.foreign_key == nullptr) continue;
-    RETURN_IF_ERROR(CheckDeferredKeys(*catalog_.Get(), *key.child_table, *key.foreign_key, *keys,
-                                      environment_));
+    RETURN_IF_ERROR(deferred_checks_.RunChecks(*catalog_.Get(), key, environment_));
     statement_.End();
   }
   return MakeOkStatus();
@@ -111,7 +110,7 @@ Status TransactionBlock::CreateSavepoint(std::string_view name) {
   }
   ASSIGN_OR_RETURN(const Savepoint position, transactions_.GetTransaction().CreateSavepoint());
   savepoints_.push_back({std::string(name), savepoint_number_++, position, catalog_.GetChanges(),
-                         settings_.GetState(), is_read_only_, deferred_checks_.GetModes()});
+                         settings_.GetState(), is_read_only_, deferred_checks_.CreateSavepoint()});
   return MakeOkStatus();
 }
 
@@ -149,7 +148,7 @@ void TransactionBlock::RestoreLastSavepoint() {
   catalog_.RestoreChanges(savepoint.catalog_changes);
   settings_.RestoreState(savepoint.settings);
   is_read_only_ = savepoint.is_read_only;
-  deferred_checks_.GetModes() = savepoint.constraint_modes;
+  deferred_checks_.RollbackToSavepoint(savepoint.deferred_checks);
 }
 
 Status TransactionBlock::SetReadOnly(bool is_read_only) {

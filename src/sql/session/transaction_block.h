@@ -83,7 +83,7 @@ class TransactionBlock {
     TransactionCatalog::Changes catalog_changes;
     SessionSettings::State settings;
     bool is_read_only = false;
-    DeferredChecks::Modes constraint_modes;
+    DeferredChecks::Savepoint deferred_checks;
   };
 
   Result<size_t> FindSavepoint(std::string_view name) const;

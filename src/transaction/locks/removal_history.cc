@@ -52,7 +52,8 @@ RemovalHistory::Shard& RemovalHistory::GetShard(std::string_view key) {
 void RemovalHistory::AddCommit(const RemovalList& removals, LogIndex index) {
   if (removals.GetRemovals().empty()) return;
   const bool has_replacement =
-      std::ranges::count(removals.GetRemovals(), RowRemoval::Kind::kReplaced, &RowRemoval::kind) > 0;
+      std::ranges::count(removals.GetRemovals(), RowRemoval::Kind::kReplaced, &RowRemoval::kind) >
+      0;
   Position position{index, 0};
   for (const RowRemoval& removal : removals.GetRemovals()) {
     ++position.sequence;
@@ -98,10 +99,11 @@ void RemovalHistory::MarkIncomplete(std::string_view key, LogIndex index) {
 bool RemovalHistory::IsIncomplete(std::string_view key, LogIndex index) {
   if (last_incomplete_index_.load() <= index) return false;
   const std::lock_guard lock(incomplete_mutex_);
-  return std::ranges::any_of(std::array{GetKeyspace(key), kEveryKeyspace}, [&](KeyspaceId keyspace) {
-    const auto entry = incomplete_indexes_.find(keyspace);
-    return entry != incomplete_indexes_.end() && entry->second > index;
-  });
+  return std::ranges::any_of(std::array{GetKeyspace(key), kEveryKeyspace},
+                             [&](KeyspaceId keyspace) {
+                               const auto entry = incomplete_indexes_.find(keyspace);
+                               return entry != incomplete_indexes_.end() && entry->second > index;
+                             });
 }
 
 }  // namespace tallydb

@@ -28,8 +28,8 @@ struct RowLockAttempt : boost::intrusive::list_base_hook<> {
   LockOwner* owner = nullptr;
   const std::shared_ptr<SharedConnection>* connection = nullptr;  // Signaled at the grant.
   std::string_view key;
-  RowModeSet mode = 0;  // Exactly one bit.
-  bool is_write = false;  // The grant includes kWriterFlag.
+  RowModeSet mode = 0;        // Exactly one bit.
+  bool is_write = false;      // The grant includes kWriterFlag.
   bool is_insertion = false;  // The owner keeps the lock if the key is absent.
   bool can_wait = true;
   // Return kAbsent for a row known to be absent, and kBlockedOnUnknownRow instead of waiting for a

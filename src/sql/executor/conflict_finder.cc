@@ -1,0 +1,90 @@
+#include "sql/executor/conflict_finder.h"
+
+namespace tallydb::sql {
+
+Result<bool> ConflictFinder::FindConflict(RowView inserted_row, std::span<Value> conflicting_row) {
+  StatementScope& statement = execution_.GetStatement();
+  const std::vector<const Index*>& arbiters = modification_.on_conflict->arbiters;
+  const size_t initial_lock_count = statement.GetRowLockCount();
+  WaitPolicy wait_policy = WaitPolicy::kWait;
+  mismatch_count_ = 0;
+  for (size_t position = 0; position < arbiters.size();) {
+    const Index& index = *arbiters[position++];
+    ASSIGN_OR_RETURN(Finding finding,
+                     SearchArbiter(index, inserted_row, conflicting_row, wait_policy));
+    if (finding == Finding::kAbsentKeyLocked) wait_policy = WaitPolicy::kSkipLocked;
+    if (finding == Finding::kAbsentKeyLocked || finding == Finding::kNoEntry) continue;
+    if (std::exchange(wait_policy, WaitPolicy::kWait) != WaitPolicy::kWait) {
+      statement.ReleaseUnwrittenRowLocks(initial_lock_count);
+      ASSIGN_OR_RETURN(finding, SearchArbiter(index, inserted_row, conflicting_row, wait_policy));
+    }
+    if (finding == Finding::kConflict) {
+      if (!modification_.on_conflict->is_update || row_state_ == LockedRowState::kPresent) {
+        return true;
+      }
+      return MakeError(StatusCode::kCardinalityViolation,
+                       "ON CONFLICT DO UPDATE command cannot affect row a second time");
+    }
+    statement.ReleaseUnwrittenRowLocks(initial_lock_count);
+    RETURN_IF_ERROR(statement.CheckInterrupts());
+    position = 0;
+  }
+  return false;
+}
+
+Result<ConflictFinder::Finding> ConflictFinder::SearchArbiter(const Index& index,
+                                                              RowView inserted_row,
+                                                              std::span<Value> conflicting_row,
+                                                              WaitPolicy wait_policy) {
+  if (index.keyspace == table_.keyspace) {
+    EncodeIndexColumns(index, inserted_row, row_key_);
+    return ReadRow(/*locks_absent_key=*/true, wait_policy, conflicting_row);
+  }
+  if (!EncodeIndexColumns(index, inserted_row, inserted_entry_.key)) return Finding::kNoEntry;
+  RETURN_IF_ERROR(
+      writer_.ComputeEntry(index, inserted_row, MakeKey(table_.keyspace), inserted_entry_));
+  if (inserted_entry_.key.empty()) return Finding::kNoEntry;
+  ASSIGN_OR_RETURN(
+      const LockedRowState state,
+      execution_.GetStatement().LockKeyIfAbsent(
+          inserted_entry_.key,
+          {.wait_policy = wait_policy, .check_snapshot = false, .is_precondition = true}, value_));
+  if (state == LockedRowState::kSkipped) return Finding::kRetry;
+  if (!HasValue(state)) return Finding::kAbsentKeyLocked;
+  RETURN_IF_ERROR(DecodeRowKey(table_, index, inserted_entry_.key, value_, row_key_));
+  ASSIGN_OR_RETURN(const Finding finding,
+                   ReadRow(/*locks_absent_key=*/false, wait_policy, conflicting_row));
+  if (finding == Finding::kConflict) {
+    RETURN_IF_ERROR(writer_.ComputeEntry(index, conflicting_row, row_key_, conflicting_entry_));
+    if (conflicting_entry_.key == inserted_entry_.key) return Finding::kConflict;
+  }
+  // In a valid index, each mismatch needs a commit between the two reads.
+  constexpr int kMaximumMismatchCount = 10'000;
+  if (++mismatch_count_ < kMaximumMismatchCount) return Finding::kRetry;
+  return MakeDanglingEntryError(table_, index);
+}
+
+Result<ConflictFinder::Finding> ConflictFinder::ReadRow(bool locks_absent_key,
+                                                        WaitPolicy wait_policy,
+                                                        std::span<Value> row) {
+  StatementScope& statement = execution_.GetStatement();
+  const RowLockRequest request{
+      .mode = writer_.AssignsKey() ? RowLockMode::kUpdate : RowLockMode::kNoKeyUpdate,
+      .wait_policy = wait_policy,
+      .lock_absent_key = locks_absent_key,
+      .rejects_new_row = true,
+      .expects_row = true};
+  if (modification_.on_conflict->is_update) {
+    ASSIGN_OR_RETURN(row_state_, statement.LockRow(row_key_, request, value_));
+  } else if (locks_absent_key) {
+    ASSIGN_OR_RETURN(row_state_, statement.LockKeyIfAbsent(row_key_, request, value_));
+  } else {
+    ASSIGN_OR_RETURN(row_state_, statement.ProbeRow(row_key_, request, value_));
+  }
+  if (row_state_ == LockedRowState::kSkipped) return Finding::kRetry;
+  if (!HasValue(row_state_)) return Finding::kAbsentKeyLocked;
+  RETURN_IF_ERROR(DecodeTableRow(table_, value_, row));
+  return Finding::kConflict;
+}
+
+}  // namespace tallydb::sql

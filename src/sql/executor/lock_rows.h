@@ -1,0 +1,73 @@
+#pragma once
+
+#include "sql/executor/key_ranges.h"
+#include "sql/executor/operators.h"
+
+namespace tallydb::sql {
+
+// Locks the rows that its input has read from the snapshot, and replaces them by their newest
+// versions. As in PostgreSQL's READ COMMITTED, a row that has changed must pass the conditions
+// again, joined with the same rows of the other tables.
+//
+// An UPDATE or DELETE calls the two steps of Next itself.
+class LockRows final : public BasicOperator<LockRowsPlan> {
+ public:
+  enum class Outcome : uint8_t {
+    kSkipped,
+    kUnchanged,  // The slots are as FindCandidate has left them.
+    kChanged,
+    kDeferred,  // The transaction will apply the update; the slots are not set.
+  };
+
+  LockRows(const PlanNode& node, Execution& execution);
+
+  Status Open() override;
+  Result<bool> Next() override;
+  void Close() override;
+
+  Result<bool> FindCandidate();
+  // False if only the key of the candidate is known, so that its slots are not set.
+  bool IsCandidateRead() const { return !is_direct_; }
+  // Can be repeated for one candidate. Sets the key slots to the keys of the locked versions.
+  Result<Outcome> LockCandidate(RowLockMode minimum_mode = RowLockMode::kKeyShare);
+
+ private:
+  struct LockedRow {
+    std::string value;
+    std::string moved_key;  // Empty unless the primary key has been updated concurrently.
+  };
+
+  void AddOverwrittenSlots(SlotRange range);
+  void AddOverwrittenSlots(const Recheck& recheck);
+  void RestoreInputSlots();
+  Status LoadRow(const Source& source, const LockedRow& row);
+  Result<bool> IsUsable(const Source& source, LockedRowState state, const LockedRow& row);
+  Result<bool> RunRecheck(const Recheck& recheck);
+  // `original_key` is the key at which the row of the first source was found.
+  Result<bool> TestLockedVersions(std::string_view original_key);
+  Result<bool> TryDeferUpdate(std::string_view key);
+
+  bool CanLockDirectly() const;
+  Result<Outcome> LockDirectly(RowLockMode minimum_mode);
+  Result<Outcome> LockScannedRows(RowLockMode minimum_mode);
+  Result<Outcome> LockSnapshotRow(const Source& source, RowLockRequest request, LockedRow& row);
+  Result<Outcome> LockLatestRow(const Source& source, const RowLockRequest& request,
+                                LockedRow& row);
+  Result<bool> HasChangedKey(const Source& source, const LockedRow& row);
+  RowLockRequest MakeRequest(const Source& source, RowLockMode minimum_mode) const;
+
+  const std::vector<Source*>& sources_;
+  const AccessPath* direct_access_ = nullptr;  // Set if the plan allows a lock without a snapshot.
+  std::optional<KeyRanges> direct_keys_;
+  std::string direct_row_key_;
+  bool is_direct_ = false;
+  std::vector<LockedRow> rows_;                                 // Parallel to sources_.
+  std::vector<std::pair<SlotIndex, Value>> overwritten_slots_;  // With the input's values.
+  bool has_overwritten_slots_ = false;
+};
+
+// Handles a write to the row `key` that the transaction has made since the statement read the row.
+// Fails with 27000 for the write of a nested statement. Otherwise the caller skips the row.
+Status CheckRepeatedWrite(StatementScope& statement, std::string_view key);
+
+}  // namespace tallydb::sql

@@ -1,0 +1,148 @@
+#include "sql/planner/row_lock_planner.h"
+
+#include <algorithm>
+
+#include "sql/analyzer/properties.h"
+
+namespace tallydb::sql {
+namespace {
+
+// PostgreSQL merges such a subquery into its parent, so its recheck covers the subquery's
+// conditions and outputs. It keeps the row of any other subquery.
+bool IsMergeableSubquery(const Query& query) {
+  return query.CommutesWithFilter() && !query.is_grouped && !query.is_distinct &&
+         query.sort_keys.empty() && query.locked_sources.empty() &&
+         std::ranges::all_of(query.outputs, CanRepeat);
+}
+
+void MarkLateralSubqueries(StatementBuilder& builder, Source& source, SlotRange locking_extent) {
+  if (source.IsJoin()) {
+    MarkLateralSubqueries(builder, *source.left, locking_extent);
+    return MarkLateralSubqueries(builder, *source.right, locking_extent);
+  }
+  if (source.is_distinct || source.recursive_table != nullptr) return;
+  for (const Query* query : source.subqueries) {
+    const bool is_lateral = std::ranges::any_of(
+        query->outer_slots, [&](SlotIndex slot) { return locking_extent.Contains(slot); });
+    if (!is_lateral || !IsMergeableSubquery(*query)) continue;
+    if (!source.branch_slot) {
+      source.branch_slot = builder.AddSlot(source.alias, "branch", {TypeId::kInt8});
+    }
+    if (query->from != nullptr) MarkLateralSubqueries(builder, *query->from, locking_extent);
+  }
+}
+
+Recheck MakeSourceRecheck(StatementBuilder& builder, const Source& source, bool needs_original_row);
+
+Recheck MakeQueryRecheck(StatementBuilder& builder, const Query& query) {
+  Recheck recheck{.conditions = query.planned_conditions};
+  if (query.from != nullptr) {
+    recheck.inputs.push_back(MakeSourceRecheck(builder, *query.from, /*needs_original_row=*/true));
+  }
+  return recheck;
+}
+
+Recheck MakeBranchRecheck(StatementBuilder& builder, const Source& source, size_t index,
+                          bool needs_original_row) {
+  const Query& query = *source.subqueries[index];
+  Recheck branch{.branch = builder.MakeSlot(*source.branch_slot),
+                 .branch_number = static_cast<int>(index)};
+  if (!IsMergeableSubquery(query)) return branch;
+  Recheck& outputs = branch.inputs.emplace_back(MakeQueryRecheck(builder, query));
+  outputs.values = query.outputs;
+  outputs.slots = query.output_slots;
+  branch.values = source.rows[index];
+  branch.slots = source.columns;
+  const Source* from = query.from;
+  const bool is_single_row = from != nullptr && from->kind == SourceKind::kValues &&
+                             from->rows.size() == 1 &&
+                             std::ranges::all_of(from->rows[0], CanRepeat);
+  if (is_single_row) outputs.inputs = {{.values = from->rows[0], .slots = from->columns}};
+  // Without a table, the subquery can have a row for the new version although it had none before.
+  if (!needs_original_row && source.subqueries.size() == 1 && (from == nullptr || is_single_row)) {
+    branch.branch = nullptr;
+  }
+  return branch;
+}
+
+Recheck MakeSourceRecheck(StatementBuilder& builder, const Source& source,
+                          bool needs_original_row) {
+  Recheck recheck;
+  if (source.branch_slot) {
+    recheck.is_union = true;
+    for (size_t index = 0; index < source.subqueries.size(); ++index) {
+      recheck.inputs.push_back(MakeBranchRecheck(builder, source, index, needs_original_row));
+    }
+  } else if (source.IsJoin()) {
+    const bool is_outer_join = source.kind != SourceKind::kInnerJoin;
+    recheck.inputs.push_back(MakeSourceRecheck(builder, *source.left, /*needs_original_row=*/true));
+    Recheck& right = recheck.inputs.emplace_back(Recheck{.is_optional = is_outer_join});
+    right.inputs.push_back(MakeSourceRecheck(builder, *source.right, !is_outer_join));
+    AppendConjuncts(source.condition, right.conditions);
+    if (is_outer_join) right.nullable_slots = ListColumnSlots(*source.right);
+  }
+  return recheck;
+}
+
+// Returns true if `scan` is one unique key lookup that needs no snapshot. With a second row or
+// table, reading the newest versions one after another could see part of a transaction.
+bool IsDirectLookup(const AnalyzedStatement& statement, const Query& query, const PlanNode& scan) {
+  if (!scan.Is<TableScanPlan>()) return false;
+  const TableScanPlan& lookup = scan.As<TableScanPlan>();
+  if (!lookup.access.is_point ||
+      std::ranges::any_of(lookup.access.equalities, [](const KeyEquality& equality) {
+        return equality.kind != KeyEquality::Kind::kValue;
+      })) {
+    return false;
+  }
+  if (lookup.source->reads_latest) return true;
+  const bool runs_once = &query == statement.root || query.modification;
+  // The conditions run after the lock is taken.
+  return runs_once && std::ranges::all_of(query.planned_conditions, CanRepeat) &&
+         std::ranges::all_of(statement.sources, [&](const Source& source) {
+           return &source == lookup.source || source.reads_latest ||
+                  source.kind != SourceKind::kTable;
+         });
+}
+
+}  // namespace
+
+void MarkRecheckedSubqueries(StatementBuilder& builder, const Query& query) {
+  if (!query.locked_sources.empty())
+    MarkLateralSubqueries(builder, *query.from, query.from->extent);
+}
+
+void AddBranchNumbers(PlanBuilder& planner, const Source& source, std::span<PlanNode*> inputs) {
+  StatementBuilder& builder = planner.GetStatementBuilder();
+  Expression* null_value = builder.MakeConstant(Value());
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    // A sort stores the slots of every branch, and the values of the others are no longer valid.
+    std::vector<SlotIndex> slots = {*source.branch_slot};
+    for (const Query* other : source.subqueries) {
+      if (other == source.subqueries[index]) continue;
+      std::ranges::copy(other->planned_slots, std::back_inserter(slots));
+    }
+    ExpressionList values(slots.size(), null_value);
+    values[0] = builder.MakeConstant(Value::MakeInt8(static_cast<int64_t>(index)));
+    inputs[index] = planner.MakeProject(inputs[index], std::move(values), std::move(slots));
+  }
+}
+
+PlanNode* PlanRowLocks(PlanBuilder& planner, Query& query, PlanNode* input) {
+  StatementBuilder& builder = planner.GetStatementBuilder();
+  LockRowsPlan lock{{&query, query.planned_conditions}};
+  PlanNode* scan = input->SkipFilter();
+  if (IsDirectLookup(builder.GetStatement(), query, *scan)) {
+    AccessPath& access = scan->As<TableScanPlan>().access;
+    access.is_unread = true;
+    lock.has_filter = input != scan;
+    // The columns of a secondary index can change between its lookup and the lock of the row.
+    if (access.index == nullptr) lock.conditions = input->GetFilterConditions();
+    input = scan;
+  } else {
+    lock.from_recheck = MakeSourceRecheck(builder, *query.from, /*needs_original_row=*/true);
+  }
+  return planner.MakeNode(std::move(lock), {input});
+}
+
+}  // namespace tallydb::sql
