@@ -28,6 +28,17 @@ bool ReadIsStatement(ByteReader& reader) {
   return kind == kStatementKind;
 }
 
+// See BindRequest::is_executed_next.
+bool IsExecutedNext(std::string_view portal_name, std::string_view input) {
+  for (ByteReader reader(input);;) {
+    const auto type = static_cast<FrontendType>(reader.ReadBigEndian<uint8_t>());
+    ByteReader body(reader.ReadBytes(reader.ReadBigEndian<uint32_t>() - sizeof(uint32_t)));
+    const bool is_describe = type == FrontendType::kDescribe && !ReadIsStatement(body);
+    if (body.ReadNulTerminated() != portal_name || body.HasFailed()) return false;
+    if (!is_describe) return type == FrontendType::kExecute && body.ReadBigEndian<int32_t>() == 0;
+  }
+}
+
 Status MakeUnexpectedTypeError(FrontendType type, std::string_view phase) {
   return MakeError(StatusCode::kProtocolViolation, "unexpected message type 0x{:02X} {}",
                    static_cast<uint8_t>(type), phase);
@@ -139,7 +150,8 @@ Status CommandProcessor::HandleBind(ByteReader& reader) {
   const auto result_formats = ReadIntegerList<int16_t>(reader);
   RETURN_IF_ERROR(CheckMessageEnd(reader, "Bind"));
   RETURN_IF_ERROR(
-      session_->Bind({portal_name, statement_name, parameter_formats, values, result_formats}));
+      session_->Bind({portal_name, statement_name, parameter_formats, values, result_formats,
+                      IsExecutedNext(portal_name, stream_.PeekInput())}));
   Send(BackendType::kBindComplete);
   return MakeOkStatus();
 }

@@ -70,6 +70,8 @@ class MessageStream {
   void ReleaseBuffers();
 
   bool HasBufferedInput() const { return GetBufferedSize() > 0; }
+  // Returns the input that follows the last message, until the next read.
+  std::string_view PeekInput() const { return {GetBufferedInput(), GetBufferedSize()}; }
   // True if ReadMessage would not read from the socket.
   bool HasCompleteMessage() const;
   // Returns whether input is buffered, after reading what the socket has. Does not suspend.

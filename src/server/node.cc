@@ -158,6 +158,7 @@ class ServerNode final : public Node {
   Status OpenDatabase(const ComponentOptions& options) {
     transaction_manager_ = std::make_unique<TransactionManager>(*commit_node_, options.transaction);
     sql::DatabaseOptions database_options = options.database;
+    database_options.maximum_session_count = options.wire.maximum_session_count;
     database_options.list_group_members = [this] {
       return ListGroupMembers(commit_node_->GetStatus());
     };

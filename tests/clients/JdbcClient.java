@@ -32,6 +32,17 @@ public class JdbcClient {
     return values;
   }
 
+  // The driver recognizes the error by its routine field, and prepares the statement again.
+  static void checkStatementSurvivesNewColumn(String url) throws SQLException {
+    try (Connection connection = DriverManager.getConnection(url)) {
+      connection.createStatement().execute("CREATE TABLE fees ()");
+      PreparedStatement select = connection.prepareStatement("SELECT *, 1 FROM fees");
+      for (int execution = 0; execution < 7; ++execution) select.executeQuery();
+      connection.createStatement().execute("ALTER TABLE fees ADD memo text");
+      checkEqual(select.executeQuery().getMetaData().getColumnCount(), 2);
+    }
+  }
+
   static void runQueries(String url) throws Exception {
     try (Connection connection = DriverManager.getConnection(url)) {
       connection.createStatement().execute(
@@ -77,6 +88,7 @@ public class JdbcClient {
         checkEqual(rowCount, 499);
       }
       checkEqual(select.getMetaData().isAutoIncrement(1), true);
+      checkStatementSurvivesNewColumn(url);
 
       DatabaseMetaData metadata = connection.getMetaData();
       checkEqual(readColumn(metadata.getTables(null, "public", "pay%", new String[] {"TABLE"}),

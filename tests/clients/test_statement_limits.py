@@ -1,7 +1,12 @@
 """Statements near a limit of nesting or memory run, and those past it are refused."""
 
+import contextlib
+
 import psycopg
 import pytest
+
+from support.http_endpoints import fetch_metrics
+from support.waiting import wait_until
 
 
 def chain_with_queries(count, join_count):
@@ -91,3 +96,31 @@ def test_large_value_memory_is_shared_by_connections(small_group):
                 connection.execute(statement)
         holder.execute("COMMIT")
         assert connection.execute(statement).fetchall() == [(40_000_000,)]
+
+
+def test_prepared_statements_of_idle_sessions_yield_their_memory(small_group):
+    """Together the parse trees exceed the limit for large values."""
+    values = ", ".join(map(str, range(12_000)))
+    with contextlib.ExitStack() as stack:
+        connections = [stack.enter_context(small_group.connect()) for _ in range(8)]
+        for _ in range(2):
+            for index, connection in enumerate(connections):
+                statement = f"SELECT {index} WHERE %s IN ({values})"
+                assert connection.execute(statement, [7], prepare=True).fetchall() == [(index,)]
+            assert connections[0].execute("SELECT length(repeat('x', 45000000))").rowcount == 1
+
+
+def test_idle_cursors_do_not_keep_memtables(start_group):
+    group = start_group(node_count=1, memory_budget_mb=64)
+    with group.connect() as writer, group.connect() as reader:
+        writer.execute("CREATE TABLE busy AS SELECT generate_series(1, 1000) AS id, '' AS payload")
+        reader.execute("BEGIN")
+        for index in range(20):
+            reader.execute(f"DECLARE rows_{index} CURSOR FOR SELECT length(payload) FROM busy;"
+                           f"MOVE 100 rows_{index}")
+            for _ in range(8):
+                writer.execute("UPDATE busy SET payload = repeat('x', %s)", [500 + index])
+        wait_until(lambda: fetch_metrics(group.nodes[0])["tallydb_engine_memtable_bytes"] < 32 << 20,
+                   "the flushed memtables are freed")
+        for index in range(1, 20):
+            assert reader.execute(f"FETCH ALL rows_{index}").fetchall() == [(499 + index,)] * 900

@@ -1,7 +1,10 @@
 """Sequences of protocol messages that no driver sends by default get PostgreSQL's replies."""
 
+from random import Random
+
 import pytest
 
+from differential.message_sequences import MessageSequenceGenerator
 from support.protocol_client import (COPY_DONE, SYNC, ProtocolClient, decode_columns, decode_sqlstate,
                                      encode_bind, encode_describe, encode_execute, encode_message,
                                      encode_parse, encode_query, encode_run)
@@ -76,27 +79,84 @@ SEQUENCES = {
     "copy_out": [encode_run(f"COPY ({SELECT}) TO STDOUT", 1), SYNC],
     "reported_setting_is_rolled_back": [BEGIN, encode_query("SET application_name = 'a'"), ROLLBACK],
     "setting_in_failed_pipeline": [encode_run("SET application_name = 'a'"), encode_run("SELEC"), SYNC],
+    "timestamp_of_described_statement": [encode_parse("SELECT now() > '2020-01-01Z'"), encode_bind(),
+                                         encode_describe(b"P"), encode_execute(), SYNC],
+    "timestamp_parameter": [encode_parse("SELECT $1::timestamptz = now()"), encode_bind(values=[b"now"]),
+                            encode_execute(), SYNC],
+    "snapshot_of_bind": [BEGIN, encode_parse(SELECT), encode_bind("p"), encode_query("DELETE FROM items"),
+                         encode_execute("p"), SYNC],
+    "write_has_snapshot_of_execute": [BEGIN, encode_parse("DELETE FROM items"), encode_bind("p"),
+                                      encode_query(INSERT), encode_execute("p"), SYNC],
+    "fetch_from_failed_portal": [encode_query("BEGIN READ ONLY"), encode_parse(INSERT), encode_bind("p"),
+                                 encode_query("SAVEPOINT s"), encode_execute("p"), SYNC,
+                                 encode_query("ROLLBACK TO s"), encode_query("FETCH p"), ROLLBACK],
+    "inferred_cursor_parameter": [BEGIN, encode_parse("DECLARE c CURSOR FOR SELECT 1 + $1"),
+                                  encode_bind(values=[b"2"]), encode_execute(), encode_run("FETCH c"), SYNC],
+    "portal_ends_at_chained_commit": [BEGIN, encode_parse("COMMIT AND CHAIN"),
+                                      *[encode_bind("p"), encode_execute("p")] * 2, SYNC],
+    "query_of_several_statements_is_a_block": [
+        encode_query("LOCK items; DECLARE c CURSOR FOR SELECT 1; FETCH c"),
+        encode_query("CREATE INDEX CONCURRENTLY ON items (id); SELECT 1")],
     "discard_all": [encode_parse(SELECT, "s"), SYNC, encode_query("DISCARD ALL"), encode_bind("", "s"), SYNC],
 }
 
 
+def create_items(client):
+    reply = client.run_query("DROP TABLE IF EXISTS items; CREATE TABLE items (id int PRIMARY KEY);"
+                             "CREATE SEQUENCE numbers START 10 OWNED BY items.id;"
+                             "INSERT INTO items VALUES (1), (2), (3); SET TimeZone = 'UTC'")
+    assert reply.sqlstate is None
+
+
+def normalize_message(message_type, body):
+    """Removes the parts that may differ."""
+    decoders = {b"E": decode_sqlstate, b"N": decode_sqlstate, b"T": decode_columns}
+    return message_type, decoders.get(message_type, bytes)(body)
+
+
 def exchange_messages(server, messages):
-    """Returns the replies, without the parts that may differ, and then those to a query of the table."""
+    """Returns the replies, and then those to a query of the table."""
     with ProtocolClient(server) as client:
-        setup = client.run_query("DROP TABLE IF EXISTS items; CREATE TABLE items (id int PRIMARY KEY);"
-                                 "INSERT INTO items VALUES (1), (2), (3); SET TimeZone = 'UTC'")
-        assert setup.sqlstate is None
+        create_items(client)
         client.send_messages(*messages, encode_query(SELECT), encode_query("last_statement"))
-        decoders = {b"E": decode_sqlstate, b"N": decode_sqlstate, b"T": decode_columns}
         replies = []
         while True:
             message_type, body = client.read_message()
             if message_type == b"E" and b"last_statement" in body:  # The syntax error marks the end.
                 return replies
-            replies.append((message_type, decoders.get(message_type, bytes)(body)))
+            replies.append(normalize_message(message_type, body))
 
 
 @pytest.mark.parametrize("name", SEQUENCES)
 def test_replies_equal_those_of_postgresql(single_node_group, postgresql, name):
     messages = SEQUENCES[name]
     assert exchange_messages(single_node_group, messages) == exchange_messages(postgresql, messages)
+
+
+def normalize_reply(reply):
+    """Also removes the partial result of a statement that fails, which depends on buffering."""
+    messages = []
+    for message_type, body in reply.messages:
+        while message_type == b"E" and messages and messages[-1][0] in b"TD":
+            messages.pop()
+        messages.append(normalize_message(message_type, body))
+    return messages
+
+
+def test_random_message_sequences(single_node_group, postgresql, seed):
+    generator, history = MessageSequenceGenerator(Random(seed)), []
+    with ProtocolClient(single_node_group) as client, ProtocolClient(postgresql) as reference:
+        def compare_cycle(messages):
+            """Returns whether the transaction block has failed."""
+            history.append(messages.replace(b"  ", b""))
+            actual, expected = (normalize_reply(peer.exchange_messages(messages))
+                                for peer in (client, reference))
+            assert actual == expected, "\n".join(map(repr, [*history[-12:], actual, expected]))
+            return expected[-1] == (b"Z", b"E")
+
+        create_items(client)
+        create_items(reference)
+        for _ in range(1500):
+            if compare_cycle(generator.generate_cycle()) and len(history) % 4 != 0:
+                if compare_cycle(encode_query("ROLLBACK TO s")):
+                    compare_cycle(encode_query("ROLLBACK; BEGIN; SAVEPOINT s"))

@@ -69,6 +69,7 @@ def decode_columns(body):
 
 class Reply:
     def __init__(self, messages):
+        self.messages = messages
         self.last_message_type = messages[-1][0]
         self.rows = [decode_row(body) for kind, body in messages if kind == b"D"]
         self.copy_lines = [body[:-1].decode() for kind, body in messages if kind == b"d"]

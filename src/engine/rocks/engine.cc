@@ -269,6 +269,7 @@ class RocksDbEngine final : public Engine {
   rocksdb::Options AddEnvironment(rocksdb::Options options) const {
     options.env = environment_.get();
     options.listeners.push_back(tracker_);
+    options.listeners.push_back(CreateIteratorReleaseListener(readers_));
     ObservePointReads(options, readers_);
     return options;
   }

@@ -1,11 +1,14 @@
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
+#include <rocksdb/iterator.h>
 
 #include <array>
 #include <atomic>
+#include <memory>
 #include <mutex>
 #include <shared_mutex>
+#include <vector>
 
 #include "base/clock.h"
 
@@ -17,6 +20,8 @@ class Reader {
   virtual ~Reader() = default;
   // Frees every RocksDB object. Runs exactly once, while the database is open.
   virtual void ReleaseResources() = 0;
+  // Gives up the reader's iterator, unless a read is running. Runs on any thread.
+  virtual std::unique_ptr<rocksdb::Iterator> TakeIdleIterator() { return nullptr; }
 };
 
 // Lets the database close although an idle session still holds a snapshot. Thread-safe.
@@ -44,6 +49,17 @@ class ReaderRegistry {
     if (readers_.erase(&reader) == 0) return;
     lock.unlock();
     reader.ReleaseResources();
+  }
+
+  // Call after a flush. An iterator keeps its memtables in memory for as long as its client waits.
+  void ReleaseIdleIterators() {
+    const AccessLock access = AcquireAccess();
+    if (!access) return;
+    std::vector<std::unique_ptr<rocksdb::Iterator>> iterators;  // Destroyed without the mutex.
+    const std::lock_guard lock(readers_mutex_);
+    for (Reader* reader : readers_) {
+      if (auto iterator = reader->TakeIdleIterator()) iterators.push_back(std::move(iterator));
+    }
   }
 
   // While true, a read can wait for the opening of a table file, so none is cache-only.

@@ -111,6 +111,12 @@ class Cursor final : public EngineCursor, private Reader {
 
   void ReleaseResources() override { iterator_.reset(); }
 
+  // The returned rows are copies, and the next iterator starts at seek_key_.
+  std::unique_ptr<rocksdb::Iterator> TakeIdleIterator() override {
+    const std::unique_lock lock(iterator_mutex_, std::try_to_lock);
+    return lock ? std::move(iterator_) : nullptr;
+  }
+
   // Not inlined, so that a row from the batch does not pay for its stack frame.
   [[gnu::noinline]] Result<ReadOutcome> ReadFromIterator(ReadTier tier) {
     if (!readahead_reader_.IsAtEnd()) {
@@ -135,7 +141,8 @@ class Cursor final : public EngineCursor, private Reader {
   }
 
   Result<ReadOutcome> ReadInScope(const ReadTierScope& scope, ReadTier tier, bool is_retry) {
-    if (!iterator_) context_.registry->Register(*this);
+    if (!std::exchange(is_registered_, true)) context_.registry->Register(*this);
+    const std::lock_guard lock(iterator_mutex_);
     if (!iterator_ || is_retry || (tier == ReadTier::kCacheOnly && !has_skip_limit_)) {
       CreateIterator(/*has_skip_limit=*/true);
     }
@@ -287,6 +294,8 @@ class Cursor final : public EngineCursor, private Reader {
   const rocksdb::Slice lower_bound_;
   const rocksdb::Slice upper_bound_;
   const bool is_forward_;
+  bool is_registered_ = false;
+  std::mutex iterator_mutex_;
   std::unique_ptr<rocksdb::Iterator> iterator_;
   // The bound of the unread keys: inclusive in a forward scan, exclusive in a backward scan.
   std::string seek_key_;
@@ -370,7 +379,26 @@ class Snapshot final : public EngineSnapshot, private Reader {
   std::unique_ptr<rocksdb::Transaction> transaction_;
 };
 
+class IteratorReleaseListener final : public rocksdb::EventListener {
+ public:
+  explicit IteratorReleaseListener(std::shared_ptr<ReaderRegistry> registry)
+      : registry_(std::move(registry)) {}
+
+  void OnFlushCompleted(rocksdb::DB* /*database*/,
+                        const rocksdb::FlushJobInfo& /*flush*/) override {
+    registry_->ReleaseIdleIterators();
+  }
+
+ private:
+  const std::shared_ptr<ReaderRegistry> registry_;
+};
+
 }  // namespace
+
+std::shared_ptr<rocksdb::EventListener> CreateIteratorReleaseListener(
+    std::shared_ptr<ReaderRegistry> registry) {
+  return std::make_shared<IteratorReleaseListener>(std::move(registry));
+}
 
 std::shared_ptr<const EngineSnapshot> CreateSnapshot(
     std::shared_ptr<ReaderRegistry> registry, std::shared_ptr<DamageTracker> damage,

@@ -13,6 +13,10 @@
 
 namespace tallydb::rocks {
 
+// After each flush, makes the idle cursors of `registry` release their memtables.
+std::shared_ptr<rocksdb::EventListener> CreateIteratorReleaseListener(
+    std::shared_ptr<ReaderRegistry> registry);
+
 // `transaction` owns the RocksDB snapshot. It is null for a read-only database, which never
 // changes.
 std::shared_ptr<const EngineSnapshot> CreateSnapshot(

@@ -42,6 +42,8 @@ struct StatementDescription {
   bool prefers_constants = false;
   // True if a literal in place of a parameter could have another value, as for `interval day`.
   bool distinguishes_literals = false;
+  // True if a constant, such as 'today', was read in the context of the compiling session.
+  bool has_context_literals = false;
   std::vector<TypeId> parameter_types;
   std::vector<ResultColumn> result_columns;
   std::vector<TableUse> tables;  // One element per table, sorted by id.

@@ -28,9 +28,11 @@ bool IsCompilableStatement(const ParseNode& statement);
 
 // `text` is ParseTree::GetText, for error positions. The result refers to neither `statement` nor
 // `text`. The type of a parameter that is kUnknown in `parameter_types`, or beyond it, is inferred.
+// Without `literal_context`, a literal that depends on the session is read in each execution.
 Result<std::shared_ptr<const CompiledStatement>> CompileStatement(
     const ParseNode& statement, std::string_view text, std::shared_ptr<const Catalog> catalog,
-    std::span<const TypeId> parameter_types = {});
+    std::span<const TypeId> parameter_types = {},
+    const EvaluationContext* literal_context = nullptr);
 
 // One execution of a statement, which produces its rows on demand. A data-modifying statement does
 // all its writes in the first FetchRow call. After an error only the destructor may be called.
@@ -50,6 +52,8 @@ class StatementExecution {
   std::span<const Value> GetRow() const;
   // The count of the command tag: the rows written, or the rows fetched so far by a SELECT.
   uint64_t GetRowCount() const;
+  // Reads the settings and timestamps of the environment's evaluation context again.
+  void RefreshSettings();
 
  private:
   class State;

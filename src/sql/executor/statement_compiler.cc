@@ -44,7 +44,7 @@ bool IsCompilableStatement(const ParseNode& statement) {
 
 Result<std::shared_ptr<const CompiledStatement>> CompileStatement(
     const ParseNode& statement, std::string_view text, std::shared_ptr<const Catalog> catalog,
-    std::span<const TypeId> parameter_types) {
+    std::span<const TypeId> parameter_types, const EvaluationContext* literal_context) {
   const auto plan = std::make_shared<StatementPlan>();
   plan->catalog = catalog;
   StatementDescription& description = plan->statement.description;
@@ -55,10 +55,12 @@ Result<std::shared_ptr<const CompiledStatement>> CompileStatement(
     query = statement.explain_stmt->query;
   }
   StatementBuilder builder(plan->statement, catalog.get(), text);
+  if (literal_context != nullptr) builder.SetLiteralContext(*literal_context);
   RETURN_IF_ERROR(RunInlineIf(text.size() <= kMaximumInlineSizeBytes, [&]() -> Status {
     RETURN_IF_ERROR(AnalyzeStatement(builder, *query));
     return PlanStatement(builder, *plan);
   }));
+  description.has_context_literals = !builder.GetResolvedLiterals().empty();
   if (plan->is_explain) {
     description.command = CommandKind::kExplain;
     description.returns_rows = true;

@@ -49,6 +49,14 @@ class StatementExecution::State {
   std::span<const Value> GetRow() const { return row_; }
   uint64_t GetRowCount() const { return row_count_; }
 
+  void RefreshSettings() {
+    EvaluationContext& context = execution_.GetEvaluator().GetContext();
+    const EvaluationContext& source = *execution_.GetEnvironment().evaluation;
+    context.time_zone = source.time_zone;
+    context.extra_float_digits = source.extra_float_digits;
+    context.statement_timestamp = source.statement_timestamp;
+  }
+
  private:
   enum class Phase : uint8_t { kInitial, kStreaming, kReadingStoredRows, kFinished };
 
@@ -155,6 +163,8 @@ StatementExecution::~StatementExecution() { State::Release(std::unique_ptr<State
 Result<bool> StatementExecution::FetchRow() { return state_->FetchRow(); }
 
 std::span<const Value> StatementExecution::GetRow() const { return state_->GetRow(); }
+
+void StatementExecution::RefreshSettings() { state_->RefreshSettings(); }
 
 uint64_t StatementExecution::GetRowCount() const { return state_->GetRowCount(); }
 

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/fiber.h"
 #include "sql/system/virtual_table.h"
 #include "sql/types/text_format.h"
 
@@ -62,6 +63,7 @@ class PlanPrinter {
   }
 
   std::string Format(const Expression& expression) {
+    if (IsStackNearlyFull()) return "...";
     const ExpressionList& arguments = expression.arguments;
     switch (expression.kind) {
       case ExpressionKind::kConstant:

@@ -1,5 +1,6 @@
 #include "sql/session/copy_statement.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
@@ -172,7 +173,8 @@ class RowImporter {
   std::vector<Value> values_;
 };
 
-Result<uint64_t> CopyFromClient(SessionContext& context, const PgQuery__CopyStmt& statement) {
+Result<uint64_t> CopyFromClient(SessionContext& context, ActiveStatement& copy,
+                                const PgQuery__CopyStmt& statement) {
   RETURN_IF_ERROR(context.GetBlock().CheckWritable("COPY FROM"));
   for (;;) {
     const Catalog& catalog = context.GetCatalog();
@@ -184,6 +186,7 @@ Result<uint64_t> CopyFromClient(SessionContext& context, const PgQuery__CopyStmt
                                           context.GetEnvironment()));
     ASSIGN_OR_RETURN(const bool is_current, LockTables(context, catalog, inserter->GetTables()));
     if (!is_current) continue;
+    copy.SetUsedTables(inserter->GetTables());
     RETURN_IF_ERROR(context.GetConnection().BeginCopyIn(target.column_indexes.size()));
     ASSIGN_OR_RETURN(const uint64_t row_count,
                      RowImporter(context, target, options, *inserter).ImportRows());
@@ -228,7 +231,8 @@ Status SendCopyRow(SessionContext& context, const CopyOptions& options, std::spa
   return context.GetConnection().FinishMessage();
 }
 
-Result<uint64_t> CopyToClient(SessionContext& context, const ParsedStatement& parsed) {
+Result<uint64_t> CopyToClient(SessionContext& context, ActiveStatement& copy,
+                              const ParsedStatement& parsed) {
   ASSIGN_OR_RETURN(auto source_query, MakeSourceQuery(context.GetCatalog(), parsed));
   PreparedStatement query;
   query.Reset(std::move(source_query));
@@ -252,13 +256,13 @@ Result<uint64_t> CopyToClient(SessionContext& context, const ParsedStatement& pa
   if (options.header != CopyHeader::kAbsent) {
     RETURN_IF_ERROR(SendCopyRow(context, options, header, /*is_header=*/true, text_buffer));
   }
-  StatementExecution execution(plan, context.GetEnvironment(), {});
+  const absl::Cleanup end_execution = [&] { copy.End(); };  // Before `query` is destroyed.
+  copy.StartExecution(plan, {});
   uint64_t row_count = 0;
   for (;; ++row_count) {
-    ASSIGN_OR_RETURN(const bool has_row, execution.FetchRow());
+    ASSIGN_OR_RETURN(const bool has_row, copy.FetchRow());
     if (!has_row) break;
-    RETURN_IF_ERROR(
-        SendCopyRow(context, options, execution.GetRow(), /*is_header=*/false, text_buffer));
+    RETURN_IF_ERROR(SendCopyRow(context, options, copy.GetRow(), /*is_header=*/false, text_buffer));
   }
   context.GetConnection().SendCopyDone();
   return row_count;
@@ -273,7 +277,10 @@ Result<uint64_t> ExecuteCopy(SessionContext& context, const ParsedStatement& par
         .WithHint("Use STDIN or STDOUT, or \\copy in psql.");
   }
   if (statement.where_clause != nullptr) return MakeUnsupportedError("COPY FROM with WHERE");
-  return statement.is_from ? CopyFromClient(context, statement) : CopyToClient(context, parsed);
+  ScopedStatement copy(context);
+  RETURN_IF_ERROR(copy.Begin());
+  return statement.is_from ? CopyFromClient(context, copy, statement)
+                           : CopyToClient(context, copy, parsed);
 }
 
 }  // namespace tallydb::sql

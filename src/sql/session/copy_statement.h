@@ -6,7 +6,7 @@
 
 namespace tallydb::sql {
 
-// Runs COPY FROM STDIN or COPY TO STDOUT in a statement that has begun. Returns the row count.
+// Runs COPY FROM STDIN or COPY TO STDOUT, and returns the row count.
 Result<uint64_t> ExecuteCopy(SessionContext& context, const ParsedStatement& parsed);
 
 }  // namespace tallydb::sql

@@ -139,9 +139,9 @@ class Extractor {
   }
 
   void AddLiteral(size_t begin_offset, const Literal& literal) {
-    // The parser gives these a narrower type if a minus sign precedes them.
-    const std::string_view digits = literal.text.substr(literal.text.starts_with('-') ? 1 : 0);
-    if (digits == "2147483648" || digits == "9223372036854775808") return;
+    // The type of these numbers depends on the minus signs that precede them.
+    if (literal.text.ends_with("2147483648") || literal.text.ends_with("9223372036854775808"))
+      return;
     if (column_number_depth_ != kNoDepth || statement_.literals.size() == kMaximumLiteralCount ||
         std::ranges::find(retained_literals_, literal.text) != retained_literals_.end()) {
       return;

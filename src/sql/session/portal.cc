@@ -1,44 +1,119 @@
 #include "sql/session/portal.h"
 
+#include <algorithm>
+
+#include "base/fiber.h"
+
 namespace tallydb::sql {
 namespace {
 
 constexpr size_t kMaximumPortalCount = 10'000;
+constexpr uint64_t kQueuedRowsPerYield = 64;
 // The savepoint number of a holdable portal whose transaction has committed.
 constexpr uint64_t kHeldSavepointNumber = 0;
 
 }  // namespace
 
-void EndStatement(StatementScope& statement, const CompiledStatement& plan) {
-  if (plan.command == CommandKind::kSelect || plan.command == CommandKind::kExplain)
-    return statement.End();
-  statement.EndSuccessfulWrite();
+bool IsResumable(const CompiledStatement& plan) {
+  return plan.command == CommandKind::kSelect &&
+         (plan.write_command_name.empty() || plan.write_command_name.starts_with("SELECT FOR"));
 }
 
-void Portal::Close() {
-  state = State::kClosed;
-  execution.reset();
+Status Portal::Run(absl::FunctionRef<Status()> step) {
+  if (state == State::kFailed || is_running) {
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState, "portal cannot be run: it {}",
+                     is_running ? "is already running" : "has failed");
+  }
+  is_running = true;
+  Status status = step();
+  is_running = false;
+  if (!status.IsOk()) Stop(State::kFailed);
+  return status;
+}
+
+void Portal::Stop(State new_state) {
+  state = new_state;
+  query.End();
   queue.reset();
+  plan.reset();
+  parameters.clear();
   arena.Reset();
+  if (new_state != State::kClosed) return;
+  statement.reset();
+  is_orphaned = is_cursor = false;
 }
 
-Result<std::shared_ptr<Portal>> PortalTable::Open(std::string_view name) {
+Status Portal::StartQuery(absl::FunctionRef<Status()> bind) {
+  const ActiveStatement::Activation activation(query);
+  RETURN_IF_ERROR(is_cursor ? query.BeginDetached() : query.Begin());
+  RETURN_IF_ERROR(bind());
+  plan = statement->GetPlan();
+  state = State::kStarted;
+  query.StartExecution(*plan, parameters);
+  return is_cursor ? query.GetScope().TakeSnapshot() : MakeOkStatus();
+}
+
+Status Portal::StartCursor(absl::FunctionRef<Status()> bind) {
+  is_cursor = true;
+  return StartQuery(bind);
+}
+
+Result<uint64_t> Portal::VisitRows(uint64_t maximum_row_count, RowVisitor visit) {
+  uint64_t row_count = 0;
+  if (query.IsExecuting()) {
+    const ActiveStatement::Activation activation(query);
+    if (is_cursor) RETURN_IF_ERROR(query.Resume());
+    for (; row_count < maximum_row_count; ++row_count) {
+      ASSIGN_OR_RETURN(const bool has_row, query.FetchRow());
+      if (!has_row) break;
+      RETURN_IF_ERROR(visit(query.GetRow()));
+    }
+  }
+  for (; queue && row_count < maximum_row_count; ++row_count) {
+    ASSIGN_OR_RETURN(const bool has_row, queue->Pop());
+    if (!has_row) break;
+    RETURN_IF_ERROR(visit(queue->GetRow()));
+    if (row_count % kQueuedRowsPerYield == kQueuedRowsPerYield - 1) YieldIfTimeSliceExpired();
+  }
+  if (row_count < maximum_row_count) {
+    state = State::kFinished;
+  } else if (!is_cursor) {
+    RETURN_IF_ERROR(QueueRemainingRows());
+  }
+  return row_count;
+}
+
+Status Portal::QueueRemainingRows() {
+  if (!query.IsExecuting()) return MakeOkStatus();
+  auto rows = std::make_unique<RowQueue>(query.GetEnvironment().spill_directory);
+  RETURN_IF_ERROR(VisitRows(UINT64_MAX, [&](std::span<const Value> row) {
+                    return rows->Push(row);
+                  }).GetStatus());
+  queue = std::move(rows);
+  state = State::kStarted;
+  return MakeOkStatus();
+}
+
+Result<std::shared_ptr<Portal>> PortalTable::Open(std::string_view name,
+                                                  std::shared_ptr<PreparedStatement> statement) {
   std::shared_ptr<Portal> portal;
   if (name.empty()) {
     portal = unnamed_portal_;
-    ClosePortal(*portal);
+    if (portal->is_running)
+      return Status(StatusCode::kInvalidCursorName, "a cursor name must not be empty");
+    Close(name);
   } else if (named_portals_.size() == kMaximumPortalCount) {
     return MakeError(StatusCode::kProgramLimitExceeded,
                      "a session can have at most {} open cursors", kMaximumPortalCount);
   } else {
-    portal = std::make_shared<Portal>();
+    portal = std::make_shared<Portal>(context_);
     if (!named_portals_.emplace(name, portal).second) {
       return MakeError(StatusCode::kDuplicateCursor, "cursor \"{}\" already exists", name);
     }
   }
   portal->state = Portal::State::kReady;
+  portal->statement = std::move(statement);
   portal->savepoint_number = context_.GetBlock().GetSavepointNumber();
-  portal->parameters.clear();
   portal->result_formats.clear();
   return portal;
 }
@@ -51,97 +126,98 @@ Result<std::shared_ptr<Portal>> PortalTable::Find(std::string_view name) const {
 }
 
 void PortalTable::Close(std::string_view name) {
-  if (name.empty()) return ClosePortal(*unnamed_portal_);
-  const auto entry = named_portals_.extract(std::string(name));
-  if (!entry.empty()) ClosePortal(*entry.mapped());
-}
-
-void PortalTable::StartExecution(Portal& portal) {
-  CHECK(running_portal_ == nullptr, "another portal has a running execution");
-  portal.execution.emplace(*portal.plan, context_.GetEnvironment(), portal.parameters);
-  running_portal_ = &portal;
-}
-
-Result<bool> PortalTable::FetchRow(Portal& portal, std::span<const Value>& row) {
-  if (portal.execution) {
-    ASSIGN_OR_RETURN(const bool has_row, portal.execution->FetchRow());
-    if (has_row) {
-      row = portal.execution->GetRow();
-    } else {
-      portal.written_row_count = portal.execution->GetRowCount();
-      StopExecution();
-    }
-    return has_row;
+  if (name.empty()) {
+    if (unnamed_portal_->state == Portal::State::kClosed || unnamed_portal_->is_running) return;
+    return unnamed_portal_->Stop(Portal::State::kClosed);
   }
-  if (!portal.queue) return false;
-  ASSIGN_OR_RETURN(const bool has_row, portal.queue->Pop());
-  row = portal.queue->GetRow();
-  return has_row;
+  const auto entry = named_portals_.find(std::string(name));
+  if (entry == named_portals_.end() || entry->second->is_running) return;
+  entry->second->Stop(Portal::State::kClosed);
+  named_portals_.erase(entry);
 }
 
-Status PortalTable::QueueRowsOfRunningPortal() {
-  Portal& portal = *running_portal_;
-  context_.GetStatement().SetOptions(context_.MakeStatementOptions());
-  auto queue = std::make_unique<RowQueue>(context_.GetEnvironment().spill_directory);
-  for (std::span<const Value> row;;) {
-    ASSIGN_OR_RETURN(const bool has_row, FetchRow(portal, row));
-    if (!has_row) break;
-    RETURN_IF_ERROR(queue->Push(row));
-  }
-  portal.queue = std::move(queue);
-  return MakeOkStatus();
-}
-
-void PortalTable::StopExecution() {
-  Portal& portal = *std::exchange(running_portal_, nullptr);
-  portal.execution.reset();
-  EndStatement(context_.GetStatement(), *portal.plan);
-}
-
-void PortalTable::ClosePortal(Portal& portal) {
-  if (&portal == running_portal_) StopExecution();
-  portal.Close();
-}
-
-void PortalTable::CloseIf(const Portal* current_portal,
-                          absl::FunctionRef<bool(const Portal&)> should_close) {
+void PortalTable::CloseIf(absl::FunctionRef<bool(const Portal&)> should_close) {
   const auto close_portal = [&](Portal& portal) {
-    if (&portal == current_portal || !should_close(portal)) return false;
-    ClosePortal(portal);
-    return true;
+    if (!should_close(portal)) return false;
+    portal.is_orphaned = portal.is_running;
+    if (!portal.is_running) portal.Stop(Portal::State::kClosed);
+    return !portal.is_running;
   };
   if (unnamed_portal_->state != Portal::State::kClosed) close_portal(*unnamed_portal_);
   if (named_portals_.empty()) return;
   absl::erase_if(named_portals_, [&](const auto& entry) { return close_portal(*entry.second); });
 }
 
-Status PortalTable::CloseBeforeCommit(const Portal* current_portal) {
-  if (running_portal_ != nullptr && running_portal_->is_holdable) {
-    RETURN_IF_ERROR(QueueRemainingRows());
+void PortalTable::CloseAll() {
+  CloseIf([](const Portal& portal) { return !portal.is_running; });
+}
+
+bool PortalTable::UsesStatement(const PreparedStatement& statement) const {
+  return unnamed_portal_->statement.get() == &statement ||
+         std::ranges::any_of(named_portals_, [&](const auto& entry) {
+           return entry.second->statement.get() == &statement;
+         });
+}
+
+std::vector<const CompiledStatement*> PortalTable::ListUncommittedCursorPlans() const {
+  std::vector<const CompiledStatement*> plans;
+  for (const auto& [name, portal] : named_portals_) {
+    if (portal->plan && IsResumable(*portal->plan) &&
+        portal->savepoint_number != kHeldSavepointNumber)
+      plans.push_back(portal->plan.get());
   }
-  CloseIf(current_portal, [](const Portal& portal) { return !portal.is_holdable; });
-  for (const auto& [name, portal] : named_portals_) portal->savepoint_number = kHeldSavepointNumber;
+  return plans;
+}
+
+bool PortalTable::HasUncommittedHoldablePortal() const {
+  return std::ranges::any_of(named_portals_, [](const auto& entry) {
+    return entry.second->is_holdable && entry.second->savepoint_number != kHeldSavepointNumber;
+  });
+}
+
+Status PortalTable::CloseBeforeCommit() {
+  // The query of one cursor can open and close others.
+  for (bool has_queued_rows = !named_portals_.empty(); has_queued_rows;) {
+    std::vector<std::shared_ptr<Portal>> cursors;
+    for (const auto& [name, portal] : named_portals_) {
+      if (portal->is_holdable && portal->query.IsExecuting()) cursors.push_back(portal);
+    }
+    for (const std::shared_ptr<Portal>& cursor : cursors) {
+      RETURN_IF_ERROR(cursor->Run([&] { return cursor->QueueRemainingRows(); }));
+    }
+    has_queued_rows = !cursors.empty();
+  }
+  CloseIf([](const Portal& portal) {
+    return portal.savepoint_number != kHeldSavepointNumber &&
+           (!portal.is_holdable || portal.state == Portal::State::kFailed);
+  });
   return MakeOkStatus();
 }
 
-void PortalTable::CloseBeforeRollback(const Portal* current_portal) {
-  CloseAfterSavepoint(kHeldSavepointNumber, current_portal);
-}
-
-void PortalTable::CloseAfterSavepoint(uint64_t savepoint_number, const Portal* current_portal) {
-  CloseRunningPortal();
-  CloseIf(current_portal,
-          [&](const Portal& portal) { return portal.savepoint_number > savepoint_number; });
-}
-
-void PortalTable::CloseRunningPortal() {
-  if (const Portal* running_portal = running_portal_) {
-    CloseIf(nullptr, [&](const Portal& portal) { return &portal == running_portal; });
+void PortalTable::HoldRemainingPortals() {
+  for (const auto& [name, portal] : named_portals_) {
+    if (portal->is_holdable) portal->savepoint_number = kHeldSavepointNumber;
   }
 }
 
-void PortalTable::CloseAll(const Portal* current_portal) {
-  CloseIf(current_portal, [](const Portal&) { return true; });
+void PortalTable::CloseBeforeRollback() { CloseAfterSavepoint(kHeldSavepointNumber); }
+
+void PortalTable::CloseAfterSavepoint(uint64_t savepoint_number) {
+  CloseIf([&](const Portal& portal) { return portal.savepoint_number > savepoint_number; });
+}
+
+void PortalTable::StopAfterError() {
+  const TransactionBlock& block = context_.GetBlock();
+  if (!block.IsInBlock()) return CloseBeforeRollback();
+  // Their names stay in use until ROLLBACK or ROLLBACK TO SAVEPOINT.
+  const auto stop_portal = [&](Portal& portal) {
+    if (portal.state != Portal::State::kClosed &&
+        portal.savepoint_number > block.GetLastSavepointNumber()) {
+      portal.Stop(Portal::State::kFailed);
+    }
+  };
+  stop_portal(*unnamed_portal_);
+  for (const auto& [name, portal] : named_portals_) stop_portal(*portal);
 }
 
 }  // namespace tallydb::sql

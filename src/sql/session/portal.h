@@ -3,34 +3,57 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <memory>
-#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "sql/session/active_statement.h"
 #include "sql/session/prepared_statement.h"
 #include "sql/session/row_queue.h"
 
 namespace tallydb::sql {
 
-// Ends the execution or description of `plan`. An error is recorded separately.
-void EndStatement(StatementScope& statement, const CompiledStatement& plan);
+// True for a SELECT without writes. Only such a statement can be that of a cursor.
+bool IsResumable(const CompiledStatement& plan);
 
 // A statement with its parameters, from Bind or DECLARE until it is closed or its transaction ends.
 // A closed portal keeps its buffers for the next statement.
 struct Portal {
-  enum class State : uint8_t { kClosed, kReady, kStarted, kFinished };
+  enum class State : uint8_t { kClosed, kReady, kStarted, kFinished, kFailed };
+  using RowVisitor = absl::FunctionRef<Status(std::span<const Value>)>;
 
-  // Destroys the source of the rows.
-  void Close();
+  explicit Portal(SessionContext& context) : query(context) {}
+
+  // Calls `step`, which uses the portal. After an error the portal cannot run again.
+  Status Run(absl::FunctionRef<Status()> step);
+  // Destroys the source of the rows. `new_state` is kClosed or kFailed.
+  void Stop(State new_state);
+
+  // The next four must be called from Run.
+  // Begins the query of a portal that runs at once, and starts its execution. In between, `bind`
+  // must call statement->LockAndAuthorize, and can set the parameters.
+  Status StartQuery(absl::FunctionRef<Status()> bind);
+  // The same for a resumable query whose rows are fetched later, even after the current statement
+  // has ended. Takes the snapshot now.
+  Status StartCursor(absl::FunctionRef<Status()> bind);
+  // Returns the number of rows visited. The state is then kFinished unless that is the maximum.
+  Result<uint64_t> VisitRows(uint64_t maximum_row_count, RowVisitor visit);
+  // Runs the query to its end, and keeps its remaining rows.
+  Status QueueRemainingRows();
+
   bool IsBinaryColumn(size_t column_index) const {
     return !result_formats.empty() &&
            result_formats[result_formats.size() == 1 ? 0 : column_index] != 0;
   }
 
   State state = State::kClosed;
-  uint64_t savepoint_number = 0;
+  bool is_running = false;
   bool is_holdable = false;  // Outlives the commit of its transaction.
+  bool is_orphaned = false;  // Its own command has ended its transaction.
+  // Only a cursor's query stays open between two Run calls. It began with the portal, so no
+  // savepoint separates the two.
+  bool is_cursor = false;
+  uint64_t savepoint_number = 0;
   std::shared_ptr<PreparedStatement> statement;
   Arena arena;  // The data of `parameters`.
   std::vector<Value> parameters;
@@ -40,49 +63,46 @@ struct Portal {
   std::shared_ptr<const CompiledStatement> plan;  // Null for a utility statement.
   std::vector<ResultColumn> utility_columns;
   std::string utility_tag;
-  uint64_t written_row_count = 0;
   // The source of the rows is at most one of these.
-  std::optional<StatementExecution> execution;
+  ActiveStatement query;
   std::unique_ptr<RowQueue> queue;
 };
 
-// The portals of one session. A transaction has one snapshot for its current statement, so at most
-// one portal has a running execution; its remaining rows move to a queue before the next statement.
+// The portals of one session. Each has its own snapshot, and computes a row when it is fetched.
 class PortalTable {
  public:
   explicit PortalTable(SessionContext& context) : context_(context) {}
 
   // Replaces the unnamed portal. The result is in kReady.
-  Result<std::shared_ptr<Portal>> Open(std::string_view name);
+  Result<std::shared_ptr<Portal>> Open(std::string_view name,
+                                       std::shared_ptr<PreparedStatement> statement);
   Result<std::shared_ptr<Portal>> Find(std::string_view name) const;
+  // These two leave a running portal open.
   void Close(std::string_view name);
+  void CloseAll();
 
-  // Starts the execution of portal.plan, whose statement has begun.
-  void StartExecution(Portal& portal);
-  // Returns false after the last row. `row` is valid until the next call.
-  Result<bool> FetchRow(Portal& portal, std::span<const Value>& row);
-  // Completes the running execution, if there is one.
-  Status QueueRemainingRows() { return running_portal_ ? QueueRowsOfRunningPortal() : Status(); }
-  bool HasRunningPortal() const { return running_portal_ != nullptr; }
+  bool UsesStatement(const PreparedStatement& statement) const;
+  // Includes those of cursors that have returned their last row.
+  std::vector<const CompiledStatement*> ListUncommittedCursorPlans() const;
+  // True if the open transaction has declared a cursor WITH HOLD.
+  bool HasUncommittedHoldablePortal() const;
 
-  // Call these before the transaction commits, or rolls back in whole or in part. They leave
-  // `current_portal`, which runs the command, open.
-  Status CloseBeforeCommit(const Portal* current_portal);
-  void CloseBeforeRollback(const Portal* current_portal);
-  void CloseAfterSavepoint(uint64_t savepoint_number, const Portal* current_portal);
-  void CloseRunningPortal();
-  void CloseAll(const Portal* current_portal);
+  // Call these before the transaction commits, or rolls back in whole or in part. A running portal
+  // becomes orphaned instead of closed.
+  Status CloseBeforeCommit();
+  void CloseBeforeRollback();
+  void CloseAfterSavepoint(uint64_t savepoint_number);
+  // Call after a successful commit.
+  void HoldRemainingPortals();
+  // Call before TransactionBlock::Abort.
+  void StopAfterError();
 
  private:
-  Status QueueRowsOfRunningPortal();
-  void StopExecution();
-  void ClosePortal(Portal& portal);
-  void CloseIf(const Portal* current_portal, absl::FunctionRef<bool(const Portal&)> should_close);
+  void CloseIf(absl::FunctionRef<bool(const Portal&)> should_close);
 
   SessionContext& context_;
-  const std::shared_ptr<Portal> unnamed_portal_ = std::make_shared<Portal>();
+  const std::shared_ptr<Portal> unnamed_portal_ = std::make_shared<Portal>(context_);
   absl::flat_hash_map<std::string, std::shared_ptr<Portal>> named_portals_;
-  Portal* running_portal_ = nullptr;
 };
 
 }  // namespace tallydb::sql

@@ -3,23 +3,52 @@
 #include <algorithm>
 
 namespace tallydb::sql {
+namespace {
+
+Status CheckResultIsUnchanged(const CompiledStatement& plan,
+                              const CompiledStatement& previous_plan) {
+  const auto is_same_column = [](const ResultColumn& left, const ResultColumn& right) {
+    return left.name == right.name && left.type == right.type;
+  };
+  if (std::ranges::equal(plan.result_columns, previous_plan.result_columns, is_same_column))
+    return MakeOkStatus();
+  Status error(StatusCode::kFeatureNotSupported, "cached plan must not change result type");
+  error.GetMutableFields().routine_name = "RevalidateCachedQuery";  // pgJDBC then prepares again.
+  return error;
+}
+
+// Returns the query that determines the parameter types of a utility statement, or nullptr.
+const ParseNode* FindParameterizedQuery(const ParseNode& statement) {
+  if (statement.node_case != PG_QUERY__NODE__NODE_DECLARE_CURSOR_STMT &&
+      statement.node_case != PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT)
+    return nullptr;
+  const ParseNode* query = FindInnerQuery(statement);
+  return IsCompilableStatement(*query) ? query : nullptr;
+}
+
+}  // namespace
 
 Result<std::shared_ptr<PreparedStatement>> PreparedStatement::Create(
     SessionContext& context, ParsedStatementPointer parsed) {
   auto statement = std::make_shared<PreparedStatement>();
+  if (!parsed) return statement;
+  const ParsedStatement& source = *parsed;
   statement->parsed_ = std::move(parsed);
-  if (statement->parsed_ && statement->parsed_->IsQuery()) {
-    RETURN_IF_ERROR(context.GetTransactionCatalog().RefreshCatalog());
-    RETURN_IF_ERROR(statement->UpdatePlan(context));
+  if (source.IsQuery()) {
+    RETURN_IF_ERROR(statement->Analyze(context));
     statement->has_fixed_types_ = true;
-  } else if (statement->parsed_) {
-    statement->declared_types_ = statement->parsed_->GetDeclaredTypes();
+  } else if (const ParseNode* node = FindParameterizedQuery(source.GetNode())) {
+    ASSIGN_OR_RETURN(const auto query,
+                     Create(context, source.GetInnerQuery(*node, source.GetDeclaredTypes())));
+    statement->declared_types_ = query->GetParameterTypes();
+  } else {
+    statement->declared_types_ = source.GetDeclaredTypes();
   }
   return statement;
 }
 
 void PreparedStatement::Reset(ParsedStatementPointer parsed) {
-  if (parsed == parsed_) return;
+  if (parsed == parsed_ && !(plan_ && plan_->has_context_literals)) return;
   parsed_ = std::move(parsed);
   plan_.reset();
 }
@@ -27,20 +56,37 @@ void PreparedStatement::Reset(ParsedStatementPointer parsed) {
 Status PreparedStatement::UpdatePlan(SessionContext& context) {
   const std::shared_ptr<const Catalog>& catalog = context.GetTransactionCatalog().Get();
   if (plan_ && plan_->catalog == catalog) return MakeOkStatus();
-  ASSIGN_OR_RETURN(auto plan, parsed_->GetPlan(catalog));
+  ASSIGN_OR_RETURN(auto plan, parsed_->GetPlan(catalog, context.GetEvaluationContext()));
   if (has_fixed_types_) {
     if (plan->parameter_types != plan_->parameter_types) {
-      ASSIGN_OR_RETURN(plan, CompileStatement(parsed_->GetNode(), parsed_->GetTree()->GetText(),
-                                              catalog, plan_->parameter_types));
+      ASSIGN_OR_RETURN(plan,
+                       CompileStatement(parsed_->GetNode(), parsed_->GetTree()->GetText(), catalog,
+                                        plan_->parameter_types, &context.GetEvaluationContext()));
     }
-    if (!has_deferred_result_types_ &&
-        !std::ranges::equal(plan->result_columns, plan_->result_columns, {}, &ResultColumn::type,
-                            &ResultColumn::type)) {
-      return {StatusCode::kFeatureNotSupported, "cached plan must not change result type"};
-    }
+    RETURN_IF_ERROR(CheckResultIsUnchanged(*plan, *plan_));
   }
   plan_ = std::move(plan);
   is_authorized_ = false;
+  return MakeOkStatus();
+}
+
+bool PreparedStatement::ShouldUnloadWhenIdle() const {
+  return parsed_ && EvictableStatement::IsLarge(*parsed_) &&
+         !(plan_ && plan_->has_context_literals);
+}
+
+void PreparedStatement::Unload() {
+  if (!evictable_) evictable_ = EvictableStatement::Share(parsed_);
+  parsed_.reset();
+  if (!plan_) return;
+  // Without a catalog, the description is never taken for a current plan.
+  CompiledStatement description{StatementDescription(*plan_)};
+  description.tables.clear();
+  plan_ = std::make_shared<const CompiledStatement>(std::move(description));
+}
+
+Status PreparedStatement::Load() {
+  ASSIGN_OR_RETURN(parsed_, evictable_->Load());
   return MakeOkStatus();
 }
 
@@ -54,18 +100,19 @@ Status PreparedStatement::LockAndAuthorize(SessionContext& context) {
     is_authorized_ = true;
     ASSIGN_OR_RETURN(is_plan_current, LockTables(context, *plan_->catalog, plan_->tables));
   }
-  has_deferred_result_types_ = false;
   return MakeOkStatus();
 }
 
-Status PreparedStatement::LockDescribedTables(SessionContext& context) {
+Status PreparedStatement::Analyze(SessionContext& context) {
+  ScopedStatement analysis(context);
+  RETURN_IF_ERROR(analysis.BeginAnalysis());
   for (bool is_plan_current = false; !is_plan_current;) {
     RETURN_IF_ERROR(UpdatePlan(context));
     // A role without the privileges must not delay DDL.
     if (!is_authorized_ && !CheckTablePrivileges(context, plan_->tables).IsOk()) break;
     ASSIGN_OR_RETURN(is_plan_current, LockTables(context, *plan_->catalog, plan_->tables));
   }
-  has_deferred_result_types_ = false;
+  analysis.Complete(*plan_);
   return MakeOkStatus();
 }
 

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "sql/session/evictable_statement.h"
 #include "sql/session/session_context.h"
 #include "sql/session/statement_cache.h"
 
@@ -13,16 +14,12 @@ namespace tallydb::sql {
 class PreparedStatement {
  public:
   PreparedStatement() = default;
-  // Compiles a query. Its parameter and result types then stay the same through later DDL.
+  // Calls Analyze for a query. Its parameter types and
+  // result columns then stay the same through later DDL.
   static Result<std::shared_ptr<PreparedStatement>> Create(SessionContext& context,
                                                            ParsedStatementPointer parsed);
   // Replaces the statement by one that runs once, and whose types are therefore not fixed.
   void Reset(ParsedStatementPointer parsed);
-
-  // Lets DDL change the result types until the tables are next locked, because the client cannot
-  // know them yet.
-  void DeferResultTypes() { has_deferred_result_types_ = true; }
-  bool HasDeferredResultTypes() const { return has_deferred_result_types_; }
 
   const ParsedStatementPointer& GetParsed() const { return parsed_; }  // Null if it is empty.
   const std::vector<TypeId>& GetParameterTypes() const {
@@ -31,20 +28,28 @@ class PreparedStatement {
   // Null unless the statement is a query that has been compiled.
   const std::shared_ptr<const CompiledStatement>& GetPlan() const { return plan_; }
 
+  // The next two require a current statement that has begun.
   // Compiles the query for the session's current catalog, unless its plan already belongs to it.
   Status UpdatePlan(SessionContext& context);
-  // Call after TransactionBlock::BeginStatement. Locks the tables of the query and checks the
-  // privileges. The plan is then current until the transaction ends or runs DDL.
+  // Locks the tables of the query and checks the privileges. The plan is then current until the
+  // transaction ends or runs DDL.
   Status LockAndAuthorize(SessionContext& context);
-  // The same without the checks, which belong to the execution.
-  Status LockDescribedTables(SessionContext& context);
+
+  // As LockAndAuthorize, in a statement of its own, and without the checks of the execution.
+  Status Analyze(SessionContext& context);
+
+  bool ShouldUnloadWhenIdle() const;
+  // Keeps only the text and the description. Load must precede any other call.
+  void Unload();
+  Status Load();
+  bool IsUnloaded() const { return !parsed_ && evictable_; }
 
  private:
   ParsedStatementPointer parsed_;
-  std::vector<TypeId> declared_types_;  // Of a utility statement.
+  std::shared_ptr<EvictableStatement> evictable_;  // From the first Unload on.
+  std::vector<TypeId> declared_types_;             // Of a utility statement.
   std::shared_ptr<const CompiledStatement> plan_;
   bool has_fixed_types_ = false;
-  bool has_deferred_result_types_ = false;
   bool is_authorized_ = false;  // For `plan_`, whose catalog includes the grants.
 };
 

@@ -43,7 +43,9 @@ class ProtocolSession final : public Session {
 
   Status Parse(std::string_view statement_name, std::string_view text,
                std::span<const uint32_t> parameter_type_oids) override {
-    Status status = HandleMessage([&]() -> Status {
+    // After an error, a Bind must not find the statement that this one was to replace.
+    if (statement_name.empty()) runner_.RemoveStatement("");
+    return HandleMessage([&]() -> Status {
       absl::InlinedVector<TypeId, 16> types;
       for (const Oid oid : parameter_type_oids) {
         const std::optional<TypeId> type = oid == 0 ? TypeId::kUnknown : FindTypeByOid(oid);
@@ -52,44 +54,37 @@ class ProtocolSession final : public Session {
       }
       ASSIGN_OR_RETURN(auto parsed, ParseStatement(text, {types.data(), types.size()}));
       RETURN_IF_ERROR(runner_.CheckStatementIsAllowed(parsed.get()));
+      if (parsed) context_->ReportActive(parsed);
       return runner_.AddStatement(statement_name, std::move(parsed));
     });
-    // A later Bind must not find the statement that this one was to replace.
-    if (!status.IsOk() && statement_name.empty()) runner_.RemoveStatement("");
-    return status;
   }
 
   Status Bind(const BindRequest& request) override {
     return HandleMessage([&]() -> Status {
-      ASSIGN_OR_RETURN(const auto* statement, runner_.FindStatement(request.statement_name));
-      RETURN_IF_ERROR(runner_.CheckStatementIsAllowed((*statement)->GetParsed().get()));
-      RETURN_IF_ERROR(CheckBindRequest(request, **statement));
-      ASSIGN_OR_RETURN(const auto portal, runner_.GetPortals().Open(request.portal_name));
-      portal->statement = *statement;
+      ASSIGN_OR_RETURN(auto statement, runner_.FindStatement(request.statement_name));
+      RETURN_IF_ERROR(CheckBindRequest(request, *statement));
+      RETURN_IF_ERROR(runner_.CheckStatementIsAllowed(statement->GetParsed().get()));
+      ASSIGN_OR_RETURN(const auto portal,
+                       runner_.GetPortals().Open(request.portal_name, std::move(statement)));
       portal->result_formats.assign(request.result_formats.begin(), request.result_formats.end());
-      Status status = BindParameters(request, *portal);
-      if (!status.IsOk()) runner_.GetPortals().Close(request.portal_name);
-      return status;
+      return portal->Run([&] { return BindPortal(request, *portal); });
     });
   }
 
   Status DescribeStatement(std::string_view statement_name) override {
     return HandleMessage([&]() -> Status {
-      ASSIGN_OR_RETURN(const auto* statement, runner_.FindStatement(statement_name));
-      RETURN_IF_ERROR(PrepareDescription(**statement));
-      std::vector<uint32_t> type_oids;
-      for (const TypeId type : (*statement)->GetParameterTypes()) {
-        type_oids.push_back(GetTypeOid(type));
+      ASSIGN_OR_RETURN(const auto statement, runner_.FindStatement(statement_name));
+      if (GetResultColumnCount(*statement) > 0) {
+        context_->ReportActive(statement->GetParsed());
+        RETURN_IF_ERROR(statement->Analyze(*context_));
       }
-      context_->GetConnection().SendParameterDescription(type_oids);
-      return runner_.SendDescription(**statement, nullptr);
+      return runner_.SendDescription(*statement, nullptr);
     });
   }
 
   Status DescribePortal(std::string_view portal_name) override {
     return HandleMessage([&]() -> Status {
       ASSIGN_OR_RETURN(const auto portal, runner_.GetPortals().Find(portal_name));
-      RETURN_IF_ERROR(PrepareDescription(*portal->statement));
       return runner_.SendDescription(*portal->statement, portal.get());
     });
   }
@@ -97,7 +92,10 @@ class ProtocolSession final : public Session {
   Status Execute(std::string_view portal_name, uint32_t maximum_row_count) override {
     return HandleMessage([&]() -> Status {
       ASSIGN_OR_RETURN(const auto portal, runner_.GetPortals().Find(portal_name));
-      return ExecutePortal(*portal, maximum_row_count == 0 ? UINT64_MAX : maximum_row_count);
+      Status status =
+          ExecutePortal(*portal, maximum_row_count == 0 ? UINT64_MAX : maximum_row_count);
+      if (portal->is_orphaned) runner_.GetPortals().Close(portal_name);
+      return status;
     });
   }
 
@@ -105,7 +103,7 @@ class ProtocolSession final : public Session {
   void ClosePortal(std::string_view name) override { runner_.GetPortals().Close(name); }
 
   Status Sync() override {
-    return HandleMessage([&] { return runner_.CommitImplicitTransaction(nullptr); });
+    return HandleMessage([&] { return runner_.CommitImplicitTransaction(); });
   }
 
   void AbortTransaction() override { runner_.AbortTransaction(); }
@@ -113,6 +111,7 @@ class ProtocolSession final : public Session {
   TransactionStatus FinishCommandCycle() override {
     is_in_command_cycle_ = false;
     context_->ReportIdle();
+    runner_.UnloadLargeStatements();
     const BlockState state = context_->GetBlock().GetState();
     if (state == BlockState::kFailed) return TransactionStatus::kFailed;
     return state == BlockState::kIdle ? TransactionStatus::kIdle : TransactionStatus::kInBlock;
@@ -153,6 +152,7 @@ class ProtocolSession final : public Session {
   Status HandleMessage(const auto& handle) {
     if (!std::exchange(is_in_command_cycle_, true))
       context_->GetTransactionConnection().ClearInterrupt();
+    context_->BeginMessage();
     Status status = handle();
     if (!status.IsOk()) [[unlikely]] {
       runner_.AbortTransaction();
@@ -162,16 +162,24 @@ class ProtocolSession final : public Session {
 
   ReplyBarrier& GetReplyBarrier() { return context_->GetTransactionConnection().GetReplyBarrier(); }
 
-  // PostgreSQL locks the tables at Parse, so an unnamed statement that waits for DDL gets the new
-  // result types instead of an error. Here the first description of its rows takes the locks.
-  Status PrepareDescription(PreparedStatement& statement) {
-    if (GetResultColumnCount(statement) == 0) return MakeOkStatus();
-    RETURN_IF_ERROR(runner_.CheckStatementIsAllowed(statement.GetParsed().get()));
-    if (!statement.HasDeferredResultTypes()) return MakeOkStatus();
-    RETURN_IF_ERROR(runner_.BeginQuery());
-    RETURN_IF_ERROR(statement.LockDescribedTables(*context_));
-    EndStatement(context_->GetStatement(), *statement.GetPlan());
-    return MakeOkStatus();
+  // As in PostgreSQL, a SELECT reads the snapshot of its Bind, and a write that of its Execute.
+  Status BindPortal(const BindRequest& request, Portal& portal) {
+    PreparedStatement& statement = *portal.statement;
+    if (!statement.GetPlan()) {
+      if (request.parameter_values.empty()) return MakeOkStatus();
+      RETURN_IF_ERROR(
+          ScopedStatement(*context_).BeginAnalysis());  // A parameter can name a relation.
+      return BindParameters(request, portal);
+    }
+    context_->ReportActive(statement.GetParsed());
+    const auto bind = [&]() -> Status {
+      RETURN_IF_ERROR(BindParameters(request, portal));
+      return statement.LockAndAuthorize(*context_);
+    };
+    if (request.is_executed_next) return portal.StartQuery(bind);
+    if (IsResumable(*statement.GetPlan())) return portal.StartCursor(bind);
+    RETURN_IF_ERROR(statement.Analyze(*context_));
+    return BindParameters(request, portal);
   }
 
   static Status CheckBindRequest(const BindRequest& request, const PreparedStatement& statement) {
@@ -199,7 +207,6 @@ class ProtocolSession final : public Session {
   Status BindParameters(const BindRequest& request, Portal& portal) {
     const std::vector<TypeId>& types = portal.statement->GetParameterTypes();
     if (types.empty()) return MakeOkStatus();
-    context_->UpdateEvaluationContext();
     EvaluationContext evaluation = context_->GetEvaluationContext();
     evaluation.arena = &portal.arena;
     portal.parameters.resize(types.size());
@@ -226,26 +233,19 @@ class ProtocolSession final : public Session {
       return MakeOkStatus();
     }
     RETURN_IF_ERROR(runner_.CheckStatementIsAllowed(parsed.get()));
-    context_->UpdateEvaluationContext();
-    context_->ReportActive(parsed);
-    if (portal.state == Portal::State::kReady) {
-      // A portal whose start has failed must not run again after ROLLBACK TO SAVEPOINT.
-      portal.state = Portal::State::kFinished;
-      portal.plan.reset();
+    // Only a portal that the preceding Bind has started is executing without being a cursor.
+    if (portal.is_cursor || !portal.query.IsExecuting()) context_->ReportActive(parsed);
+    return portal.Run([&]() -> Status {
       RETURN_IF_ERROR(runner_.Start(portal));
-    } else if (portal.state == Portal::State::kFinished &&
-               !(portal.plan && portal.plan->command == CommandKind::kSelect)) {
-      return {StatusCode::kObjectNotInPrerequisiteState, "portal cannot be run again"};
-    } else {
-      context_->GetStatement().SetOptions(context_->MakeStatementOptions());
-    }
-    ASSIGN_OR_RETURN(const uint64_t row_count, runner_.SendRows(portal, maximum_row_count));
-    if (portal.state == Portal::State::kFinished) {
-      runner_.SendCommandComplete(portal, row_count);
-    } else {
-      context_->GetConnection().SendPortalSuspended();
-    }
-    return MakeOkStatus();
+      ASSIGN_OR_RETURN(const uint64_t row_count, runner_.SendRows(portal, maximum_row_count));
+      if (row_count == maximum_row_count) {
+        context_->GetConnection().SendPortalSuspended();
+      } else {
+        const auto tag = StatementRunner::MakeCommandTag(portal, row_count);
+        context_->GetConnection().SendCommandComplete({tag.data(), tag.size()});
+      }
+      return MakeOkStatus();
+    });
   }
 
   const std::unique_ptr<SessionContext> context_;

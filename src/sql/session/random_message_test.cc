@@ -60,6 +60,7 @@ Status SendRandomMessage(Session& session, std::mt19937& random) {
   const std::string_view other_name = kNames[random() % std::size(kNames)];
   const std::string value(40, 'p');
   const std::vector<std::optional<std::string_view>> values(random() % 4 == 0 ? 1 : 0, value);
+  const uint32_t row_limit = random() % 3;
   switch (random() % 12) {
     case 0:
       return session.DescribeStatement(name);
@@ -75,12 +76,12 @@ Status SendRandomMessage(Session& session, std::mt19937& random) {
       return session.Bind({name, other_name, {}, values});
     case 5:
     case 6:
-      return session.Execute(name, random() % 3);
+      return session.Execute(name, row_limit);
     case 7:
     case 8:
       RETURN_IF_ERROR(session.Parse(other_name, text, {}));
-      RETURN_IF_ERROR(session.Bind({name, other_name, {}, values}));
-      return session.Execute(name, random() % 3);
+      RETURN_IF_ERROR(session.Bind({name, other_name, {}, values, {}, row_limit == 0}));
+      return session.Execute(name, row_limit);
     default:
       return session.ExecuteSimpleQuery(text);
   }

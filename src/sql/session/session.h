@@ -22,6 +22,9 @@ struct BindRequest {
   std::span<const int16_t> parameter_formats;
   std::span<const std::optional<std::string_view>> parameter_values;
   std::span<const int16_t> result_formats;
+  // True if the client has already sent an Execute without a row limit for this portal, with at
+  // most a Describe of it in between. It then cannot observe when the snapshot is taken.
+  bool is_executed_next = false;
 };
 
 // The SQL state of one connection; Database::OpenSession creates it. One fiber at a time calls it,

@@ -38,7 +38,8 @@ void CheckStatus(const Status& status) { CHECK(status.IsOk(), "{}", status.ToStr
 
 Status SendPrepared(Session& session, std::string_view name, const Arguments& arguments) {
   const std::vector<std::optional<std::string_view>> values(arguments.begin(), arguments.end());
-  RETURN_IF_ERROR(session.Bind({.statement_name = name, .parameter_values = values}));
+  RETURN_IF_ERROR(
+      session.Bind({.statement_name = name, .parameter_values = values, .is_executed_next = true}));
   RETURN_IF_ERROR(session.DescribePortal(""));
   RETURN_IF_ERROR(session.Execute("", 0));
   return session.Sync();

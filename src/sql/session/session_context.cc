@@ -44,13 +44,14 @@ SessionContext::SessionContext(NodeState& node, ClientConnection& connection,
                [this] {
                  return TransactionCatalog::NameSettings{settings_.Get()->search_path, GetRoleId()};
                }),
-      settings_(settings),
+      settings_(settings, [this] { ApplyChangedSettings(); }),
       evaluation_{.session = this},
-      environment_{.statement = &statement_,
+      environment_{.statement = &idle_scope_,
                    .evaluation = &evaluation_,
                    .memory_budget = &node.transaction_manager.GetWorkMemoryBudget(),
                    .spill_directory = node.transaction_manager.GetOptions().temporary_directory},
-      block_(environment_, catalog_, settings_) {
+      block_(*this) {
+  ApplyChangedSettings();
   environment_.deferred_checks = &block_.GetDeferredChecks();
   const std::lock_guard lock(node_.sessions_mutex);
   node_.sessions[process_id_] = this;
@@ -61,23 +62,27 @@ SessionContext::~SessionContext() {
   node_.sessions.erase(process_id_);
 }
 
-void SessionContext::UpdateEvaluationContext() {
-  const SettingValues& settings = *settings_.Get();
-  evaluation_.time_zone = settings.time_zone;
-  evaluation_.extra_float_digits = settings.extra_float_digits;
+void SessionContext::BeginMessage() {
   evaluation_.statement_timestamp = ConvertToTimestamp(GetSystemWallTime());
   if (block_.GetState() == BlockState::kIdle) {
     evaluation_.transaction_timestamp = evaluation_.statement_timestamp;
   }
+  RestartTimeout();
 }
 
-StatementOptions SessionContext::MakeStatementOptions() const {
+void SessionContext::RestartTimeout() {
+  const Duration timeout = settings_.Get()->statement_timeout;
+  deadline_ = timeout == Duration::zero() ? kNoDeadline : GetSystemMonotonicTime() + timeout;
+}
+
+void SessionContext::ApplyChangedSettings() {
   const SettingValues& settings = *settings_.Get();
-  StatementOptions options{.lock_timeout = settings.lock_timeout};
-  if (settings.statement_timeout != Duration::zero()) {
-    options.deadline = GetSystemMonotonicTime() + settings.statement_timeout;
+  evaluation_.time_zone = settings.time_zone;
+  evaluation_.extra_float_digits = settings.extra_float_digits;
+  for (ActiveStatement* statement = current_statement_; statement != nullptr;
+       statement = statement->GetOuterStatement()) {
+    statement->RefreshSettings();
   }
-  return options;
 }
 
 void SessionContext::SendNotice(NoticeSeverity severity, const Status& notice) {
@@ -111,6 +116,7 @@ std::vector<SystemState::Setting> SessionContext::ListComputedSettings() {
   return {
       {"in_hot_standby", FormatBoolean(IsInRecovery())},
       {"is_superuser", FormatBoolean(GetCatalog().IsSuperuser(role_id_))},
+      {"max_connections", std::to_string(node_.options.maximum_session_count)},
       {"max_prepared_transactions",
        std::to_string(node_.transaction_manager.GetOptions().maximum_prepared_transaction_count)},
       {"role", "none"},
@@ -135,7 +141,7 @@ Result<std::string> SessionContext::GetSetting(std::string_view name) {
   for (Setting& setting : ListComputedSettings()) {
     if (setting.name == canonical_name) return std::move(setting.value);
   }
-  return settings_.Get()->Get(name);
+  return settings_.GetText(name);
 }
 
 Status SessionContext::SetSetting(std::string_view name, std::optional<std::string_view> value,
@@ -189,7 +195,7 @@ void SessionContext::ReportChangedParameters() {
 
 Result<const Sequence*> SessionContext::OpenSequence(Oid sequence_id, PrivilegeSet privileges) {
   if (transactions_.IsOnPrimary()) {
-    RETURN_IF_ERROR(statement_.LockTable(sequence_id, TableLockMode::kRowExclusive));
+    RETURN_IF_ERROR(GetStatement().LockTable(sequence_id, TableLockMode::kRowExclusive));
     RETURN_IF_ERROR(catalog_.RefreshCatalog());
   }
   const Catalog& catalog = GetCatalog();
@@ -258,9 +264,9 @@ void SessionContext::DiscardSequenceValues() {
 // ---- Advisory locks ----
 
 Result<bool> SessionContext::AcquireAdvisoryLock(const AdvisoryLock& lock, bool should_wait) {
-  return statement_.AcquireAdvisoryLock(MakeAdvisoryLockName(lock), lock.is_shared,
-                                        !lock.is_transaction_scoped,
-                                        should_wait ? WaitPolicy::kWait : WaitPolicy::kNoWait);
+  return GetStatement().AcquireAdvisoryLock(MakeAdvisoryLockName(lock), lock.is_shared,
+                                            !lock.is_transaction_scoped,
+                                            should_wait ? WaitPolicy::kWait : WaitPolicy::kNoWait);
 }
 
 bool SessionContext::ReleaseAdvisoryLock(const AdvisoryLock& lock) {

@@ -7,7 +7,7 @@
 #include <optional>
 #include <string>
 
-#include "sql/executor/execution_environment.h"
+#include "sql/session/active_statement.h"
 #include "sql/session/node_state.h"
 #include "sql/session/statement_cache.h"
 #include "sql/session/transaction_block.h"
@@ -28,18 +28,27 @@ class SessionContext final : public SessionServices, private SystemState {
   NodeState& GetNode() { return node_; }
   ClientConnection& GetConnection() { return connection_; }
   TransactionConnection& GetTransactionConnection() { return transactions_; }
-  StatementScope& GetStatement() { return statement_; }
+  // True during a statement, so that a command which starts then is nested.
+  bool HasCurrentStatement() const { return current_statement_ != nullptr; }
+  // Of the current statement. Without one, the scope cannot read or write.
+  StatementScope& GetStatement() const { return *GetEnvironment().statement; }
+  std::span<ActiveStatement* const> GetOpenStatements() const { return open_statements_; }
   TransactionCatalog& GetTransactionCatalog() { return catalog_; }
   SessionSettings& GetSettings() { return settings_; }
   TransactionBlock& GetBlock() { return block_; }
   EvaluationContext& GetEvaluationContext() { return evaluation_; }
-  const ExecutionEnvironment& GetEnvironment() const { return environment_; }
+  const ExecutionEnvironment& GetEnvironment() const {
+    return current_statement_ != nullptr ? current_statement_->GetEnvironment() : environment_;
+  }
   ObjectId GetRoleId() const { return role_id_; }
 
-  // Sets the timestamps and the settings of the evaluation context for a new statement.
-  void UpdateEvaluationContext();
-  // The deadline counts from this call.
-  StatementOptions MakeStatementOptions() const;
+  // Call first for each message of the client. Sets the statement timestamp and the deadline.
+  void BeginMessage();
+  // Starts statement_timeout again, for the next statement of one message.
+  void RestartTimeout();
+  StatementOptions MakeStatementOptions() const {
+    return {.lock_timeout = settings_.Get()->lock_timeout, .deadline = deadline_};
+  }
   void SendNotice(NoticeSeverity severity, const Status& notice);
   void DiscardSequenceValues();
 
@@ -65,21 +74,24 @@ class SessionContext final : public SessionServices, private SystemState {
   Result<bool> AcquireAdvisoryLock(const AdvisoryLock& lock, bool should_wait) override;
   bool ReleaseAdvisoryLock(const AdvisoryLock& lock) override;
   void ReleaseAllAdvisoryLocks() override { transactions_.ReleaseSessionAdvisoryLocks(); }
-  Status SleepFor(Duration duration) override { return statement_.Sleep(duration); }
-  Status CheckInterrupts() override { return statement_.CheckInterrupts(); }
+  Status SleepFor(Duration duration) override { return GetStatement().Sleep(duration); }
+  Status CheckInterrupts() override { return GetStatement().CheckInterrupts(); }
   Result<bool> SignalConnection(int32_t process_id, bool should_terminate) override;
   bool IsInRecovery() override;
   LogIndex GetLastCommitIndex() override { return transactions_.GetLastCommitIndex(); }
-  Result<LogIndex> GetAppliedIndex() override { return statement_.GetSnapshotIndex(); }
-  Status WaitForIndex(LogIndex index) override { return statement_.WaitForIndex(index); }
+  Result<LogIndex> GetAppliedIndex() override { return GetStatement().GetSnapshotIndex(); }
+  Status WaitForIndex(LogIndex index) override { return GetStatement().WaitForIndex(index); }
 
  private:
+  friend class ActiveStatement;
+
   // What other sessions see of this one.
   struct Activity {
     std::mutex mutex;
     std::atomic<bool> is_active = false;
     std::atomic<BlockState> block_state = BlockState::kIdle;
     ParsedStatementPointer statement;
+    std::string large_statement_text;  // Replaces a large `statement` in an idle session.
     std::string application_name;
     int64_t transaction_timestamp = 0;
     int64_t statement_timestamp = 0;
@@ -95,6 +107,7 @@ class SessionContext final : public SessionServices, private SystemState {
 
   Connection DescribeConnection(bool should_include_query);
   void ReportChangedParameters();
+  void ApplyChangedSettings();
   // Returns the settings that describe the session or its transaction instead of configuring it.
   std::vector<Setting> ListComputedSettings();
   // Locks the sequence against DDL. The role needs one of `privileges`.
@@ -111,7 +124,10 @@ class SessionContext final : public SessionServices, private SystemState {
   const WallTime connect_time_ = GetSystemWallTime();
 
   TransactionConnection transactions_;
-  StatementScope statement_{transactions_};
+  StatementScope idle_scope_{transactions_};  // Never begins.
+  ActiveStatement* current_statement_ = nullptr;
+  std::vector<ActiveStatement*> open_statements_;  // Between their Begin and End.
+  MonotonicTime deadline_ = kNoDeadline;
   TransactionCatalog catalog_;
   SessionSettings settings_;
   EvaluationContext evaluation_;

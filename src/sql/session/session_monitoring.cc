@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include "base/fiber.h"
+#include "sql/session/evictable_statement.h"
 #include "sql/session/session_context.h"
 #include "sql/types/strings.h"
 #include "sql/types/time_zone.h"
@@ -69,6 +70,12 @@ void SessionContext::ReportActive(const ParsedStatementPointer& statement) {
 void SessionContext::ReportIdle() {
   activity_.is_active.store(false, std::memory_order_relaxed);
   activity_.block_state.store(block_.GetState(), std::memory_order_relaxed);
+  if (activity_.statement && EvictableStatement::IsLarge(*activity_.statement)) {
+    const ParsedStatementPointer statement = activity_.statement;  // Destroyed without the mutex.
+    const std::lock_guard lock(activity_.mutex);
+    activity_.large_statement_text = FormatQueryText(*statement);
+    activity_.statement.reset();
+  }
   ReportChangedParameters();
 }
 
@@ -83,9 +90,10 @@ SystemState::Connection SessionContext::DescribeConnection(bool should_include_q
                         .client_address = client_address_,
                         .state = is_active ? "active" : FormatIdleState(block_state),
                         .connect_time = connect_time_};
-  if (!activity_.statement) return connection;
   connection.query =
-      should_include_query ? FormatQueryText(*activity_.statement) : "<insufficient privilege>";
+      activity_.statement ? FormatQueryText(*activity_.statement) : activity_.large_statement_text;
+  if (connection.query.empty()) return connection;
+  if (!should_include_query) connection.query = "<insufficient privilege>";
   connection.query_start_time = ConvertToWallTime(activity_.statement_timestamp);
   if (is_active || block_state != BlockState::kIdle) {
     connection.transaction_start_time = ConvertToWallTime(activity_.transaction_timestamp);

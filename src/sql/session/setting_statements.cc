@@ -36,7 +36,8 @@ Status SetValue(SessionContext& context, const PgQuery__VariableSetStmt& stateme
 Result<std::string_view> ExecuteSet(SessionContext& context,
                                     const PgQuery__VariableSetStmt& statement) {
   const std::string_view name = statement.name;
-  if ((statement.is_local || name == "TRANSACTION") && !context.GetBlock().IsInBlock()) {
+  if ((statement.is_local || name == "TRANSACTION") &&
+      !context.GetBlock().CanHaveSeveralStatements()) {
     WarnAboutSetOutsideBlock(context, statement.is_local ? "LOCAL" : name);
   }
   switch (statement.kind) {
@@ -74,7 +75,7 @@ Status SetTransactionModes(SessionContext& context, ParseNodeList modes,
 
 Status SetConstraintModes(SessionContext& context, const PgQuery__ConstraintsSetStmt& statement) {
   TransactionBlock& block = context.GetBlock();
-  if (!block.IsInBlock()) WarnAboutSetOutsideBlock(context, "CONSTRAINTS");
+  if (!block.CanHaveSeveralStatements()) WarnAboutSetOutsideBlock(context, "CONSTRAINTS");
   RETURN_IF_ERROR(block.EnsureStarted());
   RETURN_IF_ERROR(context.GetTransactionCatalog().RefreshCatalog());
   DeferredChecks::Modes& modes = block.GetDeferredChecks().GetModes();
@@ -95,7 +96,7 @@ Status SetConstraintModes(SessionContext& context, const PgQuery__ConstraintsSet
     if (!is_found)
       return MakeError(StatusCode::kUndefinedObject, "constraint \"{}\" does not exist", name);
   }
-  return block.RunDeferredChecks(context.MakeStatementOptions(), /*is_commit=*/false);
+  return block.RunDeferredChecks(/*is_commit=*/false);
 }
 
 std::vector<ResultColumn> DescribeShow(const PgQuery__VariableShowStmt& statement) {

@@ -4,6 +4,7 @@
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <re2/re2.h>
 
 #include <algorithm>
 #include <cmath>
@@ -42,6 +43,20 @@ Status MakeInvalidValueError(std::string_view name, std::string_view text) {
 Status MakeUnknownSettingError(std::string_view name) {
   return MakeError(StatusCode::kUndefinedObject, "unrecognized configuration parameter \"{}\"",
                    name);
+}
+
+Status MakeSettingLimitError() {
+  return MakeError(StatusCode::kProgramLimitExceeded,
+                   "a session can have {} settings of {} bytes each", kMaximumChangedSettingCount,
+                   kMaximumSettingSizeBytes);
+}
+
+Status CheckCustomSettingName(std::string_view name) {
+  static const RE2 kName(
+      R"([A-Za-z_\x80-\xFF][\w$\x80-\xFF]*(\.[A-Za-z_\x80-\xFF][\w$\x80-\xFF]*)+)", RE2::Latin1);
+  if (RE2::FullMatch({name.data(), name.size()}, kName)) return MakeOkStatus();
+  return MakeError(StatusCode::kInvalidName, "invalid configuration parameter name \"{}\"", name)
+      .WithDetail("A custom name consists of two or more identifiers, separated by periods.");
 }
 
 Status AcceptAnyValue(SettingAssignment&) { return MakeOkStatus(); }
@@ -196,18 +211,35 @@ const SettingDefinition kDefinitions[] = {
      [](SettingAssignment& set) { return RequireValue(set, "0", {"0"}); }},
     // Drivers and pg_dump scripts set these. They have no effect; docs/sql-sessions.md says why.
     {"check_function_bodies", "on", ApplyBoolean},
+    {"cpu_tuple_cost", "0.01", AcceptAnyValue},
+    {"cursor_tuple_fraction", "0.1", AcceptAnyValue},
     {"deadlock_timeout", "1s", AcceptAnyValue},
-    {"default_table_access_method", "heap", AcceptAnyValue},
-    {"default_tablespace", "", AcceptAnyValue},
+    {"default_table_access_method", "heap",
+     [](SettingAssignment& set) { return RequireValue(set, "heap", {"heap"}); }},
+    {"default_tablespace", "",
+     [](SettingAssignment& set) {
+       return RequireValue(set, "", {"", "pg_default"});
+     }},
     {"default_transaction_deferrable", "off", ApplyBoolean},
+    {"effective_cache_size", "4GB", AcceptAnyValue},
     {"enable_bitmapscan", "on", ApplyBoolean},
+    {"enable_hashagg", "on", ApplyBoolean},
+    {"enable_hashjoin", "on", ApplyBoolean},
+    {"enable_indexonlyscan", "on", ApplyBoolean},
     {"enable_indexscan", "on", ApplyBoolean},
+    {"enable_material", "on", ApplyBoolean},
+    {"enable_mergejoin", "on", ApplyBoolean},
+    {"enable_nestloop", "on", ApplyBoolean},
     {"enable_seqscan", "on", ApplyBoolean},
+    {"enable_sort", "on", ApplyBoolean},
     {"escape_string_warning", "on", ApplyBoolean},
     {"jit", "off", ApplyBoolean},
     {"maintenance_work_mem", "64MB", AcceptAnyValue},
+    {"max_parallel_workers_per_gather", "0", AcceptAnyValue},
     {"plan_cache_mode", "auto", AcceptAnyValue},
+    {"random_page_cost", "4", AcceptAnyValue},
     {"row_security", "on", ApplyBoolean},
+    {"seq_page_cost", "1", AcceptAnyValue},
     {"synchronous_commit", "on", AcceptAnyValue},
     {"transaction_deferrable", "off", ApplyBoolean},
     {"work_mem", "4MB", AcceptAnyValue},
@@ -241,14 +273,13 @@ SettingValues SettingValues::MakeDefaults() {
 Status SettingValues::Set(std::string_view name, std::string_view text) {
   if (name.size() + text.size() > kMaximumSettingSizeBytes ||
       texts.size() >= kMaximumChangedSettingCount) {
-    return MakeError(StatusCode::kProgramLimitExceeded,
-                     "a session can have {} settings of {} bytes each", kMaximumChangedSettingCount,
-                     kMaximumSettingSizeBytes);
+    return MakeSettingLimitError();
   }
   SettingAssignment assignment{name, std::string(text), *this};
   const SettingDefinition* definition = FindDefinition(name);
   if (definition == nullptr) {
     if (!IsCustomSetting(name)) return MakeUnknownSettingError(name);
+    RETURN_IF_ERROR(CheckCustomSettingName(name));
   } else if (definition->apply == nullptr) {
     return MakeError(StatusCode::kCantChangeRuntimeParameter, "parameter \"{}\" cannot be changed",
                      name);
@@ -325,14 +356,32 @@ Status SessionSettings::Set(std::string_view name, std::optional<std::string_vie
   } else if (!is_local) {
     ASSIGN_OR_RETURN(state.after_commit, make_changed_copy(state_.after_commit));
   }
-  state_ = std::move(state);
+  if (IsCustomSetting(name)) {
+    const auto entry = custom_names_.insert(ConvertToLowercase(name)).first;
+    if (custom_names_.size() > kMaximumChangedSettingCount) {
+      custom_names_.erase(entry);
+      return MakeSettingLimitError();
+    }
+  }
+  RestoreState(std::move(state));
   return MakeOkStatus();
+}
+
+Result<std::string> SessionSettings::GetText(std::string_view name) const {
+  Result<std::string> text = state_.current->Get(name);
+  if (!text.IsOk() && custom_names_.contains(ConvertToLowercase(name))) return "";
+  return text;
+}
+
+void SessionSettings::RestoreState(State state) {
+  std::swap(state_, state);
+  if (state_.current != state.current) on_change_();
 }
 
 void SessionSettings::EndTransaction(bool is_committed) {
   if (state_.current == committed_ && state_.after_commit == committed_) return;
   if (is_committed) committed_ = state_.after_commit;
-  state_ = {committed_, committed_};
+  RestoreState({committed_, committed_});
 }
 
 }  // namespace tallydb::sql

@@ -3,9 +3,11 @@
 #include <absl/functional/function_ref.h>
 #include <absl/time/time.h>
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -58,22 +60,30 @@ class SessionSettings {
     ValuesPointer after_commit;  // Without the effects of SET LOCAL.
   };
 
-  explicit SessionSettings(const ValuesPointer& initial)
-      : initial_(initial), committed_(initial), state_{initial, initial} {}
+  // `on_change` runs after each change of the current values.
+  SessionSettings(const ValuesPointer& initial, std::function<void()> on_change)
+      : initial_(initial),
+        on_change_(std::move(on_change)),
+        committed_(initial),
+        state_{initial, initial} {}
 
   const ValuesPointer& Get() const { return state_.current; }
+  Result<std::string> GetText(std::string_view name) const;
   // Without `text`, restores the value that the session started with.
   Status Set(std::string_view name, std::optional<std::string_view> text, bool is_local);
-  void ResetAll() { state_ = {initial_, initial_}; }
+  void ResetAll() { RestoreState({initial_, initial_}); }
 
   const State& GetState() const { return state_; }
-  void RestoreState(const State& state) { state_ = state; }
+  void RestoreState(State state);
   void EndTransaction(bool is_committed);
 
  private:
   const ValuesPointer initial_;
+  const std::function<void()> on_change_;
   ValuesPointer committed_;
   State state_;
+  // A custom setting stays defined, with an empty value, after its value is rolled back.
+  std::set<std::string> custom_names_;
 };
 
 }  // namespace tallydb::sql

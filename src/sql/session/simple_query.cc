@@ -47,8 +47,7 @@ Status ConvertLiteral(const Literal& literal, Arena& arena, Value& value) {
 
 Status SimpleQueryRunner::Run(std::string_view text) {
   Status status = RunStatements(text);
-  // The parameters of the portal are views into `text`.
-  runner_.GetPortals().Close("");
+  context_.GetBlock().SetIsInMultiStatementQuery(false);
   if (text.size() > kMaximumRetainedQuerySizeBytes) {
     items_ = std::vector<Item>();
     statement_->Reset(nullptr);
@@ -64,10 +63,12 @@ Status SimpleQueryRunner::RunStatements(std::string_view text) {
   }
   if (*item_count == 0) {
     context_.GetConnection().SendEmptyQueryResponse();
-    return runner_.CommitImplicitTransaction(nullptr);
+    return runner_.CommitImplicitTransaction();
   }
+  context_.GetBlock().SetIsInMultiStatementQuery(*item_count > 1);
   for (size_t i = 0; i < *item_count; ++i) {
     if (i % kStatementsPerYield == kStatementsPerYield - 1) YieldIfTimeSliceExpired();
+    if (i > 0) context_.RestartTimeout();
     Status status = RunItem(items_[i], /*is_last=*/i + 1 == *item_count);
     items_[i].parsed.reset();  // A long script must not keep the plan of every statement.
     if (status.IsOk()) continue;
@@ -126,27 +127,33 @@ Status SimpleQueryRunner::RestoreLiterals(Item& item,
 
 Status SimpleQueryRunner::RunItem(Item& item, bool is_last) {
   RETURN_IF_ERROR(runner_.CheckStatementIsAllowed(item.parsed.get()));
-  context_.UpdateEvaluationContext();
   context_.ReportActive(item.parsed);
-  ASSIGN_OR_RETURN(const auto portal, runner_.GetPortals().Open(""));
+  ASSIGN_OR_RETURN(const auto portal, runner_.GetPortals().Open("", statement_));
   statement_->Reset(item.parsed);
-  portal->statement = statement_;
-  if (item.parsed->IsQuery()) {
-    RETURN_IF_ERROR(StartQuery(item, *portal));
-  } else {
-    RETURN_IF_ERROR(BindLiterals(item, {}, *portal));
+  uint64_t row_count = 0;
+  RETURN_IF_ERROR(portal->Run([&]() -> Status {
+    if (item.parsed->IsQuery()) {
+      RETURN_IF_ERROR(portal->StartQuery([&] { return BindQuery(item, *portal); }));
+    } else {
+      RETURN_IF_ERROR(BindLiterals(item, {}, *portal));
+    }
     RETURN_IF_ERROR(runner_.Start(*portal));
-  }
-  RETURN_IF_ERROR(runner_.SendRowDescription(*portal));
-  ASSIGN_OR_RETURN(const uint64_t row_count, runner_.SendRows(*portal, UINT64_MAX));
+    RETURN_IF_ERROR(runner_.SendRowDescription(*portal));
+    ASSIGN_OR_RETURN(row_count, runner_.SendRows(*portal, UINT64_MAX));
+    return MakeOkStatus();
+  }));
+  const auto tag = StatementRunner::MakeCommandTag(*portal, row_count);
+  runner_.GetPortals().Close("");  // Its parameters are views into the message.
   // A client takes the last CommandComplete as the confirmation of the commit.
-  if (is_last) RETURN_IF_ERROR(runner_.CommitImplicitTransaction(portal.get()));
-  runner_.SendCommandComplete(*portal, row_count);
+  if (is_last) {
+    context_.RestartTimeout();
+    RETURN_IF_ERROR(runner_.CommitImplicitTransaction());
+  }
+  context_.GetConnection().SendCommandComplete({tag.data(), tag.size()});
   return MakeOkStatus();
 }
 
-Status SimpleQueryRunner::StartQuery(Item& item, Portal& portal) {
-  RETURN_IF_ERROR(runner_.BeginQuery());
+Status SimpleQueryRunner::BindQuery(Item& item, Portal& portal) {
   if (!item.statement.literals.empty() && statement_->UpdatePlan(context_).IsOk() &&
       statement_->GetPlan()->prefers_constants) {
     const std::vector<std::string> literals = ListPredicateLiterals(*statement_->GetPlan());
@@ -164,9 +171,7 @@ Status SimpleQueryRunner::StartQuery(Item& item, Portal& portal) {
   if (types.size() != item.statement.literals.size()) {
     return MakeError(StatusCode::kUndefinedParameter, "there is no parameter ${}", types.size());
   }
-  RETURN_IF_ERROR(BindLiterals(item, types, portal));
-  runner_.StartExecution(portal);
-  return MakeOkStatus();
+  return BindLiterals(item, types, portal);
 }
 
 Status SimpleQueryRunner::BindLiterals(const Item& item, std::span<const TypeId> types,

@@ -31,7 +31,8 @@ class SimpleQueryRunner {
   Item& GetItem(size_t index);
 
   Status RunItem(Item& item, bool is_last);
-  Status StartQuery(Item& item, Portal& portal);
+  // Chooses the plan, locks its tables, and converts the literals to its parameter types.
+  Status BindQuery(Item& item, Portal& portal);
   // Replaces the template of `item` by one that keeps `retained_literals`, or all if that is null.
   Status RestoreLiterals(Item& item, const std::vector<std::string>* retained_literals);
   // `types` is empty to leave each literal its own type.

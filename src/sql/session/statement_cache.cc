@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/coding.h"
+#include "sql/session/template_check.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {
@@ -97,6 +98,17 @@ ParsedStatementPointer ParseGidTemplate(const std::string& text) {
   return statement.IsOk() && IsTransactionStatement(**statement) ? *statement : nullptr;
 }
 
+ParsedStatementPointer ParseCheckedTemplate(const StatementTemplate& statement,
+                                            std::span<const TypeId> types) {
+  const auto parameterized = ParseWithoutCache(statement.text, types);
+  if (!parameterized.IsOk() || !*parameterized) return nullptr;
+  const auto original = ParseWithoutCache(statement.source_text, {});
+  const bool is_equivalent =
+      original.IsOk() && *original &&
+      IsTemplateEquivalent(statement, (*parameterized)->GetNode(), (*original)->GetNode());
+  return is_equivalent ? *parameterized : nullptr;
+}
+
 ParsedStatementPointer FindOrParseTemplate(const StatementTemplate& statement) {
   const std::string& text = statement.text;
   if (text.size() > kMaximumCachedTextSizeBytes) return nullptr;
@@ -106,7 +118,7 @@ ParsedStatementPointer FindOrParseTemplate(const StatementTemplate& statement) {
 
   ParsedStatementPointer parsed;
   if (StartsWithAny(text, {"select", "insert", "update", "delete", "with", "values", "execute"})) {
-    if (auto result = ParseWithoutCache(text, types); result.IsOk()) parsed = *std::move(result);
+    parsed = ParseCheckedTemplate(statement, types);
   } else if (CanHaveGid(text) && text.ends_with("$1") && types[0] == TypeId::kUnknown) {
     parsed = ParseGidTemplate(text);
   } else {
@@ -135,12 +147,14 @@ ParsedStatement::ParsedStatement(std::shared_ptr<const ParseTree> tree, const Pa
       declared_types_(declared_types.begin(), declared_types.end()) {}
 
 Result<std::shared_ptr<const CompiledStatement>> ParsedStatement::GetPlan(
-    const std::shared_ptr<const Catalog>& catalog) const {
+    const std::shared_ptr<const Catalog>& catalog, const EvaluationContext& literal_context) const {
   {
     const std::lock_guard lock(mutex_);
     if (plan_ && plan_->catalog == catalog) return plan_;
   }
-  ASSIGN_OR_RETURN(auto plan, CompileStatement(node_, tree_->GetText(), catalog, declared_types_));
+  ASSIGN_OR_RETURN(auto plan, CompileStatement(node_, tree_->GetText(), catalog, declared_types_,
+                                               &literal_context));
+  if (plan->has_context_literals) return plan;
   const std::lock_guard lock(mutex_);
   return plan_ = std::move(plan);
 }
@@ -156,6 +170,21 @@ ParsedStatementPointer ParsedStatement::GetInnerQuery(
   const std::lock_guard lock(mutex_);
   if (!inner_query_) inner_query_ = std::make_shared<ParsedStatement>(tree_, query, declared_types);
   return inner_query_;
+}
+
+const ParseNode* FindInnerQuery(const ParseNode& statement) {
+  switch (statement.node_case) {
+    case PG_QUERY__NODE__NODE_PREPARE_STMT:
+      return statement.prepare_stmt->query;
+    case PG_QUERY__NODE__NODE_DECLARE_CURSOR_STMT:
+      return statement.declare_cursor_stmt->query;
+    case PG_QUERY__NODE__NODE_COPY_STMT:
+      return statement.copy_stmt->query;
+    case PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT:
+      return statement.create_table_as_stmt->query;
+    default:
+      return nullptr;
+  }
 }
 
 Result<ParsedStatementPointer> ParseStatement(std::string_view text,

@@ -31,9 +31,11 @@ class ParsedStatement {
   }
   std::shared_ptr<const ParsedStatement> CopyWithGid(std::string gid) const;
 
-  // Requires IsQuery. Compiles the statement unless its plan belongs to `catalog`.
+  // Requires IsQuery. Compiles the statement unless its plan belongs to `catalog`. A plan with
+  // has_context_literals is not shared.
   Result<std::shared_ptr<const CompiledStatement>> GetPlan(
-      const std::shared_ptr<const Catalog>& catalog) const;
+      const std::shared_ptr<const Catalog>& catalog,
+      const EvaluationContext& literal_context) const;
   // Returns the statement for `query`, the query inside this PREPARE, DECLARE or COPY statement.
   // Every call has the same arguments, so the callers share one plan.
   std::shared_ptr<const ParsedStatement> GetInnerQuery(
@@ -52,6 +54,9 @@ class ParsedStatement {
 
 using ParsedStatementPointer = std::shared_ptr<const ParsedStatement>;
 
+// Returns the query inside a PREPARE, DECLARE, COPY or CREATE TABLE AS statement, or nullptr.
+const ParseNode* FindInnerQuery(const ParseNode& statement);
+
 // Both functions use a cache that belongs to the calling thread, so event loops share no lock and
 // no reference count.
 
@@ -60,7 +65,8 @@ Result<ParsedStatementPointer> ParseStatement(std::string_view text,
                                               std::span<const TypeId> declared_types = {});
 
 // Returns the statement whose parameters are the literals of `statement`, or nullptr if that kind
-// of statement takes no parameters. A two-phase statement gets its literal as its gid.
+// of statement takes no parameters or they would change its meaning. A two-phase statement gets its
+// literal as its gid.
 ParsedStatementPointer ParseTemplate(const StatementTemplate& statement);
 
 }  // namespace tallydb::sql

@@ -33,42 +33,49 @@ Status CheckResultFormatCount(size_t format_count, size_t column_count) {
 }
 
 Status StatementRunner::AddStatement(std::string_view name, ParsedStatementPointer parsed) {
-  if (name.empty()) {
-    // Drivers parse the same unnamed statement again for each execution.
-    const bool is_unchanged =
-        unnamed_statement_ && unnamed_statement_->GetParsed() == parsed &&
-        unnamed_statement_->GetPlan() && context_.GetTransactionCatalog().RefreshCatalog().IsOk() &&
-        unnamed_statement_->GetPlan()->catalog == context_.GetTransactionCatalog().Get();
-    if (!is_unchanged) {
-      unnamed_statement_.reset();
-      ASSIGN_OR_RETURN(unnamed_statement_, PreparedStatement::Create(context_, std::move(parsed)));
-    }
-    unnamed_statement_->DeferResultTypes();
-    return MakeOkStatus();
-  }
-  if (named_statements_.size() == kMaximumPreparedStatementCount) {
+  if (!name.empty() && named_statements_.size() == kMaximumPreparedStatementCount) {
     return MakeError(StatusCode::kProgramLimitExceeded,
                      "a session can have at most {} prepared statements",
                      kMaximumPreparedStatementCount);
   }
   ASSIGN_OR_RETURN(auto statement, PreparedStatement::Create(context_, std::move(parsed)));
-  if (named_statements_.emplace(name, std::move(statement)).second) return MakeOkStatus();
-  return MakeError(StatusCode::kDuplicatePreparedStatement,
-                   "prepared statement \"{}\" already exists", name);
+  if (statement->ShouldUnloadWhenIdle()) loaded_large_statements_.push_back(statement);
+  if (name.empty()) {
+    unnamed_statement_ = std::move(statement);
+  } else if (!named_statements_.emplace(name, std::move(statement)).second) {
+    return MakeError(StatusCode::kDuplicatePreparedStatement,
+                     "prepared statement \"{}\" already exists", name);
+  }
+  return MakeOkStatus();
 }
 
-Result<const std::shared_ptr<PreparedStatement>*> StatementRunner::FindStatement(
-    std::string_view name) const {
-  if (name.empty() && unnamed_statement_) return &unnamed_statement_;
+Result<std::shared_ptr<PreparedStatement>> StatementRunner::FindStatement(std::string_view name) {
   const auto entry = named_statements_.find(absl::string_view(name.data(), name.size()));
-  if (entry != named_statements_.end()) return &entry->second;
-  return MakeError(StatusCode::kInvalidSqlStatementName, "prepared statement \"{}\" does not exist",
-                   name);
+  if (name.empty() ? !unnamed_statement_ : entry == named_statements_.end()) {
+    return MakeError(StatusCode::kInvalidSqlStatementName,
+                     "prepared statement \"{}\" does not exist", name);
+  }
+  std::shared_ptr<PreparedStatement> statement = name.empty() ? unnamed_statement_ : entry->second;
+  if (statement->IsUnloaded()) {
+    RETURN_IF_ERROR(statement->Load());
+    loaded_large_statements_.push_back(statement);
+  }
+  return statement;
 }
 
 void StatementRunner::RemoveStatement(std::string_view name) {
-  if (name.empty()) unnamed_statement_.reset();
+  if (name.empty()) return unnamed_statement_.reset();
   named_statements_.erase(std::string(name));
+}
+
+void StatementRunner::UnloadLargeStatements() {
+  std::erase_if(loaded_large_statements_, [&](const std::weak_ptr<PreparedStatement>& entry) {
+    const auto statement = entry.lock();
+    if (!statement || !statement->ShouldUnloadWhenIdle()) return true;
+    if (portals_.UsesStatement(*statement)) return false;
+    statement->Unload();
+    return true;
+  });
 }
 
 Status StatementRunner::CheckStatementIsAllowed(const ParsedStatement* statement) const {
@@ -91,8 +98,10 @@ Result<const StatementRunner::ColumnList*> StatementRunner::DescribeResult(
     return &storage;
   }
   if (node.node_case == PG_QUERY__NODE__NODE_EXECUTE_STMT) {
-    ASSIGN_OR_RETURN(const auto* target, FindStatement(node.execute_stmt->name));
-    return GetPlanColumns((*target)->GetPlan().get());
+    const auto target = FindStatement(node.execute_stmt->name);
+    if (target.IsOk()) return GetPlanColumns((*target)->GetPlan().get());
+    if (target.GetStatus().GetCode() != StatusCode::kInvalidSqlStatementName)
+      return target.GetStatus();
   }
   if (node.node_case == PG_QUERY__NODE__NODE_FETCH_STMT && !node.fetch_stmt->ismove) {
     const auto cursor = portals_.Find(node.fetch_stmt->portalname);
@@ -104,6 +113,12 @@ Result<const StatementRunner::ColumnList*> StatementRunner::DescribeResult(
 Status StatementRunner::SendDescription(const PreparedStatement& statement, const Portal* portal) {
   ColumnList storage;
   ASSIGN_OR_RETURN(const ColumnList* columns, DescribeResult(statement, storage));
+  if (columns != nullptr) RETURN_IF_ERROR(context_.GetBlock().CheckNotFailed());
+  if (portal == nullptr) {
+    std::vector<uint32_t> type_oids;
+    for (const auto& type : statement.GetParameterTypes()) type_oids.push_back(GetTypeOid(type));
+    context_.GetConnection().SendParameterDescription(type_oids);
+  }
   if (columns != nullptr) return SendColumns(*columns, portal);
   context_.GetConnection().SendNoData();
   return MakeOkStatus();
@@ -128,54 +143,35 @@ Status StatementRunner::SendColumns(const ColumnList& columns, const Portal* por
 }
 
 Status StatementRunner::Start(Portal& portal) {
-  const ParsedStatement& parsed = *portal.statement->GetParsed();
-  if (parsed.IsQuery()) return StartQuery(portal);
-  const ParseNode& node = parsed.GetNode();
-  if (node.node_case == PG_QUERY__NODE__NODE_EXECUTE_STMT) {
-    return StartPreparedStatement(portal, *node.execute_stmt);
+  if (portal.state == Portal::State::kReady) {
+    const ParsedStatement& parsed = *portal.statement->GetParsed();
+    const ParseNode& node = parsed.GetNode();
+    portal.state = Portal::State::kStarted;
+    if (parsed.IsQuery()) {
+      RETURN_IF_ERROR(
+          portal.StartQuery([&] { return portal.statement->LockAndAuthorize(context_); }));
+    } else if (node.node_case == PG_QUERY__NODE__NODE_EXECUTE_STMT) {
+      RETURN_IF_ERROR(StartPreparedStatement(portal, *node.execute_stmt));
+    } else if (node.node_case == PG_QUERY__NODE__NODE_TRANSACTION_STMT) {
+      ASSIGN_OR_RETURN(portal.utility_tag, ExecuteTransactionStatement(context_, portals_, portal));
+    } else {
+      ASSIGN_OR_RETURN(portal.utility_tag, ExecuteUtility(portal));
+    }
   }
-  portal.plan.reset();
-  portal.state = Portal::State::kStarted;
-  if (node.node_case == PG_QUERY__NODE__NODE_TRANSACTION_STMT) {
-    ASSIGN_OR_RETURN(portal.utility_tag, ExecuteTransactionStatement(context_, portals_, portal));
-  } else {
-    ASSIGN_OR_RETURN(portal.utility_tag, ExecuteUtility(portal));
-  }
+  context_.GetBlock().RecordExecution();
   return MakeOkStatus();
-}
-
-Status StatementRunner::StartQuery(Portal& portal) {
-  RETURN_IF_ERROR(BeginQuery());
-  RETURN_IF_ERROR(portal.statement->LockAndAuthorize(context_));
-  StartExecution(portal);
-  return MakeOkStatus();
-}
-
-Status StatementRunner::BeginQuery() {
-  RETURN_IF_ERROR(portals_.QueueRemainingRows());
-  return context_.GetBlock().BeginStatement(context_.MakeStatementOptions());
-}
-
-void StatementRunner::StartExecution(Portal& portal) {
-  portal.plan = portal.statement->GetPlan();
-  portal.state = Portal::State::kStarted;
-  portals_.StartExecution(portal);
 }
 
 Result<uint64_t> StatementRunner::SendRows(Portal& portal, uint64_t maximum_row_count) {
   const ColumnList* columns = GetPortalColumns(portal);
-  if (columns != nullptr)
+  if (columns != nullptr) {
     RETURN_IF_ERROR(CheckResultFormatCount(portal.result_formats.size(), columns->size()));
-  uint64_t row_count = 0;
-  for (std::span<const Value> row; row_count < maximum_row_count; ++row_count) {
-    ASSIGN_OR_RETURN(const bool has_row, portals_.FetchRow(portal, row));
-    if (!has_row) {
-      portal.state = Portal::State::kFinished;
-      break;
-    }
-    RETURN_IF_ERROR(SendRow(portal, *columns, row));
+  } else if (portal.state == Portal::State::kFinished) {
+    return Status(StatusCode::kObjectNotInPrerequisiteState, "portal cannot be run again");
   }
-  return row_count;
+  return portal.VisitRows(maximum_row_count, [&](std::span<const Value> row) {
+    return SendRow(portal, *columns, row);
+  });
 }
 
 Status StatementRunner::SendRow(const Portal& portal, const ColumnList& columns,
@@ -199,37 +195,30 @@ Status StatementRunner::SendRow(const Portal& portal, const ColumnList& columns,
   return connection.FinishMessage();
 }
 
-void StatementRunner::SendCommandComplete(const Portal& portal, uint64_t sent_row_count) {
-  ClientConnection& connection = context_.GetConnection();
-  if (!portal.plan) return connection.SendCommandComplete(portal.utility_tag);
-  const CommandKind command = portal.plan->command;
-  if (command == CommandKind::kExplain) return connection.SendCommandComplete("EXPLAIN");
-  static constexpr std::string_view kTagPrefixes[] = {"SELECT ", "INSERT 0 ", "UPDATE ", "DELETE "};
-  const fmt::format_int count(GetPortalColumns(portal) != nullptr ? sent_row_count
-                                                                  : portal.written_row_count);
-  fmt::basic_memory_buffer<char, 32> tag;
-  tag.append(kTagPrefixes[static_cast<size_t>(command)]);
-  tag.append(count.data(), count.data() + count.size());
-  connection.SendCommandComplete({tag.data(), tag.size()});
+StatementRunner::CommandTag StatementRunner::MakeCommandTag(const Portal& portal,
+                                                            uint64_t sent_row_count) {
+  static constexpr std::string_view kCommandNames[] = {"SELECT", "INSERT 0", "UPDATE", "DELETE",
+                                                       "EXPLAIN"};
+  CommandTag tag;
+  tag.append(portal.plan ? kCommandNames[static_cast<size_t>(portal.plan->command)]
+                         : std::string_view(portal.utility_tag));
+  if (portal.plan ? portal.plan->command != CommandKind::kExplain
+                  : portal.queue && portal.utility_tag == "FETCH") {
+    const fmt::format_int count(GetPortalColumns(portal) != nullptr ? sent_row_count
+                                                                    : portal.query.GetRowCount());
+    tag.push_back(' ');
+    tag.append(count.data(), count.data() + count.size());
+  }
+  return tag;
 }
 
-Status StatementRunner::CommitImplicitTransaction(const Portal* current_portal) {
-  TransactionBlock& block = context_.GetBlock();
-  if (block.IsInBlock()) return MakeOkStatus();
-  RETURN_IF_ERROR(portals_.CloseBeforeCommit(current_portal));
-  return block.GetState() == BlockState::kIdle ? MakeOkStatus()
-                                               : block.Commit(context_.MakeStatementOptions());
+Status StatementRunner::CommitImplicitTransaction() {
+  return context_.GetBlock().IsInBlock() ? MakeOkStatus() : CommitTransaction(context_, portals_);
 }
 
 void StatementRunner::AbortTransaction() {
-  TransactionBlock& block = context_.GetBlock();
-  // In a block, ROLLBACK or ROLLBACK TO SAVEPOINT decides which of the other portals remain.
-  if (block.IsInBlock()) {
-    portals_.CloseRunningPortal();
-  } else {
-    portals_.CloseBeforeRollback(nullptr);
-  }
-  block.Abort();
+  portals_.StopAfterError();
+  context_.GetBlock().Abort();
 }
 
 }  // namespace tallydb::sql

@@ -20,35 +20,37 @@ Status CheckResultFormatCount(size_t format_count, size_t column_count);
 class StatementRunner {
  public:
   explicit StatementRunner(SessionContext& context) : context_(context), portals_(context) {}
-  ~StatementRunner() { portals_.CloseAll(nullptr); }
 
   PortalTable& GetPortals() { return portals_; }
 
   // The unnamed statement can be replaced; the others cannot.
   Status AddStatement(std::string_view name, ParsedStatementPointer parsed);
-  Result<const std::shared_ptr<PreparedStatement>*> FindStatement(std::string_view name) const;
+  Result<std::shared_ptr<PreparedStatement>> FindStatement(std::string_view name);
   void RemoveStatement(std::string_view name);
+  // Call when the session becomes idle; see EvictableStatement.
+  void UnloadLargeStatements();
 
   // Fails if the transaction block has failed and `statement` (which can be null) does not end it.
   Status CheckStatementIsAllowed(const ParsedStatement* statement) const;
 
-  // Sends RowDescription or NoData, in the formats of `portal` unless that is null.
+  // Sends RowDescription or NoData, in the formats of `portal`. If that is null,
+  // ParameterDescription precedes it.
   Status SendDescription(const PreparedStatement& statement, const Portal* portal);
   // Requires a started portal. Sends nothing if its statement returns no rows.
   Status SendRowDescription(const Portal& portal);
 
-  // Runs a utility statement, or makes a query ready to produce rows.
+  // The next two must be called from Portal::Run.
+  // Runs a utility statement, or makes a query ready to produce rows, unless the portal has
+  // started. It can be nested in another statement, and need not belong to GetPortals.
   Status Start(Portal& portal);
-  // The steps of Start for a query. Between them the caller can choose the plan and parameters.
-  Status BeginQuery();
-  void StartExecution(Portal& portal);
-
   // Returns the number of rows sent. The portal is kFinished unless `maximum_row_count` is reached.
   Result<uint64_t> SendRows(Portal& portal, uint64_t maximum_row_count);
-  void SendCommandComplete(const Portal& portal, uint64_t sent_row_count);
 
-  // Commits unless the session is in a transaction block. `current_portal` can be null.
-  Status CommitImplicitTransaction(const Portal* current_portal);
+  using CommandTag = fmt::basic_memory_buffer<char, 32>;
+  static CommandTag MakeCommandTag(const Portal& portal, uint64_t sent_row_count);
+
+  // Commits unless the session is in a transaction block.
+  Status CommitImplicitTransaction();
   void AbortTransaction();
 
  private:
@@ -58,25 +60,22 @@ class StatementRunner {
   Result<const ColumnList*> DescribeResult(const PreparedStatement& statement, ColumnList& storage);
   Status SendColumns(const ColumnList& columns, const Portal* portal);
   Status SendRow(const Portal& portal, const ColumnList& columns, std::span<const Value> row);
-  Status StartQuery(Portal& portal);
 
   // In utility_statements.cc. Those that return a string return the command tag.
   Result<std::string> ExecuteUtility(Portal& portal);
   Status StartPreparedStatement(Portal& portal, const PgQuery__ExecuteStmt& statement);
   Result<std::string> Prepare(const ParsedStatement& parsed);
   Result<std::string> Deallocate(const PgQuery__DeallocateStmt& statement);
-  Result<std::string> RunDiscard(const Portal& portal, const PgQuery__DiscardStmt& statement);
+  Result<std::string> RunDiscard(const PgQuery__DiscardStmt& statement);
   Result<std::string> DeclareCursor(const Portal& portal);
   Result<std::string> FetchFromCursor(Portal& portal, const PgQuery__FetchStmt& statement);
-  Result<std::string> CloseCursor(const Portal& portal, const PgQuery__ClosePortalStmt& statement);
-  Result<std::string> CreateTableFromQuery(const ParsedStatement& parsed);
-  Result<std::string> ExecuteSchemaStatement(const ParseNode& statement);
+  Result<std::string> CloseCursor(const PgQuery__ClosePortalStmt& statement);
 
   SessionContext& context_;
   PortalTable portals_;
   std::shared_ptr<PreparedStatement> unnamed_statement_;
   absl::flat_hash_map<std::string, std::shared_ptr<PreparedStatement>> named_statements_;
-  std::vector<Value> argument_buffer_;  // Of EXECUTE.
+  std::vector<std::weak_ptr<PreparedStatement>> loaded_large_statements_;
 };
 
 }  // namespace tallydb::sql

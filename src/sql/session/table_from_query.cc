@@ -4,10 +4,19 @@
 
 #include "sql/ddl/storage_parameters.h"
 #include "sql/executor/table_operations.h"
+#include "sql/session/schema_command.h"
 #include "sql/system/definitions.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {
+namespace {
+
+// FormatType would name bpchar without a length "character", which is character(1).
+std::string FormatResultColumnType(const Type& type) {
+  if (GetElementType(type.id) != TypeId::kBpchar || type.modifier != kNoTypeModifier)
+    return FormatType(type);
+  return type.id == TypeId::kBpchar ? "bpchar" : "bpchar[]";
+}
 
 Result<ParsedStatementPointer> MakeTableDefinition(SessionContext& context,
                                                    const PgQuery__CreateTableAsStmt& statement,
@@ -32,10 +41,8 @@ Result<ParsedStatementPointer> MakeTableDefinition(SessionContext& context,
   for (size_t i = 0; i < columns.size(); ++i) {
     const std::string_view name =
         i < target.n_col_names ? GetStringValue(*target.col_names[i]) : columns[i].name;
-    // FormatType would name bpchar without a length "character", which is character(1).
-    const Type type = columns[i].type;
-    definitions.push_back(fmt::format("{} {}", QuoteIdentifier(name),
-                                      type == Type{TypeId::kBpchar} ? "bpchar" : FormatType(type)));
+    definitions.push_back(
+        fmt::format("{} {}", QuoteIdentifier(name), FormatResultColumnType(columns[i].type)));
   }
   ASSIGN_OR_RETURN(
       const Schema* schema,
@@ -46,9 +53,9 @@ Result<ParsedStatementPointer> MakeTableDefinition(SessionContext& context,
                                     FormatStorageParameters(parameters)));
 }
 
-Result<uint64_t> FillTableFromQuery(SessionContext& context, const PgQuery__RangeVar& table_name,
-                                    PreparedStatement& query) {
-  RETURN_IF_ERROR(query.LockAndAuthorize(context));
+Result<uint64_t> FillTableFromQuery(SessionContext& context, ActiveStatement& execution,
+                                    const PgQuery__RangeVar& table_name,
+                                    const CompiledStatement& plan) {
   ASSIGN_OR_RETURN(
       const Schema* schema,
       FindCreationSchema(context.GetCatalog(), QualifiedName::FromRangeVariable(table_name)));
@@ -58,7 +65,7 @@ Result<uint64_t> FillTableFromQuery(SessionContext& context, const PgQuery__Rang
   ASSIGN_OR_RETURN(
       const auto inserter,
       BulkInserter::Create(context.GetCatalog(), table, column_indexes, context.GetEnvironment()));
-  StatementExecution execution(*query.GetPlan(), context.GetEnvironment(), {});
+  execution.StartExecution(plan, {});
   for (uint64_t row_count = 0;; ++row_count) {
     ASSIGN_OR_RETURN(const bool has_row, execution.FetchRow());
     if (!has_row) {
@@ -67,6 +74,34 @@ Result<uint64_t> FillTableFromQuery(SessionContext& context, const PgQuery__Rang
     }
     RETURN_IF_ERROR(inserter->InsertRow(execution.GetRow()));
   }
+}
+
+}  // namespace
+
+Result<std::string> CreateTableFromQuery(SessionContext& context, PortalTable& portals,
+                                         const ParsedStatement& parsed) {
+  const PgQuery__CreateTableAsStmt& statement = *parsed.GetNode().create_table_as_stmt;
+  if (statement.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE)
+    return MakeUnsupportedError("CREATE MATERIALIZED VIEW");
+  if (!IsCompilableStatement(*statement.query))
+    return MakeUnsupportedError("CREATE TABLE AS EXECUTE");
+  // The query is compiled only once, so that its names cannot resolve to the new table.
+  PreparedStatement query;
+  query.Reset(parsed.GetInnerQuery(*statement.query, parsed.GetDeclaredTypes()));
+  ScopedStatement execution(context);
+  RETURN_IF_ERROR(execution.Begin());
+  ASSIGN_OR_RETURN(const auto definition, MakeTableDefinition(context, statement, query));
+  const Status status = RunSchemaCommand(context, portals, definition->GetNode()).GetStatus();
+  if (statement.if_not_exists && status.GetCode() == StatusCode::kDuplicateTable) {
+    context.SendNotice(NoticeSeverity::kNotice,
+                       MakeError(status.GetCode(), "{}, skipping", status.GetMessage()));
+    return "CREATE TABLE AS";
+  }
+  RETURN_IF_ERROR(status);
+  if (statement.into->skip_data) return "CREATE TABLE AS";
+  ASSIGN_OR_RETURN(const uint64_t row_count,
+                   FillTableFromQuery(context, execution, *statement.into->rel, *query.GetPlan()));
+  return fmt::format("SELECT {}", row_count);
 }
 
 }  // namespace tallydb::sql

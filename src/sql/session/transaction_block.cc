@@ -1,6 +1,8 @@
 #include "sql/session/transaction_block.h"
 
 #include "sql/executor/table_operations.h"
+#include "sql/session/session_context.h"
+#include "sql/types/time_zone.h"
 #include "transaction/two_phase/two_phase.h"
 
 namespace tallydb::sql {
@@ -10,6 +12,17 @@ constexpr size_t kMaximumSavepointCount = 1'000'000;
 
 }  // namespace
 
+TransactionBlock::TransactionBlock(SessionContext& context)
+    : context_(context),
+      environment_(context.GetEnvironment()),
+      transactions_(context.GetTransactionConnection()),
+      catalog_(context.GetTransactionCatalog()),
+      settings_(context.GetSettings()) {}
+
+bool TransactionBlock::CanHaveSeveralStatements() const {
+  return IsInBlock() || is_in_multi_statement_query_ || context_.HasCurrentStatement();
+}
+
 Status TransactionBlock::EnsureStarted() {
   if (state_ != BlockState::kIdle) return CheckNotFailed();
   const SettingValues& settings = *settings_.Get();
@@ -17,6 +30,11 @@ Status TransactionBlock::EnsureStarted() {
   isolation_level_ = settings.default_isolation_level;
   state_ = BlockState::kImplicit;
   is_read_only_ = settings.is_read_only_by_default;
+  // A statement that has ended an earlier transaction, as a procedure can, may have run for long.
+  EvaluationContext& evaluation = context_.GetEvaluationContext();
+  evaluation.transaction_timestamp = context_.GetOpenStatements().empty()
+                                         ? evaluation.statement_timestamp
+                                         : ConvertToTimestamp(GetSystemWallTime());
   return MakeOkStatus();
 }
 
@@ -27,7 +45,7 @@ Status TransactionBlock::CheckNotFailed() const {
 }
 
 Status TransactionBlock::CheckOutsideTransaction(std::string_view command_name) const {
-  if (state_ == BlockState::kIdle) return MakeOkStatus();
+  if (!has_executed_ && !CanHaveSeveralStatements()) return MakeOkStatus();
   return MakeError(StatusCode::kActiveSqlTransaction, "{} cannot run inside a transaction block",
                    command_name);
 }
@@ -39,41 +57,45 @@ Status TransactionBlock::Begin() {
   return status;
 }
 
-Status TransactionBlock::Commit(const StatementOptions& options) {
-  Status status = FinishWrites(options);
-  if (status.IsOk()) status = transactions_.Commit(options);
+Status TransactionBlock::Commit() {
+  Status status = FinishWrites();
+  if (status.IsOk()) status = transactions_.Commit(context_.MakeStatementOptions());
   Finish(status.IsOk());
   return status;
 }
 
-Status TransactionBlock::Prepare(const StatementOptions& options, std::string_view gid,
-                                 std::string_view owner, std::string_view database) {
-  Status status = FinishWrites(options);
-  if (status.IsOk()) status = PrepareTransaction(transactions_, {gid, owner, database}, options);
+Status TransactionBlock::Prepare(std::string_view gid, std::string_view owner,
+                                 std::string_view database) {
+  Status status = FinishWrites();
+  if (status.IsOk())
+    status =
+        PrepareTransaction(transactions_, {gid, owner, database}, context_.MakeStatementOptions());
   Finish(status.IsOk());
   return status;
 }
 
-Status TransactionBlock::FinishWrites(const StatementOptions& options) {
-  RETURN_IF_ERROR(RunDeferredChecks(options, /*is_commit=*/true));
+Status TransactionBlock::FinishWrites() {
+  RETURN_IF_ERROR(RunDeferredChecks(/*is_commit=*/true));
   return catalog_.WriteChanges();
 }
 
-Status TransactionBlock::RunDeferredChecks(const StatementOptions& options, bool is_commit) {
+Status TransactionBlock::RunDeferredChecks(bool is_commit) {
   for (const ObjectId constraint_id : deferred_checks_.ListPendingConstraints()) {
-    RETURN_IF_ERROR(BeginStatement(options));
+    ScopedStatement statement(context_);
+    RETURN_IF_ERROR(statement.Begin());
     // ROLLBACK TO SAVEPOINT can have released the table locks, and DDL can have dropped the key.
     ReferencingKey key = catalog_.Get()->FindForeignKey(constraint_id);
     if (key.foreign_key == nullptr || (!is_commit && deferred_checks_.IsDeferred(*key.foreign_key)))
       continue;
     for (const ObjectId table_id : {key.child_table->id, key.foreign_key->parent_table_id}) {
-      RETURN_IF_ERROR(statement_.LockTable(table_id, TableLockMode::kRowShare));
+      RETURN_IF_ERROR(statement.GetScope().LockTable(table_id, TableLockMode::kRowShare));
     }
     RETURN_IF_ERROR(catalog_.RefreshCatalog());
     key = catalog_.Get()->FindForeignKey(constraint_id);
     if (key.foreign_key == nullptr) continue;
-    RETURN_IF_ERROR(deferred_checks_.RunChecks(*catalog_.Get(), key, environment_));
-    statement_.End();
+    ExecutionEnvironment environment = statement.GetEnvironment();
+    environment.deferred_checks = nullptr;
+    RETURN_IF_ERROR(deferred_checks_.RunChecks(*catalog_.Get(), key, environment));
   }
   return MakeOkStatus();
 }
@@ -81,21 +103,19 @@ Status TransactionBlock::RunDeferredChecks(const StatementOptions& options, bool
 void TransactionBlock::Rollback() { Finish(/*is_committed=*/false); }
 
 void TransactionBlock::Finish(bool is_committed) {
-  statement_.End();
   if (!is_committed) transactions_.Rollback();
   catalog_.DiscardChanges();
   settings_.EndTransaction(is_committed);
   savepoints_.clear();
   deferred_checks_.Clear();
   state_ = BlockState::kIdle;
-  has_statement_ = false;
+  has_statement_ = has_executed_ = false;
 }
 
 void TransactionBlock::Abort() {
   const bool was_in_block = IsInBlock();
-  statement_.End();
   transactions_.GetReplyBarrier().RecordError();
-  if (savepoints_.empty()) {
+  if (savepoints_.empty() || !was_in_block) {
     Rollback();
   } else {
     RestoreLastSavepoint();
@@ -125,7 +145,7 @@ Status TransactionBlock::RollbackToSavepoint(std::string_view name) {
   ASSIGN_OR_RETURN(const size_t index, FindSavepoint(name));
   savepoints_.resize(index + 1);
   RestoreLastSavepoint();
-  state_ = BlockState::kExplicit;
+  if (state_ == BlockState::kFailed) state_ = BlockState::kExplicit;
   return MakeOkStatus();
 }
 
@@ -182,12 +202,10 @@ Status TransactionBlock::CheckWritable(std::string_view command_name) const {
                                             : "This node is a replica; connect to the primary.");
 }
 
-Status TransactionBlock::BeginStatement(const StatementOptions& options) {
+Status TransactionBlock::RegisterStatement() {
   RETURN_IF_ERROR(EnsureStarted());
   has_statement_ = true;
-  catalog_.ReleaseStaleObjects();
-  RETURN_IF_ERROR(statement_.Begin(options));
-  return catalog_.RefreshForStatement(statement_);
+  return MakeOkStatus();
 }
 
 }  // namespace tallydb::sql

@@ -11,6 +11,8 @@
 
 namespace tallydb::sql {
 
+class SessionContext;
+
 enum class BlockState : uint8_t {
   kIdle,
   kImplicit,  // Commits at the end of the Query message, or at Sync.
@@ -22,31 +24,30 @@ enum class BlockState : uint8_t {
 // changes and the settings together. The caller closes its cursors before any of them.
 class TransactionBlock {
  public:
-  // The block ends the transaction of `environment`, which must not defer foreign key checks.
-  TransactionBlock(const ExecutionEnvironment& environment, TransactionCatalog& catalog,
-                   SessionSettings& settings)
-      : environment_(environment),
-        statement_(*environment.statement),
-        transactions_(statement_.GetConnection()),
-        catalog_(catalog),
-        settings_(settings) {}
+  explicit TransactionBlock(SessionContext& context);
 
   BlockState GetState() const { return state_; }
   bool IsInBlock() const { return state_ >= BlockState::kExplicit; }
+  // Also true in a Query message with several statements, and in a function.
+  bool CanHaveSeveralStatements() const;
+  void SetIsInMultiStatementQuery(bool is_in_query) { is_in_multi_statement_query_ = is_in_query; }
+  // Call when a portal has started. An implicit transaction that only Parse, Bind and Describe have
+  // used does not count for CheckOutsideTransaction.
+  void RecordExecution() { has_executed_ = state_ != BlockState::kIdle; }
 
   // Starts an implicit transaction in kIdle. Fails in kFailed.
   Status EnsureStarted();
   Status CheckNotFailed() const;
-  // Fails unless the state is kIdle. `command_name` is for the message.
+  // Fails unless the state is kIdle, or Rollback would undo no statement. `command_name` is for the
+  // message.
   Status CheckOutsideTransaction(std::string_view command_name) const;
   // Requires !IsInBlock. Adopts an implicit transaction.
   Status Begin();
 
   // Each leaves the block in kIdle, whatever it returns. Commit and Prepare require kImplicit or
   // kExplicit.
-  Status Commit(const StatementOptions& options);
-  Status Prepare(const StatementOptions& options, std::string_view gid, std::string_view owner,
-                 std::string_view database);
+  Status Commit();
+  Status Prepare(std::string_view gid, std::string_view owner, std::string_view database);
   void Rollback();
 
   // After an error: undoes the work since the last savepoint, or all of it.
@@ -59,10 +60,17 @@ class TransactionBlock {
   // current before `name` was created.
   uint64_t GetSavepointNumber() const { return savepoint_number_; }
   Result<uint64_t> FindSavepointNumber(std::string_view name) const;
+  // As FindSavepointNumber for the last savepoint; 0 if there is none.
+  uint64_t GetLastSavepointNumber() const {
+    return savepoints_.empty() ? 0 : savepoints_.back().number;
+  }
 
   // Of the open transaction or, in kFailed, of the one that was rolled back.
   IsolationLevel GetIsolationLevel() const { return isolation_level_; }
   bool IsReadOnly() const { return is_read_only_; }
+  bool IsReadOnlyOutsideSavepoints() const {
+    return savepoints_.empty() ? is_read_only_ : savepoints_.front().is_read_only;
+  }
   Status SetReadOnly(bool is_read_only);
   Status SetIsolationLevel(IsolationLevel level);
   // Fails in a read-only transaction and on a replica. `command_name` is for the message.
@@ -70,10 +78,10 @@ class TransactionBlock {
 
   DeferredChecks& GetDeferredChecks() { return deferred_checks_; }
   // Checks the violations of the foreign keys that are no longer deferred, or of all.
-  Status RunDeferredChecks(const StatementOptions& options, bool is_commit);
+  Status RunDeferredChecks(bool is_commit);
 
-  // Starts a statement that reads or writes data.
-  Status BeginStatement(const StatementOptions& options);
+  // For ActiveStatement: EnsureStarted, after which the transaction's modes cannot change.
+  Status RegisterStatement();
 
  private:
   struct NamedSavepoint {
@@ -88,11 +96,11 @@ class TransactionBlock {
 
   Result<size_t> FindSavepoint(std::string_view name) const;
   void RestoreLastSavepoint();
-  Status FinishWrites(const StatementOptions& options);
+  Status FinishWrites();
   void Finish(bool is_committed);
 
+  SessionContext& context_;
   const ExecutionEnvironment environment_;
-  StatementScope& statement_;
   TransactionConnection& transactions_;
   TransactionCatalog& catalog_;
   SessionSettings& settings_;
@@ -101,6 +109,8 @@ class TransactionBlock {
   IsolationLevel isolation_level_ = IsolationLevel::kReadCommitted;
   bool is_read_only_ = false;
   bool has_statement_ = false;
+  bool has_executed_ = false;
+  bool is_in_multi_statement_query_ = false;
   uint64_t savepoint_number_ = 1;
   std::vector<NamedSavepoint> savepoints_;
 };

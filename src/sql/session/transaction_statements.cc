@@ -32,7 +32,6 @@ class TransactionStatement {
         return End(/*should_commit=*/false);
       case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_SAVEPOINT:
         if (!block_.IsInBlock()) return MakeNoBlockError("SAVEPOINT");
-        RETURN_IF_ERROR(portals_.QueueRemainingRows());
         RETURN_IF_ERROR(block_.CreateSavepoint(statement_.savepoint_name));
         return "SAVEPOINT";
       case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_RELEASE:
@@ -64,10 +63,11 @@ class TransactionStatement {
     if (block_.IsInBlock()) {
       context_.SendNotice(NoticeSeverity::kWarning, {StatusCode::kActiveSqlTransaction,
                                                      "there is already a transaction in progress"});
-    } else {
+    } else if (block_.GetState() == BlockState::kIdle) {
       RETURN_IF_ERROR(block_.Begin());
     }
     RETURN_IF_ERROR(SetTransactionModes(context_, PARSE_LIST(statement_, options)));
+    if (!block_.IsInBlock()) RETURN_IF_ERROR(block_.Begin());
     return tag;
   }
 
@@ -76,19 +76,16 @@ class TransactionStatement {
     if (!block_.IsInBlock()) {
       if (statement_.chain) return MakeNoBlockError(fmt::format("{} AND CHAIN", tag));
       WarnAboutMissingBlock();
-      if (block_.GetState() == BlockState::kIdle) return tag;
     }
     const IsolationLevel isolation_level = block_.GetIsolationLevel();
-    const bool is_read_only = block_.IsReadOnly();
+    const bool is_read_only =
+        should_commit ? block_.IsReadOnly() : block_.IsReadOnlyOutsideSavepoints();
     if (should_commit) {
-      RETURN_IF_ERROR(ClosePortalsBeforeCommit());
-      RETURN_IF_ERROR(block_.Commit(context_.MakeStatementOptions()));
+      RETURN_IF_ERROR(CommitTransaction(context_, portals_));
     } else {
-      portals_.CloseBeforeRollback(&portal_);
-      block_.Rollback();
+      RollbackTransaction(context_, portals_);
     }
     if (statement_.chain) {
-      context_.UpdateEvaluationContext();
       RETURN_IF_ERROR(block_.Begin());
       RETURN_IF_ERROR(block_.SetIsolationLevel(isolation_level));
       if (is_read_only != block_.IsReadOnly()) RETURN_IF_ERROR(block_.SetReadOnly(is_read_only));
@@ -96,20 +93,10 @@ class TransactionStatement {
     return tag;
   }
 
-  // A failed COMMIT ends the block.
-  Status ClosePortalsBeforeCommit() {
-    Status status = portals_.CloseBeforeCommit(&portal_);
-    if (!status.IsOk()) {
-      portals_.CloseBeforeRollback(&portal_);
-      block_.Rollback();
-    }
-    return status;
-  }
-
   Result<std::string_view> RollbackToSavepoint() {
     if (!block_.IsInBlock()) return MakeNoBlockError("ROLLBACK TO SAVEPOINT");
     ASSIGN_OR_RETURN(const uint64_t number, block_.FindSavepointNumber(statement_.savepoint_name));
-    portals_.CloseAfterSavepoint(number, &portal_);
+    portals_.CloseAfterSavepoint(number);
     RETURN_IF_ERROR(block_.RollbackToSavepoint(statement_.savepoint_name));
     return "ROLLBACK";
   }
@@ -120,14 +107,20 @@ class TransactionStatement {
     if (state == BlockState::kIdle || state == BlockState::kFailed)
       return End(/*should_commit=*/false);
     if (state == BlockState::kImplicit) WarnAboutMissingBlock();
-    portals_.CloseBeforeRollback(&portal_);
-    RETURN_IF_ERROR(block_.Prepare(context_.MakeStatementOptions(), GetGid(),
-                                   context_.GetUserName(), context_.GetDatabaseName()));
+    if (portals_.HasUncommittedHoldablePortal()) {
+      RollbackTransaction(context_, portals_);
+      return MakeUnsupportedError("PREPARE TRANSACTION after DECLARE CURSOR WITH HOLD");
+    }
+    portals_.CloseBeforeRollback();
+    RETURN_IF_ERROR(block_.Prepare(GetGid(), context_.GetUserName(), context_.GetDatabaseName()));
     return "PREPARE TRANSACTION";
   }
 
   Result<std::string_view> DecidePrepared(Decision decision, std::string_view tag) {
-    RETURN_IF_ERROR(block_.CheckOutsideTransaction(tag));
+    // Unlike in PostgreSQL, one Query message can carry several decisions.
+    if (block_.GetState() != BlockState::kIdle || context_.HasCurrentStatement()) {
+      RETURN_IF_ERROR(RequireNoTransaction(context_, portals_, tag));
+    }
     if (Status status = context_.GetTransactionCatalog().RefreshCatalog(); !status.IsOk()) {
       // Coordinators retry a decision only after an error of class 08.
       return Status(StatusCode::kConnectionFailure, std::string(status.GetMessage()));
@@ -159,6 +152,30 @@ class TransactionStatement {
 Result<std::string_view> ExecuteTransactionStatement(SessionContext& context, PortalTable& portals,
                                                      const Portal& portal) {
   return TransactionStatement(context, portals, portal).Execute();
+}
+
+Status CommitTransaction(SessionContext& context, PortalTable& portals) {
+  TransactionBlock& block = context.GetBlock();
+  Status status = portals.CloseBeforeCommit();
+  if (status.IsOk() && block.GetState() != BlockState::kIdle) status = block.Commit();
+  if (status.IsOk()) {
+    portals.HoldRemainingPortals();
+  } else {
+    RollbackTransaction(context, portals);
+  }
+  return status;
+}
+
+void RollbackTransaction(SessionContext& context, PortalTable& portals) {
+  portals.CloseBeforeRollback();
+  context.GetBlock().Rollback();
+}
+
+Status RequireNoTransaction(SessionContext& context, PortalTable& portals,
+                            std::string_view command_name) {
+  RETURN_IF_ERROR(context.GetBlock().CheckOutsideTransaction(command_name));
+  if (context.GetBlock().GetState() != BlockState::kIdle) RollbackTransaction(context, portals);
+  return MakeOkStatus();
 }
 
 bool IsTransactionExitStatement(const ParseNode& statement) {

@@ -8,6 +8,16 @@ namespace {
 
 std::atomic<size_t> large_value_limit_bytes = SIZE_MAX;
 std::atomic<size_t> large_value_usage_bytes = 0;
+std::atomic<bool (*)()> large_value_reclaimer = nullptr;
+
+// Returns the usage, after an attempt to make room for `size_bytes`.
+size_t ReclaimLargeValueMemory(size_t size_bytes) {
+  const auto reclaim = large_value_reclaimer.load();
+  while (large_value_usage_bytes + size_bytes > large_value_limit_bytes && reclaim != nullptr &&
+         reclaim())
+    continue;
+  return large_value_usage_bytes;
+}
 
 Status CheckLargeValueTotal(size_t usage_bytes, size_t size_bytes) {
   const size_t limit_bytes = large_value_limit_bytes.load();
@@ -23,8 +33,12 @@ Status CheckLargeValueTotal(size_t usage_bytes, size_t size_bytes) {
 
 void SetLargeValueMemoryLimit(size_t limit_bytes) { large_value_limit_bytes = limit_bytes; }
 
+size_t GetLargeValueMemoryLimit() { return large_value_limit_bytes; }
+
+void SetLargeValueReclaimer(bool (*reclaim)()) { large_value_reclaimer = reclaim; }
+
 Status CheckLargeValueMemory(size_t size_bytes) {
-  return CheckLargeValueTotal(large_value_usage_bytes.load(), size_bytes);
+  return CheckLargeValueTotal(ReclaimLargeValueMemory(size_bytes), size_bytes);
 }
 
 LargeValueCharge::LargeValueCharge(size_t size_bytes) {
@@ -34,7 +48,7 @@ LargeValueCharge::LargeValueCharge(size_t size_bytes) {
 }
 
 Status LargeValueCharge::Reserve(size_t step_bytes) {
-  size_t usage_bytes = large_value_usage_bytes.load();
+  size_t usage_bytes = ReclaimLargeValueMemory(step_bytes);
   do {
     RETURN_IF_ERROR(CheckLargeValueTotal(usage_bytes, step_bytes));
   } while (!large_value_usage_bytes.compare_exchange_weak(usage_bytes, usage_bytes + step_bytes));

@@ -15,6 +15,9 @@ inline constexpr size_t kLargeValueSizeBytes = 256 << 10;
 
 // The default is unlimited.
 void SetLargeValueMemoryLimit(size_t limit_bytes);
+size_t GetLargeValueMemoryLimit();
+// Before a refusal, `reclaim` is called to free cached objects until it returns false.
+void SetLargeValueReclaimer(bool (*reclaim)());
 
 // Fails with kOutOfMemory if `size_bytes` more would exceed the limit. Reserves nothing.
 Status CheckLargeValueMemory(size_t size_bytes);

@@ -1,0 +1,111 @@
+#include "sql/session/schema_command.h"
+
+#include <map>
+
+#include "sql/ddl/schema_statements.h"
+#include "sql/session/transaction_statements.h"
+
+namespace tallydb::sql {
+namespace {
+
+// Table locks keep other sessions from changing a table under a running plan. This class does the
+// same for the cursors and outer statements of the session itself.
+class OpenTableGuard {
+ public:
+  OpenTableGuard(SessionContext& context, const PortalTable& portals, const ParseNode& node)
+      : catalog_(context.GetTransactionCatalog()) {
+    // Other commands, such as GRANT and RENAME, change nothing that an execution depends on.
+    if (node.node_case != PG_QUERY__NODE__NODE_ALTER_TABLE_STMT &&
+        node.node_case != PG_QUERY__NODE__NODE_DROP_STMT &&
+        node.node_case != PG_QUERY__NODE__NODE_INDEX_STMT &&
+        node.node_case != PG_QUERY__NODE__NODE_TRUNCATE_STMT) {
+      return;
+    }
+    for (const ActiveStatement* statement : context.GetOpenStatements())
+      AddTables(statement->GetUsedTables());
+    for (const CompiledStatement* plan : portals.ListUncommittedCursorPlans())
+      AddTables(plan->tables);
+  }
+
+  Status CheckTablesAreUnchanged(std::string_view command_name) const {
+    for (const auto& [id, table] : tables_) {
+      if (FindChange(id) == table.change) continue;
+      return MakeError(
+          StatusCode::kObjectInUse,
+          "cannot {} \"{}\" because it is being used by active queries in this session",
+          command_name, table.name);
+    }
+    return MakeOkStatus();
+  }
+
+ private:
+  // The definition that the open transaction has given a table; null if it has dropped the table.
+  using Change = std::optional<std::shared_ptr<const CatalogObject>>;
+  struct OpenTable {
+    std::string name;
+    Change change;
+  };
+
+  void AddTables(std::span<const TableUse> uses) {
+    for (const TableUse& use : uses)
+      tables_[use.table->id] = {use.table->name, FindChange(use.table->id)};
+  }
+
+  Change FindChange(ObjectId id) const {
+    const auto& objects = catalog_.GetChanges().objects;
+    const auto entry = objects.find(id);
+    return entry == objects.end() ? Change() : entry->second;
+  }
+
+  const TransactionCatalog& catalog_;
+  std::map<ObjectId, OpenTable> tables_;
+};
+
+}  // namespace
+
+Result<std::string> RunSchemaCommand(SessionContext& context, PortalTable& portals,
+                                     const ParseNode& node) {
+  TransactionBlock& block = context.GetBlock();
+  ASSIGN_OR_RETURN(const SchemaCommand command, ClassifySchemaStatement(node));
+  if (command.is_nontransactional)
+    RETURN_IF_ERROR(RequireNoTransaction(context, portals, command.tag));
+  const bool is_lock_table = node.node_case == PG_QUERY__NODE__NODE_LOCK_STMT;
+  if (is_lock_table && !block.CanHaveSeveralStatements()) {
+    return Status(StatusCode::kNoActiveSqlTransaction,
+                  "LOCK TABLE can only be used in transaction blocks");
+  }
+  const OpenTableGuard guard(context, portals, node);
+  ScopedStatement statement(context);
+  const auto begin_statement = [&]() -> Status {
+    RETURN_IF_ERROR(block.EnsureStarted());
+    if (command.is_nontransactional) {
+      RETURN_IF_ERROR(block.SetIsolationLevel(IsolationLevel::kReadCommitted));
+    }
+    if (command.is_write) RETURN_IF_ERROR(block.CheckWritable(command.tag));
+    // LOCK TABLE takes no snapshot, so that the first query sees what the lock waited for.
+    return is_lock_table ? context.GetTransactionCatalog().RefreshCatalog() : statement.Begin();
+  };
+  const auto restart_transaction = [&](bool should_commit) -> Status {
+    statement.End();
+    if (should_commit) RETURN_IF_ERROR(CommitTransaction(context, portals));
+    if (!should_commit) RollbackTransaction(context, portals);
+    return begin_statement();
+  };
+  const auto send_notice = [&](const Status& notice) {
+    context.SendNotice(NoticeSeverity::kNotice, notice);
+  };
+  RETURN_IF_ERROR(begin_statement());
+  ExecutionEnvironment environment = statement.GetEnvironment();
+  environment.deferred_checks = nullptr;
+  SchemaEditor editor({environment, context.GetTransactionCatalog(),
+                       context.GetNode().sequence_allocator, context.GetRoleId(), send_notice,
+                       restart_transaction});
+  RETURN_IF_ERROR(command.execute(editor, node));
+  RETURN_IF_ERROR(editor.FinishStatement());
+  RETURN_IF_ERROR(guard.CheckTablesAreUnchanged(command.tag));
+  statement.End();
+  if (command.is_nontransactional) RETURN_IF_ERROR(CommitTransaction(context, portals));
+  return std::string(command.tag);
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <string>
+
+#include "sql/session/portal.h"
+
+namespace tallydb::sql {
+
+// Runs a DDL, access control or maintenance statement, and returns its command tag.
+Result<std::string> RunSchemaCommand(SessionContext& context, PortalTable& portals,
+                                     const ParseNode& node);
+
+}  // namespace tallydb::sql
