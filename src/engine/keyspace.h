@@ -28,6 +28,8 @@ inline constexpr KeyspaceId kCounterKeyspace{5};
 inline constexpr KeyspaceId kChunkKeyspace{6};
 // Earlier definitions of tables, with which `log dump` decodes the rows of earlier entries.
 inline constexpr KeyspaceId kTableHistoryKeyspace{7};
+// The clock by which outcomes age, and the record of backups.
+inline constexpr KeyspaceId kGroupStateKeyspace{8};
 inline constexpr KeyspaceId kFirstUserKeyspace{16384};
 
 inline void AppendKeyspacePrefix(std::string& key, KeyspaceId keyspace) {

@@ -20,7 +20,7 @@ void AddPreparedTransactions(const TransactionManager& manager, NodeReport& repo
   report.open_prepare_count = transactions->size();
   report.oldest_prepare_gid = oldest.gid;
   report.oldest_prepare_age_seconds =
-      FloatSeconds(GetSystemWallTime() - oldest.prepared_at).count();
+      std::max(FloatSeconds(GetSystemWallTime() - oldest.prepared_at).count(), 0.0);
 }
 
 }  // namespace

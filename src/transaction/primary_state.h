@@ -11,6 +11,7 @@
 #include "transaction/locks/removal_history.h"
 #include "transaction/locks/row_table.h"
 #include "transaction/locks/table_locks.h"
+#include "transaction/two_phase/outcome_expiry.h"
 #include "transaction/two_phase/two_phase_rows.h"
 
 namespace tallydb {
@@ -65,6 +66,10 @@ struct PrimaryState {
   // Returns the newest published state, or an error after the step-down.
   Result<std::shared_ptr<const ReadView>> GetReadView() const;
 
+  std::optional<GroupUptime> ReadUptime() {
+    return uptime_clock.ReadUptime(commit_service.GetGroupFormat());
+  }
+
   // Releases every lock of `owner`, whose writes are discarded.
   void ReleaseAllLocks(LockOwner& owner);
 
@@ -78,6 +83,7 @@ struct PrimaryState {
   SerializableValidator validator;
   PreparedTransactions prepared;
   RemovalHistory removals;
+  GroupUptimeClock uptime_clock;
   // Serializes deadlock searches, so that each cycle has one victim.
   std::mutex deadlock_mutex;
   alignas(64) std::atomic<LogIndex> last_sequenced_index;

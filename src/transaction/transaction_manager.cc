@@ -11,44 +11,7 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// 40,000 outcomes a second: seven days of 2,000 decisions a second take nine hours to sweep.
-constexpr size_t kSweepBatchRowCount = 2000;
-constexpr Duration kSweepBatchInterval = milliseconds(50);
 constexpr Duration kRestoreRetryInterval = milliseconds(500);
-
-Duration GetSweepInterval(const TransactionManagerOptions& options) {
-  return std::clamp<Duration>(options.outcome_retention / 8, kSweepBatchInterval,
-                              std::chrono::hours(6));
-}
-
-// Deletes the expired outcomes among the rows of one batch. Returns the key after the batch, or an
-// empty string after the last row.
-Result<std::string> DeleteExpiredOutcomes(PrimaryState& primary, std::string begin_key,
-                                          WallTime expiry_time) {
-  ASSIGN_OR_RETURN(const auto view, primary.GetReadView());
-  KeyRange range = MakeKeyspaceRange(kOutcomeKeyspace);
-  if (!begin_key.empty()) range.begin = std::move(begin_key);
-  const auto cursor = view->snapshot->OpenCursor(std::move(range), ScanDirection::kForward);
-  std::string deletions;
-  std::string next_key;
-  for (size_t row_count = 0; next_key.empty(); ++row_count) {
-    ASSIGN_OR_RETURN(const bool has_row, AdvanceEngineCursor(*cursor));
-    if (!has_row) break;
-    ASSIGN_OR_RETURN(const auto outcome, DecodeOutcomeRow(cursor->GetKey(), cursor->GetValue()));
-    if (row_count == kSweepBatchRowCount) {
-      next_key = cursor->GetKey();
-    } else if (outcome.decided_at < expiry_time) {
-      AppendMutation(deletions, {MutationType::kDelete, cursor->GetKey()});
-    }
-  }
-  if (!deletions.empty()) {
-    // Nothing rewrites an outcome while it exists, so the deletion needs no lock, provided that the
-    // next batch sees it.
-    ASSIGN_OR_RETURN(const LogIndex index, primary.Sequence({.mutation_list = deletions}));
-    RETURN_IF_ERROR(primary.WaitForPublication(index));
-  }
-  return next_key;
-}
 
 }  // namespace
 
@@ -58,9 +21,10 @@ TransactionManager::TransactionManager(CommitService& commit_service,
       options_(std::move(options)),
       work_memory_budget_(options_.work_memory_size_bytes),
       node_(new TransactionNodeContext{commit_service_, options_, *options_.clock}),
+      outcome_expiry_(std::make_unique<OutcomeExpiry>(*options_.clock, options_.outcome_retention)),
       cleanup_executor_(options_.executor_factory->CreateExecutor("epoch-cleanup")),
       executor_(options_.executor_factory->CreateExecutor("transactions")) {
-  executor_->PostAfter(GetSweepInterval(options_), [this] { SweepOutcomes({}); });
+  ExpireOutcomes();
   commit_service_.SetListener(this);
 }
 
@@ -117,7 +81,9 @@ void TransactionManager::StartPrimary(Epoch epoch, uint64_t role_change_count) {
 
   auto state = std::make_shared<PrimaryState>(commit_service_, epoch, view->applied_index,
                                               options_.row_cache_size_bytes);
-  if (const Status status = state->RestorePreparedTransactions(*view); !status.IsOk()) {
+  Status status = state->uptime_clock.Load(*view, *options_.clock);
+  if (status.IsOk()) status = state->RestorePreparedTransactions(*view);
+  if (!status.IsOk()) {
     spdlog::error("refusing writes: cannot restore prepared transactions: {}", status.ToString());
     executor_->PostAfter(kRestoreRetryInterval, [this, epoch, role_change_count] {
       StartPrimary(epoch, role_change_count);
@@ -140,21 +106,9 @@ void TransactionManager::ReportRole(NodeRole role) {
   }
 }
 
-void TransactionManager::SweepOutcomes(std::string begin_key) {
-  std::string next_key;
-  if (const auto primary = GetPrimaryState()) {
-    auto result = DeleteExpiredOutcomes(
-        *primary, std::move(begin_key),
-        node_->clock.GetWallTime() -
-            std::chrono::ceil<WallTime::duration>(options_.outcome_retention));
-    if (result.IsOk()) {
-      next_key = *std::move(result);
-    } else {
-      spdlog::warn("cannot delete expired gid outcomes: {}", result.GetStatus().ToString());
-    }
-  }
-  const Duration delay = next_key.empty() ? GetSweepInterval(options_) : kSweepBatchInterval;
-  executor_->PostAfter(delay, [this, next_key = std::move(next_key)] { SweepOutcomes(next_key); });
+void TransactionManager::ExpireOutcomes() {
+  const Duration delay = outcome_expiry_->RunStep(GetPrimaryState().get());
+  executor_->PostAfter(delay, [this] { ExpireOutcomes(); });
 }
 
 std::shared_ptr<PrimaryState> TransactionManager::GetPrimaryState() const {

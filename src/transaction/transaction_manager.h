@@ -16,6 +16,7 @@
 namespace tallydb {
 
 struct TransactionNodeContext;
+class OutcomeExpiry;
 struct PrimaryState;
 
 struct TransactionManagerOptions {
@@ -87,12 +88,13 @@ class TransactionManager final : private CommitListener {
   void StartPrimary(Epoch epoch, uint64_t role_change_count);
   void ReportRole(NodeRole role);
   void PublishNewestView();
-  void SweepOutcomes(std::string begin_key);
+  void ExpireOutcomes();
 
   CommitService& commit_service_;
   const TransactionManagerOptions options_;
   MemoryBudget work_memory_budget_;
   const std::unique_ptr<TransactionNodeContext> node_;
+  const std::unique_ptr<OutcomeExpiry> outcome_expiry_;  // Owned by executor_.
 
   mutable std::mutex mutex_;
   std::shared_ptr<PrimaryState>

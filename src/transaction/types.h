@@ -52,6 +52,7 @@ struct OutcomeInfo {
   std::string gid;
   Decision decision = Decision::kCommit;
   WallTime decided_at;
+  std::chrono::milliseconds uptime{};  // The GroupUptime at the decision.
 };
 
 // The holder of a lock: a connection or, if connection_id is 0, the prepared transaction `gid`.

@@ -112,9 +112,12 @@ Result<LogIndex> SequencePrepare(TransactionConnection& connection, StatementWai
                                         open_transaction.GetSnapshot().applied_index, sequence));
 }
 
-void AppendOutcome(std::string& mutation_list, const DecisionRequest& request, const Clock& clock) {
-  AppendMutation(mutation_list, {MutationType::kPut, MakeKey(kOutcomeKeyspace, request.gid),
-                                 EncodeOutcomeValue(request.decision, clock.GetWallTime())});
+void AppendOutcome(std::string& mutation_list, const DecisionRequest& request,
+                   TransactionConnection& connection) {
+  AppendMutation(mutation_list,
+                 {MutationType::kPut, MakeKey(kOutcomeKeyspace, request.gid),
+                  EncodeOutcomeValue(request.decision, connection.GetNode().clock.GetWallTime(),
+                                     connection.GetPrimary().ReadUptime())});
 }
 
 Result<LogIndex> SequenceDecision(TransactionConnection& connection,
@@ -131,7 +134,7 @@ Result<LogIndex> SequenceDecision(TransactionConnection& connection,
     AppendMutation(mutation_list,
                    {MutationType::kDelete, MakeLockRowKey(transaction.slot, row_index)});
   }
-  AppendOutcome(mutation_list, request, connection.GetNode().clock);
+  AppendOutcome(mutation_list, request, connection);
   const auto sequence = [&] {
     return primary.Sequence(
         {is_commit ? RecordType::kCommitPrepared : RecordType::kRollbackPrepared, request.gid,
@@ -199,7 +202,7 @@ Result<Result<DecisionResult>> TryDecide(TransactionConnection& connection, Stat
   ASSIGN_OR_RETURN(const auto outcome, ReadNewestOutcome(primary, request.gid));
   if (!outcome && request.decision == Decision::kRollback) {
     std::string mutation_list;
-    AppendOutcome(mutation_list, request, connection.GetNode().clock);
+    AppendOutcome(mutation_list, request, connection);
     ASSIGN_OR_RETURN(const LogIndex index,
                      primary.Sequence({RecordType::kRollbackPrepared, request.gid, mutation_list}));
     connection.RecordOwnEntry(index);

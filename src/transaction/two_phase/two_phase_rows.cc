@@ -8,6 +8,7 @@ namespace tallydb {
 namespace {
 
 constexpr uint8_t kFormatVersion = 1;
+constexpr uint8_t kOutcomeWithUptimeVersion = 2;
 
 void AppendTime(std::string& output, WallTime time) {
   AppendBigEndian<int64_t>(output, time.time_since_epoch().count());
@@ -155,18 +156,23 @@ Result<PrepareRecord> DecodePrepareRecord(std::string_view value) {
   return record;
 }
 
-std::string EncodeOutcomeValue(Decision decision, WallTime decided_at) {
-  std::string output{static_cast<char>(kFormatVersion), static_cast<char>(decision)};
+std::string EncodeOutcomeValue(Decision decision, WallTime decided_at,
+                               std::optional<std::chrono::milliseconds> uptime) {
+  std::string output{static_cast<char>(uptime ? kOutcomeWithUptimeVersion : 1),
+                     static_cast<char>(decision)};
   AppendTime(output, decided_at);
+  if (uptime) AppendVarint(output, uptime->count());
   return output;
 }
 
 Result<OutcomeInfo> DecodeOutcomeRow(std::string_view key, std::string_view value) {
   ByteReader reader(value);
-  RETURN_IF_ERROR(
-      CheckFormatVersion("gid outcome", reader.ReadBigEndian<uint8_t>(), kFormatVersion));
+  const auto version = reader.ReadBigEndian<uint8_t>();
+  RETURN_IF_ERROR(CheckFormatVersion("gid outcome", version, kOutcomeWithUptimeVersion));
   OutcomeInfo outcome{std::string(key.substr(kKeyspacePrefixSizeBytes)),
                       ReadEnumeration(reader, Decision::kRollback), ReadTime(reader)};
+  if (version >= kOutcomeWithUptimeVersion)
+    outcome.uptime = std::chrono::milliseconds(reader.ReadVarint());
   if (reader.HasFailed() || !reader.IsAtEnd() || outcome.decision < Decision::kCommit) {
     return MakeError(StatusCode::kDataCorrupted, "outcome of gid \"{}\" is malformed", outcome.gid);
   }

@@ -38,7 +38,8 @@ Result<PrepareSlot> DecodePrepareSlot(std::string_view key);
 std::string EncodePrepareRecord(const PrepareRecord& record);
 Result<PrepareRecord> DecodePrepareRecord(std::string_view value);
 
-std::string EncodeOutcomeValue(Decision decision, WallTime decided_at);
+std::string EncodeOutcomeValue(Decision decision, WallTime decided_at,
+                               std::optional<std::chrono::milliseconds> uptime);
 Result<OutcomeInfo> DecodeOutcomeRow(std::string_view key, std::string_view value);
 
 }  // namespace tallydb

@@ -1,0 +1,113 @@
+#include "transaction/two_phase/outcome_expiry.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/format_version.h"
+#include "transaction/engine_reads.h"
+#include "transaction/primary_state.h"
+
+namespace tallydb {
+namespace {
+
+constexpr uint8_t kUptimeFormatVersion = 1;
+// 40,000 outcomes a second: seven days of 2,000 decisions a second take nine hours to sweep.
+constexpr size_t kSweepBatchRowCount = 2000;
+constexpr Duration kSweepBatchInterval = std::chrono::milliseconds(50);
+
+std::string MakeUptimeKey() { return MakeKey(kGroupStateKeyspace, "uptime"); }
+
+// A group without outcomes logs nothing.
+Status StoreUptime(PrimaryState& primary, GroupUptime uptime) {
+  ASSIGN_OR_RETURN(const auto view, primary.GetReadView());
+  ASSIGN_OR_RETURN(const bool has_outcome,
+                   AdvanceEngineCursor(*view->snapshot->OpenCursor(
+                       MakeKeyspaceRange(kOutcomeKeyspace), ScanDirection::kForward)));
+  if (!has_outcome) return {};
+  std::string value = {kUptimeFormatVersion};
+  AppendVarint(value, uptime.count());
+  std::string mutation_list;
+  AppendMutation(mutation_list, {MutationType::kPut, MakeUptimeKey(), value});
+  return primary.Sequence({.mutation_list = mutation_list}).GetStatus();
+}
+
+}  // namespace
+
+Status GroupUptimeClock::Load(const ReadView& view, const Clock& clock) {
+  clock_ = &clock;
+  std::string value;
+  ASSIGN_OR_RETURN(const bool is_stored, ReadEngineRow(*view.snapshot, MakeUptimeKey(), value));
+  if (!is_stored) return {};
+  ByteReader reader(value);
+  RETURN_IF_ERROR(
+      CheckFormatVersion("group uptime", reader.ReadBigEndian<uint8_t>(), kUptimeFormatVersion));
+  stored_uptime_ = GroupUptime(reader.ReadVarint());
+  return {};
+}
+
+std::optional<GroupUptime> GroupUptimeClock::ReadUptime(GroupFormat format) {
+  if (format < GroupFormat::kVersion2) return std::nullopt;
+  const MonotonicTime now = clock_->GetMonotonicTime();
+  MonotonicTime start_time = start_time_.load();
+  if (start_time == kNoDeadline && start_time_.compare_exchange_strong(start_time, now))
+    start_time = now;
+  return stored_uptime_ + std::chrono::floor<GroupUptime>(std::max(now - start_time, Duration()));
+}
+
+OutcomeExpiry::OutcomeExpiry(const Clock& clock, Duration retention)
+    : clock_(clock), retention_(retention) {}
+
+Duration OutcomeExpiry::GetSweepInterval() const {
+  return std::clamp<Duration>(retention_ / 8, kSweepBatchInterval, std::chrono::hours(6));
+}
+
+Duration OutcomeExpiry::GetStoreInterval() const {
+  return std::min<Duration>(GetSweepInterval(), std::chrono::minutes(1));
+}
+
+Duration OutcomeExpiry::RunStep(PrimaryState* primary) {
+  const Status status = primary != nullptr ? RunPrimaryStep(*primary) : Status();
+  if (!status.IsOk()) spdlog::warn("cannot expire outcomes: {}", status.ToString());
+  const bool is_sweeping = primary != nullptr && status.IsOk() && !next_key_.empty();
+  return is_sweeping ? kSweepBatchInterval : GetStoreInterval();
+}
+
+Status OutcomeExpiry::RunPrimaryStep(PrimaryState& primary) {
+  const std::optional<GroupUptime> uptime = primary.ReadUptime();
+  if (!uptime) return {};
+  const MonotonicTime now = clock_.GetMonotonicTime();
+  if (now >= store_time_) {
+    store_time_ = now + GetStoreInterval();
+    RETURN_IF_ERROR(StoreUptime(primary, *uptime));
+  }
+  if (next_key_.empty() && now < sweep_time_) return {};
+  sweep_time_ = now + GetSweepInterval();
+  return DeleteExpiredOutcomes(primary, *uptime);
+}
+
+// Covers one batch of rows, from next_key_.
+Status OutcomeExpiry::DeleteExpiredOutcomes(PrimaryState& primary, GroupUptime uptime) {
+  ASSIGN_OR_RETURN(const auto view, primary.GetReadView());
+  KeyRange range = MakeKeyspaceRange(kOutcomeKeyspace);
+  if (!next_key_.empty()) range.begin = std::exchange(next_key_, {});
+  const auto cursor = view->snapshot->OpenCursor(std::move(range), ScanDirection::kForward);
+  std::string deletions;
+  for (size_t row_count = 0; next_key_.empty(); ++row_count) {
+    ASSIGN_OR_RETURN(const bool has_row, AdvanceEngineCursor(*cursor));
+    if (!has_row) break;
+    ASSIGN_OR_RETURN(const auto outcome, DecodeOutcomeRow(cursor->GetKey(), cursor->GetValue()));
+    if (row_count == kSweepBatchRowCount) {
+      next_key_ = cursor->GetKey();
+    } else if (uptime - outcome.uptime > retention_) {
+      AppendMutation(deletions, {MutationType::kDelete, cursor->GetKey()});
+    }
+  }
+  if (deletions.empty()) return {};
+  // Nothing rewrites an outcome while it exists, so the deletion needs no lock, provided that the
+  // next batch sees it.
+  ASSIGN_OR_RETURN(const LogIndex index, primary.Sequence({.mutation_list = deletions}));
+  return primary.WaitForPublication(index);
+}
+
+}  // namespace tallydb
