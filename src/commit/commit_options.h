@@ -33,7 +33,9 @@ struct CommitOptions {
   // when the log exceeds `log_retention_size_bytes`. Only the size limit overrides a replica that
   // still needs the segment; that replica is then seeded.
   Duration log_retention = std::chrono::seconds(300);
-  uint64_t log_retention_size_bytes = uint64_t{4} << 30;
+  uint64_t log_retention_size_bytes = uint64_t{4} << 30;  // Zero is a tenth of the volume.
+  // Whether a replica that does not respond counts as needing its segments.
+  bool retains_log_for_absent_members = false;
   // The purge limit until the first CommitNode::SetPurgeLimit.
   LogIndex initial_purge_limit{UINT64_MAX};
   // Recent entries kept in memory for replication and apply. Half of it bounds unpublished bytes.

@@ -38,7 +38,9 @@ CommitOptions MakeCommitOptions(const NodeConfig& config) {
   options.member_role = config.is_voter ? MemberRole::kVoter : MemberRole::kNonVoter;
   options.join_addresses = config.join_addresses;
   options.log_segment_size_bytes = ConvertMebibytes(config.log_segment_size_mb);
-  options.log_retention = seconds(config.log_retention_seconds);
+  options.retains_log_for_absent_members = config.log_retention_seconds < 0;
+  if (config.log_retention_seconds >= 0)
+    options.log_retention = seconds(config.log_retention_seconds);
   options.log_retention_size_bytes = ConvertMebibytes(config.log_retention_size_mb);
   if (!config.log_archive_directory.empty()) options.initial_purge_limit = LogIndex{};
   options.apply_worker_count = config.apply_worker_count;

@@ -77,7 +77,7 @@ const std::vector<Setting>& GetSettings() {
       SETTING(log_retention_seconds, IntegerField, 0),
       SETTING(log_archive_directory, TextField),
       SETTING(log_archive_interval_ms, IntegerField, 10),
-      SETTING(log_retention_size_mb, IntegerField, 1),
+      SETTING(log_retention_size_mb, IntegerField, 0),
       SETTING(minimum_free_space_mb, IntegerField, 0),
       SETTING(engine_sync_interval_ms, IntegerField, 1),
       SETTING(sync_engine_prepare, BooleanField),

@@ -41,8 +41,8 @@ struct NodeConfig {
   int64_t apply_worker_count = 16;
 
   int64_t log_segment_size_mb = 64;
-  int64_t log_retention_seconds = 300;
-  int64_t log_retention_size_mb = 4096;
+  int64_t log_retention_seconds = -1;  // Not set: 300, and longer for an absent member.
+  int64_t log_retention_size_mb = 0;
   std::string log_archive_directory;
   int64_t log_archive_interval_ms = 1000;
   int64_t minimum_free_space_mb = 256;

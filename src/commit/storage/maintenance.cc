@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kRetentionGracePeriod = std::chrono::seconds(10);
 // A very short retention must not rotate the log after each commit.
 constexpr Duration kMinimumRotationAge = std::chrono::minutes(1);
+// By default, the log can take a tenth of its volume.
+constexpr uint64_t kLogShareDivisor = 10;
 constexpr int kMaximumDrainSyncCount = 3;
 constexpr Duration kShortSyncDuration = std::chrono::milliseconds(20);
 
@@ -56,6 +58,7 @@ Status Maintenance::CheckFreeSpace() {
   ASSIGN_OR_RETURN(const DiskSpace space,
                    context_.environment.file_system.GetDiskSpace(context_.directory.GetPath()));
   available_bytes_ = space.available_bytes;
+  volume_size_bytes_ = space.total_bytes;
   const bool is_low = space.available_bytes < context_.options.minimum_free_space_bytes;
   context_.sequencer.SetDiskSpaceLow(is_low);
   if (is_space_low_.exchange(is_low) != is_low) {
@@ -122,12 +125,15 @@ bool Maintenance::DiscardDamagedEntry(LogIndex index) {
   return true;
 }
 
-// Returns the highest index that neither a checkpoint nor a reachable replica needs.
+// Returns the highest index that neither a checkpoint nor a replica needs.
 LogIndex Maintenance::GetRetainedIndex() {
   LogIndex index{UINT64_MAX};
   driver_.HandleInput([&](Raft& raft, MonotonicTime) {
     for (const ReplicaStatus& replica : raft.GetReplicaStatuses()) {
-      if (replica.is_active && !replica.needs_seed) index = std::min(index, replica.durable_index);
+      if ((replica.is_active || context_.options.retains_log_for_absent_members) &&
+          !replica.needs_seed) {
+        index = std::min(index, replica.durable_index);
+      }
     }
   });
   const MonotonicTime now = context_.GetTime();
@@ -140,24 +146,41 @@ LogIndex Maintenance::GetRetainedIndex() {
   return index;
 }
 
+void Maintenance::UpdateSegmentTimes(const std::vector<SegmentSummary>& segments) {
+  const MonotonicTime now = context_.GetTime();
+  std::map<LogIndex, MonotonicTime> times;
+  for (const SegmentSummary& segment : segments) {
+    const auto known = segment_times_.find(segment.last_index);
+    times.emplace(segment.last_index, known == segment_times_.end() ? now : known->second);
+  }
+  segment_times_ = std::move(times);
+}
+
+Duration Maintenance::GetSegmentAge(const SegmentSummary& segment) const {
+  const auto known = segment_times_.find(segment.last_index);
+  return known == segment_times_.end() ? Duration() : context_.GetTime() - known->second;
+}
+
 // Returns the end of the last segment that can be purged once the engine is synced.
 LogIndex Maintenance::FindPurgeIndex() {
   const std::vector<SegmentSummary> segments = log_.ListSegments();
   const LogIndex required_index = std::min(applier_.GetAppliedIndex(), context_.purge_limit.load());
   const LogIndex retained_index = GetRetainedIndex();
-  const WallTime now = context_.environment.clock.GetWallTime();
+  UpdateSegmentTimes(segments);
+  const uint64_t size_limit_bytes = context_.options.log_retention_size_bytes != 0
+                                        ? context_.options.log_retention_size_bytes
+                                        : volume_size_bytes_ / kLogShareDivisor;
   uint64_t size_bytes = 0;
   for (const SegmentSummary& segment : segments) size_bytes += segment.size_bytes;
 
   LogIndex purge_index{};
   for (const SegmentSummary& segment : std::span(segments).first(segments.size() - 1)) {
-    const bool is_expired = now - segment.last_entry_time >= context_.options.log_retention &&
+    const bool is_expired = GetSegmentAge(segment) >= context_.options.log_retention &&
                             segment.last_index <= retained_index;
-    const bool is_forced = size_bytes > context_.options.log_retention_size_bytes ||
-                           is_space_low_ || segment.first_index <= damaged_index_;
+    const bool is_forced =
+        size_bytes > size_limit_bytes || is_space_low_ || segment.first_index <= damaged_index_;
     if (segment.last_index > required_index || !(is_expired || is_forced)) break;
-    // The founding entry has no time, so its segment expires with the next one.
-    if (is_forced || segment.last_entry_time != WallTime()) purge_index = segment.last_index;
+    purge_index = segment.last_index;
     size_bytes -= segment.size_bytes;
   }
   return purge_index;
@@ -183,9 +206,8 @@ void Maintenance::CloseIdleLog() {
     log_writer_.EnqueueOperation([this] { return log_.ConfirmTail(); });
   }
   const SegmentSummary segment = log_.ListSegments().back();
-  const bool is_expired = segment.last_entry_time != WallTime() &&
-                          context_.environment.clock.GetWallTime() - segment.last_entry_time >=
-                              std::max(context_.options.log_retention, kMinimumRotationAge);
+  const bool is_expired =
+      GetSegmentAge(segment) >= std::max(context_.options.log_retention, kMinimumRotationAge);
   if (segment.last_index >= segment.first_index &&
       (is_expired || segment.first_index <= damaged_index_)) {
     log_writer_.EnqueueOperation([this] { return log_.Rotate(); });

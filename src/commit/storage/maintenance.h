@@ -50,6 +50,8 @@ class Maintenance {
   bool NeedsEngineSync(LogIndex purge_index) const;
   Status StoreDurablePoint();
   LogIndex GetRetainedIndex();
+  void UpdateSegmentTimes(const std::vector<SegmentSummary>& segments);
+  Duration GetSegmentAge(const SegmentSummary& segment) const;
   LogIndex FindPurgeIndex();
   void PurgeLog(LogIndex purge_index);
   void CloseIdleLog();
@@ -72,6 +74,9 @@ class Maintenance {
   // Used only on the executor.
   MonotonicTime durable_time_;         // When no applied entry was last known to be undurable.
   uint64_t durable_logged_bytes_ = 0;  // NodeContext::logged_bytes at that time.
+  uint64_t volume_size_bytes_ = 0;
+  // By last index: when this object first saw the segment end there. Entry times can step.
+  std::map<LogIndex, MonotonicTime> segment_times_;
   LogIndex purged_index_{};
   LogPosition previous_last_position_;
   LogPosition confirmed_position_;
