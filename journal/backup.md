@@ -39,3 +39,27 @@ after the first backup. Under load, compactions likewise limit the sharing to th
 Two faults came from reading the code against `rename(2)` and mount semantics. A backup with the index of an existing one replaced it with
 `RENAME_EXCHANGE`, which not every file system supports; it now gets a suffix. The archiver created a missing repository at every round, so
 an unmounted one was replaced by a local directory and the log was purged into it; a marker in the data directory now prevents that.
+
+## The identity of a history
+
+After all nodes returned to a volume snapshot, the archiver took the abandoned entries for its own, and a restore mixed both histories.
+
+| Option | Outcome |
+|---|---|
+| Compare epochs | Not enough: a single node repeats the epoch of the abandoned history. Kept only for files of 0.1.0 |
+| A running hash in every entry | A new entry format, and serial work on the commit path |
+| The checksum of one entry | Chosen. It covers the entry's creation time, and equal entries imply equal prefixes. Each file names the checksum before its first entry and that of its last |
+
+The checksums and the time range are in the file's name, in a field that 0.1.0 ignores. A replica therefore checks the archive with one
+listing instead of reading 10 MB a second, and the format needs no finalization. A node keeps the last archived entry for that comparison.
+
+## Restoring to a time
+
+| Option | Outcome |
+|---|---|
+| Stop at the first later entry | Returned no payments after a clock had been an hour ahead for one commit |
+| Make entry times ascend | One step of a year forward would make every time of the next year useless |
+| Require that the target splits the whole archive in two | Chosen. It reads only the files whose range contains the target, and refuses only the times that the clock passed twice |
+
+An idle group proves that it was idle with a record in the archive, after a majority has confirmed its last index. A periodic log entry
+would do the same, but would make every idle node of a fleet sync its log and engine.

@@ -26,3 +26,24 @@ The formatter started from the node's current catalog. Rows of a table that had 
 
 The DDL does not know its own log index when it writes the row. It does not need it: its exclusive lock has waited for every write to
 the table, so the published index separates the two definitions. The rows are never deleted; each is one table definition.
+
+## Moving the decoding to the command
+
+Five defects had one cause or needed state that survives a change of node: a line larger than a peer message hung the stream, a purged
+prepare was never printed, interrupted chunks got no `abort`, a removed node looked idle, and nothing compared histories. The guess
+that only the node can have the schema was wrong: the command now reads the catalog and the open prepares once from a snapshot on the
+node, and then reads plain entries, as a backup does. The offline dump and the follower share all decoding. Before the move, a follower read
+137,000 to 153,000 transfers/s and the offline dump 203,000 to 355,000/s on four cores; it was not measured again.
+
+## Naming the rows of a large transaction with DDL
+
+Its chunks precede its catalog rows in the log.
+
+| Option | Result |
+|---|---|
+| Hold the stream at the first chunk until the commit | Delays every small commit by the upload, up to half a minute. Not built |
+| Print the chunks at the commit, by reading the log again | Fails where a resumed stream works today, because a prepare's chunks can be purged. Not built |
+| A new record type before the chunks | Release 0.1.0 refuses it, and a stream that resumes between two chunks lacks it. Not built |
+| The catalog rows in each chunk's unused gid field | Chosen. Each chunk is complete, and 0.1.0 ignores the field. Chunks grow to four times those rows, which bounds the overhead at a quarter |
+
+The property test showed what else a replay needs: an identity for rows without a primary key, renames, and the value of an added column.

@@ -44,6 +44,11 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} cannot archive its log, which is growing"}
+      - alert: TallyDbArchiveGap
+        expr: tallydb_log_archive_gap_entries > 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "The archive of {{ $labels.instance }} has a gap; take a new backup"}
       - alert: TallyDbLockTimeouts
         expr: rate(tallydb_lock_timeouts_total[5m]) > 1
         for: 5m

@@ -61,3 +61,18 @@ def postgresql():
     with contextlib.closing(PostgresqlServer()) as server:
         server.start()
         yield server
+
+
+@pytest.fixture
+def repository(tmp_path):
+    """The path of a backup repository that does not exist yet."""
+    yield tmp_path / "repository"
+    shutil.rmtree(tmp_path, ignore_errors=True)
+
+
+@pytest.fixture
+def start_archiving_group(repository, start_group):
+    """As start_group, for a group that archives to `repository` and purges its log at once."""
+    defaults = {"log_archive_directory": repository, "log_archive_interval_ms": 20, "log_segment_size_mb": 1,
+                "log_retention_seconds": 0}
+    return lambda node_count=1, **settings: start_group(node_count, **{**defaults, **settings})

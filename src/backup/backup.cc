@@ -1,6 +1,5 @@
 #include "backup/backup.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/file.h>
 
@@ -11,6 +10,7 @@
 #include "backup/log_service.h"
 #include "base/socket.h"
 #include "commit/commit_node.h"
+#include "engine/checkpoint.h"
 #include "replication/file_transfer/file_transfer.h"
 #include "replication/transport/tcp_transport.h"
 
@@ -45,6 +45,61 @@ Result<std::map<FileFingerprint, std::string>> ListReusableFiles(const Repositor
   return paths;
 }
 
+// Returns at least one entry.
+Result<std::vector<LogEntry>> WaitForEntries(Transport& transport, const std::string& peer_address,
+                                             LogIndex first_index,
+                                             EntryChecksum previous_checksum) {
+  const MonotonicTime deadline = GetSystemMonotonicTime() + kApplyTimeout;
+  for (; GetSystemMonotonicTime() < deadline; std::this_thread::sleep_for(kPollInterval)) {
+    ASSIGN_OR_RETURN(RemoteEntries batch,
+                     ReadRemoteEntries(transport, peer_address, first_index, previous_checksum));
+    if (!batch.entries.empty()) return std::move(batch.entries);
+  }
+  return MakeError(StatusCode::kCannotConnectNow, "node {} does not apply index {}", peer_address,
+                   first_index);
+}
+
+// Returns nullopt if the node has purged the entry.
+Result<std::optional<LogEntry>> FetchEntry(Transport& transport, const std::string& peer_address,
+                                           LogIndex index) {
+  const auto entries = WaitForEntries(transport, peer_address, index, kUnknownChecksum);
+  if (entries.IsOk()) return std::optional(entries->front());
+  if (entries.GetStatus().GetCode() != StatusCode::kObjectNotInPrerequisiteState)
+    return entries.GetStatus();
+  return std::optional<LogEntry>();
+}
+
+// A restore takes the backup with the highest index, so a new backup must continue that one.
+Status CheckNodeContinuesBackups(const Repository& repository, Transport& transport,
+                                 const std::string& peer_address) {
+  ASSIGN_OR_RETURN(const std::vector<BackupDirectory> backups, repository.ListBackups());
+  if (backups.empty()) return MakeOkStatus();
+  const BackupDirectory& newest = backups.back();
+  const auto entry = FetchEntry(transport, peer_address, newest.GetEndIndex());
+  if (entry.GetStatus().GetCode() == StatusCode::kCannotConnectNow) {
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState, "node {} is behind backup {}",
+                     peer_address, newest.path)
+        .WithHint("If the group has returned to an older state, use a new repository.");
+  }
+  RETURN_IF_ERROR(entry.GetStatus());
+  const Result<BackupDescription> description = newest.ReadDescription();
+  if (!*entry || !description.IsOk()) return MakeOkStatus();
+  return CheckSameHistory(newest.GetEndIndex(), description->end_checksum, (*entry)->GetChecksum(),
+                          "the newest backup and the node");
+}
+
+// Keeps the files of an interrupted download.
+Status PrepareIncompleteDirectory(const BackupDirectory& directory) {
+  FileSystem& file_system = GetPosixFileSystem();
+  RETURN_IF_ERROR(CreateDurableDirectory(file_system, directory.path));
+  ASSIGN_OR_RETURN(const auto names, file_system.ListDirectory(directory.path));
+  for (const std::string& name : names) {
+    const std::string path = JoinPath(directory.path, name);
+    if (path != directory.GetEnginePath()) RETURN_IF_ERROR(file_system.Remove(path));
+  }
+  return MakeOkStatus();
+}
+
 class BackupRun {
  public:
   BackupRun(const BackupOptions& options, Transport& transport, BackupReport& report)
@@ -57,6 +112,8 @@ class BackupRun {
     ASSIGN_OR_RETURN(const auto checkpoint, DecodeExportedCheckpoint(response));
     report_.description.checkpoint_index = checkpoint.point.position.index;
     report_.description.end_position = checkpoint.point.position;
+    report_.description.group_format = checkpoint.point.membership.membership.group_format;
+    report_.description.separate_archive_path = options_.separate_archive_path;
     // The entries come first, because the node can purge them during a long download.
     RETURN_IF_ERROR(DownloadEntries());
     return DownloadEngine(checkpoint.manifest, reusable_paths);
@@ -64,35 +121,39 @@ class BackupRun {
 
  private:
   // If the node has purged the checkpoint's entry, the current time is an upper bound.
-  WallTime FindCheckpointTime() const {
-    const Result<RemoteEntries> batch =
-        ReadRemoteEntries(transport_, options_.peer_address, report_.description.checkpoint_index);
-    return batch.IsOk() && !batch->entries.empty() ? batch->entries.front().GetTime()
-                                                   : GetSystemWallTime();
+  Status DescribeCheckpointEntry() {
+    BackupDescription& description = report_.description;
+    description.end_time = GetSystemWallTime();
+    ASSIGN_OR_RETURN(const std::optional<LogEntry> entry,
+                     FetchEntry(transport_, options_.peer_address, description.checkpoint_index));
+    if (!entry) return MakeOkStatus();
+    description.end_time = entry->GetTime();
+    description.end_checksum = entry->GetChecksum();
+    return MakeOkStatus();
   }
 
   // The checkpoint holds parts of later entries, but of none after the node's commit index.
   Status DownloadEntries() {
     BackupDescription& description = report_.description;
-    description.end_time = FindCheckpointTime();
-    std::optional<LogIndex> end_index;
-    const MonotonicTime deadline = GetSystemMonotonicTime() + kApplyTimeout;
-    while (!end_index || description.end_position.index < *end_index) {
+    RETURN_IF_ERROR(DescribeCheckpointEntry());
+    ASSIGN_OR_RETURN(
+        const RemoteEntries first_batch,
+        ReadRemoteEntries(transport_, options_.peer_address, description.end_position.index + 1));
+    while (description.end_position.index < first_batch.commit_index) {
       ASSIGN_OR_RETURN(
-          const RemoteEntries batch,
-          ReadRemoteEntries(transport_, options_.peer_address, description.end_position.index + 1));
-      if (!end_index) end_index = batch.commit_index;
-      if (batch.entries.empty()) {
-        if (GetSystemMonotonicTime() > deadline) {
-          return MakeError(StatusCode::kConnectionFailure, "node {} does not apply index {}",
-                           options_.peer_address, *end_index);
-        }
-        std::this_thread::sleep_for(kPollInterval);
-        continue;
+          const std::vector<LogEntry> entries,
+          WaitForEntries(transport_, options_.peer_address, description.end_position.index + 1,
+                         description.end_checksum));
+      for (const LogEntry& entry : entries) {
+        if (entry.GetType() != EntryType::kMembership) continue;
+        ASSIGN_OR_RETURN(const Membership membership, DecodeMembership(entry.GetPayload()));
+        description.group_format = membership.group_format;
       }
-      RETURN_IF_ERROR(report_.directory.GetEntryFiles().AddFile(batch.entries, NodeId{}));
-      description.end_position = batch.entries.back().GetPosition();
-      description.end_time = batch.entries.back().GetTime();
+      RETURN_IF_ERROR(report_.directory.GetEntryFiles().AddFile(
+          entries, description.end_checksum, NodeId{}, description.group_format));
+      description.end_position = entries.back().GetPosition();
+      description.end_time = entries.back().GetTime();
+      description.end_checksum = entries.back().GetChecksum();
     }
     return MakeOkStatus();
   }
@@ -117,6 +178,7 @@ class BackupRun {
     };
     RETURN_IF_ERROR(RunDownload(std::move(download_options)));
     for (const auto& [name, source_path] : link_sources) {
+      RETURN_IF_ERROR(GetPosixFileSystem().Remove(JoinPath(engine_path, name)));
       RETURN_IF_ERROR(CreateHardLink(source_path, JoinPath(engine_path, name)));
     }
     return GetPosixFileSystem().SyncDirectory(engine_path);
@@ -152,52 +214,57 @@ Status PublishBackup(const Repository& repository, BackupReport& report) {
   return file_system.SyncDirectory(repository.GetBackupsPath());
 }
 
-}  // namespace
-
 Status VerifyBackup(const BackupDirectory& directory, const BackupDescription& description,
                     EngineFactory& engine_factory) {
   EntryFiles entry_files = directory.GetEntryFiles();
   for (LogIndex index = description.checkpoint_index; index < description.end_position.index;) {
-    ASSIGN_OR_RETURN(const std::vector<LogEntry> entries, entry_files.ReadEntries(index + 1));
+    ASSIGN_OR_RETURN(const std::vector<LogEntry> entries,
+                     entry_files.ReadEntries(index + 1, kUnknownChecksum));
     if (entries.empty()) {
       return MakeError(StatusCode::kDataCorrupted, "backup {} lacks log entry {}", directory.path,
                        index + 1);
     }
     index = entries.back().GetIndex();
   }
-  ASSIGN_OR_RETURN(const std::unique_ptr<Engine> engine,
-                   engine_factory.OpenEngine(directory.GetEnginePath(), EngineOpenMode::kReadOnly));
-  if (engine->GetHighestWrittenIndex() > description.end_position.index) {
-    return MakeError(StatusCode::kDataCorrupted,
-                     "backup {} holds rows of entry {}, but its log ends at entry {}",
-                     directory.path, engine->GetHighestWrittenIndex(),
-                     description.end_position.index);
-  }
-  return engine->VerifyChecksums();
+  return VerifyBackupEngine(directory.GetEnginePath(), description, engine_factory);
+}
+
+}  // namespace
+
+Status VerifyBackupEngine(const std::string& engine_path, const BackupDescription& description,
+                          EngineFactory& engine_factory) {
+  ASSIGN_OR_RETURN(const LogIndex written_index,
+                   VerifyCheckpoint(GetPosixFileSystem(), engine_factory, engine_path,
+                                    description.checkpoint_index));
+  if (written_index <= description.end_position.index) return MakeOkStatus();
+  return MakeError(StatusCode::kDataCorrupted,
+                   "{} holds rows of entry {}, but the backup's log ends at entry {}", engine_path,
+                   written_index, description.end_position.index);
 }
 
 Result<BackupReport> CreateBackup(const Repository& repository, const BackupOptions& options,
                                   Transport& transport, EngineFactory& engine_factory) {
   ASSIGN_OR_RETURN(const UniqueDescriptor lock, LockBackups(repository));
-  FileSystem& file_system = GetPosixFileSystem();
-  const std::string incomplete_path = JoinPath(repository.GetBackupsPath(), "incomplete");
-  RETURN_IF_ERROR(file_system.Remove(incomplete_path));
-  RETURN_IF_ERROR(CreateDurableDirectory(file_system, incomplete_path));
-  const absl::Cleanup remove_incomplete = [&] {
-    std::ignore = file_system.Remove(incomplete_path);
-  };
+  RETURN_IF_ERROR(CheckNodeContinuesBackups(repository, transport, options.peer_address));
+  BackupReport report{.directory = {JoinPath(repository.GetBackupsPath(), "incomplete")}};
+  RETURN_IF_ERROR(PrepareIncompleteDirectory(report.directory));
 
   std::map<FileFingerprint, std::string> reusable_paths;
   if (options.is_incremental) {
     ASSIGN_OR_RETURN(reusable_paths, ListReusableFiles(repository));
   }
-  BackupReport report{.directory = {incomplete_path}};
   RETURN_IF_ERROR(BackupRun(options, transport, report).Download(reusable_paths));
   options.report_progress("verifying", 0);
   if (Status status = VerifyBackup(report.directory, report.description, engine_factory);
       !status.IsOk()) {
+    std::ignore = GetPosixFileSystem().Remove(report.directory.path);
     if (report.reused_bytes == 0) return status;
     return std::move(status).WithHint("A file of the previous backup can be damaged. Use --full.");
+  }
+  const LogIndex end_index = report.description.end_position.index;
+  if (const auto checksum = repository.GetArchive().FindChecksum(end_index); checksum.IsOk()) {
+    RETURN_IF_ERROR(CheckSameHistory(end_index, *checksum, report.description.end_checksum,
+                                     "the archive and the node"));
   }
   RETURN_IF_ERROR(PublishBackup(repository, report));
   return report;

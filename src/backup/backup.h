@@ -17,6 +17,7 @@ struct BackupOptions {
   std::string peer_address;                  // Of any running node of the repository's group.
   uint64_t rate_limit_bytes_per_second = 0;  // Zero is unlimited.
   bool is_incremental = true;                // Shares unchanged table files with the newest backup.
+  std::string separate_archive_path;         // As in BackupDescription.
   ProgressCallback report_progress;
 };
 
@@ -28,12 +29,13 @@ struct BackupReport {
 };
 
 // Adds a backup of everything that the node had committed when the call started, and checks every
-// checksum of it. A failed or interrupted call adds nothing. Blocks.
+// checksum of it. A failed or interrupted call adds nothing, and the next one keeps the files that
+// it has copied. Blocks.
 Result<BackupReport> CreateBackup(const Repository& repository, const BackupOptions& options,
                                   Transport& transport, EngineFactory& engine_factory);
 
-// Reads every file of the backup.
-Status VerifyBackup(const BackupDirectory& directory, const BackupDescription& description,
-                    EngineFactory& engine_factory);
+// Reads every file of the checkpoint of `description`, or of a copy of it, at `engine_path`.
+Status VerifyBackupEngine(const std::string& engine_path, const BackupDescription& description,
+                          EngineFactory& engine_factory);
 
 }  // namespace tallydb::backup

@@ -16,19 +16,58 @@ constexpr std::string_view kFileSuffix = ".entries";
 
 uint64_t GetBucket(LogIndex index) { return ToInteger(index) / kBucketIndexCount; }
 
+uint64_t EncodeTime(WallTime time) {
+  return static_cast<uint64_t>(time.time_since_epoch().count());
+}
+WallTime DecodeTime(uint64_t number) {
+  return WallTime(WallTime::duration(static_cast<int64_t>(number)));
+}
+
+// Release 0.1.0 reads the two indexes, and ignores the third field.
+std::string MakeFileName(std::span<const LogEntry> entries, EntryChecksum previous_checksum,
+                         NodeId writer_id) {
+  const auto [earliest, latest] = std::ranges::minmax_element(entries, {}, &LogEntry::GetTime);
+  return fmt::format("{:014}-{:014}-{}_{}_{}_{}_{}{}", entries.front().GetIndex(),
+                     entries.back().GetIndex(), writer_id, previous_checksum,
+                     entries.back().GetChecksum(), EncodeTime(earliest->GetTime()),
+                     EncodeTime(latest->GetTime()), kFileSuffix);
+}
+
+// Returns no number unless `name` is that of an entry file.
+std::vector<uint64_t> ParseFileName(std::string_view name) {
+  if (!name.ends_with(kFileSuffix)) return {};
+  name.remove_suffix(kFileSuffix.size());
+  const std::vector<std::string> fields = absl::StrSplit(std::string(name), absl::ByAnyChar("-_"));
+  std::vector<uint64_t> numbers;
+  for (const std::string& field : fields) {
+    if (!absl::SimpleAtoi(field, &numbers.emplace_back())) return {};
+  }
+  return numbers;
+}
+
+}  // namespace
+
 Result<std::vector<std::string>> ListIfPresent(FileSystem& file_system, const std::string& path) {
   auto names = file_system.ListDirectory(path);
   if (names.GetStatus().GetCode() == StatusCode::kUndefinedFile) return std::vector<std::string>();
   return names;
 }
 
-}  // namespace
+Status CheckSameHistory(LogIndex index, EntryChecksum left, EntryChecksum right,
+                        std::string_view subject) {
+  if (left == right || left == kUnknownChecksum || right == kUnknownChecksum) return MakeOkStatus();
+  return MakeError(StatusCode::kDataCorrupted,
+                   "{} have different histories at index {}: the group has returned to an older "
+                   "state since one of them was written",
+                   subject, index);
+}
 
 std::string EntryFiles::GetBucketPath(uint64_t bucket) const {
   return JoinPath(path_, fmt::format("{:014}", bucket * kBucketIndexCount));
 }
 
-Status EntryFiles::AddFile(std::span<const LogEntry> entries, NodeId writer_id) const {
+Status EntryFiles::AddFile(std::span<const LogEntry> entries, EntryChecksum previous_checksum,
+                           NodeId writer_id, GroupFormat format) const {
   RETURN_IF_ERROR(CreateDurableDirectory(file_system_, path_));
   while (!entries.empty()) {
     const LogIndex first_index = entries.front().GetIndex();
@@ -37,11 +76,11 @@ Status EntryFiles::AddFile(std::span<const LogEntry> entries, NodeId writer_id) 
     std::string payload;
     for (const LogEntry& entry : entries.first(entry_count)) payload += entry.GetEncoded();
     const std::string bucket_path = GetBucketPath(GetBucket(first_index));
-    const std::string name = fmt::format("{:014}-{:014}-{}{}", first_index,
-                                         first_index + (entry_count - 1), writer_id, kFileSuffix);
+    const std::string name = MakeFileName(entries.first(entry_count), previous_checksum, writer_id);
     RETURN_IF_ERROR(CreateDurableDirectory(file_system_, bucket_path));
     RETURN_IF_ERROR(
-        WriteStateFile(file_system_, JoinPath(bucket_path, name), kBackupFormatVersion, payload));
+        WriteStateFile(file_system_, JoinPath(bucket_path, name), ToInteger(format), payload));
+    previous_checksum = entries[entry_count - 1].GetChecksum();
     entries = entries.subspan(entry_count);
   }
   return MakeOkStatus();
@@ -58,18 +97,19 @@ Result<std::vector<uint64_t>> EntryFiles::ListBuckets() const {
   return buckets;
 }
 
-Result<std::vector<EntryFiles::FileRange>> EntryFiles::ListFiles(uint64_t bucket) const {
+Result<std::vector<EntryFiles::FileSummary>> EntryFiles::ListFiles(uint64_t bucket) const {
   const std::string bucket_path = GetBucketPath(bucket);
   ASSIGN_OR_RETURN(const auto names, ListIfPresent(file_system_, bucket_path));
-  std::vector<FileRange> files;
+  std::vector<FileSummary> files;
   for (const std::string& name : names) {
-    const std::vector<std::string> fields = absl::StrSplit(name, '-');
-    uint64_t first_index = 0;
-    uint64_t last_index = 0;
-    if (name.ends_with(kFileSuffix) && fields.size() == 3 &&
-        absl::SimpleAtoi(fields[0], &first_index) && absl::SimpleAtoi(fields[1], &last_index)) {
-      files.push_back({LogIndex{first_index}, LogIndex{last_index}, JoinPath(bucket_path, name)});
-    }
+    std::vector<uint64_t> numbers = ParseFileName(name);
+    if (numbers.size() != 3 && numbers.size() != 7) continue;
+    numbers.resize(7);
+    files.push_back({{LogIndex{numbers[0]}, LogIndex{numbers[1]}, DecodeTime(numbers[5]),
+                      DecodeTime(numbers[6])},
+                     JoinPath(bucket_path, name),
+                     numbers[3],
+                     numbers[4]});
   }
   return files;
 }
@@ -77,40 +117,110 @@ Result<std::vector<EntryFiles::FileRange>> EntryFiles::ListFiles(uint64_t bucket
 Result<LogIndex> EntryFiles::FindLastIndex() const {
   ASSIGN_OR_RETURN(std::vector<uint64_t> buckets, ListBuckets());
   for (; !buckets.empty(); buckets.pop_back()) {
-    ASSIGN_OR_RETURN(const std::vector<FileRange> files, ListFiles(buckets.back()));
-    if (!files.empty()) return std::ranges::max(files, {}, &FileRange::last_index).last_index;
+    ASSIGN_OR_RETURN(const std::vector<FileSummary> files, ListFiles(buckets.back()));
+    if (!files.empty())
+      return std::ranges::max_element(files, {}, &FileSummary::last_index)->last_index;
   }
   return LogIndex{};
 }
 
-Result<std::vector<LogEntry>> EntryFiles::ReadFile(const FileRange& range,
-                                                   LogIndex first_index) const {
-  ASSIGN_OR_RETURN(std::string content, ReadWholeFile(file_system_, range.path));
+Result<LogIndex> EntryFiles::FindNextIndex(LogIndex index) const {
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> buckets, ListBuckets());
+  for (const uint64_t bucket : buckets) {
+    if (bucket < GetBucket(index + 1)) continue;
+    ASSIGN_OR_RETURN(const std::vector<FileSummary> files, ListFiles(bucket));
+    for (const FileSummary& file : files) {
+      if (file.last_index > index) return std::max(file.first_index, index + 1);
+    }
+  }
+  return LogIndex{};
+}
+
+Result<LogIndex> EntryFiles::FindContiguousEnd(LogIndex index) const {
+  for (uint64_t bucket = GetBucket(index + 1); bucket == GetBucket(index + 1); ++bucket) {
+    ASSIGN_OR_RETURN(const std::vector<FileSummary> files, ListFiles(bucket));
+    for (const FileSummary& file : files) {
+      if (file.first_index <= index + 1) index = std::max(index, file.last_index);
+    }
+  }
+  return index;
+}
+
+Result<EntryChecksum> EntryFiles::FindChecksum(LogIndex index) const {
+  ASSIGN_OR_RETURN(const std::vector<FileSummary> files, ListFiles(GetBucket(index)));
+  for (const FileSummary& file : files) {
+    if (file.last_index == index && file.last_checksum != kUnknownChecksum)
+      return file.last_checksum;
+  }
+  ASSIGN_OR_RETURN(const auto entries, ReadAnyFile(files, index, kUnknownChecksum));
+  return entries.empty() ? kUnknownChecksum : entries.front().GetChecksum();
+}
+
+Status EntryFiles::VisitTimeRanges(WallTime split_time,
+                                   absl::FunctionRef<void(const EntryTimeRange&)> visit) const {
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> buckets, ListBuckets());
+  for (const uint64_t bucket : buckets) {
+    ASSIGN_OR_RETURN(const std::vector<FileSummary> files, ListFiles(bucket));
+    for (const FileSummary& file : files) {
+      if (file.last_checksum != kUnknownChecksum &&
+          (file.maximum_time <= split_time || file.minimum_time > split_time)) {
+        visit(file);
+        continue;
+      }
+      // The entries of a damaged file count as missing, unless another file has them.
+      const Result<std::vector<LogEntry>> entries = ReadFile(file, file.first_index);
+      if (entries.GetStatus().GetCode() == StatusCode::kDataCorrupted) continue;
+      RETURN_IF_ERROR(entries.GetStatus());
+      for (const LogEntry& entry : *entries) {
+        visit({entry.GetIndex(), entry.GetIndex(), entry.GetTime(), entry.GetTime()});
+      }
+    }
+  }
+  return MakeOkStatus();
+}
+
+Result<std::vector<LogEntry>> EntryFiles::ReadFile(const FileSummary& file, LogIndex first_index,
+                                                   EntryChecksum previous_checksum) const {
+  ASSIGN_OR_RETURN(std::string content, ReadWholeFile(file_system_, file.path));
   const auto owner = std::make_shared<const std::string>(std::move(content));
-  ASSIGN_OR_RETURN(const auto payload, DecodeState(range.path, kBackupFormatVersion, *owner));
+  ASSIGN_OR_RETURN(const auto payload, DecodeState(file.path, kLatestBackupFormatVersion, *owner));
   std::vector<LogEntry> entries;
   RETURN_IF_ERROR(LogEntry::DecodeEntries(owner, payload, entries));
-  if (entries.size() != range.last_index - range.first_index + 1 ||
-      entries.front().GetIndex() != range.first_index) {
+  if (entries.empty() || entries.size() != file.last_index - file.first_index + 1 ||
+      entries.front().GetIndex() != file.first_index ||
+      (file.last_checksum != kUnknownChecksum &&
+       entries.back().GetChecksum() != file.last_checksum)) {
     return MakeError(StatusCode::kDataCorrupted, "the entries in {} do not match its name",
-                     range.path);
+                     file.path);
   }
-  entries.erase(entries.begin(), entries.begin() + (first_index - range.first_index));
+  const auto first_entry = entries.begin() + (first_index - file.first_index);
+  RETURN_IF_ERROR(CheckSameHistory(
+      first_index - 1, previous_checksum,
+      first_entry == entries.begin() ? file.previous_checksum : first_entry[-1].GetChecksum(),
+      file.path + " and the state before it"));
+  entries.erase(entries.begin(), first_entry);
   return entries;
 }
 
-Result<std::vector<LogEntry>> EntryFiles::ReadEntries(LogIndex first_index) {
-  if (listed_files_.empty() || GetBucket(listed_files_[0].first_index) != GetBucket(first_index)) {
-    ASSIGN_OR_RETURN(listed_files_, ListFiles(GetBucket(first_index)));
-  }
-  // An overlapping file of another node can replace a damaged one.
+// An overlapping file of another node can replace a damaged one.
+Result<std::vector<LogEntry>> EntryFiles::ReadAnyFile(std::span<const FileSummary> files,
+                                                      LogIndex first_index,
+                                                      EntryChecksum previous_checksum) const {
   Result<std::vector<LogEntry>> entries = std::vector<LogEntry>();
-  for (const FileRange& range : listed_files_) {
-    if (first_index < range.first_index || first_index > range.last_index) continue;
-    entries = ReadFile(range, first_index);
+  for (const FileSummary& file : files) {
+    if (first_index < file.first_index || first_index > file.last_index) continue;
+    entries = ReadFile(file, first_index, previous_checksum);
     if (entries.IsOk()) break;
   }
   return entries;
+}
+
+Result<std::vector<LogEntry>> EntryFiles::ReadEntries(LogIndex first_index,
+                                                      EntryChecksum previous_checksum) {
+  if (listed_files_.empty() || GetBucket(listed_files_[0].first_index) != GetBucket(first_index)) {
+    ASSIGN_OR_RETURN(listed_files_, ListFiles(GetBucket(first_index)));
+  }
+  return ReadAnyFile(listed_files_, first_index, previous_checksum);
 }
 
 }  // namespace tallydb::backup

@@ -2,18 +2,40 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "base/file_system.h"
+#include "base/group_format.h"
 #include "log/log_entry.h"
 
 namespace tallydb::backup {
 
-inline constexpr uint32_t kBackupFormatVersion = 1;
+// The version of a file with rows or entries is their group's format, so that an older release
+// refuses to restore what it would misread.
+inline constexpr uint32_t kLatestBackupFormatVersion = ToInteger(kLatestGroupFormat);
 // The usual upper size of one file, and of one read from a node.
 inline constexpr size_t kEntryFileSizeBytes = size_t{4} << 20;
+
+// An entry's checksum covers its position, content and time of creation, so it identifies the whole
+// history up to that entry.
+using EntryChecksum = uint64_t;
+inline constexpr EntryChecksum kUnknownChecksum = 0;
+
+// Fails with kDataCorrupted if both checksums of the entry at `index` are known and differ.
+// `subject` names the two holders.
+Status CheckSameHistory(LogIndex index, EntryChecksum left, EntryChecksum right,
+                        std::string_view subject);
+
+// Consecutive entries.
+struct EntryTimeRange {
+  LogIndex first_index{};
+  LogIndex last_index{};
+  WallTime minimum_time{};
+  WallTime maximum_time{};
+};
 
 // A directory of immutable files of committed log entries. Committed entries are equal on all
 // nodes, so several nodes can write to one directory and the files can overlap.
@@ -22,28 +44,51 @@ class EntryFiles {
   EntryFiles(FileSystem& file_system, std::string path)
       : file_system_(file_system), path_(std::move(path)) {}
 
-  // Durably adds the consecutive `entries`. Concurrent writers must differ in `writer_id`.
-  Status AddFile(std::span<const LogEntry> entries, NodeId writer_id) const;
+  // Durably adds the consecutive `entries`, which follow the entry with `previous_checksum`.
+  // Concurrent writers must differ in `writer_id`.
+  Status AddFile(std::span<const LogEntry> entries, EntryChecksum previous_checksum,
+                 NodeId writer_id, GroupFormat format) const;
+
   // Returns 0 if there is no file.
   Result<LogIndex> FindLastIndex() const;
-  // Returns consecutive entries from `first_index`, or none if no file holds that index.
-  Result<std::vector<LogEntry>> ReadEntries(LogIndex first_index);
+  // Returns the lowest index after `index` that a file holds, or 0.
+  Result<LogIndex> FindNextIndex(LogIndex index) const;
+  // Returns the highest index such that files hold every entry after `index` up to it.
+  Result<LogIndex> FindContiguousEnd(LogIndex index) const;
+  // Returns kUnknownChecksum if no file holds `index`.
+  Result<EntryChecksum> FindChecksum(LogIndex index) const;
+  // Calls `visit` for ranges that together cover every entry. Each has times on only one side of
+  // `split_time`, which belongs to the earlier side.
+  Status VisitTimeRanges(WallTime split_time,
+                         absl::FunctionRef<void(const EntryTimeRange&)> visit) const;
+
+  // Returns consecutive entries from `first_index` that follow the entry with `previous_checksum`,
+  // or none if no file holds that index.
+  Result<std::vector<LogEntry>> ReadEntries(LogIndex first_index, EntryChecksum previous_checksum);
 
  private:
-  struct FileRange {
-    LogIndex first_index{};
-    LogIndex last_index{};
+  struct FileSummary : EntryTimeRange {
     std::string path;
+    EntryChecksum previous_checksum = kUnknownChecksum;
+    // Unknown, as are the times, for a file of release 0.1.0.
+    EntryChecksum last_checksum = kUnknownChecksum;
   };
 
   Result<std::vector<uint64_t>> ListBuckets() const;
-  Result<std::vector<FileRange>> ListFiles(uint64_t bucket) const;
+  Result<std::vector<FileSummary>> ListFiles(uint64_t bucket) const;
   std::string GetBucketPath(uint64_t bucket) const;
-  Result<std::vector<LogEntry>> ReadFile(const FileRange& range, LogIndex first_index) const;
+  Result<std::vector<LogEntry>> ReadFile(const FileSummary& file, LogIndex first_index,
+                                         EntryChecksum previous_checksum = kUnknownChecksum) const;
+  Result<std::vector<LogEntry>> ReadAnyFile(std::span<const FileSummary> files,
+                                            LogIndex first_index,
+                                            EntryChecksum previous_checksum) const;
 
   FileSystem& file_system_;
   const std::string path_;
-  std::vector<FileRange> listed_files_;  // The bucket of the last ReadEntries call.
+  std::vector<FileSummary> listed_files_;  // The bucket of the last ReadEntries call.
 };
+
+// As FileSystem::ListDirectory, but a missing directory is empty.
+Result<std::vector<std::string>> ListIfPresent(FileSystem& file_system, const std::string& path);
 
 }  // namespace tallydb::backup

@@ -16,10 +16,16 @@ std::vector<LogEntry> MakeEntries(uint64_t first_index, uint64_t last_index) {
   return entries;
 }
 
+Status AddEntries(EntryFiles& files, const std::vector<LogEntry>& entries, NodeId writer_id,
+                  EntryChecksum previous_checksum = kUnknownChecksum) {
+  return files.AddFile(entries, previous_checksum, writer_id, kLatestGroupFormat);
+}
+
 // Returns the index before the first missing entry.
 LogIndex ReadUntilGap(EntryFiles& files, LogIndex index) {
   while (true) {
-    const std::vector<LogEntry> entries = GetValueOrAbort(files.ReadEntries(index + 1));
+    const std::vector<LogEntry> entries =
+        GetValueOrAbort(files.ReadEntries(index + 1, kUnknownChecksum));
     if (entries.empty()) return index;
     for (const LogEntry& entry : entries) EXPECT_EQ(entry.GetIndex(), ++index);
   }
@@ -29,23 +35,40 @@ TEST(EntryFilesTest, ReadsOverlappingFilesAcrossSubdirectoriesUpToAGap) {
   SimulatedFileSystem file_system;
   EntryFiles files(file_system, "/archive");
   EXPECT_EQ(GetValueOrAbort(files.FindLastIndex()), LogIndex{0});
-  ASSERT_OK(files.AddFile(MakeEntries(99'990, 100'010), NodeId{1}));
-  ASSERT_OK(files.AddFile(MakeEntries(100'005, 100'020), NodeId{2}));
-  ASSERT_OK(files.AddFile(MakeEntries(100'022, 100'030), NodeId{2}));
+  ASSERT_OK(AddEntries(files, MakeEntries(99'990, 100'010), NodeId{1}));
+  ASSERT_OK(AddEntries(files, MakeEntries(100'005, 100'020), NodeId{2}));
+  ASSERT_OK(AddEntries(files, MakeEntries(100'022, 100'030), NodeId{2}));
   file_system.LosePower(PowerLossMode::kDropUnsynced);
 
   EXPECT_EQ(GetValueOrAbort(files.FindLastIndex()), LogIndex{100'030});
   EXPECT_EQ(ReadUntilGap(files, LogIndex{99'993}), LogIndex{100'020});
+  EXPECT_EQ(GetValueOrAbort(files.FindContiguousEnd(LogIndex{99'993})), LogIndex{100'020});
+  EXPECT_EQ(GetValueOrAbort(files.FindNextIndex(LogIndex{100'020})), LogIndex{100'022});
 }
 
 TEST(EntryFilesTest, UsesTheCopyOfAnotherNodeForADamagedFile) {
   SimulatedFileSystem file_system;
   EntryFiles files(file_system, "/archive");
-  ASSERT_OK(files.AddFile(MakeEntries(1, 9), NodeId{1}));
-  ASSERT_OK(files.AddFile(MakeEntries(1, 9), NodeId{2}));
-  file_system.CorruptByte("/archive/00000000000000/00000000000001-00000000000009-1.entries", 50);
+  ASSERT_OK(AddEntries(files, MakeEntries(1, 9), NodeId{1}));
+  ASSERT_OK(AddEntries(files, MakeEntries(1, 9), NodeId{2}));
+  const std::string bucket_path = "/archive/00000000000000";
+  file_system.CorruptByte(
+      JoinPath(bucket_path, GetValueOrAbort(file_system.ListDirectory(bucket_path))[0]), 50);
 
   EXPECT_EQ(ReadUntilGap(files, LogIndex{0}), LogIndex{9});
+}
+
+TEST(EntryFilesTest, RefusesEntriesThatFollowAnotherHistory) {
+  SimulatedFileSystem file_system;
+  EntryFiles files(file_system, "/archive");
+  const std::vector<LogEntry> entries = MakeEntries(5, 9);
+  ASSERT_OK(AddEntries(files, entries, NodeId{1}, /*previous_checksum=*/7));
+
+  EXPECT_EQ(GetValueOrAbort(files.ReadEntries(LogIndex{5}, 7)).size(), 5);
+  EXPECT_EQ(GetValueOrAbort(files.ReadEntries(LogIndex{6}, entries[0].GetChecksum())).size(), 4);
+  for (const LogIndex index : {LogIndex{5}, LogIndex{6}}) {
+    EXPECT_EQ(files.ReadEntries(index, 8).GetStatus().GetCode(), StatusCode::kDataCorrupted);
+  }
 }
 
 }  // namespace

@@ -1,10 +1,11 @@
 #pragma once
 
-// The RPC through which a backup reads committed entries from a node.
+// The RPC through which a backup or a change stream reads committed entries from a node.
 
 #include <string>
 #include <vector>
 
+#include "backup/entry_files.h"
 #include "commit/commit_node.h"
 #include "replication/transport/transport.h"
 
@@ -19,6 +20,7 @@ class LogService {
 
  private:
   Transport& transport_;
+  const std::unique_ptr<Executor> executor_;
 };
 
 struct RemoteEntries {
@@ -27,8 +29,10 @@ struct RemoteEntries {
   std::vector<LogEntry> entries;
 };
 
-// Blocks.
+// Blocks. Fails with kDataCorrupted if the node holds another entry than that of
+// `previous_checksum` before `first_index`.
 Result<RemoteEntries> ReadRemoteEntries(Transport& transport, const std::string& peer_address,
-                                        LogIndex first_index);
+                                        LogIndex first_index,
+                                        EntryChecksum previous_checksum = kUnknownChecksum);
 
 }  // namespace tallydb::backup

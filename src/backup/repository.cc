@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <cstdlib>
 
 #include "base/coding.h"
 #include "base/state_file.h"
@@ -11,6 +12,7 @@
 namespace tallydb::backup {
 namespace {
 
+constexpr uint32_t kGroupFileFormatVersion = 1;
 constexpr std::string_view kGroupFileName = "group";
 constexpr std::string_view kDescriptionFileName = "description";
 
@@ -23,7 +25,7 @@ Status CreateGroupFile(const std::string& directory, const std::string& group_id
   const std::string temporary_path = fmt::format(
       "{}.{}.{}.tmp", path, getpid(), GetSystemMonotonicTime().time_since_epoch().count());
   RETURN_IF_ERROR(
-      WriteSyncedFile(file_system, temporary_path, EncodeState(kBackupFormatVersion, group_id)));
+      WriteSyncedFile(file_system, temporary_path, EncodeState(kGroupFileFormatVersion, group_id)));
   const Status link_status = CreateHardLink(temporary_path, path);
   RETURN_IF_ERROR(file_system.Remove(temporary_path));
   if (link_status.GetCode() != StatusCode::kDuplicateFile) RETURN_IF_ERROR(link_status);
@@ -32,31 +34,48 @@ Status CreateGroupFile(const std::string& directory, const std::string& group_id
 
 }  // namespace
 
+Status MakeMissingEntryError(LogIndex index) {
+  return MakeError(StatusCode::kDataCorrupted, "log entry {} is missing from the repository", index)
+      .WithHint(fmt::format("--to-index {} restores the state before it.", index - 1));
+}
+
+LogIndex BackupDirectory::GetEndIndex() const {
+  return LogIndex{std::strtoull(&path[path.rfind('/') + 1], nullptr, 10)};
+}
+
 Status BackupDirectory::WriteDescription(const BackupDescription& description) const {
   std::string payload;
   AppendVarint(payload, ToInteger(description.checkpoint_index));
   AppendVarint(payload, ToInteger(description.end_position.epoch));
   AppendVarint(payload, ToInteger(description.end_position.index));
   AppendBigEndian<int64_t>(payload, description.end_time.time_since_epoch().count());
+  if (description.group_format >= GroupFormat::kVersion2) {
+    AppendBigEndian(payload, description.end_checksum);
+    AppendLengthPrefixed(payload, description.separate_archive_path);
+  }
   for (const auto& [name, fingerprint] : description.engine_files) {
     AppendLengthPrefixed(payload, name);
     AppendVarint(payload, fingerprint.size_bytes);
     AppendBigEndian(payload, fingerprint.tail_checksum);
   }
   return WriteStateFile(GetPosixFileSystem(), JoinPath(path, kDescriptionFileName),
-                        kBackupFormatVersion, payload);
+                        ToInteger(description.group_format), payload);
 }
 
 Result<BackupDescription> BackupDirectory::ReadDescription() const {
   const std::string file_path = JoinPath(path, kDescriptionFileName);
-  ASSIGN_OR_RETURN(const std::optional<std::string> payload,
-                   ReadStateFile(GetPosixFileSystem(), file_path, kBackupFormatVersion));
-  if (!payload) return MakeSystemError(ENOENT, "open", file_path);
-  ByteReader reader(*payload);
+  ASSIGN_OR_RETURN(const std::string content, ReadWholeFile(GetPosixFileSystem(), file_path));
+  ASSIGN_OR_RETURN(const auto payload, DecodeState(file_path, kLatestBackupFormatVersion, content));
+  ByteReader reader(payload);
   BackupDescription description{
       .checkpoint_index = LogIndex{reader.ReadVarint()},
       .end_position = {Epoch{reader.ReadVarint()}, LogIndex{reader.ReadVarint()}},
-      .end_time = WallTime(WallTime::duration(reader.ReadBigEndian<int64_t>()))};
+      .end_time = WallTime(WallTime::duration(reader.ReadBigEndian<int64_t>())),
+      .group_format = GroupFormat{LoadBigEndian<uint32_t>(content.data())}};
+  if (description.group_format >= GroupFormat::kVersion2) {
+    description.end_checksum = reader.ReadBigEndian<uint64_t>();
+    description.separate_archive_path = reader.ReadLengthPrefixed();
+  }
   while (!reader.IsAtEnd()) {
     const std::string name(reader.ReadLengthPrefixed());
     if (name.find('/') != std::string::npos) reader.MarkFailed();
@@ -69,14 +88,21 @@ Result<BackupDescription> BackupDirectory::ReadDescription() const {
 Result<Repository> Repository::OpenExisting(const std::string& path) {
   ASSIGN_OR_RETURN(
       std::optional<std::string> group_id,
-      ReadStateFile(GetPosixFileSystem(), JoinPath(path, kGroupFileName), kBackupFormatVersion));
+      ReadStateFile(GetPosixFileSystem(), JoinPath(path, kGroupFileName), kGroupFileFormatVersion));
   if (group_id) return Repository(path, *std::move(group_id));
   return MakeError(StatusCode::kUndefinedFile, "\"{}\" is not a backup repository", path);
 }
 
-Result<Repository> Repository::OpenForGroup(const std::string& path, const std::string& group_id) {
+Result<Repository> Repository::OpenForGroup(const std::string& path, const std::string& group_id,
+                                            bool can_create) {
   Result<Repository> repository = OpenExisting(path);
   if (repository.GetStatus().GetCode() == StatusCode::kUndefinedFile) {
+    if (!can_create) {
+      return MakeError(StatusCode::kUndefinedFile,
+                       "repository \"{}\" is missing: mount it, or create it again with `tallydb "
+                       "backup --create`",
+                       path);
+    }
     RETURN_IF_ERROR(CreateGroupFile(path, group_id));
     repository = OpenExisting(path);
   }

@@ -30,6 +30,10 @@ struct BackupDescription {
   LogPosition end_position;     // The first state that this backup can restore.
   WallTime end_time{};          // Of the entry at end_position.
   std::map<std::string, FileFingerprint> engine_files;
+  GroupFormat group_format = GroupFormat::kVersion1;
+  // These are stored from format version 2 on.
+  EntryChecksum end_checksum = kUnknownChecksum;
+  std::string separate_archive_path;  // Empty unless the group archives to another repository.
 };
 
 // The directory of one backup.
@@ -37,6 +41,8 @@ struct BackupDirectory {
   std::string GetEnginePath() const { return JoinPath(path, "engine"); }
   // The entries after the checkpoint, up to the end position.
   EntryFiles GetEntryFiles() const { return {GetPosixFileSystem(), JoinPath(path, "log")}; }
+  // From the name of a complete backup.
+  LogIndex GetEndIndex() const;
   Status WriteDescription(const BackupDescription& description) const;
   Result<BackupDescription> ReadDescription() const;
 
@@ -45,14 +51,16 @@ struct BackupDirectory {
 
 class Repository {
  public:
-  // Creates the repository if `path` holds none. Refuses the repository of another group.
-  static Result<Repository> OpenForGroup(const std::string& path, const std::string& group_id);
+  // With `can_create`, creates the repository if `path` holds none. Refuses that of another group.
+  static Result<Repository> OpenForGroup(const std::string& path, const std::string& group_id,
+                                         bool can_create);
   static Result<Repository> OpenExisting(const std::string& path);
 
   const std::string& GetPath() const { return path_; }
   const std::string& GetGroupId() const { return group_id_; }
   Status CheckGroupId(const std::string& group_id) const;
-  EntryFiles GetArchive() const { return {GetPosixFileSystem(), JoinPath(path_, "archive")}; }
+  std::string GetArchivePath() const { return JoinPath(path_, "archive"); }
+  EntryFiles GetArchive() const { return {GetPosixFileSystem(), GetArchivePath()}; }
   std::string GetBackupsPath() const { return JoinPath(path_, "backups"); }
   // Returns an unused directory that sorts after every backup up to `end_index`.
   Result<BackupDirectory> ChooseBackupDirectory(LogIndex end_index) const;
@@ -66,5 +74,8 @@ class Repository {
   std::string path_;
   std::string group_id_;
 };
+
+// The error for an entry that a restore needs from the archive.
+Status MakeMissingEntryError(LogIndex index);
 
 }  // namespace tallydb::backup

@@ -1,10 +1,10 @@
 #include "backup/restore.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/time/time.h>
 
 #include <filesystem>
 
+#include "backup/archive_progress.h"
 #include "commit/storage/data_directory.h"
 #include "commit/storage/offline_log.h"
 #include "commit/storage/verification.h"
@@ -12,19 +12,16 @@
 namespace tallydb::backup {
 namespace {
 
-bool IsAfterTarget(const RestoreOptions& options, LogIndex index, WallTime time) {
-  return (options.target_index && index > *options.target_index) ||
-         (options.target_time && time > *options.target_time);
-}
-
-Result<std::pair<BackupDirectory, BackupDescription>> SelectBackup(const Repository& repository,
-                                                                   const RestoreOptions& options) {
+Result<std::pair<BackupDirectory, BackupDescription>> SelectBackup(
+    const Repository& repository, std::optional<LogIndex> target_index) {
   ASSIGN_OR_RETURN(std::vector<BackupDirectory> backups, repository.ListBackups());
   Status error =
       MakeError(StatusCode::kUndefinedFile, "\"{}\" holds no backup", repository.GetPath());
   for (; !backups.empty(); backups.pop_back()) {
+    if (target_index && backups.back().GetEndIndex() > *target_index && backups.size() > 1)
+      continue;
     ASSIGN_OR_RETURN(BackupDescription description, backups.back().ReadDescription());
-    if (!IsAfterTarget(options, description.end_position.index, description.end_time)) {
+    if (!target_index || description.end_position.index <= *target_index) {
       return std::pair(backups.back(), std::move(description));
     }
     error = MakeError(StatusCode::kInvalidParameterValue,
@@ -32,6 +29,38 @@ Result<std::pair<BackupDirectory, BackupDescription>> SelectBackup(const Reposit
                       description.end_position.index, FormatUtcTime(description.end_time));
   }
   return error;
+}
+
+Result<Repository> SelectArchive(const Repository& repository, const RestoreOptions& options) {
+  if (options.archive) return *options.archive;
+  ASSIGN_OR_RETURN(const auto selected, SelectBackup(repository, options.target_index));
+  const BackupDescription& description = selected.second;
+  if (description.separate_archive_path.empty() ||
+      options.target_index == description.end_position.index) {
+    return repository;
+  }
+  Result<Repository> archive = Repository::OpenExisting(description.separate_archive_path);
+  if (archive.IsOk()) return archive;
+  return MakeError(archive.GetStatus().GetCode(), "the group's archive is not available: {}",
+                   archive.GetStatus().GetMessage())
+      .WithHint(
+          fmt::format("Name it with --archive, or restore only the backup with --to-index {}.",
+                      description.end_position.index));
+}
+
+// Returns the highest index that `archive` holds or once held.
+Result<LogIndex> FindArchiveEnd(const Repository& archive, const RestoreOptions& options) {
+  ASSIGN_OR_RETURN(const std::vector<ArchiveProgress> records, ListArchiveProgress(archive));
+  ASSIGN_OR_RETURN(LogIndex end_index, archive.GetArchive().FindLastIndex());
+  for (const ArchiveProgress& record : records) {
+    end_index = std::max(end_index, record.archived_index);
+    if (record.diverged_index == LogIndex{} || options.target_index) continue;
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "the group has abandoned the history in \"{}\": they differ at index {}",
+                     archive.GetPath(), record.diverged_index)
+        .WithHint("--to-index restores a state of the abandoned history.");
+  }
+  return end_index;
 }
 
 // A copy, not a link: the restored node must not share a damaged block with its backup.
@@ -65,9 +94,10 @@ class EntrySources {
   EntrySources(EntryFiles backup_files, EntryFiles archive_files, const Log* node_log)
       : files_{std::move(backup_files), std::move(archive_files)}, node_log_(node_log) {}
 
-  Result<std::vector<LogEntry>> ReadEntries(LogIndex first_index) {
+  Result<std::vector<LogEntry>> ReadEntries(LogIndex first_index, EntryChecksum previous_checksum) {
     for (EntryFiles& files : files_) {
-      ASSIGN_OR_RETURN(std::vector<LogEntry> entries, files.ReadEntries(first_index));
+      ASSIGN_OR_RETURN(std::vector<LogEntry> entries,
+                       files.ReadEntries(first_index, previous_checksum));
       if (!entries.empty()) return entries;
     }
     if (node_log_ == nullptr || first_index <= node_log_->GetStartPosition().index) {
@@ -81,41 +111,38 @@ class EntrySources {
   const Log* const node_log_;
 };
 
-// Replays from `index` until the target. `report` starts at the end of the backup.
-Status ReplayToTarget(Engine& engine, EntrySources& sources, LogIndex index,
-                      LogIndex known_end_index, const RestoreOptions& options,
-                      RestoreReport& report) {
-  const LogIndex start_index = index;
-  const LogIndex backup_end_index = report.position.index;
-  while (index != options.target_index) {
-    ASSIGN_OR_RETURN(const std::vector<LogEntry> entries, sources.ReadEntries(index + 1));
-    if (entries.empty() && index < known_end_index) {
-      return MakeError(StatusCode::kDataCorrupted, "log entry {} is missing from the repository",
-                       index + 1)
-          .WithHint(index < backup_end_index
-                        ? "Use another backup."
-                        : fmt::format("--to-index {} restores the state before it.", index));
-    }
+// Replays from the checkpoint to `end_index`. `report` starts at the end of the backup.
+Status ReplayToIndex(Engine& engine, EntrySources& sources, const BackupDescription& description,
+                     LogIndex end_index, const ProgressCallback& report_progress,
+                     RestoreReport& report) {
+  const LogIndex start_index = description.checkpoint_index;
+  const LogIndex backup_end_index = description.end_position.index;
+  EntryChecksum checksum =
+      start_index == backup_end_index ? description.end_checksum : kUnknownChecksum;
+  for (LogIndex index = start_index; index < end_index;) {
+    ASSIGN_OR_RETURN(const std::vector<LogEntry> entries, sources.ReadEntries(index + 1, checksum));
     if (entries.empty()) {
-      if (!options.target_index && !options.target_time) break;
-      return MakeError(StatusCode::kInvalidParameterValue,
-                       "the repository ends before the target, at index {} and {}", index,
-                       FormatUtcTime(report.time));
+      Status error = MakeMissingEntryError(index + 1);
+      return index < backup_end_index ? std::move(error).WithHint("Use another backup.") : error;
     }
     for (const LogEntry& entry : entries) {
-      const bool is_in_backup = entry.GetIndex() <= backup_end_index;
-      if (!is_in_backup && IsAfterTarget(options, entry.GetIndex(), entry.GetTime())) {
-        return MakeOkStatus();
+      if (index == end_index) break;
+      index = entry.GetIndex();
+      checksum = entry.GetChecksum();
+      // Files of release 0.1.0 do not record the checksum of their predecessor.
+      if (index > backup_end_index && entry.GetEpoch() < report.position.epoch) {
+        return MakeError(
+            StatusCode::kDataCorrupted,
+            "the repository holds different histories: entry {} of epoch {} follows epoch {}",
+            index, entry.GetEpoch(), report.position.epoch);
       }
       RETURN_IF_ERROR(ReplayEntry(engine, entry));
-      index = entry.GetIndex();
-      if (is_in_backup) continue;
+      if (index <= backup_end_index) continue;
       report.position = entry.GetPosition();
       report.time = entry.GetTime();
     }
-    const LogIndex end_index = std::max(index, options.target_index.value_or(known_end_index));
-    options.report_progress("replaying",
-                            static_cast<double>(index - start_index) / (end_index - start_index));
+    report_progress("replaying",
+                    static_cast<double>(index - start_index) / (end_index - start_index));
   }
   return MakeOkStatus();
 }
@@ -124,22 +151,34 @@ Status ReplayToTarget(Engine& engine, EntrySources& sources, LogIndex index,
 
 Result<RestoreReport> RestoreEngine(const Repository& repository, const RestoreOptions& options,
                                     EngineFactory& engine_factory, const std::string& engine_path) {
-  const Repository& archive = options.archive ? *options.archive : repository;
+  ASSIGN_OR_RETURN(const Repository archive, SelectArchive(repository, options));
   RETURN_IF_ERROR(archive.CheckGroupId(repository.GetGroupId()));
-  ASSIGN_OR_RETURN(const auto selected, SelectBackup(repository, options));
+  ASSIGN_OR_RETURN(const LogIndex archive_end_index, FindArchiveEnd(archive, options));
+  std::optional<LogIndex> target_index = options.target_index;
+  if (options.target_time) {
+    ASSIGN_OR_RETURN(target_index, ResolveTargetTime(repository, archive, *options.target_time));
+  }
+  ASSIGN_OR_RETURN(const auto selected, SelectBackup(repository, target_index));
   const auto& [backup, description] = selected;
+  const LogIndex end_index = std::max(archive_end_index, description.end_position.index);
+  if (target_index > end_index && options.node_log == nullptr) {
+    return MakeError(StatusCode::kInvalidParameterValue,
+                     "the repository ends before the target, at index {}", end_index);
+  }
+
   RETURN_IF_ERROR(CopyEngineFiles(backup, description, engine_path, options.report_progress));
+  options.report_progress("verifying", 0);
+  if (Status status = VerifyBackupEngine(engine_path, description, engine_factory);
+      !status.IsOk()) {
+    return std::move(status).WithDetail(
+        fmt::format("The files are a copy of backup {}.", backup.path));
+  }
   ASSIGN_OR_RETURN(const std::unique_ptr<Engine> engine,
                    engine_factory.OpenEngine(engine_path, EngineOpenMode::kReadWrite));
-  options.report_progress("verifying", 0);
-  RETURN_IF_ERROR(engine->VerifyChecksums());
-
-  ASSIGN_OR_RETURN(const LogIndex archive_end_index, archive.GetArchive().FindLastIndex());
   EntrySources sources(backup.GetEntryFiles(), archive.GetArchive(), options.node_log);
   RestoreReport report{backup, description.end_position, description.end_time};
-  RETURN_IF_ERROR(ReplayToTarget(*engine, sources, description.checkpoint_index,
-                                 std::max(archive_end_index, description.end_position.index),
-                                 options, report));
+  RETURN_IF_ERROR(ReplayToIndex(*engine, sources, description, target_index.value_or(end_index),
+                                options.report_progress, report));
   RETURN_IF_ERROR(engine->Sync());
   return report;
 }
@@ -178,21 +217,6 @@ Result<uint64_t> CompareWithBackup(const Repository& repository, RestoreOptions 
   uint64_t row_count = 0;
   for (const auto& [keyspace, checksum] : actual) row_count += checksum.row_count;
   return row_count;
-}
-
-std::string FormatUtcTime(WallTime time) {
-  return absl::FormatTime("%Y-%m-%d %H:%M:%E6S+00", absl::FromChrono(time), absl::UTCTimeZone());
-}
-
-Result<WallTime> ParseTargetTime(const std::string& text) {
-  for (const char* format : {"%Y-%m-%d %H:%M:%E*S %Ez", "%Y-%m-%d%ET%H:%M:%E*S%Ez"}) {
-    if (absl::Time time; absl::ParseTime(format, text, &time, nullptr)) {
-      return WallTime(WallTime::duration(absl::ToUnixMicros(time)));
-    }
-  }
-  return MakeError(StatusCode::kInvalidDatetimeFormat,
-                   "\"{}\" is not a time with a UTC offset, such as \"2027-01-06 09:30:00+01\"",
-                   text);
 }
 
 }  // namespace tallydb::backup

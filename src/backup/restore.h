@@ -5,16 +5,17 @@
 
 #include "backup/backup.h"
 #include "backup/repository.h"
+#include "backup/target_time.h"
 #include "engine/engine.h"
 #include "log/log.h"
 
 namespace tallydb::backup {
 
 struct RestoreOptions {
-  std::optional<Repository> archive;  // Default: the repository of the backups.
+  std::optional<Repository> archive;  // Default: the one that the group used at the backup.
   // At most one of these. Without either, the restore ends at the last archived entry.
   std::optional<LogIndex> target_index;
-  std::optional<WallTime> target_time;  // The first entry with a later time is not applied.
+  std::optional<WallTime> target_time;  // See ResolveTargetTime.
   const Log* node_log = nullptr;        // Supplies committed entries that are not archived yet.
   ProgressCallback report_progress;
 };
@@ -36,9 +37,5 @@ Result<RestoreReport> RestoreEngine(const Repository& repository, const RestoreO
 Result<uint64_t> CompareWithBackup(const Repository& repository, RestoreOptions options,
                                    EngineFactory& engine_factory, const std::string& data_directory,
                                    const std::string& scratch_path);
-
-std::string FormatUtcTime(WallTime time);
-// Accepts "2027-01-06 09:30:00.25+01" and RFC 3339. A UTC offset or Z is required.
-Result<WallTime> ParseTargetTime(const std::string& text);
 
 }  // namespace tallydb::backup

@@ -1,6 +1,7 @@
 #include "backup/backup.h"
 #include "cli/admin_target.h"
 #include "cli/command.h"
+#include "cli/ownership.h"
 #include "cli/repository_options.h"
 
 namespace tallydb::cli {
@@ -13,10 +14,28 @@ struct BackupCommandOptions {
   std::string repository_path;
   uint32_t rate_mb_per_second = 200;
   bool is_full = false;
+  bool creates_repository = false;
   bool prints_json = false;
 };
 
-Status RunBackup(const BackupCommandOptions& options) {
+// One volume can have different paths on the node and on this machine.
+Result<std::string> FindSeparateArchive(const backup::Repository& repository,
+                                        const RepositoryReport& report) {
+  if (report.archive_path == repository.GetPath()) return std::string();
+  ASSIGN_OR_RETURN(const LogIndex last_index, repository.GetArchive().FindLastIndex());
+  return last_index != LogIndex{} && last_index >= LogIndex{report.archived_index}
+             ? std::string()
+             : report.archive_path;
+}
+
+Status RegisterBackup(const AdminTarget& target, const BackupRequest& request) {
+  ASSIGN_OR_RETURN(const NodeReport primary,
+                   target.client.WaitForPrimary(target.group_addresses, kPrimaryTimeout));
+  return target.client.Call(primary.peer_address, kRegisterBackupMethod, request, kPrimaryTimeout)
+      .GetStatus();
+}
+
+Status TakeBackup(const BackupCommandOptions& options) {
   ASSIGN_OR_RETURN(const AdminTarget target, ResolveTarget(options.target));
   std::string peer_address = target.node_address;
   if (peer_address.empty()) {
@@ -24,17 +43,29 @@ Status RunBackup(const BackupCommandOptions& options) {
                      target.client.WaitForPrimary(target.group_addresses, kPrimaryTimeout));
     peer_address = primary.peer_address;
   }
-  ASSIGN_OR_RETURN(const auto repository, backup::Repository::OpenForGroup(
-                                              options.repository_path, target.client.GetGroupId()));
+  ASSIGN_OR_RETURN(const RepositoryReport usage,
+                   target.client.Call(peer_address, kDescribeRepositoryMethod,
+                                      BackupRequest{options.repository_path}, kPrimaryTimeout));
+  ASSIGN_OR_RETURN(const auto repository,
+                   backup::Repository::OpenForGroup(
+                       options.repository_path, target.client.GetGroupId(),
+                       /*can_create=*/options.creates_repository || !usage.was_used));
+  ASSIGN_OR_RETURN(const std::string separate_archive_path, FindSeparateArchive(repository, usage));
   const backup::BackupOptions backup_options{
       .peer_address = peer_address,
       .rate_limit_bytes_per_second = uint64_t{options.rate_mb_per_second} << 20,
       .is_incremental = !options.is_full,
+      .separate_archive_path = separate_archive_path,
       .report_progress = MakeProgressCallback()};
   ASSIGN_OR_RETURN(const backup::BackupReport report,
                    CreateBackup(repository, backup_options, target.client.GetTransport(),
                                 *CreateRocksDbEngineFactory({})));
   const LogIndex end_index = report.description.end_position.index;
+  if (const Status status = RegisterBackup(target, {options.repository_path, ToInteger(end_index)});
+      !status.IsOk()) {
+    fmt::print(stderr, "The backup is complete, but the group has no record of it: {}\n",
+               status.GetMessage());
+  }
   const std::string end_time = backup::FormatUtcTime(report.description.end_time);
   if (options.prints_json) {
     fmt::print("{}\n", FormatJson(nlohmann::ordered_json{{"path", report.directory.path},
@@ -50,6 +81,10 @@ Status RunBackup(const BackupCommandOptions& options) {
   return MakeOkStatus();
 }
 
+Status RunBackup(const BackupCommandOptions& options) {
+  return RunPreservingOwner(options.repository_path, [&] { return TakeBackup(options); });
+}
+
 }  // namespace
 
 void RegisterBackupCommand(CLI::App& app) {
@@ -57,10 +92,12 @@ void RegisterBackupCommand(CLI::App& app) {
   BackupCommandOptions& options = BindCommand(command, RunBackup);
   AddTargetOptions(command, options.target);
   AddPathOption(command, "--repository", options.repository_path,
-                "Holds this group's backups; created if missing")
+                "Holds this group's backups; created at its first use")
       ->required();
   command.add_option("--rate-mb-per-second", options.rate_mb_per_second, "0 is unlimited");
   command.add_flag("--full", options.is_full, "Share no file with the previous backup");
+  command.add_flag("--create", options.creates_repository,
+                   "Create the repository although the group has had one at this path");
   AddJsonFlag(command, options.prints_json);
 }
 

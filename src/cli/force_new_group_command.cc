@@ -1,7 +1,12 @@
 #include <absl/cleanup/cleanup.h>
 
-#include "base/file_system.h"
+#include <set>
+
+#include "backup/repository.h"
+#include "cli/admin_target.h"
 #include "cli/command.h"
+#include "cli/ownership.h"
+#include "replication/membership/quorum.h"
 #include "server/forced_group.h"
 #include "server/node_directory.h"
 #include "server/pid_file.h"
@@ -12,9 +17,67 @@ namespace {
 struct ForceOptions {
   std::string data_directory;
   bool is_confirmed = false;
+  std::string archive_path;
 };
 
-Status RunForceNewGroup(const ForceOptions& options) {
+// The survivor counts as available, because starting it is the remedy.
+Status CheckMajorityIsLost(const std::string& data_directory, const SurvivorState& state) {
+  ASSIGN_OR_RETURN(const AdminTarget target, ResolveTarget({.data_directory = data_directory}));
+  std::vector<std::string> addresses = target.group_addresses;
+  for (const Member& member : state.membership.members) addresses.push_back(member.peer_address);
+  const std::vector<Result<NodeReport>> reports = target.client.GetReports(addresses);
+  std::set<uint64_t> voter_ids;
+  bool has_primary = false;
+  for (const Result<NodeReport>& report : reports) {
+    if (!report.IsOk()) continue;
+    if (state.membership.IsVoter(NodeId{report->node_id})) voter_ids.insert(report->node_id);
+    // The survivor's membership can be out of date.
+    has_primary = has_primary || target.client
+                                     .Call(report->peer_address, kFetchReadIndexMethod,
+                                           EmptyMessage{}, kStatusTimeout)
+                                     .IsOk();
+  }
+  const bool has_majority = Quorum(state.membership).HasMajority([&](NodeId id) {
+    return id == state.node_id || voter_ids.contains(ToInteger(id));
+  });
+  if (!has_primary && (voter_ids.empty() || !has_majority)) return MakeOkStatus();
+  return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                   "the group has not lost its majority: {} other voters answer", voter_ids.size())
+      .WithHint("Start this node instead.");
+}
+
+// A repository belongs to one group, so the new group's archive is a repository inside the old one.
+// Returns an empty path for a node without an archive.
+Result<std::string> ChooseArchivePath(const ForceOptions& options, const std::string& group_id) {
+  ASSIGN_OR_RETURN(const NodeConfig config, LoadNodeConfig(options.data_directory));
+  if (!options.archive_path.empty() || config.log_archive_directory.empty())
+    return options.archive_path;
+  const std::string old_path = JoinPath(options.data_directory, config.log_archive_directory);
+  if (Status status = backup::Repository::OpenExisting(old_path).GetStatus(); !status.IsOk()) {
+    return std::move(status).WithHint("Mount it, or name the new group's archive with --archive.");
+  }
+  return JoinPath(old_path, "group-" + group_id);
+}
+
+Status FoundForcedGroup(const ForceOptions& options) {
+  ASSIGN_OR_RETURN(const GroupCredentials credentials, GenerateGroupCredentials());
+  ASSIGN_OR_RETURN(const std::string group_id, GetGroupId(credentials));
+  ASSIGN_OR_RETURN(const std::string archive_path, ChooseArchivePath(options, group_id));
+  SettingTexts settings = {{"is_voter", "true"}};
+  if (!archive_path.empty()) {
+    RETURN_IF_ERROR(RunPreservingOwner(archive_path, [&]() -> Status {
+      return backup::Repository::OpenForGroup(archive_path, group_id, /*can_create=*/true)
+          .GetStatus();
+    }));
+    settings["log_archive_directory"] = archive_path;
+  }
+  RETURN_IF_ERROR(ForceNewGroup(options.data_directory, credentials, settings));
+  if (!archive_path.empty())
+    fmt::print("The new group archives to {}. Take a backup into it.\n", archive_path);
+  return MakeOkStatus();
+}
+
+Status InspectAndForce(const ForceOptions& options) {
   ASSIGN_OR_RETURN(const PidFile pid_file, PidFile::Acquire(options.data_directory));
   const absl::Cleanup remove_pid_file = [&] { pid_file.Remove(); };
   ASSIGN_OR_RETURN(const SurvivorState state, ReadSurvivorState(options.data_directory));
@@ -29,10 +92,15 @@ Status RunForceNewGroup(const ForceOptions& options) {
         "then the highest index.\n");
     return MakeOkStatus();
   }
-  RETURN_IF_ERROR(ForceNewGroup(options.data_directory));
+  RETURN_IF_ERROR(CheckMajorityIsLost(options.data_directory, state));
+  RETURN_IF_ERROR(FoundForcedGroup(options));
   fmt::print("The node is now the only member of a new group. Other nodes join it with {}.\n",
              JoinPath(options.data_directory, kCredentialsFileName));
   return MakeOkStatus();
+}
+
+Status RunForceNewGroup(const ForceOptions& options) {
+  return RunPreservingOwner(options.data_directory, [&] { return InspectAndForce(options); });
 }
 
 }  // namespace
@@ -43,6 +111,8 @@ void RegisterForceNewGroupCommand(CLI::App& app) {
   command.footer("Commits that only the lost nodes held are lost. Read runbooks.md first.");
   ForceOptions& options = BindCommand(command, RunForceNewGroup);
   AddPathOption(command, "--data-dir", options.data_directory, "A stopped survivor")->required();
+  AddPathOption(command, "--archive", options.archive_path,
+                "The new log_archive_directory; default: a directory in the old one");
   command.add_flag("--confirm", options.is_confirmed,
                    "Make the change; without it, only print where the log ends");
 }

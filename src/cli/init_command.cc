@@ -5,6 +5,7 @@
 #include "cli/client_environment.h"
 #include "cli/command.h"
 #include "cli/group_spec.h"
+#include "cli/ownership.h"
 #include "server/node_directory.h"
 
 namespace tallydb::cli {
@@ -63,7 +64,7 @@ Status FoundNewGroup(const InitOptions& options, SettingTexts settings) {
   return MakeOkStatus();
 }
 
-Status RunInit(const InitOptions& options) {
+Status InitializeNode(const InitOptions& options) {
   ASSIGN_OR_RETURN(SettingTexts settings, ParseSettingAssignments(options.assignments));
   settings.merge(MakeAddressSettings(options.host, options.sql_port));
   if (options.join_addresses.empty()) return FoundNewGroup(options, settings);
@@ -74,6 +75,10 @@ Status RunInit(const InitOptions& options) {
   RETURN_IF_ERROR(CreateNodeDirectory(options.data_directory, settings, credentials, std::nullopt));
   fmt::print("Created a node that joins the group when `tallydb server` starts it.\n");
   return MakeOkStatus();
+}
+
+Status RunInit(const InitOptions& options) {
+  return RunPreservingOwner(options.data_directory, [&] { return InitializeNode(options); });
 }
 
 }  // namespace

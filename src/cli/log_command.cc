@@ -1,25 +1,22 @@
-#include <random>
+#include <set>
 
-#include "base/fiber.h"
-#include "cli/admin_target.h"
+#include "cli/change_follower.h"
 #include "cli/command.h"
 #include "commit/storage/data_directory.h"
 #include "commit/storage/offline_log.h"
 #include "engine/rocksdb_engine.h"
-#include "server/log_formatter.h"
+#include "transaction/engine_reads.h"
+#include "transaction/two_phase/two_phase_rows.h"
 
 namespace tallydb::cli {
 namespace {
 
 // A running node can delete a table file while the engine is being opened.
 constexpr int kEngineOpenAttemptCount = 5;
-constexpr auto kReadTimeout = std::chrono::seconds(10);
 
-struct DumpOptions {
+struct DumpOptions : FollowOptions {
   TargetOptions target;
-  std::optional<uint64_t> first_index;
   bool follows = false;
-  int timeout_seconds = 60;
   bool prints_json = false;
 };
 
@@ -39,13 +36,44 @@ Result<std::unique_ptr<Engine>> OpenEngineReadOnly(EngineFactory& factory,
   }
 }
 
+Status WritePurgedPrepares(const EngineSnapshot& snapshot, const Log& log,
+                           LogFormatter& formatter) {
+  // Only the gids of open prepares are kept, because the log can hold millions.
+  std::set<std::string> purged_gids;
+  RETURN_IF_ERROR(VisitKeyspace(
+      snapshot, kPreparedKeyspace, [&](std::string_view, std::string_view value) -> Status {
+        ASSIGN_OR_RETURN(const PrepareRecord prepare, DecodePrepareRecord(value));
+        purged_gids.insert(prepare.info.gid);
+        return MakeOkStatus();
+      }));
+  if (purged_gids.empty()) return MakeOkStatus();
+  std::set<std::pair<LargeWriteId, uint32_t>> logged_chunks;
+  const auto note_record = [&](const GroupRecord& record) {
+    if (record.type == GroupRecordType::kPrepare) purged_gids.erase(std::string(record.gid));
+    if (record.type == GroupRecordType::kLargeWriteChunk && record.large_write_id) {
+      logged_chunks.emplace(*record.large_write_id, record.chunk_number);
+    }
+    return MakeOkStatus();
+  };
+  RETURN_IF_ERROR(
+      VisitEntries(log, log.GetStartPosition().index + 1, log.GetLastPosition().index,
+                   [&](const LogEntry& entry) { return VisitRecords(entry, note_record); }));
+  const OpenTransactionFilter filter{
+      [&](const PreparedTransactionInfo& info) { return purged_gids.contains(info.gid); },
+      [&](LargeWriteId id, uint32_t number) {
+        return !logged_chunks.contains({id, number});
+      }};
+  return formatter.WriteOpenTransactions(snapshot, filter, WriteOutput);
+}
+
 Status DumpFiles(const DumpOptions& options) {
   const std::string& path = options.target.data_directory;
   if (path.empty()) {
     return MakeError(StatusCode::kInvalidParameterValue,
                      "without --follow, --data-dir is required");
   }
-  LogFormatter formatter(options.prints_json ? LogFormat::kJson : LogFormat::kText);
+  LogFormatter formatter(options.prints_json ? LogFormat::kJson : LogFormat::kText,
+                         /*is_resumed=*/options.first_index.has_value());
   const std::unique_ptr<EngineFactory> engine_factory = CreateRocksDbEngineFactory({});
   const Result<std::unique_ptr<Engine>> engine = OpenEngineReadOnly(*engine_factory, path);
   ASSIGN_OR_RETURN(const std::unique_ptr<Log> log, OpenLogReadOnly(GetPosixFileSystem(), path));
@@ -60,50 +88,22 @@ Status DumpFiles(const DumpOptions& options) {
     const std::shared_ptr<const EngineSnapshot> snapshot = (*engine)->TakeSnapshot();
     RETURN_IF_ERROR(formatter.LoadCatalog(*snapshot, first_index));
     if (!options.first_index) {
-      RETURN_IF_ERROR(formatter.WritePurgedPrepares(*snapshot, *log, WriteOutput));
+      RETURN_IF_ERROR(WritePurgedPrepares(*snapshot, *log, formatter));
     }
   }
   RETURN_IF_ERROR(
       VisitEntries(*log, first_index, log->GetLastPosition().index, [&](const LogEntry& entry) {
         std::string lines;
-        RETURN_IF_ERROR(formatter.AppendEntry(entry, lines));
+        RETURN_IF_ERROR(formatter.AppendEntry(entry, lines).GetStatus());
         return WriteOutput(lines);
       }));
   return engine.GetStatus();
 }
 
-// Committed entries are equal on all nodes, so after a failure the next node continues the stream.
-Status FollowChanges(const DumpOptions& options) {
-  ASSIGN_OR_RETURN(const AdminTarget target, ResolveTarget(options.target));
-  const std::chrono::seconds timeout(options.timeout_seconds);
-  const std::vector<std::string> addresses =
-      target.node_address.empty() ? target.group_addresses : std::vector{target.node_address};
-  ChangeRequest next{std::random_device()(), options.first_index.value_or(0)};
-  MonotonicTime deadline = GetSystemMonotonicTime() + timeout;
-  for (size_t address_index = 0, refusal_count = 0;;) {
-    const Result<ChangeBatch> batch =
-        target.client.Call(addresses[address_index], kReadChangesMethod, next, kReadTimeout);
-    if (batch.IsOk()) {
-      RETURN_IF_ERROR(WriteOutput(batch->json_lines));
-      if (std::exchange(next.index, batch->next_index) == batch->next_index)
-        SleepFor(kPollInterval);
-      deadline = GetSystemMonotonicTime() + timeout;
-      refusal_count = 0;
-      continue;
-    }
-    const StatusCode code = batch.GetStatus().GetCode();
-    refusal_count +=
-        code != StatusCode::kConnectionFailure && code != StatusCode::kCannotConnectNow;
-    if (refusal_count >= addresses.size() || GetSystemMonotonicTime() >= deadline) {
-      return Status(batch.GetStatus()).WithDetail(fmt::format("The next index is {}.", next.index));
-    }
-    address_index = (address_index + 1) % addresses.size();
-    SleepFor(kPollInterval);
-  }
-}
-
 Status RunDump(const DumpOptions& options) {
-  return options.follows ? FollowChanges(options) : DumpFiles(options);
+  if (!options.follows) return DumpFiles(options);
+  ASSIGN_OR_RETURN(const AdminTarget target, ResolveTarget(options.target));
+  return FollowChanges(target, options, WriteOutput);
 }
 
 }  // namespace
@@ -114,10 +114,15 @@ void RegisterLogCommand(CLI::App& app) {
   CLI::App& dump = *log.add_subcommand("dump", "Print one line per transaction");
   DumpOptions& options = BindCommand(dump, RunDump);
   AddTargetOptions(dump, options.target);
-  dump.add_option("--from-index", options.first_index, "Default: the first retained entry")
-      ->check(CLI::PositiveNumber.description(""));
-  dump.add_flag("--follow", options.follows,
-                "Stream committed transactions from a running node, as JSON lines");
+  CLI::Option* first_index =
+      dump.add_option("--from-index", options.first_index, "Default: the first retained entry")
+          ->check(CLI::PositiveNumber.description(""));
+  CLI::Option* follow =
+      dump.add_flag("--follow", options.follows,
+                    "Stream committed transactions from a running node, as JSON lines");
+  dump.add_flag("--from-now", options.starts_now, "Start with the open prepares and the next entry")
+      ->needs(follow)
+      ->excludes(first_index);
   AddTimeoutOption(dump, options.timeout_seconds);
   AddJsonFlag(dump, options.prints_json);
 }

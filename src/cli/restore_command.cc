@@ -3,6 +3,7 @@
 #include "backup/restore.h"
 #include "cli/command.h"
 #include "cli/group_spec.h"
+#include "cli/ownership.h"
 #include "cli/repository_options.h"
 #include "commit/storage/data_directory.h"
 #include "server/admin_protocol.h"
@@ -52,7 +53,7 @@ Result<backup::RestoreReport> RestoreNode(const RestoreCommandOptions& options) 
   return report;
 }
 
-Status RunRestore(const RestoreCommandOptions& options) {
+Status RestoreAndReport(const RestoreCommandOptions& options) {
   ASSIGN_OR_RETURN(const backup::RestoreReport report, RestoreNode(options));
   const std::string time = backup::FormatUtcTime(report.time);
   if (options.prints_json) {
@@ -67,6 +68,10 @@ Status RunRestore(const RestoreCommandOptions& options) {
         report.position.index, time, report.backup.path, options.data_directory);
   }
   return MakeOkStatus();
+}
+
+Status RunRestore(const RestoreCommandOptions& options) {
+  return RunPreservingOwner(options.data_directory, [&] { return RestoreAndReport(options); });
 }
 
 }  // namespace

@@ -168,7 +168,7 @@ class GroupBenchmark final : public CommitListener {
     if (settings_.large_write_mb == 0) return MakeOkStatus();
     SetThreadName("uploader");
     const MonotonicTime start_time = GetSystemMonotonicTime();
-    ASSIGN_OR_RETURN(const LargeWriteId id, primary_->BeginLargeWrite(epoch_));
+    ASSIGN_OR_RETURN(const LargeWriteId id, primary_->BeginLargeWrite(epoch_, {}));
     std::mt19937_64 random;
     for (uint64_t number = 0, row = 0; number < settings_.large_write_mb; ++number) {
       std::string chunk;

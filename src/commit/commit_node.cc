@@ -70,7 +70,9 @@ class RecoveringNode final : public CommitNode {
     pipeline->GetDriver().ConfirmEpoch(epoch, std::move(callback));
   }
 
-  Result<LargeWriteId> BeginLargeWrite(Epoch epoch) override { return uploader_.BeginWrite(epoch); }
+  Result<LargeWriteId> BeginLargeWrite(Epoch epoch, std::string_view schema_mutations) override {
+    return uploader_.BeginWrite(epoch, schema_mutations);
+  }
 
   void AppendChunk(LargeWriteId id, std::string mutation_list, StatusCallback callback) override {
     uploader_.AppendChunk(id, mutation_list, std::move(callback));

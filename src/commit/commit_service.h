@@ -105,7 +105,8 @@ class CommitService {
   // over all chunks, no kDropKeyspace and no catalog row. The caller waits for each callback before
   // its next call; the delay of AppendChunk's callback paces the upload. After FinishLargeWrite
   // succeeds, a record can name the id. A later epoch discards staged data that no record names.
-  virtual Result<LargeWriteId> BeginLargeWrite(Epoch epoch) = 0;
+  // `schema_mutations` are the catalog rows of the transaction; each chunk is logged with them.
+  virtual Result<LargeWriteId> BeginLargeWrite(Epoch epoch, std::string_view schema_mutations) = 0;
   virtual void AppendChunk(LargeWriteId id, std::string mutation_list, StatusCallback callback) = 0;
   virtual void FinishLargeWrite(LargeWriteId id, StatusCallback callback) = 0;
   virtual void AbortLargeWrite(LargeWriteId id) = 0;

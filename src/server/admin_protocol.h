@@ -51,17 +51,19 @@ struct KeyspaceSummary {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(KeyspaceSummary, keyspace, row_count, checksum)
 
-struct ChangeRequest {
-  uint64_t stream_id = 0;  // Random, and equal in all requests of one follower.
-  uint64_t index = 0;
+struct BackupRequest {
+  std::string repository_path;
+  uint64_t end_index = 0;  // Only for kRegisterBackupMethod.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ChangeRequest, stream_id, index)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BackupRequest, repository_path, end_index)
 
-// Encoded as a big-endian next_index followed by the lines, which saves quoting them again.
-struct ChangeBatch {
-  std::string json_lines;
-  uint64_t next_index = 0;
+struct RepositoryReport {
+  bool was_used = false;     // The group has had a backup or its archive at the requested path.
+  std::string archive_path;  // Empty if the node does not archive.
+  uint64_t archived_index = 0;
 };
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RepositoryReport, was_used, archive_path,
+                                                archived_index)
 
 inline constexpr AdminMethod<EmptyMessage, NodeReport> kGetStatusMethod{"get_status"};
 // These need the primary.
@@ -70,14 +72,16 @@ inline constexpr AdminMethod<MemberRequest, EmptyMessage> kSetMemberMethod{"set_
 inline constexpr AdminMethod<MemberRequest, EmptyMessage> kRemoveMemberMethod{"remove_member"};
 inline constexpr AdminMethod<MemberRequest, EmptyMessage> kFinalizeUpgradeMethod{
     "finalize_upgrade"};
+inline constexpr AdminMethod<BackupRequest, EmptyMessage> kRegisterBackupMethod{"register_backup"};
 inline constexpr AdminMethod<EmptyMessage, IndexMessage> kLogComparisonPointMethod{
     "log_comparison_point"};
 // kObjectNotInPrerequisiteState until the node has applied the comparison point.
 inline constexpr AdminMethod<IndexMessage, std::vector<KeyspaceSummary>> kSummarizeKeyspacesMethod{
     "summarize_keyspaces"};
-// Returns the committed transactions from an index, or from the first retained one if it is zero.
-// A purged index is kObjectNotInPrerequisiteState.
-inline constexpr AdminMethod<ChangeRequest, ChangeBatch> kReadChangesMethod{"read_changes"};
+// ReadIndexService::FetchReadIndex.
+inline constexpr AdminMethod<EmptyMessage, IndexMessage> kFetchReadIndexMethod{"fetch_read_index"};
+inline constexpr AdminMethod<BackupRequest, RepositoryReport> kDescribeRepositoryMethod{
+    "describe_repository"};
 
 // Replaces invalid UTF-8 with U+FFFD.
 template <typename Json>
@@ -98,22 +102,6 @@ Result<Message> DecodeAdminMessage(std::string_view text) {
     return MakeError(StatusCode::kProtocolViolation, "malformed administrative message: {}",
                      error.what());
   }
-}
-
-template <>
-inline std::string EncodeAdminMessage(const ChangeBatch& message) {
-  std::string bytes;
-  AppendBigEndian(bytes, message.next_index);
-  return bytes.append(message.json_lines);
-}
-
-template <>
-inline Result<ChangeBatch> DecodeAdminMessage(std::string_view text) {
-  ByteReader reader(text);
-  const auto next_index = reader.ReadBigEndian<uint64_t>();
-  if (reader.HasFailed())
-    return MakeError(StatusCode::kProtocolViolation, "malformed change batch");
-  return ChangeBatch{std::string(reader.GetRemaining()), next_index};
 }
 
 }  // namespace tallydb

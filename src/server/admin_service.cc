@@ -2,10 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include <filesystem>
+
+#include "backup/backup_registry.h"
 #include "base/wait_for_callback.h"
 #include "commit/storage/verification.h"
 #include "server/admin_protocol.h"
-#include "server/change_reader.h"
 
 namespace tallydb {
 namespace {
@@ -42,6 +44,20 @@ Result<std::vector<KeyspaceSummary>> SummarizeKeyspaces(CommitNode& node, LogInd
   return summaries;
 }
 
+Result<RepositoryReport> DescribeRepository(const NodeComponents& node, const std::string& path) {
+  ASSIGN_OR_RETURN(const auto backups,
+                   backup::ListRegisteredBackups(node.commit_node, node.group_id));
+  RepositoryReport report{.was_used = backups.contains(path)};
+  if (node.log_archiver) {
+    report.archive_path = (std::filesystem::path(node.log_archiver->GetRepositoryPath()) / "")
+                              .lexically_normal()
+                              .parent_path();
+    report.archived_index = ToInteger(node.log_archiver->GetArchivedIndex());
+    report.was_used |= report.archive_path == path && node.log_archiver->HasUsedRepository();
+  }
+  return report;
+}
+
 }  // namespace
 
 template <typename Request, typename Response, typename Handler>
@@ -66,7 +82,7 @@ AdminService::AdminService(Transport& transport, const NodeComponents& node,
       node_(node),
       status_executor_(GetThreadExecutorFactory().CreateExecutor("admin-status")),
       membership_executor_(GetThreadExecutorFactory().CreateExecutor("admin-members")),
-      change_executor_(GetThreadExecutorFactory().CreateExecutor("admin-changes")) {
+      backup_executor_(GetThreadExecutorFactory().CreateExecutor("admin-backup")) {
   CommitNode& commit_node = node.commit_node;
   Register(kGetStatusMethod, *status_executor_,
            [this](EmptyMessage) { return CollectNodeReport(node_); });
@@ -101,9 +117,19 @@ AdminService::AdminService(Transport& transport, const NodeComponents& node,
   Register(kSummarizeKeyspacesMethod, scan_executor, [&commit_node](IndexMessage request) {
     return SummarizeKeyspaces(commit_node, LogIndex{request.index});
   });
-  Register(kReadChangesMethod, *change_executor_,
-           [reader = std::make_shared<ChangeReader>(commit_node)](const ChangeRequest& request) {
-             return reader->ReadChanges(request);
+  Register(kFetchReadIndexMethod, *backup_executor_, [this](EmptyMessage) -> Result<IndexMessage> {
+    ASSIGN_OR_RETURN(const LogIndex index, node_.read_index_service.FetchReadIndex());
+    return IndexMessage{ToInteger(index)};
+  });
+  Register(kDescribeRepositoryMethod, *backup_executor_, [this](const BackupRequest& request) {
+    return DescribeRepository(node_, request.repository_path);
+  });
+  Register(kRegisterBackupMethod, *backup_executor_,
+           [this](const BackupRequest& request) -> Result<EmptyMessage> {
+             RETURN_IF_ERROR(backup::RegisterBackup(node_.commit_node, node_.group_id,
+                                                    request.repository_path,
+                                                    LogIndex{request.end_index}));
+             return EmptyMessage{};
            });
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/executor.h"
 #include "replication/transport/transport.h"
+#include "server/change_stream/snapshot_service.h"
 #include "server/node_components.h"
 
 namespace tallydb {
@@ -32,7 +33,8 @@ class AdminService {
   // Separate, so that a slow call of one kind does not delay the others.
   const std::unique_ptr<Executor> status_executor_;
   const std::unique_ptr<Executor> membership_executor_;
-  const std::unique_ptr<Executor> change_executor_;
+  const std::unique_ptr<Executor> backup_executor_;
+  SnapshotService snapshot_service_{transport_, node_.commit_node};
 };
 
 }  // namespace tallydb

@@ -188,6 +188,8 @@ std::string CollectMetrics(const NodeComponents& node) {
     metrics.Add("log_archived_index", "The last entry in the archive.", ToInteger(archived_index));
     metrics.Add("log_archive_lag_entries", "Applied entries that are not archived.",
                 status.applied_index - archived_index);
+    metrics.Add("log_archive_gap_entries", "The first gap in the archive after the newest backup.",
+                node.log_archiver->GetGapEntryCount());
   }
   AddTransactionMetrics(node.transaction_manager, report, metrics);
   AddConnectionMetrics(node, metrics);

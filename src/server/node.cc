@@ -83,8 +83,8 @@ class ServerNode final : public Node {
     wire_server_ =
         std::make_unique<pgwire::WireServer>(std::move(listener), options.wire, *database_);
 
-    const NodeComponents components{config_,    *commit_node_, *transaction_manager_,
-                                    *database_, *wire_server_, log_archiver_};
+    const NodeComponents components{config_,       *commit_node_, *transaction_manager_, *database_,
+                                    *wire_server_, log_archiver_, *read_index_service_,  group_id_};
     if (!config_.http_address.empty()) {
       ASSIGN_OR_RETURN(http_server_,
                        HttpServer::Start(config_.http_address, [components](std::string_view path) {
@@ -123,7 +123,7 @@ class ServerNode final : public Node {
 
  private:
   Status OpenCommitNode(const ComponentOptions& options, GroupCredentials credentials) {
-    ASSIGN_OR_RETURN(const std::string group_id, GetGroupId(credentials));
+    ASSIGN_OR_RETURN(group_id_, GetGroupId(credentials));
     ASSIGN_OR_RETURN(transport_,
                      CreateTcpTransport({config_.GetPeerListenAddress(), std::move(credentials),
                                          serial_polling_.get()}));
@@ -148,8 +148,9 @@ class ServerNode final : public Node {
     if (!config_.log_archive_directory.empty()) {
       log_archiver_.emplace(
           backup::LogArchiverOptions{JoinPath(data_directory_, config_.log_archive_directory),
-                                     group_id, JoinPath(data_directory_, kArchiveMarkerFileName),
-                                     std::chrono::milliseconds(config_.log_archive_interval_ms)},
+                                     group_id_, JoinPath(data_directory_, kArchiveMarkerFileName),
+                                     std::chrono::milliseconds(config_.log_archive_interval_ms),
+                                     [this] { return read_index_service_->FetchReadIndex(); }},
           *commit_node_);
     }
     return MakeOkStatus();
@@ -208,6 +209,7 @@ class ServerNode final : public Node {
       config_.busy_poll_us > 0 ? std::make_unique<SerialCommitPolling>(GetSystemClock()) : nullptr;
   const std::unique_ptr<ExecutorFactory> executor_factory_ =
       CreateThreadExecutorFactory(serial_polling_.get());
+  std::string group_id_;
   std::unique_ptr<Transport> transport_;
   std::unique_ptr<EngineFactory> engine_factory_;
   std::unique_ptr<CommitNode> commit_node_;

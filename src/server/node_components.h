@@ -4,6 +4,7 @@
 #include "commit/commit_node.h"
 #include "pgwire/wire_server.h"
 #include "server/node_config.h"
+#include "server/read_index.h"
 #include "sql/session/database.h"
 #include "transaction/transaction_manager.h"
 
@@ -17,6 +18,8 @@ struct NodeComponents {
   sql::Database& database;
   const pgwire::WireServer& wire_server;
   const std::optional<backup::LogArchiver>& log_archiver;
+  const ReadIndexService& read_index_service;
+  const std::string& group_id;
 };
 
 }  // namespace tallydb

@@ -1,6 +1,5 @@
 """`tallydb backup`, log archiving, `tallydb restore` and `tallydb verify --repository`."""
 
-import contextlib
 import json
 import shutil
 import urllib.request
@@ -11,93 +10,15 @@ import pytest
 from support.benchmark_process import BenchmarkProcess
 from support.commands import run_tallydb
 from support.replica_group import HOST, query_value
-from support.standalone_node import StandaloneNode
+from support.repository import (commit_event, create_backup, create_restore_target, get_restore_error,
+                                invert_middle_byte, list_archive_files, list_events, restore_and_connect,
+                                wait_until_archived)
 from support.waiting import wait_until
 
 LEDGER_SUMMARY = (
     "SELECT (SELECT sum(balance) FROM accounts), (SELECT sum(version) FROM accounts),"
     " (SELECT count(*) FROM transfers)"
 )
-
-
-@pytest.fixture
-def repository(tmp_path):
-    yield tmp_path / "repository"
-    shutil.rmtree(tmp_path)
-
-
-@pytest.fixture
-def start_archiving_group(start_group, repository):
-    return lambda node_count=1: start_group(
-        node_count,
-        log_archive_directory=repository,
-        log_archive_interval_ms=20,
-        log_segment_size_mb=1,
-        log_retention_seconds=0,
-    )
-
-
-def create_backup(node, repository, *arguments):
-    return json.loads(
-        run_tallydb(
-            "backup", "--data-dir", node.data_directory, "--repository", repository, "--json", *arguments
-        ).stdout
-    )
-
-
-@contextlib.contextmanager
-def create_restore_target(group, repository):
-    with StandaloneNode(repository.parent / "restored", group.get_client_variables()["PGPASSWORD"]) as node:
-        yield node
-    shutil.rmtree(node.data_directory, ignore_errors=True)
-
-
-@contextlib.contextmanager
-def restore_and_connect(group, repository, *arguments):
-    with create_restore_target(group, repository) as node:
-        node.create("restore", "--repository", repository, *arguments)
-        with node.start() as connection:
-            yield connection
-        node.stop_and_verify()
-
-
-def get_restore_error(group, repository, *arguments):
-    with create_restore_target(group, repository) as node:
-        result = node.create("restore", "--repository", repository, *arguments, check=False)
-        assert result.returncode == 1
-        assert not list(node.data_directory.glob("*"))
-        return result.stderr
-
-
-def commit_event(connection, number):
-    """Returns the log index of the commit."""
-    connection.execute("CREATE TABLE IF NOT EXISTS events (number int PRIMARY KEY)")
-    connection.execute("INSERT INTO events VALUES (%s)", [number])
-    return query_value(connection, "SELECT tallydb_last_commit_index()")
-
-
-def list_events(connection):
-    return [number for number, in connection.execute("SELECT number FROM events ORDER BY number")]
-
-
-def list_archive_files(repository):
-    """Returns (first index, last index, path) of each file."""
-    return sorted(
-        (*map(int, path.name.split("-")[:2]), path) for path in repository.glob("archive/*/*.entries")
-    )
-
-
-def wait_until_archived(repository, index):
-    wait_until(
-        lambda: any(last_index >= index for _, last_index, _ in list_archive_files(repository)),
-        f"index {index} is archived",
-    )
-
-
-def invert_middle_byte(path):
-    content = bytearray(path.read_bytes())
-    content[len(content) // 3] ^= 0xFF
-    path.write_bytes(content)
 
 
 def test_backup_under_load_restores_a_consistent_ledger_with_its_open_prepare(group, repository):
@@ -265,7 +186,8 @@ def test_refuses_a_damaged_or_incomplete_repository(start_archiving_group, repos
     middle_path.unlink()
     assert f"--to-index {indexes[0]} " in get_restore_error(group, repository)
     invert_middle_byte(max(repository.glob("backups/*/engine/*.sst"), key=lambda path: path.stat().st_size))
-    assert "Corruption" in get_restore_error(group, repository, "--to-index", indexes[0])
+    error = get_restore_error(group, repository, "--to-index", indexes[0])
+    assert "checksum mismatch" in error and str(repository) in error
 
 
 def test_restored_copy_cannot_reach_the_old_group_or_its_repository(start_group, repository):

@@ -149,7 +149,7 @@ void Client::SubmitTransaction(const GeneratedTransaction& transaction) {
 }
 
 void Client::StartLargeWrite() {
-  const Result<LargeWriteId> id = service_.BeginLargeWrite(epoch_);
+  const Result<LargeWriteId> id = service_.BeginLargeWrite(epoch_, {});
   if (!id.IsOk()) return;
   ++large_write_count_;
   ContinueLargeWrite(*id, 0);

@@ -70,6 +70,15 @@ class Node:
         """Sends SIGTERM and waits for the exit."""
         terminate_nodes([self], signal.SIGTERM)
 
+    @contextlib.contextmanager
+    def run_alone(self):
+        """Runs this node's server, and no other, during the block."""
+        with subprocess.Popen([TALLYDB_EXECUTABLE, "server", "--data-dir", self.data_directory]) as process:
+            try:
+                yield
+            finally:
+                process.terminate()
+
     def pause(self):
         self.send_signal(signal.SIGSTOP)
 

@@ -2,13 +2,17 @@
 
 namespace tallydb {
 
-Result<LargeWriteId> LargeWriteUploader::BeginWrite(Epoch epoch) {
+Result<LargeWriteId> LargeWriteUploader::BeginWrite(Epoch epoch,
+                                                    std::string_view schema_mutations) {
   if (epoch == Epoch{} || context_.publisher.GetPrimaryEpoch() != epoch) {
     return MakeNotPrimaryError(epoch);
   }
   const std::lock_guard lock(mutex_);
   uploads_.erase(uploads_.begin(), uploads_.lower_bound({epoch, LogIndex{}}));
-  return uploads_.emplace(LargeWriteId{epoch, ++last_number_}, Upload()).first->first;
+  return uploads_
+      .emplace(LargeWriteId{epoch, ++last_number_},
+               Upload{.schema_mutations = std::string(schema_mutations)})
+      .first->first;
 }
 
 void LargeWriteUploader::AppendChunk(LargeWriteId id, std::string_view mutation_list,
@@ -28,11 +32,13 @@ Result<LogIndex> LargeWriteUploader::SequenceChunk(LargeWriteId id,
                      "the transaction's write set exceeds the limit of {} MiB",
                      context_.options.maximum_large_write_size_bytes >> 20);
   }
-  ASSIGN_OR_RETURN(const LogIndex index, context_.sequencer.SequenceRecord(
-                                             id.epoch, {.type = GroupRecordType::kLargeWriteChunk,
-                                                        .mutation_list = mutation_list,
-                                                        .large_write_id = id,
-                                                        .chunk_number = upload.chunk_count++}));
+  ASSIGN_OR_RETURN(
+      const LogIndex index,
+      context_.sequencer.SequenceRecord(id.epoch, {.type = GroupRecordType::kLargeWriteChunk,
+                                                   .mutation_list = mutation_list,
+                                                   .large_write_id = id,
+                                                   .chunk_number = upload.chunk_count++,
+                                                   .schema_mutations = upload.schema_mutations}));
   const std::lock_guard lock(mutex_);
   uploads_.emplace(id, upload);
   return index;

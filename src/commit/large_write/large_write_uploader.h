@@ -14,7 +14,7 @@ class LargeWriteUploader {
  public:
   explicit LargeWriteUploader(NodeContext& context) : context_(context) {}
 
-  Result<LargeWriteId> BeginWrite(Epoch epoch);
+  Result<LargeWriteId> BeginWrite(Epoch epoch, std::string_view schema_mutations);
   void AppendChunk(LargeWriteId id, std::string_view mutation_list, StatusCallback callback);
   // Returns the index of the seal record. Each node builds the staged files when it applies it.
   Result<LogIndex> SealWrite(LargeWriteId id);
@@ -24,6 +24,7 @@ class LargeWriteUploader {
   struct Upload {
     uint32_t chunk_count = 0;
     uint64_t size_bytes = 0;
+    std::string schema_mutations;
   };
 
   Result<LogIndex> SequenceChunk(LargeWriteId id, std::string_view mutation_list);

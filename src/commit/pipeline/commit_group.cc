@@ -43,9 +43,11 @@ std::string_view GetRecordTypeName(GroupRecordType type) {
 void AppendGroupHeader(std::string& payload) { AppendBigEndian(payload, kGroupFormatVersion); }
 
 void AppendGroupRecord(std::string& payload, const GroupRecord& record) {
-  payload.push_back(static_cast<char>(ToInteger(record.type) | (record.gid.empty() ? 0 : kHasGid) |
+  const std::string_view gid_field =
+      record.type == GroupRecordType::kLargeWriteChunk ? record.schema_mutations : record.gid;
+  payload.push_back(static_cast<char>(ToInteger(record.type) | (gid_field.empty() ? 0 : kHasGid) |
                                       (record.large_write_id ? kHasLargeWrite : 0)));
-  if (!record.gid.empty()) AppendLengthPrefixed(payload, record.gid);
+  if (!gid_field.empty()) AppendLengthPrefixed(payload, gid_field);
   if (record.large_write_id) {
     AppendVarint(payload, ToInteger(record.large_write_id->epoch));
     AppendVarint(payload, ToInteger(record.large_write_id->index));
@@ -63,7 +65,10 @@ std::optional<GroupRecord> CommitGroupReader::ReadRecord() {
   if (reader_.IsAtEnd()) return std::nullopt;
   const auto tag = reader_.ReadBigEndian<uint8_t>();
   GroupRecord record{.type = static_cast<GroupRecordType>(tag & kTypeMask)};
-  if (tag & kHasGid) record.gid = reader_.ReadLengthPrefixed();
+  if (tag & kHasGid) {
+    (record.type == GroupRecordType::kLargeWriteChunk ? record.schema_mutations : record.gid) =
+        reader_.ReadLengthPrefixed();
+  }
   if (tag & kHasLargeWrite) {
     record.large_write_id = {Epoch{reader_.ReadVarint()}, LogIndex{reader_.ReadVarint()}};
     record.chunk_number = reader_.ReadBigEndian<uint32_t>();

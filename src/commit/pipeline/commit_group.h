@@ -37,6 +37,8 @@ struct GroupRecord {
   std::string_view mutation_list;
   std::optional<LargeWriteId> large_write_id;
   uint32_t chunk_number = 0;
+  // For readers of a chunk: the catalog rows that its transaction writes. Stored instead of a gid.
+  std::string_view schema_mutations;
 
   // True if the staged write set becomes visible with this record.
   bool CommitsLargeWrite() const {

@@ -126,7 +126,7 @@ class ThreadedNode final : public CommitListener {
  private:
   static Result<LargeWriteId> UploadLargeWrite(CommitNode& node, Epoch epoch,
                                                const std::string& chunk) {
-    ASSIGN_OR_RETURN(const LargeWriteId id, node.BeginLargeWrite(epoch));
+    ASSIGN_OR_RETURN(const LargeWriteId id, node.BeginLargeWrite(epoch, {}));
     RETURN_IF_ERROR(WaitForCallback<Status>(
         [&](StatusCallback callback) { node.AppendChunk(id, chunk, std::move(callback)); }));
     RETURN_IF_ERROR(WaitForCallback<Status>(

@@ -136,7 +136,7 @@ Status SimulatedGroupTest::CommitPut(size_t index, std::string_view name, std::s
 Result<LargeWriteId> SimulatedGroupTest::StageLargeWrite(
     size_t index, const std::vector<std::string>& mutation_lists) {
   CommitNode& node = GetNode(index);
-  ASSIGN_OR_RETURN(const LargeWriteId id, node.BeginLargeWrite(GetStatus(index).epoch));
+  ASSIGN_OR_RETURN(const LargeWriteId id, node.BeginLargeWrite(GetStatus(index).epoch, {}));
   for (const std::string& mutation_list : mutation_lists) {
     RETURN_IF_ERROR(RunRequest([&](StatusCallback callback) {
       node.AppendChunk(id, mutation_list, std::move(callback));

@@ -43,7 +43,10 @@ TEST(RowFormatterTest, NamesColumnsOnceItHasSeenTheirTable) {
   RowFormatter formatter;
   EXPECT_EQ(formatter.Format({MutationType::kPut, key, row}).columns[0].name, "column1");
 
-  formatter.Format({MutationType::kPut, MakeCatalogKey(kTable.id), EncodeCatalogObject(kTable)});
+  std::string definitions;
+  AppendMutation(definitions,
+                 {MutationType::kPut, MakeCatalogKey(kTable.id), EncodeCatalogObject(kTable)});
+  ASSERT_TRUE(formatter.ApplyDefinitions(definitions, /*is_committed=*/true).IsOk());
 
   const FormattedMutation put = formatter.Format({MutationType::kPut, key, row});
   EXPECT_EQ(put.relation_name, "t");

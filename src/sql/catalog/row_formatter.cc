@@ -1,6 +1,9 @@
 #include "sql/catalog/row_formatter.h"
 
+#include <absl/strings/escaping.h>
+
 #include <algorithm>
+#include <nlohmann/json.hpp>
 
 #include "sql/catalog/catalog_codec.h"
 #include "sql/types/key_codec.h"
@@ -38,71 +41,136 @@ void AddKeyColumns(const Table& table, const Index& index, std::string_view key,
   }
 }
 
-}  // namespace
-
-Status RowFormatter::LoadCatalog(const EngineSnapshot& snapshot, LogIndex first_index) {
-  RETURN_IF_ERROR(LoadTables(snapshot, MakeKeyspaceRange(kCatalogKeyspace)));
-  return LoadTables(snapshot, {MakeTableHistoryKey(first_index, kNoObjectId),
-                               MakeKeyspaceRange(kTableHistoryKeyspace).end});
+Status AddIfTable(std::string_view catalog_row, std::vector<Table>& tables) {
+  ASSIGN_OR_RETURN(CatalogObject object, DecodeCatalogObject(catalog_row));
+  if (Table* table = std::get_if<Table>(&object); table != nullptr && table->IsStored()) {
+    tables.push_back(std::move(*table));
+  }
+  return MakeOkStatus();
 }
 
-Status RowFormatter::LoadTables(const EngineSnapshot& snapshot, const KeyRange& range) {
-  // The oldest definition of a keyspace is registered last, and replaces the others.
-  const auto cursor = snapshot.OpenCursor(range, ScanDirection::kBackward);
+Status ReadTables(const EngineSnapshot& snapshot, const KeyRange& range,
+                  std::vector<Table>& tables) {
+  const auto cursor = snapshot.OpenCursor(range, ScanDirection::kForward);
   for (;;) {
     ASSIGN_OR_RETURN(const ReadOutcome outcome, cursor->Advance(ReadTier::kAllowDisk));
     if (outcome != ReadOutcome::kFound) return MakeOkStatus();
-    ASSIGN_OR_RETURN(CatalogObject object, DecodeCatalogObject(cursor->GetValue()));
-    if (Table* table = std::get_if<Table>(&object)) {
-      RegisterTable(std::move(*table), /*should_replace=*/true);
-    }
+    RETURN_IF_ERROR(AddIfTable(cursor->GetValue(), tables));
   }
 }
 
-FormattedMutation RowFormatter::Format(const Mutation& mutation, bool is_undecided) {
+Result<std::vector<Table>> ListWrittenTables(std::string_view mutation_list, KeyspaceId keyspace) {
+  std::vector<Table> tables;
+  for (ByteReader reader(mutation_list); const auto mutation = ReadMutation(reader);) {
+    if (mutation->type == MutationType::kPut && GetKeyspace(mutation->key) == keyspace) {
+      RETURN_IF_ERROR(AddIfTable(mutation->value, tables));
+    }
+  }
+  return tables;
+}
+
+// A JSON array by column position, with null for a dropped column.
+std::string FormatLayout(const Table& table) {
+  nlohmann::ordered_json layout = nlohmann::ordered_json::array();
+  for (const Column& column : table.columns) {
+    auto& fields = layout.emplace_back();
+    if (column.is_dropped) continue;
+    fields["name"] = column.name;
+    FormattedMutation row;
+    AddRowColumns(nullptr, column.missing_value_row, row);
+    if (!row.columns.empty() && row.columns[0].text)
+      fields["initial_value"] = row.columns[0].text.value_or("");
+  }
+  if (table.primary_key) {
+    for (const IndexColumn& column : table.primary_key->columns)
+      layout[column.column_index]["is_key"] = true;
+  }
+  return layout.dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace);
+}
+
+}  // namespace
+
+Status RowFormatter::LoadCatalog(const EngineSnapshot& snapshot, LogIndex first_index) {
+  std::vector<Table> tables;
+  RETURN_IF_ERROR(ReadTables(
+      snapshot,
+      {MakeTableHistoryKey(first_index, kNoObjectId), MakeKeyspaceRange(kTableHistoryKeyspace).end},
+      tables));
+  RETURN_IF_ERROR(ReadTables(snapshot, MakeKeyspaceRange(kCatalogKeyspace), tables));
+  // The oldest definition of a keyspace is registered last, and replaces the others.
+  for (; !tables.empty(); tables.pop_back()) RegisterTable(std::move(tables.back()), tables_);
+  has_catalog_ = true;
+  return MakeOkStatus();
+}
+
+Status RowFormatter::BeginTransaction(std::string_view mutation_list) {
+  uncommitted_tables_.clear();
+  previous_names_.clear();
+  ASSIGN_OR_RETURN(std::vector<Table> tables,
+                   ListWrittenTables(mutation_list, kTableHistoryKeyspace));
+  for (Table& table : tables) {
+    previous_names_[table.id] = table.name;
+    RegisterTable(std::move(table), tables_);
+  }
+  return MakeOkStatus();
+}
+
+Status RowFormatter::ApplyDefinitions(std::string_view mutation_list, bool is_committed) {
+  ASSIGN_OR_RETURN(std::vector<Table> tables, ListWrittenTables(mutation_list, kCatalogKeyspace));
+  for (Table& table : tables)
+    RegisterTable(std::move(table), is_committed ? tables_ : uncommitted_tables_);
+  return MakeOkStatus();
+}
+
+FormattedMutation RowFormatter::Format(const Mutation& mutation) const {
   using Target = FormattedMutation::Target;
   const KeyspaceId keyspace = GetKeyspace(mutation.key);
+  if (keyspace == kCatalogKeyspace) return FormatDefinition(mutation);
+  const bool is_drop = mutation.type == MutationType::kDropKeyspace;
+  const Table* table = FindTable(keyspace);
+  if (table == nullptr ? is_drop && has_catalog_ : table->keyspace != keyspace)
+    return {Target::kInternal};
   FormattedMutation output;
-  if (keyspace == kCatalogKeyspace) {
-    output.target = Target::kCatalog;
-    Result<CatalogObject> object = DecodeCatalogObject(mutation.value);
-    if (!object.IsOk()) return output;
-    output.columns = {{"kind", std::string(GetObjectKindName(*object))},
-                      {"name", GetObjectName(*object)}};
-    if (Table* table = std::get_if<Table>(&*object)) {
-      RegisterTable(std::move(*table), /*should_replace=*/!is_undecided);
-    }
-    return output;
-  }
-  const auto entry = tables_.find(keyspace);
-  if (entry == tables_.end()) {
-    if (keyspace >= kFirstUserKeyspace) AddRowColumns(nullptr, mutation.value, output);
-    return output;
-  }
-  const Table& table = *entry->second;
-  const auto secondary_index = std::ranges::find(table.indexes, keyspace, &Index::keyspace);
-  if (secondary_index != table.indexes.end()) {
-    output = {Target::kIndex, secondary_index->name};
-    AddKeyColumns(table, *secondary_index, mutation.key, output);
-    return output;
-  }
-  output = {Target::kTable, table.name};
-  if (mutation.type == MutationType::kPut) {
-    AddRowColumns(&table, mutation.value, output);
-  } else if (table.primary_key) {
-    AddKeyColumns(table, *table.primary_key, mutation.key, output);
+  if (table != nullptr) output = {Target::kTable, table->name};
+  if (mutation.type == MutationType::kPut) AddRowColumns(table, mutation.value, output);
+  if (table == nullptr || is_drop) return output;
+  if (!table->primary_key) {
+    output.row_id =
+        absl::BytesToHexString(std::string(mutation.key.substr(kKeyspacePrefixSizeBytes)));
+  } else if (mutation.type == MutationType::kDelete) {
+    AddKeyColumns(*table, *table->primary_key, mutation.key, output);
   }
   return output;
 }
 
-void RowFormatter::RegisterTable(Table table, bool should_replace) {
-  if (!table.IsStored()) return;
+FormattedMutation RowFormatter::FormatDefinition(const Mutation& mutation) const {
+  FormattedMutation output{FormattedMutation::Target::kCatalog};
+  const Result<CatalogObject> object = DecodeCatalogObject(mutation.value);
+  if (!object.IsOk()) return output;
+  output.columns = {{"kind", std::string(GetObjectKindName(*object))},
+                    {"name", GetObjectName(*object)}};
+  const Table* table = std::get_if<Table>(&*object);
+  if (table == nullptr || !table->IsStored()) return output;
+  if (const auto previous = previous_names_.find(table->id);
+      previous != previous_names_.end() && previous->second != table->name) {
+    output.columns.push_back({"previous_name", previous->second});
+  }
+  output.columns.push_back({"columns", FormatLayout(*table)});
+  return output;
+}
+
+const Table* RowFormatter::FindTable(KeyspaceId keyspace) const {
+  for (const TableMap* tables : {&uncommitted_tables_, &tables_}) {
+    if (const auto entry = tables->find(keyspace); entry != tables->end())
+      return entry->second.get();
+  }
+  return nullptr;
+}
+
+void RowFormatter::RegisterTable(Table table, TableMap& tables) {
   const auto shared_table = std::make_shared<const Table>(std::move(table));
-  const auto register_keyspace = [&](KeyspaceId keyspace) {
-    if (should_replace || !tables_.contains(keyspace)) tables_[keyspace] = shared_table;
-  };
-  register_keyspace(shared_table->keyspace);
-  for (const Index& index : shared_table->indexes) register_keyspace(index.keyspace);
+  tables[shared_table->keyspace] = shared_table;
+  for (const Index& index : shared_table->indexes) tables[index.keyspace] = shared_table;
 }
 
 }  // namespace tallydb::sql

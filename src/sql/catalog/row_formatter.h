@@ -18,12 +18,14 @@ struct FormattedColumn {
 };
 
 struct FormattedMutation {
-  enum class Target { kTable, kIndex, kCatalog, kUnknown };
+  // kInternal is an index, or a keyspace that was created and dropped by one transaction.
+  enum class Target { kTable, kInternal, kCatalog, kUnknown };
   Target target = Target::kUnknown;
-  std::string relation_name;  // Of the table or index.
+  std::string relation_name;  // Of the table.
   // A table's put has every column and its delete has the key columns. A catalog row has the kind
-  // and name of its object, and never a password verifier.
+  // and name of its object, the layout of a table, and never a password verifier.
   std::vector<FormattedColumn> columns;
+  std::string row_id;  // Identifies a row of a table without a primary key.
 };
 
 // Decodes the mutations of log entries for `log dump`. Not thread-safe.
@@ -32,16 +34,26 @@ class RowFormatter {
   // Loads from `snapshot` the tables as they were at the log entry `first_index`, and those created
   // later. Optional: without it, names come from the log alone.
   Status LoadCatalog(const EngineSnapshot& snapshot, LogIndex first_index);
-  // Call in log order: a mutation of kCatalogKeyspace updates the names for later calls. If it
-  // `is_undecided`, it can still be rolled back, and only names new keyspaces.
-  FormattedMutation Format(const Mutation& mutation, bool is_undecided = false);
+  // For each transaction, in log order: after BeginTransaction, Format uses the definitions that
+  // preceded it, and after ApplyDefinitions its own. Those last until the next transaction unless
+  // `is_committed`.
+  Status BeginTransaction(std::string_view mutation_list);
+  Status ApplyDefinitions(std::string_view mutation_list, bool is_committed);
+  FormattedMutation Format(const Mutation& mutation) const;
 
  private:
-  Status LoadTables(const EngineSnapshot& snapshot, const KeyRange& range);
-  void RegisterTable(Table table, bool should_replace);
+  using TableMap = absl::flat_hash_map<KeyspaceId, std::shared_ptr<const Table>>;
 
-  // By keyspace. A table stays after its keyspace is dropped, because ids are never reused.
-  absl::flat_hash_map<KeyspaceId, std::shared_ptr<const Table>> tables_;
+  static void RegisterTable(Table table, TableMap& tables);
+  const Table* FindTable(KeyspaceId keyspace) const;
+  FormattedMutation FormatDefinition(const Mutation& mutation) const;
+
+  bool has_catalog_ = false;
+  // A table stays after its keyspace is dropped, because ids are never reused.
+  TableMap tables_;
+  // Of the current transaction.
+  TableMap uncommitted_tables_;
+  absl::flat_hash_map<ObjectId, std::string> previous_names_;
 };
 
 }  // namespace tallydb::sql

@@ -114,7 +114,7 @@ void FakeCommitService::ConfirmEpoch(Epoch epoch, StatusCallback callback) {
   deferred_confirmation_ = std::move(callback);
 }
 
-Result<LargeWriteId> FakeCommitService::BeginLargeWrite(Epoch epoch) {
+Result<LargeWriteId> FakeCommitService::BeginLargeWrite(Epoch epoch, std::string_view) {
   const std::lock_guard lock(mutex_);
   RETURN_IF_ERROR(CheckEpoch(epoch));
   const LargeWriteId id{epoch, LogIndex{++large_write_count_}};

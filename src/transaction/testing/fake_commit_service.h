@@ -46,7 +46,7 @@ class FakeCommitService final : public CommitService {
   void NotifyWhenUnthrottled(Epoch epoch, StatusCallback callback) override;
   bool HasLease(Epoch epoch) const override;
   void ConfirmEpoch(Epoch epoch, StatusCallback callback) override;
-  Result<LargeWriteId> BeginLargeWrite(Epoch epoch) override;
+  Result<LargeWriteId> BeginLargeWrite(Epoch epoch, std::string_view schema_mutations) override;
   void AppendChunk(LargeWriteId id, std::string mutation_list, StatusCallback callback) override;
   void FinishLargeWrite(LargeWriteId id, StatusCallback callback) override;
   void AbortLargeWrite(LargeWriteId id) override;

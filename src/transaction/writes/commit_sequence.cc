@@ -24,6 +24,11 @@ Status StageWritesWithCursor(Transaction& transaction, StatementWaiter& waiter) 
   const PrimaryState& primary = transaction.GetConnection().GetPrimary();
   CommitService& service = node.commit_service;
   std::string chunk;
+  std::string schema_mutations;  // Complete before the first chunk, because their keys are lower.
+  // Each chunk is logged with the schema mutations, which must stay a small part of it.
+  const auto is_chunk_full = [&] {
+    return chunk.size() > std::max(kChunkSizeBytes, 4 * schema_mutations.size());
+  };
   const auto upload_chunk = [&]() -> Status {
     const MonotonicTime start_time = node.clock.GetMonotonicTime();
     const LogIndex last_index = primary.last_sequenced_index.load();
@@ -47,14 +52,16 @@ Status StageWritesWithCursor(Transaction& transaction, StatementWaiter& waiter) 
     // The commit pipeline must see catalog writes, to advance ReadView::catalog_index.
     const bool is_system_row = GetKeyspace(mutation->key) < kFirstUserKeyspace;
     AppendMutation(is_system_row ? staged.mutation_list : chunk, *mutation);
+    if (GetKeyspace(mutation->key) == kCatalogKeyspace) AppendMutation(schema_mutations, *mutation);
     if (staged.large_write_id) {
-      if (chunk.size() > kChunkSizeBytes) RETURN_IF_ERROR(upload_chunk());
+      if (is_chunk_full()) RETURN_IF_ERROR(upload_chunk());
     } else if (chunk.size() > node.options.large_write_threshold_bytes) {
-      ASSIGN_OR_RETURN(staged.large_write_id, service.BeginLargeWrite(primary.epoch));
+      ASSIGN_OR_RETURN(staged.large_write_id,
+                       service.BeginLargeWrite(primary.epoch, schema_mutations));
       const std::string collected = std::exchange(chunk, {});
       for (ByteReader reader(collected); const auto collected_mutation = ReadMutation(reader);) {
         AppendMutation(chunk, *collected_mutation);
-        if (chunk.size() > kChunkSizeBytes || reader.IsAtEnd()) RETURN_IF_ERROR(upload_chunk());
+        if (is_chunk_full() || reader.IsAtEnd()) RETURN_IF_ERROR(upload_chunk());
       }
     }
   }

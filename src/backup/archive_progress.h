@@ -1,0 +1,24 @@
+#pragma once
+
+#include <vector>
+
+#include "backup/repository.h"
+
+namespace tallydb::backup {
+
+// What one node knows about an archive. Each node stores its own record there.
+struct ArchiveProgress {
+  LogIndex archived_index{};  // The archive has held this entry.
+  // Every commit that was acknowledged before `confirmed_time` is at or before `confirmed_index`.
+  LogIndex confirmed_index{};
+  WallTime confirmed_time{};
+  // If not zero, the node's entry at this index differs from the archive's.
+  LogIndex diverged_index{};
+};
+
+Status WriteArchiveProgress(const Repository& repository, NodeId node_id,
+                            const ArchiveProgress& progress);
+// Omits damaged records.
+Result<std::vector<ArchiveProgress>> ListArchiveProgress(const Repository& repository);
+
+}  // namespace tallydb::backup

@@ -1,0 +1,150 @@
+#include "cli/change_follower.h"
+
+#include <algorithm>
+
+#include "backup/log_service.h"
+#include "base/fiber.h"
+#include "commit/large_write/large_write_rows.h"
+#include "server/change_stream/snapshot_service.h"
+
+namespace tallydb::cli {
+namespace {
+
+constexpr Duration kIdleConfirmationInterval = std::chrono::milliseconds(500);
+
+// Only the log has the table definitions for the chunks of a write that is not prepared.
+Result<bool> HasLargeUpload(const EngineSnapshot& snapshot) {
+  ASSIGN_OR_RETURN(const std::vector<LargeWriteSummary> writes, ListLargeWrites(snapshot));
+  return std::ranges::any_of(writes, [](const LargeWriteSummary& write) {
+    return write.state < LargeWriteState::kPrepared;
+  });
+}
+
+// Committed entries are equal on all nodes, so after a failure the next node continues the stream.
+class ChangeFollower {
+ public:
+  ChangeFollower(const AdminTarget& target, const FollowOptions& options, OutputWriter write_output)
+      : client_(target.client),
+        options_(options),
+        write_output_(write_output),
+        addresses_(target.node_address.empty() ? target.group_addresses
+                                               : std::vector{target.node_address}) {}
+
+  Status Run() {
+    const std::chrono::seconds timeout(options_.timeout_seconds);
+    for (size_t address_index = 0, refusal_count = 0;;) {
+      const std::string& address = addresses_[address_index];
+      Status status = next_index_ == LogIndex{} ? StartStream(address) : ReadBatch(address);
+      if (status.IsOk()) {
+        refusal_count = 0;
+        continue;
+      }
+      const StatusCode code = status.GetCode();
+      refusal_count +=
+          code != StatusCode::kConnectionFailure && code != StatusCode::kCannotConnectNow;
+      if (is_writing_ || refusal_count >= addresses_.size() ||
+          GetSystemMonotonicTime() >= progress_time_ + timeout) {
+        if (next_index_ == LogIndex{}) return status;
+        return std::move(status).WithDetail(fmt::format("The next index is {}.", next_index_));
+      }
+      address_index = (address_index + 1) % addresses_.size();
+      SleepFor(kPollInterval);
+    }
+  }
+
+ private:
+  Status StartStream(const std::string& address) {
+    ASSIGN_OR_RETURN(const RemoteSnapshot state,
+                     OpenRemoteSnapshot(client_.GetTransport(), address));
+    LogIndex first_index = options_.starts_now ? state.applied_index + 1 : state.first_log_index;
+    if (options_.first_index) first_index = LogIndex{*options_.first_index};
+    // The snapshot lacks the schema changes in between.
+    if (first_index > state.applied_index + 1)
+      return WaitForEntry(address, state.applied_index + 1);
+    if (options_.starts_now) {
+      ASSIGN_OR_RETURN(const bool is_uploading, HasLargeUpload(*state.snapshot));
+      if (is_uploading)
+        return MakeError(StatusCode::kCannotConnectNow, "a large transaction is being logged");
+    }
+
+    formatter_.emplace(LogFormat::kJson, /*is_resumed=*/options_.first_index.has_value());
+    RETURN_IF_ERROR(formatter_->LoadCatalog(*state.snapshot, first_index));
+    if (!options_.first_index && first_index > LogIndex{1}) {
+      const auto batch = backup::ReadRemoteEntries(client_.GetTransport(), address, first_index);
+      // If the node has purged that entry meanwhile, the next attempt starts later.
+      if (batch.GetStatus().GetCode() == StatusCode::kObjectNotInPrerequisiteState)
+        return MakeOkStatus();
+      RETURN_IF_ERROR(batch.GetStatus());
+      const WallTime start_time = options_.starts_now || batch->entries.empty()
+                                      ? WallTime::max()
+                                      : batch->entries.front().GetTime();
+      const OpenTransactionFilter filter{
+          [&](const PreparedTransactionInfo& info) { return info.prepared_at < start_time; },
+          [](LargeWriteId, uint32_t) { return true; }};
+      is_writing_ = true;
+      RETURN_IF_ERROR(formatter_->WriteOpenTransactions(*state.snapshot, filter, write_output_));
+      is_writing_ = false;
+    }
+    next_index_ = first_index;
+    progress_time_ = GetSystemMonotonicTime();
+    return MakeOkStatus();
+  }
+
+  Status ReadBatch(const std::string& address) {
+    ASSIGN_OR_RETURN(
+        const backup::RemoteEntries batch,
+        backup::ReadRemoteEntries(client_.GetTransport(), address, next_index_, last_checksum_));
+    if (batch.entries.empty()) return WaitForEntry(address, next_index_);
+    is_writing_ = true;
+    std::string lines;
+    for (const LogEntry& entry : batch.entries) {
+      lines.clear();
+      ASSIGN_OR_RETURN(const bool is_complete, formatter_->AppendEntry(entry, lines));
+      if (!is_complete) {
+        return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                         "rows of the large transaction at index {} were purged", next_index_)
+            .WithHint("Start with --from-now.");
+      }
+      RETURN_IF_ERROR(write_output_(lines));
+      last_checksum_ = entry.GetChecksum();
+      ++next_index_;
+    }
+    is_writing_ = false;
+    progress_time_ = GetSystemMonotonicTime();
+    return MakeOkStatus();
+  }
+
+  // For a node that lacks the entry at `index`: fails unless the group lacks it too.
+  Status WaitForEntry(const std::string& address, LogIndex index) {
+    SleepFor(kPollInterval);
+    if (GetSystemMonotonicTime() < progress_time_ + kIdleConfirmationInterval)
+      return MakeOkStatus();
+    ASSIGN_OR_RETURN(const IndexMessage read_index,
+                     client_.Call(address, kFetchReadIndexMethod, EmptyMessage{}, kStatusTimeout));
+    if (LogIndex{read_index.index} >= index) {
+      return MakeError(StatusCode::kCannotConnectNow,
+                       "node {} has not applied the committed entry {}", address, index);
+    }
+    progress_time_ = GetSystemMonotonicTime();
+    return MakeOkStatus();
+  }
+
+  const AdminClient& client_;
+  const FollowOptions& options_;
+  const OutputWriter write_output_;
+  const std::vector<std::string> addresses_;
+  std::optional<LogFormatter> formatter_;
+  LogIndex next_index_{};  // Zero until the stream has started.
+  backup::EntryChecksum last_checksum_ = backup::kUnknownChecksum;
+  bool is_writing_ = false;  // An error leaves a part of the output, so it is not retried.
+  MonotonicTime progress_time_ = GetSystemMonotonicTime();
+};
+
+}  // namespace
+
+Status FollowChanges(const AdminTarget& target, const FollowOptions& options,
+                     OutputWriter write_output) {
+  return ChangeFollower(target, options, write_output).Run();
+}
+
+}  // namespace tallydb::cli

@@ -1,0 +1,120 @@
+#include "server/change_stream/log_formatter.h"
+
+#include "commit/large_write/large_write_rows.h"
+#include "transaction/engine_reads.h"
+#include "transaction/two_phase/two_phase_rows.h"
+
+namespace tallydb {
+namespace {
+
+// True for the records with which a group maintains itself.
+bool IsInternalRecord(const GroupRecord& record) {
+  if (record.type == GroupRecordType::kComparisonPoint) return true;
+  ByteReader reader(record.mutation_list);
+  const std::optional<Mutation> mutation = ReadMutation(reader);
+  return mutation && reader.IsAtEnd() && GetKeyspace(mutation->key) == kGroupStateKeyspace;
+}
+
+}  // namespace
+
+Status VisitRecords(const LogEntry& entry, absl::FunctionRef<Status(const GroupRecord&)> visit) {
+  if (entry.GetType() != EntryType::kCommitGroup) return MakeOkStatus();
+  CommitGroupReader reader(entry.GetPayload());
+  while (const std::optional<GroupRecord> record = reader.ReadRecord())
+    RETURN_IF_ERROR(visit(*record));
+  return reader.GetStatus();
+}
+
+Status LogFormatter::WriteOpenTransactions(const EngineSnapshot& snapshot,
+                                           const OpenTransactionFilter& filter,
+                                           OutputWriter write_output) {
+  // An open transaction has locked its tables, so their newest definitions describe its rows.
+  RecordFormatter records(format_);
+  RETURN_IF_ERROR(records.LoadCatalog(snapshot, LogIndex{UINT64_MAX}));
+  const auto write_record = [&](const GroupRecord& record) {
+    std::string line;
+    RETURN_IF_ERROR(records.AppendRecord(record, line));
+    return write_output(line);
+  };
+  std::map<LargeWriteId, std::string> prepared_mutations;
+  RETURN_IF_ERROR(VisitKeyspace(
+      snapshot, kPreparedKeyspace, [&](std::string_view, std::string_view value) -> Status {
+        ASSIGN_OR_RETURN(const PrepareRecord prepare, DecodePrepareRecord(value));
+        if (prepare.large_write_id)
+          prepared_mutations[*prepare.large_write_id] = prepare.mutation_list;
+        return MakeOkStatus();
+      }));
+
+  ASSIGN_OR_RETURN(const std::vector<LargeWriteSummary> summaries, ListLargeWrites(snapshot));
+  std::string chunk;
+  for (const LargeWriteSummary& summary : summaries) {
+    if (!prepared_mutations.contains(summary.id)) continue;
+    for (uint32_t number = 0;
+         number < summary.chunk_count && filter.selects_chunk(summary.id, number); ++number) {
+      ASSIGN_OR_RETURN(const bool has_chunk,
+                       ReadEngineRow(snapshot, MakeChunkKey(summary.id, number), chunk));
+      if (!has_chunk) break;
+      RETURN_IF_ERROR(write_record({.type = GroupRecordType::kLargeWriteChunk,
+                                    .mutation_list = chunk,
+                                    .large_write_id = summary.id,
+                                    .schema_mutations = prepared_mutations[summary.id]}));
+      large_writes_[summary.id] = {
+          .chunk_count = number + 1, .has_first_chunk = true, .is_prepared = true};
+    }
+  }
+  return VisitKeyspace(
+      snapshot, kPreparedKeyspace, [&](std::string_view key, std::string_view value) -> Status {
+        ASSIGN_OR_RETURN(const PrepareRecord prepare, DecodePrepareRecord(value));
+        if (!filter.selects_prepare(prepare.info)) return MakeOkStatus();
+        rendered_gids_.insert(prepare.info.gid);
+        std::string mutation_list;
+        AppendMutation(mutation_list, {MutationType::kPut, key, value});
+        return write_record(
+            {GroupRecordType::kPrepare, prepare.info.gid, mutation_list, prepare.large_write_id});
+      });
+}
+
+Result<bool> LogFormatter::AppendEntry(const LogEntry& entry, std::string& output) {
+  records_.SetEntry(entry);
+  RETURN_IF_ERROR(AbortInterruptedWrites(entry, output));
+  bool is_complete = true;
+  RETURN_IF_ERROR(VisitRecords(entry, [&](const GroupRecord& record) {
+    if (IsInternalRecord(record)) return MakeOkStatus();
+    if (record.large_write_id) {
+      LargeWrite& write = large_writes_[*record.large_write_id];
+      if (record.type == GroupRecordType::kLargeWriteChunk) {
+        if (record.chunk_number < write.chunk_count) return MakeOkStatus();
+        write.chunk_count = record.chunk_number + 1;
+        write.has_first_chunk |= record.chunk_number == 0;
+      } else if (record.type == GroupRecordType::kPrepare) {
+        write.is_prepared = true;
+      } else if (record.type != GroupRecordType::kLargeWriteSeal) {
+        is_complete = !record.CommitsLargeWrite() || write.has_first_chunk || is_resumed_;
+        large_writes_.erase(*record.large_write_id);
+      }
+    }
+    if (!rendered_gids_.empty() && rendered_gids_.erase(std::string(record.gid)) == 1 &&
+        record.type == GroupRecordType::kPrepare) {
+      return MakeOkStatus();
+    }
+    return records_.AppendRecord(record, output, /*is_incomplete=*/!is_complete);
+  }));
+  return is_complete;
+}
+
+// A new epoch discards the chunks that no prepare holds, without a record.
+Status LogFormatter::AbortInterruptedWrites(const LogEntry& entry, std::string& output) {
+  for (auto write = large_writes_.begin();
+       write != large_writes_.end() && write->first.epoch < entry.GetEpoch();) {
+    if (write->second.is_prepared) {
+      ++write;
+      continue;
+    }
+    RETURN_IF_ERROR(records_.AppendRecord(
+        {.type = GroupRecordType::kLargeWriteAbort, .large_write_id = write->first}, output));
+    write = large_writes_.erase(write);
+  }
+  return MakeOkStatus();
+}
+
+}  // namespace tallydb

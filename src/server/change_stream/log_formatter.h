@@ -1,0 +1,60 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <functional>
+#include <map>
+#include <set>
+#include <string>
+#include <string_view>
+
+#include "log/log_entry.h"
+#include "server/change_stream/record_formatter.h"
+#include "transaction/types.h"
+
+namespace tallydb {
+
+using OutputWriter = absl::FunctionRef<Status(std::string_view)>;
+
+Status VisitRecords(const LogEntry& entry, absl::FunctionRef<Status(const GroupRecord&)> visit);
+
+// Selects the parts of open transactions that can precede the first entry of a stream.
+struct OpenTransactionFilter {
+  std::function<bool(const PreparedTransactionInfo&)> selects_prepare;
+  std::function<bool(LargeWriteId, uint32_t chunk_number)> selects_chunk;
+};
+
+// Renders consecutive log entries as one line per transaction; see docs/log-dump.md.
+class LogFormatter {
+ public:
+  // The reader of a stream that `is_resumed` has the chunks before its first entry.
+  LogFormatter(LogFormat format, bool is_resumed) : format_(format), is_resumed_(is_resumed) {}
+
+  Status LoadCatalog(const EngineSnapshot& snapshot, LogIndex first_index) {
+    return records_.LoadCatalog(snapshot, first_index);
+  }
+  // Renders the selected prepares of `snapshot`, and the selected chunks of all its prepares.
+  // AppendEntry does not repeat them.
+  Status WriteOpenTransactions(const EngineSnapshot& snapshot, const OpenTransactionFilter& filter,
+                               OutputWriter write_output);
+  // Call in log order. Returns false if `entry` commits a large write whose first chunks the stream
+  // lacks; its line says so.
+  Result<bool> AppendEntry(const LogEntry& entry, std::string& output);
+
+ private:
+  struct LargeWrite {
+    uint32_t chunk_count = 0;  // The number of the next chunk to render.
+    bool has_first_chunk = false;
+    bool is_prepared = false;
+  };
+
+  Status AbortInterruptedWrites(const LogEntry& entry, std::string& output);
+
+  const LogFormat format_;
+  const bool is_resumed_;
+  RecordFormatter records_{format_};
+  std::map<LargeWriteId, LargeWrite> large_writes_;  // The open ones.
+  std::set<std::string> rendered_gids_;              // By WriteOpenTransactions, and undecided.
+};
+
+}  // namespace tallydb

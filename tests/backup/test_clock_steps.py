@@ -1,0 +1,105 @@
+"""A step of the wall clock expires nothing, and makes no restore wrong."""
+
+import contextlib
+import datetime
+import os
+import struct
+import time
+
+import psycopg
+import pytest
+
+from support.paths import BUILD_DIRECTORY
+from support.replica_group import query_value
+from support.repository import (commit_event, create_backup, get_restore_error, list_events,
+                                restore_and_connect, write_log_segments)
+from support.waiting import wait_until
+
+COUNT_OUTCOMES = "SELECT count(*) FROM tallydb_gid_outcomes"
+YEAR_SECONDS = 365 * 86400
+
+
+def restart_with_adjustable_clock(group):
+    """Returns a context manager that offsets the wall clock of every node by its argument, in seconds."""
+    offset_path = group.directory / "clock-offset"
+    offset_path.write_bytes(struct.pack("q", 0))
+    group.stop()
+    group.start(env={**os.environ, "LD_PRELOAD": str(BUILD_DIRECTORY / "libclock_offset.so"),
+                     "CLOCK_OFFSET_PATH": str(offset_path), "ASAN_OPTIONS": "verify_asan_link_order=0"})
+
+    @contextlib.contextmanager
+    def offset_clock(offset_seconds):
+        with offset_path.open("r+b") as file:
+            os.pwrite(file.fileno(), struct.pack("q", offset_seconds), 0)
+            yield
+            os.pwrite(file.fileno(), struct.pack("q", 0), 0)
+
+    return offset_clock
+
+
+def get_current_time():
+    return datetime.datetime.now(datetime.timezone.utc)
+
+
+def commit_gid(connection):
+    connection.execute("BEGIN; CREATE TABLE payments (id int); PREPARE TRANSACTION 'decided'")
+    connection.execute("COMMIT PREPARED 'decided'")
+
+
+def test_outcomes_and_log_age_by_elapsed_time(start_group):
+    retention_seconds = 4
+    group = start_group(1, outcome_retention_seconds=retention_seconds, log_segment_size_mb=1)
+    offset_clock = restart_with_adjustable_clock(group)
+    with group.connect() as connection:
+        write_log_segments(connection)
+        start_time = time.monotonic()
+        commit_gid(connection)
+        with offset_clock(YEAR_SECONDS):
+            assert (query_value(connection, "SELECT now()") - get_current_time()).days > 300
+            wait_until(lambda: query_value(connection, COUNT_OUTCOMES) == 0, "the outcome expires")
+        assert time.monotonic() - start_time >= retention_seconds
+        assert group.get_node_status(group.nodes[0])["first_log_index"] == 1
+
+        connection.execute("BEGIN; INSERT INTO payments VALUES (1); PREPARE TRANSACTION 'open'")
+        with offset_clock(-YEAR_SECONDS):
+            assert group.get_node_status(group.nodes[0])["oldest_prepare_age_seconds"] >= 0
+
+
+def test_outcomes_do_not_age_in_a_backup(start_group, repository):
+    group = start_group(1)
+    offset_clock = restart_with_adjustable_clock(group)
+    with offset_clock(-YEAR_SECONDS), group.connect() as connection:
+        commit_gid(connection)
+        create_backup(group.nodes[0], repository)
+
+    start_time = time.monotonic()
+    with restore_and_connect(group, repository, "--set=outcome_retention_seconds=8") as restored:
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+            restored.execute("ROLLBACK PREPARED 'decided'")
+        wait_until(lambda: query_value(restored, COUNT_OUTCOMES) == 0, "the outcome expires")
+        assert time.monotonic() - start_time >= 8
+
+
+@pytest.mark.parametrize("offset_seconds", [3600, -3600])
+def test_restore_refuses_only_the_times_that_a_step_makes_ambiguous(
+        start_archiving_group, repository, offset_seconds):
+    group = start_archiving_group()
+    offset_clock = restart_with_adjustable_clock(group)
+    create_backup(group.nodes[0], repository)
+    with group.connect() as connection:
+        commit_event(connection, 0)
+        time_before_step = get_current_time().isoformat()
+        commit_event(connection, 1)
+        with offset_clock(offset_seconds):
+            commit_event(connection, 2)
+        commit_event(connection, 3)
+        time_after_step = get_current_time().isoformat()
+        commit_event(connection, 4)
+    group.stop()
+
+    right_time, expected_events, ambiguous_time = (
+        (time_before_step, [0], time_after_step) if offset_seconds > 0
+        else (time_after_step, [0, 1, 2, 3], time_before_step))
+    assert "ambiguous" in get_restore_error(group, repository, "--to-time", ambiguous_time)
+    with restore_and_connect(group, repository, "--to-time", right_time) as restored:
+        assert list_events(restored) == expected_events

@@ -1,0 +1,97 @@
+"""A rolling upgrade from release 0.1.0, which is built from the repository's history."""
+
+import json
+import os
+
+import psycopg
+import pytest
+
+from support.benchmark_process import BenchmarkProcess
+from support.commands import run_command, run_tallydb
+from support.paths import BUILD_DIRECTORY, REPOSITORY_DIRECTORY, TALLYDB_EXECUTABLE
+from support.replica_group import ReplicaGroup, query_value
+from support.repository import commit_event, list_events, restore_and_connect
+
+pytestmark = pytest.mark.long
+RELEASE_COMMIT = "fe199cd"
+LARGE_INSERT = "INSERT INTO documents SELECT repeat('x', 1000) FROM generate_series(1, 5000)"
+
+
+@pytest.fixture(scope="module")
+def old_executable():
+    if path := os.environ.get("TALLYDB_RELEASE_EXECUTABLE"):
+        return path
+    directory = BUILD_DIRECTORY / "release-0.1.0"
+    directory.mkdir(exist_ok=True)
+    run_command("sh", "-c", f'git archive {RELEASE_COMMIT} | tar -x -C "$0" && make -C "$0"', directory,
+                cwd=REPOSITORY_DIRECTORY, timeout_seconds=1800)
+    return directory / "build/tallydb"
+
+
+def start_nodes(group, executable):
+    settings = [f"--set={key}={value}" for key, value in group.settings.items()]
+    run_command(executable, "cluster", "start", "--dir", group.directory, "--base-port", group.base_port,
+                *settings)
+    group.wait_for_replicas()
+
+
+def restart_nodes(group, nodes, executable):
+    for node in nodes:
+        node.stop()
+        start_nodes(group, executable)
+
+
+def finalize_upgrade(group, **options):
+    return run_tallydb("upgrade", "finalize", "--dir", group.directory, "--json", **options)
+
+
+def test_rolling_upgrade_downgrade_and_finalization_lose_nothing(old_executable, repository):
+    group = ReplicaGroup(repository.with_name("group"), log_archive_directory=repository)
+    try:
+        start_nodes(group, old_executable)
+        with group.connect() as connection:
+            commit_event(connection, 0)
+            connection.execute("CREATE TABLE documents (body text)")
+            connection.execute("BEGIN; INSERT INTO events VALUES (1); PREPARE TRANSACTION 'small'")
+            connection.execute(f"BEGIN; {LARGE_INSERT}; PREPARE TRANSACTION 'large'")
+        run_command(old_executable, "backup", "--dir", group.directory, "--repository", repository)
+        group.kill()
+        start_nodes(group, old_executable)
+
+        with BenchmarkProcess(group, workload="mix", accounts=2000, connections=8, rate=300) as benchmark:
+            benchmark.wait_for_commits()
+            restart_nodes(group, group.nodes[:3], TALLYDB_EXECUTABLE)
+            group.promote_node(group.nodes[0])
+            assert "older release" in finalize_upgrade(group, check=False).stderr
+            with group.connect() as connection:
+                connection.execute("ALTER TABLE accounts SET (row_locking = 'escrow')")
+                connection.execute(f"BEGIN; CREATE TABLE t (id int); {LARGE_INSERT}; PREPARE TRANSACTION 'n'")
+                with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+                    connection.execute("CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT 1'")
+            benchmark.wait_for_commits()
+
+            restart_nodes(group, group.nodes[:3], old_executable)
+            benchmark.wait_for_commits()
+            restart_nodes(group, group.nodes, TALLYDB_EXECUTABLE)
+            assert json.loads(finalize_upgrade(group).stdout) == {"group_format": 2}
+            benchmark.wait_for_commits()
+            benchmark.finish()
+
+        group.wait_for_replicas()
+        run_tallydb("compare", "--dir", group.directory)
+        group.stop()
+        for arguments in (["server", "--data-dir", group.nodes[1].data_directory],
+                          ["restore", "--repository", repository, "--data-dir", group.directory / "old"]):
+            result = run_command(old_executable, *arguments, check=False, timeout_seconds=60)
+            assert (result.returncode, "format version 2" in result.stderr) == (1, True)
+        group.start()
+        with group.connect() as upgraded, restore_and_connect(group, repository) as restored:
+            for connection in (upgraded, restored):
+                for gid in ("small", "large", "n"):
+                    connection.execute(f"COMMIT PREPARED '{gid}'")
+                assert list_events(connection) == [0, 1]
+                assert query_value(connection, "SELECT count(*) FROM documents") == 10000
+            summary = "SELECT count(*), sum(amount) FROM transfers"
+            assert upgraded.execute(summary).fetchone() == restored.execute(summary).fetchone()
+    finally:
+        group.close()
