@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/analyzer/properties.h"
+#include "sql/analyzer/record_analyzer.h"
 #include "sql/analyzer/schema_expressions.h"
 #include "sql/types/array.h"
 
@@ -33,13 +34,6 @@ Result<Expression*> AnalyzeConstant(StatementBuilder& builder, const PgQuery__AC
   }
 }
 
-Result<Expression*> AnalyzeColumnReference(Scope& scope, const ParseNode& node) {
-  if (IsStarReference(node)) return MakeUnsupportedError("a whole-row reference");
-  ASSIGN_OR_RETURN(const ScopeColumn* column,
-                   scope.ResolveColumn(PARSE_LIST(*node.column_ref, fields)));
-  return scope.builder.MakeSlot(column->slot);
-}
-
 // `element_type` is set if the constructor is the operand of a cast.
 Result<Expression*> AnalyzeArray(Scope& scope, const PgQuery__AArrayExpr& node,
                                  std::optional<Type> element_type) {
@@ -55,17 +49,20 @@ Result<Expression*> AnalyzeArray(Scope& scope, const PgQuery__AArrayExpr& node,
     }
     ASSIGN_OR_RETURN(element_type, scope.builder.CoerceToCommonType(elements, "ARRAY"));
   }
-  return scope.builder.MakeExpression(ExpressionKind::kArray,
-                                      {MakeArrayType(element_type->id), element_type->modifier},
+  return scope.builder.MakeExpression(ExpressionKind::kArray, MakeArrayType(*element_type),
                                       std::move(elements));
 }
 
 Result<Expression*> AnalyzeCast(Scope& scope, const PgQuery__TypeCast& node) {
   ASSIGN_OR_RETURN(const Type type, ResolveTypeNode(scope.builder.GetCatalog(), *node.type_name));
+  if (type.descriptor) {
+    scope.builder.RecordBinding(node.type_name->location, node.type_name->n_array_bounds > 0
+                                                              ? type.descriptor->oid
+                                                              : GetTypeOid(type));
+  }
   Expression* value = nullptr;
   if (node.arg->node_case == PG_QUERY__NODE__NODE_A_ARRAY_EXPR && IsArrayType(type.id)) {
-    ASSIGN_OR_RETURN(value, AnalyzeArray(scope, *node.arg->a_array_expr,
-                                         Type{GetElementType(type.id), type.modifier}));
+    ASSIGN_OR_RETURN(value, AnalyzeArray(scope, *node.arg->a_array_expr, GetElementType(type)));
   } else {
     ASSIGN_OR_RETURN(value, AnalyzeExpression(scope, *node.arg));
   }
@@ -239,8 +236,7 @@ Result<Expression*> ApplySubscript(Scope& scope, Expression* value, const PgQuer
                      FormatType(value->type.id));
   }
   ASSIGN_OR_RETURN(subscript, builder.CoerceArgument(subscript, TypeId::kInt4, "a subscript"));
-  return builder.MakeExpression(ExpressionKind::kSubscript,
-                                {GetElementType(value->type.id), value->type.modifier},
+  return builder.MakeExpression(ExpressionKind::kSubscript, GetElementType(value->type),
                                 {value, subscript});
 }
 
@@ -250,7 +246,7 @@ Result<Expression*> AnalyzeIndirection(Scope& scope, const PgQuery__AIndirection
   bool follows_array_subscript = false;
   for (const ParseNode* step : steps) {
     if (step->node_case != PG_QUERY__NODE__NODE_A_INDICES) {
-      if (step->node_case != PG_QUERY__NODE__NODE_STRING) return MakeUnsupportedError("(record).*");
+      if (step->node_case != PG_QUERY__NODE__NODE_STRING) continue;  // The last step is *.
       ASSIGN_OR_RETURN(value, scope.builder.MakeFieldSelection(value, GetStringValue(*step)));
       follows_array_subscript = false;
     } else {
@@ -286,7 +282,7 @@ Result<Expression*> AnalyzeNode(Scope& scope, const ParseNode& node, int& locati
       return scope.builder.MakeParameter(locate(node.param_ref).number);
     case PG_QUERY__NODE__NODE_COLUMN_REF:
       location = node.column_ref->location;
-      return AnalyzeColumnReference(scope, node);
+      return AnalyzeColumnOrRow(scope, node);
     case PG_QUERY__NODE__NODE_A_EXPR:
       return AnalyzeOperator(scope, locate(node.a_expr));
     case PG_QUERY__NODE__NODE_FUNC_CALL:
@@ -362,17 +358,20 @@ Result<Expression*> AnalyzeCondition(Scope& scope, const ParseNode* node, Clause
 
 Result<ExpressionList> AnalyzeRowFields(Scope& scope, const ParseNode& node) {
   if (node.node_case == PG_QUERY__NODE__NODE_ROW_EXPR) {
-    return AnalyzeExpressions(scope, PARSE_LIST(*node.row_expr, args));
+    return AnalyzeExpandedList(scope, PARSE_LIST(*node.row_expr, args));
   }
   ASSIGN_OR_RETURN(Expression* const value, AnalyzeExpression(scope, node));
   return ExpressionList{value};
 }
 
 Result<Expression*> MakeRecord(StatementBuilder& builder, ExpressionList fields) {
+  std::vector<Field> descriptions;
   for (Expression*& field : fields) {
     ASSIGN_OR_RETURN(field, builder.ResolveUnknown(field));
+    descriptions.push_back({fmt::format("f{}", descriptions.size() + 1), field->type});
   }
-  return builder.MakeExpression(ExpressionKind::kArray, {TypeId::kRecord}, std::move(fields));
+  return builder.MakeExpression(ExpressionKind::kArray, MakeRecordType(std::move(descriptions)),
+                                std::move(fields));
 }
 
 Result<Expression*> BindOperand(StatementBuilder& builder, Expression* operand,

@@ -2,6 +2,8 @@
 
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/query_analyzer.h"
+#include "sql/analyzer/user_type_coercion.h"
+#include "sql/parser/offloading.h"
 #include "sql/system/name_resolver.h"
 #include "sql/system/system_tables.h"
 #include "sql/system/virtual_table.h"
@@ -11,6 +13,8 @@ namespace {
 
 // Join ordering takes time cubic in this number.
 constexpr size_t kMaximumRelationCount = 128;
+// A chain of views that each read the previous one twice grows exponentially.
+constexpr size_t kMaximumExpandedQueryCount = 2000;
 
 Status CheckNullableSide(const Source& source) {
   if (source.IsJoin()) {
@@ -92,7 +96,7 @@ class FromAnalyzer {
     return AddSource(source, table.columns, node.alias);
   }
 
-  Status AddVirtualTable(const VirtualTable& table, const PgQuery__RangeVar& node) {
+  Status AddVirtualTable(const SystemTable& table, const PgQuery__RangeVar& node) {
     std::vector<ResultColumn> columns;
     columns.reserve(table.columns.size());
     for (const VirtualTable::Column& column : table.columns) {
@@ -100,7 +104,9 @@ class FromAnalyzer {
     }
     Source* source = MakeLeaf(SourceKind::kVirtualTable, GetRelationAlias(node), columns);
     source->virtual_table = &table;
-    return AddSource(source, columns, node.alias);
+    RETURN_IF_ERROR(AddSource(source, columns, node.alias));
+    scope_.relations.back().schema_id = table.schema_oid;
+    return {};
   }
 
   Status AnalyzeNamedRelation(const PgQuery__RangeVar& node) {
@@ -111,27 +117,104 @@ class FromAnalyzer {
     }
     ASSIGN_OR_RETURN(const Relation named, ResolveRelation(builder_.GetCatalog(),
                                                            QualifiedName::FromRangeVariable(node)));
+    builder_.RecordBinding(node.location,
+                           named.system_table != nullptr ? named.system_table->oid : named.GetId());
     if (named.system_table != nullptr) return AddVirtualTable(*named.system_table, node);
-    ASSIGN_OR_RETURN(const Table* table, ResolveStoredTable(builder_, node));
-    builder_.RecordTableUse(*table, kPrivilegeSelect, /*is_written=*/false);
-    Source* source = builder_.MakeTableSource(*table, GetRelationAlias(node));
-    ScopeRelation relation = MakeTableRelation(source->alias, *table, source->columns);
-    relation.source = source;
-    return scope_.AddRelation(std::move(relation), node.alias);
+    if (named.sequence != nullptr) return MakeUnsupportedError("a sequence in FROM");
+    if (!named.IsTable() || named.table->kind == TableKind::kCompositeType) {
+      return MakeError(StatusCode::kWrongObjectType, "\"{}\" is not a table or view",
+                       named.GetName());
+    }
+    const Table& table = *named.table;
+    RETURN_IF_ERROR(RecordRead(table));
+    ScopeRelation relation;
+    if (table.IsStored()) {
+      relation.source = builder_.MakeTableSource(table, GetRelationAlias(node));
+    } else {
+      ASSIGN_OR_RETURN(relation, ExpandView(table, GetRelationAlias(node)));
+    }
+    ScopeRelation named_relation =
+        MakeTableRelation(relation.source->alias, table, relation.source->columns);
+    named_relation.source = relation.source;
+    named_relation.presence_slot = relation.presence_slot;
+    RestoreViewColumnNames(table, named_relation);
+    builder_.RecordSourceBinding(table, relation.source->columns);
+    return scope_.AddRelation(std::move(named_relation), node.alias);
   }
 
-  Status AnalyzeDerivedTable(const PgQuery__RangeSubselect& node) {
+  const Table* FindEnclosingView() const {
+    const StoredDefinitionScope* definition = builder_.GetStoredDefinition();
+    return definition != nullptr ? definition->GetView() : nullptr;
+  }
+
+  // A view reads with the privileges of its owner, which the plan's catalog determines.
+  Status RecordRead(const Table& table) {
+    const Table* view = FindEnclosingView();
+    const bool reads_as_owner = view != nullptr && std::ranges::count(view->storage_parameters,
+                                                                      "security_invoker=true") == 0;
+    builder_.RecordTableUse(table, reads_as_owner ? 0 : kPrivilegeSelect, /*is_written=*/false);
+    if (reads_as_owner &&
+        (builder_.GetCatalog().GetPrivileges(view->access.owner_id, table.access) &
+         kPrivilegeSelect) == 0) {
+      return MakeError(StatusCode::kInsufficientPrivilege, "permission denied for table {}",
+                       table.name);
+    }
+    return {};
+  }
+
+  void RestoreViewColumnNames(const Table& table, ScopeRelation& relation) const {
+    const Table* view = FindEnclosingView();
+    if (view == nullptr) return;
+    const std::vector<std::string>& names =
+        std::ranges::find(view->view_sources, table.id, &ViewSource::table_id)->column_names;
+    std::erase_if(relation.columns, [&](const ScopeColumn& column) {
+      return column.description.column_number > std::ssize(names);
+    });
+    for (ScopeColumn& column : relation.columns)
+      column.description.name = names[column.description.column_number - 1];
+  }
+
+  Result<ScopeRelation> ExpandView(const Table& view, std::string_view alias) {
+    if (const auto* outer = builder_.GetStoredDefinition();
+        outer != nullptr && outer->IsInsideView(view)) {
+      return MakeError(StatusCode::kInvalidObjectDefinition,
+                       "infinite recursion detected in view \"{}\"", view.name);
+    }
+    if (builder_.GetStatement().queries.size() > kMaximumExpandedQueryCount) {
+      return MakeError(StatusCode::kStatementTooComplex, "views expand to more than {} queries",
+                       kMaximumExpandedQueryCount);
+    }
+    ASSIGN_OR_RETURN(const auto tree, ParseTree::Parse(view.view_query));
+    const StoredDefinitionScope definition(builder_, &view);
+    Scope view_scope{builder_};
+    return RunInlineIf(view.view_query.size() <= kMaximumInlineSizeBytes, [&] {
+      return AnalyzeQuerySource(view_scope, tree->GetStatement(0), alias);
+    });
+  }
+
+  Result<ScopeRelation> AnalyzeQuerySource(Scope& parent, const ParseNode& node,
+                                           std::string_view alias) {
     const SlotIndex first_slot = builder_.GetSlotCount();
-    const ScopedValue visibility(scope_.first_visible_relation,
-                                 node.lateral ? hidden_count_ : scope_.relations.size());
-    ASSIGN_OR_RETURN(Query* const query, AnalyzeSubquery(scope_, *node.subquery));
+    ASSIGN_OR_RETURN(Query* const query, AnalyzeSubquery(parent, node));
     ExpressionList row;
     for (size_t index = 0; index < query->outputs.size(); ++index) {
       row.push_back(MakeOutputReference(builder_, *query, index));
     }
-    return AddSource(MakeRowSource(builder_, node.alias->aliasname, query->output_columns,
-                                   {std::move(row)}, {query}, first_slot),
-                     query->output_columns, node.alias);
+    Source* source = MakeRowSource(builder_, alias, query->output_columns, {std::move(row)},
+                                   {query}, first_slot);
+    ScopeRelation relation = MakeRelation(alias, query->output_columns, source->columns);
+    relation.source = source;
+    relation.presence_slot = builder_.AddSlot(alias, "is_present", kBoolType);
+    ++source->extent.end;
+    return relation;
+  }
+
+  Status AnalyzeDerivedTable(const PgQuery__RangeSubselect& node) {
+    const ScopedValue visibility(scope_.first_visible_relation,
+                                 node.lateral ? hidden_count_ : scope_.relations.size());
+    ASSIGN_OR_RETURN(ScopeRelation relation,
+                     AnalyzeQuerySource(scope_, *node.subquery, node.alias->aliasname));
+    return scope_.AddRelation(std::move(relation), node.alias);
   }
 
   // unnest(a, b) in FROM means ROWS FROM (unnest(a), unnest(b)).
@@ -151,6 +234,15 @@ class FromAnalyzer {
     const auto first_column = static_cast<int>(columns.size());
     ASSIGN_OR_RETURN(source.calls.emplace_back(),
                      AnalyzeTableFunction(scope_, node, column_name, columns));
+    row_type_ = source.calls.size() == 1 && columns.size() == 1 ? columns[0].type : Type();
+    if (std::ssize(columns) == first_column + 1 && columns.back().type.id == TypeId::kRecord) {
+      const Type record_type = columns.back().type;
+      ASSIGN_OR_RETURN(const std::vector<Field>* fields, GetRecordFields(record_type));
+      if (fields->empty()) return MakeUnsupportedError("a function in FROM without columns");
+      columns.pop_back();
+      for (const Field& field : *fields) columns.push_back({field.name, field.type});
+      source.calls.back().expands_record = true;
+    }
     source.calls.back().slots = {first_column, static_cast<int>(columns.size())};
     return {};
   }
@@ -182,7 +274,9 @@ class FromAnalyzer {
         builder_.InheritCollation(call.slots.begin, *argument);
     }
     if (node.ordinality) source->ordinality_slot = source->columns.end - 1;
-    return AddSource(source, columns, node.alias);
+    RETURN_IF_ERROR(AddSource(source, columns, node.alias));
+    if (!node.ordinality) scope_.relations.back().row_type = row_type_;
+    return {};
   }
 
   static std::vector<std::string> GetUsingNames(const PgQuery__JoinExpr& node,
@@ -245,6 +339,7 @@ class FromAnalyzer {
     const bool is_right_join = node.jointype == PG_QUERY__JOIN_TYPE__JOIN_RIGHT;
     const size_t first_relation = scope_.relations.size();
     RETURN_IF_ERROR(AnalyzeItem(*node.larg));
+    const size_t first_right_relation = scope_.relations.size();
     ScopeRelation left = scope_.relations.back();
     const auto mark_left_side = [&, end = scope_.relations.size()](bool is_reference_invalid) {
       for (size_t index = first_relation; index < end; ++index)
@@ -288,6 +383,8 @@ class FromAnalyzer {
     }
     for (ScopeRelation& input : std::span(scope_.relations).subspan(first_relation)) {
       input.are_columns_visible = false;
+      input.is_nullable |= node.jointype != PG_QUERY__JOIN_TYPE__JOIN_INNER &&
+                           is_right_join == (&input < &scope_.relations[first_right_relation]);
     }
     if (node.alias != nullptr) {
       scope_.relations.resize(first_relation);
@@ -299,6 +396,7 @@ class FromAnalyzer {
   Scope& scope_;
   StatementBuilder& builder_;
   const size_t hidden_count_;
+  Type row_type_;  // From AnalyzeCalls: the result type of the only function of a FROM item.
   std::vector<Source*> conversions_;  // From MergeUsingColumn, for the current join.
 };
 
@@ -331,7 +429,11 @@ Source* MakeRowSource(StatementBuilder& builder, std::string_view alias,
 }
 
 Result<const Table*> ResolveStoredTable(StatementBuilder& builder, const PgQuery__RangeVar& node) {
-  return ResolveTable(builder.GetCatalog(), QualifiedName::FromRangeVariable(node));
+  const QualifiedName name = QualifiedName::FromRangeVariable(node);
+  ASSIGN_OR_RETURN(const Relation relation, ResolveRelation(builder.GetCatalog(), name));
+  if (relation.IsTable() && relation.table->kind == TableKind::kView)
+    return MakeUnsupportedError("writing to a view");
+  return ResolveTable(builder.GetCatalog(), name);
 }
 
 std::string_view GetRelationAlias(const PgQuery__RangeVar& node) {

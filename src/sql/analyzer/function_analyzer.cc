@@ -4,6 +4,7 @@
 
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/properties.h"
+#include "sql/analyzer/user_type_coercion.h"
 
 namespace tallydb::sql {
 namespace {
@@ -134,7 +135,7 @@ Result<SlotIndex> AddAggregate(StatementBuilder& builder, Query& query, Aggregat
   for (const AggregateCall& other : query.aggregates) {
     if (CanShareResult(call, other)) return other.result_slot;
   }
-  call.result_slot = builder.AddSlot("", call.name, {call.result_type});
+  call.result_slot = builder.AddSlot("", call.name, call.result_type);
   for (const Expression* argument : call.arguments)
     builder.InheritCollation(call.result_slot, *argument);
   return query.aggregates.emplace_back(std::move(call)).result_slot;
@@ -175,7 +176,8 @@ SetCall MakeSetCall(StatementBuilder& builder, AnalyzedCall call, std::string_vi
   if (is_volatile) builder.RecordSideEffect();
   builder.GetStatement().calls_volatile_function |= is_volatile;
   if (call.function.output_columns.empty()) {
-    columns.push_back({std::string(default_name), {call.function.result_type}});
+    columns.push_back(
+        {std::string(default_name), GetCallResultType(call.function, call.arguments)});
   }
   for (const OutputColumn& column : call.function.output_columns) {
     columns.push_back({std::string(column.name), {column.type}});
@@ -237,7 +239,7 @@ Result<AggregateCall> AnalyzeAggregateCall(Scope& scope, const PgQuery__FuncCall
                      .function = resolved.function.aggregate,
                      .is_strict = resolved.function.is_strict,
                      .is_distinct = node.agg_distinct != 0,
-                     .result_type = resolved.function.result_type,
+                     .result_type = GetCallResultType(resolved.function, resolved.arguments),
                      .arguments = std::move(resolved.arguments)};
   RETURN_IF_ERROR(AnalyzeAggregateOrder(scope, node, call));
   ASSIGN_OR_RETURN(call.filter, AnalyzeCondition(scope, node.agg_filter, {"FILTER"}));
@@ -257,14 +259,17 @@ Result<Expression*> AnalyzeFunctionCall(Scope& scope, const PgQuery__FuncCall& n
   if (call.function.kind == FunctionKind::kScalar) {
     return builder.MakeCall(call.name, call.function, std::move(call.arguments));
   }
-  const Type record_type = builder.RegisterRecordType(call.function.output_columns);
+  std::vector<Field> columns;
+  for (const OutputColumn& column : call.function.output_columns)
+    columns.push_back({std::string(column.name), {column.type}});
   ASSIGN_OR_RETURN(const SlotRange slots, AddSetCall(scope, std::move(call)));
   if (slots.GetSize() == 1) return builder.MakeSlot(slots.begin);
   ExpressionList fields;
   for (SlotIndex slot = slots.begin; slot < slots.end; ++slot) {
     fields.push_back(builder.MakeSlot(slot));
   }
-  return builder.MakeExpression(ExpressionKind::kArray, record_type, std::move(fields));
+  return builder.MakeExpression(ExpressionKind::kArray, MakeRecordType(std::move(columns)),
+                                std::move(fields));
 }
 
 Result<Expression*> AnalyzeValueFunction(Scope& scope, const PgQuery__SQLValueFunction& node) {
@@ -301,10 +306,10 @@ Result<SetCall> AnalyzeTableFunction(Scope& scope, const ParseNode& node,
 }
 
 Status CheckComparable(const Expression& value) {
-  if (IsComparableType(value.type.id)) return {};
+  if (HasComparisonOperators(value.type)) return {};
   return MakeError(StatusCode::kUndefinedFunction,
                    "could not identify a comparison operator for type {}",
-                   FormatType(value.type.id));
+                   FormatTypeName(value.type));
 }
 
 Result<SortKey> MakeSortKey(StatementBuilder& builder, Expression* value,

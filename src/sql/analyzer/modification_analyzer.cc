@@ -5,6 +5,8 @@
 #include "sql/analyzer/conflict_arbiters.h"
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/query_analyzer.h"
+#include "sql/analyzer/record_analyzer.h"
+#include "sql/analyzer/user_type_coercion.h"
 #include "sql/analyzer/write_rules.h"
 
 namespace tallydb::sql {
@@ -170,16 +172,15 @@ class ModificationAnalyzer {
     return value;
   }
 
+  // Returns null for each DEFAULT.
   Result<ExpressionList> AnalyzeInsertedRow(ParseNodeList items) {
+    const ScopedValue clause(scope_.clause, Clause{"VALUES"});
     ExpressionList row;
-    for (const ParseNode* item : items) {
-      const int column_index = insert_columns_[row.size()];
-      if (IsDefaultKeyword(*item)) {
-        ASSIGN_OR_RETURN(row.emplace_back(), GetDefaultValue(column_index));
-        continue;
-      }
-      ASSIGN_OR_RETURN(Expression* const value, AnalyzeExpression(scope_, *item, {"VALUES"}));
-      ASSIGN_OR_RETURN(row.emplace_back(), ConvertInsertedValue(value, column_index));
+    for (ParseNode* const& item : items) {
+      ASSIGN_OR_RETURN(const ExpressionList values, IsDefaultKeyword(*item)
+                                                        ? ExpressionList(1)
+                                                        : AnalyzeExpandedList(scope_, {&item, 1}));
+      row.insert(row.end(), values.begin(), values.end());
     }
     return row;
   }
@@ -206,13 +207,19 @@ class ModificationAnalyzer {
 
   Status AnalyzeInsertValues(const PgQuery__SelectStmt& node) {
     const SlotIndex first_slot = builder_.GetSlotCount();
-    RETURN_IF_ERROR(CheckValueCount(node.values_lists[0]->list->n_items));
     std::vector<ExpressionList> rows;
-    for (const ParseNode* row : PARSE_LIST(node, values_lists)) {
-      if (row->list->n_items != insert_columns_.size()) {
+    for (const ParseNode* items : PARSE_LIST(node, values_lists)) {
+      ExpressionList& row = rows.emplace_back();
+      ASSIGN_OR_RETURN(row, AnalyzeInsertedRow(PARSE_LIST(*items->list, items)));
+      if (row.size() != rows[0].size()) {
         return MakeError(StatusCode::kSyntaxError, "VALUES lists must all be the same length");
       }
-      ASSIGN_OR_RETURN(rows.emplace_back(), AnalyzeInsertedRow(PARSE_LIST(*row->list, items)));
+      RETURN_IF_ERROR(CheckValueCount(row.size()));
+      for (size_t i = 0; i < row.size(); ++i) {
+        ASSIGN_OR_RETURN(row[i], row[i] == nullptr
+                                     ? GetDefaultValue(insert_columns_[i])
+                                     : ConvertInsertedValue(row[i], insert_columns_[i]));
+      }
     }
     SetInsertedRows(std::move(rows), {}, first_slot);
     return {};
@@ -348,9 +355,11 @@ Result<Query*> AnalyzeBulkInsert(StatementBuilder& builder, const Table& table,
   modification.inserted_values.resize(table.columns.size());
   int parameter_index = 0;
   for (const int index : column_indexes) {
-    modification.inserted_values[index] = builder.Add({.kind = ExpressionKind::kParameter,
-                                                       .type = table.columns[index].type,
-                                                       .index = parameter_index++});
+    const Type& type = table.columns[index].type;
+    Expression* value =
+        builder.Add({.kind = ExpressionKind::kParameter, .type = type, .index = parameter_index++});
+    ASSIGN_OR_RETURN(modification.inserted_values[index],
+                     CheckContainedDomains(builder, value, type));
   }
   RETURN_IF_ERROR(CompleteInsertedRow(builder, modification));
   RETURN_IF_ERROR(AttachWriteRules(builder, *query));

@@ -5,6 +5,7 @@
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/properties.h"
 #include "sql/analyzer/query_analyzer.h"
+#include "sql/analyzer/user_type_coercion.h"
 #include "sql/parser/offloading.h"
 #include "sql/parser/tree_walker.h"
 
@@ -122,14 +123,18 @@ Result<Expression*> MakeQuantifiedComparison(StatementBuilder& builder, Expressi
   const TypeId operand_types[] = {left->type.id, GetElementType(array->type.id)};
   ASSIGN_OR_RETURN(const ResolvedFunction function, ResolveOperator(name, operand_types));
   RETURN_IF_ERROR(CheckReturnsBoolean(function.result_type, name));
-  ASSIGN_OR_RETURN(left,
-                   builder.Coerce(left, {function.argument_types[0]}, CastContext::kImplicit));
+  // A constant stands for the elements, which can have the enum of the other operand or give it
+  // theirs.
+  ExpressionList operands = {left, builder.MakeConstant(Value(), GetElementType(array->type))};
+  RETURN_IF_ERROR(builder.CoerceArguments(function, operands));
+  left = operands[0];
+
   if (IsArrayType(function.argument_types[1])) {
     return MakeUnsupportedError("a multidimensional array");
   }
   if (operand_types[1] != function.argument_types[1]) {
-    ASSIGN_OR_RETURN(array, builder.Coerce(array, {MakeArrayType(function.argument_types[1])},
-                                           CastContext::kImplicit));
+    ASSIGN_OR_RETURN(
+        array, builder.Coerce(array, MakeArrayType(operands[1]->type), CastContext::kImplicit));
   }
   return builder.Add({.kind = kind,
                       .comparison = FindComparison(name),
@@ -151,15 +156,16 @@ Result<Expression*> CompareWithList(StatementBuilder& builder, std::string_view 
   ExpressionList constants = {left};
   ExpressionList others;
   for (Expression* item : items) (ReadsAnySlot(item) ? others : constants).push_back(item);
-  const Result<TypeId> type = SelectCommonType(GetTypeIds(constants), "IN");
+  const Result<Type> type = SelectCommonValueType(constants, "IN");
   ExpressionList tests;
-  if (constants.size() > 2 && type.IsOk() && !IsArrayType(*type) && *type != TypeId::kRecord) {
+  if (constants.size() > 2 && type.IsOk() && !IsArrayType(type->id) &&
+      type->id != TypeId::kRecord) {
     constants.erase(constants.begin());
     for (Expression*& item : constants) {
-      ASSIGN_OR_RETURN(item, builder.Coerce(item, {*type}, CastContext::kImplicit));
+      ASSIGN_OR_RETURN(item, builder.Coerce(item, *type, CastContext::kImplicit));
     }
-    Expression* array = builder.MakeExpression(ExpressionKind::kArray, {MakeArrayType(*type)},
-                                               std::move(constants));
+    Expression* array =
+        builder.MakeExpression(ExpressionKind::kArray, MakeArrayType(*type), std::move(constants));
     ASSIGN_OR_RETURN(
         tests.emplace_back(),
         MakeQuantifiedComparison(builder,
@@ -317,8 +323,7 @@ Result<Expression*> AnalyzeNewSubLink(Scope& scope, const PgQuery__SubLink& node
     return MakeSubquery(builder, ExpressionKind::kScalarSubquery, type, query);
   }
   if (IsArrayType(type.id)) return MakeUnsupportedError("a multidimensional array");
-  return MakeSubquery(builder, ExpressionKind::kArraySubquery,
-                      {MakeArrayType(type.id), type.modifier}, query);
+  return MakeSubquery(builder, ExpressionKind::kArraySubquery, MakeArrayType(type), query);
 }
 
 }  // namespace

@@ -29,7 +29,7 @@ struct AggregateCall {
   AggregateFunction function;
   bool is_strict = true;
   bool is_distinct = false;
-  TypeId result_type = TypeId::kUnknown;
+  Type result_type;
   ExpressionList arguments;
   Expression* filter = nullptr;
   std::vector<SortKey> order;
@@ -62,6 +62,7 @@ struct SetCall {
   bool is_strict = true;
   ExpressionList arguments;
   SlotRange slots;
+  bool expands_record = false;  // The slots receive the fields of its one result.
   bool is_volatile = false;
 };
 

@@ -16,6 +16,8 @@ Result<SchemaExpressionProperties> AnalyzeSchemaExpression(const ParseNode& node
   AnalyzedStatement statement;
   StatementBuilder builder(statement, &context.session->GetCatalog(), /*text=*/{});
   builder.SetLiteralContext(context);
+  NameBindings bindings;
+  builder.CollectBindings(bindings);
   Scope scope{builder};
   if (table != nullptr) {
     scope.relations = {
@@ -37,9 +39,12 @@ Result<SchemaExpressionProperties> AnalyzeSchemaExpression(const ParseNode& node
                                      : builder.CoerceArgument(*value, TypeId::kBool, clause_name));
   std::set<int> column_indexes;
   VisitSlots(*converted, [&](SlotIndex slot) { column_indexes.insert(slot); });
-  return SchemaExpressionProperties{converted->volatility,
-                                    {column_indexes.begin(), column_indexes.end()},
-                                    builder.GetResolvedLiterals()};
+  std::map<int, std::string> literals;
+  for (const auto& [location, literal] : bindings.literals) {
+    if (GetTypeCategory(GetElementType(literal.type.id)) == 'D') literals[location] = literal.text;
+  }
+  return SchemaExpressionProperties{
+      converted->volatility, {column_indexes.begin(), column_indexes.end()}, literals};
 }
 
 }  // namespace

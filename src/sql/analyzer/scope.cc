@@ -1,5 +1,7 @@
 #include "sql/analyzer/scope.h"
 
+#include "sql/system/name_resolver.h"
+
 namespace tallydb::sql {
 namespace {
 
@@ -32,24 +34,16 @@ Status RefuseSystemColumn(std::string_view name) {
   return {};
 }
 
-// Resolves the qualifier of relation.column or schema.relation.column.
-Result<const ScopeRelation*> ResolveQualifier(const Scope& scope, ParseNodeList fields) {
-  const std::string_view name = GetStringValue(*fields[fields.size() - 2]);
-  ASSIGN_OR_RETURN(const ScopeRelation* relation, scope.ResolveRelation(name));
-  if (fields.size() > 3) return MakeUnsupportedError("a column reference with a database name");
-  if (fields.size() == 3 && relation->source != nullptr && relation->source->table != nullptr &&
-      GetStringValue(*fields[0]) != kPublicSchemaName) {
-    return MakeError(StatusCode::kUndefinedTable,
-                     "invalid reference to FROM-clause entry for table \"{}\"", name);
-  }
-  return relation;
-}
-
 }  // namespace
 
 Status Scope::AddRelation(ScopeRelation relation, const PgQuery__Alias* alias) {
   for (const ScopeRelation& other : relations) {
     if (!relation.name.empty() && other.name == relation.name) {
+      if (relation.schema_id != other.schema_id &&
+          std::min(relation.schema_id, other.schema_id) != kNoObjectId) {
+        return MakeUnsupportedError("a FROM clause with equally named tables of two schemas")
+            .WithHint("Give one of them an alias.");
+      }
       return MakeError(StatusCode::kDuplicateAlias, "table name \"{}\" specified more than once",
                        relation.name);
     }
@@ -91,6 +85,17 @@ Result<const ScopeRelation*> Scope::ResolveRelation(std::string_view name) const
   return MakeError(StatusCode::kUndefinedTable, "missing FROM-clause entry for table \"{}\"", name);
 }
 
+Result<const ScopeRelation*> Scope::ResolveQualifier(ParseNodeList parts) const {
+  const QualifiedName name = QualifiedName::FromParts(parts);
+  ASSIGN_OR_RETURN(const ScopeRelation* relation, ResolveRelation(name.name));
+  if (name.schema.empty()) return relation;
+  const Result<std::vector<ObjectId>> ids = ListSearchedSchemas(builder.GetCatalog(), name);
+  if (ids.GetStatus().GetCode() != StatusCode::kInvalidSchemaName) RETURN_IF_ERROR(ids.GetStatus());
+  if (ids.IsOk() && ids->front() == relation->schema_id) return relation;
+  return MakeError(StatusCode::kUndefinedTable,
+                   "invalid reference to FROM-clause entry for table \"{}\"", name.name);
+}
+
 Result<const ScopeColumn*> Scope::FindLocalColumn(std::string_view name) const {
   const ScopeColumn* found = nullptr;
   for (const ScopeRelation& relation : std::span(relations).subspan(first_visible_relation)) {
@@ -103,7 +108,8 @@ Result<const ScopeColumn*> Scope::ResolveColumn(ParseNodeList fields) const {
   const std::string_view name = GetStringValue(*fields.back());
   const ScopeColumn* found = nullptr;
   if (fields.size() > 1) {
-    ASSIGN_OR_RETURN(const ScopeRelation* relation, ResolveQualifier(*this, fields));
+    ASSIGN_OR_RETURN(const ScopeRelation* relation,
+                     ResolveQualifier(fields.first(fields.size() - 1)));
     RETURN_IF_ERROR(SearchRelation(*relation, name, found));
     if (found != nullptr) return found;
     RETURN_IF_ERROR(RefuseSystemColumn(name));
@@ -115,13 +121,14 @@ Result<const ScopeColumn*> Scope::ResolveColumn(ParseNodeList fields) const {
     if (found != nullptr) return found;
   }
   RETURN_IF_ERROR(RefuseSystemColumn(name));
-  if (ResolveRelation(name).IsOk()) return MakeUnsupportedError("a whole-row reference");
+
   return MakeError(StatusCode::kUndefinedColumn, "column \"{}\" does not exist", name);
 }
 
 Result<std::vector<ScopeColumn>> Scope::ExpandStar(ParseNodeList fields) const {
   if (fields.size() > 1) {
-    ASSIGN_OR_RETURN(const ScopeRelation* relation, ResolveQualifier(*this, fields));
+    ASSIGN_OR_RETURN(const ScopeRelation* relation,
+                     ResolveQualifier(fields.first(fields.size() - 1)));
     return relation->columns;
   }
   if (relations.empty()) {
@@ -144,7 +151,9 @@ ScopeRelation MakeRelation(std::string_view name, std::span<const ResultColumn> 
 }
 
 ScopeRelation MakeTableRelation(std::string_view name, const Table& table, SlotRange slots) {
-  ScopeRelation relation{.name = std::string(name)};
+  ScopeRelation relation{.name = std::string(name),
+                         .schema_id = name == table.name ? table.schema_id : kNoObjectId,
+                         .row_type = table.row_type};
   for (int index = 0; index < slots.GetSize(); ++index) {
     const Column& column = table.columns[index];
     if (column.is_dropped) continue;

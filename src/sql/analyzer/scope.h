@@ -22,6 +22,12 @@ struct ScopeRelation {
   bool are_columns_visible = true;  // False for an input of a join, which repeats the columns.
   bool is_reference_invalid =
       false;  // The left side of a RIGHT JOIN, while its right side is analyzed.
+  ObjectId schema_id = kNoObjectId;  // Set for a table or view without an alias.
+  Type row_type;                     // Of a whole-row reference. kUnknown for an anonymous record.
+  bool allows_whole_row = true;
+  bool is_nullable = false;  // An outer join can replace its row with NULLs.
+  // The slot after the columns of a subquery, which can become a column that is never NULL.
+  std::optional<SlotIndex> presence_slot;
 };
 
 // The part of a statement that an expression belongs to.
@@ -57,6 +63,8 @@ struct Scope {
   CommonTable* FindCommonTable(std::string_view name);
   // Searches this level and then the enclosing ones. Fails with 42P01.
   Result<const ScopeRelation*> ResolveRelation(std::string_view name) const;
+  // The same for a dotted name.
+  Result<const ScopeRelation*> ResolveQualifier(ParseNodeList parts) const;
   // Searches only this level. Returns null if there is no such column; fails with 42702.
   Result<const ScopeColumn*> FindLocalColumn(std::string_view name) const;
   // `fields` are those of a ColumnRef without a star.

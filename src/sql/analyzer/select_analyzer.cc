@@ -6,6 +6,7 @@
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/properties.h"
 #include "sql/analyzer/query_analyzer.h"
+#include "sql/analyzer/record_analyzer.h"
 #include "sql/parser/tree_walker.h"
 
 namespace tallydb::sql {
@@ -44,7 +45,8 @@ Status AnalyzeValues(Scope& scope, const PgQuery__SelectStmt& node) {
   const ScopedValue clause(scope.clause, Clause{"VALUES"});
   std::vector<ExpressionList> rows;
   for (const ParseNode* row : PARSE_LIST(node, values_lists)) {
-    ASSIGN_OR_RETURN(rows.emplace_back(), AnalyzeExpressions(scope, PARSE_LIST(*row->list, items)));
+    ASSIGN_OR_RETURN(rows.emplace_back(),
+                     AnalyzeExpandedList(scope, PARSE_LIST(*row->list, items)));
     if (rows.back().size() != rows[0].size()) {
       return MakeError(StatusCode::kSyntaxError, "VALUES lists must all be the same length");
     }
@@ -75,7 +77,7 @@ Status GroupSetOperation(Scope& scope, bool is_intersection) {
     ASSIGN_OR_RETURN(const ResolvedFunction function, ResolveFunction(name, {{TypeId::kBool}}));
     query.aggregates.push_back({.name = name,
                                 .function = function.aggregate,
-                                .result_type = TypeId::kBool,
+                                .result_type = kBoolType,
                                 .arguments = {is_left_row},
                                 .result_slot = builder.AddSlot("", name, kBoolType)});
     return builder.MakeSlot(query.aggregates.back().result_slot);
@@ -284,7 +286,8 @@ std::vector<size_t> OrderCommonTables(const PgQuery__WithClause& node,
 ResultColumn DescribeOutput(Scope& scope, const PgQuery__ResTarget& target) {
   ResultColumn column;
   if (target.val->node_case == PG_QUERY__NODE__NODE_COLUMN_REF) {
-    column = (*scope.ResolveColumn(PARSE_LIST(*target.val->column_ref, fields)))->description;
+    const auto source = scope.ResolveColumn(PARSE_LIST(*target.val->column_ref, fields));
+    if (source.IsOk()) column = (*source)->description;
   }
   column.name = *target.name != '\0' ? target.name : DeriveColumnName(*target.val);
   return column;
@@ -348,12 +351,12 @@ Status AnalyzeTargetList(Scope& scope, ParseNodeList targets, Clause clause) {
   Query& query = *scope.query;
   for (const ParseNode* item : targets) {
     const PgQuery__ResTarget& target = *item->res_target;
-    if (IsStarReference(*target.val)) {
-      ASSIGN_OR_RETURN(const std::vector<ScopeColumn> columns,
-                       scope.ExpandStar(PARSE_LIST(*target.val->column_ref, fields)));
-      for (const ScopeColumn& column : columns) {
-        query.outputs.push_back(scope.builder.MakeSlot(column.slot));
-        query.output_columns.push_back(column.description);
+    if (IsExpandable(*target.val)) {
+      const ScopedValue current_clause(scope.clause, clause);
+      ASSIGN_OR_RETURN(const std::vector<ExpandedField> fields, ExpandFields(scope, *target.val));
+      for (const ExpandedField& field : fields) {
+        query.outputs.push_back(field.value);
+        query.output_columns.push_back(field.description);
       }
     } else {
       ASSIGN_OR_RETURN(query.outputs.emplace_back(), AnalyzeExpression(scope, *target.val, clause));

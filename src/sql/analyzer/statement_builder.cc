@@ -2,8 +2,12 @@
 
 #include <algorithm>
 
+#include "engine/keyspace.h"
 #include "sql/analyzer/properties.h"
+#include "sql/analyzer/user_type_coercion.h"
+#include "sql/catalog/bound_text.h"
 #include "sql/parser/parser.h"
+#include "sql/system/object_names.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {
@@ -185,25 +189,24 @@ Expression* StatementBuilder::MakeExpression(ExpressionKind kind, Type type,
   return Add({.kind = kind, .type = type, .arguments = std::move(arguments)});
 }
 
-Type StatementBuilder::RegisterRecordType(std::vector<OutputColumn> fields) {
-  record_types_.push_back(std::move(fields));
-  return {TypeId::kRecord, static_cast<int32_t>(record_types_.size() - 1)};
+void StatementBuilder::RecordSourceBinding(const Table& table, SlotRange column_slots) {
+  if (bindings_ != nullptr && stored_definition_ == nullptr)
+    bindings_->sources.emplace_back(&table, column_slots);
+}
+
+void StatementBuilder::RecordBinding(int location, Oid oid) {
+  if (bindings_ != nullptr && stored_definition_ == nullptr) bindings_->objects[location] = oid;
 }
 
 Result<Expression*> StatementBuilder::MakeFieldSelection(Expression* record,
                                                          std::string_view field_name) {
-  if (record->type.id != TypeId::kRecord || record->type.modifier == kNoTypeModifier) {
-    return MakeUnsupportedError("field selection from a value other than a function's result");
+  ASSIGN_OR_RETURN(const std::vector<Field>* fields, GetRecordFields(record->type));
+  const auto field = std::ranges::find(*fields, field_name, &Field::name);
+  if (field == fields->end()) {
+    return MakeError(StatusCode::kUndefinedColumn, "column \"{}\" not found in data type {}",
+                     field_name, FormatType(record->type));
   }
-  const std::vector<OutputColumn>& fields = record_types_[record->type.modifier];
-  const auto field = std::ranges::find(fields, field_name, &OutputColumn::name);
-  if (field == fields.end()) {
-    return MakeError(StatusCode::kUndefinedColumn,
-                     "could not identify column \"{}\" in record data type", field_name);
-  }
-  const Value subscript = Value::MakeInt4(static_cast<int32_t>(field - fields.begin() + 1));
-  return MakeExpression(ExpressionKind::kSubscript, {field->type},
-                        {record, MakeConstant(subscript)});
+  return SelectField(*this, record, field - fields->begin());
 }
 
 Expression* StatementBuilder::MakeConstant(const Value& value, Type type) {
@@ -255,7 +258,7 @@ Result<Expression*> StatementBuilder::MakeCall(std::string_view name,
   return Add({.kind = ExpressionKind::kCall,
               .is_strict = function.is_strict,
               .volatility = function.volatility,
-              .type = {function.result_type},
+              .type = GetCallResultType(function, arguments),
               .function = function.scalar,
               .arguments = std::move(arguments),
               .name = CopyText(name)});
@@ -263,9 +266,20 @@ Result<Expression*> StatementBuilder::MakeCall(std::string_view name,
 
 Status StatementBuilder::CoerceArguments(const ResolvedFunction& function,
                                          ExpressionList& arguments) {
+  if (arguments.size() > function.argument_types.size()) return {};  // They are already converted.
+  RETURN_IF_ERROR(UnifyPolymorphicArguments(*this, function, arguments));
   for (size_t index = 0; index < arguments.size(); ++index) {
-    ASSIGN_OR_RETURN(arguments[index], Coerce(arguments[index], {function.argument_types[index]},
-                                              CastContext::kImplicit));
+    Expression*& argument = arguments[index];
+    if (IsJsonType(function.result_type) && GetElementType(argument->type.id) == TypeId::kRecord) {
+      argument = AttachFieldNames(*this, argument);
+    } else {
+      ASSIGN_OR_RETURN(argument,
+                       Coerce(argument, {function.argument_types[index]}, CastContext::kImplicit));
+    }
+  }
+  if (function.takes_type_oid) {
+    arguments.push_back(
+        MakeConstant(Value::MakeInteger(TypeId::kOid, GetTypeOid(arguments[0]->type))));
   }
   return {};
 }
@@ -279,7 +293,10 @@ Expression* StatementBuilder::MakeCast(Expression* value, Type target, CastConte
               .location = value->location});
 }
 
-Result<Expression*> StatementBuilder::CoerceParameter(const Expression& parameter, TypeId target) {
+Result<Expression*> StatementBuilder::CoerceParameter(const Expression& parameter,
+                                                      const Type& target_type) {
+  if (target_type.descriptor) return MakeUnsupportedError("a parameter of a user-defined type");
+  const TypeId target = target_type.id;
   TypeId& type = statement_.description.parameter_types[parameter.index];
   if (type != TypeId::kUnknown && type != target) {
     return AttachLocation(
@@ -292,48 +309,81 @@ Result<Expression*> StatementBuilder::CoerceParameter(const Expression& paramete
   return MakeParameter(parameter.index + 1);
 }
 
-Result<Expression*> StatementBuilder::CoerceLiteral(Expression* literal, TypeId target,
+Result<Expression*> StatementBuilder::CoerceLiteral(Expression* literal, const Type& target,
                                                     CastContext cast_context) {
-  if (literal->constant.IsNull()) return MakeConstant(Value(), {target});
-  Expression* cast = MakeCast(literal, {target}, cast_context);
-  if (IsOidAliasType(GetElementType(target))) return cast;  // Name lookup needs a session.
+  if (literal->constant.IsNull()) return MakeConstant(Value(), target);
+  const auto bind_literal = [&](std::string_view text) {
+    if (bindings_ == nullptr || stored_definition_ != nullptr || literal->location < 0) return;
+    const auto entry = bindings_->literals.insert({literal->location, {std::string(text), target}});
+    if (entry.first->second.type != target) entry.first->second.type = {};
+  };
+  const std::string_view text = literal->constant.GetBytes();
+  if (IsOidAliasType(target.id)) {
+    const Result<Oid> oid = ResolveObjectName(GetCatalog(), target.id, text);
+    RETURN_IF_ERROR(AttachLocation(oid.GetStatus(), literal->location));
+    bind_literal(*oid >= ToInteger(kFirstUserKeyspace) ? FormatBoundReference(*oid) : text);
+    return MakeConstant(Value::MakeInteger(target.id, *oid));
+  }
+  Expression* cast = MakeCast(literal, target, cast_context);
+  if (IsOidAliasType(GetElementType(target.id))) {
+    if (bindings_ == nullptr) return cast;  // Name lookup needs a session.
+    return MakeUnsupportedError("an array literal of object names in a stored expression");
+  }
   // A stable conversion is checked now and repeated in each execution, with the session's settings.
   EvaluationContext context = literal_context_.value_or(EvaluationContext());
   context.arena = &statement_.constants;
   Value value;
-  RETURN_IF_ERROR(AttachLocation(
-      CastValue(context, literal->constant, {target}, cast_context, value), literal->location));
-  if (GetLiteralVolatility(literal->constant.GetBytes(), target) != Volatility::kImmutable) {
-    if (!literal_context_) return cast;
-    resolved_literals_[literal->location] = FormatValue(value, context);
-  }
-  return MakeConstant(value, {target});
+  RETURN_IF_ERROR(AttachLocation(CastValue(context, literal->constant, target, cast_context, value),
+                                 literal->location));
+  const bool is_immutable = GetLiteralVolatility(text, target) == Volatility::kImmutable;
+  if (!is_immutable && !literal_context_) return cast;
+  has_resolved_literals_ |= !is_immutable;
+  bind_literal(is_immutable ? text : FormatValue(value, context));
+  return MakeConstant(value, target);
 }
 
 Result<Expression*> StatementBuilder::Coerce(Expression* value, Type target,
                                              CastContext cast_context) {
+  if (!target.descriptor) return CoerceRepresentation(value, target, cast_context);
+  RETURN_IF_ERROR(CheckStackDepth());
+  if (value->type == target) return value;
+  if (IsDomainType(target)) {
+    ASSIGN_OR_RETURN(value, Coerce(value, target.descriptor->base_type, cast_context));
+    return ConvertToDomain(*this, value, target);
+  }
+  if (NeedsElementCoercion(*value, target) && CanCoerce(value->type, target, cast_context)) {
+    return CoerceElements(*this, value, target, cast_context);
+  }
+  ASSIGN_OR_RETURN(value, CoerceRepresentation(value, target, cast_context));
+  return CheckContainedDomains(*this, value, target);
+}
+
+Result<Expression*> StatementBuilder::CoerceRepresentation(Expression* value, const Type& target,
+                                                           CastContext cast_context) {
   if (value->type.id == TypeId::kUnknown && target.id != TypeId::kUnknown) {
+    const Type unmodified_target{target.id, kNoTypeModifier, target.descriptor};
     const Collation collation = value->collation;
     // The fields of an interval modifier change how its literal is read.
     const bool needs_modifier =
         target.id == TypeId::kInterval && target.modifier != kNoTypeModifier;
     if (value->kind == ExpressionKind::kParameter) {
       statement_.description.distinguishes_literals |= needs_modifier;
-      ASSIGN_OR_RETURN(value, CoerceParameter(*value, target.id));
+      ASSIGN_OR_RETURN(value, CoerceParameter(*value, unmodified_target));
     } else if (value->IsConstant()) {
       if (needs_modifier) return MakeCast(value, target, cast_context);
-      ASSIGN_OR_RETURN(value, CoerceLiteral(value, target.id, cast_context));
+      ASSIGN_OR_RETURN(value, CoerceLiteral(value, unmodified_target, cast_context));
     }
     value = ApplyCollation(value, collation);
   }
   if (value->type == target) return value;
   if (value->type.id == target.id && target.modifier == kNoTypeModifier &&
-      cast_context != CastContext::kExplicit) {
+      (cast_context != CastContext::kExplicit || target.id == TypeId::kRecord) &&
+      !target.descriptor) {
     return value;
   }
-  if (!CanCast(value->type.id, target.id, cast_context)) {
+  if (!CanCoerce(value->type, target, cast_context)) {
     return MakeError(StatusCode::kCannotCoerce, "cannot cast type {} to {}",
-                     FormatType(value->type.id), FormatType(target.id));
+                     FormatTypeName(value->type), FormatTypeName(target));
   }
   return MakeCast(value, target, cast_context);
 }
@@ -343,18 +393,18 @@ Result<Expression*> StatementBuilder::CoerceArgument(Expression* value, TypeId t
   if (!CanCast(value->type.id, target, CastContext::kAssignment)) {
     return AttachLocation(
         MakeError(StatusCode::kDatatypeMismatch, "argument of {} must be type {}, not type {}",
-                  construct_name, FormatType(target), FormatType(value->type.id)),
+                  construct_name, FormatType(target), FormatTypeName(value->type)),
         value->location);
   }
   return Coerce(value, {target}, CastContext::kAssignment);
 }
 
 Result<Expression*> StatementBuilder::CoerceToColumn(Expression* value, const Column& column) {
-  if (!CanCast(value->type.id, column.type.id, CastContext::kAssignment)) {
+  if (!CanCoerce(value->type, column.type, CastContext::kAssignment)) {
     return AttachLocation(
         MakeError(StatusCode::kDatatypeMismatch,
                   "column \"{}\" is of type {} but expression is of type {}", column.name,
-                  FormatType(column.type.id), FormatType(value->type.id))
+                  FormatTypeName(column.type), FormatTypeName(value->type))
             .WithHint("Add an explicit cast."),
         value->location);
   }
@@ -368,10 +418,9 @@ Result<Expression*> StatementBuilder::ResolveUnknown(Expression* value) {
 
 Result<Type> StatementBuilder::CoerceToCommonType(std::span<Expression*> values,
                                                   std::string_view construct_name) {
-  Type type;
-  ASSIGN_OR_RETURN(type.id, SelectCommonType(GetTypeIds(values), construct_name));
+  ASSIGN_OR_RETURN(Type type, SelectCommonValueType(values, construct_name));
   for (Expression*& value : values) {
-    ASSIGN_OR_RETURN(value, Coerce(value, {type.id}, CastContext::kImplicit));
+    ASSIGN_OR_RETURN(value, Coerce(value, type, CastContext::kImplicit));
   }
   const auto has_first_type = [&](const Expression* value) {
     return value->type == values[0]->type;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "sql/analyzer/query.h"
+#include "sql/analyzer/stored_definition.h"
 #include "sql/catalog/catalog.h"
 
 namespace tallydb::sql {
@@ -22,7 +23,9 @@ class StatementBuilder {
       : statement_(statement), catalog_(catalog), text_(text) {}
 
   AnalyzedStatement& GetStatement() { return statement_; }
-  const Catalog& GetCatalog() const { return *catalog_; }
+  const Catalog& GetCatalog() const {
+    return stored_definition_ != nullptr ? stored_definition_->GetCatalog() : *catalog_;
+  }
   std::string_view CopyText(std::string_view text) { return statement_.constants.CopyBytes(text); }
 
   // Returns `error` with the position of byte `location` of the statement text.
@@ -30,10 +33,18 @@ class StatementBuilder {
   // Replaces the text that locations refer to, and returns the previous one.
   std::string_view ExchangeText(std::string_view text) { return std::exchange(text_, text); }
 
-  // Makes literals such as 'today' constants, read in `context`. GetResolvedLiterals returns their
-  // context-free text by location.
+  // Makes literals such as 'today' constants, read in `context`.
   void SetLiteralContext(const EvaluationContext& context) { literal_context_ = context; }
-  const std::map<int, std::string>& GetResolvedLiterals() const { return resolved_literals_; }
+  bool HasResolvedLiterals() const { return has_resolved_literals_; }
+  // Collects in `bindings` what is resolved from now on, outside stored definitions.
+  void CollectBindings(NameBindings& bindings) { bindings_ = &bindings; }
+  void RecordBinding(int location, Oid oid);
+  void RecordSourceBinding(const Table& table, SlotRange column_slots);
+  // Returns the innermost one, or null.
+  const StoredDefinitionScope* GetStoredDefinition() const { return stored_definition_; }
+  const StoredDefinitionScope* ExchangeStoredDefinition(const StoredDefinitionScope* definition) {
+    return std::exchange(stored_definition_, definition);
+  }
 
   // Queries nest: each BeginQuery is followed by the EndQuery of the same query.
   Query* BeginQuery();
@@ -66,9 +77,6 @@ class StatementBuilder {
   // Sets the location of `expression` if it has none and is the newest node, which has no parent.
   void SetLocation(Expression* expression, int location);
   Expression* MakeExpression(ExpressionKind kind, Type type, ExpressionList arguments = {});
-  // The modifier of the returned type identifies `fields` within this statement.
-  Type RegisterRecordType(std::vector<OutputColumn> fields);
-  // `record` must have a registered type.
   Result<Expression*> MakeFieldSelection(Expression* record, std::string_view field_name);
   Expression* MakeConstant(const Value& value, Type type);
   Expression* MakeConstant(const Value& value) { return MakeConstant(value, {value.GetType()}); }
@@ -84,6 +92,7 @@ class StatementBuilder {
   Result<Expression*> MakeOperator(std::string_view name, ExpressionList operands);
   Result<Expression*> MakeCall(std::string_view name, const ResolvedFunction& function,
                                ExpressionList arguments);
+  // Can also wrap and append arguments; see ResolvedFunction.
   Status CoerceArguments(const ResolvedFunction& function, ExpressionList& arguments);
 
   // Converts `value`; a literal or parameter of unknown type takes the type. Fails with 42846.
@@ -103,17 +112,23 @@ class StatementBuilder {
     SlotIndex first_slot;
   };
 
-  Result<Expression*> CoerceParameter(const Expression& parameter, TypeId target);
-  Result<Expression*> CoerceLiteral(Expression* literal, TypeId target, CastContext cast_context);
+  Result<Expression*> CoerceParameter(const Expression& parameter, const Type& target);
+  // Neither converts the fields of a record nor checks the constraints of a domain.
+  Result<Expression*> CoerceRepresentation(Expression* value, const Type& target,
+                                           CastContext cast_context);
+  Result<Expression*> CoerceLiteral(Expression* literal, const Type& target,
+                                    CastContext cast_context);
   Expression* MakeCast(Expression* value, Type target, CastContext cast_context);
 
   AnalyzedStatement& statement_;
   const Catalog* const catalog_;
   std::string_view text_;
   std::vector<OpenQuery> open_queries_;
-  std::vector<std::vector<OutputColumn>> record_types_;
+
   std::optional<EvaluationContext> literal_context_;
-  std::map<int, std::string> resolved_literals_;
+  bool has_resolved_literals_ = false;
+  NameBindings* bindings_ = nullptr;
+  const StoredDefinitionScope* stored_definition_ = nullptr;
 };
 
 std::vector<TypeId> GetTypeIds(std::span<Expression* const> expressions);

@@ -81,7 +81,7 @@ Status AnalyzeWindowFunction(Scope& scope, const PgQuery__FuncCall& node, Window
   for (const auto& [ranking_name, function] : kRankingFunctions) {
     if (name != ranking_name || node.n_args > 0 || node.agg_filter != nullptr) continue;
     window.function = function;
-    window.call = {.name = ranking_name, .result_type = TypeId::kInt8};
+    window.call = {.name = ranking_name, .result_type = {TypeId::kInt8}};
     window.frame_end = FrameEnd::kCurrentRow;
     return {};
   }
@@ -105,7 +105,7 @@ Result<Expression*> AnalyzeWindowCall(Scope& scope, const PgQuery__FuncCall& nod
   ASSIGN_OR_RETURN(const PgQuery__WindowDef* definition, ResolveWindow(scope, *node.over));
   RETURN_IF_ERROR(AnalyzeWindowDefinition(scope, *definition, window));
   RETURN_IF_ERROR(AnalyzeWindowFunction(scope, node, window));
-  window.call.result_slot = scope.builder.AddSlot("", window.call.name, {window.call.result_type});
+  window.call.result_slot = scope.builder.AddSlot("", window.call.name, window.call.result_type);
   for (const Expression* argument : window.call.arguments)
     scope.builder.InheritCollation(window.call.result_slot, *argument);
   scope.query->window_calls.push_back(std::move(window));

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sql/analyzer/expression_analyzer.h"
+#include "sql/analyzer/user_type_coercion.h"
 
 namespace tallydb::sql {
 namespace {
@@ -137,9 +138,7 @@ Result<const ReferentialTrigger*> GetReferentialTrigger(StatementBuilder& builde
 Result<Expression*> AnalyzeStoredExpression(StatementBuilder& builder, std::string_view text,
                                             const Table* table, SlotRange row_slots) {
   ASSIGN_OR_RETURN(const auto tree, ParseTree::ParseExpression(text));
-  // Positions in `text` would be misread as positions in the client's statement.
-  const std::string_view statement_text = builder.ExchangeText({});
-  const absl::Cleanup restore_text = [&] { builder.ExchangeText(statement_text); };
+  const StoredDefinitionScope definition(builder);
   Scope scope{builder};
   if (table != nullptr) scope.relations = {MakeTableRelation(table->name, *table, row_slots)};
   return AnalyzeExpression(scope, tree->GetExpression(),
@@ -154,11 +153,12 @@ Result<Expression*> AnalyzeStoredCondition(StatementBuilder& builder, std::strin
 }
 
 Result<Expression*> MakeDefaultValue(StatementBuilder& builder, const Column& column) {
-  if (column.is_dropped || column.default_expression.empty()) {
-    return builder.MakeConstant(Value(), column.type);
-  }
-  ASSIGN_OR_RETURN(Expression* const value,
-                   AnalyzeStoredExpression(builder, column.default_expression));
+  if (column.is_dropped) return builder.MakeConstant(Value(), column.type);
+  const std::string_view text = column.default_expression.empty()
+                                    ? FindDomainDefault(builder.GetCatalog(), column.type)
+                                    : column.default_expression;
+  ASSIGN_OR_RETURN(Expression* const value, text.empty() ? builder.MakeConstant(Value())
+                                                         : AnalyzeStoredExpression(builder, text));
   return builder.CoerceToColumn(value, column);
 }
 

@@ -208,7 +208,7 @@ class Aggregate final : public BasicOperator<AggregatePlan> {
       Value& result = evaluator_.GetSlot(call.result_slot);
       result = {};
       RETURN_IF_ERROR(
-          call.function.finalize(evaluator_.GetContext(), state, call.result_type, result));
+          call.function.finalize(evaluator_.GetContext(), state, call.result_type.id, result));
     }
     return {};
   }

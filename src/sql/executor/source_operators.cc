@@ -4,6 +4,7 @@
 
 #include "sql/executor/operators.h"
 #include "sql/system/virtual_table.h"
+#include "sql/types/array.h"
 #include "sql/types/row_codec.h"
 
 namespace tallydb::sql {
@@ -34,6 +35,14 @@ class ValuesScan final : public BasicOperator<ValuesPlan> {
   size_t next_row_index_ = 0;
 };
 
+// Replaces the record in the first of `slots` with its fields.
+void ExpandRecordSlots(std::span<Value> slots) {
+  ElementReader reader(slots[0]);
+  for (Value& slot : slots) {
+    if (!reader.ReadNext(slot)) slot = {};
+  }
+}
+
 class FunctionScan final : public BasicOperator<FunctionScanPlan> {
  public:
   using BasicOperator::BasicOperator;
@@ -60,6 +69,8 @@ class FunctionScan final : public BasicOperator<FunctionScanPlan> {
     for (size_t index = 0; index < generators_.size(); ++index) {
       ASSIGN_OR_RETURN(const bool has_values, AdvanceCall(node_.calls[index], generators_[index]));
       has_row |= has_values;
+      if (node_.calls[index].expands_record)
+        ExpandRecordSlots(evaluator_.GetSlots(node_.calls[index].slots));
     }
     ++row_count_;
     if (node_.source != nullptr && node_.source->ordinality_slot) {
@@ -82,7 +93,9 @@ class FunctionScan final : public BasicOperator<FunctionScanPlan> {
       return true;
     }
     if (generator != nullptr) {
-      ASSIGN_OR_RETURN(const bool has_row, generator->GenerateRow(evaluator_.GetContext(), row));
+      ASSIGN_OR_RETURN(const bool has_row,
+                       generator->GenerateRow(evaluator_.GetContext(),
+                                              call.expands_record ? row.first(1) : row));
       if (has_row) return true;
       generator.reset();
     }

@@ -60,7 +60,7 @@ Result<std::shared_ptr<const CompiledStatement>> CompileStatement(
     RETURN_IF_ERROR(AnalyzeStatement(builder, *query));
     return PlanStatement(builder, *plan);
   }));
-  description.has_context_literals = !builder.GetResolvedLiterals().empty();
+  description.has_context_literals = builder.HasResolvedLiterals();
   if (plan->is_explain) {
     description.command = CommandKind::kExplain;
     description.returns_rows = true;

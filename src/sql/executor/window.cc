@@ -95,7 +95,7 @@ class Window final : public BasicOperator<WindowPlan> {
       evaluator_.ResetArena(arena_);
       result_ = {};
       return window_.call.function.finalize(evaluator_.GetContext(), state_,
-                                            window_.call.result_type, result_);
+                                            window_.call.result_type.id, result_);
     }
     const int64_t rank = window_.function == WindowFunction::kRank ? rank_ : dense_rank_;
     result_ = Value::MakeInt8(window_.function == WindowFunction::kRowNumber ? row_number_ : rank);

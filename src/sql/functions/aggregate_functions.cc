@@ -190,7 +190,7 @@ void RegisterAggregateFunctions(FunctionRegistry& registry) {
   }
   registry.AddAggregate("sum", {kFloat4}, kFloat4, {AccumulateSum<kFloat4>, FinalizeSum});
   for (const TypeId type : {kInt2, kInt4, kInt8, kFloat4, kFloat8, kNumeric, kOid, kText, kBpchar,
-                            kDate, kTimestamp, kTimestampTz, kInterval, kAnyArray}) {
+                            kDate, kTimestamp, kTimestampTz, kInterval, kEnum, kAnyArray}) {
     registry.AddAggregate("min", {type}, type, {AccumulateExtreme<std::less<>>, FinalizeValue});
     registry.AddAggregate("max", {type}, type, {AccumulateExtreme<std::greater<>>, FinalizeValue});
   }

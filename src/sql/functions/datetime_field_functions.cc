@@ -13,7 +13,7 @@ using enum TypeId;
 using enum TimeUnit;
 
 // The value of a field: count / 10^scale.
-struct Field {
+struct DateTimeField {
   __int128 count = 0;
   int scale = 0;
 };
@@ -35,7 +35,7 @@ Result<TimeUnit> ParseUnit(std::string_view name, TypeId type) {
 }
 
 // Requires unit <= kHour.
-Field GetClockField(TimeUnit unit, int64_t microseconds) {
+DateTimeField GetClockField(TimeUnit unit, int64_t microseconds) {
   if (unit == kHour) return {microseconds / kMicrosecondsPerHour};
   if (unit == kMinute) return {microseconds / kMicrosecondsPerMinute % 60};
   return {microseconds % kMicrosecondsPerMinute, unit == kSecond        ? 6
@@ -43,19 +43,19 @@ Field GetClockField(TimeUnit unit, int64_t microseconds) {
                                                                         : 0};
 }
 
-std::optional<Field> GetIntervalField(TimeUnit unit, const Interval& interval) {
+std::optional<DateTimeField> GetIntervalField(TimeUnit unit, const Interval& interval) {
   if (unit <= kHour) return GetClockField(unit, interval.microseconds);
-  if (unit == kDay) return Field{interval.days};
-  if (unit == kMonth) return Field{interval.months % kMonthsPerYear};
-  if (unit == kQuarter) return Field{interval.months % kMonthsPerYear / 3 + 1};
+  if (unit == kDay) return DateTimeField{interval.days};
+  if (unit == kMonth) return DateTimeField{interval.months % kMonthsPerYear};
+  if (unit == kQuarter) return DateTimeField{interval.months % kMonthsPerYear / 3 + 1};
   if (unit >= kYear && unit <= kMillennium) {
-    return Field{interval.months / GetUnitLength(unit).months};
+    return DateTimeField{interval.months / GetUnitLength(unit).months};
   }
   if (unit != kEpoch) return std::nullopt;
   // A whole year counts as 365.25 days instead of 360.
   constexpr __int128 kExtraMicrosecondsPerYear = kMicrosecondsPerDay * 21 / 4;
-  return Field{interval.GetSpan() + interval.months / kMonthsPerYear * kExtraMicrosecondsPerYear,
-               6};
+  return DateTimeField{
+      interval.GetSpan() + interval.months / kMonthsPerYear * kExtraMicrosecondsPerYear, 6};
 }
 
 // Numbers the periods of `year_count` years from 1 AD; there is no period 0.
@@ -64,7 +64,7 @@ int64_t GetPeriodNumber(int64_t year, int64_t year_count) {
   return index >= 0 ? index + 1 : index;
 }
 
-std::optional<Field> GetDateTimeField(TimeUnit unit, TypeId type, const LocalTime& time) {
+std::optional<DateTimeField> GetDateTimeField(TimeUnit unit, TypeId type, const LocalTime& time) {
   const int iso_weekday = static_cast<int>(absl::GetWeekday(time.day)) + 1;
   if (unit <= kHour) {
     return type == kDate ? std::nullopt : std::optional(GetClockField(unit, time.microseconds));
@@ -72,37 +72,38 @@ std::optional<Field> GetDateTimeField(TimeUnit unit, TypeId type, const LocalTim
   if (unit >= kTimeZone && type != kTimestampTz) return std::nullopt;
   switch (unit) {
     case kDay:
-      return Field{time.day.day()};
+      return DateTimeField{time.day.day()};
     case kWeek:
-      return Field{GetIsoWeek(time.day).week};
+      return DateTimeField{GetIsoWeek(time.day).week};
     case kMonth:
-      return Field{time.day.month()};
+      return DateTimeField{time.day.month()};
     case kQuarter:
-      return Field{(time.day.month() + 2) / 3};
+      return DateTimeField{(time.day.month() + 2) / 3};
     case kDecade:
-      return Field{DivideFloor(time.day.year(), 10)};
+      return DateTimeField{DivideFloor(time.day.year(), 10)};
     case kDayOfWeek:
-      return Field{iso_weekday % 7};
+      return DateTimeField{iso_weekday % 7};
     case kIsoDayOfWeek:
-      return Field{iso_weekday};
+      return DateTimeField{iso_weekday};
     case kDayOfYear:
-      return Field{absl::GetYearDay(time.day)};
+      return DateTimeField{absl::GetYearDay(time.day)};
     case kIsoYear:
-      return Field{GetPeriodNumber(GetIsoWeek(time.day).year, 1)};
+      return DateTimeField{GetPeriodNumber(GetIsoWeek(time.day).year, 1)};
     case kTimeZone:
-      return Field{time.utc_offset_seconds};
+      return DateTimeField{time.utc_offset_seconds};
     case kTimeZoneHour:
-      return Field{time.utc_offset_seconds / 3600};
+      return DateTimeField{time.utc_offset_seconds / 3600};
     case kTimeZoneMinute:
-      return Field{time.utc_offset_seconds / 60 % 60};
+      return DateTimeField{time.utc_offset_seconds / 60 % 60};
     case kEpoch: {
       const __int128 seconds =
           absl::CivilSecond(time.day) - absl::CivilSecond() - time.utc_offset_seconds;
-      if (type == kDate) return Field{seconds};
-      return Field{seconds * kMicrosecondsPerSecond + time.microseconds, 6};
+      if (type == kDate) return DateTimeField{seconds};
+      return DateTimeField{seconds * kMicrosecondsPerSecond + time.microseconds, 6};
     }
     default:
-      return Field{GetPeriodNumber(time.day.year(), GetUnitLength(unit).months / kMonthsPerYear)};
+      return DateTimeField{
+          GetPeriodNumber(time.day.year(), GetUnitLength(unit).months / kMonthsPerYear)};
   }
 }
 
@@ -115,7 +116,7 @@ Status CallExtract(EvaluationContext& context, Arguments arguments, Value& resul
     result = Value();
     return MakeOkStatus();
   }
-  const std::optional<Field> field =
+  const std::optional<DateTimeField> field =
       type == kInterval
           ? GetIntervalField(unit, GetInterval(value))
           : GetDateTimeField(

@@ -75,6 +75,11 @@ struct ResolvedFunction {
   SetFunction create_generator = nullptr;
   // Of a set-returning function. If empty, there is one column of result_type, named by its alias.
   std::vector<OutputColumn> output_columns;
+  // The arguments that must have one element type, which a TypeId cannot express for a user's type.
+  // An enum or record result has that type too.
+  std::vector<size_t> polymorphic_argument_indexes;
+  // The caller appends the OID of the first argument's type to the arguments.
+  bool takes_type_oid = false;
 };
 
 // `argument_types` has kUnknown for string literals, NULL and parameters without a type. count(*)

@@ -143,7 +143,8 @@ TEST_F(FunctionTest, EveryOverloadResolvesAndHandlesExtremeArguments) {
       std::vector<TypeId> types = definition.function.argument_types;
       size_t combination_count = 1;
       for (TypeId& type : types) {
-        if (IsPseudoType(type)) type = type == kAnyArray ? MakeArrayType(kText) : kText;
+        if (IsPseudoType(type) || type == kEnum)
+          type = type == kAnyArray ? MakeArrayType(kText) : kText;
         combination_count *= samples.at(type).size();
       }
       const Result<ResolvedFunction> function = ResolveFunction(name, types);

@@ -8,6 +8,7 @@
 #include "sql/types/json.h"
 #include "sql/types/strings.h"
 #include "sql/types/text_format.h"
+#include "sql/types/user_type.h"
 
 namespace tallydb::sql {
 namespace {
@@ -20,23 +21,54 @@ std::string FormatScalar(const EvaluationContext& context, const Value& value) {
   return text;
 }
 
+// `names` is empty, or has the name and the nested `names` of each field.
+Status AppendJsonContainer(const EvaluationContext& context, const Value& container,
+                           const Value& names, std::string& output) {
+  const bool is_record = container.GetType() == TypeId::kRecord;
+  if (!is_record && !IsArrayType(container.GetType()))
+    return AppendJsonValue(context, container, output);
+  output += is_record ? '{' : '[';
+  ElementReader name_reader(names);
+  int element_count = 0;
+  for (const Value& element : GetElements(container)) {
+    if (element_count++ > 0) output += ',';
+    Value element_names = names;
+    if (Value name; is_record) {
+      const bool has_name = name_reader.ReadNext(name) && name_reader.ReadNext(element_names);
+      AppendJsonString(has_name ? std::string(name.GetBytes()) : fmt::format("f{}", element_count),
+                       output);
+      output += ':';
+    }
+    RETURN_IF_ERROR(AppendJsonContainer(context, element, element_names, output));
+  }
+  output += is_record ? '}' : ']';
+  return MakeOkStatus();
+}
+
 }  // namespace
+
+Status AttachJsonFieldNames(EvaluationContext& context, std::span<const Value> value_and_names,
+                            Value& result) {
+  result = MakeArray(TypeId::kRecord, value_and_names, *context.arena);
+  return MakeOkStatus();
+}
+
+Value MakeJsonFieldNames(const Type& type, Arena& arena) {
+  const Type element = GetElementType(type);
+  const std::vector<Field>* fields = FindFields(element);
+  if (fields == nullptr) return Value::MakeBytes(TypeId::kRecord, {});
+  std::vector<Value> names;
+  for (const Field& field : *fields) {
+    names.insert(names.end(), {Value::MakeText(field.name), MakeJsonFieldNames(field.type, arena)});
+  }
+  return MakeArray(TypeId::kRecord, names, arena);
+}
 
 Status AppendJsonValue(const EvaluationContext& context, const Value& value, std::string& output) {
   const TypeId type = value.GetType();
-  if (type == TypeId::kRecord) {
-    return {StatusCode::kFeatureNotSupported, "conversion of a record to JSON is not supported"};
-  }
-  if (IsArrayType(type)) {
-    output += '[';
-    const size_t offset = output.size();
-    for (const Value& element : GetElements(value)) {
-      if (output.size() > offset) output += ',';
-      RETURN_IF_ERROR(AppendJsonValue(context, element, output));
-    }
-    output += ']';
-    return MakeOkStatus();
-  }
+  if (type == TypeId::kRecord)
+    return AppendJsonContainer(context, GetElementAt(value, 1), GetElementAt(value, 2), output);
+  if (IsArrayType(type)) return AppendJsonContainer(context, value, Value(), output);
   const std::string text = FormatScalar(context, value);
   // NaN and Infinity become strings.
   const bool is_number =

@@ -18,4 +18,10 @@ Status AppendJsonPair(const EvaluationContext& context, const Value& key, const 
 // Stores a copy of the valid JSON `text` as `type`, which is json or jsonb.
 Status StoreJson(EvaluationContext& context, TypeId type, std::string_view text, Value& result);
 
+// A record has no field names, so AppendJsonValue takes each record, and each array of records, as
+// the pair that this function makes of it and of the result of MakeJsonFieldNames for its type.
+Status AttachJsonFieldNames(EvaluationContext& context, std::span<const Value> value_and_names,
+                            Value& result);
+Value MakeJsonFieldNames(const Type& type, Arena& arena);
+
 }  // namespace tallydb::sql

@@ -64,6 +64,7 @@ const FunctionRegistry& GetFunctionRegistry() {
     RegisterSeriesFunctions(registry);
     RegisterSessionFunctions(registry);
     RegisterStringFunctions(registry);
+    RegisterUserTypeFunctions(registry);
     return registry;
   }();
   return kRegistry;

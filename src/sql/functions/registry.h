@@ -187,5 +187,6 @@ void RegisterPatternFunctions(FunctionRegistry& registry);
 void RegisterSeriesFunctions(FunctionRegistry& registry);
 void RegisterSessionFunctions(FunctionRegistry& registry);
 void RegisterStringFunctions(FunctionRegistry& registry);
+void RegisterUserTypeFunctions(FunctionRegistry& registry);
 
 }  // namespace tallydb::sql

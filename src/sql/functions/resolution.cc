@@ -148,6 +148,10 @@ Result<ResolvedFunction> InstantiateFunction(const FunctionDefinition& definitio
   function.argument_types.clear();
   for (size_t index = 0; index < types.size(); ++index) {
     function.argument_types.push_back(bind_type(GetParameterType(definition, index), types[index]));
+    if (const TypeId type = GetParameterType(definition, index);
+        type == kAnyElement || type == kAnyArray || type == kEnum) {
+      function.polymorphic_argument_indexes.push_back(index);
+    }
   }
   function.result_type = bind_type(function.result_type, kUnknown);
   if (!is_valid) {

@@ -150,22 +150,6 @@ void RegisterReplicationFunctions(FunctionRegistry& registry) {
       });
 }
 
-template <TypeId kType>
-Status ReturnTypeOid(Context& /*context*/, Arguments /*arguments*/, Value& result) {
-  result = Value::MakeInteger(kRegtype, GetTypeOid(kType));
-  return MakeOkStatus();
-}
-
-// NULL has no type at run time, so pg_typeof has one implementation for each argument type.
-ScalarFunction SelectTypeOf(std::span<const TypeId> types) {
-  static constexpr auto kFunctions = []<uint8_t... kIds>(std::integer_sequence<uint8_t, kIds...>) {
-    return std::array{
-        std::pair(&ReturnTypeOid<TypeId{kIds}>, &ReturnTypeOid<MakeArrayType(TypeId{kIds})>)...};
-  }(std::make_integer_sequence<uint8_t, kScalarTypeCount>());
-  const auto id = static_cast<uint8_t>(types[0]);
-  return id < kScalarTypeCount ? kFunctions[id].first : kFunctions[id - kArrayTypeFlag].second;
-}
-
 }  // namespace
 
 void RegisterSessionFunctions(FunctionRegistry& registry) {
@@ -194,8 +178,9 @@ void RegisterSessionFunctions(FunctionRegistry& registry) {
       registry, "pg_terminate_backend", {kInt4}, [](Context& context, int process_id) {
         return context.session->SignalConnection(process_id, /*should_terminate=*/true);
       });
-  registry.AddScalar("pg_typeof", {kAny}, kRegtype, nullptr).AcceptNulls().select_scalar =
-      SelectTypeOf;
+  registry.Add<kRegtype>("pg_typeof", {kAny}, [](const Value& /*value*/, Oid oid) { return oid; })
+      .AcceptNulls()
+      .function.takes_type_oid = true;
 }
 
 }  // namespace tallydb::sql

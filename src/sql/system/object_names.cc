@@ -1,6 +1,7 @@
 #include "sql/system/object_names.h"
 
 #include <algorithm>
+#include <charconv>
 #include <vector>
 
 #include "sql/catalog/catalog.h"
@@ -51,6 +52,9 @@ std::optional<std::string> FindRelationName(const Catalog& catalog, Oid oid) {
 }  // namespace
 
 Result<Oid> ResolveObjectName(const Catalog& catalog, TypeId alias_type, std::string_view name) {
+  if (Oid oid = 0; name == "-" || std::from_chars(name.begin(), name.end(), oid) ==
+                                      std::from_chars_result{name.end()})
+    return oid;
   if (alias_type == TypeId::kRegtype) return ResolveTypeText(name);
   const std::vector<std::string> parts =
       SplitIdentifiers(name, '.').value_or(std::vector<std::string>());

@@ -147,11 +147,21 @@ bool CanCast(TypeId source, TypeId target, CastContext cast_context) {
   return first_context && *first_context <= cast_context;
 }
 
+bool CanCoerce(const Type& source, const Type& target, CastContext cast_context) {
+  if (!CanCast(source.id, target.id, cast_context)) return false;
+  const Type from = GetBaseType(GetElementType(source));
+  const Type to = GetBaseType(GetElementType(target));
+  const auto is_named = [](const Type& type) {
+    return type.descriptor && type.descriptor->oid != 0;
+  };
+  return !is_named(from) || !is_named(to) || from.descriptor->oid == to.descriptor->oid;
+}
+
 Volatility GetCastVolatility(TypeId source, TypeId target) {
   source = GetElementType(source);
   target = GetElementType(target);
   const auto has_stable_text = [](TypeId type) {
-    return IsDateTimeType(type) || IsOidAliasType(type) || type == kRecord;
+    return IsDateTimeType(type) || IsOidAliasType(type) || type == kRecord || type == kEnum;
   };
   const bool is_stable =
       source != target &&
@@ -161,8 +171,10 @@ Volatility GetCastVolatility(TypeId source, TypeId target) {
   return is_stable ? Volatility::kStable : Volatility::kImmutable;
 }
 
-Volatility GetLiteralVolatility(std::string_view text, TypeId target) {
-  if (!IsDateTimeType(GetElementType(target))) return GetCastVolatility(kUnknown, target);
+Volatility GetLiteralVolatility(std::string_view text, const Type& target) {
+  const TypeId element = GetElementType(target.id);
+  if (element == kEnum) return Volatility::kImmutable;
+  if (!IsDateTimeType(element) && element != kRecord) return GetCastVolatility(kUnknown, target.id);
   // Input depends on the context only through these two fields, and each changes its result.
   Arena arena;
   EvaluationContext first_context{.arena = &arena};
@@ -171,8 +183,8 @@ Volatility GetLiteralVolatility(std::string_view text, TypeId target) {
                                    .transaction_timestamp = 100 * kMicrosecondsPerDay};
   Value first;
   Value second;
-  const bool is_constant = ParseText(first_context, {target}, text, first).IsOk() &&
-                           ParseText(second_context, {target}, text, second).IsOk() &&
+  const bool is_constant = ParseText(first_context, target, text, first).IsOk() &&
+                           ParseText(second_context, target, text, second).IsOk() &&
                            CompareValues(first, second) == 0;
   return is_constant ? Volatility::kImmutable : Volatility::kStable;
 }

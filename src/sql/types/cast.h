@@ -20,13 +20,15 @@ enum class Volatility : uint8_t {
 
 // kUnknown casts implicitly to every type.
 bool CanCast(TypeId source, TypeId target, CastContext cast_context);
+// The same for any types. Whether an anonymous record fits a composite type depends on its fields.
+bool CanCoerce(const Type& source, const Type& target, CastContext cast_context);
 
 // Requires CanCast. For a kUnknown or string `source`, this describes text input of `target`.
 Volatility GetCastVolatility(TypeId source, TypeId target);
 
 // As GetCastVolatility for one literal. A date or time is immutable unless it is relative, such as
 // 'today', or is a timestamptz without a zone.
-Volatility GetLiteralVolatility(std::string_view text, TypeId target);
+Volatility GetLiteralVolatility(std::string_view text, const Type& target);
 
 // Converts `value` to `target` and enforces target.modifier: an explicit cast truncates a long
 // string, the others fail. NULL stays NULL. Requires CanCast(value.GetType(), target.id, ...).

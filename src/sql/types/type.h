@@ -136,6 +136,10 @@ Result<Type> ResolveTypeName(std::string_view name, std::span<const int32_t> mod
 // Returns the SQL spelling, such as "character varying(10)" or "bigint[]".
 std::string FormatType(const Type& type);
 inline std::string FormatType(TypeId type) { return FormatType(Type{type}); }
+// The same without the modifier.
+inline std::string FormatTypeName(const Type& type) {
+  return FormatType({type.id, kNoTypeModifier, type.descriptor});
+}
 
 // Decodes the modifier of varchar(n) and character(n).
 constexpr int32_t GetModifierLength(int32_t modifier) { return modifier - 4; }

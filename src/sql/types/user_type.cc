@@ -57,6 +57,13 @@ const std::vector<Field>* FindFields(const Type& type) {
   return base.id == TypeId::kRecord && base.descriptor ? &base.descriptor->fields : nullptr;
 }
 
+bool HasComparisonOperators(const Type& type) {
+  const Type element = GetElementType(type);
+  const std::vector<Field>* fields = FindFields(element);
+  return fields == nullptr ? IsComparableType(type.id)
+                           : std::ranges::all_of(*fields, HasComparisonOperators, &Field::type);
+}
+
 Status ParseEnum(const Type& type, std::string_view text, Arena& arena, Value& result) {
   const Type& base = GetBaseType(type);
   if (!base.descriptor) {

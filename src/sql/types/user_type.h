@@ -57,6 +57,9 @@ const Type& GetResultType(const Type& type);
 // Returns nullptr unless `type` is composite and its fields are known.
 const std::vector<Field>* FindFields(const Type& type);
 
+// Like IsComparableType, but also checks the fields of a composite type.
+bool HasComparisonOperators(const Type& type);
+
 // The bytes of an enum value are the sort key of its label, a NUL and the name. It is therefore
 // compared, indexed and printed without the catalog.
 Status ParseEnum(const Type& type, std::string_view text, Arena& arena, Value& result);

@@ -1,0 +1,122 @@
+#include "sql/analyzer/record_analyzer.h"
+
+#include <algorithm>
+
+#include "sql/analyzer/expression_analyzer.h"
+#include "sql/analyzer/user_type_coercion.h"
+
+namespace tallydb::sql {
+namespace {
+
+// Returns a slot that is NULL exactly if an outer join has found no row of `relation`.
+Result<SlotIndex> FindPresenceSlot(StatementBuilder& builder, const ScopeRelation& relation) {
+  Source& source = *relation.source;
+  if (source.kind == SourceKind::kTable) {
+    const std::vector<Column>& columns = source.table->columns;
+    const auto column = std::ranges::find_if(columns, &Column::is_not_null);
+    if (column != columns.end())
+      return source.columns.begin + static_cast<int>(column - columns.begin());
+  }
+  if (!relation.presence_slot) {
+    return MakeUnsupportedError("a whole-row reference to the nullable side of an outer join")
+        .WithHint("It is supported for a subquery, a view, and a table with a NOT NULL column.");
+  }
+  if (source.columns.end == relation.presence_slot) {
+    ++source.columns.end;
+    source.rows[0].push_back(builder.MakeConstant(Value::MakeBool(true)));
+  }
+  return *relation.presence_slot;
+}
+
+Result<Expression*> MakeWholeRow(StatementBuilder& builder, const ScopeRelation& relation) {
+  if (!relation.allows_whole_row)
+    return MakeUnsupportedError("a whole-row reference in a stored expression");
+  ExpressionList values;
+  std::vector<Field> fields;
+  for (const ScopeColumn& column : relation.columns) {
+    values.push_back(builder.MakeSlot(column.slot));
+    fields.push_back({column.description.name, values.back()->type});
+  }
+  Type type = relation.row_type;
+  if (type.id != TypeId::kUnknown && type.id != TypeId::kRecord) return values[0];
+  // A view does not see the columns that its table has gained.
+  if (!type.descriptor || FindFields(type)->size() != fields.size())
+    type = MakeRecordType(std::move(fields));
+  Expression* row = builder.MakeExpression(ExpressionKind::kArray, type, std::move(values));
+  if (!relation.is_nullable) return row;
+  ASSIGN_OR_RETURN(const SlotIndex slot, FindPresenceSlot(builder, relation));
+  return builder.MakeExpression(
+      ExpressionKind::kCase, type,
+      {builder.MakeExpression(ExpressionKind::kIsNull, kBoolType, {builder.MakeSlot(slot)}),
+       builder.MakeConstant(Value(), type), row});
+}
+
+Result<std::vector<ExpandedField>> ExpandRecord(StatementBuilder& builder, Expression* record) {
+  ASSIGN_OR_RETURN(const std::vector<Field>* fields, GetRecordFields(record->type));
+  std::vector<ExpandedField> expanded;
+  for (const Field& field : *fields) {
+    expanded.push_back({SelectField(builder, record, expanded.size()), {field.name, field.type}});
+  }
+  return expanded;
+}
+
+}  // namespace
+
+bool IsExpandable(const ParseNode& node) {
+  return IsStarReference(node) || (node.node_case == PG_QUERY__NODE__NODE_A_INDIRECTION &&
+                                   PARSE_LIST(*node.a_indirection, indirection).back()->node_case ==
+                                       PG_QUERY__NODE__NODE_A_STAR);
+}
+
+Result<std::vector<ExpandedField>> ExpandFields(Scope& scope, const ParseNode& node) {
+  if (IsStarReference(node)) {
+    Result<std::vector<ScopeColumn>> columns =
+        scope.ExpandStar(PARSE_LIST(*node.column_ref, fields));
+    // Any other qualifier can be a record variable.
+    if (columns.GetStatus().GetCode() != StatusCode::kUndefinedTable) {
+      RETURN_IF_ERROR(columns.GetStatus());
+      std::vector<ExpandedField> expanded;
+      for (ScopeColumn& column : *columns) {
+        expanded.push_back({scope.builder.MakeSlot(column.slot), std::move(column.description)});
+      }
+      return expanded;
+    }
+  }
+  ASSIGN_OR_RETURN(Expression* const record, AnalyzeExpression(scope, node));
+  return ExpandRecord(scope.builder, record);
+}
+
+Result<ExpressionList> AnalyzeExpandedList(Scope& scope, ParseNodeList nodes) {
+  ExpressionList values;
+  for (const ParseNode* node : nodes) {
+    if (!IsExpandable(*node)) {
+      ASSIGN_OR_RETURN(values.emplace_back(), AnalyzeExpression(scope, *node));
+      continue;
+    }
+    ASSIGN_OR_RETURN(const std::vector<ExpandedField> fields, ExpandFields(scope, *node));
+    for (const ExpandedField& field : fields) values.push_back(field.value);
+    RETURN_IF_ERROR(CheckListSize(values.size(), "row fields"));
+  }
+  return values;
+}
+
+Result<Expression*> AnalyzeColumnOrRow(Scope& scope, const ParseNode& node) {
+  const ParseNodeList fields = PARSE_LIST(*node.column_ref, fields);
+  if (IsStarReference(node)) {
+    if (fields.size() == 1)
+      return Status(StatusCode::kSyntaxError, "* is not allowed in this context");
+    ASSIGN_OR_RETURN(const ScopeRelation* relation,
+                     scope.ResolveQualifier(fields.first(fields.size() - 1)));
+    return MakeWholeRow(scope.builder, *relation);
+  }
+  const Result<const ScopeColumn*> column = scope.ResolveColumn(fields);
+  if (column.IsOk()) return scope.builder.MakeSlot((*column)->slot);
+  const Result<const ScopeRelation*> relation = scope.ResolveQualifier(fields);
+  if (column.GetStatus().GetCode() != StatusCode::kUndefinedColumn || fields.size() > 1 ||
+      !relation.IsOk()) {
+    return column.GetStatus();
+  }
+  return MakeWholeRow(scope.builder, **relation);
+}
+
+}  // namespace tallydb::sql

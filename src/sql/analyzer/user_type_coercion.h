@@ -1,0 +1,44 @@
+#pragma once
+
+// The type conversion rules of composite types, enums and domains.
+
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "sql/analyzer/statement_builder.h"
+
+namespace tallydb::sql {
+
+// Fails unless `type` is composite and its fields are known.
+Result<const std::vector<Field>*> GetRecordFields(const Type& type);
+// Requires GetRecordFields.
+Expression* SelectField(StatementBuilder& builder, Expression* record, size_t field_index);
+
+// Returns true if the record or array `value` is converted to `target` by CoerceElements.
+bool NeedsElementCoercion(const Expression& value, const Type& target);
+Result<Expression*> CoerceElements(StatementBuilder& builder, Expression* value, const Type& target,
+                                   CastContext cast_context);
+
+// `value` has the base type of `domain`. Adds the checks of the domain's own constraints.
+Result<Expression*> ConvertToDomain(StatementBuilder& builder, Expression* value,
+                                    const Type& domain);
+// `value` results from text or binary input of `type`. Adds the checks of every domain in `type`.
+Result<Expression*> CheckContainedDomains(StatementBuilder& builder, Expression* value,
+                                          const Type& type);
+// Returns an empty view unless `type` is a domain with a default.
+std::string_view FindDomainDefault(const Catalog& catalog, const Type& type);
+
+// SelectCommonType for values of any types. The result has no modifier, unless it is a domain.
+Result<Type> SelectCommonValueType(std::span<Expression* const> values,
+                                   std::string_view construct_name);
+
+// Converts the polymorphic arguments to the enum or composite type that one of them has.
+Status UnifyPolymorphicArguments(StatementBuilder& builder, const ResolvedFunction& function,
+                                 ExpressionList& arguments);
+// Requires converted `arguments`.
+Type GetCallResultType(const ResolvedFunction& function, const ExpressionList& arguments);
+// Prepares a record, or an array of them, as the argument of a JSON function.
+Expression* AttachFieldNames(StatementBuilder& builder, Expression* value);
+
+}  // namespace tallydb::sql
