@@ -18,6 +18,19 @@ groups:
         expr: tallydb_stopped_by_error == 1 or increase(tallydb_reopens_total[10m]) > 0
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} had a disk error"}
+      - alert: TallyDbDamagedFile
+        expr: increase(tallydb_damaged_files_total[1h]) > 0 or increase(tallydb_suspect_files_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} found a bad file; see runbooks.md#damaged-files"}
+      - alert: TallyDbDamageNotRepaired
+        expr: tallydb_engine_damaged == 1 and tallydb_seed_remaining_bytes == 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} gets no seed; see runbooks.md#damaged-files"}
+      - alert: TallyDbScrubOverdue
+        expr: tallydb_scrub_age_seconds > 10 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} needs a higher scrub_rate_mb_per_second"}
       - alert: TallyDbDiskFillingUp
         expr: tallydb_disk_space_low == 1 or predict_linear(tallydb_disk_available_bytes[1h], 86400) < 0
         for: 5m

@@ -1,6 +1,9 @@
 #include "cli/status_output.h"
 
+#include <absl/time/time.h>
+
 #include <algorithm>
+#include <cmath>
 
 #include "cli/admin_client.h"
 #include "replication/membership/membership.h"
@@ -14,9 +17,13 @@ std::string DescribeCondition(const NodeReport& report) {
   const auto self = std::ranges::find(report.members, report.node_id, &MemberReport::node_id);
   if (!report.error.empty()) return report.error;
   if (report.seed_total_bytes > 0) {
-    return fmt::format("seeding: {} of {} MB", report.seed_received_bytes >> 20,
-                       report.seed_total_bytes >> 20);
+    const auto remaining_time = absl::Seconds(std::ceil(report.seed_remaining_seconds));
+    return fmt::format("seeding: {} of {} MB from {}, {} left", report.seed_received_bytes >> 20,
+                       report.seed_total_bytes >> 20, report.seed_donor,
+                       absl::FormatDuration(remaining_time));
   }
+  if (!report.damage.empty()) return "damaged: " + report.damage;
+  if (report.is_rebuilding) return "rebuilding";
   if (report.is_disk_space_low) return "disk space is low";
   if (self == report.members.end() || !report.is_member) return "not a member";
   return self->role == GetMemberRoleName(MemberRole::kVoter) ? "" : self->role;

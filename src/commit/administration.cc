@@ -29,7 +29,10 @@ class Switchover {
     }
     successor_id_ = successor->member.id;
     // Commits pause only once the successor is close behind.
-    if (successor->apply_progress.applied_index < initial_index_) return std::nullopt;
+    if (successor->apply_progress.is_rebuilding ||
+        successor->apply_progress.applied_index < initial_index_) {
+      return std::nullopt;
+    }
     is_paused_ = true;
     const LogIndex last_index = context_.sequencer.SetPaused(epoch_, true);
     // The clients of the last entries learn their outcome before the role changes.
@@ -48,6 +51,7 @@ class Switchover {
     std::vector<ReplicaStatus> replicas = raft.GetReplicaStatuses();
     std::erase_if(replicas, [this](const ReplicaStatus& replica) {
       return !replica.member.IsVoter() || !replica.is_active || replica.has_lost_entries ||
+             (successor_id_ == NodeId{} && replica.apply_progress.is_rebuilding) ||
              (successor_id_ != NodeId{} && replica.member.id != successor_id_);
     });
     if (replicas.empty()) {

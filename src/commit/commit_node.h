@@ -50,6 +50,9 @@ class CommitNode : public CommitService {
   // minute; GetComparisonView fails with kObjectNotInPrerequisiteState until it has applied it.
   virtual Result<LogIndex> LogComparisonPoint() = 0;
   virtual Result<std::shared_ptr<const ReadView>> GetComparisonView(LogIndex index) = 0;
+  // Verifies the files that the commits of large writes will ingest. Damaged ones fail this call,
+  // and are built again.
+  virtual void VerifyStagedFiles(StatusCallback callback) = 0;
 
   // Creates an engine checkpoint (Engine::CreateCheckpoint) and exports it for FileDownload; it is
   // deleted after the download. It holds every entry up to the point, and parts of later ones.

@@ -77,6 +77,9 @@ struct CommitOptions {
   uint64_t minimum_free_space_bytes = uint64_t{256} << 20;
 
   uint64_t seed_bytes_per_second = uint64_t{200} << 20;
+  // The scrub reads every file at this rate, and starts again this long after it has finished.
+  uint64_t scrub_bytes_per_second = uint64_t{8} << 20;
+  Duration scrub_interval = std::chrono::hours(24);
   // The limit of one large transaction's encoded write set.
   uint64_t maximum_large_write_size_bytes = uint64_t{4} << 30;
 };

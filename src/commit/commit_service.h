@@ -111,7 +111,8 @@ class CommitService {
   virtual void FinishLargeWrite(LargeWriteId id, StatusCallback callback) = 0;
   virtual void AbortLargeWrite(LargeWriteId id) = 0;
   // Call just before sequencing the commit of a large write. Its ingestion stalls all commits while
-  // it flushes the memtable, so this flushes it beforehand. Succeeds after at most two seconds.
+  // it flushes the memtable, so this flushes it beforehand. Concurrent callers succeed one at a
+  // time.
   virtual void FlushBeforeLargeCommit(StatusCallback callback) = 0;
 };
 

@@ -10,6 +10,7 @@
 #include "commit/node_status.h"
 #include "commit/pipeline/publisher.h"
 #include "commit/pipeline/sequencer.h"
+#include "commit/storage/damage_registry.h"
 #include "commit/storage/data_directory.h"
 #include "log/log.h"
 
@@ -65,6 +66,8 @@ struct NodeContext {
   const DataDirectory directory{environment.file_system, options.data_directory};
   NodeId node_id{};
 
+  DamageRegistry damage;
+  std::atomic<bool> is_rebuilding = false;  // As in CommitNodeStatus.
   Publisher publisher{environment.clock};
   Sequencer sequencer{options, environment.clock, publisher};
   std::atomic<LogIndex> purge_limit = options.initial_purge_limit;
@@ -81,6 +84,7 @@ struct NodeContext {
 struct Storage {
   std::unique_ptr<Log> log;
   std::unique_ptr<Engine> engine;
+  bool has_engine = true;  // Otherwise `engine` is a CreateNullEngine.
 };
 
 // Stops the pipeline after an error of the log, the engine or a state file. Called without locks.

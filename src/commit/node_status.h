@@ -60,6 +60,21 @@ struct CommitStatistics {
   StageTiming engine_sync;
 };
 
+struct DamageStatus {
+  std::string engine_damage;  // The reason why the engine must be replaced, or empty.
+  // These count from the start of the process.
+  uint64_t damaged_file_count = 0;
+  uint64_t suspect_file_count = 0;
+  uint64_t scrubbed_bytes = 0;
+  // When the last scrub finished or, before the first one, when the node was first started.
+  MonotonicTime scrub_end_time = kNoDeadline;
+};
+
+struct SeedProgress {
+  std::string donor_address;
+  FileDownloadProgress download;
+};
+
 struct CommitNodeStatus {
   NodeId node_id{};
   NodeRole role = NodeRole::kUnavailable;
@@ -87,7 +102,10 @@ struct CommitNodeStatus {
   bool is_disk_space_low = false;
   uint64_t available_disk_bytes = 0;
   std::string last_error;  // The error that has stopped the node; empty once it has recovered.
-  std::optional<FileDownloadProgress> seed_progress;
+  // The node has no engine, or has not yet applied the log that it stored during its seed.
+  bool is_rebuilding = false;
+  std::optional<SeedProgress> seed_progress;
+  DamageStatus damage;
 
   RecoveryReport recovery;
   CommitStatistics statistics;

@@ -38,6 +38,15 @@ Status VerifyEngineFile(FileSystem& file_system, EngineFactory& engine_factory,
   return engine_factory.VerifyInternalChecksums(JoinPath(directory, member.name));
 }
 
+Status VerifyStagedSet(FileSystem& file_system, EngineFactory& engine_factory, Engine& engine,
+                       const std::string& directory, StagingId id) {
+  ASSIGN_OR_RETURN(const std::vector<FileSetMember> files, engine.ListStagedFiles(id));
+  for (const FileSetMember& file : files) {
+    RETURN_IF_ERROR(VerifyEngineFile(file_system, engine_factory, directory, file));
+  }
+  return MakeOkStatus();
+}
+
 Result<LogIndex> VerifyCheckpoint(FileSystem& file_system, EngineFactory& engine_factory,
                                   const std::string& directory, LogIndex index) {
   return CheckCheckpoint(file_system, engine_factory, directory, index, /*reads_content=*/true);

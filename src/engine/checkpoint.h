@@ -13,6 +13,10 @@ namespace tallydb {
 Status VerifyEngineFile(FileSystem& file_system, EngineFactory& engine_factory,
                         const std::string& directory, const FileSetMember& member);
 
+// Reads every byte of the staged files of `id` in `engine`, whose directory is `directory`.
+Status VerifyStagedSet(FileSystem& file_system, EngineFactory& engine_factory, Engine& engine,
+                       const std::string& directory, StagingId id);
+
 // Checks that the checkpoint in `directory` has all its files, that every byte of them is intact,
 // and that it was created at `index` and holds that entry. Returns its highest written index. Call
 // it before the first writable OpenEngine, which removes the record of files. A checkpoint of

@@ -128,6 +128,8 @@ class Engine {
   virtual std::vector<std::string> TakeSuspectFiles() = 0;
   // The first error of a flush or compaction, or OK. Does not block.
   virtual Status GetBackgroundError() const = 0;
+  // While true, every flushed deletion is compacted until its space is free. Does not block.
+  virtual void SetSpaceLow(bool is_low) = 0;
   // True while flushes or compactions are so far behind that writers should pause. Does not block.
   virtual bool IsOverloaded() const = 0;
   virtual EngineStatistics GetStatistics() const = 0;

@@ -76,6 +76,14 @@ class Log::Implementation {
     return StartSegmentAfter(manifest_.GetLastIndex());
   }
 
+  Status RewriteManifest() { return StartSegmentAfter(manifest_.GetLastIndex()); }
+
+  Status VerifyManifest() const {
+    ASSIGN_OR_RETURN(const auto manifest, ReadLogManifest(file_system_, options_.directory));
+    if (manifest) return MakeOkStatus();
+    return MakeError(StatusCode::kDataCorrupted, "log {} has no manifest", options_.directory);
+  }
+
   Status TruncateAfter(LogIndex last_index) {
     CHECK(last_index >= manifest_.start.index, "last_index={}, start_index={}", last_index,
           manifest_.start.index);
@@ -289,6 +297,12 @@ Status Log::PurgeThrough(LogIndex index) {
 Status Log::Rotate() {
   return implementation_->RunWrite([&] { return implementation_->Rotate(); });
 }
+
+Status Log::RewriteManifest() {
+  return implementation_->RunWrite([&] { return implementation_->RewriteManifest(); });
+}
+
+Status Log::VerifyManifest() const { return implementation_->VerifyManifest(); }
 
 Status Log::Reset(LogPosition start) {
   return implementation_->RunWrite([&] { return implementation_->Reset(start); });

@@ -46,7 +46,7 @@ struct SegmentSummary {
 //
 // The writing methods block until their effect is durable; calls to them must not overlap. After
 // one fails, every later one fails without I/O: destroy the log and open it again. The const
-// methods are thread-safe and show only durable entries; only ReadEntries blocks.
+// methods are thread-safe and show only durable entries; only ReadEntries and VerifyManifest block.
 class Log {
  public:
   // Creates the directory and an empty log if there is none. Reads only the last segment.
@@ -65,6 +65,8 @@ class Log {
   Status PurgeThrough(LogIndex index);
   // Closes the last segment unless it is empty, so that it can be purged.
   Status Rotate();
+  // Writes the manifest again from memory, after VerifyManifest has failed.
+  Status RewriteManifest();
   // Atomically removes every entry; the next one follows `start`.
   Status Reset(LogPosition start);
 
@@ -85,6 +87,9 @@ class Log {
   // truncated or not yet written is kObjectNotInPrerequisiteState; damage is kDataCorrupted.
   Result<std::vector<LogEntry>> ReadEntries(LogIndex first_index, LogIndex last_index,
                                             size_t size_limit_bytes) const;
+
+  // Reads the manifest from the disk; damage is kDataCorrupted.
+  Status VerifyManifest() const;
 
  private:
   class Implementation;

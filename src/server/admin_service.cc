@@ -35,7 +35,10 @@ Result<EmptyMessage> SetMember(CommitNode& node, const MemberRequest& request) {
 
 Result<std::vector<KeyspaceSummary>> SummarizeKeyspaces(CommitNode& node, LogIndex index) {
   ASSIGN_OR_RETURN(const auto view, node.GetComparisonView(index));
-  ASSIGN_OR_RETURN(const auto checksums, ComputeKeyspaceChecksums(*view->snapshot));
+  ASSIGN_OR_RETURN(const auto checksums,
+                   ComputeKeyspaceChecksums(*view->snapshot, view->group_format));
+  RETURN_IF_ERROR(WaitForCallback<Status>(
+      [&](StatusCallback callback) { node.VerifyStagedFiles(std::move(callback)); }));
   std::vector<KeyspaceSummary> summaries;
   summaries.reserve(checksums.size());
   for (const auto& [keyspace, checksum] : checksums) {

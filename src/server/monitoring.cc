@@ -82,6 +82,10 @@ void AddReplicationMetrics(const NodeReport& report, MetricList& metrics) {
               report.is_apply_lag_known);
   metrics.Add("seed_remaining_bytes", "Bytes of a seed that remain to be downloaded.",
               report.seed_total_bytes - report.seed_received_bytes);
+  metrics.Add("seed_remaining_seconds", "The estimated time until that download ends.",
+              report.seed_remaining_seconds);
+  metrics.Add("rebuilding", "1 from the start of a seed until the node serves again.",
+              report.is_rebuilding);
   metrics.Add("stopped_by_error", "1 while a disk error has stopped the node.",
               !report.error.empty());
   if (report.role != kPrimaryRoleName) return;
@@ -135,6 +139,18 @@ void AddStorageMetrics(const CommitNodeStatus& status, MetricList& metrics) {
   metrics.Add("engine_write_stalls_total", "Write stalls.", engine.write_stall_count);
 }
 
+void AddDamageMetrics(const DamageStatus& damage, MetricList& metrics) {
+  const MonotonicTime now = GetSystemMonotonicTime();
+  metrics.Add("engine_damaged", "1 while the engine is damaged and not yet replaced.",
+              !damage.engine_damage.empty());
+  metrics.Add("damaged_files_total", "Damaged files found.", damage.damaged_file_count);
+  metrics.Add("suspect_files_total", "Table files in which a read or a copy has failed.",
+              damage.suspect_file_count);
+  metrics.Add("scrubbed_bytes_total", "Bytes that the scrub has verified.", damage.scrubbed_bytes);
+  metrics.Add("scrub_age_seconds", "The time since the scrub last finished.",
+              now - std::min(now, damage.scrub_end_time));
+}
+
 void AddTransactionMetrics(const TransactionManager& manager, const NodeReport& report,
                            MetricList& metrics) {
   const TransactionStatistics statistics = manager.GetStatistics();
@@ -182,6 +198,7 @@ std::string CollectMetrics(const NodeComponents& node) {
   AddReplicationMetrics(report, metrics);
   AddCommitMetrics(status, metrics);
   AddStorageMetrics(status, metrics);
+  AddDamageMetrics(status.damage, metrics);
   if (node.log_archiver) {
     const LogIndex archived_index =
         std::min(node.log_archiver->GetArchivedIndex(), status.applied_index);

@@ -86,6 +86,8 @@ const std::vector<Setting>& GetSettings() {
       SETTING(disk_timeout_ms, IntegerField, 100),
       SETTING(max_apply_lag_ms, IntegerField, 10),
       SETTING(seed_rate_mb_per_second, IntegerField, 1),
+      SETTING(scrub_rate_mb_per_second, IntegerField, 1),
+      SETTING(scrub_interval_seconds, IntegerField, 1),
       SETTING(max_transaction_size_mb, IntegerField, 1, 65536),
       SETTING(max_prepared_transactions, IntegerField, 0),
       SETTING(outcome_retention_seconds, IntegerField, 1),

@@ -54,6 +54,8 @@ struct NodeConfig {
   int64_t disk_timeout_ms = 5000;
   int64_t max_apply_lag_ms = 500;
   int64_t seed_rate_mb_per_second = 200;
+  int64_t scrub_rate_mb_per_second = 8;
+  int64_t scrub_interval_seconds = 86400;
 
   int64_t max_transaction_size_mb = 2048;
   int64_t max_prepared_transactions = 100'000;

@@ -23,6 +23,17 @@ void AddPreparedTransactions(const TransactionManager& manager, NodeReport& repo
       std::max(FloatSeconds(GetSystemWallTime() - oldest.prepared_at).count(), 0.0);
 }
 
+void AddSeedProgress(const SeedProgress& progress, NodeReport& report) {
+  const FileDownloadProgress& download = progress.download;
+  report.seed_donor = progress.donor_address;
+  report.seed_received_bytes = download.copied_size_bytes;
+  report.seed_total_bytes = download.total_size_bytes;
+  if (download.bytes_per_second == 0) return;
+  report.seed_remaining_seconds =
+      static_cast<double>(download.total_size_bytes - download.copied_size_bytes) /
+      download.bytes_per_second;
+}
+
 }  // namespace
 
 MemberReport MakeMemberReport(const Member& member, const CommitNodeStatus& status) {
@@ -86,10 +97,9 @@ NodeReport CollectNodeReport(const NodeComponents& node) {
     report.tolerates_old_disk = status.old_disk_tolerance.IsOk();
     report.old_disk_risk = status.old_disk_tolerance.GetMessage();
   }
-  if (status.seed_progress) {
-    report.seed_received_bytes = status.seed_progress->copied_size_bytes;
-    report.seed_total_bytes = status.seed_progress->total_size_bytes;
-  }
+  report.is_rebuilding = status.is_rebuilding;
+  report.damage = status.damage.engine_damage;
+  if (status.seed_progress) AddSeedProgress(*status.seed_progress, report);
   AddPreparedTransactions(node.transaction_manager, report);
   return report;
 }

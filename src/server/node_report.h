@@ -64,7 +64,11 @@ struct NodeReport {
 
   bool is_disk_space_low = false;
   uint64_t seed_received_bytes = 0;
-  uint64_t seed_total_bytes = 0;  // Zero unless a seed is being downloaded.
+  uint64_t seed_total_bytes = 0;      // Zero unless a seed is being downloaded.
+  double seed_remaining_seconds = 0;  // Zero if unknown.
+  std::string seed_donor;
+  bool is_rebuilding = false;
+  std::string damage;  // Why the engine must be replaced, or empty.
   uint64_t recovery_committed_count = 0;
   uint64_t recovery_rolled_back_count = 0;
   uint64_t recovery_in_doubt_count = 0;
@@ -76,8 +80,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     engine_durable_index, log_size_bytes, apply_lag_seconds, is_apply_lag_known, is_member,
     tolerates_old_disk, old_disk_risk, open_prepare_count, oldest_prepare_gid,
     oldest_prepare_age_seconds, session_count, is_disk_space_low, seed_received_bytes,
-    seed_total_bytes, recovery_committed_count, recovery_rolled_back_count, recovery_in_doubt_count,
-    error)
+    seed_total_bytes, seed_remaining_seconds, seed_donor, is_rebuilding, damage,
+    recovery_committed_count, recovery_rolled_back_count, recovery_in_doubt_count, error)
 
 MemberReport MakeMemberReport(const Member& member, const CommitNodeStatus& status);
 

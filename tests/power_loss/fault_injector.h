@@ -46,6 +46,7 @@ class FaultInjector {
   void AddRule(FaultRule rule) { rules_.push_back(std::move(rule)); }
   // Removes the rules. The held requests continue or, with `fails_held_requests`, return EIO.
   void ClearRules(bool fails_held_requests);
+  void DisableRules() { rules_.clear(); }
 
   void Submit(std::string_view operation, const std::string& path, Request request);
   // Completes the delayed requests that are due, and returns when the next one is.

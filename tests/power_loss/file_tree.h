@@ -22,6 +22,7 @@ struct Inode {
   timespec modification_time{};
   std::string path;  // From the root, without a leading slash; the latest name of a hard link.
   FileData data;
+  bool is_unreadable = false;  // Like a bad sector, until the next write.
   DirectoryEntries entries;
   DirectoryEntries durable_entries;
 

@@ -30,6 +30,10 @@ nlohmann::json RunCommand(Disk& disk, const nlohmann::json& command) {
     disk.faults.AddRule(command);
   } else if (name == "clear_rules") {
     disk.faults.ClearRules(command.at("fails_held_requests"));
+  } else if (name == "disable_rules") {
+    disk.faults.DisableRules();
+  } else if (name == "make_unreadable") {
+    disk.references.at(command.at("inode_number").get<uint64_t>()).inode->is_unreadable = true;
   } else if (name == "cut_power") {
     SurvivalPolicy policy(command.at("keeps_random_subset"), command.at("seed"));
     disk.tree.CutPower(policy);

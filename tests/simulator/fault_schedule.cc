@@ -46,7 +46,8 @@ FaultSchedule::FaultSchedule(World& world, std::deque<Machine>& machines, Durati
   } else {
     candidates.insert(candidates.end(),
                       {&Self::RestoreOldDisk, &Self::RestoreOldDiskInMinimalQuorum,
-                       &Self::EraseDisk, &Self::CorruptLog});
+                       &Self::EraseDisk, &Self::CorruptLog, &Self::DamageEssentialFile,
+                       &Self::DamageEssentialFile, &Self::DamageDerivedFile});
   }
   for (uint64_t count = 2 + random_.DrawBelow(7); count > 0; --count) {
     injectors_.push_back(candidates[random_.DrawBelow(candidates.size())]);

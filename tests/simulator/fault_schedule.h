@@ -64,6 +64,9 @@ class FaultSchedule {
   void RestoreOldDiskInMinimalQuorum();
   void EraseDisk();
   void CorruptLog();
+  // These two are in file_damage.cc.
+  void DamageEssentialFile();
+  void DamageDerivedFile();
 
   // Prefers the primary.
   Machine& DrawMachine();

@@ -239,7 +239,7 @@ bool Machine::CorruptLog() {
   const uint64_t offset = world_.random.DrawBelow(used_size_bytes);
   world_.TraceEvent("{} has a corrupt byte at {}:{}", GetName(), path, offset);
   disk_->CorruptByte(path, offset);
-  has_corrupted_log_ = true;
+  has_latent_damage_ = true;
   return true;
 }
 
@@ -247,8 +247,8 @@ void Machine::VerifyDirectory() {
   const Status status =
       VerifyDataDirectory(*disk_, *CreateMemoryEngineFactory(*disk_), options_.data_directory)
           .GetStatus();
-  // Damage in a segment that the node never read again is still there.
-  if (has_corrupted_log_ && status.GetCode() == StatusCode::kDataCorrupted) return;
+  // Damage in a file that the node never read again is still there.
+  if (has_latent_damage_ && status.GetCode() == StatusCode::kDataCorrupted) return;
   CHECK(status.IsOk(), "P2: verify fails on {}: {}", GetName(), status.ToString());
   const Result<std::unique_ptr<Log>> log = OpenLogReadOnly(*disk_, options_.data_directory);
   CHECK(log.IsOk(), "cannot open the log of {}: {}", GetName(), log.GetStatus().ToString());

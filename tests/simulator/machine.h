@@ -53,6 +53,10 @@ class Machine {
 
   // Inverts a bit in a log segment. Returns false if there is none.
   bool CorruptLog();
+  // Inverts a random bit of the file at `name` in the data directory, if it has any.
+  bool CorruptFile(const std::string& name);
+  // Returns the names, as for CorruptFile, of the files in `directory_name`.
+  std::vector<std::string> ListFiles(const std::string& directory_name);
   // Checks the files of the stopped node against each other and against the history.
   void VerifyDirectory();
 
@@ -87,7 +91,7 @@ class Machine {
   std::unique_ptr<SimulatedFileSystem> disk_;
   std::optional<DiskFault> disk_fault_;
   int erasure_count_ = 0;  // Includes the first, empty disk.
-  bool has_corrupted_log_ = false;
+  bool has_latent_damage_ = false;
   bool is_inspecting_disk_ = false;       // Such reads are not subject to disk faults.
   bool has_accessed_raft_state_ = false;  // Since the last inspection.
   LogPosition committed_position_at_start_;

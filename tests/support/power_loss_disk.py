@@ -33,6 +33,14 @@ class PowerLossDisk:
     def clear_rules(self, fails_held_requests=False):
         self._run_command("clear_rules", fails_held_requests=fails_held_requests)
 
+    def disable_rules(self):
+        """Injects no further fault, but keeps the count of the injected ones."""
+        self._run_command("disable_rules")
+
+    def make_unreadable(self, path):
+        with path.open("rb") as file:
+            self._run_command("make_unreadable", inode_number=os.fstat(file.fileno()).st_ino)
+
     def cut_power(self, seed=None):
         """Discards every unsynced change or, with `seed`, a random subset. No file may be open."""
         self._run_command("cut_power", keeps_random_subset=seed is not None, seed=seed or 0)

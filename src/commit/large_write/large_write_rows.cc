@@ -96,6 +96,20 @@ Result<std::vector<LargeWriteSummary>> ListLargeWrites(const EngineSnapshot& sna
   }
 }
 
+Status VisitPreparedChunks(const EngineSnapshot& snapshot,
+                           absl::FunctionRef<Status(std::string_view, std::string_view)> visitor) {
+  ASSIGN_OR_RETURN(const std::vector<LargeWriteSummary> writes, ListLargeWrites(snapshot));
+  for (const LargeWriteSummary& write : writes) {
+    if (write.state != LargeWriteState::kPrepared) continue;
+    for (uint32_t number = 0; number < write.chunk_count; ++number) {
+      const std::string key = MakeChunkKey(write.id, number);
+      ASSIGN_OR_RETURN(const std::string chunk, ReadRequiredRow(snapshot, write.id, key));
+      RETURN_IF_ERROR(visitor(key, chunk));
+    }
+  }
+  return MakeOkStatus();
+}
+
 Status BuildStagedFiles(Engine& engine, const EngineSnapshot& snapshot, LargeWriteId id,
                         absl::FunctionRef<Status()> before_chunk) {
   ASSIGN_OR_RETURN(const std::string count_row,

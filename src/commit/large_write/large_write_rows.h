@@ -44,6 +44,11 @@ void AppendLargeWriteDeletions(std::string& mutation_list, const LargeWriteSumma
 // Returns the large writes in ascending order, without reading their chunks.
 Result<std::vector<LargeWriteSummary>> ListLargeWrites(const EngineSnapshot& snapshot);
 
+// Calls `visitor` with the key and value of each chunk of each write in kPrepared. These rows are
+// equal on all nodes. A missing one is kDataCorrupted.
+Status VisitPreparedChunks(const EngineSnapshot& snapshot,
+                           absl::FunctionRef<Status(std::string_view, std::string_view)> visitor);
+
 // The engine prepare of a large write: builds its staged files from the chunk rows of `snapshot`.
 // Calls `before_chunk` for each chunk, and stops at its first error.
 Status BuildStagedFiles(Engine& engine, const EngineSnapshot& snapshot, LargeWriteId id,

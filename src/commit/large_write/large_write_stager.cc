@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kSmallCommitWindow = std::chrono::milliseconds(50);
 constexpr Duration kMaximumBuildPause = std::chrono::milliseconds(20);
+constexpr std::string_view kStagingRemedy = "the files of a large transaction are built again";
 
 }  // namespace
 
@@ -14,6 +15,7 @@ LargeWriteStager::LargeWriteStager(NodeContext& context, Engine& engine,
                                    const std::vector<StagingId>& staged_ids,
                                    FailureHandler handle_failure)
     : clock_(context.environment.clock),
+      damage_(context.damage),
       engine_(engine),
       handle_failure_(std::move(handle_failure)),
       staged_ids_(staged_ids.begin(), staged_ids.end()),
@@ -35,6 +37,7 @@ void LargeWriteStager::EnsureStaged(LargeWriteId id, LogIndex commit_index, Task
   {
     const std::lock_guard lock(mutex_);
     minimum_discard_index_ = commit_index;
+    committing_id_ = id;
   }
   // The commit must not wait behind the build of another large write.
   if (GetStagedIds().contains(id)) return on_staged();
@@ -43,6 +46,27 @@ void LargeWriteStager::EnsureStaged(LargeWriteId id, LogIndex commit_index, Task
     RETURN_IF_ERROR(BuildFiles(*snapshot, id));
     on_staged();
     return MakeOkStatus();
+  });
+}
+
+void LargeWriteStager::ForgetDamagedFiles(LargeWriteId id, const Status& cause) {
+  damage_.ReportDamagedFile(cause, kStagingRemedy);
+  const std::lock_guard lock(mutex_);
+  staged_ids_.erase(id);
+}
+
+void LargeWriteStager::RebuildDamagedFiles(LargeWriteId id, Status cause) {
+  PostStep([this, id, cause = std::move(cause)]() -> Status {
+    // The rows of a write are deleted together.
+    const std::shared_ptr<const EngineSnapshot> snapshot = engine_.TakeSnapshot();
+    ASSIGN_OR_RETURN(const std::vector<LargeWriteSummary> writes, ListLargeWrites(*snapshot));
+    if (std::ranges::count(writes, id, &LargeWriteSummary::id) == 0) return MakeOkStatus();
+    {
+      const std::lock_guard lock(mutex_);
+      if (id == committing_id_ || staged_ids_.erase(id) == 0) return MakeOkStatus();
+    }
+    damage_.ReportDamagedFile(cause, kStagingRemedy);
+    return BuildFiles(*snapshot, id);
   });
 }
 
@@ -60,6 +84,9 @@ void LargeWriteStager::PostStep(absl::AnyInvocable<Status()> step) {
   executor_.Post([this, step = std::move(step)]() mutable {
     if (is_stopping_) return;
     Status status = step();
+    // The chunk rows are the only source of the files.
+    if (status.GetCode() == StatusCode::kDataCorrupted)
+      damage_.ReportEngineDamage(status.GetMessage());
     if (!status.IsOk() && !is_stopping_.exchange(true)) handle_failure_(std::move(status));
   });
 }

@@ -27,20 +27,26 @@ class LargeWriteStager {
   // until ReconcileStagedWrites at or after `commit_index`.
   void EnsureStaged(LargeWriteId id, LogIndex commit_index, Task on_staged);
 
+  // Both handle files of `id` that have failed a verification with `cause`. After the first, the
+  // next EnsureStaged builds them again. The second does so now, unless their commit has begun.
+  void ForgetDamagedFiles(LargeWriteId id, const Status& cause);
+  void RebuildDamagedFiles(LargeWriteId id, Status cause);
+
   // Declares that a transaction other than a large write is being applied, which slows builds down.
   void RecordSmallCommit() { small_commit_time_ = clock_.GetMonotonicTime(); }
 
   LogIndex GetStagedIndex() const { return staged_index_; }
+  std::set<LargeWriteId> GetStagedIds() const;
   void Stop();
 
  private:
-  std::set<LargeWriteId> GetStagedIds() const;
   Status ReconcileFiles(const ReadView& view, const std::set<LargeWriteId>& sealed_ids);
   Status PaceBuild(MonotonicTime& resume_time);
   Status BuildFiles(const EngineSnapshot& snapshot, LargeWriteId id);
   void PostStep(absl::AnyInvocable<Status()> step);
 
   const Clock& clock_;
+  DamageRegistry& damage_;
   Engine& engine_;
   const FailureHandler handle_failure_;
   std::atomic<LogIndex> staged_index_{};
@@ -51,6 +57,7 @@ class LargeWriteStager {
   mutable std::mutex mutex_;
   std::set<LargeWriteId> staged_ids_;
   LogIndex minimum_discard_index_{};
+  LargeWriteId committing_id_;
   StoppableExecutor executor_;
 };
 

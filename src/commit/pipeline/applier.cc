@@ -12,13 +12,15 @@ constexpr Duration kComparisonViewRetention = std::chrono::minutes(1);
 }  // namespace
 
 Applier::Applier(NodeContext& context, Storage& storage, PreparedGroups& prepared_groups,
-                 LargeWriteStager& stager, const DurablePoint& start, FailureHandler handle_failure)
+                 LargeWriteStager& stager, const DurablePoint& start,
+                 const DurablePoint& committed_point, FailureHandler handle_failure)
     : context_(context),
       log_(*storage.log),
       engine_(*storage.engine),
       prepared_groups_(prepared_groups),
       stager_(stager),
       handle_failure_(std::move(handle_failure)),
+      has_engine_(storage.has_engine),
       ingested_index_(engine_.GetDurableIndex()),
       minimum_publication_index_(
           std::max(engine_.GetHighestWrittenIndex(), context.publisher.GetPublishedIndex())),
@@ -31,6 +33,11 @@ Applier::Applier(NodeContext& context, Storage& storage, PreparedGroups& prepare
                context.options.apply_worker_count) {
   executor_.MarkLatencyCritical();
   engine_.MarkApplied(std::max(start.position.index, ingested_index_));
+  if (!has_engine_) {
+    batch_end_ = committed_point.position;
+    memberships_.push_back(committed_point.membership);
+  }
+  finished_position_ = batch_end_;
 }
 
 void Applier::Stop() {
@@ -52,8 +59,9 @@ void Applier::CacheEntries(const LogWrite& write) {
     cached_size_bytes_ += entry.GetEncoded().size();
     cached_entries_.push_back(entry);
   }
-  while (!cached_entries_.empty() && (cached_entries_.front().GetIndex() <= applied_index_ ||
-                                      cached_size_bytes_ > context_.options.log_cache_size_bytes)) {
+  while (!cached_entries_.empty() &&
+         (cached_entries_.front().GetIndex() <= finished_position_.index ||
+          cached_size_bytes_ > context_.options.log_cache_size_bytes)) {
     cached_size_bytes_ -= cached_entries_.front().GetEncoded().size();
     cached_entries_.pop_front();
   }
@@ -68,6 +76,13 @@ void Applier::AdvanceCommitIndex(LogIndex commit_index, std::optional<LogIndex> 
   if (!is_batch_scheduled_) ScheduleBatch(lock);
 }
 
+DurablePoint Applier::GetCommittedPoint() const {
+  std::unique_lock lock(mutex_);
+  const LogPosition position = finished_position_;
+  lock.unlock();
+  return {position, GetMembershipAt(position.index)};
+}
+
 MembershipRecord Applier::GetMembershipAt(LogIndex index) const {
   const std::lock_guard lock(mutex_);
   return *std::prev(std::ranges::upper_bound(memberships_, index, {}, &MembershipRecord::index));
@@ -80,12 +95,13 @@ std::shared_ptr<const ReadView> Applier::GetComparisonView() const {
 
 bool Applier::CanPublish() const {
   return has_published_ ||
-         (catch_up_index_ &&
+         (has_engine_ && catch_up_index_ &&
           applied_index_ >= std::max(*catch_up_index_, minimum_publication_index_));
 }
 
 void Applier::ScheduleBatch(std::unique_lock<std::mutex>& lock) {
-  is_batch_scheduled_ = applied_index_ < commit_index_ || (!has_published_ && CanPublish());
+  is_batch_scheduled_ =
+      finished_position_.index < commit_index_ || (!has_published_ && CanPublish());
   if (!is_batch_scheduled_) return;
   const MonotonicTime now = context_.GetTime();
   MonotonicTime start_time = now;
@@ -114,7 +130,8 @@ Status Applier::StartBatch() {
   mutation_batch_.Clear();
   branches_.clear();
   RETURN_IF_ERROR(LoadEntries());
-  if (entries_.empty()) {
+  if (entries_.empty() || !has_engine_) {
+    for (const LogEntry& entry : entries_) RETURN_IF_ERROR(AddToBatch(entry));
     FinishBatch(MakeOkStatus());
     return MakeOkStatus();
   }
@@ -123,10 +140,10 @@ Status Applier::StartBatch() {
   const std::optional<LargeWriteId> large_write_id = FindCommittedLargeWrite(first_entry);
   if (!large_write_id || first_entry.GetIndex() <= ingested_index_) return WriteRowImages();
 
-  context_.apply_timer.Stop();  // A build can take longer than the disk timeout.
-  stager_.EnsureStaged(*large_write_id, first_entry.GetIndex(), [this, id = *large_write_id] {
-    executor_.Post([this, id] { FinishBatch(IngestLargeWrite(id)); });
-  });
+  RETURN_IF_ERROR(AddToBatch(first_entry));
+  RETURN_IF_ERROR(mutation_batch_.AddEntry(first_entry));
+  effects_ = mutation_batch_.GetEffects();
+  StageAndIngest(*large_write_id, /*can_rebuild_files=*/true);
   return MakeOkStatus();
 }
 
@@ -224,20 +241,31 @@ void Applier::RunParts(size_t part_count, std::function<Status(size_t)> run_part
                     [this](Status status) { FinishBatch(std::move(status)); });
 }
 
-Status Applier::IngestLargeWrite(LargeWriteId id) {
+void Applier::StageAndIngest(LargeWriteId id, bool can_rebuild_files) {
+  context_.apply_timer.Stop();  // A build can take longer than the disk timeout.
+  stager_.EnsureStaged(id, batch_end_.index, [this, id, can_rebuild_files] {
+    executor_.Post([this, id, can_rebuild_files] { IngestLargeWrite(id, can_rebuild_files); });
+  });
+}
+
+void Applier::IngestLargeWrite(LargeWriteId id, bool can_rebuild_files) {
   context_.apply_timer.Start();
-  RETURN_IF_ERROR(AddToBatch(entries_.front()));
-  RETURN_IF_ERROR(mutation_batch_.AddEntry(entries_.front()));
-  effects_ = mutation_batch_.GetEffects();
-  return engine_.Ingest(batch_end_.index, id, mutation_batch_.Coalesce());
+  Status status = engine_.Ingest(batch_end_.index, id, mutation_batch_.Coalesce());
+  if (can_rebuild_files && status.GetCode() == StatusCode::kObjectNotInPrerequisiteState) {
+    stager_.ForgetDamagedFiles(id, status);
+    return StageAndIngest(id, /*can_rebuild_files=*/false);
+  }
+  ++ingestion_count_;
+  FinishBatch(std::move(status));
 }
 
 void Applier::FinishBatch(Status status) {
   entries_.clear();
-  if (status.IsOk()) status = PublishBatch();
+  if (status.IsOk() && has_engine_) status = PublishBatch();
   context_.apply_timer.Stop();
   if (!status.IsOk()) return handle_failure_(std::move(status));
   std::unique_lock lock(mutex_);
+  finished_position_ = batch_end_;
   ScheduleBatch(lock);
 }
 
@@ -258,6 +286,7 @@ Status Applier::PublishBatch() {
   const GroupFormat group_format = memberships_.back().membership.group_format;
   lock.unlock();
 
+  if (is_first_publication) context_.is_rebuilding = false;
   if (effects_.changes_catalog || is_first_publication) catalog_index_ = batch_end_.index;
   const auto view = std::make_shared<const ReadView>(
       ReadView{engine_.TakeSnapshot(), batch_end_.index, catalog_index_, group_format});

@@ -23,9 +23,11 @@ namespace tallydb {
 // all have returned, so each snapshot is exactly a prefix of the log. Thread-safe.
 class Applier {
  public:
-  // Replays the entries after `start`.
+  // Replays the entries after `start`. Without an engine it applies and publishes nothing, and only
+  // follows the memberships of the entries after `committed_point`.
   Applier(NodeContext& context, Storage& storage, PreparedGroups& prepared_groups,
-          LargeWriteStager& stager, const DurablePoint& start, FailureHandler handle_failure);
+          LargeWriteStager& stager, const DurablePoint& start, const DurablePoint& committed_point,
+          FailureHandler handle_failure);
 
   // Keeps the entries of `write` in memory, so that they need not be read back from the log.
   void CacheEntries(const LogWrite& write);
@@ -34,6 +36,9 @@ class Applier {
                           bool is_elected);
 
   LogIndex GetAppliedIndex() const { return applied_index_; }
+  // Returns the last committed entry that was applied or, without an engine, passed.
+  DurablePoint GetCommittedPoint() const;
+  uint64_t GetIngestionCount() const { return ingestion_count_; }
   // Requires an applied `index` at or after the start position.
   MembershipRecord GetMembershipAt(LogIndex index) const;
   // Returns the view at the latest comparison point, or nullptr.
@@ -51,7 +56,8 @@ class Applier {
   Status CommitPreparedGroups();
   Status WriteRowImages();
   void RunParts(size_t part_count, std::function<Status(size_t)> run_part);
-  Status IngestLargeWrite(LargeWriteId id);
+  void StageAndIngest(LargeWriteId id, bool can_rebuild_files);
+  void IngestLargeWrite(LargeWriteId id, bool can_rebuild_files);
   void FinishBatch(Status status);
   Status PublishBatch();
   Status CollectLargeWrites(const std::shared_ptr<const ReadView>& view);
@@ -63,15 +69,18 @@ class Applier {
   PreparedGroups& prepared_groups_;
   LargeWriteStager& stager_;
   const FailureHandler handle_failure_;
+  const bool has_engine_;
   // An ingestion made the entries up to here durable. They are not replayed, because the chunks
   // that their replay needs can be gone.
   const LogIndex ingested_index_;
   // Below this index the engine can hold parts of later entries, or a reader saw a later state.
   const LogIndex minimum_publication_index_;
   std::atomic<LogIndex> applied_index_;
+  std::atomic<uint64_t> ingestion_count_ = 0;
 
   mutable std::mutex mutex_;
   LogIndex commit_index_;
+  LogPosition finished_position_;  // The end of the last finished batch.
   std::optional<LogIndex> catch_up_index_;
   bool is_elected_ = false;
   bool is_batch_scheduled_ = false;  // Stays set after an error.

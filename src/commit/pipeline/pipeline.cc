@@ -2,7 +2,26 @@
 
 #include <spdlog/spdlog.h>
 
+#include "commit/seeding/seed_donors.h"
+
 namespace tallydb {
+namespace {
+
+// A node without an engine cannot serve, but it can have the only log that wins an election. It
+// then stays the primary until another voter holds that log. Never completes.
+std::optional<Status> HandOverPrimaryRole(Raft& raft, MonotonicTime now) {
+  for (const ReplicaStatus& replica : raft.GetReplicaStatuses()) {
+    if (replica.member.IsVoter() && replica.is_active && !replica.apply_progress.is_rebuilding &&
+        raft.GetLastPosition() == LogPosition{raft.GetEpoch(), replica.durable_index} &&
+        raft.GetCommitIndex() == replica.durable_index) {
+      raft.ResignAsPrimary(replica.member.id, now);
+      break;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
 
 Pipeline::Pipeline(NodeContext& context, RecoveredState state, FailureHandler report_failure,
                    std::function<void(const std::string&)> request_seed)
@@ -11,7 +30,7 @@ Pipeline::Pipeline(NodeContext& context, RecoveredState state, FailureHandler re
       state_(std::move(state)),
       stager_(context, *state_.storage.engine, state_.staged_ids, MakeFailureHandler()),
       applier_(context, state_.storage, *state_.prepared_groups, stager_, state_.durable_point,
-               MakeFailureHandler()),
+               state_.committed_point, MakeFailureHandler()),
       preparer_(
           context, *state_.storage.engine, *state_.prepared_groups,
           [this](LogEntry entry) {
@@ -41,6 +60,8 @@ Pipeline::Pipeline(NodeContext& context, RecoveredState state, FailureHandler re
       maintenance_(context, state_.storage, applier_, log_writer_, driver_, state_.durable_point,
                    MakeFailureHandler()),
       exporter_(context, state_.storage, applier_, maintenance_),
+      large_commit_queue_(context, *state_.storage.engine, applier_, maintenance_),
+      scrubber_(context, state_.storage, stager_, log_writer_, maintenance_, MakeFailureHandler()),
       read_executor_(context.environment.executor_factory, "log-read") {}
 
 void Pipeline::Start(uint64_t random_seed) {
@@ -58,15 +79,26 @@ void Pipeline::Start(uint64_t random_seed) {
               respond(EncodeExportedCheckpoint(*result));
             });
       });
+  transport.SetRpcHandler(kListSeedDonorsMethod, [this](const std::string&, RpcCallback respond) {
+    respond(ListSeedDonors());
+  });
   driver_.Start(std::move(state_.raft_state), random_seed);
   maintenance_.Start();
+  if (HasEngine()) {
+    scrubber_.Start();
+  } else {
+    driver_.WaitForCondition(HandOverPrimaryRole, [](const Status&) {});
+  }
 }
 
 void Pipeline::Stop() {
   driver_.HaltReplication();
   context_.environment.transport.SetMessageHandler(nullptr);
   context_.environment.transport.SetRpcHandler(kExportCheckpointMethod, nullptr);
+  context_.environment.transport.SetRpcHandler(kListSeedDonorsMethod, nullptr);
   driver_.Stop();
+  large_commit_queue_.Stop();
+  scrubber_.Stop();
   stager_.Stop();
   preparer_.Stop();
   applier_.Stop();
@@ -74,6 +106,7 @@ void Pipeline::Stop() {
   maintenance_.Stop();
   read_executor_.Stop();
   log_writer_.Stop();
+  CollectDamage();
 }
 
 bool Pipeline::HoldsPosition(LogPosition position) const {
@@ -99,6 +132,7 @@ FailureHandler Pipeline::MakeFailureHandler() {
 
 void Pipeline::HandleFailure(Status status) {
   if (has_failed_.exchange(true)) return;
+  failure_ = status;
   driver_.HaltReplication();
   report_failure_(std::move(status));
 }
@@ -120,7 +154,7 @@ void Pipeline::ReadEntriesForReplica(const LogRead& read) {
   }
   const StatusCode code = entries.GetStatus().GetCode();
   if (code == StatusCode::kDataCorrupted && maintenance_.DiscardDamagedEntry(read.first_index)) {
-    spdlog::warn("a damaged log segment will be purged: {}", entries.GetStatus().GetMessage());
+    context_.damage.ReportDamagedFile(entries.GetStatus(), "a damaged log segment will be purged");
   } else if (!entries.IsOk() && code != StatusCode::kObjectNotInPrerequisiteState) {
     return HandleFailure(entries.GetStatus());
   }
@@ -143,18 +177,15 @@ void Pipeline::WaitForStaging(LogPosition seal_position, StatusCallback callback
       std::move(callback));
 }
 
-void Pipeline::FlushBeforeIngestion(StatusCallback callback) {
-  // A hung flush must not keep the caller from learning of a step-down.
-  const MonotonicTime deadline = context_.GetTime() + std::chrono::seconds(2);
-  const auto is_flushed = std::make_shared<std::atomic<bool>>(false);
-  maintenance_.DrainMemtable([this, is_flushed] {
-    driver_.HandleInput([&](Raft&, MonotonicTime) { *is_flushed = true; });
+Result<std::string> Pipeline::ListSeedDonors() {
+  // Until the receiver follows the log, the grace period retains what a new checkpoint lacks.
+  maintenance_.RetainLog();
+  Result<std::string> donors = MakeUnavailableError();
+  driver_.HandleInput([&](Raft& raft, MonotonicTime) {
+    donors =
+        EncodeSeedDonors(raft, context_.options.peer_address, GetLog().GetStartPosition().index);
   });
-  driver_.WaitForCondition(
-      [is_flushed, deadline](Raft&, MonotonicTime now) {
-        return *is_flushed || now >= deadline ? std::optional(MakeOkStatus()) : std::nullopt;
-      },
-      std::move(callback));
+  return donors;
 }
 
 void Pipeline::ReadCommittedEntries(LogIndex first_index, size_t size_limit_bytes,

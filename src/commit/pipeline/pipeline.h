@@ -5,6 +5,7 @@
 #include <mutex>
 #include <string>
 
+#include "commit/large_write/large_commit_queue.h"
 #include "commit/large_write/large_write_stager.h"
 #include "commit/pipeline/applier.h"
 #include "commit/pipeline/engine_preparer.h"
@@ -13,6 +14,7 @@
 #include "commit/seeding/checkpoint_exporter.h"
 #include "commit/storage/maintenance.h"
 #include "commit/storage/recovery.h"
+#include "commit/storage/scrubber.h"
 
 namespace tallydb {
 
@@ -23,6 +25,8 @@ namespace tallydb {
 //   3. LogWriter          writes and syncs its log entry, while the entry goes to the replicas
 //   4. ReplicationDriver  decides: the entry is durable here and on a majority
 //   5. Applier            commits it in the engine, in log order, and publishes a snapshot
+//
+// Without an engine (Storage::has_engine), only the log and Raft run.
 //
 // The first error halts all stages; the node then closes the pipeline and recovers into a new one.
 // Thread-safe. Requests after a halt fail with kConnectionFailure.
@@ -36,17 +40,24 @@ class Pipeline {
   // Halts the stages and waits for their threads. Blocks.
   void Stop();
   // These require Stop. SyncForShutdown does nothing after an error.
-  bool HoldsPosition(LogPosition position) const;
+  Status GetFailure() const { return failure_; }
   Status SyncForShutdown();
   void CloseStorage();
+
+  // These must not overlap with CloseStorage, or follow it.
+  bool HasEngine() const { return state_.storage.has_engine; }
+  const Log& GetLog() const { return *state_.storage.log; }
+  bool HoldsPosition(LogPosition position) const;
+  void CollectDamage() { context_.damage.CollectFindings(*state_.storage.engine); }
 
   ReplicationDriver& GetDriver() { return driver_; }
   const Applier& GetApplier() const { return applier_; }
   CheckpointExporter& GetExporter() { return exporter_; }
+  LargeCommitQueue& GetLargeCommitQueue() { return large_commit_queue_; }
+  Scrubber& GetScrubber() { return scrubber_; }
   // Succeeds when this node and a majority have built the files of the large write sealed at
   // `seal_position`, so that its commit stalls no node that decides commits.
   void WaitForStaging(LogPosition seal_position, StatusCallback callback);
-  void FlushBeforeIngestion(StatusCallback callback);
   void ReadCommittedEntries(LogIndex first_index, size_t size_limit_bytes,
                             ResultCallback<std::vector<LogEntry>> callback);
   void FillStatus(CommitNodeStatus& status);
@@ -55,11 +66,13 @@ class Pipeline {
   FailureHandler MakeFailureHandler();
   void HandleFailure(Status status);
   void HandlePeerMessage(PeerMessage message);
+  Result<std::string> ListSeedDonors();
   void ReadEntriesForReplica(const LogRead& read);
 
   NodeContext& context_;
   const FailureHandler report_failure_;
   std::atomic<bool> has_failed_ = false;
+  Status failure_;
   std::mutex storage_mutex_;  // Excludes CloseStorage for callers outside the stages.
   RecoveredState state_;
 
@@ -70,6 +83,8 @@ class Pipeline {
   ReplicationDriver driver_;
   Maintenance maintenance_;
   CheckpointExporter exporter_;
+  LargeCommitQueue large_commit_queue_;
+  Scrubber scrubber_;
   StoppableExecutor read_executor_;
 };
 

@@ -59,8 +59,8 @@ bool ReplicationDriver::HandleInput(absl::FunctionRef<void(Raft&, MonotonicTime)
   std::unique_lock lock(mutex_);
   if (!raft_) return false;
   const MonotonicTime now = context_.GetTime();
-  raft_->SetApplyProgress(
-      {dependencies_.applier.GetAppliedIndex(), dependencies_.stager.GetStagedIndex()});
+  raft_->SetApplyProgress({dependencies_.applier.GetAppliedIndex(),
+                           dependencies_.stager.GetStagedIndex(), context_.is_rebuilding});
   input(*raft_, now);
   ProcessOutput(now, completions);
   lock.unlock();

@@ -11,19 +11,27 @@ constexpr size_t kMaximumRecordSizeBytes = LogEntry::kMaximumPayloadSizeBytes / 
 // When a later stage is the bottleneck, this limit makes the groups grow instead of their number.
 constexpr size_t kMaximumInFlightEntryCount = 8;
 
-// With little free space, decisions must still succeed (a coordinator abandons the branch
-// otherwise), and so must the records that release space.
-bool IsAllowedWithLowSpace(const GroupRecord& record) {
-  if (record.type == GroupRecordType::kPrepare ||
-      record.type == GroupRecordType::kLargeWriteChunk) {
-    return false;
-  }
-  if (record.type != GroupRecordType::kCommit) return true;
-  ByteReader reader(record.mutation_list);
+// True if `mutation_list` drops a keyspace or, with `includes_deletions`, only deletes users' rows.
+bool ReleasesSpace(std::string_view mutation_list, bool includes_deletions) {
+  bool has_deletion = false;
+  bool has_put = false;
+  ByteReader reader(mutation_list);
   while (const std::optional<Mutation> mutation = ReadMutation(reader)) {
     if (mutation->type == MutationType::kDropKeyspace) return true;
+    if (GetKeyspace(mutation->key) < kFirstUserKeyspace) continue;
+    (mutation->type == MutationType::kPut ? has_put : has_deletion) = true;
   }
-  return false;
+  return includes_deletions && has_deletion && !has_put;
+}
+
+// With little free space, decisions must still succeed (a coordinator abandons the branch
+// otherwise), and so must the records that release space.
+bool IsAllowedWithLowSpace(const GroupRecord& record, bool accepts_deletions) {
+  if (record.type == GroupRecordType::kPrepare) return false;
+  // The commit of a large write needs no further space, and releases its chunks.
+  const bool has_rows = record.type == GroupRecordType::kLargeWriteChunk ||
+                        (record.type == GroupRecordType::kCommit && !record.large_write_id);
+  return !has_rows || ReleasesSpace(record.mutation_list, accepts_deletions);
 }
 
 }  // namespace
@@ -57,9 +65,10 @@ LogIndex Sequencer::SetPaused(Epoch epoch, bool is_paused) {
   return last_index_;
 }
 
-void Sequencer::SetDiskSpaceLow(bool is_low) {
+void Sequencer::SetDiskSpaceLow(bool is_low, bool accepts_deletions) {
   const std::lock_guard lock(mutex_);
   is_disk_space_low_ = is_low;
+  accepts_deletions_ = accepts_deletions;
 }
 
 Status Sequencer::CheckRecord(Epoch epoch, const GroupRecord& record) const {
@@ -74,11 +83,13 @@ Status Sequencer::CheckRecord(Epoch epoch, const GroupRecord& record) const {
                      "log record of {} bytes exceeds the limit of {} bytes",
                      record.mutation_list.size(), kMaximumRecordSizeBytes);
   }
-  if (is_disk_space_low_ && !IsAllowedWithLowSpace(record)) {
+  if (is_disk_space_low_ && !IsAllowedWithLowSpace(record, accepts_deletions_)) {
     return MakeError(StatusCode::kDiskFull,
                      "cannot commit: the data directory has less than {} MiB of free space",
                      options_.minimum_free_space_bytes >> 20)
-        .WithHint("Commits resume by themselves when space is available.");
+        .WithHint(
+            "Commits resume by themselves when space is available. DELETE, TRUNCATE and DROP TABLE "
+            "release space.");
   }
   return MakeOkStatus();
 }

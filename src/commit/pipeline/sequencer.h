@@ -35,7 +35,7 @@ class Sequencer {
 
   // While paused, for a switchover, nothing is sequenced. Returns the last assigned index.
   LogIndex SetPaused(Epoch epoch, bool is_paused);
-  void SetDiskSpaceLow(bool is_low);
+  void SetDiskSpaceLow(bool is_low, bool accepts_deletions);
 
   // Returns the index of the entry that holds `record`. After an error nothing was sequenced.
   Result<LogIndex> SequenceRecord(Epoch epoch, const GroupRecord& record);
@@ -78,6 +78,7 @@ class Sequencer {
   LogIndex last_index_{};
   bool is_paused_ = false;
   bool is_disk_space_low_ = false;
+  bool accepts_deletions_ = true;
   bool is_consumer_awake_ = false;
   WakeFunction wake_consumer_;
   std::deque<PendingEntry> pending_entries_;     // Only the last one can accept records.

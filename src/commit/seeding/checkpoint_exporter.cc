@@ -34,7 +34,8 @@ CheckpointExporter::CheckpointExporter(NodeContext& context, Storage& storage, A
       applier_(applier),
       maintenance_(maintenance),
       file_server_(std::in_place, context.environment.transport, context.environment.file_system,
-                   context.environment.clock, context.environment.executor_factory),
+                   context.environment.clock, context.environment.executor_factory,
+                   [&context](const std::string& name) { context.damage.AddSuspectFile(name); }),
       executor_(context.environment.executor_factory, "checkpoint") {}
 
 void CheckpointExporter::ExportCheckpoint(CheckpointPurpose purpose,
@@ -50,6 +51,11 @@ void CheckpointExporter::Stop() {
 }
 
 Result<CommitNode::ExportedCheckpoint> CheckpointExporter::CreateExport(CheckpointPurpose purpose) {
+  context_.damage.CollectFindings(*storage_.engine);
+  if (context_.damage.HasEngineDamage()) {
+    return MakeError(StatusCode::kDataCorrupted, "node {} is damaged: {}",
+                     context_.options.peer_address, context_.damage.GetStatus().engine_damage);
+  }
   // No node finishes its recovery before a majority votes and holds a no-op entry, and that
   // majority can need a seed first.
   const bool can_seed_voters = purpose == CheckpointPurpose::kSeed &&
@@ -68,18 +74,23 @@ Result<CommitNode::ExportedCheckpoint> CheckpointExporter::CreateExport(Checkpoi
 Result<CommitNode::ExportedCheckpoint> CheckpointExporter::ExportToDirectory(
     const std::string& directory) {
   std::shared_ptr<void> log_retention = maintenance_.RetainLog();
-  ASSIGN_OR_RETURN(const LogIndex index, storage_.engine->CreateCheckpoint(directory));
+  Result<LogIndex> created_index = storage_.engine->CreateCheckpoint(directory);
+  if (created_index.GetStatus().GetCode() == StatusCode::kDataCorrupted) {
+    context_.damage.ReportEngineDamage(created_index.GetStatus().GetMessage());
+  }
+  ASSIGN_OR_RETURN(const LogIndex index, std::move(created_index));
   const std::optional<Epoch> epoch = storage_.log->FindEpoch(index);
   if (!epoch) {
     return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                      "entry {} was purged while its checkpoint was created", index);
   }
-  ASSIGN_OR_RETURN(
-      std::string manifest,
-      file_server_->ExportDirectory(directory, kDownloadIdleTimeout,
-                                    [this, directory, log_retention = std::move(log_retention)] {
-                                      RemoveCheckpoint(directory);
-                                    }));
+  ASSIGN_OR_RETURN(std::string manifest,
+                   file_server_->ExportDirectory(
+                       directory, kDownloadIdleTimeout,
+                       [this, directory, log_retention = std::move(log_retention)] {
+                         RemoveCheckpoint(directory);
+                       },
+                       /*removes_copied_files=*/true));
   return CommitNode::ExportedCheckpoint{{{*epoch, index}, applier_.GetMembershipAt(index)},
                                         context_.publisher.GetRoleAndEpoch().second,
                                         std::move(manifest)};

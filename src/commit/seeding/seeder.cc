@@ -2,112 +2,239 @@
 
 #include <spdlog/spdlog.h>
 
+#include "engine/checkpoint.h"
+
 namespace tallydb {
 namespace {
 
-// Creating a checkpoint includes a memtable flush.
-constexpr Duration kExportTimeout = std::chrono::seconds(20);
+// These count election timeouts.
+// Creating a checkpoint takes a memtable flush and one read of each file, so this timeout doubles
+// after each expiry.
+constexpr int kExportTimeoutFactor = 20;
+constexpr int kMaximumExportTimeoutDoublings = 4;
+constexpr int kDonorOutageFactor = 10;
+
+constexpr Duration kMaximumDonorWait = std::chrono::minutes(5);
 // A partial download is kept this long for a retry.
 constexpr Duration kPartialSeedRetention = std::chrono::minutes(10);
 
+// Tells whether the group commits transactions, by the growth of this node's log.
+class CommitActivityDetector {
+ public:
+  explicit CommitActivityDetector(const NodeContext& context) : context_(context) {}
+
+  bool operator()() {
+    constexpr Duration kWindow = std::chrono::milliseconds(250);
+    const uint64_t write_count = context_.log_timer.GetTiming().count;
+    // An idle group writes an entry now and then.
+    const bool is_active = write_count - window_write_count_ > 2;
+    if (context_.GetTime() - window_start_time_ >= kWindow) {
+      was_active_ = is_active;
+      window_start_time_ = context_.GetTime();
+      window_write_count_ = write_count;
+    }
+    return is_active || was_active_;
+  }
+
+ private:
+  const NodeContext& context_;
+  MonotonicTime window_start_time_ = context_.GetTime();
+  uint64_t window_write_count_ = context_.log_timer.GetTiming().count;
+  bool was_active_ = true;
+};
+
 }  // namespace
 
-auto Seeder::BindToAttempt(uint64_t attempt, auto step) {
+auto Seeder::BindToAttempt(auto step) {
   // The transport can call back after this object is destroyed, when the executor has stopped.
-  return [this, executor = executor_, attempt, step = std::move(step)](auto result) mutable {
-    executor->Post([this, attempt, step = std::move(step), result = std::move(result)] {
-      std::unique_lock lock(mutex_);
-      const bool is_current = attempt == attempt_;
-      lock.unlock();
-      if (is_current) step(result);
+  return [this, executor = executor_, number = attempt_number_,
+          step = std::move(step)](auto result) mutable {
+    executor->Post([this, number, step = std::move(step), result = std::move(result)] {
+      if (number == attempt_number_) step(result);
     });
   };
 }
 
-void Seeder::RequestSeed(const std::string& peer_address) {
-  const std::lock_guard lock(mutex_);
-  if (std::exchange(is_running_, true)) return;
-  spdlog::info("the log is behind the purge point of {}; requesting a seed", peer_address);
+void Seeder::RequestSeed(SeedRequest request) {
+  if (request_ && request.is_behind_purge_point &&
+      (stores_log_ || !request_->is_behind_purge_point)) {
+    CancelAttempt();  // The stored log cannot be continued, so a newer checkpoint is needed.
+  }
+  const MonotonicTime now = context_.GetTime();
+  if (request_ || now < next_attempt_time_) return;
+  next_attempt_time_ = now + context_.options.election_timeout / 4;
+  if (attempt_number_++ == 0) {
+    if (const auto address = context_.directory.ReadAdvisoryFile(AdvisoryFile::kSeedDonor)) {
+      previous_donor_address_ = *address;
+      previous_donor_deadline_ = now + kDonorOutageFactor * context_.options.election_timeout;
+    }
+  }
+  request_ = std::move(request);
+  if (request_->source_address.empty()) return ChooseDonors(MakeUnavailableError());
+  if (request_->is_behind_purge_point && last_error_.empty()) {
+    spdlog::info("the log is behind the purge point of {}; requesting a seed",
+                 request_->source_address);
+  }
   context_.environment.transport.Call(
-      peer_address, kExportCheckpointMethod, std::string(kSeedRequest), kExportTimeout,
-      BindToAttempt(attempt_,
-                    [this, attempt = attempt_, peer_address](const Result<std::string>& response) {
-                      StartDownload(attempt, peer_address, response);
-                    }));
+      request_->source_address, kListSeedDonorsMethod, "", 2 * context_.options.election_timeout,
+      BindToAttempt([this](const Result<std::string>& response) { ChooseDonors(response); }));
 }
 
-void Seeder::StartDownload(uint64_t attempt, const std::string& peer_address,
-                           const Result<std::string>& response) {
-  if (!response.IsOk()) return AbandonAttempt(response.GetStatus());
-  const Result<CommitNode::ExportedCheckpoint> checkpoint = DecodeExportedCheckpoint(*response);
-  if (!checkpoint.IsOk()) return AbandonAttempt(checkpoint.GetStatus());
-  FileDownloadOptions options{
-      .peer_address = peer_address,
-      .manifest = checkpoint->manifest,
-      .directory = context_.directory.GetSeedPath(),
-      .verify_file =
-          [this](std::string_view name, const std::string& path) {
-            if (!name.ends_with(".sst")) return MakeOkStatus();
-            return context_.environment.engine_factory.VerifyInternalChecksums(path);
-          },
-      .rate_limit_bytes_per_second = context_.options.seed_bytes_per_second};
+void Seeder::ChooseDonors(const Result<std::string>& response) {
+  remaining_donors_ = response.IsOk() ? DecodeSeedDonors(*response) : SeedDonors();
+  std::deque<std::string>& addresses = remaining_donors_.addresses;
+  const auto add_address = [&](const std::string& address) {
+    if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
+  };
+  add_address(request_->source_address);
+  std::ranges::for_each(request_->peer_addresses, add_address);
+  if (context_.GetTime() < previous_donor_deadline_) addresses.clear();
+  std::erase(addresses, previous_donor_address_);
+  addresses.push_front(previous_donor_address_);
+  std::erase(addresses, "");
+  std::erase(addresses, context_.options.peer_address);
+  AskNextDonor(MakeError(StatusCode::kCannotConnectNow, "the node has no peer"));
+}
+
+void Seeder::AskNextDonor(const Status& previous_error) {
+  if (remaining_donors_.addresses.empty()) return AbandonAttempt(previous_error);
+  const std::string address = std::move(remaining_donors_.addresses.front());
+  remaining_donors_.addresses.pop_front();
+  const Duration timeout =
+      context_.options.election_timeout *
+      (kExportTimeoutFactor << std::min(export_timeout_count_, kMaximumExportTimeoutDoublings));
+  context_.environment.transport.Call(
+      address, kExportCheckpointMethod, std::string(kSeedRequest), timeout,
+      BindToAttempt([this, address,
+                     deadline = context_.GetTime() + timeout](const Result<std::string>& response) {
+        if (context_.GetTime() >= deadline) ++export_timeout_count_;
+        const Status status = StartDownload(address, response);
+        if (status.GetCode() == StatusCode::kDataCorrupted && address == previous_donor_address_) {
+          ForgetPreviousDonor();
+        }
+        if (!status.IsOk()) AskNextDonor(status);
+      }));
+}
+
+Status Seeder::StartDownload(const std::string& address, const Result<std::string>& response) {
+  RETURN_IF_ERROR(response.GetStatus());
+  ASSIGN_OR_RETURN(const ExportedCheckpoint checkpoint, DecodeExportedCheckpoint(*response));
+  const LogIndex index = checkpoint.point.position.index;
+  if (request_->is_behind_purge_point && index < remaining_donors_.minimum_index) {
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "the checkpoint of {} at entry {} precedes the purge point {}", address, index,
+                     remaining_donors_.minimum_index);
+  }
+  ASSIGN_OR_RETURN(const bool stores_log,
+                   receiver_.PrepareForSeed(checkpoint, request_->is_behind_purge_point));
+  RETURN_IF_ERROR(context_.directory.WriteAdvisoryFile(AdvisoryFile::kSeedDonor, address));
+  spdlog::info("copying a seed at log index {} from {}", index, address);
+  stores_log_ = stores_log;
+  previous_donor_address_ = address;
+  export_timeout_count_ = 0;
+  last_error_.clear();
+
   const CommitEnvironment& environment = context_.environment;
+  FileDownloadOptions options{
+      .peer_address = address,
+      .manifest = checkpoint.manifest,
+      .directory = context_.directory.GetSeedPath(),
+      .rate_limit_bytes_per_second = context_.options.seed_bytes_per_second,
+      .retry_timeout = kDonorOutageFactor * context_.options.election_timeout};
+  options.verify_file = [&environment](std::string_view name, const std::string& path) {
+    return name.ends_with(".sst") ? environment.engine_factory.VerifyInternalChecksums(path)
+                                  : MakeOkStatus();
+  };
+  options.has_foreground_load = CommitActivityDetector(context_);
+  if (!stores_log) options.has_foreground_load = [] { return true; };
   auto download = std::make_unique<FileDownload>(
       std::move(options), environment.transport, environment.file_system, environment.clock,
-      environment.executor_factory,
-      BindToAttempt(attempt, [this, checkpoint = *checkpoint](const Status& status) {
-        if (!status.IsOk()) return AbandonAttempt(status);
-        install_(checkpoint);
+      environment.executor_factory, BindToAttempt([this, checkpoint](const Status& status) {
+        FinishDownload(checkpoint, status);
       }));
   const std::lock_guard lock(mutex_);
+  donor_address_ = address;
   download_ = std::move(download);
+  return MakeOkStatus();
 }
 
-void Seeder::AbandonAttempt(const Status& status) {
-  spdlog::warn("seeding failed and will be retried: {}", status.GetMessage());
-  Cancel();
+void Seeder::FinishDownload(const ExportedCheckpoint& checkpoint, Status status) {
+  const FileDownloadProgress progress = download_->GetProgress();
+  if (status.IsOk()) status = VerifyAndInstall(checkpoint);
+  StopDownload();
+  if (status.IsOk()) {
+    ForgetPreviousDonor();
+    return CancelAttempt();
+  }
+  spdlog::warn("the seed from {} has failed: {}", previous_donor_address_, status.GetMessage());
+  if (status.GetCode() == StatusCode::kDataCorrupted) {
+    ForgetPreviousDonor();
+  } else if (progress.new_table_file_count > 0) {
+    // Another donor has other files. Waiting for this one costs a fraction of a second copy.
+    const Duration copy_duration =
+        std::chrono::seconds(progress.copied_size_bytes / context_.options.seed_bytes_per_second);
+    previous_donor_deadline_ = context_.GetTime() + std::min(copy_duration / 2, kMaximumDonorWait) +
+                               3 * context_.options.election_timeout;
+  }
+  if (context_.GetTime() < previous_donor_deadline_) return AbandonAttempt(status);
+  AskNextDonor(status);
+}
+
+Status Seeder::VerifyAndInstall(const ExportedCheckpoint& checkpoint) {
+  const CommitEnvironment& environment = context_.environment;
+  const std::string directory = context_.directory.GetSeedPath();
+  const Result<LogIndex> highest_written_index =
+      VerifyCheckpointStructure(environment.file_system, environment.engine_factory, directory,
+                                checkpoint.point.position.index);
+  if (IsDamage(highest_written_index.GetStatus())) {
+    context_.damage.ReportDamagedFile(highest_written_index.GetStatus(),
+                                      "the seed is copied again");
+    RETURN_IF_ERROR(environment.file_system.Remove(directory));
+    RETURN_IF_ERROR(CreateDurableDirectory(environment.file_system, directory));
+  }
+  RETURN_IF_ERROR(highest_written_index.GetStatus());
+  return receiver_.InstallSeed(checkpoint, *highest_written_index);
+}
+
+void Seeder::ForgetPreviousDonor() {
+  previous_donor_address_.clear();
+  previous_donor_deadline_ = MonotonicTime::min();
+}
+
+void Seeder::AbandonAttempt(const Status& error) {
+  if (std::exchange(last_error_, error.ToString()) != last_error_) {
+    spdlog::warn("seeding failed and will be retried: {}", error.GetMessage());
+  }
+  CancelAttempt();
+  next_attempt_time_ = context_.GetTime() + context_.options.election_timeout / 4;
   ScheduleRemoval();
 }
 
 void Seeder::ScheduleRemoval() {
-  const std::lock_guard lock(mutex_);
-  executor_->PostAfter(kPartialSeedRetention, [this, attempt = attempt_] {
-    std::unique_lock task_lock(mutex_);
-    if (attempt != attempt_ || is_running_) return;
-    task_lock.unlock();
-    // A download starts on this executor, so none can start meanwhile.
+  executor_->PostAfter(kPartialSeedRetention, [this, number = attempt_number_] {
+    if (number != attempt_number_ || request_ || context_.is_rebuilding) return;
     const Status status = context_.environment.file_system.Remove(context_.directory.GetSeedPath());
     if (!status.IsOk()) spdlog::warn("cannot remove a partial seed: {}", status.GetMessage());
   });
 }
 
-void Seeder::Cancel() {
+void Seeder::CancelAttempt() {
+  StopDownload();
+  ++attempt_number_;
+  request_.reset();
+}
+
+void Seeder::StopDownload() {
+  stores_log_ = false;
   std::unique_lock lock(mutex_);
   const std::unique_ptr<FileDownload> download = std::move(download_);
-  ++attempt_;
-  is_running_ = false;
   lock.unlock();
 }
 
-std::optional<FileDownloadProgress> Seeder::GetProgress() const {
+std::optional<SeedProgress> Seeder::GetProgress() const {
   const std::lock_guard lock(mutex_);
-  if (!is_running_) return std::nullopt;
-  return download_ ? download_->GetProgress() : FileDownloadProgress();
-}
-
-Status InstallSeed(const DataDirectory& directory,
-                   const CommitNode::ExportedCheckpoint& checkpoint) {
-  // Recovery takes the log as committed as far as the engine holds entries. So the node must never
-  // again accept entries from a primary that is older than the checkpoint.
-  ASSIGN_OR_RETURN(RaftPersistentState state, directory.ReadRaftState());
-  if (state.epoch < checkpoint.epoch) {
-    state.epoch = checkpoint.epoch;
-    state.voted_for = NodeId{};
-    state.voted_for_boot_nonce = 0;
-    RETURN_IF_ERROR(directory.WriteRaftState(state));
-  }
-  RETURN_IF_ERROR(directory.BeginSeedInstallation(checkpoint.point));
-  return directory.FinishSeedInstallation();
+  if (!download_) return std::nullopt;
+  return SeedProgress{donor_address_, download_->GetProgress()};
 }
 
 }  // namespace tallydb

@@ -1,54 +1,87 @@
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "commit/commit_node.h"
 #include "commit/node_context.h"
+#include "commit/seeding/seed_donors.h"
 #include "commit/stoppable_executor.h"
-#include "replication/file_transfer/file_transfer.h"
 
 namespace tallydb {
 
-// The receiving side of a seed: downloads a peer's checkpoint into the seed directory while the
-// node keeps running. A failed download is resumed by the next request. Thread-safe.
+struct SeedRequest {
+  std::string source_address;               // The node whose log this node follows, or empty.
+  bool is_behind_purge_point = false;       // Of that node. Otherwise only the engine is needed.
+  std::vector<std::string> peer_addresses;  // The donors, unless that node names others.
+};
+
+// The node that receives a seed. Calls arrive on the executor of the Seeder.
+class SeedReceiver {
+ public:
+  virtual ~SeedReceiver() = default;
+
+  // Precedes the download of `checkpoint`. Returns whether the node stores the log meanwhile.
+  virtual Result<bool> PrepareForSeed(const CommitNode::ExportedCheckpoint& checkpoint,
+                                      bool is_behind_purge_point) = 0;
+  // The seed directory holds the verified `checkpoint`, with rows up to `highest_written_index`.
+  virtual Status InstallSeed(const CommitNode::ExportedCheckpoint& checkpoint,
+                             LogIndex highest_written_index) = 0;
+};
+
+// Finds a donor, and downloads its checkpoint into the seed directory while the node keeps running.
+// Each attempt asks the donors in turn. The next one reuses the files if the donor is the same.
+// Call every method except GetProgress on the executor, or after that has stopped.
 class Seeder {
  public:
-  // `install` runs on `executor` after a complete download.
-  Seeder(NodeContext& context, std::shared_ptr<StoppableExecutor> executor,
-         std::function<void(const CommitNode::ExportedCheckpoint&)> install)
-      : context_(context), executor_(std::move(executor)), install_(std::move(install)) {}
+  Seeder(NodeContext& context, std::shared_ptr<StoppableExecutor> executor, SeedReceiver& receiver)
+      : context_(context), executor_(std::move(executor)), receiver_(receiver) {}
 
-  // Does nothing while a download runs. Does not block.
-  void RequestSeed(const std::string& peer_address);
-  // Ignores the requests made so far. Call on the executor, or after it has stopped.
-  void Cancel();
-  // Removes the seed directory after a delay, unless another download starts before that.
+  // Starts an attempt, unless one that satisfies `request` is running, or one has just failed.
+  void RequestSeed(SeedRequest request);
+  void CancelAttempt();
+
+  // Removes the seed directory after a delay, unless an attempt starts before that.
   void ScheduleRemoval();
-  std::optional<FileDownloadProgress> GetProgress() const;
+
+  // Returns nullopt unless a download runs. Thread-safe.
+  std::optional<SeedProgress> GetProgress() const;
 
  private:
-  // Runs `step` on the executor, unless Cancel was called after `attempt` began.
-  auto BindToAttempt(uint64_t attempt, auto step);
-  void StartDownload(uint64_t attempt, const std::string& peer_address,
-                     const Result<std::string>& response);
-  void AbandonAttempt(const Status& status);
+  using ExportedCheckpoint = CommitNode::ExportedCheckpoint;
+
+  // Returns a callback that runs `step` on the executor, unless the attempt has ended by then.
+  auto BindToAttempt(auto step);
+  void ChooseDonors(const Result<std::string>& response);
+  void AskNextDonor(const Status& previous_error);
+  Status StartDownload(const std::string& address, const Result<std::string>& response);
+  void FinishDownload(const ExportedCheckpoint& checkpoint, Status status);
+  Status VerifyAndInstall(const ExportedCheckpoint& checkpoint);
+  void ForgetPreviousDonor();
+  void StopDownload();
+  void AbandonAttempt(const Status& error);
 
   NodeContext& context_;
   const std::shared_ptr<StoppableExecutor> executor_;
-  const std::function<void(const CommitNode::ExportedCheckpoint&)> install_;
+  SeedReceiver& receiver_;
 
-  mutable std::mutex mutex_;
-  uint64_t attempt_ = 0;
-  bool is_running_ = false;
+  uint64_t attempt_number_ = 0;
+  std::optional<SeedRequest> request_;  // Of the running attempt.
+  SeedDonors remaining_donors_;
+  bool stores_log_ = false;
+  int export_timeout_count_ = 0;
+  MonotonicTime next_attempt_time_ = MonotonicTime::min();
+  std::string last_error_;
+  // The source of the files in the seed directory. Until the deadline, no other donor is asked.
+  std::string previous_donor_address_;
+  MonotonicTime previous_donor_deadline_ = MonotonicTime::min();
+
+  mutable std::mutex mutex_;  // Guards the next two fields.
+  std::string donor_address_;
   std::unique_ptr<FileDownload> download_;
 };
-
-// Replaces the engine and the log of the closed node by the downloaded `checkpoint`.
-Status InstallSeed(const DataDirectory& directory,
-                   const CommitNode::ExportedCheckpoint& checkpoint);
 
 }  // namespace tallydb

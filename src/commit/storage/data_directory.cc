@@ -1,5 +1,9 @@
 #include "commit/storage/data_directory.h"
 
+#include <spdlog/spdlog.h>
+
+#include <array>
+
 #include "base/coding.h"
 #include "base/state_file.h"
 
@@ -11,6 +15,9 @@ constexpr std::string_view kIdentityFile = "identity";
 constexpr std::string_view kRaftStateFile = "raft_state";
 constexpr std::string_view kDurablePointFile = "durable_point";
 constexpr std::string_view kSeedPointFile = "seed_point";
+constexpr std::string_view kLogStartPointFile = "log_start_point";
+constexpr std::array kAdvisoryFileNames = {"engine_damage", "committed_point", "scrub_state",
+                                           "seed_donor"};
 
 }  // namespace
 
@@ -40,13 +47,20 @@ Status CheckEngineHoldsPoint(const Engine& engine, const DurablePoint& point) {
   if (engine.GetHighestWrittenIndex() >= point.position.index) return MakeOkStatus();
   return MakeError(StatusCode::kDataCorrupted,
                    "the engine ends at entry {}, but it once held entry {} durably",
-                   engine.GetHighestWrittenIndex(), point.position.index)
-      .WithHint("Erase the data directory and let the node join again, or restore a backup.");
+                   engine.GetHighestWrittenIndex(), point.position.index);
 }
 
-Result<bool> DataDirectory::IsInitialized() const {
-  return file_system_.HasPath(JoinPath(path_, kIdentityFile));
-}
+DataDirectory::DataDirectory(FileSystem& file_system, std::string path)
+    : file_system_(file_system),
+      path_(std::move(path)),
+      identity_file_(file_system, JoinPath(path_, kIdentityFile), kFormatVersion,
+                     /*has_copy=*/true),
+      raft_state_file_(file_system, JoinPath(path_, kRaftStateFile), kFormatVersion,
+                       /*has_copy=*/false),
+      durable_point_file_(file_system, JoinPath(path_, kDurablePointFile), kFormatVersion,
+                          /*has_copy=*/true) {}
+
+Result<bool> DataDirectory::IsInitialized() const { return identity_file_.HasAnyCopy(); }
 
 Status DataDirectory::Initialize(EngineFactory& engine_factory, NodeId node_id,
                                  const Membership& initial_membership,
@@ -78,69 +92,133 @@ Status DataDirectory::Initialize(EngineFactory& engine_factory, NodeId node_id,
   RETURN_IF_ERROR(WriteRaftState({}));
   std::string identity;
   AppendBigEndian(identity, ToInteger(node_id));
-  return WriteFile(kIdentityFile, identity);
+  return identity_file_.WritePayload(identity);
 }
 
 Result<NodeId> DataDirectory::ReadNodeId() const {
-  ASSIGN_OR_RETURN(const std::string identity, ReadRequiredFile(kIdentityFile));
+  ASSIGN_OR_RETURN(const std::string identity, identity_file_.ReadPayload());
   return NodeId{ByteReader(identity).ReadBigEndian<uint64_t>()};
 }
 
 Result<RaftPersistentState> DataDirectory::ReadRaftState() const {
-  ASSIGN_OR_RETURN(const std::string bytes, ReadRequiredFile(kRaftStateFile));
+  ASSIGN_OR_RETURN(const std::string bytes, raft_state_file_.ReadPayload());
   return DecodeRaftState(bytes);
 }
 
 Status DataDirectory::WriteRaftState(const RaftPersistentState& state) const {
-  return WriteFile(kRaftStateFile, EncodeRaftState(state));
+  return raft_state_file_.WritePayload(EncodeRaftState(state));
 }
 
 Result<DurablePoint> DataDirectory::ReadDurablePoint() const {
-  ASSIGN_OR_RETURN(const std::string bytes, ReadRequiredFile(kDurablePointFile));
+  ASSIGN_OR_RETURN(const std::string bytes, durable_point_file_.ReadPayload());
   return DecodeDurablePoint(bytes);
 }
 
 Status DataDirectory::WriteDurablePoint(const DurablePoint& point) const {
-  return WriteFile(kDurablePointFile, EncodeDurablePoint(point));
+  return durable_point_file_.WritePayload(EncodeDurablePoint(point));
 }
 
-Status DataDirectory::BeginSeedInstallation(const DurablePoint& point) const {
-  return WriteFile(kSeedPointFile, EncodeDurablePoint(point));
+Status DataDirectory::VerifyStateFiles() const {
+  for (const auto* file : {&identity_file_, &raft_state_file_, &durable_point_file_}) {
+    RETURN_IF_ERROR(file->VerifyCopies());
+  }
+  return MakeOkStatus();
+}
+
+Status DataDirectory::RepairStateFiles(absl::FunctionRef<void(const Status&)> report_damage) const {
+  for (auto* file : {&identity_file_, &raft_state_file_, &durable_point_file_}) {
+    RETURN_IF_ERROR(file->RepairCopies(report_damage));
+  }
+  return MakeOkStatus();
+}
+
+std::string DataDirectory::GetAdvisoryPath(AdvisoryFile file) const {
+  return JoinPath(path_, kAdvisoryFileNames.at(ToInteger(file)));
+}
+
+std::optional<std::string> DataDirectory::ReadAdvisoryFile(AdvisoryFile file) const {
+  auto payload = ReadStateFile(file_system_, GetAdvisoryPath(file), kFormatVersion);
+  if (payload.IsOk()) return *std::move(payload);
+  spdlog::warn("continuing without an advisory file: {}", payload.GetStatus().GetMessage());
+  return std::nullopt;
+}
+
+Status DataDirectory::WriteAdvisoryFile(AdvisoryFile file, std::string_view payload) const {
+  return WriteStateFile(file_system_, GetAdvisoryPath(file), kFormatVersion, payload);
+}
+
+Status DataDirectory::RemoveAdvisoryFile(AdvisoryFile file) const {
+  RETURN_IF_ERROR(file_system_.Remove(GetAdvisoryPath(file)));
+  return file_system_.SyncDirectory(path_);
+}
+
+Status DataDirectory::DiscardEngine() const {
+  // The seed directory distinguishes a discarded engine from a lost one.
+  RETURN_IF_ERROR(CreateDurableDirectory(file_system_, GetSeedPath()));
+  ASSIGN_OR_RETURN(const bool has_engine, file_system_.HasPath(GetEnginePath()));
+  if (!has_engine) return MakeOkStatus();
+  RETURN_IF_ERROR(file_system_.Remove(GetDiscardedEnginePath()));
+  RETURN_IF_ERROR(file_system_.SyncDirectory(path_));
+  RETURN_IF_ERROR(file_system_.Rename(GetEnginePath(), GetDiscardedEnginePath()));
+  return file_system_.SyncDirectory(path_);
+}
+
+Status DataDirectory::RestartLogAt(const DurablePoint& point) const {
+  RETURN_IF_ERROR(DiscardEngine());
+  RETURN_IF_ERROR(WriteStateFile(file_system_, JoinPath(path_, kLogStartPointFile), kFormatVersion,
+                                 EncodeDurablePoint(point)));
+  return FinishLogReplacement(kLogStartPointFile);
+}
+
+Status DataDirectory::InstallSeed(const DurablePoint& point, bool keeps_log) const {
+  if (!keeps_log) {
+    RETURN_IF_ERROR(WriteStateFile(file_system_, JoinPath(path_, kSeedPointFile), kFormatVersion,
+                                   EncodeDurablePoint(point)));
+    return FinishLogReplacement(kSeedPointFile);
+  }
+  RETURN_IF_ERROR(DiscardEngine());
+  RETURN_IF_ERROR(WriteDurablePoint(point));
+  return MoveSeedToEngine();
+}
+
+Status DataDirectory::MoveSeedToEngine() const {
+  RETURN_IF_ERROR(DiscardEngine());
+  for (const AdvisoryFile file :
+       {AdvisoryFile::kEngineDamage, AdvisoryFile::kScrubState, AdvisoryFile::kSeedDonor}) {
+    RETURN_IF_ERROR(RemoveAdvisoryFile(file));
+  }
+  RETURN_IF_ERROR(file_system_.Rename(GetSeedPath(), GetEnginePath()));
+  return file_system_.SyncDirectory(path_);
 }
 
 Result<bool> DataDirectory::IsInstallingSeed() const {
   return file_system_.HasPath(JoinPath(path_, kSeedPointFile));
 }
 
-// Every step can be repeated after a crash.
+Result<bool> DataDirectory::IsWaitingForSeed() const {
+  ASSIGN_OR_RETURN(const bool has_engine, file_system_.HasPath(GetEnginePath()));
+  if (has_engine) return false;
+  return file_system_.HasPath(GetSeedPath());
+}
+
 Status DataDirectory::FinishSeedInstallation() const {
-  ASSIGN_OR_RETURN(const bool is_installing, IsInstallingSeed());
-  if (!is_installing) return MakeOkStatus();
-  ASSIGN_OR_RETURN(const std::string bytes, ReadRequiredFile(kSeedPointFile));
-  ASSIGN_OR_RETURN(const DurablePoint point, DecodeDurablePoint(bytes));
+  RETURN_IF_ERROR(FinishLogReplacement(kLogStartPointFile));
+  return FinishLogReplacement(kSeedPointFile);
+}
+
+// Every step can be repeated after a crash.
+Status DataDirectory::FinishLogReplacement(std::string_view intent_name) const {
+  const std::string intent_path = JoinPath(path_, intent_name);
+  ASSIGN_OR_RETURN(const std::optional<std::string> intent,
+                   ReadStateFile(file_system_, intent_path, kFormatVersion));
+  if (!intent) return MakeOkStatus();
+  ASSIGN_OR_RETURN(const DurablePoint point, DecodeDurablePoint(*intent));
   ASSIGN_OR_RETURN(const bool has_seed, file_system_.HasPath(GetSeedPath()));
-  if (has_seed) {
-    RETURN_IF_ERROR(file_system_.Remove(GetEnginePath()));
-    RETURN_IF_ERROR(file_system_.SyncDirectory(path_));
-    RETURN_IF_ERROR(file_system_.Rename(GetSeedPath(), GetEnginePath()));
-    RETURN_IF_ERROR(file_system_.SyncDirectory(path_));
-  }
+  if (has_seed && intent_name == kSeedPointFile) RETURN_IF_ERROR(MoveSeedToEngine());
   RETURN_IF_ERROR(ReplaceLog(point.position).GetStatus());
   RETURN_IF_ERROR(WriteDurablePoint(point));
-  RETURN_IF_ERROR(file_system_.Remove(JoinPath(path_, kSeedPointFile)));
+  RETURN_IF_ERROR(file_system_.Remove(intent_path));
   return file_system_.SyncDirectory(path_);
-}
-
-Result<std::string> DataDirectory::ReadRequiredFile(std::string_view name) const {
-  const std::string path = JoinPath(path_, name);
-  ASSIGN_OR_RETURN(std::optional<std::string> payload,
-                   ReadStateFile(file_system_, path, kFormatVersion));
-  if (!payload) return MakeError(StatusCode::kUndefinedFile, "file {} does not exist", path);
-  return *std::move(payload);
-}
-
-Status DataDirectory::WriteFile(std::string_view name, std::string_view payload) const {
-  return WriteStateFile(file_system_, JoinPath(path_, name), kFormatVersion, payload);
 }
 
 Result<std::unique_ptr<Log>> DataDirectory::ReplaceLog(LogPosition start) const {

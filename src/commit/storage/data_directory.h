@@ -8,6 +8,7 @@
 #include "base/file_system.h"
 #include "base/ids.h"
 #include "base/status.h"
+#include "commit/storage/repairable_state_file.h"
 #include "engine/engine.h"
 #include "log/log.h"
 #include "replication/membership/membership.h"
@@ -27,17 +28,20 @@ Result<DurablePoint> DecodeDurablePoint(std::string_view bytes);
 // Fails if `engine` has returned to an older state, which a replay from `point` would not repair.
 Status CheckEngineHoldsPoint(const Engine& engine, const DurablePoint& point);
 
+// A state file that a node can lose without harm, and that release 0.1.0 ignores.
+enum class AdvisoryFile : uint8_t { kEngineDamage, kCommittedPoint, kScrubState, kSeedDonor };
+
 // Methods block on the disk, and their effects are durable on return.
 class DataDirectory {
  public:
-  DataDirectory(FileSystem& file_system, std::string path)
-      : file_system_(file_system), path_(std::move(path)) {}
+  DataDirectory(FileSystem& file_system, std::string path);
 
   const std::string& GetPath() const { return path_; }
   std::string GetLogPath() const { return JoinPath(path_, "log"); }
   std::string GetEnginePath() const { return JoinPath(path_, "engine"); }
   std::string GetSeedPath() const { return JoinPath(path_, "seed"); }
   std::string GetCheckpointsPath() const { return JoinPath(path_, "checkpoints"); }
+  std::string GetDiscardedEnginePath() const { return JoinPath(path_, "discarded"); }
 
   // False for a new or erased directory, and after an interrupted Initialize.
   Result<bool> IsInitialized() const;
@@ -61,19 +65,44 @@ class DataDirectory {
   Result<DurablePoint> ReadDurablePoint() const;
   Status WriteDurablePoint(const DurablePoint& point) const;
 
-  // Commits to replacing the engine by the checkpoint at GetSeedPath, and the log by an empty one
-  // that starts at `point`. FinishSeedInstallation does so, and does nothing without this call.
-  Status BeginSeedInstallation(const DurablePoint& point) const;
+  // These two cover the identity, the Raft state and the durable point; see RepairableStateFile.
+  Status VerifyStateFiles() const;
+  Status RepairStateFiles(absl::FunctionRef<void(const Status&)> report_damage) const;
+
+  // Returns nullopt unless the file exists and is intact.
+  std::optional<std::string> ReadAdvisoryFile(AdvisoryFile file) const;
+  Status WriteAdvisoryFile(AdvisoryFile file, std::string_view payload) const;
+  Status RemoveAdvisoryFile(AdvisoryFile file) const;
+
+  // Replaces the closed log by an empty one. Not atomic.
+  Result<std::unique_ptr<Log>> ReplaceLog(LogPosition start) const;
+
+  // The steps of a seed. They require a closed engine and, if they replace it, a closed log. After
+  // a crash and FinishSeedInstallation, the node has its old engine, no engine or the new one.
+
+  // Moves the engine, if there is one, to GetDiscardedEnginePath.
+  Status DiscardEngine() const;
+  // Discards the engine, and replaces the log by an empty one that starts at `point`.
+  Status RestartLogAt(const DurablePoint& point) const;
+  // Replaces the engine by the checkpoint of `point` at GetSeedPath and, unless `keeps_log`, the
+  // log by an empty one that starts there.
+  Status InstallSeed(const DurablePoint& point, bool keeps_log) const;
+  // Completes an interrupted replacement of the log.
   Status FinishSeedInstallation() const;
   Result<bool> IsInstallingSeed() const;
+  // True between DiscardEngine and InstallSeed.
+  Result<bool> IsWaitingForSeed() const;
 
  private:
-  Result<std::string> ReadRequiredFile(std::string_view name) const;
-  Status WriteFile(std::string_view name, std::string_view payload) const;
-  Result<std::unique_ptr<Log>> ReplaceLog(LogPosition start) const;
+  std::string GetAdvisoryPath(AdvisoryFile file) const;
+  Status MoveSeedToEngine() const;
+  Status FinishLogReplacement(std::string_view intent_name) const;
 
   FileSystem& file_system_;
   const std::string path_;
+  mutable RepairableStateFile identity_file_;
+  mutable RepairableStateFile raft_state_file_;
+  mutable RepairableStateFile durable_point_file_;
 };
 
 }  // namespace tallydb

@@ -60,7 +60,10 @@ Status Maintenance::CheckFreeSpace() {
   available_bytes_ = space.available_bytes;
   volume_size_bytes_ = space.total_bytes;
   const bool is_low = space.available_bytes < context_.options.minimum_free_space_bytes;
-  context_.sequencer.SetDiskSpaceLow(is_low);
+  // A deletion needs space before it releases any, and must leave enough for its compactions.
+  context_.sequencer.SetDiskSpaceLow(is_low, /*accepts_deletions=*/space.available_bytes >=
+                                                 context_.options.minimum_free_space_bytes / 4);
+  engine_.SetSpaceLow(is_low);
   if (is_space_low_.exchange(is_low) != is_low) {
     spdlog::warn("{} MiB of disk space are free: commits are {}", space.available_bytes >> 20,
                  is_low ? "refused" : "accepted again");
@@ -72,7 +75,7 @@ bool Maintenance::NeedsEngineSync(LogIndex purge_index) const {
   const LogIndex applied_index = applier_.GetAppliedIndex();
   if (applied_index <= durable_index_) return false;
   const CommitOptions& options = context_.options;
-  return purge_index > durable_index_ ||
+  return purge_index > durable_index_ || is_space_low_ ||
          applier_.GetMembershipAt(applied_index).index > durable_index_ ||
          context_.GetTime() - durable_time_ >= options.engine_sync_interval ||
          context_.logged_bytes - durable_logged_bytes_ >= options.engine_sync_size_bytes;

@@ -3,11 +3,40 @@
 #include <spdlog/spdlog.h>
 
 #include "commit/storage/offline_log.h"
+#include "engine/null_engine.h"
 
 namespace tallydb {
 namespace {
 
-// Opens the log, and reads the part after the durable point for its memberships.
+// Calls `read` until it has no read error. A file is damaged if reading it keeps failing while the
+// disk accepts the write and the read of another file.
+Status RepeatAfterReadErrors(const NodeContext& context, absl::FunctionRef<Status()> read) {
+  constexpr int kAttemptCount = 3;
+  FileSystem& file_system = context.environment.file_system;
+  const std::string probe_path = JoinPath(context.directory.GetPath(), "probe.tmp");
+  for (int attempt_number = 1;; ++attempt_number) {
+    Status status = read();
+    if (!IsReadError(status)) return status;
+    RETURN_IF_ERROR(WriteSyncedFile(file_system, probe_path, "probe"));
+    RETURN_IF_ERROR(ReadWholeFile(file_system, probe_path).GetStatus());
+    RETURN_IF_ERROR(file_system.Remove(probe_path));
+    if (attempt_number == kAttemptCount) {
+      return {StatusCode::kDataCorrupted, std::string(status.GetMessage())};
+    }
+  }
+}
+
+// A node stores hours of log during a seed. Recovery must not read all of it for its memberships.
+DurablePoint FindCommittedPoint(const NodeContext& context, const RecoveredState& state) {
+  const auto payload = context.directory.ReadAdvisoryFile(AdvisoryFile::kCommittedPoint);
+  const Result<DurablePoint> point = DecodeDurablePoint(payload.value_or(""));
+  const bool is_usable =
+      point.IsOk() && point->position.index > state.durable_point.position.index &&
+      state.storage.log->FindEpoch(point->position.index) == point->position.epoch;
+  return is_usable ? *point : state.durable_point;
+}
+
+// Opens the log, and reads the part after the committed point for its memberships.
 Status OpenLog(const NodeContext& context, bool discards_damaged_suffix, RecoveredState& state) {
   const DurablePoint& point = state.durable_point;
   state.storage.log = nullptr;
@@ -29,8 +58,10 @@ Status OpenLog(const NodeContext& context, bool discards_damaged_suffix, Recover
 
   std::vector<MembershipRecord>& memberships = state.raft_state.memberships;
   memberships.clear();
-  if (point.membership.index != LogIndex{}) memberships.push_back(point.membership);
-  return VisitEntries(log, point.position.index + 1, log.GetLastPosition().index,
+  state.committed_point = FindCommittedPoint(context, state);
+  const DurablePoint& start = state.committed_point;
+  if (start.membership.index != LogIndex{}) memberships.push_back(start.membership);
+  return VisitEntries(log, start.position.index + 1, log.GetLastPosition().index,
                       [&](const LogEntry& entry) -> Status {
                         if (entry.GetType() != EntryType::kMembership) return MakeOkStatus();
                         ASSIGN_OR_RETURN(Membership membership,
@@ -42,21 +73,76 @@ Status OpenLog(const NodeContext& context, bool discards_damaged_suffix, Recover
 
 // Records that the log can lack acknowledged entries, so that the node catches up before it votes.
 // Returns `cause` if no other voter can supply them.
-Status MarkEntriesLost(const NodeContext& context, Status cause, RecoveredState& state) {
+Status MarkEntriesLost(NodeContext& context, Status cause, RecoveredState& state) {
   const Membership& membership = state.durable_point.membership.membership;
   if (membership.GetVoterCount() == 1 && membership.IsVoter(context.node_id)) {
     return std::move(cause).WithHint("This node is the only voter. Restore it from a backup.");
   }
-  spdlog::warn("the node will catch up from its peers before it votes: {}", cause.GetMessage());
+  constexpr std::string_view kRemedy = "the node will catch up from its peers before it votes";
+  if (context.is_rebuilding && state.storage.has_engine) {
+    spdlog::info("{}: {}", kRemedy, cause.GetMessage());  // A new seed can be ahead of its log.
+  } else {
+    context.damage.ReportDamagedFile(cause, kRemedy);
+  }
   state.raft_state.persistent_state.has_lost_entries = true;
   return context.directory.WriteRaftState(state.raft_state.persistent_state);
 }
 
-Status OpenOrRepairLog(const NodeContext& context, RecoveredState& state) {
-  Status status = OpenLog(context, /*discards_damaged_suffix=*/false, state);
+// The loss of a vote has the effect of an old disk.
+Status ReadOrResetRaftState(NodeContext& context, RecoveredState& state) {
+  RaftPersistentState& raft_state = state.raft_state.persistent_state;
+  Status status = RepeatAfterReadErrors(context, [&]() -> Status {
+    ASSIGN_OR_RETURN(raft_state, context.directory.ReadRaftState());
+    return MakeOkStatus();
+  });
+  if (!IsDamage(status)) return status;
+  const DurablePoint& point = state.durable_point;
+  raft_state.epoch = point.position.epoch;
+  raft_state.has_joined = point.membership.membership.FindMember(context.node_id) != nullptr;
+  return MarkEntriesLost(context, std::move(status), state);
+}
+
+Status OpenEngineUnlessDamaged(NodeContext& context, bool accepts_damaged_engine,
+                               RecoveredState& state) {
+  const DataDirectory& directory = context.directory;
+  Storage& storage = state.storage;
+  if (const auto message = directory.ReadAdvisoryFile(AdvisoryFile::kEngineDamage)) {
+    context.damage.ReportEngineDamage(*message);
+  }
+  const bool has_peers =
+      !ListPeerAddresses(context, state.durable_point.membership.membership).empty();
+  ASSIGN_OR_RETURN(const bool is_waiting_for_seed, directory.IsWaitingForSeed());
+  if (!is_waiting_for_seed &&
+      (!has_peers || accepts_damaged_engine || !context.damage.HasEngineDamage())) {
+    Status status = RepeatAfterReadErrors(context, [&]() -> Status {
+      ASSIGN_OR_RETURN(storage.engine, context.environment.engine_factory.OpenEngine(
+                                           directory.GetEnginePath(), EngineOpenMode::kReadWrite));
+      return CheckEngineHoldsPoint(*storage.engine, state.durable_point);
+    });
+    if (!IsDamage(status)) return status;
+    if (!has_peers)
+      return std::move(status).WithHint("This node has no peer. Restore it from a backup.");
+    context.damage.ReportEngineDamage(status.GetMessage());
+  }
+  storage.engine = CreateNullEngine();
+  storage.has_engine = false;
+  return MakeOkStatus();
+}
+
+Status OpenOrRepairLog(NodeContext& context, RecoveredState& state) {
+  const auto open_log = [&](bool discards_damaged_suffix) {
+    return RepeatAfterReadErrors(context,
+                                 [&] { return OpenLog(context, discards_damaged_suffix, state); });
+  };
+  Status status = open_log(/*discards_damaged_suffix=*/false);
   if (status.GetCode() == StatusCode::kDataCorrupted) {
     RETURN_IF_ERROR(MarkEntriesLost(context, std::move(status), state));
-    return OpenLog(context, /*discards_damaged_suffix=*/true, state);
+    status = open_log(/*discards_damaged_suffix=*/true);
+    if (status.GetCode() != StatusCode::kDataCorrupted) return status;
+    // The manifest is damaged, or a segment is unreadable.
+    state.storage.log = nullptr;
+    RETURN_IF_ERROR(context.directory.ReplaceLog(state.durable_point.position).GetStatus());
+    return open_log(/*discards_damaged_suffix=*/false);
   }
   RETURN_IF_ERROR(status);
   const LogIndex written_index = state.storage.engine->GetHighestWrittenIndex();
@@ -77,7 +163,7 @@ void DescribeLog(RecoveredState& state) {
   raft_state.last_index = log.GetLastPosition().index;
   // Only committed entries reach the engine.
   raft_state.commit_index = std::clamp(state.storage.engine->GetHighestWrittenIndex(),
-                                       state.durable_point.position.index, raft_state.last_index);
+                                       state.committed_point.position.index, raft_state.last_index);
   while (raft_state.memberships.size() > 1 &&
          raft_state.memberships[1].index <= raft_state.commit_index) {
     raft_state.memberships.erase(raft_state.memberships.begin());
@@ -114,7 +200,24 @@ Status CheckPreparedBranches(RecoveredState& state) {
 
 }  // namespace
 
-Result<RecoveredState> RecoverNode(const NodeContext& context) {
+Status RepairStateFiles(NodeContext& context) {
+  return context.directory.RepairStateFiles([&](const Status& cause) {
+    context.damage.ReportDamagedFile(cause, "a damaged state file is written again");
+  });
+}
+
+std::vector<std::string> ListPeerAddresses(const NodeContext& context,
+                                           const Membership& membership) {
+  std::vector<std::string> addresses;
+  for (const Member& member : membership.members) {
+    if (member.id != context.node_id) addresses.push_back(member.peer_address);
+  }
+  if (membership.members.empty()) addresses = context.options.join_addresses;
+  std::erase(addresses, context.options.peer_address);
+  return addresses;
+}
+
+Result<RecoveredState> RecoverNode(NodeContext& context, bool accepts_damaged_engine) {
   const DataDirectory& directory = context.directory;
   FileSystem& file_system = context.environment.file_system;
   // After a process crash or a failed sync, a replaced state file can be visible but not durable.
@@ -123,16 +226,14 @@ Result<RecoveredState> RecoverNode(const NodeContext& context) {
   RETURN_IF_ERROR(file_system.Remove(directory.GetCheckpointsPath()));
 
   RecoveredState state{.prepared_groups = std::make_unique<PreparedGroups>()};
-  ASSIGN_OR_RETURN(state.raft_state.persistent_state, directory.ReadRaftState());
   ASSIGN_OR_RETURN(state.durable_point, directory.ReadDurablePoint());
-  ASSIGN_OR_RETURN(state.storage.engine,
-                   context.environment.engine_factory.OpenEngine(directory.GetEnginePath(),
-                                                                 EngineOpenMode::kReadWrite));
-  RETURN_IF_ERROR(CheckEngineHoldsPoint(*state.storage.engine, state.durable_point));
+  RETURN_IF_ERROR(ReadOrResetRaftState(context, state));
+  RETURN_IF_ERROR(OpenEngineUnlessDamaged(context, accepts_damaged_engine, state));
   RETURN_IF_ERROR(OpenOrRepairLog(context, state));
   DescribeLog(state);
   RETURN_IF_ERROR(CheckPreparedBranches(state));
   ASSIGN_OR_RETURN(state.staged_ids, state.storage.engine->ListStaged());
+  RETURN_IF_ERROR(RepairStateFiles(context));
   return state;
 }
 

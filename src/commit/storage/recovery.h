@@ -13,6 +13,8 @@ namespace tallydb {
 struct RecoveredState {
   Storage storage;
   DurablePoint durable_point;  // The applier replays the log from here.
+  // At or after `durable_point`: the log is committed up to here, and recovery has read the rest.
+  DurablePoint committed_point;
   RaftInitialState raft_state;
   std::unique_ptr<PreparedGroups> prepared_groups;
   std::vector<StagingId> staged_ids;
@@ -23,8 +25,17 @@ struct RecoveredState {
 // others stay prepared until the applier, which replays the log from engine_durable_index as far
 // as entries are committed, commits them or passes them.
 //
-// Damage inside the synced log is discarded, to be repaired from a peer, if the group has another
-// voter; otherwise it is kDataCorrupted. Blocks. Can be interrupted by a crash at any point.
-Result<RecoveredState> RecoverNode(const NodeContext& context);
+// Damage to the synced log or the Raft state is discarded, to be repaired from a peer, if the group
+// has another voter. If it has another member, a node whose engine does not open, or is known to be
+// damaged and not `accepts_damaged_engine`, is recovered without an engine. Other damage is an
+// error. Blocks. Can be interrupted by a crash at any point.
+Result<RecoveredState> RecoverNode(NodeContext& context, bool accepts_damaged_engine);
+
+// Calls DataDirectory::RepairStateFiles, and reports the damage. Blocks.
+Status RepairStateFiles(NodeContext& context);
+
+// Returns the peer addresses of the other members or, before the node has joined, of its group.
+std::vector<std::string> ListPeerAddresses(const NodeContext& context,
+                                           const Membership& membership);
 
 }  // namespace tallydb

@@ -7,9 +7,11 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "commit/large_write/large_write_rows.h"
 #include "commit/pipeline/commit_group.h"
 #include "commit/storage/data_directory.h"
 #include "commit/storage/offline_log.h"
+#include "engine/checkpoint.h"
 
 namespace tallydb {
 namespace {
@@ -191,17 +193,34 @@ Status MeasureEntry(const LogEntry& entry, uint64_t& record_count, uint64_t& mod
   return reader.GetStatus();
 }
 
+// A later commit needs either the staged files of a large write or its chunks. Both are checked.
+Status VerifyLargeWrites(FileSystem& file_system, EngineFactory& engine_factory,
+                         const DataDirectory& directory, Engine& engine, bool is_engine_exact) {
+  ASSIGN_OR_RETURN(const std::vector<StagingId> staged_ids, engine.ListStaged());
+  for (const StagingId id : staged_ids) {
+    RETURN_IF_ERROR(
+        VerifyStagedSet(file_system, engine_factory, engine, directory.GetEnginePath(), id)
+            .WithHint("The node builds these files again before it commits them."));
+  }
+  // After a crash, the replay of the log supplies the missing chunks.
+  if (!is_engine_exact) return MakeOkStatus();
+  return VisitPreparedChunks(*engine.TakeSnapshot(), [](auto, auto) { return MakeOkStatus(); });
+}
+
 }  // namespace
 
 Result<std::map<KeyspaceId, KeyspaceChecksum>> ComputeKeyspaceChecksums(
-    const EngineSnapshot& snapshot) {
+    const EngineSnapshot& snapshot, GroupFormat group_format) {
   std::map<KeyspaceId, KeyspaceChecksum> checksums;
-  RETURN_IF_ERROR(VisitComparableRows(snapshot, [&](std::string_view key, std::string_view value) {
+  const auto add_row = [&](std::string_view key, std::string_view value) {
     KeyspaceChecksum& keyspace = checksums[GetKeyspace(key)];
     ++keyspace.row_count;
     keyspace.checksum = ComputeChecksum(value, ComputeChecksum(key, keyspace.checksum));
     return MakeOkStatus();
-  }));
+  };
+  RETURN_IF_ERROR(VisitComparableRows(snapshot, add_row));
+  if (group_format >= GroupFormat::kVersion2)
+    RETURN_IF_ERROR(VisitPreparedChunks(snapshot, add_row));
   return checksums;
 }
 
@@ -216,7 +235,13 @@ Result<VerificationReport> VerifyDataDirectory(FileSystem& file_system,
                      "node {} stopped while it installed a seed; start it once before verify",
                      data_directory);
   }
+  ASSIGN_OR_RETURN(const bool is_waiting_for_seed, directory.IsWaitingForSeed());
+  if (is_waiting_for_seed) {
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "node {} has no engine; let it finish its seed before verify", data_directory);
+  }
   ASSIGN_OR_RETURN(const std::unique_ptr<Log> log, OpenLogReadOnly(file_system, data_directory));
+  RETURN_IF_ERROR(directory.VerifyStateFiles());
   RETURN_IF_ERROR(directory.ReadRaftState().GetStatus());
   ASSIGN_OR_RETURN(const DurablePoint point, directory.ReadDurablePoint());
   ASSIGN_OR_RETURN(const std::unique_ptr<Engine> engine,
@@ -251,6 +276,8 @@ Result<VerificationReport> VerifyDataDirectory(FileSystem& file_system,
                      "up from its peers before verify",
                      held_index, report.last_log_index);
   }
+  RETURN_IF_ERROR(VerifyLargeWrites(file_system, engine_factory, directory, *engine,
+                                    /*is_engine_exact=*/held_index == report.engine_durable_index));
   const std::shared_ptr<const EngineSnapshot> snapshot = engine->TakeSnapshot();
   const uint64_t pass_count = model_size_bytes / kModelBytesPerPass + 1;
   for (uint64_t pass = 0; pass < pass_count; ++pass) {

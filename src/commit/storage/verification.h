@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/file_system.h"
+#include "base/group_format.h"
 #include "base/ids.h"
 #include "base/status.h"
 #include "engine/engine.h"
@@ -20,8 +21,9 @@ struct KeyspaceChecksum {
 };
 
 // Reads every row of the keyspaces that are equal on all nodes at one log index. Blocks.
+// From GroupFormat::kVersion2 on, that includes the chunks of prepared large transactions.
 Result<std::map<KeyspaceId, KeyspaceChecksum>> ComputeKeyspaceChecksums(
-    const EngineSnapshot& snapshot);
+    const EngineSnapshot& snapshot, GroupFormat group_format = kLatestGroupFormat);
 
 struct VerificationReport {
   LogIndex first_log_index{};
@@ -34,9 +36,9 @@ struct VerificationReport {
   uint64_t prepared_branch_count = 0;  // Engine transactions that the next recovery resolves.
 };
 
-// Checks every checksum of a stopped or crashed node, and compares its engine with a replay of the
-// retained log. Changes no file. A difference is kDataCorrupted and names the key.
-// `report_progress`, if set, receives the completed fraction.
+// Checks every file of a stopped or crashed node and the chunks of its large writes, and compares
+// its engine with a replay of the retained log. Changes no file. A difference is kDataCorrupted and
+// names the key. `report_progress`, if set, receives the completed fraction.
 Result<VerificationReport> VerifyDataDirectory(
     FileSystem& file_system, EngineFactory& engine_factory, const std::string& data_directory,
     const std::function<void(double)>& report_progress = nullptr);

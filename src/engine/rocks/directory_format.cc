@@ -116,6 +116,9 @@ Status CreateCheckpointDirectory(rocksdb::DB& database, const std::string& direc
   for (const std::string& live_file : live_files) {
     const std::string source_path = database.GetName() + live_file;
     if (live_file.ends_with(".sst")) {
+      ASSIGN_OR_RETURN(const bool has_file, GetPosixFileSystem().HasPath(source_path));
+      if (!has_file)
+        return MakeError(StatusCode::kDataCorrupted, "file {} is missing", source_path);
       RETURN_IF_ERROR(CreateHardLink(source_path, directory + live_file));
     } else if (live_file.starts_with("/MANIFEST-")) {
       RETURN_IF_ERROR(

@@ -22,6 +22,7 @@
 #include "engine/rocks/guarded_file_system.h"
 #include "engine/rocks/metadata.h"
 #include "engine/rocks/snapshot.h"
+#include "engine/rocks/space_reclamation.h"
 #include "engine/rocks/staging_area.h"
 #include "engine/rocks/table_factory.h"
 #include "engine/rocks/table_opener.h"
@@ -198,8 +199,9 @@ class RocksDbEngine final : public Engine {
     if (!files.IsOk()) return MakeStagedFilesError(files.GetStatus());
     RETURN_IF_ERROR(Sync());
     const EmptyRangeCache::WriteScope scope(*empty_ranges_, /*batch=*/nullptr);
-    RETURN_IF_ERROR(
-        latch_->Update(staging_.Ingest(*database_, index, id, *std::move(files), mutations)));
+    Status status = staging_.Ingest(*database_, index, id, *std::move(files), mutations);
+    if (status.GetCode() == StatusCode::kObjectNotInPrerequisiteState) return status;
+    RETURN_IF_ERROR(latch_->Update(std::move(status)));
     const rocksdb::SequenceNumber sequence = database_->GetLatestSequenceNumber();
     tracker_->MarkFlushed(sequence);
     tracker_->MarkApplied(index, sequence);
@@ -242,6 +244,7 @@ class RocksDbEngine final : public Engine {
 
   std::vector<std::string> TakeSuspectFiles() override { return damage_->TakeSuspectFiles(); }
   Status GetBackgroundError() const override { return latch_->GetStatus(); }
+  void SetSpaceLow(bool is_low) override { SetReclaimsEveryDeletion(options_, is_low); }
   bool IsOverloaded() const override { return tracker_->IsStalled(*database_); }
 
   EngineStatistics GetStatistics() const override {

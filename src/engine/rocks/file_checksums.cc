@@ -8,6 +8,7 @@
 
 #include "base/coding.h"
 #include "engine/rocks/conversions.h"
+#include "engine/rocks/guarded_file_system.h"
 
 namespace tallydb::rocks {
 namespace {
@@ -67,11 +68,21 @@ std::vector<FileSetMember> DescribeTableFiles(rocksdb::DB& database) {
 Status VerifyTableBlocks(const std::string& path) {
   rocksdb::ReadOptions options;
   options.readahead_size = 1 << 20;
-  return ConvertStatus(rocksdb::VerifySstFileChecksum({}, {}, options, path));
+  // This file system reports the read errors that RocksDB ignores.
+  const auto latch = std::make_shared<ErrorLatch>();
+  const std::unique_ptr<rocksdb::Env> environment =
+      rocksdb::NewCompositeEnv(CreateGuardedFileSystem(rocksdb::FileSystem::Default(), latch,
+                                                       std::make_shared<DamageTracker>()));
+  rocksdb::Options database_options;
+  database_options.env = environment.get();
+  return latch->Update(
+      ConvertStatus(rocksdb::VerifySstFileChecksum(database_options, {}, options, path)));
 }
 
-Status VerifyTableBounds(const std::string& path) {
-  rocksdb::SstFileReader reader{rocksdb::Options()};
+Status VerifyTableBounds(rocksdb::Env& environment, const std::string& path) {
+  rocksdb::Options database_options;
+  database_options.env = &environment;
+  rocksdb::SstFileReader reader(database_options);
   RETURN_IF_ERROR(ConvertStatus(reader.Open(path)));
   const rocksdb::ReadOptions options;
   const std::unique_ptr<rocksdb::Iterator> iterator(reader.NewIterator(options));

@@ -25,6 +25,6 @@ std::vector<FileSetMember> DescribeTableFiles(rocksdb::DB& database);
 // Verifies the checksums of the blocks of a table file.
 Status VerifyTableBlocks(const std::string& path);
 // Verifies its metadata, and the blocks of its first and last key.
-Status VerifyTableBounds(const std::string& path);
+Status VerifyTableBounds(rocksdb::Env& environment, const std::string& path);
 
 }  // namespace tallydb::rocks

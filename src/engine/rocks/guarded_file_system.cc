@@ -25,6 +25,7 @@ using rocksdb::Slice;
 
 constexpr int kReadAttemptCount = 3;
 
+thread_local RepeatableReadScope::Reads* repeatable_reads = nullptr;
 thread_local bool is_in_read_scope = false;
 thread_local int read_error_number = 0;
 thread_local bool is_cache_only = false;
@@ -118,6 +119,20 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
 
   IOStatus Read(uint64_t offset, size_t size_bytes, const IOOptions& /*options*/, Slice* result,
                 char* buffer, IODebugContext* /*debug*/) const override {
+    if (repeatable_reads == nullptr) [[likely]] {
+      return ReadFromKernel(offset, size_bytes, result, buffer);
+    }
+    const std::tuple key(path_, offset, size_bytes);
+    if (const auto read = repeatable_reads->find(key); read != repeatable_reads->end()) {
+      *result = Slice(buffer, read->second.copy(buffer, size_bytes));
+      return IOStatus::OK();
+    }
+    IOStatus status = ReadFromKernel(offset, size_bytes, result, buffer);
+    if (status.ok()) repeatable_reads->emplace(key, result->ToString());
+    return status;
+  }
+
+  IOStatus ReadFromKernel(uint64_t offset, size_t size_bytes, Slice* result, char* buffer) const {
     size_t total_bytes = 0;
     int failure_count = 0;
     *result = Slice();
@@ -302,6 +317,10 @@ ReadTierScope::~ReadTierScope() {
   is_cache_only = false;
   current_readahead_bytes = 0;
 }
+
+RepeatableReadScope::RepeatableReadScope() { repeatable_reads = &reads_; }
+
+RepeatableReadScope::~RepeatableReadScope() { repeatable_reads = nullptr; }
 
 bool IsPageCacheInaccessible() { return is_page_cache_inaccessible; }
 

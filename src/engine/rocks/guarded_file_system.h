@@ -2,7 +2,10 @@
 
 #include <rocksdb/file_system.h>
 
+#include <map>
 #include <memory>
+#include <string>
+#include <tuple>
 
 #include "engine/rocks/damage_tracker.h"
 #include "engine/rocks/error_latch.h"
@@ -43,6 +46,21 @@ class ReadTierScope {
   bool NeedsDisk() const;
   // The error of a read that failed on the disk, whatever RocksDB has made of it, or OK.
   Status GetReadError() const;
+};
+
+// A table read of the calling thread that repeats an earlier one in this scope returns the same
+// bytes, and cannot fail.
+class RepeatableReadScope {
+ public:
+  // By path, offset and requested size.
+  using Reads = std::map<std::tuple<std::string, uint64_t, size_t>, std::string>;
+
+  RepeatableReadScope();
+  RepeatableReadScope(const RepeatableReadScope&) = delete;
+  ~RepeatableReadScope();
+
+ private:
+  Reads reads_;
 };
 
 // True once a file system has refused RWF_NOWAIT. Cache-only reads then hit only the block cache.

@@ -180,11 +180,8 @@ Result<std::vector<FileSetMember>> StagingArea::ListVerifiedFiles(StagingId id) 
   for (FileSetMember file : files) {
     total_size_bytes += file.size_bytes;
     if (total_size_bytes > kMaximumVerifiedSizeBytes) file.checksum.reset();
-    // Through the page cache, from which the ingestion then reads the same bytes.
     RETURN_IF_ERROR(FileVerifier(GetPosixFileSystem(), GetPath(id), file, OpenMode::kReadOnly)
                         .VerifyRemainingBlocks());
-    // The ingestion would take a file with a damaged first block for an empty one.
-    if (!file.checksum) RETURN_IF_ERROR(VerifyTableBounds(JoinPath(GetPath(id), file.name)));
   }
   return files;
 }
@@ -222,8 +219,15 @@ Status StagingArea::Ingest(rocksdb::DB& database, LogIndex index, StagingId id,
   input.options.move_files = true;
   input.options.write_global_seqno = false;
   input.options.verify_file_checksum = false;  // Stores the given checksums without a read.
+  // The ingestion ignores the status of its reads of the first and the last key. It takes a file
+  // with a bad first block for an empty one, and aborts the process at a bad last block.
+  const RepeatableReadScope read_scope;
   for (const FileSetMember& file : files) {
     input.external_files.push_back(JoinPath(input_path, file.name));
+    const ReadTierScope error_scope(ReadTier::kAllowDisk);
+    Status status = VerifyTableBounds(*options_.env, input.external_files.back());
+    if (status.IsOk()) status = error_scope.GetReadError();
+    if (!status.IsOk()) return MakeStagedFilesError(status);
     input.files_checksums.push_back(EncodeFileChecksum(file.checksum.value()));
     input.files_checksum_func_names.emplace_back(kFileChecksumName);
   }

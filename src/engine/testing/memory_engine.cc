@@ -204,6 +204,7 @@ class MemoryEngine final : public Engine {
   Status GetDamage() const override { return MakeOkStatus(); }
   std::vector<std::string> TakeSuspectFiles() override { return {}; }
   Status GetBackgroundError() const override { return MakeOkStatus(); }
+  void SetSpaceLow(bool /*is_low*/) override {}
   bool IsOverloaded() const override { return false; }
 
   EngineStatistics GetStatistics() const override {

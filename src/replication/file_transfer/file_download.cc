@@ -13,15 +13,31 @@
 #include "replication/wire_format.h"
 
 namespace tallydb {
+
+struct DownloadLimits {
+  uint32_t chunk_size_bytes;
+  size_t pending_chunk_count;
+  // Bounds the dirty pages whose writeback could delay a log sync on the same disk.
+  uint64_t sync_interval_bytes;
+};
+
 namespace {
 
-constexpr size_t kMaximumPendingChunkCount = 4;
-// Bounds the dirty pages whose writeback could delay a log sync on the same disk.
-constexpr uint64_t kSyncIntervalBytes = 8 << 20;
+constexpr DownloadLimits kIdleLimits{kFileChunkSizeBytes, 8, 4 << 20};
+
+// One small request runs at a time, so a commit waits behind at most one. A long link gets as many
+// as give it the same rate. See journal/seeding.md.
+DownloadLimits GetLimitsUnderLoad(Duration minimum_round_trip) {
+  const int64_t chunk_count = minimum_round_trip / std::chrono::milliseconds(2);
+  return {128 << 10, static_cast<size_t>(std::clamp<int64_t>(chunk_count, 1, 64)), 1 << 20};
+}
+
 constexpr Duration kRequestTimeout = std::chrono::seconds(5);
 constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 // A file has this suffix until it is complete and synced.
 constexpr std::string_view kPartialSuffix = ".partial";
+
+bool IsTableFile(std::string_view name) { return name.ends_with(".sst"); }
 
 bool IsPlainFileName(std::string_view name) {
   return !name.empty() && !name.starts_with('.') && !name.ends_with(kPartialSuffix) &&
@@ -62,7 +78,13 @@ class FileDownload::State : public std::enable_shared_from_this<State> {
   }
 
   // Thread-safe.
-  FileDownloadProgress GetProgress() const { return {copied_size_bytes_, total_size_bytes_}; }
+  FileDownloadProgress GetProgress() const {
+    const std::chrono::duration<double> elapsed = clock_.GetMonotonicTime() - start_time_;
+    const uint64_t received_size_bytes = received_size_bytes_;
+    return {
+        reused_size_bytes_ + received_size_bytes, total_size_bytes_, new_table_file_count_,
+        received_size_bytes == 0 ? 0 : static_cast<double>(received_size_bytes) / elapsed.count()};
+  }
 
   Status Start() {
     RETURN_IF_ERROR(ParseVersionedMessage(options_.manifest, "file manifest", manifest_));
@@ -83,11 +105,12 @@ class FileDownload::State : public std::enable_shared_from_this<State> {
     uint64_t offset = 0;
     uint32_t size_bytes = 0;
     std::optional<std::string> bytes;
+    MonotonicTime request_time;
   };
 
   std::string GetPath(std::string_view name) const { return JoinPath(options_.directory, name); }
   bool IsReusableCopy(const wire::FileManifest::File& file) const {
-    if (!file.name().ends_with(".sst")) return false;
+    if (!IsTableFile(file.name())) return false;
     const Result<uint64_t> tail_checksum =
         ComputeTailChecksum(file_system_, GetPath(file.name()), file.size_bytes());
     return tail_checksum.IsOk() && *tail_checksum == file.tail_checksum();
@@ -106,7 +129,7 @@ class FileDownload::State : public std::enable_shared_from_this<State> {
         total_size_bytes_ -= file.size_bytes();
       } else if (obsolete_names.contains(file.name()) && IsReusableCopy(file)) {
         obsolete_names.erase(file.name());
-        copied_size_bytes_ += file.size_bytes();
+        reused_size_bytes_ += file.size_bytes();
       } else {
         unrequested_file_indexes_.push_back(index);
       }
@@ -118,12 +141,15 @@ class FileDownload::State : public std::enable_shared_from_this<State> {
   }
 
   Status RequestChunks() {
-    while (pending_chunks_.size() < kMaximumPendingChunkCount &&
+    limits_ = options_.has_foreground_load && options_.has_foreground_load()
+                  ? GetLimitsUnderLoad(minimum_round_trip_.value_or(Duration()))
+                  : kIdleLimits;
+    while (pending_chunks_.size() < limits_.pending_chunk_count &&
            !unrequested_file_indexes_.empty()) {
       const int file_index = unrequested_file_indexes_.front();
       const uint64_t file_size_bytes = manifest_.files(file_index).size_bytes();
       const auto size_bytes = static_cast<uint32_t>(
-          std::min<uint64_t>(kFileChunkSizeBytes, file_size_bytes - request_offset_));
+          std::min<uint64_t>(limits_.chunk_size_bytes, file_size_bytes - request_offset_));
       const uint64_t chunk_id = ++last_chunk_id_;
       pending_chunks_[chunk_id] = {file_index, request_offset_, size_bytes};
       request_offset_ += size_bytes;
@@ -157,8 +183,10 @@ class FileDownload::State : public std::enable_shared_from_this<State> {
   }
 
   Status SendRequest(uint64_t chunk_id) {
-    const Chunk& chunk = pending_chunks_.at(chunk_id);
+    Chunk& chunk = pending_chunks_.at(chunk_id);
+    chunk.request_time = clock_.GetMonotonicTime();
     wire::ReadFileRequest request = MakeRequest();
+    request.set_first_needed_file_index(pending_chunks_.begin()->second.file_index);
     request.set_file_index(chunk.file_index);
     request.set_offset(chunk.offset);
     request.set_size_bytes(chunk.size_bytes);
@@ -187,6 +215,8 @@ class FileDownload::State : public std::enable_shared_from_this<State> {
                        manifest_.files(chunk.file_index).name(), chunk.offset);
     }
     last_success_time_ = now;
+    minimum_round_trip_ =
+        std::min(minimum_round_trip_.value_or(Duration::max()), now - chunk.request_time);
     while (!pending_chunks_.empty() && pending_chunks_.begin()->second.bytes) {
       RETURN_IF_ERROR(WriteChunk(pending_chunks_.begin()->second));
       pending_chunks_.erase(pending_chunks_.begin());
@@ -204,16 +234,22 @@ class FileDownload::State : public std::enable_shared_from_this<State> {
     }
     file_checksum_->AppendBytes(*chunk.bytes);
     RETURN_IF_ERROR(file_->Write(chunk.offset, *chunk.bytes));
-    copied_size_bytes_ += chunk.size_bytes;
+    received_size_bytes_ += chunk.size_bytes;
+    unsynced_size_bytes_ += chunk.size_bytes;
     const uint64_t end_offset = chunk.offset + chunk.size_bytes;
     const bool is_complete = end_offset == description.size_bytes();
-    if (is_complete || end_offset % kSyncIntervalBytes == 0) RETURN_IF_ERROR(file_->Sync());
+    if (is_complete || unsynced_size_bytes_ >= limits_.sync_interval_bytes) {
+      RETURN_IF_ERROR(file_->Sync());
+      unsynced_size_bytes_ = 0;
+    }
     if (!is_complete) return MakeOkStatus();
     file_.reset();
     Status status = VerifyCopy(description, partial_path);
     if (status.GetCode() == StatusCode::kDataCorrupted) damaged_file_index_ = chunk.file_index;
     RETURN_IF_ERROR(std::move(status));
-    return file_system_.Rename(partial_path, path);
+    RETURN_IF_ERROR(file_system_.Rename(partial_path, path));
+    new_table_file_count_ += IsTableFile(description.name());
+    return MakeOkStatus();
   }
 
   Status VerifyCopy(const wire::FileManifest::File& description, const std::string& path) const {
@@ -251,9 +287,15 @@ class FileDownload::State : public std::enable_shared_from_this<State> {
   std::unique_ptr<File> file_;
   std::optional<IncrementalChecksum> file_checksum_;
   std::optional<int> damaged_file_index_;
+  uint64_t unsynced_size_bytes_ = 0;
+  DownloadLimits limits_ = kIdleLimits;
+  std::optional<Duration> minimum_round_trip_;
   MonotonicTime last_success_time_;
   MonotonicTime next_request_time_;
-  std::atomic<uint64_t> copied_size_bytes_ = 0;
+  const MonotonicTime start_time_ = clock_.GetMonotonicTime();
+  std::atomic<uint64_t> new_table_file_count_ = 0;
+  std::atomic<uint64_t> reused_size_bytes_ = 0;
+  std::atomic<uint64_t> received_size_bytes_ = 0;
   std::atomic<uint64_t> total_size_bytes_ = 0;
 
   std::mutex executor_mutex_;

@@ -29,6 +29,8 @@ struct FileServer::State {
     Duration idle_timeout;
     MonotonicTime last_read_time;
     Task release;
+    bool removes_copied_files = false;
+    uint32_t removed_file_count = 0;
   };
 
   Result<std::string> HandleRequest(std::string_view encoded_request);
@@ -75,6 +77,17 @@ Result<std::string> FileServer::State::HandleRequest(std::string_view encoded_re
     return std::string();
   }
   exported->last_read_time = clock.GetMonotonicTime();
+  if (request.file_index() < exported->removed_file_count) {  // A delayed duplicate.
+    return MakeError(StatusCode::kUndefinedObject, "file \"{}\" was already copied", name);
+  }
+  while (exported->removes_copied_files &&
+         exported->removed_file_count <
+             std::min(request.first_needed_file_index(), request.file_index())) {
+    const int file_index = static_cast<int>(exported->removed_file_count++);
+    // After a failure, `release` removes the file.
+    std::ignore = file_system.RemoveGradually(
+        JoinPath(exported->directory, exported->manifest.files(file_index).name()));
+  }
   Result<std::string> chunk = ReadChunk(JoinPath(exported->directory, name), request);
   if (!chunk.IsOk() || chunk->size() != request.size_bytes()) ReportSuspectFile(name);
   return chunk;
@@ -140,7 +153,7 @@ FileServer::FileServer(Transport& transport, FileSystem& file_system, const Cloc
 FileServer::~FileServer() { state_->transport.SetRpcHandler(kReadFileMethod, nullptr); }
 
 Result<std::string> FileServer::ExportDirectory(const std::string& directory, Duration idle_timeout,
-                                                Task release) {
+                                                Task release, bool removes_copied_files) {
   FileSystem& file_system = state_->file_system;
   wire::FileManifest manifest;
   manifest.set_format_version(kReplicationFormatVersion);
@@ -166,8 +179,9 @@ Result<std::string> FileServer::ExportDirectory(const std::string& directory, Du
 
   const std::lock_guard lock(state_->mutex);
   manifest.set_export_id(++state_->last_export_id);
-  state_->exports[manifest.export_id()] = std::make_unique<State::Export>(State::Export{
-      directory, manifest, idle_timeout, state_->clock.GetMonotonicTime(), std::move(release)});
+  state_->exports[manifest.export_id()] = std::make_unique<State::Export>(
+      State::Export{directory, manifest, idle_timeout, state_->clock.GetMonotonicTime(),
+                    std::move(release), removes_copied_files});
   state_->ScheduleExpiry(manifest.export_id(), idle_timeout);
   return manifest.SerializeAsString();
 }

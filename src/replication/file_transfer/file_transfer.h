@@ -36,8 +36,9 @@ class FileServer {
   // manifest for FileDownload. Blocks on disk. When the download has finished, or has read nothing
   // for `idle_timeout`, `release` runs on the server's executor and can delete the directory. The
   // destructor does not run it.
+  // With `removes_copied_files`, each file is removed as soon as the download has passed it.
   Result<std::string> ExportDirectory(const std::string& directory, Duration idle_timeout,
-                                      Task release);
+                                      Task release, bool removes_copied_files = false);
 
  private:
   struct State;
@@ -66,6 +67,9 @@ struct FileDownloadOptions {
   std::function<bool(const ExportedFile& file)> is_omitted_file;
   // Verifies the copy of a file that has no checksum in the manifest. Can be null.
   std::function<Status(std::string_view name, const std::string& path)> verify_file;
+  // While it returns true, the download keeps the queues of the network and of both disks short,
+  // at the cost of its rate. Can be null.
+  std::function<bool()> has_foreground_load;
   uint64_t rate_limit_bytes_per_second = 0;  // Zero is unlimited.
   // Failed requests are retried at the same offset until none has succeeded for this long.
   Duration retry_timeout = std::chrono::seconds(10);
@@ -74,6 +78,9 @@ struct FileDownloadOptions {
 struct FileDownloadProgress {
   uint64_t copied_size_bytes = 0;
   uint64_t total_size_bytes = 0;
+  // These two leave out the files of an earlier download.
+  uint64_t new_table_file_count = 0;
+  double bytes_per_second = 0;
 };
 
 // One download, on an executor of its own. The destructor cancels it.

@@ -26,6 +26,7 @@ Membership MakeFinalMembership(Membership membership) {
 bool IsReadyForPromotion(const RaftContext& context, const ReplicaProgress& replica,
                          LogIndex recent_commit_index) {
   return replica.member.role == MemberRole::kJoiningVoter && replica.HasCaughtUp() &&
+         !replica.apply_progress.is_rebuilding &&
          replica.durable_position.index >= recent_commit_index &&
          context.now < replica.last_response_time + 2 * context.GetHeartbeatInterval();
 }

@@ -79,7 +79,13 @@ Status Raft::HandleMessage(PeerMessage message, MonotonicTime now) {
     return MakeOkStatus();
   }
   // After an erased disk, messages for the old identity still arrive at this address.
-  if (NodeId{header.recipient_id()} != context_->GetSelfId()) return MakeOkStatus();
+  if (NodeId{header.recipient_id()} != context_->GetSelfId()) {
+    // The old disk can have returned after the new identity has replaced it.
+    if (header.append_request().requests_response() && GetPrimaryId() == NodeId{}) {
+      replica_->SendJoinRequest(header.sender_address());
+    }
+    return MakeOkStatus();
+  }
   RETURN_IF_ERROR(DispatchMessage(header, std::move(message.entries)));
   BecomePrimaryIfElected();
   return MakeOkStatus();

@@ -93,6 +93,7 @@ Status RaftPrimary::HandleAppendResponse(const wire::Message& message) {
   if (response.response_time_nanoseconds() >= replica->response_time_nanoseconds) {
     replica->response_time_nanoseconds = response.response_time_nanoseconds();
     replica->has_lost_entries = response.has_lost_entries();
+    replica->apply_progress.is_rebuilding = response.is_rebuilding();
   }
   replica->supported_group_format = DecodeSupportedGroupFormat(message);
   replica->received_index = std::max(replica->received_index, received_index);
@@ -389,10 +390,20 @@ std::vector<ReplicaStatus> RaftPrimary::GetReplicaStatuses() const {
 }
 
 ApplyProgress RaftPrimary::GetMajorityApplyProgress() const {
+  // The log of one rebuilding voter counts as applied, if a majority still has two engines.
+  const auto rebuilding_voter =
+      std::ranges::find_if(replicas_, [&](const ReplicaProgress& replica) {
+        return replica.apply_progress.is_rebuilding && replica.member.IsVoter() &&
+               IsActive(replica) && context_.log.GetMembership().GetVoterCount() >= 4;
+      });
+  const NodeId exempt_id =
+      rebuilding_voter == replicas_.end() ? NodeId{} : rebuilding_voter->member.id;
   const auto get_majority_index = [&](LogIndex ApplyProgress::*field) {
-    return GetMajorityValue(
-        context_.apply_progress.*field,
-        [field](const ReplicaProgress& replica) { return replica.apply_progress.*field; });
+    return GetMajorityValue(context_.apply_progress.*field,
+                            [field, exempt_id](const ReplicaProgress& replica) {
+                              return replica.member.id == exempt_id ? replica.durable_position.index
+                                                                    : replica.apply_progress.*field;
+                            });
   };
   return {.applied_index = get_majority_index(&ApplyProgress::applied_index),
           .staged_index = get_majority_index(&ApplyProgress::staged_index)};

@@ -129,11 +129,13 @@ void RaftReplica::SendMembershipQueries() {
 
 void RaftReplica::SendJoinRequests() {
   next_join_time_ = context_.now + 2 * context_.GetHeartbeatInterval();
+  for (const std::string& address : context_.options.join_addresses) SendJoinRequest(address);
+}
+
+void RaftReplica::SendJoinRequest(std::string_view peer_address) {
   wire::Message message;
   EncodeMember(context_.options.self, *message.mutable_join_request()->mutable_member());
-  for (const std::string& address : context_.options.join_addresses) {
-    context_.SendMessage(NodeId{}, address, message);
-  }
+  context_.SendMessage(NodeId{}, peer_address, message);
 }
 
 void RaftReplica::Flush() {
@@ -164,6 +166,7 @@ void RaftReplica::SendResponse(wire::Message& message) {
   response.set_staged_index(ToInteger(context_.apply_progress.staged_index));
   response.set_has_lost_entries(context_.CanHaveLostEntriesFlag());
   response.set_response_time_nanoseconds(context_.now.time_since_epoch().count());
+  response.set_is_rebuilding(context_.apply_progress.is_rebuilding);
   context_.SendMessage(primary_id_, primary_address_, message);
 }
 

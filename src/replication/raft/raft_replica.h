@@ -18,6 +18,7 @@ class RaftReplica {
 
   // Requires a message of the current epoch.
   Status HandleAppendRequest(const wire::Message& message, std::vector<LogEntry> entries);
+  void SendJoinRequest(std::string_view peer_address);
   void ForwardJoinRequest(const wire::JoinRequest& request);
   void HandleRemovalNotice(const wire::RemovalNotice& notice);
   void HandleTimer();

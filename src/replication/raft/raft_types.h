@@ -72,10 +72,12 @@ struct RaftInitialState {
 
 enum class RaftRole : uint8_t { kReplica, kPreCandidate, kCandidate, kPrimary };
 
-// Reported by a replica in each response. Raft does not interpret it.
+// Reported by a replica in each response.
 struct ApplyProgress {
   LogIndex applied_index{};
   LogIndex staged_index{};  // Progress of the engine prepare of large writes.
+  // The node stores the log, but has no engine or is still applying the backlog of its seed.
+  bool is_rebuilding = false;
 };
 
 // The group had committed no entry after `commit_index` at `time`, on this node's clock.

@@ -1,0 +1,45 @@
+# Damaged files
+
+## Problem
+
+Release 0.1.0 checked every block that it read, and still gave wrong answers in four ways: an `EIO` during an ingestion dropped a file's rows, a missing
+staged file committed half a transaction, a seed spread a flipped bit to three nodes, and a flipped MANIFEST bit made a restore omit commits.
+They have one cause. Checksums protected blocks, but nothing protected a *set* of files, and nothing acted on a finding.
+
+## Where a file's checksum comes from
+
+| Option | Result |
+|---|---|
+| Hash the files when a checkpoint is created | Reads 2 TB before the copy starts, and certifies whatever damage is already there |
+| Verify RocksDB's block checksums at the receiver | Reads each file a second time, and cannot be paced inside a file. Kept for the files of release 0.1.0 |
+| RocksDB's `file_checksum_gen_factory` with XXH3 | Chosen. The checksum is from the time of writing, costs no read, and can be verified in a stream |
+
+The record of a staged set is beside its directory, because release 0.1.0 ingests every file inside it.
+
+## Read errors
+
+The first plan was to stop the engine at every failed read. That turns one bad sector into a failover for each statement that touches it, and into
+an endless restart on a single node. Now a read is repeated, a statement's read fails only that statement, and only background reads stop the engine.
+
+Stopping the engine was not enough for the ingestion either. RocksDB 7.8.3 calls `key()` after `SeekToLast` without a check, so an error in the
+last block fails an assertion. The first and last block are therefore read beforehand, and the ingestion gets those bytes from memory.
+
+A commit verifies at most 32 MiB of its staged files, because all other commits wait for it. Damage in the middle of a larger set becomes ordinary
+damage of a table file, which block checksums find and a seed repairs.
+
+## Repairing an engine
+
+| Option | Result |
+|---|---|
+| Copy the one file from a peer | Impossible: each node compacts by itself, so no peer has that file |
+| Copy the file's key range from a peer | Needs both nodes at one log index, and a way to drop a file from any level. Not built |
+| Erase the node and join with a new identity | Two membership changes, and the group has three voters for hours |
+| Keep the log and the vote, and seed the engine | Chosen; see [seeding.md](seeding.md) |
+
+A node that stops at its first finding has a failure mode of its own: if release 0.1.0 has already spread a bit to every node, the first scrub
+stops the whole group. So a node that finds no donor serves its intact rows again.
+
+## State files
+
+A second copy of `raft_state` would double the duration of a vote, and after a crash it could be the older one, which is a forgotten vote anyway.
+So a damaged `raft_state` is treated as an old disk. `identity` and `durable_point` have second copies, because their older content is still true.

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "commit/pipeline/applier.h"
+#include "commit/storage/maintenance.h"
+
+namespace tallydb {
+
+// Admits the commits of large writes one at a time. An ingestion stops all other commits while it
+// runs, and adds about ten files to level 0 of the engine. So each commit waits until the previous
+// one is applied, small commits have had their turn, and compactions have caught up. Thread-safe.
+class LargeCommitQueue {
+ public:
+  LargeCommitQueue(NodeContext& context, const Engine& engine, const Applier& applier,
+                   Maintenance& maintenance);
+
+  // As CommitService::FlushBeforeLargeCommit.
+  void WaitForAdmission(StatusCallback callback);
+  void Stop();
+
+ private:
+  struct Waiter {
+    Epoch epoch;
+    GuaranteedCallback<Status> callback;
+  };
+  using Step = void (LargeCommitQueue::*)();
+
+  // The steps of one admission, in their order.
+  void WaitForCompactions();
+  void FlushMemtable();
+  void AdmitFirstWaiter();
+  void YieldToSmallCommits();
+
+  // Runs `next_step` once `condition` holds, `deadline` has passed or the node has stepped down.
+  void PollUntil(std::function<bool()> condition, MonotonicTime deadline, Step next_step);
+
+  NodeContext& context_;
+  const Engine& engine_;
+  const Applier& applier_;
+  Maintenance& maintenance_;
+
+  // Used only on the executor.
+  std::deque<Waiter> waiters_;
+  bool is_admitting_ = false;
+  MonotonicTime admission_time_;
+
+  StoppableExecutor executor_;
+};
+
+}  // namespace tallydb

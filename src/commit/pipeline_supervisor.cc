@@ -1,0 +1,327 @@
+#include "commit/pipeline_supervisor.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tallydb {
+namespace {
+
+// After this many election timeouts without a donor, a damaged engine is better than none.
+constexpr int kDonorSearchTimeoutFactor = 10;
+
+Status KeepStorage(Pipeline& /*pipeline*/) { return MakeOkStatus(); }
+
+// Fails unless `pipeline` needs a checkpoint at `position`, and its log can follow it.
+Status CheckCheckpointIsUseful(const NodeContext& context, const Pipeline& pipeline,
+                               LogPosition position) {
+  const bool has_intact_engine = pipeline.HasEngine() && !context.damage.HasEngineDamage();
+  const bool is_useful = has_intact_engine
+                             ? !pipeline.HoldsPosition(position)
+                             : position.index >= pipeline.GetLog().GetStartPosition().index;
+  if (is_useful) return MakeOkStatus();
+  return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                   "the node has passed the checkpoint at entry {}", position.index);
+}
+
+// Recovery takes the log as committed as far as the engine holds entries. So a log that stays must
+// have no entry up to `highest_written_index` that a later primary has replaced.
+Status CheckLogAgreesWithCheckpoint(const Pipeline& pipeline,
+                                    const CommitNode::ExportedCheckpoint& checkpoint,
+                                    LogIndex highest_written_index) {
+  const Log& log = pipeline.GetLog();
+  const LogIndex index = std::min(highest_written_index, log.GetLastPosition().index);
+  const LogIndex commit_index = std::max(checkpoint.point.position.index,
+                                         pipeline.GetApplier().GetCommittedPoint().position.index);
+  if (index <= commit_index || log.FindEpoch(index) >= checkpoint.epoch) return MakeOkStatus();
+  return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                   "the seed holds entry {}, but the log is known to be committed only up to {}",
+                   highest_written_index, commit_index);
+}
+
+}  // namespace
+
+PipelineSupervisor::PipelineSupervisor(NodeContext& context)
+    : context_(context),
+      random_(context.environment.random_seed),
+      donor_search_start_time_(context.GetTime()),
+      committed_point_time_(context.GetTime()),
+      executor_(
+          std::make_shared<StoppableExecutor>(context.environment.executor_factory, "recovery")),
+      seeder_(context, executor_, *this) {}
+
+PipelineSupervisor::~PipelineSupervisor() {
+  executor_->Stop();
+  if (const std::shared_ptr<Pipeline> pipeline = StopPipeline()) pipeline->CloseStorage();
+}
+
+Status PipelineSupervisor::Start() {
+  ASSIGN_OR_RETURN(context_.node_id, context_.directory.ReadNodeId());
+  RETURN_IF_ERROR(OpenPipeline());
+  executor_->Post([this] {
+    seeder_.ScheduleRemoval();
+    CheckPeriodically();
+  });
+  return MakeOkStatus();
+}
+
+Status PipelineSupervisor::Shutdown() {
+  executor_->Stop();
+  const std::shared_ptr<Pipeline> pipeline = StopPipeline();
+  seeder_.CancelAttempt();
+  if (!pipeline) return MakeOkStatus();
+  Status status = pipeline->SyncForShutdown();
+  pipeline->CloseStorage();
+  return status;
+}
+
+std::shared_ptr<Pipeline> PipelineSupervisor::GetPipeline() const {
+  const std::lock_guard lock(mutex_);
+  return pipeline_;
+}
+
+void PipelineSupervisor::FillStatus(CommitNodeStatus& status) const {
+  status.is_rebuilding = context_.is_rebuilding;
+  status.seed_progress = seeder_.GetProgress();
+  status.damage = context_.damage.GetStatus();
+  status.statistics.reopen_count = reopen_count_;
+  status.statistics.seed_count = seed_count_;
+  const std::lock_guard lock(mutex_);
+  status.last_error = last_error_;
+}
+
+Status PipelineSupervisor::OpenPipeline() {
+  const std::lock_guard opening_lock(opening_mutex_);
+  ASSIGN_OR_RETURN(RecoveredState state, RecoverNode(context_, accepts_damaged_engine_));
+  if (!state.storage.has_engine) context_.is_rebuilding = true;
+
+  // Runs `handler` on the executor, unless the pipeline has been stopped by then.
+  const auto post_event = [this, number = ++pipeline_number_](auto handler) {
+    executor_->Post([this, number, handler = std::move(handler)] {
+      const std::shared_ptr<Pipeline> pipeline = GetPipeline();
+      if (pipeline && number == pipeline_number_) handler(*pipeline);
+    });
+  };
+  const auto pipeline = std::make_shared<Pipeline>(
+      context_, std::move(state),
+      [this, post_event](const Status& status) {
+        post_event([this, status](Pipeline&) { HandlePipelineFailure(status); });
+      },
+      [this, post_event](const std::string& address) {
+        post_event([this, address](Pipeline& current) { RequestSeed(current, address); });
+      });
+  {
+    const std::lock_guard lock(mutex_);
+    pipeline_ = pipeline;
+    last_error_.clear();
+  }
+  pipeline->Start(random_());
+  executor_->Post([this] { RemoveDiscardedEngine(); });
+  return MakeOkStatus();
+}
+
+std::shared_ptr<Pipeline> PipelineSupervisor::StopPipeline() {
+  const std::lock_guard opening_lock(opening_mutex_);
+  std::unique_lock lock(mutex_);
+  std::shared_ptr<Pipeline> pipeline = std::move(pipeline_);
+  lock.unlock();
+  if (pipeline) pipeline->Stop();
+  return pipeline;
+}
+
+Status PipelineSupervisor::RestartPipeline(absl::FunctionRef<Status(Pipeline&)> change_storage) {
+  const std::shared_ptr<Pipeline> pipeline = StopPipeline();
+  if (!pipeline) return MakeUnavailableError();
+  // After a failed write, the log in memory can differ from the log on the disk.
+  Status status = pipeline->GetFailure();
+  if (status.IsOk()) status = change_storage(*pipeline);
+  pipeline->CloseStorage();
+  const bool is_refused = status.GetCode() == StatusCode::kObjectNotInPrerequisiteState;
+  const Status open_status = status.IsOk() || is_refused ? OpenPipeline() : status;
+  if (open_status.IsOk()) return status;
+  ScheduleReopen(open_status);
+  return MakeUnavailableError();
+}
+
+void PipelineSupervisor::HandlePipelineFailure(const Status& status) {
+  ScheduleReopen(status);
+  StopPipeline()->CloseStorage();
+  // Recovery must find an entry that the applier cannot read. After an error it fails again.
+  if (IsDamage(status) || IsReadError(status)) {
+    std::ignore = context_.directory.RemoveAdvisoryFile(AdvisoryFile::kCommittedPoint);
+  }
+}
+
+void PipelineSupervisor::ScheduleReopen(const Status& cause) {
+  std::unique_lock lock(mutex_);
+  if (std::exchange(last_error_, cause.ToString()) != last_error_) {
+    spdlog::error("the node stops serving and will recover from disk: {}", last_error_);
+  }
+  lock.unlock();
+  executor_->PostAfter(context_.options.reopen_delay, [this] {
+    ++reopen_count_;
+    if (const Status status = OpenPipeline(); !status.IsOk()) ScheduleReopen(status);
+  });
+}
+
+void PipelineSupervisor::CheckPeriodically() {
+  if (const std::shared_ptr<Pipeline> pipeline = GetPipeline()) {
+    const Status status = RepairEngine(*pipeline);
+    if (!status.IsOk()) spdlog::warn("a step of the rebuild has failed: {}", status.GetMessage());
+  }
+  executor_->PostAfter(context_.options.maintenance_interval, [this] { CheckPeriodically(); });
+}
+
+Status PipelineSupervisor::RepairEngine(Pipeline& pipeline) {
+  pipeline.CollectDamage();
+  const bool is_damaged = context_.damage.HasEngineDamage();
+  const std::optional<SeedProgress> progress = seeder_.GetProgress();
+  const MonotonicTime now = context_.GetTime();
+  if (pipeline.HasEngine() || progress) donor_search_start_time_ = now;
+  if (!is_damaged) is_damage_stored_ = accepts_damaged_engine_ = false;
+  if (pipeline.HasEngine() && !is_damaged) return MakeOkStatus();
+
+  RETURN_IF_ERROR(StoreRepairState(pipeline));
+  if (pipeline.HasEngine()) {
+    ASSIGN_OR_RETURN(const DurablePoint point, context_.directory.ReadDurablePoint());
+    if (ListPeerAddresses(context_, point.membership.membership).empty()) return MakeOkStatus();
+  }
+  RequestSeed(pipeline, /*source_address=*/"");
+  if (pipeline.HasEngine()) {
+    return accepts_damaged_engine_ ? MakeOkStatus() : RestartPipeline(KeepStorage);
+  }
+  if (progress) return FreeSpaceForSeed(progress->download);
+  if (!is_damaged || accepts_damaged_engine_ ||
+      now - donor_search_start_time_ <
+          kDonorSearchTimeoutFactor * context_.options.election_timeout) {
+    return MakeOkStatus();
+  }
+  spdlog::warn("no peer offers a seed; the node uses the intact part of its engine meanwhile");
+  accepts_damaged_engine_ = true;
+  return RestartPipeline(KeepStorage);
+}
+
+Status PipelineSupervisor::StoreRepairState(Pipeline& pipeline) {
+  const DataDirectory& directory = context_.directory;
+  if (const std::string damage = context_.damage.GetStatus().engine_damage;
+      !damage.empty() && !std::exchange(is_damage_stored_, true)) {
+    RETURN_IF_ERROR(directory.WriteAdvisoryFile(AdvisoryFile::kEngineDamage, damage));
+  }
+  if (pipeline.HasEngine() ||
+      context_.GetTime() - committed_point_time_ < context_.options.engine_sync_interval) {
+    return MakeOkStatus();
+  }
+  return StoreCommittedPoint(pipeline);
+}
+
+Status PipelineSupervisor::StoreCommittedPoint(const Pipeline& pipeline) {
+  committed_point_time_ = context_.GetTime();
+  return context_.directory.WriteAdvisoryFile(
+      AdvisoryFile::kCommittedPoint, EncodeDurablePoint(pipeline.GetApplier().GetCommittedPoint()));
+}
+
+Status PipelineSupervisor::FreeSpaceForSeed(const FileDownloadProgress& progress) {
+  const DataDirectory& directory = context_.directory;
+  ASSIGN_OR_RETURN(const bool is_discarded, directory.IsWaitingForSeed());
+  if (is_discarded) return MakeOkStatus();
+  ASSIGN_OR_RETURN(const DiskSpace space,
+                   context_.environment.file_system.GetDiskSpace(directory.GetPath()));
+  // An eighth more is for the log that arrives meanwhile.
+  const uint64_t required_bytes = (progress.total_size_bytes - progress.copied_size_bytes) / 8 * 9 +
+                                  context_.options.minimum_free_space_bytes;
+  if (space.available_bytes >= required_bytes) return MakeOkStatus();
+  spdlog::info("removing the damaged engine: the seed needs {} MiB, and {} MiB are free",
+               required_bytes >> 20, space.available_bytes >> 20);
+  RETURN_IF_ERROR(directory.DiscardEngine());
+  RemoveDiscardedEngine();
+  return MakeOkStatus();
+}
+
+// Removing terabytes takes minutes, so other tasks run between the steps.
+void PipelineSupervisor::RemoveDiscardedEngine() {
+  constexpr size_t kFilesPerStep = 16;
+  FileSystem& file_system = context_.environment.file_system;
+  const std::string directory = context_.directory.GetDiscardedEnginePath();
+  const Status status = [&]() -> Status {
+    ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system.ListDirectory(directory));
+    if (names.size() <= kFilesPerStep) return file_system.Remove(directory);
+    for (const std::string& name : std::span(names).first(kFilesPerStep)) {
+      RETURN_IF_ERROR(file_system.Remove(JoinPath(directory, name)));
+    }
+    executor_->PostAfter(std::chrono::milliseconds(1), [this] { RemoveDiscardedEngine(); });
+    return MakeOkStatus();
+  }();
+  if (status.IsOk() || status.GetCode() == StatusCode::kUndefinedFile) return;
+  spdlog::warn("cannot remove the discarded engine: {}", status.GetMessage());
+  executor_->PostAfter(10 * context_.options.reopen_delay, [this] { RemoveDiscardedEngine(); });
+}
+
+void PipelineSupervisor::RequestSeed(Pipeline& pipeline, const std::string& source_address) {
+  SeedRequest request{.source_address = source_address,
+                      .is_behind_purge_point = !source_address.empty()};
+  const bool is_running = pipeline.GetDriver().HandleInput([&](Raft& raft, MonotonicTime) {
+    request.peer_addresses = ListPeerAddresses(context_, raft.GetMembership());
+    const Member* primary = raft.GetMembership().FindMember(raft.GetPrimaryId());
+    if (source_address.empty() && primary != nullptr && primary->id != context_.node_id) {
+      request.source_address = primary->peer_address;
+    }
+  });
+  if (is_running) seeder_.RequestSeed(std::move(request));
+}
+
+Result<bool> PipelineSupervisor::PrepareForSeed(const ExportedCheckpoint& checkpoint,
+                                                bool is_behind_purge_point) {
+  const std::shared_ptr<Pipeline> pipeline = GetPipeline();
+  if (!pipeline) return MakeUnavailableError();
+  const DurablePoint& point = checkpoint.point;
+  RETURN_IF_ERROR(CheckCheckpointIsUseful(context_, *pipeline, point.position));
+  // Release 0.1.0 cannot open a node without an engine.
+  if (point.membership.membership.group_format < GroupFormat::kVersion2 && pipeline->HasEngine() &&
+      !context_.damage.HasEngineDamage()) {
+    return false;
+  }
+  accepts_damaged_engine_ = false;
+  donor_search_start_time_ = context_.GetTime();
+  if (!pipeline->HasEngine() && !is_behind_purge_point) return true;
+  RETURN_IF_ERROR(RestartPipeline([&](Pipeline& stopped) {
+    // If another primary has sent the entries meanwhile, the log can hold later acknowledged ones.
+    if (!is_behind_purge_point || stopped.HoldsPosition(point.position)) return MakeOkStatus();
+    stopped.CloseStorage();
+    return context_.directory.RestartLogAt(point);
+  }));
+  return true;
+}
+
+Status PipelineSupervisor::InstallSeed(const ExportedCheckpoint& checkpoint,
+                                       LogIndex highest_written_index) {
+  return RestartPipeline([&](Pipeline& stopped) {
+    const DurablePoint& point = checkpoint.point;
+    RETURN_IF_ERROR(CheckCheckpointIsUseful(context_, stopped, point.position));
+    const bool keeps_log = stopped.HoldsPosition(point.position);
+    if (keeps_log) {
+      RETURN_IF_ERROR(CheckLogAgreesWithCheckpoint(stopped, checkpoint, highest_written_index));
+      RETURN_IF_ERROR(StoreCommittedPoint(stopped));
+    }
+    stopped.CloseStorage();
+    RETURN_IF_ERROR(AdoptEpoch(checkpoint.epoch));
+    // If the old engine survives an error below, so does the stored report of its damage.
+    context_.damage.ClearEngineDamage();
+    is_damage_stored_ = false;
+    context_.is_rebuilding = true;
+    RETURN_IF_ERROR(context_.directory.InstallSeed(point, keeps_log));
+    ++seed_count_;
+    spdlog::info("installed a seed at log index {}", point.position.index);
+    return MakeOkStatus();
+  });
+}
+
+// Recovery takes the log as committed as far as the engine holds entries. So the node must never
+// again accept entries from a primary that is older than the checkpoint.
+Status PipelineSupervisor::AdoptEpoch(Epoch epoch) {
+  ASSIGN_OR_RETURN(RaftPersistentState state, context_.directory.ReadRaftState());
+  if (state.epoch >= epoch) return MakeOkStatus();
+  state.epoch = epoch;
+  state.voted_for = NodeId{};
+  state.voted_for_boot_nonce = 0;
+  return context_.directory.WriteRaftState(state);
+}
+
+}  // namespace tallydb

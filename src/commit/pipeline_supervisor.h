@@ -1,0 +1,76 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <random>
+#include <string>
+
+#include "commit/pipeline/pipeline.h"
+#include "commit/seeding/seeder.h"
+
+namespace tallydb {
+
+// Owns the current pipeline of a node, and replaces it after an error, after damage and for a seed.
+// README.md describes these transitions. Thread-safe.
+class PipelineSupervisor final : private SeedReceiver {
+ public:
+  explicit PipelineSupervisor(NodeContext& context);
+  ~PipelineSupervisor() override;
+
+  // As CommitNode::Open and CommitNode::Shutdown.
+  Status Start();
+  Status Shutdown();
+
+  // Returns nullptr while the storage is closed.
+  std::shared_ptr<Pipeline> GetPipeline() const;
+  void FillStatus(CommitNodeStatus& status) const;
+
+ private:
+  using ExportedCheckpoint = CommitNode::ExportedCheckpoint;
+
+  // Except at the start and the end, the remaining methods run on the executor.
+  Status OpenPipeline();
+  // Returns the stopped pipeline, or nullptr if there was none.
+  std::shared_ptr<Pipeline> StopPipeline();
+  // Stops the pipeline, passes it to `change_storage`, and opens a new one.
+  Status RestartPipeline(absl::FunctionRef<Status(Pipeline&)> change_storage);
+  void HandlePipelineFailure(const Status& status);
+  void ScheduleReopen(const Status& cause);
+
+  void CheckPeriodically();
+  Status RepairEngine(Pipeline& pipeline);
+  Status StoreRepairState(Pipeline& pipeline);
+  Status StoreCommittedPoint(const Pipeline& pipeline);
+  Status FreeSpaceForSeed(const FileDownloadProgress& progress);
+  void RemoveDiscardedEngine();
+  // `source_address` is set if that node has purged entries that the log lacks.
+  void RequestSeed(Pipeline& pipeline, const std::string& source_address);
+
+  Result<bool> PrepareForSeed(const ExportedCheckpoint& checkpoint,
+                              bool is_behind_purge_point) override;
+  Status InstallSeed(const ExportedCheckpoint& checkpoint, LogIndex highest_written_index) override;
+  Status AdoptEpoch(Epoch epoch);
+
+  NodeContext& context_;
+  std::mt19937_64 random_;
+  std::atomic<uint64_t> pipeline_number_ = 0;
+  std::atomic<uint64_t> reopen_count_ = 0;
+  std::atomic<uint64_t> seed_count_ = 0;
+
+  // Used only on the executor.
+  bool accepts_damaged_engine_ = false;  // No peer has offered a seed.
+  bool is_damage_stored_ = false;
+  MonotonicTime donor_search_start_time_;
+  MonotonicTime committed_point_time_;
+
+  // The first pipeline starts on the caller's thread, and can fail before that has returned.
+  std::mutex opening_mutex_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<Pipeline> pipeline_;
+  std::string last_error_;
+
+  const std::shared_ptr<StoppableExecutor> executor_;
+  Seeder seeder_;
+};
+
+}  // namespace tallydb

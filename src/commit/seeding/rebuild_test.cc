@@ -1,0 +1,198 @@
+// A node that is damaged, or behind the purge point, rebuilds itself.
+
+#include <gmock/gmock.h>
+
+#include "base/testing/status_assertions.h"
+#include "commit/storage/verification.h"
+#include "commit/testing/simulated_group.h"
+
+namespace tallydb {
+namespace {
+
+using namespace std::chrono_literals;
+
+class RebuildTest : public SimulatedGroupTest {
+ protected:
+  // A seed then takes 20 s, which is many times the retention of the log.
+  size_t StartGroupWithSlowSeeds(size_t node_count) {
+    options_.log_retention = 0s;
+    options_.log_retention_size_bytes = 256 << 10;
+    options_.engine_sync_interval = 1s;
+    options_.seed_bytes_per_second = 50'000;
+    const size_t primary = StartGroup(node_count);
+    EXPECT_OK(CommitPut(primary, "large", std::string(1'000'000, 'x')));
+    EXPECT_OK(CommitPut(primary, "a", "1"));
+    scheduler_.RunFor(3s);
+    return primary;
+  }
+
+  void DamageFile(size_t index, std::string_view name) {
+    GetFileSystem(index).CorruptByte(JoinPath(kDirectory, name), 13);
+  }
+
+  void RestartWithDamagedEngine(size_t index) {
+    KillNode(index);
+    DamageFile(index, "engine/image");
+    ASSERT_OK(OpenNode(index));
+    ASSERT_TRUE(RunUntil([&] { return GetStatus(index).seed_progress.has_value(); }));
+  }
+
+  bool HasFile(size_t index, std::string_view name) {
+    return *GetFileSystem(index).HasPath(JoinPath(kDirectory, name));
+  }
+
+  Status StopAndVerify(size_t index) {
+    KillNode(index);
+    return VerifyDataDirectory(GetFileSystem(index), *machines_[index].engine_factory, kDirectory)
+        .GetStatus();
+  }
+};
+
+TEST_F(RebuildTest, StoresTheLogWhileItCopiesFromAReplica) {
+  const size_t primary = StartGroupWithSlowSeeds(4);
+  const size_t receiver = (primary + 1) % 4;
+  KillNode(receiver);
+  PurgeThrough(primary, GetStatus(primary).last_log_index + 1);
+  ASSERT_OK(OpenNode(receiver));
+  ASSERT_TRUE(RunUntil([&] { return GetStatus(receiver).seed_progress.has_value(); }));
+  EXPECT_NE(GetStatus(receiver).seed_progress->donor_address, GetAddress(primary));
+  const LogIndex first_stored_index = GetStatus(receiver).first_log_index;
+
+  for (int round = 0; round < 10; ++round) {
+    ASSERT_OK(CommitPut(primary, "padding", std::string(options_.log_retention_size_bytes, 'p')));
+    scheduler_.RunFor(1s);
+  }
+  ASSERT_OK(CommitPut(primary, "a", "2"));
+  EXPECT_GT(GetStatus(primary).first_log_index, first_stored_index);
+  EXPECT_EQ(GetNode(receiver).GetReadView(), nullptr);
+
+  ASSERT_TRUE(WaitUntilConverged());
+  EXPECT_EQ(ReadValue(receiver, "a"), "2");
+  const CommitNodeStatus status = GetStatus(receiver);
+  EXPECT_EQ(status.statistics.seed_count, 1);
+  EXPECT_EQ(status.statistics.reopen_count, 0);
+  EXPECT_EQ(status.damage.damaged_file_count, 0);
+}
+
+TEST_F(RebuildTest, AJoiningNodeBecomesAVoterOnlyAfterItsSeed) {
+  const size_t primary = StartGroupWithSlowSeeds(3);
+  InitializeMachine(3);
+  ASSERT_OK(OpenNode(3));
+  ASSERT_TRUE(RunUntil([&] { return GetStatus(primary).membership.GetVoterCount() == 4; }));
+  EXPECT_EQ(GetStatus(3).statistics.seed_count, 1);
+  EXPECT_EQ(ReadValue(3, "a"), "1");
+}
+
+TEST_F(RebuildTest, CommitsWithOneStoppedAndOneRebuildingVoterThatHasTheLongestLog) {
+  const size_t old_primary = StartGroupWithSlowSeeds(4);
+  const size_t receiver = (old_primary + 1) % 4;
+  RestartWithDamagedEngine(receiver);
+  scheduler_.RunFor(1s);
+  for (const size_t offset : {2, 3}) {
+    network_.CutLink(GetAddress(old_primary), GetAddress((old_primary + offset) % 4));
+  }
+  ASSERT_OK(Sequence(old_primary, {.mutation_list = MakePut("a", "2")}).GetStatus());
+  scheduler_.RunFor(50ms);
+  KillNode(old_primary);
+
+  const size_t primary = WaitForPrimary();
+  ASSERT_OK(CommitPut(primary, "b", "1"));
+  scheduler_.RunFor(2s);
+
+  EXPECT_FALSE(GetNode(primary).IsThrottled());
+  EXPECT_EQ(GetStatus(receiver).statistics.seed_count, 0);
+  scheduler_.RunFor(30s);
+  ASSERT_TRUE(WaitUntilConverged());
+  EXPECT_EQ(ReadValue(receiver, "a"), "2");
+}
+
+TEST_F(RebuildTest, RemovesADamagedEngineBeforeTheSeedOnlyIfSpaceRequiresIt) {
+  const size_t receiver = (StartGroupWithSlowSeeds(4) + 1) % 4;
+  RestartWithDamagedEngine(receiver);
+  scheduler_.RunFor(2s);
+  EXPECT_TRUE(HasFile(receiver, "engine"));
+  GetFileSystem(receiver).SetAvailableBytes(options_.minimum_free_space_bytes);
+  scheduler_.RunFor(2s);
+  EXPECT_FALSE(HasFile(receiver, "engine") || HasFile(receiver, "discarded"));
+  CutPower(receiver);
+  ASSERT_OK(OpenNode(receiver));
+  ASSERT_TRUE(WaitUntilConverged());
+  EXPECT_EQ(ReadValue(receiver, "a"), "1");
+}
+
+TEST_F(RebuildTest, APrimaryWhoseScrubFindsDamageStepsDownAndIsSeeded) {
+  options_.scrub_interval = 1s;
+  const size_t damaged = StartGroupWithSlowSeeds(4);
+  DamageFile(damaged, "engine/image");
+  ASSERT_TRUE(RunUntil([&] { return GetStatus(damaged).role == NodeRole::kUnavailable; }));
+  EXPECT_THAT(GetStatus(damaged).damage.engine_damage, testing::HasSubstr("engine/image"));
+  const Status export_status = RunRequest([&](StatusCallback callback) {
+    GetNode(damaged).ExportCheckpoint([callback = std::move(callback)](const auto& result) mutable {
+      callback(result.GetStatus());
+    });
+  });
+  EXPECT_EQ(export_status.GetCode(), StatusCode::kDataCorrupted);
+  EXPECT_NE(WaitForPrimary(), damaged);
+
+  ASSERT_TRUE(WaitUntilConverged());
+  EXPECT_EQ(GetStatus(damaged).damage.engine_damage, "");
+  EXPECT_OK(StopAndVerify(damaged));
+}
+
+TEST_F(RebuildTest, ServesWithKnownDamageIfNoPeerOffersASeed) {
+  StartGroupWithSlowSeeds(3);
+  for (size_t index = 0; index < 3; ++index) {
+    KillNode(index);
+    ASSERT_OK(DataDirectory(GetFileSystem(index), kDirectory)
+                  .WriteAdvisoryFile(AdvisoryFile::kEngineDamage, "checksum mismatch"));
+    ASSERT_OK(OpenNode(index));
+  }
+  EXPECT_EQ(ReadValue(WaitForPrimary(), "a"), "1");
+}
+
+TEST_F(RebuildTest, RecoveryRepairsEachStateFile) {
+  StartGroupWithSlowSeeds(4);
+  for (const char* name : {"identity", "durable_point", "raft_state", "log/manifest"}) {
+    SCOPED_TRACE(name);
+    const size_t damaged = WaitForPrimary();
+    ASSERT_OK(CommitPut(damaged, "a", name));
+    KillNode(damaged);
+    DamageFile(damaged, name);
+    EXPECT_EQ(StopAndVerify(damaged).GetCode(), StatusCode::kDataCorrupted);
+    ASSERT_OK(OpenNode(damaged));
+    ASSERT_TRUE(WaitUntilConverged());
+    EXPECT_EQ(ReadValue(damaged, "a"), name);
+    EXPECT_EQ(GetStatus(damaged).damage.damaged_file_count, 1);
+    EXPECT_OK(StopAndVerify(damaged));
+    ASSERT_OK(OpenNode(damaged));
+  }
+}
+
+TEST_F(RebuildTest, TheScrubRepairsTheStateFilesAndStagedFilesOfTheOnlyNode) {
+  options_.scrub_interval = 1s;
+  StartGroup(1);
+  const Result<LargeWriteId> id = StageLargeWrite(0, {MakePut("a", "1")});
+  ASSERT_OK(Commit(0, {.type = RecordType::kPrepare, .gid = "g", .large_write_id = *id}));
+  scheduler_.RunFor(2 * options_.engine_sync_interval);
+  const std::string staged_name = fmt::format("engine/staged-{}-{}-0", id->epoch, id->index);
+  for (const char* name :
+       {"identity", "durable_point.copy", "raft_state", "log/manifest", staged_name.c_str()}) {
+    DamageFile(0, name);
+  }
+  scheduler_.RunFor(5s);
+  EXPECT_EQ(GetStatus(0).damage.damaged_file_count, 5);
+  EXPECT_EQ(GetStatus(0).statistics.reopen_count, 0);
+  EXPECT_OK(StopAndVerify(0));
+}
+
+TEST_F(RebuildTest, ACommitBuildsItsDamagedStagedFilesAgain) {
+  StartGroup(1);
+  const Result<LargeWriteId> id = StageLargeWrite(0, {MakePut("a", "1")});
+  DamageFile(0, fmt::format("engine/staged-{}-{}-0", id->epoch, id->index));
+  ASSERT_OK(Commit(0, {.large_write_id = *id}));
+  EXPECT_EQ(ReadValue(0, "a"), "1");
+  EXPECT_EQ(GetStatus(0).damage.damaged_file_count, 1);
+}
+
+}  // namespace
+}  // namespace tallydb

@@ -1,0 +1,65 @@
+#include "commit/storage/damage_registry.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tallydb {
+
+void DamageRegistry::ReportEngineDamage(std::string_view message) {
+  std::unique_lock lock(mutex_);
+  if (!status_.engine_damage.empty()) return;
+  status_.engine_damage = message;
+  ++status_.damaged_file_count;
+  lock.unlock();
+  spdlog::error("the storage engine is damaged: {}", message);
+}
+
+void DamageRegistry::ClearEngineDamage() {
+  const std::lock_guard lock(mutex_);
+  status_.engine_damage.clear();
+}
+
+bool DamageRegistry::HasEngineDamage() const {
+  const std::lock_guard lock(mutex_);
+  return !status_.engine_damage.empty();
+}
+
+void DamageRegistry::ReportDamagedFile(const Status& cause, std::string_view remedy) {
+  spdlog::warn("{}: {}", remedy, cause.GetMessage());
+  const std::lock_guard lock(mutex_);
+  ++status_.damaged_file_count;
+}
+
+void DamageRegistry::AddSuspectFile(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  suspect_names_.insert(name);
+  ++status_.suspect_file_count;
+}
+
+std::set<std::string> DamageRegistry::TakeSuspectFiles() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(suspect_names_, {});
+}
+
+void DamageRegistry::CollectFindings(Engine& engine) {
+  for (const std::string& name : engine.TakeSuspectFiles()) AddSuspectFile(name);
+  if (const Status damage = engine.GetDamage(); !damage.IsOk()) {
+    ReportEngineDamage(damage.GetMessage());
+  }
+}
+
+void DamageRegistry::CountScrubbedBytes(uint64_t size_bytes) {
+  const std::lock_guard lock(mutex_);
+  status_.scrubbed_bytes += size_bytes;
+}
+
+void DamageRegistry::SetScrubEndTime(MonotonicTime time) {
+  const std::lock_guard lock(mutex_);
+  status_.scrub_end_time = time;
+}
+
+DamageStatus DamageRegistry::GetStatus() const {
+  const std::lock_guard lock(mutex_);
+  return status_;
+}
+
+}  // namespace tallydb

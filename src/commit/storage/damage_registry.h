@@ -1,0 +1,45 @@
+#pragma once
+
+#include <mutex>
+#include <set>
+#include <string>
+
+#include "commit/node_status.h"
+
+namespace tallydb {
+
+// True if `status`, the result of reading a file that must exist, shows damage to that file.
+inline bool IsDamage(const Status& status) {
+  return status.GetCode() == StatusCode::kDataCorrupted ||
+         status.GetCode() == StatusCode::kUndefinedFile;
+}
+
+// What a node knows about damage to its files. No method blocks. Thread-safe.
+class DamageRegistry {
+ public:
+  // The engine must be replaced by a seed. Only the first report has an effect.
+  void ReportEngineDamage(std::string_view message);
+  void ClearEngineDamage();
+  bool HasEngineDamage() const;
+  // Logs and counts damage to another file. `remedy` says how the node repairs it.
+  void ReportDamagedFile(const Status& cause, std::string_view remedy);
+
+  // A read or a copy of the table file `name` has failed, so the scrub verifies it next.
+  void AddSuspectFile(const std::string& name);
+  std::set<std::string> TakeSuspectFiles();
+
+  // Adds what the reads, flushes and compactions of `engine` have found.
+  void CollectFindings(Engine& engine);
+
+  void CountScrubbedBytes(uint64_t size_bytes);
+  void SetScrubEndTime(MonotonicTime time);
+
+  DamageStatus GetStatus() const;
+
+ private:
+  mutable std::mutex mutex_;
+  DamageStatus status_;
+  std::set<std::string> suspect_names_;
+};
+
+}  // namespace tallydb

@@ -1,0 +1,176 @@
+"""Damages each kind of file in each way. Answers are right or refused, and the group repairs itself."""
+
+import contextlib
+import itertools
+import random
+import shutil
+
+import pytest
+
+from faults.storage_scenarios import inject_no_fault, start_storage_scenarios
+from support.commands import run_tallydb
+from support.http_endpoints import fetch_metrics
+from support.waiting import wait_until
+
+STAGED_FILES = "engine/staging/*/*.sst"
+NODE_FILES = ["engine/*.sst", "engine/*.log", "engine/MANIFEST-*", "engine/synced-*", "engine/CURRENT",
+              "engine/FORMAT", STAGED_FILES, "engine/staging/*.files", "log/*.log", "log/manifest",
+              "identity", "raft_state", "durable_point", "*.copy", "scrub_state"]
+CONTENT_DAMAGES = ["flip", "truncate", "remove"]
+FREQUENT_SCRUB_SETTINGS = {"scrub_interval_seconds": 1, "scrub_rate_mb_per_second": 200}
+
+
+def damage_file(directory, pattern, damage, generator):
+    """Damages a random file that matches `pattern` and is not empty. Returns its path, or None."""
+    paths = sorted(directory.glob(pattern))
+    for path in generator.sample(paths, len(paths)):
+        with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+            if not (content := file.read().rstrip(b"\0")):
+                continue
+            offset = generator.randrange(len(content))
+            print(f"{damage} {path} offset={offset}")
+            if damage == "flip":
+                file.seek(offset)
+                file.write(bytes([content[offset] ^ 1 << generator.randrange(8)]))
+            elif damage == "truncate":
+                file.truncate(offset)
+            elif damage == "remove":
+                path.unlink()
+            return path
+    return None
+
+
+def wait_for_repair(scenarios, node):
+    """Waits until `node` serves, and its files pass `tallydb verify`."""
+
+    def is_repaired():
+        scenarios.check_all_nodes()
+        for _ in range(2):
+            wait_until(lambda: fetch_metrics(node)["tallydb_scrub_age_seconds"] > 0.5, "a scrub starts")
+            wait_until(lambda: fetch_metrics(node)["tallydb_scrub_age_seconds"] < 0.5, "the scrub ends")
+        scenarios.check_all_nodes()
+        scenarios.group.kill_nodes([node])
+        result = run_tallydb("verify", "--data-dir", node.data_directory, check=False)
+        print(result.stderr)
+        scenarios.group.start()
+        return result.returncode == 0
+
+    wait_until(is_repaired, f"{node} is repaired")
+    scenarios.check_all_nodes()
+
+
+def damage_running_node(scenarios, node, activity, inject_fault):
+    if activity == "large_commit":
+        scenarios.run_large_commit(inject_fault)
+    elif activity == "decision":
+        scenarios.run_prepare(inject_fault, injects_before_decision=True)
+    elif scenarios.run_backup(node, inject_fault):
+        assert scenarios.run_restore(inject_no_fault)
+
+
+def run_node_trial(scenarios, pattern, damage, activity, generator):
+    group = scenarios.group
+    node = group.wait_for_primary()
+
+    def inject_fault():
+        return damage_file(node.data_directory, pattern, damage, generator)
+
+    if activity != "restart":
+        damage_running_node(scenarios, node, activity, inject_fault)
+    else:
+        scenarios.run_large_commit(inject_no_fault)
+        group.kill_nodes([node])
+        if (path := inject_fault()) and damage == "unreadable":
+            node.disk.make_unreadable(path)
+        group.start()
+        scenarios.run_large_commit(inject_no_fault)
+    wait_for_repair(scenarios, node)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("pattern", NODE_FILES)
+def test_each_file_of_a_node(start_fault_group, pattern):
+    generator = random.Random(pattern)
+    trials = itertools.product(CONTENT_DAMAGES, ["large_commit", "decision", "backup", "restart"])
+    with start_storage_scenarios(start_fault_group, **FREQUENT_SCRUB_SETTINGS) as scenarios:
+        for damage, activity in [*trials, ("unreadable", "restart")]:
+            run_node_trial(scenarios, pattern, damage, activity, generator)
+        scenarios.finish()
+
+
+def test_sample_of_the_files_of_a_node(start_fault_group):
+    generator = random.Random(0)
+    with start_storage_scenarios(start_fault_group, **FREQUENT_SCRUB_SETTINGS) as scenarios:
+        group = scenarios.group
+        node = group.wait_for_primary()
+        assert damage_file(node.data_directory, STAGED_FILES, "remove", generator)
+        wait_until(lambda: fetch_metrics(node)["tallydb_damaged_files_total"], "the scrub finds the damage")
+        # A compaction can replace a file before it is read.
+        wait_until(lambda: fetch_metrics(node)["tallydb_damaged_files_total"] > 1
+                   or not damage_file(node.data_directory, "engine/*.sst", "flip", generator),
+                   "the node finds the damage")
+        wait_until(lambda: fetch_metrics(node)["tallydb_seeds_total"], "the node is seeded")
+        wait_for_repair(scenarios, node)
+        scenarios.finish()
+
+
+def test_verify_and_compare_find_a_damaged_staged_file_and_a_seed_raises_no_alert(start_fault_group):
+    generator = random.Random(0)
+    with start_storage_scenarios(start_fault_group) as scenarios:
+        group = scenarios.group
+        node = group.wait_for_primary()
+        assert damage_file(node.data_directory, STAGED_FILES, "flip", generator)
+        assert "checksum mismatch" in run_tallydb("compare", "--dir", group.directory, check=False).stderr
+        node = group.get_replicas()[0]
+        wait_until(lambda: list(node.data_directory.glob("engine/staging/*.files")), "the files are staged")
+        group.kill_nodes([node])
+        assert damage_file(node.data_directory, STAGED_FILES, "remove", generator)
+        assert "is missing" in run_tallydb("verify", "--data-dir", node.data_directory, check=False).stderr
+
+        scenarios.run_seed(node, inject_no_fault, keeps_log=False)
+
+        metrics = fetch_metrics(node)
+        assert metrics["tallydb_seeds_total"] == 1
+        assert metrics["tallydb_reopens_total"] == metrics["tallydb_damaged_files_total"] == 0
+        scenarios.finish()
+
+
+@pytest.mark.long
+@pytest.mark.parametrize(
+    "pattern", ["seed/*.sst", "seed/*.partial", "checkpoints/*/*.sst", "checkpoints/*/[A-Zs]*"])
+def test_each_file_of_a_running_seed(start_fault_group, pattern):
+    generator = random.Random(pattern)
+    settings = {**FREQUENT_SCRUB_SETTINGS, "seed_rate_mb_per_second": 2}
+    with start_storage_scenarios(start_fault_group, **settings) as scenarios:
+        group = scenarios.group
+        with group.connect() as connection:
+            connection.execute("CREATE TABLE padding (content bytea)")
+            for _ in range(3):
+                connection.execute("INSERT INTO padding VALUES (%s)", [generator.randbytes(3 << 20)])
+        for damage in CONTENT_DAMAGES:
+            receiver = group.get_replicas()[0]
+            group.erase_disk(receiver, keeps_configuration=True)
+            group.launch_node(receiver)
+            path = wait_until(
+                lambda damage=damage: damage_file(group.directory, f"node*/{pattern}", damage, generator),
+                f"a file matches {pattern}")
+            group.wait_for_voters()
+            (damaged_node,) = [node for node in group.nodes if node.data_directory in path.parents]
+            wait_for_repair(scenarios, damaged_node)
+        scenarios.finish()
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("damage", CONTENT_DAMAGES)
+def test_each_file_of_a_repository(start_fault_group, damage):
+    generator = random.Random(damage)
+    with start_storage_scenarios(start_fault_group) as scenarios:
+        assert scenarios.run_backup(scenarios.group.wait_for_primary(), inject_no_fault)
+        repository = scenarios.repository
+        original = shutil.copytree(repository, scenarios.group.directory / "original")
+        for name in sorted(str(path.relative_to(original)) for path in original.rglob("*") if path.is_file()):
+            is_restored = scenarios.run_restore(
+                lambda name=name: damage_file(repository, name, damage, generator))
+            assert not (is_restored and name.endswith(".sst"))
+            shutil.copy(original / name, repository / name)
+        assert scenarios.run_restore(inject_no_fault)
