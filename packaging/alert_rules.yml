@@ -31,6 +31,10 @@ groups:
         expr: tallydb_scrub_age_seconds > 10 * 86400
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} needs a higher scrub_rate_mb_per_second"}
+      - alert: TallyDbDegradedNode
+        expr: increase(tallydb_handovers_total[10m]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} gave up the primary role; its log says why"}
       - alert: TallyDbDiskFillingUp
         expr: tallydb_disk_space_low == 1 or predict_linear(tallydb_disk_available_bytes[1h], 86400) < 0
         for: 5m

@@ -81,7 +81,12 @@ HostAndPort SocketAddress::ToHostAndPort() const {
   return {host, ntohs(reinterpret_cast<const sockaddr_in&>(storage).sin_port)};
 }
 
-Result<SocketAddress> ResolveAddress(std::string_view host_and_port) {
+bool HasNumericHost(std::string_view host_and_port) {
+  return host_and_port.find_first_not_of("0123456789.:") == std::string_view::npos ||
+         host_and_port.starts_with('[');
+}
+
+Result<std::vector<SocketAddress>> ResolveAddresses(std::string_view host_and_port) {
   ASSIGN_OR_RETURN(const HostAndPort parsed, HostAndPort::Parse(host_and_port));
   const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* results = nullptr;
@@ -91,10 +96,25 @@ Result<SocketAddress> ResolveAddress(std::string_view host_and_port) {
     return MakeError(StatusCode::kConnectionFailure, "cannot resolve host \"{}\": {}", parsed.host,
                      gai_strerror(error_code));
   }
-  SocketAddress address{.size_bytes = results->ai_addrlen};
-  std::memcpy(&address.storage, results->ai_addr, results->ai_addrlen);
+  std::vector<SocketAddress> addresses;
+  for (const addrinfo* result = results; result != nullptr; result = result->ai_next) {
+    addresses.push_back({.size_bytes = result->ai_addrlen});
+    std::memcpy(&addresses.back().storage, result->ai_addr, result->ai_addrlen);
+  }
   freeaddrinfo(results);
-  return address;
+  return addresses;
+}
+
+Result<SocketAddress> ResolveAddress(std::string_view host_and_port) {
+  ASSIGN_OR_RETURN(const std::vector<SocketAddress> addresses, ResolveAddresses(host_and_port));
+  return addresses.front();
+}
+
+Result<SocketAddress> ResolveListenAddress(std::string_view host_and_port) {
+  ASSIGN_OR_RETURN(const SocketAddress address, ResolveAddress(host_and_port));
+  const auto [host, port] = address.ToHostAndPort();
+  if (host != "127.0.1.1" || HasNumericHost(host_and_port)) return address;
+  return ResolveAddress(HostAndPort{"0.0.0.0", port}.ToString());
 }
 
 Result<UniqueDescriptor> ListenOn(const SocketAddress& address) {

@@ -51,9 +51,20 @@ Socket::~Socket() {
 }
 
 Status Socket::Connect() {
-  const Result<SocketAddress> address = ResolveAddress(endpoint_.ToString());
-  RETURN_IF_ERROR(AddEndpoint(address.GetStatus()));
-  return ConnectTo(*address);
+  const auto addresses = ResolveAddresses(endpoint_.ToString());
+  RETURN_IF_ERROR(AddEndpoint(addresses.GetStatus()));
+  return ConnectToAny(*addresses);
+}
+
+Status Socket::ConnectToAny(std::span<const SocketAddress> addresses) {
+  Status status;
+  for (const SocketAddress& address : addresses) {
+    if (loop_ != nullptr) std::exchange(loop_, nullptr)->Unwatch(stream_->GetDescriptor(), *this);
+    pending_events_ = 0;
+    status = ConnectTo(address);
+    if (status.IsOk()) break;
+  }
+  return status;
 }
 
 Status Socket::ConnectTo(const SocketAddress& address) {

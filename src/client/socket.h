@@ -26,8 +26,8 @@ class Socket final : private IoHandler {
   void SetTimeout(Duration timeout) { timeout_ = timeout; }
 
   Status Connect();
-  // `address` is that of the endpoint.
-  Status ConnectTo(const SocketAddress& address);
+  // Tries the `addresses` of the endpoint in order.
+  Status ConnectToAny(std::span<const SocketAddress> addresses);
   // Sends PostgreSQL's SSLRequest and starts TLS, as options.tls_mode says.
   Status NegotiateTls(const ConnectionOptions& options);
   // Sends a startup packet that has only `code`, and returns the first byte of the answer.
@@ -44,6 +44,7 @@ class Socket final : private IoHandler {
 
  private:
   void HandleIoEvents(uint32_t epoll_events) override;
+  Status ConnectTo(const SocketAddress& address);
   Status StartTls(const ConnectionOptions& options);
   Status WaitForEvent(short poll_event);
   // Adds the endpoint to the message of an error.

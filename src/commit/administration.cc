@@ -11,9 +11,11 @@ bool IsPrimaryOf(const Raft& raft, Epoch epoch) {
 
 class Switchover {
  public:
-  Switchover(NodeContext& context, NodeId successor_id, Duration timeout)
+  Switchover(NodeContext& context, Epoch epoch, NodeId successor_id, Duration timeout,
+             bool is_forced)
       : context_(context),
-        epoch_(context.publisher.GetPrimaryEpoch()),
+        epoch_(epoch),
+        is_forced_(is_forced),
         deadline_(context.GetTime() + timeout),
         initial_index_(context.publisher.GetPublishedIndex()),
         successor_id_(successor_id) {}
@@ -28,16 +30,17 @@ class Switchover {
       return successor.GetStatus();
     }
     successor_id_ = successor->member.id;
+    const bool can_wait = now < deadline_;
     // Commits pause only once the successor is close behind.
-    if (successor->apply_progress.is_rebuilding ||
-        successor->apply_progress.applied_index < initial_index_) {
+    if (can_wait && (successor->apply_progress.is_rebuilding ||
+                     successor->apply_progress.applied_index < initial_index_)) {
       return std::nullopt;
     }
     is_paused_ = true;
     const LogIndex last_index = context_.sequencer.SetPaused(epoch_, true);
     // The clients of the last entries learn their outcome before the role changes.
-    if (successor->durable_index < last_index ||
-        context_.publisher.GetDeliveredIndex() < last_index) {
+    if (can_wait && (successor->durable_index < last_index ||
+                     context_.publisher.GetDeliveredIndex() < last_index)) {
       return std::nullopt;
     }
     raft.ResignAsPrimary(successor_id_, now);
@@ -60,8 +63,11 @@ class Switchover {
                            ? "no other voter is reachable"
                            : fmt::format("node {} is not a reachable voter", successor_id_));
     }
-    const ReplicaStatus successor = std::ranges::max(replicas, {}, &ReplicaStatus::durable_index);
-    if (now < deadline_) return successor;
+    const ReplicaStatus successor =
+        std::ranges::max(replicas, {}, [](const ReplicaStatus& replica) {
+          return std::pair(replica.fitness == NodeFitness::kFit, replica.durable_index);
+        });
+    if (now < deadline_ || is_forced_) return successor;
     return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                      "switchover refused: node {} has applied entry {} of {} at the timeout",
                      successor.member.id, successor.apply_progress.applied_index,
@@ -78,6 +84,7 @@ class Switchover {
 
   NodeContext& context_;
   Epoch epoch_;
+  bool is_forced_;
   MonotonicTime deadline_;
   LogIndex initial_index_;
   NodeId successor_id_;
@@ -113,7 +120,14 @@ ReplicationDriver::Condition MakeMembershipChange(
 
 ReplicationDriver::Condition MakeSwitchover(NodeContext& context, NodeId successor_id,
                                             Duration timeout) {
-  return Switchover(context, successor_id, timeout);
+  return Switchover(context, context.publisher.GetPrimaryEpoch(), successor_id, timeout,
+                    /*is_forced=*/false);
+}
+
+ReplicationDriver::Condition MakeHandover(NodeContext& context, Epoch epoch,
+                                          const Handover& handover) {
+  return Switchover(context, epoch, handover.successor_id, handover.drain_timeout,
+                    /*is_forced=*/true);
 }
 
 ReplicationDriver::Condition MakeMemberUpdate(NodeContext& context, const Member& member,

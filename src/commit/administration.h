@@ -10,6 +10,9 @@ namespace tallydb {
 
 ReplicationDriver::Condition MakeSwitchover(NodeContext& context, NodeId successor_id,
                                             Duration timeout);
+// A switchover that the primary itself starts. At the timeout it resigns instead of giving up.
+ReplicationDriver::Condition MakeHandover(NodeContext& context, Epoch epoch,
+                                          const Handover& handover);
 ReplicationDriver::Condition MakeMemberUpdate(NodeContext& context, const Member& member,
                                               Duration timeout);
 ReplicationDriver::Condition MakeMemberRemoval(NodeContext& context, NodeId id, Duration timeout);

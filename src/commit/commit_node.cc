@@ -15,6 +15,11 @@ class RecoveringNode final : public CommitNode {
 
   Status Start() { return supervisor_.Start(); }
   Status Shutdown() override { return supervisor_.Shutdown(); }
+  void BeginShutdown() override { context_.is_shutting_down = true; }
+
+  void SetServiceBlocked(bool is_blocked) override {
+    context_.service_fitness = is_blocked ? NodeFitness::kUnfit : NodeFitness::kFit;
+  }
 
   void SetListener(CommitListener* listener) override { context_.publisher.SetListener(listener); }
 
@@ -77,6 +82,7 @@ class RecoveringNode final : public CommitNode {
     status.statistics = {.logged_bytes = context_.logged_bytes,
                          .applied_mutation_count = context_.applied_mutation_count,
                          .purged_segment_count = context_.purged_segment_count,
+                         .handover_count = context_.handover_count,
                          .engine_prepare = context_.prepare_timer.GetTiming(),
                          .log_write = context_.log_timer.GetTiming(),
                          .engine_commit = context_.apply_timer.GetTiming(),

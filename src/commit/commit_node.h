@@ -29,6 +29,10 @@ class CommitNode : public CommitService {
   static Result<std::unique_ptr<CommitNode>> Open(CommitOptions options,
                                                   const CommitEnvironment& environment);
 
+  // From now on the node does not campaign.
+  virtual void BeginShutdown() = 0;
+  // While the layers above cannot serve clients, a primary hands over to a replica that can.
+  virtual void SetServiceBlocked(bool is_blocked) = 0;
   // Stops the node and syncs the engine, so that the next start replays nothing. Blocks. On a
   // primary, call TransferPrimary first.
   virtual Status Shutdown() = 0;

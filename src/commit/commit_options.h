@@ -67,6 +67,7 @@ struct CommitOptions {
   // saves the round trip, but a machine whose clock stops while it is paused can then answer from
   // an older state. Turn it on where no clock stops. See journal/read-confirmation.md.
   bool read_lease = false;
+  Duration maximum_primary_delay = std::chrono::milliseconds(50);  // As in RaftOptions.
   // A primary steps down if one commit group, or one disk operation of its path, takes longer.
   Duration disk_timeout = std::chrono::seconds(5);
   // The delay before a node that was stopped by a disk error recovers from disk.

@@ -71,6 +71,10 @@ struct NodeContext {
   Publisher publisher{environment.clock};
   Sequencer sequencer{options, environment.clock, publisher};
   std::atomic<LogIndex> purge_limit = options.initial_purge_limit;
+  // The node's fitness is the lower of these two.
+  std::atomic<NodeFitness> disk_space_fitness = NodeFitness::kFit;
+  std::atomic<NodeFitness> service_fitness = NodeFitness::kFit;
+  std::atomic<bool> is_shutting_down = false;
 
   StageTimer prepare_timer{environment.clock};
   StageTimer log_timer{environment.clock};
@@ -79,6 +83,7 @@ struct NodeContext {
   std::atomic<uint64_t> logged_bytes = 0;
   std::atomic<uint64_t> applied_mutation_count = 0;
   std::atomic<uint64_t> purged_segment_count = 0;
+  std::atomic<uint64_t> handover_count = 0;
 };
 
 struct Storage {

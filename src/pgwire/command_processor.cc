@@ -57,6 +57,11 @@ Status CommandProcessor::OpenSession(sql::Database& database, const sql::Session
   return MakeOkStatus();
 }
 
+Status MakeFormerPrimaryError() {
+  return MakeError(StatusCode::kConnectionFailure,
+                   "terminating connection because this node is no longer the primary");
+}
+
 Status CommandProcessor::ProcessMessage(const FrontendMessage& message) {
   const FrontendType type = message.type;
   if (type == FrontendType::kSync) is_skipping_to_sync_ = false;
@@ -74,8 +79,12 @@ Status CommandProcessor::ProcessMessage(const FrontendMessage& message) {
     RETURN_IF_ERROR(stream_.GetInterruptReason());
     AppendReport(stream_.GetOutput(), BackendType::kErrorResponse, "ERROR", status.GetFields());
     is_skipping_to_sync_ = !ends_cycle;
+    has_refused_write_ = status.GetCode() == StatusCode::kReadOnlySqlTransaction;
   }
   if (ends_cycle) SendReadyForQuery();
+  if (has_refused_write_ && ends_cycle && closes_after_refused_write_) [[unlikely]] {
+    return MakeFormerPrimaryError();
+  }
   // An error is flushed because the Flush message that follows it is skipped.
   if (ends_cycle || type == FrontendType::kFlush || !status.IsOk()) needs_flush_ = true;
   return stream_.GetOutput().size() < kFlushThresholdBytes ? MakeOkStatus() : FlushOutput();

@@ -11,6 +11,8 @@
 
 namespace tallydb::pgwire {
 
+Status MakeFormerPrimaryError();
+
 // The protocol after authentication: simple queries, extended queries and COPY. It translates
 // between the messages of `stream` and the calls of one sql::Session. Every byte that it writes to
 // the socket has passed the session's reply barrier.
@@ -47,6 +49,9 @@ class CommandProcessor final : public sql::ClientConnection {
   void SendCommandComplete(std::string_view tag) override;
   void SendEmptyQueryResponse() override { Send(BackendType::kEmptyQueryResponse); }
   void SendPortalSuspended() override { Send(BackendType::kPortalSuspended); }
+  // After a 25006, the connection ends with that command cycle.
+  void CloseAfterRefusedWrite() { closes_after_refused_write_ = true; }
+
   void SendNotice(sql::NoticeSeverity severity, const ErrorFields& fields) override;
   void SendParameterStatus(std::string_view name, std::string_view value) override;
   std::string& BeginDataRow() override { return BeginRow(BackendType::kDataRow); }
@@ -85,6 +90,8 @@ class CommandProcessor final : public sql::ClientConnection {
   bool needs_flush_ = false;
   bool is_in_transaction_block_ = false;
   bool is_skipping_to_sync_ = false;  // After an error in an extended query.
+  bool closes_after_refused_write_ = false;
+  bool has_refused_write_ = false;
   std::unique_ptr<sql::Session> session_;
 };
 

@@ -33,6 +33,8 @@ Connection::~Connection() {
 }
 
 void Connection::Start() {
+  if (GetSystemMonotonicTime() < context_.stale_routing_end.load())
+    processor_.CloseAfterRefusedWrite();
   // For a socket, the kernel enforces this timeout.
   if (stream_.IsChannel()) stream_.SetWriteTimeout(context_.options.client_timeout);
   Status status = stream_.GetClientStream().Watch(loop_, *this);

@@ -28,6 +28,8 @@ struct ServerContext {
   SessionRegistry sessions;
   MemoryBudget input_budget;
   std::atomic<uint64_t> failed_login_count = 0;
+  // A connection that arrives before this time can be meant for the primary that this node was.
+  std::atomic<MonotonicTime> stale_routing_end{};
 };
 
 // One client socket. It lives on one event loop, and has a fiber only while it has work: from an

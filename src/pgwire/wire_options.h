@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstddef>
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -34,6 +35,8 @@ struct WireOptions {
   std::string mock_salt_secret;
   std::shared_ptr<TlsContext> tls_context;  // nullptr declines every SSLRequest.
   TlsRequirement tls_requirement = TlsRequirement::kOffLoopback;
+  // Called each second, with true while an event loop has been blocked for several. Can be empty.
+  std::function<void(bool)> report_blocked_loop;
 };
 
 }  // namespace tallydb::pgwire

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "base/blocked_thread_detector.h"
 #include "base/fiber.h"
 #include "pgwire/backend_messages.h"
 #include "pgwire/connection.h"
@@ -16,6 +17,10 @@ namespace {
 
 constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(200);
 constexpr auto kTerminationRetryDelay = std::chrono::milliseconds(5);
+constexpr auto kBlockedLoopPollInterval = std::chrono::seconds(1);
+constexpr int kBlockedLoopPollCount = 4;
+// A load balancer can route to a former primary until its health checks have failed.
+constexpr auto kStaleRoutingPeriod = std::chrono::minutes(1);
 
 }  // namespace
 
@@ -28,6 +33,7 @@ struct WireServer::Shard {
   std::atomic<size_t> connection_count = 0;
   absl::flat_hash_map<Connection*, std::unique_ptr<Connection>> connections;  // Belongs to `loop`.
   absl::flat_hash_set<std::shared_ptr<Multiplexer>> multiplexers;             // Belongs to `loop`.
+  BlockedThreadDetector blocked_loop_detector;
   EventLoop loop;
 };
 
@@ -38,6 +44,7 @@ WireServer::WireServer(UniqueDescriptor listener, WireOptions options, sql::Data
   accept_loop_->Post([this] {
     const Status status = accept_loop_->Watch(listener_.Get(), EPOLLIN | EPOLLET, *this);
     CHECK(status.IsOk(), "{}", status.ToString());
+    if (context_->options.report_blocked_loop) PollForBlockedLoops();
   });
 }
 
@@ -80,6 +87,31 @@ WireStatistics WireServer::GetStatistics() const {
       .accepted_connection_count = accepted_connection_count_,
       .refused_connection_count = refused_connection_count_,
       .failed_login_count = context_->failed_login_count};
+}
+
+void WireServer::HandleRoleChange(bool is_primary) {
+  accept_loop_->Post([this, is_primary] {
+    if (std::exchange(is_primary_, is_primary) == is_primary) return;
+    context_->stale_routing_end =
+        is_primary ? MonotonicTime() : GetSystemMonotonicTime() + kStaleRoutingPeriod;
+    if (is_primary) return;
+    for (const std::unique_ptr<Shard>& shard : shards_) {
+      shard->loop.Post([&shard = *shard] {
+        for (const auto& [key, connection] : shard.connections)
+          connection->Terminate(MakeFormerPrimaryError());
+      });
+    }
+  });
+}
+
+void WireServer::PollForBlockedLoops() {
+  bool has_blocked_loop = false;
+  for (const std::unique_ptr<Shard>& shard : shards_) {
+    has_blocked_loop |=
+        shard->blocked_loop_detector.CountBlockedPolls(shard->loop) >= kBlockedLoopPollCount;
+  }
+  context_->options.report_blocked_loop(has_blocked_loop);
+  EventLoop::GetCurrent()->PostAfter(kBlockedLoopPollInterval, [this] { PollForBlockedLoops(); });
 }
 
 void WireServer::HandleIoEvents(uint32_t /*epoll_events*/) {

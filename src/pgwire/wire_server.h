@@ -33,6 +33,9 @@ class WireServer final : private IoHandler {
 
   // Thread-safe.
   WireStatistics GetStatistics() const;
+  // When the node stops being the primary, ends every session with 08006, so that no pool keeps
+  // sending writes to it. Thread-safe.
+  void HandleRoleChange(bool is_primary);
 
  private:
   struct Shard;
@@ -40,6 +43,7 @@ class WireServer final : private IoHandler {
   void HandleIoEvents(uint32_t epoll_events) override;
   void AddConnection(UniqueDescriptor descriptor, const SocketAddress& peer_address);
   Shard& SelectShard();
+  void PollForBlockedLoops();
   // Counts the client and returns true, or sends it the reason for its refusal.
   bool AdmitClient(ClientStream& client);
   // These two run on the loop of `shard`.
@@ -54,6 +58,7 @@ class WireServer final : private IoHandler {
   std::atomic<uint64_t> refused_connection_count_ = 0;
   // These belong to accept_loop_.
   UniqueDescriptor listener_;
+  bool is_primary_ = false;
   std::vector<std::unique_ptr<Shard>> shards_;
   std::unique_ptr<EventLoop> accept_loop_;
 };

@@ -22,11 +22,11 @@ constexpr auto kWarningInterval = std::chrono::seconds(10);
 
 Result<SocketStream> ConnectToServer(const HostAndPort& server,
                                      const client::ConnectionOptions& options) {
-  std::optional<Result<SocketAddress>> address;
-  RunBlocking([&] { address.emplace(ResolveAddress(server.ToString())); });
-  RETURN_IF_ERROR(address->GetStatus());
+  std::optional<Result<std::vector<SocketAddress>>> addresses;
+  RunBlocking([&] { addresses.emplace(ResolveAddresses(server.ToString())); });
+  RETURN_IF_ERROR(addresses->GetStatus());
   client::Socket socket(server, options.response_timeout);
-  RETURN_IF_ERROR(socket.ConnectTo(**address));
+  RETURN_IF_ERROR(socket.ConnectToAny(**addresses));
   RETURN_IF_ERROR(socket.NegotiateTls(options));
   ASSIGN_OR_RETURN(const char answer, socket.ExchangeRequestCode(kMultiplexRequestCode));
   if (answer != kMultiplexAcceptance) {

@@ -49,6 +49,7 @@ CommitOptions MakeCommitOptions(const NodeConfig& config) {
   options.read_lease = config.read_lease;
   options.election_timeout = milliseconds(config.election_timeout_ms);
   options.disk_timeout = milliseconds(config.disk_timeout_ms);
+  options.maximum_primary_delay = milliseconds(config.max_primary_delay_ms);
   options.maximum_apply_lag = milliseconds(config.max_apply_lag_ms);
   options.minimum_free_space_bytes = ConvertMebibytes(config.minimum_free_space_mb);
   options.seed_bytes_per_second = ConvertMebibytes(config.seed_rate_mb_per_second);

@@ -93,7 +93,7 @@ class BeastHttpServer final : public HttpServer {
 }  // namespace
 
 Result<std::unique_ptr<HttpServer>> HttpServer::Start(const std::string& address, Handler handler) {
-  ASSIGN_OR_RETURN(const SocketAddress socket_address, ResolveAddress(address));
+  ASSIGN_OR_RETURN(const SocketAddress socket_address, ResolveListenAddress(address));
   ASSIGN_OR_RETURN(const UniqueDescriptor listener, ListenOn(socket_address));
   try {
     return std::make_unique<BeastHttpServer>(

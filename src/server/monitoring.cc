@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include "server/node_report.h"
+#include "server/server_log.h"
 
 namespace tallydb {
 namespace {
@@ -118,6 +119,9 @@ void AddCommitMetrics(const CommitNodeStatus& status, MetricList& metrics) {
               statistics.applied_mutation_count);
   metrics.Add("log_written_bytes_total", "Bytes appended to the log.", statistics.logged_bytes);
   metrics.Add("log_purged_segments_total", "Segments purged.", statistics.purged_segment_count);
+  metrics.Add("handovers_total",
+              "Switchovers that this node started because a replica was healthier.",
+              statistics.handover_count);
   metrics.Add("reopens_total", "Recoveries after a disk error.", statistics.reopen_count);
   metrics.Add("seeds_total", "Seeds installed.", statistics.seed_count);
 }
@@ -181,6 +185,9 @@ void AddConnectionMetrics(const NodeComponents& node, MetricList& metrics) {
 }
 
 void AddProcessMetrics(MetricList& metrics) {
+  metrics.Add("log_lines_dropped_total",
+              "Lines of the server log that stderr did not accept in time.",
+              GetDroppedLogLineCount());
   timespec cpu_time{};
   clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &cpu_time);
   metrics.Add("cpu_seconds_total", "User and system CPU time.",

@@ -69,7 +69,7 @@ class ServerNode final : public Node {
     SetMaximumBlockingThreadCount(config_.disk_read_thread_count);
     options.wire.serial_polling = serial_polling_.get();
 
-    ASSIGN_OR_RETURN(const auto sql_address, ResolveAddress(config_.GetSqlListenAddress()));
+    ASSIGN_OR_RETURN(const auto sql_address, ResolveListenAddress(config_.GetSqlListenAddress()));
     ASSIGN_OR_RETURN(options.wire.tls_context,
                      LoadClientTlsContext(config_, data_directory_, sql_address.IsLoopback()));
     ASSIGN_OR_RETURN(GroupCredentials credentials,
@@ -77,11 +77,22 @@ class ServerNode final : public Node {
     options.wire.mock_salt_secret = credentials.pem_text;
     RETURN_IF_ERROR(OpenCommitNode(options, std::move(credentials)));
     sql::SetLargeValueMemoryLimit(options.large_value_memory_bytes);
+    options.transaction.role_change_callback = [this](NodeRole role) {
+      const std::lock_guard lock(wire_server_mutex_);
+      if (wire_server_) wire_server_->HandleRoleChange(role == NodeRole::kPrimary);
+    };
+    options.wire.report_blocked_loop = [this](bool is_blocked) {
+      commit_node_->SetServiceBlocked(is_blocked);
+    };
     RETURN_IF_ERROR(OpenDatabase(options));
     // Until now a client is refused at once, and tries its next host.
     ASSIGN_OR_RETURN(UniqueDescriptor listener, ListenOn(sql_address));
-    wire_server_ =
-        std::make_unique<pgwire::WireServer>(std::move(listener), options.wire, *database_);
+    {
+      const std::lock_guard lock(wire_server_mutex_);
+      wire_server_ =
+          std::make_unique<pgwire::WireServer>(std::move(listener), options.wire, *database_);
+      wire_server_->HandleRoleChange(transaction_manager_->GetRole() == NodeRole::kPrimary);
+    }
 
     const NodeComponents components{config_,       *commit_node_, *transaction_manager_, *database_,
                                     *wire_server_, log_archiver_, *read_index_service_,  group_id_};
@@ -105,6 +116,7 @@ class ServerNode final : public Node {
   }
 
   void SwitchOver() override {
+    commit_node_->BeginShutdown();
     const CommitNodeStatus status = commit_node_->GetStatus();
     const size_t active_voter_count = std::ranges::count_if(
         status.replicas,
@@ -117,6 +129,7 @@ class ServerNode final : public Node {
   }
 
   Status Shutdown() override {
+    commit_node_->BeginShutdown();
     StopServices();
     return commit_node_->Shutdown();
   }
@@ -187,13 +200,33 @@ class ServerNode final : public Node {
       spdlog::warn("cannot create the first administrator: {}", status.ToString());
       SleepFor(kBootstrapRetryDelay);
     }
-    return database_->FindPasswordVerifier(kAdministratorName).IsOk();
+    if (database_->FindPasswordVerifier(kAdministratorName).IsOk()) return true;
+    RequestRoleForBootstrap();
+    return false;
+  }
+
+  // After `init --found-with`, only the founder has the verifier, but any node can be elected.
+  void RequestRoleForBootstrap() {
+    const CommitNodeStatus status = commit_node_->GetStatus();
+    const Member* primary = status.membership.FindMember(status.primary_id);
+    const MonotonicTime now = GetSystemMonotonicTime();
+    if (status.role == NodeRole::kReplica && primary != nullptr) {
+      if (now < bootstrap_request_time_) return;
+      const MemberRequest request{ToInteger(status.node_id),
+                                  kSwitchoverTimeout / std::chrono::milliseconds(1)};
+      transport_->Call(primary->peer_address, kPromoteMethod.name, EncodeAdminMessage(request),
+                       kSwitchoverTimeout, [](const Result<std::string>&) {});
+    }
+    bootstrap_request_time_ = now + kSwitchoverTimeout;
   }
 
   void StopServices() {
     admin_service_.reset();
     http_server_.reset();
-    wire_server_.reset();
+    std::unique_lock lock(wire_server_mutex_);
+    std::unique_ptr<pgwire::WireServer> wire_server = std::move(wire_server_);
+    lock.unlock();
+    wire_server.reset();
     bootstrap_thread_ = {};
     database_.reset();
     transaction_manager_.reset();
@@ -218,7 +251,9 @@ class ServerNode final : public Node {
   std::optional<backup::LogArchiver> log_archiver_;
   std::unique_ptr<TransactionManager> transaction_manager_;
   std::unique_ptr<sql::Database> database_;
+  MonotonicTime bootstrap_request_time_ = GetSystemMonotonicTime() + kSwitchoverTimeout;
   std::jthread bootstrap_thread_;
+  std::mutex wire_server_mutex_;  // Guards the pointer for the transaction manager's thread.
   std::unique_ptr<pgwire::WireServer> wire_server_;
   std::unique_ptr<HttpServer> http_server_;
   std::unique_ptr<AdminService> admin_service_;

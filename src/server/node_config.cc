@@ -84,6 +84,7 @@ const std::vector<Setting>& GetSettings() {
       SETTING(election_timeout_ms, IntegerField, 50, 600'000),
       SETTING(read_lease, BooleanField),
       SETTING(disk_timeout_ms, IntegerField, 100),
+      SETTING(max_primary_delay_ms, IntegerField, 1, 600'000),
       SETTING(max_apply_lag_ms, IntegerField, 10),
       SETTING(seed_rate_mb_per_second, IntegerField, 1),
       SETTING(scrub_rate_mb_per_second, IntegerField, 1),

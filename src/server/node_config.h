@@ -52,6 +52,7 @@ struct NodeConfig {
   int64_t election_timeout_ms = 1000;
   bool read_lease = false;
   int64_t disk_timeout_ms = 5000;
+  int64_t max_primary_delay_ms = 50;
   int64_t max_apply_lag_ms = 500;
   int64_t seed_rate_mb_per_second = 200;
   int64_t scrub_rate_mb_per_second = 8;

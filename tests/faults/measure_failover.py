@@ -12,7 +12,7 @@ import shutil
 import time
 from pathlib import Path
 
-from faults.fault_group import FaultGroup
+from faults.fault_group import MODIFYING_OPERATIONS, FaultGroup
 from support.benchmark_process import BenchmarkProcess, run_benchmark
 
 STEADY_STATE_SECONDS = 3
@@ -34,6 +34,8 @@ FAULTS = {
     "pause_primary": lambda group, primary: primary.pause(),
     "isolate_primary": lambda group, primary: group.isolate_nodes([primary]),
     "switchover": lambda group, primary: group.promote_node(group.nodes[primary.index - 1]),
+    "hang_primary_disk": lambda group, primary: primary.disk.add_rule("hang", MODIFYING_OPERATIONS),
+    "slow_primary_disk": lambda group, primary: primary.disk.add_rule("delay", ["sync"], delay_ms=500),
     "kill_replica": lambda group, primary: group.kill_nodes([group.nodes[primary.index - 1]]),
     "pause_replica": lambda group, primary: group.nodes[primary.index - 1].pause(),
     "kill_group": restart_after_kill,
@@ -53,6 +55,8 @@ def measure_fault(group, name, arguments):
         time.sleep(STEADY_STATE_SECONDS)
         if name == "isolate_primary":
             group.heal_network()
+        if group.has_simulated_disks:
+            primary.disk.clear_rules()
         for node in group.nodes:
             node.resume()
         group.start()
@@ -82,7 +86,7 @@ def main():
         arguments.directory.mkdir()
         group = FaultGroup(
             arguments.directory,
-            has_simulated_disks=name == "power_loss_group",
+            has_simulated_disks=name == "power_loss_group" or name.endswith("_disk"),
             memory_budget_mb=arguments.memory_budget_mb,
             log_segment_size_mb=64,
         )

@@ -8,8 +8,6 @@ import pytest
 from support.commands import run_tallydb
 from support.http_endpoints import fetch_metrics, fetch_page
 from support.paths import REPOSITORY_DIRECTORY
-from support.power_loss_disk import PowerLossDisk
-from support.replica_group import ReplicaGroup
 from support.waiting import wait_until
 
 
@@ -32,28 +30,20 @@ def test_health_endpoints_follow_the_role(group):
     assert result.returncode == 1 and "no primary" in result.stderr and result.stdout.count("unknown") == 2
 
 
-def test_replica_with_hung_disk_reports_its_lag(work_directory):
-    disk = PowerLossDisk(work_directory / "node3")
-    group = ReplicaGroup(work_directory)
-    try:
-        group.start()
-        group.promote_node(group.nodes[0])
-        replica = group.nodes[3]
-        group.wait_for_replicas()
-        assert replica.get_pid() is not None
-        disk.add_rule("hang", ["write", "sync"], "*log/*")
-        with group.connect() as connection:
-            connection.execute("CREATE TABLE items (id int)")
+def test_replica_with_hung_disk_reports_its_lag(group_with_faulty_disk):
+    group, disk = group_with_faulty_disk
+    group.promote_node(group.nodes[1])
+    replica = group.nodes[0]
+    group.wait_for_replicas()
+    disk.add_rule("hang", ["write", "sync"], "*log/*")
+    with group.connect() as connection:
+        connection.execute("CREATE TABLE items (id int)")
 
-        wait_until(lambda: fetch_metrics(replica)["tallydb_apply_lag_seconds"] > 5, "the lag exceeds 5 s")
+    wait_until(lambda: fetch_metrics(replica)["tallydb_apply_lag_seconds"] > 5, "the lag exceeds 5 s")
 
-        assert [fetch_page(replica, path)[0] for path in ("/health", "/replica")] == [503, 503]
-        disk.clear_rules()
-        wait_until(lambda: fetch_page(replica, "/replica")[0] == 200, "the replica has caught up")
-    finally:
-        disk.clear_rules()
-        group.close()
-        disk.close()
+    assert [fetch_page(replica, path)[0] for path in ("/health", "/replica")] == [503, 503]
+    disk.clear_rules()
+    wait_until(lambda: fetch_page(replica, "/replica")[0] == 200, "the replica has caught up")
 
 
 def test_removed_node_refuses_reads(group):

@@ -11,9 +11,7 @@ import pytest
 from support.benchmark_process import BenchmarkProcess, run_benchmark
 from support.commands import run_command, run_tallydb
 from support.paths import BUILD_DIRECTORY, REPOSITORY_DIRECTORY, WORKLOAD_DIRECTORY
-from support.power_loss_disk import PowerLossDisk
-from support.replica_group import HOST, ReplicaGroup, query_value
-from support.waiting import wait_until
+from support.replica_group import HOST, query_value
 
 LOAD_OPTIONS = {"workload": "mix", "accounts": 2000, "connections": 8, "rate": 300}
 PEER_PORT_OFFSET = 10
@@ -103,30 +101,18 @@ def test_forgotten_prepare(loaded_group):
         assert query_value(connection, "SELECT count(*) FROM holds") == 1
 
 
-def test_full_disk(work_directory):
-    disk = PowerLossDisk(work_directory / "node0")
-    group = ReplicaGroup(work_directory)
-    try:
-        group.start()
-        full_node, other_node = group.nodes[:2]
-        run_tallydb("promote", "--data-dir", full_node.data_directory)
-        with group.connect() as connection:
-            connection.execute("CREATE TABLE events (id serial)")
-            disk.set_free_size(100 << 20)
-            with pytest.raises(psycopg.errors.DiskFull):
-                wait_until(lambda: not connection.execute("INSERT INTO events DEFAULT VALUES"), "a refusal")
-            row_count = query_value(connection, "SELECT count(*) FROM events")
+def test_full_disk(group_with_faulty_disk):
+    group, disk = group_with_faulty_disk
+    full_node = group.nodes[0]
+    group.promote_node(full_node)
 
-        run_runbook(group, "Full disk", other_node.data_directory)
+    disk.set_free_size(100 << 20)
 
-        with group.connect() as connection:
-            connection.execute("INSERT INTO events DEFAULT VALUES")
-            assert query_value(connection, "SELECT count(*) FROM events") == row_count + 1
-        disk.set_free_size(10 << 30)
-        run_tallydb("compare", "--dir", group.directory)
-    finally:
-        group.close()
-        disk.close()
+    with group.wait_for_primary(excluded_nodes=[full_node]).connect() as connection:
+        connection.execute("CREATE TABLE events (id serial); INSERT INTO events DEFAULT VALUES")
+    assert run_runbook(group, "Full disk", full_node.data_directory).count("disk space is low") == 1
+    disk.set_free_size(10 << 30)
+    run_tallydb("compare", "--dir", group.directory)
 
 
 def test_lost_majority(group):

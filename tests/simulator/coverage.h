@@ -36,6 +36,7 @@ enum class Counter : uint8_t {
   kVotesAfterCatchUp,
   kSuspensions,
   kSwitchovers,
+  kHandovers,
   kMembershipChanges,
   kCount,
 };
@@ -67,6 +68,7 @@ inline constexpr std::array<std::string_view, ToInteger(Counter::kCount)> kCount
     "votes_after_catch_up",
     "suspensions",
     "switchovers",
+    "handovers",
     "membership_changes"};
 
 struct Coverage {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "degradation.h"
+
 namespace tallydb {
 
 Machine* FindPrimary(std::deque<Machine>& machines) {
@@ -31,6 +33,7 @@ FaultSchedule::FaultSchedule(World& world, std::deque<Machine>& machines, Durati
                                       &Self::RestartCleanly,
                                       &Self::FailDisk,
                                       &Self::FillDisk,
+                                      &Self::DegradeOneMachine,
                                       &Self::PauseProcess,
                                       &Self::StallThread,
                                       &Self::StallThread,
@@ -139,10 +142,15 @@ void FaultSchedule::FailDisk() {
 
 void FaultSchedule::FillDisk() {
   Machine& machine = DrawMachine();
-  world_.TraceEvent("{} is low on space", machine.GetName());
-  machine.GetDisk().SetAvailableBytes(0);
-  world_.scheduler.ScheduleAfter(
-      DrawFaultDuration(), [&machine] { machine.GetDisk().SetAvailableBytes(uint64_t{1} << 40); });
+  DegradeMachine(world_, machine, DegradationKind::kFullDisk, election_timeout_,
+                 DrawFaultDuration());
+}
+
+void FaultSchedule::DegradeOneMachine() {
+  Machine& machine = DrawMachine();
+  const auto kind =
+      static_cast<DegradationKind>(random_.DrawBelow(ToInteger(DegradationKind::kCount)));
+  DegradeMachine(world_, machine, kind, election_timeout_, DrawFaultDuration());
 }
 
 void FaultSchedule::PauseProcess() {

@@ -50,6 +50,7 @@ class FaultSchedule {
   void RestartCleanly();
   void FailDisk();
   void FillDisk();
+  void DegradeOneMachine();
   void PauseProcess();
   void StallThread();
   void ShiftWallClock();

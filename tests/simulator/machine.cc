@@ -130,6 +130,7 @@ void Machine::DestroyProcess() {
     coverage.AddCount(Counter::kRecoveryCommits, status.recovery.committed_count);
     coverage.AddCount(Counter::kRecoveryRollbacks, status.recovery.rolled_back_count);
     coverage.AddCount(Counter::kPurgedSegments, status.statistics.purged_segment_count);
+    coverage.AddCount(Counter::kHandovers, status.statistics.handover_count);
     coverage.AddCount(Counter::kSeeds, status.statistics.seed_count);
     coverage.AddCount(Counter::kReopens, status.statistics.reopen_count);
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "degradation.h"
 #include "fault_schedule.h"
 #include "machine.h"
 #include "world.h"
@@ -37,6 +38,7 @@ CommitOptions DrawOptions(SeededRandom& random) {
   options.engine_sync_size_bytes = uint64_t{4096} << random.DrawBelow(8);
   options.maintenance_interval = 50ms;
   options.election_timeout = kElectionTimeout;
+  options.maximum_primary_delay = 5ms;
   options.read_lease = random.DrawPercent(60);
   options.disk_timeout = 2 * kElectionTimeout;
   options.reopen_delay = kElectionTimeout;
@@ -73,6 +75,8 @@ class Simulation {
       faults.HealFaults();
       RequireRecovery();
     }
+    if (world_.random.DrawPercent(15)) RequireHandoverOfDegradedPrimary();
+    if (world_.random.DrawPercent(5)) RequireNoHandoverUnderSharedFault();
     if (world_.random.DrawPercent(25)) RequireProgressWithStoppedAndDamagedNode(faults);
     for (Machine& machine : machines_) machine.Crash(CrashKind::kPowerLoss, 1h);
     for (Machine& machine : machines_) machine.VerifyDirectory();
@@ -138,6 +142,51 @@ class Simulation {
     while (world_.scheduler.GetElapsedTime() < fault_start + 2 * kMaximumOutage) {
       RequireCommit("with one faulty machine", kMaximumOutage);
     }
+  }
+
+  // A process that has drawn slow threads is itself a degraded primary.
+  void StartLoadOnEqualMachines() {
+    for (Machine& machine : machines_)
+      machine.GetProcess()->SetMaximumTaskDelay(kElectionTimeout / 400);
+    // Ends the hold-down that follows an earlier handover.
+    world_.scheduler.RunFor(11 * kElectionTimeout);
+    world_.accepts_new_work = true;
+  }
+
+  void RequireHandoverOfDegradedPrimary() {
+    StartLoadOnEqualMachines();
+    Machine& primary = *FindPrimary(machines_);
+    if (primary.GetNode()->GetStatus().membership.GetVoterCount() < 3) return;
+    const auto kind =
+        static_cast<DegradationKind>(world_.random.DrawBelow(ToInteger(DegradationKind::kCount)));
+    DegradeMachine(world_, primary, kind, kElectionTimeout, kMaximumOutage + kElectionTimeout);
+    RequireCondition("replace its degraded primary", kMaximumOutage, [&] {
+      return FindPrimary(machines_) != nullptr && FindPrimary(machines_) != &primary;
+    });
+    RequireNoHandover();
+  }
+
+  void RequireNoHandoverUnderSharedFault() {
+    StartLoadOnEqualMachines();
+    for (Machine& machine : machines_) {
+      DegradeMachine(world_, machine, DegradationKind::kSlowDisk, kElectionTimeout, kMaximumOutage);
+    }
+    RequireNoHandover();
+  }
+
+  // Lasts until the degradations have ended.
+  void RequireNoHandover() {
+    const auto count_handovers = [&] {
+      uint64_t count = 0;
+      for (Machine& machine : machines_)
+        count += machine.GetNode()->GetStatus().statistics.handover_count;
+      return count;
+    };
+    const uint64_t initial_count = count_handovers();
+    world_.scheduler.RunFor(kMaximumOutage + kElectionTimeout);
+    CHECK(count_handovers() == initial_count, "a primary hands over needlessly:{}",
+          DescribeMachines());
+    RequireRecovery();
   }
 
   void RequireProgressWithStoppedAndDamagedNode(FaultSchedule& faults) {

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "commit/administration.h"
+
 namespace tallydb {
 namespace {
 
@@ -23,6 +25,7 @@ void ReplicationDriver::Start(RaftInitialState initial_state, uint64_t random_se
       .join_addresses = options.join_addresses,
       .random_seed = random_seed,
       .election_timeout = options.election_timeout,
+      .maximum_primary_delay = options.maximum_primary_delay,
       .entry_cache_size_bytes = options.log_cache_size_bytes};
   context_.publisher.Start();
   {
@@ -61,6 +64,7 @@ bool ReplicationDriver::HandleInput(absl::FunctionRef<void(Raft&, MonotonicTime)
   const MonotonicTime now = context_.GetTime();
   raft_->SetApplyProgress({dependencies_.applier.GetAppliedIndex(),
                            dependencies_.stager.GetStagedIndex(), context_.is_rebuilding});
+  UpdateFitness();
   input(*raft_, now);
   ProcessOutput(now, completions);
   lock.unlock();
@@ -178,6 +182,7 @@ void ReplicationDriver::ExecuteOutput(RaftOutput output) {
     context_.environment.transport.Send(std::move(message));
   }
   for (const LogRead& read : output.log_reads) dependencies_.read_log(read);
+  if (output.handover && !is_handing_over_) StartHandover(*output.handover);
   if (output.membership_to_append) {
     context_.sequencer.SequenceMembership(epoch_, *output.membership_to_append);
   }
@@ -240,15 +245,39 @@ void ReplicationDriver::CheckDiskTimeout(MonotonicTime now) {
                             context_.apply_timer.IsRunningSince(limit);
   const auto timeout_ms = context_.options.disk_timeout / std::chrono::milliseconds(1);
   if (std::exchange(is_disk_hung_, is_disk_hung) != is_disk_hung) {
-    raft_->SetEligible(!is_disk_hung);
     spdlog::warn("the disk {} within {} ms", is_disk_hung ? "does not respond" : "responds again",
                  timeout_ms);
   }
+  if (context_.sequencer.IsStalledSince(now - 2 * context_.options.maximum_primary_delay))
+    raft_->HandlePipelineStall();
   // A stalled entry also reveals hung disks on a majority of the replicas.
   if (is_elected_ && (is_disk_hung || context_.sequencer.IsStalledSince(limit))) {
     spdlog::warn("the commit pipeline has made no progress for {} ms", timeout_ms);
     raft_->ResignAsPrimary(NodeId{}, now);
   }
+}
+
+void ReplicationDriver::UpdateFitness() {
+  const bool is_eligible = !is_disk_hung_ && !context_.is_shutting_down;
+  raft_->SetEligible(is_eligible);
+  raft_->SetFitness(std::min(
+      {context_.disk_space_fitness.load(), context_.service_fitness.load(),
+       is_eligible && !context_.is_rebuilding ? NodeFitness::kFit : NodeFitness::kMarginal}));
+}
+
+void ReplicationDriver::StartHandover(const Handover& handover) {
+  spdlog::warn("handing over the primary role to node {}: {}", handover.successor_id,
+               handover.reason);
+  is_handing_over_ = true;
+  ++context_.handover_count;
+  requests_.push_back(
+      {[this, condition = MakeHandover(context_, epoch_, handover)](Raft& raft,
+                                                                    MonotonicTime now) mutable {
+         std::optional<Status> result = condition(raft, now);
+         is_handing_over_ = !result;
+         return result;
+       },
+       [](const Status& status) { spdlog::info("handover: {}", status.ToString()); }});
 }
 
 // The caller of an input can hold a lock that the listener needs, so another thread notifies it.

@@ -80,6 +80,8 @@ class ReplicationDriver {
   void ScheduleTimer(MonotonicTime now);
   void HandleTimer(MonotonicTime deadline);
   void CheckDiskTimeout(MonotonicTime now);
+  void UpdateFitness();
+  void StartHandover(const Handover& handover);
   void ScheduleNotifications();
 
   NodeContext& context_;
@@ -97,6 +99,7 @@ class ReplicationDriver {
   std::optional<LogIndex> catch_up_index_;
 
   bool is_disk_hung_ = false;
+  bool is_handing_over_ = false;
   MonotonicTime timer_deadline_ = kNoDeadline;
   const MonotonicTime start_time_ = context_.GetTime();
   LagTracker lag_tracker_{start_time_};

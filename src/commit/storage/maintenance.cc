@@ -64,6 +64,12 @@ Status Maintenance::CheckFreeSpace() {
   context_.sequencer.SetDiskSpaceLow(is_low, /*accepts_deletions=*/space.available_bytes >=
                                                  context_.options.minimum_free_space_bytes / 4);
   engine_.SetSpaceLow(is_low);
+  // The margin keeps the role from moving among disks that fill at the same rate.
+  const bool has_margin =
+      space.available_bytes / 3 * 2 >= context_.options.minimum_free_space_bytes;
+  context_.disk_space_fitness = is_low       ? NodeFitness::kUnfit
+                                : has_margin ? NodeFitness::kFit
+                                             : NodeFitness::kMarginal;
   if (is_space_low_.exchange(is_low) != is_low) {
     spdlog::warn("{} MiB of disk space are free: commits are {}", space.available_bytes >> 20,
                  is_low ? "refused" : "accepted again");

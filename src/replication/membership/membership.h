@@ -28,6 +28,9 @@ struct Member {
   NodeId predecessor_id{};  // kJoiningVoter: the voter that it replaces, or zero.
 
   bool IsVoter() const { return role == MemberRole::kVoter; }
+  bool HasAddressesOf(const Member& other) const {
+    return peer_address == other.peer_address && sql_address == other.sql_address;
+  }
   bool operator==(const Member&) const = default;
 };
 

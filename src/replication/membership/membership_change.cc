@@ -74,12 +74,12 @@ std::optional<Membership> MakePromotion(const RaftContext& context,
   return membership;
 }
 
-// True if another member runs at the address of `replica`, and votes if `replica` does.
+// True if `replica` does not vote, and another member runs at its address.
 bool IsObsolete(const RaftContext& context, std::span<const ReplicaProgress> replicas,
                 const ReplicaProgress& replica) {
+  if (replica.member.IsVoter()) return false;
   const auto is_successor = [&](const Member& member, MonotonicTime running_time) {
-    return (!replica.member.IsVoter() || member.IsVoter()) &&
-           IsReplacedBy(context, replica, member, running_time);
+    return IsReplacedBy(context, replica, member, running_time);
   };
   return is_successor(*context.log.GetMembership().FindMember(context.GetSelfId()), context.now) ||
          std::ranges::any_of(replicas, [&](const ReplicaProgress& other) {
@@ -143,11 +143,24 @@ Result<Membership> MakeMembershipWithout(Membership membership, NodeId id, NodeI
   return membership;
 }
 
+Membership MakeMembershipWithAddresses(Membership membership, const Member& moved) {
+  for (Member& member : membership.members) {
+    if (member.id != moved.id) continue;
+    member.peer_address = moved.peer_address;
+    member.sql_address = moved.sql_address;
+  }
+  return membership;
+}
+
 std::optional<Membership> FindAutomaticMembershipChange(const RaftContext& context,
                                                         std::span<const ReplicaProgress> replicas,
                                                         LogIndex recent_commit_index) {
   const Membership& current = context.log.GetMembership();
   if (current.IsJoint()) return MakeFinalMembership(current);
+  if (const Member& self = context.options.self;
+      !current.FindMember(self.id)->HasAddressesOf(self)) {
+    return MakeMembershipWithAddresses(current, self);
+  }
   for (const ReplicaProgress& replica : replicas) {
     if (IsReadyForPromotion(context, replica, recent_commit_index) &&
         RequireJointFormat(current).IsOk()) {

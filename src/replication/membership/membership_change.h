@@ -1,6 +1,6 @@
 #pragma once
 
-// Computes membership changes. The first three functions return a target, which is never joint.
+// Computes membership changes. The first four functions return a target, which is never joint.
 
 #include <optional>
 #include <span>
@@ -16,8 +16,11 @@ Result<Membership> MakeMembershipWith(Membership membership, Member member, Node
 
 Result<Membership> MakeMembershipWithout(Membership membership, NodeId id, NodeId primary_id);
 
-// Ends a joint membership; or else promotes a joining member that holds `recent_commit_index` and
-// removes its predecessor; or else removes a member whose peer address now belongs to another one.
+Membership MakeMembershipWithAddresses(Membership membership, const Member& moved);
+
+// Returns the first that is due: the end of a joint membership; the primary's new addresses; the
+// promotion of a joining member that holds `recent_commit_index`, in place of its predecessor; the
+// removal of a non-voter whose peer address now belongs to another member.
 std::optional<Membership> FindAutomaticMembershipChange(const RaftContext& context,
                                                         std::span<const ReplicaProgress> replicas,
                                                         LogIndex recent_commit_index);

@@ -160,6 +160,30 @@ TEST_F(MembershipChangeTest, NonVoterLearnsOfRemovalThatItMissed) {
   EXPECT_TRUE(GetRaft(2).IsMember());
 }
 
+TEST_F(MembershipChangeTest, GroupElectsPrimaryAndRecordsAddressesAfterEveryNodeHasMoved) {
+  StartGroup(4);
+  for (size_t index = 0; index < 4; ++index) {
+    RaftOptions& options = machines_[index].options;
+    options.self.peer_address = options.self.sql_address = GetAddress(index + 1);
+    options.join_addresses = {GetAddress(1), GetAddress(2), GetAddress(3), GetAddress(4)};
+    StopNodes({index});
+  }
+  for (size_t index = 0; index < 4; ++index) RestartNode(index);
+  scheduler_.RunFor(kTimeout);
+  const Membership& membership = GetRaft(WaitForPrimary()).GetCommittedMembership();
+  for (size_t index = 0; index < 4; ++index)
+    EXPECT_EQ(membership.members.at(index), machines_[index].options.self);
+}
+
+TEST_F(MembershipChangeTest, CopyOfRunningNodeDoesNotTakeItsAddress) {
+  StartGroup(3);
+  machines_.push_back({machines_[2].options, machines_[2].disk});
+  machines_[3].options.self.peer_address = GetAddress(3);
+  RestartNode(3);
+  scheduler_.RunFor(kTimeout);
+  EXPECT_EQ(GetRaft(0).GetMembership().FindMember(GetId(2))->peer_address, GetAddress(2));
+}
+
 TEST_F(MembershipChangeTest, TwoOfThreeVotersRemainMajorityDuringReplacement) {
   StartGroup(3);
   StartEmptyNode(2);

@@ -73,6 +73,19 @@ Status Raft::HandleMessage(PeerMessage message, MonotonicTime now) {
                      "the node at {} must be upgraded: the replica group has format version {}",
                      header.sender_address(), ToInteger(membership.group_format));
   }
+  if (const Member* sender = context_->log.FindMember(NodeId{header.sender_id()});
+      sender != nullptr &&
+      !context_->address_book.RecordSender(*sender, header.sender_address(), context_->now)) {
+    return MakeError(StatusCode::kDuplicateObject,
+                     "node {} sends from {}, but can still be running at {}", sender->id,
+                     header.sender_address(),
+                     context_->address_book.GetAddress(sender->id, sender->peer_address));
+  }
+  // The epoch of a removed node must not depose the primary.
+  if (header.has_membership_query()) {
+    if (primary_ != nullptr) primary_->HandleMembershipQuery(header);
+    return MakeOkStatus();
+  }
   if (header.has_join_request()) return HandleJoinRequest(header);
   if (header.has_founding_request()) {
     founder_->HandleRequest(header);
@@ -104,9 +117,8 @@ Status Raft::HandleJoinRequest(const wire::Message& message) {
 }
 
 Status Raft::DispatchMessage(const wire::Message& message, std::vector<LogEntry> entries) {
-  // The epoch of a removed node must not depose the primary.
-  if (message.has_membership_query()) {
-    if (primary_ != nullptr) primary_->HandleMembershipQuery(message);
+  if (message.has_ping()) {
+    replica_->HandlePing(message);
     return MakeOkStatus();
   }
   if (message.has_removal_notice()) {
@@ -141,6 +153,8 @@ Status Raft::DispatchMessage(const wire::Message& message, std::vector<LogEntry>
   if (message.has_vote_response()) {
     election_->HandleVoteResponse(message);
   } else if (message.has_resignation()) {
+    context_->health.handover_delay = Duration(message.resignation().commit_delay_nanoseconds());
+    context_->health.handover_epoch = epoch;
     election_->HandleResignation(epoch, NodeId{message.resignation().successor_id()});
   } else if (message.has_append_request() && !election_->HasPrimaryResigned(epoch)) {
     election_->HandlePrimaryContact();
@@ -167,6 +181,7 @@ void Raft::HandleStatePersisted(MonotonicTime now) {
 void Raft::HandleLogWritten(uint64_t write_id, MonotonicTime now) {
   AdvanceTime(now);
   context_->log.HandleWritten(write_id);
+  context_->health.disk_write.FinishOperation(context_->now);
   if (primary_ != nullptr) primary_->AdvanceCommitIndex();
 }
 
@@ -185,6 +200,12 @@ void Raft::HandleLogPurged(LogIndex index) { context_->log.HandlePurge(index); }
 void Raft::SetApplyProgress(ApplyProgress progress) { context_->apply_progress = progress; }
 
 void Raft::SetEligible(bool is_eligible) { election_->SetEligible(is_eligible); }
+
+void Raft::SetFitness(NodeFitness fitness) { context_->health.fitness = fitness; }
+
+void Raft::HandlePipelineStall() {
+  if (primary_ != nullptr) primary_->HandlePipelineStall();
+}
 
 bool Raft::AppendEntry(LogEntry entry, MonotonicTime now) {
   AdvanceTime(now);

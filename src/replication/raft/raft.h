@@ -51,6 +51,10 @@ class Raft {
   void SetApplyProgress(ApplyProgress progress);
   // An ineligible node (hung disk, seeding, shutdown) votes but does not campaign.
   void SetEligible(bool is_eligible);
+  void SetFitness(NodeFitness fitness);
+  // An entry is overdue, perhaps in a stage that Raft does not see. A primary then compares its
+  // disk with the replicas'.
+  void HandlePipelineStall();
 
   // Inputs in kPrimary.
 

@@ -10,6 +10,7 @@ namespace {
 
 // Bounds the queue while the disk hangs. Any message can be lost.
 constexpr size_t kMaximumWithheldMessageCount = 64;
+constexpr int kDiskProbeIntervalFactor = 3;
 
 }  // namespace
 
@@ -57,7 +58,16 @@ void RaftContext::ObserveCommitIndex(LogIndex commit_index, MonotonicTime time) 
                         std::max(previous.time, time)};
 }
 
+void RaftContext::ProbeIdleDisk() {
+  const bool is_idle = !health.disk_write.IsRunning() &&
+                       now >= health.disk_write.GetFinishTime() +
+                                  kDiskProbeIntervalFactor * options.maximum_primary_delay;
+  // On a full disk, the write would stop the node.
+  if (is_idle && health.fitness != NodeFitness::kUnfit) ++state_version_;
+}
+
 void RaftContext::HandleStatePersisted() {
+  health.disk_write.FinishOperation(now);
   durable_version_ = written_version_;
   if (!IsVoteDurable()) return;
   std::ranges::move(withheld_messages_, std::back_inserter(output.messages));
@@ -74,9 +84,10 @@ void RaftContext::SendMessage(NodeId recipient_id, std::string_view peer_address
   message.set_recipient_id(ToInteger(recipient_id));
   message.set_epoch(ToInteger(GetEpoch()));
   message.set_supported_group_format(ToInteger(kLatestGroupFormat));
-  OutgoingMessage outgoing{.peer_address = std::string(peer_address),
-                           .channel = channel,
-                           .message = {message.SerializeAsString(), std::move(entries)}};
+  OutgoingMessage outgoing{
+      .peer_address = std::string(address_book.GetAddress(recipient_id, peer_address)),
+      .channel = channel,
+      .message = {message.SerializeAsString(), std::move(entries)}};
   if (IsVoteDurable()) {
     output.messages.push_back(std::move(outgoing));
     return;
@@ -89,12 +100,22 @@ void RaftContext::SendReply(const wire::Message& request, wire::Message& reply) 
   SendMessage(NodeId{request.sender_id()}, request.sender_address(), reply);
 }
 
+void RaftContext::SendToVoters(wire::Message& message) {
+  for (const Member& member : log.ListMembers()) {
+    if (member.id != GetSelfId() && log.GetQuorum().IsVoter(member.id)) {
+      SendMessage(member.id, member.peer_address, message);
+    }
+  }
+}
+
 RaftOutput RaftContext::TakeOutput() {
   if (written_version_ == durable_version_ && state_version_ > written_version_) {
     output.state_to_persist = state_;
     written_version_ = state_version_;
   }
   output.log_writes = log.TakeWrites();
+  if (log.HasPendingWrites() || written_version_ > durable_version_)
+    health.disk_write.StartOperation(now);
   return std::exchange(output, {});
 }
 

@@ -8,6 +8,8 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "replication/membership/address_book.h"
+#include "replication/raft/node_health.h"
 #include "replication/raft/raft_log.h"
 #include "replication/raft/raft_types.h"
 #include "replication/wire_format.h"
@@ -43,6 +45,8 @@ class RaftContext {
   }
   bool IsVoteDurable() const { return durable_version_ >= vote_version_; }
   void HandleStatePersisted();
+  // Rewrites the state if no recent write has measured the disk.
+  void ProbeIdleDisk();
 
   void ObserveCommitIndex(LogIndex commit_index, MonotonicTime time);
 
@@ -50,12 +54,15 @@ class RaftContext {
   void SendMessage(NodeId recipient_id, std::string_view peer_address, wire::Message& message,
                    PeerChannel channel = PeerChannel::kControl, std::vector<LogEntry> entries = {});
   void SendReply(const wire::Message& request, wire::Message& reply);
+  void SendToVoters(wire::Message& message);
 
   RaftOutput TakeOutput();
 
   const RaftOptions options;
   MonotonicTime now;
   RaftLog log;
+  AddressBook address_book{now, options.election_timeout};
+  NodeHealth health;
   ApplyProgress apply_progress;
   std::optional<LogIndex> catch_up_index;
   std::optional<CommitObservation> commit_observation;

@@ -188,11 +188,7 @@ void RaftElection::StartRound(RaftRole role) {
   request.set_is_pre_vote(role_ == RaftRole::kPreCandidate);
   EncodePosition(context_.log.GetLastPosition(), *request.mutable_last_position());
   request.set_resigned_epoch(ToInteger(resigned_epoch_));
-  for (const Member& member : context_.log.ListMembers()) {
-    if (context_.log.GetQuorum().IsVoter(member.id) && member.id != context_.GetSelfId()) {
-      context_.SendMessage(member.id, member.peer_address, message);
-    }
-  }
+  context_.SendToVoters(message);
 }
 
 void RaftElection::PostponeCampaign(Duration delay) {

@@ -20,6 +20,7 @@ RaftPrimary::RaftPrimary(RaftContext& context)
       epoch_start_index_(context.log.GetLastIndex() + 1),
       start_time_(context.now),
       heartbeat_time_(context.now) {
+  context.health.quorum_round_trip = {};
   UpdateReplicaList();
   HandleTimer();
 }
@@ -94,6 +95,8 @@ Status RaftPrimary::HandleAppendResponse(const wire::Message& message) {
     replica->response_time_nanoseconds = response.response_time_nanoseconds();
     replica->has_lost_entries = response.has_lost_entries();
     replica->apply_progress.is_rebuilding = response.is_rebuilding();
+    replica->fitness = static_cast<NodeFitness>(response.fitness());
+    replica->commit_delay = Duration(response.commit_delay_nanoseconds());
   }
   replica->supported_group_format = DecodeSupportedGroupFormat(message);
   replica->received_index = std::max(replica->received_index, received_index);
@@ -104,6 +107,11 @@ Status RaftPrimary::HandleAppendResponse(const wire::Message& message) {
   replica->confirmed_round = std::max(replica->confirmed_round, response.round());
   replica->lease_expiry =
       std::max(replica->lease_expiry, MonotonicTime(Duration(response.lease_expiry_nanoseconds())));
+
+  if (DelayMeter& round_trip = context_.health.quorum_round_trip;
+      round_trip.IsRunning() && GetConfirmedRound() >= measured_round_) {
+    round_trip.FinishOperation(context_.now);
+  }
 
   auto& in_flight = replica->in_flight_messages;
   while (!in_flight.empty() && in_flight.front().last_index <= replica->durable_position.index) {
@@ -173,6 +181,7 @@ void RaftPrimary::HandleLogRead(const LogRead& read, std::vector<LogEntry> entri
 
 void RaftPrimary::HandleTimer() {
   if (context_.now >= heartbeat_time_) {
+    if (!replicas_.empty()) EvaluateHealth(heartbeat_time_);
     heartbeat_time_ = context_.now + context_.GetHeartbeatInterval();
     for (ReplicaProgress& replica : replicas_) {
       // The last entries sent can have been lost; only a later request reveals that.
@@ -200,6 +209,20 @@ void RaftPrimary::HandleTimer() {
       }
     }
   }
+}
+
+// Precedes the round of the heartbeat that was due at `due_time`.
+void RaftPrimary::EvaluateHealth(MonotonicTime due_time) {
+  if (DelayMeter& round_trip = context_.health.quorum_round_trip; !round_trip.IsRunning()) {
+    round_trip.StartOperation(due_time);
+    measured_round_ = round_ + 1;
+  }
+  requests_commit_delays_ =
+      std::exchange(has_pipeline_stalled_, false) || handover_policy_.IsSlow();
+  if (requests_commit_delays_) context_.ProbeIdleDisk();
+  if (!HasCommittedOwnEntry()) return;
+  context_.output.handover = handover_policy_.FindHandover(
+      replicas_, commit_index_at_heartbeat_, GetMajorityApplyProgress().applied_index);
 }
 
 uint64_t RaftPrimary::RequestConfirmation() { return requested_round_ = round_ + 1; }
@@ -234,7 +257,13 @@ Status RaftPrimary::AppendNextMembership(Membership target) {
 
 void RaftPrimary::HandleMembershipQuery(const wire::Message& message) {
   const RaftLog& log = context_.log;
-  if (log.FindMember(NodeId{message.sender_id()}) != nullptr) return;
+  const Member sender{NodeId{message.sender_id()}, message.sender_address(),
+                      message.membership_query().sql_address()};
+  if (log.FindMember(sender.id) != nullptr) {
+    // After a refusal, the sender repeats its query.
+    return static_cast<void>(
+        ProposeMembership(MakeMembershipWithAddresses(log.GetMembership(), sender)));
+  }
   wire::Message reply;
   EncodePosition(log.GetPosition(log.GetCommitIndex()),
                  *reply.mutable_removal_notice()->mutable_position());
@@ -244,6 +273,8 @@ void RaftPrimary::HandleMembershipQuery(const wire::Message& message) {
 void RaftPrimary::SendResignation(NodeId successor_id) {
   wire::Message message;
   message.mutable_resignation()->set_successor_id(ToInteger(successor_id));
+  message.mutable_resignation()->set_commit_delay_nanoseconds(
+      handover_policy_.GetHandoverDelay().count());
   for (const ReplicaProgress& replica : replicas_) {
     context_.SendMessage(replica.member.id, replica.member.peer_address, message);
   }
@@ -302,6 +333,7 @@ void RaftPrimary::SendHeartbeat(ReplicaProgress& replica, bool requests_response
   wire::Message message;
   FillRequest(replica, *message.mutable_append_request());
   message.mutable_append_request()->set_requests_response(requests_response);
+  message.mutable_append_request()->set_requests_commit_delay(requests_commit_delays_);
   context_.SendMessage(replica.member.id, replica.member.peer_address, message);
 }
 
@@ -384,6 +416,7 @@ std::vector<ReplicaStatus> RaftPrimary::GetReplicaStatuses() const {
                         .is_active = IsActive(replica),
                         .needs_seed = replica.needs_seed,
                         .has_lost_entries = replica.has_lost_entries,
+                        .fitness = replica.fitness,
                         .supported_group_format = replica.supported_group_format});
   }
   return statuses;

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "replication/raft/handover_policy.h"
 #include "replication/raft/raft_context.h"
 #include "replication/raft/replica_progress.h"
 
@@ -18,6 +19,7 @@ class RaftPrimary {
   Status HandleAppendResponse(const wire::Message& message);
   void HandleLogRead(const LogRead& read, std::vector<LogEntry> entries);
   void HandleTimer();
+  void HandlePipelineStall() { has_pipeline_stalled_ = true; }
   // Commit stage 4. Call when the local durable index has advanced.
   void AdvanceCommitIndex();
   uint64_t RequestConfirmation();
@@ -58,6 +60,7 @@ class RaftPrimary {
   void HandleReplicaRestart(ReplicaProgress& replica, uint64_t boot_nonce);
   void HandleRejection(ReplicaProgress& replica, const wire::AppendResponse::Rejection& rejection);
   void StartRound();
+  void EvaluateHealth(MonotonicTime due_time);
   void FlushReplica(ReplicaProgress& replica);
   void SendHeartbeat(ReplicaProgress& replica, bool requests_response);
   // Sends a probe if `entries` is empty.
@@ -84,6 +87,11 @@ class RaftPrimary {
   MonotonicTime commit_notice_time_ = kNoDeadline;
   LogIndex commit_index_at_heartbeat_{};
   bool has_unappended_membership_ = false;
+
+  HandoverPolicy handover_policy_{context_};
+  uint64_t measured_round_ = 0;        // The round that NodeHealth::quorum_round_trip times.
+  bool has_pipeline_stalled_ = false;  // Since the last heartbeat.
+  bool requests_commit_delays_ = false;
 };
 
 }  // namespace tallydb

@@ -1,6 +1,7 @@
 #include "replication/raft/raft_replica.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 namespace tallydb {
@@ -11,7 +12,12 @@ RaftReplica::RaftReplica(RaftContext& context)
       next_query_time_(context.now + context.options.election_timeout) {}
 
 MonotonicTime RaftReplica::GetDeadline() const {
-  return IsJoining() ? std::min(next_join_time_, next_query_time_) : next_query_time_;
+  return std::min(
+      {IsJoining() ? next_join_time_ : kNoDeadline, next_query_time_, health_probe_.GetDeadline()});
+}
+
+bool RaftReplica::HasMoved() const {
+  return !context_.log.FindMember(context_.GetSelfId())->HasAddressesOf(context_.options.self);
 }
 
 bool RaftReplica::IsJoining() const {
@@ -44,7 +50,9 @@ Status RaftReplica::HandleAppendRequest(const wire::Message& message,
   round_ = std::max(round_, request.round());
   primary_send_time_nanoseconds_ =
       std::max(primary_send_time_nanoseconds_, request.send_time_nanoseconds());
-  next_join_time_ = next_query_time_ = context_.now + context_.options.election_timeout;
+  contact_time_ = context_.now;
+  next_join_time_ = context_.now + context_.options.election_timeout;
+  if (request.requests_commit_delay()) health_probe_.Activate();
   ObserveCommitIndex(message);
   if (request.requests_response()) has_pending_response_ = true;
   if (!log.HasPosition(DecodePosition(request.acknowledged_position()))) {
@@ -112,19 +120,25 @@ void RaftReplica::HandleRemovalNotice(const wire::RemovalNotice& notice) {
 void RaftReplica::HandleTimer() {
   if (IsJoining() && context_.now >= next_join_time_) SendJoinRequests();
   if (context_.now >= next_query_time_) SendMembershipQueries();
+  health_probe_.HandleTimer();
 }
 
-// The primary sends nothing to a removed node, which can have missed the entry.
+// Nothing reaches a node that has moved, or that was removed and has missed the entry.
 void RaftReplica::SendMembershipQueries() {
-  next_query_time_ = context_.now + context_.options.election_timeout;
-  const Membership& membership = context_.log.GetMembership();
-  if (!context_.IsMember() || membership.group_format < GroupFormat::kVersion2) return;
-  wire::Message message;
-  message.mutable_membership_query();
-  for (const Member& member : membership.members) {
-    if (member.id != context_.GetSelfId())
-      context_.SendMessage(member.id, member.peer_address, message);
+  const RaftOptions& options = context_.options;
+  next_query_time_ = context_.now + options.election_timeout;
+  if (!context_.IsMember() ||
+      (context_.now < contact_time_ + options.election_timeout && !HasMoved()))
+    return;
+  std::set<std::string> addresses(options.join_addresses.begin(), options.join_addresses.end());
+  for (const Member& member : context_.log.GetMembership().members) {
+    if (member.id != options.self.id)
+      addresses.emplace(context_.address_book.GetAddress(member.id, member.peer_address));
   }
+  addresses.erase(options.self.peer_address);
+  wire::Message message;
+  message.mutable_membership_query()->set_sql_address(options.self.sql_address);
+  for (const std::string& address : addresses) context_.SendMessage(NodeId{}, address, message);
 }
 
 void RaftReplica::SendJoinRequests() {
@@ -167,6 +181,10 @@ void RaftReplica::SendResponse(wire::Message& message) {
   response.set_has_lost_entries(context_.CanHaveLostEntriesFlag());
   response.set_response_time_nanoseconds(context_.now.time_since_epoch().count());
   response.set_is_rebuilding(context_.apply_progress.is_rebuilding);
+  response.set_fitness(ToInteger(context_.health.fitness));
+  if (health_probe_.IsActive()) {
+    response.set_commit_delay_nanoseconds(context_.health.GetCommitDelay(context_.now).count());
+  }
   context_.SendMessage(primary_id_, primary_address_, message);
 }
 

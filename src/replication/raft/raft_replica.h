@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "replication/raft/health_probe.h"
 #include "replication/raft/raft_context.h"
 
 namespace tallydb {
@@ -21,12 +22,14 @@ class RaftReplica {
   void SendJoinRequest(std::string_view peer_address);
   void ForwardJoinRequest(const wire::JoinRequest& request);
   void HandleRemovalNotice(const wire::RemovalNotice& notice);
+  void HandlePing(const wire::Message& message) { health_probe_.HandlePing(message); }
   void HandleTimer();
   // Sends a response if one was requested or further entries have become durable.
   void Flush();
 
  private:
   bool IsJoining() const;
+  bool HasMoved() const;
   void SendJoinRequests();
   void SendMembershipQueries();
   void ObserveCommitIndex(const wire::Message& message);
@@ -46,8 +49,10 @@ class RaftReplica {
   uint64_t round_ = 0;
   int64_t primary_send_time_nanoseconds_ = 0;
   bool has_pending_response_ = false;
+  MonotonicTime contact_time_ = context_.now;
   MonotonicTime next_join_time_;
   MonotonicTime next_query_time_;
+  HealthProbe health_probe_{context_};
 };
 
 }  // namespace tallydb

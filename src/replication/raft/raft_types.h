@@ -28,6 +28,8 @@ struct RaftOptions {
 
   // The heartbeat interval is a tenth of this, and the lease nine tenths.
   Duration election_timeout = std::chrono::milliseconds(1000);
+  // Above this commit delay, a primary compares itself with the replicas (handover_policy.h).
+  Duration maximum_primary_delay = std::chrono::milliseconds(50);
   // The primary keeps this many bytes of entries for replicas that have not acknowledged them.
   size_t entry_cache_size_bytes = 8 << 20;
   size_t maximum_message_size_bytes = 1 << 20;    // A larger entry is sent alone.
@@ -72,6 +74,20 @@ struct RaftInitialState {
 
 enum class RaftRole : uint8_t { kReplica, kPreCandidate, kCandidate, kPrimary };
 
+// Whether a node could serve clients as the primary.
+enum class NodeFitness : uint8_t {
+  kUnknown,   // Release 0.1.0 does not report it.
+  kUnfit,     // As the primary, it hands over to a fit replica.
+  kMarginal,  // It keeps the role, but is not chosen for it.
+  kFit,
+};
+
+struct Handover {
+  NodeId successor_id{};
+  Duration drain_timeout{};  // The longest wait for the entries in flight.
+  std::string reason;
+};
+
 // Reported by a replica in each response.
 struct ApplyProgress {
   LogIndex applied_index{};
@@ -115,6 +131,8 @@ struct RaftOutput {
   std::vector<OutgoingMessage> messages;
   // Primary: sequence one membership entry with this content in the current epoch.
   std::optional<Membership> membership_to_append;
+  // Primary: switch over to a healthier replica. Repeats while the condition lasts.
+  std::optional<Handover> handover;
   // Replica: the primary or donor at this peer address has purged entries that this log lacks.
   // Download a checkpoint, destroy this object, install the checkpoint unless the log contains its
   // position by then, and construct a new object. Repeats while the condition lasts.
@@ -129,6 +147,7 @@ struct ReplicaStatus {
   bool is_active = false;  // It has responded within the election timeout.
   bool needs_seed = false;
   bool has_lost_entries = false;
+  NodeFitness fitness = NodeFitness::kUnknown;
   GroupFormat supported_group_format = GroupFormat::kVersion1;
 };
 

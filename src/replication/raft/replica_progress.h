@@ -49,6 +49,10 @@ struct ReplicaProgress {
   // Of its newest response. The time is on its own clock.
   int64_t response_time_nanoseconds = 0;
   bool has_lost_entries = false;
+  NodeFitness fitness = NodeFitness::kUnknown;
+  Duration commit_delay{};  // Zero unless it has been asked to measure it.
+
+  Duration handover_evidence{};  // See HandoverPolicy.
 
   // The first confirmation round after its boot nonce was seen, and the commit index after it.
   uint64_t catch_up_round = 0;

@@ -92,23 +92,26 @@ void MemoryNetwork::MuteTransport(const std::string& address) { transports_.at(a
 void MemoryNetwork::TransmitMessage(const std::string& source, const std::string& destination,
                                     int channel, bool can_duplicate, Delivery delivery) {
   SeededRandom& random = scheduler_.GetRandom();
+  const NetworkConditions& conditions =
+      source == special_address_ || destination == special_address_ ? special_conditions_
+                                                                    : conditions_;
   const auto sender = transports_.find(source);
   if (sender == transports_.end() || sender->second->IsMuted() ||
       isolated_addresses_.contains(source) || isolated_addresses_.contains(destination) ||
-      cut_links_.contains({source, destination}) || random.DrawPercent(conditions_.loss_percent)) {
+      cut_links_.contains({source, destination}) || random.DrawPercent(conditions.loss_percent)) {
     return;
   }
   const Duration now = scheduler_.GetElapsedTime();
   Duration& arrival_time = last_arrival_times_[{source, destination, channel}];
-  arrival_time = std::max(arrival_time, now + random.DrawDuration(conditions_.minimum_delay,
-                                                                  conditions_.maximum_delay));
+  arrival_time = std::max(
+      arrival_time, now + random.DrawDuration(conditions.minimum_delay, conditions.maximum_delay));
   Duration delay = arrival_time - now;
-  if (can_duplicate && random.DrawPercent(conditions_.duplicate_percent)) {
-    DeliverAfter(delay + random.DrawDuration({}, conditions_.maximum_reorder_delay), destination,
+  if (can_duplicate && random.DrawPercent(conditions.duplicate_percent)) {
+    DeliverAfter(delay + random.DrawDuration({}, conditions.maximum_reorder_delay), destination,
                  delivery);
   }
-  if (random.DrawPercent(conditions_.reorder_percent)) {
-    delay += random.DrawDuration({}, conditions_.maximum_reorder_delay);
+  if (random.DrawPercent(conditions.reorder_percent)) {
+    delay += random.DrawDuration({}, conditions.maximum_reorder_delay);
   }
   DeliverAfter(delay, destination, std::move(delivery));
 }

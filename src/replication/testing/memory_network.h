@@ -37,6 +37,11 @@ class MemoryNetwork {
     observer_ = std::move(observer);
   }
   void SetConditions(const NetworkConditions& conditions) { conditions_ = conditions; }
+  // Replaces the conditions for what `address` sends or is sent, until the next call.
+  void SetConditionsOf(const std::string& address, const NetworkConditions& conditions) {
+    special_address_ = address;
+    special_conditions_ = conditions;
+  }
   // Drops what `source` sends to `destination` from now on.
   void CutLink(const std::string& source, const std::string& destination);
   // Drops everything that `address` sends or is sent from now on.
@@ -55,6 +60,8 @@ class MemoryNetwork {
 
   SimulatedScheduler& scheduler_;
   NetworkConditions conditions_;
+  std::string special_address_;
+  NetworkConditions special_conditions_;
   std::function<void(const OutgoingMessage&)> observer_;
   std::map<std::string, MemoryTransport*> transports_;
   std::set<std::pair<std::string, std::string>> cut_links_;

@@ -36,7 +36,8 @@ RaftTestNode::RaftTestNode(SimulatedScheduler& scheduler, MemoryNetwork& network
       transport_(network.CreateTransport(options.self.peer_address, process_)) {
   transport_->SetMessageHandler([this](PeerMessage message) {
     const Status status = raft_.HandleMessage(std::move(message), process_.GetMonotonicTime());
-    CHECK(status.IsOk(), "{}", status.ToString());
+    CHECK(status.IsOk() || status.GetCode() == StatusCode::kDuplicateObject, "{}",
+          status.ToString());
     ExecuteOutput();
   });
   ExecuteOutput();

@@ -47,7 +47,7 @@ void SimulatedScheduler::RunFor(Duration duration) {
 class SimulatedProcess::SimulatedExecutor final : public Executor {
  public:
   SimulatedExecutor(SimulatedProcess& process, std::string_view name)
-      : queue_(new Queue{process, process.stall_ends_[std::string(name)]}) {}
+      : queue_(new Queue{process, std::string(name)}) {}
 
   ~SimulatedExecutor() override {
     CHECK(!queue_->is_running, "an executor was destroyed by its own task");
@@ -73,12 +73,15 @@ class SimulatedProcess::SimulatedExecutor final : public Executor {
  private:
   // Outlives the executor while scheduler events refer to it.
   struct Queue : std::enable_shared_from_this<Queue> {
-    Queue(SimulatedProcess& owner, const Duration& end) : process(owner), stall_end(end) {}
+    Queue(SimulatedProcess& owner, const std::string& name)
+        : process(owner),
+          stall_end(owner.stall_ends_[name]),
+          task_delay(owner.task_delays_[name]) {}
 
     void PushTask(Task task) {
       if (is_closed) return;
       tasks.push_back(std::move(task));
-      if (tasks.size() == 1 && !is_running) ScheduleNextTask(Duration::zero());
+      if (tasks.size() == 1 && !is_running) ScheduleNextTask(task_delay);
     }
 
     void ScheduleNextTask(Duration delay) {
@@ -98,11 +101,12 @@ class SimulatedProcess::SimulatedExecutor final : public Executor {
       is_running = true;
       task();
       is_running = false;
-      if (!tasks.empty()) ScheduleNextTask(Duration::zero());
+      if (!tasks.empty()) ScheduleNextTask(task_delay);
     }
 
     SimulatedProcess& process;
     const Duration& stall_end;
+    const Duration& task_delay;
     std::deque<Task> tasks;
     std::map<uint64_t, Task> delayed_tasks;
     uint64_t last_delayed_id = 0;

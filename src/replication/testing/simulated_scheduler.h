@@ -84,6 +84,11 @@ class SimulatedProcess final : public Clock, public ExecutorFactory {
   void Suspend(Duration duration);
   // As Pause, for the executors named `name`: a blocked system call.
   void StallExecutor(const std::string& name, Duration duration);
+  // Each task of the executors named `name` takes `task_delay` longer, until the next call.
+  void SetTaskDelay(const std::string& name, Duration task_delay) {
+    task_delays_[name] = task_delay;
+  }
+  void SetMaximumTaskDelay(Duration delay) { maximum_task_delay_ = delay; }
   std::vector<std::string> ListExecutorNames() const;
   void ShiftWallTime(Duration offset) { wall_time_offset_ += offset; }
 
@@ -92,13 +97,14 @@ class SimulatedProcess final : public Clock, public ExecutorFactory {
 
   SimulatedScheduler& scheduler_;
   const double clock_rate_;
-  const Duration maximum_task_delay_;
+  Duration maximum_task_delay_;
   const Duration monotonic_offset_;
   Duration wall_time_offset_ = std::chrono::years(56);
   Duration pause_end_{};
   Duration suspension_end_{};
   Duration suspended_time_{};  // The sum of all suspensions up to suspension_end_.
   std::map<std::string, Duration, std::less<>> stall_ends_;
+  std::map<std::string, Duration, std::less<>> task_delays_;
 };
 
 }  // namespace tallydb

@@ -5,6 +5,7 @@
 #include <openssl/ssl.h>
 #include <sys/epoll.h>
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
@@ -12,6 +13,8 @@ namespace tallydb {
 namespace {
 
 constexpr Duration kHandshakeTimeout = std::chrono::seconds(5);
+// With several addresses, each gets a short attempt before one gets kHandshakeTimeout.
+constexpr Duration kShortHandshakeTimeout = std::chrono::milliseconds(250);
 constexpr size_t kMaximumQueuedSizeBytes = 16 << 20;
 // A larger frame is encrypted on the loop's thread, because the sender can hold a contended mutex.
 constexpr size_t kMaximumInlineWriteSizeBytes = 64 << 10;
@@ -43,6 +46,22 @@ PeerConnection::PeerConnection(EventLoop& loop, Observer& observer, std::string 
                                TlsRole role)
     : loop_(loop), observer_(observer), peer_address_(std::move(peer_address)), role_(role) {}
 
+void PeerConnection::Connect(const std::vector<SocketAddress>& addresses, SSL_CTX& tls_context) {
+  if (is_closed_) return;
+  tls_context_ = &tls_context;
+  addresses_ = addresses;
+  remaining_attempt_count_ = addresses.size() == 1 ? 1 : 2 * addresses.size();
+  ConnectToNextAddress();
+}
+
+void PeerConnection::ConnectToNextAddress() {
+  --remaining_attempt_count_;
+  Result<UniqueDescriptor> descriptor = StartConnect(addresses_.front());
+  std::ranges::rotate(addresses_, addresses_.begin() + 1);
+  if (!descriptor.IsOk()) return HandleFailure(descriptor.GetStatus());
+  Start(*std::move(descriptor), *tls_context_);
+}
+
 void PeerConnection::Start(UniqueDescriptor descriptor, SSL_CTX& tls_context) {
   if (is_closed_) return;
   const int socket = descriptor.Get();
@@ -50,26 +69,43 @@ void PeerConnection::Start(UniqueDescriptor descriptor, SSL_CTX& tls_context) {
     const std::lock_guard lock(mutex_);
     stream_.emplace(std::move(descriptor));
   }
-  handshake_timer_ = loop_.AddTimer(GetSystemMonotonicTime() + kHandshakeTimeout, [this] {
-    Close(MakeError(StatusCode::kConnectionFailure, "the connection setup timed out"));
+  const Duration timeout = remaining_attempt_count_ >= std::max<size_t>(addresses_.size(), 1)
+                               ? kShortHandshakeTimeout
+                               : kHandshakeTimeout;
+  handshake_timer_ = loop_.AddTimer(GetSystemMonotonicTime() + timeout, [this] {
+    HandleFailure(MakeError(StatusCode::kConnectionFailure, "the connection setup timed out"));
   });
   Status status = ConfigureFailureDetection(socket);
   if (status.IsOk()) status = stream_->StartTls(tls_context, role_);
   if (status.IsOk()) status = loop_.Watch(socket, EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, *this);
-  if (!status.IsOk()) Close(status);
+  if (!status.IsOk()) HandleFailure(status);
+}
+
+void PeerConnection::HandleFailure(const Status& cause) {
+  if (is_closed_ || is_authenticated_ || remaining_attempt_count_ == 0 ||
+      cause.GetCode() == StatusCode::kInvalidAuthorizationSpecification)
+    return Close(cause);
+  ReleaseSocket();
+  ConnectToNextAddress();
+}
+
+void PeerConnection::ReleaseSocket() {
+  if (handshake_timer_) loop_.CancelTimer(*handshake_timer_);
+  if (stream_) loop_.Unwatch(stream_->GetDescriptor(), *this);
+  has_hangup_ = false;
+  const std::lock_guard lock(mutex_);
+  stream_.reset();
 }
 
 void PeerConnection::Close(const Status& cause) {
   if (is_closed_) return;
   const std::shared_ptr<PeerConnection> self = shared_from_this();
-  if (handshake_timer_) loop_.CancelTimer(*handshake_timer_);
-  if (stream_) loop_.Unwatch(stream_->GetDescriptor(), *this);
   {
     const std::lock_guard lock(mutex_);
     is_closed_ = true;
-    stream_.reset();
     queued_buffers_.clear();
   }
+  ReleaseSocket();
   observer_.HandleClose(*this, cause);
 }
 
@@ -95,7 +131,7 @@ void PeerConnection::HandleIoEvents(uint32_t epoll_events) {
   Status status = ContinueHandshake();
   if (status.IsOk() && is_authenticated_) status = ReadFrames();
   if (status.IsOk() && is_authenticated_ && !is_closed_) status = WriteQueuedBytes();
-  if (!status.IsOk()) Close(status);
+  if (!status.IsOk()) HandleFailure(status);
 }
 
 Status PeerConnection::ContinueHandshake() {

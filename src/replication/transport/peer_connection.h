@@ -35,7 +35,9 @@ class PeerConnection final : public IoHandler, public std::enable_shared_from_th
   TlsRole GetRole() const { return role_; }
   bool IsAuthenticated() const { return is_authenticated_; }
 
-  // Takes an accepted or connecting socket. Does nothing after Close.
+  // These two do nothing after Close. Connect tries each address until one authenticates.
+  void Connect(const std::vector<SocketAddress>& addresses, SSL_CTX& tls_context);
+  // Takes an accepted or connecting socket.
   void Start(UniqueDescriptor descriptor, SSL_CTX& tls_context);
   // Does nothing the second time.
   void Close(const Status& cause);
@@ -47,6 +49,9 @@ class PeerConnection final : public IoHandler, public std::enable_shared_from_th
 
  private:
   void HandleIoEvents(uint32_t epoll_events) override;
+  void ConnectToNextAddress();
+  void HandleFailure(const Status& cause);
+  void ReleaseSocket();
   Status ContinueHandshake();
   Status ReadFrames();
   Status WriteQueuedBytes();
@@ -61,6 +66,9 @@ class PeerConnection final : public IoHandler, public std::enable_shared_from_th
   FrameDecoder decoder_;
   std::optional<EventLoop::TimerId> handshake_timer_;
   bool has_hangup_ = false;
+  SSL_CTX* tls_context_ = nullptr;
+  std::vector<SocketAddress> addresses_;
+  size_t remaining_attempt_count_ = 0;
 
   // Guards the fields below. The loop's thread alone writes the first three, and reads them without
   // the mutex.

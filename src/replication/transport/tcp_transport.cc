@@ -14,6 +14,7 @@
 #include "base/event_loop.h"
 #include "base/socket.h"
 #include "replication/replication.pb.h"
+#include "replication/transport/address_resolver.h"
 #include "replication/transport/group_tls.h"
 #include "replication/transport/handler_registry.h"
 #include "replication/transport/peer_connection.h"
@@ -57,10 +58,12 @@ class TcpTransport final : public HandlerRegistry,
                            private IoHandler {
  public:
   TcpTransport(std::shared_ptr<SSL_CTX> tls_context, UniqueDescriptor listener,
-               const SerialCommitPolling* serial_polling)
+               const TcpTransportOptions& options)
       : tls_context_(std::move(tls_context)),
         listener_(std::move(listener)),
-        loop_("peer-transport", {}, serial_polling) {}
+        loop_("peer-transport", {}, options.serial_polling) {
+    resolver_.emplace(loop_, options.lookup_addresses);
+  }
 
   ~TcpTransport() override {
     static_cast<void>(RunOnLoop([this] { return CloseEverything(); }));
@@ -110,11 +113,12 @@ class TcpTransport final : public HandlerRegistry,
     if (link.connection == nullptr &&
         (link_index == kRpcLinkIndex || GetSystemMonotonicTime() >= link.reconnect_time)) {
       link.connection = CreateConnection(address, TlsRole::kClient);
-      // A numeric address does not wait behind the DNS query for another peer.
-      const bool is_numeric = address.find_first_not_of("0123456789.:") == std::string::npos ||
-                              address.starts_with('[');
-      Executor& executor = is_numeric ? loop_ : *resolver_;
-      executor.Post([this, connection = link.connection] { ResolveAndConnect(connection); });
+      resolver_->ResolveAddress(address,
+                                [this, connection = link.connection](const auto& addresses) {
+                                  if (!addresses.IsOk())
+                                    return connection->Close(addresses.GetStatus());
+                                  connection->Connect(*addresses, *tls_context_);
+                                });
     }
     return link.connection;
   }
@@ -122,19 +126,6 @@ class TcpTransport final : public HandlerRegistry,
   std::shared_ptr<PeerConnection> CreateConnection(std::string address, TlsRole role) {
     Observer& observer = *this;
     return std::make_shared<PeerConnection>(loop_, observer, std::move(address), role);
-  }
-
-  void ResolveAndConnect(const std::shared_ptr<PeerConnection>& connection) {
-    const Result<SocketAddress> address = ResolveAddress(connection->GetPeerAddress());
-    Result<UniqueDescriptor> descriptor =
-        address.IsOk() ? StartConnect(*address) : Result<UniqueDescriptor>(address.GetStatus());
-    loop_.Post([this, connection, descriptor = std::move(descriptor)]() mutable {
-      if (descriptor.IsOk()) {
-        connection->Start(*std::move(descriptor), *tls_context_);
-      } else {
-        connection->Close(descriptor.GetStatus());
-      }
-    });
   }
 
   // The remaining methods run on the loop's thread.
@@ -299,7 +290,7 @@ class TcpTransport final : public HandlerRegistry,
   uint64_t last_call_id_ = 0;
   absl::flat_hash_map<StatusCode, MonotonicTime> next_warning_times_;
 
-  std::unique_ptr<Executor> resolver_ = GetThreadExecutorFactory().CreateExecutor("peer-resolver");
+  std::optional<AddressResolver> resolver_;
   EventLoop loop_;  // Last, so that its thread stops first.
 };
 
@@ -310,11 +301,11 @@ Result<std::unique_ptr<Transport>> CreateTcpTransport(const TcpTransportOptions&
                    CreateGroupTlsContext(options.credentials));
   UniqueDescriptor listener;
   if (!options.listen_address.empty()) {
-    ASSIGN_OR_RETURN(const SocketAddress address, ResolveAddress(options.listen_address));
+    ASSIGN_OR_RETURN(const SocketAddress address, ResolveListenAddress(options.listen_address));
     ASSIGN_OR_RETURN(listener, ListenOn(address));
   }
-  auto transport = std::make_unique<TcpTransport>(std::move(tls_context), std::move(listener),
-                                                  options.serial_polling);
+  auto transport =
+      std::make_unique<TcpTransport>(std::move(tls_context), std::move(listener), options);
   if (!options.listen_address.empty()) RETURN_IF_ERROR(transport->StartAccepting());
   return transport;
 }

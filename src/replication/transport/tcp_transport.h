@@ -6,6 +6,7 @@
 
 #include "base/clock.h"
 #include "base/status.h"
+#include "replication/transport/address_resolver.h"
 #include "replication/transport/group_credentials.h"
 #include "replication/transport/transport.h"
 
@@ -17,6 +18,7 @@ struct TcpTransportOptions {
   std::string listen_address;  // "host:port"; empty for a client that only makes calls.
   GroupCredentials credentials;
   const SerialCommitPolling* serial_polling = nullptr;  // See EventLoop's constructor.
+  AddressResolver::LookupFunction lookup_addresses = ResolveAddresses;
 };
 
 // Returns a transport over TLS 1.3 with mutual authentication, with one thread of its own. Send

@@ -94,6 +94,16 @@ TEST_F(TcpTransportTest, ReconnectsAfterServerRestart) {
   EXPECT_OK(CallServer("echo").GetStatus());
 }
 
+TEST_F(TcpTransportTest, TriesEveryAddressOfName) {
+  const ReservedPort closed_port;
+  const AddressResolver::Addresses addresses =
+      std::vector{*ResolveAddress(closed_port.GetAddress()), *ResolveAddress(address_)};
+  client_ = *CreateTcpTransport(
+      {.credentials = credentials_,
+       .lookup_addresses = [addresses](std::string_view) { return addresses; }});
+  EXPECT_OK(CallAndWait(*client_, "name:1", "echo", "", kTimeout).GetStatus());
+}
+
 TEST_F(TcpTransportTest, RefusesAnotherGroup) {
   client_ = *CreateTcpTransport({.credentials = *GenerateGroupCredentials()});
   const Status status = CallServer("echo").GetStatus();

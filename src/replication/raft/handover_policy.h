@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "replication/raft/raft_context.h"
+#include "replication/raft/replica_progress.h"
+
+namespace tallydb {
+
+// Decides when a primary that is alive gives its role to a healthier replica. The reasons for its
+// constants are in journal/degraded-primary.md.
+class HandoverPolicy {
+ public:
+  explicit HandoverPolicy(RaftContext& context);
+
+  // True if this node's commit delay is high enough to compare it with the replicas'.
+  bool IsSlow() const;
+  // The commit delay at the last Handover, or zero.
+  Duration GetHandoverDelay() const { return handover_delay_; }
+
+  // Call at each heartbeat. A successor must hold `durable_index` and have applied `applied_index`.
+  std::optional<Handover> FindHandover(std::span<ReplicaProgress> replicas, LogIndex durable_index,
+                                       LogIndex applied_index);
+
+ private:
+  void UpdateEvidence(std::span<ReplicaProgress> replicas, Duration own_delay);
+  Duration GetDelayLimit();
+
+  RaftContext& context_;
+  const MonotonicTime start_time_ = context_.now;
+  Duration predecessor_delay_{};
+  MonotonicTime evaluation_time_ = start_time_;
+  MonotonicTime slow_time_ = start_time_;  // When IsSlow was last true.
+  Duration handover_delay_{};
+};
+
+}  // namespace tallydb

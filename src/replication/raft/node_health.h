@@ -1,0 +1,52 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "base/clock.h"
+#include "replication/raft/raft_types.h"
+
+namespace tallydb {
+
+// Times a recurring operation, also while it hangs.
+class DelayMeter {
+ public:
+  bool IsRunning() const { return start_time_.has_value(); }
+  // These two do nothing if an operation is, or is not, running.
+  void StartOperation(MonotonicTime time) { start_time_ = start_time_.value_or(time); }
+  void FinishOperation(MonotonicTime now) {
+    if (!start_time_) return;
+    last_duration_ = now - *start_time_;
+    finish_time_ = now;
+    start_time_.reset();
+  }
+
+  MonotonicTime GetFinishTime() const { return finish_time_; }
+  // The duration of the last operation, or of the running one if that is longer already.
+  Duration GetDelay(MonotonicTime now) const {
+    return std::max(last_duration_, now - start_time_.value_or(now));
+  }
+
+ private:
+  std::optional<MonotonicTime> start_time_;
+  MonotonicTime finish_time_;
+  Duration last_duration_{};
+};
+
+// What a node measures of itself, in the same way in every role, so that the values are comparable.
+struct NodeHealth {
+  // About what this node as the primary adds to a commit. Its clients' load is not part of it.
+  Duration GetCommitDelay(MonotonicTime now) const {
+    return disk_write.GetDelay(now) + quorum_round_trip.GetDelay(now);
+  }
+
+  NodeFitness fitness = NodeFitness::kFit;
+  DelayMeter disk_write;  // Of log entries or the Raft state.
+  // From the time at which a round was due, so it includes the wait for a CPU.
+  DelayMeter quorum_round_trip;
+  // The commit delay for which a primary last gave up its role, and its epoch.
+  Duration handover_delay{};
+  Epoch handover_epoch{};
+};
+
+}  // namespace tallydb
