@@ -272,8 +272,15 @@ void CommandProcessor::SendCommandComplete(std::string_view tag) {
 }
 
 void CommandProcessor::SendNotice(sql::NoticeSeverity severity, const ErrorFields& fields) {
+  static constexpr std::string_view kNames[] = {"DEBUG", "LOG", "NOTICE", "WARNING", "INFO"};
   AppendReport(stream_.GetOutput(), BackendType::kNoticeResponse,
-               severity == sql::NoticeSeverity::kWarning ? "WARNING" : "NOTICE", fields);
+               kNames[static_cast<size_t>(severity)], fields);
+}
+
+Status CommandProcessor::FlushNotices() {
+  if (stream_.GetOutput().size() >= kFlushThresholdBytes) return FlushOutput();
+  FlushIfBarrierPassed();
+  return connection_error_;
 }
 
 void CommandProcessor::SendParameterStatus(std::string_view name, std::string_view value) {

@@ -53,6 +53,7 @@ class CommandProcessor final : public sql::ClientConnection {
   void CloseAfterRefusedWrite() { closes_after_refused_write_ = true; }
 
   void SendNotice(sql::NoticeSeverity severity, const ErrorFields& fields) override;
+  Status FlushNotices() override;
   void SendParameterStatus(std::string_view name, std::string_view value) override;
   std::string& BeginDataRow() override { return BeginRow(BackendType::kDataRow); }
   std::string& BeginCopyData() override { return BeginRow(BackendType::kCopyData); }

@@ -131,6 +131,12 @@ class StatementScope {
   // As Begin, with the timeouts of `parent`, which must live until this statement's End. A parent
   // that has no snapshot yet gets the first one that this statement takes.
   Status BeginNested(StatementScope& parent, NestedSnapshot snapshot);
+  // Makes this statement, which has begun and read nothing, see what `other` sees. `other` has a
+  // snapshot.
+  void CopyVisibility(const StatementScope& other) {
+    progress_.snapshot = other.progress_.snapshot;
+    progress_.visible_write_count = other.progress_.visible_write_count;
+  }
   // Replaces the timeouts, for a portal that resumes or for a command that needs no Begin.
   void SetOptions(const StatementOptions& options) { waiter_.SetOptions(options); }
   const StatementOptions& GetOptions() const { return waiter_.GetOptions(); }

@@ -24,13 +24,13 @@ class StatementWaiter {
 
   // Only every 64th call checks, and yields the fiber if its time slice has expired.
   Status CheckInterrupts() { return ++call_count_ % 64 != 0 ? Status() : CheckInterruptsNow(); }
+  Status CheckInterruptsNow();
   // Suspends until `is_done`, which is tested after each signal of the connection, or `end_time`.
   Status WaitUntil(absl::FunctionRef<bool()> is_done, MonotonicTime end_time = kNoDeadline);
   // Suspends until this node has published `index`, in any role.
   Status WaitForIndex(LogIndex index);
 
  private:
-  Status CheckInterruptsNow();
   Status CheckNotCanceled();
 
   TransactionConnection& connection_;

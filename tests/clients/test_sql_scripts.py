@@ -23,7 +23,7 @@ class Step:
 def read_script(path):
     steps, connection = [], ""
     for line_number, line in enumerate(path.read_text().split("\n"), 1):
-        if steps and not steps[-1].text.endswith(";"):
+        if steps and (not steps[-1].text.endswith(";") or steps[-1].text.count("$$") % 2):
             steps[-1].text += "\n" + line
         elif line.startswith("@"):
             connection = line[1:]

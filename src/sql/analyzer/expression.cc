@@ -57,6 +57,7 @@ bool AreExpressionsEqual(const Expression& left, const Expression& right) {
        HasOnlyAsciiLetters(left.collation) != HasOnlyAsciiLetters(right.collation))) {
     return false;
   }
+  if (left.routine != nullptr && left.routine->routine != right.routine->routine) return false;
   if (left.IsConstant()) return AreConstantsIdentical(left.constant, right.constant);
   return std::ranges::equal(left.arguments, right.arguments,
                             [](const Expression* first, const Expression* second) {

@@ -14,6 +14,7 @@
 namespace tallydb::sql {
 
 struct Query;
+struct RoutineCall;
 
 using SlotIndex = int;
 
@@ -83,6 +84,7 @@ struct ExpressionNode {
   int index = 0;  // Of the slot, the parameter (from 0) or the cache.
   Value constant;
   ScalarFunction function = nullptr;
+  const RoutineCall* routine = nullptr;  // Replaces `function` in a kCall.
   std::vector<Expression*> arguments;
   Query* subquery = nullptr;
   std::string_view name;  // Of the function or operator.

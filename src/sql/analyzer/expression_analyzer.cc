@@ -5,6 +5,7 @@
 #include "sql/analyzer/properties.h"
 #include "sql/analyzer/record_analyzer.h"
 #include "sql/analyzer/schema_expressions.h"
+#include "sql/analyzer/variable_references.h"
 #include "sql/types/array.h"
 
 namespace tallydb::sql {
@@ -279,7 +280,7 @@ Result<Expression*> AnalyzeNode(Scope& scope, const ParseNode& node, int& locati
     case PG_QUERY__NODE__NODE_A_CONST:
       return AnalyzeConstant(scope.builder, locate(node.a_const));
     case PG_QUERY__NODE__NODE_PARAM_REF:
-      return scope.builder.MakeParameter(locate(node.param_ref).number);
+      return AnalyzeParameterReference(scope, locate(node.param_ref).number);
     case PG_QUERY__NODE__NODE_COLUMN_REF:
       location = node.column_ref->location;
       return AnalyzeColumnOrRow(scope, node);

@@ -39,6 +39,7 @@ Result<Expression*> AnalyzeValueFunction(Scope& scope, const PgQuery__SQLValueFu
 // Analyzes a function in FROM, and appends its columns to `columns`; the caller adds their slots.
 // `default_name` names the column of a function without named output columns.
 Result<SetCall> AnalyzeTableFunction(Scope& scope, const ParseNode& node,
+                                     ParseNodeList column_definitions,
                                      std::string_view default_name,
                                      std::vector<ResultColumn>& columns);
 // Applies the direction of `node` to `value`, which must have an ordering.

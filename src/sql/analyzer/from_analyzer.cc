@@ -218,7 +218,8 @@ class FromAnalyzer {
   }
 
   // unnest(a, b) in FROM means ROWS FROM (unnest(a), unnest(b)).
-  Status AnalyzeCalls(const ParseNode& node, std::string_view column_name, Source& source,
+  Status AnalyzeCalls(const ParseNode& node, ParseNodeList definitions,
+                      std::string_view column_name, Source& source,
                       std::vector<ResultColumn>& columns) {
     if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL && node.func_call->n_args > 1 &&
         DeriveColumnName(node) == "unnest") {
@@ -227,15 +228,18 @@ class FromAnalyzer {
       call_node.func_call = &call;
       for (call.n_args = 1; call.args != node.func_call->args + node.func_call->n_args;
            ++call.args) {
-        RETURN_IF_ERROR(AnalyzeCalls(call_node, "unnest", source, columns));
+        RETURN_IF_ERROR(AnalyzeCalls(call_node, definitions, "unnest", source, columns));
       }
       return {};
     }
     const auto first_column = static_cast<int>(columns.size());
     ASSIGN_OR_RETURN(source.calls.emplace_back(),
-                     AnalyzeTableFunction(scope_, node, column_name, columns));
+                     AnalyzeTableFunction(scope_, node, definitions, column_name, columns));
     row_type_ = source.calls.size() == 1 && columns.size() == 1 ? columns[0].type : Type();
-    if (std::ssize(columns) == first_column + 1 && columns.back().type.id == TypeId::kRecord) {
+    if (const RoutineCall* routine = source.calls.back().routine) {
+      if (source.calls.size() == 1) row_type_ = routine->result_type;
+    } else if (std::ssize(columns) == first_column + 1 &&
+               columns.back().type.id == TypeId::kRecord) {
       const Type record_type = columns.back().type;
       ASSIGN_OR_RETURN(const std::vector<Field>* fields, GetRecordFields(record_type));
       if (fields->empty()) return MakeUnsupportedError("a function in FROM without columns");
@@ -257,10 +261,10 @@ class FromAnalyzer {
     std::vector<ResultColumn> columns;
     for (const ParseNode* item : PARSE_LIST(node, functions)) {
       const ParseNodeList parts = PARSE_LIST(*item->list, items);  // A call and its columns.
-      if (node.n_coldeflist > 0 || parts.back()->node_case == PG_QUERY__NODE__NODE_LIST) {
-        return MakeUnsupportedError("a column definition list");
-      }
-      RETURN_IF_ERROR(AnalyzeCalls(*parts[0],
+      const ParseNodeList definitions = parts.back()->node_case == PG_QUERY__NODE__NODE_LIST
+                                            ? PARSE_LIST(*parts.back()->list, items)
+                                            : PARSE_LIST(node, coldeflist);
+      RETURN_IF_ERROR(AnalyzeCalls(*parts[0], definitions,
                                    node.n_functions == 1 ? alias : DeriveColumnName(*parts[0]),
                                    *source, columns));
     }

@@ -4,6 +4,7 @@
 
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/properties.h"
+#include "sql/analyzer/routine_calls.h"
 #include "sql/analyzer/user_type_coercion.h"
 
 namespace tallydb::sql {
@@ -13,6 +14,7 @@ struct AnalyzedCall {
   std::string_view name;
   ResolvedFunction function;
   ExpressionList arguments;
+  RoutineCall* routine = nullptr;  // Replaces `function`.
 };
 
 // Puts named arguments at their positions, and the defaults at the positions that they skip.
@@ -50,10 +52,17 @@ Result<ExpressionList> AnalyzeArguments(Scope& scope, std::string_view name, Par
 
 Result<AnalyzedCall> ResolveCall(Scope& scope, const PgQuery__FuncCall& node) {
   if (node.agg_within_group) return MakeUnsupportedError("WITHIN GROUP");
-  if (node.func_variadic) return MakeUnsupportedError("VARIADIC");
   AnalyzedCall call;
+  ASSIGN_OR_RETURN(const bool has_routine_name, HasRoutineName(scope, node));
+  if (has_routine_name) {
+    ASSIGN_OR_RETURN(call.routine, ResolveRoutineCall(scope, node, call.arguments));
+    if (call.routine != nullptr) return call;
+  }
+  if (node.func_variadic) return MakeUnsupportedError("VARIADIC");
   ASSIGN_OR_RETURN(call.name, GetBuiltinName(PARSE_LIST(node, funcname)));
-  ASSIGN_OR_RETURN(call.arguments, AnalyzeArguments(scope, call.name, PARSE_LIST(node, args)));
+  if (!has_routine_name) {
+    ASSIGN_OR_RETURN(call.arguments, AnalyzeArguments(scope, call.name, PARSE_LIST(node, args)));
+  }
   ASSIGN_OR_RETURN(call.function, ResolveFunction(call.name, GetTypeIds(call.arguments)));
   if (call.function.kind != FunctionKind::kAggregate &&
       (node.agg_star || node.agg_distinct || node.n_agg_order > 0 || node.agg_filter != nullptr ||
@@ -172,6 +181,10 @@ Result<Expression*> AnalyzeAggregate(Scope& scope, const PgQuery__FuncCall& node
 
 SetCall MakeSetCall(StatementBuilder& builder, AnalyzedCall call, std::string_view default_name,
                     std::vector<ResultColumn>& columns) {
+  if (call.routine != nullptr) {
+    return MakeRoutineSetCall(builder, *call.routine, std::move(call.arguments), default_name,
+                              columns);
+  }
   const bool is_volatile = call.function.volatility == Volatility::kVolatile;
   if (is_volatile) builder.RecordSideEffect();
   builder.GetStatement().calls_volatile_function |= is_volatile;
@@ -197,7 +210,8 @@ Result<SlotRange> AddSetCall(Scope& scope, AnalyzedCall call) {
   }
   RETURN_IF_ERROR(CheckListSize(scope.query->set_calls.size() + 1, "set-returning calls"));
   for (const SetCall& other : scope.query->set_calls) {
-    if (other.name == call.name && AreListsEqual(other.arguments, call.arguments)) {
+    if (other.routine == nullptr && other.name == call.name &&
+        AreListsEqual(other.arguments, call.arguments)) {
       return other.slots;
     }
     for (const Expression* argument : call.arguments) {
@@ -230,6 +244,9 @@ Result<Expression*> AnalyzeFunctionStyleCast(Scope& scope, const PgQuery__FuncCa
 
 Result<AggregateCall> AnalyzeAggregateCall(Scope& scope, const PgQuery__FuncCall& node) {
   ASSIGN_OR_RETURN(AnalyzedCall resolved, ResolveCall(scope, node));
+  if (resolved.routine != nullptr) {
+    return MakeUnsupportedError("an unqualified call of a function with the name of an aggregate");
+  }
   if (resolved.arguments.empty() && !node.agg_star) {
     return MakeError(StatusCode::kWrongObjectType,
                      "{}(*) must be used to call a parameterless aggregate function",
@@ -249,27 +266,35 @@ Result<AggregateCall> AnalyzeAggregateCall(Scope& scope, const PgQuery__FuncCall
 Result<Expression*> AnalyzeFunctionCall(Scope& scope, const PgQuery__FuncCall& node) {
   StatementBuilder& builder = scope.builder;
   const std::string_view name = GetStringValue(*PARSE_LIST(node, funcname).back());
+  ASSIGN_OR_RETURN(const bool has_routine_name, HasRoutineName(scope, node));
   if (node.over != nullptr) return AnalyzeWindowCall(scope, node);
-  if (IsAggregateName(name)) return AnalyzeAggregate(scope, node);
-  if (node.n_args == 1 && ResolveTypeName(name).IsOk()) {
+  if (IsAggregateName(name) && (!has_routine_name || node.n_funcname == 1))
+    return AnalyzeAggregate(scope, node);
+  if (!has_routine_name && node.n_args == 1 && ResolveTypeName(name).IsOk()) {
     return AnalyzeFunctionStyleCast(
         scope, node, MakeError(StatusCode::kUndefinedFunction, "function {} does not exist", name));
   }
   ASSIGN_OR_RETURN(AnalyzedCall call, ResolveCall(scope, node));
-  if (call.function.kind == FunctionKind::kScalar) {
+  if (call.routine != nullptr && !call.routine->routine->returns_set) {
+    return MakeRoutineExpression(builder, *call.routine, std::move(call.arguments));
+  }
+  if (call.routine == nullptr && call.function.kind == FunctionKind::kScalar) {
     return builder.MakeCall(call.name, call.function, std::move(call.arguments));
   }
   std::vector<Field> columns;
   for (const OutputColumn& column : call.function.output_columns)
     columns.push_back({std::string(column.name), {column.type}});
+  const bool has_fields =
+      call.routine != nullptr && FindFields(call.routine->result_type) != nullptr;
+  const Type record_type =
+      has_fields ? call.routine->result_type : MakeRecordType(std::move(columns));
   ASSIGN_OR_RETURN(const SlotRange slots, AddSetCall(scope, std::move(call)));
-  if (slots.GetSize() == 1) return builder.MakeSlot(slots.begin);
+  if (slots.GetSize() == 1 && !has_fields) return builder.MakeSlot(slots.begin);
   ExpressionList fields;
   for (SlotIndex slot = slots.begin; slot < slots.end; ++slot) {
     fields.push_back(builder.MakeSlot(slot));
   }
-  return builder.MakeExpression(ExpressionKind::kArray, MakeRecordType(std::move(columns)),
-                                std::move(fields));
+  return builder.MakeExpression(ExpressionKind::kArray, record_type, std::move(fields));
 }
 
 Result<Expression*> AnalyzeValueFunction(Scope& scope, const PgQuery__SQLValueFunction& node) {
@@ -286,6 +311,7 @@ Result<Expression*> AnalyzeValueFunction(Scope& scope, const PgQuery__SQLValueFu
 }
 
 Result<SetCall> AnalyzeTableFunction(Scope& scope, const ParseNode& node,
+                                     ParseNodeList column_definitions,
                                      std::string_view default_name,
                                      std::vector<ResultColumn>& columns) {
   const ScopedValue clause(scope.clause, Clause{"functions in FROM"});
@@ -293,11 +319,19 @@ Result<SetCall> AnalyzeTableFunction(Scope& scope, const ParseNode& node,
   if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL &&
       !IsAggregateName(DeriveColumnName(node))) {
     ASSIGN_OR_RETURN(AnalyzedCall call, ResolveCall(scope, *node.func_call));
-    if (call.function.kind == FunctionKind::kSetReturning) {
+    if (call.routine != nullptr) {
+      RETURN_IF_ERROR(
+          ApplyColumnDefinitions(scope.builder.GetCatalog(), column_definitions, *call.routine));
+    } else if (!column_definitions.empty()) {
+      return MakeUnsupportedError("a column definition list for a built-in function");
+    }
+    if (call.routine != nullptr || call.function.kind == FunctionKind::kSetReturning) {
       return MakeSetCall(scope.builder, std::move(call), default_name, columns);
     }
     ASSIGN_OR_RETURN(value,
                      scope.builder.MakeCall(call.name, call.function, std::move(call.arguments)));
+  } else if (!column_definitions.empty()) {
+    return MakeUnsupportedError("a column definition list for an expression");
   } else {
     ASSIGN_OR_RETURN(value, AnalyzeExpression(scope, node));
   }

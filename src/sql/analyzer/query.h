@@ -14,6 +14,7 @@
 
 namespace tallydb::sql {
 
+struct Routine;
 struct VirtualTable;
 
 // The limit on the outputs, sort keys, group keys and aggregates of one query.
@@ -55,15 +56,28 @@ struct GroupKey {
   bool is_dependent = false;  // Determined by a grouped primary key, so it is not compared.
 };
 
+// A call of a function or procedure of the catalog, with its polymorphic types resolved.
+struct RoutineCall {
+  const Routine* routine = nullptr;
+  std::vector<Type> parameter_types;
+  Type result_type;
+  bool has_specific_types = false;  // Another call can have other parameter types.
+  ExpressionList output_arguments;  // Of CALL: one for each output parameter.
+};
+
 // A function in FROM, or a set-returning function in a select list.
 struct SetCall {
   std::string_view name;
-  SetFunction create_generator = nullptr;  // If null, arguments[0] is the value of the only row.
+  // If both are null, arguments[0] is the value of the only row.
+  SetFunction create_generator = nullptr;
+  const RoutineCall* routine = nullptr;
   bool is_strict = true;
   ExpressionList arguments;
   SlotRange slots;
   bool expands_record = false;  // The slots receive the fields of its one result.
   bool is_volatile = false;
+
+  bool HasGenerator() const { return create_generator != nullptr || routine != nullptr; }
 };
 
 struct RowLock {
@@ -159,6 +173,27 @@ struct ReferentialTrigger {
   bool IsOnChild() const { return event == CommandKind::kInsert; }
 };
 
+struct ConditionalTrigger {
+  const Trigger* trigger = nullptr;
+  Expression* condition = nullptr;  // WHEN
+};
+
+// The triggers of CREATE TRIGGER that one event of a Modification fires, in their order.
+struct TriggerGroup {
+  struct Level {
+    std::vector<ConditionalTrigger> before;
+    std::vector<ConditionalTrigger> after;
+  };
+
+  size_t index = 0;  // In AnalyzedStatement::trigger_groups.
+  const Table* table = nullptr;
+  TriggerEvent event = TriggerEvent::kInsert;
+  SlotRange old_slots;  // The rows that the conditions read.
+  SlotRange new_slots;
+  Level statement;
+  Level row;
+};
+
 // The compiled constraints of a table that a statement writes.
 struct WriteRules {
   const Table* table = nullptr;
@@ -188,6 +223,9 @@ struct Modification {
   std::vector<Assignment> assignments;
   std::optional<ConflictClause> on_conflict;
   std::vector<const ReferentialTrigger*> triggers;
+  // Each is null if it would be empty.
+  const TriggerGroup* insert_triggers = nullptr;
+  const TriggerGroup* change_triggers = nullptr;  // For UPDATE or DELETE.
 };
 
 // The members are in the order of their evaluation.
@@ -265,8 +303,10 @@ struct AnalyzedStatement {
   std::deque<Source> sources;
   std::deque<Query> queries;
   std::deque<CommonTable> common_tables;
+  std::deque<RoutineCall> routine_calls;
   std::deque<WriteRules> write_rules;
   std::deque<ReferentialTrigger> triggers;
+  std::deque<TriggerGroup> trigger_groups;
   Arena constants;
   bool calls_volatile_function = false;
 };

@@ -9,7 +9,8 @@ namespace tallydb::sql {
 // select_analyzer.cc
 
 // Analyzes a whole statement into builder.GetStatement().
-Status AnalyzeStatement(StatementBuilder& builder, const ParseNode& node);
+Status AnalyzeStatement(StatementBuilder& builder, const ParseNode& node,
+                        VariableResolver* variables = nullptr);
 Result<Query*> AnalyzeSubquery(Scope& parent, const ParseNode& node);
 // An output that is a literal or parameter of unknown type keeps that type.
 Result<Query*> AnalyzeUntypedSelect(Scope& parent, const PgQuery__SelectStmt& node);

@@ -4,6 +4,7 @@
 
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/user_type_coercion.h"
+#include "sql/analyzer/variable_references.h"
 
 namespace tallydb::sql {
 namespace {
@@ -70,17 +71,15 @@ bool IsExpandable(const ParseNode& node) {
 
 Result<std::vector<ExpandedField>> ExpandFields(Scope& scope, const ParseNode& node) {
   if (IsStarReference(node)) {
-    Result<std::vector<ScopeColumn>> columns =
-        scope.ExpandStar(PARSE_LIST(*node.column_ref, fields));
-    // Any other qualifier can be a record variable.
-    if (columns.GetStatus().GetCode() != StatusCode::kUndefinedTable) {
-      RETURN_IF_ERROR(columns.GetStatus());
-      std::vector<ExpandedField> expanded;
-      for (ScopeColumn& column : *columns) {
-        expanded.push_back({scope.builder.MakeSlot(column.slot), std::move(column.description)});
-      }
-      return expanded;
+    const ParseNodeList fields = PARSE_LIST(*node.column_ref, fields);
+    ASSIGN_OR_RETURN(Expression* const variable, FindVariableReference(scope, fields));
+    if (variable != nullptr) return ExpandRecord(scope.builder, variable);
+    ASSIGN_OR_RETURN(std::vector<ScopeColumn> columns, scope.ExpandStar(fields));
+    std::vector<ExpandedField> expanded;
+    for (ScopeColumn& column : columns) {
+      expanded.push_back({scope.builder.MakeSlot(column.slot), std::move(column.description)});
     }
+    return expanded;
   }
   ASSIGN_OR_RETURN(Expression* const record, AnalyzeExpression(scope, node));
   return ExpandRecord(scope.builder, record);
@@ -102,6 +101,8 @@ Result<ExpressionList> AnalyzeExpandedList(Scope& scope, ParseNodeList nodes) {
 
 Result<Expression*> AnalyzeColumnOrRow(Scope& scope, const ParseNode& node) {
   const ParseNodeList fields = PARSE_LIST(*node.column_ref, fields);
+  ASSIGN_OR_RETURN(Expression* const variable, FindVariableReference(scope, fields));
+  if (variable != nullptr) return variable;
   if (IsStarReference(node)) {
     if (fields.size() == 1)
       return Status(StatusCode::kSyntaxError, "* is not allowed in this context");

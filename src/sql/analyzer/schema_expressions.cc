@@ -3,6 +3,7 @@
 #include <set>
 
 #include "sql/analyzer/expression_analyzer.h"
+#include "sql/analyzer/trigger_rules.h"
 #include "sql/types/session_services.h"
 
 namespace tallydb::sql {
@@ -12,13 +13,14 @@ namespace {
 Result<SchemaExpressionProperties> AnalyzeSchemaExpression(const ParseNode& node,
                                                            std::string_view clause_name,
                                                            const Table* table, const Column* column,
-                                                           const EvaluationContext& context) {
+                                                           const EvaluationContext& context,
+                                                           TriggerGroup* triggers = nullptr) {
   AnalyzedStatement statement;
   StatementBuilder builder(statement, &context.session->GetCatalog(), /*text=*/{});
   builder.SetLiteralContext(context);
   NameBindings bindings;
   builder.CollectBindings(bindings);
-  Scope scope{builder};
+  Scope scope = triggers != nullptr ? MakeTriggerScope(builder, *triggers) : Scope{builder};
   if (table != nullptr) {
     scope.relations = {
         MakeTableRelation(table->name, *table, builder.AddTableSlots(table->name, *table))};
@@ -34,9 +36,12 @@ Result<SchemaExpressionProperties> AnalyzeSchemaExpression(const ParseNode& node
     return MakeError(StatusCode::kUndefinedParameter, "there is no parameter ${}",
                      statement.description.parameter_types.size());
   }
+  const bool accepts_any_type = column != nullptr && column->type.id == TypeId::kUnknown;
   ASSIGN_OR_RETURN(const Expression* converted,
-                   column != nullptr ? builder.CoerceToColumn(*value, *column)
-                                     : builder.CoerceArgument(*value, TypeId::kBool, clause_name));
+                   accepts_any_type ? value
+                   : column != nullptr
+                       ? builder.CoerceToColumn(*value, *column)
+                       : builder.CoerceArgument(*value, TypeId::kBool, clause_name));
   std::set<int> column_indexes;
   VisitSlots(*converted, [&](SlotIndex slot) { column_indexes.insert(slot); });
   std::map<int, std::string> literals;
@@ -70,6 +75,26 @@ Result<SchemaExpressionProperties> AnalyzeIndexPredicate(const ParseNode& expres
   if (properties.volatility != Volatility::kImmutable) {
     return MakeError(StatusCode::kInvalidObjectDefinition,
                      "functions in index predicate must be marked IMMUTABLE");
+  }
+  return properties;
+}
+
+Result<SchemaExpressionProperties> AnalyzeTriggerCondition(const ParseNode& expression,
+                                                           const Table& table,
+                                                           const Trigger& trigger,
+                                                           const EvaluationContext& context) {
+  TriggerGroup group{.table = &table};
+  ASSIGN_OR_RETURN(SchemaExpressionProperties properties,
+                   AnalyzeSchemaExpression(expression, "trigger WHEN condition", nullptr, nullptr,
+                                           context, &group));
+  for (const SlotIndex slot : std::exchange(properties.column_indexes, {})) {
+    const bool is_old = group.old_slots.Contains(slot);
+    const TriggerEvent event_without_row = is_old ? TriggerEvent::kInsert : TriggerEvent::kDelete;
+    if (trigger.is_row_level && !trigger.HasEvent(event_without_row)) continue;
+    return MakeError(StatusCode::kInvalidObjectDefinition,
+                     "{} trigger's WHEN condition cannot reference {} values",
+                     trigger.is_row_level ? GetTriggerEventName(event_without_row) : "statement",
+                     is_old ? "OLD" : "NEW");
   }
   return properties;
 }

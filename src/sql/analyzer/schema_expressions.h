@@ -31,4 +31,9 @@ Result<SchemaExpressionProperties> AnalyzeIndexPredicate(const ParseNode& expres
                                                          const Table& table,
                                                          const EvaluationContext& context);
 
+Result<SchemaExpressionProperties> AnalyzeTriggerCondition(const ParseNode& expression,
+                                                           const Table& table,
+                                                           const Trigger& trigger,
+                                                           const EvaluationContext& context);
+
 }  // namespace tallydb::sql

@@ -9,6 +9,8 @@
 
 namespace tallydb::sql {
 
+class VariableResolver;
+
 struct ScopeColumn {
   ResultColumn description;
   SlotIndex slot = 0;
@@ -55,8 +57,12 @@ struct Scope {
   Clause clause;
   // If set, the subqueries of the select list and of the keys, by their serialized parse tree.
   std::optional<std::map<std::string, Expression*>> shared_subqueries;
+  // Those of the enclosing routine. Stored expressions and views start a scope without them.
+  VariableResolver* variables = nullptr;
 
-  Scope MakeChild(Query* child_query) { return {builder, this, child_query}; }
+  Scope MakeChild(Query* child_query) {
+    return {.builder = builder, .parent = this, .query = child_query, .variables = variables};
+  }
 
   // Fails with 42712 if the name is taken. `alias`, if not null, renames the leading columns.
   Status AddRelation(ScopeRelation relation, const PgQuery__Alias* alias = nullptr);

@@ -7,6 +7,7 @@
 #include "sql/analyzer/properties.h"
 #include "sql/analyzer/query_analyzer.h"
 #include "sql/analyzer/record_analyzer.h"
+#include "sql/analyzer/routine_calls.h"
 #include "sql/parser/tree_walker.h"
 
 namespace tallydb::sql {
@@ -295,15 +296,20 @@ ResultColumn DescribeOutput(Scope& scope, const PgQuery__ResTarget& target) {
 
 }  // namespace
 
-Status AnalyzeStatement(StatementBuilder& builder, const ParseNode& node) {
+Status AnalyzeStatement(StatementBuilder& builder, const ParseNode& node,
+                        VariableResolver* variables) {
   AnalyzedStatement& statement = builder.GetStatement();
-  Scope root{builder};
-  ASSIGN_OR_RETURN(statement.root, AnalyzeSubquery(root, node));
+  Scope root{.builder = builder, .variables = variables};
   StatementDescription& description = statement.description;
-  const std::optional<Modification>& modification = statement.root->modification;
-  description.command = modification ? modification->command : CommandKind::kSelect;
-  description.returns_rows = !modification || !statement.root->outputs.empty();
-  description.result_columns = statement.root->output_columns;
+  if (node.node_case == PG_QUERY__NODE__NODE_CALL_STMT) {
+    ASSIGN_OR_RETURN(statement.root, AnalyzeCallStatement(root, *node.call_stmt));
+  } else {
+    ASSIGN_OR_RETURN(statement.root, AnalyzeSubquery(root, node));
+    const std::optional<Modification>& modification = statement.root->modification;
+    description.command = modification ? modification->command : CommandKind::kSelect;
+    description.returns_rows = !modification || !statement.root->outputs.empty();
+    description.result_columns = statement.root->output_columns;
+  }
   const auto unknown = std::ranges::find(description.parameter_types, TypeId::kUnknown);
   if (unknown != description.parameter_types.end()) {
     return MakeError(StatusCode::kIndeterminateDatatype,

@@ -9,7 +9,9 @@
 
 namespace tallydb::sql {
 
-enum class CommandKind : uint8_t { kSelect, kInsert, kUpdate, kDelete, kExplain };
+enum class CommandKind : uint8_t { kSelect, kInsert, kUpdate, kDelete, kExplain, kCall };
+
+struct RoutineCall;
 
 struct ResultColumn {
   std::string name;
@@ -46,7 +48,8 @@ struct StatementDescription {
   bool has_context_literals = false;
   std::vector<TypeId> parameter_types;
   std::vector<ResultColumn> result_columns;
-  std::vector<TableUse> tables;  // One element per table, sorted by id.
+  const RoutineCall* procedure_call = nullptr;  // Of kCall.
+  std::vector<TableUse> tables;                 // One element per table, sorted by id.
 };
 
 }  // namespace tallydb::sql

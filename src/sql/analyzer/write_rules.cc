@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sql/analyzer/expression_analyzer.h"
+#include "sql/analyzer/trigger_rules.h"
 #include "sql/analyzer/user_type_coercion.h"
 
 namespace tallydb::sql {
@@ -137,10 +138,14 @@ Result<const ReferentialTrigger*> GetReferentialTrigger(StatementBuilder& builde
 
 Result<Expression*> AnalyzeStoredExpression(StatementBuilder& builder, std::string_view text,
                                             const Table* table, SlotRange row_slots) {
-  ASSIGN_OR_RETURN(const auto tree, ParseTree::ParseExpression(text));
-  const StoredDefinitionScope definition(builder);
   Scope scope{builder};
   if (table != nullptr) scope.relations = {MakeTableRelation(table->name, *table, row_slots)};
+  return AnalyzeStoredExpression(scope, text);
+}
+
+Result<Expression*> AnalyzeStoredExpression(Scope& scope, std::string_view text) {
+  ASSIGN_OR_RETURN(const auto tree, ParseTree::ParseExpression(text));
+  const StoredDefinitionScope definition(scope.builder);
   return AnalyzeExpression(scope, tree->GetExpression(),
                            {.name = "a stored expression", .allows_subqueries = false});
 }
@@ -200,6 +205,7 @@ Status AttachWriteRules(StatementBuilder& builder, Query& query) {
   const CommandKind command = modification.command;
   const Table& table = *modification.target->table;
   ASSIGN_OR_RETURN(modification.rules, GetWriteRules(builder, table));
+  RETURN_IF_ERROR(AttachTriggerGroups(builder, modification));
   // An update that changes a key raises its lock to kUpdate when it does so.
   modification.target->lock =
       RowLock{command == CommandKind::kDelete ? RowLockMode::kUpdate : RowLockMode::kNoKeyUpdate};

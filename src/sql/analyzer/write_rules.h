@@ -10,6 +10,8 @@ namespace tallydb::sql {
 // row of `table`; `table` is null if there can be none.
 Result<Expression*> AnalyzeStoredExpression(StatementBuilder& builder, std::string_view text,
                                             const Table* table = nullptr, SlotRange row_slots = {});
+// The same for text that reads the relations of `scope`.
+Result<Expression*> AnalyzeStoredExpression(Scope& scope, std::string_view text);
 // The same for a CHECK constraint or an index predicate.
 Result<Expression*> AnalyzeStoredCondition(StatementBuilder& builder, std::string_view text,
                                            const Table& table, SlotRange row_slots);

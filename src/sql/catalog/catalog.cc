@@ -116,13 +116,22 @@ const Index* Table::FindIndex(ObjectId index_id) const {
   return nullptr;
 }
 
+const Trigger* Table::FindTrigger(ObjectId trigger_id) const {
+  const auto trigger = std::ranges::find(triggers, trigger_id, &Trigger::id);
+  return trigger == triggers.end() ? nullptr : &*trigger;
+}
+
 bool Table::HasConstraint(std::string_view constraint_name) const {
   const auto has_name = [&](const auto& constraint) { return constraint.name == constraint_name; };
   const auto is_named_key = [&](const Index& index) {
     return index.constraint_id != kNoObjectId && has_name(index);
   };
-  return std::ranges::any_of(checks, has_name) || std::ranges::any_of(foreign_keys, has_name) ||
-         (primary_key && has_name(*primary_key)) || std::ranges::any_of(indexes, is_named_key);
+  const auto is_named_trigger = [&](const Trigger& trigger) {
+    return trigger.constraint_id != kNoObjectId && has_name(trigger);
+  };
+  return std::ranges::any_of(checks, has_name) || std::ranges::any_of(triggers, is_named_trigger) ||
+         std::ranges::any_of(foreign_keys, has_name) || (primary_key && has_name(*primary_key)) ||
+         std::ranges::any_of(indexes, is_named_key);
 }
 
 const CatalogObject* Catalog::FindObject(ObjectId id) const {

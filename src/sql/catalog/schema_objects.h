@@ -210,6 +210,7 @@ struct Table {
   // Requires that the index exists.
   Index& GetMutableIndex(ObjectId index_id) { return const_cast<Index&>(*FindIndex(index_id)); }
   bool HasConstraint(std::string_view constraint_name) const;
+  const Trigger* FindTrigger(ObjectId trigger_id) const;
 };
 
 struct Sequence {

@@ -15,6 +15,8 @@
 
 namespace tallydb::sql {
 
+class RoutineHost;
+
 inline constexpr PrivilegeSet kAllTablePrivileges =
     kPrivilegeSelect | kPrivilegeInsert | kPrivilegeUpdate | kPrivilegeDelete | kPrivilegeTruncate |
     kPrivilegeReferences | kPrivilegeTrigger;
@@ -48,6 +50,7 @@ class SchemaEditor {
     // Commits or rolls back, and begins the same statement in a new transaction. It invalidates
     // every pointer into the catalog. Only for statements that cannot run in a transaction block.
     absl::FunctionRef<Status(bool should_commit)> restart_transaction;
+    RoutineHost* routine_host = nullptr;
   };
 
   explicit SchemaEditor(const Inputs& inputs) : inputs_(inputs) {}
@@ -57,6 +60,7 @@ class SchemaEditor {
   const EvaluationContext& GetEvaluationContext() const { return *GetEnvironment().evaluation; }
   StatementScope& GetStatement() const { return *inputs_.environment.statement; }
   SequenceAllocator& GetSequenceAllocator() const { return inputs_.sequence_allocator; }
+  RoutineHost& GetRoutineHost() const { return *inputs_.routine_host; }
   ObjectId GetRoleId() const { return inputs_.role_id; }
   Status RestartTransaction(bool should_commit) {
     if (should_commit) RETURN_IF_ERROR(FinishStatement());

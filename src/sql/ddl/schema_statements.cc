@@ -6,8 +6,10 @@
 #include "sql/ddl/comment_statement.h"
 #include "sql/ddl/index_statements.h"
 #include "sql/ddl/role_statements.h"
+#include "sql/ddl/routine_statements.h"
 #include "sql/ddl/sequence_statements.h"
 #include "sql/ddl/table_statements.h"
+#include "sql/ddl/trigger_statements.h"
 
 namespace tallydb::sql {
 namespace {
@@ -92,6 +94,15 @@ Result<SchemaCommand> ClassifySchemaStatement(const ParseNode& statement) {
       return SchemaCommand{.tag = "CREATE INDEX",
                            .execute = Execute<CreateIndex, &ParseNode::index_stmt>,
                            .is_nontransactional = statement.index_stmt->concurrent != 0};
+    case PG_QUERY__NODE__NODE_CREATE_FUNCTION_STMT:
+      return SchemaCommand{
+          statement.create_function_stmt->is_procedure ? "CREATE PROCEDURE" : "CREATE FUNCTION",
+          Execute<CreateRoutine, &ParseNode::create_function_stmt>};
+    case PG_QUERY__NODE__NODE_ALTER_FUNCTION_STMT:
+      return SchemaCommand{GetAlterRoutineTag(statement.alter_function_stmt->objtype),
+                           Execute<AlterRoutine, &ParseNode::alter_function_stmt>};
+    case PG_QUERY__NODE__NODE_CREATE_TRIG_STMT:
+      return SchemaCommand{"CREATE TRIGGER", Execute<CreateTrigger, &ParseNode::create_trig_stmt>};
     case PG_QUERY__NODE__NODE_CREATE_SEQ_STMT:
       return SchemaCommand{"CREATE SEQUENCE", Execute<CreateSequence, &ParseNode::create_seq_stmt>};
     case PG_QUERY__NODE__NODE_ALTER_SEQ_STMT:

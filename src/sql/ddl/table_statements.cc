@@ -6,6 +6,8 @@
 #include "sql/ddl/role_statements.h"
 #include "sql/ddl/sequence_statements.h"
 #include "sql/ddl/table_editor.h"
+#include "sql/ddl/trigger_statements.h"
+#include "sql/executor/user_triggers.h"
 
 namespace tallydb::sql {
 namespace {
@@ -66,6 +68,7 @@ Status AlterColumn(SchemaEditor& editor, TableEditor& table,
 
 Status ApplyCommand(SchemaEditor& editor, TableEditor& table,
                     const PgQuery__AlterTableCmd& command) {
+  if (IsTriggerModeCommand(command)) return SetTriggerMode(editor, table.GetTable(), command);
   switch (command.subtype) {
     case PG_QUERY__ALTER_TABLE_TYPE__AT_AddColumn:
       if (const char* name = command.def->column_def->colname;
@@ -126,6 +129,7 @@ int GetCommandStep(const ParseNode* node) {
 
 TableLockMode GetCommandLockMode(const ParseNode* node) {
   const PgQuery__AlterTableCmd& command = *node->alter_table_cmd;
+  if (IsTriggerModeCommand(command)) return TableLockMode::kShareRowExclusive;
   switch (command.subtype) {
     // Writers already obey a constraint that is not validated, and both kinds of row lock can be
     // held on one table.
@@ -310,12 +314,22 @@ Status TruncateTables(SchemaEditor& editor, const PgQuery__TruncateStmt& stateme
         RETURN_IF_ERROR(add_table({.name = locked_child->name}));
       }
     }
+  }
+  const auto fire_triggers = [&](bool is_before) -> Status {
+    for (const ObjectId id : table_ids) {
+      RETURN_IF_ERROR(FireTruncateTriggers(*editor.GetCatalog().FindTable(id), is_before,
+                                           editor.GetEvaluationContext()));
+    }
+    return MakeOkStatus();
+  };
+  RETURN_IF_ERROR(fire_triggers(/*is_before=*/true));
+  for (const ObjectId id : table_ids) {
     RETURN_IF_ERROR(TableEditor(editor, id).Truncate());
     if (!statement.restart_seqs) continue;
     ASSIGN_OR_RETURN(const auto sequences, LockOwnedSequences(editor, id));
     for (const Sequence& sequence : sequences) RETURN_IF_ERROR(RestartSequence(editor, sequence));
   }
-  return MakeOkStatus();
+  return fire_triggers(/*is_before=*/false);
 }
 
 Status LockListedTables(SchemaEditor& editor, const PgQuery__LockStmt& statement) {

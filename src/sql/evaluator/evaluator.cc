@@ -5,8 +5,10 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/evaluator/routine_caller.h"
 #include "sql/types/array.h"
 #include "sql/types/comparison.h"
+#include "sql/types/session_services.h"
 
 namespace tallydb::sql {
 namespace {
@@ -113,6 +115,10 @@ Status Evaluator::EvaluateCall(const Expression& expression, Value& result) {
   result = {};
   if (has_null && expression.is_strict) return {};
   context_.collation = expression.collation;
+  if (expression.routine != nullptr) {
+    return context_.session->GetRoutineCaller().CallFunction(*expression.routine, arguments,
+                                                             *context_.arena, result);
+  }
   return expression.function(context_, arguments, result);
 }
 

@@ -69,12 +69,11 @@ DeferredChecks::DeferredChecks(const ExecutionEnvironment& environment)
 
 DeferredChecks::~DeferredChecks() = default;
 
-bool DeferredChecks::IsDeferred(const ForeignKey& key) const {
-  if (!key.is_deferrable) return false;
-  const auto mode = modes_.is_deferred_by_id.find(key.id);
+bool DeferredChecks::IsDeferred(ObjectId constraint_id, bool is_initially_deferred) const {
+  const auto mode = modes_.is_deferred_by_id.find(constraint_id);
   return mode != modes_.is_deferred_by_id.end()
              ? mode->second
-             : modes_.are_all_deferred.value_or(key.is_initially_deferred);
+             : modes_.are_all_deferred.value_or(is_initially_deferred);
 }
 
 Status DeferredChecks::AddEvent(const StatementPlan& plan, const ReferentialTrigger& trigger,
@@ -116,7 +115,7 @@ Status DeferredChecks::RunChecks(const Catalog& catalog, const ReferencingKey& k
 
 DeferredChecks::Savepoint DeferredChecks::CreateSavepoint() {
   has_savepoint_ = true;
-  Savepoint savepoint{modes_};
+  Savepoint savepoint{.modes = modes_, .triggers = triggers_.CreateSavepoint()};
   for (const std::unique_ptr<Queue>& queue : queues_) {
     savepoint.pending_events.push_back(queue->pending_events);
   }
@@ -125,6 +124,7 @@ DeferredChecks::Savepoint DeferredChecks::CreateSavepoint() {
 
 void DeferredChecks::RollbackToSavepoint(const Savepoint& savepoint) {
   modes_ = savepoint.modes;
+  triggers_.RollbackToSavepoint(savepoint.triggers);
   queues_.resize(savepoint.pending_events.size());
   for (size_t index = 0; index < queues_.size(); ++index) {
     queues_[index]->RestorePendingEvents(savepoint.pending_events[index]);
@@ -134,6 +134,7 @@ void DeferredChecks::RollbackToSavepoint(const Savepoint& savepoint) {
 void DeferredChecks::Clear() {
   if (modes_.are_all_deferred || !modes_.is_deferred_by_id.empty()) modes_ = {};
   queues_.clear();
+  triggers_.Clear();
   has_savepoint_ = false;
 }
 

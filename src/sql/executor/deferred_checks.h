@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "sql/catalog/catalog.h"
+#include "sql/executor/deferred_triggers.h"
 #include "sql/executor/execution_environment.h"
 #include "sql/executor/record_store.h"
 
@@ -31,6 +32,7 @@ class DeferredChecks {
   struct Savepoint {
     Modes modes;
     std::vector<EventRange> pending_events;  // By queue.
+    DeferredTriggers::Savepoint triggers;
   };
 
   // `environment` must outlive the object.
@@ -38,7 +40,14 @@ class DeferredChecks {
   ~DeferredChecks();
 
   Modes& GetModes() { return modes_; }
-  bool IsDeferred(const ForeignKey& key) const;
+  bool IsDeferred(const ForeignKey& key) const {
+    return key.is_deferrable && IsDeferred(key.id, key.is_initially_deferred);
+  }
+  bool IsDeferred(const Trigger& trigger) const {
+    return trigger.is_deferrable &&
+           IsDeferred(trigger.constraint_id, trigger.is_initially_deferred);
+  }
+  DeferredTriggers& GetTriggers() { return triggers_; }
 
   // `trigger` belongs to `plan`. `event` has the key of the written row and the encoded key values.
   Status AddEvent(const StatementPlan& plan, const ReferentialTrigger& trigger, Record event);
@@ -56,8 +65,11 @@ class DeferredChecks {
  private:
   struct Queue;
 
+  bool IsDeferred(ObjectId constraint_id, bool is_initially_deferred) const;
+
   const ExecutionEnvironment& environment_;
   Modes modes_;
+  DeferredTriggers triggers_{environment_};
   bool has_savepoint_ = false;  // If so, the indexes of queues_ must not change.
   std::vector<std::unique_ptr<Queue>> queues_;
 };

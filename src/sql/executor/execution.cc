@@ -121,6 +121,7 @@ void Execution::End() {
   for (QueryState& query : queries_) query.result.reset();
   for (CommonTableState& table : common_tables_) table = {};
   trigger_queue_.Clear();
+  user_triggers_.Clear();
   evaluator_.End();
 }
 

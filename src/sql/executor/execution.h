@@ -9,6 +9,7 @@
 #include "sql/executor/common_table_rows.h"
 #include "sql/executor/record_store.h"
 #include "sql/executor/trigger_queue.h"
+#include "sql/executor/user_triggers.h"
 #include "sql/planner/plan.h"
 #include "transaction/statement_scope.h"
 
@@ -44,6 +45,7 @@ class Execution final : private Evaluator::SubqueryRunner {
   StatementScope& GetStatement() const { return *environment_.statement; }
   Evaluator& GetEvaluator() { return evaluator_; }
   TriggerQueue& GetTriggerQueue() { return trigger_queue_; }
+  UserTriggers& GetUserTriggers() { return user_triggers_; }
 
   // The work of table scans so far, in units of one row read in sequence.
   uint64_t GetReadCost() const { return read_cost_; }
@@ -89,6 +91,7 @@ class Execution final : private Evaluator::SubqueryRunner {
   std::vector<QueryState> queries_;
   std::vector<CommonTableState> common_tables_;
   TriggerQueue trigger_queue_;
+  UserTriggers user_triggers_{*this};
   uint64_t read_cost_ = 0;
   int creation_depth_ = 0;  // The nesting of CreateOperator calls.
 };

@@ -16,12 +16,25 @@ class Modify : public BasicOperator<ModifyPlan> {
  public:
   using BasicOperator::BasicOperator;
 
+  Status Open() override {
+    RETURN_IF_ERROR(triggers_.BeginWrite(modification_));
+    return BasicOperator::Open();
+  }
+
+  Result<bool> Next() final {
+    ASSIGN_OR_RETURN(const bool has_row, WriteNextRow());
+    if (!has_row) RETURN_IF_ERROR(triggers_.EndWrite(modification_));
+    return has_row;
+  }
+
   void Close() override {
     writer_.TrimBuffers();
     BasicOperator::Close();
   }
 
  protected:
+  virtual Result<bool> WriteNextRow() = 0;
+
   // Applies the assignments to the row in the target's slots.
   Status ComputeNewRow() {
     evaluator_.SetArena(arena_);
@@ -35,27 +48,38 @@ class Modify : public BasicOperator<ModifyPlan> {
 
   // Deletes the locked row `key`, which is in the target's slots, or replaces it by new_row_. It
   // was read when the transaction had `write_count` writes. Returns false, and writes nothing, if a
-  // condition or an assignment has since replaced that version.
+  // trigger skips the row, or if a condition or an assignment has since replaced that version.
   Result<bool> WriteTestedVersion(std::string_view key, uint64_t write_count) {
     StatementScope& statement = execution_.GetStatement();
-    ASSIGN_OR_RETURN(const bool is_replaced, statement.IsWrittenSince(key, write_count));
+    const bool is_delete = modification_.command == CommandKind::kDelete;
+    const std::span<Value> new_row = is_delete ? std::span<Value>() : new_row_;
+    const TriggerGroup* group = modification_.change_triggers;
+    ASSIGN_OR_RETURN(bool is_replaced, statement.IsWrittenSince(key, write_count));
+    if (group != nullptr && !is_replaced) {
+      ASSIGN_OR_RETURN(const bool is_accepted,
+                       triggers_.FireBeforeRow(*group, row_, new_row, arena_));
+      if (!is_accepted) return false;
+      ASSIGN_OR_RETURN(is_replaced, statement.IsWrittenSince(key, write_count));
+    }
     if (is_replaced) {
       RETURN_IF_ERROR(CheckRepeatedWrite(statement, key));
       return false;
     }
     evaluator_.SetArena(arena_);
-    if (modification_.command == CommandKind::kDelete) {
+    if (is_delete) {
       RETURN_IF_ERROR(writer_.Delete(key, row_));
-      return true;
+    } else {
+      RETURN_IF_ERROR(CheckRowConstraints(*modification_.rules, new_row_, evaluator_));
+      RETURN_IF_ERROR(writer_.Update(key, row_, new_row_));
     }
-    RETURN_IF_ERROR(CheckRowConstraints(*modification_.rules, new_row_, evaluator_));
-    RETURN_IF_ERROR(writer_.Update(key, row_, new_row_));
-    std::ranges::copy(new_row_, row_.begin());
+    if (group != nullptr) RETURN_IF_ERROR(triggers_.QueueAfterRow(*group, row_, new_row));
+    std::ranges::copy(new_row, row_.begin());
     return true;
   }
 
   const Modification& modification_ = *node_.query->modification;
   const Table& table_ = *modification_.target->table;
+  UserTriggers& triggers_ = execution_.GetUserTriggers();
   const std::span<Value> row_ = evaluator_.GetSlots(modification_.target->columns);
   std::vector<Value> new_row_ = std::vector<Value>(row_.size());
   TableWriter writer_{execution_, *modification_.rules, modification_.triggers,
@@ -77,7 +101,7 @@ class UpdateOrDelete final : public Modify {
  public:
   using Modify::Modify;
 
-  Result<bool> Next() override {
+  Result<bool> WriteNextRow() override {
     while (true) {
       ASSIGN_OR_RETURN(const bool has_candidate, rows_.FindCandidate());
       if (!has_candidate) return false;
@@ -128,12 +152,18 @@ class Insert final : public Modify {
  public:
   using Modify::Modify;
 
-  Result<bool> Next() override {
+  Result<bool> WriteNextRow() override {
     while (true) {
       ASSIGN_OR_RETURN(const bool has_row, input_->Next());
       if (!has_row) return false;
       evaluator_.ResetArena(arena_);
       RETURN_IF_ERROR(evaluator_.EvaluateAll(modification_.inserted_values, inserted_row_.data()));
+      const TriggerGroup* group = modification_.insert_triggers;
+      if (group != nullptr) {
+        ASSIGN_OR_RETURN(const bool is_accepted,
+                         triggers_.FireBeforeRow(*group, {}, inserted_row_, arena_));
+        if (!is_accepted) continue;
+      }
       RETURN_IF_ERROR(CheckRowConstraints(*modification_.rules, inserted_row_, evaluator_));
       if (!node_.increments.empty()) {
         EncodeIndexColumns(*table_.primary_key, inserted_row_, deferred_key_);
@@ -147,6 +177,7 @@ class Insert final : public Modify {
       }
       if (!has_conflict) {
         RETURN_IF_ERROR(writer_.Insert(inserted_row_));
+        if (group != nullptr) RETURN_IF_ERROR(triggers_.QueueAfterRow(*group, {}, inserted_row_));
         std::ranges::copy(inserted_row_, row_.begin());
         return true;
       }

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 
+#include "sql/evaluator/routine_caller.h"
 #include "sql/executor/operators.h"
 #include "sql/system/virtual_table.h"
 #include "sql/types/array.h"
 #include "sql/types/row_codec.h"
+#include "sql/types/session_services.h"
 
 namespace tallydb::sql {
 namespace {
@@ -53,11 +55,15 @@ class FunctionScan final : public BasicOperator<FunctionScanPlan> {
     evaluator_.ResetArena(argument_arena_);
     for (const SetCall& call : node_.calls) {
       std::unique_ptr<RowGenerator>& generator = generators_.emplace_back();
-      if (call.create_generator == nullptr) continue;
+      if (!call.HasGenerator()) continue;
       arguments_.resize(call.arguments.size());
       RETURN_IF_ERROR(evaluator_.EvaluateAll(call.arguments, arguments_.data()));
       if (call.is_strict && std::ranges::any_of(arguments_, &Value::IsNull)) continue;
-      ASSIGN_OR_RETURN(generator, call.create_generator(evaluator_.GetContext(), arguments_));
+      EvaluationContext& context = evaluator_.GetContext();
+      ASSIGN_OR_RETURN(generator, call.routine == nullptr
+                                      ? call.create_generator(context, arguments_)
+                                      : context.session->GetRoutineCaller().CallTableFunction(
+                                            *call.routine, arguments_));
     }
     return {};
   }
@@ -88,7 +94,7 @@ class FunctionScan final : public BasicOperator<FunctionScanPlan> {
  private:
   Result<bool> AdvanceCall(const SetCall& call, std::unique_ptr<RowGenerator>& generator) {
     const std::span<Value> row = evaluator_.GetSlots(call.slots);
-    if (call.create_generator == nullptr && row_count_ == 0) {
+    if (!call.HasGenerator() && row_count_ == 0) {
       RETURN_IF_ERROR(evaluator_.Evaluate(*call.arguments[0], row[0]));
       return true;
     }

@@ -16,11 +16,18 @@
 namespace tallydb::sql {
 
 struct StatementPlan;
+class VariableResolver;
 
 // Immutable, so connections can share it. Valid only for the catalog that it was compiled with.
 struct CompiledStatement : StatementDescription {
   std::shared_ptr<const Catalog> catalog;
   std::shared_ptr<const StatementPlan> plan;
+};
+
+// For a statement in the body of a routine.
+struct RoutineContext {
+  VariableResolver* variables = nullptr;
+  bool should_plan = true;  // Otherwise the statement is only analyzed, and cannot be executed.
 };
 
 // Returns true if CompileStatement handles this kind of statement.
@@ -32,7 +39,7 @@ bool IsCompilableStatement(const ParseNode& statement);
 Result<std::shared_ptr<const CompiledStatement>> CompileStatement(
     const ParseNode& statement, std::string_view text, std::shared_ptr<const Catalog> catalog,
     std::span<const TypeId> parameter_types = {},
-    const EvaluationContext* literal_context = nullptr);
+    const EvaluationContext* literal_context = nullptr, const RoutineContext& routine = {});
 
 // One execution of a statement, which produces its rows on demand. A data-modifying statement does
 // all its writes in the first FetchRow call. After an error only the destructor may be called.

@@ -2,6 +2,7 @@
 #include "sql/executor/statement.h"
 #include "sql/parser/offloading.h"
 #include "sql/parser/option_list.h"
+#include "sql/planner/constant_folding.h"
 #include "sql/planner/planner.h"
 
 namespace tallydb::sql {
@@ -27,6 +28,15 @@ Status ApplyExplainOptions(const PgQuery__ExplainStmt& node, StatementPlan& plan
   return {};
 }
 
+Expression* FindSimpleExpression(const AnalyzedStatement& statement) {
+  const Query& query = *statement.root;
+  const bool is_simple = statement.description.command == CommandKind::kSelect &&
+                         statement.queries.size() == 1 && query.outputs.size() == 1 &&
+                         query.from == nullptr && query.where == nullptr && !query.is_grouped &&
+                         query.sort_keys.empty() && query.CommutesWithFilter();
+  return is_simple ? query.outputs[0] : nullptr;
+}
+
 }  // namespace
 
 bool IsCompilableStatement(const ParseNode& statement) {
@@ -36,6 +46,7 @@ bool IsCompilableStatement(const ParseNode& statement) {
     case PG_QUERY__NODE__NODE_UPDATE_STMT:
     case PG_QUERY__NODE__NODE_DELETE_STMT:
     case PG_QUERY__NODE__NODE_EXPLAIN_STMT:
+    case PG_QUERY__NODE__NODE_CALL_STMT:
       return true;
     default:
       return false;
@@ -44,7 +55,8 @@ bool IsCompilableStatement(const ParseNode& statement) {
 
 Result<std::shared_ptr<const CompiledStatement>> CompileStatement(
     const ParseNode& statement, std::string_view text, std::shared_ptr<const Catalog> catalog,
-    std::span<const TypeId> parameter_types, const EvaluationContext* literal_context) {
+    std::span<const TypeId> parameter_types, const EvaluationContext* literal_context,
+    const RoutineContext& routine) {
   const auto plan = std::make_shared<StatementPlan>();
   plan->catalog = catalog;
   StatementDescription& description = plan->statement.description;
@@ -57,7 +69,12 @@ Result<std::shared_ptr<const CompiledStatement>> CompileStatement(
   StatementBuilder builder(plan->statement, catalog.get(), text);
   if (literal_context != nullptr) builder.SetLiteralContext(*literal_context);
   RETURN_IF_ERROR(RunInlineIf(text.size() <= kMaximumInlineSizeBytes, [&]() -> Status {
-    RETURN_IF_ERROR(AnalyzeStatement(builder, *query));
+    RETURN_IF_ERROR(AnalyzeStatement(builder, *query, routine.variables));
+    if (!routine.should_plan) return {};
+    if (routine.variables != nullptr && !plan->is_explain) {
+      ASSIGN_OR_RETURN(plan->simple_expression,
+                       FoldConstants(builder, FindSimpleExpression(plan->statement)));
+    }
     return PlanStatement(builder, *plan);
   }));
   description.has_context_literals = builder.HasResolvedLiterals();

@@ -64,7 +64,13 @@ class PlannedBulkInserter final : public BulkInserter {
     return insert->Next().GetStatus();
   }
 
-  Status Finish() override { return statement_.GetExecution().FinishWrites(); }
+  Status Finish() override {
+    Execution& execution = statement_.GetExecution();
+    // Statement triggers also fire without a row.
+    RETURN_IF_ERROR(execution.GetUserTriggers().BeginWrite(*analyzed_.root->modification));
+    RETURN_IF_ERROR(execution.GetUserTriggers().EndWrite(*analyzed_.root->modification));
+    return execution.FinishWrites();
+  }
 
  private:
   InternalStatement statement_;

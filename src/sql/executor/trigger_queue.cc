@@ -41,10 +41,21 @@ Status TriggerQueue::Add(const ReferentialTrigger& trigger, std::string_view row
   if (trigger.event == CommandKind::kUpdate) {
     for (const int index : columns) AppendRowValue(payload_, new_row[index]);
   }
+  return AppendEvent({row_key, payload_});
+}
+
+Status TriggerQueue::AddUserEvent(const TriggerGroup& group, std::string_view payload) {
+  payload_.clear();
+  AppendVarint(payload_, execution_.GetPlan().statement.triggers.size() + group.index);
+  payload_ += payload;
+  return AppendEvent({{}, payload_});
+}
+
+Status TriggerQueue::AppendEvent(Record event) {
   if (pending_events_ == nullptr) {
     pending_events_ = std::make_unique<RecordStore>(execution_.GetEnvironment());
   }
-  return pending_events_->Append({row_key, payload_});
+  return pending_events_->Append(event);
 }
 
 Status TriggerQueue::RunPendingEvents() {
@@ -62,7 +73,13 @@ Status TriggerQueue::RunPendingEvents() {
 
 Status TriggerQueue::RunEvent(Record event) {
   ByteReader reader(event.payload);
-  const ReferentialTrigger& trigger = execution_.GetPlan().statement.triggers[reader.ReadVarint()];
+  const AnalyzedStatement& statement = execution_.GetPlan().statement;
+  const size_t index = reader.ReadVarint();
+  if (index >= statement.triggers.size()) {
+    return execution_.GetUserTriggers().RunEvent(
+        statement.trigger_groups[index - statement.triggers.size()], reader.GetRemaining());
+  }
+  const ReferentialTrigger& trigger = statement.triggers[index];
   if (IsDeferred(trigger)) {
     return execution_.GetEnvironment().deferred_checks->AddEvent(
         execution_.GetPlan(), trigger, {event.key, reader.GetRemaining()});

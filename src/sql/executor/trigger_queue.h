@@ -21,6 +21,8 @@ class TriggerQueue {
   // empty for an insert, and `new_row` for a delete.
   Status Add(const ReferentialTrigger& trigger, std::string_view row_key, RowView old_row,
              RowView new_row);
+  // Queues a call of UserTriggers::RunEvent.
+  Status AddUserEvent(const TriggerGroup& group, std::string_view payload);
   // Runs the queued triggers and those that their actions queue. Fails with 23503.
   Status RunAll() { return pending_events_ == nullptr ? MakeOkStatus() : RunPendingEvents(); }
   // Runs `trigger` for an event of DeferredChecks, which can precede a change of the column types.
@@ -30,9 +32,11 @@ class TriggerQueue {
   void Clear() {
     pending_events_.reset();
     TrimBuffer(child_bytes_);
+    TrimBuffer(payload_);
   }
 
  private:
+  Status AppendEvent(Record event);
   Status RunPendingEvents();
   Status RunEvent(Record event);
   Status CheckChildRow(const ReferentialTrigger& trigger, std::string_view row_key);
@@ -45,6 +49,7 @@ class TriggerQueue {
 
   Execution& execution_;
   // The key of an event is that of its row. The payload is the trigger's index and its key slots.
+  // The indexes after those of the foreign keys name the trigger groups.
   std::unique_ptr<RecordStore> pending_events_;
   std::string payload_;
   Arena cast_arena_;

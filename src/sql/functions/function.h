@@ -89,6 +89,18 @@ struct ResolvedFunction {
 Result<ResolvedFunction> ResolveFunction(std::string_view name,
                                          std::span<const TypeId> argument_types);
 
+// A function of the catalog that accepts the arguments of a call.
+struct UserOverload {
+  std::vector<TypeId> argument_types;  // kUnknown for a polymorphic parameter.
+  bool precedes_builtins = false;      // In the search path.
+};
+
+// Returns the index of the best of `overloads`, or nothing if a built-in function `name` is better.
+// Fails with 42725.
+Result<std::optional<size_t>> SelectUserOverload(std::string_view name,
+                                                 std::span<const TypeId> argument_types,
+                                                 std::span<const UserOverload> overloads);
+
 // `operand_types` has one element for a prefix operator and two for an infix operator. LIKE is
 // "~~", as in the parse tree. For =, <>, <, <=, > and >=, the resolved argument types satisfy
 // HaveSameOrdering and the function is equivalent to CompareValues.

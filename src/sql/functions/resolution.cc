@@ -106,6 +106,22 @@ std::vector<TypeId> AssumeUniformTypes(ArgumentTypes types) {
                     : std::vector(types.begin(), types.end());
 }
 
+// Each of `candidates` accepts `types`.
+Candidates KeepBestCandidates(Candidates candidates, ArgumentTypes types) {
+  if (candidates.size() <= 1) return candidates;
+  KeepBestMatches(candidates, types, std::equal_to());
+  KeepBestMatches(candidates, types, [](TypeId type, TypeId parameter) {
+    return type == parameter ||
+           (IsPreferredParameter(parameter) && GetTypeCategory(parameter) == GetTypeCategory(type));
+  });
+  NarrowByUnknownArguments(candidates, types);
+  const std::vector<TypeId> uniform_types = AssumeUniformTypes(types);
+  Candidates uniform_candidates = candidates;
+  std::erase_if(uniform_candidates,
+                [&](const auto* candidate) { return !CanCall(*candidate, uniform_types); });
+  return uniform_candidates.size() == 1 ? uniform_candidates : candidates;
+}
+
 Candidates SelectCandidates(std::string_view name, ArgumentTypes types, bool is_operator) {
   const std::vector<TypeId> uniform_types = AssumeUniformTypes(types);
   Candidates candidates;
@@ -116,17 +132,7 @@ Candidates SelectCandidates(std::string_view name, ArgumentTypes types, bool is_
     }
     if (CanCall(definition, types)) candidates.push_back(&definition);
   }
-  if (candidates.size() <= 1) return candidates;
-  KeepBestMatches(candidates, types, std::equal_to());
-  KeepBestMatches(candidates, types, [](TypeId type, TypeId parameter) {
-    return type == parameter ||
-           (IsPreferredParameter(parameter) && GetTypeCategory(parameter) == GetTypeCategory(type));
-  });
-  NarrowByUnknownArguments(candidates, types);
-  Candidates uniform_candidates = candidates;
-  std::erase_if(uniform_candidates,
-                [&](const auto* candidate) { return !CanCall(*candidate, uniform_types); });
-  return uniform_candidates.size() == 1 ? uniform_candidates : candidates;
+  return KeepBestCandidates(std::move(candidates), types);
 }
 
 // Replaces the pseudo-types of `definition`.
@@ -212,6 +218,31 @@ Result<ResolvedFunction> ResolveFunction(std::string_view name, ArgumentTypes ar
   for (const TypeId type : argument_types) type_names.push_back(FormatType(type));
   return MakeResolutionError(name, argument_types, candidates,
                              fmt::format("function {}({})", name, fmt::join(type_names, ", ")));
+}
+
+Result<std::optional<size_t>> SelectUserOverload(std::string_view name,
+                                                 ArgumentTypes argument_types,
+                                                 std::span<const UserOverload> overloads) {
+  Candidates candidates = SelectCandidates(name, argument_types, /*is_operator=*/false);
+  const Candidates builtins = candidates;
+  std::vector<FunctionDefinition> definitions(overloads.size());
+  for (size_t index = 0; index < overloads.size(); ++index) {
+    std::vector<TypeId>& types = definitions[index].function.argument_types;
+    std::ranges::replace_copy(overloads[index].argument_types, std::back_inserter(types), kUnknown,
+                              kAny);
+    const auto same_builtin = std::ranges::find(
+        builtins, types, [](const auto* builtin) { return builtin->function.argument_types; });
+    if (same_builtin != builtins.end()) {
+      if (!overloads[index].precedes_builtins) continue;
+      std::erase(candidates, *same_builtin);
+    }
+    candidates.push_back(&definitions[index]);
+  }
+  candidates = KeepBestCandidates(std::move(candidates), argument_types);
+  if (candidates.size() != 1)
+    return MakeError(StatusCode::kAmbiguousFunction, "function {} is not unique", name);
+  if (std::ranges::count(builtins, candidates[0]) > 0) return std::nullopt;
+  return candidates[0] - definitions.data();
 }
 
 Result<ResolvedFunction> ResolveOperator(std::string_view name, ArgumentTypes operand_types) {

@@ -3,6 +3,7 @@
 #include <array>
 #include <cmath>
 
+#include "sql/evaluator/routine_caller.h"
 #include "sql/functions/registry.h"
 #include "sql/types/session_services.h"
 
@@ -116,7 +117,17 @@ void RegisterIdentityFunctions(FunctionRegistry& registry) {
       .Add<kName>("current_user", {},
                   [](Context& context) { return std::string(context.session->GetUserName()); })
       .MarkStable();
-  for (const Text alias : {"session_user", "current_role", "user"}) {
+  registry
+      .Add<kName>(
+          "session_user", {},
+          [](Context& context) { return std::string(context.session->GetSessionUserName()); })
+      .MarkStable();
+  registry
+      .Add<kInt4>(
+          "pg_trigger_depth", {},
+          [](Context& context) { return context.session->GetRoutineCaller().GetTriggerDepth(); })
+      .MarkStable();
+  for (const Text alias : {"current_role", "user"}) {
     registry.AddAlias(alias, "current_user");
   }
   registry

@@ -23,20 +23,6 @@ constexpr size_t kUnchargedSizeBytes = 64 << 10;
 // The memory that a token takes while its statement is compiled.
 constexpr size_t kTokenSizeBytes = 300;
 
-Result<LargeValueCharge> ChargeStatementMemory(std::string_view text) {
-  LargeValueCharge charge;
-  if (text.size() <= kUnchargedSizeBytes) return charge;
-  size_t token_count = 0;
-  RunBlocking([&] { token_count = EstimateTokenCount(text, kMaximumTokenCount + 1); });
-  if (token_count > kMaximumTokenCount) {
-    return MakeError(StatusCode::kProgramLimitExceeded, "statement has more than {} tokens",
-                     kMaximumTokenCount)
-        .WithHint("Use COPY, or pass the values as array parameters.");
-  }
-  RETURN_IF_ERROR(charge.GrowTo(text.size() + token_count * kTokenSizeBytes));
-  return charge;
-}
-
 Result<PgQuery__ParseResult*> RunParser(const std::string& text, Arena& arena) {
   const PgQueryProtobufParseResult result = pg_query_parse_protobuf(text.c_str());
   const absl::Cleanup free_result = [&] { pg_query_free_protobuf_parse_result(result); };
@@ -53,6 +39,20 @@ Result<PgQuery__ParseResult*> RunParser(const std::string& text, Arena& arena) {
 }
 
 }  // namespace
+
+Result<LargeValueCharge> ChargeStatementMemory(std::string_view text) {
+  LargeValueCharge charge;
+  if (text.size() <= kUnchargedSizeBytes) return charge;
+  size_t token_count = 0;
+  RunBlocking([&] { token_count = EstimateTokenCount(text, kMaximumTokenCount + 1); });
+  if (token_count > kMaximumTokenCount) {
+    return MakeError(StatusCode::kProgramLimitExceeded, "statement has more than {} tokens",
+                     kMaximumTokenCount)
+        .WithHint("Use COPY, or pass the values as array parameters.");
+  }
+  RETURN_IF_ERROR(charge.GrowTo(text.size() + token_count * kTokenSizeBytes));
+  return charge;
+}
 
 Result<std::shared_ptr<const ParseTree>> ParseTree::Parse(std::string_view text) {
   if (text.size() > kMaximumStatementSizeBytes) {

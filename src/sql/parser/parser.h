@@ -50,6 +50,9 @@ class ParseTree {
   const LargeValueCharge charge_;  // For the tree and the plans of its statements.
 };
 
+// Reserves the memory for the trees and plans of `text`. Fails above kMaximumTokenCount.
+Result<LargeValueCharge> ChargeStatementMemory(std::string_view text);
+
 // Returns an allocator for unpacking nodes, whose memory lives as long as `arena`.
 ProtobufCAllocator MakeArenaAllocator(Arena& arena);
 

@@ -221,6 +221,8 @@ struct StatementPlan : std::enable_shared_from_this<StatementPlan> {
   // By Query::index. Null for a query that is part of another plan, or that was optimized away.
   std::vector<PlanNode*> query_plans;
   int cache_count = 0;  // The number of kCached expressions.
+  // In a routine: the output of a SELECT that has nothing else. It needs no Execution.
+  Expression* simple_expression = nullptr;
   bool has_modification = false;
   bool is_explain = false;
   bool is_explain_analyze = false;

@@ -86,7 +86,7 @@ void ActiveStatement::End() {
 }
 
 void ActiveStatement::Complete(const CompiledStatement& plan) {
-  if (plan.command == CommandKind::kSelect || plan.command == CommandKind::kExplain) return End();
+  if (plan.command == CommandKind::kSelect || plan.command >= CommandKind::kExplain) return End();
   ReleaseResources();
   scope_.EndSuccessfulWrite();
 }

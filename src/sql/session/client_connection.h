@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/status.h"
+#include "sql/types/session_services.h"
 
 namespace tallydb::sql {
 
@@ -19,8 +20,6 @@ struct FieldDescription {
   int32_t type_modifier = -1;
   bool is_binary = false;
 };
-
-enum class NoticeSeverity : uint8_t { kNotice, kWarning };
 
 // What a session needs from the wire protocol. A Send method appends one message to the output
 // buffer. Before buffered output is written to the socket, the connection must call
@@ -36,6 +35,8 @@ class ClientConnection {
   virtual void SendEmptyQueryResponse() = 0;
   virtual void SendPortalSuspended() = 0;
   virtual void SendNotice(NoticeSeverity severity, const ErrorFields& fields) = 0;
+  // Sends the buffered messages if that needs no wait, or if the buffer is large.
+  virtual Status FlushNotices() = 0;
   virtual void SendParameterStatus(std::string_view name, std::string_view value) = 0;
 
   // Each Begin method starts a message and returns the output buffer. The caller appends the whole

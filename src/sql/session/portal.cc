@@ -49,6 +49,8 @@ Status Portal::StartQuery(absl::FunctionRef<Status()> bind) {
   RETURN_IF_ERROR(bind());
   plan = statement->GetPlan();
   state = State::kStarted;
+  if (plan->command == CommandKind::kCall)
+    return MakeOkStatus();  // StatementRunner::Start runs it.
   query.StartExecution(*plan, parameters);
   return is_cursor ? query.GetScope().TakeSnapshot() : MakeOkStatus();
 }
@@ -134,6 +136,15 @@ void PortalTable::Close(std::string_view name) {
   if (entry == named_portals_.end() || entry->second->is_running) return;
   entry->second->Stop(Portal::State::kClosed);
   named_portals_.erase(entry);
+}
+
+Status PortalTable::CloseCursor(std::string_view name) {
+  ASSIGN_OR_RETURN(const auto cursor, Find(name));
+  if (cursor->is_running) {
+    return MakeError(StatusCode::kObjectInUse, "cannot close the running portal \"{}\"", name);
+  }
+  Close(name);
+  return MakeOkStatus();
 }
 
 void PortalTable::CloseIf(absl::FunctionRef<bool(const Portal&)> should_close) {

@@ -80,6 +80,8 @@ class PortalTable {
   // These two leave a running portal open.
   void Close(std::string_view name);
   void CloseAll();
+  // As Close, but fails if the portal does not exist or is running.
+  Status CloseCursor(std::string_view name);
 
   bool UsesStatement(const PreparedStatement& statement) const;
   // Includes those of cursors that have returned their last row.

@@ -14,6 +14,9 @@ namespace tallydb::sql {
 class PreparedStatement {
  public:
   PreparedStatement() = default;
+  // For the cursor of a routine, which has no parsed statement and is never compiled again.
+  explicit PreparedStatement(std::shared_ptr<const CompiledStatement> plan)
+      : plan_(std::move(plan)) {}
   // Calls Analyze for a query. Its parameter types and
   // result columns then stay the same through later DDL.
   static Result<std::shared_ptr<PreparedStatement>> Create(SessionContext& context,

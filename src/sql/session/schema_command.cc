@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "sql/analyzer/scope.h"
 #include "sql/ddl/schema_statements.h"
 #include "sql/session/transaction_statements.h"
 
@@ -25,15 +26,19 @@ class OpenTableGuard {
       AddTables(statement->GetUsedTables());
     for (const CompiledStatement* plan : portals.ListUncommittedCursorPlans())
       AddTables(plan->tables);
+    for (const ObjectId id :
+         context.GetBlock().GetDeferredChecks().GetTriggers().ListPendingTables()) {
+      AddTables({{TableUse{context.GetCatalog().FindTable(id)}}});
+    }
   }
 
   Status CheckTablesAreUnchanged(std::string_view command_name) const {
     for (const auto& [id, table] : tables_) {
       if (FindChange(id) == table.change) continue;
-      return MakeError(
-          StatusCode::kObjectInUse,
-          "cannot {} \"{}\" because it is being used by active queries in this session",
-          command_name, table.name);
+      return MakeError(StatusCode::kObjectInUse,
+                       "cannot {} \"{}\" because it is being used by active queries or pending "
+                       "trigger events in this session",
+                       command_name, table.name);
     }
     return MakeOkStatus();
   }
@@ -60,6 +65,14 @@ class OpenTableGuard {
   const TransactionCatalog& catalog_;
   std::map<ObjectId, OpenTable> tables_;
 };
+
+// Returns the table whose rows the statement can pass to functions, or kNoObjectId.
+ObjectId FindAlteredTable(SessionContext& context, const ParseNode& node) {
+  if (node.node_case != PG_QUERY__NODE__NODE_ALTER_TABLE_STMT) return kNoObjectId;
+  const auto table = ResolveTable(
+      context.GetCatalog(), QualifiedName::FromRangeVariable(*node.alter_table_stmt->relation));
+  return table.IsOk() ? (*table)->id : kNoObjectId;
+}
 
 }  // namespace
 
@@ -95,11 +108,15 @@ Result<std::string> RunSchemaCommand(SessionContext& context, PortalTable& porta
     context.SendNotice(NoticeSeverity::kNotice, notice);
   };
   RETURN_IF_ERROR(begin_statement());
+  if (context.GetAlteredTableId() && command.is_write)
+    return MakeUnsupportedError("DDL in a function that DDL calls");
+  const ScopedValue<std::optional<ObjectId>> altered_table(context.GetAlteredTableId(),
+                                                           FindAlteredTable(context, node));
   ExecutionEnvironment environment = statement.GetEnvironment();
   environment.deferred_checks = nullptr;
   SchemaEditor editor({environment, context.GetTransactionCatalog(),
                        context.GetNode().sequence_allocator, context.GetRoleId(), send_notice,
-                       restart_transaction});
+                       restart_transaction, &context.GetRoutineHost()});
   RETURN_IF_ERROR(command.execute(editor, node));
   RETURN_IF_ERROR(editor.FinishStatement());
   RETURN_IF_ERROR(guard.CheckTablesAreUnchanged(command.tag));

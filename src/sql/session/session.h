@@ -87,6 +87,7 @@ class Session {
 
 // True if `status` must be sent as FATAL and the connection closed.
 inline bool IsFatalError(const Status& status) {
+  if (!status.IsOk() && status.GetFields().is_user_defined) return false;
   const StatusCode code = status.GetCode();
   return code == StatusCode::kConnectionFailure ||
          code == StatusCode::kTransactionResolutionUnknown || code == StatusCode::kAdminShutdown;

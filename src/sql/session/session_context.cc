@@ -86,11 +86,15 @@ void SessionContext::ApplyChangedSettings() {
 }
 
 void SessionContext::SendNotice(NoticeSeverity severity, const Status& notice) {
-  const SettingValues& settings = *settings_.Get();
-  if (severity == NoticeSeverity::kNotice ? settings.should_send_notices
-                                          : settings.should_send_warnings) {
+  if (severity >= settings_.Get()->minimum_notice_severity) {
     connection_.SendNotice(severity, notice.GetFields());
   }
+}
+
+std::string_view SessionContext::GetUserName() {
+  const Role* definer =
+      definer_role_id_ != kNoObjectId ? GetCatalog().FindRole(definer_role_id_) : nullptr;
+  return definer != nullptr ? definer->name : user_name_;
 }
 
 void SessionContext::Cancel() {
@@ -205,12 +209,12 @@ Result<const Sequence*> SessionContext::OpenSequence(Oid sequence_id, PrivilegeS
                      "\"{}\" is not a sequence", FormatObjectName(TypeId::kRegclass, sequence_id));
   }
   const Sequence& sequence = *relation.sequence;
-  if ((catalog.GetPrivileges(role_id_, sequence.access) & privileges) != 0) return &sequence;
+  if ((catalog.GetPrivileges(GetRoleId(), sequence.access) & privileges) != 0) return &sequence;
   // Whoever can write an identity column can draw its default.
   const Table* table = catalog.FindTable(sequence.owner_table_id);
   if ((privileges & kPrivilegeUsage) != 0 && table != nullptr &&
       table->columns[sequence.owner_column_index].identity != IdentityKind::kNone &&
-      (catalog.GetPrivileges(role_id_, table->access) & (kPrivilegeInsert | kPrivilegeUpdate)) !=
+      (catalog.GetPrivileges(GetRoleId(), table->access) & (kPrivilegeInsert | kPrivilegeUpdate)) !=
           0) {
     return &sequence;
   }

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "sql/routines/routine_host.h"
 #include "sql/session/active_statement.h"
 #include "sql/session/node_state.h"
 #include "sql/session/statement_cache.h"
@@ -30,6 +31,7 @@ class SessionContext final : public SessionServices, private SystemState {
   TransactionConnection& GetTransactionConnection() { return transactions_; }
   // True during a statement, so that a command which starts then is nested.
   bool HasCurrentStatement() const { return current_statement_ != nullptr; }
+  ActiveStatement* GetCurrentStatement() const { return current_statement_; }
   // Of the current statement. Without one, the scope cannot read or write.
   StatementScope& GetStatement() const { return *GetEnvironment().statement; }
   std::span<ActiveStatement* const> GetOpenStatements() const { return open_statements_; }
@@ -40,7 +42,17 @@ class SessionContext final : public SessionServices, private SystemState {
   const ExecutionEnvironment& GetEnvironment() const {
     return current_statement_ != nullptr ? current_statement_->GetEnvironment() : environment_;
   }
-  ObjectId GetRoleId() const { return role_id_; }
+  // The role whose privileges apply.
+  ObjectId GetRoleId() const {
+    return definer_role_id_ != kNoObjectId ? definer_role_id_ : role_id_;
+  }
+  // The owner of the innermost running SECURITY DEFINER routine, or kNoObjectId.
+  ObjectId GetDefinerRoleId() const { return definer_role_id_; }
+  void SetDefinerRoleId(ObjectId role_id) { definer_role_id_ = role_id; }
+  // Set while DDL runs. Functions that it calls must not use this table.
+  std::optional<ObjectId>& GetAlteredTableId() { return altered_table_id_; }
+  RoutineHost& GetRoutineHost() { return *routine_host_; }
+  void SetRoutineHost(RoutineHost& host) { routine_host_ = &host; }
 
   // Call first for each message of the client. Sets the statement timestamp and the deadline.
   void BeginMessage();
@@ -62,7 +74,9 @@ class SessionContext final : public SessionServices, private SystemState {
   SystemState& GetSystemState() override { return *this; }
   Result<Oid> ResolveObjectName(TypeId alias_type, std::string_view name) override;
   std::string FormatObjectName(TypeId alias_type, Oid oid) override;
-  std::string_view GetUserName() override { return user_name_; }
+  RoutineCaller& GetRoutineCaller() override { return *routine_host_; }
+  std::string_view GetUserName() override;
+  std::string_view GetSessionUserName() override { return user_name_; }
   std::string_view GetDatabaseName() override { return database_name_; }
   int32_t GetProcessId() override { return process_id_; }
   Result<std::string> GetSetting(std::string_view name) override;
@@ -128,6 +142,9 @@ class SessionContext final : public SessionServices, private SystemState {
   ActiveStatement* current_statement_ = nullptr;
   std::vector<ActiveStatement*> open_statements_;  // Between their Begin and End.
   MonotonicTime deadline_ = kNoDeadline;
+  RoutineHost* routine_host_ = nullptr;
+  std::optional<ObjectId> altered_table_id_;
+  ObjectId definer_role_id_ = kNoObjectId;
   TransactionCatalog catalog_;
   SessionSettings settings_;
   EvaluationContext evaluation_;

@@ -18,7 +18,9 @@ void WarnAboutSetOutsideBlock(SessionContext& context, std::string_view form) {
                                "SET {} can only be used in transaction blocks", form));
 }
 
-Status SetValue(SessionContext& context, const PgQuery__VariableSetStmt& statement) {
+}  // namespace
+
+Result<std::string> FormatSetValue(const PgQuery__VariableSetStmt& statement) {
   const std::string name = GetCanonicalSettingName(statement.name);
   if (statement.n_args > 1 && name != "search_path" && name != "DateStyle") {
     return MakeError(StatusCode::kInvalidParameterValue, "SET {} takes only one argument", name);
@@ -28,10 +30,8 @@ Status SetValue(SessionContext& context, const PgQuery__VariableSetStmt& stateme
     ASSIGN_OR_RETURN(const std::string item, GetConstantText(*argument));
     items.push_back(name == "search_path" ? QuoteIdentifier(item) : item);
   }
-  return context.SetSetting(name, absl::StrJoin(items, ", "), statement.is_local);
+  return absl::StrJoin(items, ", ");
 }
-
-}  // namespace
 
 Result<std::string_view> ExecuteSet(SessionContext& context,
                                     const PgQuery__VariableSetStmt& statement) {
@@ -41,9 +41,11 @@ Result<std::string_view> ExecuteSet(SessionContext& context,
     WarnAboutSetOutsideBlock(context, statement.is_local ? "LOCAL" : name);
   }
   switch (statement.kind) {
-    case PG_QUERY__VARIABLE_SET_KIND__VAR_SET_VALUE:
-      RETURN_IF_ERROR(SetValue(context, statement));
+    case PG_QUERY__VARIABLE_SET_KIND__VAR_SET_VALUE: {
+      ASSIGN_OR_RETURN(const std::string value, FormatSetValue(statement));
+      RETURN_IF_ERROR(context.SetSetting(GetCanonicalSettingName(name), value, statement.is_local));
       return "SET";
+    }
     case PG_QUERY__VARIABLE_SET_KIND__VAR_SET_DEFAULT:
       RETURN_IF_ERROR(context.SetSetting(name, std::nullopt, statement.is_local));
       return "SET";
@@ -87,7 +89,10 @@ Status SetConstraintModes(SessionContext& context, const PgQuery__ConstraintsSet
       if (!table->HasConstraint(name)) continue;
       is_found = true;
       const auto key = std::ranges::find(table->foreign_keys, name, &ForeignKey::name);
-      if (key != table->foreign_keys.end() && key->is_deferrable) {
+      const auto trigger = std::ranges::find(table->triggers, name, &Trigger::name);
+      if (trigger != table->triggers.end() && trigger->is_deferrable) {
+        modes.is_deferred_by_id[trigger->constraint_id] = statement.deferred != 0;
+      } else if (key != table->foreign_keys.end() && key->is_deferrable) {
         modes.is_deferred_by_id[key->id] = statement.deferred != 0;
       } else if (statement.deferred) {
         return MakeError(StatusCode::kWrongObjectType, "constraint \"{}\" is not deferrable", name);

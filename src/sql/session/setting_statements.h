@@ -23,4 +23,7 @@ std::vector<ResultColumn> DescribeShow(const PgQuery__VariableShowStmt& statemen
 Status ExecuteShow(SessionContext& context, const PgQuery__VariableShowStmt& statement,
                    RowQueue& rows);
 
+// Returns the text that SET name TO value assigns.
+Result<std::string> FormatSetValue(const PgQuery__VariableSetStmt& statement);
+
 }  // namespace tallydb::sql

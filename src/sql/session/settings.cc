@@ -141,8 +141,9 @@ Status ApplyMessageLevel(SettingAssignment& assignment) {
   const auto* level = std::ranges::find(kLevels, ConvertToLowercase(assignment.text));
   if (level == std::end(kLevels)) return MakeInvalidValueError(assignment.name, assignment.text);
   assignment.text = *level;
-  assignment.values.should_send_warnings = *level != "error";
-  assignment.values.should_send_notices = *level != "error" && *level != "warning";
+  // The first levels are the severities in descending order.
+  assignment.values.minimum_notice_severity = static_cast<NoticeSeverity>(
+      std::max<ptrdiff_t>(0, static_cast<int>(NoticeSeverity::kInfo) - (level - kLevels)));
   return MakeOkStatus();
 }
 

@@ -13,6 +13,7 @@
 
 #include "base/clock.h"
 #include "base/status.h"
+#include "sql/types/session_services.h"
 #include "transaction/types.h"
 
 namespace tallydb::sql {
@@ -25,8 +26,7 @@ struct SettingValues {
   Duration idle_session_timeout{};
   IsolationLevel default_isolation_level = IsolationLevel::kReadCommitted;
   bool is_read_only_by_default = false;
-  bool should_send_notices = true;
-  bool should_send_warnings = true;
+  NoticeSeverity minimum_notice_severity = NoticeSeverity::kNotice;
   int extra_float_digits = 1;
   absl::TimeZone time_zone;
   std::string search_path;

@@ -158,6 +158,9 @@ Status StatementRunner::Start(Portal& portal) {
       ASSIGN_OR_RETURN(portal.utility_tag, ExecuteUtility(portal));
     }
   }
+  if (portal.query.HasBegun() && portal.plan && portal.plan->command == CommandKind::kCall) {
+    RETURN_IF_ERROR(routine_host_.RunCallStatement(portal));
+  }
   context_.GetBlock().RecordExecution();
   return MakeOkStatus();
 }
@@ -197,12 +200,12 @@ Status StatementRunner::SendRow(const Portal& portal, const ColumnList& columns,
 
 StatementRunner::CommandTag StatementRunner::MakeCommandTag(const Portal& portal,
                                                             uint64_t sent_row_count) {
-  static constexpr std::string_view kCommandNames[] = {"SELECT", "INSERT 0", "UPDATE", "DELETE",
-                                                       "EXPLAIN"};
+  static constexpr std::string_view kCommandNames[] = {"SELECT", "INSERT 0", "UPDATE",
+                                                       "DELETE", "EXPLAIN",  "CALL"};
   CommandTag tag;
   tag.append(portal.plan ? kCommandNames[static_cast<size_t>(portal.plan->command)]
                          : std::string_view(portal.utility_tag));
-  if (portal.plan ? portal.plan->command != CommandKind::kExplain
+  if (portal.plan ? portal.plan->command < CommandKind::kExplain
                   : portal.queue && portal.utility_tag == "FETCH") {
     const fmt::format_int count(GetPortalColumns(portal) != nullptr ? sent_row_count
                                                                     : portal.query.GetRowCount());

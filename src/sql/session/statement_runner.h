@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "sql/session/portal.h"
+#include "sql/session/session_routine_host.h"
 
 namespace tallydb::sql {
 
@@ -19,7 +20,8 @@ Status CheckResultFormatCount(size_t format_count, size_t column_count);
 // both go through a portal. After an error the caller calls AbortTransaction.
 class StatementRunner {
  public:
-  explicit StatementRunner(SessionContext& context) : context_(context), portals_(context) {}
+  explicit StatementRunner(SessionContext& context)
+      : context_(context), portals_(context), routine_host_(context, *this) {}
 
   PortalTable& GetPortals() { return portals_; }
 
@@ -73,6 +75,7 @@ class StatementRunner {
 
   SessionContext& context_;
   PortalTable portals_;
+  SessionRoutineHost routine_host_;
   std::shared_ptr<PreparedStatement> unnamed_statement_;
   absl::flat_hash_map<std::string, std::shared_ptr<PreparedStatement>> named_statements_;
   std::vector<std::weak_ptr<PreparedStatement>> loaded_large_statements_;

@@ -80,6 +80,14 @@ Status TransactionBlock::FinishWrites() {
 }
 
 Status TransactionBlock::RunDeferredChecks(bool is_commit) {
+  // The triggers are first, because their writes can add foreign key checks.
+  if (DeferredTriggers& triggers = deferred_checks_.GetTriggers(); triggers.HasPendingEvents()) {
+    ScopedStatement statement(context_);
+    RETURN_IF_ERROR(statement.Begin());
+    RETURN_IF_ERROR(triggers.FireEvents(statement.GetEnvironment(), [&](const Trigger& trigger) {
+      return is_commit || !deferred_checks_.IsDeferred(trigger);
+    }));
+  }
   for (const ObjectId constraint_id : deferred_checks_.ListPendingConstraints()) {
     ScopedStatement statement(context_);
     RETURN_IF_ERROR(statement.Begin());

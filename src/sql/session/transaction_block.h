@@ -30,6 +30,10 @@ class TransactionBlock {
   bool IsInBlock() const { return state_ >= BlockState::kExplicit; }
   // Also true in a Query message with several statements, and in a function.
   bool CanHaveSeveralStatements() const;
+  // True if a CALL or DO of the client can end the transaction.
+  bool IsSingleStatementTransaction() const {
+    return !IsInBlock() && !is_in_multi_statement_query_;
+  }
   void SetIsInMultiStatementQuery(bool is_in_query) { is_in_multi_statement_query_ = is_in_query; }
   // Call when a portal has started. An implicit transaction that only Parse, Bind and Describe have
   // used does not count for CheckOutsideTransaction.

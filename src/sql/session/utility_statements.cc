@@ -51,6 +51,9 @@ Result<std::string> StatementRunner::ExecuteUtility(Portal& portal) {
       portal.queue = std::make_unique<RowQueue>(context_.GetEnvironment().spill_directory);
       RETURN_IF_ERROR(ExecuteShow(context_, *node.variable_show_stmt, *portal.queue));
       return "SHOW";
+    case PG_QUERY__NODE__NODE_DO_STMT:
+      RETURN_IF_ERROR(routine_host_.RunDoStatement(*node.do_stmt));
+      return "DO";
     case PG_QUERY__NODE__NODE_PREPARE_STMT:
       return Prepare(*parsed);
     case PG_QUERY__NODE__NODE_DEALLOCATE_STMT:
@@ -219,12 +222,7 @@ Result<std::string> StatementRunner::CloseCursor(const PgQuery__ClosePortalStmt&
     portals_.CloseAll();
     return "CLOSE CURSOR ALL";
   }
-  ASSIGN_OR_RETURN(const auto cursor, portals_.Find(statement.portalname));
-  if (cursor->is_running) {
-    return MakeError(StatusCode::kObjectInUse, "cannot close the running portal \"{}\"",
-                     statement.portalname);
-  }
-  portals_.Close(statement.portalname);
+  RETURN_IF_ERROR(portals_.CloseCursor(statement.portalname));
   return "CLOSE CURSOR";
 }
 

@@ -23,6 +23,17 @@ struct Step {
   std::optional<std::string> expected_tag;
 };
 
+// Removes the text between each pair of $$, and after an unpaired one.
+std::string RemoveBodies(std::string text) {
+  for (size_t begin = 0; (begin = text.find("$$")) != std::string::npos;) {
+    const size_t end = text.find("$$", begin + 2);
+    text.erase(begin, end == std::string::npos ? end : end + 2 - begin);
+  }
+  return text;
+}
+
+bool IsComplete(const std::string& text) { return RemoveBodies(text).ends_with(';'); }
+
 std::vector<Step> ReadScript(const std::filesystem::path& path) {
   std::vector<Step> steps;
   std::ifstream file(path);
@@ -31,7 +42,7 @@ std::vector<Step> ReadScript(const std::filesystem::path& path) {
   for (std::string line; std::getline(file, line);) {
     ++line_number;
     const std::string argument = line.substr(std::min<size_t>(line.size(), 2));
-    if (!steps.empty() && !steps.back().text.ends_with(';')) {
+    if (!steps.empty() && !IsComplete(steps.back().text)) {
       steps.back().text += "\n" + line;
     } else if (line.starts_with('@')) {
       connection = line.substr(1);
@@ -73,7 +84,7 @@ class ScriptTest : public testing::TestWithParam<std::string> {
                                         : step.connection.substr(space_offset + 1);
       TestClient& client = clients.try_emplace(step.connection, node, user_name).first->second;
       client.SetCopyData(step.copy_lines);
-      const bool is_single_statement = std::ranges::count(step.text, ';') == 1;
+      const bool is_single_statement = std::ranges::count(RemoveBodies(step.text), ';') == 1;
       const ClientOutput output = is_extended && is_single_statement
                                       ? client.QueryExtended(step.text)
                                       : client.Query(step.text);

@@ -67,6 +67,7 @@ class TestClient final : private ClientConnection {
   void SendEmptyQueryResponse() override { SendCommandComplete(""); }
   void SendPortalSuspended() override { SendCommandComplete("SUSPENDED"); }
   void SendNotice(NoticeSeverity severity, const ErrorFields& fields) override;
+  Status FlushNotices() override { return MakeOkStatus(); }
   void SendParameterStatus(std::string_view name, std::string_view value) override;
   std::string& BeginDataRow() override;
   std::string& BeginCopyData() override;

@@ -13,7 +13,11 @@
 namespace tallydb::sql {
 
 class Catalog;
-class SystemState;  // sql/system/system_state.h
+class RoutineCaller;  // sql/evaluator/routine_caller.h
+class SystemState;    // sql/system/system_state.h
+
+// In ascending order. A client always receives kInfo.
+enum class NoticeSeverity : uint8_t { kDebug, kLog, kNotice, kWarning, kInfo };
 
 // What functions and system views need from the session that runs them. Any call can suspend the
 // calling fiber.
@@ -31,13 +35,15 @@ class SessionServices {
   // Returns the catalog as the current statement sees it.
   virtual const Catalog& GetCatalog() = 0;
   virtual SystemState& GetSystemState() = 0;
+  virtual RoutineCaller& GetRoutineCaller() = 0;
 
   // Text input and output of regclass and the other oid aliases. sql/system/object_names.h has the
   // implementations, which need only the catalog.
   virtual Result<Oid> ResolveObjectName(TypeId alias_type, std::string_view name) = 0;
   virtual std::string FormatObjectName(TypeId alias_type, Oid oid) = 0;
 
-  virtual std::string_view GetUserName() = 0;
+  virtual std::string_view GetUserName() = 0;  // current_user
+  virtual std::string_view GetSessionUserName() = 0;
   virtual std::string_view GetDatabaseName() = 0;
   virtual int32_t GetProcessId() = 0;
   // Fails with 42704 if the setting does not exist.

@@ -35,6 +35,8 @@ Type GetElementType(const Type& type) {
   return {GetElementType(array.id), array.modifier, array.descriptor};
 }
 
+Type RemoveModifier(const Type& type) { return type.descriptor ? type : Type{type.id}; }
+
 bool IsArrayOfDescribedType(const Type& type) {
   return type.descriptor && IsArrayType(type.id) && type.descriptor->base_type.id != type.id;
 }

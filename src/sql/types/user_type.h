@@ -47,6 +47,9 @@ const Type& GetRefcursorType();
 Type MakeArrayType(const Type& element);
 Type GetElementType(const Type& type);
 
+// A domain keeps the modifier of its base type.
+Type RemoveModifier(const Type& type);
+
 // Distinguishes an array of a domain from a domain over an array.
 bool IsArrayOfDescribedType(const Type& type);
 bool IsDomainType(const Type& type);

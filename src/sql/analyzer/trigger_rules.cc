@@ -1,0 +1,78 @@
+#include "sql/analyzer/trigger_rules.h"
+
+#include <algorithm>
+
+#include "sql/analyzer/write_rules.h"
+
+namespace tallydb::sql {
+namespace {
+
+bool AssignsColumn(const Modification& modification, int column_index) {
+  return std::ranges::count(modification.assignments, column_index, &Assignment::column_index) > 0;
+}
+
+bool IsFiredBy(const Trigger& trigger, TriggerEvent event, const Modification& modification) {
+  const std::vector<int>& columns = trigger.updated_column_indexes;
+  return trigger.IsEnabled() && trigger.HasEvent(event) &&
+         (event != TriggerEvent::kUpdate || columns.empty() ||
+          std::ranges::any_of(columns,
+                              [&](int index) { return AssignsColumn(modification, index); }));
+}
+
+// Returns null if `event` fires no trigger.
+Result<const TriggerGroup*> MakeTriggerGroup(StatementBuilder& builder,
+                                             const Modification& modification, TriggerEvent event) {
+  AnalyzedStatement& statement = builder.GetStatement();
+  const Table& table = *modification.target->table;
+  const auto is_fired = [&](const Trigger& trigger) {
+    return IsFiredBy(trigger, event, modification);
+  };
+  if (std::ranges::none_of(table.triggers, is_fired)) return nullptr;
+  statement.calls_volatile_function = true;
+  TriggerGroup& group = statement.trigger_groups.emplace_back(
+      TriggerGroup{statement.trigger_groups.size(), &table, event});
+  Scope scope = MakeTriggerScope(builder, group);
+  for (const Trigger& trigger : table.triggers) {
+    if (!is_fired(trigger)) continue;
+    Expression* condition = nullptr;
+    if (!trigger.condition.empty()) {
+      ASSIGN_OR_RETURN(condition, AnalyzeStoredExpression(scope, trigger.condition));
+      ASSIGN_OR_RETURN(condition, builder.CoerceArgument(condition, TypeId::kBool, "WHEN"));
+    }
+    TriggerGroup::Level& level = trigger.is_row_level ? group.row : group.statement;
+    (trigger.is_before ? level.before : level.after).push_back({&trigger, condition});
+  }
+  return &group;
+}
+
+}  // namespace
+
+Status AttachTriggerGroups(StatementBuilder& builder, Modification& modification) {
+  if (modification.command == CommandKind::kInsert) {
+    ASSIGN_OR_RETURN(modification.insert_triggers,
+                     MakeTriggerGroup(builder, modification, TriggerEvent::kInsert));
+    if (!modification.on_conflict || !modification.on_conflict->is_update) return {};
+  }
+  const bool is_delete = modification.command == CommandKind::kDelete;
+  ASSIGN_OR_RETURN(const TriggerGroup* group,
+                   MakeTriggerGroup(builder, modification,
+                                    is_delete ? TriggerEvent::kDelete : TriggerEvent::kUpdate));
+  modification.change_triggers = group;
+  if (is_delete || group == nullptr || group->row.before.empty()) return {};
+  const Source& target = *modification.target;
+  for (int index = 0; index < target.columns.GetSize(); ++index) {
+    if (target.table->columns[index].is_dropped || AssignsColumn(modification, index)) continue;
+    modification.assignments.push_back({index, builder.MakeSlot(target.columns.begin + index)});
+  }
+  return {};
+}
+
+Scope MakeTriggerScope(StatementBuilder& builder, TriggerGroup& group) {
+  group.old_slots = builder.AddTableSlots("old", *group.table);
+  group.new_slots = builder.AddTableSlots("new", *group.table);
+  return {.builder = builder,
+          .relations = {MakeTableRelation("old", *group.table, group.old_slots),
+                        MakeTableRelation("new", *group.table, group.new_slots)}};
+}
+
+}  // namespace tallydb::sql

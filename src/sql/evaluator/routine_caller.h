@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+
+#include "sql/analyzer/query.h"
+
+namespace tallydb::sql {
+
+// One firing of a trigger.
+struct TriggerCall {
+  const Table* table = nullptr;
+  const Trigger* trigger = nullptr;
+  TriggerEvent event = TriggerEvent::kInsert;
+  // Values of table->row_type, or NULL if the event has no such row.
+  Value old_row;
+  Value new_row;
+};
+
+// Runs the functions that the catalog defines, nested in the current statement of a session.
+class RoutineCaller {
+ public:
+  // Requires a function that does not return a set. The data of `result` is in `arena`.
+  virtual Status CallFunction(const RoutineCall& call, Arguments arguments, Arena& arena,
+                              Value& result) = 0;
+  // Runs any function to its end. Its rows have one column for each field of the result type if
+  // those are known, and otherwise one column.
+  virtual Result<std::unique_ptr<RowGenerator>> CallTableFunction(const RoutineCall& call,
+                                                                  Arguments arguments) = 0;
+  // Returns the row that the trigger function returns, in `arena`, or NULL.
+  virtual Result<Value> CallTrigger(const TriggerCall& call, Arena& arena) = 0;
+  // The number of running triggers.
+  virtual int GetTriggerDepth() const = 0;
+
+ protected:
+  ~RoutineCaller() = default;
+};
+
+}  // namespace tallydb::sql

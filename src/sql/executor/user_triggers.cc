@@ -1,0 +1,134 @@
+#include "sql/executor/user_triggers.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/coding.h"
+#include "sql/executor/deferred_checks.h"
+#include "sql/executor/execution.h"
+#include "sql/types/array.h"
+#include "sql/types/session_services.h"
+
+namespace tallydb::sql {
+
+Status UserTriggers::BeginWrite(const Modification& modification) {
+  for (const TriggerGroup* group : {modification.insert_triggers, modification.change_triggers}) {
+    if (group == nullptr || !write_counts_.try_emplace({group->table, group->event}).second)
+      continue;
+    for (const ConditionalTrigger& trigger : group->statement.before) {
+      ASSIGN_OR_RETURN(const bool is_fired, TestCondition(*group, trigger, {}, {}));
+      if (is_fired)
+        RETURN_IF_ERROR(Fire({group->table, trigger.trigger, group->event}, arena_).GetStatus());
+    }
+  }
+  return {};
+}
+
+Status UserTriggers::EndWrite(const Modification& modification) {
+  for (const TriggerGroup* group : {modification.change_triggers, modification.insert_triggers}) {
+    if (group == nullptr) continue;
+    RETURN_IF_ERROR(QueueEvents(*group, ++write_counts_[{group->table, group->event}], {}, {}));
+  }
+  return {};
+}
+
+Result<bool> UserTriggers::FireBeforeRow(const TriggerGroup& group, RowView old_row,
+                                         std::span<Value> new_row, Arena& arena) {
+  const Table& table = *group.table;
+  for (const ConditionalTrigger& trigger : group.row.before) {
+    ASSIGN_OR_RETURN(const bool is_fired, TestCondition(group, trigger, old_row, new_row));
+    if (!is_fired) continue;
+    ASSIGN_OR_RETURN(const Value record,
+                     Fire({&table, trigger.trigger, group.event, MakeRecord(table, old_row, arena),
+                           MakeRecord(table, new_row, arena)},
+                          arena));
+    if (record.IsNull()) return false;
+    ElementReader fields(record);
+    for (size_t index = 0; index < new_row.size(); ++index) {
+      if (!table.columns[index].is_dropped) fields.ReadNext(new_row[index]);
+    }
+  }
+  return true;
+}
+
+Status UserTriggers::QueueAfterRow(const TriggerGroup& group, RowView old_row, RowView new_row) {
+  return QueueEvents(group, /*write_number=*/0, old_row, new_row);
+}
+
+Status UserTriggers::QueueEvents(const TriggerGroup& group, uint64_t write_number, RowView old_row,
+                                 RowView new_row) {
+  const std::vector<ConditionalTrigger>& triggers =
+      (write_number == 0 ? group.row : group.statement).after;
+  for (size_t index = 0; index < triggers.size(); ++index) {
+    ASSIGN_OR_RETURN(const bool is_fired, TestCondition(group, triggers[index], old_row, new_row));
+    if (!is_fired) continue;
+    const Value records[] = {MakeRecord(*group.table, old_row, arena_),
+                             MakeRecord(*group.table, new_row, arena_)};
+    payload_.clear();
+    AppendVarint(payload_, write_number);
+    AppendVarint(payload_, index);
+    AppendRow(payload_, records);
+    arena_.Reset();
+    RETURN_IF_ERROR(execution_.GetTriggerQueue().AddUserEvent(group, payload_));
+  }
+  return {};
+}
+
+Status UserTriggers::RunEvent(const TriggerGroup& group, std::string_view payload) {
+  ByteReader reader(payload);
+  const uint64_t write_number = reader.ReadVarint();
+  if (write_number != 0 && write_number != write_counts_[{group.table, group.event}]) return {};
+  const Trigger& trigger =
+      *(write_number == 0 ? group.row : group.statement).after[reader.ReadVarint()].trigger;
+  Value records[2];
+  RETURN_IF_ERROR(DecodeRow(reader.GetRemaining(), records).GetStatus());
+  const TriggerCall call{group.table, &trigger, group.event, records[0], records[1]};
+  DeferredChecks* checks = execution_.GetEnvironment().deferred_checks;
+  if (checks != nullptr && checks->IsDeferred(trigger)) return checks->GetTriggers().AddEvent(call);
+  return Fire(call, arena_).GetStatus();
+}
+
+Result<bool> UserTriggers::TestCondition(const TriggerGroup& group,
+                                         const ConditionalTrigger& trigger, RowView old_row,
+                                         RowView new_row) {
+  if (trigger.condition == nullptr) return true;
+  Evaluator& evaluator = execution_.GetEvaluator();
+  std::ranges::copy(old_row, evaluator.GetSlots(group.old_slots).begin());
+  std::ranges::copy(new_row, evaluator.GetSlots(group.new_slots).begin());
+  Arena* outer_arena = std::exchange(evaluator.GetContext().arena, &arena_);
+  const absl::Cleanup restore_arena = [&] {
+    evaluator.GetContext().arena = outer_arena;
+    arena_.Reset();
+  };
+  return evaluator.TestConditions({&trigger.condition, 1});
+}
+
+Result<Value> UserTriggers::Fire(const TriggerCall& call, Arena& arena) {
+  const absl::Cleanup free_ignored_result = [&] { arena_.Reset(); };
+  return execution_.GetEvaluator().GetContext().session->GetRoutineCaller().CallTrigger(call,
+                                                                                        arena);
+}
+
+Value UserTriggers::MakeRecord(const Table& table, RowView row, Arena& arena) {
+  if (row.data() == nullptr) return {};
+  payload_.clear();
+  for (size_t index = 0; index < row.size(); ++index) {
+    if (!table.columns[index].is_dropped) AppendRowValue(payload_, row[index]);
+  }
+  return Value::MakeBytes(TypeId::kRecord, arena.CopyBytes(payload_));
+}
+
+Status FireTruncateTriggers(const Table& table, bool is_before, const EvaluationContext& context) {
+  for (const Trigger& trigger : table.triggers) {
+    if (!trigger.IsEnabled() || !trigger.HasEvent(TriggerEvent::kTruncate) ||
+        trigger.is_before != is_before) {
+      continue;
+    }
+    Arena arena;
+    RETURN_IF_ERROR(context.session->GetRoutineCaller()
+                        .CallTrigger({&table, &trigger, TriggerEvent::kTruncate}, arena)
+                        .GetStatus());
+  }
+  return {};
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <string>
+#include <utility>
+
+#include "sql/evaluator/routine_caller.h"
+#include "sql/executor/record_store.h"
+#include "sql/executor/table_layout.h"
+
+namespace tallydb::sql {
+
+class Execution;
+
+// Fires the triggers of CREATE TRIGGER for one execution. The AFTER events wait in its
+// TriggerQueue, between those of the foreign keys. A row has every column of its table, or is
+// empty.
+class UserTriggers {
+ public:
+  explicit UserTriggers(Execution& execution) : execution_(execution) {}
+
+  // Each table and event fires its statement triggers once, although WITH queries and foreign key
+  // actions can begin and end several writes of it.
+  Status BeginWrite(const Modification& modification);
+  Status EndWrite(const Modification& modification);
+
+  // Returns false if a trigger skips the row. Otherwise updates `new_row`, with data in `arena`.
+  Result<bool> FireBeforeRow(const TriggerGroup& group, RowView old_row, std::span<Value> new_row,
+                             Arena& arena);
+  Status QueueAfterRow(const TriggerGroup& group, RowView old_row, RowView new_row);
+  // Fires or defers a queued event.
+  Status RunEvent(const TriggerGroup& group, std::string_view payload);
+  void Clear() {
+    write_counts_.clear();
+    TrimBuffer(payload_);
+  }
+
+ private:
+  using WriteKey = std::pair<const Table*, TriggerEvent>;
+
+  Result<bool> TestCondition(const TriggerGroup& group, const ConditionalTrigger& trigger,
+                             RowView old_row, RowView new_row);
+  Result<Value> Fire(const TriggerCall& call, Arena& arena);
+  // `write_number` is 0 for a row event.
+  Status QueueEvents(const TriggerGroup& group, uint64_t write_number, RowView old_row,
+                     RowView new_row);
+  Value MakeRecord(const Table& table, RowView row, Arena& arena);
+
+  Execution& execution_;
+  // Has an entry from BeginWrite on. Only the statement events of the last EndWrite fire.
+  std::map<WriteKey, uint64_t> write_counts_;
+  Arena arena_;
+  std::string payload_;
+};
+
+// Fires the triggers of `table` for TRUNCATE.
+Status FireTruncateTriggers(const Table& table, bool is_before, const EvaluationContext& context);
+
+}  // namespace tallydb::sql

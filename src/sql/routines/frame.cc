@@ -1,0 +1,159 @@
+#include "sql/routines/frame.h"
+
+#include <absl/strings/str_replace.h>
+
+#include <algorithm>
+
+#include "sql/types/text_format.h"
+
+namespace tallydb::sql {
+namespace {
+
+// Deep recursion would otherwise repeat the text of a statement hundreds of times.
+constexpr size_t kMaximumContextSizeBytes = 16 << 10;
+constexpr size_t kMaximumIdleFrameSizeBytes = 8 << 10;
+
+void AppendContextLine(std::string_view line, std::string& context) {
+  if (context.size() >= kMaximumContextSizeBytes) return;
+  if (!context.empty()) context += '\n';
+  context += line;
+}
+
+}  // namespace
+
+std::span<const Value> CopyRow(std::span<const Value> row, Arena& arena) {
+  const std::span<Value> copy = arena.AllocateArray<Value>(row.size());
+  std::ranges::transform(row, copy.begin(),
+                         [&](const Value& value) { return value.CopyTo(arena); });
+  return copy;
+}
+
+Frame::Frame(const VariableTable& variables)
+    : variables_(variables),
+      values_(variables.GetVariableCount()),
+      slots_(variables.GetVariableCount()),
+      plans_(variables.GetQueryCount()) {
+  arena_.AllocateBytes(1);  // With a first block, rewinding to any later mark frees none.
+}
+
+void Frame::BeginCall(RoutineHost& host, const Options& options) {
+  host_ = &host;
+  caller_ = host.ExchangeInnermostFrame(this);
+  options_ = options;
+  location_ = {};
+  for (size_t index = 0; index < values_.size(); ++index) {
+    ResetVariable(static_cast<VariableIndex>(index));
+  }
+}
+
+Status Frame::EndCall(Status status) {
+  host_->ExchangeInnermostFrame(caller_);
+  if (buffer_size_bytes_ > kMaximumIdleFrameSizeBytes) {
+    for (Slot& slot : slots_) std::string().swap(slot.buffer);
+    buffer_size_bytes_ = 0;
+    buffer_charge_ = {};
+  }
+  if (!status.IsOk()) AppendLocation(location_, status.GetMutableFields().context);
+  return status;
+}
+
+void Frame::AppendLocation(const Location& location, std::string& context) const {
+  if (options_.routine_name.empty()) return;
+  std::string line = options_.is_sql_routine
+                         ? fmt::format("SQL function \"{}\"", options_.routine_name)
+                         : fmt::format("PL/pgSQL function {}", options_.routine_name);
+  if (location.number != 0 && options_.is_sql_routine) {
+    line += fmt::format(" statement {}", location.number);
+  } else if (!location.statement_name.empty()) {
+    line += fmt::format(" line {} at {}", location.number, location.statement_name);
+  } else if (location.number != 0) {
+    line += fmt::format(" line {} during statement block local variable initialization",
+                        location.number);
+  }
+  AppendContextLine(line, context);
+}
+
+void Frame::AppendCallStack(const Location& location, std::string& context) const {
+  AppendLocation(location, context);
+  for (const Frame* frame = caller_; frame != nullptr && context.size() < kMaximumContextSizeBytes;
+       frame = frame->caller_) {
+    if (frame->running_query_ != nullptr && !frame->options_.is_sql_routine) {
+      AppendContextLine(frame->running_query_->Describe(), context);
+    }
+    frame->AppendLocation(frame->location_, context);
+  }
+}
+
+Status Frame::AddQueryContext(const EmbeddedQuery& query, Status status) const {
+  if (!status.IsOk() && !options_.is_sql_routine &&
+      status.GetFields().internal_query != query.tree->GetText()) {
+    ErrorFields& fields = status.GetMutableFields();
+    if (fields.internal_query.empty()) fields.position = 0;
+    AppendContextLine(query.Describe(), fields.context);
+  }
+  return status;
+}
+
+void Frame::SetDynamicType(VariableIndex index, const Type& type) {
+  Slot& slot = slots_[index];
+  slot.has_dynamic_type = true;
+  slot.dynamic_type = type;  // Assigning the same descriptor changes no reference count.
+}
+
+Status Frame::Assign(VariableIndex index, const TypedValue& input) {
+  const Variable& variable = GetVariable(index);
+  if (!variable.has_dynamic_type) {
+    ASSIGN_OR_RETURN(const Value value, Convert(input, variable.type));
+    return Store(index, value);
+  }
+  if (variable.IsRow() && input.type->id != TypeId::kRecord && !input.value.IsNull()) {
+    return MakeUnsupportedError("assigning a non-composite value to a record variable");
+  }
+  RETURN_IF_ERROR(Store(index, input.value));
+  if (!variable.IsRow() || FindFields(*input.type) != nullptr) {
+    SetDynamicType(index, *input.type);
+  } else if (input.value.IsNull()) {
+    ResetVariable(index);
+  } else {
+    SetDynamicType(index, InferRecordType(values_[index]));
+  }
+  return {};
+}
+
+Status Frame::Store(VariableIndex index, const Value& value) {
+  if (!value.HasBytes()) {
+    if (value.IsNull() && GetVariable(index).is_not_null) {
+      return MakeError(StatusCode::kNullValueNotAllowed,
+                       "null value cannot be assigned to variable \"{}\" declared NOT NULL",
+                       GetVariable(index).name);
+    }
+    values_[index] = value;
+    return {};
+  }
+  std::string& buffer = slots_[index].buffer;
+  const std::string_view bytes = value.GetBytes();
+  const size_t old_capacity = buffer.capacity();
+  if (bytes.size() > old_capacity) {
+    RETURN_IF_ERROR(buffer_charge_.GrowTo(buffer_size_bytes_ + bytes.size()));
+  }
+  buffer.assign(bytes.data(), bytes.size());
+  buffer_size_bytes_ += buffer.capacity() - old_capacity;
+  values_[index] = Value::MakeBytes(value.GetType(), buffer);
+  return {};
+}
+
+std::string Frame::FormatUsedVariables(const EmbeddedQuery& query) const {
+  if (plans_[query.index] == nullptr) return {};
+  std::vector<VariableIndex> indexes = plans_[query.index]->used_variables;
+  std::ranges::sort(indexes);
+  std::vector<std::string> items;
+  for (const VariableIndex index : indexes) {
+    const std::string text = FormatValue(values_[index], *host_->GetEnvironment().evaluation);
+    items.push_back(fmt::format(
+        "{} = {}", GetVariable(index).name,
+        values_[index].IsNull() ? "NULL" : "'" + absl::StrReplaceAll(text, {{"'", "''"}}) + "'"));
+  }
+  return fmt::to_string(fmt::join(items, ", "));
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,120 @@
+#include "sql/routines/invocation.h"
+
+#include "sql/analyzer/routine_resolution.h"
+#include "sql/parser/option_list.h"
+#include "sql/plpgsql/plpgsql_routine.h"
+#include "sql/routines/routine_cache.h"
+#include "sql/routines/sql_routine.h"
+
+namespace tallydb::sql {
+namespace {
+
+// Calls the current definition of the routine, which can be newer than the caller's plan.
+Status Invoke(RoutineHost& host, ObjectId routine_id, std::span<const Type> parameter_types,
+              Invocation invocation) {
+  const Routine* routine = host.GetCatalog()->FindRoutine(routine_id);
+  if (routine == nullptr) {
+    return MakeError(StatusCode::kUndefinedFunction, "function with OID {} does not exist",
+                     routine_id);
+  }
+  // CREATE TRIGGER has checked the privilege on a trigger function.
+  const ObjectId caller_role_id = invocation.trigger != nullptr ? kNoObjectId : host.GetRoleId();
+  const ObjectId table_id =
+      invocation.trigger != nullptr ? invocation.trigger->table->id : kNoObjectId;
+  const auto call = [&]() -> Status {
+    ASSIGN_OR_RETURN(const auto compiled,
+                     GetCompiledRoutine(host.GetCatalog(), {*routine, parameter_types, table_id},
+                                        caller_role_id));
+    return compiled->Call(host, invocation);
+  };
+  if (!routine->is_security_definer && routine->settings.empty()) return call();
+  invocation.can_end_transaction = false;
+  return host.RunWithRoutineSettings(*routine, call);
+}
+
+Status Invoke(RoutineHost& host, const RoutineCall& call, const Invocation& invocation) {
+  return Invoke(host, call.routine->id,
+                call.has_specific_types ? call.parameter_types : std::span<const Type>(),
+                invocation);
+}
+
+}  // namespace
+
+Status CallRoutine(RoutineHost& host, const RoutineCall& call, Arguments arguments, Arena& arena,
+                   Value& result, bool can_end_transaction) {
+  RoutineResult routine_result(call.result_type, arena);
+  RETURN_IF_ERROR(Invoke(host, call, {arguments, routine_result, nullptr, can_end_transaction}));
+  result = routine_result.GetValue();
+  return {};
+}
+
+Status RoutineHost::CallFunction(const RoutineCall& call, Arguments arguments, Arena& arena,
+                                 Value& result) {
+  return CallRoutine(*this, call, arguments, arena, result);
+}
+
+Result<std::unique_ptr<RowGenerator>> RoutineHost::CallTableFunction(const RoutineCall& call,
+                                                                     Arguments arguments) {
+  auto rows = std::make_unique<StoredRows>(GetEnvironment());
+  Arena arena;
+  RoutineResult result(call.result_type, arena, rows.get());
+  if (!call.routine->is_strict || std::ranges::none_of(arguments, &Value::IsNull)) {
+    RETURN_IF_ERROR(Invoke(*this, call, {arguments, result}));
+  }
+  if (!call.routine->returns_set && rows->GetRowCount() == 0)
+    RETURN_IF_ERROR(result.AddConvertedValue(Value()));
+  return rows;
+}
+
+Result<Value> RoutineHost::CallTrigger(const TriggerCall& call, Arena& arena) {
+  const ScopedValue depth(trigger_depth_, trigger_depth_ + 1);
+  RoutineResult result(call.table->row_type, arena);
+  RETURN_IF_ERROR(Invoke(*this, call.trigger->routine_id, {}, {{}, result, &call}));
+  return result.GetValue();
+}
+
+Result<std::span<const Value>> EvaluateCallArguments(RoutineHost& host,
+                                                     const CompiledStatement& plan,
+                                                     std::span<const Value> parameters,
+                                                     Arena& arena) {
+  StatementExecution execution(plan, host.GetEnvironment(), parameters);
+  RETURN_IF_ERROR(execution.FetchRow().GetStatus());
+  return CopyRow(execution.GetRow(), arena);
+}
+
+Status RunInlineBlock(RoutineHost& host, const PgQuery__DoStmt& statement,
+                      bool can_end_transaction) {
+  Routine routine{.name = "inline_code_block", .language = RoutineLanguage::kPlpgsql};
+  RETURN_IF_ERROR(CheckOptionsAreDistinct(PARSE_LIST(statement, args)));
+  for (const ParseNode* item : PARSE_LIST(statement, args)) {
+    const std::string_view value = GetStringValue(*item->def_elem->arg);
+    if (std::string_view(item->def_elem->defname) == "as") {
+      routine.body = value;
+    } else {
+      ASSIGN_OR_RETURN(routine.language, ResolveLanguage(value));
+    }
+  }
+  if (routine.language != RoutineLanguage::kPlpgsql)
+    return MakeUnsupportedError("DO in language sql");
+  const std::shared_ptr<const Catalog> catalog = host.GetCatalog();
+  ASSIGN_OR_RETURN(const auto compiled, plpgsql::CompileRoutine(*catalog, routine, {}));
+  Arena arena;
+  RoutineResult result(routine.result_type.type, arena);
+  return compiled->Call(host, {{}, result, nullptr, can_end_transaction});
+}
+
+Status ValidateRoutine(const Routine& routine, const std::shared_ptr<const Catalog>& catalog) {
+  const RoutineCall call = MakeExampleCall(routine);
+  if (routine.language == RoutineLanguage::kSql) return ValidateSqlRoutine(call, catalog);
+  return plpgsql::CompileRoutine(*catalog, routine, call.parameter_types).GetStatus();
+}
+
+Result<RoutineLanguage> ResolveLanguage(std::string_view name) {
+  if (name == "sql") return RoutineLanguage::kSql;
+  if (name == "plpgsql") return RoutineLanguage::kPlpgsql;
+  if (name == "c" || name == "internal")
+    return MakeUnsupportedError(fmt::format("language {}", name));
+  return MakeError(StatusCode::kUndefinedObject, "language \"{}\" does not exist", name);
+}
+
+}  // namespace tallydb::sql

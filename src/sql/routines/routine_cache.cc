@@ -1,0 +1,110 @@
+#include "sql/routines/routine_cache.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+#include "sql/analyzer/routine_resolution.h"
+#include "sql/plpgsql/plpgsql_routine.h"
+#include "sql/routines/sql_routine.h"
+
+namespace tallydb::sql {
+namespace {
+
+class RoutineCache {
+ public:
+  struct Entry {
+    std::vector<Type> parameter_types;
+    std::shared_ptr<CompiledRoutine> compiled;
+    ObjectId authorized_role_id = kNoObjectId;
+  };
+
+  // The result is valid until the fiber suspends.
+  Entry* Find(const Catalog& catalog, const RoutineVariant& variant) {
+    const auto version = versions_.find(&catalog);
+    if (version == versions_.end()) return nullptr;
+    version->second.last_use_number = ++use_count_;
+    const auto entries = version->second.entries.find(MakeKey(variant));
+    if (entries == version->second.entries.end()) return nullptr;
+    for (Entry& entry : entries->second) {
+      if (std::ranges::equal(entry.parameter_types, variant.parameter_types)) return &entry;
+    }
+    return nullptr;
+  }
+
+  void Add(const std::shared_ptr<const Catalog>& catalog, const RoutineVariant& variant,
+           Entry entry) {
+    // The trees and plans of a body take about 100 times the size of its text.
+    constexpr size_t kMaximumSourceSizeBytes = 256 << 10;
+    constexpr size_t kEntryOverheadBytes = 64;
+    // Each search path of each schema version is a catalog, which the cache keeps alive.
+    constexpr size_t kMaximumCatalogCount = 16;
+    while (source_size_bytes_ > kMaximumSourceSizeBytes ||
+           versions_.size() > kMaximumCatalogCount) {
+      const auto oldest = std::ranges::min_element(
+          versions_, {}, [](const auto& version) { return version.second.last_use_number; });
+      source_size_bytes_ -= oldest->second.source_size_bytes;
+      versions_.erase(oldest);
+    }
+    Version& version = versions_[catalog.get()];
+    version.catalog = catalog;
+    version.last_use_number = ++use_count_;
+    version.entries[MakeKey(variant)].push_back(std::move(entry));
+    const size_t size_bytes = variant.routine.body.size() + kEntryOverheadBytes;
+    version.source_size_bytes += size_bytes;
+    source_size_bytes_ += size_bytes;
+  }
+
+ private:
+  using Key = std::pair<ObjectId, ObjectId>;
+
+  struct Version {
+    std::shared_ptr<const Catalog> catalog;
+    absl::flat_hash_map<Key, std::vector<Entry>> entries;
+    size_t source_size_bytes = 0;
+    uint64_t last_use_number = 0;
+  };
+
+  static Key MakeKey(const RoutineVariant& variant) {
+    return {variant.routine.id, variant.trigger_table_id};
+  }
+
+  absl::flat_hash_map<const Catalog*, Version> versions_;
+  size_t source_size_bytes_ = 0;
+  uint64_t use_count_ = 0;
+};
+
+RoutineCache& GetRoutineCache() {
+  thread_local RoutineCache cache;
+  return cache;
+}
+
+// `catalog` is a copy, because the session's pointer can change while the parser suspends.
+Result<std::shared_ptr<CompiledRoutine>> CompileVariant(
+    std::shared_ptr<const Catalog> catalog,  // NOLINT(performance-*)
+    const RoutineVariant& variant) {
+  std::vector<Type> types(variant.parameter_types.begin(), variant.parameter_types.end());
+  RoutineCache::Entry entry{types};
+  if (types.empty()) types = MakeExampleCall(variant.routine).parameter_types;
+  ASSIGN_OR_RETURN(entry.compiled, variant.routine.language == RoutineLanguage::kSql
+                                       ? CompileSqlRoutine(variant.routine, types)
+                                       : plpgsql::CompileRoutine(*catalog, variant.routine, types));
+  GetRoutineCache().Add(catalog, variant, entry);
+  return entry.compiled;
+}
+
+}  // namespace
+
+Result<std::shared_ptr<CompiledRoutine>> GetCompiledRoutine(
+    const std::shared_ptr<const Catalog>& catalog, const RoutineVariant& variant,
+    ObjectId caller_role_id) {
+  RoutineCache::Entry* entry = GetRoutineCache().Find(*catalog, variant);
+  if (caller_role_id != kNoObjectId &&
+      (entry == nullptr || entry->authorized_role_id != caller_role_id)) {
+    RETURN_IF_ERROR(CheckExecutePrivilege(*catalog, caller_role_id, variant.routine));
+    if (entry != nullptr) entry->authorized_role_id = caller_role_id;
+  }
+  return entry != nullptr ? entry->compiled : CompileVariant(catalog, variant);
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "sql/routines/compiled_routine.h"
+
+namespace tallydb::sql {
+
+// Everything besides the catalog that a compiled body depends on.
+struct RoutineVariant {
+  const Routine& routine;
+  // The types of all parameters if they differ between calls, and otherwise empty.
+  std::span<const Type> parameter_types;
+  ObjectId trigger_table_id = kNoObjectId;
+};
+
+// Returns the body of `variant`, whose routine is in `catalog`, from a cache of the calling thread.
+// Fails with 42501 unless `caller_role_id` has EXECUTE or is kNoObjectId.
+Result<std::shared_ptr<CompiledRoutine>> GetCompiledRoutine(
+    const std::shared_ptr<const Catalog>& catalog, const RoutineVariant& variant,
+    ObjectId caller_role_id);
+
+}  // namespace tallydb::sql

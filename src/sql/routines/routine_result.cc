@@ -1,0 +1,82 @@
+#include "sql/routines/routine_result.h"
+
+#include "sql/types/array.h"
+
+namespace tallydb::sql {
+
+Status RoutineResult::AddValue(Frame& frame, const TypedValue& input) {
+  if (type_.id == TypeId::kRecord && !input.value.IsNull()) {
+    if (input.type->id != TypeId::kRecord) {
+      return {StatusCode::kDatatypeMismatch,
+              "cannot return non-composite value from function returning composite type"};
+    }
+    constexpr std::string_view kMessage =
+        "returned record type does not match expected record type";
+    if (const std::vector<Field>* fields = FindFields(*input.type)) {
+      if (fields != fields_) RETURN_IF_ERROR(CheckRowFields(*fields, kMessage));
+    } else if (fields_ != nullptr && GetElements(input.value).size() != fields_->size()) {
+      return {StatusCode::kDatatypeMismatch, std::string(kMessage)};
+    }
+  }
+  ASSIGN_OR_RETURN(const Value value, frame.Convert(input, type_));
+  return AddConvertedValue(value);
+}
+
+Status RoutineResult::AddConvertedValue(const Value& value) {
+  if (rows_ == nullptr) {
+    value_ = value.CopyTo(arena_);
+    return {};
+  }
+  if (fields_ == nullptr) return rows_->AppendRow({&value, 1});
+  return rows_->AppendRow(value.IsNull() ? std::vector<Value>(fields_->size())
+                                         : GetElements(value));
+}
+
+Status RoutineResult::AddUnconvertedValue(Frame& frame) {
+  if (!unconverted_value_) return {};
+  if (rows_ != nullptr || ValueConverter::IsConversionNeeded(*unconverted_value_->type, type_)) {
+    return AddValue(frame, *unconverted_value_);
+  }
+  value_ = unconverted_value_->value;
+  return {};
+}
+
+Status RoutineResult::CheckRowFields(std::span<const Field> fields,
+                                     std::string_view message) const {
+  if (fields_ == nullptr && type_.id == TypeId::kRecord) return {};
+  const auto make_error = [&](std::string detail) {
+    return Status(StatusCode::kDatatypeMismatch, std::string(message))
+        .WithDetail(std::move(detail));
+  };
+  const size_t expected_count = fields_ != nullptr ? fields_->size() : 1;
+  if (fields.size() != expected_count) {
+    return make_error(
+        fmt::format("Number of returned columns ({}) does not match expected column count ({}).",
+                    fields.size(), expected_count));
+  }
+  for (size_t index = 0; index < fields.size(); ++index) {
+    const Type& actual = fields[index].type;
+    const Type& expected = fields_ != nullptr ? (*fields_)[index].type : type_;
+    if (GetTypeOid(actual) != GetTypeOid(expected) ||
+        (expected.modifier != kNoTypeModifier && expected.modifier != actual.modifier)) {
+      return make_error(
+          fmt::format("Returned type {} does not match expected type {} in column {}.",
+                      FormatType(actual), FormatType(expected), index + 1));
+    }
+  }
+  return {};
+}
+
+Status RoutineResult::AddRow(std::span<const Value> row) {
+  if (type_.id != TypeId::kRecord) return AddConvertedValue(row[0]);
+  if (rows_ != nullptr && fields_ != nullptr) return rows_->AppendRow(row);
+  RETURN_IF_ERROR(CheckElementLimits(row));
+  if (rows_ == nullptr) {
+    value_ = MakeArray(TypeId::kRecord, row, arena_);
+    return {};
+  }
+  const ScopedArenaMark mark(arena_);
+  return AddConvertedValue(MakeArray(TypeId::kRecord, row, arena_));
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "sql/routines/frame.h"
+#include "sql/routines/stored_rows.h"
+
+namespace tallydb::sql {
+
+// Receives the result of one call: a value or, for a set-returning function, any number of rows.
+class RoutineResult {
+ public:
+  // The value is copied to `arena`. If `rows` is not null, it receives the result instead: one
+  // column for each field of `type` if those are known, and otherwise one column.
+  RoutineResult(const Type& type, Arena& arena, StoredRows* rows = nullptr)
+      : type_(type), fields_(FindFields(type)), arena_(arena), rows_(rows) {}
+
+  const Type& GetType() const { return type_; }
+  const Value& GetValue() const { return value_; }
+
+  // Converts a scalar. A record must already have the field types of the result.
+  Status AddValue(Frame& frame, const TypedValue& input);
+  // `value` has the type of the result.
+  Status AddConvertedValue(const Value& value);
+  // Fails with kDatatypeMismatch unless rows with `fields` can be passed to AddRow.
+  Status CheckRowFields(std::span<const Field> fields, std::string_view message) const;
+  // `row` has the fields of a record result, or the one value of any other.
+  Status AddRow(std::span<const Value> row);
+
+  // Keeps a copy of `input`, which AddUnconvertedValue passes to AddValue.
+  void SetUnconvertedValue(const TypedValue& input) {
+    unconverted_value_ = {input.value.CopyTo(arena_), input.type};
+  }
+  Status AddUnconvertedValue(Frame& frame);
+
+ private:
+  const Type& type_;
+  const std::vector<Field>* const fields_;
+  Arena& arena_;
+  StoredRows* const rows_;
+  Value value_;
+  std::optional<TypedValue> unconverted_value_;
+};
+
+}  // namespace tallydb::sql

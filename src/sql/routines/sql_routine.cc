@@ -1,0 +1,142 @@
+#include "sql/routines/sql_routine.h"
+
+#include <algorithm>
+
+#include "sql/analyzer/routine_resolution.h"
+
+namespace tallydb::sql {
+namespace {
+
+// Returns whether the only column of the last statement is the whole result; otherwise its columns
+// are the fields of the result. `columns` is null if it returns no rows.
+Result<bool> MatchResultColumns(const std::vector<Field>* columns, const Type& type,
+                                bool is_procedure) {
+  const auto is_assignable = [](const Type& source, const Type& target) {
+    return CanCoerce(source, target, CastContext::kAssignment);
+  };
+  const auto make_error = [&](std::string detail) {
+    return MakeError(StatusCode::kInvalidFunctionDefinition,
+                     "return type mismatch in function declared to return {}", FormatType(type))
+        .WithDetail(std::move(detail));
+  };
+  if (columns == nullptr) return make_error("The last statement must return rows.");
+  if (columns->size() == 1 && !is_procedure && is_assignable(columns->front().type, type))
+    return true;
+  const std::vector<Field>* fields = FindFields(type);
+  if (type.id == TypeId::kRecord &&
+      (fields == nullptr ||
+       std::ranges::equal(*columns, *fields, is_assignable, &Field::type, &Field::type))) {
+    return false;
+  }
+  std::vector<std::string> type_names;
+  for (const Field& column : *columns) type_names.push_back(FormatType(column.type));
+  return make_error(fmt::format("The last statement returns ({}).", fmt::join(type_names, ", ")));
+}
+
+class SqlRoutine final : public CompiledRoutine {
+ public:
+  explicit SqlRoutine(const Routine& routine)
+      : CompiledRoutine(routine, routine.name),
+        is_procedure_(routine.IsProcedure()),
+        returns_set_(routine.returns_set) {}
+
+  Status Parse(const Routine& routine, std::span<const Type> parameter_types) {
+    VariableTable& variables = GetVariables();
+    variables.SetConflictRule(NameConflictRule::kUseColumn);
+    for (size_t index = 0; index < routine.parameters.size(); ++index) {
+      if (!routine.parameters[index].IsInput()) continue;
+      AddParameter(routine.parameters[index], parameter_types[index],
+                   variables.GetVariableCount() + 1);
+    }
+    ASSIGN_OR_RETURN(const auto tree, ParseEmbeddedText(routine.body));
+    statements_ = ListEmbeddedQueries(tree, variables);
+    return {};
+  }
+
+  Status CheckQueries(const Type& result_type, const std::shared_ptr<const Catalog>& catalog) {
+    const VariableTable& variables = GetVariables();
+    const auto get_type = [&](VariableIndex index) -> const Type& {
+      return variables.GetVariable(index).type;
+    };
+    std::shared_ptr<EmbeddedPlan> plan;
+    for (const EmbeddedQuery& statement : statements_) {
+      plan.reset();
+      if (!IsCompilableStatement(*statement.node)) continue;
+      ASSIGN_OR_RETURN(plan, CompileEmbeddedQuery(statement, variables, get_type, catalog,
+                                                  /*should_plan=*/false));
+    }
+    if (result_type.id == TypeId::kVoid) return {};
+    const bool returns_rows = plan && plan->statement->returns_rows;
+    return MatchResultColumns(returns_rows ? FindFields(plan->row_type) : nullptr, result_type,
+                              is_procedure_)
+        .GetStatus();
+  }
+
+ private:
+  Status Run(Frame& frame, const Invocation& invocation) override {
+    RoutineResult& result = invocation.result;
+    const bool returns_void = result.GetType().id == TypeId::kVoid;
+    for (const EmbeddedQuery& statement : statements_) {
+      frame.SetLocation({frame.GetLocation().number + 1});
+      if (returns_void || &statement != &statements_.back()) {
+        RETURN_IF_ERROR(frame.RunQuery(statement, &RowSource::DiscardRows));
+        continue;
+      }
+      ASSIGN_OR_RETURN(const EmbeddedPlan* plan, frame.FindSimplePlan(statement));
+      if (plan != nullptr && !ValueConverter::IsConversionNeeded(
+                                 plan->statement->result_columns[0].type, result.GetType())) {
+        TypedValue value;
+        RETURN_IF_ERROR(frame.Evaluate(statement, value));
+        return result.AddConvertedValue(value.value);
+      }
+      return frame.RunQuery(statement,
+                            [&](RowSource& rows) { return AddRows(frame, rows, result); });
+    }
+    return returns_void ? Status()
+                        : MatchResultColumns(nullptr, result.GetType(), is_procedure_).GetStatus();
+  }
+
+  Status AddRows(Frame& frame, RowSource& rows, RoutineResult& result) const {
+    const Type& type = result.GetType();
+    ASSIGN_OR_RETURN(
+        const bool is_whole_result,
+        MatchResultColumns(rows.ReturnsRows() ? &rows.GetFields() : nullptr, type, is_procedure_));
+    const auto add_row = [&](std::span<const Value> row) -> Status {
+      if (!is_whole_result && FindFields(type) == nullptr) return result.AddRow(row);
+      const ScopedArenaMark mark(frame.GetArena());
+      ASSIGN_OR_RETURN(const Value value,
+                       is_whole_result ? frame.Convert({row[0], &rows.GetFields()[0].type}, type)
+                                       : frame.GetConverter().ConvertRow(frame.GetHost(), row,
+                                                                         rows.GetFields(), type));
+      return result.AddConvertedValue(value);
+    };
+    if (returns_set_) return rows.VisitRows(add_row);
+    std::span<const Value> row;
+    ASSIGN_OR_RETURN(const bool has_row, rows.FetchRow(row));
+    if (!has_row && is_procedure_)
+      return {StatusCode::kInternalError, "procedure returned null record"};
+    return has_row ? add_row(row) : Status();
+  }
+
+  const bool is_procedure_;
+  const bool returns_set_;
+  std::vector<EmbeddedQuery> statements_;
+};
+
+}  // namespace
+
+Result<std::shared_ptr<CompiledRoutine>> CompileSqlRoutine(const Routine& routine,
+                                                           std::span<const Type> parameter_types) {
+  auto compiled = std::make_shared<SqlRoutine>(routine);
+  RETURN_IF_ERROR(compiled->Parse(routine, parameter_types));
+  return compiled;
+}
+
+Status ValidateSqlRoutine(const RoutineCall& call, const std::shared_ptr<const Catalog>& catalog) {
+  SqlRoutine compiled(*call.routine);
+  RETURN_IF_ERROR(compiled.Parse(*call.routine, call.parameter_types));
+  return call.routine->IsPolymorphic() ? Status()
+                                       : compiled.CheckQueries(call.result_type, catalog);
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,19 @@
+#pragma once
+
+// Routines in the language SQL.
+
+#include <memory>
+#include <span>
+
+#include "sql/routines/compiled_routine.h"
+
+namespace tallydb::sql {
+
+// `parameter_types` has the type of each parameter, with the polymorphic ones resolved.
+Result<std::shared_ptr<CompiledRoutine>> CompileSqlRoutine(const Routine& routine,
+                                                           std::span<const Type> parameter_types);
+
+// Checks the syntax of the body and, unless the routine is polymorphic, its queries and result.
+Status ValidateSqlRoutine(const RoutineCall& call, const std::shared_ptr<const Catalog>& catalog);
+
+}  // namespace tallydb::sql

@@ -1,0 +1,112 @@
+#include "sql/routines/value_converter.h"
+
+#include <algorithm>
+#include <array>
+
+#include "sql/analyzer/statement_builder.h"
+#include "sql/evaluator/evaluator.h"
+#include "sql/types/array.h"
+#include "sql/types/text_format.h"
+
+namespace tallydb::sql {
+
+const Type& GetPlainType(TypeId id) {
+  static const auto kTypes = [] {
+    std::array<Type, UINT8_MAX + 1> types;
+    for (size_t index = 0; index < types.size(); ++index)
+      types[index].id = static_cast<TypeId>(index);
+    return types;
+  }();
+  return kTypes[static_cast<uint8_t>(id)];
+}
+
+Type InferRecordType(const Value& record) {
+  std::vector<Field> fields;
+  for (const Value& value : GetElements(record)) {
+    fields.push_back({fmt::format("f{}", fields.size() + 1),
+                      {value.IsNull() ? TypeId::kText : value.GetType()}});
+  }
+  return MakeRecordType(std::move(fields));
+}
+
+Result<Value> ValueConverter::ConvertToOtherType(RoutineHost& host, const TypedValue& input,
+                                                 const Type& target) {
+  Value result;
+  if (!input.value.IsNull()) {
+    ASSIGN_OR_RETURN(
+        result, ConvertBaseValue(host, input.value, GetBaseType(*input.type), GetBaseType(target)));
+  }
+  RETURN_IF_ERROR(CheckDomain(host, result, target));
+  return result;
+}
+
+Result<Value> ValueConverter::ConvertBaseValue(RoutineHost& host, const Value& value,
+                                               const Type& source, const Type& target) {
+  const bool accepts_any_record =
+      GetElementType(target.id) == TypeId::kRecord && !target.descriptor;
+  if (!IsConversionNeeded(source, target) || (accepts_any_record && source.id == target.id)) {
+    return value;
+  }
+  if (source.id == TypeId::kRecord && target.id == TypeId::kRecord) {
+    const Type inferred_type = source.descriptor ? Type() : InferRecordType(value);
+    return ConvertRow(host, GetElements(value),
+                      *FindFields(source.descriptor ? source : inferred_type), target);
+  }
+  if (IsArrayType(source.id) && IsArrayOfDescribedType(target)) {
+    const Type source_element = GetElementType(source);
+    const Type target_element = GetElementType(target);
+    std::vector<Value> elements = GetElements(value);
+    for (Value& element : elements) {
+      ASSIGN_OR_RETURN(element, Convert(host, {element, &source_element}, target_element));
+    }
+    return MakeArray(target.id, elements, arena_);
+  }
+  EvaluationContext context = *host.GetEnvironment().evaluation;
+  context.arena = &arena_;
+  Value result;
+  if (!target.descriptor && CanCast(source.id, target.id, CastContext::kAssignment)) {
+    RETURN_IF_ERROR(CastValue(context, value, target, CastContext::kAssignment, result));
+  } else {
+    RETURN_IF_ERROR(
+        ParseText(context, target, arena_.CopyBytes(FormatValue(value, context)), result));
+  }
+  return result;
+}
+
+Result<Value> ValueConverter::ConvertRow(RoutineHost& host, std::span<const Value> row,
+                                         std::span<const Field> fields, const Type& target) {
+  const std::vector<Field>& target_fields = *FindFields(target);
+  const std::span<Value> values = arena_.AllocateArray<Value>(target_fields.size());
+  for (size_t index = 0; index < values.size(); ++index) {
+    const TypedValue input = index < std::min(row.size(), fields.size())
+                                 ? TypedValue{row[index], &fields[index].type}
+                                 : TypedValue();
+    ASSIGN_OR_RETURN(values[index], Convert(host, input, target_fields[index].type));
+  }
+  RETURN_IF_ERROR(CheckElementLimits(values));
+  const Value record = MakeArray(TypeId::kRecord, values, arena_);
+  RETURN_IF_ERROR(CheckDomain(host, record, target));
+  return record;
+}
+
+Status ValueConverter::CheckDomain(RoutineHost& host, const Value& value, const Type& type) {
+  if (!IsDomainType(type) || type == GetRefcursorType()) return {};
+  const std::shared_ptr<const Catalog>& catalog = host.GetCatalog();
+  std::erase_if(domain_checks_, [&](const auto& check) { return check->catalog != catalog; });
+  auto check = std::ranges::find(domain_checks_, GetTypeOid(type), &DomainCheck::domain_oid);
+  if (check == domain_checks_.end()) {
+    auto added = std::make_unique<DomainCheck>(GetTypeOid(type), catalog);
+    StatementBuilder builder(added->statement, catalog.get(), /*text=*/{});
+    Expression* input =
+        builder.Add({.kind = ExpressionKind::kParameter, .type = GetBaseType(type)});
+    ASSIGN_OR_RETURN(added->expression, builder.Coerce(input, type, CastContext::kAssignment));
+    check = domain_checks_.insert(check, std::move(added));
+  }
+  Evaluator evaluator;
+  evaluator.Begin(*host.GetEnvironment().evaluation, {&value, 1});
+  evaluator.SetArena(arena_);
+  Value result;
+  return evaluator.Evaluate(*(*check)->expression, result);
+}
+
+}  // namespace tallydb::sql

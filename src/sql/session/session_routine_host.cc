@@ -1,0 +1,299 @@
+#include "sql/session/session_routine_host.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/numbers.h>
+
+#include "sql/analyzer/scope.h"
+#include "sql/routines/embedded_query.h"
+#include "sql/routines/frame.h"
+#include "sql/routines/invocation.h"
+#include "sql/session/session.h"
+#include "sql/session/setting_statements.h"
+#include "sql/session/statement_runner.h"
+#include "sql/session/transaction_statements.h"
+#include "sql/types/array.h"
+
+namespace tallydb::sql {
+namespace {
+
+// The rows of a started portal, during its Run call.
+class PortalRows final : public RowSource {
+ public:
+  explicit PortalRows(Portal& portal)
+      : portal_(portal),
+        row_type_(MakeRowType(portal.plan ? portal.plan->result_columns : portal.utility_columns)) {
+  }
+
+  Kind GetKind() const override { return Kind::kUtility; }
+  bool ReturnsRows() const override {
+    return portal_.plan ? portal_.plan->returns_rows : portal_.queue != nullptr;
+  }
+  const Type& GetRowType() const override { return row_type_; }
+
+  Result<bool> FetchRow(std::span<const Value>& row) override {
+    arena_.Reset();
+    ASSIGN_OR_RETURN(const uint64_t count, portal_.VisitRows(1, [&](std::span<const Value> values) {
+      row = CopyRow(values, arena_);
+      return MakeOkStatus();
+    }));
+    fetched_row_count_ += count;
+    return count > 0;
+  }
+
+  uint64_t GetRowCount() const override {
+    if (ReturnsRows()) return fetched_row_count_;
+    if (portal_.plan) return portal_.query.GetRowCount();
+    const std::string& tag = portal_.utility_tag;
+    uint64_t count = 0;
+    return absl::SimpleAtoi(tag.substr(tag.rfind(' ') + 1), &count) ? count : 0;
+  }
+
+ private:
+  Portal& portal_;
+  const Type row_type_;
+  Arena arena_;
+  uint64_t fetched_row_count_ = 0;
+};
+
+}  // namespace
+
+SessionRoutineHost::SessionRoutineHost(SessionContext& context, StatementRunner& runner)
+    : context_(context), runner_(runner) {
+  context.SetRoutineHost(*this);
+}
+
+Status SessionRoutineHost::RunOutermostCall(absl::FunctionRef<Status(bool)> action) {
+  const ScopedValue<const ActiveStatement*> call(outermost_call_, context_.GetCurrentStatement());
+  return action(context_.GetBlock().IsSingleStatementTransaction());
+}
+
+Status SessionRoutineHost::RunCallStatement(Portal& portal) {
+  const ActiveStatement::Activation activation(portal.query);
+  const CompiledStatement& plan = *portal.plan;
+  ASSIGN_OR_RETURN(const Arguments arguments,
+                   EvaluateCallArguments(*this, plan, portal.parameters, portal.arena));
+  Value outputs;
+  RETURN_IF_ERROR(RunOutermostCall([&](bool can_end_transaction) {
+    return CallRoutine(*this, *plan.procedure_call, arguments, portal.arena, outputs,
+                       can_end_transaction);
+  }));
+  portal.query.End();
+  if (!plan.returns_rows) return {};
+  portal.queue = std::make_unique<RowQueue>(GetEnvironment().spill_directory);
+  return portal.queue->Push(GetElements(outputs));
+}
+
+Status SessionRoutineHost::RunDoStatement(const PgQuery__DoStmt& node) {
+  ScopedStatement statement(context_);
+  RETURN_IF_ERROR(statement.Begin());
+  return RunOutermostCall(
+      [&](bool can_end_transaction) { return RunInlineBlock(*this, node, can_end_transaction); });
+}
+
+// The counter of a statement cannot serve: a recursion can consist of short statements only.
+Status SessionRoutineHost::CheckInterrupts() {
+  constexpr uint32_t kCallsPerCheck = 16;
+  if (++interrupt_check_count_ % kCallsPerCheck != 0) return {};
+  return context_.GetStatement().GetWaiter().CheckInterruptsNow();
+}
+
+Status SessionRoutineHost::RunStatement(bool is_read_only, Action action) {
+  ScopedStatement statement(context_);
+  RETURN_IF_ERROR(statement.Begin(is_read_only ? NestedSnapshot::kParentSnapshot
+                                               : NestedSnapshot::kNewSnapshot));
+  return action();
+}
+
+Result<bool> SessionRoutineHost::LockAndAuthorize(const CompiledStatement& plan,
+                                                  bool is_authorized) {
+  if (!plan.write_command_name.empty()) {
+    RETURN_IF_ERROR(context_.GetBlock().CheckWritable(plan.write_command_name));
+  }
+  for (const TableUse& use : plan.tables) {
+    if (use.table->id != context_.GetAlteredTableId()) continue;
+    return MakeError(StatusCode::kObjectInUse,
+                     "a function cannot use table \"{}\" while ALTER TABLE changes it",
+                     use.table->name);
+  }
+  if (!is_authorized) RETURN_IF_ERROR(CheckTablePrivileges(context_, plan.tables));
+  ASSIGN_OR_RETURN(const bool is_current, LockTables(context_, *plan.catalog, plan.tables));
+  if (is_current) context_.GetCurrentStatement()->SetUsedTables(plan.tables);
+  return is_current;
+}
+
+Status SessionRoutineHost::RunUtility(const std::shared_ptr<const ParseTree>& tree,
+                                      const ParseNode& node, RowConsumer consume) {
+  if (node.node_case == PG_QUERY__NODE__NODE_TRANSACTION_STMT) {
+    return MakeUnsupportedError("this transaction command in a routine");
+  }
+  if (node.node_case == PG_QUERY__NODE__NODE_COPY_STMT)
+    return MakeUnsupportedError("COPY in a routine");
+  // A block that runs DDL in a loop would otherwise keep every version of the catalog.
+  if (context_.GetCurrentStatement() == outermost_call_ &&
+      context_.GetOpenStatements().size() == 1) {
+    context_.GetTransactionCatalog().ReleaseStaleObjects();
+  }
+  const auto portal = std::make_unique<Portal>(context_);
+  portal->state = Portal::State::kReady;
+  portal->statement = std::make_shared<PreparedStatement>();
+  portal->statement->Reset(std::make_shared<const ParsedStatement>(tree, node));
+  return portal->Run([&]() -> Status {
+    RETURN_IF_ERROR(runner_.Start(*portal));
+    PortalRows rows(*portal);
+    return consume(rows);
+  });
+}
+
+// ---- Transactions ----
+
+Status SessionRoutineHost::RunSubtransaction(Action action) {
+  TransactionBlock& block = context_.GetBlock();
+  // No client can give a savepoint the empty name.
+  RETURN_IF_ERROR(block.CreateSavepoint(""));
+  Status status = action();
+  if (!status.IsOk()) {
+    context_.GetTransactionConnection().GetReplyBarrier().RecordError();
+    runner_.GetPortals().CloseAfterSavepoint(block.GetLastSavepointNumber());
+    RETURN_IF_ERROR(block.RollbackToSavepoint(""));
+  }
+  RETURN_IF_ERROR(block.ReleaseSavepoint(""));
+  return status;
+}
+
+bool SessionRoutineHost::IsFatal(const Status& error) { return IsFatalError(error); }
+
+Status SessionRoutineHost::RestartTransaction(bool should_commit, bool is_chained) {
+  CHECK(context_.GetCurrentStatement() == outermost_call_, "a nested statement is running");
+  TransactionBlock& block = context_.GetBlock();
+  const IsolationLevel isolation_level = block.GetIsolationLevel();
+  const bool is_read_only = block.IsReadOnly();
+  // The statement of the CALL continues, with its deadline and without its snapshot.
+  context_.GetStatement().End();
+  context_.GetStatement().SetOptions(context_.MakeStatementOptions());
+  if (should_commit) {
+    RETURN_IF_ERROR(CommitTransaction(context_, runner_.GetPortals()));
+  } else {
+    RollbackTransaction(context_, runner_.GetPortals());
+  }
+  RETURN_IF_ERROR(block.EnsureStarted());
+  if (!is_chained) return {};
+  RETURN_IF_ERROR(block.SetIsolationLevel(isolation_level));
+  return is_read_only != block.IsReadOnly() ? block.SetReadOnly(is_read_only) : Status();
+}
+
+// ---- Settings ----
+
+Status SessionRoutineHost::RunWithRoutineSettings(const Routine& routine, Action action) {
+  const ObjectId outer_definer_id = context_.GetDefinerRoleId();
+  const absl::Cleanup restore_role = [&] { context_.SetDefinerRoleId(outer_definer_id); };
+  if (routine.is_security_definer) context_.SetDefinerRoleId(routine.access.owner_id);
+  return routine.settings.empty() ? action() : RunWithSettings(routine.settings, action);
+}
+
+Status SessionRoutineHost::RunWithSettings(const SettingList& clauses, Action action) {
+  SessionSettings& settings = context_.GetSettings();
+  const SessionSettings::State outer_state = settings.GetState();
+  std::shared_ptr<const AppliedSettings> applied = last_applied_settings_;
+  if (!applied || applied->clauses != clauses ||
+      (applied->outer_values != outer_state.current && applied->values != outer_state.current)) {
+    auto values = std::make_shared<SettingValues>(*outer_state.current);
+    for (const auto& [name, text] : clauses) RETURN_IF_ERROR(values->Set(name, text));
+    applied = last_applied_settings_ = std::make_shared<const AppliedSettings>(
+        AppliedSettings{clauses, outer_state.current, std::move(values)});
+  }
+  settings.RestoreState({applied->values, outer_state.after_commit});
+  Status status = action();
+  if (!status.IsOk() || settings.Get() == applied->values) {
+    settings.RestoreState(outer_state);
+    return status;
+  }
+  // Of the body's own changes, only a SET LOCAL of a setting with a clause ends with the call.
+  const auto find_text = [](const SettingValues& values, std::string_view name) {
+    Result<std::string> text = values.Get(name);
+    return text.IsOk() ? std::optional(*std::move(text)) : std::nullopt;
+  };
+  for (const auto& [name, text] : applied->clauses) {
+    if (find_text(*settings.GetState().after_commit, name) ==
+        find_text(*outer_state.after_commit, name)) {
+      RETURN_IF_ERROR(settings.Set(name, find_text(*outer_state.current, name), /*is_local=*/true));
+    }
+  }
+  return {};
+}
+
+Result<RoutineHost::SetClause> SessionRoutineHost::EvaluateSetClause(
+    const PgQuery__VariableSetStmt& node) {
+  SetClause clause{GetCanonicalSettingName(node.name)};
+  if (node.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_VALUE) {
+    ASSIGN_OR_RETURN(clause.value, FormatSetValue(node));
+  } else if (node.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_CURRENT) {
+    ASSIGN_OR_RETURN(clause.value, context_.GetSetting(clause.name));
+  } else {
+    return clause;
+  }
+  const Status status =
+      SettingValues(*context_.GetSettings().Get()).Set(clause.name, *clause.value);
+  if (status.GetCode() == StatusCode::kUndefinedObject && context_.GetSetting(clause.name).IsOk()) {
+    return MakeUnsupportedError(fmt::format("a SET clause for {}", clause.name));
+  }
+  RETURN_IF_ERROR(status);
+  return clause;
+}
+
+bool SessionRoutineHost::IsSettingEnabled(std::string_view name, bool default_value) {
+  const auto& texts = context_.GetSettings().Get()->texts;
+  const auto entry = texts.find(name);
+  if (entry == texts.end()) return default_value;
+  const Result<bool> value = ParseBooleanSetting(name, entry->second);
+  return value.IsOk() ? *value : default_value;
+}
+
+Status SessionRoutineHost::SendNotice(NoticeSeverity severity, const Status& notice) {
+  context_.GetTransactionConnection().GetReplyBarrier().Raise();
+  context_.SendNotice(severity, notice);
+  return context_.GetConnection().FlushNotices();
+}
+
+// ---- Cursors ----
+
+bool SessionRoutineHost::HasCursor(std::string_view name) {
+  return !name.empty() && runner_.GetPortals().Find(name).IsOk();
+}
+
+std::string SessionRoutineHost::GenerateCursorName() {
+  while (true) {
+    std::string name = fmt::format("<unnamed portal {}>", ++cursor_count_);
+    if (!HasCursor(name)) return name;
+  }
+}
+
+Status SessionRoutineHost::OpenCursor(std::string_view name,
+                                      std::shared_ptr<const CompiledStatement> plan,
+                                      std::span<const Value> parameters) {
+  ASSIGN_OR_RETURN(
+      const auto cursor,
+      runner_.GetPortals().Open(name, std::make_shared<PreparedStatement>(std::move(plan))));
+  for (const Value& value : parameters) cursor->parameters.push_back(value.CopyTo(cursor->arena));
+  const StatementScope& opening_statement = context_.GetStatement();
+  return cursor->Run([&] {
+    return cursor->StartCursor([&] {
+      cursor->query.GetScope().CopyVisibility(opening_statement);
+      return MakeOkStatus();
+    });
+  });
+}
+
+Status SessionRoutineHost::ReadCursor(std::string_view name, RowConsumer consume) {
+  ASSIGN_OR_RETURN(const auto cursor, runner_.GetPortals().Find(name));
+  if (!cursor->is_cursor) return MakeUnsupportedError("FETCH from a portal that is not a cursor");
+  return cursor->Run([&] {
+    PortalRows rows(*cursor);
+    return consume(rows);
+  });
+}
+
+Status SessionRoutineHost::CloseCursor(std::string_view name) {
+  return runner_.GetPortals().CloseCursor(name);
+}
+
+}  // namespace tallydb::sql

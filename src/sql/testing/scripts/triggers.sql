@@ -1,0 +1,252 @@
+CREATE TABLE calls (id serial, line text);
+CREATE FUNCTION record_call() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO calls (line) VALUES (concat_ws(' ', TG_TABLE_NAME, TG_WHEN, TG_LEVEL, TG_OP, OLD, NEW, TG_ARGV[0]));
+  RETURN coalesce(NEW, OLD);
+END $$;
+CREATE FUNCTION take_calls() RETURNS SETOF text LANGUAGE sql AS $$
+WITH deleted AS (DELETE FROM calls RETURNING *) SELECT line FROM deleted ORDER BY id $$;
+
+-- The order of the triggers of each kind of statement.
+CREATE TABLE t (id int PRIMARY KEY, dropped int, v int);
+ALTER TABLE t DROP COLUMN dropped;
+CREATE TRIGGER a AFTER INSERT OR UPDATE OR DELETE OR TRUNCATE ON t EXECUTE FUNCTION record_call();
+= CREATE TRIGGER
+CREATE TRIGGER b AFTER INSERT OR UPDATE OR DELETE ON t FOR EACH ROW EXECUTE FUNCTION record_call();
+CREATE TRIGGER c BEFORE INSERT OR UPDATE OR DELETE ON t FOR EACH ROW EXECUTE FUNCTION record_call();
+CREATE TRIGGER d BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON t EXECUTE PROCEDURE record_call();
+INSERT INTO t VALUES (1, 10), (2, 20);
+SELECT take_calls();
+> t BEFORE STATEMENT INSERT
+> t BEFORE ROW INSERT (1,10)
+> t BEFORE ROW INSERT (2,20)
+> t AFTER ROW INSERT (1,10)
+> t AFTER ROW INSERT (2,20)
+> t AFTER STATEMENT INSERT
+INSERT INTO t VALUES (2, 21), (3, 30) ON CONFLICT (id) DO UPDATE SET v = excluded.v;
+SELECT take_calls();
+> t BEFORE STATEMENT INSERT
+> t BEFORE STATEMENT UPDATE
+> t BEFORE ROW INSERT (2,21)
+> t BEFORE ROW UPDATE (2,20) (2,21)
+> t BEFORE ROW INSERT (3,30)
+> t AFTER ROW UPDATE (2,20) (2,21)
+> t AFTER ROW INSERT (3,30)
+> t AFTER STATEMENT UPDATE
+> t AFTER STATEMENT INSERT
+UPDATE t SET v = 0 WHERE false;
+DELETE FROM t WHERE id = 3;
+SELECT take_calls();
+> t BEFORE STATEMENT UPDATE
+> t AFTER STATEMENT UPDATE
+> t BEFORE STATEMENT DELETE
+> t BEFORE ROW DELETE (3,30)
+> t AFTER ROW DELETE (3,30)
+> t AFTER STATEMENT DELETE
+COPY t FROM STDIN (FORMAT csv);
+< 4,40
+< 5,50
+SELECT take_calls();
+> t BEFORE STATEMENT INSERT
+> t BEFORE ROW INSERT (4,40)
+> t BEFORE ROW INSERT (5,50)
+> t AFTER ROW INSERT (4,40)
+> t AFTER ROW INSERT (5,50)
+> t AFTER STATEMENT INSERT
+WITH first AS (UPDATE t SET v = v + 1 WHERE id = 4) UPDATE t SET v = v + 1 WHERE id = 5;
+SELECT take_calls();
+> t BEFORE STATEMENT UPDATE
+> t BEFORE ROW UPDATE (5,50) (5,51)
+> t BEFORE ROW UPDATE (4,40) (4,41)
+> t AFTER ROW UPDATE (5,50) (5,51)
+> t AFTER ROW UPDATE (4,40) (4,41)
+> t AFTER STATEMENT UPDATE
+CREATE TABLE child (id int PRIMARY KEY, parent_id int REFERENCES t ON DELETE CASCADE ON UPDATE SET NULL);
+INSERT INTO child VALUES (1, 1), (4, 4), (5, 5);
+CREATE TRIGGER a AFTER UPDATE OR DELETE ON child EXECUTE FUNCTION record_call();
+CREATE TRIGGER b AFTER UPDATE OR DELETE ON child FOR EACH ROW EXECUTE FUNCTION record_call();
+CREATE TRIGGER c BEFORE UPDATE OR DELETE ON child FOR EACH ROW EXECUTE FUNCTION record_call();
+CREATE TRIGGER d BEFORE UPDATE OR DELETE OR TRUNCATE ON child EXECUTE FUNCTION record_call();
+DELETE FROM t WHERE id >= 4;
+SELECT take_calls();
+> t BEFORE STATEMENT DELETE
+> t BEFORE ROW DELETE (4,41)
+> t BEFORE ROW DELETE (5,51)
+> child BEFORE STATEMENT DELETE
+> child BEFORE ROW DELETE (4,4)
+> t AFTER ROW DELETE (4,41)
+> child BEFORE ROW DELETE (5,5)
+> t AFTER ROW DELETE (5,51)
+> t AFTER STATEMENT DELETE
+> child AFTER ROW DELETE (4,4)
+> child AFTER ROW DELETE (5,5)
+> child AFTER STATEMENT DELETE
+UPDATE t SET id = 9 WHERE id = 1;
+SELECT take_calls();
+> t BEFORE STATEMENT UPDATE
+> t BEFORE ROW UPDATE (1,10) (9,10)
+> child BEFORE STATEMENT UPDATE
+> child BEFORE ROW UPDATE (1,1) (1,)
+> t AFTER ROW UPDATE (1,10) (9,10)
+> t AFTER STATEMENT UPDATE
+> child AFTER ROW UPDATE (1,1) (1,)
+> child AFTER STATEMENT UPDATE
+TRUNCATE t CASCADE;
+SELECT take_calls();
+> t BEFORE STATEMENT TRUNCATE
+> child BEFORE STATEMENT TRUNCATE
+> t AFTER STATEMENT TRUNCATE
+ALTER TABLE t DISABLE TRIGGER USER, ENABLE TRIGGER b;
+INSERT INTO t VALUES (1, 1);
+SELECT take_calls();
+> t AFTER ROW INSERT (1,1)
+DROP TABLE child, t;
+
+-- UPDATE OF and WHEN.
+CREATE TABLE accounts (id int PRIMARY KEY, balance int NOT NULL CHECK (balance < 1000), code text UNIQUE);
+CREATE TRIGGER listed AFTER UPDATE OF code ON accounts FOR EACH ROW EXECUTE FUNCTION record_call('listed');
+CREATE TRIGGER changed AFTER UPDATE ON accounts FOR EACH ROW WHEN (OLD.* IS DISTINCT FROM NEW.*) EXECUTE FUNCTION record_call(changed);
+INSERT INTO accounts VALUES (1, 10, 'a');
+UPDATE accounts SET code = code;
+UPDATE accounts SET balance = balance + 1 WHERE id = 1;
+SELECT take_calls();
+> accounts AFTER ROW UPDATE (1,10,a) (1,10,a) listed
+> accounts AFTER ROW UPDATE (1,10,a) (1,11,a) changed
+ALTER TABLE accounts DISABLE TRIGGER listed;
+ALTER TABLE accounts DISABLE TRIGGER changed;
+
+-- A BEFORE trigger changes or skips the row. Constraints and indexes see its result.
+CREATE FUNCTION normalize_account() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  IF NEW.balance < 0 OR TG_OP = 'DELETE' THEN RETURN NULL; END IF;
+  NEW.balance := coalesce(NEW.balance, 0) * 2;
+  NEW.code := 'code' || NEW.balance;
+  IF NEW.balance = 14 THEN NEW.id := 14; END IF;
+  RETURN NEW;
+END $$;
+CREATE TRIGGER normalize_account BEFORE INSERT OR UPDATE OR DELETE ON accounts FOR EACH ROW EXECUTE FUNCTION normalize_account();
+INSERT INTO accounts VALUES (2, NULL), (3, -1), (4, 4) RETURNING *;
+> 2|0|code0
+> 4|8|code8
+= INSERT 0 2
+INSERT INTO accounts VALUES (5, 600);
+> ERROR 23514
+UPDATE accounts SET balance = 4 WHERE id = 1;
+> ERROR 23505
+UPDATE accounts SET balance = 7 WHERE id = 1;
+INSERT INTO accounts VALUES (4, 5) ON CONFLICT (id) DO UPDATE SET balance = excluded.balance RETURNING *;
+> 4|20|code20
+DELETE FROM accounts;
+= DELETE 0
+SELECT (SELECT id FROM accounts WHERE code = 'code14'), (SELECT code FROM accounts WHERE id = 14), (SELECT id FROM accounts WHERE code = 'a');
+> 14|code14|NULL
+CREATE FUNCTION change_same_row() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN IF pg_trigger_depth() = 1 THEN UPDATE accounts SET code = NULL WHERE id = OLD.id; END IF; RETURN OLD; END $$;
+CREATE OR REPLACE TRIGGER normalize_account BEFORE UPDATE OR DELETE ON accounts FOR EACH ROW EXECUTE FUNCTION change_same_row();
+UPDATE accounts SET balance = 1 WHERE id = 2;
+> ERROR 27000
+DELETE FROM accounts WHERE id = 2;
+> ERROR 27000
+ALTER TABLE accounts DISABLE TRIGGER normalize_account;
+
+-- A foreign key checks the value that a trigger has assigned.
+CREATE TABLE postings (transfer_id int, account_id int REFERENCES accounts, amount int);
+CREATE FUNCTION redirect_posting() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.account_id := 99; RETURN NEW; END $$;
+CREATE TRIGGER redirect_posting BEFORE UPDATE ON postings FOR EACH ROW EXECUTE FUNCTION redirect_posting();
+INSERT INTO postings VALUES (0, 2, 0);
+UPDATE postings SET amount = 0;
+> ERROR 23503
+
+-- Balances that a trigger keeps, and postings that must sum to zero at commit.
+CREATE FUNCTION apply_posting() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN UPDATE accounts SET balance = balance + NEW.amount WHERE id = NEW.account_id; RETURN NULL; END $$;
+CREATE TRIGGER apply_posting AFTER INSERT ON postings FOR EACH ROW EXECUTE FUNCTION apply_posting();
+CREATE FUNCTION check_sum() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  IF (SELECT sum(amount) FROM postings WHERE transfer_id = NEW.transfer_id) <> 0 THEN RAISE check_violation; END IF;
+  INSERT INTO calls (line) VALUES (NEW);
+  RETURN NULL;
+END $$;
+CREATE CONSTRAINT TRIGGER check_sum AFTER INSERT ON postings DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION check_sum();
+INSERT INTO postings VALUES (1, 2, 5);
+> ERROR 23514
+BEGIN;
+INSERT INTO postings VALUES (1, 2, 5);
+SAVEPOINT s;
+INSERT INTO postings VALUES (2, 2, 7);
+ROLLBACK TO s;
+INSERT INTO postings VALUES (1, 4, -5);
+SELECT take_calls();
+COMMIT;
+SELECT take_calls();
+> (1,2,5)
+> (1,4,-5)
+SELECT id, balance FROM accounts ORDER BY id;
+> 2|5
+> 4|15
+> 14|14
+BEGIN;
+INSERT INTO postings VALUES (3, 2, 1);
+SAVEPOINT s;
+INSERT INTO postings VALUES (3, 4, -1);
+SET CONSTRAINTS check_sum IMMEDIATE;
+SELECT take_calls();
+> (3,2,1)
+> (3,4,-1)
+INSERT INTO postings VALUES (4, 2, 1);
+> ERROR 23514
+-- The first event is pending again.
+ROLLBACK TO s;
+COMMIT;
+> ERROR 23514
+BEGIN;
+INSERT INTO postings VALUES (5, 2, 1), (5, 4, -1);
+SET CONSTRAINTS ALL IMMEDIATE;
+COMMIT;
+SELECT take_calls();
+> (5,2,1)
+> (5,4,-1)
+BEGIN;
+INSERT INTO postings VALUES (6, 2, 1);
+PREPARE TRANSACTION 'unbalanced';
+> ERROR 23514
+BEGIN;
+INSERT INTO postings VALUES (6, 2, 1);
+ALTER TABLE postings DISABLE TRIGGER check_sum;
+> ERROR 55006
+ROLLBACK;
+BEGIN;
+INSERT INTO postings VALUES (6, 2, 1);
+TRUNCATE postings;
+> ERROR 55006
+ROLLBACK;
+DO $$ BEGIN INSERT INTO postings VALUES (6, 2, 1); COMMIT; END $$;
+> ERROR 23514
+DO $$ BEGIN INSERT INTO postings VALUES (6, 2, 1); RAISE 'undo'; EXCEPTION WHEN OTHERS THEN END $$;
+SELECT take_calls();
+
+-- Invalid definitions and results.
+SELECT record_call();
+> ERROR 0A000
+CREATE TRIGGER apply_posting AFTER INSERT ON postings EXECUTE FUNCTION record_call();
+> ERROR 42710
+CREATE TRIGGER bad AFTER INSERT ON postings EXECUTE FUNCTION take_calls();
+> ERROR 42P17
+CREATE TRIGGER bad AFTER INSERT ON postings EXECUTE FUNCTION missing();
+> ERROR 42883
+CREATE TRIGGER bad INSTEAD OF INSERT ON postings FOR EACH ROW EXECUTE FUNCTION record_call();
+> ERROR 42809
+CREATE TRIGGER bad AFTER TRUNCATE ON postings FOR EACH ROW EXECUTE FUNCTION record_call();
+> ERROR 0A000
+CREATE TRIGGER bad AFTER UPDATE OF missing ON postings EXECUTE FUNCTION record_call();
+> ERROR 42703
+CREATE TRIGGER bad AFTER INSERT ON postings FOR EACH ROW WHEN (OLD.amount > 0) EXECUTE FUNCTION record_call();
+> ERROR 42P17
+CREATE TRIGGER bad AFTER INSERT ON postings WHEN (NEW.amount > 0) EXECUTE FUNCTION record_call();
+> ERROR 42P17
+CREATE TRIGGER bad AFTER UPDATE ON postings FOR EACH ROW WHEN (amount > 0) EXECUTE FUNCTION record_call();
+> ERROR 42702
+CREATE FUNCTION return_other_row() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RETURN ROW(1); END $$;
+CREATE TRIGGER bad BEFORE DELETE ON postings FOR EACH ROW EXECUTE FUNCTION return_other_row();
+DELETE FROM postings;
+> ERROR 42804
