@@ -19,6 +19,7 @@ CHOICES = {
 }
 FOREIGN_KEY_OPTIONS = ["", "ON DELETE CASCADE ON UPDATE CASCADE", "ON DELETE SET NULL ON UPDATE RESTRICT",
                        "DEFERRABLE INITIALLY DEFERRED", "ON UPDATE CASCADE DEFERRABLE INITIALLY DEFERRED"]
+COMPACTING_STATEMENT = "SELECT count(*) FROM (SELECT FROM lock_padding FOR KEY SHARE) locked"
 TEMPLATES = {
     "read": """
         SELECT * FROM accounts
@@ -141,6 +142,8 @@ TEMPLATES = {
         RELEASE attempt""",
     "cursor": """
         DECLARE scan CURSOR FOR SELECT id FROM accounts ORDER BY id
+        DECLARE scan CURSOR FOR SELECT * FROM accounts ORDER BY id FOR {mode} {policy}
+        DECLARE scan CURSOR FOR SELECT * FROM accounts WHERE id = {key} FOR {mode} {policy}
         DECLARE scan CURSOR WITH HOLD FOR SELECT * FROM accounts WHERE branch = {small} ORDER BY id, balance
         FETCH {small} scan
         FETCH ALL scan""",
@@ -171,20 +174,22 @@ TEMPLATES = {
 
 
 class PlaceholderValues:
-    def __init__(self, generator, new_keys):
+    def __init__(self, generator, choices, new_keys):
+        self._choices = choices
         self._generator = generator
         self._new_keys = new_keys
-        self._same_key = generator.choice(CHOICES["key"])
+        self._same_key = generator.choice(choices["key"])
 
     def __getitem__(self, name):
         if name == "same_key":
             return self._same_key
-        return next(self._new_keys) if name == "new_key" else self._generator.choice(CHOICES[name])
+        return next(self._new_keys) if name == "new_key" else self._generator.choice(self._choices[name])
 
 
 def generate_schedule(seed):
     generator, new_keys = random.Random(seed), itertools.count(10)
-    features = ["read", "update", *generator.sample(sorted(TEMPLATES), 3)]
+    features = ["read", "update", *generator.sample(sorted(TEMPLATES), 3) * 2]
+    choices = {**CHOICES, "key": generator.choice([CHOICES["key"], [1, 1, 1, 1, 2, 5], [1, 4, 4, 4, 5]])}
     level = generator.choice(LEVELS)
     steps, is_in_transaction = [], [False] * SESSION_COUNT
     if "foreign_key" in features:
@@ -196,8 +201,10 @@ def generate_schedule(seed):
             template, is_in_transaction[index] = f"BEGIN ISOLATION LEVEL {level}", True
         elif is_in_transaction[index] and generator.random() < 0.2:
             template, is_in_transaction[index] = generator.choice(["COMMIT"] * 3 + ["ROLLBACK"]), False
+        elif is_in_transaction[index] and generator.random() < 0.003:
+            template = COMPACTING_STATEMENT
         else:
             template = generator.choice(TEMPLATES[generator.choice(features)].strip().splitlines())
-        statement = template.format_map(PlaceholderValues(generator, new_keys))
+        statement = template.format_map(PlaceholderValues(generator, choices, new_keys))
         steps += [Step(index, " ".join(part.split())) for part in statement.split(";")]
     return steps

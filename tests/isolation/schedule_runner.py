@@ -12,6 +12,7 @@ STEP_TIMEOUT_SECONDS = 20
 WAITS = "waits"
 
 SCHEMA = """
+CREATE TABLE IF NOT EXISTS lock_padding AS SELECT generate_series(1, 16400) AS id;
 DROP TABLE IF EXISTS accounts, postings, notes CASCADE;
 CREATE TABLE accounts (id int PRIMARY KEY, code int UNIQUE, branch int, card int,
                        balance int CHECK (balance >= 0));
@@ -43,7 +44,6 @@ class Difference:
     step: Step
     expected: str
     actual: str
-    has_waited: bool
     # Two statements have resumed together, in an order that neither server specifies.
     follows_race: bool
 
@@ -172,8 +172,10 @@ class ScheduleRunner:
             self._tallydb.send_statement(index, statement)
             self._postgresql.send_statement(index, statement)
             actual, expected = self._tallydb.collect_results(), self._postgresql.collect_results()
-            if all("ERROR 40P01" in str(results) for results in (actual, expected)):
-                break
+            if "ERROR 40P01" in str(expected):
+                if "ERROR 40P01" in str(actual):
+                    break
+                comparison.trace.append("-- deadlock in PostgreSQL")
             has_released_locks = expected.get(index, "").startswith(("COMMIT", "ROLLBACK", "ERROR"))
             follows_race |= len(running_steps) > 2 and (has_released_locks or len(expected) > 1)
             comparison.wait_count += index not in expected
@@ -184,7 +186,7 @@ class ScheduleRunner:
                     comparison.trace.append(f"{running_step}\n   -- expected: {expected_result}\n"
                                             f"   -- actual: {actual_result}")
                     comparison.difference = Difference(running_step, expected_result, actual_result,
-                                                       running_index != index, follows_race)
+                                                       follows_race)
                     return comparison
                 if running_index == index or expected_result != WAITS:
                     comparison.trace.append(f"{running_step}  -- {expected_result}")
@@ -192,10 +194,10 @@ class ScheduleRunner:
         return comparison
 
     def reduce_schedule(self, steps, is_failure):
-        """Removes the steps without which is_failure(steps, comparison) still holds."""
+        """Removes the steps without which is_failure(comparison) still holds."""
         for chunk_size in (8, 3, 1, 1):
             for position in reversed(range(0, len(steps), chunk_size)):
                 candidate = steps[:position] + steps[position + chunk_size:]
-                if is_failure(candidate, self.compare_schedule(candidate)):
+                if is_failure(self.compare_schedule(candidate)):
                     steps = candidate
         return steps

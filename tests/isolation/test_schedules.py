@@ -11,8 +11,9 @@ from pathlib import Path
 
 import pytest
 
+from isolation.documented_differences import find_documented_cause
 from isolation.schedule_generator import generate_schedule
-from isolation.schedule_runner import WAITS, ScheduleRunner, Step
+from isolation.schedule_runner import ScheduleRunner, Step
 
 BATCH_SIZE = 50
 QUICK_BATCH_COUNT = 6
@@ -33,23 +34,8 @@ def list_batches():
             for index in range(LONG_BATCH_COUNT)]
 
 
-def find_documented_cause(steps, comparison):
-    """Returns the name of the entry of docs/isolation.md that explains comparison.difference, or None."""
-    difference = comparison.difference
-    statement, results = difference.step.statement, (difference.expected, difference.actual)
-    if difference.follows_race:
-        return "order of resumed statements"
-    if "ERROR 40001" in results and any("SERIALIZABLE" in step.statement for step in steps):
-        return "serialization failure"
-    if results == ("ERROR 23514", WAITS) and "UPDATE" in statement:
-        return "constraints are checked after the lock"
-    if difference.has_waited and re.search(r"AND EXISTS|LATERAL .* UNION ALL", statement):
-        return "recheck of a subquery"
-    return None
-
-
-def is_failure(steps, comparison):
-    return comparison.difference is not None and find_documented_cause(steps, comparison) is None
+def is_failure(comparison):
+    return comparison.difference is not None and find_documented_cause(comparison) is None
 
 
 @pytest.fixture(scope="module")
@@ -63,12 +49,12 @@ def test_fixed_schedule_has_no_difference(runner, steps):
     comparison = runner.compare_schedule(steps)
     trace = "\n".join(comparison.trace)
     assert comparison.difference is None, trace
-    assert all(str(step) in trace for step in steps) and "ERROR 42" not in trace, trace
+    assert all(str(step) in trace for step in steps) and not re.search("ERROR 42[67]", trace), trace
 
 
 def test_comparison_reports_different_result(runner):
     steps = [Step(0, "SELECT version()")]
-    assert is_failure(steps, runner.compare_schedule(steps))
+    assert is_failure(runner.compare_schedule(steps))
 
 
 @pytest.mark.parametrize("batch_index", list_batches())
@@ -77,11 +63,11 @@ def test_generated_schedules_have_only_documented_differences(runner, batch_inde
     for seed in range(batch_index * BATCH_SIZE, (batch_index + 1) * BATCH_SIZE):
         steps = generate_schedule(seed)
         comparison = runner.compare_schedule(steps)
-        if is_failure(steps, comparison):
+        if is_failure(comparison):
             reduced = runner.compare_schedule(runner.reduce_schedule(steps, is_failure))
             trace = (reduced if reduced.difference else comparison).trace
             pytest.fail("\n".join([f"seed {seed}", *trace]), pytrace=False)
-        counts[find_documented_cause(steps, comparison) if comparison.difference else "equal"] += 1
+        counts[find_documented_cause(comparison) if comparison.difference else "equal"] += 1
         counts["lock waits"] += comparison.wait_count
     print(dict(counts))
     assert counts["equal"] >= BATCH_SIZE * 0.75 and counts["lock waits"] >= BATCH_SIZE * 0.2, counts

@@ -309,6 +309,8 @@ struct AnalyzedStatement {
   std::deque<TriggerGroup> trigger_groups;
   Arena constants;
   bool calls_volatile_function = false;
+  // Something reads the statement's snapshot, which must therefore precede every lock wait.
+  bool needs_snapshot = false;
 };
 
 }  // namespace tallydb::sql

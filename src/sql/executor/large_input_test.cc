@@ -40,6 +40,14 @@ TEST_P(LargeInputTest, Sorts) {
   EXPECT_EQ(QueryText("SELECT id FROM items ORDER BY grp, id DESC LIMIT 2 OFFSET 3"), "5000 17143");
 }
 
+TEST_P(LargeInputTest, ReadsWithQueryWhileAnotherReaderExtendsIt) {
+  EXPECT_EQ(
+      QueryText("WITH stored AS MATERIALIZED (SELECT id, memo FROM items)"
+                " SELECT count(DISTINCT memo), sum(CASE WHEN id % 5000 = 1 THEN"
+                "   (SELECT b.id FROM stored b OFFSET a.id + 3000 LIMIT 1) END) FROM stored a"),
+      "20000|42008");
+}
+
 TEST_P(LargeInputTest, Groups) {
   EXPECT_EQ(
       QueryText("SELECT count(*), min(n), max(n), sum(total) FROM"

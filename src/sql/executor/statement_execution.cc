@@ -88,6 +88,7 @@ class StatementExecution::State {
   }
 
   Status Start() {
+    if (plan_.statement.needs_snapshot) RETURN_IF_ERROR(execution_.GetStatement().TakeSnapshot());
     if (plan_.is_explain) return Explain();
     if (plan_.has_modification) return RunToEnd(plan_.statement.description.returns_rows);
     ASSIGN_OR_RETURN(root_, execution_.OpenQuery(*plan_.statement.root));

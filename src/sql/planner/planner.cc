@@ -48,6 +48,10 @@ class StatementPlanner {
       for (Expression** reference : ListNodeExpressions(node))
         *reference = CacheInvariants(*reference);
     }
+    statement.needs_snapshot |= std::ranges::any_of(plan_.nodes, [](const PlanNode& node) {
+      return node.Is<TableScanPlan>() && !node.IsUnreadScan() &&
+             !node.As<TableScanPlan>().source->reads_latest;
+    });
     AssignStoredSlots(plan_);
     AssignDrivingTables(plan_);
     return {};
