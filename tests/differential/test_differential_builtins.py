@@ -2,7 +2,7 @@
 
 import psycopg
 
-# Omits the functions that implement operators, types, casts, aggregates and access methods.
+# Omits the functions whose arguments or results cannot be written in SQL.
 FUNCTION_CALLS_QUERY = r"""
     SELECT format('%I(%s)', proname, (
                SELECT string_agg(format('NULL::%s', format_type(type, NULL)), ', ' ORDER BY number)
@@ -11,9 +11,6 @@ FUNCTION_CALLS_QUERY = r"""
     WHERE pronamespace = 'pg_catalog'::regnamespace
       AND NOT (proargtypes::oid[] || prorettype)
           && '{internal, cstring, trigger, pg_mcv_list}'::regtype[]::oid[]
-      AND coalesce(obj_description(p.oid, 'pg_proc'), '') !~
-          ('^(implementation of|I/O|aggregate (transition|final|combine|inverse)|less-equal|hash|'
-           || 'deprecated|larger|smaller|for use by|\(internal\)|.* comparison$|convert )')
 """
 OPERATOR_CALLS_QUERY = """
     SELECT format('%s OPERATOR(pg_catalog.%s) NULL::%s',
@@ -27,9 +24,9 @@ CONCRETE_TYPES = {
 }
 
 
-def get_sqlstate(connection, expression):
+def get_sqlstate(connection, expression, is_evaluated=False):
     try:
-        connection.execute(f"SELECT {expression} WHERE false")
+        connection.execute(f"SELECT {expression} WHERE {is_evaluated}")
     except psycopg.Error as error:
         return error.sqlstate
     return None
@@ -48,3 +45,14 @@ def test_no_builtin_is_reported_as_undefined(single_node_group, postgresql):
         assert not undefined_calls
         assert get_sqlstate(connection, "no_such_function(1)") == "42883"
         assert get_sqlstate(connection, "abs('a'::text)") == "42883"
+
+
+def test_no_setting_or_zone_abbreviation_is_reported_as_unknown(single_node_group, postgresql):
+    with single_node_group.connect() as connection, postgresql.connect() as reference:
+        calls = reference.execute(
+            "SELECT format('current_setting(%L)', name) FROM pg_settings UNION ALL "
+            "SELECT format('timezone(%L, now())', abbrev) FROM pg_timezone_abbrevs").fetchall()
+
+        assert not [call for (call,) in calls
+                    if get_sqlstate(connection, call, is_evaluated=True) not in (None, "0A000")]
+        assert get_sqlstate(connection, "current_setting('no_such_setting')", is_evaluated=True) == "42704"

@@ -38,6 +38,24 @@ TEMPLATES = {
         WHERE [[id = 3|number = 2|id > 1 AND number > 1]]""",
     "volatile_comparison_operand": """
         SELECT NEXT_ID [[BETWEEN 1 AND 3|IN (1, 2)|IN (id, amount)|IS DISTINCT FROM 2]] FROM payments""",
+    "volatile_key": """
+        SELECT [[DISTINCT ON (NEXT_ID % 2) 1 FROM payments|DISTINCT ON (1) NEXT_ID|NEXT_ID ORDER BY 1
+          |DISTINCT NEXT_ID % 3, NEXT_ID % 3 FROM payments ORDER BY 2 LIMIT 1
+          |array_agg(DISTINCT NEXT_ID % 2) FROM payments
+          |array_agg(NEXT_ID ORDER BY NEXT_ID DESC) FROM payments
+          |generate_series(NEXT_ID, 3) FROM payments ORDER BY amount LIMIT 1]]""",
+    "volatile_output_of_skipped_row": """
+        SELECT [[|EXISTS]] (SELECT [[|DISTINCT]] NEXT_ID FROM payments [[|GROUP BY id]]
+                            ORDER BY 1 LIMIT 1 [[|OFFSET 1]])""",
+    "volatile_output_before_offset": """
+        SELECT NEXT_ID FROM payments [[|ORDER BY amount, id]] [[|LIMIT 1]] OFFSET [[0|1|5]]""",
+    "condition_without_columns": """
+        WITH w AS (SELECT NEXT_ID) SELECT count(*) FROM [[w|NEXT_ID|(SELECT NEXT_ID FROM payments) AS s]]
+        WHERE [[(SELECT false)|(SELECT true)|now() < '2000-01-01']]""",
+    "subquery_in_key_and_output": """
+        SELECT [[id|id + 0]] IN (SELECT id FROM banks) FROM payments
+        GROUP BY id, id + 0, NOT [[id|id + 0]] IN (SELECT id FROM banks)""",
+    "unused_window": "SELECT 1 FROM banks WINDOW w AS (ORDER BY [[id|rate|title|missing|max(id)]])",
     "unread_column": """
         SELECT [[count(*)|max(id)|max(share)]] FROM (SELECT * FROM (
           SELECT [[|DISTINCT]] id, [[100 / amount|reference::int]] AS share FROM payments) AS s) AS t""",

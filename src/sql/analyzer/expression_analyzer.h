@@ -54,6 +54,8 @@ Result<AggregateCall> AnalyzeAggregateCall(Scope& scope, const PgQuery__FuncCall
 // window_analyzer.cc
 
 Result<Expression*> AnalyzeWindowCall(Scope& scope, const PgQuery__FuncCall& node);
+// Checks the names of the WINDOW clause, and the keys of the windows that no call has used.
+Status CheckWindowDefinitions(Scope& scope);
 
 // column_name.cc
 

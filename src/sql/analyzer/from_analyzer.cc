@@ -21,6 +21,11 @@ Status CheckNullableSide(const Source& source) {
     RETURN_IF_ERROR(CheckNullableSide(*source.left));
     return CheckNullableSide(*source.right);
   }
+  for (const Query* query : source.subqueries) {
+    // A subquery that reads the working table has its iteration slot as an outer slot.
+    if (query->from != nullptr && !query->outer_slots.empty())
+      RETURN_IF_ERROR(CheckNullableSide(*query->from));
+  }
   if (source.kind != SourceKind::kWorkingTable) return {};
   return MakeError(StatusCode::kInvalidRecursion,
                    "recursive reference to query \"{}\" must not appear within an outer join",
@@ -69,6 +74,9 @@ class FromAnalyzer {
   }
 
   Status AddWorkingTable(CommonTable& table, const PgQuery__RangeVar& node) {
+    const Scope* definer = &scope_;
+    while (definer != nullptr && definer->recursive_table != &table) definer = definer->parent;
+    if (definer == nullptr) return MakeUnsupportedError("mutual recursion between WITH queries");
     if (!table.iteration_slot || std::exchange(table.is_recursive, true)) {
       return MakeError(StatusCode::kInvalidRecursion,
                        "WITH query \"{}\" can be referenced before its end only once, in the "
@@ -321,10 +329,12 @@ class FromAnalyzer {
 
   // Returns the result column of a USING pair. If `column` does not have the common type, a
   // single-row source in conversions_ computes it.
-  Result<ScopeColumn> MergeUsingColumn(ScopeColumn column, const ScopeColumn& other) {
+  Result<ScopeColumn> MergeUsingColumn(ScopeColumn column, const ScopeColumn& other,
+                                       bool is_inner_join) {
     const TypeId types[] = {column.description.type.id, other.description.type.id};
     ASSIGN_OR_RETURN(const TypeId type, SelectCommonType(types, "JOIN/USING"));
     if (type == types[0]) return column;
+    if (type == types[1] && is_inner_join) return other;
     ASSIGN_OR_RETURN(Expression* const value, builder_.Coerce(builder_.MakeSlot(column.slot),
                                                               {type}, CastContext::kImplicit));
     column.description = {column.description.name, {type}};
@@ -340,6 +350,7 @@ class FromAnalyzer {
   Status AnalyzeJoin(const PgQuery__JoinExpr& node) {
     if (node.jointype == PG_QUERY__JOIN_TYPE__JOIN_FULL) return MakeUnsupportedError("FULL JOIN");
     if (node.join_using_alias != nullptr) return MakeUnsupportedError("an alias for USING");
+    const bool is_inner_join = node.jointype == PG_QUERY__JOIN_TYPE__JOIN_INNER;
     const bool is_right_join = node.jointype == PG_QUERY__JOIN_TYPE__JOIN_RIGHT;
     const size_t first_relation = scope_.relations.size();
     RETURN_IF_ERROR(AnalyzeItem(*node.larg));
@@ -360,8 +371,8 @@ class FromAnalyzer {
       ASSIGN_OR_RETURN(const ScopeColumn left_column, ExtractUsingColumn(left, name, "left"));
       ASSIGN_OR_RETURN(const ScopeColumn right_column, ExtractUsingColumn(right, name, "right"));
       ASSIGN_OR_RETURN(result.columns.emplace_back(),
-                       is_right_join ? MergeUsingColumn(right_column, left_column)
-                                     : MergeUsingColumn(left_column, right_column));
+                       is_right_join ? MergeUsingColumn(right_column, left_column, is_inner_join)
+                                     : MergeUsingColumn(left_column, right_column, is_inner_join));
       ASSIGN_OR_RETURN(conditions.emplace_back(),
                        builder_.MakeOperator("=", {builder_.MakeSlot(left_column.slot),
                                                    builder_.MakeSlot(right_column.slot)}));
@@ -375,13 +386,10 @@ class FromAnalyzer {
     result.columns.insert(result.columns.end(), left.columns.begin(), left.columns.end());
     result.columns.insert(result.columns.end(), right.columns.begin(), right.columns.end());
     if (is_right_join) std::swap(left, right);
-    if (node.jointype != PG_QUERY__JOIN_TYPE__JOIN_INNER)
-      RETURN_IF_ERROR(CheckNullableSide(*right.source));
-    result.source =
-        builder_.MakeJoin(node.jointype == PG_QUERY__JOIN_TYPE__JOIN_INNER ? SourceKind::kInnerJoin
-                                                                           : SourceKind::kLeftJoin,
-                          left.source, right.source,
-                          builder_.CombineConditions(ExpressionKind::kAnd, std::move(conditions)));
+    if (!is_inner_join) RETURN_IF_ERROR(CheckNullableSide(*right.source));
+    result.source = builder_.MakeJoin(
+        is_inner_join ? SourceKind::kInnerJoin : SourceKind::kLeftJoin, left.source, right.source,
+        builder_.CombineConditions(ExpressionKind::kAnd, std::move(conditions)));
     for (Source* conversion : conversions) {
       result.source = builder_.MakeJoin(SourceKind::kInnerJoin, result.source, conversion, nullptr);
     }

@@ -99,16 +99,19 @@ Status AnalyzeAggregateOrder(Scope& scope, const PgQuery__FuncCall& node, Aggreg
       return AreExpressionsEqual(*StripOrderPreservingCasts(argument),
                                  *StripOrderPreservingCasts(value));
     };
-    if (call.is_distinct && std::ranges::none_of(call.arguments, is_sorted_argument)) {
+    const auto argument = std::ranges::find_if(call.arguments, is_sorted_argument);
+    if (argument != call.arguments.end()) {
+      call.order.back().referenced_index = argument - call.arguments.begin();
+    } else if (call.is_distinct) {
       return MakeError(
           StatusCode::kInvalidColumnReference,
           "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
     }
   }
   if (!call.is_distinct) return {};
-  for (Expression* argument : call.arguments) {
+  for (size_t index = 0; Expression * argument : call.arguments) {
     RETURN_IF_ERROR(CheckComparable(*argument));
-    call.order.push_back({argument});
+    call.order.push_back({.value = argument, .referenced_index = index++});
   }
   return {};
 }
@@ -353,6 +356,8 @@ Result<SortKey> MakeSortKey(StatementBuilder& builder, Expression* value,
   }
   ASSIGN_OR_RETURN(value, builder.ResolveUnknown(value));
   RETURN_IF_ERROR(CheckComparable(*value));
+  // Equal literals make the key one evaluation with an output or argument, but parameters do not.
+  builder.GetStatement().description.distinguishes_literals |= !CanRepeat(value);
   const bool is_descending = node.sortby_dir == PG_QUERY__SORT_BY_DIR__SORTBY_DESC;
   const bool has_nulls_first =
       node.sortby_nulls == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_DEFAULT

@@ -302,6 +302,20 @@ Result<Expression*> AnalyzeQuantifiedSubLink(Scope& scope, const PgQuery__SubLin
   return BindOperand(builder, left[0], [&](Expression* bound) { return make_test({bound}); });
 }
 
+// As in PostgreSQL, omits the clauses that cannot change whether `query` has a row, with their side
+// effects.
+void SimplifyExistenceTest(Query& query) {
+  query.is_existence_test = true;
+  if (!query.aggregates.empty() || !query.window_calls.empty() || !query.set_calls.empty() ||
+      !query.locked_sources.empty() || query.having != nullptr || query.offset != nullptr) {
+    return;
+  }
+  query.outputs.clear();
+  query.group_keys.clear();
+  query.sort_keys.clear();
+  query.is_grouped = query.is_distinct = query.is_distinct_on = false;
+}
+
 Result<Expression*> AnalyzeNewSubLink(Scope& scope, const PgQuery__SubLink& node) {
   StatementBuilder& builder = scope.builder;
   if (!scope.clause.allows_subqueries) {
@@ -311,8 +325,7 @@ Result<Expression*> AnalyzeNewSubLink(Scope& scope, const PgQuery__SubLink& node
   if (node.testexpr != nullptr) return AnalyzeQuantifiedSubLink(scope, node);
   ASSIGN_OR_RETURN(Query* const query, AnalyzeSubquery(scope, *node.subselect));
   if (node.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK) {
-    query->is_existence_test = true;
-    if (!query->is_distinct) query->outputs.clear();  // As in PostgreSQL, they are not evaluated.
+    SimplifyExistenceTest(*query);
     return MakeSubquery(builder, ExpressionKind::kExistsSubquery, kBoolType, query);
   }
   if (query->outputs.size() != 1) {
@@ -380,7 +393,11 @@ Result<Expression*> AnalyzeOperator(Scope& scope, const PgQuery__AExpr& node) {
 
 Result<Expression*> AnalyzeSubLink(Scope& scope, const PgQuery__SubLink& node) {
   // An output can match a key of GROUP BY or DISTINCT only if they have the same Query.
-  if (!scope.shared_subqueries ||
+  // The plan of an IN subquery contains its operand, which grouping can rewrite unless it is a
+  // column.
+  const bool has_fixed_operand =
+      node.testexpr == nullptr || node.testexpr->node_case == PG_QUERY__NODE__NODE_COLUMN_REF;
+  if (!scope.shared_subqueries || !has_fixed_operand ||
       (!scope.clause.allows_aggregates && scope.clause.name != "GROUP BY")) {
     return AnalyzeNewSubLink(scope, node);
   }

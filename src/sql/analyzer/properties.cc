@@ -78,6 +78,17 @@ bool CanPushCondition(const Query& query, const Expression* condition, SlotRange
 
 bool CanInline(const Query& query) { return !query.has_side_effects; }
 
+bool CanRepeatCall(const SetCall& call) {
+  return !call.is_volatile && std::ranges::all_of(call.arguments, CanRepeat);
+}
+
+bool HasSideEffects(const Source& source) {
+  if (source.IsJoin()) return HasSideEffects(*source.left) || HasSideEffects(*source.right);
+  return !std::ranges::all_of(source.calls, CanRepeatCall) ||
+         std::ranges::any_of(source.subqueries, &Query::has_side_effects) ||
+         (source.kind == SourceKind::kCommonTable && source.common_table->query->has_side_effects);
+}
+
 bool MustRunOnce(const Source& source) {
   if (source.kind == SourceKind::kFunctions) {
     const auto is_uncorrelated = [](const SetCall& call) {
@@ -85,13 +96,9 @@ bool MustRunOnce(const Source& source) {
         return ReadsOnlySlotsIn(*argument, {});
       });
     };
-    const auto is_volatile = [](const SetCall& call) {
-      return call.is_volatile || !std::ranges::all_of(call.arguments, CanRepeat);
-    };
-    return std::ranges::any_of(source.calls, is_volatile) &&
-           std::ranges::all_of(source.calls, is_uncorrelated);
+    return HasSideEffects(source) && std::ranges::all_of(source.calls, is_uncorrelated);
   }
-  return source.is_reopened && std::ranges::any_of(source.subqueries, &Query::has_side_effects) &&
+  return source.is_reopened && HasSideEffects(source) &&
          std::ranges::all_of(source.subqueries,
                              [](const Query* query) { return query->outer_slots.empty(); });
 }

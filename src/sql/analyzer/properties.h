@@ -13,6 +13,7 @@ bool IsImmutable(const Expression* expression);
 
 // Returns true if `expression` can be evaluated more or less often than written, or not at all.
 bool CanRepeat(const Expression* expression);
+bool CanRepeatCall(const SetCall& call);
 // Returns true if CanRepeat holds and a repetition runs no subquery.
 bool CanRepeatCheaply(const Expression* expression);
 // Returns true if one evaluation can replace one for each row of a scan, as for an index key.
@@ -33,6 +34,8 @@ bool CanCompareEncodedKeys(const Expression* condition);
 bool CanPushCondition(const Query& query, const Expression* condition, SlotRange columns);
 // Returns true if the only reference to a WITH query can run `query` as a subquery.
 bool CanInline(const Query& query);
+// Returns true if reading the FROM item `source` runs a subquery or function that has side effects.
+bool HasSideEffects(const Source& source);
 // Returns true if reopening the FROM item `source` must return the stored rows of its first run.
 bool MustRunOnce(const Source& source);
 // Returns true if stored rows of `query` are valid for another outer row with equal values.

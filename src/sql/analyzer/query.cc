@@ -44,7 +44,6 @@ void AppendReferences(Modification& modification, ExpressionReferences& referenc
 ExpressionReferences ListUpperExpressions(Query& query) {
   ExpressionReferences references;
   AppendReferences(query.outputs, references);
-  AppendReferences(query.distinct_keys, references);
   AppendReferences(query.sort_keys, references);
   for (WindowCall& call : query.window_calls) AppendReferences(call, references);
   for (SetCall& call : query.set_calls) AppendReferences(call.arguments, references);

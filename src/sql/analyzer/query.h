@@ -23,6 +23,9 @@ inline constexpr size_t kMaximumListSize = 1664;
 struct SortKey {
   Expression* value = nullptr;
   KeyOrder order;
+  // The output of the query, or the argument of the aggregate, that the key refers to. The two have
+  // one value even if the expression is volatile.
+  std::optional<size_t> referenced_index;
 };
 
 struct AggregateCall {
@@ -259,8 +262,8 @@ struct Query {
   std::vector<SortKey> sort_keys;
   bool has_order_by = false;  // Otherwise only DISTINCT ON has added sort_keys.
   bool is_distinct = false;
-  bool is_distinct_on = false;  // sort_keys start with distinct_keys, and the first row is kept.
-  ExpressionList distinct_keys;
+  bool is_distinct_on = false;
+  size_t distinct_key_count = 0;        // DISTINCT ON compares this many leading sort_keys.
   std::vector<Source*> locked_sources;  // By FOR UPDATE and the like, or as the target.
   Expression* offset = nullptr;
   Expression* limit = nullptr;

@@ -54,6 +54,7 @@ struct Scope {
   CommonTable* recursive_table = nullptr;
   const PgQuery__CommonTableExpr* recursive_node = nullptr;
   ParseNodeList window_definitions;  // The WINDOW clause.
+  std::vector<const PgQuery__WindowDef*> used_windows;
   Clause clause;
   // If set, the subqueries of the select list and of the keys, by their serialized parse tree.
   std::optional<std::map<std::string, Expression*>> shared_subqueries;

@@ -184,7 +184,6 @@ Status AnalyzeSetOperation(Scope& scope, const PgQuery__SelectStmt& node) {
   if (table != nullptr && table->is_recursive)
     return MakeRecursive(*table, node, *query.from, columns);
   query.is_distinct = !node.all;
-  if (query.is_distinct) query.distinct_keys = query.outputs;
   return {};
 }
 

@@ -59,6 +59,13 @@ Result<Expression*> AnalyzeKey(Scope& scope, const ParseNode& node, Clause claus
   return value;
 }
 
+// `key` is a result of AnalyzeKey.
+std::optional<size_t> FindOutputIndex(const Query& query, Expression* key) {
+  const auto output = std::ranges::find(query.outputs, key);
+  if (output == query.outputs.end()) return std::nullopt;
+  return output - query.outputs.begin();
+}
+
 Status AnalyzeGroupKey(Scope& scope, const ParseNode& node) {
   Query& query = *scope.query;
   if (node.node_case == PG_QUERY__NODE__NODE_GROUPING_SET) {
@@ -109,36 +116,39 @@ Status AnalyzeOrderBy(Scope& scope, const PgQuery__SelectStmt& node) {
     }
     ASSIGN_OR_RETURN(query.sort_keys.emplace_back(),
                      MakeSortKey(scope.builder, value, *item->sort_by));
+    query.sort_keys.back().referenced_index = FindOutputIndex(query, value);
   }
   return {};
 }
 
 Status AnalyzeDistinctOn(Scope& scope, ParseNodeList items) {
   Query& query = *scope.query;
+  ExpressionList distinct_keys;
   for (const ParseNode* item : items) {
-    ASSIGN_OR_RETURN(query.distinct_keys.emplace_back(), AnalyzeKey(scope, *item,
-                                                                    {.name = "DISTINCT ON",
-                                                                     .allows_aggregates = true,
-                                                                     .allows_set_functions = true,
-                                                                     .allows_windows = true}));
-    RETURN_IF_ERROR(CheckComparable(*query.distinct_keys.back()));
+    ASSIGN_OR_RETURN(distinct_keys.emplace_back(), AnalyzeKey(scope, *item,
+                                                              {.name = "DISTINCT ON",
+                                                               .allows_aggregates = true,
+                                                               .allows_set_functions = true,
+                                                               .allows_windows = true}));
+    RETURN_IF_ERROR(CheckComparable(*distinct_keys.back()));
   }
   // Rows with equal keys must be adjacent, so the keys lead the sort order.
   ExpressionList leading_keys;
   for (const SortKey& key : query.sort_keys) {
-    if (!ContainsEqual(query.distinct_keys, *key.value)) break;
+    if (!ContainsEqual(distinct_keys, *key.value)) break;
     leading_keys.push_back(key.value);
   }
   const bool has_other_sort_key = leading_keys.size() < query.sort_keys.size();
-  for (Expression* key : query.distinct_keys) {
+  for (Expression* key : distinct_keys) {
     if (ContainsEqual(leading_keys, *key)) continue;
     if (has_other_sort_key) {
       return MakeError(StatusCode::kInvalidColumnReference,
                        "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
     }
-    query.sort_keys.push_back({key});
+    query.sort_keys.push_back({.value = key, .referenced_index = FindOutputIndex(query, key)});
   }
   query.is_distinct_on = true;
+  query.distinct_key_count = has_other_sort_key ? leading_keys.size() : query.sort_keys.size();
   return {};
 }
 
@@ -156,7 +166,6 @@ Status AnalyzeDistinct(Scope& scope, ParseNodeList items) {
     return MakeError(StatusCode::kInvalidColumnReference,
                      "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
   }
-  query.distinct_keys = query.outputs;
   return {};
 }
 
@@ -205,6 +214,7 @@ Status LockSource(Scope& scope, Source& source, RowLock lock) {
   if (source.kind == SourceKind::kSubqueries) {
     return MakeUnsupportedError("FOR UPDATE on a subquery in FROM");
   }
+  if (source.kind == SourceKind::kValues) return MakeUnsupportedError("FOR UPDATE on VALUES");
   if (source.kind != SourceKind::kTable) return {};
   if (IsOnNullableSide(*query.from, source)) {
     return MakeError(StatusCode::kFeatureNotSupported,
@@ -237,6 +247,10 @@ Status AnalyzeLockingClause(Scope& scope, const PgQuery__LockingClause& node) {
   const RowLock lock = ConvertLockingClause(node);
   if (node.n_locked_rels == 0 && query.from != nullptr) return LockSource(scope, *query.from, lock);
   for (const ParseNode* item : PARSE_LIST(node, locked_rels)) {
+    if (*item->range_var->schemaname != '\0') {
+      return MakeError(StatusCode::kSyntaxError,
+                       "FOR UPDATE must specify unqualified relation names");
+    }
     const std::string_view name = item->range_var->relname;
     const auto relation = std::ranges::find(scope.relations, name, &ScopeRelation::name);
     if (relation == scope.relations.end()) {
@@ -261,6 +275,7 @@ Status AnalyzeSelectClauses(Scope& scope, const PgQuery__SelectStmt& node) {
     RETURN_IF_ERROR(AnalyzeGroupKey(scope, *item));
   }
   RETURN_IF_ERROR(AnalyzeDistinct(scope, PARSE_LIST(node, distinct_clause)));
+  RETURN_IF_ERROR(CheckWindowDefinitions(scope));
   query.is_grouped =
       !query.group_keys.empty() || !query.aggregates.empty() || query.having != nullptr;
   if (node.limit_option == PG_QUERY__LIMIT_OPTION__LIMIT_OPTION_WITH_TIES) {

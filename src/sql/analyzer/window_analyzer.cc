@@ -1,12 +1,15 @@
 // Ranking functions, and aggregates over frames that start with their partition.
 
 #include <algorithm>
+#include <set>
 
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/properties.h"
 
 namespace tallydb::sql {
 namespace {
+
+constexpr Clause kWindowClause{.name = "a window", .allows_aggregates = true};
 
 // Bits of WindowDef.frame_options.
 constexpr int kFrameIsExplicit = 0x1;
@@ -32,14 +35,9 @@ Result<FrameEnd> ConvertFrame(int options) {
 Result<const PgQuery__WindowDef*> ResolveWindow(const Scope& scope,
                                                 const PgQuery__WindowDef& over) {
   if (*over.name == '\0') return &over;
-  const PgQuery__WindowDef* found = nullptr;
   for (const ParseNode* definition : scope.window_definitions) {
-    if (std::string_view(definition->window_def->name) != over.name) continue;
-    if (std::exchange(found, definition->window_def) != nullptr) {
-      return MakeError(StatusCode::kWindowingError, "window \"{}\" is already defined", over.name);
-    }
+    if (std::string_view(definition->window_def->name) == over.name) return definition->window_def;
   }
-  if (found != nullptr) return found;
   return MakeError(StatusCode::kUndefinedObject, "window \"{}\" does not exist", over.name);
 }
 
@@ -90,6 +88,24 @@ Status AnalyzeWindowFunction(Scope& scope, const PgQuery__FuncCall& node, Window
 
 }  // namespace
 
+Status CheckWindowDefinitions(Scope& scope) {
+  const ScopedValue clause(scope.clause, kWindowClause);
+  std::set<std::string_view> names;
+  for (const ParseNode* definition : scope.window_definitions) {
+    const PgQuery__WindowDef& window = *definition->window_def;
+    if (!names.insert(window.name).second) {
+      return MakeError(StatusCode::kWindowingError, "window \"{}\" is already defined",
+                       window.name);
+    }
+    if (std::ranges::count(scope.used_windows, &window) > 0) continue;
+    RETURN_IF_ERROR(AnalyzeExpressions(scope, PARSE_LIST(window, partition_clause)).GetStatus());
+    for (const ParseNode* key : PARSE_LIST(window, order_clause)) {
+      RETURN_IF_ERROR(AnalyzeExpression(scope, *key->sort_by->node).GetStatus());
+    }
+  }
+  return {};
+}
+
 Result<Expression*> AnalyzeWindowCall(Scope& scope, const PgQuery__FuncCall& node) {
   constexpr size_t kMaximumWindowCallCount = 64;
   if (!scope.clause.allows_windows) {
@@ -100,9 +116,10 @@ Result<Expression*> AnalyzeWindowCall(Scope& scope, const PgQuery__FuncCall& nod
     return MakeError(StatusCode::kStatementTooComplex, "query has more than {} window functions",
                      kMaximumWindowCallCount);
   }
-  const ScopedValue clause(scope.clause, Clause{.name = "a window", .allows_aggregates = true});
+  const ScopedValue clause(scope.clause, kWindowClause);
   WindowCall window;
   ASSIGN_OR_RETURN(const PgQuery__WindowDef* definition, ResolveWindow(scope, *node.over));
+  scope.used_windows.push_back(definition);
   RETURN_IF_ERROR(AnalyzeWindowDefinition(scope, *definition, window));
   RETURN_IF_ERROR(AnalyzeWindowFunction(scope, node, window));
   window.call.result_slot = scope.builder.AddSlot("", window.call.name, window.call.result_type);

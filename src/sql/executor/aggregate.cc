@@ -152,6 +152,20 @@ class Aggregate final : public BasicOperator<AggregatePlan> {
     return {};
   }
 
+  Status EncodeArgumentKey(const AggregateCall& call, Arguments arguments) {
+    argument_key_.clear();
+    for (const SortKey& key : call.order) {
+      Value value;
+      if (key.referenced_index) {
+        value = arguments[*key.referenced_index];
+      } else {
+        RETURN_IF_ERROR(evaluator_.Evaluate(*key.value, value));
+      }
+      AppendKeyValue(argument_key_, value, key.order);
+    }
+    return {};
+  }
+
   Status AccumulateRow(size_t group_index) {
     AggregateState* states = states_.data() + group_index * node_.aggregates.size();
     for (size_t index = 0; index < node_.aggregates.size(); ++index) {
@@ -167,7 +181,7 @@ class Aggregate final : public BasicOperator<AggregatePlan> {
           RETURN_IF_ERROR(AccountForStateGrowth(step_bytes));
         }
       } else {
-        RETURN_IF_ERROR(execution_.EncodeKey(call.order, argument_key_).GetStatus());
+        RETURN_IF_ERROR(EncodeArgumentKey(call, arguments));
         payload_.clear();
         AppendRow(payload_, arguments);
         RETURN_IF_ERROR(argument_sorters_[index]->Add({argument_key_, payload_}));

@@ -54,9 +54,12 @@ class SeriesGenerator final : public RowGenerator {
 
 GeneratorResult CreateSeries(EvaluationContext& /*context*/, Arguments arguments) {
   const TypeId type = arguments[0].GetType();
+  if (GetTypeCategory(type) == 'D' && GetInfinitySign(arguments[0]) != 0) {
+    return Status(StatusCode::kFeatureNotSupported,
+                  "a series that starts at infinity is not supported");
+  }
   for (const Value& argument : arguments) {
-    if (type == kNumeric ? !IsFinite(GetNumericKind(argument))
-                         : GetTypeCategory(type) == 'D' && GetInfinitySign(arguments[0]) != 0) {
+    if (type == kNumeric && !IsFinite(GetNumericKind(argument))) {
       return Status(StatusCode::kInvalidParameterValue, "series bounds and step must be finite");
     }
   }

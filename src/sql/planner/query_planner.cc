@@ -51,14 +51,14 @@ class QueryPlanner {
     } else {
       AddGrouping();
       AddWindows();
-      const bool expands_last = ExpandsSetsAfterDistinct();
+      const bool expands_last = ExpandsSetsAfterSort();
       if (!expands_last) AddSetCalls();
       AddDistinctAndSort();
       if (expands_last) AddSetCalls();
       AddRowLocks();
       AddLimit();
     }
-    AddOutputs([](const Expression&) { return true; });
+    AddOutputs([](size_t) { return true; });
     if (query_.counts_invocations) AddNode(InvocationPlan{&query_});
     return node_;
   }
@@ -121,8 +121,22 @@ class QueryPlanner {
     const auto is_repeatable = [](const Expression* count) {
       return count == nullptr || IsImmutable(count);
     };
-    return !query_.is_distinct_on && query_.locked_sources.empty() && is_repeatable(query_.limit) &&
-           is_repeatable(query_.offset);
+    return !query_.is_distinct_on && !ExpandsSetsAfterSort() && query_.locked_sources.empty() &&
+           is_repeatable(query_.limit) && is_repeatable(query_.offset);
+  }
+
+  // As in PostgreSQL, a false condition that reads no column prevents the side effects of the
+  // input.
+  void AddGate() {
+    if (query_.from == nullptr || !HasSideEffects(*query_.from)) return;
+    ExpressionList conditions;
+    AppendConjuncts(query_.where, conditions);
+    std::erase_if(conditions, [&](Expression* condition) {
+      return !CanRepeat(condition) || ReadsSlotIn(*condition, query_.from->extent);
+    });
+    if (conditions.empty()) return;
+    node_ = planner_.MakeNode(
+        JoinPlan{}, {planner_.MakeFilter(planner_.MakeNode(ValuesPlan{}), conditions), node_});
   }
 
   Status PlanInput() {
@@ -149,6 +163,7 @@ class QueryPlanner {
     ASSIGN_OR_RETURN(const PlannedSource input,
                      planner_.PlanJoin(sources, conditions_, order, outer_slots_));
     node_ = input.node;
+    AddGate();
     query_.planned_conditions = conditions_;
     query_.planned_slots = ListSlots(query_.output_slots);
     for (const Source* source : sources) {
@@ -194,15 +209,18 @@ class QueryPlanner {
     }
   }
 
-  // As in PostgreSQL, with ORDER BY a set-returning function that is not a key runs after DISTINCT
-  // ON.
-  bool ExpandsSetsAfterDistinct() const {
+  // As in PostgreSQL, with ORDER BY a set-returning function that is not a key runs after the sort
+  // and DISTINCT ON.
+  bool ExpandsSetsAfterSort() const {
     const auto is_sorted = [&](const SetCall& call) {
       return std::ranges::any_of(query_.sort_keys, [&](const SortKey& key) {
         return ReadsSlotIn(*key.value, call.slots);
       });
     };
-    return query_.is_distinct_on && query_.has_order_by &&
+    const bool is_observable =
+        query_.is_distinct_on ||
+        (!query_.is_distinct && !std::ranges::all_of(query_.set_calls, CanRepeatCall));
+    return is_observable && query_.has_order_by &&
            std::ranges::none_of(query_.set_calls, is_sorted);
   }
 
@@ -212,12 +230,12 @@ class QueryPlanner {
         JoinPlan{}, {node_, planner_.MakeNode(FunctionScanPlan{.calls = query_.set_calls})});
   }
 
-  // Computes those of the remaining outputs that `should_compute` selects.
-  void AddOutputs(absl::FunctionRef<bool(const Expression&)> should_compute) {
+  // Computes those of the remaining outputs whose index `should_compute` selects.
+  void AddOutputs(absl::FunctionRef<bool(size_t)> should_compute) {
     ExpressionList values;
     std::vector<SlotIndex> slots;
     for (size_t index = 0; index < query_.outputs.size(); ++index) {
-      if (is_computed_[index] || !should_compute(*query_.outputs[index])) continue;
+      if (is_computed_[index] || !should_compute(index)) continue;
       is_computed_[index] = true;
       values.push_back(query_.outputs[index]);
       slots.push_back(query_.output_slots.begin + static_cast<int>(index));
@@ -225,34 +243,40 @@ class QueryPlanner {
     node_ = planner_.MakeProject(node_, std::move(values), std::move(slots));
   }
 
-  // Returns a reference to the output that `value` is, if that has been computed, or else `value`.
-  Expression* ReuseOutput(Expression* value) {
-    for (size_t index = 0; index < query_.outputs.size(); ++index) {
-      if (is_computed_[index] && AreExpressionsEqual(*query_.outputs[index], *value)) {
-        return builder_.MakeSlot(query_.output_slots.begin + static_cast<int>(index));
-      }
-    }
-    return value;
+  // Returns a reference to the output that `key` is, if that has been computed, or else its value.
+  Expression* ReuseOutput(const SortKey& key) {
+    if (!key.referenced_index || !is_computed_[*key.referenced_index]) return key.value;
+    return builder_.MakeSlot(query_.output_slots.begin + static_cast<int>(*key.referenced_index));
+  }
+
+  // Returns an expression that has the same value in each evaluation for the current row.
+  Expression* MakeRepeatable(Expression* value) {
+    if (CanRepeat(value)) return value;
+    const SlotIndex slot = builder_.AddSlot("", "key", value->type);
+    node_ = planner_.MakeProject(node_, {value}, {slot});
+    return builder_.MakeSlot(slot);
   }
 
   // Other outputs are computed after the sort, the locks and the limit: they can have side effects,
   // and must show the locked version of a row.
-  bool IsNeededForSort(const Expression& output) const {
-    return (!CanRepeat(&output) || (query_.locked_sources.empty() && output.node_count > 1)) &&
-           std::ranges::any_of(query_.sort_keys, [&](const SortKey& key) {
-             return AreExpressionsEqual(*key.value, output);
-           });
+  bool IsNeededForSort(size_t output_index) const {
+    Expression* output = query_.outputs[output_index];
+    return (!CanRepeat(output) || (query_.locked_sources.empty() && output->node_count > 1)) &&
+           std::ranges::count(query_.sort_keys, output_index, &SortKey::referenced_index) > 0;
   }
 
   void AddDistinctAndSort() {
     if (query_.is_distinct && !query_.is_distinct_on) {
-      AddOutputs([](const Expression&) { return true; });
+      AddOutputs([](size_t) { return true; });
       node_ = planner_.MakeDistinct(node_, query_.output_slots);
     }
-    if (!is_ordered_ && !query_.sort_keys.empty()) {
-      AddOutputs([&](const Expression& output) { return IsNeededForSort(output); });
-      SortPlan sort{query_.sort_keys};
-      for (SortKey& key : sort.keys) key.value = ReuseOutput(key.value);
+    std::vector<SortKey> keys = query_.sort_keys;
+    if (!is_ordered_ || query_.is_distinct_on) {
+      AddOutputs([&](size_t index) { return IsNeededForSort(index); });
+      for (SortKey& key : keys) key.value = MakeRepeatable(ReuseOutput(key));
+    }
+    if (!is_ordered_ && !keys.empty()) {
+      SortPlan sort{keys};
       if (CanBoundSort()) {
         sort.bound = {query_.offset, query_.limit};
         sort.presorted_key_count = presorted_key_count_;
@@ -260,9 +284,8 @@ class QueryPlanner {
       AddNode(std::move(sort));
     }
     if (query_.is_distinct_on) {
-      UniquePlan unique;
-      for (Expression* key : query_.distinct_keys) unique.keys.push_back({ReuseOutput(key)});
-      AddNode(std::move(unique));
+      keys.resize(query_.distinct_key_count);
+      AddNode(UniquePlan{std::move(keys)});
     }
   }
 
@@ -272,6 +295,9 @@ class QueryPlanner {
 
   void AddLimit() {
     if (query_.limit == nullptr && query_.offset == nullptr) return;
+    // As in PostgreSQL, the rows that OFFSET skips have their side effects.
+    if (query_.offset != nullptr)
+      AddOutputs([&](size_t index) { return !CanRepeat(query_.outputs[index]); });
     AddNode(LimitPlan{.offset = query_.offset, .limit = query_.limit});
   }
 

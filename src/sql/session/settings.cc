@@ -11,6 +11,7 @@
 #include <initializer_list>
 
 #include "sql/catalog/search_path.h"
+#include "sql/session/postgresql_settings.h"
 #include "sql/types/strings.h"
 #include "sql/types/text_format.h"
 #include "sql/types/time_zone.h"
@@ -41,6 +42,10 @@ Status MakeInvalidValueError(std::string_view name, std::string_view text) {
 }
 
 Status MakeUnknownSettingError(std::string_view name) {
+  if (IsPostgresqlSetting(name)) {
+    return MakeError(StatusCode::kFeatureNotSupported,
+                     "configuration parameter \"{}\" is not supported", name);
+  }
   return MakeError(StatusCode::kUndefinedObject, "unrecognized configuration parameter \"{}\"",
                    name);
 }

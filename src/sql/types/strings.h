@@ -20,6 +20,12 @@ constexpr bool IsOneOf(char character, std::string_view characters) {
   return std::ranges::find(characters, character) != characters.end();
 }
 
+// Each word of `list` is between spaces.
+inline bool ContainsWord(std::string_view list, std::string_view word) {
+  return word.find(' ') == std::string_view::npos &&
+         list.find(fmt::format(" {} ", word)) != std::string_view::npos;
+}
+
 // Removes the longest prefix of `text` that consists of `characters`, and returns it.
 inline std::string_view ConsumeWhile(std::string_view& text, std::string_view characters) {
   const std::string_view prefix(text.begin(),

@@ -116,7 +116,7 @@ Result<absl::TimeZone> ParseZoneSpecification(std::string_view text) {
   }
   ASSIGN_OR_RETURN(const std::optional<NamedTimeZone> zone, FindZone(text));
   if (zone) return zone->zone;
-  if (kUnsupportedAbbreviations.find(" " + lowercase_name + " ") != std::string_view::npos) {
+  if (ContainsWord(kUnsupportedAbbreviations, lowercase_name)) {
     return MakeError(StatusCode::kFeatureNotSupported,
                      "time zone abbreviation \"{}\" is not supported", text);
   }
