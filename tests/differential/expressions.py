@@ -99,6 +99,8 @@ TEMPLATES = {
     "varchar": ["<STRING>::varchar(<1|3|10>)", "<ANY>::varchar"],
     "bpchar": ["<STRING>::char(<1|3|10>)"],
     "bytea": ["<bytea> || <bytea>", "substr(<bytea>, <SMALL>, <SMALL>)", "sha256(<bytea>)",
+              "int8send(<INTEGER>)", "textsend(<text>)", "uuid_send(<uuid>)", "numeric_send(<numeric>)",
+              "timestamptz_send(<TIME>)", "substring(<bytea> FROM <SMALL>)",
               "decode(encode(<bytea>, 'base64'), 'base64')", "convert_to(<text>, 'UTF8')"],
     "uuid": ["md5(<text>)::uuid"],
     "date": ["<date> <+|-> <int2>", "<TIME>::date", "date(<timestamptz>)",

@@ -56,3 +56,14 @@ def test_no_setting_or_zone_abbreviation_is_reported_as_unknown(single_node_grou
         assert not [call for (call,) in calls
                     if get_sqlstate(connection, call, is_evaluated=True) not in (None, "0A000")]
         assert get_sqlstate(connection, "current_setting('no_such_setting')", is_evaluated=True) == "42704"
+
+
+def test_no_system_table_or_column_is_reported_as_undefined(single_node_group, postgresql):
+    with single_node_group.connect() as connection, postgresql.connect() as reference:
+        subqueries = reference.execute(
+            "SELECT format('(SELECT %I FROM %s)', attname, attrelid::regclass) FROM pg_attribute JOIN "
+            "pg_class ON oid = attrelid WHERE attnum > 0 AND relkind IN ('r', 'v') AND oid < 16384 "
+            "AND relname !~ '^_pg_'")  # Those views are internal to information_schema.
+
+        assert not [text for (text,) in subqueries if get_sqlstate(connection, text) not in (None, "0A000")]
+        assert get_sqlstate(connection, "(SELECT no_such_column FROM pg_class)") == "42703"

@@ -56,6 +56,13 @@ TEMPLATES = {
         SELECT [[id|id + 0]] IN (SELECT id FROM banks) FROM payments
         GROUP BY id, id + 0, NOT [[id|id + 0]] IN (SELECT id FROM banks)""",
     "unused_window": "SELECT 1 FROM banks WINDOW w AS (ORDER BY [[id|rate|title|missing|max(id)]])",
+    "records_compared_by_key": """
+        WITH a AS (SELECT (id, amount) AS r FROM payments), b AS (SELECT (1, [[10|10.0|'10'::text]]) AS r)
+        [[TABLE a UNION TABLE b|TABLE a EXCEPT TABLE b|TABLE a UNION ALL TABLE b
+         |SELECT * FROM a NATURAL JOIN b
+         |SELECT r IN (TABLE b) FROM a WHERE r = (TABLE b)|SELECT ARRAY[a.r] @> ARRAY[b.r] FROM a, b
+         |SELECT array_position(ARRAY[a.r], b.r) FROM a, b|SELECT ARRAY[a.r, b.r]::text FROM a, b]]""",
+    "aggregate_clause_of_cast": "SELECT text([[id|id + 1|- id|DISTINCT id|id ORDER BY id]]) FROM banks",
     "unread_column": """
         SELECT [[count(*)|max(id)|max(share)]] FROM (SELECT * FROM (
           SELECT [[|DISTINCT]] id, [[100 / amount|reference::int]] AS share FROM payments) AS s) AS t""",

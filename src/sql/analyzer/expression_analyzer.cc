@@ -6,6 +6,7 @@
 #include "sql/analyzer/record_analyzer.h"
 #include "sql/analyzer/schema_expressions.h"
 #include "sql/analyzer/variable_references.h"
+#include "sql/system/unsupported_columns.h"
 #include "sql/types/array.h"
 
 namespace tallydb::sql {
@@ -270,6 +271,17 @@ Result<Expression*> AnalyzeCollation(Scope& scope, const PgQuery__CollateClause&
       value, name == "default" ? Collation::kExplicitDefault : Collation::kExplicitC);
 }
 
+// Returns `column`, or 0A000 in place of 42703 for a column that PostgreSQL's system table has.
+Result<Expression*> RefuseMissingSystemColumn(const Scope& scope, const PgQuery__ColumnRef& node,
+                                              Result<Expression*> column) {
+  if (column.IsOk() || column.GetStatus().GetCode() != StatusCode::kUndefinedColumn) return column;
+  const std::string_view name = GetStringValue(*PARSE_LIST(node, fields).back());
+  const bool reads_system_table = std::ranges::count(scope.builder.GetStatement().sources,
+                                                     SourceKind::kVirtualTable, &Source::kind) > 0;
+  if (!reads_system_table || !IsUnsupportedSystemColumn(name)) return column;
+  return MakeUnsupportedError(fmt::format("the column {} of a system table", name));
+}
+
 // Sets `location` to that of the node, if it has one.
 Result<Expression*> AnalyzeNode(Scope& scope, const ParseNode& node, int& location) {
   const auto locate = [&](const auto* message) -> const auto& {
@@ -283,7 +295,7 @@ Result<Expression*> AnalyzeNode(Scope& scope, const ParseNode& node, int& locati
       return AnalyzeParameterReference(scope, locate(node.param_ref).number);
     case PG_QUERY__NODE__NODE_COLUMN_REF:
       location = node.column_ref->location;
-      return AnalyzeColumnOrRow(scope, node);
+      return RefuseMissingSystemColumn(scope, *node.column_ref, AnalyzeColumnOrRow(scope, node));
     case PG_QUERY__NODE__NODE_A_EXPR:
       return AnalyzeOperator(scope, locate(node.a_expr));
     case PG_QUERY__NODE__NODE_FUNC_CALL:

@@ -1,9 +1,11 @@
 // Calls of scalar, aggregate and set-returning functions.
 
 #include <algorithm>
+#include <array>
 
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/properties.h"
+#include "sql/analyzer/record_comparison.h"
 #include "sql/analyzer/routine_calls.h"
 #include "sql/analyzer/user_type_coercion.h"
 
@@ -50,6 +52,16 @@ Result<ExpressionList> AnalyzeArguments(Scope& scope, std::string_view name, Par
   return arguments;
 }
 
+Status RefuseAggregateClauses(const PgQuery__FuncCall& node) {
+  if (!node.agg_star && !node.agg_distinct && node.n_agg_order == 0 && node.agg_filter == nullptr &&
+      node.over == nullptr)
+    return {};
+  return MakeError(
+      StatusCode::kWrongObjectType,
+      "*, DISTINCT, ORDER BY, FILTER or OVER specified, but {} is not an aggregate function",
+      GetStringValue(*PARSE_LIST(node, funcname).back()));
+}
+
 Result<AnalyzedCall> ResolveCall(Scope& scope, const PgQuery__FuncCall& node) {
   if (node.agg_within_group) return MakeUnsupportedError("WITHIN GROUP");
   AnalyzedCall call;
@@ -64,14 +76,7 @@ Result<AnalyzedCall> ResolveCall(Scope& scope, const PgQuery__FuncCall& node) {
     ASSIGN_OR_RETURN(call.arguments, AnalyzeArguments(scope, call.name, PARSE_LIST(node, args)));
   }
   ASSIGN_OR_RETURN(call.function, ResolveFunction(call.name, GetTypeIds(call.arguments)));
-  if (call.function.kind != FunctionKind::kAggregate &&
-      (node.agg_star || node.agg_distinct || node.n_agg_order > 0 || node.agg_filter != nullptr ||
-       node.over != nullptr)) {
-    return MakeError(
-        StatusCode::kWrongObjectType,
-        "*, DISTINCT, ORDER BY, FILTER or OVER specified, but {} is not an aggregate function",
-        call.name);
-  }
+  if (call.function.kind != FunctionKind::kAggregate) RETURN_IF_ERROR(RefuseAggregateClauses(node));
   RETURN_IF_ERROR(scope.builder.CoerceArguments(call.function, call.arguments));
   return call;
 }
@@ -238,6 +243,7 @@ Result<Expression*> AnalyzeFunctionStyleCast(Scope& scope, const PgQuery__FuncCa
                                              Status lookup_error) {
   const Result<Type> type = ResolveTypeName(GetStringValue(*PARSE_LIST(node, funcname).back()));
   if (!type.IsOk() || node.n_args != 1) return lookup_error;
+  RETURN_IF_ERROR(RefuseAggregateClauses(node));
   ASSIGN_OR_RETURN(Expression* const value, AnalyzeExpression(scope, *node.args[0]));
   if (!CanCast(value->type.id, type->id, CastContext::kExplicit)) return lookup_error;
   return scope.builder.Coerce(value, *type, CastContext::kExplicit);
@@ -342,12 +348,7 @@ Result<SetCall> AnalyzeTableFunction(Scope& scope, const ParseNode& node,
   return SetCall{.name = scope.builder.CopyText(DeriveColumnName(node)), .arguments = {value}};
 }
 
-Status CheckComparable(const Expression& value) {
-  if (HasComparisonOperators(value.type)) return {};
-  return MakeError(StatusCode::kUndefinedFunction,
-                   "could not identify a comparison operator for type {}",
-                   FormatTypeName(value.type));
-}
+Status CheckComparable(const Expression& value) { return CheckKeysComparable(std::array{&value}); }
 
 Result<SortKey> MakeSortKey(StatementBuilder& builder, Expression* value,
                             const PgQuery__SortBy& node) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sql/analyzer/record_comparison.h"
+
 namespace tallydb::sql {
 namespace {
 
@@ -65,8 +67,9 @@ bool CanFailForSomeRow(const Expression* expression, SlotRange row) {
 }
 
 bool CanCompareEncodedKeys(const Expression* condition) {
-  // The field types of records are checked only when they are compared.
-  return GetElementType(condition->arguments[0]->type.id) != TypeId::kRecord;
+  const Type& left = condition->arguments[0]->type;
+  return GetElementType(left.id) != TypeId::kRecord ||
+         HaveSameKeyEncoding(left, condition->arguments[1]->type);
 }
 
 bool CanPushCondition(const Query& query, const Expression* condition, SlotRange columns) {

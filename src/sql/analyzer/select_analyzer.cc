@@ -309,6 +309,9 @@ Status AnalyzeStatement(StatementBuilder& builder, const ParseNode& node,
     description.returns_rows = !modification || !statement.root->outputs.empty();
     description.result_columns = statement.root->output_columns;
   }
+  for (ResultColumn& column : description.result_columns) {  // Hides kMixedRecordModifier.
+    if (GetElementType(column.type.id) == TypeId::kRecord) column.type.modifier = kNoTypeModifier;
+  }
   const auto unknown = std::ranges::find(description.parameter_types, TypeId::kUnknown);
   if (unknown != description.parameter_types.end()) {
     return MakeError(StatusCode::kIndeterminateDatatype,

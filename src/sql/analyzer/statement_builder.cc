@@ -4,6 +4,7 @@
 
 #include "engine/keyspace.h"
 #include "sql/analyzer/properties.h"
+#include "sql/analyzer/record_comparison.h"
 #include "sql/analyzer/user_type_coercion.h"
 #include "sql/catalog/bound_text.h"
 #include "sql/parser/parser.h"
@@ -277,6 +278,7 @@ Status StatementBuilder::CoerceArguments(const ResolvedFunction& function,
                        Coerce(argument, {function.argument_types[index]}, CastContext::kImplicit));
     }
   }
+  if (function.compares_elements) RETURN_IF_ERROR(CheckKeysComparable(arguments));
   if (function.takes_type_oid) {
     arguments.push_back(
         MakeConstant(Value::MakeInteger(TypeId::kOid, GetTypeOid(arguments[0]->type))));
@@ -426,6 +428,7 @@ Result<Type> StatementBuilder::CoerceToCommonType(std::span<Expression*> values,
     return value->type == values[0]->type;
   };
   if (!values.empty() && std::ranges::all_of(values, has_first_type)) type = values[0]->type;
+  if (HasMixedRecords(values)) type.modifier = kMixedRecordModifier;
   return type;
 }
 

@@ -115,7 +115,8 @@ void RegisterArrayFunctions(FunctionRegistry& registry) {
                     }
                     return std::nullopt;
                   })
-      .AcceptNulls();
+      .AcceptNulls()
+      .RequireComparableElements();
   registry
       .Add<kAnyArray>("array_remove", {kAnyArray, kAnyElement},
                       [](EvaluationContext& context, const Value& array, const Value& probe) {
@@ -127,16 +128,25 @@ void RegisterArrayFunctions(FunctionRegistry& registry) {
                         return MakeArray(MakeArrayType(GetElementType(array.GetType())), elements,
                                          *context.arena);
                       })
-      .AcceptNulls();
-  registry.Add<kBool>("@>", {kAnyArray, kAnyArray}, [](const Value& left, const Value& right) {
-    return CountContained(left, right) == GetElements(right).size();
-  });
-  registry.Add<kBool>("<@", {kAnyArray, kAnyArray}, [](const Value& left, const Value& right) {
-    return CountContained(right, left) == GetElements(left).size();
-  });
-  registry.Add<kBool>("&&", {kAnyArray, kAnyArray}, [](const Value& left, const Value& right) {
-    return CountContained(left, right) > 0;
-  });
+      .AcceptNulls()
+      .RequireComparableElements();
+  registry
+      .Add<kBool>("@>", {kAnyArray, kAnyArray},
+                  [](const Value& left, const Value& right) {
+                    return CountContained(left, right) == GetElements(right).size();
+                  })
+      .RequireComparableElements();
+  registry
+      .Add<kBool>("<@", {kAnyArray, kAnyArray},
+                  [](const Value& left, const Value& right) {
+                    return CountContained(right, left) == GetElements(left).size();
+                  })
+      .RequireComparableElements();
+  registry
+      .Add<kBool>(
+          "&&", {kAnyArray, kAnyArray},
+          [](const Value& left, const Value& right) { return CountContained(left, right) > 0; })
+      .RequireComparableElements();
   registry.AddSetReturning("unnest", {kAnyArray}, kAnyElement, CreateUnnest);
   registry.AddSetReturning("generate_subscripts", {kAnyArray, kInt4}, kInt4, CreateSubscripts);
   // pgJDBC lists the columns of an index with this function of information_schema.

@@ -7,6 +7,7 @@
 #include "base/scram.h"
 #include "sql/functions/registry.h"
 #include "sql/functions/text_hash.h"
+#include "sql/types/binary_format.h"
 #include "sql/types/bytea.h"
 #include "sql/types/strings.h"
 #include "sql/types/text_format.h"
@@ -94,9 +95,34 @@ Text GenerateUuid(Arena& arena) {
   return {bytes, size_bytes};
 }
 
+void RegisterSendFunctions(FunctionRegistry& registry) {
+  constexpr std::pair<Text, TypeId> kFunctions[] = {{"boolsend", kBool},
+                                                    {"int2send", kInt2},
+                                                    {"int4send", kInt4},
+                                                    {"int8send", kInt8},
+                                                    {"float4send", kFloat4},
+                                                    {"float8send", kFloat8},
+                                                    {"numeric_send", kNumeric},
+                                                    {"textsend", kText},
+                                                    {"byteasend", kBytea},
+                                                    {"uuid_send", kUuid},
+                                                    {"date_send", kDate},
+                                                    {"timestamp_send", kTimestamp},
+                                                    {"timestamptz_send", kTimestampTz},
+                                                    {"interval_send", kInterval}};
+  for (const auto& [name, type] : kFunctions) {
+    registry.Add<kBytea>(name, {type}, [](const Value& value) {
+      std::string bytes;
+      AppendBinary({value.GetType()}, value, bytes);
+      return bytes;
+    });
+  }
+}
+
 }  // namespace
 
 void RegisterBinaryFunctions(FunctionRegistry& registry) {
+  RegisterSendFunctions(registry);
   for (const TypeId type : {kText, kBytea}) {
     registry.Add<kText>("md5", {type}, [](Text bytes) {
       // EVP_md5() would look the algorithm up in every call.

@@ -69,6 +69,7 @@ struct ResolvedFunction {
   // If true and any argument is NULL, the caller must not make the call: the result is NULL, an
   // aggregate skips the row, and a set is empty.
   bool is_strict = true;
+  bool compares_elements = false;  // Of its array arguments, which therefore need an ordering.
 
   ScalarFunction scalar = nullptr;
   AggregateFunction aggregate;

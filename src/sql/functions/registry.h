@@ -42,6 +42,10 @@ struct FunctionDefinition {
     function.is_strict = false;
     return *this;
   }
+  FunctionDefinition& RequireComparableElements() {
+    function.compares_elements = true;
+    return *this;
+  }
   FunctionDefinition& MarkVariadic() {
     is_variadic = true;
     return *this;

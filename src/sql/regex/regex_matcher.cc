@@ -2,6 +2,8 @@
 
 #include <utf8cpp/utf8/unchecked.h>
 
+#include "base/fiber.h"
+
 namespace tallydb::sql {
 
 bool RegexMatcher::TestAssertion(RegexAssertion assertion) const {
@@ -179,6 +181,7 @@ Status RegexMatcher::AssignFirstMatchGroups(std::span<const RegexFragment> candi
 
 Status RegexMatcher::AssignGroups(const RegexFragment& fragment, MatchRange range,
                                   MatchGroups& groups) {
+  if (IsStackNearlyFull()) return MakeRegexError("parentheses are nested too deeply");
   switch (fragment.kind) {
     case RegexFragment::Kind::kCapture:
       groups[fragment.group_index] = text_.substr(range.begin, range.end - range.begin);
