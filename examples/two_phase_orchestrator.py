@@ -4,7 +4,8 @@
 Usage: two_phase_orchestrator.py STATE_FILE WALLET_CONNINFO MERCHANT_CONNINFO < payments
 
 Each input line is "PAYMENT_ID WALLET_ID MERCHANT_ID AMOUNT". The answer is "PAYMENT_ID committed" or
-"PAYMENT_ID aborted". Both groups need these tables:
+"PAYMENT_ID aborted". A caller that has lost an answer submits the same line again; a payment is applied at
+most once. Both groups need these tables:
 
     CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint NOT NULL CHECK (balance >= 0));
     CREATE TABLE payments (id bigint PRIMARY KEY, account_id bigint NOT NULL, amount bigint NOT NULL);
@@ -58,12 +59,18 @@ class Participant:
         return False
 
     def send_decision(self, gid, is_commit):
-        """Repeats the decision until it is acknowledged; repeating is safe, because it is idempotent."""
-        statement = sql.SQL("COMMIT PREPARED {}" if is_commit else "ROLLBACK PREPARED {}").format(gid)
+        """Repeating a decision is safe, because it is idempotent."""
+        statement = sql.SQL("COMMIT PREPARED {}" if is_commit else "ROLLBACK PREPARED {}")
+        self._execute_until_acknowledged(statement.format(gid))
+
+    def has_payment(self, payment_id, account_id, amount):
+        query = "SELECT FROM payments WHERE id = %s AND account_id = %s AND amount = %s"
+        return self._execute_until_acknowledged(query, (payment_id, account_id, amount)).rowcount == 1
+
+    def _execute_until_acknowledged(self, statement, parameters=None):
         while True:
             try:
-                self._get_connection().execute(statement)
-                return
+                return self._get_connection().execute(statement, parameters)
             except psycopg.OperationalError:
                 self._disconnect()
                 time.sleep(RETRY_DELAY_SECONDS)
@@ -91,7 +98,7 @@ class Orchestrator:
         )
 
     def run_payment(self, payment_id, wallet_id, merchant_id, amount):
-        """Returns whether the payment was committed."""
+        """Returns whether the payment was committed, now or by an earlier call."""
         gid = f"payment-{uuid.uuid4()}"
         # The decision is "roll back" until both groups have prepared.
         self._state.execute("INSERT INTO decisions VALUES (?, false)", (gid,))
@@ -101,7 +108,11 @@ class Orchestrator:
         if is_commit:
             self._state.execute("UPDATE decisions SET is_commit = true WHERE gid = ?", (gid,))
         self.finish_transactions()
-        return is_commit
+        # Every attempt has been decided in both groups, so an absent row is final.
+        return is_commit or (
+            self._wallets.has_payment(payment_id, wallet_id, -amount)
+            and self._merchants.has_payment(payment_id, merchant_id, amount)
+        )
 
     def finish_transactions(self):
         # ROLLBACK PREPARED of an unknown gid succeeds, and makes a delayed PREPARE of that gid fail.

@@ -63,6 +63,12 @@ Status PrepareTables(const BenchmarkOptions& options, GroupMonitor& monitor, con
   return monitor.StartHeartbeats(*primary);
 }
 
+Result<std::string> ApplyRowLocking(const BenchmarkOptions& options, const GroupMonitor& monitor,
+                                    const Schema& schema) {
+  ASSIGN_OR_RETURN(const std::unique_ptr<client::Connection> primary, monitor.ConnectToPrimary());
+  return SetRowLocking(*primary, schema, options.row_locking);
+}
+
 // Without the ledger check, a given account count is trusted, so that no table is scanned.
 Result<LedgerTotals> ReadInitialTotals(const BenchmarkOptions& options, const GroupMonitor& monitor,
                                        const Schema& schema) {
@@ -107,6 +113,7 @@ Status RunBenchmark(const BenchmarkOptions& options) {
   ASSIGN_OR_RETURN(const LedgerTotals before, ReadInitialTotals(options, monitor, schema));
 
   BenchmarkReport report{.account_count = before.account_count};
+  ASSIGN_OR_RETURN(report.row_locking, ApplyRowLocking(options, monitor, schema));
   if (options.duration_seconds > 0) {
     ASSIGN_OR_RETURN(const int64_t merchant_count, GetMerchantCount(options, before.account_count));
     InstallInterruptHandler();

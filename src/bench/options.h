@@ -18,6 +18,8 @@ struct BenchmarkOptions {
   std::string workload_name = "transfer";
   std::optional<int64_t> account_count;   // Default: that of the loaded table, if there is one.
   std::optional<int64_t> merchant_count;  // Default: 1% of the accounts.
+  // "exclusive" or "escrow". Empty: escrow, if the server has the storage parameter.
+  std::string row_locking;
   bool reloads_tables = false;
   bool checks_ledger = true;
 

@@ -16,6 +16,7 @@ double GetQuantileMilliseconds(const LatencyHistogram& histogram, double fractio
 std::string FormatJson(const BenchmarkOptions& options, const BenchmarkReport& report) {
   nlohmann::json json = report.summary;
   json.update({{"workload", options.workload_name},
+               {"row_locking", report.row_locking},
                {"account_count", report.account_count},
                {"connection_count", options.connection_count},
                {"rate_per_second", options.rate_per_second},
@@ -57,13 +58,13 @@ std::string FormatReport(const BenchmarkOptions& options, const BenchmarkReport&
   std::string text;
   if (options.duration_seconds > 0) {
     text = fmt::format(
-        "{}, {} accounts, {} connections, {}\n{}\n"
+        "{}, {} accounts, {} connections, {}, row_locking: {}\n{}\n"
         "longest time without a commit: {:.0f} ms; client CPU: {:.1f} us per commit\n"
         "with warm-up: {} commits, {} reads, {} declines, {} duplicates, {} retries\n",
         options.workload_name, report.account_count, options.connection_count,
         options.rate_per_second > 0 ? fmt::format("open loop at {}/s", options.rate_per_second)
                                     : "closed loop",
-        report.summary.ToString(), report.summary.longest_commit_gap_ms,
+        report.row_locking, report.summary.ToString(), report.summary.longest_commit_gap_ms,
         report.client_cpu_us_per_commit, total.commit_latency.GetCount(),
         total.read_latency.GetCount(), total.decline_count, total.duplicate_count,
         total.retry_count);

@@ -26,6 +26,7 @@ struct IntervalSummary {
 
 struct BenchmarkReport {
   int64_t account_count = 0;
+  std::string row_locking;
   IntervalSummary summary;
   std::vector<IntervalSummary> intervals;
   Statistics measured;  // After the warm-up, including the transfers that finish after the end.

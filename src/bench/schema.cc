@@ -66,6 +66,20 @@ Status CreateTables(client::Connection& connection, const Schema& schema) {
   return connection.RunQuery(schema.ExpandSql(kCreateTablesSql));
 }
 
+Result<std::string> SetRowLocking(client::Connection& connection, const Schema& schema,
+                                  const std::string& mode) {
+  const std::string value = mode.empty() ? "escrow" : mode;
+  Status status = connection.RunQuery(
+      schema.ExpandSql("ALTER TABLE {accounts} SET (row_locking = '" + value + "')"));
+  if (status.IsOk()) return value;
+  // PostgreSQL, release 0.1.0, and a group whose upgrade is not finalized.
+  const bool is_unavailable = status.GetCode() == StatusCode::kInvalidParameterValue ||
+                              status.GetCode() == StatusCode::kFeatureNotSupported ||
+                              status.GetCode() == StatusCode::kObjectNotInPrerequisiteState;
+  if (is_unavailable && mode != "escrow") return std::string("unavailable");
+  return status;
+}
+
 Status LoadAccounts(client::Connection& connection, const Schema& schema, int64_t first_id,
                     int64_t last_id) {
   const std::string balance = schema.format_amount(kInitialBalance);

@@ -31,6 +31,10 @@ Result<int64_t> ParseAmount(const std::optional<std::string>& text);
 
 Status DropTables(client::Connection& connection, const Schema& schema);
 Status CreateTables(client::Connection& connection, const Schema& schema);
+// Sets row_locking on the accounts table, and returns its value. An empty `mode` selects escrow if
+// possible; the result is "unavailable" for a server without the parameter.
+Result<std::string> SetRowLocking(client::Connection& connection, const Schema& schema,
+                                  const std::string& mode);
 
 // Inserts the accounts [first_id, last_id] in one transaction.
 Status LoadAccounts(client::Connection& connection, const Schema& schema, int64_t first_id,

@@ -66,6 +66,11 @@ const std::vector<Workload>& GetWorkloads() {
       {.name = "transfer_uniform", .statements = transfer, .has_uniform_merchants = true},
       {.name = "transfer_pipelined", .statements = transfer, .is_pipelined = true},
       {.name = "transfer_two_phase", .statements = transfer, .mix = {.two_phase = 1}},
+      {.name = "transfer_two_phase_hot",
+       .statements = transfer,
+       .has_hot_two_phase_merchants = true,
+       .mix = {.two_phase = 1}},
+      {.name = "transfer_credit_first", .statements = {&kCredit, &kDebit, &kInsert}},
       {.name = "mix",
        .statements = transfer,
        .mix = {.two_phase = 0.05, .decline = 0.01, .duplicate = 0.01, .balance_read = 0.25}},
@@ -123,7 +128,8 @@ Transfer TransferGenerator::DrawTransfer(int64_t committed_transfer_id) {
     transfer.debit_account = DrawZipfMerchant();
   }
   const bool is_uniform =
-      workload_.has_uniform_merchants || transfer.kind == TransferKind::kTwoPhase;
+      workload_.has_uniform_merchants ||
+      (transfer.kind == TransferKind::kTwoPhase && !workload_.has_hot_two_phase_merchants);
   do {
     transfer.credit_account = is_uniform ? DrawUniform(1, merchant_count_) : DrawZipfMerchant();
   } while (transfer.credit_account == transfer.debit_account);

@@ -33,7 +33,7 @@ extern const Statement kReadBalance;
 
 // The probabilities of the cases that differ from an ordinary transfer.
 struct Mix {
-  double two_phase = 0;  // With a uniformly distributed merchant.
+  double two_phase = 0;
   double decline = 0;
   double duplicate = 0;
   double between_merchants = 0;  // Locks two busy accounts in random order.
@@ -45,6 +45,7 @@ struct Workload {
   std::string_view name;
   std::vector<const Statement*> statements;  // Between BEGIN and COMMIT.
   bool has_uniform_merchants = false;        // Otherwise they are Zipf-distributed.
+  bool has_hot_two_phase_merchants = false;  // Otherwise those are always uniform.
   bool is_pipelined = false;
   const Schema* schema = &kWalletSchema;
   Mix mix;

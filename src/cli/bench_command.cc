@@ -64,6 +64,10 @@ void AddWorkloadOptions(CLI::App& command, bench::BenchmarkOptions& options) {
           fmt::format("Default: the existing table's count, or {}", bench::kDefaultAccountCount))
       ->check(CLI::Range(int64_t{3}, int64_t{9'000'000'000}));
   command.add_option("--merchants", options.merchant_count, "Default: 1% of the accounts");
+  command
+      .add_option("--row-locking", options.row_locking,
+                  "Set on the accounts table. Default: escrow, if the server has it")
+      ->check(CLI::IsMember({"exclusive", "escrow"}));
   command.add_flag("--reload", options.reloads_tables,
                    "Drop the workload's tables and load them again");
   command.add_flag("!--no-check", options.checks_ledger,

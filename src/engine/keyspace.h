@@ -30,6 +30,10 @@ inline constexpr KeyspaceId kChunkKeyspace{6};
 inline constexpr KeyspaceId kTableHistoryKeyspace{7};
 // The clock by which outcomes age, and the record of backups.
 inline constexpr KeyspaceId kGroupStateKeyspace{8};
+// Transaction id -> the outcome of a transaction that had requested an id and has committed.
+inline constexpr KeyspaceId kCommitOutcomeKeyspace{10};
+// The ranges of transaction ids whose outcomes are all retained.
+inline constexpr KeyspaceId kTransactionRangeKeyspace{11};
 inline constexpr KeyspaceId kFirstUserKeyspace{16384};
 
 inline void AppendKeyspacePrefix(std::string& key, KeyspaceId keyspace) {

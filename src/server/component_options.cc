@@ -140,8 +140,6 @@ ComponentOptions MakeComponentOptions(const NodeConfig& config, const std::strin
       ConvertMebibytes(config.max_transaction_size_mb);
   options.transaction.maximum_prepared_transaction_count = config.max_prepared_transactions;
   options.transaction.releases_locks_early = config.early_lock_release;
-  options.transaction.defers_contended_updates =
-      config.defer_contended_updates && config.early_lock_release;
   options.transaction.outcome_retention = seconds(config.outcome_retention_seconds);
   options.database.default_settings = ListDefaultSqlSettings(config);
   return options;

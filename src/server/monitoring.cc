@@ -164,8 +164,8 @@ void AddTransactionMetrics(const TransactionManager& manager, const NodeReport& 
   metrics.Add("lock_waits_total", "Lock requests that waited.", statistics.lock_wait_count);
   metrics.Add("lock_wait_seconds_total", "Time in lock waits.", statistics.lock_wait_duration);
   metrics.Add("lock_timeouts_total", "Lock waits that timed out.", statistics.lock_timeout_count);
-  metrics.Add("deferred_updates_total", "Increments of contended rows that took a shared lock.",
-              statistics.deferred_update_count);
+  metrics.Add("reservations_total", "Updates that reserved a delta instead of locking their row.",
+              statistics.reservation_count);
   metrics.Add("deadlocks_total", "Deadlocks detected.", statistics.deadlock_count);
   metrics.Add("serialization_failures_total", "Errors with SQLSTATE 40001.",
               statistics.serialization_failure_count);

@@ -7,6 +7,7 @@
 
 #include "backup/log_archiver.h"
 #include "backup/log_service.h"
+#include "base/checksum.h"
 #include "base/fiber.h"
 #include "base/scram.h"
 #include "base/serial_commit_polling.h"
@@ -170,7 +171,9 @@ class ServerNode final : public Node {
   }
 
   Status OpenDatabase(const ComponentOptions& options) {
-    transaction_manager_ = std::make_unique<TransactionManager>(*commit_node_, options.transaction);
+    TransactionManagerOptions transaction_options = options.transaction;
+    transaction_options.history_id = ComputeChecksum(group_id_);
+    transaction_manager_ = std::make_unique<TransactionManager>(*commit_node_, transaction_options);
     sql::DatabaseOptions database_options = options.database;
     database_options.maximum_session_count = options.wire.maximum_session_count;
     database_options.list_group_members = [this] {

@@ -70,7 +70,6 @@ const std::vector<Setting>& GetSettings() {
       SETTING(busy_poll_us, IntegerField, 0, 10'000),
       SETTING(lock_holder_priority_us, IntegerField, 0, 100'000),
       SETTING(early_lock_release, BooleanField),
-      SETTING(defer_contended_updates, BooleanField),
       SETTING(disk_read_thread_count, IntegerField, 1, 4096),
       SETTING(apply_worker_count, IntegerField, 1, 256),
       SETTING(log_segment_size_mb, IntegerField, 1, 4096),
@@ -172,6 +171,12 @@ Result<std::string> AssignField(const AddressListField& field, const std::string
 
 Result<std::string> AssignSetting(std::string_view name, const std::string& text,
                                   NodeConfig& config) {
+  if (name == "defer_contended_updates") {
+    return MakeConfigError(
+        "the setting {} was removed: delete it, and set row_locking = 'escrow' on the tables whose "
+        "increments may share a lock",
+        name);
+  }
   const auto setting = std::ranges::find(GetSettings(), name, &Setting::name);
   if (setting == GetSettings().end()) return MakeConfigError("unknown setting \"{}\"", name);
   Result<std::string> toml_text = std::visit(

@@ -36,7 +36,6 @@ struct NodeConfig {
   int64_t busy_poll_us = 100;
   int64_t lock_holder_priority_us = 500;
   bool early_lock_release = true;
-  bool defer_contended_updates = true;
   int64_t disk_read_thread_count = 64;
   int64_t apply_worker_count = 16;
 

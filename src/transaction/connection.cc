@@ -54,6 +54,8 @@ Status TransactionConnection::BeginTransaction(IsolationLevel isolation_level) {
   CHECK(!transaction_, "connection {} is in a transaction", shared_->GetId());
   RETURN_IF_ERROR(AttachToPrimary());
   if (!primary_ && manager_.GetRole() == NodeRole::kUnavailable) return MakeRecoveringError();
+  if (locks_)
+    locks_->GetOwner().start_time.store(node_.clock.GetMonotonicTime(), std::memory_order_relaxed);
   ++transaction_count_;
   transaction_.emplace(*this, *buffers_, isolation_level);
   return {};

@@ -4,7 +4,7 @@ namespace tallydb {
 
 void SharedConnection::Interrupt(Status error) {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     interrupt_ = std::move(error);
     has_interrupt_.store(true);
   }
@@ -12,48 +12,48 @@ void SharedConnection::Interrupt(Status error) {
 }
 
 Status SharedConnection::TakePendingInterrupt() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   has_interrupt_.store(false);
   return std::exchange(interrupt_, Status());
 }
 
 void SharedConnection::BeginLockWait(LockWait wait) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   wait.wait_number = ++lock_wait_count_;
   lock_wait_ = std::move(wait);
 }
 
 void SharedConnection::EndLockWait() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   lock_wait_.reset();
 }
 
 std::optional<LockWait> SharedConnection::GetLockWait() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return lock_wait_;
 }
 
 // NOLINTNEXTLINE(performance-unnecessary-value-param): the check misses the move into emplace.
 void ConnectionRegistry::AddConnection(std::shared_ptr<SharedConnection> connection) {
   const ConnectionId id = connection->GetId();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const bool is_new = connections_.emplace(id, std::move(connection)).second;
   CHECK(id != 0 && is_new, "connection_id={} is zero or in use", id);
 }
 
 void ConnectionRegistry::RemoveConnection(const SharedConnection& connection) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   connections_.erase(connection.GetId());
 }
 
 std::shared_ptr<SharedConnection> ConnectionRegistry::FindConnection(ConnectionId id) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto iterator = connections_.find(id);
   return iterator == connections_.end() ? nullptr : iterator->second;
 }
 
 std::vector<std::shared_ptr<SharedConnection>> ConnectionRegistry::ListConnections() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<std::shared_ptr<SharedConnection>> connections;
   connections.reserve(connections_.size());
   for (const auto& [id, connection] : connections_) connections.push_back(connection);

@@ -4,12 +4,12 @@
 
 #include <atomic>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/fiber.h"
+#include "base/mutex.h"
 #include "base/status.h"
 #include "transaction/types.h"
 
@@ -48,10 +48,10 @@ class SharedConnection {
   const ConnectionId id_;
   Waiter waiter_;
   std::atomic<bool> has_interrupt_ = false;
-  mutable std::mutex mutex_;  // Guards the following members.
-  Status interrupt_;
-  std::optional<LockWait> lock_wait_;
-  uint64_t lock_wait_count_ = 0;
+  mutable Mutex mutex_;
+  Status interrupt_ ABSL_GUARDED_BY(mutex_);
+  std::optional<LockWait> lock_wait_ ABSL_GUARDED_BY(mutex_);
+  uint64_t lock_wait_count_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
 // Every connection of a node. Thread-safe.
@@ -63,8 +63,9 @@ class ConnectionRegistry {
   std::vector<std::shared_ptr<SharedConnection>> ListConnections() const;
 
  private:
-  mutable std::mutex mutex_;
-  absl::flat_hash_map<ConnectionId, std::shared_ptr<SharedConnection>> connections_;
+  mutable Mutex mutex_;
+  absl::flat_hash_map<ConnectionId, std::shared_ptr<SharedConnection>> connections_
+      ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace tallydb

@@ -7,6 +7,7 @@
 #include "commit/commit_service.h"
 #include "transaction/barrier/publication_queue.h"
 #include "transaction/connection_registry.h"
+#include "transaction/locks/contention_tracker.h"
 #include "transaction/transaction_manager.h"
 
 namespace tallydb {
@@ -18,7 +19,7 @@ struct alignas(64) TransactionCounters {
   std::atomic<uint64_t> deadlock_count = 0;
   std::atomic<uint64_t> serialization_failure_count = 0;
   std::atomic<uint64_t> row_cache_miss_count = 0;
-  std::atomic<uint64_t> deferred_update_count = 0;
+  std::atomic<uint64_t> reservation_count = 0;
 };
 
 // What the connections of one node share in every role and epoch. Thread-safe.
@@ -33,6 +34,8 @@ struct TransactionNodeContext {
   CommitService& commit_service;
   const TransactionManagerOptions& options;
   const Clock& clock;
+  std::atomic<const ColumnCodec*> column_codec = nullptr;
+  ContentionTracker contention;
   ConnectionRegistry connections;
   // Unlike the queue of a PrimaryState, it continues across role changes.
   PublicationQueue publications{LogIndex{}};

@@ -8,7 +8,7 @@
 namespace tallydb {
 
 Result<PrepareSlot> PreparedTransactions::AllocateSlot(size_t maximum_count) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (slot_count_ - free_slots_.size() >= maximum_count) {
     return MakeError(StatusCode::kOutOfMemory,
                      "maximum number of prepared transactions ({}) reached", maximum_count);
@@ -20,38 +20,38 @@ Result<PrepareSlot> PreparedTransactions::AllocateSlot(size_t maximum_count) {
 }
 
 void PreparedTransactions::FreeSlot(PrepareSlot slot) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   free_slots_.push_back(slot);
 }
 
 void PreparedTransactions::RestoreSlot(PrepareSlot slot) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   while (slot_count_ < slot) free_slots_.push_back(slot_count_++);
   slot_count_ = slot + 1;
 }
 
 void PreparedTransactions::AddTransaction(std::unique_ptr<PreparedTransaction> transaction) {
   const std::string_view gid = transaction->record.info.gid;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const bool is_new = transactions_.try_emplace(gid, std::move(transaction)).second;
   CHECK(is_new, "gid \"{}\" is prepared twice", gid);
 }
 
 PreparedTransaction* PreparedTransactions::FindTransaction(std::string_view gid) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto iterator = transactions_.find(gid);
   return iterator == transactions_.end() ? nullptr : iterator->second.get();
 }
 
 std::unique_ptr<PreparedTransaction> PreparedTransactions::RemoveTransaction(std::string_view gid) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   auto transaction = std::move(transactions_.extract(gid).mapped());
   free_slots_.push_back(transaction->slot);
   return transaction;
 }
 
 std::vector<std::unique_ptr<PreparedTransaction>> PreparedTransactions::RemoveTransactions() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<std::unique_ptr<PreparedTransaction>> transactions;
   transactions.reserve(transactions_.size());
   for (auto& [gid, transaction] : transactions_) transactions.push_back(std::move(transaction));
@@ -59,12 +59,12 @@ std::vector<std::unique_ptr<PreparedTransaction>> PreparedTransactions::RemoveTr
   return transactions;
 }
 
-PrimaryState::PrimaryState(CommitService& commit_service, Epoch epoch, LogIndex published_index,
-                           size_t row_cache_size_bytes)
+PrimaryState::PrimaryState(CommitService& commit_service, const Clock& clock, Epoch epoch,
+                           LogIndex published_index, size_t row_cache_size_bytes)
     : commit_service(commit_service),
       epoch(epoch),
       publications(published_index),
-      rows(publications, row_cache_size_bytes),
+      rows(publications, clock, row_cache_size_bytes),
       validator(publications),
       last_sequenced_index(published_index) {}
 
@@ -80,7 +80,7 @@ Status PrimaryState::RestorePreparedTransactions(const ReadView& view) {
     ASSIGN_OR_RETURN(transaction->slot, DecodePrepareSlot(key));
     ASSIGN_OR_RETURN(transaction->record, DecodePrepareRecord(value));
     PrepareRecord& record = transaction->record;
-    // Owners with connection_id 0 do not conflict with each other, so every request is granted.
+    // Owners with connection_id 0 are granted every request.
     transaction->owner = std::make_unique<LockOwner>(0);
     LockOwner& owner = *transaction->owner;
     owner.gid = record.info.gid;
@@ -90,6 +90,10 @@ Status PrimaryState::RestorePreparedTransactions(const ReadView& view) {
     std::set<std::string_view> written_keys;
     for (ByteReader reader(record.mutation_list); const auto mutation = ReadMutation(reader);) {
       written_keys.insert(mutation->key);
+      if (GetKeyspace(mutation->key) != kCommitOutcomeKeyspace) continue;
+      transaction->assigned_id =
+          ByteReader(mutation->key.substr(kKeyspacePrefixSizeBytes)).ReadBigEndian<uint64_t>();
+      transaction_ids.MarkOpen(*transaction->assigned_id);
     }
     // Version 1 does not say which rows were moved or replaced.
     const bool lacks_removals = record.format < GroupFormat::kVersion2;
@@ -107,6 +111,10 @@ Status PrimaryState::RestorePreparedTransactions(const ReadView& view) {
       }
       CHECK(rows.Acquire(attempt) == RowTable::Outcome::kGranted, "gid={}", owner.gid);
     }
+    for (auto& [row_key, reservation] : std::exchange(record.reservations, {})) {
+      rows.RestoreReservation(owner, std::move(row_key), std::move(reservation));
+    }
+    transaction->is_restored = true;
     if (record.footprint) validator.RestorePrepare(*record.footprint);
     prepared.RestoreSlot(transaction->slot);
     transactions_by_slot[transaction->slot] = transaction.get();
@@ -164,6 +172,7 @@ Result<std::shared_ptr<const ReadView>> PrimaryState::GetReadView() const {
 }
 
 void PrimaryState::ReleaseAllLocks(LockOwner& owner) {
+  rows.ReleaseReservations(owner, 0);
   rows.ReleaseLocks(owner, 0);
   rows.ReleaseCompactLocks(owner, std::nullopt);
   tables.ReleaseLocks(owner, 0);

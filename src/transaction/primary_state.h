@@ -4,14 +4,15 @@
 
 #include <atomic>
 #include <memory>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "transaction/barrier/confirmation_queue.h"
 #include "transaction/isolation/serializable_validator.h"
 #include "transaction/locks/removal_history.h"
 #include "transaction/locks/row_table.h"
 #include "transaction/locks/table_locks.h"
 #include "transaction/two_phase/outcome_expiry.h"
+#include "transaction/two_phase/transaction_ids.h"
 #include "transaction/two_phase/two_phase_rows.h"
 
 namespace tallydb {
@@ -21,6 +22,8 @@ struct PreparedTransaction {
   PrepareSlot slot = 0;
   PrepareRecord record;
   std::unique_ptr<LockOwner> owner;
+  std::optional<uint64_t> assigned_id;  // By AssignTransactionId.
+  bool is_restored = false;             // Its reserved rows can be absent from the row cache.
 };
 
 // The open external transactions and their slots. Thread-safe.
@@ -39,19 +42,19 @@ class PreparedTransactions {
   std::vector<std::unique_ptr<PreparedTransaction>> RemoveTransactions();
 
  private:
-  std::mutex mutex_;
+  Mutex mutex_;
   absl::flat_hash_map<std::string_view, std::unique_ptr<PreparedTransaction>,
                       std::hash<std::string_view>, std::equal_to<>>
-      transactions_;
-  std::vector<PrepareSlot> free_slots_;
-  PrepareSlot slot_count_ = 0;
+      transactions_ ABSL_GUARDED_BY(mutex_);
+  std::vector<PrepareSlot> free_slots_ ABSL_GUARDED_BY(mutex_);
+  PrepareSlot slot_count_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
 // Everything that is valid for one epoch of a primary. A step-down stops it and the next epoch
 // starts with a new one, so no lock or pending version can leak from one epoch into another.
 struct PrimaryState {
-  PrimaryState(CommitService& commit_service, Epoch epoch, LogIndex published_index,
-               size_t row_cache_size_bytes);
+  PrimaryState(CommitService& commit_service, const Clock& clock, Epoch epoch,
+               LogIndex published_index, size_t row_cache_size_bytes);
   ~PrimaryState();
 
   // Puts the locks of the prepare records of `view` in force, and deletes the lock rows of
@@ -82,10 +85,11 @@ struct PrimaryState {
   TableLocks tables;
   SerializableValidator validator;
   PreparedTransactions prepared;
+  TransactionIds transaction_ids;
   RemovalHistory removals;
   GroupUptimeClock uptime_clock;
   // Serializes deadlock searches, so that each cycle has one victim.
-  std::mutex deadlock_mutex;
+  Mutex deadlock_mutex;
   alignas(64) std::atomic<LogIndex> last_sequenced_index;
   alignas(64) std::atomic<uint64_t> unique_id_count = 0;
 };

@@ -1,6 +1,7 @@
 #include <random>
 #include <thread>
 
+#include "transaction/testing/text_column_codec.h"
 #include "transaction/testing/transaction_fixture.h"
 
 namespace tallydb {
@@ -65,35 +66,26 @@ TEST_P(RandomizedTest, WritesSavepointsAndScansMatchModel) {
   }
 }
 
-class AddAmount final : public DeferredUpdate {
- public:
-  explicit AddAmount(int amount) : amount_(amount) {}
-  bool HasMargin(std::string_view) override { return true; }
-  Status ComputeValue(std::string_view current_value, std::string& new_value) override {
-    new_value = std::to_string(std::stoi(std::string(current_value)) + amount_);
-    return {};
-  }
-
- private:
-  const int amount_;
-};
-
 Status AddToBalance(TestConnection& transaction, const std::string& key, int amount,
-                    bool can_defer) {
+                    bool can_reserve) {
   RETURN_IF_ERROR(transaction.Begin({}));
-  if (can_defer) {
-    ASSIGN_OR_RETURN(const bool is_deferred, transaction.TryDeferUpdate(key, [&] {
-      return std::make_unique<AddAmount>(amount);
-    }));
-    if (is_deferred) return {};
-  }
   std::string value;
+  if (can_reserve) {
+    ReservationRequest request;
+    AddIncrement(request, /*column_index=*/0, amount);
+    ASSIGN_OR_RETURN(const ReserveOutcome outcome,
+                     transaction.ReserveRow({key, transaction.GetNewestKnownIndex(), &request},
+                                            value, [] { return true; }));
+    if (outcome == ReserveOutcome::kReserved) return {};
+  }
   RETURN_IF_ERROR(transaction.LockRow(key, {}, value).GetStatus());
   return transaction.Put(key, std::to_string(std::stoi(value) + amount));
 }
 
 TEST_P(RandomizedTest, ConcurrentTransfersConserveEveryBalance) {
   constexpr int kAccountCount = 30;
+  const TextColumnCodec codec;
+  database_.GetManager().SetColumnCodec(codec);
   Rows rows;
   for (int account = 0; account < kAccountCount; ++account) rows[std::to_string(account)] = "0";
   CommitRows(rows);
@@ -158,7 +150,7 @@ TEST_P(RandomizedTest, ConcurrentTransfersConserveEveryBalance) {
     rows[std::to_string(account)] = std::to_string(expected_balances[account]);
   }
   EXPECT_EQ(ScanRows(*Begin()), rows);
-  EXPECT_GT(database_.GetManager().GetStatistics().deferred_update_count, 0);
+  EXPECT_GT(database_.GetManager().GetStatistics().reservation_count, 0);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // Snapshot reads of StatementScope.
 
 #include "transaction/engine_reads.h"
+#include "transaction/node_context.h"
 #include "transaction/primary_state.h"
 #include "transaction/statement_scope.h"
 #include "transaction/writes/write_set.h"
@@ -18,9 +19,11 @@ class MergedCursor final : public RowCursor {
   // reused keys, and `view` is its snapshot.
   MergedCursor(StatementWaiter& waiter, std::shared_ptr<const ReadView> view, KeyRange range,
                ScanDirection direction, std::unique_ptr<WriteCursor> write_cursor,
-               KeySet* recorded_reads, const Transaction* reusing_transaction = nullptr)
+               KeySet* recorded_reads, const Transaction* reusing_transaction = nullptr,
+               const ColumnCodec* column_codec = nullptr)
       : waiter_(waiter),
         reusing_transaction_(reusing_transaction),
+        column_codec_(column_codec),
         recorded_reads_(recorded_reads),
         view_(std::move(view)),
         is_forward_(direction == ScanDirection::kForward),
@@ -63,6 +66,12 @@ class MergedCursor final : public RowCursor {
       if (order >= 0 && write_->type == MutationType::kDelete) continue;
       key_ = order < 0 ? engine_cursor_->GetKey() : write_->key;
       value_ = order < 0 ? engine_cursor_->GetValue() : write_->value;
+      if (order >= 0 && write_->type == kReservationWrite) {
+        if (order > 0) continue;
+        reserved_row_ = engine_cursor_->GetValue();
+        RETURN_IF_ERROR(ApplyEncodedReservation(*column_codec_, write_->value, reserved_row_));
+        value_ = reserved_row_;
+      }
       if (recorded_range_) last_key_ = key_;
       is_on_row_ = true;
       return true;
@@ -76,6 +85,7 @@ class MergedCursor final : public RowCursor {
  private:
   StatementWaiter& waiter_;
   const Transaction* const reusing_transaction_;
+  const ColumnCodec* const column_codec_;
   KeySet* const recorded_reads_;
   const std::shared_ptr<const ReadView> view_;
   const bool is_forward_;
@@ -90,6 +100,7 @@ class MergedCursor final : public RowCursor {
   std::string_view value_;
   std::optional<KeyRange> recorded_range_;
   std::string last_key_;
+  std::string reserved_row_;
 };
 
 bool UsesLatestCatalog(const StatementScope& statement) {
@@ -121,8 +132,7 @@ Result<LogIndex> StatementScope::GetSnapshotIndex() {
 }
 
 Result<std::shared_ptr<const ReadView>> StatementScope::ReadLatestView() {
-  RegisterWithReplyBarrier();
-  progress_.has_revealed_read = true;
+  RecordRevealedRead();
   return connection_.WaitForDependencies();
 }
 
@@ -157,6 +167,17 @@ Result<bool> StatementScope::Get(std::string_view key, std::string& value, ReadS
   progress_.has_revealed_read |= !is_latest && !is_parent_lookup;
   ASSIGN_OR_RETURN(const auto write,
                    transaction->GetWriteSet().FindWrite(key, GetWriteLimit(scope)));
+  if (write && write->mutation.type == kReservationWrite) {
+    const std::string reservation(write->mutation.value);
+    if (!is_latest) RETURN_IF_ERROR(TakeSnapshot());
+    ASSIGN_OR_RETURN(const auto view,
+                     is_latest ? connection_.WaitForDependencies() : progress_.snapshot);
+    ASSIGN_OR_RETURN(const bool is_present, ReadCommittedRow(*view, key, value));
+    if (is_present)
+      RETURN_IF_ERROR(
+          ApplyEncodedReservation(*connection_.GetNode().column_codec, reservation, value));
+    return is_present;
+  }
   if (write) {
     value.assign(write->mutation.value);
     return write->mutation.type == MutationType::kPut;
@@ -193,7 +214,8 @@ Result<std::unique_ptr<RowCursor>> StatementScope::Scan(KeyRange range, ScanDire
     write_cursor = transaction->GetWriteSet().OpenCursor(range, direction, write_limit);
   return std::make_unique<MergedCursor>(waiter_, std::move(view), std::move(range), direction,
                                         std::move(write_cursor), recorded_reads,
-                                        sees_reused_keys ? transaction : nullptr);
+                                        sees_reused_keys ? transaction : nullptr,
+                                        connection_.GetNode().column_codec.load());
 }
 
 Result<LogIndex> StatementScope::GetCatalogVersion() {

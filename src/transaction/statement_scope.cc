@@ -67,6 +67,11 @@ void StatementScope::EndSuccessfulWrite() {
         progress_.unwritten_key_hashes.empty());
 }
 
+void StatementScope::RecordRevealedRead() {
+  RegisterWithReplyBarrier();
+  progress_.has_revealed_read = true;
+}
+
 void StatementScope::Close(bool is_exempt) {
   if (is_exempt) {
     connection_.GetReplyBarrier().ExemptStatement(barrier_ticket_);
@@ -101,7 +106,6 @@ Status StatementScope::LockTable(uint32_t table_id, TableLockMode mode, WaitPoli
   RETURN_IF_ERROR(connection_.CheckWritable());
   if (!connection_.IsInTransaction()) return MakeNoTransactionError();
   RegisterWithReplyBarrier();
-  if (!IsWeakMode(mode)) RETURN_IF_ERROR(connection_.GetTransaction().ApplyDeferredUpdate());
   return connection_.GetLocks().LockTable(waiter_, {table_id, mode}, wait_policy);
 }
 
@@ -109,9 +113,7 @@ Result<bool> StatementScope::AcquireAdvisoryLock(std::string_view name, bool is_
                                                  bool is_session_level, WaitPolicy wait_policy) {
   RETURN_IF_ERROR(connection_.CheckWritable());
   if (!connection_.IsInTransaction()) return MakeNoTransactionError();
-  RETURN_IF_ERROR(connection_.GetTransaction().ApplyDeferredUpdate());
-  RegisterWithReplyBarrier();
-  progress_.has_revealed_read = true;
+  RecordRevealedRead();
   connection_.GetTransaction().BeginOperation();
   return connection_.GetLocks().AcquireAdvisoryLock(waiter_, name, is_shared, is_session_level,
                                                     wait_policy);

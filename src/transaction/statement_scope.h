@@ -63,6 +63,8 @@ struct RowLockRequest {
   // The presence of the key only lets the statement proceed to another read; see
   // EndSuccessfulWrite.
   bool is_precondition = false;
+  // Only for ReserveRow: the increment lock replaces `mode`.
+  bool is_increment = false;
   // The row as a kStatement read of this statement has returned it. Saves reading it again if it
   // has not changed.
   std::optional<std::string_view> snapshot_value;
@@ -81,16 +83,23 @@ inline bool HasValue(LockedRowState state) {
   return state == LockedRowState::kPresent || state == LockedRowState::kWrittenByStatement;
 }
 
-// Computes a row's new value from its newest value; see StatementScope::TryDeferUpdate.
-class DeferredUpdate {
- public:
-  virtual ~DeferredUpdate() = default;
-  // Neither method may suspend or call the transaction.
+struct ReservationRequest;
 
-  // Returns whether the update is so far from an overflow or a constraint violation on
-  // `current_value` that concurrent updates with the same property cannot make it fail.
-  virtual bool HasMargin(std::string_view current_value) = 0;
-  virtual Status ComputeValue(std::string_view current_value, std::string& new_value) = 0;
+struct RowReservationRequest {
+  std::string_view key;
+  LogIndex read_index{};  // As for LockAndFollowRow.
+  const ReservationRequest* reservation = nullptr;
+  bool expects_row = false;
+  bool can_wait = true;
+};
+
+enum class ReserveOutcome : uint8_t {
+  kReserved,
+  kSkipped,  // The row fails the statement's conditions.
+  kAbsent,
+  kWrittenByStatement,
+  kMustWait,            // Only without can_wait.
+  kNeedsExclusiveLock,  // The caller must use LockRow and Put.
 };
 
 enum class NestedSnapshot : uint8_t {
@@ -149,6 +158,8 @@ class StatementScope {
   // barrier if they reveal nothing else: the statement is not nested, has read no snapshot, and has
   // written every key that it tried to lock.
   void EndSuccessfulWrite();
+  // Call for a read of anything but rows, which also denies that exemption.
+  void RecordRevealedRead();
 
   // ---- Waits ----
 
@@ -264,13 +275,11 @@ class StatementScope {
   // table.
   Status DropKeyspace(KeyspaceId keyspace);
 
-  // For `UPDATE ... SET c = c + value WHERE key = value` without RETURNING or index changes. If the
-  // row is contended, takes a lock that only such updates share and returns true. The update is
-  // then applied in Commit or, under an exclusive lock, at the start of the next statement.
-  // False means that the caller must use LockRow and Put. `create_update` runs only for a contended
-  // row.
-  Result<bool> TryDeferUpdate(std::string_view key,
-                              absl::FunctionRef<std::unique_ptr<DeferredUpdate>()> create_update);
+  // Writes a row by a reservation, which does not exclude other reservations. It waits until the
+  // statement's outcome does not depend on the other holders. Then it sets `value` to the newest
+  // version plus the own deltas, on which `run_statement` tests the conditions and constraints.
+  Result<ReserveOutcome> ReserveRow(const RowReservationRequest& request, std::string& value,
+                                    absl::FunctionRef<Result<bool>()> run_statement);
 
   // Returns false if `wait_policy` is not kWait and the lock is held. `name` is any byte string.
   Result<bool> AcquireAdvisoryLock(std::string_view name, bool is_shared, bool is_session_level,

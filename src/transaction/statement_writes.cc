@@ -76,7 +76,6 @@ Result<LockedRowState> StatementScope::AcquireAndReadRow(Transaction& transactio
                                                          const RowLockRequest& request,
                                                          std::string& value, RowRead& read) {
   RETURN_IF_ERROR(connection_.CheckWritable());
-  RETURN_IF_ERROR(transaction.ApplyDeferredUpdate());
   const uint64_t operation_number = transaction.BeginOperation();
   ConnectionLocks& locks = connection_.GetLocks();
   LockOwner& owner = locks.GetOwner();
@@ -92,6 +91,7 @@ Result<LockedRowState> StatementScope::AcquireAndReadRow(Transaction& transactio
     attempt.emplace();
     attempt->key = key;
     attempt->mode = read.is_probe ? kProbeMode : ToModeSet(request.mode);
+    if (request.is_increment) attempt->mode = kIncrementMode;
     attempt->is_write = (attempt->mode & kWriteModes) != 0 && !request.is_lock_only;
     attempt->is_insertion = request.lock_absent_key && !read.is_probe;
     attempt->can_wait = can_wait;
@@ -135,8 +135,13 @@ Result<LockedRowState> StatementScope::AcquireAndReadRow(Transaction& transactio
                      transaction.GetWriteSet().FindWrite(key, WriteSet::kAllWrites));
     if (write) {
       read.is_own_write = true;
-      value.assign(write->mutation.value);
-      const bool is_put = write->mutation.type == MutationType::kPut;
+      if (write->mutation.type == kReservationWrite) {
+        RETURN_IF_ERROR(ApplyEncodedReservation(*connection_.GetNode().column_codec,
+                                                write->mutation.value, value));
+      } else {
+        value.assign(write->mutation.value);
+      }
+      const bool is_put = write->mutation.type != MutationType::kDelete;
       if (write->number >= progress_.visible_write_count) {
         return is_put ? LockedRowState::kWrittenByStatement : LockedRowState::kDeletedByStatement;
       }
@@ -420,53 +425,8 @@ Status StatementScope::Delete(std::string_view key) {
 Status StatementScope::DropKeyspace(KeyspaceId keyspace) {
   ASSIGN_OR_RETURN(Transaction * transaction, EnterTransaction());
   RETURN_IF_ERROR(connection_.CheckWritable());
-  RETURN_IF_ERROR(transaction->ApplyDeferredUpdate());
   transaction->DropKeyspace(keyspace);
   return {};
-}
-
-Result<bool> StatementScope::TryDeferUpdate(
-    std::string_view key, absl::FunctionRef<std::unique_ptr<DeferredUpdate>()> create_update) {
-  ASSIGN_OR_RETURN(Transaction * transaction, EnterTransaction());
-  TransactionNodeContext& node = connection_.GetNode();
-  if (!connection_.IsOnPrimary() || !node.options.defers_contended_updates || progress_.parent ||
-      transaction->GetIsolationLevel() != IsolationLevel::kReadCommitted ||
-      !connection_.GetPrimary().rows.IsContended(key)) {
-    return false;
-  }
-  RETURN_IF_ERROR(connection_.CheckWritable());
-  RETURN_IF_ERROR(transaction->ApplyDeferredUpdate());
-  transaction->BeginOperation();
-  ConnectionLocks& locks = connection_.GetLocks();
-  RETURN_IF_ERROR(locks.AdmitRowLock(waiter_, key));
-  LockOwner& owner = locks.GetOwner();
-  std::string& value = transaction->GetBuffers().row_value;
-  // An increment lock has no compact form.
-  if (owner.compacted_lock_count > 0 ||
-      owner.row_locks.size() + 1 >= node.options.compact_lock_threshold) {
-    return false;
-  }
-
-  const size_t lock_count = owner.row_locks.size();
-  RowLockAttempt attempt;
-  attempt.key = key;
-  attempt.mode = kIncrementMode;
-  attempt.value = &value;
-  RETURN_IF_ERROR(locks.AcquireRowLock(waiter_, owner, attempt).GetStatus());
-  std::unique_ptr<DeferredUpdate> update;
-  // A foreign key check often precedes the update. With any stronger lock, the transaction may have
-  // written the row.
-  if ((!attempt.was_held || attempt.previous_modes == ToModeSet(RowLockMode::kKeyShare)) &&
-      attempt.version.presence == RowPresence::kPresent) {
-    update = create_update();
-  }
-  if (!update || !update->HasMargin(value)) {
-    connection_.GetPrimary().rows.ReleaseLocks(owner, lock_count);
-    return false;
-  }
-  ++node.GetCounters().deferred_update_count;
-  transaction->DeferUpdate(key, std::move(update), GetOptions().lock_timeout);
-  return true;
 }
 
 }  // namespace tallydb

@@ -1,7 +1,7 @@
 #include "transaction/transaction.h"
 
+#include "transaction/connection.h"
 #include "transaction/locks/connection_locks.h"
-#include "transaction/statement_scope.h"
 #include "transaction/writes/transaction_buffers.h"
 
 namespace tallydb {
@@ -12,7 +12,9 @@ Transaction::Transaction(TransactionConnection& connection, TransactionBuffers& 
 
 Transaction::~Transaction() {
   if (connection_.IsOnPrimary()) connection_.GetLocks().ReleaseTransactionLocks();
-  if (footprint_) connection_.GetPrimary().validator.UnregisterReader(validator_reader_index_);
+  if (validator_reader_index_)
+    connection_.GetPrimary().validator.UnregisterReader(*validator_reader_index_);
+  if (id_) connection_.GetPrimary().transaction_ids.MarkEnded(*id_);
   buffers_.Clear();
   connection_.GetReplyBarrier().Raise();
 }
@@ -20,7 +22,7 @@ Transaction::~Transaction() {
 WriteSet& Transaction::GetWriteSet() const { return buffers_.write_set; }
 
 bool Transaction::HasWrites() const {
-  return GetWriteSet().GetWriteCount() > 0 || !dropped_keyspaces_.empty() || deferred_update_;
+  return GetWriteSet().GetWriteCount() > 0 || !dropped_keyspaces_.empty() || id_;
 }
 
 Status Transaction::SetIsolationLevel(IsolationLevel isolation_level) {
@@ -34,7 +36,6 @@ Status Transaction::SetIsolationLevel(IsolationLevel isolation_level) {
 
 Result<std::shared_ptr<const ReadView>> Transaction::BeginStatement() {
   has_statement_ = true;
-  RETURN_IF_ERROR(ApplyDeferredUpdate());
   if (snapshot_ || isolation_level_ == IsolationLevel::kReadCommitted) return snapshot_;
   if (connection_.IsOnPrimary() && isolation_level_ == IsolationLevel::kSerializable &&
       !footprint_) {
@@ -46,7 +47,6 @@ Result<std::shared_ptr<const ReadView>> Transaction::BeginStatement() {
 }
 
 Result<Savepoint> Transaction::CreateSavepoint() {
-  RETURN_IF_ERROR(ApplyDeferredUpdate());
   BeginOperation();
   Savepoint savepoint{.write_count = GetWriteSet().GetWriteCount(),
                       .dropped_keyspace_count = dropped_keyspaces_.size()};
@@ -62,11 +62,11 @@ Result<Savepoint> Transaction::CreateSavepoint() {
 
 void Transaction::RollbackToSavepoint(const Savepoint& savepoint) {
   BeginOperation();
-  deferred_update_.reset();
   GetWriteSet().DiscardWrites(savepoint.write_count);
   dropped_keyspaces_.resize(savepoint.dropped_keyspace_count);
   if (!connection_.IsOnPrimary()) return;
   LockOwner& owner = connection_.GetLocks().GetOwner();
+  connection_.GetPrimary().rows.ReleaseReservations(owner, savepoint.write_count);
   connection_.GetPrimary().rows.ReleaseLocks(owner, savepoint.row_lock_count);
   connection_.GetPrimary().rows.UndoCompactLocks(owner, savepoint.row_lock_count);
   owner.removals.Truncate(savepoint.removal_count);
@@ -97,33 +97,14 @@ Result<bool> Transaction::IsKeyReused(std::string_view key) const {
 
 void Transaction::DropKeyspace(KeyspaceId keyspace) {
   if (std::ranges::count(dropped_keyspaces_, keyspace) == 0) dropped_keyspaces_.push_back(keyspace);
-  if (footprint_) footprint_->writes.AddRange(MakeKeyspaceRange(keyspace));
 }
 
-void Transaction::DeferUpdate(std::string_view key, std::unique_ptr<DeferredUpdate> update,
-                              Duration lock_timeout) {
-  deferred_update_ = std::move(update);
-  deferred_key_ = key;
-  deferred_lock_timeout_ = lock_timeout;
-}
-
-Status Transaction::ApplyDeferredUpdateNow() {
-  const std::unique_ptr<DeferredUpdate> update = std::move(deferred_update_);
-  StatementScope statement(connection_);
-  RETURN_IF_ERROR(statement.Begin({.lock_timeout = deferred_lock_timeout_}));
-  std::string current_value;
-  ASSIGN_OR_RETURN(const LockedRowState row_state,
-                   statement.LockRow(deferred_key_, {}, current_value));
-  // Only another holder of kIncrementMode that went on to delete the row can cause this.
-  if (row_state != LockedRowState::kPresent) {
-    return MakeError(StatusCode::kSerializationFailure,
-                     "could not serialize access due to concurrent delete");
+const SerializableFootprint* Transaction::GetValidatedFootprint() {
+  for (const KeyspaceId keyspace : dropped_keyspaces_) {
+    if (!footprint_) footprint_ = std::make_unique<SerializableFootprint>();
+    footprint_->writes.AddRange(MakeKeyspaceRange(keyspace));
   }
-  std::string new_value;
-  RETURN_IF_ERROR(update->ComputeValue(current_value, new_value));
-  RETURN_IF_ERROR(statement.Put(deferred_key_, new_value));
-  statement.EndSuccessfulWrite();
-  return {};
+  return footprint_.get();
 }
 
 }  // namespace tallydb

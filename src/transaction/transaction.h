@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -12,7 +13,6 @@
 
 namespace tallydb {
 
-class DeferredUpdate;
 struct SerializableFootprint;
 struct TransactionBuffers;
 class TransactionConnection;
@@ -38,6 +38,8 @@ class Transaction {
 
   TransactionConnection& GetConnection() const { return connection_; }
   bool HasWrites() const;
+  // Set by AssignTransactionId.
+  std::optional<uint64_t> GetId() const { return id_; }
   IsolationLevel GetIsolationLevel() const { return isolation_level_; }
   // Fails with kActiveSqlTransaction once a statement has begun.
   Status SetIsolationLevel(IsolationLevel isolation_level);
@@ -55,7 +57,12 @@ class Transaction {
   const ReadView& GetSnapshot() const { return *snapshot_; }
   // Null unless a statement has begun at SERIALIZABLE on a primary.
   SerializableFootprint* GetFootprint() const { return footprint_.get(); }
+  // For the commit. At every level it includes the dropped keyspaces, because no later write would
+  // meet the serializable reads in them.
+  const SerializableFootprint* GetValidatedFootprint();
+  LogIndex GetSnapshotIndex() const { return snapshot_ ? snapshot_->applied_index : LogIndex{}; }
 
+  void SetId(std::optional<uint64_t> id) { id_ = id; }
   TransactionBuffers& GetBuffers() const { return buffers_; }
   WriteSet& GetWriteSet() const;
   Status AddWrite(const Mutation& mutation);
@@ -72,30 +79,19 @@ class Transaction {
   uint64_t GetOperationNumber() const { return operation_number_; }
   uint64_t BeginOperation() { return ++operation_number_; }
 
-  // While an update is deferred, the transaction's last row lock is kIncrementMode on its key.
-  void DeferUpdate(std::string_view key, std::unique_ptr<DeferredUpdate> update,
-                   Duration lock_timeout);
-  DeferredUpdate* GetDeferredUpdate() const { return deferred_update_.get(); }
-  const std::string& GetDeferredKey() const { return deferred_key_; }
-  Status ApplyDeferredUpdate() { return deferred_update_ ? ApplyDeferredUpdateNow() : Status(); }
-
  private:
-  Status ApplyDeferredUpdateNow();
-
   TransactionConnection& connection_;
   TransactionBuffers& buffers_;
   IsolationLevel isolation_level_;
+  std::optional<uint64_t> id_;
   bool has_statement_ = false;
   bool has_catalog_writes_ = false;
   uint64_t operation_number_ = 1;
   std::shared_ptr<const ReadView> snapshot_;
   std::unique_ptr<SerializableFootprint> footprint_;
-  LogIndex validator_reader_index_{};  // Valid with footprint_.
+  std::optional<LogIndex> validator_reader_index_;
   std::vector<KeyspaceId> dropped_keyspaces_;
   std::unique_ptr<WriteSet> reused_keys_;  // Used as a set of keys that can spill.
-  std::unique_ptr<DeferredUpdate> deferred_update_;
-  std::string deferred_key_;
-  Duration deferred_lock_timeout_{};
 };
 
 }  // namespace tallydb

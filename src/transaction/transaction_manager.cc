@@ -30,19 +30,19 @@ TransactionManager::TransactionManager(CommitService& commit_service,
 
 TransactionManager::~TransactionManager() {
   commit_service_.SetListener(nullptr);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   ++role_change_count_;
   if (primary_state_) primary_state_->publications.Stop();
 }
 
 void TransactionManager::HandleRoleChange(NodeRole role, Epoch epoch) {
   PublishNewestView();
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const uint64_t role_change_count = ++role_change_count_;
   std::shared_ptr<PrimaryState> stopped_state = std::move(primary_state_);
   if (stopped_state) stopped_state->publications.Stop();
   role_.store(role == NodeRole::kPrimary ? NodeRole::kReplica : role);
-  lock.unlock();
+  lock.Unlock();
 
   executor_->Post([this, role, epoch, role_change_count, stopped_state = std::move(stopped_state)] {
     if (stopped_state) {
@@ -60,7 +60,7 @@ void TransactionManager::HandleRoleChange(NodeRole role, Epoch epoch) {
 void TransactionManager::HandlePublication(LogIndex applied_index) {
   PublishNewestView();
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     published_index_ = applied_index;
     if (primary_state_) primary_state_->publications.Publish(applied_index);
   }
@@ -77,11 +77,12 @@ void TransactionManager::PublishNewestView() {
 void TransactionManager::StartPrimary(Epoch epoch, uint64_t role_change_count) {
   const auto is_current = [&] { return role_change_count == role_change_count_; };
   const auto view = commit_service_.GetReadView();
-  if (const std::lock_guard lock(mutex_); !view || !is_current()) return;
+  if (const MutexLock lock(mutex_); !view || !is_current()) return;
 
-  auto state = std::make_shared<PrimaryState>(commit_service_, epoch, view->applied_index,
-                                              options_.row_cache_size_bytes);
+  auto state = std::make_shared<PrimaryState>(commit_service_, node_->clock, epoch,
+                                              view->applied_index, options_.row_cache_size_bytes);
   Status status = state->uptime_clock.Load(*view, *options_.clock);
+  if (status.IsOk()) status = state->transaction_ids.Load(*view);
   if (status.IsOk()) status = state->RestorePreparedTransactions(*view);
   if (!status.IsOk()) {
     spdlog::error("refusing writes: cannot restore prepared transactions: {}", status.ToString());
@@ -91,7 +92,7 @@ void TransactionManager::StartPrimary(Epoch epoch, uint64_t role_change_count) {
     return;
   }
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (!is_current()) return;
     state->publications.Publish(published_index_);
     primary_state_ = std::move(state);
@@ -112,7 +113,7 @@ void TransactionManager::ExpireOutcomes() {
 }
 
 std::shared_ptr<PrimaryState> TransactionManager::GetPrimaryState() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return primary_state_;
 }
 
@@ -125,11 +126,17 @@ TransactionStatistics TransactionManager::GetStatistics() const {
     statistics.deadlock_count += stripe.deadlock_count;
     statistics.serialization_failure_count += stripe.serialization_failure_count;
     statistics.row_cache_miss_count += stripe.row_cache_miss_count;
-    statistics.deferred_update_count += stripe.deferred_update_count;
+    statistics.reservation_count += stripe.reservation_count;
   }
   if (const auto primary = GetPrimaryState())
     statistics.row_cache_size_bytes = primary->rows.GetSizeBytes();
   return statistics;
+}
+
+void TransactionManager::SetColumnCodec(const ColumnCodec& codec) { node_->column_codec = &codec; }
+
+std::vector<LockContentionInfo> TransactionManager::ListLockContention() const {
+  return node_->contention.ListEntries();
 }
 
 std::vector<LockWaitInfo> TransactionManager::ListLockWaits() const {

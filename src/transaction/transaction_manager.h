@@ -3,13 +3,13 @@
 #include <atomic>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/executor.h"
 #include "base/memory_budget.h"
+#include "base/mutex.h"
 #include "commit/commit_service.h"
 #include "transaction/types.h"
 
@@ -18,6 +18,7 @@ namespace tallydb {
 struct TransactionNodeContext;
 class OutcomeExpiry;
 struct PrimaryState;
+class ColumnCodec;
 
 struct TransactionManagerOptions {
   // Must exist. Spill files have no names.
@@ -33,10 +34,12 @@ struct TransactionManagerOptions {
   size_t compact_lock_threshold = 16384;
   // False holds row locks until publication.
   bool releases_locks_early = true;
-  // See StatementScope::TryDeferUpdate and journal/contended-rows.md.
-  bool defers_contended_updates = true;
+  // Past this count, the commutative writes of a transaction take exclusive locks.
+  size_t maximum_reservation_count = 16384;
   size_t maximum_transaction_size_bytes = size_t{2} << 30;
   size_t maximum_prepared_transaction_count = 100000;
+  // Differs between a replica group and every group that is restored or forced from its data.
+  uint64_t history_id = 0;
   Duration outcome_retention = std::chrono::days(7);
   // Called on the manager's thread after GetRole has changed. Must not block.
   std::function<void(NodeRole)> role_change_callback;
@@ -53,7 +56,7 @@ struct TransactionStatistics {
   uint64_t serialization_failure_count = 0;
   uint64_t row_cache_size_bytes = 0;
   uint64_t row_cache_miss_count = 0;
-  uint64_t deferred_update_count = 0;
+  uint64_t reservation_count = 0;
 };
 
 // The state that the transactions of one node share. Thread-safe. Must outlive every connection.
@@ -70,8 +73,13 @@ class TransactionManager final : private CommitListener {
   const TransactionManagerOptions& GetOptions() const { return options_; }
   MemoryBudget& GetWorkMemoryBudget() { return work_memory_budget_; }
 
+  // Call before any connection reserves a row or decides a prepare. `codec` must outlive them.
+  void SetColumnCodec(const ColumnCodec& codec);
+
   TransactionStatistics GetStatistics() const;
   std::vector<LockWaitInfo> ListLockWaits() const;
+  // The locks with the most waiting time since the start of the node, in descending order.
+  std::vector<LockContentionInfo> ListLockContention() const;
   // Lists the prepared transactions of the newest published state, for monitoring. Coordinators
   // use ScanPreparedTransactions. Can read from disk (see base/fiber.h).
   Result<std::vector<PreparedTransactionInfo>> ListLocalPreparedTransactions() const;
@@ -96,11 +104,11 @@ class TransactionManager final : private CommitListener {
   const std::unique_ptr<TransactionNodeContext> node_;
   const std::unique_ptr<OutcomeExpiry> outcome_expiry_;  // Owned by executor_.
 
-  mutable std::mutex mutex_;
-  std::shared_ptr<PrimaryState>
-      primary_state_;               // Guarded by mutex_; null unless role_ is kPrimary.
-  uint64_t role_change_count_ = 0;  // Guarded by mutex_.
-  LogIndex published_index_{};      // Guarded by mutex_.
+  mutable Mutex mutex_;
+  std::shared_ptr<PrimaryState> primary_state_
+      ABSL_GUARDED_BY(mutex_);  // Null unless role_ is kPrimary.
+  uint64_t role_change_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  LogIndex published_index_ ABSL_GUARDED_BY(mutex_){};
   NodeRole reported_role_ = NodeRole::kUnavailable;  // Owned by executor_.
   alignas(64) std::atomic<NodeRole> role_ = NodeRole::kUnavailable;
   // Frees the row cache of an ended epoch, which takes seconds for millions of rows.

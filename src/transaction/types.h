@@ -71,4 +71,12 @@ struct LockWaitInfo {
   std::vector<LockHolderInfo> blockers;
 };
 
+// The completed waits for one lock, or for all row locks of one keyspace.
+struct LockContentionInfo {
+  std::string key;  // Only the prefix for a whole keyspace; empty for a table lock.
+  uint32_t table_id = 0;
+  uint64_t wait_count = 0;
+  Duration wait_duration{};
+};
+
 }  // namespace tallydb

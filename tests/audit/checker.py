@@ -254,7 +254,6 @@ class HistoryChecker:
         """Yields the observations of rules 2 and 3."""
         snapshot = get_snapshot(transaction)
         snapshot_position = snapshot and bisect.bisect_right(self._indexes, snapshot[1])
-        may_have_deferred_update = False
         for statement, retained in iterate_statements(transaction):
             if not (statement and statement.end_time):
                 return
@@ -272,8 +271,6 @@ class HistoryChecker:
                         transaction, own_writes, statement, snapshot_position, snapshot_position
                     )
             elif is_successful_write(statement):
-                may_have_deferred_update = not snapshot and statement.parameters[0] in workload.HOT_ACCOUNTS
-            elif statement.sqlstate == "23514" and may_have_deferred_update:
                 continue
             elif statement.kind != Kind.UPDATE_BY_CODE or statement.sqlstate:
                 first_position = (

@@ -116,6 +116,8 @@ def record_history(options, follower_targets, arguments, inject_faults):
     with psycopg.connect(primary_string, autocommit=True) as connection:
         for text in workload.list_schema_statements():
             connection.execute(text)
+        for text in workload.list_row_locking_statements(arguments.row_locking):
+            connection.execute(text)
         connection.execute(
             "CREATE SEQUENCE numbers; CREATE TABLE markers (id int); INSERT INTO markers VALUES (0)"
         )
@@ -266,6 +268,7 @@ def parse_arguments(argument_list=None):
     parser.add_argument("--directory", type=Path, required=True, help="a new directory for the history")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--seconds", type=float, default=120)
+    parser.add_argument("--row-locking", choices=["exclusive", "escrow"], default="exclusive")
     parser.add_argument("--process-count", type=int, default=3)
     parser.add_argument("--client-proxy", action="store_true", help="connect through `tallydb proxy`")
     parser.add_argument("--peer", action="append", help="HOST:PORT of each node of a running group")

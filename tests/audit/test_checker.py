@@ -14,10 +14,10 @@ from support.waiting import wait_until
 MINIMUM_COMMIT_COUNT = 2000
 
 
-@pytest.fixture(scope="module")
-def pickled_history(start_module_group):
-    group = start_module_group(node_count=2)
-    arguments = parse_arguments(["--directory", str(group.directory), "--process-count", "1"])
+def record_pickled_history(group, row_locking):
+    arguments = parse_arguments(
+        ["--directory", str(group.directory), "--process-count", "1", "--row-locking", row_locking]
+    )
     targets = [["--dir", str(group.directory)]]
 
     def wait_for_commits(wait_for_group):
@@ -29,6 +29,11 @@ def pickled_history(start_module_group):
             )
 
     return pickle.dumps(record_history(group.get_connection_options(), targets, arguments, wait_for_commits))
+
+
+@pytest.fixture(scope="module")
+def pickled_history(start_module_group):
+    return record_pickled_history(start_module_group(node_count=2), "exclusive")
 
 
 def list_commits(transactions):
@@ -75,6 +80,11 @@ def make_snapshot_stale(transactions, records):
 
 def test_recorded_history_has_no_violation(pickled_history):
     assert HistoryChecker(*pickle.loads(pickled_history)).find_violations() == []
+
+
+def test_history_under_escrow_has_no_violation(start_group):
+    history = pickle.loads(record_pickled_history(start_group(node_count=2), "escrow"))
+    assert HistoryChecker(*history).find_violations() == []
 
 
 @pytest.mark.parametrize(

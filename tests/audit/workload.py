@@ -101,6 +101,12 @@ def list_schema_statements():
     return statements
 
 
+def list_row_locking_statements(row_locking):
+    tables = [f"{MIXED_PREFIX}_accounts", f"{SERIAL_PREFIX}_accounts", "bulk_rows"]
+    tables += ["advisory_counters", "table_counters"]
+    return [f"ALTER TABLE {table} SET (row_locking = '{row_locking}')" for table in tables]
+
+
 def list_full_state_queries():
     queries = ["SELECT id FROM receipts ORDER BY id", "SELECT id, version FROM bulk_rows ORDER BY id"]
     queries.append("SELECT * FROM jobs ORDER BY id")
@@ -171,7 +177,7 @@ class StatementGenerator:
             parameters = self._generator.randrange(10**6, 10**9), accounts[1]
             statements.insert(1, Statement(Kind.CONSTRAINED_WRITE, insert, parameters, always_writes=True))
         if self._generator.random() < 0.03:
-            # Drains the row past the other holders of its increment lock, or fills it again.
+            # Upgrades its reservation and drains the row, or fills it again.
             balance = self._generator.choice([0, FULL_BALANCE, FULL_BALANCE, FULL_BALANCE])
             drain = f"UPDATE {self._accounts} SET balance = {{1}} WHERE id = {{0}}"
             statements.append(Statement(Kind.UPDATE, drain, (accounts[1], balance), always_writes=True))
@@ -297,7 +303,7 @@ class StatementGenerator:
         update, increment = f"UPDATE {self._accounts} SET", "balance = balance + {1}, version = version + 1"
         amount = generator.randint(-150, 150)
         if account in HOT_ACCOUNTS and generator.random() < 0.3:
-            # Drains the row while other transactions hold deferred increments, or fills it again.
+            # Drains the row while other transactions hold reservations, or fills it again.
             balance = 20 if generator.random() < 0.15 else FULL_BALANCE
             drain = f"{update} balance = {{1}} WHERE id = {{0}} RETURNING version"
             return Statement(Kind.UPDATE, drain, (account, balance))

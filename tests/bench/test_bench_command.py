@@ -16,6 +16,8 @@ WORKLOADS = [
     "transfer_uniform",
     "transfer_pipelined",
     "transfer_two_phase",
+    "transfer_two_phase_hot",
+    "transfer_credit_first",
     "mix",
     "read_back",
     "for_update",

@@ -1,4 +1,4 @@
-"""Concurrent increments of one row, which TallyDB can defer, give PostgreSQL's serial result."""
+"""Concurrent increments of one row, under escrow locking, give PostgreSQL's serial result."""
 
 from concurrent.futures import ThreadPoolExecutor
 from random import Random
@@ -47,6 +47,7 @@ def test_concurrent_increments(servers, single_node_group, postgresql, seed):
                 for statement in generate_transaction(random)]
                for _ in range(CONNECTION_COUNT)]
     servers.execute(SCHEMA)
+    run_statements(single_node_group, ["ALTER TABLE totals SET (row_locking = 'escrow')"])
 
     with ThreadPoolExecutor(CONNECTION_COUNT) as executor:
         list(executor.map(lambda script: run_statements(single_node_group, script), scripts))
@@ -54,4 +55,4 @@ def test_concurrent_increments(servers, single_node_group, postgresql, seed):
 
     servers.compare("SELECT * FROM totals")
     servers.assert_no_differences(minimum_success_count=1)
-    assert fetch_metrics(single_node_group.nodes[0])["tallydb_deferred_updates_total"] > 0
+    assert fetch_metrics(single_node_group.nodes[0])["tallydb_reservations_total"] > 0

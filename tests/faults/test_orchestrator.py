@@ -49,8 +49,9 @@ class OrchestratorDriver(threading.Thread):
                 while not self.is_stopping and self._send_payment():
                     pass
 
-    def recover(self):
-        subprocess.run(self._command, stdin=subprocess.DEVNULL, check=True, timeout=60)
+    def run_to_end(self, payments=""):
+        """Also finishes the transactions that a crash has left. Returns the answers."""
+        return subprocess.check_output(self._command, input=payments, text=True, timeout=60)
 
     def _send_payment(self):
         payment_id = next(self._payment_ids)
@@ -88,7 +89,7 @@ def read_payments(group):
 def check_payments(groups, drivers):
     """Recovers the stopped `drivers`, and checks both groups against their answers."""
     for driver in drivers:
-        driver.recover()
+        driver.run_to_end()
 
     debits, credits = map(read_payments, groups)
     assert {payment_id: -amount for payment_id, amount in debits.items()} == credits
@@ -132,3 +133,13 @@ def test_money_is_conserved_across_two_groups(start_fault_group, tmp_path, round
             driver.is_stopping = True
             wait_until(lambda: driver.process.kill() or not driver.is_alive(), "the orchestrator has exited")
     check_payments(groups, drivers)
+
+
+def test_repeated_payment_is_reported_as_committed_and_applied_once(start_group, tmp_path):
+    groups = [start_group(node_count=1), start_group(node_count=1)]
+    for group in groups:
+        create_tables(group)
+    answers = OrchestratorDriver(tmp_path / "state", groups, None).run_to_end("7 1 1 30\n" * 2 + "7 1 1 31\n")
+    assert answers.splitlines() == ["7 committed", "7 committed", "7 aborted"]
+    with groups[0].connect() as connection:
+        assert query_value(connection, "SELECT balance FROM accounts WHERE id = 1") == INITIAL_BALANCE - 30

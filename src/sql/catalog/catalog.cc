@@ -166,7 +166,9 @@ const UserType* Catalog::FindUserType(ObjectId schema_id, std::string_view name)
 
 std::optional<Type> Catalog::FindType(Oid oid) const {
   if (const std::optional<TypeId> id = FindTypeByOid(oid)) return Type{*id};
-  const Type* type = &GetRefcursorType();
+  const Type* type = &GetXid8Type();
+  if (oid != type->descriptor->oid && oid != type->descriptor->array_oid)
+    type = &GetRefcursorType();
   if (const Table* table = FindTable(GetTypeObjectId(oid))) type = &table->row_type;
   if (const UserType* user_type = FindUserType(GetTypeObjectId(oid))) type = &user_type->type;
   if (oid == type->descriptor->oid) return *type;

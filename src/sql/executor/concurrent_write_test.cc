@@ -235,6 +235,7 @@ TEST(ConcurrentScanTest, UpdatesLoseNoWriteWhoseRowLeavesTheCache) {
 TEST_F(ConcurrentWriteTest, CommutingUpsertsAreAllApplied) {
   constexpr int kThreadCount = 4;
   constexpr int kUpsertCount = 200;
+  ASSERT_OK(holder_.Query("ALTER TABLE accounts SET (row_locking = 'escrow')").error);
   const auto run_upserts = [&] {
     TestClient client(node_);
     for (int index = 0; index < kUpsertCount; ++index) {
@@ -253,10 +254,10 @@ TEST_F(ConcurrentWriteTest, CommutingUpsertsAreAllApplied) {
               ElementsAre(std::to_string(3 * kThreadCount * kUpsertCount)));
 }
 
-// Debits stop exactly at zero whether or not they were deferred.
 TEST_F(ConcurrentWriteTest, CommutingUpdatesRespectCheckConstraints) {
   constexpr int kThreadCount = 4;
   constexpr int kAttemptCount = 200;
+  ASSERT_OK(holder_.Query("ALTER TABLE accounts SET (row_locking = 'escrow')").error);
   ASSERT_OK(holder_.Query("UPDATE accounts SET balance = 1000000 WHERE id = 1").error);
   std::atomic<int64_t> debited_amount = 0;
   const auto run_debits = [&] {

@@ -2,6 +2,11 @@
 
 namespace tallydb::sql {
 
+Status MakeRepeatedUpsertError() {
+  return MakeError(StatusCode::kCardinalityViolation,
+                   "ON CONFLICT DO UPDATE command cannot affect row a second time");
+}
+
 Result<bool> ConflictFinder::FindConflict(RowView inserted_row, std::span<Value> conflicting_row) {
   StatementScope& statement = execution_.GetStatement();
   const std::vector<const Index*>& arbiters = modification_.on_conflict->arbiters;
@@ -22,8 +27,7 @@ Result<bool> ConflictFinder::FindConflict(RowView inserted_row, std::span<Value>
       if (!modification_.on_conflict->is_update || row_state_ == LockedRowState::kPresent) {
         return true;
       }
-      return MakeError(StatusCode::kCardinalityViolation,
-                       "ON CONFLICT DO UPDATE command cannot affect row a second time");
+      return MakeRepeatedUpsertError();
     }
     statement.ReleaseUnwrittenRowLocks(initial_lock_count);
     RETURN_IF_ERROR(statement.CheckInterrupts());

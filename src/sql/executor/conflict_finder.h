@@ -41,4 +41,6 @@ class ConflictFinder {
   LockedRowState row_state_ = LockedRowState::kAbsent;
 };
 
+Status MakeRepeatedUpsertError();
+
 }  // namespace tallydb::sql

@@ -13,7 +13,7 @@ namespace {
 
 // An updated row has values that the statement did not supply.
 bool MayShowRow(const Table& table, const EvaluationContext& context) {
-  if (context.session == nullptr) return true;  // A deferred update, which has read its columns.
+  if (context.session == nullptr) return true;
   const Catalog& catalog = context.session->GetCatalog();
   const Role* role = catalog.FindRole(context.session->GetUserName());
   return role != nullptr && (catalog.GetPrivileges(role->id, table.access) & kPrivilegeSelect) != 0;

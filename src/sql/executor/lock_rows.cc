@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "sql/executor/deferred_increment.h"
 #include "sql/executor/table_layout.h"
 
 namespace tallydb::sql {
@@ -15,6 +14,7 @@ LockRows::LockRows(const PlanNode& node, Execution& execution)
     direct_access_ = &node.inputs[0]->As<TableScanPlan>().access;
     direct_keys_.emplace(*direct_access_, *sources_[0]->table);
   }
+  if (node_.commuting_update) escrow_writer_.emplace(node_, execution);
   for (const Source* source : sources_) AddOverwrittenSlots(source->extent);
   AddOverwrittenSlots(node_.from_recheck);
 }
@@ -178,8 +178,10 @@ Result<LockRows::Outcome> LockRows::LockDirectly(RowLockMode minimum_mode) {
     request.expects_row = true;
   }
   evaluator_.GetSlot(source.key_slot) = Value::MakeBytes(TypeId::kBytea, key);
-  ASSIGN_OR_RETURN(const bool is_deferred, TryDeferUpdate(key));
-  if (is_deferred) return Outcome::kDeferred;
+  if (escrow_writer_) {
+    ASSIGN_OR_RETURN(const auto outcome, TryReserve(key, read_index, request.expects_row));
+    if (outcome) return *outcome;
+  }
 
   // A row whose committed version fails the conditions must not cause a wait.
   if (node_.has_filter) request.wait_policy = WaitPolicy::kSkipLocked;
@@ -205,10 +207,17 @@ Result<LockRows::Outcome> LockRows::LockDirectly(RowLockMode minimum_mode) {
   return Outcome::kSkipped;
 }
 
-Result<bool> LockRows::TryDeferUpdate(std::string_view key) {
-  if (node_.increments.empty()) return false;
+Result<std::optional<LockRows::Outcome>> LockRows::TryReserve(std::string_view key,
+                                                              LogIndex read_index,
+                                                              bool expects_row) {
   evaluator_.ResetArena(arena_);
-  return TryDeferIncrements(node_, execution_, key);
+  ASSIGN_OR_RETURN(const ReserveOutcome outcome,
+                   escrow_writer_->UpdateRow(key, read_index, expects_row));
+  if (outcome == ReserveOutcome::kNeedsExclusiveLock) return std::optional<Outcome>();
+  if (outcome == ReserveOutcome::kWrittenByStatement)
+    RETURN_IF_ERROR(CheckRepeatedWrite(execution_.GetStatement(), key));
+  return std::optional(outcome == ReserveOutcome::kReserved ? Outcome::kReserved
+                                                            : Outcome::kSkipped);
 }
 
 Result<LockRows::Outcome> LockRows::LockScannedRows(RowLockMode minimum_mode) {
@@ -217,8 +226,12 @@ Result<LockRows::Outcome> LockRows::LockScannedRows(RowLockMode minimum_mode) {
   has_overwritten_slots_ = true;
   StatementScope& statement = execution_.GetStatement();
   const std::string_view first_key = evaluator_.GetSlot(sources_[0]->key_slot).GetBytes();
-  ASSIGN_OR_RETURN(const bool is_deferred, TryDeferUpdate(first_key));
-  if (is_deferred) return Outcome::kDeferred;
+  if (escrow_writer_) {
+    ASSIGN_OR_RETURN(const LogIndex read_index, statement.GetSnapshotIndex());
+    ASSIGN_OR_RETURN(const auto outcome, TryReserve(first_key, read_index, /*expects_row=*/true));
+    if (outcome) return *outcome;
+    for (const auto& [slot, value] : overwritten_slots_) evaluator_.GetSlot(slot) = value;
+  }
   const bool reads_latest = GetReadScope(*sources_[0], statement) == ReadScope::kLatest;
   bool has_changed = false;
   for (size_t index = 0; index < sources_.size(); ++index) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sql/executor/escrow_writer.h"
 #include "sql/executor/key_ranges.h"
 #include "sql/executor/operators.h"
 
@@ -16,7 +17,7 @@ class LockRows final : public BasicOperator<LockRowsPlan> {
     kSkipped,
     kUnchanged,  // The slots are as FindCandidate has left them.
     kChanged,
-    kDeferred,  // The transaction will apply the update; the slots are not set.
+    kReserved,  // The update is written as a reservation; the slots hold the new row.
   };
 
   LockRows(const PlanNode& node, Execution& execution);
@@ -45,7 +46,9 @@ class LockRows final : public BasicOperator<LockRowsPlan> {
   Result<bool> RunRecheck(const Recheck& recheck);
   // `original_key` is the key at which the row of the first source was found.
   Result<bool> TestLockedVersions(std::string_view original_key);
-  Result<bool> TryDeferUpdate(std::string_view key);
+  // Returns nothing if the update needs the exclusive lock.
+  Result<std::optional<Outcome>> TryReserve(std::string_view key, LogIndex read_index,
+                                            bool expects_row);
 
   bool CanLockDirectly() const;
   Result<Outcome> LockDirectly(RowLockMode minimum_mode);
@@ -59,6 +62,7 @@ class LockRows final : public BasicOperator<LockRowsPlan> {
   const std::vector<Source*>& sources_;
   const AccessPath* direct_access_ = nullptr;  // Set if the plan allows a lock without a snapshot.
   std::optional<KeyRanges> direct_keys_;
+  std::optional<EscrowWriter> escrow_writer_;
   std::string direct_row_key_;
   bool is_direct_ = false;
   std::vector<LockedRow> rows_;                                 // Parallel to sources_.

@@ -5,7 +5,6 @@
 #include "sql/analyzer/properties.h"
 #include "sql/executor/conflict_finder.h"
 #include "sql/executor/constraint_checks.h"
-#include "sql/executor/deferred_increment.h"
 #include "sql/executor/lock_rows.h"
 #include "sql/executor/table_writer.h"
 
@@ -131,7 +130,7 @@ class UpdateOrDelete final : public Modify {
       const uint64_t write_count = statement.GetWriteCount();
       ASSIGN_OR_RETURN(const LockRows::Outcome outcome, rows_.LockCandidate(mode));
       if (outcome == LockRows::Outcome::kSkipped) return false;
-      if (outcome == LockRows::Outcome::kDeferred) return true;
+      if (outcome == LockRows::Outcome::kReserved) return true;
       is_computed &= outcome == LockRows::Outcome::kUnchanged;
       if (is_update && !is_computed) RETURN_IF_ERROR(ComputeNewRow());
       const std::string_view key = evaluator_.GetSlot(modification_.target->key_slot).GetBytes();
@@ -165,11 +164,9 @@ class Insert final : public Modify {
         if (!is_accepted) continue;
       }
       RETURN_IF_ERROR(CheckRowConstraints(*modification_.rules, inserted_row_, evaluator_));
-      if (!node_.increments.empty()) {
-        EncodeIndexColumns(*table_.primary_key, inserted_row_, deferred_key_);
-        ASSIGN_OR_RETURN(const bool is_deferred,
-                         TryDeferIncrements(node_, execution_, deferred_key_));
-        if (is_deferred) return true;
+      if (node_.commuting_update) {
+        ASSIGN_OR_RETURN(const bool is_reserved, TryReserve());
+        if (is_reserved) return true;
       }
       bool has_conflict = false;
       if (modification_.on_conflict) {
@@ -192,6 +189,23 @@ class Insert final : public Modify {
   }
 
  private:
+  // Returns false if the key is absent and locked, or if the update needs the exclusive lock.
+  Result<bool> TryReserve() {
+    StatementScope& statement = execution_.GetStatement();
+    if (!escrow_writer_) escrow_writer_.emplace(node_, execution_);
+    EncodeIndexColumns(*table_.primary_key, inserted_row_, reserved_key_);
+    for (std::string unused_value;;) {
+      ASSIGN_OR_RETURN(const ReserveOutcome outcome,
+                       escrow_writer_->UpdateRow(reserved_key_, statement.GetNewestKnownIndex(),
+                                                 /*expects_row=*/false));
+      if (outcome == ReserveOutcome::kWrittenByStatement) return MakeRepeatedUpsertError();
+      if (outcome != ReserveOutcome::kAbsent) return outcome == ReserveOutcome::kReserved;
+      ASSIGN_OR_RETURN(const LockedRowState state,
+                       statement.LockKeyIfAbsent(reserved_key_, {}, unused_value));
+      if (!HasValue(state)) return false;
+    }
+  }
+
   // Returns true if the conflicting row was updated.
   Result<bool> ResolveConflict() {
     const ConflictClause& clause = *modification_.on_conflict;
@@ -211,7 +225,8 @@ class Insert final : public Modify {
 
   const std::span<Value> inserted_row_ = evaluator_.GetSlots(modification_.inserted_slots);
   ConflictFinder conflicts_{execution_, modification_, writer_};
-  std::string deferred_key_;
+  std::optional<EscrowWriter> escrow_writer_;
+  std::string reserved_key_;
 };
 
 }  // namespace

@@ -141,6 +141,21 @@ void RegisterIdentityFunctions(FunctionRegistry& registry) {
       .MarkStable();
 }
 
+void RegisterTransactionIdFunctions(FunctionRegistry& registry) {
+  AddVolatile<kInt8>(registry, "pg_current_xact_id", {}, [](Context& context) {
+    return context.session->GetTransactionId(/*should_assign=*/true);
+  });
+  AddVolatile<kInt8>(registry, "pg_current_xact_id_if_assigned", {}, [](Context& context) {
+    return context.session->GetTransactionId(/*should_assign=*/false);
+  });
+  AddVolatile<kText>(registry, "pg_xact_status", {kInt8}, [](Context& context, int64_t id) {
+    return context.session->GetTransactionStatus(id);
+  });
+  registry.AddAlias("txid_current", "pg_current_xact_id");
+  registry.AddAlias("txid_current_if_assigned", "pg_current_xact_id_if_assigned");
+  registry.AddAlias("txid_status", "pg_xact_status");
+}
+
 void RegisterReplicationFunctions(FunctionRegistry& registry) {
   AddVolatile<kBool>(registry, "pg_is_in_recovery", {},
                      [](Context& context) { return context.session->IsInRecovery(); });
@@ -167,6 +182,7 @@ void RegisterSessionFunctions(FunctionRegistry& registry) {
   RegisterSequenceFunctions(registry);
   RegisterSettingFunctions(registry);
   RegisterIdentityFunctions(registry);
+  RegisterTransactionIdFunctions(registry);
   RegisterReplicationFunctions(registry);
   RegisterAdvisoryLocks<false, false>(registry);
   RegisterAdvisoryLocks<false, true>(registry);

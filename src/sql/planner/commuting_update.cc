@@ -1,9 +1,10 @@
 #include "sql/planner/commuting_update.h"
 
 #include <algorithm>
-#include <array>
+#include <optional>
 
 #include "sql/analyzer/properties.h"
+#include "sql/types/row_codec.h"
 
 namespace tallydb::sql {
 namespace {
@@ -27,95 +28,158 @@ bool IsInForeignKey(const Table& table, int column_index) {
   });
 }
 
+bool HasRowTrigger(const Table& table, int column_index) {
+  return std::ranges::any_of(table.triggers, [&](const Trigger& trigger) {
+    const std::vector<int>& columns = trigger.updated_column_indexes;
+    return trigger.is_row_level && trigger.IsEnabled() && trigger.HasEvent(TriggerEvent::kUpdate) &&
+           (columns.empty() || std::ranges::count(columns, column_index) > 0);
+  });
+}
+
 bool IsInvariant(const Expression& value, SlotRange row) {
   return CanRepeatCheaply(&value) && !ReadsSlotIn(value, row);
 }
 
-// For `slot + value`, `value + slot` or `slot - value` on exact numbers, returns `value`.
-Expression* MatchSum(const Expression& sum, SlotIndex slot, SlotRange row) {
+// A domain can have constraints of its own, and a negative scale rounds each sum.
+bool IsExactNumber(const Type& type) {
+  if (type.descriptor) return false;
+  return IsIntegerType(type.id) ||
+         (type.id == TypeId::kNumeric &&
+          (type.modifier == kNoTypeModifier || GetModifierScale(type.modifier) >= 0));
+}
+
+// Removes the casts between exact numbers that change no value.
+Expression* StripWideningCasts(Expression* value) {
+  while (value->kind == ExpressionKind::kCast && IsExactNumber(value->arguments[0]->type) &&
+         (value->type == Type{TypeId::kNumeric} ||
+          (value->type == Type{TypeId::kInt8} && IsIntegerType(value->arguments[0]->type.id)))) {
+    value = value->arguments[0];
+  }
+  return value;
+}
+
+// Matches `slot`, `slot + value`, `value + slot` and `slot - value` on exact numbers.
+std::optional<ColumnOffset> MatchSum(Expression* expression, SlotIndex slot, SlotRange row) {
+  const Expression& sum = *StripWideningCasts(expression);
+  if (sum.IsSlot(slot)) return ColumnOffset{};
   if (sum.kind != ExpressionKind::kCall || (sum.name != "+" && sum.name != "-") ||
-      sum.arguments.size() != 2 ||
-      (!IsIntegerType(sum.type.id) && sum.type.id != TypeId::kNumeric)) {
-    return nullptr;
+      sum.arguments.size() != 2 || !IsExactNumber(sum.type)) {
+    return std::nullopt;
   }
   for (int side = 0; side < (sum.name == "+" ? 2 : 1); ++side) {
     Expression* value = sum.arguments[1 - side];
-    if (StripOrderPreservingCasts(sum.arguments[side])->IsSlot(slot) && IsInvariant(*value, row))
-      return value;
+    if (StripWideningCasts(sum.arguments[side])->IsSlot(slot) && IsInvariant(*value, row)) {
+      return ColumnOffset{value, sum.name == "-"};
+    }
   }
-  return nullptr;
+  return std::nullopt;
 }
 
-// Returns true if `condition` gives `slot` a lower or an upper bound that is independent of `row`.
-bool IsBound(const Expression& condition, SlotIndex slot, SlotRange row) {
-  if (condition.kind != ExpressionKind::kCompare || condition.comparison == Comparison::kEqual ||
-      condition.comparison == Comparison::kNotEqual) {
+std::optional<ColumnBound> MatchBound(const Expression& condition, SlotIndex slot, SlotRange row) {
+  if (condition.kind != ExpressionKind::kCompare || condition.comparison < Comparison::kLess) {
+    return std::nullopt;
+  }
+  for (const int side : {0, 1}) {
+    Expression* limit = condition.arguments[1 - side];
+    const std::optional<ColumnOffset> offset = MatchSum(condition.arguments[side], slot, row);
+    if (!offset || !IsInvariant(*limit, row) || !IsExactNumber({limit->type.id})) continue;
+    return ColumnBound{
+        *offset, side == 0 ? condition.comparison : CommuteComparison(condition.comparison), limit};
+  }
+  return std::nullopt;
+}
+
+// Adds the bounds that `conditions` give `column`. Returns false if one reads it in another way.
+bool CollectBounds(const ExpressionList& conditions, SlotRange row, bool is_constraint,
+                   IncrementedColumn& column) {
+  const SlotIndex slot = row.begin + column.column_index;
+  for (Expression* condition : conditions) {
+    if (!ReadsSlotIn(*condition, {slot, slot + 1})) continue;
+    const std::optional<ColumnBound> bound = MatchBound(*condition, slot, row);
+    if (!bound) return false;
+    column.bounds.emplace_back(*bound).is_constraint = is_constraint;
+  }
+  return true;
+}
+
+bool ReadsColumn(const ExpressionList& expressions, SlotRange row, int column_index) {
+  const SlotIndex slot = row.begin + column_index;
+  return std::ranges::any_of(expressions, [&](Expression* expression) {
+    return ReadsSlotIn(*expression, {slot, slot + 1});
+  });
+}
+
+// Returns false if `assignment` does not commute.
+bool AddAssignment(const Query& query, const Assignment& assignment,
+                   const ExpressionList& conditions, CommutingUpdate& update) {
+  const WriteRules& rules = *query.modification->rules;
+  const SlotRange row = query.modification->target->columns;
+  const int index = assignment.column_index;
+  if (IsIndexed(rules, index) || IsInForeignKey(*rules.table, index) ||
+      HasRowTrigger(*rules.table, index)) {
     return false;
   }
-  return std::ranges::any_of(std::array{0, 1}, [&](int side) {
-    Expression* operand = StripOrderPreservingCasts(condition.arguments[side]);
-    return (operand->IsSlot(slot) || MatchSum(*operand, slot, row) != nullptr) &&
-           IsInvariant(*condition.arguments[1 - side], row);
-  });
-}
-
-// Returns true if the values of the column that pass `conditions` form one interval.
-bool HasOnlyBounds(const ExpressionList& conditions, SlotRange row, const Increment& increment) {
-  const SlotIndex slot = row.begin + increment.column_index;
-  return std::ranges::all_of(conditions, [&](const Expression* condition) {
-    if (!IsImmutable(condition)) return false;
-    if (!ReadsSlotIn(*condition, {slot, slot + 1})) return true;
-    return increment.combine != nullptr && IsBound(*condition, slot, row);
-  });
-}
-
-// Returns an increment without a value if `assignment` does not commute.
-Result<Increment> MatchIncrement(StatementBuilder& builder, const Assignment& assignment,
-                                 SlotRange row) {
-  Increment increment{assignment.column_index};
+  ExpressionList checks;
+  for (Expression* check : rules.checks) AppendConjuncts(check, checks);
   if (IsInvariant(*assignment.value, row)) {
-    increment.value = assignment.value;
-    return increment;
+    update.assignments.push_back(assignment);
+    return !ReadsColumn(checks, rules.row_slots, index) && !ReadsColumn(conditions, row, index);
   }
-  const Expression* sum = assignment.value;
-  if (sum->kind == ExpressionKind::kCast && sum->cast_context != CastContext::kExplicit) {
+  Expression* sum = assignment.value;
+  while (sum->kind == ExpressionKind::kCast && sum->cast_context != CastContext::kExplicit) {
     sum = sum->arguments[0];
   }
-  Expression* operand = MatchSum(*sum, row.begin + assignment.column_index, row);
-  if (operand == nullptr) return increment;
-  const TypeId type = IsIntegerType(sum->type.id) ? TypeId::kInt8 : TypeId::kNumeric;
-  ASSIGN_OR_RETURN(const ResolvedFunction combine, ResolveOperator(sum->name, {{type, type}}));
-  ASSIGN_OR_RETURN(const ResolvedFunction multiply, ResolveOperator("*", {{type, type}}));
-  increment.combine = combine.scalar;
-  increment.multiply = multiply.scalar;
-  ASSIGN_OR_RETURN(increment.value, builder.Coerce(operand, {type}, CastContext::kImplicit));
-  return increment;
+  const std::optional<ColumnOffset> delta = MatchSum(sum, row.begin + index, row);
+  // `SET c = c` is a request for the exclusive lock.
+  if (!delta || !delta->value || !IsExactNumber(rules.table->columns[index].type) ||
+      ReadsColumn(query.outputs, row, index)) {
+    return false;
+  }
+  IncrementedColumn& column = update.increments.emplace_back(IncrementedColumn{index, *delta});
+  return CollectBounds(checks, rules.row_slots, /*is_constraint=*/true, column) &&
+         CollectBounds(conditions, row, /*is_constraint=*/false, column);
 }
 
 }  // namespace
 
-Result<std::vector<Increment>> MatchCommutingUpdate(StatementBuilder& builder, const Query& query,
-                                                    const ExpressionList& conditions) {
+std::shared_ptr<const CommutingUpdate> MatchCommutingUpdate(const Query& query,
+                                                            const ExpressionList& conditions) {
   const Modification& modification = *query.modification;
-  std::vector<Increment> increments;
-  if (!query.outputs.empty()) return increments;
-  ExpressionList checks;
-  for (Expression* check : modification.rules->checks) AppendConjuncts(check, checks);
-  bool has_sum = false;
-  for (const Assignment& assignment : modification.assignments) {
-    ASSIGN_OR_RETURN(const Increment increment,
-                     MatchIncrement(builder, assignment, modification.target->columns));
-    if (increment.value == nullptr || IsIndexed(*modification.rules, increment.column_index) ||
-        IsInForeignKey(*modification.rules->table, increment.column_index) ||
-        !HasOnlyBounds(checks, modification.rules->row_slots, increment) ||
-        !HasOnlyBounds(conditions, modification.target->columns, increment)) {
-      return std::vector<Increment>();
-    }
-    has_sum |= increment.combine != nullptr;
-    increments.push_back(increment);
+  const Table& table = *modification.target->table;
+  const SlotRange row = modification.target->columns;
+  if (table.row_locking != RowLocking::kEscrow ||
+      !std::ranges::all_of(conditions, CanRepeatCheaply)) {
+    return nullptr;
   }
-  if (!has_sum) increments.clear();
-  return increments;
+  auto update = std::make_shared<CommutingUpdate>();
+  for (const Assignment& assignment : modification.assignments) {
+    if (!AddAssignment(query, assignment, conditions, *update)) return nullptr;
+  }
+  if (update->increments.empty()) return nullptr;
+
+  for (int index = 0; index < std::ssize(table.columns); ++index) {
+    const Column& column = table.columns[index];
+    update->default_row += column.missing_value_row;
+    if (column.missing_value_row.empty()) AppendRowValue(update->default_row, Value());
+    if (std::ranges::count(modification.assignments, index, &Assignment::column_index) > 0)
+      continue;
+    const bool is_returned = ReadsColumn(query.outputs, row, index);
+    if (!is_returned && !ReadsColumn(conditions, row, index)) continue;
+    IncrementedColumn bounded_column{index};
+    if (!is_returned && IsExactNumber(column.type) &&
+        CollectBounds(conditions, row, /*is_constraint=*/false, bounded_column)) {
+      update->increments.push_back(std::move(bounded_column));
+    } else {
+      update->read_column_indexes.push_back(index);
+    }
+  }
+  std::ranges::copy_if(
+      conditions, std::back_inserter(update->other_conditions), [&](Expression* condition) {
+        return std::ranges::none_of(update->increments, [&](const IncrementedColumn& column) {
+          return ReadsColumn({condition}, row, column.column_index);
+        });
+      });
+  return update;
 }
 
 }  // namespace tallydb::sql

@@ -2,26 +2,46 @@
 
 // Recognizes updates such as `SET balance = balance + $1`, which give the same result in any order.
 
+#include <memory>
+#include <string>
 #include <vector>
 
 #include "sql/analyzer/statement_builder.h"
 
 namespace tallydb::sql {
 
-// One assignment of a commuting update.
-struct Increment {
-  int column_index = 0;
-  Expression* value = nullptr;  // Independent of the row.
-  // Adds `value` to the column or subtracts it, in the type of `value`, which is int8 or numeric.
-  // If null, `value` replaces the column, which no constraint reads.
-  ScalarFunction combine = nullptr;
-  ScalarFunction multiply = nullptr;
+// A term that is added to a column, or subtracted from it. It does not depend on the row.
+struct ColumnOffset {
+  Expression* value = nullptr;  // Null for zero.
+  bool is_subtracted = false;
 };
 
-// Returns the assignments of `query`, or an empty list unless at least one is an increment, and
-// their only other effect is on CHECK constraints and `conditions` that bound a column by
-// constants. `conditions` are those that the row must pass besides having its primary key.
-Result<std::vector<Increment>> MatchCommutingUpdate(StatementBuilder& builder, const Query& query,
-                                                    const ExpressionList& conditions);
+// `column + offset comparison limit`, where the comparison is <, <=, > or >=.
+struct ColumnBound {
+  ColumnOffset offset;
+  Comparison comparison = Comparison::kNone;
+  Expression* limit = nullptr;
+  bool is_constraint = false;  // Otherwise it is part of the WHERE clause.
+};
+
+// An integer or numeric column that the update only adds to, or only bounds.
+struct IncrementedColumn {
+  int column_index = 0;
+  ColumnOffset delta;
+  std::vector<ColumnBound> bounds;
+};
+
+struct CommutingUpdate {
+  std::vector<IncrementedColumn> increments;
+  std::vector<Assignment> assignments;   // Of values that do not depend on the row.
+  std::vector<int> read_column_indexes;  // By other conditions, and by RETURNING.
+  ExpressionList other_conditions;       // Those that are not bounds.
+  std::string default_row;               // Encoded: Column::missing_value_row of each column.
+};
+
+// Returns null unless the table of the UPDATE or upsert `query` has row_locking = 'escrow' and the
+// update follows the rules of docs/busy-rows.md. The row must pass `conditions`.
+std::shared_ptr<const CommutingUpdate> MatchCommutingUpdate(const Query& query,
+                                                            const ExpressionList& conditions);
 
 }  // namespace tallydb::sql

@@ -189,8 +189,8 @@ class PlanPrinter {
     const Modification& modification = *node.As<ModifyPlan>().query->modification;
     const PlanNode& input = *node.inputs[0];
     const bool is_commutative =
-        !node.As<ModifyPlan>().increments.empty() ||
-        (input.Is<LockRowsPlan>() && !input.As<LockRowsPlan>().increments.empty());
+        node.As<ModifyPlan>().commuting_update ||
+        (input.Is<LockRowsPlan>() && input.As<LockRowsPlan>().commuting_update);
     std::string_view verb = modification.command == CommandKind::kInsert ? "Insert" : "Update";
     if (modification.command == CommandKind::kDelete) verb = "Delete";
     return fmt::format("{} on {}{}", verb, modification.target->table->name,

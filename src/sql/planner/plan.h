@@ -159,8 +159,8 @@ struct UniquePlan {
 struct RowAccessPlan {
   Query* query = nullptr;
   ExpressionList conditions;  // A row that has changed must pass them again.
-  // For the lock of an UPDATE, or the write of an upsert: not empty if the update commutes.
-  std::vector<Increment> increments;
+  // For the lock of an UPDATE, or the write of an upsert: set if it takes reservations.
+  std::shared_ptr<const CommutingUpdate> commuting_update;
 };
 
 struct LockRowsPlan : RowAccessPlan {

@@ -301,15 +301,12 @@ class QueryPlanner {
     AddNode(LimitPlan{.offset = query_.offset, .limit = query_.limit});
   }
 
-  // Returns true if the statement changes just one row, which it finds by a unique key.
-  bool IsSingleKeyWrite() const {
-    const AnalyzedStatement& statement = builder_.GetStatement();
-    if (statement.root != &query_ || !statement.common_tables.empty()) return false;
-    if (node_->Is<LockRowsPlan>()) return node_->inputs[0]->IsUnreadScan();
+  // Returns true for an UPDATE without a FROM clause, and for an upsert by the primary key.
+  bool CanCommute() const {
     const Modification& modification = *query_.modification;
+    if (modification.command == CommandKind::kUpdate) return query_.from == modification.target;
     const std::optional<ConflictClause>& conflict = modification.on_conflict;
-    return query_.from == nullptr && conflict && conflict->condition == nullptr &&
-           conflict->arbiters.size() == 1 &&
+    return conflict && conflict->condition == nullptr && conflict->arbiters.size() == 1 &&
            conflict->arbiters[0]->keyspace == modification.target->table->keyspace;
   }
 
@@ -335,13 +332,12 @@ class QueryPlanner {
   Status AddModification() {
     if (query_.from == nullptr) ConvertInsertedConstantsFirst();
     AddRowLocks();
-    const bool is_single_key_write = IsSingleKeyWrite();
     RowAccessPlan* const lock =
         query_.locked_sources.empty() ? nullptr : &node_->As<LockRowsPlan>();
     AddNode(ModifyPlan{{&query_}});
-    if (is_single_key_write) {
+    if (CanCommute()) {
       RowAccessPlan& node = lock != nullptr ? *lock : node_->As<ModifyPlan>();
-      ASSIGN_OR_RETURN(node.increments, MatchCommutingUpdate(builder_, query_, node.conditions));
+      node.commuting_update = MatchCommutingUpdate(query_, node.conditions);
     }
     return {};
   }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sql/catalog/transaction_catalog.h"
+#include "sql/executor/amounts.h"
 #include "sql/session/node_state.h"
 #include "sql/session/protocol_session.h"
 
@@ -149,6 +150,7 @@ Result<std::unique_ptr<Database>> Database::Create(TransactionManager& transacti
   for (const auto& [name, value] : options.default_settings) {
     RETURN_IF_ERROR(settings.Set(name, value));
   }
+  transaction_manager.SetColumnCodec(GetColumnCodec());
   return std::make_unique<NodeDatabase>(transaction_manager, std::move(options),
                                         std::move(settings));
 }

@@ -92,6 +92,8 @@ class SessionContext final : public SessionServices, private SystemState {
   Status CheckInterrupts() override { return GetStatement().CheckInterrupts(); }
   Result<bool> SignalConnection(int32_t process_id, bool should_terminate) override;
   bool IsInRecovery() override;
+  Result<std::optional<uint64_t>> GetTransactionId(bool should_assign) override;
+  Result<std::optional<std::string_view>> GetTransactionStatus(uint64_t transaction_id) override;
   LogIndex GetLastCommitIndex() override { return transactions_.GetLastCommitIndex(); }
   Result<LogIndex> GetAppliedIndex() override { return GetStatement().GetSnapshotIndex(); }
   Status WaitForIndex(LogIndex index) override { return GetStatement().WaitForIndex(index); }
@@ -116,6 +118,9 @@ class SessionContext final : public SessionServices, private SystemState {
                           absl::FunctionRef<Status(const GidOutcome&)> visit) override;
   std::vector<Connection> ListConnections() override;
   std::vector<LockWait> ListLockWaits() override;
+  std::vector<LockContentionInfo> ListLockContention() override {
+    return node_.transaction_manager.ListLockContention();
+  }
   std::vector<GroupMember> ListGroupMembers() override;
   std::vector<Setting> ListSettings() override;
 

@@ -7,6 +7,7 @@
 #include "sql/session/session_context.h"
 #include "sql/types/strings.h"
 #include "sql/types/time_zone.h"
+#include "transaction/two_phase/transaction_ids.h"
 #include "transaction/two_phase/two_phase.h"
 
 namespace tallydb::sql {
@@ -146,6 +147,21 @@ Result<std::vector<SystemState::PreparedTransaction>> SessionContext::ListPrepar
     transactions.push_back({std::move(info.gid), std::move(info.owner), info.prepared_at});
   }
   return transactions;
+}
+
+Result<std::optional<uint64_t>> SessionContext::GetTransactionId(bool should_assign) {
+  if (!should_assign && !transactions_.GetTransaction().GetId()) return std::optional<uint64_t>();
+  ASSIGN_OR_RETURN(const uint64_t transaction_id, AssignTransactionId(GetStatement()));
+  return std::optional(transaction_id);
+}
+
+Result<std::optional<std::string_view>> SessionContext::GetTransactionStatus(
+    uint64_t transaction_id) {
+  static constexpr std::optional<std::string_view> kNames[] = {"in progress", "committed",
+                                                               "aborted", std::nullopt};
+  ASSIGN_OR_RETURN(const TransactionOutcome outcome,
+                   FindTransactionOutcome(GetStatement(), transaction_id));
+  return kNames[ToInteger(outcome)];
 }
 
 Status SessionContext::VisitGidOutcomes(const std::optional<std::string>& gid,

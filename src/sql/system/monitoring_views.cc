@@ -76,20 +76,42 @@ std::string FormatKey(std::string_view key) {
   return fmt::format("({})", fmt::join(texts, ", "));
 }
 
-void ProduceLockWaits(RowWriter& writer) {
+// A key consists of column values, so it needs the SELECT privilege. `table` can be null.
+bool CanReadKeys(RowWriter& writer, const Table* table) {
   const Catalog& catalog = writer.GetCatalog();
   const Role* role = catalog.FindRole(writer.GetContext().session->GetUserName());
+  return table != nullptr && role != nullptr &&
+         (catalog.GetPrivileges(role->id, table->access) & kPrivilegeSelect) != 0;
+}
+
+Value MakeDurationValue(RowWriter& writer, Duration duration) {
+  return MakeInterval({std::chrono::duration_cast<std::chrono::microseconds>(duration).count()},
+                      writer.GetArena());
+}
+
+void ProduceLockWaits(RowWriter& writer) {
   for (const SystemState::LockWait& wait : writer.GetSystemState().ListLockWaits()) {
-    const auto [table, relation] = FindKeyOwner(catalog, wait.key);
-    // A key consists of column values.
-    const bool can_read_key =
-        table != nullptr && role != nullptr &&
-        (catalog.GetPrivileges(role->id, table->access) & kPrivilegeSelect) != 0;
-    const Interval duration{
-        std::chrono::duration_cast<std::chrono::microseconds>(wait.wait_duration).count()};
+    const auto [table, relation] = FindKeyOwner(writer.GetCatalog(), wait.key);
+    writer.AddRow({wait.process_id, relation,
+                   CanReadKeys(writer, table) ? FormatKey(wait.key) : Cell(std::nullopt),
+                   MakeDurationValue(writer, wait.wait_duration), wait.blocking_process_id,
+                   wait.blocking_gid});
+  }
+}
+
+void ProduceLockContention(RowWriter& writer) {
+  for (const LockContentionInfo& info : writer.GetSystemState().ListLockContention()) {
+    KeyOwner owner = FindKeyOwner(writer.GetCatalog(), info.key);
+    if (const Table* table = writer.GetCatalog().FindTable(info.table_id))
+      owner = {table, table->name};
+    if (owner.table == nullptr) continue;
+    const bool is_row = info.key.size() > kKeyspacePrefixSizeBytes;
+    const char* scope = info.key.empty() ? "table" : "all rows";
     writer.AddRow(
-        {wait.process_id, relation, can_read_key ? FormatKey(wait.key) : Cell(std::nullopt),
-         MakeInterval(duration, writer.GetArena()), wait.blocking_process_id, wait.blocking_gid});
+        {owner.relation_name, is_row ? "row" : scope,
+         is_row && CanReadKeys(writer, owner.table) ? FormatKey(info.key) : Cell(std::nullopt),
+         owner.table->row_locking == RowLocking::kEscrow ? "escrow" : "exclusive",
+         static_cast<int64_t>(info.wait_count), MakeDurationValue(writer, info.wait_duration)});
   }
 }
 
@@ -122,6 +144,10 @@ void AddMonitoringViews(TableBuilder& builder) {
                    "pid:int4 relation:name key:text duration:interval blocking_pid:int4 "
                    "blocking_gid:text",
                    ProduceLockWaits);
+  builder.AddTable(
+      "tallydb_lock_contention", 0,
+      "relation:name scope:text key:text row_locking:text wait_count:int8 wait_time:interval",
+      ProduceLockContention);
   builder.AddTable("tallydb_replication", 0,
                    "node_id:text sql_address:text role:text is_voter:bool epoch:int8 "
                    "durable_index:int8 applied_index:int8",

@@ -10,6 +10,7 @@
 #include "base/clock.h"
 #include "base/ids.h"
 #include "base/status.h"
+#include "transaction/types.h"
 
 namespace tallydb::sql {
 
@@ -73,6 +74,7 @@ class SystemState {
   // Omits the query text of other roles' connections unless the session is an administrator's.
   virtual std::vector<Connection> ListConnections() = 0;
   virtual std::vector<LockWait> ListLockWaits() = 0;
+  virtual std::vector<LockContentionInfo> ListLockContention() = 0;
   virtual std::vector<GroupMember> ListGroupMembers() = 0;
   virtual std::vector<Setting> ListSettings() = 0;
 };

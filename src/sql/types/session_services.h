@@ -71,6 +71,10 @@ class SessionServices {
   virtual Result<bool> SignalConnection(int32_t process_id, bool should_terminate) = 0;
 
   virtual bool IsInRecovery() = 0;
+  // Returns nullopt if the transaction has no id and `should_assign` is false.
+  virtual Result<std::optional<uint64_t>> GetTransactionId(bool should_assign) = 0;
+  // Returns the result of pg_xact_status.
+  virtual Result<std::optional<std::string_view>> GetTransactionStatus(uint64_t transaction_id) = 0;
   virtual LogIndex GetLastCommitIndex() = 0;        // Of this connection; 0 if there is none.
   virtual Result<LogIndex> GetAppliedIndex() = 0;   // Of the statement's snapshot.
   virtual Status WaitForIndex(LogIndex index) = 0;  // Until `index` is visible on this node.

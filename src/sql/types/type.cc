@@ -84,7 +84,6 @@ constexpr std::string_view kUnsupportedTypeNames[] = {"time",
                                                       "aclitem",
                                                       "cid",
                                                       "tid",
-                                                      "xid8",
 
                                                       "regcollation",
                                                       "regconfig",
@@ -233,8 +232,9 @@ Result<Type> ResolveTypeName(std::string_view name, std::span<const int32_t> mod
   const std::string_view element_name = name.substr(has_array_prefix ? 1 : 0);
   const auto* properties =
       std::ranges::find(kTypeProperties, element_name, &TypeProperties::catalog_name);
-  if (element_name == "refcursor" && modifiers.empty()) {
-    return is_array || has_array_prefix ? MakeArrayType(GetRefcursorType()) : GetRefcursorType();
+  if ((element_name == "refcursor" || element_name == "xid8") && modifiers.empty()) {
+    const Type& type = element_name == "xid8" ? GetXid8Type() : GetRefcursorType();
+    return is_array || has_array_prefix ? MakeArrayType(type) : type;
   }
   if (properties == kTypeProperties.end() || properties == &GetTypeProperties(TypeId::kEnum)) {
     if (std::ranges::count(kUnsupportedTypeNames, element_name) > 0) {

@@ -25,6 +25,15 @@ const Type& GetRefcursorType() {
   return kType;
 }
 
+const Type& GetXid8Type() {
+  static const Type kType = MakeDescribedType({.kind = TypeKind::kDomain,
+                                               .oid = 5069,
+                                               .array_oid = 271,
+                                               .sql_name = "xid8",
+                                               .base_type = {TypeId::kInt8}});
+  return kType;
+}
+
 Type MakeArrayType(const Type& element) {
   return {MakeArrayType(element.id), element.modifier, element.descriptor};
 }

@@ -42,6 +42,8 @@ Type MakeRecordType(std::vector<Field> fields);
 Type MakeDescribedType(TypeDescriptor descriptor);
 // A built-in domain over text.
 const Type& GetRefcursorType();
+// The type of a transaction id, as a domain over bigint.
+const Type& GetXid8Type();
 
 // These keep the modifier and the descriptor.
 Type MakeArrayType(const Type& element);

@@ -5,14 +5,14 @@
 namespace tallydb {
 
 uint64_t ConfirmationQueue::RequestRound() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const uint64_t round = started_round_ + 1;
   if (std::exchange(is_in_flight_, true)) {
     is_next_requested_ = true;
     return round;
   }
   started_round_ = round;
-  lock.unlock();
+  lock.Unlock();
   StartRound(round);
   return round;
 }
@@ -26,11 +26,11 @@ void ConfirmationQueue::StartRound(uint64_t round) {
 void ConfirmationQueue::FinishRound(uint64_t round, const Status& status) {
   if (!status.IsOk()) return rounds_.Stop();
   rounds_.Publish(LogIndex{round});
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   is_in_flight_ = std::exchange(is_next_requested_, false);
   if (!is_in_flight_) return;
   started_round_ = round + 1;
-  lock.unlock();
+  lock.Unlock();
   StartRound(round + 1);
 }
 

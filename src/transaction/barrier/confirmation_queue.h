@@ -2,8 +2,8 @@
 
 #include <cstdint>
 #include <memory>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "commit/commit_service.h"
 #include "transaction/barrier/publication_queue.h"
 
@@ -34,10 +34,11 @@ class ConfirmationQueue : public std::enable_shared_from_this<ConfirmationQueue>
   const Epoch epoch_;
   PublicationQueue rounds_{LogIndex{}};  // Its indexes are round numbers.
 
-  alignas(64) std::mutex mutex_;
-  uint64_t started_round_ = 0;
-  bool is_in_flight_ = false;  // Stays set after a failure, which ends the epoch.
-  bool is_next_requested_ = false;
+  alignas(64) Mutex mutex_;
+  uint64_t started_round_ ABSL_GUARDED_BY(mutex_) = 0;
+  bool is_in_flight_ ABSL_GUARDED_BY(mutex_) =
+      false;  // Stays set after a failure, which ends the epoch.
+  bool is_next_requested_ ABSL_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace tallydb

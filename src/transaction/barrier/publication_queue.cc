@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "base/event_loop.h"
+#include "base/fiber_scheduler.h"
 
 namespace tallydb {
 
@@ -14,10 +14,10 @@ struct WaitLane {
     StatusCallback callback;
   };
 
-  EventLoop* loop = nullptr;
-  std::mutex mutex;
-  std::deque<Item> items;           // Guarded by mutex; ordered by index.
-  uint64_t notification_count = 0;  // Guarded by mutex.
+  FiberScheduler* loop = nullptr;
+  Mutex mutex;
+  std::deque<Item> items ABSL_GUARDED_BY(mutex);  // Ordered by index.
+  uint64_t notification_count ABSL_GUARDED_BY(mutex) = 0;
 };
 
 PublicationQueue::PublicationQueue(LogIndex published_index) : published_index_(published_index) {}
@@ -25,11 +25,11 @@ PublicationQueue::PublicationQueue(LogIndex published_index) : published_index_(
 PublicationQueue::~PublicationQueue() = default;
 
 WaitLane& PublicationQueue::GetCurrentLane() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const auto& lane : lanes_) {
-    if (lane->loop == EventLoop::GetCurrent()) return *lane;
+    if (lane->loop == FiberScheduler::GetCurrent()) return *lane;
   }
-  lanes_.emplace_back(std::make_unique<WaitLane>())->loop = EventLoop::GetCurrent();
+  lanes_.emplace_back(std::make_unique<WaitLane>())->loop = FiberScheduler::GetCurrent();
   return *lanes_.back();
 }
 
@@ -37,7 +37,7 @@ uint64_t PublicationQueue::NotifyAtIndex(WaitLane& lane, LogIndex index, StatusC
   bool is_resolved = false;
   uint64_t number = 0;
   {
-    const std::lock_guard lock(lane.mutex);
+    const MutexLock lock(lane.mutex);
     auto position = lane.items.end();
     while (position != lane.items.begin() && std::prev(position)->index > index) --position;
     number = ++lane.notification_count;
@@ -49,7 +49,7 @@ uint64_t PublicationQueue::NotifyAtIndex(WaitLane& lane, LogIndex index, StatusC
 }
 
 void PublicationQueue::CancelNotification(WaitLane& lane, uint64_t notification_number) {
-  const std::lock_guard lock(lane.mutex);
+  const MutexLock lock(lane.mutex);
   std::erase_if(lane.items,
                 [&](const WaitLane::Item& item) { return item.number == notification_number; });
 }
@@ -66,12 +66,12 @@ void PublicationQueue::Stop() {
 }
 
 void PublicationQueue::DrainLanes() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const auto& lane : lanes_) DrainLane(*lane);
 }
 
 void PublicationQueue::DrainLane(WaitLane& lane) {
-  std::unique_lock lock(lane.mutex);
+  MutexLock lock(lane.mutex);
   const bool is_stopped = IsStopped();
   const LogIndex published_index = GetPublishedIndex();
   const auto end = std::partition_point(
@@ -81,7 +81,7 @@ void PublicationQueue::DrainLane(WaitLane& lane) {
   std::vector<WaitLane::Item> items(std::make_move_iterator(lane.items.begin()),
                                     std::make_move_iterator(end));
   lane.items.erase(lane.items.begin(), end);
-  lock.unlock();
+  lock.Unlock();
 
   auto run_callbacks = [items = std::move(items), published_index, loop = lane.loop]() mutable {
     for (WaitLane::Item& item : items) {

@@ -2,8 +2,8 @@
 
 #include <atomic>
 #include <deque>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "commit/commit_service.h"
 #include "transaction/errors.h"
 
@@ -40,8 +40,8 @@ class PublicationQueue {
 
   std::atomic<LogIndex> published_index_;
   std::atomic<bool> is_stopped_ = false;
-  alignas(64) std::mutex mutex_;
-  std::vector<std::unique_ptr<WaitLane>> lanes_;  // Guarded by mutex_.
+  alignas(64) Mutex mutex_;
+  std::vector<std::unique_ptr<WaitLane>> lanes_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace tallydb

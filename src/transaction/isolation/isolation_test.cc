@@ -85,6 +85,28 @@ TEST_P(IsolationTest, SerializableScanThatStopsEarlyIgnoresLaterKeys) {
   EXPECT_OK(reader->Commit());
 }
 
+TEST_P(IsolationTest, DroppedKeyspaceConflictsWithSerializableReadsAtEveryLevel) {
+  const KeyspaceId index_keyspace{ToInteger(kFirstUserKeyspace) + 1};
+  const auto begin_reader = [&] {
+    auto reader = Begin(kSerializable);
+    EXPECT_OK(reader->Scan(MakeKeyspaceRange(index_keyspace), ScanDirection::kForward));
+    EXPECT_OK(WriteRow(*reader, "a", "10"));
+    return reader;
+  };
+  const auto drop_index = [&] {
+    const auto schema_change = Begin();
+    EXPECT_OK(schema_change->DropKeyspace(index_keyspace));
+    return schema_change->Commit();
+  };
+  ASSERT_OK(begin_reader()->Prepare("gid"));
+  EXPECT_EQ(drop_index().GetCode(), StatusCode::kSerializationFailure);
+  ASSERT_OK(Connect()->DecidePrepared({"gid", Decision::kCommit, "user"}));
+
+  const auto reader = begin_reader();
+  ASSERT_OK(drop_index());
+  EXPECT_EQ(reader->Commit().GetCode(), StatusCode::kSerializationFailure);
+}
+
 TEST_P(IsolationTest, ReadsOfPreparedSerializableTransactionStayProtectedAfterPromotion) {
   {
     const auto prepared = Begin(kSerializable);

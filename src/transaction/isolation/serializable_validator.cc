@@ -76,19 +76,19 @@ bool KeySet::Intersects(const KeySet& other) const {
 }
 
 LogIndex SerializableValidator::RegisterReader() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return *reader_indexes_.insert(reader_indexes_.end(), publications_.GetPublishedIndex());
 }
 
 void SerializableValidator::UnregisterReader(LogIndex index) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   reader_indexes_.erase(reader_indexes_.find(index));
 }
 
 Result<LogIndex> SerializableValidator::SequenceCommit(const SerializableFootprint& footprint,
                                                        LogIndex snapshot_index,
                                                        Sequencer sequence) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   RETURN_IF_ERROR(ValidateFootprint(footprint, snapshot_index));
   ASSIGN_OR_RETURN(const LogIndex index, sequence());
   RecordWrites(footprint.writes, index);
@@ -98,7 +98,7 @@ Result<LogIndex> SerializableValidator::SequenceCommit(const SerializableFootpri
 Result<LogIndex> SerializableValidator::SequencePrepare(const SerializableFootprint& footprint,
                                                         LogIndex snapshot_index,
                                                         Sequencer sequence) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   RETURN_IF_ERROR(ValidateFootprint(footprint, snapshot_index));
   for (const SerializableFootprint* prepared : prepared_footprints_) {
     if (prepared->writes.Intersects(footprint.reads)) {
@@ -112,7 +112,7 @@ Result<LogIndex> SerializableValidator::SequencePrepare(const SerializableFootpr
 
 Result<LogIndex> SerializableValidator::SequenceDecision(const SerializableFootprint& footprint,
                                                          bool is_commit, Sequencer sequence) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   ASSIGN_OR_RETURN(const LogIndex index, sequence());
   prepared_footprints_.erase(&footprint);
   if (is_commit) RecordWrites(footprint.writes, index);
@@ -120,7 +120,7 @@ Result<LogIndex> SerializableValidator::SequenceDecision(const SerializableFootp
 }
 
 void SerializableValidator::RestorePrepare(const SerializableFootprint& footprint) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   prepared_footprints_.insert(&footprint);
 }
 

@@ -5,11 +5,11 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
-#include <mutex>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/status.h"
 #include "engine/keyspace.h"
 #include "transaction/barrier/publication_queue.h"
@@ -71,18 +71,20 @@ class SerializableValidator {
   void RestorePrepare(const SerializableFootprint& footprint);
 
  private:
-  Status ValidateFootprint(const SerializableFootprint& footprint, LogIndex snapshot_index) const;
-  bool HasWriteAfter(const KeySet& reads, LogIndex snapshot_index) const;
-  void RecordWrites(const KeySet& writes, LogIndex index);
-  void PruneWrites();
+  Status ValidateFootprint(const SerializableFootprint& footprint, LogIndex snapshot_index) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool HasWriteAfter(const KeySet& reads, LogIndex snapshot_index) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void RecordWrites(const KeySet& writes, LogIndex index) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void PruneWrites() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const PublicationQueue& publications_;
-  std::mutex mutex_;  // Guards the following members.
-  std::multiset<LogIndex> reader_indexes_;
-  absl::btree_map<std::string, LogIndex> key_write_indexes_;
-  absl::flat_hash_map<KeyspaceId, LogIndex> keyspace_write_indexes_;
-  size_t prune_threshold_ = 0;
-  std::set<const SerializableFootprint*> prepared_footprints_;
+  Mutex mutex_;
+  std::multiset<LogIndex> reader_indexes_ ABSL_GUARDED_BY(mutex_);
+  absl::btree_map<std::string, LogIndex> key_write_indexes_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_map<KeyspaceId, LogIndex> keyspace_write_indexes_ ABSL_GUARDED_BY(mutex_);
+  size_t prune_threshold_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::set<const SerializableFootprint*> prepared_footprints_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace tallydb

@@ -6,6 +6,7 @@
 
 #include "transaction/locks/deadlock_detector.h"
 #include "transaction/node_context.h"
+#include "transaction/statement_scope.h"
 #include "transaction/writes/transaction_buffers.h"
 
 namespace tallydb {
@@ -18,46 +19,9 @@ using std::chrono::milliseconds;
 constexpr Duration kFirstDeadlockSearchDelay = milliseconds(5);
 constexpr Duration kDeadlockSearchInterval = milliseconds(1000);
 
-// A waiting strong table lock delays new statements for a window, so that the current holders can
-// drain. If they do not, it lets statements through for several windows, then doubles the window.
-constexpr Duration kFirstPriorityWindow = milliseconds(100);
-constexpr Duration kMaximumPriorityWindow = milliseconds(1600);
-constexpr int kOpenWindowFactor = 4;
 constexpr Duration kStrongLockPollInterval = milliseconds(2);
-// How long a strong request waits between attempts while a prepared transaction blocks it.
-constexpr Duration kPreparedBlockerBackoff = milliseconds(250);
-// A prepare that is decided within this time counts as an ordinary holder.
-constexpr Duration kPreparedBlockerGracePeriod = milliseconds(20);
-
-// Decides when a waiting strong table lock request delays other requests.
-class PriorityWindow {
- public:
-  bool HasPriority(MonotonicTime now) {
-    if (now >= next_start_time_) {
-      start_time_ = now;
-      end_time_ = now + duration_;
-      next_start_time_ = end_time_ + duration_ * kOpenWindowFactor;
-      duration_ = std::min(duration_ * 2, kMaximumPriorityWindow);
-    }
-    return now < end_time_;
-  }
-
-  // Nothing drains a forgotten prepare, so delaying other requests would gain nothing.
-  void HandlePreparedBlocker(MonotonicTime now) {
-    if (now < start_time_ + kPreparedBlockerGracePeriod || now >= end_time_) return;
-    end_time_ = now;
-    next_start_time_ = now + kPreparedBlockerBackoff * ++backoff_count_;
-    backoff_count_ = std::min(backoff_count_, 20);
-    duration_ = kFirstPriorityWindow;
-  }
-
- private:
-  Duration duration_ = kFirstPriorityWindow;
-  int backoff_count_ = 0;
-  MonotonicTime start_time_;
-  MonotonicTime end_time_;
-  MonotonicTime next_start_time_;
-};
+// For the waits that can end without a release; see RowTable::PollWait and PollReservation.
+constexpr Duration kSharedLockPollInterval = milliseconds(50);
 
 std::string MakeAdvisoryKey(std::string_view name) {
   return MakeKey(kEngineMetadataKeyspace, "advisory:").append(name);
@@ -103,6 +67,7 @@ std::unique_ptr<LockOwner> ConnectionLocks::DetachOwner(std::string_view gid) {
 void ConnectionLocks::ReleaseTransactionLocks() {
   primary_.ReleaseAllLocks(*owner_);
   TransactionBuffers::ClearBuffer(owner_->row_locks);
+  TransactionBuffers::ClearBuffer(owner_->reservations);
   holds_contended_lock_ = false;
 }
 
@@ -129,12 +94,13 @@ Status ConnectionLocks::WaitForLock(StatementWaiter& waiter, LockWait wait,
   const Duration timeout = waiter.GetOptions().lock_timeout;
   const MonotonicTime timeout_time =
       timeout > Duration::zero() ? start_time + timeout : kNoDeadline;
-  connection_->BeginLockWait(std::move(wait));
+  connection_->BeginLockWait(wait);
   const absl::Cleanup end_wait = [&] {
     connection_->EndLockWait();
     ++node_.GetCounters().lock_wait_count;
-    node_.GetCounters().lock_wait_nanoseconds +=
-        (node_.clock.GetMonotonicTime() - start_time).count();
+    const Duration duration = node_.clock.GetMonotonicTime() - start_time;
+    node_.GetCounters().lock_wait_nanoseconds += duration.count();
+    node_.contention.RecordWait(wait.key, wait.table_id, duration);
   };
 
   bool has_lock = false;
@@ -169,10 +135,16 @@ Result<RowTable::Outcome> ConnectionLocks::AcquireRowLock(StatementWaiter& waite
   attempt.connection = &connection_;
   RowTable::Outcome outcome = primary_.rows.Acquire(attempt);
   if (outcome == RowTable::Outcome::kQueued) {
+    const bool can_be_held_back =
+        attempt.mode == kIncrementMode ||
+        (attempt.mode == ToModeSet(RowLockMode::kShare) && !attempt.other_owners.empty());
     Status status = WaitForLock(
         waiter, {.key = std::string(attempt.key), .conflicting_modes = attempt.conflicting_modes},
-        [&] { return attempt.is_granted.load(std::memory_order_acquire); },
-        kDeadlockSearchInterval);
+        [&] {
+          return can_be_held_back ? primary_.rows.PollWait(attempt)
+                                  : attempt.is_granted.load(std::memory_order_acquire);
+        },
+        can_be_held_back ? kSharedLockPollInterval : kDeadlockSearchInterval);
     const size_t lock_count = lock_owner.GetRowLockCount();
     const bool is_granted = primary_.rows.FinishWait(attempt);
     if (!status.IsOk()) {
@@ -185,6 +157,42 @@ Result<RowTable::Outcome> ConnectionLocks::AcquireRowLock(StatementWaiter& waite
   if (outcome != RowTable::Outcome::kBlocked)
     reply_barrier_.AddDependency(attempt.version.dependency_index);
   return outcome;
+}
+
+Result<ReservationDecision> ConnectionLocks::ReserveLockedRow(
+    StatementWaiter& waiter, const RowReservationRequest& request, uint64_t write_number,
+    std::optional<size_t> previous_position, std::string& value) {
+  std::vector<HeldReservation>& reservations = owner_->reservations;
+  HeldReservation& held = reservations.emplace_back();
+  ReservationAttempt attempt;
+  attempt.owner = owner_.get();
+  attempt.connection = &connection_;
+  attempt.codec = node_.column_codec;
+  attempt.request = request.reservation;
+  attempt.held = previous_position ? &reservations[*previous_position].reservation : nullptr;
+  attempt.combined = &held.reservation;
+  attempt.value = &value;
+  Status status;
+  if (primary_.rows.Reserve(attempt, request.can_wait)) {
+    const RowModeSet awaited_modes = GetConflictingRowModes(kIncrementMode) | kReservationFlag;
+    status = WaitForLock(
+        waiter, {.key = std::string(request.key), .conflicting_modes = awaited_modes},
+        [&] { return primary_.rows.PollReservation(attempt, /*ends_wait=*/false); },
+        kSharedLockPollInterval);
+    primary_.rows.PollReservation(attempt, /*ends_wait=*/true);
+  }
+  reply_barrier_.AddDependency(attempt.dependency_index);
+  if (attempt.decision == ReservationDecision::kGranted) {
+    held.key = request.key;
+    held.lock = attempt.lock;
+    held.write_number = write_number;
+    held.previous_position = previous_position;
+  } else {
+    reservations.pop_back();
+  }
+  if (status.IsOk()) return attempt.decision;
+  primary_.rows.ReleaseReservations(*owner_, write_number);
+  return status;
 }
 
 Status ConnectionLocks::AdmitRowLock(StatementWaiter& waiter, std::string_view key) {
@@ -201,7 +209,7 @@ Status ConnectionLocks::AdmitRowLock(StatementWaiter& waiter, std::string_view k
     primary_.rows.CompactLocks(*owner_);
   }
   // Waiting with a lock held would pass the delay on to other transactions.
-  if (owner_->row_locks.empty() && owner_->compacted_lock_count == 0 &&
+  if (owner_->GetRowLockCount() == 0 && owner_->reservations.empty() &&
       node_.commit_service.IsThrottled()) {
     return WaitUntilUnthrottled(waiter);
   }
@@ -219,20 +227,15 @@ Status ConnectionLocks::LockTable(StatementWaiter& waiter, HeldTableLock lock,
 
   TableLocks& tables = primary_.tables;
   const bool can_wait = wait_policy == WaitPolicy::kWait;
-  PriorityWindow window;
+  TableLocks::StrongRequest strong_request;
   const auto try_acquire = [&] {
-    if (IsWeakMode(mode)) {
-      return tables.TryAcquireWeak(owner, {table_id, mode}, connection_) ==
-             TableLocks::Outcome::kGranted;
-    }
-    const MonotonicTime now = node_.clock.GetMonotonicTime();
-    const auto outcome =
-        tables.TryAcquireStrong(owner, {table_id, mode}, can_wait && window.HasPriority(now));
-    if (outcome == TableLocks::Outcome::kBlockedByPrepared) window.HandlePreparedBlocker(now);
-    return outcome == TableLocks::Outcome::kGranted;
+    return IsWeakMode(mode) ? tables.TryAcquireWeak(owner, lock, connection_)
+                            : tables.TryAcquireStrong(owner, lock, node_.clock.GetMonotonicTime(),
+                                                      strong_request);
   };
   if (!try_acquire()) {
     if (!can_wait) {
+      tables.WithdrawClaim(owner);
       return MakeError(StatusCode::kLockNotAvailable, "could not obtain lock on relation {}",
                        table_id);
     }
@@ -263,8 +266,15 @@ Result<bool> ConnectionLocks::AcquireAdvisoryLock(StatementWaiter& waiter, std::
       return true;
     }
     session_owner = std::make_unique<LockOwner>(connection_->GetId());
+    session_owner->start_time = node_.clock.GetMonotonicTime();
+  }
+  absl::InlinedVector<const LockOwner*, 3> owners = {owner_.get()};
+  for (auto held = session_locks_.lower_bound({session_key.first, false});
+       held != session_locks_.end() && held->first.first == name; ++held) {
+    owners.push_back(held->second.owner.get());
   }
   RowLockAttempt attempt;
+  attempt.other_owners = {owners.data(), owners.size()};
   attempt.key = key;
   attempt.mode = ToModeSet(is_shared ? RowLockMode::kShare : RowLockMode::kUpdate);
   attempt.can_wait = wait_policy == WaitPolicy::kWait;

@@ -10,6 +10,7 @@
 
 namespace tallydb {
 
+struct RowReservationRequest;
 struct TransactionNodeContext;
 
 // The locks of one connection to a primary, and its waits for them. Each grant adds the previous
@@ -35,6 +36,14 @@ class ConnectionLocks {
   // Returns an outcome other than kQueued.
   Result<RowTable::Outcome> AcquireRowLock(StatementWaiter& waiter, LockOwner& lock_owner,
                                            RowLockAttempt& attempt);
+  // Replaces the transaction's last row lock, which is kIncrementMode, by a reservation that
+  // extends the one at `previous_position`, if any. Sets `value` to the version that it was tested
+  // on.
+  Result<ReservationDecision> ReserveLockedRow(StatementWaiter& waiter,
+                                               const RowReservationRequest& request,
+                                               uint64_t write_number,
+                                               std::optional<size_t> previous_position,
+                                               std::string& value);
 
   // StatementScope and TransactionConnection describe these.
   Status LockTable(StatementWaiter& waiter, HeldTableLock lock, WaitPolicy wait_policy);

@@ -20,7 +20,7 @@ std::vector<SearchNode> FindCycle(PrimaryState& primary, const ConnectionRegistr
   absl::flat_hash_set<ConnectionId> visited_ids;
   for (size_t index = 0; index < nodes.size(); ++index) {
     for (const LockHolderInfo& blocker :
-         ListBlockers(primary, nodes[index].id, nodes[index].wait)) {
+         ListBlockers(primary, nodes[index].id, nodes[index].wait, /*includes_prepared=*/false)) {
       const ConnectionId id = blocker.connection_id;
       if (id == nodes[0].id) {
         std::vector<SearchNode> cycle;
@@ -44,7 +44,7 @@ std::vector<SearchNode> FindCycle(PrimaryState& primary, const ConnectionRegistr
 bool ConfirmCycle(PrimaryState& primary, const std::vector<SearchNode>& cycle) {
   ConnectionId successor_id = cycle.back().id;
   for (const SearchNode& node : cycle) {
-    const auto blockers = ListBlockers(primary, node.id, node.wait);
+    const auto blockers = ListBlockers(primary, node.id, node.wait, /*includes_prepared=*/false);
     if (std::none_of(blockers.begin(), blockers.end(), [&](const LockHolderInfo& blocker) {
           return blocker.connection_id == successor_id;
         })) {
@@ -61,10 +61,11 @@ bool ConfirmCycle(PrimaryState& primary, const std::vector<SearchNode>& cycle) {
 }  // namespace
 
 std::vector<LockHolderInfo> ListBlockers(PrimaryState& primary, ConnectionId connection_id,
-                                         const LockWait& wait) {
+                                         const LockWait& wait, bool includes_prepared) {
   return wait.key.empty()
              ? primary.tables.ListBlockers(connection_id, wait.table_id, wait.conflicting_modes)
-             : primary.rows.ListBlockers(connection_id, wait.key, wait.conflicting_modes);
+             : primary.rows.ListBlockers(connection_id, wait.key, wait.conflicting_modes,
+                                         includes_prepared);
 }
 
 Status DetectDeadlock(PrimaryState& primary, const ConnectionRegistry& connections,
@@ -74,7 +75,7 @@ Status DetectDeadlock(PrimaryState& primary, const ConnectionRegistry& connectio
       FindCycle(primary, connections,
                 {{connections.FindConnection(id), id, *connection.GetLockWait(), kNoPredecessor}});
   if (cycle.empty()) return {};
-  const std::lock_guard lock(primary.deadlock_mutex);
+  const MutexLock lock(primary.deadlock_mutex);
   if (!ConfirmCycle(primary, cycle)) return {};
   connection.EndLockWait();
 

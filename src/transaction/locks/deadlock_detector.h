@@ -8,7 +8,7 @@
 namespace tallydb {
 
 std::vector<LockHolderInfo> ListBlockers(PrimaryState& primary, ConnectionId connection_id,
-                                         const LockWait& wait);
+                                         const LockWait& wait, bool includes_prepared = true);
 
 // Returns kDeadlockDetected, after ending the lock wait of `connection`, if that wait is part of a
 // cycle.

@@ -3,10 +3,11 @@
 #include <absl/container/inlined_vector.h>
 
 #include <atomic>
-#include <mutex>
 #include <string>
 #include <vector>
 
+#include "base/mutex.h"
+#include "transaction/escrow/reservation.h"
 #include "transaction/locks/removal_history.h"
 #include "transaction/types.h"
 
@@ -14,25 +15,39 @@ namespace tallydb {
 
 struct RowLock;
 
-// A set of row lock modes: one bit for each RowLockMode, and kIncrementMode.
+// A set of row lock modes: one bit for each RowLockMode, and those below.
 using RowModeSet = uint8_t;
 
 constexpr RowModeSet ToModeSet(RowLockMode mode) { return 1U << static_cast<unsigned>(mode); }
 
-// Shared by deferred updates. Conflicts with the modes that kNoKeyUpdate conflicts with, except
-// itself.
+// Held while a reservation is tested. Conflicts with the modes that kNoKeyUpdate conflicts with.
 inline constexpr RowModeSet kIncrementMode = 1U << 4;
 // Waits only for holders that have kWriterFlag, and blocks no other request.
 inline constexpr RowModeSet kProbeMode = 1U << 5;
 // Accompanies one of kWriteModes if its holder writes the key, and does not only lock it.
 inline constexpr RowModeSet kWriterFlag = 1U << 6;
+// Marks a holder with a reservation, and blocks the requests that kIncrementMode blocks.
+inline constexpr RowModeSet kReservationFlag = 1U << 7;
 inline constexpr RowModeSet kWriteModes =
     ToModeSet(RowLockMode::kNoKeyUpdate) | ToModeSet(RowLockMode::kUpdate);
+
+// Returns the modes of other holders that block a request for `mode`.
+RowModeSet GetConflictingRowModes(RowModeSet mode);
 
 // One acquisition or upgrade, in the order of acquisition.
 struct HeldRowLock {
   RowLock* lock = nullptr;
   RowModeSet previous_modes = 0;
+};
+
+// The state of one row's reservation after one statement.
+struct HeldReservation {
+  std::string key;
+  RowLock* lock = nullptr;
+  Reservation reservation;
+  uint64_t write_number = 0;                // Of its kReservationWrite in the write set.
+  std::optional<size_t> previous_position;  // Of the row's previous state in the same list.
+  bool is_final = false;                    // The commit writes it.
 };
 
 struct HeldTableLock {
@@ -60,6 +75,8 @@ struct LockOwner {
   }
 
   std::atomic<ConnectionId> connection_id;
+  // When its transaction began, or its session lock was requested. Restored owners are the oldest.
+  std::atomic<MonotonicTime> start_time = MonotonicTime::min();
   std::string gid;  // Immutable once connection_id is 0.
 
   // Accessed only by the owner's current user.
@@ -69,10 +86,11 @@ struct LockOwner {
   std::vector<uint64_t> compact_undo_log;
   bool has_savepoint = false;  // Otherwise no undo log is written.
   RemovalList removals;
+  std::vector<HeldReservation> reservations;  // Ordered by write_number.
 
   // Other threads read table_locks with table_lock_mutex; the owner's user writes it with the
   // mutex.
-  std::mutex table_lock_mutex;
+  Mutex table_lock_mutex;
   absl::InlinedVector<HeldTableLock, 4> table_locks;
 };
 

@@ -63,7 +63,7 @@ void RemovalHistory::AddCommit(const RemovalList& removals, LogIndex index) {
       continue;
     }
     Shard& shard = GetShard(removal.key);
-    const std::lock_guard lock(shard.mutex);
+    const MutexLock lock(shard.mutex);
     const bool is_plain_deletion = removal.kind == RowRemoval::Kind::kDeleted && !has_replacement;
     const Entry& entry = shard.entries.emplace_back(Entry{removal, position, is_plain_deletion});
     shard.removals_by_key[{entry.removal.key, position}] = &entry.removal;
@@ -82,7 +82,7 @@ void RemovalHistory::AddCommit(const RemovalList& removals, LogIndex index) {
 
 std::optional<RowRemoval> RemovalHistory::SearchShard(std::string_view key, Position& position) {
   Shard& shard = GetShard(key);
-  const std::lock_guard lock(shard.mutex);
+  const MutexLock lock(shard.mutex);
   const auto entry = shard.removals_by_key.upper_bound({key, position});
   if (entry == shard.removals_by_key.end() || entry->first.first != key) return std::nullopt;
   position = entry->first.second;
@@ -90,7 +90,7 @@ std::optional<RowRemoval> RemovalHistory::SearchShard(std::string_view key, Posi
 }
 
 void RemovalHistory::MarkIncomplete(std::string_view key, LogIndex index) {
-  const std::lock_guard lock(incomplete_mutex_);
+  const MutexLock lock(incomplete_mutex_);
   LogIndex& incomplete_index = incomplete_indexes_[GetKeyspace(key)];
   incomplete_index = std::max(incomplete_index, index);
   RaiseAtomicIndex(last_incomplete_index_, index);
@@ -98,7 +98,7 @@ void RemovalHistory::MarkIncomplete(std::string_view key, LogIndex index) {
 
 bool RemovalHistory::IsIncomplete(std::string_view key, LogIndex index) {
   if (last_incomplete_index_.load() <= index) return false;
-  const std::lock_guard lock(incomplete_mutex_);
+  const MutexLock lock(incomplete_mutex_);
   return std::ranges::any_of(std::array{GetKeyspace(key), kEveryKeyspace},
                              [&](KeyspaceId keyspace) {
                                const auto entry = incomplete_indexes_.find(keyspace);

@@ -6,11 +6,11 @@
 #include <array>
 #include <atomic>
 #include <deque>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "base/mutex.h"
 #include "engine/keyspace.h"
 
 namespace tallydb {
@@ -83,10 +83,10 @@ class RemovalHistory {
     bool is_plain_deletion;  // Its eviction leaves the history complete.
   };
   struct alignas(64) Shard {
-    std::mutex mutex;
-    std::deque<Entry> entries;  // Oldest first.
-    absl::btree_map<EntryKey, const RowRemoval*> removals_by_key;
-    size_t size_bytes = 0;
+    Mutex mutex;
+    std::deque<Entry> entries ABSL_GUARDED_BY(mutex);  // Oldest first.
+    absl::btree_map<EntryKey, const RowRemoval*> removals_by_key ABSL_GUARDED_BY(mutex);
+    size_t size_bytes ABSL_GUARDED_BY(mutex) = 0;
   };
 
   Shard& GetShard(std::string_view key);
@@ -97,8 +97,8 @@ class RemovalHistory {
   std::array<Shard, kShardCount> shards_;
   std::atomic<LogIndex> last_index_{};
   std::atomic<LogIndex> last_incomplete_index_{};
-  std::mutex incomplete_mutex_;
-  absl::flat_hash_map<KeyspaceId, LogIndex> incomplete_indexes_;
+  Mutex incomplete_mutex_;
+  absl::flat_hash_map<KeyspaceId, LogIndex> incomplete_indexes_ ABSL_GUARDED_BY(incomplete_mutex_);
 };
 
 }  // namespace tallydb

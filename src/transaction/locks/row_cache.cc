@@ -91,8 +91,9 @@ void RowCache::RetireEntry(RowEntry& entry, LogIndex published_index, size_t cap
 void RowCache::InvalidateEntries(uint64_t hash, LogIndex index) {
   for (RowEntry** link = &buckets_[GetBucketIndex(hash)]; *link;) {
     RowEntry& entry = **link;
-    // Another key with this hash has no later version, because the compact lock covers it too.
-    if ((entry.hash ^ hash) <= kCompactModeMask) {
+    // Another key with this hash has no later version, because the compact lock covers it too,
+    // unless it was reserved before.
+    if ((entry.hash ^ hash) <= kCompactModeMask && !entry.has_reservations) {
       entry.version = {.write_index = index,
                        .dependency_index = std::max(index, entry.version.dependency_index)};
       if (IsErasable(entry, index)) {

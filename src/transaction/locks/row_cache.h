@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <deque>
@@ -22,6 +23,8 @@ enum class RowPresence : uint8_t { kUnknown, kAbsent, kPresent };
 
 // What is known about the newest sequenced version of a key.
 struct RowVersion {
+  void AddDependency(LogIndex index) { dependency_index = std::max(dependency_index, index); }
+
   // The entry that wrote the version or, unless is_write_index_exact, an upper bound of it.
   LogIndex write_index{};
   // The last commit that wrote or locked the key. The next locker depends on its publication.
@@ -46,6 +49,7 @@ struct RowEntry {
   // ledger row. Such an entry is erased as soon as it is published.
   bool is_worth_caching = false;
   bool is_recently_used = false;
+  bool has_reservations = false;
 };
 
 // One shard of the newest row versions: the locked keys and the pending versions, which stay, and a

@@ -13,20 +13,25 @@
 #include "engine/mutation.h"
 #include "transaction/barrier/publication_queue.h"
 #include "transaction/connection_registry.h"
+#include "transaction/escrow/row_reservations.h"
 #include "transaction/locks/lock_owner.h"
 #include "transaction/locks/row_cache.h"
 
 namespace tallydb {
 
-class EventLoop;
+class FiberScheduler;
+class RowShard;
 
 // One request for a row lock. Lives on the requester's stack.
 struct RowLockAttempt : boost::intrusive::list_base_hook<> {
   enum class Outcome : uint8_t { kGranted, kQueued, kBlocked, kAbsent, kBlockedOnUnknownRow };
 
+  bool IsUpgrade() const { return (connection_modes & conflicting_modes) != 0; }
+
   // Inputs.
   LockOwner* owner = nullptr;
   const std::shared_ptr<SharedConnection>* connection = nullptr;  // Signaled at the grant.
+  std::span<const LockOwner* const> other_owners;  // Of the connection, for an advisory lock.
   std::string_view key;
   RowModeSet mode = 0;        // Exactly one bit.
   bool is_write = false;      // The grant includes kWriterFlag.
@@ -42,14 +47,36 @@ struct RowLockAttempt : boost::intrusive::list_base_hook<> {
   RowVersion version;
   RowModeSet conflicting_modes = 0;
   RowModeSet previous_modes = 0;
+  RowModeSet connection_modes = 0;  // Of `owner` and `other_owners`, before the request.
   bool was_held = false;     // The owner already had a lock on the key, so it may have written it.
-  bool is_upgrade = false;   // The connection holds a mode that conflicts with `mode`.
   bool has_waiters = false;  // Set by FinishWait.
   std::atomic<bool> is_granted = false;
 
   // While queued.
-  const EventLoop* loop = nullptr;
+  const FiberScheduler* scheduler = nullptr;
   int bypass_count = 0;  // The grants to later waiters while this was the first.
+};
+
+// One request for a reservation. Lives on the requester's stack.
+struct ReservationAttempt : boost::intrusive::list_base_hook<> {
+  // Inputs.
+  LockOwner* owner = nullptr;
+  const std::shared_ptr<SharedConnection>* connection = nullptr;  // Signaled at the decision.
+  const ColumnCodec* codec = nullptr;
+  const ReservationRequest* request = nullptr;
+  const Reservation* held = nullptr;  // The owner's earlier reservation of the row, if any.
+
+  // Outputs.
+  ReservationDecision decision = ReservationDecision::kUndecided;
+  RowLock* lock = nullptr;
+  Reservation* combined = nullptr;  // With kGranted, it has replaced `held`.
+  std::string* value = nullptr;     // The version that the decision is based on.
+  LogIndex dependency_index{};
+
+  // While queued.
+  uint64_t key_hash = 0;
+  MonotonicTime start_time;
+  std::atomic<bool> is_decided = false;
 };
 
 struct ExportedRowLock {
@@ -60,19 +87,21 @@ struct ExportedRowLock {
 // The row locks of a primary, with the newest version of each recently locked key. Thread-safe; a
 // given owner is used by one thread at a time.
 //
-// A request is granted as soon as no holder conflicts with it, so a waiter always waits for
-// holders. A release hands the lock to the first waiter or, in a long queue, to one near the front.
+// A request is granted as soon as no holder conflicts with it, except during a PriorityWindow. A
+// release hands the lock to the first waiter or, in a long queue, to one near the front.
 class RowTable {
  public:
   using Outcome = RowLockAttempt::Outcome;
 
-  RowTable(const PublicationQueue& publications, size_t capacity_bytes);
+  RowTable(const PublicationQueue& publications, const Clock& clock, size_t capacity_bytes);
   ~RowTable();
 
   // After kGranted, attempt.version is set. A new or stronger lock is appended to owner.row_locks.
   Outcome Acquire(RowLockAttempt& attempt);
   // Ends the wait of a queued attempt. Returns whether it was granted, with Acquire's effects.
   bool FinishWait(RowLockAttempt& attempt);
+  // Returns whether a queued attempt is granted, which it can be after a PriorityWindow.
+  bool PollWait(RowLockAttempt& attempt);
   // True if a request waits for one of the most recent row locks of `owner`.
   bool HasWaiters(const LockOwner& owner);
   // Caches what the engine held at `view_index` for a locked key of unknown presence.
@@ -93,14 +122,23 @@ class RowTable {
   // every lock of `owner`, which must have no compact lock.
   void CommitAndRelease(LockOwner& owner, std::span<const Mutation> mutations, LogIndex index);
 
-  // True if transactions have recently queued for `key` and its newest version is a cached row.
-  bool IsContended(std::string_view key);
-  // For the owner's last acquisition, which must be kIncrementMode: unless a writer holds the row,
-  // calls `sequence` with the newest value while no other transaction can change it. If that
-  // returns an index, installs `new_value` and undoes that acquisition.
-  using IncrementSequencer =
-      absl::FunctionRef<std::optional<LogIndex>(std::string_view value, LogIndex dependency_index)>;
-  void CommitIncrement(LockOwner& owner, const std::string& new_value, IncrementSequencer sequence);
+  // Undoes the owner's last acquisition, which must be kIncrementMode, and tests the reservation on
+  // that row. Returns true if the attempt is queued. After kGranted, the caller appends it to
+  // owner.reservations.
+  bool Reserve(ReservationAttempt& attempt, bool can_wait);
+  // Returns true if a queued attempt has left the queue, which `ends_wait` forces.
+  bool PollReservation(ReservationAttempt& attempt, bool ends_wait);
+  void RestoreReservation(LockOwner& owner, std::string key, Reservation reservation);
+  // Undoes the reservations whose write_number is at least `write_count`.
+  void ReleaseReservations(LockOwner& owner, uint64_t write_count, LogIndex dependency_index = {});
+  // Keeps the reservations with is_final, which must be the last of their rows, and releases the
+  // other rows. No savepoint is valid afterwards.
+  void RetainFinalReservations(LockOwner& owner);
+  // Appends the images of the reserved rows to `mutation_list` and calls `sequence`, while no other
+  // transaction can change them. On success, installs the images and releases the reservations.
+  Result<LogIndex> CommitReservations(LockOwner& owner, const ColumnCodec& codec,
+                                      std::string& mutation_list,
+                                      absl::FunctionRef<Result<LogIndex>()> sequence);
 
   // Replaces owner.row_locks by compact locks: a key's hash with the mode in its low bits.
   void CompactLocks(LockOwner& owner);
@@ -117,22 +155,17 @@ class RowTable {
   std::vector<ExportedRowLock> ExportLocks(const LockOwner& owner);
 
   std::vector<LockHolderInfo> ListBlockers(ConnectionId connection_id, std::string_view key,
-                                           RowModeSet conflicting_modes);
+                                           RowModeSet conflicting_modes, bool includes_prepared);
   void EraseUnlockedEntries();
   size_t GetSizeBytes();
 
  private:
-  struct Shard;
-  class ShardGuard;
+  RowShard& GetShard(uint64_t hash);
+  void ReplaceReservation(const LockOwner& owner, const HeldReservation& held,
+                          const Reservation* replacement, LogIndex dependency_index);
 
-  Shard& GetShard(uint64_t hash);
-  void SetHolderModes(ShardGuard& guard, RowLock& lock, LockOwner& owner, RowModeSet modes);
-  void DeleteLockIfUnused(Shard& shard, RowLock& lock);
-
-  const PublicationQueue& publications_;
   const int shard_bit_count_;
-  const size_t shard_capacity_bytes_;
-  std::vector<Shard> shards_;
+  std::vector<RowShard> shards_;
 };
 
 }  // namespace tallydb

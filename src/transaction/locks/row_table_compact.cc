@@ -4,7 +4,7 @@
 #include <algorithm>
 
 #include "base/fiber.h"
-#include "transaction/locks/row_table_shard.h"
+#include "transaction/locks/row_shard.h"
 
 namespace tallydb {
 namespace {
@@ -39,7 +39,7 @@ void InsertCompactLock(std::vector<CompactLockSet>& sets, const LockOwner& owner
 void RowTable::CompactLocks(LockOwner& owner) {
   for (size_t index = 0; owner.has_savepoint && index < owner.row_locks.size(); ++index) {
     auto [lock, previous_modes] = owner.row_locks[index];
-    Shard& shard = GetShard(lock->hash);
+    RowShard& shard = GetShard(lock->hash);
     const ShardGuard guard(shard);
     const auto set = FindCompactSet(shard.compact_sets, owner);
     if (set != shard.compact_sets.end()) previous_modes |= set->GetModes(lock->hash);
@@ -48,13 +48,14 @@ void RowTable::CompactLocks(LockOwner& owner) {
   for (const auto [lock, previous_modes] : owner.row_locks) {
     if (previous_modes != 0) continue;
     {
-      ShardGuard guard(GetShard(lock->hash));
-      const RowLockMode mode = GetStrongestMode(lock->FindHolder(owner)->modes);
-      InsertCompactLock(guard.GetShard().compact_sets, owner,
+      RowShard& shard = GetShard(lock->hash);
+      const ShardGuard guard(shard);
+      const RowLockMode mode = GetStrongestMode(lock->holders.GetModes(owner));
+      InsertCompactLock(shard.compact_sets, owner,
                         (lock->hash & ~kCompactModeMask) | static_cast<uint64_t>(mode));
       // A bulk operation must not displace the rows that other transactions use.
       if (!lock->entry->is_recently_used) lock->entry->is_worth_caching = false;
-      SetHolderModes(guard, *lock, owner, 0);
+      shard.ReduceModes(*lock, owner, 0);
     }
     if (++owner.compacted_lock_count % 64 == 0) YieldIfTimeSliceExpired();
   }
@@ -70,8 +71,8 @@ void RowTable::UndoCompactLocks(LockOwner& owner, size_t retained_count) {
     owner.compact_undo_log.pop_back();
     --owner.compacted_lock_count;
     if (entry == kNothingToUndo) continue;
-    Shard& shard = GetShard(entry);
-    ShardGuard guard(shard);
+    RowShard& shard = GetShard(entry);
+    const ShardGuard guard(shard);
     const auto set = FindCompactSet(shard.compact_sets, owner);
     if (set == shard.compact_sets.end()) continue;  // Two keys had the same hash.
     set->locks.erase(entry);
@@ -81,12 +82,12 @@ void RowTable::UndoCompactLocks(LockOwner& owner, size_t retained_count) {
     std::ranges::copy_if(
         shard.locks_with_waiters, std::back_inserter(locks),
         [&](const RowLock* lock) { return CompactLockSet::Equal()(lock->hash, entry); });
-    for (RowLock* lock : locks) guard.GrantWaiters(*lock);
+    for (RowLock* lock : locks) shard.GrantWaiters(*lock);
   }
 }
 
 void RowTable::RestoreCompactLock(LockOwner& owner, uint64_t compact_lock) {
-  Shard& shard = GetShard(compact_lock);
+  RowShard& shard = GetShard(compact_lock);
   const ShardGuard guard(shard);
   InsertCompactLock(shard.compact_sets, owner, compact_lock);
   ++owner.compacted_lock_count;
@@ -95,9 +96,9 @@ void RowTable::RestoreCompactLock(LockOwner& owner, uint64_t compact_lock) {
 void RowTable::ReleaseCompactLocks(LockOwner& owner, std::optional<LogIndex> written_index) {
   if (std::exchange(owner.compacted_lock_count, 0) == 0) return;
   owner.compact_undo_log = std::vector<uint64_t>();
-  for (Shard& shard : shards_) {
+  for (RowShard& shard : shards_) {
     if (written_index) YieldIfTimeSliceExpired();
-    ShardGuard guard(shard);
+    const ShardGuard guard(shard);
     const auto set = FindCompactSet(shard.compact_sets, owner);
     if (set == shard.compact_sets.end()) continue;
     if (written_index) {
@@ -110,14 +111,14 @@ void RowTable::ReleaseCompactLocks(LockOwner& owner, std::optional<LogIndex> wri
     shard.compact_sets.erase(set);
     const std::vector<RowLock*> locks(shard.locks_with_waiters.begin(),
                                       shard.locks_with_waiters.end());
-    for (RowLock* lock : locks) guard.GrantWaiters(*lock);
+    for (RowLock* lock : locks) shard.GrantWaiters(*lock);
   }
 }
 
 Status RowTable::ExportCompactLocks(const LockOwner& owner,
                                     absl::FunctionRef<Status(std::span<const uint64_t>)> consume) {
   std::vector<uint64_t> locks;
-  for (Shard& shard : shards_) {
+  for (RowShard& shard : shards_) {
     {
       const ShardGuard guard(shard);
       const auto set = FindCompactSet(shard.compact_sets, owner);

@@ -9,13 +9,20 @@ bool ContainsMode(uint8_t modes, TableLockMode mode) {
   return (modes >> static_cast<unsigned>(mode) & 1U) != 0;
 }
 
+bool HoldsConflictingLock(LockOwner& owner, uint32_t table_id, uint8_t conflicting_modes) {
+  const MutexLock guard(owner.table_lock_mutex);
+  return std::ranges::any_of(owner.table_locks, [&](const HeldTableLock& lock) {
+    return lock.table_id == table_id && ContainsMode(conflicting_modes, lock.mode);
+  });
+}
+
 void AppendLock(LockOwner& owner, HeldTableLock lock) {
-  const std::lock_guard guard(owner.table_lock_mutex);
+  const MutexLock guard(owner.table_lock_mutex);
   owner.table_locks.push_back(lock);
 }
 
 void TruncateLocks(LockOwner& owner, size_t retained_count) {
-  const std::lock_guard guard(owner.table_lock_mutex);
+  const MutexLock guard(owner.table_lock_mutex);
   owner.table_locks.resize(retained_count);
 }
 
@@ -29,12 +36,12 @@ uint8_t GetConflictingModes(TableLockMode mode) {
 }
 
 void TableLocks::AddOwner(LockOwner& owner) {
-  const std::lock_guard guard(mutex_);
+  const MutexLock guard(mutex_);
   owners_.insert(&owner);
 }
 
 void TableLocks::RemoveOwner(LockOwner& owner) {
-  const std::lock_guard guard(mutex_);
+  const MutexLock guard(mutex_);
   owners_.erase(&owner);
 }
 
@@ -43,8 +50,7 @@ void TableLocks::AddClaim(const Claim& claim) {
   ++GetClaimCount(claim.lock.table_id);
 }
 
-template <typename Predicate>
-void TableLocks::RemoveClaims(Predicate predicate) {
+void TableLocks::RemoveClaims(absl::FunctionRef<bool(const Claim&)> predicate) {
   const size_t removed_count = std::erase_if(claims_, [&](const Claim& claim) {
     if (!predicate(claim)) return false;
     --GetClaimCount(claim.lock.table_id);
@@ -55,60 +61,74 @@ void TableLocks::RemoveClaims(Predicate predicate) {
   blocked_connections_.clear();
 }
 
-TableLocks::Outcome TableLocks::TryAcquireWeak(
-    LockOwner& owner, HeldTableLock lock, const std::shared_ptr<SharedConnection>& connection) {
+bool TableLocks::TryAcquireWeak(LockOwner& owner, HeldTableLock lock,
+                                const std::shared_ptr<SharedConnection>& connection) {
   // A strong request counts its claim before it reads this list under the same mutex, so either it
   // sees the lock or this request sees the count.
   AppendLock(owner, lock);
   if (GetClaimCount(lock.table_id).load() == 0) [[likely]] {
-    return Outcome::kGranted;
+    return true;
   }
 
   // A waiting claim may be waiting for this owner, which must then be able to finish.
   const bool holds_table =
       std::any_of(owner.table_locks.begin(), owner.table_locks.end() - 1,
                   [&](const HeldTableLock& held) { return held.table_id == lock.table_id; });
-  const std::lock_guard guard(mutex_);
+  const MutexLock guard(mutex_);
   const bool is_blocked = std::any_of(claims_.begin(), claims_.end(), [&](const Claim& claim) {
     return claim.owner != &owner && claim.lock.table_id == lock.table_id &&
            (claim.is_granted || !holds_table) &&
            ContainsMode(GetConflictingModes(lock.mode), claim.lock.mode);
   });
-  if (!is_blocked) return Outcome::kGranted;
+  if (!is_blocked) return true;
   TruncateLocks(owner, owner.table_locks.size() - 1);
   blocked_connections_.insert(connection);
-  return Outcome::kBlocked;
+  return false;
 }
 
-TableLocks::Outcome TableLocks::TryAcquireStrong(LockOwner& owner, HeldTableLock lock,
-                                                 bool has_priority) {
+bool TableLocks::TryAcquireStrong(LockOwner& owner, HeldTableLock lock, MonotonicTime now,
+                                  StrongRequest& request) {
   const auto is_waiting_claim = [&](const Claim& claim) {
     return claim.owner == &owner && !claim.is_granted;
   };
-  const std::lock_guard guard(mutex_);
-  if (std::none_of(claims_.begin(), claims_.end(), is_waiting_claim))
-    AddClaim({&owner, lock, false});
-  const auto blockers =
-      FindBlockers(owner.connection_id.load(), lock.table_id, GetConflictingModes(lock.mode));
-  if (blockers.empty()) {
-    std::find_if(claims_.begin(), claims_.end(), is_waiting_claim)->is_granted = true;
-    AppendLock(owner, lock);
-    return Outcome::kGranted;
+  const MutexLock guard(mutex_);
+  const uint8_t conflicting_modes = GetConflictingModes(lock.mode);
+  LockOwner*& oldest = request.oldest_blocker;
+  // Every owner is searched only after the oldest blocker has ended.
+  const bool is_still_blocked = owners_.contains(oldest) &&
+                                oldest->start_time.load() == request.oldest_start_time &&
+                                HoldsConflictingLock(*oldest, lock.table_id, conflicting_modes);
+  if (!is_still_blocked) {
+    if (std::ranges::none_of(claims_, is_waiting_claim)) AddClaim({&owner, lock, false});
+    oldest = nullptr;
+    VisitBlockers(owner.connection_id.load(), lock.table_id, conflicting_modes,
+                  [&](LockOwner& blocker) {
+                    const MonotonicTime start_time = blocker.start_time.load();
+                    if (oldest && start_time >= request.oldest_start_time) return;
+                    oldest = &blocker;
+                    request.oldest_start_time = start_time;
+                  });
   }
-  const bool is_blocked_by_prepared =
-      std::any_of(blockers.begin(), blockers.end(),
-                  [](const LockHolderInfo& blocker) { return blocker.connection_id == 0; });
-  if (!has_priority) RemoveClaims(is_waiting_claim);
-  return is_blocked_by_prepared ? Outcome::kBlockedByPrepared : Outcome::kBlocked;
+  if (!oldest) {
+    std::ranges::find_if(claims_, is_waiting_claim)->is_granted = true;
+    AppendLock(owner, lock);
+    return true;
+  }
+  if (!request.window.IsOpen(now, [&] { return request.oldest_start_time; })) {
+    RemoveClaims(is_waiting_claim);
+  } else if (std::ranges::none_of(claims_, is_waiting_claim)) {
+    AddClaim({&owner, lock, false});
+  }
+  return false;
 }
 
 void TableLocks::WithdrawClaim(LockOwner& owner) {
-  const std::lock_guard guard(mutex_);
+  const MutexLock guard(mutex_);
   RemoveClaims([&](const Claim& claim) { return claim.owner == &owner && !claim.is_granted; });
 }
 
 void TableLocks::RestoreLock(LockOwner& owner, HeldTableLock lock) {
-  const std::lock_guard guard(mutex_);
+  const MutexLock guard(mutex_);
   if (!IsWeakMode(lock.mode)) AddClaim({&owner, lock, true});
   AppendLock(owner, lock);
 }
@@ -118,7 +138,7 @@ void TableLocks::ReleaseLocks(LockOwner& owner, size_t retained_count) {
   for (size_t index = retained_count; index < owner.table_locks.size(); ++index) {
     const HeldTableLock lock = owner.table_locks[index];
     if (IsWeakMode(lock.mode)) continue;
-    const std::lock_guard guard(mutex_);
+    const MutexLock guard(mutex_);
     RemoveClaims([&](const Claim& claim) {
       return claim.owner == &owner && claim.lock.table_id == lock.table_id &&
              claim.lock.mode == lock.mode;
@@ -129,34 +149,31 @@ void TableLocks::ReleaseLocks(LockOwner& owner, size_t retained_count) {
 
 std::vector<LockHolderInfo> TableLocks::ListBlockers(ConnectionId connection_id, uint32_t table_id,
                                                      uint8_t conflicting_modes) const {
-  const std::lock_guard guard(mutex_);
-  return FindBlockers(connection_id, table_id, conflicting_modes);
+  const MutexLock guard(mutex_);
+  std::vector<LockHolderInfo> blockers;
+  VisitBlockers(connection_id, table_id, conflicting_modes,
+                [&](const LockOwner& owner) { blockers.push_back(owner.GetInfo()); });
+  return blockers;
 }
 
-std::vector<LockHolderInfo> TableLocks::FindBlockers(ConnectionId connection_id, uint32_t table_id,
-                                                     uint8_t conflicting_modes) const {
-  const auto is_conflict = [&](const HeldTableLock& lock) {
-    return lock.table_id == table_id && ContainsMode(conflicting_modes, lock.mode);
-  };
-  std::vector<LockHolderInfo> blockers;
+void TableLocks::VisitBlockers(ConnectionId connection_id, uint32_t table_id,
+                               uint8_t conflicting_modes,
+                               absl::FunctionRef<void(LockOwner&)> visit) const {
   if (!ContainsMode(conflicting_modes, TableLockMode::kRowExclusive)) {
     // Only strong locks conflict, and each of them has a claim.
     for (const Claim& claim : claims_) {
       if (claim.is_granted && claim.owner->connection_id.load() != connection_id &&
-          is_conflict(claim.lock)) {
-        blockers.push_back(claim.owner->GetInfo());
+          claim.lock.table_id == table_id && ContainsMode(conflicting_modes, claim.lock.mode)) {
+        visit(*claim.owner);
       }
     }
-    return blockers;
+    return;
   }
   for (LockOwner* owner : owners_) {
-    if (owner->connection_id.load() == connection_id) continue;
-    const std::lock_guard guard(owner->table_lock_mutex);
-    if (std::any_of(owner->table_locks.begin(), owner->table_locks.end(), is_conflict)) {
-      blockers.push_back(owner->GetInfo());
-    }
+    if (owner->connection_id.load() != connection_id &&
+        HoldsConflictingLock(*owner, table_id, conflicting_modes))
+      visit(*owner);
   }
-  return blockers;
 }
 
 }  // namespace tallydb

@@ -4,11 +4,12 @@
 
 #include <array>
 #include <atomic>
-#include <mutex>
 #include <vector>
 
+#include "base/mutex.h"
 #include "transaction/connection_registry.h"
 #include "transaction/locks/lock_owner.h"
+#include "transaction/locks/priority_window.h"
 
 namespace tallydb {
 
@@ -22,18 +23,24 @@ uint8_t GetConflictingModes(TableLockMode mode);
 // unless a strong claim on the table may exist; a strong request searches every owner. Thread-safe.
 class TableLocks {
  public:
-  enum class Outcome : uint8_t { kGranted, kBlocked, kBlockedByPrepared };
+  // The state of a strong request between its attempts.
+  struct StrongRequest {
+    PriorityWindow window;
+    LockOwner* oldest_blocker = nullptr;  // Can have been destroyed.
+    MonotonicTime oldest_start_time;
+  };
 
   // An owner must be registered while it has a table lock.
   void AddOwner(LockOwner& owner);
   void RemoveOwner(LockOwner& owner);
 
   // If blocked, `connection` is signaled when a strong claim ends.
-  Outcome TryAcquireWeak(LockOwner& owner, HeldTableLock lock,
-                         const std::shared_ptr<SharedConnection>& connection);
-  // If kBlocked and `has_priority`, the claim stays and delays new weak requests until the next
-  // call or WithdrawClaim. Nothing signals a blocked strong request; its caller polls.
-  Outcome TryAcquireStrong(LockOwner& owner, HeldTableLock lock, bool has_priority);
+  bool TryAcquireWeak(LockOwner& owner, HeldTableLock lock,
+                      const std::shared_ptr<SharedConnection>& connection);
+  // While its window is open, a blocked request delays new weak ones until the next call or
+  // WithdrawClaim. Nothing signals a blocked strong request; its caller polls.
+  bool TryAcquireStrong(LockOwner& owner, HeldTableLock lock, MonotonicTime now,
+                        StrongRequest& request);
   void WithdrawClaim(LockOwner& owner);
   // Grants a lock of a recovered prepared transaction.
   void RestoreLock(LockOwner& owner, HeldTableLock lock);
@@ -45,7 +52,7 @@ class TableLocks {
 
  private:
   struct Claim {
-    const LockOwner* owner;
+    LockOwner* owner;
     HeldTableLock lock;
     bool is_granted;
   };
@@ -53,18 +60,19 @@ class TableLocks {
   std::atomic<uint32_t>& GetClaimCount(uint32_t table_id) {
     return claim_counts_[table_id % claim_counts_.size()];
   }
-  // These require mutex_.
-  std::vector<LockHolderInfo> FindBlockers(ConnectionId connection_id, uint32_t table_id,
-                                           uint8_t conflicting_modes) const;
-  void AddClaim(const Claim& claim);
-  template <typename Predicate>
-  void RemoveClaims(Predicate predicate);
+  void VisitBlockers(ConnectionId connection_id, uint32_t table_id, uint8_t conflicting_modes,
+                     absl::FunctionRef<void(LockOwner&)> visit) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void AddClaim(const Claim& claim) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void RemoveClaims(absl::FunctionRef<bool(const Claim&)> predicate)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   std::array<std::atomic<uint32_t>, 256> claim_counts_{};
-  alignas(64) mutable std::mutex mutex_;  // Guards the following members.
-  absl::flat_hash_set<LockOwner*> owners_;
-  std::vector<Claim> claims_;
-  absl::flat_hash_set<std::shared_ptr<SharedConnection>> blocked_connections_;
+  alignas(64) mutable Mutex mutex_;
+  absl::flat_hash_set<LockOwner*> owners_ ABSL_GUARDED_BY(mutex_);
+  std::vector<Claim> claims_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_set<std::shared_ptr<SharedConnection>> blocked_connections_
+      ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace tallydb

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/format_version.h"
 #include "transaction/engine_reads.h"
@@ -15,15 +16,24 @@ constexpr uint8_t kUptimeFormatVersion = 1;
 // 40,000 outcomes a second: seven days of 2,000 decisions a second take nine hours to sweep.
 constexpr size_t kSweepBatchRowCount = 2000;
 constexpr Duration kSweepBatchInterval = std::chrono::milliseconds(50);
+// Every commit can store one of these.
+constexpr Duration kCommitOutcomeBatchInterval = std::chrono::milliseconds(5);
+
+// In the order of a sweep.
+constexpr std::array kExpiringKeyspaces = {kTransactionRangeKeyspace, kCommitOutcomeKeyspace,
+                                           kOutcomeKeyspace};
 
 std::string MakeUptimeKey() { return MakeKey(kGroupStateKeyspace, "uptime"); }
 
 // A group without outcomes logs nothing.
 Status StoreUptime(PrimaryState& primary, GroupUptime uptime) {
   ASSIGN_OR_RETURN(const auto view, primary.GetReadView());
-  ASSIGN_OR_RETURN(const bool has_outcome,
-                   AdvanceEngineCursor(*view->snapshot->OpenCursor(
-                       MakeKeyspaceRange(kOutcomeKeyspace), ScanDirection::kForward)));
+  bool has_outcome = false;
+  for (const KeyspaceId keyspace : kExpiringKeyspaces) {
+    ASSIGN_OR_RETURN(has_outcome, AdvanceEngineCursor(*view->snapshot->OpenCursor(
+                                      MakeKeyspaceRange(keyspace), ScanDirection::kForward)));
+    if (has_outcome) break;
+  }
   if (!has_outcome) return {};
   std::string value = {kUptimeFormatVersion};
   AppendVarint(value, uptime.count());
@@ -70,7 +80,9 @@ Duration OutcomeExpiry::RunStep(PrimaryState* primary) {
   const Status status = primary != nullptr ? RunPrimaryStep(*primary) : Status();
   if (!status.IsOk()) spdlog::warn("cannot expire outcomes: {}", status.ToString());
   const bool is_sweeping = primary != nullptr && status.IsOk() && !next_key_.empty();
-  return is_sweeping ? kSweepBatchInterval : GetStoreInterval();
+  if (!is_sweeping) return GetStoreInterval();
+  return GetKeyspace(next_key_) == kOutcomeKeyspace ? kSweepBatchInterval
+                                                    : kCommitOutcomeBatchInterval;
 }
 
 Status OutcomeExpiry::RunPrimaryStep(PrimaryState& primary) {
@@ -82,15 +94,22 @@ Status OutcomeExpiry::RunPrimaryStep(PrimaryState& primary) {
     RETURN_IF_ERROR(StoreUptime(primary, *uptime));
   }
   if (next_key_.empty() && now < sweep_time_) return {};
+  if (std::exchange(sweep_epoch_, primary.epoch) != primary.epoch || next_key_.empty()) {
+    next_key_ = MakeKey(kExpiringKeyspaces.front());
+    sweep_uptime_ = *uptime;
+  }
   sweep_time_ = now + GetSweepInterval();
-  return DeleteExpiredOutcomes(primary, *uptime);
+  Status status = DeleteExpiredOutcomes(primary);
+  if (!status.IsOk()) next_key_.clear();
+  return status;
 }
 
 // Covers one batch of rows, from next_key_.
-Status OutcomeExpiry::DeleteExpiredOutcomes(PrimaryState& primary, GroupUptime uptime) {
+Status OutcomeExpiry::DeleteExpiredOutcomes(PrimaryState& primary) {
   ASSIGN_OR_RETURN(const auto view, primary.GetReadView());
-  KeyRange range = MakeKeyspaceRange(kOutcomeKeyspace);
-  if (!next_key_.empty()) range.begin = std::exchange(next_key_, {});
+  const KeyspaceId keyspace = GetKeyspace(next_key_);
+  KeyRange range = MakeKeyspaceRange(keyspace);
+  range.begin = std::exchange(next_key_, {});
   const auto cursor = view->snapshot->OpenCursor(std::move(range), ScanDirection::kForward);
   std::string deletions;
   for (size_t row_count = 0; next_key_.empty(); ++row_count) {
@@ -99,9 +118,14 @@ Status OutcomeExpiry::DeleteExpiredOutcomes(PrimaryState& primary, GroupUptime u
     ASSIGN_OR_RETURN(const auto outcome, DecodeOutcomeRow(cursor->GetKey(), cursor->GetValue()));
     if (row_count == kSweepBatchRowCount) {
       next_key_ = cursor->GetKey();
-    } else if (uptime - outcome.uptime > retention_) {
+    } else if (sweep_uptime_ - outcome.uptime > retention_) {
       AppendMutation(deletions, {MutationType::kDelete, cursor->GetKey()});
+    } else if (keyspace == kCommitOutcomeKeyspace) {
+      break;  // Ids ascend with time, so the later rows can wait for another sweep.
     }
+  }
+  if (next_key_.empty() && keyspace != kExpiringKeyspaces.back()) {
+    next_key_ = MakeKey(*std::next(std::ranges::find(kExpiringKeyspaces, keyspace)));
   }
   if (deletions.empty()) return {};
   // Nothing rewrites an outcome while it exists, so the deletion needs no lock, provided that the

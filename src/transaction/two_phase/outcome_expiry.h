@@ -44,12 +44,15 @@ class OutcomeExpiry {
   Duration GetSweepInterval() const;
   Duration GetStoreInterval() const;
   Status RunPrimaryStep(PrimaryState& primary);
-  Status DeleteExpiredOutcomes(PrimaryState& primary, GroupUptime uptime);
+  Status DeleteExpiredOutcomes(PrimaryState& primary);
 
   const Clock& clock_;
   const Duration retention_;
   MonotonicTime store_time_ = clock_.GetMonotonicTime() + GetStoreInterval();
   MonotonicTime sweep_time_ = clock_.GetMonotonicTime() + GetSweepInterval();
+  // A sweep applies one uptime in one epoch, so that a range expires before the outcomes in it.
+  GroupUptime sweep_uptime_{};
+  Epoch sweep_epoch_{};
   std::string next_key_;  // Empty between sweeps.
 };
 

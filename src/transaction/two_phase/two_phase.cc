@@ -81,13 +81,15 @@ Result<LogIndex> SequencePrepare(TransactionConnection& connection, StatementWai
                                  PreparedTransaction& transaction) {
   Transaction& open_transaction = connection.GetTransaction();
   const StagedWrites& staged_writes = open_transaction.GetBuffers().staged_writes;
-  const SerializableFootprint* footprint = open_transaction.GetFootprint();
+  const SerializableFootprint* footprint = open_transaction.GetValidatedFootprint();
   const LockOwner& owner = connection.GetLocks().GetOwner();
   PrimaryState& primary = connection.GetPrimary();
   PrepareRecord& record = transaction.record;
   RETURN_IF_ERROR(StageWrites(open_transaction, waiter));
   record.format = primary.commit_service.GetGroupFormat();
   record.removals = owner.removals;
+  for (const HeldReservation& held : owner.reservations)
+    record.reservations.emplace_back(held.key, held.reservation);
   record.mutation_list = staged_writes.mutation_list;
   record.large_write_id = staged_writes.large_write_id;
   record.table_locks.assign(owner.table_locks.begin(), owner.table_locks.end());
@@ -101,15 +103,15 @@ Result<LogIndex> SequencePrepare(TransactionConnection& connection, StatementWai
                                  EncodePrepareRecord(record)});
   record.row_locks = {};
   record.removals = {};
+  record.reservations = decltype(record.reservations)();
   const auto sequence = [&] {
     return primary.Sequence(
         {RecordType::kPrepare, record.info.gid, mutation_list, record.large_write_id});
   };
   if (!record.footprint) return sequence();
   return CountSerializationFailure(
-      connection.GetNode(),
-      primary.validator.SequencePrepare(*record.footprint,
-                                        open_transaction.GetSnapshot().applied_index, sequence));
+      connection.GetNode(), primary.validator.SequencePrepare(
+                                *record.footprint, open_transaction.GetSnapshotIndex(), sequence));
 }
 
 void AppendOutcome(std::string& mutation_list, const DecisionRequest& request,
@@ -140,25 +142,50 @@ Result<LogIndex> SequenceDecision(TransactionConnection& connection,
         {is_commit ? RecordType::kCommitPrepared : RecordType::kRollbackPrepared, request.gid,
          mutation_list, record.large_write_id});
   };
-  return record.footprint
-             ? primary.validator.SequenceDecision(*record.footprint, is_commit, sequence)
-             : sequence();
+  const auto validate_and_sequence = [&] {
+    return record.footprint
+               ? primary.validator.SequenceDecision(*record.footprint, is_commit, sequence)
+               : sequence();
+  };
+  if (!is_commit) return validate_and_sequence();
+  return SequenceWithReservations(connection, *transaction.owner, mutation_list,
+                                  validate_and_sequence);
+}
+
+// Puts the newest version of each row that `owner` has reserved into the row cache.
+Status LoadReservedRows(PrimaryState& primary, const LockOwner& owner) {
+  std::string value;
+  for (const HeldReservation& held : owner.reservations) {
+    ASSIGN_OR_RETURN(const auto view, primary.GetReadView());
+    ASSIGN_OR_RETURN(const bool is_present, ReadEngineRow(*view->snapshot, held.key, value));
+    if (!is_present) {
+      return MakeError(StatusCode::kDataCorrupted, "a row that gid \"{}\" has reserved is missing",
+                       owner.gid);
+    }
+    primary.rows.FillVersion(*held.lock, view->applied_index, value);
+  }
+  return {};
 }
 
 Status DecideOpenTransaction(TransactionConnection& connection,
                              const PreparedTransaction& open_transaction,
                              const DecisionRequest& request) {
   PrimaryState& primary = connection.GetPrimary();
+  if (open_transaction.is_restored && request.decision == Decision::kCommit) {
+    RETURN_IF_ERROR(LoadReservedRows(primary, *open_transaction.owner));
+  }
   if (open_transaction.record.large_write_id && request.decision == Decision::kCommit) {
     FlushBeforeLargeCommit(primary.commit_service);
   }
   ASSIGN_OR_RETURN(const LogIndex index, SequenceDecision(connection, open_transaction, request));
   const auto transaction = primary.prepared.RemoveTransaction(request.gid);
+  if (transaction->assigned_id) primary.transaction_ids.MarkEnded(*transaction->assigned_id);
   LockOwner& owner = *transaction->owner;
   const absl::Cleanup remove_owner = [&] { primary.tables.RemoveOwner(owner); };
   if (request.decision == Decision::kRollback) {
     connection.RecordOwnEntry(index);
     // Until the rollback is published, a failover can bring the transaction back with its locks.
+    primary.rows.ReleaseReservations(owner, 0, index);
     primary.rows.ReleaseLocks(owner, 0, index);
     if (owner.compacted_lock_count == 0) primary.ReleaseAllLocks(owner);
     Status status = primary.WaitForPublication(index);
@@ -172,7 +199,9 @@ Status DecideOpenTransaction(TransactionConnection& connection,
   while (const std::optional<Mutation> mutation = ReadMutation(reader)) {
     const bool is_drop = mutation->type == MutationType::kDropKeyspace;
     has_schema_changes |= is_drop || GetKeyspace(mutation->key) == kCatalogKeyspace;
-    if (!is_drop) mutations.push_back(*mutation);
+    // These two kinds have no row lock, and follow the sorted writes.
+    if (!is_drop && GetKeyspace(mutation->key) != kCommitOutcomeKeyspace)
+      mutations.push_back(*mutation);
   }
   RETURN_IF_ERROR(FinishCommit(connection, owner, mutations, index, has_schema_changes));
   return primary.WaitForPublication(index);
@@ -242,7 +271,6 @@ Status PrepareTransaction(TransactionConnection& connection, const PrepareReques
   StatementWaiter waiter(connection, options);
   RETURN_IF_ERROR(CheckGidSize(gid));
   RETURN_IF_ERROR(connection.CheckWritable());
-  RETURN_IF_ERROR(connection.GetTransaction().ApplyDeferredUpdate());
   PrimaryState& primary = connection.GetPrimary();
   GidLock gid_lock(connection);
   RETURN_IF_ERROR(gid_lock.Acquire(waiter, gid));
@@ -267,6 +295,8 @@ Status PrepareTransaction(TransactionConnection& connection, const PrepareReques
     return index.GetStatus();
   }
   connection.RecordOwnEntry(*index);
+  transaction->assigned_id = connection.GetTransaction().GetId();
+  connection.GetTransaction().SetId(std::nullopt);
   transaction->owner = connection.GetLocks().DetachOwner(gid);
   primary.prepared.AddTransaction(std::move(transaction));
   return primary.WaitForPublication(*index).IsOk() ? Status() : MakeUnknownOutcomeError();

@@ -111,6 +111,13 @@ std::string EncodePrepareRecord(const PrepareRecord& record) {
     AppendLengthPrefixed(output, removal.key);
     AppendLengthPrefixed(output, removal.new_key);
   }
+  AppendVarint(output, record.reservations.size());
+  for (std::string bytes; const auto& [key, reservation] : record.reservations) {
+    bytes.clear();
+    AppendReservation(bytes, reservation);
+    AppendLengthPrefixed(output, key);
+    AppendLengthPrefixed(output, bytes);
+  }
   return output;
 }
 
@@ -147,6 +154,12 @@ Result<PrepareRecord> DecodePrepareRecord(std::string_view value) {
       const std::string_view key = reader.ReadLengthPrefixed();
       if (key.size() < kKeyspacePrefixSizeBytes) reader.MarkFailed();
       record.removals.Add(kind, key, reader.ReadLengthPrefixed());
+    });
+    ReadElements(reader, [&] {
+      const std::string_view key = reader.ReadLengthPrefixed();
+      Result<Reservation> reservation = DecodeReservation(reader.ReadLengthPrefixed());
+      if (key.size() < kKeyspacePrefixSizeBytes || !reservation.IsOk()) return reader.MarkFailed();
+      record.reservations.emplace_back(key, *std::move(reservation));
     });
   }
   if (reader.HasFailed() || !reader.IsAtEnd()) {

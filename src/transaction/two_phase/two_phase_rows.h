@@ -27,7 +27,8 @@ struct PrepareRecord {
   // The rows of kPreparedLocksKeyspace that hold the compact locks.
   uint32_t lock_row_count = 0;
   std::optional<SerializableFootprint> footprint;
-  RemovalList removals;  // Since version 2.
+  RemovalList removals;                                           // Since version 2.
+  std::vector<std::pair<std::string, Reservation>> reservations;  // By key. Since version 2.
 };
 
 std::string MakePrepareKey(PrepareSlot slot);

@@ -4,7 +4,6 @@
 
 #include "transaction/locks/connection_locks.h"
 #include "transaction/node_context.h"
-#include "transaction/statement_scope.h"
 
 namespace tallydb {
 namespace {
@@ -15,6 +14,10 @@ constexpr size_t kChunkSizeBytes = 256 << 10;
 bool IsDropped(const Transaction& transaction, std::string_view key) {
   const auto& keyspaces = transaction.GetDroppedKeyspaces();
   return std::find(keyspaces.begin(), keyspaces.end(), GetKeyspace(key)) != keyspaces.end();
+}
+
+bool IsStaged(const Transaction& transaction, const Mutation& mutation) {
+  return mutation.type != kReservationWrite && !IsDropped(transaction, mutation.key);
 }
 
 // Streams a write set that can be larger than memory into `staged`.
@@ -48,7 +51,7 @@ Status StageWritesWithCursor(Transaction& transaction, StatementWaiter& waiter) 
     RETURN_IF_ERROR(waiter.CheckInterrupts());
     ASSIGN_OR_RETURN(const Mutation* mutation, cursor->ReadMutation());
     if (!mutation) break;
-    if (IsDropped(transaction, mutation->key)) continue;
+    if (!IsStaged(transaction, *mutation)) continue;
     // The commit pipeline must see catalog writes, to advance ReadView::catalog_index.
     const bool is_system_row = GetKeyspace(mutation->key) < kFirstUserKeyspace;
     AppendMutation(is_system_row ? staged.mutation_list : chunk, *mutation);
@@ -82,51 +85,37 @@ bool IsSmall(const Transaction& transaction) {
          write_set.GetSizeBytes() <= connection.GetNode().options.large_write_threshold_bytes;
 }
 
-// Applies the deferred update and sequences the transaction in one critical section of the row, so
-// that no transaction ever waits for this one on that row. Returns nothing if a writer holds it.
-std::optional<Result<LogIndex>> SequenceWithIncrement(Transaction& transaction) {
-  TransactionConnection& connection = transaction.GetConnection();
-  PrimaryState& primary = connection.GetPrimary();
-  StagedWrites& staged = transaction.GetBuffers().staged_writes;
-  std::string& new_value = transaction.GetBuffers().row_value;
-  std::optional<Result<LogIndex>> index;
-  primary.rows.CommitIncrement(
-      connection.GetLocks().GetOwner(), new_value,
-      [&](std::string_view current_value, LogIndex dependency_index) -> std::optional<LogIndex> {
-        connection.GetReplyBarrier().AddDependency(dependency_index);
-        if (Status status = transaction.GetDeferredUpdate()->ComputeValue(current_value, new_value);
-            !status.IsOk()) {
-          index.emplace(std::move(status));
-          return std::nullopt;
-        }
-        AppendMutation(staged.mutation_list,
-                       {MutationType::kPut, transaction.GetDeferredKey(), new_value});
-        index.emplace(primary.Sequence({.mutation_list = staged.mutation_list}));
-        return index->IsOk() ? std::optional(**index) : std::nullopt;
-      });
-  return index;
+// A reservation that an exclusive write has followed is part of that write's image.
+Status SelectFinalReservations(Transaction& transaction) {
+  LockOwner& owner = transaction.GetConnection().GetLocks().GetOwner();
+  for (HeldReservation& held : owner.reservations) {
+    ASSIGN_OR_RETURN(const auto write,
+                     transaction.GetWriteSet().FindWrite(held.key, WriteSet::kAllWrites));
+    held.is_final = write->number == held.write_number && !IsDropped(transaction, held.key);
+  }
+  transaction.GetConnection().GetPrimary().rows.RetainFinalReservations(owner);
+  return {};
 }
 
 Result<LogIndex> SequenceTransaction(Transaction& transaction, StatementWaiter& waiter) {
   TransactionNodeContext& node = transaction.GetConnection().GetNode();
   PrimaryState& primary = transaction.GetConnection().GetPrimary();
   StagedWrites& staged = transaction.GetBuffers().staged_writes;
-  if (transaction.GetDeferredUpdate() && IsSmall(transaction)) {
-    RETURN_IF_ERROR(StageWrites(transaction, waiter));
-    if (auto index = SequenceWithIncrement(transaction)) return *std::move(index);
-    staged = {};
-  }
-  RETURN_IF_ERROR(transaction.ApplyDeferredUpdate());
   RETURN_IF_ERROR(StageWrites(transaction, waiter));
   if (staged.large_write_id) FlushBeforeLargeCommit(node.commit_service);
   const auto sequence = [&] {
     return primary.Sequence(
         {.mutation_list = staged.mutation_list, .large_write_id = staged.large_write_id});
   };
-  if (!transaction.GetFootprint()) return sequence();
-  return CountSerializationFailure(
-      node, primary.validator.SequenceCommit(*transaction.GetFootprint(),
-                                             transaction.GetSnapshot().applied_index, sequence));
+  TransactionConnection& connection = transaction.GetConnection();
+  const SerializableFootprint* footprint = transaction.GetValidatedFootprint();
+  return SequenceWithReservations(
+      connection, connection.GetLocks().GetOwner(), staged.mutation_list, [&] {
+        if (!footprint) return sequence();
+        return CountSerializationFailure(
+            node,
+            primary.validator.SequenceCommit(*footprint, transaction.GetSnapshotIndex(), sequence));
+      });
 }
 
 }  // namespace
@@ -135,12 +124,11 @@ Status StageWrites(Transaction& transaction, StatementWaiter& waiter) {
   const TransactionConnection& connection = transaction.GetConnection();
   const std::vector<KeyspaceId>& dropped_keyspaces = transaction.GetDroppedKeyspaces();
   StagedWrites& staged = transaction.GetBuffers().staged_writes;
+  RETURN_IF_ERROR(SelectFinalReservations(transaction));
   if (IsSmall(transaction)) {
     transaction.GetWriteSet().ListMutations(staged.mutations);
-    if (!dropped_keyspaces.empty()) {
-      std::erase_if(staged.mutations,
-                    [&](const Mutation& mutation) { return IsDropped(transaction, mutation.key); });
-    }
+    std::erase_if(staged.mutations,
+                  [&](const Mutation& mutation) { return !IsStaged(transaction, mutation); });
     for (const Mutation& mutation : staged.mutations)
       AppendMutation(staged.mutation_list, mutation);
   } else {
@@ -148,6 +136,8 @@ Status StageWrites(Transaction& transaction, StatementWaiter& waiter) {
     connection.GetPrimary().rows.CompactLocks(connection.GetLocks().GetOwner());
     RETURN_IF_ERROR(StageWritesWithCursor(transaction, waiter));
   }
+  if (const auto id = transaction.GetId())
+    AppendCommitOutcome(connection, *id, staged.mutation_list);
   for (const KeyspaceId keyspace : dropped_keyspaces) {
     AppendMutation(staged.mutation_list, {MutationType::kDropKeyspace, MakeKey(keyspace)});
   }
@@ -164,6 +154,14 @@ void AbortStagedWrites(Transaction& transaction) {
 void FlushBeforeLargeCommit(CommitService& commit_service) {
   std::ignore = AwaitCallback(
       [&](StatusCallback callback) { commit_service.FlushBeforeLargeCommit(std::move(callback)); });
+}
+
+Result<LogIndex> SequenceWithReservations(TransactionConnection& connection, LockOwner& owner,
+                                          std::string& mutation_list,
+                                          absl::FunctionRef<Result<LogIndex>()> sequence) {
+  if (owner.reservations.empty()) return sequence();
+  return connection.GetPrimary().rows.CommitReservations(owner, *connection.GetNode().column_codec,
+                                                         mutation_list, sequence);
 }
 
 Status FinishCommit(TransactionConnection& connection, LockOwner& owner,

@@ -16,11 +16,16 @@ Status CommitWrites(Transaction& transaction, const StatementOptions& options);
 
 // The steps that two-phase commit shares with CommitWrites.
 
-// Fills the staged_writes of the transaction's buffers.
+// Fills the staged_writes of the transaction's buffers, and keeps only the reservations that its
+// commit writes.
 Status StageWrites(Transaction& transaction, StatementWaiter& waiter);
 // Call if no record that names the staged writes was sequenced.
 void AbortStagedWrites(Transaction& transaction);
 void FlushBeforeLargeCommit(CommitService& commit_service);
+// Adds the images of the rows that `owner` has reserved to `mutation_list`, which `sequence` logs.
+Result<LogIndex> SequenceWithReservations(TransactionConnection& connection, LockOwner& owner,
+                                          std::string& mutation_list,
+                                          absl::FunctionRef<Result<LogIndex>()> sequence);
 // Releases the locks of `owner`, whose `mutations` (ordered by key) were sequenced at `index`.
 Status FinishCommit(TransactionConnection& connection, LockOwner& owner,
                     std::span<const Mutation> mutations, LogIndex index, bool has_schema_changes);

@@ -71,8 +71,11 @@ Status SpillRun::AddWrite(const Write& write) {
   filter_words_[GetFilterWordIndex(hash, filter_words_.size())] |= GetFilterMask(hash);
   if (first_key_.empty()) first_key_ = write.mutation.key;
   last_key_ = write.mutation.key;
-  AppendVarint(open_block_bytes_, write.number);
-  AppendMutation(open_block_bytes_, write.mutation);
+  Mutation mutation = write.mutation;
+  const bool is_reservation = mutation.type == kReservationWrite;
+  if (is_reservation) mutation.type = MutationType::kPut;
+  AppendVarint(open_block_bytes_, write.number << 1 | (is_reservation ? 1 : 0));
+  AppendMutation(open_block_bytes_, mutation);
   return open_block_bytes_.size() >= kBlockSizeBytes ? Finish() : Status();
 }
 
@@ -102,7 +105,8 @@ Result<std::shared_ptr<const SpillRun::Block>> SpillRun::LoadBlock(size_t block_
     const uint64_t number = reader.ReadVarint();
     const std::optional<Mutation> mutation = ReadMutation(reader);
     CHECK(mutation, "malformed spill block with a valid checksum: block_index={}", block_index);
-    block->writes.push_back({*mutation, number});
+    block->writes.push_back({*mutation, number >> 1});
+    if (number & 1) block->writes.back().mutation.type = kReservationWrite;
   }
   cached_block_index_ = block_index;
   return cached_block_ = std::move(block);

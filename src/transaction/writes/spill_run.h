@@ -11,6 +11,10 @@
 
 namespace tallydb {
 
+// Occurs only in write sets. Its value is the transaction's encoded Reservation of the row, which
+// a reader applies to the committed version.
+inline constexpr MutationType kReservationWrite{0xFF};
+
 // One version in a write set. Writes are ordered by key, then from newest to oldest.
 struct Write {
   Mutation mutation;

@@ -1,5 +1,5 @@
 -- The plans of common statements.
-CREATE TABLE accounts (id bigint PRIMARY KEY, code varchar(20) UNIQUE, balance numeric(18,2) CHECK (balance >= 0), version int, updated_at timestamptz);
+CREATE TABLE accounts (id bigint PRIMARY KEY, code varchar(20) UNIQUE, balance numeric(18,2) CHECK (balance >= 0), version int, updated_at timestamptz) WITH (row_locking = 'escrow');
 CREATE TABLE transfers (id bigint PRIMARY KEY, debit bigint, credit bigint, state text, created_at timestamptz);
 CREATE INDEX by_debit ON transfers (debit, created_at);
 CREATE INDEX by_credit ON transfers (credit);

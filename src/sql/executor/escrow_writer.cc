@@ -1,0 +1,144 @@
+#include "sql/executor/escrow_writer.h"
+
+#include "sql/executor/amounts.h"
+#include "sql/executor/constraint_checks.h"
+#include "sql/types/numeric.h"
+#include "sql/types/row_codec.h"
+
+namespace tallydb::sql {
+namespace {
+
+// Returns the amounts for which `amount comparison limit` holds, without a limit on the other side.
+AmountRange SolveComparison(Comparison comparison, const RoundedAmount& limit) {
+  constexpr Amount kUnlimited = 4 * kMaximumAmount;
+  if (comparison == Comparison::kLess) return {-kUnlimited, limit.GetCeiling() - 1};
+  if (comparison == Comparison::kLessOrEqual) return {-kUnlimited, limit.floor};
+  return {comparison == Comparison::kGreater ? limit.floor + 1 : limit.GetCeiling(), kUnlimited};
+}
+
+}  // namespace
+
+EscrowWriter::EscrowWriter(const RowAccessPlan& plan, Execution& execution)
+    : plan_(plan),
+      update_(*plan.commuting_update),
+      modification_(*plan.query->modification),
+      table_(*modification_.target->table),
+      execution_(execution),
+      evaluator_(execution.GetEvaluator()),
+      row_(evaluator_.GetSlots(modification_.target->columns)),
+      new_row_(row_.size()) {}
+
+bool EscrowWriter::EvaluateOffset(const ColumnOffset& offset, int scale, Amount& amount,
+                                  Value& number) {
+  amount = 0;
+  if (offset.value == nullptr) return true;
+  if (!evaluator_.Evaluate(*offset.value, number).IsOk() || number.IsNull()) return false;
+  const RoundedAmount rounded = ConvertToAmount(number, scale);
+  amount = offset.is_subtracted ? -rounded.floor : rounded.floor;
+  return rounded.is_exact;
+}
+
+bool EscrowWriter::AddIncrement(const IncrementedColumn& increment) {
+  const Type& type = table_.columns[increment.column_index].type;
+  ColumnReservation& column = request_.reservation.columns.emplace_back();
+  AmountRange& matching_values = request_.matching_values.emplace_back();
+  column.column_index = static_cast<uint16_t>(increment.column_index);
+  column.uses = kColumnIncremented;
+  column.scale = static_cast<uint8_t>(GetAmountScale(type));
+  Value number;
+  if (!EvaluateOffset(increment.delta, column.scale, column.delta, number)) return false;
+  if (number.GetType() == TypeId::kNumeric && type.id == TypeId::kNumeric &&
+      type.modifier == kNoTypeModifier) {
+    if (GetNumericScale(number) > UINT8_MAX) return false;
+    column.delta_scale = static_cast<uint8_t>(GetNumericScale(number));
+  }
+  column.partial_deltas = {std::min<Amount>(column.delta, 0), std::max<Amount>(column.delta, 0)};
+  column.valid_values = column.valid_values.Intersect(GetAmountRange(type).Shift(-column.delta));
+
+  for (const ColumnBound& bound : increment.bounds) {
+    Amount offset = 0;
+    if (!EvaluateOffset(bound.offset, column.scale, offset, number) ||
+        !evaluator_.Evaluate(*bound.limit, number).IsOk()) {
+      return false;
+    }
+    if (number.IsNull()) {
+      if (!bound.is_constraint) matching_values = {1, 0};
+      continue;
+    }
+    const RoundedAmount limit = ConvertToAmount(number, column.scale);
+    // A limit that is out of range has lost its magnitude, so an offset cannot be applied to it.
+    if (offset != 0 && !AmountRange().Contains({limit.floor, limit.floor})) return false;
+    const AmountRange values = SolveComparison(bound.comparison, limit).Shift(-offset);
+    if (bound.is_constraint) {
+      column.valid_values = column.valid_values.Intersect(values.Shift(-column.delta));
+    } else {
+      matching_values = matching_values.Intersect(values);
+    }
+  }
+  return true;
+}
+
+bool EscrowWriter::BuildRequest() {
+  // Every reservation on a row keeps its assigned values in memory.
+  constexpr size_t kMaximumAssignedSizeBytes = 1024;
+  auto& columns = request_.reservation.columns;
+  columns.resize(0);
+  request_.matching_values.resize(0);
+  request_.reservation.default_row = update_.default_row;
+  for (const IncrementedColumn& increment : update_.increments) {
+    if (!AddIncrement(increment)) return false;
+  }
+  size_t assigned_size_bytes = 0;
+  for (const Assignment& assignment : update_.assignments) {
+    Value value;
+    if (!evaluator_.Evaluate(*assignment.value, value).IsOk()) return false;
+    columns.push_back({static_cast<uint16_t>(assignment.column_index), kColumnAssigned});
+    AppendRowValue(columns.back().assigned_value, value);
+    assigned_size_bytes += columns.back().assigned_value.size();
+  }
+  for (const int column_index : update_.read_column_indexes) {
+    columns.push_back({static_cast<uint16_t>(column_index), kColumnRead});
+  }
+  request_.matching_values.resize(columns.size());
+  return assigned_size_bytes <= kMaximumAssignedSizeBytes;
+}
+
+Result<bool> EscrowWriter::RunStatement() {
+  RETURN_IF_ERROR(DecodeTableRow(table_, row_bytes_, row_));
+  ASSIGN_OR_RETURN(const bool is_match, evaluator_.TestConditions(plan_.conditions));
+  if (!is_match) return false;
+  std::ranges::copy(row_, new_row_.begin());
+  for (const Assignment& assignment : modification_.assignments) {
+    RETURN_IF_ERROR(evaluator_.Evaluate(*assignment.value, new_row_[assignment.column_index]));
+  }
+  RETURN_IF_ERROR(CheckRowConstraints(*modification_.rules, new_row_, evaluator_));
+  std::ranges::copy(new_row_, row_.begin());
+  return true;
+}
+
+// A row whose committed version fails a condition that is not a bound must not cause a wait.
+Result<bool> EscrowWriter::MayMatch(std::string_view key) {
+  ASSIGN_OR_RETURN(const bool is_found,
+                   execution_.GetStatement().Get(key, row_bytes_, ReadScope::kLatest));
+  if (!is_found) return true;
+  RETURN_IF_ERROR(DecodeTableRow(table_, row_bytes_, row_));
+  return evaluator_.TestConditions(update_.other_conditions);
+}
+
+Result<ReserveOutcome> EscrowWriter::UpdateRow(std::string_view key, LogIndex read_index,
+                                               bool expects_row) {
+  if (!BuildRequest()) return ReserveOutcome::kNeedsExclusiveLock;
+  const auto reserve_row = [&](bool can_wait) {
+    return execution_.GetStatement().ReserveRow({key, read_index, &request_, expects_row, can_wait},
+                                                row_bytes_, [&] { return RunStatement(); });
+  };
+  if (!update_.other_conditions.empty()) {
+    ASSIGN_OR_RETURN(const ReserveOutcome outcome, reserve_row(/*can_wait=*/false));
+    if (outcome != ReserveOutcome::kMustWait) return outcome;
+    ASSIGN_OR_RETURN(const bool may_match, MayMatch(key));
+    if (!may_match) return ReserveOutcome::kSkipped;
+  }
+  return reserve_row(/*can_wait=*/true);
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "sql/executor/execution.h"
+#include "transaction/escrow/reservation.h"
+
+namespace tallydb::sql {
+
+// Runs a commuting update as reservations.
+class EscrowWriter {
+ public:
+  // `plan` must have a commuting_update.
+  EscrowWriter(const RowAccessPlan& plan, Execution& execution);
+
+  // Updates the row that had `key` at `read_index`. Never returns kMustWait. After kReserved the
+  // target's slots hold the new row; otherwise their content is undefined. Uses the arena of the
+  // evaluator.
+  Result<ReserveOutcome> UpdateRow(std::string_view key, LogIndex read_index, bool expects_row);
+
+ private:
+  // These return false if a value cannot be reserved, or if its evaluation fails. The ordinary
+  // path then reports the error, provided that the row exists.
+  bool BuildRequest();
+  bool AddIncrement(const IncrementedColumn& increment);
+  bool EvaluateOffset(const ColumnOffset& offset, int scale, Amount& amount, Value& number);
+
+  Result<bool> RunStatement();
+  Result<bool> MayMatch(std::string_view key);
+
+  const RowAccessPlan& plan_;
+  const CommutingUpdate& update_;
+  const Modification& modification_;
+  const Table& table_;
+  Execution& execution_;
+  Evaluator& evaluator_;
+  const std::span<Value> row_;
+  std::vector<Value> new_row_;
+  std::string row_bytes_;
+  ReservationRequest request_;
+};
+
+}  // namespace tallydb::sql

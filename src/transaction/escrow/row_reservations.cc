@@ -1,0 +1,138 @@
+#include "transaction/escrow/row_reservations.h"
+
+#include <bit>
+
+namespace tallydb {
+namespace {
+
+std::string_view FindColumnValue(const ColumnCodec& codec, std::string_view row,
+                                 uint16_t column_index) {
+  for (uint16_t index = 0; index < column_index; ++index) codec.ReadColumn(row);
+  return codec.ReadColumn(row);
+}
+
+}  // namespace
+
+void RowReservations::AmountMultiset::Insert(Amount amount) {
+  if (inline_element_) {
+    other_elements_.insert(amount);
+  } else {
+    inline_element_ = amount;
+  }
+}
+
+void RowReservations::AmountMultiset::Erase(Amount amount) {
+  if (inline_element_ == amount) return inline_element_.reset();
+  const auto element = other_elements_.find(amount);
+  CHECK(element != other_elements_.end(), "a reservation is removed that was not added");
+  other_elements_.erase(element);
+}
+
+bool RowReservations::AmountMultiset::HasElementAbove(Amount amount) const {
+  return inline_element_ > amount ||
+         (!other_elements_.empty() && *other_elements_.rbegin() > amount);
+}
+
+ColumnUses RowReservations::ColumnTotals::GetUses() const {
+  ColumnUses uses = 0;
+  for (size_t bit = 0; bit < kColumnUseCount; ++bit) uses |= use_counts[bit] > 0 ? 1U << bit : 0;
+  return uses;
+}
+
+RowReservations::ColumnTotals& RowReservations::GetTotals(uint16_t column_index) {
+  auto* totals = std::ranges::find(columns_, column_index, &ColumnTotals::column_index);
+  if (totals != columns_.end()) return *totals;
+  columns_.emplace_back().column_index = column_index;
+  return columns_.back();
+}
+
+void RowReservations::Add(const Reservation& reservation) { UpdateTotals(reservation, 1); }
+void RowReservations::Remove(const Reservation& reservation) { UpdateTotals(reservation, -1); }
+
+void RowReservations::UpdateTotals(const Reservation& reservation, int sign) {
+  const auto update = sign > 0 ? &AmountMultiset::Insert : &AmountMultiset::Erase;
+  for (const ColumnReservation& column : reservation.columns) {
+    ColumnTotals& totals = GetTotals(column.column_index);
+    for (size_t bit = 0; bit < kColumnUseCount; ++bit) {
+      if (column.uses >> bit & 1U) totals.use_counts[bit] += sign;
+    }
+    if ((column.uses & kColumnIncremented) == 0) continue;
+    totals.partial_deltas.minimum += sign * column.partial_deltas.minimum;
+    totals.partial_deltas.maximum += sign * column.partial_deltas.maximum;
+    // valid_values applies to the deltas of the other holders, but the totals include its own.
+    (totals.floors.*update)(column.valid_values.minimum + column.partial_deltas.minimum);
+    (totals.negated_ceilings.*update)(-column.valid_values.maximum - column.partial_deltas.maximum);
+  }
+}
+
+ReservationDecision RowReservations::TryReserve(const ColumnCodec& codec, std::string_view row,
+                                                const Reservation* held,
+                                                const ReservationRequest& request,
+                                                Reservation& combined) {
+  if (held) Remove(*held);
+  const ReservationDecision decision = Decide(codec, row, held, request);
+  if (decision != ReservationDecision::kGranted) {
+    if (held) Add(*held);
+    return decision;
+  }
+  combined = request.reservation;
+  for (size_t index = 0; index < combined.columns.size(); ++index) {
+    AmountRange& valid_values = combined.columns[index].valid_values;
+    valid_values = valid_values.Intersect(request.matching_values[index]);
+  }
+  if (held) {
+    const Reservation statement = std::exchange(combined, *held);
+    combined.Append(statement);
+  }
+  Add(combined);
+  return decision;
+}
+
+// The totals exclude `held` here.
+ReservationDecision RowReservations::Decide(const ColumnCodec& codec, std::string_view row,
+                                            const Reservation* held,
+                                            const ReservationRequest& request) {
+  bool has_conflict = false;
+  bool always_matches = true;
+  bool never_matches = false;
+  bool is_always_valid = true;
+  bool is_never_valid = false;
+  bool keeps_other_outcomes = true;
+  for (size_t index = 0; index < request.reservation.columns.size(); ++index) {
+    const ColumnReservation& column = request.reservation.columns[index];
+    const ColumnTotals& totals = GetTotals(column.column_index);
+    const unsigned other_uses = totals.GetUses();
+    if (other_uses != 0 && !std::has_single_bit(other_uses | column.uses)) {
+      has_conflict = true;
+      continue;
+    }
+    if ((column.uses & kColumnIncremented) == 0) continue;
+
+    std::string_view encoded_value = FindColumnValue(codec, row, column.column_index);
+    if (encoded_value.empty()) {
+      encoded_value = FindColumnValue(codec, request.reservation.default_row, column.column_index);
+    }
+    const std::optional<Amount> value = codec.DecodeAmount(encoded_value, column.scale);
+    const ColumnReservation* own = held ? held->FindColumn(column.column_index) : nullptr;
+    const ColumnUses own_uses = own ? own->uses : 0;
+    if (!value || (own_uses & kColumnAssigned) ||
+        ((own_uses & kColumnIncremented) && own->scale != column.scale)) {
+      return ReservationDecision::kNeedsExclusiveLock;
+    }
+    const AmountRange values = totals.partial_deltas.Shift(*value + (own ? own->delta : 0));
+    always_matches &= request.matching_values[index].Contains(values);
+    never_matches |= request.matching_values[index].Intersect(values).IsEmpty();
+    is_always_valid &= column.valid_values.Contains(values);
+    is_never_valid |= column.valid_values.Intersect(values).IsEmpty();
+    const AmountRange new_values = values.Shift(column.delta);
+    keeps_other_outcomes &= !totals.floors.HasElementAbove(new_values.minimum) &&
+                            !totals.negated_ceilings.HasElementAbove(-new_values.maximum);
+  }
+  if (never_matches) return ReservationDecision::kRefused;
+  if (has_conflict || !always_matches) return ReservationDecision::kUndecided;
+  if (is_never_valid) return ReservationDecision::kRefused;
+  return is_always_valid && keeps_other_outcomes ? ReservationDecision::kGranted
+                                                 : ReservationDecision::kUndecided;
+}
+
+}  // namespace tallydb

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <array>
+
+#include "transaction/escrow/reservation.h"
+
+namespace tallydb {
+
+enum class ReservationDecision : uint8_t {
+  kGranted,
+  kRefused,    // However the other holders end, the statement matches no row, or always fails.
+  kUndecided,  // It depends on them, or would change the outcome of one of their statements.
+  kNeedsExclusiveLock,
+  kRowChanged,  // Only from RowTable: the caller must find the row again.
+};
+
+// The totals of the reservations on one row. Each step is logarithmic in the number of holders.
+class RowReservations {
+ public:
+  void Add(const Reservation& reservation);
+  void Remove(const Reservation& reservation);
+
+  // Tests `request` on `row`, the newest version. `held` is the earlier reservation of the same
+  // transaction, or null. With kGranted, `combined` has replaced it.
+  ReservationDecision TryReserve(const ColumnCodec& codec, std::string_view row,
+                                 const Reservation* held, const ReservationRequest& request,
+                                 Reservation& combined);
+
+ private:
+  // Allocates no memory for one element.
+  class AmountMultiset {
+   public:
+    void Insert(Amount amount);
+    void Erase(Amount amount);
+    bool HasElementAbove(Amount amount) const;
+
+   private:
+    std::optional<Amount> inline_element_;
+    absl::btree_multiset<Amount> other_elements_;
+  };
+
+  struct ColumnTotals {
+    ColumnUses GetUses() const;
+
+    uint16_t column_index = 0;
+    std::array<uint32_t, kColumnUseCount> use_counts{};
+    AmountRange partial_deltas{0, 0};  // Summed over the holders.
+    // Every holder keeps its outcomes while no floor exceeds the lowest value that the column can
+    // reach, and no ceiling is below the highest.
+    AmountMultiset floors;
+    AmountMultiset negated_ceilings;
+  };
+
+  ColumnTotals& GetTotals(uint16_t column_index);
+  void UpdateTotals(const Reservation& reservation, int sign);
+  ReservationDecision Decide(const ColumnCodec& codec, std::string_view row,
+                             const Reservation* held, const ReservationRequest& request);
+
+  absl::InlinedVector<ColumnTotals, 2> columns_;
+};
+
+}  // namespace tallydb

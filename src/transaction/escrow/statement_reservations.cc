@@ -1,0 +1,83 @@
+// The commutative writes of StatementScope.
+
+#include "transaction/locks/connection_locks.h"
+#include "transaction/node_context.h"
+#include "transaction/statement_scope.h"
+#include "transaction/writes/transaction_buffers.h"
+
+namespace tallydb {
+
+Result<ReserveOutcome> StatementScope::ReserveRow(const RowReservationRequest& request,
+                                                  std::string& value,
+                                                  absl::FunctionRef<Result<bool>()> run_statement) {
+  ASSIGN_OR_RETURN(Transaction * transaction, EnterTransaction());
+  RETURN_IF_ERROR(connection_.CheckWritable());
+  TransactionNodeContext& node = connection_.GetNode();
+  ConnectionLocks& locks = connection_.GetLocks();
+  LockOwner& owner = locks.GetOwner();
+  WriteSet& write_set = transaction->GetWriteSet();
+  ASSIGN_OR_RETURN(const auto write, write_set.FindWrite(request.key, WriteSet::kAllWrites));
+  if (transaction->GetIsolationLevel() != IsolationLevel::kReadCommitted ||
+      owner.reservations.size() >= node.options.maximum_reservation_count ||
+      (write && write->mutation.type != kReservationWrite)) {
+    return ReserveOutcome::kNeedsExclusiveLock;
+  }
+  if (write && write->number >= progress_.visible_write_count)
+    return ReserveOutcome::kWrittenByStatement;
+  std::optional<size_t> previous_position;
+  if (write) {
+    previous_position = std::ranges::lower_bound(owner.reservations, write->number, {},
+                                                 &HeldReservation::write_number) -
+                        owner.reservations.begin();
+  }
+
+  const uint64_t write_number = write_set.GetWriteCount();
+  ReservationDecision decision = ReservationDecision::kRowChanged;
+  while (decision == ReservationDecision::kRowChanged) {
+    const RowLockRequest lock_request{
+        .wait_policy = request.can_wait ? WaitPolicy::kWait : WaitPolicy::kSkipLocked,
+        .expects_row = request.expects_row,
+        .is_increment = true};
+    std::string moved_key;
+    ASSIGN_OR_RETURN(const LockedRowState state, LockAndFollowRow(request.key, request.read_index,
+                                                                  lock_request, value, moved_key));
+    if (state == LockedRowState::kSkipped) return ReserveOutcome::kMustWait;
+    if (!moved_key.empty()) {
+      UndoLastRowLock();
+      return ReserveOutcome::kNeedsExclusiveLock;
+    }
+    if (state != LockedRowState::kPresent) return ReserveOutcome::kAbsent;
+    transaction->BeginOperation();
+    ASSIGN_OR_RETURN(
+        decision, locks.ReserveLockedRow(waiter_, request, write_number, previous_position, value));
+  }
+  if (decision == ReservationDecision::kUndecided) return ReserveOutcome::kMustWait;
+  if (decision == ReservationDecision::kNeedsExclusiveLock)
+    return ReserveOutcome::kNeedsExclusiveLock;
+
+  const auto write_reservation = [&]() -> Result<ReserveOutcome> {
+    std::string& buffer = transaction->GetBuffers().row_value;
+    if (previous_position) {
+      buffer.swap(value);
+      RETURN_IF_ERROR(ApplyReservation(
+          *node.column_codec, owner.reservations[*previous_position].reservation, buffer, value));
+    }
+    ASSIGN_OR_RETURN(const bool is_match, run_statement());
+    if (!is_match) return ReserveOutcome::kSkipped;
+    // Only kMaximumAmount refuses a statement that succeeds.
+    if (decision == ReservationDecision::kRefused) return ReserveOutcome::kNeedsExclusiveLock;
+    buffer.clear();
+    AppendReservation(buffer, owner.reservations.back().reservation);
+    RETURN_IF_ERROR(AddWrite({kReservationWrite, request.key, buffer}));
+    ++node.GetCounters().reservation_count;
+    return ReserveOutcome::kReserved;
+  };
+  Result<ReserveOutcome> outcome = write_reservation();
+  if (!outcome.IsOk() || *outcome != ReserveOutcome::kReserved) {
+    write_set.DiscardWrites(write_number);
+    connection_.GetPrimary().rows.ReleaseReservations(owner, write_number);
+  }
+  return outcome;
+}
+
+}  // namespace tallydb

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+#include <memory>
+#include <span>
+
+#include "transaction/locks/lock_owner.h"
+
+namespace tallydb {
+
+// The modes that each owner holds on one key. No method's time grows with the number of holders.
+class RowHolders {
+ public:
+  struct Holder {
+    const LockOwner* owner;
+    RowModeSet modes;
+  };
+
+  std::span<const Holder> List() const { return {holders_.data(), holders_.size()}; }
+  RowModeSet GetModes(const LockOwner& owner) const {
+    const size_t position = FindPosition(owner);
+    return position < holders_.size() ? holders_[position].modes : 0;
+  }
+  // Returns the modes of every holder except `excluded_owner`, which can be null.
+  RowModeSet GetHeldModes(const LockOwner* excluded_owner = nullptr) const;
+  // Removes the holder if `modes` is empty.
+  void SetModes(const LockOwner& owner, RowModeSet modes);
+
+ private:
+  // Built when the list becomes long.
+  struct Index {
+    void CountModes(RowModeSet modes, int change);
+
+    absl::flat_hash_map<const LockOwner*, size_t> positions;
+    std::array<uint32_t, 8> mode_counts{};
+  };
+
+  // Returns holders_.size() for an owner that holds nothing.
+  size_t FindPosition(const LockOwner& owner) const;
+
+  absl::InlinedVector<Holder, 1> holders_;
+  std::unique_ptr<Index> index_;
+};
+
+}  // namespace tallydb
