@@ -31,6 +31,20 @@ successor acts only on four times that delay, or 2 s, until it has been healthy 
 For disk space I wanted to hand over at twice the minimum, before any refusal. But all four disks hold the same data, and a
 sort that spills into that margin would move the role with each retry. So the primary acts at the minimum itself.
 
+## Measurement
+
+Four nodes on in-memory FUSE disks, four inserting clients, an unoptimized build on a heavily loaded 32-core machine. Seconds
+from the fault to the first commit on another node:
+
+| Fault on the primary | 0.1.0 | Now |
+|---|--:|--:|
+| The disk hangs | 5.2 | 1.46, 1.66, 1.47 |
+| Syncs take 500 ms | Never | 2.06, 2.09, 2.07 |
+| The disk is full | Never | 0.36, 0.26 |
+| The process runs 10 ms of every 200 | Not measured | 2.05, 4.08 |
+
+A slow, lossy link was checked only in the simulator, because this kernel has no `netem`.
+
 ## Wrong guesses
 
 - The simulator's check "no second handover" failed in 1% of the seeds. The successor was one of the processes that draw

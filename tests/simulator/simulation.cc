@@ -212,7 +212,7 @@ class Simulation {
     }
   }
 
-  // Returns true once the members are exactly the present identities, none of them joining.
+  // Returns true once the members are exactly the present identities, and no change is in progress.
   bool ReadmitMachines() {
     Machine* primary = FindPrimary(machines_);
     if (primary == nullptr) return false;
@@ -224,7 +224,7 @@ class Simulation {
       }
       if (member == nullptr || member->role == MemberRole::kJoiningVoter) return false;
     }
-    return membership.members.size() == machines_.size();
+    return membership.members.size() == machines_.size() && !membership.IsJoint();
   }
 
   bool IsConverged() {
