@@ -68,10 +68,10 @@ class RecoveringNode final : public CommitNode {
 
   void AbortLargeWrite(LargeWriteId id) override { uploader_.AbortWrite(id); }
 
-  void FlushBeforeLargeCommit(StatusCallback callback) override {
+  void FlushBeforeLargeCommit(LargeWriteId id, StatusCallback callback) override {
     const std::shared_ptr<Pipeline> pipeline = GetPipeline();
     if (!pipeline) return callback(MakeUnavailableError());
-    pipeline->GetLargeCommitQueue().WaitForAdmission(std::move(callback));
+    pipeline->GetLargeCommitQueue().WaitForAdmission(id, std::move(callback));
   }
 
   CommitNodeStatus GetStatus() const override {

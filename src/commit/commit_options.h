@@ -81,6 +81,8 @@ struct CommitOptions {
   // The scrub reads every file at this rate, and starts again this long after it has finished.
   uint64_t scrub_bytes_per_second = uint64_t{8} << 20;
   Duration scrub_interval = std::chrono::hours(24);
+  // A large write that needs at most this much of the memtable is applied without staged files.
+  uint64_t maximum_ingestion_batch_bytes = 0;
   // The limit of one large transaction's encoded write set.
   uint64_t maximum_large_write_size_bytes = uint64_t{4} << 30;
 };

@@ -113,7 +113,7 @@ class CommitService {
   // Call just before sequencing the commit of a large write. Its ingestion stalls all commits while
   // it flushes the memtable, so this flushes it beforehand. Concurrent callers succeed one at a
   // time.
-  virtual void FlushBeforeLargeCommit(StatusCallback callback) = 0;
+  virtual void FlushBeforeLargeCommit(LargeWriteId id, StatusCallback callback) = 0;
 };
 
 }  // namespace tallydb

@@ -110,6 +110,10 @@ class Engine {
   // with kObjectNotInPrerequisiteState, changes nothing, and can be repeated with new files.
   virtual Status Ingest(LogIndex index, StagingId id, std::span<const Mutation> mutations) = 0;
 
+  // As Ingest, for a large transaction whose `mutations` fit the memtable. Unsynced: a crash that
+  // keeps it also keeps every earlier entry, and a crash that keeps a later Write also keeps it.
+  virtual Status IngestBatch(LogIndex index, std::span<const Mutation> mutations) = 0;
+
   // Creates `directory`, on the engine's file system, as a durable flat set of files that Open
   // accepts, without prepared branches. Files named *.sst are immutable. Writers can continue:
   // the copy holds every entry up to the returned MarkApplied index, and parts of later entries

@@ -183,6 +183,20 @@ TEST_P(EngineTest, IngestsStagedFilesAtomicallyAndDurably) {
   }
 }
 
+TEST_P(EngineTest, AnIngestedBatchSetsTheDurableIndexExactlyIfItSurvives) {
+  for (const bool is_synced : {false, true}) {
+    Write(1, MutationBuffer().Put(key_a_, "earlier"));
+    ASSERT_OK(engine_->IngestBatch(LogIndex{2}, MutationBuffer().Put(key_b_, "b").GetMutations()));
+    if (is_synced) {
+      ASSERT_OK(engine_->Sync());
+    }
+    Reopen();
+    EXPECT_EQ(engine_->GetDurableIndex() == LogIndex{2}, is_synced);
+    EXPECT_EQ(GetValueOrAbort(ReadRow(*engine_->TakeSnapshot(), key_b_)).has_value(), is_synced);
+  }
+  EXPECT_THAT(ScanAll(), ElementsAre(Pair(key_a_, "earlier"), Pair(key_b_, "b")));
+}
+
 TEST_P(EngineTest, RejectsUnsortedStagingInputAndDiscardsUnfinishedFiles) {
   auto writer = GetValueOrAbort(engine_->CreateStagingWriter(kStagingId));
   ASSERT_OK(writer->AppendMutations(MutationBuffer().Put(key_b_, "").GetMutationList()));

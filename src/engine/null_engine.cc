@@ -31,6 +31,8 @@ class NullEngine final : public Engine {
     return MakeRefusal();
   }
 
+  Status IngestBatch(LogIndex /*index*/, Mutations /*mutations*/) override { return MakeRefusal(); }
+
   Result<LogIndex> CreateCheckpoint(const std::string& /*directory*/) override {
     return MakeRefusal();
   }

@@ -128,6 +128,9 @@ ComponentOptions MakeComponentOptions(const NodeConfig& config, const std::strin
   options.large_value_memory_bytes =
       std::max(3 * options.wire.maximum_message_size_bytes, budget_bytes / 8);
   options.engine.memory_budget_bytes = budget_bytes / 100 * kEnginePercent;
+  // An eighth of a memtable.
+  options.commit.maximum_ingestion_batch_bytes =
+      std::min<uint64_t>(options.engine.memory_budget_bytes / 64, ConvertMebibytes(8));
   options.engine.background_thread_count =
       std::clamp(static_cast<int>(machine.core_count / 2), 2, 16);
   options.commit.data_directory = data_directory;

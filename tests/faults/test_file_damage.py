@@ -105,10 +105,9 @@ def test_sample_of_the_files_of_a_node(start_fault_group):
         node = group.wait_for_primary()
         assert damage_file(node.data_directory, STAGED_FILES, "remove", generator)
         wait_until(lambda: fetch_metrics(node)["tallydb_damaged_files_total"], "the scrub finds the damage")
-        # A compaction can replace a file before it is read.
-        wait_until(lambda: fetch_metrics(node)["tallydb_damaged_files_total"] > 1
-                   or not damage_file(node.data_directory, "engine/*.sst", "flip", generator),
-                   "the node finds the damage")
+        # The scrub reads the largest file in several steps.
+        path = max(node.data_directory.glob("engine/*.sst"), key=lambda path: path.stat().st_size)
+        assert damage_file(path.parent, path.name, "flip", generator)
         wait_until(lambda: fetch_metrics(node)["tallydb_seeds_total"], "the node is seeded")
         wait_for_repair(scenarios, node)
         scenarios.finish()

@@ -43,6 +43,7 @@ CommitOptions DrawOptions(SeededRandom& random) {
   options.disk_timeout = 2 * kElectionTimeout;
   options.reopen_delay = kElectionTimeout;
   options.maximum_apply_lag = 50ms;
+  options.maximum_ingestion_batch_bytes = random.DrawPercent(50) ? 0 : random.DrawBelow(8192);
   options.scrub_interval = random.DrawPercent(50) ? 300ms : 24h;
   // A slow seed lasts for several elections, and outlasts the retention of the log.
   if (random.DrawPercent(40)) options.seed_bytes_per_second = 8192 << random.DrawBelow(4);

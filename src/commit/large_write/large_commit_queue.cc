@@ -15,15 +15,17 @@ constexpr Duration kMaximumAdmissionPause = std::chrono::milliseconds(100);
 }  // namespace
 
 LargeCommitQueue::LargeCommitQueue(NodeContext& context, const Engine& engine,
-                                   const Applier& applier, Maintenance& maintenance)
+                                   const Applier& applier, const LargeWriteStager& stager,
+                                   Maintenance& maintenance)
     : context_(context),
       engine_(engine),
       applier_(applier),
+      stager_(stager),
       maintenance_(maintenance),
       executor_(context.environment.executor_factory, "large-commit") {}
 
-void LargeCommitQueue::WaitForAdmission(StatusCallback callback) {
-  executor_.Post([this, waiter = Waiter{context_.publisher.GetPrimaryEpoch(),
+void LargeCommitQueue::WaitForAdmission(LargeWriteId id, StatusCallback callback) {
+  executor_.Post([this, waiter = Waiter{context_.publisher.GetPrimaryEpoch(), !stager_.IsBatch(id),
                                         GuaranteedCallback(std::move(callback))}]() mutable {
     waiters_.push_back(std::move(waiter));
     if (!is_admitting_) WaitForCompactions();
@@ -46,12 +48,14 @@ void LargeCommitQueue::WaitForCompactions() {
   PollUntil(
       [this] {
         return !context_.publisher.IsThrottled() &&
-               engine_.GetStatistics().level0_file_count < kAdmissionLevel0FileCount;
+               (!waiters_.front().has_files ||
+                engine_.GetStatistics().level0_file_count < kAdmissionLevel0FileCount);
       },
       context_.GetTime() + kCompactionWaitTimeout, &LargeCommitQueue::FlushMemtable);
 }
 
 void LargeCommitQueue::FlushMemtable() {
+  if (!waiters_.front().has_files) return AdmitFirstWaiter();
   const auto is_flushed = std::make_shared<std::atomic<bool>>(false);
   maintenance_.DrainMemtable([is_flushed] { *is_flushed = true; });
   PollUntil([is_flushed] { return is_flushed->load(); }, context_.GetTime() + kFlushTimeout,

@@ -14,15 +14,16 @@ namespace tallydb {
 class LargeCommitQueue {
  public:
   LargeCommitQueue(NodeContext& context, const Engine& engine, const Applier& applier,
-                   Maintenance& maintenance);
+                   const LargeWriteStager& stager, Maintenance& maintenance);
 
   // As CommitService::FlushBeforeLargeCommit.
-  void WaitForAdmission(StatusCallback callback);
+  void WaitForAdmission(LargeWriteId id, StatusCallback callback);
   void Stop();
 
  private:
   struct Waiter {
     Epoch epoch;
+    bool has_files;  // Otherwise its commit adds no file, and needs no flush.
     GuaranteedCallback<Status> callback;
   };
   using Step = void (LargeCommitQueue::*)();
@@ -39,6 +40,7 @@ class LargeCommitQueue {
   NodeContext& context_;
   const Engine& engine_;
   const Applier& applier_;
+  const LargeWriteStager& stager_;
   Maintenance& maintenance_;
 
   // Used only on the executor.

@@ -47,6 +47,12 @@ Result<std::string> ReadRequiredRow(const EngineSnapshot& snapshot, LargeWriteId
   return value;
 }
 
+Result<uint32_t> ReadChunkCount(const EngineSnapshot& snapshot, LargeWriteId id) {
+  ASSIGN_OR_RETURN(const std::string count_row,
+                   ReadRequiredRow(snapshot, id, MakeSummaryKey(id, kCountField)));
+  return ByteReader(count_row).ReadBigEndian<uint32_t>();
+}
+
 }  // namespace
 
 std::string MakeChunkKey(LargeWriteId id, uint32_t chunk_number) {
@@ -96,6 +102,22 @@ Result<std::vector<LargeWriteSummary>> ListLargeWrites(const EngineSnapshot& sna
   }
 }
 
+Result<std::optional<std::vector<std::string>>> ReadChunks(const EngineSnapshot& snapshot,
+                                                           LargeWriteId id, uint64_t limit_bytes) {
+  constexpr uint64_t kRowOverheadBytes = 128;
+  ASSIGN_OR_RETURN(const uint32_t chunk_count, ReadChunkCount(snapshot, id));
+  std::vector<std::string> chunks;
+  uint64_t size_bytes = 0;
+  for (uint32_t number = 0; number < chunk_count; ++number) {
+    ASSIGN_OR_RETURN(chunks.emplace_back(),
+                     ReadRequiredRow(snapshot, id, MakeChunkKey(id, number)));
+    size_bytes += chunks.back().size();
+    for (ByteReader reader(chunks.back()); ReadMutation(reader);) size_bytes += kRowOverheadBytes;
+    if (size_bytes > limit_bytes) return std::nullopt;
+  }
+  return chunks;
+}
+
 Status VisitPreparedChunks(const EngineSnapshot& snapshot,
                            absl::FunctionRef<Status(std::string_view, std::string_view)> visitor) {
   ASSIGN_OR_RETURN(const std::vector<LargeWriteSummary> writes, ListLargeWrites(snapshot));
@@ -112,9 +134,7 @@ Status VisitPreparedChunks(const EngineSnapshot& snapshot,
 
 Status BuildStagedFiles(Engine& engine, const EngineSnapshot& snapshot, LargeWriteId id,
                         absl::FunctionRef<Status()> before_chunk) {
-  ASSIGN_OR_RETURN(const std::string count_row,
-                   ReadRequiredRow(snapshot, id, MakeSummaryKey(id, kCountField)));
-  const auto chunk_count = ByteReader(count_row).ReadBigEndian<uint32_t>();
+  ASSIGN_OR_RETURN(const uint32_t chunk_count, ReadChunkCount(snapshot, id));
   ASSIGN_OR_RETURN(const std::unique_ptr<StagingWriter> writer, engine.CreateStagingWriter(id));
   for (uint32_t number = 0; number < chunk_count; ++number) {
     RETURN_IF_ERROR(before_chunk());

@@ -44,6 +44,11 @@ void AppendLargeWriteDeletions(std::string& mutation_list, const LargeWriteSumma
 // Returns the large writes in ascending order, without reading their chunks.
 Result<std::vector<LargeWriteSummary>> ListLargeWrites(const EngineSnapshot& snapshot);
 
+// Returns the mutation lists of `id`, or nullopt if their rows need more than `limit_bytes` of a
+// memtable.
+Result<std::optional<std::vector<std::string>>> ReadChunks(const EngineSnapshot& snapshot,
+                                                           LargeWriteId id, uint64_t limit_bytes);
+
 // Calls `visitor` with the key and value of each chunk of each write in kPrepared. These rows are
 // equal on all nodes. A missing one is kDataCorrupted.
 Status VisitPreparedChunks(const EngineSnapshot& snapshot,

@@ -15,6 +15,7 @@ LargeWriteStager::LargeWriteStager(NodeContext& context, Engine& engine,
                                    const std::vector<StagingId>& staged_ids,
                                    FailureHandler handle_failure)
     : clock_(context.environment.clock),
+      maximum_batch_bytes_(context.options.maximum_ingestion_batch_bytes),
       damage_(context.damage),
       engine_(engine),
       handle_failure_(std::move(handle_failure)),
@@ -40,7 +41,7 @@ void LargeWriteStager::EnsureStaged(LargeWriteId id, LogIndex commit_index, Task
     committing_id_ = id;
   }
   // The commit must not wait behind the build of another large write.
-  if (GetStagedIds().contains(id)) return on_staged();
+  if (GetStagedIds().contains(id) || IsBatch(id)) return on_staged();
   PostStep([this, id, snapshot = engine_.TakeSnapshot(),
             on_staged = std::move(on_staged)]() mutable -> Status {
     RETURN_IF_ERROR(BuildFiles(*snapshot, id));
@@ -80,6 +81,11 @@ std::set<LargeWriteId> LargeWriteStager::GetStagedIds() const {
   return staged_ids_;
 }
 
+bool LargeWriteStager::IsBatch(LargeWriteId id) const {
+  const std::lock_guard lock(mutex_);
+  return batch_ids_.contains(id);
+}
+
 void LargeWriteStager::PostStep(absl::AnyInvocable<Status()> step) {
   executor_.Post([this, step = std::move(step)]() mutable {
     if (is_stopping_) return;
@@ -102,6 +108,9 @@ Status LargeWriteStager::ReconcileFiles(const ReadView& view,
     }
     RETURN_IF_ERROR(engine_.DiscardStaged(id));
   }
+  if (const std::lock_guard lock(mutex_); view.applied_index >= minimum_discard_index_) {
+    std::erase_if(batch_ids_, [&](LargeWriteId id) { return !sealed_ids.contains(id); });
+  }
   for (const LargeWriteId id : sealed_ids) RETURN_IF_ERROR(BuildFiles(*view.snapshot, id));
   staged_index_ = view.applied_index;
   return MakeOkStatus();
@@ -120,7 +129,13 @@ Status LargeWriteStager::PaceBuild(MonotonicTime& resume_time) {
 }
 
 Status LargeWriteStager::BuildFiles(const EngineSnapshot& snapshot, LargeWriteId id) {
-  if (GetStagedIds().contains(id)) return MakeOkStatus();
+  if (GetStagedIds().contains(id) || IsBatch(id)) return MakeOkStatus();
+  ASSIGN_OR_RETURN(const auto chunks, ReadChunks(snapshot, id, maximum_batch_bytes_));
+  if (chunks) {
+    const std::lock_guard lock(mutex_);
+    batch_ids_.insert(id);
+    return MakeOkStatus();
+  }
   MonotonicTime resume_time = clock_.GetMonotonicTime();
   RETURN_IF_ERROR(BuildStagedFiles(engine_, snapshot, id, [&] { return PaceBuild(resume_time); }));
   // The ingestion stalls the applier while it flushes the memtable, so that is flushed beforehand.

@@ -13,7 +13,8 @@
 namespace tallydb {
 
 // Keeps the engine's staged files equal to the sealed large writes, off the commit path. The files
-// are derived from the chunk rows, so they are rebuilt after a seed or a crash. Thread-safe.
+// are derived from the chunk rows, so they are rebuilt after a seed or a crash. A write that fits
+// the memtable gets no files. Thread-safe.
 class LargeWriteStager {
  public:
   LargeWriteStager(NodeContext& context, Engine& engine, const std::vector<StagingId>& staged_ids,
@@ -37,6 +38,8 @@ class LargeWriteStager {
 
   LogIndex GetStagedIndex() const { return staged_index_; }
   std::set<LargeWriteId> GetStagedIds() const;
+  // True if `id` is staged without files, so that its commit is an Engine::IngestBatch.
+  bool IsBatch(LargeWriteId id) const;
   void Stop();
 
  private:
@@ -46,6 +49,7 @@ class LargeWriteStager {
   void PostStep(absl::AnyInvocable<Status()> step);
 
   const Clock& clock_;
+  const uint64_t maximum_batch_bytes_;
   DamageRegistry& damage_;
   Engine& engine_;
   const FailureHandler handle_failure_;
@@ -56,6 +60,7 @@ class LargeWriteStager {
 
   mutable std::mutex mutex_;
   std::set<LargeWriteId> staged_ids_;
+  std::set<LargeWriteId> batch_ids_;
   LogIndex minimum_discard_index_{};
   LargeWriteId committing_id_;
   StoppableExecutor executor_;

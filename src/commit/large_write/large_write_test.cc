@@ -56,14 +56,53 @@ TEST_F(LargeWriteTest, BecomesVisibleAtomicallyWithItsCommitRecord) {
 
 TEST_F(LargeWriteTest, FlushBeforeLargeCommitMakesEarlierCommitsDurableInTheEngine) {
   StartGroup(1);
+  const Result<LargeWriteId> id = StageLargeWrite(0, {MakePut("b", "large")});
   ASSERT_OK(CommitPut(0, "a", "earlier"));
   const LogIndex index = GetStatus(0).applied_index;
   ASSERT_LT(GetStatus(0).engine_durable_index, index);
   const uint64_t sync_count = GetStatus(0).statistics.engine_sync.count;
-  ASSERT_OK(RunRequest(
-      [&](StatusCallback callback) { GetNode(0).FlushBeforeLargeCommit(std::move(callback)); }));
+  ASSERT_OK(RunRequest([&](StatusCallback callback) {
+    GetNode(0).FlushBeforeLargeCommit(*id, std::move(callback));
+  }));
   EXPECT_GT(GetStatus(0).statistics.engine_sync.count, sync_count);
   EXPECT_TRUE(RunUntil([&] { return GetStatus(0).engine_durable_index == index; }));
+}
+
+TEST_F(LargeWriteTest, AdmitsACommitOnlyAfterThePreviousOneIsApplied) {
+  StartGroup(1);
+  const std::array ids = {*StageLargeWrite(0, {MakePut("a", "1")}),
+                          *StageLargeWrite(0, {MakePut("b", "1")})};
+  int admitted_count = 0;
+  for (const LargeWriteId id : ids) {
+    GetNode(0).FlushBeforeLargeCommit(
+        id, [&](const Status& status) { admitted_count += status.IsOk(); });
+  }
+  scheduler_.RunFor(500ms);
+  EXPECT_EQ(admitted_count, 1);
+  EXPECT_OK(Commit(0, {.large_write_id = ids[0]}));
+  scheduler_.RunFor(200ms);
+  EXPECT_EQ(admitted_count, 2);
+  KillNode(0);
+}
+
+TEST_F(LargeWriteTest, AWriteThatFitsTheMemtableCommitsWithoutFilesAfterAPowerCut) {
+  options_.maximum_ingestion_batch_bytes = 1000;
+  StartGroup(1);
+  const Result<LargeWriteId> id = StageLargeWrite(0, {MakePut("a", "1"), MakePut("b", "2")});
+  ASSERT_OK(Commit(0, {.type = RecordType::kPrepare, .gid = "g", .large_write_id = *id}));
+  EXPECT_THAT(*GetFileSystem(0).ListDirectory(JoinPath(kDirectory, "engine")),
+              testing::Each(testing::Not(testing::StartsWith("staged-"))));
+  const auto restart_node = [&] {
+    CutPower(0);
+    ASSERT_OK(OpenNode(0));
+    WaitForPrimary();
+  };
+  restart_node();
+  ASSERT_OK(Commit(0, {.type = RecordType::kCommitPrepared, .gid = "g", .large_write_id = *id}));
+  ASSERT_OK(CommitPut(0, "a", "later"));
+  restart_node();
+  EXPECT_EQ(ReadValue(0, "a"), "later");
+  EXPECT_EQ(ReadValue(0, "b"), "2");
 }
 
 TEST_F(LargeWriteTest, AnAbortOrALaterEpochDiscardsTheChunks) {

@@ -250,13 +250,23 @@ void Applier::StageAndIngest(LargeWriteId id, bool can_rebuild_files) {
 
 void Applier::IngestLargeWrite(LargeWriteId id, bool can_rebuild_files) {
   context_.apply_timer.Start();
-  Status status = engine_.Ingest(batch_end_.index, id, mutation_batch_.Coalesce());
+  Status status = stager_.IsBatch(id)
+                      ? IngestChunks(id)
+                      : engine_.Ingest(batch_end_.index, id, mutation_batch_.Coalesce());
   if (can_rebuild_files && status.GetCode() == StatusCode::kObjectNotInPrerequisiteState) {
     stager_.ForgetDamagedFiles(id, status);
     return StageAndIngest(id, /*can_rebuild_files=*/false);
   }
   ++ingestion_count_;
   FinishBatch(std::move(status));
+}
+
+Status Applier::IngestChunks(LargeWriteId id) {
+  ASSIGN_OR_RETURN(const auto chunks, ReadChunks(*engine_.TakeSnapshot(), id, UINT64_MAX));
+  MutationBatch batch;
+  RETURN_IF_ERROR(batch.AddEntry(entries_.front()));
+  for (const std::string& chunk : *chunks) RETURN_IF_ERROR(batch.AddMutationList(chunk));
+  return engine_.IngestBatch(batch_end_.index, batch.Coalesce());
 }
 
 void Applier::FinishBatch(Status status) {

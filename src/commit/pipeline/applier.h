@@ -58,6 +58,7 @@ class Applier {
   void RunParts(size_t part_count, std::function<Status(size_t)> run_part);
   void StageAndIngest(LargeWriteId id, bool can_rebuild_files);
   void IngestLargeWrite(LargeWriteId id, bool can_rebuild_files);
+  Status IngestChunks(LargeWriteId id);
   void FinishBatch(Status status);
   Status PublishBatch();
   Status CollectLargeWrites(const std::shared_ptr<const ReadView>& view);

@@ -60,7 +60,7 @@ Pipeline::Pipeline(NodeContext& context, RecoveredState state, FailureHandler re
       maintenance_(context, state_.storage, applier_, log_writer_, driver_, state_.durable_point,
                    MakeFailureHandler()),
       exporter_(context, state_.storage, applier_, maintenance_),
-      large_commit_queue_(context, *state_.storage.engine, applier_, maintenance_),
+      large_commit_queue_(context, *state_.storage.engine, applier_, stager_, maintenance_),
       scrubber_(context, state_.storage, stager_, log_writer_, maintenance_, MakeFailureHandler()),
       read_executor_(context.environment.executor_factory, "log-read") {}
 

@@ -128,7 +128,8 @@ Result<Duration> Scrubber::StartPass() {
   next_log_index_ = log_.GetStartPosition().index + 1;
   last_log_index_ = log_.GetLastPosition().index;
   is_in_pass_ = true;
-  return ChargeBytes(0);
+  previous_error_.clear();
+  return Duration();
 }
 
 void Scrubber::EnqueueEngineFiles() {
@@ -172,6 +173,7 @@ Result<Duration> Scrubber::VerifyFileBlock() {
     }
   }
   if (!verifier_) {
+    previous_error_.clear();
     pending_files_.pop_front();
     if (!file.staging_id && !file.is_suspect) last_table_name_ = file.member.name;
     if (is_in_pass_ && context_.GetTime() - progress_store_time_ >= kProgressStoreInterval) {
@@ -208,6 +210,7 @@ Result<Duration> Scrubber::VerifyLogEntries() {
     uint64_t size_bytes = 0;
     for (const LogEntry& entry : *entries) size_bytes += entry.GetEncoded().size();
     next_log_index_ = next_log_index_ + entries->size();
+    previous_error_.clear();
     return ChargeBytes(size_bytes);
   }
   // The entry was purged or truncated.
@@ -223,7 +226,7 @@ Result<Duration> Scrubber::VerifyLogEntries() {
   const auto segment =
       std::ranges::lower_bound(segments, next_log_index_, {}, &SegmentSummary::last_index);
   next_log_index_ = (segment == segments.end() ? last_log_index_ : segment->last_index) + 1;
-  return ChargeBytes(0);
+  return Duration();
 }
 
 Result<Duration> Scrubber::FinishPass() {
@@ -251,7 +254,6 @@ Result<bool> Scrubber::ConfirmDamage(const Status& error) {
 }
 
 Duration Scrubber::ChargeBytes(uint64_t size_bytes) {
-  previous_error_.clear();
   context_.damage.CountScrubbedBytes(size_bytes);
   return Duration(std::chrono::seconds(1)) * size_bytes / context_.options.scrub_bytes_per_second;
 }

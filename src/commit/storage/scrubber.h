@@ -64,7 +64,7 @@ class Scrubber {
   LogIndex last_log_index_{};
   std::deque<PendingFile> pending_files_;
   std::optional<FileVerifier> verifier_;  // Of the first pending file.
-  std::string previous_error_;            // Empty unless the previous step failed.
+  std::string previous_error_;            // Of the file or entry that is being read again.
   // This pass covers every file, began after a report of engine damage, and has not found any.
   bool can_clear_damage_ = false;
   // The content of AdvisoryFile::kScrubState.

@@ -126,17 +126,7 @@ class RocksDbEngine final : public Engine {
   }
 
   Status Write(LogIndex index, std::span<const Mutation> mutations) override {
-    RETURN_IF_ERROR(CheckIsWritable());
-    constexpr size_t kRecordOverheadBytes = 8;
-    size_t size_bytes = 64;
-    for (const Mutation& mutation : mutations) {
-      size_bytes += kRecordOverheadBytes + mutation.key.size() + mutation.value.size();
-    }
-    rocksdb::WriteBatch batch(size_bytes);
-    RETURN_IF_ERROR(AppendToBatch(batch, mutations));
-    const EmptyRangeCache::WriteScope scope(*empty_ranges_, &batch);
-    RETURN_IF_ERROR(WriteWithIndex(index, batch, [&] { return WriteUnlogged(batch); }));
-    return HasDroppedKeyspace(mutations) ? ReloadMetadata().GetStatus() : MakeOkStatus();
+    return WriteRows(index, mutations, /*is_ingestion=*/false);
   }
 
   LogIndex GetHighestWrittenIndex() const override {
@@ -210,6 +200,11 @@ class RocksDbEngine final : public Engine {
     // replace the memtable. Only one that is not empty can be flushed.
     RETURN_IF_ERROR(Write(index, {}));
     return Sync();
+  }
+
+  // An unlogged write becomes durable only by a flush, together with every earlier write.
+  Status IngestBatch(LogIndex index, std::span<const Mutation> mutations) override {
+    return WriteRows(index, mutations, /*is_ingestion=*/true);
   }
 
   Result<LogIndex> CreateCheckpoint(const std::string& directory) override {
@@ -355,6 +350,23 @@ class RocksDbEngine final : public Engine {
   std::shared_ptr<const KeyspaceList> GetDroppedKeyspaces() const {
     const std::lock_guard lock(mutex_);
     return dropped_keyspaces_;
+  }
+
+  Status WriteRows(LogIndex index, std::span<const Mutation> mutations, bool is_ingestion) {
+    RETURN_IF_ERROR(CheckIsWritable());
+    constexpr size_t kRecordOverheadBytes = 8;
+    size_t size_bytes = 64;
+    for (const Mutation& mutation : mutations) {
+      size_bytes += kRecordOverheadBytes + mutation.key.size() + mutation.value.size();
+    }
+    rocksdb::WriteBatch batch(size_bytes);
+    RETURN_IF_ERROR(AppendToBatch(batch, mutations));
+    if (is_ingestion) {
+      RETURN_IF_ERROR(ConvertStatus(batch.Put(MakeIngestedIndexKey(), EncodeIndex(index))));
+    }
+    const EmptyRangeCache::WriteScope scope(*empty_ranges_, &batch);
+    RETURN_IF_ERROR(WriteWithIndex(index, batch, [&] { return WriteUnlogged(batch); }));
+    return HasDroppedKeyspace(mutations) ? ReloadMetadata().GetStatus() : MakeOkStatus();
   }
 
   rocksdb::Status WriteUnlogged(rocksdb::WriteBatch& batch) {

@@ -125,6 +125,7 @@ class MemoryEngine final : public Engine {
 
   Status Write(LogIndex index, std::span<const Mutation> mutations) override {
     const std::lock_guard lock(mutex_);
+    if (has_unflushed_ingestion_) RETURN_IF_ERROR(Flush());
     return ExecuteRecord({WriteAheadType::kWrite, {{.index = index}}, EncodeMutations(mutations)});
   }
 
@@ -178,6 +179,15 @@ class MemoryEngine final : public Engine {
     ApplyRecord({WriteAheadType::kWrite, {{.index = index}}, *staged + EncodeMutations(mutations)});
     applied_index_ = ingested_index_ = index;
     return Flush();
+  }
+
+  Status IngestBatch(LogIndex index, std::span<const Mutation> mutations) override {
+    const std::lock_guard lock(mutex_);
+    RETURN_IF_ERROR(CheckIsWritable());
+    ApplyRecord({WriteAheadType::kWrite, {{.index = index}}, EncodeMutations(mutations)});
+    ingested_index_ = index;
+    has_unflushed_ingestion_ = true;
+    return MakeOkStatus();
   }
 
   Result<LogIndex> CreateCheckpoint(const std::string& directory) override {
@@ -308,6 +318,7 @@ class MemoryEngine final : public Engine {
     RETURN_IF_ERROR(
         WriteStateFile(file_system_, JoinPath(directory_, kImageName), kFormatVersion, image));
     durable_index_ = applied_index_;
+    has_unflushed_ingestion_ = false;
     image_size_bytes_ = image.size();
     unflushed_bytes_ = 0;
     unsynced_files_.clear();
@@ -337,6 +348,7 @@ class MemoryEngine final : public Engine {
   LogIndex applied_index_{};
   LogIndex durable_index_{};
   LogIndex ingested_index_{};
+  bool has_unflushed_ingestion_ = false;
 
   friend std::unique_ptr<Engine> tallydb::CreateMemoryEngine();
   std::unique_ptr<FileSystem> owned_file_system_;

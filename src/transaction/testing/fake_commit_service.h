@@ -50,7 +50,9 @@ class FakeCommitService final : public CommitService {
   void AppendChunk(LargeWriteId id, std::string mutation_list, StatusCallback callback) override;
   void FinishLargeWrite(LargeWriteId id, StatusCallback callback) override;
   void AbortLargeWrite(LargeWriteId id) override;
-  void FlushBeforeLargeCommit(StatusCallback callback) override { callback(MakeOkStatus()); }
+  void FlushBeforeLargeCommit(LargeWriteId /*id*/, StatusCallback callback) override {
+    callback(MakeOkStatus());
+  }
 
  private:
   Status CheckEpoch(Epoch epoch) const;

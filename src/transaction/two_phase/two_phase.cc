@@ -175,7 +175,7 @@ Status DecideOpenTransaction(TransactionConnection& connection,
     RETURN_IF_ERROR(LoadReservedRows(primary, *open_transaction.owner));
   }
   if (open_transaction.record.large_write_id && request.decision == Decision::kCommit) {
-    FlushBeforeLargeCommit(primary.commit_service);
+    FlushBeforeLargeCommit(primary.commit_service, *open_transaction.record.large_write_id);
   }
   ASSIGN_OR_RETURN(const LogIndex index, SequenceDecision(connection, open_transaction, request));
   const auto transaction = primary.prepared.RemoveTransaction(request.gid);

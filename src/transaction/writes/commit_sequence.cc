@@ -102,7 +102,7 @@ Result<LogIndex> SequenceTransaction(Transaction& transaction, StatementWaiter& 
   PrimaryState& primary = transaction.GetConnection().GetPrimary();
   StagedWrites& staged = transaction.GetBuffers().staged_writes;
   RETURN_IF_ERROR(StageWrites(transaction, waiter));
-  if (staged.large_write_id) FlushBeforeLargeCommit(node.commit_service);
+  if (staged.large_write_id) FlushBeforeLargeCommit(node.commit_service, *staged.large_write_id);
   const auto sequence = [&] {
     return primary.Sequence(
         {.mutation_list = staged.mutation_list, .large_write_id = staged.large_write_id});
@@ -151,9 +151,10 @@ void AbortStagedWrites(Transaction& transaction) {
 }
 
 // After an error, sequencing fails too, and reports the cause.
-void FlushBeforeLargeCommit(CommitService& commit_service) {
-  std::ignore = AwaitCallback(
-      [&](StatusCallback callback) { commit_service.FlushBeforeLargeCommit(std::move(callback)); });
+void FlushBeforeLargeCommit(CommitService& commit_service, LargeWriteId id) {
+  std::ignore = AwaitCallback([&](StatusCallback callback) {
+    commit_service.FlushBeforeLargeCommit(id, std::move(callback));
+  });
 }
 
 Result<LogIndex> SequenceWithReservations(TransactionConnection& connection, LockOwner& owner,

@@ -21,7 +21,7 @@ Status CommitWrites(Transaction& transaction, const StatementOptions& options);
 Status StageWrites(Transaction& transaction, StatementWaiter& waiter);
 // Call if no record that names the staged writes was sequenced.
 void AbortStagedWrites(Transaction& transaction);
-void FlushBeforeLargeCommit(CommitService& commit_service);
+void FlushBeforeLargeCommit(CommitService& commit_service, LargeWriteId id);
 // Adds the images of the rows that `owner` has reserved to `mutation_list`, which `sequence` logs.
 Result<LogIndex> SequenceWithReservations(TransactionConnection& connection, LockOwner& owner,
                                           std::string& mutation_list,
