@@ -96,6 +96,7 @@ enum class StatusCode : uint64_t {
   kUndefinedParameter = PackSqlState("42P02"),
   kDuplicateCursor = PackSqlState("42P03"),
   kDuplicatePreparedStatement = PackSqlState("42P05"),
+  kDuplicateSchema = PackSqlState("42P06"),
   kDuplicateTable = PackSqlState("42P07"),
   kAmbiguousParameter = PackSqlState("42P08"),
   kInvalidColumnReference = PackSqlState("42P10"),

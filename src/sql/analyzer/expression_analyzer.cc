@@ -404,7 +404,8 @@ Result<std::string_view> GetBuiltinName(ParseNodeList names) {
   if (names.size() == 2) {
     const std::string_view schema = GetStringValue(*names[0]);
     if (schema != "pg_catalog" && schema != "information_schema" && schema != kPublicSchemaName) {
-      return MakeError(StatusCode::kInvalidSchemaName, "schema \"{}\" does not exist", schema);
+      return MakeError(StatusCode::kUndefinedFunction, "function or operator {}.{} does not exist",
+                       schema, GetStringValue(*names.back()));
     }
   }
   return GetStringValue(*names.back());

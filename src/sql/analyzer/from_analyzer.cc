@@ -125,8 +125,7 @@ class FromAnalyzer {
     }
     ASSIGN_OR_RETURN(const Relation named, ResolveRelation(builder_.GetCatalog(),
                                                            QualifiedName::FromRangeVariable(node)));
-    builder_.RecordBinding(node.location,
-                           named.system_table != nullptr ? named.system_table->oid : named.GetId());
+    builder_.RecordBinding(node.location, GetRelationOid(named));
     if (named.system_table != nullptr) return AddVirtualTable(*named.system_table, node);
     if (named.sequence != nullptr) return MakeUnsupportedError("a sequence in FROM");
     if (!named.IsTable() || named.table->kind == TableKind::kCompositeType) {

@@ -8,6 +8,7 @@
 #include "sql/analyzer/record_comparison.h"
 #include "sql/analyzer/routine_calls.h"
 #include "sql/analyzer/user_type_coercion.h"
+#include "sql/system/name_resolver.h"
 
 namespace tallydb::sql {
 namespace {
@@ -71,6 +72,9 @@ Result<AnalyzedCall> ResolveCall(Scope& scope, const PgQuery__FuncCall& node) {
     if (call.routine != nullptr) return call;
   }
   if (node.func_variadic) return MakeUnsupportedError("VARIADIC");
+  RETURN_IF_ERROR(ListSearchedSchemas(scope.builder.GetCatalog(),
+                                      QualifiedName::FromParts(PARSE_LIST(node, funcname)))
+                      .GetStatus());
   ASSIGN_OR_RETURN(call.name, GetBuiltinName(PARSE_LIST(node, funcname)));
   if (!has_routine_name) {
     ASSIGN_OR_RETURN(call.arguments, AnalyzeArguments(scope, call.name, PARSE_LIST(node, args)));

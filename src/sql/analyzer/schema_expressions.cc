@@ -3,8 +3,9 @@
 #include <set>
 
 #include "sql/analyzer/expression_analyzer.h"
+#include "sql/analyzer/query_analyzer.h"
 #include "sql/analyzer/trigger_rules.h"
-#include "sql/types/session_services.h"
+#include "sql/parser/offloading.h"
 
 namespace tallydb::sql {
 namespace {
@@ -13,21 +14,23 @@ namespace {
 Result<SchemaExpressionProperties> AnalyzeSchemaExpression(const ParseNode& node,
                                                            std::string_view clause_name,
                                                            const Table* table, const Column* column,
-                                                           const EvaluationContext& context,
+                                                           const SchemaContext& context,
                                                            TriggerGroup* triggers = nullptr) {
   AnalyzedStatement statement;
-  StatementBuilder builder(statement, &context.session->GetCatalog(), /*text=*/{});
-  builder.SetLiteralContext(context);
+  StatementBuilder builder(statement, &context.catalog, /*text=*/{});
+  builder.SetLiteralContext(context.evaluation);
   NameBindings bindings;
   builder.CollectBindings(bindings);
   Scope scope = triggers != nullptr ? MakeTriggerScope(builder, *triggers) : Scope{builder};
   if (table != nullptr) {
     scope.relations = {
         MakeTableRelation(table->name, *table, builder.AddTableSlots(table->name, *table))};
+    scope.relations[0].allows_whole_row = false;
   }
   Result<Expression*> value =
       AnalyzeExpression(scope, node, {.name = clause_name, .allows_subqueries = false});
-  if (column != nullptr && value.GetStatus().GetCode() == StatusCode::kUndefinedColumn) {
+  if (table == nullptr && column != nullptr &&
+      value.GetStatus().GetCode() == StatusCode::kUndefinedColumn) {
     return MakeError(StatusCode::kFeatureNotSupported, "cannot use column reference in {}",
                      clause_name);
   }
@@ -44,34 +47,35 @@ Result<SchemaExpressionProperties> AnalyzeSchemaExpression(const ParseNode& node
                        : builder.CoerceArgument(*value, TypeId::kBool, clause_name));
   std::set<int> column_indexes;
   VisitSlots(*converted, [&](SlotIndex slot) { column_indexes.insert(slot); });
-  std::map<int, std::string> literals;
-  for (const auto& [location, literal] : bindings.literals) {
-    if (GetTypeCategory(GetElementType(literal.type.id)) == 'D') literals[location] = literal.text;
-  }
   return SchemaExpressionProperties{
-      converted->volatility, {column_indexes.begin(), column_indexes.end()}, literals};
+      converted->volatility, {column_indexes.begin(), column_indexes.end()}, std::move(bindings)};
 }
 
 }  // namespace
 
 Result<SchemaExpressionProperties> AnalyzeColumnDefault(const ParseNode& expression,
                                                         const Column& column,
-                                                        const EvaluationContext& context) {
+                                                        const SchemaContext& context) {
   return AnalyzeSchemaExpression(expression, "DEFAULT expression", nullptr, &column, context);
 }
 
 Result<SchemaExpressionProperties> AnalyzeCheckConstraint(const ParseNode& expression,
                                                           const Table& table,
-                                                          const EvaluationContext& context) {
+                                                          const SchemaContext& context) {
   return AnalyzeSchemaExpression(expression, "check constraint", &table, nullptr, context);
 }
 
 Result<SchemaExpressionProperties> AnalyzeIndexPredicate(const ParseNode& expression,
                                                          const Table& table,
-                                                         const EvaluationContext& context) {
+                                                         const SchemaContext& context) {
   ASSIGN_OR_RETURN(
       SchemaExpressionProperties properties,
       AnalyzeSchemaExpression(expression, "index predicate", &table, nullptr, context));
+  for (const auto& [location, oid] : properties.bindings.objects) {
+    // `tallydb verify` evaluates the predicate without a session.
+    if (context.catalog.FindRoutine(oid) != nullptr)
+      return MakeUnsupportedError("a user-defined function in an index");
+  }
   if (properties.volatility != Volatility::kImmutable) {
     return MakeError(StatusCode::kInvalidObjectDefinition,
                      "functions in index predicate must be marked IMMUTABLE");
@@ -82,7 +86,7 @@ Result<SchemaExpressionProperties> AnalyzeIndexPredicate(const ParseNode& expres
 Result<SchemaExpressionProperties> AnalyzeTriggerCondition(const ParseNode& expression,
                                                            const Table& table,
                                                            const Trigger& trigger,
-                                                           const EvaluationContext& context) {
+                                                           const SchemaContext& context) {
   TriggerGroup group{.table = &table};
   ASSIGN_OR_RETURN(SchemaExpressionProperties properties,
                    AnalyzeSchemaExpression(expression, "trigger WHEN condition", nullptr, nullptr,
@@ -97,6 +101,48 @@ Result<SchemaExpressionProperties> AnalyzeTriggerCondition(const ParseNode& expr
                      is_old ? "OLD" : "NEW");
   }
   return properties;
+}
+
+Result<SchemaExpressionProperties> AnalyzeColumnConversion(const ParseNode& expression,
+                                                           const Table& table, const Column& column,
+                                                           const SchemaContext& context) {
+  return AnalyzeSchemaExpression(expression, "transform expression", &table, &column, context);
+}
+
+Result<ViewProperties> AnalyzeViewQuery(const ParseNode& query, const SchemaContext& context) {
+  ViewProperties view;
+  AnalyzedStatement statement;
+  StatementBuilder builder(statement, &context.catalog, /*text=*/{});
+  builder.SetLiteralContext(context.evaluation);
+  builder.CollectBindings(view.bindings);
+  RETURN_IF_ERROR(RunInlineIf(false, [&] { return AnalyzeStatement(builder, query); }));
+  const StatementDescription& description = statement.description;
+  if (!description.parameter_types.empty())
+    return Status(StatusCode::kUndefinedParameter, "a view cannot have parameters");
+  if (!description.write_command_name.empty())
+    return MakeUnsupportedError("a view that writes or locks rows");
+  for (const ResultColumn& column : description.result_columns) {
+    if (!IsStorableType(column.type)) {
+      return MakeError(StatusCode::kInvalidTableDefinition, "column \"{}\" has pseudo-type {}",
+                       column.name, FormatType(column.type));
+    }
+    view.columns.push_back({column.name, column.type});
+  }
+  for (const auto& [table, slots] : view.bindings.sources) {
+    auto source = std::ranges::find(view.sources, table->id, &ViewSource::table_id);
+    if (source == view.sources.end()) {
+      source = view.sources.insert(source, {table->id});
+      for (const Column& column : table->columns)
+        source->column_names.push_back(column.is_dropped ? "" : column.name);
+    }
+    for (int index = 0; index < slots.GetSize(); ++index) {
+      if (statement.slots[slots.begin + index].is_used &&
+          std::ranges::count(source->used_column_indexes, index) == 0) {
+        source->used_column_indexes.push_back(index);
+      }
+    }
+  }
+  return view;
 }
 
 }  // namespace tallydb::sql

@@ -2,10 +2,10 @@
 
 // Analysis of the expressions in DDL statements.
 
-#include <map>
 #include <string>
 #include <vector>
 
+#include "sql/analyzer/stored_definition.h"
 #include "sql/catalog/schema_objects.h"
 #include "sql/parser/parser.h"
 #include "sql/system/name_resolver.h"
@@ -16,24 +16,41 @@ namespace tallydb::sql {
 struct SchemaExpressionProperties {
   Volatility volatility = Volatility::kImmutable;
   std::vector<int> column_indexes;  // The referenced columns, ascending.
-  // By location, the text to store for each literal that depends on the time or the time zone.
-  std::map<int, std::string> resolved_literals;
+  NameBindings bindings;
+};
+
+// The catalog in which names resolve, and the session's state for literals such as 'today'.
+struct SchemaContext {
+  const Catalog& catalog;
+  const EvaluationContext& evaluation;
 };
 
 // Each checks that `expression` is valid for its purpose, with PostgreSQL's errors.
 Result<SchemaExpressionProperties> AnalyzeColumnDefault(const ParseNode& expression,
                                                         const Column& column,
-                                                        const EvaluationContext& context);
+                                                        const SchemaContext& context);
 Result<SchemaExpressionProperties> AnalyzeCheckConstraint(const ParseNode& expression,
                                                           const Table& table,
-                                                          const EvaluationContext& context);
+                                                          const SchemaContext& context);
 Result<SchemaExpressionProperties> AnalyzeIndexPredicate(const ParseNode& expression,
                                                          const Table& table,
-                                                         const EvaluationContext& context);
+                                                         const SchemaContext& context);
+
+struct ViewProperties {
+  std::vector<Column> columns;
+  std::vector<ViewSource> sources;
+  NameBindings bindings;
+};
+
+// The USING expression that computes `column` from a row of `table`.
+Result<SchemaExpressionProperties> AnalyzeColumnConversion(const ParseNode& expression,
+                                                           const Table& table, const Column& column,
+                                                           const SchemaContext& context);
+Result<ViewProperties> AnalyzeViewQuery(const ParseNode& query, const SchemaContext& context);
 
 Result<SchemaExpressionProperties> AnalyzeTriggerCondition(const ParseNode& expression,
                                                            const Table& table,
                                                            const Trigger& trigger,
-                                                           const EvaluationContext& context);
+                                                           const SchemaContext& context);
 
 }  // namespace tallydb::sql

@@ -28,10 +28,8 @@ Status SearchRelation(const ScopeRelation& relation, std::string_view name,
 }
 
 Status RefuseSystemColumn(std::string_view name) {
-  for (const std::string_view system_name : {"ctid", "xmin", "xmax", "cmin", "cmax", "tableoid"}) {
-    if (name == system_name) return MakeUnsupportedError(fmt::format("the system column {}", name));
-  }
-  return {};
+  return IsSystemColumnName(name) ? MakeUnsupportedError(fmt::format("the system column {}", name))
+                                  : Status();
 }
 
 }  // namespace

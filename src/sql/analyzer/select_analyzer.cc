@@ -312,7 +312,7 @@ Status AnalyzeStatement(StatementBuilder& builder, const ParseNode& node,
   for (ResultColumn& column : description.result_columns) {  // Hides kMixedRecordModifier.
     if (GetElementType(column.type.id) == TypeId::kRecord) column.type.modifier = kNoTypeModifier;
   }
-  const auto unknown = std::ranges::find(description.parameter_types, TypeId::kUnknown);
+  const auto unknown = std::ranges::find(description.parameter_types, TypeId::kUnknown, &Type::id);
   if (unknown != description.parameter_types.end()) {
     return MakeError(StatusCode::kIndeterminateDatatype,
                      "could not determine data type of parameter ${}",

@@ -232,10 +232,11 @@ Result<Expression*> StatementBuilder::MakeParameter(int number) {
   if (number < 1 || number > kMaximumParameterCount) {
     return MakeError(StatusCode::kUndefinedParameter, "there is no parameter ${}", number);
   }
-  std::vector<TypeId>& types = statement_.description.parameter_types;
-  if (types.size() < static_cast<size_t>(number)) types.resize(number, TypeId::kUnknown);
-  return Add(
-      {.kind = ExpressionKind::kParameter, .type = {types[number - 1]}, .index = number - 1});
+  std::vector<Type>& types = statement_.description.parameter_types;
+  if (types.size() < static_cast<size_t>(number)) types.resize(number);
+  const Type type = types[number - 1];
+  return CheckContainedDomains(
+      *this, Add({.kind = ExpressionKind::kParameter, .type = type, .index = number - 1}), type);
 }
 
 Result<Expression*> StatementBuilder::MakeOperator(std::string_view name, ExpressionList operands) {
@@ -296,11 +297,9 @@ Expression* StatementBuilder::MakeCast(Expression* value, Type target, CastConte
 }
 
 Result<Expression*> StatementBuilder::CoerceParameter(const Expression& parameter,
-                                                      const Type& target_type) {
-  if (target_type.descriptor) return MakeUnsupportedError("a parameter of a user-defined type");
-  const TypeId target = target_type.id;
-  TypeId& type = statement_.description.parameter_types[parameter.index];
-  if (type != TypeId::kUnknown && type != target) {
+                                                      const Type& target) {
+  Type& type = statement_.description.parameter_types[parameter.index];
+  if (type.id != TypeId::kUnknown && type != target) {
     return AttachLocation(
         MakeError(StatusCode::kAmbiguousParameter, "inconsistent types deduced for parameter ${}",
                   parameter.index + 1)
@@ -363,7 +362,7 @@ Result<Expression*> StatementBuilder::Coerce(Expression* value, Type target,
 Result<Expression*> StatementBuilder::CoerceRepresentation(Expression* value, const Type& target,
                                                            CastContext cast_context) {
   if (value->type.id == TypeId::kUnknown && target.id != TypeId::kUnknown) {
-    const Type unmodified_target{target.id, kNoTypeModifier, target.descriptor};
+    const Type unmodified_target = target.descriptor ? target : Type{target.id};
     const Collation collation = value->collation;
     // The fields of an interval modifier change how its literal is read.
     const bool needs_modifier =

@@ -46,7 +46,7 @@ struct StatementDescription {
   bool distinguishes_literals = false;
   // True if a constant, such as 'today', was read in the context of the compiling session.
   bool has_context_literals = false;
-  std::vector<TypeId> parameter_types;
+  std::vector<Type> parameter_types;
   std::vector<ResultColumn> result_columns;
   const RoutineCall* procedure_call = nullptr;  // Of kCall.
   std::vector<TableUse> tables;                 // One element per table, sorted by id.

@@ -46,16 +46,6 @@ Expression* Relabel(StatementBuilder& builder, Expression* value, const Type& ty
   return value->type == type ? value : builder.MakeExpression(ExpressionKind::kCast, type, {value});
 }
 
-bool HasDomainConstraints(const Catalog& catalog, const Type& type) {
-  if (!type.descriptor) return false;
-  const UserType* domain = catalog.FindUserType(type.descriptor->oid);
-  return (domain != nullptr && (domain->is_not_null || !domain->checks.empty())) ||
-         HasDomainConstraints(catalog, type.descriptor->base_type) ||
-         std::ranges::any_of(type.descriptor->fields, [&](const Field& field) {
-           return HasDomainConstraints(catalog, field.type);
-         });
-}
-
 // A kOperand in place of such a slot would refer to the wrong kLet.
 bool ReadsSlotInLetBody(const Expression& expression, SlotRange slots) {
   return (expression.kind == ExpressionKind::kLet &&
@@ -306,6 +296,16 @@ Expression* AttachFieldNames(StatementBuilder& builder, Expression* value) {
                       .function = AttachJsonFieldNames,
                       .arguments = {value, builder.MakeConstant(names)},
                       .name = "attach_field_names"});
+}
+
+bool HasDomainConstraints(const Catalog& catalog, const Type& type) {
+  if (!type.descriptor) return false;
+  const UserType* domain = catalog.FindUserType(type.descriptor->oid);
+  return (domain != nullptr && (domain->is_not_null || !domain->checks.empty())) ||
+         HasDomainConstraints(catalog, type.descriptor->base_type) ||
+         std::ranges::any_of(type.descriptor->fields, [&](const Field& field) {
+           return HasDomainConstraints(catalog, field.type);
+         });
 }
 
 }  // namespace tallydb::sql

@@ -26,6 +26,7 @@ Result<Expression*> ConvertToDomain(StatementBuilder& builder, Expression* value
 // `value` results from text or binary input of `type`. Adds the checks of every domain in `type`.
 Result<Expression*> CheckContainedDomains(StatementBuilder& builder, Expression* value,
                                           const Type& type);
+bool HasDomainConstraints(const Catalog& catalog, const Type& type);
 // Returns an empty view unless `type` is a domain with a default.
 std::string_view FindDomainDefault(const Catalog& catalog, const Type& type);
 

@@ -1,5 +1,7 @@
 #include "sql/catalog/bound_text.h"
 
+#include <absl/strings/str_replace.h>
+
 #include <charconv>
 
 namespace tallydb::sql {
@@ -65,6 +67,28 @@ std::vector<Oid> ListBoundReferences(std::string_view text) {
     return std::string();
   });
   return oids;
+}
+
+std::string BindSequenceNames(std::string_view text,
+                              absl::FunctionRef<Oid(std::string_view)> resolve) {
+  std::string output;
+  while (!text.empty()) {
+    std::string token(text.substr(0, GetQuotedSize(text)));
+    text.remove_prefix(token.size());
+    const bool has_escapes = output.ends_with("val(E");
+    if (token.starts_with('\'') &&
+        (has_escapes || output.ends_with("nextval(") || output.ends_with("currval("))) {
+      const Oid oid = resolve(
+          absl::StrReplaceAll(token.substr(1, token.size() - 2), {{"''", "'"}, {"\\\\", "\\"}}));
+      if (oid != 0 && (!text.starts_with("::") || text.starts_with("::regclass"))) {
+        if (has_escapes) output.pop_back();
+        token = fmt::format("'{}'{}", FormatBoundReference(oid),
+                            text.starts_with("::") ? "" : "::regclass");
+      }
+    }
+    output += token;
+  }
+  return output;
 }
 
 }  // namespace tallydb::sql

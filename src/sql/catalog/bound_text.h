@@ -30,4 +30,9 @@ std::string ReplaceBoundReferences(std::string_view text,
 
 std::vector<Oid> ListBoundReferences(std::string_view text);
 
+// Release 0.1.0 stores the name of a sequence, as in nextval('numbers'). Returns `text` with each
+// such name bound to resolve(name), unless that is 0.
+std::string BindSequenceNames(std::string_view text,
+                              absl::FunctionRef<Oid(std::string_view)> resolve);
+
 }  // namespace tallydb::sql

@@ -54,8 +54,9 @@ const AccessControl* FindObjectAccess(const CatalogObject& object) {
 }
 
 std::string_view GetObjectKindName(const CatalogObject& object) {
-  static constexpr std::string_view kNames[] = {"database", "table", "sequence", "role",
-                                                "schema",   "type",  "function"};
+  static constexpr std::string_view kNames[] = {"database", "table",     "sequence",
+                                                "role",     "schema",    "type",
+                                                "function", "extension", "default privileges"};
   static_assert(std::size(kNames) == std::variant_size_v<CatalogObject>);
   if (const Routine* routine = std::get_if<Routine>(&object)) return routine->GetKindName();
   const Table* table = std::get_if<Table>(&object);
@@ -83,6 +84,10 @@ Result<int> Table::ResolveColumn(std::string_view column_name) const {
   if (const std::optional<int> column_index = FindColumn(column_name)) return *column_index;
   return MakeError(StatusCode::kUndefinedColumn, "column \"{}\" of relation \"{}\" does not exist",
                    column_name, name);
+}
+
+std::string Table::FormatStreamName() const {
+  return schema_name.empty() ? name : QuoteIdentifier(schema_name) + '.' + QuoteIdentifier(name);
 }
 
 std::vector<const Index*> Table::ListIndexes() const {
@@ -162,6 +167,16 @@ const Schema* Catalog::FindSchema(std::string_view name) const {
 
 const UserType* Catalog::FindUserType(ObjectId schema_id, std::string_view name) const {
   return FindOrDefault(contents_->user_types_by_name, NameKey(schema_id, name));
+}
+
+const DefaultPrivileges* Catalog::FindDefaultPrivileges(ObjectId role_id, ObjectId schema_id,
+                                                        std::string_view code) const {
+  for (const auto& [id, defaults] : GetDefaultPrivileges()) {
+    if (defaults->access.owner_id == role_id && defaults->schema_id == schema_id &&
+        defaults->name == code)
+      return defaults.get();
+  }
+  return nullptr;
 }
 
 std::optional<Type> Catalog::FindType(Oid oid) const {

@@ -26,8 +26,8 @@ constexpr bool IsSystemSchema(ObjectId id) {
 }
 
 // Each is one row of kCatalogKeyspace. The indexes of the alternatives are stored.
-using CatalogObject =
-    std::variant<DatabaseDefinition, Table, Sequence, Role, Schema, UserType, Routine>;
+using CatalogObject = std::variant<DatabaseDefinition, Table, Sequence, Role, Schema, UserType,
+                                   Routine, Extension, DefaultPrivileges>;
 
 ObjectId GetObjectId(const CatalogObject& object);
 const std::string& GetObjectName(const CatalogObject& object);
@@ -99,6 +99,8 @@ class Catalog {
   const Routine* FindRoutine(ObjectId id) const { return std::get_if<Routine>(FindObject(id)); }
   // Returns the overloads of a name, in the order of their identifiers.
   std::vector<const Routine*> FindRoutines(ObjectId schema_id, std::string_view name) const;
+  const DefaultPrivileges* FindDefaultPrivileges(ObjectId role_id, ObjectId schema_id,
+                                                 std::string_view code) const;
   // Finds built-in types too.
   std::optional<Type> FindType(Oid oid) const;
 
@@ -112,8 +114,13 @@ class Catalog {
   const ObjectMap<Schema>& GetSchemas() const { return contents_->schemas; }
   const ObjectMap<UserType>& GetUserTypes() const { return contents_->user_types; }
   const ObjectMap<Routine>& GetRoutines() const { return contents_->routines; }
+  const ObjectMap<Extension>& GetExtensions() const { return contents_->extensions; }
+  const ObjectMap<DefaultPrivileges>& GetDefaultPrivileges() const {
+    return contents_->default_privileges;
+  }
   const DatabaseDefinition& GetDatabase() const { return contents_->database; }
 
+  bool HasSameObjects(const Catalog& other) const { return contents_ == other.contents_; }
   const SearchPath& GetSearchPath() const { return search_path_; }
   // Returns these objects with `path`. Equal paths give the same pointer while it is in use.
   std::shared_ptr<const Catalog> ShareWithSearchPath(const SearchPath& path) const;
@@ -164,6 +171,8 @@ class Catalog {
     ObjectMap<Schema> schemas;
     ObjectMap<UserType> user_types;
     ObjectMap<Routine> routines;
+    ObjectMap<Extension> extensions;
+    ObjectMap<DefaultPrivileges> default_privileges;
     DatabaseDefinition database;
     absl::flat_hash_map<NameKey, Relation> relations_by_name;
     absl::flat_hash_map<ObjectId, Relation> relations_by_id;
@@ -189,6 +198,16 @@ class Catalog {
     void RemoveFromIndexes(const Schema& schema);
     void RemoveFromIndexes(const UserType& type);
     void RemoveFromIndexes(const Routine& routine);
+    void AddToIndexes(const std::shared_ptr<const Extension>& extension) {
+      extensions[extension->id] = extension;
+    }
+    void RemoveFromIndexes(const Extension& extension) { extensions.erase(extension.id); }
+    void AddToIndexes(const std::shared_ptr<const DefaultPrivileges>& defaults) {
+      default_privileges[defaults->id] = defaults;
+    }
+    void RemoveFromIndexes(const DefaultPrivileges& defaults) {
+      default_privileges.erase(defaults.id);
+    }
   };
 
   void BindTypes(CatalogObject& object);

@@ -4,6 +4,7 @@
 
 #include "base/format_version.h"
 #include "engine/keyspace.h"
+#include "sql/catalog/bound_text.h"
 
 // An optional is an array of zero or one elements.
 template <typename T>
@@ -41,29 +42,32 @@ DEFINE_STORED_FIELDS(Column, name, type, is_not_null, is_dropped, default_expres
                      missing_value_row, comment, has_c_collation)
 DEFINE_STORED_FIELDS(IndexColumn, column_index, is_descending, is_nulls_first)
 DEFINE_STORED_FIELDS(Index, id, name, keyspace, columns, is_unique, constraint_id, predicate,
-                     is_valid, included_column_indexes, comment, storage_parameters)
-DEFINE_STORED_FIELDS(CheckConstraint, id, name, expression, is_validated)
+                     is_valid, included_column_indexes, comment, storage_parameters,
+                     constraint_comment)
+DEFINE_STORED_FIELDS(CheckConstraint, id, name, expression, is_validated, comment)
 DEFINE_STORED_FIELDS(ForeignKey, id, name, column_indexes, parent_column_indexes, parent_table_id,
-                     parent_index_id, on_update, on_delete, is_validated, is_deferrable,
+                     parent_index_id, on_update, on_delete, comment, is_validated, is_deferrable,
                      is_initially_deferred)
 DEFINE_STORED_FIELDS(Trigger, id, name, routine_id, arguments, is_before, is_row_level, events,
                      updated_column_indexes, condition, constraint_id, is_deferrable,
                      is_initially_deferred, firing_mode, comment)
 DEFINE_STORED_FIELDS(SignatureType, type, pseudo_type)
 DEFINE_STORED_FIELDS(RoutineParameter, name, mode, type, default_expression)
-DEFINE_STORED_FIELDS(Routine, id, name, schema_id, kind, language, parameters, result_type,
-                     returns_set, volatility, is_strict, is_security_definer, settings, body,
-                     is_leakproof, parallel_safety, cost, row_count, access, comment)
+DEFINE_STORED_FIELDS(Extension, id, name, schema_id, access, comment)
+DEFINE_STORED_FIELDS(DefaultPrivileges, id, name, schema_id, access)
+DEFINE_STORED_FIELDS(Routine, id, extension_id, name, schema_id, kind, language, parameters,
+                     result_type, returns_set, volatility, is_strict, is_security_definer, settings,
+                     body, is_leakproof, parallel_safety, cost, row_count, access, comment)
 DEFINE_STORED_FIELDS(ViewSource, table_id, column_names, used_column_indexes)
 DEFINE_STORED_FIELDS(Table, id, name, keyspace, columns, primary_key, indexes, checks, foreign_keys,
                      access, comment, schema_id, kind, row_locking, storage_parameters, view_query,
-                     view_sources, triggers)
+                     view_sources, schema_name, is_unlogged, triggers)
 DEFINE_STORED_FIELDS(Sequence, id, name, type, counter_id, first_value, start_value, increment,
                      minimum_value, maximum_value, cache_size, is_cyclic, owner_table_id,
                      owner_column_index, access, comment, schema_id)
 DEFINE_STORED_FIELDS(Role, id, name, is_superuser, can_login, password_verifier, granted_role_ids)
 DEFINE_STORED_FIELDS(DatabaseDefinition, name, schema_access, schema_comment, has_public_schema,
-                     comment)
+                     comment, access)
 DEFINE_STORED_FIELDS(Schema, id, name, access, comment)
 DEFINE_STORED_FIELDS(EnumLabel, id, name, sort_key)
 DEFINE_STORED_FIELDS(UserType, id, name, schema_id, kind, labels, base_type, is_not_null,
@@ -77,6 +81,7 @@ constexpr uint8_t kLatestCatalogFormatVersion = 2;
 constexpr char kSchemaFeature[] = "a schema other than \"public\"";
 
 std::string FindNewFeature(const DatabaseDefinition& database) {
+  if (database.access != DatabaseDefinition().access) return "a privilege on the database";
   const auto grant = database.schema_access.grants.find(kPublicRoleId);
   const bool is_usable =
       grant != database.schema_access.grants.end() && (grant->second & kPrivilegeUsage) != 0;
@@ -89,6 +94,12 @@ std::string FindNewFeature(const Table& table) {
   if (!table.IsStored()) return "a view or composite type";
   if (!table.triggers.empty()) return "a trigger";
   if (table.schema_id != kPublicSchemaOid) return kSchemaFeature;
+  const auto is_bound = [](const std::string& text) { return !ListBoundReferences(text).empty(); };
+  if (std::ranges::any_of(table.columns, is_bound, &Column::default_expression) ||
+      std::ranges::any_of(table.checks, is_bound, &CheckConstraint::expression) ||
+      std::ranges::any_of(table.indexes, is_bound, &Index::predicate)) {
+    return "a stored expression that names an object other than a sequence";
+  }
   for (const Column& column : table.columns) {
     if (column.type.descriptor || GetElementType(column.type.id) >= TypeId::kRecord) {
       return "a column of type " + FormatType(column.type);
@@ -103,6 +114,10 @@ std::string FindNewFeature(const Sequence& sequence) {
 
 std::string FindNewFeature(const Routine& /*routine*/) { return "a function or procedure"; }
 std::string FindNewFeature(const Role& /*role*/) { return ""; }
+std::string FindNewFeature(const Extension& /*extension*/) { return "an extension"; }
+std::string FindNewFeature(const DefaultPrivileges& /*privileges*/) {
+  return "ALTER DEFAULT PRIVILEGES";
+}
 std::string FindNewFeature(const Schema& /*schema*/) { return kSchemaFeature; }
 std::string FindNewFeature(const UserType& /*type*/) { return "an enum or domain"; }
 

@@ -90,6 +90,7 @@ struct Routine {
   double row_count = 0;
   AccessControl access;
   std::string comment;
+  ObjectId extension_id = kNoObjectId;
 
   bool IsProcedure() const { return kind == RoutineKind::kProcedure; }
   bool IsTriggerFunction() const { return result_type.pseudo_type == PseudoType::kTrigger; }

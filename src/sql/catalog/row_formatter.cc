@@ -109,7 +109,7 @@ Status RowFormatter::BeginTransaction(std::string_view mutation_list) {
   ASSIGN_OR_RETURN(std::vector<Table> tables,
                    ListWrittenTables(mutation_list, kTableHistoryKeyspace));
   for (Table& table : tables) {
-    previous_names_[table.id] = table.name;
+    previous_names_[table.id] = table.FormatStreamName();
     RegisterTable(std::move(table), tables_);
   }
   return MakeOkStatus();
@@ -131,7 +131,7 @@ FormattedMutation RowFormatter::Format(const Mutation& mutation) const {
   if (table == nullptr ? is_drop && has_catalog_ : table->keyspace != keyspace)
     return {Target::kInternal};
   FormattedMutation output;
-  if (table != nullptr) output = {Target::kTable, table->name};
+  if (table != nullptr) output = {Target::kTable, table->FormatStreamName()};
   if (mutation.type == MutationType::kPut) AddRowColumns(table, mutation.value, output);
   if (table == nullptr || is_drop) return output;
   if (!table->primary_key) {
@@ -151,8 +151,9 @@ FormattedMutation RowFormatter::FormatDefinition(const Mutation& mutation) const
                     {"name", GetObjectName(*object)}};
   const Table* table = std::get_if<Table>(&*object);
   if (table == nullptr || !table->IsStored()) return output;
+  output.columns.back().text = table->FormatStreamName();
   if (const auto previous = previous_names_.find(table->id);
-      previous != previous_names_.end() && previous->second != table->name) {
+      previous != previous_names_.end() && previous->second != table->FormatStreamName()) {
     output.columns.push_back({"previous_name", previous->second});
   }
   output.columns.push_back({"columns", FormatLayout(*table)});

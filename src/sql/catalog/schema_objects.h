@@ -48,10 +48,14 @@ inline constexpr PrivilegeSet kPrivilegeUsage = 1 << 6;
 inline constexpr PrivilegeSet kPrivilegeCreate = 1 << 7;
 inline constexpr PrivilegeSet kPrivilegeTrigger = 1 << 8;
 inline constexpr PrivilegeSet kPrivilegeExecute = 1 << 9;
+inline constexpr PrivilegeSet kPrivilegeConnect = 1 << 10;
+inline constexpr PrivilegeSet kPrivilegeTemporary = 1 << 11;
 
 struct AccessControl {
   ObjectId owner_id = kBootstrapRoleId;
   std::map<ObjectId, PrivilegeSet> grants;  // By grantee; includes the owner's privileges.
+
+  bool operator==(const AccessControl&) const = default;
 };
 
 enum class IdentityKind : uint8_t { kNone, kByDefault, kAlways };
@@ -72,6 +76,12 @@ struct Column {
   bool has_c_collation = false;  // Declared with a collation that has only ASCII letters.
 };
 
+// The names that PostgreSQL reserves for the system columns of every table.
+constexpr bool IsSystemColumnName(std::string_view name) {
+  return name == "ctid" || name == "xmin" || name == "xmax" || name == "cmin" || name == "cmax" ||
+         name == "tableoid";
+}
+
 struct IndexColumn {
   int column_index = 0;  // Into Table::columns.
   bool is_descending = false;
@@ -89,13 +99,14 @@ struct Index {
   std::string predicate;  // Empty unless the index is partial.
   // False during CREATE INDEX CONCURRENTLY: writers maintain the index, and no plan reads it.
   bool is_valid = true;
-  // Not stored. The open transaction has built the index from rows that can be newer than its
+  // Not stored. The index was built from rows that can be newer than the open transaction's
   // snapshot, so no plan of that transaction reads it.
   bool is_newer_than_snapshot = false;
   // INCLUDE: part of the definition only. Entries do not store these columns.
   std::vector<int> included_column_indexes;
   std::string comment;
   std::vector<std::string> storage_parameters;
+  std::string constraint_comment;
 
   std::vector<int> ListColumnIndexes() const;
   bool HasColumn(int column_index) const;
@@ -106,6 +117,7 @@ struct CheckConstraint {
   std::string name;
   std::string expression;
   bool is_validated = true;  // False after NOT VALID. Writes are checked in both cases.
+  std::string comment;
 };
 
 // The values are those of pg_constraint.confdeltype.
@@ -131,6 +143,7 @@ struct ForeignKey {
   bool is_validated = true;
   bool is_deferrable = false;
   bool is_initially_deferred = false;
+  std::string comment;
 };
 
 // The values are bits of pg_trigger.tgtype.
@@ -196,9 +209,13 @@ struct Table {
   std::vector<Trigger> triggers;                // Sorted by name, which is their firing order.
   std::string view_query;
   std::vector<ViewSource> view_sources;
-  Type row_type;  // Not stored: Catalog::Put derives it.
+  Type row_type;             // Not stored: Catalog::Put derives it.
+  std::string schema_name;   // Empty for "public". It makes a definition in the log self-contained.
+  bool is_unlogged = false;  // Only reported: every table is logged.
 
   bool IsStored() const { return kind == TableKind::kTable; }
+  // Returns the name in the change stream, which has the schema unless that is "public".
+  std::string FormatStreamName() const;
   // Skips dropped columns.
   std::optional<int> FindColumn(std::string_view column_name) const;
   // Fails with kUndefinedColumn.
@@ -268,6 +285,24 @@ struct UserType {
   Type type;  // Not stored: Catalog::Put derives it.
 };
 
+// Its functions are routines with Routine::extension_id.
+struct Extension {
+  ObjectId id = kNoObjectId;
+  std::string name;
+  ObjectId schema_id = kPublicSchemaOid;
+  AccessControl access;
+  std::string comment;
+};
+
+// The effect of ALTER DEFAULT PRIVILEGES on the new objects of one role.
+struct DefaultPrivileges {
+  ObjectId id = kNoObjectId;
+  std::string name;  // pg_default_acl.defaclobjtype: "r", "S", "f", "T" or "n".
+  // With a schema the grants are added to the others; without one they replace the built-in ones.
+  ObjectId schema_id = kNoObjectId;
+  AccessControl access;
+};
+
 // The one database of a replica group. It stores the schema with kPublicSchemaOid.
 struct DatabaseDefinition {
   std::string name;
@@ -275,6 +310,9 @@ struct DatabaseDefinition {
   std::string schema_comment = "standard public schema";
   bool has_public_schema = true;
   std::string comment;
+  AccessControl access = {
+      .grants = {{kPublicRoleId, kPrivilegeConnect | kPrivilegeTemporary},
+                 {kBootstrapRoleId, kPrivilegeCreate | kPrivilegeConnect | kPrivilegeTemporary}}};
   ObjectId id = kDatabaseObjectId;
 };
 

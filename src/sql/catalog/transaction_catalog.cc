@@ -21,7 +21,7 @@ std::set<KeyspaceId> ListKeyspaces(const Table* table, bool should_include_inval
 
 // Returns whether `new_table`, which can be null, names the stored rows of `old_table` as it does.
 bool DescribesOldRows(const Table& old_table, const Table* new_table) {
-  return new_table != nullptr && new_table->name == old_table.name &&
+  return new_table != nullptr && new_table->FormatStreamName() == old_table.FormatStreamName() &&
          std::ranges::includes(ListKeyspaces(new_table, true), ListKeyspaces(&old_table, true)) &&
          std::ranges::mismatch(old_table.columns, new_table->columns, {}, &Column::name,
                                &Column::name)
@@ -73,8 +73,13 @@ Status TransactionCatalog::CheckSnapshotCoversTable(StatementScope& statement, O
   }
   const Table* old_table = snapshot_.catalog->FindTable(table_id);
   const Table* new_table = committed_.catalog->FindTable(table_id);
-  if (old_table == nullptr ||
-      std::ranges::includes(ListKeyspaces(old_table, false), ListKeyspaces(new_table, false))) {
+  if (old_table == nullptr || new_table == nullptr) return MakeOkStatus();
+  if (old_table->keyspace == new_table->keyspace) {
+    const std::set<KeyspaceId> old_keyspaces = ListKeyspaces(old_table, false);
+    for (const Index& index : new_table->indexes) {
+      if (!old_keyspaces.contains(index.keyspace) && hidden_index_ids_.insert(index.id).second)
+        MergeChanges();
+    }
     return MakeOkStatus();
   }
   return MakeError(StatusCode::kSerializationFailure,
@@ -122,12 +127,19 @@ void TransactionCatalog::MergeChanges() {
   ForgetSearchPaths();
   if (catalog_) stale_objects_.push_back(std::move(catalog_));
   catalog_ = committed_.catalog;
-  if (changes_.objects.empty()) return;
+  if (changes_.objects.empty() && hidden_index_ids_.empty()) return;
   auto merged = std::make_shared<Catalog>(*catalog_);
   // Removing first keeps the name index right when objects have exchanged names.
   for (const auto& [id, object] : changes_.objects) merged->Remove(id);
   for (const auto& [id, object] : changes_.objects) {
     if (object) merged->Put(*object);
+  }
+  for (const ObjectId index_id : hidden_index_ids_) {
+    const Relation relation = merged->FindRelation(index_id);
+    if (!relation.Exists()) continue;
+    Table table = *relation.table;
+    table.GetMutableIndex(index_id).is_newer_than_snapshot = true;
+    merged->Put(std::move(table));
   }
   merged->TakeReplacedObjects();
   catalog_ = std::move(merged);

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "sql/catalog/catalog_cache.h"
@@ -58,8 +59,9 @@ class TransactionCatalog {
   // Like RefreshCatalog, but a replica, which takes no locks, moves to the statement's snapshot.
   Status RefreshForStatement(StatementScope& statement);
 
-  // Fails with kSerializationFailure if the transaction's snapshot is older than a keyspace of the
-  // table, so that a read of that keyspace would miss rows.
+  // A keyspace that is newer than the transaction's snapshot lacks rows in it. Fails with
+  // kSerializationFailure for that of the table's rows. For that of an index, replaces the catalog
+  // with one in which no plan reads the index.
   Status CheckSnapshotCoversTable(StatementScope& statement, ObjectId table_id);
 
   // Each adds or replaces an object. Keyspaces and counters that only the replaced or removed
@@ -73,7 +75,10 @@ class TransactionCatalog {
   Status WriteChanges();
   // Call when the transaction has ended.
   void DiscardChanges() {
-    if (!changes_.objects.empty()) RestoreChanges({});
+    if (changes_.objects.empty() && hidden_index_ids_.empty()) return;
+    changes_ = {};
+    hidden_index_ids_.clear();
+    MergeChanges();
   }
 
  private:
@@ -98,6 +103,7 @@ class TransactionCatalog {
   CatalogVersion committed_;
   CatalogVersion snapshot_;  // The last one that CheckSnapshotCoversTable needed.
   Changes changes_;
+  std::set<ObjectId> hidden_index_ids_;  // From CheckSnapshotCoversTable.
   std::shared_ptr<const Catalog> catalog_;
   PathSource path_source_;  // Of `catalog_`.
   // The same objects with recent other paths, between which a function with a SET clause switches.

@@ -1,10 +1,12 @@
 #include "sql/ddl/index_statements.h"
 
 #include "sql/analyzer/schema_expressions.h"
+#include "sql/ddl/drop_statement.h"
 #include "sql/ddl/storage_parameters.h"
-#include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/executor/table_operations.h"
+#include "sql/parser/option_list.h"
+#include "sql/types/collation.h"
 
 namespace tallydb::sql {
 namespace {
@@ -13,7 +15,7 @@ namespace {
 constexpr size_t kConcurrentBuildBatchRowCount = 512;
 
 Result<Index> MakeIndex(const Table& table, const PgQuery__IndexStmt& statement,
-                        const EvaluationContext& context) {
+                        const SchemaEditor& editor) {
   if (std::string_view(statement.access_method) != "btree") {
     return MakeUnsupportedError(fmt::format("index access method \"{}\"", statement.access_method));
   }
@@ -36,6 +38,8 @@ Result<Index> MakeIndex(const Table& table, const PgQuery__IndexStmt& statement,
     RETURN_IF_ERROR(CheckCollation(PARSE_LIST(element, collation)));
     IndexColumn& column = index.columns.emplace_back();
     ASSIGN_OR_RETURN(column.column_index, table.ResolveColumn(element.name));
+    if (element.n_collation != 0 || element.n_opclass != 0)
+      RETURN_IF_ERROR(CheckCollatable(table.columns[column.column_index].type.id));
     column.is_descending = element.ordering == PG_QUERY__SORT_BY_DIR__SORTBY_DESC;
     column.is_nulls_first =
         element.nulls_ordering == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_DEFAULT
@@ -48,11 +52,10 @@ Result<Index> MakeIndex(const Table& table, const PgQuery__IndexStmt& statement,
                      table.ResolveColumn(node->index_elem->name));
   }
   if (statement.where_clause != nullptr) {
-    ASSIGN_OR_RETURN(const auto properties,
-                     AnalyzeIndexPredicate(*statement.where_clause, table, context));
-    ASSIGN_OR_RETURN(
-        index.predicate,
-        StoredExpression(*statement.where_clause, properties.resolved_literals).Format());
+    ASSIGN_OR_RETURN(const auto properties, AnalyzeIndexPredicate(*statement.where_clause, table,
+                                                                  editor.GetSchemaContext()));
+    ASSIGN_OR_RETURN(index.predicate,
+                     editor.FormatExpression(*statement.where_clause, properties.bindings));
   }
   return index;
 }
@@ -100,8 +103,43 @@ Status DropInvalidIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_
   RETURN_IF_ERROR(editor.RestartTransaction(/*should_commit=*/false));
   RETURN_IF_ERROR(
       LockIndex(editor, table_id, index_id, TableLockMode::kAccessExclusive).GetStatus());
-  RETURN_IF_ERROR(TableEditor(editor, table_id).DropIndex(index_id, /*should_cascade=*/false));
+  RETURN_IF_ERROR(
+      DropObjects(editor, {{table_id, ObjectPart::kIndex, index_id}}, /*should_cascade=*/false));
   return editor.RestartTransaction(/*should_commit=*/true);
+}
+
+// Builds the invalid index that the open transaction has added, and drops it after an error.
+Status CommitAndBuild(SchemaEditor& editor, ObjectId table_id, ObjectId index_id) {
+  RETURN_IF_ERROR(editor.RestartTransaction(/*should_commit=*/true));
+  Status status = BuildConcurrently(editor, table_id, index_id);
+  if (status.IsOk() || DropInvalidIndex(editor, table_id, index_id).IsOk()) return status;
+  return std::move(status).WithHint("If the invalid index remains, remove it with DROP INDEX.");
+}
+
+// Builds a copy of a secondary index, and gives the index the keyspace of the copy.
+Status RebuildIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id,
+                    bool is_concurrent) {
+  ASSIGN_OR_RETURN(const Relation relation,
+                   LockIndex(editor, table_id, index_id,
+                             is_concurrent ? TableLockMode::kShareRowExclusive
+                                           : TableLockMode::kAccessExclusive));
+  Index copy = *relation.index;
+  copy.name.clear();
+  copy.constraint_id = kNoObjectId;
+  copy.is_valid = !is_concurrent;
+  ASSIGN_OR_RETURN(const ObjectId copy_id,
+                   TableEditor(editor, table_id).AddIndex(std::move(copy), "ccnew"));
+  if (is_concurrent) RETURN_IF_ERROR(CommitAndBuild(editor, table_id, copy_id));
+  ASSIGN_OR_RETURN(const Relation locked,
+                   LockIndex(editor, table_id, index_id, TableLockMode::kAccessExclusive));
+  Table table = *locked.table;
+  Index& index = table.GetMutableIndex(index_id);
+  index.keyspace = table.FindIndex(copy_id)->keyspace;
+  index.is_newer_than_snapshot = table.FindIndex(copy_id)->is_newer_than_snapshot;
+  index.is_valid = true;
+  std::erase_if(table.indexes, [&](const Index& other) { return other.id == copy_id; });
+  editor.Put(std::move(table));
+  return is_concurrent ? editor.RestartTransaction(/*should_commit=*/true) : MakeOkStatus();
 }
 
 }  // namespace
@@ -110,8 +148,7 @@ Status CreateIndex(SchemaEditor& editor, const PgQuery__IndexStmt& statement) {
   ASSIGN_OR_RETURN(const Relation relation,
                    editor.LockRelation(QualifiedName::FromRangeVariable(*statement.relation),
                                        {.lock_mode = TableLockMode::kShareRowExclusive}));
-  ASSIGN_OR_RETURN(Index index,
-                   MakeIndex(*relation.table, statement, editor.GetEvaluationContext()));
+  ASSIGN_OR_RETURN(Index index, MakeIndex(*relation.table, statement, editor));
   const ObjectId table_id = relation.table->id;
   if (statement.if_not_exists &&
       editor.GetCatalog().FindRelation(relation.table->schema_id, index.name).Exists()) {
@@ -123,30 +160,39 @@ Status CreateIndex(SchemaEditor& editor, const PgQuery__IndexStmt& statement) {
                    TableEditor(editor, table_id).AddIndex(std::move(index), "idx"));
   if (!statement.concurrent) return MakeOkStatus();
 
-  RETURN_IF_ERROR(editor.RestartTransaction(/*should_commit=*/true));
-  Status status = BuildConcurrently(editor, table_id, index_id);
-  if (status.IsOk() || DropInvalidIndex(editor, table_id, index_id).IsOk()) return status;
-  return std::move(status).WithHint("If the invalid index remains, remove it with DROP INDEX.");
+  return CommitAndBuild(editor, table_id, index_id);
 }
 
-Status DropIndexes(SchemaEditor& editor, const PgQuery__DropStmt& statement) {
-  for (const ParseNode* name : PARSE_LIST(statement, objects)) {
-    ASSIGN_OR_RETURN(const Relation relation,
-                     editor.LockRelation(QualifiedName::FromParts(PARSE_LIST(*name->list, items)),
-                                         {.kind = RelationKind::kIndex,
-                                          .is_missing_ok = statement.missing_ok != 0,
-                                          .missing_code = StatusCode::kUndefinedObject}));
-    if (!relation.Exists()) continue;
-    if (relation.index->constraint_id != kNoObjectId) {
-      return MakeError(StatusCode::kDependentObjectsStillExist,
-                       "cannot drop index {0} because constraint {0} on table {1} requires it",
-                       relation.index->name, relation.table->name)
-          .WithHint("Drop the constraint instead.");
-    }
-    RETURN_IF_ERROR(TableEditor(editor, relation.table->id)
-                        .DropIndex(relation.index->id,
-                                   statement.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE));
+bool IsConcurrentRebuild(const PgQuery__ReindexStmt& statement) {
+  return std::ranges::any_of(PARSE_LIST(statement, params), [](const ParseNode* option) {
+    const Result<bool> is_enabled = GetOptionBoolean(*option->def_elem);
+    return std::string_view(option->def_elem->defname) == "concurrently" && is_enabled.IsOk() &&
+           *is_enabled;
+  });
+}
+
+Status RebuildIndexes(SchemaEditor& editor, const PgQuery__ReindexStmt& statement) {
+  if (statement.relation == nullptr) return MakeUnsupportedError("REINDEX of a schema or database");
+  for (const ParseNode* option : PARSE_LIST(statement, params)) {
+    const std::string_view name = option->def_elem->defname;
+    if (name != "concurrently")
+      return MakeUnsupportedError(fmt::format("REINDEX option \"{}\"", name));
+    RETURN_IF_ERROR(GetOptionBoolean(*option->def_elem).GetStatus());
   }
+  const bool is_index = statement.kind == PG_QUERY__REINDEX_OBJECT_TYPE__REINDEX_OBJECT_INDEX;
+  ASSIGN_OR_RETURN(
+      const Relation relation,
+      editor.LockRelation(QualifiedName::FromRangeVariable(*statement.relation),
+                          {.kind = is_index ? RelationKind::kIndex : RelationKind::kTable,
+                           .lock_mode = TableLockMode::kShareUpdateExclusive}));
+  const ObjectId table_id = relation.table->id;
+  // The primary key has no entries of its own: it is the order of the rows.
+  std::vector<ObjectId> index_ids;
+  for (const Index& index : relation.table->indexes) {
+    if (!is_index || &index == relation.index) index_ids.push_back(index.id);
+  }
+  for (const ObjectId index_id : index_ids)
+    RETURN_IF_ERROR(RebuildIndex(editor, table_id, index_id, IsConcurrentRebuild(statement)));
   return MakeOkStatus();
 }
 

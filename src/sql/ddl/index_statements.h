@@ -5,6 +5,7 @@
 namespace tallydb::sql {
 
 Status CreateIndex(SchemaEditor& editor, const PgQuery__IndexStmt& statement);
-Status DropIndexes(SchemaEditor& editor, const PgQuery__DropStmt& statement);
+Status RebuildIndexes(SchemaEditor& editor, const PgQuery__ReindexStmt& statement);
+bool IsConcurrentRebuild(const PgQuery__ReindexStmt& statement);
 
 }  // namespace tallydb::sql

@@ -11,22 +11,27 @@
 namespace tallydb::sql {
 namespace {
 
-// The permission is checked before the lock too, so that an ordinary role cannot block others.
-Status BeginRoleChange(SchemaEditor& editor, TableLockMode mode) {
-  for (const bool is_locked : {false, true}) {
-    if (!editor.GetCatalog().IsSuperuser(editor.GetRoleId())) {
-      return {StatusCode::kInsufficientPrivilege, "must be superuser to manage roles"};
-    }
-    if (!is_locked) RETURN_IF_ERROR(editor.LockRoles(mode));
-  }
-  return MakeOkStatus();
+// Whoever changes memberships or drops a role locks this identifier, which no object has, so that
+// concurrent grants cannot form a cycle. Each role is also changed under its own lock.
+constexpr ObjectId kMembershipLockId = 2;
+
+Status CheckCanManageRoles(const SchemaEditor& editor) {
+  if (editor.GetCatalog().IsSuperuser(editor.GetRoleId())) return MakeOkStatus();
+  return {StatusCode::kInsufficientPrivilege, "must be superuser to manage roles"};
 }
 
-Result<Role> CopyRole(SchemaEditor& editor, const PgQuery__RoleSpec& specification) {
-  ASSIGN_OR_RETURN(const ObjectId id, editor.ResolveRole(specification));
+// The permission is checked before the lock too, so that an ordinary role cannot block others.
+Status BeginMembershipChange(SchemaEditor& editor) {
+  RETURN_IF_ERROR(CheckCanManageRoles(editor));
+  RETURN_IF_ERROR(editor.LockObject(kMembershipLockId, TableLockMode::kAccessExclusive));
+  return CheckCanManageRoles(editor);
+}
+
+Result<Role> CopyRole(SchemaEditor& editor, const PgQuery__RoleSpec& specification,
+                      TableLockMode mode = TableLockMode::kAccessShare) {
+  ASSIGN_OR_RETURN(const ObjectId id, editor.ResolveRole(specification, mode));
   if (const Role* role = editor.GetCatalog().FindRole(id)) return *role;
-  return MakeError(StatusCode::kUndefinedObject, "role \"{}\" does not exist",
-                   id == kPublicRoleId ? "public" : "current_user");
+  return Status(StatusCode::kUndefinedObject, "role \"public\" does not exist");
 }
 
 Status SetPassword(Role& role, const PgQuery__DefElem& option) {
@@ -70,112 +75,21 @@ Status ApplyRoleOptions(SchemaEditor& editor, Role& role, ParseNodeList options)
   return MakeOkStatus();
 }
 
-// Returns a description of an object that the role owns or has privileges on.
-std::optional<std::string> FindDependentObject(const Catalog& catalog, ObjectId role_id) {
-  const auto mentions_role = [&](const AccessControl& access) {
-    return access.owner_id == role_id || access.grants.contains(role_id);
-  };
-  for (const auto& [id, table] : catalog.GetTables()) {
-    if (mentions_role(table->access)) return "table " + table->name;
+// Returns an object that the role owns or has privileges on.
+std::optional<ObjectAddress> FindDependentObject(const Catalog& catalog, ObjectId role_id) {
+  for (const auto& [id, object] : catalog.GetObjects()) {
+    const AccessControl* access = FindObjectAccess(*object);
+    if (access != nullptr && (access->owner_id == role_id || access->grants.contains(role_id)))
+      return ObjectAddress{id};
   }
-  for (const auto& [id, sequence] : catalog.GetSequences()) {
-    if (mentions_role(sequence->access)) return "sequence " + sequence->name;
-  }
-  if (mentions_role(catalog.GetDatabase().schema_access)) return "schema public";
   return std::nullopt;
-}
-
-// Returns the privileges that `statement` names, which must be among `valid_privileges`.
-Result<PrivilegeSet> ReadPrivileges(const PgQuery__GrantStmt& statement,
-                                    PrivilegeSet valid_privileges) {
-  static const std::map<std::string_view, PrivilegeSet> kPrivilegesByName = {
-      {"select", kPrivilegeSelect},     {"insert", kPrivilegeInsert},
-      {"update", kPrivilegeUpdate},     {"delete", kPrivilegeDelete},
-      {"truncate", kPrivilegeTruncate}, {"references", kPrivilegeReferences},
-      {"usage", kPrivilegeUsage},       {"create", kPrivilegeCreate},
-      {"trigger", kPrivilegeTrigger}};
-  if (statement.n_privileges == 0) return valid_privileges;
-  PrivilegeSet privileges = 0;
-  for (const ParseNode* node : PARSE_LIST(statement, privileges)) {
-    if (node->access_priv->n_cols != 0) return MakeUnsupportedError("a column privilege");
-    const auto entry = kPrivilegesByName.find(node->access_priv->priv_name);
-    if (entry == kPrivilegesByName.end() || (entry->second & valid_privileges) == 0) {
-      return MakeError(StatusCode::kInvalidGrantOperation,
-                       "invalid privilege type {} for this object", node->access_priv->priv_name);
-    }
-    privileges |= entry->second;
-  }
-  return privileges;
-}
-
-template <typename Object>
-Status PutWithGrants(SchemaEditor& editor, const PgQuery__GrantStmt& statement, Object object,
-                     AccessControl Object::*access, PrivilegeSet valid_privileges) {
-  ASSIGN_OR_RETURN(const PrivilegeSet privileges, ReadPrivileges(statement, valid_privileges));
-  auto& grants = (object.*access).grants;
-  for (const ParseNode* grantee : PARSE_LIST(statement, grantees)) {
-    ASSIGN_OR_RETURN(const ObjectId id, editor.ResolveRole(*grantee->role_spec));
-    grants[id] = statement.is_grant ? grants[id] | privileges : grants[id] & ~privileges;
-    if (grants[id] == 0) grants.erase(id);
-  }
-  editor.Put(std::move(object));
-  return MakeOkStatus();
-}
-
-Status ChangeRelationPrivileges(SchemaEditor& editor, const PgQuery__GrantStmt& statement,
-                                QualifiedName name) {
-  RelationRequest request{.kind = std::nullopt, .lock_mode = TableLockMode::kShareUpdateExclusive};
-  if (statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE) {
-    request.kind = RelationKind::kSequence;
-  }
-  ASSIGN_OR_RETURN(const Relation relation, editor.LockRelation(name, request));
-  if (relation.index != nullptr) {
-    return MakeError(StatusCode::kWrongObjectType, "\"{}\" is an index", name.name);
-  }
-  if (relation.IsTable()) {
-    return PutWithGrants(editor, statement, *relation.table, &Table::access, kAllTablePrivileges);
-  }
-  return PutWithGrants(editor, statement, *relation.sequence, &Sequence::access,
-                       kAllSequencePrivileges);
-}
-
-Status CheckSchemaNames(const PgQuery__GrantStmt& statement) {
-  for (const ParseNode* name : PARSE_LIST(statement, objects)) {
-    if (GetStringValue(*name) == kPublicSchemaName) continue;
-    return MakeError(StatusCode::kInvalidSchemaName, "schema \"{}\" does not exist",
-                     GetStringValue(*name));
-  }
-  return MakeOkStatus();
-}
-
-Status ChangeSchemaPrivileges(SchemaEditor& editor, const PgQuery__GrantStmt& statement) {
-  constexpr PrivilegeSet kAllSchemaPrivileges = kPrivilegeUsage | kPrivilegeCreate;
-  RETURN_IF_ERROR(CheckSchemaNames(statement));
-  if (!editor.GetCatalog().IsSuperuser(editor.GetRoleId())) {
-    return {StatusCode::kInsufficientPrivilege, "must be owner of schema public"};
-  }
-  ASSIGN_OR_RETURN(const PrivilegeSet privileges, ReadPrivileges(statement, kAllSchemaPrivileges));
-  if (!statement.is_grant && (privileges & kPrivilegeUsage) != 0) {
-    return MakeUnsupportedError("revoking USAGE on a schema")
-        .WithHint("Revoke CREATE on the schema, or the privileges on its tables.");
-  }
-  RETURN_IF_ERROR(editor.LockObject(kDatabaseObjectId, TableLockMode::kShareUpdateExclusive));
-  return PutWithGrants(editor, statement, editor.GetCatalog().GetDatabase(),
-                       &DatabaseDefinition::schema_access, kAllSchemaPrivileges);
-}
-
-template <typename Object>
-void PutWithOwner(SchemaEditor& editor, Object object, ObjectId owner_id) {
-  AccessControl& access = object.access;
-  const auto old_grant = access.grants.extract(std::exchange(access.owner_id, owner_id));
-  if (!old_grant.empty()) access.grants[owner_id] |= old_grant.mapped();
-  editor.Put(std::move(object));
 }
 
 }  // namespace
 
 Status CreateRole(SchemaEditor& editor, const PgQuery__CreateRoleStmt& statement) {
-  RETURN_IF_ERROR(BeginRoleChange(editor, TableLockMode::kShareUpdateExclusive));
+  RETURN_IF_ERROR(CheckCanManageRoles(editor));
+  RETURN_IF_ERROR(editor.LockName(kBootstrapRoleId, statement.role));
   Role role{.name = statement.role,
             .can_login = statement.stmt_type == PG_QUERY__ROLE_STMT_TYPE__ROLESTMT_USER};
   if (role.name.starts_with("pg_")) {
@@ -195,9 +109,9 @@ Status AlterRole(SchemaEditor& editor, const PgQuery__AlterRoleStmt& statement) 
   const bool changes_own_password =
       id == editor.GetRoleId() && statement.n_options == 1 &&
       std::string_view(statement.options[0]->def_elem->defname) == "password";
-  constexpr TableLockMode kMode = TableLockMode::kShareUpdateExclusive;
-  RETURN_IF_ERROR(changes_own_password ? editor.LockRoles(kMode) : BeginRoleChange(editor, kMode));
-  ASSIGN_OR_RETURN(Role role, CopyRole(editor, *statement.role));
+  if (!changes_own_password) RETURN_IF_ERROR(CheckCanManageRoles(editor));
+  ASSIGN_OR_RETURN(Role role,
+                   CopyRole(editor, *statement.role, TableLockMode::kShareUpdateExclusive));
   RETURN_IF_ERROR(ApplyRoleOptions(editor, role, PARSE_LIST(statement, options)));
   if (role.id == kBootstrapRoleId && !role.is_superuser) {
     return {StatusCode::kInsufficientPrivilege, "the first administrator must stay a superuser"};
@@ -207,10 +121,10 @@ Status AlterRole(SchemaEditor& editor, const PgQuery__AlterRoleStmt& statement) 
 }
 
 Status DropRoles(SchemaEditor& editor, const PgQuery__DropRoleStmt& statement) {
-  RETURN_IF_ERROR(BeginRoleChange(editor, TableLockMode::kAccessExclusive));
+  RETURN_IF_ERROR(BeginMembershipChange(editor));
   for (const ParseNode* node : PARSE_LIST(statement, roles)) {
-    Result<Role> result = CopyRole(editor, *node->role_spec);
-    if (!result.IsOk() && statement.missing_ok) {
+    Result<Role> result = CopyRole(editor, *node->role_spec, TableLockMode::kAccessExclusive);
+    if (result.GetStatus().GetCode() == StatusCode::kUndefinedObject && statement.missing_ok) {
       editor.SendNotice(fmt::format("{}, skipping", result.GetStatus().GetMessage()));
       continue;
     }
@@ -222,11 +136,15 @@ Status DropRoles(SchemaEditor& editor, const PgQuery__DropRoleStmt& statement) {
     if (const auto object = FindDependentObject(catalog, role.id)) {
       return MakeError(StatusCode::kDependentObjectsStillExist,
                        "role \"{}\" cannot be dropped because some objects depend on it", role.name)
-          .WithDetail(fmt::format("It owns or has privileges on {}.", *object));
+          .WithDetail(
+              fmt::format("It owns or has privileges on {}.", DescribeAddress(catalog, *object)));
     }
     for (const auto roles = catalog.GetRoles(); const auto& [id, other_role] : roles) {
-      Role member = *other_role;
-      if (std::erase(member.granted_role_ids, role.id) > 0) editor.Put(std::move(member));
+      if (std::ranges::count(other_role->granted_role_ids, role.id) == 0) continue;
+      RETURN_IF_ERROR(editor.LockObject(id, TableLockMode::kShareUpdateExclusive));
+      Role member = *editor.GetCatalog().FindRole(id);
+      std::erase(member.granted_role_ids, role.id);
+      editor.Put(std::move(member));
     }
     editor.Remove(role.id);
   }
@@ -237,9 +155,10 @@ Status ChangeMemberships(SchemaEditor& editor, const PgQuery__GrantRoleStmt& sta
   if (statement.admin_opt || statement.grantor != nullptr) {
     return MakeUnsupportedError("ADMIN OPTION or GRANTED BY");
   }
-  RETURN_IF_ERROR(BeginRoleChange(editor, TableLockMode::kShareUpdateExclusive));
+  RETURN_IF_ERROR(BeginMembershipChange(editor));
   for (const ParseNode* grantee : PARSE_LIST(statement, grantee_roles)) {
-    ASSIGN_OR_RETURN(Role member, CopyRole(editor, *grantee->role_spec));
+    ASSIGN_OR_RETURN(Role member,
+                     CopyRole(editor, *grantee->role_spec, TableLockMode::kShareUpdateExclusive));
     for (const ParseNode* node : PARSE_LIST(statement, granted_roles)) {
       ASSIGN_OR_RETURN(const Role* role,
                        editor.GetCatalog().ResolveRole(node->access_priv->priv_name));
@@ -253,53 +172,6 @@ Status ChangeMemberships(SchemaEditor& editor, const PgQuery__GrantRoleStmt& sta
     }
     editor.Put(std::move(member));
   }
-  return MakeOkStatus();
-}
-
-Status ChangePrivileges(SchemaEditor& editor, const PgQuery__GrantStmt& statement) {
-  if (statement.grant_option || statement.grantor != nullptr) {
-    return MakeUnsupportedError("GRANT OPTION or GRANTED BY");
-  }
-  if (statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA) {
-    return ChangeSchemaPrivileges(editor, statement);
-  }
-  const bool is_for_tables = statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE;
-  if (!is_for_tables && statement.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE) {
-    return MakeUnsupportedError("a privilege on an object other than a table, sequence or schema");
-  }
-  std::vector<QualifiedName> names;
-  if (statement.targtype == PG_QUERY__GRANT_TARGET_TYPE__ACL_TARGET_OBJECT) {
-    for (const ParseNode* node : PARSE_LIST(statement, objects)) {
-      names.push_back(QualifiedName::FromRangeVariable(*node->range_var));
-    }
-  } else {
-    RETURN_IF_ERROR(CheckSchemaNames(statement));
-    const auto add_names = [&](const auto& objects) {
-      for (const auto& [id, object] : objects) names.push_back({.name = object->name});
-    };
-    const Catalog& catalog = editor.GetCatalog();
-    is_for_tables ? add_names(catalog.GetTables()) : add_names(catalog.GetSequences());
-  }
-  for (const QualifiedName& name : names) {
-    RETURN_IF_ERROR(ChangeRelationPrivileges(editor, statement, name));
-  }
-  return MakeOkStatus();
-}
-
-Status ChangeOwner(SchemaEditor& editor, ObjectId id, const PgQuery__RoleSpec& new_owner) {
-  ASSIGN_OR_RETURN(const Role owner, CopyRole(editor, new_owner));
-  if (!editor.GetCatalog().HasPrivilegesOfRole(editor.GetRoleId(), owner.id)) {
-    return MakeError(StatusCode::kInsufficientPrivilege, "must be member of role \"{}\"",
-                     owner.name);
-  }
-  const Relation relation = editor.GetCatalog().FindRelation(id);
-  if (!relation.IsTable()) {
-    PutWithOwner(editor, *relation.sequence, owner.id);
-    return MakeOkStatus();
-  }
-  PutWithOwner(editor, *relation.table, owner.id);
-  ASSIGN_OR_RETURN(const auto sequences, LockOwnedSequences(editor, id));
-  for (const Sequence& sequence : sequences) PutWithOwner(editor, sequence, owner.id);
   return MakeOkStatus();
 }
 

@@ -10,9 +10,4 @@ Status AlterRole(SchemaEditor& editor, const PgQuery__AlterRoleStmt& statement);
 Status DropRoles(SchemaEditor& editor, const PgQuery__DropRoleStmt& statement);
 Status ChangeMemberships(SchemaEditor& editor, const PgQuery__GrantRoleStmt& statement);
 
-// GRANT and REVOKE on tables, sequences and the schema, by their owner.
-Status ChangePrivileges(SchemaEditor& editor, const PgQuery__GrantStmt& statement);
-// `id` is a table or sequence that the caller has locked.
-Status ChangeOwner(SchemaEditor& editor, ObjectId id, const PgQuery__RoleSpec& new_owner);
-
 }  // namespace tallydb::sql

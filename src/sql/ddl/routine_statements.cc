@@ -6,7 +6,6 @@
 
 #include "sql/analyzer/routine_resolution.h"
 #include "sql/analyzer/schema_expressions.h"
-#include "sql/ddl/stored_expression.h"
 #include "sql/parser/option_list.h"
 #include "sql/routines/invocation.h"
 
@@ -21,10 +20,10 @@ Status MakeDefinitionError(std::string message) {
 
 Result<std::string> FormatParameterDefault(SchemaEditor& editor, const ParseNode& node,
                                            const RoutineParameter& parameter) {
-  RETURN_IF_ERROR(AnalyzeColumnDefault(node, {parameter.name, parameter.type.type},
-                                       editor.GetEvaluationContext())
-                      .GetStatus());
-  return StoredExpression(node).Format();
+  ASSIGN_OR_RETURN(
+      const auto properties,
+      AnalyzeColumnDefault(node, {parameter.name, parameter.type.type}, editor.GetSchemaContext()));
+  return editor.FormatExpression(node, properties.bindings);
 }
 
 ParameterMode ConvertParameterMode(PgQuery__FunctionParameterMode mode) {
@@ -326,8 +325,7 @@ Status CreateRoutine(SchemaEditor& editor, const PgQuery__CreateFunctionStmt& st
     routine.comment = old_routine->comment;
   } else {
     ASSIGN_OR_RETURN(routine.id, editor.AllocateId());
-    ASSIGN_OR_RETURN(routine.access, editor.MakeOwnerAccess(kPrivilegeExecute));
-    routine.access.grants[kPublicRoleId] = kPrivilegeExecute;
+    ASSIGN_OR_RETURN(routine.access, editor.MakeOwnerAccess(kRoutinePrivileges, routine.schema_id));
   }
   editor.Put(routine);  // The body can call the routine.
   RoutineHost& host = editor.GetRoutineHost();
@@ -348,11 +346,6 @@ Status AlterRoutine(SchemaEditor& editor, const PgQuery__AlterFunctionStmt& stat
   RETURN_IF_ERROR(ApplyRoutineOptions(editor, PARSE_LIST(statement, actions), routine));
   editor.Put(std::move(routine));
   return {};
-}
-
-std::string_view GetAlterRoutineTag(PgQuery__ObjectType type) {
-  if (type == PG_QUERY__OBJECT_TYPE__OBJECT_FUNCTION) return "ALTER FUNCTION";
-  return type == PG_QUERY__OBJECT_TYPE__OBJECT_PROCEDURE ? "ALTER PROCEDURE" : "ALTER ROUTINE";
 }
 
 }  // namespace tallydb::sql

@@ -9,6 +9,4 @@ Status CreateRoutine(SchemaEditor& editor, const PgQuery__CreateFunctionStmt& st
 // The forms of ALTER FUNCTION, ALTER PROCEDURE and ALTER ROUTINE that change options.
 Status AlterRoutine(SchemaEditor& editor, const PgQuery__AlterFunctionStmt& statement);
 
-std::string_view GetAlterRoutineTag(PgQuery__ObjectType type);
-
 }  // namespace tallydb::sql

@@ -2,7 +2,11 @@
 
 #include <xxhash.h>
 
+#include <set>
+
 #include "base/fiber.h"
+#include "sql/ddl/stored_expression.h"
+#include "sql/system/object_names.h"
 #include "sql/types/strings.h"
 #include "transaction/transaction_manager.h"
 
@@ -10,8 +14,7 @@ namespace tallydb::sql {
 namespace {
 
 constexpr size_t kMaximumIdentifierSizeBytes = 63;
-// Arguments of LockTable that are not object identifiers.
-constexpr uint32_t kRolesLockId = 2;
+// Marks an argument of LockTable that is not an object identifier.
 constexpr uint32_t kNameLockFlag = 1U << 31;
 
 std::string_view GetKindName(RelationKind kind) {
@@ -22,6 +25,24 @@ std::string_view GetKindName(RelationKind kind) {
 
 ObjectId GetLockId(const Relation& relation) {
   return relation.sequence != nullptr ? relation.sequence->id : relation.table->id;
+}
+
+// Functions on types recurse over their fields. No field of a type changes while another contains
+// it.
+Status CheckTypeComplexity(const CatalogObject& object) {
+  constexpr int kMaximumTypeDepth = 8;
+  constexpr uint64_t kMaximumTypePartCount = 100'000;
+  const TypeDescriptor* descriptor = nullptr;
+  if (const Table* table = std::get_if<Table>(&object))
+    descriptor = table->row_type.descriptor.get();
+  if (const UserType* type = std::get_if<UserType>(&object))
+    descriptor = type->type.descriptor.get();
+  if (descriptor == nullptr ||
+      (descriptor->depth <= kMaximumTypeDepth && descriptor->part_count <= kMaximumTypePartCount))
+    return MakeOkStatus();
+  return MakeError(StatusCode::kProgramLimitExceeded,
+                   "type {} has more than {} levels or {} nested fields", descriptor->sql_name,
+                   kMaximumTypeDepth, kMaximumTypePartCount);
 }
 
 Status MakeDuplicateError(std::string_view name) {
@@ -47,6 +68,10 @@ void SchemaEditor::Put(CatalogObject object) {
     database.schema_comment = schema->comment;
     object = std::move(database);
   }
+  if (Table* table = std::get_if<Table>(&object); table != nullptr && table->IsStored()) {
+    table->schema_name =
+        table->schema_id == kPublicSchemaOid ? "" : GetSchemaName(GetCatalog(), table->schema_id);
+  }
   const ObjectId id = GetObjectId(object);
   old_objects_.try_emplace(id, GetCatalog().FindObject(id));
   inputs_.catalog.Put(std::move(object));
@@ -70,6 +95,8 @@ Status SchemaEditor::FinishStatement() {
     if (const std::string feature = FindVersion2Feature(*object); !feature.empty()) {
       RETURN_IF_ERROR(RequireGroupFormat(GetGroupFormat(), GroupFormat::kVersion2, feature));
     }
+    RETURN_IF_ERROR(CheckTypeComplexity(*object));
+    RETURN_IF_ERROR(LockNewDependencies(old_object, *object));
   }
   return MakeOkStatus();
 }
@@ -89,6 +116,7 @@ Result<KeyspaceId> SchemaEditor::AllocateKeyspace() {
 
 Status SchemaEditor::LockObject(ObjectId id, TableLockMode mode, WaitPolicy wait_policy) {
   YieldIfTimeSliceExpired();  // One statement can name thousands of objects.
+  if (id == kPublicSchemaOid) id = kDatabaseObjectId;  // One row stores both.
   RETURN_IF_ERROR(GetStatement().LockTable(id, mode, wait_policy));
   return inputs_.catalog.RefreshCatalog();
 }
@@ -109,8 +137,8 @@ Result<Relation> SchemaEditor::LockRelation(QualifiedName name, const RelationRe
     }
     ASSIGN_OR_RETURN(const Relation relation, std::move(found));
     if (relation.system_table != nullptr) {
-      return MakeError(StatusCode::kFeatureNotSupported,
-                       "system relation \"{}\" supports only SELECT", name.name);
+      return MakeError(StatusCode::kWrongObjectType, "system relation \"{}\" supports only SELECT",
+                       name.name);
     }
     if (request.kind && GetRelationKind(relation) != *request.kind) {
       return MakeError(StatusCode::kWrongObjectType, "\"{}\" is not a{} {}", name.name,
@@ -141,33 +169,112 @@ Status SchemaEditor::CheckPermission(const Relation& relation,
                    is_sequence ? relation.sequence->name : relation.table->name);
 }
 
-Status SchemaEditor::LockRoles(TableLockMode mode) { return LockObject(kRolesLockId, mode); }
+Status SchemaEditor::LockNewDependencies(const CatalogObject* old_object,
+                                         const CatalogObject& object) {
+  const auto list_referenced = [&](const CatalogObject* dependent) {
+    std::set<ObjectAddress> addresses;
+    if (dependent == nullptr) return addresses;
+    for (const Dependency& dependency : ListDependencies(GetCatalog(), *dependent))
+      addresses.insert(dependency.referenced);
+    return addresses;
+  };
+  const std::set<ObjectAddress> old_addresses = list_referenced(old_object);
+  for (const ObjectAddress& address : list_referenced(&object)) {
+    if (old_addresses.contains(address)) continue;
+    RETURN_IF_ERROR(LockObject(address.id, TableLockMode::kAccessShare));
+    if (GetCatalog().FindObject(address.id) != nullptr) continue;
+    return MakeError(StatusCode::kUndefinedObject,
+                     "an object that {} \"{}\" depends on was dropped concurrently",
+                     GetObjectKindName(object), GetObjectName(object));
+  }
+  return MakeOkStatus();
+}
 
-Result<ObjectId> SchemaEditor::ResolveRole(const PgQuery__RoleSpec& role) {
-  RETURN_IF_ERROR(LockRoles(TableLockMode::kAccessShare));
-  if (role.roletype == PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_PUBLIC) return kPublicRoleId;
-  if (role.roletype != PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_CSTRING) return GetRoleId();
-  ASSIGN_OR_RETURN(const Role* resolved_role, GetCatalog().ResolveRole(role.rolename));
-  return resolved_role->id;
+const Table* SchemaEditor::FindOriginalTable(ObjectId id) const {
+  const auto entry = old_objects_.find(id);
+  return entry == old_objects_.end() ? GetCatalog().FindTable(id)
+                                     : std::get_if<Table>(entry->second);
+}
+
+Result<std::string> SchemaEditor::FormatExpression(const ParseNode& expression,
+                                                   const NameBindings& bindings) const {
+  ASSIGN_OR_RETURN(
+      std::string text,
+      StoredExpression(expression, bindings, StoredExpression::Qualifiers::kRemove).Format());
+  return ConvertToGroupFormat(std::move(text));
+}
+
+std::string SchemaEditor::ConvertToGroupFormat(std::string text) const {
+  if (GetGroupFormat() >= GroupFormat::kVersion2) return text;
+  std::string named_text = FormatStoredText(GetCatalog().CopyForStoredDefinitions(), text);
+  return BindStoredText(GetCatalog(), named_text) == text ? named_text : text;
+}
+
+Status SchemaEditor::SkipErrorIf(bool should_skip, Status error) {
+  if (!should_skip) return error;
+  const bool is_duplicate = error.GetMessage().ends_with("already exists");
+  SendNotice(fmt::format("{}, skipping", error.GetMessage()),
+             is_duplicate ? error.GetCode() : StatusCode::kSuccessfulCompletion);
+  return MakeOkStatus();
+}
+
+Result<ObjectId> SchemaEditor::LockResolvedObject(TableLockMode mode,
+                                                  absl::FunctionRef<Result<ObjectId>()> resolve) {
+  for (ObjectId locked_id = kNoObjectId;;) {
+    ASSIGN_OR_RETURN(const ObjectId id, resolve());
+    if (id == locked_id || id == kNoObjectId) return id;
+    RETURN_IF_ERROR(LockObject(id, mode));
+    locked_id = id;
+  }
+}
+
+Status SchemaEditor::CheckOwnership(ObjectId id) const {
+  const CatalogObject& object = *GetCatalog().FindObject(id);
+  const AccessControl* access = FindObjectAccess(object);
+  if (GetCatalog().HasPrivilegesOfRole(GetRoleId(),
+                                       access != nullptr ? access->owner_id : kBootstrapRoleId))
+    return MakeOkStatus();
+  return MakeError(StatusCode::kInsufficientPrivilege, "must be owner of {} {}",
+                   GetObjectKindName(object), GetObjectName(object));
+}
+
+Status SchemaEditor::CheckTypeUsage(const Type& type) const {
+  const CatalogObject* object =
+      type.descriptor ? GetCatalog().FindObject(GetTypeObjectId(type.descriptor->oid)) : nullptr;
+  if (object == nullptr || &GetPrivilegeClass(*object) != &kTypePrivileges ||
+      (GetCatalog().GetPrivileges(GetRoleId(), *FindObjectAccess(*object)) & kPrivilegeUsage) !=
+          0) {
+    return MakeOkStatus();
+  }
+  return MakeError(StatusCode::kInsufficientPrivilege, "permission denied for type {}",
+                   GetObjectName(*object));
+}
+
+Result<ObjectId> SchemaEditor::ResolveRole(const PgQuery__RoleSpec& role, TableLockMode mode) {
+  return LockResolvedObject(mode, [&]() -> Result<ObjectId> {
+    if (role.roletype == PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_PUBLIC) return kPublicRoleId;
+    if (role.roletype == PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_CSTRING) {
+      ASSIGN_OR_RETURN(const Role* resolved_role, GetCatalog().ResolveRole(role.rolename));
+      return resolved_role->id;
+    }
+    if (GetCatalog().FindRole(GetRoleId()) != nullptr) return GetRoleId();
+    return Status(StatusCode::kUndefinedObject, "the role of this session has been dropped");
+  });
 }
 
 Result<ObjectId> SchemaEditor::ResolveCreationSchema(const QualifiedName& name) {
-  for (ObjectId locked_id = kNoObjectId;;) {
+  return LockResolvedObject(TableLockMode::kAccessShare, [&]() -> Result<ObjectId> {
     ASSIGN_OR_RETURN(const Schema* schema, FindCreationSchema(GetCatalog(), name));
-    if (IsSystemSchema(schema->id) ||
-        (GetCatalog().GetPrivileges(GetRoleId(), schema->access) & kPrivilegeCreate) == 0) {
-      return MakeError(StatusCode::kInsufficientPrivilege, "permission denied for schema {}",
-                       schema->name);
-    }
-    if (std::exchange(locked_id, schema->id) == schema->id) return locked_id;
-    RETURN_IF_ERROR(LockObject(locked_id, TableLockMode::kAccessShare));
-  }
+    if (!IsSystemSchema(schema->id) &&
+        (GetCatalog().GetPrivileges(GetRoleId(), schema->access) & kPrivilegeCreate) != 0)
+      return schema->id;
+    return MakeError(StatusCode::kInsufficientPrivilege, "permission denied for schema {}",
+                     schema->name);
+  });
 }
 
 Result<ObjectId> SchemaEditor::BeginCreate(const PgQuery__RangeVar& variable, bool is_existing_ok) {
-  if (*variable.relpersistence == 't' || *variable.relpersistence == 'u') {
-    return MakeUnsupportedError("a TEMPORARY or UNLOGGED relation");
-  }
+  if (*variable.relpersistence == 't') return MakeUnsupportedError("a TEMPORARY relation");
   ASSIGN_OR_RETURN(const ObjectId schema_id,
                    ResolveCreationSchema(QualifiedName::FromRangeVariable(variable)));
   Status status = ReserveName(schema_id, variable.relname);
@@ -212,12 +319,27 @@ Result<std::string> SchemaEditor::ReserveGeneratedName(const Table& table,
   }
 }
 
-Result<AccessControl> SchemaEditor::MakeOwnerAccess(PrivilegeSet privileges) {
-  RETURN_IF_ERROR(LockRoles(TableLockMode::kAccessShare));
-  if (GetCatalog().FindRole(GetRoleId()) == nullptr) {
-    return Status(StatusCode::kUndefinedObject, "the role of this session has been dropped");
+Result<AccessControl> SchemaEditor::MakeOwnerAccess(const PrivilegeClass& privilege_class,
+                                                    ObjectId schema_id, ObjectId owner_id) {
+  AccessControl access =
+      privilege_class.MakeDefaultAccess(owner_id != kNoObjectId ? owner_id : GetRoleId());
+  for (const ObjectId id : {kNoObjectId, schema_id}) {
+    const DefaultPrivileges* defaults =
+        GetCatalog().FindDefaultPrivileges(access.owner_id, id, privilege_class.code);
+    if (defaults == nullptr) continue;
+    if (id == kNoObjectId) access.grants.clear();
+    for (const auto& [grantee_id, privileges] : defaults->access.grants)
+      access.grants[grantee_id] |= privileges;
   }
-  return AccessControl{GetRoleId(), {{GetRoleId(), privileges}}};
+  std::set<ObjectId> role_ids = {access.owner_id};
+  for (const auto& [grantee_id, privileges] : access.grants) role_ids.insert(grantee_id);
+  role_ids.erase(kPublicRoleId);
+  for (const ObjectId role_id : role_ids) {
+    RETURN_IF_ERROR(LockObject(role_id, TableLockMode::kAccessShare));
+    if (GetCatalog().FindRole(role_id) == nullptr)
+      return MakeError(StatusCode::kUndefinedObject, "role {} has been dropped", role_id);
+  }
+  return access;
 }
 
 std::string MakeObjectName(std::string_view table_name, std::string_view column_names,
@@ -231,13 +353,6 @@ std::string MakeObjectName(std::string_view table_name, std::string_view column_
     longer = DropLastCharacter(longer);
   }
   return fmt::format("{}{}{}{}", table_name, separator, column_names, suffix);
-}
-
-Status MakeDependencyError(std::string_view object, std::string_view dependent_object) {
-  return MakeError(StatusCode::kDependentObjectsStillExist,
-                   "cannot drop {} because other objects depend on it", object)
-      .WithDetail(fmt::format("{} depends on {}", dependent_object, object))
-      .WithHint("Use DROP ... CASCADE to drop the dependent objects too.");
 }
 
 }  // namespace tallydb::sql

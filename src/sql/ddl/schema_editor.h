@@ -7,21 +7,18 @@
 #include <string_view>
 
 #include "base/group_format.h"
+#include "sql/analyzer/schema_expressions.h"
+#include "sql/catalog/privilege_classes.h"
 #include "sql/catalog/sequence_allocator.h"
 #include "sql/catalog/transaction_catalog.h"
 #include "sql/executor/execution_environment.h"
 #include "sql/parser/parser.h"
+#include "sql/system/dependencies.h"
 #include "sql/system/name_resolver.h"
 
 namespace tallydb::sql {
 
 class RoutineHost;
-
-inline constexpr PrivilegeSet kAllTablePrivileges =
-    kPrivilegeSelect | kPrivilegeInsert | kPrivilegeUpdate | kPrivilegeDelete | kPrivilegeTruncate |
-    kPrivilegeReferences | kPrivilegeTrigger;
-inline constexpr PrivilegeSet kAllSequencePrivileges =
-    kPrivilegeSelect | kPrivilegeUpdate | kPrivilegeUsage;
 
 enum class RelationKind : uint8_t { kTable, kIndex, kSequence, kView, kCompositeType };
 
@@ -68,12 +65,25 @@ class SchemaEditor {
     return inputs_.restart_transaction(should_commit);
   }
   void SendNotice(std::string message, StatusCode code = StatusCode::kSuccessfulCompletion);
+  // For IF EXISTS and IF NOT EXISTS: turns `error` into a notice if `should_skip`.
+  Status SkipErrorIf(bool should_skip, Status error);
 
   void Put(CatalogObject object);
   void Remove(ObjectId id);
-  // Call after the last change. Checks that the group's format can store the changed objects.
+  // Call after the last change. Checks that the group's format can store the changed objects, and
+  // keeps other transactions from dropping what they now depend on.
   Status FinishStatement();
   GroupFormat GetGroupFormat() const;
+  // Returns a table as it was before the statement, or nullptr if the statement has created it.
+  const Table* FindOriginalTable(ObjectId id) const;
+
+  SchemaContext GetSchemaContext() const { return {GetCatalog(), GetEvaluationContext()}; }
+  // Returns the catalog's text for an expression on at most one table.
+  Result<std::string> FormatExpression(const ParseNode& expression,
+                                       const NameBindings& bindings) const;
+  // Returns bound `text` in a form that the group's format can store, if there is one.
+  std::string ConvertToGroupFormat(std::string text) const;
+
   Result<ObjectId> AllocateId();
   Result<KeyspaceId> AllocateKeyspace();
 
@@ -82,18 +92,23 @@ class SchemaEditor {
   // Resolves `name`, checks the permission, and locks the relation (for an index, its table). If
   // request.is_missing_ok, sends a notice and returns an empty Relation for an unknown name.
   Result<Relation> LockRelation(QualifiedName name, const RelationRequest& request);
-  // kAccessShare keeps roles from being dropped, kShareUpdateExclusive allows changes to them, and
-  // kAccessExclusive allows DROP ROLE.
-  Status LockRoles(TableLockMode mode);
-  // Returns kPublicRoleId for PUBLIC.
-  Result<ObjectId> ResolveRole(const PgQuery__RoleSpec& role);
+  // Locks the object that `resolve` returns. Calls it again after the wait, until its result is
+  // stable. It checks the permission, so that a role without one cannot block others.
+  Result<ObjectId> LockResolvedObject(TableLockMode mode,
+                                      absl::FunctionRef<Result<ObjectId>()> resolve);
+  Status CheckOwnership(ObjectId id) const;
+  Status CheckTypeUsage(const Type& type) const;
+  // Keeps the role from being dropped. Returns kPublicRoleId for PUBLIC.
+  Result<ObjectId> ResolveRole(const PgQuery__RoleSpec& role,
+                               TableLockMode mode = TableLockMode::kAccessShare);
 
   // Returns the schema of a new object with `name`, after checking the CREATE privilege.
   Result<ObjectId> ResolveCreationSchema(const QualifiedName& name);
   // Checks that the role can create `variable`, reserves its name and returns its schema. Returns
   // kNoObjectId, after a notice, if the relation exists and `is_existing_ok`.
   Result<ObjectId> BeginCreate(const PgQuery__RangeVar& variable, bool is_existing_ok);
-  // Keeps other transactions from taking the name. `schema_id` is kNoObjectId for that of a schema.
+  // Keeps other transactions from taking the name. `schema_id` is kNoObjectId for that of a schema,
+  // and kBootstrapRoleId for that of a role.
   Status LockName(ObjectId schema_id, std::string_view name);
   // Locks a relation name. Fails with kDuplicateTable.
   Status ReserveName(ObjectId schema_id, std::string_view name);
@@ -103,11 +118,13 @@ class SchemaEditor {
   // name, appends a number.
   Result<std::string> ReserveGeneratedName(const Table& table, std::string_view column_names,
                                            std::string_view label);
-  // Returns the grants of a new object of the current role.
-  Result<AccessControl> MakeOwnerAccess(PrivilegeSet privileges);
+  // Returns the grants of a new object, which belongs to `owner_id` or else to the current role.
+  Result<AccessControl> MakeOwnerAccess(const PrivilegeClass& privilege_class, ObjectId schema_id,
+                                        ObjectId owner_id = kNoObjectId);
 
  private:
   Status CheckPermission(const Relation& relation, const RelationRequest& request) const;
+  Status LockNewDependencies(const CatalogObject* old_object, const CatalogObject& object);
 
   const Inputs inputs_;
   // The objects that the statement has changed, as they were before it; null for a new one.
@@ -119,7 +136,8 @@ class SchemaEditor {
 std::string MakeObjectName(std::string_view table_name, std::string_view column_names,
                            std::string_view label, int attempt);
 
-// The error for a DROP without CASCADE, such as "cannot drop table t because ...".
-Status MakeDependencyError(std::string_view object, std::string_view dependent_object);
+inline bool IsCascade(PgQuery__DropBehavior behavior) {
+  return behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE;
+}
 
 }  // namespace tallydb::sql

@@ -3,13 +3,19 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 
-#include "sql/ddl/comment_statement.h"
+#include "sql/ddl/domain_statements.h"
+#include "sql/ddl/drop_statement.h"
+#include "sql/ddl/enum_statements.h"
 #include "sql/ddl/index_statements.h"
+#include "sql/ddl/object_lookup.h"
+#include "sql/ddl/object_statements.h"
+#include "sql/ddl/privilege_statements.h"
 #include "sql/ddl/role_statements.h"
 #include "sql/ddl/routine_statements.h"
 #include "sql/ddl/sequence_statements.h"
 #include "sql/ddl/table_statements.h"
 #include "sql/ddl/trigger_statements.h"
+#include "sql/ddl/view_statement.h"
 
 namespace tallydb::sql {
 namespace {
@@ -18,12 +24,6 @@ namespace {
 template <auto kFunction, auto kMember>
 Status Execute(SchemaEditor& editor, const ParseNode& statement) {
   return kFunction(editor, *(statement.*kMember));
-}
-
-std::string_view GetObjectTypeName(PgQuery__ObjectType type) {
-  const std::string_view name =
-      protobuf_c_enum_descriptor_get_value(&pg_query__object_type__descriptor, type)->name;
-  return name.substr(name.find('_') + 1);
 }
 
 // Turns the grammar's "CreateTrigStmt" into "CREATE TRIGGER".
@@ -37,41 +37,21 @@ std::string GetCommandName(const ParseNode& statement) {
                                     {"TRIG STMT", "TRIGGER"},
                                     {"CREATEDB", "CREATE DATABASE"},
                                     {"DROPDB", "DROP DATABASE"},
-                                    {"VIEW STMT", "CREATE VIEW"},
-                                    {"RULE STMT", "CREATE RULE"},
-                                    {"CREATE ENUM", "CREATE TYPE AS ENUM"},
-                                    {"COMPOSITE TYPE", "CREATE TYPE"}});
+
+                                    {"RULE STMT", "CREATE RULE"}});
 }
 
 Result<SchemaCommand> ClassifyDrop(const PgQuery__DropStmt& statement) {
-  switch (statement.remove_type) {
-    case PG_QUERY__OBJECT_TYPE__OBJECT_TABLE:
-      return SchemaCommand{"DROP TABLE", Execute<DropTables, &ParseNode::drop_stmt>};
-    case PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE:
-      return SchemaCommand{"DROP SEQUENCE", Execute<DropSequences, &ParseNode::drop_stmt>};
-    case PG_QUERY__OBJECT_TYPE__OBJECT_INDEX:
-      return SchemaCommand{.tag = "DROP INDEX",
-                           .execute = Execute<DropIndexes, &ParseNode::drop_stmt>,
-                           .is_nontransactional = statement.concurrent != 0};
-    default:
-      return MakeUnsupportedError(fmt::format("DROP {}", GetObjectTypeName(statement.remove_type)));
-  }
+  ASSIGN_OR_RETURN(const std::string keyword, GetObjectTypeKeyword(statement.remove_type));
+  return SchemaCommand{.tag = "DROP " + keyword,
+                       .execute = Execute<DropNamedObjects, &ParseNode::drop_stmt>,
+                       .is_nontransactional = statement.concurrent != 0};
 }
 
 Result<SchemaCommand> ClassifyAlter(PgQuery__ObjectType type,
                                     decltype(SchemaCommand::execute) execute) {
-  switch (type) {
-    case PG_QUERY__OBJECT_TYPE__OBJECT_TABLE:
-    case PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN:
-    case PG_QUERY__OBJECT_TYPE__OBJECT_TABCONSTRAINT:
-      return SchemaCommand{"ALTER TABLE", execute};
-    case PG_QUERY__OBJECT_TYPE__OBJECT_INDEX:
-      return SchemaCommand{"ALTER INDEX", execute};
-    case PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE:
-      return SchemaCommand{"ALTER SEQUENCE", execute};
-    default:
-      return MakeUnsupportedError(fmt::format("this form of ALTER {}", GetObjectTypeName(type)));
-  }
+  ASSIGN_OR_RETURN(const std::string keyword, GetObjectTypeKeyword(type));
+  return SchemaCommand{"ALTER " + keyword, execute};
 }
 
 }  // namespace
@@ -84,7 +64,7 @@ Result<SchemaCommand> ClassifySchemaStatement(const ParseNode& statement) {
       return ClassifyAlter(statement.alter_table_stmt->objtype,
                            Execute<AlterTable, &ParseNode::alter_table_stmt>);
     case PG_QUERY__NODE__NODE_RENAME_STMT:
-      return ClassifyAlter(statement.rename_stmt->rename_type,
+      return ClassifyAlter(GetAlteredObjectType(*statement.rename_stmt),
                            Execute<RenameObject, &ParseNode::rename_stmt>);
     case PG_QUERY__NODE__NODE_DROP_STMT:
       return ClassifyDrop(*statement.drop_stmt);
@@ -99,8 +79,8 @@ Result<SchemaCommand> ClassifySchemaStatement(const ParseNode& statement) {
           statement.create_function_stmt->is_procedure ? "CREATE PROCEDURE" : "CREATE FUNCTION",
           Execute<CreateRoutine, &ParseNode::create_function_stmt>};
     case PG_QUERY__NODE__NODE_ALTER_FUNCTION_STMT:
-      return SchemaCommand{GetAlterRoutineTag(statement.alter_function_stmt->objtype),
-                           Execute<AlterRoutine, &ParseNode::alter_function_stmt>};
+      return ClassifyAlter(statement.alter_function_stmt->objtype,
+                           Execute<AlterRoutine, &ParseNode::alter_function_stmt>);
     case PG_QUERY__NODE__NODE_CREATE_TRIG_STMT:
       return SchemaCommand{"CREATE TRIGGER", Execute<CreateTrigger, &ParseNode::create_trig_stmt>};
     case PG_QUERY__NODE__NODE_CREATE_SEQ_STMT:
@@ -119,6 +99,35 @@ Result<SchemaCommand> ClassifySchemaStatement(const ParseNode& statement) {
     case PG_QUERY__NODE__NODE_GRANT_ROLE_STMT:
       return SchemaCommand{statement.grant_role_stmt->is_grant ? "GRANT ROLE" : "REVOKE ROLE",
                            Execute<ChangeMemberships, &ParseNode::grant_role_stmt>};
+    case PG_QUERY__NODE__NODE_CREATE_SCHEMA_STMT:
+      return SchemaCommand{"CREATE SCHEMA", Execute<CreateSchema, &ParseNode::create_schema_stmt>};
+    case PG_QUERY__NODE__NODE_VIEW_STMT:
+      return SchemaCommand{"CREATE VIEW", Execute<CreateView, &ParseNode::view_stmt>};
+    case PG_QUERY__NODE__NODE_COMPOSITE_TYPE_STMT:
+      return SchemaCommand{"CREATE TYPE",
+                           Execute<CreateCompositeType, &ParseNode::composite_type_stmt>};
+    case PG_QUERY__NODE__NODE_CREATE_ENUM_STMT:
+      return SchemaCommand{"CREATE TYPE", Execute<CreateEnum, &ParseNode::create_enum_stmt>};
+    case PG_QUERY__NODE__NODE_ALTER_ENUM_STMT:
+      return SchemaCommand{"ALTER TYPE", Execute<AlterEnum, &ParseNode::alter_enum_stmt>};
+    case PG_QUERY__NODE__NODE_CREATE_DOMAIN_STMT:
+      return SchemaCommand{"CREATE DOMAIN", Execute<CreateDomain, &ParseNode::create_domain_stmt>};
+    case PG_QUERY__NODE__NODE_ALTER_DOMAIN_STMT:
+      return SchemaCommand{"ALTER DOMAIN", Execute<AlterDomain, &ParseNode::alter_domain_stmt>};
+    case PG_QUERY__NODE__NODE_ALTER_DEFAULT_PRIVILEGES_STMT:
+      return SchemaCommand{
+          "ALTER DEFAULT PRIVILEGES",
+          Execute<ChangeDefaultPrivileges, &ParseNode::alter_default_privileges_stmt>};
+    case PG_QUERY__NODE__NODE_ALTER_OBJECT_SCHEMA_STMT:
+      return ClassifyAlter(statement.alter_object_schema_stmt->object_type,
+                           Execute<SetObjectSchema, &ParseNode::alter_object_schema_stmt>);
+    case PG_QUERY__NODE__NODE_ALTER_OWNER_STMT:
+      return ClassifyAlter(statement.alter_owner_stmt->object_type,
+                           Execute<SetObjectOwner, &ParseNode::alter_owner_stmt>);
+    case PG_QUERY__NODE__NODE_REINDEX_STMT:
+      return SchemaCommand{.tag = "REINDEX",
+                           .execute = Execute<RebuildIndexes, &ParseNode::reindex_stmt>,
+                           .is_nontransactional = IsConcurrentRebuild(*statement.reindex_stmt)};
     case PG_QUERY__NODE__NODE_COMMENT_STMT:
       return SchemaCommand{"COMMENT", Execute<SetComment, &ParseNode::comment_stmt>};
     case PG_QUERY__NODE__NODE_LOCK_STMT:

@@ -8,7 +8,7 @@ namespace tallydb::sql {
 
 // How the session runs one kind of DDL, access control or maintenance statement.
 struct SchemaCommand {
-  std::string_view tag;
+  std::string tag;
   Status (*execute)(SchemaEditor& editor, const ParseNode& statement) = nullptr;
   bool is_write = true;
   // It cannot run in a transaction block, and commits when it ends.

@@ -1,12 +1,9 @@
 #include "sql/ddl/sequence_statements.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
-
 #include <map>
 
 #include "sql/analyzer/schema_expressions.h"
-#include "sql/ddl/stored_expression.h"
+#include "sql/catalog/bound_text.h"
 #include "sql/parser/option_list.h"
 #include "sql/types/text_format.h"
 
@@ -36,7 +33,7 @@ Status MakeInvalidOptionError(fmt::format_string<Arguments...> format, Arguments
 
 // A bound that was the limit of the old type becomes the limit of the new one.
 Status SetType(Sequence& sequence, Type type) {
-  if (!IsIntegerType(type.id)) {
+  if (!IsIntegerType(type.id) || type.descriptor) {
     return MakeInvalidOptionError("sequence type must be smallint, integer, or bigint");
   }
   if (sequence.maximum_value == GetTypeMaximum(sequence.type)) {
@@ -107,9 +104,7 @@ Status ApplyOptions(const Catalog& catalog, Sequence& sequence, const OptionMap&
 Status ApplyOwnedBy(SchemaEditor& editor, Sequence& sequence, const OptionMap& options) {
   if (!options.contains("owned_by")) return MakeOkStatus();
   const ParseNodeList parts = PARSE_LIST(*options.at("owned_by")->arg->list, items);
-  const Table* old_owner = editor.GetCatalog().FindTable(sequence.owner_table_id);
-  if (old_owner != nullptr &&
-      old_owner->columns[sequence.owner_column_index].identity != IdentityKind::kNone) {
+  if (IsIdentitySequence(editor.GetCatalog(), sequence)) {
     return MakeUnsupportedError("changing the ownership of an identity sequence");
   }
   sequence.owner_table_id = kNoObjectId;
@@ -123,16 +118,21 @@ Status ApplyOwnedBy(SchemaEditor& editor, Sequence& sequence, const OptionMap& o
                                        {.lock_mode = TableLockMode::kAccessShare}));
   ASSIGN_OR_RETURN(sequence.owner_column_index,
                    owner.table->ResolveColumn(GetStringValue(*parts.back())));
+  if (owner.table->schema_id != sequence.schema_id ||
+      owner.table->access.owner_id != sequence.access.owner_id) {
+    return {StatusCode::kObjectNotInPrerequisiteState,
+            "sequence must have the same owner and schema as the table it is linked to"};
+  }
   sequence.owner_table_id = owner.table->id;
   return MakeOkStatus();
 }
 
-Status AddSequence(SchemaEditor& editor, Sequence sequence, const OptionMap& options) {
+Status AddSequence(SchemaEditor& editor, Sequence& sequence, const OptionMap& options) {
   RETURN_IF_ERROR(ApplyOptions(editor.GetCatalog(), sequence, options, /*is_new=*/true));
   RETURN_IF_ERROR(ApplyOwnedBy(editor, sequence, options));
   ASSIGN_OR_RETURN(sequence.id, editor.AllocateId());
   sequence.counter_id = sequence.id;
-  editor.Put(std::move(sequence));
+  editor.Put(sequence);
   return MakeOkStatus();
 }
 
@@ -153,48 +153,6 @@ Status PutWithNewCounter(SchemaEditor& editor, Sequence sequence, bool should_ke
   return MakeOkStatus();
 }
 
-// Returns the default of `column` if it uses `sequence`.
-Result<std::optional<StoredExpression>> FindDependentDefault(const Catalog& catalog,
-                                                             const Column& column,
-                                                             const Sequence& sequence) {
-  // Avoids parsing every default. Only quotation marks are spelled differently in a literal.
-  const std::string name_prefix = sequence.name.substr(0, sequence.name.find_first_of("\"'\\"));
-  if (column.default_expression.empty() ||
-      !absl::StrContains(absl::AsciiStrToLower(column.default_expression),
-                         absl::AsciiStrToLower(name_prefix))) {
-    return std::nullopt;
-  }
-  ASSIGN_OR_RETURN(auto expression, StoredExpression::Parse(column.default_expression));
-  if (!expression.UsesSequence(catalog, sequence.id)) return std::nullopt;
-  return std::optional(std::move(expression));
-}
-
-// Calls `update` for each column whose default uses the sequence, under a lock on its table.
-Status UpdateDependentDefaults(
-    SchemaEditor& editor, const Sequence& sequence,
-    absl::FunctionRef<Status(const Table&, Column&, StoredExpression&)> update) {
-  std::vector<std::pair<ObjectId, size_t>> columns;
-  for (const auto& [table_id, table] : editor.GetCatalog().GetTables()) {
-    for (size_t i = 0; i < table->columns.size(); ++i) {
-      ASSIGN_OR_RETURN(const auto expression,
-                       FindDependentDefault(editor.GetCatalog(), table->columns[i], sequence));
-      if (expression) columns.emplace_back(table_id, i);
-    }
-  }
-  for (const auto& [table_id, column_index] : columns) {
-    RETURN_IF_ERROR(editor.LockObject(table_id, TableLockMode::kAccessExclusive));
-    const Table* locked_table = editor.GetCatalog().FindTable(table_id);
-    if (locked_table == nullptr) continue;
-    Table table = *locked_table;
-    Column& column = table.columns[column_index];
-    ASSIGN_OR_RETURN(auto expression, FindDependentDefault(editor.GetCatalog(), column, sequence));
-    if (!expression) continue;
-    RETURN_IF_ERROR(update(table, column, *expression));
-    editor.Put(std::move(table));
-  }
-  return MakeOkStatus();
-}
-
 }  // namespace
 
 Status CreateSequence(SchemaEditor& editor, const PgQuery__CreateSeqStmt& statement) {
@@ -207,57 +165,52 @@ Status CreateSequence(SchemaEditor& editor, const PgQuery__CreateSeqStmt& statem
   }
   Sequence sequence{
       .name = statement.sequence->relname, .type = {TypeId::kInt8}, .schema_id = schema_id};
-  ASSIGN_OR_RETURN(sequence.access, editor.MakeOwnerAccess(kAllSequencePrivileges));
-  return AddSequence(editor, std::move(sequence), options);
+  ASSIGN_OR_RETURN(sequence.access, editor.MakeOwnerAccess(kSequencePrivileges, schema_id));
+  return AddSequence(editor, sequence, options);
 }
 
 Status AlterSequence(SchemaEditor& editor, const PgQuery__AlterSeqStmt& statement) {
   ASSIGN_OR_RETURN(const Relation relation,
                    editor.LockRelation(QualifiedName::FromRangeVariable(*statement.sequence),
                                        {.kind = RelationKind::kSequence,
+                                        .lock_mode = TableLockMode::kShareRowExclusive,
                                         .is_missing_ok = statement.missing_ok != 0}));
   if (!relation.Exists()) return MakeOkStatus();
   return ChangeSequenceOptions(editor, *relation.sequence, PARSE_LIST(statement, options));
 }
 
-Status DropSequences(SchemaEditor& editor, const PgQuery__DropStmt& statement) {
-  for (const ParseNode* name : PARSE_LIST(statement, objects)) {
-    ASSIGN_OR_RETURN(const Relation relation,
-                     editor.LockRelation(QualifiedName::FromParts(PARSE_LIST(*name->list, items)),
-                                         {.kind = RelationKind::kSequence,
-                                          .is_missing_ok = statement.missing_ok != 0}));
-    if (!relation.Exists()) continue;
-    RETURN_IF_ERROR(RemoveSequence(editor, *relation.sequence,
-                                   statement.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE));
-  }
-  return MakeOkStatus();
-}
-
 Result<std::string> CreateColumnSequence(SchemaEditor& editor, const Table& table, int column_index,
                                          ParseNodeList option_list) {
   const Column& column = table.columns[column_index];
-  if (!IsIntegerType(column.type.id)) {
+  if (!IsIntegerType(column.type.id) || column.type.descriptor) {
     return MakeInvalidOptionError("identity column type must be smallint, integer, or bigint");
   }
   ASSIGN_OR_RETURN(const OptionMap options, MakeOptionMap(option_list));
   if (options.contains("as") || options.contains("owned_by")) {
     return Status(StatusCode::kSyntaxError, "conflicting or redundant options");
   }
-  const ObjectId owner_id = table.access.owner_id;
+
   Sequence sequence{.type = column.type,
                     .owner_table_id = table.id,
                     .owner_column_index = column_index,
-                    .access = {owner_id, {{owner_id, kAllSequencePrivileges}}},
                     .schema_id = table.schema_id};
+  ASSIGN_OR_RETURN(sequence.access, editor.MakeOwnerAccess(kSequencePrivileges, table.schema_id,
+                                                           table.access.owner_id));
   if (options.contains("sequence_name")) {
-    sequence.name =
-        QualifiedName::FromParts(PARSE_LIST(*options.at("sequence_name")->arg->list, items)).name;
+    const auto name =
+        QualifiedName::FromParts(PARSE_LIST(*options.at("sequence_name")->arg->list, items));
+    if (!name.schema.empty() &&
+        name.schema != GetSchemaName(editor.GetCatalog(), table.schema_id)) {
+      return MakeUnsupportedError("an identity sequence outside the schema of its table");
+    }
+    sequence.name = name.name;
     RETURN_IF_ERROR(editor.ReserveName(sequence.schema_id, sequence.name));
   } else {
     ASSIGN_OR_RETURN(sequence.name, editor.ReserveGeneratedName(table, column.name, "seq"));
   }
   RETURN_IF_ERROR(AddSequence(editor, sequence, options));
-  return fmt::format("nextval({}::regclass)", QuoteLiteral(QuoteIdentifier(sequence.name)));
+  return editor.ConvertToGroupFormat(
+      fmt::format("nextval('{}'::regclass)", FormatBoundReference(sequence.id)));
 }
 
 Result<std::string> CopyColumnSequence(SchemaEditor& editor, const Table& source,
@@ -269,7 +222,8 @@ Result<std::string> CopyColumnSequence(SchemaEditor& editor, const Table& source
   Sequence copy = sequences.at(0);
   for (const auto& [id, original] : editor.GetCatalog().GetSequences()) {
     if (original->owner_table_id != source.id ||
-        original->owner_column_index != source_column_index)
+        original->owner_column_index != source_column_index ||
+        !IsIdentitySequence(editor.GetCatalog(), *original))
       continue;
     for (const auto field : {&Sequence::start_value, &Sequence::increment, &Sequence::minimum_value,
                              &Sequence::maximum_value, &Sequence::cache_size}) {
@@ -306,6 +260,10 @@ Status ChangeSequenceOptions(SchemaEditor& editor, Sequence sequence, ParseNodeL
   }
   RETURN_IF_ERROR(ApplyOptions(editor.GetCatalog(), sequence, options, /*is_new=*/false));
   RETURN_IF_ERROR(ApplyOwnedBy(editor, sequence, options));
+  if (options.size() == options.count("owned_by") + options.count("generated")) {
+    editor.Put(std::move(sequence));  // A rollback must not return the values issued meanwhile.
+    return MakeOkStatus();
+  }
   return PutWithNewCounter(editor, std::move(sequence), !options.contains("restart"));
 }
 
@@ -316,37 +274,9 @@ Status ChangeSequenceType(SchemaEditor& editor, Sequence sequence, Type type) {
 }
 
 Status RestartSequence(SchemaEditor& editor, Sequence sequence) {
+  RETURN_IF_ERROR(editor.CheckOwnership(sequence.id));
   sequence.first_value = sequence.start_value;
   return PutWithNewCounter(editor, std::move(sequence), /*should_keep_position=*/false);
-}
-
-Status RenameSequence(SchemaEditor& editor, Sequence sequence, std::string_view new_name) {
-  RETURN_IF_ERROR(editor.ReserveName(sequence.schema_id, new_name));
-  RETURN_IF_ERROR(UpdateDependentDefaults(
-      editor, sequence, [&](const Table&, Column& column, StoredExpression& expression) -> Status {
-        expression.RenameSequence(editor.GetCatalog(), sequence.id, new_name);
-        ASSIGN_OR_RETURN(column.default_expression, expression.Format());
-        return MakeOkStatus();
-      }));
-  sequence.name = new_name;
-  editor.Put(std::move(sequence));
-  return MakeOkStatus();
-}
-
-Status RemoveSequence(SchemaEditor& editor, const Sequence& sequence, bool should_cascade) {
-  RETURN_IF_ERROR(UpdateDependentDefaults(
-      editor, sequence, [&](const Table& table, Column& column, StoredExpression&) {
-        const std::string dependent_object =
-            fmt::format("default value for column {} of table {}", column.name, table.name);
-        if (!should_cascade || column.identity != IdentityKind::kNone) {
-          return MakeDependencyError("sequence " + sequence.name, dependent_object);
-        }
-        editor.SendNotice("drop cascades to " + dependent_object);
-        column.default_expression.clear();
-        return MakeOkStatus();
-      }));
-  editor.Remove(sequence.id);
-  return MakeOkStatus();
 }
 
 }  // namespace tallydb::sql

@@ -6,7 +6,6 @@ namespace tallydb::sql {
 
 Status CreateSequence(SchemaEditor& editor, const PgQuery__CreateSeqStmt& statement);
 Status AlterSequence(SchemaEditor& editor, const PgQuery__AlterSeqStmt& statement);
-Status DropSequences(SchemaEditor& editor, const PgQuery__DropStmt& statement);
 
 // The caller holds an exclusive lock on the table, or on the sequence, that these take.
 
@@ -23,8 +22,5 @@ Result<std::vector<Sequence>> LockOwnedSequences(SchemaEditor& editor, ObjectId 
 Status ChangeSequenceOptions(SchemaEditor& editor, Sequence sequence, ParseNodeList options);
 Status ChangeSequenceType(SchemaEditor& editor, Sequence sequence, Type type);
 Status RestartSequence(SchemaEditor& editor, Sequence sequence);
-Status RenameSequence(SchemaEditor& editor, Sequence sequence, std::string_view new_name);
-// Fails if a column default uses the sequence, unless `should_cascade` removes that default.
-Status RemoveSequence(SchemaEditor& editor, const Sequence& sequence, bool should_cascade);
 
 }  // namespace tallydb::sql

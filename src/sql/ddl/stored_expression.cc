@@ -1,13 +1,14 @@
 #include "sql/ddl/stored_expression.h"
 
-#include <absl/functional/function_ref.h>
-
 #include <algorithm>
-#include <cstddef>
+#include <set>
 
+#include "engine/keyspace.h"
+#include "sql/analyzer/expression_analyzer.h"
+#include "sql/catalog/bound_text.h"
+#include "sql/parser/offloading.h"
 #include "sql/parser/tree_walker.h"
-#include "sql/system/object_names.h"
-#include "sql/types/text_format.h"
+#include "sql/system/system_tables.h"
 
 namespace tallydb::sql {
 namespace {
@@ -16,18 +17,6 @@ std::string PackNode(const ParseNode& node) {
   std::string bytes(protobuf_c_message_get_packed_size(&node.base), '\0');
   protobuf_c_message_pack(&node.base, reinterpret_cast<uint8_t*>(bytes.data()));
   return bytes;
-}
-
-// Returns the string constant that is the argument of a nextval call, or nullptr.
-PgQuery__String* FindSequenceArgument(const PgQuery__FuncCall& call) {
-  if (GetStringValue(*call.funcname[call.n_funcname - 1]) != "nextval" || call.n_args != 1) {
-    return nullptr;
-  }
-  const ParseNode* argument = call.args[0];
-  while (argument->node_case == PG_QUERY__NODE__NODE_TYPE_CAST) argument = argument->type_cast->arg;
-  const bool is_string = argument->node_case == PG_QUERY__NODE__NODE_A_CONST &&
-                         argument->a_const->val_case == PG_QUERY__A__CONST__VAL_SVAL;
-  return is_string ? argument->a_const->sval : nullptr;
 }
 
 bool IsOperatorNode(const ParseNode& node) {
@@ -43,42 +32,195 @@ bool IsOperatorNode(const ParseNode& node) {
          node.node_case == PG_QUERY__NODE__NODE_COLLATE_CLAUSE;
 }
 
+template <typename Message>
+Message* CopyToArena(Arena& arena, const Message& message) {
+  return &(arena.AllocateArray<Message>(1)[0] = message);
+}
+
+char* CopyString(Arena& arena, std::string_view text) {
+  char* copy = arena.AllocateArray<char>(text.size() + 1).data();
+  std::ranges::copy(text, copy);
+  return copy;
+}
+
+std::vector<ParseNode*> ListNodes(ParseNode& root) {
+  std::vector<ParseNode*> nodes;
+  VisitParseMessages(root.base, [&](const ProtobufCMessage& message) {
+    if (message.descriptor != &pg_query__node__descriptor) return;
+    nodes.push_back(reinterpret_cast<ParseNode*>(const_cast<ProtobufCMessage*>(&message)));
+  });
+  return nodes;
+}
+
 }  // namespace
 
-StoredExpression::StoredExpression(const ParseNode& expression,
-                                   const std::map<int, std::string>& resolved_literals) {
-  ProtobufCAllocator allocator = MakeArenaAllocator(arena_);
-  const std::string bytes = PackNode(expression);
-  root_ = reinterpret_cast<ParseNode*>(
-      protobuf_c_message_unpack(&pg_query__node__descriptor, &allocator, bytes.size(),
-                                reinterpret_cast<const uint8_t*>(bytes.data())));
-  CHECK(root_ != nullptr, "cannot unpack a packed expression: size_bytes={}", bytes.size());
-  NormalizeMessages(root_->base, [&](ProtobufCMessage& message) {
-    if (message.descriptor != &pg_query__node__descriptor) return;
-    auto& node = reinterpret_cast<ParseNode&>(message);
-    if (node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF) {
-      PgQuery__ColumnRef& reference = *node.column_ref;
-      reference.fields += std::exchange(reference.n_fields, 1) - 1;
-      if (reference.fields[0]->node_case == PG_QUERY__NODE__NODE_STRING) {
-        column_names_.push_back(reference.fields[0]->string);
-      }
-    } else if (node.node_case == PG_QUERY__NODE__NODE_A_CONST) {
-      const auto literal = resolved_literals.find(node.a_const->location);
-      if (literal != resolved_literals.end() &&
-          node.a_const->val_case == PG_QUERY__A__CONST__VAL_SVAL) {
-        node.a_const->sval->sval = CopyString(literal->second);
-      }
-    } else if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL) {
-      if (auto* name = FindSequenceArgument(*node.func_call)) sequence_names_.push_back(name);
-    } else if (node.node_case == PG_QUERY__NODE__NODE_TYPE_CAST) {
-      // The deparser rewrites a cast of a string to pg_catalog.bool as a bare constant.
-      PgQuery__TypeName& type = *node.type_cast->type_name;
-      if (type.n_names == 2 && GetStringValue(*type.names[1]) == "bool") {
-        type.names += std::exchange(type.n_names, 1) - 1;
-      }
-    } else if (IsOperatorNode(node)) {
-      operator_nodes_.push_back(&node);
+class StoredExpression::Binder {
+ public:
+  Binder(Arena& arena, const NameBindings& bindings, Qualifiers qualifiers)
+      : arena_(arena), bindings_(bindings), qualifiers_(qualifiers) {}
+
+  // Call for a parent before its children.
+  void BindNode(ParseNode& node) {
+    switch (node.node_case) {
+      case PG_QUERY__NODE__NODE_COLUMN_REF:
+        return KeepLastNames(node.column_ref->fields, node.column_ref->n_fields,
+                             qualifiers_ == Qualifiers::kKeep ? 2 : 1);
+      case PG_QUERY__NODE__NODE_A_CONST:
+        return BindLiteral(node);
+      case PG_QUERY__NODE__NODE_TYPE_CAST:
+        return BindCast(*node.type_cast);
+      case PG_QUERY__NODE__NODE_FUNC_CALL:
+        return BindCall(*node.func_call);
+      case PG_QUERY__NODE__NODE_RANGE_VAR:
+        return BindRelation(*node.range_var);
+      // These two take their names from nodes that can become OIDs.
+      case PG_QUERY__NODE__NODE_RES_TARGET:
+        if (*node.res_target->name == '\0' && HasBoundName(*node.res_target->val)) {
+          node.res_target->name = CopyString(arena_, DeriveColumnName(*node.res_target->val));
+        }
+        return;
+      case PG_QUERY__NODE__NODE_RANGE_FUNCTION:
+        if (ParseNode& call = *node.range_function->functions[0]->list->items[0];
+            HasBoundName(call)) {
+          EnsureAlias(node.range_function->alias, DeriveColumnName(call));
+        }
+        return;
+      default:
+        return;
     }
+  }
+
+ private:
+  static void KeepLastNames(ParseNode**& names, size_t& name_count, size_t maximum_count) {
+    if (name_count > maximum_count)
+      names += std::exchange(name_count, maximum_count) - maximum_count;
+  }
+
+  // Returns 0 unless the node at `location` names a user's object.
+  Oid FindUserObject(int location) const {
+    const auto entry = bindings_.objects.find(location);
+    return entry != bindings_.objects.end() && entry->second >= ToInteger(kFirstUserKeyspace)
+               ? entry->second
+               : 0;
+  }
+
+  bool HasBoundName(ParseNode& value) const {
+    return !bindings_.objects.empty() &&
+           std::ranges::any_of(ListNodes(value), [&](const ParseNode* node) {
+             return (node->node_case == PG_QUERY__NODE__NODE_FUNC_CALL &&
+                     FindUserObject(node->func_call->location) != 0) ||
+                    (node->node_case == PG_QUERY__NODE__NODE_TYPE_CAST &&
+                     FindUserObject(node->type_cast->type_name->location) != 0);
+           });
+  }
+
+  void SetNames(ParseNode**& names, size_t& name_count,
+                std::initializer_list<std::string_view> parts) {
+    names = arena_.AllocateArray<ParseNode*>(parts.size()).data();
+    name_count = 0;
+    for (const std::string_view part : parts) {
+      ParseNode* node = names[name_count++] = CopyToArena<ParseNode>(arena_, PG_QUERY__NODE__INIT);
+      node->node_case = PG_QUERY__NODE__NODE_STRING;
+      node->string = CopyToArena<PgQuery__String>(arena_, PG_QUERY__STRING__INIT);
+      node->string->sval = CopyString(arena_, part);
+    }
+  }
+
+  void EnsureAlias(PgQuery__Alias*& alias, std::string_view name) {
+    if (alias != nullptr) return;
+    alias = CopyToArena<PgQuery__Alias>(arena_, PG_QUERY__ALIAS__INIT);
+    alias->aliasname = CopyString(arena_, name);
+  }
+
+  void BindRelation(PgQuery__RangeVar& relation) {
+    const auto entry = bindings_.objects.find(relation.location);
+    if (entry == bindings_.objects.end()) return;
+    relation.catalogname = CopyString(arena_, "");
+    if (const SystemTable* table = FindVirtualTable(entry->second)) {
+      relation.schemaname = CopyString(
+          arena_, table->schema_oid == kCatalogSchemaOid ? "pg_catalog" : "information_schema");
+      return;
+    }
+    EnsureAlias(relation.alias, relation.relname);
+    relation.schemaname = CopyString(arena_, kObjectIdSchemaName);
+    relation.relname = CopyString(arena_, std::to_string(entry->second));
+  }
+
+  void BindCall(PgQuery__FuncCall& call) {
+    if (const Oid oid = FindUserObject(call.location)) {
+      SetNames(call.funcname, call.n_funcname, {kObjectIdSchemaName, std::to_string(oid)});
+    }
+    // Syntax such as EXTRACT(year FROM value) does not accept a cast.
+    if (call.funcformat == PG_QUERY__COERCION_FORM__COERCE_SQL_SYNTAX) {
+      typed_nodes_.insert(call.args, call.args + call.n_args);
+    }
+  }
+
+  void BindCast(PgQuery__TypeCast& cast) {
+    typed_nodes_.insert(cast.arg);
+    PgQuery__TypeName& type = *cast.type_name;
+    if (const Oid oid = FindUserObject(type.location)) {
+      SetNames(type.names, type.n_names, {kObjectIdSchemaName, std::to_string(oid)});
+    }
+    // The deparser rewrites a cast of a string to pg_catalog.bool as a bare constant, and a bound
+    // constant is recognized by the unqualified name of its type.
+    const std::string_view name = GetStringValue(*PARSE_LIST(type, names).back());
+    if (name == "bool" || name.starts_with("reg")) KeepLastNames(type.names, type.n_names, 1);
+  }
+
+  void BindLiteral(ParseNode& node) {
+    const auto entry = bindings_.literals.find(node.a_const->location);
+    if (entry == bindings_.literals.end() || node.a_const->val_case != PG_QUERY__A__CONST__VAL_SVAL)
+      return;
+    const auto& [text, type] = entry->second;
+    node.a_const->sval->sval = CopyString(arena_, text);
+    if (typed_nodes_.contains(&node) || type.id == TypeId::kUnknown) return;
+    auto& name = *CopyToArena<PgQuery__TypeName>(arena_, PG_QUERY__TYPE_NAME__INIT);
+    name.typemod = kNoTypeModifier;
+    if (type.descriptor) {
+      SetNames(name.names, name.n_names,
+               {kObjectIdSchemaName, std::to_string(type.descriptor->oid)});
+    } else if (const TypeId element = GetElementType(type.id);
+               element == TypeId::kNumeric || element == TypeId::kVarchar ||
+               element == TypeId::kTimestamp || element == TypeId::kInterval) {
+      // The deparser prints a keyword without quotes only if it has this schema.
+      SetNames(name.names, name.n_names, {"pg_catalog", GetTypeProperties(element).catalog_name});
+    } else {
+      SetNames(name.names, name.n_names, {GetTypeProperties(element).catalog_name});
+    }
+    if (type.id == MakeArrayType(type.id)) {
+      ParseNode* bound = CopyToArena<ParseNode>(arena_, PG_QUERY__NODE__INIT);
+      bound->node_case = PG_QUERY__NODE__NODE_INTEGER;
+      bound->integer = CopyToArena<PgQuery__Integer>(arena_, PG_QUERY__INTEGER__INIT);
+      bound->integer->ival = -1;
+      name.array_bounds = CopyToArena(arena_, bound);
+      name.n_array_bounds = 1;
+    }
+    auto* cast = CopyToArena<PgQuery__TypeCast>(arena_, PG_QUERY__TYPE_CAST__INIT);
+    cast->arg = CopyToArena(arena_, node);
+    cast->type_name = &name;
+    node.node_case = PG_QUERY__NODE__NODE_TYPE_CAST;
+    node.type_cast = cast;
+  }
+
+  Arena& arena_;
+  const NameBindings& bindings_;
+  const Qualifiers qualifiers_;
+  std::set<const ParseNode*> typed_nodes_;  // Literals among them get no cast.
+};
+
+StoredExpression::StoredExpression(const ParseNode& expression, const NameBindings& bindings,
+                                   Qualifiers qualifiers) {
+  RunBlocking([&] {  // A deep tree needs more than a fiber's stack.
+    ProtobufCAllocator allocator = MakeArenaAllocator(arena_);
+    const std::string bytes = PackNode(expression);
+    root_ = reinterpret_cast<ParseNode*>(
+        protobuf_c_message_unpack(&pg_query__node__descriptor, &allocator, bytes.size(),
+                                  reinterpret_cast<const uint8_t*>(bytes.data())));
+    CHECK(root_ != nullptr, "cannot unpack a packed expression: size_bytes={}", bytes.size());
+    Binder binder(arena_, bindings, qualifiers);
+    for (ParseNode* node : ListNodes(*root_)) binder.BindNode(*node);
+    NormalizeMessages(root_->base, [](ProtobufCMessage&) {});
   });
 }
 
@@ -88,6 +230,19 @@ Result<StoredExpression> StoredExpression::Parse(std::string_view text) {
 }
 
 Result<std::string> StoredExpression::Format() const {
+  if (root_->node_case != PG_QUERY__NODE__NODE_SELECT_STMT)
+    return RunInlineIf(false, [&] { return FormatOnThisStack(); });
+  PgQuery__SubLink subquery = PG_QUERY__SUB_LINK__INIT;
+  subquery.sub_link_type = PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK;
+  subquery.subselect = root_;
+  ParseNode node = PG_QUERY__NODE__INIT;
+  node.node_case = PG_QUERY__NODE__NODE_SUB_LINK;
+  node.sub_link = &subquery;
+  ASSIGN_OR_RETURN(const std::string text, StoredExpression(node).Format());
+  return text.substr(1, text.size() - 2);
+}
+
+Result<std::string> StoredExpression::FormatOnThisStack() const {
   // The library omits some necessary parentheses: it prints (a OR b) IS NULL as a OR b IS NULL.
   StoredExpression copy(*root_);
   for (const bool should_add_parentheses : {false, true}) {
@@ -101,54 +256,30 @@ Result<std::string> StoredExpression::Format() const {
 
 // An implicit row of one element prints as that element in parentheses.
 void StoredExpression::ParenthesizeOperands() {
-  for (ParseNode* node : operator_nodes_) {
-    if (node == root_) continue;
-    PgQuery__RowExpr& row = arena_.AllocateArray<PgQuery__RowExpr>(1)[0];
-    row = PG_QUERY__ROW_EXPR__INIT;
-    row.row_format = PG_QUERY__COERCION_FORM__COERCE_IMPLICIT_CAST;
-    row.n_args = 1;
-    row.args = arena_.AllocateArray<ParseNode*>(1).data();
-    row.args[0] = &(arena_.AllocateArray<ParseNode>(1)[0] = *node);
+  std::set<const ParseNode*> indirection_operands;
+  for (ParseNode* node : ListNodes(*root_)) {
+    if (node->node_case == PG_QUERY__NODE__NODE_A_INDIRECTION)
+      indirection_operands.insert(node->a_indirection->arg);
+    const bool has_operator_syntax =
+        node->node_case == PG_QUERY__NODE__NODE_FUNC_CALL && DeriveColumnName(*node) == "timezone";
+    if (node == root_ ||
+        !(IsOperatorNode(*node) || has_operator_syntax || indirection_operands.contains(node)))
+      continue;
+    auto* row = CopyToArena<PgQuery__RowExpr>(arena_, PG_QUERY__ROW_EXPR__INIT);
+    row->row_format = PG_QUERY__COERCION_FORM__COERCE_IMPLICIT_CAST;
+    row->n_args = 1;
+    row->args = CopyToArena(arena_, CopyToArena(arena_, *node));
     node->node_case = PG_QUERY__NODE__NODE_ROW_EXPR;
-    node->row_expr = &row;
+    node->row_expr = row;
   }
-}
-
-bool StoredExpression::UsesColumn(std::string_view name) const {
-  return std::ranges::any_of(column_names_, [&](const auto* node) { return node->sval == name; });
 }
 
 void StoredExpression::RenameColumn(std::string_view old_name, std::string_view new_name) {
-  for (PgQuery__String* name : column_names_) {
-    if (name->sval == old_name) name->sval = CopyString(new_name);
+  for (const ParseNode* node : RunInlineIf(false, [&] { return ListNodes(*root_); })) {
+    if (node->node_case != PG_QUERY__NODE__NODE_COLUMN_REF) continue;
+    const ParseNode& name = *PARSE_LIST(*node->column_ref, fields).back();
+    if (GetStringValue(name) == old_name) name.string->sval = CopyString(arena_, new_name);
   }
-}
-
-bool StoredExpression::UsesSequence(const Catalog& catalog, ObjectId sequence_id) const {
-  return !FindSequenceNames(catalog, sequence_id).empty();
-}
-
-void StoredExpression::RenameSequence(const Catalog& catalog, ObjectId sequence_id,
-                                      std::string_view new_name) {
-  for (PgQuery__String* name : FindSequenceNames(catalog, sequence_id)) {
-    name->sval = CopyString(QuoteIdentifier(new_name));
-  }
-}
-
-std::vector<PgQuery__String*> StoredExpression::FindSequenceNames(const Catalog& catalog,
-                                                                  ObjectId id) const {
-  std::vector<PgQuery__String*> names = sequence_names_;
-  std::erase_if(names, [&](const PgQuery__String* name) {
-    const Result<Oid> oid = ResolveObjectName(catalog, TypeId::kRegclass, name->sval);
-    return !oid.IsOk() || *oid != id;
-  });
-  return names;
-}
-
-char* StoredExpression::CopyString(std::string_view text) {
-  char* copy = arena_.AllocateArray<char>(text.size() + 1).data();
-  std::ranges::copy(text, copy);
-  return copy;
 }
 
 }  // namespace tallydb::sql

@@ -2,13 +2,17 @@
 
 #include <algorithm>
 
+#include "engine/keyspace.h"
 #include "sql/analyzer/schema_expressions.h"
+#include "sql/analyzer/user_type_coercion.h"
+#include "sql/ddl/drop_statement.h"
 #include "sql/ddl/sequence_statements.h"
 #include "sql/ddl/storage_parameters.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/executor/table_operations.h"
 #include "sql/parser/option_list.h"
+#include "sql/system/object_names.h"
 #include "sql/types/row_codec.h"
 #include "sql/types/text_format.h"
 
@@ -38,15 +42,15 @@ bool DeclaresCCollation(const PgQuery__ColumnDef& definition) {
          GetStringValue(*PARSE_LIST(*definition.coll_clause, collname).back()) != "default";
 }
 
-Result<Type> ResolveColumnType(const Catalog& catalog, const PgQuery__ColumnDef& definition) {
+Result<Type> ResolveColumnType(const SchemaEditor& editor, const PgQuery__ColumnDef& definition) {
   if (definition.coll_clause != nullptr) {
     RETURN_IF_ERROR(CheckCollation(PARSE_LIST(*definition.coll_clause, collname)));
   }
   if (*definition.compression != '\0') return MakeUnsupportedError("column COMPRESSION");
-  ASSIGN_OR_RETURN(const Type type, ResolveTypeNode(catalog, *definition.type_name));
-  const TypeId element = GetElementType(type.id);
+  ASSIGN_OR_RETURN(const Type type, ResolveTypeNode(editor.GetCatalog(), *definition.type_name));
+  RETURN_IF_ERROR(editor.CheckTypeUsage(type));
   if (definition.coll_clause != nullptr) RETURN_IF_ERROR(CheckCollatable(type.id));
-  if (element == TypeId::kUnknown || element == TypeId::kVoid || element == TypeId::kRecord) {
+  if (!IsStorableType(type)) {
     return MakeError(StatusCode::kInvalidTableDefinition, "column has pseudo-type {}",
                      FormatType(type));
   }
@@ -98,17 +102,23 @@ Result<ColumnProperties> ReadColumnProperties(const PgQuery__ColumnDef& definiti
 
 // Sets column.default_expression, and returns the volatility of `expression`.
 Result<Volatility> StoreDefault(const ParseNode& expression, Column& column,
-                                const EvaluationContext& context) {
-  ASSIGN_OR_RETURN(const auto properties, AnalyzeColumnDefault(expression, column, context));
-  const bool is_null =
-      expression.node_case == PG_QUERY__NODE__NODE_A_CONST && expression.a_const->isnull;
-  ASSIGN_OR_RETURN(column.default_expression,
-                   is_null ? std::string()
-                           : StoredExpression(expression, properties.resolved_literals).Format());
+                                const SchemaEditor& editor) {
+  ASSIGN_OR_RETURN(const auto properties,
+                   AnalyzeColumnDefault(expression, column, editor.GetSchemaContext()));
+  // NULL is stored only to override the default of a domain.
+  const bool is_null = expression.node_case == PG_QUERY__NODE__NODE_A_CONST &&
+                       expression.a_const->isnull && !IsDomainType(column.type);
+  ASSIGN_OR_RETURN(
+      column.default_expression,
+      is_null ? std::string() : editor.FormatExpression(expression, properties.bindings));
   return properties.volatility;
 }
 
 Status CheckColumnNameIsUnused(const Table& table, std::string_view name) {
+  if (table.IsStored() && IsSystemColumnName(name)) {
+    return MakeError(StatusCode::kDuplicateColumn,
+                     "column name \"{}\" conflicts with a system column name", name);
+  }
   if (!table.FindColumn(name)) return MakeOkStatus();
   return MakeError(StatusCode::kDuplicateColumn, "column \"{}\" of relation \"{}\" already exists",
                    name, table.name);
@@ -122,7 +132,7 @@ Status CheckCanAddColumn(const Table& table, std::string_view name) {
 
 // True if every stored value of `old_type` is already a value of `new_type`.
 bool IsWideningConversion(Type old_type, Type new_type) {
-  if (old_type.id != new_type.id) return false;
+  if (old_type.id != new_type.id || new_type.descriptor) return old_type == new_type;
   if (old_type == new_type || new_type.modifier == kNoTypeModifier) return true;
   if (old_type.modifier == kNoTypeModifier || old_type.modifier > new_type.modifier) return false;
   return old_type.id == TypeId::kVarchar ||
@@ -132,14 +142,19 @@ bool IsWideningConversion(Type old_type, Type new_type) {
 
 // Returns the expression that converts the stored values, or an empty string if they need no
 // change.
-Result<std::string> ChangeColumnType(const Catalog& catalog, Column& column,
-                                     const PgQuery__ColumnDef& definition) {
+Result<std::string> ChangeColumnType(const SchemaEditor& editor, const Table& old_table,
+                                     Column& column, const PgQuery__ColumnDef& definition) {
   const Type old_type = column.type;
-  ASSIGN_OR_RETURN(column.type, ResolveColumnType(catalog, definition));
+  ASSIGN_OR_RETURN(column.type, ResolveColumnType(editor, definition));
   const bool had_c_collation =
       std::exchange(column.has_c_collation, DeclaresCCollation(definition));
-  if (definition.raw_default != nullptr) return StoredExpression(*definition.raw_default).Format();
-  if (!CanCast(old_type.id, column.type.id, CastContext::kAssignment)) {
+  if (definition.raw_default != nullptr) {
+    ASSIGN_OR_RETURN(const auto properties,
+                     AnalyzeColumnConversion(*definition.raw_default, old_table, column,
+                                             editor.GetSchemaContext()));
+    return editor.FormatExpression(*definition.raw_default, properties.bindings);
+  }
+  if (!CanCoerce(old_type, column.type, CastContext::kAssignment)) {
     return MakeError(StatusCode::kDatatypeMismatch,
                      "column \"{}\" cannot be cast automatically to type {}", column.name,
                      FormatType(column.type))
@@ -151,33 +166,83 @@ Result<std::string> ChangeColumnType(const Catalog& catalog, Column& column,
              : QuoteIdentifier(column.name);
 }
 
-// Checks that the default, constraints and indexes are still valid after a column's type changed.
-Status CheckDefinitionsAcceptType(const Table& table, int column_index,
-                                  const EvaluationContext& context) {
-  const auto check_analysis = [](const Result<SchemaExpressionProperties>& properties) {
-    if (!properties.IsOk() || properties->resolved_literals.empty()) return properties.GetStatus();
-    return MakeUnsupportedError(
-        "a type change that makes a stored literal depend on the time zone");
+// Analyzes the expressions of `table` again. Release 0.1.0 stored literals without their types,
+// which they get here.
+Status RebindExpressions(const SchemaEditor& editor, Table& table) {
+  const Catalog catalog = editor.GetCatalog().CopyForStoredDefinitions();
+  const SchemaContext context{catalog, editor.GetEvaluationContext()};
+  const auto rebind = [&](std::string& text, const auto& analyze, const auto& owner) -> Status {
+    if (text.empty()) return MakeOkStatus();
+    ASSIGN_OR_RETURN(const auto tree, ParseTree::ParseExpression(text));
+    ASSIGN_OR_RETURN(const auto properties, analyze(tree->GetExpression(), owner, context));
+    ASSIGN_OR_RETURN(text, editor.FormatExpression(tree->GetExpression(), properties.bindings));
+    return MakeOkStatus();
   };
-  const Column& column = table.columns[column_index];
-  if (!column.default_expression.empty()) {
-    ASSIGN_OR_RETURN(const auto expression, StoredExpression::Parse(column.default_expression));
-    RETURN_IF_ERROR(check_analysis(AnalyzeColumnDefault(expression.GetNode(), column, context)));
-  }
-  for (const CheckConstraint& check : table.checks) {
-    ASSIGN_OR_RETURN(const auto expression, StoredExpression::Parse(check.expression));
-    RETURN_IF_ERROR(check_analysis(AnalyzeCheckConstraint(expression.GetNode(), table, context)));
-  }
-  for (const Index* index : table.ListIndexes()) {
-    if (index->HasColumn(column_index) && !IsComparableType(column.type.id)) {
-      return MakeError(StatusCode::kUndefinedObject, "data type {} cannot be used in index \"{}\"",
-                       FormatType(column.type), index->name);
-    }
-    if (index->predicate.empty()) continue;
-    ASSIGN_OR_RETURN(const auto expression, StoredExpression::Parse(index->predicate));
-    RETURN_IF_ERROR(check_analysis(AnalyzeIndexPredicate(expression.GetNode(), table, context)));
-  }
+  for (Column& column : table.columns)
+    RETURN_IF_ERROR(rebind(column.default_expression, AnalyzeColumnDefault, column));
+  for (CheckConstraint& check : table.checks)
+    RETURN_IF_ERROR(rebind(check.expression, AnalyzeCheckConstraint, table));
+  for (Index& index : table.indexes)
+    RETURN_IF_ERROR(rebind(index.predicate, AnalyzeIndexPredicate, table));
   return MakeOkStatus();
+}
+
+// Call when a column of an existing table gets `type`.
+Status CheckNewColumnType(const Catalog& catalog, const Table& table, const Type& type) {
+  if (!ContainsType(type, GetTypeOid(table.row_type))) return CheckRowTypeIsUnused(catalog, table);
+  return MakeError(StatusCode::kInvalidTableDefinition,
+                   "composite type {} cannot be made a member of itself", table.name);
+}
+
+// Checks that the indexes, views and triggers accept the new type of a column.
+Status CheckDependentsAcceptType(const Catalog& catalog, const Table& table, int column_index) {
+  const Type& type = table.columns[column_index].type;
+  for (const Index* index : table.ListIndexes()) {
+    if (index->HasColumn(column_index) && !HasComparisonOperators(type)) {
+      return MakeError(StatusCode::kUndefinedObject, "data type {} cannot be used in index \"{}\"",
+                       FormatType(type), index->name);
+    }
+  }
+  ASSIGN_OR_RETURN(std::vector<Dependency> dependencies, ListColumnDependencies(table));
+  std::ranges::copy(ListAllDependencies(catalog), std::back_inserter(dependencies));
+  for (const Dependency& dependency : dependencies) {
+    if (dependency.referenced != MakeColumnAddress(table.id, column_index) ||
+        dependency.kind != DependencyKind::kNormal)
+      continue;
+    return MakeError(StatusCode::kFeatureNotSupported, "cannot alter type of a column used by {}",
+                     DescribeAddress(catalog, dependency.dependent));
+  }
+  return CheckNewColumnType(catalog, table, type);
+}
+
+// A rewrite turns the newest rows into the transaction's own writes, which no later statement would
+// compare with its snapshot.
+Status CheckSnapshotHasNewestRows(StatementScope& statement, const Table& table) {
+  const KeyRange range = MakeKeyspaceRange(table.keyspace);
+  ASSIGN_OR_RETURN(const auto old_rows, statement.Scan(range, ScanDirection::kForward));
+  ASSIGN_OR_RETURN(const auto new_rows,
+                   statement.Scan(range, ScanDirection::kForward, ReadScope::kLatest));
+  for (;;) {
+    ASSIGN_OR_RETURN(const bool has_old_row, old_rows->Advance());
+    ASSIGN_OR_RETURN(const bool has_new_row, new_rows->Advance());
+    if (!has_old_row && !has_new_row) return MakeOkStatus();
+    if (has_old_row != has_new_row || old_rows->GetKey() != new_rows->GetKey() ||
+        old_rows->GetValue() != new_rows->GetValue()) {
+      return MakeError(StatusCode::kSerializationFailure,
+                       "could not serialize the rewrite of table \"{}\" due to concurrent update",
+                       table.name);
+    }
+  }
+}
+
+Result<Sequence> LockIdentitySequence(SchemaEditor& editor, ObjectId table_id, int column_index) {
+  ASSIGN_OR_RETURN(const auto sequences, LockOwnedSequences(editor, table_id, column_index));
+  for (const Sequence& sequence : sequences) {
+    if (IsIdentitySequence(editor.GetCatalog(), sequence)) return sequence;
+  }
+  return MakeError(StatusCode::kDataCorrupted,
+                   "identity column has no sequence: table_id={}, column_index={}", table_id,
+                   column_index);
 }
 
 Status MakeNotIdentityError(const Table& table, int column_index) {
@@ -193,18 +258,21 @@ Status TableEditor::AddColumn(const PgQuery__ColumnDef& definition) {
   RETURN_IF_ERROR(CheckCanAddColumn(table, definition.colname));
   const int column_index = table.columns.size();
   Column& column = table.columns.emplace_back(Column{.name = definition.colname});
-  const std::optional<TypeId> serial_type = FindSerialType(*definition.type_name);
-  ASSIGN_OR_RETURN(column.type, serial_type ? Type{*serial_type}
-                                            : ResolveColumnType(editor_.GetCatalog(), definition));
+  const std::optional<TypeId> serial_type =
+      table.IsStored() ? FindSerialType(*definition.type_name) : std::nullopt;
+  ASSIGN_OR_RETURN(column.type,
+                   serial_type ? Type{*serial_type} : ResolveColumnType(editor_, definition));
   column.has_c_collation = DeclaresCCollation(definition);
+  if (!is_new_ || ContainsType(column.type, GetTypeOid(table.row_type)))
+    RETURN_IF_ERROR(CheckNewColumnType(editor_.GetCatalog(), table, column.type));
   ASSIGN_OR_RETURN(const ColumnProperties properties,
                    ReadColumnProperties(definition, serial_type.has_value()));
   column.is_not_null = properties.is_not_null.value_or(false);
 
   Volatility default_volatility = Volatility::kImmutable;
   if (properties.default_expression != nullptr) {
-    ASSIGN_OR_RETURN(default_volatility, StoreDefault(*properties.default_expression, column,
-                                                      editor_.GetEvaluationContext()));
+    ASSIGN_OR_RETURN(default_volatility,
+                     StoreDefault(*properties.default_expression, column, editor_));
   } else if (serial_type || properties.identity != nullptr) {
     ParseNodeList options;
     if (properties.identity != nullptr) {
@@ -216,8 +284,15 @@ Status TableEditor::AddColumn(const PgQuery__ColumnDef& definition) {
     default_volatility = Volatility::kVolatile;
   }
 
-  if (!is_new_ && default_volatility == Volatility::kVolatile) return Rewrite(std::move(table));
-  if (!is_new_ && properties.default_expression != nullptr) {
+  const bool has_rows = !is_new_ && table.IsStored();
+  // The constraints and the default of a domain apply to each row.
+  if (has_rows && (default_volatility == Volatility::kVolatile ||
+                   (IsDomainType(column.type) && properties.default_expression == nullptr &&
+                    (HasDomainConstraints(editor_.GetCatalog(), column.type) ||
+                     !FindDomainDefault(editor_.GetCatalog(), column.type).empty())))) {
+    return Rewrite(std::move(table));
+  }
+  if (has_rows && properties.default_expression != nullptr) {
     Arena arena;
     EvaluationContext evaluation = *editor_.GetEnvironment().evaluation;
     evaluation.arena = &arena;
@@ -225,18 +300,22 @@ Status TableEditor::AddColumn(const PgQuery__ColumnDef& definition) {
                                                                      column.type, evaluation));
     if (!value.IsNull()) AppendRowValue(column.missing_value_row, value);
   }
-  if (!is_new_ && column.is_not_null && column.missing_value_row.empty()) {
+  if (has_rows && column.is_not_null && column.missing_value_row.empty()) {
     RETURN_IF_ERROR(ValidateNotNull(table, column_index, editor_.GetEnvironment()));
   }
   editor_.Put(std::move(table));
   return MakeOkStatus();
 }
 
-Status TableEditor::CopyDefinition(const PgQuery__TableLikeClause& clause) {
+Result<const Table*> TableEditor::CopyDefinition(const PgQuery__TableLikeClause& clause) {
   ASSIGN_OR_RETURN(const Relation relation,
                    editor_.LockRelation(QualifiedName::FromRangeVariable(*clause.relation),
-                                        {.lock_mode = TableLockMode::kAccessShare,
+                                        {.kind = std::nullopt,
+                                         .lock_mode = TableLockMode::kAccessShare,
                                          .accepted_privileges = kPrivilegeSelect}));
+  if (!relation.IsTable())
+    return MakeError(StatusCode::kWrongObjectType, "relation \"{}\" is invalid in LIKE clause",
+                     relation.GetName());
   const Table& source = *relation.table;
   if (source.id == table_id_)
     return MakeError(StatusCode::kUndefinedTable, "relation \"{}\" does not exist", source.name);
@@ -247,10 +326,15 @@ Status TableEditor::CopyDefinition(const PgQuery__TableLikeClause& clause) {
     for (CheckConstraint check : source.checks) {
       RETURN_IF_ERROR(CheckConstraintNameIsUnused(check.name));
       check.is_validated = true;
+      if ((clause.options & kLikeComments) == 0) check.comment.clear();
       RETURN_IF_ERROR(StoreCheck(std::move(check)));
     }
   }
-  if ((clause.options & kLikeIndexes) == 0) return MakeOkStatus();
+  return &source;
+}
+
+Status TableEditor::CopyIndexes(const Table& source, uint32_t options) {
+  if ((options & kLikeIndexes) == 0) return MakeOkStatus();
   const auto translate = [&](int& column_index) {
     column_index = *GetTable().FindColumn(source.columns[column_index].name);
   };
@@ -258,7 +342,8 @@ Status TableEditor::CopyDefinition(const PgQuery__TableLikeClause& clause) {
     Index index = *source_index;
     index.name.clear();
     index.is_valid = true;
-    if ((clause.options & kLikeComments) == 0) index.comment.clear();
+    index.constraint_comment.clear();
+    if ((options & kLikeComments) == 0) index.comment.clear();
     for (IndexColumn& column : index.columns) translate(column.column_index);
     std::ranges::for_each(index.included_column_indexes, translate);
     const bool is_key = index.constraint_id != kNoObjectId;
@@ -279,6 +364,7 @@ Status TableEditor::CopyColumn(const Table& source, int column_index, uint32_t o
   const int new_index = table.columns.size();
   Column& column =
       table.columns.emplace_back(Column{original.name, original.type, original.is_not_null});
+  column.has_c_collation = original.has_c_collation;
   if ((options & kLikeComments) != 0) column.comment = original.comment;
   if (original.identity == IdentityKind::kNone) {
     if ((options & kLikeDefaults) != 0) column.default_expression = original.default_expression;
@@ -291,18 +377,26 @@ Status TableEditor::CopyColumn(const Table& source, int column_index, uint32_t o
   return MakeOkStatus();
 }
 
-Status TableEditor::DropColumn(int column_index, bool should_cascade) {
-  RETURN_IF_ERROR(DropColumnConstraints(column_index, should_cascade));
+Status TableEditor::RemovePart(ObjectPart part, uint32_t part_id) {
   Table table = GetTable();
-  Column& column = table.columns[column_index];
-  column = {.name = fmt::format("........pg.dropped.{}........", column_index + 1),
-            .type = column.type,
-            .is_dropped = true};
-  editor_.Put(std::move(table));
-  ASSIGN_OR_RETURN(const auto sequences, LockOwnedSequences(editor_, table_id_, column_index));
-  for (const Sequence& sequence : sequences) {
-    RETURN_IF_ERROR(RemoveSequence(editor_, sequence, should_cascade));
+  if (part == ObjectPart::kDefault) {
+    table.columns[part_id].default_expression.clear();
+  } else if (part == ObjectPart::kColumn) {
+    Column& column = table.columns[part_id];
+    column = {.name = fmt::format("........pg.dropped.{}........", part_id + 1),
+              .type = {column.type.id, column.type.modifier},
+              .is_dropped = true};
+  } else if (table.primary_key && table.primary_key->id == part_id) {
+    table.primary_key.reset();
+    return Rewrite(std::move(table));
+  } else {
+    const auto has_id = [&](const auto& other) { return other.id == part_id; };
+    std::erase_if(table.indexes, has_id);
+    std::erase_if(table.checks, has_id);
+    std::erase_if(table.foreign_keys, has_id);
+    std::erase_if(table.triggers, has_id);
   }
+  editor_.Put(std::move(table));
   return MakeOkStatus();
 }
 
@@ -320,6 +414,7 @@ Status TableEditor::RenameColumn(int column_index, std::string_view new_name) {
   };
   for (CheckConstraint& check : table.checks)
     RETURN_IF_ERROR(rename_in_expression(check.expression));
+  for (Trigger& trigger : table.triggers) RETURN_IF_ERROR(rename_in_expression(trigger.condition));
   for (Index& index : table.indexes) RETURN_IF_ERROR(rename_in_expression(index.predicate));
   editor_.Put(std::move(table));
   return MakeOkStatus();
@@ -349,7 +444,7 @@ Status TableEditor::SetDefault(int column_index, const ParseNode* expression) {
   Column& column = table.columns[column_index];
   column.default_expression.clear();
   if (expression != nullptr)
-    RETURN_IF_ERROR(StoreDefault(*expression, column, editor_.GetEvaluationContext()).GetStatus());
+    RETURN_IF_ERROR(StoreDefault(*expression, column, editor_).GetStatus());
   editor_.Put(std::move(table));
   return MakeOkStatus();
 }
@@ -358,25 +453,27 @@ Status TableEditor::SetTypes(
     const std::map<int, const PgQuery__ColumnDef*>& definitions_by_column) {
   Table table = GetTable();
   std::vector<std::string> expressions(table.columns.size());
+  const Table old_table = GetTableWithDroppedColumns();
+  RETURN_IF_ERROR(RebindExpressions(editor_, table));
   std::vector<int> converted_column_indexes;
   for (const auto& [column_index, definition] : definitions_by_column) {
     ASSIGN_OR_RETURN(
         expressions[column_index],
-        ChangeColumnType(editor_.GetCatalog(), table.columns[column_index], *definition));
-    if (!expressions[column_index].empty()) converted_column_indexes.push_back(column_index);
+        ChangeColumnType(editor_, old_table, table.columns[column_index], *definition));
+    RETURN_IF_ERROR(CheckDependentsAcceptType(editor_.GetCatalog(), table, column_index));
+    if (table.IsStored() && !expressions[column_index].empty())
+      converted_column_indexes.push_back(column_index);
   }
   if (converted_column_indexes.empty()) {
     editor_.Put(std::move(table));
     return MakeOkStatus();
   }
+  RETURN_IF_ERROR(RebindExpressions(editor_, table));
   for (const int column_index : converted_column_indexes) {
-    RETURN_IF_ERROR(
-        CheckDefinitionsAcceptType(table, column_index, editor_.GetEvaluationContext()));
     if (table.columns[column_index].identity == IdentityKind::kNone) continue;
-    ASSIGN_OR_RETURN(const auto sequences, LockOwnedSequences(editor_, table_id_, column_index));
-    for (const Sequence& sequence : sequences) {
-      RETURN_IF_ERROR(ChangeSequenceType(editor_, sequence, table.columns[column_index].type));
-    }
+    ASSIGN_OR_RETURN(const Sequence sequence,
+                     LockIdentitySequence(editor_, table_id_, column_index));
+    RETURN_IF_ERROR(ChangeSequenceType(editor_, sequence, table.columns[column_index].type));
   }
   RETURN_IF_ERROR(Rewrite(std::move(table), std::move(expressions)));
   for (const int column_index : converted_column_indexes)
@@ -411,30 +508,20 @@ Status TableEditor::ChangeIdentity(int column_index, ParseNodeList options) {
     column.identity = GetIdentityKind(static_cast<char>(generated_when));
   }
   editor_.Put(std::move(table));
-  ASSIGN_OR_RETURN(const auto sequences, LockOwnedSequences(editor_, table_id_, column_index));
-  for (const Sequence& sequence : sequences) {
-    RETURN_IF_ERROR(ChangeSequenceOptions(editor_, sequence, options));
-  }
-  return MakeOkStatus();
+  ASSIGN_OR_RETURN(const Sequence sequence, LockIdentitySequence(editor_, table_id_, column_index));
+  return ChangeSequenceOptions(editor_, sequence, options);
 }
 
 Status TableEditor::DropIdentity(int column_index, bool is_missing_ok) {
   Table table = GetTable();
   Column& column = table.columns[column_index];
-  if (column.identity == IdentityKind::kNone) {
-    Status error = MakeNotIdentityError(table, column_index);
-    if (!is_missing_ok) return error;
-    editor_.SendNotice(fmt::format("{}, skipping", error.GetMessage()));
-    return MakeOkStatus();
-  }
+  if (column.identity == IdentityKind::kNone)
+    return editor_.SkipErrorIf(is_missing_ok, MakeNotIdentityError(table, column_index));
+  ASSIGN_OR_RETURN(const Sequence sequence, LockIdentitySequence(editor_, table_id_, column_index));
   column.identity = IdentityKind::kNone;
   column.default_expression.clear();
   editor_.Put(std::move(table));
-  ASSIGN_OR_RETURN(const auto sequences, LockOwnedSequences(editor_, table_id_, column_index));
-  for (const Sequence& sequence : sequences) {
-    RETURN_IF_ERROR(RemoveSequence(editor_, sequence, /*should_cascade=*/false));
-  }
-  return MakeOkStatus();
+  return DropObjects(editor_, {{sequence.id}}, /*should_cascade=*/false);
 }
 
 Status TableEditor::CheckIsNotIdentity(int column_index) const {
@@ -445,11 +532,27 @@ Status TableEditor::CheckIsNotIdentity(int column_index) const {
                    table.columns[column_index].name, table.name);
 }
 
+Table TableEditor::GetTableWithDroppedColumns() const {
+  Table table = GetTable();
+  const Table* original = editor_.FindOriginalTable(table_id_);
+  if (original == nullptr || original->keyspace != table.keyspace) return table;
+  for (size_t i = 0; i < original->columns.size(); ++i) {
+    if (table.columns[i].is_dropped && !table.FindColumn(original->columns[i].name))
+      table.columns[i] = original->columns[i];
+  }
+  return table;
+}
+
 Status TableEditor::Rewrite(Table table, std::vector<std::string> expressions) {
+  const Table* original = editor_.FindOriginalTable(table_id_);
+  if (editor_.GetStatement().GetIsolationLevel() != IsolationLevel::kReadCommitted &&
+      original != nullptr && original->keyspace == table.keyspace) {
+    RETURN_IF_ERROR(CheckSnapshotHasNewestRows(editor_.GetStatement(), table));
+  }
   RETURN_IF_ERROR(AssignNewKeyspaces(table));
   expressions.resize(table.columns.size());
-  RETURN_IF_ERROR(
-      RewriteTable(editor_.GetCatalog(), GetTable(), table, expressions, editor_.GetEnvironment()));
+  RETURN_IF_ERROR(RewriteTable(editor_.GetCatalog(), GetTableWithDroppedColumns(), table,
+                               expressions, editor_.GetEnvironment()));
   editor_.Put(std::move(table));
   return MakeOkStatus();
 }
@@ -469,6 +572,22 @@ Status TableEditor::AssignNewKeyspaces(Table& table) {
   }
   for (Column& column : table.columns) column.missing_value_row.clear();
   return MakeOkStatus();
+}
+
+bool TransformExpressions(Table& table,
+                          absl::FunctionRef<std::string(const std::string&)> transform) {
+  bool has_changed = false;
+  const auto apply = [&](std::string& text) {
+    if (text.empty()) return;
+    const std::string old_text = std::exchange(text, transform(text));
+    has_changed |= old_text != text;
+  };
+  for (Column& column : table.columns) apply(column.default_expression);
+  for (CheckConstraint& check : table.checks) apply(check.expression);
+  for (Index& index : table.indexes) apply(index.predicate);
+  for (Trigger& trigger : table.triggers) apply(trigger.condition);
+  apply(table.view_query);
+  return has_changed;
 }
 
 Status CheckCollation(ParseNodeList name) {

@@ -5,8 +5,9 @@
 #include <algorithm>
 
 #include "sql/analyzer/schema_expressions.h"
+#include "sql/ddl/drop_statement.h"
+#include "sql/ddl/object_lookup.h"
 #include "sql/ddl/storage_parameters.h"
-#include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/executor/table_operations.h"
 
@@ -69,13 +70,6 @@ const Index* FindConstraintIndex(const Table& table, std::string_view name) {
   return nullptr;
 }
 
-// Returns nullptr if no element of `constraints` has the name.
-auto* FindByName(auto& constraints, std::string_view name) {
-  const auto entry =
-      std::ranges::find_if(constraints, [&](auto& item) { return item.name == name; });
-  return entry == constraints.end() ? nullptr : &*entry;
-}
-
 Status MakeUnknownConstraintError(const Table& table, std::string_view name) {
   return MakeError(StatusCode::kUndefinedObject,
                    "constraint \"{}\" of relation \"{}\" does not exist", name, table.name);
@@ -116,26 +110,22 @@ Status CheckForeignKeyTypes(const Table& child, const Table& parent, const Forei
     const auto is_varying_text = [](TypeId id) {
       return id == TypeId::kText || id == TypeId::kVarchar;
     };
-    if (type == parent_type ||
+    if ((type == parent_type &&
+         CanCoerce(column.type, parent_column.type, CastContext::kImplicit)) ||
         (IsIntegerType(type) && (IsIntegerType(parent_type) || parent_type == TypeId::kNumeric)) ||
         (is_varying_text(type) && is_varying_text(parent_type))) {
       continue;
     }
-    const bool is_valid_in_postgresql = CanCast(type, parent_type, CastContext::kImplicit);
+    const bool is_valid_in_postgresql =
+        CanCoerce(column.type, parent_column.type, CastContext::kImplicit);
     return MakeError(is_valid_in_postgresql ? StatusCode::kFeatureNotSupported
                                             : StatusCode::kDatatypeMismatch,
                      "foreign key constraint \"{}\" cannot be implemented", key.name)
         .WithDetail(fmt::format(
             "Key columns \"{}\" and \"{}\" are of incompatible types: {} and {}.", column.name,
-            parent_column.name, FormatType(type), FormatType(parent_type)));
+            parent_column.name, FormatTypeName(column.type), FormatTypeName(parent_column.type)));
   }
   return MakeOkStatus();
-}
-
-Result<bool> UsesColumn(const std::string& expression_text, std::string_view column_name) {
-  if (expression_text.empty()) return false;
-  ASSIGN_OR_RETURN(const auto expression, StoredExpression::Parse(expression_text));
-  return expression.UsesColumn(column_name);
 }
 
 }  // namespace
@@ -181,15 +171,15 @@ Status TableEditor::AddConstraints(ParseNodeList elements) {
 
 Status TableEditor::AddCheck(const PgQuery__Constraint& constraint) {
   const Table& table = GetTable();
-  ASSIGN_OR_RETURN(auto properties, AnalyzeCheckConstraint(*constraint.raw_expr, table,
-                                                           editor_.GetEvaluationContext()));
+  ASSIGN_OR_RETURN(auto properties,
+                   AnalyzeCheckConstraint(*constraint.raw_expr, table, editor_.GetSchemaContext()));
   // A generated name includes the column only if there is exactly one.
   if (properties.column_indexes.size() > 1) properties.column_indexes.clear();
   CheckConstraint check{.is_validated = is_new_ || !constraint.skip_validation};
   ASSIGN_OR_RETURN(check.name,
                    ChooseConstraintName(constraint.conname, properties.column_indexes, "check"));
   ASSIGN_OR_RETURN(check.expression,
-                   StoredExpression(*constraint.raw_expr, properties.resolved_literals).Format());
+                   editor_.FormatExpression(*constraint.raw_expr, properties.bindings));
   return StoreCheck(std::move(check));
 }
 
@@ -229,12 +219,16 @@ Status TableEditor::AddKey(const PgQuery__Constraint& constraint, std::string_vi
   }
   // As in PostgreSQL, CREATE TABLE makes one index for keys that repeat each other.
   for (const Index* other_index : GetTable().ListIndexes()) {
-    if (is_new_ && !is_primary && index.name.empty() &&
-        other_index->ListColumnIndexes() == column_indexes) {
-      return MakeOkStatus();
-    }
+    if (!is_new_ || is_primary || other_index->ListColumnIndexes() != column_indexes ||
+        other_index->included_column_indexes != index.included_column_indexes)
+      continue;
+    const bool takes_name = !index.name.empty() &&
+                            named_key_ids_.insert(other_index->constraint_id).second &&
+                            index.name != other_index->name;
+    return takes_name ? RenameIndex(other_index->id, index.name) : MakeOkStatus();
   }
   ASSIGN_OR_RETURN(index.constraint_id, editor_.AllocateId());
+  if (!index.name.empty()) named_key_ids_.insert(index.constraint_id);
   return is_primary ? AddPrimaryKey(std::move(index))
                     : AddIndex(std::move(index), "key").GetStatus();
 }
@@ -334,25 +328,32 @@ Result<std::string> TableEditor::ChooseConstraintName(std::string_view given_nam
   const std::string column_names = JoinColumnNames(GetTable(), column_indexes);
   for (int attempt = 0;; ++attempt) {
     std::string name = MakeObjectName(GetTable().name, column_names, label, attempt);
-    // As in PostgreSQL, a generated name is unique among all tables.
-    const auto uses_name = [&](const auto& entry) { return entry.second->HasConstraint(name); };
+    // As in PostgreSQL, a generated name is unique among the tables of its schema.
+    const auto uses_name = [&](const auto& entry) {
+      return entry.second->schema_id == GetTable().schema_id && entry.second->HasConstraint(name);
+    };
     if (std::ranges::none_of(editor_.GetCatalog().GetTables(), uses_name)) return name;
   }
 }
 
 Status TableEditor::DropConstraint(std::string_view name, bool is_missing_ok, bool should_cascade) {
-  if (const Index* index = FindConstraintIndex(GetTable(), name)) {
-    return DropIndex(index->id, should_cascade);
-  }
+  const Result<ObjectAddress> address =
+      ResolveTablePart(GetTable(), PG_QUERY__OBJECT_TYPE__OBJECT_TABCONSTRAINT, name);
+  if (!address.IsOk()) return editor_.SkipErrorIf(is_missing_ok, address.GetStatus());
+  return DropObjects(editor_, {*address}, should_cascade);
+}
+
+Status TableEditor::ChangeDeferral(const PgQuery__Constraint& constraint) {
   Table table = GetTable();
-  const auto has_name = [&](const auto& constraint) { return constraint.name == name; };
-  if (std::erase_if(table.checks, has_name) + std::erase_if(table.foreign_keys, has_name) > 0) {
-    editor_.Put(std::move(table));
-    return MakeOkStatus();
-  }
-  Status error = MakeUnknownConstraintError(table, name);
-  if (!is_missing_ok) return error;
-  editor_.SendNotice(fmt::format("{}, skipping", error.GetMessage()));
+  if (!table.HasConstraint(constraint.conname))
+    return MakeUnknownConstraintError(table, constraint.conname);
+  ForeignKey* key = FindByName(table.foreign_keys, constraint.conname);
+  if (key == nullptr)
+    return MakeError(StatusCode::kWrongObjectType,
+                     "constraint \"{}\" is not a foreign key constraint", constraint.conname);
+  key->is_deferrable = constraint.deferrable;
+  key->is_initially_deferred = constraint.initdeferred;
+  editor_.Put(std::move(table));
   return MakeOkStatus();
 }
 
@@ -378,17 +379,18 @@ Status TableEditor::ValidateConstraint(std::string_view name) {
   return MakeOkStatus();
 }
 
-Status TableEditor::RenameConstraint(std::string_view old_name, std::string_view new_name) {
-  if (const Index* index = FindConstraintIndex(GetTable(), old_name)) {
-    return RenameIndex(index->id, new_name);
-  }
+Status TableEditor::RenamePart(ObjectPart part, uint32_t part_id, std::string_view new_name) {
+  if (part == ObjectPart::kColumn) return RenameColumn(part_id, new_name);
+  if (part == ObjectPart::kIndex) return RenameIndex(part_id, new_name);
   Table table = GetTable();
-  CheckConstraint* check = FindByName(table.checks, old_name);
-  ForeignKey* key = FindByName(table.foreign_keys, old_name);
-  if (check == nullptr && key == nullptr) return MakeUnknownConstraintError(table, old_name);
-  RETURN_IF_ERROR(CheckConstraintNameIsUnused(new_name));
-  (check != nullptr ? check->name : key->name) = new_name;
+  if (part == ObjectPart::kConstraint) RETURN_IF_ERROR(CheckConstraintNameIsUnused(new_name));
+  if (part == ObjectPart::kTrigger && FindByName(table.triggers, new_name) != nullptr) {
+    return MakeError(StatusCode::kDuplicateObject,
+                     "trigger \"{}\" for relation \"{}\" already exists", new_name, table.name);
+  }
+  VisitTablePart(table, part_id, [&](auto& fields) { fields.name = new_name; });
   std::ranges::sort(table.checks, {}, &CheckConstraint::name);
+  std::ranges::sort(table.triggers, {}, &Trigger::name);
   editor_.Put(std::move(table));
   return MakeOkStatus();
 }
@@ -400,8 +402,8 @@ Status TableEditor::CompleteIndex(Index& index, std::string_view column_names,
                      kMaximumIndexColumnCount);
   }
   for (const IndexColumn& column : index.columns) {
-    const TypeId type = GetTable().columns[column.column_index].type.id;
-    if (IsComparableType(type)) continue;
+    const Type& type = GetTable().columns[column.column_index].type;
+    if (HasComparisonOperators(type)) continue;
     return MakeError(StatusCode::kUndefinedObject,
                      "data type {} has no default operator class for access method \"btree\"",
                      FormatType(type));
@@ -434,19 +436,6 @@ Result<ObjectId> TableEditor::AddIndex(Index index, std::string_view name_label)
   return index.id;
 }
 
-Status TableEditor::DropIndex(ObjectId index_id, bool should_cascade) {
-  RETURN_IF_ERROR(DropReferencingKeys(index_id, "index " + GetTable().FindIndex(index_id)->name,
-                                      should_cascade));
-  Table table = GetTable();
-  if (table.primary_key && table.primary_key->id == index_id) {
-    table.primary_key.reset();
-    return Rewrite(std::move(table));
-  }
-  std::erase_if(table.indexes, [&](const Index& index) { return index.id == index_id; });
-  editor_.Put(std::move(table));
-  return MakeOkStatus();
-}
-
 Status TableEditor::RenameIndex(ObjectId index_id, std::string_view new_name) {
   RETURN_IF_ERROR(editor_.ReserveName(GetTable().schema_id, new_name));
   Table table = GetTable();
@@ -461,49 +450,6 @@ void TableEditor::MarkIndexValid(ObjectId index_id) {
   Table table = GetTable();
   table.GetMutableIndex(index_id).is_valid = true;
   editor_.Put(std::move(table));
-}
-
-Status TableEditor::DropReferencingKeys(std::optional<ObjectId> index_id, std::string_view object,
-                                        bool should_cascade) {
-  for (const auto& [child, key] : editor_.GetCatalog().ListReferencingKeys(table_id_)) {
-    if (index_id && key->parent_index_id != index_id) continue;
-    const std::string dependent_object =
-        fmt::format("constraint {} on table {}", key->name, child->name);
-    if (!should_cascade) return MakeDependencyError(object, dependent_object);
-    RETURN_IF_ERROR(editor_.LockObject(child->id, TableLockMode::kAccessExclusive));
-    const Table* locked_child = editor_.GetCatalog().FindTable(child->id);
-    if (locked_child == nullptr) continue;
-    Table table = *locked_child;
-    std::erase_if(table.foreign_keys, [id = key->id](const auto& other) { return other.id == id; });
-    editor_.Put(std::move(table));
-    editor_.SendNotice("drop cascades to " + dependent_object);
-  }
-  return MakeOkStatus();
-}
-
-Status TableEditor::DropColumnConstraints(int column_index, bool should_cascade) {
-  const Table& table = GetTable();
-  const std::string& column_name = table.columns[column_index].name;
-  const auto drop_constraint = [&](const std::string& name) {
-    return DropConstraint(name, /*is_missing_ok=*/false, should_cascade);
-  };
-  for (const ForeignKey& key : table.foreign_keys) {
-    if (std::ranges::count(key.column_indexes, column_index) != 0) {
-      RETURN_IF_ERROR(drop_constraint(key.name));
-    }
-  }
-  for (const CheckConstraint& check : table.checks) {
-    ASSIGN_OR_RETURN(const bool uses_column, UsesColumn(check.expression, column_name));
-    if (uses_column) RETURN_IF_ERROR(drop_constraint(check.name));
-  }
-  for (const Index* index : table.ListIndexes()) {
-    ASSIGN_OR_RETURN(const bool uses_column, UsesColumn(index->predicate, column_name));
-    if (uses_column || index->HasColumn(column_index) ||
-        std::ranges::count(index->included_column_indexes, column_index) != 0) {
-      RETURN_IF_ERROR(DropIndex(index->id, should_cascade));
-    }
-  }
-  return MakeOkStatus();
 }
 
 Status TableEditor::RevalidateForeignKeys(int column_index) {

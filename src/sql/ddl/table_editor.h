@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -23,10 +24,11 @@ class TableEditor {
 
   // Does not add the CHECK, key and foreign key constraints of the column; see AddConstraints.
   Status AddColumn(const PgQuery__ColumnDef& definition);
-  // LIKE: appends the columns of another table, with the parts that the clause includes.
-  Status CopyDefinition(const PgQuery__TableLikeClause& clause);
-  Status DropColumn(int column_index, bool should_cascade);
-  Status RenameColumn(int column_index, std::string_view new_name);
+  // LIKE: appends the columns of another table, with the parts that the clause includes, and
+  // returns that table. CopyIndexes follows once the new table has its own constraints.
+  Result<const Table*> CopyDefinition(const PgQuery__TableLikeClause& clause);
+  Status CopyIndexes(const Table& source, uint32_t options);
+
   Status SetNotNull(int column_index, bool is_not_null);
   Status SetDefault(int column_index, const ParseNode* expression);  // Null drops the default.
   // Changes the types together, in at most one rewrite: every USING expression reads the old row.
@@ -39,19 +41,22 @@ class TableEditor {
   Status AddConstraints(ParseNodeList elements);
   Status DropConstraint(std::string_view name, bool is_missing_ok, bool should_cascade);
   Status ValidateConstraint(std::string_view name);
-  Status RenameConstraint(std::string_view old_name, std::string_view new_name);
+  // ALTER CONSTRAINT: sets whether a foreign key is deferred.
+  Status ChangeDeferral(const PgQuery__Constraint& constraint);
 
   // Completes `index` (identifier, keyspace and, if it has none, name) and returns its identifier.
   // Writes its entries if index.is_valid.
   Result<ObjectId> AddIndex(Index index, std::string_view name_label);
-  Status DropIndex(ObjectId index_id, bool should_cascade);
-  Status RenameIndex(ObjectId index_id, std::string_view new_name);
+
   void MarkIndexValid(ObjectId index_id);
 
-  // Drops the foreign keys that reference the table or only one index of it. Fails unless
-  // `should_cascade`. `object` describes what is being dropped.
-  Status DropReferencingKeys(std::optional<ObjectId> index_id, std::string_view object,
-                             bool should_cascade);
+  // The arguments are those of an ObjectAddress. Only DropObjects, which finds what depends on the
+  // part, calls RemovePart.
+  Status RemovePart(ObjectPart part, uint32_t part_id);
+  Status RenamePart(ObjectPart part, uint32_t part_id, std::string_view new_name);
+  // Moves the rows to new keyspaces with the definition `table`. See RewriteTable for
+  // `expressions`.
+  Status Rewrite(Table table, std::vector<std::string> expressions = {});
   Status Truncate();
   Status ChangeStorageParameters(ParseNodeList options, bool is_reset);
 
@@ -74,19 +79,25 @@ class TableEditor {
                                            std::string_view label) const;
   // Checks the foreign keys, in both directions, that include the column.
   Status RevalidateForeignKeys(int column_index);
-  Status DropColumnConstraints(int column_index, bool should_cascade);
+
   Status CopyColumn(const Table& source, int column_index, uint32_t options);
   Status CheckIsNotIdentity(int column_index) const;
 
-  // Moves the rows to new keyspaces with the definition `table`. See RewriteTable for
-  // `expressions`.
-  Status Rewrite(Table table, std::vector<std::string> expressions = {});
+  Status RenameColumn(int column_index, std::string_view new_name);
+  Status RenameIndex(ObjectId index_id, std::string_view new_name);
+  // Returns the table with the columns that this statement has dropped, which USING can still read.
+  Table GetTableWithDroppedColumns() const;
   Status AssignNewKeyspaces(Table& table);
 
   SchemaEditor& editor_;
   const ObjectId table_id_;
   const bool is_new_;
+  std::set<ObjectId> named_key_ids_;  // The new key constraints whose names are not generated.
 };
+
+// Replaces each stored expression of `table`. Returns whether one has changed.
+bool TransformExpressions(Table& table,
+                          absl::FunctionRef<std::string(const std::string&)> transform);
 
 // Accepts the names of the only collation, which compares bytes.
 Status CheckCollation(ParseNodeList name);

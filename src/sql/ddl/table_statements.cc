@@ -3,18 +3,17 @@
 #include <algorithm>
 #include <set>
 
-#include "sql/ddl/role_statements.h"
+#include "sql/ddl/drop_statement.h"
+#include "sql/ddl/object_statements.h"
 #include "sql/ddl/sequence_statements.h"
+#include "sql/ddl/storage_parameters.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/trigger_statements.h"
 #include "sql/executor/user_triggers.h"
+#include "sql/parser/option_list.h"
 
 namespace tallydb::sql {
 namespace {
-
-bool IsCascade(PgQuery__DropBehavior behavior) {
-  return behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE;
-}
 
 Status CheckTableClauses(const PgQuery__CreateStmt& statement) {
   if (statement.partspec != nullptr || statement.partbound != nullptr) {
@@ -48,7 +47,8 @@ Status AlterColumn(SchemaEditor& editor, TableEditor& table,
   ASSIGN_OR_RETURN(const int index, std::move(column));
   switch (command.subtype) {
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropColumn:
-      return table.DropColumn(index, IsCascade(command.behavior));
+      return DropObjects(editor, {MakeColumnAddress(table.GetTable().id, index)},
+                         IsCascade(command.behavior));
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault:
       return table.SetDefault(index, command.def);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetNotNull:
@@ -86,6 +86,8 @@ Status ApplyCommand(SchemaEditor& editor, TableEditor& table,
       return table.DropConstraint(command.name, command.missing_ok, IsCascade(command.behavior));
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ValidateConstraint:
       return table.ValidateConstraint(command.name);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AlterConstraint:
+      return table.ChangeDeferral(*command.def->constraint);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions:
       return table.ChangeStorageParameters(
@@ -164,7 +166,30 @@ std::optional<RelationKind> GetRequiredKind(PgQuery__ObjectType type) {
   if (type == PG_QUERY__OBJECT_TYPE__OBJECT_INDEX) return RelationKind::kIndex;
   if (type == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE) return RelationKind::kSequence;
   if (type == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE) return std::nullopt;
-  return RelationKind::kTable;
+  return type == PG_QUERY__OBJECT_TYPE__OBJECT_VIEW ? RelationKind::kView
+                                                    : RelationKind::kCompositeType;
+}
+
+bool ChangesStorageParameters(const PgQuery__AlterTableCmd& command) {
+  return command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions ||
+         command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions;
+}
+
+// The grammar of ALTER TYPE has only the commands that a composite type accepts.
+Status CheckCommandAppliesTo(const Relation& relation, const PgQuery__AlterTableCmd& command,
+                             PgQuery__ObjectType statement_type) {
+  const RelationKind kind = GetRelationKind(relation);
+  if (kind == RelationKind::kTable || statement_type == PG_QUERY__OBJECT_TYPE__OBJECT_TYPE ||
+      (ChangesStorageParameters(command) &&
+       (kind == RelationKind::kView || kind == RelationKind::kIndex)) ||
+      (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner &&
+       (kind == RelationKind::kView || kind == RelationKind::kSequence))) {
+    return MakeOkStatus();
+  }
+  if (statement_type != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE ||
+      command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault)
+    return MakeUnsupportedCommandError(command);
+  return MakeError(StatusCode::kWrongObjectType, "\"{}\" is not a table", relation.GetName());
 }
 
 }  // namespace
@@ -176,7 +201,9 @@ Status CreateTable(SchemaEditor& editor, const PgQuery__CreateStmt& statement) {
   if (schema_id == kNoObjectId) return MakeOkStatus();
   Table table{.name = statement.relation->relname, .schema_id = schema_id};
   ASSIGN_OR_RETURN(table.id, editor.AllocateId());
-  ASSIGN_OR_RETURN(table.access, editor.MakeOwnerAccess(kAllTablePrivileges));
+  RETURN_IF_ERROR(editor.ReserveTypeName(schema_id, table.name));
+  ASSIGN_OR_RETURN(table.access, editor.MakeOwnerAccess(kTablePrivileges, schema_id));
+  table.is_unlogged = *statement.relation->relpersistence == 'u';
   table.keyspace = KeyspaceId{table.id};
   RETURN_IF_ERROR(editor.LockObject(table.id, TableLockMode::kAccessExclusive));
   editor.Put(table);
@@ -184,16 +211,22 @@ Status CreateTable(SchemaEditor& editor, const PgQuery__CreateStmt& statement) {
   RETURN_IF_ERROR(
       table_editor.ChangeStorageParameters(PARSE_LIST(statement, options), /*is_reset=*/false));
   std::vector<ParseNode*> elements;
+  std::vector<std::pair<const Table*, uint32_t>> copied_tables;
   for (ParseNode* element : PARSE_LIST(statement, table_elts)) {
     if (element->node_case == PG_QUERY__NODE__NODE_TABLE_LIKE_CLAUSE) {
-      RETURN_IF_ERROR(table_editor.CopyDefinition(*element->table_like_clause));
+      ASSIGN_OR_RETURN(const Table* source,
+                       table_editor.CopyDefinition(*element->table_like_clause));
+      copied_tables.emplace_back(source, element->table_like_clause->options);
       continue;
     }
     if (element->node_case == PG_QUERY__NODE__NODE_COLUMN_DEF)
       RETURN_IF_ERROR(table_editor.AddColumn(*element->column_def));
     elements.push_back(element);
   }
-  return table_editor.AddConstraints(elements);
+  RETURN_IF_ERROR(table_editor.AddConstraints(elements));
+  for (const auto& [source, options] : copied_tables)
+    RETURN_IF_ERROR(table_editor.CopyIndexes(*source, options));
+  return MakeOkStatus();
 }
 
 Status AlterTable(SchemaEditor& editor, const PgQuery__AlterTableStmt& statement) {
@@ -210,10 +243,9 @@ Status AlterTable(SchemaEditor& editor, const PgQuery__AlterTableStmt& statement
   bool has_changed_types = false;
   for (const ParseNode* node : commands) {
     const PgQuery__AlterTableCmd& command = *node->alter_table_cmd;
-    if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner &&
-        relation.index == nullptr) {
-      const ObjectId id = relation.IsTable() ? relation.table->id : relation.sequence->id;
-      RETURN_IF_ERROR(ChangeOwner(editor, id, *command.newowner));
+    RETURN_IF_ERROR(CheckCommandAppliesTo(relation, command, statement.objtype));
+    if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner) {
+      RETURN_IF_ERROR(ChangeOwner(editor, relation.GetId(), *command.newowner));
     } else if (relation.IsTable()) {
       TableEditor table(editor, relation.table->id);
       if (command.subtype != PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType) {
@@ -222,65 +254,29 @@ Status AlterTable(SchemaEditor& editor, const PgQuery__AlterTableStmt& statement
         RETURN_IF_ERROR(ApplyTypeChanges(table, commands));
       }
     } else {
-      return MakeError(StatusCode::kWrongObjectType, "\"{}\" is not a table",
-                       statement.relation->relname);
+      Table table = *editor.GetCatalog().FindTable(relation.table->id);
+      auto& parameters = table.GetMutableIndex(relation.index->id).storage_parameters;
+      const ParseNodeList options = PARSE_LIST(*command.def->list, items);
+      RETURN_IF_ERROR(command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions
+                          ? SetStorageParameters(RelationKind::kIndex, options, parameters)
+                          : ResetStorageParameters(options, parameters));
+      editor.Put(std::move(table));
     }
   }
   return MakeOkStatus();
 }
 
-Status RenameObject(SchemaEditor& editor, const PgQuery__RenameStmt& statement) {
-  ASSIGN_OR_RETURN(const Relation relation,
-                   editor.LockRelation(QualifiedName::FromRangeVariable(*statement.relation),
-                                       {.kind = GetRequiredKind(statement.rename_type),
-                                        .is_missing_ok = statement.missing_ok != 0}));
-  if (!relation.Exists()) return MakeOkStatus();
-  if (relation.sequence != nullptr) {
-    return RenameSequence(editor, *relation.sequence, statement.newname);
-  }
-  TableEditor table_editor(editor, relation.table->id);
-  if (relation.index != nullptr) {
-    return table_editor.RenameIndex(relation.index->id, statement.newname);
-  }
-  if (statement.rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_TABCONSTRAINT) {
-    return table_editor.RenameConstraint(statement.subname, statement.newname);
-  }
-  if (statement.rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN) {
-    ASSIGN_OR_RETURN(const int column_index, relation.table->ResolveColumn(statement.subname));
-    return table_editor.RenameColumn(column_index, statement.newname);
-  }
-  RETURN_IF_ERROR(editor.ReserveName(relation.table->schema_id, statement.newname));
-  Table table = *relation.table;
-  table.name = statement.newname;
-  editor.Put(std::move(table));
-  return MakeOkStatus();
-}
-
-Status DropTables(SchemaEditor& editor, const PgQuery__DropStmt& statement) {
-  std::set<ObjectId> table_ids;
-  for (const ParseNode* name : PARSE_LIST(statement, objects)) {
-    ASSIGN_OR_RETURN(const Relation relation,
-                     editor.LockRelation(QualifiedName::FromParts(PARSE_LIST(*name->list, items)),
-                                         {.is_missing_ok = statement.missing_ok != 0}));
-    if (!relation.Exists()) continue;
-    table_ids.insert(relation.table->id);
-    // References between the dropped tables need no CASCADE.
-    Table table = *relation.table;
-    table.foreign_keys.clear();
-    editor.Put(std::move(table));
-  }
-  const bool should_cascade = IsCascade(statement.behavior);
-  for (const ObjectId id : table_ids) {
-    TableEditor table(editor, id);
-    RETURN_IF_ERROR(
-        table.DropReferencingKeys(std::nullopt, "table " + table.GetTable().name, should_cascade));
-    editor.Remove(id);
-  }
-  for (const ObjectId id : table_ids) {
-    ASSIGN_OR_RETURN(const auto sequences, LockOwnedSequences(editor, id));
-    for (const Sequence& sequence : sequences) {
-      RETURN_IF_ERROR(RemoveSequence(editor, sequence, should_cascade));
-    }
+Status CreateCompositeType(SchemaEditor& editor, const PgQuery__CompositeTypeStmt& statement) {
+  Table type{.name = statement.typevar->relname, .kind = TableKind::kCompositeType};
+  ASSIGN_OR_RETURN(type.schema_id, editor.ResolveCreationSchema(
+                                       QualifiedName::FromRangeVariable(*statement.typevar)));
+  RETURN_IF_ERROR(editor.ReserveTypeName(type.schema_id, type.name));
+  RETURN_IF_ERROR(editor.ReserveName(type.schema_id, type.name));
+  ASSIGN_OR_RETURN(type.id, editor.AllocateId());
+  ASSIGN_OR_RETURN(type.access, editor.MakeOwnerAccess(kTypePrivileges, type.schema_id));
+  editor.Put(type);
+  for (const ParseNode* column : PARSE_LIST(statement, coldeflist)) {
+    RETURN_IF_ERROR(TableEditor(editor, type.id, /*is_new=*/true).AddColumn(*column->column_def));
   }
   return MakeOkStatus();
 }
@@ -311,7 +307,8 @@ Status TruncateTables(SchemaEditor& editor, const PgQuery__TruncateStmt& stateme
       editor.SendNotice(fmt::format("truncate cascades to table \"{}\"", child->name));
       RETURN_IF_ERROR(editor.LockObject(child->id, TableLockMode::kAccessExclusive));
       if (const Table* locked_child = editor.GetCatalog().FindTable(child->id)) {
-        RETURN_IF_ERROR(add_table({.name = locked_child->name}));
+        RETURN_IF_ERROR(add_table(
+            {GetSchemaName(editor.GetCatalog(), locked_child->schema_id), locked_child->name}));
       }
     }
   }
@@ -351,12 +348,31 @@ Status LockListedTables(SchemaEditor& editor, const PgQuery__LockStmt& statement
 }
 
 Status CheckVacuumTargets(SchemaEditor& editor, const PgQuery__VacuumStmt& statement) {
+  bool analyzes = !statement.is_vacuumcmd;
+  for (const ParseNode* node : PARSE_LIST(statement, options)) {
+    const std::string_view name = node->def_elem->defname;
+    const bool is_vacuum_option =
+        name == "analyze" || name == "full" || name == "freeze" || name == "truncate";
+    if (name != "verbose" && name != "skip_locked" &&
+        !(statement.is_vacuumcmd && is_vacuum_option)) {
+      return MakeUnsupportedError(fmt::format("option \"{}\"", name));
+    }
+    ASSIGN_OR_RETURN(const bool is_enabled, GetOptionBoolean(*node->def_elem));
+    if (name == "analyze") analyzes = is_enabled;
+  }
   for (const ParseNode* node : PARSE_LIST(statement, rels)) {
-    const PgQuery__RangeVar& name = *node->vacuum_relation->relation;
-    ASSIGN_OR_RETURN(const Table* table,
-                     ResolveTable(editor.GetCatalog(), QualifiedName::FromRangeVariable(name)));
-    for (const ParseNode* column : PARSE_LIST(*node->vacuum_relation, va_cols)) {
-      RETURN_IF_ERROR(table->ResolveColumn(GetStringValue(*column)).GetStatus());
+    const PgQuery__VacuumRelation& target = *node->vacuum_relation;
+    ASSIGN_OR_RETURN(
+        const Relation relation,
+        ResolveRelation(editor.GetCatalog(), QualifiedName::FromRangeVariable(*target.relation)));
+    if (target.n_va_cols != 0 && (!analyzes || !relation.IsTable()))
+      return MakeUnsupportedError("a column list other than in ANALYZE of a table");
+    std::set<int> column_indexes;
+    for (const ParseNode* column : PARSE_LIST(target, va_cols)) {
+      ASSIGN_OR_RETURN(const int index, relation.table->ResolveColumn(GetStringValue(*column)));
+      if (column_indexes.insert(index).second) continue;
+      return MakeError(StatusCode::kDuplicateColumn, "column \"{}\" appears more than once",
+                       GetStringValue(*column));
     }
   }
   return MakeOkStatus();

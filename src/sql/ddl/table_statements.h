@@ -6,9 +6,7 @@ namespace tallydb::sql {
 
 Status CreateTable(SchemaEditor& editor, const PgQuery__CreateStmt& statement);
 Status AlterTable(SchemaEditor& editor, const PgQuery__AlterTableStmt& statement);
-// Renames a table, index, sequence, column or constraint.
-Status RenameObject(SchemaEditor& editor, const PgQuery__RenameStmt& statement);
-Status DropTables(SchemaEditor& editor, const PgQuery__DropStmt& statement);
+Status CreateCompositeType(SchemaEditor& editor, const PgQuery__CompositeTypeStmt& statement);
 Status TruncateTables(SchemaEditor& editor, const PgQuery__TruncateStmt& statement);
 Status LockListedTables(SchemaEditor& editor, const PgQuery__LockStmt& statement);
 // VACUUM and ANALYZE only check their arguments: compaction reclaims space, and the planner uses no

@@ -81,10 +81,11 @@ Result<Trigger> DescribeTrigger(SchemaEditor& editor, const PgQuery__CreateTrigS
     trigger.updated_column_indexes.push_back(index);
   }
   if (statement.when_clause != nullptr) {
-    ASSIGN_OR_RETURN(const SchemaExpressionProperties properties,
-                     AnalyzeTriggerCondition(*statement.when_clause, table, trigger,
-                                             editor.GetEvaluationContext()));
-    ASSIGN_OR_RETURN(trigger.condition, DeparseExpression(*statement.when_clause));
+    ASSIGN_OR_RETURN(
+        const SchemaExpressionProperties properties,
+        AnalyzeTriggerCondition(*statement.when_clause, table, trigger, editor.GetSchemaContext()));
+    ASSIGN_OR_RETURN(trigger.condition,
+                     StoredExpression(*statement.when_clause, properties.bindings).Format());
   }
   ASSIGN_OR_RETURN(trigger.routine_id,
                    ResolveTriggerFunction(editor, PARSE_LIST(statement, funcname)));

@@ -38,8 +38,8 @@ bool IsCompilableStatement(const ParseNode& statement);
 // Without `literal_context`, a literal that depends on the session is read in each execution.
 Result<std::shared_ptr<const CompiledStatement>> CompileStatement(
     const ParseNode& statement, std::string_view text, std::shared_ptr<const Catalog> catalog,
-    std::span<const TypeId> parameter_types = {},
-    const EvaluationContext* literal_context = nullptr, const RoutineContext& routine = {});
+    std::span<const Type> parameter_types = {}, const EvaluationContext* literal_context = nullptr,
+    const RoutineContext& routine = {});
 
 // One execution of a statement, which produces its rows on demand. A data-modifying statement does
 // all its writes in the first FetchRow call. After an error only the destructor may be called.

@@ -55,12 +55,19 @@ bool IsCompilableStatement(const ParseNode& statement) {
 
 Result<std::shared_ptr<const CompiledStatement>> CompileStatement(
     const ParseNode& statement, std::string_view text, std::shared_ptr<const Catalog> catalog,
-    std::span<const TypeId> parameter_types, const EvaluationContext* literal_context,
+    std::span<const Type> parameter_types, const EvaluationContext* literal_context,
     const RoutineContext& routine) {
   const auto plan = std::make_shared<StatementPlan>();
   plan->catalog = catalog;
   StatementDescription& description = plan->statement.description;
   description.parameter_types.assign(parameter_types.begin(), parameter_types.end());
+  for (Type& type : description.parameter_types) {
+    if (!type.descriptor) continue;
+    const std::optional<Type> current_type = catalog->FindType(GetTypeOid(type));
+    if (!current_type)
+      return MakeError(StatusCode::kUndefinedObject, "type {} has been dropped", FormatType(type));
+    type = *current_type;
+  }
   const ParseNode* query = &statement;
   if (statement.node_case == PG_QUERY__NODE__NODE_EXPLAIN_STMT) {
     RETURN_IF_ERROR(ApplyExplainOptions(*statement.explain_stmt, *plan));

@@ -283,15 +283,17 @@ Result<Value> EvaluateStandaloneExpression(const ParseNode& expression, Type typ
                                            EvaluationContext& context,
                                            std::span<const Value> parameters) {
   AnalyzedStatement statement;
-  std::vector<TypeId>& parameter_types = statement.description.parameter_types;
-  for (const Value& parameter : parameters) parameter_types.push_back(parameter.GetType());
+  std::vector<Type>& parameter_types = statement.description.parameter_types;
+  for (const Value& parameter : parameters) parameter_types.push_back({parameter.GetType()});
   StatementBuilder builder(statement, &context.session->GetCatalog(), /*text=*/{});
   Scope scope{builder};
   ASSIGN_OR_RETURN(Expression * value,
                    AnalyzeExpression(scope, expression,
                                      {.name = "this expression", .allows_subqueries = false}));
   if (value->type.id != TypeId::kUnknown) {  // A literal is read with the modifier of `type`.
-    ASSIGN_OR_RETURN(value, builder.CoerceArgument(value, type.id, "this statement"));
+    if (!type.descriptor) {
+      ASSIGN_OR_RETURN(value, builder.CoerceArgument(value, type.id, "this statement"));
+    }
   }
   ASSIGN_OR_RETURN(value, builder.Coerce(value, type, CastContext::kAssignment));
   if (parameter_types.size() > parameters.size()) {
@@ -302,8 +304,8 @@ Result<Value> EvaluateStandaloneExpression(const ParseNode& expression, Type typ
   std::vector<Value> typed_parameters(parameters.size());
   for (size_t index = 0; index < parameters.size(); ++index) {
     typed_parameters[index] = parameters[index];
-    if (parameters[index].GetType() == parameter_types[index]) continue;
-    RETURN_IF_ERROR(CastValue(context, parameters[index], {parameter_types[index]},
+    if (parameters[index].GetType() == parameter_types[index].id) continue;
+    RETURN_IF_ERROR(CastValue(context, parameters[index], parameter_types[index],
                               CastContext::kImplicit, typed_parameters[index]));
   }
   Evaluator evaluator;

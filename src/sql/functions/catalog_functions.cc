@@ -3,6 +3,7 @@
 #include "sql/functions/registry.h"
 #include "sql/functions/row_list.h"
 #include "sql/system/definitions.h"
+#include "sql/system/name_resolver.h"
 #include "sql/system/object_names.h"
 #include "sql/system/system_state.h"
 #include "sql/system/system_tables.h"
@@ -179,7 +180,7 @@ void RegisterAbsentFeatures(FunctionRegistry& registry) {
         "pg_get_statisticsobjdef_columns", "pg_get_function_result", "pg_get_function_arguments"}) {
     AddStable<kText>(registry, name, {{kOid}, {kOid, kBool}}, return_null);
   }
-  AddStable<kBool>(registry, "pg_function_is_visible", {{kOid}}, return_null);
+
   AddStable<kBool>(registry, "pg_relation_is_publishable", {{kRegclass}}, [] { return false; });
   registry.AddSetReturning("pg_partition_ancestors", {kRegclass}, kRegclass,
                            [](Context& /*context*/, Arguments /*arguments*/) -> GeneratorResult {
@@ -188,24 +189,33 @@ void RegisterAbsentFeatures(FunctionRegistry& registry) {
                            {{"relid", kRegclass}});
 }
 
+template <TypeId kAliasType>
+void AddVisibilityTest(FunctionRegistry& registry, Text name) {
+  AddStable<kBool>(registry, name, {{kOid}}, [](Context& context, Oid oid) {
+    return IsObjectVisible(GetCatalog(context), kAliasType, oid);
+  });
+}
+
 void RegisterSchemaFunctions(FunctionRegistry& registry) {
-  AddStable<kName>(registry, "current_schema", {{}}, [] { return kPublicSchemaName; });
+  AddStable<kName>(registry, "current_schema", {{}}, [](Context& context) -> OptionalText {
+    const Result<const Schema*> schema = FindCreationSchema(GetCatalog(context), {});
+    return schema.IsOk() ? OptionalText((*schema)->name) : std::nullopt;
+  });
   constexpr TypeId kNameArray = MakeArrayType(kName);
   AddStable<kNameArray>(
       registry, "current_schemas", {{kBool}}, [](Context& context, bool includes_implicit) {
-        const Value names[] = {Value::MakeBytes(kName, "pg_catalog"),
-                               Value::MakeBytes(kName, kPublicSchemaName)};
-        return MakeArray(kNameArray, std::span(names).last(includes_implicit ? 2 : 1),
-                         *context.arena);
+        const Catalog& catalog = GetCatalog(context);
+        const std::vector<ObjectId> ids = includes_implicit ? *ListSearchedSchemas(catalog, {})
+                                                            : catalog.GetSearchPath().schema_ids;
+        std::vector<Value> names(ids.size());
+        std::ranges::transform(ids, names.begin(), [&](ObjectId id) {
+          return Value::MakeBytes(kName, GetSchemaName(catalog, id));
+        });
+        return MakeArray(kNameArray, names, *context.arena);
       });
-  AddStable<kBool>(registry, "pg_table_is_visible", {{kOid}}, [](Context& context, Oid oid) {
-    if (const SystemTable* table = FindVirtualTable(oid)) {
-      return Value::MakeBool(table->schema_oid == kCatalogSchemaOid);
-    }
-    return GetCatalog(context).FindRelation(oid).Exists() ? Value::MakeBool(true) : Value();
-  });
-  AddStable<kBool>(registry, "pg_type_is_visible", {{kOid}},
-                   [](Oid oid) { return FindTypeByOid(oid) ? Value::MakeBool(true) : Value(); });
+  AddVisibilityTest<kRegclass>(registry, "pg_table_is_visible");
+  AddVisibilityTest<kRegtype>(registry, "pg_type_is_visible");
+  AddVisibilityTest<kRegproc>(registry, "pg_function_is_visible");
 }
 
 OptionalText DescribeObject(Context& context, Oid oid, int column_number) {

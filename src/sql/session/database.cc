@@ -118,6 +118,12 @@ class NodeDatabase final : public Database {
                        database_name)
           .WithHint(fmt::format("The database of this replica group is \"{}\".", expected_name));
     }
+    if ((catalog->GetPrivileges(role->id, catalog->GetDatabase().access) & kPrivilegeConnect) ==
+        0) {
+      return MakeError(StatusCode::kInsufficientPrivilege, "permission denied for database \"{}\"",
+                       database_name)
+          .WithDetail("User does not have CONNECT privilege.");
+    }
     auto context = std::make_unique<SessionContext>(node_, connection, options, *role,
                                                     expected_name, std::move(settings));
     RETURN_IF_ERROR(context->GetTransactionCatalog().RefreshCatalog());

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <list>
 #include <memory>
 #include <string>
+#include <tuple>
 
 #include "sql/session/statement_cache.h"
 
@@ -29,9 +31,17 @@ class EvictableStatement {
     std::string text;
     size_t statement_index = 0;
     bool is_inner_query = false;
-    std::vector<TypeId> declared_types;
+    std::vector<Type> declared_types;
 
-    auto operator<=>(const Source&) const = default;
+    bool operator<(const Source& other) const {
+      const auto get_key = [](const Source& source) {
+        return std::tie(source.text, source.statement_index, source.is_inner_query);
+      };
+      if (get_key(*this) != get_key(other)) return get_key(*this) < get_key(other);
+      const auto get_oid = [](const Type& type) { return GetTypeOid(type); };
+      return std::ranges::lexicographical_compare(declared_types, other.declared_types, {}, get_oid,
+                                                  get_oid);
+    }
   };
   class Registry;
 

@@ -131,6 +131,7 @@ Result<bool> LockTables(SessionContext& context, const Catalog& catalog,
     for (const TableUse& use : tables) {
       RETURN_IF_ERROR(transaction_catalog.CheckSnapshotCoversTable(statement, use.table->id));
     }
+    return transaction_catalog.Get().get() == &catalog;
   }
   return true;
 }

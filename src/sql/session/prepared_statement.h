@@ -25,7 +25,7 @@ class PreparedStatement {
   void Reset(ParsedStatementPointer parsed);
 
   const ParsedStatementPointer& GetParsed() const { return parsed_; }  // Null if it is empty.
-  const std::vector<TypeId>& GetParameterTypes() const {
+  const std::vector<Type>& GetParameterTypes() const {
     return plan_ ? plan_->parameter_types : declared_types_;
   }
   // Null unless the statement is a query that has been compiled.
@@ -50,7 +50,7 @@ class PreparedStatement {
  private:
   ParsedStatementPointer parsed_;
   std::shared_ptr<EvictableStatement> evictable_;  // From the first Unload on.
-  std::vector<TypeId> declared_types_;             // Of a utility statement.
+  std::vector<Type> declared_types_;               // Of a utility statement.
   std::shared_ptr<const CompiledStatement> plan_;
   bool has_fixed_types_ = false;
   bool is_authorized_ = false;  // For `plan_`, whose catalog includes the grants.

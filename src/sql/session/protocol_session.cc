@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "engine/keyspace.h"
 #include "sql/session/simple_query.h"
 #include "sql/session/statement_runner.h"
 #include "sql/types/binary_format.h"
@@ -46,9 +47,11 @@ class ProtocolSession final : public Session {
     // After an error, a Bind must not find the statement that this one was to replace.
     if (statement_name.empty()) runner_.RemoveStatement("");
     return HandleMessage([&]() -> Status {
-      absl::InlinedVector<TypeId, 16> types;
+      absl::InlinedVector<Type, 16> types;
       for (const Oid oid : parameter_type_oids) {
-        const std::optional<TypeId> type = oid == 0 ? TypeId::kUnknown : FindTypeByOid(oid);
+        if (oid >= ToInteger(kFirstUserKeyspace))
+          RETURN_IF_ERROR(context_->GetTransactionCatalog().RefreshCatalog());
+        const std::optional<Type> type = oid == 0 ? Type() : context_->GetCatalog().FindType(oid);
         if (!type) return MakeUnsupportedError(fmt::format("the parameter type with OID {}", oid));
         types.push_back(*type);
       }
@@ -205,7 +208,7 @@ class ProtocolSession final : public Session {
   }
 
   Status BindParameters(const BindRequest& request, Portal& portal) {
-    const std::vector<TypeId>& types = portal.statement->GetParameterTypes();
+    const std::vector<Type>& types = portal.statement->GetParameterTypes();
     if (types.empty()) return MakeOkStatus();
     EvaluationContext evaluation = context_->GetEvaluationContext();
     evaluation.arena = &portal.arena;
@@ -216,10 +219,10 @@ class ProtocolSession final : public Session {
       const std::string_view bytes = *request.parameter_values[i];
       Value value;
       if (!formats.empty() && formats[formats.size() == 1 ? 0 : i] != 0) {
-        RETURN_IF_ERROR(ParseBinary(evaluation, {types[i]}, bytes, value));
+        RETURN_IF_ERROR(ParseBinary(evaluation, types[i], bytes, value));
       } else {
         RETURN_IF_ERROR(ValidateUtf8(bytes));
-        RETURN_IF_ERROR(ParseText(evaluation, {types[i]}, bytes, value));
+        RETURN_IF_ERROR(ParseText(evaluation, types[i], bytes, value));
       }
       portal.parameters[i] = value.CopyTo(portal.arena);
     }

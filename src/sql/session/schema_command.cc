@@ -30,6 +30,11 @@ class OpenTableGuard {
          context.GetBlock().GetDeferredChecks().GetTriggers().ListPendingTables()) {
       AddTables({{TableUse{context.GetCatalog().FindTable(id)}}});
     }
+    for (const ObjectId id : context.GetBlock().GetDeferredChecks().ListPendingConstraints()) {
+      if (const Table* table = context.GetCatalog().FindConstraintTable(id);
+          table && node.node_case == PG_QUERY__NODE__NODE_ALTER_TABLE_STMT)
+        pending_constraints_[id] = table->name;
+    }
   }
 
   Status CheckTablesAreUnchanged(std::string_view command_name) const {
@@ -39,6 +44,12 @@ class OpenTableGuard {
                        "cannot {} \"{}\" because it is being used by active queries or pending "
                        "trigger events in this session",
                        command_name, table.name);
+    }
+    for (const auto& [id, table_name] : pending_constraints_) {
+      if (catalog_.Get()->FindConstraintTable(id) != nullptr) continue;
+      return MakeError(StatusCode::kObjectInUse,
+                       "cannot {} \"{}\" because it has pending trigger events", command_name,
+                       table_name);
     }
     return MakeOkStatus();
   }
@@ -62,7 +73,8 @@ class OpenTableGuard {
     return entry == objects.end() ? Change() : entry->second;
   }
 
-  const TransactionCatalog& catalog_;
+  TransactionCatalog& catalog_;
+  std::map<ObjectId, std::string> pending_constraints_;  // The names of their tables.
   std::map<ObjectId, OpenTable> tables_;
 };
 

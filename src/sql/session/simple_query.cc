@@ -167,14 +167,14 @@ Status SimpleQueryRunner::BindQuery(Item& item, Portal& portal) {
     statement_->Reset(item.parsed);
   }
   RETURN_IF_ERROR(statement_->LockAndAuthorize(context_));
-  const std::vector<TypeId>& types = statement_->GetParameterTypes();
+  const std::vector<Type>& types = statement_->GetParameterTypes();
   if (types.size() != item.statement.literals.size()) {
     return MakeError(StatusCode::kUndefinedParameter, "there is no parameter ${}", types.size());
   }
   return BindLiterals(item, types, portal);
 }
 
-Status SimpleQueryRunner::BindLiterals(const Item& item, std::span<const TypeId> types,
+Status SimpleQueryRunner::BindLiterals(const Item& item, std::span<const Type> types,
                                        Portal& portal) {
   const std::vector<Literal>& literals = item.statement.literals;
   if (literals.empty()) return MakeOkStatus();
@@ -184,8 +184,8 @@ Status SimpleQueryRunner::BindLiterals(const Item& item, std::span<const TypeId>
   for (size_t i = 0; i < literals.size(); ++i) {
     Value& value = portal.parameters[i];
     RETURN_IF_ERROR(ConvertLiteral(literals[i], portal.arena, value));
-    if (!types.empty() && value.GetType() != types[i]) {
-      RETURN_IF_ERROR(CastValue(evaluation, value, {types[i]}, CastContext::kImplicit, value));
+    if (!types.empty() && value.GetType() != types[i].id) {
+      RETURN_IF_ERROR(CastValue(evaluation, value, types[i], CastContext::kImplicit, value));
     }
   }
   return MakeOkStatus();

@@ -36,7 +36,7 @@ class SimpleQueryRunner {
   // Replaces the template of `item` by one that keeps `retained_literals`, or all if that is null.
   Status RestoreLiterals(Item& item, const std::vector<std::string>* retained_literals);
   // `types` is empty to leave each literal its own type.
-  Status BindLiterals(const Item& item, std::span<const TypeId> types, Portal& portal);
+  Status BindLiterals(const Item& item, std::span<const Type> types, Portal& portal);
 
   SessionContext& context_;
   StatementRunner& runner_;

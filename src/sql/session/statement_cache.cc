@@ -17,16 +17,20 @@ namespace {
 // A parse tree and its plan take about 60 times the size of their text.
 constexpr size_t kMaximumCachedTextSizeBytes = 48 << 10;
 constexpr size_t kGenerationSizeBytes = 96 << 10;
+constexpr size_t kMaximumPlanCount = 8;  // Of one statement.
 
 // Approximates LRU with two generations: a full new generation replaces the old one, and a hit in
 // the old one moves the entry.
 class StatementCache {
  public:
   // Valid until the next call.
-  const std::string& MakeKey(char kind, std::string_view text, std::span<const TypeId> types) {
+  const std::string& MakeKey(char kind, std::string_view text, std::span<const Type> types) {
     key_.assign(1, kind);
     AppendLengthPrefixed(key_, text);
-    for (const TypeId type : types) key_.push_back(static_cast<char>(type));
+    for (const Type& type : types) {
+      key_.push_back(static_cast<char>(type.id));
+      AppendVarint(key_, type.descriptor ? GetTypeOid(type) : 0);
+    }
     return key_;
   }
 
@@ -81,7 +85,7 @@ bool IsLikelyToRepeat(const ParsedStatement& statement) {
 }
 
 Result<ParsedStatementPointer> ParseWithoutCache(std::string_view text,
-                                                 std::span<const TypeId> declared_types) {
+                                                 std::span<const Type> declared_types) {
   RETURN_IF_ERROR(ValidateUtf8(text));
   ASSIGN_OR_RETURN(const auto tree, ParseTree::Parse(text));
   if (tree->GetStatementCount() == 0) return nullptr;
@@ -99,7 +103,7 @@ ParsedStatementPointer ParseGidTemplate(const std::string& text) {
 }
 
 ParsedStatementPointer ParseCheckedTemplate(const StatementTemplate& statement,
-                                            std::span<const TypeId> types) {
+                                            std::span<const Type> types) {
   const auto parameterized = ParseWithoutCache(statement.text, types);
   if (!parameterized.IsOk() || !*parameterized) return nullptr;
   const auto original = ParseWithoutCache(statement.source_text, {});
@@ -112,14 +116,14 @@ ParsedStatementPointer ParseCheckedTemplate(const StatementTemplate& statement,
 ParsedStatementPointer FindOrParseTemplate(const StatementTemplate& statement) {
   const std::string& text = statement.text;
   if (text.size() > kMaximumCachedTextSizeBytes) return nullptr;
-  absl::InlinedVector<TypeId, 32> types;
-  for (const Literal& literal : statement.literals) types.push_back(literal.type);
+  absl::InlinedVector<Type, 32> types;
+  for (const Literal& literal : statement.literals) types.push_back({literal.type});
   if (const auto* entry = thread_cache.Find(thread_cache.MakeKey('T', text, types))) return *entry;
 
   ParsedStatementPointer parsed;
   if (StartsWithAny(text, {"select", "insert", "update", "delete", "with", "values", "execute"})) {
     parsed = ParseCheckedTemplate(statement, types);
-  } else if (CanHaveGid(text) && text.ends_with("$1") && types[0] == TypeId::kUnknown) {
+  } else if (CanHaveGid(text) && text.ends_with("$1") && types[0].id == TypeId::kUnknown) {
     parsed = ParseGidTemplate(text);
   } else {
     return nullptr;
@@ -140,7 +144,7 @@ ParsedStatementPointer ParseTwoPhaseStatement(std::string_view text) {
 }  // namespace
 
 ParsedStatement::ParsedStatement(std::shared_ptr<const ParseTree> tree, const ParseNode& node,
-                                 std::span<const TypeId> declared_types)
+                                 std::span<const Type> declared_types)
     : tree_(std::move(tree)),
       node_(node),
       is_query_(IsCompilableStatement(node)),
@@ -150,13 +154,18 @@ Result<std::shared_ptr<const CompiledStatement>> ParsedStatement::GetPlan(
     const std::shared_ptr<const Catalog>& catalog, const EvaluationContext& literal_context) const {
   {
     const std::lock_guard lock(mutex_);
-    if (plan_ && plan_->catalog == catalog) return plan_;
+    for (const auto& plan : plans_) {
+      if (plan->catalog == catalog) return plan;
+    }
   }
   ASSIGN_OR_RETURN(auto plan, CompileStatement(node_, tree_->GetText(), catalog, declared_types_,
                                                &literal_context));
   if (plan->has_context_literals) return plan;
   const std::lock_guard lock(mutex_);
-  return plan_ = std::move(plan);
+  std::erase_if(plans_,
+                [&](const auto& other) { return !other->catalog->HasSameObjects(*catalog); });
+  if (plans_.size() == kMaximumPlanCount) plans_.erase(plans_.begin());
+  return plans_.emplace_back(std::move(plan));
 }
 
 ParsedStatementPointer ParsedStatement::CopyWithGid(std::string gid) const {
@@ -165,10 +174,11 @@ ParsedStatementPointer ParsedStatement::CopyWithGid(std::string gid) const {
   return copy;
 }
 
-ParsedStatementPointer ParsedStatement::GetInnerQuery(
-    const ParseNode& query, std::span<const TypeId> declared_types) const {
+ParsedStatementPointer ParsedStatement::GetInnerQuery(const ParseNode& query,
+                                                      std::span<const Type> declared_types) const {
   const std::lock_guard lock(mutex_);
-  if (!inner_query_) inner_query_ = std::make_shared<ParsedStatement>(tree_, query, declared_types);
+  if (!inner_query_ || !std::ranges::equal(inner_query_->GetDeclaredTypes(), declared_types))
+    inner_query_ = std::make_shared<ParsedStatement>(tree_, query, declared_types);
   return inner_query_;
 }
 
@@ -188,7 +198,7 @@ const ParseNode* FindInnerQuery(const ParseNode& statement) {
 }
 
 Result<ParsedStatementPointer> ParseStatement(std::string_view text,
-                                              std::span<const TypeId> declared_types) {
+                                              std::span<const Type> declared_types) {
   if (text.size() > kMaximumCachedTextSizeBytes) return ParseWithoutCache(text, declared_types);
   if (const auto* entry = thread_cache.Find(thread_cache.MakeKey('S', text, declared_types))) {
     return *entry;

@@ -17,13 +17,13 @@ class ParsedStatement {
  public:
   // `node` is a statement of `tree`, or the query inside one.
   ParsedStatement(std::shared_ptr<const ParseTree> tree, const ParseNode& node,
-                  std::span<const TypeId> declared_types = {});
+                  std::span<const Type> declared_types = {});
 
   const std::shared_ptr<const ParseTree>& GetTree() const { return tree_; }
   const ParseNode& GetNode() const { return node_; }
   // True for the statements that the planner compiles; the others are utility statements.
   bool IsQuery() const { return is_query_; }
-  const std::vector<TypeId>& GetDeclaredTypes() const { return declared_types_; }
+  const std::vector<Type>& GetDeclaredTypes() const { return declared_types_; }
 
   // Both require a transaction statement. The copy shares the parse tree.
   std::string_view GetGid() const {
@@ -38,17 +38,18 @@ class ParsedStatement {
       const EvaluationContext& literal_context) const;
   // Returns the statement for `query`, the query inside this PREPARE, DECLARE or COPY statement.
   // Every call has the same arguments, so the callers share one plan.
-  std::shared_ptr<const ParsedStatement> GetInnerQuery(
-      const ParseNode& query, std::span<const TypeId> declared_types) const;
+  std::shared_ptr<const ParsedStatement> GetInnerQuery(const ParseNode& query,
+                                                       std::span<const Type> declared_types) const;
 
  private:
   const std::shared_ptr<const ParseTree> tree_;
   const ParseNode& node_;
   const bool is_query_;
-  const std::vector<TypeId> declared_types_;
+  const std::vector<Type> declared_types_;
   std::string gid_;
   mutable std::mutex mutex_;
-  mutable std::shared_ptr<const CompiledStatement> plan_;
+  mutable std::vector<std::shared_ptr<const CompiledStatement>>
+      plans_;  // For different search paths.
   mutable std::shared_ptr<const ParsedStatement> inner_query_;
 };
 
@@ -62,7 +63,7 @@ const ParseNode* FindInnerQuery(const ParseNode& statement);
 
 // Returns nullptr if `text` has no statement, and kSyntaxError if it has several.
 Result<ParsedStatementPointer> ParseStatement(std::string_view text,
-                                              std::span<const TypeId> declared_types = {});
+                                              std::span<const Type> declared_types = {});
 
 // Returns the statement whose parameters are the literals of `statement`, or nullptr if that kind
 // of statement takes no parameters or they would change its meaning. A two-phase statement gets its

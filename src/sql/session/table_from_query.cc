@@ -6,17 +6,11 @@
 #include "sql/executor/table_operations.h"
 #include "sql/session/schema_command.h"
 #include "sql/system/definitions.h"
+#include "sql/system/object_names.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {
 namespace {
-
-// FormatType would name bpchar without a length "character", which is character(1).
-std::string FormatResultColumnType(const Type& type) {
-  if (GetElementType(type.id) != TypeId::kBpchar || type.modifier != kNoTypeModifier)
-    return FormatType(type);
-  return type.id == TypeId::kBpchar ? "bpchar" : "bpchar[]";
-}
 
 Result<ParsedStatementPointer> MakeTableDefinition(SessionContext& context,
                                                    const PgQuery__CreateTableAsStmt& statement,
@@ -41,8 +35,8 @@ Result<ParsedStatementPointer> MakeTableDefinition(SessionContext& context,
   for (size_t i = 0; i < columns.size(); ++i) {
     const std::string_view name =
         i < target.n_col_names ? GetStringValue(*target.col_names[i]) : columns[i].name;
-    definitions.push_back(
-        fmt::format("{} {}", QuoteIdentifier(name), FormatResultColumnType(columns[i].type)));
+    definitions.push_back(fmt::format("{} {}", QuoteIdentifier(name),
+                                      FormatTypeReference(context.GetCatalog(), columns[i].type)));
   }
   ASSIGN_OR_RETURN(
       const Schema* schema,

@@ -20,19 +20,18 @@ constexpr int kScrollCursorOption = 0x02;
 constexpr int kHoldCursorOption = 0x20;
 
 // Evaluates one argument of EXECUTE.
-Result<Value> EvaluateArgument(const ParseNode& argument, TypeId type, EvaluationContext& context,
-                               std::span<const Value> parameters) {
+Result<Value> EvaluateArgument(const ParseNode& argument, const Type& type,
+                               EvaluationContext& context, std::span<const Value> parameters) {
   // An extracted literal needs no compilation.
   if (argument.node_case == PG_QUERY__NODE__NODE_PARAM_REF &&
       static_cast<size_t>(argument.param_ref->number - 1) < parameters.size()) {
     Value value = parameters[argument.param_ref->number - 1];
-    if (value.GetType() == type) return value;
-    if (CanCast(value.GetType(), type, CastContext::kAssignment)) {
-      RETURN_IF_ERROR(CastValue(context, value, {type}, CastContext::kAssignment, value));
+    if (!type.descriptor && CanCast(value.GetType(), type.id, CastContext::kAssignment)) {
+      RETURN_IF_ERROR(CastValue(context, value, type, CastContext::kAssignment, value));
       return value;
     }
   }
-  return EvaluateStandaloneExpression(argument, {type}, context, parameters);
+  return EvaluateStandaloneExpression(argument, type, context, parameters);
 }
 
 }  // namespace
@@ -98,6 +97,7 @@ Status StatementRunner::StartPreparedStatement(Portal& portal,
   return portal.StartQuery([&]() -> Status {
     EvaluationContext evaluation = context_.GetEvaluationContext();
     evaluation.arena = &portal.arena;
+    RETURN_IF_ERROR(target->UpdatePlan(context_));  // An enum can have gained a label.
     absl::InlinedVector<Value, 16> arguments(parameter_count);
     for (size_t i = 0; i < parameter_count; ++i) {
       ASSIGN_OR_RETURN(arguments[i],
@@ -115,11 +115,11 @@ Result<std::string> StatementRunner::Prepare(const ParsedStatement& parsed) {
   if (!IsCompilableStatement(*statement.query)) {
     return MakeUnsupportedError(GetNodeTypeName(*statement.query));
   }
-  std::vector<TypeId> types;
+  std::vector<Type> types;
   for (const ParseNode* type_node : PARSE_LIST(statement, argtypes)) {
     ASSIGN_OR_RETURN(const Type type,
                      ResolveTypeNode(context_.GetCatalog(), *type_node->type_name));
-    types.push_back(type.id);
+    types.push_back({type.id, kNoTypeModifier, type.descriptor});
   }
   RETURN_IF_ERROR(AddStatement(statement.name, parsed.GetInnerQuery(*statement.query, types)));
   return "PREPARE";
@@ -167,7 +167,7 @@ Result<std::string> StatementRunner::DeclareCursor(const Portal& portal) {
   ASSIGN_OR_RETURN(
       auto query, PreparedStatement::Create(
                       context_, parsed.GetInnerQuery(*statement.query, parsed.GetDeclaredTypes())));
-  const std::vector<TypeId>& types = query->GetParameterTypes();
+  const std::vector<Type>& types = query->GetParameterTypes();
   if (types.size() > portal.parameters.size()) {
     return MakeError(StatusCode::kUndefinedParameter, "there is no parameter ${}", types.size());
   }
@@ -184,7 +184,7 @@ Result<std::string> StatementRunner::DeclareCursor(const Portal& portal) {
   evaluation.arena = &cursor->arena;
   for (size_t i = 0; i < types.size(); ++i) {
     Value& value = cursor->parameters.emplace_back(portal.parameters[i].CopyTo(cursor->arena));
-    RETURN_IF_ERROR(CastValue(evaluation, value, {types[i]}, CastContext::kImplicit, value));
+    RETURN_IF_ERROR(CastValue(evaluation, value, types[i], CastContext::kImplicit, value));
   }
   RETURN_IF_ERROR(cursor->Run(
       [&] { return cursor->StartCursor([&] { return query->LockAndAuthorize(context_); }); }));

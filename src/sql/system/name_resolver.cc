@@ -130,6 +130,10 @@ Result<const Table*> ResolveTable(const Catalog& catalog, const QualifiedName& n
   return MakeError(StatusCode::kWrongObjectType, "\"{}\" is not a table", name.name);
 }
 
+Oid GetRelationOid(const Relation& relation) {
+  return relation.system_table != nullptr ? relation.system_table->oid : relation.GetId();
+}
+
 Result<Type> ResolveType(const Catalog& catalog, const QualifiedName& name,
                          std::span<const int32_t> modifiers, bool is_array) {
   std::optional<Type> type = catalog.FindType(FindBoundOid(catalog, name));

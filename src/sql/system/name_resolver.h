@@ -48,6 +48,9 @@ Result<Relation> ResolveRelation(const Catalog& catalog, const QualifiedName& na
 // Also fails with 42809 unless the relation is a stored table.
 Result<const Table*> ResolveTable(const Catalog& catalog, const QualifiedName& name);
 
+// Also accepts a system table.
+Oid GetRelationOid(const Relation& relation);
+
 // Fails with 42704, or with 0A000 for a type of PostgreSQL that TallyDB lacks.
 Result<Type> ResolveType(const Catalog& catalog, const QualifiedName& name,
                          std::span<const int32_t> modifiers = {}, bool is_array = false);

@@ -2,93 +2,250 @@
 
 #include <algorithm>
 #include <charconv>
-#include <vector>
 
-#include "sql/catalog/catalog.h"
+#include "sql/catalog/bound_text.h"
 #include "sql/catalog/search_path.h"
+#include "sql/functions/registry.h"
 #include "sql/system/name_resolver.h"
+#include "sql/system/routine_names.h"
 #include "sql/system/system_tables.h"
-#include "sql/types/strings.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {
 namespace {
 
-Result<Oid> ResolveTypeText(std::string_view text) {
-  std::string name = ConvertToLowercase(TrimWhitespace(text));
-  if (const std::string_view prefix = "pg_catalog."; name.starts_with(prefix)) {
-    name.erase(0, prefix.size());
+// Parses `prefix` and `text` as one statement.
+Result<std::shared_ptr<const ParseTree>> ParseDropOfName(std::string_view prefix,
+                                                         std::string_view text) {
+  auto tree = ParseTree::Parse(fmt::format("{} {}\nCASCADE", prefix, text));
+  if (tree.IsOk() && (*tree)->GetStatementCount() == 1) {
+    const PgQuery__DropStmt& statement = *(*tree)->GetStatement(0).drop_stmt;
+    if (statement.n_objects == 1 && !statement.missing_ok) return tree;
   }
-  const bool is_array = name.ends_with("[]");
-  if (is_array) name.resize(name.size() - 2);
-  if (const size_t open = name.find('('), close = name.find(')'); open < close) {
-    name.erase(open, close - open + 1);
-  }
-  constexpr std::pair<std::string_view, std::string_view> kSynonyms[] = {
-      {"int", "int4"}, {"decimal", "numeric"}, {"float", "float8"}, {"char", "bpchar"}};
-  std::string_view catalog_name = name;
-  for (const auto& [synonym, synonym_catalog_name] : kSynonyms) {
-    if (name == synonym) catalog_name = synonym_catalog_name;
-  }
-  for (uint8_t id = 0; id < kScalarTypeCount; ++id) {
-    const TypeProperties& properties = GetTypeProperties(TypeId{id});
-    if (name == properties.sql_name) catalog_name = properties.catalog_name;
-  }
-  ASSIGN_OR_RETURN(const Type type, ResolveTypeName(catalog_name, {}, is_array));
-  return GetTypeOid(type.id);
+  return MakeError(StatusCode::kSyntaxError, "invalid name \"{}\"", text);
 }
 
-std::optional<std::string> FindRelationName(const Catalog& catalog, Oid oid) {
-  if (const SystemTable* table = FindVirtualTable(oid)) {
-    return (table->schema_oid == kInformationSchemaOid ? "information_schema." : "") + table->name;
+Result<Oid> ResolveTypeText(const Catalog& catalog, std::string_view text) {
+  ASSIGN_OR_RETURN(const auto tree, ParseDropOfName("DROP TYPE", text));
+  ASSIGN_OR_RETURN(
+      const SignatureType type,
+      ResolveSignatureType(catalog, *tree->GetStatement(0).drop_stmt->objects[0]->type_name));
+  return type.GetOid();
+}
+
+Status MakeMissingRoutineError(std::string_view name, Status error) {
+  if (GetFunctionRegistry().FindOverloads(name).empty()) return error;
+  return MakeUnsupportedError(fmt::format("the OID of the built-in function {}", name));
+}
+
+Result<Oid> ResolveSignatureText(const Catalog& catalog, std::string_view text) {
+  ASSIGN_OR_RETURN(const auto tree, ParseDropOfName("DROP ROUTINE", text));
+  const PgQuery__ObjectWithArgs& node =
+      *tree->GetStatement(0).drop_stmt->objects[0]->object_with_args;
+  if (node.args_unspecified)
+    return Status(StatusCode::kInvalidTextRepresentation, "expected a left parenthesis");
+  const std::string_view name = GetStringValue(*PARSE_LIST(node, objname).back());
+  if (name == kArrayInputFunction.name) return kArrayInputFunction.oid;
+  const auto routine =
+      ResolveRoutineSignature(catalog, node, PG_QUERY__OBJECT_TYPE__OBJECT_ROUTINE);
+  if (routine.IsOk()) return (*routine)->id;
+  return MakeMissingRoutineError(name, routine.GetStatus());
+}
+
+Result<Oid> ResolveRoutineName(const Catalog& catalog, const QualifiedName& name) {
+  if (name.name == kArrayInputFunction.name) return kArrayInputFunction.oid;
+  ASSIGN_OR_RETURN(const std::vector<const Routine*> routines, ListRoutines(catalog, name));
+  if (routines.size() == 1) return routines[0]->id;
+  if (routines.size() > 1)
+    return MakeError(StatusCode::kAmbiguousFunction, "more than one function named \"{}\"",
+                     name.Format());
+  return MakeMissingRoutineError(
+      name.name,
+      MakeError(StatusCode::kUndefinedFunction, "function \"{}\" does not exist", name.Format()));
+}
+
+struct ObjectName {
+  ObjectId schema_id = kNoObjectId;
+  std::string_view name;
+  bool is_visible = false;
+
+  std::string Format(const Catalog& catalog) const {
+    return is_visible ? QuoteIdentifier(name) : FormatQualifiedName(catalog, schema_id, name);
   }
-  const Relation relation = catalog.FindRelation(oid);
-  if (!relation.Exists()) return std::nullopt;
-  if (relation.index != nullptr) return QuoteIdentifier(relation.index->name);
-  return QuoteIdentifier(relation.table != nullptr ? relation.table->name
-                                                   : relation.sequence->name);
+};
+
+std::optional<ObjectName> FindRelationName(const Catalog& catalog, Oid oid) {
+  ObjectName name;
+  if (const SystemTable* table = FindVirtualTable(oid)) name = {table->schema_oid, table->name};
+  if (const Relation relation = catalog.FindRelation(oid); relation.Exists())
+    name = {relation.GetSchemaId(), relation.GetName()};
+  if (name.name.empty()) return std::nullopt;
+  const Result<Relation> found = ResolveRelation(catalog, {.name = name.name});
+  name.is_visible = found.IsOk() && GetRelationOid(*found) == oid;
+  return name;
+}
+
+// Requires a type with a descriptor.
+std::optional<ObjectName> FindUserTypeName(const Catalog& catalog, const Type& type) {
+  const CatalogObject* object = catalog.FindObject(GetTypeObjectId(type.descriptor->oid));
+  if (object == nullptr) return std::nullopt;
+  const Result<Type> found = ResolveType(catalog, {.name = GetObjectName(*object)});
+  return ObjectName{GetObjectSchemaId(*object), GetObjectName(*object),
+                    found.IsOk() && GetTypeOid(*found) == type.descriptor->oid};
+}
+
+ObjectName GetRoutineName(const Catalog& catalog, const Routine& routine) {
+  const std::vector<const Routine*> routines = *ListRoutines(catalog, {.name = routine.name});
+  const auto first =
+      std::ranges::find(routines, routine.ListInputTypeOids(), &Routine::ListInputTypeOids);
+  return {routine.schema_id, routine.name, first != routines.end() && (*first)->id == routine.id};
+}
+
+std::optional<std::string> FindObjectName(const Catalog& catalog, TypeId alias_type, Oid oid) {
+  if (alias_type == TypeId::kRegclass) {
+    if (const auto name = FindRelationName(catalog, oid)) return name->Format(catalog);
+  } else if (alias_type == TypeId::kRegtype) {
+    if (const std::string_view name = FindPseudoTypeName(oid); !name.empty())
+      return std::string(name);
+    if (const auto type = catalog.FindType(oid))
+      return type->descriptor ? FormatTypeReference(catalog, *type) : FormatType(*type);
+  } else if (alias_type == TypeId::kRegnamespace) {
+    if (const Schema* schema = catalog.FindSchema(oid)) return QuoteIdentifier(schema->name);
+  } else if (alias_type == TypeId::kRegrole) {
+    if (const Role* role = catalog.FindRole(oid)) return QuoteIdentifier(role->name);
+  } else if (oid == kArrayInputFunction.oid) {
+    return fmt::format("{}{}", kArrayInputFunction.name,
+                       alias_type == TypeId::kRegproc ? "" : "(cstring,oid,integer)");
+  } else if (const Routine* routine = catalog.FindRoutine(oid)) {
+    if (alias_type == TypeId::kRegproc) {
+      const Result<Oid> found = ResolveRoutineName(catalog, {.name = routine->name});
+      return ObjectName{routine->schema_id, routine->name, found.IsOk() && *found == oid}.Format(
+          catalog);
+    }
+    std::vector<std::string> types;
+    for (const Oid type : routine->ListInputTypeOids())
+      types.push_back(FormatObjectName(catalog, TypeId::kRegtype, type));
+    return fmt::format("{}({})", FormatRoutineName(catalog, *routine), fmt::join(types, ","));
+  }
+  return std::nullopt;
+}
+
+std::string FormatReferencedName(const Catalog& catalog, const BoundReference& reference) {
+  const Oid oid = reference.oid;
+  TypeId alias_type = catalog.FindRelation(oid).Exists() ? TypeId::kRegclass : TypeId::kRegtype;
+  if (catalog.FindSchema(oid) != nullptr) alias_type = TypeId::kRegnamespace;
+  if (catalog.FindRole(oid) != nullptr) alias_type = TypeId::kRegrole;
+  if (const Routine* routine = catalog.FindRoutine(oid)) {
+    if (!reference.is_literal) return FormatRoutineName(catalog, *routine);
+    alias_type = TypeId::kRegprocedure;
+  }
+  const std::string name = FormatObjectName(catalog, alias_type, oid);
+  return reference.is_literal ? QuoteLiteral(name) : name;
+}
+
+// Returns a FROM item that has the columns that `source` had when its view was created.
+std::string FormatViewSource(const Table& table, const ViewSource& source, std::string name) {
+  std::vector<std::string> columns;
+  bool is_unchanged = true;
+  for (size_t i = 0; i < table.columns.size(); ++i) {
+    if (table.columns[i].is_dropped) continue;
+    const bool is_known = i < source.column_names.size();
+    const bool has_same_name = is_known && source.column_names[i] == table.columns[i].name;
+    is_unchanged &= has_same_name;
+    if (is_known) {
+      columns.push_back(QuoteIdentifier(table.columns[i].name) +
+                        (has_same_name ? "" : " AS " + QuoteIdentifier(source.column_names[i])));
+    }
+  }
+  return is_unchanged ? name : fmt::format("(SELECT {} FROM {})", fmt::join(columns, ", "), name);
 }
 
 }  // namespace
 
 Result<Oid> ResolveObjectName(const Catalog& catalog, TypeId alias_type, std::string_view name) {
   if (Oid oid = 0; name == "-" || std::from_chars(name.begin(), name.end(), oid) ==
-                                      std::from_chars_result{name.end()})
+                                      std::from_chars_result{name.end()}) {
     return oid;
-  if (alias_type == TypeId::kRegtype) return ResolveTypeText(name);
-  const std::vector<std::string> parts =
-      SplitIdentifiers(name, '.').value_or(std::vector<std::string>());
-  if (parts.empty()) return Status(StatusCode::kInvalidName, "invalid name syntax");
+  }
+  if (alias_type == TypeId::kRegtype) return ResolveTypeText(catalog, name);
+  const auto parts = SplitIdentifiers(name, '.').value_or(std::vector<std::string>());
+  if (alias_type == TypeId::kRegprocedure && !name.starts_with(kObjectIdSchemaName))
+    return ResolveSignatureText(catalog, name);
+  const bool has_one_part = alias_type == TypeId::kRegnamespace || alias_type == TypeId::kRegrole;
+  const size_t maximum_part_count =
+      has_one_part && !catalog.GetSearchPath().accepts_object_ids ? 1 : 3;
+  if (parts.empty() || parts.size() > maximum_part_count)
+    return Status(StatusCode::kInvalidName, "invalid name syntax");
+  const QualifiedName qualified{parts.size() > 1 ? parts.end()[-2] : std::string_view(),
+                                parts.back(), parts.size() > 2 ? parts[0] : std::string_view()};
   if (alias_type == TypeId::kRegclass) {
-    const QualifiedName qualified{parts.size() > 1 ? parts.end()[-2] : std::string_view(),
-                                  parts.back()};
     RETURN_IF_ERROR(LookUpRelation(catalog, qualified).GetStatus());
     ASSIGN_OR_RETURN(const Relation relation, ResolveRelation(catalog, qualified));
-    return relation.system_table != nullptr ? relation.system_table->oid : relation.GetId();
+    return GetRelationOid(relation);
   }
+  if (const Oid oid = FindBoundOid(catalog, qualified)) return oid;
   if (alias_type == TypeId::kRegnamespace) {
-    ASSIGN_OR_RETURN(const Schema* schema, ResolveSchema(catalog, parts.back()));
+    ASSIGN_OR_RETURN(const Schema* schema, ResolveSchema(catalog, parts[0]));
     return schema->id;
   }
-  if (parts.back() == kArrayInputFunction.name) return kArrayInputFunction.oid;
-  return MakeError(StatusCode::kFeatureNotSupported, "the OID of function \"{}\" is not supported",
-                   name);
+  if (alias_type != TypeId::kRegrole) return ResolveRoutineName(catalog, qualified);
+  ASSIGN_OR_RETURN(const Role* role, catalog.ResolveRole(parts[0]));
+  return role->id;
 }
 
 std::string FormatObjectName(const Catalog& catalog, TypeId alias_type, Oid oid) {
-  std::optional<std::string> name;
+  return oid == 0 ? "-" : FindObjectName(catalog, alias_type, oid).value_or(std::to_string(oid));
+}
+
+std::optional<bool> IsObjectVisible(const Catalog& catalog, TypeId alias_type, Oid oid) {
+  std::optional<ObjectName> name;
   if (alias_type == TypeId::kRegclass) name = FindRelationName(catalog, oid);
-  if (const std::optional<TypeId> type = FindTypeByOid(oid);
-      type && alias_type == TypeId::kRegtype) {
-    name = FormatType(*type);
+  if (const auto type = catalog.FindType(oid); type && alias_type == TypeId::kRegtype) {
+    if (type->descriptor) name = FindUserTypeName(catalog, *type);
+    if (!name) return true;
   }
-  if (const BuiltinObject* schema = std::ranges::find(kSchemas, oid, &BuiltinObject::oid);
-      schema != std::end(kSchemas) && alias_type == TypeId::kRegnamespace) {
-    name = schema->name;
+  if (const Routine* routine = catalog.FindRoutine(oid);
+      routine && alias_type == TypeId::kRegproc) {
+    name = GetRoutineName(catalog, *routine);
   }
-  if (alias_type == TypeId::kRegproc && oid == kArrayInputFunction.oid)
-    name = kArrayInputFunction.name;
-  return name.value_or(oid == 0 ? "-" : std::to_string(oid));
+  return name ? std::optional(name->is_visible) : std::nullopt;
+}
+
+std::string FormatTypeReference(const Catalog& catalog, const Type& type) {
+  if (const auto name = type.descriptor ? FindUserTypeName(catalog, type) : std::nullopt) {
+    return name->Format(catalog) + (IsArrayOfDescribedType(type) ? "[]" : "");
+  }
+  // "character" without a length would mean character(1).
+  if (GetElementType(type.id) != TypeId::kBpchar || type.modifier >= 0) return FormatType(type);
+  return IsArrayType(type.id) ? "bpchar[]" : "bpchar";
+}
+
+std::string FormatRoutineName(const Catalog& catalog, const Routine& routine) {
+  return GetRoutineName(catalog, routine).Format(catalog);
+}
+
+std::string BindStoredText(const Catalog& catalog, std::string_view text) {
+  if (text.find("val(") == std::string_view::npos) return std::string(text);
+  return BindSequenceNames(text, [&](std::string_view name) {
+    const Result<Oid> oid =
+        ResolveObjectName(catalog.CopyForStoredDefinitions(), TypeId::kRegclass, name);
+    return oid.IsOk() && catalog.FindRelation(*oid).Exists() ? *oid : 0;
+  });
+}
+
+std::string FormatStoredText(const Catalog& catalog, std::string_view text) {
+  return ReplaceBoundReferences(
+      BindStoredText(catalog, text),
+      [&](const BoundReference& reference) { return FormatReferencedName(catalog, reference); });
+}
+
+std::string FormatViewQuery(const Catalog& catalog, const Table& view) {
+  return ReplaceBoundReferences(view.view_query, [&](const BoundReference& reference) {
+    std::string name = FormatReferencedName(catalog, reference);
+    const auto source = std::ranges::find(view.view_sources, reference.oid, &ViewSource::table_id);
+    if (reference.is_literal || source == view.view_sources.end()) return name;
+    return FormatViewSource(*catalog.FindTable(reference.oid), *source, std::move(name));
+  });
 }
 
 }  // namespace tallydb::sql

@@ -30,6 +30,7 @@ Result<std::vector<const Routine*>> ListRoutines(const Catalog& catalog,
     if (const Routine* routine = catalog.FindRoutine(oid)) routines.push_back(routine);
     return routines;
   }
+  if (catalog.GetSearchPath().accepts_object_ids) return routines;  // An unbound name is built in.
   ASSIGN_OR_RETURN(const std::vector<ObjectId> schema_ids, ListSearchedSchemas(catalog, name));
   for (const ObjectId schema_id : schema_ids) {
     std::ranges::copy(catalog.FindRoutines(schema_id, name.name), std::back_inserter(routines));

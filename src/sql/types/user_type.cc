@@ -12,6 +12,12 @@ Type MakeDescribedType(TypeDescriptor descriptor) {
   Type type = descriptor.base_type;
   if (descriptor.kind == TypeKind::kComposite) type.id = TypeId::kRecord;
   if (descriptor.kind == TypeKind::kEnum) type.id = TypeId::kEnum;
+  const auto add_part = [&](const Type& part) {
+    descriptor.depth = std::max(descriptor.depth, part.descriptor ? part.descriptor->depth + 1 : 1);
+    descriptor.part_count += part.descriptor ? part.descriptor->part_count : 1;
+  };
+  add_part(descriptor.base_type);
+  for (const Field& field : descriptor.fields) add_part(field.type);
   type.descriptor = std::make_shared<const TypeDescriptor>(std::move(descriptor));
   return type;
 }
@@ -66,6 +72,20 @@ const Type& GetResultType(const Type& type) {
 const std::vector<Field>* FindFields(const Type& type) {
   const Type& base = GetBaseType(type);
   return base.id == TypeId::kRecord && base.descriptor ? &base.descriptor->fields : nullptr;
+}
+
+bool ContainsType(const Type& type, Oid oid) {
+  return type.descriptor &&
+         (type.descriptor->oid == oid || ContainsType(type.descriptor->base_type, oid) ||
+          std::ranges::any_of(type.descriptor->fields,
+                              [&](const Field& field) { return ContainsType(field.type, oid); }));
+}
+
+bool IsStorableType(const Type& type) {
+  const TypeId element = GetElementType(type.id);
+  return type.descriptor ? type.descriptor->oid != 0
+                         : element != TypeId::kUnknown && element != TypeId::kVoid &&
+                               element != TypeId::kRecord;
 }
 
 bool HasComparisonOperators(const Type& type) {

@@ -34,6 +34,9 @@ struct TypeDescriptor {
   std::vector<Field> fields;      // Of a composite type, without the dropped columns.
   std::vector<EnumLabel> labels;  // Of an enum, in sort order.
   Type base_type;                 // Of a domain. The catalog has its constraints.
+  // MakeDescribedType derives these two from the tree of fields and base types.
+  int depth = 0;
+  uint64_t part_count = 0;
 };
 
 // A value of a composite type is a kRecord (array.h) with one element for each field.
@@ -62,6 +65,10 @@ const Type& GetResultType(const Type& type);
 // Returns nullptr unless `type` is composite and its fields are known.
 const std::vector<Field>* FindFields(const Type& type);
 
+// Returns true if a value of `type` is or can contain a value of the user's type with `oid`.
+bool ContainsType(const Type& type, Oid oid);
+// Returns false for the pseudo-types, which no column can have.
+bool IsStorableType(const Type& type);
 // Like IsComparableType, but also checks the fields of a composite type.
 bool HasComparisonOperators(const Type& type);
 

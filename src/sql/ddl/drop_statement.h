@@ -1,0 +1,19 @@
+#pragma once
+
+#include <vector>
+
+#include "sql/ddl/schema_editor.h"
+
+namespace tallydb::sql {
+
+Status DropNamedObjects(SchemaEditor& editor, const PgQuery__DropStmt& statement);
+
+// Drops `targets`, which the caller has locked exclusively, and what belongs to them. Other objects
+// that depend on them are dropped too if `should_cascade`, and cause 2BP01 otherwise.
+Status DropObjects(SchemaEditor& editor, const std::vector<ObjectAddress>& targets,
+                   bool should_cascade);
+
+// Fails with 0A000 if stored values or expressions depend on the fields of the table's row type.
+Status CheckRowTypeIsUnused(const Catalog& catalog, const Table& table);
+
+}  // namespace tallydb::sql
