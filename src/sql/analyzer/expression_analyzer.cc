@@ -227,11 +227,29 @@ Result<Expression*> ApplyJsonSubscript(StatementBuilder& builder, Expression* va
                                            {subscript})});
 }
 
+Status SelectNameByte(EvaluationContext& /*context*/, Arguments arguments, Value& result) {
+  const std::string_view name = arguments[0].GetBytes();
+  const auto index = static_cast<size_t>(arguments[1].GetInteger());
+  if (index < static_cast<size_t>(GetTypeSizeBytes(TypeId::kName))) {
+    result = Value::MakeInteger(TypeId::kInternalChar,
+                                index < name.size() ? static_cast<uint8_t>(name[index]) : 0);
+  }
+  return {};
+}
+
 Result<Expression*> ApplySubscript(Scope& scope, Expression* value, const PgQuery__AIndices& node) {
   StatementBuilder& builder = scope.builder;
   if (node.is_slice) return MakeUnsupportedError("an array slice");
   ASSIGN_OR_RETURN(Expression * subscript, AnalyzeExpression(scope, *node.uidx));
   if (value->type.id == TypeId::kJsonb) return ApplyJsonSubscript(builder, value, subscript);
+  if (value->type.id == TypeId::kName) {
+    ASSIGN_OR_RETURN(subscript, builder.CoerceArgument(subscript, TypeId::kInt4, "a subscript"));
+    return builder.Add({.kind = ExpressionKind::kCall,
+                        .type = {TypeId::kInternalChar},
+                        .function = SelectNameByte,
+                        .arguments = {value, subscript},
+                        .name = "select_byte"});
+  }
   if (!IsArrayType(value->type.id)) {
     return MakeError(StatusCode::kDatatypeMismatch,
                      "cannot subscript type {} because it does not support subscripting",

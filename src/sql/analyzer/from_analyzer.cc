@@ -3,10 +3,12 @@
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/query_analyzer.h"
 #include "sql/analyzer/user_type_coercion.h"
+#include "sql/functions/row_list.h"
 #include "sql/parser/offloading.h"
 #include "sql/system/name_resolver.h"
 #include "sql/system/system_tables.h"
 #include "sql/system/virtual_table.h"
+#include "sql/types/session_services.h"
 
 namespace tallydb::sql {
 namespace {
@@ -30,6 +32,15 @@ Status CheckNullableSide(const Source& source) {
   return MakeError(StatusCode::kInvalidRecursion,
                    "recursive reference to query \"{}\" must not appear within an outer join",
                    source.common_table->name);
+}
+
+GeneratorResult ReadSequenceRow(EvaluationContext& context, Arguments arguments) {
+  ASSIGN_OR_RETURN(const auto state, context.session->ReadSequence(arguments[0].GetInteger(),
+                                                                   /*accepts_usage=*/false));
+  std::string row;
+  AppendRow(row, {{Value::MakeInt8(state.last_value), Value::MakeInt8(0),
+                   Value::MakeBool(state.is_called)}});
+  return std::make_unique<RowList>(std::move(row));
 }
 
 // Each function adds the relations of one FROM item to the scope. The last relation that it adds
@@ -117,6 +128,18 @@ class FromAnalyzer {
     return {};
   }
 
+  Status AddSequence(const Sequence& sequence, const PgQuery__RangeVar& node) {
+    const ResultColumn columns[] = {
+        {"last_value", {TypeId::kInt8}}, {"log_cnt", {TypeId::kInt8}}, {"is_called", kBoolType}};
+    Source* source = MakeLeaf(SourceKind::kFunctions, GetRelationAlias(node), columns);
+    source->calls.push_back(
+        {.name = builder_.CopyText(sequence.name),
+         .create_generator = ReadSequenceRow,
+         .arguments = {builder_.MakeConstant(Value::MakeInteger(TypeId::kOid, sequence.id))},
+         .slots = source->columns});
+    return AddSource(source, columns, node.alias);
+  }
+
   Status AnalyzeNamedRelation(const PgQuery__RangeVar& node) {
     if (*node.schemaname == '\0') {
       if (CommonTable* table = scope_.FindCommonTable(node.relname)) {
@@ -127,7 +150,7 @@ class FromAnalyzer {
                                                            QualifiedName::FromRangeVariable(node)));
     builder_.RecordBinding(node.location, GetRelationOid(named));
     if (named.system_table != nullptr) return AddVirtualTable(*named.system_table, node);
-    if (named.sequence != nullptr) return MakeUnsupportedError("a sequence in FROM");
+    if (named.sequence != nullptr) return AddSequence(*named.sequence, node);
     if (!named.IsTable() || named.table->kind == TableKind::kCompositeType) {
       return MakeError(StatusCode::kWrongObjectType, "\"{}\" is not a table or view",
                        named.GetName());

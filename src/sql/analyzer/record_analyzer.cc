@@ -5,6 +5,7 @@
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/user_type_coercion.h"
 #include "sql/analyzer/variable_references.h"
+#include "sql/system/system_tables.h"
 
 namespace tallydb::sql {
 namespace {
@@ -18,6 +19,8 @@ Result<SlotIndex> FindPresenceSlot(StatementBuilder& builder, const ScopeRelatio
     if (column != columns.end())
       return source.columns.begin + static_cast<int>(column - columns.begin());
   }
+  if (source.virtual_table != nullptr && source.virtual_table->columns[0].name == "oid")
+    return source.columns.begin;
   if (!relation.presence_slot) {
     return MakeUnsupportedError("a whole-row reference to the nullable side of an outer join")
         .WithHint("It is supported for a subquery, a view, and a table with a NOT NULL column.");
@@ -27,6 +30,17 @@ Result<SlotIndex> FindPresenceSlot(StatementBuilder& builder, const ScopeRelatio
     source.rows[0].push_back(builder.MakeConstant(Value::MakeBool(true)));
   }
   return *relation.presence_slot;
+}
+
+// Returns `value`, or NULL where an outer join has found no row of `relation`.
+Result<Expression*> ApplyOuterJoin(StatementBuilder& builder, const ScopeRelation& relation,
+                                   Expression* value) {
+  if (!relation.is_nullable) return value;
+  ASSIGN_OR_RETURN(const SlotIndex slot, FindPresenceSlot(builder, relation));
+  return builder.MakeExpression(
+      ExpressionKind::kCase, value->type,
+      {builder.MakeExpression(ExpressionKind::kIsNull, kBoolType, {builder.MakeSlot(slot)}),
+       builder.MakeConstant(Value(), value->type), value});
 }
 
 Result<Expression*> MakeWholeRow(StatementBuilder& builder, const ScopeRelation& relation) {
@@ -43,13 +57,28 @@ Result<Expression*> MakeWholeRow(StatementBuilder& builder, const ScopeRelation&
   // A view does not see the columns that its table has gained.
   if (!type.descriptor || FindFields(type)->size() != fields.size())
     type = MakeRecordType(std::move(fields));
-  Expression* row = builder.MakeExpression(ExpressionKind::kArray, type, std::move(values));
-  if (!relation.is_nullable) return row;
-  ASSIGN_OR_RETURN(const SlotIndex slot, FindPresenceSlot(builder, relation));
-  return builder.MakeExpression(
-      ExpressionKind::kCase, type,
-      {builder.MakeExpression(ExpressionKind::kIsNull, kBoolType, {builder.MakeSlot(slot)}),
-       builder.MakeConstant(Value(), type), row});
+  return ApplyOuterJoin(builder, relation,
+                        builder.MakeExpression(ExpressionKind::kArray, type, std::move(values)));
+}
+
+// Returns null unless `fields` name the column tableoid of exactly one table.
+Result<Expression*> MakeTableOid(Scope& scope, ParseNodeList fields) {
+  const auto get_oid = [](const ScopeRelation& relation) -> Oid {
+    if (relation.source == nullptr) return 0;
+    if (const auto* table = static_cast<const SystemTable*>(relation.source->virtual_table))
+      return table->oid;
+    return relation.source->table != nullptr ? relation.source->table->id : 0;
+  };
+  const ScopeRelation* relation = nullptr;
+  if (fields.size() > 1) {
+    ASSIGN_OR_RETURN(relation, scope.ResolveQualifier(fields.first(fields.size() - 1)));
+  } else if (std::ranges::count_if(scope.relations, get_oid) == 1) {
+    relation = &*std::ranges::find_if(scope.relations, get_oid);
+  }
+  if (relation == nullptr || get_oid(*relation) == 0) return nullptr;
+  return ApplyOuterJoin(
+      scope.builder, *relation,
+      scope.builder.MakeConstant(Value::MakeInteger(TypeId::kOid, get_oid(*relation))));
 }
 
 Result<std::vector<ExpandedField>> ExpandRecord(StatementBuilder& builder, Expression* record) {
@@ -112,6 +141,10 @@ Result<Expression*> AnalyzeColumnOrRow(Scope& scope, const ParseNode& node) {
   }
   const Result<const ScopeColumn*> column = scope.ResolveColumn(fields);
   if (column.IsOk()) return scope.builder.MakeSlot((*column)->slot);
+  if (GetStringValue(*fields.back()) == "tableoid") {
+    ASSIGN_OR_RETURN(Expression* const oid, MakeTableOid(scope, fields));
+    if (oid != nullptr) return oid;
+  }
   const Result<const ScopeRelation*> relation = scope.ResolveQualifier(fields);
   if (column.GetStatus().GetCode() != StatusCode::kUndefinedColumn || fields.size() > 1 ||
       !relation.IsOk()) {

@@ -7,6 +7,7 @@
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/trigger_rules.h"
 #include "sql/analyzer/user_type_coercion.h"
+#include "sql/types/session_services.h"
 
 namespace tallydb::sql {
 namespace {
@@ -164,7 +165,15 @@ Result<Expression*> MakeDefaultValue(StatementBuilder& builder, const Column& co
                                     : column.default_expression;
   ASSIGN_OR_RETURN(Expression* const value, text.empty() ? builder.MakeConstant(Value())
                                                          : AnalyzeStoredExpression(builder, text));
-  return builder.CoerceToColumn(value, column);
+  if (column.identity == IdentityKind::kNone) return builder.CoerceToColumn(value, column);
+  ExpressionNode call = *value;
+  call.function = [](EvaluationContext& context, Arguments arguments, Value& result) -> Status {
+    ASSIGN_OR_RETURN(const int64_t number,
+                     context.session->AdvanceIdentitySequence(arguments[0].GetInteger()));
+    result = Value::MakeInt8(number);
+    return {};
+  };
+  return builder.CoerceToColumn(builder.Add(std::move(call)), column);
 }
 
 Result<const WriteRules*> GetWriteRules(StatementBuilder& builder, const Table& table) {

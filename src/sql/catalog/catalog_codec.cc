@@ -53,7 +53,7 @@ DEFINE_STORED_FIELDS(Trigger, id, name, routine_id, arguments, is_before, is_row
                      is_initially_deferred, firing_mode, comment)
 DEFINE_STORED_FIELDS(SignatureType, type, pseudo_type)
 DEFINE_STORED_FIELDS(RoutineParameter, name, mode, type, default_expression)
-DEFINE_STORED_FIELDS(Extension, id, name, schema_id, access, comment)
+DEFINE_STORED_FIELDS(Extension, id, name, version, schema_id, access, comment)
 DEFINE_STORED_FIELDS(DefaultPrivileges, id, name, schema_id, access)
 DEFINE_STORED_FIELDS(Routine, id, extension_id, name, schema_id, kind, language, parameters,
                      result_type, returns_set, volatility, is_strict, is_security_definer, settings,
@@ -65,9 +65,10 @@ DEFINE_STORED_FIELDS(Table, id, name, keyspace, columns, primary_key, indexes, c
 DEFINE_STORED_FIELDS(Sequence, id, name, type, counter_id, first_value, start_value, increment,
                      minimum_value, maximum_value, cache_size, is_cyclic, owner_table_id,
                      owner_column_index, access, comment, schema_id)
-DEFINE_STORED_FIELDS(Role, id, name, is_superuser, can_login, password_verifier, granted_role_ids)
+DEFINE_STORED_FIELDS(Role, id, name, is_superuser, can_login, password_verifier, granted_role_ids,
+                     connection_limit, settings)
 DEFINE_STORED_FIELDS(DatabaseDefinition, name, schema_access, schema_comment, has_public_schema,
-                     comment, access)
+                     comment, access, settings)
 DEFINE_STORED_FIELDS(Schema, id, name, access, comment)
 DEFINE_STORED_FIELDS(EnumLabel, id, name, sort_key)
 DEFINE_STORED_FIELDS(UserType, id, name, schema_id, kind, labels, base_type, is_not_null,
@@ -82,6 +83,7 @@ constexpr char kSchemaFeature[] = "a schema other than \"public\"";
 
 std::string FindNewFeature(const DatabaseDefinition& database) {
   if (database.access != DatabaseDefinition().access) return "a privilege on the database";
+  if (!database.settings.empty()) return "a setting of the database";
   const auto grant = database.schema_access.grants.find(kPublicRoleId);
   const bool is_usable =
       grant != database.schema_access.grants.end() && (grant->second & kPrivilegeUsage) != 0;
@@ -113,7 +115,11 @@ std::string FindNewFeature(const Sequence& sequence) {
 }
 
 std::string FindNewFeature(const Routine& /*routine*/) { return "a function or procedure"; }
-std::string FindNewFeature(const Role& /*role*/) { return ""; }
+std::string FindNewFeature(const Role& role) {
+  return role.connection_limit >= 0 || !role.settings.empty()
+             ? "a setting or connection limit of a role"
+             : "";
+}
 std::string FindNewFeature(const Extension& /*extension*/) { return "an extension"; }
 std::string FindNewFeature(const DefaultPrivileges& /*privileges*/) {
   return "ALTER DEFAULT PRIVILEGES";

@@ -258,7 +258,9 @@ struct Role {
   bool can_login = false;
   // PostgreSQL's format: SCRAM-SHA-256$<iterations>:<salt>$<StoredKey>:<ServerKey>. Can be empty.
   std::string password_verifier;
-  std::vector<ObjectId> granted_role_ids;  // The roles whose privileges this role inherits.
+  std::vector<ObjectId> granted_role_ids;       // The roles whose privileges this role inherits.
+  int connection_limit = -1;                    // On each node. Negative for no limit.
+  std::map<std::string, std::string> settings;  // The defaults of its sessions.
 };
 
 struct Schema {
@@ -289,6 +291,7 @@ struct UserType {
 struct Extension {
   ObjectId id = kNoObjectId;
   std::string name;
+  std::string version;
   ObjectId schema_id = kPublicSchemaOid;
   AccessControl access;
   std::string comment;
@@ -313,6 +316,7 @@ struct DatabaseDefinition {
   AccessControl access = {
       .grants = {{kPublicRoleId, kPrivilegeConnect | kPrivilegeTemporary},
                  {kBootstrapRoleId, kPrivilegeCreate | kPrivilegeConnect | kPrivilegeTemporary}}};
+  std::map<std::string, std::string> settings;  // The defaults of every session.
   ObjectId id = kDatabaseObjectId;
 };
 

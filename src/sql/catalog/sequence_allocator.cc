@@ -26,6 +26,20 @@ int64_t AddSteps(int64_t value, uint64_t step_count, int64_t increment) {
                               step_count * static_cast<uint64_t>(increment));
 }
 
+Result<Position> DecodePosition(const Sequence& sequence, bool has_row, std::string_view value) {
+  if (!has_row) return Position{sequence.first_value, false};
+  ByteReader reader(value);
+  const auto version = reader.ReadBigEndian<uint8_t>();
+  const bool is_called = reader.ReadBigEndian<uint8_t>() != 0;
+  const auto last_value = reader.ReadBigEndian<int64_t>();
+  RETURN_IF_ERROR(CheckFormatVersion("sequence counter", version, kCounterFormatVersion));
+  if (reader.HasFailed()) {
+    return MakeError(StatusCode::kDataCorrupted, "counter of sequence \"{}\" is malformed",
+                     sequence.name);
+  }
+  return Position{last_value, is_called};
+}
+
 Status CommitPosition(StatementScope& statement, const Sequence& sequence, Position position) {
   std::string value = {kCounterFormatVersion, position.is_called};
   AppendBigEndian(value, position.last_value);
@@ -136,17 +150,8 @@ Status SequenceAllocator::RunCounterTransaction(
                       .GetStatus());
   std::string value;
   ASSIGN_OR_RETURN(const bool has_row, LockSystemRow(statement, key, value));
-  if (!has_row) return function(statement, {sequence.first_value, false});
-  ByteReader reader(value);
-  const auto version = reader.ReadBigEndian<uint8_t>();
-  const bool is_called = reader.ReadBigEndian<uint8_t>() != 0;
-  const auto last_value = reader.ReadBigEndian<int64_t>();
-  RETURN_IF_ERROR(CheckFormatVersion("sequence counter", version, kCounterFormatVersion));
-  if (reader.HasFailed()) {
-    return MakeError(StatusCode::kDataCorrupted, "counter of sequence \"{}\" is malformed",
-                     sequence.name);
-  }
-  return function(statement, {last_value, is_called});
+  ASSIGN_OR_RETURN(const Position position, DecodePosition(sequence, has_row, value));
+  return function(statement, position);
 }
 
 // In the result, next_value is the first value and remaining_count excludes it.
@@ -178,6 +183,12 @@ Result<SequenceAllocator::Range> SequenceAllocator::PlanRange(const Sequence& se
   const auto step_count = static_cast<uint64_t>((limit - first_value) / sequence.increment);
   range.remaining_count = std::min(range.reserved_count - 1, step_count / kRemainingValueDivisor);
   return range;
+}
+
+Result<Position> ReadReservedPosition(StatementScope& statement, const Sequence& sequence) {
+  std::string value;
+  ASSIGN_OR_RETURN(const bool has_row, statement.Get(MakeCounterKey(sequence.counter_id), value));
+  return DecodePosition(sequence, has_row, value);
 }
 
 }  // namespace tallydb::sql

@@ -64,4 +64,8 @@ class SequenceAllocator {
   absl::node_hash_map<ObjectId, Range> ranges_;  // By counter id.
 };
 
+// Returns the end of the last reserved range, which is all that a replica knows.
+Result<SequenceAllocator::Position> ReadReservedPosition(StatementScope& statement,
+                                                         const Sequence& sequence);
+
 }  // namespace tallydb::sql

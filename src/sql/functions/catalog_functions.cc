@@ -1,5 +1,6 @@
 // Functions that describe catalog objects, for psql and for the reflection queries of drivers.
 
+#include "sql/catalog/routine.h"
 #include "sql/functions/registry.h"
 #include "sql/functions/row_list.h"
 #include "sql/system/definitions.h"
@@ -34,16 +35,16 @@ const Catalog& GetCatalog(const Context& context) { return context.session->GetC
 // The optional last argument of the pg_get_* functions.
 bool IsPretty(Arguments options) { return !options.empty() && options.back().GetBool(); }
 
-OptionalText FormatTypeByOid(const Value& oid, const Value& modifier) {
+OptionalText FormatTypeByOid(const Catalog& catalog, const Value& oid, const Value& modifier) {
   if (oid.IsNull()) return std::nullopt;
-  const std::optional<TypeId> type = FindTypeByOid(oid.GetInteger());
-  if (!type) return oid.GetInteger() == 0 ? "-" : "???";
-  if (modifier.IsNull()) return FormatType(*type);
-  // "character" without a length would mean character(1).
-  if (GetElementType(*type) == kBpchar && modifier.GetInteger() < 0) {
-    return IsArrayType(*type) ? "bpchar[]" : "bpchar";
-  }
-  return FormatType({*type, static_cast<int32_t>(modifier.GetInteger())});
+  std::optional<Type> type = catalog.FindType(oid.GetInteger());
+  const bool is_pseudo_type =
+      oid.GetInteger() == 0 || !FindPseudoTypeName(oid.GetInteger()).empty();
+  if (!type && !is_pseudo_type) return "???";
+  if (modifier.IsNull() || is_pseudo_type)
+    return FormatObjectName(catalog, kRegtype, oid.GetInteger());
+  type->modifier = static_cast<int32_t>(modifier.GetInteger());
+  return FormatTypeReference(catalog, *type);
 }
 
 OptionalText DescribeIndex(const Catalog& catalog, Oid oid, Arguments options) {
@@ -51,7 +52,7 @@ OptionalText DescribeIndex(const Catalog& catalog, Oid oid, Arguments options) {
   if (relation.index == nullptr) return std::nullopt;
   const int64_t position = options.empty() ? 0 : options[0].GetInteger();
   if (position == 0)
-    return FormatIndexDefinition(*relation.table, *relation.index, IsPretty(options));
+    return FormatIndexDefinition(catalog, *relation.table, *relation.index, IsPretty(options));
   if (position < 0 || position > std::ssize(relation.index->columns)) return "";
   return QuoteIdentifier(
       relation.table->columns[relation.index->columns[position - 1].column_index].name);
@@ -59,8 +60,18 @@ OptionalText DescribeIndex(const Catalog& catalog, Oid oid, Arguments options) {
 
 OptionalText DescribeConstraint(const Catalog& catalog, Oid oid, bool is_pretty) {
   const std::optional<Constraint> constraint = FindConstraint(catalog, oid);
-  if (!constraint) return std::nullopt;
-  return FormatConstraintDefinition(catalog, *constraint, is_pretty);
+  if (constraint) return FormatConstraintDefinition(catalog, *constraint, is_pretty);
+  for (const auto& [id, type] : catalog.GetUserTypes()) {
+    const auto check = std::ranges::find(type->checks, oid, &CheckConstraint::id);
+    if (check != type->checks.end()) return FormatCheckDefinition(catalog, *check, is_pretty);
+  }
+  return std::nullopt;
+}
+
+OptionalText DescribeView(const Catalog& catalog, Oid oid) {
+  const Table* view = catalog.FindTable(oid);
+  if (view == nullptr || view->kind != TableKind::kView) return std::nullopt;
+  return FormatViewQuery(catalog, *view);
 }
 
 Result<OptionalText> FindSerialSequence(const Catalog& catalog, Text table_name, Text column_name) {
@@ -73,92 +84,10 @@ Result<OptionalText> FindSerialSequence(const Catalog& catalog, Text table_name,
   }
   for (const auto& [id, sequence] : catalog.GetSequences()) {
     if (sequence->owner_table_id == table_id && sequence->owner_column_index == *index) {
-      return "public." + QuoteIdentifier(sequence->name);
+      return FormatQualifiedName(catalog, sequence->schema_id, sequence->name);
     }
   }
   return std::nullopt;
-}
-
-// `arguments` are an optional role name, the object, and a list of privileges of which one
-// suffices.
-Result<bool> HasPrivilege(const Context& context, const AccessControl& access,
-                          Arguments arguments) {
-  const Catalog& catalog = GetCatalog(context);
-  ASSIGN_OR_RETURN(const Role* role,
-                   catalog.ResolveRole(arguments.size() == 3 ? arguments[0].GetBytes()
-                                                             : context.session->GetUserName()));
-  PrivilegeSet requested = 0;
-  Text list = arguments.back().GetBytes();
-  do {
-    const Text item = list.substr(0, list.find(','));
-    list.remove_prefix(item.size());
-    const auto* entry = std::ranges::find(
-        kPrivilegeNames, ConvertToLowercase(TrimWhitespace(item)),
-        [](const PrivilegeName& privilege) { return ConvertToLowercase(privilege.name); });
-    if (entry == std::end(kPrivilegeNames)) {
-      return MakeError(StatusCode::kInvalidParameterValue, "unrecognized privilege type: \"{}\"",
-                       item);
-    }
-    requested |= entry->privilege;
-  } while (ConsumeCharacter(list, ','));
-  return (catalog.GetPrivileges(role->id, access) & requested) != 0;
-}
-
-// Returns the object argument of a has_*_privilege function, which is a name or an OID.
-Result<Oid> ResolvePrivilegeObject(const Context& context, TypeId alias_type, Arguments arguments) {
-  const Value& object = arguments.end()[-2];
-  if (!object.HasBytes()) return object.GetInteger();
-  return ResolveObjectName(GetCatalog(context), alias_type, object.GetBytes());
-}
-
-// `arguments` are an optional member name, a role name, and MEMBER or USAGE. The two are
-// equivalent, because every member inherits the privileges of its roles.
-Result<bool> HasRole(Context& context, Arguments arguments) {
-  const Catalog& catalog = GetCatalog(context);
-  ASSIGN_OR_RETURN(const Role* member,
-                   catalog.ResolveRole(arguments.size() == 3 ? arguments[0].GetBytes()
-                                                             : context.session->GetUserName()));
-  ASSIGN_OR_RETURN(const Role* role, catalog.ResolveRole(arguments.end()[-2].GetBytes()));
-  const std::string privilege = ConvertToLowercase(TrimWhitespace(arguments.back().GetBytes()));
-  if (privilege != "member" && privilege != "usage") {
-    return MakeError(StatusCode::kFeatureNotSupported,
-                     "pg_has_role with privilege \"{}\" is not supported; use MEMBER or USAGE",
-                     arguments.back().GetBytes());
-  }
-  return catalog.HasPrivilegesOfRole(member->id, role->id);
-}
-
-void RegisterPrivilegeFunctions(FunctionRegistry& registry) {
-  static const AccessControl kSystemAccess{
-      .grants = {{kPublicRoleId, kPrivilegeSelect | kPrivilegeUsage}}};
-  const std::vector<Types> overloads = {
-      {kText, kText}, {kOid, kText}, {kName, kText, kText}, {kName, kOid, kText}};
-  AddStable<kBool>(
-      registry, "has_table_privilege", overloads,
-      [](Context& context, Arguments arguments) -> Result<std::optional<Result<bool>>> {
-        ASSIGN_OR_RETURN(const Oid oid, ResolvePrivilegeObject(context, kRegclass, arguments));
-        if (FindVirtualTable(oid) != nullptr)
-          return HasPrivilege(context, kSystemAccess, arguments);
-        const Relation relation = GetCatalog(context).FindRelation(oid);
-        if (!relation.Exists()) return std::nullopt;
-        return HasPrivilege(
-            context, relation.table != nullptr ? relation.table->access : relation.sequence->access,
-            arguments);
-      });
-  AddStable<kBool>(
-      registry, "pg_has_role", {{kName, kText}, {kName, kName, kText}},
-      [](Context& context, Arguments arguments) { return HasRole(context, arguments); });
-  registry.AddAlias("has_sequence_privilege", "has_table_privilege");
-  AddStable<kBool>(registry, "has_schema_privilege", overloads,
-                   [](Context& context, Arguments arguments) -> Result<bool> {
-                     ASSIGN_OR_RETURN(const Oid oid,
-                                      ResolvePrivilegeObject(context, kRegnamespace, arguments));
-                     return HasPrivilege(context,
-                                         oid == kPublicSchemaOid
-                                             ? GetCatalog(context).GetDatabase().schema_access
-                                             : kSystemAccess,
-                                         arguments);
-                   });
 }
 
 template <TypeId kAliasType>
@@ -170,13 +99,13 @@ void AddNameLookup(FunctionRegistry& registry) {
       });
 }
 
-// TallyDB has no comments, user-defined functions, partitions, triggers, publications or extended
-// statistics. These are the results that PostgreSQL gives for an object without them.
+// TallyDB has no partitions, rules, publications or extended statistics.
+// These are the results that PostgreSQL gives for an object without them.
 void RegisterAbsentFeatures(FunctionRegistry& registry) {
   const auto return_null = [] { return Value(); };
-  AddStable<kText>(registry, "shobj_description", {{kOid, kName}}, return_null);
+
   for (const Text name :
-       {"pg_get_triggerdef", "pg_get_viewdef", "pg_get_ruledef", "pg_get_partkeydef",
+       {"pg_get_triggerdef", "pg_get_ruledef", "pg_get_partkeydef",
         "pg_get_statisticsobjdef_columns", "pg_get_function_result", "pg_get_function_arguments"}) {
     AddStable<kText>(registry, name, {{kOid}, {kOid, kBool}}, return_null);
   }
@@ -219,8 +148,33 @@ void RegisterSchemaFunctions(FunctionRegistry& registry) {
 }
 
 OptionalText DescribeObject(Context& context, Oid oid, int column_number) {
-  const Text comment = FindComment(GetCatalog(context), oid, column_number);
-  return comment.empty() ? std::nullopt : OptionalText(comment);
+  const Catalog& catalog = GetCatalog(context);
+  OptionalText result;
+  const auto search = [&](const CatalogObject& object) {
+    VisitComments(object, [&](const CatalogRow& row, const std::string& comment) {
+      if (row.oid == oid && static_cast<int>(row.column_number) == column_number) result = comment;
+    });
+  };
+  const Table* table = catalog.FindRelation(oid).table;
+  if (table == nullptr) table = catalog.FindConstraintTable(oid);
+  if (const CatalogObject* object =
+          catalog.FindObject(table != nullptr ? table->id : GetTypeObjectId(oid))) {
+    search(*object);
+  } else {
+    for (const auto& [id, other] : catalog.GetObjects()) search(*other);
+  }
+  return result;
+}
+
+GeneratorResult CreateOptionList(Context& /*context*/, Arguments arguments) {
+  std::string rows;
+  for (const Value& option : GetElements(arguments[0])) {
+    const Text text = option.GetBytes();
+    const size_t offset = text.find('=');
+    AppendRowValue(rows, Value::MakeText(text.substr(0, offset)));
+    AppendRowValue(rows, offset == Text::npos ? Value() : Value::MakeText(text.substr(offset + 1)));
+  }
+  return std::make_unique<RowList>(std::move(rows));
 }
 
 GeneratorResult CreateKeywordList(Context& /*context*/, Arguments /*arguments*/) {
@@ -239,16 +193,40 @@ void RegisterCatalogFunctions(FunctionRegistry& registry) {
                      return DescribeObject(context, oid, column_number);
                    });
   registry.AddSetReturning("pg_get_keywords", {}, kText, CreateKeywordList, {{"word", kText}});
-  RegisterPrivilegeFunctions(registry);
+  AddStable<kText>(
+      registry, "pg_get_viewdef", {{kOid}, {kOid, kBool}, {kOid, kInt4}},
+      [](Context& context, Oid oid) { return DescribeView(GetCatalog(context), oid); });
+  AddStable<kText>(registry, "pg_get_viewdef", {{kText}, {kText, kBool}},
+                   [](Context& context, Text name) -> Result<OptionalText> {
+                     ASSIGN_OR_RETURN(const Oid oid,
+                                      ResolveObjectName(GetCatalog(context), kRegclass, name));
+                     return DescribeView(GetCatalog(context), oid);
+                   });
+  registry
+      .Add<kInt8>("pg_sequence_last_value", {kRegclass},
+                  [](Context& context, Oid oid) -> Result<std::optional<int64_t>> {
+                    ASSIGN_OR_RETURN(const auto state,
+                                     context.session->ReadSequence(oid, /*accepts_usage=*/true));
+                    return state.is_called ? std::optional(state.last_value) : std::nullopt;
+                  })
+      .MarkVolatile();
+  registry.AddSetReturning("pg_options_to_table", {MakeArrayType(kText)}, kRecord, CreateOptionList,
+                           {{"option_name", kText}, {"option_value", kText}});
+  registry.AddAlias("shobj_description", "obj_description");
+  AddNameLookup<kRegproc>(registry);
+  AddNameLookup<kRegprocedure>(registry);
+  AddNameLookup<kRegrole>(registry);
   RegisterAbsentFeatures(registry);
   RegisterSchemaFunctions(registry);
   AddNameLookup<kRegclass>(registry);
   AddNameLookup<kRegtype>(registry);
   AddNameLookup<kRegnamespace>(registry);
   registry
-      .Add<kText>(
-          "format_type", {kOid, kInt4},
-          [](const Value& oid, const Value& modifier) { return FormatTypeByOid(oid, modifier); })
+      .Add<kText>("format_type", {kOid, kInt4},
+                  [](Context& context, const Value& oid, const Value& modifier) {
+                    return FormatTypeByOid(GetCatalog(context), oid, modifier);
+                  })
+      .MarkStable()
       .AcceptNulls();
   // The catalog stores expressions as SQL text.
   AddStable<kText>(registry, "pg_get_expr", {{kText, kOid}, {kText, kOid, kBool}},

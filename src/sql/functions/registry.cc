@@ -61,6 +61,7 @@ const FunctionRegistry& GetFunctionRegistry() {
     RegisterJsonFunctions(registry);
     RegisterMathFunctions(registry);
     RegisterPatternFunctions(registry);
+    RegisterPrivilegeFunctions(registry);
     RegisterSeriesFunctions(registry);
     RegisterSessionFunctions(registry);
     RegisterStringFunctions(registry);

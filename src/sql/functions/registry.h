@@ -188,6 +188,7 @@ void RegisterFormattingFunctions(FunctionRegistry& registry);
 void RegisterJsonFunctions(FunctionRegistry& registry);
 void RegisterMathFunctions(FunctionRegistry& registry);
 void RegisterPatternFunctions(FunctionRegistry& registry);
+void RegisterPrivilegeFunctions(FunctionRegistry& registry);
 void RegisterSeriesFunctions(FunctionRegistry& registry);
 void RegisterSessionFunctions(FunctionRegistry& registry);
 void RegisterStringFunctions(FunctionRegistry& registry);

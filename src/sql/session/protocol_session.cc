@@ -176,6 +176,7 @@ class ProtocolSession final : public Session {
     }
     context_->ReportActive(statement.GetParsed());
     const auto bind = [&]() -> Status {
+      RETURN_IF_ERROR(statement.UpdatePlan(*context_));  // An enum can have gained a label.
       RETURN_IF_ERROR(BindParameters(request, portal));
       return statement.LockAndAuthorize(*context_);
     };

@@ -210,22 +210,34 @@ Result<const Sequence*> SessionContext::OpenSequence(Oid sequence_id, PrivilegeS
   }
   const Sequence& sequence = *relation.sequence;
   if ((catalog.GetPrivileges(GetRoleId(), sequence.access) & privileges) != 0) return &sequence;
-  // Whoever can write an identity column can draw its default.
-  const Table* table = catalog.FindTable(sequence.owner_table_id);
-  if ((privileges & kPrivilegeUsage) != 0 && table != nullptr &&
-      table->columns[sequence.owner_column_index].identity != IdentityKind::kNone &&
-      (catalog.GetPrivileges(GetRoleId(), table->access) & (kPrivilegeInsert | kPrivilegeUpdate)) !=
-          0) {
-    return &sequence;
-  }
+  if (privileges == 0) return &sequence;
   return MakeError(StatusCode::kInsufficientPrivilege, "permission denied for sequence {}",
                    sequence.name);
 }
 
+Result<SessionServices::SequenceState> SessionContext::ReadSequence(Oid sequence_id,
+                                                                    bool accepts_usage) {
+  ASSIGN_OR_RETURN(
+      const Sequence* sequence,
+      OpenSequence(sequence_id, kPrivilegeSelect | (accepts_usage ? kPrivilegeUsage : 0)));
+  ASSIGN_OR_RETURN(const auto position,
+                   transactions_.IsOnPrimary()
+                       ? node_.sequence_allocator.GetPosition(transactions_, *sequence)
+                       : ReadReservedPosition(GetStatement(), *sequence));
+  return SequenceState{position.last_value, position.is_called};
+}
+
 Result<int64_t> SessionContext::AdvanceSequence(Oid sequence_id) {
+  return DrawSequenceValue(sequence_id, kPrivilegeUsage | kPrivilegeUpdate);
+}
+
+Result<int64_t> SessionContext::AdvanceIdentitySequence(Oid sequence_id) {
+  return DrawSequenceValue(sequence_id, 0);
+}
+
+Result<int64_t> SessionContext::DrawSequenceValue(Oid sequence_id, PrivilegeSet privileges) {
   RETURN_IF_ERROR(block_.CheckWritable("nextval()"));
-  ASSIGN_OR_RETURN(const Sequence* sequence,
-                   OpenSequence(sequence_id, kPrivilegeUsage | kPrivilegeUpdate));
+  ASSIGN_OR_RETURN(const Sequence* sequence, OpenSequence(sequence_id, privileges));
   ASSIGN_OR_RETURN(const int64_t value,
                    node_.sequence_allocator.AllocateValue(transactions_, *sequence));
   last_sequence_id_ = sequence_id;

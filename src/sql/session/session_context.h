@@ -76,6 +76,7 @@ class SessionContext final : public SessionServices, private SystemState {
   std::string FormatObjectName(TypeId alias_type, Oid oid) override;
   RoutineCaller& GetRoutineCaller() override { return *routine_host_; }
   std::string_view GetUserName() override;
+  Oid GetCurrentRoleId() override { return GetRoleId(); }
   std::string_view GetSessionUserName() override { return user_name_; }
   std::string_view GetDatabaseName() override { return database_name_; }
   int32_t GetProcessId() override { return process_id_; }
@@ -83,6 +84,8 @@ class SessionContext final : public SessionServices, private SystemState {
   Status SetSetting(std::string_view name, std::optional<std::string_view> value,
                     bool is_local) override;
   Result<int64_t> AdvanceSequence(Oid sequence_id) override;
+  Result<int64_t> AdvanceIdentitySequence(Oid sequence_id) override;
+  Result<SequenceState> ReadSequence(Oid sequence_id, bool accepts_usage) override;
   Result<int64_t> GetCurrentSequenceValue(std::optional<Oid> sequence_id) override;
   Status SetSequenceValue(Oid sequence_id, int64_t value, bool is_called) override;
   Result<bool> AcquireAdvisoryLock(const AdvisoryLock& lock, bool should_wait) override;
@@ -129,8 +132,9 @@ class SessionContext final : public SessionServices, private SystemState {
   void ApplyChangedSettings();
   // Returns the settings that describe the session or its transaction instead of configuring it.
   std::vector<Setting> ListComputedSettings();
-  // Locks the sequence against DDL. The role needs one of `privileges`.
+  // Locks the sequence against DDL. The role needs one of `privileges`, if there are any.
   Result<const Sequence*> OpenSequence(Oid sequence_id, PrivilegeSet privileges);
+  Result<int64_t> DrawSequenceValue(Oid sequence_id, PrivilegeSet privileges);
 
   NodeState& node_;
   ClientConnection& connection_;

@@ -244,6 +244,7 @@ const SettingDefinition kDefinitions[] = {
     {"max_parallel_workers_per_gather", "0", AcceptAnyValue},
     {"plan_cache_mode", "auto", AcceptAnyValue},
     {"random_page_cost", "4", AcceptAnyValue},
+    {"synchronize_seqscans", "on", ApplyBoolean},
     {"row_security", "on", ApplyBoolean},
     {"seq_page_cost", "1", AcceptAnyValue},
     {"synchronous_commit", "on", AcceptAnyValue},

@@ -1,5 +1,10 @@
 #include "sql/system/definitions.h"
 
+#include "sql/catalog/privilege_classes.h"
+#include "sql/system/dependencies.h"
+#include "sql/system/name_resolver.h"
+#include "sql/system/object_names.h"
+#include "sql/system/system_tables.h"
 #include "sql/types/array.h"
 #include "sql/types/text_format.h"
 
@@ -19,15 +24,17 @@ std::string FormatIncludeClause(const Table& table, const Index& index) {
   return columns.empty() ? "" : " INCLUDE " + FormatColumnList(table, columns);
 }
 
-std::string FormatCondition(const std::string& expression, bool is_pretty) {
-  return is_pretty ? expression : "(" + expression + ")";
+std::string FormatCondition(const Catalog& catalog, const std::string& expression, bool is_pretty) {
+  const std::string text = FormatStoredText(catalog, expression);
+  return is_pretty ? text : "(" + text + ")";
 }
 
 std::string FormatForeignKey(const Catalog& catalog, const Table& table, const ForeignKey& key) {
   const Table& parent = *catalog.FindTable(key.parent_table_id);
-  std::string text = fmt::format(
-      "FOREIGN KEY {} REFERENCES {}{}", FormatColumnList(table, key.column_indexes),
-      QuoteIdentifier(parent.name), FormatColumnList(parent, key.parent_column_indexes));
+  std::string text =
+      fmt::format("FOREIGN KEY {} REFERENCES {}{}", FormatColumnList(table, key.column_indexes),
+                  FormatObjectName(catalog, TypeId::kRegclass, parent.id),
+                  FormatColumnList(parent, key.parent_column_indexes));
   for (const auto& [event, action] :
        {std::pair("UPDATE", key.on_update), {"DELETE", key.on_delete}}) {
     if (action != ReferentialAction::kNoAction) {
@@ -69,7 +76,8 @@ std::optional<Constraint> FindConstraint(const Catalog& catalog, ObjectId constr
   if (table == nullptr) return std::nullopt;
   std::vector<Constraint> constraints;
   AppendConstraints(*table, constraints);
-  return std::move(*std::ranges::find(constraints, constraint_id, &Constraint::id));
+  const auto constraint = std::ranges::find(constraints, constraint_id, &Constraint::id);
+  return constraint == constraints.end() ? std::nullopt : std::optional(std::move(*constraint));
 }
 
 std::string_view GetActionName(ReferentialAction action) {
@@ -93,16 +101,70 @@ bool HasVisibleDefault(const Column& column) {
          column.identity == IdentityKind::kNone;
 }
 
-std::string_view FindComment(const Catalog& catalog, ObjectId relation_id, int column_number) {
-  const Relation relation = catalog.FindRelation(relation_id);
-  if (column_number != 0) {
-    const bool exists = relation.IsTable() && column_number > 0 &&
-                        column_number <= std::ssize(relation.table->columns);
-    return exists ? relation.table->columns[column_number - 1].comment : std::string_view();
+Result<std::vector<int>> ListConstrainedColumns(const Constraint& constraint) {
+  if (constraint.check == nullptr) return constraint.column_indexes;
+  return ListUsedColumns(*constraint.table, constraint.check->expression);
+}
+
+std::string FormatDefault(const Catalog& catalog, const std::string& expression) {
+  std::string text = FormatStoredText(catalog, expression);
+  // Frameworks recognize a constant by the SQL name of its type.
+  const size_t cast_offset = text.rfind("'::");
+  if (cast_offset == std::string::npos) return text;
+  const size_t name_offset = cast_offset + 3;
+  const size_t name_size = text.size() - name_offset - (text.ends_with("[]") ? 2 : 0);
+  const Result<Type> type = ResolveTypeName(std::string_view(text).substr(name_offset, name_size));
+  if (type.IsOk()) text.replace(name_offset, name_size, FormatTypeReference(catalog, *type));
+  return text;
+}
+
+Oid GetCollationOid(const Column& column) {
+  if (!IsStringType(GetElementType(column.type.id))) return 0;
+  return column.has_c_collation ? kCCollationOid : kDefaultCollationOid;
+}
+
+CatalogRow LocateObject(const CatalogObject& object) {
+  // pg_database, pg_class twice, pg_authid, pg_namespace, pg_type, pg_proc, pg_extension,
+  // pg_default_acl
+  constexpr Oid kTableOids[] = {1262,          kClassTableOid, kClassTableOid, 1260, 2615,
+                                kTypeTableOid, 1255,           3079,           826};
+  static_assert(std::size(kTableOids) == std::variant_size_v<CatalogObject>);
+  const ObjectId id = GetObjectId(object);
+  return {kTableOids[object.index()], id == kDatabaseObjectId ? kDatabaseOid : id};
+}
+
+void VisitComments(const CatalogObject& object,
+                   absl::FunctionRef<void(const CatalogRow&, const std::string&)> visit) {
+  const auto add = [&](const CatalogRow& row, const std::string& comment) {
+    if (!comment.empty()) visit(row, comment);
+  };
+  const Table* table = std::get_if<Table>(&object);
+  const bool is_type = table != nullptr && table->kind == TableKind::kCompositeType;
+  const CatalogRow whole =
+      is_type ? CatalogRow{kTypeTableOid, GetTypeOid(table->row_type)} : LocateObject(object);
+  std::visit(
+      [&](const auto& fields) {
+        if constexpr (requires { fields.comment; }) add(whole, fields.comment);
+      },
+      object);
+  if (table == nullptr) return;
+  for (uint32_t i = 0; i < table->columns.size(); ++i)
+    add({kClassTableOid, table->id, i + 1}, table->columns[i].comment);
+  for (const Index* index : table->ListIndexes()) {
+    add({kClassTableOid, index->id}, index->comment);
+    add({kConstraintTableOid, index->constraint_id}, index->constraint_comment);
   }
-  if (relation.sequence != nullptr) return relation.sequence->comment;
-  if (relation.index != nullptr) return relation.index->comment;
-  return relation.Exists() ? relation.table->comment : std::string_view();
+  for (const CheckConstraint& check : table->checks)
+    add({kConstraintTableOid, check.id}, check.comment);
+  for (const ForeignKey& key : table->foreign_keys) add({kConstraintTableOid, key.id}, key.comment);
+  for (const Trigger& trigger : table->triggers)
+    add({kTriggerTableOid, trigger.id}, trigger.comment);
+}
+
+std::string FormatCheckDefinition(const Catalog& catalog, const CheckConstraint& check,
+                                  bool is_pretty) {
+  return fmt::format("CHECK ({}){}", FormatCondition(catalog, check.expression, is_pretty),
+                     check.is_validated ? "" : " NOT VALID");
 }
 
 std::string GetRoleName(const Catalog& catalog, ObjectId role_id) {
@@ -112,10 +174,10 @@ std::string GetRoleName(const Catalog& catalog, ObjectId role_id) {
 
 std::string FormatConstraintDefinition(const Catalog& catalog, const Constraint& constraint,
                                        bool is_pretty) {
+  if (constraint.check != nullptr)
+    return FormatCheckDefinition(catalog, *constraint.check, is_pretty);
   std::string text;
-  if (constraint.check != nullptr) {
-    text = fmt::format("CHECK ({})", FormatCondition(constraint.check->expression, is_pretty));
-  } else if (constraint.foreign_key != nullptr) {
+  if (constraint.foreign_key != nullptr) {
     text = FormatForeignKey(catalog, *constraint.table, *constraint.foreign_key);
   } else {
     text = (constraint.kind == 'p' ? "PRIMARY KEY " : "UNIQUE ") +
@@ -125,7 +187,8 @@ std::string FormatConstraintDefinition(const Catalog& catalog, const Constraint&
   return constraint.is_validated ? text : text + " NOT VALID";
 }
 
-std::string FormatIndexDefinition(const Table& table, const Index& index, bool is_pretty) {
+std::string FormatIndexDefinition(const Catalog& catalog, const Table& table, const Index& index,
+                                  bool is_pretty) {
   std::vector<std::string> columns;
   for (const IndexColumn& column : index.columns) {
     std::string& text =
@@ -135,11 +198,15 @@ std::string FormatIndexDefinition(const Table& table, const Index& index, bool i
       text += column.is_nulls_first ? " NULLS FIRST" : " NULLS LAST";
     }
   }
-  return fmt::format(
-      "CREATE {}INDEX {} ON {}{} USING btree ({}){}{}", index.is_unique ? "UNIQUE " : "",
-      QuoteIdentifier(index.name), is_pretty ? "" : "public.", QuoteIdentifier(table.name),
-      fmt::join(columns, ", "), FormatIncludeClause(table, index),
-      index.predicate.empty() ? "" : " WHERE " + FormatCondition(index.predicate, is_pretty));
+  return fmt::format("CREATE {}INDEX {} ON {} USING btree ({}){}{}{}",
+                     index.is_unique ? "UNIQUE " : "", QuoteIdentifier(index.name),
+                     is_pretty ? FormatObjectName(catalog, TypeId::kRegclass, table.id)
+                               : FormatQualifiedName(catalog, table.schema_id, table.name),
+                     fmt::join(columns, ", "), FormatIncludeClause(table, index),
+                     FormatStorageParameters(index.storage_parameters),
+                     index.predicate.empty()
+                         ? ""
+                         : " WHERE " + FormatCondition(catalog, index.predicate, is_pretty));
 }
 
 Value MakeAccessList(const Catalog& catalog, const AccessControl& access, Arena& arena) {
@@ -172,6 +239,14 @@ Value MakeTextArray(const std::vector<std::string>& texts, Arena& arena) {
   std::vector<Value> elements(texts.size());
   std::ranges::transform(texts, elements.begin(), Value::MakeText);
   return MakeArray(MakeArrayType(TypeId::kText), elements, arena);
+}
+
+Value MakeObjectAccessList(const Catalog& catalog, ObjectId id, Arena& arena) {
+  const CatalogObject& object = *catalog.FindObject(id);
+  const AccessControl& access = *FindObjectAccess(object);
+  return access == GetPrivilegeClass(object).MakeDefaultAccess(access.owner_id)
+             ? Value()
+             : MakeAccessList(catalog, access, arena);
 }
 
 }  // namespace tallydb::sql

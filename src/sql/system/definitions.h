@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 // Descriptions of catalog objects that several system tables and functions share.
 
 #include <string>
@@ -9,6 +11,26 @@
 #include "sql/types/value.h"
 
 namespace tallydb::sql {
+
+inline constexpr Oid kTypeTableOid = 1247;
+inline constexpr Oid kClassTableOid = 1259;
+inline constexpr Oid kDefaultTableOid = 2604;
+inline constexpr Oid kConstraintTableOid = 2606;
+inline constexpr Oid kRewriteTableOid = 2618;
+inline constexpr Oid kTriggerTableOid = 2620;
+
+// How PostgreSQL identifies an object: by a system table and the OID of a row in it.
+struct CatalogRow {
+  Oid table_oid = 0;
+  Oid oid = 0;
+  uint32_t column_number = 0;
+};
+
+CatalogRow LocateObject(const CatalogObject& object);
+// Returns pg_attrdef.oid.
+constexpr Oid MakeDefaultOid(ObjectId table_id, size_t column_index) {
+  return table_id * 1601 + column_index;
+}
 
 // A constraint of any kind. Exactly one of the three pointers is set.
 struct Constraint {
@@ -25,6 +47,8 @@ struct Constraint {
 
 std::vector<Constraint> ListConstraints(const Catalog& catalog);
 std::optional<Constraint> FindConstraint(const Catalog& catalog, ObjectId constraint_id);
+// Unlike Constraint::column_indexes, also lists the columns of a CHECK constraint.
+Result<std::vector<int>> ListConstrainedColumns(const Constraint& constraint);
 
 // Returns, for example, "SET NULL".
 std::string_view GetActionName(ReferentialAction action);
@@ -32,8 +56,16 @@ std::string_view GetActionName(ReferentialAction action);
 // False for the nextval call of an identity column, which PostgreSQL does not show.
 bool HasVisibleDefault(const Column& column);
 
-// Returns the comment on a relation or, unless `column_number` is 0, on its column. Empty if none.
-std::string_view FindComment(const Catalog& catalog, ObjectId relation_id, int column_number);
+std::string FormatDefault(const Catalog& catalog, const std::string& expression);
+Oid GetCollationOid(const Column& column);
+// The modifier of a domain's base type is not that of the domain.
+inline int32_t GetDeclaredModifier(const Type& type) {
+  return type.descriptor ? kNoTypeModifier : type.modifier;
+}
+
+// Visits the comments on `object` and on its parts.
+void VisitComments(const CatalogObject& object,
+                   absl::FunctionRef<void(const CatalogRow&, const std::string&)> visit);
 
 std::string GetRoleName(const Catalog& catalog, ObjectId role_id);
 
@@ -45,7 +77,10 @@ Value MakeTextArray(const std::vector<std::string>& texts, Arena& arena);
 // The results of pg_get_constraintdef and pg_get_indexdef.
 std::string FormatConstraintDefinition(const Catalog& catalog, const Constraint& constraint,
                                        bool is_pretty);
-std::string FormatIndexDefinition(const Table& table, const Index& index, bool is_pretty);
+std::string FormatCheckDefinition(const Catalog& catalog, const CheckConstraint& check,
+                                  bool is_pretty);
+std::string FormatIndexDefinition(const Catalog& catalog, const Table& table, const Index& index,
+                                  bool is_pretty);
 
 struct PrivilegeName {
   PrivilegeSet privilege;
@@ -55,13 +90,17 @@ struct PrivilegeName {
 
 // In the order in which PostgreSQL prints the letters.
 inline constexpr PrivilegeName kPrivilegeNames[] = {
-    {kPrivilegeInsert, "INSERT", 'a'},     {kPrivilegeSelect, "SELECT", 'r'},
-    {kPrivilegeUpdate, "UPDATE", 'w'},     {kPrivilegeDelete, "DELETE", 'd'},
-    {kPrivilegeTruncate, "TRUNCATE", 'D'}, {kPrivilegeReferences, "REFERENCES", 'x'},
-    {kPrivilegeTrigger, "TRIGGER", 't'},   {kPrivilegeUsage, "USAGE", 'U'},
-    {kPrivilegeCreate, "CREATE", 'C'}};
+    {kPrivilegeInsert, "INSERT", 'a'},       {kPrivilegeSelect, "SELECT", 'r'},
+    {kPrivilegeUpdate, "UPDATE", 'w'},       {kPrivilegeDelete, "DELETE", 'd'},
+    {kPrivilegeTruncate, "TRUNCATE", 'D'},   {kPrivilegeReferences, "REFERENCES", 'x'},
+    {kPrivilegeTrigger, "TRIGGER", 't'},     {kPrivilegeExecute, "EXECUTE", 'X'},
+    {kPrivilegeUsage, "USAGE", 'U'},         {kPrivilegeCreate, "CREATE", 'C'},
+    {kPrivilegeTemporary, "TEMPORARY", 'T'}, {kPrivilegeConnect, "CONNECT", 'c'}};
 
 // Returns a text[] of items such as "alice=arw/alice".
 Value MakeAccessList(const Catalog& catalog, const AccessControl& access, Arena& arena);
+
+// The same for the object `id`, but NULL if it has the built-in default privileges.
+Value MakeObjectAccessList(const Catalog& catalog, ObjectId id, Arena& arena);
 
 }  // namespace tallydb::sql

@@ -1,4 +1,7 @@
 #include "sql/system/definitions.h"
+#include "sql/system/dependencies.h"
+#include "sql/system/name_resolver.h"
+#include "sql/system/object_names.h"
 #include "sql/system/table_builder.h"
 
 namespace tallydb::sql {
@@ -38,59 +41,131 @@ TypeLimits GetTypeLimits(Type type) {
   return {};
 }
 
+// The views list only the objects that the role owns or has a privilege on.
+bool IsAccessible(const RowWriter& writer, const AccessControl& access) {
+  const ObjectId role_id = writer.GetContext().session->GetCurrentRoleId();
+  return writer.GetCatalog().HasPrivilegesOfRole(role_id, access.owner_id) ||
+         writer.GetCatalog().GetPrivileges(role_id, access) != 0;
+}
+
+std::vector<const Table*> ListAccessibleTables(const RowWriter& writer) {
+  std::vector<const Table*> tables;
+  for (const auto& [id, table] : writer.GetCatalog().GetTablesOfAllKinds()) {
+    if (table->kind != TableKind::kCompositeType && IsAccessible(writer, table->access))
+      tables.push_back(table.get());
+  }
+  return tables;
+}
+
+std::vector<Constraint> ListAccessibleConstraints(const RowWriter& writer) {
+  std::vector<Constraint> constraints = ListConstraints(writer.GetCatalog());
+  std::erase_if(constraints, [&](const Constraint& constraint) {
+    return !IsAccessible(writer, constraint.table->access);
+  });
+  return constraints;
+}
+
+std::string_view GetSchemaNameOf(const RowWriter& writer, const auto& object) {
+  return GetSchemaName(writer.GetCatalog(), object.schema_id);
+}
+
+struct TypeNames {
+  std::string_view schema_name = "pg_catalog";
+  std::string name;
+  std::string data_type;
+};
+
+TypeNames GetTypeNames(const Catalog& catalog, const Type& type) {
+  TypeNames names{.name = std::string(GetTypeProperties(GetElementType(type.id)).catalog_name),
+                  .data_type = FormatTypeName(type)};
+  if (const CatalogObject* object =
+          type.descriptor ? catalog.FindObject(GetTypeObjectId(type.descriptor->oid)) : nullptr) {
+    names = {GetSchemaName(catalog, GetObjectSchemaId(*object)), GetObjectName(*object),
+             "USER-DEFINED"};
+  }
+  if (IsArrayType(type.id) && !IsDomainType(type))
+    return {names.schema_name, "_" + names.name, "ARRAY"};
+  return names;
+}
+
 void ProduceColumns(RowWriter& writer) {
-  for (const auto& [id, table] : writer.GetCatalog().GetTables()) {
+  const Catalog& catalog = writer.GetCatalog();
+  for (const Table* table : ListAccessibleTables(writer)) {
     for (size_t index = 0; index < table->columns.size(); ++index) {
       const Column& column = table->columns[index];
       if (column.is_dropped) continue;
+      const bool is_domain = IsDomainType(column.type);
+      const TypeNames domain = is_domain ? GetTypeNames(catalog, column.type) : TypeNames{""};
+      const TypeNames type =
+          GetTypeNames(catalog, is_domain ? column.type.descriptor->base_type : column.type);
       const TypeLimits limits = GetTypeLimits(column.type);
-      const bool is_array = IsArrayType(column.type.id);
-      const bool is_identity = column.identity != IdentityKind::kNone;
-      const TypeProperties& element = GetTypeProperties(GetElementType(column.type.id));
-      writer.AddRow({GetDatabaseName(writer), table->name, column.name, index + 1,
-                     HasVisibleDefault(column) ? column.default_expression : Cell(std::nullopt),
-                     FormatYesOrNo(!column.is_not_null), is_array ? "ARRAY" : element.sql_name,
-                     limits.maximum_length, limits.precision, limits.radix, limits.scale,
+      constexpr std::string_view kGenerations[] = {"", "BY DEFAULT", "ALWAYS"};
+      writer.AddRow({GetDatabaseName(writer),
+                     GetSchemaNameOf(writer, *table),
+                     table->name,
+                     column.name,
+                     index + 1,
+                     MakeNullIfEmpty(HasVisibleDefault(column)
+                                         ? FormatDefault(catalog, column.default_expression)
+                                         : ""),
+                     FormatYesOrNo(!column.is_not_null),
+                     type.data_type,
+                     limits.maximum_length,
+                     limits.precision,
+                     limits.radix,
+                     limits.scale,
                      limits.datetime_precision,
-                     fmt::format("{}{}", is_array ? "_" : "", element.catalog_name),
-                     FormatYesOrNo(is_identity),
-                     is_identity
-                         ? Cell(column.identity == IdentityKind::kAlways ? "ALWAYS" : "BY DEFAULT")
-                         : std::nullopt});
+                     MakeNullIfEmpty(column.has_c_collation ? "C" : ""),
+                     MakeNullIfEmpty(domain.schema_name),
+                     MakeNullIfEmpty(domain.name),
+                     GetDatabaseName(writer),
+                     type.schema_name,
+                     type.name,
+                     FormatYesOrNo(column.identity != IdentityKind::kNone),
+                     MakeNullIfEmpty(kGenerations[static_cast<int>(column.identity)]),
+                     FormatYesOrNo(table->IsStored())});
     }
   }
 }
 
 void ProduceTableConstraints(RowWriter& writer) {
-  for (const Constraint& constraint : ListConstraints(writer.GetCatalog())) {
+  for (const Constraint& constraint : ListAccessibleConstraints(writer)) {
     const ForeignKey* key = constraint.foreign_key;
+    const std::string_view schema_name = GetSchemaNameOf(writer, *constraint.table);
     const std::string_view kind = constraint.kind == 'p'   ? "PRIMARY KEY"
                                   : constraint.kind == 'u' ? "UNIQUE"
                                   : constraint.kind == 'f' ? "FOREIGN KEY"
                                                            : "CHECK";
-    writer.AddRow({GetDatabaseName(writer), constraint.name, GetDatabaseName(writer),
-                   constraint.table->name, kind,
-                   key != nullptr && key->is_deferrable ? "YES" : "NO",
-                   key != nullptr && key->is_initially_deferred ? "YES" : "NO"});
+    writer.AddRow({GetDatabaseName(writer), schema_name, constraint.name, GetDatabaseName(writer),
+                   schema_name, constraint.table->name, kind,
+                   FormatYesOrNo(key != nullptr && key->is_deferrable),
+                   FormatYesOrNo(key != nullptr && key->is_initially_deferred)});
   }
 }
 
-const Index& GetParentIndex(const Catalog& catalog, const ForeignKey& key) {
-  return *catalog.FindRelation(key.parent_index_id).index;
+void ProduceCheckConstraints(RowWriter& writer) {
+  for (const Table* table : ListAccessibleTables(writer)) {
+    for (const CheckConstraint& check : table->checks) {
+      writer.AddRow(
+          {GetDatabaseName(writer), GetSchemaNameOf(writer, *table), check.name,
+           fmt::format("(({}))", FormatStoredText(writer.GetCatalog(), check.expression))});
+    }
+  }
 }
 
 void ProduceKeyColumns(RowWriter& writer) {
-  for (const Constraint& constraint : ListConstraints(writer.GetCatalog())) {
+  for (const Constraint& constraint : ListAccessibleConstraints(writer)) {
+    const std::string_view schema_name = GetSchemaNameOf(writer, *constraint.table);
     for (size_t index = 0; index < constraint.column_indexes.size(); ++index) {
       std::optional<int64_t> parent_position;
       if (const ForeignKey* key = constraint.foreign_key) {
-        const std::vector<IndexColumn>& columns = GetParentIndex(writer.GetCatalog(), *key).columns;
-        parent_position = std::ranges::find(columns, key->parent_column_indexes[index],
-                                            &IndexColumn::column_index) -
-                          columns.begin() + 1;
+        const std::vector<int> columns =
+            writer.GetCatalog().FindRelation(key->parent_index_id).index->ListColumnIndexes();
+        parent_position =
+            std::ranges::find(columns, key->parent_column_indexes[index]) - columns.begin() + 1;
       }
-      writer.AddRow({GetDatabaseName(writer), constraint.name, GetDatabaseName(writer),
-                     constraint.table->name,
+      writer.AddRow({GetDatabaseName(writer), schema_name, constraint.name, GetDatabaseName(writer),
+                     schema_name, constraint.table->name,
                      constraint.table->columns[constraint.column_indexes[index]].name, index + 1,
                      parent_position});
     }
@@ -99,74 +174,114 @@ void ProduceKeyColumns(RowWriter& writer) {
 
 // A foreign key lists the columns that it references.
 void ProduceConstraintColumns(RowWriter& writer) {
-  for (const Constraint& constraint : ListConstraints(writer.GetCatalog())) {
+  for (const Constraint& constraint : ListAccessibleConstraints(writer)) {
     const ForeignKey* key = constraint.foreign_key;
     const Table* table =
         key != nullptr ? writer.GetCatalog().FindTable(key->parent_table_id) : constraint.table;
-    for (const int index :
-         key != nullptr ? key->parent_column_indexes : constraint.column_indexes) {
-      writer.AddRow({GetDatabaseName(writer), table->name, table->columns[index].name,
-                     GetDatabaseName(writer), constraint.name});
+    const Result<std::vector<int>> column_indexes =
+        key != nullptr ? key->parent_column_indexes : ListConstrainedColumns(constraint);
+    if (!column_indexes.IsOk()) return writer.SetError(column_indexes.GetStatus());
+    for (const int index : *column_indexes) {
+      writer.AddRow({GetDatabaseName(writer), GetSchemaNameOf(writer, *table), table->name,
+                     table->columns[index].name, GetDatabaseName(writer),
+                     GetSchemaNameOf(writer, *constraint.table), constraint.name});
     }
   }
 }
 
 void ProduceReferentialConstraints(RowWriter& writer) {
-  for (const Constraint& constraint : ListConstraints(writer.GetCatalog())) {
-    const ForeignKey* key = constraint.foreign_key;
-    if (key == nullptr) continue;
-    writer.AddRow({GetDatabaseName(writer), key->name, GetDatabaseName(writer),
-                   GetParentIndex(writer.GetCatalog(), *key).name, GetActionName(key->on_update),
-                   GetActionName(key->on_delete)});
+  for (const Table* table : ListAccessibleTables(writer)) {
+    for (const ForeignKey& key : table->foreign_keys) {
+      const Relation parent = writer.GetCatalog().FindRelation(key.parent_index_id);
+      writer.AddRow({GetDatabaseName(writer), GetSchemaNameOf(writer, *table), key.name,
+                     GetDatabaseName(writer), GetSchemaNameOf(writer, *parent.table),
+                     parent.index->name, GetActionName(key.on_update),
+                     GetActionName(key.on_delete)});
+    }
   }
 }
 
 void ProduceTablePrivileges(RowWriter& writer) {
   const Catalog& catalog = writer.GetCatalog();
-  for (const auto& [id, table] : catalog.GetTables()) {
+  for (const Table* table : ListAccessibleTables(writer)) {
     for (const auto& [grantee_id, privileges] : table->access.grants) {
       for (const PrivilegeName& name : kPrivilegeNames) {
         if ((privileges & name.privilege) == 0) continue;
         writer.AddRow({GetRoleName(catalog, table->access.owner_id),
                        grantee_id == kPublicRoleId ? "PUBLIC" : GetRoleName(catalog, grantee_id),
-                       GetDatabaseName(writer), table->name, name.name,
-                       FormatYesOrNo(grantee_id == table->access.owner_id)});
+                       GetDatabaseName(writer), GetSchemaNameOf(writer, *table), table->name,
+                       name.name, FormatYesOrNo(grantee_id == table->access.owner_id)});
       }
     }
+  }
+}
+
+void ProduceSchemata(RowWriter& writer) {
+  for (const auto& [id, schema] : writer.GetCatalog().GetSchemas()) {
+    if (!IsAccessible(writer, schema->access)) continue;
+    writer.AddRow({GetDatabaseName(writer), schema->name,
+                   GetRoleName(writer.GetCatalog(), schema->access.owner_id)});
+  }
+}
+
+void ProduceTablesAndViews(RowWriter& writer) {
+  for (const Table* table : ListAccessibleTables(writer)) {
+    writer.AddRow({GetDatabaseName(writer), GetSchemaNameOf(writer, *table), table->name,
+                   table->IsStored() ? "BASE TABLE" : "VIEW", FormatYesOrNo(table->IsStored())});
+  }
+}
+
+void ProduceViewDefinitions(RowWriter& writer) {
+  for (const Table* view : ListAccessibleTables(writer)) {
+    if (view->IsStored()) continue;
+    writer.AddRow({GetDatabaseName(writer), GetSchemaNameOf(writer, *view), view->name,
+                   FormatViewQuery(writer.GetCatalog(), *view)});
+  }
+}
+
+void ProduceSequenceOptions(RowWriter& writer) {
+  for (const auto& [id, sequence] : writer.GetCatalog().GetSequences()) {
+    if (!IsAccessible(writer, sequence->access) ||
+        IsIdentitySequence(writer.GetCatalog(), *sequence))
+      continue;
+    writer.AddRow({GetDatabaseName(writer), GetSchemaNameOf(writer, *sequence), sequence->name,
+                   FormatType(sequence->type), std::to_string(sequence->start_value),
+                   std::to_string(sequence->minimum_value), std::to_string(sequence->maximum_value),
+                   std::to_string(sequence->increment), FormatYesOrNo(sequence->is_cyclic)});
   }
 }
 
 }  // namespace
 
 void AddInformationSchemaViews(TableBuilder& builder) {
-  const std::string table = "table_catalog:name table_schema:name=public table_name:name ";
+  const std::string table = "table_catalog:name table_schema:name table_name:name ";
   const std::string constraint =
-      "constraint_catalog:name constraint_schema:name=public constraint_name:name";
-  builder.AddTable("schemata", 0, "catalog_name:name schema_name:name", [](RowWriter& writer) {
-    for (const BuiltinObject& schema : kSchemas)
-      writer.AddRow({GetDatabaseName(writer), schema.name});
-  });
-  builder.AddTable("tables", 0, table + "table_type:varchar is_insertable_into:varchar=YES",
-                   [](RowWriter& writer) {
-                     for (const auto& [id, user_table] : writer.GetCatalog().GetTables()) {
-                       writer.AddRow({GetDatabaseName(writer), user_table->name, "BASE TABLE"});
-                     }
-                   });
-  builder.AddTable("views", 0, table + "view_definition:varchar");
+      "constraint_catalog:name constraint_schema:name constraint_name:name";
+  builder.AddTable("schemata", 0, "catalog_name:name schema_name:name schema_owner:name",
+                   ProduceSchemata);
+  builder.AddTable("tables", 0, table + "table_type:varchar is_insertable_into:varchar",
+                   ProduceTablesAndViews);
+  builder.AddTable(
+      "views", 0,
+      table + "view_definition:varchar check_option:varchar=NONE is_updatable:varchar=NO",
+      ProduceViewDefinitions);
   builder.AddTable(
       "columns", 0,
       table +
           "column_name:name ordinal_position:int4 column_default:varchar is_nullable:varchar "
           "data_type:varchar character_maximum_length:int4 numeric_precision:int4 "
           "numeric_precision_radix:int4 numeric_scale:int4 datetime_precision:int4 "
-          "collation_name:name=null domain_name:name=null udt_schema:name=pg_catalog udt_name:name "
-          "is_identity:varchar identity_generation:varchar is_generated:varchar=NEVER "
-          "generation_expression:varchar=null is_updatable:varchar=YES",
+          "character_set_name:name=null collation_name:name domain_schema:name domain_name:name "
+          "udt_catalog:name udt_schema:name udt_name:name is_identity:varchar "
+          "identity_generation:varchar is_generated:varchar=NEVER "
+          "generation_expression:varchar=null is_updatable:varchar",
       ProduceColumns);
   builder.AddTable("table_constraints", 0,
                    constraint + " " + table +
                        "constraint_type:varchar is_deferrable:varchar initially_deferred:varchar",
                    ProduceTableConstraints);
+  builder.AddTable("check_constraints", 0, constraint + " check_clause:varchar",
+                   ProduceCheckConstraints);
   builder.AddTable("key_column_usage", 0,
                    constraint + " " + table +
                        "column_name:name ordinal_position:int4 position_in_unique_constraint:int4",
@@ -175,22 +290,22 @@ void AddInformationSchemaViews(TableBuilder& builder) {
                    ProduceConstraintColumns);
   builder.AddTable("referential_constraints", 0,
                    constraint +
-                       " unique_constraint_catalog:name unique_constraint_schema:name=public "
+                       " unique_constraint_catalog:name unique_constraint_schema:name "
                        "unique_constraint_name:name match_option:varchar=NONE update_rule:varchar "
                        "delete_rule:varchar",
                    ProduceReferentialConstraints);
-  builder.AddTable(
-      "table_privileges", 0,
-      "grantor:name grantee:name " + table + "privilege_type:varchar is_grantable:varchar",
-      ProduceTablePrivileges);
+  for (const std::string_view name : {"table_privileges", "role_table_grants"}) {
+    builder.AddTable(
+        name, 0,
+        "grantor:name grantee:name " + table + "privilege_type:varchar is_grantable:varchar",
+        ProduceTablePrivileges);
+  }
   builder.AddTable(
       "sequences", 0,
-      "sequence_catalog:name sequence_schema:name=public sequence_name:name data_type:varchar",
-      [](RowWriter& writer) {
-        for (const auto& [id, sequence] : writer.GetCatalog().GetSequences()) {
-          writer.AddRow({GetDatabaseName(writer), sequence->name, FormatType(sequence->type)});
-        }
-      });
+      "sequence_catalog:name sequence_schema:name sequence_name:name data_type:varchar "
+      "start_value:varchar minimum_value:varchar maximum_value:varchar increment:varchar "
+      "cycle_option:varchar",
+      ProduceSequenceOptions);
 }
 
 }  // namespace tallydb::sql

@@ -240,12 +240,15 @@ std::string FormatStoredText(const Catalog& catalog, std::string_view text) {
 }
 
 std::string FormatViewQuery(const Catalog& catalog, const Table& view) {
-  return ReplaceBoundReferences(view.view_query, [&](const BoundReference& reference) {
-    std::string name = FormatReferencedName(catalog, reference);
-    const auto source = std::ranges::find(view.view_sources, reference.oid, &ViewSource::table_id);
-    if (reference.is_literal || source == view.view_sources.end()) return name;
-    return FormatViewSource(*catalog.FindTable(reference.oid), *source, std::move(name));
-  });
+  const std::string query =
+      ReplaceBoundReferences(view.view_query, [&](const BoundReference& reference) {
+        std::string name = FormatReferencedName(catalog, reference);
+        const auto source =
+            std::ranges::find(view.view_sources, reference.oid, &ViewSource::table_id);
+        if (reference.is_literal || source == view.view_sources.end()) return name;
+        return FormatViewSource(*catalog.FindTable(reference.oid), *source, std::move(name));
+      });
+  return fmt::format(" {};", query);
 }
 
 }  // namespace tallydb::sql

@@ -3,12 +3,13 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "sql/system/definitions.h"
+#include "sql/system/dependencies.h"
+#include "sql/system/name_resolver.h"
+#include "sql/system/object_names.h"
 #include "sql/system/table_builder.h"
 
 namespace tallydb::sql {
 namespace {
-
-constexpr Oid kClassTableOid = 1259;
 
 // Column numbers start at 1.
 Value MakeColumnNumbers(RowWriter& writer, const std::vector<int>& column_indexes) {
@@ -18,81 +19,96 @@ Value MakeColumnNumbers(RowWriter& writer, const std::vector<int>& column_indexe
   return writer.MakeIntegerArray(MakeArrayType(TypeId::kInt2), numbers);
 }
 
+std::vector<int> ListKeyAndIncludedColumns(const Index& index) {
+  std::vector<int> column_indexes = index.ListColumnIndexes();
+  std::ranges::copy(index.included_column_indexes, std::back_inserter(column_indexes));
+  return column_indexes;
+}
+
 void ProduceClasses(RowWriter& writer) {
   const Catalog& catalog = writer.GetCatalog();
+  Arena& arena = writer.GetArena();
   // PostgreSQL implements foreign keys with triggers, and psql lists them only if it sees that
   // flag.
   absl::flat_hash_set<ObjectId> tables_with_foreign_keys;
-  for (const Constraint& constraint : ListConstraints(catalog)) {
-    if (constraint.foreign_key == nullptr) continue;
-    tables_with_foreign_keys.insert(
-        {constraint.table->id, constraint.foreign_key->parent_table_id});
-  }
   for (const auto& [id, table] : catalog.GetTables()) {
+    for (const ForeignKey& key : table->foreign_keys)
+      tables_with_foreign_keys.insert({id, key.parent_table_id});
+  }
+  for (const auto& [id, table] : catalog.GetTablesOfAllKinds()) {
     const std::vector<const Index*> indexes = table->ListIndexes();
-    writer.AddRow({id, table->name, kPublicSchemaOid, table->access.owner_id,
-                   kTableAccessMethod.oid, !indexes.empty(), 'r', table->columns.size(),
-                   table->checks.size(), tables_with_foreign_keys.contains(id), 'd',
-                   MakeAccessList(catalog, table->access, writer.GetArena()),
-                   MakeTextArray(table->storage_parameters, writer.GetArena())});
+    const char persistence = table->is_unlogged ? 'u' : 'p';
+    writer.AddRow(
+        {id, table->name, table->schema_id, GetTypeOid(table->row_type), table->access.owner_id,
+         table->IsStored() ? kTableAccessMethod.oid : 0, !indexes.empty(), persistence, table->kind,
+         table->columns.size(), table->checks.size(), table->kind == TableKind::kView,
+         tables_with_foreign_keys.contains(id) || !table->triggers.empty(),
+         table->IsStored() ? 'd' : 'n',
+         table->kind == TableKind::kCompositeType ? Value()
+                                                  : MakeObjectAccessList(catalog, id, arena),
+         MakeTextArray(table->storage_parameters, arena)});
     for (const Index* index : indexes) {
-      writer.AddRow({index->id, index->name, kPublicSchemaOid, table->access.owner_id,
-                     kIndexAccessMethod.oid, false, 'i', index->columns.size(), 0, false, 'n',
-                     std::nullopt, std::nullopt});
+      writer.AddRow({index->id, index->name, table->schema_id, 0, table->access.owner_id,
+                     kIndexAccessMethod.oid, false, persistence, 'i',
+                     ListKeyAndIncludedColumns(*index).size(), 0, false, false, 'n', std::nullopt,
+                     MakeTextArray(index->storage_parameters, arena)});
     }
   }
   for (const auto& [id, sequence] : catalog.GetSequences()) {
-    writer.AddRow({id, sequence->name, kPublicSchemaOid, sequence->access.owner_id, 0, false, 'S',
-                   0, 0, false, 'n', MakeAccessList(catalog, sequence->access, writer.GetArena()),
+    writer.AddRow({id, sequence->name, sequence->schema_id, 0, sequence->access.owner_id, 0, false,
+                   'p', 'S', 0, 0, false, false, 'n', MakeObjectAccessList(catalog, id, arena),
                    std::nullopt});
   }
   for (const SystemTable& table : GetSystemTables()) {
-    writer.AddRow({table.oid, table.name, table.schema_oid, kBootstrapRoleId, 0, false, 'v',
-                   table.columns.size(), 0, false, 'n', std::nullopt, std::nullopt});
+    writer.AddRow({table.oid, table.name, table.schema_oid, 0, kBootstrapRoleId, 0, false, 'p', 'v',
+                   table.columns.size(), 0, false, false, 'n', std::nullopt, std::nullopt});
   }
 }
 
 void AddAttribute(RowWriter& writer, Oid relation_oid, size_t column_index, const Column& column) {
-  const TypeId type = column.type.id;
+  const int16_t size_bytes = GetTypeSizeBytes(column.type.id);
   constexpr char kIdentityCodes[] = {'\0', 'd', 'a'};
-  writer.AddRow({relation_oid,
-                 column.is_dropped ? fmt::format("........pg.dropped.{}........", column_index + 1)
-                                   : column.name,
-                 column.is_dropped ? 0 : GetTypeOid(type), GetTypeSizeBytes(type), column_index + 1,
-                 IsArrayType(type) ? 1 : 0, column.type.modifier,
-                 GetTypeSizeBytes(type) == -1 ? 'x' : 'p', column.is_not_null,
-                 HasVisibleDefault(column), kIdentityCodes[static_cast<int>(column.identity)],
-                 column.is_dropped, IsStringType(GetElementType(type)) ? kDefaultCollationOid : 0});
+  writer.AddRow({relation_oid, column.name, column.is_dropped ? 0 : GetTypeOid(column.type),
+                 size_bytes, column_index + 1, IsArrayType(column.type.id) ? 1 : 0,
+                 GetDeclaredModifier(column.type), size_bytes > 0 && size_bytes <= 8,
+                 size_bytes == -1 ? 'x' : 'p', column.is_not_null, HasVisibleDefault(column),
+                 kIdentityCodes[static_cast<int>(column.identity)], column.is_dropped,
+                 GetCollationOid(column)});
 }
 
 void ProduceAttributes(RowWriter& writer) {
-  const auto is_selected = [&lookup = writer.GetLookupValue()](Oid oid) {
-    return lookup.IsNull() || lookup.GetInteger() == oid;
-  };
-  for (const auto& [id, table] : writer.GetCatalog().GetTables()) {
-    for (size_t index = 0; is_selected(id) && index < table->columns.size(); ++index) {
-      AddAttribute(writer, id, index, table->columns[index]);
-    }
-    for (const Index* key : table->ListIndexes()) {
-      for (size_t index = 0; is_selected(key->id) && index < key->columns.size(); ++index) {
-        const Column& column = table->columns[key->columns[index].column_index];
-        AddAttribute(writer, key->id, index, {column.name, column.type});
+  const Catalog& catalog = writer.GetCatalog();
+  const auto add_relation = [&](Oid oid) {
+    const Relation relation = catalog.FindRelation(oid);
+    size_t position = 0;
+    if (relation.index != nullptr) {
+      for (const int index : ListKeyAndIncludedColumns(*relation.index)) {
+        AddAttribute(writer, oid, position++,
+                     {relation.table->columns[index].name, relation.table->columns[index].type});
       }
+    } else if (relation.IsTable()) {
+      for (const Column& column : relation.table->columns)
+        AddAttribute(writer, oid, position++, column);
+    } else if (const SystemTable* table = FindVirtualTable(oid)) {
+      for (const auto& column : table->columns)
+        AddAttribute(writer, oid, position++, {column.name, column.type});
     }
+  };
+  if (!writer.GetLookupValue().IsNull()) return add_relation(writer.GetLookupValue().GetInteger());
+  for (const auto& [id, table] : catalog.GetTablesOfAllKinds()) {
+    add_relation(id);
+    for (const Index* index : table->ListIndexes()) add_relation(index->id);
   }
-  for (const SystemTable& table : GetSystemTables()) {
-    for (size_t index = 0; is_selected(table.oid) && index < table.columns.size(); ++index) {
-      AddAttribute(writer, table.oid, index,
-                   {table.columns[index].name, table.columns[index].type});
-    }
-  }
+  for (const SystemTable& table : GetSystemTables()) add_relation(table.oid);
 }
 
 void ProduceDefaults(RowWriter& writer) {
   for (const auto& [id, table] : writer.GetCatalog().GetTables()) {
     for (size_t index = 0; index < table->columns.size(); ++index) {
       const Column& column = table->columns[index];
-      if (HasVisibleDefault(column)) writer.AddRow({id, index + 1, column.default_expression});
+      if (!HasVisibleDefault(column)) continue;
+      writer.AddRow({MakeDefaultOid(id, index), id, index + 1,
+                     FormatDefault(writer.GetCatalog(), column.default_expression)});
     }
   }
 }
@@ -100,35 +116,55 @@ void ProduceDefaults(RowWriter& writer) {
 void ProduceIndexes(RowWriter& writer) {
   for (const auto& [id, table] : writer.GetCatalog().GetTables()) {
     for (const Index* index : table->ListIndexes()) {
-      std::vector<int64_t> numbers;
-      std::vector<int64_t> options;
-      for (const IndexColumn& column : index->columns) {
-        numbers.push_back(column.column_index + 1);
-        options.push_back((column.is_descending ? 1 : 0) | (column.is_nulls_first ? 2 : 0));
-      }
+      const std::vector<int> column_indexes = ListKeyAndIncludedColumns(*index);
+      std::vector<int64_t> options(index->columns.size());
+      std::ranges::transform(index->columns, options.begin(), [](const IndexColumn& column) {
+        return (column.is_descending ? 1 : 0) | (column.is_nulls_first ? 2 : 0);
+      });
       const Value zeros =
-          writer.MakeIntegerArray(TypeId::kOidVector, std::vector<int64_t>(numbers.size()));
-      writer.AddRow({index->id, id, numbers.size(), numbers.size(), index->is_unique,
+          writer.MakeIntegerArray(TypeId::kOidVector, std::vector<int64_t>(options.size()));
+      writer.AddRow({index->id, id, column_indexes.size(), options.size(), index->is_unique,
                      table->primary_key && table->primary_key->id == index->id, index->is_valid,
-                     writer.MakeIntegerArray(TypeId::kInt2Vector, numbers), zeros, zeros,
+                     MakeColumnNumbers(writer, column_indexes), zeros, zeros,
                      writer.MakeIntegerArray(TypeId::kInt2Vector, options),
-                     index->predicate.empty() ? Cell(std::nullopt) : index->predicate});
+                     MakeNullIfEmpty(FormatStoredText(writer.GetCatalog(), index->predicate))});
     }
   }
 }
 
 void ProduceConstraints(RowWriter& writer) {
+  const Catalog& catalog = writer.GetCatalog();
   const ForeignKey no_key{.on_update = ReferentialAction{' '}, .on_delete = ReferentialAction{' '}};
-  for (const Constraint& constraint : ListConstraints(writer.GetCatalog())) {
+  for (const Constraint& constraint : ListConstraints(catalog)) {
     const ForeignKey& key = constraint.foreign_key != nullptr ? *constraint.foreign_key : no_key;
-    writer.AddRow(
-        {constraint.id, constraint.name, constraint.kind, key.is_deferrable,
-         key.is_initially_deferred, constraint.is_validated, constraint.table->id,
-         constraint.index != nullptr ? constraint.index->id : key.parent_index_id,
-         key.parent_table_id, key.on_update, key.on_delete, constraint.kind == 'f' ? 's' : ' ',
-         constraint.kind != 'c', MakeColumnNumbers(writer, constraint.column_indexes),
-         MakeColumnNumbers(writer, key.parent_column_indexes),
-         constraint.check != nullptr ? constraint.check->expression : Cell(std::nullopt)});
+    const Result<std::vector<int>> column_indexes = ListConstrainedColumns(constraint);
+    if (!column_indexes.IsOk()) return writer.SetError(column_indexes.GetStatus());
+    writer.AddRow({constraint.id, constraint.name, constraint.table->schema_id, constraint.kind,
+                   key.is_deferrable, key.is_initially_deferred, constraint.is_validated,
+                   constraint.table->id, 0,
+                   constraint.index != nullptr ? constraint.index->id : key.parent_index_id,
+                   key.parent_table_id, key.on_update, key.on_delete,
+                   constraint.kind == 'f' ? 's' : ' ', constraint.kind != 'c',
+                   MakeColumnNumbers(writer, *column_indexes),
+                   MakeColumnNumbers(writer, key.parent_column_indexes),
+                   MakeNullIfEmpty(constraint.check != nullptr
+                                       ? FormatStoredText(catalog, constraint.check->expression)
+                                       : "")});
+  }
+  for (const auto& [id, table] : catalog.GetTables()) {
+    for (const Trigger& trigger : table->triggers) {
+      if (trigger.constraint_id == kNoObjectId) continue;
+      writer.AddRow({trigger.constraint_id, trigger.name, table->schema_id, 't',
+                     trigger.is_deferrable, trigger.is_initially_deferred, true, id, 0, 0, 0, ' ',
+                     ' ', ' ', true, std::nullopt, std::nullopt, std::nullopt});
+    }
+  }
+  for (const auto& [id, type] : catalog.GetUserTypes()) {
+    for (const CheckConstraint& check : type->checks) {
+      writer.AddRow({check.id, check.name, type->schema_id, 'c', false, false, check.is_validated,
+                     0, id, 0, 0, ' ', ' ', ' ', false, std::nullopt, std::nullopt,
+                     FormatStoredText(catalog, check.expression)});
+    }
   }
 }
 
@@ -140,120 +176,123 @@ void ProduceSequences(RowWriter& writer) {
   }
 }
 
-void ProduceComments(RowWriter& writer) {
-  const auto add_comment = [&](ObjectId id, size_t column_number, const std::string& comment) {
-    if (!comment.empty()) writer.AddRow({id, kClassTableOid, column_number, comment});
-  };
-  for (const auto& [id, table] : writer.GetCatalog().GetTables()) {
-    add_comment(id, 0, table->comment);
-    for (size_t i = 0; i < table->columns.size(); ++i)
-      add_comment(id, i + 1, table->columns[i].comment);
-    for (const Index* index : table->ListIndexes()) add_comment(index->id, 0, index->comment);
-  }
-  for (const auto& [id, sequence] : writer.GetCatalog().GetSequences())
-    add_comment(id, 0, sequence->comment);
-}
-
-// Lists only the dependency of a sequence on its column, which is the one that clients read.
-void ProduceDependencies(RowWriter& writer) {
-  for (const auto& [id, sequence] : writer.GetCatalog().GetSequences()) {
-    const Table* table = writer.GetCatalog().FindTable(sequence->owner_table_id);
-    if (table == nullptr) continue;
-    const int index = sequence->owner_column_index;
-    writer.AddRow({kClassTableOid, id, kClassTableOid, table->id, index + 1,
-                   table->columns[index].identity == IdentityKind::kNone ? 'a' : 'i'});
+void ProduceRewriteRules(RowWriter& writer) {
+  for (const auto& [id, table] : writer.GetCatalog().GetTablesOfAllKinds()) {
+    if (table->kind == TableKind::kView) writer.AddRow({id, id});
   }
 }
 
-void AddRelationViews(TableBuilder& builder) {
-  builder.AddTable(
-      "pg_tables", 0,
-      "schemaname:name=public tablename:name tableowner:name tablespace:name=null hasindexes:bool",
-      [](RowWriter& writer) {
-        for (const auto& [id, table] : writer.GetCatalog().GetTables()) {
-          writer.AddRow({table->name, GetRoleName(writer.GetCatalog(), table->access.owner_id),
-                         !table->ListIndexes().empty()});
-        }
-      });
-  builder.AddTable(
-      "pg_indexes", 0,
-      "schemaname:name=public tablename:name indexname:name tablespace:name=null indexdef:text",
-      [](RowWriter& writer) {
-        for (const auto& [id, table] : writer.GetCatalog().GetTables()) {
-          for (const Index* index : table->ListIndexes()) {
-            writer.AddRow({table->name, index->name, FormatIndexDefinition(*table, *index, false)});
-          }
-        }
-      });
-  builder.AddTable(
-      "pg_sequences", 0,
-      "schemaname:name=public sequencename:name sequenceowner:name data_type:regtype "
-      "start_value:int8 min_value:int8 max_value:int8 increment_by:int8 cycle:bool cache_size:int8",
-      [](RowWriter& writer) {
-        for (const auto& [id, sequence] : writer.GetCatalog().GetSequences()) {
-          writer.AddRow({sequence->name,
-                         GetRoleName(writer.GetCatalog(), sequence->access.owner_id),
-                         GetTypeOid(sequence->type.id), sequence->start_value,
-                         sequence->minimum_value, sequence->maximum_value, sequence->increment,
-                         sequence->is_cyclic, sequence->cache_size});
-        }
-      });
+void ProduceTableSummaries(RowWriter& writer) {
+  const Catalog& catalog = writer.GetCatalog();
+  for (const auto& [id, table] : catalog.GetTables()) {
+    writer.AddRow({GetSchemaName(catalog, table->schema_id), table->name,
+                   GetRoleName(catalog, table->access.owner_id), !table->ListIndexes().empty(),
+                   !table->triggers.empty()});
+  }
+}
+
+void ProduceViewSummaries(RowWriter& writer) {
+  const Catalog& catalog = writer.GetCatalog();
+  for (const auto& [id, view] : catalog.GetTablesOfAllKinds()) {
+    if (view->kind != TableKind::kView) continue;
+    writer.AddRow({GetSchemaName(catalog, view->schema_id), view->name,
+                   GetRoleName(catalog, view->access.owner_id), FormatViewQuery(catalog, *view)});
+  }
+}
+
+void ProduceIndexSummaries(RowWriter& writer) {
+  const Catalog& catalog = writer.GetCatalog();
+  for (const auto& [id, table] : catalog.GetTables()) {
+    for (const Index* index : table->ListIndexes()) {
+      writer.AddRow({GetSchemaName(catalog, table->schema_id), table->name, index->name,
+                     FormatIndexDefinition(catalog, *table, *index, false)});
+    }
+  }
+}
+
+void ProduceSequenceSummaries(RowWriter& writer) {
+  const Catalog& catalog = writer.GetCatalog();
+  for (const auto& [id, sequence] : catalog.GetSequences()) {
+    std::optional<int64_t> last_value;
+    if ((catalog.GetPrivileges(writer.GetContext().session->GetCurrentRoleId(), sequence->access) &
+         (kPrivilegeSelect | kPrivilegeUsage)) != 0) {
+      const auto state = writer.GetContext().session->ReadSequence(id, /*accepts_usage=*/true);
+      if (!state.IsOk()) return writer.SetError(state.GetStatus());
+      if (state->is_called) last_value = state->last_value;
+    }
+    writer.AddRow({GetSchemaName(catalog, sequence->schema_id), sequence->name,
+                   GetRoleName(catalog, sequence->access.owner_id), GetTypeOid(sequence->type.id),
+                   sequence->start_value, sequence->minimum_value, sequence->maximum_value,
+                   sequence->increment, sequence->is_cyclic, sequence->cache_size, last_value});
+  }
 }
 
 }  // namespace
 
 void AddRelationTables(TableBuilder& builder) {
   builder.AddTable(
-      "pg_class", kClassTableOid,
-      "oid:oid relname:name relnamespace:oid reltype:oid=0 reloftype:oid=0 relowner:oid relam:oid "
-      "reltablespace:oid=0 relpages:int4=0 reltuples:float4=-1 reltoastrelid:oid=0 "
-      "relhasindex:bool "
-      "relisshared:bool=f relpersistence:char=p relkind:char relnatts:int2 relchecks:int2 "
-      "relhasrules:bool=f relhastriggers:bool relhassubclass:bool=f relrowsecurity:bool=f "
-      "relforcerowsecurity:bool=f relispopulated:bool=t relreplident:char relispartition:bool=f "
+      "pg_class", 1259,
+      "oid:oid relname:name relnamespace:oid reltype:oid reloftype:oid=0 relowner:oid "
+      "relam:oid relfilenode:oid=0 reltablespace:oid=0 relpages:int4=0 "
+      "reltuples:float4=-1 relallvisible:int4=0 reltoastrelid:oid=0 relhasindex:bool "
+      "relisshared:bool=f relpersistence:char relkind:char relnatts:int2 relchecks:int2 "
+      "relhasrules:bool relhastriggers:bool relhassubclass:bool=f relrowsecurity:bool=f "
+      "relforcerowsecurity:bool=f relispopulated:bool=t relreplident:char "
+      "relispartition:bool=f relrewrite:oid=0 relfrozenxid:xid=0 relminmxid:xid=0 "
       "relacl:_text reloptions:_text relpartbound:text=null",
       ProduceClasses);
   builder
-      .AddTable(
-          "pg_attribute", 1249,
-          "attrelid:oid attname:name atttypid:oid attstattarget:int4=-1 attlen:int2 attnum:int2 "
-          "attndims:int4 atttypmod:int4 attstorage:char attcompression:char= attnotnull:bool "
-          "atthasdef:bool attidentity:char attgenerated:char= attisdropped:bool "
-          "attislocal:bool=t attinhcount:int4=0 attcollation:oid attacl:_text=null "
-          "attoptions:_text=null attfdwoptions:_text=null",
-          ProduceAttributes)
+      .AddTable("pg_attribute", 1249,
+                "attrelid:oid attname:name atttypid:oid attstattarget:int4=-1 attlen:int2 "
+                "attnum:int2 attndims:int4 attcacheoff:int4=-1 atttypmod:int4 attbyval:bool "
+                "attalign:char=c attstorage:char attcompression:char= attnotnull:bool "
+                "atthasdef:bool atthasmissing:bool=f attidentity:char attgenerated:char= "
+                "attisdropped:bool attislocal:bool=t attinhcount:int4=0 attcollation:oid "
+                "attacl:_text=null attoptions:_text=null attfdwoptions:_text=null "
+                "attmissingval:text=null",
+                ProduceAttributes)
       .lookup_column_index = 0;
-  builder.AddTable("pg_attrdef", 2604, "oid:oid=0 adrelid:oid adnum:int2 adbin:text",
+  builder.AddTable("pg_attrdef", 2604, "oid:oid adrelid:oid adnum:int2 adbin:text",
                    ProduceDefaults);
+  builder.AddTable("pg_index", 2610,
+                   "indexrelid:oid indrelid:oid indnatts:int2 indnkeyatts:int2 indisunique:bool "
+                   "indnullsnotdistinct:bool=f indisprimary:bool indisexclusion:bool=f "
+                   "indimmediate:bool=t indisclustered:bool=f indisvalid:bool indcheckxmin:bool=f "
+                   "indisready:bool=t indislive:bool=t indisreplident:bool=f indkey:int2vector "
+                   "indcollation:oidvector indclass:oidvector indoption:int2vector "
+                   "indexprs:text=null indpred:text",
+                   ProduceIndexes);
+  builder.AddTable("pg_constraint", 2606,
+                   "oid:oid conname:name connamespace:oid contype:char condeferrable:bool "
+                   "condeferred:bool convalidated:bool conrelid:oid contypid:oid conindid:oid "
+                   "conparentid:oid=0 confrelid:oid confupdtype:char confdeltype:char "
+                   "confmatchtype:char conislocal:bool=t coninhcount:int4=0 connoinherit:bool "
+                   "conkey:_int2 confkey:_int2 conpfeqop:_oid=null conppeqop:_oid=null "
+                   "conffeqop:_oid=null confdelsetcols:_int2=null conexclop:_oid=null conbin:text",
+                   ProduceConstraints);
+  builder.AddTable("pg_sequence", 2224,
+                   "seqrelid:oid seqtypid:oid seqstart:int8 seqincrement:int8 seqmax:int8 "
+                   "seqmin:int8 seqcache:int8 seqcycle:bool",
+                   ProduceSequences);
+  builder.AddTable("pg_rewrite", 2618,
+                   "oid:oid rulename:name=_RETURN ev_class:oid ev_type:char=1 ev_enabled:char=O "
+                   "is_instead:bool=t ev_qual:text=null ev_action:text=null",
+                   ProduceRewriteRules);
+  builder.AddTable("pg_tables", 0,
+                   "schemaname:name tablename:name tableowner:name tablespace:name=null "
+                   "hasindexes:bool hasrules:bool=f hastriggers:bool rowsecurity:bool=f",
+                   ProduceTableSummaries);
+  builder.AddTable("pg_views", 0, "schemaname:name viewname:name viewowner:name definition:text",
+                   ProduceViewSummaries);
   builder.AddTable(
-      "pg_index", 2610,
-      "indexrelid:oid indrelid:oid indnatts:int2 indnkeyatts:int2 indisunique:bool "
-      "indnullsnotdistinct:bool=f indisprimary:bool indisexclusion:bool=f indimmediate:bool=t "
-      "indisclustered:bool=f indisvalid:bool indcheckxmin:bool=f indisready:bool=t "
-      "indislive:bool=t "
-      "indisreplident:bool=f indkey:int2vector indcollation:oidvector indclass:oidvector "
-      "indoption:int2vector indexprs:text=null indpred:text",
-      ProduceIndexes);
-  builder.AddTable(
-      "pg_constraint", 2606,
-      "oid:oid conname:name connamespace:oid=2200 contype:char condeferrable:bool "
-      "condeferred:bool convalidated:bool conrelid:oid contypid:oid=0 conindid:oid "
-      "conparentid:oid=0 confrelid:oid confupdtype:char confdeltype:char confmatchtype:char "
-      "conislocal:bool=t coninhcount:int4=0 connoinherit:bool conkey:_int2 confkey:_int2 "
-      "conbin:text",
-      ProduceConstraints);
-  builder.AddTable("pg_description", 2609, "objoid:oid classoid:oid objsubid:int4 description:text",
-                   ProduceComments);
-  builder.AddTable(
-      "pg_sequence", 2224,
-      "seqrelid:oid seqtypid:oid seqstart:int8 seqincrement:int8 seqmax:int8 seqmin:int8 "
-      "seqcache:int8 seqcycle:bool",
-      ProduceSequences);
-  builder.AddTable("pg_depend", 2608,
-                   "classid:oid objid:oid objsubid:int4=0 refclassid:oid refobjid:oid "
-                   "refobjsubid:int4 deptype:char",
-                   ProduceDependencies);
-  AddRelationViews(builder);
+      "pg_indexes", 0,
+      "schemaname:name tablename:name indexname:name tablespace:name=null indexdef:text",
+      ProduceIndexSummaries);
+  builder.AddTable("pg_sequences", 0,
+                   "schemaname:name sequencename:name sequenceowner:name data_type:regtype "
+                   "start_value:int8 min_value:int8 max_value:int8 increment_by:int8 cycle:bool "
+                   "cache_size:int8 last_value:int8",
+                   ProduceSequenceSummaries);
 }
 
 }  // namespace tallydb::sql

@@ -11,6 +11,9 @@ std::span<const SystemTable> GetSystemTables() {
     std::vector<SystemTable> tables;
     TableBuilder catalog_builder(kCatalogSchemaOid, tables);
     AddCatalogTables(catalog_builder);
+    AddDependencyTables(catalog_builder);
+    AddEmptyTables(catalog_builder);
+    AddTypeTables(catalog_builder);
     AddRelationTables(catalog_builder);
     AddMonitoringViews(catalog_builder);
     TableBuilder information_schema_builder(kInformationSchemaOid, tables);

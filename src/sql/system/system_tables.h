@@ -13,15 +13,12 @@ namespace tallydb::sql {
 // The OIDs of PostgreSQL's built-in objects, which clients use as constants.
 inline constexpr Oid kDatabaseOid = 5;
 inline constexpr Oid kDefaultCollationOid = 100;
+inline constexpr Oid kCCollationOid = 950;
 
 struct BuiltinObject {
   Oid oid;
   std::string_view name;
 };
-
-inline constexpr BuiltinObject kSchemas[] = {{kCatalogSchemaOid, "pg_catalog"},
-                                             {kPublicSchemaOid, "public"},
-                                             {kInformationSchemaOid, "information_schema"}};
 
 // Drivers recognize an array type by this value of pg_type.typinput.
 inline constexpr BuiltinObject kArrayInputFunction = {750, "array_in"};

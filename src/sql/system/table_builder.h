@@ -33,6 +33,10 @@ struct Cell {
   Value value;
 };
 
+inline Cell MakeNullIfEmpty(std::string_view text) {
+  return text.empty() ? Cell(std::nullopt) : text;
+}
+
 // Receives the rows of one scan. After an error it ignores further rows.
 class RowWriter {
  public:
@@ -84,6 +88,9 @@ class TableBuilder {
 
 // One for each file of tables.
 void AddCatalogTables(TableBuilder& builder);
+void AddDependencyTables(TableBuilder& builder);
+void AddEmptyTables(TableBuilder& builder);
+void AddTypeTables(TableBuilder& builder);
 void AddRelationTables(TableBuilder& builder);
 void AddMonitoringViews(TableBuilder& builder);
 void AddInformationSchemaViews(TableBuilder& builder);

@@ -30,6 +30,11 @@ class SessionServices {
     bool is_transaction_scoped = false;
   };
 
+  struct SequenceState {
+    int64_t last_value = 0;
+    bool is_called = false;
+  };
+
   virtual ~SessionServices() = default;
 
   // Returns the catalog as the current statement sees it.
@@ -42,7 +47,8 @@ class SessionServices {
   virtual Result<Oid> ResolveObjectName(TypeId alias_type, std::string_view name) = 0;
   virtual std::string FormatObjectName(TypeId alias_type, Oid oid) = 0;
 
-  virtual std::string_view GetUserName() = 0;  // current_user
+  virtual std::string_view GetUserName() = 0;
+  virtual Oid GetCurrentRoleId() = 0;  // The role whose privileges apply.  // current_user
   virtual std::string_view GetSessionUserName() = 0;
   virtual std::string_view GetDatabaseName() = 0;
   virtual int32_t GetProcessId() = 0;
@@ -54,6 +60,10 @@ class SessionServices {
 
   // nextval, currval (lastval if `sequence` is missing) and setval, with their privilege checks.
   virtual Result<int64_t> AdvanceSequence(Oid sequence) = 0;
+  // The default of an identity column, which needs no privilege on its sequence.
+  virtual Result<int64_t> AdvanceIdentitySequence(Oid sequence) = 0;
+  // Needs SELECT or, if `accepts_usage`, USAGE.
+  virtual Result<SequenceState> ReadSequence(Oid sequence, bool accepts_usage) = 0;
   virtual Result<int64_t> GetCurrentSequenceValue(std::optional<Oid> sequence) = 0;
   virtual Status SetSequenceValue(Oid sequence, int64_t value, bool is_called) = 0;
 

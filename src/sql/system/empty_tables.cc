@@ -1,0 +1,109 @@
+// The tables of pg_catalog for the kinds of objects that users cannot define. They do not list the
+// built-in casts, operators and aggregates either.
+
+#include "sql/system/table_builder.h"
+
+namespace tallydb::sql {
+
+void AddEmptyTables(TableBuilder& builder) {
+  builder.AddTable("pg_trigger", 2620,
+                   "oid:oid tgrelid:oid tgparentid:oid tgname:name tgfoid:oid tgtype:int2 "
+                   "tgenabled:char tgisinternal:bool tgconstraint:oid");
+  builder.AddTable("pg_proc", 1255,
+                   "oid:oid proname:name pronamespace:oid proowner:oid prokind:char "
+                   "prorettype:oid proargtypes:oidvector");
+  builder.AddTable("pg_aggregate", 2600,
+                   "aggfnoid:regproc aggkind:char aggnumdirectargs:int2 aggtransfn:regproc "
+                   "aggfinalfn:regproc aggcombinefn:regproc aggserialfn:regproc "
+                   "aggdeserialfn:regproc aggmtransfn:regproc aggminvtransfn:regproc "
+                   "aggmfinalfn:regproc aggfinalextra:bool aggmfinalextra:bool aggfinalmodify:char "
+                   "aggmfinalmodify:char aggsortop:oid aggtranstype:oid aggtransspace:int4 "
+                   "aggmtranstype:oid aggmtransspace:int4 agginitval:text aggminitval:text");
+  builder.AddTable("pg_amop", 2602,
+                   "oid:oid amopfamily:oid amoplefttype:oid amoprighttype:oid amopstrategy:int2 "
+                   "amoppurpose:char amopopr:oid amopmethod:oid amopsortfamily:oid");
+  builder.AddTable("pg_amproc", 2603,
+                   "oid:oid amprocfamily:oid amproclefttype:oid amprocrighttype:oid amprocnum:int2 "
+                   "amproc:regproc");
+  builder.AddTable("pg_cast", 2605,
+                   "oid:oid castsource:oid casttarget:oid castfunc:oid castcontext:char "
+                   "castmethod:char");
+  builder.AddTable("pg_conversion", 2607,
+                   "oid:oid conname:name connamespace:oid conowner:oid conforencoding:int4 "
+                   "contoencoding:int4 conproc:regproc condefault:bool");
+  builder.AddTable("pg_event_trigger", 3466,
+                   "oid:oid evtname:name evtevent:name evtowner:oid evtfoid:oid evtenabled:char "
+                   "evttags:_text");
+  builder.AddTable("pg_foreign_data_wrapper", 2328,
+                   "oid:oid fdwname:name fdwowner:oid fdwhandler:oid fdwvalidator:oid fdwacl:_text "
+                   "fdwoptions:_text");
+  builder.AddTable("pg_foreign_server", 1417,
+                   "oid:oid srvname:name srvowner:oid srvfdw:oid srvtype:text srvversion:text "
+                   "srvacl:_text srvoptions:_text");
+  builder.AddTable("pg_foreign_table", 3118, "ftrelid:oid ftserver:oid ftoptions:_text");
+  builder.AddTable("pg_inherits", 2611,
+                   "inhrelid:oid inhparent:oid inhseqno:int4 inhdetachpending:bool");
+  builder.AddTable("pg_init_privs", 3394,
+                   "objoid:oid classoid:oid objsubid:int4 privtype:char initprivs:_text");
+  builder.AddTable("pg_largeobject_metadata", 2995, "oid:oid lomowner:oid lomacl:_text");
+  builder.AddTable("pg_matviews", 0,
+                   "schemaname:name matviewname:name matviewowner:name tablespace:name "
+                   "hasindexes:bool ispopulated:bool definition:text");
+  builder.AddTable("pg_opclass", 2616,
+                   "oid:oid opcmethod:oid opcname:name opcnamespace:oid opcowner:oid opcfamily:oid "
+                   "opcintype:oid opcdefault:bool opckeytype:oid");
+  builder.AddTable(
+      "pg_operator", 2617,
+      "oid:oid oprname:name oprnamespace:oid oprowner:oid oprkind:char oprcanmerge:bool "
+      "oprcanhash:bool oprleft:oid oprright:oid oprresult:oid oprcom:oid oprnegate:oid "
+      "oprcode:regproc oprrest:regproc oprjoin:regproc");
+  builder.AddTable("pg_opfamily", 2753,
+                   "oid:oid opfmethod:oid opfname:name opfnamespace:oid opfowner:oid");
+  builder.AddTable("pg_partitioned_table", 3350,
+                   "partrelid:oid partstrat:char partnatts:int2 partdefid:oid partattrs:int2vector "
+                   "partclass:oidvector partcollation:oidvector partexprs:text");
+  builder.AddTable("pg_policies", 0,
+                   "schemaname:name tablename:name policyname:name permissive:text roles:_name "
+                   "cmd:text qual:text with_check:text");
+  builder.AddTable("pg_policy", 3256,
+                   "oid:oid polname:name polrelid:oid polcmd:char polpermissive:bool polroles:_oid "
+                   "polqual:text polwithcheck:text");
+  builder.AddTable("pg_publication", 6104,
+                   "oid:oid pubname:name pubowner:oid puballtables:bool pubinsert:bool "
+                   "pubupdate:bool pubdelete:bool pubtruncate:bool pubviaroot:bool");
+  builder.AddTable("pg_publication_namespace", 6237, "oid:oid pnpubid:oid pnnspid:oid");
+  builder.AddTable("pg_publication_rel", 6106,
+                   "oid:oid prpubid:oid prrelid:oid prqual:text prattrs:int2vector");
+  builder.AddTable("pg_range", 3541,
+                   "rngtypid:oid rngsubtype:oid rngmultitypid:oid rngcollation:oid rngsubopc:oid "
+                   "rngcanonical:regproc rngsubdiff:regproc");
+  builder.AddTable("pg_rules", 0, "schemaname:name tablename:name rulename:name definition:text");
+  builder.AddTable(
+      "pg_seclabels", 0,
+      "objoid:oid classoid:oid objsubid:int4 objtype:text objnamespace:oid objname:text "
+      "provider:text label:text");
+  builder.AddTable("pg_shdescription", 2396, "objoid:oid classoid:oid description:text");
+  builder.AddTable("pg_statistic_ext", 3381,
+                   "oid:oid stxrelid:oid stxname:name stxnamespace:oid stxowner:oid "
+                   "stxstattarget:int4 stxkeys:int2vector stxkind:_char stxexprs:text");
+  builder.AddTable("pg_subscription", 6100,
+                   "oid:oid subdbid:oid subskiplsn:text subname:name subowner:oid subenabled:bool "
+                   "subbinary:bool substream:bool subtwophasestate:char subdisableonerr:bool "
+                   "subconninfo:text subslotname:name subsynccommit:text subpublications:_text");
+  builder.AddTable("pg_tablespace", 1213,
+                   "oid:oid spcname:name spcowner:oid spcacl:_text spcoptions:_text");
+  builder.AddTable("pg_transform", 3576,
+                   "oid:oid trftype:oid trflang:oid trffromsql:regproc trftosql:regproc");
+  builder.AddTable("pg_ts_config", 3602,
+                   "oid:oid cfgname:name cfgnamespace:oid cfgowner:oid cfgparser:oid");
+  builder.AddTable("pg_ts_dict", 3600,
+                   "oid:oid dictname:name dictnamespace:oid dictowner:oid dicttemplate:oid "
+                   "dictinitoption:text");
+  builder.AddTable("pg_ts_parser", 3601,
+                   "oid:oid prsname:name prsnamespace:oid prsstart:regproc prstoken:regproc "
+                   "prsend:regproc prsheadline:regproc prslextype:regproc");
+  builder.AddTable("pg_ts_template", 3764,
+                   "oid:oid tmplname:name tmplnamespace:oid tmplinit:regproc tmpllexize:regproc");
+}
+
+}  // namespace tallydb::sql
