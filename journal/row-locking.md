@@ -50,5 +50,10 @@ for the commit, and reuses the plan of the statement that queued it.
 
 The generator avoids no known difference; `documented_differences.py` recognizes each by its symptoms, and a batch fails if
 under 75% of its schedules are equal throughout. Before this work was committed, the schedules found columns that an update set
-to NULL, a pruned slot of the lateral recheck, and an endless retry on a dangling index entry. Afterwards they found an older
-defect: the snapshot was taken at the first read, so a statement that waited first saw later commits.
+to NULL, a pruned slot of the lateral recheck, and an endless retry on a dangling index entry. Afterwards they found two older
+defects. The snapshot was taken at the first read, so a statement that waited first saw later commits. Tables were locked in
+the order of their identifiers, which deadlocked with a migration that locks them in the order of a query.
+
+Of the isolation suite, 5 permutations now have another result (`EXPLAIN` text, `reltuples`), 3 another error (a planner setting,
+an index newer than the snapshot, `NOWAIT` beside a waiter) and 6 another wait (`VACUUM` takes no lock; deadlocks are resolved
+without a delay). 242 differ only in which serializable transaction fails, and 214 use unsupported features.

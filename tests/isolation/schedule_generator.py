@@ -165,6 +165,16 @@ TEMPLATES = {
         UPDATE accounts SET code = {new_key} WHERE id = {key}
         INSERT INTO accounts VALUES ({key}, {key}, 1, NULL, 1)
         SET CONSTRAINTS ALL IMMEDIATE""",
+    "ddl": """
+        TRUNCATE notes
+        ALTER TABLE postings ADD COLUMN fee int DEFAULT {amount}
+        ALTER TABLE postings DROP COLUMN IF EXISTS fee
+        ALTER TABLE accounts ALTER balance TYPE bigint
+        CREATE INDEX IF NOT EXISTS by_amount ON postings (amount, id)
+        DROP INDEX IF EXISTS by_amount
+        ALTER TABLE accounts ADD CHECK (balance < 25)
+        ALTER TABLE accounts ALTER code SET NOT NULL
+        ALTER TABLE notes ADD PRIMARY KEY (id)""",
     "prepare": """
         PREPARE TRANSACTION '@{small}'
         PREPARE TRANSACTION '@{small}'

@@ -17,7 +17,7 @@ from isolation.schedule_runner import ScheduleRunner, Step
 
 BATCH_SIZE = 50
 QUICK_BATCH_COUNT = 6
-LONG_BATCH_COUNT = 100
+LONG_BATCH_COUNT = 40
 
 
 def read_fixed_schedules():

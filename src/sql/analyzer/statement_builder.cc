@@ -81,9 +81,9 @@ void StatementBuilder::RecordSideEffect() {
 TableUse& StatementBuilder::RecordTableUse(const Table& table, PrivilegeSet privileges,
                                            bool is_written) {
   std::vector<TableUse>& uses = statement_.description.tables;
-  auto use = std::ranges::lower_bound(uses, table.id, {},
-                                      [](const TableUse& other) { return other.table->id; });
-  if (use == uses.end() || use->table->id != table.id) use = uses.insert(use, {&table});
+  auto use =
+      std::ranges::find(uses, table.id, [](const TableUse& other) { return other.table->id; });
+  if (use == uses.end()) use = uses.insert(use, {&table});
   use->required_privileges |= privileges;
   use->is_written |= is_written;
   return *use;

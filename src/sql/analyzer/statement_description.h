@@ -49,7 +49,8 @@ struct StatementDescription {
   std::vector<Type> parameter_types;
   std::vector<ResultColumn> result_columns;
   const RoutineCall* procedure_call = nullptr;  // Of kCall.
-  std::vector<TableUse> tables;                 // One element per table, sorted by id.
+  // One element per table, in the order of their first use, in which PostgreSQL locks them too.
+  std::vector<TableUse> tables;
 };
 
 }  // namespace tallydb::sql

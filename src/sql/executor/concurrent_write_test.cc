@@ -120,6 +120,21 @@ TEST_F(ConcurrentWriteTest, ForeignKeyHoldsInBothOrders) {
               ElementsAre("ERROR 23503"));
 }
 
+TEST_F(ConcurrentWriteTest, DeferredCheckFindsItsRowAfterARewrite) {
+  ASSERT_OK(
+      holder_.Query("CREATE TABLE cards (account_id int REFERENCES accounts INITIALLY DEFERRED)")
+          .error);
+  const auto insert_and_rewrite = [&](int account_id) {
+    return holder_
+        .Query(fmt::format("BEGIN; INSERT INTO cards VALUES ({0});"
+                           " ALTER TABLE cards ALTER account_id TYPE bigint USING {0}; COMMIT",
+                           account_id))
+        .lines;
+  };
+  EXPECT_THAT(insert_and_rewrite(9), ElementsAre("ERROR 23503"));
+  EXPECT_THAT(insert_and_rewrite(1), IsEmpty());
+}
+
 TEST_F(ConcurrentWriteTest, ParentDeletionFindsAChildWhosePrimaryKeyChanges) {
   EXPECT_THAT(RunBehind("UPDATE holds SET id = 5", "DELETE FROM accounts WHERE id = 1"),
               ElementsAre("ERROR 23503"));
@@ -172,6 +187,27 @@ TEST_F(ConcurrentWriteTest, StatementFollowsARowThatARestoredPrepareMoves) {
   }
   ASSERT_OK(coordinator.Query("COMMIT PREPARED 'move'").error);
   EXPECT_THAT(output.get().lines, ElementsAre("3"));
+}
+
+TEST_F(ConcurrentWriteTest, NoUpdateIsLostWhileThePrimaryKeyKeepsChanging) {
+  constexpr int kRepetitionCount = 300;
+  std::vector<std::jthread> threads;
+  for (const char* text :
+       {"UPDATE accounts SET id = 5 - id, balance = balance + 1 WHERE code = 'b'",
+        "UPDATE accounts SET balance = balance + 1 WHERE code = 'b'",
+        "UPDATE accounts SET balance = balance + 1 WHERE code = 'b' AND balance > 0",
+        "UPDATE accounts SET balance = balance + 1 WHERE balance >= 200",
+        "INSERT INTO accounts AS a VALUES (9, 'b') ON CONFLICT (code)"
+        " DO UPDATE SET balance = a.balance + 1"}) {
+    threads.emplace_back([&, text] {
+      TestClient client(node_);
+      for (int index = 0; index < kRepetitionCount; ++index) EXPECT_OK(client.Query(text).error);
+    });
+  }
+  const size_t expected_balance = 200 + threads.size() * kRepetitionCount;
+  threads.clear();
+  EXPECT_THAT(holder_.Query("SELECT id, balance FROM accounts WHERE id > 1").lines,
+              ElementsAre(fmt::format("2|{}", expected_balance)));
 }
 
 TEST_F(ConcurrentWriteTest, UpdateSkipsADeletedRowAndAPrimaryKeyThatNoLongerMatches) {
