@@ -1,6 +1,5 @@
 #include "pgwire/message_stream.h"
 
-#include <absl/base/config.h>
 #include <sys/epoll.h>
 
 #include <algorithm>
@@ -8,6 +7,7 @@
 #include <vector>
 
 #include "base/coding.h"
+#include "base/memory_poisoning.h"
 #include "pgwire/backend_messages.h"
 
 namespace tallydb::pgwire {
@@ -16,11 +16,6 @@ namespace {
 constexpr size_t kInitialInputSizeBytes = 2 << 10;
 constexpr size_t kMaximumPooledSizeBytes = 64 << 10;
 constexpr size_t kMaximumPooledBufferCount = 512;
-#ifdef ABSL_HAVE_ADDRESS_SANITIZER
-constexpr bool kHasAddressSanitizer = true;
-#else
-constexpr bool kHasAddressSanitizer = false;
-#endif
 
 }  // namespace
 

@@ -23,6 +23,13 @@ void Arena::AddBlock(size_t minimum_size_bytes) {
   }
   size_bytes_ += blocks_.back().size_bytes;
   used_bytes_ = 0;
+  PoisonUnusedBytes();
+}
+
+void Arena::PoisonUnusedBytes() const {
+  PoisonMemory(spare_block_.data.get(), spare_block_.data ? spare_block_.size_bytes : 0);
+  if (blocks_.empty()) return;
+  PoisonMemory(blocks_.back().data.get() + used_bytes_, blocks_.back().size_bytes - used_bytes_);
 }
 
 void Arena::ReleaseBlocksAfter(size_t block_count) {

@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/memory_poisoning.h"
 #include "sql/types/large_values.h"
 
 namespace tallydb::sql {
@@ -28,7 +29,9 @@ class Arena {
     if (blocks_.empty() || size_bytes > blocks_.back().size_bytes - used_bytes_) [[unlikely]] {
       AddBlock(size_bytes);
     }
-    return blocks_.back().data.get() + std::exchange(used_bytes_, used_bytes_ + size_bytes);
+    char* bytes = blocks_.back().data.get() + std::exchange(used_bytes_, used_bytes_ + size_bytes);
+    UnpoisonMemory(bytes, size_bytes);
+    return bytes;
   }
 
   // Returns `count` value-initialized objects.
@@ -56,6 +59,7 @@ class Arena {
   void Rewind(Mark mark) {
     if (blocks_.size() != mark.block_count) ReleaseBlocksAfter(mark.block_count);
     used_bytes_ = mark.used_bytes;
+    if (kHasAddressSanitizer) PoisonUnusedBytes();
   }
 
   // Frees every allocation. Keeps one small block for reuse.
@@ -73,6 +77,7 @@ class Arena {
 
   void AddBlock(size_t minimum_size_bytes);
   void ReleaseBlocksAfter(size_t block_count);
+  void PoisonUnusedBytes() const;
 
   std::vector<Block> blocks_;
   Block spare_block_;      // Avoids a malloc per row when Rewind crosses a block boundary.
