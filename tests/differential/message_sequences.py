@@ -21,8 +21,22 @@ OTHER_STATEMENTS = [
     "SET LOCAL TimeZone = 'Asia/Tokyo'", "LOCK items", "TRUNCATE items", "CLOSE ALL", "DISCARD ALL",
     "COPY (SELECT id FROM items ORDER BY id) TO STDOUT", "DEALLOCATE a",
     "EXECUTE a", "FETCH 1 a", "FETCH 2 b", "MOVE 1 a", "CLOSE a", "CLOSE b",
+    "DO $$ DECLARE c refcursor := 'a'; BEGIN OPEN c NO SCROLL FOR SELECT id FROM items ORDER BY id; END $$",
+    "DO $$ DECLARE c refcursor := 'b'; BEGIN DELETE FROM items; CLOSE c; RAISE EXCEPTION 'undo';"
+    " EXCEPTION WHEN OTHERS THEN END $$",
 ]
 NAMES = ["", "a", "b"]
+# Only one name is holdable, because a commit runs several such cursors in an unspecified order.
+CURSOR_KINDS = [("a", "WITH"), ("a", "WITHOUT"), ("b", "WITHOUT")]
+
+
+def encode_limited_execute(portal, row_count):
+    """PostgreSQL hides the writes of a suspended portal until another statement completes, so one follows."""
+    messages = [encode_execute(portal, row_count)]
+    if row_count > 0:
+        messages += [encode_parse("UNLISTEN *", "n"), encode_bind("n", "n"), encode_execute("n"),
+                     encode_message(b"C", b"P", "n"), encode_message(b"C", b"S", "n")]
+    return b"".join(messages)
 
 
 class MessageSequenceGenerator:
@@ -37,20 +51,22 @@ class MessageSequenceGenerator:
         return choose([
             query, choose(TRANSACTION_STATEMENTS), choose(OTHER_STATEMENTS), choose(OTHER_STATEMENTS),
             choose([f"PREPARE a AS {query}", *(
-                f"DECLARE {choose('ab')} NO SCROLL CURSOR {hold} HOLD FOR {choose(QUERIES[:4])}"
-                for hold in ("WITH", "WITHOUT", "WITHOUT"))])])
+                f"DECLARE {name} NO SCROLL CURSOR {hold} HOLD FOR {choose(QUERIES[:4])}"
+                for name, hold in CURSOR_KINDS)])])
 
     def generate_extended_messages(self):
         choose = self._random.choice
         portal, statement = choose(NAMES), choose(NAMES)
         # Only queries get names, because SQL commands on named utility statements are not supported.
         parse_query = encode_parse(choose(QUERIES), statement)
-        bind, execute = encode_bind(portal, statement), encode_execute(portal, choose([0, 1, 2]))
+        bind, execute = encode_bind(portal, statement), encode_limited_execute(portal, choose([0, 1, 2]))
         return choose([
             encode_parse(self.generate_statement()) + encode_bind() + choose([b"", encode_describe(b"P")])
-            + encode_execute(row_count=choose([0, 0, 1])),
+            + encode_limited_execute("", choose([0, 0, 1])),
             encode_message(b"C", b"S", statement) + parse_query + bind + choose([b"", execute]),
-            encode_bind("", statement), execute, choose([execute, encode_run("COMMIT PREPARED 'unknown'")]),
+            # Never a FETCH: PostgreSQL discards its rows if its Bind precedes the creation of the cursor.
+            encode_bind("", choose("ab")),
+            execute, choose([execute, encode_run("COMMIT PREPARED 'unknown'")]),
             choose([FLUSH, encode_describe(b"S", statement), encode_describe(b"P", portal)]),
             encode_message(b"C", b"P", portal)])
 

@@ -97,6 +97,9 @@ SEQUENCES = {
     "query_of_several_statements_is_a_block": [
         encode_query("LOCK items; DECLARE c CURSOR FOR SELECT 1; FETCH c"),
         encode_query("CREATE INDEX CONCURRENTLY ON items (id); SELECT 1")],
+    "cursor_of_routine_as_portal": [
+        BEGIN, encode_query(f"DO $$ DECLARE c refcursor := 'c'; BEGIN OPEN c FOR {SELECT}; END $$"),
+        encode_describe(b"P", "c"), encode_execute("c", 2), SYNC, FAIL, encode_execute("c"), SYNC],
     "discard_all": [encode_parse(SELECT, "s"), SYNC, encode_query("DISCARD ALL"), encode_bind("", "s"), SYNC],
 }
 

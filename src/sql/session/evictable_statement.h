@@ -23,6 +23,7 @@ class EvictableStatement {
   EvictableStatement(const EvictableStatement&) = delete;
   ~EvictableStatement();
 
+  const std::string& GetText() const { return source_.text; }
   // Parses the text again if the statement was evicted.
   Result<ParsedStatementPointer> Load();
 

@@ -116,6 +116,7 @@ Result<std::shared_ptr<Portal>> PortalTable::Open(std::string_view name,
   portal->state = Portal::State::kReady;
   portal->statement = std::move(statement);
   portal->savepoint_number = context_.GetBlock().GetSavepointNumber();
+  portal->creation_timestamp = context_.GetEvaluationContext().statement_timestamp;
   portal->result_formats.clear();
   return portal;
 }

@@ -54,6 +54,7 @@ struct Portal {
   // savepoint separates the two.
   bool is_cursor = false;
   uint64_t savepoint_number = 0;
+  int64_t creation_timestamp = 0;
   std::shared_ptr<PreparedStatement> statement;
   Arena arena;  // The data of `parameters`.
   std::vector<Value> parameters;
@@ -83,6 +84,7 @@ class PortalTable {
   // As Close, but fails if the portal does not exist or is running.
   Status CloseCursor(std::string_view name);
 
+  const auto& GetNamedPortals() const { return named_portals_; }
   bool UsesStatement(const PreparedStatement& statement) const;
   // Includes those of cursors that have returned their last row.
   std::vector<const CompiledStatement*> ListUncommittedCursorPlans() const;

@@ -31,6 +31,7 @@ const ParseNode* FindParameterizedQuery(const ParseNode& statement) {
 Result<std::shared_ptr<PreparedStatement>> PreparedStatement::Create(
     SessionContext& context, ParsedStatementPointer parsed) {
   auto statement = std::make_shared<PreparedStatement>();
+  statement->creation_timestamp_ = context.GetEvaluationContext().statement_timestamp;
   if (!parsed) return statement;
   const ParsedStatement& source = *parsed;
   statement->parsed_ = std::move(parsed);
@@ -68,6 +69,17 @@ Status PreparedStatement::UpdatePlan(SessionContext& context) {
   plan_ = std::move(plan);
   is_authorized_ = false;
   return MakeOkStatus();
+}
+
+SystemState::NamedStatement PreparedStatement::Describe(std::string name) const {
+  SystemState::NamedStatement description{.name = std::move(name),
+                                          .creation_timestamp = creation_timestamp_,
+                                          .is_from_sql = is_from_sql_};
+  if (parsed_ || evictable_)
+    description.text = parsed_ ? parsed_->GetTree()->GetText() : evictable_->GetText();
+  for (const auto& type : GetParameterTypes())
+    description.parameter_type_oids.push_back(GetTypeOid(type));
+  return description;
 }
 
 bool PreparedStatement::ShouldUnloadWhenIdle() const {

@@ -17,8 +17,8 @@ class PreparedStatement {
   // For the cursor of a routine, which has no parsed statement and is never compiled again.
   explicit PreparedStatement(std::shared_ptr<const CompiledStatement> plan)
       : plan_(std::move(plan)) {}
-  // Calls Analyze for a query. Its parameter types and
-  // result columns then stay the same through later DDL.
+  // Calls Analyze for a query. Its parameter types and result columns then stay the same through
+  // later DDL.
   static Result<std::shared_ptr<PreparedStatement>> Create(SessionContext& context,
                                                            ParsedStatementPointer parsed);
   // Replaces the statement by one that runs once, and whose types are therefore not fixed.
@@ -41,8 +41,12 @@ class PreparedStatement {
   // As LockAndAuthorize, in a statement of its own, and without the checks of the execution.
   Status Analyze(SessionContext& context);
 
+  // For pg_prepared_statements and pg_cursors.
+  void MarkAsFromSql() { is_from_sql_ = true; }
+  SystemState::NamedStatement Describe(std::string name) const;
+
   bool ShouldUnloadWhenIdle() const;
-  // Keeps only the text and the description. Load must precede any other call.
+  // Keeps only the text and the description. Load must precede any call but Describe.
   void Unload();
   Status Load();
   bool IsUnloaded() const { return !parsed_ && evictable_; }
@@ -52,6 +56,8 @@ class PreparedStatement {
   std::shared_ptr<EvictableStatement> evictable_;  // From the first Unload on.
   std::vector<Type> declared_types_;               // Of a utility statement.
   std::shared_ptr<const CompiledStatement> plan_;
+  int64_t creation_timestamp_ = 0;
+  bool is_from_sql_ = false;
   bool has_fixed_types_ = false;
   bool is_authorized_ = false;  // For `plan_`, whose catalog includes the grants.
 };

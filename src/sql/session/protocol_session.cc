@@ -56,8 +56,10 @@ class ProtocolSession final : public Session {
         types.push_back(*type);
       }
       ASSIGN_OR_RETURN(auto parsed, ParseStatement(text, {types.data(), types.size()}));
-      RETURN_IF_ERROR(runner_.CheckStatementIsAllowed(parsed.get()));
-      if (parsed) context_->ReportActive(parsed);
+      if (parsed) {
+        RETURN_IF_ERROR(runner_.CheckStatementIsAllowed(parsed.get()));
+        context_->ReportActive(parsed);
+      }
       return runner_.AddStatement(statement_name, std::move(parsed));
     });
   }
@@ -77,10 +79,7 @@ class ProtocolSession final : public Session {
   Status DescribeStatement(std::string_view statement_name) override {
     return HandleMessage([&]() -> Status {
       ASSIGN_OR_RETURN(const auto statement, runner_.FindStatement(statement_name));
-      if (GetResultColumnCount(*statement) > 0) {
-        context_->ReportActive(statement->GetParsed());
-        RETURN_IF_ERROR(statement->Analyze(*context_));
-      }
+      if (GetResultColumnCount(*statement) > 0) RETURN_IF_ERROR(ValidateDescription(*statement));
       return runner_.SendDescription(*statement, nullptr);
     });
   }
@@ -165,6 +164,20 @@ class ProtocolSession final : public Session {
 
   ReplyBarrier& GetReplyBarrier() { return context_->GetTransactionConnection().GetReplyBarrier(); }
 
+  // As in PostgreSQL, only a new compilation fixes the snapshot of the transaction.
+  Status ValidateDescription(PreparedStatement& statement) {
+    RETURN_IF_ERROR(context_->GetBlock().CheckNotFailed());
+    // The reply reveals the catalog, and so waits for the reply barrier.
+    RETURN_IF_ERROR(ScopedStatement(*context_).GetScope().ReadLatestView().GetStatus());
+    TransactionCatalog& catalog = context_->GetTransactionCatalog();
+    RETURN_IF_ERROR(catalog.RefreshCatalog());
+    if (statement.GetPlan()->catalog == catalog.Get() &&
+        context_->GetTransactionConnection().IsOnPrimary())
+      return MakeOkStatus();
+    context_->ReportActive(statement.GetParsed());
+    return statement.Analyze(*context_);
+  }
+
   // As in PostgreSQL, a SELECT reads the snapshot of its Bind, and a write that of its Execute.
   Status BindPortal(const BindRequest& request, Portal& portal) {
     PreparedStatement& statement = *portal.statement;
@@ -232,13 +245,14 @@ class ProtocolSession final : public Session {
 
   Status ExecutePortal(Portal& portal, uint64_t maximum_row_count) {
     const ParsedStatementPointer& parsed = portal.statement->GetParsed();
-    if (!parsed) {
+    if (!parsed && !portal.is_cursor) {  // The cursor of a routine has only a plan.
       context_->GetConnection().SendEmptyQueryResponse();
       return MakeOkStatus();
     }
     RETURN_IF_ERROR(runner_.CheckStatementIsAllowed(parsed.get()));
+    if (portal.is_holdable) RETURN_IF_ERROR(context_->GetBlock().EnsureStarted());
     // Only a portal that the preceding Bind has started is executing without being a cursor.
-    if (portal.is_cursor || !portal.query.IsExecuting()) context_->ReportActive(parsed);
+    if (parsed && (portal.is_cursor || !portal.query.IsExecuting())) context_->ReportActive(parsed);
     return portal.Run([&]() -> Status {
       RETURN_IF_ERROR(runner_.Start(portal));
       ASSIGN_OR_RETURN(const uint64_t row_count, runner_.SendRows(portal, maximum_row_count));

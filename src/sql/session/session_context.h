@@ -17,6 +17,8 @@
 
 namespace tallydb::sql {
 
+class StatementRunner;
+
 // The identity, settings and transaction of one session, and the services that SQL functions and
 // system views use. It is listed in NodeState::sessions while it exists.
 class SessionContext final : public SessionServices, private SystemState {
@@ -52,6 +54,7 @@ class SessionContext final : public SessionServices, private SystemState {
   // Set while DDL runs. Functions that it calls must not use this table.
   std::optional<ObjectId>& GetAlteredTableId() { return altered_table_id_; }
   RoutineHost& GetRoutineHost() { return *routine_host_; }
+  void SetStatementRunner(const StatementRunner& runner) { statement_runner_ = &runner; }
   void SetRoutineHost(RoutineHost& host) { routine_host_ = &host; }
 
   // Call first for each message of the client. Sets the statement timestamp and the deadline.
@@ -126,6 +129,8 @@ class SessionContext final : public SessionServices, private SystemState {
   }
   std::vector<GroupMember> ListGroupMembers() override;
   std::vector<Setting> ListSettings() override;
+  void VisitPreparedStatements(NamedStatementVisitor visit) override;
+  void VisitCursors(NamedStatementVisitor visit) override;
 
   Connection DescribeConnection(bool should_include_query);
   void ReportChangedParameters();
@@ -152,6 +157,7 @@ class SessionContext final : public SessionServices, private SystemState {
   std::vector<ActiveStatement*> open_statements_;  // Between their Begin and End.
   MonotonicTime deadline_ = kNoDeadline;
   RoutineHost* routine_host_ = nullptr;
+  const StatementRunner* statement_runner_ = nullptr;
   std::optional<ObjectId> altered_table_id_;
   ObjectId definer_role_id_ = kNoObjectId;
   TransactionCatalog catalog_;

@@ -5,6 +5,7 @@
 #include "base/fiber.h"
 #include "sql/session/evictable_statement.h"
 #include "sql/session/session_context.h"
+#include "sql/session/statement_runner.h"
 #include "sql/types/strings.h"
 #include "sql/types/time_zone.h"
 #include "transaction/two_phase/transaction_ids.h"
@@ -195,6 +196,20 @@ std::vector<SystemState::LockWait> SessionContext::ListLockWaits() {
     }
   }
   return waits;
+}
+
+void SessionContext::VisitPreparedStatements(NamedStatementVisitor visit) {
+  for (const auto& [name, statement] : statement_runner_->GetNamedStatements())
+    visit(statement->Describe(name));
+}
+
+void SessionContext::VisitCursors(NamedStatementVisitor visit) {
+  for (const auto& [name, portal] : statement_runner_->GetPortals().GetNamedPortals()) {
+    NamedStatement cursor = portal->statement->Describe(name);
+    cursor.creation_timestamp = portal->creation_timestamp;
+    cursor.is_holdable = portal->is_holdable;
+    visit(cursor);
+  }
 }
 
 std::vector<SystemState::GroupMember> SessionContext::ListGroupMembers() {

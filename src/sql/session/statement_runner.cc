@@ -80,8 +80,8 @@ void StatementRunner::UnloadLargeStatements() {
 
 Status StatementRunner::CheckStatementIsAllowed(const ParsedStatement* statement) const {
   const TransactionBlock& block = context_.GetBlock();
-  if (block.GetState() != BlockState::kFailed || statement == nullptr ||
-      IsTransactionExitStatement(statement->GetNode())) {
+  if (block.GetState() != BlockState::kFailed ||
+      (statement != nullptr && IsTransactionExitStatement(statement->GetNode()))) {
     return MakeOkStatus();
   }
   return block.CheckNotFailed();

@@ -21,9 +21,13 @@ Status CheckResultFormatCount(size_t format_count, size_t column_count);
 class StatementRunner {
  public:
   explicit StatementRunner(SessionContext& context)
-      : context_(context), portals_(context), routine_host_(context, *this) {}
+      : context_(context), portals_(context), routine_host_(context, *this) {
+    context.SetStatementRunner(*this);
+  }
 
   PortalTable& GetPortals() { return portals_; }
+  const PortalTable& GetPortals() const { return portals_; }
+  const auto& GetNamedStatements() const { return named_statements_; }
 
   // The unnamed statement can be replaced; the others cannot.
   Status AddStatement(std::string_view name, ParsedStatementPointer parsed);

@@ -11,6 +11,25 @@ Status MakeNoBlockError(std::string_view command_name) {
                    command_name);
 }
 
+bool HasPendingTriggers(TransactionBlock& block) {
+  return block.GetDeferredChecks().GetTriggers().HasPendingEvents();
+}
+
+// Must precede the closing of the portals, because a trigger can open a cursor.
+Status FirePendingTriggers(TransactionBlock& block) {
+  while (HasPendingTriggers(block)) RETURN_IF_ERROR(block.RunDeferredChecks(/*is_commit=*/true));
+  return MakeOkStatus();
+}
+
+// The query of a holdable cursor can in turn queue trigger events.
+Status FinishTriggersAndCursors(TransactionBlock& block, PortalTable& portals) {
+  do {
+    RETURN_IF_ERROR(FirePendingTriggers(block));
+    RETURN_IF_ERROR(portals.CloseBeforeCommit());
+  } while (HasPendingTriggers(block));
+  return MakeOkStatus();
+}
+
 class TransactionStatement {
  public:
   TransactionStatement(SessionContext& context, PortalTable& portals, const Portal& portal)
@@ -107,9 +126,13 @@ class TransactionStatement {
     if (state == BlockState::kIdle || state == BlockState::kFailed)
       return End(/*should_commit=*/false);
     if (state == BlockState::kImplicit) WarnAboutMissingBlock();
-    if (portals_.HasUncommittedHoldablePortal()) {
+    Status status = FirePendingTriggers(block_);
+    if (status.IsOk() && portals_.HasUncommittedHoldablePortal()) {
+      status = MakeUnsupportedError("PREPARE TRANSACTION after DECLARE CURSOR WITH HOLD");
+    }
+    if (!status.IsOk()) {
       RollbackTransaction(context_, portals_);
-      return MakeUnsupportedError("PREPARE TRANSACTION after DECLARE CURSOR WITH HOLD");
+      return status;
     }
     portals_.CloseBeforeRollback();
     RETURN_IF_ERROR(block_.Prepare(GetGid(), context_.GetUserName(), context_.GetDatabaseName()));
@@ -156,7 +179,7 @@ Result<std::string_view> ExecuteTransactionStatement(SessionContext& context, Po
 
 Status CommitTransaction(SessionContext& context, PortalTable& portals) {
   TransactionBlock& block = context.GetBlock();
-  Status status = portals.CloseBeforeCommit();
+  Status status = FinishTriggersAndCursors(block, portals);
   if (status.IsOk() && block.GetState() != BlockState::kIdle) status = block.Commit();
   if (status.IsOk()) {
     portals.HoldRemainingPortals();

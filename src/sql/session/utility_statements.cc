@@ -40,6 +40,12 @@ Result<std::string> StatementRunner::ExecuteUtility(Portal& portal) {
   const ParsedStatementPointer parsed = portal.statement->GetParsed();
   const ParseNode& node = parsed->GetNode();
   RETURN_IF_ERROR(context_.GetBlock().EnsureStarted());
+  // These read nothing, but fix the snapshot of a transaction as they do in PostgreSQL.
+  if (node.node_case == PG_QUERY__NODE__NODE_CLOSE_PORTAL_STMT ||
+      node.node_case == PG_QUERY__NODE__NODE_DEALLOCATE_STMT ||
+      node.node_case == PG_QUERY__NODE__NODE_DISCARD_STMT) {
+    RETURN_IF_ERROR(ScopedStatement(context_).BeginAnalysis());
+  }
   switch (node.node_case) {
     case PG_QUERY__NODE__NODE_VARIABLE_SET_STMT: {
       ASSIGN_OR_RETURN(const std::string_view tag, ExecuteSet(context_, *node.variable_set_stmt));
@@ -122,6 +128,7 @@ Result<std::string> StatementRunner::Prepare(const ParsedStatement& parsed) {
     types.push_back({type.id, kNoTypeModifier, type.descriptor});
   }
   RETURN_IF_ERROR(AddStatement(statement.name, parsed.GetInnerQuery(*statement.query, types)));
+  named_statements_.at(statement.name)->MarkAsFromSql();
   return "PREPARE";
 }
 

@@ -115,6 +115,22 @@ void ProduceLockContention(RowWriter& writer) {
   }
 }
 
+void ProducePreparedStatements(RowWriter& writer) {
+  writer.GetSystemState().VisitPreparedStatements(
+      [&](const SystemState::NamedStatement& statement) {
+        writer.AddRow({statement.name, statement.text, statement.creation_timestamp,
+                       writer.MakeIntegerArray(MakeArrayType(TypeId::kRegtype),
+                                               statement.parameter_type_oids),
+                       statement.is_from_sql});
+      });
+}
+
+void ProduceCursors(RowWriter& writer) {
+  writer.GetSystemState().VisitCursors([&](const SystemState::NamedStatement& cursor) {
+    writer.AddRow({cursor.name, cursor.text, cursor.is_holdable, cursor.creation_timestamp});
+  });
+}
+
 void ProduceReplication(RowWriter& writer) {
   const std::vector<SystemState::GroupMember> members = writer.GetSystemState().ListGroupMembers();
   for (const SystemState::GroupMember& member : members) {
@@ -152,6 +168,14 @@ void AddMonitoringViews(TableBuilder& builder) {
                    "node_id:text sql_address:text role:text is_voter:bool epoch:int8 "
                    "durable_index:int8 applied_index:int8",
                    ProduceReplication);
+  builder.AddTable(
+      "pg_prepared_statements", 0,
+      "name:text statement:text prepare_time:timestamptz parameter_types:_regtype from_sql:bool",
+      ProducePreparedStatements);
+  builder.AddTable("pg_cursors", 0,
+                   "name:text statement:text is_holdable:bool is_binary:bool=f "
+                   "is_scrollable:bool=f creation_time:timestamptz",
+                   ProduceCursors);
   builder.AddTable("pg_settings", 0, "name:text setting:text", [](RowWriter& writer) {
     for (const SystemState::Setting& setting : writer.GetSystemState().ListSettings()) {
       writer.AddRow({setting.name, setting.value});

@@ -65,6 +65,17 @@ class SystemState {
     std::string value;
   };
 
+  // A prepared statement or a cursor of the session.
+  struct NamedStatement {
+    std::string name;
+    std::optional<std::string> text;  // Missing for the cursor of a routine.
+    int64_t creation_timestamp = 0;
+    std::vector<int64_t> parameter_type_oids;
+    bool is_from_sql = false;
+    bool is_holdable = false;
+  };
+  using NamedStatementVisitor = absl::FunctionRef<void(const NamedStatement&)>;
+
   virtual ~SystemState() = default;
 
   virtual Result<std::vector<PreparedTransaction>> ListPreparedTransactions() = 0;
@@ -77,6 +88,8 @@ class SystemState {
   virtual std::vector<LockContentionInfo> ListLockContention() = 0;
   virtual std::vector<GroupMember> ListGroupMembers() = 0;
   virtual std::vector<Setting> ListSettings() = 0;
+  virtual void VisitPreparedStatements(NamedStatementVisitor visit) = 0;
+  virtual void VisitCursors(NamedStatementVisitor visit) = 0;
 };
 
 }  // namespace tallydb::sql

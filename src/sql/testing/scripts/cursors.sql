@@ -104,3 +104,21 @@ PREPARE TRANSACTION 'with_cursor';
 > ERROR 0A000
 DECLARE report CURSOR WITH HOLD FOR SELECT * FROM payouts FOR UPDATE;
 > ERROR 0A000
+
+-- A cursor that a deferred trigger opens ends with the transaction too.
+CREATE FUNCTION open_payouts() RETURNS trigger LANGUAGE plpgsql
+AS $$ DECLARE c refcursor := 'late'; BEGIN OPEN c FOR SELECT id FROM payouts; MOVE c; RETURN NULL; END $$;
+CREATE CONSTRAINT TRIGGER open_payouts AFTER INSERT ON postings INITIALLY DEFERRED
+FOR EACH ROW EXECUTE FUNCTION open_payouts();
+BEGIN ISOLATION LEVEL SERIALIZABLE;
+INSERT INTO postings VALUES (1);
+COMMIT;
+FETCH late;
+> ERROR 34000
+
+DECLARE held NO SCROLL CURSOR WITH HOLD FOR SELECT 1;
+PREPARE read_payout (bigint) AS SELECT * FROM payouts WHERE id = $1 AND status = $2;
+SELECT name, left(statement, 12), is_holdable, is_scrollable, creation_time < now() FROM pg_cursors WHERE name <> '';
+> held|DECLARE held|t|f|t
+SELECT name, left(statement, 7), parameter_types, from_sql, prepare_time < now() FROM pg_prepared_statements;
+> read_payout|PREPARE|{bigint,text}|t|t
