@@ -19,7 +19,13 @@ but an erased identity never answers again, and that is the one case in which fi
 counter named the combination, and no planted bug needed it.
 
 Now the schedules ask the primary whether the group tolerates an old disk, so the answer that operators get is itself
-under test. Each combination has a counter that must not stay zero, and a planted bug.
+under test. Each combination has a counter that must not stay zero, and a planted bug:
+
+| Planted bug | First failing seed |
+|---|--:|
+| A replacement passes through five voters | 3 |
+| `status` ignores a voter that lacks the removal of the fifth | 19 |
+| A removal, or any change, needs only the new voters | 36 |
 
 ## Options
 

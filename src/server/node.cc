@@ -15,6 +15,7 @@
 #include "commit/commit_node.h"
 #include "pgwire/wire_server.h"
 #include "replication/transport/tcp_transport.h"
+#include "server/admin_protocol.h"
 #include "server/admin_service.h"
 #include "server/client_tls.h"
 #include "server/component_options.h"

@@ -96,7 +96,7 @@ TEST_F(TcpTransportTest, ReconnectsAfterServerRestart) {
 
 TEST_F(TcpTransportTest, TriesEveryAddressOfName) {
   const ReservedPort closed_port;
-  const AddressResolver::Addresses addresses =
+  AddressResolver::Addresses addresses =
       std::vector{*ResolveAddress(closed_port.GetAddress()), *ResolveAddress(address_)};
   client_ = *CreateTcpTransport(
       {.credentials = credentials_,
