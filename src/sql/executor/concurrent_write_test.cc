@@ -125,11 +125,9 @@ TEST_F(ConcurrentWriteTest, DeferredCheckFindsItsRowAfterARewrite) {
       holder_.Query("CREATE TABLE cards (account_id int REFERENCES accounts INITIALLY DEFERRED)")
           .error);
   const auto insert_and_rewrite = [&](int account_id) {
-    return holder_
-        .Query(fmt::format("BEGIN; INSERT INTO cards VALUES ({0});"
-                           " ALTER TABLE cards ALTER account_id TYPE bigint USING {0}; COMMIT",
-                           account_id))
-        .lines;
+    EXPECT_OK(holder_.Query(fmt::format("BEGIN; INSERT INTO cards VALUES ({})", account_id)).error);
+    EXPECT_OK(holder_.Query("ALTER TABLE cards ADD PRIMARY KEY (account_id)").error);
+    return holder_.Query("COMMIT").lines;
   };
   EXPECT_THAT(insert_and_rewrite(9), ElementsAre("ERROR 23503"));
   EXPECT_THAT(insert_and_rewrite(1), IsEmpty());
