@@ -54,6 +54,11 @@ to NULL, a pruned slot of the lateral recheck, and an endless retry on a danglin
 defects. The snapshot was taken at the first read, so a statement that waited first saw later commits. Tables were locked in
 the order of their identifiers, which deadlocked with a migration that locks them in the order of a query.
 
-Of the isolation suite, 5 permutations now have another result (`EXPLAIN` text, `reltuples`), 3 another error (a planner setting,
-an index newer than the snapshot, `NOWAIT` beside a waiter) and 6 another wait (`VACUUM` takes no lock; deadlocks are resolved
-without a delay). 242 differ only in which serializable transaction fails, and 214 use unsupported features.
+Of the isolation suite, 972 permutations are now equal (751 before), 242 differ only in which serializable transaction fails,
+and 145 use unsupported features.
+
+| Remaining | Count | Causes |
+|---|--:|---|
+| Another result | 9 | `EXPLAIN` text (2); `reltuples` (4); PostgreSQL reinterprets a computed row after a column's type changes (3) |
+| Another error | 3 | An index newer than the snapshot; `NOWAIT` beside a waiter; a routine in an index predicate |
+| Another wait | 6 | `VACUUM` takes no lock (3); deadlocks are resolved without a delay (3) |
