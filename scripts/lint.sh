@@ -12,6 +12,9 @@ select_files '\.(cc|h)$' | xargs -r clang-format-16 --dry-run --Werror
 select_files '\.sh$|^\.ci/run$' | xargs -r shellcheck -x
 select_files '\.py$' | xargs -r /usr/bin/python3 -m flake8
 select_files '^(tools|scripts)/.*\.py$' | xargs -r /usr/bin/python3 -m mypy --strict --ignore-missing-imports
+# Clang's thread safety analysis, of the component that has annotations.
+select_files '^src/transaction/.*\.cc$' | xargs -r -n 1 -P "${LINT_JOB_COUNT:-$(nproc)}" clang++-16 -std=c++20 \
+    -fsyntax-only -DXXH_INLINE_ALL -Isrc -Wno-everything -Werror=thread-safety
 # clang-tidy needs a compile command for each file, which the unity build in build/ does not have.
 cmake -S . -B build/lint -G Ninja -DTALLYDB_BUILD_TESTS=ON -DCMAKE_UNITY_BUILD=OFF >/dev/null
 select_files '\.cc$' | xargs -r -n 1 -P "${LINT_JOB_COUNT:-$(nproc)}" clang-tidy-16 -p build/lint --quiet \

@@ -27,6 +27,8 @@ Status TransactionConnection::AttachToPrimary() {
   if (!primary_ && manager_.GetRole() == NodeRole::kPrimary) {
     primary_ = manager_.GetPrimaryState();
     if (!primary_) return {};
+    CHECK(primary_->has_restored_prepares, "epoch {} serves before its prepared locks are in force",
+          primary_->epoch);
     reply_barrier_.AttachToPrimary(primary_);
     locks_ = std::make_unique<ConnectionLocks>(node_, *primary_, shared_, reply_barrier_);
   }

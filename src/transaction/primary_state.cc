@@ -139,6 +139,7 @@ Status PrimaryState::RestorePreparedTransactions(const ReadView& view) {
     return {};
   };
   RETURN_IF_ERROR(VisitKeyspace(*view.snapshot, kPreparedLocksKeyspace, restore_lock_row));
+  has_restored_prepares = true;
   // If this is refused, the rows stay unreferenced until the next promotion.
   if (!orphan_deletions.empty()) std::ignore = Sequence({.mutation_list = orphan_deletions});
   return {};

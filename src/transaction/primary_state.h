@@ -85,6 +85,7 @@ struct PrimaryState {
   TableLocks tables;
   SerializableValidator validator;
   PreparedTransactions prepared;
+  bool has_restored_prepares = false;  // Set before any connection attaches.
   TransactionIds transaction_ids;
   RemovalHistory removals;
   GroupUptimeClock uptime_clock;

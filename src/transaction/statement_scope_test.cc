@@ -92,6 +92,15 @@ TEST_F(StatementScopeTest, WriteThatRevealsAReadWaitsForTheReplyBarrier) {
   }
 }
 
+// Such a statement can have read the catalog, or a session lock that it already holds.
+TEST_F(StatementScopeTest, StatementThatReadsNoRowStillConfirmsTheEpoch) {
+  GetService().SetHasLease(false);
+  const auto connection = Begin();
+  connection->End();
+  database_.ChangeRole(NodeRole::kReplica);
+  EXPECT_EQ(connection->GetReplyBarrier().Wait().GetCode(), StatusCode::kConnectionFailure);
+}
+
 TEST_F(StatementScopeTest, WaitForIndexFailsIfTheTransactionSnapshotLacksIt) {
   const auto reader = Begin(IsolationLevel::kRepeatableRead);
   const LogIndex snapshot_index = GetValueOrAbort(reader->GetSnapshotIndex());

@@ -156,6 +156,9 @@ Result<LockedRowState> StatementScope::AcquireAndReadRow(Transaction& transactio
       value.assign(*request.snapshot_value);
       is_present = true;
     } else {
+      const PublicationQueue& publications = connection_.GetPrimary().publications;
+      CHECK(version.write_index <= publications.GetPublishedIndex() || publications.IsStopped(),
+            "the pending version at index {} is not cached", version.write_index);
       ASSIGN_OR_RETURN(is_present, ReadPublishedRow(connection_, key, value, attempt->lock));
     }
   }

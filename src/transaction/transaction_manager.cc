@@ -75,7 +75,9 @@ void TransactionManager::PublishNewestView() {
 }
 
 void TransactionManager::StartPrimary(Epoch epoch, uint64_t role_change_count) {
-  const auto is_current = [&] { return role_change_count == role_change_count_; };
+  const auto is_current = [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    return role_change_count == role_change_count_;
+  };
   const auto view = commit_service_.GetReadView();
   if (const MutexLock lock(mutex_); !view || !is_current()) return;
 

@@ -53,6 +53,9 @@ struct OutcomeInfo {
   Decision decision = Decision::kCommit;
   WallTime decided_at;
   std::chrono::milliseconds uptime{};  // The GroupUptime at the decision.
+  // Empty if every role shares the outcome: that of an administrator's rollback of an unknown gid,
+  // or one from before format version 2.
+  std::string owner;
 };
 
 // The holder of a lock: a connection or, if connection_id is 0, the prepared transaction `gid`.

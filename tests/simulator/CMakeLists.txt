@@ -1,9 +1,13 @@
 find_package(CLI11 REQUIRED)
 
+add_library(seed_runner STATIC seed_runner.cc)
+target_link_libraries(seed_runner PRIVATE tallydb_commit CLI11::CLI11)
+
 file(GLOB simulator_sources CONFIGURE_DEPENDS *.cc)
+list(FILTER simulator_sources EXCLUDE REGEX "seed_runner\\.cc$")
 add_executable(simulator ${simulator_sources})
 target_link_libraries(simulator PRIVATE
-  tallydb_commit tallydb_replication_testing tallydb_engine_testing CLI11::CLI11)
+  tallydb_commit tallydb_replication_testing tallydb_engine_testing seed_runner)
 
 add_test(NAME simulator COMMAND simulator --seed-count 500 --job-count 2 --require-coverage)
 add_test(NAME simulator_determinism COMMAND simulator --seed-count 20 --job-count 1 --run-twice)

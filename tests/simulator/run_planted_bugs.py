@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Checks that the simulator detects each bug of planted_bugs.toml.
+"""Checks that a simulator detects each bug of its planted_bugs.toml.
 
 Each bug is a source substitution, applied to a temporary copy of the repository.
 """
@@ -15,8 +15,7 @@ import tomllib
 from dataclasses import dataclass
 from pathlib import Path
 
-SIMULATOR_DIRECTORY = Path(__file__).resolve().parent
-REPOSITORY_DIRECTORY = SIMULATOR_DIRECTORY.parents[1]
+REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 
 
 @dataclass(frozen=True)
@@ -35,8 +34,8 @@ class PlantedBug:
         return modified_source
 
 
-def load_bugs(names: list[str]) -> list[PlantedBug]:
-    tables = tomllib.loads((SIMULATOR_DIRECTORY / "planted_bugs.toml").read_text())
+def load_bugs(simulator: str, names: list[str]) -> list[PlantedBug]:
+    tables = tomllib.loads((REPOSITORY_DIRECTORY / "tests" / simulator / "planted_bugs.toml").read_text())
     if unknown_names := set(names) - set(tables):
         sys.exit(f"unknown bugs: {sorted(unknown_names)}")
     return [PlantedBug(name, **tables[name]) for name in names or tables]
@@ -53,12 +52,12 @@ def copy_repository(directory: Path) -> None:
                     ignore=shutil.ignore_patterns(".git", "build", "build-*"))
 
 
-def find_violation(directory: Path, seed_count: int, job_count: int) -> str | None:
+def find_violation(directory: Path, arguments: argparse.Namespace) -> str | None:
     """Builds and runs the simulator; returns the lowest failing seed and one violation."""
-    run_build_command(directory, "ninja", "-C", "build", f"-j{job_count}", "simulator")
+    run_build_command(directory, "ninja", "-C", "build", f"-j{arguments.job_count}", arguments.simulator)
     result = subprocess.run(
-        [directory / "build/simulator", f"--seed-count={seed_count}", f"--job-count={job_count}",
-         "--maximum-failure-count=1"], capture_output=True, text=True)
+        [directory / "build" / arguments.simulator, f"--seed-count={arguments.seed_count}",
+         f"--job-count={arguments.job_count}", "--maximum-failure-count=1"], capture_output=True, text=True)
     seeds = [int(seed) for seed in re.findall(r"--first-seed (\d+)", result.stdout)]
     if not seeds:
         return None
@@ -69,10 +68,11 @@ def find_violation(directory: Path, seed_count: int, job_count: int) -> str | No
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="bugs to check (default: all)")
+    parser.add_argument("--simulator", choices=["simulator", "transaction_simulator"], default="simulator")
     parser.add_argument("--seed-count", type=int, default=20_000)
     parser.add_argument("--job-count", type=int, default=os.cpu_count())
     arguments = parser.parse_args()
-    bugs = load_bugs(arguments.names)
+    bugs = load_bugs(arguments.simulator, arguments.names)
     for bug in bugs:
         bug.modify_source((REPOSITORY_DIRECTORY / bug.path).read_text())
 
@@ -81,13 +81,13 @@ def main() -> int:
         directory = Path(directory_name)
         copy_repository(directory)
         run_build_command(directory, "cmake", "-B", "build", "-GNinja", "-DTALLYDB_BUILD_TESTS=ON")
-        if violation := find_violation(directory, arguments.seed_count, arguments.job_count):
+        if violation := find_violation(directory, arguments):
             sys.exit(f"the unmodified code fails {violation}")
         for bug in bugs:
             path = directory / bug.path
             source = path.read_text()
             path.write_text(bug.modify_source(source))
-            violation = find_violation(directory, arguments.seed_count, arguments.job_count)
+            violation = find_violation(directory, arguments)
             path.write_text(source)
             missed_count += violation is None
             print(f"{bug.name}: {violation or 'NOT DETECTED'}", flush=True)

@@ -167,11 +167,13 @@ Result<std::optional<std::string_view>> SessionContext::GetTransactionStatus(
 
 Status SessionContext::VisitGidOutcomes(const std::optional<std::string>& gid,
                                         absl::FunctionRef<Status(const GidOutcome&)> visit) {
-  if (gid) {
-    ASSIGN_OR_RETURN(const auto outcome, FindOutcome(GetStatement(), *gid));
-    return outcome ? visit(ConvertOutcome(*outcome)) : MakeOkStatus();
-  }
-  return VisitOutcomes(GetStatement(), [&](OutcomeInfo outcome) {
+  return VisitOutcomes(GetStatement(), gid, [&](OutcomeInfo outcome) {
+    const Catalog& catalog = GetCatalog();
+    const Role* owner = catalog.FindRole(outcome.owner);
+    const bool is_visible =
+        outcome.owner.empty() || catalog.IsSuperuser(GetRoleId()) ||
+        (owner != nullptr && catalog.HasPrivilegesOfRole(GetRoleId(), owner->id));
+    if (!is_visible) return MakeOkStatus();
     return visit(ConvertOutcome(std::move(outcome)));
   });
 }

@@ -18,7 +18,8 @@ class ConfirmationQueue : public std::enable_shared_from_this<ConfirmationQueue>
 
   // Returns the number, from 1, of a round that starts after the call begins.
   uint64_t RequestRound();
-  bool IsConfirmed(uint64_t round) const { return LogIndex{round} <= rounds_.GetPublishedIndex(); }
+  uint64_t GetConfirmedRound() const { return ToInteger(rounds_.GetPublishedIndex()); }
+  bool IsConfirmed(uint64_t round) const { return round <= GetConfirmedRound(); }
 
   // As in PublicationQueue.
   WaitLane& GetCurrentLane() { return rounds_.GetCurrentLane(); }

@@ -31,7 +31,10 @@ bool ReplyBarrier::IsPassed() {
   ConfirmationQueue& confirmations = *primary_->confirmations;
   if (std::exchange(requires_confirmation_, false) &&
       !primary_->commit_service.HasLease(primary_->epoch)) {
+    const uint64_t confirmed_round = confirmations.GetConfirmedRound();
     required_round_ = confirmations.RequestRound();
+    CHECK(required_round_ > confirmed_round, "a read relies on the earlier round {}",
+          required_round_);
   }
   if (required_round_ != 0) {
     if (!confirmations.IsConfirmed(required_round_)) return false;

@@ -99,11 +99,11 @@ void RemovalHistory::MarkIncomplete(std::string_view key, LogIndex index) {
 bool RemovalHistory::IsIncomplete(std::string_view key, LogIndex index) {
   if (last_incomplete_index_.load() <= index) return false;
   const MutexLock lock(incomplete_mutex_);
-  return std::ranges::any_of(std::array{GetKeyspace(key), kEveryKeyspace},
-                             [&](KeyspaceId keyspace) {
-                               const auto entry = incomplete_indexes_.find(keyspace);
-                               return entry != incomplete_indexes_.end() && entry->second > index;
-                             });
+  for (const KeyspaceId keyspace : {GetKeyspace(key), kEveryKeyspace}) {
+    const auto entry = incomplete_indexes_.find(keyspace);
+    if (entry != incomplete_indexes_.end() && entry->second > index) return true;
+  }
+  return false;
 }
 
 }  // namespace tallydb

@@ -77,6 +77,9 @@ RowTable::Outcome RowTable::Acquire(RowLockAttempt& attempt) {
   } else if (requires_row && presence != RowPresence::kPresent) {
     outcome = Outcome::kBlockedOnUnknownRow;
   } else if (attempt.can_wait) {
+    CHECK(lock.HasWaiters() ||
+              (shard.GetOtherModes(lock, *attempt.owner) & attempt.conflicting_modes) != 0,
+          "a request for mode {} waits for nobody", attempt.mode);
     shard.AddWaiter(lock, attempt);
     return Outcome::kQueued;
   }
@@ -156,6 +159,8 @@ void RowTable::CacheRow(std::string_view key, LogIndex view_index, std::string_v
     return;
   }
   RowEntry& entry = shard.cache.SetValue(shard.cache.AddEntry(key, hash, value.size()), value);
+  CHECK(entry.version.write_index <= view_index, "a row of snapshot {} hides a write at {}",
+        view_index, entry.version.write_index);
   entry.version.presence = RowPresence::kPresent;
   entry.is_worth_caching = true;
   shard.cache.RetireEntry(entry, shard.publications->GetPublishedIndex(), shard.capacity_bytes);

@@ -102,6 +102,8 @@ void RowTable::ReleaseCompactLocks(LockOwner& owner, std::optional<LogIndex> wri
     const auto set = FindCompactSet(shard.compact_sets, owner);
     if (set == shard.compact_sets.end()) continue;
     if (written_index) {
+      CHECK(*written_index <= shard.publications->GetPublishedIndex(),
+            "compact locks end before entry {} is published", *written_index);
       shard.cache.RaiseWriteBounds(*written_index);
       for (const uint64_t compact_lock : set->locks) {
         if ((1U << (compact_lock & kCompactModeMask) & kWriteModes) == 0) continue;

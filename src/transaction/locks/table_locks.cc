@@ -153,6 +153,7 @@ std::vector<LockHolderInfo> TableLocks::ListBlockers(ConnectionId connection_id,
   std::vector<LockHolderInfo> blockers;
   VisitBlockers(connection_id, table_id, conflicting_modes,
                 [&](const LockOwner& owner) { blockers.push_back(owner.GetInfo()); });
+  std::ranges::sort(blockers, {}, &LockHolderInfo::connection_id);
   return blockers;
 }
 

@@ -43,18 +43,24 @@ Status CheckGidSize(std::string_view gid) {
                    kMaximumGidSizeBytes);
 }
 
-Result<std::optional<OutcomeInfo>> ReadGidOutcome(const ReadView& view, std::string_view gid) {
-  const std::string key = MakeKey(kOutcomeKeyspace, gid);
+Result<std::optional<OutcomeInfo>> ReadNewestOutcome(PrimaryState& primary, std::string_view gid,
+                                                     std::string_view role) {
+  ASSIGN_OR_RETURN(const auto view, primary.GetReadView());
   std::string value;
-  ASSIGN_OR_RETURN(const bool is_present, ReadEngineRow(*view.snapshot, key, value));
-  if (!is_present) return std::optional<OutcomeInfo>();
-  ASSIGN_OR_RETURN(OutcomeInfo outcome, DecodeOutcomeRow(key, value));
-  return std::optional(std::move(outcome));
+  for (const std::string& key : {MakeKey(kOutcomeKeyspace, gid), MakeRoleOutcomeKey(gid, role)}) {
+    ASSIGN_OR_RETURN(const bool is_present, ReadEngineRow(*view->snapshot, key, value));
+    if (!is_present) continue;
+    ASSIGN_OR_RETURN(OutcomeInfo outcome, DecodeOutcomeRow(key, value));
+    return std::optional(std::move(outcome));
+  }
+  return std::optional<OutcomeInfo>();
 }
 
-Result<std::optional<OutcomeInfo>> ReadNewestOutcome(PrimaryState& primary, std::string_view gid) {
-  ASSIGN_OR_RETURN(const auto view, primary.GetReadView());
-  return ReadGidOutcome(*view, gid);
+Status CheckMayDecide(const DecisionRequest& request, std::string_view owner) {
+  if (request.is_administrator || owner.empty() || owner == request.user) return {};
+  return MakeError(StatusCode::kInsufficientPrivilege,
+                   "permission denied to finish prepared transaction")
+      .WithHint("Only its owner or an administrator can decide it.");
 }
 
 // Commits the compact locks of the transaction as rows that its prepare record then refers to.
@@ -114,12 +120,12 @@ Result<LogIndex> SequencePrepare(TransactionConnection& connection, StatementWai
                                 *record.footprint, open_transaction.GetSnapshotIndex(), sequence));
 }
 
-void AppendOutcome(std::string& mutation_list, const DecisionRequest& request,
-                   TransactionConnection& connection) {
+void AppendOutcome(const TransactionConnection& connection, std::string_view key, Decision decision,
+                   std::string_view owner, std::string& mutation_list) {
   AppendMutation(mutation_list,
-                 {MutationType::kPut, MakeKey(kOutcomeKeyspace, request.gid),
-                  EncodeOutcomeValue(request.decision, connection.GetNode().clock.GetWallTime(),
-                                     connection.GetPrimary().ReadUptime())});
+                 {MutationType::kPut, key,
+                  EncodeOutcomeValue(decision, connection.GetNode().clock.GetWallTime(),
+                                     connection.GetPrimary().ReadUptime(), owner)});
 }
 
 Result<LogIndex> SequenceDecision(TransactionConnection& connection,
@@ -136,7 +142,8 @@ Result<LogIndex> SequenceDecision(TransactionConnection& connection,
     AppendMutation(mutation_list,
                    {MutationType::kDelete, MakeLockRowKey(transaction.slot, row_index)});
   }
-  AppendOutcome(mutation_list, request, connection);
+  AppendOutcome(connection, MakeKey(kOutcomeKeyspace, request.gid), request.decision,
+                record.info.owner, mutation_list);
   const auto sequence = [&] {
     return primary.Sequence(
         {is_commit ? RecordType::kCommitPrepared : RecordType::kRollbackPrepared, request.gid,
@@ -219,19 +226,22 @@ Result<Result<DecisionResult>> TryDecide(TransactionConnection& connection, Stat
   RETURN_IF_ERROR(gid_lock.Acquire(waiter, request.gid));
 
   if (const PreparedTransaction* transaction = primary.prepared.FindTransaction(request.gid)) {
-    if (!request.is_administrator && transaction->record.info.owner != request.user) {
-      return Answer(MakeError(StatusCode::kInsufficientPrivilege,
-                              "permission denied to finish prepared transaction")
-                        .WithHint("Only its owner or an administrator can decide it."));
+    if (Status status = CheckMayDecide(request, transaction->record.info.owner); !status.IsOk()) {
+      return Answer(std::move(status));
     }
     RETURN_IF_ERROR(DecideOpenTransaction(connection, *transaction, request));
     return Answer(DecisionResult::kDecided);
   }
 
-  ASSIGN_OR_RETURN(const auto outcome, ReadNewestOutcome(primary, request.gid));
+  ASSIGN_OR_RETURN(const auto outcome, ReadNewestOutcome(primary, request.gid, request.user));
   if (!outcome && request.decision == Decision::kRollback) {
     std::string mutation_list;
-    AppendOutcome(mutation_list, request, connection);
+    const bool is_for_every_role =
+        request.is_administrator || connection.GetGroupFormat() < GroupFormat::kVersion2;
+    const std::string key = is_for_every_role ? MakeKey(kOutcomeKeyspace, request.gid)
+                                              : MakeRoleOutcomeKey(request.gid, request.user);
+    AppendOutcome(connection, key, request.decision, is_for_every_role ? "" : request.user,
+                  mutation_list);
     ASSIGN_OR_RETURN(const LogIndex index,
                      primary.Sequence({RecordType::kRollbackPrepared, request.gid, mutation_list}));
     connection.RecordOwnEntry(index);
@@ -244,6 +254,9 @@ Result<Result<DecisionResult>> TryDecide(TransactionConnection& connection, Stat
     return Answer(MakeError(StatusCode::kUndefinedObject,
                             "prepared transaction with identifier \"{}\" does not exist",
                             request.gid));
+  }
+  if (Status status = CheckMayDecide(request, outcome->owner); !status.IsOk()) {
+    return Answer(std::move(status));
   }
   if (outcome->decision == request.decision) {
     ASSIGN_OR_RETURN(const LogIndex published_index, connection.GetPublishedIndex());
@@ -274,7 +287,7 @@ Status PrepareTransaction(TransactionConnection& connection, const PrepareReques
   PrimaryState& primary = connection.GetPrimary();
   GidLock gid_lock(connection);
   RETURN_IF_ERROR(gid_lock.Acquire(waiter, gid));
-  ASSIGN_OR_RETURN(const auto outcome, ReadNewestOutcome(primary, gid));
+  ASSIGN_OR_RETURN(const auto outcome, ReadNewestOutcome(primary, gid, request.owner));
   if (outcome || primary.prepared.FindTransaction(gid)) {
     return MakeError(StatusCode::kDuplicateObject,
                      "transaction identifier \"{}\" is already in use", gid);
@@ -323,19 +336,13 @@ Result<std::vector<PreparedTransactionInfo>> ScanPreparedTransactions(StatementS
   return statement.GetConnection().GetManager().ListLocalPreparedTransactions();
 }
 
-Result<std::optional<OutcomeInfo>> FindOutcome(StatementScope& statement, std::string_view gid) {
+Status VisitOutcomes(StatementScope& statement, const std::optional<std::string>& gid,
+                     absl::FunctionRef<Status(OutcomeInfo)> visit) {
   RETURN_IF_ERROR(ConfirmEpochForCoordinator(statement));
-  const std::string key = MakeKey(kOutcomeKeyspace, gid);
-  std::string value;
-  ASSIGN_OR_RETURN(const bool is_present, statement.Get(key, value));
-  if (!is_present) return std::optional<OutcomeInfo>();
-  ASSIGN_OR_RETURN(OutcomeInfo outcome, DecodeOutcomeRow(key, value));
-  return std::optional(std::move(outcome));
-}
-
-Status VisitOutcomes(StatementScope& statement, absl::FunctionRef<Status(OutcomeInfo)> visit) {
-  ASSIGN_OR_RETURN(const auto cursor,
-                   statement.Scan(MakeKeyspaceRange(kOutcomeKeyspace), ScanDirection::kForward));
+  KeyRange range = MakeKeyspaceRange(kOutcomeKeyspace);
+  if (gid)
+    range = {MakeKey(kOutcomeKeyspace, *gid), MakePrefixRange(MakeRoleOutcomeKey(*gid, "")).end};
+  ASSIGN_OR_RETURN(const auto cursor, statement.Scan(std::move(range), ScanDirection::kForward));
   while (true) {
     ASSIGN_OR_RETURN(const bool has_row, cursor->Advance());
     if (!has_row) return {};

@@ -42,8 +42,8 @@ Result<DecisionResult> DecidePreparedTransaction(TransactionConnection& connecti
 
 // A recovery scan: lists the newest state, whatever the statement's snapshot.
 Result<std::vector<PreparedTransactionInfo>> ScanPreparedTransactions(StatementScope& statement);
-// These read the statement's snapshot.
-Result<std::optional<OutcomeInfo>> FindOutcome(StatementScope& statement, std::string_view gid);
-Status VisitOutcomes(StatementScope& statement, absl::FunctionRef<Status(OutcomeInfo)> visit);
+// Visits the outcomes in the statement's snapshot: all, or those of `gid`.
+Status VisitOutcomes(StatementScope& statement, const std::optional<std::string>& gid,
+                     absl::FunctionRef<Status(OutcomeInfo)> visit);
 
 }  // namespace tallydb

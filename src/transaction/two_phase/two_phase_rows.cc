@@ -73,6 +73,10 @@ Result<PrepareSlot> DecodePrepareSlot(std::string_view key) {
   return MakeError(StatusCode::kDataCorrupted, "prepare record key has only {} bytes", key.size());
 }
 
+std::string MakeRoleOutcomeKey(std::string_view gid, std::string_view role) {
+  return MakeKey(kOutcomeKeyspace, gid).append(1, '\0').append(role);
+}
+
 std::string EncodePrepareRecord(const PrepareRecord& record) {
   std::string output;
   output.reserve(record.mutation_list.size() + 256);
@@ -170,11 +174,14 @@ Result<PrepareRecord> DecodePrepareRecord(std::string_view value) {
 }
 
 std::string EncodeOutcomeValue(Decision decision, WallTime decided_at,
-                               std::optional<std::chrono::milliseconds> uptime) {
+                               std::optional<std::chrono::milliseconds> uptime,
+                               std::string_view owner) {
   std::string output{static_cast<char>(uptime ? kOutcomeWithUptimeVersion : 1),
                      static_cast<char>(decision)};
   AppendTime(output, decided_at);
-  if (uptime) AppendVarint(output, uptime->count());
+  if (!uptime) return output;
+  AppendVarint(output, uptime->count());
+  AppendLengthPrefixed(output, owner);
   return output;
 }
 
@@ -182,10 +189,13 @@ Result<OutcomeInfo> DecodeOutcomeRow(std::string_view key, std::string_view valu
   ByteReader reader(value);
   const auto version = reader.ReadBigEndian<uint8_t>();
   RETURN_IF_ERROR(CheckFormatVersion("gid outcome", version, kOutcomeWithUptimeVersion));
-  OutcomeInfo outcome{std::string(key.substr(kKeyspacePrefixSizeBytes)),
+  key.remove_prefix(kKeyspacePrefixSizeBytes);
+  OutcomeInfo outcome{std::string(key.substr(0, key.find('\0'))),
                       ReadEnumeration(reader, Decision::kRollback), ReadTime(reader)};
-  if (version >= kOutcomeWithUptimeVersion)
+  if (version >= kOutcomeWithUptimeVersion) {
     outcome.uptime = std::chrono::milliseconds(reader.ReadVarint());
+    outcome.owner = reader.ReadLengthPrefixed();
+  }
   if (reader.HasFailed() || !reader.IsAtEnd() || outcome.decision < Decision::kCommit) {
     return MakeError(StatusCode::kDataCorrupted, "outcome of gid \"{}\" is malformed", outcome.gid);
   }

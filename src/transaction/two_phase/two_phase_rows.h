@@ -36,11 +36,16 @@ std::string MakeLockRowKey(PrepareSlot slot, uint32_t row_index);
 // Accepts both kinds of key.
 Result<PrepareSlot> DecodePrepareSlot(std::string_view key);
 
+// The outcome under this key is a rollback of an unknown gid, which only `role` sees. Otherwise one
+// role could make the future prepares of another fail. It directly follows the key of the gid.
+std::string MakeRoleOutcomeKey(std::string_view gid, std::string_view role);
+
 std::string EncodePrepareRecord(const PrepareRecord& record);
 Result<PrepareRecord> DecodePrepareRecord(std::string_view value);
 
 std::string EncodeOutcomeValue(Decision decision, WallTime decided_at,
-                               std::optional<std::chrono::milliseconds> uptime);
+                               std::optional<std::chrono::milliseconds> uptime,
+                               std::string_view owner = {});
 Result<OutcomeInfo> DecodeOutcomeRow(std::string_view key, std::string_view value);
 
 }  // namespace tallydb

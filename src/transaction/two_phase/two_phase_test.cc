@@ -16,6 +16,16 @@ class TwoPhaseTest : public TransactionFixture {
     return transaction->Prepare(gid);
   }
 
+  std::vector<std::string> ListOutcomeOwners(const std::string& gid) {
+    std::vector<std::string> owners;
+    EXPECT_OK(VisitOutcomes(*Begin(), gid, [&](const OutcomeInfo& outcome) {
+      EXPECT_EQ(outcome.gid, gid);
+      owners.push_back(outcome.owner);
+      return MakeOkStatus();
+    }));
+    return owners;
+  }
+
   // Returns the DecisionResult as a digit, or the SQLSTATE of the error.
   std::string DecidePrepared(std::string_view gid, Decision decision,
                              std::string_view user = "user") {
@@ -74,6 +84,30 @@ TEST_F(TwoPhaseTest, RollbackOfUnknownGidRejectsDelayedPrepare) {
   EXPECT_EQ(DecidePrepared("late", Decision::kRollback), "2");
   EXPECT_EQ(PrepareRows("late", {{"a", "10"}}).GetCode(), StatusCode::kDuplicateObject);
   EXPECT_FALSE(IsLocked("a"));
+}
+
+TEST_F(TwoPhaseTest, OnlyAnAdministratorRejectsTheFuturePrepareOfAnotherRole) {
+  ASSERT_OK(
+      Connect()->DecidePrepared({"gid2", Decision::kRollback, "other", /*is_administrator=*/true}));
+  EXPECT_EQ(PrepareRows("gid2", {}).GetCode(), StatusCode::kDuplicateObject);
+
+  EXPECT_EQ(DecidePrepared("gid", Decision::kRollback, "other"), "2");
+  ASSERT_OK(PrepareRows("gid", {{"a", "10"}}));
+  EXPECT_EQ(DecidePrepared("gid", Decision::kCommit), "0");
+  EXPECT_EQ(DecidePrepared("gid", Decision::kRollback, "other"), "42501");
+  EXPECT_EQ(ListOutcomeOwners("gid"), (std::vector<std::string>{"user", "other"}));
+}
+
+TEST_F(TwoPhaseTest, RepeatedCommitGivesAnIndexThatCoversItAndOutcomesFollowTheSnapshot) {
+  ASSERT_OK(PrepareRows("gid", {{"a", "10"}}));
+  const auto reader = Begin(IsolationLevel::kRepeatableRead);
+  const std::array coordinators = {Connect(), Connect()};
+  for (const auto& coordinator : coordinators)
+    ASSERT_OK(coordinator->DecidePrepared({"gid", Decision::kCommit, "user"}));
+  EXPECT_GE(coordinators[1]->GetLastCommitIndex(), coordinators[0]->GetLastCommitIndex());
+  EXPECT_OK(VisitOutcomes(*reader, "gid", [](const OutcomeInfo&) {
+    return MakeError(StatusCode::kInternalError, "the snapshot precedes the outcome");
+  }));
 }
 
 TEST_F(TwoPhaseTest, RefusedDecisionIsTransientAndKeepsLocks) {
@@ -136,7 +170,7 @@ class OutcomeExpiryTest : public TwoPhaseTest {
 TEST_F(OutcomeExpiryTest, ExpiresOutcomeButNeverOpenPrepare) {
   ASSERT_OK(PrepareRows("open", {{"a", "10"}}));
   EXPECT_EQ(DecidePrepared("decided", Decision::kRollback), "2");
-  WaitUntil([&] { return !GetValueOrAbort(FindOutcome(*Begin(), "decided")); });
+  WaitUntil([&] { return ListOutcomeOwners("decided").empty(); });
   EXPECT_EQ(DecidePrepared("open", Decision::kCommit), "0");
 }
 

@@ -1,0 +1,166 @@
+#include "model_group.h"
+
+#include <spdlog/spdlog.h>
+
+#include "transaction/errors.h"
+
+namespace tallydb::transaction_simulator {
+
+ModelNode::ModelNode(World& world, ModelGroup& group)
+    : world_(world),
+      group_(group),
+      view_(std::make_shared<ReadView>(ReadView{rows_->TakeSnapshot()})) {}
+
+void ModelNode::SetListener(CommitListener* listener) {
+  listener_ = listener;
+  if (listener_) listener_->HandleRoleChange(role_, epoch_);
+}
+
+Status ModelNode::CheckEpoch(Epoch epoch) const {
+  return role_ == NodeRole::kPrimary && epoch == epoch_ ? Status() : MakeStepDownError();
+}
+
+Result<LogIndex> ModelNode::Sequence(Epoch epoch, const TransactionRecord& record) {
+  RETURN_IF_ERROR(CheckEpoch(epoch));
+  if (world_.GetRandom().DrawPercent(1)) return MakeError(StatusCode::kDiskFull, "disk is full");
+  if (uncommitted_entries_.empty() || world_.GetRandom().DrawPercent(70)) {
+    uncommitted_entries_.push_back({epoch});
+    ++last_index_;
+  }
+  std::string& mutation_list =
+      uncommitted_entries_.back().mutation_lists.emplace_back(record.mutation_list);
+  if (record.large_write_id &&
+      (record.type == RecordType::kCommit || record.type == RecordType::kCommitPrepared)) {
+    mutation_list += group_.staged_writes_.at(*record.large_write_id);
+  }
+  group_.ScheduleStep();
+  return last_index_;
+}
+
+void ModelNode::CallAfterDelay(Epoch epoch, StatusCallback callback) {
+  world_.GetScheduler().ScheduleAfter(
+      DrawDelay(world_.GetRandom(), group_.step_interval_),
+      [this, epoch, callback = std::move(callback)]() mutable { callback(CheckEpoch(epoch)); });
+}
+
+void ModelNode::NotifyWhenUnthrottled(Epoch epoch, StatusCallback callback) {
+  CallAfterDelay(epoch, std::move(callback));
+}
+
+void ModelNode::ConfirmEpoch(Epoch epoch, StatusCallback callback) {
+  CallAfterDelay(epoch, [this, epoch, callback = std::move(callback)](Status status) mutable {
+    if (status.IsOk() && epoch != group_.epoch_)
+      return unanswered_confirmations_.push_back(std::move(callback));
+    callback(std::move(status));
+  });
+}
+
+Result<LargeWriteId> ModelNode::BeginLargeWrite(Epoch epoch,
+                                                std::string_view /*schema_mutations*/) {
+  RETURN_IF_ERROR(CheckEpoch(epoch));
+  world_.AddCount(Counter::kLargeWrites);
+  return LargeWriteId{epoch, ++group_.large_write_count_};
+}
+
+void ModelNode::AppendChunk(LargeWriteId id, std::string mutation_list, StatusCallback callback) {
+  group_.staged_writes_[id] += mutation_list;
+  CallAfterDelay(id.epoch, std::move(callback));
+}
+
+void ModelNode::FinishLargeWrite(LargeWriteId id, StatusCallback callback) {
+  CallAfterDelay(id.epoch, std::move(callback));
+}
+
+void ModelNode::AbortLargeWrite(LargeWriteId id) { group_.staged_writes_.erase(id); }
+
+bool ModelNode::PublishNextEntry() {
+  const size_t applied_count = ToInteger(view_->applied_index);
+  if (applied_count == group_.committed_entries_.size()) return false;
+  const LogEntry& entry = group_.committed_entries_[applied_count];
+  if (role_ == NodeRole::kPrimary && entry.epoch != epoch_) return false;
+  for (const std::string& mutation_list : entry.mutation_lists)
+    rows_->ApplyMutations(mutation_list);
+  view_ = std::make_shared<ReadView>(ReadView{rows_->TakeSnapshot(), LogIndex{applied_count + 1}});
+  listener_->HandlePublication(view_->applied_index);
+  return true;
+}
+
+void ModelNode::ChangeRole(NodeRole role, Epoch epoch) {
+  if (role == NodeRole::kReplica && role_ == role) return;
+  for (const LogEntry& entry : std::exchange(uncommitted_entries_, {})) {
+    world_.AddCount(Counter::kLostRecords, entry.mutation_lists.size());
+  }
+  role_ = role;
+  epoch_ = epoch;
+  last_index_ = view_->applied_index;
+  listener_->HandleRoleChange(role, epoch);
+  for (StatusCallback& callback : std::exchange(unanswered_confirmations_, {}))
+    callback(MakeStepDownError());
+}
+
+ModelGroup::ModelGroup(World& world, std::function<void(const LogEntry&)> handle_commit)
+    : world_(world),
+      handle_commit_(std::move(handle_commit)),
+      step_interval_(
+          std::chrono::microseconds(std::array{30, 200, 1000}[world.GetRandom().DrawBelow(3)])) {
+  nodes_.emplace_back(world, *this);
+  nodes_.emplace_back(world, *this);
+}
+
+void ModelGroup::CommitEntry(LogEntry entry) {
+  handle_commit_(committed_entries_.emplace_back(std::move(entry)));
+}
+
+void ModelGroup::CommitNextEntry() {
+  CommitEntry(std::move(primary_->uncommitted_entries_.front()));
+  primary_->uncommitted_entries_.pop_front();
+}
+
+void ModelGroup::RunStep() {
+  is_step_scheduled_ = false;
+  if (!primary_) return;
+  SeededRandom& random = world_.GetRandom();
+  while (!primary_->uncommitted_entries_.empty() && random.DrawPercent(50)) CommitNextEntry();
+  bool has_work = !primary_->uncommitted_entries_.empty();
+  for (ModelNode& node : nodes_) {
+    while (random.DrawPercent(50) && node.PublishNextEntry()) {
+    }
+    has_work |= ToInteger(node.view_->applied_index) < committed_entries_.size();
+  }
+  if (has_work) ScheduleStep();
+}
+
+void ModelGroup::ScheduleStep() {
+  if (std::exchange(is_step_scheduled_, true)) return;
+  world_.GetScheduler().ScheduleAfter(DrawDelay(world_.GetRandom(), step_interval_),
+                                      [this] { RunStep(); });
+}
+
+void ModelGroup::FailOver() {
+  SeededRandom& random = world_.GetRandom();
+  if (primary_) {
+    world_.AddCount(Counter::kFailovers);
+    while (!primary_->uncommitted_entries_.empty() && random.DrawPercent(30)) CommitNextEntry();
+    world_.GetScheduler().ScheduleAfter(DrawDelay(random, std::chrono::milliseconds(20)),
+                                        [node = primary_, epoch = epoch_] {
+                                          if (node->epoch_ == epoch)
+                                            node->ChangeRole(NodeRole::kReplica, epoch);
+                                        });
+  }
+  epoch_ = Epoch{ToInteger(epoch_) + 1};
+  primary_ = &nodes_[random.DrawBelow(nodes_.size())];
+  primary_->ChangeRole(NodeRole::kReplica, epoch_);
+  spdlog::debug("epoch {} starts after index {}", epoch_, committed_entries_.size());
+  CommitEntry({epoch_});
+  while (primary_->PublishNextEntry()) {
+  }
+  primary_->ChangeRole(NodeRole::kPrimary, epoch_);
+  ScheduleStep();
+}
+
+void ModelGroup::Stop() {
+  primary_ = nullptr;
+  for (ModelNode& node : nodes_) node.ChangeRole(NodeRole::kReplica, epoch_);
+}
+
+}  // namespace tallydb::transaction_simulator

@@ -1,0 +1,95 @@
+#pragma once
+
+// A replica group reduced to the contract of CommitService, which tests/simulator checks on the
+// real pipeline. A failover loses any suffix of the unpublished entries, and the deposed primary
+// learns of it only later.
+
+#include <functional>
+
+#include "commit/commit_service.h"
+#include "engine/testing/versioned_map.h"
+#include "world.h"
+
+namespace tallydb::transaction_simulator {
+
+class ModelGroup;
+
+struct LogEntry {
+  Epoch epoch{};
+  std::vector<std::string> mutation_lists;  // One for each record.
+};
+
+class ModelNode final : public CommitService {
+ public:
+  ModelNode(World& world, ModelGroup& group);
+
+  void SetListener(CommitListener* listener) override;
+  std::shared_ptr<const ReadView> GetReadView() const override { return view_; }
+  GroupFormat GetGroupFormat() const override { return kLatestGroupFormat; }
+  Result<LogIndex> Sequence(Epoch epoch, const TransactionRecord& record) override;
+  bool IsThrottled() const override { return world_.GetRandom().DrawPercent(1); }
+  void NotifyWhenUnthrottled(Epoch epoch, StatusCallback callback) override;
+  bool HasLease(Epoch /*epoch*/) const override { return false; }
+  void ConfirmEpoch(Epoch epoch, StatusCallback callback) override;
+  Result<LargeWriteId> BeginLargeWrite(Epoch epoch, std::string_view schema_mutations) override;
+  void AppendChunk(LargeWriteId id, std::string mutation_list, StatusCallback callback) override;
+  void FinishLargeWrite(LargeWriteId id, StatusCallback callback) override;
+  void AbortLargeWrite(LargeWriteId id) override;
+  void FlushBeforeLargeCommit(LargeWriteId /*id*/, StatusCallback callback) override {
+    callback(MakeOkStatus());
+  }
+
+ private:
+  friend class ModelGroup;
+
+  Status CheckEpoch(Epoch epoch) const;
+  void CallAfterDelay(Epoch epoch, StatusCallback callback);
+  // Returns false if no entry can be published.
+  bool PublishNextEntry();
+  void ChangeRole(NodeRole role, Epoch epoch);
+
+  World& world_;
+  ModelGroup& group_;
+  CommitListener* listener_ = nullptr;
+  NodeRole role_ = NodeRole::kReplica;
+  Epoch epoch_{};
+  const std::shared_ptr<VersionedMap> rows_ = std::make_shared<VersionedMap>();
+  std::shared_ptr<const ReadView> view_;
+  // While it is a primary.
+  LogIndex last_index_{};
+  std::deque<LogEntry> uncommitted_entries_;
+  std::vector<StatusCallback> unanswered_confirmations_;
+};
+
+class ModelGroup {
+ public:
+  // `handle_commit` receives every entry when it commits, in log order.
+  ModelGroup(World& world, std::function<void(const LogEntry&)> handle_commit);
+
+  std::deque<ModelNode>& GetNodes() { return nodes_; }
+  // Elects a random node, which can be the current primary.
+  void FailOver();
+  // Ends the last epoch.
+  void Stop();
+
+ private:
+  friend class ModelNode;
+
+  void CommitEntry(LogEntry entry);
+  void CommitNextEntry();
+  void RunStep();
+  void ScheduleStep();
+
+  World& world_;
+  const std::function<void(const LogEntry&)> handle_commit_;
+  const Duration step_interval_;
+  std::deque<ModelNode> nodes_;
+  ModelNode* primary_ = nullptr;
+  Epoch epoch_{};
+  std::vector<LogEntry> committed_entries_;
+  std::map<LargeWriteId, std::string> staged_writes_;
+  LogIndex large_write_count_{};
+  bool is_step_scheduled_ = false;
+};
+
+}  // namespace tallydb::transaction_simulator
