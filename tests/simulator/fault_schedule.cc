@@ -47,10 +47,11 @@ FaultSchedule::FaultSchedule(World& world, std::deque<Machine>& machines, Durati
     if (choice != 0) injectors_.push_back(&Self::ChangeMembership);
     if (choice != 1) injectors_.push_back(&Self::RestoreOldDiskAroundChange);
   } else {
-    candidates.insert(candidates.end(),
-                      {&Self::RestoreOldDisk, &Self::RestoreOldDiskInMinimalQuorum,
-                       &Self::EraseDisk, &Self::CorruptLog, &Self::DamageEssentialFile,
-                       &Self::DamageEssentialFile, &Self::DamageDerivedFile});
+    candidates.insert(
+        candidates.end(),
+        {&Self::RestoreOldDisk, &Self::RestoreOldDiskInMinimalQuorum, &Self::EraseDisk,
+         &Self::RestoreOldDiskAfterErasure, &Self::CorruptLog, &Self::DamageEssentialFile,
+         &Self::DamageEssentialFile, &Self::DamageDerivedFile});
   }
   for (uint64_t count = 2 + random_.DrawBelow(7); count > 0; --count) {
     injectors_.push_back(candidates[random_.DrawBelow(candidates.size())]);
@@ -228,12 +229,16 @@ void FaultSchedule::StartSwitchover() {
 // Alternately copies a disk and puts the copy back.
 void FaultSchedule::RestoreOldDisk() {
   if (CountVoters() % 2 == 1 || !CanLoseDisk()) return;
-  if (!disk_copy_ || disk_copy_->node_id != disk_copy_->machine->GetMember().id) {
+  if (!disk_copy_) {
     Machine& machine = DrawMachine();
     disk_copy_ = {&machine, machine.GetMember().id, machine.CopyDisk()};
     return;
   }
   recovering_machine_ = disk_copy_->machine;
+  if (disk_copy_->node_id != recovering_machine_->GetMember().id) {
+    recovering_machine_->SetNodeId(disk_copy_->node_id);
+    world_.coverage.AddCount(Counter::kOldDisksAfterErasures);
+  }
   recovering_machine_->RestoreOldDisk(std::move(disk_copy_->disk), DrawFaultDuration());
   disk_copy_.reset();
   // Without an election at this moment, the primary would simply refill the disk.
@@ -259,12 +264,18 @@ void FaultSchedule::RestoreOldDiskInMinimalQuorum() {
   });
 }
 
+void FaultSchedule::RestoreOldDiskAfterErasure() {
+  const bool had_copy = disk_copy_.has_value();
+  RestoreOldDisk();
+  if (!had_copy && disk_copy_) EraseDisk();
+}
+
 // An empty disk takes a new identity, so any majority of others suffices, and it can be erased
 // again at once.
 void FaultSchedule::EraseDisk() {
   if (CountVoters() < 3) return;
   if (CanLoseDisk()) {
-    recovering_machine_ = &DrawMachine();
+    recovering_machine_ = disk_copy_ ? disk_copy_->machine : &DrawMachine();
   } else if (recovering_machine_ == nullptr) {
     return;
   }

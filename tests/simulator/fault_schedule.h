@@ -63,6 +63,7 @@ class FaultSchedule {
   void RestoreOldDiskAroundChange() { membership_faults_.RestoreOldDiskAroundChange(); }
   void RestoreOldDisk();
   void RestoreOldDiskInMinimalQuorum();
+  void RestoreOldDiskAfterErasure();
   void EraseDisk();
   void CorruptLog();
   // These two are in file_damage.cc.

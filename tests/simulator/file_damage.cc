@@ -1,5 +1,7 @@
 // Damage to files other than log segments.
 
+#include <algorithm>
+
 #include "fault_schedule.h"
 
 namespace tallydb {

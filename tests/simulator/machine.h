@@ -21,6 +21,8 @@ class Machine {
 
   const std::string& GetName() const { return options_.peer_address; }
   Member GetMember() const;
+  // Precedes RestoreOldDisk with a copy from before an erasure.
+  void SetNodeId(NodeId node_id) { node_id_ = node_id; }
   // False after its disk was erased; it must then join by itself.
   bool IsFoundingMember() const { return erasure_count_ == 1; }
   SimulatedFileSystem& GetDisk() { return *disk_; }

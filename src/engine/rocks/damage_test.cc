@@ -45,7 +45,7 @@ class EngineDamageTest : public testing::TestWithParam<FileDamage> {
   }
 
   std::string CreateCheckpoint(std::string_view name) {
-    const std::string path = directory_.GetChildPath(name);
+    std::string path = directory_.GetChildPath(name);
     EXPECT_EQ(GetValueOrAbort(engine_->CreateCheckpoint(path)), LogIndex{1});
     return path;
   }

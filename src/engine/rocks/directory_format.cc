@@ -60,6 +60,10 @@ Status CheckMetadataFiles(const std::string& directory) {
   ASSIGN_OR_RETURN(const bool has_format_file, HasFormatFile(directory));
   if (!has_format_file)
     return MakeSystemError(ENOENT, "open", JoinPath(directory, kFormatFileName));
+  // RocksDB needs this file only to be readable, if it exists.
+  Status identity_status =
+      ReadWholeFile(GetPosixFileSystem(), JoinPath(directory, "IDENTITY")).GetStatus();
+  if (IsReadError(identity_status)) return identity_status;
   const std::string current_path = JoinPath(directory, "CURRENT");
   ASSIGN_OR_RETURN(const std::string line, ReadWholeFile(GetPosixFileSystem(), current_path));
   if (!IsManifestPath(line) || !line.ends_with('\n')) {

@@ -247,7 +247,7 @@ class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
     if (!synced_size_bytes.IsOk()) {
       return IOStatus::IOError(synced_size_bytes.GetStatus().GetMessage());
     }
-    *file = CreateValidPrefixReader(std::move(*file), path, *synced_size_bytes, latch_);
+    *file = CreateValidPrefixReader(std::move(*file), path, *synced_size_bytes);
     return status;
   }
 

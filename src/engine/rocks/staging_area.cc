@@ -11,6 +11,7 @@
 #include "engine/engine_common.h"
 #include "engine/rocks/conversions.h"
 #include "engine/rocks/file_checksums.h"
+#include "engine/rocks/guarded_file_system.h"
 #include "engine/rocks/metadata.h"
 
 namespace tallydb::rocks {

@@ -2,12 +2,14 @@
 
 #include <fmt/format.h>
 #include <rocksdb/file_checksum.h>
+#include <spdlog/spdlog.h>
 
 #include <bit>
 #include <boost/endian/conversion.hpp>
 #include <string>
 
 #include "base/coding.h"
+#include "base/status.h"
 
 namespace tallydb::rocks {
 namespace {
@@ -46,11 +48,8 @@ size_t FindValidSizeBytes(std::string_view block) {
 class ValidPrefixReader final : public rocksdb::FSSequentialFile {
  public:
   ValidPrefixReader(std::unique_ptr<FSSequentialFile> file, std::string path,
-                    uint64_t synced_size_bytes, std::shared_ptr<ErrorLatch> latch)
-      : file_(std::move(file)),
-        path_(std::move(path)),
-        synced_size_bytes_(synced_size_bytes),
-        latch_(std::move(latch)) {}
+                    uint64_t synced_size_bytes)
+      : file_(std::move(file)), path_(std::move(path)), synced_size_bytes_(synced_size_bytes) {}
 
   rocksdb::IOStatus Read(size_t size_bytes, const rocksdb::IOOptions& options,
                          rocksdb::Slice* result, char* buffer,
@@ -61,9 +60,10 @@ class ValidPrefixReader final : public rocksdb::FSSequentialFile {
       const rocksdb::IOStatus status =
           file_->Read(block_buffer_.size(), options, &block, block_buffer_.data(), debug);
       if (!status.ok()) {
-        // The recovery of a write-ahead file takes this error for its end.
-        return rocksdb::IOStatus::IOError(
-            latch_->Update(MakeSystemError(EIO, "read", path_)).GetMessage());
+        const Status error = MakeSystemError(EIO, "read", path_);
+        if (synced_size_bytes_ > 0) return rocksdb::IOStatus::IOError(error.GetMessage());
+        spdlog::warn("the replication log replaces a write-ahead file: {}", error.GetMessage());
+        block.clear();
       }
       const size_t valid_size_bytes = FindValidSizeBytes(block.ToStringView());
       valid_bytes_.append(block.data(), valid_size_bytes);
@@ -87,7 +87,6 @@ class ValidPrefixReader final : public rocksdb::FSSequentialFile {
   const std::unique_ptr<FSSequentialFile> file_;
   const std::string path_;
   const uint64_t synced_size_bytes_;
-  const std::shared_ptr<ErrorLatch> latch_;
   uint64_t offset_ = 0;
   std::string block_buffer_ = std::string(kFragmentBlockSizeBytes, '\0');
   std::string valid_bytes_;
@@ -97,10 +96,8 @@ class ValidPrefixReader final : public rocksdb::FSSequentialFile {
 }  // namespace
 
 std::unique_ptr<rocksdb::FSSequentialFile> CreateValidPrefixReader(
-    std::unique_ptr<rocksdb::FSSequentialFile> file, std::string path, uint64_t synced_size_bytes,
-    std::shared_ptr<ErrorLatch> latch) {
-  return std::make_unique<ValidPrefixReader>(std::move(file), std::move(path), synced_size_bytes,
-                                             std::move(latch));
+    std::unique_ptr<rocksdb::FSSequentialFile> file, std::string path, uint64_t synced_size_bytes) {
+  return std::make_unique<ValidPrefixReader>(std::move(file), std::move(path), synced_size_bytes);
 }
 
 size_t FindValidPrefixSize(std::string_view content) {

@@ -6,20 +6,18 @@
 #include <memory>
 #include <string>
 
-#include "engine/rocks/error_latch.h"
-
 namespace tallydb::rocks {
 
 // Wraps a write-ahead or MANIFEST file so that it ends before its first damaged fragment. If that
-// is before `synced_size_bytes`, the read fails instead. A read error sets `latch`.
+// is before `synced_size_bytes`, the read fails instead. A read error ends only a file of which
+// nothing is synced.
 //
 // RocksDB 7.8 does not accept every result of a power loss. It refuses a MANIFEST whose last record
 // has lost a sector. kPointInTimeRecovery fails if a table file is newer than a torn write-ahead
 // file. kSkipAnyCorruptedRecords does not reset its running hash when it drops the start of a
 // record, and then fails on the next intact record.
 std::unique_ptr<rocksdb::FSSequentialFile> CreateValidPrefixReader(
-    std::unique_ptr<rocksdb::FSSequentialFile> file, std::string path, uint64_t synced_size_bytes,
-    std::shared_ptr<ErrorLatch> latch);
+    std::unique_ptr<rocksdb::FSSequentialFile> file, std::string path, uint64_t synced_size_bytes);
 
 // Returns the offset of the first damaged fragment in the `content` of such a file, or its size.
 size_t FindValidPrefixSize(std::string_view content);
