@@ -5,6 +5,7 @@
 #include "sql/executor/statement.h"
 #include "sql/planner/explain.h"
 #include "sql/types/row_codec.h"
+#include "sql/executor/keyed_pool.h"
 
 namespace tallydb::sql {
 
@@ -13,21 +14,14 @@ class StatementExecution::State {
  public:
   // Returns an idle state for `plan` from the pool of this thread, or a new one.
   static State* Acquire(const StatementPlan& plan) {
-    std::vector<std::unique_ptr<State>>& idle_states = GetIdleStates(plan.id);
-    if (idle_states.empty() || idle_states.back()->plan_id_ != plan.id) return new State(plan);
-    State* state = idle_states.back().release();
-    idle_states.pop_back();
-    return state;
+    std::unique_ptr<State> state = GetPool().Take(plan.id);
+    return state ? state.release() : new State(plan);
   }
 
   static void Release(std::unique_ptr<State> state) {
-    constexpr size_t kMaximumIdleStateCount = 8;
     state->End();
-    if (!state->is_small_) return;
-    std::vector<std::unique_ptr<State>>& idle_states = GetIdleStates(state->plan_id_);
-    if (!idle_states.empty() && idle_states.back()->plan_id_ != state->plan_id_)
-      idle_states.clear();
-    if (idle_states.size() < kMaximumIdleStateCount) idle_states.push_back(std::move(state));
+    const uint64_t plan_id = state->plan_id_;
+    if (state->is_small_) GetPool().Add(plan_id, std::move(state));
   }
 
   void Begin(const ExecutionEnvironment& environment, std::span<const Value> parameters) {
@@ -60,13 +54,13 @@ class StatementExecution::State {
  private:
   enum class Phase : uint8_t { kInitial, kStreaming, kReadingStoredRows, kFinished };
 
-  static constexpr size_t kPoolBucketCount = 64;
+  static constexpr size_t kMaximumIdleStateCount = 512;
   static constexpr size_t kMaximumPooledNodeCount = 24;
   static constexpr size_t kMaximumPooledSlotCount = 512;
 
-  static std::vector<std::unique_ptr<State>>& GetIdleStates(uint64_t plan_id) {
-    thread_local std::array<std::vector<std::unique_ptr<State>>, kPoolBucketCount> buckets;
-    return buckets[plan_id % kPoolBucketCount];
+  static KeyedPool<State>& GetPool() {
+    thread_local KeyedPool<State> pool(kMaximumIdleStateCount);
+    return pool;
   }
 
   explicit State(const StatementPlan& plan)
