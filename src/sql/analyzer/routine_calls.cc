@@ -113,6 +113,7 @@ Result<RoutineCall*> BindArguments(StatementBuilder& builder, const RoutineCandi
     builder.RecordSideEffect();
     builder.GetStatement().calls_volatile_function = true;
   }
+  builder.GetStatement().needs_snapshot |= routine.volatility == Volatility::kStable;
   return &call;
 }
 

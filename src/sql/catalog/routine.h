@@ -69,6 +69,8 @@ struct RoutineParameter {
 };
 
 struct Routine {
+  static constexpr double kDefaultSetRowCount = 1000;
+
   ObjectId id = kNoObjectId;
   std::string name;
   ObjectId schema_id = kPublicSchemaOid;

@@ -312,8 +312,8 @@ Status CreateRoutine(SchemaEditor& editor, const PgQuery__CreateFunctionStmt& st
     RETURN_IF_ERROR(AddParameter(editor, *parameter->function_parameter, routine));
   }
   RETURN_IF_ERROR(SetResultType(editor.GetCatalog(), statement.return_type, routine));
-  constexpr double kDefaultRowCount = 1000;
-  if (routine.returns_set) routine.row_count = kDefaultRowCount;
+
+  if (routine.returns_set) routine.row_count = Routine::kDefaultSetRowCount;
   RETURN_IF_ERROR(ApplyRoutineOptions(editor, PARSE_LIST(statement, options), routine));
 
   ASSIGN_OR_RETURN(const Routine* old_routine,

@@ -2,10 +2,10 @@
 #include <chrono>
 
 #include "sql/executor/execution.h"
+#include "sql/executor/keyed_pool.h"
 #include "sql/executor/statement.h"
 #include "sql/planner/explain.h"
 #include "sql/types/row_codec.h"
-#include "sql/executor/keyed_pool.h"
 
 namespace tallydb::sql {
 

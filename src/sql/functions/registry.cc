@@ -62,7 +62,8 @@ const FunctionRegistry& GetFunctionRegistry() {
     RegisterMathFunctions(registry);
     RegisterPatternFunctions(registry);
     RegisterPrivilegeFunctions(registry);
-    RegisterSeriesFunctions(registry);
+    RegisterRoutineFunctions(registry);
+RegisterSeriesFunctions(registry);
     RegisterSessionFunctions(registry);
     RegisterStringFunctions(registry);
     RegisterUserTypeFunctions(registry);

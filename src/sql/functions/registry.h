@@ -189,6 +189,7 @@ void RegisterJsonFunctions(FunctionRegistry& registry);
 void RegisterMathFunctions(FunctionRegistry& registry);
 void RegisterPatternFunctions(FunctionRegistry& registry);
 void RegisterPrivilegeFunctions(FunctionRegistry& registry);
+void RegisterRoutineFunctions(FunctionRegistry& registry);
 void RegisterSeriesFunctions(FunctionRegistry& registry);
 void RegisterSessionFunctions(FunctionRegistry& registry);
 void RegisterStringFunctions(FunctionRegistry& registry);

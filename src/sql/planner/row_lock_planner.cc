@@ -96,6 +96,7 @@ bool IsDirectLookup(const AnalyzedStatement& statement, const Query& query, cons
     return false;
   }
   if (lookup.source->reads_latest) return true;
+  if (statement.needs_snapshot) return false;
   // Such a function could wait before the lookup, which would then find a later row.
   if (statement.calls_volatile_function && !statement.common_tables.empty()) return false;
   const bool runs_once = &query == statement.root || query.modification;

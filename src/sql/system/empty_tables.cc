@@ -6,12 +6,6 @@
 namespace tallydb::sql {
 
 void AddEmptyTables(TableBuilder& builder) {
-  builder.AddTable("pg_trigger", 2620,
-                   "oid:oid tgrelid:oid tgparentid:oid tgname:name tgfoid:oid tgtype:int2 "
-                   "tgenabled:char tgisinternal:bool tgconstraint:oid");
-  builder.AddTable("pg_proc", 1255,
-                   "oid:oid proname:name pronamespace:oid proowner:oid prokind:char "
-                   "prorettype:oid proargtypes:oidvector");
   builder.AddTable("pg_aggregate", 2600,
                    "aggfnoid:regproc aggkind:char aggnumdirectargs:int2 aggtransfn:regproc "
                    "aggfinalfn:regproc aggcombinefn:regproc aggserialfn:regproc "

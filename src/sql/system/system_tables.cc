@@ -18,6 +18,7 @@ std::span<const SystemTable> GetSystemTables() {
     AddMonitoringViews(catalog_builder);
     TableBuilder information_schema_builder(kInformationSchemaOid, tables);
     AddInformationSchemaViews(information_schema_builder);
+    AddRoutineTables(catalog_builder, information_schema_builder);
     return tables;
   }();
   return kTables;

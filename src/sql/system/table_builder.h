@@ -94,5 +94,6 @@ void AddTypeTables(TableBuilder& builder);
 void AddRelationTables(TableBuilder& builder);
 void AddMonitoringViews(TableBuilder& builder);
 void AddInformationSchemaViews(TableBuilder& builder);
+void AddRoutineTables(TableBuilder& catalog_builder, TableBuilder& information_schema_builder);
 
 }  // namespace tallydb::sql

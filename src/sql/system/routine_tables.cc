@@ -1,0 +1,181 @@
+// The system tables that describe routines and triggers.
+
+#include <algorithm>
+
+#include "sql/system/definitions.h"
+#include "sql/system/name_resolver.h"
+#include "sql/system/object_names.h"
+#include "sql/system/routine_definitions.h"
+#include "sql/system/table_builder.h"
+
+namespace tallydb::sql {
+namespace {
+
+void AddRoutineRow(RowWriter& writer, const Routine& routine) {
+  std::vector<int64_t> input_oids;
+  std::vector<int64_t> all_oids;
+  std::vector<int64_t> modes;
+  std::vector<std::string> names;
+  int default_count = 0;
+  for (const RoutineParameter& parameter : routine.parameters) {
+    all_oids.push_back(parameter.type.GetOid());
+    if (parameter.IsInput()) input_oids.push_back(all_oids.back());
+    modes.push_back(static_cast<int64_t>(parameter.mode));
+    names.push_back(parameter.name);
+    default_count += parameter.default_expression.empty() ? 0 : 1;
+  }
+  const bool has_modes = std::ranges::count(routine.parameters, ParameterMode::kIn,
+                                            &RoutineParameter::mode) != std::ssize(modes);
+  if (std::ranges::all_of(names, &std::string::empty)) names.clear();
+  std::vector<std::string> settings;
+  settings.reserve(routine.settings.size());
+  for (const auto& [name, value] : routine.settings)
+    settings.push_back(fmt::format("{}={}", name, value));
+  constexpr char kVolatilityCodes[] = {'i', 's', 'v'};
+  writer.AddRow(
+      {routine.id,
+       routine.name,
+       routine.schema_id,
+       routine.access.owner_id,
+       routine.language,
+       Value::MakeFloat8(static_cast<float>(routine.cost)),
+       Value::MakeFloat8(static_cast<float>(routine.row_count)),
+       0, routine.kind,
+       routine.is_security_definer,
+       routine.is_leakproof,
+       routine.is_strict,
+       routine.returns_set,
+       kVolatilityCodes[static_cast<int>(routine.volatility)],
+       routine.parallel_safety,
+       input_oids.size(),
+       default_count,
+       routine.result_type.GetOid(),
+       writer.MakeIntegerArray(TypeId::kOidVector, input_oids),
+       has_modes ? writer.MakeIntegerArray(MakeArrayType(TypeId::kOid), all_oids) : Value(),
+       has_modes ? writer.MakeIntegerArray(MakeArrayType(TypeId::kInternalChar), modes) : Value(),
+       MakeTextArray(names, writer.GetArena()),
+       routine.body,
+       MakeTextArray(settings, writer.GetArena()),
+       MakeObjectAccessList(writer.GetCatalog(), routine.id, writer.GetArena())});
+}
+
+void ProduceRoutines(RowWriter& writer) {
+  const Catalog& catalog = writer.GetCatalog();
+  const Value& name = writer.GetLookupValue();
+  if (name.IsNull()) {
+    for (const auto& [id, routine] : catalog.GetRoutines()) AddRoutineRow(writer, *routine);
+    return;
+  }
+  for (const auto& [schema_id, schema] : catalog.GetSchemas()) {
+    for (const Routine* routine : catalog.FindRoutines(schema_id, name.GetBytes()))
+      AddRoutineRow(writer, *routine);
+  }
+}
+
+void ProduceTriggers(RowWriter& writer) {
+  for (const auto& [id, table] : writer.GetCatalog().GetTables()) {
+    for (const Trigger& trigger : table->triggers) {
+      std::vector<int64_t> column_numbers(trigger.updated_column_indexes.begin(),
+                                          trigger.updated_column_indexes.end());
+      for (int64_t& number : column_numbers) ++number;
+      std::string arguments;
+      for (const std::string& argument : trigger.arguments) arguments += argument + '\0';
+      writer.AddRow({trigger.id, id, trigger.name, trigger.routine_id,
+                     trigger.events | (trigger.is_row_level ? 1 : 0) | (trigger.is_before ? 2 : 0),
+                     trigger.firing_mode, trigger.constraint_id, trigger.is_deferrable,
+                     trigger.is_initially_deferred, trigger.arguments.size(),
+                     writer.MakeIntegerArray(TypeId::kInt2Vector, column_numbers), arguments,
+                     trigger.condition.empty() ? Cell(std::nullopt) : trigger.condition});
+    }
+  }
+}
+
+void ProduceStandardRoutines(RowWriter& writer) {
+  const Catalog& catalog = writer.GetCatalog();
+  for (const auto& [id, routine] : catalog.GetRoutines()) {
+    const Type& type = routine->result_type.type;
+    std::string type_name = type.descriptor ? "USER-DEFINED" : routine->result_type.Format();
+    if (IsArrayType(type.id)) type_name = "ARRAY";
+    const std::string_view schema_name = GetSchemaName(catalog, routine->schema_id);
+    const bool is_sql = routine->language == RoutineLanguage::kSql;
+    writer.AddRow({catalog.GetDatabase().name, schema_name, fmt::format("{}_{}", routine->name, id),
+                   catalog.GetDatabase().name, schema_name, routine->name,
+                   routine->IsProcedure() ? "PROCEDURE" : "FUNCTION",
+                   routine->IsProcedure() ? Cell(std::nullopt) : type_name,
+                   is_sql ? "SQL" : "EXTERNAL", routine->body, is_sql ? "SQL" : "PLPGSQL",
+                   routine->volatility == Volatility::kImmutable ? "YES" : "NO",
+                   routine->is_security_definer ? "DEFINER" : "INVOKER"});
+  }
+}
+
+void ProduceStandardTriggers(RowWriter& writer) {
+  const Catalog& catalog = writer.GetCatalog();
+  for (const auto& [id, table] : catalog.GetTables()) {
+    const std::string_view schema_name = GetSchemaName(catalog, table->schema_id);
+    for (const Trigger& trigger : table->triggers) {
+      for (const TriggerEvent event : kTriggerEvents) {
+        if (!trigger.HasEvent(event) || event == TriggerEvent::kTruncate) continue;
+        writer.AddRow(
+            {catalog.GetDatabase().name, schema_name, trigger.name, GetTriggerEventName(event),
+             catalog.GetDatabase().name, schema_name, table->name,
+             trigger.condition.empty()
+                 ? std::nullopt
+                 : std::optional(FormatStoredText(catalog, trigger.condition)),
+             FormatTriggerAction(catalog, trigger), trigger.is_row_level ? "ROW" : "STATEMENT",
+             trigger.is_before ? "BEFORE" : "AFTER"});
+      }
+    }
+  }
+}
+
+}  // namespace
+
+void AddRoutineTables(TableBuilder& catalog_builder, TableBuilder& information_schema_builder) {
+  catalog_builder
+      .AddTable("pg_proc", 1255,
+                "oid:oid proname:name pronamespace:oid proowner:oid prolang:oid procost:float4 "
+                "prorows:float4 "
+                "prosupport:regproc prokind:char prosecdef:bool proleakproof:bool "
+                "proisstrict:bool proretset:bool "
+                "provolatile:char proparallel:char pronargs:int2 pronargdefaults:int2 "
+                "prorettype:oid proargtypes:oidvector "
+                "proallargtypes:_oid proargmodes:_char proargnames:_text protrftypes:_oid=null "
+                "prosrc:text probin:text=null "
+                "prosqlbody:text=null proconfig:_text proacl:_text",
+                ProduceRoutines)
+      .lookup_column_index = 1;
+  catalog_builder.AddTable(
+      "pg_language", 2612,
+      "oid:oid lanname:name lanowner:oid=10 lanispl:bool lanpltrusted:bool=t lanacl:_text=null",
+      [](RowWriter& writer) {
+        for (const auto language : {RoutineLanguage::kSql, RoutineLanguage::kPlpgsql}) {
+          writer.AddRow({language, GetLanguageName(language), language != RoutineLanguage::kSql});
+        }
+      });
+  catalog_builder.AddTable(
+      "pg_trigger", 2620,
+      "oid:oid tgrelid:oid tgparentid:oid=0 tgname:name tgfoid:oid tgtype:int2 tgenabled:char "
+      "tgisinternal:bool=f tgconstrrelid:oid=0 tgconstrindid:oid=0 tgconstraint:oid "
+      "tgdeferrable:bool "
+      "tginitdeferred:bool tgnargs:int2 tgattr:int2vector tgargs:bytea tgqual:text "
+      "tgoldtable:name=null "
+      "tgnewtable:name=null",
+      ProduceTriggers);
+  information_schema_builder.AddTable(
+      "routines", 0,
+      "specific_catalog:name specific_schema:name specific_name:name routine_catalog:name "
+      "routine_schema:name "
+      "routine_name:name routine_type:varchar data_type:varchar routine_body:varchar "
+      "routine_definition:varchar "
+      "external_language:varchar is_deterministic:varchar security_type:varchar",
+      ProduceStandardRoutines);
+  information_schema_builder.AddTable("triggers", 0,
+                                      "trigger_catalog:name trigger_schema:name trigger_name:name "
+                                      "event_manipulation:varchar event_object_catalog:name "
+                                      "event_object_schema:name event_object_table:name "
+                                      "action_condition:varchar action_statement:varchar "
+                                      "action_orientation:varchar action_timing:varchar",
+                                      ProduceStandardTriggers);
+}
+
+}  // namespace tallydb::sql
