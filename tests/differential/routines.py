@@ -12,15 +12,16 @@ SCHEMA = [
     *(f"CREATE TABLE {name} (id int PRIMARY KEY, v int CHECK (v < 90), amount numeric(6, 2), code int UNIQUE)"
       for name in TABLE_NAMES),
     *(f"CREATE INDEX ON {name} (v)" for name in TABLE_NAMES),
-    *(f"INSERT INTO {name} SELECT i, i * 3, i / 3.0, i FROM generate_series(0, {KEY_COUNT - 2}) i" for name in TABLE_NAMES),
+    *(f"INSERT INTO {name} SELECT i, i * 3, i / 3.0, i FROM generate_series(0, {KEY_COUNT - 2}) i"
+      for name in TABLE_NAMES),
 ]
 STATE_QUERIES = [
     "WITH deleted AS (DELETE FROM trace RETURNING *) SELECT line FROM deleted ORDER BY id",
     *(f"SELECT * FROM {name} {clause}" for name in TABLE_NAMES
       for clause in ("ORDER BY id", "WHERE v > -1000 ORDER BY v, id", "WHERE code > -1000 ORDER BY code")),
 ]
-CONDITIONS = ["OTHERS", "unique_violation", "division_by_zero OR raise_exception", "integrity_constraint_violation",
-              "no_data_found OR too_many_rows", "SQLSTATE '22000'"]
+CONDITIONS = ["OTHERS", "unique_violation", "division_by_zero OR raise_exception",
+              "integrity_constraint_violation", "no_data_found OR too_many_rows", "SQLSTATE '22000'"]
 
 
 class BodyGenerator:
@@ -53,27 +54,31 @@ class BodyGenerator:
         table = self._random.choice(TABLE_NAMES)
         return self._random.choice([
             left, f"({left} + {right}) % 97", f"({left} - {right}) % 97", f"coalesce({left}, {right})",
-            f"CASE WHEN {left} > {right} THEN 1 ELSE {right} END", f"(SELECT sum(s.v)::int % 97 FROM {table} s)",
+            f"CASE WHEN {left} > {right} THEN 1 ELSE {right} END",
+            f"(SELECT sum(s.v)::int % 97 FROM {table} s)",
             f"(SELECT s.v FROM {table} s WHERE s.id = {self.generate_key()})"])
 
     def generate_key(self):
         return f"abs(coalesce({self.generate_integer(0)}, 0)) % {KEY_COUNT}"
 
     def generate_condition(self):
+        operator = self._random.choice(["<", ">=", "<>"])
         return self._random.choice([
-            f"({self.generate_integer()}) {self._random.choice(['<', '>=', '<>'])} ({self.generate_integer(1)})",
+            f"({self.generate_integer()}) {operator} ({self.generate_integer(1)})",
             f"({self.generate_integer()}) % 2 = 0", "FOUND", "r IS NULL"])
 
     def generate_write(self):
-        table, key, value = self._random.choice(self._written_tables), self.generate_key(), self.generate_integer()
-        insert = f"INSERT INTO {table} VALUES ({key}, {value}, {self.generate_integer(0)} / 7.0, {self.generate_key()})"
+        table, key_column = self._random.choice(self._written_tables), self._random.choice(["id", "code"])
+        key, other_key, value = self.generate_key(), self.generate_key(), self.generate_integer()
+        insert = f"INSERT INTO {table} VALUES ({key}, {value}, {self.generate_integer(0)} / 7.0, {other_key})"
         return self._random.choice([
-            insert, f"{insert} ON CONFLICT DO NOTHING", f"{insert} ON CONFLICT (id) DO UPDATE SET v = excluded.v",
+            insert, f"{insert} ON CONFLICT DO NOTHING",
+            f"{insert} ON CONFLICT (id) DO UPDATE SET v = excluded.v",
             f"{insert}, ({self.generate_key()}, 1, 1, NULL) ON CONFLICT DO NOTHING",
             f"UPDATE {table} SET v = v + {self.generate_integer(0)} WHERE id = {key}",
             f"UPDATE {table} SET v = {value}, amount = amount + 1 WHERE code = {key}",
             f"UPDATE {table} SET v = {self.generate_call(is_volatile=True)} WHERE id = {key}",
-            f"UPDATE {table} SET {self._random.choice(['id', 'code'])} = {self.generate_key()} WHERE id = {key}",
+            f"UPDATE {table} SET {key_column} = {other_key} WHERE id = {key}",
             f"DELETE FROM {table} WHERE id = {key}"])
 
     def generate_statements(self, depth):
@@ -85,7 +90,8 @@ class BodyGenerator:
         if self._written_tables and self._random.random() < 0.45:
             return self._choose(
                 self.generate_write, lambda: f"{self.generate_write()} RETURNING * INTO r",
-                lambda: f"SELECT * INTO r FROM {self._written_tables[-1]} WHERE id = {self.generate_key()} FOR UPDATE",
+                lambda: f"SELECT * INTO r FROM {self._written_tables[-1]} WHERE id = {self.generate_key()} "
+                        "FOR UPDATE",
                 lambda: "PERFORM add_trace(concat_ws(',', a, b, r, FOUND))")
         return self._generate_read_only_statement()
 
@@ -94,24 +100,28 @@ class BodyGenerator:
         key, condition = self.generate_key(), self.generate_condition()
         strict = self._random.choice(["", "", "", "STRICT"])
         return self._random.choice([
-            f"{variable} := {self.generate_integer()}", f"{variable} := {self.generate_call(is_volatile=True)}",
-            f"{variable} := r.amount", f"r.amount := {variable} / 3.0", f"{variable} := 60 / {self.generate_integer(0)}",
+            f"{variable} := {self.generate_integer()}",
+            f"{variable} := {self.generate_call(is_volatile=True)}",
+            f"{variable} := r.amount", f"r.amount := {variable} / 3.0",
+            f"{variable} := 60 / {self.generate_integer(0)}",
             f"SELECT * INTO {strict} r FROM {table} WHERE id = {key}", "SELECT b, a INTO a, b",
             f"SELECT v INTO {strict} {variable} FROM {table} WHERE id >= {key} ORDER BY id",
             f"EXECUTE 'SELECT v FROM {table} WHERE code = $1' INTO {strict} {variable} USING {key}",
             f"PERFORM FROM {table} WHERE v > {variable}", f"GET DIAGNOSTICS {variable} = ROW_COUNT",
             f"IF {condition} AND {variable} % 3 = 0 THEN RAISE 'value %', {variable}; END IF",
             f"IF {condition} THEN RETURN {self.return_value}; END IF",
-            *(f"{keyword} {label} WHEN {condition}" for label in self._labels for keyword in ("EXIT", "CONTINUE"))])
+            *(f"{keyword} {label} WHEN {condition}"
+              for label in self._labels for keyword in ("EXIT", "CONTINUE"))])
 
     def _generate_compound_statement(self, depth):
         def generate_body():
             return self.generate_statements(depth)
 
         return self._choose(
-            lambda: f"IF {self.generate_condition()} THEN {generate_body()} ELSIF {self.generate_condition()} THEN "
-                    f"{generate_body()} END IF",
-            lambda: f"CASE {self.generate_key()} WHEN 0, 1, 2 THEN {generate_body()} ELSE {generate_body()} END CASE",
+            lambda: f"IF {self.generate_condition()} THEN {generate_body()} "
+                    f"ELSIF {self.generate_condition()} THEN {generate_body()} END IF",
+            lambda: f"CASE {self.generate_key()} WHEN 0, 1, 2 THEN {generate_body()} "
+                    f"ELSE {generate_body()} END CASE",
             lambda: f"DECLARE b int := {self.generate_integer()}; BEGIN {generate_body()} END",
             lambda: self.generate_exception_block(depth, self._random.choice(CONDITIONS)),
             lambda: self._generate_loop(depth))
@@ -124,8 +134,10 @@ class BodyGenerator:
         label = f"loop{len(self._labels)}"
         query = f"SELECT * FROM {self._random.choice(TABLE_NAMES)} WHERE id + 0 >= {{}} ORDER BY id LIMIT 3"
         header = self._random.choice([
-            f"FOR a IN REVERSE {self.generate_key()}..1 BY 2", f"FOREACH b IN ARRAY ARRAY[a, {self.generate_integer()}]",
-            f"FOR r IN {query.format(self.generate_key())}", f"FOR r IN EXECUTE '{query.format('$1')}' USING b"])
+            f"FOR a IN REVERSE {self.generate_key()}..1 BY 2",
+            f"FOREACH b IN ARRAY ARRAY[a, {self.generate_integer()}]",
+            f"FOR r IN {query.format(self.generate_key())}",
+            f"FOR r IN EXECUTE '{query.format('$1')}' USING b"])
         self._labels.append(label)
         body = self.generate_statements(depth)
         self._labels.pop()
@@ -143,8 +155,8 @@ class RoutineGenerator:
         action = self._random.choice(["CASCADE", "SET NULL", "NO ACTION"])
         yield f"ALTER TABLE t0 ADD FOREIGN KEY (code) REFERENCES t1 ON DELETE {action} ON UPDATE {action}"
         for index, table in enumerate(TABLE_NAMES):
-            for trigger_index in range(self._random.randint(1, 4)):
-                yield from self._generate_trigger(f"{table}_trigger{trigger_index}", table, TABLE_NAMES[:index])
+            for number in range(self._random.randint(1, 4)):
+                yield from self._generate_trigger(f"{table}_trigger{number}", table, TABLE_NAMES[:index])
             yield self._generate_function([])
             yield self._generate_function(TABLE_NAMES[:index + 1])
 
@@ -152,7 +164,8 @@ class RoutineGenerator:
         body = BodyGenerator(self._random, [], TABLE_NAMES, self._functions)
         name, _ = self._random.choice(self._functions)
         return self._random.choice([
-            f"{body.generate_write()} RETURNING *", body.generate_write(), f"SELECT {body.generate_call(is_volatile=True)}",
+            f"{body.generate_write()} RETURNING *", body.generate_write(),
+            f"SELECT {body.generate_call(is_volatile=True)}",
             f"SELECT {name}(i), (SELECT sum(v) + i FROM t0) FROM generate_series(1, 3) i",
             f"SELECT f FROM generate_series(3, 4) i, {name}(i) f"])
 
@@ -184,5 +197,6 @@ class RoutineGenerator:
         target = f"{' OR '.join(events)} ON {table}"
         timing = self._random.choice(["BEFORE", "AFTER"])
         yield "CREATE {} EXECUTE FUNCTION {}()".format(self._random.choice([
-            f"TRIGGER {name} {timing} {target}", *[f"TRIGGER {name} {timing} {target} FOR EACH ROW {condition}"] * 3,
+            f"TRIGGER {name} {timing} {target}",
+            *[f"TRIGGER {name} {timing} {target} FOR EACH ROW {condition}"] * 3,
             f"CONSTRAINT TRIGGER {name} AFTER {target} INITIALLY DEFERRED FOR EACH ROW {condition}"]), name)

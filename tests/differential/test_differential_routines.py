@@ -7,14 +7,15 @@ import pytest
 from differential.routines import SCHEMA, STATE_QUERIES, RoutineGenerator
 
 TRANSACTION_COUNT = 25
-TRANSACTION_COMMANDS = ["SAVEPOINT s", "ROLLBACK TO s", "SET CONSTRAINTS ALL IMMEDIATE", "SET CONSTRAINTS ALL DEFERRED"]
+TRANSACTION_COMMANDS = ["SAVEPOINT s", "ROLLBACK TO s", "SET CONSTRAINTS ALL IMMEDIATE",
+                        "SET CONSTRAINTS ALL DEFERRED"]
 
 
 def generate_transaction(random, generator):
     if random.random() < 0.7:
         return [generator.generate_statement()]
-    statements = [random.choice(TRANSACTION_COMMANDS) if random.random() < 0.4 else generator.generate_statement()
-                  for _ in range(6)]
+    statements = [random.choice(TRANSACTION_COMMANDS) if random.random() < 0.4
+                  else generator.generate_statement() for _ in range(6)]
     return ["BEGIN", "SAVEPOINT s", *statements, "COMMIT"]
 
 

@@ -84,6 +84,8 @@ Status Interpreter::ExecuteWithHandlers(const Block& block) {
 }
 
 Status Interpreter::Execute(const AssignStatement& statement) {
+  if (statement.target.steps.empty())
+    return frame_.AssignExpression(statement.target.variable, statement.value);
   TypedValue value;
   RETURN_IF_ERROR(frame_.Evaluate(statement.value, value));
   return AssignToTarget(frame_, statement.target, value);

@@ -13,6 +13,24 @@ Status SetInternalQuery(Status error, std::string_view text) {
   return error;
 }
 
+std::optional<VariableIndex> FindExtendedVariable(Expression* expression) {
+  if (expression == nullptr || expression->kind != ExpressionKind::kCall ||
+      expression->routine != nullptr ||
+      (expression->name != "||" && expression->name != "array_append")) {
+    return std::nullopt;
+  }
+  const Expression& variable = *expression->arguments[0];
+  const TypeId type = variable.type.id;
+  const bool is_plain = variable.type.modifier == kNoTypeModifier && !IsDomainType(variable.type) &&
+                        expression->type == variable.type;
+  if (variable.kind != ExpressionKind::kParameter || !is_plain ||
+      (type != TypeId::kText && !IsArrayType(type)) ||
+      expression->arguments[1]->type.id != GetElementType(type)) {
+    return std::nullopt;
+  }
+  return variable.index;
+}
+
 class EmbeddedVariableResolver final : public VariableResolver {
  public:
   EmbeddedVariableResolver(const EmbeddedQuery& query, const VariableTable& variables,
@@ -83,6 +101,7 @@ Result<std::shared_ptr<EmbeddedPlan>> CompileEmbeddedQuery(
   if (!statement.IsOk()) return SetInternalQuery(std::move(statement).GetStatus(), text);
   plan->statement = *std::move(statement);
   plan->simple_expression = plan->statement->plan->simple_expression;
+  plan->extended_variable = FindExtendedVariable(plan->simple_expression);
   plan->calls_routines = !plan->statement->plan->statement.routine_calls.empty();
   plan->row_type = MakeRowType(plan->statement->result_columns);
   return plan;

@@ -22,6 +22,8 @@ struct EmbeddedPlan {
   // The only output, if the statement needs no operators and no statement of its own.
   Expression* simple_expression = nullptr;
   bool calls_routines = false;
+  // Set if the expression appends its second argument to this array or text variable.
+  std::optional<VariableIndex> extended_variable;
   Type row_type;                              // Of the result rows.
   ObjectId authorized_role_id = kNoObjectId;  // Has the privileges on the tables.
 };

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "sql/types/array.h"
+#include "sql/types/errors.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {
@@ -140,6 +142,24 @@ Status Frame::Store(VariableIndex index, const Value& value) {
   buffer_size_bytes_ += buffer.capacity() - old_capacity;
   values_[index] = Value::MakeBytes(value.GetType(), buffer);
   return {};
+}
+
+Status Frame::AppendToVariable(VariableIndex index, const Value& suffix) {
+  const TypeId type = values_[index].GetType();
+  if (!IsArrayType(type) && suffix.IsNull()) return Store(index, suffix);
+  std::string& buffer = slots_[index].buffer;
+  const size_t old_capacity = buffer.capacity();
+  RETURN_IF_ERROR(
+      CheckValueSize(buffer.size() + (suffix.HasBytes() ? suffix.GetBytes().size() : 0)));
+  if (IsArrayType(type)) {
+    RETURN_IF_ERROR(CheckElementLimits({&suffix, 1}));
+    AppendRowValue(buffer, suffix.CopyTo(arena_));  // It can be an element of this variable.
+  } else {
+    buffer += suffix.GetBytes();
+  }
+  values_[index] = Value::MakeBytes(type, buffer);
+  buffer_size_bytes_ += buffer.capacity() - old_capacity;
+  return buffer_charge_.GrowTo(buffer_size_bytes_);
 }
 
 std::string Frame::FormatUsedVariables(const EmbeddedQuery& query) const {

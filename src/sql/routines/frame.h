@@ -95,6 +95,8 @@ class Frame {
   // Returns the only value of `query`, or NULL if it has no row. The value can be a view into a
   // variable. Its type is valid until this frame next runs `query`.
   Status Evaluate(const EmbeddedQuery& query, TypedValue& result);
+  // As Evaluate and Assign. Appending to a variable takes amortized constant time.
+  Status AssignExpression(VariableIndex index, const EmbeddedQuery& query);
   // Returns the plan of `query` if it is a simple expression, and otherwise null.
   Result<const EmbeddedPlan*> FindSimplePlan(const EmbeddedQuery& query);
   // Runs `query` as a nested statement. Its rows can be views into variables, so `consume` may
@@ -119,12 +121,17 @@ class Frame {
   void AppendLocation(const Location& location, std::string& context) const;
   Status AddQueryContext(const EmbeddedQuery& query, Status status) const;
 
+  // Requires a variable whose value is its whole buffer.
+  Status AppendToVariable(VariableIndex index, const Value& suffix);
+
   bool IsCurrent(const EmbeddedPlan* plan, const Catalog* catalog) const;
   Result<EmbeddedPlan*> GetPlan(const EmbeddedQuery& query);
   // Call in a nested statement. The plan's tables are then locked.
   Result<EmbeddedPlan*> GetLockedPlan(const EmbeddedQuery& query);
   Status CheckIsAllowed(std::string_view write_command_name) const;
-  Status EvaluateSimpleExpression(const EmbeddedPlan& plan, Value& result);
+  // `expression` is a part of plan.simple_expression.
+  Status EvaluateSimpleExpression(const EmbeddedPlan& plan, const Expression& expression,
+                                  Value& result);
   Status EvaluateQuery(const EmbeddedQuery& query, TypedValue& result);
   Status RunUtility(const EmbeddedQuery& query, RowConsumer consume);
   std::span<const Value> CopyUsedVariables(const EmbeddedPlan& plan);

@@ -110,16 +110,33 @@ Status Frame::Evaluate(const EmbeddedQuery& query, TypedValue& result) {
   ASSIGN_OR_RETURN(const EmbeddedPlan* plan, GetPlan(query));
   if (plan->simple_expression == nullptr) return EvaluateQuery(query, result);
   result.type = &plan->statement->result_columns[0].type;
-  if (!plan->calls_routines || IsReadOnly()) return EvaluateSimpleExpression(*plan, result.value);
-  // A STABLE function must see the writes that this routine has made so far.
-  return host_->RunStatement(/*is_read_only=*/false,
-                             [&] { return EvaluateSimpleExpression(*plan, result.value); });
+  return EvaluateSimpleExpression(*plan, *plan->simple_expression, result.value);
 }
 
-Status Frame::EvaluateSimpleExpression(const EmbeddedPlan& plan, Value& result) {
-  evaluator_.Begin(*host_->GetEnvironment().evaluation, values_);
-  evaluator_.SetArena(arena_);
-  return evaluator_.Evaluate(*plan.simple_expression, result);
+Status Frame::AssignExpression(VariableIndex index, const EmbeddedQuery& query) {
+  ASSIGN_OR_RETURN(const EmbeddedPlan* plan, GetPlan(query));
+  TypedValue input;
+  if (plan->extended_variable == index &&
+      values_[index].GetBytes().data() == slots_[index].buffer.data()) {
+    RETURN_IF_ERROR(
+        EvaluateSimpleExpression(*plan, *plan->simple_expression->arguments[1], input.value));
+    return AppendToVariable(index, input.value);
+  }
+  RETURN_IF_ERROR(Evaluate(query, input));
+  return Assign(index, input);
+}
+
+Status Frame::EvaluateSimpleExpression(const EmbeddedPlan& plan, const Expression& expression,
+                                       Value& result) {
+  const auto evaluate = [&] {
+    evaluator_.Begin(*host_->GetEnvironment().evaluation, values_);
+    evaluator_.SetArena(arena_);
+    return evaluator_.Evaluate(expression, result);
+  };
+  // A STABLE function must see the writes that this routine has made so far.
+  return plan.calls_routines && !IsReadOnly()
+             ? host_->RunStatement(/*is_read_only=*/false, evaluate)
+             : evaluate();
 }
 
 Status Frame::EvaluateQuery(const EmbeddedQuery& query, TypedValue& result) {

@@ -126,6 +126,15 @@ DO $$ DECLARE r accounts; BEGIN r.missing := 1; END $$;
 DO $$ DECLARE r record; BEGIN r := 1; END $$;
 > ERROR 0A000
 
+CREATE FUNCTION append_values(INOUT t text, INOUT list text[], OUT erased text) LANGUAGE plpgsql AS $$
+BEGIN
+  FOR i IN 1..3 LOOP t := t || t; list := list || list[1]; list := array_append(list, NULL); END LOOP;
+  erased := t;
+  erased := erased || list[3];
+END $$;
+SELECT *, append_values(NULL, NULL) FROM append_values('abc', '{first}');
+> abcabcabcabcabcabcabcabc|{first,first,NULL,first,NULL,first,NULL}|NULL|(,"{NULL,NULL,NULL,NULL,NULL,NULL}",)
+
 -- INTO, FOUND and ROW_COUNT.
 DO $$ DECLARE n int; BEGIN SELECT id INTO STRICT n FROM accounts WHERE false; END $$;
 > ERROR P0002
