@@ -77,6 +77,9 @@ Result<std::vector<ExpressionList>> AssignArguments(StatementBuilder& builder,
                        parameter.type.Format());
     }
     values[index] = {value};
+    if (parameter.type.IsPolymorphic()) continue;
+    ASSIGN_OR_RETURN(values[index][0],
+                     builder.Coerce(value, parameter.type.type, CastContext::kAssignment));
   }
   return values;
 }

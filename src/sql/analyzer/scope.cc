@@ -27,11 +27,6 @@ Status SearchRelation(const ScopeRelation& relation, std::string_view name,
   return {};
 }
 
-Status RefuseSystemColumn(std::string_view name) {
-  return IsSystemColumnName(name) ? MakeUnsupportedError(fmt::format("the system column {}", name))
-                                  : Status();
-}
-
 }  // namespace
 
 Status Scope::AddRelation(ScopeRelation relation, const PgQuery__Alias* alias) {
@@ -165,6 +160,11 @@ ScopeRelation MakeTableRelation(std::string_view name, const Table& table, SlotR
 bool IsStarReference(const ParseNode& node) {
   return node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF &&
          PARSE_LIST(*node.column_ref, fields).back()->node_case == PG_QUERY__NODE__NODE_A_STAR;
+}
+
+Status RefuseSystemColumn(std::string_view name) {
+  return IsSystemColumnName(name) ? MakeUnsupportedError(fmt::format("the system column {}", name))
+                                  : Status();
 }
 
 }  // namespace tallydb::sql

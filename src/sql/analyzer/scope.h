@@ -101,4 +101,7 @@ ScopeRelation MakeTableRelation(std::string_view name, const Table& table, SlotR
 // Returns true if `node` is `*` or `relation.*`.
 bool IsStarReference(const ParseNode& node);
 
+// Fails with 0A000 for the name of a system column, such as ctid.
+Status RefuseSystemColumn(std::string_view name);
+
 }  // namespace tallydb::sql

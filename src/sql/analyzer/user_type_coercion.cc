@@ -147,6 +147,12 @@ Expression* SelectField(StatementBuilder& builder, Expression* record, size_t fi
        .name = "select_field"});
 }
 
+const Field* FindSelectedField(const Expression& expression) {
+  if (expression.function != ReadRecordField) return nullptr;
+  const ExpressionList& arguments = expression.arguments;
+  return &(*FindFields(arguments[0]->type))[arguments[1]->constant.GetInteger() - 1];
+}
+
 bool NeedsElementCoercion(const Expression& value, const Type& target) {
   return (value.type.id == target.id && GetElementType(target.id) == TypeId::kRecord) ||
          (value.kind == ExpressionKind::kArray && IsArrayType(target.id));

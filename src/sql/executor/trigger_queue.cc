@@ -60,25 +60,32 @@ Status TriggerQueue::AppendEvent(Record event) {
 
 Status TriggerQueue::RunPendingEvents() {
   while (const std::unique_ptr<RecordStore> events = std::move(pending_events_)) {
-    RecordStore::Reader reader(*events);
-    for (Record event;;) {
-      RETURN_IF_ERROR(execution_.GetStatement().CheckInterrupts());
-      ASSIGN_OR_RETURN(const bool has_event, reader.ReadNext(event));
-      if (!has_event) break;
-      RETURN_IF_ERROR(RunEvent(event));
-    }
+    if (execution_.GetUserTriggers().SelectDeferredTriggers())
+      RETURN_IF_ERROR(RunEvents(*events, UserTriggers::Pass::kDefer));
+    RETURN_IF_ERROR(RunEvents(*events, UserTriggers::Pass::kFire));
   }
   return {};
 }
 
-Status TriggerQueue::RunEvent(Record event) {
+Status TriggerQueue::RunEvents(const RecordStore& events, UserTriggers::Pass pass) {
+  RecordStore::Reader reader(events);
+  for (Record event;;) {
+    RETURN_IF_ERROR(execution_.GetStatement().CheckInterrupts());
+    ASSIGN_OR_RETURN(const bool has_event, reader.ReadNext(event));
+    if (!has_event) return {};
+    RETURN_IF_ERROR(RunEvent(event, pass));
+  }
+}
+
+Status TriggerQueue::RunEvent(Record event, UserTriggers::Pass pass) {
   ByteReader reader(event.payload);
   const AnalyzedStatement& statement = execution_.GetPlan().statement;
   const size_t index = reader.ReadVarint();
   if (index >= statement.triggers.size()) {
     return execution_.GetUserTriggers().RunEvent(
-        statement.trigger_groups[index - statement.triggers.size()], reader.GetRemaining());
+        statement.trigger_groups[index - statement.triggers.size()], reader.GetRemaining(), pass);
   }
+  if (pass == UserTriggers::Pass::kDefer) return {};
   const ReferentialTrigger& trigger = statement.triggers[index];
   if (IsDeferred(trigger)) {
     return execution_.GetEnvironment().deferred_checks->AddEvent(

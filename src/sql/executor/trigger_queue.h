@@ -6,6 +6,7 @@
 #include "sql/analyzer/query.h"
 #include "sql/executor/record_store.h"
 #include "sql/executor/table_layout.h"
+#include "sql/executor/user_triggers.h"
 
 namespace tallydb::sql {
 
@@ -38,7 +39,8 @@ class TriggerQueue {
  private:
   Status AppendEvent(Record event);
   Status RunPendingEvents();
-  Status RunEvent(Record event);
+  Status RunEvents(const RecordStore& events, UserTriggers::Pass pass);
+  Status RunEvent(Record event, UserTriggers::Pass pass);
   Status CheckChildRow(const ReferentialTrigger& trigger, std::string_view row_key);
   Status HandleRemovedKey(const ReferentialTrigger& trigger);
   bool IsDeferred(const ReferentialTrigger& trigger) const;

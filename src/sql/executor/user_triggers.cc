@@ -73,17 +73,29 @@ Status UserTriggers::QueueEvents(const TriggerGroup& group, uint64_t write_numbe
   return {};
 }
 
-Status UserTriggers::RunEvent(const TriggerGroup& group, std::string_view payload) {
+bool UserTriggers::SelectDeferredTriggers() {
+  deferred_triggers_.clear();
+  const DeferredChecks* checks = execution_.GetEnvironment().deferred_checks;
+  for (const TriggerGroup& group : execution_.GetPlan().statement.trigger_groups) {
+    for (const auto& [trigger, condition] : group.row.after) {
+      if (checks != nullptr && checks->IsDeferred(*trigger)) deferred_triggers_.push_back(trigger);
+    }
+  }
+  return !deferred_triggers_.empty();
+}
+
+Status UserTriggers::RunEvent(const TriggerGroup& group, std::string_view payload, Pass pass) {
   ByteReader reader(payload);
   const uint64_t write_number = reader.ReadVarint();
   if (write_number != 0 && write_number != write_counts_[{group.table, group.event}]) return {};
   const Trigger& trigger =
       *(write_number == 0 ? group.row : group.statement).after[reader.ReadVarint()].trigger;
+  const bool is_deferred = std::ranges::count(deferred_triggers_, &trigger) > 0;
+  if (is_deferred != (pass == Pass::kDefer)) return {};
   Value records[2];
   RETURN_IF_ERROR(DecodeRow(reader.GetRemaining(), records).GetStatus());
   const TriggerCall call{group.table, &trigger, group.event, records[0], records[1]};
-  DeferredChecks* checks = execution_.GetEnvironment().deferred_checks;
-  if (checks != nullptr && checks->IsDeferred(trigger)) return checks->GetTriggers().AddEvent(call);
+  if (is_deferred) return execution_.GetEnvironment().deferred_checks->GetTriggers().AddEvent(call);
   return Fire(call, arena_).GetStatus();
 }
 

@@ -29,8 +29,12 @@ class UserTriggers {
   Result<bool> FireBeforeRow(const TriggerGroup& group, RowView old_row, std::span<Value> new_row,
                              Arena& arena);
   Status QueueAfterRow(const TriggerGroup& group, RowView old_row, RowView new_row);
-  // Fires or defers a queued event.
-  Status RunEvent(const TriggerGroup& group, std::string_view payload);
+  // Each batch of queued events is read twice, so that its deferred events precede those that its
+  // other triggers add.
+  enum class Pass : uint8_t { kDefer, kFire };
+  // Call before each batch. Returns false if kDefer would do nothing.
+  bool SelectDeferredTriggers();
+  Status RunEvent(const TriggerGroup& group, std::string_view payload, Pass pass);
   void Clear() {
     write_counts_.clear();
     TrimBuffer(payload_);
@@ -50,6 +54,7 @@ class UserTriggers {
   Execution& execution_;
   // Has an entry from BeginWrite on. Only the statement events of the last EndWrite fire.
   std::map<WriteKey, uint64_t> write_counts_;
+  std::vector<const Trigger*> deferred_triggers_;
   Arena arena_;
   std::string payload_;
 };

@@ -105,8 +105,7 @@ void RegisterAbsentFeatures(FunctionRegistry& registry) {
   const auto return_null = [] { return Value(); };
 
   for (const Text name :
-       { "pg_get_ruledef", "pg_get_partkeydef",
-        "pg_get_statisticsobjdef_columns"}) {
+       {"pg_get_ruledef", "pg_get_partkeydef", "pg_get_statisticsobjdef_columns"}) {
     AddStable<kText>(registry, name, {{kOid}, {kOid, kBool}}, return_null);
   }
 

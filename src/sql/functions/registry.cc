@@ -63,7 +63,7 @@ const FunctionRegistry& GetFunctionRegistry() {
     RegisterPatternFunctions(registry);
     RegisterPrivilegeFunctions(registry);
     RegisterRoutineFunctions(registry);
-RegisterSeriesFunctions(registry);
+    RegisterSeriesFunctions(registry);
     RegisterSessionFunctions(registry);
     RegisterStringFunctions(registry);
     RegisterUserTypeFunctions(registry);

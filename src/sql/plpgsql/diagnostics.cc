@@ -89,7 +89,7 @@ Status Interpreter::Execute(const AssertStatement& statement) {
 Status Interpreter::Execute(const DiagnosticsStatement& statement) {
   for (const DiagnosticsItem& item : statement.items) {
     if (item.kind == DiagnosticsItem::Kind::kRowCount) {
-      const Value row_count = Value::MakeInt8(static_cast<int64_t>(row_count_));
+      const Value row_count = Value::MakeInt8(static_cast<int64_t>(frame_.GetRowCount()));
       RETURN_IF_ERROR(
           AssignToTarget(frame_, item.target, {row_count, &GetPlainType(TypeId::kInt8)}));
       continue;

@@ -95,7 +95,7 @@ class Interpreter {
   Result<bool> FetchInto(const std::string& cursor_name, const RowTarget& target,
                          bool assigns_nulls);
   bool CanEndTransaction() const {
-    return frame_.CanEndTransaction() && subtransaction_count_ == 0;
+    return frame_.CanEndTransaction() && subtransaction_count_ == 0 && !is_in_writing_loop_;
   }
 
   // diagnostics.cc
@@ -110,8 +110,8 @@ class Interpreter {
   RoutineResult& result_;
   Flow flow_ = Flow::kNext;
   Label flow_label_ = nullptr;  // Of kExit and kContinue.
-  uint64_t row_count_ = 0;      // Of the last SQL statement.
   int subtransaction_count_ = 0;
+  bool is_in_writing_loop_ = false;            // Iterates over the RETURNING rows of a statement.
   const CaughtError* caught_error_ = nullptr;  // In an exception handler.
 };
 

@@ -88,7 +88,11 @@ Result<bool> Interpreter::IterateOverQuery(const Loop& loop, const RowTarget& ta
   }
   // An execution cannot outlive its transaction.
   StoredRows stored_rows(host_.GetEnvironment());
-  RETURN_IF_ERROR(RunSource(source, [&](RowSource& rows) { return stored_rows.CopyFrom(rows); }));
+  const ScopedValue writing_loop(is_in_writing_loop_, false);
+  RETURN_IF_ERROR(RunSource(source, [&](RowSource& rows) {
+    is_in_writing_loop_ = rows.GetKind() == RowSource::Kind::kModification;
+    return stored_rows.CopyFrom(rows);
+  }));
   RETURN_IF_ERROR(iterate(stored_rows));
   return has_iterated;
 }

@@ -1,7 +1,9 @@
 // The part of Interpreter that runs SQL statements and cursors.
 
+#include "sql/analyzer/user_type_coercion.h"
 #include "sql/plpgsql/assignment.h"
 #include "sql/plpgsql/interpreter.h"
+#include "sql/types/array.h"
 
 namespace tallydb::sql::plpgsql {
 
@@ -31,6 +33,26 @@ Result<std::shared_ptr<DynamicStatements>> ParseDynamicText(const QuerySource& s
   statements->queries = ListEmbeddedQueries(statements->tree, variables);
   if (text.size() <= kMaximumReusedSizeBytes) source.last_statements = statements;
   return statements;
+}
+
+// Returns the variables and fields that are the arguments of the output parameters.
+Result<RowTarget> ResolveCallTargets(const Frame& frame, const RoutineCall& call) {
+  RowTarget targets;
+  for (Expression* argument : call.output_arguments) {
+    Target& target = targets.emplace_back();
+    if (const Field* field = FindSelectedField(*argument)) {
+      target.steps.push_back({field->name});
+      argument = argument->arguments[0];
+    }
+    if (argument->kind != ExpressionKind::kParameter) {
+      return MakeError(StatusCode::kSyntaxError,
+                       "the argument for an output parameter of procedure {} is not writable",
+                       call.routine->FormatSignature());
+    }
+    target.variable = argument->index;
+    RETURN_IF_ERROR(frame.GetVariable(target.variable).CheckIsAssignable());
+  }
+  return targets;
 }
 
 Status MakeSeveralStatementsError() {
@@ -76,12 +98,12 @@ Status Interpreter::RunSource(const QuerySource& source, RowConsumer consume,
 }
 
 Status Interpreter::Execute(const SqlStatement& statement) {
-  row_count_ = 0;
-  bool needs_result = !statement.into.target.empty();
+  const bool has_into = !statement.into.target.empty();
+  bool is_empty = true;
   RETURN_IF_ERROR(VisitQueries(
       statement.source, [&](Frame& frame, const EmbeddedQuery& query, bool is_last) -> Status {
-        if (is_last && std::exchange(needs_result, false))
-          return RunWithInto(statement, frame, query);
+        is_empty = false;
+        if (is_last && has_into) return RunWithInto(statement, frame, query);
         return frame.RunQuery(query, [&](RowSource& rows) -> Status {
           RETURN_IF_ERROR(rows.DiscardRows());
           RecordRowCount(statement, rows);
@@ -90,13 +112,15 @@ Status Interpreter::Execute(const SqlStatement& statement) {
               .WithHint("Add INTO, or use PERFORM instead of SELECT.");
         });
       }));
-  return needs_result ? MakeNoResultError() : Status();
+  if (!is_empty) return {};
+  frame_.SetRowCount(0);
+  return has_into ? MakeNoResultError() : Status();
 }
 
 void Interpreter::RecordRowCount(const SqlStatement& statement, const RowSource& rows) {
-  row_count_ = rows.GetRowCount();
+  frame_.SetRowCount(rows.GetRowCount());
   if (!statement.source.is_dynamic && rows.GetKind() != RowSource::Kind::kUtility) {
-    SetFound(row_count_ > 0);
+    SetFound(frame_.GetRowCount() > 0);
   }
 }
 
@@ -150,18 +174,36 @@ Status Interpreter::Execute(const ReturnQueryStatement& statement) {
       VisitQueries(statement.source, [&](Frame& frame, const EmbeddedQuery& query, bool) {
         return frame.RunQuery(query, add_rows);
       }));
-  row_count_ = row_count;
+  frame_.SetRowCount(row_count);
   SetFound(row_count > 0);
   return {};
 }
 
 Status Interpreter::Execute(const CallStatement& statement) {
-  return frame_.RunCall(statement.query, CanEndTransaction());
+  const EmbeddedQuery& query = statement.query;
+  if (query.node->node_case == PG_QUERY__NODE__NODE_DO_STMT)
+    return frame_.RunDo(query, CanEndTransaction());
+  ASSIGN_OR_RETURN(const RoutineCall* call, frame_.DescribeCall(query));
+  RETURN_IF_ERROR(ResolveCallTargets(frame_, *call).GetStatus());
+  Value outputs;
+  ASSIGN_OR_RETURN(call, frame_.CallProcedure(query, CanEndTransaction(), outputs));
+  ASSIGN_OR_RETURN(const RowTarget targets,
+                   ResolveCallTargets(frame_, *call));  // DDL can have changed the call.
+  const std::vector<Value> values = GetElements(outputs);
+  for (size_t index = 0; index < targets.size(); ++index) {
+    RETURN_IF_ERROR(AssignToTarget(frame_, targets[index],
+                                   {values[index], &(*FindFields(call->result_type))[index].type}));
+  }
+  return {};
 }
 
 Status Interpreter::Execute(const TransactionStatement& statement) {
   if (CanEndTransaction())
     return host_.RestartTransaction(statement.is_commit, statement.is_chained);
+  if (is_in_writing_loop_) {
+    return {StatusCode::kObjectNotInPrerequisiteState,
+            "cannot end the transaction in a loop over the rows of a write"};
+  }
   if (!frame_.CanEndTransaction()) {
     return {StatusCode::kInvalidTransactionTermination, "invalid transaction termination"};
   }
@@ -234,8 +276,8 @@ Status Interpreter::Execute(const FetchStatement& statement) {
     return {};
   }));
   ASSIGN_OR_RETURN(const bool has_row, FetchInto(name, statement.target, /*assigns_nulls=*/true));
-  row_count_ = (statement.is_relative ? 0 : skipped_count) + (has_row ? 1 : 0);
-  SetFound(row_count_ > 0);
+  frame_.SetRowCount((statement.is_relative ? 0 : skipped_count) + (has_row ? 1 : 0));
+  SetFound(frame_.GetRowCount() > 0);
   return {};
 }
 

@@ -43,6 +43,7 @@ void Frame::BeginCall(RoutineHost& host, const Options& options) {
   caller_ = host.ExchangeInnermostFrame(this);
   options_ = options;
   location_ = {};
+  row_count_ = 0;
   for (size_t index = 0; index < values_.size(); ++index) {
     ResetVariable(static_cast<VariableIndex>(index));
   }

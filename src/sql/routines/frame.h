@@ -92,6 +92,10 @@ class Frame {
 
   // ---- Statements (frame_queries.cc) ----
 
+  // ROW_COUNT. As in PostgreSQL, an expression that is not simple also sets it.
+  uint64_t GetRowCount() const { return row_count_; }
+  void SetRowCount(uint64_t row_count) { row_count_ = row_count; }
+
   // Returns the only value of `query`, or NULL if it has no row. The value can be a view into a
   // variable. Its type is valid until this frame next runs `query`.
   Status Evaluate(const EmbeddedQuery& query, TypedValue& result);
@@ -103,8 +107,11 @@ class Frame {
   // change a variable only if `can_change_variables`.
   Status RunQuery(const EmbeddedQuery& query, RowConsumer consume,
                   bool can_change_variables = false);
-  // Runs CALL or DO. The output parameters of a procedure are assigned to their arguments.
-  Status RunCall(const EmbeddedQuery& query, bool can_end_transaction);
+  Status RunDo(const EmbeddedQuery& query, bool can_end_transaction);
+  // These two take a CALL. `result` receives the record of the output parameters.
+  Result<const RoutineCall*> DescribeCall(const EmbeddedQuery& query);
+  Result<const RoutineCall*> CallProcedure(const EmbeddedQuery& query, bool can_end_transaction,
+                                           Value& result);
   Status OpenCursor(const EmbeddedQuery& query, std::string_view name);
   // Returns the variables that the last run of `query` has read, as "name = 'value', ...".
   std::string FormatUsedVariables(const EmbeddedQuery& query) const;
@@ -135,9 +142,6 @@ class Frame {
   Status EvaluateQuery(const EmbeddedQuery& query, TypedValue& result);
   Status RunUtility(const EmbeddedQuery& query, RowConsumer consume);
   std::span<const Value> CopyUsedVariables(const EmbeddedPlan& plan);
-  // Sets `result` to the record of the output parameters.
-  Result<const RoutineCall*> CallProcedure(const EmbeddedQuery& query, bool can_end_transaction,
-                                           Value& result);
 
   const VariableTable& variables_;
   std::vector<Value> values_;  // The parameters of every plan.
@@ -152,6 +156,7 @@ class Frame {
   const Frame* caller_ = nullptr;
   Options options_;
   Location location_;
+  uint64_t row_count_ = 0;
   const EmbeddedQuery* running_query_ = nullptr;  // Null while a simple expression is evaluated.
   size_t buffer_size_bytes_ = 0;                  // The total capacity of the slots.
   LargeValueCharge buffer_charge_;

@@ -146,9 +146,9 @@ Status Frame::EvaluateQuery(const EmbeddedQuery& query, TypedValue& result) {
                        rows.GetFields().size());
     }
     result = {Value(), &rows.GetFields()[0].type};
-    bool has_row = false;
+    row_count_ = 0;
     return rows.VisitRows([&](std::span<const Value> row) -> Status {
-      if (std::exchange(has_row, true)) {
+      if (++row_count_ > 1) {
         return {StatusCode::kCardinalityViolation, "query returned more than one row"};
       }
       result.value = row[0].CopyTo(arena_);
@@ -193,7 +193,7 @@ Status Frame::RunUtility(const EmbeddedQuery& query, RowConsumer consume) {
   }
   StoredRows rows(host_->GetEnvironment());
   if (node.node_case == PG_QUERY__NODE__NODE_DO_STMT) {
-    RETURN_IF_ERROR(RunCall(query, /*can_end_transaction=*/false));
+    RETURN_IF_ERROR(RunDo(query, /*can_end_transaction=*/false));
   } else {
     const ScopedValue running_query(running_query_, &query);
     RETURN_IF_ERROR(AddQueryContext(
@@ -227,35 +227,15 @@ Result<const RoutineCall*> Frame::CallProcedure(const EmbeddedQuery& query,
   return call;
 }
 
-Status Frame::RunCall(const EmbeddedQuery& query, bool can_end_transaction) {
-  if (query.node->node_case == PG_QUERY__NODE__NODE_DO_STMT) {
-    RETURN_IF_ERROR(CheckIsAllowed("DO"));
-    const ScopedValue running_query(running_query_, &query);
-    return AddQueryContext(query,
-                           RunInlineBlock(*host_, *query.node->do_stmt, can_end_transaction));
-  }
-  const auto check_outputs = [&](const RoutineCall& call) -> Status {
-    for (Expression* argument : call.output_arguments) {
-      if (argument == nullptr || argument->kind != ExpressionKind::kParameter) {
-        return MakeError(StatusCode::kSyntaxError,
-                         "the argument for an output parameter of procedure {} is not writable",
-                         call.routine->FormatSignature());
-      }
-      RETURN_IF_ERROR(GetVariable(argument->index).CheckIsAssignable());
-    }
-    return {};
-  };
+Status Frame::RunDo(const EmbeddedQuery& query, bool can_end_transaction) {
+  RETURN_IF_ERROR(CheckIsAllowed("DO"));
+  const ScopedValue running_query(running_query_, &query);
+  return AddQueryContext(query, RunInlineBlock(*host_, *query.node->do_stmt, can_end_transaction));
+}
+
+Result<const RoutineCall*> Frame::DescribeCall(const EmbeddedQuery& query) {
   ASSIGN_OR_RETURN(const EmbeddedPlan* plan, GetPlan(query));
-  RETURN_IF_ERROR(check_outputs(*plan->statement->procedure_call));
-  Value outputs;
-  ASSIGN_OR_RETURN(const RoutineCall* call, CallProcedure(query, can_end_transaction, outputs));
-  RETURN_IF_ERROR(check_outputs(*call));  // DDL can have changed the plan.
-  for (size_t index = 0; index < call->output_arguments.size(); ++index) {
-    RETURN_IF_ERROR(Assign(call->output_arguments[index]->index,
-                           {GetElementAt(outputs, static_cast<int64_t>(index) + 1),
-                            &(*FindFields(call->result_type))[index].type}));
-  }
-  return {};
+  return plan->statement->procedure_call;
 }
 
 Status Frame::OpenCursor(const EmbeddedQuery& query, std::string_view name) {

@@ -1,5 +1,7 @@
 #include "sql/routines/routine_result.h"
 
+#include <algorithm>
+
 #include "sql/types/array.h"
 
 namespace tallydb::sql {
@@ -12,9 +14,13 @@ Status RoutineResult::AddValue(Frame& frame, const TypedValue& input) {
     }
     constexpr std::string_view kMessage =
         "returned record type does not match expected record type";
+    const auto has_field_type = [](const Value& value, const Field& field) {
+      return value.IsNull() || value.GetType() == field.type.id;
+    };
     if (const std::vector<Field>* fields = FindFields(*input.type)) {
       if (fields != fields_) RETURN_IF_ERROR(CheckRowFields(*fields, kMessage));
-    } else if (fields_ != nullptr && GetElements(input.value).size() != fields_->size()) {
+    } else if (fields_ != nullptr &&
+               !std::ranges::equal(GetElements(input.value), *fields_, has_field_type)) {
       return {StatusCode::kDatatypeMismatch, std::string(kMessage)};
     }
   }

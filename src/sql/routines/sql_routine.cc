@@ -104,6 +104,9 @@ class SqlRoutine final : public CompiledRoutine {
     const auto add_row = [&](std::span<const Value> row) -> Status {
       if (!is_whole_result && FindFields(type) == nullptr) return result.AddRow(row);
       const ScopedArenaMark mark(frame.GetArena());
+      // Only a named composite type has a cast from a record.
+      if (is_whole_result && type.descriptor && type.descriptor->oid == 0)
+        return result.AddValue(frame, {row[0], &rows.GetFields()[0].type});
       ASSIGN_OR_RETURN(const Value value,
                        is_whole_result ? frame.Convert({row[0], &rows.GetFields()[0].type}, type)
                                        : frame.GetConverter().ConvertRow(frame.GetHost(), row,

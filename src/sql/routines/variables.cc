@@ -68,6 +68,7 @@ Result<size_t> ResolveField(std::string_view variable_name, const Type& type,
   }
   const auto field = std::ranges::find(*fields, field_name, &Field::name);
   if (field != fields->end()) return field - fields->begin();
+  RETURN_IF_ERROR(RefuseSystemColumn(field_name));
   return MakeError(StatusCode::kUndefinedColumn, R"(record "{}" has no field "{}")", variable_name,
                    field_name);
 }

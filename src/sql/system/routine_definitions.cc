@@ -129,7 +129,8 @@ std::string FormatTriggerDefinition(const Catalog& catalog, const Table& table,
   }
   text += trigger.is_row_level ? "FOR EACH ROW " : "FOR EACH STATEMENT ";
   if (!trigger.condition.empty())
-    text += fmt::format("WHEN ({}) ", FormatStoredText(catalog, trigger.condition));
+    text += fmt::format(fmt::runtime(is_pretty ? "WHEN ({}) " : "WHEN (({})) "),
+                        FormatStoredText(catalog, trigger.condition));
   return text + FormatTriggerAction(catalog, trigger);
 }
 

@@ -1,6 +1,8 @@
 // The system tables that describe routines and triggers.
 
 #include <algorithm>
+#include <map>
+#include <tuple>
 
 #include "sql/system/definitions.h"
 #include "sql/system/name_resolver.h"
@@ -40,7 +42,8 @@ void AddRoutineRow(RowWriter& writer, const Routine& routine) {
        routine.language,
        Value::MakeFloat8(static_cast<float>(routine.cost)),
        Value::MakeFloat8(static_cast<float>(routine.row_count)),
-       0, routine.kind,
+       0,
+       routine.kind,
        routine.is_security_definer,
        routine.is_leakproof,
        routine.is_strict,
@@ -112,12 +115,14 @@ void ProduceStandardTriggers(RowWriter& writer) {
   const Catalog& catalog = writer.GetCatalog();
   for (const auto& [id, table] : catalog.GetTables()) {
     const std::string_view schema_name = GetSchemaName(catalog, table->schema_id);
+    std::map<std::tuple<TriggerEvent, bool, bool>, int> counts_by_kind;
     for (const Trigger& trigger : table->triggers) {
       for (const TriggerEvent event : kTriggerEvents) {
         if (!trigger.HasEvent(event) || event == TriggerEvent::kTruncate) continue;
         writer.AddRow(
             {catalog.GetDatabase().name, schema_name, trigger.name, GetTriggerEventName(event),
              catalog.GetDatabase().name, schema_name, table->name,
+             ++counts_by_kind[{event, trigger.is_row_level, trigger.is_before}],
              trigger.condition.empty()
                  ? std::nullopt
                  : std::optional(FormatStoredText(catalog, trigger.condition)),
@@ -169,13 +174,15 @@ void AddRoutineTables(TableBuilder& catalog_builder, TableBuilder& information_s
       "routine_definition:varchar "
       "external_language:varchar is_deterministic:varchar security_type:varchar",
       ProduceStandardRoutines);
-  information_schema_builder.AddTable("triggers", 0,
-                                      "trigger_catalog:name trigger_schema:name trigger_name:name "
-                                      "event_manipulation:varchar event_object_catalog:name "
-                                      "event_object_schema:name event_object_table:name "
-                                      "action_condition:varchar action_statement:varchar "
-                                      "action_orientation:varchar action_timing:varchar",
-                                      ProduceStandardTriggers);
+  information_schema_builder.AddTable(
+      "triggers", 0,
+      "trigger_catalog:name trigger_schema:name trigger_name:name "
+      "event_manipulation:varchar event_object_catalog:name "
+      "event_object_schema:name event_object_table:name "
+      "action_order:int4 action_condition:varchar action_statement:varchar "
+      "action_orientation:varchar action_timing:varchar action_reference_old_table:name=null "
+      "action_reference_new_table:name=null",
+      ProduceStandardTriggers);
 }
 
 }  // namespace tallydb::sql

@@ -179,6 +179,9 @@ SELECT wrong_query();
 CREATE FUNCTION wrong_row() RETURNS accounts LANGUAGE plpgsql AS $$ BEGIN RETURN ROW(1, 2); END $$;
 SELECT wrong_row();
 > ERROR 42804
+CREATE OR REPLACE FUNCTION wrong_row() RETURNS accounts LANGUAGE plpgsql AS $$ BEGIN RETURN ROW(1.5, 'a'::text, NULL); END $$;
+SELECT wrong_row();
+> ERROR 42804
 CREATE FUNCTION bad(OUT n int) LANGUAGE plpgsql AS $$ BEGIN RETURN 1; END $$;
 > ERROR 42804
 
@@ -345,6 +348,9 @@ END $$;
 CREATE PROCEDURE split(n int, OUT half int, OUT remainder int) LANGUAGE sql AS $$ SELECT n / 2, n % 2 $$;
 CALL split(7, NULL, NULL);
 > 3|1
+DO $$ DECLARE r accounts; BEGIN CALL split(7, r.id, r.id); ASSERT r.id = 1; END $$;
+DO $$ DECLARE r record; BEGIN FOR r IN DELETE FROM accounts RETURNING id LOOP ROLLBACK; END LOOP; END $$;
+> ERROR 55000
 CALL split(7);
 > ERROR 42883
 CALL split((SELECT 1), NULL, NULL);

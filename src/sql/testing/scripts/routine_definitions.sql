@@ -21,7 +21,7 @@ CREATE FUNCTION abs(int) RETURNS int LANGUAGE sql AS $$ SELECT 42 $$;
 CREATE FUNCTION abs(bool) RETURNS int LANGUAGE sql AS $$ SELECT 43 $$;
 SELECT abs(-1), public.abs(-1), abs(true), abs(-1.5);
 > 1|42|43|1.5
-CREATE FUNCTION digits(a int, b int DEFAULT 2, c int DEFAULT 1 + 2) RETURNS int LANGUAGE sql AS $$ SELECT a * 100 + $2 * 10 + digits.c $$;
+CREATE FUNCTION digits(a int, b int DEFAULT 2.2, c int DEFAULT 1 + 2) RETURNS int LANGUAGE sql AS $$ SELECT a * 100 + $2 * 10 + digits.c $$;
 SELECT digits(1), digits(1, 5), digits(1, c => 7), digits(c => 4, a := 6);
 > 123|153|127|624
 SELECT digits(b => 1);

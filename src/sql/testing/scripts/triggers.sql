@@ -112,8 +112,11 @@ UPDATE accounts SET balance = balance + 1 WHERE id = 1;
 SELECT take_calls();
 > accounts AFTER ROW UPDATE (1,10,a) (1,10,a) listed
 > accounts AFTER ROW UPDATE (1,10,a) (1,11,a) changed
-ALTER TABLE accounts DISABLE TRIGGER listed;
-ALTER TABLE accounts DISABLE TRIGGER changed;
+DROP TRIGGER listed ON accounts;
+= DROP TRIGGER
+DROP TRIGGER listed ON accounts;
+> ERROR 42704
+DROP TRIGGER changed ON accounts;
 
 -- A BEFORE trigger changes or skips the row. Constraints and indexes see its result.
 CREATE FUNCTION normalize_account() RETURNS trigger LANGUAGE plpgsql AS $$
@@ -147,7 +150,7 @@ UPDATE accounts SET balance = 1 WHERE id = 2;
 > ERROR 27000
 DELETE FROM accounts WHERE id = 2;
 > ERROR 27000
-ALTER TABLE accounts DISABLE TRIGGER normalize_account;
+DROP TRIGGER normalize_account ON accounts;
 
 -- A foreign key checks the value that a trigger has assigned.
 CREATE TABLE postings (transfer_id int, account_id int REFERENCES accounts, amount int);
