@@ -41,6 +41,7 @@ TEMPLATES = {
     "volatile_key": """
         SELECT [[DISTINCT ON (NEXT_ID % 2) 1 FROM payments|DISTINCT ON (1) NEXT_ID|NEXT_ID ORDER BY 1
           |DISTINCT NEXT_ID % 3, NEXT_ID % 3 FROM payments ORDER BY 2 LIMIT 1
+          |NEXT_ID, NEXT_ID FROM payments GROUP BY 1, 2
           |array_agg(DISTINCT NEXT_ID % 2) FROM payments
           |array_agg(NEXT_ID ORDER BY NEXT_ID DESC) FROM payments
           |generate_series(NEXT_ID, 3) FROM payments ORDER BY amount LIMIT 1]]""",
@@ -63,6 +64,11 @@ TEMPLATES = {
          |SELECT r IN (TABLE b) FROM a WHERE r = (TABLE b)|SELECT ARRAY[a.r] @> ARRAY[b.r] FROM a, b
          |SELECT array_position(ARRAY[a.r], b.r) FROM a, b|SELECT ARRAY[a.r, b.r]::text FROM a, b]]""",
     "aggregate_clause_of_cast": "SELECT text([[id|id + 1|- id|DISTINCT id|id ORDER BY id]]) FROM banks",
+    "type_name_as_function": """
+        SELECT [[name|text|pg_typeof]]([[id|'a'|NULL|s]]) FROM (SELECT id, title AS name FROM banks) AS s""",
+    "write_that_reads_later_write": """
+        WITH RECURSIVE a AS (INSERT INTO banks SELECT NEXT_ID FROM b [[|LIMIT 1]]),
+          b AS (UPDATE payments SET amount = NEXT_ID RETURNING id) SELECT sum(id) FROM banks""",
     "unread_column": """
         SELECT [[count(*)|max(id)|max(share)]] FROM (SELECT * FROM (
           SELECT [[|DISTINCT]] id, [[100 / amount|reference::int]] AS share FROM payments) AS s) AS t""",

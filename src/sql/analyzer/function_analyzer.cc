@@ -249,6 +249,11 @@ Result<Expression*> AnalyzeFunctionStyleCast(Scope& scope, const PgQuery__FuncCa
   if (!type.IsOk() || node.n_args != 1) return lookup_error;
   RETURN_IF_ERROR(RefuseAggregateClauses(node));
   ASSIGN_OR_RETURN(Expression* const value, AnalyzeExpression(scope, *node.args[0]));
+  if (value->type.id == TypeId::kRecord) {  // name(record) selects a field, and is never a cast.
+    Result<Expression*> field =
+        scope.builder.MakeFieldSelection(value, GetStringValue(*PARSE_LIST(node, funcname).back()));
+    return field.IsOk() ? std::move(field) : std::move(lookup_error);
+  }
   if (!CanCast(value->type.id, type->id, CastContext::kExplicit)) return lookup_error;
   return scope.builder.Coerce(value, *type, CastContext::kExplicit);
 }
@@ -295,6 +300,7 @@ Result<Expression*> AnalyzeFunctionCall(Scope& scope, const PgQuery__FuncCall& n
     return builder.MakeCall(call.name, call.function, std::move(call.arguments));
   }
   std::vector<Field> columns;
+  columns.reserve(call.function.output_columns.size());
   for (const OutputColumn& column : call.function.output_columns)
     columns.push_back({std::string(column.name), {column.type}});
   const bool has_fields =

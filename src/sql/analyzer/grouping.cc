@@ -59,7 +59,11 @@ Status ReplaceGroupKeys(Scope& scope, Expression*& expression) {
   Status status;
   expression = RewriteExpression(scope.builder, expression, [&](Expression* node) -> Expression* {
     if (node->IsConstant() || !status.IsOk()) return node;
-    for (const GroupKey& key : scope.query->group_keys) {
+    // Equal volatile keys have different values, so an output that is a key reads its own.
+    const std::vector<GroupKey>& keys = scope.query->group_keys;
+    const auto own_key = std::ranges::find(keys, node, &GroupKey::value);
+    if (own_key != keys.end()) return scope.builder.MakeSlot(own_key->slot);
+    for (const GroupKey& key : keys) {
       if (AreExpressionsEqual(*key.value, *node)) return scope.builder.MakeSlot(key.slot);
     }
     status = CheckNodeIsGrouped(scope, *node);

@@ -224,6 +224,12 @@ Result<Query*> AnalyzeSelect(Scope& parent, const PgQuery__SelectStmt& node,
   return scope.query;
 }
 
+Status CheckCommonTableCount(size_t count) {
+  if (count <= kMaximumCommonTableCount) return {};
+  return MakeError(StatusCode::kStatementTooComplex, "statement has more than {} WITH queries",
+                   kMaximumCommonTableCount);
+}
+
 Result<CommonTable*> DeclareCommonTable(StatementBuilder& builder,
                                         const PgQuery__CommonTableExpr& node,
                                         std::span<CommonTable* const> siblings) {
@@ -235,10 +241,7 @@ Result<CommonTable*> DeclareCommonTable(StatementBuilder& builder,
     return MakeError(StatusCode::kDuplicateAlias, "WITH query name \"{}\" specified more than once",
                      node.ctename);
   }
-  if (tables.size() >= kMaximumCommonTableCount) {
-    return MakeError(StatusCode::kStatementTooComplex, "statement has more than {} WITH queries",
-                     kMaximumCommonTableCount);
-  }
+  RETURN_IF_ERROR(CheckCommonTableCount(tables.size() + 1));
   return &tables.emplace_back(CommonTable{static_cast<int>(tables.size()), node.ctename});
 }
 
@@ -253,20 +256,21 @@ Status AnalyzeCommonTable(Scope& scope, const PgQuery__CommonTableExpr& node, Co
   return SetCommonTableColumns(table, node, table.query->output_columns);
 }
 
-// Returns the indexes of `tables` in the order of their analysis. In WITH RECURSIVE, a query
+// Returns the indexes of the queries in the order of their analysis. In WITH RECURSIVE, a query
 // follows those whose names it mentions, unless they form a cycle.
-std::vector<size_t> OrderCommonTables(const PgQuery__WithClause& node,
-                                      std::span<CommonTable* const> tables) {
+std::vector<size_t> OrderCommonTables(const PgQuery__WithClause& node) {
+  std::vector<std::string_view> names;
+  for (const ParseNode* item : PARSE_LIST(node, ctes))
+    names.emplace_back(item->common_table_expr->ctename);
   std::map<size_t, std::set<size_t>> dependencies;
-  for (size_t index = 0; index < tables.size(); ++index) {
+  for (size_t index = 0; index < names.size(); ++index) {
     std::set<size_t>& required_indexes = dependencies[index];
-    if (!node.recursive || tables.size() == 1) continue;
+    if (!node.recursive || names.size() == 1) continue;
     VisitParseMessages(node.ctes[index]->base, [&](const ProtobufCMessage& message) {
       if (message.descriptor != &pg_query__range_var__descriptor) return;
       const auto& name = reinterpret_cast<const PgQuery__RangeVar&>(message);
-      const size_t other =
-          std::ranges::find(tables, name.relname, &CommonTable::name) - tables.begin();
-      if (*name.schemaname == '\0' && other < tables.size() && other != index)
+      const size_t other = std::ranges::find(names, name.relname) - names.begin();
+      if (*name.schemaname == '\0' && other < names.size() && other != index)
         required_indexes.insert(other);
     });
   }
@@ -338,15 +342,20 @@ Expression* MakeOutputReference(StatementBuilder& builder, const Query& query, s
 
 Status AnalyzeWithClause(Scope& scope, const PgQuery__WithClause* node) {
   if (node == nullptr) return {};
+  RETURN_IF_ERROR(CheckCommonTableCount(node->n_ctes));
+  // The executor finishes unread writes from the last table to the first, so a reader follows its
+  // input.
+  const std::vector<size_t> order = OrderCommonTables(*node);
   std::vector<CommonTable*> tables;
-  for (const ParseNode* item : PARSE_LIST(*node, ctes)) {
-    ASSIGN_OR_RETURN(CommonTable* const table,
-                     DeclareCommonTable(scope.builder, *item->common_table_expr, tables));
+  for (const size_t index : order) {
+    ASSIGN_OR_RETURN(
+        CommonTable* const table,
+        DeclareCommonTable(scope.builder, *node->ctes[index]->common_table_expr, tables));
     tables.push_back(table);
   }
   if (node->recursive) scope.common_tables = tables;
-  for (const size_t index : OrderCommonTables(*node, tables)) {
-    const PgQuery__CommonTableExpr& definition = *node->ctes[index]->common_table_expr;
+  for (size_t index = 0; index < tables.size(); ++index) {
+    const PgQuery__CommonTableExpr& definition = *node->ctes[order[index]]->common_table_expr;
     const ScopedValue table(scope.recursive_table, node->recursive ? tables[index] : nullptr);
     const ScopedValue table_node(scope.recursive_node, &definition);
     RETURN_IF_ERROR(AnalyzeCommonTable(scope, definition, *tables[index]));

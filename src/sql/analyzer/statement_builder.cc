@@ -257,10 +257,11 @@ Result<Expression*> StatementBuilder::MakeCall(std::string_view name,
                                                ExpressionList arguments) {
   RETURN_IF_ERROR(CoerceArguments(function, arguments));
   if (function.volatility == Volatility::kVolatile) RecordSideEffect();
+  const Type type = GetCallResultType(function, arguments);
   return Add({.kind = ExpressionKind::kCall,
               .is_strict = function.is_strict,
               .volatility = function.volatility,
-              .type = GetCallResultType(function, arguments),
+              .type = type,
               .function = function.scalar,
               .arguments = std::move(arguments),
               .name = CopyText(name)});
@@ -269,6 +270,7 @@ Result<Expression*> StatementBuilder::MakeCall(std::string_view name,
 Status StatementBuilder::CoerceArguments(const ResolvedFunction& function,
                                          ExpressionList& arguments) {
   if (arguments.size() > function.argument_types.size()) return {};  // They are already converted.
+  const Oid type_oid = function.takes_type_oid ? GetTypeOid(arguments[0]->type) : 0;
   RETURN_IF_ERROR(UnifyPolymorphicArguments(*this, function, arguments));
   for (size_t index = 0; index < arguments.size(); ++index) {
     Expression*& argument = arguments[index];
@@ -281,8 +283,7 @@ Status StatementBuilder::CoerceArguments(const ResolvedFunction& function,
   }
   if (function.compares_elements) RETURN_IF_ERROR(CheckKeysComparable(arguments));
   if (function.takes_type_oid) {
-    arguments.push_back(
-        MakeConstant(Value::MakeInteger(TypeId::kOid, GetTypeOid(arguments[0]->type))));
+    arguments.push_back(MakeConstant(Value::MakeInteger(TypeId::kOid, type_oid)));
   }
   return {};
 }

@@ -13,6 +13,8 @@ namespace tallydb::sql {
 // Negate precede Finish, and Contains follows it.
 class CharacterSet {
  public:
+  static constexpr char32_t kAsciiCount = 128;
+
   CharacterSet(locale_t locale, bool ignores_case) : locale_(locale), ignores_case_(ignores_case) {}
 
   void AddCharacter(char32_t character);
@@ -22,14 +24,13 @@ class CharacterSet {
   void Negate() { is_negated_ = true; }
   void Finish();
 
+  const std::bitset<kAsciiCount>& GetAsciiMembers() const { return ascii_members_; }
   bool Contains(char32_t character) const {
     return character < kAsciiCount ? ascii_members_[character] : ComputeMembership(character);
   }
 
  private:
   using Ranges = std::vector<std::pair<char32_t, char32_t>>;
-  static constexpr char32_t kAsciiCount = 128;
-
   bool ComputeMembership(char32_t character) const;
 
   locale_t locale_;

@@ -91,7 +91,13 @@ Result<std::optional<MatchRange>> RegexMatcher::SearchFrom(size_t offset, bool a
     const bool can_start_later = !match && !program_.is_anchored;
     if (offset_ >= text_.size() || (threads_.empty() && !can_start_later)) return match;
     RETURN_IF_ERROR(ConsumeNextCharacter());
-    if (can_start_later) AddThreads(root.entry_state, offset_);
+    if (!can_start_later) continue;
+    while (threads_.empty() && !accepted_start_ && offset_ < text_.size() &&
+           program_.skippable_bytes[static_cast<uint8_t>(text_[offset_])]) {
+      ++offset_;
+      ++step_;
+    }
+    AddThreads(root.entry_state, offset_);
   }
 }
 

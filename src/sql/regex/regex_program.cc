@@ -46,11 +46,14 @@ class RegexCompiler {
     fragment.children = std::vector<RegexFragment>();
   }
 
+  int AddState() {
+    program_.first_transitions.push_back({kNoRegexIndex, kNoRegexIndex});
+    return static_cast<int>(program_.first_transitions.size()) - 1;
+  }
+
   RegexFragment MakeFragment(const RegexNode& node) {
-    const auto state = static_cast<int>(program_.first_transitions.size());
-    program_.first_transitions.resize(state + 2, {kNoRegexIndex, kNoRegexIndex});
-    return {.entry_state = state,
-            .exit_state = state + 1,
+    return {.entry_state = AddState(),
+            .exit_state = AddState(),
             .prefers_shortest = node.preference == MatchPreference::kShortest};
   }
 
@@ -64,6 +67,11 @@ class RegexCompiler {
 
   // Compiles `node` after `state`, which becomes its exit state.
   RegexFragment CompileAfter(const RegexNode& node, int& state) {
+    if (node.kind == RegexNode::Kind::kSet) {  // It needs no entry state of its own.
+      const int entry_state = std::exchange(state, AddState());
+      AddTransition(entry_state, state).set_index = node.index;
+      return {.entry_state = entry_state, .exit_state = state};
+    }
     RegexFragment fragment = CompileNode(node);
     AddTransition(std::exchange(state, fragment.exit_state), fragment.entry_state);
     return fragment;
@@ -146,6 +154,32 @@ bool IsAnchoredAtStart(const RegexNode& node) {
          std::ranges::all_of(node.children, IsAnchoredAtStart);
 }
 
+// Returns the ASCII characters at which no match can start, even if every assertion holds.
+std::bitset<256> FindSkippableBytes(const RegexProgram& program) {
+  std::bitset<CharacterSet::kAsciiCount> first_characters;
+  std::vector<bool> is_visited(program.first_transitions.size());
+  for (std::vector<int> states = {program.root.entry_state}; !states.empty();) {
+    const int state = states.back();
+    states.pop_back();
+    if (state == program.root.exit_state) return {};
+    if (is_visited[state]) continue;
+    is_visited[state] = true;
+    for (int index = program.first_transitions[state][kRegexForward]; index != kNoRegexIndex;) {
+      const RegexTransition& transition = program.transitions[index];
+      if (transition.set_index == kNoRegexIndex) {
+        states.push_back(transition.target_states[kRegexForward]);
+      } else {
+        first_characters |= program.sets[transition.set_index].GetAsciiMembers();
+      }
+      index = transition.next_transitions[kRegexForward];
+    }
+  }
+  std::bitset<256> bytes;
+  for (size_t byte = 0; byte < first_characters.size(); ++byte)
+    bytes[byte] = !first_characters[byte];
+  return bytes;
+}
+
 Result<std::shared_ptr<const RegexProgram>> BuildRegexProgram(std::string_view pattern,
                                                               RegexOptions options) {
   ASSIGN_OR_RETURN(RegexSyntax syntax, ParseRegex(pattern, options));
@@ -159,6 +193,7 @@ Result<std::shared_ptr<const RegexProgram>> BuildRegexProgram(std::string_view p
     return MakeRegexError(
         fmt::format("pattern needs more than {} states", kMaximumRegexStateCount));
   }
+  program.skippable_bytes = FindSkippableBytes(program);
   return std::make_shared<const RegexProgram>(std::move(program));
 }
 

@@ -41,7 +41,8 @@ struct RegexProgram {
   std::vector<RegexTransition> transitions;
   std::vector<CharacterSet> sets;
   int group_count = 0;
-  bool is_anchored = false;  // Every match starts at offset 0.
+  bool is_anchored = false;          // Every match starts at offset 0.
+  std::bitset<256> skippable_bytes;  // No match starts at one of them.
   locale_t locale = nullptr;
 };
 
