@@ -17,7 +17,17 @@ could capture other text. `lower`, `upper` and `ILIKE` ignored non-ASCII letters
 
 A search simulates the automaton once and carries each path's start offset. Groups are assigned afterwards, as in PostgreSQL: a
 backward run marks the offsets from which the rest of a sequence matches, and a forward run picks the part's longest or shortest
-end among them. There is no deterministic automaton, so a long text costs more per byte than in RE2; ledgers match short codes.
+end among them. There is no deterministic automaton, which costs time. Thread CPU time per call, from one run of a
+`-O2` loop on a busy machine; ours includes its cache lookup and RE2's does not:
+
+| Pattern and text | RE2 | First version | With both changes below |
+|---|--:|--:|--:|
+| `^[A-Z]{3}$`, a currency | 43 ns | 136 ns | 173 ns |
+| An IBAN's pattern, 22 characters | 98 ns | 917 ns | 790 ns |
+| `refund\|chargeback`, 1,000 other bytes | 1.9 µs | 58 µs | 1.3 µs |
+
+Skipping the bytes at which no match starts gave the last row. One state per character instead of two was expected to halve the
+first two rows, and changed them by no more than the noise. A pattern of 32 KB compiles in 19 to 40 ms, and the process then had 13 MB.
 
 Three rules had to come from PostgreSQL's behaviour, not its manual: adjacent atoms without groups choose their length together,
 `(x){m,n}` with m > 0 captures in a separate last copy, and the iterations of `(x)*` follow the preference of `x`, not of the star.

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/analyzer/expression_analyzer.h"
+#include "sql/analyzer/properties.h"
 #include "sql/analyzer/query_analyzer.h"
 #include "sql/analyzer/user_type_coercion.h"
 #include "sql/functions/row_list.h"
@@ -297,6 +298,10 @@ class FromAnalyzer {
       RETURN_IF_ERROR(AnalyzeCalls(*parts[0], definitions,
                                    node.n_functions == 1 ? alias : DeriveColumnName(*parts[0]),
                                    *source, columns));
+    }
+    if (!MustRunOnce(*source) && std::ranges::any_of(source->calls, MustRunCallOnce)) {
+      return MakeUnsupportedError(
+          "ROWS FROM with a lateral call and a volatile call that is not lateral");
     }
     if (node.ordinality) columns.push_back({"ordinality", {TypeId::kInt8}});
     source->columns = builder_.AddColumnSlots(alias, columns);

@@ -8,6 +8,7 @@
 #include "sql/analyzer/record_comparison.h"
 #include "sql/analyzer/routine_calls.h"
 #include "sql/analyzer/user_type_coercion.h"
+#include "sql/functions/unsupported_builtins.h"
 #include "sql/system/name_resolver.h"
 
 namespace tallydb::sql {
@@ -254,7 +255,10 @@ Result<Expression*> AnalyzeFunctionStyleCast(Scope& scope, const PgQuery__FuncCa
         scope.builder.MakeFieldSelection(value, GetStringValue(*PARSE_LIST(node, funcname).back()));
     return field.IsOk() ? std::move(field) : std::move(lookup_error);
   }
-  if (!CanCast(value->type.id, type->id, CastContext::kExplicit)) return lookup_error;
+  if (!CanCast(value->type.id, type->id, CastContext::kExplicit)) {
+    if (!IsUnsupportedBuiltin(FormatType(type->id), {{value->type.id}})) return lookup_error;
+    return MakeUnsupportedError(fmt::format("this conversion to {}", FormatType(type->id)));
+  }
   return scope.builder.Coerce(value, *type, CastContext::kExplicit);
 }
 

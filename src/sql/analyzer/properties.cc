@@ -13,6 +13,11 @@ bool IsIndependentOfRows(const Expression* expression) {
          std::ranges::all_of(expression->arguments, IsIndependentOfRows);
 }
 
+bool IsUncorrelatedCall(const SetCall& call) {
+  return std::ranges::all_of(
+      call.arguments, [](const Expression* argument) { return ReadsOnlySlotsIn(*argument, {}); });
+}
+
 // Returns true if `condition` reads a value that is equal to a different one, as 1.0 is to 1.00.
 bool CanDistinguishEqualValues(const Query& query, const Expression& condition, SlotRange columns) {
   bool is_found = false;
@@ -92,14 +97,13 @@ bool HasSideEffects(const Source& source) {
          (source.kind == SourceKind::kCommonTable && source.common_table->query->has_side_effects);
 }
 
+bool MustRunCallOnce(const SetCall& call) {
+  return !CanRepeatCall(call) && IsUncorrelatedCall(call);
+}
+
 bool MustRunOnce(const Source& source) {
   if (source.kind == SourceKind::kFunctions) {
-    const auto is_uncorrelated = [](const SetCall& call) {
-      return std::ranges::all_of(call.arguments, [](const Expression* argument) {
-        return ReadsOnlySlotsIn(*argument, {});
-      });
-    };
-    return HasSideEffects(source) && std::ranges::all_of(source.calls, is_uncorrelated);
+    return HasSideEffects(source) && std::ranges::all_of(source.calls, IsUncorrelatedCall);
   }
   return source.is_reopened && HasSideEffects(source) &&
          std::ranges::all_of(source.subqueries,

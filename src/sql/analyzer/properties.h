@@ -38,6 +38,7 @@ bool CanInline(const Query& query);
 bool HasSideEffects(const Source& source);
 // Returns true if reopening the FROM item `source` must return the stored rows of its first run.
 bool MustRunOnce(const Source& source);
+bool MustRunCallOnce(const SetCall& call);
 // Returns true if stored rows of `query` are valid for another outer row with equal values.
 bool CanReuseForEqualOuterValues(const Query& query);
 

@@ -155,7 +155,7 @@ constexpr std::string_view kUnsupportedNames =
     " txid_visible_in_snapshot unistr unknownsend upper_inc upper_inf uuid_cmp uuid_eq uuid_ge"
     " uuid_gt uuid_hash uuid_hash_extended uuid_le uuid_lt uuid_ne var_pop var_samp varbit"
     " varcharsend variance void_send websearch_to_tsquery width width_bucket xideq xideqint4"
-    " xidneq xidneqint4 xidsend xid8_larger xid8_smaller xid8cmp xid8eq xid8ge xid8gt xid8le "
+    " xidneq xidneqint4 xidsend xid xid8_larger xid8_smaller xid8cmp xid8eq xid8ge xid8gt xid8le "
     "xid8lt xid8ne xid8send xml xml_is_well_formed xml_is_well_formed_content"
     " xml_is_well_formed_document xmlagg xmlcomment xmlexists xmlvalidate xpath xpath_exists |/"
     " ||/ ~<=~ ~<~ ~>=~ ~>~ ";

@@ -200,7 +200,7 @@ class QueryPlanner {
       auto group = std::ranges::find_if(groups, [&](const auto& other) {
         return std::ranges::equal(other.first, keys, are_keys_equal);
       });
-      if (group == groups.end()) group = groups.insert(group, {std::move(keys), {}});
+      if (group == groups.end()) group = groups.insert(group, {keys, {}});
       group->second.push_back(&window);
     }
     for (const auto& [keys, windows] : groups) {
