@@ -4,6 +4,11 @@
 namespace tallydb::sql {
 namespace {
 
+char GetListedTypeCategory(const Type& type, char kind) {
+  if (type == GetRefcursorType() || type == GetXid8Type()) return 'U';
+  return kind == 'c' ? 'C' : GetTypeCategory(type.id);
+}
+
 struct TypeOrigin {
   std::string_view name;
   ObjectId schema_id = kCatalogSchemaOid;
@@ -29,7 +34,7 @@ void AddTypeRows(RowWriter& writer, const Type& type, char kind, const TypeOrigi
                  size_bytes,
                  size_bytes > 0 && size_bytes <= 8,
                  kind,
-                 kind == 'c' ? 'C' : GetTypeCategory(type.id),
+                 GetListedTypeCategory(type, kind),
                  !type.descriptor && IsPreferredType(type.id),
                  origin.table_id,
                  IsArrayType(type.id) && domain == nullptr ? GetTypeOid(GetElementType(type)) : 0,
