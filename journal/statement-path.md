@@ -39,3 +39,20 @@ DDL under an exhausted cursor, the snapshots of `CLOSE` and of Describe, and Bin
 PostgreSQL were not copied: a holdable cursor survives a commit that a second holdable cursor fails, the statement after a suspended
 write misses that write's rows, and a `FETCH` that was bound before its
 cursor existed discards its rows.
+
+## Cost
+
+Instructions per five-statement transfer in `session_benchmark`, from Callgrind (the difference between 1,500 and 500 transfers, GCC 12, `-O2`).
+The last build also contains triggers and the new lock holder table. By function, about 3,000 of the 5,300 added instructions of named
+statements belong to this path. An unnamed statement also pays for its analysis and table locks at each Parse.
+
+| Build | Named statements | Unnamed statements | Simple queries |
+|---|--:|--:|--:|
+| 0.1.0 | 53,093 | 59,293 | 71,821 |
+| Before this change, with hardening flags and the split of `Transaction` | 60,279 | 67,957 | 81,414 |
+| After | 65,564 | 79,145 | 84,833 |
+
+## Fuzzing
+
+Under AddressSanitizer and UBSan, with poisoned messages and arenas, `tests/fuzz/test_server_fuzzing.py` found nothing in 80 seeds of mutated
+statements and 8 seeds each of concurrent message sequences and proxy frames. It has no coverage feedback.

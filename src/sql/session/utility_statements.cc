@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "sql/analyzer/schema_expressions.h"
+#include "sql/executor/table_operations.h"
 #include "sql/session/copy_statement.h"
 #include "sql/session/schema_command.h"
 #include "sql/session/setting_statements.h"
