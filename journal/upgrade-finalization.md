@@ -11,6 +11,6 @@ can run that release, and that release must then refuse the data, although it ha
 
 A restore by 0.1.0 skips membership entries, so archive files and backup descriptions carry the group's version too.
 
-Setting `row_locking` in the finalizing entry would leave a busy table exclusive from the first upgraded primary until finalization, which
-an operator may postpone for days. The parameter is instead allowed before finalization: 0.1.0 ignores it and defers increments by itself.
-Its `ALTER TABLE` waits for no writer and no prepare.
+`row_locking` can be set before finalization, because 0.1.0 ignores it, and takes effect with the finalizing entry. Its `ALTER TABLE` waits
+for no writer and no prepare. The first plan was to apply it at once, so that a busy table would not be exclusive from the first upgraded
+primary until finalization. That lost prepared updates; see [storage-reading.md](storage-reading.md).

@@ -101,14 +101,14 @@ class LogArchiver::Worker {
   Status RunRound(bool is_stopping) {
     const MonotonicTime now = GetSystemMonotonicTime();
     const bool is_progress_due = now >= next_progress_time_;
-    ArchiveProgress progress = progress_;
-    if (is_progress_due && !is_stopping) {
-      next_progress_time_ = now + kProgressInterval;
-      ConfirmCurrentTime(progress);
-    }
+    if (is_progress_due) next_progress_time_ = now + kProgressInterval;
     ASSIGN_OR_RETURN(const CommitNodeStatus status,
                      CallNode<CommitNodeStatus>([](CommitNode& node) { return node.GetStatus(); }));
     if (status.role == NodeRole::kUnavailable) return MakeOkStatus();
+    ArchiveProgress progress = progress_;
+    // The times of entries are from the primary's clock, so no other clock is comparable.
+    if (is_progress_due && !is_stopping && status.role == NodeRole::kPrimary)
+      ConfirmCurrentTime(progress);
     const bool stores_progress = is_progress_due || is_stopping;
     if (!stores_progress && status.applied_index <= archived_index) return MakeOkStatus();
 

@@ -15,6 +15,8 @@ namespace {
 constexpr uint32_t kGroupFileFormatVersion = 1;
 constexpr std::string_view kGroupFileName = "group";
 constexpr std::string_view kDescriptionFileName = "description";
+// Beside a description of version 1, the same one in version 2. Release 0.1.0 ignores it.
+constexpr std::string_view kFullDescriptionFileName = "description.2";
 
 // Nodes on several machines can create one repository at the same time, so each writes its own
 // temporary file, and link() lets only the first one through.
@@ -32,6 +34,25 @@ Status CreateGroupFile(const std::string& directory, const std::string& group_id
   return file_system.SyncDirectory(directory);
 }
 
+Status WriteDescriptionFile(const std::string& path, const BackupDescription& description,
+                            GroupFormat format) {
+  std::string payload;
+  AppendVarint(payload, ToInteger(description.checkpoint_index));
+  AppendVarint(payload, ToInteger(description.end_position.epoch));
+  AppendVarint(payload, ToInteger(description.end_position.index));
+  AppendBigEndian<int64_t>(payload, description.end_time.time_since_epoch().count());
+  if (format >= GroupFormat::kVersion2) {
+    AppendBigEndian(payload, description.end_checksum);
+    AppendLengthPrefixed(payload, description.separate_archive_path);
+  }
+  for (const auto& [name, fingerprint] : description.engine_files) {
+    AppendLengthPrefixed(payload, name);
+    AppendVarint(payload, fingerprint.size_bytes);
+    AppendBigEndian(payload, fingerprint.tail_checksum);
+  }
+  return WriteStateFile(GetPosixFileSystem(), path, ToInteger(format), payload);
+}
+
 }  // namespace
 
 Status MakeMissingEntryError(LogIndex index) {
@@ -44,26 +65,18 @@ LogIndex BackupDirectory::GetEndIndex() const {
 }
 
 Status BackupDirectory::WriteDescription(const BackupDescription& description) const {
-  std::string payload;
-  AppendVarint(payload, ToInteger(description.checkpoint_index));
-  AppendVarint(payload, ToInteger(description.end_position.epoch));
-  AppendVarint(payload, ToInteger(description.end_position.index));
-  AppendBigEndian<int64_t>(payload, description.end_time.time_since_epoch().count());
-  if (description.group_format >= GroupFormat::kVersion2) {
-    AppendBigEndian(payload, description.end_checksum);
-    AppendLengthPrefixed(payload, description.separate_archive_path);
+  if (description.group_format < GroupFormat::kVersion2) {
+    RETURN_IF_ERROR(WriteDescriptionFile(JoinPath(path, kFullDescriptionFileName), description,
+                                         GroupFormat::kVersion2));
   }
-  for (const auto& [name, fingerprint] : description.engine_files) {
-    AppendLengthPrefixed(payload, name);
-    AppendVarint(payload, fingerprint.size_bytes);
-    AppendBigEndian(payload, fingerprint.tail_checksum);
-  }
-  return WriteStateFile(GetPosixFileSystem(), JoinPath(path, kDescriptionFileName),
-                        ToInteger(description.group_format), payload);
+  return WriteDescriptionFile(JoinPath(path, kDescriptionFileName), description,
+                              description.group_format);
 }
 
 Result<BackupDescription> BackupDirectory::ReadDescription() const {
-  const std::string file_path = JoinPath(path, kDescriptionFileName);
+  std::string file_path = JoinPath(path, kFullDescriptionFileName);
+  ASSIGN_OR_RETURN(const bool has_full_description, GetPosixFileSystem().HasPath(file_path));
+  if (!has_full_description) file_path = JoinPath(path, kDescriptionFileName);
   ASSIGN_OR_RETURN(const std::string content, ReadWholeFile(GetPosixFileSystem(), file_path));
   ASSIGN_OR_RETURN(const auto payload, DecodeState(file_path, kLatestBackupFormatVersion, content));
   ByteReader reader(payload);

@@ -10,6 +10,10 @@ namespace tallydb::backup {
 namespace {
 
 struct TimeSplit {
+  void AddLaterIndex(LogIndex index) {
+    if (first_later_index == LogIndex{} || index < first_later_index) first_later_index = index;
+  }
+
   LogIndex last_earlier_index{};  // The last entry at or before the target time, or 0.
   LogIndex first_later_index{};   // The first entry after it, or 0.
   WallTime latest_time{};
@@ -21,12 +25,27 @@ Result<TimeSplit> SplitAtTime(const EntryFiles& files, WallTime target_time) {
     split.latest_time = std::max(split.latest_time, range.maximum_time);
     if (range.maximum_time <= target_time) {
       split.last_earlier_index = std::max(split.last_earlier_index, range.last_index);
-    } else if (split.first_later_index == LogIndex{} ||
-               range.first_index < split.first_later_index) {
-      split.first_later_index = range.first_index;
+    } else {
+      split.AddLaterIndex(range.first_index);
     }
   }));
   return split;
+}
+
+// The entries before a backup can have been removed from the archive, with a step of the clock.
+Status AddBackupTimes(const Repository& repository, WallTime target_time, TimeSplit& split) {
+  ASSIGN_OR_RETURN(const std::vector<BackupDirectory> backups, repository.ListBackups());
+  for (const BackupDirectory& backup : backups) {
+    const LogIndex index = backup.GetEndIndex();
+    if (index >= split.last_earlier_index) break;
+    // Without a checksum, `end_time` is only an upper bound.
+    const Result<BackupDescription> description = backup.ReadDescription();
+    if (description.IsOk() && description->end_checksum != kUnknownChecksum &&
+        description->end_time > target_time) {
+      split.AddLaterIndex(index);
+    }
+  }
+  return MakeOkStatus();
 }
 
 // For a target before the first archived entry, at `first_index`.
@@ -48,7 +67,8 @@ Result<LogIndex> FindIdleEnd(const Repository& archive, const TimeSplit& split,
   ASSIGN_OR_RETURN(const std::vector<ArchiveProgress> records, ListArchiveProgress(archive));
   WallTime end_time = split.latest_time;
   for (const ArchiveProgress& record : records) {
-    if (record.confirmed_index <= split.last_earlier_index) {
+    // The clock of an earlier record can have been ahead of that of the last entry.
+    if (record.confirmed_index == split.last_earlier_index) {
       end_time = std::max(end_time, record.confirmed_time);
     }
   }
@@ -62,7 +82,8 @@ Result<LogIndex> FindIdleEnd(const Repository& archive, const TimeSplit& split,
 
 Result<LogIndex> ResolveTargetTime(const Repository& repository, const Repository& archive,
                                    WallTime target_time) {
-  ASSIGN_OR_RETURN(const TimeSplit split, SplitAtTime(archive.GetArchive(), target_time));
+  ASSIGN_OR_RETURN(TimeSplit split, SplitAtTime(archive.GetArchive(), target_time));
+  RETURN_IF_ERROR(AddBackupTimes(repository, target_time, split));
   const LogIndex earlier_index = split.last_earlier_index;
   const LogIndex later_index = split.first_later_index;
   if (earlier_index == LogIndex{} && later_index == LogIndex{}) {

@@ -23,7 +23,7 @@ Result<std::string> FindSeparateArchive(const backup::Repository& repository,
                                         const RepositoryReport& report) {
   if (report.archive_path == repository.GetPath()) return std::string();
   ASSIGN_OR_RETURN(const LogIndex last_index, repository.GetArchive().FindLastIndex());
-  return last_index != LogIndex{} && last_index >= LogIndex{report.archived_index}
+  return report.archived_index != 0 && last_index >= LogIndex{report.archived_index}
              ? std::string()
              : report.archive_path;
 }
@@ -82,7 +82,8 @@ Status TakeBackup(const BackupCommandOptions& options) {
 }
 
 Status RunBackup(const BackupCommandOptions& options) {
-  return RunPreservingOwner(options.repository_path, [&] { return TakeBackup(options); });
+  return RunPreservingOwner(options.repository_path, [&] { return TakeBackup(options); },
+                            /*modified_names=*/{"backups"});
 }
 
 }  // namespace

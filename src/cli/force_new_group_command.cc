@@ -26,20 +26,20 @@ Status CheckMajorityIsLost(const std::string& data_directory, const SurvivorStat
   std::vector<std::string> addresses = target.group_addresses;
   for (const Member& member : state.membership.members) addresses.push_back(member.peer_address);
   const std::vector<Result<NodeReport>> reports = target.client.GetReports(addresses);
+  const Quorum quorum(state.membership);
   std::set<uint64_t> voter_ids;
   bool has_primary = false;
   for (const Result<NodeReport>& report : reports) {
     if (!report.IsOk()) continue;
-    if (state.membership.IsVoter(NodeId{report->node_id})) voter_ids.insert(report->node_id);
+    if (quorum.IsVoter(NodeId{report->node_id})) voter_ids.insert(report->node_id);
     // The survivor's membership can be out of date.
     has_primary = has_primary || target.client
                                      .Call(report->peer_address, kFetchReadIndexMethod,
                                            EmptyMessage{}, kStatusTimeout)
                                      .IsOk();
   }
-  const bool has_majority = Quorum(state.membership).HasMajority([&](NodeId id) {
-    return id == state.node_id || voter_ids.contains(ToInteger(id));
-  });
+  const bool has_majority = quorum.HasMajority(
+      [&](NodeId id) { return id == state.node_id || voter_ids.contains(ToInteger(id)); });
   if (!has_primary && (voter_ids.empty() || !has_majority)) return MakeOkStatus();
   return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                    "the group has not lost its majority: {} other voters answer", voter_ids.size())
@@ -86,6 +86,10 @@ Status InspectAndForce(const ForceOptions& options) {
   if (state.has_lost_entries) {
     fmt::print("This node has lost entries that it had acknowledged; prefer another survivor.\n");
   }
+  if (state.engine_damage) {
+    fmt::print("The engine of this node is damaged; prefer another survivor: {}\n",
+               *state.engine_damage);
+  }
   if (!options.is_confirmed) {
     fmt::print(
         "Nothing was changed. Repeat with --confirm on the survivor with the highest epoch, "
@@ -100,7 +104,13 @@ Status InspectAndForce(const ForceOptions& options) {
 }
 
 Status RunForceNewGroup(const ForceOptions& options) {
-  return RunPreservingOwner(options.data_directory, [&] { return InspectAndForce(options); });
+  // Every entry of a node's directory belongs to its service.
+  RETURN_IF_ERROR(LoadNodeConfig(options.data_directory).GetStatus());
+  ASSIGN_OR_RETURN(const auto names, GetPosixFileSystem().ListDirectory(options.data_directory));
+  std::set<std::string> node_names(names.begin(), names.end());
+  node_names.erase("lost+found");
+  return RunPreservingOwner(
+      options.data_directory, [&] { return InspectAndForce(options); }, node_names);
 }
 
 }  // namespace

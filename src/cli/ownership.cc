@@ -6,10 +6,13 @@
 #include <cerrno>
 #include <filesystem>
 
+#include "base/file_system.h"
+
 namespace tallydb::cli {
 namespace {
 
-Status ChangeOwnerFromRoot(const std::filesystem::path& path, const struct stat& owner) {
+Status ChangeOwnerFromRoot(const std::filesystem::path& path, const struct stat& owner,
+                           const std::set<std::string>& skipped_names = {}) {
   struct stat current {};
   const bool has_succeeded =
       lstat(path.c_str(), &current) == 0 &&
@@ -20,7 +23,7 @@ Status ChangeOwnerFromRoot(const std::filesystem::path& path, const struct stat&
   std::error_code error;
   for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end;
        entry.increment(error)) {
-    if (entry->path().filename() != "lost+found")
+    if (!skipped_names.contains(entry->path().filename()))
       RETURN_IF_ERROR(ChangeOwnerFromRoot(entry->path(), owner));
   }
   return error ? MakeSystemError(error.value(), "list", path.string()) : MakeOkStatus();
@@ -28,14 +31,23 @@ Status ChangeOwnerFromRoot(const std::filesystem::path& path, const struct stat&
 
 }  // namespace
 
-Status RunPreservingOwner(const std::string& path, absl::FunctionRef<Status()> action) {
+Status RunPreservingOwner(const std::string& path, absl::FunctionRef<Status()> action,
+                          const std::set<std::string>& modified_names) {
   struct stat owner {};
   std::filesystem::path ancestor = path;
   while (stat(ancestor.c_str(), &owner) != 0 && ancestor.has_relative_path())
     ancestor = ancestor.parent_path();
+  if (geteuid() != 0 || owner.st_uid == 0) return action();
+
+  std::set<std::string> unrelated_names;
+  const auto names = GetPosixFileSystem().ListDirectory(path);
+  if (names.GetStatus().GetCode() != StatusCode::kUndefinedFile) {
+    RETURN_IF_ERROR(names.GetStatus());
+    unrelated_names.insert(names->begin(), names->end());
+  }
+  for (const std::string& name : modified_names) unrelated_names.erase(name);
   Status status = action();
-  if (geteuid() != 0 || owner.st_uid == 0) return status;
-  Status owner_status = ChangeOwnerFromRoot(path, owner);
+  Status owner_status = ChangeOwnerFromRoot(path, owner, unrelated_names);
   return status.IsOk() ? owner_status : status;
 }
 

@@ -132,7 +132,8 @@ class RecoveringNode final : public CommitNode {
   void ExportCheckpoint(ResultCallback<ExportedCheckpoint> callback) override {
     const std::shared_ptr<Pipeline> pipeline = GetPipeline();
     if (!pipeline) return callback(MakeUnavailableError());
-    pipeline->GetExporter().ExportCheckpoint(CheckpointPurpose::kBackup, std::move(callback));
+    pipeline->GetExporter().ExportCheckpoint(CheckpointPurpose::kBackup, /*receiver_damage=*/"",
+                                             std::move(callback));
   }
 
   void ReadCommittedEntries(LogIndex first_index, size_t size_limit_bytes,

@@ -79,7 +79,8 @@ class CommitNode : public CommitService {
 
 // The request is empty; DecodeExportedCheckpoint decodes the response.
 inline constexpr std::string_view kExportCheckpointMethod = "export_checkpoint";
-// Its request for a seed, which a node serves even before it has caught up.
+// Its request for a seed, which a node serves even before it has caught up. The message of the
+// receiver's engine damage follows, if it has any.
 inline constexpr std::string_view kSeedRequest = "seed";
 std::string EncodeExportedCheckpoint(const CommitNode::ExportedCheckpoint& checkpoint);
 Result<CommitNode::ExportedCheckpoint> DecodeExportedCheckpoint(std::string_view bytes);

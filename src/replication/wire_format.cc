@@ -73,6 +73,7 @@ std::string EncodeRaftState(const RaftPersistentState& state) {
   message.set_voted_for(ToInteger(state.voted_for));
   message.set_voted_for_boot_nonce(state.voted_for_boot_nonce);
   message.set_has_lost_entries(state.has_lost_entries);
+  message.set_has_lost_vote(state.has_lost_vote);
   message.set_has_joined(state.has_joined);
   message.set_is_founder(state.is_founder);
   EncodePosition(state.removal_position, *message.mutable_removal_position());
@@ -86,6 +87,7 @@ Result<RaftPersistentState> DecodeRaftState(std::string_view bytes) {
                              .voted_for = NodeId{message.voted_for()},
                              .voted_for_boot_nonce = message.voted_for_boot_nonce(),
                              .has_lost_entries = message.has_lost_entries(),
+                             .has_lost_vote = message.has_lost_vote(),
                              .has_joined = message.has_joined(),
                              .is_founder = message.is_founder(),
                              .removal_position = DecodePosition(message.removal_position())};

@@ -9,6 +9,14 @@ namespace {
 
 Status CheckLogCoversEngine(const DataDirectory& directory, const DurablePoint& point,
                             const Log& log) {
+  ASSIGN_OR_RETURN(const bool is_waiting_for_seed, directory.IsWaitingForSeed());
+  if (is_waiting_for_seed) {
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "the node stopped during a seed, so it has entries {} to {} but no engine",
+                     log.GetStartPosition().index + 1, log.GetLastPosition().index)
+        .WithHint(
+            "Use another survivor, or restore a backup. `tallydb log dump` prints those entries.");
+  }
   const std::unique_ptr<EngineFactory> factory = CreateRocksDbEngineFactory({});
   ASSIGN_OR_RETURN(const auto engine,
                    factory->OpenEngine(directory.GetEnginePath(), EngineOpenMode::kReadOnly));
@@ -36,7 +44,8 @@ Result<SurvivorState> ReadSurvivorState(const std::string& data_directory) {
   ASSIGN_OR_RETURN(const NodeId node_id, directory.ReadNodeId());
   RETURN_IF_ERROR(CheckLogCoversEngine(directory, point, *log));
   SurvivorState state{log->GetLastPosition(), raft_state.has_lost_entries, node_id,
-                      point.membership.membership};
+                      point.membership.membership,
+                      directory.ReadAdvisoryFile(AdvisoryFile::kEngineDamage)};
   RETURN_IF_ERROR(VisitEntries(*log, point.position.index + 1, state.last_position.index,
                                [&](const LogEntry& entry) -> Status {
                                  if (entry.GetType() != EntryType::kMembership)

@@ -2,6 +2,7 @@
 
 // Recovery from the permanent loss of a majority. Both functions need a stopped node.
 
+#include <optional>
 #include <string>
 
 #include "base/ids.h"
@@ -16,6 +17,7 @@ struct SurvivorState {
   bool has_lost_entries = false;
   NodeId node_id{};
   Membership membership;  // The newest in its log.
+  std::optional<std::string> engine_damage;
 };
 
 // Fails if a replay of the log over the engine would not yield whole transactions.

@@ -109,6 +109,27 @@ def test_restore_uses_a_separate_archive_or_names_it(start_archiving_group, repo
         assert list_events(restored) == [0]
 
 
+def test_backup_into_a_former_archive_records_the_new_one_while_that_is_unavailable(
+        start_archiving_group, repository):
+    group = start_archiving_group()
+    commit_events(group, [0])
+    group.stop()
+    volume = repository.with_name("volume")
+    volume.touch()
+    group.settings["log_archive_directory"] = volume / "archive"
+    config_path = group.nodes[0].data_directory / "tallydb.toml"
+    config_path.write_text(config_path.read_text().replace(str(repository), str(volume / "archive")))
+    group.start()
+    create_backup(group.nodes[0], repository)
+    volume.unlink()
+    volume.mkdir()
+    commit_events(group, [1])
+    group.stop()
+
+    with restore_and_connect(group, repository) as restored:
+        assert list_events(restored) == [0, 1]
+
+
 @pytest.mark.parametrize("has_archive", [True, False])
 def test_repository_refuses_a_group_that_returned_to_a_snapshot(
         start_archiving_group, start_group, repository, has_archive):
@@ -192,6 +213,37 @@ def test_forced_group_refuses_a_log_that_ends_before_the_engine(start_group, tmp
     shutil.move(tmp_path / "log", log_directory)
 
     assert "whole transactions" in force_new_group(group.nodes[0], check=False).stderr
+
+
+def test_forced_group_names_a_damaged_or_missing_engine(start_group):
+    group = start_group(1, scrub_interval_seconds=1, engine_sync_interval_ms=1)
+    node = group.nodes[0]
+    engine_directory = node.data_directory / "engine"
+    format_content = (engine_directory / "FORMAT").read_bytes()
+    (engine_directory / "FORMAT").unlink()
+    wait_until((node.data_directory / "engine_damage").exists, "the scrub finds the damage")
+    group.kill()
+    (engine_directory / "FORMAT").write_bytes(format_content)
+    assert "is damaged" in run_tallydb("force-new-group", "--data-dir", node.data_directory).stdout
+
+    engine_directory.rename(node.data_directory / "seed")
+    assert "during a seed" in force_new_group(node, check=False).stderr
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_commands_of_root_keep_the_owner_of_unrelated_files(start_group, repository):
+    group = start_group(1)
+    unrelated_directory = repository / "dumps"
+    unrelated_directory.mkdir(parents=True)
+    (unrelated_directory / "payroll").touch()
+    os.chown(repository, SERVICE_USER_ID, SERVICE_USER_ID)
+
+    create_backup(group.nodes[0], repository)
+    for arguments in (["restore", "--repository", repository], ["init"], ["force-new-group"]):
+        assert run_tallydb(*arguments, "--data-dir", repository, check=False).returncode == 1
+
+    assert list_owners(unrelated_directory) == {0}
+    assert list_owners(repository / "backups") == {SERVICE_USER_ID}
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")

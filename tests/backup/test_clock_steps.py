@@ -12,18 +12,18 @@ import pytest
 from support.paths import BUILD_DIRECTORY
 from support.replica_group import query_value
 from support.repository import (commit_event, create_backup, get_restore_error, list_events,
-                                restore_and_connect, write_log_segments)
+                                restore_and_connect, wait_until_archived, write_log_segments)
 from support.waiting import wait_until
 
 COUNT_OUTCOMES = "SELECT count(*) FROM tallydb_gid_outcomes"
 YEAR_SECONDS = 365 * 86400
 
 
-def restart_with_adjustable_clock(group):
-    """Returns a context manager that offsets the wall clock of every node by its argument, in seconds."""
+def restart_with_adjustable_clock(group, node_index=0):
+    """Returns a context manager that offsets the wall clock of one node by its argument, in seconds."""
     offset_path = group.directory / "clock-offset"
     offset_path.write_bytes(struct.pack("q", 0))
-    group.stop()
+    group.nodes[node_index].stop()
     group.start(env={**os.environ, "LD_PRELOAD": str(BUILD_DIRECTORY / "libclock_offset.so"),
                      "CLOCK_OFFSET_PATH": str(offset_path), "ASAN_OPTIONS": "verify_asan_link_order=0"})
 
@@ -103,3 +103,45 @@ def test_restore_refuses_only_the_times_that_a_step_makes_ambiguous(
     assert "ambiguous" in get_restore_error(group, repository, "--to-time", ambiguous_time)
     with restore_and_connect(group, repository, "--to-time", right_time) as restored:
         assert list_events(restored) == expected_events
+
+
+def test_restore_refuses_a_time_that_only_the_backup_shows_to_be_ambiguous(start_archiving_group, repository):
+    group = start_archiving_group()
+    offset_clock = restart_with_adjustable_clock(group)
+    with group.connect() as connection:
+        target_time = get_current_time().isoformat()
+        wait_until_archived(repository, commit_event(connection, 0))
+        obsolete_paths = list(repository.glob("archive/*/*.entries"))
+        with offset_clock(-3600):
+            create_backup(group.nodes[0], repository)
+            commit_event(connection, 1)
+        commit_event(connection, 2)
+    group.stop()
+    for path in obsolete_paths:
+        path.unlink()
+
+    assert "ambiguous" in get_restore_error(group, repository, "--to-time", target_time)
+
+
+@pytest.mark.parametrize("is_primary", [False, True])
+def test_clock_of_a_replica_or_former_primary_does_not_extend_the_archive(
+        start_archiving_group, repository, is_primary):
+    group = start_archiving_group(3)
+    offset_clock = restart_with_adjustable_clock(group)
+    group.wait_for_replicas()
+    group.promote_node(group.nodes[0 if is_primary else 1])
+    create_backup(group.nodes[1], repository)
+    progress_path = repository / f"archive/node-{group.get_node_status(group.nodes[0])['node_id']}.progress"
+    with offset_clock(3600):
+        earliest_write_time = time.time() + 1.5
+        wait_until(lambda: progress_path.stat().st_mtime > earliest_write_time, "the progress is stored",
+                   ignored_errors=FileNotFoundError)
+        group.nodes[0].kill()
+    if is_primary:
+        group.wait_for_primary()
+        with group.connect() as connection:
+            wait_until_archived(repository, commit_event(connection, 0))
+    group.kill()
+
+    target_time = get_current_time().isoformat()
+    assert "ends before the target" in get_restore_error(group, repository, "--to-time", target_time)

@@ -43,16 +43,35 @@ def check_content(connection):
     assert rows.fetchall() == [(1, "a", 70), (2, "b", Decimal("100.25")), (3, "c", 5)]
 
 
-def test_opens_stored_data_directory(stored_directory, node):
+def install_stored_data(stored_directory, node):
     initialize_node(node)
     for name in DATA_NAMES:
         shutil.rmtree(node.data_directory / name, ignore_errors=True)
         (stored_directory / "node" / name).replace(node.data_directory / name)
+
+
+def test_opens_stored_data_directory(stored_directory, node):
+    install_stored_data(stored_directory, node)
     run_tallydb("verify", "--data-dir", node.data_directory)
 
     with node.start() as connection:
         check_content(connection)
     node.stop_and_verify()
+
+
+def test_prepared_increment_survives_a_restart_in_the_stored_format(stored_directory, node):
+    install_stored_data(stored_directory, node)
+    with node.start() as connection:
+        connection.execute("""
+            CREATE TABLE wallets (id int PRIMARY KEY, balance int) WITH (row_locking = 'escrow');
+            INSERT INTO wallets VALUES (1, 100)""")
+        connection.execute("BEGIN; UPDATE wallets SET balance = balance - 30 WHERE id = 1")
+        connection.execute("PREPARE TRANSACTION 'debit'")
+    node.stop_and_verify()
+
+    with node.start() as connection:
+        connection.execute("COMMIT PREPARED 'debit'")
+        assert query_value(connection, "SELECT balance FROM wallets") == 70
 
 
 def test_restores_stored_backup_and_archive(stored_directory, node):

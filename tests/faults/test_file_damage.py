@@ -10,6 +10,7 @@ import pytest
 from faults.storage_scenarios import inject_no_fault, start_storage_scenarios
 from support.commands import run_tallydb
 from support.http_endpoints import fetch_metrics
+from support.repository import invert_middle_byte
 from support.waiting import wait_until
 
 STAGED_FILES = "engine/staging/*/*.sst"
@@ -83,6 +84,9 @@ def run_node_trial(scenarios, pattern, damage, activity, generator):
         group.kill_nodes([node])
         if (path := inject_fault()) and damage == "unreadable":
             node.disk.make_unreadable(path)
+        elif path and damage == "bad_sector":
+            offset = generator.randrange(path.stat().st_size)
+            node.disk.make_unreadable(path, offset, offset + 1)
         group.start()
         scenarios.run_large_commit(inject_no_fault)
     wait_for_repair(scenarios, node)
@@ -94,7 +98,7 @@ def test_each_file_of_a_node(start_fault_group, pattern):
     generator = random.Random(pattern)
     trials = itertools.product(CONTENT_DAMAGES, ["large_commit", "decision", "backup", "restart"])
     with start_storage_scenarios(start_fault_group, **FREQUENT_SCRUB_SETTINGS) as scenarios:
-        for damage, activity in [*trials, ("unreadable", "restart")]:
+        for damage, activity in [*trials, ("unreadable", "restart"), ("bad_sector", "restart")]:
             run_node_trial(scenarios, pattern, damage, activity, generator)
         scenarios.finish()
 
@@ -112,6 +116,57 @@ def test_sample_of_the_files_of_a_node(start_fault_group):
         wait_until(lambda: fetch_metrics(node)["tallydb_seeds_total"], "the node is seeded")
         wait_for_repair(scenarios, node)
         scenarios.finish()
+
+
+def test_bad_sector_that_fails_every_compaction_is_repaired(start_fault_group):
+    group = start_fault_group(node_count=3, engine_sync_interval_ms=1)
+    node = group.get_replicas()[0]
+    with group.connect() as connection:
+        connection.execute("CREATE TABLE documents (id int PRIMARY KEY, content bytea)")
+        with connection.transaction():
+            for number in range(100):
+                connection.execute("INSERT INTO documents VALUES (%s, %s)", [number, random.randbytes(5000)])
+
+        def damage_and_cause_flush():
+            for path in node.data_directory.glob("engine/*.sst"):
+                with contextlib.suppress(FileNotFoundError):
+                    node.disk.make_unreadable(path, 200_000, 200_001)
+            connection.execute("UPDATE documents SET content = content || 'x' WHERE id IN (0, 99)")
+            return fetch_metrics(node)["tallydb_suspect_files_total"]
+
+        wait_until(damage_and_cause_flush, "a compaction fails")
+    # As with large files, the compaction then fails only after the engine has opened.
+    node.disk.add_rule("delay", ["create"], "*engine/*.sst", delay_ms=200)
+    wait_until(lambda: fetch_metrics(node)["tallydb_seeds_total"], "the node is seeded")
+    assert fetch_metrics(node)["tallydb_reopens_total"] <= 1
+    group.wait_for_replicas()
+    run_tallydb("compare", "--dir", group.directory)
+
+
+def test_no_seed_starts_from_a_donor_that_has_the_same_damaged_file(start_fault_group):
+    """A receiver that lacks space would discard its engine for that seed."""
+    group = start_fault_group(node_count=2, has_simulated_disks=False)
+    with group.connect() as connection:
+        connection.execute("CREATE TABLE documents (content bytea)")
+        connection.execute("INSERT INTO documents VALUES (%s)", [random.randbytes(1 << 20)])
+    node, donor = group.nodes
+    group.wait_for_replicas()
+    group.kill_nodes([node])
+    shutil.rmtree(node.data_directory / "engine")
+    group.start()
+    group.wait_for_replicas()
+    name = max(node.data_directory.glob("engine/*.sst"), key=lambda path: path.stat().st_size).name
+    group.kill_nodes([node])
+    for member in group.nodes:
+        invert_middle_byte(member.data_directory / "engine" / name)
+    with (node.data_directory / "tallydb.toml").open("a") as config:
+        config.write("scrub_interval_seconds = 1\n")
+    group.launch_node(node)
+
+    wait_until(lambda: fetch_metrics(donor)["tallydb_engine_damaged"], "the donor has found its damage")
+    assert group.get_output_path(node).read_text().count("copying a seed") == 1
+    for member in group.nodes:
+        invert_middle_byte(member.data_directory / "engine" / name)
 
 
 def test_verify_and_compare_find_a_damaged_staged_file_and_a_seed_raises_no_alert(start_fault_group):

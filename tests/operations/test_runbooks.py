@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import shutil
 import sys
 
 import psycopg
@@ -86,6 +87,23 @@ def test_replace_a_node(group, work_directory, base_port):
         assert count_voters(healthy_node) == 4
         healthy_node.kill()  # The majority now includes the new node.
         benchmark.wait_for_commits()
+
+
+@pytest.mark.long
+def test_ledger_of_3000_tls_connections_survives_a_failover_and_a_replacement(start_group):
+    group = start_group(tls_mode="required", memory_budget_mb=2000, log_retention_seconds=0)
+    with BenchmarkProcess(group, workload="mix", accounts=100_000, connections=3000, rate=1000) as benchmark:
+        benchmark.wait_for_commits(timeout_seconds=300)
+        old_primary = group.wait_for_primary()
+        old_primary.kill()
+        benchmark.wait_for_commits()
+        shutil.rmtree(old_primary.data_directory)
+        group.start()
+        group.wait_for_voters()
+        group.promote_node(old_primary)
+        benchmark.wait_for_commits()
+        benchmark.finish()
+    run_tallydb("compare", "--dir", group.directory)
 
 
 def test_forgotten_prepare(loaded_group):

@@ -1,5 +1,6 @@
 """A rolling upgrade from release 0.1.0, which is built from the repository's history."""
 
+import contextlib
 import json
 import os
 
@@ -10,7 +11,7 @@ from support.benchmark_process import BenchmarkProcess
 from support.commands import run_command, run_tallydb
 from support.paths import BUILD_DIRECTORY, REPOSITORY_DIRECTORY, TALLYDB_EXECUTABLE
 from support.replica_group import ReplicaGroup, query_value
-from support.repository import commit_event, list_events, restore_and_connect
+from support.repository import commit_event, create_backup, list_events, purge_log_beyond, restore_and_connect
 
 pytestmark = pytest.mark.long
 RELEASE_COMMIT = "fe199cd"
@@ -95,3 +96,68 @@ def test_rolling_upgrade_downgrade_and_finalization_lose_nothing(old_executable,
             assert upgraded.execute(summary).fetchone() == restored.execute(summary).fetchone()
     finally:
         group.close()
+
+
+def test_backup_before_the_finalization_records_a_separate_archive(old_executable, repository):
+    settings = {"log_archive_directory": repository.with_name("archive")}
+    with contextlib.closing(ReplicaGroup(repository.with_name("group"), **settings)) as group:
+        start_nodes(group, old_executable)
+        restart_nodes(group, group.nodes[:1], TALLYDB_EXECUTABLE)
+        create_backup(group.nodes[0], repository)
+        with group.connect() as connection:
+            commit_event(connection, 0)
+        group.stop()
+
+        with restore_and_connect(group, repository) as restored:
+            assert list_events(restored) == [0]
+        run_command(old_executable, "restore", "--repository", repository,
+                    "--data-dir", group.directory / "old")
+
+
+def test_each_release_seeds_the_other(old_executable, tmp_path):
+    settings = {"log_segment_size_mb": 1, "log_retention_seconds": 0}
+    with contextlib.closing(ReplicaGroup(tmp_path / "group", **settings)) as group:
+        start_nodes(group, old_executable)
+        with group.connect() as connection:
+            connection.execute("CREATE TABLE documents (body text)")
+        receiver, *donors = group.nodes
+        for number, executable in enumerate([TALLYDB_EXECUTABLE, old_executable]):
+            receiver.stop()
+            group.wait_for_primary()
+            with group.connect() as connection:
+                connection.execute(f"BEGIN; {LARGE_INSERT}; PREPARE TRANSACTION '{number}'")
+                purge_log_beyond(group, commit_event(connection, number))
+            start_nodes(group, executable)
+            assert (group.directory / "node0.log").read_text().count("installed a seed") == number + 1
+            with group.connect() as connection:
+                connection.execute(f"COMMIT PREPARED '{number}'")
+            run_tallydb("compare", "--dir", group.directory)
+            restart_nodes(group, donors, TALLYDB_EXECUTABLE)
+
+
+@pytest.mark.parametrize("is_downgraded", [False, True])
+def test_prepare_before_the_finalization_keeps_each_kind_of_write(old_executable, tmp_path, is_downgraded):
+    with contextlib.closing(ReplicaGroup(tmp_path / "group")) as group:
+        start_nodes(group, old_executable)
+        group.stop()
+        start_nodes(group, TALLYDB_EXECUTABLE)
+        with group.connect() as connection:
+            connection.execute("""
+                CREATE TABLE accounts (id int PRIMARY KEY, balance int) WITH (row_locking = 'escrow');
+                INSERT INTO accounts SELECT id, 100 FROM generate_series(1, 5) id""")
+            connection.execute("""
+                BEGIN;
+                UPDATE accounts SET balance = balance - 30 WHERE id = 1;
+                INSERT INTO accounts VALUES (2, 0)
+                    ON CONFLICT (id) DO UPDATE SET balance = accounts.balance + 30;
+                UPDATE accounts SET balance = 0 WHERE id = 3;
+                UPDATE accounts SET id = 6 WHERE id = 4;
+                DELETE FROM accounts WHERE id = 5;
+                PREPARE TRANSACTION 'transfer'""")
+        group.stop()
+        start_nodes(group, old_executable if is_downgraded else TALLYDB_EXECUTABLE)
+
+        with group.connect() as connection:
+            connection.execute("COMMIT PREPARED 'transfer'")
+            balances = dict(connection.execute("SELECT id, balance FROM accounts").fetchall())
+        assert balances == {1: 70, 2: 130, 3: 0, 6: 100}

@@ -22,7 +22,9 @@ struct Inode {
   timespec modification_time{};
   std::string path;  // From the root, without a leading slash; the latest name of a hard link.
   FileData data;
-  bool is_unreadable = false;  // Like a bad sector, until the next write.
+  // Reads of this byte range fail until the next write, as with bad sectors.
+  uint64_t unreadable_begin = 0;
+  uint64_t unreadable_end = 0;
   DirectoryEntries entries;
   DirectoryEntries durable_entries;
 

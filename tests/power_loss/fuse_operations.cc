@@ -150,7 +150,9 @@ void HandleOpen(fuse_req_t request, fuse_ino_t number, fuse_file_info* file) {
 
 void HandleRead(fuse_req_t request, fuse_ino_t number, size_t size, off_t offset, fuse_file_info*) {
   const InodePointer inode = GetInode(request, number);
-  if (inode->is_unreadable) return ReplyError(request, EIO);
+  if (std::cmp_less(offset, inode->unreadable_end) && offset + size > inode->unreadable_begin) {
+    return ReplyError(request, EIO);
+  }
   Submit(request, "read", inode->path, {.reply = [=] {
            const std::string bytes = inode->data.Read(offset, size);
            fuse_reply_buf(request, bytes.data(), bytes.size());
@@ -171,7 +173,7 @@ void SubmitSync(fuse_req_t request, const InodePointer& inode, absl::AnyInvocabl
 void HandleWrite(fuse_req_t request, fuse_ino_t number, const char* buffer, size_t size,
                  off_t offset, fuse_file_info* file) {
   const InodePointer inode = GetInode(request, number);
-  inode->is_unreadable = false;
+  inode->unreadable_end = 0;
   const bool is_synchronous = file->flags & O_DSYNC;
   const auto reply = [=] { fuse_reply_write(request, size); };
   Submit(request, "write", inode->path,

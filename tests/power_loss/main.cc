@@ -33,7 +33,9 @@ nlohmann::json RunCommand(Disk& disk, const nlohmann::json& command) {
   } else if (name == "disable_rules") {
     disk.faults.DisableRules();
   } else if (name == "make_unreadable") {
-    disk.references.at(command.at("inode_number").get<uint64_t>()).inode->is_unreadable = true;
+    auto& inode = *disk.references.at(command.at("inode_number").get<uint64_t>()).inode;
+    inode.unreadable_begin = command.at("begin");
+    inode.unreadable_end = command.at("end");
   } else if (name == "cut_power") {
     SurvivalPolicy policy(command.at("keeps_random_subset"), command.at("seed"));
     disk.tree.CutPower(policy);

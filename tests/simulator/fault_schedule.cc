@@ -46,6 +46,10 @@ FaultSchedule::FaultSchedule(World& world, std::deque<Machine>& machines, Durati
     const uint64_t choice = random_.DrawBelow(3);
     if (choice != 0) injectors_.push_back(&Self::ChangeMembership);
     if (choice != 1) injectors_.push_back(&Self::RestoreOldDiskAroundChange);
+    if (choice == 1 && random_.DrawPercent(50)) {
+      injectors_.insert(injectors_.end(),
+                        {&Self::DamageEngineDuringChange, &Self::DamageDerivedFile});
+    }
   } else {
     candidates.insert(
         candidates.end(),

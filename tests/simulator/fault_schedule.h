@@ -66,8 +66,10 @@ class FaultSchedule {
   void RestoreOldDiskAfterErasure();
   void EraseDisk();
   void CorruptLog();
-  // These two are in file_damage.cc.
+  // These are in file_damage.cc.
   void DamageEssentialFile();
+  void DamageEngineDuringChange();
+  void DamageFileOfOneMachine(const std::string& name);
   void DamageDerivedFile();
 
   // Prefers the primary.

@@ -31,14 +31,24 @@ std::vector<std::string> Machine::ListFiles(const std::string& directory_name) {
 
 // The node needs its peers, or its second copy of the file, to start again.
 void FaultSchedule::DamageEssentialFile() {
+  std::vector<std::string> names = {"engine/image", "engine/image", "engine/image", "identity",
+                                    "durable_point"};
+  if (world_.monitor.GetCommittedPosition() != LogPosition{}) names.emplace_back("raft_state");
+  if (CanCorruptLog()) names.emplace_back("log/manifest");
+  DamageFileOfOneMachine(names[random_.DrawBelow(names.size())]);
+}
+
+void FaultSchedule::DamageEngineDuringChange() {
+  Machine* primary = FindPrimary(machines_);
+  if (primary == nullptr || primary->GetNode()->GetStatus().membership.GetVoterCount() < 4) return;
+  ChangeMembership();
+  DamageFileOfOneMachine("engine/image");
+}
+
+void FaultSchedule::DamageFileOfOneMachine(const std::string& name) {
   const bool has_intact_engines = std::ranges::all_of(
       machines_, [](Machine& machine) { return machine.GetRole() != NodeRole::kUnavailable; });
   if (CountVoters() < 2 || !has_intact_engines || !CanLoseDisk()) return;
-  std::vector<std::string> names = {"engine/image", "engine/image", "engine/image", "identity",
-                                    "durable_point"};
-  // Their loss has the effect of an old disk.
-  if (CanCorruptLog()) names.insert(names.end(), {"raft_state", "log/manifest"});
-  const std::string& name = names[random_.DrawBelow(names.size())];
   recovering_machine_ = &DrawMachine();
   recovering_machine_->Crash(CrashKind::kPowerLoss, DrawFaultDuration());
   recovering_machine_->CorruptFile(name);

@@ -249,7 +249,9 @@ void Machine::VerifyDirectory() {
       VerifyDataDirectory(*disk_, *CreateMemoryEngineFactory(*disk_), options_.data_directory)
           .GetStatus();
   // Damage in a file that the node never read again is still there.
-  if (has_latent_damage_ && status.GetCode() == StatusCode::kDataCorrupted) return;
+  const bool has_wrong_rows = status.GetMessage().starts_with("the engine differs");
+  if (has_latent_damage_ && status.GetCode() == StatusCode::kDataCorrupted && !has_wrong_rows)
+    return;
   CHECK(status.IsOk(), "P2: verify fails on {}: {}", GetName(), status.ToString());
   const Result<std::unique_ptr<Log>> log = OpenLogReadOnly(*disk_, options_.data_directory);
   CHECK(log.IsOk(), "cannot open the log of {}: {}", GetName(), log.GetStatus().ToString());

@@ -37,9 +37,11 @@ class PowerLossDisk:
         """Injects no further fault, but keeps the count of the injected ones."""
         self._run_command("disable_rules")
 
-    def make_unreadable(self, path):
+    def make_unreadable(self, path, begin=0, end=1 << 60):
         with path.open("rb") as file:
-            self._run_command("make_unreadable", inode_number=os.fstat(file.fileno()).st_ino)
+            self._run_command("make_unreadable", inode_number=os.fstat(file.fileno()).st_ino, begin=begin,
+                              end=end)
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
     def cut_power(self, seed=None):
         """Discards every unsynced change or, with `seed`, a random subset. No file may be open."""

@@ -105,6 +105,19 @@ TEST_F(LargeWriteTest, AWriteThatFitsTheMemtableCommitsWithoutFilesAfterAPowerCu
   EXPECT_EQ(ReadValue(0, "b"), "2");
 }
 
+// Each node chooses between files and a batch by its own memory budget.
+TEST_F(LargeWriteTest, FilesAndBatchesAgreeOnAKeyThatTheCommitRecordRepeats) {
+  const size_t primary = StartGroup(3);
+  const size_t replica = (primary + 1) % 3;
+  KillNode(replica);
+  options_.maximum_ingestion_batch_bytes = 1000;
+  ASSERT_OK(OpenNode(replica));
+  const LargeWriteId id = StageTwoChunks(primary);
+  ASSERT_OK(Commit(primary, {.mutation_list = MakePut("a", "record"), .large_write_id = id}));
+  ASSERT_TRUE(WaitUntilConverged());
+  EXPECT_EQ(ReadValue(replica, "a"), ReadValue(primary, "a"));
+}
+
 TEST_F(LargeWriteTest, AnAbortOrALaterEpochDiscardsTheChunks) {
   StartGroup(1);
   GetNode(0).AbortLargeWrite(StageTwoChunks(0));

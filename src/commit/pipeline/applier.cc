@@ -264,8 +264,8 @@ void Applier::IngestLargeWrite(LargeWriteId id, bool can_rebuild_files) {
 Status Applier::IngestChunks(LargeWriteId id) {
   ASSIGN_OR_RETURN(const auto chunks, ReadChunks(*engine_.TakeSnapshot(), id, UINT64_MAX));
   MutationBatch batch;
-  RETURN_IF_ERROR(batch.AddEntry(entries_.front()));
   for (const std::string& chunk : *chunks) RETURN_IF_ERROR(batch.AddMutationList(chunk));
+  RETURN_IF_ERROR(batch.AddEntry(entries_.front()));
   return engine_.IngestBatch(batch_end_.index, batch.Coalesce());
 }
 
@@ -296,7 +296,9 @@ Status Applier::PublishBatch() {
   const GroupFormat group_format = memberships_.back().membership.group_format;
   lock.unlock();
 
-  if (is_first_publication) context_.is_rebuilding = false;
+  // The primary throttles commits for a voter's backlog once its rebuild has ended.
+  if (context_.is_rebuilding && batch_end_.index >= batch_commit_index_)
+    context_.is_rebuilding = false;
   if (effects_.changes_catalog || is_first_publication) catalog_index_ = batch_end_.index;
   const auto view = std::make_shared<const ReadView>(
       ReadView{engine_.TakeSnapshot(), batch_end_.index, catalog_index_, group_format});

@@ -68,17 +68,17 @@ void Pipeline::Start(uint64_t random_seed) {
   Transport& transport = context_.environment.transport;
   transport.SetMessageHandler(
       [this](PeerMessage message) { HandlePeerMessage(std::move(message)); });
-  transport.SetRpcHandler(
-      kExportCheckpointMethod, [this](const std::string& request, RpcCallback respond) {
-        const auto purpose =
-            request == kSeedRequest ? CheckpointPurpose::kSeed : CheckpointPurpose::kBackup;
-        exporter_.ExportCheckpoint(
-            purpose, [respond = std::move(respond)](
-                         const Result<CommitNode::ExportedCheckpoint>& result) mutable {
-              if (!result.IsOk()) return respond(result.GetStatus());
-              respond(EncodeExportedCheckpoint(*result));
-            });
-      });
+  transport.SetRpcHandler(kExportCheckpointMethod, [this](const std::string& request,
+                                                          RpcCallback respond) {
+    const auto purpose =
+        request.starts_with(kSeedRequest) ? CheckpointPurpose::kSeed : CheckpointPurpose::kBackup;
+    exporter_.ExportCheckpoint(purpose, /*receiver_damage=*/request,
+                               [respond = std::move(respond)](
+                                   const Result<CommitNode::ExportedCheckpoint>& result) mutable {
+                                 if (!result.IsOk()) return respond(result.GetStatus());
+                                 respond(EncodeExportedCheckpoint(*result));
+                               });
+  });
   transport.SetRpcHandler(kListSeedDonorsMethod, [this](const std::string&, RpcCallback respond) {
     respond(ListSeedDonors());
   });

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "engine/checkpoint.h"
+
 namespace tallydb {
 namespace {
 
@@ -38,10 +40,11 @@ CheckpointExporter::CheckpointExporter(NodeContext& context, Storage& storage, A
                    [&context](const std::string& name) { context.damage.AddSuspectFile(name); }),
       executor_(context.environment.executor_factory, "checkpoint") {}
 
-void CheckpointExporter::ExportCheckpoint(CheckpointPurpose purpose,
+void CheckpointExporter::ExportCheckpoint(CheckpointPurpose purpose, std::string receiver_damage,
                                           ResultCallback<CommitNode::ExportedCheckpoint> callback) {
-  executor_.Post([this, purpose, callback = GuaranteedCallback(std::move(callback))]() mutable {
-    callback(CreateExport(purpose));
+  executor_.Post([this, purpose, receiver_damage = std::move(receiver_damage),
+                  callback = GuaranteedCallback(std::move(callback))]() mutable {
+    callback(CreateExport(purpose, receiver_damage));
   });
 }
 
@@ -50,7 +53,22 @@ void CheckpointExporter::Stop() {
   file_server_.reset();
 }
 
-Result<CommitNode::ExportedCheckpoint> CheckpointExporter::CreateExport(CheckpointPurpose purpose) {
+// A seed of release 0.1.0 can have copied one damaged file to every node. Each receiver that lacks
+// space would then discard its engine for a copy that fails.
+Status CheckpointExporter::VerifyFilesNamedIn(const std::string& message) {
+  const CommitEnvironment& environment = context_.environment;
+  for (const FileSetMember& file : storage_.engine->ListTableFiles()) {
+    if (message.find(file.name) == std::string::npos) continue;
+    Status status = VerifyEngineFile(environment.file_system, environment.engine_factory,
+                                     context_.directory.GetEnginePath(), file);
+    if (!status.IsOk()) context_.damage.AddSuspectFile(file.name);
+    RETURN_IF_ERROR(std::move(status));
+  }
+  return MakeOkStatus();
+}
+
+Result<CommitNode::ExportedCheckpoint> CheckpointExporter::CreateExport(
+    CheckpointPurpose purpose, const std::string& receiver_damage) {
   context_.damage.CollectFindings(*storage_.engine);
   if (context_.damage.HasEngineDamage()) {
     return MakeError(StatusCode::kDataCorrupted, "node {} is damaged: {}",
@@ -63,6 +81,7 @@ Result<CommitNode::ExportedCheckpoint> CheckpointExporter::CreateExport(Checkpoi
   if (context_.publisher.GetRoleAndEpoch().first == NodeRole::kUnavailable && !can_seed_voters) {
     return MakeError(StatusCode::kCannotConnectNow, "the node has not finished its recovery");
   }
+  RETURN_IF_ERROR(VerifyFilesNamedIn(receiver_damage));
   const std::string parent = context_.directory.GetCheckpointsPath();
   RETURN_IF_ERROR(context_.environment.file_system.CreateDirectory(parent));
   const std::string directory = JoinPath(parent, std::to_string(++checkpoint_count_));

@@ -20,13 +20,16 @@ class CheckpointExporter {
                      Maintenance& maintenance);
 
   // As CommitNode::ExportCheckpoint.
-  void ExportCheckpoint(CheckpointPurpose purpose,
+  // `receiver_damage` is the message of the error for which the receiver needs a seed.
+  void ExportCheckpoint(CheckpointPurpose purpose, std::string receiver_damage,
                         ResultCallback<CommitNode::ExportedCheckpoint> callback);
   // Blocks.
   void Stop();
 
  private:
-  Result<CommitNode::ExportedCheckpoint> CreateExport(CheckpointPurpose purpose);
+  Result<CommitNode::ExportedCheckpoint> CreateExport(CheckpointPurpose purpose,
+                                                      const std::string& receiver_damage);
+  Status VerifyFilesNamedIn(const std::string& message);
   Result<CommitNode::ExportedCheckpoint> ExportToDirectory(const std::string& directory);
   void RemoveCheckpoint(const std::string& directory);
 

@@ -106,6 +106,51 @@ TEST_F(RebuildTest, CommitsWithOneStoppedAndOneRebuildingVoterThatHasTheLongestL
   EXPECT_EQ(ReadValue(receiver, "a"), "2");
 }
 
+// Otherwise a group with one stopped voter would throttle its commits for the whole backlog.
+TEST_F(RebuildTest, RebuildEndsOnlyAfterTheEntriesThatArriveDuringTheReplay) {
+  const size_t primary = StartGroupWithSlowSeeds(4);
+  const size_t receiver = (primary + 1) % 4;
+  RestartWithDamagedEngine(receiver);
+  machines_[receiver].process->SetTaskDelay("apply", 1s);
+  ASSERT_TRUE(RunUntil([&] { return GetStatus(receiver).statistics.seed_count == 1; }));
+  scheduler_.RunFor(300ms);
+  for (int round = 0; round < 30; ++round) {
+    ASSERT_OK(CommitPut(primary, "padding", std::string(200'000, 'p')));
+  }
+
+  ASSERT_TRUE(RunUntil([&] { return !GetStatus(receiver).is_rebuilding; }));
+  EXPECT_EQ(GetStatus(receiver).applied_index, GetStatus(primary).applied_index);
+}
+
+TEST_F(RebuildTest, OneOfThreeVotersThatHasLostItsVoteCommitsNothingForTheDeposedPrimary) {
+  const size_t deposed = StartGroup(3);
+  const Epoch old_epoch = GetStatus(deposed).epoch;
+  machines_[deposed].process->Suspend(3s);
+  network_.IsolateAddress(GetAddress(deposed));
+  size_t winner = (deposed + 1) % 3;
+  size_t voter = (deposed + 2) % 3;
+  const auto is_elected = [&](size_t index) {
+    return GetStatus(index).primary_id == GetStatus(index).node_id;
+  };
+  ASSERT_TRUE(RunUntil([&] { return is_elected(winner) || is_elected(voter); }));
+  if (is_elected(voter)) std::swap(winner, voter);
+  machines_[winner].process->Suspend(20s);
+  KillNode(voter);
+  DamageFile(voter, "raft_state");
+  scheduler_.RunFor(100ms);
+  network_.HealLinks();
+  ASSERT_OK(OpenNode(voter));
+  scheduler_.RunFor(3s);
+  ASSERT_EQ(GetStatus(voter).epoch, old_epoch);
+
+  // The winner of the forgotten vote would replace this entry.
+  EXPECT_FALSE(CommitPut(deposed, "a", "1").IsOk());
+  scheduler_.RunFor(20s);
+  ASSERT_OK(CommitPut(WaitForPrimary(), "b", "1"));
+  ASSERT_TRUE(WaitUntilConverged());
+  EXPECT_EQ(ReadValue(voter, "b"), "1");
+}
+
 TEST_F(RebuildTest, RemovesADamagedEngineBeforeTheSeedOnlyIfSpaceRequiresIt) {
   const size_t receiver = (StartGroupWithSlowSeeds(4) + 1) % 4;
   RestartWithDamagedEngine(receiver);

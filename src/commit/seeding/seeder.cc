@@ -104,7 +104,8 @@ void Seeder::AskNextDonor(const Status& previous_error) {
       context_.options.election_timeout *
       (kExportTimeoutFactor << std::min(export_timeout_count_, kMaximumExportTimeoutDoublings));
   context_.environment.transport.Call(
-      address, kExportCheckpointMethod, std::string(kSeedRequest), timeout,
+      address, kExportCheckpointMethod,
+      std::string(kSeedRequest) + context_.damage.GetStatus().engine_damage, timeout,
       BindToAttempt([this, address,
                      deadline = context_.GetTime() + timeout](const Result<std::string>& response) {
         if (context_.GetTime() >= deadline) ++export_timeout_count_;

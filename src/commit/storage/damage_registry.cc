@@ -35,9 +35,14 @@ void DamageRegistry::AddSuspectFile(const std::string& name) {
   ++status_.suspect_file_count;
 }
 
-std::set<std::string> DamageRegistry::TakeSuspectFiles() {
+void DamageRegistry::RemoveSuspectFile(const std::string& name) {
   const std::lock_guard lock(mutex_);
-  return std::exchange(suspect_names_, {});
+  suspect_names_.erase(name);
+}
+
+std::set<std::string> DamageRegistry::GetSuspectFiles() const {
+  const std::lock_guard lock(mutex_);
+  return suspect_names_;
 }
 
 void DamageRegistry::CollectFindings(Engine& engine) {

@@ -26,7 +26,8 @@ class DamageRegistry {
 
   // A read or a copy of the table file `name` has failed, so the scrub verifies it next.
   void AddSuspectFile(const std::string& name);
-  std::set<std::string> TakeSuspectFiles();
+  void RemoveSuspectFile(const std::string& name);
+  std::set<std::string> GetSuspectFiles() const;
 
   // Adds what the reads, flushes and compactions of `engine` have found.
   void CollectFindings(Engine& engine);

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/direct_reader.h"
 #include "commit/storage/offline_log.h"
 #include "engine/null_engine.h"
 
@@ -88,7 +89,6 @@ Status MarkEntriesLost(NodeContext& context, Status cause, RecoveredState& state
   return context.directory.WriteRaftState(state.raft_state.persistent_state);
 }
 
-// The loss of a vote has the effect of an old disk.
 Status ReadOrResetRaftState(NodeContext& context, RecoveredState& state) {
   RaftPersistentState& raft_state = state.raft_state.persistent_state;
   Status status = RepeatAfterReadErrors(context, [&]() -> Status {
@@ -98,8 +98,28 @@ Status ReadOrResetRaftState(NodeContext& context, RecoveredState& state) {
   if (!IsDamage(status)) return status;
   const DurablePoint& point = state.durable_point;
   raft_state.epoch = point.position.epoch;
+  raft_state.has_lost_vote = true;
   raft_state.has_joined = point.membership.membership.FindMember(context.node_id) != nullptr;
   return MarkEntriesLost(context, std::move(status), state);
+}
+
+// A compaction or a replay that needs a bad sector stops each pipeline before its scrub has
+// confirmed the damage.
+Status ReadSuspectFiles(const NodeContext& context) {
+  constexpr size_t kBlockSizeBytes = 1 << 20;
+  DirectReader reader;
+  for (const std::string& name : context.damage.GetSuspectFiles()) {
+    const auto file = context.environment.file_system.OpenFile(
+        JoinPath(context.directory.GetEnginePath(), name), OpenMode::kDirectReadOnly);
+    if (file.GetStatus().GetCode() == StatusCode::kUndefinedFile) continue;  // It was compacted.
+    RETURN_IF_ERROR(file.GetStatus());
+    for (uint64_t offset = 0;; offset += kBlockSizeBytes) {
+      ASSIGN_OR_RETURN(const std::string_view block,
+                       reader.ReadRange(**file, offset, kBlockSizeBytes));
+      if (block.size() < kBlockSizeBytes) break;
+    }
+  }
+  return MakeOkStatus();
 }
 
 Status OpenEngineUnlessDamaged(NodeContext& context, bool accepts_damaged_engine,
@@ -115,6 +135,7 @@ Status OpenEngineUnlessDamaged(NodeContext& context, bool accepts_damaged_engine
   if (!is_waiting_for_seed &&
       (!has_peers || accepts_damaged_engine || !context.damage.HasEngineDamage())) {
     Status status = RepeatAfterReadErrors(context, [&]() -> Status {
+      if (has_peers && !accepts_damaged_engine) RETURN_IF_ERROR(ReadSuspectFiles(context));
       ASSIGN_OR_RETURN(storage.engine, context.environment.engine_factory.OpenEngine(
                                            directory.GetEnginePath(), EngineOpenMode::kReadWrite));
       return CheckEngineHoldsPoint(*storage.engine, state.durable_point);

@@ -102,13 +102,14 @@ Result<Duration> Scrubber::SelectAndRunStep() {
 }
 
 void Scrubber::EnqueueSuspectFiles() {
-  const std::set<std::string> names = context_.damage.TakeSuspectFiles();
+  std::set<std::string> names = context_.damage.GetSuspectFiles();
   if (names.empty() || context_.damage.HasEngineDamage()) return;
   for (FileSetMember& file : engine_.ListTableFiles()) {
-    if (!names.contains(file.name)) continue;
+    if (names.erase(file.name) == 0) continue;
     pending_files_.push_front({.member = std::move(file), .is_suspect = true});
     verifier_.reset();
   }
+  for (const std::string& deleted_name : names) context_.damage.RemoveSuspectFile(deleted_name);
 }
 
 Result<Duration> Scrubber::StartPass() {
@@ -175,6 +176,7 @@ Result<Duration> Scrubber::VerifyFileBlock() {
   if (!verifier_) {
     previous_error_.clear();
     pending_files_.pop_front();
+    if (file.is_suspect) context_.damage.RemoveSuspectFile(file.member.name);
     if (!file.staging_id && !file.is_suspect) last_table_name_ = file.member.name;
     if (is_in_pass_ && context_.GetTime() - progress_store_time_ >= kProgressStoreInterval) {
       RETURN_IF_ERROR(StoreProgress());

@@ -38,6 +38,7 @@ void RaftContext::SetVote(Epoch epoch, NodeId candidate_id, uint64_t candidate_b
 
 void RaftContext::SetHasLostEntries(bool has_lost_entries) {
   if (std::exchange(state_.has_lost_entries, has_lost_entries) == has_lost_entries) return;
+  state_.has_lost_vote &= has_lost_entries;
   lost_entries_version_ = ++state_version_;
   if (has_lost_entries) withheld_messages_.clear();  // They can include a vote.
 }

@@ -94,6 +94,7 @@ Status RaftPrimary::HandleAppendResponse(const wire::Message& message) {
   if (response.response_time_nanoseconds() >= replica->response_time_nanoseconds) {
     replica->response_time_nanoseconds = response.response_time_nanoseconds();
     replica->has_lost_entries = response.has_lost_entries();
+    replica->has_lost_vote = response.has_lost_vote();
     replica->apply_progress.is_rebuilding = response.is_rebuilding();
     replica->fitness = static_cast<NodeFitness>(response.fitness());
     replica->commit_delay = Duration(response.commit_delay_nanoseconds());
@@ -290,7 +291,7 @@ void RaftPrimary::FlushReplica(ReplicaProgress& replica) {
   const RaftOptions& options = context_.options;
   const LogIndex last_index = context_.log.GetLastIndex();
   if (replica.catch_up_index == LogIndex{} && replica.boot_nonce != 0 && HasCommittedOwnEntry() &&
-      GetConfirmedRound() >= replica.catch_up_round) {
+      GetConfirmedRound() >= replica.catch_up_round && !CanLostVoteBeDecisive(replica)) {
     replica.catch_up_index = context_.log.GetCommitIndex();
     SendHeartbeat(replica, /*requests_response=*/false);
   }
@@ -459,6 +460,16 @@ bool RaftPrimary::IsActive(const ReplicaProgress& replica) const {
 
 bool RaftPrimary::HasCommittedOwnEntry() const {
   return context_.log.GetCommitIndex() >= epoch_start_index_;
+}
+
+// Two majorities of an odd number of voters can share only `replica`. A vote that it has forgotten
+// can then elect any voter that has not confirmed this epoch since.
+bool RaftPrimary::CanLostVoteBeDecisive(const ReplicaProgress& replica) const {
+  const Quorum& quorum = context_.log.GetQuorum();
+  return replica.has_lost_vote && quorum.IsVoter(replica.member.id) && quorum.HasOddVoterSet() &&
+         std::ranges::any_of(replicas_, [&](const ReplicaProgress& other) {
+           return quorum.IsVoter(other.member.id) && other.confirmed_round < replica.catch_up_round;
+         });
 }
 
 bool RaftPrimary::IsMembershipChanging() const {

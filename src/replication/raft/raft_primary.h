@@ -50,6 +50,7 @@ class RaftPrimary {
   ReplicaProgress* FindReplica(NodeId id);
   bool IsActive(const ReplicaProgress& replica) const;
   bool HasCommittedOwnEntry() const;
+  bool CanLostVoteBeDecisive(const ReplicaProgress& replica) const;
   bool CanAppendMembership() const;
   bool IsMembershipChanging() const;
   // No entry up to this index can be sent.

@@ -179,6 +179,7 @@ void RaftReplica::SendResponse(wire::Message& message) {
   response.set_applied_index(ToInteger(context_.apply_progress.applied_index));
   response.set_staged_index(ToInteger(context_.apply_progress.staged_index));
   response.set_has_lost_entries(context_.CanHaveLostEntriesFlag());
+  response.set_has_lost_vote(context_.GetState().has_lost_vote);
   response.set_response_time_nanoseconds(context_.now.time_since_epoch().count());
   response.set_is_rebuilding(context_.apply_progress.is_rebuilding);
   response.set_fitness(ToInteger(context_.health.fitness));

@@ -45,6 +45,9 @@ struct RaftPersistentState {
   // The driver sets and persists this before it discards a damaged part of the synced log; Raft
   // clears it after catching up.
   bool has_lost_entries = false;
+  // This state replaces a damaged one, which can have held a vote in any epoch. Set and cleared
+  // with `has_lost_entries`.
+  bool has_lost_vote = false;
   bool has_joined = false;
   // While its log is empty, this node tries to found a group (raft_founder.h).
   bool is_founder = false;

@@ -49,6 +49,7 @@ struct ReplicaProgress {
   // Of its newest response. The time is on its own clock.
   int64_t response_time_nanoseconds = 0;
   bool has_lost_entries = false;
+  bool has_lost_vote = false;
   NodeFitness fitness = NodeFitness::kUnknown;
   Duration commit_delay{};  // Zero unless it has been asked to measure it.
 

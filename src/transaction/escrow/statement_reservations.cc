@@ -17,7 +17,9 @@ Result<ReserveOutcome> StatementScope::ReserveRow(const RowReservationRequest& r
   LockOwner& owner = locks.GetOwner();
   WriteSet& write_set = transaction->GetWriteSet();
   ASSIGN_OR_RETURN(const auto write, write_set.FindWrite(request.key, WriteSet::kAllWrites));
-  if (transaction->GetIsolationLevel() != IsolationLevel::kReadCommitted ||
+  // Any transaction can be prepared, and a prepare record of version 1 holds no reservation.
+  if (connection_.GetGroupFormat() < GroupFormat::kVersion2 ||
+      transaction->GetIsolationLevel() != IsolationLevel::kReadCommitted ||
       owner.reservations.size() >= node.options.maximum_reservation_count ||
       (write && write->mutation.type != kReservationWrite)) {
     return ReserveOutcome::kNeedsExclusiveLock;

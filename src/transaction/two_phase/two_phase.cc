@@ -93,6 +93,10 @@ Result<LogIndex> SequencePrepare(TransactionConnection& connection, StatementWai
   PrepareRecord& record = transaction.record;
   RETURN_IF_ERROR(StageWrites(open_transaction, waiter));
   record.format = primary.commit_service.GetGroupFormat();
+  if (!owner.reservations.empty()) {
+    RETURN_IF_ERROR(
+        RequireGroupFormat(record.format, GroupFormat::kVersion2, "a prepared reservation"));
+  }
   record.removals = owner.removals;
   for (const HeldReservation& held : owner.reservations)
     record.reservations.emplace_back(held.key, held.reservation);
