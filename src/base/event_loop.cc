@@ -199,8 +199,10 @@ void EventLoop::RunUrgentWork() {
   const MonotonicTime now = GetSystemMonotonicTime();
   std::erase_if(handlers, [&](const auto& entry) { return entry.second < now; });
   // A handler can add and remove elements.
-  for (size_t index = 0; index < handlers.size(); ++index)
+  for (size_t index = 0; index < handlers.size(); ++index) {
     handlers[index].first->HandleIoEvents(EPOLLIN);
+    RunPostedTasks();  // The next holder of a lock that the handler has released.
+  }
 }
 
 // Returns whether work has arrived. A loop with many connections polls only by its own measure.

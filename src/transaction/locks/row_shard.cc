@@ -45,26 +45,29 @@ RowModeSet GetGrantableModes(const RowLock& lock) {
   return modes;
 }
 
+RowLock::LoopQueue& GetCurrentLoopQueue(RowLock& lock) {
+  const FiberScheduler* const scheduler = FiberScheduler::GetCurrent();
+  const auto queue = std::ranges::find(lock.loop_queues, scheduler, &RowLock::LoopQueue::scheduler);
+  if (queue != lock.loop_queues.end()) return *queue;
+  return lock.loop_queues.emplace_back(RowLock::LoopQueue{scheduler});
+}
+
 // A handoff within one event loop needs no wakeup (journal/transaction-scheduling.md). Moves the
 // first waiter of the calling loop to the front of a long queue, within limits that keep it fair.
 void PreferLocalWaiter(RowLock& lock) {
   constexpr uint32_t kMinimumWaiterCount = 32;
   constexpr int kMaximumBypassCount = 16;
-  constexpr int kMaximumSearchLength = 128;
   RowLockAttempt& first = lock.waiters.front();
   if (lock.waiter_counts[std::countr_zero(first.mode)] < kMinimumWaiterCount ||
       first.bypass_count == kMaximumBypassCount) {
     return;
   }
-  const FiberScheduler* const scheduler = FiberScheduler::GetCurrent();
-  int search_length = 0;
-  for (RowLockAttempt& waiter : lock.waiters) {
-    if (waiter.mode != first.mode || ++search_length > kMaximumSearchLength) return;
-    if (waiter.scheduler != scheduler) continue;
-    ++first.bypass_count;
-    return lock.waiters.splice(lock.waiters.begin(), lock.waiters,
-                               lock.waiters.iterator_to(waiter));
-  }
+  auto& local_waiters = GetCurrentLoopQueue(lock).waiters;
+  if (local_waiters.empty()) return;
+  RowLockAttempt& waiter = local_waiters.front();
+  if (waiter.mode != first.mode || waiter.is_insertion != first.is_insertion) return;
+  ++first.bypass_count;
+  lock.waiters.splice(lock.waiters.begin(), lock.waiters, lock.waiters.iterator_to(waiter));
 }
 
 void AddHolder(RowLock& lock, const RowLockAttempt& attempt) {
@@ -185,7 +188,7 @@ void RowShard::AddWaiter(RowLock& lock, RowLockAttempt& attempt) {
     lock.waiters.insert(std::next(lock.waiters.iterator_to(*lock.last_upgrade)), attempt);
     lock.last_upgrade = &attempt;
   }
-  attempt.scheduler = FiberScheduler::GetCurrent();
+  GetCurrentLoopQueue(lock).waiters.push_back(attempt);
   ++lock.waiter_counts[std::countr_zero(attempt.mode)];
 }
 
@@ -195,6 +198,7 @@ void RowShard::RemoveWaiter(RowLock& lock, RowLockAttempt& attempt) {
     lock.last_upgrade = position == lock.waiters.begin() ? nullptr : &*std::prev(position);
   }
   lock.waiters.erase(position);
+  attempt.loop_hook.unlink();
   --lock.waiter_counts[std::countr_zero(attempt.mode)];
   if (!lock.HasWaiters()) locks_with_waiters.erase(&lock);
 }

@@ -16,6 +16,8 @@
 
 namespace tallydb {
 
+class FiberScheduler;
+
 // The holders and waiters of one key. Guarded by the mutex of its shard, except `hash`.
 struct RowLock {
   // Allocated at the first reservation, or when a shared request meets a waiter.
@@ -23,6 +25,16 @@ struct RowLock {
     RowReservations reservations;
     boost::intrusive::list<ReservationAttempt> undecided_attempts;  // In order of arrival.
     PriorityWindow priority_window;
+  };
+
+  // The waiters that run on one event loop, in order of arrival.
+  struct LoopQueue {
+    using Hook = boost::intrusive::member_hook<RowLockAttempt, RowLockAttempt::LoopHook,
+                                               &RowLockAttempt::loop_hook>;
+
+    const FiberScheduler* scheduler;
+    boost::intrusive::list<RowLockAttempt, Hook, boost::intrusive::constant_time_size<false>>
+        waiters;
   };
 
   SharedState& GetSharedState() {
@@ -38,6 +50,7 @@ struct RowLock {
   RowHolders holders;
   // The writer's upgrade, then other upgrades, then the rest, each in order of arrival.
   boost::intrusive::list<RowLockAttempt> waiters;
+  std::vector<LoopQueue> loop_queues;
   RowLockAttempt* last_upgrade = nullptr;
   std::array<uint32_t, 6> waiter_counts{};  // By mode.
   std::unique_ptr<SharedState> shared_state;

@@ -19,7 +19,6 @@
 
 namespace tallydb {
 
-class FiberScheduler;
 class RowShard;
 
 // One request for a row lock. Lives on the requester's stack.
@@ -53,7 +52,9 @@ struct RowLockAttempt : boost::intrusive::list_base_hook<> {
   std::atomic<bool> is_granted = false;
 
   // While queued.
-  const FiberScheduler* scheduler = nullptr;
+  using LoopHook = boost::intrusive::list_member_hook<
+      boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+  LoopHook loop_hook;
   int bypass_count = 0;  // The grants to later waiters while this was the first.
 };
 
