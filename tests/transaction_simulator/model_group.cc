@@ -48,8 +48,10 @@ void ModelNode::NotifyWhenUnthrottled(Epoch epoch, StatusCallback callback) {
 }
 
 void ModelNode::ConfirmEpoch(Epoch epoch, StatusCallback callback) {
-  CallAfterDelay(epoch, [this, epoch, callback = std::move(callback)](Status status) mutable {
-    if (status.IsOk() && epoch != group_.epoch_)
+  // The answers of the majority can arrive after another primary has committed.
+  const bool is_deposed = epoch != group_.epoch_;
+  CallAfterDelay(epoch, [this, is_deposed, callback = std::move(callback)](Status status) mutable {
+    if (status.IsOk() && is_deposed)
       return unanswered_confirmations_.push_back(std::move(callback));
     callback(std::move(status));
   });
