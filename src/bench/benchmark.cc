@@ -11,7 +11,6 @@ namespace {
 constexpr int64_t kAccountsPerTransaction = 5000;
 constexpr int kLoaderCount = 4;
 constexpr int64_t kAccountsPerMerchant = 100;
-constexpr int64_t kMinimumMerchantCount = 2;
 constexpr uint64_t kSpareDescriptorCount = 100;
 
 std::atomic<bool> is_interrupted = false;
@@ -83,16 +82,18 @@ Result<LedgerTotals> ReadInitialTotals(const BenchmarkOptions& options, const Gr
                    *options.account_count, totals.account_count);
 }
 
-Result<int64_t> GetMerchantCount(const BenchmarkOptions& options, int64_t account_count) {
+Result<int64_t> GetMerchantCount(const BenchmarkOptions& options, const Workload& workload,
+                                 int64_t account_count) {
+  const int64_t minimum_count = workload.mix.between_merchants > 0 ? 2 : 1;
   const int64_t merchant_count = options.merchant_count.value_or(
-      std::max(account_count / kAccountsPerMerchant, kMinimumMerchantCount));
-  if (merchant_count >= kMinimumMerchantCount && merchant_count < account_count) {
+      std::max(account_count / kAccountsPerMerchant, minimum_count));
+  if (merchant_count >= minimum_count && merchant_count < account_count) {
     return merchant_count;
   }
   return MakeError(StatusCode::kInvalidParameterValue,
                    "{} merchants and {} accounts: expected {} <= merchants < accounts; --reload "
                    "replaces the tables",
-                   merchant_count, account_count, kMinimumMerchantCount);
+                   merchant_count, account_count, minimum_count);
 }
 
 }  // namespace
@@ -115,7 +116,8 @@ Status RunBenchmark(const BenchmarkOptions& options) {
   BenchmarkReport report{.account_count = before.account_count};
   ASSIGN_OR_RETURN(report.row_locking, ApplyRowLocking(options, monitor, schema));
   if (options.duration_seconds > 0) {
-    ASSIGN_OR_RETURN(const int64_t merchant_count, GetMerchantCount(options, before.account_count));
+    ASSIGN_OR_RETURN(const int64_t merchant_count,
+                     GetMerchantCount(options, *workload, before.account_count));
     InstallInterruptHandler();
     RETURN_IF_ERROR(RunLoad(context, merchant_count, is_interrupted, report));
   }

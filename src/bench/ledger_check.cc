@@ -11,6 +11,31 @@ Status CheckEqual(std::string_view quantity, int64_t actual, int64_t expected) {
                    quantity, actual, expected);
 }
 
+// The queries of workloads/ledger_check.sql that CheckTotals does not cover.
+Status CheckPostings(client::Connection& connection) {
+  constexpr std::pair<std::string_view, std::string_view> kChecks[] = {
+      {"the number of unbalanced transfers", R"(
+          SELECT count(*) FROM (SELECT transfer_id FROM ledger_postings GROUP BY 1
+                                HAVING sum(amount) <> 0 OR count(*) <> 2) unbalanced)"},
+      {"the number of postings that do not continue their account's history", R"(
+          SELECT count(*) FROM (
+              SELECT balance_after - sum(amount) OVER history AS opening_balance,
+                     account_version - row_number() OVER history AS version_gap
+              FROM ledger_postings
+              WINDOW history AS (PARTITION BY account_id ORDER BY account_version)) postings
+          WHERE opening_balance <> 10000000 OR version_gap <> 0)"},
+      {"the number of accounts that differ from their last posting", R"(
+          SELECT count(*) FROM ledger_accounts
+              LEFT JOIN ledger_postings ON account_id = id AND account_version = version
+          WHERE version > 0 AND balance IS DISTINCT FROM balance_after)"}};
+  for (const auto& [quantity, sql] : kChecks) {
+    ASSIGN_OR_RETURN(const client::Row row, connection.QueryRow(sql));
+    ASSIGN_OR_RETURN(const int64_t count, ParseAmount(row.at(0)));
+    RETURN_IF_ERROR(CheckEqual(quantity, count, 0));
+  }
+  return MakeOkStatus();
+}
+
 // Returns nullopt if the node is down.
 Result<std::optional<LedgerTotals>> ReadNodeTotals(const BenchmarkOptions& options,
                                                    const GroupMonitor& monitor,
@@ -20,6 +45,7 @@ Result<std::optional<LedgerTotals>> ReadNodeTotals(const BenchmarkOptions& optio
   client::Connection connection(options.endpoints[node_index], options.connection);
   RETURN_IF_ERROR(connection.Open());
   ASSIGN_OR_RETURN(const LedgerTotals totals, ReadTotals(connection, schema));
+  if (schema.is_double_entry) RETURN_IF_ERROR(CheckPostings(connection));
   return totals;
 }
 

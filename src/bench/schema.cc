@@ -24,10 +24,67 @@ constexpr std::string_view kCreateTablesSql = R"(
         created_at     timestamptz NOT NULL DEFAULT now());
     CREATE INDEX {transfers}_by_debit_account ON {transfers} (debit_account, created_at))";
 
+// Equal to workloads/ledger_schema.sql and workloads/ledger_function.sql.
+constexpr std::string_view kCreateLedgerSql = R"(
+CREATE TABLE ledger_accounts (
+    id bigint PRIMARY KEY,
+    currency text NOT NULL,
+    balance numeric(20, 2) NOT NULL CHECK (balance >= 0),
+    version bigint NOT NULL,
+    updated_at timestamptz NOT NULL DEFAULT now()
+);
+CREATE TABLE ledger_transfers (
+    id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+    idempotency_key uuid NOT NULL UNIQUE,
+    amount numeric(20, 2) NOT NULL CHECK (amount > 0),
+    created_at timestamptz NOT NULL DEFAULT now()
+);
+CREATE TABLE ledger_postings (
+    account_id bigint NOT NULL REFERENCES ledger_accounts,
+    account_version bigint NOT NULL,
+    transfer_id bigint NOT NULL REFERENCES ledger_transfers,
+    amount numeric(20, 2) NOT NULL,
+    balance_after numeric(20, 2) NOT NULL,
+    PRIMARY KEY (account_id, account_version)
+);
+CREATE INDEX ON ledger_postings (transfer_id);
+CREATE FUNCTION post_transfer(request_key uuid, debit_id bigint, credit_id bigint,
+    transfer_amount numeric)
+RETURNS bigint LANGUAGE plpgsql AS $$
+DECLARE
+    debit ledger_accounts;
+    credit ledger_accounts;
+    new_id bigint;
+BEGIN
+    INSERT INTO ledger_transfers (idempotency_key, amount) VALUES (request_key, transfer_amount)
+        ON CONFLICT (idempotency_key) DO NOTHING RETURNING id INTO new_id;
+    IF NOT FOUND THEN
+        RETURN (SELECT id FROM ledger_transfers WHERE idempotency_key = request_key);
+    END IF;
+    SELECT * INTO STRICT debit FROM ledger_accounts WHERE id = debit_id FOR UPDATE;
+    SELECT * INTO STRICT credit FROM ledger_accounts WHERE id = credit_id FOR UPDATE;
+    IF debit.currency <> credit.currency THEN
+        RAISE EXCEPTION 'currency % differs from %', debit.currency, credit.currency;
+    END IF;
+    UPDATE ledger_accounts SET balance = debit.balance - transfer_amount, version = debit.version + 1,
+        updated_at = now() WHERE id = debit_id RETURNING * INTO debit;
+    UPDATE ledger_accounts SET balance = credit.balance + transfer_amount, version = credit.version + 1,
+        updated_at = now() WHERE id = credit_id RETURNING * INTO credit;
+    INSERT INTO ledger_postings VALUES
+        (debit_id, debit.version, new_id, -transfer_amount, debit.balance),
+        (credit_id, credit.version, new_id, transfer_amount, credit.balance);
+    RETURN new_id;
+END
+$$;)";
+
 // Multiplication by an odd constant permutes the 64-bit integers.
 uint64_t ScrambleKey(uint64_t key) { return key * 0x9e3779b97f4a7c15; }
 
 std::string FormatInteger(int64_t value) { return fmt::format_int(value).str(); }
+
+std::string FormatCents(int64_t cents) { return fmt::format("{}.{:02}", cents / 100, cents % 100); }
+
+}  // namespace
 
 std::string FormatUuid(int64_t key) {
   const uint64_t high = ScrambleKey(key);
@@ -36,12 +93,10 @@ std::string FormatUuid(int64_t key) {
                      high & 0xffff, low >> 48, low & 0xffff'ffff'ffff);
 }
 
-std::string FormatCents(int64_t cents) { return fmt::format("{}.{:02}", cents / 100, cents % 100); }
-
-}  // namespace
-
 constinit const Schema kWalletSchema{"", "bigint", "bigint", FormatInteger, FormatInteger};
 constinit const Schema kTypedSchema{"typed_", "uuid", "numeric(20, 2)", FormatUuid, FormatCents};
+constinit const Schema kLedgerSchema{"ledger_",     "bigint",    "numeric(20, 2)",
+                                     FormatInteger, FormatCents, /*is_double_entry=*/true};
 
 std::string Schema::ExpandSql(std::string_view sql) const {
   return fmt::format(fmt::runtime(sql),
@@ -59,16 +114,22 @@ Result<int64_t> ParseAmount(const std::optional<std::string>& text) {
 }
 
 Status DropTables(client::Connection& connection, const Schema& schema) {
+  if (schema.is_double_entry) {
+    RETURN_IF_ERROR(connection.RunQuery(
+        "DROP FUNCTION IF EXISTS post_transfer; DROP TABLE IF EXISTS ledger_postings"));
+  }
   return connection.RunQuery(schema.ExpandSql("DROP TABLE IF EXISTS {accounts}, {transfers}"));
 }
 
 Status CreateTables(client::Connection& connection, const Schema& schema) {
+  if (schema.is_double_entry) return connection.RunQuery(kCreateLedgerSql);
   return connection.RunQuery(schema.ExpandSql(kCreateTablesSql));
 }
 
 Result<std::string> SetRowLocking(client::Connection& connection, const Schema& schema,
                                   const std::string& mode) {
-  const std::string value = mode.empty() ? "escrow" : mode;
+  const std::string default_mode = schema.is_double_entry ? "exclusive" : "escrow";
+  const std::string value = mode.empty() ? default_mode : mode;
   Status status = connection.RunQuery(
       schema.ExpandSql("ALTER TABLE {accounts} SET (row_locking = '" + value + "')"));
   if (status.IsOk()) return value;
@@ -84,8 +145,15 @@ Status LoadAccounts(client::Connection& connection, const Schema& schema, int64_
                     int64_t last_id) {
   const std::string balance = schema.format_amount(kInitialBalance);
   int64_t id = first_id;
-  return connection.RunCopy(schema.ExpandSql("COPY {accounts} FROM STDIN"), [&](std::string& data) {
+  const std::string sql = schema.is_double_entry
+                              ? "COPY ledger_accounts (id, balance, version, currency) FROM STDIN"
+                              : schema.ExpandSql("COPY {accounts} FROM STDIN");
+  return connection.RunCopy(sql, [&](std::string& data) {
     for (; id <= last_id && data.size() < kCopyMessageSizeBytes; ++id) {
+      if (schema.is_double_entry) {
+        fmt::format_to(std::back_inserter(data), "{}\t{}\t0\tUSD\n", id, balance);
+        continue;
+      }
       fmt::format_to(std::back_inserter(data), "{}\t{}\t0\taccount-{:016x}{:016x}\n",
                      schema.format_key(id), balance, ScrambleKey(id), ScrambleKey(ScrambleKey(id)));
     }

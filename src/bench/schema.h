@@ -18,6 +18,8 @@ struct Schema {
   std::string_view amount_type;
   std::string (*format_key)(int64_t key);
   std::string (*format_amount)(int64_t amount);
+  // Has the tables of workloads/ledger_schema.sql, and the function post_transfer.
+  bool is_double_entry = false;
 
   // Replaces {accounts}, {transfers}, {key} and {amount} in `sql` by table and type names.
   std::string ExpandSql(std::string_view sql) const;
@@ -25,14 +27,17 @@ struct Schema {
 
 extern const Schema kWalletSchema;  // That of workloads/schema.sql.
 extern const Schema kTypedSchema;   // With uuid keys and numeric amounts in cents.
+extern const Schema kLedgerSchema;  // The double-entry ledger.
 
-// The inverse of Schema::format_amount for both schemas. NULL, the sum of no rows, is 0.
+std::string FormatUuid(int64_t key);
+
+// The inverse of Schema::format_amount for every schema. NULL, the sum of no rows, is 0.
 Result<int64_t> ParseAmount(const std::optional<std::string>& text);
 
 Status DropTables(client::Connection& connection, const Schema& schema);
 Status CreateTables(client::Connection& connection, const Schema& schema);
 // Sets row_locking on the accounts table, and returns its value. An empty `mode` selects escrow if
-// possible; the result is "unavailable" for a server without the parameter.
+// updates can commute; the result is "unavailable" for a server without the parameter.
 Result<std::string> SetRowLocking(client::Connection& connection, const Schema& schema,
                                   const std::string& mode);
 

@@ -113,9 +113,11 @@ void TransferClient::InterruptIfObsolete() {
 
 TransferClient::Attempt TransferClient::AttemptCommit(const Transfer& transfer,
                                                       int attempt_number) {
-  Status status = RunTransactionBody(transfer);
+  const Workload& workload = context_.workload;
+  Status status = workload.is_autocommit ? MakeOkStatus() : RunTransactionBody(transfer);
   const bool is_sent = status.IsOk();
-  if (is_sent) status = RunStatement(kCommit, transfer);
+  if (is_sent)
+    status = RunStatement(workload.is_autocommit ? *workload.statements[0] : kCommit, transfer);
   return FinishAttempt("commit", transfer, attempt_number, is_sent, std::move(status));
 }
 
@@ -166,11 +168,29 @@ Status TransferClient::RunStatement(const Statement& statement, const Transfer& 
   if (context_.workload.is_pipelined && &statement != &kCommit) return MakeOkStatus();
   RETURN_IF_ERROR(connection_->Sync());
   const std::string_view tag = connection_->GetCommandTag();
-  if (tag == statement.expected_tag) return MakeOkStatus();
+  if (tag == statement.expected_tag) return SaveResult(statement, transfer);
   // ON CONFLICT DO NOTHING reports a duplicate through its row count.
   return MakeError(tag == "INSERT 0 0" ? StatusCode::kUniqueViolation : StatusCode::kDataException,
                    "statement {} returned \"{}\", expected \"{}\"", statement.name, tag,
                    statement.expected_tag);
+}
+
+Status TransferClient::SaveResult(const Statement& statement, const Transfer& transfer) {
+  const Schema& schema = *context_.workload.schema;
+  if (!schema.is_double_entry) return MakeOkStatus();
+  if (statement.parameters == Parameters::kRequestKeyAndAmount)
+    ledger_row_id_ = connection_->GetRows().at(0).at(0).value();
+  const bool is_debit = statement.parameters == Parameters::kDebitAccount;
+  if (!is_debit && statement.parameters != Parameters::kCreditAccount) return MakeOkStatus();
+  const client::Row& row = connection_->GetRows().at(0);
+  ASSIGN_OR_RETURN(const int64_t balance, ParseAmount(row.at(0)));
+  ASSIGN_OR_RETURN(const int64_t version, ParseAmount(row.at(1)));
+  AccountState& account = is_debit ? debit_ : credit_;
+  account = {
+      schema.format_key(is_debit ? transfer.debit_account : transfer.credit_account),
+      std::to_string(version + 1),
+      schema.format_amount(is_debit ? balance - transfer.amount : balance + transfer.amount)};
+  return MakeOkStatus();
 }
 
 void TransferClient::QueueStatement(const Statement& statement, const Transfer& transfer) {
@@ -198,6 +218,18 @@ void TransferClient::QueueStatement(const Statement& statement, const Transfer& 
       return queue_ledger_row();
     case Parameters::kLedgerRowWithBalance:
       return queue_ledger_row(connection_->GetRows().at(0).at(0).value());
+    case Parameters::kFunctionArguments:
+      return queue(FormatUuid(transfer.id), format_key(transfer.debit_account),
+                   format_key(transfer.credit_account), format_amount(transfer.amount));
+    case Parameters::kRequestKeyAndAmount:
+      return queue(FormatUuid(transfer.id), format_amount(transfer.amount));
+    case Parameters::kNewDebitState:
+      return queue(debit_.id, debit_.version, debit_.balance);
+    case Parameters::kNewCreditState:
+      return queue(credit_.id, credit_.version, credit_.balance);
+    case Parameters::kPostings:
+      return queue(ledger_row_id_, format_amount(transfer.amount), debit_.id, debit_.version,
+                   debit_.balance, credit_.id, credit_.version, credit_.balance);
   }
 }
 

@@ -43,6 +43,13 @@ class TransferClient {
     Status status;
   };
 
+  // The parameters that describe an account after the transfer.
+  struct AccountState {
+    std::string id;
+    std::string version;
+    std::string balance;
+  };
+
   Status Connect(size_t node_index);
   Attempt AttemptCommit(const Transfer& transfer, int attempt_number);
   // Never returns Outcome::kUnknown unless the run is aborted.
@@ -51,6 +58,8 @@ class TransferClient {
   // Runs BEGIN and the workload's statements.
   Status RunTransactionBody(const Transfer& transfer);
   Status RunStatement(const Statement& statement, const Transfer& transfer);
+  // Stores the values of the result row that later statements of the transfer need.
+  Status SaveResult(const Statement& statement, const Transfer& transfer);
   void QueueStatement(const Statement& statement, const Transfer& transfer);
   // Classifies and records a request that can have a durable effect, if `is_sent`.
   Attempt FinishAttempt(std::string_view operation, const Transfer& transfer, int attempt_number,
@@ -61,6 +70,9 @@ class TransferClient {
   std::optional<client::Connection> connection_;
   size_t node_index_ = 0;
   WallTime attempt_start_time_;
+  std::string ledger_row_id_;
+  AccountState debit_;
+  AccountState credit_;
 };
 
 }  // namespace tallydb::bench

@@ -49,6 +49,29 @@ constexpr Statement kLockDebitAccount{"lock_debit_account",
 constexpr Statement kLockCreditAccount{"lock_credit_account", kLockDebitAccount.sql,
                                        Parameters::kCreditAccount, "SELECT 1"};
 
+constexpr Statement kPostTransfer{"post_transfer", "SELECT post_transfer($1, $2, $3, $4)",
+                                  Parameters::kFunctionArguments, "SELECT 1"};
+constexpr Statement kInsertRequest{
+    "insert_request",
+    "INSERT INTO {transfers} (idempotency_key, amount) VALUES ($1, $2) RETURNING id",
+    Parameters::kRequestKeyAndAmount, "INSERT 0 1"};
+constexpr Statement kLockDebitState{
+    "lock_debit_state", "SELECT balance, version FROM {accounts} WHERE id = $1 FOR UPDATE",
+    Parameters::kDebitAccount, "SELECT 1"};
+constexpr Statement kLockCreditState{"lock_credit_state", kLockDebitState.sql,
+                                     Parameters::kCreditAccount, "SELECT 1"};
+constexpr Statement kSetDebitState{
+    "set_debit_state",
+    "UPDATE {accounts} SET balance = $3, version = $2, updated_at = now() WHERE id = $1",
+    Parameters::kNewDebitState, "UPDATE 1"};
+constexpr Statement kSetCreditState{"set_credit_state", kSetDebitState.sql,
+                                    Parameters::kNewCreditState, "UPDATE 1"};
+constexpr Statement kInsertPostings{
+    "insert_postings",
+    "INSERT INTO ledger_postings (transfer_id, amount, account_id, account_version, balance_after) "
+    "VALUES ($1, -CAST($2 AS numeric), $3, $4, $5), ($1, $2, $6, $7, $8)",
+    Parameters::kPostings, "INSERT 0 2"};
+
 }  // namespace
 
 constinit const Statement kBegin{"begin", "BEGIN", Parameters::kNone, "BEGIN"};
@@ -83,6 +106,14 @@ const std::vector<Workload>& GetWorkloads() {
        .mix = {.duplicate = 0.05}},
       {.name = "typed_columns", .statements = transfer, .schema = &kTypedSchema},
       {.name = "deadlocks", .statements = transfer, .mix = {.between_merchants = 0.05}},
+      {.name = "ledger_function",
+       .statements = {&kPostTransfer},
+       .is_autocommit = true,
+       .schema = &kLedgerSchema},
+      {.name = "ledger_interactive",
+       .statements = {&kInsertRequest, &kLockDebitState, &kLockCreditState, &kSetDebitState,
+                      &kSetCreditState, &kInsertPostings},
+       .schema = &kLedgerSchema},
   };
   return workloads;
 }

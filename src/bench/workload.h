@@ -18,6 +18,12 @@ enum class Parameters {
   kAmountAndCreditAccount,
   kLedgerRow,
   kLedgerRowWithBalance,  // Adds the balance that the previous statement returned.
+  kFunctionArguments,
+  // The statements of ledger_interactive, which use the rows of its first three.
+  kRequestKeyAndAmount,
+  kNewDebitState,
+  kNewCreditState,
+  kPostings,
 };
 
 struct Statement {
@@ -47,6 +53,7 @@ struct Workload {
   bool has_uniform_merchants = false;        // Otherwise they are Zipf-distributed.
   bool has_hot_two_phase_merchants = false;  // Otherwise those are always uniform.
   bool is_pipelined = false;
+  bool is_autocommit = false;  // One statement, without BEGIN and COMMIT.
   const Schema* schema = &kWalletSchema;
   Mix mix;
 };
@@ -72,7 +79,7 @@ struct Transfer {
 // Draws from the distributions of the scripts in workloads/. Not thread-safe.
 class TransferGenerator {
  public:
-  // Requires 2 <= merchant_count < account_count.
+  // Requires 1 <= merchant_count < account_count, and two merchants for Mix::between_merchants.
   TransferGenerator(const Workload& workload, int64_t account_count, int64_t merchant_count,
                     uint64_t seed);
 

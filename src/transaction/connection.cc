@@ -95,6 +95,20 @@ Result<std::shared_ptr<const ReadView>> TransactionConnection::WaitForDependenci
   return view;
 }
 
+std::shared_ptr<const SequencedPrefix> TransactionConnection::TryTakePrefix() {
+  if (!primary_ ||
+      reply_barrier_.GetDependencyIndex() <= primary_->publications.GetPublishedIndex())
+    return nullptr;
+  auto prefix = primary_->pending_records.TryTakePrefix();
+  if (!prefix) return nullptr;
+  last_prefix_index_ = prefix->GetLastIndex();
+  CHECK(last_prefix_index_ >= reply_barrier_.GetDependencyIndex(),
+        "the prefix up to {} lacks the dependency {}", last_prefix_index_,
+        reply_barrier_.GetDependencyIndex());
+  reply_barrier_.AddDependency(last_prefix_index_);
+  return prefix;
+}
+
 Result<LogIndex> TransactionConnection::GetPublishedIndex() const {
   ASSIGN_OR_RETURN(const auto view, GetPublishedView());
   return view->applied_index;

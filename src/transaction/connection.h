@@ -12,6 +12,7 @@ namespace tallydb {
 
 class ConnectionLocks;
 struct TransactionNodeContext;
+class SequencedPrefix;
 class SharedConnection;
 class TransactionManager;
 
@@ -98,6 +99,11 @@ class TransactionConnection {
   Status CheckWritable() const;
   // Returns a published state that includes every entry that this connection has observed.
   Result<std::shared_ptr<const ReadView>> WaitForDependencies();
+  // Returns a prefix with those entries, which becomes a dependency. Returns null if they are
+  // published, or if no prefix is available.
+  std::shared_ptr<const SequencedPrefix> TryTakePrefix();
+  // Returns the last index of the newest prefix that this connection has taken, or 0.
+  LogIndex GetLastPrefixIndex() const { return last_prefix_index_; }
   // Call when a commit, prepare or decision of this connection has been sequenced at `index`.
   void RecordOwnEntry(LogIndex index);
   // Call when a client learns of a commit that the published state at `index` includes.
@@ -116,6 +122,7 @@ class TransactionConnection {
   std::optional<Transaction> transaction_;
   uint64_t transaction_count_ = 0;
   LogIndex last_commit_index_{};
+  LogIndex last_prefix_index_{};
   uint64_t next_unique_id_ = 0;
   uint64_t unique_id_end_ = 0;
 };

@@ -145,12 +145,10 @@ Status PrimaryState::RestorePreparedTransactions(const ReadView& view) {
   return {};
 }
 
-Result<LogIndex> PrimaryState::Sequence(const TransactionRecord& record) {
-  Result<LogIndex> index = commit_service.Sequence(epoch, record);
-  if (!index.IsOk()) return index;
-  LogIndex last_index = last_sequenced_index.load();
-  while (last_index < *index && !last_sequenced_index.compare_exchange_weak(last_index, *index)) {
-  }
+Result<LogIndex> PrimaryState::Sequence(const TransactionRecord& record,
+                                        RemovalList* row_removals) {
+  ASSIGN_OR_RETURN(const LogIndex index, pending_records.Sequence(epoch, record, row_removals));
+  RaiseAtomicIndex(last_sequenced_index, index);
   return index;
 }
 

@@ -14,6 +14,7 @@
 #include "transaction/two_phase/outcome_expiry.h"
 #include "transaction/two_phase/transaction_ids.h"
 #include "transaction/two_phase/two_phase_rows.h"
+#include "transaction/writes/sequenced_prefix.h"
 
 namespace tallydb {
 
@@ -61,8 +62,8 @@ struct PrimaryState {
   // prepares that were never logged.
   Status RestorePreparedTransactions(const ReadView& view);
 
-  // Commit stage 1.
-  Result<LogIndex> Sequence(const TransactionRecord& record);
+  // Commit stage 1. `row_removals` are those that the record commits.
+  Result<LogIndex> Sequence(const TransactionRecord& record, RemovalList* row_removals = nullptr);
   // These suspend the calling fiber, or block the calling thread. A step-down is an error.
   Status WaitForPublication(LogIndex index);
   Status ConfirmEpoch();
@@ -88,6 +89,7 @@ struct PrimaryState {
   bool has_restored_prepares = false;  // Set before any connection attaches.
   TransactionIds transaction_ids;
   RemovalHistory removals;
+  PendingRecords pending_records{commit_service, publications};
   GroupUptimeClock uptime_clock;
   // Serializes deadlock searches, so that each cycle has one victim.
   Mutex deadlock_mutex;

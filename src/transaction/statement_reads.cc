@@ -15,9 +15,10 @@ constexpr size_t kMaximumCachedRowSizeBytes = 2048;
 
 class MergedCursor final : public RowCursor {
  public:
-  // `write_cursor` and `recorded_reads` can be null. `reusing_transaction` is null unless it has
-  // reused keys, and `view` is its snapshot.
-  MergedCursor(StatementWaiter& waiter, std::shared_ptr<const ReadView> view, KeyRange range,
+  // `prefix`, `write_cursor` and `recorded_reads` can be null. `reusing_transaction` is null unless
+  // it has reused keys, and `view` is its snapshot.
+  MergedCursor(StatementWaiter& waiter, std::shared_ptr<const ReadView> view,
+               std::shared_ptr<const SequencedPrefix> prefix, KeyRange range,
                ScanDirection direction, std::unique_ptr<WriteCursor> write_cursor,
                KeySet* recorded_reads, const Transaction* reusing_transaction = nullptr,
                const ColumnCodec* column_codec = nullptr)
@@ -26,10 +27,12 @@ class MergedCursor final : public RowCursor {
         column_codec_(column_codec),
         recorded_reads_(recorded_reads),
         view_(std::move(view)),
+        prefix_(std::move(prefix)),
         is_forward_(direction == ScanDirection::kForward),
         write_cursor_(std::move(write_cursor)) {
     if (recorded_reads) recorded_range_ = range;
-    engine_cursor_ = view_->snapshot->OpenCursor(std::move(range), direction);
+    engine_cursor_ = prefix_ ? prefix_->OpenCursor(std::move(range), direction)
+                             : view_->snapshot->OpenCursor(std::move(range), direction);
   }
 
   ~MergedCursor() override {
@@ -88,6 +91,7 @@ class MergedCursor final : public RowCursor {
   const ColumnCodec* const column_codec_;
   KeySet* const recorded_reads_;
   const std::shared_ptr<const ReadView> view_;
+  const std::shared_ptr<const SequencedPrefix> prefix_;
   const bool is_forward_;
   std::unique_ptr<EngineCursor> engine_cursor_;
   std::unique_ptr<WriteCursor> write_cursor_;
@@ -115,12 +119,15 @@ bool UsesLatestCatalog(const StatementScope& statement) {
 Status StatementScope::TakeSnapshot() {
   if (progress_.snapshot) return {};
   RETURN_IF_ERROR(EnterTransaction().GetStatus());
-  ASSIGN_OR_RETURN(progress_.snapshot, connection_.WaitForDependencies());
+  if (progress_.parent) progress_.prefix = connection_.TryTakePrefix();
+  ASSIGN_OR_RETURN(progress_.snapshot, progress_.prefix ? progress_.prefix->GetView()
+                                                        : connection_.WaitForDependencies());
   // An enclosing statement must not see a later state than a nested one has seen.
   for (StatementScope* ancestor = progress_.parent; ancestor && !ancestor->progress_.snapshot;
        ancestor = ancestor->progress_.parent) {
-    if (ancestor->progress_.transaction_number == progress_.transaction_number)
-      ancestor->progress_.snapshot = progress_.snapshot;
+    if (ancestor->progress_.transaction_number != progress_.transaction_number) continue;
+    ancestor->progress_.snapshot = progress_.snapshot;
+    ancestor->progress_.prefix = progress_.prefix;
   }
   return {};
 }
@@ -128,7 +135,7 @@ Status StatementScope::TakeSnapshot() {
 Result<LogIndex> StatementScope::GetSnapshotIndex() {
   RETURN_IF_ERROR(TakeSnapshot());
   progress_.has_revealed_read = true;
-  return progress_.snapshot->applied_index;
+  return progress_.prefix ? progress_.prefix->GetLastIndex() : progress_.snapshot->applied_index;
 }
 
 Result<std::shared_ptr<const ReadView>> StatementScope::ReadLatestView() {
@@ -154,6 +161,19 @@ Result<bool> StatementScope::ReadCommittedRow(const ReadView& view, std::string_
   return is_present;
 }
 
+Result<bool> StatementScope::ReadSnapshotRow(std::string_view key, std::string& value) {
+  RETURN_IF_ERROR(TakeSnapshot());
+  const auto write = progress_.prefix ? progress_.prefix->FindWrite(key) : std::nullopt;
+  if (!write) return ReadCommittedRow(*progress_.snapshot, key, value);
+  if (write->type == MutationType::kPut) value.assign(write->value);
+  return write->type == MutationType::kPut;
+}
+
+Result<bool> StatementScope::ReadLatestRow(std::string_view key, std::string& value) {
+  ASSIGN_OR_RETURN(const auto view, connection_.WaitForDependencies());
+  return ReadCommittedRow(*view, key, value);
+}
+
 uint64_t StatementScope::GetWriteLimit(ReadScope scope) const {
   if (scope == ReadScope::kStatement) return progress_.visible_write_count;
   return scope == ReadScope::kSnapshotOnly ? 0 : GetWriteCount();
@@ -169,10 +189,8 @@ Result<bool> StatementScope::Get(std::string_view key, std::string& value, ReadS
                    transaction->GetWriteSet().FindWrite(key, GetWriteLimit(scope)));
   if (write && write->mutation.type == kReservationWrite) {
     const std::string reservation(write->mutation.value);
-    if (!is_latest) RETURN_IF_ERROR(TakeSnapshot());
-    ASSIGN_OR_RETURN(const auto view,
-                     is_latest ? connection_.WaitForDependencies() : progress_.snapshot);
-    ASSIGN_OR_RETURN(const bool is_present, ReadCommittedRow(*view, key, value));
+    ASSIGN_OR_RETURN(const bool is_present,
+                     is_latest ? ReadLatestRow(key, value) : ReadSnapshotRow(key, value));
     if (is_present)
       RETURN_IF_ERROR(
           ApplyEncodedReservation(*connection_.GetNode().column_codec, reservation, value));
@@ -182,12 +200,8 @@ Result<bool> StatementScope::Get(std::string_view key, std::string& value, ReadS
     value.assign(write->mutation.value);
     return write->mutation.type == MutationType::kPut;
   }
-  if (is_latest) {
-    ASSIGN_OR_RETURN(const auto view, connection_.WaitForDependencies());
-    return ReadCommittedRow(*view, key, value);
-  }
-  RETURN_IF_ERROR(TakeSnapshot());
-  ASSIGN_OR_RETURN(const bool is_present, ReadCommittedRow(*progress_.snapshot, key, value));
+  if (is_latest) return ReadLatestRow(key, value);
+  ASSIGN_OR_RETURN(const bool is_present, ReadSnapshotRow(key, value));
   if (is_present && is_parent_lookup) return true;
   progress_.has_revealed_read = true;
   if (SerializableFootprint* footprint = transaction->GetFootprint()) footprint->reads.AddKey(key);
@@ -198,6 +212,7 @@ Result<std::unique_ptr<RowCursor>> StatementScope::Scan(KeyRange range, ScanDire
                                                         ReadScope scope) {
   ASSIGN_OR_RETURN(const Transaction* transaction, EnterTransaction());
   std::shared_ptr<const ReadView> view;
+  std::shared_ptr<const SequencedPrefix> prefix;
   const uint64_t write_limit = GetWriteLimit(scope);
   const bool sees_reused_keys = scope != ReadScope::kLatest && transaction->HasReusedKeys();
   KeySet* recorded_reads = nullptr;
@@ -205,6 +220,7 @@ Result<std::unique_ptr<RowCursor>> StatementScope::Scan(KeyRange range, ScanDire
     ASSIGN_OR_RETURN(view, connection_.WaitForDependencies());
   } else {
     RETURN_IF_ERROR(TakeSnapshot());
+    prefix = progress_.prefix;
     view = progress_.snapshot;
     progress_.has_revealed_read = true;
     if (transaction->GetFootprint()) recorded_reads = &transaction->GetFootprint()->reads;
@@ -212,9 +228,9 @@ Result<std::unique_ptr<RowCursor>> StatementScope::Scan(KeyRange range, ScanDire
   std::unique_ptr<WriteCursor> write_cursor;
   if (write_limit > 0)
     write_cursor = transaction->GetWriteSet().OpenCursor(range, direction, write_limit);
-  return std::make_unique<MergedCursor>(waiter_, std::move(view), std::move(range), direction,
-                                        std::move(write_cursor), recorded_reads,
-                                        sees_reused_keys ? transaction : nullptr,
+  return std::make_unique<MergedCursor>(waiter_, std::move(view), std::move(prefix),
+                                        std::move(range), direction, std::move(write_cursor),
+                                        recorded_reads, sees_reused_keys ? transaction : nullptr,
                                         connection_.GetNode().column_codec.load());
 }
 
@@ -233,7 +249,7 @@ Result<std::unique_ptr<RowCursor>> StatementScope::ScanCatalog(ReadScope scope, 
     view = progress_.snapshot;
   }
   version = view->catalog_index;
-  return std::make_unique<MergedCursor>(waiter_, std::move(view),
+  return std::make_unique<MergedCursor>(waiter_, std::move(view), nullptr,
                                         MakeKeyspaceRange(kCatalogKeyspace),
                                         ScanDirection::kForward, nullptr, nullptr);
 }

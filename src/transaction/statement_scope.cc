@@ -55,8 +55,7 @@ Status StatementScope::BeginNested(StatementScope& parent, NestedSnapshot snapsh
   progress_.parent = &parent;
   if (snapshot == NestedSnapshot::kParentSnapshot &&
       parent.progress_.transaction_number == progress_.transaction_number) {
-    progress_.snapshot = parent.progress_.snapshot;
-    progress_.visible_write_count = parent.progress_.visible_write_count;
+    CopyVisibility(parent);
   }
   return {};
 }

@@ -84,6 +84,7 @@ inline bool HasValue(LockedRowState state) {
 }
 
 struct ReservationRequest;
+class SequencedPrefix;
 
 struct RowReservationRequest {
   std::string_view key;
@@ -140,10 +141,10 @@ class StatementScope {
   // As Begin, with the timeouts of `parent`, which must live until this statement's End. A parent
   // that has no snapshot yet gets the first one that this statement takes.
   Status BeginNested(StatementScope& parent, NestedSnapshot snapshot);
-  // Makes this statement, which has begun and read nothing, see what `other` sees. `other` has a
-  // snapshot.
+  // Makes this statement, which has begun and read nothing, see what `other` sees.
   void CopyVisibility(const StatementScope& other) {
     progress_.snapshot = other.progress_.snapshot;
+    progress_.prefix = other.progress_.prefix;
     progress_.visible_write_count = other.progress_.visible_write_count;
   }
   // Replaces the timeouts, for a portal that resumes or for a command that needs no Begin.
@@ -174,9 +175,11 @@ class StatementScope {
 
   // ---- Snapshot reads ----
 
-  // Takes the snapshot now, if the statement has none.
+  // Takes the snapshot now, if the statement has none. Instead of waiting for the publication of
+  // its dependencies, a nested statement reads a SequencedPrefix if one is available.
   Status TakeSnapshot();
-  // Returns null until the statement has a snapshot.
+  // Returns null until the statement has a snapshot. Of a SequencedPrefix, returns the published
+  // part.
   const ReadView* FindSnapshot() const { return progress_.snapshot.get(); }
   // Returns the log index of the statement's snapshot, which the call takes.
   Result<LogIndex> GetSnapshotIndex();
@@ -300,6 +303,8 @@ class StatementScope {
   // Starts a step of the statement: returns the transaction in which it began.
   Result<Transaction*> EnterTransaction();
   Result<bool> ReadCommittedRow(const ReadView& view, std::string_view key, std::string& value);
+  Result<bool> ReadSnapshotRow(std::string_view key, std::string& value);
+  Result<bool> ReadLatestRow(std::string_view key, std::string& value);
   Result<LockedRowState> LockRowVersion(std::string_view key, const RowLockRequest& request,
                                         std::string& value, RowRead& read);
   Result<LockedRowState> AcquireAndReadRow(Transaction& transaction, std::string_view key,
@@ -321,6 +326,7 @@ class StatementScope {
     uint64_t transaction_number = 0;  // Zero unless the statement has begun.
     StatementScope* parent = nullptr;
     std::shared_ptr<const ReadView> snapshot;
+    std::shared_ptr<const SequencedPrefix> prefix;  // Extends `snapshot`, or is null.
     uint64_t visible_write_count = 0;               // The writes that kStatement reads see.
     absl::InlinedVector<WriteRange, 1> own_writes;  // Write numbers; ascending.
     uint64_t engine_read_count = 0;

@@ -25,6 +25,18 @@ Result<bool> ReadPublishedRow(TransactionConnection& connection, std::string_vie
   return is_present;
 }
 
+// A prefix can include an insertion whose transaction has not yet installed its version.
+Result<bool> IsRowVisible(TransactionConnection& connection, std::string_view key,
+                          std::string& value) {
+  PrimaryState& primary = connection.GetPrimary();
+  const bool is_prefix_published =
+      connection.GetLastPrefixIndex() <= primary.publications.GetPublishedIndex();
+  ASSIGN_OR_RETURN(const bool is_present, ReadPublishedRow(connection, key, value, nullptr));
+  if (is_present || is_prefix_published) return is_present;
+  RETURN_IF_ERROR(primary.WaitForPublication(connection.GetLastPrefixIndex()));
+  return ReadPublishedRow(connection, key, value, nullptr);
+}
+
 Result<bool> HasChangedSinceSnapshot(const ReadView& snapshot, std::string_view key,
                                      const RowVersion& version) {
   if (version.write_index <= snapshot.applied_index) return false;
@@ -117,9 +129,9 @@ Result<LockedRowState> StatementScope::AcquireAndReadRow(Transaction& transactio
   }
   if (outcome == Outcome::kBlockedOnUnknownRow) {
     // A row that another transaction is inserting is not waited for.
-    ASSIGN_OR_RETURN(const bool is_published, ReadPublishedRow(connection_, key, value, nullptr));
+    ASSIGN_OR_RETURN(const bool is_visible, IsRowVisible(connection_, key, value));
     outcome = Outcome::kAbsent;
-    if (is_published) {
+    if (is_visible) {
       ASSIGN_OR_RETURN(outcome, acquire(/*requires_row=*/false, can_wait));
     }
   }
@@ -217,6 +229,8 @@ Result<LockedRowState> StatementScope::LockAndFollowRow(std::string_view key, Lo
   RETURN_IF_ERROR(connection_.CheckWritable());
   RemovalHistory& history = connection_.GetPrimary().removals;
   RemovalHistory::Position position{read_index};
+  if (progress_.prefix && read_index == progress_.snapshot->applied_index)
+    position = progress_.prefix->GetRemovalPosition();
   LockedRowState state = LockedRowState::kAbsent;
   bool can_be_other_row = true;
   while (true) {

@@ -8,6 +8,7 @@ A *position* is a count of log records; the model's state at position n is the e
 3. Every other reply must equal the model's at some position between the last commit that was acknowledged
    before the statement and the last one that was requested before its reply. The results of successful
    writes in transactions that do not commit are exempt, because they are tentative.
+4. No result, error or notice of a function reveals a lost commit (see functions.py).
 """
 
 import bisect
@@ -16,7 +17,7 @@ import itertools
 import sqlite3
 from dataclasses import dataclass
 
-from audit import workload
+from audit import functions, workload
 from audit.workload import Kind
 
 CONSTRAINT_VIOLATION = "constraint violation"
@@ -25,6 +26,7 @@ CONSTRAINT_VIOLATION = "constraint violation"
 TRANSIENT_SQLSTATE_PREFIXES = ("08", "40", "53", "57", "58", "55P03", "25006", "25P02", "3B001")
 # A schema change after one that has failed: the index exists, or the constraint does or does not.
 SCHEMA_SQLSTATES = ("42P07", "42710", "42704")
+EXPECTED_SQLSTATES = {"schema": SCHEMA_SQLSTATES, "function": (functions.RAISED_SQLSTATE,)}  # By prefix.
 READ_KINDS = (Kind.READ, Kind.LOCKED_READ)
 
 
@@ -136,6 +138,7 @@ class HistoryChecker:
         self._request_times = list(itertools.accumulate(self._request_times, max))
         self._check_errors()
         self._check_sequence()
+        self._check_functions()
         self._check_snapshots()
         self._replay_log([item for each in self._transactions for item in self._list_observations(each)])
         return self._violations
@@ -204,9 +207,7 @@ class HistoryChecker:
 
     def _check_errors(self):
         for transaction in self._transactions:
-            allowed = TRANSIENT_SQLSTATE_PREFIXES + (
-                SCHEMA_SQLSTATES if transaction.prefix == "schema" else ("235",)
-            )
+            allowed = TRANSIENT_SQLSTATE_PREFIXES + EXPECTED_SQLSTATES.get(transaction.prefix, ("235",))
             for statement in filter(None, [*transaction.statements, transaction.ending]):
                 self.counts["statements"] += bool(statement.end_time)
                 self.counts["schema changes"] += transaction.prefix == "schema" and not statement.sqlstate
@@ -229,6 +230,19 @@ class HistoryChecker:
         self.counts["sequence values"] = len(values)
         for value in (value for value, count in values.items() if count > 1):
             self._report("repeated sequence value", value)
+
+    def _check_functions(self):
+        final_links = [
+            {link for (link,) in statement.reply}
+            for transaction in self._transactions
+            for statement in transaction.statements
+            if transaction.prefix == "full_state" and statement.template == functions.LINKS_QUERY
+        ]
+        for transaction in filter(lambda transaction: transaction.prefix == "function", self._transactions):
+            for link in functions.list_revealed_links(transaction.statements[0]):
+                self.counts["values revealed by functions"] += 1
+                if not all(link in links for links in final_links):
+                    self._report("function reveals a lost commit", link, transaction)
 
     def _check_snapshots(self):
         """A primary's snapshot has every acknowledged commit, and no node's index decreases."""

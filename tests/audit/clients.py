@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 import psycopg
 from psycopg import pq
 
-from audit import workload
+from audit import functions, workload
 from audit.workload import Kind, Statement, StatementGenerator
 
 
@@ -30,6 +30,7 @@ SCALED_ROLES = [
     *[Role("transfer")] * 10,
     *[Role("mix")] * 8,
     *[Role("serial")] * 3,
+    *[Role("function")] * 5,
     *[Role("reader", target_session_attrs="any")] * 3,
     *(Role(name) for name in ("queue", "guarded", "bulk_access")),
 ]
@@ -69,7 +70,8 @@ class Connection:
         if self._handle.status != pq.ConnStatus.OK:
             raise psycopg.OperationalError(self._handle.error_message.decode())
         self._statement_names = {}  # By text.
-        self._handle.notice_handler = lambda notice: None
+        self.last_notices = notices = []
+        self._handle.notice_handler = lambda notice: notices.append(notice.error_message.decode())
         self.node = f"{self._handle.host.decode()}:{self._handle.port.decode()}"
 
     def close(self):
@@ -178,9 +180,22 @@ class Client:
                 ]
                 self._history.append(Transaction(connection.node, "schema", None, statements))
                 connection.run_statements(statements, "simple")
+            elif self._role.workload == "function":
+                self._call_function(connection)
             else:
                 self._run_transaction(connection)
             self._stop_event.wait(self._role.maximum_pause_seconds * self._generator.random())
+
+    def _call_function(self, connection):
+        call = functions.generate_call(self._generator, next(self._receipt_ids))
+        self._history.append(Transaction(connection.node, "function", None, [call]))
+        connection.last_notices.clear()
+        try:
+            connection.run_statements([call], self._generator.choice(["simple", "extended"]))
+        finally:
+            call.notices = tuple(connection.last_notices)
+        if call.sqlstate == "25006":
+            raise psycopg.OperationalError("the node is a replica")
 
     def _generate_body(self):
         """Returns the table prefix, the isolation level and the statements."""
@@ -318,6 +333,7 @@ def read_full_state(connection_string):
     """Returns a transaction that reads every row from one snapshot."""
     statements = [Statement(Kind.CONTROL, "BEGIN ISOLATION LEVEL REPEATABLE READ")]
     statements.append(Statement(Kind.CONTROL, workload.SNAPSHOT_QUERY))
+    statements.append(Statement(Kind.CONTROL, functions.LINKS_QUERY))
     statements += [Statement(Kind.READ, query) for query in workload.list_full_state_queries()]
     with contextlib.closing(Connection(connection_string)) as connection:
         connection.run_statements(statements, "simple")

@@ -21,7 +21,7 @@ from pathlib import Path
 import psycopg
 from psycopg.conninfo import make_conninfo
 
-from audit import workload
+from audit import functions, workload
 from audit.checker import HistoryChecker, LogRecord
 from audit.clients import ClientProcesses, read_full_state
 from faults.fault_group import FaultGroup
@@ -116,6 +116,7 @@ def record_history(options, follower_targets, arguments, inject_faults):
     with psycopg.connect(primary_string, autocommit=True) as connection:
         for text in workload.list_schema_statements():
             connection.execute(text)
+        connection.execute(functions.SCHEMA)
         for text in workload.list_row_locking_statements(arguments.row_locking):
             connection.execute(text)
         connection.execute(

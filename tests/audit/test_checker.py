@@ -78,6 +78,10 @@ def make_snapshot_stale(transactions, records):
     primary_snapshots[-1][0].reply = [(str(records[0].index), "f")]
 
 
+def reveal_lost_commit(transactions, records):
+    next(each for each in transactions if each.prefix == "function").statements[0].notices = ("<1 1 -5>",)
+
+
 def test_recorded_history_has_no_violation(pickled_history):
     assert HistoryChecker(*pickle.loads(pickled_history)).find_violations() == []
 
@@ -96,6 +100,7 @@ def test_history_under_escrow_has_no_violation(start_group):
         (change_increment, "reply matches no committed state"),
         (change_read, "reply matches no committed state"),
         (make_snapshot_stale, "stale snapshot on the primary"),
+        (reveal_lost_commit, "function reveals a lost commit"),
     ],
 )
 def test_falsified_history_has_a_violation(pickled_history, falsify_history, expected_rule):

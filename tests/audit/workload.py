@@ -48,6 +48,7 @@ class Statement:
     end_time: float = None  # None if no reply arrived.
     sqlstate: str = None
     reply: object = None  # A list of rows of text, a row count, or the command tag of a control statement.
+    notices: tuple = ()  # Only of function calls.
 
     def __repr__(self):
         reply = self.sqlstate or str(self.reply)[:300]

@@ -25,6 +25,8 @@ WORKLOADS = [
     "upsert",
     "typed_columns",
     "deadlocks",
+    "ledger_function",
+    "ledger_interactive",
 ]
 SMALL_RUN = {"accounts": 500, "connections": 8, "threads": 2, "warmup": 0, "reload": True}
 
@@ -36,7 +38,8 @@ def test_workload_commits_what_it_reports(request, server_fixture, node_count, w
     with BenchmarkProcess(server, workload=workload, **SMALL_RUN) as benchmark:
         benchmark.wait_for_commits()
         report = benchmark.finish()
-    table = "typed_transfers" if workload == "typed_columns" else "transfers"
+    prefix = workload.partition("_")[0]
+    table = f"{prefix}_transfers" if prefix in ("typed", "ledger") else "transfers"
     with server.connect() as connection:
         assert query_value(connection, f"SELECT count(*) FROM {table}") == report["commit_count"] > 0
     assert report["verified_node_count"] == node_count

@@ -38,6 +38,7 @@ class Run:
     rate: int  # 0: closed loop.
     warmup_seconds: int
     duration_seconds: int
+    merchant_count: int = 0  # Only for run_bench; 0 selects its default.
 
 
 def check_equal(quantity: str, actual: object, expected: object) -> None:
@@ -105,6 +106,7 @@ def run_bench(server: PostgresqlProtocolServer, run: Run, checks_ledger: bool = 
             "--duration",
             run.duration_seconds,
             "--failover-timeout=600",
+            *([f"--merchants={run.merchant_count}"] if run.merchant_count else []),
             *([] if checks_ledger else ["--no-check"]),
             environment=server.get_client_variables(),
         )

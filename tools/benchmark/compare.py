@@ -228,24 +228,32 @@ def run_measurement(
     return failure_count
 
 
+def create_servers(
+    arguments: argparse.Namespace, cleanup: contextlib.ExitStack
+) -> list[tuple[ServerSpecification, Server]]:
+    """`cleanup` stops them and deletes their data."""
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    arguments.directory.mkdir()
+    cleanup.callback(shutil.rmtree, arguments.directory)
+    servers = []
+    for index, specification in enumerate(arguments.servers):
+        server = specification.server_type(
+            specification.program_path,
+            arguments.directory.resolve() / f"server{index}",
+            arguments.base_port + index * PORTS_PER_SERVER,
+            specification.settings,
+        )
+        cleanup.callback(server.stop)
+        servers.append((specification, server))
+    return servers
+
+
 def main() -> None:
     arguments = parse_arguments()
     plan = read_plan(arguments)
-    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     with contextlib.ExitStack() as cleanup:
-        arguments.directory.mkdir()
-        cleanup.callback(shutil.rmtree, arguments.directory)
-        servers = []
-        for index, specification in enumerate(arguments.servers):
-            server = specification.server_type(
-                specification.program_path,
-                arguments.directory.resolve() / f"server{index}",
-                arguments.base_port + index * PORTS_PER_SERVER,
-                specification.settings,
-            )
-            cleanup.callback(server.stop)
-            servers.append((specification, server))
+        servers = create_servers(arguments, cleanup)
         workloads = {workload for options in plan for workload in options.workloads.split(",")}
         with ThreadPoolExecutor() as executor:
             loads = [executor.submit(load_server, server, arguments, workloads) for _, server in servers]

@@ -189,6 +189,7 @@ class PostgresqlServer(PostgresqlProtocolServer):
         CREATE FUNCTION set_fillfactor() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
             ALTER TABLE IF EXISTS accounts SET (fillfactor = 90);
             ALTER TABLE IF EXISTS typed_accounts SET (fillfactor = 90);
+            ALTER TABLE IF EXISTS ledger_accounts SET (fillfactor = 90);
         END $$;
         CREATE EVENT TRIGGER set_fillfactor ON ddl_command_end WHEN TAG IN ('CREATE TABLE')
             EXECUTE FUNCTION set_fillfactor()"""

@@ -227,7 +227,9 @@ Result<LockRows::Outcome> LockRows::LockScannedRows(RowLockMode minimum_mode) {
   StatementScope& statement = execution_.GetStatement();
   const std::string_view first_key = evaluator_.GetSlot(sources_[0]->key_slot).GetBytes();
   if (escrow_writer_) {
-    ASSIGN_OR_RETURN(const LogIndex read_index, statement.GetSnapshotIndex());
+    RETURN_IF_ERROR(statement.TakeSnapshot());
+    statement.RecordRevealedRead();
+    const LogIndex read_index = statement.FindSnapshot()->applied_index;
     ASSIGN_OR_RETURN(const auto outcome, TryReserve(first_key, read_index, /*expects_row=*/true));
     if (outcome) return *outcome;
     for (const auto& [slot, value] : overwritten_slots_) evaluator_.GetSlot(slot) = value;

@@ -15,12 +15,6 @@ size_t GetRemovalSizeBytes(const RowRemoval& removal) {
   return sizeof(removal) + kIndexOverheadBytes + removal.key.size() + removal.new_key.size();
 }
 
-void RaiseAtomicIndex(std::atomic<LogIndex>& maximum, LogIndex index) {
-  LogIndex current = maximum.load();
-  while (current < index && !maximum.compare_exchange_weak(current, index)) {
-  }
-}
-
 }  // namespace
 
 void RemovalList::Add(RowRemoval::Kind kind, std::string_view key, std::string_view new_key) {
@@ -54,7 +48,7 @@ void RemovalHistory::AddCommit(const RemovalList& removals, LogIndex index) {
   const bool has_replacement =
       std::ranges::count(removals.GetRemovals(), RowRemoval::Kind::kReplaced, &RowRemoval::kind) >
       0;
-  Position position{index, 0};
+  Position position{index, removals.GetPrecedingCount()};
   for (const RowRemoval& removal : removals.GetRemovals()) {
     ++position.sequence;
     if (removal.kind == RowRemoval::Kind::kReplaced) continue;

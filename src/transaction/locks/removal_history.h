@@ -15,6 +15,12 @@
 
 namespace tallydb {
 
+inline void RaiseAtomicIndex(std::atomic<LogIndex>& maximum, LogIndex index) {
+  LogIndex current = maximum.load();
+  while (current < index && !maximum.compare_exchange_weak(current, index)) {
+  }
+}
+
 // A row has left `key`. Rows are stored by primary key, so without this record a statement that
 // waited for the row could neither find it again nor distinguish it from a new row with its key.
 struct RowRemoval {
@@ -43,10 +49,14 @@ class RemovalList {
   void Add(RowRemoval::Kind kind, std::string_view key, std::string_view new_key = {});
   void Truncate(size_t count);
   const std::vector<RowRemoval>& GetRemovals() const { return removals_; }
+  // The number of removals that the primary has sequenced before these.
+  uint64_t GetPrecedingCount() const { return preceding_count_; }
+  void SetPrecedingCount(uint64_t count) { preceding_count_ = count; }
 
  private:
   std::vector<RowRemoval> removals_;
   size_t size_bytes_ = 0;
+  uint64_t preceding_count_ = 0;
 };
 
 // The most recent committed removals of a primary. Thread-safe.
@@ -55,7 +65,7 @@ class RemovalHistory {
   // Orders removals. The default `sequence` follows every removal of the log entry.
   struct Position {
     LogIndex index{};
-    uint32_t sequence = UINT32_MAX;
+    uint64_t sequence = UINT64_MAX;
 
     auto operator<=>(const Position&) const = default;
   };
@@ -68,7 +78,7 @@ class RemovalHistory {
 
   // Returns the first removal from `key` after `position`, and advances `position` to it.
   std::optional<RowRemoval> FindNextRemoval(std::string_view key, Position& position) {
-    if (Position{last_index_.load(), UINT32_MAX} <= position) return std::nullopt;
+    if (Position{last_index_.load()} <= position) return std::nullopt;
     return SearchShard(key, position);
   }
   // True if a move or a replacement of the row at `key` after `index` can be missing.

@@ -151,7 +151,8 @@ Result<LogIndex> SequenceDecision(TransactionConnection& connection,
   const auto sequence = [&] {
     return primary.Sequence(
         {is_commit ? RecordType::kCommitPrepared : RecordType::kRollbackPrepared, request.gid,
-         mutation_list, record.large_write_id});
+         mutation_list, record.large_write_id},
+        &transaction.owner->removals);
   };
   const auto validate_and_sequence = [&] {
     return record.footprint

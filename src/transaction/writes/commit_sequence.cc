@@ -103,19 +103,20 @@ Result<LogIndex> SequenceTransaction(Transaction& transaction, StatementWaiter& 
   StagedWrites& staged = transaction.GetBuffers().staged_writes;
   RETURN_IF_ERROR(StageWrites(transaction, waiter));
   if (staged.large_write_id) FlushBeforeLargeCommit(node.commit_service, *staged.large_write_id);
+  TransactionConnection& connection = transaction.GetConnection();
+  LockOwner& owner = connection.GetLocks().GetOwner();
   const auto sequence = [&] {
     return primary.Sequence(
-        {.mutation_list = staged.mutation_list, .large_write_id = staged.large_write_id});
+        {.mutation_list = staged.mutation_list, .large_write_id = staged.large_write_id},
+        &owner.removals);
   };
-  TransactionConnection& connection = transaction.GetConnection();
   const SerializableFootprint* footprint = transaction.GetValidatedFootprint();
-  return SequenceWithReservations(
-      connection, connection.GetLocks().GetOwner(), staged.mutation_list, [&] {
-        if (!footprint) return sequence();
-        return CountSerializationFailure(
-            node,
-            primary.validator.SequenceCommit(*footprint, transaction.GetSnapshotIndex(), sequence));
-      });
+  return SequenceWithReservations(connection, owner, staged.mutation_list, [&] {
+    if (!footprint) return sequence();
+    return CountSerializationFailure(
+        node,
+        primary.validator.SequenceCommit(*footprint, transaction.GetSnapshotIndex(), sequence));
+  });
 }
 
 }  // namespace
