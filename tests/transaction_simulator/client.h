@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "model.h"
 #include "transaction/statement_scope.h"
 #include "transaction/transaction_manager.h"
