@@ -68,6 +68,7 @@ enum class StatusCode : uint64_t {
   kFunctionExecutedNoReturnStatement = PackSqlState("2F005"),
   kInvalidCursorName = PackSqlState("34000"),
   kTriggerProtocolViolated = PackSqlState("39P01"),
+  kExternalRoutineInvocationException = PackSqlState("39000"),
   kInvalidSavepointSpecification = PackSqlState("3B001"),
   kInvalidCatalogName = PackSqlState("3D000"),
   kInvalidSchemaName = PackSqlState("3F000"),
@@ -100,7 +101,9 @@ enum class StatusCode : uint64_t {
   kDuplicateTable = PackSqlState("42P07"),
   kAmbiguousParameter = PackSqlState("42P08"),
   kInvalidColumnReference = PackSqlState("42P10"),
-  kInvalidCursorDefinition = PackSqlState("42P11"),
+    kInvalidColumnDefinition = PackSqlState("42611"),
+
+kInvalidCursorDefinition = PackSqlState("42P11"),
   kInvalidFunctionDefinition = PackSqlState("42P13"),
   kInvalidTableDefinition = PackSqlState("42P16"),
   kInvalidObjectDefinition = PackSqlState("42P17"),

@@ -5,6 +5,7 @@
 #include "transaction/engine_reads.h"
 #include "transaction/locks/deadlock_detector.h"
 #include "transaction/node_context.h"
+#include "transaction/locks/connection_locks.h"
 
 namespace tallydb {
 namespace {
@@ -140,6 +141,12 @@ void TransactionManager::SetColumnCodec(const ColumnCodec& codec) { node_->colum
 std::vector<LockContentionInfo> TransactionManager::ListLockContention() const {
   return node_->contention.ListEntries();
 }
+
+std::vector<LockInfo> TransactionManager::ListLocks() const {
+  const auto primary = GetPrimaryState();
+  return primary ? ListPrimaryLocks(*node_, *primary) : std::vector<LockInfo>();
+}
+
 
 std::vector<LockWaitInfo> TransactionManager::ListLockWaits() const {
   std::vector<LockWaitInfo> waits;

@@ -78,6 +78,9 @@ class TransactionManager final : private CommitListener {
 
   TransactionStatistics GetStatistics() const;
   std::vector<LockWaitInfo> ListLockWaits() const;
+
+  // Takes time in proportion to the cached rows, without a yield.
+  std::vector<LockInfo> ListLocks() const;
   // The locks with the most waiting time since the start of the node, in descending order.
   std::vector<LockContentionInfo> ListLockContention() const;
   // Lists the prepared transactions of the newest published state, for monitoring. Coordinators

@@ -74,6 +74,18 @@ struct LockWaitInfo {
   std::vector<LockHolderInfo> blockers;
 };
 
+// A table or advisory lock that is held, or a lock of any kind that is awaited.
+struct LockInfo {
+  LockHolderInfo holder;
+  uint32_t table_id = 0;
+  std::string key;  // Of a row, or the name of an advisory lock. Empty for a table lock.
+  bool is_advisory = false;
+  TableLockMode mode = TableLockMode::kExclusive;  // kShare or kExclusive if `key` is set.
+  bool is_granted = true;
+  Duration wait_duration{};
+};
+
+
 // The completed waits for one lock, or for all row locks of one keyspace.
 struct LockContentionInfo {
   std::string key;  // Only the prefix for a whole keyspace; empty for a table lock.

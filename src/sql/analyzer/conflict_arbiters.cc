@@ -10,31 +10,56 @@
 namespace tallydb::sql {
 namespace {
 
-Result<std::set<int>> ResolveConflictColumns(const Table& table, ParseNodeList elements) {
+struct ConflictTarget {
   std::set<int> column_indexes;
+  ExpressionList expressions;
+};
+
+Result<ConflictTarget> AnalyzeConflictTarget(Scope& scope, const Source& source, ParseNodeList elements) {
+  ConflictTarget target;
   for (const ParseNode* item : elements) {
     const PgQuery__IndexElem& element = *item->index_elem;
-    if (element.expr != nullptr || element.n_collation > 0 || element.n_opclass > 0) {
-      return MakeUnsupportedError("an expression, collation or operator class in ON CONFLICT");
+    if (element.n_collation > 0 || element.n_opclass > 0) {
+      return MakeUnsupportedError("a collation or operator class in ON CONFLICT");
     }
     if (element.ordering != PG_QUERY__SORT_BY_DIR__SORTBY_DEFAULT ||
         element.nulls_ordering != PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_DEFAULT) {
       return MakeError(StatusCode::kInvalidColumnReference,
                        "a sort order is not allowed in ON CONFLICT clause");
     }
-    const std::optional<int> index = table.FindColumn(element.name);
-    if (!index) {
-      return MakeError(StatusCode::kUndefinedColumn, "column \"{}\" does not exist", element.name);
+    if (element.expr == nullptr) {
+      ASSIGN_OR_RETURN(const int index, source.table->ResolveColumn(element.name));
+      target.column_indexes.insert(index);
+      continue;
     }
-    column_indexes.insert(*index);
+    ASSIGN_OR_RETURN(Expression* value, AnalyzeExpression(scope, *element.expr, {.name = "index expression", .allows_subqueries = false}));
+    ASSIGN_OR_RETURN(value, FoldConstants(scope.builder, value));
+    if (value->kind == ExpressionKind::kSlot) {
+      target.column_indexes.insert(value->index - source.columns.begin);
+    } else {
+      target.expressions.push_back(value);
+    }
   }
-  return column_indexes;
+  return target;
 }
 
-std::set<int> GetColumnSet(const Index& index) {
-  std::set<int> column_indexes;
-  for (const IndexColumn& column : index.columns) column_indexes.insert(column.column_index);
-  return column_indexes;
+bool ContainsAll(const ExpressionList& container, const ExpressionList& values) {
+  return std::ranges::all_of(values, [&](const Expression* value) {
+    return std::ranges::any_of(container, [&](const Expression* other) { return AreExpressionsEqual(*value, *other); });
+  });
+}
+
+Result<bool> MatchesTarget(StatementBuilder& builder, const Source& source, const Index& index, const ConflictTarget& target) {
+  ASSIGN_OR_RETURN(const IndexExpressions expressions, AnalyzeAndFoldIndexExpressions(builder, source, index));
+  ConflictTarget keys;
+  for (size_t i = 0; i < index.columns.size(); ++i) {
+    if (index.columns[i].IsExpression()) {
+      keys.expressions.push_back(expressions.keys[i]);
+    } else {
+      keys.column_indexes.insert(index.columns[i].column_index);
+    }
+  }
+  return keys.column_indexes == target.column_indexes && ContainsAll(keys.expressions, target.expressions) && ContainsAll(target.expressions, keys.expressions);
 }
 
 Status MakeNoArbiterError() {
@@ -60,14 +85,10 @@ Result<std::vector<const Index*>> SelectImpliedIndexes(Scope& scope, const Sourc
   std::vector<const Index*> conditional_arbiters;
   Expression* parameter_condition = nullptr;
   for (const Index* index : candidates) {
-    Expression* predicate = nullptr;
-    if (!index->predicate.empty()) {
-      builder.GetStatement().description.prefers_constants |= condition != nullptr;
-      ASSIGN_OR_RETURN(predicate, AnalyzeStoredCondition(builder, index->predicate, *target.table,
-                                                         target.columns));
-      ASSIGN_OR_RETURN(predicate, FoldConstants(builder, predicate));
-    }
-    if (predicate == nullptr || ImpliesPredicate(conjuncts, *predicate)) {
+        ASSIGN_OR_RETURN(const IndexExpressions expressions, AnalyzeAndFoldIndexExpressions(builder, target, *index));
+    Expression* predicate = expressions.predicate;
+    builder.GetStatement().description.prefers_constants |= predicate != nullptr && condition != nullptr;
+if (predicate == nullptr || ImpliesPredicate(conjuncts, *predicate)) {
       arbiters.push_back(index);
     } else if (Expression* derived = DeriveParameterCondition(builder, conjuncts, predicate)) {
       conditional_arbiters.push_back(index);
@@ -99,7 +120,9 @@ Result<std::vector<const Index*>> InferArbiters(Scope& scope, const Source& targ
   std::erase_if(candidates, [](const Index* index) { return !index->is_unique; });
   if (node == nullptr) return candidates;
   std::erase_if(candidates, [](const Index* index) { return !index->is_valid; });
-  if (*node->conname != '\0') {
+    scope.builder.RecordTableUse(table, kPrivilegeSelect, /*is_written=*/true);
+
+if (*node->conname != '\0') {
     std::erase_if(candidates, [&](const Index* index) {
       return index->constraint_id == kNoObjectId || index->name != node->conname;
     });
@@ -108,14 +131,16 @@ Result<std::vector<const Index*>> InferArbiters(Scope& scope, const Source& targ
                      "unique constraint \"{}\" for table \"{}\" does not exist", node->conname,
                      table.name);
   }
-  ASSIGN_OR_RETURN(const std::set<int> columns,
-                   ResolveConflictColumns(table, PARSE_LIST(*node, index_elems)));
-  scope.builder.RecordTableUse(table, kPrivilegeSelect, /*is_written=*/true);
+    ASSIGN_OR_RETURN(const ConflictTarget keys, AnalyzeConflictTarget(scope, target, PARSE_LIST(*node, index_elems)));
   ASSIGN_OR_RETURN(Expression* const condition,
                    AnalyzeCondition(scope, node->where_clause,
                                     {.name = "index predicate", .allows_subqueries = false}));
-  std::erase_if(candidates, [&](const Index* index) { return GetColumnSet(*index) != columns; });
-  return SelectImpliedIndexes(scope, target, candidates, condition);
+    std::vector<const Index*> matches;
+  for (const Index* index : candidates) {
+    ASSIGN_OR_RETURN(const bool is_match, MatchesTarget(scope.builder, target, *index, keys));
+    if (is_match) matches.push_back(index);
+  }
+  return SelectImpliedIndexes(scope, target, matches, condition);
 }
 
 }  // namespace tallydb::sql

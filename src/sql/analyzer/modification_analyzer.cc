@@ -159,7 +159,11 @@ class ModificationAnalyzer {
   Result<Expression*> ConvertInsertedValue(Expression* value, int column_index) {
     const Column& column = table_->columns[column_index];
     ASSIGN_OR_RETURN(value, builder_.CoerceToColumn(value, column));
-    if (column.identity == IdentityKind::kNone) return value;
+        if (column.is_generated) {
+      return MakeError(StatusCode::kGeneratedAlways, "cannot insert a non-DEFAULT value into generated column \"{}\"", column.name);
+    }
+
+if (column.identity == IdentityKind::kNone) return value;
     if (overriding_ == PG_QUERY__OVERRIDING_KIND__OVERRIDING_USER_VALUE) {
       return GetDefaultValue(column_index);
     }
@@ -275,7 +279,7 @@ class ModificationAnalyzer {
     }
     if (IsDefaultKeyword(*node)) return GetDefaultValue(column_index);
     ASSIGN_OR_RETURN(Expression* const value, AnalyzeExpression(scope_, *node, {"UPDATE"}));
-    if (column.identity == IdentityKind::kAlways) {
+    if (column.identity == IdentityKind::kAlways || column.is_generated) {
       return MakeError(StatusCode::kGeneratedAlways, "column \"{}\" can only be updated to DEFAULT",
                        column.name);
     }

@@ -197,17 +197,23 @@ struct TriggerGroup {
   Level row;
 };
 
-// The compiled constraints of a table that a statement writes.
-struct WriteRules {
-  const Table* table = nullptr;
-  SlotRange row_slots;              // The row that `checks` and `index_predicates` read.
-  ExpressionList checks;            // Parallel to table->checks.
-  ExpressionList index_predicates;  // Parallel to table->indexes; null unless partial.
-};
-
 struct Assignment {
   int column_index = 0;
   Expression* value = nullptr;
+};
+
+struct IndexExpressions {
+  Expression* predicate = nullptr;  // Null unless the index is partial.
+  ExpressionList keys;  // Parallel to Index::columns if one of them is an expression, else empty.
+};
+
+// The compiled constraints of a table that a statement writes.
+struct WriteRules {
+  const Table* table = nullptr;
+  SlotRange row_slots;    // The row that the following expressions read.
+  ExpressionList checks;  // Parallel to table->checks.
+  std::vector<IndexExpressions> indexes;  // Parallel to table->indexes.
+  std::vector<Assignment> generated_columns;
 };
 
 struct ConflictClause {

@@ -16,7 +16,8 @@ namespace tallydb::sql {
 struct SchemaExpressionProperties {
   Volatility volatility = Volatility::kImmutable;
   std::vector<int> column_indexes;  // The referenced columns, ascending.
-  NameBindings bindings;
+    NameBindings bindings;
+  Type type;
 };
 
 // The catalog in which names resolve, and the session's state for literals such as 'today'.
@@ -35,6 +36,10 @@ Result<SchemaExpressionProperties> AnalyzeCheckConstraint(const ParseNode& expre
 Result<SchemaExpressionProperties> AnalyzeIndexPredicate(const ParseNode& expression,
                                                          const Table& table,
                                                          const SchemaContext& context);
+
+Result<SchemaExpressionProperties> AnalyzeIndexKey(const ParseNode& expression, const Table& table, const SchemaContext& context);
+Result<SchemaExpressionProperties> AnalyzeGeneratedColumn(const ParseNode& expression, const Table& table, const Column& column, const SchemaContext& context);
+
 
 struct ViewProperties {
   std::vector<Column> columns;

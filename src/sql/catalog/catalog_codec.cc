@@ -39,11 +39,11 @@ void from_json(const nlohmann::json& input, Type& type) {
 
 DEFINE_STORED_FIELDS(AccessControl, owner_id, grants)
 DEFINE_STORED_FIELDS(Column, name, type, is_not_null, is_dropped, default_expression, identity,
-                     missing_value_row, comment, has_c_collation)
-DEFINE_STORED_FIELDS(IndexColumn, column_index, is_descending, is_nulls_first)
+                     missing_value_row, comment, has_c_collation, is_generated)
+DEFINE_STORED_FIELDS(IndexColumn, column_index, is_descending, is_nulls_first, expression, expression_type)
 DEFINE_STORED_FIELDS(Index, id, name, keyspace, columns, is_unique, constraint_id, predicate,
                      is_valid, included_column_indexes, comment, storage_parameters,
-                     constraint_comment)
+                     constraint_comment, has_equal_nulls)
 DEFINE_STORED_FIELDS(CheckConstraint, id, name, expression, is_validated, comment)
 DEFINE_STORED_FIELDS(ForeignKey, id, name, column_indexes, parent_column_indexes, parent_table_id,
                      parent_index_id, on_update, on_delete, comment, is_validated, is_deferrable,
@@ -102,7 +102,12 @@ std::string FindNewFeature(const Table& table) {
       std::ranges::any_of(table.indexes, is_bound, &Index::predicate)) {
     return "a stored expression that names an object other than a sequence";
   }
+    for (const Index& index : table.indexes) {
+    if (index.HasExpression()) return "an index on an expression";
+    if (index.has_equal_nulls) return "NULLS NOT DISTINCT";
+  }
   for (const Column& column : table.columns) {
+    if (column.is_generated) return "a generated column";
     if (column.type.descriptor || GetElementType(column.type.id) >= TypeId::kRecord) {
       return "a column of type " + FormatType(column.type);
     }

@@ -73,7 +73,8 @@ struct Column {
   // were written before ADD COLUMN. Empty for NULL.
   std::string missing_value_row;
   std::string comment;
-  bool has_c_collation = false;  // Declared with a collation that has only ASCII letters.
+    bool has_c_collation = false;  // Declared with a collation that has only ASCII letters.
+  bool is_generated = false;  // Every write computes `default_expression` from the other columns.
 };
 
 // The names that PostgreSQL reserves for the system columns of every table.
@@ -83,9 +84,13 @@ constexpr bool IsSystemColumnName(std::string_view name) {
 }
 
 struct IndexColumn {
-  int column_index = 0;  // Into Table::columns.
+  int column_index = 0;  // Into Table::columns, or -1 for an expression.
   bool is_descending = false;
   bool is_nulls_first = false;
+  std::string expression;
+  Type expression_type;  // Has no descriptor.
+
+  bool IsExpression() const { return column_index < 0; }
 };
 
 struct Index {
@@ -106,9 +111,11 @@ struct Index {
   std::vector<int> included_column_indexes;
   std::string comment;
   std::vector<std::string> storage_parameters;
-  std::string constraint_comment;
+    std::string constraint_comment;
+  bool has_equal_nulls = false;  // NULLS NOT DISTINCT.
 
-  std::vector<int> ListColumnIndexes() const;
+  bool HasExpression() const;
+  std::vector<int> ListColumnIndexes() const;  // Has -1 for each expression.
   bool HasColumn(int column_index) const;
 };
 
@@ -226,7 +233,11 @@ struct Table {
   const Index* FindIndex(ObjectId index_id) const;
   // Requires that the index exists.
   Index& GetMutableIndex(ObjectId index_id) { return const_cast<Index&>(*FindIndex(index_id)); }
-  bool HasConstraint(std::string_view constraint_name) const;
+    const Type& GetKeyType(const IndexColumn& column) const {
+    return column.IsExpression() ? column.expression_type : columns[column.column_index].type;
+  }
+
+bool HasConstraint(std::string_view constraint_name) const;
   const Trigger* FindTrigger(ObjectId trigger_id) const;
 };
 

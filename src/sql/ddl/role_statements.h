@@ -10,4 +10,8 @@ Status AlterRole(SchemaEditor& editor, const PgQuery__AlterRoleStmt& statement);
 Status DropRoles(SchemaEditor& editor, const PgQuery__DropRoleStmt& statement);
 Status ChangeMemberships(SchemaEditor& editor, const PgQuery__GrantRoleStmt& statement);
 
+// ALTER ROLE ... SET and ALTER DATABASE ... SET, with their RESET forms.
+Status ChangeRoleSetting(SchemaEditor& editor, const PgQuery__AlterRoleSetStmt& statement);
+Status ChangeDatabaseSetting(SchemaEditor& editor, const PgQuery__AlterDatabaseSetStmt& statement);
+
 }  // namespace tallydb::sql

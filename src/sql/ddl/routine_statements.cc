@@ -299,14 +299,11 @@ Result<const Routine*> LockReplacedRoutine(SchemaEditor& editor, const Routine& 
   }
 }
 
-}  // namespace
-
-Status CreateRoutine(SchemaEditor& editor, const PgQuery__CreateFunctionStmt& statement) {
+Result<Routine> MakeRoutine(SchemaEditor& editor, const PgQuery__CreateFunctionStmt& statement, ObjectId schema_id) {
   const QualifiedName name = QualifiedName::FromParts(PARSE_LIST(statement, funcname));
   Routine routine{
-      .name = std::string(name.name),
+      .name = std::string(name.name), .schema_id = schema_id,
       .kind = statement.is_procedure ? RoutineKind::kProcedure : RoutineKind::kFunction};
-  ASSIGN_OR_RETURN(routine.schema_id, editor.ResolveCreationSchema(name));
   RETURN_IF_ERROR(SetLanguageAndBody(statement, routine));
   for (const ParseNode* parameter : PARSE_LIST(statement, parameters)) {
     RETURN_IF_ERROR(AddParameter(editor, *parameter->function_parameter, routine));
@@ -315,7 +312,24 @@ Status CreateRoutine(SchemaEditor& editor, const PgQuery__CreateFunctionStmt& st
 
   if (routine.returns_set) routine.row_count = Routine::kDefaultSetRowCount;
   RETURN_IF_ERROR(ApplyRoutineOptions(editor, PARSE_LIST(statement, options), routine));
+  return routine;
+}
 
+}  // namespace
+
+Status CreateExtensionRoutine(SchemaEditor& editor, const Extension& extension, const PgQuery__CreateFunctionStmt& statement) {
+  ASSIGN_OR_RETURN(Routine routine, MakeRoutine(editor, statement, extension.schema_id));
+  RETURN_IF_ERROR(LockReplacedRoutine(editor, routine, false).GetStatus());
+  ASSIGN_OR_RETURN(routine.id, editor.AllocateId());
+  ASSIGN_OR_RETURN(routine.access, editor.MakeOwnerAccess(kRoutinePrivileges, routine.schema_id, kBootstrapRoleId));
+  routine.extension_id = extension.id;
+  editor.Put(std::move(routine));
+  return {};
+}
+
+Status CreateRoutine(SchemaEditor& editor, const PgQuery__CreateFunctionStmt& statement) {
+  ASSIGN_OR_RETURN(const ObjectId schema_id, editor.ResolveCreationSchema(QualifiedName::FromParts(PARSE_LIST(statement, funcname))));
+  ASSIGN_OR_RETURN(Routine routine, MakeRoutine(editor, statement, schema_id));
   ASSIGN_OR_RETURN(const Routine* old_routine,
                    LockReplacedRoutine(editor, routine, statement.replace));
   if (old_routine != nullptr) {
@@ -323,6 +337,8 @@ Status CreateRoutine(SchemaEditor& editor, const PgQuery__CreateFunctionStmt& st
     routine.id = old_routine->id;
     routine.access = old_routine->access;
     routine.comment = old_routine->comment;
+
+    routine.extension_id = old_routine->extension_id;
   } else {
     ASSIGN_OR_RETURN(routine.id, editor.AllocateId());
     ASSIGN_OR_RETURN(routine.access, editor.MakeOwnerAccess(kRoutinePrivileges, routine.schema_id));

@@ -9,4 +9,7 @@ Status CreateRoutine(SchemaEditor& editor, const PgQuery__CreateFunctionStmt& st
 // The forms of ALTER FUNCTION, ALTER PROCEDURE and ALTER ROUTINE that change options.
 Status AlterRoutine(SchemaEditor& editor, const PgQuery__AlterFunctionStmt& statement);
 
+// Creates a member of `extension`, which belongs to the first administrator.
+Status CreateExtensionRoutine(SchemaEditor& editor, const Extension& extension, const PgQuery__CreateFunctionStmt& statement);
+
 }  // namespace tallydb::sql

@@ -108,7 +108,7 @@ class SchemaEditor {
   // kNoObjectId, after a notice, if the relation exists and `is_existing_ok`.
   Result<ObjectId> BeginCreate(const PgQuery__RangeVar& variable, bool is_existing_ok);
   // Keeps other transactions from taking the name. `schema_id` is kNoObjectId for that of a schema,
-  // and kBootstrapRoleId for that of a role.
+  // kBootstrapRoleId for that of a role, and kDatabaseObjectId for that of an extension.
   Status LockName(ObjectId schema_id, std::string_view name);
   // Locks a relation name. Fails with kDuplicateTable.
   Status ReserveName(ObjectId schema_id, std::string_view name);

@@ -177,7 +177,9 @@ class StoredExpression::Binder {
     if (typed_nodes_.contains(&node) || type.id == TypeId::kUnknown) return;
     auto& name = *CopyToArena<PgQuery__TypeName>(arena_, PG_QUERY__TYPE_NAME__INIT);
     name.typemod = kNoTypeModifier;
-    if (type.descriptor) {
+        if (type.descriptor && !IsUserDefinedType(type)) {
+      SetNames(name.names, name.n_names, {type.descriptor->sql_name});
+    } else if (type.descriptor) {
       SetNames(name.names, name.n_names,
                {kObjectIdSchemaName, std::to_string(type.descriptor->oid)});
     } else if (const TypeId element = GetElementType(type.id);

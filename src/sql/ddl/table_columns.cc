@@ -25,6 +25,8 @@ constexpr size_t kMaximumColumnCount = 1600;
 constexpr uint32_t kLikeComments = 1 << 0;
 constexpr uint32_t kLikeChecks = 1 << 2;
 constexpr uint32_t kLikeDefaults = 1 << 3;
+constexpr uint32_t kLikeGenerated = 1 << 4;
+
 constexpr uint32_t kLikeIdentity = 1 << 5;
 constexpr uint32_t kLikeIndexes = 1 << 6;
 
@@ -66,6 +68,8 @@ struct ColumnProperties {
   std::optional<bool> is_not_null;
   const ParseNode* default_expression = nullptr;
   const PgQuery__Constraint* identity = nullptr;
+
+  bool is_generated = false;
 };
 
 Result<ColumnProperties> ReadColumnProperties(const PgQuery__ColumnDef& definition,
@@ -80,7 +84,10 @@ Result<ColumnProperties> ReadColumnProperties(const PgQuery__ColumnDef& definiti
       properties.default_expression = constraint.raw_expr;
       ++default_count;
     } else if (type == PG_QUERY__CONSTR_TYPE__CONSTR_IDENTITY) {
-      properties.identity = &constraint;
+            properties.identity = &constraint;
+      ++default_count;
+    } else if (type == PG_QUERY__CONSTR_TYPE__CONSTR_GENERATED) {
+      properties.is_generated = true;
       ++default_count;
     }
     if (type == PG_QUERY__CONSTR_TYPE__CONSTR_NULL ||
@@ -148,7 +155,10 @@ Result<std::string> ChangeColumnType(const SchemaEditor& editor, const Table& ol
   ASSIGN_OR_RETURN(column.type, ResolveColumnType(editor, definition));
   const bool had_c_collation =
       std::exchange(column.has_c_collation, DeclaresCCollation(definition));
-  if (definition.raw_default != nullptr) {
+    if (definition.raw_default != nullptr) {
+    if (column.is_generated) {
+      return MakeError(StatusCode::kInvalidColumnDefinition, "cannot specify USING when altering type of generated column \"{}\"", column.name);
+    }
     ASSIGN_OR_RETURN(const auto properties,
                      AnalyzeColumnConversion(*definition.raw_default, old_table, column,
                                              editor.GetSchemaContext()));
@@ -171,19 +181,29 @@ Result<std::string> ChangeColumnType(const SchemaEditor& editor, const Table& ol
 Status RebindExpressions(const SchemaEditor& editor, Table& table) {
   const Catalog catalog = editor.GetCatalog().CopyForStoredDefinitions();
   const SchemaContext context{catalog, editor.GetEvaluationContext()};
-  const auto rebind = [&](std::string& text, const auto& analyze, const auto& owner) -> Status {
+  const auto rebind = [&](std::string& text, const auto& analyze, const auto& owner, Type* type = nullptr) -> Status {
     if (text.empty()) return MakeOkStatus();
     ASSIGN_OR_RETURN(const auto tree, ParseTree::ParseExpression(text));
     ASSIGN_OR_RETURN(const auto properties, analyze(tree->GetExpression(), owner, context));
-    ASSIGN_OR_RETURN(text, editor.FormatExpression(tree->GetExpression(), properties.bindings));
+        if (type != nullptr) *type = properties.type;
+
+ASSIGN_OR_RETURN(text, editor.FormatExpression(tree->GetExpression(), properties.bindings));
     return MakeOkStatus();
   };
+    const auto analyze_default = [&](const ParseNode& node, const Column& column, const SchemaContext&) {
+    return column.is_generated ? AnalyzeGeneratedColumn(node, table, column, context) : AnalyzeColumnDefault(node, column, context);
+  };
   for (Column& column : table.columns)
-    RETURN_IF_ERROR(rebind(column.default_expression, AnalyzeColumnDefault, column));
+    RETURN_IF_ERROR(rebind(column.default_expression, analyze_default, column));
   for (CheckConstraint& check : table.checks)
     RETURN_IF_ERROR(rebind(check.expression, AnalyzeCheckConstraint, table));
-  for (Index& index : table.indexes)
+    for (Index& index : table.indexes) {
     RETURN_IF_ERROR(rebind(index.predicate, AnalyzeIndexPredicate, table));
+    for (IndexColumn& column : index.columns) {
+      RETURN_IF_ERROR(rebind(column.expression, AnalyzeIndexKey, table, &column.expression_type));
+      RETURN_IF_ERROR(CheckKeyType(table.GetKeyType(column)));
+    }
+  }
   return MakeOkStatus();
 }
 
@@ -197,13 +217,10 @@ Status CheckNewColumnType(const Catalog& catalog, const Table& table, const Type
 // Checks that the indexes, views and triggers accept the new type of a column.
 Status CheckDependentsAcceptType(const Catalog& catalog, const Table& table, int column_index) {
   const Type& type = table.columns[column_index].type;
-  for (const Index* index : table.ListIndexes()) {
-    if (index->HasColumn(column_index) && !HasComparisonOperators(type)) {
-      return MakeError(StatusCode::kUndefinedObject, "data type {} cannot be used in index \"{}\"",
-                       FormatType(type), index->name);
-    }
+    for (const Index* index : table.ListIndexes()) {
+    if (index->HasColumn(column_index)) RETURN_IF_ERROR(CheckKeyType(type));
   }
-  ASSIGN_OR_RETURN(std::vector<Dependency> dependencies, ListColumnDependencies(table));
+ASSIGN_OR_RETURN(std::vector<Dependency> dependencies, ListColumnDependencies(table));
   std::ranges::copy(ListAllDependencies(catalog), std::back_inserter(dependencies));
   for (const Dependency& dependency : dependencies) {
     if (dependency.referenced != MakeColumnAddress(table.id, column_index) ||
@@ -269,6 +286,8 @@ Status TableEditor::AddColumn(const PgQuery__ColumnDef& definition) {
                    ReadColumnProperties(definition, serial_type.has_value()));
   column.is_not_null = properties.is_not_null.value_or(false);
 
+  column.is_generated = properties.is_generated;
+
   Volatility default_volatility = Volatility::kImmutable;
   if (properties.default_expression != nullptr) {
     ASSIGN_OR_RETURN(default_volatility,
@@ -284,7 +303,8 @@ Status TableEditor::AddColumn(const PgQuery__ColumnDef& definition) {
     default_volatility = Volatility::kVolatile;
   }
 
-  const bool has_rows = !is_new_ && table.IsStored();
+    // SetGeneration fills and checks a generated column.
+  const bool has_rows = !is_new_ && table.IsStored() && !column.is_generated;
   // The constraints and the default of a domain apply to each row.
   if (has_rows && (default_volatility == Volatility::kVolatile ||
                    (IsDomainType(column.type) && properties.default_expression == nullptr &&
@@ -336,7 +356,7 @@ Result<const Table*> TableEditor::CopyDefinition(const PgQuery__TableLikeClause&
 Status TableEditor::CopyIndexes(const Table& source, uint32_t options) {
   if ((options & kLikeIndexes) == 0) return MakeOkStatus();
   const auto translate = [&](int& column_index) {
-    column_index = *GetTable().FindColumn(source.columns[column_index].name);
+        if (column_index >= 0) column_index = *GetTable().FindColumn(source.columns[column_index].name);
   };
   for (const Index* source_index : source.ListIndexes()) {
     Index index = *source_index;
@@ -366,7 +386,10 @@ Status TableEditor::CopyColumn(const Table& source, int column_index, uint32_t o
       table.columns.emplace_back(Column{original.name, original.type, original.is_not_null});
   column.has_c_collation = original.has_c_collation;
   if ((options & kLikeComments) != 0) column.comment = original.comment;
-  if (original.identity == IdentityKind::kNone) {
+    if (original.is_generated) {
+    column.is_generated = (options & kLikeGenerated) != 0;
+    if (column.is_generated) column.default_expression = original.default_expression;
+  } else if (original.identity == IdentityKind::kNone) {
     if ((options & kLikeDefaults) != 0) column.default_expression = original.default_expression;
   } else if ((options & kLikeIdentity) != 0) {
     column.identity = original.identity;
@@ -415,7 +438,13 @@ Status TableEditor::RenameColumn(int column_index, std::string_view new_name) {
   for (CheckConstraint& check : table.checks)
     RETURN_IF_ERROR(rename_in_expression(check.expression));
   for (Trigger& trigger : table.triggers) RETURN_IF_ERROR(rename_in_expression(trigger.condition));
-  for (Index& index : table.indexes) RETURN_IF_ERROR(rename_in_expression(index.predicate));
+    for (Column& column : table.columns) {
+    if (column.is_generated) RETURN_IF_ERROR(rename_in_expression(column.default_expression));
+  }
+  for (Index& index : table.indexes) {
+    RETURN_IF_ERROR(rename_in_expression(index.predicate));
+    for (IndexColumn& column : index.columns) RETURN_IF_ERROR(rename_in_expression(column.expression));
+  }
   editor_.Put(std::move(table));
   return MakeOkStatus();
 }
@@ -442,6 +471,9 @@ Status TableEditor::SetDefault(int column_index, const ParseNode* expression) {
   RETURN_IF_ERROR(CheckIsNotIdentity(column_index));
   Table table = GetTable();
   Column& column = table.columns[column_index];
+    if (column.is_generated) {
+    return MakeError(StatusCode::kSyntaxError, "column \"{}\" of relation \"{}\" is a generated column", column.name, table.name);
+  }
   column.default_expression.clear();
   if (expression != nullptr)
     RETURN_IF_ERROR(StoreDefault(*expression, column, editor_).GetStatus());
@@ -524,6 +556,29 @@ Status TableEditor::DropIdentity(int column_index, bool is_missing_ok) {
   return DropObjects(editor_, {{sequence.id}}, /*should_cascade=*/false);
 }
 
+Status TableEditor::SetGeneration(std::string_view column_name, const ParseNode& expression) {
+  Table table = GetTable();
+  ASSIGN_OR_RETURN(const int column_index, table.ResolveColumn(column_name));
+  Column& column = table.columns[column_index];
+  ASSIGN_OR_RETURN(const auto properties, AnalyzeGeneratedColumn(expression, table, column, editor_.GetSchemaContext()));
+  ASSIGN_OR_RETURN(column.default_expression, editor_.FormatExpression(expression, properties.bindings));
+  if (!is_new_) return Rewrite(std::move(table));
+  editor_.Put(std::move(table));
+  return MakeOkStatus();
+}
+
+Status TableEditor::DropGeneration(int column_index, bool is_missing_ok) {
+  Table table = GetTable();
+  Column& column = table.columns[column_index];
+  if (!std::exchange(column.is_generated, false)) {
+    return editor_.SkipErrorIf(is_missing_ok, MakeError(StatusCode::kObjectNotInPrerequisiteState, "column \"{}\" of relation \"{}\" is not a stored generated column", column.name, table.name));
+  }
+  column.default_expression.clear();
+  editor_.Put(std::move(table));
+  return MakeOkStatus();
+}
+
+
 Status TableEditor::CheckIsNotIdentity(int column_index) const {
   const Table& table = GetTable();
   if (table.columns[column_index].identity == IdentityKind::kNone) return MakeOkStatus();
@@ -584,11 +639,20 @@ bool TransformExpressions(Table& table,
   };
   for (Column& column : table.columns) apply(column.default_expression);
   for (CheckConstraint& check : table.checks) apply(check.expression);
-  for (Index& index : table.indexes) apply(index.predicate);
+    for (Index& index : table.indexes) {
+    apply(index.predicate);
+    for (IndexColumn& column : index.columns) apply(column.expression);
+  }
   for (Trigger& trigger : table.triggers) apply(trigger.condition);
   apply(table.view_query);
   return has_changed;
 }
+
+Status CheckKeyType(const Type& type) {
+  if (HasComparisonOperators(type)) return MakeOkStatus();
+  return MakeError(StatusCode::kUndefinedObject, "data type {} has no default operator class for access method \"btree\"", FormatType(type));
+}
+
 
 Status CheckCollation(ParseNodeList name) {
   const std::string_view collation = name.empty() ? "default" : GetStringValue(*name.back());

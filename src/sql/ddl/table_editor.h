@@ -37,6 +37,8 @@ class TableEditor {
   Status ChangeIdentity(int column_index, ParseNodeList options);
   Status DropIdentity(int column_index, bool is_missing_ok);
 
+  Status DropGeneration(int column_index, bool is_missing_ok);
+
   // Adds the constraints among `elements`, which are ColumnDef and Constraint nodes.
   Status AddConstraints(ParseNodeList elements);
   Status DropConstraint(std::string_view name, bool is_missing_ok, bool should_cascade);
@@ -81,7 +83,10 @@ class TableEditor {
   Status RevalidateForeignKeys(int column_index);
 
   Status CopyColumn(const Table& source, int column_index, uint32_t options);
-  Status CheckIsNotIdentity(int column_index) const;
+    // Completes a generated column, whose expression can read columns that are defined after it.
+  Status SetGeneration(std::string_view column_name, const ParseNode& expression);
+
+Status CheckIsNotIdentity(int column_index) const;
 
   Status RenameColumn(int column_index, std::string_view new_name);
   Status RenameIndex(ObjectId index_id, std::string_view new_name);
@@ -101,5 +106,8 @@ bool TransformExpressions(Table& table,
 
 // Accepts the names of the only collation, which compares bytes.
 Status CheckCollation(ParseNodeList name);
+
+// Fails unless an index can order values of `type`.
+Status CheckKeyType(const Type& type);
 
 }  // namespace tallydb::sql

@@ -61,6 +61,9 @@ Status AlterColumn(SchemaEditor& editor, TableEditor& table,
       return table.ChangeIdentity(index, PARSE_LIST(*command.def->list, items));
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropIdentity:
       return table.DropIdentity(index, command.missing_ok);
+
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropExpression:
+      return table.DropGeneration(index, command.missing_ok);
     default:
       return MakeUnsupportedCommandError(command);
   }
@@ -100,7 +103,9 @@ Status ApplyCommand(SchemaEditor& editor, TableEditor& table,
     case PG_QUERY__ALTER_TABLE_TYPE__AT_AddIdentity:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetIdentity:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropIdentity:
-      return AlterColumn(editor, table, command);
+          case PG_QUERY__ALTER_TABLE_TYPE__AT_DropExpression:
+
+return AlterColumn(editor, table, command);
     default:
       return MakeUnsupportedCommandError(command);
   }
@@ -117,6 +122,7 @@ int GetCommandStep(const ParseNode* node) {
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropConstraint:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropIdentity:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropNotNull:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropExpression:
       return 0;
     case PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType:
       return 1;

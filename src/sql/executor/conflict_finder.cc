@@ -44,11 +44,9 @@ Result<ConflictFinder::Finding> ConflictFinder::SearchArbiter(const Index& index
     EncodeIndexColumns(index, inserted_row, row_key_);
     return ReadRow(/*locks_absent_key=*/true, wait_policy, conflicting_row);
   }
-  if (!EncodeIndexColumns(index, inserted_row, inserted_entry_.key)) return Finding::kNoEntry;
-  RETURN_IF_ERROR(
-      writer_.ComputeEntry(index, inserted_row, MakeKey(table_.keyspace), inserted_entry_));
-  if (inserted_entry_.key.empty()) return Finding::kNoEntry;
-  ASSIGN_OR_RETURN(
+    ASSIGN_OR_RETURN(const bool can_conflict, writer_.ComputeUniqueKey(index, inserted_row, inserted_entry_.key));
+  if (!can_conflict) return Finding::kNoEntry;
+ASSIGN_OR_RETURN(
       const LockedRowState state,
       execution_.GetStatement().LockKeyIfAbsent(
           inserted_entry_.key,

@@ -19,6 +19,13 @@ bool MayShowRow(const Table& table, const EvaluationContext& context) {
   return role != nullptr && (catalog.GetPrivileges(role->id, table.access) & kPrivilegeSelect) != 0;
 }
 
+std::string FormatNamesAndValues(const std::vector<std::string>& names, std::span<const Value> values, const EvaluationContext& context) {
+  std::vector<std::string> texts;
+  for (const Value& value : values) texts.push_back(FormatValue(value, context));
+  return fmt::format("Key ({})=({})", absl::StrJoin(names, ", "), absl::StrJoin(texts, ", "));
+}
+
+
 std::string DescribeFailingRow(const Table& table, RowView row, const EvaluationContext& context) {
   constexpr size_t kMaximumValueLength = 64;
   if (!MayShowRow(table, context)) return {};
@@ -35,8 +42,11 @@ std::string DescribeFailingRow(const Table& table, RowView row, const Evaluation
 
 }  // namespace
 
-Status CheckRowConstraints(const WriteRules& rules, RowView row, Evaluator& evaluator) {
+Status CompleteAndCheckRow(const WriteRules& rules, std::span<Value> row, Evaluator& evaluator) {
   const Table& table = *rules.table;
+  if (!rules.generated_columns.empty()) std::ranges::copy(row, evaluator.GetSlots(rules.row_slots).begin());
+  for (const Assignment& generated : rules.generated_columns)
+    RETURN_IF_ERROR(evaluator.Evaluate(*generated.value, row[generated.column_index]));
   for (size_t index = 0; index < row.size(); ++index) {
     if (!row[index].IsNull()) continue;
     const Column& column = table.columns[index];
@@ -75,23 +85,17 @@ std::string FormatKey(const Table& table, std::span<const int> column_indexes,
                       std::span<const Value> values, const EvaluationContext& context) {
   if (!MayShowRow(table, context)) return "Key";
   std::vector<std::string> names;
-  std::vector<std::string> texts;
-  for (size_t position = 0; position < column_indexes.size(); ++position) {
-    names.push_back(QuoteIdentifier(table.columns[column_indexes[position]].name));
-    texts.push_back(FormatValue(values[position], context));
-  }
-  return fmt::format("Key ({})=({})", absl::StrJoin(names, ", "), absl::StrJoin(texts, ", "));
+    for (const int index : column_indexes) names.push_back(QuoteIdentifier(table.columns[index].name));
+  return FormatNamesAndValues(names, values.first(names.size()), context);
 }
 
-std::string FormatIndexKey(const Table& table, const Index& index, RowView row,
-                           const EvaluationContext& context) {
-  std::vector<int> column_indexes;
-  std::vector<Value> values;
-  for (const IndexColumn& column : index.columns) {
-    column_indexes.push_back(column.column_index);
-    values.push_back(row[column.column_index]);
-  }
-  return FormatKey(table, column_indexes, values, context);
+std::string FormatIndexKey(const Table& table, const Index& index, std::span<const Value> values, std::string_view suffix, const EvaluationContext& context) {
+  if (!MayShowRow(table, context)) return {};
+  std::vector<std::string> names;
+  for (const IndexColumn& column : index.columns)
+    names.push_back(column.IsExpression() ? column.expression : QuoteIdentifier(table.columns[column.column_index].name));
+  return fmt::format("{} {}.", FormatNamesAndValues(names, values, context), suffix);
 }
+
 
 }  // namespace tallydb::sql

@@ -9,8 +9,9 @@
 
 namespace tallydb::sql {
 
-// Checks the NOT NULL and CHECK constraints of a new row. Overwrites rules.row_slots.
-Status CheckRowConstraints(const WriteRules& rules, RowView row, Evaluator& evaluator);
+// Computes the generated columns of a new row, and checks its NOT NULL and CHECK constraints.
+// Overwrites rules.row_slots.
+Status CompleteAndCheckRow(const WriteRules& rules, std::span<Value> row, Evaluator& evaluator);
 
 // Adds the fields that name a violated constraint to `error`.
 Status NameConstraint(Status error, const Table& table, std::string_view constraint_name);
@@ -18,8 +19,8 @@ Status NameConstraint(Status error, const Table& table, std::string_view constra
 // is parallel to `column_indexes`.
 std::string FormatKey(const Table& table, std::span<const int> column_indexes,
                       std::span<const Value> values, const EvaluationContext& context);
-// The same for the columns of `index` in `row`.
-std::string FormatIndexKey(const Table& table, const Index& index, RowView row,
-                           const EvaluationContext& context);
+// Returns "Key (a, b)=(1, 2) `suffix`." for the columns of `index`, or an empty string if the
+// session's role cannot select from `table`.
+std::string FormatIndexKey(const Table& table, const Index& index, std::span<const Value> values, std::string_view suffix, const EvaluationContext& context);
 
 }  // namespace tallydb::sql

@@ -68,7 +68,7 @@ class Modify : public BasicOperator<ModifyPlan> {
     if (is_delete) {
       RETURN_IF_ERROR(writer_.Delete(key, row_));
     } else {
-      RETURN_IF_ERROR(CheckRowConstraints(*modification_.rules, new_row_, evaluator_));
+      RETURN_IF_ERROR(CompleteAndCheckRow(*modification_.rules, new_row_, evaluator_));
       RETURN_IF_ERROR(writer_.Update(key, row_, new_row_));
     }
     if (group != nullptr) RETURN_IF_ERROR(triggers_.QueueAfterRow(*group, row_, new_row));
@@ -163,7 +163,7 @@ class Insert final : public Modify {
                          triggers_.FireBeforeRow(*group, {}, inserted_row_, arena_));
         if (!is_accepted) continue;
       }
-      RETURN_IF_ERROR(CheckRowConstraints(*modification_.rules, inserted_row_, evaluator_));
+      RETURN_IF_ERROR(CompleteAndCheckRow(*modification_.rules, inserted_row_, evaluator_));
       if (node_.commuting_update) {
         ASSIGN_OR_RETURN(const bool is_reserved, TryReserve());
         if (is_reserved) return true;

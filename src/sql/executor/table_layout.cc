@@ -5,21 +5,22 @@
 
 namespace tallydb::sql {
 
-bool EncodeIndexColumns(const Index& index, RowView row, std::string& key) {
+bool EncodeIndexColumns(const Index& index, RowView row, std::string& key, std::span<const Value> key_values) {
   key.clear();
   AppendKeyspacePrefix(key, index.keyspace);
   bool has_null = false;
   for (const IndexColumn& column : index.columns) {
-    AppendKeyValue(key, row[column.column_index], GetKeyOrder(column));
-    has_null |= row[column.column_index].IsNull();
+        const Value& value = column.IsExpression() ? key_values[&column - index.columns.data()] : row[column.column_index];
+    AppendKeyValue(key, value, GetKeyOrder(column));
+    has_null |= value.IsNull();
   }
-  return !has_null;
+  return !has_null || index.has_equal_nulls;
 }
 
 std::vector<int> ListKeyColumns(const Table& table) {
   std::vector<int> column_indexes;
   for (const Index* index : table.ListIndexes()) {
-    if (!index->is_unique || !index->predicate.empty()) continue;
+    if (!index->is_unique || !index->predicate.empty() || index->HasExpression()) continue;
     for (const IndexColumn& column : index->columns) column_indexes.push_back(column.column_index);
   }
   return column_indexes;
@@ -36,9 +37,9 @@ bool HaveIdenticalColumns(RowView left, RowView right, std::span<const int> colu
 }
 
 void EncodeIndexEntry(const Index& index, RowView row, std::string_view row_key,
-                      IndexEntry& entry) {
+                      IndexEntry& entry, std::span<const Value> key_values) {
   const std::string_view locator = GetRowLocator(row_key);
-  if (!EncodeIndexColumns(index, row, entry.key) || !index.is_unique) entry.key += locator;
+  if (!EncodeIndexColumns(index, row, entry.key, key_values) || !index.is_unique) entry.key += locator;
   entry.value.clear();
   if (index.is_unique) {
     entry.value = locator;

@@ -110,7 +110,7 @@ class IndexBuilder {
 
   Status AddRow(std::string_view key, RowView row) {
     const Index& index = table_.indexes[0];
-    Evaluator& evaluator = statement_.BeginRow();
+        statement_.BeginRow();
     RETURN_IF_ERROR(writer_->ComputeEntry(index, row, key, entry_));
     ASSIGN_OR_RETURN(const bool is_inserted, writer_->InsertEntry(index, entry_));
     if (is_inserted) return {};
@@ -123,7 +123,7 @@ class IndexBuilder {
     return NameConstraint(MakeError(StatusCode::kUniqueViolation,
                                     "could not create unique index \"{}\"", index.name),
                           table_, index.name)
-        .WithDetail(FormatIndexKey(table_, index, row, evaluator.GetContext()) + " is duplicated.");
+        .WithDetail(writer_->DescribeKey(index, row, "is duplicated"));
   }
 
  private:
@@ -274,7 +274,7 @@ Status RewriteTable(const Catalog& catalog, const Table& old_table, const Table&
     Evaluator& evaluator = statement.BeginRow();
     std::ranges::copy(row, evaluator.GetSlots(old_slots).begin());
     RETURN_IF_ERROR(evaluator.EvaluateAll(values, new_row.data()));
-    RETURN_IF_ERROR(CheckRowConstraints(*rules, new_row, evaluator));
+    RETURN_IF_ERROR(CompleteAndCheckRow(*rules, new_row, evaluator));
     return writer.Insert(new_row);
   });
 }

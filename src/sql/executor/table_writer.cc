@@ -15,6 +15,14 @@ bool AssignsIndexColumn(std::span<const Assignment> assignments, const Index& in
   });
 }
 
+bool ReadsAssignedColumn(const WriteRules& rules, const ExpressionList& values, std::span<const Assignment> assignments) {
+  return std::ranges::any_of(assignments, [&](const Assignment& assignment) {
+    const SlotIndex slot = rules.row_slots.begin + assignment.column_index;
+    return std::ranges::any_of(values, [&](const Expression* value) { return ReadsSlotIn(*value, {slot, slot + 1}); });
+  });
+}
+
+
 }  // namespace
 
 TableWriter::TableWriter(Execution& execution, const WriteRules& rules,
@@ -31,7 +39,7 @@ TableWriter::TableWriter(Execution& execution, const WriteRules& rules,
         return std::ranges::count(assignments, index, &Assignment::column_index) > 0;
       });
   for (const Index& index : table_.indexes) {
-    if (assigns_primary_key_ || !index.predicate.empty() ||
+    if (assigns_primary_key_ || !index.predicate.empty() || ReadsAssignedColumn(rules, rules.indexes[&index - table_.indexes.data()].keys, assignments) ||
         AssignsIndexColumn(assignments, index)) {
       updated_indexes_.push_back(&index);
     }
@@ -107,18 +115,39 @@ Status TableWriter::DeleteRowAndEntries(std::string_view key, RowView row) {
   return execution_.GetStatement().Delete(key);
 }
 
-Status TableWriter::ComputeEntry(const Index& index, RowView row, std::string_view row_key,
-                                 IndexEntry& entry) {
-  if (Expression* predicate = rules_.index_predicates[&index - table_.indexes.data()]) {
-    Evaluator& evaluator = execution_.GetEvaluator();
-    std::ranges::copy(row, evaluator.GetSlots(rules_.row_slots).begin());
-    ASSIGN_OR_RETURN(const bool is_indexed, evaluator.TestConditions({&predicate, 1}));
-    entry.key.clear();
-    if (!is_indexed) return {};
+Result<bool> TableWriter::EvaluateIndex(const Index& index, RowView row) {
+  const IndexExpressions& expressions = rules_.indexes[&index - table_.indexes.data()];
+  if (expressions.predicate == nullptr && expressions.keys.empty()) return true;
+  Evaluator& evaluator = execution_.GetEvaluator();
+  std::ranges::copy(row, evaluator.GetSlots(rules_.row_slots).begin());
+  if (expressions.predicate != nullptr) {
+    ASSIGN_OR_RETURN(const bool is_indexed, evaluator.TestConditions({&expressions.predicate, 1}));
+    if (!is_indexed) return false;
   }
-  EncodeIndexEntry(index, row, row_key, entry);
+  key_values_.resize(expressions.keys.size());
+  RETURN_IF_ERROR(evaluator.EvaluateAll(expressions.keys, key_values_.data()));
+  return true;
+}
+
+Status TableWriter::ComputeEntry(const Index& index, RowView row, std::string_view row_key, IndexEntry& entry) {
+  ASSIGN_OR_RETURN(const bool is_indexed, EvaluateIndex(index, row));
+  entry.key.clear();
+  if (is_indexed) EncodeIndexEntry(index, row, row_key, entry, key_values_);
   return {};
 }
+
+Result<bool> TableWriter::ComputeUniqueKey(const Index& index, RowView row, std::string& key) {
+  ASSIGN_OR_RETURN(const bool is_indexed, EvaluateIndex(index, row));
+  return is_indexed && EncodeIndexColumns(index, row, key, key_values_);
+}
+
+std::string TableWriter::DescribeKey(const Index& index, RowView row, std::string_view suffix) const {
+  std::vector<Value> values;
+  for (const IndexColumn& column : index.columns)
+    values.push_back(column.IsExpression() ? key_values_[values.size()] : row[column.column_index]);
+  return FormatIndexKey(table_, index, values, suffix, execution_.GetEvaluator().GetContext());
+}
+
 
 Result<bool> TableWriter::InsertEntry(const Index& index, const IndexEntry& entry) {
   if (entry.key.empty()) return true;
@@ -169,12 +198,11 @@ Status TableWriter::DeleteEntry(const Index& index, const IndexEntry& entry) {
 }
 
 Status TableWriter::MakeDuplicateError(const Index& index, RowView row) {
-  const EvaluationContext& context = execution_.GetEvaluator().GetContext();
-  return NameConstraint(
+    return NameConstraint(
              MakeError(StatusCode::kUniqueViolation,
                        "duplicate key value violates unique constraint \"{}\"", index.name),
              table_, index.name)
-      .WithDetail(FormatIndexKey(table_, index, row, context) + " already exists.");
+      .WithDetail(DescribeKey(index, row, "already exists"));
 }
 
 Status TableWriter::QueueTriggers(std::string_view key, RowView old_row, RowView new_row,

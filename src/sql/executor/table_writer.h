@@ -10,7 +10,7 @@
 namespace tallydb::sql {
 
 // Writes the rows of one table with their index entries, enforces its unique indexes, and queues
-// its foreign key triggers. The caller checks new rows with CheckRowConstraints, and selects the
+// its foreign key triggers. The caller checks new rows with CompleteAndCheckRow, and selects the
 // arena of the evaluator.
 class TableWriter {
  public:
@@ -31,13 +31,22 @@ class TableWriter {
 
   // Computes the entry of `row` in `index`, a secondary index of the table.
   Status ComputeEntry(const Index& index, RowView row, std::string_view row_key, IndexEntry& entry);
-  // Returns false if a unique index has another entry with the same key.
+    // Sets `key` to the key of `row` in the unique secondary `index`. Returns false if the row cannot
+  // conflict with another.
+  Result<bool> ComputeUniqueKey(const Index& index, RowView row, std::string& key);
+  // Returns FormatIndexKey for `row`, whose entry in `index` was the last to be computed.
+  std::string DescribeKey(const Index& index, RowView row, std::string_view suffix) const;
+
+// Returns false if a unique index has another entry with the same key.
   Result<bool> InsertEntry(const Index& index, const IndexEntry& entry);
 
   void TrimBuffers();
 
  private:
-  Status InsertRowAndEntries(RowView row);
+    // Sets key_values_. Returns false if the partial `index` has no entry for `row`.
+  Result<bool> EvaluateIndex(const Index& index, RowView row);
+
+Status InsertRowAndEntries(RowView row);
   Status DeleteRowAndEntries(std::string_view key, RowView row);
   Status InsertRowEntry(const Index& index, std::string_view row_key, RowView row);
   Status DeleteEntry(const Index& index, const IndexEntry& entry);
@@ -59,7 +68,9 @@ class TableWriter {
   std::string key_;
   std::string value_;
   std::string locked_value_;
-  IndexEntry old_entry_;
+    std::vector<Value> key_values_;  // The results of IndexExpressions::keys.
+
+IndexEntry old_entry_;
   IndexEntry new_entry_;
 };
 

@@ -54,8 +54,7 @@ OptionalText DescribeIndex(const Catalog& catalog, Oid oid, Arguments options) {
   if (position == 0)
     return FormatIndexDefinition(catalog, *relation.table, *relation.index, IsPretty(options));
   if (position < 0 || position > std::ssize(relation.index->columns)) return "";
-  return QuoteIdentifier(
-      relation.table->columns[relation.index->columns[position - 1].column_index].name);
+  return FormatIndexColumn(catalog, *relation.table, relation.index->columns[position - 1]);
 }
 
 OptionalText DescribeConstraint(const Catalog& catalog, Oid oid, bool is_pretty) {

@@ -160,6 +160,9 @@ constexpr std::string_view kUnsupportedNames =
     " xml_is_well_formed_document xmlagg xmlcomment xmlexists xmlvalidate xpath xpath_exists |/"
     " ||/ ~<=~ ~<~ ~>=~ ~>~ ";
 
+constexpr std::string_view kUnsupportedPgcryptoNames = " armor crypt dearmor decrypt decrypt_iv encrypt encrypt_iv gen_salt ";
+
+
 // Of functions that have other, supported overloads: "name/argument count" or "name:argument type".
 constexpr std::string_view kUnsupportedOverloads =
     " <>:xid =:xid age:xid array_agg:array array_position/3 bpchar/3 btrim:bytea"
@@ -180,7 +183,7 @@ bool IsUnsupportedBuiltin(std::string_view name, std::span<const TypeId> argumen
   const bool is_unsupported_cast =
       argument_types.size() == 1 &&
       ResolveTypeName(name).GetStatus().GetCode() == StatusCode::kFeatureNotSupported;
-  return is_unsupported_cast || name.starts_with("pg_") || ContainsWord(kUnsupportedNames, name) ||
+  return is_unsupported_cast || name.starts_with("pg_") || name.starts_with("pgp_") || ContainsWord(kUnsupportedPgcryptoNames, name) || ContainsWord(kUnsupportedNames, name) ||
          ContainsWord(kUnsupportedOverloads, fmt::format("{}/{}", name, argument_types.size())) ||
          std::ranges::any_of(argument_types, has_unsupported_type);
 }

@@ -23,23 +23,44 @@ bool IsKeyValue(const Expression& value, SlotRange row) {
   return CanEvaluateOncePerScan(&value) && !ReadsSlotIn(value, row);
 }
 
-bool IsColumn(Expression* expression, SlotIndex slot) {
-  return StripOrderPreservingCasts(expression)->IsSlot(slot);
+// A column of an index, as a statement would name it.
+struct KeyColumn {
+  SlotIndex slot = 0;
+  const Expression* expression = nullptr;  // Replaces `slot`.
+
+  bool IsEqualTo(const Expression& value) const {
+    return expression != nullptr ? AreExpressionsEqual(value, *expression) : value.IsSlot(slot);
+  }
+};
+
+bool IsColumn(Expression* expression, KeyColumn column) {
+  return column.IsEqualTo(*StripOrderPreservingCasts(expression));
 }
 
-// For a condition that only tests the boolean column `slot`, returns the value that passes it.
-Expression* MatchBooleanTest(const Expression& condition, SlotIndex slot) {
-  static Expression true_constant{.type = kBoolType, .constant = Value::MakeBool(true)};
+Expression* MatchComparison(Expression& condition, KeyColumn column, SlotRange row, Comparison& comparison) {
+  if (condition.kind != ExpressionKind::kCompare) return nullptr;
+  for (const int side : {0, 1}) {
+    Expression* value = condition.arguments[1 - side];
+    if (!IsColumn(condition.arguments[side], column) || !IsKeyValue(*value, row)) continue;
+    comparison = side == 0 ? condition.comparison : CommuteComparison(condition.comparison);
+    return value;
+  }
+  return nullptr;
+}
+
+// For a condition that only tests the boolean `column`, returns the value that passes it.
+Expression* MatchBooleanTest(const Expression& condition, KeyColumn column) {
+static Expression true_constant{.type = kBoolType, .constant = Value::MakeBool(true)};
   static Expression false_constant{.type = kBoolType, .constant = Value::MakeBool(false)};
   const Expression* test =
       condition.kind == ExpressionKind::kIsTrue ? condition.arguments[0] : &condition;
-  if (test->IsSlot(slot)) return &true_constant;
-  const bool is_negation = test->kind == ExpressionKind::kNot && test->arguments[0]->IsSlot(slot);
+  if (column.IsEqualTo(*test)) return &true_constant;
+  const bool is_negation = test->kind == ExpressionKind::kNot && column.IsEqualTo(*test->arguments[0]);
   return is_negation ? &false_constant : nullptr;
 }
 
-bool IsConvertedDateTimeColumn(const Expression& expression, SlotIndex slot) {
-  if (expression.kind != ExpressionKind::kCast || !expression.arguments[0]->IsSlot(slot) ||
+bool IsConvertedDateTimeColumn(const Expression& expression, KeyColumn column) {
+  if (expression.kind != ExpressionKind::kCast || column.expression != nullptr || !expression.arguments[0]->IsSlot(column.slot) ||
       expression.type.modifier != kNoTypeModifier) {
     return false;
   }
@@ -53,8 +74,8 @@ bool IsConvertedDateTimeColumn(const Expression& expression, SlotIndex slot) {
 // Matches conditions with the columns of one index.
 class IndexMatcher {
  public:
-  IndexMatcher(const Source& source, const Index* index, const ExpressionList& conditions)
-      : source_(source), index_(index) {
+  IndexMatcher(const Source& source, const Index* index, const ExpressionList& conditions, std::span<Expression* const> keys = {})
+      : source_(source), index_(index), keys_(keys) {
     const Table& table = *source.table;
     choice_.residual_conditions = conditions;
     if (index == nullptr) return;
@@ -81,8 +102,9 @@ class IndexMatcher {
   }
 
  private:
-  SlotIndex GetSlot(size_t position) const {
-    return source_.columns.begin + path_.key_columns[position].column_index;
+  KeyColumn GetKeyColumn(size_t position) const {
+    if (path_.key_columns[position].IsExpression()) return {.expression = StripOrderPreservingCasts(keys_[position])};
+    return {source_.columns.begin + path_.key_columns[position].column_index};
   }
 
   bool Has(KeyEquality::Kind kind) const {
@@ -90,20 +112,20 @@ class IndexMatcher {
   }
 
   std::optional<KeyEquality> MatchEqualityKind(Expression& condition, KeyEquality::Kind kind) {
-    const SlotIndex slot = GetSlot(path_.equalities.size());
+    const KeyColumn column = GetKeyColumn(path_.equalities.size());
     if (kind == KeyEquality::Kind::kValue) {
       Comparison comparison = Comparison::kNone;
-      Expression* value = MatchSlotComparison(condition, slot, source_.columns, comparison);
+      Expression* value = MatchComparison(condition, column, source_.columns, comparison);
       if (comparison == Comparison::kEqual) return KeyEquality{kind, value};
-      if (Expression* constant = MatchBooleanTest(condition, slot))
+      if (Expression* constant = MatchBooleanTest(condition, column))
         return KeyEquality{kind, constant};
     } else if (kind == KeyEquality::Kind::kNull) {
-      if (condition.kind == ExpressionKind::kIsNull && IsColumn(condition.arguments[0], slot)) {
+      if (condition.kind == ExpressionKind::kIsNull && IsColumn(condition.arguments[0], column)) {
         return KeyEquality{kind};
       }
     } else if (condition.kind == ExpressionKind::kAnyElement && !Has(kind) &&
                condition.comparison == Comparison::kEqual &&
-               IsColumn(condition.arguments[0], slot) &&
+               IsColumn(condition.arguments[0], column) &&
                IsKeyValue(*condition.arguments[1], source_.columns)) {
       return KeyEquality{kind, condition.arguments[1]};
     }
@@ -126,16 +148,16 @@ class IndexMatcher {
   }
 
   // Returns true if the key range now enforces `condition`.
-  bool MatchBound(Expression& condition, SlotIndex slot) {
+  bool MatchBound(Expression& condition, KeyColumn column) {
     if (condition.kind == ExpressionKind::kCall && condition.name == "~~" &&
         condition.arguments[0]->type.id == TypeId::kText &&
-        IsColumn(condition.arguments[0], slot) &&
+        IsColumn(condition.arguments[0], column) &&
         IsKeyValue(*condition.arguments[1], source_.columns)) {
       path_.like_pattern = condition.arguments[1];
       return false;
     }
     Comparison comparison = Comparison::kNone;
-    Expression* value = MatchSlotComparison(condition, slot, source_.columns, comparison);
+    Expression* value = MatchComparison(condition, column, source_.columns, comparison);
     if (value == nullptr || comparison == Comparison::kNotEqual) return false;
     KeyBound& bound = SatisfiesComparison(comparison, 1) ? path_.lower_bound : path_.upper_bound;
     if (bound.value != nullptr) return false;
@@ -144,12 +166,12 @@ class IndexMatcher {
   }
 
   // Sets the missing bounds from a condition such as `timestamp_column > now()`.
-  void MatchConvertedBound(const Expression& condition, SlotIndex slot) {
+  void MatchConvertedBound(const Expression& condition, KeyColumn column) {
     if (condition.kind != ExpressionKind::kCompare || condition.comparison == Comparison::kNotEqual)
       return;
     for (const int side : {0, 1}) {
       Expression* value = condition.arguments[1 - side];
-      if (!IsConvertedDateTimeColumn(*condition.arguments[side], slot) ||
+      if (!IsConvertedDateTimeColumn(*condition.arguments[side], column) ||
           !IsKeyValue(*value, source_.columns))
         continue;
       const int greater_order = side == 0 ? 1 : -1;
@@ -162,12 +184,12 @@ class IndexMatcher {
   }
 
   void MatchBounds() {
-    const SlotIndex slot = GetSlot(path_.equalities.size());
+    const KeyColumn column = GetKeyColumn(path_.equalities.size());
     ExpressionList remaining;
     for (Expression* condition : choice_.residual_conditions) {
-      if (!MatchBound(*condition, slot)) remaining.push_back(condition);
+      if (!MatchBound(*condition, column)) remaining.push_back(condition);
     }
-    for (const Expression* condition : remaining) MatchConvertedBound(*condition, slot);
+    for (const Expression* condition : remaining) MatchConvertedBound(*condition, column);
     choice_.residual_conditions = std::move(remaining);
   }
 
@@ -182,7 +204,7 @@ class IndexMatcher {
       return true;
     }
     for (size_t position = 0; position < path_.equalities.size(); ++position) {
-      if (IsFixed(position) && IsColumn(value, GetSlot(position))) return true;
+      if (IsFixed(position) && IsColumn(value, GetKeyColumn(position))) return true;
     }
     return value->IsConstant();
   }
@@ -204,11 +226,11 @@ class IndexMatcher {
     for (const SortKey& key : keys) {
       if (IsFixedValue(key.value)) continue;
       while (IsFixed(position)) ++position;
-      if (position == path_.key_columns.size() || !IsColumn(key.value, GetSlot(position))) {
+      if (position == path_.key_columns.size() || !IsColumn(key.value, GetKeyColumn(position))) {
         return count;
       }
       const IndexColumn& column = path_.key_columns[position];
-      const bool excludes_nulls = source_.table->columns[column.column_index].is_not_null ||
+      const bool excludes_nulls = (!column.IsExpression() && source_.table->columns[column.column_index].is_not_null) ||
                                   position < path_.equalities.size() ||
                                   (position == path_.equalities.size() && GetBoundCount() > 0);
       if ((column.is_descending != is_backward) != key.order.is_descending ||
@@ -230,7 +252,7 @@ class IndexMatcher {
   bool HasOnlyBooleanEqualities() const {
     return std::ranges::all_of(std::span(path_.key_columns).first(path_.equalities.size()),
                                [&](const IndexColumn& column) {
-                                 return source_.table->columns[column.column_index].type.id ==
+                                 return source_.table->GetKeyType(column).id ==
                                         TypeId::kBool;
                                });
   }
@@ -275,6 +297,8 @@ class IndexMatcher {
 
   const Source& source_;
   const Index* const index_;
+
+  const std::span<Expression* const> keys_;  // IndexExpressions::keys.
   ScanChoice choice_;
   AccessPath& path_ = choice_.path;
 };
@@ -285,31 +309,24 @@ double EstimateSelectivity(size_t condition_count) {
   return std::pow(0.2, static_cast<double>(std::min<size_t>(condition_count, 4)));
 }
 
-Expression* MatchSlotComparison(Expression& condition, SlotIndex slot, SlotRange row,
-                                Comparison& comparison) {
-  if (condition.kind != ExpressionKind::kCompare) return nullptr;
-  for (const int side : {0, 1}) {
-    Expression* value = condition.arguments[1 - side];
-    if (!IsColumn(condition.arguments[side], slot) || !IsKeyValue(*value, row)) continue;
-    comparison = side == 0 ? condition.comparison : CommuteComparison(condition.comparison);
-    return value;
-  }
-  return nullptr;
+Expression* MatchSlotComparison(Expression& condition, SlotIndex slot, SlotRange row, Comparison& comparison) {
+  return MatchComparison(condition, {slot}, row, comparison);
 }
 
+
 ScanChoice ChooseAccessPath(const Source& source, const ExpressionList& conditions,
-                            const ExpressionList& index_predicates, RequestedOrder order) {
+                            std::span<const IndexExpressions> indexes, RequestedOrder order) {
   const Table& table = *source.table;
   ScanChoice best =
       IndexMatcher(source, table.primary_key ? &*table.primary_key : nullptr, conditions)
           .Match(order);
   for (size_t position = 0; position < table.indexes.size(); ++position) {
-    Expression* predicate = index_predicates[position];
+    Expression* predicate = indexes[position].predicate;
     if (!table.indexes[position].is_valid || table.indexes[position].is_newer_than_snapshot ||
         (predicate != nullptr && !ImpliesPredicate(conditions, *predicate))) {
       continue;
     }
-    ScanChoice choice = IndexMatcher(source, &table.indexes[position], conditions).Match(order);
+    ScanChoice choice = IndexMatcher(source, &table.indexes[position], conditions, indexes[position].keys).Match(order);
     if (choice.estimate.cost < best.estimate.cost) best = std::move(choice);
   }
   return best;

@@ -34,10 +34,10 @@ struct ScanChoice {
       0;  // With has_bounded_sort and unless is_ordered: the keys that are in order.
 };
 
-// `conditions` can read slots outside `source`. `index_predicates` is parallel to the secondary
-// indexes of the table: null for a complete index, else a condition on the slots of `source`.
+// `conditions` can read slots outside `source`. `indexes` is parallel to the secondary indexes of
+// the table, and reads the slots of `source`.
 ScanChoice ChooseAccessPath(const Source& source, const ExpressionList& conditions,
-                            const ExpressionList& index_predicates, RequestedOrder order);
+                            std::span<const IndexExpressions> indexes, RequestedOrder order);
 
 // Returns the fraction of rows that `condition_count` unknown conditions are assumed to pass.
 double EstimateSelectivity(size_t condition_count);

@@ -11,15 +11,14 @@ namespace {
 
 bool IsIndexed(const WriteRules& rules, int column_index) {
   const SlotIndex slot = rules.row_slots.begin + column_index;
-  const auto has_column = [&](const Index* index) {
-    return std::ranges::find(index->columns, column_index, &IndexColumn::column_index) !=
-           index->columns.end();
-  };
-  const auto reads_column = [&](const Expression* predicate) {
-    return predicate != nullptr && ReadsSlotIn(*predicate, {slot, slot + 1});
+    const auto has_column = [&](const Index* index) { return index->HasColumn(column_index); };
+  const auto reads_column = [&](const Expression* value) {
+    return value != nullptr && ReadsSlotIn(*value, {slot, slot + 1});
   };
   return std::ranges::any_of(rules.table->ListIndexes(), has_column) ||
-         std::ranges::any_of(rules.index_predicates, reads_column);
+         std::ranges::any_of(rules.indexes, [&](const IndexExpressions& index) {
+           return reads_column(index.predicate) || std::ranges::any_of(index.keys, reads_column);
+         });
 }
 
 bool IsInForeignKey(const Table& table, int column_index) {
@@ -115,7 +114,7 @@ bool AddAssignment(const Query& query, const Assignment& assignment,
   const WriteRules& rules = *query.modification->rules;
   const SlotRange row = query.modification->target->columns;
   const int index = assignment.column_index;
-  if (IsIndexed(rules, index) || IsInForeignKey(*rules.table, index) ||
+  if (rules.table->columns[index].is_generated || IsIndexed(rules, index) || IsInForeignKey(*rules.table, index) ||
       HasRowTrigger(*rules.table, index)) {
     return false;
   }

@@ -137,7 +137,8 @@ class PlanPrinter {
   std::vector<std::string> FormatIndexConditions(const Table& table, const AccessPath& access) {
     std::vector<std::string> texts;
     const auto add = [&](size_t position, std::string_view relation, const Expression* value) {
-      texts.push_back(table.columns[access.key_columns[position].column_index].name + " " +
+      const IndexColumn& column = access.key_columns[position];
+      texts.push_back((column.IsExpression() ? column.expression : table.columns[column.column_index].name) + " " +
                       std::string(relation) + (value == nullptr ? "" : " " + Format(*value)));
     };
     constexpr std::string_view kRelations[] = {"=", "= ANY", "IS NULL"};  // By KeyEquality::Kind.

@@ -72,7 +72,8 @@ class PlanBuilder {
 
   StatementBuilder& builder_;
   StatementPlan& plan_;
-  absl::flat_hash_map<const Source*, ExpressionList> index_predicates_;  // Of each prepared source.
+  // Has an entry for each prepared source.
+  absl::flat_hash_map<const Source*, std::vector<IndexExpressions>> index_expressions_;
 };
 
 // Sets Source::is_reopened on every input of `source`.

@@ -84,7 +84,7 @@ void AddSubtreeSlots(const PlanNode& node, SlotSet& slots,
 void ChooseDecodedColumns(TableScanPlan& scan, const SlotSet& live_slots) {
   const Source& source = *scan.source;
   AccessPath& access = scan.access;
-  access.is_covering = access.index != nullptr && !source.lock;
+  access.is_covering = access.index != nullptr && !source.lock && !access.index->HasExpression();
   for (int index = 0; index < source.columns.GetSize(); ++index) {
     if (!live_slots[source.columns.begin + index]) continue;
     scan.decoded_column_count = index + 1;

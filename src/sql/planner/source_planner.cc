@@ -80,7 +80,7 @@ Expression* FindLookupValue(const Source& source, const ExpressionList& conditio
 
 Status PlanBuilder::PrepareSource(Source& source) {
   RETURN_IF_ERROR(CheckStackDepth());
-  if (!index_predicates_.try_emplace(&source).second) return {};
+  if (!index_expressions_.try_emplace(&source).second) return {};
   if (source.IsJoin()) {
     RETURN_IF_ERROR(PrepareSource(*source.left));
     return PrepareSource(*source.right);
@@ -100,23 +100,19 @@ Status PlanBuilder::PrepareSource(Source& source) {
     if (query->from != nullptr) RETURN_IF_ERROR(PrepareSource(*query->from));
   }
   if (source.kind != SourceKind::kTable) return {};
-  ExpressionList predicates;
+    std::vector<IndexExpressions> indexes;
   for (const Index& index : source.table->indexes) {
-    Expression*& predicate = predicates.emplace_back();
-    if (index.predicate.empty()) continue;
-    ASSIGN_OR_RETURN(predicate, AnalyzeStoredCondition(builder_, index.predicate, *source.table,
-                                                       source.columns));
-    ASSIGN_OR_RETURN(predicate, FoldConstants(builder_, predicate));
+    ASSIGN_OR_RETURN(indexes.emplace_back(), AnalyzeAndFoldIndexExpressions(builder_, source, index));
   }
-  index_predicates_[&source] = std::move(predicates);
-  return {};
+  index_expressions_[&source] = std::move(indexes);
+return {};
 }
 
 std::vector<ScanChoice> PlanBuilder::ChooseScans(const Source& source,
                                                  const ExpressionList& conditions,
                                                  RequestedOrder order) {
-  const ExpressionList& predicates = index_predicates_.at(&source);
-  std::vector<ScanChoice> best = {ChooseAccessPath(source, conditions, predicates, order)};
+  const std::vector<IndexExpressions>& indexes = index_expressions_.at(&source);
+  std::vector<ScanChoice> best = {ChooseAccessPath(source, conditions, indexes, order)};
   if (!best[0].path.equalities.empty()) return best;
   for (Expression* condition : conditions) {
     if (condition->kind != ExpressionKind::kOr || !CanRepeat(condition) ||
@@ -131,7 +127,7 @@ std::vector<ScanChoice> PlanBuilder::ChooseScans(const Source& source,
       ExpressionList scan_conditions = other_conditions;
       AppendConjuncts(operand, scan_conditions);
       ScanChoice& scan =
-          scans.emplace_back(ChooseAccessPath(source, scan_conditions, predicates, {}));
+          scans.emplace_back(ChooseAccessPath(source, scan_conditions, indexes, {}));
       scan.is_ordered = false;
       std::ranges::copy(exclusions, std::back_inserter(scan.residual_conditions));
       exclusions.push_back(
@@ -145,11 +141,11 @@ std::vector<ScanChoice> PlanBuilder::ChooseScans(const Source& source,
 PlannedSource PlanBuilder::PlanTable(const Source& source, const ExpressionList& conditions,
                                      RequestedOrder order) {
   std::vector<ScanChoice> scans = ChooseScans(source, conditions, order);
-  const bool has_partial_index =
-      std::ranges::any_of(index_predicates_.at(&source),
-                          [](const Expression* predicate) { return predicate != nullptr; });
+  const bool has_index_expression =
+      std::ranges::any_of(index_expressions_.at(&source),
+                          [](const IndexExpressions& index) { return index.predicate != nullptr || !index.keys.empty(); });
   plan_.statement.description.prefers_constants |=
-      has_partial_index && !conditions.empty() && !source.reads_latest && !scans[0].path.is_point;
+      has_index_expression && !conditions.empty() && !source.reads_latest && !scans[0].path.is_point;
   std::vector<PlanNode*> inputs;
   for (ScanChoice& scan : scans) {
     PlanNode* node = MakeNode(TableScanPlan{&source, std::move(scan.path)});

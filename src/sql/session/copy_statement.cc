@@ -42,10 +42,14 @@ Result<CopyTarget> ResolveTarget(const Catalog& catalog, const PgQuery__CopyStmt
       return MakeError(StatusCode::kDuplicateColumn, "column \"{}\" specified more than once",
                        GetStringValue(*name));
     }
-    target.column_indexes.push_back(column_index);
+        if (table.columns[column_index].is_generated) {
+      return MakeError(StatusCode::kInvalidColumnReference, "column \"{}\" is a generated column", GetStringValue(*name));
+    }
+
+target.column_indexes.push_back(column_index);
   }
   for (size_t i = 0; statement.n_attlist == 0 && i < table.columns.size(); ++i) {
-    if (!table.columns[i].is_dropped) target.column_indexes.push_back(i);
+    if (!table.columns[i].is_dropped && !table.columns[i].is_generated) target.column_indexes.push_back(i);
   }
   for (const int index : target.column_indexes) {
     target.column_names.push_back(table.columns[index].name);

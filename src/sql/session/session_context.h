@@ -46,10 +46,15 @@ class SessionContext final : public SessionServices, private SystemState {
   }
   // The role whose privileges apply.
   ObjectId GetRoleId() const {
-    return definer_role_id_ != kNoObjectId ? definer_role_id_ : role_id_;
+        if (definer_role_id_ != kNoObjectId) return definer_role_id_;
+    const ObjectId selected_role_id = settings_.Get()->role_id;
+    return selected_role_id != kNoObjectId ? selected_role_id : role_id_;
   }
   // The owner of the innermost running SECURITY DEFINER routine, or kNoObjectId.
-  ObjectId GetDefinerRoleId() const { return definer_role_id_; }
+    // Fails if the node has more sessions of `role`, including this one, than its limit.
+  Status CheckConnectionLimit(const Role& role) const;
+
+ObjectId GetDefinerRoleId() const { return definer_role_id_; }
   void SetDefinerRoleId(ObjectId role_id) { definer_role_id_ = role_id; }
   // Set while DDL runs. Functions that it calls must not use this table.
   std::optional<ObjectId>& GetAlteredTableId() { return altered_table_id_; }
@@ -123,7 +128,9 @@ class SessionContext final : public SessionServices, private SystemState {
   Status VisitGidOutcomes(const std::optional<std::string>& gid,
                           absl::FunctionRef<Status(const GidOutcome&)> visit) override;
   std::vector<Connection> ListConnections() override;
-  std::vector<LockWait> ListLockWaits() override;
+    std::vector<LockInfo> ListLocks() override;
+
+std::vector<LockWait> ListLockWaits() override;
   std::vector<LockContentionInfo> ListLockContention() override {
     return node_.transaction_manager.ListLockContention();
   }
@@ -132,11 +139,13 @@ class SessionContext final : public SessionServices, private SystemState {
   void VisitPreparedStatements(NamedStatementVisitor visit) override;
   void VisitCursors(NamedStatementVisitor visit) override;
 
-  Connection DescribeConnection(bool should_include_query);
+  Connection DescribeConnection(bool should_include_activity);
   void ReportChangedParameters();
   void ApplyChangedSettings();
   // Returns the settings that describe the session or its transaction instead of configuring it.
-  std::vector<Setting> ListComputedSettings();
+    Status SetRole(std::string_view name, bool is_local);
+
+std::vector<Setting> ListComputedSettings();
   // Locks the sequence against DDL. The role needs one of `privileges`, if there are any.
   Result<const Sequence*> OpenSequence(Oid sequence_id, PrivilegeSet privileges);
   Result<int64_t> DrawSequenceValue(Oid sequence_id, PrivilegeSet privileges);

@@ -82,8 +82,11 @@ void SessionContext::ReportIdle() {
 }
 
 // Runs on the thread of another session.
-SystemState::Connection SessionContext::DescribeConnection(bool should_include_query) {
+SystemState::Connection SessionContext::DescribeConnection(bool should_include_activity) {
   const std::lock_guard lock(activity_.mutex);
+  if (!should_include_activity) {
+    return {.process_id = process_id_, .user_name = user_name_, .application_name = activity_.application_name, .query = "<insufficient privilege>"};
+  }
   const bool is_active = activity_.is_active;
   const BlockState block_state = activity_.block_state;
   Connection connection{.process_id = process_id_,
@@ -95,7 +98,7 @@ SystemState::Connection SessionContext::DescribeConnection(bool should_include_q
   connection.query =
       activity_.statement ? FormatQueryText(*activity_.statement) : activity_.large_statement_text;
   if (connection.query.empty()) return connection;
-  if (!should_include_query) connection.query = "<insufficient privilege>";
+  
   connection.query_start_time = ConvertToWallTime(activity_.statement_timestamp);
   if (is_active || block_state != BlockState::kIdle) {
     connection.transaction_start_time = ConvertToWallTime(activity_.transaction_timestamp);
@@ -109,7 +112,7 @@ std::vector<SystemState::Connection> SessionContext::ListConnections() {
   connections.reserve(node_.sessions.size());
   for (const auto& [process_id, session] : node_.sessions) {
     connections.push_back(
-        session->DescribeConnection(GetCatalog().HasPrivilegesOfRole(role_id_, session->role_id_)));
+        session->DescribeConnection(GetCatalog().HasPrivilegesOfRole(GetRoleId(), session->role_id_)));
   }
   return connections;
 }
@@ -120,8 +123,8 @@ Result<bool> SessionContext::SignalConnection(int32_t process_id, bool should_te
   if (entry == node_.sessions.end()) return false;
   SessionContext& target = *entry->second;
   const Catalog& catalog = GetCatalog();
-  if (!catalog.HasPrivilegesOfRole(role_id_, target.role_id_) ||
-      (catalog.IsSuperuser(target.role_id_) && !catalog.IsSuperuser(role_id_))) {
+  if (!catalog.HasPrivilegesOfRole(GetRoleId(), target.role_id_) ||
+      (catalog.IsSuperuser(target.role_id_) && !catalog.IsSuperuser(GetRoleId()))) {
     return MakeError(StatusCode::kInsufficientPrivilege,
                      "permission denied to signal process {} of role \"{}\"", process_id,
                      target.user_name_);
@@ -177,6 +180,13 @@ Status SessionContext::VisitGidOutcomes(const std::optional<std::string>& gid,
     return visit(ConvertOutcome(std::move(outcome)));
   });
 }
+
+std::vector<LockInfo> SessionContext::ListLocks() {
+  std::vector<LockInfo> locks;
+  RunBlocking([&] { locks = node_.transaction_manager.ListLocks(); });
+  return locks;
+}
+
 
 std::vector<SystemState::LockWait> SessionContext::ListLockWaits() {
   std::vector<LockWait> waits;

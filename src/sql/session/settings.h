@@ -30,6 +30,8 @@ struct SettingValues {
   int extra_float_digits = 1;
   absl::TimeZone time_zone;
   std::string search_path;
+
+  Oid role_id = 0;  // Set by SET ROLE.
   // By lower-case name: the settings that differ from their built-in default.
   std::map<std::string, std::string, std::less<>> texts;
 
@@ -71,7 +73,9 @@ class SessionSettings {
   Result<std::string> GetText(std::string_view name) const;
   // Without `text`, restores the value that the session started with.
   Status Set(std::string_view name, std::optional<std::string_view> text, bool is_local);
-  void ResetAll() { RestoreState({initial_, initial_}); }
+    void SetRole(Oid role_id, bool is_local);
+  void ResetAll();  // Keeps the role.
+  void DiscardAll() { RestoreState({initial_, initial_}); }
 
   const State& GetState() const { return state_; }
   void RestoreState(State state);

@@ -156,7 +156,7 @@ Result<std::string> StatementRunner::RunDiscard(const PgQuery__DiscardStmt& stat
   named_statements_.clear();
   context_.DiscardSequenceValues();
   context_.ReleaseAllAdvisoryLocks();
-  context_.GetSettings().ResetAll();
+  context_.GetSettings().DiscardAll();
   context_.GetSettings().EndTransaction(/*is_committed=*/true);
   return "DISCARD ALL";
 }

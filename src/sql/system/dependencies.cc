@@ -27,8 +27,7 @@ class DependencyCollector {
 
  private:
   void AddType(const ObjectAddress& dependent, const Type& type) {
-    if (!type.descriptor || type.descriptor->oid == 0 ||
-        type.descriptor == GetRefcursorType().descriptor)
+    if (!IsUserDefinedType(type))
       return;
     const Oid oid = GetTypeOid(type);
     dependencies_.push_back({dependent, {GetTypeObjectId(oid)}, DependencyKind::kNormal, oid});
@@ -55,11 +54,13 @@ class DependencyCollector {
     for (uint32_t i = 0; i < table.columns.size(); ++i) {
       AddType(table.kind == TableKind::kView ? whole : MakeColumnAddress(table.id, i),
               table.columns[i].type);
-      AddText({table.id, ObjectPart::kDefault, i}, table.columns[i].default_expression);
+      AddText({table.id, table.columns[i].is_generated ? ObjectPart::kColumn : ObjectPart::kDefault, i}, table.columns[i].default_expression);
     }
     AddChecks(table.id, table.checks);
     for (const Index& index : table.indexes) {
       AddText({table.id, ObjectPart::kIndex, index.id}, index.predicate);
+
+ for (const IndexColumn& column : index.columns) AddText({table.id, ObjectPart::kIndex, index.id}, column.expression);
     }
     for (const ForeignKey& key : table.foreign_keys) {
       dependencies_.push_back({{table.id, ObjectPart::kConstraint, key.id},
@@ -157,11 +158,18 @@ Result<std::vector<Dependency>> ListColumnDependencies(const Table& table) {
     return MakeOkStatus();
   };
   for (const Index* index : table.ListIndexes()) {
-    add_columns(ObjectPart::kIndex, index->id, index->ListColumnIndexes());
+        for (const IndexColumn& column : index->columns) {
+      if (!column.IsExpression()) add_columns(ObjectPart::kIndex, index->id, {column.column_index});
+      RETURN_IF_ERROR(add_expression(ObjectPart::kIndex, index->id, column.expression));
+    }
     add_columns(ObjectPart::kIndex, index->id, index->included_column_indexes);
     RETURN_IF_ERROR(add_expression(ObjectPart::kIndex, index->id, index->predicate));
   }
-  for (const CheckConstraint& check : table.checks)
+    for (uint32_t i = 0; i < table.columns.size(); ++i) {
+    if (table.columns[i].is_generated) RETURN_IF_ERROR(add_expression(ObjectPart::kColumn, i, table.columns[i].default_expression));
+  }
+
+for (const CheckConstraint& check : table.checks)
     RETURN_IF_ERROR(add_expression(ObjectPart::kConstraint, check.id, check.expression));
   for (const ForeignKey& key : table.foreign_keys)
     add_columns(ObjectPart::kConstraint, key.id, key.column_indexes);

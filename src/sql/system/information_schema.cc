@@ -105,7 +105,7 @@ void ProduceColumns(RowWriter& writer) {
                      table->name,
                      column.name,
                      index + 1,
-                     MakeNullIfEmpty(HasVisibleDefault(column)
+                     MakeNullIfEmpty(HasVisibleDefault(column) && !column.is_generated
                                          ? FormatDefault(catalog, column.default_expression)
                                          : ""),
                      FormatYesOrNo(!column.is_not_null),
@@ -123,6 +123,7 @@ void ProduceColumns(RowWriter& writer) {
                      type.name,
                      FormatYesOrNo(column.identity != IdentityKind::kNone),
                      MakeNullIfEmpty(kGenerations[static_cast<int>(column.identity)]),
+ column.is_generated ? "ALWAYS" : "NEVER", MakeNullIfEmpty(column.is_generated ? FormatDefault(catalog, column.default_expression) : ""),
                      FormatYesOrNo(table->IsStored())});
     }
   }
@@ -273,8 +274,8 @@ void AddInformationSchemaViews(TableBuilder& builder) {
           "numeric_precision_radix:int4 numeric_scale:int4 datetime_precision:int4 "
           "character_set_name:name=null collation_name:name domain_schema:name domain_name:name "
           "udt_catalog:name udt_schema:name udt_name:name is_identity:varchar "
-          "identity_generation:varchar is_generated:varchar=NEVER "
-          "generation_expression:varchar=null is_updatable:varchar",
+          "identity_generation:varchar is_generated:varchar "
+          "generation_expression:varchar is_updatable:varchar",
       ProduceColumns);
   builder.AddTable("table_constraints", 0,
                    constraint + " " + table +

@@ -72,7 +72,7 @@ void AddAttribute(RowWriter& writer, Oid relation_oid, size_t column_index, cons
                  size_bytes, column_index + 1, IsArrayType(column.type.id) ? 1 : 0,
                  GetDeclaredModifier(column.type), size_bytes > 0 && size_bytes <= 8,
                  size_bytes == -1 ? 'x' : 'p', column.is_not_null, HasVisibleDefault(column),
-                 kIdentityCodes[static_cast<int>(column.identity)], column.is_dropped,
+                 kIdentityCodes[static_cast<int>(column.identity)], column.is_generated ? 's' : '\0', column.is_dropped,
                  GetCollationOid(column)});
 }
 
@@ -82,11 +82,13 @@ void ProduceAttributes(RowWriter& writer) {
     const Relation relation = catalog.FindRelation(oid);
     size_t position = 0;
     if (relation.index != nullptr) {
-      for (const int index : ListKeyAndIncludedColumns(*relation.index)) {
-        AddAttribute(writer, oid, position++,
-                     {relation.table->columns[index].name, relation.table->columns[index].type});
+            const std::vector<int> column_indexes = ListKeyAndIncludedColumns(*relation.index);
+      for (const std::string& name : ListIndexColumnNames(*relation.table, *relation.index)) {
+        const int index = column_indexes[position];
+        AddAttribute(writer, oid, position, {name, index < 0 ? relation.index->columns[position].expression_type : relation.table->columns[index].type});
+        ++position;
       }
-    } else if (relation.IsTable()) {
+} else if (relation.IsTable()) {
       for (const Column& column : relation.table->columns)
         AddAttribute(writer, oid, position++, column);
     } else if (const SystemTable* table = FindVirtualTable(oid)) {
@@ -121,12 +123,17 @@ void ProduceIndexes(RowWriter& writer) {
       std::ranges::transform(index->columns, options.begin(), [](const IndexColumn& column) {
         return (column.is_descending ? 1 : 0) | (column.is_nulls_first ? 2 : 0);
       });
-      const Value zeros =
+            std::vector<std::string> expressions;
+      for (const IndexColumn& column : index->columns) {
+        if (column.IsExpression()) expressions.push_back(FormatIndexColumn(writer.GetCatalog(), *table, column));
+      }
+
+const Value zeros =
           writer.MakeIntegerArray(TypeId::kOidVector, std::vector<int64_t>(options.size()));
-      writer.AddRow({index->id, id, column_indexes.size(), options.size(), index->is_unique,
+      writer.AddRow({index->id, id, column_indexes.size(), options.size(), index->is_unique, index->has_equal_nulls,
                      table->primary_key && table->primary_key->id == index->id, index->is_valid,
                      MakeColumnNumbers(writer, column_indexes), zeros, zeros,
-                     writer.MakeIntegerArray(TypeId::kInt2Vector, options),
+                     writer.MakeIntegerArray(TypeId::kInt2Vector, options), MakeNullIfEmpty(fmt::to_string(fmt::join(expressions, ", "))),
                      MakeNullIfEmpty(FormatStoredText(writer.GetCatalog(), index->predicate))});
     }
   }
@@ -246,7 +253,7 @@ void AddRelationTables(TableBuilder& builder) {
                 "attrelid:oid attname:name atttypid:oid attstattarget:int4=-1 attlen:int2 "
                 "attnum:int2 attndims:int4 attcacheoff:int4=-1 atttypmod:int4 attbyval:bool "
                 "attalign:char=c attstorage:char attcompression:char= attnotnull:bool "
-                "atthasdef:bool atthasmissing:bool=f attidentity:char attgenerated:char= "
+                "atthasdef:bool atthasmissing:bool=f attidentity:char attgenerated:char "
                 "attisdropped:bool attislocal:bool=t attinhcount:int4=0 attcollation:oid "
                 "attacl:_text=null attoptions:_text=null attfdwoptions:_text=null "
                 "attmissingval:text=null",
@@ -256,11 +263,11 @@ void AddRelationTables(TableBuilder& builder) {
                    ProduceDefaults);
   builder.AddTable("pg_index", 2610,
                    "indexrelid:oid indrelid:oid indnatts:int2 indnkeyatts:int2 indisunique:bool "
-                   "indnullsnotdistinct:bool=f indisprimary:bool indisexclusion:bool=f "
+                   "indnullsnotdistinct:bool indisprimary:bool indisexclusion:bool=f "
                    "indimmediate:bool=t indisclustered:bool=f indisvalid:bool indcheckxmin:bool=f "
                    "indisready:bool=t indislive:bool=t indisreplident:bool=f indkey:int2vector "
                    "indcollation:oidvector indclass:oidvector indoption:int2vector "
-                   "indexprs:text=null indpred:text",
+                   "indexprs:text indpred:text",
                    ProduceIndexes);
   builder.AddTable("pg_constraint", 2606,
                    "oid:oid conname:name connamespace:oid contype:char condeferrable:bool "

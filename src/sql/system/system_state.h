@@ -36,7 +36,7 @@ class SystemState {
     std::string client_address;
     std::string state;  // "active", "idle", "idle in transaction" or "... (aborted)".
     std::string query;
-    WallTime connect_time;
+        std::optional<WallTime> connect_time;
     std::optional<WallTime> transaction_start_time;
     std::optional<WallTime> query_start_time;
   };
@@ -82,9 +82,11 @@ class SystemState {
   // Visits the retained outcomes, or only that of `gid`. Stops at the first error of `visit`.
   virtual Status VisitGidOutcomes(const std::optional<std::string>& gid,
                                   absl::FunctionRef<Status(const GidOutcome&)> visit) = 0;
-  // Omits the query text of other roles' connections unless the session is an administrator's.
+  // Of another role's connection, only an administrator gets more than the names.
   virtual std::vector<Connection> ListConnections() = 0;
-  virtual std::vector<LockWait> ListLockWaits() = 0;
+    virtual std::vector<LockInfo> ListLocks() = 0;
+
+virtual std::vector<LockWait> ListLockWaits() = 0;
   virtual std::vector<LockContentionInfo> ListLockContention() = 0;
   virtual std::vector<GroupMember> ListGroupMembers() = 0;
   virtual std::vector<Setting> ListSettings() = 0;

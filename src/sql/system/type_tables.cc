@@ -82,6 +82,8 @@ void ProduceTypes(RowWriter& writer) {
                 {properties.catalog_name});
   }
   AddTypeRows(writer, GetRefcursorType(), 'b', {"refcursor"});
+
+  AddTypeRows(writer, GetXid8Type(), 'b', {"xid8"});
   for (const auto& [id, table] : catalog.GetTablesOfAllKinds()) {
     AddTypeRows(writer, table->row_type, 'c',
                 {table->name, table->schema_id, table->access.owner_id, id, nullptr,

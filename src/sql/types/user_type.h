@@ -79,4 +79,10 @@ std::string_view GetEnumLabel(const Value& value);
 // Returns a sort key between two others. An empty bound is infinite.
 std::string MakeEnumSortKey(std::string_view lower_key, std::string_view upper_key);
 
+// False also for refcursor and xid8, which are built in but have descriptors.
+inline bool IsUserDefinedType(const Type& type) {
+  constexpr Oid kFirstUserOid = 16384;
+  return type.descriptor && type.descriptor->oid >= kFirstUserOid;
+}
+
 }  // namespace tallydb::sql

@@ -121,6 +121,17 @@ void RowCache::EraseUnlockedEntries() {
   }
 }
 
+std::vector<const RowEntry*> RowCache::ListLockedEntries(std::string_view key_prefix) const {
+  std::vector<const RowEntry*> entries;
+  for (const RowEntry* entry : buckets_) {
+    for (; entry != nullptr; entry = entry->next) {
+      if (entry->lock && entry->GetKey().starts_with(key_prefix)) entries.push_back(entry);
+    }
+  }
+  return entries;
+}
+
+
 RowEntry** RowCache::FindLink(const RowEntry& entry) {
   RowEntry** link = &buckets_[GetBucketIndex(entry.hash)];
   while (*link != &entry) link = &(*link)->next;

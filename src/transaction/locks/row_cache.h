@@ -76,6 +76,8 @@ class RowCache {
   LogIndex& GetWriteBound(std::string_view key);
   void EraseUnlockedEntries();
 
+  std::vector<const RowEntry*> ListLockedEntries(std::string_view key_prefix) const;
+
   size_t GetSizeBytes() const { return size_bytes_ + buckets_.size() * sizeof(RowEntry*); }
 
  private:

@@ -157,7 +157,10 @@ class RowTable {
 
   std::vector<LockHolderInfo> ListBlockers(ConnectionId connection_id, std::string_view key,
                                            RowModeSet conflicting_modes, bool includes_prepared);
-  void EraseUnlockedEntries();
+    // Reads every entry of one shard after another. Omits compact locks.
+  void VisitHolders(std::string_view key_prefix, absl::FunctionRef<void(std::string_view key, const LockOwner&, RowModeSet)> visit);
+
+void EraseUnlockedEntries();
   size_t GetSizeBytes();
 
  private:

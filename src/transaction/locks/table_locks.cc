@@ -147,6 +147,18 @@ void TableLocks::ReleaseLocks(LockOwner& owner, size_t retained_count) {
   TruncateLocks(owner, retained_count);
 }
 
+std::vector<LockInfo> TableLocks::ListHeldLocks() const {
+  const MutexLock guard(mutex_);
+  std::vector<LockInfo> locks;
+  for (LockOwner* owner : owners_) {
+    const MutexLock owner_guard(owner->table_lock_mutex);
+    for (const HeldTableLock& lock : owner->table_locks)
+      locks.push_back({.holder = owner->GetInfo(), .table_id = lock.table_id, .mode = lock.mode});
+  }
+  return locks;
+}
+
+
 std::vector<LockHolderInfo> TableLocks::ListBlockers(ConnectionId connection_id, uint32_t table_id,
                                                      uint8_t conflicting_modes) const {
   const MutexLock guard(mutex_);

@@ -1,0 +1,11 @@
+#pragma once
+
+// An extension is a fixed list of SQL functions, which call built-in ones.
+
+#include "sql/ddl/schema_editor.h"
+
+namespace tallydb::sql {
+
+Status CreateExtension(SchemaEditor& editor, const PgQuery__CreateExtensionStmt& statement);
+
+}  // namespace tallydb::sql

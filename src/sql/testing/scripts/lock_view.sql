@@ -1,0 +1,11 @@
+@main
+CREATE TABLE accounts (id int);
+BEGIN;
+INSERT INTO accounts VALUES (1);
+LOCK TABLE accounts IN SHARE MODE;
+SELECT pg_try_advisory_lock(4294967298), pg_try_advisory_xact_lock_shared(3, 4);
+SELECT locktype, mode, granted, pid = pg_backend_pid() FROM pg_locks
+  WHERE relation = 'accounts'::regclass ORDER BY mode;
+SELECT classid, objid, objsubid, mode FROM pg_locks WHERE locktype = 'advisory' ORDER BY 1;
+COMMIT;
+SELECT objid FROM pg_locks WHERE locktype = 'advisory' OR relation = 'accounts'::regclass;

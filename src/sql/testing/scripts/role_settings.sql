@@ -1,0 +1,48 @@
+@main
+CREATE ROLE ledger_owner;
+CREATE USER migrator IN ROLE ledger_owner CONNECTION LIMIT 5;
+CREATE USER reader;
+ALTER ROLE migrator CONNECTION LIMIT -2;
+CREATE SCHEMA ledger AUTHORIZATION ledger_owner;
+CREATE TABLE notes (id int);
+GRANT SELECT ON notes TO migrator;
+ALTER ROLE migrator SET search_path = ledger, public;
+ALTER ROLE migrator SET lock_timeout = '3s';
+ALTER ROLE migrator SET statement_timeout = '1h';
+ALTER ROLE migrator RESET statement_timeout;
+ALTER ROLE migrator SET lock_timeout = 'never';
+ALTER ROLE migrator IN DATABASE missing SET lock_timeout = 1;
+ALTER DATABASE missing SET lock_timeout = 1;
+SELECT rolconnlimit, cardinality(rolconfig) FROM pg_roles WHERE rolname = 'migrator';
+CREATE FUNCTION become_owner() RETURNS text LANGUAGE sql SECURITY DEFINER
+  AS $$SELECT set_config('role', 'ledger_owner', false)$$;
+@migrator migrator
+SELECT current_setting('lock_timeout'), current_setting('statement_timeout'), current_schema();
+ALTER ROLE reader SET lock_timeout = 1;
+ALTER ROLE migrator RESET ALL;
+SET ROLE reader;
+SET ROLE missing;
+SELECT become_owner();
+PREPARE count_notes AS SELECT count(*) FROM notes;
+EXECUTE count_notes;
+SELECT count(*) FROM notes;
+SET ROLE ledger_owner;
+EXECUTE count_notes;
+SELECT count(*) FROM notes;
+RESET ALL;
+SELECT current_user, session_user, current_setting('role');
+CREATE TABLE accounts (id int);
+SELECT schemaname, tableowner FROM pg_tables WHERE tablename = 'accounts';
+RESET ROLE;
+EXECUTE count_notes;
+BEGIN;
+SET LOCAL ROLE ledger_owner;
+SELECT current_user;
+COMMIT;
+BEGIN;
+SET ROLE ledger_owner;
+ROLLBACK;
+SELECT current_user;
+SET ROLE ledger_owner;
+DISCARD ALL;
+SELECT current_user;
