@@ -101,9 +101,9 @@ enum class StatusCode : uint64_t {
   kDuplicateTable = PackSqlState("42P07"),
   kAmbiguousParameter = PackSqlState("42P08"),
   kInvalidColumnReference = PackSqlState("42P10"),
-    kInvalidColumnDefinition = PackSqlState("42611"),
+  kInvalidColumnDefinition = PackSqlState("42611"),
 
-kInvalidCursorDefinition = PackSqlState("42P11"),
+  kInvalidCursorDefinition = PackSqlState("42P11"),
   kInvalidFunctionDefinition = PackSqlState("42P13"),
   kInvalidTableDefinition = PackSqlState("42P16"),
   kInvalidObjectDefinition = PackSqlState("42P17"),

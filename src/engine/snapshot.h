@@ -41,6 +41,9 @@ class EngineSnapshot {
   // again; but a key that is absent both in this snapshot and now can give either result. Can read
   // from disk.
   virtual Result<bool> HasNewerVersion(std::string_view key) const = 0;
+
+  // Returns the approximate share of `range` in the engine's current files. Can read from disk.
+  virtual Result<uint64_t> EstimateFileSizeBytes(const KeyRange& /*range*/) const { return 0; }
 };
 
 }  // namespace tallydb

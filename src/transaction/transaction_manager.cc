@@ -3,9 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "transaction/engine_reads.h"
+#include "transaction/locks/connection_locks.h"
 #include "transaction/locks/deadlock_detector.h"
 #include "transaction/node_context.h"
-#include "transaction/locks/connection_locks.h"
 
 namespace tallydb {
 namespace {
@@ -142,11 +142,22 @@ std::vector<LockContentionInfo> TransactionManager::ListLockContention() const {
   return node_->contention.ListEntries();
 }
 
+Result<int64_t> TransactionManager::EstimateSizeBytes(std::span<const KeyspaceId> keyspaces) const {
+  const auto view = commit_service_.GetReadView();
+  if (!view) return MakeRecoveringError();
+  int64_t total_size_bytes = 0;
+  for (const KeyspaceId keyspace : keyspaces) {
+    ASSIGN_OR_RETURN(const uint64_t size_bytes,
+                     view->snapshot->EstimateFileSizeBytes(MakeKeyspaceRange(keyspace)));
+    total_size_bytes += static_cast<int64_t>(size_bytes);
+  }
+  return total_size_bytes;
+}
+
 std::vector<LockInfo> TransactionManager::ListLocks() const {
   const auto primary = GetPrimaryState();
   return primary ? ListPrimaryLocks(*node_, *primary) : std::vector<LockInfo>();
 }
-
 
 std::vector<LockWaitInfo> TransactionManager::ListLockWaits() const {
   std::vector<LockWaitInfo> waits;

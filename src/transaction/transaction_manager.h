@@ -11,6 +11,8 @@
 #include "base/memory_budget.h"
 #include "base/mutex.h"
 #include "commit/commit_service.h"
+#include "engine/keyspace.h"
+#include "span"
 #include "transaction/types.h"
 
 namespace tallydb {
@@ -81,6 +83,9 @@ class TransactionManager final : private CommitListener {
 
   // Takes time in proportion to the cached rows, without a yield.
   std::vector<LockInfo> ListLocks() const;
+
+  // The sum of EngineSnapshot::EstimateFileSizeBytes. Can read from disk.
+  Result<int64_t> EstimateSizeBytes(std::span<const KeyspaceId> keyspaces) const;
   // The locks with the most waiting time since the start of the node, in descending order.
   std::vector<LockContentionInfo> ListLockContention() const;
   // Lists the prepared transactions of the newest published state, for monitoring. Coordinators

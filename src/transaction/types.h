@@ -85,7 +85,6 @@ struct LockInfo {
   Duration wait_duration{};
 };
 
-
 // The completed waits for one lock, or for all row locks of one keyspace.
 struct LockContentionInfo {
   std::string key;  // Only the prefix for a whole keyspace; empty for a table lock.

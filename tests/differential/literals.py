@@ -15,6 +15,7 @@ TIMESTAMPS = DATES + [
     "20240601T123456", "Sat Jun 1 12:34:56 2024 UTC", "1900-01-01 00:00:00.000001"]
 JSON_TEXTS = ['null', 'true', '0', '-1.50', '1e3', '"a"', '"\\u00e9\\n"', '[]', '{}', '[1, "a", null]',
               ' {"b":1, "a":{"b":[1,2]}, "b":2} ', '{"ab": 1, "c": null}', '12345678901234567890.123']
+NETWORKS = ["0.0.0.0/0", "10.0.0.0/8", "10.1/16", "10.128.0.0/9", "127.0.0.1", "::1", "2001:db8::/32"]
 
 SAMPLES = {
     "bool": ["t", "f", "TRUE", " no ", "on", "0"],
@@ -32,6 +33,9 @@ SAMPLES = {
     "bpchar": TEXTS,
     "bytea": ["", "\\x00ff", "\\xDEAD beef", "abc", "a\\\\b\\001"],
     "uuid": ["{A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11}", "a0eebc999c0b4ef8bb6d6bb9bd380a11"],
+    "inet": NETWORKS + ["10.1.2.3", "10.1.2.3/8", "10.1.2.3/15", "::ffff:1.2.3.4", "2001:DB8::1/64"],
+    "cidr": NETWORKS,
+    "time": ["00:00", "24:00:00", "23:59:60", "1:02 PM", "040506", "12:00:00.1234567+02", "2024-06-01 12:34"],
     "date": DATES,
     "timestamp": TIMESTAMPS,
     "timestamptz": TIMESTAMPS,
@@ -82,6 +86,7 @@ GENERATORS = {
     "float8": lambda random: generate_decimal(random, 15),
     "bytea": lambda random: "\\x" + random.randbytes(random.choice([1, 2, 5, 57, 70])).hex(),
     "uuid": lambda random: str(uuid.UUID(int=random.getrandbits(128))),
+    "time": generate_clock_time,
     "date": generate_date,
     "timestamp": lambda random: f"{generate_date(random)} {generate_clock_time(random)}",
     "timestamptz": lambda random: f"{generate_date(random)} {generate_clock_time(random)}+02",

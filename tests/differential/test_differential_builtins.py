@@ -42,7 +42,7 @@ def test_no_builtin_is_reported_as_undefined(single_node_group, postgresql):
                 if get_sqlstate(connection, call) in ("42883", "42704"):
                     undefined_calls.append(call)
 
-        assert not undefined_calls
+        assert not undefined_calls, " ".join(undefined_calls)
         assert get_sqlstate(connection, "no_such_function(1)") == "42883"
         assert get_sqlstate(connection, "abs('a'::text)") == "42883"
 
@@ -65,5 +65,6 @@ def test_no_system_table_or_column_is_reported_as_undefined(single_node_group, p
             "pg_class ON oid = attrelid WHERE attnum > 0 AND relkind IN ('r', 'v') AND oid < 16384 "
             "AND relname !~ '^_pg_'")  # Those views are internal to information_schema.
 
-        assert not [text for (text,) in subqueries if get_sqlstate(connection, text) not in (None, "0A000")]
+        texts = [text for (text,) in subqueries if get_sqlstate(connection, text) not in (None, "0A000")]
+        assert not texts, " ".join(texts)
         assert get_sqlstate(connection, "(SELECT no_such_column FROM pg_class)") == "42703"

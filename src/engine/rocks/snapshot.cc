@@ -324,6 +324,16 @@ class Snapshot final : public EngineSnapshot, private Reader {
   }
   ~Snapshot() override { context_.registry->Unregister(*this); }
 
+  Result<uint64_t> EstimateFileSizeBytes(const KeyRange& range) const override {
+    const auto access = context_.registry->AcquireAccess();
+    if (!access) return MakeEngineClosedError();
+    const rocksdb::Range keys(range.begin, range.end);
+    uint64_t size_bytes = 0;
+    RETURN_IF_ERROR(context_.damage->ConvertReadStatus(
+        context_.database.GetApproximateSizes(&keys, 1, &size_bytes)));
+    return size_bytes;
+  }
+
   Result<ReadOutcome> Get(std::string_view key, ReadTier tier, std::string& value) const override {
     const auto access = context_.registry->AcquireAccess();
     if (!access) return MakeEngineClosedError();

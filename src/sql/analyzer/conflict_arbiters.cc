@@ -15,7 +15,8 @@ struct ConflictTarget {
   ExpressionList expressions;
 };
 
-Result<ConflictTarget> AnalyzeConflictTarget(Scope& scope, const Source& source, ParseNodeList elements) {
+Result<ConflictTarget> AnalyzeConflictTarget(Scope& scope, const Source& source,
+                                             ParseNodeList elements) {
   ConflictTarget target;
   for (const ParseNode* item : elements) {
     const PgQuery__IndexElem& element = *item->index_elem;
@@ -32,7 +33,9 @@ Result<ConflictTarget> AnalyzeConflictTarget(Scope& scope, const Source& source,
       target.column_indexes.insert(index);
       continue;
     }
-    ASSIGN_OR_RETURN(Expression* value, AnalyzeExpression(scope, *element.expr, {.name = "index expression", .allows_subqueries = false}));
+    ASSIGN_OR_RETURN(Expression * value,
+                     AnalyzeExpression(scope, *element.expr,
+                                       {.name = "index expression", .allows_subqueries = false}));
     ASSIGN_OR_RETURN(value, FoldConstants(scope.builder, value));
     if (value->kind == ExpressionKind::kSlot) {
       target.column_indexes.insert(value->index - source.columns.begin);
@@ -45,12 +48,15 @@ Result<ConflictTarget> AnalyzeConflictTarget(Scope& scope, const Source& source,
 
 bool ContainsAll(const ExpressionList& container, const ExpressionList& values) {
   return std::ranges::all_of(values, [&](const Expression* value) {
-    return std::ranges::any_of(container, [&](const Expression* other) { return AreExpressionsEqual(*value, *other); });
+    return std::ranges::any_of(
+        container, [&](const Expression* other) { return AreExpressionsEqual(*value, *other); });
   });
 }
 
-Result<bool> MatchesTarget(StatementBuilder& builder, const Source& source, const Index& index, const ConflictTarget& target) {
-  ASSIGN_OR_RETURN(const IndexExpressions expressions, AnalyzeAndFoldIndexExpressions(builder, source, index));
+Result<bool> MatchesTarget(StatementBuilder& builder, const Source& source, const Index& index,
+                           const ConflictTarget& target) {
+  ASSIGN_OR_RETURN(const IndexExpressions expressions,
+                   AnalyzeAndFoldIndexExpressions(builder, source, index));
   ConflictTarget keys;
   for (size_t i = 0; i < index.columns.size(); ++i) {
     if (index.columns[i].IsExpression()) {
@@ -59,7 +65,9 @@ Result<bool> MatchesTarget(StatementBuilder& builder, const Source& source, cons
       keys.column_indexes.insert(index.columns[i].column_index);
     }
   }
-  return keys.column_indexes == target.column_indexes && ContainsAll(keys.expressions, target.expressions) && ContainsAll(target.expressions, keys.expressions);
+  return keys.column_indexes == target.column_indexes &&
+         ContainsAll(keys.expressions, target.expressions) &&
+         ContainsAll(target.expressions, keys.expressions);
 }
 
 Status MakeNoArbiterError() {
@@ -85,10 +93,12 @@ Result<std::vector<const Index*>> SelectImpliedIndexes(Scope& scope, const Sourc
   std::vector<const Index*> conditional_arbiters;
   Expression* parameter_condition = nullptr;
   for (const Index* index : candidates) {
-        ASSIGN_OR_RETURN(const IndexExpressions expressions, AnalyzeAndFoldIndexExpressions(builder, target, *index));
+    ASSIGN_OR_RETURN(const IndexExpressions expressions,
+                     AnalyzeAndFoldIndexExpressions(builder, target, *index));
     Expression* predicate = expressions.predicate;
-    builder.GetStatement().description.prefers_constants |= predicate != nullptr && condition != nullptr;
-if (predicate == nullptr || ImpliesPredicate(conjuncts, *predicate)) {
+    builder.GetStatement().description.prefers_constants |=
+        predicate != nullptr && condition != nullptr;
+    if (predicate == nullptr || ImpliesPredicate(conjuncts, *predicate)) {
       arbiters.push_back(index);
     } else if (Expression* derived = DeriveParameterCondition(builder, conjuncts, predicate)) {
       conditional_arbiters.push_back(index);
@@ -120,9 +130,9 @@ Result<std::vector<const Index*>> InferArbiters(Scope& scope, const Source& targ
   std::erase_if(candidates, [](const Index* index) { return !index->is_unique; });
   if (node == nullptr) return candidates;
   std::erase_if(candidates, [](const Index* index) { return !index->is_valid; });
-    scope.builder.RecordTableUse(table, kPrivilegeSelect, /*is_written=*/true);
+  scope.builder.RecordTableUse(table, kPrivilegeSelect, /*is_written=*/true);
 
-if (*node->conname != '\0') {
+  if (*node->conname != '\0') {
     std::erase_if(candidates, [&](const Index* index) {
       return index->constraint_id == kNoObjectId || index->name != node->conname;
     });
@@ -131,11 +141,12 @@ if (*node->conname != '\0') {
                      "unique constraint \"{}\" for table \"{}\" does not exist", node->conname,
                      table.name);
   }
-    ASSIGN_OR_RETURN(const ConflictTarget keys, AnalyzeConflictTarget(scope, target, PARSE_LIST(*node, index_elems)));
+  ASSIGN_OR_RETURN(const ConflictTarget keys,
+                   AnalyzeConflictTarget(scope, target, PARSE_LIST(*node, index_elems)));
   ASSIGN_OR_RETURN(Expression* const condition,
                    AnalyzeCondition(scope, node->where_clause,
                                     {.name = "index predicate", .allows_subqueries = false}));
-    std::vector<const Index*> matches;
+  std::vector<const Index*> matches;
   for (const Index* index : candidates) {
     ASSIGN_OR_RETURN(const bool is_match, MatchesTarget(scope.builder, target, *index, keys));
     if (is_match) matches.push_back(index);

@@ -159,11 +159,13 @@ class ModificationAnalyzer {
   Result<Expression*> ConvertInsertedValue(Expression* value, int column_index) {
     const Column& column = table_->columns[column_index];
     ASSIGN_OR_RETURN(value, builder_.CoerceToColumn(value, column));
-        if (column.is_generated) {
-      return MakeError(StatusCode::kGeneratedAlways, "cannot insert a non-DEFAULT value into generated column \"{}\"", column.name);
+    if (column.is_generated) {
+      return MakeError(StatusCode::kGeneratedAlways,
+                       "cannot insert a non-DEFAULT value into generated column \"{}\"",
+                       column.name);
     }
 
-if (column.identity == IdentityKind::kNone) return value;
+    if (column.identity == IdentityKind::kNone) return value;
     if (overriding_ == PG_QUERY__OVERRIDING_KIND__OVERRIDING_USER_VALUE) {
       return GetDefaultValue(column_index);
     }

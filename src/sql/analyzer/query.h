@@ -210,8 +210,8 @@ struct IndexExpressions {
 // The compiled constraints of a table that a statement writes.
 struct WriteRules {
   const Table* table = nullptr;
-  SlotRange row_slots;    // The row that the following expressions read.
-  ExpressionList checks;  // Parallel to table->checks.
+  SlotRange row_slots;                    // The row that the following expressions read.
+  ExpressionList checks;                  // Parallel to table->checks.
   std::vector<IndexExpressions> indexes;  // Parallel to table->indexes.
   std::vector<Assignment> generated_columns;
 };

@@ -162,7 +162,9 @@ Expression* MakeRoutineExpression(StatementBuilder& builder, const RoutineCall& 
   // Even an IMMUTABLE routine needs a session, so the planner cannot evaluate it.
   return builder.Add({.kind = ExpressionKind::kCall,
                       .is_strict = call.routine->is_strict,
-                      .volatility = std::max(call.routine->volatility, Volatility::kStable),
+                      .volatility = builder.IsCheckingDefinition()
+                                        ? call.routine->volatility
+                                        : std::max(call.routine->volatility, Volatility::kStable),
                       .type = call.result_type,
                       .routine = &call,
                       .arguments = std::move(arguments),

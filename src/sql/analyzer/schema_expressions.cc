@@ -47,15 +47,22 @@ Result<SchemaExpressionProperties> AnalyzeSchemaExpression(const ParseNode& node
                        : builder.CoerceArgument(*value, TypeId::kBool, clause_name));
   std::set<int> column_indexes;
   VisitSlots(*converted, [&](SlotIndex slot) { column_indexes.insert(slot); });
-  return SchemaExpressionProperties{
-      converted->volatility, {column_indexes.begin(), column_indexes.end()}, std::move(bindings), converted->type};
+  return SchemaExpressionProperties{converted->volatility,
+                                    {column_indexes.begin(), column_indexes.end()},
+                                    std::move(bindings),
+                                    converted->type};
 }
 
 // `column` is null for a predicate.
-Result<SchemaExpressionProperties> AnalyzeIndexPart(const ParseNode& expression, std::string_view clause_name, const Table& table, const Column* column, const SchemaContext& context) {
-  ASSIGN_OR_RETURN(SchemaExpressionProperties properties, AnalyzeSchemaExpression(expression, clause_name, &table, column, context));
+Result<SchemaExpressionProperties> AnalyzeIndexPart(const ParseNode& expression,
+                                                    std::string_view clause_name,
+                                                    const Table& table, const Column* column,
+                                                    const SchemaContext& context) {
+  ASSIGN_OR_RETURN(SchemaExpressionProperties properties,
+                   AnalyzeSchemaExpression(expression, clause_name, &table, column, context));
   if (properties.volatility != Volatility::kImmutable) {
-    return MakeError(StatusCode::kInvalidObjectDefinition, "functions in {} must be marked IMMUTABLE", clause_name);
+    return MakeError(StatusCode::kInvalidObjectDefinition,
+                     "functions in {} must be marked IMMUTABLE", clause_name);
   }
   for (const auto& [location, oid] : properties.bindings.objects) {
     // `tallydb verify` evaluates the expression without a session.
@@ -79,35 +86,47 @@ Result<SchemaExpressionProperties> AnalyzeCheckConstraint(const ParseNode& expre
   return AnalyzeSchemaExpression(expression, "check constraint", &table, nullptr, context);
 }
 
-Result<SchemaExpressionProperties> AnalyzeIndexPredicate(const ParseNode& expression, const Table& table, const SchemaContext& context) {
+Result<SchemaExpressionProperties> AnalyzeIndexPredicate(const ParseNode& expression,
+                                                         const Table& table,
+                                                         const SchemaContext& context) {
   return AnalyzeIndexPart(expression, "index predicate", table, nullptr, context);
 }
 
-Result<SchemaExpressionProperties> AnalyzeIndexKey(const ParseNode& expression, const Table& table, const SchemaContext& context) {
+Result<SchemaExpressionProperties> AnalyzeIndexKey(const ParseNode& expression, const Table& table,
+                                                   const SchemaContext& context) {
   const Column untyped_column{.type = {TypeId::kUnknown}};
-  ASSIGN_OR_RETURN(SchemaExpressionProperties properties, AnalyzeIndexPart(expression, "index expression", table, &untyped_column, context));
+  ASSIGN_OR_RETURN(
+      SchemaExpressionProperties properties,
+      AnalyzeIndexPart(expression, "index expression", table, &untyped_column, context));
   properties.type = Type(GetBaseType(properties.type));
   if (!IsStorableType(properties.type)) {
-    return MakeError(StatusCode::kInvalidTableDefinition, "index expression has pseudo-type {}", FormatType(properties.type));
+    return MakeError(StatusCode::kInvalidTableDefinition, "index expression has pseudo-type {}",
+                     FormatType(properties.type));
   }
-  if (properties.type.descriptor) return MakeUnsupportedError("an index expression of a user-defined type");
+  if (properties.type.descriptor)
+    return MakeUnsupportedError("an index expression of a user-defined type");
   return properties;
 }
 
-Result<SchemaExpressionProperties> AnalyzeGeneratedColumn(const ParseNode& expression, const Table& table, const Column& column, const SchemaContext& context) {
+Result<SchemaExpressionProperties> AnalyzeGeneratedColumn(const ParseNode& expression,
+                                                          const Table& table, const Column& column,
+                                                          const SchemaContext& context) {
   constexpr std::string_view kClauseName = "column generation expression";
   // As in PostgreSQL, the conversion to the type of the column need not be immutable.
   const Column untyped_column{.type = {TypeId::kUnknown}};
-  ASSIGN_OR_RETURN(const SchemaExpressionProperties properties, AnalyzeSchemaExpression(expression, kClauseName, &table, &untyped_column, context));
+  ASSIGN_OR_RETURN(
+      const SchemaExpressionProperties properties,
+      AnalyzeSchemaExpression(expression, kClauseName, &table, &untyped_column, context));
   for (const int index : properties.column_indexes) {
     if (index >= std::ssize(table.columns) || !table.columns[index].is_generated) continue;
-    return MakeError(StatusCode::kInvalidObjectDefinition, "cannot use generated column \"{}\" in {}", table.columns[index].name, kClauseName);
+    return MakeError(StatusCode::kInvalidObjectDefinition,
+                     "cannot use generated column \"{}\" in {}", table.columns[index].name,
+                     kClauseName);
   }
   if (properties.volatility != Volatility::kImmutable)
     return Status(StatusCode::kInvalidObjectDefinition, "generation expression is not immutable");
   return AnalyzeSchemaExpression(expression, kClauseName, &table, &column, context);
 }
-
 
 Result<SchemaExpressionProperties> AnalyzeTriggerCondition(const ParseNode& expression,
                                                            const Table& table,

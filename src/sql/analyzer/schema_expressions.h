@@ -16,7 +16,7 @@ namespace tallydb::sql {
 struct SchemaExpressionProperties {
   Volatility volatility = Volatility::kImmutable;
   std::vector<int> column_indexes;  // The referenced columns, ascending.
-    NameBindings bindings;
+  NameBindings bindings;
   Type type;
 };
 
@@ -37,9 +37,11 @@ Result<SchemaExpressionProperties> AnalyzeIndexPredicate(const ParseNode& expres
                                                          const Table& table,
                                                          const SchemaContext& context);
 
-Result<SchemaExpressionProperties> AnalyzeIndexKey(const ParseNode& expression, const Table& table, const SchemaContext& context);
-Result<SchemaExpressionProperties> AnalyzeGeneratedColumn(const ParseNode& expression, const Table& table, const Column& column, const SchemaContext& context);
-
+Result<SchemaExpressionProperties> AnalyzeIndexKey(const ParseNode& expression, const Table& table,
+                                                   const SchemaContext& context);
+Result<SchemaExpressionProperties> AnalyzeGeneratedColumn(const ParseNode& expression,
+                                                          const Table& table, const Column& column,
+                                                          const SchemaContext& context);
 
 struct ViewProperties {
   std::vector<Column> columns;

@@ -38,6 +38,8 @@ class StatementBuilder {
   bool HasResolvedLiterals() const { return has_resolved_literals_; }
   // Collects in `bindings` what is resolved from now on, outside stored definitions.
   void CollectBindings(NameBindings& bindings) { bindings_ = &bindings; }
+  // True while DDL checks a definition, which is not executed.
+  bool IsCheckingDefinition() const { return bindings_ != nullptr; }
   void RecordBinding(int location, Oid oid);
   void RecordSourceBinding(const Table& table, SlotRange column_slots);
   // Returns the innermost one, or null.

@@ -7,8 +7,8 @@
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/trigger_rules.h"
 #include "sql/analyzer/user_type_coercion.h"
-#include "sql/types/session_services.h"
 #include "sql/planner/constant_folding.h"
+#include "sql/types/session_services.h"
 
 namespace tallydb::sql {
 namespace {
@@ -25,12 +25,16 @@ void AssignGeneratedColumns(StatementBuilder& builder, Modification& modificatio
   const WriteRules& rules = *modification.rules;
   for (const Assignment& generated : rules.generated_columns) {
     std::vector<int> read_column_indexes;
-    VisitSlots(*generated.value, [&](SlotIndex slot) { read_column_indexes.push_back(slot - rules.row_slots.begin); });
-    if (!AssignsAny(modification, read_column_indexes) || AssignsAny(modification, {&generated.column_index, 1})) continue;
-    modification.assignments.push_back({generated.column_index, builder.MakeConstant(Value(), generated.value->type)});
+    VisitSlots(*generated.value, [&](SlotIndex slot) {
+      read_column_indexes.push_back(slot - rules.row_slots.begin);
+    });
+    if (!AssignsAny(modification, read_column_indexes) ||
+        AssignsAny(modification, {&generated.column_index, 1}))
+      continue;
+    modification.assignments.push_back(
+        {generated.column_index, builder.MakeConstant(Value(), generated.value->type)});
   }
 }
-
 
 SlotRange AddKeySlots(StatementBuilder& builder, const Table& table,
                       std::span<const int> column_indexes) {
@@ -172,10 +176,12 @@ Result<Expression*> AnalyzeStoredCondition(StatementBuilder& builder, std::strin
   return builder.CoerceArgument(value, TypeId::kBool, "CHECK");
 }
 
-Result<IndexExpressions> AnalyzeIndexExpressions(StatementBuilder& builder, const Table& table, const Index& index, SlotRange row_slots) {
+Result<IndexExpressions> AnalyzeIndexExpressions(StatementBuilder& builder, const Table& table,
+                                                 const Index& index, SlotRange row_slots) {
   IndexExpressions expressions;
   if (!index.predicate.empty()) {
-    ASSIGN_OR_RETURN(expressions.predicate, AnalyzeStoredCondition(builder, index.predicate, table, row_slots));
+    ASSIGN_OR_RETURN(expressions.predicate,
+                     AnalyzeStoredCondition(builder, index.predicate, table, row_slots));
   }
   if (!index.HasExpression()) return expressions;
   for (const IndexColumn& column : index.columns) {
@@ -189,15 +195,16 @@ Result<IndexExpressions> AnalyzeIndexExpressions(StatementBuilder& builder, cons
   return expressions;
 }
 
-Result<IndexExpressions> AnalyzeAndFoldIndexExpressions(StatementBuilder& builder, const Source& source, const Index& index) {
-  ASSIGN_OR_RETURN(IndexExpressions expressions, AnalyzeIndexExpressions(builder, *source.table, index, source.columns));
+Result<IndexExpressions> AnalyzeAndFoldIndexExpressions(StatementBuilder& builder,
+                                                        const Source& source, const Index& index) {
+  ASSIGN_OR_RETURN(IndexExpressions expressions,
+                   AnalyzeIndexExpressions(builder, *source.table, index, source.columns));
   ASSIGN_OR_RETURN(expressions.predicate, FoldConstants(builder, expressions.predicate));
   for (Expression*& key : expressions.keys) {
     ASSIGN_OR_RETURN(key, FoldConstants(builder, key));
   }
   return expressions;
 }
-
 
 Result<Expression*> MakeDefaultValue(StatementBuilder& builder, const Column& column) {
   if (column.is_dropped || column.is_generated) return builder.MakeConstant(Value(), column.type);
@@ -228,16 +235,18 @@ Result<const WriteRules*> GetWriteRules(StatementBuilder& builder, const Table& 
                      AnalyzeStoredCondition(builder, check.expression, table, rules.row_slots));
   }
   for (const Index& index : table.indexes) {
-        ASSIGN_OR_RETURN(rules.indexes.emplace_back(), AnalyzeIndexExpressions(builder, table, index, rules.row_slots));
+    ASSIGN_OR_RETURN(rules.indexes.emplace_back(),
+                     AnalyzeIndexExpressions(builder, table, index, rules.row_slots));
   }
   for (int index = 0; index < std::ssize(table.columns); ++index) {
     const Column& column = table.columns[index];
     if (!column.is_generated) continue;
-    ASSIGN_OR_RETURN(Expression* value, AnalyzeStoredExpression(builder, column.default_expression, &table, rules.row_slots));
+    ASSIGN_OR_RETURN(Expression * value, AnalyzeStoredExpression(builder, column.default_expression,
+                                                                 &table, rules.row_slots));
     ASSIGN_OR_RETURN(value, builder.CoerceToColumn(value, column));
     rules.generated_columns.push_back({index, value});
   }
-return &rules;
+  return &rules;
 }
 
 Result<const ReferentialTrigger*> GetChildTrigger(StatementBuilder& builder,
@@ -259,9 +268,9 @@ Status AttachWriteRules(StatementBuilder& builder, Query& query) {
   const CommandKind command = modification.command;
   const Table& table = *modification.target->table;
   ASSIGN_OR_RETURN(modification.rules, GetWriteRules(builder, table));
-    AssignGeneratedColumns(builder, modification);
+  AssignGeneratedColumns(builder, modification);
 
-RETURN_IF_ERROR(AttachTriggerGroups(builder, modification));
+  RETURN_IF_ERROR(AttachTriggerGroups(builder, modification));
   // An update that changes a key raises its lock to kUpdate when it does so.
   modification.target->lock =
       RowLock{command == CommandKind::kDelete ? RowLockMode::kUpdate : RowLockMode::kNoKeyUpdate};

@@ -15,9 +15,11 @@ Result<Expression*> AnalyzeStoredExpression(Scope& scope, std::string_view text)
 // The same for a CHECK constraint or an index predicate.
 Result<Expression*> AnalyzeStoredCondition(StatementBuilder& builder, std::string_view text,
                                            const Table& table, SlotRange row_slots);
-Result<IndexExpressions> AnalyzeIndexExpressions(StatementBuilder& builder, const Table& table, const Index& index, SlotRange row_slots);
+Result<IndexExpressions> AnalyzeIndexExpressions(StatementBuilder& builder, const Table& table,
+                                                 const Index& index, SlotRange row_slots);
 // The same with folded constants, for a comparison with the expressions of a statement.
-Result<IndexExpressions> AnalyzeAndFoldIndexExpressions(StatementBuilder& builder, const Source& source, const Index& index);
+Result<IndexExpressions> AnalyzeAndFoldIndexExpressions(StatementBuilder& builder,
+                                                        const Source& source, const Index& index);
 // Returns NULL for a generated column.
 Result<Expression*> MakeDefaultValue(StatementBuilder& builder, const Column& column);
 

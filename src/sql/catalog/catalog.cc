@@ -69,8 +69,9 @@ std::string_view GetTriggerEventName(TriggerEvent event) {
   return kNames[std::ranges::find(kTriggerEvents, event) - kTriggerEvents];
 }
 
-bool Index::HasExpression() const { return std::ranges::any_of(columns, &IndexColumn::IsExpression); }
-
+bool Index::HasExpression() const {
+  return std::ranges::any_of(columns, &IndexColumn::IsExpression);
+}
 
 bool Index::HasColumn(int column_index) const {
   return std::ranges::find(columns, column_index, &IndexColumn::column_index) != columns.end();

@@ -40,7 +40,8 @@ void from_json(const nlohmann::json& input, Type& type) {
 DEFINE_STORED_FIELDS(AccessControl, owner_id, grants)
 DEFINE_STORED_FIELDS(Column, name, type, is_not_null, is_dropped, default_expression, identity,
                      missing_value_row, comment, has_c_collation, is_generated)
-DEFINE_STORED_FIELDS(IndexColumn, column_index, is_descending, is_nulls_first, expression, expression_type)
+DEFINE_STORED_FIELDS(IndexColumn, column_index, is_descending, is_nulls_first, expression,
+                     expression_type)
 DEFINE_STORED_FIELDS(Index, id, name, keyspace, columns, is_unique, constraint_id, predicate,
                      is_valid, included_column_indexes, comment, storage_parameters,
                      constraint_comment, has_equal_nulls)
@@ -102,7 +103,7 @@ std::string FindNewFeature(const Table& table) {
       std::ranges::any_of(table.indexes, is_bound, &Index::predicate)) {
     return "a stored expression that names an object other than a sequence";
   }
-    for (const Index& index : table.indexes) {
+  for (const Index& index : table.indexes) {
     if (index.HasExpression()) return "an index on an expression";
     if (index.has_equal_nulls) return "NULLS NOT DISTINCT";
   }

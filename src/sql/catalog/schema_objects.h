@@ -73,7 +73,7 @@ struct Column {
   // were written before ADD COLUMN. Empty for NULL.
   std::string missing_value_row;
   std::string comment;
-    bool has_c_collation = false;  // Declared with a collation that has only ASCII letters.
+  bool has_c_collation = false;  // Declared with a collation that has only ASCII letters.
   bool is_generated = false;  // Every write computes `default_expression` from the other columns.
 };
 
@@ -111,7 +111,7 @@ struct Index {
   std::vector<int> included_column_indexes;
   std::string comment;
   std::vector<std::string> storage_parameters;
-    std::string constraint_comment;
+  std::string constraint_comment;
   bool has_equal_nulls = false;  // NULLS NOT DISTINCT.
 
   bool HasExpression() const;
@@ -233,11 +233,11 @@ struct Table {
   const Index* FindIndex(ObjectId index_id) const;
   // Requires that the index exists.
   Index& GetMutableIndex(ObjectId index_id) { return const_cast<Index&>(*FindIndex(index_id)); }
-    const Type& GetKeyType(const IndexColumn& column) const {
+  const Type& GetKeyType(const IndexColumn& column) const {
     return column.IsExpression() ? column.expression_type : columns[column.column_index].type;
   }
 
-bool HasConstraint(std::string_view constraint_name) const;
+  bool HasConstraint(std::string_view constraint_name) const;
   const Trigger* FindTrigger(ObjectId trigger_id) const;
 };
 

@@ -1,7 +1,8 @@
 #include "sql/ddl/extension_statements.h"
 
-#include "algorithm"
-#include "span"
+#include <algorithm>
+#include <span>
+
 #include "sql/ddl/routine_statements.h"
 #include "sql/parser/option_list.h"
 
@@ -36,17 +37,22 @@ constexpr ExtensionFunction kUuidFunctions[] = {
     {"uuid_ns_x500() RETURNS uuid IMMUTABLE", "uuid '6ba7b814-9dad-11d1-80b4-00c04fd430c8'"},
     {"uuid_generate_v1() RETURNS uuid", "tallydb_time_uuid()"},
     {"uuid_generate_v1mc() RETURNS uuid", "tallydb_time_uuid()"},
-    {"uuid_generate_v3(namespace uuid, name text) RETURNS uuid IMMUTABLE", "tallydb_md5_uuid($1, $2)"},
+    {"uuid_generate_v3(namespace uuid, name text) RETURNS uuid IMMUTABLE",
+     "tallydb_md5_uuid($1, $2)"},
     {"uuid_generate_v4() RETURNS uuid", "gen_random_uuid()"},
-    {"uuid_generate_v5(namespace uuid, name text) RETURNS uuid IMMUTABLE", "tallydb_sha1_uuid($1, $2)"}};
+    {"uuid_generate_v5(namespace uuid, name text) RETURNS uuid IMMUTABLE",
+     "tallydb_sha1_uuid($1, $2)"}};
 
 constexpr ExtensionDefinition kExtensions[] = {
     {"pgcrypto", "1.3", "cryptographic functions", kPgcryptoFunctions},
     {"uuid-ossp", "1.1", "generate universally unique identifiers (UUIDs)", kUuidFunctions}};
 
-
-Status AddFunction(SchemaEditor& editor, const Extension& extension, const ExtensionFunction& function) {
-  ASSIGN_OR_RETURN(const auto tree, ParseTree::Parse(fmt::format("CREATE FUNCTION {} LANGUAGE sql STRICT AS $$SELECT pg_catalog.{}$$", function.signature, function.expression)));
+Status AddFunction(SchemaEditor& editor, const Extension& extension,
+                   const ExtensionFunction& function) {
+  ASSIGN_OR_RETURN(const auto tree,
+                   ParseTree::Parse(fmt::format(
+                       "CREATE FUNCTION {} LANGUAGE sql STRICT AS $$SELECT pg_catalog.{}$$",
+                       function.signature, function.expression)));
   return CreateExtensionRoutine(editor, extension, *tree->GetStatement(0).create_function_stmt);
 }
 
@@ -56,19 +62,26 @@ Status CreateExtension(SchemaEditor& editor, const PgQuery__CreateExtensionStmt&
   const std::string_view name = statement.extname;
   const auto check_is_absent = [&]() -> Status {
     const auto has_name = [&](const auto& entry) { return entry.second->name == name; };
-    if (name != "plpgsql" && std::ranges::none_of(editor.GetCatalog().GetExtensions(), has_name)) return MakeOkStatus();
+    if (name != "plpgsql" && std::ranges::none_of(editor.GetCatalog().GetExtensions(), has_name))
+      return MakeOkStatus();
     return MakeError(StatusCode::kDuplicateObject, "extension \"{}\" already exists", name);
   };
-  if (Status status = check_is_absent(); !status.IsOk()) return editor.SkipErrorIf(statement.if_not_exists, std::move(status));
-  const ExtensionDefinition* definition = std::ranges::find(kExtensions, name, &ExtensionDefinition::name);
+  if (Status status = check_is_absent(); !status.IsOk())
+    return editor.SkipErrorIf(statement.if_not_exists, std::move(status));
+  const ExtensionDefinition* definition =
+      std::ranges::find(kExtensions, name, &ExtensionDefinition::name);
   if (definition == std::end(kExtensions)) {
-    return MakeError(StatusCode::kFeatureNotSupported, "extension \"{}\" is not available", name).WithHint("The available extensions are pgcrypto, plpgsql and uuid-ossp.");
+    return MakeError(StatusCode::kFeatureNotSupported, "extension \"{}\" is not available", name)
+        .WithHint("The available extensions are pgcrypto, plpgsql and uuid-ossp.");
   }
   const Catalog& catalog = editor.GetCatalog();
-  if ((catalog.GetPrivileges(editor.GetRoleId(), catalog.GetDatabase().access) & kPrivilegeCreate) == 0)
-    return MakeError(StatusCode::kInsufficientPrivilege, "permission denied to create extension \"{}\"", name);
+  if ((catalog.GetPrivileges(editor.GetRoleId(), catalog.GetDatabase().access) &
+       kPrivilegeCreate) == 0)
+    return MakeError(StatusCode::kInsufficientPrivilege,
+                     "permission denied to create extension \"{}\"", name);
   RETURN_IF_ERROR(editor.LockName(kDatabaseObjectId, name));
-  if (Status status = check_is_absent(); !status.IsOk()) return editor.SkipErrorIf(statement.if_not_exists, std::move(status));
+  if (Status status = check_is_absent(); !status.IsOk())
+    return editor.SkipErrorIf(statement.if_not_exists, std::move(status));
 
   RETURN_IF_ERROR(CheckOptionsAreDistinct(PARSE_LIST(statement, options)));
   std::string schema_name;
@@ -82,13 +95,17 @@ Status CreateExtension(SchemaEditor& editor, const PgQuery__CreateExtensionStmt&
       return MakeUnsupportedError(fmt::format("version \"{}\" of extension \"{}\"", value, name));
     }
   }
-  Extension extension{.name = std::string(name), .version = std::string(definition->version), .comment = std::string(definition->comment)};
-  ASSIGN_OR_RETURN(extension.schema_id, editor.ResolveCreationSchema({.schema = schema_name, .name = name}));
+  Extension extension{.name = std::string(name),
+                      .version = std::string(definition->version),
+                      .comment = std::string(definition->comment)};
+  ASSIGN_OR_RETURN(extension.schema_id,
+                   editor.ResolveCreationSchema({.schema = schema_name, .name = name}));
   ASSIGN_OR_RETURN(extension.id, editor.AllocateId());
   RETURN_IF_ERROR(editor.LockObject(editor.GetRoleId(), TableLockMode::kAccessShare));
   extension.access.owner_id = editor.GetRoleId();
   editor.Put(extension);
-  for (const ExtensionFunction& function : definition->functions) RETURN_IF_ERROR(AddFunction(editor, extension, function));
+  for (const ExtensionFunction& function : definition->functions)
+    RETURN_IF_ERROR(AddFunction(editor, extension, function));
   return MakeOkStatus();
 }
 

@@ -14,37 +14,40 @@ namespace {
 // A writer waits for at most one batch, which locks its rows until it is sequenced.
 constexpr size_t kConcurrentBuildBatchRowCount = 512;
 
-Result<IndexColumn> MakeIndexColumn(const Table& table, const PgQuery__IndexElem& element, const SchemaEditor& editor) {
+Result<IndexColumn> MakeIndexColumn(const Table& table, const PgQuery__IndexElem& element,
+                                    const SchemaEditor& editor) {
   IndexColumn column{.column_index = -1};
   if (element.expr == nullptr) {
     ASSIGN_OR_RETURN(column.column_index, table.ResolveColumn(element.name));
     return column;
   }
-  ASSIGN_OR_RETURN(const auto properties, AnalyzeIndexKey(*element.expr, table, editor.GetSchemaContext()));
-  if (element.expr->node_case == PG_QUERY__NODE__NODE_COLUMN_REF && properties.column_indexes.size() == 1)
+  ASSIGN_OR_RETURN(const auto properties,
+                   AnalyzeIndexKey(*element.expr, table, editor.GetSchemaContext()));
+  if (element.expr->node_case == PG_QUERY__NODE__NODE_COLUMN_REF &&
+      properties.column_indexes.size() == 1)
     return IndexColumn{properties.column_indexes[0]};
   ASSIGN_OR_RETURN(column.expression, editor.FormatExpression(*element.expr, properties.bindings));
   column.expression_type = properties.type;
   return column;
 }
 
-
 Result<Index> MakeIndex(const Table& table, const PgQuery__IndexStmt& statement,
                         const SchemaEditor& editor) {
   if (std::string_view(statement.access_method) != "btree") {
     return MakeUnsupportedError(fmt::format("index access method \"{}\"", statement.access_method));
   }
-  
+
   if (*statement.table_space != '\0') return MakeUnsupportedError("TABLESPACE");
 
   Index index{.name = statement.idxname,
               .is_unique = statement.unique != 0,
-              .is_valid = !statement.concurrent, .has_equal_nulls = statement.unique && statement.nulls_not_distinct};
+              .is_valid = !statement.concurrent,
+              .has_equal_nulls = statement.unique && statement.nulls_not_distinct};
   RETURN_IF_ERROR(SetStorageParameters(RelationKind::kIndex, PARSE_LIST(statement, options),
                                        index.storage_parameters));
   for (const ParseNode* node : PARSE_LIST(statement, index_params)) {
     const PgQuery__IndexElem& element = *node->index_elem;
-    
+
     // The pattern classes compare bytes, as every index here does.
     if (element.n_opclass != 0 &&
         !GetStringValue(*element.opclass[element.n_opclass - 1]).ends_with("_pattern_ops")) {
@@ -52,7 +55,7 @@ Result<Index> MakeIndex(const Table& table, const PgQuery__IndexStmt& statement,
     }
     RETURN_IF_ERROR(CheckCollation(PARSE_LIST(element, collation)));
     IndexColumn& column = index.columns.emplace_back();
-        ASSIGN_OR_RETURN(column, MakeIndexColumn(table, element, editor));
+    ASSIGN_OR_RETURN(column, MakeIndexColumn(table, element, editor));
     if (element.n_collation != 0 || element.n_opclass != 0)
       RETURN_IF_ERROR(CheckCollatable(table.GetKeyType(column).id));
     column.is_descending = element.ordering == PG_QUERY__SORT_BY_DIR__SORTBY_DESC;

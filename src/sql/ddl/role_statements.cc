@@ -65,9 +65,11 @@ Status ApplyRoleOptions(SchemaEditor& editor, Role& role, ParseNodeList options)
       role.is_superuser = is_set;
     } else if (name == "canlogin") {
       role.can_login = is_set;
-        } else if (name == "connectionlimit") {
+    } else if (name == "connectionlimit") {
       ASSIGN_OR_RETURN(role.connection_limit, GetOptionInteger(option));
-      if (role.connection_limit < -1) return MakeError(StatusCode::kInvalidParameterValue, "invalid connection limit: {}", role.connection_limit);
+      if (role.connection_limit < -1)
+        return MakeError(StatusCode::kInvalidParameterValue, "invalid connection limit: {}",
+                         role.connection_limit);
     } else if (name == "addroleto") {
       for (const ParseNode* item : PARSE_LIST(*option.arg->list, items)) {
         ASSIGN_OR_RETURN(const Role granted_role, CopyRole(editor, *item->role_spec));
@@ -80,7 +82,8 @@ Status ApplyRoleOptions(SchemaEditor& editor, Role& role, ParseNodeList options)
   return MakeOkStatus();
 }
 
-Status ChangeSetting(SchemaEditor& editor, const PgQuery__VariableSetStmt& clause, std::map<std::string, std::string>& settings) {
+Status ChangeSetting(SchemaEditor& editor, const PgQuery__VariableSetStmt& clause,
+                     std::map<std::string, std::string>& settings) {
   if (clause.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_RESET_ALL) {
     settings.clear();
     return MakeOkStatus();
@@ -98,12 +101,16 @@ Status CheckDatabaseName(const Catalog& catalog, std::string_view name) {
 
 // A prepared transaction names its owner, so a new role with that name could decide it.
 Status CheckHasNoPreparedTransaction(const SchemaEditor& editor, const Role& role) {
-  ASSIGN_OR_RETURN(const auto transactions, editor.GetEvaluationContext().session->GetSystemState().ListPreparedTransactions());
-  const auto owned = std::ranges::find(transactions, role.name, &SystemState::PreparedTransaction::owner);
+  ASSIGN_OR_RETURN(
+      const auto transactions,
+      editor.GetEvaluationContext().session->GetSystemState().ListPreparedTransactions());
+  const auto owned =
+      std::ranges::find(transactions, role.name, &SystemState::PreparedTransaction::owner);
   if (owned == transactions.end()) return MakeOkStatus();
-  return MakeError(StatusCode::kDependentObjectsStillExist, "role \"{}\" cannot be dropped because it owns prepared transaction \"{}\"", role.name, owned->gid);
+  return MakeError(StatusCode::kDependentObjectsStillExist,
+                   "role \"{}\" cannot be dropped because it owns prepared transaction \"{}\"",
+                   role.name, owned->gid);
 }
-
 
 // Returns an object that the role owns or has privileges on.
 std::optional<ObjectAddress> FindDependentObject(const Catalog& catalog, ObjectId role_id) {
@@ -162,9 +169,9 @@ Status DropRoles(SchemaEditor& editor, const PgQuery__DropRoleStmt& statement) {
     if (role.id == editor.GetRoleId()) {
       return {StatusCode::kObjectInUse, "current user cannot be dropped"};
     }
-        RETURN_IF_ERROR(CheckHasNoPreparedTransaction(editor, role));
+    RETURN_IF_ERROR(CheckHasNoPreparedTransaction(editor, role));
 
-const Catalog& catalog = editor.GetCatalog();
+    const Catalog& catalog = editor.GetCatalog();
     if (const auto object = FindDependentObject(catalog, role.id)) {
       return MakeError(StatusCode::kDependentObjectsStillExist,
                        "role \"{}\" cannot be dropped because some objects depend on it", role.name)
@@ -210,10 +217,12 @@ Status ChangeMemberships(SchemaEditor& editor, const PgQuery__GrantRoleStmt& sta
 Status ChangeRoleSetting(SchemaEditor& editor, const PgQuery__AlterRoleSetStmt& statement) {
   if (statement.role == nullptr) return MakeUnsupportedError("ALTER ROLE ALL");
   // There is one database, so IN DATABASE selects the same settings as its absence.
-  if (*statement.database != '\0') RETURN_IF_ERROR(CheckDatabaseName(editor.GetCatalog(), statement.database));
+  if (*statement.database != '\0')
+    RETURN_IF_ERROR(CheckDatabaseName(editor.GetCatalog(), statement.database));
   ASSIGN_OR_RETURN(const ObjectId id, editor.ResolveRole(*statement.role));
   if (id != editor.GetRoleId()) RETURN_IF_ERROR(CheckCanManageRoles(editor));
-  ASSIGN_OR_RETURN(Role role, CopyRole(editor, *statement.role, TableLockMode::kShareUpdateExclusive));
+  ASSIGN_OR_RETURN(Role role,
+                   CopyRole(editor, *statement.role, TableLockMode::kShareUpdateExclusive));
   RETURN_IF_ERROR(ChangeSetting(editor, *statement.setstmt, role.settings));
   editor.Put(std::move(role));
   return MakeOkStatus();

@@ -299,10 +299,12 @@ Result<const Routine*> LockReplacedRoutine(SchemaEditor& editor, const Routine& 
   }
 }
 
-Result<Routine> MakeRoutine(SchemaEditor& editor, const PgQuery__CreateFunctionStmt& statement, ObjectId schema_id) {
+Result<Routine> MakeRoutine(SchemaEditor& editor, const PgQuery__CreateFunctionStmt& statement,
+                            ObjectId schema_id) {
   const QualifiedName name = QualifiedName::FromParts(PARSE_LIST(statement, funcname));
   Routine routine{
-      .name = std::string(name.name), .schema_id = schema_id,
+      .name = std::string(name.name),
+      .schema_id = schema_id,
       .kind = statement.is_procedure ? RoutineKind::kProcedure : RoutineKind::kFunction};
   RETURN_IF_ERROR(SetLanguageAndBody(statement, routine));
   for (const ParseNode* parameter : PARSE_LIST(statement, parameters)) {
@@ -317,18 +319,22 @@ Result<Routine> MakeRoutine(SchemaEditor& editor, const PgQuery__CreateFunctionS
 
 }  // namespace
 
-Status CreateExtensionRoutine(SchemaEditor& editor, const Extension& extension, const PgQuery__CreateFunctionStmt& statement) {
+Status CreateExtensionRoutine(SchemaEditor& editor, const Extension& extension,
+                              const PgQuery__CreateFunctionStmt& statement) {
   ASSIGN_OR_RETURN(Routine routine, MakeRoutine(editor, statement, extension.schema_id));
   RETURN_IF_ERROR(LockReplacedRoutine(editor, routine, false).GetStatus());
   ASSIGN_OR_RETURN(routine.id, editor.AllocateId());
-  ASSIGN_OR_RETURN(routine.access, editor.MakeOwnerAccess(kRoutinePrivileges, routine.schema_id, kBootstrapRoleId));
+  ASSIGN_OR_RETURN(routine.access,
+                   editor.MakeOwnerAccess(kRoutinePrivileges, routine.schema_id, kBootstrapRoleId));
   routine.extension_id = extension.id;
   editor.Put(std::move(routine));
   return {};
 }
 
 Status CreateRoutine(SchemaEditor& editor, const PgQuery__CreateFunctionStmt& statement) {
-  ASSIGN_OR_RETURN(const ObjectId schema_id, editor.ResolveCreationSchema(QualifiedName::FromParts(PARSE_LIST(statement, funcname))));
+  ASSIGN_OR_RETURN(
+      const ObjectId schema_id,
+      editor.ResolveCreationSchema(QualifiedName::FromParts(PARSE_LIST(statement, funcname))));
   ASSIGN_OR_RETURN(Routine routine, MakeRoutine(editor, statement, schema_id));
   ASSIGN_OR_RETURN(const Routine* old_routine,
                    LockReplacedRoutine(editor, routine, statement.replace));

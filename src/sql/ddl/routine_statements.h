@@ -10,6 +10,7 @@ Status CreateRoutine(SchemaEditor& editor, const PgQuery__CreateFunctionStmt& st
 Status AlterRoutine(SchemaEditor& editor, const PgQuery__AlterFunctionStmt& statement);
 
 // Creates a member of `extension`, which belongs to the first administrator.
-Status CreateExtensionRoutine(SchemaEditor& editor, const Extension& extension, const PgQuery__CreateFunctionStmt& statement);
+Status CreateExtensionRoutine(SchemaEditor& editor, const Extension& extension,
+                              const PgQuery__CreateFunctionStmt& statement);
 
 }  // namespace tallydb::sql

@@ -6,6 +6,7 @@
 #include "sql/ddl/domain_statements.h"
 #include "sql/ddl/drop_statement.h"
 #include "sql/ddl/enum_statements.h"
+#include "sql/ddl/extension_statements.h"
 #include "sql/ddl/index_statements.h"
 #include "sql/ddl/object_lookup.h"
 #include "sql/ddl/object_statements.h"
@@ -16,7 +17,6 @@
 #include "sql/ddl/table_statements.h"
 #include "sql/ddl/trigger_statements.h"
 #include "sql/ddl/view_statement.h"
-#include "sql/ddl/extension_statements.h"
 
 namespace tallydb::sql {
 namespace {
@@ -92,14 +92,17 @@ Result<SchemaCommand> ClassifySchemaStatement(const ParseNode& statement) {
       return SchemaCommand{"CREATE ROLE", Execute<CreateRole, &ParseNode::create_role_stmt>};
     case PG_QUERY__NODE__NODE_ALTER_ROLE_STMT:
       return SchemaCommand{"ALTER ROLE", Execute<AlterRole, &ParseNode::alter_role_stmt>};
-        case PG_QUERY__NODE__NODE_ALTER_ROLE_SET_STMT:
-      return SchemaCommand{"ALTER ROLE", Execute<ChangeRoleSetting, &ParseNode::alter_role_set_stmt>};
+    case PG_QUERY__NODE__NODE_ALTER_ROLE_SET_STMT:
+      return SchemaCommand{"ALTER ROLE",
+                           Execute<ChangeRoleSetting, &ParseNode::alter_role_set_stmt>};
     case PG_QUERY__NODE__NODE_ALTER_DATABASE_SET_STMT:
-      return SchemaCommand{"ALTER DATABASE", Execute<ChangeDatabaseSetting, &ParseNode::alter_database_set_stmt>};
+      return SchemaCommand{"ALTER DATABASE",
+                           Execute<ChangeDatabaseSetting, &ParseNode::alter_database_set_stmt>};
     case PG_QUERY__NODE__NODE_CREATE_EXTENSION_STMT:
-      return SchemaCommand{"CREATE EXTENSION", Execute<CreateExtension, &ParseNode::create_extension_stmt>};
+      return SchemaCommand{"CREATE EXTENSION",
+                           Execute<CreateExtension, &ParseNode::create_extension_stmt>};
 
-case PG_QUERY__NODE__NODE_DROP_ROLE_STMT:
+    case PG_QUERY__NODE__NODE_DROP_ROLE_STMT:
       return SchemaCommand{"DROP ROLE", Execute<DropRoles, &ParseNode::drop_role_stmt>};
     case PG_QUERY__NODE__NODE_GRANT_STMT:
       return SchemaCommand{statement.grant_stmt->is_grant ? "GRANT" : "REVOKE",

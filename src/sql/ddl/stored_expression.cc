@@ -177,14 +177,15 @@ class StoredExpression::Binder {
     if (typed_nodes_.contains(&node) || type.id == TypeId::kUnknown) return;
     auto& name = *CopyToArena<PgQuery__TypeName>(arena_, PG_QUERY__TYPE_NAME__INIT);
     name.typemod = kNoTypeModifier;
-        if (type.descriptor && !IsUserDefinedType(type)) {
+    if (type.descriptor && !IsUserDefinedType(type)) {
       SetNames(name.names, name.n_names, {type.descriptor->sql_name});
     } else if (type.descriptor) {
       SetNames(name.names, name.n_names,
                {kObjectIdSchemaName, std::to_string(type.descriptor->oid)});
     } else if (const TypeId element = GetElementType(type.id);
                element == TypeId::kNumeric || element == TypeId::kVarchar ||
-               element == TypeId::kTimestamp || element == TypeId::kInterval) {
+               element == TypeId::kTimestamp || element == TypeId::kTime ||
+               element == TypeId::kInterval) {
       // The deparser prints a keyword without quotes only if it has this schema.
       SetNames(name.names, name.n_names, {"pg_catalog", GetTypeProperties(element).catalog_name});
     } else {

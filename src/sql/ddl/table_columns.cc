@@ -84,7 +84,7 @@ Result<ColumnProperties> ReadColumnProperties(const PgQuery__ColumnDef& definiti
       properties.default_expression = constraint.raw_expr;
       ++default_count;
     } else if (type == PG_QUERY__CONSTR_TYPE__CONSTR_IDENTITY) {
-            properties.identity = &constraint;
+      properties.identity = &constraint;
       ++default_count;
     } else if (type == PG_QUERY__CONSTR_TYPE__CONSTR_GENERATED) {
       properties.is_generated = true;
@@ -155,9 +155,11 @@ Result<std::string> ChangeColumnType(const SchemaEditor& editor, const Table& ol
   ASSIGN_OR_RETURN(column.type, ResolveColumnType(editor, definition));
   const bool had_c_collation =
       std::exchange(column.has_c_collation, DeclaresCCollation(definition));
-    if (definition.raw_default != nullptr) {
+  if (definition.raw_default != nullptr) {
     if (column.is_generated) {
-      return MakeError(StatusCode::kInvalidColumnDefinition, "cannot specify USING when altering type of generated column \"{}\"", column.name);
+      return MakeError(StatusCode::kInvalidColumnDefinition,
+                       "cannot specify USING when altering type of generated column \"{}\"",
+                       column.name);
     }
     ASSIGN_OR_RETURN(const auto properties,
                      AnalyzeColumnConversion(*definition.raw_default, old_table, column,
@@ -181,23 +183,26 @@ Result<std::string> ChangeColumnType(const SchemaEditor& editor, const Table& ol
 Status RebindExpressions(const SchemaEditor& editor, Table& table) {
   const Catalog catalog = editor.GetCatalog().CopyForStoredDefinitions();
   const SchemaContext context{catalog, editor.GetEvaluationContext()};
-  const auto rebind = [&](std::string& text, const auto& analyze, const auto& owner, Type* type = nullptr) -> Status {
+  const auto rebind = [&](std::string& text, const auto& analyze, const auto& owner,
+                          Type* type = nullptr) -> Status {
     if (text.empty()) return MakeOkStatus();
     ASSIGN_OR_RETURN(const auto tree, ParseTree::ParseExpression(text));
     ASSIGN_OR_RETURN(const auto properties, analyze(tree->GetExpression(), owner, context));
-        if (type != nullptr) *type = properties.type;
+    if (type != nullptr) *type = properties.type;
 
-ASSIGN_OR_RETURN(text, editor.FormatExpression(tree->GetExpression(), properties.bindings));
+    ASSIGN_OR_RETURN(text, editor.FormatExpression(tree->GetExpression(), properties.bindings));
     return MakeOkStatus();
   };
-    const auto analyze_default = [&](const ParseNode& node, const Column& column, const SchemaContext&) {
-    return column.is_generated ? AnalyzeGeneratedColumn(node, table, column, context) : AnalyzeColumnDefault(node, column, context);
+  const auto analyze_default = [&](const ParseNode& node, const Column& column,
+                                   const SchemaContext&) {
+    return column.is_generated ? AnalyzeGeneratedColumn(node, table, column, context)
+                               : AnalyzeColumnDefault(node, column, context);
   };
   for (Column& column : table.columns)
     RETURN_IF_ERROR(rebind(column.default_expression, analyze_default, column));
   for (CheckConstraint& check : table.checks)
     RETURN_IF_ERROR(rebind(check.expression, AnalyzeCheckConstraint, table));
-    for (Index& index : table.indexes) {
+  for (Index& index : table.indexes) {
     RETURN_IF_ERROR(rebind(index.predicate, AnalyzeIndexPredicate, table));
     for (IndexColumn& column : index.columns) {
       RETURN_IF_ERROR(rebind(column.expression, AnalyzeIndexKey, table, &column.expression_type));
@@ -217,10 +222,10 @@ Status CheckNewColumnType(const Catalog& catalog, const Table& table, const Type
 // Checks that the indexes, views and triggers accept the new type of a column.
 Status CheckDependentsAcceptType(const Catalog& catalog, const Table& table, int column_index) {
   const Type& type = table.columns[column_index].type;
-    for (const Index* index : table.ListIndexes()) {
+  for (const Index* index : table.ListIndexes()) {
     if (index->HasColumn(column_index)) RETURN_IF_ERROR(CheckKeyType(type));
   }
-ASSIGN_OR_RETURN(std::vector<Dependency> dependencies, ListColumnDependencies(table));
+  ASSIGN_OR_RETURN(std::vector<Dependency> dependencies, ListColumnDependencies(table));
   std::ranges::copy(ListAllDependencies(catalog), std::back_inserter(dependencies));
   for (const Dependency& dependency : dependencies) {
     if (dependency.referenced != MakeColumnAddress(table.id, column_index) ||
@@ -303,7 +308,7 @@ Status TableEditor::AddColumn(const PgQuery__ColumnDef& definition) {
     default_volatility = Volatility::kVolatile;
   }
 
-    // SetGeneration fills and checks a generated column.
+  // SetGeneration fills and checks a generated column.
   const bool has_rows = !is_new_ && table.IsStored() && !column.is_generated;
   // The constraints and the default of a domain apply to each row.
   if (has_rows && (default_volatility == Volatility::kVolatile ||
@@ -356,7 +361,7 @@ Result<const Table*> TableEditor::CopyDefinition(const PgQuery__TableLikeClause&
 Status TableEditor::CopyIndexes(const Table& source, uint32_t options) {
   if ((options & kLikeIndexes) == 0) return MakeOkStatus();
   const auto translate = [&](int& column_index) {
-        if (column_index >= 0) column_index = *GetTable().FindColumn(source.columns[column_index].name);
+    if (column_index >= 0) column_index = *GetTable().FindColumn(source.columns[column_index].name);
   };
   for (const Index* source_index : source.ListIndexes()) {
     Index index = *source_index;
@@ -386,7 +391,7 @@ Status TableEditor::CopyColumn(const Table& source, int column_index, uint32_t o
       table.columns.emplace_back(Column{original.name, original.type, original.is_not_null});
   column.has_c_collation = original.has_c_collation;
   if ((options & kLikeComments) != 0) column.comment = original.comment;
-    if (original.is_generated) {
+  if (original.is_generated) {
     column.is_generated = (options & kLikeGenerated) != 0;
     if (column.is_generated) column.default_expression = original.default_expression;
   } else if (original.identity == IdentityKind::kNone) {
@@ -438,12 +443,13 @@ Status TableEditor::RenameColumn(int column_index, std::string_view new_name) {
   for (CheckConstraint& check : table.checks)
     RETURN_IF_ERROR(rename_in_expression(check.expression));
   for (Trigger& trigger : table.triggers) RETURN_IF_ERROR(rename_in_expression(trigger.condition));
-    for (Column& column : table.columns) {
+  for (Column& column : table.columns) {
     if (column.is_generated) RETURN_IF_ERROR(rename_in_expression(column.default_expression));
   }
   for (Index& index : table.indexes) {
     RETURN_IF_ERROR(rename_in_expression(index.predicate));
-    for (IndexColumn& column : index.columns) RETURN_IF_ERROR(rename_in_expression(column.expression));
+    for (IndexColumn& column : index.columns)
+      RETURN_IF_ERROR(rename_in_expression(column.expression));
   }
   editor_.Put(std::move(table));
   return MakeOkStatus();
@@ -471,8 +477,10 @@ Status TableEditor::SetDefault(int column_index, const ParseNode* expression) {
   RETURN_IF_ERROR(CheckIsNotIdentity(column_index));
   Table table = GetTable();
   Column& column = table.columns[column_index];
-    if (column.is_generated) {
-    return MakeError(StatusCode::kSyntaxError, "column \"{}\" of relation \"{}\" is a generated column", column.name, table.name);
+  if (column.is_generated) {
+    return MakeError(StatusCode::kSyntaxError,
+                     "column \"{}\" of relation \"{}\" is a generated column", column.name,
+                     table.name);
   }
   column.default_expression.clear();
   if (expression != nullptr)
@@ -560,8 +568,10 @@ Status TableEditor::SetGeneration(std::string_view column_name, const ParseNode&
   Table table = GetTable();
   ASSIGN_OR_RETURN(const int column_index, table.ResolveColumn(column_name));
   Column& column = table.columns[column_index];
-  ASSIGN_OR_RETURN(const auto properties, AnalyzeGeneratedColumn(expression, table, column, editor_.GetSchemaContext()));
-  ASSIGN_OR_RETURN(column.default_expression, editor_.FormatExpression(expression, properties.bindings));
+  ASSIGN_OR_RETURN(const auto properties,
+                   AnalyzeGeneratedColumn(expression, table, column, editor_.GetSchemaContext()));
+  ASSIGN_OR_RETURN(column.default_expression,
+                   editor_.FormatExpression(expression, properties.bindings));
   if (!is_new_) return Rewrite(std::move(table));
   editor_.Put(std::move(table));
   return MakeOkStatus();
@@ -571,13 +581,16 @@ Status TableEditor::DropGeneration(int column_index, bool is_missing_ok) {
   Table table = GetTable();
   Column& column = table.columns[column_index];
   if (!std::exchange(column.is_generated, false)) {
-    return editor_.SkipErrorIf(is_missing_ok, MakeError(StatusCode::kObjectNotInPrerequisiteState, "column \"{}\" of relation \"{}\" is not a stored generated column", column.name, table.name));
+    return editor_.SkipErrorIf(
+        is_missing_ok,
+        MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                  "column \"{}\" of relation \"{}\" is not a stored generated column", column.name,
+                  table.name));
   }
   column.default_expression.clear();
   editor_.Put(std::move(table));
   return MakeOkStatus();
 }
-
 
 Status TableEditor::CheckIsNotIdentity(int column_index) const {
   const Table& table = GetTable();
@@ -639,7 +652,7 @@ bool TransformExpressions(Table& table,
   };
   for (Column& column : table.columns) apply(column.default_expression);
   for (CheckConstraint& check : table.checks) apply(check.expression);
-    for (Index& index : table.indexes) {
+  for (Index& index : table.indexes) {
     apply(index.predicate);
     for (IndexColumn& column : index.columns) apply(column.expression);
   }
@@ -650,9 +663,10 @@ bool TransformExpressions(Table& table,
 
 Status CheckKeyType(const Type& type) {
   if (HasComparisonOperators(type)) return MakeOkStatus();
-  return MakeError(StatusCode::kUndefinedObject, "data type {} has no default operator class for access method \"btree\"", FormatType(type));
+  return MakeError(StatusCode::kUndefinedObject,
+                   "data type {} has no default operator class for access method \"btree\"",
+                   FormatType(type));
 }
-
 
 Status CheckCollation(ParseNodeList name) {
   const std::string_view collation = name.empty() ? "default" : GetStringValue(*name.back());

@@ -106,12 +106,17 @@ Status CheckForeignKeyTypes(const Table& child, const Table& parent, const Forei
   for (size_t i = 0; i < key.column_indexes.size(); ++i) {
     const Column& column = child.columns[key.column_indexes[i]];
     const Column& parent_column = parent.columns[key.parent_column_indexes[i]];
-        const auto assigns_key = [](ReferentialAction action) { return action == ReferentialAction::kSetNull || action == ReferentialAction::kSetDefault; };
-    if (column.is_generated && (assigns_key(key.on_delete) || assigns_key(key.on_update) || key.on_update == ReferentialAction::kCascade)) {
-      return MakeError(StatusCode::kSyntaxError, "an action of foreign key \"{}\" would assign generated column \"{}\"", key.name, column.name);
+    const auto assigns_key = [](ReferentialAction action) {
+      return action == ReferentialAction::kSetNull || action == ReferentialAction::kSetDefault;
+    };
+    if (column.is_generated && (assigns_key(key.on_delete) || assigns_key(key.on_update) ||
+                                key.on_update == ReferentialAction::kCascade)) {
+      return MakeError(StatusCode::kSyntaxError,
+                       "an action of foreign key \"{}\" would assign generated column \"{}\"",
+                       key.name, column.name);
     }
 
-const TypeId type = column.type.id;
+    const TypeId type = column.type.id;
     const TypeId parent_type = parent_column.type.id;
     const auto is_varying_text = [](TypeId id) {
       return id == TypeId::kText || id == TypeId::kVarchar;
@@ -166,7 +171,7 @@ Status TableEditor::AddConstraints(ParseNodeList elements) {
                                      .is_initially_deferred = element.is_initially_deferred}));
     } else if (element.is_deferrable) {
       return MakeUnsupportedError("DEFERRABLE on a constraint other than a foreign key");
-        } else if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_GENERATED) {
+    } else if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_GENERATED) {
       RETURN_IF_ERROR(SetGeneration(element.column_name, *constraint.raw_expr));
     } else if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_CHECK) {
       RETURN_IF_ERROR(AddCheck(constraint));
@@ -206,12 +211,13 @@ Status TableEditor::StoreCheck(CheckConstraint check) {
 Status TableEditor::AddKey(const PgQuery__Constraint& constraint, std::string_view column_name) {
   if (*constraint.indexname != '\0') return AdoptIndex(constraint);
   if (*constraint.indexspace != '\0') return MakeUnsupportedError("TABLESPACE");
-  
 
   const bool is_primary = constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY;
   ASSIGN_OR_RETURN(const std::vector<int> column_indexes,
                    ResolveColumns(GetTable(), PARSE_LIST(constraint, keys), column_name));
-  Index index{.name = constraint.conname, .is_unique = true, .has_equal_nulls = constraint.nulls_not_distinct != 0};
+  Index index{.name = constraint.conname,
+              .is_unique = true,
+              .has_equal_nulls = constraint.nulls_not_distinct != 0};
   RETURN_IF_ERROR(SetStorageParameters(RelationKind::kIndex, PARSE_LIST(constraint, options),
                                        index.storage_parameters));
   for (const int column_index : column_indexes) {
@@ -227,7 +233,8 @@ Status TableEditor::AddKey(const PgQuery__Constraint& constraint, std::string_vi
   }
   // As in PostgreSQL, CREATE TABLE makes one index for keys that repeat each other.
   for (const Index* other_index : GetTable().ListIndexes()) {
-    if (!is_new_ || is_primary || other_index->has_equal_nulls != index.has_equal_nulls || other_index->ListColumnIndexes() != column_indexes ||
+    if (!is_new_ || is_primary || other_index->has_equal_nulls != index.has_equal_nulls ||
+        other_index->ListColumnIndexes() != column_indexes ||
         other_index->included_column_indexes != index.included_column_indexes)
       continue;
     const bool takes_name = !index.name.empty() &&
@@ -274,10 +281,12 @@ Status TableEditor::AdoptIndex(const PgQuery__Constraint& constraint) {
   const bool has_default_order = std::ranges::none_of(
       index->columns,
       [](const IndexColumn& column) { return column.is_descending || column.is_nulls_first; });
-  if (!index->is_unique || !index->predicate.empty() || index->HasExpression() || !has_default_order) {
-    return MakeError(StatusCode::kWrongObjectType,
-                     "\"{}\" must be a unique index with no predicate, no expression and the default order",
-                     index->name);
+  if (!index->is_unique || !index->predicate.empty() || index->HasExpression() ||
+      !has_default_order) {
+    return MakeError(
+        StatusCode::kWrongObjectType,
+        "\"{}\" must be a unique index with no predicate, no expression and the default order",
+        index->name);
   }
   const std::string name = *constraint.conname != '\0' ? constraint.conname : index->name;
   RETURN_IF_ERROR(CheckConstraintNameIsUnused(name));
@@ -409,8 +418,9 @@ Status TableEditor::CompleteIndex(Index& index, std::string_view column_names,
     return MakeError(StatusCode::kTooManyColumns, "cannot use more than {} columns in an index",
                      kMaximumIndexColumnCount);
   }
-    for (const IndexColumn& column : index.columns) RETURN_IF_ERROR(CheckKeyType(GetTable().GetKeyType(column)));
-if (index.name.empty()) {
+  for (const IndexColumn& column : index.columns)
+    RETURN_IF_ERROR(CheckKeyType(GetTable().GetKeyType(column)));
+  if (index.name.empty()) {
     ASSIGN_OR_RETURN(index.name,
                      editor_.ReserveGeneratedName(GetTable(), column_names, name_label));
   } else {
@@ -423,7 +433,8 @@ if (index.name.empty()) {
 }
 
 Result<ObjectId> TableEditor::AddIndex(Index index, std::string_view name_label) {
-    RETURN_IF_ERROR(CompleteIndex(index, absl::StrJoin(ListIndexColumnNames(GetTable(), index), "_"), name_label));
+  RETURN_IF_ERROR(CompleteIndex(index, absl::StrJoin(ListIndexColumnNames(GetTable(), index), "_"),
+                                name_label));
   Table table = GetTable();
   index.is_newer_than_snapshot =
       !is_new_ && editor_.GetStatement().GetIsolationLevel() != IsolationLevel::kReadCommitted;

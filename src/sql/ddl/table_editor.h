@@ -83,10 +83,10 @@ class TableEditor {
   Status RevalidateForeignKeys(int column_index);
 
   Status CopyColumn(const Table& source, int column_index, uint32_t options);
-    // Completes a generated column, whose expression can read columns that are defined after it.
+  // Completes a generated column, whose expression can read columns that are defined after it.
   Status SetGeneration(std::string_view column_name, const ParseNode& expression);
 
-Status CheckIsNotIdentity(int column_index) const;
+  Status CheckIsNotIdentity(int column_index) const;
 
   Status RenameColumn(int column_index, std::string_view new_name);
   Status RenameIndex(ObjectId index_id, std::string_view new_name);

@@ -103,9 +103,9 @@ Status ApplyCommand(SchemaEditor& editor, TableEditor& table,
     case PG_QUERY__ALTER_TABLE_TYPE__AT_AddIdentity:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetIdentity:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropIdentity:
-          case PG_QUERY__ALTER_TABLE_TYPE__AT_DropExpression:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropExpression:
 
-return AlterColumn(editor, table, command);
+      return AlterColumn(editor, table, command);
     default:
       return MakeUnsupportedCommandError(command);
   }

@@ -44,9 +44,10 @@ Result<ConflictFinder::Finding> ConflictFinder::SearchArbiter(const Index& index
     EncodeIndexColumns(index, inserted_row, row_key_);
     return ReadRow(/*locks_absent_key=*/true, wait_policy, conflicting_row);
   }
-    ASSIGN_OR_RETURN(const bool can_conflict, writer_.ComputeUniqueKey(index, inserted_row, inserted_entry_.key));
+  ASSIGN_OR_RETURN(const bool can_conflict,
+                   writer_.ComputeUniqueKey(index, inserted_row, inserted_entry_.key));
   if (!can_conflict) return Finding::kNoEntry;
-ASSIGN_OR_RETURN(
+  ASSIGN_OR_RETURN(
       const LockedRowState state,
       execution_.GetStatement().LockKeyIfAbsent(
           inserted_entry_.key,

@@ -19,12 +19,12 @@ bool MayShowRow(const Table& table, const EvaluationContext& context) {
   return role != nullptr && (catalog.GetPrivileges(role->id, table.access) & kPrivilegeSelect) != 0;
 }
 
-std::string FormatNamesAndValues(const std::vector<std::string>& names, std::span<const Value> values, const EvaluationContext& context) {
+std::string FormatNamesAndValues(const std::vector<std::string>& names,
+                                 std::span<const Value> values, const EvaluationContext& context) {
   std::vector<std::string> texts;
   for (const Value& value : values) texts.push_back(FormatValue(value, context));
   return fmt::format("Key ({})=({})", absl::StrJoin(names, ", "), absl::StrJoin(texts, ", "));
 }
-
 
 std::string DescribeFailingRow(const Table& table, RowView row, const EvaluationContext& context) {
   constexpr size_t kMaximumValueLength = 64;
@@ -44,7 +44,8 @@ std::string DescribeFailingRow(const Table& table, RowView row, const Evaluation
 
 Status CompleteAndCheckRow(const WriteRules& rules, std::span<Value> row, Evaluator& evaluator) {
   const Table& table = *rules.table;
-  if (!rules.generated_columns.empty()) std::ranges::copy(row, evaluator.GetSlots(rules.row_slots).begin());
+  if (!rules.generated_columns.empty())
+    std::ranges::copy(row, evaluator.GetSlots(rules.row_slots).begin());
   for (const Assignment& generated : rules.generated_columns)
     RETURN_IF_ERROR(evaluator.Evaluate(*generated.value, row[generated.column_index]));
   for (size_t index = 0; index < row.size(); ++index) {
@@ -76,6 +77,8 @@ Status CompleteAndCheckRow(const WriteRules& rules, std::span<Value> row, Evalua
 }
 
 Status NameConstraint(Status error, const Table& table, std::string_view constraint_name) {
+  error.GetMutableFields().schema_name = table.schema_name;
+
   error.GetMutableFields().table_name = table.name;
   error.GetMutableFields().constraint_name = constraint_name;
   return error;
@@ -85,17 +88,20 @@ std::string FormatKey(const Table& table, std::span<const int> column_indexes,
                       std::span<const Value> values, const EvaluationContext& context) {
   if (!MayShowRow(table, context)) return "Key";
   std::vector<std::string> names;
-    for (const int index : column_indexes) names.push_back(QuoteIdentifier(table.columns[index].name));
+  for (const int index : column_indexes)
+    names.push_back(QuoteIdentifier(table.columns[index].name));
   return FormatNamesAndValues(names, values.first(names.size()), context);
 }
 
-std::string FormatIndexKey(const Table& table, const Index& index, std::span<const Value> values, std::string_view suffix, const EvaluationContext& context) {
+std::string FormatIndexKey(const Table& table, const Index& index, std::span<const Value> values,
+                           std::string_view suffix, const EvaluationContext& context) {
   if (!MayShowRow(table, context)) return {};
   std::vector<std::string> names;
   for (const IndexColumn& column : index.columns)
-    names.push_back(column.IsExpression() ? column.expression : QuoteIdentifier(table.columns[column.column_index].name));
+    names.push_back(column.IsExpression()
+                        ? column.expression
+                        : QuoteIdentifier(table.columns[column.column_index].name));
   return fmt::format("{} {}.", FormatNamesAndValues(names, values, context), suffix);
 }
-
 
 }  // namespace tallydb::sql

@@ -21,6 +21,7 @@ std::string FormatKey(const Table& table, std::span<const int> column_indexes,
                       std::span<const Value> values, const EvaluationContext& context);
 // Returns "Key (a, b)=(1, 2) `suffix`." for the columns of `index`, or an empty string if the
 // session's role cannot select from `table`.
-std::string FormatIndexKey(const Table& table, const Index& index, std::span<const Value> values, std::string_view suffix, const EvaluationContext& context);
+std::string FormatIndexKey(const Table& table, const Index& index, std::span<const Value> values,
+                           std::string_view suffix, const EvaluationContext& context);
 
 }  // namespace tallydb::sql

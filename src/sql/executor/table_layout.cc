@@ -5,12 +5,14 @@
 
 namespace tallydb::sql {
 
-bool EncodeIndexColumns(const Index& index, RowView row, std::string& key, std::span<const Value> key_values) {
+bool EncodeIndexColumns(const Index& index, RowView row, std::string& key,
+                        std::span<const Value> key_values) {
   key.clear();
   AppendKeyspacePrefix(key, index.keyspace);
   bool has_null = false;
   for (const IndexColumn& column : index.columns) {
-        const Value& value = column.IsExpression() ? key_values[&column - index.columns.data()] : row[column.column_index];
+    const Value& value = column.IsExpression() ? key_values[&column - index.columns.data()]
+                                               : row[column.column_index];
     AppendKeyValue(key, value, GetKeyOrder(column));
     has_null |= value.IsNull();
   }
@@ -36,10 +38,11 @@ bool HaveIdenticalColumns(RowView left, RowView right, std::span<const int> colu
   return left_bytes == right_bytes;
 }
 
-void EncodeIndexEntry(const Index& index, RowView row, std::string_view row_key,
-                      IndexEntry& entry, std::span<const Value> key_values) {
+void EncodeIndexEntry(const Index& index, RowView row, std::string_view row_key, IndexEntry& entry,
+                      std::span<const Value> key_values) {
   const std::string_view locator = GetRowLocator(row_key);
-  if (!EncodeIndexColumns(index, row, entry.key, key_values) || !index.is_unique) entry.key += locator;
+  if (!EncodeIndexColumns(index, row, entry.key, key_values) || !index.is_unique)
+    entry.key += locator;
   entry.value.clear();
   if (index.is_unique) {
     entry.value = locator;

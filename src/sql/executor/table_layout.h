@@ -24,8 +24,10 @@ inline std::string_view GetRowLocator(std::string_view row_key) {
 }
 
 // Sets `key` to the keyspace and the columns of `index`. Returns false if a NULL makes the key
-// distinct from all others. An index with an expression needs `key_values`, parallel to its columns.
-bool EncodeIndexColumns(const Index& index, RowView row, std::string& key, std::span<const Value> key_values = {});
+// distinct from all others. An index with an expression needs `key_values`, parallel to its
+// columns.
+bool EncodeIndexColumns(const Index& index, RowView row, std::string& key,
+                        std::span<const Value> key_values = {});
 
 // Returns the columns that a foreign key can reference. FOR KEY SHARE prevents their change.
 std::vector<int> ListKeyColumns(const Table& table);
@@ -39,7 +41,8 @@ struct IndexEntry {
   bool operator==(const IndexEntry&) const = default;
 };
 
-void EncodeIndexEntry(const Index& index, RowView row, std::string_view row_key, IndexEntry& entry, std::span<const Value> key_values = {});
+void EncodeIndexEntry(const Index& index, RowView row, std::string_view row_key, IndexEntry& entry,
+                      std::span<const Value> key_values = {});
 // Sets `row_key` to the key of the row that an entry of the secondary `index` refers to.
 Status DecodeRowKey(const Table& table, const Index& index, std::string_view entry_key,
                     std::string_view entry_value, std::string& row_key);

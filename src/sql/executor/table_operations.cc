@@ -99,7 +99,9 @@ class IndexBuilder {
         table_{.name = table.name,
                .keyspace = table.keyspace,
                .columns = table.columns,
-               .indexes = {index}} {}
+               .indexes = {index}} {
+    table_.schema_name = table.schema_name;
+  }
 
   Status Start(const ExecutionEnvironment& environment) {
     ASSIGN_OR_RETURN(const WriteRules* rules, GetWriteRules(statement_.GetBuilder(), table_));
@@ -110,7 +112,7 @@ class IndexBuilder {
 
   Status AddRow(std::string_view key, RowView row) {
     const Index& index = table_.indexes[0];
-        statement_.BeginRow();
+    statement_.BeginRow();
     RETURN_IF_ERROR(writer_->ComputeEntry(index, row, key, entry_));
     ASSIGN_OR_RETURN(const bool is_inserted, writer_->InsertEntry(index, entry_));
     if (is_inserted) return {};
@@ -128,7 +130,7 @@ class IndexBuilder {
 
  private:
   InternalStatement statement_;
-  const Table table_;  // Has only the index that is built.
+  Table table_;  // Has only the index that is built.
   std::optional<TableWriter> writer_;
   IndexEntry entry_;
 };

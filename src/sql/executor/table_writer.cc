@@ -15,13 +15,15 @@ bool AssignsIndexColumn(std::span<const Assignment> assignments, const Index& in
   });
 }
 
-bool ReadsAssignedColumn(const WriteRules& rules, const ExpressionList& values, std::span<const Assignment> assignments) {
+bool ReadsAssignedColumn(const WriteRules& rules, const ExpressionList& values,
+                         std::span<const Assignment> assignments) {
   return std::ranges::any_of(assignments, [&](const Assignment& assignment) {
     const SlotIndex slot = rules.row_slots.begin + assignment.column_index;
-    return std::ranges::any_of(values, [&](const Expression* value) { return ReadsSlotIn(*value, {slot, slot + 1}); });
+    return std::ranges::any_of(values, [&](const Expression* value) {
+      return ReadsSlotIn(*value, {slot, slot + 1});
+    });
   });
 }
-
 
 }  // namespace
 
@@ -39,7 +41,9 @@ TableWriter::TableWriter(Execution& execution, const WriteRules& rules,
         return std::ranges::count(assignments, index, &Assignment::column_index) > 0;
       });
   for (const Index& index : table_.indexes) {
-    if (assigns_primary_key_ || !index.predicate.empty() || ReadsAssignedColumn(rules, rules.indexes[&index - table_.indexes.data()].keys, assignments) ||
+    if (assigns_primary_key_ || !index.predicate.empty() ||
+        ReadsAssignedColumn(rules, rules.indexes[&index - table_.indexes.data()].keys,
+                            assignments) ||
         AssignsIndexColumn(assignments, index)) {
       updated_indexes_.push_back(&index);
     }
@@ -129,7 +133,8 @@ Result<bool> TableWriter::EvaluateIndex(const Index& index, RowView row) {
   return true;
 }
 
-Status TableWriter::ComputeEntry(const Index& index, RowView row, std::string_view row_key, IndexEntry& entry) {
+Status TableWriter::ComputeEntry(const Index& index, RowView row, std::string_view row_key,
+                                 IndexEntry& entry) {
   ASSIGN_OR_RETURN(const bool is_indexed, EvaluateIndex(index, row));
   entry.key.clear();
   if (is_indexed) EncodeIndexEntry(index, row, row_key, entry, key_values_);
@@ -141,13 +146,13 @@ Result<bool> TableWriter::ComputeUniqueKey(const Index& index, RowView row, std:
   return is_indexed && EncodeIndexColumns(index, row, key, key_values_);
 }
 
-std::string TableWriter::DescribeKey(const Index& index, RowView row, std::string_view suffix) const {
+std::string TableWriter::DescribeKey(const Index& index, RowView row,
+                                     std::string_view suffix) const {
   std::vector<Value> values;
   for (const IndexColumn& column : index.columns)
     values.push_back(column.IsExpression() ? key_values_[values.size()] : row[column.column_index]);
   return FormatIndexKey(table_, index, values, suffix, execution_.GetEvaluator().GetContext());
 }
-
 
 Result<bool> TableWriter::InsertEntry(const Index& index, const IndexEntry& entry) {
   if (entry.key.empty()) return true;
@@ -198,7 +203,7 @@ Status TableWriter::DeleteEntry(const Index& index, const IndexEntry& entry) {
 }
 
 Status TableWriter::MakeDuplicateError(const Index& index, RowView row) {
-    return NameConstraint(
+  return NameConstraint(
              MakeError(StatusCode::kUniqueViolation,
                        "duplicate key value violates unique constraint \"{}\"", index.name),
              table_, index.name)

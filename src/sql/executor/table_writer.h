@@ -31,22 +31,22 @@ class TableWriter {
 
   // Computes the entry of `row` in `index`, a secondary index of the table.
   Status ComputeEntry(const Index& index, RowView row, std::string_view row_key, IndexEntry& entry);
-    // Sets `key` to the key of `row` in the unique secondary `index`. Returns false if the row cannot
+  // Sets `key` to the key of `row` in the unique secondary `index`. Returns false if the row cannot
   // conflict with another.
   Result<bool> ComputeUniqueKey(const Index& index, RowView row, std::string& key);
   // Returns FormatIndexKey for `row`, whose entry in `index` was the last to be computed.
   std::string DescribeKey(const Index& index, RowView row, std::string_view suffix) const;
 
-// Returns false if a unique index has another entry with the same key.
+  // Returns false if a unique index has another entry with the same key.
   Result<bool> InsertEntry(const Index& index, const IndexEntry& entry);
 
   void TrimBuffers();
 
  private:
-    // Sets key_values_. Returns false if the partial `index` has no entry for `row`.
+  // Sets key_values_. Returns false if the partial `index` has no entry for `row`.
   Result<bool> EvaluateIndex(const Index& index, RowView row);
 
-Status InsertRowAndEntries(RowView row);
+  Status InsertRowAndEntries(RowView row);
   Status DeleteRowAndEntries(std::string_view key, RowView row);
   Status InsertRowEntry(const Index& index, std::string_view row_key, RowView row);
   Status DeleteEntry(const Index& index, const IndexEntry& entry);
@@ -68,9 +68,9 @@ Status InsertRowAndEntries(RowView row);
   std::string key_;
   std::string value_;
   std::string locked_value_;
-    std::vector<Value> key_values_;  // The results of IndexExpressions::keys.
+  std::vector<Value> key_values_;  // The results of IndexExpressions::keys.
 
-IndexEntry old_entry_;
+  IndexEntry old_entry_;
   IndexEntry new_entry_;
 };
 

@@ -189,8 +189,9 @@ void RegisterAggregateFunctions(FunctionRegistry& registry) {
         {type == kFloat8 ? AccumulateFloatAverage : AccumulateSum<kFloat8>, FinalizeAverage});
   }
   registry.AddAggregate("sum", {kFloat4}, kFloat4, {AccumulateSum<kFloat4>, FinalizeSum});
-  for (const TypeId type : {kInt2, kInt4, kInt8, kFloat4, kFloat8, kNumeric, kOid, kText, kBpchar,
-                            kDate, kTimestamp, kTimestampTz, kInterval, kEnum, kAnyArray}) {
+  for (const TypeId type :
+       {kInt2, kInt4, kInt8, kFloat4, kFloat8, kNumeric, kOid, kText, kBpchar, kDate, kTime,
+        kTimestamp, kTimestampTz, kInterval, kInet, kEnum, kAnyArray}) {
     registry.AddAggregate("min", {type}, type, {AccumulateExtreme<std::less<>>, FinalizeValue});
     registry.AddAggregate("max", {type}, type, {AccumulateExtreme<std::greater<>>, FinalizeValue});
   }

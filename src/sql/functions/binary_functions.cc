@@ -5,6 +5,8 @@
 #include <openssl/evp.h>
 #include <openssl/hmac.h>
 
+#include "base/clock.h"
+#include "base/coding.h"
 #include "base/scram.h"
 #include "sql/functions/registry.h"
 #include "sql/functions/text_hash.h"
@@ -12,8 +14,6 @@
 #include "sql/types/bytea.h"
 #include "sql/types/strings.h"
 #include "sql/types/text_format.h"
-#include "base/clock.h"
-#include "base/coding.h"
 
 namespace tallydb::sql {
 namespace {
@@ -89,7 +89,6 @@ void SetUuidVersion(char* bytes, int version) {
   bytes[8] = static_cast<char>((bytes[8] & 0x3F) | 0x80);  // The variant of RFC 4122.
 }
 
-
 Text GenerateUuid(Arena& arena) {
   // One call of the random generator costs about as much for 32 identifiers as for one.
   constexpr size_t kBatchCount = 32;
@@ -99,7 +98,7 @@ Text GenerateUuid(Arena& arena) {
   char* bytes = arena.AllocateBytes(size_bytes);
   random_bytes.copy(bytes, size_bytes, random_bytes.size() - size_bytes);
   random_bytes.resize(random_bytes.size() - size_bytes);
-    SetUuidVersion(bytes, 4);
+  SetUuidVersion(bytes, 4);
 
   return {bytes, size_bytes};
 }
@@ -107,7 +106,8 @@ Text GenerateUuid(Arena& arena) {
 // Version 1, with a random clock sequence and a random multicast node address.
 std::string GenerateTimeUuid() {
   constexpr uint64_t kTickCountAtUnixEpoch = 0x01B21DD213814000;
-  const uint64_t tick_count = kTickCountAtUnixEpoch + GetSystemWallTime().time_since_epoch() / std::chrono::nanoseconds(100);
+  const uint64_t tick_count = kTickCountAtUnixEpoch + GetSystemWallTime().time_since_epoch() /
+                                                          std::chrono::nanoseconds(100);
   std::string bytes;
   AppendBigEndian(bytes, static_cast<uint32_t>(tick_count));
   AppendBigEndian(bytes, static_cast<uint16_t>(tick_count >> 32));
@@ -119,25 +119,32 @@ std::string GenerateTimeUuid() {
 }
 
 std::string ComputeNameUuid(int version, Text namespace_uuid, Text name) {
-  std::string bytes = ComputeDigest(version == 3 ? EVP_md5() : EVP_sha1(), std::string(namespace_uuid).append(name));
+  std::string bytes = ComputeDigest(version == 3 ? EVP_md5() : EVP_sha1(),
+                                    std::string(namespace_uuid).append(name));
   bytes.resize(GetTypeSizeBytes(kUuid));
   SetUuidVersion(bytes.data(), version);
   return bytes;
 }
 
 Result<const EVP_MD*> FindDigestAlgorithm(Text name) {
-  constexpr std::pair<Text, const EVP_MD* (*)()> kAlgorithms[] = {{"md5", EVP_md5}, {"sha1", EVP_sha1}, {"sha224", EVP_sha224}, {"sha256", EVP_sha256}, {"sha384", EVP_sha384}, {"sha512", EVP_sha512}, {"sha3-256", EVP_sha3_256}, {"sha3-512", EVP_sha3_512}};
+  constexpr std::pair<Text, const EVP_MD* (*)()> kAlgorithms[] = {
+      {"md5", EVP_md5},           {"sha1", EVP_sha1},        {"sha224", EVP_sha224},
+      {"sha256", EVP_sha256},     {"sha384", EVP_sha384},    {"sha512", EVP_sha512},
+      {"sha3-256", EVP_sha3_256}, {"sha3-512", EVP_sha3_512}};
   const std::string lowercase_name = ConvertToLowercase(name);
   for (const auto& [algorithm_name, get_algorithm] : kAlgorithms) {
     if (algorithm_name == lowercase_name) return get_algorithm();
   }
-  return MakeError(StatusCode::kInvalidParameterValue, "Cannot use \"{}\": No such hash algorithm", name);
+  return MakeError(StatusCode::kInvalidParameterValue, "Cannot use \"{}\": No such hash algorithm",
+                   name);
 }
 
 Result<std::string> ComputeHmac(Text bytes, Text key, Text algorithm_name) {
   ASSIGN_OR_RETURN(const EVP_MD* algorithm, FindDigestAlgorithm(algorithm_name));
   std::string code(EVP_MD_get_size(algorithm), '\0');
-  CHECK(HMAC(algorithm, key.empty() ? "" : key.data(), static_cast<int>(key.size()), reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(), reinterpret_cast<unsigned char*>(code.data()), nullptr) != nullptr,
+  CHECK(HMAC(algorithm, key.empty() ? "" : key.data(), static_cast<int>(key.size()),
+             reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(),
+             reinterpret_cast<unsigned char*>(code.data()), nullptr) != nullptr,
         "cannot compute the HMAC with {}", algorithm_name);
   return code;
 }
@@ -145,22 +152,31 @@ Result<std::string> ComputeHmac(Text bytes, Text key, Text algorithm_name) {
 // The functions that those of pgcrypto and uuid-ossp call.
 void RegisterExtensionFunctions(FunctionRegistry& registry) {
   for (const TypeId type : {kText, kBytea}) {
-    registry.Add<kBytea>("tallydb_digest", {type, kText}, [](Text bytes, Text name) -> Result<std::string> {
-      ASSIGN_OR_RETURN(const EVP_MD* algorithm, FindDigestAlgorithm(name));
-      return ComputeDigest(algorithm, bytes);
+    registry.Add<kBytea>("tallydb_digest", {type, kText},
+                         [](Text bytes, Text name) -> Result<std::string> {
+                           ASSIGN_OR_RETURN(const EVP_MD* algorithm, FindDigestAlgorithm(name));
+                           return ComputeDigest(algorithm, bytes);
+                         });
+    registry.Add<kBytea>("tallydb_hmac", {type, type, kText}, [](Text bytes, Text key, Text name) {
+      return ComputeHmac(bytes, key, name);
     });
-    registry.Add<kBytea>("tallydb_hmac", {type, type, kText}, [](Text bytes, Text key, Text name) { return ComputeHmac(bytes, key, name); });
   }
-  registry.Add<kBytea>("tallydb_random_bytes", {kInt4}, [](int64_t count) -> Result<std::string> {
-    constexpr int64_t kMaximumCount = 1024;
-    if (count >= 1 && count <= kMaximumCount) return GenerateRandomBytes(count);
-    return MakeError(StatusCode::kExternalRoutineInvocationException, "byte count {} is not in the range 1..{}", count, kMaximumCount);
-  }).MarkVolatile();
+  registry
+      .Add<kBytea>("tallydb_random_bytes", {kInt4},
+                   [](int64_t count) -> Result<std::string> {
+                     constexpr int64_t kMaximumCount = 1024;
+                     if (count >= 1 && count <= kMaximumCount) return GenerateRandomBytes(count);
+                     return MakeError(StatusCode::kExternalRoutineInvocationException,
+                                      "byte count {} is not in the range 1..{}", count,
+                                      kMaximumCount);
+                   })
+      .MarkVolatile();
   registry.Add<kUuid>("tallydb_time_uuid", {}, [] { return GenerateTimeUuid(); }).MarkVolatile();
-  registry.Add<kUuid>("tallydb_md5_uuid", {kUuid, kText}, [](Text prefix, Text name) { return ComputeNameUuid(3, prefix, name); });
-  registry.Add<kUuid>("tallydb_sha1_uuid", {kUuid, kText}, [](Text prefix, Text name) { return ComputeNameUuid(5, prefix, name); });
+  registry.Add<kUuid>("tallydb_md5_uuid", {kUuid, kText},
+                      [](Text prefix, Text name) { return ComputeNameUuid(3, prefix, name); });
+  registry.Add<kUuid>("tallydb_sha1_uuid", {kUuid, kText},
+                      [](Text prefix, Text name) { return ComputeNameUuid(5, prefix, name); });
 }
-
 
 void RegisterSendFunctions(FunctionRegistry& registry) {
   constexpr std::pair<Text, TypeId> kFunctions[] = {{"boolsend", kBool},

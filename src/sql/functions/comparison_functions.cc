@@ -19,11 +19,11 @@ void RegisterRelation(FunctionRegistry& registry, std::string_view name) {
       registry.Add<kBool>(name, {left, right}, compare_integers);
     }
   }
-  for (const TypeId type : {kBool, kInternalChar, kOid, kDate, kTimestamp, kTimestampTz}) {
+  for (const TypeId type : {kBool, kInternalChar, kOid, kDate, kTime, kTimestamp, kTimestampTz}) {
     registry.Add<kBool>(name, {type, type}, compare_integers);
   }
   for (const TypeId type : {kFloat4, kFloat8, kNumeric, kText, kBpchar, kName, kBytea, kUuid,
-                            kInterval, kJsonb, kRecord, kEnum, kAnyArray}) {
+                            kInterval, kInet, kJsonb, kRecord, kEnum, kAnyArray}) {
     registry.Add<kBool>(name, {type, type}, compare_values);
   }
   if (name == "=" || name == "<>") registry.Add<kBool>(name, {kXid, kXid}, compare_integers);

@@ -179,6 +179,17 @@ Status CallDatePart(EvaluationContext& context, Arguments arguments, Value& resu
   return CastValue(context, result, {kFloat8}, CastContext::kImplicit, result);
 }
 
+// The fields of a time are those of the interval since midnight.
+template <auto kFunction>
+Status CallWithTime(EvaluationContext& context, Arguments arguments, Value& result) {
+  ASSIGN_OR_RETURN(const TimeUnit unit, ParseUnit(arguments[0].GetBytes(), kTime));
+  if (unit > kHour && unit != kEpoch)
+    return MakeUnsupportedUnitError(arguments[0].GetBytes(), kTime);
+  const Value converted[] = {arguments[0],
+                             MakeInterval({arguments[1].GetInteger()}, *context.arena)};
+  return kFunction(context, converted, result);
+}
+
 // Requires kDay <= unit <= kMillennium.
 absl::CivilDay TruncateDay(absl::CivilDay day, TimeUnit unit) {
   if (unit == kDay) return day;
@@ -223,6 +234,9 @@ void RegisterDateTimeFieldFunctions(FunctionRegistry& registry) {
     if (type == kDate) continue;
     registry.AddScalar("date_trunc", {kText, type}, type, CallDateTrunc).SetVolatility(volatility);
   }
+  registry.AddScalar("extract", {kText, kTime}, kNumeric, CallWithTime<CallExtract>);
+  registry.AddScalar("date_part", {kText, kTime}, kFloat8, CallWithTime<CallDatePart>);
+
   registry.AddScalar("date_trunc", {kText, kTimestampTz, kText}, kTimestampTz, CallDateTrunc);
 }
 

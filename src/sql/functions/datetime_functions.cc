@@ -224,6 +224,44 @@ void RegisterTimestampFunctions(FunctionRegistry& registry) {
   }
 }
 
+int64_t WrapTime(__int128 microseconds) {
+  return static_cast<int64_t>(GetFloorRemainder(microseconds, kMicrosecondsPerDay));
+}
+
+Status CallMakeTime(EvaluationContext& context, Arguments fields, Value& result) {
+  constexpr Value kOne = Value::MakeInt4(1);
+  const Value all_fields[] = {kOne, kOne, kOne, fields[0], fields[1], fields[2]};
+  return CallMakeDateTime<kTime>(context, all_fields, result);
+}
+
+void RegisterTimeFunctions(FunctionRegistry& registry) {
+  registry.Add<kTime>("+", {kTime, kInterval}, [](int64_t time, Interval interval) {
+    return WrapTime(__int128{time} + interval.microseconds);
+  });
+  registry.Add<kTime>("+", {kInterval, kTime}, [](Interval interval, int64_t time) {
+    return WrapTime(__int128{time} + interval.microseconds);
+  });
+  registry.Add<kTime>("-", {kTime, kInterval}, [](int64_t time, Interval interval) {
+    return WrapTime(__int128{time} - interval.microseconds);
+  });
+  registry.Add<kInterval>("-", {kTime, kTime}, [](int64_t left, int64_t right) {
+    return BuildInterval(0, 0, left - right);
+  });
+  registry.Add<kTimestamp>(
+      "+", {kDate, kTime},
+      [](EvaluationContext& context, const Value& date, int64_t time, Value& result) {
+        return ShiftDateTime(context, date, {time}, result);
+      });
+  registry.Add<kTimestamp>(
+      "+", {kTime, kDate},
+      [](EvaluationContext& context, int64_t time, const Value& date, Value& result) {
+        return ShiftDateTime(context, date, {time}, result);
+      });
+  registry.AddScalar("make_time", {kInt4, kInt4, kFloat8}, kTime, CallMakeTime);
+  for (const FunctionRegistry::Types& types : {FunctionRegistry::Types(), {kInt4}})
+    registry.AddScalar("localtime", types, kTime, CallCurrentTime<kTime>).MarkStable();
+}
+
 void RegisterIntervalFunctions(FunctionRegistry& registry) {
   registry.Add<kInterval>("+", {kInterval, kInterval},
                           [](Interval left, Interval right) { return AddIntervals(left, right); });
@@ -276,6 +314,8 @@ void RegisterDateTimeFunctions(FunctionRegistry& registry) {
   RegisterTimestampFunctions<kTimestamp>(registry);
   RegisterTimestampFunctions<kTimestampTz>(registry);
   RegisterIntervalFunctions(registry);
+
+  RegisterTimeFunctions(registry);
   RegisterShifts<kDate>(registry);
   registry.Add<kDate>("+", {kDate, kInt4}, [](const Value& date, int64_t count, Value& result) {
     return AddDays(date, count, result);

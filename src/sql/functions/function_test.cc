@@ -56,6 +56,9 @@ const std::map<TypeId, std::vector<std::string_view>> kExtremeTexts = {
     {kInternalChar, {"", "a"}},
     {kOid, {"4294967295"}},
     {kXid, {"1"}},
+
+    {kTime, {"00:00", "24:00"}},
+    {kInet, {"0.0.0.0/0", "::ffff:1.2.3.4"}},
     {kInt2Vector, {"", "1 -32768"}},
     {kDate, {"-infinity", "4714-11-24 BC", "5874897-12-31", "infinity"}},
     {kTimestamp,

@@ -15,7 +15,8 @@ namespace {
 
 std::string FormatScalar(const EvaluationContext& context, const Value& value) {
   if (value.GetType() == TypeId::kBool) return value.GetBool() ? "true" : "false";
-  if (GetTypeCategory(value.GetType()) != 'D') return FormatValue(value, context);
+  if (GetTypeCategory(value.GetType()) != 'D' || value.GetType() == TypeId::kTime)
+    return FormatValue(value, context);
   std::string text;
   AppendDateTimeText(value, context.time_zone, DateTimeStyle::kJson, text);
   return text;

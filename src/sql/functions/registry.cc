@@ -53,6 +53,9 @@ const FunctionRegistry& GetFunctionRegistry() {
     RegisterAggregateFunctions(registry);
     RegisterArrayFunctions(registry);
     RegisterBinaryFunctions(registry);
+
+    RegisterNetworkFunctions(registry);
+    RegisterSizeFunctions(registry);
     RegisterCatalogFunctions(registry);
     RegisterComparisonFunctions(registry);
     RegisterDateTimeFunctions(registry);

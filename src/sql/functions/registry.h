@@ -180,6 +180,9 @@ const FunctionRegistry& GetFunctionRegistry();
 void RegisterAggregateFunctions(FunctionRegistry& registry);
 void RegisterArrayFunctions(FunctionRegistry& registry);
 void RegisterBinaryFunctions(FunctionRegistry& registry);
+
+void RegisterNetworkFunctions(FunctionRegistry& registry);
+void RegisterSizeFunctions(FunctionRegistry& registry);
 void RegisterCatalogFunctions(FunctionRegistry& registry);
 void RegisterComparisonFunctions(FunctionRegistry& registry);
 void RegisterDateTimeFunctions(FunctionRegistry& registry);

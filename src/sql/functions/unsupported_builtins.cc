@@ -160,11 +160,15 @@ constexpr std::string_view kUnsupportedNames =
     " xml_is_well_formed_document xmlagg xmlcomment xmlexists xmlvalidate xpath xpath_exists |/"
     " ||/ ~<=~ ~<~ ~>=~ ~>~ ";
 
-constexpr std::string_view kUnsupportedPgcryptoNames = " armor crypt dearmor decrypt decrypt_iv encrypt encrypt_iv gen_salt ";
+constexpr std::string_view kUnsupportedPgcryptoNames =
+    " armor crypt dearmor decrypt decrypt_iv encrypt encrypt_iv gen_salt ";
 
+// A function of time, inet or cidr that has one of these in its name.
+constexpr std::string_view kTimeAndNetworkNameParts[] = {"time", "net", "cidr"};
 
 // Of functions that have other, supported overloads: "name/argument count" or "name:argument type".
 constexpr std::string_view kUnsupportedOverloads =
+
     " <>:xid =:xid age:xid array_agg:array array_position/3 bpchar/3 btrim:bytea"
     " generate_subscripts/3 has_schema_privilege:oid has_sequence_privilege:oid"
     " has_table_privilege:oid interval/2 isfinite:interval json_extract_path:array"
@@ -177,13 +181,19 @@ constexpr std::string_view kUnsupportedOverloads =
 
 bool IsUnsupportedBuiltin(std::string_view name, std::span<const TypeId> argument_types) {
   const auto has_unsupported_type = [&](TypeId type) {
+    if ((type == TypeId::kTime || IsNetworkType(type)) &&
+        std::ranges::any_of(kTimeAndNetworkNameParts, [&](std::string_view part) {
+          return name.find(part) != std::string_view::npos;
+        }))
+      return true;
     return ContainsWord(kUnsupportedOverloads,
                         fmt::format("{}:{}", name, IsArrayType(type) ? "array" : FormatType(type)));
   };
   const bool is_unsupported_cast =
       argument_types.size() == 1 &&
       ResolveTypeName(name).GetStatus().GetCode() == StatusCode::kFeatureNotSupported;
-  return is_unsupported_cast || name.starts_with("pg_") || name.starts_with("pgp_") || ContainsWord(kUnsupportedPgcryptoNames, name) || ContainsWord(kUnsupportedNames, name) ||
+  return is_unsupported_cast || name.starts_with("pg_") || name.starts_with("pgp_") ||
+         ContainsWord(kUnsupportedPgcryptoNames, name) || ContainsWord(kUnsupportedNames, name) ||
          ContainsWord(kUnsupportedOverloads, fmt::format("{}/{}", name, argument_types.size())) ||
          std::ranges::any_of(argument_types, has_unsupported_type);
 }

@@ -37,7 +37,8 @@ bool IsColumn(Expression* expression, KeyColumn column) {
   return column.IsEqualTo(*StripOrderPreservingCasts(expression));
 }
 
-Expression* MatchComparison(Expression& condition, KeyColumn column, SlotRange row, Comparison& comparison) {
+Expression* MatchComparison(Expression& condition, KeyColumn column, SlotRange row,
+                            Comparison& comparison) {
   if (condition.kind != ExpressionKind::kCompare) return nullptr;
   for (const int side : {0, 1}) {
     Expression* value = condition.arguments[1 - side];
@@ -50,17 +51,19 @@ Expression* MatchComparison(Expression& condition, KeyColumn column, SlotRange r
 
 // For a condition that only tests the boolean `column`, returns the value that passes it.
 Expression* MatchBooleanTest(const Expression& condition, KeyColumn column) {
-static Expression true_constant{.type = kBoolType, .constant = Value::MakeBool(true)};
+  static Expression true_constant{.type = kBoolType, .constant = Value::MakeBool(true)};
   static Expression false_constant{.type = kBoolType, .constant = Value::MakeBool(false)};
   const Expression* test =
       condition.kind == ExpressionKind::kIsTrue ? condition.arguments[0] : &condition;
   if (column.IsEqualTo(*test)) return &true_constant;
-  const bool is_negation = test->kind == ExpressionKind::kNot && column.IsEqualTo(*test->arguments[0]);
+  const bool is_negation =
+      test->kind == ExpressionKind::kNot && column.IsEqualTo(*test->arguments[0]);
   return is_negation ? &false_constant : nullptr;
 }
 
 bool IsConvertedDateTimeColumn(const Expression& expression, KeyColumn column) {
-  if (expression.kind != ExpressionKind::kCast || column.expression != nullptr || !expression.arguments[0]->IsSlot(column.slot) ||
+  if (expression.kind != ExpressionKind::kCast || column.expression != nullptr ||
+      !expression.arguments[0]->IsSlot(column.slot) ||
       expression.type.modifier != kNoTypeModifier) {
     return false;
   }
@@ -74,7 +77,8 @@ bool IsConvertedDateTimeColumn(const Expression& expression, KeyColumn column) {
 // Matches conditions with the columns of one index.
 class IndexMatcher {
  public:
-  IndexMatcher(const Source& source, const Index* index, const ExpressionList& conditions, std::span<Expression* const> keys = {})
+  IndexMatcher(const Source& source, const Index* index, const ExpressionList& conditions,
+               std::span<Expression* const> keys = {})
       : source_(source), index_(index), keys_(keys) {
     const Table& table = *source.table;
     choice_.residual_conditions = conditions;
@@ -103,7 +107,8 @@ class IndexMatcher {
 
  private:
   KeyColumn GetKeyColumn(size_t position) const {
-    if (path_.key_columns[position].IsExpression()) return {.expression = StripOrderPreservingCasts(keys_[position])};
+    if (path_.key_columns[position].IsExpression())
+      return {.expression = StripOrderPreservingCasts(keys_[position])};
     return {source_.columns.begin + path_.key_columns[position].column_index};
   }
 
@@ -230,9 +235,10 @@ class IndexMatcher {
         return count;
       }
       const IndexColumn& column = path_.key_columns[position];
-      const bool excludes_nulls = (!column.IsExpression() && source_.table->columns[column.column_index].is_not_null) ||
-                                  position < path_.equalities.size() ||
-                                  (position == path_.equalities.size() && GetBoundCount() > 0);
+      const bool excludes_nulls =
+          (!column.IsExpression() && source_.table->columns[column.column_index].is_not_null) ||
+          position < path_.equalities.size() ||
+          (position == path_.equalities.size() && GetBoundCount() > 0);
       if ((column.is_descending != is_backward) != key.order.is_descending ||
           (!excludes_nulls &&
            (column.is_nulls_first != is_backward) != key.order.has_nulls_first)) {
@@ -252,8 +258,7 @@ class IndexMatcher {
   bool HasOnlyBooleanEqualities() const {
     return std::ranges::all_of(std::span(path_.key_columns).first(path_.equalities.size()),
                                [&](const IndexColumn& column) {
-                                 return source_.table->GetKeyType(column).id ==
-                                        TypeId::kBool;
+                                 return source_.table->GetKeyType(column).id == TypeId::kBool;
                                });
   }
 
@@ -309,10 +314,10 @@ double EstimateSelectivity(size_t condition_count) {
   return std::pow(0.2, static_cast<double>(std::min<size_t>(condition_count, 4)));
 }
 
-Expression* MatchSlotComparison(Expression& condition, SlotIndex slot, SlotRange row, Comparison& comparison) {
+Expression* MatchSlotComparison(Expression& condition, SlotIndex slot, SlotRange row,
+                                Comparison& comparison) {
   return MatchComparison(condition, {slot}, row, comparison);
 }
-
 
 ScanChoice ChooseAccessPath(const Source& source, const ExpressionList& conditions,
                             std::span<const IndexExpressions> indexes, RequestedOrder order) {
@@ -326,7 +331,9 @@ ScanChoice ChooseAccessPath(const Source& source, const ExpressionList& conditio
         (predicate != nullptr && !ImpliesPredicate(conditions, *predicate))) {
       continue;
     }
-    ScanChoice choice = IndexMatcher(source, &table.indexes[position], conditions, indexes[position].keys).Match(order);
+    ScanChoice choice =
+        IndexMatcher(source, &table.indexes[position], conditions, indexes[position].keys)
+            .Match(order);
     if (choice.estimate.cost < best.estimate.cost) best = std::move(choice);
   }
   return best;

@@ -11,7 +11,7 @@ namespace {
 
 bool IsIndexed(const WriteRules& rules, int column_index) {
   const SlotIndex slot = rules.row_slots.begin + column_index;
-    const auto has_column = [&](const Index* index) { return index->HasColumn(column_index); };
+  const auto has_column = [&](const Index* index) { return index->HasColumn(column_index); };
   const auto reads_column = [&](const Expression* value) {
     return value != nullptr && ReadsSlotIn(*value, {slot, slot + 1});
   };
@@ -114,8 +114,8 @@ bool AddAssignment(const Query& query, const Assignment& assignment,
   const WriteRules& rules = *query.modification->rules;
   const SlotRange row = query.modification->target->columns;
   const int index = assignment.column_index;
-  if (rules.table->columns[index].is_generated || IsIndexed(rules, index) || IsInForeignKey(*rules.table, index) ||
-      HasRowTrigger(*rules.table, index)) {
+  if (rules.table->columns[index].is_generated || IsIndexed(rules, index) ||
+      IsInForeignKey(*rules.table, index) || HasRowTrigger(*rules.table, index)) {
     return false;
   }
   ExpressionList checks;

@@ -138,8 +138,9 @@ class PlanPrinter {
     std::vector<std::string> texts;
     const auto add = [&](size_t position, std::string_view relation, const Expression* value) {
       const IndexColumn& column = access.key_columns[position];
-      texts.push_back((column.IsExpression() ? column.expression : table.columns[column.column_index].name) + " " +
-                      std::string(relation) + (value == nullptr ? "" : " " + Format(*value)));
+      texts.push_back(
+          (column.IsExpression() ? column.expression : table.columns[column.column_index].name) +
+          " " + std::string(relation) + (value == nullptr ? "" : " " + Format(*value)));
     };
     constexpr std::string_view kRelations[] = {"=", "= ANY", "IS NULL"};  // By KeyEquality::Kind.
     size_t position = 0;

@@ -100,12 +100,13 @@ Status PlanBuilder::PrepareSource(Source& source) {
     if (query->from != nullptr) RETURN_IF_ERROR(PrepareSource(*query->from));
   }
   if (source.kind != SourceKind::kTable) return {};
-    std::vector<IndexExpressions> indexes;
+  std::vector<IndexExpressions> indexes;
   for (const Index& index : source.table->indexes) {
-    ASSIGN_OR_RETURN(indexes.emplace_back(), AnalyzeAndFoldIndexExpressions(builder_, source, index));
+    ASSIGN_OR_RETURN(indexes.emplace_back(),
+                     AnalyzeAndFoldIndexExpressions(builder_, source, index));
   }
   index_expressions_[&source] = std::move(indexes);
-return {};
+  return {};
 }
 
 std::vector<ScanChoice> PlanBuilder::ChooseScans(const Source& source,
@@ -126,8 +127,7 @@ std::vector<ScanChoice> PlanBuilder::ChooseScans(const Source& source,
     for (Expression* operand : condition->arguments) {
       ExpressionList scan_conditions = other_conditions;
       AppendConjuncts(operand, scan_conditions);
-      ScanChoice& scan =
-          scans.emplace_back(ChooseAccessPath(source, scan_conditions, indexes, {}));
+      ScanChoice& scan = scans.emplace_back(ChooseAccessPath(source, scan_conditions, indexes, {}));
       scan.is_ordered = false;
       std::ranges::copy(exclusions, std::back_inserter(scan.residual_conditions));
       exclusions.push_back(
@@ -142,10 +142,11 @@ PlannedSource PlanBuilder::PlanTable(const Source& source, const ExpressionList&
                                      RequestedOrder order) {
   std::vector<ScanChoice> scans = ChooseScans(source, conditions, order);
   const bool has_index_expression =
-      std::ranges::any_of(index_expressions_.at(&source),
-                          [](const IndexExpressions& index) { return index.predicate != nullptr || !index.keys.empty(); });
-  plan_.statement.description.prefers_constants |=
-      has_index_expression && !conditions.empty() && !source.reads_latest && !scans[0].path.is_point;
+      std::ranges::any_of(index_expressions_.at(&source), [](const IndexExpressions& index) {
+        return index.predicate != nullptr || !index.keys.empty();
+      });
+  plan_.statement.description.prefers_constants |= has_index_expression && !conditions.empty() &&
+                                                   !source.reads_latest && !scans[0].path.is_point;
   std::vector<PlanNode*> inputs;
   for (ScanChoice& scan : scans) {
     PlanNode* node = MakeNode(TableScanPlan{&source, std::move(scan.path)});

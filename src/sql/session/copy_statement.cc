@@ -9,6 +9,7 @@
 #include "sql/executor/table_operations.h"
 #include "sql/session/prepared_statement.h"
 #include "sql/system/name_resolver.h"
+#include "sql/system/object_names.h"
 #include "sql/types/errors.h"
 #include "sql/types/strings.h"
 #include "sql/types/text_format.h"
@@ -42,14 +43,16 @@ Result<CopyTarget> ResolveTarget(const Catalog& catalog, const PgQuery__CopyStmt
       return MakeError(StatusCode::kDuplicateColumn, "column \"{}\" specified more than once",
                        GetStringValue(*name));
     }
-        if (table.columns[column_index].is_generated) {
-      return MakeError(StatusCode::kInvalidColumnReference, "column \"{}\" is a generated column", GetStringValue(*name));
+    if (table.columns[column_index].is_generated) {
+      return MakeError(StatusCode::kInvalidColumnReference, "column \"{}\" is a generated column",
+                       GetStringValue(*name));
     }
 
-target.column_indexes.push_back(column_index);
+    target.column_indexes.push_back(column_index);
   }
   for (size_t i = 0; statement.n_attlist == 0 && i < table.columns.size(); ++i) {
-    if (!table.columns[i].is_dropped && !table.columns[i].is_generated) target.column_indexes.push_back(i);
+    if (!table.columns[i].is_dropped && !table.columns[i].is_generated)
+      target.column_indexes.push_back(i);
   }
   for (const int index : target.column_indexes) {
     target.column_names.push_back(table.columns[index].name);
@@ -210,9 +213,8 @@ Result<ParsedStatementPointer> MakeSourceQuery(const Catalog& catalog,
   ASSIGN_OR_RETURN(CopyTarget target, ResolveTarget(catalog, statement));
   for (std::string& name : target.column_names) name = QuoteIdentifier(name);
   return ParseStatement(
-      fmt::format("SELECT {} FROM public.{}",
-                  statement.n_attlist == 0 ? "*" : absl::StrJoin(target.column_names, ", "),
-                  QuoteIdentifier(target.table->name)));
+      fmt::format("SELECT {} FROM {}", absl::StrJoin(target.column_names, ", "),
+                  FormatQualifiedName(catalog, target.table->schema_id, target.table->name)));
 }
 
 Status SendCopyRow(SessionContext& context, const CopyOptions& options, std::span<const Value> row,

@@ -1,9 +1,7 @@
 #include "sql/session/database.h"
 
-#include <spdlog/spdlog.h>
-
-
 #include <absl/strings/ascii.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -49,7 +47,8 @@ Status ApplyCommandLineOptions(std::string_view text, SettingValues& settings) {
 }
 
 // The startup message overrides the role, which overrides the database.
-Status ApplyInitialSettings(const DatabaseDefinition& database, const Role& role, const SessionOptions& options, SettingValues& settings) {
+Status ApplyInitialSettings(const DatabaseDefinition& database, const Role& role,
+                            const SessionOptions& options, SettingValues& settings) {
   for (const auto* stored_settings : {&database.settings, &role.settings}) {
     for (const auto& [name, value] : *stored_settings) {
       // A stored value that this node rejects, such as a time zone, must not prevent every login.
@@ -59,11 +58,11 @@ Status ApplyInitialSettings(const DatabaseDefinition& database, const Role& role
   }
   for (const auto& [name, value] : options.startup_parameters) {
     if (name == "user" || name == "database" || name == "replication") continue;
-    RETURN_IF_ERROR(name == "options" ? ApplyCommandLineOptions(value, settings) : settings.Set(name, value));
+    RETURN_IF_ERROR(name == "options" ? ApplyCommandLineOptions(value, settings)
+                                      : settings.Set(name, value));
   }
   return MakeOkStatus();
 }
-
 
 class NodeDatabase final : public Database {
  public:
@@ -109,16 +108,16 @@ class NodeDatabase final : public Database {
                                                ClientConnection& connection) override {
     std::string_view user_name;
     std::string_view database_name;
-        for (const auto& [name, value] : options.startup_parameters) {
+    for (const auto& [name, value] : options.startup_parameters) {
       if (name == "user") {
         user_name = value;
       } else if (name == "database") {
         database_name = value;
-} else if (name == "replication") {
+      } else if (name == "replication") {
         ASSIGN_OR_RETURN(const bool is_replication,
                          value == "database" ? true : ParseBooleanSetting(name, value));
         if (is_replication) return MakeUnsupportedError("PostgreSQL's replication protocol");
-            }
+      }
     }
     ASSIGN_OR_RETURN(const auto catalog, GetLatestCatalog());
     const Role* role = catalog->FindRole(user_name);
@@ -139,14 +138,14 @@ class NodeDatabase final : public Database {
                        database_name)
           .WithDetail("User does not have CONNECT privilege.");
     }
-        auto settings = std::make_shared<SettingValues>(*node_.default_settings);
+    auto settings = std::make_shared<SettingValues>(*node_.default_settings);
     RETURN_IF_ERROR(ApplyInitialSettings(catalog->GetDatabase(), *role, options, *settings));
 
-auto context = std::make_unique<SessionContext>(node_, connection, options, *role,
+    auto context = std::make_unique<SessionContext>(node_, connection, options, *role,
                                                     expected_name, std::move(settings));
-        RETURN_IF_ERROR(context->CheckConnectionLimit(*role));
+    RETURN_IF_ERROR(context->CheckConnectionLimit(*role));
 
-RETURN_IF_ERROR(context->GetTransactionCatalog().RefreshCatalog());
+    RETURN_IF_ERROR(context->GetTransactionCatalog().RefreshCatalog());
     return CreateProtocolSession(std::move(context));
   }
 

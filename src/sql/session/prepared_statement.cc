@@ -67,7 +67,7 @@ Status PreparedStatement::UpdatePlan(SessionContext& context) {
     RETURN_IF_ERROR(CheckResultIsUnchanged(*plan, *plan_));
   }
   plan_ = std::move(plan);
-  is_authorized_ = false;
+  authorized_role_id_ = kNoObjectId;
   return MakeOkStatus();
 }
 
@@ -108,8 +108,9 @@ Status PreparedStatement::LockAndAuthorize(SessionContext& context) {
     if (!plan_->write_command_name.empty()) {
       RETURN_IF_ERROR(context.GetBlock().CheckWritable(plan_->write_command_name));
     }
-    if (!is_authorized_) RETURN_IF_ERROR(CheckTablePrivileges(context, plan_->tables));
-    is_authorized_ = true;
+    if (authorized_role_id_ != context.GetRoleId())
+      RETURN_IF_ERROR(CheckTablePrivileges(context, plan_->tables));
+    authorized_role_id_ = context.GetRoleId();
     ASSIGN_OR_RETURN(is_plan_current, LockTables(context, *plan_->catalog, plan_->tables));
   }
   return MakeOkStatus();
@@ -121,7 +122,9 @@ Status PreparedStatement::Analyze(SessionContext& context) {
   for (bool is_plan_current = false; !is_plan_current;) {
     RETURN_IF_ERROR(UpdatePlan(context));
     // A role without the privileges must not delay DDL.
-    if (!is_authorized_ && !CheckTablePrivileges(context, plan_->tables).IsOk()) break;
+    if (authorized_role_id_ != context.GetRoleId() &&
+        !CheckTablePrivileges(context, plan_->tables).IsOk())
+      break;
     ASSIGN_OR_RETURN(is_plan_current, LockTables(context, *plan_->catalog, plan_->tables));
   }
   analysis.Complete(*plan_);

@@ -59,7 +59,7 @@ class PreparedStatement {
   int64_t creation_timestamp_ = 0;
   bool is_from_sql_ = false;
   bool has_fixed_types_ = false;
-  bool is_authorized_ = false;  // For `plan_`, whose catalog includes the grants.
+  ObjectId authorized_role_id_ = kNoObjectId;  // For `plan_`, whose catalog includes the grants.
 };
 
 // Returns false if DDL has changed the catalog during a lock wait: `tables`, which belong to

@@ -100,25 +100,29 @@ Status SessionContext::CheckConnectionLimit(const Role& role) const {
   if (role.connection_limit < 0 || role.is_superuser) return MakeOkStatus();
   const std::lock_guard lock(node_.sessions_mutex);
   const auto has_role = [&](const auto& entry) { return entry.second->role_id_ == role.id; };
-  if (std::ranges::count_if(node_.sessions, has_role) <= role.connection_limit) return MakeOkStatus();
-  return MakeError(StatusCode::kTooManyConnections, "too many connections for role \"{}\"", role.name);
+  if (std::ranges::count_if(node_.sessions, has_role) <= role.connection_limit)
+    return MakeOkStatus();
+  return MakeError(StatusCode::kTooManyConnections, "too many connections for role \"{}\"",
+                   role.name);
 }
 
 Status SessionContext::SetRole(std::string_view name, bool is_local) {
   if (definer_role_id_ != kNoObjectId)
-    return {StatusCode::kInsufficientPrivilege, "cannot set parameter \"role\" within security-definer function"};
+    return {StatusCode::kInsufficientPrivilege,
+            "cannot set parameter \"role\" within security-definer function"};
   const Role* role = nullptr;
   if (name != "none") {
     RETURN_IF_ERROR(catalog_.RefreshCatalog());
     role = GetCatalog().FindRole(name);
-    if (role == nullptr) return MakeError(StatusCode::kInvalidParameterValue, "role \"{}\" does not exist", name);
+    if (role == nullptr)
+      return MakeError(StatusCode::kInvalidParameterValue, "role \"{}\" does not exist", name);
     if (!GetCatalog().HasPrivilegesOfRole(role_id_, role->id))
-      return MakeError(StatusCode::kInsufficientPrivilege, "permission denied to set role \"{}\"", name);
+      return MakeError(StatusCode::kInsufficientPrivilege, "permission denied to set role \"{}\"",
+                       name);
   }
   settings_.SetRole(role != nullptr ? role->id : kNoObjectId, is_local);
   return MakeOkStatus();
 }
-
 
 void SessionContext::Cancel() {
   transactions_.Interrupt({StatusCode::kQueryCanceled, "canceling statement due to user request"});
@@ -140,10 +144,11 @@ std::vector<SystemState::Setting> SessionContext::ListComputedSettings() {
   const IsolationLevel isolation_level = transactions_.IsInTransaction()
                                              ? transactions_.GetTransaction().GetIsolationLevel()
                                              : settings_.Get()->default_isolation_level;
-    const Role* selected_role = GetCatalog().FindRole(settings_.Get()->role_id);
+  const Role* selected_role = GetCatalog().FindRole(settings_.Get()->role_id);
   return {
       {"in_hot_standby", FormatBoolean(IsInRecovery())},
-      {"is_superuser", FormatBoolean(GetCatalog().IsSuperuser(selected_role != nullptr ? selected_role->id : role_id_))},
+      {"is_superuser", FormatBoolean(GetCatalog().IsSuperuser(
+                           selected_role != nullptr ? selected_role->id : role_id_))},
       {"max_connections", std::to_string(node_.options.maximum_session_count)},
       {"max_prepared_transactions",
        std::to_string(node_.transaction_manager.GetOptions().maximum_prepared_transaction_count)},
@@ -184,12 +189,12 @@ Status SessionContext::SetSetting(std::string_view name, std::optional<std::stri
     ASSIGN_OR_RETURN(const bool is_read_only, ParseBooleanSetting(name, value.value_or("off")));
     return block_.SetReadOnly(is_read_only);
   }
-    if (canonical_name == "role") return SetRole(value.value_or("none"), is_local);
+  if (canonical_name == "role") return SetRole(value.value_or("none"), is_local);
   if (canonical_name == "session_authorization") {
     if (value && *value != user_name_) return MakeUnsupportedError("SET SESSION AUTHORIZATION");
     return SetRole("none", is_local);
   }
-for (const Setting& setting : ListComputedSettings()) {
+  for (const Setting& setting : ListComputedSettings()) {
     if (setting.name != canonical_name) continue;
     return MakeError(StatusCode::kCantChangeRuntimeParameter, "parameter \"{}\" cannot be changed",
                      name);

@@ -46,15 +46,15 @@ class SessionContext final : public SessionServices, private SystemState {
   }
   // The role whose privileges apply.
   ObjectId GetRoleId() const {
-        if (definer_role_id_ != kNoObjectId) return definer_role_id_;
+    if (definer_role_id_ != kNoObjectId) return definer_role_id_;
     const ObjectId selected_role_id = settings_.Get()->role_id;
     return selected_role_id != kNoObjectId ? selected_role_id : role_id_;
   }
   // The owner of the innermost running SECURITY DEFINER routine, or kNoObjectId.
-    // Fails if the node has more sessions of `role`, including this one, than its limit.
+  // Fails if the node has more sessions of `role`, including this one, than its limit.
   Status CheckConnectionLimit(const Role& role) const;
 
-ObjectId GetDefinerRoleId() const { return definer_role_id_; }
+  ObjectId GetDefinerRoleId() const { return definer_role_id_; }
   void SetDefinerRoleId(ObjectId role_id) { definer_role_id_ = role_id; }
   // Set while DDL runs. Functions that it calls must not use this table.
   std::optional<ObjectId>& GetAlteredTableId() { return altered_table_id_; }
@@ -128,9 +128,12 @@ ObjectId GetDefinerRoleId() const { return definer_role_id_; }
   Status VisitGidOutcomes(const std::optional<std::string>& gid,
                           absl::FunctionRef<Status(const GidOutcome&)> visit) override;
   std::vector<Connection> ListConnections() override;
-    std::vector<LockInfo> ListLocks() override;
+  Result<int64_t> EstimateSizeBytes(std::span<const KeyspaceId> keyspaces) override;
+  std::string_view GetClientHost() override { return client_address_; }
 
-std::vector<LockWait> ListLockWaits() override;
+  std::vector<LockInfo> ListLocks() override;
+
+  std::vector<LockWait> ListLockWaits() override;
   std::vector<LockContentionInfo> ListLockContention() override {
     return node_.transaction_manager.ListLockContention();
   }
@@ -143,9 +146,9 @@ std::vector<LockWait> ListLockWaits() override;
   void ReportChangedParameters();
   void ApplyChangedSettings();
   // Returns the settings that describe the session or its transaction instead of configuring it.
-    Status SetRole(std::string_view name, bool is_local);
+  Status SetRole(std::string_view name, bool is_local);
 
-std::vector<Setting> ListComputedSettings();
+  std::vector<Setting> ListComputedSettings();
   // Locks the sequence against DDL. The role needs one of `privileges`, if there are any.
   Result<const Sequence*> OpenSequence(Oid sequence_id, PrivilegeSet privileges);
   Result<int64_t> DrawSequenceValue(Oid sequence_id, PrivilegeSet privileges);

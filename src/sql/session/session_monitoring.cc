@@ -85,7 +85,10 @@ void SessionContext::ReportIdle() {
 SystemState::Connection SessionContext::DescribeConnection(bool should_include_activity) {
   const std::lock_guard lock(activity_.mutex);
   if (!should_include_activity) {
-    return {.process_id = process_id_, .user_name = user_name_, .application_name = activity_.application_name, .query = "<insufficient privilege>"};
+    return {.process_id = process_id_,
+            .user_name = user_name_,
+            .application_name = activity_.application_name,
+            .query = "<insufficient privilege>"};
   }
   const bool is_active = activity_.is_active;
   const BlockState block_state = activity_.block_state;
@@ -98,7 +101,7 @@ SystemState::Connection SessionContext::DescribeConnection(bool should_include_a
   connection.query =
       activity_.statement ? FormatQueryText(*activity_.statement) : activity_.large_statement_text;
   if (connection.query.empty()) return connection;
-  
+
   connection.query_start_time = ConvertToWallTime(activity_.statement_timestamp);
   if (is_active || block_state != BlockState::kIdle) {
     connection.transaction_start_time = ConvertToWallTime(activity_.transaction_timestamp);
@@ -111,8 +114,8 @@ std::vector<SystemState::Connection> SessionContext::ListConnections() {
   const std::lock_guard lock(node_.sessions_mutex);
   connections.reserve(node_.sessions.size());
   for (const auto& [process_id, session] : node_.sessions) {
-    connections.push_back(
-        session->DescribeConnection(GetCatalog().HasPrivilegesOfRole(GetRoleId(), session->role_id_)));
+    connections.push_back(session->DescribeConnection(
+        GetCatalog().HasPrivilegesOfRole(GetRoleId(), session->role_id_)));
   }
   return connections;
 }
@@ -181,12 +184,17 @@ Status SessionContext::VisitGidOutcomes(const std::optional<std::string>& gid,
   });
 }
 
+Result<int64_t> SessionContext::EstimateSizeBytes(std::span<const KeyspaceId> keyspaces) {
+  Result<int64_t> size_bytes = 0;
+  RunBlocking([&] { size_bytes = node_.transaction_manager.EstimateSizeBytes(keyspaces); });
+  return size_bytes;
+}
+
 std::vector<LockInfo> SessionContext::ListLocks() {
   std::vector<LockInfo> locks;
   RunBlocking([&] { locks = node_.transaction_manager.ListLocks(); });
   return locks;
 }
-
 
 std::vector<SystemState::LockWait> SessionContext::ListLockWaits() {
   std::vector<LockWait> waits;

@@ -50,13 +50,13 @@ Status MakeUnknownSettingError(std::string_view name) {
                    name);
 }
 
-SessionSettings::ValuesPointer CopyWithRole(const SessionSettings::ValuesPointer& values, Oid role_id) {
+SessionSettings::ValuesPointer CopyWithRole(const SessionSettings::ValuesPointer& values,
+                                            Oid role_id) {
   if (values->role_id == role_id) return values;
   auto copy = std::make_shared<SettingValues>(*values);
   copy->role_id = role_id;
   return copy;
 }
-
 
 Status MakeSettingLimitError() {
   return MakeError(StatusCode::kProgramLimitExceeded,
@@ -360,13 +360,14 @@ std::string_view FormatIsolationLevel(IsolationLevel level) {
 }
 
 void SessionSettings::SetRole(Oid role_id, bool is_local) {
-  RestoreState({CopyWithRole(state_.current, role_id), is_local ? state_.after_commit : CopyWithRole(state_.after_commit, role_id)});
+  RestoreState({CopyWithRole(state_.current, role_id),
+                is_local ? state_.after_commit : CopyWithRole(state_.after_commit, role_id)});
 }
 
 void SessionSettings::ResetAll() {
-  RestoreState({CopyWithRole(initial_, state_.current->role_id), CopyWithRole(initial_, state_.after_commit->role_id)});
+  RestoreState({CopyWithRole(initial_, state_.current->role_id),
+                CopyWithRole(initial_, state_.after_commit->role_id)});
 }
-
 
 Status SessionSettings::Set(std::string_view name, std::optional<std::string_view> text,
                             bool is_local) {

@@ -121,19 +121,18 @@ class TransactionStatement {
   }
 
   // Without a transaction or in a failed block, PostgreSQL answers ROLLBACK instead of an error.
-    // The owner of a prepared transaction is a name, which a new role can have taken.
+  // The owner of a prepared transaction is a name, which a new role can have taken.
   Status CheckRoleExists() {
     if (context_.GetCatalog().FindRole(context_.GetRoleId()) != nullptr) return MakeOkStatus();
     return {StatusCode::kInsufficientPrivilege, "the role of this session has been dropped"};
   }
 
-
-Result<std::string_view> Prepare() {
+  Result<std::string_view> Prepare() {
     const BlockState state = block_.GetState();
     if (state == BlockState::kIdle || state == BlockState::kFailed)
       return End(/*should_commit=*/false);
     if (state == BlockState::kImplicit) WarnAboutMissingBlock();
-        Status status = FirePendingTriggers(block_);
+    Status status = FirePendingTriggers(block_);
     if (status.IsOk()) status = CheckRoleExists();
     if (status.IsOk() && portals_.HasUncommittedHoldablePortal()) {
       status = MakeUnsupportedError("PREPARE TRANSACTION after DECLARE CURSOR WITH HOLD");
@@ -156,9 +155,9 @@ Result<std::string_view> Prepare() {
       // Coordinators retry a decision only after an error of class 08.
       return Status(StatusCode::kConnectionFailure, std::string(status.GetMessage()));
     }
-        RETURN_IF_ERROR(CheckRoleExists());
+    RETURN_IF_ERROR(CheckRoleExists());
 
-const DecisionRequest request{GetGid(), decision, context_.GetUserName(),
+    const DecisionRequest request{GetGid(), decision, context_.GetUserName(),
                                   context_.GetCatalog().IsSuperuser(context_.GetRoleId())};
     ASSIGN_OR_RETURN(const DecisionResult result,
                      DecidePreparedTransaction(context_.GetTransactionConnection(), request,

@@ -1,5 +1,6 @@
 #include "sql/system/definitions.h"
 
+#include "sql/analyzer/expression_analyzer.h"
 #include "sql/catalog/privilege_classes.h"
 #include "sql/system/dependencies.h"
 #include "sql/system/name_resolver.h"
@@ -7,7 +8,6 @@
 #include "sql/system/system_tables.h"
 #include "sql/types/array.h"
 #include "sql/types/text_format.h"
-#include "sql/analyzer/expression_analyzer.h"
 
 namespace tallydb::sql {
 namespace {
@@ -25,8 +25,9 @@ std::string FormatIncludeClause(const Table& table, const Index& index) {
   return columns.empty() ? "" : " INCLUDE " + FormatColumnList(table, columns);
 }
 
-std::string FormatNullsClause(const Index& index) { return index.has_equal_nulls ? " NULLS NOT DISTINCT" : ""; }
-
+std::string FormatNullsClause(const Index& index) {
+  return index.has_equal_nulls ? " NULLS NOT DISTINCT" : "";
+}
 
 std::string FormatCondition(const Catalog& catalog, const std::string& expression, bool is_pretty) {
   const std::string text = FormatStoredText(catalog, expression);
@@ -184,7 +185,8 @@ std::string FormatConstraintDefinition(const Catalog& catalog, const Constraint&
   if (constraint.foreign_key != nullptr) {
     text = FormatForeignKey(catalog, *constraint.table, *constraint.foreign_key);
   } else {
-    text = (constraint.kind == 'p' ? "PRIMARY KEY" : "UNIQUE") + FormatNullsClause(*constraint.index) + " " +
+    text = (constraint.kind == 'p' ? "PRIMARY KEY" : "UNIQUE") +
+           FormatNullsClause(*constraint.index) + " " +
            FormatColumnList(*constraint.table, constraint.column_indexes) +
            FormatIncludeClause(*constraint.table, *constraint.index);
   }
@@ -195,7 +197,8 @@ std::vector<std::string> ListIndexColumnNames(const Table& table, const Index& i
   std::vector<std::string> names;
   const auto add_name = [&](std::string_view base_name) {
     std::string name(base_name);
-    for (int suffix = 1; std::ranges::count(names, name) != 0; ++suffix) name = fmt::format("{}{}", base_name, suffix);
+    for (int suffix = 1; std::ranges::count(names, name) != 0; ++suffix)
+      name = fmt::format("{}{}", base_name, suffix);
     names.push_back(std::move(name));
   };
   for (const IndexColumn& column : index.columns) {
@@ -207,39 +210,41 @@ std::vector<std::string> ListIndexColumnNames(const Table& table, const Index& i
     const std::string_view name = tree.IsOk() ? DeriveColumnName((*tree)->GetExpression()) : "expr";
     add_name(name == "?column?" ? "expr" : name);
   }
-  for (const int column_index : index.included_column_indexes) add_name(table.columns[column_index].name);
+  for (const int column_index : index.included_column_indexes)
+    add_name(table.columns[column_index].name);
   return names;
 }
 
-std::string FormatIndexColumn(const Catalog& catalog, const Table& table, const IndexColumn& column) {
+std::string FormatIndexColumn(const Catalog& catalog, const Table& table,
+                              const IndexColumn& column) {
   if (!column.IsExpression()) return QuoteIdentifier(table.columns[column.column_index].name);
   const auto tree = ParseTree::ParseExpression(column.expression);
-  const bool is_call = tree.IsOk() && (*tree)->GetExpression().node_case == PG_QUERY__NODE__NODE_FUNC_CALL &&
-      (*tree)->GetExpression().func_call->funcformat == PG_QUERY__COERCION_FORM__COERCE_EXPLICIT_CALL;
+  const bool is_call = tree.IsOk() &&
+                       (*tree)->GetExpression().node_case == PG_QUERY__NODE__NODE_FUNC_CALL &&
+                       (*tree)->GetExpression().func_call->funcformat ==
+                           PG_QUERY__COERCION_FORM__COERCE_EXPLICIT_CALL;
   return FormatCondition(catalog, column.expression, /*is_pretty=*/is_call);
 }
-
 
 std::string FormatIndexDefinition(const Catalog& catalog, const Table& table, const Index& index,
                                   bool is_pretty) {
   std::vector<std::string> columns;
   for (const IndexColumn& column : index.columns) {
-    std::string& text =
-        columns.emplace_back(FormatIndexColumn(catalog, table, column));
+    std::string& text = columns.emplace_back(FormatIndexColumn(catalog, table, column));
     if (column.is_descending) text += " DESC";
     if (column.is_nulls_first != column.is_descending) {
       text += column.is_nulls_first ? " NULLS FIRST" : " NULLS LAST";
     }
   }
-  return fmt::format("CREATE {}INDEX {} ON {} USING btree ({}){}{}{}",
-                     index.is_unique ? "UNIQUE " : "", QuoteIdentifier(index.name),
-                     is_pretty ? FormatObjectName(catalog, TypeId::kRegclass, table.id)
-                               : FormatQualifiedName(catalog, table.schema_id, table.name),
-                     fmt::join(columns, ", "), FormatIncludeClause(table, index) + FormatNullsClause(index),
-                     FormatStorageParameters(index.storage_parameters),
-                     index.predicate.empty()
-                         ? ""
-                         : " WHERE " + FormatCondition(catalog, index.predicate, is_pretty));
+  return fmt::format(
+      "CREATE {}INDEX {} ON {} USING btree ({}){}{}{}", index.is_unique ? "UNIQUE " : "",
+      QuoteIdentifier(index.name),
+      is_pretty ? FormatObjectName(catalog, TypeId::kRegclass, table.id)
+                : FormatQualifiedName(catalog, table.schema_id, table.name),
+      fmt::join(columns, ", "), FormatIncludeClause(table, index) + FormatNullsClause(index),
+      FormatStorageParameters(index.storage_parameters),
+      index.predicate.empty() ? ""
+                              : " WHERE " + FormatCondition(catalog, index.predicate, is_pretty));
 }
 
 Value MakeAccessList(const Catalog& catalog, const AccessControl& access, Arena& arena) {

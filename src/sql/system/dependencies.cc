@@ -27,8 +27,7 @@ class DependencyCollector {
 
  private:
   void AddType(const ObjectAddress& dependent, const Type& type) {
-    if (!IsUserDefinedType(type))
-      return;
+    if (!IsUserDefinedType(type)) return;
     const Oid oid = GetTypeOid(type);
     dependencies_.push_back({dependent, {GetTypeObjectId(oid)}, DependencyKind::kNormal, oid});
   }
@@ -54,13 +53,16 @@ class DependencyCollector {
     for (uint32_t i = 0; i < table.columns.size(); ++i) {
       AddType(table.kind == TableKind::kView ? whole : MakeColumnAddress(table.id, i),
               table.columns[i].type);
-      AddText({table.id, table.columns[i].is_generated ? ObjectPart::kColumn : ObjectPart::kDefault, i}, table.columns[i].default_expression);
+      AddText(
+          {table.id, table.columns[i].is_generated ? ObjectPart::kColumn : ObjectPart::kDefault, i},
+          table.columns[i].default_expression);
     }
     AddChecks(table.id, table.checks);
     for (const Index& index : table.indexes) {
       AddText({table.id, ObjectPart::kIndex, index.id}, index.predicate);
 
- for (const IndexColumn& column : index.columns) AddText({table.id, ObjectPart::kIndex, index.id}, column.expression);
+      for (const IndexColumn& column : index.columns)
+        AddText({table.id, ObjectPart::kIndex, index.id}, column.expression);
     }
     for (const ForeignKey& key : table.foreign_keys) {
       dependencies_.push_back({{table.id, ObjectPart::kConstraint, key.id},
@@ -158,18 +160,19 @@ Result<std::vector<Dependency>> ListColumnDependencies(const Table& table) {
     return MakeOkStatus();
   };
   for (const Index* index : table.ListIndexes()) {
-        for (const IndexColumn& column : index->columns) {
+    for (const IndexColumn& column : index->columns) {
       if (!column.IsExpression()) add_columns(ObjectPart::kIndex, index->id, {column.column_index});
       RETURN_IF_ERROR(add_expression(ObjectPart::kIndex, index->id, column.expression));
     }
     add_columns(ObjectPart::kIndex, index->id, index->included_column_indexes);
     RETURN_IF_ERROR(add_expression(ObjectPart::kIndex, index->id, index->predicate));
   }
-    for (uint32_t i = 0; i < table.columns.size(); ++i) {
-    if (table.columns[i].is_generated) RETURN_IF_ERROR(add_expression(ObjectPart::kColumn, i, table.columns[i].default_expression));
+  for (uint32_t i = 0; i < table.columns.size(); ++i) {
+    if (table.columns[i].is_generated)
+      RETURN_IF_ERROR(add_expression(ObjectPart::kColumn, i, table.columns[i].default_expression));
   }
 
-for (const CheckConstraint& check : table.checks)
+  for (const CheckConstraint& check : table.checks)
     RETURN_IF_ERROR(add_expression(ObjectPart::kConstraint, check.id, check.expression));
   for (const ForeignKey& key : table.foreign_keys)
     add_columns(ObjectPart::kConstraint, key.id, key.column_indexes);

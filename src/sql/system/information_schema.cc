@@ -35,7 +35,7 @@ TypeLimits GetTypeLimits(Type type) {
   }
   if (IsStringType(type.id) && has_modifier) return {GetModifierLength(type.modifier)};
   if (type.id == TypeId::kDate) return {.datetime_precision = 0};
-  if (type.id >= TypeId::kTimestamp && type.id <= TypeId::kInterval) {
+  if ((type.id >= TypeId::kTimestamp && type.id <= TypeId::kInterval) || type.id == TypeId::kTime) {
     return {.datetime_precision = std::min(type.modifier & 0xFFFF, 6)};
   }
   return {};
@@ -100,31 +100,34 @@ void ProduceColumns(RowWriter& writer) {
           GetTypeNames(catalog, is_domain ? column.type.descriptor->base_type : column.type);
       const TypeLimits limits = GetTypeLimits(column.type);
       constexpr std::string_view kGenerations[] = {"", "BY DEFAULT", "ALWAYS"};
-      writer.AddRow({GetDatabaseName(writer),
-                     GetSchemaNameOf(writer, *table),
-                     table->name,
-                     column.name,
-                     index + 1,
-                     MakeNullIfEmpty(HasVisibleDefault(column) && !column.is_generated
-                                         ? FormatDefault(catalog, column.default_expression)
-                                         : ""),
-                     FormatYesOrNo(!column.is_not_null),
-                     type.data_type,
-                     limits.maximum_length,
-                     limits.precision,
-                     limits.radix,
-                     limits.scale,
-                     limits.datetime_precision,
-                     MakeNullIfEmpty(column.has_c_collation ? "C" : ""),
-                     MakeNullIfEmpty(domain.schema_name),
-                     MakeNullIfEmpty(domain.name),
-                     GetDatabaseName(writer),
-                     type.schema_name,
-                     type.name,
-                     FormatYesOrNo(column.identity != IdentityKind::kNone),
-                     MakeNullIfEmpty(kGenerations[static_cast<int>(column.identity)]),
- column.is_generated ? "ALWAYS" : "NEVER", MakeNullIfEmpty(column.is_generated ? FormatDefault(catalog, column.default_expression) : ""),
-                     FormatYesOrNo(table->IsStored())});
+      writer.AddRow(
+          {GetDatabaseName(writer),
+           GetSchemaNameOf(writer, *table),
+           table->name,
+           column.name,
+           index + 1,
+           MakeNullIfEmpty(HasVisibleDefault(column) && !column.is_generated
+                               ? FormatDefault(catalog, column.default_expression)
+                               : ""),
+           FormatYesOrNo(!column.is_not_null),
+           type.data_type,
+           limits.maximum_length,
+           limits.precision,
+           limits.radix,
+           limits.scale,
+           limits.datetime_precision,
+           MakeNullIfEmpty(column.has_c_collation ? "C" : ""),
+           MakeNullIfEmpty(domain.schema_name),
+           MakeNullIfEmpty(domain.name),
+           GetDatabaseName(writer),
+           type.schema_name,
+           type.name,
+           FormatYesOrNo(column.identity != IdentityKind::kNone),
+           MakeNullIfEmpty(kGenerations[static_cast<int>(column.identity)]),
+           column.is_generated ? "ALWAYS" : "NEVER",
+           MakeNullIfEmpty(column.is_generated ? FormatDefault(catalog, column.default_expression)
+                                               : ""),
+           FormatYesOrNo(table->IsStored())});
     }
   }
 }

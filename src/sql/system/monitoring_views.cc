@@ -2,13 +2,13 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "base/coding.h"
 #include "engine/keyspace.h"
 #include "sql/system/system_state.h"
 #include "sql/system/table_builder.h"
 #include "sql/types/interval.h"
 #include "sql/types/key_codec.h"
 #include "sql/types/text_format.h"
-#include "base/coding.h"
 
 namespace tallydb::sql {
 namespace {
@@ -43,8 +43,9 @@ void ProduceActivity(RowWriter& writer) {
   for (const SystemState::Connection& connection : writer.GetSystemState().ListConnections()) {
     writer.AddRow(
         {kDatabaseOid, writer.GetContext().session->GetDatabaseName(), connection.process_id,
-         connection.user_name, connection.application_name, MakeNullIfEmpty(connection.client_address),
-         connection.connect_time, connection.transaction_start_time, connection.query_start_time,
+         connection.user_name, connection.application_name,
+         MakeNullIfEmpty(connection.client_address), connection.connect_time,
+         connection.transaction_start_time, connection.query_start_time,
          waiting_process_ids.contains(connection.process_id) ? Cell("Lock") : std::nullopt,
          MakeNullIfEmpty(connection.state), connection.query, "client backend"});
   }
@@ -101,18 +102,26 @@ void ProduceLockWaits(RowWriter& writer) {
 }
 
 void ProduceLocks(RowWriter& writer) {
-  constexpr const char* kModeNames[] = {"AccessShareLock", "RowShareLock", "RowExclusiveLock", "ShareUpdateExclusiveLock", "ShareLock", "ShareRowExclusiveLock", "ExclusiveLock", "AccessExclusiveLock"};
+  constexpr const char* kModeNames[] = {
+      "AccessShareLock", "RowShareLock",          "RowExclusiveLock", "ShareUpdateExclusiveLock",
+      "ShareLock",       "ShareRowExclusiveLock", "ExclusiveLock",    "AccessExclusiveLock"};
   const Catalog& catalog = writer.GetCatalog();
   for (const LockInfo& lock : writer.GetSystemState().ListLocks()) {
-    const auto add_row = [&](const char* kind, const Cell& relation, const Cell& class_id, const Cell& object_id, const Cell& part) {
-      writer.AddRow({kind, kDatabaseOid, relation, class_id, object_id, part, lock.holder.connection_id != 0 ? Cell(lock.holder.connection_id) : std::nullopt,
-                     kModeNames[ToInteger(lock.mode)], lock.is_granted,
-                     lock.is_granted ? std::nullopt : Cell(std::chrono::time_point_cast<WallTime::duration>(GetSystemWallTime() - lock.wait_duration))});
+    const auto add_row = [&](const char* kind, const Cell& relation, const Cell& class_id,
+                             const Cell& object_id, const Cell& part) {
+      writer.AddRow(
+          {kind, kDatabaseOid, relation, class_id, object_id, part,
+           lock.holder.connection_id != 0 ? Cell(lock.holder.connection_id) : std::nullopt,
+           kModeNames[ToInteger(lock.mode)], lock.is_granted,
+           lock.is_granted ? std::nullopt
+                           : Cell(std::chrono::time_point_cast<WallTime::duration>(
+                                 GetSystemWallTime() - lock.wait_duration))});
     };
     if (lock.is_advisory) {
       // The name is 'k' and one key, or 'p' and a pair of keys.
       const char* keys = lock.key.data() + 1;
-      add_row("advisory", std::nullopt, LoadBigEndian<Oid>(keys), LoadBigEndian<Oid>(keys + sizeof(Oid)), lock.key[0] == 'p' ? 2 : 1);
+      add_row("advisory", std::nullopt, LoadBigEndian<Oid>(keys),
+              LoadBigEndian<Oid>(keys + sizeof(Oid)), lock.key[0] == 'p' ? 2 : 1);
     } else if (const Table* table = FindKeyOwner(catalog, lock.key).table) {
       add_row("tuple", table->id, std::nullopt, std::nullopt, std::nullopt);
     } else if (catalog.FindRelation(lock.table_id).Exists()) {
@@ -122,7 +131,6 @@ void ProduceLocks(RowWriter& writer) {
     }
   }
 }
-
 
 void ProduceLockContention(RowWriter& writer) {
   for (const LockContentionInfo& info : writer.GetSystemState().ListLockContention()) {
@@ -181,13 +189,14 @@ void AddMonitoringViews(TableBuilder& builder) {
                    "query_start:timestamptz wait_event_type:text state:text query:text "
                    "backend_type:text",
                    ProduceActivity);
-    builder.AddTable("pg_locks", 0,
+  builder.AddTable("pg_locks", 0,
                    "locktype:text database:oid relation:oid page:int4=null tuple:int2=null "
                    "virtualxid:text=null transactionid:xid=null classid:oid objid:oid "
                    "objsubid:int2 virtualtransaction:text=null pid:int4 mode:text granted:bool "
-                   "fastpath:bool=f waitstart:timestamptz", ProduceLocks);
+                   "fastpath:bool=f waitstart:timestamptz",
+                   ProduceLocks);
 
-builder.AddTable("tallydb_lock_waits", 0,
+  builder.AddTable("tallydb_lock_waits", 0,
                    "pid:int4 relation:name key:text duration:interval blocking_pid:int4 "
                    "blocking_gid:text",
                    ProduceLockWaits);

@@ -1,5 +1,7 @@
 #include "sql/system/object_names.h"
 
+#include <re2/re2.h>
+
 #include <algorithm>
 #include <charconv>
 
@@ -160,6 +162,15 @@ std::string FormatViewSource(const Table& table, const ViewSource& source, std::
   return is_unchanged ? name : fmt::format("(SELECT {} FROM {})", fmt::join(columns, ", "), name);
 }
 
+// A stored query gives every table an alias, which is needed only after a change of the table.
+void RemoveRedundantAlias(const Table& table, const ViewSource& source, std::string& query) {
+  const std::string reference = FormatBoundReference(table.id);
+  if (FormatViewSource(table, source, reference) != reference) return;
+  const RE2 pattern(RE2::QuoteMeta(reference + " " + QuoteIdentifier(table.name)) +
+                    R"(($|[),]| [^(]))");
+  RE2::GlobalReplace(&query, pattern, reference + "\\1");
+}
+
 }  // namespace
 
 Result<Oid> ResolveObjectName(const Catalog& catalog, TypeId alias_type, std::string_view name) {
@@ -240,14 +251,15 @@ std::string FormatStoredText(const Catalog& catalog, std::string_view text) {
 }
 
 std::string FormatViewQuery(const Catalog& catalog, const Table& view) {
-  const std::string query =
-      ReplaceBoundReferences(view.view_query, [&](const BoundReference& reference) {
-        std::string name = FormatReferencedName(catalog, reference);
-        const auto source =
-            std::ranges::find(view.view_sources, reference.oid, &ViewSource::table_id);
-        if (reference.is_literal || source == view.view_sources.end()) return name;
-        return FormatViewSource(*catalog.FindTable(reference.oid), *source, std::move(name));
-      });
+  std::string text = view.view_query;
+  for (const ViewSource& source : view.view_sources)
+    RemoveRedundantAlias(*catalog.FindTable(source.table_id), source, text);
+  const std::string query = ReplaceBoundReferences(text, [&](const BoundReference& reference) {
+    std::string name = FormatReferencedName(catalog, reference);
+    const auto source = std::ranges::find(view.view_sources, reference.oid, &ViewSource::table_id);
+    if (reference.is_literal || source == view.view_sources.end()) return name;
+    return FormatViewSource(*catalog.FindTable(reference.oid), *source, std::move(name));
+  });
   return fmt::format(" {};", query);
 }
 

@@ -72,8 +72,8 @@ void AddAttribute(RowWriter& writer, Oid relation_oid, size_t column_index, cons
                  size_bytes, column_index + 1, IsArrayType(column.type.id) ? 1 : 0,
                  GetDeclaredModifier(column.type), size_bytes > 0 && size_bytes <= 8,
                  size_bytes == -1 ? 'x' : 'p', column.is_not_null, HasVisibleDefault(column),
-                 kIdentityCodes[static_cast<int>(column.identity)], column.is_generated ? 's' : '\0', column.is_dropped,
-                 GetCollationOid(column)});
+                 kIdentityCodes[static_cast<int>(column.identity)],
+                 column.is_generated ? 's' : '\0', column.is_dropped, GetCollationOid(column)});
 }
 
 void ProduceAttributes(RowWriter& writer) {
@@ -82,13 +82,15 @@ void ProduceAttributes(RowWriter& writer) {
     const Relation relation = catalog.FindRelation(oid);
     size_t position = 0;
     if (relation.index != nullptr) {
-            const std::vector<int> column_indexes = ListKeyAndIncludedColumns(*relation.index);
+      const std::vector<int> column_indexes = ListKeyAndIncludedColumns(*relation.index);
       for (const std::string& name : ListIndexColumnNames(*relation.table, *relation.index)) {
         const int index = column_indexes[position];
-        AddAttribute(writer, oid, position, {name, index < 0 ? relation.index->columns[position].expression_type : relation.table->columns[index].type});
+        AddAttribute(writer, oid, position,
+                     {name, index < 0 ? relation.index->columns[position].expression_type
+                                      : relation.table->columns[index].type});
         ++position;
       }
-} else if (relation.IsTable()) {
+    } else if (relation.IsTable()) {
       for (const Column& column : relation.table->columns)
         AddAttribute(writer, oid, position++, column);
     } else if (const SystemTable* table = FindVirtualTable(oid)) {
@@ -123,17 +125,20 @@ void ProduceIndexes(RowWriter& writer) {
       std::ranges::transform(index->columns, options.begin(), [](const IndexColumn& column) {
         return (column.is_descending ? 1 : 0) | (column.is_nulls_first ? 2 : 0);
       });
-            std::vector<std::string> expressions;
+      std::vector<std::string> expressions;
       for (const IndexColumn& column : index->columns) {
-        if (column.IsExpression()) expressions.push_back(FormatIndexColumn(writer.GetCatalog(), *table, column));
+        if (column.IsExpression())
+          expressions.push_back(FormatIndexColumn(writer.GetCatalog(), *table, column));
       }
 
-const Value zeros =
+      const Value zeros =
           writer.MakeIntegerArray(TypeId::kOidVector, std::vector<int64_t>(options.size()));
-      writer.AddRow({index->id, id, column_indexes.size(), options.size(), index->is_unique, index->has_equal_nulls,
+      writer.AddRow({index->id, id, column_indexes.size(), options.size(), index->is_unique,
+                     index->has_equal_nulls,
                      table->primary_key && table->primary_key->id == index->id, index->is_valid,
                      MakeColumnNumbers(writer, column_indexes), zeros, zeros,
-                     writer.MakeIntegerArray(TypeId::kInt2Vector, options), MakeNullIfEmpty(fmt::to_string(fmt::join(expressions, ", "))),
+                     writer.MakeIntegerArray(TypeId::kInt2Vector, options),
+                     MakeNullIfEmpty(fmt::to_string(fmt::join(expressions, ", "))),
                      MakeNullIfEmpty(FormatStoredText(writer.GetCatalog(), index->predicate))});
     }
   }

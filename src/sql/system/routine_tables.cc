@@ -151,7 +151,8 @@ void AddRoutineTables(TableBuilder& catalog_builder, TableBuilder& information_s
       .lookup_column_index = 1;
   catalog_builder.AddTable(
       "pg_language", 2612,
-      "oid:oid lanname:name lanowner:oid=10 lanispl:bool lanpltrusted:bool=t lanacl:_text=null",
+      "oid:oid lanname:name lanowner:oid=10 lanispl:bool lanpltrusted:bool=t "
+      "lanplcallfoid:oid=0 laninline:oid=0 lanvalidator:oid=0 lanacl:_text=null",
       [](RowWriter& writer) {
         for (const auto language : {RoutineLanguage::kSql, RoutineLanguage::kPlpgsql}) {
           writer.AddRow({language, GetLanguageName(language), language != RoutineLanguage::kSql});

@@ -10,6 +10,8 @@
 #include "base/clock.h"
 #include "base/ids.h"
 #include "base/status.h"
+#include "engine/keyspace.h"
+#include "span"
 #include "transaction/types.h"
 
 namespace tallydb::sql {
@@ -36,7 +38,7 @@ class SystemState {
     std::string client_address;
     std::string state;  // "active", "idle", "idle in transaction" or "... (aborted)".
     std::string query;
-        std::optional<WallTime> connect_time;
+    std::optional<WallTime> connect_time;
     std::optional<WallTime> transaction_start_time;
     std::optional<WallTime> query_start_time;
   };
@@ -84,10 +86,13 @@ class SystemState {
                                   absl::FunctionRef<Status(const GidOutcome&)> visit) = 0;
   // Of another role's connection, only an administrator gets more than the names.
   virtual std::vector<Connection> ListConnections() = 0;
-    virtual std::vector<LockInfo> ListLocks() = 0;
+  virtual std::vector<LockInfo> ListLocks() = 0;
 
-virtual std::vector<LockWait> ListLockWaits() = 0;
+  virtual std::vector<LockWait> ListLockWaits() = 0;
   virtual std::vector<LockContentionInfo> ListLockContention() = 0;
+  virtual Result<int64_t> EstimateSizeBytes(std::span<const KeyspaceId> keyspaces) = 0;
+  virtual std::string_view GetClientHost() = 0;
+
   virtual std::vector<GroupMember> ListGroupMembers() = 0;
   virtual std::vector<Setting> ListSettings() = 0;
   virtual void VisitPreparedStatements(NamedStatementVisitor visit) = 0;

@@ -8,6 +8,7 @@
 #include "sql/types/datetime.h"
 #include "sql/types/integer.h"
 #include "sql/types/modifier.h"
+#include "sql/types/network_address.h"
 #include "sql/types/numeric.h"
 #include "sql/types/text_format.h"
 #include "sql/types/user_type.h"
@@ -208,6 +209,13 @@ Status ReadValue(EvaluationContext& context, const Type& type, ByteReader& reade
       result = Value::MakeInteger(type.id, ReadInteger(type.id, reader));
       if (GetInfinitySign(result) != 0) return MakeOkStatus();
       return StoreDateTime(type.id, result.GetInteger(), result);
+    case TypeId::kTime:
+      return StoreLocalTime(type.id, {.microseconds = ReadInteger(type.id, reader)},
+                            context.time_zone, result);
+    case TypeId::kInet:
+    case TypeId::kCidr:
+      return ReadNetworkBinary(type.id, reader, *context.arena, result);
+
     case TypeId::kUuid:
     case TypeId::kInterval:
       result = Value::MakeBytes(type.id, reader.ReadBytes(GetTypeSizeBytes(type.id)));
@@ -258,6 +266,10 @@ void AppendBinary(const Type& type, const Value& value, std::string& output) {
       return AppendNumeric(value, output);
     case TypeId::kRecord:
       return AppendRecord(type, value, output);
+    case TypeId::kInet:
+    case TypeId::kCidr:
+      return AppendNetworkBinary(type.id, value, output);
+
     case TypeId::kEnum:
       output += GetEnumLabel(value);
       return;

@@ -11,6 +11,7 @@
 #include "sql/types/integer.h"
 #include "sql/types/json.h"
 #include "sql/types/modifier.h"
+#include "sql/types/network_address.h"
 #include "sql/types/numeric.h"
 #include "sql/types/ordering.h"
 #include "sql/types/text_format.h"
@@ -40,6 +41,10 @@ std::optional<CastContext> FindCastContext(TypeId source, TypeId target) {
     return is_implicit_if(GetNumberRank(source) < GetNumberRank(target));
   }
   if (IsDateTimeType(source) && IsDateTimeType(target)) return is_implicit_if(source < target);
+  if (IsNetworkType(source) && IsNetworkType(target)) return is_implicit_if(target == kInet);
+  if (source == kTime && target == kInterval) return kImplicit;
+  if (target == kTime && source >= kTimestamp && source <= kInterval) return kAssignment;
+
   if (IsStringType(target)) {
     if (source == kName || source == kInternalChar) return is_implicit_if(target == kText);
     return is_implicit_if(IsStringType(source));
@@ -108,6 +113,23 @@ Status ConvertJsonScalar(EvaluationContext& context, std::string_view json, Type
   return CastValue(context, result, {target}, kExplicit, result);
 }
 
+Value ConvertToTime(const Value& value, const absl::TimeZone& zone) {
+  if (value.GetType() == kInterval)
+    return Value::MakeInteger(kTime, static_cast<int64_t>(GetFloorRemainder(
+                                         GetInterval(value).microseconds, kMicrosecondsPerDay)));
+  return GetInfinitySign(value) != 0
+             ? Value()
+             : Value::MakeInteger(kTime, GetLocalTime(value, zone).microseconds);
+}
+
+Value ConvertNetworkAddress(const Value& value, TypeId target, Arena& arena) {
+  if (IsStringType(target))
+    return Value::MakeBytes(
+        target, arena.CopyBytes(FormatNetworkText(value, /*has_prefix_length=*/target != kName)));
+  const NetworkAddress address = GetNetworkAddress(value);
+  return MakeNetworkValue(target, target == kCidr ? address.GetNetwork() : address, arena);
+}
+
 // Converts a value that is not NULL to a different type.
 Status ConvertScalar(EvaluationContext& context, const Value& value, const Type& target,
                      Value& result) {
@@ -119,6 +141,13 @@ Status ConvertScalar(EvaluationContext& context, const Value& value, const Type&
                      IsStringType(target.id) ? GetSignificantBytes(value) : value.GetBytes(),
                      result);
   }
+  if (IsNetworkType(source) || target.id == kTime || target.id == kInterval) {
+    result = IsNetworkType(source) ? ConvertNetworkAddress(value, target.id, *context.arena)
+             : target.id == kTime  ? ConvertToTime(value, context.time_zone)
+                                   : MakeInterval({value.GetInteger()}, *context.arena);
+    return MakeOkStatus();
+  }
+
   // A quotient of two exact doubles is correctly rounded, as the conversion through text is.
   if (source == kNumeric && target.id == kFloat8 && !value.HasBytes() &&
       value.GetInlineScale() <= 22 && std::abs(static_cast<double>(value.GetInteger())) < 0x1p53) {
@@ -166,7 +195,8 @@ Volatility GetCastVolatility(TypeId source, TypeId target) {
   const bool is_stable =
       source != target &&
       (source == kTimestampTz || target == kTimestampTz ||
-       ((source == kUnknown || IsStringType(source)) && has_stable_text(target)) ||
+       ((source == kUnknown || IsStringType(source)) &&
+        (has_stable_text(target) || target == kTime)) ||
        (IsStringType(target) && (has_stable_text(source) || IsFloatType(source))));
   return is_stable ? Volatility::kStable : Volatility::kImmutable;
 }
@@ -174,7 +204,8 @@ Volatility GetCastVolatility(TypeId source, TypeId target) {
 Volatility GetLiteralVolatility(std::string_view text, const Type& target) {
   const TypeId element = GetElementType(target.id);
   if (element == kEnum) return Volatility::kImmutable;
-  if (!IsDateTimeType(element) && element != kRecord) return GetCastVolatility(kUnknown, target.id);
+  if (!IsDateTimeType(element) && element != kTime && element != kRecord)
+    return GetCastVolatility(kUnknown, target.id);
   // Input depends on the context only through these two fields, and each changes its result.
   Arena arena;
   EvaluationContext first_context{.arena = &arena};

@@ -84,6 +84,12 @@ Status StoreDateTime(TypeId type, __int128 count, Value& result) {
 
 Status StoreLocalTime(TypeId type, const LocalTime& time, const absl::TimeZone& zone,
                       Value& result) {
+  if (type == TypeId::kTime) {
+    if (time.microseconds < 0 || time.microseconds > kMicrosecondsPerDay)
+      return {StatusCode::kDatetimeFieldOverflow, "time out of range"};
+    result = Value::MakeInteger(type, time.microseconds);
+    return MakeOkStatus();
+  }
   const __int128 days = time.day - kEpochDay;
   if (type == TypeId::kDate) return StoreDateTime(type, days, result);
   if (type == TypeId::kTimestamp) {

@@ -50,7 +50,8 @@ struct IsoWeek {
 IsoWeek GetIsoWeek(absl::CivilDay day);
 
 // The inverse of GetLocalTime; ignores time.utc_offset_seconds. A local time that `zone` skips or
-// repeats is resolved as in PostgreSQL. Fails with 22008 outside the range of `type`.
+// repeats is resolved as in PostgreSQL. Fails with 22008 outside the range of `type`, which can
+// also be time.
 Status StoreLocalTime(TypeId type, const LocalTime& time, const absl::TimeZone& zone,
                       Value& result);
 

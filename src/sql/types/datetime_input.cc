@@ -49,19 +49,23 @@ class DateTimeParser {
         remaining_(lowercase_text_) {}
 
   Status Parse(Value& result) {
-    if (remaining_ == "infinity" || remaining_ == "-infinity") {
+    const bool is_time = type_ == TypeId::kTime;
+    if (!is_time && (remaining_ == "infinity" || remaining_ == "-infinity")) {
       result = MakeInfiniteDateTime(type_, remaining_.front() == '-' ? -1 : 1);
       return MakeOkStatus();
     }
     if (remaining_ == "now") {
       return StoreLocalTime(type_, GetCurrentTime(), GetCurrentZone(), result);
     }
-    if (remaining_ == "epoch") remaining_ = "1970-01-01 00:00+00";
+    if (is_time && remaining_ == "allballs") remaining_ = "00:00";
+    if (!is_time && remaining_ == "epoch") remaining_ = "1970-01-01 00:00+00";
     while (!remaining_.empty()) {
       RETURN_IF_ERROR(ParseField());
       ConsumeWhile(remaining_, ", \t\r\n");
     }
-    ASSIGN_OR_RETURN(const absl::CivilDay day, ResolveDay());
+    if (is_time && (!has_time_ || relative_day_)) return MakeSyntaxError();
+    ASSIGN_OR_RETURN(const absl::CivilDay day,
+                     is_time&& date_numbers_.empty() && !month_ ? absl::CivilDay() : ResolveDay());
     if (meridiem_hours_) {
       if (hour_ > 12) return MakeFieldRangeError();
       hour_ = hour_ % 12 + *meridiem_hours_;
@@ -116,7 +120,7 @@ class DateTimeParser {
     const std::string_view digits = ConsumeWhile(remaining_, kDigitCharacters);
     if (digits.empty()) return MakeSyntaxError();
     if (ConsumeCharacter(remaining_, ':')) return ParseClockTime(digits);
-    if (HasCompleteDate()) {
+    if (HasCompleteDate() || type_ == TypeId::kTime) {
       if (has_time_ || month_ || (digits.size() != 4 && digits.size() != 6))
         return MakeSyntaxError();
       if (remaining_ == ".") return MakeSyntaxError();

@@ -40,6 +40,11 @@ Status ApplyTypeModifier(int32_t modifier, bool is_explicit_cast, Arena& arena, 
     case TypeId::kTimestampTz:
       if (GetInfinitySign(value) != 0) return MakeOkStatus();
       return StoreDateTime(value.GetType(), RoundMicroseconds(value.GetInteger(), modifier), value);
+    case TypeId::kTime:
+      value = Value::MakeInteger(
+          TypeId::kTime, static_cast<int64_t>(RoundMicroseconds(value.GetInteger(), modifier)));
+      return MakeOkStatus();
+
     case TypeId::kInterval: {
       ASSIGN_OR_RETURN(const Interval interval,
                        ApplyIntervalModifier(GetInterval(value), modifier));

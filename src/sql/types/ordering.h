@@ -13,6 +13,8 @@ constexpr TypeId GetOrderingType(TypeId type) {
   if (IsArrayType(type)) return MakeArrayType(GetOrderingType(GetElementType(type)));
   if (IsIntegerType(type)) return TypeId::kInt8;
   if (IsFloatType(type)) return TypeId::kFloat8;
+  if (IsNetworkType(type)) return TypeId::kInet;
+
   if (IsOidAliasType(type)) return TypeId::kOid;
   if (type == TypeId::kVarchar || type == TypeId::kName || type == TypeId::kUnknown) {
     return TypeId::kText;

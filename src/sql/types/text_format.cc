@@ -16,6 +16,7 @@
 #include "sql/types/integer.h"
 #include "sql/types/json.h"
 #include "sql/types/modifier.h"
+#include "sql/types/network_address.h"
 #include "sql/types/numeric.h"
 #include "sql/types/session_services.h"
 #include "sql/types/strings.h"
@@ -134,7 +135,11 @@ Status ParseScalar(EvaluationContext& context, const Type& type, std::string_vie
     case TypeId::kDate:
     case TypeId::kTimestamp:
     case TypeId::kTimestampTz:
+    case TypeId::kTime:
       return ParseDateTime(context, type.id, text, result);
+    case TypeId::kInet:
+    case TypeId::kCidr:
+      return ParseNetworkText(type.id, text, *context.arena, result);
     case TypeId::kInterval: {
       ASSIGN_OR_RETURN(const Interval interval, ParseInterval(text, type.modifier));
       result = MakeInterval(interval, *context.arena);
@@ -219,6 +224,13 @@ void AppendText(const EvaluationContext& context, const Value& value, std::strin
     case TypeId::kTimestamp:
     case TypeId::kTimestampTz:
       return AppendDateTimeText(value, context.time_zone, DateTimeStyle::kSql, output);
+    case TypeId::kTime:
+      return AppendClockTime(value.GetInteger(), output);
+    case TypeId::kInet:
+    case TypeId::kCidr:
+      output += FormatNetworkText(value);
+      return;
+
     case TypeId::kInterval:
       return AppendIntervalText(GetInterval(value), output);
     case TypeId::kInternalChar:

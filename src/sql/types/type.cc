@@ -46,15 +46,16 @@ constexpr std::array<TypeProperties, kScalarTypeCount> kTypeProperties = {{
     {"anyenum", "anyenum", 3500, 2277, 4, 'E', false, Representation::kBytes},
     {"regprocedure", "regprocedure", 2202, 2207, 4, 'N', false, Representation::kInteger},
     {"regrole", "regrole", 4096, 4097, 4, 'N', false, Representation::kInteger},
+
+    {"time", "time without time zone", 1083, 1183, 8, 'D', false, Representation::kInteger},
+    {"inet", "inet", 869, 1041, -1, 'I', true, Representation::kBytes},
+    {"cidr", "cidr", 650, 651, -1, 'I', false, Representation::kBytes},
 }};
 
-constexpr std::string_view kUnsupportedTypeNames[] = {"time",
-                                                      "timetz",
+constexpr std::string_view kUnsupportedTypeNames[] = {"timetz",
                                                       "money",
                                                       "bit",
                                                       "varbit",
-                                                      "inet",
-                                                      "cidr",
                                                       "macaddr",
                                                       "macaddr8",
                                                       "point",
@@ -155,6 +156,7 @@ Result<int32_t> EncodeModifier(TypeId type, std::span<const int32_t> modifiers) 
     }
     case TypeId::kTimestamp:
     case TypeId::kTimestampTz:
+    case TypeId::kTime:
       if (modifiers.size() > maximum_count || first < 0) break;
       return std::min(first, kMaximumSecondsPrecision);
     case TypeId::kInterval:
@@ -267,7 +269,9 @@ std::string FormatType(const Type& type) {
                          GetModifierScale(type.modifier));
     case TypeId::kTimestamp:
     case TypeId::kTimestampTz:
-      return fmt::format("timestamp({}){}", type.modifier, name.substr(name.find(' ')));
+    case TypeId::kTime:
+      return fmt::format("{}({}){}", name.substr(0, name.find(' ')), type.modifier,
+                         name.substr(name.find(' ')));
     case TypeId::kInterval:
       return FormatIntervalType(type.modifier);
     default:

@@ -49,8 +49,11 @@ enum class TypeId : uint8_t {
   kEnum = 31,    // Every enumerated type.
   kRegprocedure = 32,
   kRegrole = 33,
+  kTime = 34,  // Microseconds since midnight.
+  kInet = 35,
+  kCidr = 36,
 };
-inline constexpr int kScalarTypeCount = 34;
+inline constexpr int kScalarTypeCount = 37;
 
 // The TypeId of a one-dimensional array is that of its element with this bit set.
 inline constexpr uint8_t kArrayTypeFlag = 0x80;
@@ -77,6 +80,8 @@ constexpr bool IsStringType(TypeId type) {
   return (type >= TypeId::kText && type <= TypeId::kBpchar) || type == TypeId::kName;
 }
 constexpr bool IsJsonType(TypeId type) { return type == TypeId::kJson || type == TypeId::kJsonb; }
+constexpr bool IsNetworkType(TypeId type) { return type == TypeId::kInet || type == TypeId::kCidr; }
+
 // True for the aliases of oid whose text form is the name of an object.
 constexpr bool IsOidAliasType(TypeId type) {
   return (type >= TypeId::kRegclass && type <= TypeId::kRegproc) || type == TypeId::kRegprocedure ||

@@ -30,21 +30,25 @@ std::string MakeAdvisoryKey(std::string_view name) {
 LockInfo DescribeKeyLock(LockHolderInfo holder, std::string_view key, bool is_shared) {
   const std::string prefix = MakeAdvisoryKey("");
   const bool is_advisory = key.starts_with(prefix);
-  return {.holder = std::move(holder), .key = std::string(key.substr(is_advisory ? prefix.size() : 0)), .is_advisory = is_advisory,
+  return {.holder = std::move(holder),
+          .key = std::string(key.substr(is_advisory ? prefix.size() : 0)),
+          .is_advisory = is_advisory,
           .mode = is_shared ? TableLockMode::kShare : TableLockMode::kExclusive};
 }
 
 LockInfo DescribeWait(ConnectionId connection_id, const LockWait& wait, MonotonicTime now) {
-  LockInfo lock = DescribeKeyLock({connection_id}, wait.key, (wait.conflicting_modes & ToModeSet(RowLockMode::kShare)) == 0);
-  for (uint8_t mode = 0; wait.key.empty() && TableLockMode{mode} <= TableLockMode::kAccessExclusive; ++mode) {
-    if (GetConflictingModes(TableLockMode{mode}) == wait.conflicting_modes) lock.mode = TableLockMode{mode};
+  LockInfo lock = DescribeKeyLock({connection_id}, wait.key,
+                                  (wait.conflicting_modes & ToModeSet(RowLockMode::kShare)) == 0);
+  for (uint8_t mode = 0; wait.key.empty() && TableLockMode{mode} <= TableLockMode::kAccessExclusive;
+       ++mode) {
+    if (GetConflictingModes(TableLockMode{mode}) == wait.conflicting_modes)
+      lock.mode = TableLockMode{mode};
   }
   lock.table_id = wait.table_id;
   lock.is_granted = false;
   lock.wait_duration = now - wait.start_time;
   return lock;
 }
-
 
 std::string DescribeBlockers(const std::vector<LockHolderInfo>& blockers) {
   if (blockers.empty()) return {};
@@ -60,18 +64,19 @@ std::string DescribeBlockers(const std::vector<LockHolderInfo>& blockers) {
 
 std::vector<LockInfo> ListPrimaryLocks(TransactionNodeContext& node, PrimaryState& primary) {
   std::vector<LockInfo> locks = primary.tables.ListHeldLocks();
-  primary.rows.VisitHolders(MakeAdvisoryKey(""), [&](std::string_view key, const LockOwner& owner, RowModeSet modes) {
-    for (const RowLockMode mode : {RowLockMode::kShare, RowLockMode::kUpdate}) {
-      if ((modes & ToModeSet(mode)) != 0) locks.push_back(DescribeKeyLock(owner.GetInfo(), key, mode == RowLockMode::kShare));
-    }
-  });
+  primary.rows.VisitHolders(
+      MakeAdvisoryKey(""), [&](std::string_view key, const LockOwner& owner, RowModeSet modes) {
+        for (const RowLockMode mode : {RowLockMode::kShare, RowLockMode::kUpdate}) {
+          if ((modes & ToModeSet(mode)) != 0)
+            locks.push_back(DescribeKeyLock(owner.GetInfo(), key, mode == RowLockMode::kShare));
+        }
+      });
   for (const auto& connection : node.connections.ListConnections()) {
     if (const std::optional<LockWait> wait = connection->GetLockWait())
       locks.push_back(DescribeWait(connection->GetId(), *wait, node.clock.GetMonotonicTime()));
   }
   return locks;
 }
-
 
 ConnectionLocks::ConnectionLocks(TransactionNodeContext& node, PrimaryState& primary,
                                  std::shared_ptr<SharedConnection> connection,

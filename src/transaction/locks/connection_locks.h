@@ -70,7 +70,7 @@ class ConnectionLocks {
   ReplyBarrier& reply_barrier_;
   std::unique_ptr<LockOwner> owner_;
   std::map<std::pair<std::string, bool>, SessionLock> session_locks_;  // By name and is_shared.
-    bool holds_contended_lock_ = false;
+  bool holds_contended_lock_ = false;
 };
 
 // See TransactionManager::ListLocks.

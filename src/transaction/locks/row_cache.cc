@@ -131,7 +131,6 @@ std::vector<const RowEntry*> RowCache::ListLockedEntries(std::string_view key_pr
   return entries;
 }
 
-
 RowEntry** RowCache::FindLink(const RowEntry& entry) {
   RowEntry** link = &buckets_[GetBucketIndex(entry.hash)];
   while (*link != &entry) link = &(*link)->next;

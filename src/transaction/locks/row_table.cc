@@ -245,15 +245,17 @@ std::vector<LockHolderInfo> RowTable::ListBlockers(ConnectionId connection_id, s
   return blockers;
 }
 
-void RowTable::VisitHolders(std::string_view key_prefix, absl::FunctionRef<void(std::string_view key, const LockOwner&, RowModeSet)> visit) {
+void RowTable::VisitHolders(
+    std::string_view key_prefix,
+    absl::FunctionRef<void(std::string_view key, const LockOwner&, RowModeSet)> visit) {
   for (RowShard& shard : shards_) {
     const ShardGuard guard(shard);
     for (const RowEntry* entry : shard.cache.ListLockedEntries(key_prefix)) {
-      for (const auto [owner, modes] : entry->lock->holders.List()) visit(entry->GetKey(), *owner, modes);
+      for (const auto [owner, modes] : entry->lock->holders.List())
+        visit(entry->GetKey(), *owner, modes);
     }
   }
 }
-
 
 void RowTable::EraseUnlockedEntries() {
   for (RowShard& shard : shards_) {

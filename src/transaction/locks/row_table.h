@@ -157,10 +157,12 @@ class RowTable {
 
   std::vector<LockHolderInfo> ListBlockers(ConnectionId connection_id, std::string_view key,
                                            RowModeSet conflicting_modes, bool includes_prepared);
-    // Reads every entry of one shard after another. Omits compact locks.
-  void VisitHolders(std::string_view key_prefix, absl::FunctionRef<void(std::string_view key, const LockOwner&, RowModeSet)> visit);
+  // Reads every entry of one shard after another. Omits compact locks.
+  void VisitHolders(
+      std::string_view key_prefix,
+      absl::FunctionRef<void(std::string_view key, const LockOwner&, RowModeSet)> visit);
 
-void EraseUnlockedEntries();
+  void EraseUnlockedEntries();
   size_t GetSizeBytes();
 
  private:

@@ -158,7 +158,6 @@ std::vector<LockInfo> TableLocks::ListHeldLocks() const {
   return locks;
 }
 
-
 std::vector<LockHolderInfo> TableLocks::ListBlockers(ConnectionId connection_id, uint32_t table_id,
                                                      uint8_t conflicting_modes) const {
   const MutexLock guard(mutex_);

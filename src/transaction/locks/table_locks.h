@@ -47,9 +47,9 @@ class TableLocks {
   // Releases all but the first `retained_count` locks of `owner`.
   void ReleaseLocks(LockOwner& owner, size_t retained_count);
 
-    std::vector<LockInfo> ListHeldLocks() const;
+  std::vector<LockInfo> ListHeldLocks() const;
 
-std::vector<LockHolderInfo> ListBlockers(ConnectionId connection_id, uint32_t table_id,
+  std::vector<LockHolderInfo> ListBlockers(ConnectionId connection_id, uint32_t table_id,
                                            uint8_t conflicting_modes) const;
 
  private:
