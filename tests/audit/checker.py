@@ -7,7 +7,8 @@ A *position* is a count of log records; the model's state at position n is the e
 2. A snapshot read must equal the model's at the snapshot's index, on every node.
 3. Every other reply must equal the model's at some position between the last commit that was acknowledged
    before the statement and the last one that was requested before its reply. The results of successful
-   writes in transactions that do not commit are exempt, because they are tentative.
+   writes in transactions that do not commit are exempt, because they are tentative. As in PostgreSQL, a
+   READ COMMITTED lock also finds no row if a commit in that interval removes it and reuses its key.
 4. No result, error or notice of a function reveals a lost commit (see functions.py).
 """
 
@@ -103,12 +104,20 @@ class Model:
         return rows if cursor.description else cursor.rowcount
 
     def evaluate_observation(self, observation):
-        self.execute("BEGIN")
+        self.execute("SAVEPOINT observation")
         for statement in observation.own_writes:
             self.run_statement(statement)
         reply = self.run_statement(observation.statement)
-        self.execute("ROLLBACK")
+        self.execute("ROLLBACK TO observation")
+        self.execute("RELEASE observation")
         return reply
+
+    def has_removed_row(self, observation):
+        """Returns whether a READ COMMITTED lock has found no row, and finds none in the current state."""
+        statement = observation.statement
+        if statement.kind == Kind.READ or get_reply(statement) or get_snapshot(observation.transaction):
+            return False
+        return not statement.template.startswith("INSERT") and not self.evaluate_observation(observation)
 
 
 class HistoryChecker:
@@ -304,7 +313,7 @@ class HistoryChecker:
         unexplained = []
         for position in range(len(self._records) + 1):
             if position:
-                self._apply_record(model, position)
+                self._apply_record(model, position, unexplained)
             candidates, unexplained = unexplained + by_first_position.pop(position, []), []
             for observation in candidates:
                 observation.model_reply = model.evaluate_observation(observation)
@@ -320,7 +329,8 @@ class HistoryChecker:
                         observation.transaction,
                     )
 
-    def _apply_record(self, model, position):
+    def _apply_record(self, model, position, unexplained):
+        """Removes the observations from `unexplained` that a removal in the record explains."""
         record = self._records[position - 1]
         if record.type == "prepare":
             model.execute("INSERT OR IGNORE INTO pg_prepared_xacts VALUES (?)", (record.gid,))
@@ -337,6 +347,8 @@ class HistoryChecker:
                 if is_locked or is_validated:
                     self.counts["replies compared at the commit"] += 1
                     model_reply = model.run_statement(statement)
+                    if statement.template.startswith("DELETE") or " SET id = " in statement.template:
+                        unexplained[:] = [each for each in unexplained if not model.has_removed_row(each)]
                     if model_reply != statement.reply and (statement.end_time or model_reply != 1):
                         self._report(
                             "reply differs from the serial replay",

@@ -124,7 +124,7 @@ def run_pgbench(server: PostgresqlProtocolServer, run: Run) -> Result:
             "--no-vacuum",
             "--random-seed=rand",
             f"--file={WORKLOAD_DIRECTORY / run.workload}.pgbench",
-            f"--protocol={'simple' if run.workload == 'transfer_two_phase' else 'prepared'}",
+            f"--protocol={'simple' if run.workload.startswith('transfer_two_phase') else 'prepared'}",
             "-Dis_prepared=0",
             f"-Daccount_count={run.account_count}",
             f"-Dmerchant_count={run.account_count // ACCOUNTS_PER_MERCHANT}",

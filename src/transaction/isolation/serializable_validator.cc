@@ -100,13 +100,12 @@ Result<LogIndex> SerializableValidator::SequencePrepare(const SerializableFootpr
                                                         Sequencer sequence) {
   const MutexLock lock(mutex_);
   RETURN_IF_ERROR(ValidateFootprint(footprint, snapshot_index));
-  for (const SerializableFootprint* prepared : prepared_footprints_) {
-    if (prepared->writes.Intersects(footprint.reads)) {
+  if (prepared_writes_.Intersects(footprint.reads)) {
       return MakeDependencyError("A prepared transaction has written data that this one read.");
     }
-  }
   ASSIGN_OR_RETURN(const LogIndex index, sequence());
-  prepared_footprints_.insert(&footprint);
+  prepared_reads_.Add(footprint.reads);
+  prepared_writes_.Add(footprint.writes);
   return index;
 }
 
@@ -114,14 +113,16 @@ Result<LogIndex> SerializableValidator::SequenceDecision(const SerializableFootp
                                                          bool is_commit, Sequencer sequence) {
   const MutexLock lock(mutex_);
   ASSIGN_OR_RETURN(const LogIndex index, sequence());
-  prepared_footprints_.erase(&footprint);
+  prepared_reads_.Remove(footprint.reads);
+  prepared_writes_.Remove(footprint.writes);
   if (is_commit) RecordWrites(footprint.writes, index);
   return index;
 }
 
 void SerializableValidator::RestorePrepare(const SerializableFootprint& footprint) {
   const MutexLock lock(mutex_);
-  prepared_footprints_.insert(&footprint);
+  prepared_reads_.Add(footprint.reads);
+  prepared_writes_.Add(footprint.writes);
 }
 
 Status SerializableValidator::ValidateFootprint(const SerializableFootprint& footprint,
@@ -129,11 +130,9 @@ Status SerializableValidator::ValidateFootprint(const SerializableFootprint& foo
   if (HasWriteAfter(footprint.reads, snapshot_index)) {
     return MakeDependencyError("A concurrent transaction has written data that this one read.");
   }
-  for (const SerializableFootprint* prepared : prepared_footprints_) {
-    if (footprint.writes.Intersects(prepared->reads)) {
+  if (prepared_reads_.Intersects(footprint.writes)) {
       return MakeDependencyError("A prepared transaction has read data that this one wrote.");
     }
-  }
   return {};
 }
 

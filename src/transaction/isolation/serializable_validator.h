@@ -13,6 +13,7 @@
 #include "base/status.h"
 #include "engine/keyspace.h"
 #include "transaction/barrier/publication_queue.h"
+#include "transaction/isolation/key_set_union.h"
 
 namespace tallydb {
 
@@ -63,7 +64,6 @@ class SerializableValidator {
   // Each of these calls `sequence` under the validator's mutex, unless validation fails.
   Result<LogIndex> SequenceCommit(const SerializableFootprint& footprint, LogIndex snapshot_index,
                                   Sequencer sequence);
-  // On success, `footprint` must live until SequenceDecision succeeds.
   Result<LogIndex> SequencePrepare(const SerializableFootprint& footprint, LogIndex snapshot_index,
                                    Sequencer sequence);
   Result<LogIndex> SequenceDecision(const SerializableFootprint& footprint, bool is_commit,
@@ -84,7 +84,8 @@ class SerializableValidator {
   absl::btree_map<std::string, LogIndex> key_write_indexes_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_map<KeyspaceId, LogIndex> keyspace_write_indexes_ ABSL_GUARDED_BY(mutex_);
   size_t prune_threshold_ ABSL_GUARDED_BY(mutex_) = 0;
-  std::set<const SerializableFootprint*> prepared_footprints_ ABSL_GUARDED_BY(mutex_);
+  KeySetUnion prepared_reads_ ABSL_GUARDED_BY(mutex_);
+  KeySetUnion prepared_writes_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace tallydb
