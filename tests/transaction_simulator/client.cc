@@ -191,16 +191,20 @@ Status Client::RunRowStatement(StatementScope& statement) {
   spdlog::debug("T{}: {}", transaction_->number, operation.ToString());
   if (lock_mode) model_.AddLock(*transaction_, {operation.row_index, *lock_mode});
   operation.is_valid_until_commit = lock_mode.has_value();
-  const LogIndex snapshot_index =
-      operation.kind == Operation::Kind::kRead && statement.FindSnapshot()
-          ? statement.FindSnapshot()->applied_index
-          : LogIndex{};
+  IndexRange read_range;
+  if (operation.kind == Operation::Kind::kRead && statement.FindSnapshot()) {
+    read_range.first = statement.FindSnapshot()->applied_index;
+    // A nested statement can read a sequenced prefix, which extends its snapshot.
+    read_range.last = is_nested && transaction_->isolation_level == IsolationLevel::kReadCommitted
+                          ? std::max(read_range.first, connection_->GetLastPrefixIndex())
+                          : read_range.first;
+  }
 
   // The scope itself must deny the exemption to a write that has changed nothing.
   if (is_write) statement.EndSuccessfulWrite();
   if (is_write && operation.effect != Effect::kWritten) world_.AddCount(Counter::kRefusedWrites);
   if (operation.effect != Effect::kWritten || is_nested)
-    return CheckFinalReplies({&operation, 1}, snapshot_index);
+    return CheckFinalReplies({&operation, 1}, read_range);
   transaction_->operations.push_back(operation);
   return connection_->GetReplyBarrier().Wait();
 }
@@ -208,19 +212,20 @@ Status Client::RunRowStatement(StatementScope& statement) {
 Status Client::RunScan(StatementScope& statement) {
   ASSIGN_OR_RETURN(auto reads,
                    ScanRows(statement, static_cast<ScanDirection>(random_.DrawBelow(2))));
-  return CheckFinalReplies(reads, statement.FindSnapshot()->applied_index);
+  const LogIndex snapshot_index = statement.FindSnapshot()->applied_index;
+  return CheckFinalReplies(reads, {snapshot_index, snapshot_index});
 }
 
-// `snapshot_index` is zero unless the operations have read a snapshot.
-Status Client::CheckFinalReplies(std::span<Operation> operations, LogIndex snapshot_index) {
+// A committed state in `read_range` must explain each of `operations`.
+Status Client::CheckFinalReplies(std::span<Operation> operations, IndexRange read_range) {
   RETURN_IF_ERROR(connection_->GetReplyBarrier().Wait());
   const bool are_reads_protected =
       workload_.is_serializable ||
       (transaction_->isolation_level == IsolationLevel::kReadCommitted &&
        HoldsLock(ModelLock::kTable, Mode::kShare));
   for (Operation& operation : operations) {
-    model_.CheckReply(*transaction_, operation, std::max(required_index_, snapshot_index),
-                      snapshot_index == LogIndex{} ? LogIndex{UINT64_MAX} : snapshot_index);
+    model_.CheckReply(*transaction_, operation, std::max(required_index_, read_range.first),
+                      read_range.last);
     operation.is_valid_until_commit |= are_reads_protected;
     transaction_->operations.push_back(operation);
     world_.AddCount(Counter::kCheckedReplies);

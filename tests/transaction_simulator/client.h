@@ -34,6 +34,10 @@ class Client {
   void Interrupt();
 
  private:
+  struct IndexRange {
+    LogIndex first{};
+    LogIndex last{UINT64_MAX};
+  };
   struct ModelSavepoint {
     Savepoint savepoint;
     size_t operation_count;
@@ -54,7 +58,7 @@ class Client {
   Status RunScan(StatementScope& statement);
   Status RunLockStatement(StatementScope& statement);
   Status LookUpOutcome(StatementScope& statement);
-  Status CheckFinalReplies(std::span<Operation> operations, LogIndex snapshot_index);
+  Status CheckFinalReplies(std::span<Operation> operations, IndexRange read_range);
 
   Status WriteMarker();
   Status Commit();

@@ -33,8 +33,11 @@ bool KeySetUnion::Intersects(const KeySet& set) const {
   const auto intersects = [&](std::string_view begin, std::string_view end) {
     return keys_.Intersects(begin, end) || ranges_.Intersects(begin, end);
   };
-  return std::ranges::any_of(set.GetKeys(), [&](const std::string& key) { return intersects(key, key + '\0'); }) ||
-         std::ranges::any_of(set.GetRanges(), [&](const auto& range) { return intersects(range.first, range.second); });
+  return std::ranges::any_of(set.GetKeys(),
+                             [&](const std::string& key) { return intersects(key, key + '\0'); }) ||
+         std::ranges::any_of(set.GetRanges(), [&](const auto& range) {
+           return intersects(range.first, range.second);
+         });
 }
 
 }  // namespace tallydb

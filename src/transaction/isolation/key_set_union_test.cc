@@ -11,7 +11,10 @@ namespace {
 
 TEST(KeySetUnionTest, IntersectsExactlyIfOneOfItsSetsDoes) {
   std::mt19937 random(1);
-  const auto draw_key = [&] { return MakeKey(kFirstUserKeyspace, std::string(1, static_cast<char>(random() % 20))) + std::string(random() % 2, '\0'); };
+  const auto draw_key = [&] {
+    return MakeKey(kFirstUserKeyspace, std::string(1, static_cast<char>(random() % 20))) +
+           std::string(random() % 2, '\0');
+  };
   const auto draw_set = [&] {
     KeySet set;
     set.AddKey(draw_key());
@@ -28,7 +31,9 @@ TEST(KeySetUnionTest, IntersectsExactlyIfOneOfItsSetsDoes) {
       set_union.Add(sets.emplace_back(draw_set()));
     }
     const KeySet probe = draw_set();
-    ASSERT_EQ(set_union.Intersects(probe), std::ranges::any_of(sets, [&](const KeySet& set) { return set.Intersects(probe); })) << "step=" << step;
+    ASSERT_EQ(set_union.Intersects(probe),
+              std::ranges::any_of(sets, [&](const KeySet& set) { return set.Intersects(probe); }))
+        << "step=" << step;
   }
 }
 

@@ -101,8 +101,8 @@ Result<LogIndex> SerializableValidator::SequencePrepare(const SerializableFootpr
   const MutexLock lock(mutex_);
   RETURN_IF_ERROR(ValidateFootprint(footprint, snapshot_index));
   if (prepared_writes_.Intersects(footprint.reads)) {
-      return MakeDependencyError("A prepared transaction has written data that this one read.");
-    }
+    return MakeDependencyError("A prepared transaction has written data that this one read.");
+  }
   ASSIGN_OR_RETURN(const LogIndex index, sequence());
   prepared_reads_.Add(footprint.reads);
   prepared_writes_.Add(footprint.writes);
@@ -131,8 +131,8 @@ Status SerializableValidator::ValidateFootprint(const SerializableFootprint& foo
     return MakeDependencyError("A concurrent transaction has written data that this one read.");
   }
   if (prepared_reads_.Intersects(footprint.writes)) {
-      return MakeDependencyError("A prepared transaction has read data that this one wrote.");
-    }
+    return MakeDependencyError("A prepared transaction has read data that this one wrote.");
+  }
   return {};
 }
 
