@@ -21,18 +21,6 @@ constexpr Duration kCheckpointTimeout = std::chrono::seconds(120);
 constexpr Duration kApplyTimeout = std::chrono::seconds(20);
 constexpr Duration kPollInterval = std::chrono::milliseconds(20);
 
-Result<UniqueDescriptor> LockBackups(const Repository& repository) {
-  RETURN_IF_ERROR(CreateDurableDirectory(GetPosixFileSystem(), repository.GetBackupsPath()));
-  const std::string path = JoinPath(repository.GetBackupsPath(), "lock");
-  const int descriptor = open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600);
-  if (descriptor < 0) return MakeSystemError(errno, "open", path);
-  UniqueDescriptor lock(descriptor);
-  if (flock(descriptor, LOCK_EX | LOCK_NB) == 0) return lock;
-  if (errno != EWOULDBLOCK) return MakeSystemError(errno, "lock", path);
-  return MakeError(StatusCode::kObjectInUse, "another backup is writing to \"{}\"",
-                   repository.GetPath());
-}
-
 // Returns the path of each table file of the newest backup, by fingerprint.
 Result<std::map<FileFingerprint, std::string>> ListReusableFiles(const Repository& repository) {
   std::map<FileFingerprint, std::string> paths;
@@ -214,6 +202,20 @@ Status PublishBackup(const Repository& repository, BackupReport& report) {
   return file_system.SyncDirectory(repository.GetBackupsPath());
 }
 
+}  // namespace
+
+Result<UniqueDescriptor> LockBackups(const Repository& repository) {
+  RETURN_IF_ERROR(CreateDurableDirectory(GetPosixFileSystem(), repository.GetBackupsPath()));
+  const std::string path = JoinPath(repository.GetBackupsPath(), "lock");
+  const int descriptor = open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600);
+  if (descriptor < 0) return MakeSystemError(errno, "open", path);
+  UniqueDescriptor lock(descriptor);
+  if (flock(descriptor, LOCK_EX | LOCK_NB) == 0) return lock;
+  if (errno != EWOULDBLOCK) return MakeSystemError(errno, "lock", path);
+  return MakeError(StatusCode::kObjectInUse, "another backup is writing to \"{}\"",
+                   repository.GetPath());
+}
+
 Status VerifyBackup(const BackupDirectory& directory, const BackupDescription& description,
                     EngineFactory& engine_factory) {
   EntryFiles entry_files = directory.GetEntryFiles();
@@ -228,8 +230,6 @@ Status VerifyBackup(const BackupDirectory& directory, const BackupDescription& d
   }
   return VerifyBackupEngine(directory.GetEnginePath(), description, engine_factory);
 }
-
-}  // namespace
 
 Status VerifyBackupEngine(const std::string& engine_path, const BackupDescription& description,
                           EngineFactory& engine_factory) {

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "backup/repository.h"
+#include "base/socket.h"
 #include "engine/engine.h"
 #include "replication/transport/transport.h"
 
@@ -34,6 +35,12 @@ struct BackupReport {
 Result<BackupReport> CreateBackup(const Repository& repository, const BackupOptions& options,
                                   Transport& transport, EngineFactory& engine_factory);
 
+// Excludes other commands that change the backups, as long as the result lives.
+Result<UniqueDescriptor> LockBackups(const Repository& repository);
+
+// Reads every file of the backup.
+Status VerifyBackup(const BackupDirectory& directory, const BackupDescription& description,
+                    EngineFactory& engine_factory);
 // Reads every file of the checkpoint of `description`, or of a copy of it, at `engine_path`.
 Status VerifyBackupEngine(const std::string& engine_path, const BackupDescription& description,
                           EngineFactory& engine_factory);

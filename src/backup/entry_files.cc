@@ -114,6 +114,24 @@ Result<std::vector<EntryFiles::FileSummary>> EntryFiles::ListFiles(uint64_t buck
   return files;
 }
 
+Result<size_t> EntryFiles::RemoveFilesBefore(LogIndex index) const {
+  ASSIGN_OR_RETURN(const LogIndex last_index, FindLastIndex());
+  index = std::min(index, last_index);
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> buckets, ListBuckets());
+  size_t file_count = 0;
+  for (const uint64_t bucket : buckets) {
+    if (bucket > GetBucket(index)) break;
+    ASSIGN_OR_RETURN(const std::vector<FileSummary> files, ListFiles(bucket));
+    for (const FileSummary& file : files) {
+      if (file.last_index >= index) continue;
+      RETURN_IF_ERROR(file_system_.Remove(file.path));
+      ++file_count;
+    }
+    if (bucket < GetBucket(index)) RETURN_IF_ERROR(file_system_.Remove(GetBucketPath(bucket)));
+  }
+  return file_count;
+}
+
 Result<LogIndex> EntryFiles::FindLastIndex() const {
   ASSIGN_OR_RETURN(std::vector<uint64_t> buckets, ListBuckets());
   for (; !buckets.empty(); buckets.pop_back()) {

@@ -49,6 +49,9 @@ class EntryFiles {
   Status AddFile(std::span<const LogEntry> entries, EntryChecksum previous_checksum,
                  NodeId writer_id, GroupFormat format) const;
 
+  // Removes the files that end before `index`, but never the last one. Returns their count.
+  Result<size_t> RemoveFilesBefore(LogIndex index) const;
+
   // Returns 0 if there is no file.
   Result<LogIndex> FindLastIndex() const;
   // Returns the lowest index after `index` that a file holds, or 0.

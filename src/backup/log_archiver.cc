@@ -8,6 +8,7 @@
 
 #include "backup/archive_progress.h"
 #include "backup/backup_registry.h"
+#include "backup/restore_point.h"
 #include "base/wait_for_callback.h"
 #include "commit/pipeline/publisher.h"
 
@@ -113,7 +114,7 @@ class LogArchiver::Worker {
     if (!stores_progress && status.applied_index <= archived_index) return MakeOkStatus();
 
     ASSIGN_OR_RETURN(const Repository repository, OpenRepository());
-    Status outcome = CopyMissingEntries(repository.GetArchive(), status, is_stopping);
+    Status outcome = CopyMissingEntries(repository, status, is_stopping);
     if (!stores_progress || (!outcome.IsOk() && diverged_index_ == LogIndex{})) return outcome;
     if (progress.confirmed_index <= archived_index) progress_ = progress;
     progress_.archived_index = archived_index;
@@ -132,8 +133,9 @@ class LogArchiver::Worker {
     progress.confirmed_time = time;
   }
 
-  Status CopyMissingEntries(const EntryFiles& archive, const CommitNodeStatus& status,
+  Status CopyMissingEntries(const Repository& repository, const CommitNodeStatus& status,
                             bool is_stopping) {
+    const EntryFiles archive = repository.GetArchive();
     if (archived_index != LogIndex{}) {
       // The repository can have been replaced.
       ASSIGN_OR_RETURN(const LogIndex present_index,
@@ -160,6 +162,7 @@ class LogArchiver::Worker {
                        }));
       const EntryChecksum previous =
           index == archived_index ? archived_checksum_ : kUnknownChecksum;
+      RETURN_IF_ERROR(ArchiveRestorePoints(repository, entries, status.node_id));
       RETURN_IF_ERROR(archive.AddFile(entries, previous, status.node_id, format));
       SetArchivedEntry(entries.back().GetIndex(), entries.back().GetChecksum());
     }

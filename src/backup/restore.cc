@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "backup/archive_progress.h"
+#include "backup/restore_point.h"
 #include "commit/storage/data_directory.h"
 #include "commit/storage/offline_log.h"
 #include "commit/storage/verification.h"
@@ -29,38 +30,6 @@ Result<std::pair<BackupDirectory, BackupDescription>> SelectBackup(
                       description.end_position.index, FormatUtcTime(description.end_time));
   }
   return error;
-}
-
-Result<Repository> SelectArchive(const Repository& repository, const RestoreOptions& options) {
-  if (options.archive) return *options.archive;
-  ASSIGN_OR_RETURN(const auto selected, SelectBackup(repository, options.target_index));
-  const BackupDescription& description = selected.second;
-  if (description.separate_archive_path.empty() ||
-      options.target_index == description.end_position.index) {
-    return repository;
-  }
-  Result<Repository> archive = Repository::OpenExisting(description.separate_archive_path);
-  if (archive.IsOk()) return archive;
-  return MakeError(archive.GetStatus().GetCode(), "the group's archive is not available: {}",
-                   archive.GetStatus().GetMessage())
-      .WithHint(
-          fmt::format("Name it with --archive, or restore only the backup with --to-index {}.",
-                      description.end_position.index));
-}
-
-// Returns the highest index that `archive` holds or once held.
-Result<LogIndex> FindArchiveEnd(const Repository& archive, const RestoreOptions& options) {
-  ASSIGN_OR_RETURN(const std::vector<ArchiveProgress> records, ListArchiveProgress(archive));
-  ASSIGN_OR_RETURN(LogIndex end_index, archive.GetArchive().FindLastIndex());
-  for (const ArchiveProgress& record : records) {
-    end_index = std::max(end_index, record.archived_index);
-    if (record.diverged_index == LogIndex{} || options.target_index) continue;
-    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
-                     "the group has abandoned the history in \"{}\": they differ at index {}",
-                     archive.GetPath(), record.diverged_index)
-        .WithHint("--to-index restores a state of the abandoned history.");
-  }
-  return end_index;
 }
 
 // A copy, not a link: the restored node must not share a damaged block with its backup.
@@ -149,6 +118,37 @@ Status ReplayToIndex(Engine& engine, EntrySources& sources, const BackupDescript
 
 }  // namespace
 
+Result<Repository> SelectArchive(const Repository& repository, const RestoreOptions& options) {
+  if (options.archive) return *options.archive;
+  ASSIGN_OR_RETURN(const auto selected, SelectBackup(repository, options.target_index));
+  const BackupDescription& description = selected.second;
+  if (description.separate_archive_path.empty() ||
+      options.target_index == description.end_position.index) {
+    return repository;
+  }
+  Result<Repository> archive = Repository::OpenExisting(description.separate_archive_path);
+  if (archive.IsOk()) return archive;
+  return MakeError(archive.GetStatus().GetCode(), "the group's archive is not available: {}",
+                   archive.GetStatus().GetMessage())
+      .WithHint(
+          fmt::format("Name it with --archive, or restore only the backup with --to-index {}.",
+                      description.end_position.index));
+}
+
+Result<LogIndex> FindArchiveEnd(const Repository& archive, const RestoreOptions& options) {
+  ASSIGN_OR_RETURN(const std::vector<ArchiveProgress> records, ListArchiveProgress(archive));
+  ASSIGN_OR_RETURN(LogIndex end_index, archive.GetArchive().FindLastIndex());
+  for (const ArchiveProgress& record : records) {
+    end_index = std::max(end_index, record.archived_index);
+    if (record.diverged_index == LogIndex{} || options.target_index) continue;
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "the group has abandoned the history in \"{}\": they differ at index {}",
+                     archive.GetPath(), record.diverged_index)
+        .WithHint("--to-index restores a state of the abandoned history.");
+  }
+  return end_index;
+}
+
 Result<RestoreReport> RestoreEngine(const Repository& repository, const RestoreOptions& options,
                                     EngineFactory& engine_factory, const std::string& engine_path) {
   ASSIGN_OR_RETURN(const Repository archive, SelectArchive(repository, options));
@@ -157,6 +157,9 @@ Result<RestoreReport> RestoreEngine(const Repository& repository, const RestoreO
   std::optional<LogIndex> target_index = options.target_index;
   if (options.target_time) {
     ASSIGN_OR_RETURN(target_index, ResolveTargetTime(repository, archive, *options.target_time));
+  }
+  if (options.target_name) {
+    ASSIGN_OR_RETURN(target_index, FindRestorePoint(archive, *options.target_name));
   }
   ASSIGN_OR_RETURN(const auto selected, SelectBackup(repository, target_index));
   const auto& [backup, description] = selected;

@@ -13,10 +13,11 @@ namespace tallydb::backup {
 
 struct RestoreOptions {
   std::optional<Repository> archive;  // Default: the one that the group used at the backup.
-  // At most one of these. Without either, the restore ends at the last archived entry.
+  // At most one of these. Without any, the restore ends at the last archived entry.
   std::optional<LogIndex> target_index;
-  std::optional<WallTime> target_time;  // See ResolveTargetTime.
-  const Log* node_log = nullptr;        // Supplies committed entries that are not archived yet.
+  std::optional<WallTime> target_time;     // See ResolveTargetTime.
+  std::optional<std::string> target_name;  // Of a restore point.
+  const Log* node_log = nullptr;           // Supplies committed entries that are not archived yet.
   ProgressCallback report_progress;
 };
 
@@ -25,6 +26,10 @@ struct RestoreReport {
   LogPosition position;  // The engine holds exactly the entries up to it.
   WallTime time{};
 };
+
+Result<Repository> SelectArchive(const Repository& repository, const RestoreOptions& options);
+// Returns the highest index that `archive` holds or once held.
+Result<LogIndex> FindArchiveEnd(const Repository& archive, const RestoreOptions& options);
 
 // Creates an engine at `engine_path` from the newest backup at or before the target, and the
 // archived entries after it. Fails if the target cannot be reached exactly. Changes no file of a

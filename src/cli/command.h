@@ -53,5 +53,6 @@ void RegisterLogCommand(CLI::App& app);
 void RegisterVerifyCommand(CLI::App& app);
 void RegisterBackupCommand(CLI::App& app);
 void RegisterRestoreCommand(CLI::App& app);
+void RegisterRepositoryCommand(CLI::App& app);
 
 }  // namespace tallydb::cli

@@ -1,14 +1,15 @@
-#include <absl/functional/function_ref.h>
 #include <unistd.h>
 
 #include <atomic>
 #include <csignal>
-#include <thread>
 
 #include "base/file_system.h"
 #include "base/socket.h"
 #include "cli/admin_client.h"
 #include "cli/command.h"
+#include "cli/fleet_groups.h"
+#include "cli/fleet_reconciliation.h"
+#include "cli/fleet_restore_point.h"
 #include "cli/local_nodes.h"
 #include "cli/status_output.h"
 #include "cli/topology.h"
@@ -17,12 +18,15 @@
 namespace tallydb::cli {
 namespace {
 
-constexpr size_t kParallelGroupCount = 32;
-
 struct FleetOptions {
   std::string topology_path;
   std::string machine_name;
   bool creates_groups = false;
+  std::string point_name;
+  int hold_ms = 240;
+  std::string matching_rule;
+  std::optional<int64_t> maximum_age_seconds;
+  ReconciliationOptions reconciliation;
   int timeout_seconds = 120;
   bool prints_json = false;
 };
@@ -36,28 +40,6 @@ struct GroupReports {
 Result<Topology> LoadTopology(const FleetOptions& options) {
   ASSIGN_OR_RETURN(const auto text, ReadWholeFile(GetPosixFileSystem(), options.topology_path));
   return ParseTopology(text, options.topology_path, options.machine_name);
-}
-
-// Runs `function` for the index of every group, prints each failure, and fails if there was one.
-Status RunForEachGroup(const Topology& topology, absl::FunctionRef<Status(size_t)> function) {
-  std::atomic<size_t> next_index = 0;
-  std::atomic<size_t> failure_count = 0;
-  std::vector<std::jthread> threads(std::min(kParallelGroupCount, topology.groups.size()));
-  for (std::jthread& thread : threads) {
-    thread = std::jthread([&] {
-      for (size_t index; (index = next_index++) < topology.groups.size();) {
-        const Status status = function(index);
-        if (status.IsOk()) continue;
-        ++failure_count;
-        fmt::print(stderr, "{}: {} {}\n", topology.groups[index].name, status.GetMessage(),
-                   status.GetFields().detail);
-      }
-    });
-  }
-  threads.clear();
-  if (failure_count == 0) return MakeOkStatus();
-  return MakeError(StatusCode::kObjectNotInPrerequisiteState, "{} of {} groups failed",
-                   failure_count.load(), topology.groups.size());
 }
 
 Result<GroupReports> GetGroupReports(const GroupSpec& group) {
@@ -145,6 +127,15 @@ TableRow SummarizeGroup(const GroupSpec& group, const std::vector<Result<NodeRep
           FormatOldestPrepare(*primary)};
 }
 
+void PrintFleetOutput(const FleetOptions& options, const nlohmann::json& json,
+                      const std::vector<TableRow>& rows) {
+  if (options.prints_json) {
+    fmt::print("{}\n", FormatJson(json, 2));
+  } else {
+    PrintTable(rows);
+  }
+}
+
 Status PrintFleetStatus(const FleetOptions& options) {
   RaiseDescriptorLimit();
   ASSIGN_OR_RETURN(const Topology topology, LoadTopology(options));
@@ -161,13 +152,64 @@ Status PrintFleetStatus(const FleetOptions& options) {
     groups[group.name] = MakeGroupStatusJson(reports[index].names, reports[index].reports);
     rows.push_back(SummarizeGroup(group, reports[index].reports));
   }
-  if (options.prints_json) {
-    fmt::print("{}\n", FormatJson(groups, 2));
-  } else {
-    PrintTable(rows);
-  }
+  PrintFleetOutput(options, groups, rows);
   return RunForEachGroup(topology,
                          [&](size_t index) { return RequirePrimary(reports[index].reports); });
+}
+
+Status CreateRestorePoint(const FleetOptions& options) {
+  ASSIGN_OR_RETURN(const Topology topology, LoadTopology(options));
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> indexes,
+                   CreateFleetRestorePoint(topology, options.point_name, options.hold_ms,
+                                           std::chrono::seconds(options.timeout_seconds)));
+  nlohmann::json groups = nlohmann::json::object();
+  std::vector<TableRow> rows = {{"GROUP", "INDEX"}};
+  for (size_t index = 0; index < indexes.size(); ++index) {
+    groups[topology.groups[index].name] = indexes[index];
+    rows.push_back({topology.groups[index].name, std::to_string(indexes[index])});
+  }
+  PrintFleetOutput(options, groups, rows);
+  return MakeOkStatus();
+}
+
+std::string GetDecisionName(std::optional<Decision> decision, const char* undecided_name) {
+  if (!decision) return undecided_name;
+  return decision == Decision::kCommit ? "committed" : "rolled back";
+}
+
+Status ReconcilePayments(const FleetOptions& options) {
+  static constexpr const char* kStateNames[] = {
+      "undecided", "partly committed", "partly rolled back", "opposite decisions", "too old"};
+  ASSIGN_OR_RETURN(const Topology topology, LoadTopology(options));
+  ReconciliationOptions reconciliation = options.reconciliation;
+  reconciliation.matches_xa_ids = options.matching_rule == "xa";
+  reconciliation.commits_branches |= reconciliation.rolls_back_branches;
+  if (options.maximum_age_seconds)
+    reconciliation.maximum_age = std::chrono::seconds(*options.maximum_age_seconds);
+  reconciliation.timeout = std::chrono::seconds(options.timeout_seconds);
+  ASSIGN_OR_RETURN(const std::vector<PaymentReport> payments,
+                   ReconcileFleet(topology, reconciliation));
+  nlohmann::json output = nlohmann::json::array();
+  std::vector<TableRow> rows = {{"GID", "GROUP", "BRANCH", "PAYMENT", "ACTION"}};
+  for (const PaymentReport& payment : payments) {
+    const std::string state = kStateNames[ToInteger(payment.state)];
+    const std::string action = GetDecisionName(payment.applied_decision, "none");
+    output.push_back({{"state", state}, {"action", action}});
+    for (const PaymentBranch& branch : payment.branches) {
+      const std::string& group_name = topology.groups[branch.group_index].name;
+      const std::string branch_state = GetDecisionName(branch.decision, "prepared");
+      output.back()["branches"].push_back(
+          {{"gid", branch.gid}, {"group", group_name}, {"state", branch_state}});
+      rows.push_back({FormatJson(nlohmann::json(branch.gid)), group_name, branch_state, state,
+                      branch.decision ? "none" : action});
+    }
+  }
+  PrintFleetOutput(options, output, rows);
+  const auto opposite_count =
+      std::ranges::count(payments, PaymentState::kOppositeDecisions, &PaymentReport::state);
+  if (opposite_count == 0) return MakeOkStatus();
+  return MakeError(StatusCode::kObjectNotInPrerequisiteState, "{} payments have opposite decisions",
+                   opposite_count);
 }
 
 FleetOptions& BindFleetCommand(CLI::App& command, Status (*run)(const FleetOptions&)) {
@@ -204,6 +246,39 @@ void RegisterFleetCommand(CLI::App& app) {
   CLI::App& status = *fleet.add_subcommand("status", "Print the state of every group");
   status.footer("The exit code is 1 if a group has no primary.");
   AddJsonFlag(status, BindFleetCommand(status, PrintFleetStatus).prints_json);
+
+  CLI::App& point = *fleet.add_subcommand(
+      "restore-point", "Log a point to which all groups can be restored together");
+  FleetOptions& point_options = BindFleetCommand(point, CreateRestorePoint);
+  point.add_option("--name", point_options.point_name, "A name that was not used before")
+      ->required();
+  point.add_option("--hold-ms", point_options.hold_ms, "The longest delay of COMMIT PREPARED")
+      ->check(CLI::Range(0, 60'000));
+  AddTimeoutOption(point, point_options.timeout_seconds);
+  AddJsonFlag(point, point_options.prints_json);
+
+  CLI::App& reconcile =
+      *fleet.add_subcommand("reconcile", "Match the prepares and outcomes of all groups");
+  reconcile.footer("The exit code is 1 if a payment has opposite decisions.");
+  FleetOptions& options = BindFleetCommand(reconcile, ReconcilePayments);
+  reconcile
+      .add_option("--match", options.matching_rule,
+                  "The branches of a payment share their gid, or their XA global id")
+      ->required()
+      ->check(CLI::IsMember({"gid", "xa"}));
+  reconcile.add_flag("--only-open", options.reconciliation.checks_only_open_payments,
+                     "Read only the outcomes of payments with a prepared branch");
+  reconcile.add_flag("--commit", options.reconciliation.commits_branches,
+                     "Commit the branches of payments that a group has committed");
+  reconcile.add_flag("--after-restore", options.reconciliation.rolls_back_branches,
+                     "As --commit, and roll back all others. No coordinator may be connected");
+  reconcile
+      .add_option("--maximum-age-seconds", options.maximum_age_seconds,
+                  "A payment with an older prepare is only reported; default: the shortest outcome "
+                  "retention")
+      ->check(CLI::Range(0, 1'000'000'000));
+  AddTimeoutOption(reconcile, options.timeout_seconds);
+  AddJsonFlag(reconcile, options.prints_json);
 }
 
 }  // namespace tallydb::cli

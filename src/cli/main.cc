@@ -35,6 +35,7 @@ int main(int argument_count, char** arguments) {
   RegisterVerifyCommand(app);
   RegisterBackupCommand(app);
   RegisterRestoreCommand(app);
+  RegisterRepositoryCommand(app);
   RefuseEmptyValues(app);
   CLI11_PARSE(app, argument_count, arguments);
   if (!app.get_subcommands().empty()) return EXIT_SUCCESS;

@@ -17,6 +17,7 @@ struct RestoreCommandOptions {
   std::string data_directory;
   std::optional<uint64_t> target_index;
   std::optional<std::string> target_time;
+  std::optional<std::string> target_name;
   std::string host = "127.0.0.1";
   int sql_port = kDefaultBasePort;
   std::vector<std::string> assignments;
@@ -30,6 +31,7 @@ Result<backup::RestoreReport> RestoreNode(const RestoreCommandOptions& options) 
                    backup::Repository::OpenExisting(options.source.repository_path));
   ASSIGN_OR_RETURN(backup::RestoreOptions restore_options, MakeRestoreOptions(options.source));
   if (options.target_index) restore_options.target_index = LogIndex{*options.target_index};
+  restore_options.target_name = options.target_name;
   if (options.target_time) {
     ASSIGN_OR_RETURN(restore_options.target_time, backup::ParseTargetTime(*options.target_time));
   }
@@ -86,8 +88,12 @@ void RegisterRestoreCommand(CLI::App& app) {
   CLI::Option* index =
       command.add_option("--to-index", options.target_index,
                          "The last entry to apply; default: the last archived one");
-  command.add_option("--to-time", options.target_time, "Such as \"2027-01-06 09:30:00+01\"")
-      ->excludes(index);
+  CLI::Option* time =
+      command.add_option("--to-time", options.target_time, "Such as \"2027-01-06 09:30:00+01\"")
+          ->excludes(index);
+  command.add_option("--to-point", options.target_name, "The name of a `fleet restore-point`")
+      ->excludes(index)
+      ->excludes(time);
   AddAddressOptions(command, options.host, options.sql_port);
   AddSettingOption(command, options.assignments);
   AddJsonFlag(command, options.prints_json);

@@ -65,6 +65,19 @@ struct RepositoryReport {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RepositoryReport, was_used, archive_path,
                                                 archived_index)
 
+// Each of the first three steps runs on all groups before the next. kRelease cancels a hold.
+enum class RestorePointStep : uint8_t { kHold = 1, kMark = 2, kValidate = 3, kRelease = 4 };
+
+struct RestorePointRequest {
+  RestorePointStep step = RestorePointStep::kRelease;
+  std::string name;
+  uint64_t attempt_id = 0;
+  int64_t hold_ms = 0;
+  uint64_t marker_index = 0;  // Only for kValidate.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RestorePointRequest, step, name, attempt_id,
+                                                hold_ms, marker_index)
+
 inline constexpr AdminMethod<EmptyMessage, NodeReport> kGetStatusMethod{"get_status"};
 // These need the primary.
 inline constexpr AdminMethod<MemberRequest, EmptyMessage> kPromoteMethod{"promote"};
@@ -73,6 +86,8 @@ inline constexpr AdminMethod<MemberRequest, EmptyMessage> kRemoveMemberMethod{"r
 inline constexpr AdminMethod<MemberRequest, EmptyMessage> kFinalizeUpgradeMethod{
     "finalize_upgrade"};
 inline constexpr AdminMethod<BackupRequest, EmptyMessage> kRegisterBackupMethod{"register_backup"};
+inline constexpr AdminMethod<RestorePointRequest, IndexMessage> kRestorePointMethod{
+    "restore_point"};
 inline constexpr AdminMethod<EmptyMessage, IndexMessage> kLogComparisonPointMethod{
     "log_comparison_point"};
 // kObjectNotInPrerequisiteState until the node has applied the comparison point.

@@ -8,6 +8,7 @@
 #include "base/wait_for_callback.h"
 #include "commit/storage/verification.h"
 #include "server/admin_protocol.h"
+#include "server/restore_point_steps.h"
 
 namespace tallydb {
 namespace {
@@ -124,6 +125,12 @@ AdminService::AdminService(Transport& transport, const NodeComponents& node,
     ASSIGN_OR_RETURN(const LogIndex index, node_.read_index_service.FetchReadIndex());
     return IndexMessage{ToInteger(index)};
   });
+  Register(kRestorePointMethod, *membership_executor_,
+           [this](const RestorePointRequest& request) -> Result<IndexMessage> {
+             ASSIGN_OR_RETURN(const LogIndex index,
+                              RunRestorePointStep(node_.transaction_manager, request));
+             return IndexMessage{ToInteger(index)};
+           });
   Register(kDescribeRepositoryMethod, *backup_executor_, [this](const BackupRequest& request) {
     return DescribeRepository(node_, request.repository_path);
   });

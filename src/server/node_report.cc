@@ -68,6 +68,7 @@ NodeReport CollectNodeReport(const NodeComponents& node) {
   NodeReport report{
       .version = TALLYDB_VERSION,
       .group_format = ToInteger(node.commit_node.GetGroupFormat()),
+      .outcome_retention_seconds = node.config.outcome_retention_seconds,
       .pid = getpid(),
       .node_id = ToInteger(status.node_id),
       .sql_address = node.config.sql_address,

@@ -34,6 +34,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberReport, node_id, peer_addr
 struct NodeReport {
   std::string version;
   uint32_t group_format = 1;
+  int64_t outcome_retention_seconds = 0;
   int pid = 0;
   uint64_t node_id = 0;
   std::string sql_address;
@@ -75,10 +76,10 @@ struct NodeReport {
   std::string error;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
-    NodeReport, version, group_format, pid, node_id, sql_address, peer_address, role, epoch,
-    primary_id, members, first_log_index, last_log_index, commit_index, applied_index,
-    engine_durable_index, log_size_bytes, apply_lag_seconds, is_apply_lag_known, is_member,
-    tolerates_old_disk, old_disk_risk, open_prepare_count, oldest_prepare_gid,
+    NodeReport, version, group_format, outcome_retention_seconds, pid, node_id, sql_address,
+    peer_address, role, epoch, primary_id, members, first_log_index, last_log_index, commit_index,
+    applied_index, engine_durable_index, log_size_bytes, apply_lag_seconds, is_apply_lag_known,
+    is_member, tolerates_old_disk, old_disk_risk, open_prepare_count, oldest_prepare_gid,
     oldest_prepare_age_seconds, session_count, is_disk_space_low, seed_received_bytes,
     seed_total_bytes, seed_remaining_seconds, seed_donor, is_rebuilding, damage,
     recovery_committed_count, recovery_rolled_back_count, recovery_in_doubt_count, error)

@@ -11,6 +11,7 @@
 #include "transaction/locks/removal_history.h"
 #include "transaction/locks/row_table.h"
 #include "transaction/locks/table_locks.h"
+#include "transaction/two_phase/decision_gate.h"
 #include "transaction/two_phase/outcome_expiry.h"
 #include "transaction/two_phase/transaction_ids.h"
 #include "transaction/two_phase/two_phase_rows.h"
@@ -86,6 +87,7 @@ struct PrimaryState {
   TableLocks tables;
   SerializableValidator validator;
   PreparedTransactions prepared;
+  DecisionGate decision_gate;
   bool has_restored_prepares = false;  // Set before any connection attaches.
   TransactionIds transaction_ids;
   RemovalHistory removals;

@@ -213,3 +213,29 @@ def test_restored_copy_cannot_reach_the_old_group_or_its_repository(start_group,
         )
         assert result.returncode == 1
         assert "is not empty" in node.create("restore", "--repository", repository, check=False).stderr
+
+
+def test_repository_is_verified_and_expired_without_a_node(start_archiving_group, repository):
+    group = start_archiving_group()
+    backup_indexes = []
+    with group.connect() as connection:
+        for number in range(3):
+            backup_indexes.append(create_backup(group.nodes[0], repository)["index"])
+            wait_until_archived(repository, commit_event(connection, number))
+    group.stop()
+
+    def run_command(*arguments, **options):
+        return run_tallydb("repository", *arguments, "--repository", repository, "--json", **options)
+
+    assert json.loads(run_command("verify").stdout)["first_index"] == backup_indexes[0]
+    report = json.loads(run_command("expire", "--keep", 2).stdout)
+    assert report["backup_count"] == 1 and report["archive_file_count"] > 0
+    assert json.loads(run_command("verify").stdout)["first_index"] == backup_indexes[1]
+    with restore_and_connect(group, repository, "--to-index", backup_indexes[2] - 1) as restored:
+        assert list_events(restored) == [0]
+
+    invert_middle_byte(list_archive_files(repository)[-1][2])
+    assert "checksum mismatch" in run_command("verify", check=False).stderr
+    invert_middle_byte(max(repository.glob("backups/*/engine/MANIFEST-*")))
+    assert run_command("expire", "--keep", 1, check=False).returncode == 1
+    assert len(list(repository.glob("backups/0*"))) == 2

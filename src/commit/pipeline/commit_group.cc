@@ -91,4 +91,12 @@ Status CommitGroupReader::GetStatus() const {
   return MakeOkStatus();
 }
 
+Status VisitRecords(const LogEntry& entry, absl::FunctionRef<Status(const GroupRecord&)> visit) {
+  if (entry.GetType() != EntryType::kCommitGroup) return MakeOkStatus();
+  CommitGroupReader reader(entry.GetPayload());
+  while (const std::optional<GroupRecord> record = reader.ReadRecord())
+    RETURN_IF_ERROR(visit(*record));
+  return reader.GetStatus();
+}
+
 }  // namespace tallydb

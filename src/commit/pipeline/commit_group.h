@@ -2,6 +2,8 @@
 
 // The payload of a commit group's log entry. README.md describes the format.
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -11,6 +13,7 @@
 #include "base/status.h"
 #include "commit/commit_service.h"
 #include "engine/mutation.h"
+#include "log/log_entry.h"
 
 namespace tallydb {
 
@@ -70,5 +73,8 @@ class CommitGroupReader {
   ByteReader reader_;
   uint8_t format_version_;
 };
+
+// Calls `visit` for each record of `entry`, if it is a commit group.
+Status VisitRecords(const LogEntry& entry, absl::FunctionRef<Status(const GroupRecord&)> visit);
 
 }  // namespace tallydb

@@ -17,14 +17,6 @@ bool IsInternalRecord(const GroupRecord& record) {
 
 }  // namespace
 
-Status VisitRecords(const LogEntry& entry, absl::FunctionRef<Status(const GroupRecord&)> visit) {
-  if (entry.GetType() != EntryType::kCommitGroup) return MakeOkStatus();
-  CommitGroupReader reader(entry.GetPayload());
-  while (const std::optional<GroupRecord> record = reader.ReadRecord())
-    RETURN_IF_ERROR(visit(*record));
-  return reader.GetStatus();
-}
-
 Status LogFormatter::WriteOpenTransactions(const EngineSnapshot& snapshot,
                                            const OpenTransactionFilter& filter,
                                            OutputWriter write_output) {

@@ -16,8 +16,6 @@ namespace tallydb {
 
 using OutputWriter = absl::FunctionRef<Status(std::string_view)>;
 
-Status VisitRecords(const LogEntry& entry, absl::FunctionRef<Status(const GroupRecord&)> visit);
-
 // Selects the parts of open transactions that can precede the first entry of a stream.
 struct OpenTransactionFilter {
   std::function<bool(const PreparedTransactionInfo&)> selects_prepare;

@@ -179,7 +179,7 @@ Status LoadReservedRows(PrimaryState& primary, const LockOwner& owner) {
   return {};
 }
 
-Status DecideOpenTransaction(TransactionConnection& connection,
+Status DecideOpenTransaction(TransactionConnection& connection, StatementWaiter& waiter,
                              const PreparedTransaction& open_transaction,
                              const DecisionRequest& request) {
   PrimaryState& primary = connection.GetPrimary();
@@ -189,7 +189,11 @@ Status DecideOpenTransaction(TransactionConnection& connection,
   if (open_transaction.record.large_write_id && request.decision == Decision::kCommit) {
     FlushBeforeLargeCommit(primary.commit_service, *open_transaction.record.large_write_id);
   }
-  ASSIGN_OR_RETURN(const LogIndex index, SequenceDecision(connection, open_transaction, request));
+  const auto sequence = [&] { return SequenceDecision(connection, open_transaction, request); };
+  ASSIGN_OR_RETURN(const LogIndex index, request.decision == Decision::kCommit
+                                             ? primary.decision_gate.SequenceCommit(
+                                                   connection.GetNode().clock, waiter, sequence)
+                                             : sequence());
   const auto transaction = primary.prepared.RemoveTransaction(request.gid);
   if (transaction->assigned_id) primary.transaction_ids.MarkEnded(*transaction->assigned_id);
   LockOwner& owner = *transaction->owner;
@@ -234,7 +238,7 @@ Result<Result<DecisionResult>> TryDecide(TransactionConnection& connection, Stat
     if (Status status = CheckMayDecide(request, transaction->record.info.owner); !status.IsOk()) {
       return Answer(std::move(status));
     }
-    RETURN_IF_ERROR(DecideOpenTransaction(connection, *transaction, request));
+    RETURN_IF_ERROR(DecideOpenTransaction(connection, waiter, *transaction, request));
     return Answer(DecisionResult::kDecided);
   }
 

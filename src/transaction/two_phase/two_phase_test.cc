@@ -1,3 +1,4 @@
+#include "transaction/primary_state.h"
 #include "transaction/testing/transaction_fixture.h"
 
 namespace tallydb {
@@ -160,6 +161,23 @@ TEST_F(TwoPhaseTest, SchemaChangeBehindPreparedTransactionLetsStatementsThrough)
   EXPECT_OK(Begin()->LockTable(7, TableLockMode::kRowExclusive));
   EXPECT_EQ(DecidePrepared("gid", Decision::kCommit), "0");
   EXPECT_OK(status.get());
+}
+
+TEST_F(TwoPhaseTest, HoldDelaysOnlyCommitsAndEndsWhenOnePassesItsExpiry) {
+  DecisionGate& gate = database_.GetManager().GetPrimaryState()->decision_gate;
+  ASSERT_OK(gate.BeginHold(1, GetSystemMonotonicTime(), kNoDeadline));
+  ASSERT_OK(PrepareRows("held", {{"a", "10"}}));
+  ASSERT_OK(PrepareRows("aborted", {{"b", "10"}}));
+  EXPECT_EQ(DecidePrepared("aborted", Decision::kRollback), "0");
+  auto result = RunAsync([&] { return DecidePrepared("held", Decision::kCommit); });
+  EXPECT_EQ(result.wait_for(std::chrono::milliseconds(50)), std::future_status::timeout);
+  EXPECT_TRUE(gate.EndHold(1));
+  EXPECT_EQ(result.get(), "0");
+
+  ASSERT_OK(PrepareRows("late", {{"a", "11"}}));
+  ASSERT_OK(gate.BeginHold(2, GetSystemMonotonicTime(), GetSystemMonotonicTime()));
+  EXPECT_EQ(DecidePrepared("late", Decision::kCommit), "0");
+  EXPECT_FALSE(gate.EndHold(2));
 }
 
 class OutcomeExpiryTest : public TwoPhaseTest {

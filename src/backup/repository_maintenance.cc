@@ -1,0 +1,70 @@
+#include "backup/repository_maintenance.h"
+
+#include <map>
+
+#include "backup/restore.h"
+
+namespace tallydb::backup {
+
+Result<RepositorySummary> VerifyRepository(const Repository& repository, const Repository& archive,
+                                           EngineFactory& engine_factory,
+                                           const ProgressCallback& report_progress) {
+  ASSIGN_OR_RETURN(const std::vector<BackupDirectory> backups, repository.ListBackups());
+  if (backups.empty())
+    return MakeError(StatusCode::kUndefinedFile, "\"{}\" holds no backup", repository.GetPath());
+  std::map<LogIndex, EntryChecksum> end_checksums;
+  for (const BackupDirectory& backup : backups) {
+    report_progress("verifying backups",
+                    static_cast<double>(end_checksums.size()) / backups.size());
+    ASSIGN_OR_RETURN(const BackupDescription description, backup.ReadDescription());
+    RETURN_IF_ERROR(VerifyBackup(backup, description, engine_factory));
+    end_checksums[description.end_position.index] = description.end_checksum;
+  }
+  ASSIGN_OR_RETURN(const LogIndex end_index, FindArchiveEnd(archive, {}));
+  const LogIndex newest_index = end_checksums.rbegin()->first;
+  LogIndex index = end_checksums.begin()->first;
+  const LogIndex first_index = end_index < newest_index ? newest_index : index;
+  EntryFiles files = archive.GetArchive();
+  for (EntryChecksum checksum = end_checksums[index]; index < end_index;) {
+    ASSIGN_OR_RETURN(const std::vector<LogEntry> entries, files.ReadEntries(index + 1, checksum));
+    if (entries.empty()) return MakeMissingEntryError(index + 1);
+    for (const LogEntry& entry : entries) {
+      index = entry.GetIndex();
+      checksum = entry.GetChecksum();
+      if (const auto end = end_checksums.find(index); end != end_checksums.end()) {
+        RETURN_IF_ERROR(CheckSameHistory(index, checksum, end->second, "the archive and a backup"));
+      }
+    }
+    report_progress("verifying the archive",
+                    1 - static_cast<double>(end_index - std::min(index, end_index)) /
+                            (end_index - end_checksums.begin()->first));
+  }
+  return RepositorySummary{backups.size(), first_index, std::max(index, newest_index)};
+}
+
+Result<ExpiryReport> ExpireBackups(const Repository& repository, const Repository& archive,
+                                   size_t kept_backup_count, EngineFactory& engine_factory) {
+  CHECK(kept_backup_count > 0, "kept_backup_count={}", kept_backup_count);
+  ASSIGN_OR_RETURN(const UniqueDescriptor lock, LockBackups(repository));
+  ASSIGN_OR_RETURN(const std::vector<BackupDirectory> backups, repository.ListBackups());
+  if (backups.empty()) return ExpiryReport();
+  ExpiryReport report{backups.size() - std::min(backups.size(), kept_backup_count)};
+  const BackupDirectory& oldest_kept = backups[report.backup_count];
+  ASSIGN_OR_RETURN(const BackupDescription description, oldest_kept.ReadDescription());
+  RETURN_IF_ERROR(VerifyBackup(oldest_kept, description, engine_factory));
+
+  // The rename keeps a partly deleted backup from being listed.
+  FileSystem& file_system = GetPosixFileSystem();
+  const std::string expired_path = JoinPath(repository.GetBackupsPath(), "expired");
+  RETURN_IF_ERROR(file_system.Remove(expired_path));
+  for (const BackupDirectory& backup : std::span(backups).first(report.backup_count)) {
+    RETURN_IF_ERROR(file_system.Rename(backup.path, expired_path));
+    RETURN_IF_ERROR(file_system.SyncDirectory(repository.GetBackupsPath()));
+    RETURN_IF_ERROR(file_system.Remove(expired_path));
+  }
+  ASSIGN_OR_RETURN(report.archive_file_count,
+                   archive.GetArchive().RemoveFilesBefore(description.end_position.index));
+  return report;
+}
+
+}  // namespace tallydb::backup

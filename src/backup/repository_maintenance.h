@@ -1,0 +1,33 @@
+#pragma once
+
+// Work on a repository that needs no node. All functions block.
+
+#include <cstddef>
+
+#include "backup/backup.h"
+
+namespace tallydb::backup {
+
+struct RepositorySummary {
+  size_t backup_count = 0;
+  // A restore can end at every index in this range.
+  LogIndex first_index{};
+  LogIndex last_index{};
+};
+
+// Reads every backup, and every archived entry after the oldest one.
+Result<RepositorySummary> VerifyRepository(const Repository& repository, const Repository& archive,
+                                           EngineFactory& engine_factory,
+                                           const ProgressCallback& report_progress);
+
+struct ExpiryReport {
+  size_t backup_count = 0;
+  size_t archive_file_count = 0;
+};
+
+// Deletes all but the newest `kept_backup_count` backups, and the archive files that none of these
+// needs. Deletes nothing unless the oldest kept backup is intact.
+Result<ExpiryReport> ExpireBackups(const Repository& repository, const Repository& archive,
+                                   size_t kept_backup_count, EngineFactory& engine_factory);
+
+}  // namespace tallydb::backup

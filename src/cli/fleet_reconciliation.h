@@ -1,0 +1,50 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cli/topology.h"
+#include "transaction/types.h"
+
+namespace tallydb::cli {
+
+struct ReconciliationOptions {
+  // True: a gid is FORMAT_GLOBALID_BRANCH, as pgJDBC writes an XA id. False: all branches of a
+  // payment have one gid.
+  bool matches_xa_ids = false;
+  bool checks_only_open_payments = false;
+  bool commits_branches = false;
+  bool rolls_back_branches = false;
+  // An outcome of a payment with an older prepare can have expired, so it is only reported. The
+  // default is the shortest outcome retention.
+  std::optional<Duration> maximum_age;
+  Duration timeout{};
+};
+
+struct PaymentBranch {
+  size_t group_index = 0;
+  std::string gid;
+  std::optional<Decision> decision;  // Empty while it is prepared.
+  WallTime time;                     // Of the decision, or else of the prepare.
+};
+
+enum class PaymentState : uint8_t {
+  kUndecided,
+  kPartlyCommitted,
+  kPartlyRolledBack,
+  kOppositeDecisions,
+  kTooOld
+};
+
+struct PaymentReport {
+  std::vector<PaymentBranch> branches;  // As they were found.
+  PaymentState state = PaymentState::kUndecided;
+  std::optional<Decision> applied_decision;
+};
+
+// Returns the payments that have a prepared branch or opposite decisions.
+Result<std::vector<PaymentReport>> ReconcileFleet(const Topology& topology,
+                                                  const ReconciliationOptions& options);
+
+}  // namespace tallydb::cli

@@ -1,0 +1,193 @@
+"""Restore points and the reconciliation of payments between two groups."""
+
+import contextlib
+import itertools
+import json
+import random
+import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from operations.test_runbooks import run_runbook
+from support.commands import run_tallydb
+from support.ports import PortBlock
+from support.replica_group import HOST, query_value
+from support.waiting import wait_until
+
+GROUP_NAMES = ["wallets", "merchants"]
+MACHINES = {"a": "127.0.0.1", "b": "127.0.0.2", "c": "127.0.0.3"}
+
+
+class Fleet:
+    def __init__(self, directory, machines):
+        directory.mkdir()
+        self.directory, self.machines, self.ports = directory, machines, PortBlock()
+        self.topology_path = directory / "fleet.toml"
+        lines = ['data_directory = "data"', 'secrets_directory = "secrets"',
+                 "settings = { memory_budget_mb = 128, log_segment_size_mb = 4 }", "[machines]",
+                 *(f'{machine} = "{MACHINES[machine]}"' for machine in machines), "[groups]",
+                 *(f'{name} = {{ port = {self.get_port(name)}, machines = {json.dumps(machines)},'
+                   f' settings = {{ log_archive_directory = "{directory / name}" }} }}'
+                   for name in GROUP_NAMES)]
+        self.topology_path.write_text("\n".join(lines))
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *exception):
+        self.stop()
+        self.ports.close()
+
+    def get_port(self, name):
+        return self.ports.base_port + GROUP_NAMES.index(name)
+
+    def get_environment(self):
+        return {"TOPOLOGY": self.topology_path, "SECRETS": self.directory / "secrets", "MACHINE": "a"}
+
+    def run(self, *arguments, **options):
+        return run_tallydb("fleet", *arguments, "--topology", self.topology_path, **options)
+
+    def create(self):
+        self.run("init")
+        for machine in self.machines:
+            self.run("start", "--create", "--machine", machine)
+        for name in GROUP_NAMES:
+            self.execute(name, "CREATE TABLE IF NOT EXISTS accounts (id text PRIMARY KEY, balance int)")
+
+    def stop(self):
+        for machine in self.machines:
+            self.run("stop", "--machine", machine)
+
+    def connect(self, name):
+        password = (self.directory / "secrets" / f"{name}.password").read_text().strip()
+        return psycopg.connect(
+            host=",".join(MACHINES[machine] for machine in self.machines), port=self.get_port(name),
+            user="tallydb", password=password, target_session_attrs="read-write", autocommit=True)
+
+    def execute(self, name, statement):
+        """Repeats `statement` until a primary has answered."""
+        def try_statement():
+            with self.connect(name) as connection:
+                return connection.execute(statement)
+
+        wait_until(try_statement, statement, ignored_errors=psycopg.OperationalError)
+
+    def reconcile(self, *arguments):
+        """Returns the exit code, and the state and action of each payment by its first gid."""
+        result = self.run("reconcile", "--json", *arguments, check=False)
+        return result.returncode, {
+            min(branch["gid"] for branch in payment["branches"]): (payment["state"], payment["action"])
+            for payment in json.loads(result.stdout)}
+
+
+def make_prepare(gid, amount=0):
+    return f"BEGIN; INSERT INTO accounts VALUES ('{gid}', {amount}); PREPARE TRANSACTION '{gid}'"
+
+
+def run_payments(fleet, gids, committed_gids, is_stopping):
+    while not is_stopping.is_set():
+        gid, decision = next(gids), "ROLLBACK"
+        with contextlib.suppress(psycopg.OperationalError):
+            for name, amount in zip(random.sample(GROUP_NAMES, 2), (gid, -gid)):
+                with fleet.connect(name) as connection:
+                    connection.execute(make_prepare(gid, amount))
+            decision = "COMMIT"
+        for name in random.sample(GROUP_NAMES, 2):
+            fleet.execute(name, f"{decision} PREPARED '{gid}'")
+        if decision == "COMMIT":
+            committed_gids.add(str(gid))
+
+
+def test_restored_fleet_has_no_half_applied_payment(tmp_path):
+    committed_gids, gids_by_point, is_stopping = set(), {}, threading.Event()
+    gids, point_numbers = itertools.count(1), itertools.count()
+
+    def try_restore_point():
+        point, earlier_gids = f"point/{next(point_numbers)}", set(committed_gids)
+        run_runbook(fleet, "Restore a fleet", tmp_path, POINT=point)
+        gids_by_point[point] = earlier_gids
+        return True
+
+    with Fleet(tmp_path / "live", list(MACHINES)) as fleet, ThreadPoolExecutor(6) as executor:
+        fleet.create()
+        for name in GROUP_NAMES:
+            run_tallydb("promote", "--data-dir", fleet.directory / "data" / f"{name}@a")
+            run_tallydb("backup", "--data-dir", fleet.directory / "data" / f"{name}@a",
+                        "--repository", fleet.directory / name)
+        clients = [executor.submit(run_payments, fleet, gids, committed_gids, is_stopping) for _ in range(6)]
+        try:
+            for machine in MACHINES:
+                expected_count = len(committed_gids) + 20
+                wait_until(lambda: len(committed_gids) >= expected_count, "payments commit")
+                wait_until(try_restore_point, "a restore point is valid", ignored_errors=AssertionError)
+                fleet.run("stop", "--machine", machine)
+                fleet.run("start", "--machine", machine)
+        finally:
+            is_stopping.set()
+        for client in clients:
+            client.result()
+
+    for number, (point, earlier_gids) in enumerate(gids_by_point.items()):
+        with Fleet(tmp_path / f"restored-{number}", ["a"]) as restored:
+            shutil.copytree(fleet.directory / "secrets", restored.directory / "secrets")
+            for name in GROUP_NAMES:
+                run_runbook(restored, "Restore a fleet", restored.directory / "data" / f"{name}@a", 1,
+                            REPOSITORY=fleet.directory / name, POINT=point, GROUP=name, HOST=HOST,
+                            PORT=restored.get_port(name))
+            run_runbook(restored, "Restore a fleet", tmp_path, 2, MATCH="gid")
+
+            assert sum(map(int, run_runbook(restored, "Total over several groups", tmp_path).split())) == 0
+            payments = []
+            for name in GROUP_NAMES:
+                with restored.connect(name) as connection:
+                    assert query_value(connection, "SELECT count(*) FROM pg_prepared_xacts") == 0
+                    payments.append(set(query_value(connection, "SELECT array_agg(id) FROM accounts")))
+            assert payments[0] == payments[1] >= earlier_gids
+
+
+def test_decision_during_an_expired_hold_invalidates_the_point(tmp_path):
+    with Fleet(tmp_path / "live", ["a"]) as fleet, ThreadPoolExecutor(6) as executor:
+        fleet.create()
+        is_stopping, gids, names = threading.Event(), itertools.count(1), itertools.count()
+        clients = [executor.submit(run_payments, fleet, gids, set(), is_stopping) for _ in range(6)]
+
+        def try_point_without_hold():
+            name = str(next(names))
+            result = fleet.run("restore-point", "--name", name, "--hold-ms", 0, check=False)
+            return "the hold ended" in result.stderr and name
+
+        try:
+            invalid_name = wait_until(try_point_without_hold, "a decision passes a hold")
+        finally:
+            is_stopping.set()
+        for client in clients:
+            client.result()
+        assert "already used" in fleet.run("restore-point", "--name", invalid_name, check=False).stderr
+    assert not list(fleet.directory.glob(f"*/restore-points/{invalid_name.encode().hex()}-*"))
+
+
+@pytest.mark.parametrize("matching_rule", ["gid", "xa"])
+def test_reconciliation_reports_and_commits_but_does_not_roll_back(tmp_path, matching_rule):
+    def make_gid(payment, name="merchants"):
+        return f"7_{payment}_{name}" if matching_rule == "xa" else payment
+
+    with Fleet(tmp_path / "live", ["a"]) as fleet:
+        fleet.create()
+        for payment, decisions in {"p": ["", ""], "p1": ["COMMIT", ""], "p2": ["", "ROLLBACK"],
+                                   "p3": ["COMMIT", "ROLLBACK"], "p4": ["COMMIT", "COMMIT"]}.items():
+            for name, decision in zip(GROUP_NAMES, decisions):
+                fleet.execute(name, make_prepare(make_gid(payment, name)))
+                if decision:
+                    fleet.execute(name, f"{decision} PREPARED '{make_gid(payment, name)}'")
+        expected = {make_gid("p"): ("undecided", "none"), make_gid("p2"): ("partly rolled back", "none")}
+        open_arguments = ["--match", matching_rule, "--only-open", "--commit"]
+
+        assert fleet.reconcile(*open_arguments, "--maximum-age-seconds", 0) == (
+            0, {make_gid(payment): ("too old", "none") for payment in ("p", "p1", "p2")})
+        assert fleet.reconcile(*open_arguments) == (
+            0, {**expected, make_gid("p1"): ("partly committed", "committed")})
+        assert fleet.reconcile("--match", matching_rule) == (
+            1, {**expected, make_gid("p3"): ("opposite decisions", "none")})
