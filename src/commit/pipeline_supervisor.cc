@@ -92,6 +92,7 @@ Status PipelineSupervisor::OpenPipeline() {
   const std::lock_guard opening_lock(opening_mutex_);
   ASSIGN_OR_RETURN(RecoveredState state, RecoverNode(context_, accepts_damaged_engine_));
   if (!state.storage.has_engine) context_.is_rebuilding = true;
+  open_time_ = context_.GetTime();
 
   // Runs `handler` on the executor, unless the pipeline has been stopped by then.
   const auto post_event = [this, number = ++pipeline_number_](auto handler) {
@@ -176,7 +177,7 @@ Status PipelineSupervisor::RepairEngine(Pipeline& pipeline) {
   const std::optional<SeedProgress> progress = seeder_.GetProgress();
   const MonotonicTime now = context_.GetTime();
   if (pipeline.HasEngine() || progress) donor_search_start_time_ = now;
-  if (!is_damaged) is_damage_stored_ = accepts_damaged_engine_ = false;
+  if (!is_damaged) is_damage_stored_ = accepts_damaged_engine_ = is_discard_refused_ = false;
   if (pipeline.HasEngine() && !is_damaged) return MakeOkStatus();
 
   RETURN_IF_ERROR(StoreRepairState(pipeline));
@@ -184,11 +185,15 @@ Status PipelineSupervisor::RepairEngine(Pipeline& pipeline) {
     ASSIGN_OR_RETURN(const DurablePoint point, context_.directory.ReadDurablePoint());
     if (ListPeerAddresses(context_, point.membership.membership).empty()) return MakeOkStatus();
   }
-  RequestSeed(pipeline, /*source_address=*/"");
-  if (pipeline.HasEngine()) {
-    return accepts_damaged_engine_ ? MakeOkStatus() : RestartPipeline(KeepStorage);
+  if (pipeline.HasEngine() && !accepts_damaged_engine_) return RestartPipeline(KeepStorage);
+  if (progress) {
+    // An eighth more is for the log that arrives meanwhile.
+    required_seed_space_bytes_ =
+        (progress->download.total_size_bytes - progress->download.copied_size_bytes) / 8 * 9 +
+        context_.options.minimum_free_space_bytes;
   }
-  if (progress) return FreeSpaceForSeed(progress->download);
+  if (progress || is_discard_refused_) RETURN_IF_ERROR(FreeSpaceForSeed(pipeline));
+  if (!is_discard_refused_) RequestSeed(pipeline, /*source_address=*/"");
   if (!is_damaged || accepts_damaged_engine_ ||
       now - donor_search_start_time_ <
           kDonorSearchTimeoutFactor * context_.options.election_timeout) {
@@ -218,21 +223,42 @@ Status PipelineSupervisor::StoreCommittedPoint(const Pipeline& pipeline) {
       AdvisoryFile::kCommittedPoint, EncodeDurablePoint(pipeline.GetApplier().GetCommittedPoint()));
 }
 
-Status PipelineSupervisor::FreeSpaceForSeed(const FileDownloadProgress& progress) {
-  const DataDirectory& directory = context_.directory;
-  ASSIGN_OR_RETURN(const bool is_discarded, directory.IsWaitingForSeed());
-  if (is_discarded) return MakeOkStatus();
+Status PipelineSupervisor::FreeSpaceForSeed(Pipeline& pipeline) {
+  ASSIGN_OR_RETURN(const bool is_discarded, context_.directory.IsWaitingForSeed());
   ASSIGN_OR_RETURN(const DiskSpace space,
-                   context_.environment.file_system.GetDiskSpace(directory.GetPath()));
-  // An eighth more is for the log that arrives meanwhile.
-  const uint64_t required_bytes = (progress.total_size_bytes - progress.copied_size_bytes) / 8 * 9 +
-                                  context_.options.minimum_free_space_bytes;
-  if (space.available_bytes >= required_bytes) return MakeOkStatus();
-  spdlog::info("removing the damaged engine: the seed needs {} MiB, and {} MiB are free",
-               required_bytes >> 20, space.available_bytes >> 20);
-  RETURN_IF_ERROR(directory.DiscardEngine());
-  RemoveDiscardedEngine();
+                   context_.environment.file_system.GetDiskSpace(context_.directory.GetPath()));
+  if (is_discarded || space.available_bytes >= required_seed_space_bytes_) {
+    is_discard_refused_ = false;
+    return MakeOkStatus();
+  }
+  Membership voters;
+  if (!pipeline.GetDriver().HandleInput(
+          [&](Raft& raft, MonotonicTime) { voters = raft.GetMembership(); })) {
+    return MakeOkStatus();
+  }
+  std::erase_if(voters.members, [](const Member& member) { return !member.IsVoter(); });
+  discard_coordinator_.RequestPermission(
+      ListPeerAddresses(context_, voters),
+      [this](const Status& permission) { HandleDiscardPermission(permission); });
   return MakeOkStatus();
+}
+
+void PipelineSupervisor::HandleDiscardPermission(const Status& permission) {
+  const bool was_refused = std::exchange(is_discard_refused_, !permission.IsOk());
+  const std::shared_ptr<Pipeline> pipeline = GetPipeline();
+  if (!pipeline || pipeline->HasEngine() || !seeder_.GetProgress()) return;
+  if (is_discard_refused_) {
+    if (!was_refused) {
+      spdlog::warn("the seed needs the space of the damaged engine, which must stay for now: {}",
+                   permission.GetMessage());
+    }
+    return seeder_.CancelAttempt();
+  }
+  spdlog::info("removing the damaged engine: the seed needs {} MiB",
+               required_seed_space_bytes_ >> 20);
+  const Status status = context_.directory.DiscardEngine();
+  if (!status.IsOk()) return HandlePipelineFailure(status);
+  RemoveDiscardedEngine();
 }
 
 // Removing terabytes takes minutes, so other tasks run between the steps.
@@ -264,7 +290,11 @@ void PipelineSupervisor::RequestSeed(Pipeline& pipeline, const std::string& sour
       request.source_address = primary->peer_address;
     }
   });
-  if (is_running) seeder_.RequestSeed(std::move(request));
+  // Only the primary can name the best donor, and a new pipeline has yet to hear from it.
+  const bool expects_primary =
+      request.source_address.empty() &&
+      context_.GetTime() - open_time_ < 2 * context_.options.election_timeout;
+  if (is_running && !expects_primary) seeder_.RequestSeed(std::move(request));
 }
 
 Result<bool> PipelineSupervisor::PrepareForSeed(const ExportedCheckpoint& checkpoint,

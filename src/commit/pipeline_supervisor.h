@@ -6,6 +6,7 @@
 #include <string>
 
 #include "commit/pipeline/pipeline.h"
+#include "commit/seeding/discard_coordinator.h"
 #include "commit/seeding/seeder.h"
 
 namespace tallydb {
@@ -41,7 +42,8 @@ class PipelineSupervisor final : private SeedReceiver {
   Status RepairEngine(Pipeline& pipeline);
   Status StoreRepairState(Pipeline& pipeline);
   Status StoreCommittedPoint(const Pipeline& pipeline);
-  Status FreeSpaceForSeed(const FileDownloadProgress& progress);
+  Status FreeSpaceForSeed(Pipeline& pipeline);
+  void HandleDiscardPermission(const Status& permission);
   void RemoveDiscardedEngine();
   // `source_address` is set if that node has purged entries that the log lacks.
   void RequestSeed(Pipeline& pipeline, const std::string& source_address);
@@ -60,6 +62,9 @@ class PipelineSupervisor final : private SeedReceiver {
   // Used only on the executor.
   bool accepts_damaged_engine_ = false;  // No peer has offered a seed.
   bool is_damage_stored_ = false;
+  uint64_t required_seed_space_bytes_ = 0;
+  bool is_discard_refused_ = false;  // No seed starts meanwhile, because it would fill the disk.
+  MonotonicTime open_time_;
   MonotonicTime donor_search_start_time_;
   MonotonicTime committed_point_time_;
 
@@ -71,6 +76,7 @@ class PipelineSupervisor final : private SeedReceiver {
 
   const std::shared_ptr<StoppableExecutor> executor_;
   Seeder seeder_;
+  DiscardCoordinator discard_coordinator_{context_, executor_};
 };
 
 }  // namespace tallydb

@@ -30,6 +30,7 @@ FaultSchedule::FaultSchedule(World& world, std::deque<Machine>& machines, Durati
                                       &Self::RestartReplicas,
                                       &Self::CrashAtDiskOperation,
                                       &Self::CrashDuringRecovery,
+                                      &Self::CrashDuringSeed,
                                       &Self::RestartCleanly,
                                       &Self::FailDisk,
                                       &Self::FillDisk,
@@ -131,6 +132,15 @@ void FaultSchedule::CrashDuringRecovery() {
   machine.Crash(DrawCrashKind(), Duration::zero());
   const uint64_t operation_count = random_.DrawBelow(120);
   machine.CrashAtOperation(operation_count, DrawCrashKind(), Duration::zero());
+}
+
+// The node falls behind, and then crashes while it restarts its log or installs the seed.
+void FaultSchedule::CrashDuringSeed() {
+  Machine& machine = DrawMachine();
+  machine.Crash(DrawCrashKind(), 4 * election_timeout_);
+  const char* const path_suffix = random_.DrawPercent(70) ? "seed/FILES" : "log_start_point.tmp";
+  const uint64_t operation_count = random_.DrawBelow(60);
+  machine.CrashAtOperation(operation_count, DrawCrashKind(), Duration::zero(), path_suffix);
 }
 
 void FaultSchedule::RestartCleanly() {

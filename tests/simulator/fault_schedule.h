@@ -47,6 +47,7 @@ class FaultSchedule {
   void RestartReplicas();
   void CrashAtDiskOperation();
   void CrashDuringRecovery();
+  void CrashDuringSeed();
   void RestartCleanly();
   void FailDisk();
   void FillDisk();

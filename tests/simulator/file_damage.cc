@@ -15,6 +15,7 @@ bool Machine::CorruptFile(const std::string& name) {
   const uint64_t offset = world_.random.DrawBelow(content->size());
   world_.TraceEvent("{} has a corrupt byte at {}:{}", GetName(), path, offset);
   disk_->CorruptByte(path, offset);
+  had_engine_damage_ |= name == "engine/image";
   has_latent_damage_ |= name.starts_with("engine/staged-");
   world_.coverage.AddCount(Counter::kDamagedFiles);
   return true;

@@ -126,6 +126,10 @@ void Machine::DestroyProcess() {
   MarkProcessDead();
   if (process_->node != nullptr) {
     const CommitNodeStatus status = process_->node->GetStatus();
+    // The repair would hide a file that the node itself has left incomplete.
+    const std::string& damage = status.damage.engine_damage;
+    CHECK(damage.empty() || had_engine_damage_ || IsReadError({StatusCode::kIoError, damage}),
+          "{} reports damage that no fault has caused: {}", GetName(), damage);
     Coverage& coverage = world_.coverage;
     coverage.AddCount(Counter::kRecoveryCommits, status.recovery.committed_count);
     coverage.AddCount(Counter::kRecoveryRollbacks, status.recovery.rolled_back_count);
@@ -171,9 +175,12 @@ void Machine::ShutDown(Duration downtime) {
   if (!process_->is_dead) Crash(CrashKind::kKill, downtime);
 }
 
-void Machine::CrashAtOperation(uint64_t operation_count, CrashKind kind, Duration downtime) {
-  disk_fault_ = DiskFault{
-      .remaining_operation_count = operation_count, .crash_kind = kind, .downtime = downtime};
+void Machine::CrashAtOperation(uint64_t operation_count, CrashKind kind, Duration downtime,
+                               std::string first_path_suffix) {
+  disk_fault_ = DiskFault{.remaining_operation_count = operation_count,
+                          .crash_kind = kind,
+                          .downtime = downtime,
+                          .first_path_suffix = std::move(first_path_suffix)};
 }
 
 void Machine::FailOperations(uint64_t operation_count, uint64_t failure_count, int error_number) {
@@ -186,7 +193,8 @@ int Machine::InjectDiskFault(const std::string& path) {
   if (process_ == nullptr || is_inspecting_disk_) return 0;
   has_accessed_raft_state_ |= path.find("raft_state") != std::string::npos;
   if (process_->is_dead) return EIO;
-  if (!disk_fault_) return 0;
+  if (!disk_fault_ || !path.ends_with(disk_fault_->first_path_suffix)) return 0;
+  disk_fault_->first_path_suffix.clear();
   if (disk_fault_->remaining_operation_count > 0) {
     --disk_fault_->remaining_operation_count;
     return 0;

@@ -48,7 +48,9 @@ class Machine {
   // Stops the node cleanly, if the disk permits.
   void ShutDown(Duration downtime);
   // Crashes at the disk operation after `operation_count` more, which can be one of a recovery.
-  void CrashAtOperation(uint64_t operation_count, CrashKind kind, Duration downtime);
+  // The count starts at the first operation on a path that ends with `first_path_suffix`.
+  void CrashAtOperation(uint64_t operation_count, CrashKind kind, Duration downtime,
+                        std::string first_path_suffix = "");
   // After `operation_count` more disk operations, fails `failure_count` with `error_number`.
   void FailOperations(uint64_t operation_count, uint64_t failure_count, int error_number);
   void ClearDiskFaults();
@@ -77,6 +79,7 @@ class Machine {
     int error_number = 0;
     std::optional<CrashKind> crash_kind;
     Duration downtime{};
+    std::string first_path_suffix;
   };
 
   bool IsRunning() const { return process_ != nullptr && !process_->is_dead; }
@@ -93,6 +96,7 @@ class Machine {
   std::unique_ptr<SimulatedFileSystem> disk_;
   std::optional<DiskFault> disk_fault_;
   int erasure_count_ = 0;  // Includes the first, empty disk.
+  bool had_engine_damage_ = false;
   bool has_latent_damage_ = false;
   bool is_inspecting_disk_ = false;       // Such reads are not subject to disk faults.
   bool has_accessed_raft_state_ = false;  // Since the last inspection.

@@ -87,6 +87,7 @@ TEST_F(RebuildTest, CommitsWithOneStoppedAndOneRebuildingVoterThatHasTheLongestL
   const size_t old_primary = StartGroupWithSlowSeeds(4);
   const size_t receiver = (old_primary + 1) % 4;
   RestartWithDamagedEngine(receiver);
+  EXPECT_NE(GetStatus(receiver).seed_progress->donor_address, GetAddress(old_primary));
   scheduler_.RunFor(1s);
   for (const size_t offset : {2, 3}) {
     network_.CutLink(GetAddress(old_primary), GetAddress((old_primary + offset) % 4));
@@ -163,6 +164,34 @@ TEST_F(RebuildTest, RemovesADamagedEngineBeforeTheSeedOnlyIfSpaceRequiresIt) {
   ASSERT_OK(OpenNode(receiver));
   ASSERT_TRUE(WaitUntilConverged());
   EXPECT_EQ(ReadValue(receiver, "a"), "1");
+}
+
+TEST_F(RebuildTest, NodesWithoutSpaceDiscardTheirDamagedEnginesOneAtATime) {
+  const size_t primary = StartGroupWithSlowSeeds(4);
+  const std::array damaged = {(primary + 1) % 4, (primary + 2) % 4};
+  const size_t stopped = (primary + 3) % 4;
+  KillNode(stopped);
+  for (const size_t index : damaged) {
+    KillNode(index);
+    DamageFile(index, "engine/image");
+    GetFileSystem(index).SetAvailableBytes(options_.minimum_free_space_bytes);
+    ASSERT_OK(OpenNode(index));
+  }
+  const auto count_engines = [&] {
+    return HasFile(damaged[0], "engine") + HasFile(damaged[1], "engine");
+  };
+  // The stopped voter could be the one without an engine.
+  EXPECT_FALSE(RunUntil([&] { return count_engines() < 2; }));
+
+  ASSERT_OK(OpenNode(stopped));
+  int minimum_engine_count = 2;
+  EXPECT_TRUE(scheduler_.RunUntil(
+      [&] {
+        minimum_engine_count = std::min(minimum_engine_count, count_engines());
+        return GetNode(damaged[0]).GetReadView() && GetNode(damaged[1]).GetReadView();
+      },
+      90s));
+  EXPECT_EQ(minimum_engine_count, 1);
 }
 
 TEST_F(RebuildTest, APrimaryWhoseScrubFindsDamageStepsDownAndIsSeeded) {

@@ -5,6 +5,7 @@
 #include "base/testing/status_assertions.h"
 #include "base/testing/temporary_directory.h"
 #include "engine/checkpoint.h"
+#include "engine/rocks/file_checksums.h"
 #include "engine/rocksdb_engine.h"
 #include "engine/testing/engine_test_support.h"
 
@@ -108,6 +109,24 @@ TEST_F(EngineDamageTest, IngestionRefusesADamagedFirstBlockInASetThatItDoesNotRe
   DamageFile(JoinPath(path_, files.back().name), FileDamage::kFirstByte);
   EXPECT_EQ(engine_->Ingest(LogIndex{1}, kId, {}).GetCode(),
             StatusCode::kObjectNotInPrerequisiteState);
+}
+
+TEST_F(EngineDamageTest, VerifiesOnlyTheBoundsOfAFileOfDeletions) {
+  const auto writer = GetValueOrAbort(engine_->CreateStagingWriter(kId));
+  MutationBuffer deletions;
+  for (int number = 0; number < 50'000; ++number) {
+    deletions.Delete(
+        MakeKey(kFirstUserKeyspace, fmt::format("{:06}{}", number, ComputeChecksum("", number))));
+  }
+  ASSERT_OK(writer->AppendMutations(deletions.GetMutationList()));
+  ASSERT_OK(writer->Finish());
+  const std::string path =
+      JoinPath(path_, GetValueOrAbort(engine_->ListStagedFiles(kId)).front().name);
+  DamageFile(path, FileDamage::kMiddleByte);
+  EXPECT_OK(rocks::VerifyTableBounds(*rocksdb::Env::Default(), path));
+  DamageFile(path, FileDamage::kFirstByte);
+  EXPECT_EQ(rocks::VerifyTableBounds(*rocksdb::Env::Default(), path).GetCode(),
+            StatusCode::kDataCorrupted);
 }
 
 TEST_F(EngineDamageTest, RecordsTheDamageThatAReadFindsAndKeepsRunning) {

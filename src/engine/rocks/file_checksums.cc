@@ -5,6 +5,7 @@
 #include <rocksdb/sst_file_reader.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "base/coding.h"
 #include "engine/rocks/conversions.h"
@@ -84,12 +85,14 @@ Status VerifyTableBounds(rocksdb::Env& environment, const std::string& path) {
   database_options.env = &environment;
   rocksdb::SstFileReader reader(database_options);
   RETURN_IF_ERROR(ConvertStatus(reader.Open(path)));
-  const rocksdb::ReadOptions options;
+  rocksdb::ReadOptions options;
+  options.max_skippable_internal_keys = 1;  // Otherwise each seek reads a whole file of deletions.
   const std::unique_ptr<rocksdb::Iterator> iterator(reader.NewIterator(options));
-  iterator->SeekToFirst();
-  RETURN_IF_ERROR(ConvertStatus(iterator->status()));
-  iterator->SeekToLast();
-  return ConvertStatus(iterator->status());
+  for (const auto seek : {&rocksdb::Iterator::SeekToFirst, &rocksdb::Iterator::SeekToLast}) {
+    std::invoke(seek, *iterator);
+    if (!iterator->status().IsIncomplete()) RETURN_IF_ERROR(ConvertStatus(iterator->status()));
+  }
+  return MakeOkStatus();
 }
 
 }  // namespace tallydb::rocks

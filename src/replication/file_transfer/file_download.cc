@@ -10,6 +10,7 @@
 
 #include "base/checksum.h"
 #include "replication/file_transfer/file_transfer.h"
+#include "replication/file_transfer/request_window.h"
 #include "replication/wire_format.h"
 
 namespace tallydb {
@@ -24,14 +25,9 @@ struct DownloadLimits {
 namespace {
 
 constexpr DownloadLimits kIdleLimits{kFileChunkSizeBytes, 8, 4 << 20};
-
-// One small request runs at a time, so a commit waits behind at most one. A long link gets as many
-// as give it the same rate. See journal/seeding.md.
-DownloadLimits GetLimitsUnderLoad(Duration minimum_round_trip) {
-  const int64_t chunk_count = minimum_round_trip / std::chrono::milliseconds(2);
-  return {128 << 10, static_cast<size_t>(std::clamp<int64_t>(chunk_count, 1, 64)), 1 << 20};
-}
-
+// Under foreground load, a commit can wait behind one chunk and one sync.
+constexpr uint32_t kSmallChunkSizeBytes = 128 << 10;
+constexpr uint64_t kSmallSyncIntervalBytes = 1 << 20;
 constexpr Duration kRequestTimeout = std::chrono::seconds(5);
 constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 // A file has this suffix until it is complete and synced.
@@ -142,7 +138,8 @@ class FileDownload::State : public std::enable_shared_from_this<State> {
 
   Status RequestChunks() {
     limits_ = options_.has_foreground_load && options_.has_foreground_load()
-                  ? GetLimitsUnderLoad(minimum_round_trip_.value_or(Duration()))
+                  ? DownloadLimits{kSmallChunkSizeBytes, window_.GetRequestCount(),
+                                   kSmallSyncIntervalBytes}
                   : kIdleLimits;
     while (pending_chunks_.size() < limits_.pending_chunk_count &&
            !unrequested_file_indexes_.empty()) {
@@ -193,15 +190,15 @@ class FileDownload::State : public std::enable_shared_from_this<State> {
     transport_.Call(
         options_.peer_address, kReadFileMethod, request.SerializeAsString(), kRequestTimeout,
         [self = shared_from_this(), chunk_id](Result<std::string> response) {
-          self->PostStep([state = self.get(), chunk_id, response = std::move(response)]() mutable {
-            return state->HandleResponse(chunk_id, std::move(response));
+          self->PostStep([state = self.get(), chunk_id, now = self->clock_.GetMonotonicTime(),
+                          response = std::move(response)]() mutable {
+            return state->HandleResponse(chunk_id, std::move(response), now);
           });
         });
     return MakeOkStatus();
   }
 
-  Status HandleResponse(uint64_t chunk_id, Result<std::string> response) {
-    const MonotonicTime now = clock_.GetMonotonicTime();
+  Status HandleResponse(uint64_t chunk_id, Result<std::string> response, MonotonicTime now) {
     if (response.GetStatus().GetCode() == StatusCode::kConnectionFailure &&
         now < last_success_time_ + options_.retry_timeout) {
       PostStep([this, chunk_id] { return SendRequest(chunk_id); }, kRetryDelay);
@@ -215,8 +212,7 @@ class FileDownload::State : public std::enable_shared_from_this<State> {
                        manifest_.files(chunk.file_index).name(), chunk.offset);
     }
     last_success_time_ = now;
-    minimum_round_trip_ =
-        std::min(minimum_round_trip_.value_or(Duration::max()), now - chunk.request_time);
+    if (chunk.size_bytes == kSmallChunkSizeBytes) window_.AddRoundTrip(now - chunk.request_time);
     while (!pending_chunks_.empty() && pending_chunks_.begin()->second.bytes) {
       RETURN_IF_ERROR(WriteChunk(pending_chunks_.begin()->second));
       pending_chunks_.erase(pending_chunks_.begin());
@@ -289,7 +285,7 @@ class FileDownload::State : public std::enable_shared_from_this<State> {
   std::optional<int> damaged_file_index_;
   uint64_t unsynced_size_bytes_ = 0;
   DownloadLimits limits_ = kIdleLimits;
-  std::optional<Duration> minimum_round_trip_;
+  RequestWindow window_;
   MonotonicTime last_success_time_;
   MonotonicTime next_request_time_;
   const MonotonicTime start_time_ = clock_.GetMonotonicTime();

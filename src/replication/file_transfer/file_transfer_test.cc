@@ -5,6 +5,7 @@
 #include "base/file_set.h"
 #include "base/testing/simulated_file_system.h"
 #include "base/testing/status_assertions.h"
+#include "replication/file_transfer/request_window.h"
 #include "replication/testing/memory_network.h"
 #include "replication/wire_format.h"
 
@@ -125,6 +126,20 @@ TEST_F(FileTransferTest, RefusesADamagedFileAndReportsItToTheServer) {
   EXPECT_FALSE(*target_disk_.HasPath("/copy/2.sst"));
   scheduler_.RunFor(1s);
   EXPECT_THAT(suspect_names_, ElementsAre("2.sst"));
+}
+
+TEST(RequestWindowTest, FillsAPathAndKeepsItsQueueShort) {
+  for (const Duration latency : {200us, 3'000us, 30'000us}) {
+    constexpr Duration kTransferDuration = 1ms;
+    RequestWindow window;
+    Duration busy_duration{};
+    for (int count = 0; count < 5000; ++count) {
+      busy_duration = kTransferDuration * window.GetRequestCount();
+      ASSERT_LE(busy_duration, latency * 3 / 2 + 5ms);
+      window.AddRoundTrip(std::max(latency + kTransferDuration, busy_duration));
+    }
+    EXPECT_GE(busy_duration, latency * 3 / 4);
+  }
 }
 
 TEST_F(FileTransferTest, IdleExportExpires) {
