@@ -17,6 +17,7 @@ namespace tallydb {
 namespace {
 
 constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
+constexpr uint64_t kDescriptorTableSize = 16384;
 
 Status MakeSocketError(int error_number, std::string_view operation) {
   return MakeError(StatusCode::kConnectionFailure, "cannot {}: {}", operation,
@@ -183,8 +184,15 @@ uint64_t RaiseDescriptorLimit() {
   return setrlimit(RLIMIT_NOFILE, &raised_limit) == 0 ? limit.rlim_max : limit.rlim_cur;
 }
 
+void MoveToTopOfDescriptorTable(UniqueDescriptor& descriptor) {
+  const uint64_t entry_count = std::min<uint64_t>(getdtablesize(), kDescriptorTableSize);
+  UniqueDescriptor moved(
+      fcntl(descriptor.Get(), F_DUPFD_CLOEXEC, static_cast<int>(entry_count - entry_count / 32)));
+  if (moved.IsOpen()) descriptor = std::move(moved);
+}
+
 void ReserveDescriptorTable() {
-  const uint64_t entry_count = std::min<uint64_t>(RaiseDescriptorLimit(), 16384);
+  const uint64_t entry_count = std::min<uint64_t>(RaiseDescriptorLimit(), kDescriptorTableSize);
   const int descriptor = fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, static_cast<int>(entry_count - 1));
   if (descriptor >= 0) close(descriptor);
 }

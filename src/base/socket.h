@@ -87,4 +87,8 @@ uint64_t RaiseDescriptorLimit();
 // for an RCU grace period, about 20 ms, in whichever open or accept call causes it.
 void ReserveDescriptorTable();
 
+// Renumbers `descriptor` into the top of that table, if there is room. Linux closes the descriptors
+// of a process that has ended from the highest down, and thousands of client sockets take 100 ms.
+void MoveToTopOfDescriptorTable(UniqueDescriptor& descriptor);
+
 }  // namespace tallydb

@@ -44,10 +44,12 @@ class RecoveringNode final : public CommitNode {
 
   bool HasLease(Epoch epoch) const override { return context_.publisher.HasLease(epoch); }
 
-  void ConfirmEpoch(Epoch epoch, StatusCallback callback) override {
+  uint64_t GetNextRound() const override { return context_.next_round; }
+
+  void ConfirmRound(Epoch epoch, uint64_t round, StatusCallback callback) override {
     const std::shared_ptr<Pipeline> pipeline = GetPipeline();
     if (!pipeline) return callback(MakeUnavailableError());
-    pipeline->GetDriver().ConfirmEpoch(epoch, std::move(callback));
+    pipeline->GetDriver().ConfirmRound(epoch, round, std::move(callback));
   }
 
   Result<LargeWriteId> BeginLargeWrite(Epoch epoch, std::string_view schema_mutations) override {
@@ -83,6 +85,7 @@ class RecoveringNode final : public CommitNode {
                          .applied_mutation_count = context_.applied_mutation_count,
                          .purged_segment_count = context_.purged_segment_count,
                          .handover_count = context_.handover_count,
+                         .confirmation_wait_count = context_.confirmation_wait_count,
                          .engine_prepare = context_.prepare_timer.GetTiming(),
                          .log_write = context_.log_timer.GetTiming(),
                          .engine_commit = context_.apply_timer.GetTiming(),

@@ -97,9 +97,14 @@ class CommitService {
   // True if no other node can have committed an entry of a later epoch by now. Without
   // CommitOptions::read_lease, that is known only in a group of one voter.
   virtual bool HasLease(Epoch epoch) const = 0;
-  // Succeeds when a majority has confirmed `epoch` in a round that started after this call.
-  // Concurrent calls share a round.
-  virtual void ConfirmEpoch(Epoch epoch, StatusCallback callback) = 0;
+  // Returns the first confirmation round that has not started. Never decreases. One atomic load.
+  virtual uint64_t GetNextRound() const = 0;
+  // Succeeds once it is known that no later epoch had committed an entry when GetNextRound returned
+  // `round`. Every log entry starts a round, so that can be known already.
+  virtual void ConfirmRound(Epoch epoch, uint64_t round, StatusCallback callback) = 0;
+  void ConfirmEpoch(Epoch epoch, StatusCallback callback) {
+    ConfirmRound(epoch, GetNextRound(), std::move(callback));
+  }
 
   // A large write set is staged as mutation lists of about 256 KiB, with strictly ascending keys
   // over all chunks, no kDropKeyspace and no catalog row. The caller waits for each callback before

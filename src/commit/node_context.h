@@ -75,6 +75,7 @@ struct NodeContext {
   std::atomic<NodeFitness> disk_space_fitness = NodeFitness::kFit;
   std::atomic<NodeFitness> service_fitness = NodeFitness::kFit;
   std::atomic<bool> is_shutting_down = false;
+  std::atomic<uint64_t> next_round = 1;  // As in CommitService.
 
   StageTimer prepare_timer{environment.clock};
   StageTimer log_timer{environment.clock};
@@ -84,6 +85,7 @@ struct NodeContext {
   std::atomic<uint64_t> applied_mutation_count = 0;
   std::atomic<uint64_t> purged_segment_count = 0;
   std::atomic<uint64_t> handover_count = 0;
+  std::atomic<uint64_t> confirmation_wait_count = 0;
 };
 
 struct Storage {

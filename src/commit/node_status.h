@@ -52,6 +52,7 @@ struct CommitStatistics {
   uint64_t applied_mutation_count = 0;  // After coalescing.
   uint64_t purged_segment_count = 0;
   uint64_t handover_count = 0;
+  uint64_t confirmation_wait_count = 0;
   uint64_t reopen_count = 0;
   uint64_t seed_count = 0;
   StageTiming engine_prepare;  // Per commit group.

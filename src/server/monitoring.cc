@@ -119,6 +119,9 @@ void AddCommitMetrics(const CommitNodeStatus& status, MetricList& metrics) {
               statistics.applied_mutation_count);
   metrics.Add("log_written_bytes_total", "Bytes appended to the log.", statistics.logged_bytes);
   metrics.Add("log_purged_segments_total", "Segments purged.", statistics.purged_segment_count);
+  metrics.Add("read_confirmation_waits_total",
+              "Batches of reads that waited for a round trip to a replica.",
+              statistics.confirmation_wait_count);
   metrics.Add("handovers_total",
               "Switchovers that this node started because a replica was healthier.",
               statistics.handover_count);

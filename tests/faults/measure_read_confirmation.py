@@ -45,15 +45,15 @@ def run_pgbench(group, script, connection_count, seconds):
     return round(float(re.search(r"tps = ([\d.]+)", output)[1]))
 
 
-def measure_setting(directory, read_lease, seconds):
+def measure_setting(directory, read_lease, script_names, seconds):
     group = ReplicaGroup(directory, read_lease=read_lease, memory_budget_mb=2048, log_segment_size_mb=64)
     with contextlib.closing(group):
         group.start()
         run_benchmark(group, accounts=ACCOUNT_COUNT, duration=0)
         with group.connect() as connection:
             expected_balance = query_value(connection, TOTAL_BALANCE)
-            for (name, script), connection_count in itertools.product(SCRIPTS.items(), (1, 16, 512)):
-                rate = run_pgbench(group, script, connection_count, seconds)
+            for name, connection_count in itertools.product(script_names, (1, 16, 512)):
+                rate = run_pgbench(group, SCRIPTS[name], connection_count, seconds)
                 assert query_value(connection, TOTAL_BALANCE) == expected_balance
                 run = {"read_lease": read_lease, "script": name, "connections": connection_count}
                 print(json.dumps({**run, "per_second": rate}), flush=True)
@@ -65,12 +65,13 @@ def main():
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("--directory", type=Path, required=True)
+    parser.add_argument("--scripts", nargs="+", choices=SCRIPTS, default=list(SCRIPTS))
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--seconds", type=int, default=4)
     arguments = parser.parse_args()
     for _, read_lease in itertools.product(range(arguments.runs), (True, False)):
         arguments.directory.mkdir()
-        measure_setting(arguments.directory, read_lease, arguments.seconds)
+        measure_setting(arguments.directory, read_lease, arguments.scripts, arguments.seconds)
 
 
 if __name__ == "__main__":

@@ -1,6 +1,7 @@
 """Metrics and health endpoints."""
 
 import re
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
@@ -63,6 +64,27 @@ def test_removed_node_refuses_reads(group):
         with pytest.raises(psycopg.OperationalError):
             connection.execute("SELECT * FROM items")
     assert "tolerates no old disk: the number of voters, 3, is odd" in get_status_text()
+
+
+@pytest.mark.parametrize("is_extended_query", [False, True])
+def test_read_that_waited_for_a_commit_needs_no_confirmation_of_its_own(group, is_extended_query):
+    primary = group.wait_for_primary()
+    with group.connect() as holder, group.connect() as waiter, ThreadPoolExecutor() as executor:
+        holder.execute("CREATE TABLE items (id int PRIMARY KEY, value int); INSERT INTO items VALUES (1, 1)")
+        holder.execute("BEGIN; UPDATE items SET value = 2")
+        waiter.execute("BEGIN")
+        query = "SELECT value FROM items WHERE id = 1 FOR UPDATE"
+        if is_extended_query:
+            result = executor.submit(waiter.pgconn.exec_params, query.encode(), [])
+        else:
+            result = executor.submit(waiter.pgconn.exec_, query.encode())
+        wait_until(lambda: holder.execute("SELECT 1 FROM tallydb_lock_waits").fetchall(), "the read waits")
+        expected_count = fetch_metrics(primary)["tallydb_read_confirmation_waits_total"]
+
+        holder.execute("COMMIT")
+
+        assert result.result().get_value(0, 0) == b"2"
+        assert fetch_metrics(primary)["tallydb_read_confirmation_waits_total"] == expected_count > 0
 
 
 def test_metrics_count_commits_and_prepares(single_node_group):

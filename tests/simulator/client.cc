@@ -115,12 +115,17 @@ void Client::CheckPrimaryReads() {
     world_.coverage.AddCount(counter);
   };
   if (service_.HasLease(epoch_)) check_is_current("HasLease", Counter::kLeaseReads);
-  if (!world_.random.DrawPercent(10)) return;
-  service_.ConfirmEpoch(epoch_, BindToEpoch([check_is_current](const Status& status) {
-                          if (status.IsOk()) {
-                            check_is_current("ConfirmEpoch", Counter::kConfirmedReads);
-                          }
-                        }));
+  if (waiting_read_) std::exchange(waiting_read_, nullptr)();
+  if (!world_.random.DrawPercent(30)) return;
+  // Half of the reads first wait, as for a lock, while later entries can confirm them.
+  waiting_read_ = [=, this, epoch = epoch_, round = service_.GetNextRound()] {
+    if (epoch != epoch_) return;
+    service_.ConfirmRound(epoch, round, BindToEpoch([check_is_current](const Status& status) {
+                            if (status.IsOk())
+                              check_is_current("ConfirmRound", Counter::kConfirmedReads);
+                          }));
+  };
+  if (world_.random.DrawPercent(50)) std::exchange(waiting_read_, nullptr)();
 }
 
 void Client::SubmitTransaction(const GeneratedTransaction& transaction) {

@@ -63,6 +63,7 @@ class Client final : public CommitListener {
   Rows rows_;
   std::deque<std::pair<LogIndex, TransactionNumber>> unacknowledged_;
   size_t large_write_count_ = 0;
+  Task waiting_read_;
 
   // Callbacks hold it weakly, because the node can run them after this object is gone.
   const std::shared_ptr<Executor> executor_;

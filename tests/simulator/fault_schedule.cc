@@ -42,6 +42,7 @@ FaultSchedule::FaultSchedule(World& world, std::deque<Machine>& machines, Durati
                                       &Self::IsolateMachine,
                                       &Self::CutRandomLinks,
                                       &Self::DegradeNetwork,
+                                      &Self::RefuseConnectionsToPrimary,
                                       &Self::StartSwitchover};
   if (random_.DrawPercent(35)) {
     const uint64_t choice = random_.DrawBelow(3);
@@ -54,7 +55,8 @@ FaultSchedule::FaultSchedule(World& world, std::deque<Machine>& machines, Durati
   } else {
     candidates.insert(
         candidates.end(),
-        {&Self::RestoreOldDisk, &Self::RestoreOldDiskInMinimalQuorum, &Self::EraseDisk,
+        {&Self::RestoreOldDisk, &Self::RestoreOldDiskInMinimalQuorum,
+         &Self::RestoreOldDiskBesideDeposedPrimary, &Self::EraseDisk,
          &Self::RestoreOldDiskAfterErasure, &Self::CorruptLog, &Self::DamageEssentialFile,
          &Self::DamageEssentialFile, &Self::DamageDerivedFile});
   }
@@ -231,6 +233,18 @@ void FaultSchedule::DegradeNetwork() {
                                 .maximum_reorder_delay = DrawFaultDuration()});
 }
 
+// The replicas take the running primary for dead, as behind a firewall that sends resets.
+void FaultSchedule::RefuseConnectionsToPrimary() {
+  const Machine* primary = FindPrimary(machines_);
+  if (primary == nullptr) return;
+  world_.TraceEvent("connections to {} are refused", primary->GetName());
+  if (random_.DrawPercent(70)) {
+    world_.network.IsolateAddress(primary->GetName());
+    ScheduleNetworkRepair();
+  }
+  world_.network.ReportUnreachable(primary->GetName());
+}
+
 void FaultSchedule::StartSwitchover() {
   Machine* primary = FindPrimary(machines_);
   if (primary == nullptr) return;
@@ -282,6 +296,29 @@ void FaultSchedule::RestoreOldDiskAfterErasure() {
   const bool had_copy = disk_copy_.has_value();
   RestoreOldDisk();
   if (!had_copy && disk_copy_) EraseDisk();
+}
+
+// A suspended primary resumes after a later epoch has committed, and reaches only a node that has
+// forgotten that epoch. They are two of four voters.
+void FaultSchedule::RestoreOldDiskBesideDeposedPrimary() {
+  Machine* primary = FindPrimary(machines_);
+  disk_copy_.reset();
+  RestoreOldDisk();
+  if (primary == nullptr || !disk_copy_ || disk_copy_->machine == primary || world_.uses_read_lease)
+    return;
+  primary->GetProcess()->Suspend(3 * election_timeout_);
+  world_.network.IsolateAddress(primary->GetName());
+  world_.scheduler.ScheduleAfter(2 * election_timeout_, [this, primary,
+                                                         restored = disk_copy_->machine] {
+    RestoreOldDisk();
+    restored->StartAfter(Duration::zero());
+    world_.network.HealLinks();
+    for (const Machine& machine : machines_) {
+      if (&machine != primary && &machine != restored)
+        world_.network.IsolateAddress(machine.GetName());
+    }
+    world_.scheduler.ScheduleAfter(2 * election_timeout_, [this] { world_.network.HealLinks(); });
+  });
 }
 
 // An empty disk takes a new identity, so any majority of others suffices, and it can be erased

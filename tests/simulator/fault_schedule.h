@@ -59,11 +59,13 @@ class FaultSchedule {
   void CutLinksOf(const Machine& machine);
   void CutRandomLinks();
   void DegradeNetwork();
+  void RefuseConnectionsToPrimary();
   void StartSwitchover();
   void ChangeMembership() { membership_faults_.ChangeMembership(); }
   void RestoreOldDiskAroundChange() { membership_faults_.RestoreOldDiskAroundChange(); }
   void RestoreOldDisk();
   void RestoreOldDiskInMinimalQuorum();
+  void RestoreOldDiskBesideDeposedPrimary();
   void RestoreOldDiskAfterErasure();
   void EraseDisk();
   void CorruptLog();

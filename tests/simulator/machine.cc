@@ -147,7 +147,9 @@ void Machine::DestroyProcess() {
 void Machine::Crash(CrashKind kind, Duration downtime) {
   world_.TraceEvent("{} crashes: kind={}", GetName(), ToInteger(kind));
   DestroyProcess();
-  if (kind != CrashKind::kKill) {
+  if (kind == CrashKind::kKill) {
+    world_.network.ReportUnreachable(GetName());
+  } else {
     world_.coverage.AddCount(Counter::kPowerLosses);
     disk_->LosePower(kind == CrashKind::kPowerLoss ? PowerLossMode::kKeepRandomSubset
                                                    : PowerLossMode::kDropUnsynced);

@@ -1,5 +1,6 @@
 #include "client.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "base/fiber.h"
@@ -116,6 +117,8 @@ Status Client::RunStep() {
     RollBackToSavepoint();
     return {};
   }
+  connection_->GetReplyBarrier().BeginRequest();
+  const absl::Cleanup end_request = [this] { connection_->GetReplyBarrier().EndRequest(); };
   StatementScope statement(*connection_);
   RETURN_IF_ERROR(statement.Begin({.lock_timeout = workload_.lock_timeout}));
   if (random_.DrawPercent(5)) return LookUpOutcome(statement);

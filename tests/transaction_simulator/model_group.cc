@@ -47,14 +47,18 @@ void ModelNode::NotifyWhenUnthrottled(Epoch epoch, StatusCallback callback) {
   CallAfterDelay(epoch, std::move(callback));
 }
 
-void ModelNode::ConfirmEpoch(Epoch epoch, StatusCallback callback) {
-  // The answers of the majority can arrive after another primary has committed.
+void ModelNode::ConfirmRound(Epoch epoch, uint64_t round, StatusCallback callback) {
+  if (round <= confirmed_round_) return callback(CheckEpoch(epoch));
+  next_round_ = std::max(next_round_, round + 1);
+  // The answers of the replicas can arrive after another primary has committed.
   const bool is_deposed = epoch != group_.epoch_;
-  CallAfterDelay(epoch, [this, is_deposed, callback = std::move(callback)](Status status) mutable {
-    if (status.IsOk() && is_deposed)
-      return unanswered_confirmations_.push_back(std::move(callback));
-    callback(std::move(status));
-  });
+  CallAfterDelay(epoch,
+                 [this, is_deposed, round, callback = std::move(callback)](Status status) mutable {
+                   if (status.IsOk() && is_deposed)
+                     return unanswered_confirmations_.push_back(std::move(callback));
+                   if (status.IsOk()) confirmed_round_ = std::max(confirmed_round_, round);
+                   callback(std::move(status));
+                 });
 }
 
 Result<LargeWriteId> ModelNode::BeginLargeWrite(Epoch epoch,

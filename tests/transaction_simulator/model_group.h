@@ -30,7 +30,8 @@ class ModelNode final : public CommitService {
   bool IsThrottled() const override { return world_.GetRandom().DrawPercent(1); }
   void NotifyWhenUnthrottled(Epoch epoch, StatusCallback callback) override;
   bool HasLease(Epoch /*epoch*/) const override { return false; }
-  void ConfirmEpoch(Epoch epoch, StatusCallback callback) override;
+  uint64_t GetNextRound() const override { return next_round_; }
+  void ConfirmRound(Epoch epoch, uint64_t round, StatusCallback callback) override;
   Result<LargeWriteId> BeginLargeWrite(Epoch epoch, std::string_view schema_mutations) override;
   void AppendChunk(LargeWriteId id, std::string mutation_list, StatusCallback callback) override;
   void FinishLargeWrite(LargeWriteId id, StatusCallback callback) override;
@@ -55,6 +56,8 @@ class ModelNode final : public CommitService {
   Epoch epoch_{};
   const std::shared_ptr<VersionedMap> rows_ = std::make_shared<VersionedMap>();
   std::shared_ptr<const ReadView> view_;
+  uint64_t next_round_ = 1;
+  uint64_t confirmed_round_ = 0;
   // While it is a primary.
   LogIndex last_index_{};
   std::deque<LogEntry> uncommitted_entries_;

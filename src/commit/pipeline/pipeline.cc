@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/serial_commit_polling.h"
 #include "commit/seeding/seed_donors.h"
 
 namespace tallydb {
@@ -68,6 +69,10 @@ void Pipeline::Start(uint64_t random_seed) {
   Transport& transport = context_.environment.transport;
   transport.SetMessageHandler(
       [this](PeerMessage message) { HandlePeerMessage(std::move(message)); });
+  transport.SetUnreachableHandler([this](const std::string& address) {
+    driver_.HandleInput(
+        [&](Raft& raft, MonotonicTime now) { raft.HandlePeerUnreachable(address, now); });
+  });
   transport.SetRpcHandler(kExportCheckpointMethod, [this](const std::string& request,
                                                           RpcCallback respond) {
     const auto purpose =
@@ -94,6 +99,7 @@ void Pipeline::Start(uint64_t random_seed) {
 void Pipeline::Stop() {
   driver_.HaltReplication();
   context_.environment.transport.SetMessageHandler(nullptr);
+  context_.environment.transport.SetUnreachableHandler(nullptr);
   context_.environment.transport.SetRpcHandler(kExportCheckpointMethod, nullptr);
   context_.environment.transport.SetRpcHandler(kListSeedDonorsMethod, nullptr);
   driver_.Stop();
@@ -138,6 +144,8 @@ void Pipeline::HandleFailure(Status status) {
 }
 
 void Pipeline::HandlePeerMessage(PeerMessage message) {
+  if (auto* polling = context_.environment.serial_polling; polling && message.entries.empty())
+    polling->RecordControlMessage();
   Status status;
   driver_.HandleInput(
       [&](Raft& raft, MonotonicTime now) { status = raft.HandleMessage(std::move(message), now); });

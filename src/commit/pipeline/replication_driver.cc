@@ -24,7 +24,9 @@ void ReplicationDriver::Start(RaftInitialState initial_state, uint64_t random_se
       .self = {context_.node_id, options.peer_address, options.sql_address, options.member_role},
       .join_addresses = options.join_addresses,
       .random_seed = random_seed,
+      .first_round = context_.next_round,
       .election_timeout = options.election_timeout,
+      .uses_lease = options.read_lease,
       .maximum_primary_delay = options.maximum_primary_delay,
       .entry_cache_size_bytes = options.log_cache_size_bytes};
   context_.publisher.Start();
@@ -79,11 +81,17 @@ void ReplicationDriver::WaitForCondition(Condition condition, StatusCallback cal
   }
 }
 
-void ReplicationDriver::ConfirmEpoch(Epoch epoch, StatusCallback callback) {
+void ReplicationDriver::ConfirmRound(Epoch epoch, uint64_t round, StatusCallback callback) {
   bool is_requested = false;
   HandleInput([&](Raft& raft, MonotonicTime) {
     is_requested = is_elected_ && epoch == epoch_;
-    if (is_requested) confirmations_.push_back({raft.RequestConfirmation(), std::move(callback)});
+    if (!is_requested) return;
+    if (round > raft.GetConfirmedRound()) {
+      ++context_.confirmation_wait_count;
+      raft.RequestRound(round);
+    }
+    confirmations_.insert(std::ranges::upper_bound(confirmations_, round, {}, &Confirmation::round),
+                          {round, std::move(callback)});
   });
   if (!is_requested) callback(MakeNotPrimaryError(epoch));
 }
@@ -94,6 +102,8 @@ void ReplicationDriver::ProcessOutput(MonotonicTime now, Completions& completion
   // The role and the lease change before any message is sent, and before the applier can see an
   // entry of another primary.
   UpdateRole(completions);
+  // No read that arrives after a message was sent may rely on its round.
+  if (context_.next_round != raft_->GetNextRound()) context_.next_round = raft_->GetNextRound();
   ExecuteOutput(std::move(output));
   UpdateCommitIndex();
   UpdateThrottle(now);

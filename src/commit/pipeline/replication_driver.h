@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/adaptive_mutex.h"
 #include "commit/node_context.h"
 #include "commit/pipeline/applier.h"
 #include "commit/pipeline/lag_tracker.h"
@@ -53,7 +54,7 @@ class ReplicationDriver {
   // Calls `callback`, without locks, with the result of `condition`, which can also give inputs.
   void WaitForCondition(Condition condition, StatusCallback callback);
   // As in CommitService.
-  void ConfirmEpoch(Epoch epoch, StatusCallback callback);
+  void ConfirmRound(Epoch epoch, uint64_t round, StatusCallback callback);
 
   // Sets the fields that come from Raft.
   void FillStatus(CommitNodeStatus& status);
@@ -87,7 +88,7 @@ class ReplicationDriver {
   NodeContext& context_;
   const Dependencies dependencies_;
 
-  std::mutex mutex_;
+  AdaptiveMutex mutex_;
   std::unique_ptr<Raft> raft_;  // Null before Start and after HaltReplication.
   // The state of Raft after the previous input.
   Epoch epoch_{};

@@ -140,6 +140,7 @@ Status Raft::DispatchMessage(const wire::Message& message, std::vector<LogEntry>
   if (message.has_founding_response()) return founder_->HandleResponse(message);
   if (epoch < GetEpoch()) {
     if (message.has_append_request() && message.append_request().requests_response()) {
+      election_->HandleDeposedPrimaryContact(epoch);
       // Only tells the deposed primary the epoch. An AppendResponse could be taken for an
       // acknowledgement if that node has become the primary of this epoch meanwhile.
       wire::Message reply;
@@ -157,7 +158,7 @@ Status Raft::DispatchMessage(const wire::Message& message, std::vector<LogEntry>
     context_->health.handover_epoch = epoch;
     election_->HandleResignation(epoch, NodeId{message.resignation().successor_id()});
   } else if (message.has_append_request() && !election_->HasPrimaryResigned(epoch)) {
-    election_->HandlePrimaryContact();
+    election_->HandlePrimaryContact(/*grants_lease=*/!message.append_request().waives_lease());
     repair_->Cancel();
     return replica_->HandleAppendRequest(message, std::move(entries));
   } else if (message.has_repair_offer() && replica_->GetPrimaryId() == NodeId{}) {
@@ -176,6 +177,11 @@ void Raft::HandleStatePersisted(MonotonicTime now) {
   context_->HandleStatePersisted();
   if (!was_vote_durable) election_->HandleVoteDurable();
   BecomePrimaryIfElected();
+}
+
+void Raft::HandlePeerUnreachable(std::string_view peer_address, MonotonicTime now) {
+  AdvanceTime(now);
+  if (replica_->HasPrimaryAt(peer_address)) election_->HandlePrimaryUnreachable();
 }
 
 void Raft::HandleLogWritten(uint64_t write_id, MonotonicTime now) {
@@ -214,9 +220,9 @@ bool Raft::AppendEntry(LogEntry entry, MonotonicTime now) {
   return true;
 }
 
-uint64_t Raft::RequestConfirmation() {
+void Raft::RequestRound(uint64_t round) {
   CHECK(primary_ != nullptr, "node {} is not the primary", context_->GetSelfId());
-  return primary_->RequestConfirmation();
+  primary_->RequestRound(round);
 }
 
 void Raft::ResignAsPrimary(NodeId successor_id, MonotonicTime now) {
@@ -325,6 +331,8 @@ Status Raft::CheckOldDiskTolerance() const {
 MonotonicTime Raft::GetLeaseExpiry() const {
   return primary_ != nullptr ? primary_->GetLeaseExpiry() : MonotonicTime::min();
 }
+
+uint64_t Raft::GetNextRound() const { return context_->last_round + 1; }
 
 uint64_t Raft::GetConfirmedRound() const {
   return primary_ != nullptr ? primary_->GetConfirmedRound() : 0;

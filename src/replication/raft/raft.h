@@ -25,7 +25,7 @@ class RaftContext;
 // Elections, log replication and membership of one node, as a deterministic state machine without
 // I/O. Not thread-safe. After one or more inputs, the driver
 //   1. calls TakeOutput;
-//   2. publishes GetLeaseExpiry to its readers, before it sends any message of that output;
+//   2. publishes GetLeaseExpiry and GetNextRound, before it sends any message of that output;
 //   3. executes the output, and acts on changes of GetRole, GetEpoch and GetCommitIndex;
 //   4. arranges a call of HandleTimer at GetNextDeadline (an early or extra call is harmless).
 // When the role becomes kPrimary, the driver appends a no-op entry after GetLastPosition.
@@ -42,6 +42,9 @@ class Raft {
   // entry; such a message is ignored.
   Status HandleMessage(PeerMessage message, MonotonicTime now);
   void HandleStatePersisted(MonotonicTime now);
+  // No connection to `peer_address` can be opened. If the primary is there, an election starts
+  // early.
+  void HandlePeerUnreachable(std::string_view peer_address, MonotonicTime now);
   // Every LogWrite up to `write_id` is durable.
   void HandleLogWritten(uint64_t write_id, MonotonicTime now);
   // `entries` is empty if the read failed or the range was purged.
@@ -61,9 +64,8 @@ class Raft {
   // Appends `entry`, which has been prepared in the engine and follows GetLastPosition. Returns
   // false, and does nothing, unless this node is the primary of the entry's epoch.
   [[nodiscard]] bool AppendEntry(LogEntry entry, MonotonicTime now);
-  // Returns a round number. Once GetConfirmedRound has reached it in the same epoch, a majority has
-  // confirmed the epoch after this call. Requires kPrimary.
-  uint64_t RequestConfirmation();
+  // Makes GetConfirmedRound reach `round`, a result of GetNextRound. Requires kPrimary.
+  void RequestRound(uint64_t round);
   // Revokes the lease and steps down; the other nodes elect a primary without waiting for a
   // timeout. `successor_id`, if not zero, campaigns at once. For a switchover, first stop
   // sequencing and wait until the successor's durable_index is the last index. Does nothing in
@@ -105,7 +107,10 @@ class Raft {
   // No other node can commit an entry of a later epoch before this time. MonotonicTime::min()
   // unless kPrimary; kNoDeadline for the only voter.
   MonotonicTime GetLeaseExpiry() const;
-  uint64_t GetConfirmedRound() const;  // Zero unless kPrimary.
+  // Every request to a replica belongs to a round. Returns the first that has not started.
+  uint64_t GetNextRound() const;
+  // No later epoch had committed an entry when this round started. Zero unless kPrimary.
+  uint64_t GetConfirmedRound() const;
   // Empty unless kPrimary.
   std::vector<ReplicaStatus> GetReplicaStatuses() const;
   // For each field, the highest value that a majority of the voters has reached, with the value of

@@ -63,6 +63,7 @@ class RaftContext {
   RaftLog log;
   AddressBook address_book{now, options.election_timeout};
   NodeHealth health;
+  uint64_t last_round = options.first_round - 1;  // Started by this node as a primary.
   ApplyProgress apply_progress;
   std::optional<LogIndex> catch_up_index;
   std::optional<CommitObservation> commit_observation;

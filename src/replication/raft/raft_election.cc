@@ -24,6 +24,7 @@ RaftElection::RaftElection(RaftContext& context, bool is_first_start)
     return;
   }
   if (!is_first_start) embargo_end_ += context.options.election_timeout;
+  lease_end_ = embargo_end_;
   const auto first_voter = std::ranges::find_if(membership.members, &Member::IsVoter);
   if (is_first_start && first_voter != membership.members.end() &&
       first_voter->id == context.GetSelfId()) {
@@ -43,33 +44,46 @@ void RaftElection::HandleTimer() {
       context_.GetState().voted_for != NodeId{} && !context_.IsVoteDurable();
   if (CanCampaign() && !is_vote_pending) {
     StartRound(RaftRole::kPreCandidate);
+  } else if (is_eligible_ && context_.log.HasPendingWrites()) {
+    CampaignAfterEmbargo();
   } else {
     PostponeCampaign(context_.GetHeartbeatInterval());
   }
 }
 
-void RaftElection::HandlePrimaryContact() {
+void RaftElection::HandlePrimaryContact(bool grants_lease) {
   role_ = RaftRole::kReplica;
   failed_election_count_ = 0;
-  embargo_end_ = context_.now + context_.options.election_timeout;
+  silence_detector_.RecordContact(context_.GetEpoch(), context_.now);
+  if (grants_lease) lease_end_ = context_.now + context_.options.election_timeout;
+  embargo_end_ = std::max(lease_end_, context_.now + silence_detector_.GetTimeout());
   embargo_epoch_ = context_.GetEpoch();
-  deadline_ = context_.now;
-  PostponeCampaign(context_.options.election_timeout);
+  CampaignAfterEmbargo();
+}
+
+void RaftElection::HandlePrimaryUnreachable() {
+  if (!HasEmbargo()) return;
+  embargo_end_ = std::max(lease_end_, context_.now);
+  CampaignAfterEmbargo();
+}
+
+void RaftElection::HandleDeposedPrimaryContact(Epoch epoch) {
+  if (!HasPrimaryResigned(epoch)) silence_detector_.RecordFalseSuspicion();
 }
 
 void RaftElection::HandleResignation(Epoch epoch, NodeId successor_id) {
   if (HasPrimaryResigned(epoch)) return;
   resigned_epoch_ = epoch;
   if (epoch < embargo_epoch_) return;
-  embargo_end_ = context_.now;
+  embargo_end_ = lease_end_ = context_.now;
   if (epoch != context_.GetEpoch()) return;
   failed_election_count_ = 0;
   if (successor_id == context_.GetSelfId() && CanCampaign()) {
     StartRound(RaftRole::kCandidate);
     return;
   }
-  deadline_ = context_.now;
-  PostponeCampaign(successor_id == NodeId{} ? Duration::zero() : GetRetryDelay());
+  CampaignAfterEmbargo();
+  if (successor_id != NodeId{}) PostponeCampaign(GetRetryDelay());
 }
 
 void RaftElection::HandleOwnResignation() {
@@ -99,6 +113,10 @@ void RaftElection::HandleVoteRequest(const wire::Message& message, bool needs_do
     ++failed_election_count_;
     ReturnToReplica();
     PostponeCampaign(GetRetryDelay());
+  } else if (request.is_pre_vote() && role_ == RaftRole::kPreCandidate &&
+             DecodePosition(request.last_position()) < context_.log.GetLastPosition()) {
+    // The sender can have ignored this node's request under its embargo, which has now ended.
+    deadline_ = context_.now;
   }
   wire::Message reply;
   wire::VoteResponse& response = *reply.mutable_vote_response();
@@ -194,6 +212,12 @@ void RaftElection::StartRound(RaftRole role) {
 void RaftElection::PostponeCampaign(Duration delay) {
   const Duration jitter = context_.DrawDuration(2 * context_.GetHeartbeatInterval());
   deadline_ = std::max(deadline_, context_.now + delay + jitter);
+}
+
+// The tie-break of the pre-vote permits a small jitter.
+void RaftElection::CampaignAfterEmbargo() {
+  deadline_ = std::max(embargo_end_, context_.now) +
+              context_.DrawDuration(context_.GetHeartbeatInterval() / 10);
 }
 
 // Short after one split vote; grows until it exceeds the time that a slow disk needs for a vote.

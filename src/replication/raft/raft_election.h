@@ -4,12 +4,13 @@
 #include <absl/container/btree_set.h>
 
 #include "replication/raft/raft_context.h"
+#include "replication/raft/silence_detector.h"
 
 namespace tallydb {
 
-// Votes and campaigns. The primary's lease rests on the vote embargo: a node that has heard from a
-// primary, or has just started, neither votes nor campaigns for one election timeout, unless it
-// learns that the primary has resigned.
+// Votes and campaigns. Under the vote embargo, a node does neither. It lasts until the node
+// suspects the primary, and at least until every lease that it can have granted has expired, unless
+// the primary resigns. After a start, a node assumes that it has granted one.
 class RaftElection {
  public:
   // `is_first_start` is true if the node has never stored an epoch, and so has granted no lease.
@@ -25,7 +26,9 @@ class RaftElection {
 
   void SetEligible(bool is_eligible) { is_eligible_ = is_eligible; }
   void HandleTimer();
-  void HandlePrimaryContact();
+  void HandlePrimaryContact(bool grants_lease);
+  void HandlePrimaryUnreachable();
+  void HandleDeposedPrimaryContact(Epoch epoch);
   // The primary of `epoch` has revoked its lease.
   void HandleResignation(Epoch epoch, NodeId successor_id);
   void HandleOwnResignation();
@@ -44,6 +47,7 @@ class RaftElection {
   void SendRepairOffers();
   void StartRound(RaftRole role);
   void PostponeCampaign(Duration delay);
+  void CampaignAfterEmbargo();
   Duration GetRetryDelay() const;
 
   RaftContext& context_;
@@ -51,6 +55,8 @@ class RaftElection {
   bool is_eligible_ = true;
   MonotonicTime deadline_;
   MonotonicTime embargo_end_;
+  MonotonicTime lease_end_;
+  SilenceDetector silence_detector_{context_.options.election_timeout};
   Epoch embargo_epoch_;  // The newest epoch whose lease the embargo can support.
   Epoch resigned_epoch_{};
   // Epochs in which this node voted since it last heard from a primary.

@@ -110,15 +110,75 @@ TEST_P(RaftElectionTest, ElectsPrimaryAlthoughEachVoteTakesLongToSync) {
   EXPECT_TRUE(FindPrimary().has_value());
 }
 
-TEST_P(RaftElectionTest, ConfirmationNeedsMajorityAfterRequest) {
+TEST_P(RaftElectionTest, ReadSurvivesLossOfAnyReplicaAndEntryConfirmsEarlierRead) {
   StartGroup(4);
-  uint64_t round = GetRaft(0).RequestConfirmation();
+  for (const size_t index : {1, 2, 3}) {
+    network_.IsolateAddress(GetAddress(index));
+    const uint64_t round = GetRaft(0).GetNextRound();
+    GetRaft(0).RequestRound(round);
+    GetNode(0).ExecuteOutput();
+    scheduler_.RunFor(5ms);
+    EXPECT_GE(GetRaft(0).GetConfirmedRound(), round);
+    network_.HealLinks();
+  }
+  const uint64_t round = GetRaft(0).GetNextRound();
+  ASSERT_TRUE(CommitEntry(0, "entry"));
+  EXPECT_GE(GetRaft(0).GetConfirmedRound(), round);
+}
+
+TEST_P(RaftElectionTest, WithoutLeaseElectsSoonAfterSilenceAndAtOnceAfterRefusal) {
+  base_options_.uses_lease = false;
+  StartGroup(5);
+  scheduler_.RunFor(2s);
+  StopNodes({0});
+  scheduler_.RunFor(450ms);
+  const size_t primary = FindPrimary().value();
+  StopNodes({primary});
+  network_.ReportUnreachable(GetAddress(primary));
+  scheduler_.RunFor(50ms);
+  EXPECT_TRUE(FindPrimary().has_value());
+}
+
+TEST_F(RaftTestGroup, HourOfStallsAndFalseReportsCausesNoElection) {
+  base_options_.uses_lease = false;
+  StartGroup(4);
+  const Epoch epoch = GetRaft(0).GetEpoch();
+  SeededRandom& random = scheduler_.GetRandom();
+  while (scheduler_.GetElapsedTime() < 1h) {
+    const size_t index = random.DrawBelow(4);
+    const Duration pause = random.DrawDuration({}, index == 0 ? 290ms : 2s);
+    GetNode(index).GetProcess().Pause(pause);
+    scheduler_.RunFor(pause * 19 / 20);
+    for (const size_t observer : {1 + index % 3, 1 + (index + 1) % 3}) {
+      network_.ReportUnreachable(GetAddress(0), GetAddress(observer));
+    }
+    scheduler_.RunFor(500ms);
+  }
+  EXPECT_EQ(GetRaft(0).GetEpoch(), epoch);
+}
+
+TEST_P(RaftElectionTest, StallsThatGrowGraduallyCauseNoElection) {
+  base_options_.uses_lease = false;
+  StartGroup(4);
+  const Epoch epoch = GetRaft(0).GetEpoch();
+  for (const Duration stall : {250ms, 600ms, 850ms, 850ms}) {
+    GetNode(0).GetProcess().Pause(stall);
+    scheduler_.RunFor(5s);
+  }
+  EXPECT_EQ(GetRaft(0).GetEpoch(), epoch);
+}
+
+TEST_P(RaftElectionTest, ConfirmationNeedsTwoOfFourVotersAfterRequest) {
+  StartGroup(4);
+  uint64_t round = GetRaft(0).GetNextRound();
+  GetRaft(0).RequestRound(round);
   GetNode(0).ExecuteOutput();
   const auto is_confirmed = [&] { return GetRaft(0).GetConfirmedRound() >= round; };
   EXPECT_FALSE(is_confirmed());
   EXPECT_TRUE(scheduler_.RunUntil(is_confirmed, 5ms));
-  StopNodes({2, 3});
-  round = GetRaft(0).RequestConfirmation();
+  StopNodes({1, 2, 3});
+  round = GetRaft(0).GetNextRound();
+  GetRaft(0).RequestRound(round);
   GetNode(0).ExecuteOutput();
   EXPECT_FALSE(scheduler_.RunUntil(is_confirmed, kTimeout));
 }

@@ -13,7 +13,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-enum class Fault : uint8_t { kCrash, kInboundCut, kResignation, kSwitchover, kGroupRestart };
+enum class Fault : uint8_t { kKill, kCrash, kInboundCut, kResignation, kSwitchover, kGroupRestart };
 
 class FailoverRun final : public RaftTestGroup {
  public:
@@ -21,10 +21,11 @@ class FailoverRun final : public RaftTestGroup {
 
   Duration MeasureOutage(Fault fault, Duration round_trip) {
     network_.SetConditions({.minimum_delay = round_trip / 3, .maximum_delay = 2 * round_trip / 3});
+    base_options_.uses_lease = false;
     StartGroup(4);
     // Under load the replicas' logs differ, and their last contact is just before the fault.
     for (int count = 0; count < 20; ++count) {
-      if (count == 19 && fault == Fault::kCrash) network_.CutLink(GetAddress(0), GetAddress(1));
+      if (count == 19 && fault <= Fault::kCrash) network_.CutLink(GetAddress(0), GetAddress(1));
       GetNode(0).AppendEntry("entry");
       scheduler_.RunFor(round_trip / 2);
     }
@@ -42,8 +43,9 @@ class FailoverRun final : public RaftTestGroup {
   void TestBody() override {}
 
   void InjectFault(Fault fault) {
-    if (fault == Fault::kCrash) {
+    if (fault <= Fault::kCrash) {
       StopNodes({0});
+      if (fault == Fault::kKill) network_.ReportUnreachable(GetAddress(0));
     } else if (fault == Fault::kInboundCut) {
       for (const size_t index : {1, 2, 3}) network_.CutLink(GetAddress(index), GetAddress(0));
     } else if (fault == Fault::kGroupRestart) {
@@ -72,6 +74,7 @@ void PrintOutages(std::string_view name, Fault fault, Duration round_trip) {
 int main() {
   using namespace tallydb;
   for (const Duration round_trip : {1ms, 20ms}) {
+    PrintOutages("kill", Fault::kKill, round_trip);
     PrintOutages("crash", Fault::kCrash, round_trip);
     PrintOutages("inbound cut", Fault::kInboundCut, round_trip);
     PrintOutages("resignation", Fault::kResignation, round_trip);

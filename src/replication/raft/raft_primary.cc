@@ -42,6 +42,7 @@ Value RaftPrimary::GetMajorityValue(Value own_value, Getter get_value) const {
 }
 
 void RaftPrimary::AppendEntry(LogEntry entry) {
+  ++context_.last_round;  // Its acknowledgements confirm the reads that arrived before it.
   const bool is_membership = entry.GetType() == EntryType::kMembership;
   cache_size_bytes_ += entry.GetEncoded().size();
   cached_entries_.push_back(entry);
@@ -80,7 +81,7 @@ Status RaftPrimary::HandleAppendResponse(const wire::Message& message) {
   const LogPosition durable_position = DecodePosition(response.durable_position());
   const LogIndex received_index{response.received_index()};
   if (!context_.log.HasPosition(durable_position) || durable_position.index > received_index ||
-      received_index > context_.log.GetLastIndex() || response.round() > round_) {
+      received_index > context_.log.GetLastIndex() || response.round() > context_.last_round) {
     return MakeError(StatusCode::kProtocolViolation,
                      "node {} acknowledges what this primary did not send: durable_position=({}, "
                      "{}), received_index={}, round={}",
@@ -110,9 +111,11 @@ Status RaftPrimary::HandleAppendResponse(const wire::Message& message) {
       std::max(replica->lease_expiry, MonotonicTime(Duration(response.lease_expiry_nanoseconds())));
 
   if (DelayMeter& round_trip = context_.health.quorum_round_trip;
-      round_trip.IsRunning() && GetConfirmedRound() >= measured_round_) {
+      round_trip.IsRunning() && GetMajorityRound() >= measured_round_) {
     round_trip.FinishOperation(context_.now);
   }
+
+  CompleteRounds();
 
   auto& in_flight = replica->in_flight_messages;
   while (!in_flight.empty() && in_flight.front().last_index <= replica->durable_position.index) {
@@ -134,7 +137,8 @@ void RaftPrimary::HandleReplicaRestart(ReplicaProgress& replica, uint64_t boot_n
   replica.apply_progress = {};
   replica.response_time_nanoseconds = INT64_MIN;
   replica.catch_up_index = LogIndex{};
-  replica.catch_up_round = RequestConfirmation();
+  replica.catch_up_round = context_.last_round + 1;
+  rounds_.RequestFullRound(context_.now);
   replica.needs_probe = true;
 }
 
@@ -190,7 +194,7 @@ void RaftPrimary::HandleTimer() {
       replica.received_index_at_heartbeat = replica.received_index;
       replica.is_read_deferred = false;
     }
-    StartRound();
+    StartRound(RoundKind::kFull);
     if (HasCommittedOwnEntry()) {
       context_.ObserveCommitIndex(context_.log.GetCommitIndex(), GetQuorumContactTime());
     }
@@ -216,7 +220,7 @@ void RaftPrimary::HandleTimer() {
 void RaftPrimary::EvaluateHealth(MonotonicTime due_time) {
   if (DelayMeter& round_trip = context_.health.quorum_round_trip; !round_trip.IsRunning()) {
     round_trip.StartOperation(due_time);
-    measured_round_ = round_ + 1;
+    measured_round_ = context_.last_round + 1;
   }
   requests_commit_delays_ =
       std::exchange(has_pipeline_stalled_, false) || handover_policy_.IsSlow();
@@ -226,11 +230,21 @@ void RaftPrimary::EvaluateHealth(MonotonicTime due_time) {
       replicas_, commit_index_at_heartbeat_, GetMajorityApplyProgress().applied_index);
 }
 
-uint64_t RaftPrimary::RequestConfirmation() { return requested_round_ = round_ + 1; }
+void RaftPrimary::StartRound(RoundKind kind) {
+  rounds_.RecordStart(++context_.last_round, kind, context_.now);
+  for (ReplicaProgress& replica : replicas_) {
+    if (kind == RoundKind::kFull || replica.is_in_read_quorum)
+      SendHeartbeat(replica, /*requests_response=*/true);
+  }
+  CompleteRounds();  // One or two voters need no response.
+}
 
-void RaftPrimary::StartRound() {
-  ++round_;
-  for (ReplicaProgress& replica : replicas_) SendHeartbeat(replica, /*requests_response=*/true);
+void RaftPrimary::CompleteRounds() {
+  if (!rounds_.HasRoundInFlight()) return;
+  const uint64_t full_round = rounds_.RecordConfirmation(GetConfirmedRound(), context_.now);
+  if (full_round == 0) return;
+  for (ReplicaProgress& replica : replicas_)
+    replica.is_in_read_quorum = replica.confirmed_round >= full_round;
 }
 
 Status RaftPrimary::ProposeMembership(Membership target) {
@@ -282,7 +296,8 @@ void RaftPrimary::SendResignation(NodeId successor_id) {
 }
 
 void RaftPrimary::Flush() {
-  if (requested_round_ > round_ && GetConfirmedRound() == round_) StartRound();
+  if (const RoundKind kind = rounds_.GetDueRound(context_.now); kind != RoundKind::kNone)
+    StartRound(kind);
   for (ReplicaProgress& replica : replicas_) FlushReplica(replica);
   EvictCachedEntries();
 }
@@ -291,7 +306,7 @@ void RaftPrimary::FlushReplica(ReplicaProgress& replica) {
   const RaftOptions& options = context_.options;
   const LogIndex last_index = context_.log.GetLastIndex();
   if (replica.catch_up_index == LogIndex{} && replica.boot_nonce != 0 && HasCommittedOwnEntry() &&
-      GetConfirmedRound() >= replica.catch_up_round && !CanLostVoteBeDecisive(replica)) {
+      GetMajorityRound() >= replica.catch_up_round && !CanLostVoteBeDecisive(replica)) {
     replica.catch_up_index = context_.log.GetCommitIndex();
     SendHeartbeat(replica, /*requests_response=*/false);
   }
@@ -363,7 +378,8 @@ void RaftPrimary::FillRequest(ReplicaProgress& replica, wire::AppendRequest& req
   replica.sent_commit_index = context_.log.GetCommitIndex();
   request.set_commit_index(ToInteger(replica.sent_commit_index));
   EncodePosition(replica.durable_position, *request.mutable_acknowledged_position());
-  request.set_round(round_);
+  request.set_round(context_.last_round);
+  request.set_waives_lease(!context_.options.uses_lease);
   request.set_send_time_nanoseconds(context_.now.time_since_epoch().count());
   request.set_catch_up_index(ToInteger(replica.catch_up_index));
   request.set_recipient_boot_nonce(replica.boot_nonce);
@@ -403,8 +419,19 @@ MonotonicTime RaftPrimary::GetLeaseExpiry() const {
   return GetMajorityValue(kNoDeadline, &ReplicaProgress::lease_expiry);
 }
 
+uint64_t RaftPrimary::GetMajorityRound() const {
+  return GetMajorityValue(context_.last_round, &ReplicaProgress::confirmed_round);
+}
+
+// Voters that intersect every majority exclude a commit of a later epoch. A process can have
+// started with an old disk, so it counts only once a majority has confirmed the epoch after its
+// start.
 uint64_t RaftPrimary::GetConfirmedRound() const {
-  return GetMajorityValue(round_, &ReplicaProgress::confirmed_round);
+  const uint64_t majority_round = GetMajorityRound();
+  return context_.log.GetQuorum().GetIntersectingValue(
+      MakeVoterGetter(context_.last_round, [majority_round](const ReplicaProgress& replica) {
+        return majority_round >= replica.catch_up_round ? replica.confirmed_round : 0;
+      }));
 }
 
 std::vector<ReplicaStatus> RaftPrimary::GetReplicaStatuses() const {

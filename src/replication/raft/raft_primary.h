@@ -7,6 +7,7 @@
 #include "replication/raft/handover_policy.h"
 #include "replication/raft/raft_context.h"
 #include "replication/raft/replica_progress.h"
+#include "replication/raft/round_scheduler.h"
 
 namespace tallydb {
 
@@ -22,7 +23,7 @@ class RaftPrimary {
   void HandlePipelineStall() { has_pipeline_stalled_ = true; }
   // Commit stage 4. Call when the local durable index has advanced.
   void AdvanceCommitIndex();
-  uint64_t RequestConfirmation();
+  void RequestRound(uint64_t round) { rounds_.RequestRound(round); }
   // Starts a change to `target`, which is not joint.
   Status ProposeMembership(Membership target);
   void HandleMembershipQuery(const wire::Message& message);
@@ -32,7 +33,9 @@ class RaftPrimary {
 
   // False if no majority has responded within the election timeout.
   bool HasQuorum() const;
-  MonotonicTime GetDeadline() const { return std::min(heartbeat_time_, commit_notice_time_); }
+  MonotonicTime GetDeadline() const {
+    return std::min({heartbeat_time_, commit_notice_time_, rounds_.GetDeadline()});
+  }
   MonotonicTime GetLeaseExpiry() const;
   uint64_t GetConfirmedRound() const;
   std::vector<ReplicaStatus> GetReplicaStatuses() const;
@@ -47,6 +50,7 @@ class RaftPrimary {
   template <typename Value, typename Getter>
   Value GetMajorityValue(Value own_value, Getter get_value) const;
   MonotonicTime GetQuorumContactTime() const;
+  uint64_t GetMajorityRound() const;
   ReplicaProgress* FindReplica(NodeId id);
   bool IsActive(const ReplicaProgress& replica) const;
   bool HasCommittedOwnEntry() const;
@@ -60,7 +64,8 @@ class RaftPrimary {
   Status AppendNextMembership(Membership target);
   void HandleReplicaRestart(ReplicaProgress& replica, uint64_t boot_nonce);
   void HandleRejection(ReplicaProgress& replica, const wire::AppendResponse::Rejection& rejection);
-  void StartRound();
+  void StartRound(RoundKind kind);
+  void CompleteRounds();
   void EvaluateHealth(MonotonicTime due_time);
   void FlushReplica(ReplicaProgress& replica);
   void SendHeartbeat(ReplicaProgress& replica, bool requests_response);
@@ -81,8 +86,7 @@ class RaftPrimary {
   // Entries up to this index failed to read repeatedly; a replica that needs them is seeded.
   LogIndex unreadable_index_{};
 
-  uint64_t round_ = 0;
-  uint64_t requested_round_ = 0;
+  RoundScheduler rounds_;
   MonotonicTime heartbeat_time_;
   // When to tell idle replicas the commit index, if no entry has carried it by then.
   MonotonicTime commit_notice_time_ = kNoDeadline;

@@ -15,6 +15,9 @@ class RaftReplica {
 
   // Zero before the first request of the current epoch.
   NodeId GetPrimaryId() const;
+  bool HasPrimaryAt(std::string_view address) const {
+    return GetPrimaryId() != NodeId{} && primary_address_ == address;
+  }
   MonotonicTime GetDeadline() const;
 
   // Requires a message of the current epoch.

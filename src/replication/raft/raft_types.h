@@ -25,9 +25,12 @@ struct RaftOptions {
   std::vector<std::string> join_addresses;
   // Seeds the election timers and the boot nonce. Must differ for each Raft object of a node.
   uint64_t random_seed = 0;
+  uint64_t first_round = 1;  // Lets round numbers ascend over all Raft objects of a process.
 
   // The heartbeat interval is a tenth of this, and the lease nine tenths.
   Duration election_timeout = std::chrono::milliseconds(1000);
+  // If false, the driver ignores a finite lease, and the replicas need not wait for its expiry.
+  bool uses_lease = true;
   // Above this commit delay, a primary compares itself with the replicas (handover_policy.h).
   Duration maximum_primary_delay = std::chrono::milliseconds(50);
   // The primary keeps this many bytes of entries for replicas that have not acknowledged them.

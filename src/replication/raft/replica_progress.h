@@ -68,6 +68,7 @@ struct ReplicaProgress {
   bool has_pending_read = false;
   bool is_read_deferred = false;  // A read failed; the next heartbeat permits another.
   bool needs_probe = false;
+  bool is_in_read_quorum = true;
   LogIndex received_index_at_heartbeat{};
   LogIndex sent_commit_index{};
 };

@@ -87,6 +87,17 @@ void MemoryNetwork::HealLinks() {
   isolated_addresses_.clear();
 }
 
+void MemoryNetwork::ReportUnreachable(const std::string& address, const std::string& observer) {
+  for (const auto& [name, transport] : transports_) {
+    if (!observer.empty() && name != observer) continue;
+    // A reset, and the refusal of the reconnection.
+    DeliverAfter(3 * scheduler_.GetRandom().DrawDuration(conditions_.minimum_delay,
+                                                         conditions_.maximum_delay),
+                 name,
+                 [address](MemoryTransport& receiver) { receiver.DispatchUnreachable(address); });
+  }
+}
+
 void MemoryNetwork::MuteTransport(const std::string& address) { transports_.at(address)->Mute(); }
 
 void MemoryNetwork::TransmitMessage(const std::string& source, const std::string& destination,

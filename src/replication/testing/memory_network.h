@@ -47,6 +47,8 @@ class MemoryNetwork {
   // Drops everything that `address` sends or is sent from now on.
   void IsolateAddress(const std::string& address) { isolated_addresses_.insert(address); }
   void HealLinks();
+  // Tells the transport at `observer`, or every one, that it cannot connect to `address`.
+  void ReportUnreachable(const std::string& address, const std::string& observer = "");
   // The present transport at `address` sends nothing more: its process has died within a task.
   void MuteTransport(const std::string& address);
 

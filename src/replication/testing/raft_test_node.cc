@@ -34,6 +34,10 @@ RaftTestNode::RaftTestNode(SimulatedScheduler& scheduler, MemoryNetwork& network
       disk_(disk),
       raft_(options, ReadInitialState(disk), process_.GetMonotonicTime()),
       transport_(network.CreateTransport(options.self.peer_address, process_)) {
+  transport_->SetUnreachableHandler([this](const std::string& address) {
+    raft_.HandlePeerUnreachable(address, process_.GetMonotonicTime());
+    ExecuteOutput();
+  });
   transport_->SetMessageHandler([this](PeerMessage message) {
     const Status status = raft_.HandleMessage(std::move(message), process_.GetMonotonicTime());
     CHECK(status.IsOk() || status.GetCode() == StatusCode::kDuplicateObject, "{}",

@@ -24,6 +24,16 @@ class HandlerRegistry : public Transport {
     rpc_handlers_[std::string(method)] = std::move(handler);
   }
 
+  void SetUnreachableHandler(UnreachableHandler handler) final {
+    const std::lock_guard lock(mutex_);
+    unreachable_handler_ = std::move(handler);
+  }
+
+  void DispatchUnreachable(const std::string& peer_address) {
+    const std::lock_guard lock(mutex_);
+    if (unreachable_handler_) unreachable_handler_(peer_address);
+  }
+
   void DispatchMessage(PeerMessage message) {
     const std::lock_guard lock(mutex_);
     if (message_handler_) message_handler_(std::move(message));
@@ -43,6 +53,7 @@ class HandlerRegistry : public Transport {
  private:
   std::mutex mutex_;  // Held while a handler runs.
   MessageHandler message_handler_;
+  UnreachableHandler unreachable_handler_;
   absl::flat_hash_map<std::string, RpcHandler> rpc_handlers_;
 };
 

@@ -28,6 +28,7 @@ constexpr Duration kWarningInterval = std::chrono::seconds(10);
 constexpr size_t kMaximumUnauthenticatedCount = 128;
 
 // The outgoing connections to one peer: one for each PeerChannel, then one for calls.
+constexpr size_t kControlLinkIndex = ToInteger(PeerChannel::kControl);
 constexpr size_t kRpcLinkIndex = 2;
 struct Link {
   std::shared_ptr<PeerConnection> connection;
@@ -113,6 +114,7 @@ class TcpTransport final : public HandlerRegistry,
     if (link.connection == nullptr &&
         (link_index == kRpcLinkIndex || GetSystemMonotonicTime() >= link.reconnect_time)) {
       link.connection = CreateConnection(address, TlsRole::kClient);
+      link.reconnect_time = GetSystemMonotonicTime() + kReconnectDelay;
       resolver_->ResolveAddress(address,
                                 [this, connection = link.connection](const auto& addresses) {
                                   if (!addresses.IsOk())
@@ -142,6 +144,7 @@ class TcpTransport final : public HandlerRegistry,
         return;
       }
       if (!descriptor->IsOpen()) return;
+      MoveToTopOfDescriptorTable(*descriptor);
       LimitUnauthenticatedConnections();
       const auto connection =
           CreateConnection(address.ToHostAndPort().ToString(), TlsRole::kServer);
@@ -226,16 +229,19 @@ class TcpTransport final : public HandlerRegistry,
       return;
     }
     bool carried_messages = false;
+    bool is_control_link = false;
     {
       const std::lock_guard lock(links_mutex_);
       PeerLinks& links = links_[address];
       carried_messages = links[kRpcLinkIndex].connection.get() != &connection;
+      is_control_link = links[kControlLinkIndex].connection.get() == &connection;
       for (Link& link : links) {
         if (link.connection.get() != &connection) continue;
-        link = {.reconnect_time = GetSystemMonotonicTime() + kReconnectDelay};
+        link.connection = nullptr;
       }
     }
     if (carried_messages) LogWarning(address, cause);
+    if (is_control_link && !is_stopped_) HandleControlLinkClose(connection);
     std::vector<uint64_t> call_ids;
     for (const auto& [call_id, call] : pending_calls_) {
       if (call.connection == &connection) call_ids.push_back(call_id);
@@ -243,6 +249,16 @@ class TcpTransport final : public HandlerRegistry,
     for (const uint64_t call_id : call_ids) {
       FinishCall(call_id, MakeError(is_refusal ? cause.GetCode() : StatusCode::kConnectionFailure,
                                     "connection to {} failed: {}", address, cause.GetMessage()));
+    }
+  }
+
+  // A reset can be spurious, so only a failed reconnection reports the peer. The later attempts
+  // repeat that after the last messages from the peer have been read.
+  void HandleControlLinkClose(const PeerConnection& connection) {
+    const std::string& address = connection.GetPeerAddress();
+    if (!connection.IsAuthenticated()) return DispatchUnreachable(address);
+    for (const Duration delay : {Duration(), kReconnectDelay * 3 / 2, kReconnectDelay * 4}) {
+      loop_.PostAfter(delay, [this, address] { GetConnection(address, kControlLinkIndex); });
     }
   }
 
@@ -303,6 +319,7 @@ Result<std::unique_ptr<Transport>> CreateTcpTransport(const TcpTransportOptions&
   if (!options.listen_address.empty()) {
     ASSIGN_OR_RETURN(const SocketAddress address, ResolveListenAddress(options.listen_address));
     ASSIGN_OR_RETURN(listener, ListenOn(address));
+    MoveToTopOfDescriptorTable(listener);
   }
   auto transport =
       std::make_unique<TcpTransport>(std::move(tls_context), std::move(listener), options);

@@ -104,6 +104,21 @@ TEST_F(TcpTransportTest, TriesEveryAddressOfName) {
   EXPECT_OK(CallAndWait(*client_, "name:1", "echo", "", kTimeout).GetStatus());
 }
 
+TEST_F(TcpTransportTest, ReportsPeerWhoseProcessHasEndedWithoutFurtherSend) {
+  std::promise<void> delivery;
+  server_->SetMessageHandler([&](const PeerMessage&) { delivery.set_value(); });
+  client_->Send({address_, PeerChannel::kControl, {"header"}});
+  delivery.get_future().wait();
+  std::promise<std::string> report;
+  std::once_flag once;
+  client_->SetUnreachableHandler([&](const std::string& address) {
+    std::call_once(once, [&] { report.set_value(address); });
+  });
+  server_.reset();
+  EXPECT_EQ(report.get_future().wait_for(kTimeout), std::future_status::ready);
+  client_.reset();
+}
+
 TEST_F(TcpTransportTest, RefusesAnotherGroup) {
   client_ = *CreateTcpTransport({.credentials = *GenerateGroupCredentials()});
   const Status status = CallServer("echo").GetStatus();

@@ -17,6 +17,7 @@ using RpcCallback = absl::AnyInvocable<void(Result<std::string>)>;
 // Passes the response or an error to `respond`, at any later time and on any thread.
 using RpcHandler = std::function<void(std::string request, RpcCallback respond)>;
 using MessageHandler = std::function<void(PeerMessage message)>;
+using UnreachableHandler = std::function<void(const std::string& peer_address)>;
 
 // Connects the nodes of one replica group; every sender is authenticated as a member of the group.
 // Thread-safe. No method blocks on the network or runs a handler or callback inline. Handlers and
@@ -26,10 +27,13 @@ class Transport {
  public:
   virtual ~Transport() = default;
 
-  // Both setters accept nullptr, and wait for a running handler: do not call them from a handler,
+  // The setters accept nullptr, and wait for a running handler: do not call them from a handler,
   // or while holding a mutex that a handler locks.
   virtual void SetMessageHandler(MessageHandler handler) = 0;
   virtual void SetRpcHandler(std::string_view method, RpcHandler handler) = 0;
+  // `handler` runs when a connection for Send cannot be opened, as after the end of the peer's
+  // process.
+  virtual void SetUnreachableHandler(UnreachableHandler handler) = 0;
 
   // A message can be lost, delayed, reordered or duplicated, but not altered.
   virtual void Send(OutgoingMessage message) = 0;

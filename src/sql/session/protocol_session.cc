@@ -1,5 +1,6 @@
 #include "sql/session/protocol_session.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
@@ -152,6 +153,8 @@ class ProtocolSession final : public Session {
 
  private:
   Status HandleMessage(const auto& handle) {
+    GetReplyBarrier().BeginRequest();
+    const absl::Cleanup end_request = [this] { GetReplyBarrier().EndRequest(); };
     if (!std::exchange(is_in_command_cycle_, true))
       context_->GetTransactionConnection().ClearInterrupt();
     context_->BeginMessage();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 
@@ -9,17 +10,16 @@
 
 namespace tallydb {
 
-// Batches the epoch confirmations that replies to reads wait for. One round is in flight at a time,
-// and all requests that arrive meanwhile share the next. Thread-safe.
+// Batches the confirmations that replies to reads wait for: the replies that need the same round
+// share one request, and one wakeup per event loop. Thread-safe.
 class ConfirmationQueue : public std::enable_shared_from_this<ConfirmationQueue> {
  public:
   ConfirmationQueue(CommitService& commit_service, Epoch epoch)
       : commit_service_(commit_service), epoch_(epoch) {}
 
-  // Returns the number, from 1, of a round that starts after the call begins.
-  uint64_t RequestRound();
-  uint64_t GetConfirmedRound() const { return ToInteger(rounds_.GetPublishedIndex()); }
-  bool IsConfirmed(uint64_t round) const { return round <= GetConfirmedRound(); }
+  // `round` is a result of CommitService::GetNextRound.
+  void RequestRound(uint64_t round);
+  bool IsConfirmed(uint64_t round) const { return LogIndex{round} <= rounds_.GetPublishedIndex(); }
 
   // As in PublicationQueue.
   WaitLane& GetCurrentLane() { return rounds_.GetCurrentLane(); }
@@ -28,18 +28,14 @@ class ConfirmationQueue : public std::enable_shared_from_this<ConfirmationQueue>
   }
 
  private:
-  void StartRound(uint64_t round);
   void FinishRound(uint64_t round, const Status& status);
 
   CommitService& commit_service_;
   const Epoch epoch_;
   PublicationQueue rounds_{LogIndex{}};  // Its indexes are round numbers.
 
-  alignas(64) Mutex mutex_;
-  uint64_t started_round_ ABSL_GUARDED_BY(mutex_) = 0;
-  bool is_in_flight_ ABSL_GUARDED_BY(mutex_) =
-      false;  // Stays set after a failure, which ends the epoch.
-  bool is_next_requested_ ABSL_GUARDED_BY(mutex_) = false;
+  alignas(64) std::atomic<uint64_t> last_requested_round_ = 0;
+  Mutex mutex_;  // Serializes the updates of rounds_.
 };
 
 }  // namespace tallydb

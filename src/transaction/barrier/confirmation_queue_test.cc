@@ -11,16 +11,21 @@ class ConfirmationQueueTest : public testing::Test {
  protected:
   ConfirmationQueueTest() { service_.SetDefersConfirmations(true); }
 
+  uint64_t RequestNextRound() {
+    const uint64_t round = service_.GetNextRound();
+    queue_->RequestRound(round);
+    return round;
+  }
+
   FakeCommitService service_;
   std::shared_ptr<ConfirmationQueue> queue_ =
       std::make_shared<ConfirmationQueue>(service_, Epoch{1});
 };
 
-TEST_F(ConfirmationQueueTest, RequestsDuringOneRoundShareTheNext) {
-  const uint64_t first_round = queue_->RequestRound();
-  const uint64_t second_round = queue_->RequestRound();
-  EXPECT_EQ(queue_->RequestRound(), second_round);
-  EXPECT_EQ(service_.GetConfirmationCount(), 1);
+TEST_F(ConfirmationQueueTest, RequestsForOneRoundShareOneCall) {
+  const uint64_t first_round = RequestNextRound();
+  const uint64_t second_round = RequestNextRound();
+  queue_->RequestRound(second_round);
   service_.FinishConfirmation(MakeOkStatus());
   EXPECT_TRUE(queue_->IsConfirmed(first_round));
   EXPECT_FALSE(queue_->IsConfirmed(second_round));
@@ -32,7 +37,7 @@ TEST_F(ConfirmationQueueTest, RequestsDuringOneRoundShareTheNext) {
 TEST_F(ConfirmationQueueTest, FailedRoundFailsPresentAndLaterWaiters) {
   int failure_count = 0;
   const auto wait_for_round = [&] {
-    queue_->NotifyAtRound(queue_->GetCurrentLane(), queue_->RequestRound(),
+    queue_->NotifyAtRound(queue_->GetCurrentLane(), RequestNextRound(),
                           [&](const Status& status) { failure_count += status.IsOk() ? 0 : 1; });
   };
   wait_for_round();

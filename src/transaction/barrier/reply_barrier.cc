@@ -4,13 +4,18 @@
 
 namespace tallydb {
 
+void ReplyBarrier::BeginRequest() {
+  if (primary_) request_round_ = primary_->commit_service.GetNextRound();
+}
+
 void ReplyBarrier::ExemptStatement(Ticket& ticket) {
   if (std::exchange(ticket, 0) == current_ticket_) --registered_statement_count_;
 }
 
 void ReplyBarrier::Raise() {
   required_index_ = dependency_index_;
-  requires_confirmation_ |= std::exchange(has_unconfirmed_read_, false);
+  // The latest request arrived after the earlier ones, so its round confirms them too.
+  if (read_round_ != 0) unrequested_round_ = std::exchange(read_round_, 0);
   registered_statement_count_ = 0;
   ++current_ticket_;
 }
@@ -21,7 +26,7 @@ void ReplyBarrier::RecordOwnEntry(LogIndex index) {
   dependency_index_ = index;
   Raise();
   // A majority accepts the entry after every earlier read, which confirms the epoch.
-  requires_confirmation_ = false;
+  unrequested_round_ = 0;
   required_round_ = 0;
 }
 
@@ -29,12 +34,10 @@ bool ReplyBarrier::IsPassed() {
   if (!primary_) return true;
   if (registered_statement_count_ > 0) Raise();
   ConfirmationQueue& confirmations = *primary_->confirmations;
-  if (std::exchange(requires_confirmation_, false) &&
-      !primary_->commit_service.HasLease(primary_->epoch)) {
-    const uint64_t confirmed_round = confirmations.GetConfirmedRound();
-    required_round_ = confirmations.RequestRound();
-    CHECK(required_round_ > confirmed_round, "a read relies on the earlier round {}",
-          required_round_);
+  if (const uint64_t round = std::exchange(unrequested_round_, 0);
+      round != 0 && !primary_->commit_service.HasLease(primary_->epoch)) {
+    required_round_ = round == kFreshRound ? primary_->commit_service.GetNextRound() : round;
+    confirmations.RequestRound(required_round_);
   }
   if (required_round_ != 0) {
     if (!confirmations.IsConfirmed(required_round_)) return false;

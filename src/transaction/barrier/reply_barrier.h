@@ -13,8 +13,8 @@ struct WaitLane;
 
 // Decides when the buffered replies of one connection may be sent. Locks are released before a
 // commit is durable, and a primary can be deposed without knowing it. So replies wait until every
-// entry that the connection has observed is published, and until a majority has confirmed the epoch
-// after its reads. On a replica the barrier is always passed. Not thread-safe.
+// entry that the connection has observed is published, and until the epoch is confirmed after
+// the arrival of their requests. On a replica the barrier is always passed. Not thread-safe.
 class ReplyBarrier {
  public:
   // Identifies the registration of one statement.
@@ -24,6 +24,10 @@ class ReplyBarrier {
 
   // ---- For the protocol layer ----
 
+  // Between these calls, statements belong to one request of the client, and any round after its
+  // arrival confirms them. Other statements need a round that starts when their reply is ready.
+  void BeginRequest();
+  void EndRequest() { request_round_ = kFreshRound; }
   // No buffered reply may be written to the socket while this returns false.
   bool IsPassed();
   // An error means that the outcome is unknown: discard the buffered replies and close the
@@ -33,7 +37,7 @@ class ReplyBarrier {
   void Notify(StatusCallback callback);
   // Call for every error that the client receives, because it reveals rows or the catalog.
   void RecordError() {
-    has_unconfirmed_read_ = true;
+    read_round_ = kFreshRound;
     Raise();
   }
 
@@ -46,10 +50,10 @@ class ReplyBarrier {
   // Call before each step of a statement. The barrier is then raised before it is next tested,
   // unless ExemptStatement comes first.
   void RegisterStatement(Ticket& ticket) {
+    read_round_ = request_round_;
     if (ticket == current_ticket_) return;
     ticket = current_ticket_;
     ++registered_statement_count_;
-    has_unconfirmed_read_ = true;
   }
   void ExemptStatement(Ticket& ticket);
   // Makes the replies produced so far wait for everything that the connection has observed.
@@ -58,19 +62,22 @@ class ReplyBarrier {
   void RecordOwnEntry(LogIndex index);
 
  private:
+  static constexpr uint64_t kFreshRound = UINT64_MAX;
+
   std::shared_ptr<PrimaryState> primary_;
   WaitLane* publication_lane_ = nullptr;
   WaitLane* confirmation_lane_ = nullptr;
 
   // What the connection has observed.
   LogIndex dependency_index_{};
-  bool has_unconfirmed_read_ = false;
+  uint64_t request_round_ = kFreshRound;
+  uint64_t read_round_ = 0;  // Confirms the reads since the last Raise; zero if there was none.
   Ticket current_ticket_ = 1;
   uint32_t registered_statement_count_ = 0;  // The statements that hold current_ticket_.
 
   // What the buffered replies wait for.
   LogIndex required_index_{};
-  bool requires_confirmation_ = false;
+  uint64_t unrequested_round_ = 0;
   uint64_t required_round_ = 0;  // Of the ConfirmationQueue; zero for none.
 };
 

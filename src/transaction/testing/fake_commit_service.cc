@@ -108,10 +108,10 @@ bool FakeCommitService::HasLease(Epoch epoch) const {
   return has_lease_ && CheckEpoch(epoch).IsOk();
 }
 
-void FakeCommitService::ConfirmEpoch(Epoch epoch, StatusCallback callback) {
+void FakeCommitService::ConfirmRound(Epoch epoch, uint64_t /*round*/, StatusCallback callback) {
   ++confirmation_count_;
   if (!defers_confirmations_) return callback(CheckEpoch(epoch));
-  deferred_confirmation_ = std::move(callback);
+  deferred_confirmations_.push_back(std::move(callback));
 }
 
 Result<LargeWriteId> FakeCommitService::BeginLargeWrite(Epoch epoch, std::string_view) {

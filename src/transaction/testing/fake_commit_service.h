@@ -26,12 +26,14 @@ class FakeCommitService final : public CommitService {
   // Clearing it runs the callbacks of NotifyWhenUnthrottled.
   void SetThrottled(bool is_throttled);
   void SetHasLease(bool has_lease) { has_lease_ = has_lease; }
-  // While set, ConfirmEpoch completes only through FinishConfirmation, one call at a time.
+  // While set, ConfirmRound completes only through FinishConfirmation, oldest call first.
   void SetDefersConfirmations(bool defers_confirmations) {
     defers_confirmations_ = defers_confirmations;
   }
   void FinishConfirmation(Status status) {
-    std::exchange(deferred_confirmation_, nullptr)(std::move(status));
+    StatusCallback callback = std::move(deferred_confirmations_.front());
+    deferred_confirmations_.erase(deferred_confirmations_.begin());
+    callback(std::move(status));
   }
   size_t GetRecordCount() const;
   size_t GetStagedWriteCount() const;
@@ -45,7 +47,8 @@ class FakeCommitService final : public CommitService {
   bool IsThrottled() const override { return is_throttled_; }
   void NotifyWhenUnthrottled(Epoch epoch, StatusCallback callback) override;
   bool HasLease(Epoch epoch) const override;
-  void ConfirmEpoch(Epoch epoch, StatusCallback callback) override;
+  uint64_t GetNextRound() const override { return confirmation_count_ + 1; }
+  void ConfirmRound(Epoch epoch, uint64_t round, StatusCallback callback) override;
   Result<LargeWriteId> BeginLargeWrite(Epoch epoch, std::string_view schema_mutations) override;
   void AppendChunk(LargeWriteId id, std::string mutation_list, StatusCallback callback) override;
   void FinishLargeWrite(LargeWriteId id, StatusCallback callback) override;
@@ -75,7 +78,7 @@ class FakeCommitService final : public CommitService {
   std::atomic<bool> has_lease_ = true;
   std::atomic<size_t> confirmation_count_ = 0;
   bool defers_confirmations_ = false;
-  StatusCallback deferred_confirmation_;
+  std::vector<StatusCallback> deferred_confirmations_;
   std::atomic<GroupFormat> group_format_ = kLatestGroupFormat;
 };
 
