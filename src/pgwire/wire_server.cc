@@ -6,6 +6,7 @@
 #include <sys/epoll.h>
 
 #include <algorithm>
+#include <deque>
 
 #include "base/blocked_thread_detector.h"
 #include "base/fiber.h"
@@ -17,6 +18,7 @@ namespace {
 
 constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(200);
 constexpr auto kTerminationRetryDelay = std::chrono::milliseconds(5);
+constexpr int kConnectionStartBatchSize = 4;
 constexpr auto kBlockedLoopPollInterval = std::chrono::seconds(1);
 constexpr int kBlockedLoopPollCount = 4;
 // A load balancer can route to a former primary until its health checks have failed.
@@ -33,6 +35,7 @@ struct WireServer::Shard {
   std::atomic<size_t> connection_count = 0;
   absl::flat_hash_map<Connection*, std::unique_ptr<Connection>> connections;  // Belongs to `loop`.
   absl::flat_hash_set<std::shared_ptr<Multiplexer>> multiplexers;             // Belongs to `loop`.
+  std::deque<std::pair<ClientStream, SocketAddress>> unstarted_clients;       // Belongs to `loop`.
   BlockedThreadDetector blocked_loop_detector;
   EventLoop loop;
 };
@@ -160,7 +163,21 @@ void WireServer::AddConnection(UniqueDescriptor descriptor, const SocketAddress&
   Shard& shard = SelectShard();
   ++shard.connection_count;
   shard.loop.Post([this, &shard, client = std::move(client), peer_address]() mutable {
-    StartConnection(shard, std::move(client), peer_address);
+    shard.unstarted_clients.emplace_back(std::move(client), peer_address);
+    if (shard.unstarted_clients.size() == 1) ScheduleConnectionStarts(shard);
+  });
+}
+
+// After a failover, thousands of logins would advance in lock step, and none would end early.
+void WireServer::ScheduleConnectionStarts(Shard& shard) {
+  shard.loop.PostLowPriority([this, &shard] {
+    auto& clients = shard.unstarted_clients;
+    for (int count = 0; count < kConnectionStartBatchSize && !clients.empty(); ++count) {
+      StartConnection(shard, std::move(clients.front().first), clients.front().second);
+      clients.pop_front();
+    }
+    if (!clients.empty())
+      shard.loop.PostAfterPoll([this, &shard] { ScheduleConnectionStarts(shard); });
   });
 }
 

@@ -46,7 +46,8 @@ class WireServer final : private IoHandler {
   void PollForBlockedLoops();
   // Counts the client and returns true, or sends it the reason for its refusal.
   bool AdmitClient(ClientStream& client);
-  // These two run on the loop of `shard`.
+  // These run on the loop of `shard`.
+  void ScheduleConnectionStarts(Shard& shard);
   void StartConnection(Shard& shard, ClientStream client, const SocketAddress& peer_address);
   void StartMultiplexer(Shard& shard, SocketStream socket, const SocketAddress& peer_address);
 
