@@ -66,7 +66,7 @@ bool ReplicationDriver::HandleInput(absl::FunctionRef<void(Raft&, MonotonicTime)
   const MonotonicTime now = context_.GetTime();
   raft_->SetApplyProgress({dependencies_.applier.GetAppliedIndex(),
                            dependencies_.stager.GetStagedIndex(), context_.is_rebuilding});
-  UpdateFitness();
+  UpdateFitness(now);
   input(*raft_, now);
   ProcessOutput(now, completions);
   lock.unlock();
@@ -263,16 +263,18 @@ void ReplicationDriver::CheckDiskTimeout(MonotonicTime now) {
   // A stalled entry also reveals hung disks on a majority of the replicas.
   if (is_elected_ && (is_disk_hung || context_.sequencer.IsStalledSince(limit))) {
     spdlog::warn("the commit pipeline has made no progress for {} ms", timeout_ms);
+    // The cause can be local and invisible on a replica, so other nodes go first for a while.
+    stall_penalty_end_ = now + 5 * context_.options.disk_timeout;
     raft_->ResignAsPrimary(NodeId{}, now);
   }
 }
 
-void ReplicationDriver::UpdateFitness() {
+void ReplicationDriver::UpdateFitness(MonotonicTime now) {
   const bool is_eligible = !is_disk_hung_ && !context_.is_shutting_down;
   raft_->SetEligible(is_eligible);
-  raft_->SetFitness(std::min(
-      {context_.disk_space_fitness.load(), context_.service_fitness.load(),
-       is_eligible && !context_.is_rebuilding ? NodeFitness::kFit : NodeFitness::kMarginal}));
+  const bool is_preferred = is_eligible && !context_.is_rebuilding && now >= stall_penalty_end_;
+  raft_->SetFitness(std::min({context_.disk_space_fitness.load(), context_.service_fitness.load(),
+                              is_preferred ? NodeFitness::kFit : NodeFitness::kMarginal}));
 }
 
 void ReplicationDriver::StartHandover(const Handover& handover) {

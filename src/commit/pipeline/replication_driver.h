@@ -81,7 +81,7 @@ class ReplicationDriver {
   void ScheduleTimer(MonotonicTime now);
   void HandleTimer(MonotonicTime deadline);
   void CheckDiskTimeout(MonotonicTime now);
-  void UpdateFitness();
+  void UpdateFitness(MonotonicTime now);
   void StartHandover(const Handover& handover);
   void ScheduleNotifications();
 
@@ -101,6 +101,7 @@ class ReplicationDriver {
 
   bool is_disk_hung_ = false;
   bool is_handing_over_ = false;
+  MonotonicTime stall_penalty_end_;
   MonotonicTime timer_deadline_ = kNoDeadline;
   const MonotonicTime start_time_ = context_.GetTime();
   LagTracker lag_tracker_{start_time_};

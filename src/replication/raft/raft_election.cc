@@ -42,7 +42,9 @@ void RaftElection::HandleTimer() {
   // A vote that is still being written has not reached the other nodes, so it has not failed.
   const bool is_vote_pending =
       context_.GetState().voted_for != NodeId{} && !context_.IsVoteDurable();
-  if (CanCampaign() && !is_vote_pending) {
+  const bool yields_to_fit_nodes = context_.health.fitness != NodeFitness::kFit &&
+                                   context_.now < embargo_end_ + context_.options.election_timeout;
+  if (CanCampaign() && !is_vote_pending && !yields_to_fit_nodes) {
     StartRound(RaftRole::kPreCandidate);
   } else if (is_eligible_ && context_.log.HasPendingWrites()) {
     CampaignAfterEmbargo();
@@ -88,6 +90,7 @@ void RaftElection::HandleResignation(Epoch epoch, NodeId successor_id) {
 
 void RaftElection::HandleOwnResignation() {
   resigned_epoch_ = context_.GetEpoch();
+  embargo_end_ = context_.now;
   failed_election_count_ = 0;
   deadline_ = context_.now;
   PostponeCampaign(2 * GetRetryDelay());

@@ -84,7 +84,7 @@ enum class RaftRole : uint8_t { kReplica, kPreCandidate, kCandidate, kPrimary };
 enum class NodeFitness : uint8_t {
   kUnknown,   // Release 0.1.0 does not report it.
   kUnfit,     // As the primary, it hands over to a fit replica.
-  kMarginal,  // It keeps the role, but is not chosen for it.
+  kMarginal,  // It keeps the role, but is not chosen for it, and campaigns late.
   kFit,
 };
 
