@@ -124,6 +124,19 @@ def test_prepared_call_takes_parameters_and_commits(connection):
         assert cursor.fetchall() == [(f"NOTE {number}", number)]
 
 
+def test_prepared_statement_does_not_keep_the_privileges_of_a_definer(single_node_group, connection):
+    connection.execute(
+        "CREATE TABLE private_rows (id int); CREATE ROLE definer_caller LOGIN PASSWORD 'secret'; "
+        "CREATE FUNCTION run_prepared() RETURNS void LANGUAGE plpgsql SECURITY DEFINER "
+        "AS $$ BEGIN EXECUTE 'EXECUTE private_read'; END $$"
+    )
+    with single_node_group.connect(user="definer_caller", password="secret") as caller:
+        caller.execute("PREPARE private_read AS SELECT * FROM private_rows")
+        caller.execute("SELECT run_prepared()")
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            caller.execute("EXECUTE private_read")
+
+
 def test_concurrent_calls_keep_running_balances_and_triggers_run_once(group):
     client_count, transfer_count = 8, 50
 
