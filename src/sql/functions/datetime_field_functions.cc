@@ -187,7 +187,7 @@ Status CallWithTime(EvaluationContext& context, Arguments arguments, Value& resu
     return MakeUnsupportedUnitError(arguments[0].GetBytes(), kTime);
   const Value converted[] = {arguments[0],
                              MakeInterval({arguments[1].GetInteger()}, *context.arena)};
-  return kFunction(context, converted, result);
+  return kFunction(context, Arguments(converted), result);
 }
 
 // Requires kDay <= unit <= kMillennium.
