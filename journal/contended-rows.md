@@ -24,7 +24,8 @@ By itself, at the median: early release gives 6.5 times, deferral 1.6 times and 
 
 ## Which deferral
 
-Three designs were considered, and only the last was built.
+Three designs were considered for release 0.1.0, and only the last was built. It was a mistake, and
+[escrow locking](escrow.md) has replaced it and the setting `defer_contended_updates`.
 
 1. *Escrow, as in Oracle's reservable columns.* The transaction does not see its own change and an `UPDATE` excludes nobody.
    Applications use `UPDATE accounts SET version = version + 1` as a mutex before they sum holds, so this changes results.

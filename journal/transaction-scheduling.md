@@ -33,6 +33,24 @@ balance that includes a transaction that can still roll back, and that rollback 
 pgbench spends its own turn in `ppoll` over all of a thread's sockets, so its thread count matters more than any of this: 29,087/s with 64
 threads, 38,433/s with 300 and 39,072/s with 750. On `transfer_uniform` it is the reverse: 110,158/s with 10 threads and 86,269/s with 24.
 
+### Direct handoff
+
+The local handoff had two remaining costs: it searched only the front of the queue for a waiter of the releasing loop, and that waiter ran
+only after another connection's event. `transfer` under `exclusive`, 500,000 accounts, 100,000 merchants, three alternating runs of 3 s; the
+first round had CPU steal. Each row includes the previous one.
+
+| Change | Commits/s | |
+|---|---|---|
+| None | 57,094; 66,917; 68,513 | |
+| The waiter resumes as soon as the releasing fiber suspends | 49,474; 69,497; 69,467 | Kept |
+| **A list of waiters for each loop; the first waiter is passed over at most 16 times** | 56,537; 73,170; 73,344 | Kept |
+| At most 128 times | 66,412; 72,458; 75,429 | Dropped: less fair, and no clear gain |
+| The holder's loop polls without `sched_yield` | 52,697; 73,429; 80,231 | Dropped: inside the noise |
+| 14 client threads instead of 8 | 53,689; 68,451; 72,609 | |
+
+I expected 85,000/s from removing the wakeup. Making it eight times rarer again changed almost nothing, so the rest of the 165 µs per
+holder is not the wakeup. The client's turn between `UPDATE` and `COMMIT` is the likely remainder; it was not traced again.
+
 ## Open transactions first
 
 A saturated event loop used to serve its 190 connections in turn, so all of them were inside a transaction at once. It now starts at most

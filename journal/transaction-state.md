@@ -28,7 +28,9 @@ for the key's sequence number.
 PostgreSQL tracks read-write dependencies and aborts on dangerous structures. Here visibility order is log order, so a simpler rule
 is enough: a writer is sequenced only if nothing that it read was written since its snapshot, and a read-only transaction is never
 checked. This aborts some schedules that PostgreSQL accepts. A prepared transaction cannot abort, so its read set is stored in its
-prepare record and fails later writers.
+prepare record and fails later writers. Testing each open prepare in turn made a commit's cost linear in their number; the validator now
+keeps the union of their keys and ranges with reference counts. With up to 15,000 open prepares, each further 1,000 cost 1.2 to 1.4 s of CPU
+in an unoptimized build, without a trend.
 
 ## Prepare records by slot
 
@@ -50,13 +52,7 @@ Rows are stored by primary key, so such an update is a deletion and an insertion
 
 A flag in the write set and the prepare record would make the restored half exact. It was not built: a committed move still needs
 the bitmap, because its write set is gone when the waiter wakes, so the flag adds a format and removes nothing. Both halves are one
-class, `MovedKeyFilter`.
-
-## A waiting schema change
-
-PostgreSQL queues every statement behind a waiting `ALTER TABLE`, so one forgotten prepare stops a table for hours. Never queueing
-would starve the schema change at 40,000 transactions/s. A strong request therefore blocks new statements only in windows: 100 ms,
-doubling to 1.6 s, with four times as long in between, and 20 ms with a growing backoff while a prepared transaction blocks it.
+class, `MovedKeyFilter`. A history of removed rows has since replaced it ([row-locking.md](row-locking.md)).
 
 ## Logins
 

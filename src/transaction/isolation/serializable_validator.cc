@@ -175,13 +175,13 @@ void SerializableValidator::PruneWrites() {
   if (key_write_indexes_.size() > kMaximumRecordedKeyCount) {
     // A long reader retains too much. Only readers older than `middle_index` lose precision.
     const LogIndex middle_index = oldest_index + (published_index - oldest_index) * 3 / 4;
-    auto& keyspace_indexes = keyspace_write_indexes_;
-    absl::erase_if(key_write_indexes_, [&](const auto& write) {
-      if (write.second > middle_index) return false;
-      LogIndex& index = keyspace_indexes[GetKeyspace(write.first)];
-      index = std::max(index, write.second);
-      return true;
-    });
+    for (const auto& [key, write_index] : key_write_indexes_) {
+      if (write_index > middle_index) continue;
+      LogIndex& keyspace_index = keyspace_write_indexes_[GetKeyspace(key)];
+      keyspace_index = std::max(keyspace_index, write_index);
+    }
+    absl::erase_if(key_write_indexes_,
+                   [&](const auto& write) { return write.second <= middle_index; });
   }
   prune_threshold_ = std::max(kMinimumPruneThreshold, key_write_indexes_.size() * 2);
 }

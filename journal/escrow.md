@@ -1,0 +1,45 @@
+# Escrow locking
+
+## Problem
+
+One prepared credit to a busy merchant stopped every transfer to it until the decision. Release 0.1.0 also deferred increments on
+contended rows by itself ([contended-rows.md](contended-rows.md)), so the meaning of an `UPDATE` changed with the load: it stopped
+excluding other writers, and orchestrators that locked in one order deadlocked across groups.
+
+Deferral was removed. `exclusive` is the default, and a table opts into `escrow`, whose rules do not depend on the load.
+
+## Decisions
+
+The rejected options were not built, so they have no figures.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| What a reservation is | Deltas and ranges as 128-bit integers, applied through a codec for single columns | The statement's expressions: a decision after a promotion would need the plan and the catalog, and could fail |
+| Where it lives | In the write set, cumulative for the row | A separate list, which would repeat statement visibility and savepoints |
+| What a commit logs | The row's image | The delta: replicas, the change stream and recovery would have to read before they write |
+| The test for a grant | Two sums and two multisets of bounds, logarithmic in the holders | A visit to each holder, with 1,000 prepares on the row. Testing only the new request: a later debit with a weaker bound would invalidate an earlier `WHERE balance >= 50` |
+| An undecided request | The releasing thread tests the first waiters, and grants directly | Waking all of them to try again, on every commit of a busy payer |
+| Errors | SQL evaluates the real constraint once the outcome is certain | A second source of error messages in the lock table |
+
+## Results
+
+Four nodes and `tallydb bench` on one 32-core AMD EPYC virtual machine, 500,000 accounts, 100,000 merchants, 3,000 connections, closed
+loop. Three alternating runs of 3 s, each with the ledger check; the first round had CPU steal.
+
+| Workload and mode | Commits/s |
+|---|---|
+| `transfer`, `exclusive` | 56,537; 73,170; 73,344 |
+| `transfer`, `escrow` | 100,887; 110,264; 107,005 |
+| The same with 1,000 open prepares on the five busiest rows | 102,625; 102,968; 104,321 |
+| `transfer_credit_first`, `escrow` | 97,297; 104,049; 109,658 |
+| `transfer_two_phase_hot`, `escrow` | 64,570; 64,252; 67,651 |
+
+The `escrow` runs used the last handoff variant of [transaction-scheduling.md](transaction-scheduling.md), which was not kept.
+SECOND_RUN
+
+## Wrong guesses
+
+- No table can be in `escrow` before an upgrade is finalized. The parameter was accepted earlier, and a prepare record in the old format
+  then lost its reservations. Such updates now take the exclusive lock until the finalization.
+- Reservations in the write set need nothing at `ROLLBACK TO SAVEPOINT`. The row's totals must be reduced too, or the undone debit keeps
+  others waiting.
