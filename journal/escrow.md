@@ -35,7 +35,9 @@ loop. Three alternating runs of 3 s, each with the ledger check; the first round
 | `transfer_two_phase_hot`, `escrow` | 64,570; 64,252; 67,651 |
 
 The `escrow` runs used the last handoff variant of [transaction-scheduling.md](transaction-scheduling.md), which was not kept.
-SECOND_RUN
+
+The fault audit ran for 70 s in each mode without a violation: 15,479 acknowledged commits and 911 `COMMIT PREPARED` under `escrow`, and
+10,987 and 663 under `exclusive`.
 
 ## Wrong guesses
 
