@@ -33,6 +33,13 @@ CREATE VIEW ledger.totals AS
     FROM ledger.accounts a LEFT JOIN "Ledger Entries" e ON e.account = a.id GROUP BY a.currency;
 CREATE VIEW large_totals AS SELECT * FROM ledger.totals WHERE total > 1;
 
+CREATE TABLE postings (
+    id bigserial, day date, account bigint REFERENCES ledger.accounts, amount bigint CHECK (amount <> 0),
+    PRIMARY KEY (id, day)) PARTITION BY RANGE (day);
+CREATE INDEX ON postings (account, day);
+CREATE TABLE postings_old PARTITION OF postings FOR VALUES FROM (MINVALUE) TO ('2024-01-01');
+CREATE TABLE ledger.postings_other PARTITION OF postings DEFAULT;
+
 CREATE FUNCTION ledger.list_accounts(VARIADIC ids bigint[]) RETURNS SETOF ledger.accounts
     LANGUAGE sql STABLE SECURITY DEFINER SET search_path = ledger, pg_temp
     AS 'SELECT * FROM accounts WHERE id = ANY (ids)';
@@ -61,3 +68,4 @@ INSERT INTO ledger.accounts (name, credits, tags) VALUES ('cash', 10, '{a,"b c"}
 INSERT INTO "Ledger Entries" (account, value, history, signature, rate, duration)
     VALUES (1, '(2.5,EUR)', '{held,"won''t post"}', digest('a', 'md5'), 0.1, '1 day 2.5 seconds');
 SELECT nextval('ledger.batch_numbers');
+INSERT INTO postings (day, account, amount) VALUES ('2023-01-01', 1, 1), ('2025-01-01', 2, -1);

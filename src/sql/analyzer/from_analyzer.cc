@@ -157,7 +157,9 @@ class FromAnalyzer {
                        named.GetName());
     }
     const Table& table = *named.table;
-    RETURN_IF_ERROR(RecordRead(table));
+        if (table.IsPartitioned() && !node.inh) return MakeUnsupportedError("ONLY with a partitioned table");
+
+RETURN_IF_ERROR(RecordRead(table));
     ScopeRelation relation;
     if (table.IsStored()) {
       relation.source = builder_.MakeTableSource(table, GetRelationAlias(node));

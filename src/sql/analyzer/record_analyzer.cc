@@ -6,6 +6,7 @@
 #include "sql/analyzer/user_type_coercion.h"
 #include "sql/analyzer/variable_references.h"
 #include "sql/system/system_tables.h"
+#include "sql/types/session_services.h"
 
 namespace tallydb::sql {
 namespace {
@@ -54,12 +55,22 @@ Result<Expression*> MakeWholeRow(StatementBuilder& builder, const ScopeRelation&
   }
   Type type = relation.row_type;
   if (type.id != TypeId::kUnknown && type.id != TypeId::kRecord) return values[0];
-  // A view does not see the columns that its table has gained.
-  if (!type.descriptor || FindFields(type)->size() != fields.size())
+    if (!type.descriptor) {
     type = MakeRecordType(std::move(fields));
-  return ApplyOuterJoin(builder, relation,
+  } else if (FindFields(type)->size() != fields.size()) {
+    return MakeUnsupportedError("a view with a whole-row reference to a table that has gained columns").WithHint("Create the view again.");
+  }
+return ApplyOuterJoin(builder, relation,
                         builder.MakeExpression(ExpressionKind::kArray, type, std::move(values)));
 }
+
+// The arguments are the OID of a partitioned table and a value of its partition column.
+Status FindPartitionOid(EvaluationContext& context, Arguments arguments, Value& result) {
+  const Table* partition = context.session->GetCatalog().GetPartitions(arguments[0].GetInteger()).FindByValue(arguments[1]);
+  result = partition != nullptr ? Value::MakeInteger(TypeId::kOid, partition->id) : Value();
+  return {};
+}
+
 
 // Returns null unless `fields` name the column tableoid of exactly one table.
 Result<Expression*> MakeTableOid(Scope& scope, ParseNodeList fields) {
@@ -76,9 +87,13 @@ Result<Expression*> MakeTableOid(Scope& scope, ParseNodeList fields) {
     relation = &*std::ranges::find_if(scope.relations, get_oid);
   }
   if (relation == nullptr || get_oid(*relation) == 0) return nullptr;
-  return ApplyOuterJoin(
-      scope.builder, *relation,
-      scope.builder.MakeConstant(Value::MakeInteger(TypeId::kOid, get_oid(*relation))));
+    StatementBuilder& builder = scope.builder;
+  Expression* oid = builder.MakeConstant(Value::MakeInteger(TypeId::kOid, get_oid(*relation)));
+  if (const Table* table = relation->source->table; table != nullptr && table->IsPartitioned()) {
+    oid = builder.Add({.kind = ExpressionKind::kCall, .is_strict = false, .volatility = Volatility::kStable, .type = oid->type, .function = FindPartitionOid,
+                       .arguments = {oid, builder.MakeSlot(relation->source->columns.begin + table->partition_column_index)}, .name = "tableoid"});
+  }
+  return ApplyOuterJoin(builder, *relation, oid);
 }
 
 Result<std::vector<ExpandedField>> ExpandRecord(StatementBuilder& builder, Expression* record) {

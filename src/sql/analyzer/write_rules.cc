@@ -224,6 +224,12 @@ Result<Expression*> MakeDefaultValue(StatementBuilder& builder, const Column& co
   return builder.CoerceToColumn(builder.Add(std::move(call)), column);
 }
 
+bool SharesWriteRules(const Table& parent, const Table& partition) {
+  return std::ranges::equal(parent.checks, partition.checks, {}, &CheckConstraint::id, &CheckConstraint::inherited_id) &&
+         std::ranges::equal(parent.indexes, partition.indexes, {}, &Index::id, &Index::inherited_id);
+}
+
+
 Result<const WriteRules*> GetWriteRules(StatementBuilder& builder, const Table& table) {
   std::deque<WriteRules>& all_rules = builder.GetStatement().write_rules;
   const auto existing = std::ranges::find(all_rules, &table, &WriteRules::table);
@@ -268,7 +274,11 @@ Status AttachWriteRules(StatementBuilder& builder, Query& query) {
   const CommandKind command = modification.command;
   const Table& table = *modification.target->table;
   ASSIGN_OR_RETURN(modification.rules, GetWriteRules(builder, table));
-  AssignGeneratedColumns(builder, modification);
+    for (const Table* partition : builder.GetCatalog().GetPartitions(table.id).ListAll()) {
+    if (!SharesWriteRules(table, *partition)) RETURN_IF_ERROR(GetWriteRules(builder, *partition).GetStatus());
+  }
+
+AssignGeneratedColumns(builder, modification);
 
   RETURN_IF_ERROR(AttachTriggerGroups(builder, modification));
   // An update that changes a key raises its lock to kUpdate when it does so.
@@ -284,11 +294,9 @@ Status AttachWriteRules(StatementBuilder& builder, Query& query) {
         GetReferentialTrigger(builder, *key.child_table, *key.foreign_key,
                               is_delete ? CommandKind::kDelete : CommandKind::kUpdate));
   }
-  // The pending check of a row must follow it to another primary key.
-  const bool can_move_row =
-      table.primary_key && std::ranges::any_of(table.primary_key->columns, [&](const auto& column) {
-        return AssignsAny(modification, {&column.column_index, 1});
-      });
+  // The pending check of a row must follow it to another primary key or partition.
+  const bool can_move_row = AssignsAny(modification, {&table.partition_column_index, 1}) ||
+      (table.primary_key && AssignsAny(modification, table.primary_key->ListColumnIndexes()));
   for (const ForeignKey& key : table.foreign_keys) {
     if (command != CommandKind::kInsert && !can_move_row &&
         !AssignsAny(modification, key.column_indexes))

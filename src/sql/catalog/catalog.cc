@@ -69,6 +69,13 @@ std::string_view GetTriggerEventName(TriggerEvent event) {
   return kNames[std::ranges::find(kTriggerEvents, event) - kTriggerEvents];
 }
 
+const Index* Table::FindInheritedIndex(ObjectId parent_index_id) const {
+  if (primary_key && primary_key->inherited_id == parent_index_id) return &*primary_key;
+  const auto index = std::ranges::find(indexes, parent_index_id, &Index::inherited_id);
+  return index != indexes.end() ? &*index : nullptr;
+}
+
+
 bool Index::HasExpression() const {
   return std::ranges::any_of(columns, &IndexColumn::IsExpression);
 }
@@ -218,11 +225,19 @@ Result<const Role*> Catalog::ResolveRole(std::string_view name) const {
   return MakeError(StatusCode::kUndefinedObject, "role \"{}\" does not exist", name);
 }
 
+const PartitionSet& Catalog::GetPartitions(ObjectId table_id) const {
+  static const PartitionSet kEmptySet;
+  const auto entry = contents_->partitions_by_parent_id.find(table_id);
+  return entry != contents_->partitions_by_parent_id.end() ? entry->second : kEmptySet;
+}
+
+
 std::vector<ReferencingKey> Catalog::ListReferencingKeys(ObjectId table_id) const {
   std::vector<ReferencingKey> keys;
   for (const auto& [id, table] : GetTables()) {
     for (const ForeignKey& foreign_key : table->foreign_keys) {
-      if (foreign_key.parent_table_id == table_id) keys.push_back({table.get(), &foreign_key});
+      // The key of a partitioned table covers the rows of its partitions.
+ if (foreign_key.parent_table_id == table_id && foreign_key.inherited_id == kNoObjectId) keys.push_back({table.get(), &foreign_key});
     }
   }
   return keys;
@@ -385,6 +400,8 @@ void Catalog::Contents::RemoveFromIndexes(const DatabaseDefinition& /*definition
 void Catalog::Contents::AddToIndexes(const std::shared_ptr<const Table>& table) {
   tables[table->id] = table;
   if (table->IsStored()) stored_tables[table->id] = table;
+
+  if (table->IsPartition()) partitions_by_parent_id[table->partition_bound.parent_id].Add(*table);
   relations_by_name[{table->schema_id, table->name}] = relations_by_id[table->id] = {table.get()};
   for (const Index* index : table->ListIndexes()) {
     relations_by_name[{table->schema_id, index->name}] =
@@ -394,6 +411,11 @@ void Catalog::Contents::AddToIndexes(const std::shared_ptr<const Table>& table) 
 }
 
 void Catalog::Contents::RemoveFromIndexes(const Table& table) {
+
+  if (const auto entry = partitions_by_parent_id.find(table.partition_bound.parent_id); entry != partitions_by_parent_id.end()) {
+    entry->second.Remove(table);
+    if (entry->second.IsEmpty()) partitions_by_parent_id.erase(entry);
+  }
   for (const Index* index : table.ListIndexes()) {
     relations_by_name.erase({table.schema_id, index->name});
     relations_by_id.erase(index->id);

@@ -16,6 +16,7 @@
 #include "base/status.h"
 #include "sql/catalog/routine.h"
 #include "sql/catalog/schema_objects.h"
+#include "sql/catalog/partition_set.h"
 
 namespace tallydb::sql {
 
@@ -114,7 +115,9 @@ class Catalog {
   const ObjectMap<Schema>& GetSchemas() const { return contents_->schemas; }
   const ObjectMap<UserType>& GetUserTypes() const { return contents_->user_types; }
   const ObjectMap<Routine>& GetRoutines() const { return contents_->routines; }
-  const ObjectMap<Extension>& GetExtensions() const { return contents_->extensions; }
+    const PartitionSet& GetPartitions(ObjectId table_id) const;
+
+const ObjectMap<Extension>& GetExtensions() const { return contents_->extensions; }
   const ObjectMap<DefaultPrivileges>& GetDefaultPrivileges() const {
     return contents_->default_privileges;
   }
@@ -177,6 +180,8 @@ class Catalog {
     absl::flat_hash_map<NameKey, Relation> relations_by_name;
     absl::flat_hash_map<ObjectId, Relation> relations_by_id;
     absl::flat_hash_map<ObjectId, const Table*> tables_by_constraint_id;
+
+    absl::flat_hash_map<ObjectId, PartitionSet> partitions_by_parent_id;
     absl::flat_hash_map<std::string_view, const Schema*> schemas_by_name;
     absl::flat_hash_map<NameKey, const UserType*> user_types_by_name;
     absl::btree_map<std::pair<NameKey, ObjectId>, const Routine*> routines_by_name;

@@ -114,6 +114,8 @@ struct Index {
   std::string constraint_comment;
   bool has_equal_nulls = false;  // NULLS NOT DISTINCT.
 
+  ObjectId inherited_id = kNoObjectId;  // In a partition: the index of the partitioned table.
+
   bool HasExpression() const;
   std::vector<int> ListColumnIndexes() const;  // Has -1 for each expression.
   bool HasColumn(int column_index) const;
@@ -125,6 +127,7 @@ struct CheckConstraint {
   std::string expression;
   bool is_validated = true;  // False after NOT VALID. Writes are checked in both cases.
   std::string comment;
+  ObjectId inherited_id = kNoObjectId;  // In a partition: the constraint of the partitioned table.
 };
 
 // The values are those of pg_constraint.confdeltype.
@@ -151,6 +154,7 @@ struct ForeignKey {
   bool is_deferrable = false;
   bool is_initially_deferred = false;
   std::string comment;
+  ObjectId inherited_id = kNoObjectId;  // In a partition: the constraint of the partitioned table.
 };
 
 // The values are bits of pg_trigger.tgtype.
@@ -197,6 +201,17 @@ struct ViewSource {
   std::vector<int> used_column_indexes;
 };
 
+// The rows of a partition.
+struct PartitionBound {
+  ObjectId parent_id = kNoObjectId;
+  // A half-open range of the ascending key encoding, with NULL last. Both are empty for DEFAULT.
+  std::string lower_key;
+  std::string upper_key;
+
+  bool IsDefault() const { return upper_key.empty(); }
+};
+
+
 struct Table {
   ObjectId id = kNoObjectId;  // Constant; names the table lock.
   std::string name;
@@ -220,7 +235,17 @@ struct Table {
   std::string schema_name;   // Empty for "public". It makes a definition in the log self-contained.
   bool is_unlogged = false;  // Only reported: every table is logged.
 
+  // Set in a partitioned table, whose keyspaces stay empty, and in its partitions, which have its
+  // columns at the same indexes.
+  int partition_column_index = -1;
+  PartitionBound partition_bound;
+
   bool IsStored() const { return kind == TableKind::kTable; }
+
+  bool IsPartition() const { return partition_bound.parent_id != kNoObjectId; }
+  bool IsPartitioned() const { return partition_column_index >= 0 && !IsPartition(); }
+  // Returns the index that implements that of the partitioned table, or null.
+  const Index* FindInheritedIndex(ObjectId parent_index_id) const;
   // Returns the name in the change stream, which has the schema unless that is "public".
   std::string FormatStreamName() const;
   // Skips dropped columns.

@@ -144,6 +144,8 @@ Status RebuildIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id,
   Index copy = *relation.index;
   copy.name.clear();
   copy.constraint_id = kNoObjectId;
+
+  copy.inherited_id = kNoObjectId;
   copy.is_valid = !is_concurrent;
   ASSIGN_OR_RETURN(const ObjectId copy_id,
                    TableEditor(editor, table_id).AddIndex(std::move(copy), "ccnew"));
@@ -166,7 +168,12 @@ Status CreateIndex(SchemaEditor& editor, const PgQuery__IndexStmt& statement) {
   ASSIGN_OR_RETURN(const Relation relation,
                    editor.LockRelation(QualifiedName::FromRangeVariable(*statement.relation),
                                        {.lock_mode = TableLockMode::kShareRowExclusive}));
-  ASSIGN_OR_RETURN(Index index, MakeIndex(*relation.table, statement, editor));
+    if (statement.concurrent && relation.table->IsPartitioned()) {
+    return MakeUnsupportedError("CREATE INDEX CONCURRENTLY on a partitioned table").WithHint("Use CREATE INDEX ON ONLY, build the index of each partition concurrently, and attach it.");
+  }
+  if (!statement.relation->inh) editor.SetOnlyKeyword();
+
+ASSIGN_OR_RETURN(Index index, MakeIndex(*relation.table, statement, editor));
   const ObjectId table_id = relation.table->id;
   if (statement.if_not_exists &&
       editor.GetCatalog().FindRelation(relation.table->schema_id, index.name).Exists()) {
@@ -204,7 +211,9 @@ Status RebuildIndexes(SchemaEditor& editor, const PgQuery__ReindexStmt& statemen
                           {.kind = is_index ? RelationKind::kIndex : RelationKind::kTable,
                            .lock_mode = TableLockMode::kShareUpdateExclusive}));
   const ObjectId table_id = relation.table->id;
-  // The primary key has no entries of its own: it is the order of the rows.
+    if (relation.table->IsPartitioned()) return MakeUnsupportedError("REINDEX of a partitioned table");
+
+// The primary key has no entries of its own: it is the order of the rows.
   std::vector<ObjectId> index_ids;
   for (const Index& index : relation.table->indexes) {
     if (!is_index || &index == relation.index) index_ids.push_back(index.id);

@@ -70,7 +70,10 @@ class SchemaEditor {
 
   void Put(CatalogObject object);
   void Remove(ObjectId id);
-  // Call after the last change. Checks that the group's format can store the changed objects, and
+    // The statement names its table with ONLY.
+  void SetOnlyKeyword() { has_only_keyword_ = true; }
+
+// Call after the last change. Updates the partitions of a changed table, checks that the group's format can store the changed objects, and
   // keeps other transactions from dropping what they now depend on.
   Status FinishStatement();
   GroupFormat GetGroupFormat() const;
@@ -129,6 +132,8 @@ class SchemaEditor {
   const Inputs inputs_;
   // The objects that the statement has changed, as they were before it; null for a new one.
   std::map<ObjectId, const CatalogObject*> old_objects_;
+
+  bool has_only_keyword_ = false;
 };
 
 // Joins the non-empty parts with underscores, shortening the first two to fit an identifier. An

@@ -13,7 +13,8 @@ namespace tallydb::sql {
 
 // Changes the definition of one table, which the caller has locked, and checks or rewrites its
 // rows. Each method leaves the new definition in the transaction's catalog. Column methods are in
-// table_columns.cc and constraint methods in table_constraints.cc.
+// table_columns.cc, constraint methods in table_constraints.cc, and those for partitions in
+// table_inheritance.cc.
 class TableEditor {
  public:
   // `is_new` is true during CREATE TABLE, when the table has no rows.
@@ -62,8 +63,23 @@ class TableEditor {
   Status Truncate();
   Status ChangeStorageParameters(ParseNodeList options, bool is_reset);
 
+
+  // These give a partition the parts of `parent`, or mark equal ones that it has as inherited.
+  Status InheritConstraints(const Table& parent);
+  Status InheritIndex(const Table& parent, const Index& parent_index);
+  // At the end of a statement: repeats its changes to a partitioned table in each partition.
+  Status UpdatePartitions(bool has_only_keyword);
+  // After that: rejects a definition that partitioning does not allow.
+  Status CheckPartitioning() const;
+
  private:
-  Status AddCheck(const PgQuery__Constraint& constraint);
+    Status RemoveDisinheritedParts(const Table& parent);
+  Status InheritColumns(const Table& old_parent, const Table& parent);
+  // Adds `index`, a copy of one of `source`, with a generated name.
+  Status AddIndexCopy(const Table& source, Index index);
+
+
+Status AddCheck(const PgQuery__Constraint& constraint);
   Status StoreCheck(CheckConstraint check);                  // Assigns its identifier.
   Status AdoptIndex(const PgQuery__Constraint& constraint);  // UNIQUE USING INDEX.
   // `column_name` is empty for a table constraint.
@@ -109,5 +125,11 @@ Status CheckCollation(ParseNodeList name);
 
 // Fails unless an index can order values of `type`.
 Status CheckKeyType(const Type& type);
+
+// Returns a column of a partitioned table as its partitions have it.
+Column MakeInheritedColumn(const Column& parent_column);
+bool CanInheritColumn(const Column& parent_column, const Column& column);
+// True if the index `child` equals `parent` and is not yet attached.
+bool CanInheritIndex(const Relation& parent, const Relation& child);
 
 }  // namespace tallydb::sql

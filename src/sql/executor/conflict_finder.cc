@@ -9,7 +9,7 @@ Status MakeRepeatedUpsertError() {
 
 Result<bool> ConflictFinder::FindConflict(RowView inserted_row, std::span<Value> conflicting_row) {
   StatementScope& statement = execution_.GetStatement();
-  const std::vector<const Index*>& arbiters = modification_.on_conflict->arbiters;
+  const std::vector<const Index*>& arbiters = clause_.arbiters;
   const size_t initial_lock_count = statement.GetRowLockCount();
   WaitPolicy wait_policy = WaitPolicy::kWait;
   mismatch_count_ = 0;
@@ -24,7 +24,7 @@ Result<bool> ConflictFinder::FindConflict(RowView inserted_row, std::span<Value>
       ASSIGN_OR_RETURN(finding, SearchArbiter(index, inserted_row, conflicting_row, wait_policy));
     }
     if (finding == Finding::kConflict) {
-      if (!modification_.on_conflict->is_update || row_state_ == LockedRowState::kPresent) {
+      if (!clause_.is_update || row_state_ == LockedRowState::kPresent) {
         return true;
       }
       return MakeRepeatedUpsertError();
@@ -77,7 +77,7 @@ Result<ConflictFinder::Finding> ConflictFinder::ReadRow(bool locks_absent_key,
       .lock_absent_key = locks_absent_key,
       .rejects_new_row = true,
       .expects_row = true};
-  if (modification_.on_conflict->is_update) {
+  if (clause_.is_update) {
     ASSIGN_OR_RETURN(row_state_, statement.LockRow(row_key_, request, value_));
   } else if (locks_absent_key) {
     ASSIGN_OR_RETURN(row_state_, statement.LockKeyIfAbsent(row_key_, request, value_));

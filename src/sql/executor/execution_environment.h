@@ -12,6 +12,7 @@ class StatementScope;
 namespace tallydb::sql {
 
 class DeferredChecks;
+class TransactionCatalog;
 
 // What the executor needs from the session. Everything must outlive the execution.
 struct ExecutionEnvironment {
@@ -24,7 +25,8 @@ struct ExecutionEnvironment {
   std::string_view spill_directory;
   // If null, a deferred foreign key is checked at the end of the statement like any other.
   DeferredChecks* deferred_checks = nullptr;
-  // Shared by the sessions of the node. Required by statements that lock or write rows.
+    // Required by statements that use a partitioned table or a partition.
+  TransactionCatalog* catalog = nullptr;
 };
 
 }  // namespace tallydb::sql

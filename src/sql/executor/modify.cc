@@ -6,7 +6,7 @@
 #include "sql/executor/conflict_finder.h"
 #include "sql/executor/constraint_checks.h"
 #include "sql/executor/lock_rows.h"
-#include "sql/executor/table_writer.h"
+#include "sql/executor/write_router.h"
 
 namespace tallydb::sql {
 namespace {
@@ -27,7 +27,7 @@ class Modify : public BasicOperator<ModifyPlan> {
   }
 
   void Close() override {
-    writer_.TrimBuffers();
+        router_.TrimBuffers();
     BasicOperator::Close();
   }
 
@@ -65,26 +65,30 @@ class Modify : public BasicOperator<ModifyPlan> {
       return false;
     }
     evaluator_.SetArena(arena_);
-    if (is_delete) {
-      RETURN_IF_ERROR(writer_.Delete(key, row_));
-    } else {
-      RETURN_IF_ERROR(CompleteAndCheckRow(*modification_.rules, new_row_, evaluator_));
-      RETURN_IF_ERROR(writer_.Update(key, row_, new_row_));
-    }
-    if (group != nullptr) RETURN_IF_ERROR(triggers_.QueueAfterRow(*group, row_, new_row));
+        ASSIGN_OR_RETURN(WriteTarget* const target, router_.FindTarget(row_));
+    RETURN_IF_ERROR(is_delete ? target->writer.Delete(key, row_) : ReplaceRow(key, *target));
+if (group != nullptr) RETURN_IF_ERROR(triggers_.QueueAfterRow(*group, row_, new_row));
     std::ranges::copy(new_row, row_.begin());
     return true;
   }
 
-  const Modification& modification_ = *node_.query->modification;
+    Status ReplaceRow(std::string_view key, WriteTarget& old_target) {
+    ASSIGN_OR_RETURN(WriteTarget* const target, router_.FindTarget(new_row_));
+    RETURN_IF_ERROR(CompleteAndCheckRow(target->rules, new_row_, evaluator_));
+    if (target->rules.table->id == old_target.rules.table->id) return target->writer.Update(key, row_, new_row_);
+    if (modification_.on_conflict) return {StatusCode::kFeatureNotSupported, "ON CONFLICT DO UPDATE cannot move a row to another partition"};
+    return old_target.writer.Move(key, row_, new_row_, target->writer);
+  }
+
+
+const Modification& modification_ = *node_.query->modification;
   const Table& table_ = *modification_.target->table;
   UserTriggers& triggers_ = execution_.GetUserTriggers();
   const std::span<Value> row_ = evaluator_.GetSlots(modification_.target->columns);
   std::vector<Value> new_row_ = std::vector<Value>(row_.size());
-  TableWriter writer_{execution_, *modification_.rules, modification_.triggers,
-                      modification_.assignments};
+    WriteRouter router_{execution_, modification_};
 
- private:
+private:
   std::vector<int> ListDroppedColumns() const {
     std::vector<int> indexes;
     for (size_t index = 0; index < table_.columns.size(); ++index) {
@@ -134,7 +138,8 @@ class UpdateOrDelete final : public Modify {
       is_computed &= outcome == LockRows::Outcome::kUnchanged;
       if (is_update && !is_computed) RETURN_IF_ERROR(ComputeNewRow());
       const std::string_view key = evaluator_.GetSlot(modification_.target->key_slot).GetBytes();
-      if (mode != RowLockMode::kUpdate && writer_.ChangesKey(row_, new_row_)) {
+            ASSIGN_OR_RETURN(const WriteTarget* target, router_.FindTarget(row_));
+      if (mode != RowLockMode::kUpdate && target->writer.ChangesKey(row_, new_row_)) {
         // A wait with the weaker lock would deadlock with a holder of KEY SHARE that then updates.
         ASSIGN_OR_RETURN(const bool is_upgraded, statement.UpgradeOrUndoLastRowLock(key));
         if (!is_upgraded) continue;
@@ -163,30 +168,28 @@ class Insert final : public Modify {
                          triggers_.FireBeforeRow(*group, {}, inserted_row_, arena_));
         if (!is_accepted) continue;
       }
-      RETURN_IF_ERROR(CompleteAndCheckRow(*modification_.rules, inserted_row_, evaluator_));
+            ASSIGN_OR_RETURN(WriteTarget* const target, router_.FindTarget(inserted_row_));
+      RETURN_IF_ERROR(CompleteAndCheckRow(target->rules, inserted_row_, evaluator_));
       if (node_.commuting_update) {
         ASSIGN_OR_RETURN(const bool is_reserved, TryReserve());
         if (is_reserved) return true;
       }
       bool has_conflict = false;
       if (modification_.on_conflict) {
-        ASSIGN_OR_RETURN(has_conflict, conflicts_.FindConflict(inserted_row_, row_));
+        ASSIGN_OR_RETURN(has_conflict, target->conflicts.FindConflict(inserted_row_, row_));
       }
       if (!has_conflict) {
-        RETURN_IF_ERROR(writer_.Insert(inserted_row_));
+        RETURN_IF_ERROR(target->writer.Insert(inserted_row_));
         if (group != nullptr) RETURN_IF_ERROR(triggers_.QueueAfterRow(*group, {}, inserted_row_));
         std::ranges::copy(inserted_row_, row_.begin());
         return true;
       }
-      ASSIGN_OR_RETURN(const bool is_updated, ResolveConflict());
+      ASSIGN_OR_RETURN(const bool is_updated, ResolveConflict(target->conflicts.GetRowKey()));
       if (is_updated) return true;
     }
   }
 
-  void Close() override {
-    conflicts_.TrimBuffers();
-    Modify::Close();
-  }
+  
 
  private:
   // Returns false if the key is absent and locked, or if the update needs the exclusive lock.
@@ -207,7 +210,7 @@ class Insert final : public Modify {
   }
 
   // Returns true if the conflicting row was updated.
-  Result<bool> ResolveConflict() {
+  Result<bool> ResolveConflict(std::string_view key) {
     const ConflictClause& clause = *modification_.on_conflict;
     if (!clause.is_update) return false;
     StatementScope& statement = execution_.GetStatement();
@@ -220,11 +223,11 @@ class Insert final : public Modify {
       }
     }
     RETURN_IF_ERROR(ComputeNewRow());
-    return WriteTestedVersion(conflicts_.GetRowKey(), write_count);
+    return WriteTestedVersion(key, write_count);
   }
 
   const std::span<Value> inserted_row_ = evaluator_.GetSlots(modification_.inserted_slots);
-  ConflictFinder conflicts_{execution_, modification_, writer_};
+  
   std::optional<EscrowWriter> escrow_writer_;
   std::string reserved_key_;
 };

@@ -49,6 +49,8 @@ OperatorPointer CreateProject(const PlanNode& node, Execution& execution);
 OperatorPointer CreateUnique(const PlanNode& node, Execution& execution);
 OperatorPointer CreateLimit(const PlanNode& node, Execution& execution);
 // Each of these has its own file.
+OperatorPointer CreatePartitionScan(const PlanNode& node, Execution& execution);
+
 OperatorPointer CreateJoin(const PlanNode& node, Execution& execution);
 OperatorPointer CreateSort(const PlanNode& node, Execution& execution);
 OperatorPointer CreateHashLookup(const PlanNode& node, Execution& execution);

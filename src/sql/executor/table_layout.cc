@@ -21,6 +21,7 @@ bool EncodeIndexColumns(const Index& index, RowView row, std::string& key,
 
 std::vector<int> ListKeyColumns(const Table& table) {
   std::vector<int> column_indexes;
+  if (table.IsPartition()) column_indexes.push_back(table.partition_column_index);
   for (const Index* index : table.ListIndexes()) {
     if (!index->is_unique || !index->predicate.empty() || index->HasExpression()) continue;
     for (const IndexColumn& column : index->columns) column_indexes.push_back(column.column_index);

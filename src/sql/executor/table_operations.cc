@@ -190,6 +190,17 @@ Result<bool> BuildIndexBatch(const Catalog& catalog, const Table& table, const I
   }
 }
 
+Result<bool> HasShortRow(const Table& table, const ExecutionEnvironment& environment) {
+  ASSIGN_OR_RETURN(const auto cursor, environment.statement->Scan(MakeKeyspaceRange(table.keyspace), ScanDirection::kForward, ReadScope::kLatest));
+  for (std::vector<Value> row(table.columns.size());;) {
+    ASSIGN_OR_RETURN(const bool has_row, cursor->Advance());
+    if (!has_row) return false;
+    ASSIGN_OR_RETURN(const size_t stored_count, DecodeRow(cursor->GetValue(), row));
+    if (stored_count < row.size()) return true;
+  }
+}
+
+
 Status ValidateNotNull(const Table& table, int column_index,
                        const ExecutionEnvironment& environment) {
   return VisitTableRows(table, environment, [&](RowView row) -> Status {

@@ -65,4 +65,7 @@ Result<Value> EvaluateStandaloneExpression(const ParseNode& expression, Type typ
                                            EvaluationContext& context,
                                            std::span<const Value> parameters = {});
 
+// Returns whether a stored row of `table` ends before its last column.
+Result<bool> HasShortRow(const Table& table, const ExecutionEnvironment& environment);
+
 }  // namespace tallydb::sql

@@ -151,7 +151,9 @@ class TableScan final : public BasicOperator<TableScanPlan> {
 }  // namespace
 
 OperatorPointer CreateTableScan(const PlanNode& node, Execution& execution) {
-  return std::make_unique<TableScan>(node, execution);
+    if (node.As<TableScanPlan>().source->table->IsPartitioned()) return CreatePartitionScan(node, execution);
+
+return std::make_unique<TableScan>(node, execution);
 }
 
 }  // namespace tallydb::sql

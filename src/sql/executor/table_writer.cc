@@ -50,7 +50,7 @@ TableWriter::TableWriter(Execution& execution, const WriteRules& rules,
   }
 }
 
-Status TableWriter::Insert(RowView row) {
+Status TableWriter::AssignKey(RowView row) {
   if (table_.primary_key) {
     EncodeIndexColumns(*table_.primary_key, row, key_);
   } else {
@@ -59,6 +59,11 @@ Status TableWriter::Insert(RowView row) {
     AppendKeyspacePrefix(key_, table_.keyspace);
     AppendKeyValue(key_, Value::MakeInt8(static_cast<int64_t>(row_id)));
   }
+    return {};
+}
+
+Status TableWriter::Insert(RowView row) {
+  RETURN_IF_ERROR(AssignKey(row));
   RETURN_IF_ERROR(InsertRowAndEntries(row));
   return QueueTriggers(key_, {}, row);
 }
@@ -83,15 +88,9 @@ Status TableWriter::InsertRowAndEntries(RowView row) {
 Status TableWriter::Update(std::string_view key, RowView old_row, RowView new_row) {
   if (assigns_primary_key_) {
     EncodeIndexColumns(*table_.primary_key, new_row, key_);
-    if (key_ != key) {
-      ASSIGN_OR_RETURN(const bool is_own_row, execution_.GetStatement().IsWrittenSince(key, 0));
-      execution_.GetStatement().RecordRowRemoval(key, key_);
-      RETURN_IF_ERROR(DeleteRowAndEntries(key, old_row));
-      RETURN_IF_ERROR(InsertRowAndEntries(new_row));
-      return QueueTriggers(key_, old_row, new_row, is_own_row);
-    }
+        if (key_ != key) return Move(key, old_row, new_row, *this);
   }
-  for (const Index* index : updated_indexes_) {
+for (const Index* index : updated_indexes_) {
     RETURN_IF_ERROR(ComputeEntry(*index, old_row, key, old_entry_));
     RETURN_IF_ERROR(ComputeEntry(*index, new_row, key, new_entry_));
     if (old_entry_.key == new_entry_.key) continue;
@@ -103,6 +102,16 @@ Status TableWriter::Update(std::string_view key, RowView old_row, RowView new_ro
   RETURN_IF_ERROR(execution_.GetStatement().Put(key, value_));
   return QueueTriggers(key, old_row, new_row);
 }
+
+Status TableWriter::Move(std::string_view key, RowView old_row, RowView new_row, TableWriter& destination) {
+  RETURN_IF_ERROR(destination.AssignKey(new_row));
+  ASSIGN_OR_RETURN(const bool is_own_row, execution_.GetStatement().IsWrittenSince(key, 0));
+  execution_.GetStatement().RecordRowRemoval(key, destination.key_);
+  RETURN_IF_ERROR(DeleteRowAndEntries(key, old_row));
+  RETURN_IF_ERROR(destination.InsertRowAndEntries(new_row));
+  return QueueTriggers(destination.key_, old_row, new_row, is_own_row);
+}
+
 
 Status TableWriter::Delete(std::string_view key, RowView row) {
   // A generated key is never reused.

@@ -29,6 +29,10 @@ class TableWriter {
   Status Update(std::string_view key, RowView old_row, RowView new_row);
   Status Delete(std::string_view key, RowView row);
 
+  // As Update, for a row that gets another key. `destination` is this writer or that of another
+  // partition.
+  Status Move(std::string_view key, RowView old_row, RowView new_row, TableWriter& destination);
+
   // Computes the entry of `row` in `index`, a secondary index of the table.
   Status ComputeEntry(const Index& index, RowView row, std::string_view row_key, IndexEntry& entry);
   // Sets `key` to the key of `row` in the unique secondary `index`. Returns false if the row cannot
@@ -46,7 +50,9 @@ class TableWriter {
   // Sets key_values_. Returns false if the partial `index` has no entry for `row`.
   Result<bool> EvaluateIndex(const Index& index, RowView row);
 
-  Status InsertRowAndEntries(RowView row);
+    Status AssignKey(RowView row);  // Sets key_.
+
+Status InsertRowAndEntries(RowView row);
   Status DeleteRowAndEntries(std::string_view key, RowView row);
   Status InsertRowEntry(const Index& index, std::string_view row_key, RowView row);
   Status DeleteEntry(const Index& index, const IndexEntry& entry);

@@ -12,6 +12,7 @@
 #include "sql/types/session_services.h"
 #include "sql/types/strings.h"
 #include "sql/types/text_format.h"
+#include "sql/types/row_codec.h"
 
 namespace tallydb::sql {
 namespace {
@@ -98,22 +99,38 @@ void AddNameLookup(FunctionRegistry& registry) {
       });
 }
 
-// TallyDB has no partitions, rules, publications or extended statistics.
+// TallyDB has no rules, publications or extended statistics.
 // These are the results that PostgreSQL gives for an object without them.
 void RegisterAbsentFeatures(FunctionRegistry& registry) {
   const auto return_null = [] { return Value(); };
 
   for (const Text name :
-       {"pg_get_ruledef", "pg_get_partkeydef", "pg_get_statisticsobjdef_columns"}) {
+       {"pg_get_ruledef",  "pg_get_statisticsobjdef_columns"}) {
     AddStable<kText>(registry, name, {{kOid}, {kOid, kBool}}, return_null);
   }
 
   AddStable<kBool>(registry, "pg_relation_is_publishable", {{kRegclass}}, [] { return false; });
-  registry.AddSetReturning("pg_partition_ancestors", {kRegclass}, kRegclass,
-                           [](Context& /*context*/, Arguments /*arguments*/) -> GeneratorResult {
-                             return std::make_unique<RowList>("");
-                           },
-                           {{"relid", kRegclass}});
+  }
+
+GeneratorResult ListPartitionAncestors(Context& context, Arguments arguments) {
+  std::string rows;
+  for (const Table* table = GetCatalog(context).FindTable(arguments[0].GetInteger()); table != nullptr && table->partition_column_index >= 0; table = GetCatalog(context).FindTable(table->partition_bound.parent_id))
+    AppendRowValue(rows, Value::MakeInteger(kRegclass, table->id));
+  return std::make_unique<RowList>(std::move(rows));
+}
+
+void RegisterPartitionFunctions(FunctionRegistry& registry) {
+  AddStable<kText>(registry, "pg_get_partkeydef", {{kOid}}, [](Context& context, Oid oid) -> OptionalText {
+    const Table* table = GetCatalog(context).FindTable(oid);
+    if (table == nullptr || !table->IsPartitioned()) return std::nullopt;
+    return fmt::format("RANGE ({})", QuoteIdentifier(table->columns[table->partition_column_index].name));
+  });
+  AddStable<kText>(registry, "pg_get_partition_constraintdef", {{kOid}}, [](Context& context, Oid oid) {
+    const Table* table = GetCatalog(context).FindTable(oid);
+    const std::string text = table != nullptr ? FormatPartitionConstraint(GetCatalog(context), *table, context) : "";
+    return text.empty() ? OptionalText() : text;
+  });
+  registry.AddSetReturning("pg_partition_ancestors", {kRegclass}, kRegclass, ListPartitionAncestors, {{"relid", kRegclass}});
 }
 
 template <TypeId kAliasType>
@@ -215,6 +232,8 @@ void RegisterCatalogFunctions(FunctionRegistry& registry) {
   AddNameLookup<kRegprocedure>(registry);
   AddNameLookup<kRegrole>(registry);
   RegisterAbsentFeatures(registry);
+
+  RegisterPartitionFunctions(registry);
   RegisterSchemaFunctions(registry);
   AddNameLookup<kRegclass>(registry);
   AddNameLookup<kRegtype>(registry);

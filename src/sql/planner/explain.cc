@@ -157,7 +157,14 @@ class PlanPrinter {
     return texts;
   }
 
-  std::string DescribeTableScan(const TableScanPlan& node) {
+    std::string DescribePartitions(const TableScanPlan& node) {
+    if (!node.source->table->IsPartitioned()) return "";
+    const std::vector<std::string> conditions = FormatIndexConditions(*node.source->table, node.partitions.pruning);
+    return fmt::format(" (partitions: {})", conditions.empty() ? "all" : absl::StrJoin(conditions, " AND "));
+  }
+
+
+std::string DescribeTableScan(const TableScanPlan& node) {
     const Table& table = *node.source->table;
     const AccessPath& access = node.access;
     const std::string relation =
@@ -214,7 +221,7 @@ class PlanPrinter {
                      ? "Single Row"
                      : fmt::format("Values Scan: {} rows", plan.source->rows.size());
         },
-        [&](const TableScanPlan& plan) { return DescribeTableScan(plan); },
+        [&](const TableScanPlan& plan) { return DescribeTableScan(plan) + DescribePartitions(plan); },
         [](const StoredRowScanPlan& plan) { return DescribeStoredRowScan(*plan.source); },
         [&](const FunctionScanPlan& plan) {
           return "Function Scan: " + FormatCall(plan.calls[0].name, plan.calls[0].arguments);

@@ -59,10 +59,19 @@ struct Recheck {
 // The payloads of PlanNode, one for each kind of operator. `stored_slots` are the input slots that
 // an operator keeps for each row that it stores.
 
+// How the scan of a partitioned table, which applies its access path to each, combines partitions.
+struct PartitionSelection {
+  AccessPath pruning;  // Its only key column is the partition column.
+  std::vector<SortKey> merge_keys;  // The order of each partition's rows, if the plan needs it.
+};
+
+
 struct TableScanPlan {
   const Source* source = nullptr;
   AccessPath access;
   int decoded_column_count = 0;  // The leading columns that are read.
+
+  PartitionSelection partitions;
 };
 
 // Reads a virtual table, a WITH query or a working table, according to source->kind.

@@ -1,5 +1,8 @@
 #include "sql/system/definitions.h"
 
+#include <absl/strings/str_replace.h>
+
+
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/catalog/privilege_classes.h"
 #include "sql/system/dependencies.h"
@@ -8,6 +11,7 @@
 #include "sql/system/system_tables.h"
 #include "sql/types/array.h"
 #include "sql/types/text_format.h"
+#include "sql/types/key_codec.h"
 
 namespace tallydb::sql {
 namespace {
@@ -33,6 +37,17 @@ std::string FormatCondition(const Catalog& catalog, const std::string& expressio
   const std::string text = FormatStoredText(catalog, expression);
   return is_pretty ? text : "(" + text + ")";
 }
+
+std::string FormatBoundValue(const Table& partition, std::string_view key, const EvaluationContext& context) {
+  if (key.empty()) return "MINVALUE";
+  const TypeId type = partition.columns[partition.partition_column_index].type.id;
+  Arena arena;
+  Value value;
+  if (!DecodeKeyValue(key, type, arena, value).IsOk() || value.IsNull()) return "MAXVALUE";
+  const std::string text = FormatValue(value, context);
+  return type == TypeId::kInt4 && value.GetInteger() >= 0 ? text : "'" + absl::StrReplaceAll(text, {{"'", "''"}}) + "'";
+}
+
 
 std::string FormatForeignKey(const Catalog& catalog, const Table& table, const ForeignKey& key) {
   const Table& parent = *catalog.FindTable(key.parent_table_id);
@@ -237,8 +252,8 @@ std::string FormatIndexDefinition(const Catalog& catalog, const Table& table, co
     }
   }
   return fmt::format(
-      "CREATE {}INDEX {} ON {} USING btree ({}){}{}{}", index.is_unique ? "UNIQUE " : "",
-      QuoteIdentifier(index.name),
+      "CREATE {}INDEX {} ON {}{} USING btree ({}){}{}{}", index.is_unique ? "UNIQUE " : "",
+      QuoteIdentifier(index.name), table.IsPartitioned() ? "ONLY " : "",
       is_pretty ? FormatObjectName(catalog, TypeId::kRegclass, table.id)
                 : FormatQualifiedName(catalog, table.schema_id, table.name),
       fmt::join(columns, ", "), FormatIncludeClause(table, index) + FormatNullsClause(index),
@@ -285,6 +300,32 @@ Value MakeObjectAccessList(const Catalog& catalog, ObjectId id, Arena& arena) {
   return access == GetPrivilegeClass(object).MakeDefaultAccess(access.owner_id)
              ? Value()
              : MakeAccessList(catalog, access, arena);
+}
+
+std::string FormatPartitionBound(const Table& table, const EvaluationContext& context) {
+  if (!table.IsPartition()) return "";
+  const PartitionBound& bound = table.partition_bound;
+  if (bound.IsDefault()) return "DEFAULT";
+  return fmt::format("FOR VALUES FROM ({}) TO ({})", FormatBoundValue(table, bound.lower_key, context), FormatBoundValue(table, bound.upper_key, context));
+}
+
+std::string FormatPartitionConstraint(const Catalog& catalog, const Table& table, const EvaluationContext& context) {
+  if (!table.IsPartition()) return "";
+  const PartitionBound& bound = table.partition_bound;
+  if (bound.IsDefault()) {
+    std::vector<std::string> others;
+    for (const Table* other : catalog.GetPartitions(bound.parent_id).ListAll()) {
+      if (other != &table) others.push_back(FormatPartitionConstraint(catalog, *other, context));
+    }
+    return others.empty() ? "" : fmt::format("(NOT ({}))", fmt::join(others, " OR "));
+  }
+  const std::string name = QuoteIdentifier(table.columns[table.partition_column_index].name);
+  std::string text = fmt::format("(({} IS NOT NULL)", name);
+  for (const auto& [relation, key] : {std::pair(">=", bound.lower_key), {"<", bound.upper_key}}) {
+    const std::string value = FormatBoundValue(table, key, context);
+    if (!value.ends_with("VALUE")) text += fmt::format(" AND ({} {} {})", name, relation, value);
+  }
+  return text + ")";
 }
 
 }  // namespace tallydb::sql

@@ -9,6 +9,7 @@
 
 #include "sql/catalog/catalog.h"
 #include "sql/types/value.h"
+#include "sql/types/evaluation_context.h"
 
 namespace tallydb::sql {
 
@@ -108,5 +109,10 @@ std::vector<std::string> ListIndexColumnNames(const Table& table, const Index& i
 // Returns the name or the expression of `column`, as in CREATE INDEX.
 std::string FormatIndexColumn(const Catalog& catalog, const Table& table,
                               const IndexColumn& column);
+
+// Returns "FOR VALUES FROM (1) TO (2)" or "DEFAULT", or an empty string unless `table` is a partition.
+std::string FormatPartitionBound(const Table& table, const EvaluationContext& context);
+// Returns the condition that the rows of a partition satisfy, or an empty string if there is none.
+std::string FormatPartitionConstraint(const Catalog& catalog, const Table& table, const EvaluationContext& context);
 
 }  // namespace tallydb::sql

@@ -35,8 +35,6 @@ void AddEmptyTables(TableBuilder& builder) {
                    "oid:oid srvname:name srvowner:oid srvfdw:oid srvtype:text srvversion:text "
                    "srvacl:_text srvoptions:_text");
   builder.AddTable("pg_foreign_table", 3118, "ftrelid:oid ftserver:oid ftoptions:_text");
-  builder.AddTable("pg_inherits", 2611,
-                   "inhrelid:oid inhparent:oid inhseqno:int4 inhdetachpending:bool");
   builder.AddTable("pg_init_privs", 3394,
                    "objoid:oid classoid:oid objsubid:int4 privtype:char initprivs:_text");
   builder.AddTable("pg_largeobject_metadata", 2995, "oid:oid lomowner:oid lomacl:_text");
@@ -53,9 +51,6 @@ void AddEmptyTables(TableBuilder& builder) {
       "oprcode:regproc oprrest:regproc oprjoin:regproc");
   builder.AddTable("pg_opfamily", 2753,
                    "oid:oid opfmethod:oid opfname:name opfnamespace:oid opfowner:oid");
-  builder.AddTable("pg_partitioned_table", 3350,
-                   "partrelid:oid partstrat:char partnatts:int2 partdefid:oid partattrs:int2vector "
-                   "partclass:oidvector partcollation:oidvector partexprs:text");
   builder.AddTable("pg_policies", 0,
                    "schemaname:name tablename:name policyname:name permissive:text roles:_name "
                    "cmd:text qual:text with_check:text");

@@ -38,34 +38,35 @@ void ProduceClasses(RowWriter& writer) {
   for (const auto& [id, table] : catalog.GetTablesOfAllKinds()) {
     const std::vector<const Index*> indexes = table->ListIndexes();
     const char persistence = table->is_unlogged ? 'u' : 'p';
+
+    const bool has_partitions = !catalog.GetPartitions(id).IsEmpty();
     writer.AddRow(
         {id, table->name, table->schema_id, GetTypeOid(table->row_type), table->access.owner_id,
-         table->IsStored() ? kTableAccessMethod.oid : 0, !indexes.empty(), persistence, table->kind,
+         table->IsStored() && !table->IsPartitioned() ? kTableAccessMethod.oid : 0, !indexes.empty(), persistence, table->IsPartitioned() ? 'p' : static_cast<char>(table->kind),
          table->columns.size(), table->checks.size(), table->kind == TableKind::kView,
          tables_with_foreign_keys.contains(id) || !table->triggers.empty(),
-         table->IsStored() ? 'd' : 'n',
+         has_partitions, table->IsStored() ? 'd' : 'n', table->IsPartition(),
          table->kind == TableKind::kCompositeType ? Value()
                                                   : MakeObjectAccessList(catalog, id, arena),
-         MakeTextArray(table->storage_parameters, arena)});
+         MakeTextArray(table->storage_parameters, arena), MakeNullIfEmpty(FormatPartitionBound(*table, writer.GetContext()))});
     for (const Index* index : indexes) {
       writer.AddRow({index->id, index->name, table->schema_id, 0, table->access.owner_id,
-                     kIndexAccessMethod.oid, false, persistence, 'i',
-                     ListKeyAndIncludedColumns(*index).size(), 0, false, false, 'n', std::nullopt,
-                     MakeTextArray(index->storage_parameters, arena)});
+                     kIndexAccessMethod.oid, false, persistence, table->IsPartitioned() ? 'I' : 'i',
+                     ListKeyAndIncludedColumns(*index).size(), 0, false, false, has_partitions, 'n', index->inherited_id != kNoObjectId, std::nullopt, MakeTextArray(index->storage_parameters, arena), std::nullopt});
     }
   }
   for (const auto& [id, sequence] : catalog.GetSequences()) {
     writer.AddRow({id, sequence->name, sequence->schema_id, 0, sequence->access.owner_id, 0, false,
-                   'p', 'S', 0, 0, false, false, 'n', MakeObjectAccessList(catalog, id, arena),
+                   'p', 'S', 0, 0, false, false, false, 'n', false, MakeObjectAccessList(catalog, id, arena), std::nullopt,
                    std::nullopt});
   }
   for (const SystemTable& table : GetSystemTables()) {
     writer.AddRow({table.oid, table.name, table.schema_oid, 0, kBootstrapRoleId, 0, false, 'p', 'v',
-                   table.columns.size(), 0, false, false, 'n', std::nullopt, std::nullopt});
+                   table.columns.size(), 0, false, false, false, 'n', false, std::nullopt, std::nullopt, std::nullopt});
   }
 }
 
-void AddAttribute(RowWriter& writer, Oid relation_oid, size_t column_index, const Column& column) {
+void AddAttribute(RowWriter& writer, Oid relation_oid, size_t column_index, const Column& column, bool is_inherited = false) {
   const int16_t size_bytes = GetTypeSizeBytes(column.type.id);
   constexpr char kIdentityCodes[] = {'\0', 'd', 'a'};
   writer.AddRow({relation_oid, column.name, column.is_dropped ? 0 : GetTypeOid(column.type),
@@ -73,7 +74,7 @@ void AddAttribute(RowWriter& writer, Oid relation_oid, size_t column_index, cons
                  GetDeclaredModifier(column.type), size_bytes > 0 && size_bytes <= 8,
                  size_bytes == -1 ? 'x' : 'p', column.is_not_null, HasVisibleDefault(column),
                  kIdentityCodes[static_cast<int>(column.identity)],
-                 column.is_generated ? 's' : '\0', column.is_dropped, GetCollationOid(column)});
+                 column.is_generated ? 's' : '\0', column.is_dropped, !is_inherited, is_inherited ? 1 : 0, GetCollationOid(column)});
 }
 
 void ProduceAttributes(RowWriter& writer) {
@@ -92,7 +93,7 @@ void ProduceAttributes(RowWriter& writer) {
       }
     } else if (relation.IsTable()) {
       for (const Column& column : relation.table->columns)
-        AddAttribute(writer, oid, position++, column);
+        AddAttribute(writer, oid, position++, column, relation.table->IsPartition());
     } else if (const SystemTable* table = FindVirtualTable(oid)) {
       for (const auto& column : table->columns)
         AddAttribute(writer, oid, position++, {column.name, column.type});
@@ -144,6 +145,33 @@ void ProduceIndexes(RowWriter& writer) {
   }
 }
 
+void ProduceInheritance(RowWriter& writer) {
+  for (const auto& [id, table] : writer.GetCatalog().GetTables()) {
+    if (!table->IsPartition()) continue;
+    writer.AddRow({id, table->partition_bound.parent_id});
+    for (const Index* index : table->ListIndexes()) {
+      if (index->inherited_id != kNoObjectId) writer.AddRow({index->id, index->inherited_id});
+    }
+  }
+}
+
+void ProducePartitionedTables(RowWriter& writer) {
+  for (const auto& [id, table] : writer.GetCatalog().GetTables()) {
+    if (!table->IsPartitioned()) continue;
+    const Table* default_partition = writer.GetCatalog().GetPartitions(id).FindDefault();
+    writer.AddRow({id, default_partition != nullptr ? default_partition->id : 0, MakeColumnNumbers(writer, {table->partition_column_index})});
+  }
+}
+
+// Returns the constraint of the partitioned table, if `constraint` implements one.
+ObjectId GetInheritedId(const Catalog& catalog, const Constraint& constraint) {
+  if (constraint.check != nullptr) return constraint.check->inherited_id;
+  if (constraint.foreign_key != nullptr) return constraint.foreign_key->inherited_id;
+  const Index* parent_index = catalog.FindRelation(constraint.index->inherited_id).index;
+  return parent_index != nullptr ? parent_index->constraint_id : kNoObjectId;
+}
+
+
 void ProduceConstraints(RowWriter& writer) {
   const Catalog& catalog = writer.GetCatalog();
   const ForeignKey no_key{.on_update = ReferentialAction{' '}, .on_delete = ReferentialAction{' '}};
@@ -151,12 +179,15 @@ void ProduceConstraints(RowWriter& writer) {
     const ForeignKey& key = constraint.foreign_key != nullptr ? *constraint.foreign_key : no_key;
     const Result<std::vector<int>> column_indexes = ListConstrainedColumns(constraint);
     if (!column_indexes.IsOk()) return writer.SetError(column_indexes.GetStatus());
-    writer.AddRow({constraint.id, constraint.name, constraint.table->schema_id, constraint.kind,
+        const ObjectId inherited_id = GetInheritedId(catalog, constraint);
+    const bool is_local = inherited_id == kNoObjectId;
+
+writer.AddRow({constraint.id, constraint.name, constraint.table->schema_id, constraint.kind,
                    key.is_deferrable, key.is_initially_deferred, constraint.is_validated,
                    constraint.table->id, 0,
                    constraint.index != nullptr ? constraint.index->id : key.parent_index_id,
-                   key.parent_table_id, key.on_update, key.on_delete,
-                   constraint.kind == 'f' ? 's' : ' ', constraint.kind != 'c',
+                   constraint.kind == 'c' ? 0 : inherited_id, key.parent_table_id, key.on_update, key.on_delete,
+                   constraint.kind == 'f' ? 's' : ' ', is_local, is_local ? 0 : 1, constraint.kind != 'c',
                    MakeColumnNumbers(writer, *column_indexes),
                    MakeColumnNumbers(writer, key.parent_column_indexes),
                    MakeNullIfEmpty(constraint.check != nullptr
@@ -167,14 +198,13 @@ void ProduceConstraints(RowWriter& writer) {
     for (const Trigger& trigger : table->triggers) {
       if (trigger.constraint_id == kNoObjectId) continue;
       writer.AddRow({trigger.constraint_id, trigger.name, table->schema_id, 't',
-                     trigger.is_deferrable, trigger.is_initially_deferred, true, id, 0, 0, 0, ' ',
-                     ' ', ' ', true, std::nullopt, std::nullopt, std::nullopt});
+                     trigger.is_deferrable, trigger.is_initially_deferred, true, id, 0, 0, 0, 0, ' ', ' ', ' ', true, 0, true, std::nullopt, std::nullopt, std::nullopt});
     }
   }
   for (const auto& [id, type] : catalog.GetUserTypes()) {
     for (const CheckConstraint& check : type->checks) {
       writer.AddRow({check.id, check.name, type->schema_id, 'c', false, false, check.is_validated,
-                     0, id, 0, 0, ' ', ' ', ' ', false, std::nullopt, std::nullopt,
+                     0, id, 0, 0, 0, ' ', ' ', ' ', true, 0, false, std::nullopt, std::nullopt,
                      FormatStoredText(catalog, check.expression)});
     }
   }
@@ -248,10 +278,10 @@ void AddRelationTables(TableBuilder& builder) {
       "relam:oid relfilenode:oid=0 reltablespace:oid=0 relpages:int4=0 "
       "reltuples:float4=-1 relallvisible:int4=0 reltoastrelid:oid=0 relhasindex:bool "
       "relisshared:bool=f relpersistence:char relkind:char relnatts:int2 relchecks:int2 "
-      "relhasrules:bool relhastriggers:bool relhassubclass:bool=f relrowsecurity:bool=f "
+      "relhasrules:bool relhastriggers:bool relhassubclass:bool relrowsecurity:bool=f "
       "relforcerowsecurity:bool=f relispopulated:bool=t relreplident:char "
-      "relispartition:bool=f relrewrite:oid=0 relfrozenxid:xid=0 relminmxid:xid=0 "
-      "relacl:_text reloptions:_text relpartbound:text=null",
+      "relispartition:bool relrewrite:oid=0 relfrozenxid:xid=0 relminmxid:xid=0 "
+      "relacl:_text reloptions:_text relpartbound:text",
       ProduceClasses);
   builder
       .AddTable("pg_attribute", 1249,
@@ -259,7 +289,7 @@ void AddRelationTables(TableBuilder& builder) {
                 "attnum:int2 attndims:int4 attcacheoff:int4=-1 atttypmod:int4 attbyval:bool "
                 "attalign:char=c attstorage:char attcompression:char= attnotnull:bool "
                 "atthasdef:bool atthasmissing:bool=f attidentity:char attgenerated:char "
-                "attisdropped:bool attislocal:bool=t attinhcount:int4=0 attcollation:oid "
+                "attisdropped:bool attislocal:bool attinhcount:int4 attcollation:oid "
                 "attacl:_text=null attoptions:_text=null attfdwoptions:_text=null "
                 "attmissingval:text=null",
                 ProduceAttributes)
@@ -277,12 +307,18 @@ void AddRelationTables(TableBuilder& builder) {
   builder.AddTable("pg_constraint", 2606,
                    "oid:oid conname:name connamespace:oid contype:char condeferrable:bool "
                    "condeferred:bool convalidated:bool conrelid:oid contypid:oid conindid:oid "
-                   "conparentid:oid=0 confrelid:oid confupdtype:char confdeltype:char "
-                   "confmatchtype:char conislocal:bool=t coninhcount:int4=0 connoinherit:bool "
+                   "conparentid:oid confrelid:oid confupdtype:char confdeltype:char "
+                   "confmatchtype:char conislocal:bool coninhcount:int4 connoinherit:bool "
                    "conkey:_int2 confkey:_int2 conpfeqop:_oid=null conppeqop:_oid=null "
                    "conffeqop:_oid=null confdelsetcols:_int2=null conexclop:_oid=null conbin:text",
                    ProduceConstraints);
-  builder.AddTable("pg_sequence", 2224,
+    builder.AddTable("pg_inherits", 2611, "inhrelid:oid inhparent:oid inhseqno:int4=1 inhdetachpending:bool=f", ProduceInheritance);
+  builder.AddTable("pg_partitioned_table", 3350,
+                   "partrelid:oid partstrat:char=r partnatts:int2=1 partdefid:oid "
+                   "partattrs:int2vector partclass:oidvector=0 partcollation:oidvector=0 "
+                   "partexprs:text=null", ProducePartitionedTables);
+
+builder.AddTable("pg_sequence", 2224,
                    "seqrelid:oid seqtypid:oid seqstart:int8 seqincrement:int8 seqmax:int8 "
                    "seqmin:int8 seqcache:int8 seqcycle:bool",
                    ProduceSequences);

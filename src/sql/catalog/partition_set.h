@@ -1,0 +1,39 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <string>
+#include <vector>
+
+
+#include "sql/catalog/schema_objects.h"
+#include "sql/types/value.h"
+#include "engine/keyspace.h"
+
+namespace tallydb::sql {
+
+// The partitions of one table, by their bounds.
+class PartitionSet {
+ public:
+  void Add(const Table& partition);
+  void Remove(const Table& partition);
+
+  bool IsEmpty() const { return by_upper_key_.empty() && !default_partition_; }
+  const Table* FindDefault() const { return default_partition_; }
+  // Returns the partition of a row whose partition column has `value`, or null.
+  const Table* FindByValue(const Value& value) const;
+  // Appends the partitions with a bound that overlaps `keys`, in ascending order. An empty keys.end
+  // is unbounded. Returns false if a part of `keys` belongs to none of them.
+  bool AppendOverlapping(const KeyRange& keys, std::vector<const Table*>& partitions) const;
+  // Includes the default partition.
+  std::vector<const Table*> ListAll() const;
+
+ private:
+  absl::btree_map<std::string, const Table*> by_upper_key_;
+  const Table* default_partition_ = nullptr;
+};
+
+// Returns `value` in the encoding of PartitionBound. That of NULL is the bound MAXVALUE.
+std::string EncodePartitionKey(const Value& value);
+
+}  // namespace tallydb::sql

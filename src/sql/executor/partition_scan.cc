@@ -1,0 +1,180 @@
+// The scan of a partitioned table: one table scan for each partition that can have matching rows.
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+#include "sql/catalog/transaction_catalog.h"
+#include "sql/executor/key_ranges.h"
+#include "sql/executor/operators.h"
+#include "sql/executor/partition_access.h"
+
+namespace tallydb::sql {
+namespace {
+
+class PartitionScan final : public BasicOperator<TableScanPlan> {
+ public:
+  using BasicOperator::BasicOperator;
+
+  Status Open() override {
+    CloseOpenInputs();
+    StatementScope& statement = execution_.GetStatement();
+    reads_snapshot_ = GetReadScope(source_, statement) != ReadScope::kLatest;
+    // A list of partitions that is older than the snapshot could omit rows of that snapshot.
+    if (reads_snapshot_) RETURN_IF_ERROR(statement.TakeSnapshot());
+    RETURN_IF_ERROR(SelectPartitionIds());
+    while (is_merged_ && !remaining_ids_.empty()) {
+      RETURN_IF_ERROR(OpenNextInput());
+      RETURN_IF_ERROR(QueueCurrentInput());
+    }
+    return {};
+  }
+
+  Result<bool> Next() override { return is_merged_ ? ReadSmallestRow() : ReadNextRow(); }
+
+  void Close() override {
+    CloseOpenInputs();
+    if (inputs_.size() > kMaximumRetainedInputCount) inputs_.clear();
+    ranges_.Clear();
+    BasicOperator::Close();
+  }
+
+ private:
+  static constexpr size_t kMaximumRetainedInputCount = 8;
+
+  struct Input {
+    std::shared_ptr<const Table> table;
+    Source source;
+    PlanNode plan;
+    OperatorPointer scan;
+    // The row that waits in the merge.
+    std::string merge_key;
+    std::vector<Value> slot_values;
+  };
+
+  // Sets remaining_ids_ and is_merged_.
+  Status SelectPartitionIds() {
+    evaluator_.ResetArena(arena_);
+    RETURN_IF_ERROR(ranges_.Evaluate(evaluator_));
+    ASSIGN_OR_RETURN(const PartitionSet* all, GetCurrentPartitions(execution_, table_.id));
+    std::vector<const Table*> partitions;
+    bool needs_default = false;
+    while (ranges_.Advance()) {
+      KeyRange keys = ranges_.GetRange();
+      keys.begin.erase(0, kKeyspacePrefixSizeBytes);
+      keys.end.erase(0, kKeyspacePrefixSizeBytes);
+      needs_default |= !all->AppendOverlapping(keys, partitions) && all->FindDefault() != nullptr;
+    }
+    if (needs_default) partitions.push_back(all->FindDefault());
+    remaining_ids_.clear();
+    for (const Table* partition : partitions) {
+      if (remaining_ids_.empty() || remaining_ids_.back() != partition->id) remaining_ids_.push_back(partition->id);
+    }
+    const bool follows_bounds = !merge_keys_.empty() && !needs_default && merge_keys_[0].value->IsSlot(source_.columns.begin + table_.partition_column_index);
+    is_merged_ = !merge_keys_.empty() && !follows_bounds && remaining_ids_.size() > 1;
+    if (!follows_bounds || !merge_keys_[0].order.is_descending) std::ranges::reverse(remaining_ids_);
+    return {};
+  }
+
+  // Sets current_, to null if the partition has been dropped or detached.
+  Status OpenNextInput() {
+    const ObjectId id = remaining_ids_.back();
+    remaining_ids_.pop_back();
+    const TableLockMode mode = source_.lock ? TableLockMode::kRowShare : TableLockMode::kAccessShare;
+    ASSIGN_OR_RETURN(const Table* partition, LockPartition(execution_, table_, id, mode, reads_snapshot_));
+    if (partition == nullptr) return {};
+    if (!inputs_.contains(partition)) {
+      ASSIGN_OR_RETURN(auto input, CreateInput(*partition));
+      inputs_[partition] = std::move(input);
+    }
+    current_ = inputs_[partition].get();
+    return current_->scan->Open();
+  }
+
+  Result<std::unique_ptr<Input>> CreateInput(const Table& partition) {
+    auto input = std::make_unique<Input>();
+    input->table = execution_.GetEnvironment().catalog->Get()->GetTables().at(partition.id);
+    input->source = source_;
+    input->source.table = &partition;
+    TableScanPlan& plan = input->plan.payload.emplace<TableScanPlan>(node_);
+    plan.source = &input->source;
+    if (const Index*& index = plan.access.index) {
+      index = partition.FindInheritedIndex(index->id);
+      if (index == nullptr || (reads_snapshot_ && index->is_newer_than_snapshot)) return MakePartitionChangedError(partition);
+    }
+    input->scan = CreateTableScan(input->plan, execution_);
+    return input;
+  }
+
+  // Closes current_, and sets it to null, after its last row.
+  Result<bool> AdvanceCurrentInput() {
+    if (current_ == nullptr) return false;
+    ASSIGN_OR_RETURN(const bool has_row, current_->scan->Next());
+    if (!has_row) std::exchange(current_, nullptr)->scan->Close();
+    return has_row;
+  }
+
+  Result<bool> ReadNextRow() {
+    while (true) {
+      ASSIGN_OR_RETURN(const bool has_row, AdvanceCurrentInput());
+      if (has_row || remaining_ids_.empty()) return has_row;
+      RETURN_IF_ERROR(OpenNextInput());
+    }
+  }
+
+  // Moves current_, with its next row, into the merge.
+  Status QueueCurrentInput() {
+    ASSIGN_OR_RETURN(const bool has_row, AdvanceCurrentInput());
+    if (!has_row) return {};
+    evaluator_.ResetArena(arena_);
+    RETURN_IF_ERROR(execution_.EncodeKey(merge_keys_, current_->merge_key).GetStatus());
+    current_->slot_values.clear();
+    for (const SlotIndex slot : slots_) current_->slot_values.push_back(evaluator_.GetSlot(slot));
+    merge_heap_.push_back(std::exchange(current_, nullptr));
+    std::ranges::push_heap(merge_heap_, std::greater(), &Input::merge_key);
+    return {};
+  }
+
+  Result<bool> ReadSmallestRow() {
+    RETURN_IF_ERROR(QueueCurrentInput());
+    if (merge_heap_.empty()) return false;
+    std::ranges::pop_heap(merge_heap_, std::greater(), &Input::merge_key);
+    current_ = merge_heap_.back();
+    merge_heap_.pop_back();
+    for (size_t i = 0; i < slots_.size(); ++i) evaluator_.GetSlot(slots_[i]) = current_->slot_values[i];
+    return true;
+  }
+
+  void CloseOpenInputs() {
+    if (current_ != nullptr) std::exchange(current_, nullptr)->scan->Close();
+    for (const Input* input : merge_heap_) input->scan->Close();
+    merge_heap_.clear();
+  }
+
+  std::vector<SlotIndex> ListWrittenSlots() const {
+    std::vector<SlotIndex> slots;
+    if (source_.lock) slots = {source_.key_slot, source_.row_slot};
+    for (int i = 0; i < node_.decoded_column_count; ++i) slots.push_back(source_.columns.begin + i);
+    return slots;
+  }
+
+  const Source& source_ = *node_.source;
+  const Table& table_ = *source_.table;
+  const std::vector<SortKey>& merge_keys_ = node_.partitions.merge_keys;
+  const std::vector<SlotIndex> slots_ = ListWrittenSlots();
+  KeyRanges ranges_{node_.partitions.pruning, table_};
+  absl::flat_hash_map<const Table*, std::unique_ptr<Input>> inputs_;
+  bool reads_snapshot_ = false;
+  bool is_merged_ = false;
+  std::vector<ObjectId> remaining_ids_;  // The last one is read next.
+  Input* current_ = nullptr;
+  std::vector<Input*> merge_heap_;
+};
+
+}  // namespace
+
+OperatorPointer CreatePartitionScan(const PlanNode& node, Execution& execution) {
+  return std::make_unique<PartitionScan>(node, execution);
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,63 @@
+"""Random statements on a partitioned table with a generated column, an enum and an expression index."""
+
+from random import Random
+
+from differential.expressions import expand_template
+
+SCHEMA = """
+DROP TYPE IF EXISTS entry_state;
+CREATE TYPE entry_state AS ENUM ('pending', 'posted', 'failed');
+CREATE TABLE accounts (id int PRIMARY KEY);
+INSERT INTO accounts SELECT generate_series(0, 9);
+CREATE TABLE entries (
+    id int, day int, account int REFERENCES accounts ON DELETE SET NULL, amount int CHECK (amount < 90),
+    state entry_state DEFAULT 'pending', fee int GENERATED ALWAYS AS (amount / 10) STORED,
+    PRIMARY KEY (id, day)) PARTITION BY RANGE (day);
+CREATE INDEX ON entries (account, day DESC);
+CREATE INDEX ON entries ((amount % 10), fee) WHERE state <> 'failed';
+"""
+CHOICES = {
+    "DIGIT": [str(number) for number in range(10)],
+    "NUMBER": [str(number) for number in range(-2, 62)],
+    "COLUMN": ["id", "day", "day", "amount"],
+    "TEST": ["<COLUMN> = <NUMBER>", "<COLUMN> >= <NUMBER>", "<NUMBER> > <COLUMN>", "account = <DIGIT>",
+             "day BETWEEN <NUMBER> AND <NUMBER>", "day IN (<NUMBER>, <NUMBER>, <NUMBER>)", "account IS NULL",
+             "amount % 10 = <DIGIT> AND state <> 'failed'", "state > 'pending'"],
+    "CONDITION": ["<TEST>", "<TEST> AND <TEST>", "(<TEST> OR <TEST>)"],
+    "ROW": ["(<NUMBER>, <NUMBER>, <DIGIT>, <NUMBER>)"],
+    "ORDER": ["id, day", "id DESC, day DESC", "day DESC, id", "account, day DESC, id", "fee, id, day"],
+}
+STATEMENTS = [
+    "INSERT INTO entries VALUES <ROW>",
+    "INSERT INTO entries VALUES <ROW>, <ROW> ON CONFLICT DO NOTHING",
+    "INSERT INTO entries VALUES <ROW> ON CONFLICT (id, day) DO UPDATE SET amount = excluded.fee RETURNING *",
+    "UPDATE entries SET amount = amount + <DIGIT>, state = '<posted|failed>' WHERE <CONDITION> RETURNING *",
+    "UPDATE entries SET day = <NUMBER> WHERE id = <NUMBER>",
+    "DELETE FROM entries WHERE account = <DIGIT> AND <CONDITION> RETURNING *",
+    "SELECT * FROM entries WHERE <CONDITION> ORDER BY <ORDER> LIMIT <3|100>",
+    "SELECT tableoid::regclass, id FROM entries WHERE <CONDITION> ORDER BY <ORDER> FOR UPDATE",
+    "SELECT a.id, min(e.day), count(*) FROM accounts a JOIN entries e ON e.<day|account> = a.id GROUP BY 1",
+]
+
+
+def generate_partition_change(random):
+    number = random.randrange(6)
+    bound = f"FOR VALUES FROM ({number * 10}) TO ({number * 10 + 10})" if number > 0 else "DEFAULT"
+    return random.choice([
+        f"CREATE TABLE entries_{number} PARTITION OF entries {bound}",
+        f"ALTER TABLE entries ATTACH PARTITION entries_{number} {bound}"] * 3 + [
+        f"ALTER TABLE entries DETACH PARTITION entries_{number}",
+        f"DROP TABLE entries_{number}",
+        f"UPDATE entries_{number} SET day = day + 3 WHERE id / 10 = 1 AND day = "
+        f"(SELECT max(day) FROM entries_{number})",
+        f"DELETE FROM accounts WHERE id = {number}; INSERT INTO accounts VALUES ({number})"])
+
+
+def test_random_statements_on_partitions(servers, seed):
+    random = Random(seed)
+    servers.execute(SCHEMA)
+    for _ in range(1500):
+        statement = (generate_partition_change(random) if random.random() < 0.1
+                     else expand_template(random, random.choice(STATEMENTS), None, CHOICES))
+        servers.compare(statement, is_ordered="ORDER BY" in statement, ignores_violation_kind=True)
+    servers.assert_no_differences(minimum_success_count=1000)
