@@ -108,6 +108,12 @@ Status StatementScope::LockTable(uint32_t table_id, TableLockMode mode, WaitPoli
   return connection_.GetLocks().LockTable(waiter_, {table_id, mode}, wait_policy);
 }
 
+Status StatementScope::WaitForEarlierWriters(uint32_t table_id) {
+  RETURN_IF_ERROR(connection_.CheckWritable());
+  RegisterWithReplyBarrier();
+  return connection_.GetLocks().WaitForEarlierWriters(waiter_, table_id);
+}
+
 Result<bool> StatementScope::AcquireAdvisoryLock(std::string_view name, bool is_shared,
                                                  bool is_session_level, WaitPolicy wait_policy) {
   RETURN_IF_ERROR(connection_.CheckWritable());

@@ -218,6 +218,9 @@ class StatementScope {
   // only briefly. On a replica kAccessShare succeeds without a lock.
   Status LockTable(uint32_t table_id, TableLockMode mode,
                    WaitPolicy wait_policy = WaitPolicy::kWait);
+  // Waits until the transactions that are writing the table have ended, with their commits
+  // published. Unlike a lock request, it neither delays nor awaits those that begin later.
+  Status WaitForEarlierWriters(uint32_t table_id);
 
   // Locks `key` and reads its newest version: an own write, a pending version or the engine's. At
   // READ COMMITTED it needs no snapshot. A lock failure is kLockNotAvailable or kDeadlockDetected.

@@ -30,4 +30,4 @@ def servers(single_node_group, postgresql):
             connection.execute("ROLLBACK")
             cursor = connection.execute("SELECT tablename FROM pg_tables WHERE schemaname = 'public'")
             for (table_name,) in cursor.fetchall():
-                connection.execute(f'DROP TABLE "{table_name}" CASCADE')
+                connection.execute(f'DROP TABLE IF EXISTS "{table_name}" CASCADE')

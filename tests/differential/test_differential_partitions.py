@@ -24,17 +24,21 @@ CHOICES = {
              "day BETWEEN <NUMBER> AND <NUMBER>", "day IN (<NUMBER>, <NUMBER>, <NUMBER>)", "account IS NULL",
              "amount % 10 = <DIGIT> AND state <> 'failed'", "state > 'pending'"],
     "CONDITION": ["<TEST>", "<TEST> AND <TEST>", "(<TEST> OR <TEST>)"],
+    "ALL": ["id, day, account, amount, state::text, fee"],  # The OID of the enum differs.
     "ROW": ["(<NUMBER>, <NUMBER>, <DIGIT>, <NUMBER>)"],
     "ORDER": ["id, day", "id DESC, day DESC", "day DESC, id", "account, day DESC, id", "fee, id, day"],
 }
 STATEMENTS = [
     "INSERT INTO entries VALUES <ROW>",
     "INSERT INTO entries VALUES <ROW>, <ROW> ON CONFLICT DO NOTHING",
-    "INSERT INTO entries VALUES <ROW> ON CONFLICT (id, day) DO UPDATE SET amount = excluded.fee RETURNING *",
-    "UPDATE entries SET amount = amount + <DIGIT>, state = '<posted|failed>' WHERE <CONDITION> RETURNING *",
+    "INSERT INTO entries VALUES <ROW> ON CONFLICT (id, day) DO UPDATE SET amount = excluded.fee "
+    "RETURNING <ALL>",
+    "UPDATE entries SET amount = amount + <DIGIT>, state = '<posted|failed>' WHERE <CONDITION> "
+    "RETURNING <ALL>",
     "UPDATE entries SET day = <NUMBER> WHERE id = <NUMBER>",
-    "DELETE FROM entries WHERE account = <DIGIT> AND <CONDITION> RETURNING *",
-    "SELECT * FROM entries WHERE <CONDITION> ORDER BY <ORDER> LIMIT <3|100>",
+    "DELETE FROM entries WHERE account = <DIGIT> AND <CONDITION> "
+    "RETURNING <ALL>",
+    "SELECT <ALL> FROM entries WHERE <CONDITION> ORDER BY <ORDER> LIMIT <3|100>",
     "SELECT tableoid::regclass, id FROM entries WHERE <CONDITION> ORDER BY <ORDER> FOR UPDATE",
     "SELECT a.id, min(e.day), count(*) FROM accounts a JOIN entries e ON e.<day|account> = a.id GROUP BY 1",
 ]

@@ -157,9 +157,10 @@ class FromAnalyzer {
                        named.GetName());
     }
     const Table& table = *named.table;
-        if (table.IsPartitioned() && !node.inh) return MakeUnsupportedError("ONLY with a partitioned table");
+    if (table.IsPartitioned() && !node.inh)
+      return MakeUnsupportedError("ONLY with a partitioned table");
 
-RETURN_IF_ERROR(RecordRead(table));
+    RETURN_IF_ERROR(RecordRead(table));
     ScopeRelation relation;
     if (table.IsStored()) {
       relation.source = builder_.MakeTableSource(table, GetRelationAlias(node));

@@ -86,7 +86,8 @@ class ModificationAnalyzer {
     RETURN_IF_ERROR(builder_.AttachLocation(table.GetStatus(), node.location));
     table_ = *table;
 
-    if (table_->IsPartitioned() && !node.inh) return MakeUnsupportedError("ONLY with a partitioned table");
+    if (table_->IsPartitioned() && !node.inh)
+      return MakeUnsupportedError("ONLY with a partitioned table");
     builder_.RecordTableUse(*table_, privilege, /*is_written=*/true);
     builder_.RecordSideEffect();
     builder_.GetStatement().description.write_command_name = command_name;
@@ -253,9 +254,9 @@ class ModificationAnalyzer {
       return MakeError(StatusCode::kSyntaxError,
                        "ON CONFLICT DO UPDATE requires inference specification or constraint name");
     }
-        conflict.has_target = node.infer != nullptr;
+    conflict.has_target = node.infer != nullptr;
 
-ASSIGN_OR_RETURN(conflict.arbiters, InferArbiters(scope_, *modification_.target, node.infer));
+    ASSIGN_OR_RETURN(conflict.arbiters, InferArbiters(scope_, *modification_.target, node.infer));
     if (!conflict.is_update) return {};
     builder_.RecordTableUse(*table_, kPrivilegeUpdate, /*is_written=*/true);
     RETURN_IF_ERROR(

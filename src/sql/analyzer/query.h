@@ -220,7 +220,7 @@ struct ConflictClause {
   std::vector<const Index*> arbiters;
 
   bool has_target = false;  // Otherwise every unique index is an arbiter.
-  bool is_update = false;  // DO UPDATE, with Modification::assignments.
+  bool is_update = false;   // DO UPDATE, with Modification::assignments.
   Expression* condition = nullptr;
 };
 

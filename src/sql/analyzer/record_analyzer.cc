@@ -55,22 +55,25 @@ Result<Expression*> MakeWholeRow(StatementBuilder& builder, const ScopeRelation&
   }
   Type type = relation.row_type;
   if (type.id != TypeId::kUnknown && type.id != TypeId::kRecord) return values[0];
-    if (!type.descriptor) {
+  if (!type.descriptor) {
     type = MakeRecordType(std::move(fields));
   } else if (FindFields(type)->size() != fields.size()) {
-    return MakeUnsupportedError("a view with a whole-row reference to a table that has gained columns").WithHint("Create the view again.");
+    return MakeUnsupportedError(
+               "a view with a whole-row reference to a table that has gained columns")
+        .WithHint("Create the view again.");
   }
-return ApplyOuterJoin(builder, relation,
+  return ApplyOuterJoin(builder, relation,
                         builder.MakeExpression(ExpressionKind::kArray, type, std::move(values)));
 }
 
 // The arguments are the OID of a partitioned table and a value of its partition column.
 Status FindPartitionOid(EvaluationContext& context, Arguments arguments, Value& result) {
-  const Table* partition = context.session->GetCatalog().GetPartitions(arguments[0].GetInteger()).FindByValue(arguments[1]);
+  const Table* partition = context.session->GetCatalog()
+                               .GetPartitions(arguments[0].GetInteger())
+                               .FindByValue(arguments[1]);
   result = partition != nullptr ? Value::MakeInteger(TypeId::kOid, partition->id) : Value();
   return {};
 }
-
 
 // Returns null unless `fields` name the column tableoid of exactly one table.
 Result<Expression*> MakeTableOid(Scope& scope, ParseNodeList fields) {
@@ -87,11 +90,17 @@ Result<Expression*> MakeTableOid(Scope& scope, ParseNodeList fields) {
     relation = &*std::ranges::find_if(scope.relations, get_oid);
   }
   if (relation == nullptr || get_oid(*relation) == 0) return nullptr;
-    StatementBuilder& builder = scope.builder;
+  StatementBuilder& builder = scope.builder;
   Expression* oid = builder.MakeConstant(Value::MakeInteger(TypeId::kOid, get_oid(*relation)));
   if (const Table* table = relation->source->table; table != nullptr && table->IsPartitioned()) {
-    oid = builder.Add({.kind = ExpressionKind::kCall, .is_strict = false, .volatility = Volatility::kStable, .type = oid->type, .function = FindPartitionOid,
-                       .arguments = {oid, builder.MakeSlot(relation->source->columns.begin + table->partition_column_index)}, .name = "tableoid"});
+    oid = builder.Add({.kind = ExpressionKind::kCall,
+                       .is_strict = false,
+                       .volatility = Volatility::kStable,
+                       .type = oid->type,
+                       .function = FindPartitionOid,
+                       .arguments = {oid, builder.MakeSlot(relation->source->columns.begin +
+                                                           table->partition_column_index)},
+                       .name = "tableoid"});
   }
   return ApplyOuterJoin(builder, *relation, oid);
 }

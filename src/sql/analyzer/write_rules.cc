@@ -36,6 +36,15 @@ void AssignGeneratedColumns(StatementBuilder& builder, Modification& modificatio
   }
 }
 
+// Otherwise the rules of the partitioned table have every expression that `partition` needs.
+bool HasOwnExpressions(const Table& partition) {
+  return std::ranges::count(partition.checks, kNoObjectId, &CheckConstraint::inherited_id) != 0 ||
+         std::ranges::any_of(partition.indexes, [](const Index& index) {
+           return index.inherited_id == kNoObjectId &&
+                  (index.HasExpression() || !index.predicate.empty());
+         });
+}
+
 SlotRange AddKeySlots(StatementBuilder& builder, const Table& table,
                       std::span<const int> column_indexes) {
   const SlotIndex begin = builder.GetSlotCount();
@@ -224,12 +233,6 @@ Result<Expression*> MakeDefaultValue(StatementBuilder& builder, const Column& co
   return builder.CoerceToColumn(builder.Add(std::move(call)), column);
 }
 
-bool SharesWriteRules(const Table& parent, const Table& partition) {
-  return std::ranges::equal(parent.checks, partition.checks, {}, &CheckConstraint::id, &CheckConstraint::inherited_id) &&
-         std::ranges::equal(parent.indexes, partition.indexes, {}, &Index::id, &Index::inherited_id);
-}
-
-
 Result<const WriteRules*> GetWriteRules(StatementBuilder& builder, const Table& table) {
   std::deque<WriteRules>& all_rules = builder.GetStatement().write_rules;
   const auto existing = std::ranges::find(all_rules, &table, &WriteRules::table);
@@ -274,11 +277,12 @@ Status AttachWriteRules(StatementBuilder& builder, Query& query) {
   const CommandKind command = modification.command;
   const Table& table = *modification.target->table;
   ASSIGN_OR_RETURN(modification.rules, GetWriteRules(builder, table));
-    for (const Table* partition : builder.GetCatalog().GetPartitions(table.id).ListAll()) {
-    if (!SharesWriteRules(table, *partition)) RETURN_IF_ERROR(GetWriteRules(builder, *partition).GetStatus());
+  for (const Table* partition : builder.GetCatalog().GetPartitions(table.id).ListAll()) {
+    if (HasOwnExpressions(*partition))
+      RETURN_IF_ERROR(GetWriteRules(builder, *partition).GetStatus());
   }
 
-AssignGeneratedColumns(builder, modification);
+  AssignGeneratedColumns(builder, modification);
 
   RETURN_IF_ERROR(AttachTriggerGroups(builder, modification));
   // An update that changes a key raises its lock to kUpdate when it does so.
@@ -295,7 +299,8 @@ AssignGeneratedColumns(builder, modification);
                               is_delete ? CommandKind::kDelete : CommandKind::kUpdate));
   }
   // The pending check of a row must follow it to another primary key or partition.
-  const bool can_move_row = AssignsAny(modification, {&table.partition_column_index, 1}) ||
+  const bool can_move_row =
+      AssignsAny(modification, {&table.partition_column_index, 1}) ||
       (table.primary_key && AssignsAny(modification, table.primary_key->ListColumnIndexes()));
   for (const ForeignKey& key : table.foreign_keys) {
     if (command != CommandKind::kInsert && !can_move_row &&

@@ -23,9 +23,6 @@ Result<IndexExpressions> AnalyzeAndFoldIndexExpressions(StatementBuilder& builde
 // Returns NULL for a generated column.
 Result<Expression*> MakeDefaultValue(StatementBuilder& builder, const Column& column);
 
-// True if the expressions in the WriteRules of `parent` are also those of `partition`.
-bool SharesWriteRules(const Table& parent, const Table& partition);
-
 Result<const WriteRules*> GetWriteRules(StatementBuilder& builder, const Table& table);
 // Returns the trigger that checks a new row of `child_table` against `foreign_key`.
 Result<const ReferentialTrigger*> GetChildTrigger(StatementBuilder& builder,

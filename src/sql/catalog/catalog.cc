@@ -75,7 +75,6 @@ const Index* Table::FindInheritedIndex(ObjectId parent_index_id) const {
   return index != indexes.end() ? &*index : nullptr;
 }
 
-
 bool Index::HasExpression() const {
   return std::ranges::any_of(columns, &IndexColumn::IsExpression);
 }
@@ -231,13 +230,13 @@ const PartitionSet& Catalog::GetPartitions(ObjectId table_id) const {
   return entry != contents_->partitions_by_parent_id.end() ? entry->second : kEmptySet;
 }
 
-
 std::vector<ReferencingKey> Catalog::ListReferencingKeys(ObjectId table_id) const {
   std::vector<ReferencingKey> keys;
   for (const auto& [id, table] : GetTables()) {
     for (const ForeignKey& foreign_key : table->foreign_keys) {
       // The key of a partitioned table covers the rows of its partitions.
- if (foreign_key.parent_table_id == table_id && foreign_key.inherited_id == kNoObjectId) keys.push_back({table.get(), &foreign_key});
+      if (foreign_key.parent_table_id == table_id && foreign_key.inherited_id == kNoObjectId)
+        keys.push_back({table.get(), &foreign_key});
     }
   }
   return keys;
@@ -411,8 +410,8 @@ void Catalog::Contents::AddToIndexes(const std::shared_ptr<const Table>& table) 
 }
 
 void Catalog::Contents::RemoveFromIndexes(const Table& table) {
-
-  if (const auto entry = partitions_by_parent_id.find(table.partition_bound.parent_id); entry != partitions_by_parent_id.end()) {
+  if (const auto entry = partitions_by_parent_id.find(table.partition_bound.parent_id);
+      entry != partitions_by_parent_id.end()) {
     entry->second.Remove(table);
     if (entry->second.IsEmpty()) partitions_by_parent_id.erase(entry);
   }

@@ -14,9 +14,9 @@
 #include <vector>
 
 #include "base/status.h"
+#include "sql/catalog/partition_set.h"
 #include "sql/catalog/routine.h"
 #include "sql/catalog/schema_objects.h"
-#include "sql/catalog/partition_set.h"
 
 namespace tallydb::sql {
 
@@ -115,9 +115,9 @@ class Catalog {
   const ObjectMap<Schema>& GetSchemas() const { return contents_->schemas; }
   const ObjectMap<UserType>& GetUserTypes() const { return contents_->user_types; }
   const ObjectMap<Routine>& GetRoutines() const { return contents_->routines; }
-    const PartitionSet& GetPartitions(ObjectId table_id) const;
+  const PartitionSet& GetPartitions(ObjectId table_id) const;
 
-const ObjectMap<Extension>& GetExtensions() const { return contents_->extensions; }
+  const ObjectMap<Extension>& GetExtensions() const { return contents_->extensions; }
   const ObjectMap<DefaultPrivileges>& GetDefaultPrivileges() const {
     return contents_->default_privileges;
   }

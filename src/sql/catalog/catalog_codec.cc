@@ -44,11 +44,11 @@ DEFINE_STORED_FIELDS(IndexColumn, column_index, is_descending, is_nulls_first, e
                      expression_type)
 DEFINE_STORED_FIELDS(Index, id, name, keyspace, columns, is_unique, constraint_id, predicate,
                      is_valid, included_column_indexes, comment, storage_parameters,
-                     constraint_comment, has_equal_nulls, inherited_id)
+                     constraint_comment, has_equal_nulls, inherited_id, is_delete_only)
 DEFINE_STORED_FIELDS(CheckConstraint, id, name, expression, is_validated, comment, inherited_id)
 DEFINE_STORED_FIELDS(ForeignKey, id, name, column_indexes, parent_column_indexes, parent_table_id,
-                     parent_index_id, inherited_id, on_update, on_delete, comment, is_validated, is_deferrable,
-                     is_initially_deferred)
+                     parent_index_id, inherited_id, on_update, on_delete, comment, is_validated,
+                     is_deferrable, is_initially_deferred)
 DEFINE_STORED_FIELDS(Trigger, id, name, routine_id, arguments, is_before, is_row_level, events,
                      updated_column_indexes, condition, constraint_id, is_deferrable,
                      is_initially_deferred, firing_mode, comment)
@@ -61,9 +61,10 @@ DEFINE_STORED_FIELDS(Routine, id, extension_id, name, schema_id, kind, language,
                      body, is_leakproof, parallel_safety, cost, row_count, access, comment)
 DEFINE_STORED_FIELDS(ViewSource, table_id, column_names, used_column_indexes)
 DEFINE_STORED_FIELDS(PartitionBound, parent_id, lower_key, upper_key)
-DEFINE_STORED_FIELDS(Table, partition_column_index, partition_bound, id, name, keyspace, columns, primary_key, indexes, checks, foreign_keys,
-                     access, comment, schema_id, kind, row_locking, storage_parameters, view_query,
-                     view_sources, schema_name, is_unlogged, triggers)
+DEFINE_STORED_FIELDS(Table, partition_column_index, partition_bound, id, name, keyspace, columns,
+                     primary_key, indexes, checks, foreign_keys, access, comment, schema_id, kind,
+                     row_locking, storage_parameters, view_query, view_sources, schema_name,
+                     is_unlogged, triggers)
 DEFINE_STORED_FIELDS(Sequence, id, name, type, counter_id, first_value, start_value, increment,
                      minimum_value, maximum_value, cache_size, is_cyclic, owner_table_id,
                      owner_column_index, access, comment, schema_id)
@@ -96,9 +97,9 @@ std::string FindNewFeature(const DatabaseDefinition& database) {
 
 std::string FindNewFeature(const Table& table) {
   if (!table.IsStored()) return "a view or composite type";
-    if (table.partition_column_index >= 0) return "partitioning";
+  if (table.partition_column_index >= 0) return "partitioning";
 
-if (!table.triggers.empty()) return "a trigger";
+  if (!table.triggers.empty()) return "a trigger";
   if (table.schema_id != kPublicSchemaOid) return kSchemaFeature;
   const auto is_bound = [](const std::string& text) { return !ListBoundReferences(text).empty(); };
   if (std::ranges::any_of(table.columns, is_bound, &Column::default_expression) ||

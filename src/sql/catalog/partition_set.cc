@@ -17,11 +17,13 @@ void PartitionSet::Remove(const Table& partition) {
 const Table* PartitionSet::FindByValue(const Value& value) const {
   const std::string key = EncodePartitionKey(value);
   const auto entry = by_upper_key_.upper_bound(key);
-  const bool is_in_range = entry != by_upper_key_.end() && entry->second->partition_bound.lower_key <= key;
+  const bool is_in_range =
+      entry != by_upper_key_.end() && entry->second->partition_bound.lower_key <= key;
   return is_in_range ? entry->second : default_partition_;
 }
 
-bool PartitionSet::AppendOverlapping(const KeyRange& keys, std::vector<const Table*>& partitions) const {
+bool PartitionSet::AppendOverlapping(const KeyRange& keys,
+                                     std::vector<const Table*>& partitions) const {
   bool has_gap = keys.end.empty();
   std::string_view covered_end = keys.begin;
   for (auto entry = by_upper_key_.upper_bound(keys.begin); entry != by_upper_key_.end(); ++entry) {

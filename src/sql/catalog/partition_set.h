@@ -5,10 +5,9 @@
 #include <string>
 #include <vector>
 
-
+#include "engine/keyspace.h"
 #include "sql/catalog/schema_objects.h"
 #include "sql/types/value.h"
-#include "engine/keyspace.h"
 
 namespace tallydb::sql {
 

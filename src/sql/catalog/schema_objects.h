@@ -104,6 +104,9 @@ struct Index {
   std::string predicate;  // Empty unless the index is partial.
   // False during CREATE INDEX CONCURRENTLY: writers maintain the index, and no plan reads it.
   bool is_valid = true;
+
+  // True in its first phase, while some writers do not know the index: writers only delete entries.
+  bool is_delete_only = false;
   // Not stored. The index was built from rows that can be newer than the open transaction's
   // snapshot, so no plan of that transaction reads it.
   bool is_newer_than_snapshot = false;
@@ -210,7 +213,6 @@ struct PartitionBound {
 
   bool IsDefault() const { return upper_key.empty(); }
 };
-
 
 struct Table {
   ObjectId id = kNoObjectId;  // Constant; names the table lock.

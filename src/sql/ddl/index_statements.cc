@@ -42,6 +42,7 @@ Result<Index> MakeIndex(const Table& table, const PgQuery__IndexStmt& statement,
   Index index{.name = statement.idxname,
               .is_unique = statement.unique != 0,
               .is_valid = !statement.concurrent,
+              .is_delete_only = statement.concurrent != 0,
               .has_equal_nulls = statement.unique && statement.nulls_not_distinct};
   RETURN_IF_ERROR(SetStorageParameters(RelationKind::kIndex, PARSE_LIST(statement, options),
                                        index.storage_parameters));
@@ -87,9 +88,22 @@ Result<Relation> LockIndex(SchemaEditor& editor, ObjectId table_id, ObjectId ind
   return Status(StatusCode::kUndefinedObject, "the index was dropped during its build");
 }
 
-// From the commit of the invalid index on, every writer maintains it. The build adds the entries of
-// the other rows, one batch per transaction, and then makes the index valid.
+// Makes every writer maintain a committed delete-only index. No entry may exist while a statement
+// that does not know the index could delete or change its row.
+Status EnableIndexWrites(SchemaEditor& editor, ObjectId table_id, ObjectId index_id) {
+  RETURN_IF_ERROR(editor.GetStatement().WaitForEarlierWriters(table_id));
+  ASSIGN_OR_RETURN(const Relation relation,
+                   LockIndex(editor, table_id, index_id, TableLockMode::kShareUpdateExclusive));
+  Table table = *relation.table;
+  table.GetMutableIndex(index_id).is_delete_only = false;
+  editor.Put(std::move(table));
+  RETURN_IF_ERROR(editor.RestartTransaction(/*should_commit=*/true));
+  return editor.GetStatement().WaitForEarlierWriters(table_id);
+}
+
+// Adds the entries of the existing rows, one batch per transaction, and then makes the index valid.
 Status BuildConcurrently(SchemaEditor& editor, ObjectId table_id, ObjectId index_id) {
+  RETURN_IF_ERROR(EnableIndexWrites(editor, table_id, index_id));
   std::string resume_key;
   std::optional<KeyspaceId> table_keyspace;
   for (bool has_more_rows = true; has_more_rows;) {
@@ -139,7 +153,7 @@ Status RebuildIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id,
                     bool is_concurrent) {
   ASSIGN_OR_RETURN(const Relation relation,
                    LockIndex(editor, table_id, index_id,
-                             is_concurrent ? TableLockMode::kShareRowExclusive
+                             is_concurrent ? TableLockMode::kShareUpdateExclusive
                                            : TableLockMode::kAccessExclusive));
   Index copy = *relation.index;
   copy.name.clear();
@@ -147,6 +161,7 @@ Status RebuildIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id,
 
   copy.inherited_id = kNoObjectId;
   copy.is_valid = !is_concurrent;
+  copy.is_delete_only = is_concurrent;
   ASSIGN_OR_RETURN(const ObjectId copy_id,
                    TableEditor(editor, table_id).AddIndex(std::move(copy), "ccnew"));
   if (is_concurrent) RETURN_IF_ERROR(CommitAndBuild(editor, table_id, copy_id));
@@ -157,6 +172,7 @@ Status RebuildIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id,
   index.keyspace = table.FindIndex(copy_id)->keyspace;
   index.is_newer_than_snapshot = table.FindIndex(copy_id)->is_newer_than_snapshot;
   index.is_valid = true;
+  index.is_delete_only = false;
   std::erase_if(table.indexes, [&](const Index& other) { return other.id == copy_id; });
   editor.Put(std::move(table));
   return is_concurrent ? editor.RestartTransaction(/*should_commit=*/true) : MakeOkStatus();
@@ -165,15 +181,20 @@ Status RebuildIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id,
 }  // namespace
 
 Status CreateIndex(SchemaEditor& editor, const PgQuery__IndexStmt& statement) {
-  ASSIGN_OR_RETURN(const Relation relation,
-                   editor.LockRelation(QualifiedName::FromRangeVariable(*statement.relation),
-                                       {.lock_mode = TableLockMode::kShareRowExclusive}));
-    if (statement.concurrent && relation.table->IsPartitioned()) {
-    return MakeUnsupportedError("CREATE INDEX CONCURRENTLY on a partitioned table").WithHint("Use CREATE INDEX ON ONLY, build the index of each partition concurrently, and attach it.");
+  ASSIGN_OR_RETURN(
+      const Relation relation,
+      editor.LockRelation(QualifiedName::FromRangeVariable(*statement.relation),
+                          {.lock_mode = statement.concurrent ? TableLockMode::kShareUpdateExclusive
+                                                             : TableLockMode::kShareRowExclusive}));
+  if (statement.concurrent && relation.table->IsPartitioned()) {
+    return MakeUnsupportedError("CREATE INDEX CONCURRENTLY on a partitioned table")
+        .WithHint(
+            "Use CREATE INDEX ON ONLY, build the index of each partition concurrently, and attach "
+            "it.");
   }
   if (!statement.relation->inh) editor.SetOnlyKeyword();
 
-ASSIGN_OR_RETURN(Index index, MakeIndex(*relation.table, statement, editor));
+  ASSIGN_OR_RETURN(Index index, MakeIndex(*relation.table, statement, editor));
   const ObjectId table_id = relation.table->id;
   if (statement.if_not_exists &&
       editor.GetCatalog().FindRelation(relation.table->schema_id, index.name).Exists()) {
@@ -211,9 +232,10 @@ Status RebuildIndexes(SchemaEditor& editor, const PgQuery__ReindexStmt& statemen
                           {.kind = is_index ? RelationKind::kIndex : RelationKind::kTable,
                            .lock_mode = TableLockMode::kShareUpdateExclusive}));
   const ObjectId table_id = relation.table->id;
-    if (relation.table->IsPartitioned()) return MakeUnsupportedError("REINDEX of a partitioned table");
+  if (relation.table->IsPartitioned())
+    return MakeUnsupportedError("REINDEX of a partitioned table");
 
-// The primary key has no entries of its own: it is the order of the rows.
+  // The primary key has no entries of its own: it is the order of the rows.
   std::vector<ObjectId> index_ids;
   for (const Index& index : relation.table->indexes) {
     if (!is_index || &index == relation.index) index_ids.push_back(index.id);

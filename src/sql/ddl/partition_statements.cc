@@ -9,11 +9,15 @@ namespace {
 
 Status CheckIsPartitioned(const Table& table) {
   if (table.IsPartitioned()) return MakeOkStatus();
-  return MakeError(StatusCode::kInvalidObjectDefinition, "table \"{}\" is not partitioned", table.name);
+  return MakeError(StatusCode::kInvalidObjectDefinition, "table \"{}\" is not partitioned",
+                   table.name);
 }
 
-Result<std::string> EncodeBoundValue(const SchemaEditor& editor, const Type& type, ParseNodeList values) {
-  if (values.size() != 1) return Status(StatusCode::kInvalidTableDefinition, "FROM and TO must specify exactly one value per partitioning column");
+Result<std::string> EncodeBoundValue(const SchemaEditor& editor, const Type& type,
+                                     ParseNodeList values) {
+  if (values.size() != 1)
+    return Status(StatusCode::kInvalidTableDefinition,
+                  "FROM and TO must specify exactly one value per partitioning column");
   const ParseNode& node = *values[0];
   if (node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF) {
     const std::string_view name = GetStringValue(*node.column_ref->fields[0]);
@@ -25,41 +29,58 @@ Result<std::string> EncodeBoundValue(const SchemaEditor& editor, const Type& typ
   EvaluationContext context = editor.GetEvaluationContext();
   context.arena = &arena;
   ASSIGN_OR_RETURN(const Value value, EvaluateStandaloneExpression(node, type, context));
-  if (value.IsNull()) return Status(StatusCode::kInvalidObjectDefinition, "cannot specify NULL in range bound");
+  if (value.IsNull())
+    return Status(StatusCode::kInvalidObjectDefinition, "cannot specify NULL in range bound");
   return EncodePartitionKey(value);
 }
 
 // Returns the bound of a new partition of `parent`, which overlaps no other.
-Result<PartitionBound> MakeBound(const SchemaEditor& editor, const Table& parent, const PgQuery__PartitionBoundSpec& specification) {
+Result<PartitionBound> MakeBound(const SchemaEditor& editor, const Table& parent,
+                                 const PgQuery__PartitionBoundSpec& specification) {
   PartitionBound bound{parent.id};
   std::vector<const Table*> overlapping;
   if (specification.is_default) {
-    if (const Table* other = editor.GetCatalog().GetPartitions(parent.id).FindDefault()) overlapping.push_back(other);
+    if (const Table* other = editor.GetCatalog().GetPartitions(parent.id).FindDefault())
+      overlapping.push_back(other);
   } else {
-    if (*specification.strategy != 'r') return Status(StatusCode::kInvalidTableDefinition, "invalid bound specification for a range partition");
+    if (*specification.strategy != 'r')
+      return Status(StatusCode::kInvalidTableDefinition,
+                    "invalid bound specification for a range partition");
     const Type& type = parent.columns[parent.partition_column_index].type;
-    ASSIGN_OR_RETURN(bound.lower_key, EncodeBoundValue(editor, type, PARSE_LIST(specification, lowerdatums)));
-    ASSIGN_OR_RETURN(bound.upper_key, EncodeBoundValue(editor, type, PARSE_LIST(specification, upperdatums)));
-    if (bound.lower_key >= bound.upper_key) return Status(StatusCode::kInvalidObjectDefinition, "empty range bound specified for partition");
-    editor.GetCatalog().GetPartitions(parent.id).AppendOverlapping({bound.lower_key, bound.upper_key}, overlapping);
+    ASSIGN_OR_RETURN(bound.lower_key,
+                     EncodeBoundValue(editor, type, PARSE_LIST(specification, lowerdatums)));
+    ASSIGN_OR_RETURN(bound.upper_key,
+                     EncodeBoundValue(editor, type, PARSE_LIST(specification, upperdatums)));
+    if (bound.lower_key >= bound.upper_key)
+      return Status(StatusCode::kInvalidObjectDefinition,
+                    "empty range bound specified for partition");
+    editor.GetCatalog().GetPartitions(parent.id).AppendOverlapping(
+        {bound.lower_key, bound.upper_key}, overlapping);
   }
   if (overlapping.empty()) return bound;
-  return MakeError(StatusCode::kInvalidObjectDefinition, "the partition would overlap partition \"{}\"", overlapping[0]->name);
+  return MakeError(StatusCode::kInvalidObjectDefinition,
+                   "the partition would overlap partition \"{}\"", overlapping[0]->name);
 }
 
 // Checks that every row of the locked partition belongs to it.
 Status ValidatePartitionRows(const SchemaEditor& editor, ObjectId partition_id) {
   const Table* partition = editor.GetCatalog().FindTable(partition_id);
   if (partition == nullptr) return MakeOkStatus();
-  const PartitionSet& partitions = editor.GetCatalog().GetPartitions(partition->partition_bound.parent_id);
-  return VisitTableRows(*partition, editor.GetEnvironment(), [&](std::span<const Value> row) -> Status {
-    if (partitions.FindByValue(row[partition->partition_column_index]) == partition) return MakeOkStatus();
-    return MakeError(StatusCode::kCheckViolation, "partition constraint of relation \"{}\" is violated by some row", partition->name);
-  });
+  const PartitionSet& partitions =
+      editor.GetCatalog().GetPartitions(partition->partition_bound.parent_id);
+  return VisitTableRows(
+      *partition, editor.GetEnvironment(), [&](std::span<const Value> row) -> Status {
+        if (partitions.FindByValue(row[partition->partition_column_index]) == partition)
+          return MakeOkStatus();
+        return MakeError(StatusCode::kCheckViolation,
+                         "partition constraint of relation \"{}\" is violated by some row",
+                         partition->name);
+      });
 }
 
 // Makes `table`, which has the columns of `parent`, its partition.
-Status AddPartition(SchemaEditor& editor, const Table& parent, Table table, const PgQuery__PartitionBoundSpec& specification, bool is_new) {
+Status AddPartition(SchemaEditor& editor, const Table& parent, Table table,
+                    const PgQuery__PartitionBoundSpec& specification, bool is_new) {
   const ObjectId id = table.id;
   table.partition_column_index = parent.partition_column_index;
   ASSIGN_OR_RETURN(table.partition_bound, MakeBound(editor, parent, specification));
@@ -72,37 +93,49 @@ Status AddPartition(SchemaEditor& editor, const Table& parent, Table table, cons
   if (!is_new) RETURN_IF_ERROR(ValidatePartitionRows(editor, id));
   TableEditor partition(editor, id, is_new);
   RETURN_IF_ERROR(partition.InheritConstraints(parent));
-  for (const Index* index : parent.ListIndexes()) RETURN_IF_ERROR(partition.InheritIndex(parent, *index));
+  for (const Index* index : parent.ListIndexes())
+    RETURN_IF_ERROR(partition.InheritIndex(parent, *index));
   return MakeOkStatus();
 }
 
 Status CheckHasDefinitionOf(const Table& parent, const Table& table) {
   const auto make_error = [&](std::string_view kind, std::string_view name) {
-    return MakeError(StatusCode::kDatatypeMismatch, "{} \"{}\" is missing or different in table \"{}\" or \"{}\"", kind, name, table.name, parent.name);
+    return MakeError(StatusCode::kDatatypeMismatch,
+                     "{} \"{}\" is missing or different in table \"{}\" or \"{}\"", kind, name,
+                     table.name, parent.name);
   };
   for (const Column& column : table.columns) {
-    if (!column.is_dropped && !parent.FindColumn(column.name)) return make_error("column", column.name);
+    if (!column.is_dropped && !parent.FindColumn(column.name))
+      return make_error("column", column.name);
   }
   for (const Column& column : parent.columns) {
     const std::optional<int> index = table.FindColumn(column.name);
-    if (!column.is_dropped && (!index || !CanInheritColumn(column, table.columns[*index]))) return make_error("column", column.name);
+    if (!column.is_dropped && (!index || !CanInheritColumn(column, table.columns[*index])))
+      return make_error("column", column.name);
   }
   for (const CheckConstraint& check : parent.checks) {
     const CheckConstraint* own = FindByName(table.checks, check.name);
-    if (own == nullptr || own->expression != check.expression) return make_error("constraint", check.name);
+    if (own == nullptr || own->expression != check.expression)
+      return make_error("constraint", check.name);
   }
   if (std::ranges::equal(parent.columns, table.columns, CanInheritColumn)) return MakeOkStatus();
-  return MakeUnsupportedError("a partition with another order of columns, or other dropped columns,").WithHint("Use CREATE TABLE ... PARTITION OF.");
+  return MakeUnsupportedError(
+             "a partition with another order of columns, or other dropped columns,")
+      .WithHint("Use CREATE TABLE ... PARTITION OF.");
 }
 
-Status AttachTable(SchemaEditor& editor, const Table& parent, const Table& table, const PgQuery__PartitionBoundSpec& bound) {
-  if (table.IsPartition()) return MakeError(StatusCode::kWrongObjectType, "\"{}\" is already a partition", table.name);
+Status AttachTable(SchemaEditor& editor, const Table& parent, const Table& table,
+                   const PgQuery__PartitionBoundSpec& bound) {
+  if (table.IsPartition())
+    return MakeError(StatusCode::kWrongObjectType, "\"{}\" is already a partition", table.name);
   if (table.IsPartitioned()) return MakeUnsupportedError("a partitioned partition");
-  if (!editor.GetCatalog().ListReferencingKeys(table.id).empty()) return MakeUnsupportedError("a foreign key that references a partition");
+  if (!editor.GetCatalog().ListReferencingKeys(table.id).empty())
+    return MakeUnsupportedError("a foreign key that references a partition");
   RETURN_IF_ERROR(CheckHasDefinitionOf(parent, table));
   TableEditor partition(editor, table.id);
   // A locked row is decoded with the definition of the partitioned table.
-  if (!std::ranges::equal(parent.columns, table.columns, {}, &Column::missing_value_row, &Column::missing_value_row)) {
+  if (!std::ranges::equal(parent.columns, table.columns, {}, &Column::missing_value_row,
+                          &Column::missing_value_row)) {
     ASSIGN_OR_RETURN(const bool has_short_row, HasShortRow(table, editor.GetEnvironment()));
     if (has_short_row) RETURN_IF_ERROR(partition.Rewrite(table));
   }
@@ -111,11 +144,14 @@ Status AttachTable(SchemaEditor& editor, const Table& parent, const Table& table
 
 Status DetachTable(SchemaEditor& editor, const Table& parent, Table table) {
   if (table.partition_bound.parent_id != parent.id) {
-    return MakeError(StatusCode::kUndefinedTable, "relation \"{}\" is not a partition of relation \"{}\"", table.name, parent.name);
+    return MakeError(StatusCode::kUndefinedTable,
+                     "relation \"{}\" is not a partition of relation \"{}\"", table.name,
+                     parent.name);
   }
   table.partition_column_index = -1;
   table.partition_bound = {};
-  for (const Index* index : table.ListIndexes()) table.GetMutableIndex(index->id).inherited_id = kNoObjectId;
+  for (const Index* index : table.ListIndexes())
+    table.GetMutableIndex(index->id).inherited_id = kNoObjectId;
   for (CheckConstraint& check : table.checks) check.inherited_id = kNoObjectId;
   for (ForeignKey& key : table.foreign_keys) {
     // The writers of the referenced table must compile their statements again.
@@ -129,14 +165,22 @@ Status DetachTable(SchemaEditor& editor, const Table& parent, Table table) {
 Status AttachIndex(SchemaEditor& editor, const Relation& parent, const Relation& child) {
   const ObjectId parent_index_id = parent.index->id;
   const Index* attached = child.table->FindInheritedIndex(parent_index_id);
-  if (attached != child.index && (attached != nullptr || child.table->partition_bound.parent_id != parent.table->id || !CanInheritIndex(parent, child))) {
-    const bool is_candidate = attached == nullptr && child.table->partition_bound.parent_id == parent.table->id;
-    return MakeError(is_candidate ? StatusCode::kInvalidObjectDefinition : StatusCode::kObjectNotInPrerequisiteState, "cannot attach index \"{}\" as a partition of index \"{}\"", child.index->name, parent.index->name);
+  if (attached != child.index &&
+      (attached != nullptr || child.table->partition_bound.parent_id != parent.table->id ||
+       !CanInheritIndex(parent, child))) {
+    const bool is_candidate =
+        attached == nullptr && child.table->partition_bound.parent_id == parent.table->id;
+    return MakeError(is_candidate ? StatusCode::kInvalidObjectDefinition
+                                  : StatusCode::kObjectNotInPrerequisiteState,
+                     "cannot attach index \"{}\" as a partition of index \"{}\"", child.index->name,
+                     parent.index->name);
   }
   Table table = *child.table;
   table.GetMutableIndex(child.index->id).inherited_id = parent_index_id;
   editor.Put(std::move(table));
-  const auto has_index = [&](const Table* partition) { return partition->FindInheritedIndex(parent_index_id) != nullptr; };
+  const auto has_index = [&](const Table* partition) {
+    return partition->FindInheritedIndex(parent_index_id) != nullptr;
+  };
   if (std::ranges::all_of(editor.GetCatalog().GetPartitions(parent.table->id).ListAll(), has_index))
     TableEditor(editor, parent.table->id).MarkIndexValid(parent_index_id);
   return MakeOkStatus();
@@ -144,48 +188,70 @@ Status AttachIndex(SchemaEditor& editor, const Relation& parent, const Relation&
 
 }  // namespace
 
-Status SetPartitionColumn(SchemaEditor& editor, ObjectId table_id, const PgQuery__PartitionSpec& specification) {
+Status SetPartitionColumn(SchemaEditor& editor, ObjectId table_id,
+                          const PgQuery__PartitionSpec& specification) {
   Table table = *editor.GetCatalog().FindTable(table_id);
   if (table.IsPartition()) return MakeUnsupportedError("a partitioned partition");
   const PgQuery__PartitionElem& element = *specification.part_params[0]->partition_elem;
-  if (std::string_view(specification.strategy) != "range" || specification.n_part_params != 1 || element.expr != nullptr || element.n_collation != 0 || element.n_opclass != 0)
+  if (std::string_view(specification.strategy) != "range" || specification.n_part_params != 1 ||
+      element.expr != nullptr || element.n_collation != 0 || element.n_opclass != 0)
     return MakeUnsupportedError("partitioning other than by the range of one column");
   ASSIGN_OR_RETURN(table.partition_column_index, table.ResolveColumn(element.name));
   const Column& column = table.columns[table.partition_column_index];
-  if (column.is_generated) return {StatusCode::kInvalidObjectDefinition, "cannot use generated column in partition key"};
+  if (column.is_generated)
+    return {StatusCode::kInvalidObjectDefinition, "cannot use generated column in partition key"};
   RETURN_IF_ERROR(CheckKeyType(column.type));
-  if (GetBaseType(column.type).descriptor) return MakeUnsupportedError("partitioning by an enum or composite type");
+  if (GetBaseType(column.type).descriptor)
+    return MakeUnsupportedError("partitioning by an enum or composite type");
   editor.Put(std::move(table));
   return MakeOkStatus();
 }
 
-Status InitializePartition(SchemaEditor& editor, ObjectId table_id, const PgQuery__CreateStmt& statement) {
+Status InitializePartition(SchemaEditor& editor, ObjectId table_id,
+                           const PgQuery__CreateStmt& statement) {
   for (const ParseNode* element : PARSE_LIST(statement, table_elts)) {
-    if (element->node_case != PG_QUERY__NODE__NODE_CONSTRAINT) return MakeUnsupportedError("column options in PARTITION OF");
+    if (element->node_case != PG_QUERY__NODE__NODE_CONSTRAINT)
+      return MakeUnsupportedError("column options in PARTITION OF");
   }
-  ASSIGN_OR_RETURN(const Relation parent, editor.LockRelation(QualifiedName::FromRangeVariable(*statement.inh_relations[0]->range_var), {.lock_mode = TableLockMode::kShareUpdateExclusive}));
+  ASSIGN_OR_RETURN(
+      const Relation parent,
+      editor.LockRelation(QualifiedName::FromRangeVariable(*statement.inh_relations[0]->range_var),
+                          {.lock_mode = TableLockMode::kShareUpdateExclusive}));
   RETURN_IF_ERROR(CheckIsPartitioned(*parent.table));
   Table table = *editor.GetCatalog().FindTable(table_id);
-  std::ranges::transform(parent.table->columns, std::back_inserter(table.columns), MakeInheritedColumn);
-  return AddPartition(editor, *parent.table, std::move(table), *statement.partbound, /*is_new=*/true);
+  std::ranges::transform(parent.table->columns, std::back_inserter(table.columns),
+                         MakeInheritedColumn);
+  return AddPartition(editor, *parent.table, std::move(table), *statement.partbound,
+                      /*is_new=*/true);
 }
 
 bool IsPartitionCommand(const PgQuery__AlterTableCmd& command) {
-  return command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_AttachPartition || command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_DetachPartition;
+  return command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_AttachPartition ||
+         command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_DetachPartition;
 }
 
-Status ApplyPartitionCommand(SchemaEditor& editor, const Relation& parent, const PgQuery__AlterTableCmd& command) {
+Status ApplyPartitionCommand(SchemaEditor& editor, const Relation& parent,
+                             const PgQuery__AlterTableCmd& command) {
   RETURN_IF_ERROR(CheckIsPartitioned(*parent.table));
   const PgQuery__PartitionCmd& operands = *command.def->partition_cmd;
-  if (parent.index != nullptr && (operands.bound != nullptr || command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_DetachPartition))
-    return MakeError(StatusCode::kInvalidObjectDefinition, "\"{}\" is not a partitioned table", parent.GetName());
-  const TableLockMode mode = parent.index != nullptr ? TableLockMode::kShareUpdateExclusive : TableLockMode::kAccessExclusive;
-  ASSIGN_OR_RETURN(const Relation child, editor.LockRelation(QualifiedName::FromRangeVariable(*operands.name), {.kind = GetRelationKind(parent), .lock_mode = mode}));
+  if (parent.index != nullptr &&
+      (operands.bound != nullptr ||
+       command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_DetachPartition))
+    return MakeError(StatusCode::kInvalidObjectDefinition, "\"{}\" is not a partitioned table",
+                     parent.GetName());
+  const TableLockMode mode = parent.index != nullptr ? TableLockMode::kShareUpdateExclusive
+                                                     : TableLockMode::kAccessExclusive;
+  ASSIGN_OR_RETURN(const Relation child,
+                   editor.LockRelation(QualifiedName::FromRangeVariable(*operands.name),
+                                       {.kind = GetRelationKind(parent), .lock_mode = mode}));
   if (parent.index != nullptr) return AttachIndex(editor, parent, child);
-  return operands.bound != nullptr ? AttachTable(editor, *parent.table, *child.table, *operands.bound) : DetachTable(editor, *parent.table, *child.table);
+  return operands.bound != nullptr
+             ? AttachTable(editor, *parent.table, *child.table, *operands.bound)
+             : DetachTable(editor, *parent.table, *child.table);
 }
 
-Result<std::vector<ObjectId>> LockPartitions(SchemaEditor& editor, ObjectId table_id, TableLockMode mode, WaitPolicy wait_policy) {
+Result<std::vector<ObjectId>> LockPartitions(SchemaEditor& editor, ObjectId table_id,
+                                             TableLockMode mode, WaitPolicy wait_policy) {
   std::vector<ObjectId> ids;
   for (const Table* partition : editor.GetCatalog().GetPartitions(table_id).ListAll()) {
     RETURN_IF_ERROR(editor.LockObject(partition->id, mode, wait_policy));

@@ -5,16 +5,21 @@
 namespace tallydb::sql {
 
 // PARTITION BY, for a new table that has its columns.
-Status SetPartitionColumn(SchemaEditor& editor, ObjectId table_id, const PgQuery__PartitionSpec& specification);
+Status SetPartitionColumn(SchemaEditor& editor, ObjectId table_id,
+                          const PgQuery__PartitionSpec& specification);
 // PARTITION OF, for a new table without columns.
-Status InitializePartition(SchemaEditor& editor, ObjectId table_id, const PgQuery__CreateStmt& statement);
+Status InitializePartition(SchemaEditor& editor, ObjectId table_id,
+                           const PgQuery__CreateStmt& statement);
 
 // ALTER TABLE ... ATTACH PARTITION or DETACH PARTITION, or ALTER INDEX ... ATTACH PARTITION. They
 // need kShareUpdateExclusive on `parent`, which delays no reader or writer.
 bool IsPartitionCommand(const PgQuery__AlterTableCmd& command);
-Status ApplyPartitionCommand(SchemaEditor& editor, const Relation& parent, const PgQuery__AlterTableCmd& command);
+Status ApplyPartitionCommand(SchemaEditor& editor, const Relation& parent,
+                             const PgQuery__AlterTableCmd& command);
 
 // Returns the partitions of `table_id` that remain after the waits.
-Result<std::vector<ObjectId>> LockPartitions(SchemaEditor& editor, ObjectId table_id, TableLockMode mode, WaitPolicy wait_policy = WaitPolicy::kWait);
+Result<std::vector<ObjectId>> LockPartitions(SchemaEditor& editor, ObjectId table_id,
+                                             TableLockMode mode,
+                                             WaitPolicy wait_policy = WaitPolicy::kWait);
 
 }  // namespace tallydb::sql

@@ -6,10 +6,10 @@
 
 #include "base/fiber.h"
 #include "sql/ddl/stored_expression.h"
+#include "sql/ddl/table_editor.h"
 #include "sql/system/object_names.h"
 #include "sql/types/strings.h"
 #include "transaction/transaction_manager.h"
-#include "sql/ddl/table_editor.h"
 
 namespace tallydb::sql {
 namespace {
@@ -90,12 +90,13 @@ GroupFormat SchemaEditor::GetGroupFormat() const {
 }
 
 Status SchemaEditor::FinishStatement() {
-
   for (const auto& [id, old_object] : old_objects_) {
-    if (GetCatalog().FindTable(id) != nullptr) RETURN_IF_ERROR(TableEditor(*this, id).UpdatePartitions(has_only_keyword_));
+    if (GetCatalog().FindTable(id) != nullptr)
+      RETURN_IF_ERROR(TableEditor(*this, id).UpdatePartitions(has_only_keyword_));
   }
   for (const auto& [id, old_object] : old_objects_) {
-    if (GetCatalog().FindTable(id) != nullptr) RETURN_IF_ERROR(TableEditor(*this, id).CheckPartitioning());
+    if (GetCatalog().FindTable(id) != nullptr)
+      RETURN_IF_ERROR(TableEditor(*this, id).CheckPartitioning());
   }
   for (const auto& [id, old_object] : std::exchange(old_objects_, {})) {
     const CatalogObject* object = GetCatalog().FindObject(id);

@@ -70,11 +70,12 @@ class SchemaEditor {
 
   void Put(CatalogObject object);
   void Remove(ObjectId id);
-    // The statement names its table with ONLY.
+  // The statement names its table with ONLY.
   void SetOnlyKeyword() { has_only_keyword_ = true; }
 
-// Call after the last change. Updates the partitions of a changed table, checks that the group's format can store the changed objects, and
-  // keeps other transactions from dropping what they now depend on.
+  // Call after the last change. Updates the partitions of a changed table, checks that the group's
+  // format can store the changed objects, and keeps other transactions from dropping what they now
+  // depend on.
   Status FinishStatement();
   GroupFormat GetGroupFormat() const;
   // Returns a table as it was before the statement, or nullptr if the statement has created it.

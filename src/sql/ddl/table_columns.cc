@@ -350,7 +350,7 @@ Result<const Table*> TableEditor::CopyDefinition(const PgQuery__TableLikeClause&
   if ((clause.options & kLikeChecks) != 0) {
     for (CheckConstraint check : source.checks) {
       RETURN_IF_ERROR(CheckConstraintNameIsUnused(check.name));
-            check.is_validated = true;
+      check.is_validated = true;
       check.inherited_id = kNoObjectId;
       if ((clause.options & kLikeComments) == 0) check.comment.clear();
       RETURN_IF_ERROR(StoreCheck(std::move(check)));
@@ -366,12 +366,12 @@ Status TableEditor::CopyIndexes(const Table& source, uint32_t options) {
   };
   for (const Index* source_index : source.ListIndexes()) {
     Index index = *source_index;
-        index.inherited_id = kNoObjectId;
+    index.inherited_id = kNoObjectId;
 
     if ((options & kLikeComments) == 0) index.comment.clear();
     for (IndexColumn& column : index.columns) translate(column.column_index);
     std::ranges::for_each(index.included_column_indexes, translate);
-        RETURN_IF_ERROR(AddIndexCopy(source, std::move(index)));
+    RETURN_IF_ERROR(AddIndexCopy(source, std::move(index)));
   }
   return MakeOkStatus();
 }
@@ -379,6 +379,7 @@ Status TableEditor::CopyIndexes(const Table& source, uint32_t options) {
 Status TableEditor::AddIndexCopy(const Table& source, Index index) {
   index.name.clear();
   index.is_valid = true;
+  index.is_delete_only = false;
   index.constraint_comment.clear();
   const bool is_key = index.constraint_id != kNoObjectId;
   if (is_key) {
@@ -514,8 +515,10 @@ Status TableEditor::SetTypes(
     editor_.Put(std::move(table));
     return MakeOkStatus();
   }
-    if (!editor_.GetCatalog().GetPartitions(table_id_).IsEmpty()) return MakeUnsupportedError("a type change that rewrites partitions");
-  if (table.IsPartition()) return {StatusCode::kInvalidTableDefinition, "cannot alter an inherited column"};
+  if (!editor_.GetCatalog().GetPartitions(table_id_).IsEmpty())
+    return MakeUnsupportedError("a type change that rewrites partitions");
+  if (table.IsPartition())
+    return {StatusCode::kInvalidTableDefinition, "cannot alter an inherited column"};
   RETURN_IF_ERROR(RebindExpressions(editor_, table));
   for (const int column_index : converted_column_indexes) {
     if (table.columns[column_index].identity == IdentityKind::kNone) continue;
@@ -646,7 +649,7 @@ Status TableEditor::AssignNewKeyspaces(Table& table) {
   for (Index& index : table.indexes) {
     ASSIGN_OR_RETURN(index.keyspace, editor_.AllocateKeyspace());
   }
-    if (table.IsPartitioned()) return MakeOkStatus();  // Its partitions can keep their rows.
+  if (table.IsPartitioned()) return MakeOkStatus();  // Its partitions can keep their rows.
   for (Column& column : table.columns) column.missing_value_row.clear();
   return MakeOkStatus();
 }

@@ -265,9 +265,9 @@ Status TableEditor::AddPrimaryKey(Index index) {
 }
 
 Status TableEditor::AdoptIndex(const PgQuery__Constraint& constraint) {
-    if (GetTable().IsPartitioned()) return MakeUnsupportedError("USING INDEX on a partitioned table");
+  if (GetTable().IsPartitioned()) return MakeUnsupportedError("USING INDEX on a partitioned table");
 
-// The rows would have to move, which is what the clause is meant to avoid.
+  // The rows would have to move, which is what the clause is meant to avoid.
   if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY) {
     return MakeUnsupportedError("PRIMARY KEY USING INDEX");
   }

@@ -63,7 +63,6 @@ class TableEditor {
   Status Truncate();
   Status ChangeStorageParameters(ParseNodeList options, bool is_reset);
 
-
   // These give a partition the parts of `parent`, or mark equal ones that it has as inherited.
   Status InheritConstraints(const Table& parent);
   Status InheritIndex(const Table& parent, const Index& parent_index);
@@ -73,13 +72,12 @@ class TableEditor {
   Status CheckPartitioning() const;
 
  private:
-    Status RemoveDisinheritedParts(const Table& parent);
+  Status RemoveDisinheritedParts(const Table& parent);
   Status InheritColumns(const Table& old_parent, const Table& parent);
   // Adds `index`, a copy of one of `source`, with a generated name.
   Status AddIndexCopy(const Table& source, Index index);
 
-
-Status AddCheck(const PgQuery__Constraint& constraint);
+  Status AddCheck(const PgQuery__Constraint& constraint);
   Status StoreCheck(CheckConstraint check);                  // Assigns its identifier.
   Status AdoptIndex(const PgQuery__Constraint& constraint);  // UNIQUE USING INDEX.
   // `column_name` is empty for a table constraint.

@@ -16,15 +16,28 @@ std::optional<TableLockMode> GetInheritanceLockMode(const Table& old_parent, con
   const auto has_changed = [&](auto member, auto get_fields) {
     return !std::ranges::equal(old_parent.*member, parent.*member, {}, get_fields, get_fields);
   };
-  const auto is_dropped = [&](const Index* index) { return parent.FindIndex(index->id) == nullptr; };
-  if (has_changed(&Table::columns, [](const Column& column) { return std::tie(column.name, column.type, column.is_not_null, column.default_expression, column.has_c_collation); }) ||
-      has_changed(&Table::checks, [](const CheckConstraint& check) { return std::tie(check.id, check.name); }) ||
-      has_changed(&Table::foreign_keys, [](const ForeignKey& key) { return std::tie(key.id, key.is_deferrable, key.is_initially_deferred); }) ||
-      std::ranges::any_of(old_parent.ListIndexes(), is_dropped) || old_parent.primary_key.has_value() != parent.primary_key.has_value()) {
+  const auto is_dropped = [&](const Index* index) {
+    return parent.FindIndex(index->id) == nullptr;
+  };
+  if (has_changed(&Table::columns,
+                  [](const Column& column) {
+                    return std::tie(column.name, column.type, column.is_not_null,
+                                    column.default_expression, column.has_c_collation);
+                  }) ||
+      has_changed(&Table::checks,
+                  [](const CheckConstraint& check) { return std::tie(check.id, check.name); }) ||
+      has_changed(&Table::foreign_keys,
+                  [](const ForeignKey& key) {
+                    return std::tie(key.id, key.is_deferrable, key.is_initially_deferred);
+                  }) ||
+      std::ranges::any_of(old_parent.ListIndexes(), is_dropped) ||
+      old_parent.primary_key.has_value() != parent.primary_key.has_value()) {
     return TableLockMode::kAccessExclusive;
   }
   if (has_changed(&Table::indexes, &Index::id)) return TableLockMode::kShareRowExclusive;
-  if (has_changed(&Table::checks, &CheckConstraint::is_validated) || has_changed(&Table::foreign_keys, &ForeignKey::is_validated)) return TableLockMode::kShareUpdateExclusive;
+  if (has_changed(&Table::checks, &CheckConstraint::is_validated) ||
+      has_changed(&Table::foreign_keys, &ForeignKey::is_validated))
+    return TableLockMode::kShareUpdateExclusive;
   return std::nullopt;
 }
 
@@ -32,17 +45,21 @@ Status CheckPartitionedTable(const Table* old_table, const Table& table) {
   const int key_index = table.partition_column_index;
   const Column& key = table.columns[key_index];
   if (key.is_dropped || (old_table != nullptr && old_table->columns[key_index].type != key.type))
-    return MakeError(StatusCode::kInvalidTableDefinition, "cannot drop or alter the partition key of relation \"{}\"", table.name);
-  if (!table.storage_parameters.empty()) return {StatusCode::kInvalidParameterValue, "a partitioned table has no storage parameters"};
+    return MakeError(StatusCode::kInvalidTableDefinition,
+                     "cannot drop or alter the partition key of relation \"{}\"", table.name);
+  if (!table.storage_parameters.empty())
+    return {StatusCode::kInvalidParameterValue, "a partitioned table has no storage parameters"};
   for (const Index* index : table.ListIndexes()) {
     if (index->is_unique && !index->HasColumn(key_index))
-      return {StatusCode::kFeatureNotSupported, "unique constraint on partitioned table must include all partitioning columns"};
+      return {StatusCode::kFeatureNotSupported,
+              "unique constraint on partitioned table must include all partitioning columns"};
   }
   return MakeOkStatus();
 }
 
 Status CheckPartition(const Table& parent, const Table* old_table, const Table& table) {
-  if (parent.columns.size() < table.columns.size()) return {StatusCode::kWrongObjectType, "cannot add column to a partition"};
+  if (parent.columns.size() < table.columns.size())
+    return {StatusCode::kWrongObjectType, "cannot add column to a partition"};
   const auto has_check = [&](const CheckConstraint& check) {
     const CheckConstraint* own = FindByName(table.checks, check.name);
     return own != nullptr && own->inherited_id == check.id;
@@ -51,21 +68,32 @@ Status CheckPartition(const Table& parent, const Table* old_table, const Table& 
     return MakeUnsupportedError("a foreign key on only one partition");
   const auto has_key = [&](const ForeignKey& key) {
     const auto own = std::ranges::find(table.foreign_keys, key.id, &ForeignKey::inherited_id);
-    return own != table.foreign_keys.end() && own->is_deferrable == key.is_deferrable && own->is_initially_deferred == key.is_initially_deferred;
+    return own != table.foreign_keys.end() && own->is_deferrable == key.is_deferrable &&
+           own->is_initially_deferred == key.is_initially_deferred;
   };
-  if (!std::ranges::equal(parent.columns, table.columns, CanInheritColumn) || !std::ranges::all_of(parent.checks, has_check) || !std::ranges::all_of(parent.foreign_keys, has_key))
-    return MakeError(StatusCode::kInvalidTableDefinition, "cannot change an inherited column or constraint of partition \"{}\"", table.name);
+  if (!std::ranges::equal(parent.columns, table.columns, CanInheritColumn) ||
+      !std::ranges::all_of(parent.checks, has_check) ||
+      !std::ranges::all_of(parent.foreign_keys, has_key))
+    return MakeError(StatusCode::kInvalidTableDefinition,
+                     "cannot change an inherited column or constraint of partition \"{}\"",
+                     table.name);
   for (const Index* index : parent.ListIndexes()) {
-    const Index* old_index = old_table != nullptr ? old_table->FindInheritedIndex(index->id) : nullptr;
+    const Index* old_index =
+        old_table != nullptr ? old_table->FindInheritedIndex(index->id) : nullptr;
     if (old_index == nullptr || table.FindInheritedIndex(index->id) != nullptr) continue;
-    return MakeError(old_index->constraint_id != kNoObjectId ? StatusCode::kInvalidTableDefinition : StatusCode::kDependentObjectsStillExist, "cannot drop index {} because index {} requires it", old_index->name, index->name);
+    return MakeError(
+        old_index->constraint_id != kNoObjectId ? StatusCode::kInvalidTableDefinition
+                                                : StatusCode::kDependentObjectsStillExist,
+        "cannot drop index {} because index {} requires it", old_index->name, index->name);
   }
   return MakeOkStatus();
 }
 
 bool CanInheritForeignKey(const ForeignKey& parent_key, const ForeignKey& own) {
   const auto get_fields = [](const ForeignKey& key) {
-    return std::tie(key.column_indexes, key.parent_column_indexes, key.parent_index_id, key.on_update, key.on_delete, key.is_deferrable, key.is_initially_deferred, key.inherited_id);
+    return std::tie(key.column_indexes, key.parent_column_indexes, key.parent_index_id,
+                    key.on_update, key.on_delete, key.is_deferrable, key.is_initially_deferred,
+                    key.inherited_id);
   };
   return get_fields(parent_key) == get_fields(own);
 }
@@ -75,25 +103,37 @@ bool CanInheritForeignKey(const ForeignKey& parent_key, const ForeignKey& own) {
 Column MakeInheritedColumn(const Column& parent_column) {
   Column column = parent_column;
   column.comment.clear();
-  if (std::exchange(column.identity, IdentityKind::kNone) != IdentityKind::kNone) column.default_expression.clear();
+  if (std::exchange(column.identity, IdentityKind::kNone) != IdentityKind::kNone)
+    column.default_expression.clear();
   return column;
 }
 
 bool CanInheritColumn(const Column& parent_column, const Column& column) {
-  if (parent_column.is_dropped || column.is_dropped) return parent_column.is_dropped == column.is_dropped;
-  return parent_column.name == column.name && parent_column.type == column.type && parent_column.has_c_collation == column.has_c_collation &&
-         (column.is_not_null || !parent_column.is_not_null) && parent_column.is_generated == column.is_generated &&
+  if (parent_column.is_dropped || column.is_dropped)
+    return parent_column.is_dropped == column.is_dropped;
+  return parent_column.name == column.name && parent_column.type == column.type &&
+         parent_column.has_c_collation == column.has_c_collation &&
+         (column.is_not_null || !parent_column.is_not_null) &&
+         parent_column.is_generated == column.is_generated &&
          (!column.is_generated || parent_column.default_expression == column.default_expression);
 }
 
 bool CanInheritIndex(const Relation& parent, const Relation& child) {
   const auto get_fields = [](const Relation& relation) {
     const Index& index = *relation.index;
-    return std::tuple(index.keyspace == relation.table->keyspace, index.is_unique, index.has_equal_nulls, index.predicate, index.included_column_indexes, index.inherited_id);
+    return std::tuple(index.keyspace == relation.table->keyspace, index.is_unique,
+                      index.has_equal_nulls, index.predicate, index.included_column_indexes,
+                      index.inherited_id);
   };
-  const auto get_column_fields = [](const IndexColumn& column) { return std::tie(column.column_index, column.expression, column.is_descending, column.is_nulls_first); };
-  return child.index->is_valid && get_fields(parent) == get_fields(child) && (parent.index->constraint_id == kNoObjectId || child.index->constraint_id != kNoObjectId) &&
-         std::ranges::equal(parent.index->columns, child.index->columns, {}, get_column_fields, get_column_fields);
+  const auto get_column_fields = [](const IndexColumn& column) {
+    return std::tie(column.column_index, column.expression, column.is_descending,
+                    column.is_nulls_first);
+  };
+  return child.index->is_valid && get_fields(parent) == get_fields(child) &&
+         (parent.index->constraint_id == kNoObjectId ||
+          child.index->constraint_id != kNoObjectId) &&
+         std::ranges::equal(parent.index->columns, child.index->columns, {}, get_column_fields,
+                            get_column_fields);
 }
 
 Status TableEditor::CheckPartitioning() const {
@@ -101,12 +141,16 @@ Status TableEditor::CheckPartitioning() const {
   const Catalog& catalog = editor_.GetCatalog();
   for (const ForeignKey& key : table.foreign_keys) {
     if (catalog.FindTable(key.parent_table_id)->partition_column_index >= 0)
-      return MakeUnsupportedError("a foreign key that references a partitioned table or a partition");
+      return MakeUnsupportedError(
+          "a foreign key that references a partitioned table or a partition");
   }
   if (table.partition_column_index < 0) return MakeOkStatus();
-  if (std::ranges::any_of(table.triggers, &Trigger::is_row_level)) return MakeUnsupportedError("a row trigger on a partitioned table or a partition");
+  if (std::ranges::any_of(table.triggers, &Trigger::is_row_level))
+    return MakeUnsupportedError("a row trigger on a partitioned table or a partition");
   const Table* old_table = editor_.FindOriginalTable(table_id_);
-  return table.IsPartitioned() ? CheckPartitionedTable(old_table, table) : CheckPartition(*catalog.FindTable(table.partition_bound.parent_id), old_table, table);
+  return table.IsPartitioned() ? CheckPartitionedTable(old_table, table)
+                               : CheckPartition(*catalog.FindTable(table.partition_bound.parent_id),
+                                                old_table, table);
 }
 
 Status TableEditor::UpdatePartitions(bool has_only_keyword) {
@@ -117,19 +161,23 @@ Status TableEditor::UpdatePartitions(bool has_only_keyword) {
   const std::optional<TableLockMode> mode = GetInheritanceLockMode(*old_parent, parent);
   if (!mode || editor_.GetCatalog().GetPartitions(table_id_).IsEmpty()) return MakeOkStatus();
   std::vector<const Index*> new_indexes = GetTable().ListIndexes();
-  std::erase_if(new_indexes, [&](const Index* index) { return old_parent->FindIndex(index->id) != nullptr; });
+  std::erase_if(new_indexes,
+                [&](const Index* index) { return old_parent->FindIndex(index->id) != nullptr; });
   if (has_only_keyword) {
     // Only a default, or an index that stays invalid until each partition has it, can differ.
     Table comparable = *old_parent;
     for (size_t i = 0; i < comparable.columns.size(); ++i) {
-      if (!comparable.columns[i].is_generated) comparable.columns[i].default_expression = parent.columns[i].default_expression;
+      if (!comparable.columns[i].is_generated)
+        comparable.columns[i].default_expression = parent.columns[i].default_expression;
     }
     if (!comparable.primary_key) comparable.primary_key = parent.primary_key;
     for (const Index* index : new_indexes) {
       parent.GetMutableIndex(index->id).is_valid = false;
       if (index->keyspace != parent.keyspace) comparable.indexes.push_back(*index);
     }
-    if (GetInheritanceLockMode(comparable, parent)) return {StatusCode::kInvalidTableDefinition, "this change must be applied to the partitions too"};
+    if (GetInheritanceLockMode(comparable, parent))
+      return {StatusCode::kInvalidTableDefinition,
+              "this change must be applied to the partitions too"};
     editor_.Put(std::move(parent));
     return MakeOkStatus();
   }
@@ -149,15 +197,20 @@ Status TableEditor::RemoveDisinheritedParts(const Table& parent) {
   std::vector<ObjectId> parent_ids = parent.ListConstraintIds();
   for (const Index* index : parent.ListIndexes()) parent_ids.push_back(index->id);
   const auto remove_part = [&](ObjectPart kind, const auto& part) {
-    const bool is_removed = part.inherited_id != kNoObjectId && std::ranges::count(parent_ids, part.inherited_id) == 0;
+    const bool is_removed =
+        part.inherited_id != kNoObjectId && std::ranges::count(parent_ids, part.inherited_id) == 0;
     return is_removed ? RemovePart(kind, part.id) : MakeOkStatus();
   };
-  for (const CheckConstraint& check : table.checks) RETURN_IF_ERROR(remove_part(ObjectPart::kConstraint, check));
-  for (const ForeignKey& key : table.foreign_keys) RETURN_IF_ERROR(remove_part(ObjectPart::kConstraint, key));
-  for (const Index* index : table.ListIndexes()) RETURN_IF_ERROR(remove_part(ObjectPart::kIndex, *index));
+  for (const CheckConstraint& check : table.checks)
+    RETURN_IF_ERROR(remove_part(ObjectPart::kConstraint, check));
+  for (const ForeignKey& key : table.foreign_keys)
+    RETURN_IF_ERROR(remove_part(ObjectPart::kConstraint, key));
+  for (const Index* index : table.ListIndexes())
+    RETURN_IF_ERROR(remove_part(ObjectPart::kIndex, *index));
   std::vector<ObjectAddress> columns;
   for (size_t i = 0; i < table.columns.size(); ++i) {
-    if (parent.columns[i].is_dropped && !table.columns[i].is_dropped) columns.push_back(MakeColumnAddress(table_id_, i));
+    if (parent.columns[i].is_dropped && !table.columns[i].is_dropped)
+      columns.push_back(MakeColumnAddress(table_id_, i));
   }
   return DropObjects(editor_, columns, /*should_cascade=*/false);
 }
@@ -168,24 +221,30 @@ Status TableEditor::InheritColumns(const Table& old_parent, const Table& parent)
   for (int i = 0; i < old_count; ++i) {
     const Column& column = parent.columns[i];
     if (column.name != GetTable().columns[i].name) RETURN_IF_ERROR(RenameColumn(i, column.name));
-    if (column.is_not_null != old_parent.columns[i].is_not_null) RETURN_IF_ERROR(SetNotNull(i, column.is_not_null));
+    if (column.is_not_null != old_parent.columns[i].is_not_null)
+      RETURN_IF_ERROR(SetNotNull(i, column.is_not_null));
   }
   Table table = GetTable();
   for (int i = 0; i < old_count; ++i) {
     const Column inherited = MakeInheritedColumn(parent.columns[i]);
     Column& column = table.columns[i];
-    
+
     column.type = inherited.type;
     column.is_generated = inherited.is_generated;
-    if (inherited.default_expression != MakeInheritedColumn(old_parent.columns[i]).default_expression) column.default_expression = inherited.default_expression;
+    if (inherited.default_expression !=
+        MakeInheritedColumn(old_parent.columns[i]).default_expression)
+      column.default_expression = inherited.default_expression;
   }
   for (const Column& column : std::span(parent.columns).subspan(old_count)) {
-    if (column.identity != IdentityKind::kNone) return {StatusCode::kInvalidTableDefinition, "cannot add an identity column to a table that has partitions"};
+    if (column.identity != IdentityKind::kNone)
+      return {StatusCode::kInvalidTableDefinition,
+              "cannot add an identity column to a table that has partitions"};
     table.columns.push_back(MakeInheritedColumn(column));
   }
   if (is_rewritten && old_count < std::ssize(table.columns)) return Rewrite(std::move(table));
   for (int i = old_count; i < std::ssize(table.columns); ++i) {
-    if (table.columns[i].is_not_null && table.columns[i].missing_value_row.empty()) RETURN_IF_ERROR(ValidateNotNull(table, i, editor_.GetEnvironment()));
+    if (table.columns[i].is_not_null && table.columns[i].missing_value_row.empty())
+      RETURN_IF_ERROR(ValidateNotNull(table, i, editor_.GetEnvironment()));
   }
   editor_.Put(std::move(table));
   return MakeOkStatus();
@@ -195,7 +254,9 @@ Status TableEditor::InheritConstraints(const Table& parent) {
   Table table = GetTable();
   std::vector<std::string> unvalidated_names;
   // Returns the constraint among `own` that implements `original`, which it adopts or adds.
-  const auto inherit = [&]<typename Constraint>(const Constraint& original, std::vector<Constraint>& own, const auto& can_adopt) -> Result<Constraint*> {
+  const auto inherit = [&]<typename Constraint>(const Constraint& original,
+                                                std::vector<Constraint>& own,
+                                                const auto& can_adopt) -> Result<Constraint*> {
     auto constraint = std::ranges::find(own, original.id, &Constraint::inherited_id);
     if (constraint == own.end()) constraint = std::ranges::find_if(own, can_adopt);
     if (constraint == own.end()) {
@@ -207,11 +268,14 @@ Status TableEditor::InheritConstraints(const Table& parent) {
     }
     constraint->inherited_id = original.id;
     if constexpr (std::is_same_v<Constraint, CheckConstraint>) constraint->name = original.name;
-    if (original.is_validated && !constraint->is_validated) unvalidated_names.push_back(constraint->name);
+    if (original.is_validated && !constraint->is_validated)
+      unvalidated_names.push_back(constraint->name);
     return &*constraint;
   };
   for (const CheckConstraint& check : parent.checks) {
-    const auto can_adopt = [&](const CheckConstraint& own) { return own.name == check.name && own.expression == check.expression; };
+    const auto can_adopt = [&](const CheckConstraint& own) {
+      return own.name == check.name && own.expression == check.expression;
+    };
     RETURN_IF_ERROR(inherit(check, table.checks, can_adopt).GetStatus());
   }
   for (const ForeignKey& key : parent.foreign_keys) {

@@ -5,20 +5,21 @@
 
 #include "sql/ddl/drop_statement.h"
 #include "sql/ddl/object_statements.h"
+#include "sql/ddl/partition_statements.h"
 #include "sql/ddl/sequence_statements.h"
 #include "sql/ddl/storage_parameters.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/trigger_statements.h"
 #include "sql/executor/user_triggers.h"
 #include "sql/parser/option_list.h"
-#include "sql/ddl/partition_statements.h"
 
 namespace tallydb::sql {
 namespace {
 
 Status CheckTableClauses(const PgQuery__CreateStmt& statement) {
-    if (statement.n_inh_relations != 0 && statement.partbound == nullptr) return MakeUnsupportedError("INHERITS");
-if (statement.of_typename != nullptr) return MakeUnsupportedError("CREATE TABLE OF");
+  if (statement.n_inh_relations != 0 && statement.partbound == nullptr)
+    return MakeUnsupportedError("INHERITS");
+  if (statement.of_typename != nullptr) return MakeUnsupportedError("CREATE TABLE OF");
   if (*statement.tablespacename != '\0') return MakeUnsupportedError("TABLESPACE");
   if (*statement.access_method != '\0') return MakeUnsupportedError("a table access method");
   if (statement.oncommit != PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_NOOP) {
@@ -135,9 +136,9 @@ int GetCommandStep(const ParseNode* node) {
 
 TableLockMode GetCommandLockMode(const ParseNode* node) {
   const PgQuery__AlterTableCmd& command = *node->alter_table_cmd;
-    if (IsPartitionCommand(command)) return TableLockMode::kShareUpdateExclusive;
+  if (IsPartitionCommand(command)) return TableLockMode::kShareUpdateExclusive;
 
-if (IsTriggerModeCommand(command)) return TableLockMode::kShareRowExclusive;
+  if (IsTriggerModeCommand(command)) return TableLockMode::kShareRowExclusive;
   switch (command.subtype) {
     // Writers already obey a constraint that is not validated, and both kinds of row lock can be
     // held on one table.
@@ -185,7 +186,9 @@ bool ChangesStorageParameters(const PgQuery__AlterTableCmd& command) {
 Status CheckCommandAppliesTo(const Relation& relation, const PgQuery__AlterTableCmd& command,
                              PgQuery__ObjectType statement_type) {
   const RelationKind kind = GetRelationKind(relation);
-  if (kind == RelationKind::kTable || (kind == RelationKind::kIndex && IsPartitionCommand(command)) || statement_type == PG_QUERY__OBJECT_TYPE__OBJECT_TYPE ||
+  if (kind == RelationKind::kTable ||
+      (kind == RelationKind::kIndex && IsPartitionCommand(command)) ||
+      statement_type == PG_QUERY__OBJECT_TYPE__OBJECT_TYPE ||
       (ChangesStorageParameters(command) &&
        (kind == RelationKind::kView || kind == RelationKind::kIndex)) ||
       (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner &&
@@ -216,9 +219,10 @@ Status CreateTable(SchemaEditor& editor, const PgQuery__CreateStmt& statement) {
   TableEditor table_editor(editor, table.id, /*is_new=*/true);
   RETURN_IF_ERROR(
       table_editor.ChangeStorageParameters(PARSE_LIST(statement, options), /*is_reset=*/false));
-    if (statement.partbound != nullptr) RETURN_IF_ERROR(InitializePartition(editor, table.id, statement));
+  if (statement.partbound != nullptr)
+    RETURN_IF_ERROR(InitializePartition(editor, table.id, statement));
 
-std::vector<ParseNode*> elements;
+  std::vector<ParseNode*> elements;
   std::vector<std::pair<const Table*, uint32_t>> copied_tables;
   for (ParseNode* element : PARSE_LIST(statement, table_elts)) {
     if (element->node_case == PG_QUERY__NODE__NODE_TABLE_LIKE_CLAUSE) {
@@ -234,7 +238,8 @@ std::vector<ParseNode*> elements;
   RETURN_IF_ERROR(table_editor.AddConstraints(elements));
   for (const auto& [source, options] : copied_tables)
     RETURN_IF_ERROR(table_editor.CopyIndexes(*source, options));
-  return statement.partspec != nullptr ? SetPartitionColumn(editor, table.id, *statement.partspec) : MakeOkStatus();
+  return statement.partspec != nullptr ? SetPartitionColumn(editor, table.id, *statement.partspec)
+                                       : MakeOkStatus();
 }
 
 Status AlterTable(SchemaEditor& editor, const PgQuery__AlterTableStmt& statement) {
@@ -248,15 +253,15 @@ Status AlterTable(SchemaEditor& editor, const PgQuery__AlterTableStmt& statement
       const Relation relation,
       editor.LockRelation(QualifiedName::FromRangeVariable(*statement.relation), request));
   if (!relation.Exists()) return MakeOkStatus();
-    if (!statement.relation->inh) editor.SetOnlyKeyword();
+  if (!statement.relation->inh) editor.SetOnlyKeyword();
 
-bool has_changed_types = false;
+  bool has_changed_types = false;
   for (const ParseNode* node : commands) {
     const PgQuery__AlterTableCmd& command = *node->alter_table_cmd;
     RETURN_IF_ERROR(CheckCommandAppliesTo(relation, command, statement.objtype));
     if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner) {
       RETURN_IF_ERROR(ChangeOwner(editor, relation.GetId(), *command.newowner));
-        } else if (IsPartitionCommand(command)) {
+    } else if (IsPartitionCommand(command)) {
       RETURN_IF_ERROR(ApplyPartitionCommand(editor, relation, command));
     } else if (relation.IsTable()) {
       TableEditor table(editor, relation.table->id);
@@ -303,19 +308,20 @@ Status TruncateTables(SchemaEditor& editor, const PgQuery__TruncateStmt& stateme
     return MakeOkStatus();
   };
   for (const ParseNode* node : PARSE_LIST(statement, relations)) {
-        RETURN_IF_ERROR(add_table(QualifiedName::FromRangeVariable(*node->range_var)));
+    RETURN_IF_ERROR(add_table(QualifiedName::FromRangeVariable(*node->range_var)));
     if (!node->range_var->inh && editor.GetCatalog().FindTable(table_ids.back())->IsPartitioned())
       return {StatusCode::kWrongObjectType, "cannot truncate only a partitioned table"};
   }
   // CASCADE appends to `table_ids`.
   for (size_t i = 0; i < table_ids.size(); ++i) {
     const ObjectId id = table_ids[i];
-        ASSIGN_OR_RETURN(const auto partition_ids, LockPartitions(editor, id, TableLockMode::kAccessExclusive));
+    ASSIGN_OR_RETURN(const auto partition_ids,
+                     LockPartitions(editor, id, TableLockMode::kAccessExclusive));
     for (const ObjectId partition_id : partition_ids) {
       if (std::ranges::count(table_ids, partition_id) == 0) table_ids.push_back(partition_id);
     }
 
-for (const auto& [child, key] : editor.GetCatalog().ListReferencingKeys(id)) {
+    for (const auto& [child, key] : editor.GetCatalog().ListReferencingKeys(id)) {
       if (std::ranges::count(table_ids, child->id) != 0) continue;
       if (!IsCascade(statement.behavior)) {
         return Status(StatusCode::kFeatureNotSupported,
@@ -360,8 +366,13 @@ Status LockListedTables(SchemaEditor& editor, const PgQuery__LockStmt& statement
     request.accepted_privileges |= kPrivilegeSelect;
   }
   for (const ParseNode* node : PARSE_LIST(statement, relations)) {
-        ASSIGN_OR_RETURN(const Relation relation, editor.LockRelation(QualifiedName::FromRangeVariable(*node->range_var), request));
-    if (node->range_var->inh) RETURN_IF_ERROR(LockPartitions(editor, relation.table->id, request.lock_mode, request.wait_policy).GetStatus());
+    ASSIGN_OR_RETURN(
+        const Relation relation,
+        editor.LockRelation(QualifiedName::FromRangeVariable(*node->range_var), request));
+    if (node->range_var->inh)
+      RETURN_IF_ERROR(
+          LockPartitions(editor, relation.table->id, request.lock_mode, request.wait_policy)
+              .GetStatus());
   }
   return MakeOkStatus();
 }

@@ -7,9 +7,9 @@ namespace tallydb::sql {
 // Finds the row with which INSERT ... ON CONFLICT conflicts. It holds no lock while it waits.
 class ConflictFinder {
  public:
-  ConflictFinder(Execution& execution, const Table& table, ConflictClause clause, TableWriter& writer)
-      : execution_(execution), clause_(std::move(clause)), table_(table),
-        writer_(writer) {}
+  ConflictFinder(Execution& execution, const Table& table, ConflictClause clause,
+                 TableWriter& writer)
+      : execution_(execution), clause_(std::move(clause)), table_(table), writer_(writer) {}
 
   // Returns true if a row conflicts; for DO UPDATE it is then locked, and in `conflicting_row`.
   // Otherwise the keys of the arbiters stay locked, so that the insert cannot conflict on them.
@@ -28,7 +28,7 @@ class ConflictFinder {
   Result<Finding> ReadRow(bool locks_absent_key, WaitPolicy wait_policy, std::span<Value> row);
 
   Execution& execution_;
-    const ConflictClause clause_;
+  const ConflictClause clause_;
   const Table& table_;
   TableWriter& writer_;
   IndexEntry inserted_entry_;

@@ -25,7 +25,7 @@ struct ExecutionEnvironment {
   std::string_view spill_directory;
   // If null, a deferred foreign key is checked at the end of the statement like any other.
   DeferredChecks* deferred_checks = nullptr;
-    // Required by statements that use a partitioned table or a partition.
+  // Required by statements that use a partitioned table or a partition.
   TransactionCatalog* catalog = nullptr;
 };
 

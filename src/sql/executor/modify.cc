@@ -27,7 +27,7 @@ class Modify : public BasicOperator<ModifyPlan> {
   }
 
   void Close() override {
-        router_.TrimBuffers();
+    router_.TrimBuffers();
     BasicOperator::Close();
   }
 
@@ -65,30 +65,32 @@ class Modify : public BasicOperator<ModifyPlan> {
       return false;
     }
     evaluator_.SetArena(arena_);
-        ASSIGN_OR_RETURN(WriteTarget* const target, router_.FindTarget(row_));
+    ASSIGN_OR_RETURN(WriteTarget* const target, router_.FindTarget(row_));
     RETURN_IF_ERROR(is_delete ? target->writer.Delete(key, row_) : ReplaceRow(key, *target));
-if (group != nullptr) RETURN_IF_ERROR(triggers_.QueueAfterRow(*group, row_, new_row));
+    if (group != nullptr) RETURN_IF_ERROR(triggers_.QueueAfterRow(*group, row_, new_row));
     std::ranges::copy(new_row, row_.begin());
     return true;
   }
 
-    Status ReplaceRow(std::string_view key, WriteTarget& old_target) {
+  Status ReplaceRow(std::string_view key, WriteTarget& old_target) {
     ASSIGN_OR_RETURN(WriteTarget* const target, router_.FindTarget(new_row_));
     RETURN_IF_ERROR(CompleteAndCheckRow(target->rules, new_row_, evaluator_));
-    if (target->rules.table->id == old_target.rules.table->id) return target->writer.Update(key, row_, new_row_);
-    if (modification_.on_conflict) return {StatusCode::kFeatureNotSupported, "ON CONFLICT DO UPDATE cannot move a row to another partition"};
+    if (target->rules.table->id == old_target.rules.table->id)
+      return target->writer.Update(key, row_, new_row_);
+    if (modification_.on_conflict)
+      return {StatusCode::kFeatureNotSupported,
+              "ON CONFLICT DO UPDATE cannot move a row to another partition"};
     return old_target.writer.Move(key, row_, new_row_, target->writer);
   }
 
-
-const Modification& modification_ = *node_.query->modification;
+  const Modification& modification_ = *node_.query->modification;
   const Table& table_ = *modification_.target->table;
   UserTriggers& triggers_ = execution_.GetUserTriggers();
   const std::span<Value> row_ = evaluator_.GetSlots(modification_.target->columns);
   std::vector<Value> new_row_ = std::vector<Value>(row_.size());
-    WriteRouter router_{execution_, modification_};
+  WriteRouter router_{execution_, modification_};
 
-private:
+ private:
   std::vector<int> ListDroppedColumns() const {
     std::vector<int> indexes;
     for (size_t index = 0; index < table_.columns.size(); ++index) {
@@ -138,7 +140,7 @@ class UpdateOrDelete final : public Modify {
       is_computed &= outcome == LockRows::Outcome::kUnchanged;
       if (is_update && !is_computed) RETURN_IF_ERROR(ComputeNewRow());
       const std::string_view key = evaluator_.GetSlot(modification_.target->key_slot).GetBytes();
-            ASSIGN_OR_RETURN(const WriteTarget* target, router_.FindTarget(row_));
+      ASSIGN_OR_RETURN(const WriteTarget* target, router_.FindTarget(row_));
       if (mode != RowLockMode::kUpdate && target->writer.ChangesKey(row_, new_row_)) {
         // A wait with the weaker lock would deadlock with a holder of KEY SHARE that then updates.
         ASSIGN_OR_RETURN(const bool is_upgraded, statement.UpgradeOrUndoLastRowLock(key));
@@ -168,7 +170,7 @@ class Insert final : public Modify {
                          triggers_.FireBeforeRow(*group, {}, inserted_row_, arena_));
         if (!is_accepted) continue;
       }
-            ASSIGN_OR_RETURN(WriteTarget* const target, router_.FindTarget(inserted_row_));
+      ASSIGN_OR_RETURN(WriteTarget* const target, router_.FindTarget(inserted_row_));
       RETURN_IF_ERROR(CompleteAndCheckRow(target->rules, inserted_row_, evaluator_));
       if (node_.commuting_update) {
         ASSIGN_OR_RETURN(const bool is_reserved, TryReserve());
@@ -188,8 +190,6 @@ class Insert final : public Modify {
       if (is_updated) return true;
     }
   }
-
-  
 
  private:
   // Returns false if the key is absent and locked, or if the update needs the exclusive lock.
@@ -227,7 +227,7 @@ class Insert final : public Modify {
   }
 
   const std::span<Value> inserted_row_ = evaluator_.GetSlots(modification_.inserted_slots);
-  
+
   std::optional<EscrowWriter> escrow_writer_;
   std::string reserved_key_;
 };

@@ -10,7 +10,8 @@ Result<const PartitionSet*> GetCurrentPartitions(Execution& execution, ObjectId 
   return &catalog.Get()->GetPartitions(table_id);
 }
 
-Result<const Table*> LockPartition(Execution& execution, const Table& parent, ObjectId partition_id, TableLockMode mode, bool reads_snapshot) {
+Result<const Table*> LockPartition(Execution& execution, const Table& parent, ObjectId partition_id,
+                                   TableLockMode mode, bool reads_snapshot) {
   StatementScope& statement = execution.GetStatement();
   TransactionCatalog& catalog = *execution.GetEnvironment().catalog;
   RETURN_IF_ERROR(statement.LockTable(partition_id, mode));
@@ -19,13 +20,17 @@ Result<const Table*> LockPartition(Execution& execution, const Table& parent, Ob
   const Table* partition = catalog.Get()->FindTable(partition_id);
   if (partition == nullptr || partition->partition_bound.parent_id != parent.id) return nullptr;
   if (parent.primary_key && partition->FindInheritedIndex(parent.primary_key->id) == nullptr) {
-    return MakeError(StatusCode::kFeatureNotSupported, "cannot use partition \"{}\" before its primary key is attached to \"{}\"", partition->name, parent.primary_key->name);
+    return MakeError(StatusCode::kFeatureNotSupported,
+                     "cannot use partition \"{}\" before its primary key is attached to \"{}\"",
+                     partition->name, parent.primary_key->name);
   }
   return partition;
 }
 
 Status MakePartitionChangedError(const Table& partition) {
-  return MakeError(StatusCode::kSerializationFailure, "could not serialize access due to concurrent DDL on partition \"{}\"", partition.name);
+  return MakeError(StatusCode::kSerializationFailure,
+                   "could not serialize access due to concurrent DDL on partition \"{}\"",
+                   partition.name);
 }
 
 }  // namespace tallydb::sql

@@ -13,7 +13,8 @@ Result<const PartitionSet*> GetCurrentPartitions(Execution& execution, ObjectId 
 
 // Locks a partition of `parent`, and returns its definition after the wait, or null if it is no
 // longer a partition.
-Result<const Table*> LockPartition(Execution& execution, const Table& parent, ObjectId partition_id, TableLockMode mode, bool reads_snapshot);
+Result<const Table*> LockPartition(Execution& execution, const Table& parent, ObjectId partition_id,
+                                   TableLockMode mode, bool reads_snapshot);
 
 Status MakePartitionChangedError(const Table& partition);
 

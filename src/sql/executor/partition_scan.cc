@@ -68,11 +68,15 @@ class PartitionScan final : public BasicOperator<TableScanPlan> {
     if (needs_default) partitions.push_back(all->FindDefault());
     remaining_ids_.clear();
     for (const Table* partition : partitions) {
-      if (remaining_ids_.empty() || remaining_ids_.back() != partition->id) remaining_ids_.push_back(partition->id);
+      if (remaining_ids_.empty() || remaining_ids_.back() != partition->id)
+        remaining_ids_.push_back(partition->id);
     }
-    const bool follows_bounds = !merge_keys_.empty() && !needs_default && merge_keys_[0].value->IsSlot(source_.columns.begin + table_.partition_column_index);
+    const bool follows_bounds =
+        !merge_keys_.empty() && !needs_default &&
+        merge_keys_[0].value->IsSlot(source_.columns.begin + table_.partition_column_index);
     is_merged_ = !merge_keys_.empty() && !follows_bounds && remaining_ids_.size() > 1;
-    if (!follows_bounds || !merge_keys_[0].order.is_descending) std::ranges::reverse(remaining_ids_);
+    if (!follows_bounds || !merge_keys_[0].order.is_descending)
+      std::ranges::reverse(remaining_ids_);
     return {};
   }
 
@@ -80,8 +84,10 @@ class PartitionScan final : public BasicOperator<TableScanPlan> {
   Status OpenNextInput() {
     const ObjectId id = remaining_ids_.back();
     remaining_ids_.pop_back();
-    const TableLockMode mode = source_.lock ? TableLockMode::kRowShare : TableLockMode::kAccessShare;
-    ASSIGN_OR_RETURN(const Table* partition, LockPartition(execution_, table_, id, mode, reads_snapshot_));
+    const TableLockMode mode =
+        source_.lock ? TableLockMode::kRowShare : TableLockMode::kAccessShare;
+    ASSIGN_OR_RETURN(const Table* partition,
+                     LockPartition(execution_, table_, id, mode, reads_snapshot_));
     if (partition == nullptr) return {};
     if (!inputs_.contains(partition)) {
       ASSIGN_OR_RETURN(auto input, CreateInput(*partition));
@@ -100,7 +106,8 @@ class PartitionScan final : public BasicOperator<TableScanPlan> {
     plan.source = &input->source;
     if (const Index*& index = plan.access.index) {
       index = partition.FindInheritedIndex(index->id);
-      if (index == nullptr || (reads_snapshot_ && index->is_newer_than_snapshot)) return MakePartitionChangedError(partition);
+      if (index == nullptr || (reads_snapshot_ && index->is_newer_than_snapshot))
+        return MakePartitionChangedError(partition);
     }
     input->scan = CreateTableScan(input->plan, execution_);
     return input;
@@ -141,7 +148,8 @@ class PartitionScan final : public BasicOperator<TableScanPlan> {
     std::ranges::pop_heap(merge_heap_, std::greater(), &Input::merge_key);
     current_ = merge_heap_.back();
     merge_heap_.pop_back();
-    for (size_t i = 0; i < slots_.size(); ++i) evaluator_.GetSlot(slots_[i]) = current_->slot_values[i];
+    for (size_t i = 0; i < slots_.size(); ++i)
+      evaluator_.GetSlot(slots_[i]) = current_->slot_values[i];
     return true;
   }
 

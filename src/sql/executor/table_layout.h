@@ -29,7 +29,8 @@ inline std::string_view GetRowLocator(std::string_view row_key) {
 bool EncodeIndexColumns(const Index& index, RowView row, std::string& key,
                         std::span<const Value> key_values = {});
 
-// Returns the columns that a foreign key can reference, and the partition column. FOR KEY SHARE prevents their change.
+// Returns the columns that a foreign key can reference, and the partition column. FOR KEY SHARE
+// prevents their change.
 std::vector<int> ListKeyColumns(const Table& table);
 // Compares the stored bytes, so 1.0 and 1.00 differ.
 bool HaveIdenticalColumns(RowView left, RowView right, std::span<const int> column_indexes);

@@ -191,7 +191,9 @@ Result<bool> BuildIndexBatch(const Catalog& catalog, const Table& table, const I
 }
 
 Result<bool> HasShortRow(const Table& table, const ExecutionEnvironment& environment) {
-  ASSIGN_OR_RETURN(const auto cursor, environment.statement->Scan(MakeKeyspaceRange(table.keyspace), ScanDirection::kForward, ReadScope::kLatest));
+  ASSIGN_OR_RETURN(const auto cursor,
+                   environment.statement->Scan(MakeKeyspaceRange(table.keyspace),
+                                               ScanDirection::kForward, ReadScope::kLatest));
   for (std::vector<Value> row(table.columns.size());;) {
     ASSIGN_OR_RETURN(const bool has_row, cursor->Advance());
     if (!has_row) return false;
@@ -199,7 +201,6 @@ Result<bool> HasShortRow(const Table& table, const ExecutionEnvironment& environ
     if (stored_count < row.size()) return true;
   }
 }
-
 
 Status ValidateNotNull(const Table& table, int column_index,
                        const ExecutionEnvironment& environment) {

@@ -151,9 +151,10 @@ class TableScan final : public BasicOperator<TableScanPlan> {
 }  // namespace
 
 OperatorPointer CreateTableScan(const PlanNode& node, Execution& execution) {
-    if (node.As<TableScanPlan>().source->table->IsPartitioned()) return CreatePartitionScan(node, execution);
+  if (node.As<TableScanPlan>().source->table->IsPartitioned())
+    return CreatePartitionScan(node, execution);
 
-return std::make_unique<TableScan>(node, execution);
+  return std::make_unique<TableScan>(node, execution);
 }
 
 }  // namespace tallydb::sql

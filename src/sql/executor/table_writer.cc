@@ -59,7 +59,7 @@ Status TableWriter::AssignKey(RowView row) {
     AppendKeyspacePrefix(key_, table_.keyspace);
     AppendKeyValue(key_, Value::MakeInt8(static_cast<int64_t>(row_id)));
   }
-    return {};
+  return {};
 }
 
 Status TableWriter::Insert(RowView row) {
@@ -88,9 +88,9 @@ Status TableWriter::InsertRowAndEntries(RowView row) {
 Status TableWriter::Update(std::string_view key, RowView old_row, RowView new_row) {
   if (assigns_primary_key_) {
     EncodeIndexColumns(*table_.primary_key, new_row, key_);
-        if (key_ != key) return Move(key, old_row, new_row, *this);
+    if (key_ != key) return Move(key, old_row, new_row, *this);
   }
-for (const Index* index : updated_indexes_) {
+  for (const Index* index : updated_indexes_) {
     RETURN_IF_ERROR(ComputeEntry(*index, old_row, key, old_entry_));
     RETURN_IF_ERROR(ComputeEntry(*index, new_row, key, new_entry_));
     if (old_entry_.key == new_entry_.key) continue;
@@ -103,7 +103,8 @@ for (const Index* index : updated_indexes_) {
   return QueueTriggers(key, old_row, new_row);
 }
 
-Status TableWriter::Move(std::string_view key, RowView old_row, RowView new_row, TableWriter& destination) {
+Status TableWriter::Move(std::string_view key, RowView old_row, RowView new_row,
+                         TableWriter& destination) {
   RETURN_IF_ERROR(destination.AssignKey(new_row));
   ASSIGN_OR_RETURN(const bool is_own_row, execution_.GetStatement().IsWrittenSince(key, 0));
   execution_.GetStatement().RecordRowRemoval(key, destination.key_);
@@ -111,7 +112,6 @@ Status TableWriter::Move(std::string_view key, RowView old_row, RowView new_row,
   RETURN_IF_ERROR(destination.InsertRowAndEntries(new_row));
   return QueueTriggers(destination.key_, old_row, new_row, is_own_row);
 }
-
 
 Status TableWriter::Delete(std::string_view key, RowView row) {
   // A generated key is never reused.
@@ -164,7 +164,7 @@ std::string TableWriter::DescribeKey(const Index& index, RowView row,
 }
 
 Result<bool> TableWriter::InsertEntry(const Index& index, const IndexEntry& entry) {
-  if (entry.key.empty()) return true;
+  if (entry.key.empty() || index.is_delete_only) return true;
   if (index.is_unique) return execution_.GetStatement().Insert(entry.key, entry.value);
   RETURN_IF_ERROR(execution_.GetStatement().Put(entry.key, entry.value));
   return true;

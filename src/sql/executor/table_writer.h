@@ -50,9 +50,9 @@ class TableWriter {
   // Sets key_values_. Returns false if the partial `index` has no entry for `row`.
   Result<bool> EvaluateIndex(const Index& index, RowView row);
 
-    Status AssignKey(RowView row);  // Sets key_.
+  Status AssignKey(RowView row);  // Sets key_.
 
-Status InsertRowAndEntries(RowView row);
+  Status InsertRowAndEntries(RowView row);
   Status DeleteRowAndEntries(std::string_view key, RowView row);
   Status InsertRowEntry(const Index& index, std::string_view row_key, RowView row);
   Status DeleteEntry(const Index& index, const IndexEntry& entry);

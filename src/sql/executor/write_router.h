@@ -4,7 +4,6 @@
 
 #include <memory>
 
-
 #include "sql/executor/conflict_finder.h"
 #include "sql/executor/table_writer.h"
 
@@ -12,8 +11,11 @@ namespace tallydb::sql {
 
 // The objects that write one table or partition.
 struct WriteTarget {
-  WriteTarget(Execution& execution, const Modification& modification, WriteRules table_rules, ConflictClause clause)
-      : rules(std::move(table_rules)), writer(execution, rules, modification.triggers, modification.assignments), conflicts(execution, *rules.table, std::move(clause), writer) {}
+  WriteTarget(Execution& execution, const Modification& modification, WriteRules table_rules,
+              ConflictClause clause)
+      : rules(std::move(table_rules)),
+        writer(execution, rules, modification.triggers, modification.assignments),
+        conflicts(execution, *rules.table, std::move(clause), writer) {}
   WriteTarget(const WriteTarget&) = delete;
 
   const WriteRules rules;
@@ -25,15 +27,19 @@ struct WriteTarget {
 class WriteRouter {
  public:
   WriteRouter(Execution& execution, const Modification& modification)
-      : execution_(execution), modification_(modification), table_(*modification.target->table),
-        named_target_(execution, modification, *modification.rules, modification.on_conflict.value_or(ConflictClause())) {}
+      : execution_(execution),
+        modification_(modification),
+        table_(*modification.target->table),
+        named_target_(execution, modification, *modification.rules,
+                      modification.on_conflict.value_or(ConflictClause())) {}
 
   // That of the table that the statement names.
   WriteTarget& GetNamedTarget() { return named_target_; }
   // Locks the partition of `row`. Fails with kCheckViolation if there is none, or if the statement
   // names another partition.
   Result<WriteTarget*> FindTarget(RowView row) {
-    if (table_.partition_column_index < 0) [[likely]] return &named_target_;
+    if (table_.partition_column_index < 0) [[likely]]
+      return &named_target_;
     return FindPartitionTarget(row[table_.partition_column_index]);
   }
   void TrimBuffers();

@@ -9,10 +9,10 @@
 #include "sql/system/system_state.h"
 #include "sql/system/system_tables.h"
 #include "sql/types/array.h"
+#include "sql/types/row_codec.h"
 #include "sql/types/session_services.h"
 #include "sql/types/strings.h"
 #include "sql/types/text_format.h"
-#include "sql/types/row_codec.h"
 
 namespace tallydb::sql {
 namespace {
@@ -104,33 +104,39 @@ void AddNameLookup(FunctionRegistry& registry) {
 void RegisterAbsentFeatures(FunctionRegistry& registry) {
   const auto return_null = [] { return Value(); };
 
-  for (const Text name :
-       {"pg_get_ruledef",  "pg_get_statisticsobjdef_columns"}) {
+  for (const Text name : {"pg_get_ruledef", "pg_get_statisticsobjdef_columns"}) {
     AddStable<kText>(registry, name, {{kOid}, {kOid, kBool}}, return_null);
   }
 
   AddStable<kBool>(registry, "pg_relation_is_publishable", {{kRegclass}}, [] { return false; });
-  }
+}
 
 GeneratorResult ListPartitionAncestors(Context& context, Arguments arguments) {
   std::string rows;
-  for (const Table* table = GetCatalog(context).FindTable(arguments[0].GetInteger()); table != nullptr && table->partition_column_index >= 0; table = GetCatalog(context).FindTable(table->partition_bound.parent_id))
+  for (const Table* table = GetCatalog(context).FindTable(arguments[0].GetInteger());
+       table != nullptr && table->partition_column_index >= 0;
+       table = GetCatalog(context).FindTable(table->partition_bound.parent_id))
     AppendRowValue(rows, Value::MakeInteger(kRegclass, table->id));
   return std::make_unique<RowList>(std::move(rows));
 }
 
 void RegisterPartitionFunctions(FunctionRegistry& registry) {
-  AddStable<kText>(registry, "pg_get_partkeydef", {{kOid}}, [](Context& context, Oid oid) -> OptionalText {
-    const Table* table = GetCatalog(context).FindTable(oid);
-    if (table == nullptr || !table->IsPartitioned()) return std::nullopt;
-    return fmt::format("RANGE ({})", QuoteIdentifier(table->columns[table->partition_column_index].name));
-  });
-  AddStable<kText>(registry, "pg_get_partition_constraintdef", {{kOid}}, [](Context& context, Oid oid) {
-    const Table* table = GetCatalog(context).FindTable(oid);
-    const std::string text = table != nullptr ? FormatPartitionConstraint(GetCatalog(context), *table, context) : "";
-    return text.empty() ? OptionalText() : text;
-  });
-  registry.AddSetReturning("pg_partition_ancestors", {kRegclass}, kRegclass, ListPartitionAncestors, {{"relid", kRegclass}});
+  AddStable<kText>(
+      registry, "pg_get_partkeydef", {{kOid}}, [](Context& context, Oid oid) -> OptionalText {
+        const Table* table = GetCatalog(context).FindTable(oid);
+        if (table == nullptr || !table->IsPartitioned()) return std::nullopt;
+        return fmt::format("RANGE ({})",
+                           QuoteIdentifier(table->columns[table->partition_column_index].name));
+      });
+  AddStable<kText>(
+      registry, "pg_get_partition_constraintdef", {{kOid}}, [](Context& context, Oid oid) {
+        const Table* table = GetCatalog(context).FindTable(oid);
+        const std::string text =
+            table != nullptr ? FormatPartitionConstraint(GetCatalog(context), *table, context) : "";
+        return text.empty() ? OptionalText() : text;
+      });
+  registry.AddSetReturning("pg_partition_ancestors", {kRegclass}, kRegclass, ListPartitionAncestors,
+                           {{"relid", kRegclass}});
 }
 
 template <TypeId kAliasType>

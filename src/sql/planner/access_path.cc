@@ -319,16 +319,18 @@ Expression* MatchSlotComparison(Expression& condition, SlotIndex slot, SlotRange
   return MatchComparison(condition, {slot}, row, comparison);
 }
 
-PartitionSelection SelectPartitions(const Source& source, const ExpressionList& conditions, RequestedOrder order, const ScanChoice& scan) {
+PartitionSelection SelectPartitions(const Source& source, const ExpressionList& conditions,
+                                    RequestedOrder order, const ScanChoice& scan) {
   const Table& table = *source.table;
   if (!table.IsPartitioned()) return {};
   const Index key{.keyspace = table.keyspace, .columns = {{table.partition_column_index}}};
   ExpressionList repeatable_conditions;
   std::ranges::copy_if(conditions, std::back_inserter(repeatable_conditions), CanRepeat);
-  const auto merge_keys = order.keys.first(scan.is_ordered ? order.keys.size() : scan.presorted_key_count);
-  return {IndexMatcher(source, &key, repeatable_conditions).Match({}).path, {merge_keys.begin(), merge_keys.end()}};
+  const auto merge_keys =
+      order.keys.first(scan.is_ordered ? order.keys.size() : scan.presorted_key_count);
+  return {IndexMatcher(source, &key, repeatable_conditions).Match({}).path,
+          {merge_keys.begin(), merge_keys.end()}};
 }
-
 
 ScanChoice ChooseAccessPath(const Source& source, const ExpressionList& conditions,
                             std::span<const IndexExpressions> indexes, RequestedOrder order) {

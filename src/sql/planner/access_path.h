@@ -41,8 +41,8 @@ ScanChoice ChooseAccessPath(const Source& source, const ExpressionList& conditio
 
 // Returns an empty selection unless the table of `source` is partitioned. `scan` was chosen for the
 // other arguments.
-PartitionSelection SelectPartitions(const Source& source, const ExpressionList& conditions, RequestedOrder order, const ScanChoice& scan);
-
+PartitionSelection SelectPartitions(const Source& source, const ExpressionList& conditions,
+                                    RequestedOrder order, const ScanChoice& scan);
 
 // Returns the fraction of rows that `condition_count` unknown conditions are assumed to pass.
 double EstimateSelectivity(size_t condition_count);

@@ -114,8 +114,9 @@ bool AddAssignment(const Query& query, const Assignment& assignment,
   const WriteRules& rules = *query.modification->rules;
   const SlotRange row = query.modification->target->columns;
   const int index = assignment.column_index;
-  if (rules.table->columns[index].is_generated || index == rules.table->partition_column_index || IsIndexed(rules, index) ||
-      IsInForeignKey(*rules.table, index) || HasRowTrigger(*rules.table, index)) {
+  if (rules.table->columns[index].is_generated || index == rules.table->partition_column_index ||
+      IsIndexed(rules, index) || IsInForeignKey(*rules.table, index) ||
+      HasRowTrigger(*rules.table, index)) {
     return false;
   }
   ExpressionList checks;

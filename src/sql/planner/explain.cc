@@ -157,14 +157,15 @@ class PlanPrinter {
     return texts;
   }
 
-    std::string DescribePartitions(const TableScanPlan& node) {
+  std::string DescribePartitions(const TableScanPlan& node) {
     if (!node.source->table->IsPartitioned()) return "";
-    const std::vector<std::string> conditions = FormatIndexConditions(*node.source->table, node.partitions.pruning);
-    return fmt::format(" (partitions: {})", conditions.empty() ? "all" : absl::StrJoin(conditions, " AND "));
+    const std::vector<std::string> conditions =
+        FormatIndexConditions(*node.source->table, node.partitions.pruning);
+    return fmt::format(" (partitions: {})",
+                       conditions.empty() ? "all" : absl::StrJoin(conditions, " AND "));
   }
 
-
-std::string DescribeTableScan(const TableScanPlan& node) {
+  std::string DescribeTableScan(const TableScanPlan& node) {
     const Table& table = *node.source->table;
     const AccessPath& access = node.access;
     const std::string relation =
@@ -221,7 +222,9 @@ std::string DescribeTableScan(const TableScanPlan& node) {
                      ? "Single Row"
                      : fmt::format("Values Scan: {} rows", plan.source->rows.size());
         },
-        [&](const TableScanPlan& plan) { return DescribeTableScan(plan) + DescribePartitions(plan); },
+        [&](const TableScanPlan& plan) {
+          return DescribeTableScan(plan) + DescribePartitions(plan);
+        },
         [](const StoredRowScanPlan& plan) { return DescribeStoredRowScan(*plan.source); },
         [&](const FunctionScanPlan& plan) {
           return "Function Scan: " + FormatCall(plan.calls[0].name, plan.calls[0].arguments);

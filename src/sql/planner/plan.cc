@@ -23,12 +23,12 @@ ExpressionReferences ListNodeExpressions(PlanNode& node) {
         for (ExpressionList& row : plan.source->rows) add(row);
       },
       [&](TableScanPlan& plan) {
-                for (AccessPath* access : {&plan.access, &plan.partitions.pruning}) {
+        for (AccessPath* access : {&plan.access, &plan.partitions.pruning}) {
           for (KeyEquality& equality : access->equalities) add_single(equality.value);
           add_single(access->lower_bound.value, access->upper_bound.value, access->like_pattern);
         }
         for (SortKey& key : plan.partitions.merge_keys) add_single(key.value);
-},
+      },
       [&](StoredRowScanPlan& plan) { add(plan.values); },
       [&](FunctionScanPlan& plan) {
         for (SetCall& call : plan.calls) add(call.arguments);

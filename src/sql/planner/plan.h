@@ -61,10 +61,9 @@ struct Recheck {
 
 // How the scan of a partitioned table, which applies its access path to each, combines partitions.
 struct PartitionSelection {
-  AccessPath pruning;  // Its only key column is the partition column.
+  AccessPath pruning;               // Its only key column is the partition column.
   std::vector<SortKey> merge_keys;  // The order of each partition's rows, if the plan needs it.
 };
-
 
 struct TableScanPlan {
   const Source* source = nullptr;

@@ -135,7 +135,8 @@ PlanNode* PlanRowLocks(PlanBuilder& planner, Query& query, PlanNode* input) {
   StatementBuilder& builder = planner.GetStatementBuilder();
   LockRowsPlan lock{{&query, query.planned_conditions}};
   PlanNode* scan = input->SkipFilter();
-  if (IsDirectLookup(builder.GetStatement(), query, *scan) && !query.locked_sources[0]->table->IsPartitioned()) {
+  if (IsDirectLookup(builder.GetStatement(), query, *scan) &&
+      !query.locked_sources[0]->table->IsPartitioned()) {
     AccessPath& access = scan->As<TableScanPlan>().access;
     access.is_unread = true;
     lock.has_filter = input != scan;

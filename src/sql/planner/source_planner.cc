@@ -150,7 +150,8 @@ PlannedSource PlanBuilder::PlanTable(const Source& source, const ExpressionList&
   std::vector<PlanNode*> inputs;
   for (ScanChoice& scan : scans) {
     PlanNode* node = MakeNode(TableScanPlan{&source, std::move(scan.path)});
-    node->As<TableScanPlan>().partitions = SelectPartitions(source, conditions, scans.size() == 1 ? order : RequestedOrder(), scan);
+    node->As<TableScanPlan>().partitions =
+        SelectPartitions(source, conditions, scans.size() == 1 ? order : RequestedOrder(), scan);
     inputs.push_back(MakeFilter(node, std::move(scan.residual_conditions)));
   }
   if (inputs.size() == 1) return {inputs[0], scans[0].is_ordered, scans[0].presorted_key_count};

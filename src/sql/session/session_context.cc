@@ -52,9 +52,9 @@ SessionContext::SessionContext(NodeState& node, ClientConnection& connection,
                    .spill_directory = node.transaction_manager.GetOptions().temporary_directory},
       block_(*this) {
   ApplyChangedSettings();
-    environment_.catalog = &catalog_;
+  environment_.catalog = &catalog_;
 
-environment_.deferred_checks = &block_.GetDeferredChecks();
+  environment_.deferred_checks = &block_.GetDeferredChecks();
   const std::lock_guard lock(node_.sessions_mutex);
   node_.sessions[process_id_] = this;
 }

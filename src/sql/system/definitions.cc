@@ -2,7 +2,6 @@
 
 #include <absl/strings/str_replace.h>
 
-
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/catalog/privilege_classes.h"
 #include "sql/system/dependencies.h"
@@ -10,8 +9,8 @@
 #include "sql/system/object_names.h"
 #include "sql/system/system_tables.h"
 #include "sql/types/array.h"
-#include "sql/types/text_format.h"
 #include "sql/types/key_codec.h"
+#include "sql/types/text_format.h"
 
 namespace tallydb::sql {
 namespace {
@@ -38,16 +37,18 @@ std::string FormatCondition(const Catalog& catalog, const std::string& expressio
   return is_pretty ? text : "(" + text + ")";
 }
 
-std::string FormatBoundValue(const Table& partition, std::string_view key, const EvaluationContext& context) {
+std::string FormatBoundValue(const Table& partition, std::string_view key,
+                             const EvaluationContext& context) {
   if (key.empty()) return "MINVALUE";
   const TypeId type = partition.columns[partition.partition_column_index].type.id;
   Arena arena;
   Value value;
   if (!DecodeKeyValue(key, type, arena, value).IsOk() || value.IsNull()) return "MAXVALUE";
   const std::string text = FormatValue(value, context);
-  return type == TypeId::kInt4 && value.GetInteger() >= 0 ? text : "'" + absl::StrReplaceAll(text, {{"'", "''"}}) + "'";
+  return type == TypeId::kInt4 && value.GetInteger() >= 0
+             ? text
+             : "'" + absl::StrReplaceAll(text, {{"'", "''"}}) + "'";
 }
-
 
 std::string FormatForeignKey(const Catalog& catalog, const Table& table, const ForeignKey& key) {
   const Table& parent = *catalog.FindTable(key.parent_table_id);
@@ -306,10 +307,13 @@ std::string FormatPartitionBound(const Table& table, const EvaluationContext& co
   if (!table.IsPartition()) return "";
   const PartitionBound& bound = table.partition_bound;
   if (bound.IsDefault()) return "DEFAULT";
-  return fmt::format("FOR VALUES FROM ({}) TO ({})", FormatBoundValue(table, bound.lower_key, context), FormatBoundValue(table, bound.upper_key, context));
+  return fmt::format("FOR VALUES FROM ({}) TO ({})",
+                     FormatBoundValue(table, bound.lower_key, context),
+                     FormatBoundValue(table, bound.upper_key, context));
 }
 
-std::string FormatPartitionConstraint(const Catalog& catalog, const Table& table, const EvaluationContext& context) {
+std::string FormatPartitionConstraint(const Catalog& catalog, const Table& table,
+                                      const EvaluationContext& context) {
   if (!table.IsPartition()) return "";
   const PartitionBound& bound = table.partition_bound;
   if (bound.IsDefault()) {

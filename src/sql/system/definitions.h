@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "sql/catalog/catalog.h"
-#include "sql/types/value.h"
 #include "sql/types/evaluation_context.h"
+#include "sql/types/value.h"
 
 namespace tallydb::sql {
 
@@ -110,9 +110,11 @@ std::vector<std::string> ListIndexColumnNames(const Table& table, const Index& i
 std::string FormatIndexColumn(const Catalog& catalog, const Table& table,
                               const IndexColumn& column);
 
-// Returns "FOR VALUES FROM (1) TO (2)" or "DEFAULT", or an empty string unless `table` is a partition.
+// Returns "FOR VALUES FROM (1) TO (2)" or "DEFAULT", or an empty string unless `table` is a
+// partition.
 std::string FormatPartitionBound(const Table& table, const EvaluationContext& context);
 // Returns the condition that the rows of a partition satisfy, or an empty string if there is none.
-std::string FormatPartitionConstraint(const Catalog& catalog, const Table& table, const EvaluationContext& context);
+std::string FormatPartitionConstraint(const Catalog& catalog, const Table& table,
+                                      const EvaluationContext& context);
 
 }  // namespace tallydb::sql

@@ -51,7 +51,9 @@ class DependencyCollector {
   void AddFields(const Table& table) {
     const ObjectAddress whole{table.id};
 
-    if (table.IsPartition()) dependencies_.push_back({whole, {table.partition_bound.parent_id}, DependencyKind::kAutomatic});
+    if (table.IsPartition())
+      dependencies_.push_back(
+          {whole, {table.partition_bound.parent_id}, DependencyKind::kAutomatic});
     for (uint32_t i = 0; i < table.columns.size(); ++i) {
       AddType(table.kind == TableKind::kView ? whole : MakeColumnAddress(table.id, i),
               table.columns[i].type);

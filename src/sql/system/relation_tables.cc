@@ -42,31 +42,38 @@ void ProduceClasses(RowWriter& writer) {
     const bool has_partitions = !catalog.GetPartitions(id).IsEmpty();
     writer.AddRow(
         {id, table->name, table->schema_id, GetTypeOid(table->row_type), table->access.owner_id,
-         table->IsStored() && !table->IsPartitioned() ? kTableAccessMethod.oid : 0, !indexes.empty(), persistence, table->IsPartitioned() ? 'p' : static_cast<char>(table->kind),
-         table->columns.size(), table->checks.size(), table->kind == TableKind::kView,
-         tables_with_foreign_keys.contains(id) || !table->triggers.empty(),
-         has_partitions, table->IsStored() ? 'd' : 'n', table->IsPartition(),
+         table->IsStored() && !table->IsPartitioned() ? kTableAccessMethod.oid : 0,
+         !indexes.empty(), persistence,
+         table->IsPartitioned() ? 'p' : static_cast<char>(table->kind), table->columns.size(),
+         table->checks.size(), table->kind == TableKind::kView,
+         tables_with_foreign_keys.contains(id) || !table->triggers.empty(), has_partitions,
+         table->IsStored() ? 'd' : 'n', table->IsPartition(),
          table->kind == TableKind::kCompositeType ? Value()
                                                   : MakeObjectAccessList(catalog, id, arena),
-         MakeTextArray(table->storage_parameters, arena), MakeNullIfEmpty(FormatPartitionBound(*table, writer.GetContext()))});
+         MakeTextArray(table->storage_parameters, arena),
+         MakeNullIfEmpty(FormatPartitionBound(*table, writer.GetContext()))});
     for (const Index* index : indexes) {
       writer.AddRow({index->id, index->name, table->schema_id, 0, table->access.owner_id,
                      kIndexAccessMethod.oid, false, persistence, table->IsPartitioned() ? 'I' : 'i',
-                     ListKeyAndIncludedColumns(*index).size(), 0, false, false, has_partitions, 'n', index->inherited_id != kNoObjectId, std::nullopt, MakeTextArray(index->storage_parameters, arena), std::nullopt});
+                     ListKeyAndIncludedColumns(*index).size(), 0, false, false, has_partitions, 'n',
+                     index->inherited_id != kNoObjectId, std::nullopt,
+                     MakeTextArray(index->storage_parameters, arena), std::nullopt});
     }
   }
   for (const auto& [id, sequence] : catalog.GetSequences()) {
     writer.AddRow({id, sequence->name, sequence->schema_id, 0, sequence->access.owner_id, 0, false,
-                   'p', 'S', 0, 0, false, false, false, 'n', false, MakeObjectAccessList(catalog, id, arena), std::nullopt,
-                   std::nullopt});
+                   'p', 'S', 0, 0, false, false, false, 'n', false,
+                   MakeObjectAccessList(catalog, id, arena), std::nullopt, std::nullopt});
   }
   for (const SystemTable& table : GetSystemTables()) {
     writer.AddRow({table.oid, table.name, table.schema_oid, 0, kBootstrapRoleId, 0, false, 'p', 'v',
-                   table.columns.size(), 0, false, false, false, 'n', false, std::nullopt, std::nullopt, std::nullopt});
+                   table.columns.size(), 0, false, false, false, 'n', false, std::nullopt,
+                   std::nullopt, std::nullopt});
   }
 }
 
-void AddAttribute(RowWriter& writer, Oid relation_oid, size_t column_index, const Column& column, bool is_inherited = false) {
+void AddAttribute(RowWriter& writer, Oid relation_oid, size_t column_index, const Column& column,
+                  bool is_inherited = false) {
   const int16_t size_bytes = GetTypeSizeBytes(column.type.id);
   constexpr char kIdentityCodes[] = {'\0', 'd', 'a'};
   writer.AddRow({relation_oid, column.name, column.is_dropped ? 0 : GetTypeOid(column.type),
@@ -74,7 +81,8 @@ void AddAttribute(RowWriter& writer, Oid relation_oid, size_t column_index, cons
                  GetDeclaredModifier(column.type), size_bytes > 0 && size_bytes <= 8,
                  size_bytes == -1 ? 'x' : 'p', column.is_not_null, HasVisibleDefault(column),
                  kIdentityCodes[static_cast<int>(column.identity)],
-                 column.is_generated ? 's' : '\0', column.is_dropped, !is_inherited, is_inherited ? 1 : 0, GetCollationOid(column)});
+                 column.is_generated ? 's' : '\0', column.is_dropped, !is_inherited,
+                 is_inherited ? 1 : 0, GetCollationOid(column)});
 }
 
 void ProduceAttributes(RowWriter& writer) {
@@ -159,7 +167,8 @@ void ProducePartitionedTables(RowWriter& writer) {
   for (const auto& [id, table] : writer.GetCatalog().GetTables()) {
     if (!table->IsPartitioned()) continue;
     const Table* default_partition = writer.GetCatalog().GetPartitions(id).FindDefault();
-    writer.AddRow({id, default_partition != nullptr ? default_partition->id : 0, MakeColumnNumbers(writer, {table->partition_column_index})});
+    writer.AddRow({id, default_partition != nullptr ? default_partition->id : 0,
+                   MakeColumnNumbers(writer, {table->partition_column_index})});
   }
 }
 
@@ -171,7 +180,6 @@ ObjectId GetInheritedId(const Catalog& catalog, const Constraint& constraint) {
   return parent_index != nullptr ? parent_index->constraint_id : kNoObjectId;
 }
 
-
 void ProduceConstraints(RowWriter& writer) {
   const Catalog& catalog = writer.GetCatalog();
   const ForeignKey no_key{.on_update = ReferentialAction{' '}, .on_delete = ReferentialAction{' '}};
@@ -179,15 +187,27 @@ void ProduceConstraints(RowWriter& writer) {
     const ForeignKey& key = constraint.foreign_key != nullptr ? *constraint.foreign_key : no_key;
     const Result<std::vector<int>> column_indexes = ListConstrainedColumns(constraint);
     if (!column_indexes.IsOk()) return writer.SetError(column_indexes.GetStatus());
-        const ObjectId inherited_id = GetInheritedId(catalog, constraint);
+    const ObjectId inherited_id = GetInheritedId(catalog, constraint);
     const bool is_local = inherited_id == kNoObjectId;
 
-writer.AddRow({constraint.id, constraint.name, constraint.table->schema_id, constraint.kind,
-                   key.is_deferrable, key.is_initially_deferred, constraint.is_validated,
-                   constraint.table->id, 0,
+    writer.AddRow({constraint.id,
+                   constraint.name,
+                   constraint.table->schema_id,
+                   constraint.kind,
+                   key.is_deferrable,
+                   key.is_initially_deferred,
+                   constraint.is_validated,
+                   constraint.table->id,
+                   0,
                    constraint.index != nullptr ? constraint.index->id : key.parent_index_id,
-                   constraint.kind == 'c' ? 0 : inherited_id, key.parent_table_id, key.on_update, key.on_delete,
-                   constraint.kind == 'f' ? 's' : ' ', is_local, is_local ? 0 : 1, constraint.kind != 'c',
+                   constraint.kind == 'c' ? 0 : inherited_id,
+                   key.parent_table_id,
+                   key.on_update,
+                   key.on_delete,
+                   constraint.kind == 'f' ? 's' : ' ',
+                   is_local,
+                   is_local ? 0 : 1,
+                   constraint.kind != 'c',
                    MakeColumnNumbers(writer, *column_indexes),
                    MakeColumnNumbers(writer, key.parent_column_indexes),
                    MakeNullIfEmpty(constraint.check != nullptr
@@ -197,14 +217,51 @@ writer.AddRow({constraint.id, constraint.name, constraint.table->schema_id, cons
   for (const auto& [id, table] : catalog.GetTables()) {
     for (const Trigger& trigger : table->triggers) {
       if (trigger.constraint_id == kNoObjectId) continue;
-      writer.AddRow({trigger.constraint_id, trigger.name, table->schema_id, 't',
-                     trigger.is_deferrable, trigger.is_initially_deferred, true, id, 0, 0, 0, 0, ' ', ' ', ' ', true, 0, true, std::nullopt, std::nullopt, std::nullopt});
+      writer.AddRow({trigger.constraint_id,
+                     trigger.name,
+                     table->schema_id,
+                     't',
+                     trigger.is_deferrable,
+                     trigger.is_initially_deferred,
+                     true,
+                     id,
+                     0,
+                     0,
+                     0,
+                     0,
+                     ' ',
+                     ' ',
+                     ' ',
+                     true,
+                     0,
+                     true,
+                     std::nullopt,
+                     std::nullopt,
+                     std::nullopt});
     }
   }
   for (const auto& [id, type] : catalog.GetUserTypes()) {
     for (const CheckConstraint& check : type->checks) {
-      writer.AddRow({check.id, check.name, type->schema_id, 'c', false, false, check.is_validated,
-                     0, id, 0, 0, 0, ' ', ' ', ' ', true, 0, false, std::nullopt, std::nullopt,
+      writer.AddRow({check.id,
+                     check.name,
+                     type->schema_id,
+                     'c',
+                     false,
+                     false,
+                     check.is_validated,
+                     0,
+                     id,
+                     0,
+                     0,
+                     0,
+                     ' ',
+                     ' ',
+                     ' ',
+                     true,
+                     0,
+                     false,
+                     std::nullopt,
+                     std::nullopt,
                      FormatStoredText(catalog, check.expression)});
     }
   }
@@ -312,13 +369,16 @@ void AddRelationTables(TableBuilder& builder) {
                    "conkey:_int2 confkey:_int2 conpfeqop:_oid=null conppeqop:_oid=null "
                    "conffeqop:_oid=null confdelsetcols:_int2=null conexclop:_oid=null conbin:text",
                    ProduceConstraints);
-    builder.AddTable("pg_inherits", 2611, "inhrelid:oid inhparent:oid inhseqno:int4=1 inhdetachpending:bool=f", ProduceInheritance);
+  builder.AddTable("pg_inherits", 2611,
+                   "inhrelid:oid inhparent:oid inhseqno:int4=1 inhdetachpending:bool=f",
+                   ProduceInheritance);
   builder.AddTable("pg_partitioned_table", 3350,
                    "partrelid:oid partstrat:char=r partnatts:int2=1 partdefid:oid "
                    "partattrs:int2vector partclass:oidvector=0 partcollation:oidvector=0 "
-                   "partexprs:text=null", ProducePartitionedTables);
+                   "partexprs:text=null",
+                   ProducePartitionedTables);
 
-builder.AddTable("pg_sequence", 2224,
+  builder.AddTable("pg_sequence", 2224,
                    "seqrelid:oid seqtypid:oid seqstart:int8 seqincrement:int8 seqmax:int8 "
                    "seqmin:int8 seqcache:int8 seqcycle:bool",
                    ProduceSequences);

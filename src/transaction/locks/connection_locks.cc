@@ -292,6 +292,25 @@ Status ConnectionLocks::LockTable(StatementWaiter& waiter, HeldTableLock lock,
   return primary_.WaitForPublication(reply_barrier_.GetDependencyIndex());
 }
 
+Status ConnectionLocks::WaitForEarlierWriters(StatementWaiter& waiter, uint32_t table_id) {
+  constexpr Duration kPollInterval = std::chrono::milliseconds(10);
+  const HeldTableLock lock{table_id, TableLockMode::kShare};
+  const auto wait_for_publication = [&] {
+    reply_barrier_.AddDependency(primary_.last_sequenced_index.load());
+    return primary_.WaitForPublication(reply_barrier_.GetDependencyIndex());
+  };
+  RETURN_IF_ERROR(wait_for_publication());
+  const MonotonicTime time = node_.clock.GetMonotonicTime();
+  const auto have_ended = [&] {
+    return !primary_.tables.HasEarlierBlocker(connection_->GetId(), lock, time);
+  };
+  if (!have_ended())
+    RETURN_IF_ERROR(WaitForLock(
+        waiter, {.table_id = table_id, .conflicting_modes = GetConflictingModes(lock.mode)},
+        have_ended, kPollInterval));
+  return wait_for_publication();
+}
+
 Result<bool> ConnectionLocks::AcquireAdvisoryLock(StatementWaiter& waiter, std::string_view name,
                                                   bool is_shared, bool is_session_level,
                                                   WaitPolicy wait_policy) {

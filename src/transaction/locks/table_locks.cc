@@ -147,6 +147,15 @@ void TableLocks::ReleaseLocks(LockOwner& owner, size_t retained_count) {
   TruncateLocks(owner, retained_count);
 }
 
+bool TableLocks::HasEarlierBlocker(ConnectionId connection_id, HeldTableLock lock,
+                                   MonotonicTime time) const {
+  const MutexLock guard(mutex_);
+  bool is_found = false;
+  VisitBlockers(connection_id, lock.table_id, GetConflictingModes(lock.mode),
+                [&](const LockOwner& owner) { is_found |= owner.start_time.load() <= time; });
+  return is_found;
+}
+
 std::vector<LockInfo> TableLocks::ListHeldLocks() const {
   const MutexLock guard(mutex_);
   std::vector<LockInfo> locks;
