@@ -49,3 +49,23 @@ A repetition on the final code was noisier; `docs/replication.md` has its ranges
 Confirmation is the default. It adds one round trip to a read (0.2 to 0.6 ms on loopback) and costs up to
 26% of the saturated throughput of workloads that read. The main job does not pay, since its
 statements only write. `read_lease = true` keeps the lease for machines whose clocks never stop.
+
+## Cheaper rounds
+
+A read cost three sends, then a wakeup of two replicas, of the primary's transport thread and of its event loop, and it
+first waited for the round in flight. Sixteen connections reached a fifth of the lease's rate.
+
+| Change | Removes |
+|---|---|
+| Two of four voters confirm, and only the replica that answered the last heartbeat first is asked. The others are asked after 2 ms | Two of three messages, and the wait for the second answer |
+| Up to four rounds in flight, at least 30 µs apart | The wait for the previous round |
+| A request notes the next round number when it arrives, and every log entry starts a round | The whole round for a read that waited for a commit. A test checks this with `read_confirmation_waits_total` |
+| Transport threads poll for 150 µs while confirmations are frequent and commit groups small | The wakeups, if cores are idle |
+| Answer outside the Raft mutex | Not built. A replica already answers on its transport thread, before its sync; the mutex now spins briefly |
+
+I first meant to note the round when a statement registers with the reply barrier. But a statement registers again after
+its lock wait, and one registration can span a `Bind` and a much later `Execute`. So the round belongs to the protocol
+message, and any path outside one takes a fresh round.
+
+The only timing so far is from an overloaded machine, where polling turns itself off: 4,850 reads/s on one connection and
+27,919 on 16, against 15,700 and 170,573 with the lease.

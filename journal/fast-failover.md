@@ -1,0 +1,45 @@
+# Fast failover
+
+## Problem
+
+Every failover took a whole election timeout, 1.2 s at the client. That wait protects a lease, which is off by default.
+The targets are 0.25 s without a commit after the primary's process is killed, and 0.6 s after its machine falls silent.
+
+## Detection
+
+| Option | Result |
+|---|---|
+| A reset ends the vote embargo | `tests/models/fast_failover.cc`: three spurious resets depose a healthy primary |
+| A *failed reconnection* ends it | Chosen. One more round trip |
+| A shorter `election_timeout_ms` | Also makes the primary step down when two replicas stall |
+| Suspect after 0.4 timeouts, or three times the longest recent silence | Chosen. The cost: a first stall of over 0.4 s on a quiet host now causes an election |
+
+`raft_failover_benchmark`, simulated time with a 1 ms round trip, p50 / p99 / maximum in ms:
+
+| Fault | Before | After |
+|---|---|---|
+| Process killed | 1064 / 1185 / 1204 | 10 / 16 / 18 |
+| Machine silent | The same | 409 / 415 / 416 |
+| Disk error, which gains only from a jitter of 10 instead of 200 ms | 46 / 162 / 192 | 7 / 13 / 15 |
+
+Four real nodes ran 17 minutes at 50 commits/s on a 32-core machine with a load average of 28 to 88, while `ss -K` reset
+every peer connection each 5 s (3,105 resets). There was no election. A unit test covers a simulated hour.
+
+## The rest of the time
+
+`faults.measure_failover`, 3,000 connections, 10,000 transfers/s, on that loaded machine, so only the proportions count.
+With the new detection alone, a kill cost 418, 446 and 500 ms:
+
+| Step | ms | Change |
+|---|--:|---|
+| The kernel frees the process's memory before it closes any socket | 70 to 160 | None. It grows with the memory, until the silence timeout is the earlier signal |
+| It closes 3,000 client sockets before the peer listener, whose descriptor is lower | 40 to 140 | Peer sockets get the highest descriptors. Then 204, 395 and 487 ms |
+| Election | 10 to 70 | |
+| 3,000 logins advance in lock step | 100 to 260 | Connections start four per pass of a loop's queue. Then 360, 315 and 417 ms, at twice the machine load; the slowest transfer rose to 2.4 to 3.1 s. Not yet separated from that load |
+
+## Wrong guesses
+
+- The simulated hour had elections, and I blamed a replica that resumes from a pause with an expired embargo. A timer to
+  detect that changed nothing and was removed: the test paused two replicas at once, so the primary rightly stepped down.
+- A node whose prepare thread hangs looks healthy as a replica. One seed in 2,500 elected it three times, once as the
+  chosen successor. A primary that has stalled now campaigns after the others for five disk timeouts.
