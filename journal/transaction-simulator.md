@@ -20,9 +20,9 @@ The model shares no logic with the system. It replays committed transactions ser
 
 ## Planted bugs
 
-`planted_bugs.toml` lists changes that the simulator must detect. The slowest needed 3,552 seeds: a read that joins a confirmation round
-which has already started. It became detectable only when the model delayed the answer of a round after deciding its verdict, as a
-network does.
+`planted_bugs.toml` lists 34 changes that the simulator must detect. All but one fail within 110 seeds. A sequenced prefix that is not added
+to the dependency needs 2,367. To expose a read that joins a confirmation round which has already started, the model delays a round's answer
+after deciding its verdict, as a network does.
 
 ## Wrong guesses
 
