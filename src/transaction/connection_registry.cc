@@ -5,7 +5,8 @@ namespace tallydb {
 void SharedConnection::Interrupt(Status error) {
   {
     const MutexLock lock(mutex_);
-    interrupt_ = std::move(error);
+    // A routine can catch a cancellation, which therefore must not replace a termination.
+    if (interrupt_.GetCode() != StatusCode::kAdminShutdown) interrupt_ = std::move(error);
     has_interrupt_.store(true);
   }
   waiter_.Signal();

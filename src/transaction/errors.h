@@ -7,6 +7,12 @@
 
 namespace tallydb {
 
+// True for the errors of TransactionConnection::Interrupt, which a repeated call would not return.
+inline bool IsInterrupt(const Status& status) {
+  return status.GetCode() == StatusCode::kQueryCanceled ||
+         status.GetCode() == StatusCode::kAdminShutdown;
+}
+
 inline Status MakeStepDownError() {
   return MakeError(StatusCode::kConnectionFailure, "this node is no longer the primary");
 }

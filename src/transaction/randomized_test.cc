@@ -74,7 +74,7 @@ Status AddToBalance(TestConnection& transaction, const std::string& key, int amo
     ReservationRequest request;
     AddIncrement(request, /*column_index=*/0, amount);
     ASSIGN_OR_RETURN(const ReserveOutcome outcome,
-                     transaction.ReserveRow({key, transaction.GetNewestKnownIndex(), &request},
+                     transaction.ReserveRow({key, transaction.GetNewestKnownPosition(), &request},
                                             value, [] { return true; }));
     if (outcome == ReserveOutcome::kReserved) return {};
   }

@@ -120,8 +120,10 @@ Result<bool> StatementScope::AcquireAdvisoryLock(std::string_view name, bool is_
   if (!connection_.IsInTransaction()) return MakeNoTransactionError();
   RecordRevealedRead();
   connection_.GetTransaction().BeginOperation();
-  return connection_.GetLocks().AcquireAdvisoryLock(waiter_, name, is_shared, is_session_level,
-                                                    wait_policy);
+  Result<bool> is_granted = connection_.GetLocks().AcquireAdvisoryLock(
+      waiter_, name, is_shared, is_session_level, wait_policy);
+  RegisterWithReplyBarrier();  // Earlier replies can have passed the barrier during the wait.
+  return is_granted;
 }
 
 }  // namespace tallydb

@@ -73,7 +73,7 @@ struct RowLockRequest {
 enum class LockedRowState : uint8_t {
   kPresent,
   kAbsent,
-  kSkipped,  // Only with kSkipLocked.
+  kSkipped,  // Only with kSkipLocked. `value` is unchanged, or a version that can be outdated.
   // The key was written or deleted since this statement began; `value` is set for kWritten.
   kWrittenByStatement,
   kDeletedByStatement,
@@ -88,7 +88,7 @@ class SequencedPrefix;
 
 struct RowReservationRequest {
   std::string_view key;
-  LogIndex read_index{};  // As for LockAndFollowRow.
+  RemovalPosition read_position;  // As for LockAndFollowRow.
   const ReservationRequest* reservation = nullptr;
   bool expects_row = false;
   bool can_wait = true;
@@ -226,18 +226,23 @@ class StatementScope {
   // READ COMMITTED it needs no snapshot. A lock failure is kLockNotAvailable or kDeadlockDetected.
   Result<LockedRowState> LockRow(std::string_view key, const RowLockRequest& request,
                                  std::string& value);
-  // As LockRow, for the row that had `key` at `read_index`. Returns kAbsent if it has been deleted,
-  // even if another row has the key now. If it has another key, READ COMMITTED locks it there and
-  // sets `moved_key`, which is otherwise cleared. Fails with kSerializationFailure if
-  // RemovalHistory cannot tell.
-  Result<LockedRowState> LockAndFollowRow(std::string_view key, LogIndex read_index,
+  // As LockRow, for the row that had `key` at `read_position`. Returns kAbsent if it has been
+  // deleted, even if another row has the key now. If it has another key, READ COMMITTED locks it
+  // there and sets `moved_key`, which is otherwise cleared. Fails with kSerializationFailure if
+  // RemovalHistory cannot tell. Sets `is_rewritten` if a later commit is known to have written the
+  // row, even with the same value.
+  Result<LockedRowState> LockAndFollowRow(std::string_view key, RemovalPosition read_position,
                                           RowLockRequest request, std::string& value,
-                                          std::string& moved_key);
-  // Returns the index that a snapshot would have at least, for a LockAndFollowRow without one.
-  LogIndex GetNewestKnownIndex() const;
-  // Reads the newest committed or own version of an index entry, and sets `read_index` to an index
-  // at which it is current. Waits for no lock, and for a publication only if the key has a writer.
-  Result<bool> ReadNewestVersion(std::string_view key, std::string& value, LogIndex& read_index);
+                                          std::string& moved_key, bool* is_rewritten = nullptr);
+  // Returns the position of the statement's snapshot, which the call takes.
+  Result<RemovalPosition> GetSnapshotPosition();
+  // Returns the position that a snapshot would have at least, for a LockAndFollowRow without one.
+  RemovalPosition GetNewestKnownPosition() const;
+  // Reads the newest committed or own version of an index entry, and sets `read_position` to a
+  // position at which it is current. Waits for no lock, and for a publication only if the key has a
+  // writer.
+  Result<bool> ReadNewestVersion(std::string_view key, std::string& value,
+                                 RemovalPosition& read_position);
   // As LockRow, but waits only for a transaction that writes the key, and keeps no lock.
   Result<LockedRowState> ProbeRow(std::string_view key, const RowLockRequest& request,
                                   std::string& value);

@@ -92,6 +92,35 @@ TEST_F(StatementScopeTest, WriteThatRevealsAReadWaitsForTheReplyBarrier) {
   }
 }
 
+// The protocol layer tests the barrier for the earlier replies of a pipeline during a lock wait.
+TEST_F(StatementScopeTest, GrantAfterATestOfTheReplyBarrierRaisesItAgain) {
+  GetService().SetPaused(true);
+  for (const bool is_advisory : {false, true}) {
+    const auto acquire_lock = [&](TestConnection& connection) {
+      if (!is_advisory) return LockRow(connection, "a") != "absent";
+      return GetValueOrAbort(
+          connection.AcquireAdvisoryLock("name", false, false, WaitPolicy::kWait));
+    };
+    const auto holder = Begin();
+    ASSERT_TRUE(acquire_lock(*holder));
+    ASSERT_OK(WriteRow(*holder, "a", "10"));
+    const auto waiter = Begin();
+    auto is_granted = RunAsync([&] { return acquire_lock(*waiter); });
+    WaitForLockWaiters(1);
+    EXPECT_TRUE(waiter->GetReplyBarrier().IsPassed());
+    ASSERT_OK(holder->Commit());
+    ASSERT_TRUE(is_granted.get());
+    EXPECT_FALSE(waiter->GetReplyBarrier().IsPassed()) << "is_advisory=" << is_advisory;
+  }
+}
+
+TEST_F(StatementScopeTest, CancellationDoesNotReplaceATermination) {
+  const auto connection = Begin();
+  connection->Interrupt({StatusCode::kAdminShutdown, "terminated"});
+  connection->Interrupt({StatusCode::kQueryCanceled, "canceled"});
+  EXPECT_EQ(connection->Begin({}).GetCode(), StatusCode::kAdminShutdown);
+}
+
 // Such a statement can have read the catalog, or a session lock that it already holds.
 TEST_F(StatementScopeTest, StatementThatReadsNoRowStillConfirmsTheEpoch) {
   GetService().SetHasLease(false);

@@ -194,6 +194,7 @@ Result<LockedRowState> StatementScope::LockRowVersion(std::string_view key,
   ASSIGN_OR_RETURN(Transaction * transaction, EnterTransaction());
   ASSIGN_OR_RETURN(const LockedRowState state,
                    AcquireAndReadRow(*transaction, key, request, value, read));
+  RegisterWithReplyBarrier();  // Earlier replies can have passed the barrier during the wait.
   const bool is_precondition = request.is_precondition && state == LockedRowState::kPresent;
   if (is_precondition || state >= LockedRowState::kWrittenByStatement ||
       progress_.has_revealed_read)
@@ -214,9 +215,11 @@ Result<LockedRowState> StatementScope::LockRow(std::string_view key, const RowLo
   return LockRowVersion(key, request, value, read);
 }
 
-Result<LockedRowState> StatementScope::LockAndFollowRow(std::string_view key, LogIndex read_index,
+Result<LockedRowState> StatementScope::LockAndFollowRow(std::string_view key,
+                                                        RemovalPosition position,
                                                         RowLockRequest request, std::string& value,
-                                                        std::string& moved_key) {
+                                                        std::string& moved_key,
+                                                        bool* is_rewritten) {
   moved_key.clear();
   ASSIGN_OR_RETURN(const Transaction* transaction, EnterTransaction());
   const bool is_read_committed = transaction->GetIsolationLevel() == IsolationLevel::kReadCommitted;
@@ -228,11 +231,10 @@ Result<LockedRowState> StatementScope::LockAndFollowRow(std::string_view key, Lo
   }
   RETURN_IF_ERROR(connection_.CheckWritable());
   RemovalHistory& history = connection_.GetPrimary().removals;
-  RemovalHistory::Position position{read_index};
-  if (progress_.prefix && read_index == progress_.snapshot->applied_index)
-    position = progress_.prefix->GetRemovalPosition();
+  const LogIndex complete_index = position.GetCompleteIndex();
   LockedRowState state = LockedRowState::kAbsent;
   bool can_be_other_row = true;
+  bool can_follow_deletion = false;
   while (true) {
     std::optional<RowRemoval> removal = history.FindNextRemoval(key, position);
     if (!removal) {
@@ -240,9 +242,14 @@ Result<LockedRowState> StatementScope::LockAndFollowRow(std::string_view key, Lo
       ASSIGN_OR_RETURN(state, LockRowVersion(key, request, value, read));
       removal = history.FindNextRemoval(key, position);
       if (!removal) {
+        if (is_rewritten != nullptr) {
+          *is_rewritten = !read.is_own_write && read.version.is_write_index_exact &&
+                          read.version.write_index > position.index;
+        }
         const bool has_changed = state == LockedRowState::kPresent && !read.is_own_write &&
-                                 read.version.write_index > read_index &&
+                                 read.version.write_index > complete_index &&
                                  value != request.snapshot_value;
+        can_follow_deletion |= has_changed && read.version.deletion_index > complete_index;
         can_be_other_row = has_changed || (state == LockedRowState::kAbsent && request.expects_row);
         break;
       }
@@ -253,32 +260,49 @@ Result<LockedRowState> StatementScope::LockAndFollowRow(std::string_view key, Lo
     progress_.has_revealed_read = true;
     if (removal->kind == RowRemoval::Kind::kUnknown) return MakeUnknownRowError();
     if (removal->kind != RowRemoval::Kind::kMoved || !is_read_committed) break;
+    if (GetKeyspace(removal->new_key) != GetKeyspace(key)) {
+      return MakeError(
+          StatusCode::kSerializationFailure,
+          "row to be locked was already moved to another partition due to concurrent update");
+    }
     key = moved_key = std::move(removal->new_key);
+    can_follow_deletion = true;  // The moved row can be one that was inserted later.
     request.snapshot_value.reset();
     request.expects_row = true;
   }
-  if (can_be_other_row && history.IsIncomplete(key, read_index)) return MakeUnknownRowError();
+  if (can_be_other_row && history.IsIncomplete(key, complete_index, can_follow_deletion))
+    return MakeUnknownRowError();
   return state;
 }
 
-LogIndex StatementScope::GetNewestKnownIndex() const {
+Result<RemovalPosition> StatementScope::GetSnapshotPosition() {
+  RETURN_IF_ERROR(TakeSnapshot());
+  if (progress_.prefix) return progress_.prefix->GetRemovalPosition();
+  return RemovalPosition{progress_.snapshot->applied_index};
+}
+
+RemovalPosition StatementScope::GetNewestKnownPosition() const {
   if (!connection_.IsOnPrimary()) return {};
-  return std::max(connection_.GetPrimary().publications.GetPublishedIndex(),
-                  connection_.GetReplyBarrier().GetDependencyIndex());
+  const PrimaryState& primary = connection_.GetPrimary();
+  const LogIndex published_index = primary.publications.GetPublishedIndex();
+  const LogIndex dependency_index = connection_.GetReplyBarrier().GetDependencyIndex();
+  if (dependency_index <= published_index) return {published_index};
+  // Further commits can still join that log entry.
+  return {dependency_index, primary.pending_records.GetRemovalCount()};
 }
 
 Result<bool> StatementScope::ReadNewestVersion(std::string_view key, std::string& value,
-                                               LogIndex& read_index) {
+                                               RemovalPosition& read_position) {
   const RowLockRequest request{.mode = RowLockMode::kKeyShare,
                                .wait_policy = WaitPolicy::kSkipLocked,
                                .check_snapshot = false,
                                .is_precondition = true};
   ASSIGN_OR_RETURN(const LockedRowState state, LockRow(key, request, value));
-  read_index = GetNewestKnownIndex();
+  read_position = GetNewestKnownPosition();
   UndoLastRowLock();  // Writers lock a row before its index entries.
   if (state != LockedRowState::kSkipped) return HasValue(state);
   ASSIGN_OR_RETURN(const auto view, ReadLatestView());
-  read_index = view->applied_index;
+  read_position = {view->applied_index};
   return ReadCommittedRow(*view, key, value);
 }
 

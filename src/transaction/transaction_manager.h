@@ -38,6 +38,8 @@ struct TransactionManagerOptions {
   bool releases_locks_early = true;
   // Past this count, the commutative writes of a transaction take exclusive locks.
   size_t maximum_reservation_count = 16384;
+  // The same past this size of its reserved rows, whose images must fit one log record.
+  size_t maximum_reserved_size_bytes = 4 << 20;
   size_t maximum_transaction_size_bytes = size_t{2} << 30;
   size_t maximum_prepared_transaction_count = 100000;
   // Differs between a replica group and every group that is restored or forced from its data.

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/ids.h"
 
 namespace tallydb {
 
@@ -26,6 +27,19 @@ enum class TableLockMode : uint8_t {
 };
 
 enum class WaitPolicy : uint8_t { kWait, kNoWait, kSkipLocked };
+
+// A point in the order in which rows leave their keys; see RemovalHistory. The default `sequence`
+// follows every removal of the log entry.
+struct RemovalPosition {
+  // Returns the last log entry that has no removal after this position.
+  LogIndex GetCompleteIndex() const {
+    return sequence == UINT64_MAX ? index : LogIndex{ToInteger(index) - 1};
+  }
+  auto operator<=>(const RemovalPosition&) const = default;
+
+  LogIndex index{};
+  uint64_t sequence = UINT64_MAX;
+};
 
 struct StatementOptions {
   Duration lock_timeout{};  // Zero is unlimited.

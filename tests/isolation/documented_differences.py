@@ -1,5 +1,6 @@
 """Recognizes the differences that docs/isolation.md lists. The generator does not avoid them."""
 
+import collections
 import dataclasses
 import re
 
@@ -8,49 +9,80 @@ import re
 class Cause:
     """Each other field is a regular expression that must occur in that part of the difference."""
     name: str
+    expected: str
+    actual: str
     statement: str = ""
-    expected: str = ""
-    actual: str = ""
+    concurrent: str = ""  # The statements that other sessions run, or wait in, during the step.
+    own_transaction: str = ""  # The trace of the session's open transaction.
+    other_transactions: str = ""  # The same for the other sessions.
     trace: str = ""
 
 
+SUCCESS = "^(?!ERROR|waits)"
+FINISHED = "^(?!waits)"
+BLOCKED = "waits|55P03|40P01"
+DDL = "(ALTER|CREATE|DROP|TRUNCATE) "
+KEY_WRITE = r"INSERT INTO|DELETE FROM|SET (id|code|account_id) =|UPDATE accounts|try_transfer"
+KEY_LOCK = "FOR UPDATE|DO UPDATE SET code|SET (id|code) ="
 CAUSES = [
-    Cause("serializable failure of TallyDB", statement="^(COMMIT|PREPARE|INSERT|WITH|UPDATE)", actual="40001",
-          trace="SERIALIZABLE"),
-    Cause("serializable failure of PostgreSQL", expected="40001", trace="SERIALIZABLE"),
-    Cause("constraint is checked after the lock", statement="UPDATE accounts", expected="23514|23502",
-          actual="waits|40001|40P01"),
-    Cause("recheck runs the subquery again", statement="AND EXISTS|LATERAL .* UNION ALL",
-          trace="(AND EXISTS|LATERAL .* UNION ALL).* -- waits"),
-    Cause("KEY SHARE ignores an update of other columns", statement="KEY SHARE", expected="SELECT|40001",
-          actual="SELECT", trace="FOR UPDATE|DO UPDATE SET code"),
-    Cause("foreign key ignores an update of other columns", statement="postings|COMMIT|PREPARE|CONSTRAINTS",
-          expected="40001", trace="(?s)FOREIGN KEY.*(FOR UPDATE|DO UPDATE SET code)"),
-    Cause("SKIP LOCKED and NOWAIT never wait", statement="KEY SHARE (SKIP LOCKED|NOWAIT)", expected="waits"),
-    Cause("SKIP LOCKED and NOWAIT never deadlock", statement="KEY SHARE (SKIP LOCKED|NOWAIT)",
-          trace="deadlock in PostgreSQL"),
-    Cause("NOWAIT ignores waiting requests", statement="^LOCK", expected="55P03", trace="-- waits"),
-    Cause("try-lock ignores waiting requests", statement="pg_try_advisory",
-          trace="(?s)lock_shared.*advisory[^\n]*-- waits"),
-    Cause("deadlock is found through any holder", expected="waits", actual="40P01",
-          trace="(?s)(SHARE|FOREIGN KEY).*-- waits"),
-    Cause("advisory lock has two levels", statement="^PREPARE", expected="0A000",
+    Cause("serializable failure of TallyDB", SUCCESS, "40001", statement="^(COMMIT$|PREPARE)",
+          own_transaction="SERIALIZABLE"),
+    Cause("duplicate of a key that was read as absent", "23505", "40001", own_transaction="SERIALIZABLE"),
+    Cause("serializable failure of PostgreSQL", "40001 dependencies", "", own_transaction="SERIALIZABLE"),
+    Cause("changed row fails before its constraints", "23514|23502", "40001", statement="UPDATE accounts",
+          own_transaction="REPEATABLE READ|SERIALIZABLE"),
+    Cause("recheck runs the subquery again", SUCCESS, SUCCESS, statement="AND EXISTS|LATERAL .* UNION ALL",
+          own_transaction="(AND EXISTS|LATERAL .* UNION ALL).* -- waits"),
+    Cause("output of a locking read runs once, after the lock", "", "",
+          trace=r"charge_posting\(id\).*( -- waits|\n.*expected: waits|\n.*\n.*actual: waits)"),
+    Cause("KEY SHARE ignores an update of other columns", "SELECT|FETCH|40001", "SELECT|FETCH",
+          statement="KEY SHARE|FETCH", own_transaction="KEY SHARE", trace=KEY_LOCK),
+    Cause("foreign key ignores an update of other columns", "40001", SUCCESS,
+          statement="postings|COMMIT|PREPARE|CONSTRAINTS", own_transaction="(INSERT INTO|UPDATE) postings",
+          trace=f"(?s)FOREIGN KEY.*({KEY_LOCK})"),
+    Cause("SKIP LOCKED and NOWAIT never wait", "waits|40P01", FINISHED, statement="KEY SHARE|FETCH",
+          own_transaction="KEY SHARE (SKIP LOCKED|NOWAIT)", other_transactions="UPDATE|try_transfer"),
+    Cause("SKIP LOCKED and NOWAIT never deadlock", FINISHED, FINISHED,
+          statement="KEY SHARE (SKIP LOCKED|NOWAIT)", trace="deadlock in PostgreSQL"),
+    Cause("NOWAIT ignores waiting requests", "55P03", "LOCK TABLE", concurrent="."),
+    Cause("try-lock ignores waiting requests", "SELECT", "SELECT|waits", statement="pg_try_advisory",
+          own_transaction="lock_shared", concurrent="pg_advisory_xact_lock"),
+    Cause("deadlock is found through any holder", "waits", "40P01", concurrent=".",
+          other_transactions="SHARE|postings"),
+    Cause("advisory lock has two levels", "0A000", "PREPARE", own_transaction="advisory_xact_lock",
           trace="pg_try_advisory_lock"),
-    Cause("statement passes waiting DDL", trace=r": (ALTER|CREATE|DROP|TRUNCATE) .*-- waits"),
-    Cause("snapshot precedes DDL", actual="40001", trace="TRUNCATE|TYPE|INDEX|PRIMARY KEY"),
-    Cause("table of a foreign key is locked early", actual="waits|55P03|40P01",
-          trace="(?s)FOREIGN KEY.*: (ALTER|CREATE|DROP|LOCK) "),
-    Cause("unchanged foreign key is not checked", expected="waits|40P01",
-          trace="(?s)FOREIGN KEY.*([0-9]): (UPDATE|INSERT INTO) postings.*\\1: UPDATE postings"),
-    Cause("DDL with pending checks", expected="55006", trace="INITIALLY DEFERRED"),
-    Cause("internal error of PostgreSQL", expected="XX000"),
-    Cause("changed row fails without a wait", expected="waits", actual="40001",
-          trace="KEY SHARE|FOREIGN KEY"),
-    Cause("index builds of one table take turns", statement="^CREATE INDEX", actual="waits|40P01",
-          trace="-- CREATE INDEX"),
-    Cause("misplaced DECLARE fails before its lock", statement="^DECLARE", expected="waits", actual="25P01"),
-    Cause("compact lock counts as a write", statement="INSERT|UPDATE", actual="waits", trace="lock_padding"),
+    Cause("statement passes waiting DDL", BLOCKED, FINISHED, concurrent=f"(?m)^{DDL}"),
+    Cause("snapshot precedes DDL", "", "40001 table", own_transaction="REPEATABLE READ|SERIALIZABLE",
+          trace="TRUNCATE|TYPE|INDEX|PRIMARY KEY"),
+    Cause("table of a foreign key is locked early", "", BLOCKED, statement=KEY_WRITE,
+          other_transactions=f": ({DDL}|LOCK )", trace="FOREIGN KEY"),
+    Cause("DDL meets the early lock of a foreign key", "", BLOCKED, statement=f"^({DDL}|LOCK )",
+          other_transactions=KEY_WRITE, trace="FOREIGN KEY"),
+    Cause("unchanged foreign key is not checked", "waits|40P01", "",
+          trace=r"(?s)FOREIGN KEY.*([0-9]): [^\n]*((UPDATE|INSERT INTO) postings|charge_posting).*"
+          r"\1: [^\n]*(UPDATE postings|charge_posting)"),
+    Cause("DDL with pending checks", "55006", "", statement=f"^{DDL}",
+          own_transaction=KEY_WRITE + "|postings", trace="INITIALLY DEFERRED"),
+    Cause("internal error of PostgreSQL", "XX000", "", statement=f"^{DDL}"),
+    Cause("changed row fails without a wait", "waits", "40001 row", other_transactions="KEY SHARE|postings"),
+    Cause("index builds of one table take turns", "", "waits|40P01", statement="^CREATE INDEX",
+          other_transactions="CREATE INDEX"),
+    Cause("misplaced DECLARE fails before its lock", "waits", "25P01", statement="^DECLARE"),
+    Cause("compact lock counts as a write", "23505|INSERT|SELECT", "waits", statement="INSERT|UPDATE",
+          other_transactions="lock_padding"),
 ]
+
+
+def list_open_transactions(trace):
+    """Returns the lines of each session since its last transaction end. The last line is the difference."""
+    lines_by_session = collections.defaultdict(list)
+    for line in trace:
+        lines_by_session[line[0]].append(line)
+        if re.fullmatch(r".: (COMMIT|ROLLBACK)  -- (?!waits).*", line):
+            lines_by_session[line[0]].clear()
+        elif line.endswith("  -- PREPARE TRANSACTION"):
+            lines_by_session["prepared"] += lines_by_session.pop(line[0])
+    return lines_by_session
 
 
 def find_documented_cause(comparison):
@@ -58,7 +90,11 @@ def find_documented_cause(comparison):
     difference = comparison.difference
     if difference.follows_race:
         return "order of resumed statements"
+    transactions = list_open_transactions(comparison.trace)
     parts = {"statement": difference.step.statement, "expected": difference.expected,
-             "actual": difference.actual, "trace": "\n".join(comparison.trace)}
+             "actual": difference.actual, "concurrent": "\n".join(difference.concurrent_statements),
+             "own_transaction": "\n".join(transactions.pop(str(difference.step.session_index))),
+             "other_transactions": "\n".join(sum(transactions.values(), [])),
+             "trace": "\n".join(comparison.trace)}
     return next((cause.name for cause in CAUSES
                  if all(re.search(getattr(cause, name), text) for name, text in parts.items())), None)

@@ -19,6 +19,13 @@ CHOICES = {
 }
 FOREIGN_KEY_OPTIONS = ["", "ON DELETE CASCADE ON UPDATE CASCADE", "ON DELETE SET NULL ON UPDATE RESTRICT",
                        "DEFERRABLE INITIALLY DEFERRED", "ON UPDATE CASCADE DEFERRABLE INITIALLY DEFERRED"]
+TRIGGERS = [
+    *(f"BEFORE UPDATE ON accounts FOR EACH ROW EXECUTE FUNCTION run_trigger_action({action})"
+      for action in ["set_branch", "set_code", "set_id"]),
+    *(f"{timing} UPDATE OR DELETE ON accounts FOR EACH ROW EXECUTE FUNCTION run_trigger_action({action})"
+      for timing, action in [("BEFORE", "skip_row"), ("BEFORE", "write_note"), ("AFTER", "write_note")]),
+    "BEFORE UPDATE OR DELETE ON accounts EXECUTE FUNCTION run_trigger_action(open_account)",
+    "BEFORE UPDATE ON accounts FOR EACH ROW EXECUTE FUNCTION copy_total()"]
 COMPACTING_STATEMENT = "SELECT count(*) FROM (SELECT FROM lock_padding FOR KEY SHARE) locked"
 TEMPLATES = {
     "read": """
@@ -134,6 +141,19 @@ TEMPLATES = {
         UPDATE accounts SET branch = 3 WHERE id = (SELECT id FROM accounts WHERE branch = {small} ORDER BY \
             id LIMIT 1 FOR UPDATE {policy}) RETURNING *
         LOCK accounts IN {table_mode} MODE NOWAIT""",
+    "routine": """
+        SELECT try_transfer({key}, {key}, {amount})
+        SELECT try_transfer({key}, {key}, 1), read_total()
+        SELECT id, charge_posting(id) FROM accounts WHERE id = {key} FOR {mode}
+        UPDATE accounts SET balance = balance + charge_posting({small}) WHERE id = {key} RETURNING *
+        UPDATE accounts SET branch = read_total() WHERE id = {key} RETURNING *
+        UPDATE accounts SET balance = balance - {amount} WHERE id = {key}""",
+    "trigger": """
+        SELECT * FROM accounts WHERE id = {key} FOR KEY SHARE
+        UPDATE accounts SET balance = balance + {small} WHERE id = {key} RETURNING *
+        DELETE FROM accounts WHERE id = {key}
+        INSERT INTO accounts VALUES ({key})
+        INSERT INTO accounts VALUES ({key}) ON CONFLICT (id) DO UPDATE SET balance = {small} RETURNING *""",
     "savepoint": """
         SAVEPOINT attempt
         SAVEPOINT attempt
@@ -205,6 +225,8 @@ def generate_schedule(seed):
     if "foreign_key" in features:
         steps.append(Step(0, "ALTER TABLE postings ADD FOREIGN KEY (account_id) REFERENCES accounts "
                           f"({generator.choice(['id', 'code'])}) {generator.choice(FOREIGN_KEY_OPTIONS)}"))
+    if "trigger" in features:
+        steps.append(Step(0, f"CREATE TRIGGER on_write {generator.choice(TRIGGERS)}"))
     while len(steps) < STEP_COUNT:
         index = generator.randrange(SESSION_COUNT)
         if not is_in_transaction[index] and generator.random() < 0.7:

@@ -4,6 +4,7 @@ import dataclasses
 import itertools
 import select
 import time
+from pathlib import Path
 
 from psycopg import pq
 
@@ -24,6 +25,7 @@ CREATE TABLE notes (id int, total int);
 INSERT INTO accounts VALUES (1, 1, 1, 1, 10), (2, 2, 1, 2, 20), (3, 3, 2, 2, 10), (4, 4, 2, 1, 20);
 INSERT INTO postings VALUES (1, 1, 1), (2, 2, 2), (3, 3, 3);
 INSERT INTO notes VALUES (1, 1), (2, 2)"""
+ROUTINES = Path(__file__).with_name("schedule_routines.sql").read_text()
 FINAL_QUERIES = ["SELECT * FROM accounts", "SELECT id, code FROM accounts WHERE code > 0",
                  "SELECT id, branch FROM accounts WHERE branch > 0",
                  "SELECT id FROM accounts WHERE card > 0 AND balance > 15", "SELECT * FROM postings",
@@ -46,6 +48,8 @@ class Difference:
     actual: str
     # Two statements have resumed together, in an order that neither server specifies.
     follows_race: bool
+    # The statements that the other sessions ran, or waited in, during the step.
+    concurrent_statements: list[str]
 
 
 @dataclasses.dataclass
@@ -53,6 +57,16 @@ class Comparison:
     trace: list[str] = dataclasses.field(default_factory=list)
     wait_count: int = 0
     difference: Difference | None = None
+
+
+def find_failure_reason(result):
+    """Returns the kind of a serialization failure, which is not compared, or an empty string."""
+    if result.error_field(pq.DiagnosticField.SQLSTATE) != b"40001":
+        return ""
+    message = result.error_field(pq.DiagnosticField.MESSAGE_PRIMARY)
+    if b"dependencies" in message:
+        return " dependencies"
+    return " table" if b" table " in message else " row"
 
 
 def format_result(result):
@@ -68,8 +82,10 @@ class Sessions:
 
     def __init__(self, server, **connection_options):
         self._monitor = server.connect(prepare_threshold=None)
+        self._monitor.execute(ROUTINES)
         self._connections = [server.connect(**connection_options) for _ in range(SESSION_COUNT)]
         self._partial_results = {}  # By the index of each session that runs a statement.
+        self.failure_reasons = {}  # Of the last statement of each session.
 
     def close(self):
         for connection in [self._monitor, *self._connections]:
@@ -81,6 +97,7 @@ class Sessions:
     def send_statement(self, session_index, statement):
         self._connections[session_index].pgconn.send_query(statement.encode())
         self._partial_results[session_index] = []
+        self.failure_reasons[session_index] = ""
 
     def collect_results(self):
         """Returns the results by session, once every unfinished statement waits for an idle lock holder."""
@@ -120,6 +137,7 @@ class Sessions:
             if (result := connection.get_result()) is None:
                 return True
             self._partial_results[session_index].append(format_result(result))
+            self.failure_reasons[session_index] = find_failure_reason(result)
         return False
 
     def _are_all_blocked_without_deadlock(self):
@@ -185,8 +203,10 @@ class ScheduleRunner:
                 if expected_result != actual_result:
                     comparison.trace.append(f"{running_step}\n   -- expected: {expected_result}\n"
                                             f"   -- actual: {actual_result}")
-                    comparison.difference = Difference(running_step, expected_result, actual_result,
-                                                       follows_race)
+                    others = [other.statement for other in running_steps.values() if other != running_step]
+                    comparison.difference = Difference(
+                        running_step, expected_result + self._postgresql.failure_reasons[running_index],
+                        actual_result + self._tallydb.failure_reasons[running_index], follows_race, others)
                     return comparison
                 if running_index == index or expected_result != WAITS:
                     comparison.trace.append(f"{running_step}  -- {expected_result}")

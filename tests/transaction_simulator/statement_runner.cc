@@ -29,7 +29,7 @@ Result<ReserveOutcome> ReserveIncrement(StatementScope& statement, Operation& op
   SetReply(operation, std::nullopt);
   std::string value;
   return statement.ReserveRow(
-      {MakeRowKey(operation.row_index), statement.GetNewestKnownIndex(), &request}, value, [&] {
+      {MakeRowKey(operation.row_index), statement.GetNewestKnownPosition(), &request}, value, [&] {
         SetReply(operation, DecodeRow(value));
         return operation.effect == Effect::kWritten;
       });

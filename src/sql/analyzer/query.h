@@ -200,6 +200,7 @@ struct TriggerGroup {
 struct Assignment {
   int column_index = 0;
   Expression* value = nullptr;
+  bool is_for_trigger = false;  // It keeps the old value, which a BEFORE trigger can replace.
 };
 
 struct IndexExpressions {
@@ -320,6 +321,7 @@ struct AnalyzedStatement {
   std::deque<TriggerGroup> trigger_groups;
   Arena constants;
   bool calls_volatile_function = false;
+  bool calls_volatile_routine = false;  // Of CREATE FUNCTION; it can lock rows.
   // Something reads the statement's snapshot, which must therefore precede every lock wait.
   bool needs_snapshot = false;
 };

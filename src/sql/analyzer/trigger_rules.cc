@@ -39,6 +39,12 @@ Result<const TriggerGroup*> MakeTriggerGroup(StatementBuilder& builder,
       ASSIGN_OR_RETURN(condition, AnalyzeStoredExpression(scope, trigger.condition));
       ASSIGN_OR_RETURN(condition, builder.CoerceArgument(condition, TypeId::kBool, "WHEN"));
     }
+    // A function that is not volatile reads the snapshot of the statement, and so must the search
+    // for rows that follows a statement trigger.
+    const Routine& function = *builder.GetCatalog().FindRoutine(trigger.routine_id);
+    statement.needs_snapshot |= function.volatility != Volatility::kVolatile ||
+                                (trigger.is_before && !trigger.is_row_level &&
+                                 modification.command != CommandKind::kInsert);
     TriggerGroup::Level& level = trigger.is_row_level ? group.row : group.statement;
     (trigger.is_before ? level.before : level.after).push_back({&trigger, condition});
   }
@@ -62,7 +68,8 @@ Status AttachTriggerGroups(StatementBuilder& builder, Modification& modification
   const Source& target = *modification.target;
   for (int index = 0; index < target.columns.GetSize(); ++index) {
     if (target.table->columns[index].is_dropped || AssignsColumn(modification, index)) continue;
-    modification.assignments.push_back({index, builder.MakeSlot(target.columns.begin + index)});
+    modification.assignments.push_back(
+        {index, builder.MakeSlot(target.columns.begin + index), /*is_for_trigger=*/true});
   }
   return {};
 }

@@ -76,7 +76,8 @@ Result<ConflictFinder::Finding> ConflictFinder::ReadRow(bool locks_absent_key,
       .wait_policy = wait_policy,
       .lock_absent_key = locks_absent_key,
       .rejects_new_row = true,
-      .expects_row = true};
+      .expects_row = true,
+      .is_lock_only = is_lock_only_};
   if (clause_.is_update) {
     ASSIGN_OR_RETURN(row_state_, statement.LockRow(row_key_, request, value_));
   } else if (locks_absent_key) {

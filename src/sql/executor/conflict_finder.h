@@ -8,8 +8,12 @@ namespace tallydb::sql {
 class ConflictFinder {
  public:
   ConflictFinder(Execution& execution, const Table& table, ConflictClause clause,
-                 TableWriter& writer)
-      : execution_(execution), clause_(std::move(clause)), table_(table), writer_(writer) {}
+                 TableWriter& writer, bool is_lock_only)
+      : execution_(execution),
+        clause_(std::move(clause)),
+        table_(table),
+        writer_(writer),
+        is_lock_only_(is_lock_only) {}
 
   // Returns true if a row conflicts; for DO UPDATE it is then locked, and in `conflicting_row`.
   // Otherwise the keys of the arbiters stay locked, so that the insert cannot conflict on them.
@@ -31,6 +35,7 @@ class ConflictFinder {
   const ConflictClause clause_;
   const Table& table_;
   TableWriter& writer_;
+  const bool is_lock_only_;
   IndexEntry inserted_entry_;
   IndexEntry conflicting_entry_;
   std::string row_key_;

@@ -4,6 +4,7 @@
 #include "sql/executor/constraint_checks.h"
 #include "sql/types/numeric.h"
 #include "sql/types/row_codec.h"
+#include "transaction/errors.h"
 
 namespace tallydb::sql {
 namespace {
@@ -28,11 +29,18 @@ EscrowWriter::EscrowWriter(const RowAccessPlan& plan, Execution& execution)
       row_(evaluator_.GetSlots(modification_.target->columns)),
       new_row_(row_.size()) {}
 
+bool EscrowWriter::TryEvaluate(const Expression& expression, Value& value) {
+  Status status = evaluator_.Evaluate(expression, value);
+  if (status.IsOk()) return true;
+  if (IsInterrupt(status)) interrupt_ = std::move(status);
+  return false;
+}
+
 bool EscrowWriter::EvaluateOffset(const ColumnOffset& offset, int scale, Amount& amount,
                                   Value& number) {
   amount = 0;
   if (offset.value == nullptr) return true;
-  if (!evaluator_.Evaluate(*offset.value, number).IsOk() || number.IsNull()) return false;
+  if (!TryEvaluate(*offset.value, number) || number.IsNull()) return false;
   const RoundedAmount rounded = ConvertToAmount(number, scale);
   amount = offset.is_subtracted ? -rounded.floor : rounded.floor;
   return rounded.is_exact;
@@ -58,7 +66,7 @@ bool EscrowWriter::AddIncrement(const IncrementedColumn& increment) {
   for (const ColumnBound& bound : increment.bounds) {
     Amount offset = 0;
     if (!EvaluateOffset(bound.offset, column.scale, offset, number) ||
-        !evaluator_.Evaluate(*bound.limit, number).IsOk()) {
+        !TryEvaluate(*bound.limit, number)) {
       return false;
     }
     if (number.IsNull()) {
@@ -91,7 +99,7 @@ bool EscrowWriter::BuildRequest() {
   size_t assigned_size_bytes = 0;
   for (const Assignment& assignment : update_.assignments) {
     Value value;
-    if (!evaluator_.Evaluate(*assignment.value, value).IsOk()) return false;
+    if (!TryEvaluate(*assignment.value, value)) return false;
     columns.push_back({static_cast<uint16_t>(assignment.column_index), kColumnAssigned});
     AppendRowValue(columns.back().assigned_value, value);
     assigned_size_bytes += columns.back().assigned_value.size();
@@ -125,12 +133,16 @@ Result<bool> EscrowWriter::MayMatch(std::string_view key) {
   return evaluator_.TestConditions(update_.other_conditions);
 }
 
-Result<ReserveOutcome> EscrowWriter::UpdateRow(std::string_view key, LogIndex read_index,
+Result<ReserveOutcome> EscrowWriter::UpdateRow(std::string_view key, RemovalPosition read_position,
                                                bool expects_row) {
-  if (!BuildRequest()) return ReserveOutcome::kNeedsExclusiveLock;
+  if (!BuildRequest()) {
+    RETURN_IF_ERROR(std::exchange(interrupt_, Status()));
+    return ReserveOutcome::kNeedsExclusiveLock;
+  }
   const auto reserve_row = [&](bool can_wait) {
-    return execution_.GetStatement().ReserveRow({key, read_index, &request_, expects_row, can_wait},
-                                                row_bytes_, [&] { return RunStatement(); });
+    return execution_.GetStatement().ReserveRow(
+        {key, read_position, &request_, expects_row, can_wait}, row_bytes_,
+        [&] { return RunStatement(); });
   };
   if (!update_.other_conditions.empty()) {
     ASSIGN_OR_RETURN(const ReserveOutcome outcome, reserve_row(/*can_wait=*/false));

@@ -11,15 +11,17 @@ class EscrowWriter {
   // `plan` must have a commuting_update.
   EscrowWriter(const RowAccessPlan& plan, Execution& execution);
 
-  // Updates the row that had `key` at `read_index`. Never returns kMustWait. After kReserved the
+  // Updates the row that had `key` at `read_position`. Never returns kMustWait. After kReserved the
   // target's slots hold the new row; otherwise their content is undefined. Uses the arena of the
   // evaluator.
-  Result<ReserveOutcome> UpdateRow(std::string_view key, LogIndex read_index, bool expects_row);
+  Result<ReserveOutcome> UpdateRow(std::string_view key, RemovalPosition read_position,
+                                   bool expects_row);
 
  private:
   // These return false if a value cannot be reserved, or if its evaluation fails. The ordinary
   // path then reports the error, provided that the row exists.
   bool BuildRequest();
+  bool TryEvaluate(const Expression& expression, Value& value);
   bool AddIncrement(const IncrementedColumn& increment);
   bool EvaluateOffset(const ColumnOffset& offset, int scale, Amount& amount, Value& number);
 
@@ -36,6 +38,7 @@ class EscrowWriter {
   std::vector<Value> new_row_;
   std::string row_bytes_;
   ReservationRequest request_;
+  Status interrupt_;  // Consumed by TryEvaluate.
 };
 
 }  // namespace tallydb::sql

@@ -104,7 +104,7 @@ RowLockRequest LockRows::MakeRequest(const Source& source, RowLockMode minimum_m
           .wait_policy = source.lock->wait_policy,
           .check_snapshot = is_write || !source.reads_latest,
           .rejects_new_row = source.reads_latest,
-          .is_lock_only = !is_write,
+          .is_lock_only = !is_write || HasBeforeRowTriggers(*node_.query->modification),
           .is_precondition = source.reads_latest && !is_write};
 }
 
@@ -163,15 +163,23 @@ Result<bool> LockRows::TestLockedVersions(std::string_view original_key) {
   return evaluator_.TestConditions(node_.conditions);
 }
 
+Result<bool> LockRows::MustReadBeforeWait(std::string_view recent_value) {
+  if (node_.has_filter || recent_value.empty()) return true;
+  const Source& source = *sources_[0];
+  RETURN_IF_ERROR(DecodeTableRow(*source.table, recent_value, evaluator_.GetSlots(source.columns)));
+  return can_fail_();
+}
+
 Result<LockRows::Outcome> LockRows::LockDirectly(RowLockMode minimum_mode) {
   const Source& source = *sources_[0];
   StatementScope& statement = execution_.GetStatement();
   LockedRow& row = rows_[0];
   RowLockRequest request = MakeRequest(source, minimum_mode);
   std::string_view key = direct_keys_->GetPrefix();
-  LogIndex read_index = statement.GetNewestKnownIndex();
+  RemovalPosition read_position = statement.GetNewestKnownPosition();
   if (const Index* index = direct_access_->index) {
-    ASSIGN_OR_RETURN(const bool is_found, statement.ReadNewestVersion(key, row.value, read_index));
+    ASSIGN_OR_RETURN(const bool is_found,
+                     statement.ReadNewestVersion(key, row.value, read_position));
     if (!is_found) return Outcome::kSkipped;
     RETURN_IF_ERROR(DecodeRowKey(*source.table, *index, key, row.value, direct_row_key_));
     key = direct_row_key_;
@@ -179,20 +187,27 @@ Result<LockRows::Outcome> LockRows::LockDirectly(RowLockMode minimum_mode) {
   }
   evaluator_.GetSlot(source.key_slot) = Value::MakeBytes(TypeId::kBytea, key);
   if (escrow_writer_) {
-    ASSIGN_OR_RETURN(const auto outcome, TryReserve(key, read_index, request.expects_row));
+    ASSIGN_OR_RETURN(const auto outcome, TryReserve(key, read_position, request.expects_row));
     if (outcome) return *outcome;
   }
 
-  // A row whose committed version fails the conditions must not cause a wait.
-  if (node_.has_filter) request.wait_policy = WaitPolicy::kSkipLocked;
-  ASSIGN_OR_RETURN(const LockedRowState state,
-                   statement.LockAndFollowRow(key, read_index, request, row.value, row.moved_key));
-  if (state == LockedRowState::kSkipped && node_.has_filter) {
-    is_direct_ = false;
-    RETURN_IF_ERROR(input_->Open());
-    ASSIGN_OR_RETURN(const bool has_candidate, FindCandidate());
-    if (!has_candidate) return Outcome::kSkipped;
-    return LockScannedRows(minimum_mode);
+  // A row whose committed version fails the conditions, or the update, must not cause a wait.
+  const bool defers_wait = node_.has_filter || can_fail_;
+  RowLockRequest first_request = request;
+  if (defers_wait) first_request.wait_policy = WaitPolicy::kSkipLocked;
+  row.value.clear();
+  ASSIGN_OR_RETURN(
+      LockedRowState state,
+      statement.LockAndFollowRow(key, read_position, first_request, row.value, row.moved_key));
+  if (state == LockedRowState::kSkipped && defers_wait) {
+    ASSIGN_OR_RETURN(const bool must_read, MustReadBeforeWait(row.value));
+    if (must_read) {
+      is_direct_ = false;
+      RETURN_IF_ERROR(input_->Open());
+      return Outcome::kSkipped;
+    }
+    ASSIGN_OR_RETURN(
+        state, statement.LockAndFollowRow(key, read_position, request, row.value, row.moved_key));
   }
   ASSIGN_OR_RETURN(const bool is_usable, IsUsable(source, state, row));
   if (!is_usable) return Outcome::kSkipped;
@@ -208,11 +223,11 @@ Result<LockRows::Outcome> LockRows::LockDirectly(RowLockMode minimum_mode) {
 }
 
 Result<std::optional<LockRows::Outcome>> LockRows::TryReserve(std::string_view key,
-                                                              LogIndex read_index,
+                                                              RemovalPosition read_position,
                                                               bool expects_row) {
   evaluator_.ResetArena(arena_);
   ASSIGN_OR_RETURN(const ReserveOutcome outcome,
-                   escrow_writer_->UpdateRow(key, read_index, expects_row));
+                   escrow_writer_->UpdateRow(key, read_position, expects_row));
   if (outcome == ReserveOutcome::kNeedsExclusiveLock) return std::optional<Outcome>();
   if (outcome == ReserveOutcome::kWrittenByStatement)
     RETURN_IF_ERROR(CheckRepeatedWrite(execution_.GetStatement(), key));
@@ -227,10 +242,10 @@ Result<LockRows::Outcome> LockRows::LockScannedRows(RowLockMode minimum_mode) {
   StatementScope& statement = execution_.GetStatement();
   const std::string_view first_key = evaluator_.GetSlot(sources_[0]->key_slot).GetBytes();
   if (escrow_writer_) {
-    RETURN_IF_ERROR(statement.TakeSnapshot());
     statement.RecordRevealedRead();
-    const LogIndex read_index = statement.FindSnapshot()->applied_index;
-    ASSIGN_OR_RETURN(const auto outcome, TryReserve(first_key, read_index, /*expects_row=*/true));
+    ASSIGN_OR_RETURN(const RemovalPosition read_position, statement.GetSnapshotPosition());
+    ASSIGN_OR_RETURN(const auto outcome,
+                     TryReserve(first_key, read_position, /*expects_row=*/true));
     if (outcome) return *outcome;
     for (const auto& [slot, value] : overwritten_slots_) evaluator_.GetSlot(slot) = value;
   }
@@ -275,26 +290,26 @@ Result<LockRows::Outcome> LockRows::LockSnapshotRow(const Source& source, RowLoc
   // FOR KEY SHARE ignores an update with which it does not conflict.
   bool ignores_update = request.mode == RowLockMode::kKeyShare;
   request.check_snapshot &= !ignores_update;
-  RETURN_IF_ERROR(statement.TakeSnapshot());  // The scan can have read only an own write.
-  const LogIndex read_index = statement.FindSnapshot()->applied_index;
+  ASSIGN_OR_RETURN(const RemovalPosition read_position, statement.GetSnapshotPosition());
   LockedRowState state = LockedRowState::kSkipped;
   if (ignores_update) {
     RowLockRequest attempt = request;
     attempt.wait_policy = WaitPolicy::kSkipLocked;
     ASSIGN_OR_RETURN(
-        state, statement.LockAndFollowRow(key, read_index, attempt, row.value, row.moved_key));
+        state, statement.LockAndFollowRow(key, read_position, attempt, row.value, row.moved_key));
   }
+  bool is_rewritten = false;  // A volatile function can then have another result.
   if (state == LockedRowState::kSkipped) {
     ignores_update &= !is_read_committed;
-    ASSIGN_OR_RETURN(
-        state, statement.LockAndFollowRow(key, read_index, request, row.value, row.moved_key));
+    ASSIGN_OR_RETURN(state, statement.LockAndFollowRow(key, read_position, request, row.value,
+                                                       row.moved_key, &is_rewritten));
   }
   if (state == LockedRowState::kAbsent && !is_read_committed) {
     return statement.ReportConcurrentWrite(/*is_present=*/false);
   }
   ASSIGN_OR_RETURN(const bool is_usable, IsUsable(source, state, row));
   if (!is_usable) return Outcome::kSkipped;
-  if (row.value == request.snapshot_value) return Outcome::kUnchanged;
+  if (row.value == request.snapshot_value && !is_rewritten) return Outcome::kUnchanged;
   if (ignores_update) {
     ASSIGN_OR_RETURN(const bool has_changed_key, HasChangedKey(source, row));
     if (!has_changed_key) return Outcome::kUnchanged;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "sql/executor/escrow_writer.h"
 #include "sql/executor/key_ranges.h"
 #include "sql/executor/operators.h"
@@ -31,6 +33,12 @@ class LockRows final : public BasicOperator<LockRowsPlan> {
   bool IsCandidateRead() const { return !is_direct_; }
   // Can be repeated for one candidate. Sets the key slots to the keys of the locked versions.
   Result<Outcome> LockCandidate(RowLockMode minimum_mode = RowLockMode::kKeyShare);
+  bool CanReserve() const { return escrow_writer_.has_value(); }
+  // Before a wait for a candidate that is not read, `can_fail` gets a recent version in its slots.
+  // If it returns true, the candidate is skipped, and FindCandidate reads it from the snapshot.
+  void SetFailurePredicate(std::function<Result<bool>()> can_fail) {
+    can_fail_ = std::move(can_fail);
+  }
 
  private:
   struct LockedRow {
@@ -47,10 +55,12 @@ class LockRows final : public BasicOperator<LockRowsPlan> {
   // `original_key` is the key at which the row of the first source was found.
   Result<bool> TestLockedVersions(std::string_view original_key);
   // Returns nothing if the update needs the exclusive lock.
-  Result<std::optional<Outcome>> TryReserve(std::string_view key, LogIndex read_index,
+  Result<std::optional<Outcome>> TryReserve(std::string_view key, RemovalPosition read_position,
                                             bool expects_row);
 
   bool CanLockDirectly() const;
+  // `recent_value` is empty if it is unknown.
+  Result<bool> MustReadBeforeWait(std::string_view recent_value);
   Result<Outcome> LockDirectly(RowLockMode minimum_mode);
   Result<Outcome> LockScannedRows(RowLockMode minimum_mode);
   Result<Outcome> LockSnapshotRow(const Source& source, RowLockRequest request, LockedRow& row);
@@ -63,6 +73,7 @@ class LockRows final : public BasicOperator<LockRowsPlan> {
   const AccessPath* direct_access_ = nullptr;  // Set if the plan allows a lock without a snapshot.
   std::optional<KeyRanges> direct_keys_;
   std::optional<EscrowWriter> escrow_writer_;
+  std::function<Result<bool>()> can_fail_;
   std::string direct_row_key_;
   bool is_direct_ = false;
   std::vector<LockedRow> rows_;                                 // Parallel to sources_.

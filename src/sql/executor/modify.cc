@@ -7,6 +7,7 @@
 #include "sql/executor/constraint_checks.h"
 #include "sql/executor/lock_rows.h"
 #include "sql/executor/write_router.h"
+#include "transaction/errors.h"
 
 namespace tallydb::sql {
 namespace {
@@ -34,7 +35,8 @@ class Modify : public BasicOperator<ModifyPlan> {
  protected:
   virtual Result<bool> WriteNextRow() = 0;
 
-  // Applies the assignments to the row in the target's slots.
+  // Applies the assignments to the row in the target's slots. Unless a trigger can still change the
+  // result, also completes and checks it.
   Status ComputeNewRow() {
     evaluator_.SetArena(arena_);
     std::ranges::copy(row_, new_row_.begin());
@@ -42,7 +44,21 @@ class Modify : public BasicOperator<ModifyPlan> {
     for (const Assignment& assignment : modification_.assignments) {
       RETURN_IF_ERROR(evaluator_.Evaluate(*assignment.value, new_row_[assignment.column_index]));
     }
-    return {};
+    return has_before_triggers_ ? Status() : CheckNewRow();
+  }
+
+  Status CheckNewRow() {
+    ASSIGN_OR_RETURN(new_target_, router_.FindTarget(new_row_));
+    evaluator_.SetArena(arena_);
+    return CompleteAndCheckRow(new_target_->rules, new_row_, evaluator_);
+  }
+
+  // These two require CheckNewRow.
+  bool ChangesPartition(const WriteTarget& old_target) const {
+    return new_target_->rules.table->id != old_target.rules.table->id;
+  }
+  bool ChangesKey(const WriteTarget& old_target) const {
+    return ChangesPartition(old_target) || old_target.writer.ChangesKey(row_, new_row_);
   }
 
   // Deletes the locked row `key`, which is in the target's slots, or replaces it by new_row_. It
@@ -58,6 +74,7 @@ class Modify : public BasicOperator<ModifyPlan> {
       ASSIGN_OR_RETURN(const bool is_accepted,
                        triggers_.FireBeforeRow(*group, row_, new_row, arena_));
       if (!is_accepted) return false;
+      if (has_before_triggers_ && !is_delete) RETURN_IF_ERROR(CheckNewRow());
       ASSIGN_OR_RETURN(is_replaced, statement.IsWrittenSince(key, write_count));
     }
     if (is_replaced) {
@@ -66,6 +83,11 @@ class Modify : public BasicOperator<ModifyPlan> {
     }
     evaluator_.SetArena(arena_);
     ASSIGN_OR_RETURN(WriteTarget* const target, router_.FindTarget(row_));
+    if (has_before_triggers_) {
+      const bool removes_key = is_delete || ChangesKey(*target);
+      RETURN_IF_ERROR(target->writer.LockForWrite(
+          key, removes_key ? RowLockMode::kUpdate : RowLockMode::kNoKeyUpdate));
+    }
     RETURN_IF_ERROR(is_delete ? target->writer.Delete(key, row_) : ReplaceRow(key, *target));
     if (group != nullptr) RETURN_IF_ERROR(triggers_.QueueAfterRow(*group, row_, new_row));
     std::ranges::copy(new_row, row_.begin());
@@ -73,22 +95,21 @@ class Modify : public BasicOperator<ModifyPlan> {
   }
 
   Status ReplaceRow(std::string_view key, WriteTarget& old_target) {
-    ASSIGN_OR_RETURN(WriteTarget* const target, router_.FindTarget(new_row_));
-    RETURN_IF_ERROR(CompleteAndCheckRow(target->rules, new_row_, evaluator_));
-    if (target->rules.table->id == old_target.rules.table->id)
-      return target->writer.Update(key, row_, new_row_);
+    if (!ChangesPartition(old_target)) return old_target.writer.Update(key, row_, new_row_);
     if (modification_.on_conflict)
       return {StatusCode::kFeatureNotSupported,
               "ON CONFLICT DO UPDATE cannot move a row to another partition"};
-    return old_target.writer.Move(key, row_, new_row_, target->writer);
+    return old_target.writer.Move(key, row_, new_row_, new_target_->writer);
   }
 
   const Modification& modification_ = *node_.query->modification;
   const Table& table_ = *modification_.target->table;
+  const bool has_before_triggers_ = HasBeforeRowTriggers(modification_);
   UserTriggers& triggers_ = execution_.GetUserTriggers();
   const std::span<Value> row_ = evaluator_.GetSlots(modification_.target->columns);
   std::vector<Value> new_row_ = std::vector<Value>(row_.size());
   WriteRouter router_{execution_, modification_};
+  WriteTarget* new_target_ = nullptr;  // Of new_row_.
 
  private:
   std::vector<int> ListDroppedColumns() const {
@@ -104,7 +125,9 @@ class Modify : public BasicOperator<ModifyPlan> {
 
 class UpdateOrDelete final : public Modify {
  public:
-  using Modify::Modify;
+  UpdateOrDelete(const PlanNode& node, Execution& execution) : Modify(node, execution) {
+    if (computes_before_lock_) rows_.SetFailurePredicate([this] { return CanUpdateFail(); });
+  }
 
   Result<bool> WriteNextRow() override {
     while (true) {
@@ -117,22 +140,30 @@ class UpdateOrDelete final : public Modify {
   }
 
  private:
-  // Returns true if an assignment can lock or write, itself or by reading a WITH query.
-  bool HasAssignmentWithSideEffects() const {
-    const bool has_common_tables = !execution_.GetPlan().statement.common_tables.empty();
-    return std::ranges::any_of(modification_.assignments, [&](const Assignment& assignment) {
-      return !(has_common_tables ? CanRepeatCheaply(assignment.value)
-                                 : CanRepeat(assignment.value));
-    });
+  // Runs the parts of ComputeNewRow that have no side effect, and returns true if one fails.
+  Result<bool> CanUpdateFail() {
+    evaluator_.SetArena(arena_);
+    std::ranges::copy(row_, new_row_.begin());
+    Status status;
+    for (const Assignment& assignment : modification_.assignments) {
+      if (status.IsOk() && CanRepeatCheaply(assignment.value))
+        status = evaluator_.Evaluate(*assignment.value, new_row_[assignment.column_index]);
+    }
+    const WriteRules& rules = *modification_.rules;
+    if (status.IsOk() && !has_before_triggers_ && std::ranges::all_of(rules.checks, CanRepeat))
+      status = CompleteAndCheckRow(rules, new_row_, evaluator_);
+    if (IsInterrupt(status)) return status;
+    return !status.IsOk();
   }
 
   Result<bool> WriteCandidate() {
     StatementScope& statement = execution_.GetStatement();
     const bool is_update = modification_.command == CommandKind::kUpdate;
-    // As in PostgreSQL, the locks of an assignment precede that of the row.
-    bool is_computed = has_side_effects_ && rows_.IsCandidateRead();
+    bool is_computed = computes_before_lock_ && rows_.IsCandidateRead();
     if (is_computed) RETURN_IF_ERROR(ComputeNewRow());
-    for (RowLockMode mode = RowLockMode::kNoKeyUpdate;; mode = RowLockMode::kUpdate) {
+    const bool locks_key = has_before_triggers_ && router_.GetNamedTarget().writer.AssignsKey();
+    for (auto mode = locks_key ? RowLockMode::kUpdate : RowLockMode::kNoKeyUpdate;;
+         mode = RowLockMode::kUpdate) {
       const uint64_t write_count = statement.GetWriteCount();
       ASSIGN_OR_RETURN(const LockRows::Outcome outcome, rows_.LockCandidate(mode));
       if (outcome == LockRows::Outcome::kSkipped) return false;
@@ -141,7 +172,8 @@ class UpdateOrDelete final : public Modify {
       if (is_update && !is_computed) RETURN_IF_ERROR(ComputeNewRow());
       const std::string_view key = evaluator_.GetSlot(modification_.target->key_slot).GetBytes();
       ASSIGN_OR_RETURN(const WriteTarget* target, router_.FindTarget(row_));
-      if (mode != RowLockMode::kUpdate && target->writer.ChangesKey(row_, new_row_)) {
+      if (is_update && mode != RowLockMode::kUpdate && !has_before_triggers_ &&
+          ChangesKey(*target)) {
         // A wait with the weaker lock would deadlock with a holder of KEY SHARE that then updates.
         ASSIGN_OR_RETURN(const bool is_upgraded, statement.UpgradeOrUndoLastRowLock(key));
         if (!is_upgraded) continue;
@@ -151,7 +183,9 @@ class UpdateOrDelete final : public Modify {
   }
 
   LockRows& rows_ = dynamic_cast<LockRows&>(*input_);
-  const bool has_side_effects_ = HasAssignmentWithSideEffects();
+  // As in PostgreSQL, the locks and errors of the new row precede the lock of the old one.
+  const bool computes_before_lock_ =
+      modification_.command == CommandKind::kUpdate && !rows_.CanReserve();
 };
 
 class Insert final : public Modify {
@@ -199,7 +233,7 @@ class Insert final : public Modify {
     EncodeIndexColumns(*table_.primary_key, inserted_row_, reserved_key_);
     for (std::string unused_value;;) {
       ASSIGN_OR_RETURN(const ReserveOutcome outcome,
-                       escrow_writer_->UpdateRow(reserved_key_, statement.GetNewestKnownIndex(),
+                       escrow_writer_->UpdateRow(reserved_key_, statement.GetNewestKnownPosition(),
                                                  /*expects_row=*/false));
       if (outcome == ReserveOutcome::kWrittenByStatement) return MakeRepeatedUpsertError();
       if (outcome != ReserveOutcome::kAbsent) return outcome == ReserveOutcome::kReserved;

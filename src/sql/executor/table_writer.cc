@@ -40,6 +40,10 @@ TableWriter::TableWriter(Execution& execution, const WriteRules& rules,
       ListKeyColumns(table_), std::back_inserter(assigned_key_columns_), [&](int index) {
         return std::ranges::count(assignments, index, &Assignment::column_index) > 0;
       });
+  assigns_key_ = std::ranges::any_of(assignments, [&](const Assignment& assignment) {
+    return !assignment.is_for_trigger &&
+           std::ranges::count(assigned_key_columns_, assignment.column_index) > 0;
+  });
   for (const Index& index : table_.indexes) {
     if (assigns_primary_key_ || !index.predicate.empty() ||
         ReadsAssignedColumn(rules, rules.indexes[&index - table_.indexes.data()].keys,
@@ -83,6 +87,11 @@ Status TableWriter::InsertRowAndEntries(RowView row) {
     RETURN_IF_ERROR(InsertRowEntry(index, key_, row));
   }
   return {};
+}
+
+Status TableWriter::LockForWrite(std::string_view key, RowLockMode mode) {
+  const RowLockRequest request{.mode = mode, .check_snapshot = false};
+  return execution_.GetStatement().LockRow(key, request, locked_value_).GetStatus();
 }
 
 Status TableWriter::Update(std::string_view key, RowView old_row, RowView new_row) {

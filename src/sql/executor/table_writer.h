@@ -20,11 +20,15 @@ class TableWriter {
               std::span<const Assignment> assignments = {});
 
   Status Insert(RowView row);
-  // These two refer to the columns of ListKeyColumns.
-  bool AssignsKey() const { return !assigned_key_columns_.empty(); }
+  // These two refer to the columns of ListKeyColumns. A trigger can change one that the statement
+  // does not assign.
+  bool AssignsKey() const { return assigns_key_; }
   bool ChangesKey(RowView old_row, RowView new_row) const {
-    return AssignsKey() && !HaveIdenticalColumns(old_row, new_row, assigned_key_columns_);
+    return !assigned_key_columns_.empty() &&
+           !HaveIdenticalColumns(old_row, new_row, assigned_key_columns_);
   }
+  // Raises the lock that the transaction has on the row `key` to a write lock in `mode`.
+  Status LockForWrite(std::string_view key, RowLockMode mode);
   // These require the lock of the row `key`: kUpdate, or kNoKeyUpdate unless ChangesKey holds.
   Status Update(std::string_view key, RowView old_row, RowView new_row);
   Status Delete(std::string_view key, RowView row);
@@ -69,6 +73,7 @@ class TableWriter {
   const Table& table_;
   const std::span<const ReferentialTrigger* const> triggers_;
   bool assigns_primary_key_ = false;
+  bool assigns_key_ = false;
   std::vector<int> assigned_key_columns_;
   std::vector<const Index*> updated_indexes_;  // Those whose entry an update can change.
   std::string key_;

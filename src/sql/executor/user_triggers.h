@@ -59,6 +59,12 @@ class UserTriggers {
   std::string payload_;
 };
 
+// If so, an existing row is at first only locked, and gets its write lock after the triggers.
+inline bool HasBeforeRowTriggers(const Modification& modification) {
+  return modification.change_triggers != nullptr &&
+         !modification.change_triggers->row.before.empty();
+}
+
 // Fires the triggers of `table` for TRUNCATE.
 Status FireTruncateTriggers(const Table& table, bool is_before, const EvaluationContext& context);
 

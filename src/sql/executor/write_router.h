@@ -15,7 +15,8 @@ struct WriteTarget {
               ConflictClause clause)
       : rules(std::move(table_rules)),
         writer(execution, rules, modification.triggers, modification.assignments),
-        conflicts(execution, *rules.table, std::move(clause), writer) {}
+        conflicts(execution, *rules.table, std::move(clause), writer,
+                  HasBeforeRowTriggers(modification)) {}
   WriteTarget(const WriteTarget&) = delete;
 
   const WriteRules rules;

@@ -148,7 +148,8 @@ std::shared_ptr<const CommutingUpdate> MatchCommutingUpdate(const Query& query,
   const Table& table = *modification.target->table;
   const SlotRange row = modification.target->columns;
   if (table.row_locking != RowLocking::kEscrow ||
-      !std::ranges::all_of(conditions, CanRepeatCheaply)) {
+      !std::ranges::all_of(conditions, CanRepeatCheaply) ||
+      !std::ranges::all_of(modification.rules->checks, CanRepeat)) {
     return nullptr;
   }
   auto update = std::make_shared<CommutingUpdate>();

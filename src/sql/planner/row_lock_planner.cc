@@ -99,6 +99,11 @@ bool IsDirectLookup(const AnalyzedStatement& statement, const Query& query, cons
   if (statement.needs_snapshot) return false;
   // Such a function could wait before the lookup, which would then find a later row.
   if (statement.calls_volatile_function && !statement.common_tables.empty()) return false;
+  // The locks of an assignment precede that of its row.
+  if (statement.calls_volatile_routine && query.modification &&
+      !std::ranges::all_of(query.modification->assignments, CanRepeat, &Assignment::value)) {
+    return false;
+  }
   const bool runs_once = &query == statement.root || query.modification;
   // The conditions run after the lock is taken.
   return runs_once && std::ranges::all_of(query.planned_conditions, CanRepeat) &&

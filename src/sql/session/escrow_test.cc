@@ -66,6 +66,47 @@ class EscrowTest : public testing::Test {
   TestClient third_{node_};
 };
 
+TEST_F(EscrowTest, BoundAndOtherReadOfAnUnchangedColumnDoNotConflict) {
+  BeginUpdate(first_, "UPDATE t SET v = v + 1 WHERE id < 2");
+  ASSERT_FALSE(MustWait(MakeIncrement(1) + " RETURNING id"));
+  ASSERT_EQ(RunQuery(second_, "BEGIN; " + MakeIncrement(1) + " RETURNING id"), "1");
+  EXPECT_FALSE(MustWait("UPDATE t SET v = v + 1 WHERE id < 2"));
+}
+
+TEST_F(EscrowTest, ConstraintThatWritesLosesNoDelta) {
+  ASSERT_EQ(RunQuery(first_,
+                     "CREATE TABLE calls (id int); "
+                     "CREATE FUNCTION log_call(int) RETURNS bool LANGUAGE sql "
+                     "AS 'INSERT INTO calls VALUES ($1) RETURNING true'; "
+                     "CREATE FUNCTION is_valid(int) RETURNS bool LANGUAGE plpgsql "
+                     "AS 'BEGIN RETURN log_call($1); END'; "
+                     "ALTER TABLE t ADD CHECK (is_valid(id))"),
+            "ALTER TABLE");
+  EXPECT_EQ(RunQuery(first_, MakeIncrement(1)), "UPDATE 1");
+  EXPECT_EQ(ReadBalance(), "11");
+  EXPECT_EQ(RunQuery(first_, "ALTER FUNCTION is_valid STABLE; " + MakeIncrement(1)), "ERROR 0A000");
+}
+
+TEST_F(EscrowTest, CancellationInADeltaEndsTheStatement) {
+  ASSERT_EQ(RunQuery(first_,
+                     "CREATE SEQUENCE calls; "
+                     "CREATE FUNCTION get_fee() RETURNS int STABLE LANGUAGE plpgsql AS $$BEGIN "
+                     "IF nextval('calls') = 1 THEN "
+                     "PERFORM pg_cancel_backend(pg_backend_pid()), pg_sleep(60); "
+                     "END IF; RETURN 1; END$$"),
+            "CREATE FUNCTION");
+  EXPECT_EQ(RunQuery(first_, "UPDATE t SET v = v + get_fee() WHERE id = 1"), "ERROR 57014");
+}
+
+TEST_F(EscrowTest, RowsBeyondTheSizeLimitTakeTheExclusiveLock) {
+  ASSERT_EQ(
+      RunQuery(first_, "ALTER TABLE t ADD memo text; UPDATE t SET memo = repeat('x', 3000000)"),
+      "UPDATE 2");
+  ASSERT_EQ(RunQuery(first_, "BEGIN; UPDATE t SET v = v + 1"), "UPDATE 2");
+  EXPECT_FALSE(MustWait(MakeIncrement(1)));
+  EXPECT_TRUE(MustWait("UPDATE t SET v = v + 1 WHERE id = 2"));
+}
+
 TEST_F(EscrowTest, OnlyCommutativeWritesShareAReservedRow) {
   BeginUpdate(first_, MakeIncrement(1));
   for (const char* text : {
@@ -211,6 +252,18 @@ TEST_F(EscrowTest, LargeTransactionCommitsItsReservations) {
   ASSERT_EQ(RunQuery(second_, "COMMIT PREPARED 'g'"), "COMMIT PREPARED");
   ASSERT_EQ(RunQuery(second_, "UPDATE t SET v = v + 1"), "UPDATE 20000");
   EXPECT_EQ(RunQuery(second_, "SELECT sum(v) FROM t"), "20013");
+}
+
+TEST_F(EscrowTest, IncrementsPassADeletionThatKeyShareLocksBlock) {
+  const std::string key_share = "BEGIN; SELECT FROM t WHERE id = 1 FOR KEY SHARE";
+  ASSERT_OK(first_.Query(key_share + "; PREPARE TRANSACTION 'forgotten'").error);
+  ASSERT_OK(first_.Query(key_share).error);
+  auto deletion = StartWaitingQuery(third_, "DELETE FROM t WHERE id = 1 RETURNING v");
+  EXPECT_EQ(RunQuery(first_, MakeIncrement(1)), "UPDATE 1");
+  EXPECT_EQ(RunQuery(second_, MakeIncrement(1)), "UPDATE 1");
+  EXPECT_EQ(RunQuery(first_, "COMMIT"), "COMMIT");
+  EXPECT_EQ(RunQuery(second_, "ROLLBACK PREPARED 'forgotten'"), "ROLLBACK PREPARED");
+  EXPECT_EQ(deletion.get(), "12");
 }
 
 TEST_F(EscrowTest, ReservationHeldBackForAWaiterResumesIfTheWaiterStaysBlocked) {

@@ -19,6 +19,7 @@ class OpenTableGuard {
     if (node.node_case != PG_QUERY__NODE__NODE_ALTER_TABLE_STMT &&
         node.node_case != PG_QUERY__NODE__NODE_DROP_STMT &&
         node.node_case != PG_QUERY__NODE__NODE_INDEX_STMT &&
+        node.node_case != PG_QUERY__NODE__NODE_REINDEX_STMT &&
         node.node_case != PG_QUERY__NODE__NODE_TRUNCATE_STMT) {
       return;
     }
@@ -37,13 +38,18 @@ class OpenTableGuard {
     }
   }
 
+  Status CheckTableIsUnused(ObjectId id, std::string_view command_name) const {
+    const auto table = tables_.find(id);
+    if (table == tables_.end()) return MakeOkStatus();
+    return MakeError(StatusCode::kObjectInUse,
+                     "cannot {} \"{}\" because it is being used by active queries or pending "
+                     "trigger events in this session",
+                     command_name, table->second.name);
+  }
+
   Status CheckTablesAreUnchanged(std::string_view command_name) const {
     for (const auto& [id, table] : tables_) {
-      if (FindChange(id) == table.change) continue;
-      return MakeError(StatusCode::kObjectInUse,
-                       "cannot {} \"{}\" because it is being used by active queries or pending "
-                       "trigger events in this session",
-                       command_name, table.name);
+      if (FindChange(id) != table.change) return CheckTableIsUnused(id, command_name);
     }
     for (const auto& [id, table_name] : pending_constraints_) {
       if (catalog_.Get()->FindConstraintTable(id) != nullptr) continue;
@@ -124,6 +130,7 @@ Result<std::string> RunSchemaCommand(SessionContext& context, PortalTable& porta
     return MakeUnsupportedError("DDL in a function that DDL calls");
   const ScopedValue<std::optional<ObjectId>> altered_table(context.GetAlteredTableId(),
                                                            FindAlteredTable(context, node));
+  RETURN_IF_ERROR(guard.CheckTableIsUnused(*context.GetAlteredTableId(), command.tag));
   ExecutionEnvironment environment = statement.GetEnvironment();
   environment.deferred_checks = nullptr;
   SchemaEditor editor({environment, context.GetTransactionCatalog(),

@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 
 #include "sql/parser/option_list.h"
+#include "sql/system/name_resolver.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {
@@ -10,6 +11,21 @@ namespace {
 
 bool IsShowAll(const PgQuery__VariableShowStmt& statement) {
   return std::string_view(statement.name) == "all";
+}
+
+// Returns the tables with a constraint of that name in the first searched schema that has one.
+Result<std::vector<const Table*>> ResolveConstraintTables(const Catalog& catalog,
+                                                          const QualifiedName& name) {
+  ASSIGN_OR_RETURN(const std::vector<ObjectId> schema_ids, ListSearchedSchemas(catalog, name));
+  std::vector<const Table*> tables;
+  for (const ObjectId schema_id : schema_ids) {
+    for (const auto& [id, table] : catalog.GetTables()) {
+      if (table->schema_id == schema_id && table->HasConstraint(name.name))
+        tables.push_back(table.get());
+    }
+    if (!tables.empty()) return tables;
+  }
+  return MakeError(StatusCode::kUndefinedObject, "constraint \"{}\" does not exist", name.name);
 }
 
 void WarnAboutSetOutsideBlock(SessionContext& context, std::string_view form) {
@@ -84,10 +100,10 @@ Status SetConstraintModes(SessionContext& context, const PgQuery__ConstraintsSet
   if (statement.n_constraints == 0) modes = {.are_all_deferred = statement.deferred != 0};
   for (const ParseNode* node : PARSE_LIST(statement, constraints)) {
     const std::string_view name = node->range_var->relname;
-    bool is_found = false;
-    for (const auto& [id, table] : context.GetCatalog().GetTables()) {
-      if (!table->HasConstraint(name)) continue;
-      is_found = true;
+    ASSIGN_OR_RETURN(const auto tables,
+                     ResolveConstraintTables(context.GetCatalog(),
+                                             QualifiedName::FromRangeVariable(*node->range_var)));
+    for (const Table* table : tables) {
       const auto key = std::ranges::find(table->foreign_keys, name, &ForeignKey::name);
       const auto trigger = std::ranges::find(table->triggers, name, &Trigger::name);
       if (trigger != table->triggers.end() && trigger->is_deferrable) {
@@ -98,8 +114,6 @@ Status SetConstraintModes(SessionContext& context, const PgQuery__ConstraintsSet
         return MakeError(StatusCode::kWrongObjectType, "constraint \"{}\" is not deferrable", name);
       }
     }
-    if (!is_found)
-      return MakeError(StatusCode::kUndefinedObject, "constraint \"{}\" does not exist", name);
   }
   return block.RunDeferredChecks(/*is_commit=*/false);
 }

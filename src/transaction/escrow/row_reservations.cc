@@ -1,9 +1,13 @@
 #include "transaction/escrow/row_reservations.h"
 
-#include <bit>
-
 namespace tallydb {
 namespace {
+
+// True if the `uses` of a column can change a result of `other_uses` that no range covers.
+bool CanInvalidateUses(ColumnUses uses, const AmountRange& partial_deltas, ColumnUses other_uses) {
+  if ((uses & kColumnAssigned) != 0 && (other_uses & ~kColumnAssigned) != 0) return true;
+  return partial_deltas.minimum != partial_deltas.maximum && (other_uses & kColumnRead) != 0;
+}
 
 std::string_view FindColumnValue(const ColumnCodec& codec, std::string_view row,
                                  uint16_t column_index) {
@@ -101,8 +105,8 @@ ReservationDecision RowReservations::Decide(const ColumnCodec& codec, std::strin
   for (size_t index = 0; index < request.reservation.columns.size(); ++index) {
     const ColumnReservation& column = request.reservation.columns[index];
     const ColumnTotals& totals = GetTotals(column.column_index);
-    const unsigned other_uses = totals.GetUses();
-    if (other_uses != 0 && !std::has_single_bit(other_uses | column.uses)) {
+    if (CanInvalidateUses(column.uses, column.partial_deltas, totals.GetUses()) ||
+        CanInvalidateUses(totals.GetUses(), totals.partial_deltas, column.uses)) {
       has_conflict = true;
       continue;
     }

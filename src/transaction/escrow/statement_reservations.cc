@@ -34,6 +34,7 @@ Result<ReserveOutcome> StatementScope::ReserveRow(const RowReservationRequest& r
   }
 
   const uint64_t write_number = write_set.GetWriteCount();
+  size_t reserved_size_bytes = 0;
   ReservationDecision decision = ReservationDecision::kRowChanged;
   while (decision == ReservationDecision::kRowChanged) {
     const RowLockRequest lock_request{
@@ -41,10 +42,14 @@ Result<ReserveOutcome> StatementScope::ReserveRow(const RowReservationRequest& r
         .expects_row = request.expects_row,
         .is_increment = true};
     std::string moved_key;
-    ASSIGN_OR_RETURN(const LockedRowState state, LockAndFollowRow(request.key, request.read_index,
-                                                                  lock_request, value, moved_key));
+    ASSIGN_OR_RETURN(
+        const LockedRowState state,
+        LockAndFollowRow(request.key, request.read_position, lock_request, value, moved_key));
     if (state == LockedRowState::kSkipped) return ReserveOutcome::kMustWait;
-    if (!moved_key.empty()) {
+    reserved_size_bytes =
+        (owner.reservations.empty() ? 0 : owner.reservations.back().total_size_bytes) +
+        request.reservation->reservation.default_row.size() + (write ? 0 : value.size());
+    if (!moved_key.empty() || reserved_size_bytes > node.options.maximum_reserved_size_bytes) {
       UndoLastRowLock();
       return ReserveOutcome::kNeedsExclusiveLock;
     }
@@ -65,9 +70,15 @@ Result<ReserveOutcome> StatementScope::ReserveRow(const RowReservationRequest& r
           *node.column_codec, owner.reservations[*previous_position].reservation, buffer, value));
     }
     ASSIGN_OR_RETURN(const bool is_match, run_statement());
+    if (write_set.GetWriteCount() != write_number) {
+      return MakeError(StatusCode::kFeatureNotSupported,
+                       "a function in a commutative update has written a row")
+          .WithHint("Declare the function VOLATILE.");
+    }
     if (!is_match) return ReserveOutcome::kSkipped;
     // Only kMaximumAmount refuses a statement that succeeds.
     if (decision == ReservationDecision::kRefused) return ReserveOutcome::kNeedsExclusiveLock;
+    owner.reservations.back().total_size_bytes = reserved_size_bytes;
     buffer.clear();
     AppendReservation(buffer, owner.reservations.back().reservation);
     RETURN_IF_ERROR(AddWrite({kReservationWrite, request.key, buffer}));

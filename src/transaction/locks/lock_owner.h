@@ -47,6 +47,7 @@ struct HeldReservation {
   Reservation reservation;
   uint64_t write_number = 0;                // Of its kReservationWrite in the write set.
   std::optional<size_t> previous_position;  // Of the row's previous state in the same list.
+  size_t total_size_bytes = 0;              // Of the rows of this and the earlier reservations.
   bool is_final = false;                    // The commit writes it.
 };
 

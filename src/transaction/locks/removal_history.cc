@@ -19,14 +19,13 @@ size_t GetRemovalSizeBytes(const RowRemoval& removal) {
 
 void RemovalList::Add(RowRemoval::Kind kind, std::string_view key, std::string_view new_key) {
   if (size_bytes_ >= kMaximumRemovalListSizeBytes) {
-    if (kind == RowRemoval::Kind::kDeleted) return;
-    kind = RowRemoval::Kind::kUnknown;
+    if (kind != RowRemoval::Kind::kDeleted) kind = RowRemoval::Kind::kUnknown;
     key = key.substr(0, kKeyspacePrefixSizeBytes);
     new_key = {};
   }
   for (const RowRemoval& removal : removals_ | std::views::reverse) {
     if (!removal.CoversKeyspace()) break;
-    if (removal.key == key) return;
+    if (removal.key == key && removal.kind == kind) return;
   }
   removals_.push_back({kind, std::string(key), std::string(new_key)});
   size_bytes_ += GetRemovalSizeBytes(removals_.back());
@@ -48,12 +47,12 @@ void RemovalHistory::AddCommit(const RemovalList& removals, LogIndex index) {
   const bool has_replacement =
       std::ranges::count(removals.GetRemovals(), RowRemoval::Kind::kReplaced, &RowRemoval::kind) >
       0;
-  Position position{index, removals.GetPrecedingCount()};
+  RemovalPosition position{index, removals.GetPrecedingCount()};
   for (const RowRemoval& removal : removals.GetRemovals()) {
     ++position.sequence;
     if (removal.kind == RowRemoval::Kind::kReplaced) continue;
     if (removal.CoversKeyspace()) {
-      MarkIncomplete(removal.key, index);
+      MarkIncomplete(removal.key, index, removal.kind == RowRemoval::Kind::kDeleted);
       continue;
     }
     Shard& shard = GetShard(removal.key);
@@ -62,19 +61,34 @@ void RemovalHistory::AddCommit(const RemovalList& removals, LogIndex index) {
     const Entry& entry = shard.entries.emplace_back(Entry{removal, position, is_plain_deletion});
     shard.removals_by_key[{entry.removal.key, position}] = &entry.removal;
     shard.size_bytes += GetRemovalSizeBytes(removal);
-    for (; shard.size_bytes > shard_capacity_bytes_; shard.entries.pop_front()) {
-      const Entry& oldest = shard.entries.front();
-      if (!oldest.is_plain_deletion) {
-        MarkIncomplete(oldest.removal.key, oldest.position.index);
-      }
-      shard.removals_by_key.erase({oldest.removal.key, oldest.position});
-      shard.size_bytes -= GetRemovalSizeBytes(oldest.removal);
-    }
+    ++shard.entry_counts[GetKeyspace(removal.key)];
+    EvictEntries(shard);
   }
   RaiseAtomicIndex(last_index_, index);
 }
 
-std::optional<RowRemoval> RemovalHistory::SearchShard(std::string_view key, Position& position) {
+// The deletions from a queue table must not make the history of every other table incomplete.
+void RemovalHistory::EvictEntries(Shard& shard) {
+  constexpr size_t kProtectedEntryCount = 64;  // Per keyspace.
+  size_t remaining_skip_count = 4 * kProtectedEntryCount;
+  while (shard.size_bytes > shard_capacity_bytes_) {
+    const Entry& oldest = shard.entries.front();
+    const auto count = shard.entry_counts.find(GetKeyspace(oldest.removal.key));
+    if (count->second <= kProtectedEntryCount && remaining_skip_count > 0) {
+      --remaining_skip_count;
+      shard.entries.splice(shard.entries.end(), shard.entries, shard.entries.begin());
+      continue;
+    }
+    if (--count->second == 0) shard.entry_counts.erase(count);
+    MarkIncomplete(oldest.removal.key, oldest.position.index, oldest.is_plain_deletion);
+    shard.removals_by_key.erase({oldest.removal.key, oldest.position});
+    shard.size_bytes -= GetRemovalSizeBytes(oldest.removal);
+    shard.entries.pop_front();
+  }
+}
+
+std::optional<RowRemoval> RemovalHistory::SearchShard(std::string_view key,
+                                                      RemovalPosition& position) {
   Shard& shard = GetShard(key);
   const MutexLock lock(shard.mutex);
   const auto entry = shard.removals_by_key.upper_bound({key, position});
@@ -83,19 +97,23 @@ std::optional<RowRemoval> RemovalHistory::SearchShard(std::string_view key, Posi
   return *entry->second;
 }
 
-void RemovalHistory::MarkIncomplete(std::string_view key, LogIndex index) {
+void RemovalHistory::MarkIncomplete(std::string_view key, LogIndex index, bool is_plain_deletion) {
   const MutexLock lock(incomplete_mutex_);
-  LogIndex& incomplete_index = incomplete_indexes_[GetKeyspace(key)];
+  Omissions& omissions = omissions_[GetKeyspace(key)];
+  LogIndex& incomplete_index = is_plain_deletion ? omissions.deletion_index : omissions.other_index;
   incomplete_index = std::max(incomplete_index, index);
   RaiseAtomicIndex(last_incomplete_index_, index);
 }
 
-bool RemovalHistory::IsIncomplete(std::string_view key, LogIndex index) {
+bool RemovalHistory::IsIncomplete(std::string_view key, LogIndex index, bool includes_deletions) {
   if (last_incomplete_index_.load() <= index) return false;
   const MutexLock lock(incomplete_mutex_);
   for (const KeyspaceId keyspace : {GetKeyspace(key), kEveryKeyspace}) {
-    const auto entry = incomplete_indexes_.find(keyspace);
-    if (entry != incomplete_indexes_.end() && entry->second > index) return true;
+    const auto entry = omissions_.find(keyspace);
+    if (entry == omissions_.end()) continue;
+    const Omissions& omissions = entry->second;
+    if (omissions.other_index > index || (includes_deletions && omissions.deletion_index > index))
+      return true;
   }
   return false;
 }

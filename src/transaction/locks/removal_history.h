@@ -5,13 +5,14 @@
 
 #include <array>
 #include <atomic>
-#include <deque>
+#include <list>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/mutex.h"
 #include "engine/keyspace.h"
+#include "transaction/types.h"
 
 namespace tallydb {
 
@@ -25,7 +26,7 @@ inline void RaiseAtomicIndex(std::atomic<LogIndex>& maximum, LogIndex index) {
 // waited for the row could neither find it again nor distinguish it from a new row with its key.
 struct RowRemoval {
   enum class Kind : uint8_t {
-    kDeleted,
+    kDeleted,   // If `key` is only a keyspace, any of its rows can have been deleted.
     kMoved,     // To `new_key`.
     kReplaced,  // Follows the removal if the same transaction inserts the key again.
     // The row can have been moved or replaced. If `key` is only a keyspace, any of its rows can.
@@ -42,8 +43,8 @@ struct RowRemoval {
 // As the keyspace of a kUnknown removal, it stands for all of them.
 inline constexpr KeyspaceId kEveryKeyspace{0};
 
-// The removals of one transaction, in order. Its size is bounded: further deletions are omitted,
-// and other removals become one kUnknown entry per keyspace.
+// The removals of one transaction, in order. Its size is bounded: further deletions become one
+// kDeleted entry per keyspace, and other removals one kUnknown entry.
 class RemovalList {
  public:
   void Add(RowRemoval::Kind kind, std::string_view key, std::string_view new_key = {});
@@ -62,14 +63,6 @@ class RemovalList {
 // The most recent committed removals of a primary. Thread-safe.
 class RemovalHistory {
  public:
-  // Orders removals. The default `sequence` follows every removal of the log entry.
-  struct Position {
-    LogIndex index{};
-    uint64_t sequence = UINT64_MAX;
-
-    auto operator<=>(const Position&) const = default;
-  };
-
   explicit RemovalHistory(size_t capacity_bytes = 16 << 20)
       : shard_capacity_bytes_(capacity_bytes / kShardCount) {}
 
@@ -77,38 +70,47 @@ class RemovalHistory {
   void AddCommit(const RemovalList& removals, LogIndex index);
 
   // Returns the first removal from `key` after `position`, and advances `position` to it.
-  std::optional<RowRemoval> FindNextRemoval(std::string_view key, Position& position) {
-    if (Position{last_index_.load()} <= position) return std::nullopt;
+  std::optional<RowRemoval> FindNextRemoval(std::string_view key, RemovalPosition& position) {
+    if (RemovalPosition{last_index_.load()} <= position) return std::nullopt;
     return SearchShard(key, position);
   }
-  // True if a move or a replacement of the row at `key` after `index` can be missing.
-  bool IsIncomplete(std::string_view key, LogIndex index);
+  // True if a move or a replacement of the row at `key` after `index` can be missing or, with
+  // `includes_deletions`, any removal.
+  bool IsIncomplete(std::string_view key, LogIndex index, bool includes_deletions = false);
 
  private:
   static constexpr size_t kShardCount = 32;
-  using EntryKey = std::pair<std::string_view, Position>;
+  using EntryKey = std::pair<std::string_view, RemovalPosition>;
   struct Entry {
     RowRemoval removal;
-    Position position;
-    bool is_plain_deletion;  // Its eviction leaves the history complete.
+    RemovalPosition position;
+    bool is_plain_deletion;  // Its transaction has not inserted the key again.
   };
   struct alignas(64) Shard {
     Mutex mutex;
-    std::deque<Entry> entries ABSL_GUARDED_BY(mutex);  // Oldest first.
+    std::list<Entry> entries ABSL_GUARDED_BY(mutex);  // In the order of eviction.
+    absl::flat_hash_map<KeyspaceId, size_t> entry_counts ABSL_GUARDED_BY(mutex);
     absl::btree_map<EntryKey, const RowRemoval*> removals_by_key ABSL_GUARDED_BY(mutex);
     size_t size_bytes ABSL_GUARDED_BY(mutex) = 0;
   };
 
+  // The last log entries whose removals from one keyspace can be missing.
+  struct Omissions {
+    LogIndex deletion_index{};
+    LogIndex other_index{};
+  };
+
   Shard& GetShard(std::string_view key);
-  std::optional<RowRemoval> SearchShard(std::string_view key, Position& position);
-  void MarkIncomplete(std::string_view key, LogIndex index);
+  std::optional<RowRemoval> SearchShard(std::string_view key, RemovalPosition& position);
+  void EvictEntries(Shard& shard) ABSL_EXCLUSIVE_LOCKS_REQUIRED(shard.mutex);
+  void MarkIncomplete(std::string_view key, LogIndex index, bool is_plain_deletion);
 
   const size_t shard_capacity_bytes_;
   std::array<Shard, kShardCount> shards_;
   std::atomic<LogIndex> last_index_{};
   std::atomic<LogIndex> last_incomplete_index_{};
   Mutex incomplete_mutex_;
-  absl::flat_hash_map<KeyspaceId, LogIndex> incomplete_indexes_ ABSL_GUARDED_BY(incomplete_mutex_);
+  absl::flat_hash_map<KeyspaceId, Omissions> omissions_ ABSL_GUARDED_BY(incomplete_mutex_);
 };
 
 }  // namespace tallydb

@@ -59,6 +59,7 @@ RowEntry& RowCache::AddEntry(std::string_view key, uint64_t hash, size_t value_c
   RowEntry*& head = buckets_[GetBucketIndex(hash)];
   head = AllocateEntry({.next = head, .hash = hash, .version = {.write_index = GetWriteBound(key)}},
                        key, value_capacity);
+  head->version.deletion_index = head->version.write_index;
   size_bytes_ += GetEntrySize(*head);
   return *head;
 }
@@ -95,7 +96,8 @@ void RowCache::InvalidateEntries(uint64_t hash, LogIndex index) {
     // unless it was reserved before.
     if ((entry.hash ^ hash) <= kCompactModeMask && !entry.has_reservations) {
       entry.version = {.write_index = index,
-                       .dependency_index = std::max(index, entry.version.dependency_index)};
+                       .dependency_index = std::max(index, entry.version.dependency_index),
+                       .deletion_index = index};
       if (IsErasable(entry, index)) {
         EraseEntry(link);
         continue;

@@ -29,6 +29,8 @@ struct RowVersion {
   LogIndex write_index{};
   // The last commit that wrote or locked the key. The next locker depends on its publication.
   LogIndex dependency_index{};
+  // No later entry has deleted the key.
+  LogIndex deletion_index{};
   RowPresence presence = RowPresence::kUnknown;
   bool is_write_index_exact = false;
 };

@@ -23,7 +23,7 @@ class RowIdentityTest : public TransactionFixture {
     std::string value;
     std::string key;
     const auto state =
-        reader.LockAndFollowRow(MakeRowKey(name), GetValueOrAbort(reader.GetSnapshotIndex()),
+        reader.LockAndFollowRow(MakeRowKey(name), GetValueOrAbort(reader.GetSnapshotPosition()),
                                 {.expects_row = true}, value, key);
     if (!state.IsOk()) return FormatSqlState(state.GetStatus().GetCode());
     if (!HasValue(*state)) return "absent";
@@ -60,6 +60,34 @@ TEST_F(RowIdentityTest, FailsInsteadOfSkippingAMoveBeyondTheListLimit) {
   EXPECT_EQ(FollowRow(*reader, "a"), "40001");
 }
 
+TEST_F(RowIdentityTest, FailsInsteadOfUpdatingTheSuccessorOfAnOmittedDeletion) {
+  const auto reader = Begin();
+  ASSERT_OK(reader->TakeSnapshot());
+  const auto deleter = Begin();
+  for (int index = 0; index < 10'000; ++index) {
+    deleter->RecordRowRemoval(MakeRowKey(std::to_string(index)), {});
+  }
+  ASSERT_OK(WriteRow(*deleter, "a", "absent"));
+  deleter->RecordRowRemoval(MakeRowKey("a"), {});
+  ASSERT_OK(WriteRow(*deleter, "b", "3"));
+  ASSERT_OK(deleter->Commit());
+  EXPECT_EQ(FollowRow(*reader, "a"), "absent");
+  CommitRows({{"a", "new"}});
+
+  EXPECT_EQ(FollowRow(*reader, "b"), "b=3");
+  EXPECT_EQ(FollowRow(*reader, "a"), "40001");
+}
+
+TEST_F(RowIdentityTest, PositionWithoutSnapshotPrecedesLaterRemovalsOfItsLogEntry) {
+  GetService().SetPaused(true);
+  CommitRows({{"b", "3"}});
+  const auto reader = Begin();
+  ASSERT_EQ(LockRow(*reader, "b"), "3");
+
+  EXPECT_LT(reader->GetNewestKnownPosition(),
+            (RemovalPosition{reader->GetReplyBarrier().GetDependencyIndex(), 1}));
+}
+
 TEST_F(RowIdentityTest, ProbeWaitsOnlyForRowsThatARestoredPrepareWrites) {
   auto holder = Begin();
   ASSERT_EQ(LockRow(*holder, "a", {.mode = RowLockMode::kUpdate, .is_lock_only = true}), "1");
@@ -89,6 +117,24 @@ TEST(RemovalHistoryTest, EvictedMoveMakesOnlyItsKeyspaceIncomplete) {
   EXPECT_TRUE(history.IsIncomplete(moved_key, LogIndex{4}));
   EXPECT_FALSE(history.IsIncomplete(moved_key, LogIndex{5}));
   EXPECT_FALSE(history.IsIncomplete(deleted_key, LogIndex{4}));
+  EXPECT_TRUE(history.IsIncomplete(deleted_key, LogIndex{4}, /*includes_deletions=*/true));
+}
+
+TEST(RemovalHistoryTest, DeletionsOfABusyKeyspaceDoNotEvictThoseOfAnother) {
+  const std::string account_key = MakeKey(kFirstUserKeyspace, "a");
+  const std::string queue_prefix = MakeKey(KeyspaceId{20'000});
+  RemovalHistory history(/*capacity_bytes=*/1 << 20);
+  for (uint64_t index = 1; index < 20'000; ++index) {
+    RemovalList removals;
+    removals.Add(RowRemoval::Kind::kDeleted,
+                 index == 1 ? account_key : queue_prefix + std::to_string(index));
+    history.AddCommit(removals, LogIndex{index});
+  }
+
+  RemovalPosition position;
+  EXPECT_TRUE(history.FindNextRemoval(account_key, position));
+  EXPECT_FALSE(history.IsIncomplete(account_key, {}, /*includes_deletions=*/true));
+  EXPECT_TRUE(history.IsIncomplete(queue_prefix, {}, /*includes_deletions=*/true));
 }
 
 }  // namespace

@@ -137,6 +137,7 @@ void RowShard::InstallVersion(RowLock& lock, std::optional<std::string_view> val
         "version at index {} is installed after that at {}", index, version.write_index);
   version.presence = value ? RowPresence::kPresent : RowPresence::kAbsent;
   version.write_index = index;
+  if (!value) version.deletion_index = index;
   version.is_write_index_exact = true;
   version.AddDependency(index);
 }

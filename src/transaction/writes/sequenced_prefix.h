@@ -27,7 +27,7 @@ class SequencedPrefix {
   const std::shared_ptr<const ReadView>& GetView() const { return view_; }
   LogIndex GetLastIndex() const { return removal_position_.index; }
   // Follows exactly the removals of the prefix.
-  RemovalHistory::Position GetRemovalPosition() const { return removal_position_; }
+  RemovalPosition GetRemovalPosition() const { return removal_position_; }
 
   // Returns the newest write of `key` that GetView lacks.
   std::optional<Mutation> FindWrite(std::string_view key) const;
@@ -46,7 +46,7 @@ class SequencedPrefix {
   std::shared_ptr<const ReadView> view_;
   std::shared_ptr<const RecordSegments> segments_;
   size_t newest_record_count_ = 0;  // Of the first segment, which can still grow.
-  RemovalHistory::Position removal_position_;
+  RemovalPosition removal_position_;
 };
 
 // Sequences the records of a primary and, while prefixes are being requested, retains copies of the
@@ -60,6 +60,7 @@ class PendingRecords {
   Result<LogIndex> Sequence(Epoch epoch, const TransactionRecord& record, RemovalList* removals);
   // Returns the prefix of all records so far, or null if an unpublished one is not retained.
   std::shared_ptr<const SequencedPrefix> TryTakePrefix();
+  uint64_t GetRemovalCount() const { return removal_count_.load(); }
 
  private:
   // Returns the replaced list, if any, so that the caller can free it without the mutex.

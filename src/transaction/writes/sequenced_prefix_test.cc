@@ -117,8 +117,8 @@ TEST_F(SequencedPrefixTest, LockFollowsOnlyTheMovesAfterThePrefix) {
   CommitMove("b", "d", "new");
   std::string value;
   std::string moved_key;
-  ASSERT_OK(nested.LockAndFollowRow(MakeRowKey("b"), nested.FindSnapshot()->applied_index, {},
-                                    value, moved_key));
+  ASSERT_OK(nested.LockAndFollowRow(MakeRowKey("b"), GetValueOrAbort(nested.GetSnapshotPosition()),
+                                    {}, value, moved_key));
   EXPECT_EQ(moved_key, MakeRowKey("d"));
 }
 

@@ -1,0 +1,87 @@
+"""One session cannot distinguish a table with escrow locking from a table of PostgreSQL."""
+
+from random import Random
+
+from differential.expressions import expand_template
+from support.http_endpoints import fetch_metrics
+
+TRANSACTION_COUNT = 60
+
+SCHEMA = """
+DROP SCHEMA IF EXISTS escrow CASCADE; CREATE SCHEMA escrow; SET search_path = escrow;
+CREATE DOMAIN short_text AS text CHECK (length(VALUE) < 3);
+CREATE TABLE totals (id int PRIMARY KEY, whole int CHECK (whole >= 0), cents numeric(5, 2), exact numeric,
+                     memo short_text, code int UNIQUE);
+CREATE TABLE entries (id int REFERENCES totals ON DELETE CASCADE ON UPDATE CASCADE, amount numeric);
+INSERT INTO totals VALUES (1, 10, 900, 1.5, 'a', 1), (2, 0, 0, NULL, NULL, 2), (3, 50, 5, 0, 'b', 3);
+CREATE FUNCTION read_total() RETURNS int STABLE LANGUAGE sql AS 'SELECT sum(whole)::int FROM totals';
+CREATE FUNCTION record_entry(int) RETURNS bool LANGUAGE sql
+  AS 'INSERT INTO entries VALUES (NULL, $1) RETURNING true';
+CREATE FUNCTION try_transfer(payer int, payee int) RETURNS int LANGUAGE plpgsql AS $$
+BEGIN
+  UPDATE totals SET whole = whole + 7 WHERE id = payee;
+  UPDATE totals SET whole = whole - 7 WHERE id = payer;
+  RETURN read_total();
+EXCEPTION WHEN check_violation THEN RETURN -read_total();
+END $$;
+CREATE FUNCTION add_entry() RETURNS trigger LANGUAGE plpgsql
+  AS 'BEGIN UPDATE totals SET exact = exact + NEW.amount WHERE id = NEW.id; RETURN NEW; END';
+CREATE FUNCTION record_total() RETURNS trigger LANGUAGE plpgsql
+  AS 'BEGIN PERFORM record_entry(read_total()); RETURN NEW; END'"""
+ASSIGNMENTS = ["whole = totals.whole <+|-> <1|7|0.5|read_total()>", "cents = totals.cents + <0.2|60|0.005>",
+               "exact = totals.exact - <0.10|0.000|1e25>, memo = <'b'|'c'|'long'|NULL>"]
+UPDATES = ["UPDATE totals SET {} WHERE <id|code> = <1|2|3> <|AND memo = 'a'|AND whole BETWEEN 5 AND 20>",
+           "UPDATE totals SET {} WHERE id = 1 RETURNING <whole|id|totals::text|(SELECT cents)|read_total()>",
+           "UPDATE totals SET {} WHERE id BETWEEN <1|3> AND 3 AND code % 2 = 1",
+           "WITH u AS (UPDATE totals SET {} WHERE id = 1 RETURNING id) SELECT * FROM u, totals",
+           "INSERT INTO totals VALUES (<1|4>, 3) ON CONFLICT (id) DO UPDATE SET {}"]
+OTHER_STATEMENTS = [
+    "SELECT * FROM totals <|WHERE id = 1|WHERE code = 3|WHERE whole = 11> <||FOR UPDATE|FOR KEY SHARE>",
+    "SELECT try_transfer(<1|2|3>, <1|2|3>), read_total()",
+    "UPDATE totals SET cents = cents + 1 WHERE id = 1 RETURNING try_transfer(3, 1)",
+    "UPDATE totals SET <whole = 5|memo = 'z'|id = 5|whole = 8, cents = cents + 1> WHERE id = <1|3>",
+    "DELETE FROM totals WHERE id = <1|2> RETURNING *",
+    "INSERT INTO entries VALUES (<1|2>, 2.5), (<1|3>, 1)",
+    "<SAVEPOINT|ROLLBACK TO> attempt",
+    "CLOSE ALL; DECLARE scan CURSOR FOR SELECT * FROM totals ORDER BY id <|FOR UPDATE>",
+    "FETCH <1|ALL> scan",
+    "ALTER TABLE totals <ADD fee int DEFAULT 3|DROP fee|ALTER cents TYPE numeric|ALTER whole TYPE bigint>",
+    "ALTER TABLE totals ADD <CHECK (record_entry(id)) NOT VALID|CHECK (cents BETWEEN 0 AND 950)>",
+    "ALTER TABLE totals ADD doubled numeric GENERATED ALWAYS AS (exact * 2) STORED",
+    "UPDATE totals SET fee = fee + 1",
+    "CREATE INDEX ON totals (<whole|(cents + 1)>)",
+    "CREATE TRIGGER on_entry <BEFORE|AFTER> INSERT ON entries FOR EACH ROW EXECUTE FUNCTION add_entry()",
+    "CREATE TRIGGER on_total AFTER UPDATE OF <whole|cents> ON totals FOR EACH <ROW|STATEMENT> "
+    "EXECUTE FUNCTION record_total()"]
+
+
+def generate_statement(random):
+    update = random.choice(UPDATES).format(random.choice(ASSIGNMENTS))
+    return expand_template(random, random.choice([update, random.choice(OTHER_STATEMENTS)]), None)
+
+
+def test_reservations_are_invisible_to_one_session(servers, single_node_group, seed):
+    random = Random(seed)
+    initial_count = fetch_metrics(single_node_group.nodes[0])["tallydb_reservations_total"]
+    for index in range(TRANSACTION_COUNT):
+        if index % 4 == 0:
+            servers.execute(SCHEMA)
+            with single_node_group.connect() as connection:
+                connection.execute("ALTER TABLE escrow.totals SET (row_locking = 'escrow')")
+        servers.execute("BEGIN; SAVEPOINT attempt")
+        for _ in range(random.randint(2, 14)):
+            statement = "SAVEPOINT step; " + generate_statement(random)
+            if servers.compare(statement).sqlstate:
+                servers.execute("ROLLBACK TO step")
+        gid = f"'escrow-{seed}-{index}'"
+        two_phase_commit = [f"PREPARE TRANSACTION {gid}", f"COMMIT PREPARED {gid}"]
+        for statement in random.choice([["COMMIT"], two_phase_commit]):
+            servers.compare(statement)
+        servers.compare("SELECT * FROM totals")
+        servers.compare("SELECT * FROM entries")
+        if servers.differences:
+            break
+    servers.execute("DROP SCHEMA escrow CASCADE")
+    servers.assert_no_differences(minimum_success_count=TRANSACTION_COUNT * 6)
+    final_count = fetch_metrics(single_node_group.nodes[0])["tallydb_reservations_total"]
+    assert final_count - initial_count > TRANSACTION_COUNT // 2
