@@ -92,6 +92,7 @@ Result<std::shared_ptr<const ReadView>> TransactionConnection::WaitForDependenci
   ASSIGN_OR_RETURN(auto view, GetPublishedView());
   CHECK(view->applied_index >= dependency_index, "snapshot at {} lacks the dependency {}",
         view->applied_index, dependency_index);
+  if (primary_) observed_catalog_version_ = view->catalog_index;
   return view;
 }
 
@@ -102,6 +103,7 @@ std::shared_ptr<const SequencedPrefix> TransactionConnection::TryTakePrefix() {
   auto prefix = primary_->pending_records.TryTakePrefix();
   if (!prefix) return nullptr;
   last_prefix_index_ = prefix->GetLastIndex();
+  observed_catalog_version_ = prefix->GetView()->catalog_index;
   CHECK(last_prefix_index_ >= reply_barrier_.GetDependencyIndex(),
         "the prefix up to {} lacks the dependency {}", last_prefix_index_,
         reply_barrier_.GetDependencyIndex());
@@ -115,7 +117,8 @@ Result<LogIndex> TransactionConnection::GetPublishedIndex() const {
 }
 
 LogIndex TransactionConnection::GetLatestCatalogVersion() const {
-  return node_.catalog_version.load();
+  // A view is available before the node's version follows it.
+  return std::max(node_.catalog_version.load(), observed_catalog_version_);
 }
 
 GroupFormat TransactionConnection::GetGroupFormat() const {

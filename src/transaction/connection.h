@@ -123,6 +123,7 @@ class TransactionConnection {
   uint64_t transaction_count_ = 0;
   LogIndex last_commit_index_{};
   LogIndex last_prefix_index_{};
+  LogIndex observed_catalog_version_{};  // Of the newest snapshot on a primary.
   uint64_t next_unique_id_ = 0;
   uint64_t unique_id_end_ = 0;
 };

@@ -111,7 +111,8 @@ bool UsesLatestCatalog(const StatementScope& statement) {
   const TransactionConnection& connection = statement.GetConnection();
   return !connection.IsInTransaction() ||
          (connection.IsOnPrimary() &&
-          statement.GetIsolationLevel() == IsolationLevel::kReadCommitted);
+          statement.GetIsolationLevel() == IsolationLevel::kReadCommitted &&
+          statement.FindSnapshot() == nullptr);
 }
 
 }  // namespace

@@ -202,9 +202,9 @@ class StatementScope {
 
   // ---- Catalog ----
 
-  // Returns a value that changes whenever the published content of kCatalogKeyspace does. Costs one
-  // atomic load on a primary at READ COMMITTED, where it describes the newest state: check it after
-  // LockTable. Otherwise it describes the statement's snapshot, which the call takes.
+  // Returns a value that changes whenever the published content of kCatalogKeyspace does. On a
+  // primary at READ COMMITTED, it describes the newest state until the statement has a snapshot.
+  // Otherwise it describes that snapshot, which the call takes.
   Result<LogIndex> GetCatalogVersion();
   // Scans the committed rows of kCatalogKeyspace in the state that GetCatalogVersion (kStatement)
   // or the connection's GetLatestCatalogVersion (kLatest, which needs no transaction) describes,

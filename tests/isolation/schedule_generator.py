@@ -187,6 +187,7 @@ TEMPLATES = {
         SET CONSTRAINTS ALL IMMEDIATE""",
     "ddl": """
         TRUNCATE notes
+        UPDATE accounts SET branch = 2 WHERE id = {key} RETURNING count_postings({small})
         ALTER TABLE postings ADD COLUMN fee int DEFAULT {amount}
         ALTER TABLE postings DROP COLUMN IF EXISTS fee
         ALTER TABLE accounts ALTER balance TYPE bigint

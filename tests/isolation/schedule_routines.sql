@@ -5,6 +5,11 @@ BEGIN
   RETURN (SELECT sum(balance) FROM accounts);
 END $$;
 
+CREATE OR REPLACE FUNCTION count_postings(posted_amount int) RETURNS int STABLE LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN (SELECT count(*) FROM postings WHERE amount = posted_amount);
+END $$;
+
 CREATE OR REPLACE FUNCTION charge_posting(posting_id int) RETURNS int LANGUAGE plpgsql AS $$
 BEGIN
   UPDATE postings SET amount = amount + 1 WHERE id = posting_id;

@@ -121,3 +121,22 @@ def test_scan_sees_whole_transactions_while_partitions_are_added(single_node_gro
             with connection.transaction():
                 create_partition(connection, day)
                 connection.execute(f"INSERT INTO entries VALUES (0, -1), ({day}, 1)")
+
+
+@pytest.mark.parametrize("fetched_count", [0, 1])
+@pytest.mark.parametrize("command", ["DROP TABLE", "TRUNCATE", "REINDEX TABLE",
+                                     "ALTER TABLE entries DETACH PARTITION"])
+def test_scan_reads_the_partitions_of_its_snapshot(single_node_group, connection, command, fetched_count):
+    connection.execute("CREATE TABLE entries (day int, amount int) PARTITION BY RANGE (day);"
+                       "CREATE INDEX ON entries (amount)")
+    for day in range(2):
+        create_partition(connection, day)
+    connection.execute("INSERT INTO entries VALUES (0, 7), (1, 7)")
+    with single_node_group.connect() as reader:
+        reader.execute("BEGIN; DECLARE scan CURSOR FOR SELECT day FROM entries WHERE amount = 7")
+        rows = reader.execute("FETCH scan").fetchall() if fetched_count else []
+        connection.execute(f"{command} entries_1")
+        rows += reader.execute("FETCH ALL scan").fetchall()
+    connection.execute("DROP TABLE IF EXISTS entries_1")
+
+    assert rows == [(0,), (1,)]

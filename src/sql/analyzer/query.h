@@ -321,7 +321,7 @@ struct AnalyzedStatement {
   std::deque<TriggerGroup> trigger_groups;
   Arena constants;
   bool calls_volatile_function = false;
-  bool calls_volatile_routine = false;  // Of CREATE FUNCTION; it can lock rows.
+  bool calls_locking_function = false;  // A volatile routine, or an advisory lock.
   // Something reads the statement's snapshot, which must therefore precede every lock wait.
   bool needs_snapshot = false;
 };

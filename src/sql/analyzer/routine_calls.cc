@@ -115,7 +115,7 @@ Result<RoutineCall*> BindArguments(StatementBuilder& builder, const RoutineCandi
   if (routine.volatility == Volatility::kVolatile) {
     builder.RecordSideEffect();
     builder.GetStatement().calls_volatile_function = true;
-    builder.GetStatement().calls_volatile_routine = true;
+    builder.GetStatement().calls_locking_function = true;
   }
   builder.GetStatement().needs_snapshot |= routine.volatility == Volatility::kStable;
   return &call;

@@ -176,6 +176,8 @@ void StatementBuilder::SetLocation(Expression* expression, int location) {
 
 Expression* StatementBuilder::Add(ExpressionNode expression) {
   statement_.calls_volatile_function |= expression.subquery == nullptr && !CanRepeat(&expression);
+  statement_.calls_locking_function |=
+      expression.kind == ExpressionKind::kCall && expression.name.starts_with("pg_advisory_");
   expression.node_count = 1;
   for (const Expression* argument : expression.arguments) {
     expression.volatility = std::max(expression.volatility, argument->volatility);

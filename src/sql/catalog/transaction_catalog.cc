@@ -65,13 +65,19 @@ Status TransactionCatalog::Load(StatementScope& statement, ReadScope scope) {
   return MakeOkStatus();
 }
 
-Status TransactionCatalog::CheckSnapshotCoversTable(StatementScope& statement, ObjectId table_id) {
+Result<const Catalog*> TransactionCatalog::FindOlderCatalog(StatementScope& statement) {
   ASSIGN_OR_RETURN(const LogIndex version, statement.GetCatalogVersion());
-  if (version == committed_.version) return MakeOkStatus();
+  if (version == committed_.version) return nullptr;
   if (!snapshot_.catalog || snapshot_.version != version) {
     ASSIGN_OR_RETURN(snapshot_, cache_.GetCatalog(statement, ReadScope::kStatement));
   }
-  const Table* old_table = snapshot_.catalog->FindTable(table_id);
+  return snapshot_.catalog.get();
+}
+
+Status TransactionCatalog::CheckSnapshotCoversTable(StatementScope& statement, ObjectId table_id) {
+  ASSIGN_OR_RETURN(const Catalog* old_catalog, FindOlderCatalog(statement));
+  if (old_catalog == nullptr) return MakeOkStatus();
+  const Table* old_table = old_catalog->FindTable(table_id);
   const Table* new_table = committed_.catalog->FindTable(table_id);
   if (old_table == nullptr || new_table == nullptr) return MakeOkStatus();
   if (old_table->keyspace == new_table->keyspace) {

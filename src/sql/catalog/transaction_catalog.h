@@ -59,7 +59,10 @@ class TransactionCatalog {
   // Like RefreshCatalog, but a replica, which takes no locks, moves to the statement's snapshot.
   Status RefreshForStatement(StatementScope& statement);
 
-  // A keyspace that is newer than the transaction's snapshot lacks rows in it. Fails with
+  // Returns the committed catalog of the statement's snapshot, until the next call. Returns null if
+  // that is the current version.
+  Result<const Catalog*> FindOlderCatalog(StatementScope& statement);
+  // A keyspace that is newer than the statement's snapshot lacks rows in it. Fails with
   // kSerializationFailure for that of the table's rows. For that of an index, replaces the catalog
   // with one in which no plan reads the index.
   Status CheckSnapshotCoversTable(StatementScope& statement, ObjectId table_id);

@@ -52,11 +52,30 @@ class PartitionScan final : public BasicOperator<TableScanPlan> {
     std::vector<Value> slot_values;
   };
 
+  // Partitions are locked after the snapshot is taken, so a READ COMMITTED statement reads the
+  // definitions of that snapshot. Returns null if the current ones apply.
+  Result<const Catalog*> FindSnapshotCatalog() {
+    StatementScope& statement = execution_.GetStatement();
+    if (!reads_snapshot_ || statement.GetIsolationLevel() != IsolationLevel::kReadCommitted)
+      return nullptr;
+    TransactionCatalog& catalog = *execution_.GetEnvironment().catalog;
+    ASSIGN_OR_RETURN(const Catalog* old_catalog, catalog.FindOlderCatalog(statement));
+    if (old_catalog == nullptr) return nullptr;
+    for (const auto& [id, object] : catalog.GetChanges().objects) {
+      for (const Table* table : {old_catalog->FindTable(id), catalog.Get()->FindTable(id)}) {
+        if (table != nullptr && table->partition_bound.parent_id == table_.id) return nullptr;
+      }
+    }
+    return old_catalog;
+  }
+
   // Sets remaining_ids_ and is_merged_.
   Status SelectPartitionIds() {
     evaluator_.ResetArena(arena_);
     RETURN_IF_ERROR(ranges_.Evaluate(evaluator_));
     ASSIGN_OR_RETURN(const PartitionSet* all, GetCurrentPartitions(execution_, table_.id));
+    ASSIGN_OR_RETURN(const Catalog* old_catalog, FindSnapshotCatalog());
+    if (old_catalog != nullptr) all = &old_catalog->GetPartitions(table_.id);
     std::vector<const Table*> partitions;
     bool needs_default = false;
     while (ranges_.Advance()) {
@@ -80,17 +99,34 @@ class PartitionScan final : public BasicOperator<TableScanPlan> {
     return {};
   }
 
-  // Sets current_, to null if the partition has been dropped or detached.
-  Status OpenNextInput() {
-    const ObjectId id = remaining_ids_.back();
-    remaining_ids_.pop_back();
+  // Returns the definition to read, or null if the partition has been dropped or detached.
+  Result<const std::shared_ptr<const Table>*> LockAndFindPartition(ObjectId id) {
+    StatementScope& statement = execution_.GetStatement();
     const TableLockMode mode =
         source_.lock ? TableLockMode::kRowShare : TableLockMode::kAccessShare;
-    ASSIGN_OR_RETURN(const Table* partition,
-                     LockPartition(execution_, table_, id, mode, reads_snapshot_));
-    if (partition == nullptr) return {};
+    const bool needs_current_rows =
+        source_.lock || statement.GetIsolationLevel() != IsolationLevel::kReadCommitted;
+    ASSIGN_OR_RETURN(const Table* partition, LockPartition(execution_, table_, id, mode,
+                                                           reads_snapshot_ && needs_current_rows));
+    ASSIGN_OR_RETURN(const Catalog* old_catalog, FindSnapshotCatalog());
+    if (old_catalog != nullptr && (partition != nullptr || !needs_current_rows) &&
+        old_catalog->FindTable(id) != nullptr)
+      return &old_catalog->GetTables().at(id);
+    if (partition == nullptr) return nullptr;
+    TransactionCatalog& catalog = *execution_.GetEnvironment().catalog;
+    if (reads_snapshot_) RETURN_IF_ERROR(catalog.CheckSnapshotCoversTable(statement, id));
+    return &catalog.Get()->GetTables().at(id);
+  }
+
+  // Sets current_, which can stay null.
+  Status OpenNextInput() {
+    ASSIGN_OR_RETURN(const auto* table, LockAndFindPartition(remaining_ids_.back()));
+    remaining_ids_.pop_back();
+    if (table == nullptr) return {};
+    const Table* partition = table->get();
     if (!inputs_.contains(partition)) {
       ASSIGN_OR_RETURN(auto input, CreateInput(*partition));
+      input->table = *table;
       inputs_[partition] = std::move(input);
     }
     current_ = inputs_[partition].get();
@@ -99,7 +135,6 @@ class PartitionScan final : public BasicOperator<TableScanPlan> {
 
   Result<std::unique_ptr<Input>> CreateInput(const Table& partition) {
     auto input = std::make_unique<Input>();
-    input->table = execution_.GetEnvironment().catalog->Get()->GetTables().at(partition.id);
     input->source = source_;
     input->source.table = &partition;
     TableScanPlan& plan = input->plan.payload.emplace<TableScanPlan>(node_);

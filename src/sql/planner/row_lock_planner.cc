@@ -100,7 +100,7 @@ bool IsDirectLookup(const AnalyzedStatement& statement, const Query& query, cons
   // Such a function could wait before the lookup, which would then find a later row.
   if (statement.calls_volatile_function && !statement.common_tables.empty()) return false;
   // The locks of an assignment precede that of its row.
-  if (statement.calls_volatile_routine && query.modification &&
+  if (statement.calls_locking_function && query.modification &&
       !std::ranges::all_of(query.modification->assignments, CanRepeat, &Assignment::value)) {
     return false;
   }

@@ -142,7 +142,8 @@ Result<bool> LockTables(SessionContext& context, const Catalog& catalog,
   TransactionCatalog& transaction_catalog = context.GetTransactionCatalog();
   RETURN_IF_ERROR(transaction_catalog.RefreshCatalog());
   if (transaction_catalog.Get().get() != &catalog) return false;
-  if (statement.GetIsolationLevel() != IsolationLevel::kReadCommitted) {
+  // The snapshot is that of the transaction, or that of the caller of a stable function.
+  if (statement.FindSnapshot() != nullptr) {
     for (const TableUse& use : tables) {
       RETURN_IF_ERROR(transaction_catalog.CheckSnapshotCoversTable(statement, use.table->id));
     }

@@ -69,8 +69,11 @@ class OpenTableGuard {
   };
 
   void AddTables(std::span<const TableUse> uses) {
-    for (const TableUse& use : uses)
+    for (const TableUse& use : uses) {
       tables_[use.table->id] = {use.table->name, FindChange(use.table->id)};
+      for (const Table* partition : catalog_.Get()->GetPartitions(use.table->id).ListAll())
+        tables_[partition->id] = {partition->name, FindChange(partition->id)};
+    }
   }
 
   Change FindChange(ObjectId id) const {
