@@ -357,31 +357,45 @@ class FromAnalyzer {
     return column;
   }
 
-  // Returns the result column of a USING pair. If `column` does not have the common type, a
-  // single-row source in conversions_ computes it.
-  Result<ScopeColumn> MergeUsingColumn(ScopeColumn column, const ScopeColumn& other,
-                                       bool is_inner_join) {
+  // Returns the result column of a USING pair. Unless it is one of the two, a single-row source in
+  // conversions_ computes it.
+  Result<ScopeColumn> MergeUsingColumns(PgQuery__JoinType join_type, ScopeColumn column,
+                                        ScopeColumn other) {
+    if (join_type == PG_QUERY__JOIN_TYPE__JOIN_FULL) return CoalesceUsingColumns(column, other);
+    if (join_type == PG_QUERY__JOIN_TYPE__JOIN_RIGHT) std::swap(column, other);
     const TypeId types[] = {column.description.type.id, other.description.type.id};
     ASSIGN_OR_RETURN(const TypeId type, SelectCommonType(types, "JOIN/USING"));
     if (type == types[0]) return column;
-    if (type == types[1] && is_inner_join) return other;
+    if (type == types[1] && join_type == PG_QUERY__JOIN_TYPE__JOIN_INNER) return other;
     ASSIGN_OR_RETURN(Expression* const value, builder_.Coerce(builder_.MakeSlot(column.slot),
                                                               {type}, CastContext::kImplicit));
-    column.description = {column.description.name, {type}};
-    Source* conversion = MakeLeaf(SourceKind::kFunctions, "", {&column.description, 1});
+    return AddComputedColumn(column.description.name, value);
+  }
+
+  Result<ScopeColumn> CoalesceUsingColumns(const ScopeColumn& left, const ScopeColumn& right) {
+    ExpressionList values = {builder_.MakeSlot(left.slot), builder_.MakeSlot(right.slot)};
+    ASSIGN_OR_RETURN(const Type type, builder_.CoerceToCommonType(values, "JOIN/USING"));
+    return AddComputedColumn(
+        left.description.name,
+        builder_.MakeExpression(ExpressionKind::kCoalesce, type, std::move(values)));
+  }
+
+  ScopeColumn AddComputedColumn(const std::string& name, Expression* value) {
+    const ResultColumn description{name, value->type};
+    Source* conversion = MakeLeaf(SourceKind::kFunctions, "", {&description, 1});
     conversion->calls.push_back(
         {.name = "cast", .arguments = {value}, .slots = conversion->columns});
-    conversion->converted_slot = column.slot;
+    VisitSlots(*value, [&](SlotIndex slot) { conversion->merged_slots.push_back(slot); });
+    builder_.InheritCollation(conversion->columns.begin, *value);
     conversions_.push_back(conversion);
-    column.slot = conversion->columns.begin;
-    return column;
+    return {description, conversion->columns.begin};
   }
 
   Status AnalyzeJoin(const PgQuery__JoinExpr& node) {
-    if (node.jointype == PG_QUERY__JOIN_TYPE__JOIN_FULL) return MakeUnsupportedError("FULL JOIN");
     if (node.join_using_alias != nullptr) return MakeUnsupportedError("an alias for USING");
     const bool is_inner_join = node.jointype == PG_QUERY__JOIN_TYPE__JOIN_INNER;
     const bool is_right_join = node.jointype == PG_QUERY__JOIN_TYPE__JOIN_RIGHT;
+    const bool is_full_join = node.jointype == PG_QUERY__JOIN_TYPE__JOIN_FULL;
     const size_t first_relation = scope_.relations.size();
     RETURN_IF_ERROR(AnalyzeItem(*node.larg));
     const size_t first_right_relation = scope_.relations.size();
@@ -390,7 +404,7 @@ class FromAnalyzer {
       for (size_t index = first_relation; index < end; ++index)
         scope_.relations[index].is_reference_invalid = is_reference_invalid;
     };
-    mark_left_side(is_right_join);
+    mark_left_side(is_right_join || is_full_join);
     RETURN_IF_ERROR(AnalyzeItem(*node.rarg));
     mark_left_side(false);
     ScopeRelation right = scope_.relations.back();
@@ -401,8 +415,7 @@ class FromAnalyzer {
       ASSIGN_OR_RETURN(const ScopeColumn left_column, ExtractUsingColumn(left, name, "left"));
       ASSIGN_OR_RETURN(const ScopeColumn right_column, ExtractUsingColumn(right, name, "right"));
       ASSIGN_OR_RETURN(result.columns.emplace_back(),
-                       is_right_join ? MergeUsingColumn(right_column, left_column, is_inner_join)
-                                     : MergeUsingColumn(left_column, right_column, is_inner_join));
+                       MergeUsingColumns(node.jointype, left_column, right_column));
       ASSIGN_OR_RETURN(conditions.emplace_back(),
                        builder_.MakeOperator("=", {builder_.MakeSlot(left_column.slot),
                                                    builder_.MakeSlot(right_column.slot)}));
@@ -417,16 +430,19 @@ class FromAnalyzer {
     result.columns.insert(result.columns.end(), right.columns.begin(), right.columns.end());
     if (is_right_join) std::swap(left, right);
     if (!is_inner_join) RETURN_IF_ERROR(CheckNullableSide(*right.source));
+    if (is_full_join) RETURN_IF_ERROR(CheckNullableSide(*left.source));
+    const SourceKind outer_kind = is_full_join ? SourceKind::kFullJoin : SourceKind::kLeftJoin;
     result.source = builder_.MakeJoin(
-        is_inner_join ? SourceKind::kInnerJoin : SourceKind::kLeftJoin, left.source, right.source,
+        is_inner_join ? SourceKind::kInnerJoin : outer_kind, left.source, right.source,
         builder_.CombineConditions(ExpressionKind::kAnd, std::move(conditions)));
     for (Source* conversion : conversions) {
       result.source = builder_.MakeJoin(SourceKind::kInnerJoin, result.source, conversion, nullptr);
     }
     for (ScopeRelation& input : std::span(scope_.relations).subspan(first_relation)) {
       input.are_columns_visible = false;
-      input.is_nullable |= node.jointype != PG_QUERY__JOIN_TYPE__JOIN_INNER &&
-                           is_right_join == (&input < &scope_.relations[first_right_relation]);
+      input.is_nullable |=
+          is_full_join ||
+          (!is_inner_join && is_right_join == (&input < &scope_.relations[first_right_relation]));
     }
     if (node.alias != nullptr) {
       scope_.relations.resize(first_relation);

@@ -17,9 +17,10 @@ bool DependsOnGroupedKey(const Query& query, const Source& source, SlotIndex slo
     return DependsOnGroupedKey(query, *source.left, slot) ||
            DependsOnGroupedKey(query, *source.right, slot);
   }
-  if (source.converted_slot && source.columns.Contains(slot)) {
-    return IsGrouped(query, *source.converted_slot) ||
-           DependsOnGroupedKey(query, *query.from, *source.converted_slot);
+  if (!source.merged_slots.empty() && source.columns.Contains(slot)) {
+    return std::ranges::all_of(source.merged_slots, [&](SlotIndex input) {
+      return IsGrouped(query, input) || DependsOnGroupedKey(query, *query.from, input);
+    });
   }
   return source.columns.Contains(slot) && source.table != nullptr && source.table->primary_key &&
          std::ranges::all_of(source.table->primary_key->columns, [&](const IndexColumn& column) {

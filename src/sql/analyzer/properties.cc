@@ -34,6 +34,11 @@ bool IsImmutable(const Expression* expression) {
   return expression->volatility == Volatility::kImmutable;
 }
 
+bool HasImmutableInput(const AggregateCall& call) {
+  return std::ranges::all_of(call.arguments, IsImmutable) &&
+         (call.filter == nullptr || IsImmutable(call.filter));
+}
+
 bool CanRepeat(const Expression* expression) {
   return expression->volatility != Volatility::kVolatile;
 }

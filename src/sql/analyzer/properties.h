@@ -10,6 +10,8 @@ namespace tallydb::sql {
 
 // Returns true if the value depends only on slots and parameters, in every session and at any time.
 bool IsImmutable(const Expression* expression);
+// Returns true if that holds for the arguments and the filter of `call`.
+bool HasImmutableInput(const AggregateCall& call);
 
 // Returns true if `expression` can be evaluated more or less often than written, or not at all.
 bool CanRepeat(const Expression* expression);

@@ -33,6 +33,11 @@ void AppendReferences(WindowCall& call, ExpressionReferences& references) {
   AppendReferences(call.call, references);
   AppendReferences(call.partition_keys, references);
   AppendReferences(call.order_keys, references);
+  for (FrameBound* bound : {&call.frame_start, &call.frame_end}) {
+    for (Expression** reference : {&bound->offset, &bound->key, &bound->shifted_key}) {
+      if (*reference != nullptr) references.push_back(reference);
+    }
+  }
 }
 
 void AppendReferences(Modification& modification, ExpressionReferences& references) {

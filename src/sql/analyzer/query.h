@@ -40,17 +40,43 @@ struct AggregateCall {
   SlotIndex result_slot = 0;
 };
 
-enum class WindowFunction : uint8_t { kAggregate, kRowNumber, kRank, kDenseRank };
+enum class WindowFunction : uint8_t {
+  kAggregate,
+  kRowNumber,
+  kRank,
+  kDenseRank,
+  kPercentRank,
+  kCumulativeDistribution,
+  kNtile,
+  kLag,
+  kLead,
+  kFirstValue,
+  kLastValue,
+  kNthValue,
+};
 
-// The last row of a window frame, whose first row is always that of the partition.
-enum class FrameEnd : uint8_t { kCurrentRow, kLastPeer, kPartitionEnd };
+enum class FrameUnit : uint8_t { kRange, kRows, kGroups };
+enum class FrameExclusion : uint8_t { kNone, kCurrentRow, kGroup, kTies };
+
+struct FrameBound {
+  enum class Kind : uint8_t { kUnbounded, kCurrentRow, kPreceding, kFollowing };
+
+  Kind kind = Kind::kUnbounded;
+  Expression* offset = nullptr;
+  // For an offset in kRange: the order key, and that key plus or minus `offset`, in one ordering.
+  Expression* key = nullptr;
+  Expression* shifted_key = nullptr;
+};
 
 struct WindowCall {
   WindowFunction function = WindowFunction::kAggregate;
-  AggregateCall call;  // A ranking function uses only its name and result slot.
+  AggregateCall call;  // The other functions use only its name, arguments and result.
   std::vector<SortKey> partition_keys;
   std::vector<SortKey> order_keys;
-  FrameEnd frame_end = FrameEnd::kLastPeer;
+  FrameUnit frame_unit = FrameUnit::kRange;
+  FrameBound frame_start;
+  FrameBound frame_end;
+  FrameExclusion exclusion = FrameExclusion::kNone;
 };
 
 struct GroupKey {
@@ -112,6 +138,7 @@ enum class SourceKind : uint8_t {
   kWorkingTable,  // The rows of the previous iteration of a recursive WITH query.
   kInnerJoin,
   kLeftJoin,
+  kFullJoin,
 };
 
 // A FROM item.
@@ -133,7 +160,7 @@ struct Source {
   const VirtualTable* virtual_table = nullptr;
   std::vector<SetCall> calls;  // Advanced together until all are exhausted.
   std::optional<SlotIndex> ordinality_slot;
-  std::optional<SlotIndex> converted_slot;  // The only call converts this column of USING.
+  std::vector<SlotIndex> merged_slots;  // The only call computes a column of USING from these.
   std::vector<ExpressionList> rows;
   std::vector<Query*> subqueries;
   bool is_distinct = false;  // Duplicate rows of the subqueries are removed.

@@ -22,8 +22,8 @@ struct ScopeRelation {
   std::vector<ScopeColumn> columns;
   Source* source = nullptr;
   bool are_columns_visible = true;  // False for an input of a join, which repeats the columns.
-  bool is_reference_invalid =
-      false;  // The left side of a RIGHT JOIN, while its right side is analyzed.
+  // The left side of a RIGHT or FULL JOIN, while its right side is analyzed.
+  bool is_reference_invalid = false;
   ObjectId schema_id = kNoObjectId;  // Set for a table or view without an alias.
   Type row_type;                     // Of a whole-row reference. kUnknown for an anonymous record.
   bool allows_whole_row = true;

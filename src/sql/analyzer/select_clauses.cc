@@ -199,6 +199,7 @@ RowLock ConvertLockingClause(const PgQuery__LockingClause& node) {
 
 bool IsOnNullableSide(const Source& join, const Source& source) {
   if (!join.IsJoin()) return false;
+  if (join.kind == SourceKind::kFullJoin) return join.extent.Contains(source.columns.begin);
   if (join.kind == SourceKind::kLeftJoin && join.right->extent.Contains(source.columns.begin)) {
     return true;
   }

@@ -30,6 +30,11 @@ Value ConvertDateTimeBound(const Value& bound, bool is_lower, TypeId type,
 
 }  // namespace
 
+KeyRange MakeLikePatternRange(std::string_view pattern) {
+  const std::string prefix(pattern.substr(0, pattern.find_first_of("%_\\")));
+  return {prefix, prefix + kAfterTextByte};
+}
+
 Status KeyRanges::Evaluate(Evaluator& evaluator) {
   remaining_count_ = 0;
   ASSIGN_OR_RETURN(bool can_match, EvaluateEqualities(evaluator));
@@ -104,10 +109,9 @@ Result<bool> KeyRanges::EvaluateBounds(Evaluator& evaluator) {
   if (path_.like_pattern != nullptr) {
     RETURN_IF_ERROR(evaluator.Evaluate(*path_.like_pattern, value));
     if (value.IsNull()) return false;
-    std::string prefix(value.GetBytes().substr(0, value.GetBytes().find_first_of("%_\\")));
-    ApplyBound(Value::MakeText(prefix), /*is_lower=*/true, /*is_inclusive=*/true);
-    prefix += '\xF8';  // Greater than any byte of valid UTF-8.
-    ApplyBound(Value::MakeText(prefix), /*is_lower=*/false, /*is_inclusive=*/false);
+    const KeyRange texts = MakeLikePatternRange(value.GetBytes());
+    ApplyBound(Value::MakeText(texts.begin), /*is_lower=*/true, /*is_inclusive=*/true);
+    ApplyBound(Value::MakeText(texts.end), /*is_lower=*/false, /*is_inclusive=*/false);
   }
   return bounds_.begin.empty() || bounds_.begin < bounds_.end;
 }

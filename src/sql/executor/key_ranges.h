@@ -9,6 +9,12 @@
 
 namespace tallydb::sql {
 
+// Greater than any byte of valid UTF-8.
+inline constexpr char kAfterTextByte = '\xF8';
+
+// Returns a range that contains every text that matches the LIKE pattern `pattern`.
+KeyRange MakeLikePatternRange(std::string_view pattern);
+
 // The key ranges of an access path for the current slots and parameters, in scan order.
 class KeyRanges {
  public:

@@ -51,7 +51,9 @@ OperatorPointer CreateLimit(const PlanNode& node, Execution& execution);
 // Each of these has its own file.
 OperatorPointer CreatePartitionScan(const PlanNode& node, Execution& execution);
 
+OperatorPointer CreateVirtualRangeScan(const PlanNode& node, Execution& execution);
 OperatorPointer CreateJoin(const PlanNode& node, Execution& execution);
+OperatorPointer CreateFullJoin(const PlanNode& node, Execution& execution);
 OperatorPointer CreateSort(const PlanNode& node, Execution& execution);
 OperatorPointer CreateHashLookup(const PlanNode& node, Execution& execution);
 OperatorPointer CreateAggregate(const PlanNode& node, Execution& execution);

@@ -1,40 +1,45 @@
-// Reads the rows up to the end of a frame while it aggregates them, and then produces those rows.
+// Stores one partition at a time, and computes one window function for each of its rows.
 
 #include "sql/executor/operators.h"
+#include "sql/executor/window_aggregate.h"
 
 namespace tallydb::sql {
 namespace {
+
+// Returns the number, from 1, of the bucket of `row_index`. The larger buckets are first.
+int64_t ComputeBucketNumber(int64_t row_index, int64_t row_count, int64_t bucket_count) {
+  const int64_t small_size = row_count / bucket_count;
+  const int64_t large_bucket_count = row_count % bucket_count;
+  if (row_index < large_bucket_count * (small_size + 1)) return row_index / (small_size + 1) + 1;
+  return (row_index - large_bucket_count) / small_size + 1;
+}
 
 class Window final : public BasicOperator<WindowPlan> {
  public:
   using BasicOperator::BasicOperator;
 
   Status Open() override {
+    ClearPartition();
+    RETURN_IF_ERROR(frames_.EvaluateOffsets());
     RETURN_IF_ERROR(input_->Open());
-    Close();
-    RETURN_IF_ERROR(ReadAhead());
-    is_new_partition_ = is_new_peer_group_ = true;
-    return {};
+    return ReadAhead();
   }
 
   Result<bool> Next() override {
-    RETURN_IF_ERROR(CheckInterrupts());
-    Record record;
-    ASSIGN_OR_RETURN(const bool has_row, reader_.ReadNext(record));
-    if (!has_row) {
+    if (row_index_ == partition_.GetRowCount()) {
       if (!has_next_row_) return false;
-      RETURN_IF_ERROR(ReadFrameRows());
-      return Next();
+      RETURN_IF_ERROR(ReadPartition());
     }
-    execution_.DecodeSlots(node_.stored_slots, record.payload);
-    evaluator_.GetSlot(window_.call.result_slot) = result_;
+    ASSIGN_OR_RETURN(group_index_, current_row_.ReadGroupIndex(row_index_));
+    arena_.Reset();
+    ASSIGN_OR_RETURN(const Value result, ComputeResult());
+    RETURN_IF_ERROR(current_row_.LoadRow(row_index_++));
+    evaluator_.GetSlot(window_.call.result_slot) = result;
     return true;
   }
 
   void Close() override {
-    rows_.Clear();
-    reader_.Rewind();
-    state_ = {};
+    ClearPartition();
     for (std::string* buffer : {&next_row_, &partition_key_, &order_key_, &key_})
       TrimBuffer(*buffer);
     BasicOperator::Close();
@@ -55,64 +60,134 @@ class Window final : public BasicOperator<WindowPlan> {
     evaluator_.ResetArena(arena_);
     ASSIGN_OR_RETURN(is_new_partition_, RefreshKey(window_.partition_keys, partition_key_));
     ASSIGN_OR_RETURN(is_new_peer_group_, RefreshKey(window_.order_keys, order_key_));
-    is_new_peer_group_ |= is_new_partition_;
     return {};
   }
 
-  Status AddNextRow() {
-    if (is_new_partition_) {
-      state_ = {};
-      row_number_ = dense_rank_ = 0;
-    }
-    ++row_number_;
-    if (is_new_peer_group_) {
-      rank_ = row_number_;
-      ++dense_rank_;
-    }
-    RETURN_IF_ERROR(rows_.Append({{}, next_row_}));
-    if (window_.function != WindowFunction::kAggregate) return {};
-    execution_.DecodeSlots(node_.stored_slots, next_row_);
-    evaluator_.ResetArena(arena_);
-    ASSIGN_OR_RETURN(const bool is_input,
-                     EvaluateAggregateInput(window_.call, evaluator_, arguments_));
-    if (!is_input) return {};
-    return window_.call.function.accumulate(evaluator_.GetContext(), arguments_, state_);
+  void ClearPartition() {
+    partition_.Clear();
+    current_row_.Reset();
+    other_row_.Reset();
+    frames_.Reset();
+    aggregate_.Reset();
+    row_index_ = bucket_count_ = 0;
   }
 
-  bool IsAtFrameEnd() const {
-    return !has_next_row_ || is_new_partition_ || window_.frame_end == FrameEnd::kCurrentRow ||
-           (window_.frame_end == FrameEnd::kLastPeer && is_new_peer_group_);
-  }
-
-  Status ReadFrameRows() {
-    rows_.Clear();
-    reader_.Rewind();
+  Status ReadPartition() {
+    ClearPartition();
     do {
-      RETURN_IF_ERROR(AddNextRow());
+      RETURN_IF_ERROR(partition_.AppendRow(next_row_, is_new_peer_group_));
       RETURN_IF_ERROR(ReadAhead());
-    } while (!IsAtFrameEnd());
-    if (window_.function == WindowFunction::kAggregate) {
-      evaluator_.ResetArena(arena_);
-      result_ = {};
-      return window_.call.function.finalize(evaluator_.GetContext(), state_,
-                                            window_.call.result_type.id, result_);
-    }
-    const int64_t rank = window_.function == WindowFunction::kRank ? rank_ : dense_rank_;
-    result_ = Value::MakeInt8(window_.function == WindowFunction::kRowNumber ? row_number_ : rank);
+    } while (has_next_row_ && !is_new_partition_);
     return {};
+  }
+
+  Result<Value> ComputeResult() {
+    switch (window_.function) {
+      case WindowFunction::kRowNumber:
+        return Value::MakeInt8(row_index_ + 1);
+      case WindowFunction::kDenseRank:
+        return Value::MakeInt8(group_index_ + 1);
+      case WindowFunction::kRank:
+      case WindowFunction::kPercentRank:
+      case WindowFunction::kCumulativeDistribution:
+        return ComputeRank();
+      case WindowFunction::kNtile:
+        return ComputeBucket();
+      case WindowFunction::kLag:
+        return ReadRelativeRow(/*direction=*/-1);
+      case WindowFunction::kLead:
+        return ReadRelativeRow(/*direction=*/1);
+      case WindowFunction::kAggregate:
+      case WindowFunction::kFirstValue:
+      case WindowFunction::kLastValue:
+      case WindowFunction::kNthValue:
+        break;
+    }
+    ASSIGN_OR_RETURN(const WindowFrame frame, frames_.FindFrame(row_index_, group_index_));
+    return window_.function == WindowFunction::kAggregate ? aggregate_.Compute(frame)
+                                                          : ReadFrameRow(frame);
+  }
+
+  Result<Value> EvaluateArgument(size_t argument_index, int64_t row_index) {
+    RETURN_IF_ERROR((row_index == row_index_ ? current_row_ : other_row_).LoadRow(row_index));
+    evaluator_.SetArena(arena_);
+    Value value;
+    RETURN_IF_ERROR(evaluator_.Evaluate(*window_.call.arguments[argument_index], value));
+    return value;
+  }
+
+  Result<Value> ComputeRank() {
+    ASSIGN_OR_RETURN(const RowRange peers, frames_.FindPeers(group_index_));
+    if (window_.function == WindowFunction::kRank) return Value::MakeInt8(peers.begin + 1);
+    const auto row_count = static_cast<double>(partition_.GetRowCount());
+    return Value::MakeFloat8(window_.function == WindowFunction::kPercentRank
+                                 ? static_cast<double>(peers.begin) / std::max(row_count - 1, 1.0)
+                                 : static_cast<double>(peers.end) / row_count);
+  }
+
+  // As in PostgreSQL, the first argument of a partition that is not NULL applies to its other rows.
+  Result<Value> ComputeBucket() {
+    if (bucket_count_ == 0) {
+      ASSIGN_OR_RETURN(const Value count, EvaluateArgument(0, row_index_));
+      if (count.IsNull()) return Value();
+      if (count.GetInteger() <= 0) {
+        return MakeError(StatusCode::kInvalidArgumentForNtile,
+                         "argument of ntile must be greater than zero");
+      }
+      bucket_count_ = count.GetInteger();
+      first_bucket_row_index_ = row_index_;
+    }
+    return Value::MakeInteger(TypeId::kInt4,
+                              ComputeBucketNumber(row_index_ - first_bucket_row_index_,
+                                                  partition_.GetRowCount(), bucket_count_));
+  }
+
+  Result<Value> ReadRelativeRow(int direction) {
+    const size_t argument_count = window_.call.arguments.size();
+    Value distance = Value::MakeInt4(1);
+    if (argument_count > 1) {
+      ASSIGN_OR_RETURN(distance, EvaluateArgument(1, row_index_));
+      if (distance.IsNull()) return Value();
+    }
+    const int64_t row_index = row_index_ + direction * distance.GetInteger();
+    if (row_index >= 0 && row_index < partition_.GetRowCount())
+      return EvaluateArgument(0, row_index);
+    return argument_count > 2 ? EvaluateArgument(2, row_index_) : Value();
+  }
+
+  Result<Value> ReadFrameRow(const WindowFrame& frame) {
+    int64_t skipped_count = 0;
+    if (window_.function == WindowFunction::kLastValue) {
+      for (const RowRange rows : frame) skipped_count += rows.GetSize();
+      if (skipped_count > 0) --skipped_count;
+    } else if (window_.function == WindowFunction::kNthValue) {
+      ASSIGN_OR_RETURN(const Value number, EvaluateArgument(1, row_index_));
+      if (number.IsNull()) return Value();
+      if (number.GetInteger() <= 0) {
+        return MakeError(StatusCode::kInvalidArgumentForNthValue,
+                         "argument of nth_value must be greater than zero");
+      }
+      skipped_count = number.GetInteger() - 1;
+    }
+    for (const RowRange rows : frame) {
+      if (skipped_count < rows.GetSize()) return EvaluateArgument(0, rows.begin + skipped_count);
+      skipped_count -= rows.GetSize();
+    }
+    return Value();
   }
 
   const WindowCall& window_ = node_.window;
-  std::vector<Value> arguments_ = std::vector<Value>(window_.call.arguments.size());
-  RecordStore rows_{execution_.GetEnvironment()};  // Those that share result_.
-  RecordStore::Reader reader_{rows_};
-  Value result_;
-  AggregateState state_;
-  int64_t row_number_ = 0;
-  int64_t rank_ = 0;
-  int64_t dense_rank_ = 0;
+  WindowPartition partition_{execution_, node_.stored_slots};
+  WindowPartition::Cursor current_row_{partition_};
+  WindowPartition::Cursor other_row_{partition_};
+  FrameFinder frames_{window_, partition_, evaluator_};
+  WindowAggregate aggregate_{window_.call, partition_, evaluator_};
+  int64_t row_index_ = 0;
+  int64_t group_index_ = 0;
+  int64_t bucket_count_ = 0;  // 0 until ntile has its argument.
+  int64_t first_bucket_row_index_ = 0;
 
-  // These describe the row after rows_.
+  // These describe the row after partition_.
   bool has_next_row_ = false;
   bool is_new_partition_ = false;
   bool is_new_peer_group_ = false;

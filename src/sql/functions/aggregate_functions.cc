@@ -36,6 +36,12 @@ Status AccumulateCount(EvaluationContext& /*context*/, Arguments /*arguments*/,
   return MakeOkStatus();
 }
 
+Status RemoveFromCount(EvaluationContext& /*context*/, Arguments /*arguments*/,
+                       AggregateState& state) {
+  --state.row_count;
+  return MakeOkStatus();
+}
+
 Status FinalizeCount(EvaluationContext& /*context*/, const AggregateState& state, TypeId /*type*/,
                      Value& result) {
   result = Value::MakeInt8(state.row_count);
@@ -46,6 +52,22 @@ Status AccumulateIntegerSum(EvaluationContext& /*context*/, Arguments arguments,
                             AggregateState& state) {
   state.integer_sum += arguments[0].GetInteger();
   ++state.row_count;
+  return MakeOkStatus();
+}
+
+Status RemoveFromIntegerSum(EvaluationContext& /*context*/, Arguments arguments,
+                            AggregateState& state) {
+  state.integer_sum -= arguments[0].GetInteger();
+  --state.row_count;
+  return MakeOkStatus();
+}
+
+Status RemoveFromNumericSum(EvaluationContext& context, Arguments arguments,
+                            AggregateState& state) {
+  Value sum;
+  RETURN_IF_ERROR(SubtractNumerics(GetStateValue(state), arguments[0], *context.arena, sum));
+  SetStateValue(state, sum);
+  --state.row_count;
   return MakeOkStatus();
 }
 
@@ -172,21 +194,23 @@ Status FinalizeJson(EvaluationContext& context, const AggregateState& state, Typ
 }  // namespace
 
 void RegisterAggregateFunctions(FunctionRegistry& registry) {
-  registry.AddAggregate("count", {}, kInt8, {AccumulateCount, FinalizeCount});
-  registry.AddAggregate("count", {kAny}, kInt8, {AccumulateCount, FinalizeCount});
+  registry.AddAggregate("count", {}, kInt8, {AccumulateCount, FinalizeCount, RemoveFromCount});
+  registry.AddAggregate("count", {kAny}, kInt8, {AccumulateCount, FinalizeCount, RemoveFromCount});
   for (const TypeId type : {kInt2, kInt4, kInt8}) {
     registry.AddAggregate("sum", {type}, type == kInt8 ? kNumeric : kInt8,
-                          {AccumulateIntegerSum, FinalizeSum});
-    registry.AddAggregate("avg", {type}, kNumeric, {AccumulateIntegerSum, FinalizeAverage});
+                          {AccumulateIntegerSum, FinalizeSum, RemoveFromIntegerSum});
+    registry.AddAggregate("avg", {type}, kNumeric,
+                          {AccumulateIntegerSum, FinalizeAverage, RemoveFromIntegerSum});
     registry.AddAggregate("bit_and", {type}, type, {AccumulateBits<std::bit_and<>>, FinalizeValue});
     registry.AddAggregate("bit_or", {type}, type, {AccumulateBits<std::bit_or<>>, FinalizeValue});
     registry.AddAggregate("bit_xor", {type}, type, {AccumulateBits<std::bit_xor<>>, FinalizeValue});
   }
   for (const TypeId type : {kNumeric, kFloat8, kInterval}) {
-    registry.AddAggregate("sum", {type}, type, {AccumulateSum<kFloat8>, FinalizeSum});
-    registry.AddAggregate(
-        "avg", {type}, type,
-        {type == kFloat8 ? AccumulateFloatAverage : AccumulateSum<kFloat8>, FinalizeAverage});
+    const auto remove = type == kNumeric ? RemoveFromNumericSum : nullptr;
+    registry.AddAggregate("sum", {type}, type, {AccumulateSum<kFloat8>, FinalizeSum, remove});
+    registry.AddAggregate("avg", {type}, type,
+                          {type == kFloat8 ? AccumulateFloatAverage : AccumulateSum<kFloat8>,
+                           FinalizeAverage, remove});
   }
   registry.AddAggregate("sum", {kFloat4}, kFloat4, {AccumulateSum<kFloat4>, FinalizeSum});
   for (const TypeId type :

@@ -38,6 +38,10 @@ struct AggregateFunction {
   // `result` can be a view into `state` or context.arena.
   Status (*finalize)(EvaluationContext& context, const AggregateState& state, TypeId result_type,
                      Value& result) = nullptr;
+  // If set, undoes an earlier `accumulate` call. Requires that all summed numerics are finite and
+  // have one scale. The caller must reset a state whose row_count has returned to 0.
+  Status (*remove)(EvaluationContext& context, Arguments arguments,
+                   AggregateState& state) = nullptr;
 };
 
 // The rows of one call of a set-returning function.

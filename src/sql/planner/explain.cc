@@ -226,6 +226,12 @@ class PlanPrinter {
           return DescribeTableScan(plan) + DescribePartitions(plan);
         },
         [](const StoredRowScanPlan& plan) { return DescribeStoredRowScan(*plan.source); },
+        [](const VirtualRangeScanPlan& plan) {
+          const bool has_range =
+              plan.lower_bound || plan.upper_bound || plan.like_pattern || plan.elements;
+          return (has_range ? "System Range Scan on " : "System Scan on ") +
+                 plan.source->virtual_table->name;
+        },
         [&](const FunctionScanPlan& plan) {
           return "Function Scan: " + FormatCall(plan.calls[0].name, plan.calls[0].arguments);
         },
@@ -235,6 +241,9 @@ class PlanPrinter {
         [&](const FilterPlan& plan) { return "Filter: " + FormatList(plan.conditions, " AND "); },
         [&](const ProjectPlan& plan) { return "Project: " + FormatList(plan.values, ", "); },
         [](const JoinPlan& plan) { return std::string(plan.is_left_join ? "Left Join" : "Join"); },
+        [&](const FullJoinPlan& plan) {
+          return "Full Join: " + FormatList(plan.conditions, " AND ");
+        },
         [&](const HashLookupPlan& plan) {
           if (node.inputs.size() > 1) return "Adaptive Lookup by " + FormatKeys(plan.keys);
           return plan.keys.empty() ? "Materialize" : "Hash Lookup by " + FormatKeys(plan.keys);

@@ -95,6 +95,11 @@ class JoinPlanner {
 
   Estimate EstimateSource(Source& source, ExpressionList conditions) {
     if (!source.IsJoin()) return planner_.EstimateLeaf(source, conditions, order_);
+    if (source.kind == SourceKind::kFullJoin) {
+      Estimate total = planner_.EstimateSource(*source.left, {});
+      total += planner_.EstimateSource(*source.right, {});
+      return total;
+    }
     if (source.kind == SourceKind::kLeftJoin) {  // The right side rarely changes the best order.
       return EstimateSource(*source.left, ExtractConditions(conditions, {{source.right->extent}}));
     }
@@ -293,6 +298,7 @@ class JoinPlanner {
     if (source.kind == SourceKind::kInnerJoin)
       return planner_.PlanJoin({&source}, conditions, order);
     if (source.kind == SourceKind::kLeftJoin) return PlanLeftJoin(source, conditions, order);
+    if (source.kind == SourceKind::kFullJoin) return PlanFullJoin(source, conditions);
     return planner_.PlanLeaf(source, conditions, order);
   }
 
@@ -311,6 +317,18 @@ class JoinPlanner {
     join->As<JoinPlan>().is_left_join = true;
     return PlannedSource{planner_.MakeFilter(join, std::move(conditions)), left.is_ordered,
                          left.presorted_key_count};
+  }
+
+  Result<PlannedSource> PlanFullJoin(Source& source, const ExpressionList& conditions) {
+    ASSIGN_OR_RETURN(const PlannedSource left, PlanSource(*source.left, {}, {}));
+    ASSIGN_OR_RETURN(const PlannedSource right, PlanSource(*source.right, {}, {}));
+    FullJoinPlan join{.left_slots = ListColumnSlots(*source.left)};
+    AppendConjuncts(source.condition, join.conditions);
+    const HashLookupPlan lookup = MatchHashKeys(join.conditions, source.right->extent);
+    join.keys = lookup.keys;
+    for (Expression* value : lookup.values) join.outer_sort.keys.push_back({value});
+    return PlannedSource{planner_.MakeFilter(
+        planner_.MakeNode(std::move(join), {left.node, right.node}), conditions)};
   }
 
   PlanBuilder& planner_;

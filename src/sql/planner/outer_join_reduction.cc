@@ -34,10 +34,21 @@ bool RejectsNull(const Expression& condition, SlotRange nulls) {
 
 void ReduceOuterJoins(Source& source, ExpressionList conditions) {
   if (!source.IsJoin()) return;
-  const auto rejects_right_side = [&](const Expression* condition) {
-    return RejectsNull(*condition, source.right->extent);
+  const auto rejects_nulls_of = [&](const Source* input) {
+    return std::ranges::any_of(conditions, [&](const Expression* condition) {
+      return RejectsNull(*condition, input->extent);
+    });
   };
-  if (std::ranges::any_of(conditions, rejects_right_side)) source.kind = SourceKind::kInnerJoin;
+  if (source.kind == SourceKind::kFullJoin) {
+    if (!rejects_nulls_of(source.left) && rejects_nulls_of(source.right))
+      std::swap(source.left, source.right);
+    if (rejects_nulls_of(source.left)) {
+      source.kind = SourceKind::kLeftJoin;
+    } else {
+      conditions.clear();
+    }
+  }
+  if (rejects_nulls_of(source.right)) source.kind = SourceKind::kInnerJoin;
   if (source.kind == SourceKind::kInnerJoin) AppendConjuncts(source.condition, conditions);
   ReduceOuterJoins(*source.left, conditions);
   if (source.kind == SourceKind::kLeftJoin) {

@@ -30,6 +30,9 @@ ExpressionReferences ListNodeExpressions(PlanNode& node) {
         for (SortKey& key : plan.partitions.merge_keys) add_single(key.value);
       },
       [&](StoredRowScanPlan& plan) { add(plan.values); },
+      [&](VirtualRangeScanPlan& plan) {
+        add_single(plan.lower_bound, plan.upper_bound, plan.like_pattern, plan.elements);
+      },
       [&](FunctionScanPlan& plan) {
         for (SetCall& call : plan.calls) add(call.arguments);
       },
@@ -41,6 +44,7 @@ ExpressionReferences ListNodeExpressions(PlanNode& node) {
         add(plan.keys);
       },
       [&](JoinPlan& plan) { add(plan.outer_sort.keys); },
+      [&](FullJoinPlan& plan) { add(plan.keys, plan.outer_sort.keys, plan.conditions); },
       [&](HashLookupPlan& plan) { add(plan.conditions, plan.values, plan.keys); },
       [&](AggregatePlan& plan) {
         for (GroupKey& key : plan.group_keys) add_single(key.value);

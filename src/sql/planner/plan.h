@@ -79,6 +79,16 @@ struct StoredRowScanPlan {
   ExpressionList values;  // The lookup value of a virtual table, if any.
 };
 
+// Reads ranges of a virtual table that has produce_page. A filter above repeats the conditions.
+struct VirtualRangeScanPlan {
+  const Source* source = nullptr;
+  // Each of these is null, or restricts the lookup column. The bounds are inclusive.
+  Expression* lower_bound = nullptr;
+  Expression* upper_bound = nullptr;
+  Expression* like_pattern = nullptr;
+  Expression* elements = nullptr;
+};
+
 struct FunctionScanPlan {
   const Source* source = nullptr;  // Null for the calls of a select list.
   std::vector<SetCall> calls;
@@ -146,6 +156,16 @@ struct HashLookupPlan {
   std::vector<SlotIndex> outer_slots;
 };
 
+// Stores the rows of inputs[1] by `keys`, and looks up each row of inputs[0] by outer_sort.keys.
+// It then produces the stored rows that no row has matched.
+struct FullJoinPlan {
+  std::vector<SortKey> keys;
+  SortPlan outer_sort;  // Applied if the stored rows have spilled.
+  ExpressionList conditions;
+  std::vector<SlotIndex> left_slots;
+  std::vector<SlotIndex> stored_slots;
+};
+
 struct AggregatePlan {
   std::vector<GroupKey> group_keys;
   std::vector<AggregateCall> aggregates;
@@ -179,9 +199,10 @@ struct LockRowsPlan : RowAccessPlan {
 struct ModifyPlan : RowAccessPlan {};
 
 using PlanPayload =
-    std::variant<ValuesPlan, TableScanPlan, StoredRowScanPlan, FunctionScanPlan, RecursiveUnionPlan,
-                 AppendPlan, InvocationPlan, FilterPlan, ProjectPlan, LimitPlan, SortPlan, JoinPlan,
-                 HashLookupPlan, AggregatePlan, WindowPlan, UniquePlan, LockRowsPlan, ModifyPlan>;
+    std::variant<ValuesPlan, TableScanPlan, StoredRowScanPlan, VirtualRangeScanPlan,
+                 FunctionScanPlan, RecursiveUnionPlan, AppendPlan, InvocationPlan, FilterPlan,
+                 ProjectPlan, LimitPlan, SortPlan, JoinPlan, FullJoinPlan, HashLookupPlan,
+                 AggregatePlan, WindowPlan, UniquePlan, LockRowsPlan, ModifyPlan>;
 
 struct PlanNode {
   PlanPayload payload;

@@ -64,8 +64,7 @@ PlanNode* PlanBuilder::MakeDistinct(PlanNode* input, SlotRange range) {
   return MakeNode(std::move(grouping), {input});
 }
 
-PlanNode* PlanBuilder::MakeHashLookup(PlanNode* input, const ExpressionList& conditions,
-                                      SlotRange inner) {
+HashLookupPlan MatchHashKeys(const ExpressionList& conditions, SlotRange inner) {
   HashLookupPlan lookup;
   for (const Expression* condition : conditions) {
     if (condition->kind != ExpressionKind::kCompare ||
@@ -83,7 +82,12 @@ PlanNode* PlanBuilder::MakeHashLookup(PlanNode* input, const ExpressionList& con
       }
     }
   }
-  return MakeNode(std::move(lookup), {input});
+  return lookup;
+}
+
+PlanNode* PlanBuilder::MakeHashLookup(PlanNode* input, const ExpressionList& conditions,
+                                      SlotRange inner) {
+  return MakeNode(MatchHashKeys(conditions, inner), {input});
 }
 
 }  // namespace tallydb::sql

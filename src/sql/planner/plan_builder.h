@@ -31,8 +31,7 @@ class PlanBuilder {
   PlanNode* MakeProject(PlanNode* input, ExpressionList values, std::vector<SlotIndex> slots);
   // Removes duplicates of the slots `range`.
   PlanNode* MakeDistinct(PlanNode* input, SlotRange range);
-  // Makes `input` a kHashLookup on those of `conditions` that equate a value of the slots `inner`
-  // with a value of other slots.
+  // Stores `input` by the keys of MatchHashKeys.
   PlanNode* MakeHashLookup(PlanNode* input, const ExpressionList& conditions, SlotRange inner);
 
   // query_planner.cc
@@ -76,6 +75,9 @@ class PlanBuilder {
   absl::flat_hash_map<const Source*, std::vector<IndexExpressions>> index_expressions_;
 };
 
+// Returns the keys and values of those `conditions` that equate a value of the slots `inner` with a
+// value of other slots.
+HashLookupPlan MatchHashKeys(const ExpressionList& conditions, SlotRange inner);
 // Sets Source::is_reopened on every input of `source`.
 void MarkReopened(Source& source);
 std::vector<SlotIndex> ListSlots(SlotRange range);

@@ -16,6 +16,7 @@ bool IsMergeableSubquery(const Query& query) {
 }
 
 void MarkLateralSubqueries(StatementBuilder& builder, Source& source, SlotRange locking_extent) {
+  if (source.kind == SourceKind::kFullJoin) return;  // A recheck keeps its row.
   if (source.IsJoin()) {
     MarkLateralSubqueries(builder, *source.left, locking_extent);
     return MarkLateralSubqueries(builder, *source.right, locking_extent);
@@ -73,7 +74,7 @@ Recheck MakeSourceRecheck(StatementBuilder& builder, const Source& source,
     for (size_t index = 0; index < source.subqueries.size(); ++index) {
       recheck.inputs.push_back(MakeBranchRecheck(builder, source, index, needs_original_row));
     }
-  } else if (source.IsJoin()) {
+  } else if (source.IsJoin() && source.kind != SourceKind::kFullJoin) {
     const bool is_outer_join = source.kind != SourceKind::kInnerJoin;
     recheck.inputs.push_back(MakeSourceRecheck(builder, *source.left, /*needs_original_row=*/true));
     Recheck& right = recheck.inputs.emplace_back(Recheck{.is_optional = is_outer_join});

@@ -53,6 +53,7 @@ void AddWrittenSlots(const PlanNode& node, SlotSet& slots) {
   VisitPayload(
       node, [&](const ValuesPlan& plan) { add_columns(plan.source); },
       [&](const StoredRowScanPlan& plan) { add_columns(plan.source); },
+      [&](const VirtualRangeScanPlan& plan) { add_columns(plan.source); },
       [&](const TableScanPlan& plan) {
         add_columns(plan.source);
         slots.set(plan.source->key_slot).set(plan.source->row_slot);
@@ -68,6 +69,7 @@ void AddWrittenSlots(const PlanNode& node, SlotSet& slots) {
       [&](const InvocationPlan& plan) { slots.set(plan.query->invocation_slot); },
       [&](const ProjectPlan& plan) { AddList(slots, plan.slots); },
       [&](const JoinPlan& plan) { AddList(slots, plan.nullable_slots); },
+      [&](const FullJoinPlan& plan) { AddList(slots, plan.left_slots); },
       [&](const AggregatePlan& plan) {
         for (const GroupKey& key : plan.group_keys) slots.set(key.slot);
         for (const AggregateCall& call : plan.aggregates) slots.set(call.result_slot);
@@ -138,6 +140,12 @@ void AssignSlots(PlanNode& node, SlotSet live_slots) {
         if (plan.outer_sort.keys.empty()) return;
         plan.outer_sort.stored_slots = ListMembers(select_input_slots(
             live_slots | CollectSlots(*node.inputs[1], slot_count, AddReadSlots)));
+      },
+      [&](FullJoinPlan& plan) {
+        AddReadSlots(node, live_slots);
+        plan.outer_sort.stored_slots = ListMembers(select_input_slots(live_slots));
+        plan.stored_slots =
+            ListMembers(live_slots & CollectSlots(*node.inputs[1], slot_count, AddWrittenSlots));
       },
       [&](WindowPlan& plan) {
         AddReadSlots(node, live_slots);

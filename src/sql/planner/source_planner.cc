@@ -9,6 +9,7 @@
 #include "sql/planner/constant_folding.h"
 #include "sql/planner/plan_builder.h"
 #include "sql/planner/row_lock_planner.h"
+#include "sql/planner/virtual_table_planner.h"
 #include "sql/system/virtual_table.h"
 
 namespace tallydb::sql {
@@ -63,17 +64,6 @@ Expression* PushCondition(StatementBuilder& builder, const Source& source, size_
     return is_aggregate ? nullptr : slot;
   });
   return condition != nullptr && CanRepeat(condition) ? condition : nullptr;
-}
-
-Expression* FindLookupValue(const Source& source, const ExpressionList& conditions) {
-  if (source.virtual_table->lookup_column_index < 0) return nullptr;
-  const SlotIndex slot = source.columns.begin + source.virtual_table->lookup_column_index;
-  for (Expression* condition : conditions) {
-    Comparison comparison = Comparison::kNone;
-    Expression* value = MatchSlotComparison(*condition, slot, source.columns, comparison);
-    if (comparison == Comparison::kEqual) return value;
-  }
-  return nullptr;
 }
 
 }  // namespace
@@ -209,8 +199,7 @@ Result<PlannedSource> PlanBuilder::PlanLeaf(Source& source, const ExpressionList
   } else if (source.kind == SourceKind::kFunctions) {
     scan = FunctionScanPlan{&source, source.calls};
   } else if (source.kind == SourceKind::kVirtualTable) {
-    if (Expression* value = FindLookupValue(source, conditions))
-      scan = StoredRowScanPlan{&source, {value}};
+    scan = PlanVirtualScan(source, conditions);
   }
   return PlannedSource{FilterSourceRows(source, MakeNode(std::move(scan)), conditions)};
 }
@@ -246,6 +235,8 @@ Estimate PlanBuilder::EstimateLeaf(Source& source, const ExpressionList& conditi
     }
     return total;
   }
+  if (source.virtual_table != nullptr && source.virtual_table->produce_page != nullptr)
+    return EstimateVirtualRangeScan(source, conditions);
   const double row_count = source.kind == SourceKind::kValues
                                ? static_cast<double>(source.rows.size())
                                : kAssumedSubqueryRowCount;

@@ -125,8 +125,8 @@ class SessionContext final : public SessionServices, private SystemState {
   };
 
   Result<std::vector<PreparedTransaction>> ListPreparedTransactions() override;
-  Status VisitGidOutcomes(const std::optional<std::string>& gid,
-                          absl::FunctionRef<Status(const GidOutcome&)> visit) override;
+  Status VisitGidOutcomePage(KeyRange& remaining_gids,
+                             absl::FunctionRef<Status(const GidOutcome&)> visit) override;
   std::vector<Connection> ListConnections() override;
   Result<int64_t> EstimateSizeBytes(std::span<const KeyspaceId> keyspaces) override;
   std::string_view GetClientHost() override { return client_address_; }

@@ -171,9 +171,9 @@ Result<std::optional<std::string_view>> SessionContext::GetTransactionStatus(
   return kNames[ToInteger(outcome)];
 }
 
-Status SessionContext::VisitGidOutcomes(const std::optional<std::string>& gid,
-                                        absl::FunctionRef<Status(const GidOutcome&)> visit) {
-  return VisitOutcomes(GetStatement(), gid, [&](OutcomeInfo outcome) {
+Status SessionContext::VisitGidOutcomePage(KeyRange& remaining_gids,
+                                           absl::FunctionRef<Status(const GidOutcome&)> visit) {
+  return VisitOutcomePage(GetStatement(), remaining_gids, [&](OutcomeInfo outcome) {
     const Catalog& catalog = GetCatalog();
     const Role* owner = catalog.FindRole(outcome.owner);
     const bool is_visible =

@@ -24,15 +24,15 @@ void ProducePreparedTransactions(RowWriter& writer) {
   }
 }
 
-void ProduceGidOutcomes(RowWriter& writer) {
-  std::optional<std::string> gid;
-  if (!writer.GetLookupValue().IsNull()) gid = writer.GetLookupValue().GetBytes();
-  writer.SetError(writer.GetSystemState().VisitGidOutcomes(
-      gid, [&writer](const SystemState::GidOutcome& outcome) {
-        writer.AddRow({outcome.gid, outcome.is_committed ? "committed" : "rolled back",
-                       outcome.decision_time});
-        return writer.GetStatus();
-      }));
+Status ProduceGidOutcomePage(EvaluationContext& context, KeyRange& remaining_gids,
+                             VirtualTable::RowConsumer consume) {
+  return context.session->GetSystemState().VisitGidOutcomePage(
+      remaining_gids, [&](const SystemState::GidOutcome& outcome) {
+        return consume({{Value::MakeText(outcome.gid),
+                         Value::MakeText(outcome.is_committed ? "committed" : "rolled back"),
+                         Value::MakeInteger(TypeId::kTimestampTz,
+                                            ConvertToTimestamp(outcome.decision_time))}});
+      });
 }
 
 void ProduceActivity(RowWriter& writer) {
@@ -179,10 +179,10 @@ void AddMonitoringViews(TableBuilder& builder) {
   builder.AddTable("pg_prepared_xacts", 0,
                    "transaction:xid=null gid:text prepared:timestamptz owner:name database:name",
                    ProducePreparedTransactions);
-  builder
-      .AddTable("tallydb_gid_outcomes", 0, "gid:text outcome:text decided:timestamptz",
-                ProduceGidOutcomes)
-      .lookup_column_index = 0;
+  SystemTable& outcomes =
+      builder.AddTable("tallydb_gid_outcomes", 0, "gid:text outcome:text decided:timestamptz");
+  outcomes.lookup_column_index = 0;
+  outcomes.produce_page = ProduceGidOutcomePage;
   builder.AddTable("pg_stat_activity", 0,
                    "datid:oid datname:name pid:int4 usename:name application_name:text "
                    "client_addr:text backend_start:timestamptz xact_start:timestamptz "

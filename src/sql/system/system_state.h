@@ -11,7 +11,7 @@
 #include "base/ids.h"
 #include "base/status.h"
 #include "engine/keyspace.h"
-#include "span"
+#include <span>
 #include "transaction/types.h"
 
 namespace tallydb::sql {
@@ -81,9 +81,9 @@ class SystemState {
   virtual ~SystemState() = default;
 
   virtual Result<std::vector<PreparedTransaction>> ListPreparedTransactions() = 0;
-  // Visits the retained outcomes, or only that of `gid`. Stops at the first error of `visit`.
-  virtual Status VisitGidOutcomes(const std::optional<std::string>& gid,
-                                  absl::FunctionRef<Status(const GidOutcome&)> visit) = 0;
+  // Visits the next retained outcomes; see VisitOutcomePage. Stops at the first error of `visit`.
+  virtual Status VisitGidOutcomePage(KeyRange& remaining_gids,
+                                     absl::FunctionRef<Status(const GidOutcome&)> visit) = 0;
   // Of another role's connection, only an administrator gets more than the names.
   virtual std::vector<Connection> ListConnections() = 0;
   virtual std::vector<LockInfo> ListLocks() = 0;

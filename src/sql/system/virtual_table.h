@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "engine/keyspace.h"
 #include "sql/types/evaluation_context.h"
 #include "sql/types/value.h"
 
@@ -28,6 +29,10 @@ struct VirtualTable {
   // `lookup_value` is NULL without such a condition. Rows that do not match it may be omitted.
   std::function<Status(EvaluationContext& context, const Value& lookup_value, RowConsumer consume)>
       produce_rows;
+  // If set, replaces produce_rows for a large table whose lookup column is text. It produces some
+  // of the first rows whose value is in `remaining`, and removes their part from that range.
+  Status (*produce_page)(EvaluationContext& context, KeyRange& remaining,
+                         RowConsumer consume) = nullptr;
 };
 
 }  // namespace tallydb::sql

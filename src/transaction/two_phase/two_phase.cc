@@ -345,16 +345,21 @@ Result<std::vector<PreparedTransactionInfo>> ScanPreparedTransactions(StatementS
   return statement.GetConnection().GetManager().ListLocalPreparedTransactions();
 }
 
-Status VisitOutcomes(StatementScope& statement, const std::optional<std::string>& gid,
-                     absl::FunctionRef<Status(OutcomeInfo)> visit) {
+Status VisitOutcomePage(StatementScope& statement, KeyRange& remaining_gids,
+                        absl::FunctionRef<Status(OutcomeInfo)> visit) {
+  constexpr size_t kPageRowCount = 512;
   RETURN_IF_ERROR(ConfirmEpochForCoordinator(statement));
-  KeyRange range = MakeKeyspaceRange(kOutcomeKeyspace);
-  if (gid)
-    range = {MakeKey(kOutcomeKeyspace, *gid), MakePrefixRange(MakeRoleOutcomeKey(*gid, "")).end};
-  ASSIGN_OR_RETURN(const auto cursor, statement.Scan(std::move(range), ScanDirection::kForward));
-  while (true) {
+  ASSIGN_OR_RETURN(const auto cursor,
+                   statement.Scan({MakeKey(kOutcomeKeyspace, remaining_gids.begin),
+                                   MakeKey(kOutcomeKeyspace, remaining_gids.end)},
+                                  ScanDirection::kForward));
+  for (size_t row_count = 0;; ++row_count) {
     ASSIGN_OR_RETURN(const bool has_row, cursor->Advance());
-    if (!has_row) return {};
+    if (!has_row || row_count == kPageRowCount) {
+      remaining_gids.begin =
+          has_row ? cursor->GetKey().substr(kKeyspacePrefixSizeBytes) : remaining_gids.end;
+      return {};
+    }
     ASSIGN_OR_RETURN(OutcomeInfo outcome, DecodeOutcomeRow(cursor->GetKey(), cursor->GetValue()));
     RETURN_IF_ERROR(visit(std::move(outcome)));
   }

@@ -42,8 +42,10 @@ Result<DecisionResult> DecidePreparedTransaction(TransactionConnection& connecti
 
 // A recovery scan: lists the newest state, whatever the statement's snapshot.
 Result<std::vector<PreparedTransactionInfo>> ScanPreparedTransactions(StatementScope& statement);
-// Visits the outcomes in the statement's snapshot: all, or those of `gid`.
-Status VisitOutcomes(StatementScope& statement, const std::optional<std::string>& gid,
-                     absl::FunctionRef<Status(OutcomeInfo)> visit);
+// Visits a bounded number of the first outcomes in the statement's snapshot whose gids are in
+// `remaining_gids`, and advances the start of that range past them. It is empty after the last
+// page. The range of the single gid "a" ends at "a\x01".
+Status VisitOutcomePage(StatementScope& statement, KeyRange& remaining_gids,
+                        absl::FunctionRef<Status(OutcomeInfo)> visit);
 
 }  // namespace tallydb

@@ -19,7 +19,8 @@ class TwoPhaseTest : public TransactionFixture {
 
   std::vector<std::string> ListOutcomeOwners(const std::string& gid) {
     std::vector<std::string> owners;
-    EXPECT_OK(VisitOutcomes(*Begin(), gid, [&](const OutcomeInfo& outcome) {
+    KeyRange gids{gid, gid + '\x01'};
+    EXPECT_OK(VisitOutcomePage(*Begin(), gids, [&](const OutcomeInfo& outcome) {
       EXPECT_EQ(outcome.gid, gid);
       owners.push_back(outcome.owner);
       return MakeOkStatus();
@@ -106,7 +107,8 @@ TEST_F(TwoPhaseTest, RepeatedCommitGivesAnIndexThatCoversItAndOutcomesFollowTheS
   for (const auto& coordinator : coordinators)
     ASSERT_OK(coordinator->DecidePrepared({"gid", Decision::kCommit, "user"}));
   EXPECT_GE(coordinators[1]->GetLastCommitIndex(), coordinators[0]->GetLastCommitIndex());
-  EXPECT_OK(VisitOutcomes(*reader, "gid", [](const OutcomeInfo&) {
+  KeyRange gids{"gid", "gid\x01"};
+  EXPECT_OK(VisitOutcomePage(*reader, gids, [](const OutcomeInfo&) {
     return MakeError(StatusCode::kInternalError, "the snapshot precedes the outcome");
   }));
 }
