@@ -6,6 +6,7 @@
 #include <malloc.h>
 
 #include <algorithm>
+#include <deque>
 #include <random>
 #include <thread>
 
@@ -42,6 +43,13 @@ class EngineTest : public ::testing::TestWithParam<std::string> {
   void Reopen(EngineOpenMode mode = EngineOpenMode::kReadWrite, std::string_view name = "engine") {
     engine_.reset();
     engine_ = GetValueOrAbort(factory_->OpenEngine(directory_.GetChildPath(name), mode));
+  }
+
+  void UseLargeBudget() {
+    engine_.reset();
+    if (GetParam() != "Memory")
+      factory_ = CreateRocksDbEngineFactory({.memory_budget_bytes = size_t{256} << 20});
+    Reopen();
   }
 
   void Write(uint64_t index, const MutationBuffer& buffer) {
@@ -348,6 +356,78 @@ TEST_P(EngineTest, QueueScansMatchAModel) {
           << "index=" << index;
     }
   }
+}
+
+// Each priority has its own run of tombstones, between the keys that are put.
+TEST_P(EngineTest, PriorityQueueScansMatchAModelAndStayOnTheEventLoop) {
+  UseLargeBudget();
+  std::mt19937_64 random(3);
+  std::map<std::string, std::string> model;
+  std::deque<std::pair<std::shared_ptr<const EngineSnapshot>, RowList>> snapshots;
+  for (uint64_t index = 1; index <= 1500; ++index) {
+    MutationBuffer buffer;
+    uint64_t deletion_count = random() % 9;
+    for (auto row = model.begin(); row != model.end() && deletion_count-- > 0; ++row)
+      buffer.Delete(row->first);
+    for (int count = 0; count < 3; ++count) {
+      const uint64_t number =
+          random() % 8 == 0 ? index - random() % std::min<uint64_t>(index, 200) : index;
+      buffer.Put(MakeKey(kTable, fmt::format("{}-{:06}", random() % 10, number)),
+                 std::to_string(index));
+    }
+    buffer.ApplyTo(model);
+    Write(index, buffer);
+    snapshots.emplace_front(engine_->TakeSnapshot(), RowList(model.begin(), model.end()));
+    if (snapshots.size() > 300) snapshots.pop_back();
+    for (const size_t age :
+         {size_t{0}, random() % std::min<size_t>(snapshots.size(), index % 10 == 0 ? 300 : 5)}) {
+      ASSERT_EQ(GetValueOrAbort(ScanRows(*snapshots[age].first, MakeKeyspaceRange(kTable))),
+                snapshots[age].second)
+          << "index=" << index << ", age=" << age;
+    }
+  }
+  const auto cursor =
+      snapshots[0].first->OpenCursor(MakeKeyspaceRange(kTable), ScanDirection::kForward);
+  for (size_t count = 0; count < model.size(); ++count)
+    ASSERT_EQ(GetValueOrAbort(cursor->Advance(ReadTier::kCacheOnly)), ReadOutcome::kFound);
+  EXPECT_EQ(GetValueOrAbort(cursor->Advance(ReadTier::kCacheOnly)), ReadOutcome::kNotFound);
+}
+
+TEST_P(EngineTest, EstimatesRowCountsInMemoryAndInFiles) {
+  const auto make_key = [](uint64_t number) {
+    return MakeKey(kTable, fmt::format("{:06}", number));
+  };
+  const auto expect_estimate = [&](uint64_t begin, uint64_t end) {
+    double row_count = 0;
+    ASSERT_OK(engine_->TakeSnapshot()->EstimateRowCount(
+        {make_key(begin), make_key(end)}, /*row_size_bytes=*/17, ReadTier::kAllowDisk, row_count));
+    EXPECT_THAT(row_count / static_cast<double>(end - begin),
+                testing::AllOf(testing::Gt(0.4), testing::Lt(2.5)))
+        << "begin=" << begin;
+  };
+  UseLargeBudget();
+  std::mt19937_64 random(4);
+  MutationBuffer buffer;
+  for (uint64_t number = 0; number < 50'000; ++number)
+    buffer.Put(make_key(number), fmt::format("{:016x}", random()));
+  Write(1, buffer);
+  for (int round = 0; round < 2; ++round) {
+    expect_estimate(0, 50'000);
+    expect_estimate(20'000, 21'000);
+    ASSERT_OK(engine_->Sync());
+  }
+}
+
+TEST_P(EngineTest, LongScanLeavesTheCacheToOtherReads) {
+  UseLargeBudget();
+  MutationBuffer buffer;
+  for (int number = 0; number < 24'000; ++number)
+    buffer.Put(MakeKey(kTable, fmt::format("{:06}", number)), std::string(1000, 'x'));
+  Write(1, buffer);
+  ASSERT_OK(engine_->Sync());
+  const uint64_t initial_size_bytes = engine_->GetStatistics().block_cache_bytes;
+  EXPECT_EQ(ScanAll().size(), 24'000);
+  EXPECT_LT(engine_->GetStatistics().block_cache_bytes, initial_size_bytes + (8 << 20));
 }
 
 // Each writer moves its one row to an unused key, forward or back into the deleted range.

@@ -41,6 +41,20 @@ class EngineSnapshot {
   // again; but a key that is absent both in this snapshot and now can give either result. Can read
   // from disk.
   virtual Result<bool> HasNewerVersion(std::string_view key) const = 0;
+  // Sets `row_count` to the approximate number of rows in `range`, and returns kFound or
+  // kNeedsDisk. It can include deleted, replaced and newer rows. `row_size_bytes` is the mean size
+  // of a value plus the part of its key that differs from the previous key. The default reads every
+  // row.
+  virtual Result<ReadOutcome> EstimateRowCount(const KeyRange& range, double /*row_size_bytes*/,
+                                               ReadTier tier, double& row_count) const {
+    const auto cursor = OpenCursor(range, ScanDirection::kForward);
+    for (uint64_t count = 0;; ++count) {
+      row_count = static_cast<double>(count);
+      ASSIGN_OR_RETURN(const ReadOutcome outcome, cursor->Advance(tier));
+      if (outcome != ReadOutcome::kFound)
+        return outcome == ReadOutcome::kNotFound ? ReadOutcome::kFound : outcome;
+    }
+  }
 
   // Returns the approximate share of `range` in the engine's current files. Can read from disk.
   virtual Result<uint64_t> EstimateFileSizeBytes(const KeyRange& /*range*/) const { return 0; }

@@ -144,6 +144,13 @@ Result<std::shared_ptr<const ReadView>> StatementScope::ReadLatestView() {
   return connection_.WaitForDependencies();
 }
 
+Status StatementScope::ConfirmEpochOnce() {
+  if (!connection_.IsOnPrimary() || progress_.is_epoch_confirmed) return {};
+  RETURN_IF_ERROR(connection_.GetPrimary().ConfirmEpoch());
+  progress_.is_epoch_confirmed = true;
+  return {};
+}
+
 Result<bool> StatementScope::ReadCommittedRow(const ReadView& view, std::string_view key,
                                               std::string& value) {
   // Some system rows are written without a row lock, so the cache does not cover them.
@@ -224,7 +231,8 @@ Result<std::unique_ptr<RowCursor>> StatementScope::Scan(KeyRange range, ScanDire
     prefix = progress_.prefix;
     view = progress_.snapshot;
     progress_.has_revealed_read = true;
-    if (transaction->GetFootprint()) recorded_reads = &transaction->GetFootprint()->reads;
+    if (transaction->GetFootprint() && scope != ReadScope::kEstimate)
+      recorded_reads = &transaction->GetFootprint()->reads;
   }
   std::unique_ptr<WriteCursor> write_cursor;
   if (write_limit > 0)

@@ -41,6 +41,8 @@ enum class ReadScope : uint8_t {
   kSnapshotAndAllWrites,
   // The statement's snapshot, without any own write.
   kSnapshotOnly,
+  // As kSnapshotAndAllWrites, for a Scan that only selects a plan. It is no serializable read.
+  kEstimate,
 };
 
 struct RowLockRequest {
@@ -191,6 +193,9 @@ class StatementScope {
   // Returns the newest published state, for a read that is independent of the snapshot.
   Result<std::shared_ptr<const ReadView>> ReadLatestView();
 
+  // On a primary, waits for one confirmation of its epoch that has started after this statement.
+  Status ConfirmEpochOnce();
+
   // A key is reused if the transaction's snapshot has it, another transaction has deleted it since,
   // and this one has inserted it again. As in PostgreSQL, the row of the snapshot stays visible:
   // Scan returns it before the own row. Get returns only the own one. Insert marks its key itself.
@@ -338,6 +343,7 @@ class StatementScope {
     uint64_t visible_write_count = 0;               // The writes that kStatement reads see.
     absl::InlinedVector<WriteRange, 1> own_writes;  // Write numbers; ascending.
     uint64_t engine_read_count = 0;
+    bool is_epoch_confirmed = false;
     // The transaction's operation that acquired a row lock for this statement most recently.
     uint64_t undoable_operation_number = 0;
     // These two decide whether EndSuccessfulWrite exempts the statement.

@@ -132,10 +132,10 @@ class QueryShapeGenerator:
         source, aliases = "", []
         for _ in range(self._random.choice([1, 1, 2, 2, 3])):
             alias = self._make_name("t")
-            join = self._random.choice(["JOIN", "JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN"])
+            join = self._random.choice(["JOIN", "JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"])
             item = self._random.choice(relations)
             if depth > 0 and self._is_drawn(0.35):
-                is_lateral = aliases and join != "RIGHT JOIN" and self._is_drawn(0.3)
+                is_lateral = aliases and join in ("JOIN", "LEFT JOIN") and self._is_drawn(0.3)
                 query = self.generate_query(depth - 1, aliases[:] if is_lateral else outer_aliases, relations)
                 item = f"{'LATERAL ' if is_lateral else ''}({query})"
             if not aliases:

@@ -23,6 +23,10 @@ LARGE_QUERIES = [
     "SELECT count(DISTINCT memo), count(DISTINCT account), sum(amount * account) FROM entries",
     "SELECT a.id, b.amount, b.memo FROM entries a LEFT JOIN entries b ON b.account = a.id "
     "AND b.memo > a.memo ORDER BY 1, 2, 3",
+    "SELECT a.id, b.id, b.memo FROM entries a FULL JOIN entries b ON b.account = a.id AND b.memo > a.memo "
+    "ORDER BY 1, 2",
+    "SELECT id, lag(memo, 5000) OVER w, last_value(memo) OVER w, sum(amount) OVER w FROM entries "
+    "WINDOW w AS (ORDER BY created, id ROWS BETWEEN 700 PRECEDING AND 300 FOLLOWING) ORDER BY id",
     "SELECT id FROM entries WHERE memo NOT IN (SELECT memo FROM entries WHERE amount > -70) ORDER BY id",
 ]
 

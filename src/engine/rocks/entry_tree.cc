@@ -144,6 +144,7 @@ EntryTree::Node* EntryTree::CreateNode(bool is_leaf) {
 void EntryTree::SplitNode(Node* parent, int child_index, Node& node) {
   constexpr int kMiddleIndex = kNodeCapacity / 2;
   Node& sibling = *CreateNode(node.is_leaf);
+  if (node.is_leaf) leaf_count_.fetch_add(1, std::memory_order_relaxed);
   const int first_moved_index = node.is_leaf ? kMiddleIndex : kMiddleIndex + 1;
   for (int index = first_moved_index; index < kNodeCapacity; ++index) {
     sibling.slots[index - first_moved_index].CopyFrom(node.slots[index]);
@@ -231,6 +232,28 @@ int EntryTree::DescendToLeaf(const IndexSelector& select_index, LeafCopy& copy) 
 int EntryTree::FindLeaf(std::string_view internal_key, LeafCopy& copy) const {
   const SearchKey key(internal_key);
   return DescendToLeaf([&key](const Node& node) { return node.CountSlotsBefore(key); }, copy);
+}
+
+double EntryTree::EstimateRank(std::string_view internal_key) const {
+  // Ascending keys leave a leaf half full, and random keys about two thirds.
+  constexpr double kMeanLeafEntryCount = kNodeCapacity * 0.58;
+  const SearchKey key(internal_key);
+  double preceding_fraction = 0;
+  double subtree_fraction = 1;
+  LeafCopy leaf;
+  DescendToLeaf(
+      [&](const Node& node) {
+        if (&node == root_) {  // The descent has started again.
+          preceding_fraction = 0;
+          subtree_fraction = 1;
+        }
+        const int index = node.CountSlotsBefore(key);
+        subtree_fraction /= node.slot_count.Load() + 1;
+        preceding_fraction += subtree_fraction * index;
+        return index;
+      },
+      leaf);
+  return preceding_fraction * static_cast<double>(leaf_count_) * kMeanLeafEntryCount;
 }
 
 void EntryTree::CopyFirstLeaf(LeafCopy& copy) const {

@@ -54,6 +54,9 @@ class EntryTree {
   // inserted after `copy` was made.
   static void CopyNextLeaf(LeafCopy& copy);
 
+  // Returns the approximate number of entries before `internal_key`, from its path in the tree.
+  double EstimateRank(std::string_view internal_key) const;
+
   size_t GetMemoryBytes() const { return allocator_.GetMappedBytes(); }
 
  private:
@@ -67,6 +70,7 @@ class EntryTree {
 
   BumpAllocator allocator_;
   std::atomic<Node*> root_;
+  alignas(64) std::atomic<size_t> leaf_count_ = 1;  // Every search reads the cache line of root_.
 };
 
 }  // namespace tallydb::rocks

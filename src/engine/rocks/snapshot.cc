@@ -17,6 +17,8 @@ constexpr uint64_t kSkippedVersionLimit = 2000;
 // A forward step that passes this many tombstones reports its range to the EmptyRangeCache.
 constexpr uint64_t kEmptyRangeTombstoneCount = 32;
 constexpr size_t kMaximumReadaheadBytes = 1 << 20;
+// After this size a scan adds no blocks to the cache, where they would evict those in use.
+constexpr size_t kMaximumCachedScanSizeBytes = 4 << 20;
 // A cursor reads this many rows singly. Later batches hold at most a quarter of the rows returned
 // before, which bounds the wasted work of a scan that stops early.
 constexpr size_t kUnbatchedRowCount = 32;
@@ -143,10 +145,13 @@ class Cursor final : public EngineCursor, private Reader {
   Result<ReadOutcome> ReadInScope(const ReadTierScope& scope, ReadTier tier, bool is_retry) {
     if (!std::exchange(is_registered_, true)) context_.registry->Register(*this);
     const std::lock_guard lock(iterator_mutex_);
-    if (!iterator_ || is_retry || (tier == ReadTier::kCacheOnly && !has_skip_limit_)) {
+    if (!iterator_ || is_retry || (tier == ReadTier::kCacheOnly && !has_skip_limit_) ||
+        fills_cache_ != ShouldFillCache()) {
       CreateIterator(/*has_skip_limit=*/true);
     }
     while (!is_at_end_) {
+      if (is_forward_ && FindRowInEmptyRanges(scope)) return ReadOutcome::kFound;
+      if (is_at_end_) break;
       const uint64_t initial_tombstone_count = GetSkippedTombstoneCount();
       MoveIterator();
       needs_new_iterator_ = scope.NeedsDisk();
@@ -238,8 +243,11 @@ class Cursor final : public EngineCursor, private Reader {
     readahead_reader_ = ByteReader(readahead_bytes_);
   }
 
+  bool ShouldFillCache() const { return returned_bytes_ < kMaximumCachedScanSizeBytes; }
+
   void CreateIterator(bool has_skip_limit) {
     rocksdb::ReadOptions options = MakeReadOptions(context_.snapshot);
+    options.fill_cache = fills_cache_ = ShouldFillCache();
     if (!is_forward_) options.iterate_lower_bound = &lower_bound_;  // Else seek_key_ is the bound.
     options.iterate_upper_bound = &upper_bound_;
     options.max_skippable_internal_keys = has_skip_limit ? kSkippedVersionLimit : 0;
@@ -249,14 +257,35 @@ class Cursor final : public EngineCursor, private Reader {
     position_ = Position::kUnknown;
   }
 
+  // Advances seek_key_ through the ranges of the EmptyRangeCache. Returns true, with the row
+  // copied, at a key that has been put since. The iterator would pass the tombstones after a
+  // deleted one.
+  bool FindRowInEmptyRanges(const ReadTierScope& scope) {
+    while (const auto stop = context_.empty_ranges->FindNextStop(context_.position, seek_key_)) {
+      position_ = Position::kUnknown;
+      seek_key_ = stop->key;
+      is_at_end_ = seek_key_ >= range_.end;
+      if (is_at_end_ || !stop->is_put || context_.IsHidden(stop->key)) break;
+      rocksdb::PinnableSlice value;
+      const rocksdb::Status status =
+          context_.database.Get(MakeReadOptions(context_.snapshot),
+                                context_.database.DefaultColumnFamily(), stop->key, &value);
+      if (scope.NeedsDisk() || !scope.GetReadError().IsOk()) break;
+      if (status.ok()) {
+        CopyRow(stop->key, value.ToStringView());
+        return true;
+      }
+      if (!status.IsNotFound()) break;  // The iterator reports the error.
+      context_.empty_ranges->RecordAbsentKey(context_.position, stop->key);
+      SetSeekKeyAfter(stop->key);
+    }
+    return false;
+  }
+
   void MoveIterator() {
     const Position position = std::exchange(position_, Position::kUnknown);
     if (position == Position::kAtUnreadRow) return;
-    std::string empty_range_end;
-    if (is_forward_ &&
-        context_.empty_ranges->FindRangeEnd(context_.position, seek_key_, empty_range_end)) {
-      iterator_->Seek(std::min(empty_range_end, range_.end));
-    } else if (position == Position::kAtCopiedRow) {
+    if (position == Position::kAtCopiedRow) {
       is_forward_ ? iterator_->Next() : iterator_->Prev();
     } else if (is_forward_) {
       iterator_->Seek(seek_key_);
@@ -266,7 +295,7 @@ class Cursor final : public EngineCursor, private Reader {
     }
   }
 
-  // Copies the current row, so that it survives the database, or skips its hidden keyspace.
+  // Copies the current row, or skips its hidden keyspace.
   bool AcceptRow() {
     const std::string_view key = iterator_->key().ToStringView();
     if (context_.IsHidden(key)) {
@@ -274,14 +303,19 @@ class Cursor final : public EngineCursor, private Reader {
       seek_key_ = is_forward_ ? hidden.end : hidden.begin;
       return false;
     }
+    CopyRow(key, iterator_->value().ToStringView());
+    position_ = Position::kAtCopiedRow;
+    return true;
+  }
+
+  // The copy survives the database.
+  void CopyRow(std::string_view key, std::string_view value) {
     SetSeekKeyAfter(key);
-    row_bytes_.assign(key).append(iterator_->value().ToStringView());
+    row_bytes_.assign(key).append(value);
     key_ = std::string_view(row_bytes_).substr(0, key.size());
     value_ = std::string_view(row_bytes_).substr(key.size());
     returned_bytes_ += row_bytes_.size();
     ++returned_row_count_;
-    position_ = Position::kAtCopiedRow;
-    return true;
   }
 
   void SetSeekKeyAfter(std::string_view key) {
@@ -312,6 +346,7 @@ class Cursor final : public EngineCursor, private Reader {
   bool is_at_end_;
   Position position_ = Position::kUnknown;  // Of the iterator.
   bool has_skip_limit_ = false;
+  bool fills_cache_ = true;
 };
 
 class Snapshot final : public EngineSnapshot, private Reader {
@@ -358,6 +393,31 @@ class Snapshot final : public EngineSnapshot, private Reader {
 
   std::unique_ptr<EngineCursor> OpenCursor(KeyRange range, ScanDirection direction) const override {
     return std::make_unique<Cursor>(context_, std::move(range), direction);
+  }
+
+  Result<ReadOutcome> EstimateRowCount(const KeyRange& range, double row_size_bytes, ReadTier tier,
+                                       double& row_count) const override {
+    // A sequence number, three lengths, and a share of the filter and of the restart points.
+    constexpr double kRowOverheadBytes = 13;
+    const auto access = context_.registry->AcquireAccess();
+    if (!access) return MakeEngineClosedError();
+    row_count = 0;
+    if (range.begin >= range.end) return ReadOutcome::kFound;
+    if (!context_.CanRead(tier)) return ReadOutcome::kNeedsDisk;
+    const ReadTierScope scope(tier, ReadTierScope::PointRead{});
+    const rocksdb::Range keys(range.begin, range.end);
+    uint64_t file_size_bytes = 0;
+    const rocksdb::Status status =
+        context_.database.GetApproximateSizes(&keys, 1, &file_size_bytes);
+    if (scope.NeedsDisk()) return ReadOutcome::kNeedsDisk;
+    RETURN_IF_ERROR(scope.GetReadError());
+    RETURN_IF_ERROR(context_.damage->ConvertReadStatus(status));
+    uint64_t memtable_row_count = 0;
+    uint64_t memtable_size_bytes = 0;
+    context_.database.GetApproximateMemTableStats(keys, &memtable_row_count, &memtable_size_bytes);
+    row_count = static_cast<double>(file_size_bytes) / (row_size_bytes + kRowOverheadBytes) +
+                static_cast<double>(memtable_row_count);
+    return ReadOutcome::kFound;
   }
 
   // RocksDB's write conflict check: it reads only the memtables if they reach back to the snapshot.

@@ -1,5 +1,6 @@
 #include "engine/rocks/tree_memtable.h"
 
+#include <algorithm>
 #include <new>
 #include <string>
 
@@ -130,6 +131,11 @@ class TreeMemtable final : public rocksdb::MemTableRep {
     TreeIterator iterator(tree_);
     iterator.Seek(GetInternalKey(entry), nullptr);
     return iterator.Valid() && GetInternalKey(iterator.key()) == GetInternalKey(entry);
+  }
+
+  uint64_t ApproximateNumEntries(const rocksdb::Slice& begin, const rocksdb::Slice& end) override {
+    return static_cast<uint64_t>(std::max(
+        0.0, tree_.EstimateRank(end.ToStringView()) - tree_.EstimateRank(begin.ToStringView())));
   }
 
   size_t ApproximateMemoryUsage() override {

@@ -13,6 +13,20 @@ bool IsIndependentOfRows(const Expression* expression) {
          std::ranges::all_of(expression->arguments, IsIndependentOfRows);
 }
 
+bool RunsNoStatement(const Expression* expression) {
+  return expression->subquery == nullptr && expression->routine == nullptr &&
+         std::ranges::all_of(expression->arguments, RunsNoStatement);
+}
+
+bool HasVolatileExpression(const Source& source) {
+  if (source.IsJoin()) {
+    return (source.condition != nullptr && !CanRepeat(source.condition)) ||
+           HasVolatileExpression(*source.left) || HasVolatileExpression(*source.right);
+  }
+  return std::ranges::any_of(
+      source.rows, [](const ExpressionList& row) { return !std::ranges::all_of(row, CanRepeat); });
+}
+
 bool IsUncorrelatedCall(const SetCall& call) {
   return std::ranges::all_of(
       call.arguments, [](const Expression* argument) { return ReadsOnlySlotsIn(*argument, {}); });
@@ -76,6 +90,15 @@ bool CanFailForSomeRow(const Expression* expression, SlotRange row) {
   });
 }
 
+bool CanEvaluateBeforeExecution(const Expression* expression) {
+  return CanRepeat(expression) && RunsNoStatement(expression) && IsIndependentOfRows(expression);
+}
+
+bool CanTestAnyRow(const Expression* condition, SlotRange row) {
+  return CanRepeat(condition) && RunsNoStatement(condition) && ReadsOnlySlotsIn(*condition, row) &&
+         !CanFailForSomeRow(condition, row);
+}
+
 bool CanCompareEncodedKeys(const Expression* condition) {
   const Type& left = condition->arguments[0]->type;
   return GetElementType(left.id) != TypeId::kRecord ||
@@ -100,6 +123,11 @@ bool HasSideEffects(const Source& source) {
   return !std::ranges::all_of(source.calls, CanRepeatCall) ||
          std::ranges::any_of(source.subqueries, &Query::has_side_effects) ||
          (source.kind == SourceKind::kCommonTable && source.common_table->query->has_side_effects);
+}
+
+bool CanChoosePlanByCost(const Query& query) {
+  return query.from != nullptr && !HasSideEffects(*query.from) &&
+         !HasVolatileExpression(*query.from) && (query.where == nullptr || CanRepeat(query.where));
 }
 
 bool MustRunCallOnce(const SetCall& call) {

@@ -27,6 +27,11 @@ bool CanCacheForExecution(const AnalyzedStatement& statement, const Expression* 
 // see the rows that another condition rejects.
 bool CanFailForSomeRow(const Expression* expression, SlotRange row);
 
+// Returns true if the planner can compute `expression` from the parameters, for an estimate.
+bool CanEvaluateBeforeExecution(const Expression* expression);
+// The same for a condition on sampled values in the slots `row`.
+bool CanTestAnyRow(const Expression* condition, SlotRange row);
+
 // Returns true if the comparison `condition` is false, and cannot fail, whenever the key encodings
 // of its operands differ.
 bool CanCompareEncodedKeys(const Expression* condition);
@@ -38,6 +43,8 @@ bool CanPushCondition(const Query& query, const Expression* condition, SlotRange
 bool CanInline(const Query& query);
 // Returns true if reading the FROM item `source` runs a subquery or function that has side effects.
 bool HasSideEffects(const Source& source);
+// Returns true if no side effect of `query` depends on the order of its joins or on its indexes.
+bool CanChoosePlanByCost(const Query& query);
 // Returns true if reopening the FROM item `source` must return the stored rows of its first run.
 bool MustRunOnce(const Source& source);
 bool MustRunCallOnce(const SetCall& call);

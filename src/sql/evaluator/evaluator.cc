@@ -37,6 +37,7 @@ bool IsLess(const Value& left, const Value& right) { return CompareValues(left, 
 void Evaluator::Begin(const EvaluationContext& context, std::span<const Value> parameters) {
   context_ = context;
   parameters_ = parameters;
+  has_side_effects_ = false;
 }
 
 void Evaluator::End() {
@@ -114,6 +115,7 @@ Status Evaluator::EvaluateCall(const Expression& expression, Value& result) {
   }
   result = {};
   if (has_null && expression.is_strict) return {};
+  has_side_effects_ |= expression.volatility == Volatility::kVolatile;
   context_.collation = expression.collation;
   if (expression.routine != nullptr) {
     return context_.session->GetRoutineCaller().CallFunction(*expression.routine, arguments,

@@ -38,6 +38,10 @@ class Evaluator {
   // Its content lasts until End is called.
   Arena& GetExecutionArena() { return execution_arena_; }
 
+  // True if a volatile function or a trigger has run since Begin.
+  bool HasSideEffects() const { return has_side_effects_; }
+  void RecordSideEffect() { has_side_effects_ = true; }
+
   Value& GetSlot(SlotIndex slot) { return slots_[slot]; }
   std::span<Value> GetSlots(SlotRange range) {
     return {slots_.data() + range.begin, static_cast<size_t>(range.GetSize())};
@@ -90,6 +94,7 @@ class Evaluator {
   std::vector<Value> slots_;
   std::span<const Value> parameters_;
   Value operand_;
+  bool has_side_effects_ = false;
   std::vector<Cache> caches_;
   Arena execution_arena_;
   SubqueryRunner* const subquery_runner_;

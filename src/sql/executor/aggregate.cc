@@ -1,6 +1,6 @@
 // Groups are kept in a hash table. Once it is full, the rows of further groups are sorted by key
 // and aggregated one group at a time. Aggregates with DISTINCT or ORDER BY always take the second
-// way.
+// way, and so does an input that is already sorted.
 
 #include <absl/container/flat_hash_map.h>
 
@@ -31,6 +31,7 @@ class Aggregate final : public BasicOperator<AggregatePlan> {
     RETURN_IF_ERROR(input_->Open());
     has_overflow_row_ = false;
     is_table_full_ = has_ordered_call_;
+    if (node_.is_input_sorted) return ReadSortedRow();
     if (node_.group_keys.empty()) {
       AddGroup();
       return VisitRows(*input_, [this] {
@@ -46,7 +47,10 @@ class Aggregate final : public BasicOperator<AggregatePlan> {
 
   Result<bool> Next() override {
     RETURN_IF_ERROR(CheckInterrupts());
-    if (next_group_index_ == group_key_rows_.size()) {
+    if (node_.is_input_sorted) {
+      if (!has_sorted_row_) return false;
+      RETURN_IF_ERROR(AccumulateSortedGroup());
+    } else if (next_group_index_ == group_key_rows_.size()) {
       if (!has_overflow_row_) return false;
       RETURN_IF_ERROR(AccumulateOverflowGroup());
     }
@@ -58,6 +62,7 @@ class Aggregate final : public BasicOperator<AggregatePlan> {
     ClearRows();
     TrimBuffer(key_);
     TrimBuffer(argument_key_);
+    TrimBuffer(sorted_group_key_);
     TrimBuffer(payload_);
     BasicOperator::Close();
   }
@@ -149,6 +154,29 @@ class Aggregate final : public BasicOperator<AggregatePlan> {
       RETURN_IF_ERROR(AccumulateRow(/*group_index=*/0));
       ASSIGN_OR_RETURN(has_overflow_row_, overflow_rows_.ReadNext(overflow_row_));
     }
+    return {};
+  }
+
+  // Advances the input, and saves the key slots of its row, which ProduceGroup overwrites.
+  Status ReadSortedRow() {
+    ASSIGN_OR_RETURN(has_sorted_row_, input_->Next());
+    if (!has_sorted_row_) return {};
+    sorted_row_keys_.clear();
+    for (const SlotIndex slot : key_slots_) sorted_row_keys_.push_back(evaluator_.GetSlot(slot));
+    return EvaluateGroupKey();
+  }
+
+  Status AccumulateSortedGroup() {
+    ClearGroups();
+    for (size_t index = 0; index < key_slots_.size(); ++index)
+      evaluator_.GetSlot(key_slots_[index]) = sorted_row_keys_[index];
+    AddGroup();
+    sorted_group_key_.swap(key_);
+    do {
+      evaluator_.ResetArena(arena_);
+      RETURN_IF_ERROR(AccumulateRow(/*group_index=*/0));
+      RETURN_IF_ERROR(ReadSortedRow());
+    } while (has_sorted_row_ && key_ == sorted_group_key_);
     return {};
   }
 
@@ -247,6 +275,10 @@ class Aggregate final : public BasicOperator<AggregatePlan> {
   RecordSorter overflow_rows_{execution_.GetEnvironment()};
   Record overflow_row_;
   bool has_overflow_row_ = false;
+
+  bool has_sorted_row_ = false;  // The input is at the first row of the next group.
+  std::vector<Value> sorted_row_keys_;
+  std::string sorted_group_key_;
 
   std::string key_;
   std::string argument_key_;

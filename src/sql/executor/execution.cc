@@ -30,7 +30,9 @@ OperatorPointer CreateOperatorOfKind(const PlanNode& node, Execution& execution)
       [](const LimitPlan&) { return &CreateLimit; },
       [](const LockRowsPlan&) { return &CreateLockRows; },
       [](const ModifyPlan&) { return &CreateModify; });
-  return create_operator(node, execution);
+  OperatorPointer created = create_operator(node, execution);
+  return execution.GetPlan().is_explain_analyze ? AddProfiler(std::move(created), node, execution)
+                                                : std::move(created);
 }
 
 // Interrupts the recursion of creating, opening and advancing the operators of a deep plan.
@@ -115,6 +117,8 @@ Execution::~Execution() = default;
 
 void Execution::Begin(const ExecutionEnvironment& environment, std::span<const Value> parameters) {
   environment_ = environment;
+  read_cost_ = sequential_cost_ = 0;
+  read_cost_limit_ = UINT64_MAX;
   evaluator_.Begin(*environment.evaluation, parameters);
 }
 

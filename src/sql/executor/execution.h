@@ -10,7 +10,7 @@
 #include "sql/executor/record_store.h"
 #include "sql/executor/trigger_queue.h"
 #include "sql/executor/user_triggers.h"
-#include "sql/planner/plan.h"
+#include "sql/planner/explain.h"
 #include "transaction/statement_scope.h"
 
 namespace tallydb::sql {
@@ -34,6 +34,14 @@ class Operator {
 // buffers. Its destructor does not access the plan.
 class Execution final : private Evaluator::SubqueryRunner {
  public:
+  class ReadCostObserver {
+   public:
+    virtual Status HandleReadCostLimit() = 0;
+
+   protected:
+    ~ReadCostObserver() = default;
+  };
+
   explicit Execution(const StatementPlan& plan);
   ~Execution();
 
@@ -47,9 +55,28 @@ class Execution final : private Evaluator::SubqueryRunner {
   TriggerQueue& GetTriggerQueue() { return trigger_queue_; }
   UserTriggers& GetUserTriggers() { return user_triggers_; }
 
-  // The work of table scans so far, in units of one row read in sequence.
+  // The work of table scans so far, in the unit of kLookupCost.
   uint64_t GetReadCost() const { return read_cost_; }
   void AddReadCost(uint64_t cost) { read_cost_ += cost; }
+  // The part of that work that is not a step of a SequentialReader, which no hash table would save.
+  uint64_t GetLookupCost() const { return read_cost_ - sequential_cost_; }
+  void CountSequentialStep() {
+    ++read_cost_;
+    ++sequential_cost_;
+  }
+  // The first CheckReadCost that finds more than `limit` calls `observer`, and returns its result.
+  void SetReadCostLimit(uint64_t limit, ReadCostObserver& observer) {
+    read_cost_limit_ = limit;
+    read_cost_observer_ = &observer;
+  }
+  Status CheckReadCost() {
+    if (read_cost_ <= read_cost_limit_) [[likely]]
+      return {};
+    read_cost_limit_ = UINT64_MAX;
+    return read_cost_observer_->HandleReadCostLimit();
+  }
+  // Empty unless the plan is_explain_analyze.
+  PlanProfile& GetProfile() { return profile_; }
 
   // Creates the operator tree of `node`, which this object owns.
   Operator& CreateOperator(const PlanNode& node);
@@ -93,6 +120,10 @@ class Execution final : private Evaluator::SubqueryRunner {
   TriggerQueue trigger_queue_;
   UserTriggers user_triggers_{*this};
   uint64_t read_cost_ = 0;
+  uint64_t sequential_cost_ = 0;
+  uint64_t read_cost_limit_ = UINT64_MAX;
+  ReadCostObserver* read_cost_observer_ = nullptr;
+  PlanProfile profile_;
   int creation_depth_ = 0;  // The nesting of CreateOperator calls.
 };
 

@@ -43,9 +43,9 @@ class HashLookup final : public BasicOperator<HashLookupPlan> {
 
   Result<bool> Next() override {
     if (phase_ == Phase::kPassThrough) {
-      const uint64_t initial_cost = execution_.GetReadCost();
+      const uint64_t initial_cost = execution_.GetLookupCost();
       Result<bool> has_row = passed_input_->Next();
-      index_cost_ += execution_.GetReadCost() - initial_cost;
+      index_cost_ += execution_.GetLookupCost() - initial_cost;
       return has_row;
     }
     if (phase_ == Phase::kEmpty) return false;
@@ -106,6 +106,16 @@ class HashLookup final : public BasicOperator<HashLookupPlan> {
     return counted_row_count_ >= row_count;
   }
 
+  bool IsBuildCheaperByEstimate() const {
+    // Bounds the wasted build if the estimate of the lookups is too high.
+    constexpr double kMaximumEstimateFactor = 64;
+    const double factor =
+        std::clamp(node_.expected_lookup_count / static_cast<double>(lookup_count_ + 1), 1.0,
+                   kMaximumEstimateFactor);
+    return static_cast<double>(index_cost_) * factor >
+           std::max(node_.expected_build_cost, static_cast<double>(build_cost_));
+  }
+
   // With an index, the build may cost as much as the lookups have, or are expected to for the rows
   // of the driving table, so the total is at most about twice that of the better method.
   Result<bool> MayContinueBuild() {
@@ -115,6 +125,7 @@ class HashLookup final : public BasicOperator<HashLookupPlan> {
         execution_.GetStatement().GetIsolationLevel() == IsolationLevel::kSerializable) {
       return false;
     }
+    if (node_.expected_build_cost > 0) return IsBuildCheaperByEstimate();
     if (build_cost_ < index_cost_) return true;
     if (build_cost_ >= index_cost_ * kMaximumProjectionFactor) return false;
     const uint64_t mean_lookup_cost = index_cost_ / std::max<uint64_t>(lookup_count_, 1) + 1;

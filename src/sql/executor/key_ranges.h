@@ -20,9 +20,7 @@ class KeyRanges {
  public:
   // `path` and `table` outlive this object's use.
   KeyRanges(const AccessPath& path, const Table& table)
-      : path_(path),
-        table_(table),
-        keyspace_(path.index != nullptr ? path.index->keyspace : table.keyspace) {}
+      : path_(path), table_(table), keyspace_(path.GetKeyspace(table)) {}
 
   // Evaluates the conditions of the path, and moves before the first range.
   Status Evaluate(Evaluator& evaluator);

@@ -62,6 +62,9 @@ OperatorPointer CreateRecursiveUnion(const PlanNode& node, Execution& execution)
 OperatorPointer CreateLockRows(const PlanNode& node, Execution& execution);
 OperatorPointer CreateModify(const PlanNode& node, Execution& execution);
 
+// profiler.cc. Returns an operator that records the runs of `measured` in execution.GetProfile().
+OperatorPointer AddProfiler(OperatorPointer measured, const PlanNode& node, Execution& execution);
+
 inline ReadScope GetReadScope(const Source& source, const StatementScope& statement) {
   if (!source.reads_latest) return ReadScope::kStatement;
   return source.requires_snapshot_row &&

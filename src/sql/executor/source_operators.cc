@@ -59,6 +59,7 @@ class FunctionScan final : public BasicOperator<FunctionScanPlan> {
       arguments_.resize(call.arguments.size());
       RETURN_IF_ERROR(evaluator_.EvaluateAll(call.arguments, arguments_.data()));
       if (call.is_strict && std::ranges::any_of(arguments_, &Value::IsNull)) continue;
+      if (call.is_volatile) evaluator_.RecordSideEffect();
       EvaluationContext& context = evaluator_.GetContext();
       ASSIGN_OR_RETURN(generator, call.routine == nullptr
                                       ? call.create_generator(context, arguments_)

@@ -33,13 +33,13 @@ struct RoutineContext {
 // Returns true if CompileStatement handles this kind of statement.
 bool IsCompilableStatement(const ParseNode& statement);
 
-// `text` is ParseTree::GetText, for error positions. The result refers to neither `statement` nor
-// `text`. The type of a parameter that is kUnknown in `parameter_types`, or beyond it, is inferred.
+// `statement` is a node of `tree`, which the result can retain.
+// The type of a parameter that is kUnknown in `parameter_types`, or beyond it, is inferred.
 // Without `literal_context`, a literal that depends on the session is read in each execution.
 Result<std::shared_ptr<const CompiledStatement>> CompileStatement(
-    const ParseNode& statement, std::string_view text, std::shared_ptr<const Catalog> catalog,
-    std::span<const Type> parameter_types = {}, const EvaluationContext* literal_context = nullptr,
-    const RoutineContext& routine = {});
+    const ParseNode& statement, std::shared_ptr<const ParseTree> tree,
+    std::shared_ptr<const Catalog> catalog, std::span<const Type> parameter_types = {},
+    const EvaluationContext* literal_context = nullptr, const RoutineContext& routine = {});
 
 // One execution of a statement, which produces its rows on demand. A data-modifying statement does
 // all its writes in the first FetchRow call. After an error only the destructor may be called.
@@ -47,9 +47,11 @@ Result<std::shared_ptr<const CompiledStatement>> CompileStatement(
 class StatementExecution {
  public:
   // `parameters` has one value, NULL or of the right type, for each of parameter_types. The
-  // statement and the data of the parameters must outlive the execution.
+  // statement and the data of the parameters must outlive the execution. If `is_read_to_end`, the
+  // caller runs nothing else before it has fetched every row, so rows can be computed before they
+  // are fetched.
   StatementExecution(const CompiledStatement& statement, const ExecutionEnvironment& environment,
-                     std::span<const Value> parameters);
+                     std::span<const Value> parameters, bool is_read_to_end = false);
   StatementExecution(const StatementExecution&) = delete;
   ~StatementExecution();
 

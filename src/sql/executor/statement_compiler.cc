@@ -1,16 +1,34 @@
 #include "sql/analyzer/query_analyzer.h"
+#include "sql/analyzer/recorded_variables.h"
 #include "sql/executor/statement.h"
 #include "sql/parser/offloading.h"
 #include "sql/parser/option_list.h"
 #include "sql/planner/constant_folding.h"
+#include "sql/planner/estimator.h"
 #include "sql/planner/planner.h"
 
 namespace tallydb::sql {
 namespace {
 
-// The output has no estimates, buffer counts or timing per operator, so those can only be off.
+// Planning by cost reads tables, so it runs on the event loop, which a larger statement would
+// stall.
+constexpr size_t kMaximumReplannedExpressionCount = 20'000;
+
+// Everything that the analysis of a statement depends on.
+struct StatementSource {
+  const ParseNode* node = nullptr;
+  std::shared_ptr<const ParseTree> tree;
+  std::shared_ptr<const Catalog> catalog;
+  std::vector<Type> parameter_types;
+  std::optional<EvaluationContext> literal_context;
+  std::shared_ptr<RecordedVariables> variables;
+  bool should_plan = true;
+};
+
 Status ApplyExplainOptions(const PgQuery__ExplainStmt& node, StatementPlan& plan) {
   plan.is_explain = true;
+  std::optional<bool> has_costs;
+  plan.explains_times = true;
   for (const ParseNode* item : PARSE_LIST(node, options)) {
     const PgQuery__DefElem& option = *item->def_elem;
     const std::string_view name = option.defname;
@@ -21,10 +39,15 @@ Status ApplyExplainOptions(const PgQuery__ExplainStmt& node, StatementPlan& plan
     ASSIGN_OR_RETURN(const bool is_enabled, GetOptionBoolean(option));
     if (name == "analyze") {
       plan.is_explain_analyze = is_enabled;
+    } else if (name == "costs") {
+      has_costs = is_enabled;
+    } else if (name == "timing") {
+      plan.explains_times = is_enabled;
     } else if (is_enabled) {
       return MakeUnsupportedError(fmt::format("the EXPLAIN option {}", name));
     }
   }
+  plan.explains_estimates = has_costs.value_or(plan.is_explain_analyze);
   return {};
 }
 
@@ -35,6 +58,55 @@ Expression* FindSimpleExpression(const AnalyzedStatement& statement) {
                          query.from == nullptr && query.where == nullptr && !query.is_grouped &&
                          query.sort_keys.empty() && query.CommutesWithFilter();
   return is_simple ? query.outputs[0] : nullptr;
+}
+
+// With `inputs`, the result is valid only for their parameter values.
+Result<std::shared_ptr<StatementPlan>> BuildPlan(const StatementSource& source,
+                                                 const CostInputs* inputs) {
+  const auto plan = std::make_shared<StatementPlan>();
+  plan->catalog = source.catalog;
+  StatementDescription& description = plan->statement.description;
+  description.parameter_types = source.parameter_types;
+  for (Type& type : description.parameter_types) {
+    if (!type.descriptor) continue;
+    const std::optional<Type> current_type = source.catalog->FindType(GetTypeOid(type));
+    if (!current_type)
+      return MakeError(StatusCode::kUndefinedObject, "type {} has been dropped", FormatType(type));
+    type = *current_type;
+  }
+  const ParseNode* query = source.node;
+  if (query->node_case == PG_QUERY__NODE__NODE_EXPLAIN_STMT) {
+    RETURN_IF_ERROR(ApplyExplainOptions(*query->explain_stmt, *plan));
+    query = query->explain_stmt->query;
+  }
+  const std::string& text = source.tree->GetText();
+  StatementBuilder builder(plan->statement, source.catalog.get(), text);
+  if (std::optional<EvaluationContext> context = source.literal_context) {
+    if (inputs != nullptr) context->session = inputs->context.session;
+    builder.SetLiteralContext(*context);
+  }
+  RETURN_IF_ERROR(RunInlineIf(text.size() <= kMaximumInlineSizeBytes, [&]() -> Status {
+    RETURN_IF_ERROR(AnalyzeStatement(builder, *query, source.variables.get()));
+    if (!source.should_plan || inputs != nullptr) return {};
+    if (source.variables != nullptr && !plan->is_explain) {
+      ASSIGN_OR_RETURN(plan->simple_expression,
+                       FoldConstants(builder, FindSimpleExpression(plan->statement)));
+    }
+    return PlanStatement(builder, *plan);
+  }));
+  if (inputs != nullptr) RETURN_IF_ERROR(PlanStatement(builder, *plan, inputs));
+  description.has_context_literals = builder.HasResolvedLiterals();
+  if (plan->is_explain) {
+    description.command = CommandKind::kExplain;
+    description.returns_rows = true;
+    description.prefers_constants = true;
+    description.result_columns = {{"QUERY PLAN", {TypeId::kText}}};
+    if (!plan->is_explain_analyze) {
+      description.write_command_name.clear();
+      for (TableUse& table : description.tables) table.is_written = table.has_row_locks = false;
+    }
+  }
+  return plan;
 }
 
 }  // namespace
@@ -54,49 +126,31 @@ bool IsCompilableStatement(const ParseNode& statement) {
 }
 
 Result<std::shared_ptr<const CompiledStatement>> CompileStatement(
-    const ParseNode& statement, std::string_view text, std::shared_ptr<const Catalog> catalog,
-    std::span<const Type> parameter_types, const EvaluationContext* literal_context,
-    const RoutineContext& routine) {
-  const auto plan = std::make_shared<StatementPlan>();
-  plan->catalog = catalog;
-  StatementDescription& description = plan->statement.description;
-  description.parameter_types.assign(parameter_types.begin(), parameter_types.end());
-  for (Type& type : description.parameter_types) {
-    if (!type.descriptor) continue;
-    const std::optional<Type> current_type = catalog->FindType(GetTypeOid(type));
-    if (!current_type)
-      return MakeError(StatusCode::kUndefinedObject, "type {} has been dropped", FormatType(type));
-    type = *current_type;
-  }
-  const ParseNode* query = &statement;
-  if (statement.node_case == PG_QUERY__NODE__NODE_EXPLAIN_STMT) {
-    RETURN_IF_ERROR(ApplyExplainOptions(*statement.explain_stmt, *plan));
-    query = statement.explain_stmt->query;
-  }
-  StatementBuilder builder(plan->statement, catalog.get(), text);
-  if (literal_context != nullptr) builder.SetLiteralContext(*literal_context);
-  RETURN_IF_ERROR(RunInlineIf(text.size() <= kMaximumInlineSizeBytes, [&]() -> Status {
-    RETURN_IF_ERROR(AnalyzeStatement(builder, *query, routine.variables));
-    if (!routine.should_plan) return {};
-    if (routine.variables != nullptr && !plan->is_explain) {
-      ASSIGN_OR_RETURN(plan->simple_expression,
-                       FoldConstants(builder, FindSimpleExpression(plan->statement)));
-    }
-    return PlanStatement(builder, *plan);
-  }));
-  description.has_context_literals = builder.HasResolvedLiterals();
-  if (plan->is_explain) {
-    description.command = CommandKind::kExplain;
-    description.returns_rows = true;
-    description.prefers_constants = true;
-    description.result_columns = {{"QUERY PLAN", {TypeId::kText}}};
-    if (!plan->is_explain_analyze) {
-      description.write_command_name.clear();
-      for (TableUse& table : description.tables) table.is_written = table.has_row_locks = false;
-    }
+    const ParseNode& statement, std::shared_ptr<const ParseTree> tree,
+    std::shared_ptr<const Catalog> catalog, std::span<const Type> parameter_types,
+    const EvaluationContext* literal_context, const RoutineContext& routine) {
+  StatementSource source{.node = &statement,
+                         .tree = std::move(tree),
+                         .catalog = catalog,
+                         .parameter_types = {parameter_types.begin(), parameter_types.end()},
+                         .should_plan = routine.should_plan};
+  if (literal_context != nullptr) source.literal_context = *literal_context;
+  if (routine.variables != nullptr)
+    source.variables = std::make_shared<RecordedVariables>(*routine.variables);
+  ASSIGN_OR_RETURN(const std::shared_ptr<StatementPlan> plan,
+                   BuildPlan(source, /*inputs=*/nullptr));
+  if (source.variables) source.variables->StopRecording();
+  if ((plan->has_range_scan || plan->is_explain) &&
+      plan->statement.expressions.size() <= kMaximumReplannedExpressionCount) {
+    plan->plan_by_cost =
+        [source = std::move(source)](
+            const CostInputs& inputs) -> Result<std::shared_ptr<const StatementPlan>> {
+      ASSIGN_OR_RETURN(std::shared_ptr<const StatementPlan> new_plan, BuildPlan(source, &inputs));
+      return new_plan;
+    };
   }
   return std::make_shared<const CompiledStatement>(
-      CompiledStatement{description, std::move(catalog), plan});
+      CompiledStatement{plan->statement.description, std::move(catalog), plan});
 }
 
 }  // namespace tallydb::sql

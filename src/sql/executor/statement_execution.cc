@@ -1,8 +1,10 @@
 #include <array>
 #include <chrono>
 
+#include "sql/executor/delayed_rows.h"
 #include "sql/executor/execution.h"
 #include "sql/executor/keyed_pool.h"
+#include "sql/executor/replanner.h"
 #include "sql/executor/statement.h"
 #include "sql/planner/explain.h"
 #include "sql/types/row_codec.h"
@@ -21,26 +23,53 @@ class StatementExecution::State {
   static void Release(std::unique_ptr<State> state) {
     state->End();
     const uint64_t plan_id = state->plan_id_;
-    if (state->is_small_) GetPool().Add(plan_id, std::move(state));
+    if (state->is_reusable_) GetPool().Add(plan_id, std::move(state));
   }
 
-  void Begin(const ExecutionEnvironment& environment, std::span<const Value> parameters) {
+  void Begin(const ExecutionEnvironment& environment, std::span<const Value> parameters,
+             bool is_read_to_end) {
     execution_.Begin(environment, parameters);
+    is_read_to_end_ = is_read_to_end;
+    may_replan_ = static_cast<bool>(plan_.plan_by_cost);
     phase_ = Phase::kInitial;
     row_count_ = 0;
+    current_row_ = row_;
   }
 
   Result<bool> FetchRow() {
     if (phase_ == Phase::kInitial) RETURN_IF_ERROR(Start());
     if (phase_ == Phase::kFinished) return false;
+    if (phase_ == Phase::kReadingStoredRows) return ReadStoredRow();
     ASSIGN_OR_RETURN(const bool has_row,
-                     phase_ == Phase::kStreaming ? root_->Next() : ReadStoredRow());
-    if (!has_row) phase_ = Phase::kFinished;
-    if (has_row && phase_ == Phase::kStreaming) ++row_count_;
+                     phase_ == Phase::kStreaming ? root_->Next() : ReadDelayedRow());
+    replanner_.PreventRestart();
+    if (has_row) {
+      ++row_count_;
+    } else {
+      phase_ = Phase::kFinished;
+    }
     return has_row;
   }
 
-  std::span<const Value> GetRow() const { return row_; }
+  // After FetchRow has failed with `error`, returns the state that repeats the statement, or null.
+  State* CreateSuccessor(const Status& error) {
+    State* successor = nullptr;
+    if (std::shared_ptr<const StatementPlan> plan = replanner_.TakeReplacement()) {
+      successor = new State(*plan);
+      successor->owned_plan_ = std::move(plan);
+      successor->cached_plan_ = &plan_;
+    } else if (ShouldReturnToCachedPlan(error)) {
+      successor = Acquire(*cached_plan_);
+    } else {
+      return nullptr;
+    }
+    successor->Begin(execution_.GetEnvironment(), execution_.GetEvaluator().GetParameters(),
+                     is_read_to_end_);
+    successor->may_replan_ = false;
+    return successor;
+  }
+
+  std::span<const Value> GetRow() const { return current_row_; }
   uint64_t GetRowCount() const { return row_count_; }
 
   void RefreshSettings() {
@@ -52,7 +81,13 @@ class StatementExecution::State {
   }
 
  private:
-  enum class Phase : uint8_t { kInitial, kStreaming, kReadingStoredRows, kFinished };
+  enum class Phase : uint8_t {
+    kInitial,
+    kReadingDelayedRows,
+    kStreaming,
+    kReadingStoredRows,
+    kFinished
+  };
 
   static constexpr size_t kMaximumIdleStateCount = 512;
   static constexpr size_t kMaximumPooledNodeCount = 24;
@@ -66,15 +101,18 @@ class StatementExecution::State {
   explicit State(const StatementPlan& plan)
       : plan_(plan),
         plan_id_(plan.id),
-        is_small_(plan.nodes.size() <= kMaximumPooledNodeCount &&
-                  plan.statement.slots.size() <= kMaximumPooledSlotCount),
+        is_reusable_(!plan.has_estimates && !plan.is_explain &&
+                     plan.nodes.size() <= kMaximumPooledNodeCount &&
+                     plan.statement.slots.size() <= kMaximumPooledSlotCount),
         execution_(plan),
         row_(plan.is_explain
                  ? std::span(&plan_line_, 1)
                  : execution_.GetEvaluator().GetSlots(plan.statement.root->output_slots)) {}
 
   void End() {
+    replanner_.Finish();
     execution_.End();
+    if (may_replan_) delayed_rows_.Clear();
     if (stored_rows_.IsEmpty()) return;
     stored_rows_.Clear();
     reader_.Rewind();
@@ -83,11 +121,44 @@ class StatementExecution::State {
 
   Status Start() {
     if (plan_.statement.needs_snapshot) RETURN_IF_ERROR(execution_.GetStatement().TakeSnapshot());
+    if (may_replan_) RETURN_IF_ERROR(replanner_.Start(is_read_to_end_));
+    if (cached_plan_ != nullptr) replanner_.StartReplacement();
     if (plan_.is_explain) return Explain();
     if (plan_.has_modification) return RunToEnd(plan_.statement.description.returns_rows);
     ASSIGN_OR_RETURN(root_, execution_.OpenQuery(*plan_.statement.root));
     phase_ = Phase::kStreaming;
-    return {};
+    return is_read_to_end_ && CanPlanChange() ? DelayRows() : MakeOkStatus();
+  }
+
+  bool CanPlanChange() const {
+    return cached_plan_ != nullptr ? replanner_.CanRestart()
+                                   : may_replan_ && replanner_.IsUndecided();
+  }
+
+  Status DelayRows() {
+    do {
+      result_after_delay_ = root_->Next();
+    } while (result_after_delay_.IsOk() && *result_after_delay_ && CanPlanChange() &&
+             delayed_rows_.TryPush(row_));
+    phase_ = Phase::kReadingDelayedRows;
+    if (result_after_delay_.IsOk()) return {};
+    // Any other error follows the rows that precede it.
+    const Status error = result_after_delay_.GetStatus();
+    return replanner_.HasReplacement() || ShouldReturnToCachedPlan(error) ? error : MakeOkStatus();
+  }
+
+  Result<bool> ReadDelayedRow() {
+    if (!delayed_rows_.IsEmpty()) {
+      current_row_ = delayed_rows_.Pop();
+      return true;
+    }
+    current_row_ = row_;
+    phase_ = Phase::kStreaming;
+    return std::exchange(result_after_delay_, false);
+  }
+
+  bool ShouldReturnToCachedPlan(const Status& error) const {
+    return cached_plan_ != nullptr && IsRowDependentError(error) && replanner_.CanRestart();
   }
 
   Status RunToEnd(bool should_store_rows) {
@@ -101,7 +172,7 @@ class StatementExecution::State {
   }
 
   Status Explain() {
-    std::vector<std::string> lines = DescribePlan(plan_);
+    std::vector<std::string> lines;
     if (plan_.is_explain_analyze) {
       const auto start_time = std::chrono::steady_clock::now();
       RETURN_IF_ERROR(RunToEnd(/*should_store_rows=*/false));
@@ -110,6 +181,8 @@ class StatementExecution::State {
       lines.push_back(fmt::format("Rows: {}", row_count_));
       lines.push_back(fmt::format("Execution Time: {:.3f} ms", duration.count()));
     }
+    const std::vector<std::string> node_lines = DescribePlan(plan_, execution_.GetProfile());
+    lines.insert(lines.begin(), node_lines.begin(), node_lines.end());
     for (const std::string& line : lines) {
       plan_line_ = Value::MakeText(line);
       RETURN_IF_ERROR(StoreRow());
@@ -129,15 +202,25 @@ class StatementExecution::State {
     Record record;
     ASSIGN_OR_RETURN(const bool has_row, reader_.ReadNext(record));
     if (has_row) RETURN_IF_ERROR(DecodeRow(record.payload, row_).GetStatus());
+    if (!has_row) phase_ = Phase::kFinished;
     return has_row;
   }
 
+  // Both are null unless plan_ has been made for this execution, in place of *cached_plan_.
+  std::shared_ptr<const StatementPlan> owned_plan_;
+  const StatementPlan* cached_plan_ = nullptr;
   const StatementPlan& plan_;  // Can dangle while the state is idle.
   const uint64_t plan_id_;
-  const bool is_small_;
+  const bool is_reusable_;
   Execution execution_;
   Value plan_line_;
   const std::span<Value> row_;
+  std::span<const Value> current_row_;
+  bool is_read_to_end_ = false;
+  bool may_replan_ = false;
+  Replanner replanner_{execution_};
+  DelayedRows delayed_rows_;
+  Result<bool> result_after_delay_ = false;  // Of the root's Next call after delayed_rows_.
   Phase phase_ = Phase::kInitial;
   uint64_t row_count_ = 0;
   Operator* root_ = nullptr;
@@ -148,14 +231,21 @@ class StatementExecution::State {
 
 StatementExecution::StatementExecution(const CompiledStatement& statement,
                                        const ExecutionEnvironment& environment,
-                                       std::span<const Value> parameters)
+                                       std::span<const Value> parameters, bool is_read_to_end)
     : state_(State::Acquire(*statement.plan)) {
-  state_->Begin(environment, parameters);
+  state_->Begin(environment, parameters, is_read_to_end);
 }
 
 StatementExecution::~StatementExecution() { State::Release(std::unique_ptr<State>(state_)); }
 
-Result<bool> StatementExecution::FetchRow() { return state_->FetchRow(); }
+Result<bool> StatementExecution::FetchRow() {
+  while (true) {
+    Result<bool> has_row = state_->FetchRow();
+    State* successor = has_row.IsOk() ? nullptr : state_->CreateSuccessor(has_row.GetStatus());
+    if (successor == nullptr) return has_row;
+    State::Release(std::unique_ptr<State>(std::exchange(state_, successor)));
+  }
+}
 
 std::span<const Value> StatementExecution::GetRow() const { return state_->GetRow(); }
 

@@ -1,13 +1,11 @@
 #include "sql/executor/key_ranges.h"
 #include "sql/executor/operators.h"
+#include "sql/executor/sequential_reader.h"
 #include "sql/executor/table_layout.h"
+#include "sql/planner/table_statistics.h"
 
 namespace tallydb::sql {
 namespace {
-
-// The cost of a lookup and of opening a cursor, relative to that of reading its next row.
-constexpr uint64_t kLookupCost = 20;
-constexpr uint64_t kSeekCost = 50;
 
 class TableScan final : public BasicOperator<TableScanPlan> {
  public:
@@ -24,12 +22,17 @@ class TableScan final : public BasicOperator<TableScanPlan> {
     const StatementScope& statement = execution_.GetStatement();
     scope_ = GetReadScope(source_, statement);
     sees_reused_keys_ = scope_ != ReadScope::kLatest && statement.HasReusedKeys();
+    is_in_sequential_range_ = false;
+    // A serializable transaction would conflict with writes to the rows between its keys.
+    can_read_sequentially_ = scope_ == ReadScope::kStatement && !sees_reused_keys_ &&
+                             statement.GetIsolationLevel() != IsolationLevel::kSerializable;
     evaluator_.ResetArena(arena_);
     return ranges_.Evaluate(evaluator_);
   }
 
   Result<bool> Next() override {
     while (true) {
+      RETURN_IF_ERROR(execution_.CheckReadCost());
       ASSIGN_OR_RETURN(const bool has_entry, access_.is_point && !sees_reused_keys_
                                                  ? ReadNextPoint()
                                                  : ReadNextInRange());
@@ -46,6 +49,8 @@ class TableScan final : public BasicOperator<TableScanPlan> {
 
   void Close() override {
     cursor_.reset();
+    entry_reader_.Close();
+    row_reader_.Close();
     ranges_.Clear();
     TrimBuffer(point_value_);
     TrimBuffer(row_value_);
@@ -64,28 +69,66 @@ class TableScan final : public BasicOperator<TableScanPlan> {
     return execution_.GetStatement().IsKeyReused(row_key);
   }
 
+  // Sets `value` to a view into `reader` or `buffer`.
+  Result<bool> ReadValue(SequentialReader& reader, std::string_view key, ReadScope scope,
+                         std::string& buffer, std::string_view& value) {
+    if (can_read_sequentially_) {
+      ASSIGN_OR_RETURN(const bool is_sequential, reader.TrySeek(key, kLookupCost));
+      if (is_sequential) {
+        const RowCursor* entry = reader.FindEntry();
+        if (entry == nullptr || entry->GetKey() != key) return false;
+        value = entry->GetValue();
+        return true;
+      }
+    }
+    execution_.AddReadCost(kLookupCost);
+    Result<bool> is_found = execution_.GetStatement().Get(key, buffer, scope);
+    value = buffer;
+    return is_found;
+  }
+
   Result<bool> ReadNextPoint() {
     while (ranges_.Advance()) {
       RETURN_IF_ERROR(CheckInterrupts());
+      entry_.key = ranges_.GetPrefix();
       ASSIGN_OR_RETURN(const bool is_found,
-                       execution_.GetStatement().Get(ranges_.GetPrefix(), point_value_, scope_));
-      execution_.AddReadCost(kLookupCost);
-      entry_ = {ranges_.GetPrefix(), point_value_};
+                       ReadValue(entry_reader_, entry_.key, scope_, point_value_, entry_.payload));
       if (is_found) return true;
     }
     return false;
   }
 
+  // Sets entry_ and is_in_sequential_range_ from the position of entry_reader_.
+  bool AcceptSequentialEntry() {
+    const RowCursor* entry = entry_reader_.FindEntry();
+    is_in_sequential_range_ = entry != nullptr && entry->GetKey() < sequential_range_end_;
+    if (is_in_sequential_range_) entry_ = {entry->GetKey(), entry->GetValue()};
+    return is_in_sequential_range_;
+  }
+
   Result<bool> ReadNextInRange() {
+    if (is_in_sequential_range_) {
+      RETURN_IF_ERROR(entry_reader_.Advance());
+      if (AcceptSequentialEntry()) return true;
+    }
     while (true) {
       if (cursor_ == nullptr) {
         if (!ranges_.Advance()) return false;
         RETURN_IF_ERROR(CheckInterrupts());
+        KeyRange range = ranges_.GetRange();
+        if (can_read_sequentially_ && !access_.is_backward) {
+          ASSIGN_OR_RETURN(const bool is_sequential, entry_reader_.TrySeek(range.begin, kSeekCost));
+          if (is_sequential) {
+            sequential_range_end_ = std::move(range.end);
+            if (AcceptSequentialEntry()) return true;
+            continue;
+          }
+        }
         execution_.AddReadCost(kSeekCost);
         const ScanDirection direction =
             access_.is_backward ? ScanDirection::kBackward : ScanDirection::kForward;
         ASSIGN_OR_RETURN(cursor_,
-                         execution_.GetStatement().Scan(ranges_.GetRange(), direction, scope_));
+                         execution_.GetStatement().Scan(std::move(range), direction, scope_));
       }
       ASSIGN_OR_RETURN(const bool has_entry, cursor_->Advance());
       if (has_entry) {
@@ -121,15 +164,16 @@ class TableScan final : public BasicOperator<TableScanPlan> {
       return true;
     }
     ASSIGN_OR_RETURN(const bool is_superseded, IsSuperseded(row_key_));
-    ASSIGN_OR_RETURN(const bool is_found,
-                     execution_.GetStatement().Get(
-                         row_key_, row_value_, is_superseded ? ReadScope::kSnapshotOnly : scope_));
-    execution_.AddReadCost(kLookupCost);
+    std::string_view value;
+    ASSIGN_OR_RETURN(
+        const bool is_found,
+        ReadValue(row_reader_, row_key_, is_superseded ? ReadScope::kSnapshotOnly : scope_,
+                  row_value_, value));
     if (!is_found) {
       if (scope_ == ReadScope::kLatest) return false;  // Deleted after the index entry was read.
       return MakeDanglingEntryError(table_, index);
     }
-    RETURN_IF_ERROR(ProduceRow(row_key_, row_value_, is_superseded));
+    RETURN_IF_ERROR(ProduceRow(row_key_, value, is_superseded));
     return true;
   }
 
@@ -142,6 +186,12 @@ class TableScan final : public BasicOperator<TableScanPlan> {
   const std::span<Value> columns_;
   KeyRanges ranges_;
   std::unique_ptr<RowCursor> cursor_;
+  bool can_read_sequentially_ = false;
+  SequentialReader entry_reader_{execution_, access_.GetKeyspace(table_)};
+  SequentialReader row_reader_{execution_,
+                               table_.keyspace};  // For the entries of a secondary index.
+  bool is_in_sequential_range_ = false;  // entry_reader_ replaces cursor_ for the current range.
+  std::string sequential_range_end_;
   Record entry_;  // The current row or index entry.
   std::string point_value_;
   std::string row_key_;

@@ -115,6 +115,7 @@ Result<bool> UserTriggers::TestCondition(const TriggerGroup& group,
 }
 
 Result<Value> UserTriggers::Fire(const TriggerCall& call, Arena& arena) {
+  execution_.GetEvaluator().RecordSideEffect();
   const absl::Cleanup free_ignored_result = [&] { arena_.Reset(); };
   return execution_.GetEvaluator().GetContext().session->GetRoutineCaller().CallTrigger(call,
                                                                                         arena);

@@ -332,24 +332,37 @@ PartitionSelection SelectPartitions(const Source& source, const ExpressionList& 
           {merge_keys.begin(), merge_keys.end()}};
 }
 
-ScanChoice ChooseAccessPath(const Source& source, const ExpressionList& conditions,
-                            std::span<const IndexExpressions> indexes, RequestedOrder order) {
+bool IsCoveringPath(const Source& source, const AccessPath& path,
+                    absl::FunctionRef<bool(SlotIndex)> is_read) {
+  if (path.index == nullptr || source.lock || path.index->HasExpression()) return false;
+  for (int index = 0; index < source.columns.GetSize(); ++index) {
+    const bool is_in_key =
+        IsKeyEncodingLossless(source.table->columns[index].type.id) &&
+        std::ranges::count(path.key_columns, index, &IndexColumn::column_index) > 0;
+    if (!is_in_key && is_read(source.columns.begin + index)) return false;
+  }
+  return true;
+}
+
+std::vector<ScanChoice> ListAccessPaths(const Source& source, const ExpressionList& conditions,
+                                        std::span<const IndexExpressions> indexes,
+                                        RequestedOrder order) {
   const Table& table = *source.table;
-  ScanChoice best =
+  std::vector<ScanChoice> choices;
+  choices.push_back(
       IndexMatcher(source, table.primary_key ? &*table.primary_key : nullptr, conditions)
-          .Match(order);
+          .Match(order));
   for (size_t position = 0; position < table.indexes.size(); ++position) {
     Expression* predicate = indexes[position].predicate;
     if (!table.indexes[position].is_valid || table.indexes[position].is_newer_than_snapshot ||
         (predicate != nullptr && !ImpliesPredicate(conditions, *predicate))) {
       continue;
     }
-    ScanChoice choice =
+    choices.emplace_back() =
         IndexMatcher(source, &table.indexes[position], conditions, indexes[position].keys)
             .Match(order);
-    if (choice.estimate.cost < best.estimate.cost) best = std::move(choice);
   }
-  return best;
+  return choices;
 }
 
 }  // namespace tallydb::sql

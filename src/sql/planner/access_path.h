@@ -1,7 +1,7 @@
 #pragma once
 
-// Chooses the index of a table scan. There are no statistics: every table is taken to be large, so
-// a plan stays right as its table grows.
+// Matches conditions and orders with the indexes of a table. Its own estimates are rules that take
+// every table to be large, so that a cached plan stays right as its table grows.
 
 #include <span>
 
@@ -23,6 +23,9 @@ struct RequestedOrder {
   std::span<const SortKey> keys;
   bool has_limit = false;
   bool has_bounded_sort = false;  // A sort would know the limit, and so gain from presorted keys.
+  // For a plan by cost. PlanJoin converts the first, if it is known, to the second.
+  std::optional<double> row_limit;
+  double read_fraction = 1;  // Of the rows, if they are in this order.
 };
 
 struct ScanChoice {
@@ -34,10 +37,16 @@ struct ScanChoice {
       0;  // With has_bounded_sort and unless is_ordered: the keys that are in order.
 };
 
+// Returns one choice for each usable index, after that for the keyspace of the rows.
 // `conditions` can read slots outside `source`. `indexes` is parallel to the secondary indexes of
 // the table, and reads the slots of `source`.
-ScanChoice ChooseAccessPath(const Source& source, const ExpressionList& conditions,
-                            std::span<const IndexExpressions> indexes, RequestedOrder order);
+std::vector<ScanChoice> ListAccessPaths(const Source& source, const ExpressionList& conditions,
+                                        std::span<const IndexExpressions> indexes,
+                                        RequestedOrder order);
+
+// Returns true if the entries of a secondary index have each column slot that `is_read`.
+bool IsCoveringPath(const Source& source, const AccessPath& path,
+                    absl::FunctionRef<bool(SlotIndex)> is_read);
 
 // Returns an empty selection unless the table of `source` is partitioned. `scan` was chosen for the
 // other arguments.

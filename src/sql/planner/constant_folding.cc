@@ -180,6 +180,30 @@ Result<Expression*> FoldConstants(StatementBuilder& builder, Expression* express
   return ConstantFolder(builder).Fold(expression);
 }
 
+void BindConditionParameters(StatementBuilder& builder, Query& query,
+                             std::span<const Value> parameters) {
+  constexpr size_t kMaximumBoundSizeBytes = 4096;
+  ExpressionReferences conditions = {&query.where};
+  for (std::vector<Source*> sources = {query.from}; !sources.empty();) {
+    Source* source = sources.back();
+    sources.pop_back();
+    if (source == nullptr) continue;
+    conditions.push_back(&source->condition);
+    sources.insert(sources.end(), {source->left, source->right});
+  }
+  for (Expression** condition : conditions) {
+    if (*condition == nullptr) continue;
+    *condition = RewriteExpression(builder, *condition, [&](Expression* node) -> Expression* {
+      if (node->kind != ExpressionKind::kParameter) return nullptr;
+      const Value& value = parameters[node->index];
+      if (value.HasBytes() && value.GetBytes().size() > kMaximumBoundSizeBytes) return node;
+      return builder.Add({.collation = node->collation,
+                          .type = node->type,
+                          .constant = value.CopyTo(builder.GetStatement().constants)});
+    });
+  }
+}
+
 Status FoldQueryConstants(StatementBuilder& builder, Query& query) {
   ExpressionReferences references = ListUpperExpressions(query);
   references.insert(references.end(), {&query.where, &query.offset, &query.limit});

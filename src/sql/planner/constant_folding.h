@@ -9,6 +9,11 @@ namespace tallydb::sql {
 // of CASE, COALESCE, AND or OR unreachable. Does not enter subqueries.
 Result<Expression*> FoldConstants(StatementBuilder& builder, Expression* expression);
 
+// Replaces the small parameters in the WHERE clause and the join conditions of `query` by their
+// values.
+void BindConditionParameters(StatementBuilder& builder, Query& query,
+                             std::span<const Value> parameters);
+
 // Applies FoldConstants to every expression of `query` and of its FROM clause.
 Status FoldQueryConstants(StatementBuilder& builder, Query& query);
 

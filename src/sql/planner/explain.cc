@@ -14,7 +14,8 @@ namespace {
 
 class PlanPrinter {
  public:
-  explicit PlanPrinter(const StatementPlan& plan) : plan_(plan) {}
+  PlanPrinter(const StatementPlan& plan, const PlanProfile& profile)
+      : plan_(plan), profile_(profile) {}
 
   std::vector<std::string> Print() && {
     PrintNode(plan_.GetPlan(*plan_.statement.root), 0);
@@ -184,6 +185,7 @@ class PlanPrinter {
 
   std::string DescribeAggregate(const AggregatePlan& node) {
     std::string text = node.aggregates.empty() ? "Distinct" : "Aggregate";
+    if (node.is_input_sorted) text = "Sorted " + text;
     std::string_view separator = ": ";
     for (const AggregateCall& call : node.aggregates) {
       text += std::string(std::exchange(separator, ", ")) + FormatCall(call.name, call.arguments);
@@ -266,6 +268,25 @@ class PlanPrinter {
         [&](const ModifyPlan&) { return DescribeModification(node); });
   }
 
+  // As in PostgreSQL, the row counts are those of one run.
+  std::string DescribeCounts(const PlanNode& node) const {
+    std::string text;
+    if (plan_.explains_estimates && plan_.has_estimates) {
+      text = fmt::format(" (estimated rows={:.0f})", std::max(1.0, node.estimated_row_count));
+    }
+    const auto entry = profile_.find(&node);
+    if (entry == profile_.end()) return text;
+    const NodeProfile& profile = entry->second;
+    if (profile.run_count == 0) return text + " (never executed)";
+    text +=
+        fmt::format(" (actual rows={:.0f} loops={}",
+                    static_cast<double>(profile.row_count) / static_cast<double>(profile.run_count),
+                    profile.run_count);
+    if (plan_.explains_times)
+      text += fmt::format(" total time={:.3f} ms", profile.duration.count());
+    return text + ")";
+  }
+
   void PrintNode(const PlanNode& node, size_t depth) {
     const auto is_slot = [](const Expression* value) {
       return value->kind == ExpressionKind::kSlot;
@@ -275,7 +296,7 @@ class PlanPrinter {
       return PrintNode(*node.inputs[0], depth);
     }
     const std::string indent = depth == 0 ? "" : std::string(4 * depth - 3, ' ') + "-> ";
-    lines_.push_back(indent + DescribeNode(node));
+    lines_.push_back(indent + DescribeNode(node) + DescribeCounts(node));
     // Registers the subqueries of the expressions that the line omits.
     VisitNodeExpressions(node, [&](const Expression& expression) {
       if (ContainsSubquery(expression)) Format(expression);
@@ -284,14 +305,15 @@ class PlanPrinter {
   }
 
   const StatementPlan& plan_;
+  const PlanProfile& profile_;
   std::vector<std::string> lines_;
   std::vector<const Query*> subqueries_;
 };
 
 }  // namespace
 
-std::vector<std::string> DescribePlan(const StatementPlan& plan) {
-  return PlanPrinter(plan).Print();
+std::vector<std::string> DescribePlan(const StatementPlan& plan, const PlanProfile& profile) {
+  return PlanPrinter(plan, profile).Print();
 }
 
 }  // namespace tallydb::sql

@@ -5,6 +5,7 @@
 
 #include "sql/analyzer/properties.h"
 #include "sql/planner/plan_builder.h"
+#include "sql/planner/row_lock_planner.h"
 
 namespace tallydb::sql {
 namespace {
@@ -13,6 +14,8 @@ namespace {
 constexpr size_t kMaximumExhaustiveInputCount = 6;
 // Reading a row through an index costs about as much as hashing this many rows.
 constexpr double kLookupCostFactor = 1.5;
+// A plan that stops at a LIMIT is expected to read this multiple of its share of the rows.
+constexpr double kLimitSafetyFactor = 2;
 
 void FlattenInnerJoins(Source* source, std::vector<Source*>& inputs, ExpressionList& conditions) {
   if (source->kind != SourceKind::kInnerJoin) return inputs.push_back(source);
@@ -81,6 +84,10 @@ struct JoinStep {
       false;  // The outer rows are those of an enclosing query, so their number is unknown.
   bool is_cross_product = false;
   Estimate estimate;  // Of the join so far.
+  // In a plan by cost: the estimates for the operators of an inner step.
+  double outer_row_count = 0;
+  double match_count = 0;  // For each outer row.
+  double build_cost = 0;
 
   // A cross product multiplies the cost of every later step, which its own cost does not show.
   bool IsBetterThan(const JoinStep& other) const {
@@ -94,17 +101,18 @@ class JoinPlanner {
   JoinPlanner(PlanBuilder& planner, RequestedOrder order) : planner_(planner), order_(order) {}
 
   Estimate EstimateSource(Source& source, ExpressionList conditions) {
+    if (estimator_ != nullptr && !estimator_->CountStep()) return {};
     if (!source.IsJoin()) return planner_.EstimateLeaf(source, conditions, order_);
     if (source.kind == SourceKind::kFullJoin) {
       Estimate total = planner_.EstimateSource(*source.left, {});
       total += planner_.EstimateSource(*source.right, {});
       return total;
     }
-    if (source.kind == SourceKind::kLeftJoin) {  // The right side rarely changes the best order.
-      return EstimateSource(*source.left, ExtractConditions(conditions, {{source.right->extent}}));
-    }
+    if (source.kind == SourceKind::kLeftJoin)
+      return EstimateLeftJoin(source, std::move(conditions));
     std::vector<Source*> inputs;
     FlattenInnerJoins(&source, inputs, conditions);
+    if (estimator_ != nullptr) return ChooseOrder(inputs, conditions).back().estimate;
     Estimate best{kAssumedTableRowCount, kAssumedTableRowCount};
     for (Source* input : inputs) {
       ExpressionList remaining = conditions;
@@ -120,14 +128,12 @@ class JoinPlanner {
                                       std::span<const SlotIndex> outer_slots) {
     std::vector<Source*> inputs;
     for (Source* source : sources) FlattenInnerJoins(source, inputs, conditions);
-    std::vector<JoinStep> best = OrderGreedily(inputs, conditions, nullptr);
-    if (inputs.size() > 1 && inputs.size() <= kMaximumExhaustiveInputCount) {
-      for (Source* first : inputs) {
-        if (first == best[0].source || IsBlocked(*first, GetExtents(inputs, first))) continue;
-        std::vector<JoinStep> steps = OrderGreedily(inputs, conditions, first);
-        if (steps.back().estimate.cost < best.back().estimate.cost) best = std::move(steps);
-      }
+    if (const std::optional<double> row_limit = std::exchange(order_.row_limit, std::nullopt)) {
+      const double row_count = ChooseOrder(inputs, conditions).back().estimate.row_count;
+      order_.read_fraction =
+          std::min(1.0, kLimitSafetyFactor * *row_limit / std::max(1.0, row_count));
     }
+    std::vector<JoinStep> best = ChooseOrder(inputs, conditions);
     ConsiderHashingCorrelatedInput(best[0], outer_slots);
     ASSIGN_OR_RETURN(PlannedSource result, PlanStep(best[0], order_));
     for (const JoinStep& step : std::span(best).subspan(1)) {
@@ -152,6 +158,60 @@ class JoinPlanner {
                                [&](SlotRange range) { return DependsOn(source, range); });
   }
 
+  Estimate EstimateLeftJoin(Source& source, ExpressionList conditions) {
+    const Estimate left =
+        EstimateSource(*source.left, ExtractConditions(conditions, {{source.right->extent}}));
+    if (estimator_ == nullptr) return left;  // The right side rarely changes the best order.
+    const Estimate joined = MakeRightStep(source, left).estimate;
+    return {std::max(left.row_count, joined.row_count), joined.cost};
+  }
+
+  JoinStep MakeRightStep(Source& left_join, Estimate left) {
+    ExpressionList conditions;
+    AppendConjuncts(left_join.condition, conditions);
+    return MakeInnerStep(*left_join.right, std::move(conditions), {{left_join.left->extent}}, left);
+  }
+
+  std::vector<JoinStep> ChooseOrder(const std::vector<Source*>& inputs,
+                                    const ExpressionList& conditions) {
+    std::vector<JoinStep> best = OrderGreedily(inputs, conditions, nullptr);
+    if (inputs.size() > kMaximumExhaustiveInputCount) return best;
+    const Source* cheapest_input = best[0].source;
+    for (Source* first : inputs) {
+      if (first == cheapest_input || IsBlocked(*first, GetExtents(inputs, first))) continue;
+      std::vector<JoinStep> steps = OrderGreedily(inputs, conditions, first);
+      if (steps.back().estimate.cost < best.back().estimate.cost) best = std::move(steps);
+    }
+    return best;
+  }
+
+  // Returns true if the index lookups of `step` can change to a hash table while they run.
+  static bool CanAdapt(const JoinStep& step) {
+    return step.source->kind == SourceKind::kTable && !step.source->lock &&
+           std::ranges::any_of(step.probe_conditions, IsEquality) &&
+           std::ranges::all_of(step.conditions, CanRepeatCheaply);
+  }
+
+  // `probe` is one run of the source with all conditions of `step`, and `build` one with the local
+  // ones.
+  static void ChooseMethodByCost(JoinStep& step, Estimate outer, Estimate probe, Estimate build,
+                                 bool is_lateral) {
+    step.outer_row_count = std::max(1.0, outer.row_count);
+    step.match_count = probe.row_count;
+    step.build_cost = build.cost + build.row_count * kStoredRowCost;
+    step.is_cross_product = step.probe_conditions.empty() && build.row_count > 1 && !is_lateral;
+    const bool has_key = !MatchHashKeys(step.probe_conditions, step.source->extent).keys.empty();
+    const double loop_cost = step.outer_row_count * probe.cost;
+    const double hash_cost =
+        step.build_cost +
+        step.outer_row_count * (has_key ? kHashProbeCost + probe.row_count : build.row_count);
+    const bool has_index = probe.cost < build.cost;
+    const bool prefers_hash = !is_lateral && (!has_index || hash_cost < loop_cost);
+    step.uses_hash_lookup = prefers_hash && !(has_index && CanAdapt(step));
+    step.estimate = {step.outer_row_count * probe.row_count,
+                     outer.cost + (prefers_hash ? hash_cost : loop_cost)};
+  }
+
   // Chooses between reopening the plan of `source` for each outer row and a hash lookup.
   JoinStep MakeInnerStep(Source& source, ExpressionList conditions,
                          std::span<const SlotRange> outer_extents, Estimate outer) {
@@ -165,6 +225,10 @@ class JoinPlanner {
                   .local_conditions = std::move(local_conditions),
                   .probe_conditions = std::move(probe_conditions),
                   .has_single_outer_row = outer.row_count <= 1};
+    if (estimator_ != nullptr) {
+      ChooseMethodByCost(step, outer, probe, build, IsBlocked(source, outer_extents));
+      return step;
+    }
     if (probe.cost < build.cost || IsBlocked(source, outer_extents)) {
       step.estimate = {outer.row_count * probe.row_count,
                        outer.cost + outer.row_count * probe.cost * kLookupCostFactor};
@@ -196,7 +260,7 @@ class JoinPlanner {
         if (!steps.empty()) {
           step = MakeInnerStep(*input, std::move(step.conditions), outer_extents,
                                steps.back().estimate);
-        } else if (inputs.size() > 1) {
+        } else if (inputs.size() > 1 || estimator_ != nullptr) {
           step.estimate = EstimateSource(*input, step.conditions);
           step.estimate.row_count = std::min(step.estimate.row_count, step.estimate.cost);
         }
@@ -242,15 +306,11 @@ class JoinPlanner {
   }
 
   // Whether index lookups or a hash table cost less depends on the sizes of both inputs, which are
-  // not known. The operator starts with the lookups, and builds the table as their cost grows.
+  // at best estimated. The operator starts with the lookups, and builds the table as their cost
+  // grows.
   Result<PlannedSource> AddHashAlternative(const JoinStep& step, PlannedSource probe) {
     Source& source = *step.source;
-    if (source.kind != SourceKind::kTable || source.lock ||
-        (step.has_single_outer_row && !step.is_correlated) ||
-        std::ranges::none_of(step.probe_conditions, IsEquality) ||
-        !std::ranges::all_of(step.conditions, CanRepeatCheaply)) {
-      return probe;
-    }
+    if (!CanAdapt(step) || (step.has_single_outer_row && !step.is_correlated)) return probe;
     ASSIGN_OR_RETURN(const PlannedSource input, PlanSource(source, step.local_conditions, {}));
     PlanNode* scan = input.node->SkipFilter();
     if (!scan->Is<TableScanPlan>()) return probe;
@@ -258,6 +318,10 @@ class JoinPlanner {
     if (lookup->As<HashLookupPlan>().keys.empty()) return probe;
     lookup->inputs.push_back(probe.node);
     lookup->As<HashLookupPlan>().conditions = input.node->GetFilterConditions();
+    if (!step.is_correlated) {
+      lookup->As<HashLookupPlan>().expected_lookup_count = step.outer_row_count;
+      lookup->As<HashLookupPlan>().expected_build_cost = step.build_cost;
+    }
     return PlannedSource{planner_.MakeFilter(lookup, step.probe_conditions)};
   }
 
@@ -274,7 +338,13 @@ class JoinPlanner {
 
   Result<PlannedSource> PlanInnerStep(const JoinStep& step) {
     if (!step.uses_hash_lookup) MarkReopened(*step.source);
-    return PlanStep(step, {});
+    ASSIGN_OR_RETURN(const PlannedSource inner, PlanStep(step, {}));
+    if (estimator_ != nullptr) {
+      inner.node->estimated_row_count = step.match_count;
+      if (PlanNode* lookup = inner.node->SkipFilter(); lookup->Is<HashLookupPlan>())
+        lookup->estimated_row_count = step.match_count;
+    }
+    return inner;
   }
 
   Result<PlannedSource> PlanStep(const JoinStep& step, RequestedOrder order) {
@@ -305,11 +375,9 @@ class JoinPlanner {
   Result<PlannedSource> PlanLeftJoin(Source& source, ExpressionList conditions,
                                      RequestedOrder order) {
     const ExpressionList left_conditions = ExtractConditions(conditions, {{source.right->extent}});
-    ExpressionList join_conditions;
-    AppendConjuncts(source.condition, join_conditions);
-    const JoinStep step =
-        MakeInnerStep(*source.right, std::move(join_conditions), {{source.left->extent}},
-                      planner_.EstimateSource(*source.left, left_conditions));
+    const JoinStep step = MakeRightStep(
+        source, planner_.EstimateSource(*source.left, left_conditions,
+                                        estimator_ != nullptr ? order : RequestedOrder()));
     ASSIGN_OR_RETURN(const PlannedSource left, PlanSource(*source.left, left_conditions, order));
     ASSIGN_OR_RETURN(const PlannedSource right, PlanInnerStep(step));
     PlanNode* join = MakeJoin(left.node, right.node, !left.HasUsefulOrder(order));
@@ -332,7 +400,8 @@ class JoinPlanner {
   }
 
   PlanBuilder& planner_;
-  const RequestedOrder order_;
+  Estimator* const estimator_ = planner_.FindEstimator();
+  RequestedOrder order_;
 };
 
 }  // namespace
@@ -344,6 +413,8 @@ Result<PlannedSource> PlanBuilder::PlanJoin(const std::vector<Source*>& sources,
     return PlannedSource{MakeFilter(MakeNode(ValuesPlan{}), std::move(conditions)),
                          /*is_ordered=*/true};
   }
+  plan_.has_guessed |=
+      (sources.size() > 1 || sources[0]->IsJoin()) && !LocksScannedRows(plan_.statement);
   return JoinPlanner(*this, order).PlanInnerJoin(sources, std::move(conditions), outer_slots);
 }
 

@@ -2,7 +2,10 @@
 
 // A plan is a tree of operators. Each operator produces a row by writing to slots.
 
+#include <algorithm>
+#include <atomic>
 #include <deque>
+#include <functional>
 #include <memory>
 #include <variant>
 #include <vector>
@@ -40,6 +43,13 @@ struct AccessPath {
   bool is_point = false;     // The equalities give complete keys, which are read without a cursor.
   bool is_covering = false;  // The index key has every column that the statement reads.
   bool is_unread = false;    // LockRowsPlan can lock the key instead of running the scan.
+
+  bool HasArray() const {
+    return std::ranges::count(equalities, KeyEquality::Kind::kAnyElement, &KeyEquality::kind) > 0;
+  }
+  KeyspaceId GetKeyspace(const Table& table) const {
+    return index != nullptr ? index->keyspace : table.keyspace;
+  }
 };
 
 // Joins the same rows of a FROM item again after a locked row has changed. The members are in the
@@ -151,6 +161,9 @@ struct HashLookupPlan {
   bool matches_nulls = false;  // A NULL on either side matches every key.
   // If set, it is expected to be opened once per row of this table. Only a cost hint.
   const Table* driving_table = nullptr;
+  // If the plan has estimates, these replace `driving_table`.
+  double expected_lookup_count = 0;
+  double expected_build_cost = 0;
   std::vector<SlotIndex> stored_slots;
   // Stored rows stay valid while these slots, which the input reads from outside, are unchanged.
   std::vector<SlotIndex> outer_slots;
@@ -169,6 +182,7 @@ struct FullJoinPlan {
 struct AggregatePlan {
   std::vector<GroupKey> group_keys;
   std::vector<AggregateCall> aggregates;
+  bool is_input_sorted = false;  // By `group_keys`, each of which is a slot of the input.
   std::vector<SlotIndex> stored_slots;
 };
 
@@ -207,7 +221,8 @@ using PlanPayload =
 struct PlanNode {
   PlanPayload payload;
   std::vector<PlanNode*> inputs;
-  int depth = 1;  // Of the subtree.
+  int depth = 1;                   // Of the subtree.
+  double estimated_row_count = 1;  // Of one run, if the plan has_estimates.
 
   template <typename Payload>
   bool Is() const {
@@ -241,7 +256,9 @@ decltype(auto) VisitPayload(Node& node, Handlers... handlers) {
   return std::visit(Visitor{handlers...}, node.payload);
 }
 
-// Immutable once it is built.
+struct CostInputs;
+
+// Immutable once it is built, except for its atomic member.
 struct StatementPlan : std::enable_shared_from_this<StatementPlan> {
   uint64_t id = 0;                         // Unique in the process.
   std::shared_ptr<const Catalog> catalog;  // If set, it keeps the tables of `statement` alive.
@@ -255,6 +272,18 @@ struct StatementPlan : std::enable_shared_from_this<StatementPlan> {
   bool has_modification = false;
   bool is_explain = false;
   bool is_explain_analyze = false;
+  bool explains_estimates = false;
+  bool explains_times = false;
+
+  bool has_estimates = false;
+  bool has_range_scan = false;  // Otherwise every table is read by complete unique keys.
+  // The rules have had to guess between indexes, or between the orders of a join that locks no row.
+  bool has_guessed = false;
+  // Set if the plan has_range_scan or is_explain, and has no estimates. Compiles the statement
+  // again.
+  std::function<Result<std::shared_ptr<const StatementPlan>>(const CostInputs&)> plan_by_cost;
+  // The number of further executions that call plan_by_cost before they start; see Replanner.
+  mutable std::atomic<int64_t> early_planning_count = 1;
 
   const PlanNode& GetPlan(const Query& query) const { return *query_plans[query.index]; }
 };

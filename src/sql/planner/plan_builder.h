@@ -5,7 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "sql/analyzer/statement_builder.h"
-#include "sql/planner/access_path.h"
+#include "sql/planner/estimator.h"
 
 namespace tallydb::sql {
 
@@ -21,9 +21,13 @@ struct PlannedSource {
 
 class PlanBuilder {
  public:
-  PlanBuilder(StatementBuilder& builder, StatementPlan& plan) : builder_(builder), plan_(plan) {}
+  // Without `estimator`, every choice follows rules.
+  PlanBuilder(StatementBuilder& builder, StatementPlan& plan, Estimator* estimator)
+      : builder_(builder), plan_(plan), estimator_(estimator) {}
 
   StatementBuilder& GetStatementBuilder() { return builder_; }
+  // Returns null unless the current query is planned by cost.
+  Estimator* FindEstimator() const { return chooses_by_cost_ ? estimator_ : nullptr; }
 
   PlanNode* MakeNode(PlanPayload payload, std::vector<PlanNode*> inputs = {});
   // These return `input` itself if there is nothing to do.
@@ -59,9 +63,20 @@ class PlanBuilder {
   Estimate EstimateLeaf(Source& source, const ExpressionList& conditions, RequestedOrder order);
 
  private:
+  // scan_choice.cc
+
   // The scans whose concatenation reads a table: one, or one for each operand of an OR.
   std::vector<ScanChoice> ChooseScans(const Source& source, const ExpressionList& conditions,
                                       RequestedOrder order);
+  ScanChoice ChooseAccessPath(const Source& source, const ExpressionList& conditions,
+                              RequestedOrder order);
+  // Replaces the estimates of the rules.
+  void EstimateChoices(const Source& source, const ExpressionList& conditions, RequestedOrder order,
+                       std::vector<ScanChoice>& choices);
+  double EstimateMatchingRowCount(const Source& source, ExpressionList conditions);
+
+  // source_planner.cc
+
   PlannedSource PlanTable(const Source& source, const ExpressionList& conditions,
                           RequestedOrder order);
   // Filters `rows`, which are those of `source`, and stores them if they must be computed once.
@@ -71,6 +86,8 @@ class PlanBuilder {
 
   StatementBuilder& builder_;
   StatementPlan& plan_;
+  Estimator* const estimator_;
+  bool chooses_by_cost_ = false;
   // Has an entry for each prepared source.
   absl::flat_hash_map<const Source*, std::vector<IndexExpressions>> index_expressions_;
 };

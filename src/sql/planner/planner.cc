@@ -15,8 +15,8 @@ namespace {
 
 class StatementPlanner {
  public:
-  StatementPlanner(StatementBuilder& builder, StatementPlan& plan)
-      : builder_(builder), plan_(plan), planner_(builder, plan) {}
+  StatementPlanner(StatementBuilder& builder, StatementPlan& plan, Estimator* estimator)
+      : builder_(builder), plan_(plan), planner_(builder, plan, estimator) {}
 
   Status Plan() {
     AnalyzedStatement& statement = plan_.statement;
@@ -48,10 +48,11 @@ class StatementPlanner {
       for (Expression** reference : ListNodeExpressions(node))
         *reference = CacheInvariants(*reference);
     }
-    statement.needs_snapshot |= std::ranges::any_of(plan_.nodes, [](const PlanNode& node) {
-      return node.Is<TableScanPlan>() && !node.IsUnreadScan() &&
-             !node.As<TableScanPlan>().source->reads_latest;
-    });
+    for (const PlanNode& node : plan_.nodes) {
+      if (!node.Is<TableScanPlan>() || node.As<TableScanPlan>().source->reads_latest) continue;
+      statement.needs_snapshot |= !node.IsUnreadScan();
+      plan_.has_range_scan |= !node.As<TableScanPlan>().access.is_point;
+    }
     AssignStoredSlots(plan_);
     AssignDrivingTables(plan_);
     return {};
@@ -115,10 +116,15 @@ class StatementPlanner {
 
 }  // namespace
 
-Status PlanStatement(StatementBuilder& builder, StatementPlan& plan) {
+Status PlanStatement(StatementBuilder& builder, StatementPlan& plan, const CostInputs* inputs) {
   static std::atomic<uint64_t> last_plan_id = 0;
   plan.id = ++last_plan_id;
-  return StatementPlanner(builder, plan).Plan();
+  if (inputs == nullptr) return StatementPlanner(builder, plan, nullptr).Plan();
+  Estimator estimator(plan.statement, *inputs);
+  RETURN_IF_ERROR(StatementPlanner(builder, plan, &estimator).Plan());
+  plan.has_estimates = true;
+  if (estimator.IsReliable()) return {};
+  return MakeError(StatusCode::kStatementTooComplex, "the estimates for the plan are incomplete");
 }
 
 }  // namespace tallydb::sql

@@ -4,7 +4,9 @@
 
 #include "base/fiber.h"
 #include "sql/analyzer/properties.h"
+#include "sql/analyzer/scope.h"
 #include "sql/planner/constant_folding.h"
+#include "sql/planner/existence_rewrite.h"
 #include "sql/planner/outer_join_reduction.h"
 #include "sql/planner/plan_builder.h"
 #include "sql/planner/row_lock_planner.h"
@@ -104,16 +106,125 @@ class QueryPlanner {
     return sources;
   }
 
-  // For min(column) or max(column) alone, returns the order whose first row has the result.
-  std::optional<SortKey> FindExtremumOrder() const {
-    if (query_.aggregates.size() != 1 || !query_.group_keys.empty()) return std::nullopt;
-    const AggregateCall& call = query_.aggregates[0];
-    if ((call.name != "min" && call.name != "max") || call.filter != nullptr ||
-        StripOrderPreservingCasts(call.arguments[0])->kind != ExpressionKind::kSlot) {
-      return std::nullopt;
+  // If each aggregate is min(column) or max(column), returns the orders whose first rows have the
+  // results.
+  std::vector<SortKey> ListExtremumOrders() const {
+    if (!query_.group_keys.empty()) return {};
+    std::vector<SortKey> orders;
+    for (const AggregateCall& call : query_.aggregates) {
+      if ((call.name != "min" && call.name != "max") || call.filter != nullptr ||
+          StripOrderPreservingCasts(call.arguments[0])->kind != ExpressionKind::kSlot) {
+        return {};
+      }
+      const bool is_descending = call.name == "max";
+      orders.push_back({call.arguments[0], {is_descending, is_descending}});
     }
-    const bool is_descending = call.name == "max";
-    return SortKey{call.arguments[0], {is_descending, is_descending}};
+    return orders;
+  }
+
+  PlanNode* KeepExtremeRow(PlanNode* ordered_rows, const SortKey& order) {
+    Expression* is_null =
+        builder_.MakeExpression(ExpressionKind::kIsNull, kBoolType, {order.value});
+    return planner_.MakeNode(LimitPlan{.limit = builder_.MakeConstant(Value::MakeInt8(1))},
+                             {planner_.MakeFilter(ordered_rows, {builder_.MakeNot(is_null)})});
+  }
+
+  // Returns the first row of a single table in each of `orders`, or null unless indexes have them
+  // all.
+  Result<PlanNode*> PlanExtremeRows(const std::vector<Source*>& sources,
+                                    std::span<const SortKey> orders) {
+    if (sources.size() != 1 || sources[0]->kind != SourceKind::kTable ||
+        !std::ranges::all_of(conditions_, CanRepeatCheaply))
+      return nullptr;
+    std::vector<PlanNode*> inputs;
+    for (const SortKey& order : orders) {
+      ASSIGN_OR_RETURN(const PlannedSource input,
+                       planner_.PlanJoin(sources, conditions_, RequestFirstRow(order)));
+      if (!input.is_ordered) return nullptr;
+      inputs.push_back(KeepExtremeRow(input.node, order));
+    }
+    return planner_.MakeNode(AppendPlan{}, std::move(inputs));
+  }
+
+  RequestedOrder RequestFirstRow(const SortKey& order) const {
+    return {.keys = {&order, 1},
+            .has_limit = true,
+            .row_limit = estimator_ != nullptr ? std::optional(1.0) : std::nullopt};
+  }
+
+  std::optional<double> EstimateRowLimit() const {
+    return estimator_ != nullptr ? estimator_->EstimateRowLimit({query_.offset, query_.limit})
+                                 : std::nullopt;
+  }
+
+  // Sets `keys` to an order that makes the rows of each group adjacent, if one can exist. Returns
+  // true if it also satisfies the sort keys of the query.
+  bool ListGroupOrder(std::vector<SortKey>& keys) const {
+    ExpressionList columns;
+    for (const GroupKey& key : query_.group_keys) {
+      if (!key.value->IsSlot(key.slot)) return false;
+      if (!key.is_dependent) columns.push_back(key.value);
+    }
+    for (const SortKey& key : query_.sort_keys) {
+      if (std::erase_if(columns,
+                        [&](Expression* column) { return key.value->IsSlot(column->index); }) == 0)
+        break;
+      keys.push_back(key);
+    }
+    const bool satisfies_sort = keys.size() == query_.sort_keys.size();
+    for (Expression* column : columns) keys.push_back({column});
+    return satisfies_sort;
+  }
+
+  // Returns true if the operators after the grouping keep the order of the rows.
+  bool KeepsOrderAfterGrouping() const {
+    return query_.set_calls.empty() && query_.window_calls.empty() &&
+           (!query_.is_distinct || query_.is_distinct_on);
+  }
+
+  Result<PlanNode*> PlanGroupedRows(const std::vector<Source*>& sources) {
+    const std::vector<SortKey> extremum_orders = ListExtremumOrders();
+    if (extremum_orders.size() == 1) {
+      ASSIGN_OR_RETURN(const PlannedSource input,
+                       planner_.PlanJoin(sources, conditions_, RequestFirstRow(extremum_orders[0]),
+                                         outer_slots_));
+      return input.is_ordered ? KeepExtremeRow(input.node, extremum_orders[0]) : input.node;
+    }
+    if (extremum_orders.size() > 1) {
+      ASSIGN_OR_RETURN(PlanNode* const rows, PlanExtremeRows(sources, extremum_orders));
+      if (rows != nullptr) return rows;
+    }
+    std::vector<SortKey> keys;
+    const bool satisfies_sort = estimator_ != nullptr && outer_slots_.empty() &&
+                                ListGroupOrder(keys) && KeepsOrderAfterGrouping();
+    RequestedOrder order{keys};
+    if (const auto group_limit = EstimateRowLimit();
+        group_limit && satisfies_sort && !keys.empty() && query_.having == nullptr) {
+      const double row_count = planner_.EstimateSource(*query_.from, conditions_).row_count;
+      order.row_limit =
+          *group_limit *
+          std::max(1.0, row_count / estimator_->EstimateGroupCount(query_.group_keys).value_or(1));
+    }
+    ASSIGN_OR_RETURN(const PlannedSource input,
+                     planner_.PlanJoin(sources, conditions_, order, outer_slots_));
+    is_group_input_sorted_ = input.is_ordered && !keys.empty();
+    is_ordered_ = is_group_input_sorted_ && satisfies_sort;
+    return input.node;
+  }
+
+  Result<PlanNode*> PlanUngroupedRows(const std::vector<Source*>& sources) {
+    RequestedOrder order;
+    if (KeepsOrderAfterGrouping()) {
+      order = {query_.sort_keys, query_.limit != nullptr, query_.limit != nullptr && CanBoundSort(),
+               EstimateRowLimit()};
+    }
+    ASSIGN_OR_RETURN(const PlannedSource input,
+                     planner_.PlanJoin(sources, conditions_, order, outer_slots_));
+    if (KeepsOrderAfterGrouping()) {
+      is_ordered_ = input.is_ordered;
+      presorted_key_count_ = input.presorted_key_count;
+    }
+    return input.node;
   }
 
   // Returns true if the sort can discard the rows after the OFFSET and LIMIT.
@@ -141,48 +252,32 @@ class QueryPlanner {
 
   Status PlanInput() {
     if (query_.from != nullptr) ReduceOuterJoins(*query_.from, conditions_);
+    if (estimator_ != nullptr)
+      RETURN_IF_ERROR(RewriteExistenceTests(planner_, *query_.from, conditions_));
     const std::vector<Source*> sources = CollectSources();
     for (Source* source : sources) RETURN_IF_ERROR(planner_.PrepareSource(*source));
     MarkRecheckedSubqueries(builder_, query_);
-    const std::optional<SortKey> extremum_order = FindExtremumOrder();
-    const bool keeps_order = !query_.is_grouped && query_.set_calls.empty() &&
-                             query_.window_calls.empty() &&
-                             (!query_.is_distinct || query_.is_distinct_on);
-    RequestedOrder order;
-    if (extremum_order) {
-      order = {{&*extremum_order, 1}, /*has_limit=*/true};
-    } else if (keeps_order) {
-      order = {query_.sort_keys, query_.limit != nullptr,
-               query_.limit != nullptr && CanBoundSort()};
-    }
     // As in PostgreSQL, EXISTS is a semi-join, whose inner side is the FROM clause.
     if (query_.is_existence_test && query_.from != nullptr && !outer_slots_.empty())
       MarkReopened(*query_.from);
     if (!CanReuseForEqualOuterValues(query_) || !query_.locked_sources.empty())
       outer_slots_.clear();
-    ASSIGN_OR_RETURN(const PlannedSource input,
-                     planner_.PlanJoin(sources, conditions_, order, outer_slots_));
-    node_ = input.node;
+    ASSIGN_OR_RETURN(node_,
+                     query_.is_grouped ? PlanGroupedRows(sources) : PlanUngroupedRows(sources));
     AddGate();
     query_.planned_conditions = conditions_;
     query_.planned_slots = ListSlots(query_.output_slots);
     for (const Source* source : sources) {
       std::ranges::copy(ListColumnSlots(*source), std::back_inserter(query_.planned_slots));
     }
-    is_ordered_ = keeps_order && input.is_ordered;
-    if (keeps_order) presorted_key_count_ = input.presorted_key_count;
-    if (extremum_order && input.is_ordered) {
-      Expression* is_null =
-          builder_.MakeExpression(ExpressionKind::kIsNull, kBoolType, {extremum_order->value});
-      node_ = planner_.MakeFilter(node_, {builder_.MakeNot(is_null)});
-      AddNode(LimitPlan{.limit = builder_.MakeConstant(Value::MakeInt8(1))});
-    }
     return {};
   }
 
   void AddGrouping() {
     if (!query_.is_grouped) return;
-    AddNode(AggregatePlan{.group_keys = query_.group_keys, .aggregates = query_.aggregates});
+    AddNode(AggregatePlan{.group_keys = query_.group_keys,
+                          .aggregates = query_.aggregates,
+                          .is_input_sorted = is_group_input_sorted_});
     ExpressionList conditions;
     AppendConjuncts(query_.having, conditions);
     node_ = planner_.MakeFilter(node_, std::move(conditions));
@@ -344,11 +439,13 @@ class QueryPlanner {
 
   PlanBuilder& planner_;
   StatementBuilder& builder_;
+  Estimator* const estimator_ = planner_.FindEstimator();
   Query& query_;
   ExpressionList conditions_;
   std::vector<SlotIndex> outer_slots_ = query_.outer_slots;  // With those of pushed conditions.
   PlanNode* node_ = nullptr;
   bool is_ordered_ = false;
+  bool is_group_input_sorted_ = false;
   size_t presorted_key_count_ = 0;
   std::vector<bool> is_computed_ = std::vector<bool>(query_.outputs.size());
 };
@@ -358,6 +455,11 @@ class QueryPlanner {
 Result<PlanNode*> PlanBuilder::PlanQuery(Query& query, ExpressionList pushed_conditions) {
   RETURN_IF_ERROR(CheckStackDepth());
   YieldIfTimeSliceExpired();
+  const ScopedValue method(chooses_by_cost_,
+                           estimator_ != nullptr && !estimator_->GetInputs().keeps_rules &&
+                               CanChoosePlanByCost(query) && !query.from->reads_latest);
+  if (chooses_by_cost_)
+    BindConditionParameters(builder_, query, estimator_->GetInputs().parameters);
   RETURN_IF_ERROR(FoldQueryConstants(builder_, query));
   for (Expression*& condition : pushed_conditions) {
     ASSIGN_OR_RETURN(condition, FoldConstants(builder_, condition));

@@ -116,6 +116,11 @@ bool IsDirectLookup(const AnalyzedStatement& statement, const Query& query, cons
 
 }  // namespace
 
+bool LocksScannedRows(const AnalyzedStatement& statement) {
+  return std::ranges::any_of(
+      statement.sources, [](const Source& source) { return source.lock && !source.reads_latest; });
+}
+
 void MarkRecheckedSubqueries(StatementBuilder& builder, const Query& query) {
   if (!query.locked_sources.empty())
     MarkLateralSubqueries(builder, *query.from, query.from->extent);

@@ -6,6 +6,9 @@
 
 namespace tallydb::sql {
 
+// Returns true if `statement` locks rows other than those of its foreign key queries.
+bool LocksScannedRows(const AnalyzedStatement& statement);
+
 // Sets Source::branch_slot for the lateral subqueries that the recheck of `query` computes again.
 // Call it after PrepareSource, and before the FROM clause is planned.
 void MarkRecheckedSubqueries(StatementBuilder& builder, const Query& query);

@@ -85,14 +85,10 @@ void AddSubtreeSlots(const PlanNode& node, SlotSet& slots,
 
 void ChooseDecodedColumns(TableScanPlan& scan, const SlotSet& live_slots) {
   const Source& source = *scan.source;
-  AccessPath& access = scan.access;
-  access.is_covering = access.index != nullptr && !source.lock && !access.index->HasExpression();
+  scan.access.is_covering =
+      IsCoveringPath(source, scan.access, [&](SlotIndex slot) { return live_slots[slot]; });
   for (int index = 0; index < source.columns.GetSize(); ++index) {
-    if (!live_slots[source.columns.begin + index]) continue;
-    scan.decoded_column_count = index + 1;
-    access.is_covering &= IsKeyEncodingLossless(source.table->columns[index].type.id) &&
-                          std::ranges::find(access.key_columns, index,
-                                            &IndexColumn::column_index) != access.key_columns.end();
+    if (live_slots[source.columns.begin + index]) scan.decoded_column_count = index + 1;
   }
 }
 

@@ -16,13 +16,6 @@ namespace tallydb::sql {
 namespace {
 
 constexpr double kAssumedSubqueryRowCount = 200;
-constexpr size_t kMaximumScanUnionSize = 128;
-
-double SumCosts(const std::vector<ScanChoice>& scans) {
-  double cost = 0;
-  for (const ScanChoice& scan : scans) cost += scan.estimate.cost;
-  return cost;
-}
 
 // Returns `expression` with each slot substituted by `replace`, or null if `replace` returns null
 // or a subquery would have to be changed.
@@ -99,35 +92,6 @@ Status PlanBuilder::PrepareSource(Source& source) {
   return {};
 }
 
-std::vector<ScanChoice> PlanBuilder::ChooseScans(const Source& source,
-                                                 const ExpressionList& conditions,
-                                                 RequestedOrder order) {
-  const std::vector<IndexExpressions>& indexes = index_expressions_.at(&source);
-  std::vector<ScanChoice> best = {ChooseAccessPath(source, conditions, indexes, order)};
-  if (!best[0].path.equalities.empty()) return best;
-  for (Expression* condition : conditions) {
-    if (condition->kind != ExpressionKind::kOr || !CanRepeat(condition) ||
-        condition->arguments.size() > kMaximumScanUnionSize) {
-      continue;
-    }
-    ExpressionList other_conditions = conditions;
-    std::erase(other_conditions, condition);
-    std::vector<ScanChoice> scans;
-    ExpressionList exclusions;  // Reject the rows that an earlier scan has produced.
-    for (Expression* operand : condition->arguments) {
-      ExpressionList scan_conditions = other_conditions;
-      AppendConjuncts(operand, scan_conditions);
-      ScanChoice& scan = scans.emplace_back(ChooseAccessPath(source, scan_conditions, indexes, {}));
-      scan.is_ordered = false;
-      std::ranges::copy(exclusions, std::back_inserter(scan.residual_conditions));
-      exclusions.push_back(
-          builder_.MakeNot(builder_.MakeExpression(ExpressionKind::kIsTrue, kBoolType, {operand})));
-    }
-    if (SumCosts(scans) < SumCosts(best)) best = std::move(scans);
-  }
-  return best;
-}
-
 PlannedSource PlanBuilder::PlanTable(const Source& source, const ExpressionList& conditions,
                                      RequestedOrder order) {
   std::vector<ScanChoice> scans = ChooseScans(source, conditions, order);
@@ -143,6 +107,8 @@ PlannedSource PlanBuilder::PlanTable(const Source& source, const ExpressionList&
     node->As<TableScanPlan>().partitions =
         SelectPartitions(source, conditions, scans.size() == 1 ? order : RequestedOrder(), scan);
     inputs.push_back(MakeFilter(node, std::move(scan.residual_conditions)));
+    if (chooses_by_cost_ && inputs.back() != node)
+      inputs.back()->estimated_row_count = scan.estimate.row_count;
   }
   if (inputs.size() == 1) return {inputs[0], scans[0].is_ordered, scans[0].presorted_key_count};
   return {MakeNode(AppendPlan{}, std::move(inputs))};
@@ -201,22 +167,42 @@ Result<PlannedSource> PlanBuilder::PlanLeaf(Source& source, const ExpressionList
   } else if (source.kind == SourceKind::kVirtualTable) {
     scan = PlanVirtualScan(source, conditions);
   }
-  return PlannedSource{FilterSourceRows(source, MakeNode(std::move(scan)), conditions)};
+  PlanNode* node = MakeNode(std::move(scan));
+  node->estimated_row_count = EstimateLeaf(source, {}, {}).row_count;
+  return PlannedSource{FilterSourceRows(source, node, conditions)};
 }
 
 Estimate PlanBuilder::EstimateSubquery(const Source& source, size_t index,
                                        const ExpressionList& conditions) {
   const Query& query = *source.subqueries[index];
   if (query.from == nullptr) return {};
-  if (!query.CommutesWithFilter() || !CanInline(query) || IsStackNearlyFull()) {
+  if ((!query.CommutesWithFilter() && !chooses_by_cost_) || !CanInline(query) ||
+      IsStackNearlyFull()) {
     return {kAssumedSubqueryRowCount, kAssumedSubqueryRowCount};
   }
   ExpressionList input_conditions;
+  ExpressionList output_conditions;
   AppendConjuncts(query.where, input_conditions);
   for (Expression* condition : conditions) {
-    AppendConjuncts(PushCondition(builder_, source, index, condition), input_conditions);
+    Expression* pushed = PushCondition(builder_, source, index, condition);
+    AppendConjuncts(pushed, input_conditions);
+    if (pushed == nullptr) output_conditions.push_back(condition);
   }
-  return EstimateSource(*query.from, input_conditions);
+  Estimate estimate = EstimateSource(*query.from, input_conditions);
+  if (!chooses_by_cost_) return estimate;
+  double& row_count = estimate.row_count;
+  if (query.is_grouped || source.is_distinct) estimate.cost += row_count * kHashProbeCost;
+  if (query.is_grouped)
+    row_count =
+        std::min(row_count, estimator_->EstimateGroupCount(query.group_keys).value_or(row_count));
+  row_count = std::min(
+      row_count, estimator_->EstimateRowLimit({query.offset, query.limit}).value_or(row_count));
+  row_count *= estimator_->EstimateSelectivity(source, output_conditions, row_count);
+  if (source.is_distinct &&
+      std::ssize(MatchHashKeys(conditions, source.columns).keys) >= source.columns.GetSize()) {
+    row_count = std::min(row_count, 1.0);
+  }
+  return estimate;
 }
 
 Estimate PlanBuilder::EstimateLeaf(Source& source, const ExpressionList& conditions,
@@ -237,9 +223,14 @@ Estimate PlanBuilder::EstimateLeaf(Source& source, const ExpressionList& conditi
   }
   if (source.virtual_table != nullptr && source.virtual_table->produce_page != nullptr)
     return EstimateVirtualRangeScan(source, conditions);
-  const double row_count = source.kind == SourceKind::kValues
-                               ? static_cast<double>(source.rows.size())
-                               : kAssumedSubqueryRowCount;
+  double row_count = source.kind == SourceKind::kValues ? static_cast<double>(source.rows.size())
+                                                        : kAssumedSubqueryRowCount;
+  if (chooses_by_cost_) {
+    if (source.kind == SourceKind::kFunctions &&
+        std::ranges::none_of(source.calls, &SetCall::HasGenerator))
+      row_count = 1;
+    return {row_count * estimator_->EstimateSelectivity(source, conditions, row_count), row_count};
+  }
   return {std::max(1.0, row_count * EstimateSelectivity(conditions.size())), row_count};
 }
 

@@ -96,7 +96,7 @@ Result<std::shared_ptr<EmbeddedPlan>> CompileEmbeddedQuery(
   plan->catalog = catalog.get();
   EmbeddedVariableResolver resolver(query, variables, get_type, *plan);
   const std::string& text = query.tree->GetText();
-  auto statement = CompileStatement(*query.node, text, std::move(catalog), {},
+  auto statement = CompileStatement(*query.node, query.tree, std::move(catalog), {},
                                     /*literal_context=*/nullptr, {&resolver, should_plan});
   if (!statement.IsOk()) return SetInternalQuery(std::move(statement).GetStatus(), text);
   plan->statement = *std::move(statement);

@@ -92,11 +92,11 @@ void ActiveStatement::Complete(const CompiledStatement& plan) {
 }
 
 void ActiveStatement::StartExecution(const CompiledStatement& plan,
-                                     std::span<const Value> parameters) {
+                                     std::span<const Value> parameters, bool is_read_to_end) {
   CHECK(has_begun_, "an execution requires a statement that has begun");
   plan_ = &plan;
   used_tables_ = plan.tables;
-  execution_.emplace(plan, environment_, parameters);
+  execution_.emplace(plan, environment_, parameters, is_read_to_end);
 }
 
 Result<bool> ActiveStatement::FetchRow() {

@@ -53,7 +53,9 @@ class ActiveStatement {
   void Complete(const CompiledStatement& plan);
 
   // The caller has locked the tables of `plan`. Both arguments must live until the end.
-  void StartExecution(const CompiledStatement& plan, std::span<const Value> parameters);
+  // StatementExecution describes `is_read_to_end`.
+  void StartExecution(const CompiledStatement& plan, std::span<const Value> parameters,
+                      bool is_read_to_end = false);
   bool IsExecuting() const { return execution_.has_value(); }
   // Returns false, and completes the statement, after the last row.
   Result<bool> FetchRow();

@@ -263,7 +263,7 @@ Result<uint64_t> CopyToClient(SessionContext& context, ActiveStatement& copy,
     RETURN_IF_ERROR(SendCopyRow(context, options, header, /*is_header=*/true, text_buffer));
   }
   const absl::Cleanup end_execution = [&] { copy.End(); };  // Before `query` is destroyed.
-  copy.StartExecution(plan, {});
+  copy.StartExecution(plan, {}, /*is_read_to_end=*/true);
   uint64_t row_count = 0;
   for (;; ++row_count) {
     ASSIGN_OR_RETURN(const bool has_row, copy.FetchRow());

@@ -51,7 +51,7 @@ Status Portal::StartQuery(absl::FunctionRef<Status()> bind) {
   state = State::kStarted;
   if (plan->command == CommandKind::kCall)
     return MakeOkStatus();  // StatementRunner::Start runs it.
-  query.StartExecution(*plan, parameters);
+  query.StartExecution(*plan, parameters, /*is_read_to_end=*/!is_cursor);
   return is_cursor ? query.GetScope().TakeSnapshot() : MakeOkStatus();
 }
 

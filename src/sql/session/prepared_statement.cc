@@ -61,7 +61,7 @@ Status PreparedStatement::UpdatePlan(SessionContext& context) {
   if (has_fixed_types_) {
     if (plan->parameter_types != plan_->parameter_types) {
       ASSIGN_OR_RETURN(plan,
-                       CompileStatement(parsed_->GetNode(), parsed_->GetTree()->GetText(), catalog,
+                       CompileStatement(parsed_->GetNode(), parsed_->GetTree(), catalog,
                                         plan_->parameter_types, &context.GetEvaluationContext()));
     }
     RETURN_IF_ERROR(CheckResultIsUnchanged(*plan, *plan_));

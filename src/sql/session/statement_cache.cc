@@ -158,8 +158,8 @@ Result<std::shared_ptr<const CompiledStatement>> ParsedStatement::GetPlan(
       if (plan->catalog == catalog) return plan;
     }
   }
-  ASSIGN_OR_RETURN(auto plan, CompileStatement(node_, tree_->GetText(), catalog, declared_types_,
-                                               &literal_context));
+  ASSIGN_OR_RETURN(auto plan,
+                   CompileStatement(node_, tree_, catalog, declared_types_, &literal_context));
   if (plan->has_context_literals) return plan;
   const std::lock_guard lock(mutex_);
   std::erase_if(plans_,

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -11,7 +12,6 @@
 #include "base/ids.h"
 #include "base/status.h"
 #include "engine/keyspace.h"
-#include <span>
 #include "transaction/types.h"
 
 namespace tallydb::sql {

@@ -348,7 +348,7 @@ Result<std::vector<PreparedTransactionInfo>> ScanPreparedTransactions(StatementS
 Status VisitOutcomePage(StatementScope& statement, KeyRange& remaining_gids,
                         absl::FunctionRef<Status(OutcomeInfo)> visit) {
   constexpr size_t kPageRowCount = 512;
-  RETURN_IF_ERROR(ConfirmEpochForCoordinator(statement));
+  RETURN_IF_ERROR(statement.ConfirmEpochOnce());  // See ConfirmEpochForCoordinator.
   ASSIGN_OR_RETURN(const auto cursor,
                    statement.Scan({MakeKey(kOutcomeKeyspace, remaining_gids.begin),
                                    MakeKey(kOutcomeKeyspace, remaining_gids.end)},

@@ -128,9 +128,9 @@ EXPLAIN SELECT id FROM accounts a WHERE EXISTS (SELECT FROM transfers t WHERE t.
 >      -> Hash Lookup by t.credit
 >          -> Index Lookup using transfers_pkey on transfers t: id = 1
 -- Unsupported features are refused.
-SELECT sum(balance) OVER (ROWS 1 PRECEDING) FROM accounts;
+SELECT sum(balance) OVER (ORDER BY balance RANGE 'Infinity' PRECEDING) FROM accounts;
 > ERROR 0A000
-SELECT 1 FROM accounts FULL JOIN transfers USING (id);
+SELECT sum(balance) OVER (ROWS random() PRECEDING) FROM accounts;
 > ERROR 0A000
 SELECT 1 FROM accounts GROUP BY ROLLUP (id);
 > ERROR 0A000

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "sql/analyzer/variable_references.h"
+
+namespace tallydb::sql {
+
+// Records the answers of a resolver, so that a statement can be analyzed again without it. The
+// statement of the first analysis must outlive that of the second, which shares its nodes.
+class RecordedVariables final : public VariableResolver {
+ public:
+  explicit RecordedVariables(VariableResolver& source)
+      : source_(&source), conflict_rule_(source.GetConflictRule()) {}
+
+  // From this call on, the object does not change.
+  void StopRecording() { source_ = nullptr; }
+
+  NameConflictRule GetConflictRule() const override { return conflict_rule_; }
+
+  Result<Expression*> ResolveName(StatementBuilder& builder,
+                                  std::span<const std::string_view> names) override {
+    std::vector<std::string> key(names.begin(), names.end());
+    if (source_ != nullptr) {
+      ASSIGN_OR_RETURN(Expression* const variable, source_->ResolveName(builder, names));
+      if (variable != nullptr) variables_.emplace(std::move(key), variable);
+      return variable;
+    }
+    const auto variable = variables_.find(key);
+    return variable != variables_.end() ? builder.Add(*variable->second) : nullptr;
+  }
+
+ private:
+  VariableResolver* source_;
+  const NameConflictRule conflict_rule_;
+  std::map<std::vector<std::string>, Expression*> variables_;
+};
+
+}  // namespace tallydb::sql

@@ -1,0 +1,185 @@
+#include "sql/executor/probed_statistics.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "sql/executor/key_ranges.h"
+#include "sql/executor/table_layout.h"
+#include "transaction/engine_reads.h"
+
+namespace tallydb::sql {
+namespace {
+
+// Of an IN list. Its other values are taken to have the mean size.
+constexpr double kMaximumMeasuredRangeCount = 8;
+// From each end of an index.
+constexpr size_t kMinimumMeasuredGroupCount = 3;
+constexpr size_t kMaximumSampledRowSizeBytes = 8 << 10;
+
+// Returns the keyspace and the first `column_count` values of `key`, or all of a shorter key.
+std::string_view GetLeadingColumns(std::string_view key, size_t column_count, Arena& arena) {
+  const Arena::Mark mark = arena.GetMark();
+  std::string_view remaining = key.substr(kKeyspacePrefixSizeBytes);
+  Value value;
+  for (size_t index = 0; index < column_count && !remaining.empty(); ++index) {
+    if (!DecodeKeyValue(remaining, TypeId::kUnknown, arena, value).IsOk()) remaining = {};
+  }
+  arena.Rewind(mark);
+  return key.substr(0, key.size() - remaining.size());
+}
+
+}  // namespace
+
+ProbedStatistics::Probe ProbedStatistics::ReadEntries(const KeyRange& range,
+                                                      ScanDirection direction, EntryVisitor visit) {
+  Probe probe;
+  if (!status_.IsOk()) return probe;
+  size_t size_bytes = 0;
+  size_t own_write_count = 0;
+  status_ = [&]() -> Status {
+    ASSIGN_OR_RETURN(const auto cursor, statement_.Scan(range, direction, ReadScope::kEstimate));
+    for (std::string previous_key; probe.entry_count < kProbeSize; ++probe.entry_count) {
+      ASSIGN_OR_RETURN(const bool has_entry, cursor->Advance());
+      if (!has_entry) break;
+      const std::string_view key = cursor->GetKey();
+      size_bytes +=
+          (key.end() - std::ranges::mismatch(key, previous_key).in1) + cursor->GetValue().size();
+      previous_key = key;
+      if (cursor->IsOwnWrite()) ++own_write_count;
+      visit(key, cursor->GetValue());
+    }
+    return {};
+  }();
+  has_unmeasured_writes_ |= own_write_count > kProbeSize / 2 && probe.entry_count == kProbeSize;
+  probe.entry_size_bytes =
+      static_cast<double>(size_bytes) / static_cast<double>(std::max<size_t>(probe.entry_count, 1));
+  return probe;
+}
+
+double ProbedStatistics::EstimateEntryCount(const KeyRange& range, double entry_size_bytes) {
+  double entry_count = 0;
+  if (!status_.IsOk()) return entry_count;
+  const EngineSnapshot& snapshot = *statement_.FindSnapshot()->snapshot;
+  status_ = ReadWithoutBlocking([&](ReadTier tier) {
+              return snapshot.EstimateRowCount(range, entry_size_bytes, tier, entry_count);
+            }).GetStatus();
+  return entry_count;
+}
+
+TableStatistics::ScanSize ProbedStatistics::MeasureRange(const Table& table, const Index* index,
+                                                         const KeyRange& range) {
+  const auto [entry, is_new] = range_sizes_.try_emplace({range.begin, range.end});
+  ScanSize& size = entry->second;
+  if (!is_new) return size;
+  std::vector<std::string> row_keys;
+  const Probe probe = ReadEntries(
+      range, ScanDirection::kForward, [&](std::string_view key, std::string_view value) {
+        if (index != nullptr &&
+            !DecodeRowKey(table, *index, key, value, row_keys.emplace_back()).IsOk())
+          row_keys.pop_back();
+      });
+  size.entry_count = static_cast<double>(probe.entry_count);
+  if (probe.entry_count < kProbeSize) return size;
+  size.entry_count = std::max(size.entry_count, EstimateEntryCount(range, probe.entry_size_bytes));
+  if (index == nullptr) row_sizes_bytes_[table.keyspace] = probe.entry_size_bytes;
+  if (row_keys.size() < kProbeSize) return size;
+
+  for (size_t position = 1; position < kProbeSize; ++position) {
+    if (row_keys[position - 1] < row_keys[position])
+      size.ascending_fraction += 1.0 / (kProbeSize - 1);
+  }
+  if (!row_sizes_bytes_.contains(table.keyspace))
+    MeasureRange(table, nullptr, MakeKeyspaceRange(table.keyspace));
+  const auto [first_key, last_key] = std::ranges::minmax(row_keys);
+  size.row_distance =
+      std::max(1.0, EstimateEntryCount({first_key, last_key}, row_sizes_bytes_[table.keyspace]) /
+                        kProbeSize);
+  return size;
+}
+
+TableStatistics::ScanSize ProbedStatistics::MeasureScan(const Table& table, const AccessPath& path,
+                                                        Evaluator& evaluator) {
+  KeyRanges ranges(path, table);
+  // The execution reports the error of a value, if it reaches that value.
+  if (!ranges.Evaluate(evaluator).IsOk()) return MeasureScan(table, {}, evaluator);
+  ScanSize largest;
+  double entry_count = 0;
+  double range_count = 0;
+  while (ranges.Advance()) {
+    if (++range_count > kMaximumMeasuredRangeCount) continue;
+    const ScanSize size = path.is_point ? ScanSize{.entry_count = 1}
+                                        : MeasureRange(table, path.index, ranges.GetRange());
+    entry_count += size.entry_count;
+    if (size.entry_count > largest.entry_count) largest = size;
+  }
+  largest.entry_count = entry_count * std::max(1.0, range_count / kMaximumMeasuredRangeCount);
+  largest.range_count = range_count;
+  return largest;
+}
+
+bool ProbedStatistics::IsSmall(const Table& table) {
+  return MeasureRange(table, nullptr, MakeKeyspaceRange(table.keyspace)).entry_count < kProbeSize;
+}
+
+void ProbedStatistics::MeasureGroups(KeyRange& range, ScanDirection direction, size_t column_count,
+                                     std::vector<double>& sizes) {
+  std::string prefix;
+  const Probe probe =
+      ReadEntries(range, direction, [&](std::string_view key, std::string_view /*value*/) {
+        if (prefix.empty() || !key.starts_with(prefix)) {
+          prefix = GetLeadingColumns(key, column_count, arena_);
+          sizes.push_back(0);
+        }
+        ++sizes.back();
+      });
+  if (probe.entry_count < kProbeSize) {
+    range.end = range.begin;
+    return;
+  }
+  const KeyRange last_group = MakePrefixRange(prefix);
+  sizes.back() = std::max(sizes.back(), EstimateEntryCount(last_group, probe.entry_size_bytes));
+  if (direction == ScanDirection::kForward) {
+    range.begin = last_group.end;
+  } else {
+    range.end = last_group.begin;
+  }
+}
+
+double ProbedStatistics::EstimateEntriesPerKey(KeyspaceId keyspace, size_t column_count) {
+  const auto [entry, is_new] = entries_per_key_.try_emplace({keyspace, column_count}, 1);
+  if (!is_new) return entry->second;
+  KeyRange range = MakeKeyspaceRange(keyspace);
+  std::vector<double> sizes;
+  for (const ScanDirection direction : {ScanDirection::kForward, ScanDirection::kBackward}) {
+    const size_t group_count = sizes.size() + kMinimumMeasuredGroupCount;
+    while (sizes.size() < group_count && range.begin < range.end)
+      MeasureGroups(range, direction, column_count, sizes);
+  }
+  if (sizes.empty()) return entry->second;
+  // Unless every group has been seen, the largest is dropped: it is often that of NULL or of a
+  // house account.
+  if (range.begin < range.end) sizes.erase(std::ranges::max_element(sizes));
+  return entry->second =
+             std::reduce(sizes.begin(), sizes.end()) / static_cast<double>(sizes.size());
+}
+
+const std::vector<TableStatistics::Row>& ProbedStatistics::GetSampleRows(const Table& table) {
+  const auto [entry, is_new] = samples_.try_emplace(table.keyspace);
+  std::vector<Row>& rows = entry->second;
+  if (!is_new) return rows;
+  std::string next_key = MakeKey(table.keyspace);
+  for (const ScanDirection direction : {ScanDirection::kForward, ScanDirection::kBackward}) {
+    ReadEntries({next_key, MakeKeyspaceRange(table.keyspace).end}, direction,
+                [&](std::string_view key, std::string_view value) {
+                  next_key.assign(key).push_back('\0');
+                  if (value.size() > kMaximumSampledRowSizeBytes) return;
+                  if (!DecodeTableRow(table, arena_.CopyBytes(value),
+                                      rows.emplace_back(table.columns.size()))
+                           .IsOk())
+                    rows.pop_back();
+                });
+  }
+  return rows;
+}
+
+}  // namespace tallydb::sql

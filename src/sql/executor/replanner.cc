@@ -1,0 +1,123 @@
+#include "sql/executor/replanner.h"
+
+#include <algorithm>
+
+#include "sql/analyzer/properties.h"
+#include "sql/executor/probed_statistics.h"
+#include "sql/planner/estimator.h"
+
+namespace tallydb::sql {
+namespace {
+
+// About twice the cost of planning a statement with statistics.
+constexpr uint64_t kUnplannedReadCost = 3000;
+
+// Describes the work of `node`, except for conditions, which the binding of parameters simplifies.
+void AppendPlanShape(const PlanNode& node, std::string& shape) {
+  if (node.Is<FilterPlan>()) return AppendPlanShape(*node.inputs[0], shape);
+  shape += fmt::format("({} ", node.payload.index());
+  shape += VisitPayload(
+      node,
+      [](const TableScanPlan& scan) {
+        const AccessPath& path = scan.access;
+        return fmt::format("{} {} {} {} {} {}", scan.source->columns.begin,
+                           ToInteger(path.GetKeyspace(*scan.source->table)), path.equalities.size(),
+                           path.lower_bound.value != nullptr, path.upper_bound.value != nullptr,
+                           path.is_backward);
+      },
+      [](const HashLookupPlan& lookup) {
+        return fmt::to_string(lookup.expected_lookup_count > kUnplannedReadCost);
+      },
+      [](const AggregatePlan& aggregate) { return fmt::to_string(aggregate.is_input_sorted); },
+      [](const auto&) { return std::string(); });
+  for (const PlanNode* input : node.inputs) AppendPlanShape(*input, shape);
+  shape += ')';
+}
+
+std::string DescribePlanShape(const StatementPlan& plan) {
+  std::string shape;
+  for (const PlanNode* root : plan.query_plans) {
+    if (root != nullptr) AppendPlanShape(*root, shape);
+  }
+  return shape;
+}
+
+}  // namespace
+
+uint64_t Replanner::GetOperationNumber() const {
+  return execution_.GetStatement().GetConnection().GetTransaction().GetOperationNumber();
+}
+
+bool Replanner::CanRestart() const {
+  return !has_returned_row_ && !execution_.GetEvaluator().HasSideEffects() &&
+         GetOperationNumber() == initial_operation_number_;
+}
+
+void Replanner::StartReplacement() {
+  initial_operation_number_ = GetOperationNumber();
+  is_watching_ = has_returned_row_ = can_plan_early_ = false;
+}
+
+Status Replanner::Start(bool delays_rows) {
+  StartReplacement();
+  const StatementPlan& plan = execution_.GetPlan();
+  // The first row or lock could come too early for a restart.
+  can_plan_early_ = plan.has_guessed &&
+                    !(delays_rows && CanInline(*plan.statement.root) && !plan.has_modification);
+  if (plan.is_explain ||
+      (can_plan_early_ && plan.early_planning_count.load(std::memory_order_relaxed) > 0)) {
+    plan.early_planning_count.fetch_sub(1, std::memory_order_relaxed);
+    return PlanByCost(/*has_read_much=*/false);
+  }
+  is_watching_ = true;
+  execution_.SetReadCostLimit(kUnplannedReadCost, *this);
+  return {};
+}
+
+// The next executions spend about as much on planning as this one has on reads.
+void Replanner::Finish() {
+  const auto count = static_cast<int64_t>(execution_.GetReadCost() / kUnplannedReadCost);
+  if (std::exchange(can_plan_early_, false) && count > 0)
+    execution_.GetPlan().early_planning_count.store(count, std::memory_order_relaxed);
+}
+
+Status Replanner::HandleReadCostLimit() {
+  is_watching_ = false;
+  return CanRestart() ? PlanByCost(/*has_read_much=*/true) : MakeOkStatus();
+}
+
+Status Replanner::PlanByCost(bool has_read_much) {
+  const StatementPlan& plan = execution_.GetPlan();
+  StatementScope& statement = execution_.GetStatement();
+  Evaluator& evaluator = execution_.GetEvaluator();
+  ProbedStatistics statistics(statement);
+  const auto scans_large_table = [&](const PlanNode& node) {
+    return node.Is<TableScanPlan>() && !node.As<TableScanPlan>().source->reads_latest &&
+           !statistics.IsSmall(*node.As<TableScanPlan>().source->table);
+  };
+  const bool keeps_rules = !has_read_much && !(plan.has_range_scan &&
+                                               std::ranges::any_of(plan.nodes, scans_large_table));
+  if (keeps_rules && !plan.explains_estimates) return statistics.GetStatus();
+  auto new_plan = plan.plan_by_cost(
+      {.statistics = statistics,
+       .context = evaluator.GetContext(),
+       .parameters = evaluator.GetParameters(),
+       .is_serializable = statement.GetIsolationLevel() == IsolationLevel::kSerializable,
+       .keeps_rules = keeps_rules});
+  RETURN_IF_ERROR(statistics.GetStatus());
+  // A bound parameter can fail in a branch that the execution would never reach.
+  if (!new_plan.IsOk() ||
+      (has_read_much && DescribePlanShape(**new_plan) == DescribePlanShape(plan)))
+    return {};
+  replacement_ = *std::move(new_plan);
+  return MakeError(StatusCode::kInternalError,
+                   "the execution has been replaced by that of another plan");
+}
+
+bool IsRowDependentError(const Status& error) {
+  const std::string state = FormatSqlState(error.GetCode());
+  return state.starts_with("22") || state.starts_with("P0") ||
+         error.GetCode() == StatusCode::kCardinalityViolation;
+}
+
+}  // namespace tallydb::sql

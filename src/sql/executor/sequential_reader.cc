@@ -1,0 +1,64 @@
+#include "sql/executor/sequential_reader.h"
+
+#include <algorithm>
+
+#include "sql/planner/table_statistics.h"
+
+namespace tallydb::sql {
+namespace {
+
+constexpr int kMaximumSavedCost = 8 * kSeekCost;
+constexpr int kMaximumBackoffCount = 4096;
+
+}  // namespace
+
+Status SequentialReader::AdvanceCursor() {
+  execution_.CountSequentialStep();
+  ASSIGN_OR_RETURN(has_entry_, cursor_->Advance());
+  return {};
+}
+
+Status SequentialReader::Advance() {
+  lower_bound_.assign(cursor_->GetKey()).push_back('\0');
+  return AdvanceCursor();
+}
+
+Result<bool> SequentialReader::SeekOrDecline(std::string_view key, int lookup_cost) {
+  if (cursor_ != nullptr) {
+    const bool is_ascending = key >= lower_bound_;
+    int step_count = 0;
+    for (; is_ascending && step_count < lookup_cost; ++step_count) {
+      if (has_entry_ && cursor_->GetKey() < key) {
+        RETURN_IF_ERROR(AdvanceCursor());
+        continue;
+      }
+      lower_bound_ = key;
+      saved_cost_ = std::min(saved_cost_ + lookup_cost - step_count, kMaximumSavedCost);
+      if (saved_cost_ == kMaximumSavedCost) backoff_count_ = kInitialDeclinedCount;
+      return true;
+    }
+    // A new cursor also reads ahead, so it loses even if it replaces another cursor.
+    saved_cost_ -= step_count + kSeekCost;
+    if (saved_cost_ < 0) {
+      cursor_.reset();
+      saved_cost_ = 0;
+      declined_count_ = backoff_count_ = std::min(backoff_count_ * 2, kMaximumBackoffCount);
+      return false;
+    }
+  }
+  lower_bound_ = key;
+  execution_.AddReadCost(kSeekCost);
+  ASSIGN_OR_RETURN(cursor_,
+                   execution_.GetStatement().Scan({lower_bound_, MakeKeyspaceRange(keyspace_).end},
+                                                  ScanDirection::kForward));
+  RETURN_IF_ERROR(AdvanceCursor());
+  return true;
+}
+
+void SequentialReader::Close() {
+  cursor_.reset();
+  saved_cost_ = 0;
+  declined_count_ = backoff_count_ = kInitialDeclinedCount;
+}
+
+}  // namespace tallydb::sql
