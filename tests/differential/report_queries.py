@@ -25,6 +25,16 @@ SELECT n * 2 + side, nullif(n, 1234), CASE WHEN side = 1 THEN 51 + n * 7919 % 47
        WHEN n % 4 = 0 THEN 1 ELSE nullif(2 + n % 49, 9) END, (1 - 2 * side) * (n * 31 % 997) / 10.0, n / 3
 FROM generate_series(1, 3000) n, generate_series(0, 1) side WHERE n % 37 > 0 ORDER BY 1
 """
+PARTITIONED_ENTRIES = """
+ALTER TABLE entries RENAME TO old_entries;
+CREATE TABLE entries (LIKE old_entries) PARTITION BY RANGE (minute);
+CREATE INDEX ON entries (account, minute);
+CREATE INDEX ON entries (transfer);
+CREATE TABLE other_entries PARTITION OF entries DEFAULT;
+""" + "".join(f"CREATE TABLE entries_{minute} PARTITION OF entries "
+              f"FOR VALUES FROM ({minute}) TO ({minute + 200});" for minute in range(100, 1300, 200)) + """
+INSERT INTO entries SELECT * FROM old_entries
+"""
 TABLE_NAMES = {"a": "accounts", "t": "transfers", "e": "entries"}
 # By alias: the integer columns, and their largest values.
 COLUMNS = {

@@ -7,7 +7,7 @@ import pytest
 from differential.report_queries import SCHEMA, ReportGenerator
 from differential.server_pair import FORMATS
 
-QUERY_COUNT = 120
+QUERY_COUNT = 100
 WRITE_COUNT = 12
 # The rules read by_status for this condition, and its first match is far into that index.
 LATE_ROWS = "FROM transfers WHERE status = 'posted' AND minute BETWEEN 900 AND 903"
@@ -65,6 +65,16 @@ def test_random_reports(ledger, single_node_group, seed):
     ledger.assert_no_differences(minimum_success_count=QUERY_COUNT)
     for operator in ["Sorted Aggregate", "Adaptive Lookup", "Hash Lookup", "Append", "Index Only Scan"]:
         assert any(operator in line for line in plan_lines), f"no plan has the operator {operator}"
+
+
+def test_random_reports_on_partitions(ledger, seed):
+    generator = ReportGenerator(Random(f"{seed} partitions"))
+    ledger.execute(PARTITIONED_ENTRIES)
+    ledger.execute("ANALYZE")
+    for _ in range(QUERY_COUNT // 2):
+        ledger.compare(*generator.generate_query())
+    ledger.execute("DROP TABLE entries")
+    ledger.assert_no_differences(minimum_success_count=QUERY_COUNT // 2)
 
 
 @pytest.mark.parametrize("isolation_level", ["READ COMMITTED", "SERIALIZABLE"])

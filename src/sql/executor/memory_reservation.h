@@ -18,12 +18,15 @@ class MemoryReservation {
   MemoryReservation(const MemoryReservation&) = delete;
   ~MemoryReservation() { Release(); }
 
+  static size_t GetLimitBytes(const MemoryBudget& budget) {
+    return std::min(budget.GetLimitBytes() / 4, kMaximumSizeBytes);
+  }
+
   // Returns false if the owner may not hold `size_bytes` in total, and has to spill.
   bool TryGrowTo(MemoryBudget& budget, size_t size_bytes) {
     if (size_bytes <= kUnreservedSizeBytes + reserved_bytes_) return true;
     const size_t step_bytes = size_bytes - reserved_bytes_;
-    const size_t limit_bytes = std::min(budget.GetLimitBytes() / 4, kMaximumSizeBytes);
-    if (size_bytes > limit_bytes || !budget.TryReserve(step_bytes)) return false;
+    if (size_bytes > GetLimitBytes(budget) || !budget.TryReserve(step_bytes)) return false;
     budget_ = &budget;
     reserved_bytes_ = size_bytes;
     return true;

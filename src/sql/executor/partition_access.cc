@@ -1,5 +1,7 @@
 #include "sql/executor/partition_access.h"
 
+#include <algorithm>
+
 #include "sql/catalog/transaction_catalog.h"
 
 namespace tallydb::sql {
@@ -8,6 +10,20 @@ Result<const PartitionSet*> GetCurrentPartitions(Execution& execution, ObjectId 
   TransactionCatalog& catalog = *execution.GetEnvironment().catalog;
   RETURN_IF_ERROR(catalog.RefreshForStatement(execution.GetStatement()));
   return &catalog.Get()->GetPartitions(table_id);
+}
+
+std::vector<const Table*> ListOverlappingPartitions(const PartitionSet& all, KeyRanges& ranges) {
+  std::vector<const Table*> partitions;
+  bool needs_default = false;
+  while (ranges.Advance()) {
+    KeyRange keys = ranges.GetRange();
+    keys.begin.erase(0, kKeyspacePrefixSizeBytes);
+    keys.end.erase(0, kKeyspacePrefixSizeBytes);
+    needs_default |= !all.AppendOverlapping(keys, partitions) && all.FindDefault() != nullptr;
+  }
+  if (needs_default) partitions.push_back(all.FindDefault());
+  partitions.erase(std::unique(partitions.begin(), partitions.end()), partitions.end());
+  return partitions;
 }
 
 Result<const Table*> LockPartition(Execution& execution, const Table& parent, ObjectId partition_id,

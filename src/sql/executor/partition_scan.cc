@@ -76,20 +76,10 @@ class PartitionScan final : public BasicOperator<TableScanPlan> {
     ASSIGN_OR_RETURN(const PartitionSet* all, GetCurrentPartitions(execution_, table_.id));
     ASSIGN_OR_RETURN(const Catalog* old_catalog, FindSnapshotCatalog());
     if (old_catalog != nullptr) all = &old_catalog->GetPartitions(table_.id);
-    std::vector<const Table*> partitions;
-    bool needs_default = false;
-    while (ranges_.Advance()) {
-      KeyRange keys = ranges_.GetRange();
-      keys.begin.erase(0, kKeyspacePrefixSizeBytes);
-      keys.end.erase(0, kKeyspacePrefixSizeBytes);
-      needs_default |= !all->AppendOverlapping(keys, partitions) && all->FindDefault() != nullptr;
-    }
-    if (needs_default) partitions.push_back(all->FindDefault());
+    const std::vector<const Table*> partitions = ListOverlappingPartitions(*all, ranges_);
+    const bool needs_default = !partitions.empty() && partitions.back() == all->FindDefault();
     remaining_ids_.clear();
-    for (const Table* partition : partitions) {
-      if (remaining_ids_.empty() || remaining_ids_.back() != partition->id)
-        remaining_ids_.push_back(partition->id);
-    }
+    for (const Table* partition : partitions) remaining_ids_.push_back(partition->id);
     const bool follows_bounds =
         !merge_keys_.empty() && !needs_default &&
         merge_keys_[0].value->IsSlot(source_.columns.begin + table_.partition_column_index);

@@ -1,9 +1,11 @@
 #include "sql/executor/probed_statistics.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 #include "sql/executor/key_ranges.h"
+#include "sql/executor/partition_access.h"
 #include "sql/executor/table_layout.h"
 #include "transaction/engine_reads.h"
 
@@ -15,6 +17,7 @@ constexpr double kMaximumMeasuredRangeCount = 8;
 // From each end of an index.
 constexpr size_t kMinimumMeasuredGroupCount = 3;
 constexpr size_t kMaximumSampledRowSizeBytes = 8 << 10;
+constexpr size_t kSampledPartitionCount = 4;
 
 // Returns the keyspace and the first `column_count` values of `key`, or all of a shorter key.
 std::string_view GetLeadingColumns(std::string_view key, size_t column_count, Arena& arena) {
@@ -58,6 +61,7 @@ ProbedStatistics::Probe ProbedStatistics::ReadEntries(const KeyRange& range,
 
 double ProbedStatistics::EstimateEntryCount(const KeyRange& range, double entry_size_bytes) {
   double entry_count = 0;
+  if (status_.IsOk()) status_ = statement_.TakeSnapshot();
   if (!status_.IsOk()) return entry_count;
   const EngineSnapshot& snapshot = *statement_.FindSnapshot()->snapshot;
   status_ = ReadWithoutBlocking([&](ReadTier tier) {
@@ -97,8 +101,72 @@ TableStatistics::ScanSize ProbedStatistics::MeasureRange(const Table& table, con
   return size;
 }
 
+ProbedStatistics::PartitionSample ProbedStatistics::SamplePartitions(
+    const std::vector<const Table*>& partitions) {
+  PartitionSample sample{.partition_count = static_cast<double>(partitions.size())};
+  if (partitions.size() <= kSampledPartitionCount) {
+    for (const Table* partition : partitions) sample.members.emplace_back(partition, 1);
+    return sample;
+  }
+  double total_size = 0;
+  for (const Table* partition : partitions) {
+    double& size = partition_sizes_[partition->id];
+    if (size == 0)
+      size =
+          1 + EstimateEntryCount(MakeKeyspaceRange(partition->keyspace), /*entry_size_bytes=*/64);
+    total_size += size;
+    YieldIfTimeSliceExpired();
+  }
+  const double interval = total_size / kSampledPartitionCount;
+  double position = interval / 2;
+  for (const Table* partition : partitions) {
+    const double size = partition_sizes_[partition->id];
+    const double selection_count =
+        std::floor((position + size) / interval) - std::floor(position / interval);
+    if (selection_count > 0)
+      sample.members.emplace_back(partition, selection_count * interval / size);
+    position += size;
+  }
+  return sample;
+}
+
+const ProbedStatistics::PartitionSample& ProbedStatistics::GetPartitionSample(const Table& table) {
+  const auto [entry, is_new] = partition_samples_.try_emplace(table.id);
+  if (is_new) entry->second = SamplePartitions(catalog_.GetPartitions(table.id).ListAll());
+  return entry->second;
+}
+
+void ProbedStatistics::RestrictPartitions(const Table& table, const AccessPath& pruning,
+                                          Evaluator& evaluator) {
+  partition_samples_.erase(table.id);
+  samples_.erase(table.keyspace);
+  KeyRanges ranges(pruning, table);
+  if (!ranges.Evaluate(evaluator).IsOk()) return;
+  partition_samples_[table.id] =
+      SamplePartitions(ListOverlappingPartitions(catalog_.GetPartitions(table.id), ranges));
+}
+
+TableStatistics::ScanSize ProbedStatistics::MeasurePartitions(const Table& table,
+                                                              const AccessPath& path,
+                                                              Evaluator& evaluator) {
+  const PartitionSample& sample = GetPartitionSample(table);
+  ScanSize largest;
+  double entry_count = 0;
+  for (const auto& [partition, factor] : sample.members) {
+    AccessPath partition_path = path;
+    if (path.index != nullptr) partition_path.index = partition->FindInheritedIndex(path.index->id);
+    const ScanSize size = MeasureScan(*partition, partition_path, evaluator);
+    entry_count += factor * size.entry_count;
+    if (size.entry_count >= largest.entry_count) largest = size;
+  }
+  largest.entry_count = entry_count;
+  largest.partition_count = sample.partition_count;
+  return largest;
+}
+
 TableStatistics::ScanSize ProbedStatistics::MeasureScan(const Table& table, const AccessPath& path,
                                                         Evaluator& evaluator) {
+  if (table.IsPartitioned() && !path.is_point) return MeasurePartitions(table, path, evaluator);
   KeyRanges ranges(path, table);
   // The execution reports the error of a value, if it reaches that value.
   if (!ranges.Evaluate(evaluator).IsOk()) return MeasureScan(table, {}, evaluator);
@@ -118,7 +186,8 @@ TableStatistics::ScanSize ProbedStatistics::MeasureScan(const Table& table, cons
 }
 
 bool ProbedStatistics::IsSmall(const Table& table) {
-  return MeasureRange(table, nullptr, MakeKeyspaceRange(table.keyspace)).entry_count < kProbeSize;
+  Evaluator evaluator;
+  return MeasureScan(table, {}, evaluator).entry_count < kProbeSize;
 }
 
 void ProbedStatistics::MeasureGroups(KeyRange& range, ScanDirection direction, size_t column_count,
@@ -145,7 +214,22 @@ void ProbedStatistics::MeasureGroups(KeyRange& range, ScanDirection direction, s
   }
 }
 
-double ProbedStatistics::EstimateEntriesPerKey(KeyspaceId keyspace, size_t column_count) {
+double ProbedStatistics::EstimateEntriesPerKey(const Table& table, const Index* index,
+                                               size_t column_count) {
+  if (table.IsPartitioned()) {
+    // A key can occur in one partition or in all, so this is the geometric mean of the two cases.
+    double largest_count = 1;
+    double total_count = 0;
+    for (const auto& [partition, factor] : GetPartitionSample(table).members) {
+      const double count = EstimateEntriesPerKey(
+          *partition, index != nullptr ? partition->FindInheritedIndex(index->id) : nullptr,
+          column_count);
+      largest_count = std::max(largest_count, count);
+      total_count += factor * count;
+    }
+    return std::sqrt(largest_count * std::max(1.0, total_count));
+  }
+  const KeyspaceId keyspace = index != nullptr ? index->keyspace : table.keyspace;
   const auto [entry, is_new] = entries_per_key_.try_emplace({keyspace, column_count}, 1);
   if (!is_new) return entry->second;
   KeyRange range = MakeKeyspaceRange(keyspace);
@@ -167,6 +251,13 @@ const std::vector<TableStatistics::Row>& ProbedStatistics::GetSampleRows(const T
   const auto [entry, is_new] = samples_.try_emplace(table.keyspace);
   std::vector<Row>& rows = entry->second;
   if (!is_new) return rows;
+  if (table.IsPartitioned()) {
+    for (const auto& [partition, factor] : GetPartitionSample(table).members) {
+      std::ranges::copy(GetSampleRows(*partition), std::back_inserter(rows));
+    }
+    for (Row& row : rows) row.resize(table.columns.size());
+    return rows;
+  }
   std::string next_key = MakeKey(table.keyspace);
   for (const ScanDirection direction : {ScanDirection::kForward, ScanDirection::kBackward}) {
     ReadEntries({next_key, MakeKeyspaceRange(table.keyspace).end}, direction,

@@ -12,10 +12,15 @@ namespace tallydb::sql {
 // engine's estimate of their sizes. Nothing is stored, so they are current on every node.
 class ProbedStatistics final : public TableStatistics {
  public:
-  explicit ProbedStatistics(StatementScope& statement) : statement_(statement) {}
+  ProbedStatistics(StatementScope& statement, const Catalog& catalog)
+      : statement_(statement), catalog_(catalog) {}
+
+  void RestrictPartitions(const Table& table, const AccessPath& pruning,
+                          Evaluator& evaluator) override;
 
   ScanSize MeasureScan(const Table& table, const AccessPath& path, Evaluator& evaluator) override;
-  double EstimateEntriesPerKey(KeyspaceId keyspace, size_t column_count) override;
+  double EstimateEntriesPerKey(const Table& table, const Index* index,
+                               size_t column_count) override;
   const std::vector<Row>& GetSampleRows(const Table& table) override;
   bool IsReliable() const override { return status_.IsOk() && !has_unmeasured_writes_; }
 
@@ -31,6 +36,15 @@ class ProbedStatistics final : public TableStatistics {
     double entry_size_bytes = 0;  // See EngineSnapshot::EstimateRowCount.
   };
 
+  struct PartitionSample {
+    std::vector<std::pair<const Table*, double>> members;  // Each with the factor of its counts.
+    double partition_count = 0;
+  };
+
+  // Selects a few of `partitions`, each with a probability in proportion to its size.
+  PartitionSample SamplePartitions(const std::vector<const Table*>& partitions);
+  const PartitionSample& GetPartitionSample(const Table& table);
+  ScanSize MeasurePartitions(const Table& table, const AccessPath& path, Evaluator& evaluator);
   // Visits at most kProbeSize entries.
   Probe ReadEntries(const KeyRange& range, ScanDirection direction, EntryVisitor visit);
   double EstimateEntryCount(const KeyRange& range, double entry_size_bytes);
@@ -41,6 +55,7 @@ class ProbedStatistics final : public TableStatistics {
                      std::vector<double>& sizes);
 
   StatementScope& statement_;
+  const Catalog& catalog_;
   Status status_;
   bool has_unmeasured_writes_ = false;  // The engine does not know the transaction's own rows.
   Arena arena_;
@@ -48,6 +63,8 @@ class ProbedStatistics final : public TableStatistics {
   std::map<KeyspaceId, double> row_sizes_bytes_;
   std::map<std::pair<KeyspaceId, size_t>, double> entries_per_key_;
   std::map<KeyspaceId, std::vector<Row>> samples_;
+  std::map<ObjectId, PartitionSample> partition_samples_;
+  std::map<ObjectId, double> partition_sizes_;  // In an arbitrary unit.
 };
 
 }  // namespace tallydb::sql

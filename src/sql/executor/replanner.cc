@@ -9,8 +9,8 @@
 namespace tallydb::sql {
 namespace {
 
-// About twice the cost of planning a statement with statistics.
-constexpr uint64_t kUnplannedReadCost = 3000;
+// More than the cost of planning with statistics, and than that of 100 rows of a secondary index.
+constexpr uint64_t kUnplannedReadCost = 2400;
 
 // Describes the work of `node`, except for conditions, which the binding of parameters simplifies.
 void AppendPlanShape(const PlanNode& node, std::string& shape) {
@@ -90,7 +90,7 @@ Status Replanner::PlanByCost(bool has_read_much) {
   const StatementPlan& plan = execution_.GetPlan();
   StatementScope& statement = execution_.GetStatement();
   Evaluator& evaluator = execution_.GetEvaluator();
-  ProbedStatistics statistics(statement);
+  ProbedStatistics statistics(statement, *plan.catalog);
   const auto scans_large_table = [&](const PlanNode& node) {
     return node.Is<TableScanPlan>() && !node.As<TableScanPlan>().source->reads_latest &&
            !statistics.IsSmall(*node.As<TableScanPlan>().source->table);
@@ -103,6 +103,8 @@ Status Replanner::PlanByCost(bool has_read_much) {
        .context = evaluator.GetContext(),
        .parameters = evaluator.GetParameters(),
        .is_serializable = statement.GetIsolationLevel() == IsolationLevel::kSerializable,
+       .hash_table_limit_bytes =
+           MemoryReservation::GetLimitBytes(*execution_.GetEnvironment().memory_budget),
        .keeps_rules = keeps_rules});
   RETURN_IF_ERROR(statistics.GetStatus());
   // A bound parameter can fail in a branch that the execution would never reach.

@@ -83,10 +83,23 @@ Status AddValues(const Value& left, const Value& right, TypeId float_type, Arena
   return MakeOkStatus();
 }
 
+bool AreInlineNumericsOfOneScale(const Value& left, const Value& right) {
+  return left.GetType() == kNumeric && !left.HasBytes() && !right.HasBytes() &&
+         left.GetInlineScale() == right.GetInlineScale();
+}
+
 // For numeric, interval and floats, which are summed as kFloatType.
 template <TypeId kFloatType>
 Status AccumulateSum(EvaluationContext& context, Arguments arguments, AggregateState& state) {
   Value sum = arguments[0];
+  if (int64_t coefficient = 0;
+      AreInlineNumericsOfOneScale(state.value, sum) &&
+      !__builtin_add_overflow(state.value.GetInteger(), sum.GetInteger(), &coefficient) &&
+      coefficient != INT64_MIN) {
+    state.value = Value::MakeNumeric(coefficient, sum.GetInlineScale());
+    ++state.row_count;
+    return MakeOkStatus();
+  }
   if (state.row_count++ > 0) {
     RETURN_IF_ERROR(AddValues(GetStateValue(state), arguments[0], kFloatType, *context.arena, sum));
   }

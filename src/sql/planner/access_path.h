@@ -23,9 +23,10 @@ struct RequestedOrder {
   std::span<const SortKey> keys;
   bool has_limit = false;
   bool has_bounded_sort = false;  // A sort would know the limit, and so gain from presorted keys.
-  // For a plan by cost. PlanJoin converts the first, if it is known, to the second.
+  // For a plan by cost. PlanJoin sets the last two.
   std::optional<double> row_limit;
-  double read_fraction = 1;  // Of the rows, if they are in this order.
+  std::optional<double> sorted_row_count;  // The rows of the whole join.
+  double read_fraction = 1;                // Of the rows, if they are in this order.
 };
 
 struct ScanChoice {

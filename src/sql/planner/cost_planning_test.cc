@@ -67,6 +67,30 @@ TEST_F(CostPlanningTest, StartsAJoinOrAnExistenceTestWithItsSelectiveSide) {
               ContainsRegex("by_minute.*merchants_pkey"));
 }
 
+TEST_F(CostPlanningTest, MeasuresThePartitionsThatHaveRows) {
+  ASSERT_OK(client_
+                .Query("CREATE TABLE history (id int, status text, merchant int, minute int, memo "
+                       "text) PARTITION BY RANGE (minute);"
+                       "CREATE INDEX history_status ON history (status); CREATE INDEX "
+                       "history_merchant ON history (merchant)")
+                .error);
+  for (int minute = 0; minute < 20'000; minute += 500) {
+    ASSERT_OK(
+        client_
+            .Query(fmt::format(
+                "CREATE TABLE history_{0} PARTITION OF history FOR VALUES FROM ({0}) TO ({1})",
+                minute, minute + 500))
+            .error);
+  }
+  ASSERT_OK(client_.Query("INSERT INTO history SELECT * FROM transfers").error);
+  const std::string query = "SELECT * FROM history WHERE ";
+  EXPECT_THAT(Explain(query + "status = 'posted' AND merchant = 77"),
+              HasSubstr("history_merchant"));
+  EXPECT_THAT(Explain(query + "status = 'pending' AND merchant = 1"), HasSubstr("history_status"));
+  EXPECT_THAT(Explain("(COSTS) " + query + "minute < 500"),
+              ContainsRegex("Table Scan.*estimated rows=1999"));
+}
+
 TEST_F(CostPlanningTest, GroupsInTheOrderOfAnIndex) {
   const std::string plan =
       Explain("SELECT minute, count(*) FROM transfers GROUP BY 1 ORDER BY 1 LIMIT 3");

@@ -53,6 +53,14 @@ double Estimator::EstimateTableSize(const Table& table) {
   return std::max(1.0, statistics_.MeasureScan(table, {}, evaluator_).entry_count);
 }
 
+void Estimator::RestrictPartitions(const Table& table, const AccessPath& pruning) {
+  if (!table.IsPartitioned()) return;
+  const AccessPath known = KeepKnownValues(pruning);
+  statistics_.RestrictPartitions(table, known, evaluator_);
+  prunes_for_each_run_ = known.equalities.size() < pruning.equalities.size() ||
+                         GuessBoundSelectivity(pruning, known) == kUnknownIntervalSelectivity;
+}
+
 AccessPath Estimator::KeepKnownValues(const AccessPath& path) {
   AccessPath known = path;
   known.equalities.erase(std::ranges::find_if(known.equalities,
@@ -85,9 +93,9 @@ Estimate Estimator::EstimateScan(const Source& source, const AccessPath& path) {
   const TableStatistics::ScanSize size = statistics_.MeasureScan(table, known, evaluator_);
   double entry_count = size.entry_count;
   if (known.equalities.size() < path.equalities.size()) {
-    entry_count = std::min(
-        entry_count, size.range_count * statistics_.EstimateEntriesPerKey(path.GetKeyspace(table),
-                                                                          path.equalities.size()));
+    entry_count =
+        std::min(entry_count, size.range_count * statistics_.EstimateEntriesPerKey(
+                                                     table, path.index, path.equalities.size()));
   }
   entry_count *= GuessBoundSelectivity(path, known);
 
@@ -100,7 +108,8 @@ Estimate Estimator::EstimateScan(const Source& source, const AccessPath& path) {
     entry_cost += is_sequential ? std::min(1 + size.row_distance, lookup_cost) : lookup_cost;
   }
   const double range_cost = path.is_point || inputs_.is_serializable ? lookup_cost : kSeekCost;
-  return {entry_count, size.range_count * range_cost + entry_count * entry_cost};
+  const double partition_count = prunes_for_each_run_ ? 1 : size.partition_count;
+  return {entry_count, partition_count * size.range_count * range_cost + entry_count * entry_cost};
 }
 
 bool Estimator::IsClustered(const Source& source, const AccessPath& path) {
@@ -117,7 +126,7 @@ double Estimator::EstimateColumnDistinctCount(const Table& table, int column_ind
         !index->predicate.empty())
       continue;
     if (index->is_unique && index->columns.size() == 1) return row_count;
-    return row_count / statistics_.EstimateEntriesPerKey(index->keyspace, 1);
+    return row_count / statistics_.EstimateEntriesPerKey(table, index, 1);
   }
   const std::vector<TableStatistics::Row>& rows = statistics_.GetSampleRows(table);
   absl::flat_hash_set<std::string> keys;
@@ -219,7 +228,10 @@ double Estimator::EstimateNodeRowCount(const PlanNode& node) {
   for (const PlanNode* input : node.inputs) input_row_count += input->estimated_row_count;
   return VisitPayload(
       node,
-      [&](const TableScanPlan& plan) { return EstimateScan(*plan.source, plan.access).row_count; },
+      [&](const TableScanPlan& plan) {
+        RestrictPartitions(*plan.source->table, plan.partitions.pruning);
+        return EstimateScan(*plan.source, plan.access).row_count;
+      },
       [&](const JoinPlan& plan) {
         return node.inputs[0]->estimated_row_count *
                std::max(node.inputs[1]->estimated_row_count, plan.is_left_join ? 1.0 : 0.0);

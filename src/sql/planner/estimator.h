@@ -16,6 +16,7 @@ struct CostInputs {
   std::span<const Value> parameters;
   // Every row that is read can cause a serialization failure, so a lookup costs no more than a row.
   bool is_serializable = false;
+  size_t hash_table_limit_bytes = 0;
   bool keeps_rules = false;  // The estimates only annotate the plan.
 };
 
@@ -31,6 +32,8 @@ class Estimator {
 
   const CostInputs& GetInputs() const { return inputs_; }
 
+  // Call before the estimates for one scan of `table`.
+  void RestrictPartitions(const Table& table, const AccessPath& pruning);
   double EstimateTableSize(const Table& table);
   // Returns the entries that one run of `path` reads, and the cost of reading their rows.
   Estimate EstimateScan(const Source& source, const AccessPath& path);
@@ -66,6 +69,7 @@ class Estimator {
   Evaluator evaluator_;
   absl::flat_hash_map<SlotIndex, std::optional<double>> distinct_counts_;
   size_t step_count_ = 0;
+  bool prunes_for_each_run_ = false;  // The outer row selects few of the restricted partitions.
 };
 
 }  // namespace tallydb::sql

@@ -16,6 +16,7 @@ constexpr size_t kMaximumExhaustiveInputCount = 6;
 constexpr double kLookupCostFactor = 1.5;
 // A plan that stops at a LIMIT is expected to read this multiple of its share of the rows.
 constexpr double kLimitSafetyFactor = 2;
+constexpr double kHashedRowSizeBytes = 128;
 
 void FlattenInnerJoins(Source* source, std::vector<Source*>& inputs, ExpressionList& conditions) {
   if (source->kind != SourceKind::kInnerJoin) return inputs.push_back(source);
@@ -128,10 +129,13 @@ class JoinPlanner {
                                       std::span<const SlotIndex> outer_slots) {
     std::vector<Source*> inputs;
     for (Source* source : sources) FlattenInnerJoins(source, inputs, conditions);
-    if (const std::optional<double> row_limit = std::exchange(order_.row_limit, std::nullopt)) {
-      const double row_count = ChooseOrder(inputs, conditions).back().estimate.row_count;
+    if (estimator_ != nullptr && !order_.sorted_row_count &&
+        (order_.row_limit || !order_.keys.empty())) {
+      const double row_count = std::max(
+          1.0, JoinPlanner(planner_, {}).ChooseOrder(inputs, conditions).back().estimate.row_count);
+      order_.sorted_row_count = row_count;
       order_.read_fraction =
-          std::min(1.0, kLimitSafetyFactor * *row_limit / std::max(1.0, row_count));
+          std::min(1.0, kLimitSafetyFactor * order_.row_limit.value_or(row_count) / row_count);
     }
     std::vector<JoinStep> best = ChooseOrder(inputs, conditions);
     ConsiderHashingCorrelatedInput(best[0], outer_slots);
@@ -194,20 +198,24 @@ class JoinPlanner {
 
   // `probe` is one run of the source with all conditions of `step`, and `build` one with the local
   // ones.
-  static void ChooseMethodByCost(JoinStep& step, Estimate outer, Estimate probe, Estimate build,
-                                 bool is_lateral) {
+  void ChooseMethodByCost(JoinStep& step, Estimate outer, Estimate probe, Estimate build,
+                          bool is_lateral) const {
+    const bool would_spill = build.row_count * kHashedRowSizeBytes >
+                             static_cast<double>(estimator_->GetInputs().hash_table_limit_bytes);
     step.outer_row_count = std::max(1.0, outer.row_count);
     step.match_count = probe.row_count;
     step.build_cost = build.cost + build.row_count * kStoredRowCost;
     step.is_cross_product = step.probe_conditions.empty() && build.row_count > 1 && !is_lateral;
     const bool has_key = !MatchHashKeys(step.probe_conditions, step.source->extent).keys.empty();
     const double loop_cost = step.outer_row_count * probe.cost;
-    const double hash_cost =
+    double hash_cost =
         step.build_cost +
         step.outer_row_count * (has_key ? kHashProbeCost + probe.row_count : build.row_count);
+    if (would_spill) hash_cost += (build.row_count + step.outer_row_count) * kStoredRowCost;
     const bool has_index = probe.cost < build.cost;
     const bool prefers_hash = !is_lateral && (!has_index || hash_cost < loop_cost);
-    step.uses_hash_lookup = prefers_hash && !(has_index && CanAdapt(step));
+    // An adaptive lookup stays on its index rather than spill.
+    step.uses_hash_lookup = prefers_hash && (would_spill || !has_index || !CanAdapt(step));
     step.estimate = {step.outer_row_count * probe.row_count,
                      outer.cost + (prefers_hash ? hash_cost : loop_cost)};
   }

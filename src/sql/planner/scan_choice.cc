@@ -67,7 +67,10 @@ void PlanBuilder::EstimateChoices(const Source& source, const ExpressionList& co
     const Estimate scan = estimator_->EstimateScan(source, choice.path);
     const double cost = scan.cost + scan.row_count * kConditionCost *
                                         static_cast<double>(choice.residual_conditions.size());
-    choice.estimate = {row_count, choice.is_ordered ? cost : cost + row_count * kStoredRowCost};
+    choice.estimate = {row_count,
+                       choice.is_ordered
+                           ? cost
+                           : cost + order.sorted_row_count.value_or(row_count) * kStoredRowCost};
     if (order.read_fraction == 1 || scan.row_count < 1 ||
         (!choice.is_ordered && choice.presorted_key_count == 0))
       continue;
@@ -77,7 +80,7 @@ void PlanBuilder::EstimateChoices(const Source& source, const ExpressionList& co
       const size_t column_count =
           std::min(choice.path.equalities.size() + 1, choice.path.key_columns.size());
       returned_fraction += estimator_->GetInputs().statistics.EstimateEntriesPerKey(
-                               choice.path.GetKeyspace(*source.table), column_count) /
+                               *source.table, choice.path.index, column_count) /
                            scan.row_count;
     }
     const bool is_clustered = std::ranges::any_of(choices, [&](const ScanChoice& other) {
@@ -98,6 +101,9 @@ ScanChoice PlanBuilder::ChooseAccessPath(const Source& source, const ExpressionL
       ListAccessPaths(source, conditions, index_expressions_.at(&source), order);
   const auto get_cost = [](const ScanChoice& choice) { return choice.estimate.cost; };
   auto best = std::ranges::min_element(choices, {}, get_cost);
+  if (chooses_by_cost_)
+    estimator_->RestrictPartitions(*source.table,
+                                   SelectPartitions(source, conditions, {}, {}).pruning);
   // The lookup of one unique key takes its locks differently, so it must not depend on estimates.
   if (best->path.is_point && !best->path.HasArray()) {
     if (chooses_by_cost_)
@@ -139,8 +145,8 @@ std::vector<ScanChoice> PlanBuilder::ChooseScans(const Source& source,
       AppendConjuncts(operand, scan_conditions);
       ScanChoice& scan = scans.emplace_back(ChooseAccessPath(source, scan_conditions, {}));
       scan.is_ordered = false;
-      if (chooses_by_cost_ && !order.keys.empty())
-        scan.estimate.cost += scan.estimate.row_count * kStoredRowCost;
+      if (scans.size() == 1 && !order.keys.empty())
+        scan.estimate.cost += order.sorted_row_count.value_or(0) * kStoredRowCost;
       std::ranges::copy(exclusions, std::back_inserter(scan.residual_conditions));
       exclusions.push_back(
           builder_.MakeNot(builder_.MakeExpression(ExpressionKind::kIsTrue, kBoolType, {operand})));

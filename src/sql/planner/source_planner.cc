@@ -103,9 +103,12 @@ PlannedSource PlanBuilder::PlanTable(const Source& source, const ExpressionList&
                                                    !source.reads_latest && !scans[0].path.is_point;
   std::vector<PlanNode*> inputs;
   for (ScanChoice& scan : scans) {
-    PlanNode* node = MakeNode(TableScanPlan{&source, std::move(scan.path)});
-    node->As<TableScanPlan>().partitions =
-        SelectPartitions(source, conditions, scans.size() == 1 ? order : RequestedOrder(), scan);
+    TableScanPlan table_scan{
+        .source = &source,
+        .partitions = SelectPartitions(source, conditions,
+                                       scans.size() == 1 ? order : RequestedOrder(), scan)};
+    table_scan.access = std::move(scan.path);
+    PlanNode* node = MakeNode(std::move(table_scan));
     inputs.push_back(MakeFilter(node, std::move(scan.residual_conditions)));
     if (chooses_by_cost_ && inputs.back() != node)
       inputs.back()->estimated_row_count = scan.estimate.row_count;
