@@ -5,6 +5,7 @@
 #include <condition_variable>
 #include <deque>
 #include <mutex>
+#include <utility>
 
 #include "base/fiber.h"
 #include "base/fiber_scheduler.h"
@@ -28,7 +29,10 @@ class BlockingPool {
   void RunAndWait(absl::FunctionRef<void()> function) {
     Job job{function};
     std::unique_lock lock(mutex_);
-    jobs_.push_back(&job);
+    jobs_.emplace_back([&job] {
+      job.function();
+      job.completion.Signal();
+    });
     const bool needs_thread =
         jobs_.size() > idle_thread_count_ && thread_count_ < maximum_thread_count_;
     if (needs_thread) ++thread_count_;
@@ -42,6 +46,18 @@ class BlockingPool {
       return;
     }
     job.completion.Wait();
+  }
+
+  bool TryStart(std::function<void()> function) {
+    std::unique_lock lock(mutex_);
+    if (jobs_.size() >= idle_thread_count_) {
+      if (thread_count_ >= maximum_thread_count_ / 2 || !TryStartThread()) return false;
+      ++thread_count_;
+    }
+    jobs_.push_back(std::move(function));
+    lock.unlock();
+    condition_.notify_one();
+    return true;
   }
 
  private:
@@ -74,11 +90,10 @@ class BlockingPool {
           condition_.wait_for(lock, kIdleThreadTimeout, [this] { return !jobs_.empty(); });
       --idle_thread_count_;
       if (!has_job) break;
-      Job* job = jobs_.front();
+      std::function<void()> job = std::move(jobs_.front());
       jobs_.pop_front();
       lock.unlock();
-      job->function();
-      job->completion.Signal();
+      std::exchange(job, nullptr)();
       lock.lock();
     }
     --thread_count_;
@@ -86,7 +101,7 @@ class BlockingPool {
 
   std::mutex mutex_;
   std::condition_variable condition_;
-  std::deque<Job*> jobs_;
+  std::deque<std::function<void()>> jobs_;
   size_t maximum_thread_count_ = 64;
   size_t thread_count_ = 0;
   size_t idle_thread_count_ = 0;
@@ -110,6 +125,10 @@ void RunBlocking(absl::FunctionRef<void()> function) {
   } else {
     function();
   }
+}
+
+bool TryStartBlocking(std::function<void()> function) {
+  return GetBlockingPool().TryStart(std::move(function));
 }
 
 void SetMaximumBlockingThreadCount(size_t thread_count) {

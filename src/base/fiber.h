@@ -11,6 +11,7 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 
 #include "base/clock.h"
 #include "base/executor.h"
@@ -42,6 +43,10 @@ void SleepFor(Duration duration);
 // Runs `function`, which can block on disk or compute for long, on the blocking thread pool, and
 // suspends until it has returned.
 void RunBlocking(absl::FunctionRef<void()> function);
+
+// Starts `function` on that pool, without waiting. Returns false if no thread is idle and the pool
+// has reached half of its limit.
+bool TryStartBlocking(std::function<void()> function);
 
 // Sets the limit of the blocking pool, whose threads start on demand and exit when idle.
 void SetMaximumBlockingThreadCount(size_t thread_count);

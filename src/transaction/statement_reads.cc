@@ -2,6 +2,7 @@
 
 #include "transaction/engine_reads.h"
 #include "transaction/node_context.h"
+#include "transaction/prefetching_cursor.h"
 #include "transaction/primary_state.h"
 #include "transaction/statement_scope.h"
 #include "transaction/writes/write_set.h"
@@ -12,6 +13,8 @@ namespace {
 // Larger reads would displace the rows that other transactions use.
 constexpr size_t kMaximumCachedRowsPerStatement = 2048;
 constexpr size_t kMaximumCachedRowSizeBytes = 2048;
+// A longer scan reads ahead on the blocking pool, which takes the engine's work off the event loop.
+constexpr uint64_t kUnprefetchedRowCount = 2048;
 
 class MergedCursor final : public RowCursor {
  public:
@@ -48,6 +51,9 @@ class MergedCursor final : public RowCursor {
     while (true) {
       RETURN_IF_ERROR(waiter_.CheckInterrupts());
       if (std::exchange(is_engine_row_consumed_, false)) {
+        if (engine_row_count_++ == kUnprefetchedRowCount && !prefix_ && IsInFiber()) {
+          engine_cursor_ = CreatePrefetchingCursor(view_->snapshot, std::move(engine_cursor_));
+        }
         ASSIGN_OR_RETURN(has_engine_row_, AdvanceEngineCursor(*engine_cursor_));
       }
       if (write_cursor_ && std::exchange(is_write_consumed_, false)) {
@@ -96,6 +102,7 @@ class MergedCursor final : public RowCursor {
   std::unique_ptr<EngineCursor> engine_cursor_;
   std::unique_ptr<WriteCursor> write_cursor_;
   const Mutation* write_ = nullptr;
+  uint64_t engine_row_count_ = 0;
   bool has_engine_row_ = false;
   bool is_engine_row_consumed_ = true;
   bool is_write_consumed_ = true;

@@ -4,7 +4,7 @@ from random import Random
 
 import pytest
 
-from differential.report_queries import SCHEMA, ReportGenerator
+from differential.report_queries import PARTITIONED_ENTRIES, SCHEMA, ReportGenerator
 from differential.server_pair import FORMATS
 
 QUERY_COUNT = 100

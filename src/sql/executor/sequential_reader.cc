@@ -7,6 +7,9 @@
 namespace tallydb::sql {
 namespace {
 
+// Plans assume that a lookup can miss the cache. One beside the previous key costs half as many
+// steps.
+constexpr int kSequentialStepCost = 2;
 constexpr int kMaximumSavedCost = 8 * kSeekCost;
 constexpr int kMaximumBackoffCount = 4096;
 
@@ -26,19 +29,19 @@ Status SequentialReader::Advance() {
 Result<bool> SequentialReader::SeekOrDecline(std::string_view key, int lookup_cost) {
   if (cursor_ != nullptr) {
     const bool is_ascending = key >= lower_bound_;
-    int step_count = 0;
-    for (; is_ascending && step_count < lookup_cost; ++step_count) {
+    int step_cost = 0;
+    for (; is_ascending && step_cost < lookup_cost; step_cost += kSequentialStepCost) {
       if (has_entry_ && cursor_->GetKey() < key) {
         RETURN_IF_ERROR(AdvanceCursor());
         continue;
       }
       lower_bound_ = key;
-      saved_cost_ = std::min(saved_cost_ + lookup_cost - step_count, kMaximumSavedCost);
+      saved_cost_ = std::min(saved_cost_ + lookup_cost - step_cost, kMaximumSavedCost);
       if (saved_cost_ == kMaximumSavedCost) backoff_count_ = kInitialDeclinedCount;
       return true;
     }
     // A new cursor also reads ahead, so it loses even if it replaces another cursor.
-    saved_cost_ -= step_count + kSeekCost;
+    saved_cost_ -= step_cost + kSeekCost;
     if (saved_cost_ < 0) {
       cursor_.reset();
       saved_cost_ = 0;
