@@ -31,6 +31,7 @@ CREATE UNIQUE INDEX ON ledger.accounts (lower(name), (metadata ->> 'reference'))
 CREATE VIEW ledger.totals AS
     SELECT a.currency, sum((e.value).amount) AS total, count(*) FILTER (WHERE e.state <> 'posted') AS open_count
     FROM ledger.accounts a LEFT JOIN "Ledger Entries" e ON e.account = a.id GROUP BY a.currency;
+CREATE VIEW grouped_names AS SELECT name FROM ledger.accounts GROUP BY id;
 CREATE VIEW large_totals AS SELECT * FROM ledger.totals WHERE total > 1;
 
 CREATE TABLE postings (

@@ -1,5 +1,6 @@
 """The system tables, the catalog functions and psql's descriptions agree with PostgreSQL."""
 
+import psycopg
 import pytest
 
 from support.commands import run_command
@@ -85,9 +86,30 @@ def test_every_system_table_can_be_read(servers, single_node_group):
         assert tables.rowcount > 40
 
 
+def test_psql_prints_sizes_and_settings(servers, single_node_group):
+    servers.execute(SCHEMA)
+    for command in (r"\dt+", r"\di+", r"\l+", r"\dconfig", r"\du", r"\drds"):
+        run_command(POSTGRESQL_BIN_DIRECTORY / "psql", "-Xc", command,
+                    env=single_node_group.get_environment())
+    servers.compare("SELECT pg_size_pretty(((-7) ^ n::numeric)::int8) FROM generate_series(0, 22) n")
+    servers.assert_no_differences(minimum_success_count=1)
+
+
+def test_connection_limit_and_settings_of_the_database(single_node_group):
+    with single_node_group.connect() as connection:
+        connection.execute("CREATE USER limited PASSWORD 'secret' CONNECTION LIMIT 1")
+        connection.execute(f"ALTER DATABASE {connection.info.dbname} SET app.region = 'north'")
+    with single_node_group.connect(user="limited", password="secret") as connection:
+        row = connection.execute("SELECT current_setting('app.region'), host(inet_client_addr())").fetchone()
+        assert row == ("north", "127.0.0.1")
+        with pytest.raises(psycopg.OperationalError, match="too many connections for role"):
+            single_node_group.connect(user="limited", password="secret")
+
+
 @pytest.mark.parametrize("command", [
     r"\d", r"\dt", r"\di", r"\ds", r"\dn", r"\dv", r"\df", r"\dT", r"\d accounts", r'\d "Ledger Entries"',
-    r"\d notes", r"\d accounts_pkey", r"\d accounts_id_seq", r"\d+ notes", r"\dt acc*"])
+    r"\d notes", r"\d accounts_pkey", r"\d accounts_id_seq", r"\d+ notes", r"\dt acc*",
+    r"\dx", r"\dD", r"\dP"])
 def test_psql_describes_relations(servers, single_node_group, postgresql, command):
     def describe(server):
         environment = server.get_environment()

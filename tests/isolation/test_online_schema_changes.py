@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import pathlib
 import random
 import threading
 import time
@@ -140,3 +141,33 @@ def test_scan_reads_the_partitions_of_its_snapshot(single_node_group, connection
     connection.execute("DROP TABLE IF EXISTS entries_1")
 
     assert rows == [(0,), (1,)]
+
+
+def test_retention_example_of_the_manual(single_node_group):
+    manual = (pathlib.Path(__file__).parents[2] / "docs/partitioning.md").read_text()
+    definitions, rotation = manual.split("```sql")[1].split("```")[0].split("\nCALL")
+    addition = "SELECT add_transfer(md5('key')::uuid, 1, 10)"
+    with single_node_group.connect() as connection:
+        connection.execute(definitions)
+        connection.execute("CALL" + rotation)
+        assert query_value(connection, addition) is not None
+        assert query_value(connection, addition) is None
+
+        connection.execute("CALL rotate_transfers(current_date + 4, 2)")
+
+        assert query_value(connection, "SELECT count(*) FROM transfers") == 0
+        assert query_value(connection, "SELECT count(*) FROM transfer_keys") == 0
+
+
+def test_index_can_exceed_the_transaction_size_limit(start_group):
+    with start_group(node_count=1, max_transaction_size_mb=1).connect() as connection:
+        connection.execute("CREATE TABLE notes (body text)")
+        for _ in range(4):
+            connection.execute("INSERT INTO notes SELECT repeat('x', 500) FROM generate_series(1, 1000)")
+        with pytest.raises(psycopg.errors.ProgramLimitExceeded), connection.transaction():
+            connection.execute("CREATE INDEX ON notes (body)")
+
+        connection.execute("CREATE INDEX ON notes (body)")
+
+        assert connection.execute("SELECT indisvalid FROM pg_index").fetchall() == [(True,)]
+        assert query_value(connection, "SELECT count(*) FROM notes WHERE body = repeat('x', 500)") == 4000

@@ -16,6 +16,11 @@ from support.repository import commit_event, create_backup, list_events, purge_l
 pytestmark = pytest.mark.long
 RELEASE_COMMIT = "fe199cd"
 LARGE_INSERT = "INSERT INTO documents SELECT repeat('x', 1000) FROM generate_series(1, 5000)"
+VERSION_2_OBJECTS = [
+    "FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT 1'", "SCHEMA s", "VIEW v AS SELECT 1", "DOMAIN d int",
+    "TYPE e AS ENUM ()", "EXTENSION pgcrypto", "ROLE r CONNECTION LIMIT 1", "TABLE u (a inet)",
+    "TABLE u (a int) PARTITION BY RANGE (a)", "TABLE u (a int UNIQUE NULLS NOT DISTINCT)",
+    "TABLE u (a int GENERATED ALWAYS AS (1) STORED)", "TABLE u (a int); CREATE INDEX ON u (abs(a))"]
 
 
 @pytest.fixture(scope="module")
@@ -67,8 +72,9 @@ def test_rolling_upgrade_downgrade_and_finalization_lose_nothing(old_executable,
             with group.connect() as connection:
                 connection.execute("ALTER TABLE accounts SET (row_locking = 'escrow')")
                 connection.execute(f"BEGIN; CREATE TABLE t (id int); {LARGE_INSERT}; PREPARE TRANSACTION 'n'")
-                with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
-                    connection.execute("CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT 1'")
+                for definition in VERSION_2_OBJECTS:
+                    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+                        connection.execute(f"CREATE {definition}")
             benchmark.wait_for_commits()
 
             restart_nodes(group, group.nodes[:3], old_executable)

@@ -35,6 +35,8 @@ Status CheckSlotIsGrouped(Scope& scope, SlotIndex slot, int location) {
   }
   if (DependsOnGroupedKey(query, *query.from, slot)) {
     query.group_keys.push_back({scope.builder.MakeSlot(slot), slot, /*is_dependent=*/true});
+
+    scope.builder.RecordKeyDependence(slot);
     return {};
   }
   const SlotDescription& column = scope.builder.GetStatement().slots[slot];

@@ -138,6 +138,10 @@ Result<SchemaExpressionProperties> AnalyzeTriggerCondition(const ParseNode& expr
                                            context, &group));
   for (const SlotIndex slot : std::exchange(properties.column_indexes, {})) {
     const bool is_old = group.old_slots.Contains(slot);
+    if (!is_old && trigger.is_before && table.columns[slot - group.new_slots.begin].is_generated)
+      return Status(StatusCode::kInvalidObjectDefinition,
+                    "BEFORE trigger's WHEN condition cannot reference NEW generated columns");
+
     const TriggerEvent event_without_row = is_old ? TriggerEvent::kInsert : TriggerEvent::kDelete;
     if (trigger.is_row_level && !trigger.HasEvent(event_without_row)) continue;
     return MakeError(StatusCode::kInvalidObjectDefinition,
@@ -181,6 +185,9 @@ Result<ViewProperties> AnalyzeViewQuery(const ParseNode& query, const SchemaCont
         source->column_names.push_back(column.is_dropped ? "" : column.name);
     }
     for (int index = 0; index < slots.GetSize(); ++index) {
+      if (std::ranges::count(view.bindings.key_dependent_slots, slots.begin + index) != 0)
+        source->grouped_key_id = table->primary_key->id;
+
       if (statement.slots[slots.begin + index].is_used &&
           std::ranges::count(source->used_column_indexes, index) == 0) {
         source->used_column_indexes.push_back(index);

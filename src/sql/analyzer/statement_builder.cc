@@ -192,6 +192,11 @@ Expression* StatementBuilder::MakeExpression(ExpressionKind kind, Type type,
   return Add({.kind = kind, .type = type, .arguments = std::move(arguments)});
 }
 
+void StatementBuilder::RecordKeyDependence(SlotIndex slot) {
+  if (bindings_ != nullptr && stored_definition_ == nullptr)
+    bindings_->key_dependent_slots.push_back(slot);
+}
+
 void StatementBuilder::RecordSourceBinding(const Table& table, SlotRange column_slots) {
   if (bindings_ != nullptr && stored_definition_ == nullptr)
     bindings_->sources.emplace_back(&table, column_slots);
@@ -259,10 +264,19 @@ Result<Expression*> StatementBuilder::MakeCall(std::string_view name,
                                                ExpressionList arguments) {
   RETURN_IF_ERROR(CoerceArguments(function, arguments));
   if (function.volatility == Volatility::kVolatile) RecordSideEffect();
+  Volatility volatility = function.volatility;
+  // PostgreSQL inlines `text || anynonarray`, which is then as stable as its cast.
+  if (name == "||" && IsCheckingDefinition() &&
+      std::ranges::all_of(arguments, [](const Expression* argument) {
+        return GetCastVolatility(argument->type.id, TypeId::kText) == Volatility::kImmutable;
+      })) {
+    volatility = Volatility::kImmutable;
+  }
+
   const Type type = GetCallResultType(function, arguments);
   return Add({.kind = ExpressionKind::kCall,
               .is_strict = function.is_strict,
-              .volatility = function.volatility,
+              .volatility = volatility,
               .type = type,
               .function = function.scalar,
               .arguments = std::move(arguments),

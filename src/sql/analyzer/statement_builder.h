@@ -42,6 +42,8 @@ class StatementBuilder {
   bool IsCheckingDefinition() const { return bindings_ != nullptr; }
   void RecordBinding(int location, Oid oid);
   void RecordSourceBinding(const Table& table, SlotRange column_slots);
+
+  void RecordKeyDependence(SlotIndex slot);
   // Returns the innermost one, or null.
   const StoredDefinitionScope* GetStoredDefinition() const { return stored_definition_; }
   const StoredDefinitionScope* ExchangeStoredDefinition(const StoredDefinitionScope* definition) {

@@ -23,6 +23,8 @@ struct NameBindings {
   std::map<int, Oid> objects;  // Relations, user-defined types and routines.
   std::map<int, Literal> literals;
   std::vector<std::pair<const Table*, SlotRange>> sources;  // The tables and views in FROM clauses.
+
+  std::vector<SlotIndex> key_dependent_slots;  // Ungrouped, but determined by a grouped key.
 };
 
 // While it exists, the builder analyzes text from the catalog: names resolve independently of the

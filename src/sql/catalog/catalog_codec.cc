@@ -59,7 +59,7 @@ DEFINE_STORED_FIELDS(DefaultPrivileges, id, name, schema_id, access)
 DEFINE_STORED_FIELDS(Routine, id, extension_id, name, schema_id, kind, language, parameters,
                      result_type, returns_set, volatility, is_strict, is_security_definer, settings,
                      body, is_leakproof, parallel_safety, cost, row_count, access, comment)
-DEFINE_STORED_FIELDS(ViewSource, table_id, column_names, used_column_indexes)
+DEFINE_STORED_FIELDS(ViewSource, table_id, column_names, used_column_indexes, grouped_key_id)
 DEFINE_STORED_FIELDS(PartitionBound, parent_id, lower_key, upper_key)
 DEFINE_STORED_FIELDS(Table, partition_column_index, partition_bound, id, name, keyspace, columns,
                      primary_key, indexes, checks, foreign_keys, access, comment, schema_id, kind,

@@ -202,6 +202,8 @@ struct ViewSource {
   // view's query resolves against these, so later renames and additions cannot change its meaning.
   std::vector<std::string> column_names;
   std::vector<int> used_column_indexes;
+
+  ObjectId grouped_key_id = kNoObjectId;  // The primary key, if GROUP BY is valid only with it.
 };
 
 // The rows of a partition.

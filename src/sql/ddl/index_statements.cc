@@ -202,11 +202,17 @@ Status CreateIndex(SchemaEditor& editor, const PgQuery__IndexStmt& statement) {
                       StatusCode::kDuplicateTable);
     return MakeOkStatus();
   }
-  ASSIGN_OR_RETURN(const ObjectId index_id,
-                   TableEditor(editor, table_id).AddIndex(std::move(index), "idx"));
-  if (!statement.concurrent) return MakeOkStatus();
-
-  return CommitAndBuild(editor, table_id, index_id);
+  const Result<ObjectId> index_id = TableEditor(editor, table_id).AddIndex(std::move(index), "idx");
+  if (statement.concurrent)
+    return index_id.IsOk() ? CommitAndBuild(editor, table_id, *index_id) : index_id.GetStatus();
+  if (index_id.GetStatus().GetCode() != StatusCode::kProgramLimitExceeded ||
+      !editor.CanRestartTransaction())
+    return index_id.GetStatus();
+  // The entries do not fit one transaction.
+  RETURN_IF_ERROR(editor.RestartTransaction(/*should_commit=*/false));
+  PgQuery__IndexStmt concurrent_statement = statement;
+  concurrent_statement.concurrent = 1;
+  return CreateIndex(editor, concurrent_statement);
 }
 
 bool IsConcurrentRebuild(const PgQuery__ReindexStmt& statement) {

@@ -45,9 +45,11 @@ class SchemaEditor {
     ObjectId role_id;
     absl::FunctionRef<void(const Status&)> send_notice;
     // Commits or rolls back, and begins the same statement in a new transaction. It invalidates
-    // every pointer into the catalog. Only for statements that cannot run in a transaction block.
+    // every pointer into the catalog.  Requires `can_restart_transaction`.
     absl::FunctionRef<Status(bool should_commit)> restart_transaction;
     RoutineHost* routine_host = nullptr;
+
+    bool can_restart_transaction = false;  // The statement is alone in its transaction.
   };
 
   explicit SchemaEditor(const Inputs& inputs) : inputs_(inputs) {}
@@ -59,6 +61,8 @@ class SchemaEditor {
   SequenceAllocator& GetSequenceAllocator() const { return inputs_.sequence_allocator; }
   RoutineHost& GetRoutineHost() const { return *inputs_.routine_host; }
   ObjectId GetRoleId() const { return inputs_.role_id; }
+  bool CanRestartTransaction() const { return inputs_.can_restart_transaction; }
+
   Status RestartTransaction(bool should_commit) {
     if (should_commit) RETURN_IF_ERROR(FinishStatement());
     old_objects_.clear();

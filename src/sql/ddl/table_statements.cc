@@ -356,6 +356,7 @@ Status TruncateTables(SchemaEditor& editor, const PgQuery__TruncateStmt& stateme
 
 Status LockListedTables(SchemaEditor& editor, const PgQuery__LockStmt& statement) {
   RelationRequest request{
+      .kind = std::nullopt,
       .lock_mode = static_cast<TableLockMode>(statement.mode - 1),
       .wait_policy = statement.nowait ? WaitPolicy::kNoWait : WaitPolicy::kWait,
       .accepted_privileges = kPrivilegeUpdate | kPrivilegeDelete | kPrivilegeTruncate};
@@ -369,6 +370,12 @@ Status LockListedTables(SchemaEditor& editor, const PgQuery__LockStmt& statement
     ASSIGN_OR_RETURN(
         const Relation relation,
         editor.LockRelation(QualifiedName::FromRangeVariable(*node->range_var), request));
+    const RelationKind kind = GetRelationKind(relation);
+    if (kind == RelationKind::kView) return MakeUnsupportedError("LOCK TABLE of a view");
+    if (kind != RelationKind::kTable)
+      return MakeError(StatusCode::kWrongObjectType, "cannot lock relation \"{}\"",
+                       relation.GetName());
+
     if (node->range_var->inh)
       RETURN_IF_ERROR(
           LockPartitions(editor, relation.table->id, request.lock_mode, request.wait_policy)

@@ -92,11 +92,15 @@ Result<OptionalText> FindSerialSequence(const Catalog& catalog, Text table_name,
 
 template <TypeId kAliasType>
 void AddNameLookup(FunctionRegistry& registry) {
-  AddStable<kAliasType>(
-      registry, "to_" + FormatType(kAliasType), {{kText}}, [](Context& context, Text name) {
-        const Result<Oid> oid = ResolveObjectName(GetCatalog(context), kAliasType, name);
-        return oid.IsOk() ? std::optional(*oid) : std::nullopt;
-      });
+  AddStable<kAliasType>(registry, "to_" + FormatType(kAliasType), {{kText}},
+                        [](Context& context, Text name) -> Result<std::optional<Oid>> {
+                          const Result<Oid> oid =
+                              ResolveObjectName(GetCatalog(context), kAliasType, name);
+                          // PostgreSQL has the object, so NULL would be wrong.
+                          if (oid.GetStatus().GetCode() == StatusCode::kFeatureNotSupported)
+                            return oid.GetStatus();
+                          return oid.IsOk() ? std::optional(*oid) : std::nullopt;
+                        });
 }
 
 // TallyDB has no rules, publications or extended statistics.

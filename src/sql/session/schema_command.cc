@@ -100,7 +100,8 @@ ObjectId FindAlteredTable(SessionContext& context, const ParseNode& node) {
 Result<std::string> RunSchemaCommand(SessionContext& context, PortalTable& portals,
                                      const ParseNode& node) {
   TransactionBlock& block = context.GetBlock();
-  ASSIGN_OR_RETURN(const SchemaCommand command, ClassifySchemaStatement(node));
+  ASSIGN_OR_RETURN(SchemaCommand command, ClassifySchemaStatement(node));
+  const bool is_alone_in_transaction = block.CheckOutsideTransaction(command.tag).IsOk();
   if (command.is_nontransactional)
     RETURN_IF_ERROR(RequireNoTransaction(context, portals, command.tag));
   const bool is_lock_table = node.node_case == PG_QUERY__NODE__NODE_LOCK_STMT;
@@ -121,6 +122,8 @@ Result<std::string> RunSchemaCommand(SessionContext& context, PortalTable& porta
   };
   const auto restart_transaction = [&](bool should_commit) -> Status {
     statement.End();
+    command.is_nontransactional = true;
+
     if (should_commit) RETURN_IF_ERROR(CommitTransaction(context, portals));
     if (!should_commit) RollbackTransaction(context, portals);
     return begin_statement();
@@ -138,7 +141,7 @@ Result<std::string> RunSchemaCommand(SessionContext& context, PortalTable& porta
   environment.deferred_checks = nullptr;
   SchemaEditor editor({environment, context.GetTransactionCatalog(),
                        context.GetNode().sequence_allocator, context.GetRoleId(), send_notice,
-                       restart_transaction, &context.GetRoutineHost()});
+                       restart_transaction, &context.GetRoutineHost(), is_alone_in_transaction});
   RETURN_IF_ERROR(command.execute(editor, node));
   RETURN_IF_ERROR(editor.FinishStatement());
   RETURN_IF_ERROR(guard.CheckTablesAreUnchanged(command.tag));

@@ -164,7 +164,7 @@ std::vector<SystemState::Setting> SessionContext::ListComputedSettings() {
 std::vector<SystemState::Setting> SessionContext::ListSettings() {
   std::vector<Setting> settings = ListComputedSettings();
   settings_.Get()->VisitSettings([&](std::string_view name, std::string_view text, bool) {
-    settings.push_back({std::string(name), std::string(text)});
+    settings.push_back({std::string(name), std::string(text), *SettingValues().Get(name)});
   });
   std::ranges::sort(settings, {},
                     [](const Setting& setting) { return absl::AsciiStrToLower(setting.name); });

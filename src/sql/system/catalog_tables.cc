@@ -18,7 +18,6 @@ void ProduceDatabase(RowWriter& writer) {
 }
 
 void ProduceExtensions(RowWriter& writer) {
-  constexpr Oid kPlpgsqlExtensionOid = 13002;
   writer.AddRow({kPlpgsqlExtensionOid, "plpgsql", kBootstrapRoleId, kCatalogSchemaOid, "1.0"});
   for (const auto& [id, extension] : writer.GetCatalog().GetExtensions()) {
     writer.AddRow({id, extension->name, extension->access.owner_id, extension->schema_id,

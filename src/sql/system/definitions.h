@@ -117,4 +117,6 @@ std::string FormatPartitionBound(const Table& table, const EvaluationContext& co
 std::string FormatPartitionConstraint(const Catalog& catalog, const Table& table,
                                       const EvaluationContext& context);
 
+inline constexpr Oid kPlpgsqlExtensionOid = 13002;
+
 }  // namespace tallydb::sql

@@ -79,6 +79,10 @@ class DependencyCollector {
     }
     AddText(whole, table.view_query);
     for (const ViewSource& source : table.view_sources) {
+      if (source.grouped_key_id != kNoObjectId)
+        dependencies_.push_back(
+            {whole, {source.table_id, ObjectPart::kIndex, source.grouped_key_id}});
+
       for (const int index : source.used_column_indexes)
         dependencies_.push_back({whole, MakeColumnAddress(source.table_id, index)});
     }

@@ -8,7 +8,7 @@ namespace tallydb::sql {
 namespace {
 
 // A view's query has the identifier of the view, in pg_rewrite.
-CatalogRow LocateAddress(const Catalog& catalog, const ObjectAddress& address, bool is_dependent) {
+CatalogRow LocateAddress(const Catalog& catalog, const ObjectAddress& address) {
   switch (address.part) {
     case ObjectPart::kTrigger:
       return {kTriggerTableOid, address.part_id};
@@ -20,7 +20,7 @@ CatalogRow LocateAddress(const Catalog& catalog, const ObjectAddress& address, b
       return {kClassTableOid, address.id, address.part_id + 1};
     case ObjectPart::kIndex:
       if (const ObjectId id = catalog.FindRelation(address.part_id).index->constraint_id;
-          id != kNoObjectId && is_dependent) {
+          id != kNoObjectId) {
         return {kConstraintTableOid, id};
       }
       return {kClassTableOid, address.part_id};
@@ -39,16 +39,15 @@ void AddDependencyRow(RowWriter& writer, CatalogRow dependent, CatalogRow refere
 void AddDependencyRows(RowWriter& writer, const std::vector<Dependency>& dependencies) {
   const Catalog& catalog = writer.GetCatalog();
   for (const Dependency& dependency : dependencies) {
-    CatalogRow dependent = LocateAddress(catalog, dependency.dependent, true);
+    CatalogRow dependent = LocateAddress(catalog, dependency.dependent);
     const Table* table = catalog.FindTable(dependency.dependent.id);
     if (table != nullptr && table->kind == TableKind::kView &&
         dependency.referenced.id != table->schema_id) {
       dependent.table_oid = kRewriteTableOid;
     }
     AddDependencyRow(writer, dependent,
-                     dependency.type_oid != 0
-                         ? CatalogRow{kTypeTableOid, dependency.type_oid}
-                         : LocateAddress(catalog, dependency.referenced, false),
+                     dependency.type_oid != 0 ? CatalogRow{kTypeTableOid, dependency.type_oid}
+                                              : LocateAddress(catalog, dependency.referenced),
                      dependency.kind);
   }
 }
@@ -95,6 +94,8 @@ void ProduceDependencies(RowWriter& writer) {
 }
 
 void ProduceComments(RowWriter& writer) {
+  writer.AddRow({kPlpgsqlExtensionOid, LocateObject(Extension()).table_oid, 0,
+                 "PL/pgSQL procedural language"});
   for (const auto& [id, object] : writer.GetCatalog().GetObjects()) {
     VisitComments(*object, [&](const CatalogRow& row, const std::string& comment) {
       writer.AddRow({row.oid, row.table_oid, row.column_number, comment});

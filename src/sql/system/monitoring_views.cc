@@ -216,11 +216,14 @@ void AddMonitoringViews(TableBuilder& builder) {
                    "name:text statement:text is_holdable:bool is_binary:bool=f "
                    "is_scrollable:bool=f creation_time:timestamptz",
                    ProduceCursors);
-  builder.AddTable("pg_settings", 0, "name:text setting:text", [](RowWriter& writer) {
-    for (const SystemState::Setting& setting : writer.GetSystemState().ListSettings()) {
-      writer.AddRow({setting.name, setting.value});
-    }
-  });
+  builder.AddTable(
+      "pg_settings", 0, "name:text setting:text source:text boot_val:text", [](RowWriter& writer) {
+        for (const SystemState::Setting& setting : writer.GetSystemState().ListSettings()) {
+          const std::string default_value = setting.default_value.value_or(setting.value);
+          writer.AddRow({setting.name, setting.value,
+                         setting.value == default_value ? "default" : "session", default_value});
+        }
+      });
 }
 
 }  // namespace tallydb::sql

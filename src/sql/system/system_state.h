@@ -65,6 +65,7 @@ class SystemState {
   struct Setting {
     std::string name;
     std::string value;
+    std::optional<std::string> default_value;  // Missing for a computed setting.
   };
 
   // A prepared statement or a cursor of the session.

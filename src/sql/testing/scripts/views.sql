@@ -98,3 +98,8 @@ DROP TRIGGER IF EXISTS filter_rows ON missing;
 DROP FUNCTION IF EXISTS skip_row, missing(int);
 DROP TABLE wallets CASCADE;
 DROP USER analyst;
+@main
+CREATE TABLE owners (id int PRIMARY KEY, name text, label text GENERATED ALWAYS AS (id || name) STORED);
+CREATE VIEW owner_names AS SELECT name FROM owners GROUP BY id;
+ALTER TABLE owners DROP CONSTRAINT owners_pkey;
+> ERROR 2BP01
