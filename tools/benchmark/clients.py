@@ -86,27 +86,27 @@ def check_ledger(server: PostgresqlProtocolServer, run: Run, commit_count: int) 
     check_equal("the number of account updates", version_sum - previous_version_sum, 2 * commit_count)
 
 
+def make_bench_command(run: Run) -> list[str]:
+    return [
+        str(run.tallydb_path),
+        "bench",
+        "--json",
+        f"--workload={run.workload}",
+        f"--accounts={run.account_count}",
+        f"--connections={run.connection_count}",
+        f"--rate={run.rate}",
+        f"--warmup={run.warmup_seconds}",
+        f"--duration={run.duration_seconds}",
+        "--failover-timeout=600",
+        *([f"--merchants={run.merchant_count}"] if run.merchant_count else []),
+    ]
+
+
 def run_bench(server: PostgresqlProtocolServer, run: Run, checks_ledger: bool = True) -> Result:
     """With run.duration_seconds = 0, only loads and checks the tables."""
     result: Result = json.loads(
         run_command(
-            run.tallydb_path,
-            "bench",
-            "--json",
-            "--workload",
-            run.workload,
-            "--accounts",
-            run.account_count,
-            "--connections",
-            run.connection_count,
-            "--rate",
-            run.rate,
-            "--warmup",
-            run.warmup_seconds,
-            "--duration",
-            run.duration_seconds,
-            "--failover-timeout=600",
-            *([f"--merchants={run.merchant_count}"] if run.merchant_count else []),
+            *make_bench_command(run),
             *([] if checks_ledger else ["--no-check"]),
             environment=server.get_client_variables(),
         )

@@ -1,0 +1,145 @@
+#!/usr/bin/python3
+"""Runs benchmarks on one local group, and prints each run's latency and its CPU time by thread.
+
+A run is WORKLOAD:RATE:SSLMODE[:OPTION]..., where RATE 0 is a closed loop and each OPTION is passed to
+`tallydb bench`. Example:
+
+    cpu_budget.py --directory /var/tmp/budget mix:0:disable mix:50000:require:--row-locking=exclusive
+
+CPU times are microseconds per commit. "wait" is the time for which the primary's SQL threads and the client's
+threads were runnable without a core. Every run's answers are checked on all nodes.
+"""
+
+import argparse
+import collections
+import contextlib
+import json
+import os
+import resource
+import shutil
+import subprocess
+import time
+from pathlib import Path
+
+from clients import Run, check_ledger, compute_steal_percent, make_bench_command, read_steal_seconds, run_bench
+from servers import WORKLOAD_DIRECTORY, TallydbServer
+from stage_report import ThreadTimes, find_primary, read_thread_times
+
+THREAD_GROUPS = {"sql": "sql", "rocksdb:low": "compact", "rocksdb:high": "compact"}
+RUN_TIME_INDEX, WAIT_TIME_INDEX = range(2)
+
+
+def sum_by_thread_group(before: ThreadTimes, after: ThreadTimes, time_index: int) -> collections.Counter[str]:
+    nanoseconds: collections.Counter[str] = collections.Counter()
+    for thread, times in after.items():
+        group = THREAD_GROUPS.get(thread[0], "other")
+        nanoseconds[group] += times[time_index] - before.get(thread, [0, 0])[time_index]
+    return nanoseconds
+
+
+def measure_run(server: TallydbServer, run: Run, bench_options: list[str]) -> str:
+    _, primary_pid = find_primary(server.directory)
+    node_pids = {int(path.read_text()) for path in server.directory.glob("node*/tallydb.pid")}
+    with subprocess.Popen(
+        [*make_bench_command(run), "--no-check", *bench_options],
+        env={**os.environ, **server.get_client_variables()},
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+        text=True,
+    ) as client:
+        assert client.stderr is not None
+        pids = [primary_pid, min(node_pids - {primary_pid}), client.pid]
+        # The first progress line follows the warm-up by one second.
+        progress = ""
+        while "commits/s" not in progress and (line := client.stderr.readline()):
+            progress += line
+        if "commits/s" not in progress:
+            raise SystemExit(f"tallydb bench failed:\n{progress}")
+        sample_seconds = run.duration_seconds - 2
+        initial_steal_seconds = read_steal_seconds()
+        initial_times = list(map(read_thread_times, pids))
+        time.sleep(sample_seconds)
+        samples = list(zip(initial_times, map(read_thread_times, pids)))
+        steal_percent = compute_steal_percent(initial_steal_seconds, sample_seconds)
+        output, errors = client.communicate()
+    if client.returncode != 0:
+        raise SystemExit(f"tallydb bench failed:\n{errors}")
+    result = json.loads(output)
+    check_ledger(server, run, result["commit_count"])
+    server.reset()
+
+    def format_per_commit(nanoseconds: int) -> str:
+        return f"{nanoseconds / 1000 / sample_seconds / result['commits_per_second']:.0f}"
+
+    primary, replica, bench = (sum_by_thread_group(*sample, RUN_TIME_INDEX) for sample in samples)
+    primary_wait, _, bench_wait = (sum_by_thread_group(*sample, WAIT_TIME_INDEX) for sample in samples)
+    return (
+        f"{result['commits_per_second']:.0f}/s"
+        f" p50={result['p50_ms']:.1f} p99={result['p99_ms']:.1f} p99.9={result['p999_ms']:.0f}"
+        f" primary={format_per_commit(primary.total())}"
+        f" (sql={format_per_commit(primary['sql'])} compact={format_per_commit(primary['compact'])})"
+        f" replica={format_per_commit(replica.total())} client={format_per_commit(bench.total())}"
+        f" wait={format_per_commit(primary_wait['sql'] + bench_wait.total())} steal={steal_percent}%"
+    )
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("runs", nargs="+", metavar="RUN")
+    parser.add_argument(
+        "--directory", type=Path, required=True, help="created for the data, and then deleted"
+    )
+    parser.add_argument("--tallydb", type=Path, default=WORKLOAD_DIRECTORY.parent / "build/tallydb")
+    parser.add_argument("--client", type=Path, help="the executable of the client; default: --tallydb")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a node setting")
+    for name, default in [
+        ("accounts", 10_000_000),
+        ("connections", 3000),
+        ("warmup", 2),
+        ("duration", 10),
+        ("base-port", 15600),
+    ]:
+        parser.add_argument(f"--{name}", type=int, default=default, help=f"default: {default}")
+    arguments = parser.parse_args()
+    if arguments.directory.exists():
+        parser.error(f"--directory {arguments.directory} exists")
+    if arguments.duration < 3:
+        parser.error(f"--duration is {arguments.duration}, expected at least 3")
+    for text in arguments.runs:
+        if text.count(":") < 2 or not text.split(":")[1].isdigit():
+            parser.error(f"{text!r} is not WORKLOAD:RATE:SSLMODE")
+    return arguments
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    client_path = (arguments.client or arguments.tallydb).resolve()
+    settings = {"tls_mode": "optional", **dict(text.split("=", 1) for text in arguments.set)}
+    server = TallydbServer(
+        arguments.tallydb.resolve(), arguments.directory.resolve(), arguments.base_port, settings
+    )
+    with contextlib.ExitStack() as cleanup:
+        cleanup.callback(shutil.rmtree, arguments.directory, ignore_errors=True)
+        server.start()
+        cleanup.callback(server.stop)
+        run_bench(server, Run(client_path, "transfer", arguments.accounts, 1, 0, 0, 0), checks_ledger=False)
+        for text in arguments.runs:
+            workload, rate, ssl_mode, *options = text.split(":")
+            run = Run(
+                client_path,
+                workload,
+                arguments.accounts,
+                arguments.connections,
+                int(rate),
+                arguments.warmup,
+                arguments.duration,
+            )
+            print(text, measure_run(server, run, [f"--sslmode={ssl_mode}", *options]), flush=True)
+
+
+if __name__ == "__main__":
+    main()
