@@ -1,4 +1,5 @@
 tallydb_add_component(base DEPENDS
   absl::any_invocable absl::btree absl::cleanup absl::flat_hash_map absl::flat_hash_set
   absl::function_ref absl::inlined_vector absl::strings absl::time Boost::context fmt::fmt
-  ICU::uc OpenSSL::SSL spdlog::spdlog Threads::Threads)
+  ICU::uc GnuTLS::GnuTLS OpenSSL::Crypto spdlog::spdlog Threads::Threads
+  TEST_DEPENDS OpenSSL::SSL)

@@ -1,12 +1,11 @@
 #include "base/certificate.h"
 
+#include <openssl/err.h>
 #include <openssl/evp.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
 #include <memory>
-
-#include "base/socket_stream.h"
 
 namespace tallydb {
 namespace {
@@ -54,9 +53,31 @@ Result<SelfSignedCertificate> GenerateSelfSignedCertificate(const std::string& c
       PEM_write_bio_PrivateKey(key_text.get(), key.get(), nullptr, nullptr, 0, nullptr, nullptr) !=
           1 ||
       PEM_write_bio_X509(certificate_text.get(), x509) != 1) {
-    return MakeTlsError(StatusCode::kInternalError, "generate a certificate");
+    return MakeOpenSslError(StatusCode::kInternalError, "generate a certificate");
   }
   return SelfSignedCertificate{GetText(key_text), GetText(certificate_text)};
+}
+
+std::string ComputeChannelBindingHash(std::string_view certificate_der) {
+  const auto* bytes = reinterpret_cast<const unsigned char*>(certificate_der.data());
+  const std::unique_ptr<X509, decltype(&X509_free)> certificate(
+      d2i_X509(nullptr, &bytes, static_cast<long>(certificate_der.size())), X509_free);
+  if (!certificate) return "";
+  int digest_id = NID_undef;
+  X509_get_signature_info(certificate.get(), &digest_id, nullptr, nullptr, nullptr);
+  if (digest_id == NID_md5 || digest_id == NID_sha1) digest_id = NID_sha256;
+  const EVP_MD* digest = EVP_get_digestbynid(digest_id);
+  unsigned char hash[EVP_MAX_MD_SIZE];
+  unsigned size_bytes = 0;
+  if (digest == nullptr || X509_digest(certificate.get(), digest, hash, &size_bytes) != 1)
+    return "";
+  return {hash, hash + size_bytes};
+}
+
+Status MakeOpenSslError(StatusCode code, std::string_view operation) {
+  const char* reason = ERR_reason_error_string(ERR_peek_error());
+  ERR_clear_error();
+  return MakeError(code, "cannot {}: {}", operation, reason ? reason : "unknown OpenSSL error");
 }
 
 }  // namespace tallydb

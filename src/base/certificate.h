@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <string_view>
 
 #include "base/status.h"
 
@@ -15,5 +16,12 @@ struct SelfSignedCertificate {
 // list in OpenSSL's syntax such as "DNS:localhost,IP:127.0.0.1".
 Result<SelfSignedCertificate> GenerateSelfSignedCertificate(const std::string& common_name,
                                                             const std::string& alternative_names);
+
+// Returns the tls-server-end-point data (RFC 5929) of a certificate in DER format; empty if its
+// signature algorithm defines none.
+std::string ComputeChannelBindingHash(std::string_view certificate_der);
+
+// Describes and clears the calling thread's OpenSSL error queue: "cannot <operation>: <reason>".
+Status MakeOpenSslError(StatusCode code, std::string_view operation);
 
 }  // namespace tallydb

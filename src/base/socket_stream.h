@@ -1,7 +1,5 @@
 #pragma once
 
-#include <openssl/types.h>
-
 #include <cstddef>
 #include <memory>
 #include <span>
@@ -9,10 +7,11 @@
 
 #include "base/socket.h"
 #include "base/status.h"
+#include "base/tls_context.h"
 
 namespace tallydb {
 
-enum class TlsRole : uint8_t { kClient, kServer };
+class TlsSession;
 
 // A non-blocking byte stream over a connected socket, in plaintext or TLS. Watch the descriptor
 // with EPOLLIN | EPOLLOUT | EPOLLET: with TLS, a read can wait for output space and a write for
@@ -23,13 +22,17 @@ class SocketStream {
 
   int GetDescriptor() const { return descriptor_.Get(); }
 
-  // Encrypts everything that follows. TLS writes raise SIGPIPE, so this ignores that signal.
-  Status StartTls(SSL_CTX& context, TlsRole role);
+  // Encrypts everything that follows. If `context` has root certificates, the server's certificate
+  // must also name `expected_host`, unless that is empty.
+  Status StartTls(const TlsContext& context, TlsRole role, std::string_view expected_host = {});
+  bool IsEncrypted() const { return tls_session_ != nullptr; }
   // Returns true when the handshake is complete, false if it would block. Read and Write also
   // continue the handshake.
   Result<bool> ContinueHandshake();
-  // Returns nullptr in plaintext.
-  SSL* GetTlsSession() const { return tls_session_.get(); }
+  // True if the incomplete handshake waits for output space, false if it waits for input.
+  bool IsHandshakeWriting() const;
+  // True if the handshake has failed because of the rule of TlsContext::CreateForPeers.
+  bool HasRejectedPeerCertificate() const;
 
   // Returns the number of bytes read, or 0 if the call would block. A count below buffer.size()
   // means that the next bytes raise a new edge-triggered event. The end of the stream can hide
@@ -42,19 +45,16 @@ class SocketStream {
 
  private:
   struct TlsSessionDeleter {
-    void operator()(SSL* session) const;
+    void operator()(TlsSession* session) const;
   };
 
-  Result<size_t> ReadTls(std::span<char> buffer);
-  Result<size_t> WriteTls(std::string_view bytes);
-  // Returns OK if the call that returned `return_code` would block.
-  Status GetTlsStatus(int return_code) const;
-
   UniqueDescriptor descriptor_;
-  std::unique_ptr<SSL, TlsSessionDeleter> tls_session_;
+  std::unique_ptr<TlsSession, TlsSessionDeleter> tls_session_;
 };
 
-// Describes and clears the calling thread's OpenSSL error queue: "cannot <operation>: <reason>".
-Status MakeTlsError(StatusCode code, std::string_view operation);
+// One system call each, with the results of SocketStream::Read and SocketStream::Write.
+Result<size_t> ReceiveFromSocket(int descriptor, std::span<char> buffer);
+Result<size_t> SendToSocket(int descriptor, std::string_view bytes);
+Status MakeClosedByPeerError();
 
 }  // namespace tallydb

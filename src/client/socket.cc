@@ -1,6 +1,5 @@
 #include "client/socket.h"
 
-#include <openssl/ssl.h>
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
@@ -18,19 +17,14 @@ static_assert(POLLIN == EPOLLIN && POLLOUT == EPOLLOUT);
 constexpr uint32_t kTlsRequestCode = 80877103;
 constexpr uint32_t kClosedEvents = EPOLLERR | EPOLLHUP | EPOLLRDHUP;
 
-// Returns the process-wide context that trusts `root_certificate_path`, or nullptr if the file is
-// unreadable. With an empty path the context does not verify the server.
-SSL_CTX* GetTlsContext(const std::string& root_certificate_path) {
+// Returns the process-wide context that trusts `root_certificate_path`.
+Result<std::shared_ptr<TlsContext>> GetTlsContext(const std::string& root_certificate_path) {
   static std::mutex mutex;
-  static auto& contexts = *new std::map<std::string, SSL_CTX*>;
+  static auto& contexts = *new std::map<std::string, std::shared_ptr<TlsContext>>;
   const std::lock_guard lock(mutex);
-  SSL_CTX*& context = contexts[root_certificate_path];
-  if (context != nullptr) return context;
-  context = SSL_CTX_new(TLS_client_method());
-  if (root_certificate_path.empty()) return context;
-  SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
-  if (SSL_CTX_load_verify_file(context, root_certificate_path.c_str()) != 1) {
-    SSL_CTX_free(std::exchange(context, nullptr));
+  std::shared_ptr<TlsContext>& context = contexts[root_certificate_path];
+  if (context == nullptr) {
+    ASSIGN_OR_RETURN(context, TlsContext::CreateForClient(root_certificate_path));
   }
   return context;
 }
@@ -110,18 +104,14 @@ Status Socket::StartTls(const ConnectionOptions& options) {
   if (verifies_server && options.root_certificate_path.empty()) {
     return MakeFailure("sslmode verify-ca and verify-full require a root certificate");
   }
-  SSL_CTX* context = GetTlsContext(verifies_server ? options.root_certificate_path : "");
-  if (context == nullptr) {
-    return MakeFailure("cannot read root certificate " + options.root_certificate_path);
-  }
-  RETURN_IF_ERROR(AddEndpoint(stream_->StartTls(*context, TlsRole::kClient)));
-  if (options.tls_mode == TlsMode::kVerifyFull) {
-    SSL_set1_host(stream_->GetTlsSession(), endpoint_.host.c_str());
-  }
+  const auto context = GetTlsContext(verifies_server ? options.root_certificate_path : "");
+  RETURN_IF_ERROR(AddEndpoint(context.GetStatus()));
+  const std::string expected_host = options.tls_mode == TlsMode::kVerifyFull ? endpoint_.host : "";
+  RETURN_IF_ERROR(AddEndpoint(stream_->StartTls(**context, TlsRole::kClient, expected_host)));
   while (true) {
     const Result<bool> is_complete = stream_->ContinueHandshake();
     if (!is_complete.IsOk() || *is_complete) return AddEndpoint(is_complete.GetStatus());
-    RETURN_IF_ERROR(WaitForEvent(SSL_want_write(stream_->GetTlsSession()) ? POLLOUT : POLLIN));
+    RETURN_IF_ERROR(WaitForEvent(stream_->IsHandshakeWriting() ? POLLOUT : POLLIN));
   }
 }
 

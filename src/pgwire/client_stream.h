@@ -20,7 +20,7 @@ class ClientStream {
       : socket_(UniqueDescriptor()), channel_(std::move(channel)) {}
 
   bool IsChannel() const { return channel_ != nullptr; }
-  bool IsEncrypted() const { return socket_.GetTlsSession() != nullptr; }
+  bool IsEncrypted() const { return socket_.IsEncrypted(); }
   // Requires !IsChannel().
   SocketStream& GetSocket() { return socket_; }
 

@@ -169,7 +169,7 @@ void MessageStream::FlushWithoutWaiting() {
   if (size_bytes.IsOk()) buffers_->output.erase(0, *size_bytes);
 }
 
-Status MessageStream::AcceptTls(SSL_CTX& context) {
+Status MessageStream::AcceptTls(const TlsContext& context) {
   // Otherwise an intermediary could inject plaintext that is later read as if it was encrypted.
   if (GetBufferedSize() > 0) {
     return MakeError(StatusCode::kProtocolViolation, "received unencrypted data after SSLRequest");

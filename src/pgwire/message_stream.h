@@ -94,7 +94,7 @@ class MessageStream {
   void FlushWithoutWaiting();
 
   // Runs the server side of a TLS handshake.
-  Status AcceptTls(SSL_CTX& context);
+  Status AcceptTls(const TlsContext& context);
 
  private:
   struct Buffers {

@@ -5,7 +5,6 @@
 #include "base/coding.h"
 #include "base/scram.h"
 #include "pgwire/backend_messages.h"
-#include "pgwire/tls_context.h"
 
 namespace tallydb::pgwire {
 namespace {
@@ -109,7 +108,7 @@ Result<StartupRequest> ReadStartupRequest(MessageStream& stream, const WireOptio
           code == kSslRequestCode && options.tls_context != nullptr && !stream.IsChannel();
       stream.GetOutput().push_back(accepts_tls ? 'S' : 'N');
       RETURN_IF_ERROR(stream.Flush());
-      if (accepts_tls) RETURN_IF_ERROR(stream.AcceptTls(options.tls_context->GetNativeContext()));
+      if (accepts_tls) RETURN_IF_ERROR(stream.AcceptTls(*options.tls_context));
       continue;
     }
     if (code == kMultiplexRequestCode && !stream.IsChannel()) {

@@ -8,10 +8,9 @@
 
 #include "base/clock.h"
 #include "base/serial_commit_polling.h"
+#include "base/tls_context.h"
 
 namespace tallydb::pgwire {
-
-class TlsContext;
 
 enum class TlsRequirement : uint8_t { kNever, kOffLoopback, kAlways };
 

@@ -7,5 +7,5 @@ add_custom_command(
 
 tallydb_add_component(replication
   SOURCES ${generated_source}
-  DEPENDS tallydb_log protobuf::libprotobuf OpenSSL::SSL
+  DEPENDS tallydb_log protobuf::libprotobuf OpenSSL::Crypto
   TEST_DEPENDS tallydb_base_testing)

@@ -27,9 +27,9 @@ Status GenerateCertificateFiles(const NodeConfig& config, const std::string& cer
 
 }  // namespace
 
-Result<std::shared_ptr<pgwire::TlsContext>> LoadClientTlsContext(const NodeConfig& config,
-                                                                 const std::string& data_directory,
-                                                                 bool listens_on_loopback) {
+Result<std::shared_ptr<TlsContext>> LoadClientTlsContext(const NodeConfig& config,
+                                                         const std::string& data_directory,
+                                                         bool listens_on_loopback) {
   const std::filesystem::path directory = data_directory;
   const bool has_certificate = !config.tls_certificate_file.empty();
   if (config.tls_mode == "off" ||
@@ -39,7 +39,8 @@ Result<std::shared_ptr<pgwire::TlsContext>> LoadClientTlsContext(const NodeConfi
   if (has_certificate) {
     const std::string& key_file =
         config.tls_key_file.empty() ? config.tls_certificate_file : config.tls_key_file;
-    return pgwire::TlsContext::Load(directory / config.tls_certificate_file, directory / key_file);
+    return TlsContext::CreateForServer(directory / config.tls_certificate_file,
+                                       directory / key_file, config.tls_groups);
   }
   if (!config.tls_key_file.empty()) {
     return MakeError(StatusCode::kConfigFileError, "tls_key_file needs tls_certificate_file");
@@ -48,7 +49,7 @@ Result<std::shared_ptr<pgwire::TlsContext>> LoadClientTlsContext(const NodeConfi
   const std::string key_path = directory / "server.key";
   ASSIGN_OR_RETURN(const bool exists, GetPosixFileSystem().HasPath(certificate_path));
   if (!exists) RETURN_IF_ERROR(GenerateCertificateFiles(config, certificate_path, key_path));
-  return pgwire::TlsContext::Load(certificate_path, key_path);
+  return TlsContext::CreateForServer(certificate_path, key_path, config.tls_groups);
 }
 
 }  // namespace tallydb

@@ -60,6 +60,7 @@ const std::vector<Setting>& GetSettings() {
       SETTING(tls_mode, TextField, {"auto", "required", "optional", "off"}),
       SETTING(tls_certificate_file, TextField),
       SETTING(tls_key_file, TextField),
+      SETTING(tls_groups, TextField),
       SETTING(authentication_timeout_seconds, IntegerField, 1, 600),
       SETTING(client_timeout_seconds, IntegerField, 1, 86'400),
       SETTING(max_connections, IntegerField, 1, 1'000'000),

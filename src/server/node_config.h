@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "base/tls_context.h"
 
 namespace tallydb {
 
@@ -24,6 +25,7 @@ struct NodeConfig {
   std::string tls_mode = "auto";
   std::string tls_certificate_file;
   std::string tls_key_file;
+  std::string tls_groups{kDefaultTlsGroups};
   int64_t authentication_timeout_seconds = 30;
   int64_t client_timeout_seconds = 60;
   int64_t max_connections = 12000;

@@ -3,15 +3,12 @@
 #include <absl/strings/escaping.h>
 #include <openssl/evp.h>
 #include <openssl/pem.h>
-#include <openssl/ssl.h>
 #include <openssl/x509.h>
 
 #include <array>
 #include <memory>
 
 #include "base/certificate.h"
-#include "base/socket_stream.h"
-#include "replication/transport/group_tls.h"
 
 namespace tallydb {
 namespace {
@@ -38,18 +35,10 @@ Result<ParsedCredentials> ParseCredentials(const GroupCredentials& credentials) 
   parsed.certificate.reset(PEM_read_bio_X509(open_text().get(), nullptr, refuse_password, nullptr));
   if (parsed.key == nullptr || parsed.certificate == nullptr ||
       X509_check_private_key(parsed.certificate.get(), parsed.key.get()) != 1) {
-    return MakeTlsError(StatusCode::kConfigFileError,
-                        "read a private key and its certificate from the group credentials");
+    return MakeOpenSslError(StatusCode::kConfigFileError,
+                            "read a private key and its certificate from the group credentials");
   }
   return parsed;
-}
-
-// The handshake proves possession of the key, so equality with the own certificate is the whole
-// check: there is no chain, host name or expiry date.
-int VerifyPeerCertificate(X509_STORE_CTX* store, void* own_certificate) {
-  if (X509_cmp(X509_STORE_CTX_get0_cert(store), static_cast<X509*>(own_certificate)) == 0) return 1;
-  X509_STORE_CTX_set_error(store, X509_V_ERR_CERT_REJECTED);
-  return 0;
 }
 
 }  // namespace
@@ -65,25 +54,9 @@ Result<std::string> GetGroupId(const GroupCredentials& credentials) {
   ASSIGN_OR_RETURN(const ParsedCredentials parsed, ParseCredentials(credentials));
   std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
   if (X509_pubkey_digest(parsed.certificate.get(), EVP_sha256(), digest.data(), nullptr) != 1) {
-    return MakeTlsError(StatusCode::kInternalError, "hash the group's public key");
+    return MakeOpenSslError(StatusCode::kInternalError, "hash the group's public key");
   }
   return absl::BytesToHexString({reinterpret_cast<const char*>(digest.data()), 8});
-}
-
-Result<std::shared_ptr<SSL_CTX>> CreateGroupTlsContext(const GroupCredentials& credentials) {
-  ASSIGN_OR_RETURN(const ParsedCredentials parsed, ParseCredentials(credentials));
-  std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
-  SSL_CTX* const tls = context.get();
-  if (tls == nullptr || SSL_CTX_set_min_proto_version(tls, TLS1_3_VERSION) != 1 ||
-      SSL_CTX_set_ciphersuites(tls, "TLS_AES_128_GCM_SHA256") != 1 ||
-      SSL_CTX_set_num_tickets(tls, 0) != 1 ||
-      SSL_CTX_use_certificate(tls, parsed.certificate.get()) != 1 ||
-      SSL_CTX_use_PrivateKey(tls, parsed.key.get()) != 1) {
-    return MakeTlsError(StatusCode::kConfigFileError, "load the group credentials");
-  }
-  SSL_CTX_set_verify(tls, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
-  SSL_CTX_set_cert_verify_callback(tls, VerifyPeerCertificate, SSL_CTX_get0_certificate(tls));
-  return context;
 }
 
 }  // namespace tallydb

@@ -6,13 +6,13 @@
 #include <vector>
 
 #include "base/socket_stream.h"
-#include "replication/transport/group_tls.h"
+#include "replication/transport/group_credentials.h"
 
 namespace tallydb {
 namespace {
 
 // Returns the CPU time of both ends, which run on this thread.
-Result<double> MeasureMicrosecondsPerMessage(SSL_CTX* tls_context, size_t size_bytes) {
+Result<double> MeasureMicrosecondsPerMessage(TlsContext* tls_context, size_t size_bytes) {
   ASSIGN_OR_RETURN(const SocketAddress any_port, ResolveAddress("127.0.0.1:0"));
   ASSIGN_OR_RETURN(const UniqueDescriptor listener, ListenOn(any_port));
   ASSIGN_OR_RETURN(SocketAddress address, GetLocalAddress(listener.Get()));
@@ -48,7 +48,8 @@ Result<double> MeasureMicrosecondsPerMessage(SSL_CTX* tls_context, size_t size_b
 
 Status RunBenchmark() {
   ASSIGN_OR_RETURN(const GroupCredentials credentials, GenerateGroupCredentials());
-  ASSIGN_OR_RETURN(const std::shared_ptr<SSL_CTX> context, CreateGroupTlsContext(credentials));
+  ASSIGN_OR_RETURN(const std::shared_ptr<TlsContext> context,
+                   TlsContext::CreateForPeers(credentials.pem_text));
   for (const size_t size_bytes : {300, 16'000, 64'000, 1'000'000}) {
     for (int run = 0; run < 3; ++run) {
       ASSIGN_OR_RETURN(const double plaintext, MeasureMicrosecondsPerMessage(nullptr, size_bytes));

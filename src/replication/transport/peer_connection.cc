@@ -2,7 +2,6 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
-#include <openssl/ssl.h>
 #include <sys/epoll.h>
 
 #include <algorithm>
@@ -46,7 +45,8 @@ PeerConnection::PeerConnection(EventLoop& loop, Observer& observer, std::string 
                                TlsRole role)
     : loop_(loop), observer_(observer), peer_address_(std::move(peer_address)), role_(role) {}
 
-void PeerConnection::Connect(const std::vector<SocketAddress>& addresses, SSL_CTX& tls_context) {
+void PeerConnection::Connect(const std::vector<SocketAddress>& addresses,
+                             const TlsContext& tls_context) {
   if (is_closed_) return;
   tls_context_ = &tls_context;
   addresses_ = addresses;
@@ -62,7 +62,7 @@ void PeerConnection::ConnectToNextAddress() {
   Start(*std::move(descriptor), *tls_context_);
 }
 
-void PeerConnection::Start(UniqueDescriptor descriptor, SSL_CTX& tls_context) {
+void PeerConnection::Start(UniqueDescriptor descriptor, const TlsContext& tls_context) {
   if (is_closed_) return;
   const int socket = descriptor.Get();
   {
@@ -138,7 +138,7 @@ Status PeerConnection::ContinueHandshake() {
   if (is_authenticated_) return MakeOkStatus();
   RETURN_IF_ERROR(GetConnectStatus(stream_->GetDescriptor()));
   const Result<bool> is_complete = stream_->ContinueHandshake();
-  if (SSL_get_verify_result(stream_->GetTlsSession()) != X509_V_OK) {
+  if (stream_->HasRejectedPeerCertificate()) {
     return MakeError(StatusCode::kInvalidAuthorizationSpecification,
                      "the peer belongs to another replica group: its certificate differs from the "
                      "group credentials");

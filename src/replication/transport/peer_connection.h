@@ -1,7 +1,5 @@
 #pragma once
 
-#include <openssl/types.h>
-
 #include <deque>
 #include <memory>
 #include <mutex>
@@ -36,9 +34,9 @@ class PeerConnection final : public IoHandler, public std::enable_shared_from_th
   bool IsAuthenticated() const { return is_authenticated_; }
 
   // These two do nothing after Close. Connect tries each address until one authenticates.
-  void Connect(const std::vector<SocketAddress>& addresses, SSL_CTX& tls_context);
+  void Connect(const std::vector<SocketAddress>& addresses, const TlsContext& tls_context);
   // Takes an accepted or connecting socket.
-  void Start(UniqueDescriptor descriptor, SSL_CTX& tls_context);
+  void Start(UniqueDescriptor descriptor, const TlsContext& tls_context);
   // Does nothing the second time.
   void Close(const Status& cause);
 
@@ -66,7 +64,7 @@ class PeerConnection final : public IoHandler, public std::enable_shared_from_th
   FrameDecoder decoder_;
   std::optional<EventLoop::TimerId> handshake_timer_;
   bool has_hangup_ = false;
-  SSL_CTX* tls_context_ = nullptr;
+  const TlsContext* tls_context_ = nullptr;
   std::vector<SocketAddress> addresses_;
   size_t remaining_attempt_count_ = 0;
 

@@ -15,7 +15,6 @@
 #include "base/socket.h"
 #include "replication/replication.pb.h"
 #include "replication/transport/address_resolver.h"
-#include "replication/transport/group_tls.h"
 #include "replication/transport/handler_registry.h"
 #include "replication/transport/peer_connection.h"
 
@@ -58,7 +57,7 @@ class TcpTransport final : public HandlerRegistry,
                            private PeerConnection::Observer,
                            private IoHandler {
  public:
-  TcpTransport(std::shared_ptr<SSL_CTX> tls_context, UniqueDescriptor listener,
+  TcpTransport(std::shared_ptr<TlsContext> tls_context, UniqueDescriptor listener,
                const TcpTransportOptions& options)
       : tls_context_(std::move(tls_context)),
         listener_(std::move(listener)),
@@ -292,7 +291,7 @@ class TcpTransport final : public HandlerRegistry,
     return MakeOkStatus();
   }
 
-  const std::shared_ptr<SSL_CTX> tls_context_;
+  const std::shared_ptr<TlsContext> tls_context_;
 
   std::mutex links_mutex_;
   absl::flat_hash_map<std::string, PeerLinks> links_;
@@ -313,8 +312,8 @@ class TcpTransport final : public HandlerRegistry,
 }  // namespace
 
 Result<std::unique_ptr<Transport>> CreateTcpTransport(const TcpTransportOptions& options) {
-  ASSIGN_OR_RETURN(std::shared_ptr<SSL_CTX> tls_context,
-                   CreateGroupTlsContext(options.credentials));
+  ASSIGN_OR_RETURN(std::shared_ptr<TlsContext> tls_context,
+                   TlsContext::CreateForPeers(options.credentials.pem_text));
   UniqueDescriptor listener;
   if (!options.listen_address.empty()) {
     ASSIGN_OR_RETURN(const SocketAddress address, ResolveListenAddress(options.listen_address));

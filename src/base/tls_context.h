@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+
+struct gnutls_certificate_credentials_st;
+struct gnutls_priority_st;
+
+namespace tallydb {
+
+enum class TlsRole : uint8_t { kClient, kServer };
+
+// In the order of their cost for each login; see journal/socket-io.md.
+inline constexpr std::string_view kDefaultTlsGroups = "X25519:prime256v1:secp384r1:secp521r1";
+
+// The certificates and algorithms that TLS sessions share. Thread-safe. A creation fails with
+// kConfigFileError.
+class TlsContext : public std::enable_shared_from_this<TlsContext> {
+ public:
+  // Both paths name PEM files, and can be equal. `groups` lists the key exchange groups in the
+  // order of preference, with colons between them.
+  static Result<std::shared_ptr<TlsContext>> CreateForServer(
+      const std::string& certificate_path, const std::string& key_path,
+      std::string_view groups = kDefaultTlsGroups);
+  // With an empty `root_certificate_path`, sessions do not verify the server.
+  static Result<std::shared_ptr<TlsContext>> CreateForClient(
+      const std::string& root_certificate_path);
+  // For both roles, with TLS 1.3 only. Presents the certificate in `pem_text`, which also holds the
+  // private key, and requires the same certificate from the peer.
+  static Result<std::shared_ptr<TlsContext>> CreateForPeers(std::string_view pem_text);
+
+  TlsContext(const TlsContext&) = delete;
+  ~TlsContext();
+
+  // Returns the own certificate in DER format; empty for a client.
+  std::string_view GetCertificate() const;
+  // Returns a server's tls-server-end-point channel binding data (RFC 5929); empty if the
+  // certificate's signature algorithm defines none.
+  const std::string& GetCertificateHash() const { return certificate_hash_; }
+
+ private:
+  friend class TlsSession;
+  enum class PeerVerification : uint8_t { kNone, kTrustedChain, kSameCertificate };
+
+  explicit TlsContext(PeerVerification verification);
+  Status SetAlgorithms(const std::string& priority_text);
+  Status SetIdentity(std::string_view certificate_pem, std::string_view key_pem,
+                     std::string_view description);
+
+  const PeerVerification verification_;
+  gnutls_certificate_credentials_st* credentials_ = nullptr;
+  gnutls_priority_st* priorities_ = nullptr;
+  std::string certificate_hash_;
+};
+
+}  // namespace tallydb
