@@ -40,8 +40,12 @@ Status Socket::AddEndpoint(const Status& status) const {
   return status.IsOk() ? MakeOkStatus() : MakeFailure(status.GetMessage());
 }
 
-Socket::~Socket() {
-  if (loop_ != nullptr) loop_->Unwatch(stream_->GetDescriptor(), *this);
+Socket::~Socket() { DetachFromLoop(); }
+
+void Socket::DetachFromLoop() {
+  if (loop_ == nullptr) return;
+  if (timer_) loop_->CancelTimer(*std::exchange(timer_, std::nullopt));
+  std::exchange(loop_, nullptr)->Unwatch(stream_->GetDescriptor(), *this);
 }
 
 Status Socket::Connect() {
@@ -53,7 +57,7 @@ Status Socket::Connect() {
 Status Socket::ConnectToAny(std::span<const SocketAddress> addresses) {
   Status status;
   for (const SocketAddress& address : addresses) {
-    if (loop_ != nullptr) std::exchange(loop_, nullptr)->Unwatch(stream_->GetDescriptor(), *this);
+    DetachFromLoop();
     pending_events_ = 0;
     status = ConnectTo(address);
     if (status.IsOk()) break;
@@ -95,7 +99,7 @@ Status Socket::NegotiateTls(const ConnectionOptions& options) {
 }
 
 SocketStream Socket::ReleaseStream() {
-  if (loop_ != nullptr) std::exchange(loop_, nullptr)->Unwatch(stream_->GetDescriptor(), *this);
+  DetachFromLoop();
   return *std::move(stream_);
 }
 
@@ -144,6 +148,17 @@ void Socket::HandleIoEvents(uint32_t epoll_events) {
   waiter_.Signal();
 }
 
+void Socket::ArmTimer() {
+  if (timer_) loop_->CancelTimer(*timer_);
+  timer_ = loop_->AddTimer(deadline_, [this] {
+    timer_.reset();
+    if (deadline_ == kNoDeadline) return;
+    if (deadline_ > GetSystemMonotonicTime()) return ArmTimer();
+    deadline_ = kNoDeadline;
+    waiter_.Signal();
+  });
+}
+
 Status Socket::WaitForEvent(short poll_event) {
   using std::chrono::milliseconds;
   const milliseconds timeout_ms = std::chrono::ceil<milliseconds>(timeout_);
@@ -152,10 +167,12 @@ Status Socket::WaitForEvent(short poll_event) {
     pollfd request{.fd = stream_->GetDescriptor(), .events = poll_event};
     is_ready = TEMP_FAILURE_RETRY(poll(&request, 1, static_cast<int>(timeout_ms.count()))) > 0;
   } else {
-    const MonotonicTime deadline = GetSystemMonotonicTime() + timeout_;
-    while (is_ready && (pending_events_ & (poll_event | kClosedEvents)) == 0) {
-      is_ready = waiter_.Wait(deadline);
-    }
+    const auto has_event = [&] { return (pending_events_ & (poll_event | kClosedEvents)) != 0; };
+    deadline_ = GetSystemMonotonicTime() + timeout_;
+    if (!timer_ || timer_->first > deadline_) ArmTimer();
+    while (!has_event() && deadline_ != kNoDeadline) waiter_.Wait();
+    deadline_ = kNoDeadline;
+    is_ready = has_event();
     pending_events_ &= ~static_cast<uint32_t>(poll_event);
   }
   if (is_ready) return MakeOkStatus();

@@ -47,6 +47,8 @@ class Socket final : private IoHandler {
   Status ConnectTo(const SocketAddress& address);
   Status StartTls(const ConnectionOptions& options);
   Status WaitForEvent(short poll_event);
+  void ArmTimer();
+  void DetachFromLoop();
   // Adds the endpoint to the message of an error.
   Status AddEndpoint(const Status& status) const;
 
@@ -55,6 +57,9 @@ class Socket final : private IoHandler {
   std::optional<SocketStream> stream_;
   EventLoop* loop_ = nullptr;  // Null outside a fiber.
   Waiter waiter_;
+  MonotonicTime deadline_ = kNoDeadline;  // Of the current wait, until it has passed.
+  // Due at or before deadline_. It is moved only when it fires, not at each round trip.
+  std::optional<EventLoop::TimerId> timer_;
   // The edge-triggered events that no wait has consumed yet.
   uint32_t pending_events_ = 0;
   // A short read has emptied the socket, so the next read waits first and saves a system call.
