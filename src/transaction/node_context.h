@@ -35,6 +35,7 @@ struct TransactionNodeContext {
   const TransactionManagerOptions& options;
   const Clock& clock;
   std::atomic<const ColumnCodec*> column_codec = nullptr;
+  RowCacheLoader* row_cache_loader = nullptr;
   ContentionTracker contention;
   ConnectionRegistry connections;
   // Unlike the queue of a PrimaryState, it continues across role changes.

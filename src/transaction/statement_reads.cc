@@ -12,7 +12,6 @@ namespace {
 
 // Larger reads would displace the rows that other transactions use.
 constexpr size_t kMaximumCachedRowsPerStatement = 2048;
-constexpr size_t kMaximumCachedRowSizeBytes = 2048;
 // A longer scan reads ahead on the blocking pool, which takes the engine's work off the event loop.
 constexpr uint64_t kUnprefetchedRowCount = 2048;
 
@@ -169,7 +168,7 @@ Result<bool> StatementScope::ReadCommittedRow(const ReadView& view, std::string_
   const RowPresence presence = rows.ReadAtIndex(key, view.applied_index, value);
   if (presence != RowPresence::kUnknown) return presence == RowPresence::kPresent;
   ASSIGN_OR_RETURN(const bool is_present, ReadEngineRow(*view.snapshot, key, value));
-  if (is_present && key.size() + value.size() <= kMaximumCachedRowSizeBytes &&
+  if (is_present && key.size() + value.size() <= RowTable::kMaximumCachedRowSizeBytes &&
       ++progress_.engine_read_count <= kMaximumCachedRowsPerStatement) {
     rows.CacheRow(key, view.applied_index, value);
   }

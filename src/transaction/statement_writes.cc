@@ -2,6 +2,7 @@
 
 #include "transaction/engine_reads.h"
 #include "transaction/locks/connection_locks.h"
+#include "transaction/locks/row_cache_loader.h"
 #include "transaction/node_context.h"
 #include "transaction/statement_scope.h"
 #include "transaction/writes/transaction_buffers.h"
@@ -18,6 +19,7 @@ Result<bool> ReadPublishedRow(TransactionConnection& connection, std::string_vie
   ASSIGN_OR_RETURN(const auto view, connection.GetPublishedView());
   ASSIGN_OR_RETURN(const bool is_present, ReadEngineRow(*view->snapshot, key, value));
   if (lock_to_fill) {
+    if (is_present) connection.GetNode().row_cache_loader->RecordMiss(key);
     connection.GetPrimary().rows.FillVersion(
         *lock_to_fill, view->applied_index,
         is_present ? std::optional<std::string_view>(value) : std::nullopt);

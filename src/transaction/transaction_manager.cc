@@ -5,6 +5,7 @@
 #include "transaction/engine_reads.h"
 #include "transaction/locks/connection_locks.h"
 #include "transaction/locks/deadlock_detector.h"
+#include "transaction/locks/row_cache_loader.h"
 #include "transaction/node_context.h"
 
 namespace tallydb {
@@ -23,8 +24,12 @@ TransactionManager::TransactionManager(CommitService& commit_service,
       work_memory_budget_(options_.work_memory_size_bytes),
       node_(new TransactionNodeContext{commit_service_, options_, *options_.clock}),
       outcome_expiry_(std::make_unique<OutcomeExpiry>(*options_.clock, options_.outcome_retention)),
+      row_cache_loader_(std::make_unique<RowCacheLoader>(*options_.executor_factory,
+                                                         options_.row_cache_size_bytes,
+                                                         [this] { return GetPrimaryState(); })),
       cleanup_executor_(options_.executor_factory->CreateExecutor("epoch-cleanup")),
       executor_(options_.executor_factory->CreateExecutor("transactions")) {
+  node_->row_cache_loader = row_cache_loader_.get();
   ExpireOutcomes();
   commit_service_.SetListener(this);
 }

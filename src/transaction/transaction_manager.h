@@ -21,6 +21,7 @@ struct TransactionNodeContext;
 class OutcomeExpiry;
 struct PrimaryState;
 class ColumnCodec;
+class RowCacheLoader;
 
 struct TransactionManagerOptions {
   // Must exist. Spill files have no names.
@@ -121,6 +122,7 @@ class TransactionManager final : private CommitListener {
   LogIndex published_index_ ABSL_GUARDED_BY(mutex_){};
   NodeRole reported_role_ = NodeRole::kUnavailable;  // Owned by executor_.
   alignas(64) std::atomic<NodeRole> role_ = NodeRole::kUnavailable;
+  const std::unique_ptr<RowCacheLoader> row_cache_loader_;
   // Frees the row cache of an ended epoch, which takes seconds for millions of rows.
   const std::unique_ptr<Executor> cleanup_executor_;
   const std::unique_ptr<Executor> executor_;  // Last, so that it stops first.

@@ -93,6 +93,7 @@ struct ExportedRowLock {
 class RowTable {
  public:
   using Outcome = RowLockAttempt::Outcome;
+  static constexpr size_t kMaximumCachedRowSizeBytes = 2048;  // For callers of CacheRow.
 
   RowTable(const PublicationQueue& publications, const Clock& clock, size_t capacity_bytes);
   ~RowTable();
