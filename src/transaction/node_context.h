@@ -4,6 +4,7 @@
 #include <atomic>
 #include <memory>
 
+#include "base/thread_index.h"
 #include "commit/commit_service.h"
 #include "transaction/barrier/publication_queue.h"
 #include "transaction/connection_registry.h"
@@ -26,9 +27,7 @@ struct alignas(64) TransactionCounters {
 struct TransactionNodeContext {
   // Returns the stripe of the calling thread, so that event loops share no cache line.
   TransactionCounters& GetCounters() {
-    static std::atomic<size_t> thread_count = 0;
-    thread_local const size_t thread_index = thread_count++;
-    return counter_stripes[thread_index % counter_stripes.size()];
+    return counter_stripes[GetThreadIndex() % counter_stripes.size()];
   }
 
   CommitService& commit_service;

@@ -1,7 +1,10 @@
 #include "commit/pipeline/publisher.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
+
+#include "base/thread_index.h"
 
 namespace tallydb {
 
@@ -16,19 +19,22 @@ Status MakeUnavailableError() {
 
 void Publisher::Start() {
   const std::lock_guard lock(mutex_);
+  ++view_version_;
   is_started_ = true;
   is_member_ = true;
 }
 
 void Publisher::Stop() {
   std::shared_ptr<const ReadView> released_view;
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
+  ++view_version_;
   lease_expiry_ = MonotonicTime::min();
   throttle_reasons_ = 0;
   is_started_ = false;
   is_elected_ = false;
   view_.swap(released_view);
   UpdateRole();
+  UnlockAndReleaseStripeViews(lock);
 }
 
 void Publisher::SetConsensusState(Epoch epoch, bool is_elected) {
@@ -40,13 +46,15 @@ void Publisher::SetConsensusState(Epoch epoch, bool is_elected) {
 
 void Publisher::SetMember(bool is_member) {
   const std::lock_guard lock(mutex_);
+  if (is_member_ != is_member) ++view_version_;
   is_member_ = is_member;
   UpdateRole();
 }
 
 void Publisher::PublishView(std::shared_ptr<const ReadView> view, Epoch applied_epoch) {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   if (!is_started_) return;
+  ++view_version_;
   CHECK(view->applied_index >= state_.published_index, "applied_index={}, published_index={}",
         view->applied_index, state_.published_index);
   state_.published_index = view->applied_index;
@@ -54,6 +62,18 @@ void Publisher::PublishView(std::shared_ptr<const ReadView> view, Epoch applied_
   if (view->group_format > group_format_) group_format_ = view->group_format;
   view_.swap(view);  // The previous view is released after the mutex.
   UpdateRole();
+  UnlockAndReleaseStripeViews(lock);
+}
+
+void Publisher::UnlockAndReleaseStripeViews(std::unique_lock<AdaptiveMutex>& lock) {
+  uint64_t stripe_mask = std::exchange(used_stripe_mask_, 0);
+  lock.unlock();
+  for (; stripe_mask != 0; stripe_mask &= stripe_mask - 1) {
+    ViewStripe& stripe = view_stripes_[std::countr_zero(stripe_mask)];
+    std::shared_ptr<const ReadView> released_view;
+    const std::lock_guard stripe_lock(stripe.mutex);
+    if (stripe.view_version != view_version_) released_view = std::move(stripe.view);
+  }
 }
 
 void Publisher::UpdateRole() {
@@ -137,8 +157,22 @@ void Publisher::SetListener(CommitListener* listener) {
 }
 
 std::shared_ptr<const ReadView> Publisher::GetReadView() const {
-  const std::lock_guard lock(mutex_);
-  return is_member_ ? view_ : nullptr;
+  const size_t stripe_index = GetThreadIndex() % view_stripes_.size();
+  ViewStripe& stripe = view_stripes_[stripe_index];
+  std::shared_ptr<const ReadView> released_view;
+  const std::lock_guard stripe_lock(stripe.mutex);
+  if (stripe.view_version != view_version_) {
+    released_view = std::move(stripe.view);
+    const auto owner = std::make_shared<std::shared_ptr<const ReadView>>();
+    const std::lock_guard lock(mutex_);
+    stripe.view_version = view_version_;
+    if (is_member_ && view_) {
+      *owner = view_;
+      stripe.view = std::shared_ptr<const ReadView>(owner, view_.get());
+      used_stripe_mask_ |= uint64_t{1} << stripe_index;
+    }
+  }
+  return stripe.view;
 }
 
 bool Publisher::HasLease(Epoch epoch) const {

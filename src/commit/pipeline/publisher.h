@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <memory>
@@ -70,6 +71,16 @@ class Publisher {
     StatusCallback callback;
   };
 
+  // A copy of the view for a few threads, with its own mutex and reference count. Statements would
+  // otherwise move those two cache lines between all event loops.
+  struct alignas(64) ViewStripe {
+    AdaptiveMutex mutex;  // Locked before mutex_.
+    uint64_t view_version = 0;
+    std::shared_ptr<const ReadView> view;
+  };
+
+  // Call after view_ has changed, so that no idle stripe retains an old snapshot.
+  void UnlockAndReleaseStripeViews(std::unique_lock<AdaptiveMutex>& lock);
   void UpdateRole();
   bool IsReady(const PendingCallback& pending) const;
   void NotifyListener();
@@ -82,7 +93,12 @@ class Publisher {
   std::atomic<GroupFormat> group_format_ = GroupFormat::kVersion1;
   std::atomic<uint8_t> throttle_reasons_ = 0;
 
+  // Incremented under mutex_, before each change that can affect the result of GetReadView.
+  std::atomic<uint64_t> view_version_ = 1;
+  mutable std::array<ViewStripe, 64> view_stripes_;
+
   mutable AdaptiveMutex mutex_;
+  mutable uint64_t used_stripe_mask_ = 0;  // The stripes that have copied view_.
   bool is_started_ = false;
   bool is_elected_ = false;
   bool is_member_ = true;

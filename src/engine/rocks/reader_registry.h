@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/thread_index.h"
 
 namespace tallydb::rocks {
 
@@ -96,11 +97,7 @@ class ReaderRegistry {
     std::shared_mutex mutex;
   };
 
-  std::shared_mutex& GetThreadMutex() {
-    static std::atomic<size_t> thread_count = 0;
-    thread_local const size_t thread_index = thread_count++;
-    return stripes_[thread_index % stripes_.size()].mutex;
-  }
+  std::shared_mutex& GetThreadMutex() { return stripes_[GetThreadIndex() % stripes_.size()].mutex; }
 
   std::atomic<bool> is_closed_ = false;
   std::atomic<bool> has_unopened_tables_ = false;
