@@ -26,6 +26,7 @@
 #include "engine/rocks/staging_area.h"
 #include "engine/rocks/table_factory.h"
 #include "engine/rocks/table_opener.h"
+#include "engine/rocks/tree_memtable.h"
 
 namespace tallydb::rocks {
 namespace {
@@ -34,6 +35,12 @@ constexpr std::string_view kStagingDirectoryName = "staging";
 
 bool HasDroppedKeyspace(std::span<const Mutation> mutations) {
   return std::ranges::count(mutations, MutationType::kDropKeyspace, &Mutation::type) > 0;
+}
+
+std::vector<KeyPrefix> ListKeyPrefixes(std::span<const Mutation> mutations) {
+  std::vector<KeyPrefix> prefixes(mutations.size());
+  std::ranges::transform(mutations, prefixes.begin(), MakeKeyPrefix, &Mutation::key);
+  return prefixes;
 }
 
 Status AppendToBatch(rocksdb::WriteBatch& batch, std::span<const Mutation> mutations) {
@@ -84,7 +91,8 @@ class RocksDbEngine final : public Engine {
     // The batch is filled directly, which bypasses RocksDB's lock table and write index.
     Branch branch{
         .transaction = std::unique_ptr<rocksdb::Transaction>(transactions_->BeginTransaction({})),
-        .can_drop_keyspace = HasDroppedKeyspace(mutations)};
+        .can_drop_keyspace = HasDroppedKeyspace(mutations),
+        .key_prefixes = ListKeyPrefixes(mutations)};
     {
       const std::lock_guard lock(mutex_);
       if (!branch.transaction->SetName(FormatBranchId(id)).ok()) return MakeBranchExistsError(id);
@@ -106,6 +114,7 @@ class RocksDbEngine final : public Engine {
     ASSIGN_OR_RETURN(const Branch branch, ExtractBranch(id));
     const EmptyRangeCache::WriteScope scope(*empty_ranges_,
                                             branch.transaction->GetWriteBatch()->GetWriteBatch());
+    const UpcomingKeysScope upcoming_keys(branch.key_prefixes);
     RETURN_IF_ERROR(WriteWithIndex(id.position.index,
                                    *branch.transaction->GetCommitTimeWriteBatch(),
                                    [&] { return branch.transaction->Commit(); }));
@@ -262,6 +271,7 @@ class RocksDbEngine final : public Engine {
   struct Branch {
     std::unique_ptr<rocksdb::Transaction> transaction;
     bool can_drop_keyspace = true;
+    std::vector<KeyPrefix> key_prefixes;
   };
 
   rocksdb::Options AddEnvironment(rocksdb::Options options) const {
@@ -365,6 +375,8 @@ class RocksDbEngine final : public Engine {
       RETURN_IF_ERROR(ConvertStatus(batch.Put(MakeIngestedIndexKey(), EncodeIndex(index))));
     }
     const EmptyRangeCache::WriteScope scope(*empty_ranges_, &batch);
+    const std::vector<KeyPrefix> key_prefixes = ListKeyPrefixes(mutations);
+    const UpcomingKeysScope upcoming_keys(key_prefixes);
     RETURN_IF_ERROR(WriteWithIndex(index, batch, [&] { return WriteUnlogged(batch); }));
     return HasDroppedKeyspace(mutations) ? ReloadMetadata().GetStatus() : MakeOkStatus();
   }

@@ -24,7 +24,11 @@ class SharedField {
   std::atomic<T> value_;
 };
 
-using KeyPrefix = unsigned __int128;
+KeyPrefix MakeKeyPrefix(std::string_view user_key) {
+  char padded[sizeof(KeyPrefix)] = {};
+  user_key.copy(padded, sizeof(padded));
+  return KeyPrefix{LoadBigEndian<uint64_t>(padded)} << 64 | LoadBigEndian<uint64_t>(padded + 8);
+}
 
 // Copies of a slot are not atomic, but `entry` always points to some entry.
 struct Slot {
@@ -49,11 +53,9 @@ std::string_view GetInternalKey(const char* entry) {
 
 struct EntryTree::SearchKey {
   explicit SearchKey(std::string_view internal_key)
-      : user_key(GetUserKey(internal_key)), trailer(GetTrailer(internal_key)) {
-    char padded[sizeof(KeyPrefix)] = {};
-    user_key.copy(padded, sizeof(padded));
-    prefix = KeyPrefix{LoadBigEndian<uint64_t>(padded)} << 64 | LoadBigEndian<uint64_t>(padded + 8);
-  }
+      : user_key(GetUserKey(internal_key)),
+        trailer(GetTrailer(internal_key)),
+        prefix(MakeKeyPrefix(user_key)) {}
 
   bool IsAfter(const Slot& slot) const {
     const KeyPrefix slot_prefix = slot.LoadPrefix();
@@ -101,7 +103,8 @@ struct alignas(kCacheLineSizeBytes) EntryTree::Node {
     version.store(version.load(std::memory_order_relaxed) + 1, std::memory_order_release);
   }
 
-  int CountSlotsBefore(const SearchKey& key) const {
+  template <typename Key>
+  int CountSlotsBefore(const Key& key) const {
     int begin = 0;
     int size = slot_count.Load();
     for (; size > 1; size -= size / 2) begin += key.IsAfter(slots[begin + size / 2]) * (size / 2);
@@ -203,6 +206,33 @@ bool EntryTree::TryInsert(const SearchKey& key, const char* entry) {
 void EntryTree::Insert(const char* entry) {
   const SearchKey key(GetInternalKey(entry));
   while (!TryInsert(key, entry)) {
+  }
+}
+
+void EntryTree::PrefetchPaths(std::span<const KeyPrefix> prefixes) const {
+  struct Path {
+    bool IsAfter(const Slot& slot) const { return prefix > slot.LoadPrefix(); }
+
+    KeyPrefix prefix;
+    Node* node;
+  };
+  std::array<Path, kMaximumPrefetchCount> storage;
+  const std::span paths(storage.data(), prefixes.size());
+  Node* const root = root_.load(std::memory_order_acquire);
+  for (size_t index = 0; index < paths.size(); ++index) paths[index] = {prefixes[index], root};
+  // No version is checked: a concurrent writer can only lead a path to another node of its level.
+  for (bool is_at_leaves = paths.empty(); !is_at_leaves;) {
+    is_at_leaves = paths.front().node->is_leaf;
+    for (Path& path : paths) {
+      const int index = path.node->CountSlotsBefore(path);
+      // A search reads the entry of a slot with an equal prefix.
+      if (index < kNodeCapacity && path.node->slots[index].LoadPrefix() == path.prefix) {
+        __builtin_prefetch(path.node->slots[index].entry.Load());
+      }
+      if (is_at_leaves) continue;
+      path.node = path.node->GetChildren()[index].Load();
+      path.node->Prefetch();
+    }
   }
 }
 

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <boost/endian/conversion.hpp>
 #include <cstdint>
+#include <span>
 #include <string_view>
 
 #include "engine/rocks/bump_allocator.h"
@@ -24,6 +25,10 @@ inline uint64_t GetTrailer(std::string_view internal_key) {
       reinterpret_cast<const unsigned char*>(GetUserKey(internal_key).end()));
 }
 
+// The first 16 bytes of a user key as a number, padded with zeros.
+using KeyPrefix = unsigned __int128;
+KeyPrefix MakeKeyPrefix(std::string_view user_key);
+
 // An insert-only B+tree of memtable entries, ordered by user key and then newest first. Nodes hold
 // the first 16 bytes of each key, so a search rarely reads an entry, and costs about two cache
 // misses where a skip list takes twenty. Thread-safe by optimistic lock coupling: a reader writes
@@ -31,6 +36,7 @@ inline uint64_t GetTrailer(std::string_view internal_key) {
 class EntryTree {
  public:
   static constexpr int kNodeCapacity = 31;
+  static constexpr size_t kMaximumPrefetchCount = 16;
   struct Node;
 
   // A consistent copy of one leaf.
@@ -44,6 +50,9 @@ class EntryTree {
 
   // `entry` must outlive the tree, and no entry may have the same internal key.
   void Insert(const char* entry);
+  // Brings the nodes on the paths to at most kMaximumPrefetchCount keys into the CPU cache. The
+  // paths advance together, so their cache misses overlap.
+  void PrefetchPaths(std::span<const KeyPrefix> prefixes) const;
 
   // Copies the leaf that has the last entry before `internal_key`, or else the first leaf, and
   // returns how many of its entries are before `internal_key`.

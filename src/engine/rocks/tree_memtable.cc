@@ -11,6 +11,18 @@ namespace tallydb::rocks {
 namespace {
 
 thread_local rocksdb::SequenceNumber thread_visible_sequence = 0;
+thread_local std::span<const KeyPrefix> unprefetched_keys;
+thread_local size_t prefetched_key_count = 0;  // Not yet inserted.
+
+void PrefetchUpcomingKeys(const EntryTree& tree) {
+  if (unprefetched_keys.empty()) return;
+  if (prefetched_key_count == 0) {
+    prefetched_key_count = std::min(unprefetched_keys.size(), EntryTree::kMaximumPrefetchCount);
+    tree.PrefetchPaths(unprefetched_keys.first(prefetched_key_count));
+    unprefetched_keys = unprefetched_keys.subspan(prefetched_key_count);
+  }
+  --prefetched_key_count;
+}
 
 class TreeIterator : public rocksdb::MemTableRep::Iterator {
  public:
@@ -124,7 +136,10 @@ class TreeMemtable final : public rocksdb::MemTableRep {
   rocksdb::KeyHandle Allocate(const size_t size_bytes, char** buffer) override {
     return *buffer = entries_.Allocate(size_bytes);
   }
-  void Insert(rocksdb::KeyHandle entry) override { tree_.Insert(static_cast<const char*>(entry)); }
+  void Insert(rocksdb::KeyHandle entry) override {
+    PrefetchUpcomingKeys(tree_);
+    tree_.Insert(static_cast<const char*>(entry));
+  }
   void InsertConcurrently(rocksdb::KeyHandle entry) override { Insert(entry); }
 
   bool Contains(const char* entry) const override {
@@ -180,5 +195,12 @@ VisibleSequenceScope::VisibleSequenceScope(rocksdb::SequenceNumber sequence) {
 }
 
 VisibleSequenceScope::~VisibleSequenceScope() { thread_visible_sequence = 0; }
+
+UpcomingKeysScope::UpcomingKeysScope(std::span<const KeyPrefix> prefixes) {
+  unprefetched_keys = prefixes;
+  prefetched_key_count = 0;
+}
+
+UpcomingKeysScope::~UpcomingKeysScope() { unprefetched_keys = {}; }
 
 }  // namespace tallydb::rocks

@@ -4,6 +4,9 @@
 #include <rocksdb/types.h>
 
 #include <memory>
+#include <span>
+
+#include "engine/rocks/entry_tree.h"
 
 namespace tallydb::rocks {
 
@@ -19,6 +22,15 @@ class VisibleSequenceScope {
   explicit VisibleSequenceScope(rocksdb::SequenceNumber sequence);
   VisibleSequenceScope(const VisibleSequenceScope&) = delete;
   ~VisibleSequenceScope();
+};
+
+// Announces the keys that this thread inserts next, in order, so that the memtable can prefetch
+// their nodes. Other insertions only make that useless. `prefixes` must outlive the scope.
+class UpcomingKeysScope {
+ public:
+  explicit UpcomingKeysScope(std::span<const KeyPrefix> prefixes);
+  UpcomingKeysScope(const UpcomingKeysScope&) = delete;
+  ~UpcomingKeysScope();
 };
 
 }  // namespace tallydb::rocks
