@@ -8,7 +8,7 @@ namespace tallydb {
 Status::Status(StatusCode code, std::string message)
     : fields_(new ErrorFields{.code = code, .message = std::move(message)}) {}
 
-void Status::FieldsDeleter::operator()(ErrorFields* fields) const { delete fields; }
+void Status::DeleteFields(ErrorFields* fields) noexcept { delete fields; }
 
 ErrorFields* Status::CloneFields(const ErrorFields& fields) { return new ErrorFields(fields); }
 

@@ -41,11 +41,22 @@ class [[nodiscard]] Status {
   Status() = default;
   Status(StatusCode code, std::string message);
   Status(const Status& other) : fields_(other.fields_ ? CloneFields(*other.fields_) : nullptr) {}
-  Status(Status&&) noexcept = default;
+  // In a large unit GCC stops inlining even these, and then calls the destructor of a moved-from
+  // status. A std::unique_ptr member would not accept the attribute.
+  [[gnu::always_inline]] Status(Status&& other) noexcept : fields_(other.fields_) {
+    other.fields_ = nullptr;
+  }
+  [[gnu::always_inline]] ~Status() {
+    if (fields_ != nullptr) DeleteFields(fields_);
+  }
   Status& operator=(const Status& other) { return *this = Status(other); }
-  Status& operator=(Status&&) noexcept = default;
+  Status& operator=(Status&& other) noexcept {
+    Status previous(std::move(other));
+    std::swap(fields_, previous.fields_);
+    return *this;
+  }
 
-  bool IsOk() const { return fields_ == nullptr; }
+  [[gnu::always_inline]] bool IsOk() const { return fields_ == nullptr; }
   StatusCode GetCode() const { return IsOk() ? StatusCode::kSuccessfulCompletion : fields_->code; }
   std::string_view GetMessage() const { return IsOk() ? std::string_view() : fields_->message; }
   // Both require !IsOk().
@@ -58,12 +69,10 @@ class [[nodiscard]] Status {
   std::string ToString() const;
 
  private:
-  struct FieldsDeleter {
-    void operator()(ErrorFields* fields) const;  // Out of line, to keep success paths small.
-  };
+  [[gnu::cold]] static void DeleteFields(ErrorFields* fields) noexcept;
   static ErrorFields* CloneFields(const ErrorFields& fields);
 
-  std::unique_ptr<ErrorFields, FieldsDeleter> fields_;
+  ErrorFields* fields_ = nullptr;  // Owned.
 };
 
 inline Status MakeOkStatus() { return {}; }
@@ -96,7 +105,7 @@ class [[nodiscard]] Result {
   Result(U&& value)  // NOLINT(bugprone-forwarding-*)
       : value_(std::in_place, std::forward<U>(value)) {}
 
-  bool IsOk() const { return status_.IsOk(); }
+  [[gnu::always_inline]] bool IsOk() const { return status_.IsOk(); }
   const Status& GetStatus() const& { return status_; }
   Status GetStatus() && { return std::move(status_); }
 
