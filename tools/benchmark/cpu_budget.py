@@ -21,7 +21,14 @@ import subprocess
 import time
 from pathlib import Path
 
-from clients import Run, check_ledger, compute_steal_percent, make_bench_command, read_steal_seconds, run_bench
+from clients import (
+    Run,
+    check_ledger,
+    compute_steal_percent,
+    make_bench_command,
+    read_steal_seconds,
+    run_bench,
+)
 from servers import WORKLOAD_DIRECTORY, TallydbServer
 from stage_report import ThreadTimes, find_primary, read_thread_times
 
