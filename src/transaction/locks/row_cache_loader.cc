@@ -66,7 +66,7 @@ void RowCacheLoader::RunStep() {
 }
 
 Result<bool> RowCacheLoader::LoadNextRows(PrimaryState& primary) {
-  if (primary.rows.GetSizeBytes() > capacity_bytes_ - capacity_bytes_ / 16) return false;
+  if (primary.rows.IsNearlyFull()) return false;
   // Each step takes the newest view, because CacheRow refuses the rows of an old one.
   ASSIGN_OR_RETURN(const auto view, primary.GetReadView());
   const std::string keyspace_end = MakeKeyspaceRange(GetKeyspace(next_key_)).end;

@@ -166,6 +166,12 @@ void RowTable::CacheRow(std::string_view key, LogIndex view_index, std::string_v
   shard.cache.RetireEntry(entry, shard.publications->GetPublishedIndex(), shard.capacity_bytes);
 }
 
+bool RowTable::IsNearlyFull() {
+  RowShard& shard = shards_.front();
+  const ShardGuard guard(shard);
+  return shard.cache.GetSizeBytes() >= shard.capacity_bytes - shard.capacity_bytes / 16;
+}
+
 void RowTable::ReleaseLocks(LockOwner& owner, size_t retained_count, LogIndex dependency_index) {
   while (!owner.row_locks.empty() &&
          owner.compacted_lock_count + owner.row_locks.size() > retained_count) {

@@ -114,6 +114,8 @@ class RowTable {
   // Caches the row that a snapshot read has found at `view_index`, unless `key` has an entry or can
   // have a later version. Every writer of `key` must lock it.
   void CacheRow(std::string_view key, LogIndex view_index, std::string_view value);
+  // True if more rows would soon cause evictions. Keys are hashed, so one shard stands for all.
+  bool IsNearlyFull();
 
   // Undoes the acquisitions of `owner` after its first `retained_count`, except compacted ones.
   // Later lockers of those keys depend on `dependency_index`.
