@@ -259,6 +259,7 @@ class StatementScope {
 
   // The number of writes of the transaction.
   uint64_t GetWriteCount() const;
+  uint64_t GetVisibleWriteCount() const { return progress_.visible_write_count; }
   // True if the transaction has written `key` since GetWriteCount returned `write_count`.
   Result<bool> IsWrittenSince(std::string_view key, uint64_t write_count);
   // After kWrittenByStatement or kDeletedByStatement: true if the newest write of `key` is that of

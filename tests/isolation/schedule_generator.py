@@ -165,6 +165,7 @@ TEMPLATES = {
         DECLARE scan CURSOR FOR SELECT * FROM accounts ORDER BY id FOR {mode} {policy}
         DECLARE scan CURSOR FOR SELECT * FROM accounts WHERE id = {key} FOR {mode} {policy}
         DECLARE scan CURSOR WITH HOLD FOR SELECT * FROM accounts WHERE branch = {small} ORDER BY id, balance
+        DECLARE scan CURSOR FOR SELECT count_postings(n), read_total() FROM generate_series(1, 3) n
         FETCH {small} scan
         FETCH ALL scan""",
     "advisory": """

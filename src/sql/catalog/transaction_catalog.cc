@@ -74,18 +74,27 @@ Result<const Catalog*> TransactionCatalog::FindOlderCatalog(StatementScope& stat
   return snapshot_.catalog.get();
 }
 
+void TransactionCatalog::HideNewIndexes(const Table* old_table, const Table& new_table) {
+  const std::set<KeyspaceId> old_keyspaces = ListKeyspaces(old_table, false);
+  const size_t hidden_count = hidden_index_ids_.size();
+  for (const Index& index : new_table.indexes) {
+    if (!old_keyspaces.contains(index.keyspace)) hidden_index_ids_.insert(index.id);
+  }
+  if (hidden_index_ids_.size() > hidden_count) MergeChanges();
+}
+
 Status TransactionCatalog::CheckSnapshotCoversTable(StatementScope& statement, ObjectId table_id) {
+  if (statement.GetVisibleWriteCount() < schema_write_count_) {
+    if (const Table* table = catalog_->FindTable(table_id))
+      HideNewIndexes(committed_.catalog->FindTable(table_id), *table);
+  }
   ASSIGN_OR_RETURN(const Catalog* old_catalog, FindOlderCatalog(statement));
   if (old_catalog == nullptr) return MakeOkStatus();
   const Table* old_table = old_catalog->FindTable(table_id);
   const Table* new_table = committed_.catalog->FindTable(table_id);
   if (old_table == nullptr || new_table == nullptr) return MakeOkStatus();
   if (old_table->keyspace == new_table->keyspace) {
-    const std::set<KeyspaceId> old_keyspaces = ListKeyspaces(old_table, false);
-    for (const Index& index : new_table->indexes) {
-      if (!old_keyspaces.contains(index.keyspace) && hidden_index_ids_.insert(index.id).second)
-        MergeChanges();
-    }
+    HideNewIndexes(old_table, *new_table);
     return MakeOkStatus();
   }
   return MakeError(StatusCode::kSerializationFailure,

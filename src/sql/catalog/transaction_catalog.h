@@ -72,12 +72,16 @@ class TransactionCatalog {
   void Put(CatalogObject object);
   void Remove(ObjectId id);
 
+  // Call after DDL. A statement that does not see these writes must not read a new index.
+  void SetSchemaWriteCount(uint64_t write_count) { schema_write_count_ = write_count; }
+
   const Changes& GetChanges() const { return changes_; }
   void RestoreChanges(const Changes& changes);
   // Call immediately before Commit or Prepare.
   Status WriteChanges();
   // Call when the transaction has ended.
   void DiscardChanges() {
+    schema_write_count_ = 0;
     if (changes_.objects.empty() && hidden_index_ids_.empty()) return;
     changes_ = {};
     hidden_index_ids_.clear();
@@ -99,6 +103,8 @@ class TransactionCatalog {
   Status Load(StatementScope& statement, ReadScope scope);
   void ChangeObject(ObjectId id, std::shared_ptr<const CatalogObject> object);
   void MergeChanges();
+  // `old_table` can be null.
+  void HideNewIndexes(const Table* old_table, const Table& new_table);
 
   CatalogCache& cache_;
   TransactionConnection& connection_;
@@ -106,6 +112,7 @@ class TransactionCatalog {
   CatalogVersion committed_;
   CatalogVersion snapshot_;  // The last one that CheckSnapshotCoversTable needed.
   Changes changes_;
+  uint64_t schema_write_count_ = 0;
   std::set<ObjectId> hidden_index_ids_;  // From CheckSnapshotCoversTable.
   std::shared_ptr<const Catalog> catalog_;
   PathSource path_source_;  // Of `catalog_`.

@@ -145,6 +145,7 @@ Result<std::string> RunSchemaCommand(SessionContext& context, PortalTable& porta
   RETURN_IF_ERROR(command.execute(editor, node));
   RETURN_IF_ERROR(editor.FinishStatement());
   RETURN_IF_ERROR(guard.CheckTablesAreUnchanged(command.tag));
+  context.GetTransactionCatalog().SetSchemaWriteCount(statement.GetScope().GetWriteCount());
   statement.End();
   if (command.is_nontransactional) RETURN_IF_ERROR(CommitTransaction(context, portals));
   return std::string(command.tag);
