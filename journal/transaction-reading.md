@@ -6,8 +6,9 @@ Each passed its own tests. The schedule generator used none of the first three, 
 **Method.** A reader who had written none of it read `transaction/`, `pgwire/`, `sql/session/`, `sql/copy/`, the writing half of
 `sql/executor/` and `planner/commuting_update` whole, and listed what each shortcut assumes. PostgreSQL's behavior came from running
 about 70 schedules on both servers, not from its source. There were three passes; they found 18, 6 and 1 defects.
+The last finding came from seed 18,104 of the transaction simulator.
 
-## The 25 findings
+## The 26 findings
 
 "Ran" means that the defect was reproduced before its fix. The others were derived from the code, and have a test of the fixed behavior.
 
@@ -38,6 +39,7 @@ about 70 schedules on both servers, not from its source. There were three passes
 | 23 | The node's catalog version | It is as new as every snapshot | A sum saw half of a transaction that created a partition | Once |
 | 24 | At READ COMMITTED the snapshot follows the table locks | Not a `STABLE` function | It read a newer index as empty | Yes |
 | 25 | The same | The index is not an own later one | The same | Yes |
+| 26 | A probe reads its version, and then the row | No commit in between, which a probe does not prevent | A duplicate key that the snapshot lacks gave no 40001 | Yes |
 
 Three more were fixed by their authors during the reading: `COPY TO` read the table of that name in `public`, errors named that schema,
 and a prepared statement kept its authorization for another role.
@@ -81,4 +83,5 @@ schedules differed in this way). A later lock needs a new plan in the middle of 
   that resume together is still broad (3% of the schedules), and had hidden finding 19.
 - Since 0.1.0, eleven tests of these layers were removed. Two expected 40001 after a key change, and have stricter successors. Nine tested
   automatic deferral; the two about increments beside `KEY SHARE` had no successor, and now have one.
-- The transaction simulator found 33 of its 34 planted bugs within 3,000 seeds; `promotion_omits_deltas` needed 2,355. PLANTED
+- The transaction simulator found 33 of its 34 planted bugs within 3,000 seeds; `promotion_omits_deltas` needed 2,355. It missed
+  `read_joins_started_round`, whose code has since been replaced; the new form fails at seed 16.

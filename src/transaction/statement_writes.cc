@@ -174,6 +174,9 @@ Result<LockedRowState> StatementScope::AcquireAndReadRow(Transaction& transactio
       CHECK(version.write_index <= publications.GetPublishedIndex() || publications.IsStopped(),
             "the pending version at index {} is not cached", version.write_index);
       ASSIGN_OR_RETURN(is_present, ReadPublishedRow(connection_, key, value, attempt->lock));
+      if (read.is_probe) {  // It excludes no writer, so the row can be newer than `version`.
+        ASSIGN_OR_RETURN(version.write_index, connection_.GetPublishedIndex());
+      }
     }
   }
   if (checks_snapshot) {
