@@ -85,8 +85,26 @@ reads gave no measurable throughput.
 
 The same machine does 31,000 commits/s on a small ledger. At 20 GB the event loops are 90% busy or runnable while 30% of the CPU is
 idle, and the profile is flat: lookups are under a third of the loops' time, and wakeups are the largest single item. A miss costs a
-failed lookup, two wakeups and a second lookup on another thread, and a pipe round trip takes 70 µs on these machines. The next
-step would be to submit the read from the event loop with io_uring and to resume the fiber there.
+failed lookup, two wakeups and a second lookup on another thread, and a pipe round trip takes 70 µs on these machines.
+
+## Waiting for the disk on the event loop
+
+A lookup that misses now submits that one read through io_uring, suspends its fiber, and starts again. Suspending inside RocksDB would save the repeated
+lookups, but its thread-local `SuperVersion` fails an assertion when a second lookup starts on the same thread.
+
+100 million rows (10 GB) in 530 MiB, `transfer` from 256 connections, runs of 5 to 6 s:
+
+| Variant | Commits/s | Server CPU per commit (µs) |
+|---|---|---|
+| Blocking pool, 4 event loops (the default on 8 cores) | 8,800-13,100, median 11,800 | 389-534 |
+| io_uring, 4 event loops | 11,200-13,000, median 12,700 | 345-412 |
+| Blocking pool, 6 event loops | 11,300-12,600 | 418-460 |
+| io_uring, 6 event loops | 15,000-16,500 | 343-372 |
+| The same with 90% of the block cache reserved for filters; also with `memory_budget_mb=400` | 14,100-16,900; 15,800-16,800 | 322-421 |
+| No memory limit, 4 event loops | 23,600-25,000 | 200-205 |
+
+Futex calls fell from 15% of the server's time to 3%. The loops now do all the work, so their number matters: with four they are 99% busy while a quarter of
+the CPU is idle. Of the server's time, 16% is the kernel's buffered read (page allocation, cgroup charge and the exit to the hypervisor) and 18% is sending replies.
 
 ## Compaction debt in a bulk load
 

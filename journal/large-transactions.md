@@ -125,3 +125,15 @@ so a block that the cache had dropped meanwhile repeated the readahead. That exp
 slowest scan of two tests on 8 cores took 13 s.
 
 In `make test-long` on 32 cores (c6a0c7f), all 20 tests passed in 22 minutes, three at a time, in 124 to 260 s each.
+
+## Many large commits at once
+
+150 concurrent decisions of 2.2 MB each stalled all commits for 5 s and caused an election: each is an ingestion, which flushes the memtable twice.
+One run each, on a loaded 32-core machine:
+
+| Variant | All decisions (s) | Slowest small commit (s) |
+|---|---|---|
+| Admit one at a time, once level 0 has fewer than 12 files | 180 | 0.2 |
+| Also apply a write of up to an eighth of a memtable as one atomic batch | 3.6 | Under 0.05 |
+
+**Wrong guess:** that admission alone would do. An ingestion adds about ten files to level 0, so every commit waited for a compaction of the whole base level.

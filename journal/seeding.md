@@ -26,3 +26,23 @@ Two consequences needed code:
 
 A seed from a candidate to a voter with a damaged log used to leave three voters without a primary, if the primary restarted just after the
 installation. The voter now catches up at the start of its seed.
+
+## Yielding to commits
+
+[docs/capacity.md](../docs/capacity.md#seeding) describes the machines. The donor now is a replica, and reads with `O_DIRECT`. Which of these changes removed the
+18 s was not isolated. Under load a request is 128 KiB, and the receiver syncs each MiB. The first two rows rebuilt a voter that kept its log, against 14 ms
+(19 ms with both limits) for four healthy voters.
+
+| Requests in flight under load | MB/s without limits | p99 (ms) | MB/s with both limits | p99 (ms) |
+|---|---|---|---|---|
+| One per 2 ms of the shortest round trip; the donor was the primary | 24-38 | 13-19 | 30 | 20-22 |
+| More while the median round trip is within 2 ms of the shortest | 33-47 | 13-15 | 16 | 14-16 |
+| The same, within 2 ms and half the shortest round trip. Chosen | 50 | See the link | 44 | See the link |
+
+**Wrong guess:** that 2 ms is a generous target. The tunnel's jitter alone exceeds it, so the second variant stayed at one request.
+
+## One discarded engine at a time
+
+The first version let each node that lacked space discard its damaged engine as soon as it had a donor. Several nodes with different damaged files could then
+remove the last intact copies of some rows. A committed authorization would serialize that, but it needs a new entry type and a primary. Instead a node sets
+a flag and asks every other voter for its flag. The cost is that a dead voter blocks the discard until it is replaced.

@@ -1,5 +1,5 @@
 tallydb_add_component(base DEPENDS
   absl::any_invocable absl::btree absl::cleanup absl::flat_hash_map absl::flat_hash_set
   absl::function_ref absl::inlined_vector absl::strings absl::time Boost::context fmt::fmt
-  ICU::uc GnuTLS::GnuTLS OpenSSL::Crypto spdlog::spdlog Threads::Threads
+  ICU::uc GnuTLS::GnuTLS OpenSSL::Crypto spdlog::spdlog Threads::Threads uring
   TEST_DEPENDS OpenSSL::SSL)

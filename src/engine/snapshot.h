@@ -10,7 +10,12 @@
 namespace tallydb {
 
 // Event loops read with kCacheOnly first, and repeat a miss with kAllowDisk on the blocking pool.
-enum class ReadTier : uint8_t { kCacheOnly, kAllowDisk };
+enum class ReadTier : uint8_t {
+  kCacheOnly,
+  kAllowDisk,
+  // Only for Get. As kCacheOnly, but can suspend the calling fiber for a few disk reads.
+  kAllowSuspension,
+};
 
 enum class ReadOutcome : uint8_t { kFound, kNotFound, kNeedsDisk };
 

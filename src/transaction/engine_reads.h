@@ -23,7 +23,10 @@ Result<bool> ReadWithoutBlocking(Read read) {
 
 inline Result<bool> ReadEngineRow(const EngineSnapshot& snapshot, std::string_view key,
                                   std::string& value) {
-  return ReadWithoutBlocking([&](ReadTier tier) { return snapshot.Get(key, tier, value); });
+  return ReadWithoutBlocking([&](ReadTier tier) {
+    return snapshot.Get(key, tier == ReadTier::kCacheOnly ? ReadTier::kAllowSuspension : tier,
+                        value);
+  });
 }
 
 inline Result<bool> AdvanceEngineCursor(EngineCursor& cursor) {

@@ -2,14 +2,18 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <liburing.h>
 #include <unistd.h>
 
 #include <atomic>
 #include <filesystem>
+#include <latch>
 #include <random>
 #include <thread>
 
 #include "base/clock.h"
+#include "base/event_loop.h"
+#include "base/fiber.h"
 #include "base/state_file.h"
 #include "base/testing/status_assertions.h"
 #include "base/testing/temporary_directory.h"
@@ -219,6 +223,15 @@ class RocksFaultTest : public ::testing::Test {
                   ->Write(offset, bytes));
   }
 
+  void ReopenWithoutPageCache() {
+    ASSERT_OK(Open());
+    for (const std::string& path : ListFiles(".sst")) {
+      const int descriptor = open(path.c_str(), O_RDONLY);
+      posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
+      close(descriptor);
+    }
+  }
+
   // Leaves all rows in several files of one level below level 0.
   void CreateSortedRun() {
     options_.target_file_size_base = 32 << 10;
@@ -382,20 +395,43 @@ TEST_F(RocksFaultTest, CompactionFailsInsteadOfDroppingADamagedFile) {
 TEST_F(RocksFaultTest, ReadsAreCompleteAfterPageCacheMisses) {
   CreateSortedRun();
   const RowList expected = ReplayInModel(150);
-  const auto reopen_without_cache = [&] {
-    ASSERT_OK(Open());
-    for (const std::string& path : ListFiles(".sst")) {
-      const int descriptor = open(path.c_str(), O_RDONLY);
-      posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
-      close(descriptor);
-    }
-  };
-  reopen_without_cache();
+  ReopenWithoutPageCache();
   EXPECT_TRUE(GetValueOrAbort(ScanRows(*engine_->TakeSnapshot())) == expected);
-  reopen_without_cache();
+  ReopenWithoutPageCache();
   const auto snapshot = engine_->TakeSnapshot();
   for (const auto& [key, value] : expected)
     ASSERT_EQ(GetValueOrAbort(ReadRow(*snapshot, key)), value);
+}
+
+TEST_F(RocksFaultTest, ConcurrentFibersReadColdRowsWithoutAnotherThread) {
+  io_uring ring{};
+  if (io_uring_queue_init(1, &ring, IORING_SETUP_COOP_TASKRUN) != 0) GTEST_SKIP() << "no io_uring";
+  io_uring_queue_exit(&ring);
+  CreateSortedRun();
+  const RowList expected = ReplayInModel(150);
+  ReopenWithoutPageCache();
+  if (IsPageCacheInaccessible()) GTEST_SKIP() << "no RWF_NOWAIT";
+  const auto snapshot = engine_->TakeSnapshot();
+  std::string absent_value;
+  while (GetValueOrAbort(snapshot->Get(MakeKey(KeyspaceId{30000}), ReadTier::kCacheOnly,
+                                       absent_value)) == ReadOutcome::kNeedsDisk) {
+    std::this_thread::yield();  // The table files are being opened.
+  }
+
+  constexpr size_t kFiberCount = 50;
+  std::latch finished_fibers(kFiberCount);
+  EventLoop loop("reader");
+  for (size_t number = 0; number < kFiberCount; ++number) {
+    const auto read_row = [&, row = expected[number * expected.size() / kFiberCount]] {
+      std::string value;
+      EXPECT_EQ(GetValueOrAbort(snapshot->Get(row.first, ReadTier::kAllowSuspension, value)),
+                ReadOutcome::kFound);
+      EXPECT_EQ(value, row.second);
+      finished_fibers.count_down();
+    };
+    loop.Post([read_row] { StartFiber(read_row); });
+  }
+  finished_fibers.wait();
 }
 
 TEST_F(RocksFaultTest, PointReadStartsNoReadAfterItsFirstPageCacheMiss) {

@@ -29,6 +29,7 @@ thread_local RepeatableReadScope::Reads* repeatable_reads = nullptr;
 thread_local bool is_in_read_scope = false;
 thread_local int read_error_number = 0;
 thread_local bool is_cache_only = false;
+thread_local MissedRead missed_read;
 thread_local bool has_cache_miss = false;
 thread_local bool stops_at_cache_miss = false;
 thread_local size_t current_readahead_bytes = 0;
@@ -115,7 +116,6 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
         path_(std::move(path)),
         latch_(std::move(latch)),
         damage_(std::move(damage)) {}
-  ~TableFile() override { close(descriptor_); }
 
   IOStatus Read(uint64_t offset, size_t size_bytes, const IOOptions& /*options*/, Slice* result,
                 char* buffer, IODebugContext* /*debug*/) const override {
@@ -148,6 +148,9 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
         total_bytes += read_bytes;
       } else if (is_cache_only) {
         has_cache_miss = true;
+        if (stops_at_cache_miss && !is_page_cache_inaccessible) {
+          missed_read = {descriptor_owner_, offset, size_bytes};
+        }
         return IOStatus::Busy();
       } else if (read_bytes == 0) {
         break;
@@ -184,6 +187,8 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
   }
 
   const int descriptor_;
+  const std::shared_ptr<const UniqueDescriptor> descriptor_owner_ =
+      std::make_shared<const UniqueDescriptor>(descriptor_);
   const std::string path_;
   const std::shared_ptr<ErrorLatch> latch_;
   const std::shared_ptr<DamageTracker> damage_;
@@ -325,6 +330,8 @@ RepeatableReadScope::~RepeatableReadScope() { repeatable_reads = nullptr; }
 bool IsPageCacheInaccessible() { return is_page_cache_inaccessible; }
 
 bool ReadTierScope::NeedsDisk() const { return has_cache_miss; }
+
+MissedRead ReadTierScope::TakeMissedRead() const { return std::exchange(missed_read, {}); }
 
 Status ReadTierScope::GetReadError() const {
   if (read_error_number == 0) [[likely]] {

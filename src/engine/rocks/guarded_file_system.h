@@ -7,6 +7,7 @@
 #include <string>
 #include <tuple>
 
+#include "base/socket.h"
 #include "engine/rocks/damage_tracker.h"
 #include "engine/rocks/error_latch.h"
 #include "engine/snapshot.h"
@@ -28,6 +29,13 @@ std::shared_ptr<rocksdb::FileSystem> CreateGuardedFileSystem(
     const std::shared_ptr<rocksdb::FileSystem>& base, std::shared_ptr<ErrorLatch> latch,
     std::shared_ptr<DamageTracker> damage);
 
+// A read that the page cache could not serve.
+struct MissedRead {
+  std::shared_ptr<const UniqueDescriptor> file;  // Stays open although a compaction deletes it.
+  uint64_t offset = 0;
+  size_t size_bytes = 0;
+};
+
 // With kCacheOnly, the calling thread's table reads fail unless the page cache holds the data.
 // Unlike RocksDB's kBlockCacheTier, this serves page cache hits without a change of thread.
 class ReadTierScope {
@@ -44,6 +52,8 @@ class ReadTierScope {
 
   // True if a read failed because of kCacheOnly; the operation's result must then be discarded.
   bool NeedsDisk() const;
+  // Requires a PointRead for which NeedsDisk is true. `file` is null if waiting would not help.
+  MissedRead TakeMissedRead() const;
   // The error of a read that failed on the disk, whatever RocksDB has made of it, or OK.
   Status GetReadError() const;
 };

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/page_cache_wait.h"
 #include "engine/engine_common.h"
 #include "engine/rocks/guarded_file_system.h"
 #include "engine/rocks/tree_memtable.h"
@@ -16,6 +17,8 @@ namespace {
 constexpr uint64_t kSkippedVersionLimit = 2000;
 // A forward step that passes this many tombstones reports its range to the EmptyRangeCache.
 constexpr uint64_t kEmptyRangeTombstoneCount = 32;
+// A filter, an index and a data block in each of two levels.
+constexpr int kMaximumSuspensionCount = 6;
 constexpr size_t kMaximumReadaheadBytes = 1 << 20;
 // After this size a scan adds no blocks to the cache, where they would evict those in use.
 constexpr size_t kMaximumCachedScanSizeBytes = 4 << 20;
@@ -369,7 +372,23 @@ class Snapshot final : public EngineSnapshot, private Reader {
     return size_bytes;
   }
 
+  // The fiber cannot be suspended inside RocksDB, which has thread-local state, so the lookup is
+  // repeated after each disk read. See journal/large-data.md.
   Result<ReadOutcome> Get(std::string_view key, ReadTier tier, std::string& value) const override {
+    const bool can_suspend = tier == ReadTier::kAllowSuspension;
+    for (int read_count = 0;; ++read_count) {
+      MissedRead miss;
+      Result<ReadOutcome> outcome =
+          LookUpKey(key, can_suspend ? ReadTier::kCacheOnly : tier, value, miss);
+      if (!miss.file || !can_suspend || read_count == kMaximumSuspensionCount ||
+          !TryWaitForPageCache(miss.file->Get(), miss.offset, miss.size_bytes)) {
+        return outcome;
+      }
+    }
+  }
+
+  Result<ReadOutcome> LookUpKey(std::string_view key, ReadTier tier, std::string& value,
+                                MissedRead& miss) const {
     const auto access = context_.registry->AcquireAccess();
     if (!access) return MakeEngineClosedError();
     if (context_.IsHidden(key)) return ReadOutcome::kNotFound;
@@ -383,7 +402,10 @@ class Snapshot final : public EngineSnapshot, private Reader {
         key.size() < kKeyspacePrefixSizeBytes || GetKeyspace(key) != kChunkKeyspace;
     const rocksdb::Status status =
         context_.database.Get(options, context_.database.DefaultColumnFamily(), key, &found);
-    if (scope.NeedsDisk()) return ReadOutcome::kNeedsDisk;
+    if (scope.NeedsDisk()) {
+      miss = scope.TakeMissedRead();
+      return ReadOutcome::kNeedsDisk;
+    }
     RETURN_IF_ERROR(scope.GetReadError());
     if (status.IsNotFound()) return ReadOutcome::kNotFound;
     RETURN_IF_ERROR(context_.damage->ConvertReadStatus(status));
