@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "sql/executor/large_hash_tables.h"
 #include "sql/executor/operators.h"
 #include "sql/executor/record_sorter.h"
 #include "sql/types/row_codec.h"
@@ -78,7 +79,7 @@ class Aggregate final : public BasicOperator<AggregatePlan> {
 
   void ClearGroups() {
     constexpr size_t kMaximumRetainedGroupCount = 16;
-    group_indexes_.clear();
+    ClearHashTable(group_indexes_);
     group_key_rows_.clear();
     states_.clear();
     if (group_key_rows_.capacity() > kMaximumRetainedGroupCount) {
@@ -119,6 +120,7 @@ class Aggregate final : public BasicOperator<AggregatePlan> {
       return overflow_rows_.Add({key_, payload_});
     }
     const size_t group_index = group_key_rows_.size();
+    ReserveNextEntry(group_indexes_);
     group_indexes_.emplace(key_, group_index);
     state_size_bytes_ += key_.size();
     AddGroup();

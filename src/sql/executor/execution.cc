@@ -128,6 +128,7 @@ void Execution::End() {
   for (CommonTableState& table : common_tables_) table = {};
   trigger_queue_.Clear();
   user_triggers_.Clear();
+  if (!lookup_estimates_.empty()) lookup_estimates_.clear();
   evaluator_.End();
 }
 

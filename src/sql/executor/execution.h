@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -75,6 +76,14 @@ class Execution final : private Evaluator::SubqueryRunner {
     read_cost_limit_ = UINT64_MAX;
     return read_cost_observer_->HandleReadCostLimit();
   }
+  // Replaces lookup.estimate for the rest of the execution.
+  void SetLookupEstimate(const HashLookupPlan& lookup, LookupEstimate estimate) {
+    lookup_estimates_[&lookup] = estimate;
+  }
+  LookupEstimate GetLookupEstimate(const HashLookupPlan& lookup) const {
+    const auto entry = lookup_estimates_.find(&lookup);
+    return entry != lookup_estimates_.end() ? entry->second : lookup.estimate;
+  }
   // Empty unless the plan is_explain_analyze.
   PlanProfile& GetProfile() { return profile_; }
 
@@ -123,6 +132,7 @@ class Execution final : private Evaluator::SubqueryRunner {
   uint64_t sequential_cost_ = 0;
   uint64_t read_cost_limit_ = UINT64_MAX;
   ReadCostObserver* read_cost_observer_ = nullptr;
+  std::map<const HashLookupPlan*, LookupEstimate> lookup_estimates_;
   PlanProfile profile_;
   int creation_depth_ = 0;  // The nesting of CreateOperator calls.
 };

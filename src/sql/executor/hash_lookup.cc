@@ -106,14 +106,13 @@ class HashLookup final : public BasicOperator<HashLookupPlan> {
     return counted_row_count_ >= row_count;
   }
 
-  bool IsBuildCheaperByEstimate() const {
+  bool IsBuildCheaper(LookupEstimate estimate) const {
     // Bounds the wasted build if the estimate of the lookups is too high.
     constexpr double kMaximumEstimateFactor = 64;
-    const double factor =
-        std::clamp(node_.expected_lookup_count / static_cast<double>(lookup_count_ + 1), 1.0,
-                   kMaximumEstimateFactor);
+    const double factor = std::clamp(estimate.lookup_count / static_cast<double>(lookup_count_ + 1),
+                                     1.0, kMaximumEstimateFactor);
     return static_cast<double>(index_cost_) * factor >
-           std::max(node_.expected_build_cost, static_cast<double>(build_cost_));
+           std::max(estimate.build_cost, static_cast<double>(build_cost_));
   }
 
   // With an index, the build may cost as much as the lookups have, or are expected to for the rows
@@ -125,7 +124,8 @@ class HashLookup final : public BasicOperator<HashLookupPlan> {
         execution_.GetStatement().GetIsolationLevel() == IsolationLevel::kSerializable) {
       return false;
     }
-    if (node_.expected_build_cost > 0) return IsBuildCheaperByEstimate();
+    const LookupEstimate estimate = execution_.GetLookupEstimate(node_);
+    if (estimate.build_cost > 0) return IsBuildCheaper(estimate);
     if (build_cost_ < index_cost_) return true;
     if (build_cost_ >= index_cost_ * kMaximumProjectionFactor) return false;
     const uint64_t mean_lookup_cost = index_cost_ / std::max<uint64_t>(lookup_count_, 1) + 1;

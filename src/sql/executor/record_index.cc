@@ -1,5 +1,6 @@
 #include "sql/executor/record_index.h"
 
+#include "sql/executor/large_hash_tables.h"
 #include "transaction/statement_scope.h"
 
 namespace tallydb::sql {
@@ -17,6 +18,7 @@ Status RecordIndex::Add(Record record) {
   if (is_full_) return sorter_.Add(record);
   Entry* entry = arena_.AllocateArray<Entry>(1).data();
   entry->payload = arena_.CopyBytes(record.payload);
+  ReserveNextEntry(chains_);
   Chain& chain = chains_[ToAbslView(record.key)];
   if (chain.first == nullptr) key_size_bytes_ += record.key.size();
   (chain.first == nullptr ? chain.first : chain.last->next) = entry;
@@ -85,7 +87,8 @@ Result<bool> RecordIndex::ReadNext(std::string_view& payload) {
 }
 
 void RecordIndex::ClearEntries() {
-  chains_ = ChainMap();
+  ClearHashTable(chains_);
+  chains_.rehash(0);
   key_size_bytes_ = 0;
   arena_.Reset();
   reservation_.Release();

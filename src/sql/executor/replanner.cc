@@ -12,11 +12,19 @@ namespace {
 // More than the cost of planning with statistics, and than that of 100 rows of a secondary index.
 constexpr uint64_t kUnplannedReadCost = 2400;
 
+// After a restart, this many executions plan at once. That costs about as much as another restart.
+constexpr int64_t kPlanningCountAfterRestart = 4;
+
+struct PlanShape {
+  std::string text;
+  std::vector<const HashLookupPlan*> lookups;
+};
+
 // Describes the work of `node`, except for conditions, which the binding of parameters simplifies.
-void AppendPlanShape(const PlanNode& node, std::string& shape) {
+void AppendPlanShape(const PlanNode& node, PlanShape& shape) {
   if (node.Is<FilterPlan>()) return AppendPlanShape(*node.inputs[0], shape);
-  shape += fmt::format("({} ", node.payload.index());
-  shape += VisitPayload(
+  shape.text += fmt::format("({} ", node.payload.index());
+  shape.text += VisitPayload(
       node,
       [](const TableScanPlan& scan) {
         const AccessPath& path = scan.access;
@@ -25,17 +33,15 @@ void AppendPlanShape(const PlanNode& node, std::string& shape) {
                            path.lower_bound.value != nullptr, path.upper_bound.value != nullptr,
                            path.is_backward);
       },
-      [](const HashLookupPlan& lookup) {
-        return fmt::to_string(lookup.expected_lookup_count > kUnplannedReadCost);
-      },
       [](const AggregatePlan& aggregate) { return fmt::to_string(aggregate.is_input_sorted); },
       [](const auto&) { return std::string(); });
+  if (node.Is<HashLookupPlan>()) shape.lookups.push_back(&node.As<HashLookupPlan>());
   for (const PlanNode* input : node.inputs) AppendPlanShape(*input, shape);
-  shape += ')';
+  shape.text += ')';
 }
 
-std::string DescribePlanShape(const StatementPlan& plan) {
-  std::string shape;
+PlanShape DescribePlanShape(const StatementPlan& plan) {
+  PlanShape shape;
   for (const PlanNode* root : plan.query_plans) {
     if (root != nullptr) AppendPlanShape(*root, shape);
   }
@@ -64,9 +70,10 @@ Status Replanner::Start(bool delays_rows) {
   // The first row or lock could come too early for a restart.
   can_plan_early_ = plan.has_guessed &&
                     !(delays_rows && CanInline(*plan.statement.root) && !plan.has_modification);
-  if (plan.is_explain ||
-      (can_plan_early_ && plan.early_planning_count.load(std::memory_order_relaxed) > 0)) {
-    plan.early_planning_count.fetch_sub(1, std::memory_order_relaxed);
+  if (plan.is_explain || (can_plan_early_ && !plan.has_planned_early) ||
+      plan.early_planning_count > 0) {
+    plan.has_planned_early = true;
+    --plan.early_planning_count;
     return PlanByCost(/*has_read_much=*/false);
   }
   is_watching_ = true;
@@ -78,7 +85,7 @@ Status Replanner::Start(bool delays_rows) {
 void Replanner::Finish() {
   const auto count = static_cast<int64_t>(execution_.GetReadCost() / kUnplannedReadCost);
   if (std::exchange(can_plan_early_, false) && count > 0)
-    execution_.GetPlan().early_planning_count.store(count, std::memory_order_relaxed);
+    execution_.GetPlan().early_planning_count = count;
 }
 
 Status Replanner::HandleReadCostLimit() {
@@ -108,9 +115,19 @@ Status Replanner::PlanByCost(bool has_read_much) {
        .keeps_rules = keeps_rules});
   RETURN_IF_ERROR(statistics.GetStatus());
   // A bound parameter can fail in a branch that the execution would never reach.
-  if (!new_plan.IsOk() ||
-      (has_read_much && DescribePlanShape(**new_plan) == DescribePlanShape(plan)))
-    return {};
+  if (!new_plan.IsOk()) return {};
+  if (has_read_much) {
+    const PlanShape shape = DescribePlanShape(plan);
+    const PlanShape new_shape = DescribePlanShape(**new_plan);
+    if (shape.text == new_shape.text) {
+      for (size_t index = 0; index < shape.lookups.size(); ++index) {
+        execution_.SetLookupEstimate(*shape.lookups[index], new_shape.lookups[index]->estimate);
+      }
+      return {};
+    }
+    plan.early_planning_count = kPlanningCountAfterRestart;
+    can_plan_early_ = false;
+  }
   replacement_ = *std::move(new_plan);
   return MakeError(StatusCode::kInternalError,
                    "the execution has been replaced by that of another plan");

@@ -327,8 +327,7 @@ class JoinPlanner {
     lookup->inputs.push_back(probe.node);
     lookup->As<HashLookupPlan>().conditions = input.node->GetFilterConditions();
     if (!step.is_correlated) {
-      lookup->As<HashLookupPlan>().expected_lookup_count = step.outer_row_count;
-      lookup->As<HashLookupPlan>().expected_build_cost = step.build_cost;
+      lookup->As<HashLookupPlan>().estimate = {step.outer_row_count, step.build_cost};
     }
     return PlannedSource{planner_.MakeFilter(lookup, step.probe_conditions)};
   }

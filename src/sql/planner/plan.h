@@ -150,6 +150,11 @@ struct JoinPlan {
   SortPlan outer_sort;
 };
 
+struct LookupEstimate {
+  double lookup_count = 0;
+  double build_cost = 0;
+};
+
 // Stores its input by `keys`. Each time it is opened it produces the rows whose keys equal
 // `values`, and possibly others, so a filter above repeats the comparison. With inputs[1], an
 // index scan for the same rows, it uses that until it has stored the rows that pass `conditions`.
@@ -161,9 +166,7 @@ struct HashLookupPlan {
   bool matches_nulls = false;  // A NULL on either side matches every key.
   // If set, it is expected to be opened once per row of this table. Only a cost hint.
   const Table* driving_table = nullptr;
-  // If the plan has estimates, these replace `driving_table`.
-  double expected_lookup_count = 0;
-  double expected_build_cost = 0;
+  LookupEstimate estimate;  // If it is set, it replaces `driving_table`.
   std::vector<SlotIndex> stored_slots;
   // Stored rows stay valid while these slots, which the input reads from outside, are unchanged.
   std::vector<SlotIndex> outer_slots;
@@ -258,7 +261,7 @@ decltype(auto) VisitPayload(Node& node, Handlers... handlers) {
 
 struct CostInputs;
 
-// Immutable once it is built, except for its atomic member.
+// Immutable once it is built, except for its atomic members.
 struct StatementPlan : std::enable_shared_from_this<StatementPlan> {
   uint64_t id = 0;                         // Unique in the process.
   std::shared_ptr<const Catalog> catalog;  // If set, it keeps the tables of `statement` alive.
@@ -283,7 +286,8 @@ struct StatementPlan : std::enable_shared_from_this<StatementPlan> {
   // again.
   std::function<Result<std::shared_ptr<const StatementPlan>>(const CostInputs&)> plan_by_cost;
   // The number of further executions that call plan_by_cost before they start; see Replanner.
-  mutable std::atomic<int64_t> early_planning_count = 1;
+  mutable std::atomic<int64_t> early_planning_count = 0;
+  mutable std::atomic<bool> has_planned_early = false;
 
   const PlanNode& GetPlan(const Query& query) const { return *query_plans[query.index]; }
 };
