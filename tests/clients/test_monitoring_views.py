@@ -102,6 +102,8 @@ def test_prepare_of_a_dropped_role_does_not_fail_a_recovery_scan(single_node_gro
 
         query = "SELECT gid, owner, pg_has_role(current_user, owner, 'member') FROM pg_prepared_xacts"
         assert fetch_rows(connection, query) == [("teller-1", None, None)]
+        with pytest.raises(psycopg.errors.ObjectInUse):
+            connection.execute("CREATE USER teller")
         connection.execute("ROLLBACK PREPARED 'teller-1'")
 
 

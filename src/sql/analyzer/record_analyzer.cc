@@ -129,6 +129,7 @@ Result<std::vector<ExpandedField>> ExpandFields(Scope& scope, const ParseNode& n
     if (variable != nullptr) return ExpandRecord(scope.builder, variable);
     ASSIGN_OR_RETURN(std::vector<ScopeColumn> columns, scope.ExpandStar(fields));
     std::vector<ExpandedField> expanded;
+    expanded.reserve(columns.size());
     for (ScopeColumn& column : columns) {
       expanded.push_back({scope.builder.MakeSlot(column.slot), std::move(column.description)});
     }

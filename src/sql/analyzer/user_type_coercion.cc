@@ -119,7 +119,7 @@ bool IsNamedType(const Type& type) { return type.descriptor && type.descriptor->
 Type FindPolymorphicType(const ResolvedFunction& function, const ExpressionList& arguments) {
   Type common;
   for (const size_t index : function.polymorphic_argument_indexes) {
-    const Type element = GetBaseType(GetElementType(arguments[index]->type));
+    Type element = GetBaseType(GetElementType(arguments[index]->type));
     if (IsNamedType(element)) return element;
     if (element.id != TypeId::kUnknown)
       common = common.id == TypeId::kUnknown || common == element ? element : Type{element.id};

@@ -1,5 +1,6 @@
 #include "sql/ddl/partition_statements.h"
 
+#include "sql/ddl/object_lookup.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/executor/table_operations.h"
 #include "sql/types/key_codec.h"

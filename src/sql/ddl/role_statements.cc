@@ -107,9 +107,9 @@ Status CheckHasNoPreparedTransaction(const SchemaEditor& editor, const Role& rol
   const auto owned =
       std::ranges::find(transactions, role.name, &SystemState::PreparedTransaction::owner);
   if (owned == transactions.end()) return MakeOkStatus();
-  return MakeError(StatusCode::kDependentObjectsStillExist,
-                   "role \"{}\" cannot be dropped because it owns prepared transaction \"{}\"",
-                   role.name, owned->gid);
+  return MakeError(StatusCode::kObjectInUse,
+                   "a dropped role \"{}\" still owns prepared transaction \"{}\"", role.name,
+                   owned->gid);
 }
 
 // Returns an object that the role owns or has privileges on.
@@ -136,6 +136,7 @@ Status CreateRole(SchemaEditor& editor, const PgQuery__CreateRoleStmt& statement
     return MakeError(StatusCode::kDuplicateObject, "role \"{}\" already exists", role.name);
   }
   RETURN_IF_ERROR(ApplyRoleOptions(editor, role, PARSE_LIST(statement, options)));
+  RETURN_IF_ERROR(CheckHasNoPreparedTransaction(editor, role));
   ASSIGN_OR_RETURN(role.id, editor.AllocateId());
   editor.Put(std::move(role));
   return MakeOkStatus();
@@ -169,7 +170,6 @@ Status DropRoles(SchemaEditor& editor, const PgQuery__DropRoleStmt& statement) {
     if (role.id == editor.GetRoleId()) {
       return {StatusCode::kObjectInUse, "current user cannot be dropped"};
     }
-    RETURN_IF_ERROR(CheckHasNoPreparedTransaction(editor, role));
 
     const Catalog& catalog = editor.GetCatalog();
     if (const auto object = FindDependentObject(catalog, role.id)) {

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "sql/ddl/drop_statement.h"
+#include "sql/ddl/object_lookup.h"
 #include "sql/ddl/partition_statements.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/executor/table_operations.h"

@@ -4,6 +4,7 @@
 #include <boost/dynamic_bitset.hpp>
 
 #include "sql/analyzer/properties.h"
+#include "sql/planner/access_path.h"
 
 namespace tallydb::sql {
 namespace {

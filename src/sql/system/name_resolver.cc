@@ -50,7 +50,7 @@ QualifiedName QualifiedName::FromParts(ParseNodeList parts) {
     return parts.size() >= position ? GetStringValue(*parts[parts.size() - position]) : "";
   };
   // A name of more than three parts is in no database.
-  return {get_part(2), get_part(1), parts.size() > 3 ? std::string_view("", 1) : get_part(3)};
+  return {get_part(2), get_part(1), parts.size() > 3 ? std::string_view("\0", 1) : get_part(3)};
 }
 
 std::string QualifiedName::Format() const {

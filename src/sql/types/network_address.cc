@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "sql/types/errors.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {

@@ -122,8 +122,10 @@ std::string MakeEnumSortKey(std::string_view lower_key, std::string_view upper_k
   constexpr char kHighestDigit = '~';
   std::string key;
   for (size_t index = 0;; ++index) {
-    const int lower_digit = index < lower_key.size() ? lower_key[index] : kLowestDigit;
-    const int upper_digit = index < upper_key.size() ? upper_key[index] : kHighestDigit + 1;
+    const int lower_digit =
+        index < lower_key.size() ? static_cast<uint8_t>(lower_key[index]) : kLowestDigit;
+    const int upper_digit =
+        index < upper_key.size() ? static_cast<uint8_t>(upper_key[index]) : kHighestDigit + 1;
     if (upper_digit - lower_digit > 1) return key + static_cast<char>(lower_digit + 1);
     key += static_cast<char>(lower_digit);
     if (lower_digit < upper_digit) upper_key = {};

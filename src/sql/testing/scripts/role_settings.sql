@@ -1,7 +1,7 @@
 @main
 CREATE ROLE ledger_owner;
-CREATE USER migrator IN ROLE ledger_owner CONNECTION LIMIT 5;
-CREATE USER reader;
+CREATE USER migrator PASSWORD 'migrator' IN ROLE ledger_owner CONNECTION LIMIT 5;
+CREATE USER reader PASSWORD 'reader';
 ALTER ROLE migrator CONNECTION LIMIT -2;
 > ERROR 22023
 CREATE SCHEMA ledger AUTHORIZATION ledger_owner;
