@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/fiber.h"
+#include "base/fiber_memory.h"
 #include "base/fiber_scheduler.h"
 
 namespace tallydb {
@@ -120,11 +121,15 @@ void FiberScheduler::RunOnBlockingPool(absl::FunctionRef<void()> function) {
 }
 
 void RunBlocking(absl::FunctionRef<void()> function) {
-  if (IsInFiber()) {
-    FiberScheduler::GetCurrent()->RunOnBlockingPool(function);
-  } else {
+  if (!IsInFiber()) return function();
+  int64_t growth_bytes = 0;
+  FiberScheduler::GetCurrent()->RunOnBlockingPool([&] {
+    EnableThreadMemoryCounters();
+    const int64_t initial_bytes = GetFiberHeapBytes();
     function();
-  }
+    growth_bytes = GetFiberHeapBytes() - initial_bytes;
+  });
+  AddFiberHeapBytes(growth_bytes);
 }
 
 bool TryStartBlocking(std::function<void()> function) {

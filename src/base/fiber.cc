@@ -6,14 +6,17 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <boost/context/detail/fcontext.hpp>
 #include <cerrno>
 #include <memory>
 #include <optional>
 #include <thread>
+#include <utility>
 #include <vector>
 
 #include "base/check.h"
+#include "base/fiber_memory.h"
 #include "base/fiber_scheduler.h"
 
 #ifdef __SANITIZE_ADDRESS__
@@ -30,6 +33,10 @@ namespace context = boost::context::detail;
 
 constexpr size_t kGuardSizeBytes = 64 << 10;
 constexpr size_t kStackReserveBytes = 256 << 10;
+// The deep part of a stack begins here, and counts as memory of its session.
+constexpr size_t kUsualStackDepthBytes = 32 << 10;
+// A larger deep part is returned to the kernel when the body ends.
+constexpr int64_t kMaximumRetainedDeepStackBytes = 64 << 10;
 constexpr Duration kTimeSlice = std::chrono::microseconds(200);
 // A pool shrinks to this many stacks when it has been idle for kPoolTrimDelay.
 constexpr size_t kIdleFiberCount = 2;
@@ -61,10 +68,12 @@ class Fiber {
   }
 
   explicit Fiber(char* stack) : stack_(stack) {
+    EnableThreadMemoryCounters();
     // Stacks at equal offsets would compete for the same cache sets.
     thread_local size_t fiber_count = 0;
     const size_t size_bytes = kFiberStackSizeBytes - (fiber_count++ % 61) * 1088;
     context_ = context::make_fcontext(stack_ + size_bytes, size_bytes, &RunBodies);
+    deep_stack_end_ = stack_ + (size_bytes - kUsualStackDepthBytes) / getpagesize() * getpagesize();
 #ifdef __SANITIZE_THREAD__
     sanitizer_fiber_ = __tsan_create_fiber(0);
 #endif
@@ -84,6 +93,8 @@ class Fiber {
 
   FiberScheduler& GetScheduler() const { return *scheduler_; }
   const char* GetStackLimit() const { return stack_ + kGuardSizeBytes; }
+
+  const char* GetDeepStackEnd() const { return deep_stack_end_; }
 
   void Start(Task body) {
     scheduler_ = current_scheduler;
@@ -131,9 +142,12 @@ class Fiber {
 
   FiberScheduler* scheduler_ = nullptr;
   char* stack_ = nullptr;
+  const char* deep_stack_end_ = nullptr;
   context::fcontext_t context_ = nullptr;  // Of whichever side is not running.
   Task body_;
   MonotonicTime time_slice_end_ = kNoDeadline;
+  int64_t heap_bytes_ = 0;
+  int64_t deep_stack_bytes_ = 0;
   [[maybe_unused]] void* sanitizer_fiber_ = nullptr;
   [[maybe_unused]] void* sanitizer_caller_ = nullptr;
   [[maybe_unused]] size_t caller_stack_size_bytes_ = 0;
@@ -200,6 +214,8 @@ const char* GetThreadStackLimit() {
 void Fiber::Resume() {
   current_fiber = this;
   time_slice_end_ = kNoDeadline;
+  AddFiberHeapBytes(heap_bytes_ - GetFiberHeapBytes());
+  thread_memory_counters.deep_stack_bytes = deep_stack_bytes_;
 #ifdef __SANITIZE_THREAD__
   sanitizer_caller_ = __tsan_get_current_fiber();
   __tsan_switch_to_fiber(sanitizer_fiber_, 0);
@@ -213,7 +229,13 @@ void Fiber::Resume() {
   __sanitizer_finish_switch_fiber(fake_stack, nullptr, nullptr);
 #endif
   current_fiber = nullptr;
-  if (!body_) fiber_pool.ReleaseFiber(this);
+  heap_bytes_ = GetFiberHeapBytes();
+  deep_stack_bytes_ = thread_memory_counters.deep_stack_bytes;
+  if (body_) return;
+  if (std::exchange(deep_stack_bytes_, 0) > kMaximumRetainedDeepStackBytes) [[unlikely]] {
+    madvise(stack_, GetDeepStackEnd() - stack_, MADV_DONTNEED);
+  }
+  fiber_pool.ReleaseFiber(this);
 }
 
 bool TryStartFiber(Task body) {
@@ -232,8 +254,12 @@ void StartFiber(Task body) {
 bool IsInFiber() { return current_fiber != nullptr; }
 
 bool IsStackNearlyFull() {
-  const char* limit = current_fiber ? current_fiber->GetStackLimit() : GetThreadStackLimit();
-  return static_cast<const char*>(__builtin_frame_address(0)) < limit + kStackReserveBytes;
+  const auto* frame = static_cast<const char*>(__builtin_frame_address(0));
+  if (!current_fiber) return frame < GetThreadStackLimit() + kStackReserveBytes;
+  if (frame >= current_fiber->GetDeepStackEnd()) return false;
+  int64_t& deep_stack_bytes = thread_memory_counters.deep_stack_bytes;
+  deep_stack_bytes = std::max<int64_t>(deep_stack_bytes, current_fiber->GetDeepStackEnd() - frame);
+  return frame < current_fiber->GetStackLimit() + kStackReserveBytes;
 }
 
 void YieldIfTimeSliceExpired() {

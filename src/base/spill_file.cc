@@ -1,10 +1,12 @@
 #include "base/spill_file.h"
 
 #include <fcntl.h>
+#include <sys/statvfs.h>
 #include <sys/uio.h>
 #include <unistd.h>
 #include <xxhash.h>
 
+#include <atomic>
 #include <cerrno>
 #include <cstdlib>
 
@@ -15,6 +17,12 @@ namespace tallydb {
 namespace {
 
 constexpr uint64_t kWritebackStepBytes = 256 << 10;
+constexpr uint64_t kSpaceCheckIntervalBytes = 1 << 20;
+
+SpillFile::Limits spill_limits;
+std::atomic<uint64_t> spill_file_count = 0;
+std::atomic<uint64_t> spill_total_bytes = 0;
+std::atomic<uint64_t> unchecked_spill_bytes = 0;
 
 // Repeats `transfer`, a pread or pwrite that starts at the given count of completed bytes, until
 // `size_bytes` are transferred. Returns 0 or an errno.
@@ -35,7 +43,18 @@ int TransferAll(size_t size_bytes, absl::FunctionRef<ssize_t(size_t)> transfer) 
 
 }  // namespace
 
+void SpillFile::SetLimits(const Limits& limits) { spill_limits = limits; }
+
+uint64_t SpillFile::GetTotalSizeBytes() { return spill_total_bytes; }
+
 Result<std::unique_ptr<SpillFile>> SpillFile::Create(const std::string& directory) {
+  if (++spill_file_count > spill_limits.maximum_file_count) {
+    --spill_file_count;
+    return MakeError(StatusCode::kConfigurationLimitExceeded,
+                     "all sessions together can have at most {} temporary files",
+                     spill_limits.maximum_file_count)
+        .WithHint("Close cursors, or raise the server's hard limit of open files.");
+  }
   std::string path = directory + "/spill.XXXXXX";
   int descriptor = -1;
   int error_number = 0;
@@ -44,7 +63,10 @@ Result<std::unique_ptr<SpillFile>> SpillFile::Create(const std::string& director
     error_number = errno;
     if (descriptor >= 0) unlink(path.c_str());
   });
-  if (descriptor < 0) return MakeSystemError(error_number, "creating a spill file", directory);
+  if (descriptor < 0) {
+    --spill_file_count;
+    return MakeSystemError(error_number, "creating a spill file", directory);
+  }
   return std::unique_ptr<SpillFile>(new SpillFile(descriptor, directory));
 }
 
@@ -53,15 +75,47 @@ SpillFile::SpillFile(int descriptor, std::string directory)
 
 // The last close frees the file's pages and extents, which can take long, and a destructor must not
 // suspend.
-SpillFile::~SpillFile() { ReclaimFileGradually(descriptor_, size_bytes_); }
+SpillFile::~SpillFile() {
+  ReclaimFileGradually(descriptor_, size_bytes_);
+  spill_total_bytes -= size_bytes_;
+  --spill_file_count;
+}
+
+Status SpillFile::ReserveSpace(uint64_t size_bytes) const {
+  const uint64_t total_bytes = spill_total_bytes += size_bytes;
+  if (total_bytes <= spill_limits.guaranteed_size_bytes ||
+      (unchecked_spill_bytes += size_bytes) < kSpaceCheckIntervalBytes) {
+    return {};
+  }
+  struct statvfs volume {};
+  int error_number = 0;
+  RunBlocking([&] { error_number = fstatvfs(descriptor_, &volume) == 0 ? 0 : errno; });
+  const uint64_t available_bytes = volume.f_bavail * volume.f_frsize;
+  if (available_bytes >= spill_limits.reserved_space_bytes + total_bytes) {
+    unchecked_spill_bytes = 0;
+    return {};
+  }
+  spill_total_bytes -= size_bytes;
+  if (error_number != 0) return MakeSystemError(error_number, "reading the free space", directory_);
+  return MakeError(
+             StatusCode::kDiskFull,
+             "temporary files use {} MiB, and the remaining {} MiB of disk space are reserved "
+             "for commits",
+             total_bytes >> 20, available_bytes >> 20)
+      .WithHint("Sort, join or write fewer rows at once, or add disk space.");
+}
 
 Result<SpillFile::BlockHandle> SpillFile::AppendBlock(std::string_view bytes) {
+  RETURN_IF_ERROR(ReserveSpace(bytes.size()));
   const BlockHandle handle{size_bytes_, bytes.size(), XXH3_64bits(bytes.data(), bytes.size())};
   const int error_number = TransferAll(bytes.size(), [&](size_t completed_bytes) {
     return pwrite(descriptor_, bytes.data() + completed_bytes, bytes.size() - completed_bytes,
                   static_cast<off_t>(handle.offset + completed_bytes));
   });
-  if (error_number != 0) return MakeSystemError(error_number, "writing a spill file", directory_);
+  if (error_number != 0) {
+    spill_total_bytes -= bytes.size();
+    return MakeSystemError(error_number, "writing a spill file", directory_);
+  }
   size_bytes_ += bytes.size();
   return handle;
 }

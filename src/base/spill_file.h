@@ -20,6 +20,19 @@ class SpillFile {
     uint64_t checksum = 0;
   };
 
+  // What all spill files of the process leave to the log and the engine.
+  struct Limits {
+    uint64_t maximum_file_count = UINT64_MAX;
+    // The files take at most half of the free space above this size.
+    uint64_t reserved_space_bytes = 0;
+    // This total is allowed on any disk, so that a deletion can run on a full one.
+    uint64_t guaranteed_size_bytes = UINT64_MAX;
+  };
+
+  // Call before the first Create. Past a limit, Create or AppendBlock fails with class 53.
+  static void SetLimits(const Limits& limits);
+  static uint64_t GetTotalSizeBytes();
+
   static Result<std::unique_ptr<SpillFile>> Create(const std::string& directory);
   SpillFile(const SpillFile&) = delete;
   ~SpillFile();
@@ -33,6 +46,7 @@ class SpillFile {
 
  private:
   SpillFile(int descriptor, std::string directory);
+  Status ReserveSpace(uint64_t size_bytes) const;
 
   const int descriptor_;
   const std::string directory_;

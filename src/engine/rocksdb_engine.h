@@ -7,6 +7,8 @@
 
 namespace tallydb {
 
+class MemoryGovernor;
+
 struct RocksDbOptions {
   // Covers the memtables and the block cache, filters and indexes included.
   size_t memory_budget_bytes = size_t{64} << 20;
@@ -15,6 +17,8 @@ struct RocksDbOptions {
   // A node with few point reads, such as a replica, keeps about this much of filters and indexes in
   // memory, however large its data.
   size_t unread_filter_limit_bytes = size_t{32} << 20;
+  // Can shrink the block cache. If not null, it must outlive the engines.
+  MemoryGovernor* memory_governor = nullptr;
 };
 
 std::unique_ptr<EngineFactory> CreateRocksDbEngineFactory(const RocksDbOptions& options);

@@ -1,12 +1,6 @@
 #include "server/component_options.h"
 
-#include <sched.h>
-#include <unistd.h>
-
 #include <algorithm>
-#include <fstream>
-
-#include "base/socket.h"
 
 namespace tallydb {
 namespace {
@@ -93,37 +87,23 @@ sql::SettingList ListDefaultSqlSettings(const NodeConfig& config) {
 
 }  // namespace
 
-MachineResources DetectMachineResources() {
-  cpu_set_t cpus;
-  MachineResources machine{
-      .core_count = static_cast<size_t>(sched_getaffinity(0, sizeof(cpus), &cpus) == 0
-                                            ? CPU_COUNT(&cpus)
-                                            : sysconf(_SC_NPROCESSORS_ONLN)),
-      .memory_size_bytes = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE)),
-      .descriptor_limit = RaiseDescriptorLimit()};
-  // The line of control group version 2 is "0::<path>". An unlimited value is the word "max".
-  std::ifstream groups("/proc/self/cgroup");
-  for (std::string line; std::getline(groups, line);) {
-    if (!line.starts_with("0::")) continue;
-    const std::string directory = "/sys/fs/cgroup" + line.substr(3);
-    uint64_t limit = 0;
-    uint64_t period = 0;
-    if (std::ifstream(directory + "/memory.max") >> limit) {
-      machine.memory_size_bytes = std::min(machine.memory_size_bytes, limit);
-    }
-    if (std::ifstream(directory + "/cpu.max") >> limit >> period) {
-      machine.core_count = std::min(machine.core_count, (limit + period - 1) / period);
-    }
+Result<ComponentOptions> MakeComponentOptions(const NodeConfig& config,
+                                              const std::string& data_directory,
+                                              const MachineResources& machine) {
+  if (ConvertMebibytes(config.memory_budget_mb) > machine.memory_size_bytes) {
+    return MakeError(StatusCode::kConfigFileError,
+                     "memory_budget_mb={} exceeds the {} MiB of this machine or control group",
+                     config.memory_budget_mb, machine.memory_size_bytes >> 20);
   }
-  return machine;
-}
-
-ComponentOptions MakeComponentOptions(const NodeConfig& config, const std::string& data_directory,
-                                      const MachineResources& machine) {
   const uint64_t budget_bytes = GetMemoryBudget(config, machine);
   ComponentOptions options{.memory_budget_bytes = budget_bytes,
                            .commit = MakeCommitOptions(config),
                            .wire = MakeWireOptions(config, machine, budget_bytes)};
+  options.governor_budget_bytes = std::max(budget_bytes, ConvertMebibytes(128));
+  // Below 1.5 times the minimum free space, a node cannot take over from a degraded primary.
+  options.spill = {.maximum_file_count = machine.descriptor_limit / 16,
+                   .reserved_space_bytes = options.commit.minimum_free_space_bytes / 2 * 3,
+                   .guaranteed_size_bytes = options.commit.minimum_free_space_bytes / 4};
   // A parameter of the maximum message size must fit together with a copy.
   options.large_value_memory_bytes =
       std::max(3 * options.wire.maximum_message_size_bytes, budget_bytes / 8);
@@ -142,6 +122,7 @@ ComponentOptions MakeComponentOptions(const NodeConfig& config, const std::strin
   options.transaction.maximum_transaction_size_bytes =
       ConvertMebibytes(config.max_transaction_size_mb);
   options.transaction.maximum_prepared_transaction_count = config.max_prepared_transactions;
+  options.transaction.prepare_memory_size_bytes = options.governor_budget_bytes / 2;
   options.transaction.releases_locks_early = config.early_lock_release;
   options.transaction.outcome_retention = seconds(config.outcome_retention_seconds);
   options.database.default_settings = ListDefaultSqlSettings(config);

@@ -6,28 +6,23 @@
 #include <cstdint>
 #include <string>
 
+#include "base/spill_file.h"
 #include "commit/commit_options.h"
 #include "engine/rocksdb_engine.h"
 #include "pgwire/wire_options.h"
+#include "server/machine_resources.h"
 #include "server/node_config.h"
 #include "sql/session/database.h"
 #include "transaction/transaction_manager.h"
 
 namespace tallydb {
 
-// What this process can use, after its CPU affinity and its control group's limits.
-struct MachineResources {
-  size_t core_count = 1;
-  uint64_t memory_size_bytes = 0;
-  uint64_t descriptor_limit = 1024;
-};
-
-// Also raises the process's descriptor limit.
-MachineResources DetectMachineResources();
-
 struct ComponentOptions {
   uint64_t memory_budget_bytes = 0;
   uint64_t large_value_memory_bytes = 0;
+  // Has a minimum, because a node needs memory that does not depend on its budget.
+  uint64_t governor_budget_bytes = 0;
+  SpillFile::Limits spill;
   RocksDbOptions engine;
   CommitOptions commit;
   TransactionManagerOptions transaction;
@@ -35,7 +30,9 @@ struct ComponentOptions {
   pgwire::WireOptions wire;  // Without a TLS context.
 };
 
-ComponentOptions MakeComponentOptions(const NodeConfig& config, const std::string& data_directory,
-                                      const MachineResources& machine);
+// Fails if the memory budget exceeds the memory of `machine`.
+Result<ComponentOptions> MakeComponentOptions(const NodeConfig& config,
+                                              const std::string& data_directory,
+                                              const MachineResources& machine);
 
 }  // namespace tallydb

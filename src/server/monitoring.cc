@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "base/spill_file.h"
 #include "server/node_report.h"
 #include "server/server_log.h"
 
@@ -187,7 +188,7 @@ void AddConnectionMetrics(const NodeComponents& node, MetricList& metrics) {
   metrics.Add("failed_logins_total", "Failed logins.", wire.failed_login_count);
 }
 
-void AddProcessMetrics(MetricList& metrics) {
+void AddProcessMetrics(const MemoryGovernor& governor, MetricList& metrics) {
   metrics.Add("log_lines_dropped_total",
               "Lines of the server log that stderr did not accept in time.",
               GetDroppedLogLineCount());
@@ -199,6 +200,11 @@ void AddProcessMetrics(MetricList& metrics) {
   uint64_t resident_page_count = 0;
   std::ifstream("/proc/self/statm") >> virtual_page_count >> resident_page_count;
   metrics.Add("resident_memory_bytes", "Resident memory.", resident_page_count * getpagesize());
+  metrics.Add("cache_capacity_percent", "The part of their shares that the caches can use.",
+              static_cast<uint64_t>(governor.GetCacheFraction() * 100));
+  metrics.Add("memory_refusals_total", "Statements refused because the memory was exhausted.",
+              governor.GetRefusalCount());
+  metrics.Add("temporary_file_bytes", "Size of the spill files.", SpillFile::GetTotalSizeBytes());
 }
 
 std::string CollectMetrics(const NodeComponents& node) {
@@ -220,7 +226,7 @@ std::string CollectMetrics(const NodeComponents& node) {
   }
   AddTransactionMetrics(node.transaction_manager, report, metrics);
   AddConnectionMetrics(node, metrics);
-  AddProcessMetrics(metrics);
+  AddProcessMetrics(node.memory_governor, metrics);
   return metrics.Serialize();
 }
 

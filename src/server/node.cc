@@ -9,6 +9,7 @@
 #include "backup/log_service.h"
 #include "base/checksum.h"
 #include "base/fiber.h"
+#include "base/fiber_memory.h"
 #include "base/scram.h"
 #include "base/serial_commit_polling.h"
 #include "base/wait_for_callback.h"
@@ -47,6 +48,17 @@ std::vector<sql::SystemState::GroupMember> ListGroupMembers(const CommitNodeStat
   return rows;
 }
 
+int64_t MeasureBudgetedMemoryBytes(int64_t budget_bytes) {
+  if (!HasJemalloc()) return 0;  // A sanitizer's memory has no relation to the budget.
+  // A value of max_message_size_mb must be usable with any budget, and its commit copies it.
+  constexpr int64_t kCopyCount = 3;
+  const int64_t excess_bytes = std::max<int64_t>(
+      static_cast<int64_t>(sql::GetLargeValueMemoryUsage()) - budget_bytes / 8, 0);
+  const auto limit_bytes = static_cast<int64_t>(sql::GetLargeValueMemoryLimit());
+  return MeasurePrivateMemoryBytes() - excess_bytes -
+         std::min(kCopyCount * excess_bytes, limit_bytes);
+}
+
 class ServerNode final : public Node {
  public:
   ServerNode(std::string data_directory, NodeConfig config, PidFile pid_file)
@@ -66,8 +78,11 @@ class ServerNode final : public Node {
     if (const Status status = pid_file_.WriteProcessId(); !status.IsOk()) {
       spdlog::warn("{}", status.GetMessage());  // A full disk must not prevent a restart.
     }
-    ComponentOptions options =
-        MakeComponentOptions(config_, data_directory_, DetectMachineResources());
+    ASSIGN_OR_RETURN(ComponentOptions options,
+                     MakeComponentOptions(config_, data_directory_, DetectMachineResources()));
+    sql::SetLargeValueMemoryLimit(options.large_value_memory_bytes);
+    StartMemoryGovernor(options);
+    SpillFile::SetLimits(options.spill);
     SetMaximumBlockingThreadCount(config_.disk_read_thread_count);
     options.wire.serial_polling = serial_polling_.get();
 
@@ -78,7 +93,6 @@ class ServerNode final : public Node {
                      LoadGroupCredentials(JoinPath(data_directory_, kCredentialsFileName)));
     options.wire.mock_salt_secret = credentials.pem_text;
     RETURN_IF_ERROR(OpenCommitNode(options, std::move(credentials)));
-    sql::SetLargeValueMemoryLimit(options.large_value_memory_bytes);
     options.transaction.role_change_callback = [this](NodeRole role) {
       const std::lock_guard lock(wire_server_mutex_);
       if (wire_server_) wire_server_->HandleRoleChange(role == NodeRole::kPrimary);
@@ -96,8 +110,10 @@ class ServerNode final : public Node {
       wire_server_->HandleRoleChange(transaction_manager_->GetRole() == NodeRole::kPrimary);
     }
 
-    const NodeComponents components{config_,       *commit_node_, *transaction_manager_, *database_,
-                                    *wire_server_, log_archiver_, *read_index_service_,  group_id_};
+    const NodeComponents components{
+        config_,          *commit_node_, *transaction_manager_, *database_,
+        *wire_server_,    log_archiver_, *read_index_service_,  group_id_,
+        *memory_governor_};
     if (!config_.http_address.empty()) {
       ASSIGN_OR_RETURN(http_server_,
                        HttpServer::Start(config_.http_address, [components](std::string_view path) {
@@ -137,6 +153,16 @@ class ServerNode final : public Node {
   }
 
  private:
+  void StartMemoryGovernor(ComponentOptions& options) {
+    const auto budget_bytes = static_cast<int64_t>(options.governor_budget_bytes);
+    memory_governor_ = std::make_unique<MemoryGovernor>(
+        budget_bytes, [budget_bytes] { return MeasureBudgetedMemoryBytes(budget_bytes); });
+    options.engine.memory_governor = options.transaction.memory_governor = memory_governor_.get();
+    statement_cache_registration_ = memory_governor_->RegisterCache([](double fraction) {
+      if (fraction < 0.25) sql::EvictCachedLargeValues();
+    });
+  }
+
   Status OpenCommitNode(const ComponentOptions& options, GroupCredentials credentials) {
     ASSIGN_OR_RETURN(group_id_, GetGroupId(credentials));
     ASSIGN_OR_RETURN(transport_,
@@ -246,6 +272,8 @@ class ServerNode final : public Node {
       config_.busy_poll_us > 0 ? std::make_unique<SerialCommitPolling>(GetSystemClock()) : nullptr;
   const std::unique_ptr<ExecutorFactory> executor_factory_ =
       CreateThreadExecutorFactory(serial_polling_.get());
+  std::unique_ptr<MemoryGovernor> memory_governor_;
+  std::shared_ptr<void> statement_cache_registration_;
   std::string group_id_;
   std::unique_ptr<Transport> transport_;
   std::unique_ptr<EngineFactory> engine_factory_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "backup/log_archiver.h"
+#include "base/memory_governor.h"
 #include "commit/commit_node.h"
 #include "pgwire/wire_server.h"
 #include "server/node_config.h"
@@ -20,6 +21,7 @@ struct NodeComponents {
   const std::optional<backup::LogArchiver>& log_archiver;
   const ReadIndexService& read_index_service;
   const std::string& group_id;
+  const MemoryGovernor& memory_governor;
 };
 
 }  // namespace tallydb

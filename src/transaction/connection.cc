@@ -13,6 +13,7 @@ TransactionConnection::TransactionConnection(TransactionManager& manager,
     : manager_(manager),
       node_(manager.GetNodeContext()),
       shared_(std::make_shared<SharedConnection>(connection_id)),
+      memory_account_(node_.options.memory_governor),
       buffers_(std::make_unique<TransactionBuffers>(node_.options, manager.GetWorkMemoryBudget())) {
   node_.connections.AddConnection(shared_);
 }

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string_view>
 
+#include "base/memory_account.h"
 #include "transaction/barrier/reply_barrier.h"
 #include "transaction/transaction.h"
 
@@ -30,6 +31,7 @@ class TransactionConnection {
 
   TransactionManager& GetManager() const { return manager_; }
   ReplyBarrier& GetReplyBarrier() { return reply_barrier_; }
+  MemoryAccount& GetMemoryAccount() { return memory_account_; }
 
   bool IsOnPrimary() const { return primary_ != nullptr; }
   // As IsOnPrimary, but between transactions it first attaches to a primary as BeginTransaction
@@ -117,6 +119,7 @@ class TransactionConnection {
   const std::shared_ptr<SharedConnection> shared_;
   std::shared_ptr<PrimaryState> primary_;  // Never replaced.
   ReplyBarrier reply_barrier_;
+  MemoryAccount memory_account_;
   std::unique_ptr<ConnectionLocks> locks_;  // Set with primary_.
   const std::unique_ptr<TransactionBuffers> buffers_;
   std::optional<Transaction> transaction_;

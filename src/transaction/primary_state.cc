@@ -139,6 +139,11 @@ Status PrimaryState::RestorePreparedTransactions(const ReadView& view) {
     return {};
   };
   RETURN_IF_ERROR(VisitKeyspace(*view.snapshot, kPreparedLocksKeyspace, restore_lock_row));
+  for (const auto& [slot, transaction] : transactions_by_slot) {
+    transaction->memory_size_bytes =
+        EstimatePrepareSizeBytes(transaction->record, *transaction->owner);
+    prepare_memory.Add(transaction->memory_size_bytes);
+  }
   has_restored_prepares = true;
   // If this is refused, the rows stay unreferenced until the next promotion.
   if (!orphan_deletions.empty()) std::ignore = Sequence({.mutation_list = orphan_deletions});

@@ -13,6 +13,7 @@
 #include "transaction/locks/table_locks.h"
 #include "transaction/two_phase/decision_gate.h"
 #include "transaction/two_phase/outcome_expiry.h"
+#include "transaction/two_phase/prepare_memory.h"
 #include "transaction/two_phase/transaction_ids.h"
 #include "transaction/two_phase/two_phase_rows.h"
 #include "transaction/writes/sequenced_prefix.h"
@@ -22,6 +23,7 @@ namespace tallydb {
 // An open external transaction. Only the holder of its gid's lock accesses it.
 struct PreparedTransaction {
   PrepareSlot slot = 0;
+  size_t memory_size_bytes = 0;  // Its share of PrimaryState::prepare_memory.
   PrepareRecord record;
   std::unique_ptr<LockOwner> owner;
   std::optional<uint64_t> assigned_id;  // By AssignTransactionId.
@@ -87,6 +89,7 @@ struct PrimaryState {
   TableLocks tables;
   SerializableValidator validator;
   PreparedTransactions prepared;
+  PrepareMemoryQuota prepare_memory;
   DecisionGate decision_gate;
   bool has_restored_prepares = false;  // Set before any connection attaches.
   TransactionIds transaction_ids;

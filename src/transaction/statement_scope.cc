@@ -38,6 +38,7 @@ Status StatementScope::Begin(const StatementOptions& options) {
   if (progress_.transaction_number != 0) End();
   SetOptions(options);
   if (!connection_.IsInTransaction()) return MakeNoTransactionError();
+  RETURN_IF_ERROR(waiter_.AdmitMemoryGrowth());
   RETURN_IF_ERROR(connection_.CheckUsable());
   RETURN_IF_ERROR(connection_.GetShared()->TakeInterrupt());
   RegisterWithReplyBarrier();
@@ -82,10 +83,7 @@ void StatementScope::Close(bool is_exempt) {
   progress_ = {};
 }
 
-Status StatementScope::Sleep(Duration duration) {
-  const MonotonicTime now = connection_.GetNode().clock.GetMonotonicTime();
-  return waiter_.WaitUntil([] { return false; }, now + std::min(duration, kNoDeadline - now));
-}
+Status StatementScope::Sleep(Duration duration) { return waiter_.Sleep(duration); }
 
 Status StatementScope::WaitForIndex(LogIndex index) {
   // Even if the snapshot is too old, waiting lets the retry of the transaction succeed.

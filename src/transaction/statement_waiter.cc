@@ -7,7 +7,24 @@ namespace tallydb {
 
 Status StatementWaiter::CheckInterruptsNow() {
   YieldIfTimeSliceExpired();
+  RETURN_IF_ERROR(AdmitMemoryGrowth());
   return CheckNotCanceled();
+}
+
+Status StatementWaiter::AdmitMemoryGrowth() {
+  MemoryAccount& account = connection_.GetMemoryAccount();
+  if (!account.NeedsAdmission()) return {};
+  return account.AdmitGrowth([this](Duration duration) { return Sleep(duration); });
+}
+
+Status StatementWaiter::AdmitRetainedObject(size_t held_count) {
+  return connection_.GetMemoryAccount().AdmitObject(
+      held_count, [this](Duration duration) { return Sleep(duration); });
+}
+
+Status StatementWaiter::Sleep(Duration duration) {
+  const MonotonicTime now = connection_.GetNode().clock.GetMonotonicTime();
+  return WaitUntil([] { return false; }, now + std::min(duration, kNoDeadline - now));
 }
 
 Status StatementWaiter::CheckNotCanceled() {

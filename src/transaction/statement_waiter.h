@@ -4,6 +4,7 @@
 
 #include <cstdint>
 
+#include "base/fiber_memory.h"
 #include "base/ids.h"
 #include "base/status.h"
 #include "transaction/types.h"
@@ -22,13 +23,21 @@ class StatementWaiter {
   const StatementOptions& GetOptions() const { return options_; }
   void SetOptions(const StatementOptions& options) { options_ = options; }
 
-  // Only every 64th call checks, and yields the fiber if its time slice has expired.
-  Status CheckInterrupts() { return ++call_count_ % 64 != 0 ? Status() : CheckInterruptsNow(); }
+  // Only every 64th call, or one after large allocations, checks. It also yields the fiber if its
+  // time slice has expired.
+  Status CheckInterrupts() {
+    return ++call_count_ % 64 != 0 && !IsMemoryCheckDue() ? Status() : CheckInterruptsNow();
+  }
   Status CheckInterruptsNow();
   // Suspends until `is_done`, which is tested after each signal of the connection, or `end_time`.
   Status WaitUntil(absl::FunctionRef<bool()> is_done, MonotonicTime end_time = kNoDeadline);
   // Suspends until this node has published `index`, in any role.
   Status WaitForIndex(LogIndex index);
+  Status Sleep(Duration duration);
+
+  // See MemoryAccount. CheckInterrupts includes AdmitMemoryGrowth.
+  Status AdmitMemoryGrowth();
+  Status AdmitRetainedObject(size_t held_count);
 
  private:
   Status CheckNotCanceled();

@@ -2,6 +2,7 @@
 
 #include "transaction/connection.h"
 #include "transaction/locks/connection_locks.h"
+#include "transaction/statement_waiter.h"
 #include "transaction/writes/transaction_buffers.h"
 
 namespace tallydb {
@@ -47,6 +48,7 @@ Result<std::shared_ptr<const ReadView>> Transaction::BeginStatement() {
 }
 
 Result<Savepoint> Transaction::CreateSavepoint() {
+  RETURN_IF_ERROR(StatementWaiter(connection_).AdmitMemoryGrowth());
   BeginOperation();
   Savepoint savepoint{.write_count = GetWriteSet().GetWriteCount(),
                       .dropped_keyspace_count = dropped_keyspaces_.size()};

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/memory_governor.h"
 #include "transaction/engine_reads.h"
 #include "transaction/locks/connection_locks.h"
 #include "transaction/locks/deadlock_detector.h"
@@ -30,6 +31,13 @@ TransactionManager::TransactionManager(CommitService& commit_service,
       cleanup_executor_(options_.executor_factory->CreateExecutor("epoch-cleanup")),
       executor_(options_.executor_factory->CreateExecutor("transactions")) {
   node_->row_cache_loader = row_cache_loader_.get();
+  if (options_.memory_governor) {
+    cache_registration_ = options_.memory_governor->RegisterCache([this](double fraction) {
+      const double size_bytes = static_cast<double>(options_.row_cache_size_bytes) * fraction;
+      if (const auto primary = GetPrimaryState())
+        primary->rows.SetCapacity(static_cast<size_t>(size_bytes));
+    });
+  }
   ExpireOutcomes();
   commit_service_.SetListener(this);
 }

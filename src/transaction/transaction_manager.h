@@ -22,6 +22,7 @@ class OutcomeExpiry;
 struct PrimaryState;
 class ColumnCodec;
 class RowCacheLoader;
+class MemoryGovernor;
 
 struct TransactionManagerOptions {
   // Must exist. Spill files have no names.
@@ -43,6 +44,8 @@ struct TransactionManagerOptions {
   size_t maximum_reserved_size_bytes = 4 << 20;
   size_t maximum_transaction_size_bytes = size_t{2} << 30;
   size_t maximum_prepared_transaction_count = 100000;
+  size_t prepare_memory_size_bytes = SIZE_MAX;  // See PrepareMemoryQuota.
+  MemoryGovernor* memory_governor = nullptr;    // If not null, it must outlive the manager.
   // Differs between a replica group and every group that is restored or forced from its data.
   uint64_t history_id = 0;
   Duration outcome_retention = std::chrono::days(7);
@@ -123,6 +126,7 @@ class TransactionManager final : private CommitListener {
   NodeRole reported_role_ = NodeRole::kUnavailable;  // Owned by executor_.
   alignas(64) std::atomic<NodeRole> role_ = NodeRole::kUnavailable;
   const std::unique_ptr<RowCacheLoader> row_cache_loader_;
+  std::shared_ptr<void> cache_registration_;
   // Frees the row cache of an ended epoch, which takes seconds for millions of rows.
   const std::unique_ptr<Executor> cleanup_executor_;
   const std::unique_ptr<Executor> executor_;  // Last, so that it stops first.

@@ -73,6 +73,19 @@ def test_primary_with_a_broken_disk_is_replaced_and_returns_by_itself(start_faul
     assert read_balances(group) == {1}
 
 
+def test_spill_files_leave_the_space_that_commits_need(start_fault_group):
+    group = start_fault_group(node_count=1, minimum_free_space_mb=16)
+    create_account(group)
+    sort = "SELECT count(t) FROM (SELECT rpad(i::text, 4000) t FROM generate_series(1, 8000) i ORDER BY 1) s"
+    with group.connect() as connection:
+        group.nodes[0].disk.set_free_size(40 << 20)
+        with pytest.raises(psycopg.errors.DiskFull, match="temporary files"):
+            connection.execute(sort)
+        connection.execute(format_update(1))
+        group.nodes[0].disk.set_free_size(200 << 20)
+        assert connection.execute(sort).fetchall() == [(8000,)]
+
+
 def test_low_space_is_refused_early_and_clears_by_itself(start_fault_group):
     group = start_fault_group(node_count=1)
     (node,) = group.nodes

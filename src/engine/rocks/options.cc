@@ -96,6 +96,7 @@ rocksdb::Options MakeOptions(const RocksDbOptions& settings) {
       options,
       settings.memory_budget_bytes - options.max_write_buffer_number * options.write_buffer_size,
       settings.unread_filter_limit_bytes);
+  if (settings.memory_governor) RegisterBlockCache(options, *settings.memory_governor);
 
   options.level_compaction_dynamic_level_bytes = true;
   options.level0_file_num_compaction_trigger = 8;

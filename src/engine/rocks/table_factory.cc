@@ -49,6 +49,7 @@ class AdaptiveTableFactory final : public rocksdb::TableFactory {
  public:
   AdaptiveTableFactory(std::shared_ptr<rocksdb::Cache> cache, size_t unread_filter_limit_bytes)
       : cache_(std::move(cache)),
+        cache_size_bytes_(cache_->GetCapacity()),
         unread_filter_limit_bytes_(unread_filter_limit_bytes),
         whole_factory_(CreateBlockBasedFactory(cache_, /*is_partitioned=*/false)),
         partitioned_factory_(CreateBlockBasedFactory(cache_, /*is_partitioned=*/true)) {}
@@ -61,12 +62,23 @@ class AdaptiveTableFactory final : public rocksdb::TableFactory {
   std::unique_ptr<TableFactory> Clone() const override {
     auto clone = std::make_unique<AdaptiveTableFactory>(cache_, unread_filter_limit_bytes_);
     clone->SetReaders(readers_);
+    clone->cache_size_bytes_ = cache_size_bytes_;
+    clone->cache_registration_ = cache_registration_;
     return clone;
   }
 #endif
 
   void SetReaders(std::shared_ptr<const ReaderRegistry> readers) { readers_ = std::move(readers); }
   bool HasReachedPinningLimit() const { return has_reached_pinning_limit_; }
+
+  void RegisterCache(MemoryGovernor& governor) {
+    cache_registration_ =
+        governor.RegisterCache([cache = cache_, size_bytes = cache_size_bytes_](double fraction) {
+          const size_t pinned_bytes = std::min(cache->GetPinnedUsage(), size_bytes);
+          const double evictable_bytes = static_cast<double>(size_bytes - pinned_bytes) * fraction;
+          cache->SetCapacity(pinned_bytes + static_cast<size_t>(evictable_bytes));
+        });
+  }
 
   // A file describes its own layout, so either factory reads both kinds. They differ in who owns a
   // whole filter. Partitions are not prefetched, because a replica might never read them.
@@ -77,7 +89,7 @@ class AdaptiveTableFactory final : public rocksdb::TableFactory {
                                  uint64_t file_size_bytes,
                                  std::unique_ptr<rocksdb::TableReader>* reader,
                                  bool /*prefetches_metadata*/) const override {
-    const bool can_pin = cache_->GetPinnedUsage() < cache_->GetCapacity() / 3 * 2;
+    const bool can_pin = cache_->GetPinnedUsage() < cache_size_bytes_ / 3 * 2;
     if (!can_pin) has_reached_pinning_limit_ = true;
     return (can_pin ? whole_factory_ : partitioned_factory_)
         ->NewTableReader(read_options, reader_options, std::move(file), file_size_bytes, reader,
@@ -93,13 +105,15 @@ class AdaptiveTableFactory final : public rocksdb::TableFactory {
  private:
   size_t GetWholeFilterLimitBytes() const {
     // Every lookup probes every file of level 0, and RocksDB always prefetches their partitions.
-    if (is_writing_flush_output) return cache_->GetCapacity() / 2;
-    const size_t limit_bytes = cache_->GetCapacity() / 3;
+    if (is_writing_flush_output) return cache_size_bytes_ / 2;
+    const size_t limit_bytes = cache_size_bytes_ / 3;
     return readers_->HadFrequentPointReads() ? limit_bytes
                                              : std::min(limit_bytes, unread_filter_limit_bytes_);
   }
 
   const std::shared_ptr<rocksdb::Cache> cache_;
+  size_t cache_size_bytes_;  // The capacity without memory pressure.
+  std::shared_ptr<void> cache_registration_;
   const size_t unread_filter_limit_bytes_;
   const std::unique_ptr<rocksdb::TableFactory> whole_factory_;
   const std::unique_ptr<rocksdb::TableFactory> partitioned_factory_;
@@ -119,6 +133,10 @@ void InstallTableFactory(rocksdb::Options& options, size_t cache_size_bytes,
 void ObservePointReads(const rocksdb::Options& options,
                        std::shared_ptr<const ReaderRegistry> readers) {
   dynamic_cast<AdaptiveTableFactory&>(*options.table_factory).SetReaders(std::move(readers));
+}
+
+void RegisterBlockCache(const rocksdb::Options& options, MemoryGovernor& governor) {
+  dynamic_cast<AdaptiveTableFactory&>(*options.table_factory).RegisterCache(governor);
 }
 
 bool HasReachedPinningLimit(const rocksdb::Options& options) {

@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <memory>
 
+#include "base/memory_governor.h"
 #include "engine/rocks/reader_registry.h"
 
 namespace tallydb::rocks {
@@ -21,6 +22,9 @@ void InstallTableFactory(rocksdb::Options& options, size_t cache_size_bytes,
 // Makes the choice depend on the point reads of `readers`. Call before opening the database.
 void ObservePointReads(const rocksdb::Options& options,
                        std::shared_ptr<const ReaderRegistry> readers);
+
+// Lets `governor` evict the blocks that are not pinned.
+void RegisterBlockCache(const rocksdb::Options& options, MemoryGovernor& governor);
 
 // True once a file has been opened with no room to keep a whole filter in memory.
 bool HasReachedPinningLimit(const rocksdb::Options& options);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/memory_governor.h"
 #include "sql/analyzer/routine_resolution.h"
 #include "sql/plpgsql/plpgsql_routine.h"
 #include "sql/routines/sql_routine.h"
@@ -39,7 +40,7 @@ class RoutineCache {
     constexpr size_t kEntryOverheadBytes = 64;
     // Each search path of each schema version is a catalog, which the cache keeps alive.
     constexpr size_t kMaximumCatalogCount = 16;
-    while (source_size_bytes_ > kMaximumSourceSizeBytes ||
+    while (source_size_bytes_ > MemoryGovernor::ScaleThreadCacheSize(kMaximumSourceSizeBytes) ||
            versions_.size() > kMaximumCatalogCount) {
       const auto oldest = std::ranges::min_element(
           versions_, {}, [](const auto& version) { return version.second.last_use_number; });

@@ -108,6 +108,9 @@ Result<std::shared_ptr<Portal>> PortalTable::Open(std::string_view name,
     return MakeError(StatusCode::kProgramLimitExceeded,
                      "a session can have at most {} open cursors", kMaximumPortalCount);
   } else {
+    // A portal that never begins a statement would pass no other check.
+    if (!named_portals_.empty())
+      RETURN_IF_ERROR(context_.GetStatement().GetWaiter().AdmitMemoryGrowth());
     portal = std::make_shared<Portal>(context_);
     if (!named_portals_.emplace(name, portal).second) {
       return MakeError(StatusCode::kDuplicateCursor, "cursor \"{}\" already exists", name);

@@ -116,6 +116,7 @@ class ProtocolSession final : public Session {
     context_->ReportIdle();
     runner_.UnloadLargeStatements();
     const BlockState state = context_->GetBlock().GetState();
+    if (state == BlockState::kIdle) GetMemoryAccount().Reset();
     if (state == BlockState::kFailed) return TransactionStatus::kFailed;
     return state == BlockState::kIdle ? TransactionStatus::kIdle : TransactionStatus::kInBlock;
   }
@@ -158,13 +159,18 @@ class ProtocolSession final : public Session {
     if (!std::exchange(is_in_command_cycle_, true))
       context_->GetTransactionConnection().ClearInterrupt();
     context_->BeginMessage();
+    GetMemoryAccount().StartMeasuring();
     Status status = handle();
     if (!status.IsOk()) [[unlikely]] {
       runner_.AbortTransaction();
     }
+    GetMemoryAccount().StopMeasuring();
     return status;
   }
 
+  MemoryAccount& GetMemoryAccount() {
+    return context_->GetTransactionConnection().GetMemoryAccount();
+  }
   ReplyBarrier& GetReplyBarrier() { return context_->GetTransactionConnection().GetReplyBarrier(); }
 
   // As in PostgreSQL, only a new compilation fixes the snapshot of the transaction.

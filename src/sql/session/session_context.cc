@@ -201,7 +201,10 @@ Status SessionContext::SetSetting(std::string_view name, std::optional<std::stri
     return MakeError(StatusCode::kCantChangeRuntimeParameter, "parameter \"{}\" cannot be changed",
                      name);
   }
-  return settings_.Set(name, value, is_local);
+  RETURN_IF_ERROR(settings_.Set(name, value, is_local));
+  constexpr size_t kUsualSettingSizeBytes = 256;
+  const bool is_large = name.size() + value.value_or("").size() > kUsualSettingSizeBytes;
+  return is_large && !is_local ? AdmitRetainedObject(SIZE_MAX) : MakeOkStatus();
 }
 
 void SessionContext::ReportChangedParameters() {

@@ -100,6 +100,10 @@ class SessionContext final : public SessionServices, private SystemState {
   bool ReleaseAdvisoryLock(const AdvisoryLock& lock) override;
   void ReleaseAllAdvisoryLocks() override { transactions_.ReleaseSessionAdvisoryLocks(); }
   Status SleepFor(Duration duration) override { return GetStatement().Sleep(duration); }
+  // See MemoryAccount::AdmitObject.
+  Status AdmitRetainedObject(size_t held_count) {
+    return StatementWaiter(transactions_, MakeStatementOptions()).AdmitRetainedObject(held_count);
+  }
   Status CheckInterrupts() override { return GetStatement().CheckInterrupts(); }
   Result<bool> SignalConnection(int32_t process_id, bool should_terminate) override;
   bool IsInRecovery() override;

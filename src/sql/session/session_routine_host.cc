@@ -93,7 +93,7 @@ Status SessionRoutineHost::RunDoStatement(const PgQuery__DoStmt& node) {
 // The counter of a statement cannot serve: a recursion can consist of short statements only.
 Status SessionRoutineHost::CheckInterrupts() {
   constexpr uint32_t kCallsPerCheck = 16;
-  if (++interrupt_check_count_ % kCallsPerCheck != 0) return {};
+  if (++interrupt_check_count_ % kCallsPerCheck != 0 && !IsMemoryCheckDue()) return {};
   return context_.GetStatement().GetWaiter().CheckInterruptsNow();
 }
 

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/coding.h"
+#include "base/memory_governor.h"
 #include "sql/session/template_check.h"
 #include "sql/types/text_format.h"
 
@@ -45,7 +46,7 @@ class StatementCache {
 
   const ParsedStatementPointer& Insert(const std::string& key, ParsedStatementPointer statement) {
     new_size_bytes_ += key.size();
-    if (new_size_bytes_ > kGenerationSizeBytes) {
+    if (new_size_bytes_ > MemoryGovernor::ScaleThreadCacheSize(kGenerationSizeBytes)) {
       old_entries_ = std::exchange(new_entries_, {});
       new_size_bytes_ = key.size();
     }

@@ -39,6 +39,7 @@ Status StatementRunner::AddStatement(std::string_view name, ParsedStatementPoint
                      kMaximumPreparedStatementCount);
   }
   ASSIGN_OR_RETURN(auto statement, PreparedStatement::Create(context_, std::move(parsed)));
+  if (!name.empty()) RETURN_IF_ERROR(context_.AdmitRetainedObject(named_statements_.size()));
   if (statement->ShouldUnloadWhenIdle()) loaded_large_statements_.push_back(statement);
   if (name.empty()) {
     unnamed_statement_ = std::move(statement);

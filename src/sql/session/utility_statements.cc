@@ -196,6 +196,8 @@ Result<std::string> StatementRunner::DeclareCursor(const Portal& portal) {
   }
   RETURN_IF_ERROR(cursor->Run(
       [&] { return cursor->StartCursor([&] { return query->LockAndAuthorize(context_); }); }));
+  // Its rows are stored at the commit, so its size is unknown and it cannot count as small.
+  if (is_holdable) RETURN_IF_ERROR(context_.AdmitRetainedObject(SIZE_MAX));
   return "DECLARE CURSOR";
 }
 

@@ -35,7 +35,14 @@ void SetLargeValueMemoryLimit(size_t limit_bytes) { large_value_limit_bytes = li
 
 size_t GetLargeValueMemoryLimit() { return large_value_limit_bytes; }
 
+size_t GetLargeValueMemoryUsage() { return large_value_usage_bytes; }
+
 void SetLargeValueReclaimer(bool (*reclaim)()) { large_value_reclaimer = reclaim; }
+
+void EvictCachedLargeValues() {
+  const auto reclaim = large_value_reclaimer.load();
+  while (reclaim != nullptr && reclaim()) continue;
+}
 
 Status CheckLargeValueMemory(size_t size_bytes) {
   return CheckLargeValueTotal(ReclaimLargeValueMemory(size_bytes), size_bytes);

@@ -16,8 +16,11 @@ inline constexpr size_t kLargeValueSizeBytes = 256 << 10;
 // The default is unlimited.
 void SetLargeValueMemoryLimit(size_t limit_bytes);
 size_t GetLargeValueMemoryLimit();
+size_t GetLargeValueMemoryUsage();
 // Before a refusal, `reclaim` is called to free cached objects until it returns false.
 void SetLargeValueReclaimer(bool (*reclaim)());
+// Calls that function until it returns false.
+void EvictCachedLargeValues();
 
 // Fails with kOutOfMemory if `size_bytes` more would exceed the limit. Reserves nothing.
 Status CheckLargeValueMemory(size_t size_bytes);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/memory_governor.h"
 #include "transaction/locks/deadlock_detector.h"
 #include "transaction/node_context.h"
 #include "transaction/statement_scope.h"
@@ -22,6 +23,15 @@ constexpr Duration kDeadlockSearchInterval = milliseconds(1000);
 constexpr Duration kStrongLockPollInterval = milliseconds(2);
 // For the waits that can end without a release; see RowTable::PollWait and PollReservation.
 constexpr Duration kSharedLockPollInterval = milliseconds(50);
+
+// Every lock request tests each owner of compact locks, so short transactions never become one.
+constexpr size_t kMinimumCompactedLockCount = 1024;
+
+bool ShouldCompactLocks(size_t lock_count, const TransactionManagerOptions& options) {
+  return lock_count >= options.compact_lock_threshold ||
+         (lock_count >= kMinimumCompactedLockCount && options.memory_governor &&
+          options.memory_governor->ShouldSpill());
+}
 
 std::string MakeAdvisoryKey(std::string_view name) {
   return MakeKey(kEngineMetadataKeyspace, "advisory:").append(name);
@@ -239,7 +249,7 @@ Status ConnectionLocks::AdmitRowLock(StatementWaiter& waiter, std::string_view k
   if (key.size() > kMaximumKeySizeBytes) [[unlikely]] {
     return MakeKeySizeError(key);
   }
-  if (owner_->row_locks.size() >= node_.options.compact_lock_threshold) {
+  if (ShouldCompactLocks(owner_->row_locks.size(), node_.options)) {
     // At up to 20 bytes each, the locks count against the size limit too.
     if (owner_->compacted_lock_count > node_.options.maximum_transaction_size_bytes / 20) {
       return MakeError(StatusCode::kProgramLimitExceeded, "transaction locks more than {} rows",
@@ -323,6 +333,7 @@ Result<bool> ConnectionLocks::AcquireAdvisoryLock(StatementWaiter& waiter, std::
       ++held->second.count;
       return true;
     }
+    RETURN_IF_ERROR(waiter.AdmitRetainedObject(session_locks_.size()));
     session_owner = std::make_unique<LockOwner>(connection_->GetId());
     session_owner->start_time = node_.clock.GetMonotonicTime();
   }

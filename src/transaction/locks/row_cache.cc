@@ -165,8 +165,7 @@ void RowCache::EraseTransientEntries(LogIndex published_index) {
 }
 
 void RowCache::EvictEntries(LogIndex published_index, size_t capacity_bytes) {
-  constexpr int kMaximumBucketCount = 32;
-  for (int count = 0; count < kMaximumBucketCount && GetSizeBytes() > capacity_bytes; ++count) {
+  for (int count = 0; count < kEvictionBucketCount && GetSizeBytes() > capacity_bytes; ++count) {
     clock_bucket_index_ = (clock_bucket_index_ + 1) & (buckets_.size() - 1);
     for (RowEntry** link = &buckets_[clock_bucket_index_]; *link;) {
       RowEntry& entry = **link;

@@ -58,6 +58,8 @@ struct RowEntry {
 // cache of published versions with clock eviction. Not thread-safe.
 class RowCache {
  public:
+  static constexpr int kEvictionBucketCount = 32;
+
   RowCache() = default;
   RowCache(const RowCache&) = delete;
   ~RowCache();
@@ -69,6 +71,9 @@ class RowCache {
   RowEntry& SetValue(RowEntry& entry, std::string_view value);
   // Call after `entry` has lost its lock. Can erase it and other entries.
   void RetireEntry(RowEntry& entry, LogIndex published_index, size_t capacity_bytes);
+  // Advances the clock by at most kEvictionBucketCount buckets.
+  void EvictEntries(LogIndex published_index, size_t capacity_bytes);
+  size_t GetBucketCount() const { return buckets_.size(); }
 
   // Records that the entry at `index` wrote the keys that have `hash` without installing versions.
   void InvalidateEntries(uint64_t hash, LogIndex index);
@@ -87,7 +92,6 @@ class RowCache {
   RowEntry** FindLink(const RowEntry& entry);
   void EraseEntry(RowEntry** link);
   void EraseTransientEntries(LogIndex published_index);
-  void EvictEntries(LogIndex published_index, size_t capacity_bytes);
   void GrowBuckets();
 
   struct TransientEntry {

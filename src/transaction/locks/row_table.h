@@ -166,6 +166,8 @@ class RowTable {
       absl::FunctionRef<void(std::string_view key, const LockOwner&, RowModeSet)> visit);
 
   void EraseUnlockedEntries();
+  // Evicts the published, unlocked rows that exceed `capacity_bytes`.
+  void SetCapacity(size_t capacity_bytes);
   size_t GetSizeBytes();
 
  private:

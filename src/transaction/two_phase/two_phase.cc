@@ -103,10 +103,16 @@ Result<LogIndex> SequencePrepare(TransactionConnection& connection, StatementWai
   record.mutation_list = staged_writes.mutation_list;
   record.large_write_id = staged_writes.large_write_id;
   record.table_locks.assign(owner.table_locks.begin(), owner.table_locks.end());
+  if (footprint && !footprint->writes.IsEmpty()) record.footprint = *footprint;
+  // The estimate omits the sizes of the locked rows, which the row cache retains.
+  if (connection.GetMemoryAccount().IsCharged()) RETURN_IF_ERROR(waiter.AdmitRetainedObject(0));
+  const size_t size_bytes = EstimatePrepareSizeBytes(record, owner);
+  RETURN_IF_ERROR(primary.prepare_memory.Reserve(
+      size_bytes, connection.GetNode().options.prepare_memory_size_bytes));
+  transaction.memory_size_bytes = size_bytes;
   record.row_locks = primary.rows.ExportLocks(owner);
   if (owner.compacted_lock_count > 0)
     RETURN_IF_ERROR(StoreCompactLocks(primary, owner, transaction));
-  if (footprint && !footprint->writes.IsEmpty()) record.footprint = *footprint;
 
   std::string mutation_list;
   AppendMutation(mutation_list, {MutationType::kPut, MakePrepareKey(transaction.slot),
@@ -195,6 +201,7 @@ Status DecideOpenTransaction(TransactionConnection& connection, StatementWaiter&
                                                    connection.GetNode().clock, waiter, sequence)
                                              : sequence());
   const auto transaction = primary.prepared.RemoveTransaction(request.gid);
+  primary.prepare_memory.Release(transaction->memory_size_bytes);
   if (transaction->assigned_id) primary.transaction_ids.MarkEnded(*transaction->assigned_id);
   LockOwner& owner = *transaction->owner;
   const absl::Cleanup remove_owner = [&] { primary.tables.RemoveOwner(owner); };
@@ -313,6 +320,7 @@ Status PrepareTransaction(TransactionConnection& connection, const PrepareReques
   const Result<LogIndex> index = SequencePrepare(connection, waiter, *transaction);
   if (!index.IsOk()) {
     primary.prepared.FreeSlot(transaction->slot);
+    primary.prepare_memory.Release(transaction->memory_size_bytes);
     AbortStagedWrites(connection.GetTransaction());
     return index.GetStatus();
   }

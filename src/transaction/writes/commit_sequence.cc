@@ -35,6 +35,7 @@ Status StageWritesWithCursor(Transaction& transaction, StatementWaiter& waiter) 
   const auto upload_chunk = [&]() -> Status {
     const MonotonicTime start_time = node.clock.GetMonotonicTime();
     const LogIndex last_index = primary.last_sequenced_index.load();
+    AddFiberHeapBytes(-static_cast<int64_t>(chunk.capacity()));
     RETURN_IF_ERROR(AwaitCallback([&](StatusCallback callback) {
       service.AppendChunk(*staged.large_write_id, std::exchange(chunk, {}), std::move(callback));
     }));

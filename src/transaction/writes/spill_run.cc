@@ -8,7 +8,9 @@
 namespace tallydb {
 namespace {
 
-constexpr size_t kBlockSizeBytes = 64 << 10;
+// A merge holds one block of each run, so a short run has small blocks.
+constexpr size_t kMinimumRunBlockSizeBytes = 2 << 10;
+constexpr size_t kMaximumRunBlockSizeBytes = 64 << 10;
 constexpr size_t kWritesPerFilterWord = 5;
 
 // A key sets five bits of one word.
@@ -64,7 +66,10 @@ class SpillRun::Iterator final : public WriteIterator {
 };
 
 SpillRun::SpillRun(SpillFile& file, size_t write_count)
-    : file_(file), filter_words_(write_count / kWritesPerFilterWord + 1) {}
+    : file_(file),
+      block_size_bytes_(
+          std::clamp(write_count, kMinimumRunBlockSizeBytes, kMaximumRunBlockSizeBytes)),
+      filter_words_(write_count / kWritesPerFilterWord + 1) {}
 
 Status SpillRun::AddWrite(const Write& write) {
   const uint64_t hash = HashRowKey(write.mutation.key);
@@ -76,7 +81,7 @@ Status SpillRun::AddWrite(const Write& write) {
   if (is_reservation) mutation.type = MutationType::kPut;
   AppendVarint(open_block_bytes_, write.number << 1 | (is_reservation ? 1 : 0));
   AppendMutation(open_block_bytes_, mutation);
-  return open_block_bytes_.size() >= kBlockSizeBytes ? Finish() : Status();
+  return open_block_bytes_.size() >= block_size_bytes_ ? Finish() : Status();
 }
 
 Status SpillRun::Finish() {

@@ -37,7 +37,7 @@ class WriteIterator {
 // Sorted writes in a spill file, with a Bloom filter and a block index in memory.
 class SpillRun {
  public:
-  // `file` must outlive the run. `write_count` sizes the filter.
+  // `file` must outlive the run. `write_count` sizes the filter and the blocks.
   SpillRun(SpillFile& file, size_t write_count);
 
   // Call in ascending order, then call Finish.
@@ -64,6 +64,7 @@ class SpillRun {
   Result<std::shared_ptr<const Block>> LoadBlock(size_t block_index) const;
 
   SpillFile& file_;
+  const size_t block_size_bytes_;
   std::vector<uint64_t> filter_words_;
   std::vector<BlockIndexEntry> block_index_;
   std::string first_key_;

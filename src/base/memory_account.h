@@ -1,0 +1,73 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+
+#include "base/clock.h"
+#include "base/fiber_memory.h"
+#include "base/status.h"
+
+namespace tallydb {
+
+class MemoryGovernor;
+
+// The memory that one session has allocated, and not freed, since it was last idle outside a
+// transaction. It includes the cache entries that the session has added, so it only selects whom
+// to refuse; the governor's measurement decides whether anyone is refused. Not thread-safe.
+class MemoryAccount {
+ public:
+  // Suspends for the duration. Its error, such as a cancellation, ends the admission.
+  using SleepFunction = absl::FunctionRef<Status(Duration)>;
+
+  // A smaller account is never refused, and touches no shared counter.
+  static constexpr int64_t kStepBytes = 64 << 10;
+
+  // Without a `governor`, everything is admitted.
+  explicit MemoryAccount(MemoryGovernor* governor) : governor_(governor) {}
+  MemoryAccount(const MemoryAccount&) = delete;
+  ~MemoryAccount() { Reset(); }
+
+  // Between these calls, the calling fiber works for the session.
+  void StartMeasuring() {
+    is_measuring_ = governor_ != nullptr;
+    heap_bytes_ -= GetFiberHeapBytes();
+  }
+  void StopMeasuring() {
+    is_measuring_ = false;
+    heap_bytes_ += GetFiberHeapBytes();
+    if (charged_bytes_ > 0 && heap_bytes_ < charged_bytes_) SetCharge(heap_bytes_);
+  }
+  // Call after StopMeasuring.
+  void Reset() {
+    heap_bytes_ = last_object_end_bytes_ = 0;
+    if (charged_bytes_ > 0) SetCharge(0);
+  }
+
+  bool IsCharged() const { return charged_bytes_ > 0; }
+  bool NeedsAdmission() const {
+    return is_measuring_ && (charged_bytes_ > 0 || GetSizeBytes() >= kStepBytes);
+  }
+
+  // These two can wait for the eviction of caches, and fail with kOutOfMemory.
+
+  // Admits what the account holds now. Requires NeedsAdmission.
+  Status AdmitGrowth(SleepFunction sleep);
+  // Admits an object that can outlive the transaction, beside `held_count` others of its kind.
+  Status AdmitObject(size_t held_count, SleepFunction sleep);
+
+ private:
+  int64_t GetSizeBytes() const {
+    return heap_bytes_ + GetFiberHeapBytes() + thread_memory_counters.deep_stack_bytes;
+  }
+  void SetCharge(int64_t size_bytes);
+  Status WaitForMemory(absl::FunctionRef<bool()> is_exempt, SleepFunction sleep);
+
+  MemoryGovernor* const governor_;
+  bool is_measuring_ = false;
+  int64_t heap_bytes_ = 0;     // While it is measured, less GetFiberHeapBytes.
+  int64_t charged_bytes_ = 0;  // The multiple of kStepBytes that the governor knows.
+  int64_t last_object_end_bytes_ = 0;
+};
+
+}  // namespace tallydb

@@ -1,0 +1,37 @@
+#include "base/spill_file.h"
+
+#include <gmock/gmock.h>
+
+#include "base/testing/status_assertions.h"
+
+namespace tallydb {
+namespace {
+
+class SpillFileLimitsTest : public ::testing::Test {
+ protected:
+  ~SpillFileLimitsTest() override { SpillFile::SetLimits({}); }
+  static auto CreateFile() { return SpillFile::Create(::testing::TempDir()); }
+};
+
+TEST_F(SpillFileLimitsTest, LimitsTheFileCount) {
+  SpillFile::SetLimits({.maximum_file_count = 1});
+  auto file = GetValueOrAbort(CreateFile());
+  EXPECT_EQ(CreateFile().GetStatus().GetCode(), StatusCode::kConfigurationLimitExceeded);
+  file.reset();
+  EXPECT_TRUE(CreateFile().IsOk());
+}
+
+TEST_F(SpillFileLimitsTest, FilesShareTheGuaranteedSizeOnAFullDisk) {
+  SpillFile::SetLimits(
+      {.reserved_space_bytes = uint64_t{1} << 60, .guaranteed_size_bytes = 3 << 20});
+  const std::string block(2 << 20, 'x');
+  auto first_file = GetValueOrAbort(CreateFile());
+  const auto second_file = GetValueOrAbort(CreateFile());
+  EXPECT_TRUE(first_file->AppendBlock(block).IsOk());
+  EXPECT_EQ(second_file->AppendBlock(block).GetStatus().GetCode(), StatusCode::kDiskFull);
+  first_file.reset();
+  EXPECT_TRUE(second_file->AppendBlock(block).IsOk());
+}
+
+}  // namespace
+}  // namespace tallydb
