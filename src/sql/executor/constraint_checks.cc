@@ -88,6 +88,8 @@ std::string FormatKey(const Table& table, std::span<const int> column_indexes,
                       std::span<const Value> values, const EvaluationContext& context) {
   if (!MayShowRow(table, context)) return "Key";
   std::vector<std::string> names;
+  names.reserve(column_indexes.size());
+
   for (const int index : column_indexes)
     names.push_back(QuoteIdentifier(table.columns[index].name));
   return FormatNamesAndValues(names, values.first(names.size()), context);
@@ -97,6 +99,7 @@ std::string FormatIndexKey(const Table& table, const Index& index, std::span<con
                            std::string_view suffix, const EvaluationContext& context) {
   if (!MayShowRow(table, context)) return {};
   std::vector<std::string> names;
+  names.reserve(index.columns.size());
   for (const IndexColumn& column : index.columns)
     names.push_back(column.IsExpression()
                         ? column.expression

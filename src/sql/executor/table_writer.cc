@@ -167,6 +167,8 @@ Result<bool> TableWriter::ComputeUniqueKey(const Index& index, RowView row, std:
 std::string TableWriter::DescribeKey(const Index& index, RowView row,
                                      std::string_view suffix) const {
   std::vector<Value> values;
+
+  values.reserve(index.columns.size());
   for (const IndexColumn& column : index.columns)
     values.push_back(column.IsExpression() ? key_values_[values.size()] : row[column.column_index]);
   return FormatIndexKey(table_, index, values, suffix, execution_.GetEvaluator().GetContext());
