@@ -116,6 +116,8 @@ class ReportGenerator:
     def _generate_filter(self, aliases):
         conditions = [self._generate_condition(self._random.choice(aliases))
                       for _ in range(self._random.randrange(4))]
+        if self._random.random() < 0.1:
+            conditions.append(self._random.choice(["1 = 0", "(SELECT true)", "(SELECT NULL::bool)"]))
         others = [alias for alias in TABLE_NAMES if alias not in aliases]
         if others and self._random.random() < 0.3:
             other = self._random.choice(others)

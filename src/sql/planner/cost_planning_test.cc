@@ -91,6 +91,14 @@ TEST_F(CostPlanningTest, MeasuresThePartitionsThatHaveRows) {
               ContainsRegex("Table Scan.*estimated rows=1999"));
 }
 
+TEST_F(CostPlanningTest, ReadsNoTableBehindAFalseCondition) {
+  for (const char* source : {"merchants m LEFT JOIN transfers t ON t.id = m.id AND false",
+                             "transfers WHERE EXISTS (SELECT FROM merchants WHERE id = 0)"}) {
+    EXPECT_THAT(Explain(fmt::format("(ANALYZE, COSTS OFF) SELECT * FROM {}", source)),
+                ContainsRegex("on transfers( t)? .never executed"));
+  }
+}
+
 TEST_F(CostPlanningTest, GroupsInTheOrderOfAnIndex) {
   const std::string plan =
       Explain("SELECT minute, count(*) FROM transfers GROUP BY 1 ORDER BY 1 LIMIT 3");

@@ -44,6 +44,13 @@ PlanNode* PlanBuilder::MakeNode(PlanPayload payload, std::vector<PlanNode*> inpu
 
 PlanNode* PlanBuilder::MakeFilter(PlanNode* input, ExpressionList conditions) {
   if (conditions.empty()) return input;
+  // A bound parameter can reduce a conjunction to false, together with its key conditions.
+  const auto is_never_true = [](const Expression* condition) {
+    return condition->IsConstant() && !condition->constant.GetBool();
+  };
+  if (chooses_by_cost_ && std::ranges::any_of(conditions, is_never_true)) {
+    return MakeNode(LimitPlan{.limit = builder_.MakeConstant(Value::MakeInt8(0))}, {input});
+  }
   // Subqueries and volatile functions run only for the rows that pass the other conditions.
   std::ranges::stable_partition(conditions, CanRepeatCheaply);
   return MakeNode(FilterPlan{std::move(conditions)}, {input});

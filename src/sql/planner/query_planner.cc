@@ -237,13 +237,18 @@ class QueryPlanner {
   }
 
   // As in PostgreSQL, a false condition that reads no column prevents the side effects of the
-  // input.
-  void AddGate() {
-    if (query_.from == nullptr || !HasSideEffects(*query_.from)) return;
+  // input. In a plan by cost, it also saves its reads.
+  void AddGate(const std::vector<Source*>& sources) {
     ExpressionList conditions;
-    AppendConjuncts(query_.where, conditions);
+    if (estimator_ != nullptr) {
+      conditions = conditions_;
+    } else if (query_.from != nullptr && HasSideEffects(*query_.from)) {
+      AppendConjuncts(query_.where, conditions);
+    }
     std::erase_if(conditions, [&](Expression* condition) {
-      return !CanRepeat(condition) || ReadsSlotIn(*condition, query_.from->extent);
+      return !CanRepeat(condition) || std::ranges::any_of(sources, [&](const Source* source) {
+        return ReadsSlotIn(*condition, source->extent);
+      });
     });
     if (conditions.empty()) return;
     node_ = planner_.MakeNode(
@@ -264,7 +269,7 @@ class QueryPlanner {
       outer_slots_.clear();
     ASSIGN_OR_RETURN(node_,
                      query_.is_grouped ? PlanGroupedRows(sources) : PlanUngroupedRows(sources));
-    AddGate();
+    AddGate(sources);
     query_.planned_conditions = conditions_;
     query_.planned_slots = ListSlots(query_.output_slots);
     for (const Source* source : sources) {
