@@ -434,6 +434,21 @@ TEST_F(RocksFaultTest, ConcurrentFibersReadColdRowsWithoutAnotherThread) {
   finished_fibers.wait();
 }
 
+TEST_F(RocksFaultTest, AReadOfAFileThatWasTruncatedWhileOpenIsNeverShort) {
+  CreateSortedRun();
+  const auto damage = std::make_shared<DamageTracker>();
+  const auto file_system = CreateGuardedFileSystem(rocksdb::FileSystem::Default(),
+                                                   std::make_shared<ErrorLatch>(), damage);
+  const std::string path = ListFiles(".sst")[0];
+  std::unique_ptr<rocksdb::FSRandomAccessFile> file;
+  ASSERT_TRUE(file_system->NewRandomAccessFile(path, {}, &file, nullptr).ok());
+  std::filesystem::resize_file(path, 10);
+  std::string buffer(20, '\0');
+  rocksdb::Slice result;
+  EXPECT_TRUE(file->Read(0, buffer.size(), {}, &result, buffer.data(), nullptr).IsCorruption());
+  EXPECT_EQ(damage->GetDamage().GetCode(), StatusCode::kDataCorrupted);
+}
+
 TEST_F(RocksFaultTest, PointReadStartsNoReadAfterItsFirstPageCacheMiss) {
   CreateSortedRun();
   const auto file_system =

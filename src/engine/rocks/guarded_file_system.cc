@@ -8,6 +8,7 @@
 
 #include <cerrno>
 #include <cstring>
+#include <utility>
 
 #include "base/file_reclaimer.h"
 #include "base/file_system.h"
@@ -24,12 +25,15 @@ using rocksdb::IOStatus;
 using rocksdb::Slice;
 
 constexpr int kReadAttemptCount = 3;
+// An event loop does not copy and decode a larger block.
+constexpr size_t kMaximumMissedReadBytes = 64 << 10;
 
 thread_local RepeatableReadScope::Reads* repeatable_reads = nullptr;
 thread_local bool is_in_read_scope = false;
 thread_local int read_error_number = 0;
 thread_local bool is_cache_only = false;
 thread_local MissedRead missed_read;
+thread_local const MissedRead* completed_read = nullptr;
 thread_local bool has_cache_miss = false;
 thread_local bool stops_at_cache_miss = false;
 thread_local size_t current_readahead_bytes = 0;
@@ -119,6 +123,11 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
 
   IOStatus Read(uint64_t offset, size_t size_bytes, const IOOptions& /*options*/, Slice* result,
                 char* buffer, IODebugContext* /*debug*/) const override {
+    if (completed_read != nullptr && completed_read->file == descriptor_owner_ &&
+        completed_read->offset == offset && completed_read->bytes.size() == size_bytes) {
+      *result = Slice(buffer, completed_read->bytes.copy(buffer, size_bytes));
+      return IOStatus::OK();
+    }
     if (repeatable_reads == nullptr) [[likely]] {
       return ReadFromKernel(offset, size_bytes, result, buffer);
     }
@@ -148,12 +157,17 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
         total_bytes += read_bytes;
       } else if (is_cache_only) {
         has_cache_miss = true;
-        if (stops_at_cache_miss && !is_page_cache_inaccessible) {
-          missed_read = {descriptor_owner_, offset, size_bytes};
+        if (stops_at_cache_miss && !is_page_cache_inaccessible &&
+            size_bytes <= kMaximumMissedReadBytes) {
+          missed_read = {descriptor_owner_, offset, std::string(size_bytes, '\0')};
         }
         return IOStatus::Busy();
       } else if (read_bytes == 0) {
-        break;
+        if (std::cmp_greater_equal(offset + total_bytes, initial_size_bytes_)) break;
+        // RocksDB's readahead buffer takes a short read for a complete one.
+        IOStatus status = IOStatus::Corruption(path_ + " was truncated");
+        std::ignore = damage_->ConvertReadStatus(status);
+        return status;
       } else if (errno != EINTR) {
         IOStatus status = HandleReadError(errno, ++failure_count);
         if (!status.ok()) return status;
@@ -187,6 +201,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
   }
 
   const int descriptor_;
+  const off_t initial_size_bytes_ = lseek(descriptor_, 0, SEEK_END);
   const std::shared_ptr<const UniqueDescriptor> descriptor_owner_ =
       std::make_shared<const UniqueDescriptor>(descriptor_);
   const std::string path_;
@@ -312,12 +327,14 @@ ReadTierScope::ReadTierScope(ReadTier tier, size_t readahead_bytes) {
   current_readahead_bytes = is_cache_only ? 0 : readahead_bytes;
 }
 
-ReadTierScope::ReadTierScope(ReadTier tier, PointRead /*tag*/) : ReadTierScope(tier) {
+ReadTierScope::ReadTierScope(ReadTier tier, PointRead point_read) : ReadTierScope(tier) {
   stops_at_cache_miss = true;
+  completed_read = point_read.completed_read;
 }
 
 ReadTierScope::~ReadTierScope() {
   is_in_read_scope = false;
+  completed_read = nullptr;
   stops_at_cache_miss = false;
   is_cache_only = false;
   current_readahead_bytes = 0;

@@ -33,7 +33,7 @@ std::shared_ptr<rocksdb::FileSystem> CreateGuardedFileSystem(
 struct MissedRead {
   std::shared_ptr<const UniqueDescriptor> file;  // Stays open although a compaction deletes it.
   uint64_t offset = 0;
-  size_t size_bytes = 0;
+  std::string bytes;  // Has the size of the read. The caller fills it.
 };
 
 // With kCacheOnly, the calling thread's table reads fail unless the page cache holds the data.
@@ -45,8 +45,11 @@ class ReadTierScope {
   explicit ReadTierScope(ReadTier tier, size_t readahead_bytes = 0);
   // Refuses every read after the first miss. RocksDB treats a filter that it could not read as a
   // match, and each further miss would start a disk read of a block that the retry does not need.
-  struct PointRead {};
-  ReadTierScope(ReadTier tier, PointRead /*tag*/);
+  struct PointRead {
+    // Is served from memory. A second access would make the page cache prefer it to the filters.
+    const MissedRead* completed_read = nullptr;
+  };
+  ReadTierScope(ReadTier tier, PointRead point_read);
   ReadTierScope(const ReadTierScope&) = delete;
   ~ReadTierScope();
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <array>
 
-#include "base/page_cache_wait.h"
+#include "base/fiber_read.h"
 #include "engine/engine_common.h"
 #include "engine/rocks/guarded_file_system.h"
 #include "engine/rocks/tree_memtable.h"
@@ -376,17 +376,19 @@ class Snapshot final : public EngineSnapshot, private Reader {
   // repeated after each disk read. See journal/large-data.md.
   Result<ReadOutcome> Get(std::string_view key, ReadTier tier, std::string& value) const override {
     const bool can_suspend = tier == ReadTier::kAllowSuspension;
+    MissedRead miss;
     for (int read_count = 0;; ++read_count) {
-      MissedRead miss;
       Result<ReadOutcome> outcome =
           LookUpKey(key, can_suspend ? ReadTier::kCacheOnly : tier, value, miss);
-      if (!miss.file || !can_suspend || read_count == kMaximumSuspensionCount ||
-          !TryWaitForPageCache(miss.file->Get(), miss.offset, miss.size_bytes)) {
+      if (!outcome.IsOk() || *outcome != ReadOutcome::kNeedsDisk || !miss.file || !can_suspend ||
+          read_count == kMaximumSuspensionCount ||
+          !TryReadInFiber(miss.file->Get(), miss.offset, miss.bytes)) {
         return outcome;
       }
     }
   }
 
+  // `miss` is the completed read of the previous attempt, and is replaced after kNeedsDisk.
   Result<ReadOutcome> LookUpKey(std::string_view key, ReadTier tier, std::string& value,
                                 MissedRead& miss) const {
     const auto access = context_.registry->AcquireAccess();
@@ -394,7 +396,7 @@ class Snapshot final : public EngineSnapshot, private Reader {
     if (context_.IsHidden(key)) return ReadOutcome::kNotFound;
     if (!context_.CanRead(tier)) return ReadOutcome::kNeedsDisk;
     context_.registry->CountPointRead();
-    const ReadTierScope scope(tier, ReadTierScope::PointRead{});
+    const ReadTierScope scope(tier, ReadTierScope::PointRead{&miss});
     rocksdb::PinnableSlice found;
     rocksdb::ReadOptions options = read_options_;
     // A chunk of a large write is read once, and would evict rows that are in use.

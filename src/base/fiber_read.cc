@@ -1,10 +1,9 @@
-#include "base/page_cache_wait.h"
+#include "base/fiber_read.h"
 
 #include <liburing.h>
 #include <sys/epoll.h>
 
 #include <utility>
-#include <vector>
 
 #include "base/event_loop.h"
 #include "base/fiber.h"
@@ -13,7 +12,6 @@ namespace tallydb {
 namespace {
 
 constexpr unsigned kMaximumPendingReadCount = 256;
-constexpr size_t kMaximumRingReadBytes = 64 << 10;
 
 // The io_uring of one event loop. It is destroyed when the loop's thread ends.
 class ReadRing final : private IoHandler {
@@ -28,18 +26,18 @@ class ReadRing final : private IoHandler {
     if (is_open_) io_uring_queue_exit(&ring_);
   }
 
-  bool TryRead(int descriptor, uint64_t offset, size_t size_bytes) {
+  bool TryRead(int descriptor, uint64_t offset, std::span<char> buffer) {
     if (!accepts_reads_ || pending_count_ == kMaximumPendingReadCount) return false;
     Request request;
     io_uring_sqe* const submission = io_uring_get_sqe(&ring_);
-    io_uring_prep_read(submission, descriptor, discarded_bytes_.data(), size_bytes, offset);
+    io_uring_prep_read(submission, descriptor, buffer.data(), buffer.size(), offset);
     io_uring_sqe_set_data(submission, &request);
     // After a failure the submission stays queued, and must never reach the kernel.
     accepts_reads_ = io_uring_submit(&ring_) == 1;
     if (!accepts_reads_) return false;
     ++pending_count_;
     request.completion.Wait();
-    return std::cmp_equal(request.result, size_bytes);
+    return std::cmp_equal(request.result, buffer.size());
   }
 
  private:
@@ -62,16 +60,15 @@ class ReadRing final : private IoHandler {
   bool is_open_ = false;
   bool accepts_reads_ = false;
   unsigned pending_count_ = 0;
-  std::vector<char> discarded_bytes_ = std::vector<char>(kMaximumRingReadBytes);
 };
 
 }  // namespace
 
-bool TryWaitForPageCache(int descriptor, uint64_t offset, size_t size_bytes) {
+bool TryReadInFiber(int descriptor, uint64_t offset, std::span<char> buffer) {
   EventLoop* const loop = EventLoop::GetCurrent();
-  if (loop == nullptr || !IsInFiber() || size_bytes > kMaximumRingReadBytes) return false;
+  if (loop == nullptr || !IsInFiber()) return false;
   thread_local ReadRing ring(*loop);
-  return ring.TryRead(descriptor, offset, size_bytes);
+  return ring.TryRead(descriptor, offset, buffer);
 }
 
 }  // namespace tallydb
