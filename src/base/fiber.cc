@@ -24,6 +24,8 @@
 #endif
 #ifdef __SANITIZE_THREAD__
 #include <sanitizer/tsan_interface.h>
+
+#include "base/stack_usage.h"
 #endif
 
 namespace tallydb {
@@ -260,6 +262,11 @@ bool IsStackNearlyFull() {
   int64_t& deep_stack_bytes = thread_memory_counters.deep_stack_bytes;
   deep_stack_bytes = std::max<int64_t>(deep_stack_bytes, current_fiber->GetDeepStackEnd() - frame);
   return frame < current_fiber->GetStackLimit() + kStackReserveBytes;
+}
+
+size_t GetFreeStackSizeBytes() {
+  const char* limit = current_fiber ? current_fiber->GetStackLimit() : GetThreadStackLimit();
+  return static_cast<const char*>(__builtin_frame_address(0)) - limit;
 }
 
 void YieldIfTimeSliceExpired() {

@@ -11,6 +11,7 @@ SCHEMA = [
     "CREATE FUNCTION add_trace(text) RETURNS void LANGUAGE sql AS 'INSERT INTO trace (line) VALUES ($1)'",
     *(f"CREATE TABLE {name} (id int PRIMARY KEY, v int CHECK (v < 90), amount numeric(6, 2), code int UNIQUE)"
       for name in TABLE_NAMES),
+    *(f"ALTER TABLE {name} ADD doubled int GENERATED ALWAYS AS (v * 2) STORED" for name in TABLE_NAMES),
     *(f"CREATE INDEX ON {name} (v)" for name in TABLE_NAMES),
     *(f"INSERT INTO {name} SELECT i, i * 3, i / 3.0, i FROM generate_series(0, {KEY_COUNT - 2}) i"
       for name in TABLE_NAMES),
@@ -190,13 +191,16 @@ class RoutineGenerator:
                "PERFORM add_trace(concat_ws(' ', TG_NAME, TG_OP, OLD, NEW)); "
                f"{body.generate_exception_block(1, self._random.choice(['OTHERS', *CONDITIONS]))}; "
                "RETURN coalesce(NEW, OLD); END $$")
-        events = self._random.sample(["INSERT", "DELETE", self._random.choice(["UPDATE", "UPDATE OF v"])],
-                                     self._random.randint(1, 3))
+        update_event = self._random.choice(["UPDATE", "UPDATE OF v", "UPDATE OF doubled"])
+        events = self._random.sample(["INSERT", "DELETE", update_event], self._random.randint(1, 3))
         row = "OLD" if "INSERT" not in events else "NEW" if "DELETE" not in events else None
         condition = f"WHEN ({row}.v % 3 <> 1)" if row and self._random.random() < 0.4 else ""
         target = f"{' OR '.join(events)} ON {table}"
         timing = self._random.choice(["BEFORE", "AFTER"])
+        # A name in upper case precedes those of PostgreSQL's foreign key triggers.
+        trigger_name = self._random.choice([name, f'"A_{name}"'])
         yield "CREATE {} EXECUTE FUNCTION {}()".format(self._random.choice([
-            f"TRIGGER {name} {timing} {target}",
-            *[f"TRIGGER {name} {timing} {target} FOR EACH ROW {condition}"] * 3,
-            f"CONSTRAINT TRIGGER {name} AFTER {target} INITIALLY DEFERRED FOR EACH ROW {condition}"]), name)
+            f"TRIGGER {trigger_name} {timing} {target}",
+            *[f"TRIGGER {trigger_name} {timing} {target} FOR EACH ROW {condition}"] * 3,
+            f"CONSTRAINT TRIGGER {trigger_name} AFTER {target} INITIALLY DEFERRED FOR EACH ROW {condition}"]),
+            name)

@@ -352,6 +352,19 @@ Result<Expression*> AnalyzeNode(Scope& scope, const ParseNode& node, int& locati
   }
 }
 
+// Functions on types recurse over their fields, and each WITH query or assignment to a record
+// variable can nest or double the fields of the previous one.
+Status CheckRecordTypeSize(const Type& type) {
+  constexpr int kMaximumDepth = 32;
+  constexpr uint64_t kMaximumPartCount = 200'000;
+  if (!type.descriptor ||
+      (type.descriptor->depth <= kMaximumDepth && type.descriptor->part_count <= kMaximumPartCount))
+    return {};
+  return MakeError(StatusCode::kProgramLimitExceeded,
+                   "record type has more than {} levels or {} nested fields", kMaximumDepth,
+                   kMaximumPartCount);
+}
+
 }  // namespace
 
 Result<Expression*> AnalyzeExpression(Scope& scope, const ParseNode& node) {
@@ -364,6 +377,7 @@ Result<Expression*> AnalyzeExpression(Scope& scope, const ParseNode& node) {
     return MakeError(StatusCode::kStatementTooComplex, "expression has more than {} nodes",
                      kMaximumNodeCount);
   }
+  RETURN_IF_ERROR(CheckRecordTypeSize(expression->type));
   scope.builder.SetLocation(expression, location);
   return expression;
 }

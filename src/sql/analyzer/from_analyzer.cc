@@ -87,7 +87,12 @@ class FromAnalyzer {
 
   Status AddWorkingTable(CommonTable& table, const PgQuery__RangeVar& node) {
     const Scope* definer = &scope_;
-    while (definer != nullptr && definer->recursive_table != &table) definer = definer->parent;
+    for (; definer != nullptr && definer->recursive_table != &table; definer = definer->parent) {
+      if (!definer->is_analyzing_sublink) continue;
+      return MakeError(StatusCode::kInvalidRecursion,
+                       "recursive reference to query \"{}\" must not appear within a subquery",
+                       table.name);
+    }
     if (definer == nullptr) return MakeUnsupportedError("mutual recursion between WITH queries");
     if (!table.iteration_slot || std::exchange(table.is_recursive, true)) {
       return MakeError(StatusCode::kInvalidRecursion,

@@ -322,7 +322,7 @@ Result<Expression*> AnalyzeFunctionCall(Scope& scope, const PgQuery__FuncCall& n
 
 Result<Expression*> AnalyzeValueFunction(Scope& scope, const PgQuery__SQLValueFunction& node) {
   std::string_view name = GetValueFunctionName(node);
-  if (name == "localtime" || name == "current_time") return MakeUnsupportedError("the type time");
+  if (name == "current_time") return MakeUnsupportedError("the type timetz");
   if (name == "user" || name == "current_role") name = "current_user";
   ASSIGN_OR_RETURN(const ResolvedFunction function, ResolveFunction(name, {}));
   ASSIGN_OR_RETURN(Expression* const call, scope.builder.MakeCall(name, function, {}));

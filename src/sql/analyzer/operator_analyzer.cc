@@ -254,9 +254,10 @@ Result<Expression*> AnalyzeNullIf(StatementBuilder& builder, const ExpressionLis
   return BindOperand(builder, test->arguments[0], [&](Expression* value) -> Result<Expression*> {
     ExpressionNode bound_test = *test;
     bound_test.arguments[0] = value;
+    const Type& type = GetBaseType(value->type);  // A domain can forbid NULL.
     return builder.MakeExpression(
-        ExpressionKind::kCase, value->type,
-        {builder.Add(std::move(bound_test)), builder.MakeConstant(Value(), value->type), value});
+        ExpressionKind::kCase, type,
+        {builder.Add(std::move(bound_test)), builder.MakeConstant(Value(), type), value});
   });
 }
 
@@ -322,6 +323,7 @@ Result<Expression*> AnalyzeNewSubLink(Scope& scope, const PgQuery__SubLink& node
     return MakeError(StatusCode::kFeatureNotSupported, "cannot use subquery in {}",
                      scope.clause.name);
   }
+  const ScopedValue sublink(scope.is_analyzing_sublink, true);
   if (node.testexpr != nullptr) return AnalyzeQuantifiedSubLink(scope, node);
   ASSIGN_OR_RETURN(Query* const query, AnalyzeSubquery(scope, *node.subselect));
   if (node.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK) {

@@ -168,12 +168,18 @@ Result<std::optional<RoutineCandidate>> SelectRoutine(const Catalog& catalog,
         builtin_schema != path.end() &&
         std::ranges::find(path, candidate.routine->schema_id) < builtin_schema;
     for (size_t index = 0; index < argument_ids.size(); ++index) {
-      overload.argument_types.push_back(candidate.GetArgumentType(index).type.id);
+      const Type type = candidate.GetArgumentType(index).type;
+      overload.argument_types.push_back(type.id);
+      if (IsDomainType(type)) overload.domain_indexes.push_back(index);
     }
   }
 
+  // No built-in function has a parameter of a user's type.
+  const bool can_be_builtin =
+      call.CanNameBuiltin() &&
+      !(has_exact_match && std::ranges::any_of(call.argument_types, IsUserDefinedType));
   const Result<std::optional<size_t>> index =
-      SelectUserOverload(call.CanNameBuiltin() ? call.name.name : "", argument_ids, overloads);
+      SelectUserOverload(can_be_builtin ? call.name.name : "", argument_ids, overloads);
   if (index.IsOk() && !*index) return std::nullopt;
   if (index.IsOk() && !candidates[**index].is_ambiguous) return candidates[**index];
   return MakeError(StatusCode::kAmbiguousFunction, "{} {} is not unique",

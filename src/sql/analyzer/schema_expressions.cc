@@ -138,6 +138,10 @@ Result<SchemaExpressionProperties> AnalyzeTriggerCondition(const ParseNode& expr
                                            context, &group));
   for (const SlotIndex slot : std::exchange(properties.column_indexes, {})) {
     const bool is_old = group.old_slots.Contains(slot);
+    if (!is_old && trigger.is_before && table.columns[slot - group.new_slots.begin].is_generated) {
+      return Status(StatusCode::kInvalidObjectDefinition,
+                    "BEFORE trigger's WHEN condition cannot reference NEW generated columns");
+    }
     if (!is_old && trigger.is_before && table.columns[slot - group.new_slots.begin].is_generated)
       return Status(StatusCode::kInvalidObjectDefinition,
                     "BEFORE trigger's WHEN condition cannot reference NEW generated columns");

@@ -60,6 +60,7 @@ struct Scope {
   std::optional<std::map<std::string, Expression*>> shared_subqueries;
   // Those of the enclosing routine. Stored expressions and views start a scope without them.
   VariableResolver* variables = nullptr;
+  bool is_analyzing_sublink = false;  // A subquery in an expression of this level.
 
   Scope MakeChild(Query* child_query) {
     return {.builder = builder, .parent = this, .query = child_query, .variables = variables};

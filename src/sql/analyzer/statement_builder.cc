@@ -291,7 +291,7 @@ Status StatementBuilder::CoerceArguments(const ResolvedFunction& function,
   for (size_t index = 0; index < arguments.size(); ++index) {
     Expression*& argument = arguments[index];
     if (IsJsonType(function.result_type) && GetElementType(argument->type.id) == TypeId::kRecord) {
-      argument = AttachFieldNames(*this, argument);
+      ASSIGN_OR_RETURN(argument, AttachFieldNames(*this, argument));
     } else {
       ASSIGN_OR_RETURN(argument,
                        Coerce(argument, {function.argument_types[index]}, CastContext::kImplicit));

@@ -113,13 +113,24 @@ Result<Expression*> CoerceRecord(StatementBuilder& builder, Expression* record, 
       });
 }
 
+bool HasUnknownFields(const Type& type) {
+  const Type element = GetElementType(type);
+  const std::vector<Field>* fields = FindFields(element);
+  return fields == nullptr ? element.id == TypeId::kRecord
+                           : std::ranges::any_of(*fields, HasUnknownFields, &Field::type);
+}
+
 bool IsNamedType(const Type& type) { return type.descriptor && type.descriptor->oid != 0; }
 
 // Returns the element type of the polymorphic arguments, preferring a named one.
 Type FindPolymorphicType(const ResolvedFunction& function, const ExpressionList& arguments) {
   Type common;
   for (const size_t index : function.polymorphic_argument_indexes) {
-    Type element = GetBaseType(GetElementType(arguments[index]->type));
+    Type element = GetElementType(arguments[index]->type);
+    // The only polymorphic argument, as in array_agg and unnest, keeps its domain.
+    if (function.polymorphic_argument_indexes.size() > 1 ||
+        function.argument_types[index] == TypeId::kEnum)
+      element = Type(GetBaseType(element));
     if (IsNamedType(element)) return element;
     if (element.id != TypeId::kUnknown)
       common = common.id == TypeId::kUnknown || common == element ? element : Type{element.id};
@@ -291,11 +302,16 @@ Status UnifyPolymorphicArguments(StatementBuilder& builder, const ResolvedFuncti
 Type GetCallResultType(const ResolvedFunction& function, const ExpressionList& arguments) {
   const Type element = FindPolymorphicType(function, arguments);
   if (element.id != GetElementType(function.result_type)) return {function.result_type};
-  return {function.result_type, kNoTypeModifier, element.descriptor};
+  return {function.result_type, IsDomainType(element) ? element.modifier : kNoTypeModifier,
+          element.descriptor};
 }
 
-Expression* AttachFieldNames(StatementBuilder& builder, Expression* value) {
+Result<Expression*> AttachFieldNames(StatementBuilder& builder, Expression* value) {
   if (value->function == AttachJsonFieldNames) return value;
+  if (HasUnknownFields(value->type) && !(value->IsConstant() && value->constant.IsNull())) {
+    return MakeUnsupportedError("conversion to JSON of a record whose columns are unknown")
+        .WithHint("Use a composite type, OUT parameters or a column definition list.");
+  }
   const Value names = MakeJsonFieldNames(value->type, builder.GetStatement().constants);
   return builder.Add({.kind = ExpressionKind::kCall,
                       .type = {TypeId::kRecord},

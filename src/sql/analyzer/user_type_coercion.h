@@ -42,6 +42,6 @@ Status UnifyPolymorphicArguments(StatementBuilder& builder, const ResolvedFuncti
 // Requires converted `arguments`.
 Type GetCallResultType(const ResolvedFunction& function, const ExpressionList& arguments);
 // Prepares a record, or an array of them, as the argument of a JSON function.
-Expression* AttachFieldNames(StatementBuilder& builder, Expression* value);
+Result<Expression*> AttachFieldNames(StatementBuilder& builder, Expression* value);
 
 }  // namespace tallydb::sql

@@ -23,12 +23,17 @@ bool AssignsAny(const Modification& modification, std::span<const int> column_in
 // keys and triggers take part in it. They get their values after the BEFORE triggers.
 void AssignGeneratedColumns(StatementBuilder& builder, Modification& modification) {
   const WriteRules& rules = *modification.rules;
+  const bool can_trigger_change_row =
+      !modification.assignments.empty() &&
+      std::ranges::any_of(rules.table->triggers, [](const Trigger& trigger) {
+        return trigger.is_before && trigger.is_row_level && trigger.HasEvent(TriggerEvent::kUpdate);
+      });
   for (const Assignment& generated : rules.generated_columns) {
     std::vector<int> read_column_indexes;
     VisitSlots(*generated.value, [&](SlotIndex slot) {
       read_column_indexes.push_back(slot - rules.row_slots.begin);
     });
-    if (!AssignsAny(modification, read_column_indexes) ||
+    if ((!can_trigger_change_row && !AssignsAny(modification, read_column_indexes)) ||
         AssignsAny(modification, {&generated.column_index, 1}))
       continue;
     modification.assignments.push_back(

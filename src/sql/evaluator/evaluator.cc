@@ -62,6 +62,9 @@ Result<bool> Evaluator::TestConditions(std::span<Expression* const> conditions) 
 }
 
 Status Evaluator::EvaluateComposite(const Expression& expression, Value& result) {
+  // A cached plan can run with less free stack than its analysis had.
+  constexpr uint32_t kNodesPerStackCheck = 32;
+  if (++evaluated_node_count_ % kNodesPerStackCheck == 0) RETURN_IF_ERROR(CheckStackDepth());
   switch (expression.kind) {
     case ExpressionKind::kConstant:
     case ExpressionKind::kParameter:
@@ -121,7 +124,11 @@ Status Evaluator::EvaluateCall(const Expression& expression, Value& result) {
     return context_.session->GetRoutineCaller().CallFunction(*expression.routine, arguments,
                                                              *context_.arena, result);
   }
-  return expression.function(context_, arguments, result);
+  RETURN_IF_ERROR(expression.function(context_, arguments, result));
+  // NULL has no type, so a polymorphic function cannot always derive that of its result.
+  if (has_null && IsArrayType(result.GetType()))
+    result = result.WithType(MakeArrayType(GetElementType(expression.type.id)));
+  return {};
 }
 
 Status Evaluator::EvaluateUnary(const Expression& expression, Value& result) {

@@ -95,6 +95,7 @@ class Evaluator {
   std::span<const Value> parameters_;
   Value operand_;
   bool has_side_effects_ = false;
+  uint32_t evaluated_node_count_ = 0;
   std::vector<Cache> caches_;
   Arena execution_arena_;
   SubqueryRunner* const subquery_runner_;

@@ -14,6 +14,7 @@ struct TriggerCall {
   // Values of table->row_type, or NULL if the event has no such row.
   Value old_row;
   Value new_row;
+  bool runs_as_table_owner = false;
 };
 
 // Runs the functions that the catalog defines, nested in the current statement of a session.

@@ -22,7 +22,7 @@ bool MayShowRow(const Table& table, const EvaluationContext& context) {
 std::string FormatNamesAndValues(const std::vector<std::string>& names,
                                  std::span<const Value> values, const EvaluationContext& context) {
   std::vector<std::string> texts;
-  for (const Value& value : values) texts.push_back(FormatValue(value, context));
+  for (const Value& value : values) texts.push_back(DescribeValue(value, context));
   return fmt::format("Key ({})=({})", absl::StrJoin(names, ", "), absl::StrJoin(texts, ", "));
 }
 
@@ -32,7 +32,7 @@ std::string DescribeFailingRow(const Table& table, RowView row, const Evaluation
   std::vector<std::string> values;
   for (size_t index = 0; index < row.size(); ++index) {
     if (table.columns[index].is_dropped) continue;
-    const std::string text = FormatValue(row[index], context);
+    const std::string text = DescribeValue(row[index], context);
     // The precision of the format counts characters, so it does not split one.
     std::string& value = values.emplace_back(fmt::format("{:.{}}", text, kMaximumValueLength));
     if (value.size() < text.size()) value += "...";

@@ -88,8 +88,9 @@ class Modify : public BasicOperator<ModifyPlan> {
       RETURN_IF_ERROR(target->writer.LockForWrite(
           key, removes_key ? RowLockMode::kUpdate : RowLockMode::kNoKeyUpdate));
     }
-    RETURN_IF_ERROR(is_delete ? target->writer.Delete(key, row_) : ReplaceRow(key, *target));
-    if (group != nullptr) RETURN_IF_ERROR(triggers_.QueueAfterRow(*group, row_, new_row));
+    RETURN_IF_ERROR(triggers_.WriteAndQueueEvents(group, row_, new_row, [&] {
+      return is_delete ? target->writer.Delete(key, row_) : ReplaceRow(key, *target);
+    }));
     std::ranges::copy(new_row, row_.begin());
     return true;
   }
@@ -215,8 +216,8 @@ class Insert final : public Modify {
         ASSIGN_OR_RETURN(has_conflict, target->conflicts.FindConflict(inserted_row_, row_));
       }
       if (!has_conflict) {
-        RETURN_IF_ERROR(target->writer.Insert(inserted_row_));
-        if (group != nullptr) RETURN_IF_ERROR(triggers_.QueueAfterRow(*group, {}, inserted_row_));
+        RETURN_IF_ERROR(triggers_.WriteAndQueueEvents(
+            group, {}, inserted_row_, [&] { return target->writer.Insert(inserted_row_); }));
         std::ranges::copy(inserted_row_, row_.begin());
         return true;
       }

@@ -61,8 +61,12 @@ class PlannedBulkInserter final : public BulkInserter {
     RETURN_IF_ERROR(execution.GetStatement().CheckInterrupts());
     execution.GetEvaluator().SetParameters(values);
     ASSIGN_OR_RETURN(Operator* const insert, execution.OpenQuery(*analyzed_.root));
-    return insert->Next().GetStatus();
+    ASSIGN_OR_RETURN(const bool is_inserted, insert->Next());
+    if (is_inserted) ++row_count_;
+    return {};
   }
+
+  uint64_t GetRowCount() const override { return row_count_; }
 
   Status Finish() override {
     Execution& execution = statement_.GetExecution();
@@ -75,6 +79,7 @@ class PlannedBulkInserter final : public BulkInserter {
  private:
   InternalStatement statement_;
   AnalyzedStatement& analyzed_ = statement_.GetBuilder().GetStatement();
+  uint64_t row_count_ = 0;
 };
 
 Status VisitKeyedRows(const Table& table, const ExecutionEnvironment& environment,

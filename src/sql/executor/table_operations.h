@@ -29,6 +29,8 @@ class BulkInserter {
   virtual Status InsertRow(std::span<const Value> values) = 0;
   // Checks the foreign keys. Call it once, after the last row.
   virtual Status Finish() = 0;
+  // Excludes the rows that a trigger has skipped.
+  virtual uint64_t GetRowCount() const = 0;
 };
 
 // These read the newest rows, those of the current statement included, at every isolation level.

@@ -17,7 +17,11 @@ Status UserTriggers::BeginWrite(const Modification& modification) {
     for (const ConditionalTrigger& trigger : group->statement.before) {
       ASSIGN_OR_RETURN(const bool is_fired, TestCondition(*group, trigger, {}, {}));
       if (is_fired)
-        RETURN_IF_ERROR(Fire({group->table, trigger.trigger, group->event}, arena_).GetStatus());
+        RETURN_IF_ERROR(
+            Fire(
+                {group->table, trigger.trigger, group->event, {}, {}, group->is_referential_action},
+                arena_)
+                .GetStatus());
     }
   }
   return {};
@@ -39,26 +43,31 @@ Result<bool> UserTriggers::FireBeforeRow(const TriggerGroup& group, RowView old_
     if (!is_fired) continue;
     ASSIGN_OR_RETURN(const Value record,
                      Fire({&table, trigger.trigger, group.event, MakeRecord(table, old_row, arena),
-                           MakeRecord(table, new_row, arena)},
+                           MakeRecord(table, new_row, arena), group.is_referential_action},
                           arena));
     if (record.IsNull()) return false;
     ElementReader fields(record);
     for (size_t index = 0; index < new_row.size(); ++index) {
       if (!table.columns[index].is_dropped) fields.ReadNext(new_row[index]);
+      // The next trigger of an update sees NULL, even if this one has returned OLD.
+      if (table.columns[index].is_generated && group.event == TriggerEvent::kUpdate)
+        new_row[index] = {};
     }
   }
   return true;
 }
 
-Status UserTriggers::QueueAfterRow(const TriggerGroup& group, RowView old_row, RowView new_row) {
-  return QueueEvents(group, /*write_number=*/0, old_row, new_row);
-}
-
 Status UserTriggers::QueueEvents(const TriggerGroup& group, uint64_t write_number, RowView old_row,
-                                 RowView new_row) {
+                                 RowView new_row, bool precedes_foreign_keys) {
+  // The triggers of a row fire in the order of their names, and PostgreSQL's foreign keys have this
+  // one.
+  constexpr std::string_view kForeignKeyTriggerName = "RI_ConstraintTrigger_a";
   const std::vector<ConditionalTrigger>& triggers =
       (write_number == 0 ? group.row : group.statement).after;
   for (size_t index = 0; index < triggers.size(); ++index) {
+    if (write_number == 0 &&
+        precedes_foreign_keys != (triggers[index].trigger->name < kForeignKeyTriggerName))
+      continue;
     ASSIGN_OR_RETURN(const bool is_fired, TestCondition(group, triggers[index], old_row, new_row));
     if (!is_fired) continue;
     const Value records[] = {MakeRecord(*group.table, old_row, arena_),

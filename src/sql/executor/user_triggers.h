@@ -28,7 +28,17 @@ class UserTriggers {
   // Returns false if a trigger skips the row. Otherwise updates `new_row`, with data in `arena`.
   Result<bool> FireBeforeRow(const TriggerGroup& group, RowView old_row, std::span<Value> new_row,
                              Arena& arena);
-  Status QueueAfterRow(const TriggerGroup& group, RowView old_row, RowView new_row);
+  // Calls `write`, which queues the events of foreign keys, and queues those of `group` around
+  // them. `group` can be null.
+  template <typename Write>
+  Status WriteAndQueueEvents(const TriggerGroup* group, RowView old_row, RowView new_row,
+                             Write write) {
+    if (group == nullptr) return write();
+    RETURN_IF_ERROR(
+        QueueEvents(*group, /*write_number=*/0, old_row, new_row, /*precedes_foreign_keys=*/true));
+    RETURN_IF_ERROR(write());
+    return QueueEvents(*group, /*write_number=*/0, old_row, new_row);
+  }
   // Each batch of queued events is read twice, so that its deferred events precede those that its
   // other triggers add.
   enum class Pass : uint8_t { kDefer, kFire };
@@ -48,7 +58,7 @@ class UserTriggers {
   Result<Value> Fire(const TriggerCall& call, Arena& arena);
   // `write_number` is 0 for a row event.
   Status QueueEvents(const TriggerGroup& group, uint64_t write_number, RowView old_row,
-                     RowView new_row);
+                     RowView new_row, bool precedes_foreign_keys = false);
   Value MakeRecord(const Table& table, RowView row, Arena& arena);
 
   Execution& execution_;

@@ -127,10 +127,21 @@ std::string ComputeNameUuid(int version, Text namespace_uuid, Text name) {
 }
 
 Result<const EVP_MD*> FindDigestAlgorithm(Text name) {
-  constexpr std::pair<Text, const EVP_MD* (*)()> kAlgorithms[] = {
-      {"md5", EVP_md5},           {"sha1", EVP_sha1},        {"sha224", EVP_sha224},
-      {"sha256", EVP_sha256},     {"sha384", EVP_sha384},    {"sha512", EVP_sha512},
-      {"sha3-256", EVP_sha3_256}, {"sha3-512", EVP_sha3_512}};
+  constexpr std::pair<Text, const EVP_MD* (*)()> kAlgorithms[] = {{"md5", EVP_md5},
+                                                                  {"sha1", EVP_sha1},
+                                                                  {"sha224", EVP_sha224},
+                                                                  {"sha256", EVP_sha256},
+                                                                  {"sha384", EVP_sha384},
+                                                                  {"sha512", EVP_sha512},
+                                                                  {"sha3-256", EVP_sha3_256},
+                                                                  {"sha3-224", EVP_sha3_224},
+                                                                  {"sha3-384", EVP_sha3_384},
+                                                                  {"sha3-512", EVP_sha3_512},
+                                                                  {"sha512-224", EVP_sha512_224},
+                                                                  {"sha512-256", EVP_sha512_256},
+                                                                  {"ripemd160", EVP_ripemd160},
+                                                                  {"blake2b512", EVP_blake2b512},
+                                                                  {"blake2s256", EVP_blake2s256}};
   const std::string lowercase_name = ConvertToLowercase(name);
   for (const auto& [algorithm_name, get_algorithm] : kAlgorithms) {
     if (algorithm_name == lowercase_name) return get_algorithm();

@@ -98,6 +98,7 @@ Result<ResolvedFunction> ResolveFunction(std::string_view name,
 struct UserOverload {
   std::vector<TypeId> argument_types;  // kUnknown for a polymorphic parameter.
   bool precedes_builtins = false;      // In the search path.
+  std::vector<size_t> domain_indexes;  // Of the parameters whose type is a domain.
 };
 
 // Returns the index of the best of `overloads`, or nothing if a built-in function `name` is better.

@@ -1,8 +1,10 @@
 #include <charconv>
+#include <set>
 
 #include "sql/functions/json_builder.h"
 #include "sql/functions/registry.h"
 #include "sql/functions/row_list.h"
+#include "sql/functions/work_meter.h"
 #include "sql/types/array.h"
 #include "sql/types/json.h"
 #include "sql/types/strings.h"
@@ -184,7 +186,8 @@ void RegisterCommonFunctions(FunctionRegistry& registry, const std::string& pref
       .MarkStable();
 }
 
-bool ContainsNested(Text json, Text probe) {
+Result<bool> ContainsNested(Text json, Text probe, WorkMeter& meter) {
+  RETURN_IF_ERROR(meter.AddSteps(json.size() + probe.size()));
   if (GetJsonKind(json) != GetJsonKind(probe)) return false;
   if (GetJsonKind(json) == JsonKind::kNumber)
     return TrimJsonNumbers(json) == TrimJsonNumbers(probe);
@@ -192,46 +195,52 @@ bool ContainsNested(Text json, Text probe) {
   // The members of an array all have the empty key.
   Members members = SplitJsonContainer(json);
   std::ranges::sort(members, {}, &JsonMember::key);
-  return std::ranges::all_of(SplitJsonContainer(probe), [&members](const JsonMember& expected) {
-    return std::ranges::any_of(
-        std::ranges::equal_range(members, expected.key, {}, &JsonMember::key),
-        [&expected](const JsonMember& member) {
-          return ContainsNested(member.value, expected.value);
-        });
-  });
+  for (const JsonMember& expected : SplitJsonContainer(probe)) {
+    bool is_contained = false;
+    for (const JsonMember& member :
+         std::ranges::equal_range(members, expected.key, {}, &JsonMember::key)) {
+      ASSIGN_OR_RETURN(is_contained, ContainsNested(member.value, expected.value, meter));
+      if (is_contained) break;
+    }
+    if (!is_contained) return false;
+  }
+  return true;
 }
 
 // Only at the top level does an array contain a bare scalar.
-bool ContainsJson(Text json, Text probe) {
+Result<bool> ContainsJson(const EvaluationContext& context, Text json, Text probe) {
+  WorkMeter meter(context);
   if (GetJsonKind(json) != JsonKind::kArray || IsContainer(probe))
-    return ContainsNested(json, probe);
-  return ContainsNested(json, fmt::format("[{}]", probe));
+    return ContainsNested(json, probe, meter);
+  return ContainsNested(json, fmt::format("[{}]", probe), meter);
 }
 
-// Returns true if `member` has the key `name`, or is an array element that is the string `name`.
-bool HasName(const JsonMember& member, const Value& name, Arena& arena) {
+// Returns the key of `member`, or the contents of an array element that is a string.
+std::optional<Text> FindMemberName(const JsonMember& member, Arena& arena) {
   const Text json = member.key.empty() ? member.value : member.key;
-  return !name.IsNull() && GetJsonKind(json) == JsonKind::kString &&
-         UnescapeJsonString(json, arena) == name.GetBytes();
+  if (GetJsonKind(json) != JsonKind::kString) return std::nullopt;
+  return UnescapeJsonString(json, arena);
 }
 
 // Returns `names` itself or its elements, without NULL.
-std::vector<Value> ListNames(const Value& names) {
-  std::vector<Value> list = IsArrayType(names.GetType()) ? GetElements(names) : std::vector{names};
-  std::erase_if(list, [](const Value& name) { return name.IsNull(); });
+std::set<Text> ListNames(const Value& names) {
+  if (!IsArrayType(names.GetType())) return {names.GetBytes()};
+  std::set<Text> list;
+  for (const Value& name : GetElements(names)) {
+    if (!name.IsNull()) list.insert(name.GetBytes());
+  }
   return list;
 }
 
 template <bool kRequiresAll>
 Status CallHasNames(EvaluationContext& context, Arguments arguments, Value& result) {
-  const Members members = GetMembers(arguments[0].GetBytes());
-  const auto has_name = [&](const Value& name) {
-    return std::ranges::any_of(
-        members, [&](const JsonMember& member) { return HasName(member, name, *context.arena); });
-  };
-  const std::vector<Value> names = ListNames(arguments[1]);
-  result = Value::MakeBool(kRequiresAll ? std::ranges::all_of(names, has_name)
-                                        : std::ranges::any_of(names, has_name));
+  std::set<Text> missing_names = ListNames(arguments[1]);
+  size_t match_count = 0;
+  for (const JsonMember& member : GetMembers(arguments[0].GetBytes())) {
+    if (const auto name = FindMemberName(member, *context.arena))
+      match_count += missing_names.erase(*name);
+  }
+  result = Value::MakeBool(kRequiresAll ? missing_names.empty() : match_count > 0);
   return MakeOkStatus();
 }
 
@@ -302,10 +311,11 @@ Status CallDelete(EvaluationContext& context, Arguments arguments, Value& result
   RETURN_IF_ERROR(CheckIsContainer(json));
   Members members = SplitJsonContainer(json);
   if (arguments[1].HasBytes()) {
-    for (const Value& name : ListNames(arguments[1])) {
-      std::erase_if(
-          members, [&](const JsonMember& member) { return HasName(member, name, *context.arena); });
-    }
+    const std::set<Text> names = ListNames(arguments[1]);
+    std::erase_if(members, [&](const JsonMember& member) {
+      const std::optional<Text> name = FindMemberName(member, *context.arena);
+      return name && names.contains(*name);
+    });
   } else if (IsObject(json)) {
     return {StatusCode::kInvalidParameterValue, "cannot delete from object using integer index"};
   } else if (const auto index = FindMember(members, false, arguments[1], *context.arena)) {
@@ -331,9 +341,13 @@ void RegisterJsonFunctions(FunctionRegistry& registry) {
   RegisterCommonFunctions<kJson>(registry, "json");
   RegisterCommonFunctions<kJsonb>(registry, "jsonb");
   registry.Add<kBool>("@>", {kJsonb, kJsonb},
-                      [](Text left, Text right) { return ContainsJson(left, right); });
+                      [](EvaluationContext& context, Text left, Text right) {
+                        return ContainsJson(context, left, right);
+                      });
   registry.Add<kBool>("<@", {kJsonb, kJsonb},
-                      [](Text left, Text right) { return ContainsJson(right, left); });
+                      [](EvaluationContext& context, Text left, Text right) {
+                        return ContainsJson(context, right, left);
+                      });
   registry.AddScalar("?", {kJsonb, kText}, kBool, CallHasNames<false>);
   registry.AddAlias("jsonb_exists", "?");
   registry.AddScalar("?|", {kJsonb, kTextArray}, kBool, CallHasNames<false>);

@@ -31,6 +31,7 @@ struct FunctionDefinition {
   bool is_variadic = false;                          // The last parameter can be repeated.
   // If set, it replaces function.scalar with an implementation for the actual argument types.
   ScalarFunction (*select_scalar)(std::span<const TypeId> argument_types) = nullptr;
+  std::span<const size_t> domain_indexes;  // From a UserOverload.
 
   FunctionDefinition& SetVolatility(Volatility volatility) {
     function.volatility = volatility;

@@ -21,6 +21,12 @@ TypeId GetParameterType(const FunctionDefinition& definition, size_t index) {
   return types[std::min(index, types.size() - 1)];
 }
 
+// Arguments count as their base types, so such a parameter is neither an exact nor a preferred
+// match.
+bool IsDomainParameter(const FunctionDefinition& definition, size_t index) {
+  return std::ranges::count(definition.domain_indexes, index) > 0;
+}
+
 char GetParameterCategory(TypeId type) { return IsPseudoType(type) ? 'P' : GetTypeCategory(type); }
 bool IsPreferredParameter(TypeId type) { return !IsPseudoType(type) && IsPreferredType(type); }
 
@@ -60,7 +66,7 @@ void KeepBestMatches(Candidates& candidates, ArgumentTypes types, Predicate is_m
   const auto count_matches = [&](const FunctionDefinition* definition) {
     int count = 0;
     for (size_t index = 0; index < types.size(); ++index) {
-      if (types[index] != kUnknown &&
+      if (types[index] != kUnknown && !IsDomainParameter(*definition, index) &&
           is_match(types[index], GetParameterType(*definition, index))) {
         ++count;
       }
@@ -82,7 +88,8 @@ void NarrowByUnknownArguments(Candidates& candidates, ArgumentTypes types) {
     for (const FunctionDefinition* candidate : candidates) {
       const TypeId parameter = GetParameterType(*candidate, index);
       categories += GetParameterCategory(parameter);
-      if (IsPreferredParameter(parameter)) preferred_categories += categories.back();
+      if (IsPreferredParameter(parameter) && !IsDomainParameter(*candidate, index))
+        preferred_categories += categories.back();
     }
     const char category = categories.find('S') != std::string::npos ? 'S' : categories.front();
     if (category != 'S' && categories.find_first_not_of(category) != std::string::npos) return;
@@ -90,7 +97,8 @@ void NarrowByUnknownArguments(Candidates& candidates, ArgumentTypes types) {
     std::erase_if(remaining, [&](const FunctionDefinition* candidate) {
       const TypeId parameter = GetParameterType(*candidate, index);
       return GetParameterCategory(parameter) != category ||
-             (needs_preferred && !IsPreferredParameter(parameter));
+             (needs_preferred &&
+              (!IsPreferredParameter(parameter) || IsDomainParameter(*candidate, index)));
     });
   }
   if (!remaining.empty()) candidates = std::move(remaining);
@@ -232,7 +240,8 @@ Result<std::optional<size_t>> SelectUserOverload(std::string_view name,
                               kAny);
     const auto same_builtin = std::ranges::find(
         builtins, types, [](const auto* builtin) { return builtin->function.argument_types; });
-    if (same_builtin != builtins.end()) {
+    definitions[index].domain_indexes = overloads[index].domain_indexes;
+    if (same_builtin != builtins.end() && overloads[index].domain_indexes.empty()) {
       if (!overloads[index].precedes_builtins) continue;
       std::erase(candidates, *same_builtin);
     }

@@ -2,10 +2,12 @@
 #include <utf8cpp/utf8/unchecked.h>
 
 #include <charconv>
+#include <cstring>
 #include <unordered_map>
 
 #include "sql/functions/registry.h"
 #include "sql/functions/unicode.h"
+#include "sql/functions/work_meter.h"
 #include "sql/types/array.h"
 #include "sql/types/ordering.h"
 #include "sql/types/strings.h"
@@ -24,6 +26,13 @@ Text ConsumeFirstCharacter(Text& text) {
   return character;
 }
 
+// Takes linear time, unlike Text::find.
+size_t FindSubstring(Text text, Text needle) {
+  if (needle.size() <= 1 || text.empty()) return text.find(needle);
+  const void* match = memmem(text.data(), text.size(), needle.data(), needle.size());
+  return match == nullptr ? Text::npos : static_cast<const char*>(match) - text.data();
+}
+
 // Iterates over the fields between delimiters. An empty delimiter matches nowhere.
 class FieldReader {
  public:
@@ -33,7 +42,7 @@ class FieldReader {
 
   // Returns an empty field after the last one.
   Text ReadField() {
-    const size_t end = delimiter_.empty() ? Text::npos : remaining_.find(delimiter_);
+    const size_t end = delimiter_.empty() ? Text::npos : FindSubstring(remaining_, delimiter_);
     const Text field = remaining_.substr(0, end);
     is_at_end_ = end == Text::npos;
     remaining_.remove_prefix(field.size() + (is_at_end_ ? 0 : delimiter_.size()));
@@ -87,7 +96,7 @@ void RegisterSubstringFunctions(FunctionRegistry& registry) {
   registry.Add<kType>("overlay", {kType, kType, kInt4}, overlay);
   registry.Add<kType>("overlay", {kType, kType, kInt4, kInt4}, overlay);
   registry.Add<kInt4>("position", {kType, kType}, [](Text text, Text needle) {
-    const size_t offset = text.find(needle);
+    const size_t offset = FindSubstring(text, needle);
     return offset == Text::npos ? 0 : GetLength(kType, text.substr(0, offset)) + 1;
   });
   registry.Add<kInt4>("bit_length", {kType}, [](Text text) { return text.size() * 8; });
@@ -103,17 +112,20 @@ void RegisterSubstringFunctions(FunctionRegistry& registry) {
 
 template <bool kTrimsLeft, bool kTrimsRight>
 void AddTrim(FunctionRegistry& registry, std::string_view name) {
-  const auto trim = [](Text text, Arguments rest) {
+  const auto trim = [](EvaluationContext& context, Text text, Arguments rest) -> Result<Text> {
+    WorkMeter meter(context);
     const Text characters = rest.empty() ? " " : rest[0].GetBytes();
     while (kTrimsLeft && !text.empty()) {
       const Text first = GetCharacterPrefix(text, 1);
       if (characters.find(first) == Text::npos) break;
       text.remove_prefix(first.size());
+      RETURN_IF_ERROR(meter.AddSteps(characters.size()));
     }
     while (kTrimsRight && !text.empty()) {
       const size_t offset = DropLastCharacter(text).size();
       if (characters.find(text.substr(offset)) == Text::npos) break;
       text = text.substr(0, offset);
+      RETURN_IF_ERROR(meter.AddSteps(characters.size()));
     }
     return text;
   };
@@ -153,6 +165,7 @@ Result<std::string> JoinValues(const EvaluationContext& context, Text separator,
   for (const Value& value : values) {
     if (value.IsNull()) continue;
     if (!std::exchange(is_first, false)) joined += separator;
+    RETURN_IF_ERROR(CheckTextSize(value));
     AppendText(context, value, joined);
     RETURN_IF_ERROR(CheckValueSize(joined.size()));
   }
@@ -173,6 +186,7 @@ size_t ConsumeNumber(Text& text) {
 
 Result<std::string> FormatArgument(const EvaluationContext& context, char specifier,
                                    const Value& value) {
+  RETURN_IF_ERROR(CheckTextSize(value));
   if (specifier == 's') return value.IsNull() ? "" : FormatValue(value, context);
   if (specifier == 'L') return value.IsNull() ? "NULL" : QuoteLiteral(FormatValue(value, context));
   if (!value.IsNull()) return QuoteIdentifier(FormatValue(value, context));

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "base/fiber.h"
+#include "base/stack_usage.h"
 #include "sql/parser/depth_limit.h"
 #include "sql/parser/offloading.h"
 #include "sql/parser/token_count.h"
@@ -14,10 +16,12 @@ namespace tallydb::sql {
 namespace {
 
 constexpr std::string_view kExpressionPrefix = "SELECT ";
-// The tree of a text up to this size always fits the stack of a fiber.
+// The tree of a text up to this size always fits the empty stack of a fiber.
 constexpr size_t kUnmeasuredSizeBytes = 400;
 // A deeper tree needs the stack of a thread.
 constexpr size_t kMaximumInlineDepth = 200;
+// The stack space that the libraries, which do not check it, need for each level of a tree.
+constexpr size_t kLevelStackSizeBytes = 4096;
 // A text up to this size can stay in a statement cache, which has a limit of its own.
 constexpr size_t kUnchargedSizeBytes = 64 << 10;
 // The memory that a token takes while its statement is compiled.
@@ -72,9 +76,17 @@ Result<std::shared_ptr<const ParseTree>> ParseTree::Parse(std::string_view text)
     ASSIGN_OR_RETURN(depth,
                      RunInlineIf(is_short, [&] { return MeasureStatementDepth(owned_text); }));
   }
-  ASSIGN_OR_RETURN(PgQuery__ParseResult* const tree,
-                   RunInlineIf(is_short && depth <= kMaximumInlineDepth,
-                               [&] { return RunParser(owned_text, arena); }));
+  // A routine or a stored definition can be parsed at any depth of a recursion.
+  const auto fits_stack = [level_count =
+                               std::max(depth, std::min(text.size(), kUnmeasuredSizeBytes))] {
+    return !IsStackNearlyFull() && level_count * kLevelStackSizeBytes < GetFreeStackSizeBytes();
+  };
+  const bool is_inline = is_short && depth <= kMaximumInlineDepth && fits_stack();
+  const auto parse = [&]() -> Result<PgQuery__ParseResult*> {
+    if (is_inline || fits_stack()) return RunParser(owned_text, arena);
+    return Status(StatusCode::kStatementTooComplex, "stack depth limit exceeded");
+  };
+  ASSIGN_OR_RETURN(PgQuery__ParseResult* const tree, RunInlineIf(is_inline, parse));
   return std::shared_ptr<const ParseTree>(
       new ParseTree(std::move(owned_text), std::move(arena), tree, std::move(charge)));
 }

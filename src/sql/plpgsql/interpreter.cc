@@ -158,6 +158,7 @@ Result<std::optional<std::string>> Interpreter::EvaluateText(const EmbeddedQuery
   TypedValue value;
   RETURN_IF_ERROR(frame_.Evaluate(expression, value));
   if (value.value.IsNull()) return std::nullopt;
+  RETURN_IF_ERROR(CheckTextSize(value.value));
   return FormatValue(value.value, *host_.GetEnvironment().evaluation);
 }
 

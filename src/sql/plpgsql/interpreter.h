@@ -73,6 +73,8 @@ class Interpreter {
   Result<bool> Iterate(const Loop& loop, const ArrayRange& range);
   Result<bool> IterateOverQuery(const Loop& loop, const RowTarget& target,
                                 const QuerySource& source);
+  Result<bool> IterateOverCursor(const Loop& loop, const RowTarget& target,
+                                 const std::string& cursor_name);
 
   // query_statements.cc
   Status Execute(const SqlStatement& statement);
@@ -85,7 +87,9 @@ class Interpreter {
   // Calls `visit` for each statement of `source`, with the frame that has its variables.
   Status VisitQueries(const QuerySource& source,
                       absl::FunctionRef<Status(Frame&, const EmbeddedQuery&, bool is_last)> visit);
-  // Fails if `source` has several statements.
+  // These two fail if `source` has several statements.
+  Status VisitSingleQuery(const QuerySource& source,
+                          absl::FunctionRef<Status(Frame&, const EmbeddedQuery&)> visit);
   Status RunSource(const QuerySource& source, RowConsumer consume,
                    bool can_change_variables = false);
   Status RunWithInto(const SqlStatement& statement, Frame& frame, const EmbeddedQuery& query);

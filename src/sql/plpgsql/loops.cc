@@ -86,33 +86,48 @@ Result<bool> Interpreter::IterateOverQuery(const Loop& loop, const RowTarget& ta
     RETURN_IF_ERROR(RunSource(source, iterate, /*can_change_variables=*/true));
     return has_iterated;
   }
-  // An execution cannot outlive its transaction.
+  // A nested statement cannot outlive its transaction. A cursor can, and computes no row in
+  // advance.
   StoredRows stored_rows(host_.GetEnvironment());
   const ScopedValue writing_loop(is_in_writing_loop_, false);
-  RETURN_IF_ERROR(RunSource(source, [&](RowSource& rows) {
-    is_in_writing_loop_ = rows.GetKind() == RowSource::Kind::kModification;
-    return stored_rows.CopyFrom(rows);
+  std::string cursor_name;
+  RETURN_IF_ERROR(VisitSingleQuery(source, [&](Frame& frame, const EmbeddedQuery& query) -> Status {
+    ASSIGN_OR_RETURN(const bool can_open_cursor, frame.CanOpenCursor(query));
+    if (can_open_cursor) {
+      cursor_name = host_.GenerateCursorName();
+      return frame.OpenCursor(query, cursor_name);
+    }
+    return frame.RunQuery(query, [&](RowSource& rows) {
+      is_in_writing_loop_ = rows.GetKind() != RowSource::Kind::kUtility;
+      return stored_rows.CopyFrom(rows);
+    });
   }));
+  if (!cursor_name.empty()) return IterateOverCursor(loop, target, cursor_name);
   RETURN_IF_ERROR(iterate(stored_rows));
+  return has_iterated;
+}
+
+Result<bool> Interpreter::IterateOverCursor(const Loop& loop, const RowTarget& target,
+                                            const std::string& cursor_name) {
+  bool has_iterated = false;
+  RETURN_IF_ERROR(host_.RunCursorLoop(cursor_name, [&]() -> Status {
+    for (bool should_continue = true; should_continue; has_iterated = true) {
+      ASSIGN_OR_RETURN(const bool has_row,
+                       FetchInto(cursor_name, target, /*assigns_nulls=*/!has_iterated));
+      if (!has_row) break;
+      ASSIGN_OR_RETURN(should_continue, RunIteration(loop));
+    }
+    return {};
+  }));
   return has_iterated;
 }
 
 Result<bool> Interpreter::Iterate(const Loop& loop, const CursorRange& range) {
   const OpenStatement& open = range.open;
-  if (loop.can_end_transaction && CanEndTransaction()) {
-    for (const AssignStatement& argument : open.arguments) RETURN_IF_ERROR(Execute(argument));
-    return IterateOverQuery(loop, range.target, open.source);
-  }
   const bool is_unnamed = frame_.GetValue(open.cursor).value.IsNull();
   RETURN_IF_ERROR(Execute(open));
   ASSIGN_OR_RETURN(const std::string name, GetCursorName(open.cursor));
-  bool has_iterated = false;
-  for (bool should_continue = true; should_continue; has_iterated = true) {
-    ASSIGN_OR_RETURN(const bool has_row, FetchInto(name, range.target, /*assigns_nulls=*/false));
-    if (!has_row) break;
-    ASSIGN_OR_RETURN(should_continue, RunIteration(loop));
-  }
-  RETURN_IF_ERROR(host_.CloseCursor(name));
+  ASSIGN_OR_RETURN(const bool has_iterated, IterateOverCursor(loop, range.target, name));
   if (is_unnamed) frame_.ResetVariable(open.cursor);
   return has_iterated;
 }

@@ -89,11 +89,17 @@ Status Interpreter::VisitQueries(
   return frame->EndCall(std::move(status));
 }
 
+Status Interpreter::VisitSingleQuery(
+    const QuerySource& source, absl::FunctionRef<Status(Frame&, const EmbeddedQuery&)> visit) {
+  return VisitQueries(source, [&](Frame& frame, const EmbeddedQuery& query, bool is_last) {
+    return is_last ? visit(frame, query) : MakeSeveralStatementsError();
+  });
+}
+
 Status Interpreter::RunSource(const QuerySource& source, RowConsumer consume,
                               bool can_change_variables) {
-  return VisitQueries(source, [&](Frame& frame, const EmbeddedQuery& query, bool is_last) {
-    return is_last ? frame.RunQuery(query, consume, can_change_variables)
-                   : MakeSeveralStatementsError();
+  return VisitSingleQuery(source, [&](Frame& frame, const EmbeddedQuery& query) {
+    return frame.RunQuery(query, consume, can_change_variables);
   });
 }
 
@@ -222,10 +228,9 @@ Status Interpreter::Execute(const OpenStatement& statement) {
     return MakeError(StatusCode::kDuplicateCursor, "cursor \"{}\" already in use", name);
   }
   for (const AssignStatement& argument : statement.arguments) RETURN_IF_ERROR(Execute(argument));
-  RETURN_IF_ERROR(
-      VisitQueries(statement.source, [&](Frame& frame, const EmbeddedQuery& query, bool is_last) {
-        return is_last ? frame.OpenCursor(query, name) : MakeSeveralStatementsError();
-      }));
+  RETURN_IF_ERROR(VisitSingleQuery(statement.source, [&](Frame& frame, const EmbeddedQuery& query) {
+    return frame.OpenCursor(query, name);
+  }));
   return frame_.Store(statement.cursor, Value::MakeText(name));
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/planner/plan.h"
+#include "sql/routines/value_converter.h"
 
 namespace tallydb::sql {
 namespace {
@@ -31,6 +32,21 @@ std::optional<VariableIndex> FindExtendedVariable(Expression* expression) {
   return variable.index;
 }
 
+// A value has its fields by position and contains its enum labels, so DDL does not update it.
+Status CheckTypeIsCurrent(const Catalog& catalog, const Type& type) {
+  if (!type.descriptor) return {};
+  if (IsUserDefinedType(type)) {
+    const std::optional<Type> current_type = catalog.FindType(GetTypeOid(type));
+    return !current_type ||
+                   IsCompatibleVersion(type, {type.id, type.modifier, current_type->descriptor})
+               ? Status()
+               : MakeChangedTypeError(type);
+  }
+  for (const Field& field : type.descriptor->fields)
+    RETURN_IF_ERROR(CheckTypeIsCurrent(catalog, field.type));
+  return {};
+}
+
 class EmbeddedVariableResolver final : public VariableResolver {
  public:
   EmbeddedVariableResolver(const EmbeddedQuery& query, const VariableTable& variables,
@@ -52,9 +68,12 @@ class EmbeddedVariableResolver final : public VariableResolver {
     }
     Expression* value =
         builder.Add({.kind = ExpressionKind::kParameter, .type = type, .index = match->variable});
-    if (names.size() == match->name_count || names.back() == "*") return value;
-    RETURN_IF_ERROR(ResolveField(variable.name, type, names.back()).GetStatus());
-    return builder.MakeFieldSelection(value, names.back());
+    if (names.size() > match->name_count && names.back() != "*") {
+      RETURN_IF_ERROR(ResolveField(variable.name, type, names.back()).GetStatus());
+      ASSIGN_OR_RETURN(value, builder.MakeFieldSelection(value, names.back()));
+    }
+    RETURN_IF_ERROR(CheckTypeIsCurrent(builder.GetCatalog(), value->type));
+    return value;
   }
 
  private:

@@ -169,7 +169,7 @@ std::string Frame::FormatUsedVariables(const EmbeddedQuery& query) const {
   std::ranges::sort(indexes);
   std::vector<std::string> items;
   for (const VariableIndex index : indexes) {
-    const std::string text = FormatValue(values_[index], *host_->GetEnvironment().evaluation);
+    const std::string text = DescribeValue(values_[index], *host_->GetEnvironment().evaluation);
     items.push_back(fmt::format(
         "{} = {}", GetVariable(index).name,
         values_[index].IsNull() ? "NULL" : "'" + absl::StrReplaceAll(text, {{"'", "''"}}) + "'"));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <span>
 #include <string>
@@ -112,6 +113,8 @@ class Frame {
   Result<const RoutineCall*> DescribeCall(const EmbeddedQuery& query);
   Result<const RoutineCall*> CallProcedure(const EmbeddedQuery& query, bool can_end_transaction,
                                            Value& result);
+  // True for a SELECT without a data-modifying WITH query.
+  Result<bool> CanOpenCursor(const EmbeddedQuery& query);
   Status OpenCursor(const EmbeddedQuery& query, std::string_view name);
   // Returns the variables that the last run of `query` has read, as "name = 'value', ...".
   std::string FormatUsedVariables(const EmbeddedQuery& query) const;
@@ -148,6 +151,8 @@ class Frame {
   std::vector<Slot> slots_;
   // By EmbeddedQuery::index. Another call can replace the query's own plan while this one waits.
   std::vector<std::shared_ptr<EmbeddedPlan>> plans_;
+  // By EmbeddedQuery::index, for the calls of functions that return `record`.
+  std::map<size_t, Type> returned_record_types_;
   Arena arena_;
   Evaluator evaluator_;
   ValueConverter converter_{arena_};

@@ -110,7 +110,12 @@ Status Frame::Evaluate(const EmbeddedQuery& query, TypedValue& result) {
   ASSIGN_OR_RETURN(const EmbeddedPlan* plan, GetPlan(query));
   if (plan->simple_expression == nullptr) return EvaluateQuery(query, result);
   result.type = &plan->statement->result_columns[0].type;
-  return EvaluateSimpleExpression(*plan, *plan->simple_expression, result.value);
+  RETURN_IF_ERROR(EvaluateSimpleExpression(*plan, *plan->simple_expression, result.value));
+  if (plan->simple_expression->routine != nullptr && !result.value.IsNull() &&
+      *result.type == GetPlainType(TypeId::kRecord)) {
+    result.type = &(returned_record_types_[query.index] = host_->GetLastRecordType());
+  }
+  return {};
 }
 
 Status Frame::AssignExpression(VariableIndex index, const EmbeddedQuery& query) {
@@ -236,6 +241,17 @@ Status Frame::RunDo(const EmbeddedQuery& query, bool can_end_transaction) {
 Result<const RoutineCall*> Frame::DescribeCall(const EmbeddedQuery& query) {
   ASSIGN_OR_RETURN(const EmbeddedPlan* plan, GetPlan(query));
   return plan->statement->procedure_call;
+}
+
+Result<bool> Frame::CanOpenCursor(const EmbeddedQuery& query) {
+  if (query.node->node_case != PG_QUERY__NODE__NODE_SELECT_STMT) return false;
+  bool has_modification = false;
+  RETURN_IF_ERROR(host_->RunStatement(IsReadOnly(), [&]() -> Status {
+    ASSIGN_OR_RETURN(const EmbeddedPlan* plan, GetPlan(query));
+    has_modification = plan->statement->plan->has_modification;
+    return {};
+  }));
+  return !has_modification;
 }
 
 Status Frame::OpenCursor(const EmbeddedQuery& query, std::string_view name) {

@@ -9,13 +9,32 @@
 namespace tallydb::sql {
 namespace {
 
+// CREATE OR REPLACE can add or move an output parameter, and ALTER TABLE can change a row type.
+Status CheckParametersAreUnchanged(const RoutineCall& call, const Routine& routine) {
+  const auto is_unchanged = [](const RoutineParameter& planned, const RoutineParameter& current) {
+    return planned.mode == current.mode &&
+           IsCompatibleVersion(planned.type.type, current.type.type);
+  };
+  if (std::ranges::equal(call.routine->parameters, routine.parameters, is_unchanged)) return {};
+  return MakeError(StatusCode::kFeatureNotSupported,
+                   "the parameters of {} have changed during the statement that calls it",
+                   routine.FormatSignature());
+}
+
 // Calls the current definition of the routine, which can be newer than the caller's plan.
-Status Invoke(RoutineHost& host, ObjectId routine_id, std::span<const Type> parameter_types,
+// `planned_call` is null for a trigger.
+Status Invoke(RoutineHost& host, ObjectId routine_id, const RoutineCall* planned_call,
               Invocation invocation) {
   const Routine* routine = host.GetCatalog()->FindRoutine(routine_id);
   if (routine == nullptr) {
     return MakeError(StatusCode::kUndefinedFunction, "function with OID {} does not exist",
                      routine_id);
+  }
+  std::span<const Type> parameter_types;
+  if (planned_call != nullptr) {
+    if (planned_call->routine != routine)
+      RETURN_IF_ERROR(CheckParametersAreUnchanged(*planned_call, *routine));
+    if (planned_call->has_specific_types) parameter_types = planned_call->parameter_types;
   }
   // CREATE TRIGGER has checked the privilege on a trigger function.
   const ObjectId caller_role_id = invocation.trigger != nullptr ? kNoObjectId : host.GetRoleId();
@@ -33,9 +52,7 @@ Status Invoke(RoutineHost& host, ObjectId routine_id, std::span<const Type> para
 }
 
 Status Invoke(RoutineHost& host, const RoutineCall& call, const Invocation& invocation) {
-  return Invoke(host, call.routine->id,
-                call.has_specific_types ? call.parameter_types : std::span<const Type>(),
-                invocation);
+  return Invoke(host, call.routine->id, &call, invocation);
 }
 
 }  // namespace
@@ -45,6 +62,8 @@ Status CallRoutine(RoutineHost& host, const RoutineCall& call, Arguments argumen
   RoutineResult routine_result(call.result_type, arena);
   RETURN_IF_ERROR(Invoke(host, call, {arguments, routine_result, nullptr, can_end_transaction}));
   result = routine_result.GetValue();
+  if (call.result_type == GetPlainType(TypeId::kRecord))
+    host.GetLastRecordType() = routine_result.GetRecordType();
   return {};
 }
 
@@ -69,7 +88,11 @@ Result<std::unique_ptr<RowGenerator>> RoutineHost::CallTableFunction(const Routi
 Result<Value> RoutineHost::CallTrigger(const TriggerCall& call, Arena& arena) {
   const ScopedValue depth(trigger_depth_, trigger_depth_ + 1);
   RoutineResult result(call.table->row_type, arena);
-  RETURN_IF_ERROR(Invoke(*this, call.trigger->routine_id, {}, {{}, result, &call}));
+  const auto invoke = [&] {
+    return Invoke(*this, call.trigger->routine_id, /*planned_call=*/nullptr, {{}, result, &call});
+  };
+  RETURN_IF_ERROR(call.runs_as_table_owner ? RunAsRole(call.table->access.owner_id, invoke)
+                                           : invoke());
   return result.GetValue();
 }
 

@@ -73,6 +73,10 @@ class RoutineHost : public RoutineCaller {
     return std::exchange(innermost_frame_, frame);
   }
 
+  bool IsInRoutine() const { return innermost_frame_ != nullptr; }
+  // The actual type of the last result of a function that is declared to return `record`.
+  Type& GetLastRecordType() { return last_record_type_; }
+
   virtual const std::shared_ptr<const Catalog>& GetCatalog() = 0;
   virtual ObjectId GetRoleId() = 0;
   // Those of the innermost statement.
@@ -97,6 +101,8 @@ class RoutineHost : public RoutineCaller {
   virtual Status RestartTransaction(bool should_commit, bool is_chained) = 0;
   // Runs `action` with the SET clauses of `routine` and, for SECURITY DEFINER, as its owner.
   virtual Status RunWithRoutineSettings(const Routine& routine, Action action) = 0;
+  // Runs `action` as `role_id`, as SECURITY DEFINER does.
+  virtual Status RunAsRole(ObjectId role_id, Action action) = 0;
   // Checks a SET or RESET clause of a definition.
   virtual Result<SetClause> EvaluateSetClause(const PgQuery__VariableSetStmt& node) = 0;
   virtual bool IsSettingEnabled(std::string_view name, bool default_value) = 0;
@@ -111,6 +117,9 @@ class RoutineHost : public RoutineCaller {
   // `consume` must run no statement.
   virtual Status ReadCursor(std::string_view name, RowConsumer consume) = 0;
   virtual Status CloseCursor(std::string_view name) = 0;
+  // Runs `action` and closes the cursor, whose remaining rows survive RestartTransaction until
+  // then.
+  virtual Status RunCursorLoop(std::string_view name, Action action) = 0;
 
  protected:
   ~RoutineHost() = default;
@@ -118,6 +127,7 @@ class RoutineHost : public RoutineCaller {
  private:
   const Frame* innermost_frame_ = nullptr;
   int trigger_depth_ = 0;
+  Type last_record_type_;
 };
 
 }  // namespace tallydb::sql

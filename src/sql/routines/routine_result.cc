@@ -19,6 +19,7 @@ Status RoutineResult::AddValue(Frame& frame, const TypedValue& input) {
     };
     if (const std::vector<Field>* fields = FindFields(*input.type)) {
       if (fields != fields_) RETURN_IF_ERROR(CheckRowFields(*fields, kMessage));
+      SetRecordType(*input.type);
     } else if (fields_ != nullptr &&
                !std::ranges::equal(GetElements(input.value), *fields_, has_field_type)) {
       return {StatusCode::kDatatypeMismatch, std::string(kMessage)};

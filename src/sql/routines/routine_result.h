@@ -18,6 +18,11 @@ class RoutineResult {
 
   const Type& GetType() const { return type_; }
   const Value& GetValue() const { return value_; }
+  // The actual type of a result that is declared as `record`.
+  const Type& GetRecordType() const { return record_type_; }
+  void SetRecordType(const Type& type) {
+    if (fields_ == nullptr && type_.id == TypeId::kRecord) record_type_ = type;
+  }
 
   // Converts a scalar. A record must already have the field types of the result.
   Status AddValue(Frame& frame, const TypedValue& input);
@@ -40,6 +45,7 @@ class RoutineResult {
   Arena& arena_;
   StoredRows* const rows_;
   Value value_;
+  Type record_type_{TypeId::kRecord};
   std::optional<TypedValue> unconverted_value_;
 };
 

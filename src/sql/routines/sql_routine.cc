@@ -7,6 +7,19 @@
 namespace tallydb::sql {
 namespace {
 
+// Checks the fields if `target` is a named composite type and `source` is a record.
+Status CheckRecordCast(const Type& source, const Type& target) {
+  const std::vector<Field>* fields = FindFields(source);
+  if (source.id != TypeId::kRecord || target.id != TypeId::kRecord || !IsUserDefinedType(target))
+    return {};
+  // A row constructor makes text of a literal without a type.
+  const auto is_castable = [](const Field& from, const Field& to) {
+    return from.type.id == TypeId::kText || CanCoerce(from.type, to.type, CastContext::kAssignment);
+  };
+  if (fields != nullptr && std::ranges::equal(*fields, *FindFields(target), is_castable)) return {};
+  return MakeError(StatusCode::kCannotCoerce, "cannot cast type record to {}", FormatType(target));
+}
+
 // Returns whether the only column of the last statement is the whole result; otherwise its columns
 // are the fields of the result. `columns` is null if it returns no rows.
 Result<bool> MatchResultColumns(const std::vector<Field>* columns, const Type& type,
@@ -20,8 +33,10 @@ Result<bool> MatchResultColumns(const std::vector<Field>* columns, const Type& t
         .WithDetail(std::move(detail));
   };
   if (columns == nullptr) return make_error("The last statement must return rows.");
-  if (columns->size() == 1 && !is_procedure && is_assignable(columns->front().type, type))
+  if (columns->size() == 1 && !is_procedure && is_assignable(columns->front().type, type)) {
+    RETURN_IF_ERROR(CheckRecordCast(columns->front().type, type));
     return true;
+  }
   const std::vector<Field>* fields = FindFields(type);
   if (type.id == TypeId::kRecord &&
       (fields == nullptr ||
@@ -101,6 +116,7 @@ class SqlRoutine final : public CompiledRoutine {
     ASSIGN_OR_RETURN(
         const bool is_whole_result,
         MatchResultColumns(rows.ReturnsRows() ? &rows.GetFields() : nullptr, type, is_procedure_));
+    result.SetRecordType(is_whole_result ? rows.GetFields()[0].type : rows.GetRowType());
     const auto add_row = [&](std::span<const Value> row) -> Status {
       if (!is_whole_result && FindFields(type) == nullptr) return result.AddRow(row);
       const ScopedArenaMark mark(frame.GetArena());

@@ -29,6 +29,41 @@ Type InferRecordType(const Value& record) {
   return MakeRecordType(std::move(fields));
 }
 
+bool IsCompatibleVersion(const Type& old_type, const Type& new_type) {
+  if (GetTypeOid(old_type) != GetTypeOid(new_type) || old_type.modifier != new_type.modifier)
+    return false;
+  if (old_type.descriptor == new_type.descriptor) return true;
+  const TypeDescriptor& old_version = *old_type.descriptor;
+  const TypeDescriptor& new_version = *new_type.descriptor;
+  const auto is_same_field = [](const Field& old_field, const Field& new_field) {
+    return old_field.name == new_field.name && IsCompatibleVersion(old_field.type, new_field.type);
+  };
+  const auto get_label_key = [](const EnumLabel& label) {
+    return std::tie(label.sort_key, label.name);
+  };
+  return std::ranges::mismatch(old_version.fields, new_version.fields, is_same_field).in1 ==
+             old_version.fields.end() &&
+         std::ranges::includes(new_version.labels, old_version.labels, {}, get_label_key,
+                               get_label_key);
+}
+
+Status MakeChangedTypeError(const Type& type) {
+  return MakeError(StatusCode::kFeatureNotSupported,
+                   "cannot use a variable of type {}, which has changed during the call",
+                   FormatType(type));
+}
+
+Status ValueConverter::CheckNestedDomains(RoutineHost& host, const Value& value, const Type& type) {
+  const std::vector<Field>* fields = FindFields(type);
+  if (fields == nullptr && !(type.descriptor && IsArrayType(type.id))) return {};
+  for (size_t index = 0; const Value& element : GetElements(value)) {
+    const Type element_type = fields != nullptr ? (*fields)[index++].type : GetElementType(type);
+    RETURN_IF_ERROR(CheckNestedDomains(host, element, element_type));
+    RETURN_IF_ERROR(CheckDomain(host, element, element_type));
+  }
+  return {};
+}
+
 Result<Value> ValueConverter::ConvertToOtherType(RoutineHost& host, const TypedValue& input,
                                                  const Type& target) {
   Value result;
@@ -67,8 +102,16 @@ Result<Value> ValueConverter::ConvertBaseValue(RoutineHost& host, const Value& v
   if (!target.descriptor && CanCast(source.id, target.id, CastContext::kAssignment)) {
     RETURN_IF_ERROR(CastValue(context, value, target, CastContext::kAssignment, result));
   } else {
-    RETURN_IF_ERROR(
-        ParseText(context, target, arena_.CopyBytes(FormatValue(value, context)), result));
+    RETURN_IF_ERROR(CheckTextSize(value));
+    const std::string_view text = arena_.CopyBytes(FormatValue(value, context));
+    if (Status status = ParseText(context, target, text, result); !status.IsOk()) {
+      const std::optional<Type> current_type = host.GetCatalog()->FindType(GetTypeOid(target));
+      if (!target.descriptor || !current_type ||
+          !ParseText(context, *current_type, text, result).IsOk())
+        return status;
+      return MakeChangedTypeError(target);
+    }
+    RETURN_IF_ERROR(CheckNestedDomains(host, result, target));
   }
   return result;
 }

@@ -27,6 +27,11 @@ inline TypedValue MakeTypedText(std::string_view text) {
 // Returns a type for a record whose fields are unknown: f1, f2 and so on, typed by their values.
 Type InferRecordType(const Value& record);
 
+// Both are versions of one type. Returns true if DDL has only appended fields or added labels, so
+// that a value of `old_type` means the same as one of `new_type`.
+bool IsCompatibleVersion(const Type& old_type, const Type& new_type);
+Status MakeChangedTypeError(const Type& type);
+
 // Converts as a PL/pgSQL assignment does: by an assignment cast if there is one, otherwise through
 // the text form, and rows field by field. A result can be a view into the input or the arena.
 class ValueConverter {
@@ -57,6 +62,8 @@ class ValueConverter {
     Expression* expression = nullptr;  // Converts parameter 0 from the base type.
   };
 
+  // Calls CheckDomain for the fields or elements of `value`, at every level.
+  Status CheckNestedDomains(RoutineHost& host, const Value& value, const Type& type);
   Result<Value> ConvertToOtherType(RoutineHost& host, const TypedValue& input, const Type& target);
   // Neither type is a domain, and `value` is not NULL.
   Result<Value> ConvertBaseValue(RoutineHost& host, const Value& value, const Type& source,

@@ -75,16 +75,15 @@ class RowImporter {
   }
 
   Result<uint64_t> ImportRows() {
-    for (uint64_t row_count = 0;;) {
+    while (true) {
       Result<bool> has_row = reader_.ReadRow();
       if (!has_row.IsOk()) return AddLineContext(std::move(has_row).GetStatus());
-      if (!*has_row) return row_count;
+      if (!*has_row) return inserter_.GetRowCount();
       RETURN_IF_ERROR(context_.GetStatement().CheckInterrupts());
       const bool is_header = reader_.GetLineNumber() == 1 && options_.header != CopyHeader::kAbsent;
       if (Status status = is_header ? CheckHeader() : ImportRow(); !status.IsOk()) {
         return AddLineContext(std::move(status));
       }
-      if (!is_header) ++row_count;
     }
   }
 
@@ -228,6 +227,7 @@ Status SendCopyRow(SessionContext& context, const CopyOptions& options, std::spa
       continue;
     }
     RETURN_IF_ERROR(ChargeRowValue(output.size(), row[i], charge));
+    RETURN_IF_ERROR(CheckTextSize(row[i]));
     text_buffer.clear();
     AppendText(context.GetEvaluationContext(), row[i], text_buffer);
     AppendCopyField(options.format, text_buffer, options.columns[i].force_quote && !is_header,

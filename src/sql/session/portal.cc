@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kMaximumPortalCount = 10'000;
 constexpr uint64_t kQueuedRowsPerYield = 64;
+constexpr StatusCode kInvalidCursorState{PackSqlState("24000")};
 // The savepoint number of a holdable portal whose transaction has committed.
 constexpr uint64_t kHeldSavepointNumber = 0;
 
@@ -96,6 +97,13 @@ Status Portal::QueueRemainingRows() {
   return MakeOkStatus();
 }
 
+Status Portal::Hold() {
+  RETURN_IF_ERROR(Run([&] { return QueueRemainingRows(); }));
+  is_holdable = true;
+  savepoint_number = kHeldSavepointNumber;
+  return MakeOkStatus();
+}
+
 Result<std::shared_ptr<Portal>> PortalTable::Open(std::string_view name,
                                                   std::shared_ptr<PreparedStatement> statement) {
   std::shared_ptr<Portal> portal;
@@ -145,7 +153,7 @@ void PortalTable::Close(std::string_view name) {
 Status PortalTable::CloseCursor(std::string_view name) {
   ASSIGN_OR_RETURN(const auto cursor, Find(name));
   if (cursor->is_running) {
-    return MakeError(StatusCode::kObjectInUse, "cannot close the running portal \"{}\"", name);
+    return MakeError(kInvalidCursorState, "cannot close the running portal \"{}\"", name);
   }
   Close(name);
   return MakeOkStatus();

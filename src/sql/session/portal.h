@@ -40,6 +40,8 @@ struct Portal {
   Result<uint64_t> VisitRows(uint64_t maximum_row_count, RowVisitor visit);
   // Runs the query to its end, and keeps its remaining rows.
   Status QueueRemainingRows();
+  // Stores the remaining rows of a cursor, so that it survives both a commit and a rollback.
+  Status Hold();
 
   bool IsBinaryColumn(size_t column_index) const {
     return !result_formats.empty() &&

@@ -64,7 +64,8 @@ SessionRoutineHost::SessionRoutineHost(SessionContext& context, StatementRunner&
 
 Status SessionRoutineHost::RunOutermostCall(absl::FunctionRef<Status(bool)> action) {
   const ScopedValue<const ActiveStatement*> call(outermost_call_, context_.GetCurrentStatement());
-  return action(context_.GetBlock().IsSingleStatementTransaction());
+  // A routine can EXECUTE a CALL that the client has prepared.
+  return action(context_.GetBlock().IsSingleStatementTransaction() && !IsInRoutine());
 }
 
 Status SessionRoutineHost::RunCallStatement(Portal& portal) {
@@ -167,6 +168,9 @@ Status SessionRoutineHost::RestartTransaction(bool should_commit, bool is_chaine
   TransactionBlock& block = context_.GetBlock();
   const IsolationLevel isolation_level = block.GetIsolationLevel();
   const bool is_read_only = block.IsReadOnly();
+  // The query of a cursor can run other loops.
+  for (const std::shared_ptr<Portal>& cursor : std::vector(loop_cursors_))
+    RETURN_IF_ERROR(cursor->Hold());
   // The statement of the CALL continues, with its deadline and without its snapshot.
   context_.GetStatement().End();
   context_.GetStatement().SetOptions(context_.MakeStatementOptions());
@@ -184,10 +188,17 @@ Status SessionRoutineHost::RestartTransaction(bool should_commit, bool is_chaine
 // ---- Settings ----
 
 Status SessionRoutineHost::RunWithRoutineSettings(const Routine& routine, Action action) {
+  const auto run = [&] {
+    return routine.settings.empty() ? action() : RunWithSettings(routine.settings, action);
+  };
+  return routine.is_security_definer ? RunAsRole(routine.access.owner_id, run) : run();
+}
+
+Status SessionRoutineHost::RunAsRole(ObjectId role_id, Action action) {
   const ObjectId outer_definer_id = context_.GetDefinerRoleId();
   const absl::Cleanup restore_role = [&] { context_.SetDefinerRoleId(outer_definer_id); };
-  if (routine.is_security_definer) context_.SetDefinerRoleId(routine.access.owner_id);
-  return routine.settings.empty() ? action() : RunWithSettings(routine.settings, action);
+  context_.SetDefinerRoleId(role_id);
+  return action();
 }
 
 Status SessionRoutineHost::RunWithSettings(const SettingList& clauses, Action action) {
@@ -292,7 +303,20 @@ Status SessionRoutineHost::ReadCursor(std::string_view name, RowConsumer consume
   });
 }
 
+Status SessionRoutineHost::RunCursorLoop(std::string_view name, Action action) {
+  ASSIGN_OR_RETURN(auto cursor, runner_.GetPortals().Find(name));
+  loop_cursors_.push_back(std::move(cursor));
+  Status status = action();
+  loop_cursors_.pop_back();
+  runner_.GetPortals().Close(name);
+  return status;
+}
+
 Status SessionRoutineHost::CloseCursor(std::string_view name) {
+  ASSIGN_OR_RETURN(const auto cursor, runner_.GetPortals().Find(name));
+  // A cursor counts as running during its loop.
+  const ScopedValue running(cursor->is_running,
+                            cursor->is_running || std::ranges::count(loop_cursors_, cursor) > 0);
   return runner_.GetPortals().CloseCursor(name);
 }
 

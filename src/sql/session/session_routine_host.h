@@ -37,6 +37,7 @@ class SessionRoutineHost final : public RoutineHost {
   bool IsFatal(const Status& error) override;
   Status RestartTransaction(bool should_commit, bool is_chained) override;
   Status RunWithRoutineSettings(const Routine& routine, Action action) override;
+  Status RunAsRole(ObjectId role_id, Action action) override;
   Result<SetClause> EvaluateSetClause(const PgQuery__VariableSetStmt& node) override;
   bool IsSettingEnabled(std::string_view name, bool default_value) override;
   Status SendNotice(NoticeSeverity severity, const Status& notice) override;
@@ -46,6 +47,7 @@ class SessionRoutineHost final : public RoutineHost {
                     std::span<const Value> parameters) override;
   Status ReadCursor(std::string_view name, RowConsumer consume) override;
   Status CloseCursor(std::string_view name) override;
+  Status RunCursorLoop(std::string_view name, Action action) override;
 
  private:
   using SettingList = std::vector<std::pair<std::string, std::string>>;
@@ -65,6 +67,7 @@ class SessionRoutineHost final : public RoutineHost {
   StatementRunner& runner_;
   const ActiveStatement* outermost_call_ = nullptr;  // The statement of a client's CALL or DO.
   std::shared_ptr<const AppliedSettings> last_applied_settings_;
+  std::vector<std::shared_ptr<Portal>> loop_cursors_;  // Of the running calls of RunCursorLoop.
   uint64_t cursor_count_ = 0;
   uint32_t interrupt_check_count_ = 0;
 };

@@ -192,6 +192,7 @@ Status StatementRunner::SendRow(const Portal& portal, const ColumnList& columns,
     if (portal.IsBinaryColumn(i)) {
       AppendBinary(columns[i].type, row[i], output);
     } else {
+      RETURN_IF_ERROR(CheckTextSize(row[i]));
       AppendText(context_.GetEvaluationContext(), row[i], output);
     }
     StoreBigEndian(&output[offset - sizeof(int32_t)], static_cast<int32_t>(output.size() - offset));

@@ -1,5 +1,7 @@
 #include "sql/session/table_from_query.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <numeric>
 
 #include "sql/ddl/storage_parameters.h"
@@ -60,6 +62,11 @@ Result<uint64_t> FillTableFromQuery(SessionContext& context, ActiveStatement& ex
       const auto inserter,
       BulkInserter::Create(context.GetCatalog(), table, column_indexes, context.GetEnvironment()));
   execution.StartExecution(plan, {});
+  // A function in the query must not change the definition of the new table.
+  std::vector<TableUse> used_tables(plan.tables.begin(), plan.tables.end());
+  used_tables.push_back({&table});
+  execution.SetUsedTables(used_tables);
+  const absl::Cleanup clear_used_tables = [&] { execution.SetUsedTables({}); };
   for (uint64_t row_count = 0;; ++row_count) {
     ASSIGN_OR_RETURN(const bool has_row, execution.FetchRow());
     if (!has_row) {

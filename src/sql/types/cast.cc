@@ -157,6 +157,7 @@ Status ConvertScalar(EvaluationContext& context, const Value& value, const Type&
     return MakeOkStatus();
   }
   if (IsStringType(target.id) || (source == kNumeric && IsFloatType(target.id))) {
+    RETURN_IF_ERROR(CheckTextSize(value));
     const std::string text = source == kBool && target.id != kName
                                  ? (value.GetBool() ? "true" : "false")
                                  : FormatValue(value, context);

@@ -191,6 +191,11 @@ class DateTimeParser {
   Status ParseClockTime(std::string_view hour) {
     const std::string_view minute = ConsumeWhile(remaining_, kDigitCharacters);
     if (has_time_ || minute.empty()) return MakeSyntaxError();
+    if (remaining_.starts_with('.') && remaining_.find_first_of(kDigitCharacters) == 1) {
+      SetClockTime("0", /*minute=*/hour,
+                   /*second=*/minute);  // Two fields with a fraction have no hour.
+      return MakeOkStatus();
+    }
     SetClockTime(
         hour, minute,
         ConsumeCharacter(remaining_, ':') ? ConsumeWhile(remaining_, kDigitCharacters) : "");

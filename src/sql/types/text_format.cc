@@ -8,6 +8,7 @@
 
 #include <charconv>
 
+#include "sql/types/array.h"
 #include "sql/types/array_text.h"
 #include "sql/types/bytea.h"
 #include "sql/types/datetime.h"
@@ -32,6 +33,24 @@ uint8_t ParseInternalChar(std::string_view text) {
     return text.empty() ? 0 : static_cast<uint8_t>(text.front());
   }
   return static_cast<uint8_t>((text[1] - '0') * 64 + (text[2] - '0') * 8 + text[3] - '0');
+}
+
+// Counts only the parts of the text that can be much larger than their bytes. Each of the `depth`
+// enclosing containers doubles the quotes and backslashes.
+size_t EstimateTextSize(const Value& value, int depth) {
+  if (value.GetType() == TypeId::kNumeric) return GetNumericScale(value);
+  if (!value.HasBytes()) return 0;
+  if (value.GetType() != TypeId::kRecord && !IsArrayType(value.GetType())) {
+    const std::string_view bytes = value.GetBytes();
+    const size_t escaped_count =
+        std::ranges::count_if(bytes, [](char byte) { return byte == '"' || byte == '\\'; });
+    return bytes.size() - escaped_count + (escaped_count << depth);
+  }
+  size_t size_bytes = 0;
+  Value element;
+  for (ElementReader reader(value); reader.ReadNext(element);)
+    size_bytes += EstimateTextSize(element, depth + 1) + 1;
+  return size_bytes;
 }
 
 constexpr size_t kUuidSizeBytes = 16;
@@ -260,6 +279,13 @@ void AppendText(const EvaluationContext& context, const Value& value, std::strin
     const fmt::format_int digits(value.GetInteger());
     output.append(digits.data(), digits.size());
   }
+}
+
+Status CheckTextSize(const Value& value) {
+  constexpr size_t kUncheckedSizeBytes = 256;
+  const bool is_container = value.GetType() == TypeId::kRecord || IsArrayType(value.GetType());
+  if (!is_container || value.GetBytes().size() <= kUncheckedSizeBytes) return MakeOkStatus();
+  return CheckValueSize(EstimateTextSize(value, /*depth=*/0));
 }
 
 std::string FormatValue(const Value& value, const EvaluationContext& context) {

@@ -25,3 +25,44 @@ DO $$ DECLARE n int; BEGIN CREATE TABLE copied AS SELECT n; END $$;
 > ERROR 0A000
 SET plpgsql.variable_conflict = use_column;
 > ERROR 0A000
+
+-- Values do not follow a change of their type during a call.
+CREATE TYPE entry_state AS ENUM ('open');
+CREATE TABLE entries (a int, b int, state entry_state);
+DO $$ DECLARE r record; BEGIN
+  BEGIN
+    ALTER TYPE entry_state ADD VALUE 'held';
+    SELECT 'held'::entry_state AS state INTO r;
+    RAISE 'failure';
+  EXCEPTION WHEN raise_exception THEN INSERT INTO entries (state) VALUES (r.state);
+  END;
+END $$;
+> ERROR 0A000
+DO $$ DECLARE s entry_state := 'open'; BEGIN
+  ALTER TYPE entry_state RENAME VALUE 'open' TO 'new';
+  INSERT INTO entries (state) VALUES (s);
+END $$;
+> ERROR 0A000
+DO $$ DECLARE s entry_state; BEGIN ALTER TYPE entry_state ADD VALUE 'held'; s := 'held'; END $$;
+> ERROR 0A000
+DO $$ DECLARE r entries := (1, 2, NULL); BEGIN
+  ALTER TABLE entries DROP a, ADD c text;
+  PERFORM r::text;
+END $$;
+> ERROR 0A000
+DO $$ DECLARE r entries := (1, 2, 'open'); BEGIN
+  ALTER TYPE entry_state ADD VALUE 'held';
+  ALTER TABLE entries ADD c text;
+  INSERT INTO entries VALUES (r.*);
+END $$;
+SELECT * FROM entries;
+> 1|2|open|NULL
+CREATE FUNCTION replace_itself(a anyelement) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+  CREATE OR REPLACE FUNCTION replace_itself(OUT r int, a anyelement) LANGUAGE sql AS 'SELECT 2';
+  RETURN 1;
+END $$;
+SELECT sum(replace_itself(i)) FROM generate_series(1, 2) i;
+> ERROR 0A000
+CREATE FUNCTION make_record() RETURNS record LANGUAGE sql AS 'SELECT 1 AS x, 2 AS y';
+SELECT to_json(make_record());
+> ERROR 0A000
