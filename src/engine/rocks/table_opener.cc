@@ -1,6 +1,7 @@
 #include "engine/rocks/table_opener.h"
 
 #include <rocksdb/table_properties.h>
+#include <rocksdb/version.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -33,7 +34,9 @@ Status CheckTableSize(rocksdb::Env& environment, const rocksdb::LiveFileMetaData
 void DeferTableOpening(rocksdb::Options& options) {
   options.max_open_files = 20;  // The minimum, with which DB::Open opens two files.
   options.max_file_opening_threads = 1;
+#if ROCKSDB_MAJOR < 11
   options.skip_checking_sst_file_sizes_on_db_open = true;
+#endif
 }
 
 TableOpener::TableOpener(rocksdb::DB& database, ReaderRegistry& readers, ErrorLatch& latch)
