@@ -80,7 +80,9 @@ void StatementScope::Close(bool is_exempt) {
   }
   is_open_ = false;
   waiter_.SetOptions({});
-  progress_ = {};
+  // Cheaper than the assignment of a temporary.
+  std::destroy_at(&progress_);
+  new (&progress_) Progress;
 }
 
 Status StatementScope::Sleep(Duration duration) { return waiter_.Sleep(duration); }

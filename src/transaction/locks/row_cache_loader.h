@@ -17,7 +17,7 @@ struct PrimaryState;
 
 // Fills the free space of the row cache after a start, a promotion or a bulk load. It samples the
 // keys that miss, and scans the ranges between them in the background, where a row costs a
-// twentieth of a point read. It abandons a keyspace in which the misses are too sparse for the
+// tenth of a point read. It abandons a keyspace in which the misses are too sparse for the
 // cache to cover. Thread-safe.
 class RowCacheLoader {
  public:

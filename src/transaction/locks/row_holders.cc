@@ -10,8 +10,7 @@ void RowHolders::Index::CountModes(RowModeSet modes, int change) {
   }
 }
 
-size_t RowHolders::FindPosition(const LockOwner& owner) const {
-  if (!index_) return std::ranges::find(holders_, &owner, &Holder::owner) - holders_.begin();
+size_t RowHolders::FindIndexedPosition(const LockOwner& owner) const {
   const auto entry = index_->positions.find(&owner);
   return entry == index_->positions.end() ? holders_.size() : entry->second;
 }

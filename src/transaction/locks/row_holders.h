@@ -39,7 +39,14 @@ class RowHolders {
   };
 
   // Returns holders_.size() for an owner that holds nothing.
-  size_t FindPosition(const LockOwner& owner) const;
+  size_t FindPosition(const LockOwner& owner) const {
+    if (index_) [[unlikely]]
+      return FindIndexedPosition(owner);
+    size_t position = 0;
+    while (position < holders_.size() && holders_[position].owner != &owner) ++position;
+    return position;
+  }
+  size_t FindIndexedPosition(const LockOwner& owner) const;
 
   absl::InlinedVector<Holder, 1> holders_;
   std::unique_ptr<Index> index_;
