@@ -42,3 +42,43 @@ callback now records it, which gained 6% on average. Keeping the record buffers 
 connection, so they are still released. With 3,000 connections and 16 SQL threads the remaining cost was about 19 µs per round trip
 (`docs/deployment.md`). A profile with 3,000 connections put 15% of the node's time in libssl and libcrypto, spread evenly, with trivial accessors such as
 `SSL_get_rbio` near the top: cache misses on each connection's OpenSSL objects, not encryption. Kernel TLS was not tried.
+
+# GnuTLS instead of OpenSSL
+
+**Problem.** In a profile of `mix` over TLS at full size, libssl and libcrypto took 15.7% of the samples of all four nodes and the client.
+
+An earlier trial compared the options in a server that only answers, with 3,000 connections. The figures are its CPU time per round trip,
+as medians of five runs.
+
+| Variant | User µs | Total µs | |
+|---|--:|--:|---|
+| Plaintext | 0.5 | 13.0 | The limit |
+| OpenSSL 3.0 | 7.3 | 21.6 | |
+| With another cipher, retained buffers or a library context per thread | 7.0 to 8.2 | 21.8 to 22.9 | No gain |
+| With a shared BIO, huge pages and prefetching | 5.3 | 18.4 | More code for less gain than the next |
+| **GnuTLS** | 4.4 | 18.0 | Chosen |
+| BoringSSL; wolfSSL | 3.2; 7.7 | 17.2; 21.5 | Debian has only an old snapshot; no security support |
+| An own record layer | 2.1 | 15.8 | 440 lines of security-critical code |
+
+**Result** in the real server, with nothing else changed in it:
+
+| | OpenSSL | GnuTLS |
+|---|--:|--:|
+| Share of the TLS libraries in that profile (with huge pages in the second run) | 15.7% | 7.7% |
+| SQL threads, µs per transfer with stock pgbench; plaintext takes 125 and 126 | 183, 200, 185 | 163, 166, 163 |
+| Server CPU that TLS adds to 3,000 logins, seconds | 10.4, 10.2 | 1.3, 1.4 |
+| The same for `tallydb bench` | 13.0, 12.3 | 1.7, 1.6 |
+| Peak server memory that TLS adds to a connection, kB | 48, 50 | 20, 21 |
+
+The pgbench row is `transfer_uniform` with 400 connections, on two single nodes that ran side by side on a loaded machine. The login rows
+include the choice of the group: the server now selects X25519 whenever the client supports it, even at the cost of another round trip. In
+the earlier trial an OpenSSL login took 0.7 to 1.0 ms with X25519, and 4.3 to 5.2 ms with P-384. P-384 stays in the default `tls_groups`,
+so that a client that has nothing else still connects.
+
+**Design.** Peer connections use GnuTLS too, so that there is one implementation. `TlsSession` makes the system calls itself:
+
+- GnuTLS requests a record's header and body separately. One `recv` into a per-thread buffer serves both.
+- It is not told of the end of the input, after which it would refuse to send the last replies.
+- It never sees a full socket. The session keeps the unsent rest of one record, so a key update cannot fall into a partial write.
+
+TLS still adds 38 µs to a transfer in the server, where it added about 60.

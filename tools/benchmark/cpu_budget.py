@@ -7,7 +7,8 @@ A run is WORKLOAD:RATE:SSLMODE[:OPTION]..., where RATE 0 is a closed loop and ea
     cpu_budget.py --directory /var/tmp/budget mix:0:disable mix:50000:require:--row-locking=exclusive
 
 CPU times are microseconds per commit. "wait" is the time for which the primary's SQL threads and the client's
-threads were runnable without a core. Every run's answers are checked on all nodes.
+threads were runnable without a core. The runs share the tables of the workload `transfer`, whose totals
+are checked on all nodes after the last run.
 """
 
 import argparse
@@ -44,7 +45,8 @@ def sum_by_thread_group(before: ThreadTimes, after: ThreadTimes, time_index: int
     return nanoseconds
 
 
-def measure_run(server: TallydbServer, run: Run, bench_options: list[str]) -> str:
+def measure_run(server: TallydbServer, run: Run, bench_options: list[str]) -> tuple[int, str]:
+    """Returns the number of commits and the line to print."""
     _, primary_pid = find_primary(server.directory)
     node_pids = {int(path.read_text()) for path in server.directory.glob("node*/tallydb.pid")}
     with subprocess.Popen(
@@ -72,15 +74,13 @@ def measure_run(server: TallydbServer, run: Run, bench_options: list[str]) -> st
     if client.returncode != 0:
         raise SystemExit(f"tallydb bench failed:\n{errors}")
     result = json.loads(output)
-    check_ledger(server, run, result["commit_count"])
-    server.reset()
 
     def format_per_commit(nanoseconds: int) -> str:
         return f"{nanoseconds / 1000 / sample_seconds / result['commits_per_second']:.0f}"
 
     primary, replica, bench = (sum_by_thread_group(*sample, RUN_TIME_INDEX) for sample in samples)
     primary_wait, _, bench_wait = (sum_by_thread_group(*sample, WAIT_TIME_INDEX) for sample in samples)
-    return (
+    return result["commit_count"], (
         f"{result['commits_per_second']:.0f}/s"
         f" p50={result['p50_ms']:.1f} p99={result['p99_ms']:.1f} p99.9={result['p999_ms']:.0f}"
         f" primary={format_per_commit(primary.total())}"
@@ -133,7 +133,9 @@ def main() -> None:
         cleanup.callback(shutil.rmtree, arguments.directory, ignore_errors=True)
         server.start()
         cleanup.callback(server.stop)
-        run_bench(server, Run(client_path, "transfer", arguments.accounts, 1, 0, 0, 0), checks_ledger=False)
+        load_run = Run(client_path, "transfer", arguments.accounts, 1, 0, 0, 0)
+        run_bench(server, load_run, checks_ledger=False)
+        total_commit_count = 0
         for text in arguments.runs:
             workload, rate, ssl_mode, *options = text.split(":")
             run = Run(
@@ -145,7 +147,11 @@ def main() -> None:
                 arguments.warmup,
                 arguments.duration,
             )
-            print(text, measure_run(server, run, [f"--sslmode={ssl_mode}", *options]), flush=True)
+            commit_count, line = measure_run(server, run, [f"--sslmode={ssl_mode}", *options])
+            total_commit_count += commit_count
+            print(text, line, flush=True)
+        check_ledger(server, load_run, total_commit_count)
+        print(f"checked {total_commit_count} commits on {len(server.ports)} nodes")
 
 
 if __name__ == "__main__":
