@@ -224,12 +224,14 @@ Status CommandProcessor::FlushOutput() {
   }
   needs_flush_ = false;
   Status status = stream_.Flush();
+  tentative_output_offset_ = stream_.GetOutput().size();
   return status.IsOk() ? MakeOkStatus() : FailConnection(std::move(status));
 }
 
 void CommandProcessor::FlushIfBarrierPassed() {
   if (!connection_error_.IsOk() || !session_->IsReplyBarrierPassed()) return;
   stream_.FlushWithoutWaiting();
+  tentative_output_offset_ = stream_.GetOutput().size();
   needs_flush_ = !stream_.GetOutput().empty();
 }
 
@@ -244,6 +246,10 @@ void CommandProcessor::SendFinalReplies(const Status& reason) {
   std::string& output = stream_.GetOutput();
   if (has_barrier_failed_ || error.GetCode() == StatusCode::kTransactionResolutionUnknown) {
     output.clear();
+  } else if (session_ != nullptr && (error.GetCode() == StatusCode::kConnectionFailure ||
+                                     error.GetCode() == StatusCode::kAdminShutdown)) {
+    // A client would take the result of an implicit transaction for that of a commit.
+    output.resize(std::min(output.size(), tentative_output_offset_));
   }
   if (error.GetCode() != StatusCode::kSuccessfulCompletion) AppendFatalError(output, error);
   stream_.FlushWithoutWaiting();
@@ -255,6 +261,7 @@ void CommandProcessor::SendReadyForQuery() {
   const char message[] = {
       static_cast<char>(BackendType::kReadyForQuery), 0, 0, 0, 5, static_cast<char>(status)};
   stream_.GetOutput().append(message, sizeof(message));
+  tentative_output_offset_ = stream_.GetOutput().size();
 }
 
 void CommandProcessor::SendParameterDescription(std::span<const uint32_t> type_oids) {
@@ -269,6 +276,7 @@ void CommandProcessor::SendCommandComplete(std::string_view tag) {
   std::string& output = stream_.GetOutput();
   AppendMessageHeader(output, BackendType::kCommandComplete, tag.size() + 1);
   output.append(tag).push_back('\0');
+  if (!session_->HasOpenTransaction()) tentative_output_offset_ = output.size();
 }
 
 void CommandProcessor::SendNotice(sql::NoticeSeverity severity, const ErrorFields& fields) {

@@ -87,6 +87,8 @@ class CommandProcessor final : public sql::ClientConnection {
   const size_t maximum_message_size_bytes_;
   Status connection_error_;
   std::optional<size_t> row_offset_;  // Between BeginRow and FinishMessage.
+  // The output after this offset answers the current command cycle of an open transaction.
+  size_t tentative_output_offset_ = 0;
   bool has_barrier_failed_ = false;
   bool needs_flush_ = false;
   bool is_in_transaction_block_ = false;

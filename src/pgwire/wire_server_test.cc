@@ -150,6 +150,13 @@ TEST_F(WireServerTest, DiscardsRepliesIfOutcomeIsUnknown) {
   }
 }
 
+TEST_F(WireServerTest, DiscardsOnlyTheRepliesOfTheTransactionThatAStepDownAborts) {
+  RawClient client = LogIn();
+  client.Send(EncodeQuery("commit") + EncodeQuery("refused commit"));
+  EXPECT_EQ(client.ReadTranscript(), "CZ");
+  EXPECT_EQ(client.ReadTranscript(), "CE(08006)$");
+}
+
 TEST_F(WireServerTest, SendsEarlierRepliesWhileLaterStatementWaits) {
   RawClient client = LogIn();
   client.Send(EncodeQuery("commit") + EncodeQuery("block"));

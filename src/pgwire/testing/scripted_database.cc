@@ -45,6 +45,7 @@ class ScriptedSession final : public sql::Session {
   sql::TransactionStatus FinishCommandCycle() override { return sql::TransactionStatus::kIdle; }
 
   bool HoldsContendedLock() const override { return false; }
+  bool HasOpenTransaction() const override { return has_open_transaction_; }
   bool IsReplyBarrierPassed() override {
     return !has_committed_ || database_.barrier_state == BarrierState::kPassed;
   }
@@ -85,6 +86,14 @@ class ScriptedSession final : public sql::Session {
       while (!is_canceled_) SleepFor(kPollInterval);
       return MakeError(StatusCode::kQueryCanceled, "canceled");
     }
+    if (text == "refused commit") {
+      connection_.SendCommandComplete("COMMIT");
+      has_open_transaction_ = true;
+      connection_.BeginDataRow().append("uncommitted");
+      RETURN_IF_ERROR(connection_.FinishMessage());
+      connection_.SendCommandComplete("SELECT 1");
+      return MakeError(StatusCode::kConnectionFailure, "this node is not the primary");
+    }
     if (text == "fail") {
       connection_.BeginDataRow().append("partial");
       return MakeError(StatusCode::kDivisionByZero, "division by zero");
@@ -111,6 +120,7 @@ class ScriptedSession final : public sql::Session {
   const int32_t process_id_;
   std::string parsed_text_;
   Duration idle_timeout_{};
+  bool has_open_transaction_ = false;
   bool has_committed_ = false;
   std::atomic<bool> is_canceled_ = false;
 };

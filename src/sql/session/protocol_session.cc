@@ -125,6 +125,9 @@ class ProtocolSession final : public Session {
   bool HoldsContendedLock() const override {
     return context_->GetTransactionConnection().HoldsContendedLock();
   }
+  bool HasOpenTransaction() const override {
+    return context_->GetTransactionConnection().IsInTransaction();
+  }
   bool IsReplyBarrierPassed() override { return GetReplyBarrier().IsPassed(); }
   void NotifyAtReplyBarrier(StatusCallback callback) override {
     GetReplyBarrier().Notify(std::move(callback));

@@ -70,6 +70,8 @@ class Session {
 
   // True while other transactions are queued behind a row lock of this one.
   virtual bool HoldsContendedLock() const = 0;
+  // True from the first statement of a transaction, implicit or not, until its end.
+  virtual bool HasOpenTransaction() const = 0;
 
   // If the next message is not complete within this time, send MakeIdleTimeoutError as FATAL
   // and close the connection. Zero is unlimited.
