@@ -80,5 +80,5 @@ own machine, where they compete with nothing.
 
 At 70,000/s a commit takes 231 µs on the primary, 24 on each replica and 108 in the client, and the client's eight threads are nearly saturated.
 About a third of that is the sockets' limit above. The SQL and transaction layers still run about a quarter more instructions than in
-0.1.0, spread so evenly that no function of theirs has 2%. Link-time and profile-guided optimization were not tried. Nor were fewer row copies and
-thread handoffs in the commit path, because the profile gives all copying in the SQL and pipeline threads about 1%.
+0.1.0, spread so evenly that no function of theirs has 2%. With `-flto`, Debian's mold fails an assertion, so that gain is unknown.
+Profile-guided optimization was not tried. Nor were fewer row copies and thread handoffs in the commit path, because the profile gives all copying in the SQL and pipeline threads about 1%.
