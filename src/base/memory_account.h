@@ -44,9 +44,12 @@ class MemoryAccount {
     if (charged_bytes_ > 0) SetCharge(0);
   }
 
+  // For a step whose memory no longer grows, and whose refusal would waste its work.
+  void SetExempt(bool is_exempt) { is_exempt_ = is_exempt; }
+
   bool IsCharged() const { return charged_bytes_ > 0; }
   bool NeedsAdmission() const {
-    return is_measuring_ && (charged_bytes_ > 0 || GetSizeBytes() >= kStepBytes);
+    return is_measuring_ && (charged_bytes_ > 0 || GetSizeBytes() >= kStepBytes) && !is_exempt_;
   }
 
   // These two can wait for the eviction of caches, and fail with kOutOfMemory.
@@ -54,6 +57,7 @@ class MemoryAccount {
   // Admits what the account holds now. Requires NeedsAdmission.
   Status AdmitGrowth(SleepFunction sleep);
   // Admits an object that can outlive the transaction, beside `held_count` others of its kind.
+  // With SIZE_MAX, it cannot use the reserve for the first small objects of a session.
   Status AdmitObject(size_t held_count, SleepFunction sleep);
 
  private:
@@ -65,6 +69,7 @@ class MemoryAccount {
 
   MemoryGovernor* const governor_;
   bool is_measuring_ = false;
+  bool is_exempt_ = false;
   int64_t heap_bytes_ = 0;     // While it is measured, less GetFiberHeapBytes.
   int64_t charged_bytes_ = 0;  // The multiple of kStepBytes that the governor knows.
   int64_t last_object_end_bytes_ = 0;

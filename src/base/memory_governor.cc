@@ -58,7 +58,7 @@ size_t MemoryGovernor::ScaleThreadCacheSize(size_t size_bytes) {
 }
 
 void MemoryGovernor::RecordGrowth(int64_t size_bytes) {
-  if ((unmeasured_growth_bytes_ += size_bytes) < 1 << 20) return;
+  if (unmeasured_growth_bytes_.fetch_add(size_bytes) + size_bytes < 1 << 20) return;
   unmeasured_growth_bytes_ = 0;
   usage_bytes_ = measure_usage_bytes_();
   if (IsAboveLimit()) RequestAdjustment();
@@ -84,12 +84,14 @@ void MemoryGovernor::AdjustCaches() {
   const double fraction = cache_fraction_;
   // Within this distance below the target, the caches keep their size.
   constexpr double kHysteresisFraction = 0.04;
-  if (excess_fraction > 0) {
+  if (IsAboveLimit()) {
     // A larger step would hold the mutexes of the caches for too long.
-    const double step = std::clamp(excess_fraction, 0.01, 0.1);
-    ResizeCaches(std::max(fraction - step, kMinimumCacheFraction));
-    if (fraction > kMinimumCacheFraction || IsAboveLimit()) ReleaseFreeMemory();
+    ResizeCaches(std::max(fraction - 0.1, kMinimumCacheFraction));
+    ReleaseFreeMemory();
     usage_bytes_ = measure_usage_bytes_();
+  } else if (excess_fraction > 0) {
+    // jemalloc returns freed pages within 50 intervals. Faster steps would evict too much.
+    ResizeCaches(std::max(fraction - excess_fraction / 50, kMinimumCacheFraction));
   } else if (excess_fraction < -kHysteresisFraction && fraction < 1) {
     ResizeCaches(std::min(fraction - excess_fraction / 16, 1.0));
   }

@@ -84,7 +84,7 @@ SpillFile::~SpillFile() {
 Status SpillFile::ReserveSpace(uint64_t size_bytes) const {
   const uint64_t total_bytes = spill_total_bytes += size_bytes;
   if (total_bytes <= spill_limits.guaranteed_size_bytes ||
-      (unchecked_spill_bytes += size_bytes) < kSpaceCheckIntervalBytes) {
+      unchecked_spill_bytes.fetch_add(size_bytes) + size_bytes < kSpaceCheckIntervalBytes) {
     return {};
   }
   struct statvfs volume {};

@@ -132,6 +132,9 @@ Result<std::string> RunSchemaCommand(SessionContext& context, PortalTable& porta
     context.SendNotice(NoticeSeverity::kNotice, notice);
   };
   RETURN_IF_ERROR(begin_statement());
+  // Every node holds the whole catalog in memory.
+  if (std::string_view(command.tag).starts_with("CREATE"))
+    RETURN_IF_ERROR(context.AdmitRetainedObject(SIZE_MAX));
   if (context.GetAlteredTableId() && command.is_write)
     return MakeUnsupportedError("DDL in a function that DDL calls");
   const ScopedValue<std::optional<ObjectId>> altered_table(context.GetAlteredTableId(),

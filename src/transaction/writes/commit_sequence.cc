@@ -1,5 +1,7 @@
 #include "transaction/writes/commit_sequence.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "transaction/locks/connection_locks.h"
@@ -32,9 +34,12 @@ Status StageWritesWithCursor(Transaction& transaction, StatementWaiter& waiter) 
   const auto is_chunk_full = [&] {
     return chunk.size() > std::max(kChunkSizeBytes, 4 * schema_mutations.size());
   };
+  MemoryAccount& account = transaction.GetConnection().GetMemoryAccount();
+  const absl::Cleanup end_exemption = [&] { account.SetExempt(false); };
   const auto upload_chunk = [&]() -> Status {
     const MonotonicTime start_time = node.clock.GetMonotonicTime();
     const LogIndex last_index = primary.last_sequenced_index.load();
+    account.SetExempt(true);
     AddFiberHeapBytes(-static_cast<int64_t>(chunk.capacity()));
     RETURN_IF_ERROR(AwaitCallback([&](StatusCallback callback) {
       service.AppendChunk(*staged.large_write_id, std::exchange(chunk, {}), std::move(callback));

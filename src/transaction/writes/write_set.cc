@@ -144,7 +144,7 @@ void WriteSet::Clear() {
   discarded_ranges_.clear();
   runs_.clear();
   spill_file_.reset();
-  found_value_ = std::string();
+  std::string().swap(found_value_);  // An assignment would keep the capacity.
 }
 
 bool WriteSet::IsDiscarded(uint64_t number) const {
