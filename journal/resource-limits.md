@@ -62,13 +62,18 @@ One run each of an unoptimized build, with `max_message_size_mb=4`.
 | 600 sessions in a recursion of depth 150 | 199 | 452 |
 | Prepares of 10,000 rows; restoring and deciding them | 90; 157 | By the quota |
 
+An optimized build with a budget of 200 MB and 3,000 connections stayed between 223 and 245 MB for 2.4 million transfers, without a
+refusal. Its caches went down to 56% and had not settled after these two minutes. The governor's thread took 0.2% of the CPU samples.
+With a budget of 128 MB, a prepare of 4.3 million rows (500 MB) and its commit peaked at 225 MB including mapped files.
+
 ## Wrong guesses
 
 - Counting stacks only beyond 128 KiB left the 600 sessions at 230 MB. They now count from 32 KiB.
 - The first controller evicted at least 1% and purged the allocator whenever memory was above the target. Ordinary transfers reach the
   target, so below the limit it now follows jemalloc's decay and never purges.
-- A row of 120 MB was refused after its chunk was already in the log. A commit is now exempt from its first chunk on. Such a row takes a
-  node with a budget of 128 MB to 876 MB, partly in compactions; the bound holds only if the budget suits `max_message_size_mb`.
+- A row of 120 MB was refused after its chunk was already in the log, and so was a scan over it. A commit is now exempt from its first
+  chunk on, and the guarantee includes copies of a transaction's widest row. Such a row takes a node with a budget of 128 MB to
+  954 MB, partly in compactions; the bound holds only if the budget suits `max_message_size_mb`.
 
 ## Disk
 

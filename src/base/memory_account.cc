@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kMemoryPollInterval = std::chrono::milliseconds(5);
 // A waiter is refused after this many exhausted adjustments, even if others were refused for each.
 constexpr uint64_t kMaximumExhaustionCount = 100;
+constexpr int64_t kRowCopyCount = 8;
 
 // Lets a new session prepare its usual statements while others have exhausted the memory.
 constexpr int64_t kSmallObjectReserveBytes = 8 << 20;
@@ -35,7 +36,7 @@ Status MemoryAccount::AdmitGrowth(SleepFunction sleep) {
   const auto is_within_guarantee = [&] {
     return std::min(governor_->charged_bytes_.load(),
                     charged_bytes_ * governor_->charged_account_count_) <=
-           governor_->guaranteed_bytes_;
+           governor_->guaranteed_bytes_ + kRowCopyCount * maximum_row_size_bytes_;
   };
   Status status = WaitForMemory(is_within_guarantee, sleep);
   // Otherwise a client that catches the error would gain a step with each one.

@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/clock.h"
@@ -40,12 +41,17 @@ class MemoryAccount {
   }
   // Call after StopMeasuring.
   void Reset() {
-    heap_bytes_ = last_object_end_bytes_ = 0;
+    heap_bytes_ = last_object_end_bytes_ = maximum_row_size_bytes_ = 0;
     if (charged_bytes_ > 0) SetCharge(0);
   }
 
   // For a step whose memory no longer grows, and whose refusal would waste its work.
   void SetExempt(bool is_exempt) { is_exempt_ = is_exempt; }
+
+  // Extends the guarantee by the copies of the widest row, so that any stored row can be read.
+  void RecordRowSize(size_t size_bytes) {
+    maximum_row_size_bytes_ = std::max(maximum_row_size_bytes_, static_cast<int64_t>(size_bytes));
+  }
 
   bool IsCharged() const { return charged_bytes_ > 0; }
   bool NeedsAdmission() const {
@@ -73,6 +79,7 @@ class MemoryAccount {
   int64_t heap_bytes_ = 0;     // While it is measured, less GetFiberHeapBytes.
   int64_t charged_bytes_ = 0;  // The multiple of kStepBytes that the governor knows.
   int64_t last_object_end_bytes_ = 0;
+  int64_t maximum_row_size_bytes_ = 0;
 };
 
 }  // namespace tallydb

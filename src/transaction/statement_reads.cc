@@ -1,5 +1,7 @@
 // Snapshot reads of StatementScope.
 
+#include <absl/cleanup/cleanup.h>
+
 #include "transaction/engine_reads.h"
 #include "transaction/node_context.h"
 #include "transaction/prefetching_cursor.h"
@@ -80,6 +82,7 @@ class MergedCursor final : public RowCursor {
         RETURN_IF_ERROR(ApplyEncodedReservation(*column_codec_, write_->value, reserved_row_));
         value_ = reserved_row_;
       }
+      waiter_.RecordRowSize(value_.size());
       if (recorded_range_) last_key_ = key_;
       is_on_row_ = true;
       return true;
@@ -196,6 +199,7 @@ uint64_t StatementScope::GetWriteLimit(ReadScope scope) const {
 Result<bool> StatementScope::Get(std::string_view key, std::string& value, ReadScope scope) {
   ASSIGN_OR_RETURN(const Transaction* transaction, EnterTransaction());
   RETURN_IF_ERROR(CheckInterrupts());
+  const absl::Cleanup record_size = [&] { waiter_.RecordRowSize(value.size()); };
   const bool is_latest = scope == ReadScope::kLatest;
   const bool is_parent_lookup = scope == ReadScope::kSnapshotAndAllWrites;
   progress_.has_revealed_read |= !is_latest && !is_parent_lookup;

@@ -22,6 +22,10 @@ Status StatementWaiter::AdmitRetainedObject(size_t held_count) {
       held_count, [this](Duration duration) { return Sleep(duration); });
 }
 
+void StatementWaiter::RecordWideRowSize(size_t size_bytes) {
+  connection_.GetMemoryAccount().RecordRowSize(size_bytes);
+}
+
 Status StatementWaiter::Sleep(Duration duration) {
   const MonotonicTime now = connection_.GetNode().clock.GetMonotonicTime();
   return WaitUntil([] { return false; }, now + std::min(duration, kNoDeadline - now));

@@ -38,9 +38,15 @@ class StatementWaiter {
   // See MemoryAccount. CheckInterrupts includes AdmitMemoryGrowth.
   Status AdmitMemoryGrowth();
   Status AdmitRetainedObject(size_t held_count);
+  void RecordRowSize(size_t size_bytes) {
+    if (size_bytes >= 1 << 20) [[unlikely]] {
+      RecordWideRowSize(size_bytes);
+    }
+  }
 
  private:
   Status CheckNotCanceled();
+  void RecordWideRowSize(size_t size_bytes);
 
   TransactionConnection& connection_;
   StatementOptions options_;

@@ -83,6 +83,7 @@ Status Transaction::AddWrite(const Mutation& mutation) {
   BeginOperation();
   has_catalog_writes_ |= GetKeyspace(mutation.key) == kCatalogKeyspace;
   if (footprint_) footprint_->writes.AddKey(mutation.key);
+  connection_.GetMemoryAccount().RecordRowSize(mutation.value.size());
   return GetWriteSet().AddWrite(mutation);
 }
 

@@ -113,6 +113,15 @@ def test_memory_stays_bounded_beside_transfers(small_group, session_count, state
     wait_until(lambda: fetch_metrics(node)["tallydb_cache_capacity_percent"] == 100, "the caches grow again")
 
 
+def test_row_near_the_message_size_is_usable_with_any_budget(start_group):
+    with start_group(node_count=1, memory_budget_mb=BUDGET_MB).connect() as connection:
+        connection.execute("CREATE TABLE documents (id int PRIMARY KEY, version int, body text)")
+        connection.execute("INSERT INTO documents VALUES (1, 1, repeat('x', 100000000)), (2, 1, '')")
+        connection.execute("UPDATE documents SET version = 2 WHERE id = 1")
+        rows = connection.execute("SELECT version, octet_length(body) FROM documents ORDER BY id").fetchall()
+        assert rows == [(2, 100_000_000), (1, 0)]
+
+
 def test_accepted_prepares_are_restored_and_decided_within_the_budget(small_group):
     def prepare_batch(connection, batch, row_count=10_000):
         connection.execute(f"BEGIN; {INSERT_BATCH.format(batch, row_count)}; PREPARE TRANSACTION '{batch}'")
