@@ -103,7 +103,9 @@ TEMPLATES = {
               "timestamptz_send(<TIME>)", "substring(<bytea> FROM <SMALL>)",
               "decode(encode(<bytea>, 'base64'), 'base64')", "convert_to(<text>, 'UTF8')"],
     "uuid": ["md5(<text>)::uuid"],
-    "inet": ["<inet> <+|-> <int8>", "~ <inet>", "<inet> & <cidr>", "host(<inet>)::inet",
+    # PostgreSQL overflows when it negates the smallest int8, and moves the address the wrong way.
+    "inet": ["<inet> + <int8>", "<inet> - greatest(<int8>, -9223372036854775807)",
+             "~ <inet>", "<inet> & <cidr>", "host(<inet>)::inet",
              "CASE WHEN <inet> && <cidr> OR <cidr> >>= <inet> THEN <inet> + masklen(<inet>) END"],
     "cidr": ["<inet>::cidr", "network(<inet>)"],
     "time": ["<time> <+|-> <interval>", "<timestamptz>::time(1)", "(<time> - <time>)::time",

@@ -101,7 +101,9 @@ class QueryShapeGenerator:
             f"{key} AS b, {argument} AS c FROM {source}": 1,
         }
         query = self._random.choices(list(forms), weights=forms.values())[0]
-        return f"SELECT * FROM ({query}) s" if query.startswith("SELECT DISTINCT ON") else query
+        is_distinct_on = query.startswith("SELECT DISTINCT ON")
+        # Without OFFSET, PostgreSQL 15 joins on the DISTINCT ON key as if it were unique, and loses rows.
+        return f"SELECT * FROM (SELECT * FROM ({query}) s OFFSET 0) s" if is_distinct_on else query
 
     def _generate_condition(self, depth, aliases, outer_aliases, relations):
         column = self._draw_column(aliases)

@@ -14,6 +14,7 @@ CREATE TABLE entries (
     state entry_state DEFAULT 'pending', fee int GENERATED ALWAYS AS (amount / 10) STORED,
     PRIMARY KEY (id, day)) PARTITION BY RANGE (day);
 CREATE INDEX ON entries (account, day DESC);
+CREATE INDEX ON entries (fee);
 CREATE INDEX ON entries ((amount % 10), fee) WHERE state <> 'failed';
 """
 CHOICES = {
@@ -39,6 +40,8 @@ STATEMENTS = [
     "DELETE FROM entries WHERE account = <DIGIT> AND <CONDITION> "
     "RETURNING <ALL>",
     "SELECT <ALL> FROM entries WHERE <CONDITION> ORDER BY <ORDER> LIMIT <3|100>",
+    "SELECT <id|day|amount|1> FROM entries WHERE <CONDITION> ORDER BY <ORDER> LIMIT <3|100>",
+    "SELECT <id|day|amount> FROM entries ORDER BY <ORDER> LIMIT <3|100>",
     "SELECT tableoid::regclass, id FROM entries WHERE <CONDITION> ORDER BY <ORDER> FOR UPDATE",
     "SELECT a.id, min(e.day), count(*) FROM accounts a JOIN entries e ON e.<day|account> = a.id GROUP BY 1",
 ]

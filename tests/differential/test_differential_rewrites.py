@@ -114,6 +114,50 @@ TEMPLATES = {
         SELECT lower(v), v ILIKE 'é%', v ~ '^\\w+$'
         FROM (SELECT [[code|title|concat(code, title)|code COLLATE "default"|max(code) OVER ()]] AS v
               FROM banks) AS s [[|GROUP BY v]]""",
+    "subquery_that_reads_only_an_outer_level": """
+        SELECT id, (SELECT count(*) FROM [[payments|banks|(TABLE banks)]] AS b
+                    WHERE b.id = (SELECT NEXT_ID + 0 * [[p.amount|p.id|b.id]])) FROM payments AS p""",
+    "volatile_subquery_as_operand": """
+        SELECT (SELECT NEXT_ID) [[BETWEEN 1 AND 1|IN (amount, id)|IN (2, 3)
+          |BETWEEN SYMMETRIC (SELECT NEXT_ID) AND 0]] FROM payments WHERE id = 2""",
+    "grouped_operand_of_shared_subquery": """
+        SELECT id IN (SELECT rate FROM banks) FROM payments
+        GROUP BY [[id|id::numeric]], NOT id IN (SELECT rate FROM banks)""",
+    "equal_calls_in_output_and_order": """
+        SELECT [[|DISTINCT]] count(DISTINCT id), sum(id) FILTER (WHERE is_open), rank() OVER (ORDER BY amount)
+        FROM payments GROUP BY amount
+        ORDER BY [[count(DISTINCT id)|count(id)|sum(id) FILTER (WHERE is_open)|sum(id)
+          |rank() OVER (ORDER BY amount)|rank() OVER (ORDER BY amount DESC)]]""",
+    "calls_that_differ_in_one_clause": """
+        SELECT sum(id) OVER (ORDER BY id ROWS 1 PRECEDING), sum(id) [[|FILTER (WHERE is_open)]]
+          OVER ([[|PARTITION BY amount]] ORDER BY id [[|DESC]] ROWS [[1|2]] PRECEDING [[|EXCLUDE GROUP]])
+        FROM payments""",
+    "qualified_builtin": """
+        SELECT [[abs(1)|pg_catalog.abs(1)|pg_catalog.text(1)|public.abs(1)|public.text(1)|public.count(*)
+          |information_schema.rank() OVER ()|pg_catalog.rank() OVER ()|1 OPERATOR(public.+) 1
+          |1 OPERATOR(missing.+) 1|1 OPERATOR(pg_catalog.+) 1|'a' COLLATE public."C"
+          |'a' COLLATE pg_catalog."C"|pg_catalog.count(*)]]""",
+    "position_of_recursive_reference": """
+        WITH RECURSIVE r (n) AS (SELECT 1 UNION ([[SELECT (TABLE r)|SELECT 2 WHERE 1 IN (TABLE r)
+          |SELECT 2 EXCEPT TABLE r|TABLE r EXCEPT SELECT 2|SELECT 1 INTERSECT TABLE r
+          |SELECT max(n) FROM (TABLE r) AS s|SELECT * FROM (SELECT max(n) FROM r) AS s
+          |WITH x AS (TABLE r) SELECT (TABLE x)|SELECT n FROM r LEFT JOIN banks ON true
+          |SELECT n FROM banks LEFT JOIN (WITH x AS (TABLE r) TABLE x) AS s ON true]])) TABLE r""",
+    "row_as_group_key": """
+        SELECT count(*) FROM payments [[|WHERE false]]
+        GROUP BY [[ROW(1, 2)|ROW()|ROW(amount)|(id, amount)]]""",
+    "merged_column_of_using": """
+        SELECT rate::text FROM (SELECT rate::numeric(9, 4) FROM payments) AS p
+        [[|LEFT|RIGHT|FULL]] JOIN banks USING (rate)""",
+    "table_oid_is_a_column": """
+        SELECT [[tableoid::regclass::text, count(*)|(SELECT count(p.tableoid))]] FROM payments AS p
+        [[|GROUP BY id|GROUP BY tableoid]]""",
+    "outer_column_in_list": """
+        SELECT [[(SELECT|(]] 0.1::float4 IN (rate / 10, 0.2)), (SELECT * FROM (SELECT 1 AS one) AS s)
+        FROM payments""",
+    "abbreviated_network": "SELECT '[[0|12|128|192|224|225|240]][[|.1|.1.2]]'::cidr",
+    "time_after_date": """
+        SELECT '2024-06-01[[T2:34| 2:34| 2:34 pm| 1234| +02 2:34| 2:00 am pm]]'::[[time|timestamp]]""",
     "literal_forms": """
         SELECT [[- -9223372036854775808|- -2147483648|'\\104'::"char"|decode('QUJDRA', 'base64')
           |ln(1 + 1.0e-36)|'1:20:05 5 microseconds'::interval
@@ -179,3 +223,30 @@ def test_constants_of_insert_are_converted_before_its_defaults_run(servers, resu
     servers.execute("ALTER TABLE terms ADD grace interval day DEFAULT '14'; INSERT INTO terms DEFAULT VALUES")
     servers.compare("TABLE terms")
     servers.assert_no_differences(minimum_success_count=2)
+
+
+def test_index_condition_needs_builtin_operator_and_equal_key_encoding(servers):
+    servers.execute("""
+        CREATE TYPE priced_item AS (item int, price numeric);
+        CREATE FUNCTION "~~"(value text, pattern text) RETURNS bool LANGUAGE sql STABLE AS 'SELECT true';
+        CREATE TABLE offers (code text PRIMARY KEY, offer priced_item UNIQUE);
+        INSERT INTO offers VALUES ('a', (1, 2))""")
+    for statement in expand_alternatives("""SELECT code FROM offers WHERE [["~~"(code, 'x')
+            |offer = ROW(1, 2.0)|offer = ROW(1, 2)|offer >= ROW(1, 2)|offer = ANY (ARRAY[ROW(1, 2)])]]"""):
+        servers.compare(statement)
+    servers.execute('DROP TABLE offers; DROP TYPE priced_item; DROP FUNCTION "~~"')
+    servers.assert_no_differences(minimum_success_count=2)
+
+
+def test_date_keyword_before_offset_is_not_misread(servers):
+    for statement in expand_alternatives("SELECT '2024-06-01 2:00 [[pm|bc]][[-05|+05| -05]]'::timestamp"):
+        servers.compare_if_accepted(statement)
+    servers.assert_no_differences(minimum_success_count=4)
+
+
+def test_outer_aggregate_of_volatile_subquery_is_not_computed_by_inner_query(servers):
+    servers.execute(SCHEMA)
+    for statement in expand_alternatives("""
+            SELECT (SELECT count((SELECT NEXT_ID + [[p|b]].id)) FROM banks AS b) FROM payments AS p"""):
+        servers.compare_if_supported(statement)
+    servers.assert_no_differences(minimum_success_count=1)

@@ -92,6 +92,10 @@ struct ExpressionNode {
   size_t node_count = 1;  // Of the subtree, counting a shared node once per parent.
 
   bool IsConstant() const { return kind == ExpressionKind::kConstant; }
+  // A routine can have the name of any built-in function or operator.
+  bool IsBuiltinCall(std::string_view builtin_name) const {
+    return kind == ExpressionKind::kCall && routine == nullptr && name == builtin_name;
+  }
   bool IsSlot(SlotIndex slot) const { return kind == ExpressionKind::kSlot && index == slot; }
 };
 

@@ -6,6 +6,7 @@
 #include "sql/analyzer/record_analyzer.h"
 #include "sql/analyzer/schema_expressions.h"
 #include "sql/analyzer/variable_references.h"
+#include "sql/system/name_resolver.h"
 #include "sql/system/unsupported_columns.h"
 #include "sql/types/array.h"
 
@@ -279,7 +280,8 @@ Result<Expression*> AnalyzeIndirection(Scope& scope, const PgQuery__AIndirection
 }
 
 Result<Expression*> AnalyzeCollation(Scope& scope, const PgQuery__CollateClause& node) {
-  ASSIGN_OR_RETURN(const std::string_view name, GetBuiltinName(PARSE_LIST(node, collname)));
+  ASSIGN_OR_RETURN(const std::string_view name,
+                   GetBuiltinName(scope, PARSE_LIST(node, collname), StatusCode::kUndefinedObject));
   if (name != "default" && name != "C" && name != "POSIX" && name != "ucs_basic") {
     return MakeUnsupportedError(fmt::format("collation \"{}\"", name));
   }
@@ -431,16 +433,20 @@ Result<Expression*> BindOperand(StatementBuilder& builder, Expression* operand,
   return builder.MakeExpression(ExpressionKind::kLet, body->type, {operand, body});
 }
 
-Result<std::string_view> GetBuiltinName(ParseNodeList names) {
+Result<std::string_view> GetBuiltinName(const Scope& scope, ParseNodeList names,
+                                        StatusCode error_code) {
   if (names.size() > 2) return MakeUnsupportedError("a name with a database qualifier");
-  if (names.size() == 2) {
-    const std::string_view schema = GetStringValue(*names[0]);
-    if (schema != "pg_catalog" && schema != "information_schema" && schema != kPublicSchemaName) {
-      return MakeError(StatusCode::kUndefinedFunction, "function or operator {}.{} does not exist",
-                       schema, GetStringValue(*names.back()));
-    }
-  }
-  return GetStringValue(*names.back());
+  const std::string_view name = GetStringValue(*names.back());
+  if (names.size() == 1) return name;
+  const std::string_view schema = GetStringValue(*names[0]);
+  if (schema == (name.starts_with("_pg_") ? "information_schema" : "pg_catalog")) return name;
+  // Release 0.1.0 stored expressions with this qualifier.
+  if (schema == kPublicSchemaName && scope.builder.GetStoredDefinition() != nullptr) return name;
+  RETURN_IF_ERROR(
+      ListSearchedSchemas(scope.builder.GetCatalog(), QualifiedName::FromParts(names)).GetStatus());
+  return MakeError(error_code, "{} {}.{} does not exist",
+                   error_code == StatusCode::kUndefinedFunction ? "function or operator" : "object",
+                   schema, name);
 }
 
 }  // namespace tallydb::sql

@@ -24,8 +24,10 @@ Result<Expression*> MakeRecord(StatementBuilder& builder, ExpressionList fields)
 // although it is evaluated once.
 Result<Expression*> BindOperand(StatementBuilder& builder, Expression* operand,
                                 absl::FunctionRef<Result<Expression*>(Expression*)> make_body);
-// Returns the last part of a name that has no schema or a built-in one.
-Result<std::string_view> GetBuiltinName(ParseNodeList names);
+// Returns the last part of `names`. Fails with `error_code` if its schema cannot hold that
+// built-in.
+Result<std::string_view> GetBuiltinName(const Scope& scope, ParseNodeList names,
+                                        StatusCode error_code = StatusCode::kUndefinedFunction);
 
 // operator_analyzer.cc
 
@@ -33,6 +35,9 @@ Result<Expression*> AnalyzeOperator(Scope& scope, const PgQuery__AExpr& node);
 Result<Expression*> AnalyzeSubLink(Scope& scope, const PgQuery__SubLink& node);
 
 // function_analyzer.cc
+
+// Returns true if the two calls have the same value for every row.
+bool CanShareWindowResult(const WindowCall& left, const WindowCall& right);
 
 Result<Expression*> AnalyzeFunctionCall(Scope& scope, const PgQuery__FuncCall& node);
 Result<Expression*> AnalyzeValueFunction(Scope& scope, const PgQuery__SQLValueFunction& node);

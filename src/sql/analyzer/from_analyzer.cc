@@ -19,22 +19,6 @@ constexpr size_t kMaximumRelationCount = 128;
 // A chain of views that each read the previous one twice grows exponentially.
 constexpr size_t kMaximumExpandedQueryCount = 2000;
 
-Status CheckNullableSide(const Source& source) {
-  if (source.IsJoin()) {
-    RETURN_IF_ERROR(CheckNullableSide(*source.left));
-    return CheckNullableSide(*source.right);
-  }
-  for (const Query* query : source.subqueries) {
-    // A subquery that reads the working table has its iteration slot as an outer slot.
-    if (query->from != nullptr && !query->outer_slots.empty())
-      RETURN_IF_ERROR(CheckNullableSide(*query->from));
-  }
-  if (source.kind != SourceKind::kWorkingTable) return {};
-  return MakeError(StatusCode::kInvalidRecursion,
-                   "recursive reference to query \"{}\" must not appear within an outer join",
-                   source.common_table->name);
-}
-
 GeneratorResult ReadSequenceRow(EvaluationContext& context, Arguments arguments) {
   ASSIGN_OR_RETURN(const auto state, context.session->ReadSequence(arguments[0].GetInteger(),
                                                                    /*accepts_usage=*/false));
@@ -87,12 +71,9 @@ class FromAnalyzer {
 
   Status AddWorkingTable(CommonTable& table, const PgQuery__RangeVar& node) {
     const Scope* definer = &scope_;
-    for (; definer != nullptr && definer->recursive_table != &table; definer = definer->parent) {
-      if (!definer->is_analyzing_sublink) continue;
-      return MakeError(StatusCode::kInvalidRecursion,
-                       "recursive reference to query \"{}\" must not appear within a subquery",
-                       table.name);
-    }
+    bool is_nested = false;
+    for (; definer != nullptr && definer->recursive_table != &table; definer = definer->parent)
+      is_nested |= definer->nesting != Nesting::kNone;
     if (definer == nullptr) return MakeUnsupportedError("mutual recursion between WITH queries");
     if (!table.iteration_slot || std::exchange(table.is_recursive, true)) {
       return MakeError(StatusCode::kInvalidRecursion,
@@ -100,6 +81,13 @@ class FromAnalyzer {
                        "second operand of its own UNION",
                        table.name);
     }
+    if (is_nested) {
+      return MakeError(StatusCode::kInvalidRecursion,
+                       "recursive reference to query \"{}\" must not appear within a subquery, "
+                       "an outer join or the second operand of EXCEPT",
+                       table.name);
+    }
+    scope_.reads_working_table = true;
     builder_.RecordSlotUse(*table.iteration_slot);
     Source* source = MakeLeaf(SourceKind::kWorkingTable, GetRelationAlias(node), table.columns);
     source->common_table = &table;
@@ -368,13 +356,15 @@ class FromAnalyzer {
                                         ScopeColumn other) {
     if (join_type == PG_QUERY__JOIN_TYPE__JOIN_FULL) return CoalesceUsingColumns(column, other);
     if (join_type == PG_QUERY__JOIN_TYPE__JOIN_RIGHT) std::swap(column, other);
-    const TypeId types[] = {column.description.type.id, other.description.type.id};
-    ASSIGN_OR_RETURN(const TypeId type, SelectCommonType(types, "JOIN/USING"));
-    if (type == types[0]) return column;
-    if (type == types[1] && join_type == PG_QUERY__JOIN_TYPE__JOIN_INNER) return other;
-    ASSIGN_OR_RETURN(Expression* const value, builder_.Coerce(builder_.MakeSlot(column.slot),
-                                                              {type}, CastContext::kImplicit));
-    return AddComputedColumn(column.description.name, value);
+    Expression* const values[] = {builder_.MakeSlot(column.slot), builder_.MakeSlot(other.slot)};
+    if (values[0]->type == values[1]->type) return column;
+    ASSIGN_OR_RETURN(const Type type, SelectCommonValueType(values, "JOIN/USING"));
+    if (type == values[0]->type) return column;
+    if (type == values[1]->type && join_type == PG_QUERY__JOIN_TYPE__JOIN_INNER) return other;
+    ASSIGN_OR_RETURN(Expression* const value,
+                     builder_.Coerce(values[0], type, CastContext::kImplicit));
+    // A conversion that only drops the type modifier would hide the column from its indexes.
+    return value == values[0] ? column : AddComputedColumn(column.description.name, value);
   }
 
   Result<ScopeColumn> CoalesceUsingColumns(const ScopeColumn& left, const ScopeColumn& right) {
@@ -396,13 +386,19 @@ class FromAnalyzer {
     return {description, conversion->columns.begin};
   }
 
+  Status AnalyzeJoinInput(const ParseNode& node, bool is_nullable) {
+    const ScopedValue nesting(scope_.nesting,
+                              is_nullable ? Nesting::kNullableSide : scope_.nesting);
+    return AnalyzeItem(node);
+  }
+
   Status AnalyzeJoin(const PgQuery__JoinExpr& node) {
     if (node.join_using_alias != nullptr) return MakeUnsupportedError("an alias for USING");
     const bool is_inner_join = node.jointype == PG_QUERY__JOIN_TYPE__JOIN_INNER;
     const bool is_right_join = node.jointype == PG_QUERY__JOIN_TYPE__JOIN_RIGHT;
     const bool is_full_join = node.jointype == PG_QUERY__JOIN_TYPE__JOIN_FULL;
     const size_t first_relation = scope_.relations.size();
-    RETURN_IF_ERROR(AnalyzeItem(*node.larg));
+    RETURN_IF_ERROR(AnalyzeJoinInput(*node.larg, is_right_join || is_full_join));
     const size_t first_right_relation = scope_.relations.size();
     ScopeRelation left = scope_.relations.back();
     const auto mark_left_side = [&, end = scope_.relations.size()](bool is_reference_invalid) {
@@ -410,7 +406,7 @@ class FromAnalyzer {
         scope_.relations[index].is_reference_invalid = is_reference_invalid;
     };
     mark_left_side(is_right_join || is_full_join);
-    RETURN_IF_ERROR(AnalyzeItem(*node.rarg));
+    RETURN_IF_ERROR(AnalyzeJoinInput(*node.rarg, !is_inner_join && !is_right_join));
     mark_left_side(false);
     ScopeRelation right = scope_.relations.back();
 
@@ -434,8 +430,7 @@ class FromAnalyzer {
     result.columns.insert(result.columns.end(), left.columns.begin(), left.columns.end());
     result.columns.insert(result.columns.end(), right.columns.begin(), right.columns.end());
     if (is_right_join) std::swap(left, right);
-    if (!is_inner_join) RETURN_IF_ERROR(CheckNullableSide(*right.source));
-    if (is_full_join) RETURN_IF_ERROR(CheckNullableSide(*left.source));
+
     const SourceKind outer_kind = is_full_join ? SourceKind::kFullJoin : SourceKind::kLeftJoin;
     result.source = builder_.MakeJoin(
         is_inner_join ? SourceKind::kInnerJoin : outer_kind, left.source, right.source,

@@ -73,10 +73,8 @@ Result<AnalyzedCall> ResolveCall(Scope& scope, const PgQuery__FuncCall& node) {
     if (call.routine != nullptr) return call;
   }
   if (node.func_variadic) return MakeUnsupportedError("VARIADIC");
-  RETURN_IF_ERROR(ListSearchedSchemas(scope.builder.GetCatalog(),
-                                      QualifiedName::FromParts(PARSE_LIST(node, funcname)))
-                      .GetStatus());
-  ASSIGN_OR_RETURN(call.name, GetBuiltinName(PARSE_LIST(node, funcname)));
+
+  ASSIGN_OR_RETURN(call.name, GetBuiltinName(scope, PARSE_LIST(node, funcname)));
   if (!has_routine_name) {
     ASSIGN_OR_RETURN(call.arguments, AnalyzeArguments(scope, call.name, PARSE_LIST(node, args)));
   }
@@ -88,17 +86,28 @@ Result<AnalyzedCall> ResolveCall(Scope& scope, const PgQuery__FuncCall& node) {
 
 bool AreListsEqual(const ExpressionList& left, const ExpressionList& right) {
   return std::ranges::equal(left, right, [](const Expression* first, const Expression* second) {
-    return AreExpressionsEqual(*first, *second);
+    return first == second ||
+           (first != nullptr && second != nullptr && AreExpressionsEqual(*first, *second));
   });
 }
 
 bool CanShareResult(const AggregateCall& left, const AggregateCall& right) {
-  const auto is_plain = [](const AggregateCall& call) {
-    return call.filter == nullptr && call.order.empty() &&
-           std::ranges::all_of(call.arguments, CanRepeat);
-  };
-  return is_plain(left) && is_plain(right) && left.name == right.name &&
-         left.is_distinct == right.is_distinct && AreListsEqual(left.arguments, right.arguments);
+  return left.name == right.name && left.is_distinct == right.is_distinct &&
+         AreListsEqual(left.arguments, right.arguments) &&
+         AreListsEqual({left.filter}, {right.filter}) &&
+         AreSortKeysEqual(left.order, right.order) &&
+         std::ranges::all_of(left.arguments, CanRepeat) &&
+         (left.filter == nullptr || CanRepeat(left.filter)) &&
+         std::ranges::all_of(left.order, CanRepeat, &SortKey::value);
+}
+
+bool CanShareRows(const SetCall& left, const AnalyzedCall& right) {
+  const bool is_same_function = left.routine == nullptr
+                                    ? left.name == right.name
+                                    : right.routine != nullptr &&
+                                          left.routine->routine == right.routine->routine &&
+                                          CanRepeatCall(left);
+  return is_same_function && AreListsEqual(left.arguments, right.arguments);
 }
 
 Status AnalyzeAggregateOrder(Scope& scope, const PgQuery__FuncCall& node, AggregateCall& call) {
@@ -138,7 +147,8 @@ Result<Scope*> FindAggregatingScope(Scope& scope, AggregateCall& call) {
   }
   Scope* owner = &scope;
   const auto is_outer = [&](SlotIndex slot) {
-    return std::ranges::count(owner->query->outer_slots, slot) > 0;
+    return slot == owner->query->invocation_slot ||
+           std::ranges::count(owner->query->outer_slots, slot) > 0;
   };
   while (!slots.empty() && owner->query != nullptr && std::ranges::all_of(slots, is_outer))
     owner = owner->parent;
@@ -223,10 +233,7 @@ Result<SlotRange> AddSetCall(Scope& scope, AnalyzedCall call) {
   }
   RETURN_IF_ERROR(CheckListSize(scope.query->set_calls.size() + 1, "set-returning calls"));
   for (const SetCall& other : scope.query->set_calls) {
-    if (other.routine == nullptr && other.name == call.name &&
-        AreListsEqual(other.arguments, call.arguments)) {
-      return other.slots;
-    }
+    if (CanShareRows(other, call)) return other.slots;
     for (const Expression* argument : call.arguments) {
       if (ReadsSlotIn(*argument, other.slots)) {
         return MakeUnsupportedError("a nested set-returning function");
@@ -246,13 +253,13 @@ Result<SlotRange> AddSetCall(Scope& scope, AnalyzedCall call) {
 // PostgreSQL accepts the name of a type as a function, as in date(created_at).
 Result<Expression*> AnalyzeFunctionStyleCast(Scope& scope, const PgQuery__FuncCall& node,
                                              Status lookup_error) {
-  const Result<Type> type = ResolveTypeName(GetStringValue(*PARSE_LIST(node, funcname).back()));
+  ASSIGN_OR_RETURN(const std::string_view name, GetBuiltinName(scope, PARSE_LIST(node, funcname)));
+  const Result<Type> type = ResolveTypeName(name);
   if (!type.IsOk() || node.n_args != 1) return lookup_error;
   RETURN_IF_ERROR(RefuseAggregateClauses(node));
   ASSIGN_OR_RETURN(Expression* const value, AnalyzeExpression(scope, *node.args[0]));
   if (value->type.id == TypeId::kRecord) {  // name(record) selects a field, and is never a cast.
-    Result<Expression*> field =
-        scope.builder.MakeFieldSelection(value, GetStringValue(*PARSE_LIST(node, funcname).back()));
+    Result<Expression*> field = scope.builder.MakeFieldSelection(value, name);
     return field.IsOk() ? std::move(field) : std::move(lookup_error);
   }
   if (!CanCast(value->type.id, type->id, CastContext::kExplicit)) {
@@ -360,6 +367,18 @@ Result<SetCall> AnalyzeTableFunction(Scope& scope, const ParseNode& node,
   }
   columns.push_back({std::string(default_name), value->type});
   return SetCall{.name = scope.builder.CopyText(DeriveColumnName(node)), .arguments = {value}};
+}
+
+bool CanShareWindowResult(const WindowCall& left, const WindowCall& right) {
+  const auto get_frame = [](const WindowCall& window) {
+    return std::tuple(window.frame_unit, window.frame_start.kind, window.frame_end.kind,
+                      window.exclusion);
+  };
+  return CanShareResult(left.call, right.call) && get_frame(left) == get_frame(right) &&
+         AreSortKeysEqual(left.partition_keys, right.partition_keys) &&
+         AreSortKeysEqual(left.order_keys, right.order_keys) &&
+         AreListsEqual({left.frame_start.offset, left.frame_end.offset},
+                       {right.frame_start.offset, right.frame_end.offset});
 }
 
 Status CheckComparable(const Expression& value) { return CheckKeysComparable(std::array{&value}); }

@@ -22,7 +22,7 @@ bool DependsOnGroupedKey(const Query& query, const Source& source, SlotIndex slo
       return IsGrouped(query, input) || DependsOnGroupedKey(query, *query.from, input);
     });
   }
-  return source.columns.Contains(slot) && source.table != nullptr && source.table->primary_key &&
+  return source.extent.Contains(slot) && source.table != nullptr && source.table->primary_key &&
          std::ranges::all_of(source.table->primary_key->columns, [&](const IndexColumn& column) {
            return IsGrouped(query, source.columns.begin + column.column_index);
          });

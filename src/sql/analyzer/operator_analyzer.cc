@@ -145,17 +145,34 @@ Result<Expression*> MakeQuantifiedComparison(StatementBuilder& builder, Expressi
                       .name = builder.CopyText(name)});
 }
 
-bool ReadsAnySlot(const Expression* expression) {
-  return ReadsSlotIn(*expression, {0, std::numeric_limits<SlotIndex>::max()});
+bool ReadsLocalSlot(const Scope& scope, const Expression* expression) {
+  const SlotIndex first_slot = scope.query != nullptr ? scope.query->invocation_slot : 0;
+  return ReadsSlotIn(*expression, {first_slot, std::numeric_limits<SlotIndex>::max()});
 }
 
-// As in PostgreSQL, the items without column references form one array if they have a common type.
-Result<Expression*> CompareWithList(StatementBuilder& builder, std::string_view name,
+// Returns `operand`, the analysis of `node`, for another comparison. The result of a subquery is
+// cached, so one with side effects is analyzed again.
+Result<ComparisonOperand> RepeatOperand(Scope& scope, const ParseNode& node,
+                                        const ComparisonOperand& operand) {
+  constexpr size_t kMaximumQueryCount = 10'000;  // Nested repetitions grow exponentially.
+  const auto has_cached_side_effect = [](const Expression* field) {
+    return !CanRepeat(field) && ContainsSubquery(*field);
+  };
+  if (std::ranges::none_of(operand.fields, has_cached_side_effect)) return operand;
+  if (scope.builder.GetStatement().queries.size() <= kMaximumQueryCount)
+    return AnalyzeOperand(scope, node);
+  return MakeError(StatusCode::kStatementTooComplex,
+                   "BETWEEN and IN expand to more than {} queries", kMaximumQueryCount);
+}
+
+// As in PostgreSQL, the items without local columns form one array if they have a common type.
+Result<Expression*> CompareWithList(Scope& scope, std::string_view name, const ParseNode& left_node,
                                     Expression* left, const ExpressionList& items) {
+  StatementBuilder& builder = scope.builder;
   const bool is_in = name == "=";
   ExpressionList constants = {left};
   ExpressionList others;
-  for (Expression* item : items) (ReadsAnySlot(item) ? others : constants).push_back(item);
+  for (Expression* item : items) (ReadsLocalSlot(scope, item) ? others : constants).push_back(item);
   const Result<Type> type = SelectCommonValueType(constants, "IN");
   ExpressionList tests;
   if (constants.size() > 2 && type.IsOk() && !IsArrayType(type->id) &&
@@ -175,7 +192,8 @@ Result<Expression*> CompareWithList(StatementBuilder& builder, std::string_view 
     others = items;
   }
   for (Expression* item : others) {
-    ASSIGN_OR_RETURN(tests.emplace_back(), MakePredicate(builder, name, left, item));
+    ASSIGN_OR_RETURN(const ComparisonOperand operand, RepeatOperand(scope, left_node, {{left}}));
+    ASSIGN_OR_RETURN(tests.emplace_back(), MakePredicate(builder, name, operand.fields[0], item));
   }
   return builder.CombineConditions(is_in ? ExpressionKind::kOr : ExpressionKind::kAnd,
                                    std::move(tests));
@@ -188,22 +206,26 @@ Result<Expression*> AnalyzeInList(Scope& scope, const PgQuery__AExpr& node, std:
   if (!left.is_row) {
     ASSIGN_OR_RETURN(const ExpressionList items, AnalyzeExpressions(scope, item_nodes));
     return BindComparedOperand(builder, left, [&](const ComparisonOperand& bound) {
-      return CompareWithList(builder, name, bound.fields[0], items);
+      return CompareWithList(scope, name, *node.lexpr, bound.fields[0], items);
     });
   }
   ExpressionList tests;
   for (const ParseNode* item : item_nodes) {
     ASSIGN_OR_RETURN(const ComparisonOperand right, AnalyzeOperand(scope, *item));
-    ASSIGN_OR_RETURN(tests.emplace_back(), CompareOperands(builder, name, left, right));
+    ASSIGN_OR_RETURN(const ComparisonOperand operand, RepeatOperand(scope, *node.lexpr, left));
+    ASSIGN_OR_RETURN(tests.emplace_back(), CompareOperands(builder, name, operand, right));
   }
   return builder.CombineConditions(name == "=" ? ExpressionKind::kOr : ExpressionKind::kAnd,
                                    std::move(tests));
 }
 
-Result<Expression*> MakeRangeTest(StatementBuilder& builder, const ComparisonOperand& value,
-                                  const ComparisonOperand& low, const ComparisonOperand& high) {
+Result<Expression*> MakeRangeTest(Scope& scope, const ParseNode& value_node,
+                                  const ComparisonOperand& value, const ComparisonOperand& low,
+                                  const ComparisonOperand& high) {
+  StatementBuilder& builder = scope.builder;
+  ASSIGN_OR_RETURN(const ComparisonOperand repeated, RepeatOperand(scope, value_node, value));
   ASSIGN_OR_RETURN(Expression* const above_low, CompareOperands(builder, ">=", value, low));
-  ASSIGN_OR_RETURN(Expression* const below_high, CompareOperands(builder, "<=", value, high));
+  ASSIGN_OR_RETURN(Expression* const below_high, CompareOperands(builder, "<=", repeated, high));
   return builder.CombineConditions(ExpressionKind::kAnd, {above_low, below_high});
 }
 
@@ -217,9 +239,15 @@ Result<Expression*> AnalyzeBetween(Scope& scope, const PgQuery__AExpr& node, boo
                    AnalyzeOperand(scope, *node.rexpr->list->items[1]));
   return BindComparedOperand(
       builder, operand, [&](const ComparisonOperand& value) -> Result<Expression*> {
-        ASSIGN_OR_RETURN(Expression * test, MakeRangeTest(builder, value, first, second));
+        ASSIGN_OR_RETURN(Expression * test,
+                         MakeRangeTest(scope, *node.lexpr, value, first, second));
         if (is_symmetric) {
-          ASSIGN_OR_RETURN(Expression* const swapped, MakeRangeTest(builder, value, second, first));
+          const ParseNodeList bounds = PARSE_LIST(*node.rexpr->list, items);
+          ASSIGN_OR_RETURN(const auto repeated, RepeatOperand(scope, *node.lexpr, value));
+          ASSIGN_OR_RETURN(const auto low, RepeatOperand(scope, *bounds[1], second));
+          ASSIGN_OR_RETURN(const auto high, RepeatOperand(scope, *bounds[0], first));
+          ASSIGN_OR_RETURN(Expression* const swapped,
+                           MakeRangeTest(scope, *node.lexpr, repeated, low, high));
           test = builder.CombineConditions(ExpressionKind::kOr, {test, swapped});
         }
         return is_negated ? builder.MakeNot(test) : test;
@@ -274,14 +302,29 @@ Expression* MakeSubquery(StatementBuilder& builder, ExpressionKind kind, Type ty
        .subquery = query});
 }
 
+Result<Query*> AnalyzeSubLinkQuery(Scope& scope, const PgQuery__SubLink& node) {
+  const ScopedValue nesting(scope.nesting, Nesting::kSubLink);
+  ASSIGN_OR_RETURN(Query* const query, AnalyzeSubquery(scope, *node.subselect));
+  // As PostgreSQL's InitPlan, it has one value in a run of an enclosing subquery whose rows it does
+  // not read.
+  const Scope* enclosing = &scope;
+  while (enclosing->parent != nullptr && enclosing->parent->nesting != Nesting::kSubLink)
+    enclosing = enclosing->parent;
+  query->runs_once_per_invocation =
+      enclosing->parent != nullptr && !CanReuseForEqualOuterValues(*query) &&
+      !query->outer_slots.empty() && node.testexpr == nullptr &&
+      std::ranges::max(query->outer_slots) <= enclosing->query->invocation_slot;
+  return query;
+}
+
 Result<Expression*> AnalyzeQuantifiedSubLink(Scope& scope, const PgQuery__SubLink& node) {
   StatementBuilder& builder = scope.builder;
   std::string_view name = "=";
   if (node.n_oper_name > 0) {
-    ASSIGN_OR_RETURN(name, GetBuiltinName(PARSE_LIST(node, oper_name)));
+    ASSIGN_OR_RETURN(name, GetBuiltinName(scope, PARSE_LIST(node, oper_name)));
   }
   ASSIGN_OR_RETURN(const ExpressionList left, AnalyzeRowFields(scope, *node.testexpr));
-  ASSIGN_OR_RETURN(Query* const query, AnalyzeSubquery(scope, *node.subselect));
+  ASSIGN_OR_RETURN(Query* const query, AnalyzeSubLinkQuery(scope, node));
   if (left.size() != query->outputs.size()) {
     return MakeError(StatusCode::kSyntaxError, "subquery has too {} columns",
                      left.size() < query->outputs.size() ? "many" : "few");
@@ -323,9 +366,8 @@ Result<Expression*> AnalyzeNewSubLink(Scope& scope, const PgQuery__SubLink& node
     return MakeError(StatusCode::kFeatureNotSupported, "cannot use subquery in {}",
                      scope.clause.name);
   }
-  const ScopedValue sublink(scope.is_analyzing_sublink, true);
   if (node.testexpr != nullptr) return AnalyzeQuantifiedSubLink(scope, node);
-  ASSIGN_OR_RETURN(Query* const query, AnalyzeSubquery(scope, *node.subselect));
+  ASSIGN_OR_RETURN(Query* const query, AnalyzeSubLinkQuery(scope, node));
   if (node.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK) {
     SimplifyExistenceTest(*query);
     return MakeSubquery(builder, ExpressionKind::kExistsSubquery, kBoolType, query);
@@ -345,7 +387,7 @@ Result<Expression*> AnalyzeNewSubLink(Scope& scope, const PgQuery__SubLink& node
 
 Result<Expression*> AnalyzeOperator(Scope& scope, const PgQuery__AExpr& node) {
   StatementBuilder& builder = scope.builder;
-  ASSIGN_OR_RETURN(const std::string_view name, GetBuiltinName(PARSE_LIST(node, name)));
+  ASSIGN_OR_RETURN(const std::string_view name, GetBuiltinName(scope, PARSE_LIST(node, name)));
   switch (node.kind) {
     case PG_QUERY__A__EXPR__KIND__AEXPR_IN:
       return AnalyzeInList(scope, node, name);

@@ -34,6 +34,7 @@ bool IsUncorrelatedCall(const SetCall& call) {
 
 // Returns true if `condition` reads a value that is equal to a different one, as 1.0 is to 1.00.
 bool CanDistinguishEqualValues(const Query& query, const Expression& condition, SlotRange columns) {
+  columns.end = columns.begin + query.output_slots.GetSize();  // Omits a presence slot.
   bool is_found = false;
   VisitSlots(condition, [&](SlotIndex slot) {
     is_found |= columns.Contains(slot) &&
@@ -68,7 +69,8 @@ bool CanEvaluateOncePerScan(const Expression* expression) {
   }
   // An uncorrelated subquery runs once per execution, even if it has side effects.
   return expression->subquery != nullptr && expression->kind != ExpressionKind::kAnySubquery &&
-         expression->subquery->outer_slots.empty();
+         (expression->subquery->outer_slots.empty() ||
+          expression->subquery->runs_once_per_invocation);
 }
 
 bool CanCacheForExecution(const AnalyzedStatement& statement, const Expression* expression) {

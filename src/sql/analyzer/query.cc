@@ -4,6 +4,12 @@
 
 namespace tallydb::sql {
 
+bool AreSortKeysEqual(const std::vector<SortKey>& left, const std::vector<SortKey>& right) {
+  return std::ranges::equal(left, right, [](const SortKey& first, const SortKey& second) {
+    return first.order == second.order && AreExpressionsEqual(*first.value, *second.value);
+  });
+}
+
 Status CheckStackDepth() {
   if (!IsStackNearlyFull()) return {};
   return MakeError(StatusCode::kStatementTooComplex, "stack depth limit exceeded");

@@ -277,6 +277,8 @@ struct Query {
   // of the nested queries whose stored rows must not be reused for the next outer row.
   SlotIndex invocation_slot = -1;
   bool counts_invocations = false;
+  // A subquery with side effects that runs again only when its `outer_slots` have changed.
+  bool runs_once_per_invocation = false;
   bool is_existence_test = false;  // The subquery of EXISTS.
   bool is_set_difference = false;  // The grouping that implements EXCEPT.
 
@@ -311,6 +313,8 @@ struct Query {
            set_calls.empty() && window_calls.empty() && (!is_grouped || !group_keys.empty());
   }
 };
+
+bool AreSortKeysEqual(const std::vector<SortKey>& left, const std::vector<SortKey>& right);
 
 // Recursive functions call this. Fails with 54001 if the stack is nearly full.
 Status CheckStackDepth();

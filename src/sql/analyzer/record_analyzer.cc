@@ -101,6 +101,10 @@ Result<Expression*> MakeTableOid(Scope& scope, ParseNodeList fields) {
                        .arguments = {oid, builder.MakeSlot(relation->source->columns.begin +
                                                            table->partition_column_index)},
                        .name = "tableoid"});
+  } else if (table != nullptr) {
+    // Grouping and aggregates must see a reference to the row.
+    oid = builder.MakeExpression(ExpressionKind::kLet, oid->type,
+                                 {builder.MakeSlot(relation->source->key_slot), oid});
   }
   return ApplyOuterJoin(builder, *relation, oid);
 }

@@ -41,6 +41,9 @@ struct Clause {
   bool allows_subqueries = true;
 };
 
+// The constructs in which a recursive WITH query cannot read its working table.
+enum class Nesting : uint8_t { kNone, kSubLink, kExceptOperand, kNullableSide };
+
 // The names that the expressions of one query level can refer to.
 struct Scope {
   StatementBuilder& builder;
@@ -53,6 +56,8 @@ struct Scope {
   // The query of WITH RECURSIVE that is being analyzed, and its parse node.
   CommonTable* recursive_table = nullptr;
   const PgQuery__CommonTableExpr* recursive_node = nullptr;
+  Nesting nesting = Nesting::kNone;  // Of the part of this query that is being analyzed.
+  bool reads_working_table = false;
   ParseNodeList window_definitions;  // The WINDOW clause.
   std::vector<const PgQuery__WindowDef*> used_windows;
   Clause clause;
@@ -60,7 +65,6 @@ struct Scope {
   std::optional<std::map<std::string, Expression*>> shared_subqueries;
   // Those of the enclosing routine. Stored expressions and views start a scope without them.
   VariableResolver* variables = nullptr;
-  bool is_analyzing_sublink = false;  // A subquery in an expression of this level.
 
   Scope MakeChild(Query* child_query) {
     return {.builder = builder, .parent = this, .query = child_query, .variables = variables};

@@ -115,10 +115,7 @@ Status MakeRecursive(const CommonTable& table, const PgQuery__SelectStmt& node, 
   if (node.n_sort_clause > 0 || node.limit_count != nullptr || node.limit_offset != nullptr) {
     return MakeUnsupportedError("ORDER BY, LIMIT or OFFSET in a recursive query");
   }
-  if (!source.subqueries[1]->aggregates.empty()) {
-    return MakeError(StatusCode::kInvalidRecursion,
-                     "aggregate functions are not allowed in a recursive query's recursive term");
-  }
+
   for (size_t index = 0; index < columns.size(); ++index) {
     if (columns[index].type == table.columns[index].type) continue;
     return MakeError(
@@ -150,6 +147,9 @@ Status AnalyzeSetOperation(Scope& scope, const PgQuery__SelectStmt& node) {
     if (operand->n_locking_clause > 0) {
       return MakeUnsupportedError(fmt::format("FOR UPDATE with {}", name));
     }
+    const bool is_subtracted = !is_union && !is_intersection && operand == node.rarg;
+    const ScopedValue nesting(scope.nesting,
+                              is_subtracted ? Nesting::kExceptOperand : Nesting::kNone);
     ASSIGN_OR_RETURN(Query* const input, AnalyzeUntypedSelect(scope, *operand));
     inputs.push_back(input);
     if (table != nullptr && operand == node.larg) {
@@ -219,6 +219,10 @@ Result<Query*> AnalyzeSelect(Scope& parent, const PgQuery__SelectStmt& node,
     RETURN_IF_ERROR(AnalyzeSimpleSelect(scope, node));
   }
   RETURN_IF_ERROR(AnalyzeSelectClauses(scope, node));
+  if (scope.reads_working_table && !scope.query->aggregates.empty()) {
+    return MakeError(StatusCode::kInvalidRecursion,
+                     "aggregate functions are not allowed in a recursive query's recursive term");
+  }
   RETURN_IF_ERROR(ApplyGrouping(scope));
   RETURN_IF_ERROR(FinishOutputs(scope, resolves_unknowns));
   return scope.query;
@@ -287,13 +291,18 @@ std::vector<size_t> OrderCommonTables(const PgQuery__WithClause& node) {
 }
 
 // Copies the origin of a plain column reference into the description of its output.
-ResultColumn DescribeOutput(Scope& scope, const PgQuery__ResTarget& target) {
+ResultColumn DescribeOutput(Scope& scope, const PgQuery__ResTarget& target,
+                            const Expression& value) {
   ResultColumn column;
   if (target.val->node_case == PG_QUERY__NODE__NODE_COLUMN_REF) {
     const auto source = scope.ResolveColumn(PARSE_LIST(*target.val->column_ref, fields));
     if (source.IsOk()) column = (*source)->description;
   }
   column.name = *target.name != '\0' ? target.name : DeriveColumnName(*target.val);
+  // The parse tree does not have the name that * expands to.
+  if (*target.name == '\0' && value.kind == ExpressionKind::kScalarSubquery &&
+      target.val->node_case == PG_QUERY__NODE__NODE_SUB_LINK)
+    column.name = value.subquery->output_columns[0].name;
   return column;
 }
 
@@ -377,7 +386,7 @@ Status AnalyzeTargetList(Scope& scope, ParseNodeList targets, Clause clause) {
       }
     } else {
       ASSIGN_OR_RETURN(query.outputs.emplace_back(), AnalyzeExpression(scope, *target.val, clause));
-      query.output_columns.push_back(DescribeOutput(scope, target));
+      query.output_columns.push_back(DescribeOutput(scope, target, *query.outputs.back()));
     }
     RETURN_IF_ERROR(CheckListSize(query.outputs.size(), "result columns"));
   }

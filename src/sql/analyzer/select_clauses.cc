@@ -71,7 +71,8 @@ Status AnalyzeGroupKey(Scope& scope, const ParseNode& node) {
   if (node.node_case == PG_QUERY__NODE__NODE_GROUPING_SET) {
     return MakeUnsupportedError("GROUPING SETS, ROLLUP or CUBE");
   }
-  if (node.node_case == PG_QUERY__NODE__NODE_ROW_EXPR) {
+  if (node.node_case == PG_QUERY__NODE__NODE_ROW_EXPR &&
+      node.row_expr->row_format == PG_QUERY__COERCION_FORM__COERCE_IMPLICIT_CAST) {
     for (const ParseNode* field : PARSE_LIST(*node.row_expr, args)) {
       RETURN_IF_ERROR(AnalyzeGroupKey(scope, *field));
     }

@@ -110,7 +110,7 @@ Status AnalyzeWindowFunction(Scope& scope, const PgQuery__FuncCall& node, Window
   if (node.agg_distinct || node.n_agg_order > 0) {
     return MakeUnsupportedError("DISTINCT or ORDER BY in the arguments of a window function");
   }
-  ASSIGN_OR_RETURN(const std::string_view name, GetBuiltinName(PARSE_LIST(node, funcname)));
+  ASSIGN_OR_RETURN(const std::string_view name, GetBuiltinName(scope, PARSE_LIST(node, funcname)));
   if (IsAggregateName(name)) {
     ASSIGN_OR_RETURN(window.call, AnalyzeAggregateCall(scope, node));
     return {};
@@ -175,6 +175,9 @@ Result<Expression*> AnalyzeWindowCall(Scope& scope, const PgQuery__FuncCall& nod
     return MakeUnsupportedError("a volatile function in a window definition");
   }
   RETURN_IF_ERROR(AnalyzeWindowFunction(scope, node, window));
+  for (const WindowCall& other : scope.query->window_calls) {
+    if (CanShareWindowResult(window, other)) return scope.builder.MakeSlot(other.call.result_slot);
+  }
   window.call.result_slot = scope.builder.AddSlot("", window.call.name, window.call.result_type);
   for (const Expression* argument : window.call.arguments)
     scope.builder.InheritCollation(window.call.result_slot, *argument);

@@ -124,7 +124,12 @@ void Execution::Begin(const ExecutionEnvironment& environment, std::span<const V
 
 void Execution::End() {
   for (const OperatorPointer& node : operators_) node->Close();
-  for (QueryState& query : queries_) query.result.reset();
+  for (QueryState& query : queries_) {
+    query.result.reset();
+    if (!query.outer_values) continue;
+    query.outer_values.reset();
+    TrimBuffer(query.encoded_result);
+  }
   for (CommonTableState& table : common_tables_) table = {};
   trigger_queue_.Clear();
   user_triggers_.Clear();
@@ -188,7 +193,21 @@ Status Execution::RunSubquery(const Expression& expression, Arena& arena, Value&
   return ReadSingleValue(*rows, output, arena, result);
 }
 
+Status Execution::RunSubqueryOncePerInvocation(const Expression& expression, Value& result) {
+  QueryState& state = queries_[expression.subquery->index];
+  Arena& arena = *evaluator_.GetContext().arena;
+  if (!RefreshSlotValues(expression.subquery->outer_slots, state.outer_values)) {
+    return DecodeRow(arena.CopyBytes(state.encoded_result), {&result, 1}).GetStatus();
+  }
+  RETURN_IF_ERROR(RunSubquery(expression, arena, result));
+  state.encoded_result.clear();
+  AppendRowValue(state.encoded_result, result);
+  return {};
+}
+
 Status Execution::EvaluateSubquery(const Expression& expression, Value& result) {
+  if (expression.subquery->runs_once_per_invocation)
+    return RunSubqueryOncePerInvocation(expression, result);
   std::optional<Value>& cached = queries_[expression.subquery->index].result;
   if (cached) {
     result = *cached;

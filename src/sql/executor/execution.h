@@ -111,6 +111,9 @@ class Execution final : private Evaluator::SubqueryRunner {
   struct QueryState {
     Operator* root = nullptr;
     std::optional<Value> result;  // Of a subquery that is not correlated.
+    // If the query runs_once_per_invocation: the encoded outer slots and result of its last run.
+    std::optional<std::string> outer_values;
+    std::string encoded_result;
   };
   struct CommonTableState {
     std::unique_ptr<CommonTableRows> rows;
@@ -118,6 +121,7 @@ class Execution final : private Evaluator::SubqueryRunner {
   };
 
   Status EvaluateSubquery(const Expression& expression, Value& result) override;
+  Status RunSubqueryOncePerInvocation(const Expression& expression, Value& result);
   Status RunSubquery(const Expression& expression, Arena& arena, Value& result);
 
   const StatementPlan& plan_;

@@ -150,7 +150,9 @@ TEST_F(FunctionTest, EveryOverloadResolvesAndHandlesExtremeArguments) {
           type = type == kAnyArray ? MakeArrayType(kText) : kText;
         combination_count *= samples.at(type).size();
       }
-      const Result<ResolvedFunction> function = ResolveFunction(name, types);
+      const Result<ResolvedFunction> function = std::isalnum(name.back()) != 0
+                                                    ? ResolveFunction(name, types)
+                                                    : ResolveOperator(name, types);
       ASSERT_OK(function);
       for (size_t count = std::min(combination_count * 3, kMaximumCallCount); count > 0; --count) {
         std::vector<Value> arguments;

@@ -131,6 +131,8 @@ Candidates KeepBestCandidates(Candidates candidates, ArgumentTypes types) {
 }
 
 Candidates SelectCandidates(std::string_view name, ArgumentTypes types, bool is_operator) {
+  // Operators share the registry, but a quoted function name never refers to one.
+  if (!is_operator && name.find_first_of("+-*/<>=~!@#%^&|?") == 0) return {};
   const std::vector<TypeId> uniform_types = AssumeUniformTypes(types);
   Candidates candidates;
   for (const FunctionDefinition& definition : GetFunctionRegistry().FindOverloads(name)) {

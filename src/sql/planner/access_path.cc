@@ -39,7 +39,8 @@ bool IsColumn(Expression* expression, KeyColumn column) {
 
 Expression* MatchComparison(Expression& condition, KeyColumn column, SlotRange row,
                             Comparison& comparison) {
-  if (condition.kind != ExpressionKind::kCompare) return nullptr;
+  if (condition.kind != ExpressionKind::kCompare || !CanCompareEncodedKeys(&condition))
+    return nullptr;
   for (const int side : {0, 1}) {
     Expression* value = condition.arguments[1 - side];
     if (!IsColumn(condition.arguments[side], column) || !IsKeyValue(*value, row)) continue;
@@ -129,7 +130,7 @@ class IndexMatcher {
         return KeyEquality{kind};
       }
     } else if (condition.kind == ExpressionKind::kAnyElement && !Has(kind) &&
-               condition.comparison == Comparison::kEqual &&
+               condition.comparison == Comparison::kEqual && CanCompareEncodedKeys(&condition) &&
                IsColumn(condition.arguments[0], column) &&
                IsKeyValue(*condition.arguments[1], source_.columns)) {
       return KeyEquality{kind, condition.arguments[1]};
@@ -154,8 +155,7 @@ class IndexMatcher {
 
   // Returns true if the key range now enforces `condition`.
   bool MatchBound(Expression& condition, KeyColumn column) {
-    if (condition.kind == ExpressionKind::kCall && condition.name == "~~" &&
-        condition.arguments[0]->type.id == TypeId::kText &&
+    if (condition.IsBuiltinCall("~~") && condition.arguments[0]->type.id == TypeId::kText &&
         IsColumn(condition.arguments[0], column) &&
         IsKeyValue(*condition.arguments[1], source_.columns)) {
       path_.like_pattern = condition.arguments[1];

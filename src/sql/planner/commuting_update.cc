@@ -61,8 +61,8 @@ Expression* StripWideningCasts(Expression* value) {
 std::optional<ColumnOffset> MatchSum(Expression* expression, SlotIndex slot, SlotRange row) {
   const Expression& sum = *StripWideningCasts(expression);
   if (sum.IsSlot(slot)) return ColumnOffset{};
-  if (sum.kind != ExpressionKind::kCall || (sum.name != "+" && sum.name != "-") ||
-      sum.arguments.size() != 2 || !IsExactNumber(sum.type)) {
+  if ((!sum.IsBuiltinCall("+") && !sum.IsBuiltinCall("-")) || sum.arguments.size() != 2 ||
+      !IsExactNumber(sum.type)) {
     return std::nullopt;
   }
   for (int side = 0; side < (sum.name == "+" ? 2 : 1); ++side) {

@@ -83,7 +83,14 @@ class StatementPlanner {
       RETURN_IF_ERROR(PlanSubqueries(*argument));
     }
     Query* query = expression.subquery;
-    if (query == nullptr || plan_.query_plans[query->index] != nullptr) return {};
+    if (query == nullptr) return {};
+    if (PlanNode* root = plan_.query_plans[query->index]) {
+      // A rewrite can give the occurrences of a subquery different operands.
+      const auto hashed = hashed_tests_.find(query);
+      if (hashed != hashed_tests_.end() && !AreExpressionsEqual(*hashed->second, expression))
+        root->payload = HashLookupPlan{};
+      return {};
+    }
     RETURN_IF_ERROR(PlanSeparately(query));
     if (expression.kind == ExpressionKind::kAnySubquery && query->outer_slots.empty()) {
       ExpressionList tests;
@@ -92,6 +99,7 @@ class StatementPlanner {
       node = planner_.MakeHashLookup(planner_.MakeDistinct(node, query->output_slots), tests,
                                      query->output_slots);
       node->As<HashLookupPlan>().matches_nulls = true;
+      hashed_tests_[query] = &expression;
     }
     return {};
   }
@@ -112,6 +120,8 @@ class StatementPlanner {
   StatementBuilder& builder_;
   StatementPlan& plan_;
   PlanBuilder planner_;
+  // The kAnySubquery whose operands the hash lookup of a query evaluates.
+  absl::flat_hash_map<const Query*, const Expression*> hashed_tests_;
 };
 
 }  // namespace

@@ -289,17 +289,13 @@ class QueryPlanner {
   }
 
   void AddWindows() {
-    const auto are_keys_equal = [](const SortKey& left, const SortKey& right) {
-      return left.order == right.order && AreExpressionsEqual(*left.value, *right.value);
-    };
     // Calls with equal keys share one sort, so that they see peers in the same order.
     std::vector<std::pair<std::vector<SortKey>, std::vector<const WindowCall*>>> groups;
     for (const WindowCall& window : query_.window_calls) {
       std::vector<SortKey> keys = window.partition_keys;
       keys.insert(keys.end(), window.order_keys.begin(), window.order_keys.end());
-      auto group = std::ranges::find_if(groups, [&](const auto& other) {
-        return std::ranges::equal(other.first, keys, are_keys_equal);
-      });
+      auto group = std::ranges::find_if(
+          groups, [&](const auto& other) { return AreSortKeysEqual(other.first, keys); });
       if (group == groups.end()) group = groups.insert(group, {keys, {}});
       group->second.push_back(&window);
     }

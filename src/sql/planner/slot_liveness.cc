@@ -126,7 +126,11 @@ void AssignSlots(PlanNode& node, SlotSet live_slots) {
     return slots & CollectSlots(*node.inputs[0], slot_count, AddWrittenSlots);
   };
   VisitPayload(
-      node, [&](TableScanPlan& plan) { ChooseDecodedColumns(plan, live_slots); },
+      node,
+      [&](TableScanPlan& plan) {
+        AddReadSlots(node, live_slots);  // The merge of partitions reads the scanned row.
+        ChooseDecodedColumns(plan, live_slots);
+      },
       [&](ProjectPlan& plan) { RemoveUnreadValues(plan, live_slots); },
       [&](SortPlan& plan) { plan.stored_slots = ListMembers(select_input_slots(live_slots)); },
       [&](HashLookupPlan& plan) {

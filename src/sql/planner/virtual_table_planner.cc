@@ -36,9 +36,7 @@ VirtualRangeScanPlan MatchVirtualRange(const Source& source, const ExpressionLis
         !CanEvaluateOncePerScan(arguments[1]) || ReadsSlotIn(*arguments[1], source.columns)) {
       continue;
     }
-    if (condition->kind == ExpressionKind::kCall && condition->routine == nullptr &&
-        condition->name == "~~")
-      scan.like_pattern = arguments[1];
+    if (condition->IsBuiltinCall("~~")) scan.like_pattern = arguments[1];
     if (condition->kind == ExpressionKind::kAnyElement &&
         condition->comparison == Comparison::kEqual)
       scan.elements = arguments[1];

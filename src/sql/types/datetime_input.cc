@@ -60,6 +60,12 @@ class DateTimeParser {
     if (is_time && remaining_ == "allballs") remaining_ = "00:00";
     if (!is_time && remaining_ == "epoch") remaining_ = "1970-01-01 00:00+00";
     while (!remaining_.empty()) {
+      // In the type time, only a clock time with a colon can follow a date.
+      const bool needs_clock_time = is_time && HasCompleteDate() && !has_time_;
+      if (needs_clock_time &&
+          (remaining_.find(':') == std::string_view::npos ||
+           remaining_.find(':') != remaining_.find_first_not_of(kDigitCharacters)))
+        return MakeSyntaxError();
       RETURN_IF_ERROR(ParseField());
       ConsumeWhile(remaining_, ", \t\r\n");
     }
@@ -234,9 +240,16 @@ class DateTimeParser {
         remaining_.find_first_of(kDigitCharacters) == 0) {
       return MakeOkStatus();
     }
+    // PostgreSQL reads a keyword with such a suffix, as in "pm-05", as a POSIX time zone.
+    const bool is_keyword = word == "am" || word == "pm" || word == "bc" || word == "ad" ||
+                            std::ranges::count(kRelativeDays, word) > 0 ||
+                            FindName(kWeekdayNames, word);
+    if (is_keyword && remaining_.find_first_of(kDateSeparators) == 0) return MakeSyntaxError();
     if (word == "am" || word == "pm") {
+      if (meridiem_hours_) return MakeSyntaxError();
       meridiem_hours_ = word == "pm" ? 12 : 0;
     } else if (word == "bc" || word == "ad") {
+      if (std::exchange(has_era_, true)) return MakeSyntaxError();
       is_before_christ_ = word == "bc";
     } else if (const std::optional<int> month = FindMonth(word)) {
       if (month_ || HasCompleteDate()) return MakeSyntaxError();
@@ -289,6 +302,7 @@ class DateTimeParser {
   std::optional<int> relative_day_;
   bool needs_month_name_ = false;  // Some number of the date stands alone.
   bool is_year_first_ = false;
+  bool has_era_ = false;
   bool is_before_christ_ = false;
   bool has_time_ = false;
   int64_t hour_ = 0;

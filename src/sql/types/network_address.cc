@@ -34,6 +34,14 @@ bool ParseOctets(std::string_view text, std::string& bytes) {
   return text.empty() && !bytes.empty();
 }
 
+// Returns the prefix length of the address class, extended to the octets that were written.
+int InferPrefixLength(uint8_t first_octet, int given_bit_count) {
+  if (first_octet >= 240) return 32;
+  if (first_octet == 224 && given_bit_count == 8) return 4;
+  if (first_octet >= 224 || first_octet < 128) return given_bit_count;
+  return std::max(given_bit_count, first_octet >= 192 ? 24 : 16);
+}
+
 }  // namespace
 
 std::string NetworkAddress::GetPrefix(int bit_count) const {
@@ -88,8 +96,7 @@ Status ParseNetworkText(TypeId type, std::string_view text, Arena& arena, Value&
   const bool lacks_octets = address.prefix_length / 8 * 8 > given_bit_count;
   if (!is_valid || (type == TypeId::kInet && lacks_octets)) return MakeInputSyntaxError(type, text);
   if (lacks_octets && !has_prefix_length)
-    return MakeError(StatusCode::kFeatureNotSupported,
-                     "abbreviated cidr value \"{}\" needs a prefix length", text);
+    address.prefix_length = InferPrefixLength(address.bytes[0], given_bit_count);
   if (type == TypeId::kCidr && address.GetNetwork().bytes != address.bytes)
     return MakeError(StatusCode::kInvalidTextRepresentation, "invalid cidr value: \"{}\"", text)
         .WithDetail("Value has bits set to right of mask.");
