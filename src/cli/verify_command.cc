@@ -6,6 +6,7 @@
 #include "server/admin_protocol.h"
 #include "server/node_directory.h"
 #include "server/pid_file.h"
+#include "sql/executor/table_verification.h"
 
 namespace tallydb::cli {
 namespace {
@@ -38,11 +39,17 @@ Status RunVerify(const VerifyOptions& options) {
         .WithHint("Stop the node first, or run `tallydb compare`.");
   }
   ProgressPrinter progress;
-  ASSIGN_OR_RETURN(const VerificationReport report,
-                   VerifyDataDirectory(GetPosixFileSystem(), *CreateRocksDbEngineFactory({}),
-                                       options.data_directory, [&progress](double fraction) {
-                                         progress.ReportProgress("verifying", fraction);
-                                       }));
+  std::optional<uint64_t> table_count;
+  const auto verify_rows = [&](const EngineSnapshot& snapshot) -> Status {
+    ASSIGN_OR_RETURN(table_count, sql::VerifyTables(snapshot));
+    return MakeOkStatus();
+  };
+  ASSIGN_OR_RETURN(
+      const VerificationReport report,
+      VerifyDataDirectory(
+          GetPosixFileSystem(), *CreateRocksDbEngineFactory({}), options.data_directory,
+          [&progress](double fraction) { progress.ReportProgress("verifying", fraction); },
+          verify_rows));
   std::optional<uint64_t> backup_row_count;
   if (!options.source.repository_path.empty()) {
     ASSIGN_OR_RETURN(backup_row_count, CompareWithRepository(options));
@@ -55,6 +62,7 @@ Status RunVerify(const VerifyOptions& options) {
                            {"is_log_complete", report.is_log_complete},
                            {"record_count", report.record_count},
                            {"compared_key_count", report.compared_key_count},
+                           {"are_tables_verified", table_count.has_value()},
                            {"backup_row_count", backup_row_count.value_or(0)},
                            {"prepared_branch_count", report.prepared_branch_count}}));
     return MakeOkStatus();
@@ -64,6 +72,12 @@ Status RunVerify(const VerifyOptions& options) {
       "records) in {} {}.\n",
       report.first_log_index, report.last_log_index, report.record_count, report.compared_key_count,
       report.is_log_complete ? "keys, which are all keys" : "keys that these entries wrote");
+  if (table_count) {
+    fmt::print("OK: the rows of {} tables match their indexes, NOT NULL and CHECK constraints.\n",
+               *table_count);
+  } else {
+    fmt::print("Indexes and constraints were not checked: that needs a clean shutdown.\n");
+  }
   if (backup_row_count) {
     fmt::print("OK: all {} rows equal the backup plus the later log entries.\n", *backup_row_count);
   }

@@ -20,7 +20,8 @@ VERSION_2_OBJECTS = [
     "FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT 1'", "SCHEMA s", "VIEW v AS SELECT 1", "DOMAIN d int",
     "TYPE e AS ENUM ()", "EXTENSION pgcrypto", "ROLE r CONNECTION LIMIT 1", "TABLE u (a inet)",
     "TABLE u (a int) PARTITION BY RANGE (a)", "TABLE u (a int UNIQUE NULLS NOT DISTINCT)",
-    "TABLE u (a int GENERATED ALWAYS AS (1) STORED)", "TABLE u (a int); CREATE INDEX ON u (abs(a))"]
+    "TABLE u (a int GENERATED ALWAYS AS (1) STORED)", "TABLE u (a int); CREATE INDEX ON u (abs(a))",
+    "TABLE u (a text CHECK (a SIMILAR TO 'x'))", "TABLE u (a text CHECK (a::inet IS NOT NULL))"]
 
 
 @pytest.fixture(scope="module")
@@ -167,3 +168,57 @@ def test_prepare_before_the_finalization_keeps_each_kind_of_write(old_executable
             connection.execute("COMMIT PREPARED 'transfer'")
             balances = dict(connection.execute("SELECT id, balance FROM accounts").fetchall())
         assert balances == {1: 70, 2: 130, 3: 0, 6: 100}
+
+
+def test_partial_indexes_of_the_old_release_give_no_wrong_rows(old_executable, tmp_path):
+    predicates = {"lowered": "lower(name) = 'é'", "matched": "name ILIKE 'é'",
+                  "hashed": "hashtext(id::text) > 0", "unchanged": "name = 'É'"}
+    outdated_query = ("SELECT array_agg(indexrelid::regclass::text ORDER BY indexrelid) FROM pg_index "
+                      "WHERE indcheckxmin")
+
+    def list_used_indexes(connection):
+        used_names = []
+        for name, predicate in predicates.items():
+            query = f"SELECT count(*) FROM t WHERE code = 1 AND {predicate}"
+            expected_count = query_value(connection, f"SELECT count(*) FILTER (WHERE {predicate}) FROM t")
+            assert query_value(connection, query) == expected_count
+            if name in str(connection.execute(f"EXPLAIN {query}").fetchall()):
+                used_names.append(name)
+        return used_names
+
+    with contextlib.closing(ReplicaGroup(tmp_path / "group")) as group:
+        start_nodes(group, old_executable)
+        with group.connect() as connection:
+            connection.execute("""
+                CREATE TABLE t (id int PRIMARY KEY, code int, name text);
+                INSERT INTO t SELECT id, 1, 'É' FROM generate_series(1, 50) id;
+                CREATE TABLE names (name text CONSTRAINT is_lowercase CHECK (name = lower(name)));
+                CREATE UNIQUE INDEX distinct_names ON names (name) WHERE lower(name) <> 'é';
+                INSERT INTO names VALUES ('É')""")
+            for name, predicate in predicates.items():
+                connection.execute(f"CREATE INDEX {name} ON t (code) WHERE {predicate}")
+        group.stop()
+        start_nodes(group, TALLYDB_EXECUTABLE)
+        with group.connect() as connection:
+            connection.execute("REINDEX INDEX lowered")
+            assert list_used_indexes(connection) == ["unchanged"]
+        finalize_upgrade(group)
+        group.stop()
+        verify_arguments = ("verify", "--data-dir", group.nodes[0].data_directory, "--json")
+        assert ('match constraint "is_lowercase" of table public.names, index "hashed" of table public.t'
+                in run_tallydb(*verify_arguments, check=False).stderr)
+
+        group.start()
+        with group.connect() as connection:
+            assert query_value(connection, outdated_query) == ["distinct_names", "lowered", "matched", "hashed"]
+            assert list_used_indexes(connection) == ["unchanged"]
+            connection.execute("ALTER TABLE names DROP CONSTRAINT is_lowercase")
+            with pytest.raises(psycopg.errors.UniqueViolation):
+                connection.execute("INSERT INTO names VALUES ('É')")
+            connection.execute("DELETE FROM names")
+            connection.execute("REINDEX TABLE CONCURRENTLY t")
+            assert query_value(connection, outdated_query) == ["distinct_names"]
+            assert list_used_indexes(connection) == list(predicates)
+        group.wait_for_replicas()
+        group.stop()
+        assert json.loads(run_tallydb(*verify_arguments).stdout)["are_tables_verified"]

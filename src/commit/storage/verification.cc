@@ -224,10 +224,10 @@ Result<std::map<KeyspaceId, KeyspaceChecksum>> ComputeKeyspaceChecksums(
   return checksums;
 }
 
-Result<VerificationReport> VerifyDataDirectory(FileSystem& file_system,
-                                               EngineFactory& engine_factory,
-                                               const std::string& data_directory,
-                                               const std::function<void(double)>& report_progress) {
+Result<VerificationReport> VerifyDataDirectory(
+    FileSystem& file_system, EngineFactory& engine_factory, const std::string& data_directory,
+    const std::function<void(double)>& report_progress,
+    const std::function<Status(const EngineSnapshot&)>& verify_rows) {
   const DataDirectory directory(file_system, data_directory);
   ASSIGN_OR_RETURN(const bool is_installing_seed, directory.IsInstallingSeed());
   if (is_installing_seed) {
@@ -288,6 +288,8 @@ Result<VerificationReport> VerifyDataDirectory(FileSystem& file_system,
                      [&](const LogEntry& entry) { return model.AddEntry(*log, entry); }));
     RETURN_IF_ERROR(model.Compare(*snapshot, report.compared_key_count));
   }
+  if (verify_rows && held_index == report.engine_durable_index)
+    RETURN_IF_ERROR(verify_rows(*snapshot));
   if (report_progress) report_progress(1);
   return report;
 }

@@ -39,8 +39,10 @@ struct VerificationReport {
 // Checks every file of a stopped or crashed node and the chunks of its large writes, and compares
 // its engine with a replay of the retained log. Changes no file. A difference is kDataCorrupted and
 // names the key. `report_progress`, if set, receives the completed fraction.
+// `verify_rows`, if set, is called unless a crash has left a part of an entry in the engine.
 Result<VerificationReport> VerifyDataDirectory(
     FileSystem& file_system, EngineFactory& engine_factory, const std::string& data_directory,
-    const std::function<void(double)>& report_progress = nullptr);
+    const std::function<void(double)>& report_progress = nullptr,
+    const std::function<Status(const EngineSnapshot&)>& verify_rows = nullptr);
 
 }  // namespace tallydb

@@ -53,6 +53,12 @@ Result<SchemaExpressionProperties> AnalyzeSchemaExpression(const ParseNode& node
                                     converted->type};
 }
 
+bool ContainsDomain(const Type& type) {
+  return type.descriptor &&
+         (type.descriptor->kind == TypeKind::kDomain ||
+          std::ranges::any_of(type.descriptor->fields, ContainsDomain, &Field::type));
+}
+
 // `column` is null for a predicate.
 Result<SchemaExpressionProperties> AnalyzeIndexPart(const ParseNode& expression,
                                                     std::string_view clause_name,
@@ -68,6 +74,13 @@ Result<SchemaExpressionProperties> AnalyzeIndexPart(const ParseNode& expression,
     // `tallydb verify` evaluates the expression without a session.
     if (context.catalog.FindRoutine(oid) != nullptr)
       return MakeUnsupportedError("a user-defined function in an index");
+    // The constraints of a domain can change, and can call such a function.
+    if (ContainsDomain(context.catalog.FindType(oid).value_or(Type())))
+      return MakeUnsupportedError("a cast to a domain in an index");
+  }
+  for (const auto& [location, literal] : properties.bindings.literals) {
+    if (ContainsDomain(literal.type))
+      return MakeUnsupportedError("a constant of a domain in an index");
   }
   return properties;
 }

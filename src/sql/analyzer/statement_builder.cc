@@ -179,6 +179,7 @@ Expression* StatementBuilder::Add(ExpressionNode expression) {
   statement_.calls_locking_function |=
       expression.kind == ExpressionKind::kCall && expression.name.starts_with("pg_advisory_");
   expression.node_count = 1;
+  expression.collation = std::max(expression.collation, default_collation_);
   for (const Expression* argument : expression.arguments) {
     expression.volatility = std::max(expression.volatility, argument->volatility);
     expression.collation = std::max(expression.collation, GetResultCollation(*argument));

@@ -78,6 +78,8 @@ class StatementBuilder {
   Expression* ApplyCollation(Expression* value, Collation collation);
   // Makes `slot` carry the collation of `value`, which it can receive.
   void InheritCollation(SlotIndex slot, const Expression& value);
+  // The collation of new expressions whose arguments have none.
+  Collation& GetDefaultCollation() { return default_collation_; }
   // Sets the location of `expression` if it has none and is the newest node, which has no parent.
   void SetLocation(Expression* expression, int location);
   Expression* MakeExpression(ExpressionKind kind, Type type, ExpressionList arguments = {});
@@ -131,6 +133,7 @@ class StatementBuilder {
 
   std::optional<EvaluationContext> literal_context_;
   bool has_resolved_literals_ = false;
+  Collation default_collation_ = Collation::kDefault;
   NameBindings* bindings_ = nullptr;
   const StoredDefinitionScope* stored_definition_ = nullptr;
 };

@@ -249,6 +249,9 @@ Result<const WriteRules*> GetWriteRules(StatementBuilder& builder, const Table& 
                      AnalyzeStoredCondition(builder, check.expression, table, rules.row_slots));
   }
   for (const Index& index : table.indexes) {
+    const ScopedValue collation(builder.GetDefaultCollation(), index.has_version2_entries
+                                                                   ? Collation::kDefault
+                                                                   : Collation::kImplicitC);
     ASSIGN_OR_RETURN(rules.indexes.emplace_back(),
                      AnalyzeIndexExpressions(builder, table, index, rules.row_slots));
   }

@@ -69,6 +69,18 @@ std::vector<Oid> ListBoundReferences(std::string_view text) {
   return oids;
 }
 
+std::string ReplaceConstant(std::string_view text, std::string_view old_constant,
+                            std::string_view new_constant) {
+  std::string output;
+  while (!text.empty()) {
+    const bool is_match = text.starts_with(old_constant);
+    const size_t size = is_match ? old_constant.size() : GetQuotedSize(text);
+    output += is_match ? new_constant : text.substr(0, size);
+    text.remove_prefix(size);
+  }
+  return output;
+}
+
 std::string BindSequenceNames(std::string_view text,
                               absl::FunctionRef<Oid(std::string_view)> resolve) {
   std::string output;

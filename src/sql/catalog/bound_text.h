@@ -30,6 +30,10 @@ std::string ReplaceBoundReferences(std::string_view text,
 
 std::vector<Oid> ListBoundReferences(std::string_view text);
 
+// Replaces each `old_constant`, a quoted string with its cast, that does not start inside quotes.
+std::string ReplaceConstant(std::string_view text, std::string_view old_constant,
+                            std::string_view new_constant);
+
 // Release 0.1.0 stores the name of a sequence, as in nextval('numbers'). Returns `text` with each
 // such name bound to resolve(name), unless that is 0.
 std::string BindSequenceNames(std::string_view text,

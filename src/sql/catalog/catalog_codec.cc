@@ -44,7 +44,8 @@ DEFINE_STORED_FIELDS(IndexColumn, column_index, is_descending, is_nulls_first, e
                      expression_type)
 DEFINE_STORED_FIELDS(Index, id, name, keyspace, columns, is_unique, constraint_id, predicate,
                      is_valid, included_column_indexes, comment, storage_parameters,
-                     constraint_comment, has_equal_nulls, inherited_id, is_delete_only)
+                     constraint_comment, has_equal_nulls, inherited_id, is_delete_only,
+                     has_version2_entries)
 DEFINE_STORED_FIELDS(CheckConstraint, id, name, expression, is_validated, comment, inherited_id)
 DEFINE_STORED_FIELDS(ForeignKey, id, name, column_indexes, parent_column_indexes, parent_table_id,
                      parent_index_id, inherited_id, on_update, on_delete, comment, is_validated,

@@ -48,6 +48,8 @@ class TransactionCatalog {
       ApplyNameSettings(settings);
     return catalog_;
   }
+  // The version to which Get has applied the changes of the transaction.
+  const std::shared_ptr<const Catalog>& GetCommitted() const { return committed_.catalog; }
   void ReleaseStaleObjects() { stale_objects_.clear(); }
 
   // Moves to the newest committed version. Call it again after each wait for a table lock.

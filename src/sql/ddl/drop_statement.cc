@@ -5,6 +5,7 @@
 #include <set>
 
 #include "sql/ddl/object_lookup.h"
+#include "sql/ddl/row_type_uses.h"
 #include "sql/ddl/table_editor.h"
 
 namespace tallydb::sql {
@@ -173,18 +174,6 @@ Status DropNamedObjects(SchemaEditor& editor, const PgQuery__DropStmt& statement
         .WithHint("Drop the constraint instead.");
   }
   return DropObjects(editor, targets, IsCascade(statement.behavior));
-}
-
-Status CheckRowTypeIsUnused(const Catalog& catalog, const Table& table) {
-  for (const Dependency& dependency : ListAllDependencies(catalog)) {
-    if (dependency.referenced.id != table.id || dependency.type_oid == 0 ||
-        catalog.FindRoutine(dependency.dependent.id) != nullptr)
-      continue;
-    return MakeError(
-        StatusCode::kFeatureNotSupported, "cannot alter {} because {} uses its row type",
-        DescribeAddress(catalog, {table.id}), DescribeAddress(catalog, dependency.dependent));
-  }
-  return MakeOkStatus();
 }
 
 }  // namespace tallydb::sql

@@ -13,7 +13,4 @@ Status DropNamedObjects(SchemaEditor& editor, const PgQuery__DropStmt& statement
 Status DropObjects(SchemaEditor& editor, const std::vector<ObjectAddress>& targets,
                    bool should_cascade);
 
-// Fails with 0A000 if stored values or expressions depend on the fields of the table's row type.
-Status CheckRowTypeIsUnused(const Catalog& catalog, const Table& table);
-
 }  // namespace tallydb::sql

@@ -1,7 +1,5 @@
 #include "sql/ddl/enum_statements.h"
 
-#include <absl/strings/str_replace.h>
-
 #include <set>
 
 #include "sql/catalog/bound_text.h"
@@ -46,8 +44,7 @@ Status RenameLabelInTable(SchemaEditor& editor, Table table, const UserType& typ
   bool has_array_cast = false;
   TransformExpressions(table, [&](const std::string& text) {
     has_array_cast |= text.find(cast + '[') != std::string::npos;
-    return absl::StrReplaceAll(text,
-                               {{QuoteLiteral(old_name) + cast, QuoteLiteral(new_name) + cast}});
+    return ReplaceConstant(text, QuoteLiteral(old_name) + cast, QuoteLiteral(new_name) + cast);
   });
   if (has_array_cast)
     return MakeUnsupportedError("RENAME VALUE of an enum whose arrays are in a stored expression");

@@ -170,6 +170,7 @@ Status RebuildIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id,
   Table table = *locked.table;
   Index& index = table.GetMutableIndex(index_id);
   index.keyspace = table.FindIndex(copy_id)->keyspace;
+  index.has_version2_entries = table.FindIndex(copy_id)->has_version2_entries;
   index.is_newer_than_snapshot = table.FindIndex(copy_id)->is_newer_than_snapshot;
   index.is_valid = true;
   index.is_delete_only = false;

@@ -244,6 +244,9 @@ Status ChangeOwner(SchemaEditor& editor, ObjectId id, const PgQuery__RoleSpec& n
   const Catalog& catalog = editor.GetCatalog();
   const CatalogObject& object = *catalog.FindObject(id);
   if (FindObjectAccess(object)->owner_id == owner_id) return MakeOkStatus();
+  if (std::holds_alternative<Schema>(object)) RETURN_IF_ERROR(CheckCanCreateSchema(editor));
+  if (id == kDatabaseObjectId && !catalog.IsSuperuser(editor.GetRoleId()))
+    return {StatusCode::kInsufficientPrivilege, "permission denied to change owner of database"};
   if (const Sequence* sequence = std::get_if<Sequence>(&object);
       sequence != nullptr && sequence->owner_table_id != kNoObjectId) {
     return MakeUnsupportedError("changing the owner of a sequence that is linked to a table");

@@ -101,6 +101,8 @@ Status ChangeRoleDefaults(SchemaEditor& editor, const PgQuery__GrantStmt& statem
     return {StatusCode::kInvalidGrantOperation,
             "cannot use IN SCHEMA clause when using GRANT/REVOKE ON SCHEMAS"};
   }
+  if (role_id == kPublicRoleId)
+    return {StatusCode::kUndefinedObject, "role \"public\" does not exist"};
   if (!editor.GetCatalog().HasPrivilegesOfRole(editor.GetRoleId(), role_id)) {
     return {StatusCode::kInsufficientPrivilege,
             "must be a member of the role to change its default privileges"};

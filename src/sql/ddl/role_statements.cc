@@ -167,8 +167,9 @@ Status DropRoles(SchemaEditor& editor, const PgQuery__DropRoleStmt& statement) {
       continue;
     }
     ASSIGN_OR_RETURN(const Role role, std::move(result));
-    if (role.id == editor.GetRoleId()) {
-      return {StatusCode::kObjectInUse, "current user cannot be dropped"};
+    if (role.id == editor.GetRoleId() ||
+        role.name == editor.GetEvaluationContext().session->GetSessionUserName()) {
+      return {StatusCode::kObjectInUse, "current user or session user cannot be dropped"};
     }
 
     const Catalog& catalog = editor.GetCatalog();

@@ -3,11 +3,14 @@
 #include <xxhash.h>
 
 #include <set>
+#include <tuple>
 
 #include "base/fiber.h"
+#include "sql/catalog/version1_expressions.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/system/object_names.h"
+#include "sql/types/session_services.h"
 #include "sql/types/strings.h"
 #include "transaction/transaction_manager.h"
 
@@ -44,6 +47,39 @@ Status CheckTypeComplexity(const CatalogObject& object) {
   return MakeError(StatusCode::kProgramLimitExceeded,
                    "type {} has more than {} levels or {} nested fields", descriptor->sql_name,
                    kMaximumTypeDepth, kMaximumTypePartCount);
+}
+
+// True if a value or expression of `type` that is valid in `old_catalog` can be invalid in
+// `catalog`.
+bool HasTypeChanged(const Catalog& old_catalog, const Catalog& catalog, const Type& type) {
+  if (!type.descriptor || old_catalog.HasSameObjects(catalog)) return false;
+  const ObjectId id = GetTypeObjectId(type.descriptor->oid);
+  const auto are_equal = [](const auto& left, const auto& right, auto get_fields) {
+    return std::ranges::equal(left, right, {}, get_fields, get_fields);
+  };
+  const Table* old_table = old_catalog.FindTable(id);
+  if (const Table* table = catalog.FindTable(id);
+      old_table != nullptr && table != nullptr &&
+      !are_equal(old_table->columns, table->columns,
+                 [](const Column& column) { return std::tie(column.name, column.type); }))
+    return true;
+  const UserType* old_type = old_catalog.FindUserType(id);
+  if (const UserType* new_type = catalog.FindUserType(id);
+      old_type != nullptr && new_type != nullptr) {
+    const auto is_renamed = [&](const EnumLabel& label) {
+      return std::ranges::find(new_type->labels, label.id, &EnumLabel::id)->name != label.name;
+    };
+    if (std::ranges::any_of(old_type->labels, is_renamed) ||
+        old_type->is_not_null != new_type->is_not_null ||
+        !are_equal(old_type->checks, new_type->checks, [](const CheckConstraint& check) {
+          return std::tie(check.id, check.is_validated);
+        }))
+      return true;
+  }
+  return HasTypeChanged(old_catalog, catalog, type.descriptor->base_type) ||
+         std::ranges::any_of(type.descriptor->fields, [&](const Field& field) {
+           return HasTypeChanged(old_catalog, catalog, field.type);
+         });
 }
 
 Status MakeDuplicateError(std::string_view name) {
@@ -180,21 +216,34 @@ Status SchemaEditor::CheckPermission(const Relation& relation,
 
 Status SchemaEditor::LockNewDependencies(const CatalogObject* old_object,
                                          const CatalogObject& object) {
-  const auto list_referenced = [&](const CatalogObject* dependent) {
-    std::set<ObjectAddress> addresses;
-    if (dependent == nullptr) return addresses;
+  const auto list_uses = [&](const CatalogObject* dependent) {
+    std::set<std::tuple<ObjectAddress, ObjectAddress, Oid>> uses;
+    if (dependent == nullptr) return uses;
     for (const Dependency& dependency : ListDependencies(GetCatalog(), *dependent))
-      addresses.insert(dependency.referenced);
-    return addresses;
+      uses.emplace(dependency.referenced, dependency.dependent, dependency.type_oid);
+    return uses;
   };
-  const std::set<ObjectAddress> old_addresses = list_referenced(old_object);
-  for (const ObjectAddress& address : list_referenced(&object)) {
-    if (old_addresses.contains(address)) continue;
-    RETURN_IF_ERROR(LockObject(address.id, TableLockMode::kAccessShare));
-    if (GetCatalog().FindObject(address.id) != nullptr) continue;
-    return MakeError(StatusCode::kUndefinedObject,
-                     "an object that {} \"{}\" depends on was dropped concurrently",
-                     GetObjectKindName(object), GetObjectName(object));
+  const auto old_uses = list_uses(old_object);
+  for (const auto& use : list_uses(&object)) {
+    if (old_uses.contains(use)) continue;
+    const auto& [referenced, dependent, type_oid] = use;
+    RETURN_IF_ERROR(LockObject(referenced.id, TableLockMode::kAccessShare));
+    // DROP ROLE does not follow dependencies.
+    if (GetCatalog().FindRole(referenced.id) != nullptr)
+      return MakeUnsupportedError("a constant of type regrole in a stored expression");
+    if (referenced.part == ObjectPart::kIndex
+            ? !GetCatalog().FindRelation(referenced.part_id).Exists()
+            : GetCatalog().FindObject(referenced.id) == nullptr) {
+      return MakeError(StatusCode::kUndefinedObject,
+                       "an object that {} \"{}\" depends on was dropped concurrently",
+                       GetObjectKindName(object), GetObjectName(object));
+    }
+    const std::optional<Type> type = GetCatalog().FindType(type_oid);
+    if (type && HasTypeChanged(*initial_catalog_, *inputs_.catalog.GetCommitted(), *type)) {
+      return MakeError(StatusCode::kSerializationFailure,
+                       "could not serialize access due to concurrent DDL on type {}",
+                       FormatType(*type));
+    }
   }
   return MakeOkStatus();
 }
@@ -207,6 +256,11 @@ const Table* SchemaEditor::FindOriginalTable(ObjectId id) const {
 
 Result<std::string> SchemaEditor::FormatExpression(const ParseNode& expression,
                                                    const NameBindings& bindings) const {
+  if (GetGroupFormat() < GroupFormat::kVersion2) {
+    if (const std::string name = FindVersion2Name(expression); !name.empty())
+      return RequireGroupFormat(GetGroupFormat(), GroupFormat::kVersion2,
+                                name + " in a stored expression");
+  }
   ASSIGN_OR_RETURN(
       std::string text,
       StoredExpression(expression, bindings, StoredExpression::Qualifiers::kRemove).Format());
@@ -262,8 +316,11 @@ Status SchemaEditor::CheckTypeUsage(const Type& type) const {
 Result<ObjectId> SchemaEditor::ResolveRole(const PgQuery__RoleSpec& role, TableLockMode mode) {
   return LockResolvedObject(mode, [&]() -> Result<ObjectId> {
     if (role.roletype == PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_PUBLIC) return kPublicRoleId;
-    if (role.roletype == PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_CSTRING) {
-      ASSIGN_OR_RETURN(const Role* resolved_role, GetCatalog().ResolveRole(role.rolename));
+    const bool is_named = role.roletype == PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_CSTRING;
+    if (is_named || role.roletype == PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_SESSION_USER) {
+      const std::string_view name =
+          is_named ? role.rolename : GetEvaluationContext().session->GetSessionUserName();
+      ASSIGN_OR_RETURN(const Role* resolved_role, GetCatalog().ResolveRole(name));
       return resolved_role->id;
     }
     if (GetCatalog().FindRole(GetRoleId()) != nullptr) return GetRoleId();

@@ -135,6 +135,7 @@ class SchemaEditor {
   Status LockNewDependencies(const CatalogObject* old_object, const CatalogObject& object);
 
   const Inputs inputs_;
+  const std::shared_ptr<const Catalog> initial_catalog_ = inputs_.catalog.GetCommitted();
   // The objects that the statement has changed, as they were before it; null for a new one.
   std::map<ObjectId, const CatalogObject*> old_objects_;
 

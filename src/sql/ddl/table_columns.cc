@@ -6,6 +6,7 @@
 #include "sql/analyzer/schema_expressions.h"
 #include "sql/analyzer/user_type_coercion.h"
 #include "sql/ddl/drop_statement.h"
+#include "sql/ddl/row_type_uses.h"
 #include "sql/ddl/sequence_statements.h"
 #include "sql/ddl/storage_parameters.h"
 #include "sql/ddl/stored_expression.h"
@@ -438,6 +439,9 @@ Status TableEditor::RemovePart(ObjectPart part, uint32_t part_id) {
 Status TableEditor::RenameColumn(int column_index, std::string_view new_name) {
   Table table = GetTable();
   RETURN_IF_ERROR(CheckColumnNameIsUnused(table, new_name));
+  RETURN_IF_ERROR(
+      CheckFieldNameIsUnused(editor_.GetCatalog(), table, table.columns[column_index].name));
+  RETURN_IF_ERROR(CheckFieldNameIsUnused(editor_.GetCatalog(), table, new_name));
   const std::string old_name =
       std::exchange(table.columns[column_index].name, std::string(new_name));
   const auto rename_in_expression = [&](std::string& text) -> Status {
@@ -526,7 +530,7 @@ Status TableEditor::SetTypes(
                      LockIdentitySequence(editor_, table_id_, column_index));
     RETURN_IF_ERROR(ChangeSequenceType(editor_, sequence, table.columns[column_index].type));
   }
-  RETURN_IF_ERROR(Rewrite(std::move(table), std::move(expressions)));
+  RETURN_IF_ERROR(Rewrite(std::move(table), std::move(expressions), /*should_validate=*/true));
   for (const int column_index : converted_column_indexes)
     RETURN_IF_ERROR(RevalidateForeignKeys(column_index));
   return MakeOkStatus();
@@ -622,7 +626,8 @@ Table TableEditor::GetTableWithDroppedColumns() const {
   return table;
 }
 
-Status TableEditor::Rewrite(Table table, std::vector<std::string> expressions) {
+Status TableEditor::Rewrite(Table table, std::vector<std::string> expressions,
+                            bool should_validate) {
   const Table* original = editor_.FindOriginalTable(table_id_);
   if (editor_.GetStatement().GetIsolationLevel() != IsolationLevel::kReadCommitted &&
       original != nullptr && original->keyspace == table.keyspace) {
@@ -630,8 +635,15 @@ Status TableEditor::Rewrite(Table table, std::vector<std::string> expressions) {
   }
   RETURN_IF_ERROR(AssignNewKeyspaces(table));
   expressions.resize(table.columns.size());
-  RETURN_IF_ERROR(RewriteTable(editor_.GetCatalog(), GetTableWithDroppedColumns(), table,
-                               expressions, editor_.GetEnvironment()));
+  const Table old_table = GetTableWithDroppedColumns();
+  Table destination = table;
+  if (!should_validate) destination.checks.clear();
+  for (size_t i = 0; i < old_table.columns.size(); ++i) {
+    if (!old_table.columns[i].default_expression.empty())
+      destination.columns[i].is_generated = false;
+  }
+  RETURN_IF_ERROR(RewriteTable(editor_.GetCatalog(), old_table, destination, expressions,
+                               editor_.GetEnvironment()));
   editor_.Put(std::move(table));
   return MakeOkStatus();
 }
@@ -648,6 +660,7 @@ Status TableEditor::AssignNewKeyspaces(Table& table) {
   if (table.primary_key) table.primary_key->keyspace = table.keyspace;
   for (Index& index : table.indexes) {
     ASSIGN_OR_RETURN(index.keyspace, editor_.AllocateKeyspace());
+    index.has_version2_entries = editor_.GetGroupFormat() >= GroupFormat::kVersion2;
   }
   if (table.IsPartitioned()) return MakeOkStatus();  // Its partitions can keep their rows.
   for (Column& column : table.columns) column.missing_value_row.clear();

@@ -7,6 +7,7 @@
 #include "sql/analyzer/schema_expressions.h"
 #include "sql/ddl/drop_statement.h"
 #include "sql/ddl/object_lookup.h"
+#include "sql/ddl/partition_statements.h"
 #include "sql/ddl/storage_parameters.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/executor/table_operations.h"
@@ -431,6 +432,7 @@ Status TableEditor::CompleteIndex(Index& index, std::string_view column_names,
   if (index.constraint_id != kNoObjectId) RETURN_IF_ERROR(CheckConstraintNameIsUnused(index.name));
   ASSIGN_OR_RETURN(index.id, editor_.AllocateId());
   index.keyspace = KeyspaceId{index.id};
+  index.has_version2_entries = editor_.GetGroupFormat() >= GroupFormat::kVersion2;
   return MakeOkStatus();
 }
 
@@ -479,14 +481,17 @@ Status TableEditor::RevalidateForeignKeys(int column_index) {
   };
   for (const auto& [child, key] : list_keys()) {
     RETURN_IF_ERROR(editor_.LockObject(child->id, TableLockMode::kShareRowExclusive));
+    RETURN_IF_ERROR(
+        LockPartitions(editor_, child->id, TableLockMode::kShareRowExclusive).GetStatus());
     RETURN_IF_ERROR(editor_.LockObject(key->parent_table_id, TableLockMode::kShareRowExclusive));
   }
   const Catalog& catalog = editor_.GetCatalog();
   for (const auto& [child, key] : list_keys()) {
     RETURN_IF_ERROR(CheckForeignKeyTypes(*child, *catalog.FindTable(key->parent_table_id), *key));
-    if (key->is_validated) {
-      RETURN_IF_ERROR(ValidateForeignKey(catalog, *child, *key, editor_.GetEnvironment()));
-    }
+    if (!key->is_validated) continue;
+    for (const Table* table :
+         child->IsPartitioned() ? catalog.GetPartitions(child->id).ListAll() : std::vector{child})
+      RETURN_IF_ERROR(ValidateForeignKey(catalog, *table, *key, editor_.GetEnvironment()));
   }
   return MakeOkStatus();
 }

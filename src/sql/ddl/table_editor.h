@@ -58,8 +58,10 @@ class TableEditor {
   Status RemovePart(ObjectPart part, uint32_t part_id);
   Status RenamePart(ObjectPart part, uint32_t part_id, std::string_view new_name);
   // Moves the rows to new keyspaces with the definition `table`. See RewriteTable for
-  // `expressions`.
-  Status Rewrite(Table table, std::vector<std::string> expressions = {});
+  // `expressions`. Generated columns keep their values, and CHECK constraints are evaluated only if
+  // `should_validate`: both can call functions, and the role need not own the table.
+  Status Rewrite(Table table, std::vector<std::string> expressions = {},
+                 bool should_validate = false);
   Status Truncate();
   Status ChangeStorageParameters(ParseNodeList options, bool is_reset);
 

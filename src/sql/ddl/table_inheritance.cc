@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "sql/catalog/version1_expressions.h"
 #include "sql/ddl/drop_statement.h"
 #include "sql/ddl/object_lookup.h"
 #include "sql/ddl/partition_statements.h"
@@ -130,7 +131,8 @@ bool CanInheritIndex(const Relation& parent, const Relation& child) {
     return std::tie(column.column_index, column.expression, column.is_descending,
                     column.is_nulls_first);
   };
-  return child.index->is_valid && get_fields(parent) == get_fields(child) &&
+  return child.index->is_valid && !HasOutdatedEntries(*child.index) &&
+         get_fields(parent) == get_fields(child) &&
          (parent.index->constraint_id == kNoObjectId ||
           child.index->constraint_id != kNoObjectId) &&
          std::ranges::equal(parent.index->columns, child.index->columns, {}, get_column_fields,
@@ -197,23 +199,19 @@ Status TableEditor::RemoveDisinheritedParts(const Table& parent) {
   const Table& table = GetTable();
   std::vector<ObjectId> parent_ids = parent.ListConstraintIds();
   for (const Index* index : parent.ListIndexes()) parent_ids.push_back(index->id);
-  const auto remove_part = [&](ObjectPart kind, const auto& part) {
-    const bool is_removed =
-        part.inherited_id != kNoObjectId && std::ranges::count(parent_ids, part.inherited_id) == 0;
-    return is_removed ? RemovePart(kind, part.id) : MakeOkStatus();
+  std::vector<ObjectAddress> targets;
+  const auto add_target = [&](ObjectPart kind, const auto& part) {
+    if (part.inherited_id != kNoObjectId && std::ranges::count(parent_ids, part.inherited_id) == 0)
+      targets.push_back({table_id_, kind, part.id});
   };
-  for (const CheckConstraint& check : table.checks)
-    RETURN_IF_ERROR(remove_part(ObjectPart::kConstraint, check));
-  for (const ForeignKey& key : table.foreign_keys)
-    RETURN_IF_ERROR(remove_part(ObjectPart::kConstraint, key));
-  for (const Index* index : table.ListIndexes())
-    RETURN_IF_ERROR(remove_part(ObjectPart::kIndex, *index));
-  std::vector<ObjectAddress> columns;
+  for (const CheckConstraint& check : table.checks) add_target(ObjectPart::kConstraint, check);
+  for (const ForeignKey& key : table.foreign_keys) add_target(ObjectPart::kConstraint, key);
+  for (const Index* index : table.ListIndexes()) add_target(ObjectPart::kIndex, *index);
   for (size_t i = 0; i < table.columns.size(); ++i) {
     if (parent.columns[i].is_dropped && !table.columns[i].is_dropped)
-      columns.push_back(MakeColumnAddress(table_id_, i));
+      targets.push_back(MakeColumnAddress(table_id_, i));
   }
-  return DropObjects(editor_, columns, /*should_cascade=*/false);
+  return DropObjects(editor_, targets, /*should_cascade=*/false);
 }
 
 Status TableEditor::InheritColumns(const Table& old_parent, const Table& parent) {
@@ -281,7 +279,11 @@ Status TableEditor::InheritConstraints(const Table& parent) {
   }
   for (const ForeignKey& key : parent.foreign_keys) {
     const auto can_adopt = [&](const ForeignKey& own) { return CanInheritForeignKey(key, own); };
+    const size_t key_count = table.foreign_keys.size();
     ASSIGN_OR_RETURN(ForeignKey* const own, inherit(key, table.foreign_keys, can_adopt));
+    // Until the commit, the writers of the referenced table do not check the rows of this table.
+    if (!is_new_ && table.foreign_keys.size() > key_count)
+      RETURN_IF_ERROR(editor_.LockObject(key.parent_table_id, TableLockMode::kShareRowExclusive));
     own->is_deferrable = key.is_deferrable;
     own->is_initially_deferred = key.is_initially_deferred;
   }

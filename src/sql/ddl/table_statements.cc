@@ -81,7 +81,9 @@ Status ApplyCommand(SchemaEditor& editor, TableEditor& table,
         return MakeOkStatus();
       }
       RETURN_IF_ERROR(table.AddColumn(*command.def->column_def));
-      return table.AddConstraints({&command.def, 1});
+      RETURN_IF_ERROR(table.AddConstraints({&command.def, 1}));
+      // The partitions must fill the column before a later command replaces its default.
+      return table.GetTable().IsPartitioned() ? editor.FinishStatement() : MakeOkStatus();
     case PG_QUERY__ALTER_TABLE_TYPE__AT_AddConstraint:
       return table.AddConstraints({&command.def, 1});
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropConstraint:

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "sql/ddl/drop_statement.h"
+#include "sql/ddl/row_type_uses.h"
 #include "sql/ddl/storage_parameters.h"
 #include "sql/ddl/stored_expression.h"
 

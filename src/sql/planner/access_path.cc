@@ -5,6 +5,7 @@
 
 #include "sql/analyzer/implication.h"
 #include "sql/analyzer/properties.h"
+#include "sql/catalog/version1_expressions.h"
 
 namespace tallydb::sql {
 namespace {
@@ -355,7 +356,8 @@ std::vector<ScanChoice> ListAccessPaths(const Source& source, const ExpressionLi
   for (size_t position = 0; position < table.indexes.size(); ++position) {
     Expression* predicate = indexes[position].predicate;
     if (!table.indexes[position].is_valid || table.indexes[position].is_newer_than_snapshot ||
-        (predicate != nullptr && !ImpliesPredicate(conditions, *predicate))) {
+        (predicate != nullptr && !ImpliesPredicate(conditions, *predicate)) ||
+        HasOutdatedEntries(table.indexes[position])) {
       continue;
     }
     choices.emplace_back() =

@@ -17,6 +17,7 @@ class OpenTableGuard {
       : catalog_(context.GetTransactionCatalog()) {
     // Other commands, such as GRANT and RENAME, change nothing that an execution depends on.
     if (node.node_case != PG_QUERY__NODE__NODE_ALTER_TABLE_STMT &&
+        node.node_case != PG_QUERY__NODE__NODE_ALTER_ENUM_STMT &&
         node.node_case != PG_QUERY__NODE__NODE_DROP_STMT &&
         node.node_case != PG_QUERY__NODE__NODE_INDEX_STMT &&
         node.node_case != PG_QUERY__NODE__NODE_REINDEX_STMT &&
@@ -32,9 +33,14 @@ class OpenTableGuard {
       AddTables({{TableUse{context.GetCatalog().FindTable(id)}}});
     }
     for (const ObjectId id : context.GetBlock().GetDeferredChecks().ListPendingConstraints()) {
-      if (const Table* table = context.GetCatalog().FindConstraintTable(id);
-          table && node.node_case == PG_QUERY__NODE__NODE_ALTER_TABLE_STMT)
-        pending_constraints_[id] = table->name;
+      const Table* table = context.GetCatalog().FindConstraintTable(id);
+      if (table == nullptr) continue;
+      const bool alters_table = node.node_case == PG_QUERY__NODE__NODE_ALTER_TABLE_STMT;
+      if (alters_table) pending_constraints_[id] = table->name;
+      // A pending check would not find a row with a renamed label or in a detached partition.
+      if (node.node_case == PG_QUERY__NODE__NODE_ALTER_ENUM_STMT ||
+          (alters_table && table->IsPartitioned()))
+        AddTables({{TableUse{table}}});
     }
   }
 

@@ -39,6 +39,8 @@ void AddDependencyRow(RowWriter& writer, CatalogRow dependent, CatalogRow refere
 void AddDependencyRows(RowWriter& writer, const std::vector<Dependency>& dependencies) {
   const Catalog& catalog = writer.GetCatalog();
   for (const Dependency& dependency : dependencies) {
+    // A regclass constant can name the temporary index of a finished REINDEX CONCURRENTLY.
+    if (catalog.FindObject(dependency.referenced.id) == nullptr) continue;
     CatalogRow dependent = LocateAddress(catalog, dependency.dependent);
     const Table* table = catalog.FindTable(dependency.dependent.id);
     if (table != nullptr && table->kind == TableKind::kView &&

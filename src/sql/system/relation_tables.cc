@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "sql/catalog/version1_expressions.h"
 #include "sql/system/definitions.h"
 #include "sql/system/dependencies.h"
 #include "sql/system/name_resolver.h"
@@ -145,8 +146,8 @@ void ProduceIndexes(RowWriter& writer) {
       writer.AddRow({index->id, id, column_indexes.size(), options.size(), index->is_unique,
                      index->has_equal_nulls,
                      table->primary_key && table->primary_key->id == index->id, index->is_valid,
-                     MakeColumnNumbers(writer, column_indexes), zeros, zeros,
-                     writer.MakeIntegerArray(TypeId::kInt2Vector, options),
+                     HasOutdatedEntries(*index), MakeColumnNumbers(writer, column_indexes), zeros,
+                     zeros, writer.MakeIntegerArray(TypeId::kInt2Vector, options),
                      MakeNullIfEmpty(fmt::to_string(fmt::join(expressions, ", "))),
                      MakeNullIfEmpty(FormatStoredText(writer.GetCatalog(), index->predicate))});
     }
@@ -356,7 +357,7 @@ void AddRelationTables(TableBuilder& builder) {
   builder.AddTable("pg_index", 2610,
                    "indexrelid:oid indrelid:oid indnatts:int2 indnkeyatts:int2 indisunique:bool "
                    "indnullsnotdistinct:bool indisprimary:bool indisexclusion:bool=f "
-                   "indimmediate:bool=t indisclustered:bool=f indisvalid:bool indcheckxmin:bool=f "
+                   "indimmediate:bool=t indisclustered:bool=f indisvalid:bool indcheckxmin:bool "
                    "indisready:bool=t indislive:bool=t indisreplident:bool=f indkey:int2vector "
                    "indcollation:oidvector indclass:oidvector indoption:int2vector "
                    "indexprs:text indpred:text",

@@ -1,0 +1,113 @@
+#include "sql/catalog/version1_expressions.h"
+
+#include "sql/parser/offloading.h"
+#include "sql/parser/tree_walker.h"
+
+namespace tallydb::sql {
+namespace {
+
+constexpr std::string_view kVersion1FunctionNames =
+    " abs age array_append array_cat array_length array_lower array_ndims array_position"
+    " array_prepend array_remove array_to_string array_upper ascii bit_length bool bpchar btrim"
+    " cardinality cbrt ceil ceiling char char_length character_length chr clock_timestamp"
+    " col_description concat concat_ws convert_from convert_to current_database current_schema"
+    " current_schemas current_setting current_user currval date date_bin date_part date_trunc"
+    " decode div encode exp extract float4 float8 floor format format_type gen_random_uuid"
+    " get_byte has_schema_privilege has_sequence_privilege has_table_privilege hashtext"
+    " hashtextextended initcap int2 int4 int8 interval isfinite json_array_length"
+    " json_build_array json_build_object json_extract_path json_extract_path_text json_typeof"
+    " jsonb_array_length jsonb_build_array jsonb_build_object jsonb_exists jsonb_extract_path"
+    " jsonb_extract_path_text jsonb_set jsonb_strip_nulls jsonb_typeof justify_days"
+    " justify_hours justify_interval lastval left length like_escape ln log log10 lower lpad"
+    " ltrim make_date make_interval make_timestamp make_timestamptz md5 mod name nextval now"
+    " num_nonnulls num_nulls numeric obj_description octet_length oid overlay pg_advisory_lock"
+    " pg_advisory_lock_shared pg_advisory_unlock pg_advisory_unlock_all"
+    " pg_advisory_unlock_shared pg_advisory_xact_lock pg_advisory_xact_lock_shared"
+    " pg_backend_pid pg_blocking_pids pg_cancel_backend pg_encoding_to_char"
+    " pg_function_is_visible pg_get_constraintdef pg_get_expr pg_get_function_arguments"
+    " pg_get_function_result pg_get_indexdef pg_get_partkeydef pg_get_ruledef"
+    " pg_get_serial_sequence pg_get_statisticsobjdef_columns pg_get_triggerdef pg_get_userbyid"
+    " pg_get_viewdef pg_has_role pg_is_in_recovery pg_relation_is_publishable pg_sleep"
+    " pg_table_is_visible pg_terminate_backend pg_try_advisory_lock pg_try_advisory_lock_shared"
+    " pg_try_advisory_xact_lock pg_try_advisory_xact_lock_shared pg_type_is_visible pg_typeof pi"
+    " position pow power quote_ident quote_literal quote_nullable random regclass regexp_match"
+    " regexp_replace repeat replace reverse right round rpad rtrim scale session_user set_config"
+    " setval sha256 sha512 shobj_description sign split_part sqrt starts_with"
+    " statement_timestamp string_to_array strpos substr substring text timestamp timestamptz"
+    " timezone to_char to_hex to_json to_jsonb to_regclass to_regnamespace to_regtype"
+    " to_timestamp transaction_timestamp translate trim_scale trunc upper varchar version xid ";
+constexpr std::string_view kVersion2TypeNames =
+    " cidr inet refcursor regprocedure regrole time xid8 ";
+// Functions and operators whose results have changed.
+constexpr std::string_view kChangedFunctionNames =
+    " hashtext hashtextextended initcap lower regexp_match regexp_replace upper"
+    " ~ ~* !~ !~* ~~* !~~* ";
+
+bool ContainsLastName(std::string_view names, ParseNodeList parts) {
+  return names.find(fmt::format(" {} ", GetStringValue(*parts.back()))) != std::string_view::npos;
+}
+
+const ParseNode* FindParseNode(const ParseNode& root, bool (*is_match)(const ParseNode&)) {
+  const ParseNode* match = nullptr;
+  VisitParseMessages(root.base, [&](const ProtobufCMessage& message) {
+    if (message.descriptor != &pg_query__node__descriptor) return;
+    if (const auto& node = reinterpret_cast<const ParseNode&>(message); is_match(node))
+      match = &node;
+  });
+  return match;
+}
+
+// The parse tree has no types, so only an integer constant is known not to be a pattern.
+bool CanBePatternSubstring(const PgQuery__FuncCall& call) {
+  if (!ContainsLastName(" substring ", PARSE_LIST(call, funcname)) || call.n_args < 2) return false;
+  const ParseNode& argument = *call.args[1];
+  return argument.node_case != PG_QUERY__NODE__NODE_A_CONST ||
+         argument.a_const->val_case != PG_QUERY__A__CONST__VAL_IVAL;
+}
+
+bool IsVersion2Node(const ParseNode& node) {
+  if (node.node_case == PG_QUERY__NODE__NODE_TYPE_CAST)
+    return ContainsLastName(kVersion2TypeNames, PARSE_LIST(*node.type_cast->type_name, names));
+  return node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL &&
+         !ContainsLastName(kVersion1FunctionNames, PARSE_LIST(*node.func_call, funcname));
+}
+
+bool HasChangedResult(const ParseNode& node) {
+  switch (node.node_case) {
+    case PG_QUERY__NODE__NODE_FUNC_CALL:
+      return ContainsLastName(kChangedFunctionNames, PARSE_LIST(*node.func_call, funcname)) ||
+             CanBePatternSubstring(*node.func_call);
+    case PG_QUERY__NODE__NODE_A_EXPR:
+      return ContainsLastName(kChangedFunctionNames, PARSE_LIST(*node.a_expr, name));
+    case PG_QUERY__NODE__NODE_TYPE_CAST:
+      return node.type_cast->type_name->n_typmods != 0 &&
+             ContainsLastName(" interval ", PARSE_LIST(*node.type_cast->type_name, names));
+    case PG_QUERY__NODE__NODE_ROW_EXPR:       // In BETWEEN and IS NULL.
+    case PG_QUERY__NODE__NODE_A_INDIRECTION:  // A jsonb subscript.
+      return true;
+    default:
+      return false;
+  }
+}
+
+}  // namespace
+
+std::string FindVersion2Name(const ParseNode& expression) {
+  const ParseNode* node =
+      RunInlineIf(false, [&] { return FindParseNode(expression, IsVersion2Node); });
+  if (node == nullptr) return "";
+  const ParseNodeList parts = node->node_case == PG_QUERY__NODE__NODE_FUNC_CALL
+                                  ? PARSE_LIST(*node->func_call, funcname)
+                                  : PARSE_LIST(*node->type_cast->type_name, names);
+  return std::string(GetStringValue(*parts.back()));
+}
+
+bool HasOutdatedEntries(const Index& index) {
+  if (index.has_version2_entries || index.predicate.empty()) return false;
+  const auto tree = ParseTree::ParseExpression(index.predicate);
+  return !tree.IsOk() || RunInlineIf(index.predicate.size() <= kMaximumInlineSizeBytes, [&] {
+    return FindParseNode((*tree)->GetExpression(), HasChangedResult) != nullptr;
+  });
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,102 @@
+#include "sql/ddl/row_type_uses.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "sql/ddl/table_editor.h"
+#include "sql/system/dependencies.h"
+
+namespace tallydb::sql {
+namespace {
+
+// True if the referenced type, column or routine has values that contain a row of `table`.
+bool ExposesRowType(const Catalog& catalog, const Dependency& dependency, const Table& table) {
+  const auto contains_row = [&](const Type& type) {
+    return ContainsType(type, table.id | kRowTypeOidFlag);
+  };
+  const ObjectAddress& referenced = dependency.referenced;
+  if (const Routine* routine = catalog.FindRoutine(referenced.id)) {
+    return contains_row(routine->result_type.type) ||
+           std::ranges::any_of(routine->parameters, [&](const RoutineParameter& parameter) {
+             return parameter.IsOutput() && contains_row(parameter.type.type);
+           });
+  }
+  if (const Table* source = catalog.FindTable(referenced.id);
+      source != nullptr && referenced.part == ObjectPart::kColumn &&
+      dependency.kind == DependencyKind::kNormal)
+    return contains_row(source->columns[referenced.part_id].type);
+  const std::optional<Type> type = catalog.FindType(dependency.type_oid);
+  return type && contains_row(*type);
+}
+
+// Returns the stored expressions of `object`, each between spaces, without double quotes.
+std::string JoinStoredExpressions(CatalogObject object) {
+  std::string output = " ";
+  const auto append = [&](const std::string& text) {
+    output += text + ' ';
+    return text;
+  };
+  if (Table* table = std::get_if<Table>(&object)) TransformExpressions(*table, append);
+  if (const UserType* domain = std::get_if<UserType>(&object)) {
+    append(domain->default_expression);
+    for (const CheckConstraint& check : domain->checks) append(check.expression);
+  }
+  if (const Routine* routine = std::get_if<Routine>(&object)) {
+    for (const RoutineParameter& parameter : routine->parameters)
+      append(parameter.default_expression);
+  }
+  std::erase(output, '"');
+  return output;
+}
+
+// `text` starts and ends with a space.
+bool ContainsIdentifier(std::string_view text, std::string_view word) {
+  const auto is_separator = [](char character) {
+    return !absl::ascii_isalnum(character) && character != '_';
+  };
+  text.remove_suffix(1);
+  for (size_t begin = text.find(word, 1); begin != std::string_view::npos;
+       begin = text.find(word, begin + 1)) {
+    const size_t end = begin + word.size();
+    if (is_separator(text[begin - 1]) && (end == text.size() || is_separator(text[end])))
+      return true;
+  }
+  return false;
+}
+
+Status MakeRowTypeUseError(const Catalog& catalog, const Table& table,
+                           const ObjectAddress& dependent) {
+  return MakeError(StatusCode::kFeatureNotSupported, "cannot alter {} because {} uses its row type",
+                   DescribeAddress(catalog, {table.id}), DescribeAddress(catalog, dependent));
+}
+
+}  // namespace
+
+Status CheckRowTypeIsUnused(const Catalog& catalog, const Table& table) {
+  for (const Dependency& dependency : ListAllDependencies(catalog)) {
+    if (catalog.FindRoutine(dependency.dependent.id) == nullptr &&
+        ExposesRowType(catalog, dependency, table))
+      return MakeRowTypeUseError(catalog, table, dependency.dependent);
+  }
+  return MakeOkStatus();
+}
+
+Status CheckFieldNameIsUnused(const Catalog& catalog, const Table& table, std::string_view name) {
+  std::string word(name);
+  std::erase(word, '"');
+  for (const Dependency& dependency : ListAllDependencies(catalog)) {
+    const bool has_row_value = ExposesRowType(catalog, dependency, table);
+    if (!has_row_value && dependency.referenced != ObjectAddress{table.id}) continue;
+    const std::string text = JoinStoredExpressions(*catalog.FindObject(dependency.dependent.id));
+    // A view records the names of the table's columns, but not of the fields of its whole row.
+    const bool selects_field = has_row_value || text.find(").") != std::string::npos ||
+                               text.find("].") != std::string::npos ||
+                               ContainsIdentifier(text, "unnest");
+    if (selects_field && ContainsIdentifier(text, word))
+      return MakeRowTypeUseError(catalog, table, {dependency.dependent.id});
+  }
+  return MakeOkStatus();
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,18 @@
+#pragma once
+
+// Stored values have the fields of a row type by position, and stored expressions select them by
+// name.
+
+#include <string_view>
+
+#include "sql/catalog/catalog.h"
+
+namespace tallydb::sql {
+
+// Fails with 0A000 if stored values or expressions depend on the fields of the table's row type.
+Status CheckRowTypeIsUnused(const Catalog& catalog, const Table& table);
+
+// Fails with 0A000 if a stored expression can select the field `name` of the table's row type.
+Status CheckFieldNameIsUnused(const Catalog& catalog, const Table& table, std::string_view name);
+
+}  // namespace tallydb::sql
