@@ -1,7 +1,8 @@
 # Reading the catalog and DDL
 
 An independent reading of `sql/catalog`, `sql/ddl` and `sql/system`. Each suspicion became a test against PostgreSQL 15 or release 0.1.0.
-It found 20 defects: 17 in the first pass, and 3 in a second pass over the system tables and the executor's hooks. No pass has come back empty.
+It found 22 defects: 17 in the first pass, 3 in a second pass over the system tables and the executor's hooks, and 2 in a third, which
+created the schemas of 14 SQL scripts with each release and used them with the other. No pass has come back empty.
 
 ## Preconditions that did not hold
 
@@ -27,6 +28,11 @@ It found 20 defects: 17 in the first pass, and 3 in a second pass over the syste
 | 18 | Referential actions run as the current role | They call no user-defined function | A child's `BEFORE` trigger got the privileges of the parent's writer | Run as the child's owner |
 | 19 | A partition's inherited parts are removed directly | Nothing depends on them | A view outlived the key that its `GROUP BY` needs | `DropObjects` |
 | 20 | Every `DROP` follows dependencies | `DROP ROLE` does too | A `regrole` constant outlived its role | 0A000, as in PostgreSQL |
+| 21 | Stored type names resolve as new ones do | 0.1.0 checked their schema | A default with `::public.text` failed after the upgrade | Unbound names are built in |
+| 22 | The list of number 2 | Only names are new | Field selections, rows as arguments and a new overload failed in 0.1.0 | 55000. The test is syntactic, so it can miss others |
+
+Three known defects were fixed too: `LIKE` and `PARTITION OF` resolved to the new table, `ONLY ... ADD PRIMARY KEY` ignored the `NOT NULL` of
+partitions, and conflicting explicit collations were accepted.
 
 Number 2 was fixed from reading alone; the others were reproduced first. The generator in `test_differential_schema_changes.py` covers
 4, 7, 8, 11 and 12, and found 4, 7 and 11 with its first three seeds. The others have fixed tests.

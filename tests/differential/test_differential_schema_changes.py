@@ -13,7 +13,8 @@ CREATE TABLE early PARTITION OF entries FOR VALUES FROM (0) TO (10); INSERT INTO
 PAIR = """
 CREATE TYPE pair AS (debit int, credit int); CREATE TABLE pairs (p pair); INSERT INTO pairs VALUES ('(1,2)');
 """
-SWAP_ATTRIBUTES = ("ALTER TYPE pair RENAME ATTRIBUTE debit TO x; ALTER TYPE pair RENAME ATTRIBUTE credit TO debit;"
+SWAP_ATTRIBUTES = ("ALTER TYPE pair RENAME ATTRIBUTE debit TO x;"
+                   "ALTER TYPE pair RENAME ATTRIBUTE credit TO debit;"
                    "ALTER TYPE pair RENAME ATTRIBUTE x TO credit")
 TABLE = "CREATE TABLE t (a int, b int, c varchar); INSERT INTO t VALUES (1, 2, 'X');"
 FUNCTION_VIEW = TABLE + """
@@ -26,10 +27,13 @@ CALLS = ENUM + """
 CREATE SEQUENCE calls;
 CREATE FUNCTION count_call(int) RETURNS bigint IMMUTABLE LANGUAGE plpgsql AS
     $$ BEGIN RETURN nextval('calls'); END $$;
-CREATE TABLE t (a int CHECK (count_call(a) > 0), s state, g bigint GENERATED ALWAYS AS (count_call(a)) STORED);
+CREATE TABLE t (a int CHECK (count_call(a) > 0), s state,
+                g bigint GENERATED ALWAYS AS (count_call(a)) STORED);
 INSERT INTO t VALUES (1, 'a');
 """
 READ_DEPENDENCIES = "SELECT count(*) > 0 FROM pg_depend"
+NEW_SCHEMA = "CREATE SCHEMA s; SET LOCAL search_path = s, public"
+ONLY_KEY = "ALTER TABLE ONLY entries ADD PRIMARY KEY (id, account)"
 OVERLOAD = "CREATE FUNCTION public.lower(varchar) RETURNS text IMMUTABLE LANGUAGE sql AS $$ SELECT 'y' $$"
 
 # By name: the setup, the change, and a query. Both servers must accept the change or fail alike.
@@ -48,7 +52,8 @@ SUPPORTED_CHANGES = {
         CREATE TABLE t (a int REFERENCES accounts ON UPDATE CASCADE, name text); INSERT INTO t VALUES (2);
         CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS
             $$ BEGIN NEW.name = current_user; RETURN NEW; END $$;
-        CREATE TRIGGER g BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION f(); ALTER TABLE t OWNER TO clerk""",
+        CREATE TRIGGER g BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION f();
+        ALTER TABLE t OWNER TO clerk""",
         "UPDATE accounts SET id = 3 WHERE id = 2", "TABLE t"),
     "label_with_quote": (ENUM + "CREATE VIEW v AS SELECT 'x''a'::state AS x, 'a'::state AS y",
                          "ALTER TYPE state RENAME VALUE 'a' TO 'z\\'", "SELECT x::text, y::text FROM v"),
@@ -70,6 +75,14 @@ SUPPORTED_CHANGES = {
     "grouped_key_of_partition": (
         LEDGER + "ALTER TABLE entries ADD PRIMARY KEY (id); CREATE VIEW v AS SELECT * FROM early GROUP BY id",
         "ALTER TABLE entries DROP CONSTRAINT entries_pkey", READ_DEPENDENCIES),
+    "copy_of_hidden_table": (TABLE + NEW_SCHEMA, "CREATE TABLE t (LIKE t)", "TABLE t"),
+    "partition_of_hidden_table": (LEDGER + NEW_SCHEMA, "CREATE TABLE entries PARTITION OF entries DEFAULT",
+                                  "TABLE entries"),
+    "only_key_on_nullable_column": (LEDGER, ONLY_KEY, "TABLE early"),
+    "only_key_on_required_column": (LEDGER + "ALTER TABLE early ALTER account SET NOT NULL", ONLY_KEY,
+                                    "TABLE early"),
+    "mixed_collations": (
+        TABLE, 'CREATE VIEW v AS SELECT c COLLATE "C" ILIKE c COLLATE "default" FROM t', "TABLE v"),
     "view_cycle": ("CREATE VIEW v AS SELECT 1 a; CREATE VIEW w AS TABLE v",
                    "CREATE OR REPLACE VIEW v AS TABLE w", "TABLE v"),
     "session_user_as_grantee": (

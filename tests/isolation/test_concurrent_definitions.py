@@ -22,7 +22,8 @@ CONFLICTS = {
     "new_partition": ("CREATE TABLE rest PARTITION OF entries DEFAULT; INSERT INTO entries VALUES (1, 1)",
                       "DELETE FROM accounts", "23503"),
     "label": (RENAME_LABEL, "ALTER TABLE loaded ADD s state DEFAULT 'open'", "40001"),
-    "attribute": ("ALTER TYPE pair DROP ATTRIBUTE a", "ALTER TABLE loaded ADD p pair DEFAULT '(x,1)'", "40001"),
+    "attribute": ("ALTER TYPE pair DROP ATTRIBUTE a", "ALTER TABLE loaded ADD p pair DEFAULT '(x,1)'",
+                  "40001"),
     "domain": ("ALTER DOMAIN amount ADD CHECK (VALUE > 0)", "ALTER TABLE loaded ADD a amount DEFAULT -1",
                "40001"),
     "second_use": ("ALTER TABLE orders ADD history state[] DEFAULT ARRAY[enum_first(NULL::state)]",
@@ -56,7 +57,8 @@ def test_failover_keeps_prepared_definitions_and_an_unfinished_index(start_group
     group = start_group()
     with concurrent.futures.ThreadPoolExecutor() as executor, group.connect() as builder:
         with group.connect() as connection:
-            connection.execute(SCHEMA + "CREATE TABLE t (id int PRIMARY KEY, a int); INSERT INTO t VALUES (1, 1)")
+            connection.execute(SCHEMA)
+            connection.execute("CREATE TABLE t (id int PRIMARY KEY, a int); INSERT INTO t VALUES (1, 1)")
             connection.execute(f"BEGIN; {CONFLICTS['attach'][0]}; {RENAME_LABEL}; CREATE SCHEMA s;"
                                "UPDATE t SET a = 2; PREPARE TRANSACTION 'ddl'")
             build = executor.submit(builder.execute, "CREATE UNIQUE INDEX CONCURRENTLY unfinished ON t (a)")
@@ -72,6 +74,8 @@ def test_failover_keeps_prepared_definitions_and_an_unfinished_index(start_group
         connection.execute("COMMIT PREPARED 'ddl'")
         assert connection.execute("SELECT s::text, account FROM orders, entries").fetchall() == [("new", 1)]
         assert query_value(connection, "SELECT id FROM t WHERE a = 2") == 1
+        with pytest.raises(psycopg.errors.UniqueViolation, match="could not create"):
+            connection.execute("INSERT INTO t VALUES (2, 2); REINDEX INDEX unfinished")
         connection.execute("REINDEX INDEX unfinished")
         with pytest.raises(psycopg.errors.UniqueViolation):
             connection.execute("INSERT INTO t VALUES (2, 2)")

@@ -21,7 +21,9 @@ VERSION_2_OBJECTS = [
     "TYPE e AS ENUM ()", "EXTENSION pgcrypto", "ROLE r CONNECTION LIMIT 1", "TABLE u (a inet)",
     "TABLE u (a int) PARTITION BY RANGE (a)", "TABLE u (a int UNIQUE NULLS NOT DISTINCT)",
     "TABLE u (a int GENERATED ALWAYS AS (1) STORED)", "TABLE u (a int); CREATE INDEX ON u (abs(a))",
-    "TABLE u (a text CHECK (a SIMILAR TO 'x'))", "TABLE u (a text CHECK (a::inet IS NOT NULL))"]
+    "TABLE u (a text CHECK (a SIMILAR TO 'x'))", "TABLE u (a text CHECK (a::inet IS NOT NULL))",
+    "TABLE u (a int DEFAULT (ROW(1, 2)).f1)", "TABLE u (a jsonb DEFAULT to_jsonb(ROW(1, 2)))",
+    "TABLE u (a text DEFAULT substring('a', 'a', '#'))"]
 
 
 @pytest.fixture(scope="module")
@@ -192,7 +194,8 @@ def test_partial_indexes_of_the_old_release_give_no_wrong_rows(old_executable, t
             connection.execute("""
                 CREATE TABLE t (id int PRIMARY KEY, code int, name text);
                 INSERT INTO t SELECT id, 1, 'É' FROM generate_series(1, 50) id;
-                CREATE TABLE names (name text CONSTRAINT is_lowercase CHECK (name = lower(name)));
+                CREATE TABLE names (name text CONSTRAINT is_lowercase CHECK (name = lower(name)),
+                                    note text DEFAULT ''::public.text);
                 CREATE UNIQUE INDEX distinct_names ON names (name) WHERE lower(name) <> 'é';
                 INSERT INTO names VALUES ('É')""")
             for name, predicate in predicates.items():
@@ -210,7 +213,8 @@ def test_partial_indexes_of_the_old_release_give_no_wrong_rows(old_executable, t
 
         group.start()
         with group.connect() as connection:
-            assert query_value(connection, outdated_query) == ["distinct_names", "lowered", "matched", "hashed"]
+            assert query_value(connection, outdated_query) == [
+                "distinct_names", "lowered", "matched", "hashed"]
             assert list_used_indexes(connection) == ["unchanged"]
             connection.execute("ALTER TABLE names DROP CONSTRAINT is_lowercase")
             with pytest.raises(psycopg.errors.UniqueViolation):

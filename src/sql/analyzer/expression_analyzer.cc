@@ -291,6 +291,19 @@ Result<Expression*> AnalyzeCollation(Scope& scope, const PgQuery__CollateClause&
       value, name == "default" ? Collation::kExplicitDefault : Collation::kExplicitC);
 }
 
+Status CheckCollationsAgree(const ExpressionList& arguments) {
+  constexpr StatusCode kCollationMismatch{PackSqlState("42P21")};
+  const auto has_collation = [&](Collation collation) {
+    return std::ranges::any_of(arguments, [&](const Expression* argument) {
+      return argument->collation == collation && IsStringType(GetElementType(argument->type.id));
+    });
+  };
+  if (!has_collation(Collation::kExplicitDefault) || !has_collation(Collation::kExplicitC))
+    return {};
+  return {kCollationMismatch,
+          R"(collation mismatch between explicit collations "default" and "C")"};
+}
+
 // Returns `column`, or 0A000 in place of 42703 for a column that PostgreSQL's system table has.
 Result<Expression*> RefuseMissingSystemColumn(const Scope& scope, const PgQuery__ColumnRef& node,
                                               Result<Expression*> column) {
@@ -380,6 +393,8 @@ Result<Expression*> AnalyzeExpression(Scope& scope, const ParseNode& node) {
                      kMaximumNodeCount);
   }
   RETURN_IF_ERROR(CheckRecordTypeSize(expression->type));
+  if (scope.builder.GetStoredDefinition() == nullptr)
+    RETURN_IF_ERROR(CheckCollationsAgree(expression->arguments));
   scope.builder.SetLocation(expression, location);
   return expression;
 }

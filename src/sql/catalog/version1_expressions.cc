@@ -1,5 +1,7 @@
 #include "sql/catalog/version1_expressions.h"
 
+#include <algorithm>
+
 #include "sql/parser/offloading.h"
 #include "sql/parser/tree_walker.h"
 
@@ -66,10 +68,21 @@ bool CanBePatternSubstring(const PgQuery__FuncCall& call) {
 }
 
 bool IsVersion2Node(const ParseNode& node) {
+  const auto contains_kind = [](ParseNodeList nodes, auto kind) {
+    return std::ranges::count(nodes, kind, &ParseNode::node_case) != 0;
+  };
   if (node.node_case == PG_QUERY__NODE__NODE_TYPE_CAST)
     return ContainsLastName(kVersion2TypeNames, PARSE_LIST(*node.type_cast->type_name, names));
-  return node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL &&
-         !ContainsLastName(kVersion1FunctionNames, PARSE_LIST(*node.func_call, funcname));
+  if (node.node_case == PG_QUERY__NODE__NODE_A_INDIRECTION)
+    return contains_kind(PARSE_LIST(*node.a_indirection, indirection), PG_QUERY__NODE__NODE_STRING);
+  if (node.node_case != PG_QUERY__NODE__NODE_FUNC_CALL) return false;
+  const PgQuery__FuncCall& call = *node.func_call;
+  const bool has_escape_argument = call.n_args == 3 &&
+                                   call.args[2]->node_case == PG_QUERY__NODE__NODE_A_CONST &&
+                                   call.args[2]->a_const->val_case == PG_QUERY__A__CONST__VAL_SVAL;
+  return !ContainsLastName(kVersion1FunctionNames, PARSE_LIST(call, funcname)) ||
+         contains_kind(PARSE_LIST(call, args), PG_QUERY__NODE__NODE_ROW_EXPR) ||
+         (has_escape_argument && CanBePatternSubstring(call));
 }
 
 bool HasChangedResult(const ParseNode& node) {
@@ -96,6 +109,7 @@ std::string FindVersion2Name(const ParseNode& expression) {
   const ParseNode* node =
       RunInlineIf(false, [&] { return FindParseNode(expression, IsVersion2Node); });
   if (node == nullptr) return "";
+  if (node->node_case == PG_QUERY__NODE__NODE_A_INDIRECTION) return "a field selection";
   const ParseNodeList parts = node->node_case == PG_QUERY__NODE__NODE_FUNC_CALL
                                   ? PARSE_LIST(*node->func_call, funcname)
                                   : PARSE_LIST(*node->type_cast->type_name, names);

@@ -9,7 +9,7 @@
 
 namespace tallydb::sql {
 
-// Returns a function or type in `expression` that release 0.1.0 lacks, or an empty string.
+// Returns a function, type or syntax in `expression` that release 0.1.0 lacks, or an empty string.
 std::string FindVersion2Name(const ParseNode& expression);
 
 // True if release 0.1.0 can have written entries of `index`, and its predicate can select other

@@ -208,21 +208,16 @@ Status SetPartitionColumn(SchemaEditor& editor, ObjectId table_id,
   return MakeOkStatus();
 }
 
-Status InitializePartition(SchemaEditor& editor, ObjectId table_id,
+Status InitializePartition(SchemaEditor& editor, ObjectId table_id, const Table& parent,
                            const PgQuery__CreateStmt& statement) {
   for (const ParseNode* element : PARSE_LIST(statement, table_elts)) {
     if (element->node_case != PG_QUERY__NODE__NODE_CONSTRAINT)
       return MakeUnsupportedError("column options in PARTITION OF");
   }
-  ASSIGN_OR_RETURN(
-      const Relation parent,
-      editor.LockRelation(QualifiedName::FromRangeVariable(*statement.inh_relations[0]->range_var),
-                          {.lock_mode = TableLockMode::kShareUpdateExclusive}));
-  RETURN_IF_ERROR(CheckIsPartitioned(*parent.table));
+  RETURN_IF_ERROR(CheckIsPartitioned(parent));
   Table table = *editor.GetCatalog().FindTable(table_id);
-  std::ranges::transform(parent.table->columns, std::back_inserter(table.columns),
-                         MakeInheritedColumn);
-  return AddPartition(editor, *parent.table, std::move(table), *statement.partbound,
+  std::ranges::transform(parent.columns, std::back_inserter(table.columns), MakeInheritedColumn);
+  return AddPartition(editor, parent, std::move(table), *statement.partbound,
                       /*is_new=*/true);
 }
 

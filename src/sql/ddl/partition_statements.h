@@ -8,7 +8,7 @@ namespace tallydb::sql {
 Status SetPartitionColumn(SchemaEditor& editor, ObjectId table_id,
                           const PgQuery__PartitionSpec& specification);
 // PARTITION OF, for a new table without columns.
-Status InitializePartition(SchemaEditor& editor, ObjectId table_id,
+Status InitializePartition(SchemaEditor& editor, ObjectId table_id, const Table& parent,
                            const PgQuery__CreateStmt& statement);
 
 // ALTER TABLE ... ATTACH PARTITION or DETACH PARTITION, or ALTER INDEX ... ATTACH PARTITION. They

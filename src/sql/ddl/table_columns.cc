@@ -333,31 +333,20 @@ Status TableEditor::AddColumn(const PgQuery__ColumnDef& definition) {
   return MakeOkStatus();
 }
 
-Result<const Table*> TableEditor::CopyDefinition(const PgQuery__TableLikeClause& clause) {
-  ASSIGN_OR_RETURN(const Relation relation,
-                   editor_.LockRelation(QualifiedName::FromRangeVariable(*clause.relation),
-                                        {.kind = std::nullopt,
-                                         .lock_mode = TableLockMode::kAccessShare,
-                                         .accepted_privileges = kPrivilegeSelect}));
-  if (!relation.IsTable())
-    return MakeError(StatusCode::kWrongObjectType, "relation \"{}\" is invalid in LIKE clause",
-                     relation.GetName());
-  const Table& source = *relation.table;
-  if (source.id == table_id_)
-    return MakeError(StatusCode::kUndefinedTable, "relation \"{}\" does not exist", source.name);
+Status TableEditor::CopyDefinition(const Table& source, uint32_t options) {
   for (size_t i = 0; i < source.columns.size(); ++i) {
-    if (!source.columns[i].is_dropped) RETURN_IF_ERROR(CopyColumn(source, i, clause.options));
+    if (!source.columns[i].is_dropped) RETURN_IF_ERROR(CopyColumn(source, i, options));
   }
-  if ((clause.options & kLikeChecks) != 0) {
+  if ((options & kLikeChecks) != 0) {
     for (CheckConstraint check : source.checks) {
       RETURN_IF_ERROR(CheckConstraintNameIsUnused(check.name));
       check.is_validated = true;
       check.inherited_id = kNoObjectId;
-      if ((clause.options & kLikeComments) == 0) check.comment.clear();
+      if ((options & kLikeComments) == 0) check.comment.clear();
       RETURN_IF_ERROR(StoreCheck(std::move(check)));
     }
   }
-  return &source;
+  return MakeOkStatus();
 }
 
 Status TableEditor::CopyIndexes(const Table& source, uint32_t options) {

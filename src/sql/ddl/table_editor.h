@@ -25,9 +25,9 @@ class TableEditor {
 
   // Does not add the CHECK, key and foreign key constraints of the column; see AddConstraints.
   Status AddColumn(const PgQuery__ColumnDef& definition);
-  // LIKE: appends the columns of another table, with the parts that the clause includes, and
-  // returns that table. CopyIndexes follows once the new table has its own constraints.
-  Result<const Table*> CopyDefinition(const PgQuery__TableLikeClause& clause);
+  // LIKE: appends the columns of the locked `source`, with the parts that `options` includes.
+  // CopyIndexes follows once the new table has its own constraints.
+  Status CopyDefinition(const Table& source, uint32_t options);
   Status CopyIndexes(const Table& source, uint32_t options);
 
   Status SetNotNull(int column_index, bool is_not_null);

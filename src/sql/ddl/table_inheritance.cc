@@ -91,6 +91,13 @@ Status CheckPartition(const Table& parent, const Table* old_table, const Table& 
   return MakeOkStatus();
 }
 
+Result<bool> IsNotNullInPartitions(SchemaEditor& editor, ObjectId table_id, size_t column_index) {
+  ASSIGN_OR_RETURN(const auto ids, LockPartitions(editor, table_id, TableLockMode::kAccessShare));
+  return std::ranges::all_of(ids, [&](ObjectId id) {
+    return editor.GetCatalog().FindTable(id)->columns[column_index].is_not_null;
+  });
+}
+
 bool CanInheritForeignKey(const ForeignKey& parent_key, const ForeignKey& own) {
   const auto get_fields = [](const ForeignKey& key) {
     return std::tie(key.column_indexes, key.parent_column_indexes, key.parent_index_id,
@@ -170,6 +177,10 @@ Status TableEditor::UpdatePartitions(bool has_only_keyword) {
     // Only a default, or an index that stays invalid until each partition has it, can differ.
     Table comparable = *old_parent;
     for (size_t i = 0; i < comparable.columns.size(); ++i) {
+      if (parent.columns[i].is_not_null && !comparable.columns[i].is_not_null) {
+        ASSIGN_OR_RETURN(comparable.columns[i].is_not_null,
+                         IsNotNullInPartitions(editor_, table_id_, i));
+      }
       if (!comparable.columns[i].is_generated)
         comparable.columns[i].default_expression = parent.columns[i].default_expression;
     }

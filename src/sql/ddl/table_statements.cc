@@ -28,6 +28,26 @@ Status CheckTableClauses(const PgQuery__CreateStmt& statement) {
   return MakeOkStatus();
 }
 
+// Returns the tables of the LIKE clauses, in their order.
+Result<std::vector<const Table*>> LockCopiedTables(SchemaEditor& editor,
+                                                   const PgQuery__CreateStmt& statement) {
+  std::vector<const Table*> tables;
+  for (const ParseNode* element : PARSE_LIST(statement, table_elts)) {
+    if (element->node_case != PG_QUERY__NODE__NODE_TABLE_LIKE_CLAUSE) continue;
+    ASSIGN_OR_RETURN(
+        const Relation relation,
+        editor.LockRelation(QualifiedName::FromRangeVariable(*element->table_like_clause->relation),
+                            {.kind = std::nullopt,
+                             .lock_mode = TableLockMode::kAccessShare,
+                             .accepted_privileges = kPrivilegeSelect}));
+    if (!relation.IsTable())
+      return MakeError(StatusCode::kWrongObjectType, "relation \"{}\" is invalid in LIKE clause",
+                       relation.GetName());
+    tables.push_back(relation.table);
+  }
+  return tables;
+}
+
 Status MakeUnsupportedCommandError(const PgQuery__AlterTableCmd& command) {
   const std::string_view name =
       protobuf_c_enum_descriptor_get_value(&pg_query__alter_table_type__descriptor, command.subtype)
@@ -210,6 +230,15 @@ Status CreateTable(SchemaEditor& editor, const PgQuery__CreateStmt& statement) {
   ASSIGN_OR_RETURN(const ObjectId schema_id,
                    editor.BeginCreate(*statement.relation, statement.if_not_exists));
   if (schema_id == kNoObjectId) return MakeOkStatus();
+  // These names resolve before the new table can hide them in the search path.
+  ASSIGN_OR_RETURN(const auto sources, LockCopiedTables(editor, statement));
+  Relation parent;
+  if (statement.partbound != nullptr) {
+    ASSIGN_OR_RETURN(parent,
+                     editor.LockRelation(
+                         QualifiedName::FromRangeVariable(*statement.inh_relations[0]->range_var),
+                         {.lock_mode = TableLockMode::kShareUpdateExclusive}));
+  }
   Table table{.name = statement.relation->relname, .schema_id = schema_id};
   ASSIGN_OR_RETURN(table.id, editor.AllocateId());
   RETURN_IF_ERROR(editor.ReserveTypeName(schema_id, table.name));
@@ -222,14 +251,14 @@ Status CreateTable(SchemaEditor& editor, const PgQuery__CreateStmt& statement) {
   RETURN_IF_ERROR(
       table_editor.ChangeStorageParameters(PARSE_LIST(statement, options), /*is_reset=*/false));
   if (statement.partbound != nullptr)
-    RETURN_IF_ERROR(InitializePartition(editor, table.id, statement));
+    RETURN_IF_ERROR(InitializePartition(editor, table.id, *parent.table, statement));
 
   std::vector<ParseNode*> elements;
   std::vector<std::pair<const Table*, uint32_t>> copied_tables;
   for (ParseNode* element : PARSE_LIST(statement, table_elts)) {
     if (element->node_case == PG_QUERY__NODE__NODE_TABLE_LIKE_CLAUSE) {
-      ASSIGN_OR_RETURN(const Table* source,
-                       table_editor.CopyDefinition(*element->table_like_clause));
+      const Table* source = sources[copied_tables.size()];
+      RETURN_IF_ERROR(table_editor.CopyDefinition(*source, element->table_like_clause->options));
       copied_tables.emplace_back(source, element->table_like_clause->options);
       continue;
     }

@@ -138,7 +138,11 @@ Result<Type> ResolveType(const Catalog& catalog, const QualifiedName& name,
                          std::span<const int32_t> modifiers, bool is_array) {
   std::optional<Type> type = catalog.FindType(FindBoundOid(catalog, name));
   if (!type) {
-    ASSIGN_OR_RETURN(const std::vector<ObjectId> schema_ids, ListSearchedSchemas(catalog, name));
+    // An unbound name in a stored definition is built in. Release 0.1.0 ignored its schema.
+    ASSIGN_OR_RETURN(const std::vector<ObjectId> schema_ids,
+                     ListSearchedSchemas(catalog, catalog.GetSearchPath().accepts_object_ids
+                                                      ? QualifiedName{"pg_catalog", name.name}
+                                                      : name));
     for (auto id = schema_ids.begin(); !type && id != schema_ids.end(); ++id) {
       if (*id == kCatalogSchemaOid) {
         Result<Type> builtin = ResolveTypeName(name.name, modifiers, is_array);
