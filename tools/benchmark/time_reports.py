@@ -16,6 +16,7 @@ import psycopg
 
 TRANSFER_COUNT = 1_000_000
 BATCH_SIZE = 50_000
+Connection = psycopg.Connection[tuple[object, ...]]
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -27,7 +28,7 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def load_ledger(connection: psycopg.Connection, schema: list[str], batch: list[str]) -> None:
+def load_ledger(connection: Connection, schema: list[str], batch: list[str]) -> None:
     for statement in schema:
         connection.execute(statement)
     for first_id in range(1, TRANSFER_COUNT, BATCH_SIZE):
@@ -36,7 +37,7 @@ def load_ledger(connection: psycopg.Connection, schema: list[str], batch: list[s
     connection.execute("VACUUM ANALYZE")
 
 
-def measure_duration_ms(connection: psycopg.Connection, query: str) -> float:
+def measure_duration_ms(connection: Connection, query: str) -> float:
     start_time = time.monotonic()
     connection.execute(query)
     return (time.monotonic() - start_time) * 1000
@@ -59,7 +60,7 @@ def main() -> None:
             sys.exit(f"the servers return different rows for {name}")
         runs = [[measure_duration_ms(connection, query) for connection in connections]
                 for _ in range(arguments.repeat_count)]
-        tallydb_ms, postgresql_ms = map(statistics.median, zip(*runs))
+        tallydb_ms, postgresql_ms = (statistics.median(run[index] for run in runs) for index in (0, 1))
         ratios.append(tallydb_ms / postgresql_ms)
         print(f"| `{name}` | {tallydb_ms:,.2f} | {postgresql_ms:,.2f} | {ratios[-1]:.2f} |", flush=True)
     print(f"| Geometric mean | | | {statistics.geometric_mean(ratios):.2f} |")
