@@ -1,3 +1,4 @@
+#include "transaction/isolation/serializable_validator.h"
 #include "transaction/testing/transaction_fixture.h"
 
 namespace tallydb {
@@ -124,6 +125,15 @@ TEST_P(IsolationTest, ReadsOfPreparedSerializableTransactionStayProtectedAfterPr
   ASSERT_OK(Connect()->DecidePrepared({"gid", Decision::kCommit, "user"}));
   ASSERT_OK(WriteRow(*reader, "a", "10"));
   EXPECT_EQ(reader->Commit().GetCode(), StatusCode::kSerializationFailure);
+}
+
+TEST(KeySetTest, StaysPreciseBetweenCoarseningsOfManyKeyspaces) {
+  KeySet keys;
+  for (uint32_t id = 0; id < 20'000; id += 2) keys.AddRange(MakeKeyspaceRange(KeyspaceId{id}));
+  keys.AddKey(MakeKey(KeyspaceId{1}, "a"));
+
+  EXPECT_TRUE(keys.ContainsKey(MakeKey(KeyspaceId{1}, "a")));
+  EXPECT_FALSE(keys.ContainsKey(MakeKey(KeyspaceId{1}, "b")));
 }
 
 }  // namespace

@@ -46,12 +46,13 @@ void KeySet::MergeRange(KeyRange range) {
 }
 
 void KeySet::CoarsenIfFull() {
-  if (keys_.size() + ranges_.size() <= kMaximumKeySetSize) return;
+  if (keys_.size() + ranges_.size() <= std::max(kMaximumKeySetSize, 2 * coarsened_size_)) return;
   std::set<KeyspaceId> keyspaces;
   for (const std::string& key : keys_) keyspaces.insert(GetKeyspace(key));
   for (const auto& [begin, end] : ranges_) keyspaces.insert(GetKeyspace(begin));
   keys_.clear();
   for (const KeyspaceId keyspace : keyspaces) MergeRange(MakeKeyspaceRange(keyspace));
+  coarsened_size_ = ranges_.size();
 }
 
 bool KeySet::ContainsKey(std::string_view key) const {
@@ -147,11 +148,12 @@ bool SerializableValidator::HasWriteAfter(const KeySet& reads, LogIndex snapshot
       if (write->second > snapshot_index) return true;
     }
   }
-  KeySet written_keyspaces;
-  for (const auto& [keyspace, index] : keyspace_write_indexes_) {
-    if (index > snapshot_index) written_keyspaces.AddRange(MakeKeyspaceRange(keyspace));
-  }
-  return written_keyspaces.Intersects(reads);
+  return std::any_of(keyspace_write_indexes_.begin(), keyspace_write_indexes_.end(),
+                     [&](const auto& write) {
+                       if (write.second <= snapshot_index) return false;
+                       const KeyRange range = MakeKeyspaceRange(write.first);
+                       return reads.IntersectsRange(range.begin, range.end);
+                     });
 }
 
 void SerializableValidator::RecordWrites(const KeySet& writes, LogIndex index) {
@@ -162,7 +164,7 @@ void SerializableValidator::RecordWrites(const KeySet& writes, LogIndex index) {
       keyspace_write_indexes_[KeyspaceId{id}] = index;
     }
   }
-  if (key_write_indexes_.size() > prune_threshold_) PruneWrites();
+  if (key_write_indexes_.size() + keyspace_write_indexes_.size() > prune_threshold_) PruneWrites();
 }
 
 void SerializableValidator::PruneWrites() {
@@ -183,7 +185,8 @@ void SerializableValidator::PruneWrites() {
     absl::erase_if(key_write_indexes_,
                    [&](const auto& write) { return write.second <= middle_index; });
   }
-  prune_threshold_ = std::max(kMinimumPruneThreshold, key_write_indexes_.size() * 2);
+  prune_threshold_ = std::max(kMinimumPruneThreshold,
+                              (key_write_indexes_.size() + keyspace_write_indexes_.size()) * 2);
 }
 
 }  // namespace tallydb

@@ -25,6 +25,7 @@ class KeySet {
   void AddRange(KeyRange range);
   bool ContainsKey(std::string_view key) const;
   bool Intersects(const KeySet& other) const;
+  bool IntersectsRange(std::string_view begin, std::string_view end) const;
   bool IsEmpty() const { return keys_.empty() && ranges_.empty(); }
 
   const absl::btree_set<std::string>& GetKeys() const { return keys_; }
@@ -32,12 +33,12 @@ class KeySet {
   const absl::btree_map<std::string, std::string>& GetRanges() const { return ranges_; }
 
  private:
-  bool IntersectsRange(std::string_view begin, std::string_view end) const;
   void MergeRange(KeyRange range);
   void CoarsenIfFull();
 
   absl::btree_set<std::string> keys_;
   absl::btree_map<std::string, std::string> ranges_;
+  size_t coarsened_size_ = 0;  // Can exceed the limit, if there are that many keyspaces.
 };
 
 struct SerializableFootprint {
