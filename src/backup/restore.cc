@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
 #include <filesystem>
 
 #include "backup/archive_progress.h"
