@@ -25,7 +25,7 @@ created the schemas of 14 SQL scripts with each release and used them with the o
 | 15 | `SESSION_USER` is the current role | There is no `SET ROLE` | The wrong role became the owner | Resolve it; it cannot be dropped either |
 | 16 | `OWNER TO` checks the object's schema | The object is in a schema | No check for a schema or the database | 42501 |
 | 17 | A resolved role exists | It is not `PUBLIC` | Default privileges of role 0 | 42704 |
-| 18 | Referential actions run as the current role | They call no user-defined function | A child's `BEFORE` trigger got the privileges of the parent's writer | Run as the child's owner |
+| 18 | Referential actions run as the current role | They call no user-defined function | A child's `BEFORE` triggers and checks got the privileges of the parent's writer | Run as the child's owner |
 | 19 | A partition's inherited parts are removed directly | Nothing depends on them | A view outlived the key that its `GROUP BY` needs | `DropObjects` |
 | 20 | Every `DROP` follows dependencies | `DROP ROLE` does too | A `regrole` constant outlived its role | 0A000, as in PostgreSQL |
 | 21 | Stored type names resolve as new ones do | 0.1.0 checked their schema | A default with `::public.text` failed after the upgrade | Unbound names are built in |

@@ -83,6 +83,11 @@ SUPPORTED_CHANGES = {
                                     "TABLE early"),
     "mixed_collations": (
         TABLE, 'CREATE VIEW v AS SELECT c COLLATE "C" ILIKE c COLLATE "default" FROM t', "TABLE v"),
+    "role_of_cascaded_check": (
+        LEDGER + """CREATE ROLE clerk;
+        CREATE TABLE t (a int REFERENCES accounts ON UPDATE CASCADE CHECK (a = 2 OR current_user = 'clerk'));
+        INSERT INTO t VALUES (2); ALTER TABLE t OWNER TO clerk""",
+        "UPDATE accounts SET id = 3 WHERE id = 2", "TABLE t"),
     "view_cycle": ("CREATE VIEW v AS SELECT 1 a; CREATE VIEW w AS TABLE v",
                    "CREATE OR REPLACE VIEW v AS TABLE w", "TABLE v"),
     "session_user_as_grantee": (

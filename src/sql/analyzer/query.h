@@ -222,7 +222,6 @@ struct TriggerGroup {
   SlotRange new_slots;
   Level statement;
   Level row;
-  bool is_referential_action = false;  // Its BEFORE triggers run as the owner of the table.
 };
 
 struct Assignment {

@@ -31,7 +31,6 @@ Result<const TriggerGroup*> MakeTriggerGroup(StatementBuilder& builder,
   statement.calls_volatile_function = true;
   TriggerGroup& group = statement.trigger_groups.emplace_back(
       TriggerGroup{statement.trigger_groups.size(), &table, event});
-  group.is_referential_action = modification.target->reads_latest;
   Scope scope = MakeTriggerScope(builder, group);
   for (const Trigger& trigger : table.triggers) {
     if (!is_fired(trigger)) continue;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 
 #include "sql/analyzer/query.h"
@@ -14,7 +16,6 @@ struct TriggerCall {
   // Values of table->row_type, or NULL if the event has no such row.
   Value old_row;
   Value new_row;
-  bool runs_as_table_owner = false;
 };
 
 // Runs the functions that the catalog defines, nested in the current statement of a session.
@@ -29,6 +30,8 @@ class RoutineCaller {
                                                                   Arguments arguments) = 0;
   // Returns the row that the trigger function returns, in `arena`, or NULL.
   virtual Result<Value> CallTrigger(const TriggerCall& call, Arena& arena) = 0;
+  // Runs `action` with `role_id` as the current role, as a SECURITY DEFINER function does.
+  virtual Status RunAsRole(ObjectId role_id, absl::FunctionRef<Status()> action) = 0;
   // The number of running triggers.
   virtual int GetTriggerDepth() const = 0;
 

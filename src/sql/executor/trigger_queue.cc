@@ -3,11 +3,13 @@
 #include <algorithm>
 
 #include "base/coding.h"
+#include "sql/evaluator/routine_caller.h"
 #include "sql/executor/constraint_checks.h"
 #include "sql/executor/deferred_checks.h"
 #include "sql/executor/execution.h"
 #include "sql/types/comparison.h"
 #include "sql/types/row_codec.h"
+#include "sql/types/session_services.h"
 
 namespace tallydb::sql {
 namespace {
@@ -193,7 +195,15 @@ Status TriggerQueue::CheckChildRow(const ReferentialTrigger& trigger, std::strin
 }
 
 Status TriggerQueue::HandleRemovedKey(const ReferentialTrigger& trigger) {
-  if (trigger.action != nullptr) RETURN_IF_ERROR(RunAction(*trigger.action));
+  if (trigger.action != nullptr) {
+    // The child's defaults, checks and BEFORE triggers must not get the privileges of the parent's
+    // writer.
+    const auto run_action = [&] { return RunAction(*trigger.action); };
+    SessionServices* session = execution_.GetEvaluator().GetContext().session;
+    RETURN_IF_ERROR(session != nullptr ? session->GetRoutineCaller().RunAsRole(
+                                             trigger.child_table->access.owner_id, run_action)
+                                       : run_action());
+  }
   if (trigger.child_lookup == nullptr) return {};
   if (trigger.parent_lookup != nullptr) {
     ASSIGN_OR_RETURN(const bool is_key_replaced, HasRow(*trigger.parent_lookup));

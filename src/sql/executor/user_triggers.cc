@@ -17,11 +17,7 @@ Status UserTriggers::BeginWrite(const Modification& modification) {
     for (const ConditionalTrigger& trigger : group->statement.before) {
       ASSIGN_OR_RETURN(const bool is_fired, TestCondition(*group, trigger, {}, {}));
       if (is_fired)
-        RETURN_IF_ERROR(
-            Fire(
-                {group->table, trigger.trigger, group->event, {}, {}, group->is_referential_action},
-                arena_)
-                .GetStatus());
+        RETURN_IF_ERROR(Fire({group->table, trigger.trigger, group->event}, arena_).GetStatus());
     }
   }
   return {};
@@ -43,7 +39,7 @@ Result<bool> UserTriggers::FireBeforeRow(const TriggerGroup& group, RowView old_
     if (!is_fired) continue;
     ASSIGN_OR_RETURN(const Value record,
                      Fire({&table, trigger.trigger, group.event, MakeRecord(table, old_row, arena),
-                           MakeRecord(table, new_row, arena), group.is_referential_action},
+                           MakeRecord(table, new_row, arena)},
                           arena));
     if (record.IsNull()) return false;
     ElementReader fields(record);

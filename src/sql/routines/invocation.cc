@@ -88,11 +88,8 @@ Result<std::unique_ptr<RowGenerator>> RoutineHost::CallTableFunction(const Routi
 Result<Value> RoutineHost::CallTrigger(const TriggerCall& call, Arena& arena) {
   const ScopedValue depth(trigger_depth_, trigger_depth_ + 1);
   RoutineResult result(call.table->row_type, arena);
-  const auto invoke = [&] {
-    return Invoke(*this, call.trigger->routine_id, /*planned_call=*/nullptr, {{}, result, &call});
-  };
-  RETURN_IF_ERROR(call.runs_as_table_owner ? RunAsRole(call.table->access.owner_id, invoke)
-                                           : invoke());
+  RETURN_IF_ERROR(
+      Invoke(*this, call.trigger->routine_id, /*planned_call=*/nullptr, {{}, result, &call}));
   return result.GetValue();
 }
 
