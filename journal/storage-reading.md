@@ -41,8 +41,44 @@ from the log. The damage tests have single bad sectors, and the upgrade tests se
 ## Preconditions that remain unchecked
 
 - Nothing reads the content of an archive file before a restore. Nodes purge by the checksum in its name.
-- Nodes with *different* damaged files can discard their engines at the same time, if each lacks the space for a second copy.
 - A new node whose archive volume is not mounted creates a repository in the mount point. The other nodes supply the shared archive.
 - `--from-index` names no history, so a resumed stream does not notice that its whole group has returned to a snapshot.
 - A running copy of a replica's directory at another address counts as that replica after an election timeout of silence. It is an old disk.
 - With two voters, or three of which one is down, commits wait while a voter is rebuilt.
+
+## A second reading: read confirmation, GnuTLS, caches, memory and fleets
+
+Another reader took what had landed since, and had 8 findings. Each has a test. Five were reproduced with the running program, and the
+planted bug by matching its pattern; the two marked "only read" were not reproduced.
+
+| Shortcut or retained state | Precondition | Effect without it | Fix |
+|---|---|---|---|
+| `fleet reconcile --match xa` cuts a gid at its second underscore | Every gid is an XA id | **It committed `pay_eu_2` because `pay_eu_1` was committed** | A gid without an integer format id is only reported |
+| It counts each stored rollback | The rollback binds the branch's role | Another role's rollback of an unknown gid gave a false state, which blocks `--commit` | Ignored where that group has the branch |
+| A round that starts at a request's arrival confirms its reads | No read uses a view of a later epoch | Until the step-down is reported, such a view could mix with the old row cache. The barrier used to stop that reply. Only read | A view has its epoch, which the former primary checks |
+| Replies are tentative while a transaction is open | A commit leaves none open | The reply of `COMMIT AND CHAIN` was dropped before a fatal error. Only read | That reply is final |
+| GnuTLS's `NORMAL` equals OpenSSL's defaults | | **`verify-full` accepted RSA keys of 1,024 bits**, also in the root, and the server started with one | 112 bits on both sides |
+| The same | The key usage includes `digitalSignature` | The server silently used TLS 1.2 without forward secrecy, or failed each handshake | The server ignores its key usage |
+| `repository expire --archive` keeps what its own backups need | The archive has no backups | It deleted the entries after those backups | They count too |
+| A planted bug is a text pattern | It occurs once | One occurred twice, so no planted bug of the transaction simulator ran | `make test` checks all patterns |
+
+Seventeen kinds of certificate were compared with release 0.1.0, as client and as server. Three differences remain. The client refuses a
+key usage without `digitalSignature`, and ignores the common name beside an IP alternative name. The server loads a certificate signed with SHA-1.
+
+| Shortcut or retained state | Why it is safe |
+|---|---|
+| Two of four voters confirm a read | Voters change only through a joint entry, and a primary reads only after a commit of its epoch, which completes a change by 0.1.0 |
+| A replica suspects the primary early | Only after requests that waive the lease, which those of 0.1.0 never do |
+| The row cache loader stores rows of a snapshot | `CacheRow` checks write bounds, entries and compact locks under the shard's mutex |
+| A repeated lookup uses the buffer of its read | File identity, offset and size match, and table files are immutable |
+| Memtable prefetches check no version | A split stores the children before the count |
+| A lock passes to a waiter of the same loop | Same mode, no waiting upgrade, at most 16 bypasses |
+| The governor refuses growth | Not that of the log or the engine, and a decision that fails does so with 08006 |
+| A voter discards its engine after asking the others | Intent, answers and the discard run on one executor |
+| A hold for a restore point expires | The commit that passes it invalidates the point, and so does a new epoch |
+
+Unchecked: a gid such as `2027_01_15` looks like an XA id. A role's rollback still counts in a group that has no branch of that gid.
+
+Three fault tests had been corrected. `!IsJoint()` is stricter. `StartLoadOnEqualMachines` keeps its assertions, and excludes slow
+processes and the hold-down, where the expected result differs. The hour of stalls had lost all overlapping pauses; a new test has
+those that keep a majority.

@@ -62,8 +62,13 @@ Result<ExpiryReport> ExpireBackups(const Repository& repository, const Repositor
     RETURN_IF_ERROR(file_system.SyncDirectory(repository.GetBackupsPath()));
     RETURN_IF_ERROR(file_system.Remove(expired_path));
   }
+  // A separate archive can be a repository with older backups of its own.
+  ASSIGN_OR_RETURN(const std::vector<BackupDirectory> archive_backups, archive.ListBackups());
+  LogIndex first_needed_index = description.end_position.index;
+  if (!archive_backups.empty())
+    first_needed_index = std::min(first_needed_index, archive_backups.front().GetEndIndex());
   ASSIGN_OR_RETURN(report.archive_file_count,
-                   archive.GetArchive().RemoveFilesBefore(description.end_position.index));
+                   archive.GetArchive().RemoveFilesBefore(first_needed_index));
   return report;
 }
 

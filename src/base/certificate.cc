@@ -29,6 +29,11 @@ std::string GetText(const BioPointer& buffer) {
   return {bytes, size_bytes};
 }
 
+std::unique_ptr<X509, decltype(&X509_free)> ParseDerCertificate(std::string_view certificate_der) {
+  const auto* bytes = reinterpret_cast<const unsigned char*>(certificate_der.data());
+  return {d2i_X509(nullptr, &bytes, static_cast<long>(certificate_der.size())), X509_free};
+}
+
 }  // namespace
 
 Result<SelfSignedCertificate> GenerateSelfSignedCertificate(const std::string& common_name,
@@ -59,9 +64,7 @@ Result<SelfSignedCertificate> GenerateSelfSignedCertificate(const std::string& c
 }
 
 std::string ComputeChannelBindingHash(std::string_view certificate_der) {
-  const auto* bytes = reinterpret_cast<const unsigned char*>(certificate_der.data());
-  const std::unique_ptr<X509, decltype(&X509_free)> certificate(
-      d2i_X509(nullptr, &bytes, static_cast<long>(certificate_der.size())), X509_free);
+  const auto certificate = ParseDerCertificate(certificate_der);
   if (!certificate) return "";
   int digest_id = NID_undef;
   X509_get_signature_info(certificate.get(), &digest_id, nullptr, nullptr, nullptr);
@@ -72,6 +75,11 @@ std::string ComputeChannelBindingHash(std::string_view certificate_der) {
   if (digest == nullptr || X509_digest(certificate.get(), digest, hash, &size_bytes) != 1)
     return "";
   return {hash, hash + size_bytes};
+}
+
+int ComputeKeySecurityBitCount(std::string_view certificate_der) {
+  const auto certificate = ParseDerCertificate(certificate_der);
+  return certificate ? EVP_PKEY_get_security_bits(X509_get0_pubkey(certificate.get())) : 0;
 }
 
 Status MakeOpenSslError(StatusCode code, std::string_view operation) {

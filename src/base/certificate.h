@@ -21,6 +21,9 @@ Result<SelfSignedCertificate> GenerateSelfSignedCertificate(const std::string& c
 // signature algorithm defines none.
 std::string ComputeChannelBindingHash(std::string_view certificate_der);
 
+// Returns the strength of the public key of a certificate in DER format; 0 if it is unknown.
+int ComputeKeySecurityBitCount(std::string_view certificate_der);
+
 // Describes and clears the calling thread's OpenSSL error queue: "cannot <operation>: <reason>".
 Status MakeOpenSslError(StatusCode code, std::string_view operation);
 

@@ -4,6 +4,7 @@
 
 #include <gmock/gmock.h>
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 
 #include <array>
 #include <optional>
@@ -53,6 +54,27 @@ class TlsStreamTest : public ::testing::Test {
     std::string path = directory_.GetChildPath(name);
     EXPECT_OK(
         WriteSyncedFile(GetPosixFileSystem(), path, identity.key_pem + identity.certificate_pem));
+    return path;
+  }
+
+  // Writes a certificate with `key_usage` that is signed by its own key, and that key.
+  std::string WriteRsaIdentity(size_t key_bit_count, const char* key_usage) {
+    const std::unique_ptr<BIO, decltype(&BIO_free)> input(BIO_new_file(identity_path_.c_str(), "r"),
+                                                          BIO_free);
+    const std::unique_ptr<X509, decltype(&X509_free)> certificate(
+        PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr), X509_free);
+    const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(
+        EVP_PKEY_Q_keygen(nullptr, nullptr, "RSA", key_bit_count), EVP_PKEY_free);
+    const std::unique_ptr<X509_EXTENSION, decltype(&X509_EXTENSION_free)> extension(
+        X509V3_EXT_conf_nid(nullptr, nullptr, NID_key_usage, key_usage), X509_EXTENSION_free);
+    X509_add_ext(certificate.get(), extension.get(), -1);
+    X509_set_pubkey(certificate.get(), key.get());
+    X509_sign(certificate.get(), key.get(), EVP_sha256());
+    std::string path = directory_.GetChildPath("rsa.pem");
+    const std::unique_ptr<BIO, decltype(&BIO_free)> output(BIO_new_file(path.c_str(), "w"),
+                                                           BIO_free);
+    PEM_write_bio_PrivateKey(output.get(), key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+    PEM_write_bio_X509(output.get(), certificate.get());
     return path;
   }
 
@@ -196,6 +218,38 @@ TEST_F(TlsStreamTest, ClientVerifiesTheRootAndTheHost) {
   const auto foreign_context =
       GetValueOrAbort(TlsContext::CreateForClient(WriteIdentity("other.pem")));
   EXPECT_THAT(RunTlsHandshake(*context_, *foreign_context).ToString(), is_rejection);
+}
+
+TEST_F(TlsStreamTest, KeyUsageDoesNotLowerTheProtocolVersion) {
+  for (const char* key_usage : {"keyEncipherment", "keyCertSign"}) {
+    const std::string path = WriteRsaIdentity(2048, key_usage);
+    context_ = GetValueOrAbort(TlsContext::CreateForServer(path, path));
+    ASSERT_OK(Connect()) << key_usage;
+    EXPECT_EQ(SSL_version(client_.get()), TLS1_3_VERSION) << key_usage;
+  }
+}
+
+TEST_F(TlsStreamTest, ServerAndVerifyingClientRefuseASmallKey) {
+  for (const size_t key_bit_count : {1024, 2048}) {
+    const std::string path = WriteRsaIdentity(key_bit_count, "digitalSignature");
+    EXPECT_EQ(TlsContext::CreateForServer(path, path).IsOk(), key_bit_count == 2048);
+
+    const std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> server_context(
+        SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
+    SSL_CTX_set_security_level(server_context.get(), 0);
+    ASSERT_EQ(SSL_CTX_use_certificate_chain_file(server_context.get(), path.c_str()), 1);
+    ASSERT_EQ(SSL_CTX_use_PrivateKey_file(server_context.get(), path.c_str(), SSL_FILETYPE_PEM), 1);
+    const std::unique_ptr<SSL, decltype(&SSL_free)> server(SSL_new(server_context.get()), SSL_free);
+    auto sockets = CreateSocketPair();
+    SSL_set_fd(server.get(), sockets[0].Get());
+    SocketStream client(std::move(sockets[1]));
+    ASSERT_OK(
+        client.StartTls(*GetValueOrAbort(TlsContext::CreateForClient(path)), TlsRole::kClient));
+    ASSERT_OK(client.ContinueHandshake());
+    SSL_accept(server.get());
+    const Result<bool> is_complete = client.ContinueHandshake();
+    EXPECT_EQ(is_complete.IsOk() && *is_complete, key_bit_count == 2048);
+  }
 }
 
 TEST_F(TlsStreamTest, PeersRequireTheSameCertificate) {

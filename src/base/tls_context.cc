@@ -12,7 +12,12 @@
 namespace tallydb {
 namespace {
 
-constexpr std::string_view kBasePriorities = "NORMAL:-VERS-ALL:+VERS-TLS1.3:+VERS-TLS1.2";
+// The profile requires kMinimumSecurityBitCount of each key in a verified chain. As in OpenSSL, a
+// server's key usage does not select the key exchange, which would lose forward secrecy.
+constexpr std::string_view kBasePriorities =
+    "NORMAL:-VERS-ALL:+VERS-TLS1.3:+VERS-TLS1.2:"
+    "%PROFILE_MEDIUM:%DEBUG_ALLOW_KEY_USAGE_VIOLATIONS";
+constexpr int kMinimumSecurityBitCount = 112;
 
 struct TlsGroupName {
   const char* name;
@@ -78,6 +83,11 @@ Result<std::shared_ptr<TlsContext>> TlsContext::CreateForServer(const std::strin
       context->SetIdentity(certificate_pem, key_pem,
                            fmt::format(R"(the TLS certificate "{}" with the private key "{}")",
                                        certificate_path, key_path)));
+  if (ComputeKeySecurityBitCount(context->GetCertificate()) < kMinimumSecurityBitCount) {
+    return MakeError(StatusCode::kConfigFileError,
+                     "the key of the TLS certificate \"{}\" is too small: RSA needs 2048 bits",
+                     certificate_path);
+  }
   context->certificate_hash_ = ComputeChannelBindingHash(context->GetCertificate());
   return context;
 }

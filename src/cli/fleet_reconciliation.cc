@@ -19,12 +19,31 @@ namespace {
 using Snapshots = std::vector<std::unique_ptr<EngineSnapshot>>;
 using Payments = std::map<std::string, std::vector<PaymentBranch>>;  // By payment id.
 
+// Returns the size of "FORMAT_GLOBALID_", where FORMAT is an integer, or 0 if `gid` is no XA id.
+size_t GetXaPrefixSize(std::string_view gid) {
+  const size_t format_size = gid.find_first_not_of("-0123456789");
+  if (format_size == 0 || format_size == std::string_view::npos || gid[format_size] != '_')
+    return 0;
+  const size_t separator_offset = gid.find('_', format_size + 1);
+  return separator_offset == std::string_view::npos ? 0 : separator_offset + 1;
+}
+
 // The id is a prefix of `gid`, and ascends with it.
 std::string GetPaymentId(const std::string& gid, const ReconciliationOptions& options) {
-  const size_t separator_offset = gid.find('_', gid.find('_') + 1);
-  return options.matches_xa_ids && separator_offset != std::string::npos
-             ? gid.substr(0, separator_offset + 1)
-             : gid;
+  const size_t prefix_size = options.matches_xa_ids ? GetXaPrefixSize(gid) : 0;
+  return prefix_size == 0 ? gid : gid.substr(0, prefix_size);
+}
+
+// A role's rollback of a gid that it did not prepare says nothing about another role's branch.
+void EraseForeignRollbacks(std::vector<PaymentBranch>& branches) {
+  if (std::ranges::none_of(branches, &PaymentBranch::is_role_rollback)) return;
+  std::erase_if(branches, [all_branches = branches](const PaymentBranch& branch) {
+    return branch.is_role_rollback &&
+           std::ranges::any_of(all_branches, [&](const PaymentBranch& other) {
+             return !other.is_role_rollback && other.group_index == branch.group_index &&
+                    other.gid == branch.gid;
+           });
+  });
 }
 
 bool HasDecision(const std::vector<PaymentBranch>& branches, std::optional<Decision> decision) {
@@ -67,7 +86,9 @@ Status VisitDecidedBranches(
     ASSIGN_OR_RETURN(const OutcomeInfo outcome,
                      DecodeOutcomeRow(cursors[index]->GetKey(), cursors[index]->GetValue()));
     next_branches.emplace(GetPaymentId(outcome.gid, options),
-                          PaymentBranch{index, outcome.gid, outcome.decision, outcome.decided_at});
+                          PaymentBranch{index, outcome.gid, outcome.decision, outcome.decided_at,
+                                        cursors[index]->GetKey().size() >
+                                            kKeyspacePrefixSizeBytes + outcome.gid.size()});
     return MakeOkStatus();
   };
   for (const auto& snapshot : snapshots) {
@@ -81,6 +102,7 @@ Status VisitDecidedBranches(
       branches.push_back(std::move(next_branches.extract(next_branches.begin()).mapped()));
       RETURN_IF_ERROR(advance(branches.back().group_index));
     }
+    EraseForeignRollbacks(branches);
     visit(id, branches);
   }
   return MakeOkStatus();
@@ -170,8 +192,12 @@ Result<std::vector<PaymentReport>> ReconcileFleet(const Topology& topology,
   }
   std::vector<PaymentReport> reports;
   for (auto& [id, branches] : payments) {
+    EraseForeignRollbacks(branches);
     const PaymentState state = ClassifyPayment(branches, options.maximum_age.value_or(retention));
-    reports.push_back({std::move(branches), state, ChooseDecision(state, options)});
+    // The other branches of a gid in another format are unknown.
+    const bool is_matched = !options.matches_xa_ids || GetXaPrefixSize(id) > 0;
+    reports.push_back(
+        {std::move(branches), state, is_matched ? ChooseDecision(state, options) : std::nullopt});
   }
   RETURN_IF_ERROR(RunForEachGroup(topology, [&](size_t index) {
     return ApplyDecisions(topology.groups[index], index, primaries[index]->report.sql_address,

@@ -27,6 +27,7 @@ struct PaymentBranch {
   std::string gid;
   std::optional<Decision> decision;  // Empty while it is prepared.
   WallTime time;                     // Of the decision, or else of the prepare.
+  bool is_role_rollback = false;     // Of an unknown gid; it binds only the role that sent it.
 };
 
 enum class PaymentState : uint8_t {

@@ -26,6 +26,7 @@ struct ReadView {
   // decreases, and never exceeds applied_index.
   LogIndex catalog_index{};
   GroupFormat group_format = kLatestGroupFormat;
+  Epoch applied_epoch{};  // Of the entry at applied_index.
 };
 
 // Identifies the staged write set of a large transaction. Never reused in a replica group.

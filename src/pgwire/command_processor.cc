@@ -276,7 +276,8 @@ void CommandProcessor::SendCommandComplete(std::string_view tag) {
   std::string& output = stream_.GetOutput();
   AppendMessageHeader(output, BackendType::kCommandComplete, tag.size() + 1);
   output.append(tag).push_back('\0');
-  if (!session_->HasOpenTransaction()) tentative_output_offset_ = output.size();
+  // COMMIT AND CHAIN has opened the next transaction already.
+  if (tag == "COMMIT" || !session_->HasOpenTransaction()) tentative_output_offset_ = output.size();
 }
 
 void CommandProcessor::SendNotice(sql::NoticeSeverity severity, const ErrorFields& fields) {

@@ -157,6 +157,12 @@ TEST_F(WireServerTest, DiscardsOnlyTheRepliesOfTheTransactionThatAStepDownAborts
   EXPECT_EQ(client.ReadTranscript(), "CE(08006)$");
 }
 
+TEST_F(WireServerTest, KeepsTheReplyOfAChainedCommit) {
+  RawClient client = LogIn();
+  client.Send(EncodeQuery("refused commit after chain"));
+  EXPECT_EQ(client.ReadTranscript(), "CE(08006)$");
+}
+
 TEST_F(WireServerTest, SendsEarlierRepliesWhileLaterStatementWaits) {
   RawClient client = LogIn();
   client.Send(EncodeQuery("commit") + EncodeQuery("block"));

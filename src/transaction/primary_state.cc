@@ -171,7 +171,8 @@ Status PrimaryState::ConfirmEpoch() {
 
 Result<std::shared_ptr<const ReadView>> PrimaryState::GetReadView() const {
   std::shared_ptr<const ReadView> view = commit_service.GetReadView();
-  if (!view || publications.IsStopped()) return MakeStepDownError();
+  // A view of a later epoch can precede the report of the step-down, and contradicts the row cache.
+  if (!view || view->applied_epoch > epoch || publications.IsStopped()) return MakeStepDownError();
   return view;
 }
 

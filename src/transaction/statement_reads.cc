@@ -167,7 +167,6 @@ Result<bool> StatementScope::ReadCommittedRow(const ReadView& view, std::string_
     return ReadEngineRow(*view.snapshot, key, value);
   }
   RowTable& rows = connection_.GetPrimary().rows;
-  // The cache is not valid for a view of a later epoch, but then no reply passes the barrier.
   const RowPresence presence = rows.ReadAtIndex(key, view.applied_index, value);
   if (presence != RowPresence::kUnknown) return presence == RowPresence::kPresent;
   ASSIGN_OR_RETURN(const bool is_present, ReadEngineRow(*view.snapshot, key, value));

@@ -239,3 +239,20 @@ def test_repository_is_verified_and_expired_without_a_node(start_archiving_group
     invert_middle_byte(max(repository.glob("backups/*/engine/MANIFEST-*")))
     assert run_command("expire", "--keep", 1, check=False).returncode == 1
     assert len(list(repository.glob("backups/0*"))) == 2
+
+
+def test_expiry_keeps_the_entries_that_the_backups_of_a_separate_archive_need(
+    start_archiving_group, repository, tmp_path
+):
+    group, second_repository = start_archiving_group(), tmp_path / "second"
+    first_index = create_backup(group.nodes[0], repository)["index"]
+    with group.connect() as connection:
+        for number in range(3):
+            wait_until_archived(repository, commit_event(connection, number))
+    create_backup(group.nodes[0], second_repository)
+    group.stop()
+
+    run_tallydb("repository", "expire", "--repository", second_repository, "--archive", repository,
+                "--keep", 1)
+    report = json.loads(run_tallydb("repository", "verify", "--repository", repository, "--json").stdout)
+    assert report["first_index"] == first_index

@@ -191,3 +191,28 @@ def test_reconciliation_reports_and_commits_but_does_not_roll_back(tmp_path, mat
             0, {**expected, make_gid("p1"): ("partly committed", "committed")})
         assert fleet.reconcile("--match", matching_rule) == (
             1, {**expected, make_gid("p3"): ("opposite decisions", "none")})
+
+
+def test_xa_matching_does_not_decide_other_gids(tmp_path):
+    with Fleet(tmp_path / "live", ["a"]) as fleet:
+        fleet.create()
+        for gid in ("pay_eu_1", "pay_eu_2"):
+            fleet.execute("wallets", make_prepare(gid))
+        fleet.execute("wallets", "COMMIT PREPARED 'pay_eu_1'")
+        assert fleet.reconcile("--match", "xa", "--after-restore") == (0, {"pay_eu_2": ("undecided", "none")})
+
+
+def test_rollback_of_another_role_is_no_opposite_decision(tmp_path):
+    with Fleet(tmp_path / "live", ["a"]) as fleet:
+        fleet.create()
+        fleet.execute("wallets", "CREATE ROLE other LOGIN PASSWORD 'secret'")
+        with psycopg.connect(host=MACHINES["a"], port=fleet.get_port("wallets"), dbname="tallydb",
+                             user="other", password="secret", autocommit=True) as connection:
+            with contextlib.suppress(psycopg.errors.UndefinedObject):
+                connection.execute("ROLLBACK PREPARED 'p'")
+        for name in GROUP_NAMES:
+            fleet.execute(name, make_prepare("p"))
+        assert fleet.reconcile("--match", "gid") == (0, {"p": ("undecided", "none")})
+        fleet.execute("wallets", "COMMIT PREPARED 'p'")
+        assert fleet.reconcile("--match", "gid", "--commit") == (0, {"p": ("partly committed", "committed")})
+        assert fleet.reconcile("--match", "gid") == (0, {})

@@ -12,6 +12,8 @@ target_link_libraries(simulator PRIVATE
 add_test(NAME simulator COMMAND simulator --seed-count 500 --job-count 2 --require-coverage)
 add_test(NAME simulator_determinism COMMAND simulator --seed-count 20 --job-count 1 --run-twice)
 add_test(NAME simulator_long COMMAND simulator --seed-count 100000 --require-coverage)
+add_test(NAME simulator_bug_patterns
+  COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run_planted_bugs.py --check-only)
 add_test(NAME simulator_planted_bugs COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run_planted_bugs.py)
 set_tests_properties(simulator_long simulator_planted_bugs PROPERTIES
   LABELS long RUN_SERIAL ON TIMEOUT 43200)

@@ -71,10 +71,13 @@ def main() -> int:
     parser.add_argument("--simulator", choices=["simulator", "transaction_simulator"], default="simulator")
     parser.add_argument("--seed-count", type=int, default=20_000)
     parser.add_argument("--job-count", type=int, default=os.cpu_count())
+    parser.add_argument("--check-only", action="store_true", help="only check that each pattern matches")
     arguments = parser.parse_args()
     bugs = load_bugs(arguments.simulator, arguments.names)
     for bug in bugs:
         bug.modify_source((REPOSITORY_DIRECTORY / bug.path).read_text())
+    if arguments.check_only:
+        return 0
 
     missed_count = 0
     with tempfile.TemporaryDirectory(prefix="tallydb-planted-bugs-") as directory_name:

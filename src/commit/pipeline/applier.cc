@@ -300,8 +300,8 @@ Status Applier::PublishBatch() {
   if (context_.is_rebuilding && batch_end_.index >= batch_commit_index_)
     context_.is_rebuilding = false;
   if (effects_.changes_catalog || is_first_publication) catalog_index_ = batch_end_.index;
-  const auto view = std::make_shared<const ReadView>(
-      ReadView{engine_.TakeSnapshot(), batch_end_.index, catalog_index_, group_format});
+  const auto view = std::make_shared<const ReadView>(ReadView{
+      engine_.TakeSnapshot(), batch_end_.index, catalog_index_, group_format, batch_end_.epoch});
   if (effects_.is_comparison_point) RetainComparisonView(view);
   context_.publisher.PublishView(view, batch_end_.epoch);
   context_.sequencer.HandlePublication(batch_end_);

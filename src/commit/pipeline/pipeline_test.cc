@@ -120,6 +120,13 @@ TEST_F(PipelineTest, ConfirmsTheEpochAndHoldsALeaseWithAMajority) {
   EXPECT_TRUE(GetNode(primary).HasLease(epoch));
 }
 
+TEST_F(PipelineTest, ViewsHaveTheEpochOfTheirLastEntry) {
+  const Epoch epoch = GetStatus(StartGroup(4)).epoch;
+  scheduler_.RunFor(5s);
+  for (size_t index = 0; index < 4; ++index)
+    EXPECT_EQ(GetNode(index).GetReadView()->applied_epoch, epoch);
+}
+
 TEST_F(PipelineTest, HoldsNoClockLeaseByDefault) {
   const size_t primary = StartGroup(4);
   EXPECT_FALSE(GetNode(primary).HasLease(GetStatus(primary).epoch));

@@ -86,8 +86,9 @@ class ScriptedSession final : public sql::Session {
       while (!is_canceled_) SleepFor(kPollInterval);
       return MakeError(StatusCode::kQueryCanceled, "canceled");
     }
-    if (text == "refused commit") {
-      connection_.SendCommandComplete("COMMIT");
+    if (text.starts_with("refused commit")) {
+      has_open_transaction_ = text.ends_with("after chain");
+      connection_.SendCommandComplete(has_open_transaction_ ? "COMMIT" : "PREPARE TRANSACTION");
       has_open_transaction_ = true;
       connection_.BeginDataRow().append("uncommitted");
       RETURN_IF_ERROR(connection_.FinishMessage());

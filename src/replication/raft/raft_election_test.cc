@@ -157,6 +157,20 @@ TEST_F(RaftTestGroup, HourOfStallsAndFalseReportsCausesNoElection) {
   EXPECT_EQ(GetRaft(0).GetEpoch(), epoch);
 }
 
+TEST_F(RaftTestGroup, PrimaryStallsDuringThePauseOfAReplicaCauseNoElection) {
+  base_options_.uses_lease = false;
+  StartGroup(4);
+  const Epoch epoch = GetRaft(0).GetEpoch();
+  SeededRandom& random = scheduler_.GetRandom();
+  while (scheduler_.GetElapsedTime() < 20min) {
+    GetNode(1 + random.DrawBelow(3)).GetProcess().Pause(2s);
+    scheduler_.RunFor(random.DrawDuration({}, 2s));
+    GetNode(0).GetProcess().Pause(random.DrawDuration({}, 290ms));
+    scheduler_.RunFor(2500ms);
+  }
+  EXPECT_EQ(GetRaft(0).GetEpoch(), epoch);
+}
+
 TEST_P(RaftElectionTest, StallsThatGrowGraduallyCauseNoElection) {
   base_options_.uses_lease = false;
   StartGroup(4);

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "transaction/primary_state.h"
 #include "transaction/testing/fake_commit_service.h"
 
 namespace tallydb {
@@ -32,6 +33,14 @@ TEST_F(ConfirmationQueueTest, RequestsForOneRoundShareOneCall) {
   service_.FinishConfirmation(MakeOkStatus());
   EXPECT_TRUE(queue_->IsConfirmed(second_round));
   EXPECT_EQ(service_.GetConfirmationCount(), 2);
+}
+
+// The round of a request can be confirmed before the step-down, so the barrier would pass the read.
+TEST_F(ConfirmationQueueTest, FormerPrimaryReadsNoViewOfALaterEpoch) {
+  const PrimaryState primary(service_, GetSystemClock(), Epoch{1}, LogIndex{1}, 1 << 20);
+  EXPECT_TRUE(primary.GetReadView().IsOk());
+  service_.PublishLaterEpochEntry();
+  EXPECT_EQ(primary.GetReadView().GetStatus().GetCode(), StatusCode::kConnectionFailure);
 }
 
 TEST_F(ConfirmationQueueTest, FailedRoundFailsPresentAndLaterWaiters) {

@@ -21,6 +21,14 @@ class FakeCommitService final : public CommitService {
   void SetPaused(bool is_paused);
   // Discards the unpublished records and starts a new epoch in `role`.
   void ChangeRole(NodeRole role);
+  // Publishes an entry of the next epoch, and does not report the step-down yet.
+  void PublishLaterEpochEntry() {
+    const std::lock_guard lock(mutex_);
+    ReadView view = *view_;
+    view.applied_index = view.applied_index + 1;
+    view.applied_epoch = Epoch{ToInteger(epoch_) + 1};
+    view_ = std::make_shared<ReadView>(std::move(view));
+  }
   // Makes Sequence fail with `status`, unless it is OK.
   void SetSequenceError(Status status);
   // Clearing it runs the callbacks of NotifyWhenUnthrottled.
