@@ -43,3 +43,11 @@ stops the whole group. So a node that finds no donor serves its intact rows agai
 
 A second copy of `raft_state` would double the duration of a vote, and after a crash it could be the older one, which is a forgotten vote anyway.
 So a damaged `raft_state` is treated as an old disk. `identity` and `durable_point` have second copies, because their older content is still true.
+
+## What the fault tests found
+
+Failing about 2,300 file operations in turn found nothing. Damaging files found two defects. The scrub forgot a failure when it read the file again, so it
+never confirmed damage in a file of more than one block. And a table file that was truncated while open failed an assertion in RocksDB's readahead buffer.
+
+Repair also hid a planted bug from the simulator: a seed that was never synced was simply seeded again. The simulator now fails if a node reports damage that no
+fault has caused.

@@ -106,6 +106,20 @@ lookups, but its thread-local `SuperVersion` fails an assertion when a second lo
 Futex calls fell from 15% of the server's time to 3%. The loops now do all the work, so their number matters: with four they are 99% busy while a quarter of
 the CPU is idle. Of the server's time, 16% is the kernel's buffered read (page allocation, cgroup charge and the exit to the hypervisor) and 18% is sending replies.
 
+**Wrong guess:** that the read only has to fill the page cache. At 20 GB that version made 1.44-1.46 disk reads per commit against the pool's 1.14-1.29, and was no
+faster (10,000-12,800 against 11,700-12,400). The likely cause is that the second access moves a cold page to the active list, where it displaces filters. The repeated
+lookup now takes the block from the read's buffer. At 10 GB, in three alternating runs of 8 s, the gain of that step alone is within the noise:
+
+| Variant | Commits/s | Reads per commit | Server CPU per commit (µs) |
+|---|---|---|---|
+| Blocking pool, in a build that also lacks other changes | 11,000-11,800 | 1.16-1.21 | 427-457 |
+| io_uring, second read from the page cache | 11,500-14,000 | 1.25-1.44 | 321-421 |
+| io_uring, second read from the buffer | 12,400-13,500 | 1.16-1.42 | 335-382 |
+| The same with 6 event loops | 14,400-15,900 | 1.22-1.38 | 356-406 |
+
+Ribbon filters in the last level, with `optimize_filters_for_memory`, were tried after a full compaction, with 6 event loops. They lowered the reads from 1.22-1.30 to
+1.07-1.16, but gave 18,700-20,900 commits/s against 18,100-23,000. Not adopted; they would help where disk operations, not cores, are the limit.
+
 ## Compaction debt in a bulk load
 
 Eight loaders wrote 300,000 rows/s and left 22 GB on disk for 13 GB of data. RocksDB runs one compaction until level 0 has 14 files
@@ -122,10 +136,6 @@ database that opens in a stall, so a notification now only prompts a query of th
 
 - The ratio to PostgreSQL at 20 GB is 3.6 in alternating runs on two machines, and 2.8 on one machine without alternation. The hosts'
   load moved both servers by more than that difference, so the target of 3 is not reached reliably.
-- Two concurrent bulk deletions stalled the engine once. With one, level 0 peaked at 22 files against a slowdown trigger of 32, so the
-  likely cause is the files that each ingestion adds. Large transactions should wait for level 0 before small commits do; that is not built.
-- A seed raised the p99 of commits to 18 s at 20 GB. I blamed the tunnel's bandwidth, but at 64 MiB/s it was still 4.7 s, so the cause is
-  open. That slower seed also outlasted the 256 MB of retained log, and its repetition filled the disk. Fetching the log during the seed
-  would remove that dependency. On loopback, with warm caches and no memory limit, seeds at the default rate raised the p99 at 40,000/s only
-  to 43 ms, so the tunnel, the memory limit and the cold primary remain as candidates.
+- Two concurrent bulk deletions stalled the engine for 4.3 s, and a seed raised the p99 to 18 s. See [large-transactions.md](large-transactions.md) and
+  [seeding.md](seeding.md).
 - At 20 GB only 15% of the ledger was deleted, because half would have taken an hour.

@@ -137,3 +137,6 @@ One run each, on a loaded 32-core machine:
 | Also apply a write of up to an eighth of a memtable as one atomic batch | 3.6 | Under 0.05 |
 
 **Wrong guess:** that admission alone would do. An ingestion adds about ten files to level 0, so every commit waited for a compaction of the whole base level.
+
+Two bulk deletions beside 5,000 transfers/s had stalled commits for 4.3 s. With admission the slowest commit took 434 ms, because the new check of a staged file's first
+and last key iterated over all its deletions. With a limit on skipped keys it took 104 ms (one run each, 4 cores).
