@@ -4,7 +4,7 @@
 
 The fault suite gives each workload its own tables and its own invariant. It never mixes deferred increments, constraints,
 savepoints, lock modes, isolation levels, prepares, large writes and DDL on the same rows, and an invariant such as a conserved
-sum accepts many wrong replies. The audit (`tests/audit/`) was written by a model session that wrote no product code.
+sum accepts many wrong replies. The audit (`tests/audit/`) was written by a model, independently of the product code.
 
 ## Promises and their checks
 
@@ -15,7 +15,7 @@ sum accepts many wrong replies. The audit (`tests/audit/`) was written by a mode
 | A prepare stays listed and keeps all its locks; decisions are idempotent and fail only with class 08 | P3 | Its locked reads and writes must still hold at `COMMIT PREPARED`, seconds and failovers later: four row modes, unique keys, table, advisory and compact locks, serializable reads. `pg_prepared_xacts` against the log, on replicas too |
 | A replica shows a prefix, and its index never decreases | P4 | Each snapshot read against the model at `tallydb_applied_index()` |
 | The primary shows every acknowledged commit; log order respects real time | P6 | Snapshot indexes and log positions against the acknowledgement times |
-| Only the results of a transaction's own successful writes can depend on a commit that is later lost | DESIGN section 5, `docs/isolation.md` | Every other reply, errors and empty results included, must match a committed state |
+| Only the results of a transaction's own successful writes can depend on a commit that is later lost | `docs/isolation.md` | Every other reply, errors and empty results included, must match a committed state |
 | Deferred increments equal some order of ordinary updates, and keep constraints and conditions | `docs/isolation.md` | The serial replay, with rows drained under other holders |
 | REPEATABLE READ reads one snapshot and loses no update; at SERIALIZABLE the log order is a serial order | `docs/isolation.md` | The replay at the snapshot and at the commit |
 | `CHECK`, unique and foreign keys hold (cascading and deferred too), also under DDL | `docs/sql-schema.md` | SQLite enforces them in the replay |
