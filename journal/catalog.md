@@ -61,3 +61,5 @@ waits. 1,000,000 `nextval` calls took 0.13 to 0.25 s (PostgreSQL: 0.33 to 0.55 s
 PostgreSQL queues every deferred check until commit. Here the check still runs at the end of the statement, and
 only a key that fails it is stored and checked again at commit. A key that passes has its parent locked, so it
 stays valid, and a transaction that writes parents first pays nothing for `DEFERRABLE`.
+
+That was release 0.1.0. The early lock caused deadlocks, so [the design was replaced](row-locking.md#deferred-foreign-keys).

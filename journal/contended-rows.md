@@ -1,5 +1,7 @@
 # Contended rows
 
+This describes release 0.1.0. [Escrow locking](escrow.md) has replaced its deferred updates.
+
 ## Problem
 
 The busiest merchant receives 8.3% of the transfers. If its lock is held for *t* seconds per transfer, the whole server

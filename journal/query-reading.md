@@ -1,6 +1,6 @@
 # An independent reading of the analyzer, the planner and the read operators
 
-The generators passed, but they test only what their authors thought of. So someone who had written none of this code read
+The generators passed, but they test only what their authors thought of. So a model that had written none of this code read
 it, listed what each shortcut assumes, and compared the server with PostgreSQL 15 wherever the code did not check that.
 The reference was the running server, not its source.
 

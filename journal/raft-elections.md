@@ -1,5 +1,7 @@
 # Elections and the lease
 
+This describes release 0.1.0. Without a lease, elections now [start earlier](fast-failover.md).
+
 ## Problem
 
 Commits must resume within 2 s of a primary's failure, and that includes applying up to 0.5 s of

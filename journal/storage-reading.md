@@ -1,6 +1,6 @@
 # An independent reading of storage, Raft and backups
 
-The repair, seeding, membership, handover, archive and change stream code had passed its tests and the simulator. A reader who had written
+The repair, seeding, membership, handover, archive and change stream code had passed its tests and the simulator. A model that had written
 none of it listed each shortcut with its precondition. That gave 13 findings: all but the last have a test that failed before the fix.
 A second pass found nothing.
 

@@ -3,7 +3,7 @@
 **Problem.** Escrow locking, routines, triggers, row identity, the single statement path and partitions were written at the same time.
 Each passed its own tests. The schedule generator used none of the first three, so nothing tested where they meet.
 
-**Method.** A reader who had written none of it read `transaction/`, `pgwire/`, `sql/session/`, `sql/copy/`, the writing half of
+**Method.** A model that had written none of it read `transaction/`, `pgwire/`, `sql/session/`, `sql/copy/`, the writing half of
 `sql/executor/` and `planner/commuting_update` whole, and listed what each shortcut assumes. PostgreSQL's behavior came from running
 about 70 schedules on both servers, not from its source. There were three passes; they found 18, 6 and 1 defects.
 The last finding came from seed 18,104 of the transaction simulator.
