@@ -77,6 +77,12 @@ class TransactionCatalog {
   // Call after DDL. A statement that does not see these writes must not read a new index.
   void SetSchemaWriteCount(uint64_t write_count) { schema_write_count_ = write_count; }
 
+  // True if the transaction has created, truncated or rewritten `table`.
+  bool HasUncommittedKeyspace(const Table& table) const {
+    const Table* committed_table = committed_.catalog->FindTable(table.id);
+    return committed_table == nullptr || committed_table->keyspace != table.keyspace;
+  }
+
   const Changes& GetChanges() const { return changes_; }
   void RestoreChanges(const Changes& changes);
   // Call immediately before Commit or Prepare.

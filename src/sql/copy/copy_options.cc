@@ -40,7 +40,9 @@ class CopyOptionParser {
     RETURN_IF_ERROR(ParseColumnList("force_not_null", is_from_, &Column::force_not_null));
     RETURN_IF_ERROR(ParseColumnList("force_null", is_from_, &Column::force_null));
     RETURN_IF_ERROR(ParseEncoding());
-    TakeOption("freeze");  // It only saves PostgreSQL a later VACUUM.
+    if (const auto* option = TakeOption("freeze")) {
+      ASSIGN_OR_RETURN(result_.has_freeze, GetOptionBoolean(*option));
+    }
     if (!remaining_options_.empty()) {
       return MakeError(StatusCode::kSyntaxError, "option \"{}\" not recognized",
                        remaining_options_.begin()->first);

@@ -21,6 +21,7 @@ struct CopyOptions {
 
   CopyFormat format;
   CopyHeader header = CopyHeader::kAbsent;
+  bool has_freeze = false;
   std::vector<ColumnOptions> columns;
 };
 

@@ -69,6 +69,9 @@ class Modify : public BasicOperator<ModifyPlan> {
     const bool is_delete = modification_.command == CommandKind::kDelete;
     const std::span<Value> new_row = is_delete ? std::span<Value>() : new_row_;
     const TriggerGroup* group = modification_.change_triggers;
+    // A referential action reads the latest rows, which include the writes of its own triggers.
+    if (has_before_triggers_ && modification_.target->reads_latest)
+      write_count = execution_.GetTriggerQueue().GetActionWriteCount();
     ASSIGN_OR_RETURN(bool is_replaced, statement.IsWrittenSince(key, write_count));
     if (group != nullptr && !is_replaced) {
       ASSIGN_OR_RETURN(const bool is_accepted,

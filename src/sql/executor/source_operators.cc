@@ -182,7 +182,9 @@ class StoredRowScan final : public BasicOperator<StoredRowScanPlan> {
     RETURN_IF_ERROR(evaluator_.EvaluateAll(node_.values, &lookup_value));
     if (!node_.values.empty() && lookup_value.IsNull()) return {};
     std::string payload;
-    return node_.source->virtual_table->produce_rows(evaluator_.GetContext(), lookup_value,
+    EvaluationContext context = evaluator_.GetContext();
+    context.statement_catalog = execution_.GetPlan().catalog.get();
+    return node_.source->virtual_table->produce_rows(context, lookup_value,
                                                      [&](std::span<const Value> row) {
                                                        payload.clear();
                                                        AppendRow(payload, row);

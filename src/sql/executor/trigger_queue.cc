@@ -151,6 +151,7 @@ Result<bool> TriggerQueue::HasRow(const Query& query) {
 // A repetition changes no row twice, because an action removes the old key from each row.
 Status TriggerQueue::RunAction(const Query& query) {
   while (true) {
+    action_write_count_ = execution_.GetStatement().GetWriteCount();
     should_restart_query_ = false;
     ASSIGN_OR_RETURN(Operator* const rows, execution_.OpenQuery(query));
     RETURN_IF_ERROR(VisitRows(*rows, MakeOkStatus));

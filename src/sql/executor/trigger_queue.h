@@ -30,6 +30,8 @@ class TriggerQueue {
   Status RunDeferredCheck(const ReferentialTrigger& trigger, Record event);
   // Makes the running trigger query start again after its last row, with a new snapshot.
   void RequestQueryRestart() { should_restart_query_ = true; }
+  // The write count of the transaction when the running referential action began its scan.
+  uint64_t GetActionWriteCount() const { return action_write_count_; }
   void Clear() {
     pending_events_.reset();
     TrimBuffer(child_bytes_);
@@ -57,6 +59,7 @@ class TriggerQueue {
   Arena cast_arena_;
   std::string child_bytes_;
   std::vector<Value> child_row_;
+  uint64_t action_write_count_ = 0;
   bool should_restart_query_ = false;
 };
 

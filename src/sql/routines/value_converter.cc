@@ -6,9 +6,27 @@
 #include "sql/analyzer/statement_builder.h"
 #include "sql/evaluator/evaluator.h"
 #include "sql/types/array.h"
+#include "sql/types/comparison.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {
+namespace {
+
+// For `interval day`, PostgreSQL reads '5' as days if it is the literal of an assignment, and
+// otherwise as seconds, which it drops. `value` is `text` as read with the fields of `target`.
+Status CheckIntervalIsUnambiguous(EvaluationContext& context, const Type& target,
+                                  std::string_view text, const Value& value) {
+  Value plain_value;
+  if (ParseText(context, {TypeId::kInterval}, text, plain_value).IsOk() &&
+      CastValue(context, plain_value, target, CastContext::kAssignment, plain_value).IsOk() &&
+      CompareValues(plain_value, value) == 0) {
+    return {};
+  }
+  return MakeUnsupportedError(fmt::format(
+      "converting \"{}\", which has no unit, to {} in a routine", text, FormatType(target)));
+}
+
+}  // namespace
 
 const Type& GetPlainType(TypeId id) {
   static const auto kTypes = [] {
@@ -111,6 +129,8 @@ Result<Value> ValueConverter::ConvertBaseValue(RoutineHost& host, const Value& v
         return status;
       return MakeChangedTypeError(target);
     }
+    if (target.id == TypeId::kInterval && target.modifier != kNoTypeModifier)
+      RETURN_IF_ERROR(CheckIntervalIsUnambiguous(context, target, text, result));
     RETURN_IF_ERROR(CheckNestedDomains(host, result, target));
   }
   return result;

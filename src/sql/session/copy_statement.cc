@@ -179,6 +179,16 @@ class RowImporter {
   std::vector<Value> values_;
 };
 
+// FREEZE has PostgreSQL's preconditions and no effect, because no row needs a VACUUM.
+Status CheckCanFreeze(const TransactionCatalog& catalog, const Table& table) {
+  if (table.IsPartitioned()) return MakeUnsupportedError("COPY FREEZE on a partitioned table");
+  if (catalog.HasUncommittedKeyspace(table)) return MakeOkStatus();
+  return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                   "cannot perform COPY FREEZE because table \"{}\" was not created or truncated "
+                   "in the current transaction",
+                   table.name);
+}
+
 Result<uint64_t> CopyFromClient(SessionContext& context, ActiveStatement& copy,
                                 const PgQuery__CopyStmt& statement) {
   RETURN_IF_ERROR(context.GetBlock().CheckWritable("COPY FROM"));
@@ -194,6 +204,8 @@ Result<uint64_t> CopyFromClient(SessionContext& context, ActiveStatement& copy,
     if (!is_current) continue;
     copy.SetUsedTables(inserter->GetTables());
     RETURN_IF_ERROR(context.GetConnection().BeginCopyIn(target.column_indexes.size()));
+    if (options.has_freeze)
+      RETURN_IF_ERROR(CheckCanFreeze(context.GetTransactionCatalog(), *target.table));
     ASSIGN_OR_RETURN(const uint64_t row_count,
                      RowImporter(context, target, options, *inserter).ImportRows());
     RETURN_IF_ERROR(inserter->Finish());

@@ -17,6 +17,14 @@ Status CheckResultIsUnchanged(const CompiledStatement& plan,
   return error;
 }
 
+// Returns true if `catalog` has the search path of `plan` and its definition of every used table.
+bool HasSameTables(const CompiledStatement& plan, const Catalog& catalog) {
+  return plan.catalog->GetSearchPath() == catalog.GetSearchPath() &&
+         std::ranges::all_of(plan.tables, [&](const TableUse& use) {
+           return catalog.FindTable(use.table->id) == use.table;
+         });
+}
+
 // Returns the query that determines the parameter types of a utility statement, or nullptr.
 const ParseNode* FindParameterizedQuery(const ParseNode& statement) {
   if (statement.node_case != PG_QUERY__NODE__NODE_DECLARE_CURSOR_STMT &&
@@ -52,20 +60,27 @@ void PreparedStatement::Reset(ParsedStatementPointer parsed) {
   if (parsed == parsed_ && !(plan_ && plan_->has_context_literals)) return;
   parsed_ = std::move(parsed);
   plan_.reset();
+  literal_context_.reset();
 }
 
 Status PreparedStatement::UpdatePlan(SessionContext& context) {
   const std::shared_ptr<const Catalog>& catalog = context.GetTransactionCatalog().Get();
   if (plan_ && plan_->catalog == catalog) return MakeOkStatus();
-  ASSIGN_OR_RETURN(auto plan, parsed_->GetPlan(catalog, context.GetEvaluationContext()));
+  // DDL on other tables must not change the value of a literal.
+  const EvaluationContext& literal_context = literal_context_ && HasSameTables(*plan_, *catalog)
+                                                 ? *literal_context_
+                                                 : context.GetEvaluationContext();
+  ASSIGN_OR_RETURN(auto plan, parsed_->GetPlan(catalog, literal_context));
   if (has_fixed_types_) {
     if (plan->parameter_types != plan_->parameter_types) {
-      ASSIGN_OR_RETURN(plan,
-                       CompileStatement(parsed_->GetNode(), parsed_->GetTree(), catalog,
-                                        plan_->parameter_types, &context.GetEvaluationContext()));
+      ASSIGN_OR_RETURN(plan, CompileStatement(parsed_->GetNode(), parsed_->GetTree(), catalog,
+                                              plan_->parameter_types, &literal_context));
     }
     RETURN_IF_ERROR(CheckResultIsUnchanged(*plan, *plan_));
   }
+  literal_context_ = plan->has_context_literals
+                         ? std::make_shared<const EvaluationContext>(literal_context)
+                         : nullptr;
   plan_ = std::move(plan);
   authorized_role_id_ = kNoObjectId;
   return MakeOkStatus();

@@ -56,6 +56,8 @@ class PreparedStatement {
   std::shared_ptr<EvictableStatement> evictable_;  // From the first Unload on.
   std::vector<Type> declared_types_;               // Of a utility statement.
   std::shared_ptr<const CompiledStatement> plan_;
+  // The context in which `plan_` has read literals such as 'today'. Null if it has none.
+  std::shared_ptr<const EvaluationContext> literal_context_;
   int64_t creation_timestamp_ = 0;
   bool is_from_sql_ = false;
   bool has_fixed_types_ = false;

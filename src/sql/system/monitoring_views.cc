@@ -17,7 +17,7 @@ void ProducePreparedTransactions(RowWriter& writer) {
   auto transactions = writer.GetSystemState().ListPreparedTransactions();
   if (!transactions.IsOk()) return writer.SetError(std::move(transactions).GetStatus());
   for (const SystemState::PreparedTransaction& transaction : *transactions) {
-    const bool has_owner = writer.GetCatalog().FindRole(transaction.owner) != nullptr;
+    const bool has_owner = writer.GetCurrentCatalog().FindRole(transaction.owner) != nullptr;
     writer.AddRow({transaction.gid, transaction.prepare_time,
                    has_owner ? Cell(transaction.owner) : std::nullopt,
                    writer.GetContext().session->GetDatabaseName()});
@@ -80,7 +80,7 @@ std::string FormatKey(std::string_view key) {
 
 // A key consists of column values, so it needs the SELECT privilege. `table` can be null.
 bool CanReadKeys(RowWriter& writer, const Table* table) {
-  const Catalog& catalog = writer.GetCatalog();
+  const Catalog& catalog = writer.GetCurrentCatalog();
   const Role* role = catalog.FindRole(writer.GetContext().session->GetUserName());
   return table != nullptr && role != nullptr &&
          (catalog.GetPrivileges(role->id, table->access) & kPrivilegeSelect) != 0;
@@ -93,7 +93,7 @@ Value MakeDurationValue(RowWriter& writer, Duration duration) {
 
 void ProduceLockWaits(RowWriter& writer) {
   for (const SystemState::LockWait& wait : writer.GetSystemState().ListLockWaits()) {
-    const auto [table, relation] = FindKeyOwner(writer.GetCatalog(), wait.key);
+    const auto [table, relation] = FindKeyOwner(writer.GetCurrentCatalog(), wait.key);
     writer.AddRow({wait.process_id, relation,
                    CanReadKeys(writer, table) ? FormatKey(wait.key) : Cell(std::nullopt),
                    MakeDurationValue(writer, wait.wait_duration), wait.blocking_process_id,
@@ -105,7 +105,7 @@ void ProduceLocks(RowWriter& writer) {
   constexpr const char* kModeNames[] = {
       "AccessShareLock", "RowShareLock",          "RowExclusiveLock", "ShareUpdateExclusiveLock",
       "ShareLock",       "ShareRowExclusiveLock", "ExclusiveLock",    "AccessExclusiveLock"};
-  const Catalog& catalog = writer.GetCatalog();
+  const Catalog& catalog = writer.GetCurrentCatalog();
   for (const LockInfo& lock : writer.GetSystemState().ListLocks()) {
     const auto add_row = [&](const char* kind, const Cell& relation, const Cell& class_id,
                              const Cell& object_id, const Cell& part) {
@@ -134,8 +134,8 @@ void ProduceLocks(RowWriter& writer) {
 
 void ProduceLockContention(RowWriter& writer) {
   for (const LockContentionInfo& info : writer.GetSystemState().ListLockContention()) {
-    KeyOwner owner = FindKeyOwner(writer.GetCatalog(), info.key);
-    if (const Table* table = writer.GetCatalog().FindTable(info.table_id))
+    KeyOwner owner = FindKeyOwner(writer.GetCurrentCatalog(), info.key);
+    if (const Table* table = writer.GetCurrentCatalog().FindTable(info.table_id))
       owner = {table, table->name};
     if (owner.table == nullptr) continue;
     const bool is_row = info.key.size() > kKeyspacePrefixSizeBytes;

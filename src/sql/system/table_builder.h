@@ -45,7 +45,12 @@ class RowWriter {
             VirtualTable::RowConsumer consume);
 
   EvaluationContext& GetContext() const { return context_; }
-  const Catalog& GetCatalog() const { return context_.session->GetCatalog(); }
+  // Omits DDL that has run since the statement began, as a snapshot does.
+  const Catalog& GetCatalog() const {
+    return context_.statement_catalog != nullptr ? *context_.statement_catalog
+                                                 : GetCurrentCatalog();
+  }
+  const Catalog& GetCurrentCatalog() const { return context_.session->GetCatalog(); }
   SystemState& GetSystemState() const { return context_.session->GetSystemState(); }
   const Value& GetLookupValue() const { return lookup_value_; }
   Arena& GetArena() { return arena_; }  // Lives until the end of the scan.

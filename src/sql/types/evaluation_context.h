@@ -9,6 +9,7 @@
 
 namespace tallydb::sql {
 
+class Catalog;
 class SessionServices;  // session_services.h
 
 // The state that casts, functions and text conversions read. The session fills it per statement.
@@ -22,6 +23,8 @@ struct EvaluationContext {
   Collation collation = Collation::kDefault;  // Of the current call.
   // A long call fails with kQueryCanceled, and the planner leaves it to the execution.
   bool is_folding_constants = false;
+  // In a scan of a system table: the catalog with which the statement began.
+  const Catalog* statement_catalog = nullptr;
 };
 
 }  // namespace tallydb::sql

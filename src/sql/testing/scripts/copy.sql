@@ -69,3 +69,22 @@ COPY t TO STDOUT (QUOTE '"');
 > ERROR 0A000
 COPY t TO STDOUT (colour 'red');
 > ERROR 42601
+
+-- FREEZE requires a table that the transaction has created or truncated.
+BEGIN;
+CREATE TABLE frozen (id int);
+COPY frozen FROM STDIN (FREEZE);
+< 1
+COMMIT;
+COPY frozen FROM STDIN (FREEZE);
+< 2
+> ERROR 55000
+COPY frozen FROM STDIN (FREEZE off);
+< 3
+BEGIN;
+TRUNCATE frozen;
+COPY frozen FROM STDIN (FREEZE on);
+< 4
+COMMIT;
+SELECT id FROM frozen;
+> 4

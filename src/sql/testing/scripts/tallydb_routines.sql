@@ -66,3 +66,8 @@ SELECT sum(replace_itself(i)) FROM generate_series(1, 2) i;
 CREATE FUNCTION make_record() RETURNS record LANGUAGE sql AS 'SELECT 1 AS x, 2 AS y';
 SELECT to_json(make_record());
 > ERROR 0A000
+
+-- PostgreSQL reads this text as seconds, and stores a zero interval.
+DO $$ DECLARE term interval day := '5'; BEGIN END $$;
+> ERROR 0A000
+DO $$ DECLARE term interval day := '5 days 3 hours'; BEGIN ASSERT term = interval '5' day; END $$;
