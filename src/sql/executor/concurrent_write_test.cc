@@ -195,8 +195,8 @@ TEST_F(ConcurrentWriteTest, NoUpdateIsLostWhileThePrimaryKeyKeepsChanging) {
         "UPDATE accounts SET balance = balance + 1 WHERE code = 'b'",
         "UPDATE accounts SET balance = balance + 1 WHERE code = 'b' AND balance > 0",
         "UPDATE accounts SET balance = balance + 1 WHERE balance >= 200",
-        "INSERT INTO accounts AS a VALUES (9, 'b') ON CONFLICT (code)"
-        " DO UPDATE SET balance = a.balance + 1"}) {
+        ("INSERT INTO accounts AS a VALUES (9, 'b') ON CONFLICT (code)"
+         " DO UPDATE SET balance = a.balance + 1")}) {
     threads.emplace_back([&, text] {
       TestClient client(node_);
       for (int index = 0; index < kRepetitionCount; ++index) EXPECT_OK(client.Query(text).error);
