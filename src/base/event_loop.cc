@@ -18,6 +18,7 @@ thread_local EventLoop* current_loop = nullptr;
 
 constexpr int kMaximumEventCount = 128;
 constexpr int kLowPriorityTaskCountPerPoll = 8;
+constexpr int kMaximumHandoffCountPerPoll = 64;
 // Covers the peer connections of a replica group.
 constexpr int kMaximumSerialDescriptorCount = 20;
 constexpr size_t kMaximumPriorityHandlerCount = 4;
@@ -48,6 +49,8 @@ struct EventLoop::State {
   uint64_t timer_count = 0;
   int watched_count = 0;
   std::vector<std::pair<IoHandler*, MonotonicTime>> priority_handlers;  // With end times.
+  bool has_posted_handoff = false;
+  int handoff_count = 0;  // Since the last poll.
   bool has_worked = false;
   int poll_credit = 0;
   MonotonicTime idle_start_time;
@@ -105,6 +108,11 @@ void EventLoop::PostAfter(Duration delay, Task task) {
 
 void EventLoop::PostAfterPoll(Task task) { state_->after_poll_tasks.push_back(std::move(task)); }
 
+void EventLoop::PostHandoff(Task task) {
+  Post(std::move(task));
+  state_->has_posted_handoff = true;
+}
+
 void EventLoop::PostLowPriority(Task task) {
   state_->low_priority_tasks.push_back(std::move(task));
 }
@@ -157,8 +165,17 @@ void EventLoop::RunPostedTasks() {
     state_->has_posted_tasks.store(false, std::memory_order_relaxed);
   }
   state_->has_worked = true;
+  state_->has_posted_handoff = false;
   for (Task& task : state_->running_tasks) task();
   state_->running_tasks.clear();
+}
+
+void EventLoop::RunPostedTasksAndHandoffs() {
+  RunPostedTasks();
+  while (state_->has_posted_handoff && state_->handoff_count < kMaximumHandoffCountPerPoll) {
+    ++state_->handoff_count;
+    RunPostedTasks();
+  }
 }
 
 void EventLoop::RunLowPriorityTasks() {
@@ -193,7 +210,7 @@ void EventLoop::EndPriority(IoHandler& handler) {
 }
 
 void EventLoop::RunUrgentWork() {
-  RunPostedTasks();
+  RunPostedTasksAndHandoffs();
   auto& handlers = state_->priority_handlers;
   if (handlers.empty()) return;
   const MonotonicTime now = GetSystemMonotonicTime();
@@ -201,7 +218,7 @@ void EventLoop::RunUrgentWork() {
   // A handler can add and remove elements.
   for (size_t index = 0; index < handlers.size(); ++index) {
     handlers[index].first->HandleIoEvents(EPOLLIN);
-    RunPostedTasks();  // The next holder of a lock that the handler has released.
+    RunPostedTasksAndHandoffs();  // The next holder of a lock that the handler has released.
   }
 }
 
@@ -250,6 +267,7 @@ void EventLoop::PollAndDispatch() {
   state.event_count = epoll_wait(state.epoll_descriptor, state.events.data(), kMaximumEventCount,
                                  GetPollTimeoutMs());
   state.is_sleeping.store(false, std::memory_order_relaxed);
+  state.handoff_count = 0;
   state.has_worked |= state.event_count > 0;
   if (busy_poll_duration_ > Duration::zero()) state.poll_end_time = GetSystemMonotonicTime();
 

@@ -49,6 +49,9 @@ class EventLoop final : public FiberScheduler {
 
   void PostAfterPoll(Task task) override;
 
+  // Consecutive handoffs run without I/O events between them, up to a limit for each poll.
+  void PostHandoff(Task task) override;
+
   // Runs such tasks in order, only a few after each poll, so that a backlog of them does not delay
   // I/O events.
   void PostLowPriority(Task task);
@@ -70,6 +73,7 @@ class EventLoop final : public FiberScheduler {
   struct State;
   void Run();
   void RunPostedTasks();
+  void RunPostedTasksAndHandoffs();
   void RunUrgentWork();
   bool PollForSerialCommit();
   int GetPollTimeoutMs();

@@ -47,5 +47,24 @@ TEST(EventLoopTest, LowPriorityTaskRunsWhileOtherWorkNeverEnds) {
   EXPECT_TRUE(has_run);
 }
 
+TEST(EventLoopTest, ConsecutiveHandoffsPrecedeOtherWorkWithoutStarvingIt) {
+  std::latch finished(1);
+  int handoff_count = 0;
+  bool has_other_task_run = false;
+  std::function<void()> repeat_handoff;
+  EventLoop loop("test");
+  repeat_handoff = [&] {
+    if (has_other_task_run) return finished.count_down();
+    ++handoff_count;
+    loop.PostHandoff(repeat_handoff);
+  };
+  loop.Post([&] {
+    loop.PostLowPriority(repeat_handoff);
+    loop.PostLowPriority([&] { has_other_task_run = true; });
+  });
+  finished.wait();
+  EXPECT_EQ(handoff_count, 66);  // The first task, one ordinary posted task, and the limit of 64.
+}
+
 }  // namespace
 }  // namespace tallydb

@@ -317,12 +317,17 @@ bool Waiter::WaitInThread(MonotonicTime deadline) {
   return state_.exchange(kIdle) == kSignaled;
 }
 
-void Waiter::Signal() {
+void Waiter::Signal(bool is_handoff) {
   const uint32_t previous_state = state_.exchange(kSignaled);
   if (previous_state == kFiberWaiting) {
     // Only the posted task can resume the fiber now, so the object is still alive.
     Fiber* fiber = fiber_;
-    fiber->GetScheduler().Post([fiber] { fiber->Resume(); });
+    const auto resume_fiber = [fiber] { fiber->Resume(); };
+    if (is_handoff && &fiber->GetScheduler() == current_scheduler) {
+      current_scheduler->PostHandoff(resume_fiber);
+    } else {
+      fiber->GetScheduler().Post(resume_fiber);
+    }
   } else if (previous_state == kThreadWaiting) {
     // The kernel uses the address only as a key.
     syscall(SYS_futex, &state_, FUTEX_WAKE_PRIVATE, 1);

@@ -62,7 +62,8 @@ class Waiter {
   // Consumes a signal and returns true, or returns false at `deadline`.
   bool Wait(MonotonicTime deadline = kNoDeadline);
   // Thread-safe. Never runs the waiting fiber inline.
-  void Signal();
+  // `is_handoff` means that the waiter now holds a lock; see FiberScheduler::PostHandoff.
+  void Signal(bool is_handoff = false);
 
  private:
   bool WaitInFiber(MonotonicTime deadline);

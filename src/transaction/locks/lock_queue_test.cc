@@ -50,5 +50,10 @@ TEST_F(LockQueueTest, LongQueuePassesOverItsFirstWaiterSixteenTimes) {
   EXPECT_TRUE(std::ranges::is_sorted(grants));
 }
 
+TEST_F(LockQueueTest, BypassLimitGrowsWithTheQueueUpToItsMaximum) {
+  const std::vector<int> grants = ListGrants(700);
+  EXPECT_EQ(std::ranges::find(grants, 0) - grants.begin(), 64);
+}
+
 }  // namespace
 }  // namespace tallydb

@@ -55,13 +55,15 @@ RowLock::LoopQueue& GetCurrentLoopQueue(RowLock& lock) {
 // A handoff within one event loop needs no wakeup (journal/transaction-scheduling.md). Moves the
 // first waiter of the calling loop to the front of a long queue, within limits that keep it fair.
 void PreferLocalWaiter(RowLock& lock) {
-  constexpr uint32_t kMinimumWaiterCount = 32;
-  constexpr int kMaximumBypassCount = 16;
+  constexpr int kMinimumWaiterCount = 32;
+  constexpr int kWaiterCountPerBypass = 8;
+  constexpr int kMinimumBypassLimit = 16;
+  constexpr int kMaximumBypassLimit = 64;
   RowLockAttempt& first = lock.waiters.front();
-  if (lock.waiter_counts[std::countr_zero(first.mode)] < kMinimumWaiterCount ||
-      first.bypass_count == kMaximumBypassCount) {
-    return;
-  }
+  const auto waiter_count = static_cast<int>(lock.waiter_counts[std::countr_zero(first.mode)]);
+  const int bypass_limit =
+      std::clamp(waiter_count / kWaiterCountPerBypass, kMinimumBypassLimit, kMaximumBypassLimit);
+  if (waiter_count < kMinimumWaiterCount || first.bypass_count >= bypass_limit) return;
   auto& local_waiters = GetCurrentLoopQueue(lock).waiters;
   if (local_waiters.empty()) return;
   RowLockAttempt& waiter = local_waiters.front();

@@ -93,7 +93,7 @@ class alignas(64) RowShard {
     if (granted_connections_.empty()) return mutex.Unlock();
     const auto connections = std::exchange(granted_connections_, {});
     mutex.Unlock();
-    for (const auto& connection : connections) connection->GetWaiter().Signal();
+    for (const auto& connection : connections) connection->GetWaiter().Signal(/*is_handoff=*/true);
   }
 
   // Calls `visit(owner, modes)` for each compact lock on the key with `hash`.
