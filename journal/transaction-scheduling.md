@@ -49,7 +49,7 @@ first round had CPU steal. Each row includes the previous one.
 | 14 client threads instead of 8 | 53,689; 68,451; 72,609 | |
 
 I expected 85,000/s from removing the wakeup. Making it eight times rarer again changed almost nothing, so the rest of the 165 µs per
-holder is not the wakeup. The client's turn between `UPDATE` and `COMMIT` is the likely remainder; it was not traced again.
+holder is not the wakeup. The client's turn between `UPDATE` and `COMMIT` is the likely remainder; [lock-handoff.md](lock-handoff.md) has the later trace.
 
 ## Open transactions first
 
