@@ -60,12 +60,24 @@ def generate_statement(random):
     return expand_template(random, random.choice([update, random.choice(OTHER_STATEMENTS)]), None)
 
 
-def test_reservations_are_invisible_to_one_session(servers, single_node_group, seed):
+def disable_function_plan_cache(postgresql):
+    """Turns the calls of read_total in PostgreSQL's try_transfer into equivalent subqueries.
+
+    A simple PL/pgSQL expression of PostgreSQL 15 keeps the plan of a SQL function until the transaction
+    ends, and fails with 42804 after ALTER COLUMN TYPE.
+    """
+    with postgresql.connect() as connection:
+        (source,) = connection.execute("SELECT pg_get_functiondef('escrow.try_transfer'::regproc)").fetchone()
+        connection.execute(source.replace("read_total()", "(SELECT read_total())"))
+
+
+def test_reservations_are_invisible_to_one_session(servers, single_node_group, postgresql, seed):
     random = Random(seed)
     initial_count = fetch_metrics(single_node_group.nodes[0])["tallydb_reservations_total"]
     for index in range(TRANSACTION_COUNT):
         if index % 4 == 0:
             servers.execute(SCHEMA)
+            disable_function_plan_cache(postgresql)
             with single_node_group.connect() as connection:
                 connection.execute("ALTER TABLE escrow.totals SET (row_locking = 'escrow')")
         servers.execute("BEGIN; SAVEPOINT attempt")
