@@ -72,7 +72,7 @@ key usage without `digitalSignature`, and ignores the common name beside an IP a
 | The row cache loader stores rows of a snapshot | `CacheRow` checks write bounds, entries and compact locks under the shard's mutex |
 | A repeated lookup uses the buffer of its read | File identity, offset and size match, and table files are immutable |
 | Memtable prefetches check no version | A split stores the children before the count |
-| A lock passes to a waiter of the same loop | Same mode, no waiting upgrade, at most 16 bypasses |
+| A lock passes to a waiter of the same loop | Same mode, no waiting upgrade, at most 64 bypasses |
 | The governor refuses growth | Not that of the log or the engine, and a decision that fails does so with 08006 |
 | A voter discards its engine after asking the others | Intent, answers and the discard run on one executor |
 | A hold for a restore point expires | The commit that passes it invalidates the point, and so does a new epoch |
