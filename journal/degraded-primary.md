@@ -53,6 +53,17 @@ A slow, lossy link was checked only in the simulator, because this kernel has no
 - Closing the connections at the step-down is not enough for a pooler: it reconnects at once, through a load balancer
   whose health checks need seconds to notice. Hence the minute in which a refused write closes the connection.
 
+## Pings need flow control
+
+15 of 100,000 simulator seeds missed a liveness limit, 14 of them in groups with a slow process. While the primary asked for
+commit delays, each replica pinged every voter at each heartbeat, answered or not. In the five seeds whose messages were
+counted, a slow node handled about 80 messages per election timeout, 60 of them pings, and its queue grew without bound.
+It still read heartbeats of a dead primary eight election timeouts later, and so did not vote. The backlog also delayed
+commits, which kept the probes active.
+
+A replica now has one unanswered ping per voter, repeats it after five heartbeat intervals, and starts a round at every
+second one. A lower rate alone would only move the threshold.
+
 ## Moved nodes
 
 An election must work before the membership can record new addresses, so every node learns them from the senders of

@@ -46,3 +46,10 @@ installation. The voter now catches up at the start of its seed.
 The first version let each node that lacked space discard its damaged engine as soon as it had a donor. Several nodes with different damaged files could then
 remove the last intact copies of some rows. A committed authorization would serialize that, but it needs a new entry type and a primary. Instead a node sets
 a flag and asks every other voter for its flag. The cost is that a dead voter blocks the discard until it is replaced.
+
+## A seed that is ahead of the log
+
+A checkpoint can hold parts of entries after its index. One simulator seed in 100,000 installed such a copy before those entries had arrived, because the primary
+had just lost its disk. Recovery took the engine as evidence of lost entries, the node stopped voting, and the last of three voters could never be elected.
+Exempting a new seed from that check needs a stored marker, and a vote from a node whose engine is ahead of its log. Instead the installation waits for the entries,
+and the node votes meanwhile. Before `upgrade finalize` a receiver stores no log, so it still installs at once and needs a primary or a donor before it votes.

@@ -320,6 +320,13 @@ Result<bool> PipelineSupervisor::PrepareForSeed(const ExportedCheckpoint& checkp
   return true;
 }
 
+bool PipelineSupervisor::IsMissingEntries(LogPosition position, LogIndex last_index) const {
+  const std::shared_ptr<Pipeline> pipeline = GetPipeline();
+  return pipeline && last_index > position.index &&
+         (!pipeline->HoldsPosition(position) ||
+          pipeline->GetLog().GetLastPosition().index < last_index);
+}
+
 Status PipelineSupervisor::InstallSeed(const ExportedCheckpoint& checkpoint,
                                        LogIndex highest_written_index) {
   return RestartPipeline([&](Pipeline& stopped) {

@@ -50,6 +50,7 @@ class PipelineSupervisor final : private SeedReceiver {
 
   Result<bool> PrepareForSeed(const ExportedCheckpoint& checkpoint,
                               bool is_behind_purge_point) override;
+  bool IsMissingEntries(LogPosition position, LogIndex last_index) const override;
   Status InstallSeed(const ExportedCheckpoint& checkpoint, LogIndex highest_written_index) override;
   Status AdoptEpoch(Epoch epoch);
 

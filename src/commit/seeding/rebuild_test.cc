@@ -74,6 +74,34 @@ TEST_F(RebuildTest, StoresTheLogWhileItCopiesFromAReplica) {
   EXPECT_EQ(status.damage.damaged_file_count, 0);
 }
 
+TEST_F(RebuildTest, KeepsVotingIfThePrimaryFailsWhileTheSeedIsAheadOfTheLog) {
+  options_.log_retention = 0s;
+  options_.engine_sync_interval = 1s;
+  options_.apply_worker_count = 2;
+  const size_t primary = StartGroup(3);
+  const size_t receiver = (primary + 1) % 3;
+  const size_t donor = (primary + 2) % 3;
+  KillNode(receiver);
+  PurgeThrough(primary, GetStatus(primary).last_log_index + 1);
+  scheduler_.RunFor(1s);
+  // The checkpoint of the donor holds half of the next entry.
+  machines_[donor].process->StallExecutor("apply-1", 3s);
+  std::string mutation_list;
+  for (int number = 10; number < 40; ++number)
+    mutation_list += MakePut(std::to_string(number), "1");
+  ASSERT_OK(Commit(primary, {.mutation_list = mutation_list}));
+  scheduler_.RunFor(300ms);
+  ASSERT_OK(OpenNode(receiver));
+  ASSERT_TRUE(RunUntil([&] { return GetStatus(receiver).seed_progress.has_value(); }));
+  ASSERT_LT(GetStatus(receiver).last_log_index, GetStatus(donor).last_log_index);
+  KillNode(primary);
+
+  ASSERT_TRUE(RunUntil([&] { return GetNode(receiver).GetReadView() != nullptr; }));
+  EXPECT_EQ(ReadValue(receiver, "39"), "1");
+  EXPECT_EQ(GetStatus(receiver).statistics.seed_count, 1);
+  EXPECT_OK(CommitPut(WaitForPrimary(), "a", "1"));
+}
+
 TEST_F(RebuildTest, AJoiningNodeBecomesAVoterOnlyAfterItsSeed) {
   const size_t primary = StartGroupWithSlowSeeds(3);
   InitializeMachine(3);

@@ -159,9 +159,30 @@ Status Seeder::StartDownload(const std::string& address, const Result<std::strin
   return MakeOkStatus();
 }
 
-void Seeder::FinishDownload(const ExportedCheckpoint& checkpoint, Status status) {
+void Seeder::FinishDownload(const ExportedCheckpoint& checkpoint, const Status& status) {
+  if (!status.IsOk()) return FinishSeed(status);
+  const Result<LogIndex> highest_written_index = VerifySeed(checkpoint);
+  if (!highest_written_index.IsOk()) return FinishSeed(highest_written_index.GetStatus());
+  InstallAfterEntries(checkpoint, *highest_written_index);
+}
+
+// Recovery takes an engine that is ahead of the log for a loss of entries, and the node stops
+// voting. Without the engine it still votes, and so can elect the primary that sends those entries.
+void Seeder::InstallAfterEntries(const ExportedCheckpoint& checkpoint,
+                                 LogIndex highest_written_index) {
+  if (!stores_log_ ||
+      !receiver_.IsMissingEntries(checkpoint.point.position, highest_written_index)) {
+    return FinishSeed(receiver_.InstallSeed(checkpoint, highest_written_index));
+  }
+  executor_->PostAfter(context_.options.election_timeout / 10,
+                       [this, number = attempt_number_, checkpoint, highest_written_index] {
+                         if (number == attempt_number_)
+                           InstallAfterEntries(checkpoint, highest_written_index);
+                       });
+}
+
+void Seeder::FinishSeed(const Status& status) {
   const FileDownloadProgress progress = download_->GetProgress();
-  if (status.IsOk()) status = VerifyAndInstall(checkpoint);
   StopDownload();
   if (status.IsOk()) {
     ForgetPreviousDonor();
@@ -181,10 +202,11 @@ void Seeder::FinishDownload(const ExportedCheckpoint& checkpoint, Status status)
   AskNextDonor(status);
 }
 
-Status Seeder::VerifyAndInstall(const ExportedCheckpoint& checkpoint) {
+// Returns the highest written index of the seed.
+Result<LogIndex> Seeder::VerifySeed(const ExportedCheckpoint& checkpoint) {
   const CommitEnvironment& environment = context_.environment;
   const std::string directory = context_.directory.GetSeedPath();
-  const Result<LogIndex> highest_written_index =
+  Result<LogIndex> highest_written_index =
       VerifyCheckpointStructure(environment.file_system, environment.engine_factory, directory,
                                 checkpoint.point.position.index);
   if (IsDamage(highest_written_index.GetStatus())) {
@@ -193,8 +215,7 @@ Status Seeder::VerifyAndInstall(const ExportedCheckpoint& checkpoint) {
     RETURN_IF_ERROR(environment.file_system.Remove(directory));
     RETURN_IF_ERROR(CreateDurableDirectory(environment.file_system, directory));
   }
-  RETURN_IF_ERROR(highest_written_index.GetStatus());
-  return receiver_.InstallSeed(checkpoint, *highest_written_index);
+  return highest_written_index;
 }
 
 void Seeder::ForgetPreviousDonor() {

@@ -27,6 +27,8 @@ class SeedReceiver {
   // Precedes the download of `checkpoint`. Returns whether the node stores the log meanwhile.
   virtual Result<bool> PrepareForSeed(const CommitNode::ExportedCheckpoint& checkpoint,
                                       bool is_behind_purge_point) = 0;
+  // True if the log has yet to receive the entries after `position`, up to `last_index`.
+  virtual bool IsMissingEntries(LogPosition position, LogIndex last_index) const = 0;
   // The seed directory holds the verified `checkpoint`, with rows up to `highest_written_index`.
   virtual Status InstallSeed(const CommitNode::ExportedCheckpoint& checkpoint,
                              LogIndex highest_written_index) = 0;
@@ -58,8 +60,10 @@ class Seeder {
   void ChooseDonors(const Result<std::string>& response);
   void AskNextDonor(const Status& previous_error);
   Status StartDownload(const std::string& address, const Result<std::string>& response);
-  void FinishDownload(const ExportedCheckpoint& checkpoint, Status status);
-  Status VerifyAndInstall(const ExportedCheckpoint& checkpoint);
+  void FinishDownload(const ExportedCheckpoint& checkpoint, const Status& status);
+  Result<LogIndex> VerifySeed(const ExportedCheckpoint& checkpoint);
+  void InstallAfterEntries(const ExportedCheckpoint& checkpoint, LogIndex highest_written_index);
+  void FinishSeed(const Status& status);
   void ForgetPreviousDonor();
   void StopDownload();
   void AbandonAttempt(const Status& error);

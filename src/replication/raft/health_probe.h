@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include "replication/raft/raft_context.h"
@@ -21,11 +22,19 @@ class HealthProbe {
   void HandlePing(const wire::Message& message);
 
  private:
+  struct PendingPing {
+    uint64_t round = 0;
+    MonotonicTime retransmission_time;
+  };
+
+  void SendPings();
+
   RaftContext& context_;
   MonotonicTime end_time_;
   MonotonicTime ping_time_;
   uint64_t round_ = 0;
   absl::btree_set<NodeId> respondent_ids_;
+  absl::btree_map<NodeId, PendingPing> pending_pings_;  // The last ping to a voter, until answered.
 };
 
 }  // namespace tallydb

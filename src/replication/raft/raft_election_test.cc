@@ -56,6 +56,17 @@ TEST_P(RaftElectionTest, ReplacesPrimaryThatSendsButDoesNotReceive) {
   EXPECT_TRUE(WaitUntilOtherPrimary(1500ms));
 }
 
+TEST_P(RaftElectionTest, HealthProbesDoNotDelayTheVoteOfASlowReplica) {
+  StartGroup(4);
+  GetNode(3).GetProcess().SetTaskDelay("transport", 30ms);
+  for (Duration elapsed{}; elapsed < 60s; elapsed += 100ms) {
+    GetRaft(0).HandlePipelineStall();
+    scheduler_.RunFor(100ms);
+  }
+  StopNodes({0});
+  EXPECT_TRUE(WaitUntilOtherPrimary(3s));
+}
+
 TEST_P(RaftElectionTest, IsolatedPrimaryStepsDown) {
   StartGroup(4);
   network_.IsolateAddress(GetAddress(0));
