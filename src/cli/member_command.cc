@@ -17,9 +17,8 @@ struct MemberOptions {
   bool prints_json = false;
 };
 
-// Returns the primary's entry for the node once it has `role`, serves reads and has replaced any
-// earlier member at its address. The timeout starts
-// again whenever the node makes progress.
+// Returns the primary's entry for the node once it has `role`, serves reads and has replaced its
+// predecessor. The timeout starts again whenever the node makes progress.
 Result<MemberReport> WaitForMember(const AdminTarget& target, MemberRole role, Duration timeout) {
   ProgressPrinter progress;
   uint64_t last_progress = 0;
@@ -31,7 +30,9 @@ Result<MemberReport> WaitForMember(const AdminTarget& target, MemberRole role, D
                      target.client.WaitForPrimary(target.group_addresses, timeout));
     Result<MemberReport> member = SelectMember(target, primary, std::to_string(node->node_id));
     const bool has_predecessor =
-        std::ranges::count(primary.members, node->peer_address, &MemberReport::peer_address) > 1;
+        std::ranges::count(primary.members, node->peer_address, &MemberReport::peer_address) > 1 ||
+        std::ranges::count(primary.members, GetMemberRoleName(MemberRole::kLeavingVoter),
+                           &MemberReport::role) > 0;
     if (member.IsOk() && !has_predecessor && member->role == GetMemberRoleName(role) &&
         node->role != kUnavailableRoleName) {
       return member;
