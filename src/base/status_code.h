@@ -125,6 +125,7 @@ enum class StatusCode : uint64_t {
   kObjectInUse = PackSqlState("55006"),
   kCantChangeRuntimeParameter = PackSqlState("55P02"),
   kLockNotAvailable = PackSqlState("55P03"),
+  kUnsafeNewEnumValueUsage = PackSqlState("55P04"),
   kQueryCanceled = PackSqlState("57014"),
   kAdminShutdown = PackSqlState("57P01"),
   kCannotConnectNow = PackSqlState("57P03"),

@@ -143,6 +143,23 @@ def test_scan_reads_the_partitions_of_its_snapshot(single_node_group, connection
     assert rows == [(0,), (1,)]
 
 
+@pytest.mark.parametrize("level", ["READ COMMITTED", "REPEATABLE READ"])
+@pytest.mark.parametrize("command", ["DROP TABLE", "ALTER TABLE entries DETACH PARTITION"])
+def test_locking_scan_fails_on_a_removed_partition(single_node_group, connection, command, level):
+    connection.execute("CREATE TABLE entries (day int) PARTITION BY RANGE (day)")
+    for day in range(2):
+        create_partition(connection, day)
+    connection.execute("INSERT INTO entries VALUES (0), (1)")
+    with single_node_group.connect() as reader:
+        reader.execute(f"BEGIN ISOLATION LEVEL {level}")
+        reader.execute("DECLARE scan CURSOR FOR SELECT day FROM entries FOR UPDATE")
+        assert query_value(reader, "FETCH scan") == 0
+        connection.execute(f"{command} entries_1")
+        with pytest.raises(psycopg.errors.SerializationFailure, match="removal of a partition"):
+            reader.execute("FETCH ALL scan")
+    connection.execute("DROP TABLE IF EXISTS entries_1")
+
+
 def test_retention_example_of_the_manual(single_node_group):
     manual = (pathlib.Path(__file__).parents[2] / "docs/partitioning.md").read_text()
     definitions, rotation = manual.split("```sql")[1].split("```")[0].split("\nCALL")

@@ -124,6 +124,7 @@ Status AlterEnum(SchemaEditor& editor, const PgQuery__AlterEnumStmt& statement) 
     if (statement.new_val_is_after) ++index;
   }
   RETURN_IF_ERROR(InsertLabel(editor, type, index, statement.new_val));
+  type.labels[index].is_uncommitted = true;
   editor.Put(std::move(type));
   return MakeOkStatus();
 }

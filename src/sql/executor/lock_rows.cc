@@ -323,9 +323,9 @@ Result<LockRows::Outcome> LockRows::LockLatestRow(const Source& source,
                                                   const RowLockRequest& request, LockedRow& row) {
   StatementScope& statement = execution_.GetStatement();
   row.moved_key.clear();
-  ASSIGN_OR_RETURN(
-      const LockedRowState state,
-      statement.LockRow(evaluator_.GetSlot(source.key_slot).GetBytes(), request, row.value));
+  const std::string_view key = evaluator_.GetSlot(source.key_slot).GetBytes();
+  RETURN_IF_ERROR(execution_.GetTriggerQueue().CheckActionRow(key));
+  ASSIGN_OR_RETURN(const LockedRowState state, statement.LockRow(key, request, row.value));
   if (state == LockedRowState::kAbsent) {
     if (statement.GetIsolationLevel() != IsolationLevel::kReadCommitted) {
       return statement.ReportConcurrentWrite(/*is_present=*/false);

@@ -89,7 +89,8 @@ class PartitionScan final : public BasicOperator<TableScanPlan> {
     return {};
   }
 
-  // Returns the definition to read, or null if the partition has been dropped or detached.
+  // Returns the definition to read, or null if the partition has been dropped or detached. A
+  // locking scan then fails, because it cannot lock the rows of its snapshot.
   Result<const std::shared_ptr<const Table>*> LockAndFindPartition(ObjectId id) {
     StatementScope& statement = execution_.GetStatement();
     const TableLockMode mode =
@@ -102,6 +103,12 @@ class PartitionScan final : public BasicOperator<TableScanPlan> {
     if (old_catalog != nullptr && (partition != nullptr || !needs_current_rows) &&
         old_catalog->FindTable(id) != nullptr)
       return &old_catalog->GetTables().at(id);
+    if (partition == nullptr && source_.lock && reads_snapshot_) {
+      return MakeError(
+          StatusCode::kSerializationFailure,
+          "could not serialize access due to concurrent removal of a partition of \"{}\"",
+          table_.name);
+    }
     if (partition == nullptr) return nullptr;
     TransactionCatalog& catalog = *execution_.GetEnvironment().catalog;
     if (reads_snapshot_) RETURN_IF_ERROR(catalog.CheckSnapshotCoversTable(statement, id));

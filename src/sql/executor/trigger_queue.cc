@@ -7,6 +7,7 @@
 #include "sql/executor/constraint_checks.h"
 #include "sql/executor/deferred_checks.h"
 #include "sql/executor/execution.h"
+#include "sql/executor/lock_rows.h"
 #include "sql/types/comparison.h"
 #include "sql/types/row_codec.h"
 #include "sql/types/session_services.h"
@@ -160,6 +161,15 @@ Status TriggerQueue::RunAction(const Query& query) {
   }
 }
 
+Status TriggerQueue::CheckActionRow(std::string_view row_key, size_t matched_column_count) {
+  if (action_foreign_key_ == nullptr ||
+      matched_column_count < action_foreign_key_->column_indexes.size())
+    return {};
+  StatementScope& statement = execution_.GetStatement();
+  ASSIGN_OR_RETURN(const bool is_written, statement.IsWrittenSince(row_key, action_write_count_));
+  return is_written ? CheckRepeatedWrite(statement, row_key) : MakeOkStatus();
+}
+
 // A later write that has changed the row's foreign key or primary key has its own event.
 Result<bool> TriggerQueue::IsStillReferencing(const ReferentialTrigger& trigger,
                                               std::string_view row_key) {
@@ -199,7 +209,12 @@ Status TriggerQueue::HandleRemovedKey(const ReferentialTrigger& trigger) {
   if (trigger.action != nullptr) {
     // The child's defaults, checks and BEFORE triggers must not get the privileges of the parent's
     // writer.
-    const auto run_action = [&] { return RunAction(*trigger.action); };
+    const auto run_action = [&] {
+      action_foreign_key_ = trigger.foreign_key;
+      Status status = RunAction(*trigger.action);
+      action_foreign_key_ = nullptr;
+      return status;
+    };
     SessionServices* session = execution_.GetEvaluator().GetContext().session;
     RETURN_IF_ERROR(session != nullptr ? session->GetRoutineCaller().RunAsRole(
                                              trigger.child_table->access.owner_id, run_action)

@@ -32,6 +32,9 @@ class TriggerQueue {
   void RequestQueryRestart() { should_restart_query_ = true; }
   // The write count of the transaction when the running referential action began its scan.
   uint64_t GetActionWriteCount() const { return action_write_count_; }
+  // Call for a row that a scan has reached and that matched `matched_column_count` columns of the
+  // foreign key. Fails with 27000 if the running action must write it and a trigger already has.
+  Status CheckActionRow(std::string_view row_key, size_t matched_column_count = SIZE_MAX);
   void Clear() {
     pending_events_.reset();
     TrimBuffer(child_bytes_);
@@ -59,6 +62,7 @@ class TriggerQueue {
   Arena cast_arena_;
   std::string child_bytes_;
   std::vector<Value> child_row_;
+  const ForeignKey* action_foreign_key_ = nullptr;  // Null unless an action is running.
   uint64_t action_write_count_ = 0;
   bool should_restart_query_ = false;
 };

@@ -124,9 +124,8 @@ Result<Value> ValueConverter::ConvertBaseValue(RoutineHost& host, const Value& v
     const std::string_view text = arena_.CopyBytes(FormatValue(value, context));
     if (Status status = ParseText(context, target, text, result); !status.IsOk()) {
       const std::optional<Type> current_type = host.GetCatalog()->FindType(GetTypeOid(target));
-      if (!target.descriptor || !current_type ||
-          !ParseText(context, *current_type, text, result).IsOk())
-        return status;
+      if (!target.descriptor || !current_type) return status;
+      RETURN_IF_ERROR(ParseText(context, *current_type, text, result));
       return MakeChangedTypeError(target);
     }
     if (target.id == TypeId::kInterval && target.modifier != kNoTypeModifier)

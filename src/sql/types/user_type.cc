@@ -106,6 +106,11 @@ Status ParseEnum(const Type& type, std::string_view text, Arena& arena, Value& r
     return MakeError(StatusCode::kInvalidTextRepresentation,
                      "invalid input value for enum {}: \"{}\"", FormatType(base), text);
   }
+  if (label->is_uncommitted) {
+    return MakeError(StatusCode::kUnsafeNewEnumValueUsage,
+                     "unsafe use of new value \"{}\" of enum type {}", text, FormatType(base))
+        .WithDetail("A new enum value can be used only after its transaction has committed.");
+  }
   result = Value::MakeBytes(TypeId::kEnum, arena.CopyBytes(label->sort_key + '\0' + label->name));
   return MakeOkStatus();
 }

@@ -22,7 +22,8 @@ struct Field {
 struct EnumLabel {
   Oid id = 0;
   std::string name;
-  std::string sort_key;  // Orders the labels of one type bytewise, and never changes.
+  std::string sort_key;         // Orders the labels of one type bytewise, and never changes.
+  bool is_uncommitted = false;  // Set by ADD VALUE, and not stored.
 };
 
 // Immutable once a Type refers to it.

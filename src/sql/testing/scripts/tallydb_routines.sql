@@ -31,7 +31,7 @@ CREATE TYPE entry_state AS ENUM ('open');
 CREATE TABLE entries (a int, b int, state entry_state);
 DO $$ DECLARE r record; BEGIN
   BEGIN
-    ALTER TYPE entry_state ADD VALUE 'held';
+    ALTER TYPE entry_state RENAME VALUE 'open' TO 'held';
     SELECT 'held'::entry_state AS state INTO r;
     RAISE 'failure';
   EXCEPTION WHEN raise_exception THEN INSERT INTO entries (state) VALUES (r.state);
@@ -44,6 +44,14 @@ DO $$ DECLARE s entry_state := 'open'; BEGIN
 END $$;
 > ERROR 0A000
 DO $$ DECLARE s entry_state; BEGIN ALTER TYPE entry_state ADD VALUE 'held'; s := 'held'; END $$;
+> ERROR 55P04
+CREATE TYPE card_state AS ENUM ('open');
+DO $$ DECLARE s card_state; BEGIN
+  ALTER TYPE card_state ADD VALUE 'held';
+  COMMIT;
+  PERFORM FROM entries;
+  s := 'held';
+END $$;
 > ERROR 0A000
 DO $$ DECLARE r entries := (1, 2, NULL); BEGIN
   ALTER TABLE entries DROP a, ADD c text;
