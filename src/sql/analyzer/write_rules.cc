@@ -280,6 +280,13 @@ Result<Query*> MakeUnlockedParentLookup(StatementBuilder& builder,
   return query;
 }
 
+bool NeedsUnchangedKeyCheck(const ForeignKey& key, const Table& parent) {
+  return !key.is_validated || std::ranges::any_of(parent.triggers, [](const Trigger& trigger) {
+    return trigger.is_row_level &&
+           (trigger.HasEvent(TriggerEvent::kUpdate) || trigger.HasEvent(TriggerEvent::kDelete));
+  });
+}
+
 Status AttachWriteRules(StatementBuilder& builder, Query& query) {
   Modification& modification = *query.modification;
   const CommandKind command = modification.command;
@@ -311,7 +318,10 @@ Status AttachWriteRules(StatementBuilder& builder, Query& query) {
       AssignsAny(modification, {&table.partition_column_index, 1}) ||
       (table.primary_key && AssignsAny(modification, table.primary_key->ListColumnIndexes()));
   for (const ForeignKey& key : table.foreign_keys) {
-    if (command != CommandKind::kInsert && !can_move_row &&
+    const bool checks_unchanged_key =
+        command == CommandKind::kUpdate &&
+        NeedsUnchangedKeyCheck(key, *builder.GetCatalog().FindTable(key.parent_table_id));
+    if (command != CommandKind::kInsert && !can_move_row && !checks_unchanged_key &&
         !AssignsAny(modification, key.column_indexes))
       continue;
     ASSIGN_OR_RETURN(modification.triggers.emplace_back(), GetChildTrigger(builder, table, key));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/analyzer/write_rules.h"
 #include "sql/executor/constraint_checks.h"
 #include "sql/types/row_codec.h"
 
@@ -23,6 +24,11 @@ bool ReadsAssignedColumn(const WriteRules& rules, const ExpressionList& values,
       return ReadsSlotIn(*value, {slot, slot + 1});
     });
   });
+}
+
+bool ChecksUnchangedKey(const ReferentialTrigger* trigger) {
+  return trigger->IsOnChild() &&
+         NeedsUnchangedKeyCheck(*trigger->foreign_key, *trigger->parent_table);
 }
 
 }  // namespace
@@ -108,8 +114,13 @@ Status TableWriter::Update(std::string_view key, RowView old_row, RowView new_ro
   }
   value_.clear();
   AppendRow(value_, new_row);
+  bool is_own_row = false;
+  if (std::ranges::any_of(triggers_, ChecksUnchangedKey)) {
+    ASSIGN_OR_RETURN(is_own_row, execution_.GetStatement().IsWrittenSince(key, 0));
+  }
   RETURN_IF_ERROR(execution_.GetStatement().Put(key, value_));
-  return QueueTriggers(key, old_row, new_row);
+  return QueueTriggers(key, old_row, new_row,
+                       is_own_row ? OwnRowChange::kUpdate : OwnRowChange::kNone);
 }
 
 Status TableWriter::Move(std::string_view key, RowView old_row, RowView new_row,
@@ -119,7 +130,8 @@ Status TableWriter::Move(std::string_view key, RowView old_row, RowView new_row,
   execution_.GetStatement().RecordRowRemoval(key, destination.key_);
   RETURN_IF_ERROR(DeleteRowAndEntries(key, old_row));
   RETURN_IF_ERROR(destination.InsertRowAndEntries(new_row));
-  return QueueTriggers(destination.key_, old_row, new_row, is_own_row);
+  return QueueTriggers(destination.key_, old_row, new_row,
+                       is_own_row ? OwnRowChange::kMove : OwnRowChange::kNone);
 }
 
 Status TableWriter::Delete(std::string_view key, RowView row) {
@@ -231,10 +243,12 @@ Status TableWriter::MakeDuplicateError(const Index& index, RowView row) {
 }
 
 Status TableWriter::QueueTriggers(std::string_view key, RowView old_row, RowView new_row,
-                                  bool is_moved_own_row) {
+                                  OwnRowChange own_row_change) {
   for (const ReferentialTrigger* trigger : triggers_) {
-    // A pending check would not find the row under its new key, so it is checked as a new row.
-    const bool is_new_child = is_moved_own_row && trigger->IsOnChild();
+    // A pending check would not find a moved row under its new key, so it is checked as a new row.
+    const bool is_new_child =
+        (own_row_change == OwnRowChange::kMove && trigger->IsOnChild()) ||
+        (own_row_change == OwnRowChange::kUpdate && ChecksUnchangedKey(trigger));
     RETURN_IF_ERROR(execution_.GetTriggerQueue().Add(*trigger, key,
                                                      is_new_child ? RowView() : old_row, new_row));
   }

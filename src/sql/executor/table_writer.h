@@ -64,9 +64,11 @@ class TableWriter {
   // that key afterwards.
   Result<bool> IsDuplicateFinal(const Index& index);
   Status MakeDuplicateError(const Index& index, RowView row);
+  // What the write does to a row that the transaction has written before.
+  enum class OwnRowChange : uint8_t { kNone, kUpdate, kMove };
   // `old_row` is empty for an insert, and `new_row` for a delete.
   Status QueueTriggers(std::string_view key, RowView old_row, RowView new_row,
-                       bool is_moved_own_row = false);
+                       OwnRowChange own_row_change = OwnRowChange::kNone);
 
   Execution& execution_;
   const WriteRules& rules_;
