@@ -44,6 +44,22 @@ stops the whole group. So a node that finds no donor serves its intact rows agai
 A second copy of `raft_state` would double the duration of a vote, and after a crash it could be the older one, which is a forgotten vote anyway.
 So a damaged `raft_state` is treated as an old disk. `identity` and `durable_point` have second copies, because their older content is still true.
 
+## Unreadable logs
+
+Recovery first took three failed reads and a successful probe of another file as proof of damage, and replaced the log. That guess was wrong: the
+reads take a millisecond, and an outage can affect all nodes. In an audit, about two seconds of `EIO` made three of four voters delete intact logs,
+with about 400 entries after the durable point. No primary could be elected, and only unsynced engine writes still held those commits.
+
+| Option | Result |
+|---|---|
+| Repeat the read for longer | An outage can exceed any timeout |
+| Never discard after a read error | One bad sector needs an operator |
+| Rename the log and restore it later | Needs a merge of two logs, and a rule for clearing `has_lost_entries` |
+| Discard if a primary exists | Three replicas can discard at once, and four voters with one dead have no primary |
+| Discard if a majority of the other voters have complete logs | Chosen. A node refuses while it asks, so enough voters remain for a repair |
+
+The same rule covers `raft_state`. A checksum mismatch needs no permission, because another read returns the same bytes.
+
 ## What the fault tests found
 
 Failing about 2,300 file operations in turn found nothing. Damaging files found two defects. The scrub forgot a failure when it read the file again, so it

@@ -10,6 +10,12 @@ constexpr int kDonorSearchTimeoutFactor = 10;
 
 Status KeepStorage(Pipeline& /*pipeline*/) { return MakeOkStatus(); }
 
+std::vector<std::string> ListOtherVoterAddresses(const NodeContext& context,
+                                                 Membership membership) {
+  std::erase_if(membership.members, [](const Member& member) { return !member.IsVoter(); });
+  return ListPeerAddresses(context, membership);
+}
+
 // Fails unless `pipeline` needs a checkpoint at `position`, and its log can follow it.
 Status CheckCheckpointIsUseful(const NodeContext& context, const Pipeline& pipeline,
                                LogPosition position) {
@@ -55,7 +61,10 @@ PipelineSupervisor::~PipelineSupervisor() {
 
 Status PipelineSupervisor::Start() {
   ASSIGN_OR_RETURN(context_.node_id, context_.directory.ReadNodeId());
-  RETURN_IF_ERROR(OpenPipeline());
+  if (Status status = OpenPipeline(); !status.IsOk()) {
+    if (log_discard_voter_addresses_.empty()) return status;
+    ScheduleReopen(status);
+  }
   executor_->Post([this] {
     seeder_.ScheduleRemoval();
     CheckPeriodically();
@@ -88,9 +97,16 @@ void PipelineSupervisor::FillStatus(CommitNodeStatus& status) const {
   status.last_error = last_error_;
 }
 
-Status PipelineSupervisor::OpenPipeline() {
+Status PipelineSupervisor::OpenPipeline(bool can_discard_unreadable_log) {
   const std::lock_guard opening_lock(opening_mutex_);
-  ASSIGN_OR_RETURN(RecoveredState state, RecoverNode(context_, accepts_damaged_engine_));
+  log_discard_voter_addresses_.clear();
+  const auto can_discard = [&](const Membership& membership) {
+    if (can_discard_unreadable_log) return true;
+    log_discard_voter_addresses_ = ListOtherVoterAddresses(context_, membership);
+    return log_discard_voter_addresses_.empty();  // Recovery refuses to start the only voter.
+  };
+  ASSIGN_OR_RETURN(RecoveredState state,
+                   RecoverNode(context_, accepts_damaged_engine_, can_discard));
   if (!state.storage.has_engine) context_.is_rebuilding = true;
   open_time_ = context_.GetTime();
 
@@ -157,10 +173,34 @@ void PipelineSupervisor::ScheduleReopen(const Status& cause) {
     spdlog::error("the node stops serving and will recover from disk: {}", last_error_);
   }
   lock.unlock();
-  executor_->PostAfter(context_.options.reopen_delay, [this] {
+  executor_->PostAfter(context_.options.reopen_delay, [this] { ReopenPipeline(); });
+}
+
+// A read error can be transient and affect every node. A majority of the other voters intersects
+// every commit quorum, so it can restore this node's log with or without a primary.
+void PipelineSupervisor::ReopenPipeline() {
+  const auto reopen = [this](bool can_discard_unreadable_log) {
     ++reopen_count_;
-    if (const Status status = OpenPipeline(); !status.IsOk()) ScheduleReopen(status);
-  });
+    const Status status = OpenPipeline(can_discard_unreadable_log);
+    if (!status.IsOk()) ScheduleReopen(status);
+  };
+  if (log_discard_voter_addresses_.empty()) return reopen(/*can_discard_unreadable_log=*/false);
+  log_discard_coordinator_.RequestPermission(
+      log_discard_voter_addresses_, (log_discard_voter_addresses_.size() - 1) / 2,
+      [reopen](const Status& permission) { reopen(permission.IsOk()); });
+}
+
+bool PipelineSupervisor::HasCompleteLog() const {
+  const std::shared_ptr<Pipeline> pipeline = GetPipeline();
+  bool is_complete = false;
+  return pipeline && pipeline->GetDriver().HandleInput([&](Raft& raft, MonotonicTime) {
+    is_complete = raft.GetMembership().IsVoter(context_.node_id) && !raft.HasLostEntries();
+  }) && is_complete;
+}
+
+Result<bool> PipelineSupervisor::HasEngineFiles() const {
+  ASSIGN_OR_RETURN(const bool is_discarded, context_.directory.IsWaitingForSeed());
+  return !is_discarded;
 }
 
 void PipelineSupervisor::CheckPeriodically() {
@@ -231,14 +271,13 @@ Status PipelineSupervisor::FreeSpaceForSeed(Pipeline& pipeline) {
     is_discard_refused_ = false;
     return MakeOkStatus();
   }
-  Membership voters;
+  Membership membership;
   if (!pipeline.GetDriver().HandleInput(
-          [&](Raft& raft, MonotonicTime) { voters = raft.GetMembership(); })) {
+          [&](Raft& raft, MonotonicTime) { membership = raft.GetMembership(); })) {
     return MakeOkStatus();
   }
-  std::erase_if(voters.members, [](const Member& member) { return !member.IsVoter(); });
-  discard_coordinator_.RequestPermission(
-      ListPeerAddresses(context_, voters),
+  engine_discard_coordinator_.RequestPermission(
+      ListOtherVoterAddresses(context_, std::move(membership)), /*tolerated_refusal_count=*/0,
       [this](const Status& permission) { HandleDiscardPermission(permission); });
   return MakeOkStatus();
 }

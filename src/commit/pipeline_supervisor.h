@@ -4,6 +4,7 @@
 #include <mutex>
 #include <random>
 #include <string>
+#include <vector>
 
 #include "commit/pipeline/pipeline.h"
 #include "commit/seeding/discard_coordinator.h"
@@ -30,13 +31,16 @@ class PipelineSupervisor final : private SeedReceiver {
   using ExportedCheckpoint = CommitNode::ExportedCheckpoint;
 
   // Except at the start and the end, the remaining methods run on the executor.
-  Status OpenPipeline();
+  Status OpenPipeline(bool can_discard_unreadable_log = false);
   // Returns the stopped pipeline, or nullptr if there was none.
   std::shared_ptr<Pipeline> StopPipeline();
   // Stops the pipeline, passes it to `change_storage`, and opens a new one.
   Status RestartPipeline(absl::FunctionRef<Status(Pipeline&)> change_storage);
   void HandlePipelineFailure(const Status& status);
   void ScheduleReopen(const Status& cause);
+  void ReopenPipeline();
+  bool HasCompleteLog() const;
+  Result<bool> HasEngineFiles() const;
 
   void CheckPeriodically();
   Status RepairEngine(Pipeline& pipeline);
@@ -65,6 +69,8 @@ class PipelineSupervisor final : private SeedReceiver {
   bool is_damage_stored_ = false;
   uint64_t required_seed_space_bytes_ = 0;
   bool is_discard_refused_ = false;  // No seed starts meanwhile, because it would fill the disk.
+  // The other voters, if the last recovery needed their permission to discard an unreadable file.
+  std::vector<std::string> log_discard_voter_addresses_;
   MonotonicTime open_time_;
   MonotonicTime donor_search_start_time_;
   MonotonicTime committed_point_time_;
@@ -77,7 +83,10 @@ class PipelineSupervisor final : private SeedReceiver {
 
   const std::shared_ptr<StoppableExecutor> executor_;
   Seeder seeder_;
-  DiscardCoordinator discard_coordinator_{context_, executor_};
+  DiscardCoordinator engine_discard_coordinator_{context_, executor_, "permit_engine_discard",
+                                                 [this] { return HasEngineFiles(); }};
+  DiscardCoordinator log_discard_coordinator_{context_, executor_, "permit_log_discard",
+                                              [this] { return HasCompleteLog(); }};
 };
 
 }  // namespace tallydb

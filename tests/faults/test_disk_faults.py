@@ -129,3 +129,23 @@ def test_one_error_on_a_random_file_then_a_power_cut(start_fault_group, start_sc
         group.cut_power([node], scenario.generator)
         group.start()
     scenario.finish()
+
+
+def test_group_keeps_its_commits_through_read_errors_on_every_node(start_fault_group):
+    group = start_fault_group()
+    create_account(group)
+    write_balance(group, 1)
+    group.kill()
+    for node in group.nodes:
+        node.disk.cut_power()
+        node.disk.add_rule("fail", ["read"], "*/*")
+        group.launch_node(node)
+    wait_until(
+        lambda: all("log/manifest" in group.get_output_path(node).read_text() for node in group.nodes),
+        "every node reports an unreadable log",
+    )
+    for node in group.nodes:
+        node.disk.clear_rules()
+    group.start()
+    assert read_balances(group) == {1}
+    write_balance(group, 2)

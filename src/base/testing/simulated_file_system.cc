@@ -100,7 +100,10 @@ InodePointer CloneInode(const Inode& source) {
 struct SimulatedFileSystem::State {
   Status InjectFault(FileOperation operation, const std::string& path) const {
     const int error_number = injector ? injector(operation, path) : 0;
-    return error_number == 0 ? MakeOkStatus() : MakeSystemError(error_number, "access", path);
+    if (error_number == 0) return MakeOkStatus();
+    // IsReadError recognizes the operation name "read".
+    return MakeSystemError(error_number, operation == FileOperation::kRead ? "read" : "access",
+                           path);
   }
 
   InodePointer FindInode(const std::string& path) const {

@@ -10,8 +10,10 @@ namespace tallydb {
 namespace {
 
 // Calls `read` until it has no read error. A file is damaged if reading it keeps failing while the
-// disk accepts the write and the read of another file.
-Status RepeatAfterReadErrors(const NodeContext& context, absl::FunctionRef<Status()> read) {
+// disk accepts the write and the read of another file, and `can_report_damage` agrees.
+Status RepeatAfterReadErrors(const NodeContext& context,
+                             absl::FunctionRef<bool()> can_report_damage,
+                             absl::FunctionRef<Status()> read) {
   constexpr int kAttemptCount = 3;
   FileSystem& file_system = context.environment.file_system;
   const std::string probe_path = JoinPath(context.directory.GetPath(), "probe.tmp");
@@ -22,6 +24,10 @@ Status RepeatAfterReadErrors(const NodeContext& context, absl::FunctionRef<Statu
     RETURN_IF_ERROR(ReadWholeFile(file_system, probe_path).GetStatus());
     RETURN_IF_ERROR(file_system.Remove(probe_path));
     if (attempt_number == kAttemptCount) {
+      if (!can_report_damage()) {
+        return std::move(status).WithHint(
+            "The file is kept until a majority of the other voters have complete logs.");
+      }
       return {StatusCode::kDataCorrupted, std::string(status.GetMessage())};
     }
   }
@@ -89,9 +95,10 @@ Status MarkEntriesLost(NodeContext& context, Status cause, RecoveredState& state
   return context.directory.WriteRaftState(state.raft_state.persistent_state);
 }
 
-Status ReadOrResetRaftState(NodeContext& context, RecoveredState& state) {
+Status ReadOrResetRaftState(NodeContext& context, absl::FunctionRef<bool()> can_discard,
+                            RecoveredState& state) {
   RaftPersistentState& raft_state = state.raft_state.persistent_state;
-  Status status = RepeatAfterReadErrors(context, [&]() -> Status {
+  Status status = RepeatAfterReadErrors(context, can_discard, [&]() -> Status {
     ASSIGN_OR_RETURN(raft_state, context.directory.ReadRaftState());
     return MakeOkStatus();
   });
@@ -134,7 +141,8 @@ Status OpenEngineUnlessDamaged(NodeContext& context, bool accepts_damaged_engine
   ASSIGN_OR_RETURN(const bool is_waiting_for_seed, directory.IsWaitingForSeed());
   if (!is_waiting_for_seed &&
       (!has_peers || accepts_damaged_engine || !context.damage.HasEngineDamage())) {
-    Status status = RepeatAfterReadErrors(context, [&]() -> Status {
+    const auto can_report_damage = [] { return true; };  // The report removes no file.
+    Status status = RepeatAfterReadErrors(context, can_report_damage, [&]() -> Status {
       if (has_peers && !accepts_damaged_engine) RETURN_IF_ERROR(ReadSuspectFiles(context));
       ASSIGN_OR_RETURN(storage.engine, context.environment.engine_factory.OpenEngine(
                                            directory.GetEnginePath(), EngineOpenMode::kReadWrite));
@@ -150,9 +158,10 @@ Status OpenEngineUnlessDamaged(NodeContext& context, bool accepts_damaged_engine
   return MakeOkStatus();
 }
 
-Status OpenOrRepairLog(NodeContext& context, RecoveredState& state) {
+Status OpenOrRepairLog(NodeContext& context, absl::FunctionRef<bool()> can_discard,
+                       RecoveredState& state) {
   const auto open_log = [&](bool discards_damaged_suffix) {
-    return RepeatAfterReadErrors(context,
+    return RepeatAfterReadErrors(context, can_discard,
                                  [&] { return OpenLog(context, discards_damaged_suffix, state); });
   };
   Status status = open_log(/*discards_damaged_suffix=*/false);
@@ -238,7 +247,9 @@ std::vector<std::string> ListPeerAddresses(const NodeContext& context,
   return addresses;
 }
 
-Result<RecoveredState> RecoverNode(NodeContext& context, bool accepts_damaged_engine) {
+Result<RecoveredState> RecoverNode(
+    NodeContext& context, bool accepts_damaged_engine,
+    absl::FunctionRef<bool(const Membership&)> can_discard_unreadable_file) {
   const DataDirectory& directory = context.directory;
   FileSystem& file_system = context.environment.file_system;
   // After a process crash or a failed sync, a replaced state file can be visible but not durable.
@@ -248,9 +259,12 @@ Result<RecoveredState> RecoverNode(NodeContext& context, bool accepts_damaged_en
 
   RecoveredState state{.prepared_groups = std::make_unique<PreparedGroups>()};
   ASSIGN_OR_RETURN(state.durable_point, directory.ReadDurablePoint());
-  RETURN_IF_ERROR(ReadOrResetRaftState(context, state));
+  const auto can_discard = [&] {
+    return can_discard_unreadable_file(state.durable_point.membership.membership);
+  };
+  RETURN_IF_ERROR(ReadOrResetRaftState(context, can_discard, state));
   RETURN_IF_ERROR(OpenEngineUnlessDamaged(context, accepts_damaged_engine, state));
-  RETURN_IF_ERROR(OpenOrRepairLog(context, state));
+  RETURN_IF_ERROR(OpenOrRepairLog(context, can_discard, state));
   DescribeLog(state);
   RETURN_IF_ERROR(CheckPreparedBranches(state));
   ASSIGN_OR_RETURN(state.staged_ids, state.storage.engine->ListStaged());

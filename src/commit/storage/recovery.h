@@ -29,7 +29,11 @@ struct RecoveredState {
 // has another voter. If it has another member, a node whose engine does not open, or is known to be
 // damaged and not `accepts_damaged_engine`, is recovered without an engine. Other damage is an
 // error. Blocks. Can be interrupted by a crash at any point.
-Result<RecoveredState> RecoverNode(NodeContext& context, bool accepts_damaged_engine);
+// An unreadable log or raft_state counts as damaged only if `can_discard_unreadable_file` returns
+// true for the membership at the durable point. Otherwise the read error is returned.
+Result<RecoveredState> RecoverNode(
+    NodeContext& context, bool accepts_damaged_engine,
+    absl::FunctionRef<bool(const Membership&)> can_discard_unreadable_file);
 
 // Calls DataDirectory::RepairStateFiles, and reports the damage. Blocks.
 Status RepairStateFiles(NodeContext& context);

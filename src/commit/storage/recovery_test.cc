@@ -35,6 +35,16 @@ class RecoveryTest : public SimulatedGroupTest {
     FAIL() << "the log does not contain " << text;
   }
 
+  // Reads of the file `name` return EIO until it is replaced.
+  void MakeUnreadable(size_t index, std::string_view name) {
+    GetFileSystem(index).SetFaultInjector([unreadable_path = JoinPath(kDirectory, name),
+                                           is_replaced = false](FileOperation operation,
+                                                                const std::string& path) mutable {
+      is_replaced |= operation == FileOperation::kWrite && path.starts_with(unreadable_path);
+      return !is_replaced && operation == FileOperation::kRead && path == unreadable_path ? EIO : 0;
+    });
+  }
+
   void WriteToEngine(size_t index, const Mutation& mutation) {
     const Result<std::unique_ptr<Engine>> engine = machines_[index].engine_factory->OpenEngine(
         JoinPath(kDirectory, "engine"), EngineOpenMode::kReadWrite);
@@ -167,6 +177,38 @@ TEST_F(RecoveryTest, RepairsADamagedLogFromAPeer) {
   EXPECT_EQ(ReadValue(primary, "a"), "damaged value");
   KillNode(primary);
   EXPECT_OK(Verify(primary).GetStatus());
+}
+
+TEST_F(RecoveryTest, KeepsCommitsThroughTransientReadErrorsOnAMajority) {
+  options_.engine_sync_interval = 1h;
+  StartGroup(4);
+  for (const char* name : {"log/manifest", "raft_state"}) {
+    for (const size_t failing_count : {3UL, 4UL}) {
+      const std::string value = std::to_string(failing_count);
+      ASSERT_OK(CommitPut(WaitForPrimary(), name, value));
+      for (size_t index = 0; index < failing_count; ++index) {
+        CutPower(index, PowerLossMode::kDropUnsynced);
+        MakeUnreadable(index, name);
+        ASSERT_OK(OpenNode(index));
+      }
+      scheduler_.RunFor(30s);
+      for (size_t index = 0; index < 4; ++index) GetFileSystem(index).SetFaultInjector(nullptr);
+      ASSERT_TRUE(WaitUntilConverged());
+      for (size_t index = 0; index < 4; ++index) EXPECT_EQ(ReadValue(index, name), value);
+    }
+  }
+}
+
+TEST_F(RecoveryTest, ReplacesAnUnreadableLogWhileAnotherVoterIsDown) {
+  const size_t primary = StartGroup(4);
+  ASSERT_OK(CommitPut(primary, "a", "1"));
+  KillNode((primary + 1) % 4);
+  CutPower(primary, PowerLossMode::kDropUnsynced);
+  MakeUnreadable(primary, "log/manifest");
+  ASSERT_OK(OpenNode(primary));
+  ASSERT_TRUE(WaitUntilConverged());
+  EXPECT_EQ(ReadValue(primary, "a"), "1");
+  EXPECT_EQ(GetStatus(primary).damage.damaged_file_count, 1);
 }
 
 TEST_F(RecoveryTest, SeedsAReplicaThatNeedsADamagedEntry) {

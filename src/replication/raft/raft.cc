@@ -298,6 +298,8 @@ RaftRole Raft::GetRole() const {
 
 Epoch Raft::GetEpoch() const { return context_->GetEpoch(); }
 
+bool Raft::HasLostEntries() const { return context_->CanHaveLostEntriesFlag(); }
+
 NodeId Raft::GetPrimaryId() const {
   if (primary_ != nullptr) return context_->GetSelfId();
   return election_->HasEmbargo() ? replica_->GetPrimaryId() : NodeId{};

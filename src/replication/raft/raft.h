@@ -88,6 +88,7 @@ class Raft {
   RaftRole GetRole() const;
   Epoch GetEpoch() const;
   NodeId GetPrimaryId() const;  // Zero if unknown.
+  bool HasLostEntries() const;  // True until has_lost_entries is durably cleared.
   LogPosition GetLastPosition() const;
   // Entries up to this index are committed, and durable in the local log. Never decreases.
   LogIndex GetCommitIndex() const;
