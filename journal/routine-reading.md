@@ -1,6 +1,6 @@
 # Independent reading of routines, types and functions
 
-PL/pgSQL, SQL routines, triggers, user-defined types and the regular expression engine were new, and passed their generators. A reader who
+PL/pgSQL, SQL routines, triggers, user-defined types and the regular expression engine were new, and passed their generators. A model that
 had written none of them read `sql/{plpgsql,routines,types,functions,regex,parser,evaluator}`, the routine, trigger and enum DDL, their hooks in
 the analyzer, executor and session, and the sequenced-prefix reads. The reading covered the implementation files but not every header.
 Each unchecked precondition became statements that ran on both TallyDB and PostgreSQL 15.
