@@ -60,6 +60,10 @@ with about 400 entries after the durable point. No primary could be elected, and
 
 The same rule covers `raft_state`. A checksum mismatch needs no permission, because another read returns the same bytes.
 
+At first every voter without `has_lost_entries` confirmed. A voter with an old disk and a lagging one then let both other voters discard their logs,
+and an acknowledged commit was lost. Now a voter must also have caught up with a primary. The cost: if a restarted group needs the vote of the node
+with the unreadable log, it waits until that log is readable or an absent voter returns.
+
 ## What the fault tests found
 
 Failing about 2,300 file operations in turn found nothing. Damaging files found two defects. The scrub forgot a failure when it read the file again, so it

@@ -191,6 +191,8 @@ void PipelineSupervisor::ReopenPipeline() {
 }
 
 bool PipelineSupervisor::HasCompleteLog() const {
+  // Until it has caught up with a primary, the node cannot know whether its disk is an older copy.
+  if (context_.publisher.GetRoleAndEpoch().first == NodeRole::kUnavailable) return false;
   const std::shared_ptr<Pipeline> pipeline = GetPipeline();
   bool is_complete = false;
   return pipeline && pipeline->GetDriver().HandleInput([&](Raft& raft, MonotonicTime) {
@@ -234,13 +236,14 @@ Status PipelineSupervisor::RepairEngine(Pipeline& pipeline) {
   }
   if (progress || is_discard_refused_) RETURN_IF_ERROR(FreeSpaceForSeed(pipeline));
   if (!is_discard_refused_) RequestSeed(pipeline, /*source_address=*/"");
-  if (!is_damaged || accepts_damaged_engine_ ||
+  if (!is_damaged || pipeline.HasEngine() ||
       now - donor_search_start_time_ <
           kDonorSearchTimeoutFactor * context_.options.election_timeout) {
     return MakeOkStatus();
   }
   spdlog::warn("no peer offers a seed; the node uses the intact part of its engine meanwhile");
   accepts_damaged_engine_ = true;
+  donor_search_start_time_ = now;  // A read error can be transient, so a failed open is repeated.
   return RestartPipeline(KeepStorage);
 }
 

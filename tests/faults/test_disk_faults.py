@@ -1,6 +1,7 @@
 """Failed, full and hung disks (P5, H12, H34, H40)."""
 
 import errno
+import time
 
 import psycopg
 import pytest
@@ -147,5 +148,25 @@ def test_group_keeps_its_commits_through_read_errors_on_every_node(start_fault_g
     for node in group.nodes:
         node.disk.clear_rules()
     group.start()
+    assert read_balances(group) == {1}
+    write_balance(group, 2)
+
+
+def test_group_recovers_after_long_engine_read_errors_on_every_node(start_fault_group):
+    group = start_fault_group()
+    create_account(group)
+    write_balance(group, 1)
+    group.kill()
+    for node in group.nodes:
+        node.disk.cut_power()
+        node.disk.add_rule("fail", ["read"], "engine/*")
+        group.launch_node(node)
+    wait_until(
+        lambda: all("no peer offers" in group.get_output_path(node).read_text() for node in group.nodes),
+        "every node tries to open its damaged engine",
+    )
+    time.sleep(2)  # The attempt follows the message, and its failure is not logged.
+    for node in group.nodes:
+        node.disk.clear_rules()
     assert read_balances(group) == {1}
     write_balance(group, 2)

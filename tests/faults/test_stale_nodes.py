@@ -18,6 +18,7 @@ from faults.account_table import (
     write_balance,
 )
 from faults.client_thread import is_outcome_unknown
+from faults.fault_group import LOG_FILES
 from support.waiting import wait_until
 
 # The time for which a test observes that something does not happen: several election timeouts.
@@ -174,6 +175,27 @@ def test_one_lost_disk_of_a_minimal_quorum_loses_no_commit(group, disk_state):
     group.wait_for_voters()
     group.kill_nodes([intact_node])
     write_balance(group, 2)
+
+
+def test_old_disk_and_transient_read_errors_lose_no_commit(group):
+    primary = group.wait_for_primary()
+    lagging_node, reverted_node, intact_node = group.get_replicas()
+    group.kill_nodes([lagging_node])
+    saved_directory = group.save_disk(reverted_node)
+    group.launch_node(reverted_node)
+    write_balance(group, 1)
+    group.kill()
+    group.restore_disk(reverted_node, saved_directory)
+    for node in (primary, intact_node):
+        node.disk.cut_power()
+        node.disk.add_rule("fail", ["read"], LOG_FILES)
+    for node in group.nodes:
+        group.launch_node(node)
+    time.sleep(OBSERVATION_SECONDS)
+    for node in group.nodes:
+        node.disk.clear_rules()
+    group.start()
+    assert read_balances(group) == {1}
 
 
 def test_concurrent_decisions_have_one_outcome(group, executor):
