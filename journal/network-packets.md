@@ -75,6 +75,6 @@ fast period: direct connections had reached 26,500 then. The ratio of about two 
 binaries, and I did not alternate them.
 
 I guessed twice at the remaining limit. Six SQL threads with the 4-core clients gave 27,969, 35,630 and 35,027, with the clients 11 to 36% idle. Clients
-with 8 cores did not help (the second row in `docs/separate-machines.md`). Six threads with those gave 40,271, 37,952 and 30,125 beside 29,767, 42,226 and
+with 8 cores did not help (the second row in `separate-machines-0.1.0.md`). Six threads with those gave 40,271, 37,952 and 30,125 beside 29,767, 42,226 and
 25,767 for four, which is within the noise; the first two of these runs have no ledger check, because my script restarted the replicas too early. The primary is
 then 20 to 30% idle, and its SQL threads need about 100 µs per transfer. A larger primary was not available.
