@@ -16,6 +16,9 @@ from faults.fault_group import MODIFYING_OPERATIONS, FaultGroup
 from support.benchmark_process import BenchmarkProcess, run_benchmark
 
 STEADY_STATE_SECONDS = 3
+RECOVERY_SECONDS = 5
+LATENCY_LIMIT_MS = 20
+RECOVERED_INTERVAL_COUNT = 3
 
 
 def restart_after_power_loss(group, _):
@@ -43,16 +46,31 @@ FAULTS = {
 }
 
 
+def compute_recovery_ms(intervals, offered_rate):
+    """Returns the time from the last interval before the commit gap to the first of RECOVERED_INTERVAL_COUNT
+    consecutive intervals with a p99 within LATENCY_LIMIT_MS, or None without a gap or a recovery."""
+    rates = [interval["commits_per_second"] for interval in intervals[:-1]]
+    if min(rates) > offered_rate / 2:
+        return None
+    gap_index = rates.index(min(rates))
+    failure_seconds = intervals[max(gap_index - 1, 0)]["end_seconds"]
+    for index in range(gap_index, len(intervals) - RECOVERED_INTERVAL_COUNT + 1):
+        window = intervals[index:index + RECOVERED_INTERVAL_COUNT]
+        if all(0 < interval["p99_ms"] <= LATENCY_LIMIT_MS for interval in window):
+            return round(1000 * (window[0]["end_seconds"] - failure_seconds))
+    return None
+
+
 def measure_fault(group, name, arguments):
     primary = group.wait_for_primary()
     with BenchmarkProcess(
-        group, connections=arguments.connections, rate=arguments.rate, warmup=1
+        group, connections=arguments.connections, rate=arguments.rate, warmup=1, sslmode=arguments.sslmode
     ) as benchmark:
         benchmark.wait_for_commits()
         time.sleep(arguments.load_seconds)
         FAULTS[name](group, primary)
         benchmark.wait_for_commits()
-        time.sleep(STEADY_STATE_SECONDS)
+        time.sleep(RECOVERY_SECONDS)
         if name == "isolate_primary":
             group.heal_network()
         if group.has_simulated_disks:
@@ -63,7 +81,8 @@ def measure_fault(group, name, arguments):
         group.wait_for_replicas()
         report = benchmark.finish()
     fields = ("longest_commit_gap_ms", "maximum_ms", "commits_per_second", "verified_node_count")
-    return {"fault": name, **{field: round(report[field]) for field in fields}}
+    recovery_ms = compute_recovery_ms(report["intervals"], arguments.rate)
+    return {"fault": name, "recovery_ms": recovery_ms, **{field: round(report[field]) for field in fields}}
 
 
 def main():
@@ -72,6 +91,7 @@ def main():
     )
     parser.add_argument("--directory", type=Path, required=True)
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS))
+    parser.add_argument("--sslmode", choices=["require", "disable"], default="require")
     for name, default in [
         ("runs", 3),
         ("connections", 3000),
@@ -89,6 +109,7 @@ def main():
             has_simulated_disks=name == "power_loss_group" or name.endswith("_disk"),
             memory_budget_mb=arguments.memory_budget_mb,
             log_segment_size_mb=64,
+            tls_mode="optional",
         )
         with contextlib.closing(group):
             group.start()
