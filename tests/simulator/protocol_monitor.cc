@@ -14,7 +14,10 @@ void ProtocolMonitor::CheckMessage(const OutgoingMessage& outgoing) {
   const Epoch epoch{message.epoch()};
   const ProcessId sender{sender_id, message.sender_boot_nonce()};
   for (const LogEntry& entry : outgoing.message.entries) {
-    if (entry.GetType() == EntryType::kMembership) ++transition_count_;
+    if (entry.GetType() == EntryType::kMembership) {
+      ++transition_count_;
+      highest_membership_index_ = std::max(highest_membership_index_, entry.GetIndex());
+    }
     if (entry.GetEpoch() == epoch && entry.GetPosition() > last_sent_position_) {
       last_sent_position_ = entry.GetPosition();
       epoch_start_indexes_.emplace(epoch, entry.GetIndex());

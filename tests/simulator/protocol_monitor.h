@@ -27,6 +27,8 @@ class ProtocolMonitor {
   }
   // The newest position that a primary has announced as committed.
   LogPosition GetCommittedPosition() const { return committed_position_; }
+  // The highest index of a membership entry that any node has sent.
+  LogIndex GetHighestMembershipIndex() const { return highest_membership_index_; }
   // `engine` must live as long as the node sends entries.
   void SetEngine(NodeId node_id, const Engine& engine) { engines_[node_id] = &engine; }
   // The node has an old disk, so it can repeat a vote.
@@ -45,6 +47,7 @@ class ProtocolMonitor {
   std::map<NodeId, SendObserver> send_observers_;
   std::map<Epoch, LogIndex> epoch_start_indexes_;
   LogPosition committed_position_;
+  LogIndex highest_membership_index_{};
   std::map<NodeId, const Engine*> engines_;
   LogPosition last_sent_position_;
   std::map<Epoch, ProcessId> primaries_;
