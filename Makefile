@@ -26,9 +26,10 @@ build-tests:
 	$(CONFIGURE) -DTALLYDB_BUILD_TESTS=ON
 	$(BUILD)
 
+# `--dist loadgroup` assigns one test at a time, so that one worker does not get all slow tests.
 test: build-tests
 	ctest --test-dir $(BUILD_DIRECTORY) -j $(JOB_COUNT) --output-on-failure --label-exclude long
-	$(PYTHON) -m pytest -n $$(( ($(JOB_COUNT) + 3) / 4 )) -m "not long"
+	$(PYTHON) -m pytest -n $$(( ($(JOB_COUNT) + 3) / 4 )) --dist loadgroup -m "not long"
 
 test-long: build-tests
 	$(PYTHON) tests/run_long_tests.py --core-count $(JOB_COUNT)
