@@ -30,11 +30,9 @@ Result<MemberReport> WaitForMember(const AdminTarget& target, MemberRole role, D
                      target.client.WaitForPrimary(target.group_addresses, timeout));
     Result<MemberReport> member = SelectMember(target, primary, std::to_string(node->node_id));
     const bool has_predecessor =
-        std::ranges::count(primary.members, node->peer_address, &MemberReport::peer_address) > 1 ||
-        std::ranges::count(primary.members, GetMemberRoleName(MemberRole::kLeavingVoter),
-                           &MemberReport::role) > 0;
-    if (member.IsOk() && !has_predecessor && member->role == GetMemberRoleName(role) &&
-        node->role != kUnavailableRoleName) {
+        std::ranges::count(primary.members, node->peer_address, &MemberReport::peer_address) > 1;
+    if (member.IsOk() && !has_predecessor && !primary.is_membership_changing &&
+        member->role == GetMemberRoleName(role) && node->role != kUnavailableRoleName) {
       return member;
     }
     if (node->seed_total_bytes > 0) {

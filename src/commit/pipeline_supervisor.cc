@@ -177,7 +177,7 @@ void PipelineSupervisor::ScheduleReopen(const Status& cause) {
 }
 
 // A read error can be transient and affect every node. A majority of the other voters intersects
-// every commit quorum, so it can restore this node's log with or without a primary.
+// every commit quorum, so it can restore this node's log.
 void PipelineSupervisor::ReopenPipeline() {
   const auto reopen = [this](bool can_discard_unreadable_log) {
     ++reopen_count_;

@@ -97,6 +97,7 @@ NodeReport CollectNodeReport(const NodeComponents& node) {
   if (status.role == NodeRole::kPrimary && status.primary_id == status.node_id) {
     report.tolerates_old_disk = status.old_disk_tolerance.IsOk();
     report.old_disk_risk = status.old_disk_tolerance.GetMessage();
+    report.is_membership_changing = status.old_disk_tolerance.GetCode() == StatusCode::kObjectInUse;
   }
   report.is_rebuilding = status.is_rebuilding;
   report.damage = status.damage.engine_damage;
