@@ -35,7 +35,17 @@ With the new detection alone, a kill cost 418, 446 and 500 ms:
 | The kernel frees the process's memory before it closes any socket | 70 to 160 | None. It grows with the memory, until the silence timeout is the earlier signal |
 | It closes 3,000 client sockets before the peer listener, whose descriptor is lower | 40 to 140 | Peer sockets get the highest descriptors. Then 204, 395 and 487 ms |
 | Election | 10 to 70 | |
-| 3,000 logins advance in lock step | 100 to 260 | Connections start four per pass of a loop's queue. Then 360, 315 and 417 ms, at twice the machine load; the slowest transfer rose to 2.4 to 3.1 s. Not yet separated from that load |
+| 3,000 logins advance in lock step | 100 to 260 | Connections start four per pass of a loop's queue. Then 360, 315 and 417 ms, at twice the machine load; the slowest transfer rose to 2.4 to 3.1 s |
+
+Login pacing by itself, with a kill at 40,000/s over TLS, on two otherwise idle machines with CPU steal. It stays, because it shortens
+the gap in every run; its effect on the slowest transfer is within the noise.
+
+| Logins | Time without a commit, ms | Slowest transfer, s | Steal |
+|---|--:|--:|--:|
+| Paced | 257, 243, 239; 239, 251, 390 | 5.8, 5.1, 5.1; 1.4, 1.1, 1.2 | 20 to 29% |
+| Not paced | 659, 454, 410; 499, 654, 417 | 9.9, 3.4, 3.0; 4.4, 0.8, 0.5 | 5 to 35% |
+
+[docs/guarantees.md](../docs/guarantees.md#time-lost-to-a-failure) has the paced runs with little steal.
 
 ## Wrong guesses
 

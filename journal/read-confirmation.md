@@ -67,5 +67,6 @@ I first meant to note the round when a statement registers with the reply barrie
 its lock wait, and one registration can span a `Bind` and a much later `Execute`. So the round belongs to the protocol
 message, and any path outside one takes a fresh round.
 
-The only timing so far is from an overloaded machine, where polling turns itself off: 4,850 reads/s on one connection and
+The first timing is from an overloaded machine, where polling turns itself off: 4,850 reads/s on one connection and
 27,919 on 16, against 15,700 and 170,573 with the lease.
+[Later runs](../docs/replication.md#reads), with 7 to 20% CPU steal, gave 16 to 20% of the lease's rate on 16 connections. No gain is shown yet.

@@ -1,8 +1,8 @@
-# TLS, backups and overload
+# TLS, backups and overload in release 0.1.0
 
 Four nodes, the client and the backup shared one 8-core AMD EPYC virtual machine and its disk, so the costs are upper bounds.
 The load was `transfer` on 10,000,000 accounts from 3,000 connections, in runs of 6 s with the ledger check. The three modes alternated.
-The build was 0.1.0; TLS now [costs less](deployment.md#cost-of-client-tls).
+The build was 0.1.0; TLS now [costs less](../docs/deployment.md#cost-of-client-tls).
 
 ```sh
 tallydb cluster start --dir DIR --set memory_budget_mb=4000 --set tls_mode=optional --set log_retention_seconds=60
@@ -21,7 +21,7 @@ tallydb backup --dir DIR --node 3 --repository REPOSITORY --full                
 
 With the repository in memory the backups cost no less (median p99 of 20, 54 and 165 ms at the first three rates), so writes to the shared disk are
 not the cause. Here the backup and its replica compete with the primary for cores; in production, run them on another machine. The
-[proxy](proxy.md) replaces each session's TLS records with shared ones.
+[proxy](../docs/proxy.md) replaces each session's TLS records with shared ones.
 
 ## Overload
 
