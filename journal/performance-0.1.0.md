@@ -194,3 +194,31 @@ PYTHONPATH=tests /usr/bin/python3 -m faults.measure_failover --directory /var/tm
 
 Four nodes and pgbench share one 8-core AMD EPYC virtual machine. Between machines, a read also takes
 their network round trip.
+
+## Beside a 500 MB transaction
+
+Four nodes and the client share one 8-core virtual machine (AMD EPYC) and its disk. The client offers 5,000 small commits/s from
+64 connections, and the large transaction copies 524,288 rows. The runs are from three such machines, with release 0.1.0.
+
+```sh
+PYTHONPATH=tests /usr/bin/python3 -m faults.measure_large_transaction --directory /var/tmp/large --runs 5
+```
+
+| Large transaction | Runs | Small commits, p99 (ms) | Maximum (ms) | Memory added on the primary (MB) | On a replica (MB) |
+|---|--:|--:|--:|--:|--:|
+| Target | | 50 | 180 | 256 | 256 |
+| None | 3 | 4 to 7 | 9 to 14 | | |
+| `COMMIT` | 24 | 7 to 31 | 17 to 72 | 130 to 155 | At most 20 |
+| | 3 that miss | 73, 210, 1,180 | 118, 293, 1,247 | 151 to 166 | At most 15 |
+| `PREPARE TRANSACTION`, `COMMIT PREPARED` | 24 | 6 to 16 | 19 to 56 | 116 to 168 | At most 15 |
+| | 3 that miss | 53, 209, 8,782 | 96, 309, 8,949 | 165 to 199 | At most 13 |
+| `COMMIT`, on one 32-core machine | 3 | 7.0 to 8.5 | 25 to 34 | 137 to 141 | At most 15 |
+| Prepared, on that machine | 3 | 7.6 to 8.3 | 29 to 43 | 142 to 153 | At most 14 |
+
+The six misses fall within the same six minutes, and five of them are consecutive runs on one machine. The likely cause is CPU time
+that the host withheld: that machine's total steal time was five times that of another one, but it was not recorded per run. In the 24
+runs that did record it, steal time was at most 2% of the cores, and all met the targets.
+
+- The large transaction yields to small commits, and takes 18 to 37 s in the runs that meet the targets.
+- Its commit stalls all other commits once, for 20 to 65 ms, while the engine ingests the table files.
+- The primary's figure includes the caches that the small commits fill meanwhile, about 2 MB/s within `memory_budget_mb`.
