@@ -45,7 +45,7 @@ Status FoundCluster(const std::string& directory, const ClusterConfig& config) {
         .WithHint("Restore cluster.toml, or delete the nodes of a creation that was interrupted.");
   }
   RETURN_IF_ERROR(CreateGroupSecrets(group));
-  return FoundLocalNodes(group, FoundingMode::kAllNodesAtOnce);
+  return FoundLocalNodes(group, BootstrapMode::kAllNodesAtOnce);
 }
 
 // Returns the stored configuration with the changes of `options`, after founding the group if there

@@ -79,7 +79,7 @@ Status StartFleet(const FleetOptions& options) {
   Status status = RunForEachGroup(topology, [&](size_t index) -> Status {
     const GroupSpec& group = topology.groups[index];
     if (std::ranges::none_of(group.nodes, &NodeSpec::IsLocal)) return MakeOkStatus();
-    if (options.creates_groups) RETURN_IF_ERROR(FoundLocalNodes(group, FoundingMode::kHandshake));
+    if (options.creates_groups) RETURN_IF_ERROR(FoundLocalNodes(group, BootstrapMode::kHandshake));
     ASSIGN_OR_RETURN(const std::vector<StartedNode> nodes, StartLocalNodes(group));
     started_count += nodes.size();
     return WaitForProcesses(group, nodes, std::chrono::seconds(options.timeout_seconds));

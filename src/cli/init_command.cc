@@ -16,15 +16,15 @@ struct InitOptions {
   std::string host = "127.0.0.1";
   int sql_port = kDefaultBasePort;
   std::vector<std::string> join_addresses;
-  std::vector<std::string> cofounder_addresses;
+  std::vector<std::string> initial_peer_addresses;
   std::string credentials_path;
   std::string password_path;
   bool is_non_voter = false;
   std::vector<std::string> assignments;
 };
 
-Status CheckCofounderAddresses(const std::vector<std::string>& addresses,
-                               const std::string& own_address) {
+Status CheckInitialPeerAddresses(const std::vector<std::string>& addresses,
+                                 const std::string& own_address) {
   std::set<std::string> distinct_addresses(addresses.begin(), addresses.end());
   distinct_addresses.insert(own_address);
   if (distinct_addresses.size() == addresses.size() + 1 &&
@@ -42,15 +42,15 @@ Status FoundNewGroup(const InitOptions& options, SettingTexts settings) {
   }
   ASSIGN_OR_RETURN(const GroupCredentials credentials, GenerateGroupCredentials());
   const Member self{GenerateNodeId(), settings.at("peer_address"), settings.at("sql_address")};
-  GroupFoundation foundation{.administrator_verifier = MakeAdministratorVerifier(password),
-                             .is_founder = !options.cofounder_addresses.empty()};
-  if (foundation.is_founder) {
-    RETURN_IF_ERROR(CheckCofounderAddresses(options.cofounder_addresses, self.peer_address));
-    settings["join_addresses"] = fmt::to_string(fmt::join(options.cofounder_addresses, ","));
+  GroupBootstrap bootstrap{.administrator_verifier = MakeAdministratorVerifier(password),
+                           .is_bootstrap_node = !options.initial_peer_addresses.empty()};
+  if (bootstrap.is_bootstrap_node) {
+    RETURN_IF_ERROR(CheckInitialPeerAddresses(options.initial_peer_addresses, self.peer_address));
+    settings["join_addresses"] = fmt::to_string(fmt::join(options.initial_peer_addresses, ","));
   } else {
-    foundation.membership.members = {self};
+    bootstrap.membership.members = {self};
   }
-  RETURN_IF_ERROR(CreateNodeDirectory(options.data_directory, settings, credentials, foundation));
+  RETURN_IF_ERROR(CreateNodeDirectory(options.data_directory, settings, credentials, bootstrap));
   const std::string environment_path = JoinPath(options.data_directory, kClientEnvironmentFileName);
   RETURN_IF_ERROR(WriteClientEnvironment(environment_path, {self.sql_address}, password));
   fmt::print(
@@ -59,7 +59,7 @@ Status FoundNewGroup(const InitOptions& options, SettingTexts settings) {
       "  tallydb init --data-dir DIR --host HOST --join {} --credentials {}\n",
       environment_path, JoinPath(options.data_directory, kCredentialsFileName), self.peer_address,
       kCredentialsFileName);
-  if (foundation.is_founder)
+  if (bootstrap.is_bootstrap_node)
     fmt::print("The group starts once the nodes at {} run.\n", settings["join_addresses"]);
   return MakeOkStatus();
 }
@@ -101,7 +101,7 @@ void RegisterInitCommand(CLI::App& app) {
   credentials->needs(join);
   command
       .add_option(
-          "--found-with", options.cofounder_addresses,
+          "--found-with", options.initial_peer_addresses,
           "Peer addresses of the new group's other nodes, so that it never has only one voter")
       ->type_name("HOST:PORT")
       ->delimiter(',')

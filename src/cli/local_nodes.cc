@@ -23,7 +23,7 @@
 namespace tallydb::cli {
 namespace {
 
-// A node that needs longer, for a seed or because it is cut off, does not delay the command.
+// A node that needs longer, for a seed or because it is isolated, does not delay the command.
 constexpr auto kReplicaGracePeriod = std::chrono::seconds(5);
 constexpr auto kProbeTimeout = std::chrono::milliseconds(500);
 
@@ -124,14 +124,14 @@ Status PollGroup(const GroupSpec& group, const std::vector<StartedNode>& started
 
 }  // namespace
 
-Status FoundLocalNodes(const GroupSpec& group, FoundingMode mode) {
+Status FoundLocalNodes(const GroupSpec& group, BootstrapMode mode) {
   ASSIGN_OR_RETURN(const auto credentials, LoadGroupCredentials(group.credentials_path));
   ASSIGN_OR_RETURN(const std::string password, ReadPasswordFile(group.password_path));
-  GroupFoundation foundation{.administrator_verifier = MakeAdministratorVerifier(password)};
-  const bool needs_handshake = mode == FoundingMode::kHandshake && group.nodes.size() > 1;
+  GroupBootstrap bootstrap{.administrator_verifier = MakeAdministratorVerifier(password)};
+  const bool needs_handshake = mode == BootstrapMode::kHandshake && group.nodes.size() > 1;
   if (!needs_handshake) {
     for (const NodeSpec& node : group.nodes) {
-      foundation.membership.members.push_back(
+      bootstrap.membership.members.push_back(
           {GenerateNodeId(), node.GetPeerAddress(), node.GetSqlAddress()});
     }
   }
@@ -139,9 +139,9 @@ Status FoundLocalNodes(const GroupSpec& group, FoundingMode mode) {
     if (!node.IsLocal()) continue;
     ASSIGN_OR_RETURN(const bool exists, HasNodeConfig(node.data_directory));
     if (exists) continue;
-    foundation.is_founder = needs_handshake && &node == &group.nodes.front();
+    bootstrap.is_bootstrap_node = needs_handshake && &node == &group.nodes.front();
     RETURN_IF_ERROR(CreateNodeDirectory(node.data_directory, MakeNodeSettings(group, node),
-                                        credentials, foundation));
+                                        credentials, bootstrap));
   }
   return MakeOkStatus();
 }
@@ -158,7 +158,7 @@ Result<std::vector<StartedNode>> StartLocalNodes(const GroupSpec& group) {
       RETURN_IF_ERROR(UpdateNodeConfig(node.data_directory, group.settings));
     } else {
       RETURN_IF_ERROR(CreateNodeDirectory(node.data_directory, MakeNodeSettings(group, node),
-                                          credentials, /*foundation=*/std::nullopt));
+                                          credentials, /*bootstrap=*/std::nullopt));
     }
     ASSIGN_OR_RETURN(const pid_t pid, SpawnServer(node));
     started_nodes.push_back({&node, pid});

@@ -11,7 +11,7 @@
 
 namespace tallydb::cli {
 
-enum class FoundingMode : uint8_t {
+enum class BootstrapMode : uint8_t {
   kAllNodesAtOnce,  // Every node is local and new.
   // The first node founds the group once every other node runs and is empty; otherwise the nodes
   // join the existing group.
@@ -19,7 +19,7 @@ enum class FoundingMode : uint8_t {
 };
 
 // Creates each local node of `group` that has no configuration, with a new identity.
-Status FoundLocalNodes(const GroupSpec& group, FoundingMode mode);
+Status FoundLocalNodes(const GroupSpec& group, BootstrapMode mode);
 
 struct StartedNode {
   const NodeSpec* spec;

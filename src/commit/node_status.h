@@ -16,7 +16,7 @@
 
 namespace tallydb {
 
-// The fate of the prepared engine transactions that the last recovery found. The in-doubt ones
+// The outcome of the prepared engine transactions that the last recovery found. The in-doubt ones
 // move to the other two counts as a primary decides them.
 struct RecoveryReport {
   uint64_t committed_count = 0;

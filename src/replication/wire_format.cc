@@ -75,7 +75,7 @@ std::string EncodeRaftState(const RaftPersistentState& state) {
   message.set_has_lost_entries(state.has_lost_entries);
   message.set_has_lost_vote(state.has_lost_vote);
   message.set_has_joined(state.has_joined);
-  message.set_is_founder(state.is_founder);
+  message.set_is_bootstrap_node(state.is_bootstrap_node);
   EncodePosition(state.removal_position, *message.mutable_removal_position());
   return message.SerializeAsString();
 }
@@ -89,7 +89,7 @@ Result<RaftPersistentState> DecodeRaftState(std::string_view bytes) {
                              .has_lost_entries = message.has_lost_entries(),
                              .has_lost_vote = message.has_lost_vote(),
                              .has_joined = message.has_joined(),
-                             .is_founder = message.is_founder(),
+                             .is_bootstrap_node = message.is_bootstrap_node(),
                              .removal_position = DecodePosition(message.removal_position())};
 }
 

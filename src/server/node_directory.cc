@@ -19,18 +19,18 @@ constexpr std::string_view kConfigHeader =
     "# The settings of one TallyDB node; see configuration.md. A change needs a restart.\n";
 
 Status FoundGroup(const DataDirectory& directory, const NodeConfig& config,
-                  const GroupFoundation& foundation) {
-  const std::vector<Member>& members = foundation.membership.members;
+                  const GroupBootstrap& bootstrap) {
+  const std::vector<Member>& members = bootstrap.membership.members;
   const auto self = std::ranges::find(members, config.peer_address, &Member::peer_address);
   CHECK(self != members.end() || members.empty(), "peer_address={} is not a founding member",
         config.peer_address);
   RETURN_IF_ERROR(ReplaceFileAtomically(GetPosixFileSystem(),
                                         JoinPath(directory.GetPath(), kBootstrapFileName),
-                                        foundation.administrator_verifier));
+                                        bootstrap.administrator_verifier));
   RETURN_IF_ERROR(directory.Initialize(*CreateRocksDbEngineFactory({}),
                                        members.empty() ? GenerateNodeId() : self->id,
-                                       foundation.membership));
-  return foundation.is_founder ? directory.MarkFounder() : MakeOkStatus();
+                                       bootstrap.membership));
+  return bootstrap.is_bootstrap_node ? directory.MarkBootstrapNode() : MakeOkStatus();
 }
 
 }  // namespace
@@ -84,7 +84,7 @@ Status ClaimEmptyDirectory(const std::string& path) {
 
 Status CreateNodeDirectory(const std::string& path, const SettingTexts& settings,
                            const GroupCredentials& credentials,
-                           const std::optional<GroupFoundation>& foundation) {
+                           const std::optional<GroupBootstrap>& bootstrap) {
   ASSIGN_OR_RETURN(const std::string config_text, UpdateConfigText("", "settings", settings));
   ASSIGN_OR_RETURN(const NodeConfig config, ParseNodeConfig(config_text, "settings"));
   const DataDirectory directory(GetPosixFileSystem(), path);
@@ -94,7 +94,7 @@ Status CreateNodeDirectory(const std::string& path, const SettingTexts& settings
     return MakeError(StatusCode::kDuplicateFile, "\"{}\" already holds a node", path);
   }
   RETURN_IF_ERROR(ClaimEmptyDirectory(path));
-  if (foundation) RETURN_IF_ERROR(FoundGroup(directory, config, *foundation));
+  if (bootstrap) RETURN_IF_ERROR(FoundGroup(directory, config, *bootstrap));
   return WriteNodeFiles(path, settings, credentials);
 }
 

@@ -25,19 +25,19 @@ inline constexpr std::string_view kDatabaseName = "tallydb";
 inline constexpr std::string_view kAdministratorName = "tallydb";
 
 // What the founding nodes of a new replica group have in common.
-struct GroupFoundation {
+struct GroupBootstrap {
   // Must contain each node's peer_address. If it is empty, the node starts with an empty log, and
-  // the one founder forms the group of the nodes at its join_addresses (raft_founder.h).
+  // the one founder forms the group of the nodes at its join_addresses (raft_bootstrap.h).
   Membership membership;
   std::string administrator_verifier;
-  bool is_founder = false;  // Only with an empty membership.
+  bool is_bootstrap_node = false;  // Only with an empty membership.
 };
 
 // An id has 53 bits, which are exact in every JSON parser.
 NodeId GenerateNodeId();
 // Returns a random password that needs no quoting in a shell or a URI.
 std::string GeneratePassword();
-// Returns the value of GroupFoundation::administrator_verifier.
+// Returns the value of GroupBootstrap::administrator_verifier.
 std::string MakeAdministratorVerifier(std::string_view password);
 
 // Creates `path` and its missing parents durably.
@@ -47,12 +47,12 @@ Status CreatePrivateDirectory(const std::string& path);
 // As CreatePrivateDirectory, but refuses a directory with files that a new node could destroy.
 Status ClaimEmptyDirectory(const std::string& path);
 
-// Writes the configuration and the credentials into a new or empty directory. With `foundation` the
+// Writes the configuration and the credentials into a new or empty directory. With `bootstrap` the
 // node is a member of a new group; without, it joins the group at its first start. Refuses a
 // directory that has a configuration or data.
 Status CreateNodeDirectory(const std::string& path, const SettingTexts& settings,
                            const GroupCredentials& credentials,
-                           const std::optional<GroupFoundation>& foundation);
+                           const std::optional<GroupBootstrap>& bootstrap);
 
 // Writes only the configuration and the credentials, for a directory that has its data. The
 // configuration is written last, so a directory that has one is complete.

@@ -115,7 +115,7 @@ Status PrimaryState::RestorePreparedTransactions(const ReadView& view) {
       rows.RestoreReservation(owner, std::move(row_key), std::move(reservation));
     }
     transaction->is_restored = true;
-    if (record.footprint) validator.RestorePrepare(*record.footprint);
+    if (record.read_write_set) validator.RestorePrepare(*record.read_write_set);
     prepared.RestoreSlot(transaction->slot);
     transactions_by_slot[transaction->slot] = transaction.get();
     prepared.AddTransaction(std::move(transaction));
@@ -160,7 +160,7 @@ Result<LogIndex> PrimaryState::Sequence(const TransactionRecord& record,
 Status PrimaryState::WaitForPublication(LogIndex index) {
   if (index <= publications.GetPublishedIndex()) return {};
   return AwaitCallback([&](StatusCallback callback) {
-    publications.NotifyAtIndex(publications.GetCurrentLane(), index, std::move(callback));
+    publications.NotifyAtIndex(publications.GetCurrentShard(), index, std::move(callback));
   });
 }
 

@@ -221,7 +221,8 @@ Result<bool> StatementScope::Get(std::string_view key, std::string& value, ReadS
   ASSIGN_OR_RETURN(const bool is_present, ReadSnapshotRow(key, value));
   if (is_present && is_parent_lookup) return true;
   progress_.has_revealed_read = true;
-  if (SerializableFootprint* footprint = transaction->GetFootprint()) footprint->reads.AddKey(key);
+  if (ReadWriteSet* read_write_set = transaction->GetReadWriteSet())
+    read_write_set->reads.AddKey(key);
   return is_present;
 }
 
@@ -240,8 +241,8 @@ Result<std::unique_ptr<RowCursor>> StatementScope::Scan(KeyRange range, ScanDire
     prefix = progress_.prefix;
     view = progress_.snapshot;
     progress_.has_revealed_read = true;
-    if (transaction->GetFootprint() && scope != ReadScope::kEstimate)
-      recorded_reads = &transaction->GetFootprint()->reads;
+    if (transaction->GetReadWriteSet() && scope != ReadScope::kEstimate)
+      recorded_reads = &transaction->GetReadWriteSet()->reads;
   }
   std::unique_ptr<WriteCursor> write_cursor;
   if (write_limit > 0)

@@ -54,12 +54,12 @@ Status StatementWaiter::WaitForIndex(LogIndex index) {
   PublicationQueue& publications = connection_.GetNode().publications;
   const auto is_published = [&] { return publications.GetPublishedIndex() >= index; };
   if (is_published()) return {};
-  WaitLane& lane = publications.GetCurrentLane();
+  WaitShard& shard = publications.GetCurrentShard();
   const uint64_t notification_number = publications.NotifyAtIndex(
-      lane, index,
+      shard, index,
       [shared = connection_.GetShared()](const Status&) { shared->GetWaiter().Signal(); });
   Status status = WaitUntil(is_published);
-  if (!status.IsOk()) PublicationQueue::CancelNotification(lane, notification_number);
+  if (!status.IsOk()) PublicationQueue::CancelNotification(shard, notification_number);
   return status;
 }
 

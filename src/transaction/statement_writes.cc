@@ -94,10 +94,10 @@ Result<LockedRowState> StatementScope::AcquireAndReadRow(Transaction& transactio
   ConnectionLocks& locks = connection_.GetLocks();
   LockOwner& owner = locks.GetOwner();
   RETURN_IF_ERROR(locks.AdmitRowLock(waiter_, key));
-  SerializableFootprint* footprint = transaction.GetFootprint();
+  ReadWriteSet* read_write_set = transaction.GetReadWriteSet();
   const bool checks_snapshot =
       request.check_snapshot && transaction.GetIsolationLevel() != IsolationLevel::kReadCommitted;
-  if (checks_snapshot && footprint) footprint->reads.AddKey(key);
+  if (checks_snapshot && read_write_set) read_write_set->reads.AddKey(key);
 
   const size_t lock_count = owner.row_locks.size();
   std::optional<RowLockAttempt> attempt;
@@ -434,14 +434,14 @@ Result<bool> StatementScope::Insert(std::string_view key, std::string_view value
     RETURN_IF_ERROR(Put(key, value));
     return true;
   }
-  if (SerializableFootprint* footprint = transaction->GetFootprint()) {
+  if (ReadWriteSet* read_write_set = transaction->GetReadWriteSet()) {
     // A transaction that has seen the key absent must not also see it present.
     ASSIGN_OR_RETURN(const bool has_changed,
                      HasChangedSinceSnapshot(transaction->GetSnapshot(), key, version));
-    if (has_changed && footprint->reads.ContainsKey(key)) {
+    if (has_changed && read_write_set->reads.ContainsKey(key)) {
       return MakeConcurrentUpdateError(*transaction, true);
     }
-    footprint->reads.AddKey(key);
+    read_write_set->reads.AddKey(key);
   }
   return false;
 }

@@ -39,8 +39,8 @@ Result<std::shared_ptr<const ReadView>> Transaction::BeginStatement() {
   has_statement_ = true;
   if (snapshot_ || isolation_level_ == IsolationLevel::kReadCommitted) return snapshot_;
   if (connection_.IsOnPrimary() && isolation_level_ == IsolationLevel::kSerializable &&
-      !footprint_) {
-    footprint_ = std::make_unique<SerializableFootprint>();
+      !read_write_set_) {
+    read_write_set_ = std::make_unique<ReadWriteSet>();
     validator_reader_index_ = connection_.GetPrimary().validator.RegisterReader();
   }
   ASSIGN_OR_RETURN(snapshot_, connection_.WaitForDependencies());
@@ -82,7 +82,7 @@ Status Transaction::AddWrite(const Mutation& mutation) {
   }
   BeginOperation();
   has_catalog_writes_ |= GetKeyspace(mutation.key) == kCatalogKeyspace;
-  if (footprint_) footprint_->writes.AddKey(mutation.key);
+  if (read_write_set_) read_write_set_->writes.AddKey(mutation.key);
   connection_.GetMemoryAccount().RecordRowSize(mutation.value.size());
   return GetWriteSet().AddWrite(mutation);
 }
@@ -102,12 +102,12 @@ void Transaction::DropKeyspace(KeyspaceId keyspace) {
   if (std::ranges::count(dropped_keyspaces_, keyspace) == 0) dropped_keyspaces_.push_back(keyspace);
 }
 
-const SerializableFootprint* Transaction::GetValidatedFootprint() {
+const ReadWriteSet* Transaction::GetValidatedReadWriteSet() {
   for (const KeyspaceId keyspace : dropped_keyspaces_) {
-    if (!footprint_) footprint_ = std::make_unique<SerializableFootprint>();
-    footprint_->writes.AddRange(MakeKeyspaceRange(keyspace));
+    if (!read_write_set_) read_write_set_ = std::make_unique<ReadWriteSet>();
+    read_write_set_->writes.AddRange(MakeKeyspaceRange(keyspace));
   }
-  return footprint_.get();
+  return read_write_set_.get();
 }
 
 }  // namespace tallydb

@@ -13,7 +13,7 @@
 
 namespace tallydb {
 
-struct SerializableFootprint;
+struct ReadWriteSet;
 struct TransactionBuffers;
 class TransactionConnection;
 class WriteSet;
@@ -56,10 +56,10 @@ class Transaction {
   // Above READ COMMITTED, after BeginStatement.
   const ReadView& GetSnapshot() const { return *snapshot_; }
   // Null unless a statement has begun at SERIALIZABLE on a primary.
-  SerializableFootprint* GetFootprint() const { return footprint_.get(); }
+  ReadWriteSet* GetReadWriteSet() const { return read_write_set_.get(); }
   // For the commit. At every level it includes the dropped keyspaces, because no later write would
   // meet the serializable reads in them.
-  const SerializableFootprint* GetValidatedFootprint();
+  const ReadWriteSet* GetValidatedReadWriteSet();
   LogIndex GetSnapshotIndex() const { return snapshot_ ? snapshot_->applied_index : LogIndex{}; }
 
   void SetId(std::optional<uint64_t> id) { id_ = id; }
@@ -88,7 +88,7 @@ class Transaction {
   bool has_catalog_writes_ = false;
   uint64_t operation_number_ = 1;
   std::shared_ptr<const ReadView> snapshot_;
-  std::unique_ptr<SerializableFootprint> footprint_;
+  std::unique_ptr<ReadWriteSet> read_write_set_;
   std::optional<LogIndex> validator_reader_index_;
   std::vector<KeyspaceId> dropped_keyspaces_;
   std::unique_ptr<WriteSet> reused_keys_;  // Used as a set of keys that can spill.

@@ -67,7 +67,7 @@ def cut_during_recovery(scenario, nodes):
 
 
 def cut_and_restart(scenario, boundary, cuts_all_nodes, interrupts_recovery):
-    """Returns the number of prepared engine transactions by their fate in the old primary's recovery."""
+    """Returns the number of prepared engine transactions by their outcome in the old primary's recovery."""
     group = scenario.group
     wait_until(
         lambda: any(
@@ -93,7 +93,7 @@ def cut_and_restart(scenario, boundary, cuts_all_nodes, interrupts_recovery):
     )
     status = group.get_node_status(primary)
     return collections.Counter(
-        {fate: status[f"recovery_{fate}_count"] for fate in ("committed", "rolled_back")}
+        {outcome: status[f"recovery_{outcome}_count"] for outcome in ("committed", "rolled_back")}
     )
 
 
@@ -113,20 +113,20 @@ def test_cut_at_each_boundary(
 ):
     group = start_fault_group(node_count, sync_engine_prepare=sync_engine_prepare)
     scenario = start_scenario(group, seed=1, **COMMITTERS)
-    fate_counts = collections.Counter()
+    outcome_counts = collections.Counter()
     for name, boundary in BOUNDARIES.items():
         if boundary.is_on_primary or node_count > 1:
             counts = cut_and_restart(scenario, boundary, cuts_all_nodes, interrupts_recovery=False)
             print(name, dict(counts))
-            fate_counts += counts
+            outcome_counts += counts
     for boundary in (BOUNDARIES["engine_prepared"], BOUNDARIES["log_synced"]):
         cut_and_restart(scenario, boundary, cuts_all_nodes, interrupts_recovery=True)
     scenario.finish()
     # An unsynced prepare survives a cut only by chance.
     if sync_engine_prepare:
-        assert fate_counts["committed"] > 0
+        assert outcome_counts["committed"] > 0
         # The replicas can hold every entry that a primary has prepared.
-        assert fate_counts["rolled_back"] > 0 or node_count > 1
+        assert outcome_counts["rolled_back"] > 0 or node_count > 1
 
 
 @pytest.mark.long
@@ -141,9 +141,9 @@ def test_twenty_random_cuts(start_fault_group, start_scenario, seed):
     )
     scenario = start_scenario(group, seed, **COMMITTERS)
     generator = scenario.generator
-    fate_counts = collections.Counter()
+    outcome_counts = collections.Counter()
     for _ in range(20):
-        fate_counts += cut_and_restart(
+        outcome_counts += cut_and_restart(
             scenario,
             generator.choice([None, *BOUNDARIES.values()]),
             cuts_all_nodes=generator.random() < 0.6,
@@ -151,7 +151,7 @@ def test_twenty_random_cuts(start_fault_group, start_scenario, seed):
         )
     report = scenario.finish()
     print(
-        f"result: {dict(fate_counts)} commit_count={report['commit_count']} "
+        f"result: {dict(outcome_counts)} commit_count={report['commit_count']} "
         f"unknown_outcome_count={report['unknown_outcome_count']}"
     )
 

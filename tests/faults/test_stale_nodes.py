@@ -41,7 +41,7 @@ def executor():
 
 
 def start_unreplicated_commit(group, executor, connection, statement):
-    """Cuts the primary off, and returns it and the future of `statement` once that is in its log."""
+    """Isolates the primary, and returns it and the future of `statement` once that is in its log."""
     primary = group.wait_for_primary()
     last_index = group.get_node_status(primary)["last_log_index"]
     group.isolate_nodes([primary])

@@ -92,7 +92,7 @@ def test_former_primary_closes_connections_that_were_meant_for_the_primary(group
             later_connection.execute("SELECT 1")
 
 
-def test_founder_creates_administrator_although_another_node_was_elected(work_directory, base_port):
+def test_bootstrap_node_creates_administrator_although_another_node_was_elected(work_directory, base_port):
     directories = [work_directory / f"node{index}" for index in range(3)]
     peers = [f"127.0.0.1:{base_port + 10 + index}" for index in range(3)]
     (work_directory / "password").write_text("secret")

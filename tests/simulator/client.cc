@@ -2,21 +2,21 @@
 
 namespace tallydb {
 
-Client::Client(World& world, CommitService& service, ExecutorFactory& executor_factory,
-               std::string node_name)
-    : world_(world),
+Client::Client(SimulationContext& context, CommitService& service,
+               ExecutorFactory& executor_factory, std::string node_name)
+    : context_(context),
       service_(service),
       node_name_(std::move(node_name)),
-      acknowledged_before_start_(world.history.GetLastAcknowledged()),
+      acknowledged_before_start_(context.history.GetLastAcknowledged()),
       executor_(executor_factory.CreateExecutor("client")) {
-  world_.clients.push_back(this);
+  context_.clients.push_back(this);
   service_.SetListener(this);
   ScheduleStep();
 }
 
 Client::~Client() {
   service_.SetListener(nullptr);
-  std::erase(world_.clients, this);
+  std::erase(context_.clients, this);
 }
 
 bool Client::IsIdlePrimary() const {
@@ -26,15 +26,15 @@ bool Client::IsIdlePrimary() const {
 
 void Client::HandleRoleChange(NodeRole role, Epoch epoch) {
   if (is_disconnected_) return;
-  world_.TraceEvent("{} has role {} in epoch {}", node_name_, ToInteger(role), epoch);
+  context_.TraceEvent("{} has role {} in epoch {}", node_name_, ToInteger(role), epoch);
   role_ = role;
   epoch_ = epoch;
   unacknowledged_.clear();
   large_write_count_ = 0;
   CheckCurrentView();
   if (role != NodeRole::kPrimary) return;
-  world_.coverage.AddCount(Counter::kPrimaryEpochs);
-  for (const Client* other : world_.clients) {
+  context_.coverage.AddCount(Counter::kPrimaryEpochs);
+  for (const Client* other : context_.clients) {
     CHECK(!other->IsPrimary() || other->epoch_ >= epoch || !other->service_.HasLease(other->epoch_),
           "P6: {} is the primary of epoch {} while {} has a lease for epoch {}", node_name_, epoch,
           other->node_name_, other->epoch_);
@@ -50,9 +50,9 @@ void Client::HandlePublication(LogIndex applied_index) {
   while (!unacknowledged_.empty() && unacknowledged_.front().first <= applied_index) {
     const TransactionNumber number = unacknowledged_.front().second;
     unacknowledged_.pop_front();
-    world_.TraceEvent("{} acknowledges transaction {}", node_name_, number);
-    world_.history.AcknowledgeTransaction(number);
-    world_.coverage.AddCount(Counter::kAcknowledgedTransactions);
+    context_.TraceEvent("{} acknowledges transaction {}", node_name_, number);
+    context_.history.AcknowledgeTransaction(number);
+    context_.coverage.AddCount(Counter::kAcknowledgedTransactions);
     CHECK(visible_head_ >= number, "P1: {} acknowledged transaction {} before it was visible",
           node_name_, number);
   }
@@ -61,8 +61,8 @@ void Client::HandlePublication(LogIndex applied_index) {
 void Client::CheckCurrentView() {
   const std::shared_ptr<const ReadView> view = service_.GetReadView();
   if (view == nullptr) return;
-  world_.coverage.AddCount(Counter::kCheckedViews);
-  visible_head_ = world_.history.CheckView(*view, node_name_);
+  context_.coverage.AddCount(Counter::kCheckedViews);
+  visible_head_ = context_.history.CheckView(*view, node_name_);
   CHECK(visible_head_ >= acknowledged_before_start_,
         "P6: {} answers with transaction {}, but {} was acknowledged before it started", node_name_,
         visible_head_, acknowledged_before_start_);
@@ -84,8 +84,8 @@ void Client::CheckCurrentView() {
 }
 
 void Client::ScheduleStep() {
-  const Duration interval = world_.client_interval * (IsPrimary() ? 2 : 8);
-  executor_->PostAfter(world_.random.DrawDuration({}, interval), [this] {
+  const Duration interval = context_.client_interval * (IsPrimary() ? 2 : 8);
+  executor_->PostAfter(context_.random.DrawDuration({}, interval), [this] {
     if (!is_disconnected_) RunStep();
     ScheduleStep();
   });
@@ -94,29 +94,29 @@ void Client::ScheduleStep() {
 void Client::RunStep() {
   if (!IsPrimary()) return;
   CheckPrimaryReads();
-  if (!world_.accepts_new_work) {
+  if (!context_.accepts_new_work) {
     if (const auto decision = MakeGenerator().GenerateDecision()) SubmitTransaction(*decision);
     return;
   }
   if (service_.IsThrottled()) return;
-  for (uint64_t count = 1 + world_.random.DrawBelow(3); count > 0; --count) {
+  for (uint64_t count = 1 + context_.random.DrawBelow(3); count > 0; --count) {
     SubmitTransaction(MakeGenerator().GenerateSmallTransaction());
   }
-  if (large_write_count_ < 2 && world_.random.DrawPercent(4)) StartLargeWrite();
+  if (large_write_count_ < 2 && context_.random.DrawPercent(4)) StartLargeWrite();
 }
 
 void Client::CheckPrimaryReads() {
-  const TransactionNumber acknowledged = world_.history.GetLastAcknowledged();
-  const Epoch committed_epoch = world_.history.GetLastCommittedEpoch();
+  const TransactionNumber acknowledged = context_.history.GetLastAcknowledged();
+  const Epoch committed_epoch = context_.history.GetLastCommittedEpoch();
   const auto check_is_current = [=, this](std::string_view method, Counter counter) {
     CHECK(visible_head_ >= acknowledged && epoch_ >= committed_epoch,
           "P6: {} passed {} in epoch {} with transaction {}, after transaction {} of epoch {}",
           node_name_, method, epoch_, visible_head_, acknowledged, committed_epoch);
-    world_.coverage.AddCount(counter);
+    context_.coverage.AddCount(counter);
   };
   if (service_.HasLease(epoch_)) check_is_current("HasLease", Counter::kLeaseReads);
   if (waiting_read_) std::exchange(waiting_read_, nullptr)();
-  if (!world_.random.DrawPercent(30)) return;
+  if (!context_.random.DrawPercent(30)) return;
   // Half of the reads first wait, as for a lock, while later entries can confirm them.
   waiting_read_ = [=, this, epoch = epoch_, round = service_.GetNextRound()] {
     if (epoch != epoch_) return;
@@ -125,7 +125,7 @@ void Client::CheckPrimaryReads() {
                               check_is_current("ConfirmRound", Counter::kConfirmedReads);
                           }));
   };
-  if (world_.random.DrawPercent(50)) std::exchange(waiting_read_, nullptr)();
+  if (context_.random.DrawPercent(50)) std::exchange(waiting_read_, nullptr)();
 }
 
 void Client::SubmitTransaction(const GeneratedTransaction& transaction) {
@@ -139,18 +139,19 @@ void Client::SubmitTransaction(const GeneratedTransaction& transaction) {
     if (has_unnamed_write) service_.AbortLargeWrite(*transaction.large_write_id);
     return;
   }
-  const TransactionNumber number = world_.history.GetNextNumber();
+  const TransactionNumber number = context_.history.GetNextNumber();
   const TransactionNumber parent = History::GetHead(rows_);
   const LargeWriteId id = transaction.large_write_id.value_or(LargeWriteId());
-  world_.TraceEvent("{} sequences transaction {} of type {} at ({}, {}), large write ({}, {})",
-                    node_name_, number, ToInteger(transaction.type), epoch_, *index, id.epoch,
-                    id.index);
+  context_.TraceEvent("{} sequences transaction {} of type {} at ({}, {}), large write ({}, {})",
+                      node_name_, number, ToInteger(transaction.type), epoch_, *index, id.epoch,
+                      id.index);
   std::string effects = transaction.large_mutation_list + transaction.mutation_list;
   ApplyMutationList(effects, rows_);
-  world_.history.AddTransaction(parent, {epoch_, *index}, std::move(effects), rows_);
+  context_.history.AddTransaction(parent, {epoch_, *index}, std::move(effects), rows_);
   unacknowledged_.emplace_back(*index, number);
-  if (!transaction.large_mutation_list.empty()) world_.coverage.AddCount(Counter::kLargeCommits);
-  if (transaction.type > RecordType::kPrepare) world_.coverage.AddCount(Counter::kDecidedPrepares);
+  if (!transaction.large_mutation_list.empty()) context_.coverage.AddCount(Counter::kLargeCommits);
+  if (transaction.type > RecordType::kPrepare)
+    context_.coverage.AddCount(Counter::kDecidedPrepares);
 }
 
 void Client::StartLargeWrite() {
@@ -168,7 +169,7 @@ void Client::ContinueLargeWrite(LargeWriteId id, size_t chunk_number) {
     return;
   }
   StatusCallback callback = BindToEpoch([=, this](const Status& status) {
-    if (status.IsOk() && !world_.random.DrawPercent(4)) {
+    if (status.IsOk() && !context_.random.DrawPercent(4)) {
       ContinueLargeWrite(id, chunk_number + 1);
     } else {
       --large_write_count_;
@@ -195,7 +196,7 @@ StatusCallback Client::BindToEpoch(StatusCallback handler) {
 }
 
 TransactionGenerator Client::MakeGenerator() {
-  return {world_.random, rows_, world_.history.GetNextNumber()};
+  return {context_.random, rows_, context_.history.GetNextNumber()};
 }
 
 }  // namespace tallydb

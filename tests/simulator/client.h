@@ -7,8 +7,8 @@
 #include <utility>
 
 #include "commit/commit_service.h"
+#include "simulation_context.h"
 #include "transaction_generator.h"
-#include "world.h"
 
 namespace tallydb {
 
@@ -16,7 +16,7 @@ namespace tallydb {
 // in every role, and reports what it sees to the history.
 class Client final : public CommitListener {
  public:
-  Client(World& world, CommitService& service, ExecutorFactory& executor_factory,
+  Client(SimulationContext& context, CommitService& service, ExecutorFactory& executor_factory,
          std::string node_name);
   ~Client() override;
 
@@ -46,7 +46,7 @@ class Client final : public CommitListener {
   bool IsPrimary() const { return role_ == NodeRole::kPrimary && !is_disconnected_; }
   TransactionGenerator MakeGenerator();
 
-  World& world_;
+  SimulationContext& context_;
   CommitService& service_;
   const std::string node_name_;
   const TransactionNumber acknowledged_before_start_;

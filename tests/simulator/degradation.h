@@ -1,7 +1,7 @@
 #pragma once
 
 #include "machine.h"
-#include "world.h"
+#include "simulation_context.h"
 
 namespace tallydb {
 
@@ -16,7 +16,7 @@ enum class DegradationKind : uint8_t {
 };
 
 // Degrades `machine` for `duration`. The kinds that belong to a process end with it.
-void DegradeMachine(World& world, Machine& machine, DegradationKind kind, Duration election_timeout,
-                    Duration duration);
+void DegradeMachine(SimulationContext& context, Machine& machine, DegradationKind kind,
+                    Duration election_timeout, Duration duration);
 
 }  // namespace tallydb

@@ -19,9 +19,10 @@ Machine* FindPrimary(std::deque<Machine>& machines) {
   return primary;
 }
 
-FaultSchedule::FaultSchedule(World& world, std::deque<Machine>& machines, Duration election_timeout)
-    : world_(world),
-      random_(world.random),
+FaultSchedule::FaultSchedule(SimulationContext& context, std::deque<Machine>& machines,
+                             Duration election_timeout)
+    : context_(context),
+      random_(context.random),
       machines_(machines),
       election_timeout_(election_timeout) {
   using Self = FaultSchedule;
@@ -40,7 +41,7 @@ FaultSchedule::FaultSchedule(World& world, std::deque<Machine>& machines, Durati
                                       &Self::StallThread,
                                       &Self::ShiftWallClock,
                                       &Self::IsolateMachine,
-                                      &Self::CutRandomLinks,
+                                      &Self::BlockRandomLinks,
                                       &Self::DegradeNetwork,
                                       &Self::RefuseConnectionsToPrimary,
                                       &Self::StartSwitchover};
@@ -70,21 +71,21 @@ void FaultSchedule::InjectFault() { (this->*injectors_[random_.DrawBelow(injecto
 void FaultSchedule::InjectMinorityFault(Duration duration) {
   Machine& machine = random_.DrawPercent(50) ? *FindPrimary(machines_) : DrawMachine();
   const uint64_t choice = random_.DrawBelow(6);
-  world_.TraceEvent("{} has a lasting fault: choice={}", machine.GetName(), choice);
+  context_.TraceEvent("{} has a lasting fault: choice={}", machine.GetName(), choice);
   ++network_fault_count_;  // Cancels a scheduled repair.
   if (choice == 0) {
     machine.Crash(DrawCrashKind(), duration);
   } else if (choice == 1) {
     machine.GetProcess()->Pause(duration);
   } else if (choice == 2) {
-    CutLinksOf(machine);
+    BlockLinksOf(machine);
   } else if (choice == 3) {
     machine.FailOperations(0, UINT64_MAX, EIO);
   } else {
     for (const std::string& name : machine.GetProcess()->ListExecutorNames()) {
       const bool uses_disk = name != "client" && name != "transport" && name != "raft-timer";
       if (uses_disk && random_.DrawPercent(30)) {
-        world_.TraceEvent("{} stalls thread {}", machine.GetName(), name);
+        context_.TraceEvent("{} stalls thread {}", machine.GetName(), name);
         machine.GetProcess()->StallExecutor(name, duration);
       }
     }
@@ -92,9 +93,9 @@ void FaultSchedule::InjectMinorityFault(Duration duration) {
 }
 
 void FaultSchedule::HealFaults() {
-  world_.TraceEvent("all faults end");
-  world_.network.HealLinks();
-  world_.network.SetConditions({});
+  context_.TraceEvent("all faults end");
+  context_.network.HealLinks();
+  context_.network.SetConditions({});
   for (Machine& machine : machines_) machine.ClearDiskFaults();
 }
 
@@ -114,7 +115,7 @@ void FaultSchedule::RestartReplicas() {
   const Machine* primary = FindPrimary(machines_);
   if (primary == nullptr) return;
   if (random_.DrawPercent(70)) {
-    world_.network.IsolateAddress(primary->GetName());
+    context_.network.IsolateAddress(primary->GetName());
     ScheduleNetworkRepair();
   }
   for (Machine& machine : machines_) {
@@ -159,7 +160,7 @@ void FaultSchedule::FailDisk() {
 
 void FaultSchedule::FillDisk() {
   Machine& machine = DrawMachine();
-  DegradeMachine(world_, machine, DegradationKind::kFullDisk, election_timeout_,
+  DegradeMachine(context_, machine, DegradationKind::kFullDisk, election_timeout_,
                  DrawFaultDuration());
 }
 
@@ -167,16 +168,16 @@ void FaultSchedule::DegradeOneMachine() {
   Machine& machine = DrawMachine();
   const auto kind =
       static_cast<DegradationKind>(random_.DrawBelow(ToInteger(DegradationKind::kCount)));
-  DegradeMachine(world_, machine, kind, election_timeout_, DrawFaultDuration());
+  DegradeMachine(context_, machine, kind, election_timeout_, DrawFaultDuration());
 }
 
 void FaultSchedule::PauseProcess() {
   Machine& machine = DrawMachine();
   if (machine.GetProcess() == nullptr) return;
-  world_.TraceEvent("{} pauses", machine.GetName());
-  if (world_.uses_read_lease || random_.DrawPercent(50))
+  context_.TraceEvent("{} pauses", machine.GetName());
+  if (context_.uses_read_lease || random_.DrawPercent(50))
     return machine.GetProcess()->Pause(DrawFaultDuration());
-  world_.coverage.AddCount(Counter::kSuspensions);
+  context_.coverage.AddCount(Counter::kSuspensions);
   machine.GetProcess()->Suspend(DrawFaultDuration());
 }
 
@@ -186,7 +187,7 @@ void FaultSchedule::StallThread() {
   const std::vector<std::string> names = machine.GetProcess()->ListExecutorNames();
   for (uint64_t count = 1 + random_.DrawBelow(3); count > 0; --count) {
     const std::string& name = names[random_.DrawBelow(names.size())];
-    world_.TraceEvent("{} stalls thread {}", machine.GetName(), name);
+    context_.TraceEvent("{} stalls thread {}", machine.GetName(), name);
     machine.GetProcess()->StallExecutor(name, DrawFaultDuration());
   }
 }
@@ -198,58 +199,59 @@ void FaultSchedule::ShiftWallClock() {
 }
 
 void FaultSchedule::IsolateMachine() {
-  CutLinksOf(DrawMachine());
+  BlockLinksOf(DrawMachine());
   ScheduleNetworkRepair();
 }
 
-void FaultSchedule::CutLinksOf(const Machine& machine) {
+void FaultSchedule::BlockLinksOf(const Machine& machine) {
   const std::string& name = machine.GetName();
   const uint64_t direction = random_.DrawBelow(4);
-  world_.TraceEvent("{} is isolated: direction={}", name, direction);
+  context_.TraceEvent("{} is isolated: direction={}", name, direction);
   for (const Machine& other : machines_) {
-    if (direction != 0) world_.network.CutLink(name, other.GetName());
-    if (direction != 1) world_.network.CutLink(other.GetName(), name);
+    if (direction != 0) context_.network.BlockLink(name, other.GetName());
+    if (direction != 1) context_.network.BlockLink(other.GetName(), name);
   }
 }
 
-void FaultSchedule::CutRandomLinks() {
-  world_.network.HealLinks();
+void FaultSchedule::BlockRandomLinks() {
+  context_.network.HealLinks();
   for (const Machine& source : machines_) {
     for (const Machine& destination : machines_) {
       if (&source == &destination || !random_.DrawPercent(25)) continue;
-      world_.TraceEvent("link {} -> {} is cut", source.GetName(), destination.GetName());
-      world_.network.CutLink(source.GetName(), destination.GetName());
+      context_.TraceEvent("link {} -> {} is blocked", source.GetName(), destination.GetName());
+      context_.network.BlockLink(source.GetName(), destination.GetName());
     }
   }
   ScheduleNetworkRepair();
 }
 
 void FaultSchedule::DegradeNetwork() {
-  world_.TraceEvent("the network degrades");
-  world_.network.SetConditions({.maximum_delay = election_timeout_ / (10 + random_.DrawBelow(100)),
-                                .loss_percent = static_cast<double>(random_.DrawBelow(10)),
-                                .duplicate_percent = static_cast<double>(random_.DrawBelow(10)),
-                                .reorder_percent = static_cast<double>(random_.DrawBelow(20)),
-                                .maximum_reorder_delay = DrawFaultDuration()});
+  context_.TraceEvent("the network degrades");
+  context_.network.SetConditions(
+      {.maximum_delay = election_timeout_ / (10 + random_.DrawBelow(100)),
+       .loss_percent = static_cast<double>(random_.DrawBelow(10)),
+       .duplicate_percent = static_cast<double>(random_.DrawBelow(10)),
+       .reorder_percent = static_cast<double>(random_.DrawBelow(20)),
+       .maximum_reorder_delay = DrawFaultDuration()});
 }
 
 // The replicas take the running primary for dead, as behind a firewall that sends resets.
 void FaultSchedule::RefuseConnectionsToPrimary() {
   const Machine* primary = FindPrimary(machines_);
   if (primary == nullptr) return;
-  world_.TraceEvent("connections to {} are refused", primary->GetName());
+  context_.TraceEvent("connections to {} are refused", primary->GetName());
   if (random_.DrawPercent(70)) {
-    world_.network.IsolateAddress(primary->GetName());
+    context_.network.IsolateAddress(primary->GetName());
     ScheduleNetworkRepair();
   }
-  world_.network.ReportUnreachable(primary->GetName());
+  context_.network.ReportUnreachable(primary->GetName());
 }
 
 void FaultSchedule::StartSwitchover() {
   Machine* primary = FindPrimary(machines_);
   if (primary == nullptr) return;
   const NodeId successor_id = random_.DrawPercent(30) ? NodeId{} : DrawMachine().GetMember().id;
-  world_.TraceEvent("{} starts a switchover to node {}", primary->GetName(), successor_id);
+  context_.TraceEvent("{} starts a switchover to node {}", primary->GetName(), successor_id);
   primary->GetNode()->TransferPrimary(successor_id, DrawFaultDuration(),
                                       MakeCountingCallback(Counter::kSwitchovers));
 }
@@ -265,7 +267,7 @@ void FaultSchedule::RestoreOldDisk() {
   recovering_machine_ = disk_copy_->machine;
   if (disk_copy_->node_id != recovering_machine_->GetMember().id) {
     recovering_machine_->SetNodeId(disk_copy_->node_id);
-    world_.coverage.AddCount(Counter::kOldDisksAfterErasures);
+    context_.coverage.AddCount(Counter::kOldDisksAfterErasures);
   }
   recovering_machine_->RestoreOldDisk(std::move(disk_copy_->disk), DrawFaultDuration());
   disk_copy_.reset();
@@ -282,13 +284,13 @@ void FaultSchedule::RestoreOldDiskInMinimalQuorum() {
   if (primary == nullptr || !disk_copy_) return;
   for (const Machine& machine : machines_) {
     if (&machine != primary && &machine != disk_copy_->machine && random_.DrawPercent(60)) {
-      world_.network.IsolateAddress(machine.GetName());
+      context_.network.IsolateAddress(machine.GetName());
     }
   }
-  world_.scheduler.ScheduleAfter(election_timeout_ / 2, [this, primary] {
+  context_.scheduler.ScheduleAfter(election_timeout_ / 2, [this, primary] {
     RestoreOldDisk();
     primary->Crash(DrawCrashKind(), 4 * election_timeout_);
-    world_.network.HealLinks();
+    context_.network.HealLinks();
   });
 }
 
@@ -304,21 +306,23 @@ void FaultSchedule::RestoreOldDiskBesideDeposedPrimary() {
   Machine* primary = FindPrimary(machines_);
   disk_copy_.reset();
   RestoreOldDisk();
-  if (primary == nullptr || !disk_copy_ || disk_copy_->machine == primary || world_.uses_read_lease)
+  if (primary == nullptr || !disk_copy_ || disk_copy_->machine == primary ||
+      context_.uses_read_lease)
     return;
   primary->GetProcess()->Suspend(3 * election_timeout_);
-  world_.network.IsolateAddress(primary->GetName());
-  world_.scheduler.ScheduleAfter(2 * election_timeout_, [this, primary,
-                                                         restored = disk_copy_->machine] {
-    RestoreOldDisk();
-    restored->StartAfter(Duration::zero());
-    world_.network.HealLinks();
-    for (const Machine& machine : machines_) {
-      if (&machine != primary && &machine != restored)
-        world_.network.IsolateAddress(machine.GetName());
-    }
-    world_.scheduler.ScheduleAfter(2 * election_timeout_, [this] { world_.network.HealLinks(); });
-  });
+  context_.network.IsolateAddress(primary->GetName());
+  context_.scheduler.ScheduleAfter(
+      2 * election_timeout_, [this, primary, restored = disk_copy_->machine] {
+        RestoreOldDisk();
+        restored->StartAfter(Duration::zero());
+        context_.network.HealLinks();
+        for (const Machine& machine : machines_) {
+          if (&machine != primary && &machine != restored)
+            context_.network.IsolateAddress(machine.GetName());
+        }
+        context_.scheduler.ScheduleAfter(2 * election_timeout_,
+                                         [this] { context_.network.HealLinks(); });
+      });
 }
 
 // An empty disk takes a new identity, so any majority of others suffices, and it can be erased
@@ -330,11 +334,11 @@ void FaultSchedule::EraseDisk() {
   } else if (recovering_machine_ == nullptr) {
     return;
   }
-  world_.TraceEvent("{} gets an empty disk", recovering_machine_->GetName());
+  context_.TraceEvent("{} gets an empty disk", recovering_machine_->GetName());
   recovering_machine_->Crash(CrashKind::kKill, DrawFaultDuration());
   recovering_machine_->EraseDisk();
   recovering_machine_->InitializeForHandshake();
-  world_.coverage.AddCount(Counter::kEmptyDisks);
+  context_.coverage.AddCount(Counter::kEmptyDisks);
 }
 
 void FaultSchedule::CorruptLog() {
@@ -346,13 +350,13 @@ void FaultSchedule::CorruptLog() {
 
 bool FaultSchedule::CanCorruptLog() {
   return CountVoters() % 2 == 0 && CanLoseDisk() &&
-         world_.monitor.GetCommittedPosition() != LogPosition{};
+         context_.monitor.GetCommittedPosition() != LogPosition{};
 }
 
 void FaultSchedule::CorruptLogOf(Machine& machine) {
   machine.Crash(DrawCrashKind(), DrawFaultDuration());
   has_latent_corruption_ = machine.CorruptLog();
-  if (has_latent_corruption_) world_.coverage.AddCount(Counter::kCorruptedLogs);
+  if (has_latent_corruption_) context_.coverage.AddCount(Counter::kCorruptedLogs);
 }
 
 Machine* FaultSchedule::StopPrimaryAndCorruptReplica(Duration downtime) {
@@ -365,7 +369,7 @@ Machine* FaultSchedule::StopPrimaryAndCorruptReplica(Duration downtime) {
   // The others commit and purge entries that the replica will need.
   if (random_.DrawPercent(50)) {
     replica.StartAfter(downtime);
-    world_.scheduler.RunFor(random_.DrawDuration({}, 5 * election_timeout_));
+    context_.scheduler.RunFor(random_.DrawDuration({}, 5 * election_timeout_));
     replica.StartAfter(Duration::zero());
   }
   if (random_.DrawPercent(50)) CrashAllMachines();
@@ -392,7 +396,7 @@ bool FaultSchedule::HasRecovered(Machine& machine) const {
   // `membership` can come from an entry that is not written yet, which `last_log_index` excludes.
   // A replica has received that entry; a primary reports the change even before it sends it.
   const bool is_membership_applied =
-      status.applied_index >= world_.monitor.GetHighestMembershipIndex() &&
+      status.applied_index >= context_.monitor.GetHighestMembershipIndex() &&
       status.old_disk_tolerance.GetCode() != StatusCode::kObjectInUse;
   return is_membership_applied && status.applied_index == status.last_log_index &&
          status.membership.members.size() == machines_.size() &&
@@ -415,15 +419,15 @@ Duration FaultSchedule::DrawFaultDuration() {
 }
 
 void FaultSchedule::ScheduleNetworkRepair() {
-  world_.scheduler.ScheduleAfter(DrawFaultDuration(), [this, count = ++network_fault_count_] {
+  context_.scheduler.ScheduleAfter(DrawFaultDuration(), [this, count = ++network_fault_count_] {
     if (count != network_fault_count_) return;
-    world_.TraceEvent("all links work");
-    world_.network.HealLinks();
+    context_.TraceEvent("all links work");
+    context_.network.HealLinks();
   });
 }
 
 StatusCallback FaultSchedule::MakeCountingCallback(Counter counter) {
-  return [&coverage = world_.coverage, counter](const Status& status) {
+  return [&coverage = context_.coverage, counter](const Status& status) {
     if (status.IsOk()) coverage.AddCount(counter);
   };
 }

@@ -7,7 +7,7 @@
 
 #include "machine.h"
 #include "membership_faults.h"
-#include "world.h"
+#include "simulation_context.h"
 
 namespace tallydb {
 
@@ -22,7 +22,8 @@ Machine* FindPrimary(std::deque<Machine>& machines);
 // voters.
 class FaultSchedule {
  public:
-  FaultSchedule(World& world, std::deque<Machine>& machines, Duration election_timeout);
+  FaultSchedule(SimulationContext& context, std::deque<Machine>& machines,
+                Duration election_timeout);
 
   void InjectFault();
   // Disables one machine in one way for `duration`: it crashes, pauses, loses its links in one or
@@ -56,8 +57,8 @@ class FaultSchedule {
   void StallThread();
   void ShiftWallClock();
   void IsolateMachine();
-  void CutLinksOf(const Machine& machine);
-  void CutRandomLinks();
+  void BlockLinksOf(const Machine& machine);
+  void BlockRandomLinks();
   void DegradeNetwork();
   void RefuseConnectionsToPrimary();
   void StartSwitchover();
@@ -87,11 +88,11 @@ class FaultSchedule {
   bool HasRecovered(Machine& machine) const;
   StatusCallback MakeCountingCallback(Counter counter);
 
-  World& world_;
+  SimulationContext& context_;
   SeededRandom& random_;
   std::deque<Machine>& machines_;
   const Duration election_timeout_;
-  MembershipFaults membership_faults_{world_, machines_, election_timeout_};
+  MembershipFaults membership_faults_{context_, machines_, election_timeout_};
   std::vector<Injector> injectors_;
   uint64_t network_fault_count_ = 0;
   std::optional<DiskCopy> disk_copy_;

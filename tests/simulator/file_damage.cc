@@ -12,12 +12,12 @@ bool Machine::CorruptFile(const std::string& name) {
   const Result<std::string> content = ReadWholeFile(*disk_, path);
   is_inspecting_disk_ = false;
   if (!content.IsOk() || content->empty()) return false;
-  const uint64_t offset = world_.random.DrawBelow(content->size());
-  world_.TraceEvent("{} has a corrupt byte at {}:{}", GetName(), path, offset);
+  const uint64_t offset = context_.random.DrawBelow(content->size());
+  context_.TraceEvent("{} has a corrupt byte at {}:{}", GetName(), path, offset);
   disk_->CorruptByte(path, offset);
   had_engine_damage_ |= name == "engine/image";
   has_latent_damage_ |= name.starts_with("engine/staged-");
-  world_.coverage.AddCount(Counter::kDamagedFiles);
+  context_.coverage.AddCount(Counter::kDamagedFiles);
   return true;
 }
 
@@ -34,7 +34,7 @@ std::vector<std::string> Machine::ListFiles(const std::string& directory_name) {
 void FaultSchedule::DamageEssentialFile() {
   std::vector<std::string> names = {"engine/image", "engine/image", "engine/image", "identity",
                                     "durable_point"};
-  if (world_.monitor.GetCommittedPosition() != LogPosition{}) names.emplace_back("raft_state");
+  if (context_.monitor.GetCommittedPosition() != LogPosition{}) names.emplace_back("raft_state");
   if (CanCorruptLog()) names.emplace_back("log/manifest");
   DamageFileOfOneMachine(names[random_.DrawBelow(names.size())]);
 }
@@ -53,8 +53,8 @@ void FaultSchedule::DamageFileOfOneMachine(const std::string& name) {
   recovering_machine_ = &DrawMachine();
   recovering_machine_->Crash(CrashKind::kPowerLoss, DrawFaultDuration());
   recovering_machine_->CorruptFile(name);
-  if (name == "raft_state") world_.monitor.ForgetVotes(recovering_machine_->GetMember().id);
-  if (name == "engine/image") world_.coverage.AddCount(Counter::kEngineRepairs);
+  if (name == "raft_state") context_.monitor.ForgetVotes(recovering_machine_->GetMember().id);
+  if (name == "engine/image") context_.coverage.AddCount(Counter::kEngineRepairs);
   // The node without an engine can then have the only log that wins the election.
   if (random_.DrawPercent(50)) CrashAllMachines();
 }

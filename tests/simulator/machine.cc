@@ -35,8 +35,8 @@ class MonitoredEngineFactory final : public EngineFactory {
 
 }  // namespace
 
-Machine::Machine(World& world, CommitOptions options)
-    : world_(world), options_(std::move(options)) {
+Machine::Machine(SimulationContext& context, CommitOptions options)
+    : context_(context), options_(std::move(options)) {
   EraseDisk();
 }
 
@@ -48,10 +48,10 @@ Member Machine::GetMember() const {
 
 void Machine::EraseDisk() {
   ++erasure_count_;
-  node_id_ = NodeId{world_.random.DrawBelow(1'000'000'000) + 1};
-  world_.monitor.SetSendObserver(node_id_,
-                                 [this](bool is_vote) { CheckCatchUpBeforeVote(is_vote); });
-  ReplaceDisk(std::make_unique<SimulatedFileSystem>(world_.random.DrawInteger()));
+  node_id_ = NodeId{context_.random.DrawBelow(1'000'000'000) + 1};
+  context_.monitor.SetSendObserver(node_id_,
+                                   [this](bool is_vote) { CheckCatchUpBeforeVote(is_vote); });
+  ReplaceDisk(std::make_unique<SimulatedFileSystem>(context_.random.DrawInteger()));
 }
 
 void Machine::InitializeDirectory(const Membership& initial_membership) {
@@ -66,7 +66,7 @@ void Machine::InitializeDirectory(const Membership& initial_membership) {
 void Machine::InitializeForHandshake() {
   InitializeDirectory({});
   if (GetName() != options_.join_addresses.front()) return;
-  CHECK(DataDirectory(*disk_, options_.data_directory).MarkFounder().IsOk(),
+  CHECK(DataDirectory(*disk_, options_.data_directory).MarkBootstrapNode().IsOk(),
         "cannot mark {} as the founder", GetName());
 }
 
@@ -83,24 +83,24 @@ void Machine::StartAfter(Duration delay) {
 }
 
 void Machine::ScheduleUnlessRestarted(Duration delay, Task task) {
-  world_.scheduler.ScheduleAfter(
+  context_.scheduler.ScheduleAfter(
       delay, [this, generation = ++schedule_generation_, task = std::move(task)]() mutable {
         if (generation == schedule_generation_) task();
       });
 }
 
 void Machine::StartProcess() {
-  world_.TraceEvent("{} starts as node {}", GetName(), node_id_);
-  committed_position_at_start_ = world_.monitor.GetCommittedPosition();
-  SeededRandom& random = world_.random;
+  context_.TraceEvent("{} starts as node {}", GetName(), node_id_);
+  committed_position_at_start_ = context_.monitor.GetCommittedPosition();
+  SeededRandom& random = context_.random;
   // The lease tolerates a difference of a tenth between two clock rates.
   const double clock_rate = 0.96 + static_cast<double>(random.DrawBelow(81)) / 1000;
   const Duration task_delay = options_.election_timeout / (random.DrawPercent(15) ? 40 : 400);
-  process_.reset(new Process{SimulatedProcess(world_.scheduler, clock_rate, task_delay)});
+  process_.reset(new Process{SimulatedProcess(context_.scheduler, clock_rate, task_delay)});
   Process& process = *process_;
   process.engine_factory =
-      std::make_unique<MonitoredEngineFactory>(*disk_, world_.monitor, node_id_);
-  process.transport = world_.network.CreateTransport(GetName(), process.threads);
+      std::make_unique<MonitoredEngineFactory>(*disk_, context_.monitor, node_id_);
+  process.transport = context_.network.CreateTransport(GetName(), process.threads);
   const bool had_disk_fault = disk_fault_.has_value();
   Result<std::unique_ptr<CommitNode>> node =
       CommitNode::Open(options_, {*disk_, *process.engine_factory, process.threads, process.threads,
@@ -112,12 +112,12 @@ void Machine::StartProcess() {
     return;
   }
   process.node = *std::move(node);
-  process.client = std::make_unique<Client>(world_, *process.node, process.threads, GetName());
+  process.client = std::make_unique<Client>(context_, *process.node, process.threads, GetName());
 }
 
 void Machine::MarkProcessDead() {
   process_->is_dead = true;
-  world_.network.MuteTransport(GetName());
+  context_.network.MuteTransport(GetName());
   if (process_->client != nullptr) process_->client->Disconnect();
 }
 
@@ -130,7 +130,7 @@ void Machine::DestroyProcess() {
     const std::string& damage = status.damage.engine_damage;
     CHECK(damage.empty() || had_engine_damage_ || IsReadError({StatusCode::kIoError, damage}),
           "{} reports damage that no fault has caused: {}", GetName(), damage);
-    Coverage& coverage = world_.coverage;
+    Coverage& coverage = context_.coverage;
     coverage.AddCount(Counter::kRecoveryCommits, status.recovery.committed_count);
     coverage.AddCount(Counter::kRecoveryRollbacks, status.recovery.rolled_back_count);
     coverage.AddCount(Counter::kPurgedSegments, status.statistics.purged_segment_count);
@@ -145,12 +145,12 @@ void Machine::DestroyProcess() {
 }
 
 void Machine::Crash(CrashKind kind, Duration downtime) {
-  world_.TraceEvent("{} crashes: kind={}", GetName(), ToInteger(kind));
+  context_.TraceEvent("{} crashes: kind={}", GetName(), ToInteger(kind));
   DestroyProcess();
   if (kind == CrashKind::kKill) {
-    world_.network.ReportUnreachable(GetName());
+    context_.network.ReportUnreachable(GetName());
   } else {
-    world_.coverage.AddCount(Counter::kPowerLosses);
+    context_.coverage.AddCount(Counter::kPowerLosses);
     disk_->LosePower(kind == CrashKind::kPowerLoss ? PowerLossMode::kKeepRandomSubset
                                                    : PowerLossMode::kDropUnsynced);
   }
@@ -158,22 +158,22 @@ void Machine::Crash(CrashKind kind, Duration downtime) {
 }
 
 std::unique_ptr<SimulatedFileSystem> Machine::CopyDisk() {
-  world_.TraceEvent("the disk of {} is copied", GetName());
-  return disk_->Clone(world_.random.DrawInteger());
+  context_.TraceEvent("the disk of {} is copied", GetName());
+  return disk_->Clone(context_.random.DrawInteger());
 }
 
 void Machine::RestoreOldDisk(std::unique_ptr<SimulatedFileSystem> copy, Duration downtime) {
-  world_.TraceEvent("{} gets its old disk", GetName());
+  context_.TraceEvent("{} gets its old disk", GetName());
   Crash(CrashKind::kKill, downtime);
   ReplaceDisk(std::move(copy));
-  world_.monitor.ForgetVotes(node_id_);
-  world_.coverage.AddCount(Counter::kOldDisks);
+  context_.monitor.ForgetVotes(node_id_);
+  context_.coverage.AddCount(Counter::kOldDisks);
 }
 
 void Machine::ShutDown(Duration downtime) {
   if (!IsRunning()) return;
   const Status status = process_->node->Shutdown();
-  world_.TraceEvent("{} shuts down: {}", GetName(), status.ToString());
+  context_.TraceEvent("{} shuts down: {}", GetName(), status.ToString());
   if (!process_->is_dead) Crash(CrashKind::kKill, downtime);
 }
 
@@ -202,7 +202,7 @@ int Machine::InjectDiskFault(const std::string& path) {
     return 0;
   }
   const DiskFault fault = *disk_fault_;
-  world_.TraceEvent("{} has a disk fault at {}", GetName(), path);
+  context_.TraceEvent("{} has a disk fault at {}", GetName(), path);
   if (fault.crash_kind) {
     disk_fault_.reset();
     MarkProcessDead();
@@ -229,7 +229,7 @@ void Machine::CheckCatchUpBeforeVote(bool is_vote) {
             "P6: {} lost entries and votes with a log that ends at ({}, {}), before ({}, {})",
             GetName(), last.epoch, last.index, position_required_for_vote_->epoch,
             position_required_for_vote_->index);
-      world_.coverage.AddCount(Counter::kVotesAfterCatchUp);
+      context_.coverage.AddCount(Counter::kVotesAfterCatchUp);
     }
     position_required_for_vote_.reset();
   }
@@ -243,12 +243,12 @@ bool Machine::CorruptLog() {
   // A node refuses to start with a damaged manifest.
   std::erase(*names, "manifest");
   if (names->empty()) return false;
-  const std::string path = JoinPath(directory, (*names)[world_.random.DrawBelow(names->size())]);
+  const std::string path = JoinPath(directory, (*names)[context_.random.DrawBelow(names->size())]);
   const Result<std::string> content = ReadWholeFile(*disk_, path);
   const size_t used_size_bytes = content.IsOk() ? content->find_last_not_of('\0') + 1 : 0;
   if (used_size_bytes == 0) return false;
-  const uint64_t offset = world_.random.DrawBelow(used_size_bytes);
-  world_.TraceEvent("{} has a corrupt byte at {}:{}", GetName(), path, offset);
+  const uint64_t offset = context_.random.DrawBelow(used_size_bytes);
+  context_.TraceEvent("{} has a corrupt byte at {}:{}", GetName(), path, offset);
   disk_->CorruptByte(path, offset);
   has_latent_damage_ = true;
   return true;
@@ -265,7 +265,7 @@ void Machine::VerifyDirectory() {
   CHECK(status.IsOk(), "P2: verify fails on {}: {}", GetName(), status.ToString());
   const Result<std::unique_ptr<Log>> log = OpenLogReadOnly(*disk_, options_.data_directory);
   CHECK(log.IsOk(), "cannot open the log of {}: {}", GetName(), log.GetStatus().ToString());
-  world_.history.CheckLog(**log, GetName());
+  context_.history.CheckLog(**log, GetName());
 }
 
 }  // namespace tallydb

@@ -7,7 +7,7 @@
 #include "base/testing/simulated_file_system.h"
 #include "client.h"
 #include "commit/commit_node.h"
-#include "world.h"
+#include "simulation_context.h"
 
 namespace tallydb {
 
@@ -16,7 +16,7 @@ enum class CrashKind : uint8_t { kKill, kPowerLoss, kPowerLossDroppingUnsynced }
 // One disk and the process that runs on it. A supervisor restarts the process after a crash.
 class Machine {
  public:
-  Machine(World& world, CommitOptions options);
+  Machine(SimulationContext& context, CommitOptions options);
   ~Machine();
 
   const std::string& GetName() const { return options_.peer_address; }
@@ -24,7 +24,7 @@ class Machine {
   // Precedes RestoreOldDisk with a copy from before an erasure.
   void SetNodeId(NodeId node_id) { node_id_ = node_id; }
   // False after its disk was erased; it must then join by itself.
-  bool IsFoundingMember() const { return erasure_count_ == 1; }
+  bool IsInitialMember() const { return erasure_count_ == 1; }
   SimulatedFileSystem& GetDisk() { return *disk_; }
   // These three return nullptr while the process is down.
   CommitNode* GetNode() { return IsRunning() ? process_->node.get() : nullptr; }
@@ -90,7 +90,7 @@ class Machine {
   int InjectDiskFault(const std::string& path);
   void CheckCatchUpBeforeVote(bool is_vote);
 
-  World& world_;
+  SimulationContext& context_;
   CommitOptions options_;
   NodeId node_id_{};
   std::unique_ptr<SimulatedFileSystem> disk_;

@@ -10,12 +10,12 @@ void MembershipFaults::ChangeMembership() {
   Machine* primary = FindPrimary(machines_);
   if (primary == nullptr || (has_old_disk_ && !FindSettledGroup())) return;
   const auto draw_member = [&] {
-    return machines_[world_.random.DrawBelow(machines_.size())].GetMember();
+    return machines_[context_.random.DrawBelow(machines_.size())].GetMember();
   };
   Member member = draw_member();
-  const uint64_t choice = world_.random.DrawBelow(6);
-  world_.TraceEvent("{} changes member {}: choice={}", primary->GetName(), member.peer_address,
-                    choice);
+  const uint64_t choice = context_.random.DrawBelow(6);
+  context_.TraceEvent("{} changes member {}: choice={}", primary->GetName(), member.peer_address,
+                      choice);
   if (choice == 0)
     return primary->GetNode()->RemoveMember(member.id, election_timeout_, TrackRequest());
   member.role = choice == 1 ? MemberRole::kNonVoter : MemberRole::kVoter;
@@ -27,13 +27,13 @@ void MembershipFaults::RestoreOldDiskAroundChange() {
   std::optional<SettledGroup> group;
   for (int attempt_count = 0; attempt_count < 10 && !(group = FindSettledGroup());
        ++attempt_count) {
-    world_.scheduler.RunFor(election_timeout_ / 2);
+    context_.scheduler.RunFor(election_timeout_ / 2);
   }
   if (!group) return;
   if (group->other_voters.size() == 4) return RestoreOldDiskAfterRemoval(*group);
   if (group->other_voters.size() != 3) return;
   if (group->non_voter == nullptr) return RestoreOldDiskAfterFailedRemoval(*group);
-  if (world_.random.DrawPercent(60)) return RestoreOldDiskDuringReplacement(*group);
+  if (context_.random.DrawPercent(60)) return RestoreOldDiskDuringReplacement(*group);
   Member fifth_voter = group->non_voter->GetMember();
   fifth_voter.role = MemberRole::kVoter;
   group->primary->GetNode()->SetMember(fifth_voter, election_timeout_, TrackRequest());
@@ -42,26 +42,26 @@ void MembershipFaults::RestoreOldDiskAroundChange() {
 
 // The replacement proceeds on as few nodes as it can, and any disk returns at any of its steps.
 void MembershipFaults::RestoreOldDiskDuringReplacement(const SettledGroup& group) {
-  SeededRandom& random = world_.random;
+  SeededRandom& random = context_.random;
   Machine& restored = machines_[random.DrawBelow(machines_.size())];
   auto disk = restored.CopyDisk();
   Member successor = group.non_voter->GetMember();
   successor.role = MemberRole::kVoter;
   successor.predecessor_id = group.other_voters[0]->GetMember().id;
-  world_.TraceEvent("{} replaces {}", successor.peer_address, group.other_voters[0]->GetName());
+  context_.TraceEvent("{} replaces {}", successor.peer_address, group.other_voters[0]->GetName());
   group.primary->GetNode()->SetMember(successor, election_timeout_, TrackRequest());
-  world_.scheduler.RunFor(random.DrawDuration({}, election_timeout_ / 5));
+  context_.scheduler.RunFor(random.DrawDuration({}, election_timeout_ / 5));
   std::vector<Machine*> stopped_machines;
   for (Machine& machine : machines_) {
     if (&machine == &restored) continue;
     if (random.DrawPercent(&machine == group.primary ? 15 : 50)) {
-      world_.network.IsolateAddress(machine.GetName());
+      context_.network.IsolateAddress(machine.GetName());
     } else if (random.DrawPercent(80)) {
       stopped_machines.push_back(&machine);
     }
   }
-  world_.scheduler.RunFor(random.DrawDuration({}, 3 * election_timeout_));
-  world_.coverage.AddCount(Counter::kOldDisksInReplacements);
+  context_.scheduler.RunFor(random.DrawDuration({}, 3 * election_timeout_));
+  context_.coverage.AddCount(Counter::kOldDisksInReplacements);
   RestoreDisk(restored, std::move(disk), stopped_machines);
 }
 
@@ -71,18 +71,18 @@ void MembershipFaults::RestoreOldDiskAfterFailedRemoval(const SettledGroup& grou
   Machine& restored = *group.other_voters[0];
   auto disk = restored.CopyDisk();
   const CommitNodeStatus old_status = group.primary->GetNode()->GetStatus();
-  world_.TraceEvent("{} is isolated, and removes {}", group.primary->GetName(),
-                    group.other_voters[2]->GetName());
-  world_.network.IsolateAddress(group.primary->GetName());
+  context_.TraceEvent("{} is isolated, and removes {}", group.primary->GetName(),
+                      group.other_voters[2]->GetName());
+  context_.network.IsolateAddress(group.primary->GetName());
   group.primary->GetNode()->RemoveMember(group.other_voters[2]->GetMember().id, election_timeout_,
                                          TrackRequest());
-  world_.scheduler.RunFor(3 * election_timeout_);
+  context_.scheduler.RunFor(3 * election_timeout_);
   Machine* primary = FindPrimary(machines_);
   if (primary == nullptr || primary->GetClient()->GetEpoch() <= old_status.epoch ||
       primary->GetNode()->GetStatus().membership != old_status.membership) {
-    return world_.network.HealLinks();
+    return context_.network.HealLinks();
   }
-  world_.coverage.AddCount(Counter::kOldDisksAfterFailedRemovals);
+  context_.coverage.AddCount(Counter::kOldDisksAfterFailedRemovals);
   RestoreDisk(restored, std::move(disk), {group.other_voters[1], group.other_voters[2]});
 }
 
@@ -93,16 +93,16 @@ void MembershipFaults::RestoreOldDiskAfterRemoval(const SettledGroup& group) {
   Machine& removed = *group.other_voters[3];
   auto disk = restored.CopyDisk();
   removed.Crash(CrashKind::kKill, 2 * election_timeout_);
-  if (world_.random.DrawPercent(50))
+  if (context_.random.DrawPercent(50))
     group.other_voters[2]->Crash(CrashKind::kKill, 2 * election_timeout_);
-  world_.TraceEvent("{} removes {}", group.primary->GetName(), removed.GetName());
+  context_.TraceEvent("{} removes {}", group.primary->GetName(), removed.GetName());
   group.primary->GetNode()->RemoveMember(removed.GetMember().id, election_timeout_, TrackRequest());
-  world_.scheduler.RunFor(world_.random.DrawDuration({}, 2 * election_timeout_));
+  context_.scheduler.RunFor(context_.random.DrawDuration({}, 2 * election_timeout_));
   Machine* primary = FindPrimary(machines_);
   if (primary == nullptr) return;
   const CommitNodeStatus status = primary->GetNode()->GetStatus();
   if (status.role != NodeRole::kPrimary || !status.old_disk_tolerance.IsOk()) return;
-  world_.coverage.AddCount(Counter::kOldDisksAfterRemovals);
+  context_.coverage.AddCount(Counter::kOldDisksAfterRemovals);
   RestoreDisk(restored, std::move(disk), {group.primary, group.other_voters[1]});
 }
 
@@ -131,7 +131,7 @@ std::optional<MembershipFaults::SettledGroup> MembershipFaults::FindSettledGroup
       group.non_voter = &machine;
     } else if (&machine != group.primary) {
       voters.push_back(&machine);
-      std::swap(voters.back(), voters[world_.random.DrawBelow(voters.size())]);
+      std::swap(voters.back(), voters[context_.random.DrawBelow(voters.size())]);
     }
   }
   has_old_disk_ = false;
@@ -143,16 +143,16 @@ void MembershipFaults::RestoreDisk(Machine& machine, std::unique_ptr<SimulatedFi
   has_old_disk_ = true;
   machine.RestoreOldDisk(std::move(disk), Duration::zero());
   for (Machine* stopped : stopped_machines) stopped->Crash(CrashKind::kKill, 4 * election_timeout_);
-  world_.network.HealLinks();
+  context_.network.HealLinks();
 }
 
 StatusCallback MembershipFaults::TrackRequest() {
   ++*pending_request_count_;
-  return
-      [&coverage = world_.coverage, pending_count = pending_request_count_](const Status& status) {
-        --*pending_count;
-        if (status.IsOk()) coverage.AddCount(Counter::kMembershipChanges);
-      };
+  return [&coverage = context_.coverage,
+          pending_count = pending_request_count_](const Status& status) {
+    --*pending_count;
+    if (status.IsOk()) coverage.AddCount(Counter::kMembershipChanges);
+  };
 }
 
 }  // namespace tallydb

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "machine.h"
-#include "world.h"
+#include "simulation_context.h"
 
 namespace tallydb {
 
@@ -14,8 +14,9 @@ namespace tallydb {
 // within the promise follows from what the primary reports, so these schedules check that too.
 class MembershipFaults {
  public:
-  MembershipFaults(World& world, std::deque<Machine>& machines, Duration election_timeout)
-      : world_(world), machines_(machines), election_timeout_(election_timeout) {}
+  MembershipFaults(SimulationContext& context, std::deque<Machine>& machines,
+                   Duration election_timeout)
+      : context_(context), machines_(machines), election_timeout_(election_timeout) {}
 
   // Requests a random addition, removal, promotion, demotion or replacement.
   void ChangeMembership();
@@ -41,7 +42,7 @@ class MembershipFaults {
                    const std::vector<Machine*>& stopped_machines);
   StatusCallback TrackRequest();
 
-  World& world_;
+  SimulationContext& context_;
   std::deque<Machine>& machines_;
   const Duration election_timeout_;
   // A request can outlive this object.

@@ -6,7 +6,7 @@
 #include "degradation.h"
 #include "fault_schedule.h"
 #include "machine.h"
-#include "world.h"
+#include "simulation_context.h"
 
 namespace tallydb {
 namespace {
@@ -52,48 +52,48 @@ CommitOptions DrawOptions(SeededRandom& random) {
 
 class Simulation {
  public:
-  explicit Simulation(uint64_t seed) : world_(seed) {}
+  explicit Simulation(uint64_t seed) : context_(seed) {}
 
   Coverage Run() {
     CreateGroup();
-    FaultSchedule faults(world_, machines_, kElectionTimeout);
+    FaultSchedule faults(context_, machines_, kElectionTimeout);
     const Duration fault_interval =
-        world_.random.DrawDuration(kElectionTimeout, 6 * kElectionTimeout);
-    const double transition_percent = 25.0 * static_cast<double>(world_.random.DrawBelow(4));
-    while (world_.scheduler.GetElapsedTime() < kFaultPhaseDuration) {
+        context_.random.DrawDuration(kElectionTimeout, 6 * kElectionTimeout);
+    const double transition_percent = 25.0 * static_cast<double>(context_.random.DrawBelow(4));
+    while (context_.scheduler.GetElapsedTime() < kFaultPhaseDuration) {
       WaitForNextFault(fault_interval, transition_percent);
       do {
         faults.InjectFault();
-      } while (world_.random.DrawPercent(25));
+      } while (context_.random.DrawPercent(25));
     }
     faults.HealFaults();
     // Pauses, stalls and downtimes end by themselves.
-    world_.scheduler.RunFor(4 * kElectionTimeout);
+    context_.scheduler.RunFor(4 * kElectionTimeout);
     RequireRecovery();
     if (FindPrimary(machines_)->GetNode()->GetStatus().membership.GetVoterCount() >= 3 &&
-        world_.random.DrawPercent(30)) {
+        context_.random.DrawPercent(30)) {
       RequireProgressDuringMinorityFault(faults);
       faults.HealFaults();
       RequireRecovery();
     }
-    if (world_.random.DrawPercent(15)) RequireHandoverOfDegradedPrimary();
-    if (world_.random.DrawPercent(5)) RequireNoHandoverUnderSharedFault();
-    if (world_.random.DrawPercent(25)) RequireProgressWithStoppedAndDamagedNode(faults);
+    if (context_.random.DrawPercent(15)) RequireHandoverOfDegradedPrimary();
+    if (context_.random.DrawPercent(5)) RequireNoHandoverUnderSharedFault();
+    if (context_.random.DrawPercent(25)) RequireProgressWithStoppedAndDamagedNode(faults);
     for (Machine& machine : machines_) machine.Crash(CrashKind::kPowerLoss, 1h);
     for (Machine& machine : machines_) machine.VerifyDirectory();
-    world_.coverage.AddCount(Counter::kLostTransactions, world_.history.GetUncommittedCount());
-    return world_.coverage;
+    context_.coverage.AddCount(Counter::kLostTransactions, context_.history.GetUncommittedCount());
+    return context_.coverage;
   }
 
  private:
   void CreateGroup() {
-    SeededRandom& random = world_.random;
+    SeededRandom& random = context_.random;
     constexpr size_t kVoterCounts[] = {1, 2, 3, 3, 4, 4, 4, 4, 4, 4, 4, 5};
     const size_t voter_count = kVoterCounts[random.DrawBelow(std::size(kVoterCounts))];
     const size_t machine_count = voter_count + (random.DrawPercent(35) ? 1 : 0);
-    world_.client_interval = random.DrawDuration(2ms, 25ms);
+    context_.client_interval = random.DrawDuration(2ms, 25ms);
     CommitOptions options = DrawOptions(random);
-    world_.uses_read_lease = options.read_lease;
+    context_.uses_read_lease = options.read_lease;
     for (size_t index = 0; index < machine_count; ++index) {
       options.join_addresses.push_back(fmt::format("node{}", index));
     }
@@ -101,7 +101,7 @@ class Simulation {
     for (size_t index = 0; index < machine_count; ++index) {
       options.peer_address = options.join_addresses[index];
       options.member_role = index < voter_count ? MemberRole::kVoter : MemberRole::kNonVoter;
-      membership.members.push_back(machines_.emplace_back(world_, options).GetMember());
+      membership.members.push_back(machines_.emplace_back(context_, options).GetMember());
     }
     const bool uses_handshake = machine_count > 1 && random.DrawPercent(25);
     for (Machine& machine : machines_) {
@@ -117,30 +117,30 @@ class Simulation {
   // Waits for a random time or, in `transition_percent` of the calls, until just after the next
   // step of an election or a membership change.
   void WaitForNextFault(Duration maximum_delay, double transition_percent) {
-    SeededRandom& random = world_.random;
+    SeededRandom& random = context_.random;
     if (!random.DrawPercent(transition_percent)) {
-      return world_.scheduler.RunFor(random.DrawDuration({}, maximum_delay));
+      return context_.scheduler.RunFor(random.DrawDuration({}, maximum_delay));
     }
-    const uint64_t target_count = world_.monitor.GetTransitionCount() + 1 + random.DrawBelow(5);
-    world_.scheduler.RunUntil([&] { return world_.monitor.GetTransitionCount() >= target_count; },
-                              maximum_delay);
-    world_.scheduler.RunFor(random.DrawDuration({}, random.DrawPercent(50) ? 0ms : 3ms));
+    const uint64_t target_count = context_.monitor.GetTransitionCount() + 1 + random.DrawBelow(5);
+    context_.scheduler.RunUntil(
+        [&] { return context_.monitor.GetTransitionCount() >= target_count; }, maximum_delay);
+    context_.scheduler.RunFor(random.DrawDuration({}, random.DrawPercent(50) ? 0ms : 3ms));
   }
 
   // Without faults the group commits again, every open prepare can be decided, and every machine
   // becomes a member and shows the last transaction.
   void RequireRecovery() {
     RequireCommit("after the faults ended", kRecoveryTimeout);
-    world_.accepts_new_work = false;
+    context_.accepts_new_work = false;
     RequireCondition("converge", kRecoveryTimeout,
                      [&] { return ReadmitMachines() && IsConverged() && AreChunksDeleted(); });
   }
 
   void RequireProgressDuringMinorityFault(FaultSchedule& faults) {
-    const Duration fault_start = world_.scheduler.GetElapsedTime();
-    world_.accepts_new_work = true;
+    const Duration fault_start = context_.scheduler.GetElapsedTime();
+    context_.accepts_new_work = true;
     faults.InjectMinorityFault(4 * kMaximumOutage);
-    while (world_.scheduler.GetElapsedTime() < fault_start + 2 * kMaximumOutage) {
+    while (context_.scheduler.GetElapsedTime() < fault_start + 2 * kMaximumOutage) {
       RequireCommit("with one faulty machine", kMaximumOutage);
     }
   }
@@ -150,8 +150,8 @@ class Simulation {
     for (Machine& machine : machines_)
       machine.GetProcess()->SetMaximumTaskDelay(kElectionTimeout / 400);
     // Ends the hold-down that follows an earlier handover.
-    world_.scheduler.RunFor(11 * kElectionTimeout);
-    world_.accepts_new_work = true;
+    context_.scheduler.RunFor(11 * kElectionTimeout);
+    context_.accepts_new_work = true;
   }
 
   void RequireHandoverOfDegradedPrimary() {
@@ -159,8 +159,8 @@ class Simulation {
     Machine& primary = *FindPrimary(machines_);
     if (primary.GetNode()->GetStatus().membership.GetVoterCount() < 3) return;
     const auto kind =
-        static_cast<DegradationKind>(world_.random.DrawBelow(ToInteger(DegradationKind::kCount)));
-    DegradeMachine(world_, primary, kind, kElectionTimeout, kMaximumOutage + kElectionTimeout);
+        static_cast<DegradationKind>(context_.random.DrawBelow(ToInteger(DegradationKind::kCount)));
+    DegradeMachine(context_, primary, kind, kElectionTimeout, kMaximumOutage + kElectionTimeout);
     RequireCondition("replace its degraded primary", kMaximumOutage, [&] {
       return FindPrimary(machines_) != nullptr && FindPrimary(machines_) != &primary;
     });
@@ -170,7 +170,8 @@ class Simulation {
   void RequireNoHandoverUnderSharedFault() {
     StartLoadOnEqualMachines();
     for (Machine& machine : machines_) {
-      DegradeMachine(world_, machine, DegradationKind::kSlowDisk, kElectionTimeout, kMaximumOutage);
+      DegradeMachine(context_, machine, DegradationKind::kSlowDisk, kElectionTimeout,
+                     kMaximumOutage);
     }
     RequireNoHandover();
   }
@@ -184,14 +185,14 @@ class Simulation {
       return count;
     };
     const uint64_t initial_count = count_handovers();
-    world_.scheduler.RunFor(kMaximumOutage + kElectionTimeout);
+    context_.scheduler.RunFor(kMaximumOutage + kElectionTimeout);
     CHECK(count_handovers() == initial_count, "a primary hands over needlessly:{}",
           DescribeMachines());
     RequireRecovery();
   }
 
   void RequireProgressWithStoppedAndDamagedNode(FaultSchedule& faults) {
-    world_.accepts_new_work = true;
+    context_.accepts_new_work = true;
     if (Machine* stopped_machine = faults.StopPrimaryAndCorruptReplica(2 * kRecoveryTimeout)) {
       RequireCommit("with one stopped and one damaged machine", kRecoveryTimeout);
       stopped_machine->StartAfter(Duration::zero());
@@ -200,16 +201,16 @@ class Simulation {
   }
 
   void RequireCommit(std::string_view circumstances, Duration timeout) {
-    const TransactionNumber first_new_number = world_.history.GetNextNumber();
+    const TransactionNumber first_new_number = context_.history.GetNextNumber();
     RequireCondition(fmt::format("commit {}", circumstances), timeout,
-                     [&] { return world_.history.GetLastAcknowledged() >= first_new_number; });
+                     [&] { return context_.history.GetLastAcknowledged() >= first_new_number; });
   }
 
   void RequireCondition(std::string_view goal, Duration timeout,
                         absl::FunctionRef<bool()> condition) {
     for (Duration elapsed{}; !condition(); elapsed += kPollInterval) {
       CHECK(elapsed < timeout, "the group does not {}:{}", goal, DescribeMachines());
-      world_.scheduler.RunFor(kPollInterval);
+      context_.scheduler.RunFor(kPollInterval);
     }
   }
 
@@ -220,7 +221,7 @@ class Simulation {
     const Membership membership = primary->GetNode()->GetStatus().membership;
     for (const Machine& machine : machines_) {
       const Member* member = membership.FindMember(machine.GetMember().id);
-      if (member == nullptr && machine.IsFoundingMember()) {
+      if (member == nullptr && machine.IsInitialMember()) {
         primary->GetNode()->SetMember(machine.GetMember(), kPollInterval, [](const Status&) {});
       }
       if (member == nullptr || member->role == MemberRole::kJoiningVoter) return false;
@@ -276,7 +277,7 @@ class Simulation {
     return description;
   }
 
-  World world_;
+  SimulationContext context_;
   std::deque<Machine> machines_;
 };
 

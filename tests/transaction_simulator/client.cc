@@ -37,14 +37,14 @@ Workload::Workload(SeededRandom& random)
       prepare_percent(DrawElement(random, {0, 10, 50})),
       lock_timeout(milliseconds(DrawElement(random, {0, 0, 5, 300}))) {}
 
-Client::Client(World& world, Model& model, const Workload& workload, Managers& managers,
-               ConnectionId id)
-    : world_(world),
+Client::Client(SimulationContext& context, Model& model, const Workload& workload,
+               Managers& managers, ConnectionId id)
+    : context_(context),
       model_(model),
       workload_(workload),
       managers_(managers),
       id_(id),
-      loop_(world) {
+      loop_(context) {
   loop_.Post([this] { StartFiber([this] { Run(); }); });
 }
 
@@ -137,7 +137,7 @@ void Client::RollBackToSavepoint() {
   transaction_->operations.resize(target.operation_count);
   transaction_->locks.resize(target.lock_count);
   connection_->GetTransaction().RollbackToSavepoint(target.savepoint);
-  world_.AddCount(Counter::kSavepointRollbacks);
+  context_.AddCount(Counter::kSavepointRollbacks);
 }
 
 bool Client::HoldsLock(size_t resource, Mode mode) const {
@@ -205,7 +205,7 @@ Status Client::RunRowStatement(StatementScope& statement) {
 
   // The scope itself must deny the exemption to a write that has changed nothing.
   if (is_write) statement.EndSuccessfulWrite();
-  if (is_write && operation.effect != Effect::kWritten) world_.AddCount(Counter::kRefusedWrites);
+  if (is_write && operation.effect != Effect::kWritten) context_.AddCount(Counter::kRefusedWrites);
   if (operation.effect != Effect::kWritten || is_nested)
     return CheckFinalReplies({&operation, 1}, read_range);
   transaction_->operations.push_back(operation);
@@ -231,7 +231,7 @@ Status Client::CheckFinalReplies(std::span<Operation> operations, IndexRange rea
                       read_range.last);
     operation.is_valid_until_commit |= are_reads_protected;
     transaction_->operations.push_back(operation);
-    world_.AddCount(Counter::kCheckedReplies);
+    context_.AddCount(Counter::kCheckedReplies);
   }
   return {};
 }
@@ -265,7 +265,7 @@ Status Client::LookUpOutcome(StatementScope& statement) {
   RETURN_IF_ERROR(connection_->GetReplyBarrier().Wait());
   CHECK(outcome != TransactionOutcome::kUnknown, "the id of T{} is unknown", target.number);
   if (outcome == TransactionOutcome::kInProgress) return {};
-  world_.AddCount(Counter::kResolvedOutcomes);
+  context_.AddCount(Counter::kResolvedOutcomes);
   if (outcome == TransactionOutcome::kCommitted) {
     CHECK(target.commit_index != LogIndex{}, "T{} is wrongly reported as committed", target.number);
     // A replica can publish an entry before the primary does.
@@ -295,7 +295,7 @@ Status Client::Commit() {
   if (status.IsOk()) {
     RETURN_IF_ERROR(connection_->GetReplyBarrier().Wait());
     model_.AcknowledgeCommit(*transaction_);
-    world_.AddCount(Counter::kCommits);
+    context_.AddCount(Counter::kCommits);
   } else if (status.GetCode() != StatusCode::kTransactionResolutionUnknown) {
     transaction_->may_commit = false;
     const StatusCode code = status.GetCode();
@@ -333,7 +333,7 @@ Status Client::PrepareAndDecide() {
   if (!transaction_->may_commit) return {};
   model_.AcknowledgeCommit(*transaction_);
   if (connection_->GetEpoch() != transaction_->epoch)
-    world_.AddCount(Counter::kDecisionsAfterFailover);
+    context_.AddCount(Counter::kDecisionsAfterFailover);
   return {};
 }
 

@@ -28,7 +28,8 @@ using Managers = std::vector<std::unique_ptr<TransactionManager>>;
 // Runs random transactions, and is the coordinator of those that it prepares.
 class Client {
  public:
-  Client(World& world, Model& model, const Workload& workload, Managers& managers, ConnectionId id);
+  Client(SimulationContext& context, Model& model, const Workload& workload, Managers& managers,
+         ConnectionId id);
 
   bool IsFinished() const { return is_finished_; }
   void Interrupt();
@@ -64,7 +65,7 @@ class Client {
   Status Commit();
   Status PrepareAndDecide();
 
-  World& world_;
+  SimulationContext& context_;
   Model& model_;
   const Workload& workload_;
   Managers& managers_;

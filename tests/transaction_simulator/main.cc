@@ -9,27 +9,27 @@ namespace {
 
 using std::chrono::milliseconds;
 
-TransactionManagerOptions DrawOptions(World& world) {
-  SeededRandom& random = world.GetRandom();
+TransactionManagerOptions DrawOptions(SimulationContext& context) {
+  SeededRandom& random = context.GetRandom();
   return {.row_cache_size_bytes = random.DrawPercent(50) ? 0U : 1U << 20,
           .spill_threshold_bytes = random.DrawPercent(10) ? 300 : kLargeValueSizeBytes - 1,
           .large_write_threshold_bytes = kLargeValueSizeBytes - 1,
           .compact_lock_threshold = random.DrawPercent(20) ? 2U : 100U,
           .releases_locks_early = random.DrawPercent(90),
           .maximum_reservation_count = random.DrawPercent(20) ? 2U : 100U,
-          .clock = &world,
-          .executor_factory = &world};
+          .clock = &context,
+          .executor_factory = &context};
 }
 
 std::vector<uint64_t> RunSeed(uint64_t seed) {
-  World world(seed);
-  SeededRandom& random = world.GetRandom();
+  SimulationContext context(seed);
+  SeededRandom& random = context.GetRandom();
   Model model;
-  ModelGroup group(world, [&](const LogEntry& entry) { model.HandleCommit(entry); });
+  ModelGroup group(context, [&](const LogEntry& entry) { model.HandleCommit(entry); });
   const TextColumnCodec codec;
   Managers managers;
   for (ModelNode& node : group.GetNodes()) {
-    managers.push_back(std::make_unique<TransactionManager>(node, DrawOptions(world)));
+    managers.push_back(std::make_unique<TransactionManager>(node, DrawOptions(context)));
     managers.back()->SetColumnCodec(codec);
   }
   group.FailOver();
@@ -37,33 +37,33 @@ std::vector<uint64_t> RunSeed(uint64_t seed) {
   const Workload workload(random);
   std::deque<Client> clients;
   for (ConnectionId id = 2 + random.DrawBelow(11); id > 0; --id) {
-    clients.emplace_back(world, model, workload, managers, id);
+    clients.emplace_back(context, model, workload, managers, id);
   }
   const auto are_finished = [&] { return std::ranges::all_of(clients, &Client::IsFinished); };
   // The faults end, because each of them would also resolve a lost wakeup or a missed deadlock.
   for (uint64_t fault_count = random.DrawBelow(60); fault_count > 0; --fault_count) {
-    if (world.GetScheduler().RunUntil(are_finished, DrawDelay(random, milliseconds(30)))) break;
+    if (context.GetScheduler().RunUntil(are_finished, DrawDelay(random, milliseconds(30)))) break;
     if (random.DrawPercent(60)) {
       group.FailOver();
     } else {
       clients[random.DrawBelow(clients.size())].Interrupt();
     }
   }
-  CHECK(world.GetScheduler().RunUntil(are_finished, std::chrono::hours(1)),
+  CHECK(context.GetScheduler().RunUntil(are_finished, std::chrono::hours(1)),
         "a client has not finished after one hour");
 
   group.Stop();
-  CHECK(world.GetScheduler().RunUntil([&] { return world.AreExecutorsIdle(); },
-                                      std::chrono::hours(1)),
+  CHECK(context.GetScheduler().RunUntil([&] { return context.AreExecutorsIdle(); },
+                                        std::chrono::hours(1)),
         "a task of a TransactionManager has not finished");
   for (const auto& manager : managers) {
     const TransactionStatistics statistics = manager->GetStatistics();
-    world.AddCount(Counter::kReservations, statistics.reservation_count);
-    world.AddCount(Counter::kLockWaits, statistics.lock_wait_count);
-    world.AddCount(Counter::kDeadlocks, statistics.deadlock_count);
-    world.AddCount(Counter::kSerializationFailures, statistics.serialization_failure_count);
+    context.AddCount(Counter::kReservations, statistics.reservation_count);
+    context.AddCount(Counter::kLockWaits, statistics.lock_wait_count);
+    context.AddCount(Counter::kDeadlocks, statistics.deadlock_count);
+    context.AddCount(Counter::kSerializationFailures, statistics.serialization_failure_count);
   }
-  return world.GetCounts();
+  return context.GetCounts();
 }
 
 }  // namespace

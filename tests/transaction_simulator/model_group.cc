@@ -6,8 +6,8 @@
 
 namespace tallydb::transaction_simulator {
 
-ModelNode::ModelNode(World& world, ModelGroup& group)
-    : world_(world),
+ModelNode::ModelNode(SimulationContext& context, ModelGroup& group)
+    : context_(context),
       group_(group),
       view_(std::make_shared<ReadView>(ReadView{rows_->TakeSnapshot()})) {}
 
@@ -22,8 +22,8 @@ Status ModelNode::CheckEpoch(Epoch epoch) const {
 
 Result<LogIndex> ModelNode::Sequence(Epoch epoch, const TransactionRecord& record) {
   RETURN_IF_ERROR(CheckEpoch(epoch));
-  if (world_.GetRandom().DrawPercent(1)) return MakeError(StatusCode::kDiskFull, "disk is full");
-  if (uncommitted_entries_.empty() || world_.GetRandom().DrawPercent(70)) {
+  if (context_.GetRandom().DrawPercent(1)) return MakeError(StatusCode::kDiskFull, "disk is full");
+  if (uncommitted_entries_.empty() || context_.GetRandom().DrawPercent(70)) {
     uncommitted_entries_.push_back({epoch});
     ++last_index_;
   }
@@ -38,8 +38,8 @@ Result<LogIndex> ModelNode::Sequence(Epoch epoch, const TransactionRecord& recor
 }
 
 void ModelNode::CallAfterDelay(Epoch epoch, StatusCallback callback) {
-  world_.GetScheduler().ScheduleAfter(
-      DrawDelay(world_.GetRandom(), group_.step_interval_),
+  context_.GetScheduler().ScheduleAfter(
+      DrawDelay(context_.GetRandom(), group_.step_interval_),
       [this, epoch, callback = std::move(callback)]() mutable { callback(CheckEpoch(epoch)); });
 }
 
@@ -64,7 +64,7 @@ void ModelNode::ConfirmRound(Epoch epoch, uint64_t round, StatusCallback callbac
 Result<LargeWriteId> ModelNode::BeginLargeWrite(Epoch epoch,
                                                 std::string_view /*schema_mutations*/) {
   RETURN_IF_ERROR(CheckEpoch(epoch));
-  world_.AddCount(Counter::kLargeWrites);
+  context_.AddCount(Counter::kLargeWrites);
   return LargeWriteId{epoch, ++group_.large_write_count_};
 }
 
@@ -94,7 +94,7 @@ bool ModelNode::PublishNextEntry() {
 void ModelNode::ChangeRole(NodeRole role, Epoch epoch) {
   if (role == NodeRole::kReplica && role_ == role) return;
   for (const LogEntry& entry : std::exchange(uncommitted_entries_, {})) {
-    world_.AddCount(Counter::kLostRecords, entry.mutation_lists.size());
+    context_.AddCount(Counter::kLostRecords, entry.mutation_lists.size());
   }
   role_ = role;
   epoch_ = epoch;
@@ -104,13 +104,14 @@ void ModelNode::ChangeRole(NodeRole role, Epoch epoch) {
     callback(MakeStepDownError());
 }
 
-ModelGroup::ModelGroup(World& world, std::function<void(const LogEntry&)> handle_commit)
-    : world_(world),
+ModelGroup::ModelGroup(SimulationContext& context,
+                       std::function<void(const LogEntry&)> handle_commit)
+    : context_(context),
       handle_commit_(std::move(handle_commit)),
       step_interval_(
-          std::chrono::microseconds(std::array{30, 200, 1000}[world.GetRandom().DrawBelow(3)])) {
-  nodes_.emplace_back(world, *this);
-  nodes_.emplace_back(world, *this);
+          std::chrono::microseconds(std::array{30, 200, 1000}[context.GetRandom().DrawBelow(3)])) {
+  nodes_.emplace_back(context, *this);
+  nodes_.emplace_back(context, *this);
 }
 
 void ModelGroup::CommitEntry(LogEntry entry) {
@@ -125,7 +126,7 @@ void ModelGroup::CommitNextEntry() {
 void ModelGroup::RunStep() {
   is_step_scheduled_ = false;
   if (!primary_) return;
-  SeededRandom& random = world_.GetRandom();
+  SeededRandom& random = context_.GetRandom();
   while (!primary_->uncommitted_entries_.empty() && random.DrawPercent(50)) CommitNextEntry();
   bool has_work = !primary_->uncommitted_entries_.empty();
   for (ModelNode& node : nodes_) {
@@ -138,20 +139,20 @@ void ModelGroup::RunStep() {
 
 void ModelGroup::ScheduleStep() {
   if (std::exchange(is_step_scheduled_, true)) return;
-  world_.GetScheduler().ScheduleAfter(DrawDelay(world_.GetRandom(), step_interval_),
-                                      [this] { RunStep(); });
+  context_.GetScheduler().ScheduleAfter(DrawDelay(context_.GetRandom(), step_interval_),
+                                        [this] { RunStep(); });
 }
 
 void ModelGroup::FailOver() {
-  SeededRandom& random = world_.GetRandom();
+  SeededRandom& random = context_.GetRandom();
   if (primary_) {
-    world_.AddCount(Counter::kFailovers);
+    context_.AddCount(Counter::kFailovers);
     while (!primary_->uncommitted_entries_.empty() && random.DrawPercent(30)) CommitNextEntry();
-    world_.GetScheduler().ScheduleAfter(DrawDelay(random, std::chrono::milliseconds(20)),
-                                        [node = primary_, epoch = epoch_] {
-                                          if (node->epoch_ == epoch)
-                                            node->ChangeRole(NodeRole::kReplica, epoch);
-                                        });
+    context_.GetScheduler().ScheduleAfter(DrawDelay(random, std::chrono::milliseconds(20)),
+                                          [node = primary_, epoch = epoch_] {
+                                            if (node->epoch_ == epoch)
+                                              node->ChangeRole(NodeRole::kReplica, epoch);
+                                          });
   }
   epoch_ = Epoch{ToInteger(epoch_) + 1};
   primary_ = &nodes_[random.DrawBelow(nodes_.size())];

@@ -8,7 +8,7 @@
 
 #include "commit/commit_service.h"
 #include "engine/testing/versioned_map.h"
-#include "world.h"
+#include "simulation_context.h"
 
 namespace tallydb::transaction_simulator {
 
@@ -21,13 +21,13 @@ struct LogEntry {
 
 class ModelNode final : public CommitService {
  public:
-  ModelNode(World& world, ModelGroup& group);
+  ModelNode(SimulationContext& context, ModelGroup& group);
 
   void SetListener(CommitListener* listener) override;
   std::shared_ptr<const ReadView> GetReadView() const override { return view_; }
   GroupFormat GetGroupFormat() const override { return kLatestGroupFormat; }
   Result<LogIndex> Sequence(Epoch epoch, const TransactionRecord& record) override;
-  bool IsThrottled() const override { return world_.GetRandom().DrawPercent(1); }
+  bool IsThrottled() const override { return context_.GetRandom().DrawPercent(1); }
   void NotifyWhenUnthrottled(Epoch epoch, StatusCallback callback) override;
   bool HasLease(Epoch /*epoch*/) const override { return false; }
   uint64_t GetNextRound() const override { return next_round_; }
@@ -49,7 +49,7 @@ class ModelNode final : public CommitService {
   bool PublishNextEntry();
   void ChangeRole(NodeRole role, Epoch epoch);
 
-  World& world_;
+  SimulationContext& context_;
   ModelGroup& group_;
   CommitListener* listener_ = nullptr;
   NodeRole role_ = NodeRole::kReplica;
@@ -67,7 +67,7 @@ class ModelNode final : public CommitService {
 class ModelGroup {
  public:
   // `handle_commit` receives every entry when it commits, in log order.
-  ModelGroup(World& world, std::function<void(const LogEntry&)> handle_commit);
+  ModelGroup(SimulationContext& context, std::function<void(const LogEntry&)> handle_commit);
 
   std::deque<ModelNode>& GetNodes() { return nodes_; }
   // Elects a random node, which can be the current primary.
@@ -83,7 +83,7 @@ class ModelGroup {
   void RunStep();
   void ScheduleStep();
 
-  World& world_;
+  SimulationContext& context_;
   const std::function<void(const LogEntry&)> handle_commit_;
   const Duration step_interval_;
   std::deque<ModelNode> nodes_;

@@ -118,7 +118,7 @@ TEST_F(RebuildTest, CommitsWithOneStoppedAndOneRebuildingVoterThatHasTheLongestL
   EXPECT_NE(GetStatus(receiver).seed_progress->donor_address, GetAddress(old_primary));
   scheduler_.RunFor(1s);
   for (const size_t offset : {2, 3}) {
-    network_.CutLink(GetAddress(old_primary), GetAddress((old_primary + offset) % 4));
+    network_.BlockLink(GetAddress(old_primary), GetAddress((old_primary + offset) % 4));
   }
   ASSERT_OK(Sequence(old_primary, {.mutation_list = MakePut("a", "2")}).GetStatus());
   scheduler_.RunFor(50ms);

@@ -56,7 +56,7 @@ class DataDirectory {
 
   // Makes a node that was initialized to join found the group instead, if every node at its join
   // addresses is empty too.
-  Status MarkFounder() const { return WriteRaftState({.is_founder = true}); }
+  Status MarkBootstrapNode() const { return WriteRaftState({.is_bootstrap_node = true}); }
 
   Result<NodeId> ReadNodeId() const;
   Result<RaftPersistentState> ReadRaftState() const;

@@ -263,7 +263,7 @@ TEST_F(MembershipChangeTest, RemovedNodeNeitherRejoinsNorDisturbs) {
 
 TEST_F(MembershipChangeTest, ElectsPrimaryWhenOnlyRemovedNodeHoldsItsRemoval) {
   StartGroup(4);
-  for (const size_t index : {1, 2}) network_.CutLink(GetAddress(0), GetAddress(index));
+  for (const size_t index : {1, 2}) network_.BlockLink(GetAddress(0), GetAddress(index));
   ASSERT_TRUE(GetRaft(0).RemoveMember(GetId(3)).IsOk());
   GetNode(0).ExecuteOutput();
   scheduler_.RunFor(10ms);

@@ -4,9 +4,9 @@
 #include <utility>
 
 #include "replication/membership/membership_change.h"
+#include "replication/raft/raft_bootstrap.h"
 #include "replication/raft/raft_context.h"
 #include "replication/raft/raft_election.h"
-#include "replication/raft/raft_founder.h"
 #include "replication/raft/raft_primary.h"
 #include "replication/raft/raft_repair.h"
 #include "replication/raft/raft_replica.h"
@@ -29,7 +29,7 @@ Raft::Raft(RaftOptions options, RaftInitialState initial_state, MonotonicTime no
           *context_, /*is_first_start=*/initial_state.persistent_state.epoch == Epoch{})),
       replica_(std::make_unique<RaftReplica>(*context_)),
       repair_(std::make_unique<RaftRepair>(*context_)),
-      founder_(std::make_unique<RaftFounder>(*context_)) {}
+      bootstrap_(std::make_unique<RaftBootstrap>(*context_)) {}
 
 Raft::~Raft() = default;
 
@@ -45,7 +45,7 @@ void Raft::HandleTimer(MonotonicTime now) {
   if (primary_ == nullptr) {
     replica_->HandleTimer();
     repair_->HandleTimer();
-    founder_->HandleTimer();
+    bootstrap_->HandleTimer();
     if (can_time_out) election_->HandleTimer();
     BecomePrimaryIfElected();
   } else if ((can_time_out && !primary_->HasQuorum()) ||
@@ -87,8 +87,8 @@ Status Raft::HandleMessage(PeerMessage message, MonotonicTime now) {
     return MakeOkStatus();
   }
   if (header.has_join_request()) return HandleJoinRequest(header);
-  if (header.has_founding_request()) {
-    founder_->HandleRequest(header);
+  if (header.has_bootstrap_request()) {
+    bootstrap_->HandleRequest(header);
     return MakeOkStatus();
   }
   // After an erased disk, messages for the old identity still arrive at this address.
@@ -130,14 +130,14 @@ Status Raft::DispatchMessage(const wire::Message& message, std::vector<LogEntry>
     const Epoch resigned_epoch{message.vote_request().resigned_epoch()};
     if (primary_ == nullptr)
       election_->HandleResignation(std::min(resigned_epoch, epoch), NodeId{});
-    if (primary_ != nullptr || election_->HasEmbargo()) return MakeOkStatus();
+    if (primary_ != nullptr || election_->IsVotingSuspended()) return MakeOkStatus();
   }
   if (epoch > GetEpoch()) AdoptEpoch(epoch);
   if (message.has_vote_request()) {
     election_->HandleVoteRequest(message, repair_->NeedsDonor());
     return MakeOkStatus();
   }
-  if (message.has_founding_response()) return founder_->HandleResponse(message);
+  if (message.has_bootstrap_response()) return bootstrap_->HandleResponse(message);
   if (epoch < GetEpoch()) {
     if (message.has_append_request() && message.append_request().requests_response()) {
       election_->HandleDeposedPrimaryContact(epoch);
@@ -289,7 +289,7 @@ RaftOutput Raft::TakeOutput() {
 MonotonicTime Raft::GetNextDeadline() const {
   if (primary_ != nullptr) return primary_->GetDeadline();
   return std::min({std::max(election_->GetDeadline(), grace_end_), replica_->GetDeadline(),
-                   repair_->GetDeadline(), founder_->GetDeadline()});
+                   repair_->GetDeadline(), bootstrap_->GetDeadline()});
 }
 
 RaftRole Raft::GetRole() const {
@@ -302,7 +302,7 @@ bool Raft::HasLostEntries() const { return context_->CanHaveLostEntriesFlag(); }
 
 NodeId Raft::GetPrimaryId() const {
   if (primary_ != nullptr) return context_->GetSelfId();
-  return election_->HasEmbargo() ? replica_->GetPrimaryId() : NodeId{};
+  return election_->IsVotingSuspended() ? replica_->GetPrimaryId() : NodeId{};
 }
 
 LogPosition Raft::GetLastPosition() const { return context_->log.GetLastPosition(); }

@@ -16,7 +16,7 @@ namespace wire {
 class Message;
 }
 class RaftElection;
-class RaftFounder;
+class RaftBootstrap;
 class RaftPrimary;
 class RaftRepair;
 class RaftReplica;
@@ -130,7 +130,7 @@ class Raft {
   const std::unique_ptr<RaftElection> election_;
   const std::unique_ptr<RaftReplica> replica_;
   const std::unique_ptr<RaftRepair> repair_;
-  const std::unique_ptr<RaftFounder> founder_;
+  const std::unique_ptr<RaftBootstrap> bootstrap_;
   std::unique_ptr<RaftPrimary> primary_;  // Not null in kPrimary.
   MonotonicTime grace_end_;               // No election or step-down starts before this time.
 };

@@ -24,7 +24,7 @@ class RaftContext {
   NodeId GetSelfId() const { return options.self.id; }
   Epoch GetEpoch() const { return state_.epoch; }
   Duration GetHeartbeatInterval() const { return options.election_timeout / 10; }
-  // A tenth of the vote embargo is the margin for clock drift.
+  // A tenth of the vote suspension is the margin for clock drift.
   Duration GetLeaseDuration() const { return options.election_timeout - GetHeartbeatInterval(); }
   // Uniform in [0, limit).
   Duration DrawDuration(Duration limit);

@@ -12,8 +12,8 @@ constexpr int kMaximumBackoffExponent = 5;
 RaftElection::RaftElection(RaftContext& context, bool is_first_start)
     : context_(context),
       deadline_(context.now),
-      embargo_end_(context.now),
-      embargo_epoch_(context.GetEpoch()) {
+      suspension_end_(context.now),
+      suspension_epoch_(context.GetEpoch()) {
   const Membership& membership = context.log.GetMembership();
   const bool is_only_voter =
       context.log.GetQuorum().HasMajority([&](NodeId id) { return id == context.GetSelfId(); });
@@ -23,8 +23,8 @@ RaftElection::RaftElection(RaftContext& context, bool is_first_start)
     deadline_ += 3 * context.GetHeartbeatInterval();
     return;
   }
-  if (!is_first_start) embargo_end_ += context.options.election_timeout;
-  lease_end_ = embargo_end_;
+  if (!is_first_start) suspension_end_ += context.options.election_timeout;
+  lease_end_ = suspension_end_;
   const auto first_voter = std::ranges::find_if(membership.members, &Member::IsVoter);
   if (is_first_start && first_voter != membership.members.end() &&
       first_voter->id == context.GetSelfId()) {
@@ -42,12 +42,13 @@ void RaftElection::HandleTimer() {
   // A vote that is still being written has not reached the other nodes, so it has not failed.
   const bool is_vote_pending =
       context_.GetState().voted_for != NodeId{} && !context_.IsVoteDurable();
-  const bool yields_to_fit_nodes = context_.health.fitness != NodeFitness::kFit &&
-                                   context_.now < embargo_end_ + context_.options.election_timeout;
+  const bool yields_to_fit_nodes =
+      context_.health.fitness != NodeFitness::kFit &&
+      context_.now < suspension_end_ + context_.options.election_timeout;
   if (CanCampaign() && !is_vote_pending && !yields_to_fit_nodes) {
     StartRound(RaftRole::kPreCandidate);
   } else if (is_eligible_ && context_.log.HasPendingWrites()) {
-    CampaignAfterEmbargo();
+    CampaignAfterSuspension();
   } else {
     PostponeCampaign(context_.GetHeartbeatInterval());
   }
@@ -58,15 +59,15 @@ void RaftElection::HandlePrimaryContact(bool grants_lease) {
   failed_election_count_ = 0;
   silence_detector_.RecordContact(context_.GetEpoch(), context_.now);
   if (grants_lease) lease_end_ = context_.now + context_.options.election_timeout;
-  embargo_end_ = std::max(lease_end_, context_.now + silence_detector_.GetTimeout());
-  embargo_epoch_ = context_.GetEpoch();
-  CampaignAfterEmbargo();
+  suspension_end_ = std::max(lease_end_, context_.now + silence_detector_.GetTimeout());
+  suspension_epoch_ = context_.GetEpoch();
+  CampaignAfterSuspension();
 }
 
 void RaftElection::HandlePrimaryUnreachable() {
-  if (!HasEmbargo()) return;
-  embargo_end_ = std::max(lease_end_, context_.now);
-  CampaignAfterEmbargo();
+  if (!IsVotingSuspended()) return;
+  suspension_end_ = std::max(lease_end_, context_.now);
+  CampaignAfterSuspension();
 }
 
 void RaftElection::HandleDeposedPrimaryContact(Epoch epoch) {
@@ -76,21 +77,21 @@ void RaftElection::HandleDeposedPrimaryContact(Epoch epoch) {
 void RaftElection::HandleResignation(Epoch epoch, NodeId successor_id) {
   if (HasPrimaryResigned(epoch)) return;
   resigned_epoch_ = epoch;
-  if (epoch < embargo_epoch_) return;
-  embargo_end_ = lease_end_ = context_.now;
+  if (epoch < suspension_epoch_) return;
+  suspension_end_ = lease_end_ = context_.now;
   if (epoch != context_.GetEpoch()) return;
   failed_election_count_ = 0;
   if (successor_id == context_.GetSelfId() && CanCampaign()) {
     StartRound(RaftRole::kCandidate);
     return;
   }
-  CampaignAfterEmbargo();
+  CampaignAfterSuspension();
   if (successor_id != NodeId{}) PostponeCampaign(GetRetryDelay());
 }
 
 void RaftElection::HandleOwnResignation() {
   resigned_epoch_ = context_.GetEpoch();
-  embargo_end_ = context_.now;
+  suspension_end_ = context_.now;
   failed_election_count_ = 0;
   deadline_ = context_.now;
   PostponeCampaign(2 * GetRetryDelay());
@@ -118,7 +119,7 @@ void RaftElection::HandleVoteRequest(const wire::Message& message, bool needs_do
     PostponeCampaign(GetRetryDelay());
   } else if (request.is_pre_vote() && role_ == RaftRole::kPreCandidate &&
              DecodePosition(request.last_position()) < context_.log.GetLastPosition()) {
-    // The sender can have ignored this node's request under its embargo, which has now ended.
+    // The sender can have ignored this node's request under its suspension, which has now ended.
     deadline_ = context_.now;
   }
   wire::Message reply;
@@ -158,7 +159,7 @@ void RaftElection::ReturnToReplica() { role_ = RaftRole::kReplica; }
 // A node whose removal is uncommitted can have the only log that gets a majority, so it campaigns
 // too, without counting its own vote.
 bool RaftElection::CanCampaign() const {
-  return is_eligible_ && !HasEmbargo() && CanVote() && !context_.log.HasPendingWrites() &&
+  return is_eligible_ && !IsVotingSuspended() && CanVote() && !context_.log.HasPendingWrites() &&
          context_.log.CanBeVoter(context_.GetSelfId());
 }
 
@@ -218,8 +219,8 @@ void RaftElection::PostponeCampaign(Duration delay) {
 }
 
 // The tie-break of the pre-vote permits a small jitter.
-void RaftElection::CampaignAfterEmbargo() {
-  deadline_ = std::max(embargo_end_, context_.now) +
+void RaftElection::CampaignAfterSuspension() {
+  deadline_ = std::max(suspension_end_, context_.now) +
               context_.DrawDuration(context_.GetHeartbeatInterval() / 10);
 }
 

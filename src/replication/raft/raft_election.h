@@ -8,7 +8,7 @@
 
 namespace tallydb {
 
-// Votes and campaigns. Under the vote embargo, a node does neither. It lasts until the node
+// Votes and campaigns. Under the vote suspension, a node does neither. It lasts until the node
 // suspects the primary, and at least until every lease that it can have granted has expired, unless
 // the primary resigns. After a start, a node assumes that it has granted one.
 class RaftElection {
@@ -19,7 +19,7 @@ class RaftElection {
   // Never kPrimary.
   RaftRole GetRole() const { return role_; }
   MonotonicTime GetDeadline() const { return deadline_; }
-  bool HasEmbargo() const { return context_.now < embargo_end_; }
+  bool IsVotingSuspended() const { return context_.now < suspension_end_; }
   bool HasPrimaryResigned(Epoch epoch) const { return epoch <= resigned_epoch_; }
   // True if this node can become the primary of the current epoch.
   bool HasWon() const;
@@ -47,17 +47,17 @@ class RaftElection {
   void SendRepairOffers();
   void StartRound(RaftRole role);
   void PostponeCampaign(Duration delay);
-  void CampaignAfterEmbargo();
+  void CampaignAfterSuspension();
   Duration GetRetryDelay() const;
 
   RaftContext& context_;
   RaftRole role_ = RaftRole::kReplica;
   bool is_eligible_ = true;
   MonotonicTime deadline_;
-  MonotonicTime embargo_end_;
+  MonotonicTime suspension_end_;
   MonotonicTime lease_end_;
   SilenceDetector silence_detector_{context_.options.election_timeout};
-  Epoch embargo_epoch_;  // The newest epoch whose lease the embargo can support.
+  Epoch suspension_epoch_;  // The newest epoch whose lease the suspension can support.
   Epoch resigned_epoch_{};
   // Epochs in which this node voted since it last heard from a primary.
   int failed_election_count_ = 0;

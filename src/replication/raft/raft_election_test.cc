@@ -52,7 +52,7 @@ TEST_P(RaftElectionTest, ReplacesPausedPrimaryAfterItsLeaseEnds) {
 
 TEST_P(RaftElectionTest, ReplacesPrimaryThatSendsButDoesNotReceive) {
   StartGroup(4);
-  for (size_t index = 1; index < 4; ++index) network_.CutLink(GetAddress(index), GetAddress(0));
+  for (size_t index = 1; index < 4; ++index) network_.BlockLink(GetAddress(index), GetAddress(0));
   EXPECT_TRUE(WaitUntilOtherPrimary(1500ms));
 }
 
@@ -77,7 +77,7 @@ TEST_P(RaftElectionTest, IsolatedPrimaryStepsDown) {
 TEST_P(RaftElectionTest, ReturningReplicaDoesNotDisturbPrimary) {
   StartGroup(4);
   const Epoch epoch = GetRaft(0).GetEpoch();
-  network_.CutLink(GetAddress(0), GetAddress(3));
+  network_.BlockLink(GetAddress(0), GetAddress(3));
   scheduler_.RunFor(10s);
   network_.HealLinks();
   ASSERT_TRUE(WaitUntilConverged());

@@ -13,7 +13,14 @@ namespace {
 
 using namespace std::chrono_literals;
 
-enum class Fault : uint8_t { kKill, kCrash, kInboundCut, kResignation, kSwitchover, kGroupRestart };
+enum class Fault : uint8_t {
+  kKill,
+  kCrash,
+  kInboundPartition,
+  kResignation,
+  kSwitchover,
+  kGroupRestart
+};
 
 class FailoverRun final : public RaftTestGroup {
  public:
@@ -25,7 +32,7 @@ class FailoverRun final : public RaftTestGroup {
     StartGroup(4);
     // Under load the replicas' logs differ, and their last contact is just before the fault.
     for (int count = 0; count < 20; ++count) {
-      if (count == 19 && fault <= Fault::kCrash) network_.CutLink(GetAddress(0), GetAddress(1));
+      if (count == 19 && fault <= Fault::kCrash) network_.BlockLink(GetAddress(0), GetAddress(1));
       GetNode(0).AppendEntry("entry");
       scheduler_.RunFor(round_trip / 2);
     }
@@ -46,8 +53,8 @@ class FailoverRun final : public RaftTestGroup {
     if (fault <= Fault::kCrash) {
       StopNodes({0});
       if (fault == Fault::kKill) network_.ReportUnreachable(GetAddress(0));
-    } else if (fault == Fault::kInboundCut) {
-      for (const size_t index : {1, 2, 3}) network_.CutLink(GetAddress(index), GetAddress(0));
+    } else if (fault == Fault::kInboundPartition) {
+      for (const size_t index : {1, 2, 3}) network_.BlockLink(GetAddress(index), GetAddress(0));
     } else if (fault == Fault::kGroupRestart) {
       for (const size_t index : {0, 1, 2, 3}) RestartNode(index);
     } else {
@@ -76,7 +83,7 @@ int main() {
   for (const Duration round_trip : {1ms, 20ms}) {
     PrintOutages("kill", Fault::kKill, round_trip);
     PrintOutages("crash", Fault::kCrash, round_trip);
-    PrintOutages("inbound cut", Fault::kInboundCut, round_trip);
+    PrintOutages("inbound partition", Fault::kInboundPartition, round_trip);
     PrintOutages("resignation", Fault::kResignation, round_trip);
     PrintOutages("switchover", Fault::kSwitchover, round_trip);
     PrintOutages("group restart", Fault::kGroupRestart, round_trip);

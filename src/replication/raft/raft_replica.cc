@@ -172,7 +172,7 @@ void RaftReplica::SendResponse(wire::Message& message) {
   EncodePosition(context_.log.GetPosition(reported_durable_index_),
                  *response.mutable_durable_position());
   response.set_round(round_);
-  // The embargo began after the request was sent.
+  // The suspension began after the request was sent.
   const Duration lease = context_.GetLeaseDuration();
   response.set_lease_expiry_nanoseconds(
       static_cast<int64_t>(static_cast<uint64_t>(primary_send_time_nanoseconds_) + lease.count()));

@@ -52,8 +52,8 @@ struct RaftPersistentState {
   // with `has_lost_entries`.
   bool has_lost_vote = false;
   bool has_joined = false;
-  // While its log is empty, this node tries to found a group (raft_founder.h).
-  bool is_founder = false;
+  // While its log is empty, this node tries to found a group (raft_bootstrap.h).
+  bool is_bootstrap_node = false;
   // A primary has reported that this node is not a member at this committed position. Until its log
   // holds the position, the node neither votes nor serves reads.
   LogPosition removal_position;

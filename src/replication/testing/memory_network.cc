@@ -78,12 +78,12 @@ std::unique_ptr<Transport> MemoryNetwork::CreateTransport(std::string address,
   return std::make_unique<MemoryTransport>(*this, std::move(address), executor_factory);
 }
 
-void MemoryNetwork::CutLink(const std::string& source, const std::string& destination) {
-  cut_links_.emplace(source, destination);
+void MemoryNetwork::BlockLink(const std::string& source, const std::string& destination) {
+  blocked_links_.emplace(source, destination);
 }
 
 void MemoryNetwork::HealLinks() {
-  cut_links_.clear();
+  blocked_links_.clear();
   isolated_addresses_.clear();
 }
 
@@ -109,7 +109,8 @@ void MemoryNetwork::TransmitMessage(const std::string& source, const std::string
   const auto sender = transports_.find(source);
   if (sender == transports_.end() || sender->second->IsMuted() ||
       isolated_addresses_.contains(source) || isolated_addresses_.contains(destination) ||
-      cut_links_.contains({source, destination}) || random.DrawPercent(conditions.loss_percent)) {
+      blocked_links_.contains({source, destination}) ||
+      random.DrawPercent(conditions.loss_percent)) {
     return;
   }
   const Duration now = scheduler_.GetElapsedTime();

@@ -43,7 +43,7 @@ class MemoryNetwork {
     special_conditions_ = conditions;
   }
   // Drops what `source` sends to `destination` from now on.
-  void CutLink(const std::string& source, const std::string& destination);
+  void BlockLink(const std::string& source, const std::string& destination);
   // Drops everything that `address` sends or is sent from now on.
   void IsolateAddress(const std::string& address) { isolated_addresses_.insert(address); }
   void HealLinks();
@@ -66,7 +66,7 @@ class MemoryNetwork {
   NetworkConditions special_conditions_;
   std::function<void(const OutgoingMessage&)> observer_;
   std::map<std::string, MemoryTransport*> transports_;
-  std::set<std::pair<std::string, std::string>> cut_links_;
+  std::set<std::pair<std::string, std::string>> blocked_links_;
   std::set<std::string> isolated_addresses_;
   std::map<std::tuple<std::string, std::string, int>, Duration> last_arrival_times_;
   uint64_t last_call_id_ = 0;

@@ -22,9 +22,9 @@ class ConfirmationQueue : public std::enable_shared_from_this<ConfirmationQueue>
   bool IsConfirmed(uint64_t round) const { return LogIndex{round} <= rounds_.GetPublishedIndex(); }
 
   // As in PublicationQueue.
-  WaitLane& GetCurrentLane() { return rounds_.GetCurrentLane(); }
-  void NotifyAtRound(WaitLane& lane, uint64_t round, StatusCallback callback) {
-    rounds_.NotifyAtIndex(lane, LogIndex{round}, std::move(callback));
+  WaitShard& GetCurrentShard() { return rounds_.GetCurrentShard(); }
+  void NotifyAtRound(WaitShard& shard, uint64_t round, StatusCallback callback) {
+    rounds_.NotifyAtIndex(shard, LogIndex{round}, std::move(callback));
   }
 
  private:

@@ -46,7 +46,7 @@ TEST_F(ConfirmationQueueTest, FormerPrimaryReadsNoViewOfALaterEpoch) {
 TEST_F(ConfirmationQueueTest, FailedRoundFailsPresentAndLaterWaiters) {
   int failure_count = 0;
   const auto wait_for_round = [&] {
-    queue_->NotifyAtRound(queue_->GetCurrentLane(), RequestNextRound(),
+    queue_->NotifyAtRound(queue_->GetCurrentShard(), RequestNextRound(),
                           [&](const Status& status) { failure_count += status.IsOk() ? 0 : 1; });
   };
   wait_for_round();

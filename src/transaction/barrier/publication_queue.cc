@@ -7,7 +7,7 @@
 
 namespace tallydb {
 
-struct WaitLane {
+struct WaitShard {
   struct Item {
     LogIndex index;
     uint64_t number;
@@ -24,67 +24,68 @@ PublicationQueue::PublicationQueue(LogIndex published_index) : published_index_(
 
 PublicationQueue::~PublicationQueue() = default;
 
-WaitLane& PublicationQueue::GetCurrentLane() {
+WaitShard& PublicationQueue::GetCurrentShard() {
   const MutexLock lock(mutex_);
-  for (const auto& lane : lanes_) {
-    if (lane->loop == FiberScheduler::GetCurrent()) return *lane;
+  for (const auto& shard : shards_) {
+    if (shard->loop == FiberScheduler::GetCurrent()) return *shard;
   }
-  lanes_.emplace_back(std::make_unique<WaitLane>())->loop = FiberScheduler::GetCurrent();
-  return *lanes_.back();
+  shards_.emplace_back(std::make_unique<WaitShard>())->loop = FiberScheduler::GetCurrent();
+  return *shards_.back();
 }
 
-uint64_t PublicationQueue::NotifyAtIndex(WaitLane& lane, LogIndex index, StatusCallback callback) {
+uint64_t PublicationQueue::NotifyAtIndex(WaitShard& shard, LogIndex index,
+                                         StatusCallback callback) {
   bool is_resolved = false;
   uint64_t number = 0;
   {
-    const MutexLock lock(lane.mutex);
-    auto position = lane.items.end();
-    while (position != lane.items.begin() && std::prev(position)->index > index) --position;
-    number = ++lane.notification_count;
-    lane.items.insert(position, {index, number, std::move(callback)});
+    const MutexLock lock(shard.mutex);
+    auto position = shard.items.end();
+    while (position != shard.items.begin() && std::prev(position)->index > index) --position;
+    number = ++shard.notification_count;
+    shard.items.insert(position, {index, number, std::move(callback)});
     is_resolved = index <= GetPublishedIndex() || IsStopped();
   }
-  if (is_resolved) DrainLane(lane);
+  if (is_resolved) DrainShard(shard);
   return number;
 }
 
-void PublicationQueue::CancelNotification(WaitLane& lane, uint64_t notification_number) {
-  const MutexLock lock(lane.mutex);
-  std::erase_if(lane.items,
-                [&](const WaitLane::Item& item) { return item.number == notification_number; });
+void PublicationQueue::CancelNotification(WaitShard& shard, uint64_t notification_number) {
+  const MutexLock lock(shard.mutex);
+  std::erase_if(shard.items,
+                [&](const WaitShard::Item& item) { return item.number == notification_number; });
 }
 
 void PublicationQueue::Publish(LogIndex index) {
   if (index <= GetPublishedIndex()) return;
   published_index_.store(index);
-  DrainLanes();
+  DrainShards();
 }
 
 void PublicationQueue::Stop() {
   is_stopped_.store(true);
-  DrainLanes();
+  DrainShards();
 }
 
-void PublicationQueue::DrainLanes() {
+void PublicationQueue::DrainShards() {
   const MutexLock lock(mutex_);
-  for (const auto& lane : lanes_) DrainLane(*lane);
+  for (const auto& shard : shards_) DrainShard(*shard);
 }
 
-void PublicationQueue::DrainLane(WaitLane& lane) {
-  MutexLock lock(lane.mutex);
+void PublicationQueue::DrainShard(WaitShard& shard) {
+  MutexLock lock(shard.mutex);
   const bool is_stopped = IsStopped();
   const LogIndex published_index = GetPublishedIndex();
   const auto end = std::partition_point(
-      lane.items.begin(), lane.items.end(),
+      shard.items.begin(), shard.items.end(),
       [&](const auto& item) { return is_stopped || item.index <= published_index; });
-  if (end == lane.items.begin()) return;
-  std::vector<WaitLane::Item> items(std::make_move_iterator(lane.items.begin()),
-                                    std::make_move_iterator(end));
-  lane.items.erase(lane.items.begin(), end);
+  if (end == shard.items.begin()) return;
+  std::vector<WaitShard::Item> items(std::make_move_iterator(shard.items.begin()),
+                                     std::make_move_iterator(end));
+  shard.items.erase(shard.items.begin(), end);
   lock.Unlock();
 
-  auto run_callbacks = [items = std::move(items), published_index, loop = lane.loop]() mutable {
-    for (WaitLane::Item& item : items) {
+  auto run_callbacks = [items = std::move(items), published_index, loop = shard.loop]() mutable {
+    for (WaitShard::Item& item : items) {
       auto run_callback = [is_published = item.index <= published_index,
                            callback = std::move(item.callback)]() mutable {
         callback(is_published ? Status() : MakeStepDownError());
@@ -97,8 +98,8 @@ void PublicationQueue::DrainLane(WaitLane& lane) {
       }
     }
   };
-  if (lane.loop) {
-    lane.loop->Post(std::move(run_callbacks));
+  if (shard.loop) {
+    shard.loop->Post(std::move(run_callbacks));
   } else {
     run_callbacks();
   }

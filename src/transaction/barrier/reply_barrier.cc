@@ -54,21 +54,21 @@ Status ReplyBarrier::Wait() {
 void ReplyBarrier::Notify(StatusCallback callback) {
   CHECK(primary_, "a connection to a replica has no reply barrier");
   PublicationQueue& publications = primary_->publications;
-  if (!publication_lane_) publication_lane_ = &publications.GetCurrentLane();
+  if (!publication_shard_) publication_shard_ = &publications.GetCurrentShard();
   if (IsPassed() || required_round_ == 0) {
-    publications.NotifyAtIndex(*publication_lane_, required_index_, std::move(callback));
+    publications.NotifyAtIndex(*publication_shard_, required_index_, std::move(callback));
     return;
   }
   ConfirmationQueue& confirmations = *primary_->confirmations;
-  if (!confirmation_lane_) confirmation_lane_ = &confirmations.GetCurrentLane();
+  if (!confirmation_shard_) confirmation_shard_ = &confirmations.GetCurrentShard();
   confirmations.NotifyAtRound(
-      *confirmation_lane_, required_round_,
-      [primary = primary_, lane = publication_lane_, index = required_index_,
+      *confirmation_shard_, required_round_,
+      [primary = primary_, shard = publication_shard_, index = required_index_,
        callback = std::move(callback)](Status status) mutable {
         if (!status.IsOk() || index <= primary->publications.GetPublishedIndex()) {
           return callback(std::move(status));
         }
-        primary->publications.NotifyAtIndex(*lane, index, std::move(callback));
+        primary->publications.NotifyAtIndex(*shard, index, std::move(callback));
       });
 }
 

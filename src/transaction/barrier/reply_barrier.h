@@ -9,7 +9,7 @@
 namespace tallydb {
 
 struct PrimaryState;
-struct WaitLane;
+struct WaitShard;
 
 // Decides when the buffered replies of one connection may be sent. Locks are released before a
 // commit is durable, and a primary can be deposed without knowing it. So replies wait until every
@@ -65,8 +65,8 @@ class ReplyBarrier {
   static constexpr uint64_t kFreshRound = UINT64_MAX;
 
   std::shared_ptr<PrimaryState> primary_;
-  WaitLane* publication_lane_ = nullptr;
-  WaitLane* confirmation_lane_ = nullptr;
+  WaitShard* publication_shard_ = nullptr;
+  WaitShard* confirmation_shard_ = nullptr;
 
   // What the connection has observed.
   LogIndex dependency_index_{};

@@ -86,52 +86,52 @@ void SerializableValidator::UnregisterReader(LogIndex index) {
   reader_indexes_.erase(reader_indexes_.find(index));
 }
 
-Result<LogIndex> SerializableValidator::SequenceCommit(const SerializableFootprint& footprint,
+Result<LogIndex> SerializableValidator::SequenceCommit(const ReadWriteSet& read_write_set,
                                                        LogIndex snapshot_index,
                                                        Sequencer sequence) {
   const MutexLock lock(mutex_);
-  RETURN_IF_ERROR(ValidateFootprint(footprint, snapshot_index));
+  RETURN_IF_ERROR(ValidateReadWriteSet(read_write_set, snapshot_index));
   ASSIGN_OR_RETURN(const LogIndex index, sequence());
-  RecordWrites(footprint.writes, index);
+  RecordWrites(read_write_set.writes, index);
   return index;
 }
 
-Result<LogIndex> SerializableValidator::SequencePrepare(const SerializableFootprint& footprint,
+Result<LogIndex> SerializableValidator::SequencePrepare(const ReadWriteSet& read_write_set,
                                                         LogIndex snapshot_index,
                                                         Sequencer sequence) {
   const MutexLock lock(mutex_);
-  RETURN_IF_ERROR(ValidateFootprint(footprint, snapshot_index));
-  if (prepared_writes_.Intersects(footprint.reads)) {
+  RETURN_IF_ERROR(ValidateReadWriteSet(read_write_set, snapshot_index));
+  if (prepared_writes_.Intersects(read_write_set.reads)) {
     return MakeDependencyError("A prepared transaction has written data that this one read.");
   }
   ASSIGN_OR_RETURN(const LogIndex index, sequence());
-  prepared_reads_.Add(footprint.reads);
-  prepared_writes_.Add(footprint.writes);
+  prepared_reads_.Add(read_write_set.reads);
+  prepared_writes_.Add(read_write_set.writes);
   return index;
 }
 
-Result<LogIndex> SerializableValidator::SequenceDecision(const SerializableFootprint& footprint,
+Result<LogIndex> SerializableValidator::SequenceDecision(const ReadWriteSet& read_write_set,
                                                          bool is_commit, Sequencer sequence) {
   const MutexLock lock(mutex_);
   ASSIGN_OR_RETURN(const LogIndex index, sequence());
-  prepared_reads_.Remove(footprint.reads);
-  prepared_writes_.Remove(footprint.writes);
-  if (is_commit) RecordWrites(footprint.writes, index);
+  prepared_reads_.Remove(read_write_set.reads);
+  prepared_writes_.Remove(read_write_set.writes);
+  if (is_commit) RecordWrites(read_write_set.writes, index);
   return index;
 }
 
-void SerializableValidator::RestorePrepare(const SerializableFootprint& footprint) {
+void SerializableValidator::RestorePrepare(const ReadWriteSet& read_write_set) {
   const MutexLock lock(mutex_);
-  prepared_reads_.Add(footprint.reads);
-  prepared_writes_.Add(footprint.writes);
+  prepared_reads_.Add(read_write_set.reads);
+  prepared_writes_.Add(read_write_set.writes);
 }
 
-Status SerializableValidator::ValidateFootprint(const SerializableFootprint& footprint,
-                                                LogIndex snapshot_index) const {
-  if (HasWriteAfter(footprint.reads, snapshot_index)) {
+Status SerializableValidator::ValidateReadWriteSet(const ReadWriteSet& read_write_set,
+                                                   LogIndex snapshot_index) const {
+  if (HasWriteAfter(read_write_set.reads, snapshot_index)) {
     return MakeDependencyError("A concurrent transaction has written data that this one read.");
   }
-  if (prepared_reads_.Intersects(footprint.writes)) {
+  if (prepared_reads_.Intersects(read_write_set.writes)) {
     return MakeDependencyError("A prepared transaction has read data that this one wrote.");
   }
   return {};

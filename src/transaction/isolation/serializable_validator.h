@@ -41,7 +41,7 @@ class KeySet {
   size_t coarsened_size_ = 0;  // Can exceed the limit, if there are that many keyspaces.
 };
 
-struct SerializableFootprint {
+struct ReadWriteSet {
   KeySet reads;
   KeySet writes;
 };
@@ -63,16 +63,16 @@ class SerializableValidator {
   void UnregisterReader(LogIndex index);
 
   // Each of these calls `sequence` under the validator's mutex, unless validation fails.
-  Result<LogIndex> SequenceCommit(const SerializableFootprint& footprint, LogIndex snapshot_index,
+  Result<LogIndex> SequenceCommit(const ReadWriteSet& read_write_set, LogIndex snapshot_index,
                                   Sequencer sequence);
-  Result<LogIndex> SequencePrepare(const SerializableFootprint& footprint, LogIndex snapshot_index,
+  Result<LogIndex> SequencePrepare(const ReadWriteSet& read_write_set, LogIndex snapshot_index,
                                    Sequencer sequence);
-  Result<LogIndex> SequenceDecision(const SerializableFootprint& footprint, bool is_commit,
+  Result<LogIndex> SequenceDecision(const ReadWriteSet& read_write_set, bool is_commit,
                                     Sequencer sequence);
-  void RestorePrepare(const SerializableFootprint& footprint);
+  void RestorePrepare(const ReadWriteSet& read_write_set);
 
  private:
-  Status ValidateFootprint(const SerializableFootprint& footprint, LogIndex snapshot_index) const
+  Status ValidateReadWriteSet(const ReadWriteSet& read_write_set, LogIndex snapshot_index) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool HasWriteAfter(const KeySet& reads, LogIndex snapshot_index) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

@@ -33,10 +33,10 @@ size_t EstimatePrepareSizeBytes(const PrepareRecord& record, const LockOwner& ow
       owner.reservations.size() *
           (kRowLockSizeBytes + sizeof(RowLock::SharedState) + sizeof(HeldReservation)) +
       owner.removals.GetRemovals().size() * (sizeof(RowRemoval) + kUsualRowSizeBytes);
-  if (record.footprint) {
+  if (record.read_write_set) {
     // The validator has a copy.
-    size_bytes += 2 * (EstimateKeySetSizeBytes(record.footprint->reads) +
-                       EstimateKeySetSizeBytes(record.footprint->writes));
+    size_bytes += 2 * (EstimateKeySetSizeBytes(record.read_write_set->reads) +
+                       EstimateKeySetSizeBytes(record.read_write_set->writes));
   }
   return size_bytes;
 }

@@ -87,7 +87,7 @@ Result<LogIndex> SequencePrepare(TransactionConnection& connection, StatementWai
                                  PreparedTransaction& transaction) {
   Transaction& open_transaction = connection.GetTransaction();
   const StagedWrites& staged_writes = open_transaction.GetBuffers().staged_writes;
-  const SerializableFootprint* footprint = open_transaction.GetValidatedFootprint();
+  const ReadWriteSet* read_write_set = open_transaction.GetValidatedReadWriteSet();
   const LockOwner& owner = connection.GetLocks().GetOwner();
   PrimaryState& primary = connection.GetPrimary();
   PrepareRecord& record = transaction.record;
@@ -103,7 +103,7 @@ Result<LogIndex> SequencePrepare(TransactionConnection& connection, StatementWai
   record.mutation_list = staged_writes.mutation_list;
   record.large_write_id = staged_writes.large_write_id;
   record.table_locks.assign(owner.table_locks.begin(), owner.table_locks.end());
-  if (footprint && !footprint->writes.IsEmpty()) record.footprint = *footprint;
+  if (read_write_set && !read_write_set->writes.IsEmpty()) record.read_write_set = *read_write_set;
   // The estimate omits the sizes of the locked rows, which the row cache retains.
   if (connection.GetMemoryAccount().IsCharged()) RETURN_IF_ERROR(waiter.AdmitRetainedObject(0));
   const size_t size_bytes = EstimatePrepareSizeBytes(record, owner);
@@ -124,10 +124,11 @@ Result<LogIndex> SequencePrepare(TransactionConnection& connection, StatementWai
     return primary.Sequence(
         {RecordType::kPrepare, record.info.gid, mutation_list, record.large_write_id});
   };
-  if (!record.footprint) return sequence();
+  if (!record.read_write_set) return sequence();
   return CountSerializationFailure(
-      connection.GetNode(), primary.validator.SequencePrepare(
-                                *record.footprint, open_transaction.GetSnapshotIndex(), sequence));
+      connection.GetNode(),
+      primary.validator.SequencePrepare(*record.read_write_set, open_transaction.GetSnapshotIndex(),
+                                        sequence));
 }
 
 void AppendOutcome(const TransactionConnection& connection, std::string_view key, Decision decision,
@@ -161,8 +162,8 @@ Result<LogIndex> SequenceDecision(TransactionConnection& connection,
         &transaction.owner->removals);
   };
   const auto validate_and_sequence = [&] {
-    return record.footprint
-               ? primary.validator.SequenceDecision(*record.footprint, is_commit, sequence)
+    return record.read_write_set
+               ? primary.validator.SequenceDecision(*record.read_write_set, is_commit, sequence)
                : sequence();
   };
   if (!is_commit) return validate_and_sequence();

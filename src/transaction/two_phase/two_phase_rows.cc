@@ -103,10 +103,10 @@ std::string EncodePrepareRecord(const PrepareRecord& record) {
     output.push_back(static_cast<char>(lock.mode));
   }
   AppendVarint(output, record.lock_row_count);
-  output.push_back(static_cast<char>(record.footprint.has_value()));
-  if (record.footprint) {
-    AppendKeySet(output, record.footprint->reads);
-    AppendKeySet(output, record.footprint->writes);
+  output.push_back(static_cast<char>(record.read_write_set.has_value()));
+  if (record.read_write_set) {
+    AppendKeySet(output, record.read_write_set->reads);
+    AppendKeySet(output, record.read_write_set->writes);
   }
   if (record.format < GroupFormat::kVersion2) return output;
   AppendVarint(output, record.removals.GetRemovals().size());
@@ -150,7 +150,7 @@ Result<PrepareRecord> DecodePrepareRecord(std::string_view value) {
   });
   record.lock_row_count = static_cast<uint32_t>(reader.ReadVarint());
   if (reader.ReadBigEndian<uint8_t>() != 0) {
-    record.footprint = SerializableFootprint{ReadKeySet(reader), ReadKeySet(reader)};
+    record.read_write_set = ReadWriteSet{ReadKeySet(reader), ReadKeySet(reader)};
   }
   if (record.format >= GroupFormat::kVersion2) {
     ReadElements(reader, [&] {

@@ -26,7 +26,7 @@ struct PrepareRecord {
   std::vector<ExportedRowLock> row_locks;
   // The rows of kPreparedLocksKeyspace that hold the compact locks.
   uint32_t lock_row_count = 0;
-  std::optional<SerializableFootprint> footprint;
+  std::optional<ReadWriteSet> read_write_set;
   RemovalList removals;                                           // Since version 2.
   std::vector<std::pair<std::string, Reservation>> reservations;  // By key. Since version 2.
 };

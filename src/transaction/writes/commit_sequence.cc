@@ -116,12 +116,12 @@ Result<LogIndex> SequenceTransaction(Transaction& transaction, StatementWaiter& 
         {.mutation_list = staged.mutation_list, .large_write_id = staged.large_write_id},
         &owner.removals);
   };
-  const SerializableFootprint* footprint = transaction.GetValidatedFootprint();
+  const ReadWriteSet* read_write_set = transaction.GetValidatedReadWriteSet();
   return SequenceWithReservations(connection, owner, staged.mutation_list, [&] {
-    if (!footprint) return sequence();
+    if (!read_write_set) return sequence();
     return CountSerializationFailure(
-        node,
-        primary.validator.SequenceCommit(*footprint, transaction.GetSnapshotIndex(), sequence));
+        node, primary.validator.SequenceCommit(*read_write_set, transaction.GetSnapshotIndex(),
+                                               sequence));
   });
 }
 

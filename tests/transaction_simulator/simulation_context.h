@@ -47,10 +47,10 @@ inline constexpr std::array<std::string_view, ToInteger(Counter::kCount)> kCount
     "checked_replies",
     "resolved_outcomes"};
 
-class World final : public Clock, public ExecutorFactory, private MutexObserver {
+class SimulationContext final : public Clock, public ExecutorFactory, private MutexObserver {
  public:
-  explicit World(uint64_t seed);
-  ~World() override;
+  explicit SimulationContext(uint64_t seed);
+  ~SimulationContext() override;
 
   SimulatedScheduler& GetScheduler() { return scheduler_; }
   SeededRandom& GetRandom() { return scheduler_.GetRandom(); }
@@ -80,20 +80,21 @@ class World final : public Clock, public ExecutorFactory, private MutexObserver 
 // iterates over a hash table signals several loops.
 class SimulatedLoop final : public FiberScheduler {
  public:
-  explicit SimulatedLoop(World& world) : world_(world), random_(world.GetRandom().DrawInteger()) {}
+  explicit SimulatedLoop(SimulationContext& context)
+      : context_(context), random_(context.GetRandom().DrawInteger()) {}
 
   SeededRandom& GetRandom() { return random_; }
 
   void Post(Task task) override;
   void PostAfter(Duration delay, Task task) override;
-  MonotonicTime GetMonotonicTime() const override { return world_.GetMonotonicTime(); }
+  MonotonicTime GetMonotonicTime() const override { return context_.GetMonotonicTime(); }
   void PostAfterPoll(Task task) override { Post(std::move(task)); }
   TimerId AddTimer(MonotonicTime deadline, Task task) override;
   void CancelTimer(TimerId id) override { timers_.erase(id); }
   void RunOnBlockingPool(absl::FunctionRef<void()> function) override;
 
  private:
-  World& world_;
+  SimulationContext& context_;
   SeededRandom random_;
   std::map<TimerId, Task> timers_;
   uint64_t timer_count_ = 0;

@@ -10,11 +10,11 @@ namespace tallydb {
 // Founds a group of this node and the voters at its join addresses, once every node there has
 // reported an empty log to this process. A founder whose disk was erased gets no such report from
 // the nodes that hold the group's data, and joins them under its new identity.
-class RaftFounder {
+class RaftBootstrap {
  public:
-  explicit RaftFounder(RaftContext& context) : context_(context), request_time_(context.now) {}
+  explicit RaftBootstrap(RaftContext& context) : context_(context), request_time_(context.now) {}
 
-  MonotonicTime GetDeadline() const { return IsFounding() ? request_time_ : kNoDeadline; }
+  MonotonicTime GetDeadline() const { return IsBootstrapping() ? request_time_ : kNoDeadline; }
   void HandleTimer();
   // Every node answers this, not only a founder.
   void HandleRequest(const wire::Message& message);
@@ -22,7 +22,7 @@ class RaftFounder {
 
  private:
   bool HasEmptyLog() const { return context_.log.GetLastIndex() == LogIndex{}; }
-  bool IsFounding() const { return context_.GetState().is_founder && HasEmptyLog(); }
+  bool IsBootstrapping() const { return context_.GetState().is_bootstrap_node && HasEmptyLog(); }
 
   RaftContext& context_;
   MonotonicTime request_time_;

@@ -1,31 +1,32 @@
-#include "replication/raft/raft_founder.h"
+#include "replication/raft/raft_bootstrap.h"
 
 #include <utility>
 
 namespace tallydb {
 
-void RaftFounder::HandleTimer() {
+void RaftBootstrap::HandleTimer() {
   if (context_.now < GetDeadline()) return;
   request_time_ = context_.now + context_.GetHeartbeatInterval();
   wire::Message message;
-  message.mutable_founding_request();
+  message.mutable_bootstrap_request();
   for (const std::string& address : context_.options.join_addresses) {
     context_.SendMessage(NodeId{}, address, message);
   }
 }
 
-void RaftFounder::HandleRequest(const wire::Message& message) {
+void RaftBootstrap::HandleRequest(const wire::Message& message) {
   if (!HasEmptyLog() || context_.GetState().has_lost_entries) return;
   wire::Message reply;
-  wire::FoundingResponse& response = *reply.mutable_founding_response();
+  wire::BootstrapResponse& response = *reply.mutable_bootstrap_response();
   EncodeMember(context_.options.self, *response.mutable_member());
-  response.set_founder_boot_nonce(message.sender_boot_nonce());
+  response.set_sender_boot_nonce(message.sender_boot_nonce());
   context_.SendReply(message, reply);
 }
 
-Status RaftFounder::HandleResponse(const wire::Message& message) {
-  const wire::FoundingResponse& response = message.founding_response();
-  if (!IsFounding() || response.founder_boot_nonce() != context_.boot_nonce) return MakeOkStatus();
+Status RaftBootstrap::HandleResponse(const wire::Message& message) {
+  const wire::BootstrapResponse& response = message.bootstrap_response();
+  if (!IsBootstrapping() || response.sender_boot_nonce() != context_.boot_nonce)
+    return MakeOkStatus();
   ASSIGN_OR_RETURN(const Member member, DecodeMember(response.member()));
   empty_nodes_[member.peer_address] = member;
 

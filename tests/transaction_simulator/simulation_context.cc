@@ -1,4 +1,4 @@
-#include "world.h"
+#include "simulation_context.h"
 
 #include "base/check.h"
 #include "base/fiber.h"
@@ -12,21 +12,21 @@ Duration DrawDelay(SeededRandom& random, Duration typical) {
 }
 
 // Its tasks can wait, as on a thread.
-class World::FiberExecutor final : public Executor {
+class SimulationContext::FiberExecutor final : public Executor {
  public:
-  explicit FiberExecutor(World& world) : world_(world), loop_(world) {}
+  explicit FiberExecutor(SimulationContext& context) : context_(context), loop_(context) {}
 
   void Post(Task task) override {
     tasks_.push_back(std::move(task));
     if (tasks_.size() > 1) return;
-    ++world_.busy_executor_count_;
+    ++context_.busy_executor_count_;
     loop_.Post([this] {
       StartFiber([this] {
         while (!tasks_.empty()) {
           std::exchange(tasks_.front(), nullptr)();
           tasks_.pop_front();
         }
-        --world_.busy_executor_count_;
+        --context_.busy_executor_count_;
       });
     });
   }
@@ -36,43 +36,43 @@ class World::FiberExecutor final : public Executor {
   }
 
  private:
-  World& world_;
+  SimulationContext& context_;
   SimulatedLoop loop_;
   std::deque<Task> tasks_;  // The first is running.
 };
 
-World::World(uint64_t seed)
+SimulationContext::SimulationContext(uint64_t seed)
     : scheduler_(seed), preemption_percent_(std::array{0, 5, 40}[GetRandom().DrawBelow(3)]) {
   Mutex::SetObserver(this);
 }
 
-World::~World() { Mutex::SetObserver(nullptr); }
+SimulationContext::~SimulationContext() { Mutex::SetObserver(nullptr); }
 
-MonotonicTime World::GetMonotonicTime() const {
+MonotonicTime SimulationContext::GetMonotonicTime() const {
   return MonotonicTime(std::chrono::hours(1) + scheduler_.GetElapsedTime());
 }
 
-WallTime World::GetWallTime() const {
+WallTime SimulationContext::GetWallTime() const {
   return WallTime(
       std::chrono::floor<microseconds>(std::chrono::years(56) + scheduler_.GetElapsedTime()));
 }
 
-std::unique_ptr<Executor> World::CreateExecutor(std::string_view /*name*/) {
+std::unique_ptr<Executor> SimulationContext::CreateExecutor(std::string_view /*name*/) {
   return std::make_unique<FiberExecutor>(*this);
 }
 
-void World::PreemptSometimes() const {
+void SimulationContext::PreemptSometimes() const {
   if (held_mutex_count_ > 0 || !IsInFiber()) return;
   SeededRandom& random = dynamic_cast<SimulatedLoop&>(*FiberScheduler::GetCurrent()).GetRandom();
   if (random.DrawPercent(preemption_percent_)) SleepFor(DrawDelay(random, microseconds(100)));
 }
 
-void World::HandleLockRequest() {
+void SimulationContext::HandleLockRequest() {
   PreemptSometimes();
   ++held_mutex_count_;
 }
 
-void World::HandleUnlock() {
+void SimulationContext::HandleUnlock() {
   --held_mutex_count_;
   PreemptSometimes();
 }
@@ -82,7 +82,7 @@ void SimulatedLoop::Post(Task task) {
 }
 
 void SimulatedLoop::PostAfter(Duration delay, Task task) {
-  world_.GetScheduler().ScheduleAfter(delay, [this, task = std::move(task)]() mutable {
+  context_.GetScheduler().ScheduleAfter(delay, [this, task = std::move(task)]() mutable {
     SetCurrent(this);
     task();
     SetCurrent(nullptr);

@@ -17,8 +17,8 @@ namespace tallydb {
 class Client;
 
 // What the machines of one run share.
-struct World {
-  explicit World(uint64_t seed) : scheduler(seed) {
+struct SimulationContext {
+  explicit SimulationContext(uint64_t seed) : scheduler(seed) {
     network.SetObserver([this](const OutgoingMessage& message) { monitor.CheckMessage(message); });
   }
 

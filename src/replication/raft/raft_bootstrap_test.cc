@@ -5,18 +5,18 @@
 namespace tallydb {
 namespace {
 
-class RaftFounderTest : public RaftTestGroup {
+class RaftBootstrapTest : public RaftTestGroup {
  protected:
   // Starts machine `index` of three with an empty disk. Machine 0 is the founder.
   void StartNewMachine(size_t index, MemberRole role = MemberRole::kVoter) {
     ResetMachine(index, role);
     machines_[index].options.join_addresses = {GetAddress(0), GetAddress(1), GetAddress(2)};
-    machines_[index].disk.state.is_founder = index == 0;
+    machines_[index].disk.state.is_bootstrap_node = index == 0;
     RestartNode(index);
   }
 };
 
-TEST_F(RaftFounderTest, FoundsGroupOnceEveryNodeHasAnswered) {
+TEST_F(RaftBootstrapTest, FoundsGroupOnceEveryNodeHasAnswered) {
   StartNewMachine(0);
   StartNewMachine(1);
   scheduler_.RunFor(kTimeout);
@@ -26,7 +26,7 @@ TEST_F(RaftFounderTest, FoundsGroupOnceEveryNodeHasAnswered) {
   EXPECT_EQ(GetRaft(2).GetCommittedMembership().GetVoterCount(), 3);
 }
 
-TEST_F(RaftFounderTest, NonVoterJoinsAfterTheFoundingEntry) {
+TEST_F(RaftBootstrapTest, NonVoterJoinsAfterTheBootstrapEntry) {
   StartNewMachine(0);
   StartNewMachine(1);
   StartNewMachine(2, MemberRole::kNonVoter);
@@ -34,7 +34,7 @@ TEST_F(RaftFounderTest, NonVoterJoinsAfterTheFoundingEntry) {
   EXPECT_EQ(DecodeMembership(machines_[2].disk.entries[0].GetPayload())->members.size(), 2);
 }
 
-TEST_F(RaftFounderTest, ErasedFounderJoinsInsteadOfFoundingAgain) {
+TEST_F(RaftBootstrapTest, ErasedBootstrapNodeJoinsTheExistingGroup) {
   for (const size_t index : {0, 1, 2}) StartNewMachine(index);
   ASSERT_TRUE(WaitUntilConverged());
   ASSERT_TRUE(CommitEntry(0, "acknowledged"));
@@ -51,7 +51,7 @@ TEST_F(RaftFounderTest, ErasedFounderJoinsInsteadOfFoundingAgain) {
   EXPECT_FALSE(GetRaft(1).GetCommittedMembership().IsVoter(erased_id));
 }
 
-TEST_F(RaftFounderTest, OneNodeWithDataPreventsFounding) {
+TEST_F(RaftBootstrapTest, OneNodeWithDataPreventsBootstrap) {
   for (const size_t index : {0, 1, 2}) StartNewMachine(index);
   ASSERT_TRUE(WaitUntilConverged());
   StartNewMachine(0);
