@@ -18,6 +18,7 @@ endforeach()
 add_subdirectory(packaging)
 
 if(TALLYDB_BUILD_TESTS)
+  add_subdirectory(tools/benchmark/microbenchmarks)
   file(GLOB test_projects CONFIGURE_DEPENDS tests/*/CMakeLists.txt)
   foreach(test_project ${test_projects})
     cmake_path(GET test_project PARENT_PATH test_directory)

@@ -27,7 +27,7 @@ every peer connection each 5 s (3,105 resets). There was no election. A unit tes
 
 ## The rest of the time
 
-`faults.measure_failover`, 3,000 connections, 10,000 transfers/s, on that loaded machine, so only the proportions count.
+`tools/benchmark/run.py failover`, 3,000 connections, 10,000 transfers/s, on that loaded machine, so only the proportions count.
 With the new detection alone, a kill cost 418, 446 and 500 ms:
 
 | Step | ms | Change |

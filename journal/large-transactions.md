@@ -18,7 +18,7 @@ CPU, beside 28 s for building the table files.
 
 ## Latency
 
-`faults.measure_large_transaction`: 5,000 transfers/s from 64 connections, four nodes on one 8-core machine with one disk.
+`tools/benchmark/run.py large_transaction`: 5,000 transfers/s from 64 connections, four nodes on one 8-core machine with one disk.
 One run each, so small differences mean nothing.
 
 | State | p99 ms | Maximum ms | Added MB, primary / replicas |

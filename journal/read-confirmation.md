@@ -22,7 +22,7 @@ none, because a majority accepts the commit after its reads. Neither does a grou
 
 ## Measurement
 
-`faults.measure_read_confirmation`: pgbench and four nodes on one 8-core AMD EPYC virtual machine,
+`tools/benchmark/run.py read_confirmation`: pgbench and four nodes on one 8-core AMD EPYC virtual machine,
 200,000 accounts, three alternating runs of 4 s. Transactions per second.
 
 | Script | Connections | Lease | Confirmation |

@@ -36,7 +36,7 @@ Calls/s on one 32-core machine with four nodes and 10,000,000 accounts. These ar
 connections and TLS for TallyDB, and 2 s with 32 connections for PostgreSQL 15, which is slower with 128. Every ledger was checked.
 
 ```sh
-tools/benchmark/ledger_variants.py --directory /var/tmp/variants --runs 1 --warmup 1 --duration 4 \
+tools/benchmark/run.py ledger_variants --directory /var/tmp/variants --runs 1 --warmup 1 --duration 4 \
     TallyDB:tallydb:build/tallydb:3000 PostgreSQL:postgresql:/usr/lib/postgresql/15/bin:32,128
 ```
 

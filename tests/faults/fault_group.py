@@ -8,7 +8,6 @@ import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
 from faults.peer_proxy import PeerProxy
-from support.paths import TALLYDB_EXECUTABLE
 from support.power_loss_disk import PowerLossDisk
 from support.replica_group import HOST, ReplicaGroup, signal_nodes, wait_for_exit
 
@@ -50,7 +49,7 @@ class FaultGroup(ReplicaGroup):
         """Starts only `node`, and returns its process without waiting for it."""
         with self.get_output_path(node).open("a") as output:
             process = subprocess.Popen(
-                [TALLYDB_EXECUTABLE, "server", "--data-dir", node.data_directory],
+                [self.executable, "server", "--data-dir", node.data_directory],
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=output,

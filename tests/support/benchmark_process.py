@@ -5,7 +5,7 @@ import signal
 import subprocess
 import tempfile
 
-from support.commands import run_tallydb
+from support.commands import run_command
 from support.paths import TALLYDB_EXECUTABLE
 from support.waiting import wait_until
 
@@ -16,20 +16,20 @@ def format_options(options):
             for name, value in options.items()]
 
 
-def run_benchmark(server, **options):
+def run_benchmark(server, executable=TALLYDB_EXECUTABLE, **options):
     """Runs `tallydb bench` to its end against a group or PostgreSQL, and returns its JSON report."""
-    return json.loads(
-        run_tallydb("bench", "--json", *format_options(options), env=server.get_environment()).stdout)
+    arguments = ["bench", "--json", *format_options(options)]
+    return json.loads(run_command(executable, *arguments, env=server.get_environment()).stdout)
 
 
 class BenchmarkProcess:
     """Runs transfers until `finish`. As a context manager, it is killed on exit."""
 
-    def __init__(self, server, **options):
+    def __init__(self, server, executable=TALLYDB_EXECUTABLE, **options):
         options = {"warmup": 0, "duration": 1e6, "progress_interval": 0.1, "json": True, **options}
         self._progress_file = tempfile.NamedTemporaryFile("a")
         self._progress_reader = open(self._progress_file.name)
-        self._process = subprocess.Popen([TALLYDB_EXECUTABLE, "bench", *format_options(options)], text=True,
+        self._process = subprocess.Popen([executable, "bench", *format_options(options)], text=True,
                                          env=server.get_environment(), stdout=subprocess.PIPE,
                                          stderr=self._progress_file)
 

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import psycopg
 
-from support.commands import run_tallydb
+from support.commands import run_command
 from support.paths import TALLYDB_EXECUTABLE
 from support.ports import PortBlock
 from support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
@@ -73,7 +73,8 @@ class Node:
     @contextlib.contextmanager
     def run_alone(self):
         """Runs this node's server, and no other, during the block."""
-        with subprocess.Popen([TALLYDB_EXECUTABLE, "server", "--data-dir", self.data_directory]) as process:
+        command = [self.group.executable, "server", "--data-dir", self.data_directory]
+        with subprocess.Popen(command) as process:
             try:
                 yield
             finally:
@@ -102,14 +103,14 @@ class Node:
         return [json.loads(line) for line in self.iterate_log_lines()]
 
     def iterate_log_lines(self):
-        command = [TALLYDB_EXECUTABLE, "log", "dump", "--data-dir", self.data_directory, "--json"]
+        command = [self.group.executable, "log", "dump", "--data-dir", self.data_directory, "--json"]
         with subprocess.Popen(command, stdout=subprocess.PIPE, bufsize=1 << 20) as process:
             yield from process.stdout
         assert process.returncode == 0, f"log dump of {self} exited with {process.returncode}"
 
     def verify(self):
         """Asserts that `tallydb verify` passes. The node must be down."""
-        run_tallydb("verify", "--data-dir", self.data_directory)
+        run_command(self.group.executable, "verify", "--data-dir", self.data_directory)
 
 
 def signal_nodes(nodes, signal_number):
@@ -146,7 +147,8 @@ def terminate_nodes(nodes, signal_number):
 class ReplicaGroup:
     """A group in `directory`. `settings` become `--set KEY=VALUE` arguments. Call `start`, then `close`."""
 
-    def __init__(self, directory, node_count=4, **settings):
+    def __init__(self, directory, node_count=4, executable=TALLYDB_EXECUTABLE, **settings):
+        self.executable = executable
         self.directory = Path(directory).resolve()
         self.settings = {**DEFAULT_SETTINGS, **settings}
         self._ports = PortBlock()
@@ -158,10 +160,10 @@ class ReplicaGroup:
         arguments = ["--dir", self.directory, "--nodes", len(self.nodes), "--base-port", self.base_port]
         for key, value in self.settings.items():
             arguments += ["--set", f"{key}={str(value).lower() if isinstance(value, bool) else value}"]
-        return run_tallydb("cluster", "start", *arguments, **options)
+        return run_command(self.executable, "cluster", "start", *arguments, **options)
 
     def stop(self):
-        run_tallydb("cluster", "stop", "--dir", self.directory)
+        run_command(self.executable, "cluster", "stop", "--dir", self.directory)
 
     def kill(self):
         terminate_nodes(self.nodes, signal.SIGKILL)
@@ -171,13 +173,15 @@ class ReplicaGroup:
         self._ports.close()
 
     def get_status(self):
-        return json.loads(run_tallydb("cluster", "status", "--dir", self.directory, "--json").stdout)
+        result = run_command(self.executable, "cluster", "status", "--dir", self.directory, "--json")
+        return json.loads(result.stdout)
 
     def get_node_status(self, node):
         return self.get_status()["nodes"][node.index]
 
     def promote_node(self, node, **options):
-        return run_tallydb("promote", "--dir", self.directory, "--node", node.index, **options)
+        return run_command(
+            self.executable, "promote", "--dir", self.directory, "--node", node.index, **options)
 
     def wait_for_voters(self):
         """Waits until the members are exactly the group's nodes, each an active voter."""

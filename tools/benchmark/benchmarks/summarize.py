@@ -1,5 +1,4 @@
-#!/usr/bin/python3
-"""Prints a Markdown table of the JSON lines of compare.py or `tallydb bench --json`, and draws plots."""
+"""Prints a Markdown table of the JSON lines of run.py compare or `tallydb bench --json`, and draws plots."""
 
 import argparse
 import collections
@@ -8,8 +7,8 @@ import statistics
 from pathlib import Path
 from typing import Any
 
-from clients import Result
-from servers import run_command
+from harness.clients import Result
+from harness.servers import run_command
 
 KEY_COLUMNS = {
     "workload": "Workload",
@@ -132,7 +131,3 @@ def main() -> None:
         plot_latency_by_throughput(results, arguments.latency_plot)
     if arguments.timeline_plot:
         plot_latency_by_time(results[-1], arguments.timeline_plot)
-
-
-if __name__ == "__main__":
-    main()

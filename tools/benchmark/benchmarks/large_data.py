@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Measures one server on a ledger that is far larger than its memory. See docs/capacity.md.
 
 Loads the ledger without a limit, then restarts the server in a new memory cgroup with an empty page
@@ -27,8 +26,8 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
-from clients import Result, Run, check_equal, find_number, run_bench
-from servers import (
+from harness.clients import Result, Run, check_equal, find_number, run_bench
+from harness.servers import (
     HOST,
     INITIAL_BALANCE,
     PostgresqlProtocolServer,
@@ -86,9 +85,10 @@ class TallydbNode(PostgresqlProtocolServer):
     """This machine's node of a group that `tallydb fleet` starts."""
 
     def __init__(self, arguments: argparse.Namespace) -> None:
-        settings = {"memory_budget_mb": str(arguments.memory_mb // 2), "tls_mode": '"off"'}
+        settings: dict[str, object] = {"memory_budget_mb": arguments.memory_mb // 2, "tls_mode": '"off"'}
         settings.update(log_retention_size_mb="256", seed_rate_mb_per_second=str(arguments.seed_rate_mb))
-        super().__init__(arguments.tallydb, arguments.directory.resolve(), arguments.port, settings, 1)
+        super().__init__(arguments.tallydb, arguments.directory.resolve(), settings, 1)
+        self.ports = range(arguments.port, arguments.port + 1)  # The same on every machine.
         self.hosts: list[str] = arguments.hosts
         self.host = self.hosts[arguments.host_index]
         self.machine_option = f"--machine=machine{arguments.host_index}"
@@ -207,9 +207,11 @@ class Measurement:
         self.expected_row_count = 0
         self.server: PostgresqlProtocolServer
         if arguments.postgresql:
-            settings = {"synchronous_standby_names": "''", "min_wal_size": "1GB", "max_wal_size": "2GB"}
             self.server = PostgresqlServer(
-                arguments.postgresql, arguments.directory, arguments.port, settings, 1
+                arguments.postgresql,
+                arguments.directory,
+                {"synchronous_standby_names": "''", "min_wal_size": "1GB", "max_wal_size": "2GB"},
+                node_count=1,
             )
         else:
             self.server = self.node = TallydbNode(arguments)
@@ -455,7 +457,6 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> None:
     arguments = parse_arguments()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
     with contextlib.closing(MemoryCgroup(arguments.memory_mb << 20)) as cgroup:
         measurement = Measurement(arguments, cgroup)
         try:
@@ -467,7 +468,3 @@ def main() -> None:
                 measurement.run_steps()
         finally:
             measurement.server.stop()
-
-
-if __name__ == "__main__":
-    main()

@@ -1,4 +1,3 @@
-#!/usr/bin/python3
 """Times each kind of SQL statement on TallyDB and on PostgreSQL, and prints a Markdown table.
 
 Each statement of time_statements.toml runs on one connection through pgbench, as a prepared statement, on
@@ -93,7 +92,3 @@ def main() -> None:
         speedup = statistics.median(postgresql_latencies) / statistics.median(tallydb_latencies)
         cells = [name, format_latencies(tallydb_latencies), format_latencies(postgresql_latencies)]
         print(f"| {' | '.join(cells)} | {speedup:.2f} |", flush=True)
-
-
-if __name__ == "__main__":
-    main()

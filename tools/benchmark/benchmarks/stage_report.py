@@ -1,4 +1,3 @@
-#!/usr/bin/python3
 """Shows where the commits of a running local group wait: stage durations and busy threads.
 
 Waits until the primary commits, and then samples it for some seconds. A thread's two numbers are
@@ -7,51 +6,19 @@ the percentages of that time in which it ran and in which it waited for a core.
 
 import argparse
 import collections
-import re
 import time
-import tomllib
-import urllib.request
 from pathlib import Path
 
+from harness.monitoring import (
+    Metrics,
+    ThreadTimes,
+    find_primary,
+    read_metrics,
+    read_thread_times,
+    wait_for_load,
+)
+
 STAGES = ("engine_prepare", "log_sync", "engine_commit", "whole_group")
-LOAD_RECORD_COUNT = 500  # Per second; more than any background activity.
-
-Metrics = dict[str, float]
-ThreadTimes = dict[tuple[str, str], list[int]]
-
-
-def read_metrics(address: str) -> Metrics:
-    with urllib.request.urlopen(f"http://{address}/metrics") as response:
-        samples = re.findall(r"^tallydb_(\S+) (\S+)$", response.read().decode(), re.MULTILINE)
-    return {name: float(value) for name, value in samples}
-
-
-def find_primary(directory: Path) -> tuple[str, int]:
-    for path in directory.glob("node*/tallydb.toml"):
-        address = tomllib.loads(path.read_text())["http_address"]
-        if read_metrics(address)['role{role="primary"}']:
-            return address, int(path.with_name("tallydb.pid").read_text())
-    raise SystemExit(f"{directory} has no primary")
-
-
-def wait_for_load(address: str) -> None:
-    while True:
-        record_count = read_metrics(address)["commit_records_total"]
-        time.sleep(1)
-        if read_metrics(address)["commit_records_total"] - record_count >= LOAD_RECORD_COUNT:
-            return
-
-
-def read_thread_times(pid: int) -> ThreadTimes:
-    """Maps (name, thread id) to the nanoseconds that the thread has run and has waited."""
-    times = {}
-    for task in Path(f"/proc/{pid}/task").iterdir():
-        try:
-            name = (task / "comm").read_text().strip().rstrip("-0123456789")
-            times[name, task.name] = [int(field) for field in (task / "schedstat").read_text().split()[:2]]
-        except (FileNotFoundError, ProcessLookupError):
-            continue
-    return times
 
 
 def format_stage(metrics: Metrics, stage: str, seconds: float) -> str:
@@ -97,7 +64,3 @@ def main() -> None:
     print("ms:", "; ".join(format_stage(metrics, stage, arguments.seconds) for stage in STAGES))
     for before, after in zip(old_times, times):
         print("%:", format_threads(before, after, arguments.seconds))
-
-
-if __name__ == "__main__":
-    main()

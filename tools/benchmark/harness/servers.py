@@ -1,8 +1,9 @@
-"""Starts the compared servers, each as one primary and three replicas on loopback."""
+"""The compared servers, each as one primary and three replicas on loopback. launcher.py starts them."""
 
 import abc
 import base64
 import contextlib
+import dataclasses
 import hashlib
 import hmac
 import os
@@ -12,6 +13,9 @@ import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+
+from faults.fault_group import FaultGroup
+from support.ports import PortBlock
 
 GROUP_SIZE = 4
 HOST = "127.0.0.1"
@@ -67,13 +71,13 @@ class Server(abc.ABC):
         self,
         program_path: Path,
         directory: Path,
-        base_port: int,
-        settings: dict[str, str],
+        settings: dict[str, object],
         node_count: int = GROUP_SIZE,
     ) -> None:
         self.program_path = program_path
         self.directory = directory
-        self.ports = range(base_port, base_port + node_count)
+        self._port_block = PortBlock()
+        self.ports = range(self._port_block.base_port, self._port_block.base_port + node_count)
         self.settings = settings
         # Maps the name prefix of each loaded pair of tables to sum(version) at the last check.
         self.version_sums = {"": 0}
@@ -89,6 +93,11 @@ class Server(abc.ABC):
     @abc.abstractmethod
     def reset(self) -> None:
         """Empties the ledger."""
+
+    def close(self) -> None:
+        """Stops the nodes, whose data is no longer needed, and releases the ports."""
+        self.stop()
+        self._port_block.close()
 
     def finish_load(self) -> None:
         """Does the maintenance that the server needs after a bulk load."""
@@ -133,25 +142,33 @@ class PostgresqlProtocolServer(Server):
 
 
 class TallydbServer(PostgresqlProtocolServer):
+    """`group` connects to single nodes and injects faults."""
+
+    def __init__(
+        self,
+        program_path: Path,
+        directory: Path,
+        settings: dict[str, object],
+        node_count: int = GROUP_SIZE,
+        has_simulated_disks: bool = False,
+    ) -> None:
+        super().__init__(program_path, directory, {"memory_budget_mb": NODE_MEMORY_MB, **settings})
+        self.group = FaultGroup(directory, node_count, has_simulated_disks, executable=program_path)
+        self.group.settings = self.settings  # Without the small sizes that tests use.
+        self.ports = range(self.group.base_port, self.group.base_port + node_count)
+
     def start(self) -> None:
-        settings: dict[str, object] = {"memory_budget_mb": NODE_MEMORY_MB, **self.settings}
-        run_command(
-            self.program_path,
-            "cluster",
-            "start",
-            "--dir",
-            self.directory,
-            f"--nodes={len(self.ports)}",
-            "--base-port",
-            self.ports[0],
-            *(f"--set={name}={value}" for name, value in settings.items()),
-        )
+        self.group.start()
 
     def resume(self) -> None:
-        self.start()
+        self.group.start()
 
     def stop(self) -> None:
-        run_command(self.program_path, "cluster", "stop", "--dir", self.directory)
+        self.group.stop()
+
+    def close(self) -> None:
+        self.group.close()
+        self._port_block.close()
 
     def finish_load(self) -> None:
         """pgbench counts its logins against --time; with older builds, 3,000 of them take 16 s."""
@@ -160,8 +177,7 @@ class TallydbServer(PostgresqlProtocolServer):
         self.run_sql(f"ALTER ROLE {variables['PGUSER']} PASSWORD '{verifier}'")
 
     def get_client_variables(self) -> dict[str, str]:
-        words = shlex.split((self.directory / "client.env").read_text(), comments=True)
-        return dict(word.split("=", 1) for word in words if word != "export")
+        return dict(self.group.get_client_variables())
 
 
 class PostgresqlServer(PostgresqlProtocolServer):
@@ -394,3 +410,12 @@ SERVER_TYPES: dict[str, type[Server]] = {
     "postgresql": PostgresqlServer,
     "mysql": MysqlServer,
 }
+
+
+@dataclasses.dataclass
+class ServerSpecification:
+    label: str
+    server_type: type[Server]
+    program_path: Path
+    connection_counts: list[int]
+    settings: dict[str, object]

@@ -1,4 +1,3 @@
-#!/usr/bin/python3
 """Times the reports of time_reports.toml on TallyDB and on PostgreSQL, and prints a Markdown table.
 
 Each report is sent as a simple query, to the two servers alternately, and both must return the same rows.
@@ -64,7 +63,3 @@ def main() -> None:
         ratios.append(tallydb_ms / postgresql_ms)
         print(f"| `{name}` | {tallydb_ms:,.2f} | {postgresql_ms:,.2f} | {ratios[-1]:.2f} |", flush=True)
     print(f"| Geometric mean | | | {statistics.geometric_mean(ratios):.2f} |")
-
-
-if __name__ == "__main__":
-    main()

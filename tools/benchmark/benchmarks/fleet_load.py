@@ -1,7 +1,4 @@
-"""Runs checked load on the groups of a fleet, and prints one JSON line for each group or pair of groups.
-
-Usage: PYTHONPATH=tests python3 -m operations.fleet_load [--rate 50] [--pairs 5] SECRETS/g1.env ...
-"""
+"""Runs checked load on the groups of a fleet, and prints one JSON line for each group or pair of groups."""
 
 import argparse
 import csv
@@ -14,6 +11,7 @@ from pathlib import Path
 
 from faults.test_orchestrator import OrchestratorDriver, check_payments, create_tables
 from faults.transfer_checker import check_tables, read_committed_transfers
+from harness.clients import Result
 from support.benchmark_process import run_benchmark
 from support.remote_group import RemoteGroup
 
@@ -21,7 +19,7 @@ from support.remote_group import RemoteGroup
 PAUSE_THRESHOLD_SECONDS = 0.4
 
 
-def list_pauses(history_path):
+def list_pauses(history_path: Path) -> list[tuple[float, float]]:
     """Returns (start as Unix time, duration) in seconds."""
     with history_path.open() as file:
         times = sorted(int(event["end_us"]) / 1e6 for event in csv.DictReader(file)
@@ -30,12 +28,12 @@ def list_pauses(history_path):
             if end - start > PAUSE_THRESHOLD_SECONDS]
 
 
-def run_transfers(group, directory, seconds, rate):
+def run_transfers(group: RemoteGroup, directory: Path, seconds: float, rate: float) -> Result:
     """With `rate`, also checks every node row by row against the history."""
     options = {"workload": "mix", "accounts": 10_000, "connections": 8, "threads": 1, "duration": seconds,
                "rate": rate, "reload": True}
     history_path = directory / f"{group}.csv"
-    report = run_benchmark(group, **options, **({"history": history_path} if rate else {}))
+    report: Result = run_benchmark(group, **options, **({"history": history_path} if rate else {}))
     del report["intervals"]
     if rate:
         group.wait_for_replicas()
@@ -44,7 +42,7 @@ def run_transfers(group, directory, seconds, rate):
     return report
 
 
-def run_payments(groups, directory, seconds):
+def run_payments(groups: tuple[RemoteGroup, RemoteGroup], directory: Path, seconds: float) -> Result:
     """Moves money from the first group to the second with two-phase commit."""
     for group in groups:
         create_tables(group)
@@ -57,9 +55,9 @@ def run_payments(groups, directory, seconds):
     return {"payment_count": driver.get_commit_count()}
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("environment_paths", type=Path, nargs="+")
+    parser.add_argument("environment_paths", type=Path, nargs="+", help="the files GROUP.env of the fleet")
     parser.add_argument("--seconds", type=float, default=30)
     parser.add_argument("--rate", type=float, default=0, help="transfers/s per group; 0 is a closed loop")
     parser.add_argument("--pairs", type=int, default=0, help="pairs of empty groups for cross-group payments")
@@ -74,8 +72,5 @@ def main():
         for key, future in futures.items():
             result = {"failure": repr(future.exception())} if future.exception() else future.result()
             print(json.dumps({"group": str(key), **result}), flush=True)
-    return any(future.exception() for future in futures.values())
-
-
-if __name__ == "__main__":
-    raise SystemExit(main())
+    if any(future.exception() for future in futures.values()):
+        raise SystemExit(1)

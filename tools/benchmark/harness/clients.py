@@ -2,7 +2,6 @@
 
 import dataclasses
 import json
-import os
 import re
 import statistics
 import tempfile
@@ -10,7 +9,7 @@ import time
 from pathlib import Path
 from typing import Any
 
-from servers import (
+from harness.servers import (
     HOST,
     INITIAL_BALANCE,
     WORKLOAD_DIRECTORY,
@@ -48,17 +47,6 @@ def check_equal(quantity: str, actual: object, expected: object) -> None:
 
 def find_number(pattern: str, output: str) -> float:
     return float(re.findall(pattern + r"\s*([\d.]+)", output)[-1])
-
-
-def read_steal_seconds() -> float:
-    """Returns the time that all virtual CPUs together have waited for the host's since the boot."""
-    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
-
-
-def compute_steal_percent(initial_steal_seconds: float, load_seconds: float) -> float:
-    """Attributes all steal since `initial_steal_seconds` to the load, so the result is an upper bound."""
-    cpu_seconds = load_seconds * len(os.sched_getaffinity(0))
-    return round(100 * (read_steal_seconds() - initial_steal_seconds) / cpu_seconds, 1)
 
 
 def choose_pgbench_thread_count(run: Run) -> int:

@@ -1,10 +1,9 @@
-#!/usr/bin/python3
 """Runs benchmarks on one local group, and prints each run's latency and its CPU time by thread.
 
 A run is WORKLOAD:RATE:SSLMODE[:OPTION]..., where RATE 0 is a closed loop and each OPTION is passed to
 `tallydb bench`. Example:
 
-    cpu_budget.py --directory /var/tmp/budget mix:0:disable mix:50000:require:--row-locking=exclusive
+    run.py cpu_budget --directory /var/tmp/budget mix:0:disable mix:50000:require:--row-locking=exclusive
 
 CPU times are microseconds per commit. "wait" is the time for which the primary's SQL threads and the client's
 threads were runnable without a core. The runs share the tables of the workload `transfer`, whose totals
@@ -13,25 +12,23 @@ are checked on all nodes after the last run.
 
 import argparse
 import collections
-import contextlib
 import json
 import os
-import resource
-import shutil
 import subprocess
 import time
 from pathlib import Path
 
-from clients import (
-    Run,
-    check_ledger,
+from harness.clients import Run, check_ledger, make_bench_command, run_bench
+from harness.launcher import launch_tallydb
+from harness.monitoring import (
+    ThreadTimes,
     compute_steal_percent,
-    make_bench_command,
+    find_primary,
     read_steal_seconds,
-    run_bench,
+    read_thread_times,
 )
-from servers import WORKLOAD_DIRECTORY, TallydbServer
-from stage_report import ThreadTimes, find_primary, read_thread_times
+from harness.options import create_parser
+from harness.servers import TallydbServer
 
 THREAD_GROUPS = {"sql": "sql", "rocksdb:low": "compact", "rocksdb:high": "compact"}
 RUN_TIME_INDEX, WAIT_TIME_INDEX = range(2)
@@ -91,27 +88,10 @@ def measure_run(server: TallydbServer, run: Run, bench_options: list[str]) -> tu
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
-    )
+    parser = create_parser(__doc__, accounts=10_000_000, connections=3000, warmup=2, duration=10)
     parser.add_argument("runs", nargs="+", metavar="RUN")
-    parser.add_argument(
-        "--directory", type=Path, required=True, help="created for the data, and then deleted"
-    )
-    parser.add_argument("--tallydb", type=Path, default=WORKLOAD_DIRECTORY.parent / "build/tallydb")
     parser.add_argument("--client", type=Path, help="the executable of the client; default: --tallydb")
-    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a node setting")
-    for name, default in [
-        ("accounts", 10_000_000),
-        ("connections", 3000),
-        ("warmup", 2),
-        ("duration", 10),
-        ("base-port", 15600),
-    ]:
-        parser.add_argument(f"--{name}", type=int, default=default, help=f"default: {default}")
     arguments = parser.parse_args()
-    if arguments.directory.exists():
-        parser.error(f"--directory {arguments.directory} exists")
     if arguments.duration < 3:
         parser.error(f"--duration is {arguments.duration}, expected at least 3")
     for text in arguments.runs:
@@ -122,17 +102,8 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> None:
     arguments = parse_arguments()
-    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     client_path = (arguments.client or arguments.tallydb).resolve()
-    settings = {"tls_mode": "optional", **dict(text.split("=", 1) for text in arguments.set)}
-    server = TallydbServer(
-        arguments.tallydb.resolve(), arguments.directory.resolve(), arguments.base_port, settings
-    )
-    with contextlib.ExitStack() as cleanup:
-        cleanup.callback(shutil.rmtree, arguments.directory, ignore_errors=True)
-        server.start()
-        cleanup.callback(server.stop)
+    with launch_tallydb(arguments, {"tls_mode": "optional"}) as server:
         load_run = Run(client_path, "transfer", arguments.accounts, 1, 0, 0, 0)
         run_bench(server, load_run, checks_ledger=False)
         total_commit_count = 0
@@ -152,7 +123,3 @@ def main() -> None:
             print(text, line, flush=True)
         check_ledger(server, load_run, total_commit_count)
         print(f"checked {total_commit_count} commits on {len(server.ports)} nodes")
-
-
-if __name__ == "__main__":
-    main()

@@ -1,19 +1,20 @@
 """Measures, at the client, the longest time without a commit around each kind of failure.
 
-Usage: PYTHONPATH=tests python3 -m faults.measure_failover --directory NEW_DIRECTORY
 Prints one JSON line for each run. Every run ends with the ledger check of `tallydb bench`.
 """
 
 import argparse
-import contextlib
 import json
 import random
-import shutil
 import time
-from pathlib import Path
+from collections.abc import Callable
 
 from faults.fault_group import MODIFYING_OPERATIONS, FaultGroup
+from harness.clients import Result
+from harness.launcher import launch_tallydb
+from harness.options import create_parser
 from support.benchmark_process import BenchmarkProcess, run_benchmark
+from support.replica_group import Node
 
 STEADY_STATE_SECONDS = 3
 RECOVERY_SECONDS = 5
@@ -21,17 +22,17 @@ LATENCY_LIMIT_MS = 20
 RECOVERED_INTERVAL_COUNT = 3
 
 
-def restart_after_power_loss(group, _):
+def restart_after_power_loss(group: FaultGroup, _: Node) -> None:
     group.cut_power(group.nodes, random.Random())
     group.start()
 
 
-def restart_after_kill(group, _):
+def restart_after_kill(group: FaultGroup, _: Node) -> None:
     group.kill()
     group.start()
 
 
-FAULTS = {
+FAULTS: dict[str, Callable[[FaultGroup, Node], object]] = {
     "none": lambda group, primary: None,
     "kill_primary": lambda group, primary: group.kill_nodes([primary]),
     "pause_primary": lambda group, primary: primary.pause(),
@@ -46,7 +47,7 @@ FAULTS = {
 }
 
 
-def compute_recovery_ms(intervals, offered_rate):
+def compute_recovery_ms(intervals: list[Result], offered_rate: int) -> int | None:
     """Returns the time from the last interval before the commit gap to the first of RECOVERED_INTERVAL_COUNT
     consecutive intervals with a p99 within LATENCY_LIMIT_MS, or None without a gap or a recovery."""
     rates = [interval["commits_per_second"] for interval in intervals[:-1]]
@@ -57,14 +58,19 @@ def compute_recovery_ms(intervals, offered_rate):
     for index in range(gap_index, len(intervals) - RECOVERED_INTERVAL_COUNT + 1):
         window = intervals[index:index + RECOVERED_INTERVAL_COUNT]
         if all(0 < interval["p99_ms"] <= LATENCY_LIMIT_MS for interval in window):
-            return round(1000 * (window[0]["end_seconds"] - failure_seconds))
+            return round(1000 * float(window[0]["end_seconds"] - failure_seconds))
     return None
 
 
-def measure_fault(group, name, arguments):
+def measure_fault(group: FaultGroup, name: str, arguments: argparse.Namespace) -> Result:
     primary = group.wait_for_primary()
     with BenchmarkProcess(
-        group, connections=arguments.connections, rate=arguments.rate, warmup=1, sslmode=arguments.sslmode
+        group,
+        arguments.tallydb,
+        connections=arguments.connections,
+        rate=arguments.rate,
+        warmup=1,
+        sslmode=arguments.sslmode,
     ) as benchmark:
         benchmark.wait_for_commits()
         time.sleep(arguments.load_seconds)
@@ -85,41 +91,19 @@ def measure_fault(group, name, arguments):
     return {"fault": name, "recovery_ms": recovery_ms, **{field: round(report[field]) for field in fields}}
 
 
-def main():
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+def main() -> None:
+    parser = create_parser(
+        __doc__, runs=3, connections=3000, rate=40_000, accounts=1_000_000, load_seconds=STEADY_STATE_SECONDS
     )
-    parser.add_argument("--directory", type=Path, required=True)
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS))
     parser.add_argument("--sslmode", choices=["require", "disable"], default="require")
-    for name, default in [
-        ("runs", 3),
-        ("connections", 3000),
-        ("rate", 40_000),
-        ("accounts", 1_000_000),
-        ("load-seconds", STEADY_STATE_SECONDS),
-        ("memory-budget-mb", 2048),
-    ]:
-        parser.add_argument(f"--{name}", type=int, default=default, help=f"default: {default}")
     arguments = parser.parse_args()
+    settings = {"memory_budget_mb": 2048, "tls_mode": "optional"}
     for name in arguments.faults:
-        arguments.directory.mkdir()
-        group = FaultGroup(
-            arguments.directory,
-            has_simulated_disks=name == "power_loss_group" or name.endswith("_disk"),
-            memory_budget_mb=arguments.memory_budget_mb,
-            log_segment_size_mb=64,
-            tls_mode="optional",
-        )
-        with contextlib.closing(group):
-            group.start()
+        has_simulated_disks = name == "power_loss_group" or name.endswith("_disk")
+        with launch_tallydb(arguments, settings, has_simulated_disks=has_simulated_disks) as server:
             if name == "isolate_primary":
-                group.insert_proxy()
-            run_benchmark(group, accounts=arguments.accounts, duration=0)
+                server.group.insert_proxy()
+            run_benchmark(server.group, arguments.tallydb, accounts=arguments.accounts, duration=0)
             for _ in range(arguments.runs):
-                print(json.dumps(measure_fault(group, name, arguments)), flush=True)
-        shutil.rmtree(arguments.directory)
-
-
-if __name__ == "__main__":
-    main()
+                print(json.dumps(measure_fault(server.group, name, arguments)), flush=True)

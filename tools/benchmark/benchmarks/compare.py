@@ -1,10 +1,9 @@
-#!/usr/bin/python3
 """Measures several servers in alternating runs, and prints one JSON line for each run.
 
 A server is LABEL:TYPE:PATH:CONNECTIONS[:KEY=VALUE]..., where TYPE is tallydb, postgresql or mysql, PATH is
 the tallydb executable or a peer's bin directory, and CONNECTIONS is a comma-separated list. Example:
 
-    compare.py --directory /var/tmp/compare --workloads transfer,mix \\
+    run.py compare --directory /var/tmp/compare --workloads transfer,mix \\
         TallyDB:tallydb:build/tallydb:3000 PostgreSQL:postgresql:/usr/lib/postgresql/15/bin:64,256
 
 Each line of a --plan file is one measurement on the same loaded servers. It holds options from the group
@@ -17,65 +16,38 @@ printed, and the one with more steal has "is_superseded".
 """
 
 import argparse
-import contextlib
 import copy
 import dataclasses
 import itertools
 import json
 import operator
 import os
-import resource
 import shlex
-import shutil
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from clients import (
+from harness.clients import (
     TABLE_PREFIXES,
     Result,
     Run,
     check_ledger,
-    compute_steal_percent,
-    read_steal_seconds,
     run_bench,
     run_pgbench,
     run_sysbench,
 )
-from servers import (
-    SERVER_TYPES,
+from harness.launcher import launch_servers
+from harness.monitoring import compute_steal_percent, read_steal_seconds
+from harness.options import create_parser, parse_server
+from harness.servers import (
     WORKLOAD_DIRECTORY,
     MysqlServer,
     PostgresqlProtocolServer,
     PostgresqlServer,
     Server,
+    ServerSpecification,
 )
-
-PORTS_PER_SERVER = 30
-
-
-@dataclasses.dataclass
-class ServerSpecification:
-    label: str
-    server_type: type[Server]
-    program_path: Path
-    connection_counts: list[int]
-    settings: dict[str, str]
-
-
-def parse_server(text: str) -> ServerSpecification:
-    try:
-        label, type_name, path, counts, *assignments = text.split(":")
-        return ServerSpecification(
-            label,
-            SERVER_TYPES[type_name],
-            Path(path).resolve(strict=True),
-            [int(count) for count in counts.split(",")],
-            dict(assignment.split("=", 1) for assignment in assignments),
-        )
-    except (ValueError, KeyError, OSError) as error:
-        raise argparse.ArgumentTypeError(f"{text!r} is not LABEL:TYPE:PATH:CONNECTIONS: {error}") from error
 
 
 def add_measurement_options(parser: argparse.ArgumentParser) -> None:
@@ -95,29 +67,13 @@ def add_measurement_options(parser: argparse.ArgumentParser) -> None:
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
-    )
+    parser = create_parser(__doc__, accounts=10_000_000)
     parser.add_argument("servers", type=parse_server, nargs="+", metavar="SERVER")
-    parser.add_argument(
-        "--directory", type=Path, required=True, help="created for the data, and then deleted"
-    )
-    parser.add_argument(
-        "--tallydb",
-        type=Path,
-        default=WORKLOAD_DIRECTORY.parent / "build/tallydb",
-        help="the executable whose bench command is the client",
-    )
     parser.add_argument("--plan", type=Path, help="a file with one measurement on each line")
     parser.add_argument("--steal-limit", type=float, default=3, help="percent; default: 3")
     parser.add_argument("--repeat-budget", type=float, default=600, help="seconds in all; default: 600")
-    for name, default in [("accounts", 10_000_000), ("base-port", 15600)]:
-        parser.add_argument(f"--{name}", type=int, default=default, help=f"default: {default}")
     add_measurement_options(parser)
-    arguments = parser.parse_args()
-    if arguments.directory.exists():
-        parser.error(f"--directory {arguments.directory} exists")
-    return arguments
+    return parser.parse_args()
 
 
 def read_plan(arguments: argparse.Namespace) -> list[argparse.Namespace]:
@@ -180,7 +136,6 @@ class StealPolicy:
 
 
 def load_server(server: Server, arguments: argparse.Namespace, workloads: set[str]) -> None:
-    server.start()
     if isinstance(server, PostgresqlServer):
         server.run_sql(server.FILLFACTOR_TRIGGER_SQL)
     if isinstance(server, MysqlServer):
@@ -228,32 +183,10 @@ def run_measurement(
     return failure_count
 
 
-def create_servers(
-    arguments: argparse.Namespace, cleanup: contextlib.ExitStack
-) -> list[tuple[ServerSpecification, Server]]:
-    """`cleanup` stops them and deletes their data."""
-    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
-    arguments.directory.mkdir()
-    cleanup.callback(shutil.rmtree, arguments.directory)
-    servers = []
-    for index, specification in enumerate(arguments.servers):
-        server = specification.server_type(
-            specification.program_path,
-            arguments.directory.resolve() / f"server{index}",
-            arguments.base_port + index * PORTS_PER_SERVER,
-            specification.settings,
-        )
-        cleanup.callback(server.stop)
-        servers.append((specification, server))
-    return servers
-
-
 def main() -> None:
     arguments = parse_arguments()
     plan = read_plan(arguments)
-    with contextlib.ExitStack() as cleanup:
-        servers = create_servers(arguments, cleanup)
+    with launch_servers(arguments, arguments.servers) as servers:
         workloads = {workload for options in plan for workload in options.workloads.split(",")}
         with ThreadPoolExecutor() as executor:
             loads = [executor.submit(load_server, server, arguments, workloads) for _, server in servers]
@@ -262,7 +195,3 @@ def main() -> None:
         policy = StealPolicy(arguments.steal_limit, arguments.repeat_budget)
         if failure_count := sum(run_measurement(options, servers, policy) for options in plan):
             raise SystemExit(f"{failure_count} runs failed")
-
-
-if __name__ == "__main__":
-    main()

@@ -1,18 +1,16 @@
 """Compares reads that a majority confirms with reads under the clock lease, in alternating runs.
 
-Usage: PYTHONPATH=tests python3 -m faults.measure_read_confirmation --directory NEW_DIRECTORY
 Prints one JSON line for each run. Every run ends with a check of the total balance.
 """
 
 import argparse
-import contextlib
 import itertools
 import json
-import re
-import shutil
 import subprocess
-from pathlib import Path
 
+from harness.clients import find_number
+from harness.launcher import launch_tallydb
+from harness.options import create_parser
 from support.benchmark_process import run_benchmark
 from support.paths import POSTGRESQL_BIN_DIRECTORY, WORKLOAD_DIRECTORY
 from support.replica_group import ReplicaGroup, query_value
@@ -28,7 +26,7 @@ SCRIPTS = {
 }
 
 
-def run_pgbench(group, script, connection_count, seconds):
+def run_pgbench(group: ReplicaGroup, script: str, connection_count: int, seconds: int) -> int:
     output = subprocess.run(
         [
             POSTGRESQL_BIN_DIRECTORY / "pgbench",
@@ -42,37 +40,25 @@ def run_pgbench(group, script, connection_count, seconds):
         text=True,
         check=True,
     ).stdout
-    return round(float(re.search(r"tps = ([\d.]+)", output)[1]))
+    return round(find_number("tps =", output))
 
 
-def measure_setting(directory, read_lease, script_names, seconds):
-    group = ReplicaGroup(directory, read_lease=read_lease, memory_budget_mb=2048, log_segment_size_mb=64)
-    with contextlib.closing(group):
-        group.start()
-        run_benchmark(group, accounts=ACCOUNT_COUNT, duration=0)
+def measure_setting(arguments: argparse.Namespace, read_lease: bool) -> None:
+    with launch_tallydb(arguments, {"read_lease": read_lease, "memory_budget_mb": 2048}) as server:
+        group = server.group
+        run_benchmark(group, arguments.tallydb, accounts=ACCOUNT_COUNT, duration=0)
         with group.connect() as connection:
             expected_balance = query_value(connection, TOTAL_BALANCE)
-            for name, connection_count in itertools.product(script_names, (1, 16, 512)):
-                rate = run_pgbench(group, SCRIPTS[name], connection_count, seconds)
+            for name, connection_count in itertools.product(arguments.scripts, (1, 16, 512)):
+                rate = run_pgbench(group, SCRIPTS[name], connection_count, arguments.seconds)
                 assert query_value(connection, TOTAL_BALANCE) == expected_balance
                 run = {"read_lease": read_lease, "script": name, "connections": connection_count}
                 print(json.dumps({**run, "per_second": rate}), flush=True)
-    shutil.rmtree(directory)
 
 
-def main():
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
-    )
-    parser.add_argument("--directory", type=Path, required=True)
+def main() -> None:
+    parser = create_parser(__doc__, runs=3, seconds=4)
     parser.add_argument("--scripts", nargs="+", choices=SCRIPTS, default=list(SCRIPTS))
-    parser.add_argument("--runs", type=int, default=3)
-    parser.add_argument("--seconds", type=int, default=4)
     arguments = parser.parse_args()
     for _, read_lease in itertools.product(range(arguments.runs), (True, False)):
-        arguments.directory.mkdir()
-        measure_setting(arguments.directory, read_lease, arguments.scripts, arguments.seconds)
-
-
-if __name__ == "__main__":
-    main()
+        measure_setting(arguments, read_lease)

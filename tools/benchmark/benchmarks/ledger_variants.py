@@ -1,19 +1,18 @@
-#!/usr/bin/python3
 """Measures ledger_function and the files of workloads/ledger_variants/ in alternating runs.
 
-Servers are written as for compare.py. Prints one line for each run, and checks the ledger of every node at
-the end. The variant "original" is workloads/ledger_function.sql.
+Servers are written as for run.py compare. Prints one line for each run, and checks the ledger of every node
+at the end. The variant "original" is workloads/ledger_function.sql.
 """
 
 import argparse
-import contextlib
 import itertools
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
-from clients import Run, check_equal, compute_steal_percent, read_steal_seconds, run_bench
-from compare import create_servers, parse_server
-from servers import WORKLOAD_DIRECTORY, PostgresqlProtocolServer, PostgresqlServer
+from harness.clients import Run, check_equal, run_bench
+from harness.launcher import launch_servers
+from harness.monitoring import compute_steal_percent, read_steal_seconds
+from harness.options import create_parser, parse_server
+from harness.servers import WORKLOAD_DIRECTORY, PostgresqlProtocolServer, PostgresqlServer
 
 VARIANT_DIRECTORY = WORKLOAD_DIRECTORY / "ledger_variants"
 DEFAULT_CASES = "original original:1 plain_select ordered_locks exception_block trigger batch".split()
@@ -28,7 +27,6 @@ def run_empty_benchmark(
 
 
 def load_server(server: PostgresqlProtocolServer, arguments: argparse.Namespace) -> None:
-    server.start()
     if isinstance(server, PostgresqlServer):
         server.run_sql(server.FILLFACTOR_TRIGGER_SQL)
     run_empty_benchmark(server, arguments, checks_ledger=False)
@@ -73,22 +71,17 @@ def measure_case(
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = create_parser(__doc__, accounts=10_000_000, runs=3, warmup=3, duration=15)
     parser.add_argument("servers", type=parse_server, nargs="+", metavar="SERVER")
     parser.add_argument("--cases", nargs="+", default=DEFAULT_CASES, metavar="VARIANT[:MERCHANTS[:RATE]]")
-    parser.add_argument("--directory", type=Path, required=True, help="created, and deleted at the end")
-    parser.add_argument("--tallydb", type=Path, default=WORKLOAD_DIRECTORY.parent / "build/tallydb")
-    defaults = {"accounts": 10_000_000, "base-port": 15600, "runs": 3, "warmup": 3, "duration": 15}
-    for name, default in defaults.items():
-        parser.add_argument(f"--{name}", type=int, default=default, help=f"default: {default}")
     return parser.parse_args()
 
 
 def main() -> None:
     arguments = parse_arguments()
-    with contextlib.ExitStack() as cleanup, ThreadPoolExecutor() as executor:
+    with launch_servers(arguments, arguments.servers) as servers, ThreadPoolExecutor() as executor:
         specifications = {}
-        for specification, server in create_servers(arguments, cleanup):
+        for specification, server in servers:
             if not isinstance(server, PostgresqlProtocolServer):
                 raise SystemExit(f"server {specification.label} has no PL/pgSQL")
             specifications[server] = specification
@@ -103,7 +96,3 @@ def main() -> None:
             for (row_count,) in target.query_nodes("SELECT count(*) FROM ledger_transfers"):
                 check_equal("the number of ledger rows", int(row_count), expected_count)
         print("the ledger of every node is correct")
-
-
-if __name__ == "__main__":
-    main()

@@ -1,51 +1,48 @@
 """Measures small commits and each node's memory beside one large transaction.
 
-Usage: PYTHONPATH=tests python3 -m faults.measure_large_transaction --directory NEW_DIRECTORY
 Prints one JSON line for each run. The mode "none" runs the small commits alone.
 """
 
 import argparse
-import contextlib
 import json
-import re
-import shutil
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 from faults.large_transaction import create_tables, read_generation, write_generation
+from harness.clients import Result
+from harness.launcher import launch_tallydb
+from harness.monitoring import read_private_memory_mb
+from harness.options import create_parser
 from support.benchmark_process import BenchmarkProcess
 from support.replica_group import ReplicaGroup
 
 BASELINE_SECONDS = 5
 SAMPLE_INTERVAL_SECONDS = 0.02
-ENDINGS = {
+ENDINGS: dict[str, list[str]] = {
     "none": [],
     "commit": ["COMMIT"],
     "prepare": ["PREPARE TRANSACTION 'large'", "COMMIT PREPARED 'large'"],
 }
 
 
-def read_memory_mb(node):
-    status = Path(f"/proc/{node.get_pid()}/status").read_text()
-    return int(re.search(r"RssAnon:\s+(\d+)", status)[1]) >> 10
-
-
-def sample_peak_memory(group, function):
+def sample_peak_memory(group: ReplicaGroup, function: Callable[[], None]) -> list[int]:
     """Runs `function`, and returns each node's largest private memory in that time."""
+    pids = [node.get_pid() for node in group.nodes]
     peaks_mb = [0] * len(group.nodes)
     with ThreadPoolExecutor() as executor:
         future = executor.submit(function)
         while not future.done():
-            peaks_mb = list(map(max, peaks_mb, map(read_memory_mb, group.nodes)))
+            peaks_mb = [max(peak_mb, read_private_memory_mb(pid)) for peak_mb, pid in zip(peaks_mb, pids)]
             time.sleep(SAMPLE_INTERVAL_SECONDS)
         future.result()
     return peaks_mb
 
 
-def run_transaction(group, mode, size_mb):
+def run_transaction(group: ReplicaGroup, mode: str, size_mb: int) -> None:
     if mode == "none":
-        return time.sleep(BASELINE_SECONDS)
+        time.sleep(BASELINE_SECONDS)
+        return
     with group.connect() as connection:
         write_generation(connection, 1, size_mb)
         for statement in ENDINGS[mode]:
@@ -53,10 +50,11 @@ def run_transaction(group, mode, size_mb):
     group.wait_for_replicas()
 
 
-def measure_run(group, mode, arguments):
+def measure_run(group: ReplicaGroup, mode: str, arguments: argparse.Namespace) -> Result:
     create_tables(group)
     with BenchmarkProcess(
         group,
+        arguments.tallydb,
         workload="transfer_uniform",
         connections=arguments.connections,
         rate=arguments.rate,
@@ -80,32 +78,10 @@ def measure_run(group, mode, arguments):
     }
 
 
-def main():
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
-    )
-    parser.add_argument("--directory", type=Path, required=True)
+def main() -> None:
+    parser = create_parser(__doc__, runs=3, size_mb=500, connections=64, rate=5000, accounts=1_000_000)
     parser.add_argument("--modes", nargs="+", choices=ENDINGS, default=list(ENDINGS))
-    for name, default in [
-        ("runs", 3),
-        ("size-mb", 500),
-        ("connections", 64),
-        ("rate", 5000),
-        ("accounts", 1_000_000),
-        ("memory-budget-mb", 1024),
-    ]:
-        parser.add_argument(f"--{name}", type=int, default=default, help=f"default: {default}")
     arguments = parser.parse_args()
     for mode in arguments.modes * arguments.runs:
-        arguments.directory.mkdir()
-        group = ReplicaGroup(
-            arguments.directory, memory_budget_mb=arguments.memory_budget_mb, log_segment_size_mb=64
-        )
-        with contextlib.closing(group):
-            group.start()
-            print(json.dumps(measure_run(group, mode, arguments)), flush=True)
-        shutil.rmtree(arguments.directory)
-
-
-if __name__ == "__main__":
-    main()
+        with launch_tallydb(arguments, {"memory_budget_mb": 1024}) as server:
+            print(json.dumps(measure_run(server.group, mode, arguments)), flush=True)

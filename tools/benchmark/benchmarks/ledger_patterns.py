@@ -1,21 +1,20 @@
-#!/usr/bin/python3
 """Runs the transactions of ledger_patterns.toml, pgbench's TPC-B script and sysbench's oltp_read_write.
 
-Each server runs as a primary and three replicas on loopback. The servers take turns, and the balances
+Servers are written as for `run.py compare`. They alternate, and the balances
 are checked after every run. The tool prints each run, and then a Markdown table of each server's median at
 its best connection count.
 """
 
 import argparse
-import contextlib
 import re
 import statistics
 import sys
-import tempfile
 import tomllib
 from pathlib import Path
 
-from servers import PostgresqlProtocolServer, PostgresqlServer, TallydbServer, run_command
+from harness.launcher import launch_servers
+from harness.options import create_parser, parse_server
+from harness.servers import PostgresqlProtocolServer, run_command
 
 DEFINITIONS = tomllib.loads(Path(__file__).with_suffix(".toml").read_text())
 PATTERNS = [*DEFINITIONS["patterns"], "tpcb", "oltp_read_write"]
@@ -25,17 +24,13 @@ CLIENT_THREAD_COUNT = 4
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--tallydb", type=Path, nargs="*", default=[], help="executables")
-    parser.add_argument("--postgresql", type=Path, help="bin directory")
-    parser.add_argument("--tallydb-connections", type=int, nargs="+", default=[64, 512])
-    parser.add_argument("--postgresql-connections", type=int, nargs="+", default=[16, 64, 256])
+    parser = create_parser(__doc__)
+    parser.add_argument("servers", type=parse_server, nargs="+", metavar="SERVER")
     parser.add_argument("--patterns", nargs="+", choices=PATTERNS, default=PATTERNS)
     parser.add_argument("--protocol", choices=["simple", "extended", "prepared"], default="prepared")
     parser.add_argument("--account-count", type=int, default=1_000_000, help="at least 50000")
     parser.add_argument("--seconds", type=int, default=5, help="duration of each run")
     parser.add_argument("--repeat-count", type=int, default=3)
-    parser.add_argument("--base-port", type=int, default=5500)
     return parser.parse_args()
 
 
@@ -103,22 +98,14 @@ def format_best_rate(rates_by_connection_count: dict[int, list[float]]) -> str:
 
 def main() -> None:
     arguments = parse_arguments()
-    programs: list[tuple[type[TallydbServer | PostgresqlServer], Path, list[int]]] = [
-        (TallydbServer, path, arguments.tallydb_connections) for path in arguments.tallydb
-    ]
-    if arguments.postgresql:
-        programs.append((PostgresqlServer, arguments.postgresql, arguments.postgresql_connections))
-    with contextlib.ExitStack() as stack:
-        directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        directory.chmod(0o755)
+    with launch_servers(arguments, arguments.servers) as launched_servers:
         servers = {}
-        for index, (server_type, path, connection_counts) in enumerate(programs):
-            server = server_type(path, directory / str(index), arguments.base_port + 100 * index, {})
-            stack.callback(server.stop)
-            server.start()
-            load_tables(arguments, server)
-            servers[server] = connection_counts
-        lines = [f"| Pattern | {' | '.join(str(server.program_path) for server in servers)} |"]
+        for specification, launched_server in launched_servers:
+            if not isinstance(launched_server, PostgresqlProtocolServer):
+                raise SystemExit(f"server {specification.label} does not use the PostgreSQL protocol")
+            load_tables(arguments, launched_server)
+            servers[launched_server] = specification.connection_counts
+        lines = [f"| Pattern | {' | '.join(specification.label for specification in arguments.servers)} |"]
         for pattern in arguments.patterns:
             rates: dict[object, dict[int, list[float]]] = {server: {} for server in servers}
             for _ in range(arguments.repeat_count):
@@ -130,7 +117,3 @@ def main() -> None:
                         print(f"{pattern} {server.program_path} {count}: {rate:,.0f}/s", flush=True)
             lines.append(f"| {pattern} | {' | '.join(map(format_best_rate, rates.values()))} |")
         print(*lines, sep="\n")
-
-
-if __name__ == "__main__":
-    main()

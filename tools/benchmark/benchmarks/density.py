@@ -1,18 +1,19 @@
-"""Starts many replica groups on this machine, and prints their memory, CPU, disk and elections as JSON.
-
-Usage: PYTHONPATH=tests python3 -m operations.measure_density DIRECTORY [--groups 60]
-"""
+"""Starts many replica groups on this machine, and prints their memory, CPU, disk and elections as JSON."""
 
 import argparse
 import json
-import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from operations.fleet_load import run_transfers
+from benchmarks.fleet_load import run_transfers
+from harness.clients import Result
+from harness.launcher import create_data_directory
+from harness.monitoring import read_thread_times
+from harness.options import create_parser
+from harness.servers import format_settings
 from operations.node_service import kill_servers, read_pid
-from support.commands import run_tallydb
+from support.commands import run_command
 from support.remote_group import RemoteGroup
 from support.waiting import wait_until
 
@@ -20,32 +21,32 @@ MACHINE_NAMES = ["a", "b", "c", "d"]
 IDLE_SECONDS = 10
 
 
-def write_topology(path, group_count, base_port):
+def write_topology(path: Path, arguments: argparse.Namespace) -> None:
+    settings: dict[str, object] = {"memory_budget_mb": 128, "log_segment_size_mb": 4, **dict(arguments.set)}
     lines = ['data_directory = "data"', 'secrets_directory = "secrets"',
-             "settings = { memory_budget_mb = 128, log_segment_size_mb = 4 }", "[machines]"]
+             "[settings]", format_settings(settings), "[machines]"]
     lines += [f'{name} = "127.0.17.{index + 1}"' for index, name in enumerate(MACHINE_NAMES)]
     lines.append("[groups]")
-    for index in range(group_count):
-        port = base_port + index // 10 * 30 + index % 10
+    for index in range(arguments.groups):
+        port = arguments.base_port + index // 10 * 30 + index % 10
         lines.append(f"g{index} = {{ port = {port}, machines = {MACHINE_NAMES} }}")
     path.write_text("\n".join(lines))
 
 
-def get_cpu_seconds(pid):
-    paths = Path(f"/proc/{pid}/task").glob("*/schedstat")
-    return sum(int(path.read_text().split()[0]) for path in paths) / 1e9
+def get_cpu_seconds(pid: int) -> float:
+    return sum(run_time_ns for run_time_ns, _ in read_thread_times(pid).values()) / 1e9
 
 
-def get_private_memory_mb(pid):
+def get_private_memory_mb(pid: int) -> float:
     lines = Path(f"/proc/{pid}/smaps_rollup").read_text().splitlines()
     return sum(int(line.split()[1]) for line in lines if line.startswith("Private_")) / 1024
 
 
-def get_disk_usage_mb(directory):
+def get_disk_usage_mb(directory: Path) -> float:
     return sum(path.stat().st_blocks for path in directory.rglob("*")) / 2048
 
 
-def measure_idle_nodes(node_directories):
+def measure_idle_nodes(node_directories: list[Path]) -> Result:
     pids = [read_pid(directory) for directory in node_directories]
     initial_cpu_seconds = sum(map(get_cpu_seconds, pids))
     time.sleep(IDLE_SECONDS)
@@ -55,26 +56,28 @@ def measure_idle_nodes(node_directories):
             "maximum_disk_mb": round(max(map(get_disk_usage_mb, node_directories)), 1)}
 
 
-def measure_fleet(directory, group_count, base_port):
+def measure_fleet(arguments: argparse.Namespace) -> Result:
+    directory: Path = arguments.directory
     topology_path = directory / "fleet.toml"
-    write_topology(topology_path, group_count, base_port)
+    write_topology(topology_path, arguments)
 
-    def run_fleet(*arguments, check=True):
-        return run_tallydb("fleet", *arguments, "--topology", topology_path, check=check).stdout
+    def run_fleet(*options: str, check: bool = True) -> str:
+        command = [arguments.tallydb, "fleet", *options, "--topology", topology_path]
+        return str(run_command(*command, check=check).stdout)
 
-    def sum_epochs():
+    def sum_epochs() -> int | None:
         """Returns None unless every node serves."""
         groups = json.loads(run_fleet("status", "--json", check=False)).values()
         if all(node["role"] in ("primary", "replica") for group in groups for node in group["nodes"]):
-            return sum(max(node["epoch"] for node in group["nodes"]) for group in groups)
+            return sum(max(int(node["epoch"]) for node in group["nodes"]) for group in groups)
         return None
 
     run_fleet("init")
     start_time = time.monotonic()
-    with ThreadPoolExecutor(group_count + len(MACHINE_NAMES)) as executor:
+    with ThreadPoolExecutor(arguments.groups + len(MACHINE_NAMES)) as executor:
         list(executor.map(lambda name: run_fleet("start", "--create", "--machine", name), MACHINE_NAMES))
         initial_epoch_sum = wait_until(sum_epochs, "every node serves")
-        results = {"start_seconds": round(time.monotonic() - start_time, 1)}
+        results: Result = {"start_seconds": round(time.monotonic() - start_time, 1)}
         node_directories = [path.parent for path in directory.glob("data/*/tallydb.toml")]
         results["idle_after_start"] = measure_idle_nodes(node_directories)
         groups = map(RemoteGroup, directory.glob("secrets/*.env"))
@@ -85,20 +88,8 @@ def measure_fleet(directory, group_count, base_port):
     return results
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("directory", type=Path, help="a new directory; it is deleted afterwards")
-    parser.add_argument("--groups", type=int, default=60)
-    parser.add_argument("--base-port", type=int, default=17100)
-    arguments = parser.parse_args()
-    directory = arguments.directory.resolve()
-    directory.mkdir()
-    try:
-        print(json.dumps(measure_fleet(directory, arguments.groups, arguments.base_port), indent=2))
-    finally:
-        kill_servers(directory)
-        shutil.rmtree(directory)
-
-
-if __name__ == "__main__":
-    main()
+def main() -> None:
+    arguments = create_parser(__doc__, groups=60, base_port=17100).parse_args()
+    with create_data_directory(arguments.directory) as cleanup:
+        cleanup.callback(kill_servers, arguments.directory)
+        print(json.dumps(measure_fleet(arguments), indent=2))

@@ -1,0 +1,15 @@
+# Defines the executable NAME_benchmark, which links `component`, its test doubles and any further arguments.
+function(tallydb_add_microbenchmark name component)
+  add_executable(${name}_benchmark ${name}_benchmark.cc)
+  target_link_libraries(${name}_benchmark PRIVATE tallydb_${component}_testing ${ARGN})
+endfunction()
+
+tallydb_add_microbenchmark(commit commit)
+tallydb_add_microbenchmark(engine engine)
+tallydb_add_microbenchmark(engine_open engine)
+tallydb_add_microbenchmark(group_tls replication)
+tallydb_add_microbenchmark(log log)
+tallydb_add_microbenchmark(raft_failover replication)
+tallydb_add_microbenchmark(session sql)
+tallydb_add_microbenchmark(socket_io pgwire uring)
+tallydb_add_microbenchmark(value sql)
