@@ -58,7 +58,10 @@ with about 400 entries after the durable point. No primary could be elected, and
 | Discard if a primary exists | Three replicas can discard at once, and four voters with one dead have no primary |
 | Discard if a majority of the other voters have complete logs | Chosen. A node refuses while it asks, so enough voters remain for a repair |
 
-The same rule covers `raft_state`. A checksum mismatch needs no permission, because another read returns the same bytes.
+The same rule covers `raft_state`. A checksum mismatch at first needed no permission, on the guess that another read returns the same bytes. But a damaged
+manifest then deleted intact segments, on a majority if the cause was shared. It now needs the permission of a majority of the other voters with
+intact logs. They need not have caught up: that is the precondition of the repair itself, so no group that healed before waits now.
+A second copy of the manifest would add two syncs to each rotation on the commit path, and would not protect the entries after a damaged one.
 
 At first every voter without `has_lost_entries` confirmed. A voter with an old disk and a lagging one then let both other voters discard their logs,
 and an acknowledged commit was lost. Now a voter must also have caught up with a primary. The cost: if a restarted group needs the vote of the node

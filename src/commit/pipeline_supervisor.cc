@@ -97,11 +97,12 @@ void PipelineSupervisor::FillStatus(CommitNodeStatus& status) const {
   status.last_error = last_error_;
 }
 
-Status PipelineSupervisor::OpenPipeline(bool can_discard_unreadable_log) {
+Status PipelineSupervisor::OpenPipeline(std::optional<LogFault> permitted_fault) {
   const std::lock_guard opening_lock(opening_mutex_);
   log_discard_voter_addresses_.clear();
-  const auto can_discard = [&](const Membership& membership) {
-    if (can_discard_unreadable_log) return true;
+  const auto can_discard = [&](LogFault fault, const Membership& membership) {
+    if (permitted_fault >= fault) return true;
+    log_fault_ = fault;
     log_discard_voter_addresses_ = ListOtherVoterAddresses(context_, membership);
     return log_discard_voter_addresses_.empty();  // Recovery refuses to start the only voter.
   };
@@ -176,28 +177,36 @@ void PipelineSupervisor::ScheduleReopen(const Status& cause) {
   executor_->PostAfter(context_.options.reopen_delay, [this] { ReopenPipeline(); });
 }
 
-// A read error can be transient and affect every node. A majority of the other voters intersects
-// every commit quorum, so it can restore this node's log.
+// A fault can be transient and affect every node. A majority of the other voters intersects every
+// commit quorum, so it can restore this node's log.
 void PipelineSupervisor::ReopenPipeline() {
-  const auto reopen = [this](bool can_discard_unreadable_log) {
+  const auto reopen = [this](std::optional<LogFault> permitted_fault) {
     ++reopen_count_;
-    const Status status = OpenPipeline(can_discard_unreadable_log);
+    const Status status = OpenPipeline(permitted_fault);
     if (!status.IsOk()) ScheduleReopen(status);
   };
-  if (log_discard_voter_addresses_.empty()) return reopen(/*can_discard_unreadable_log=*/false);
-  log_discard_coordinator_.RequestPermission(
-      log_discard_voter_addresses_, (log_discard_voter_addresses_.size() - 1) / 2,
-      [reopen](const Status& permission) { reopen(permission.IsOk()); });
+  if (log_discard_voter_addresses_.empty()) return reopen(std::nullopt);
+  DiscardCoordinator& coordinator = log_fault_ == LogFault::kUnreadable
+                                        ? unreadable_log_coordinator_
+                                        : corrupted_log_coordinator_;
+  coordinator.RequestPermission(log_discard_voter_addresses_,
+                                (log_discard_voter_addresses_.size() - 1) / 2,
+                                [reopen, fault = log_fault_](const Status& permission) {
+                                  reopen(permission.IsOk() ? std::optional(fault) : std::nullopt);
+                                });
 }
 
 bool PipelineSupervisor::HasCompleteLog() const {
   // Until it has caught up with a primary, the node cannot know whether its disk is an older copy.
-  if (context_.publisher.GetRoleAndEpoch().first == NodeRole::kUnavailable) return false;
+  return context_.publisher.GetRoleAndEpoch().first != NodeRole::kUnavailable && HasIntactLog();
+}
+
+bool PipelineSupervisor::HasIntactLog() const {
   const std::shared_ptr<Pipeline> pipeline = GetPipeline();
-  bool is_complete = false;
+  bool is_intact = false;
   return pipeline && pipeline->GetDriver().HandleInput([&](Raft& raft, MonotonicTime) {
-    is_complete = raft.GetMembership().IsVoter(context_.node_id) && !raft.HasLostEntries();
-  }) && is_complete;
+    is_intact = raft.GetMembership().IsVoter(context_.node_id) && !raft.HasLostEntries();
+  }) && is_intact;
 }
 
 Result<bool> PipelineSupervisor::HasEngineFiles() const {

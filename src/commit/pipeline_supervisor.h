@@ -31,7 +31,8 @@ class PipelineSupervisor final : private SeedReceiver {
   using ExportedCheckpoint = CommitNode::ExportedCheckpoint;
 
   // Except at the start and the end, the remaining methods run on the executor.
-  Status OpenPipeline(bool can_discard_unreadable_log = false);
+  // The permission for an unreadable log includes that for a corrupted one.
+  Status OpenPipeline(std::optional<LogFault> permitted_fault = std::nullopt);
   // Returns the stopped pipeline, or nullptr if there was none.
   std::shared_ptr<Pipeline> StopPipeline();
   // Stops the pipeline, passes it to `change_storage`, and opens a new one.
@@ -39,6 +40,7 @@ class PipelineSupervisor final : private SeedReceiver {
   void HandlePipelineFailure(const Status& status);
   void ScheduleReopen(const Status& cause);
   void ReopenPipeline();
+  bool HasIntactLog() const;
   bool HasCompleteLog() const;
   Result<bool> HasEngineFiles() const;
 
@@ -69,8 +71,9 @@ class PipelineSupervisor final : private SeedReceiver {
   bool is_damage_stored_ = false;
   uint64_t required_seed_space_bytes_ = 0;
   bool is_discard_refused_ = false;  // No seed starts meanwhile, because it would fill the disk.
-  // The other voters, if the last recovery needed their permission to discard an unreadable file.
+  // The other voters, if the last recovery needed their permission to discard a file.
   std::vector<std::string> log_discard_voter_addresses_;
+  LogFault log_fault_ = LogFault::kCorrupted;
   MonotonicTime open_time_;
   MonotonicTime donor_search_start_time_;
   MonotonicTime committed_point_time_;
@@ -85,8 +88,10 @@ class PipelineSupervisor final : private SeedReceiver {
   Seeder seeder_;
   DiscardCoordinator engine_discard_coordinator_{context_, executor_, "permit_engine_discard",
                                                  [this] { return HasEngineFiles(); }};
-  DiscardCoordinator log_discard_coordinator_{context_, executor_, "permit_log_discard",
-                                              [this] { return HasCompleteLog(); }};
+  DiscardCoordinator unreadable_log_coordinator_{
+      context_, executor_, "permit_unreadable_log_discard", [this] { return HasCompleteLog(); }};
+  DiscardCoordinator corrupted_log_coordinator_{context_, executor_, "permit_corrupted_log_discard",
+                                                [this] { return HasIntactLog(); }};
 };
 
 }  // namespace tallydb

@@ -9,6 +9,9 @@
 namespace tallydb {
 namespace {
 
+constexpr std::string_view kKeptFileHint =
+    "The file is kept until a majority of the other voters have complete logs.";
+
 // Calls `read` until it has no read error. A file is damaged if reading it keeps failing while the
 // disk accepts the write and the read of another file, and `can_report_damage` agrees.
 Status RepeatAfterReadErrors(const NodeContext& context,
@@ -24,10 +27,7 @@ Status RepeatAfterReadErrors(const NodeContext& context,
     RETURN_IF_ERROR(ReadWholeFile(file_system, probe_path).GetStatus());
     RETURN_IF_ERROR(file_system.Remove(probe_path));
     if (attempt_number == kAttemptCount) {
-      if (!can_report_damage()) {
-        return std::move(status).WithHint(
-            "The file is kept until a majority of the other voters have complete logs.");
-      }
+      if (!can_report_damage()) return std::move(status).WithHint(std::string(kKeptFileHint));
       return {StatusCode::kDataCorrupted, std::string(status.GetMessage())};
     }
   }
@@ -95,10 +95,11 @@ Status MarkEntriesLost(NodeContext& context, Status cause, RecoveredState& state
   return context.directory.WriteRaftState(state.raft_state.persistent_state);
 }
 
-Status ReadOrResetRaftState(NodeContext& context, absl::FunctionRef<bool()> can_discard,
+Status ReadOrResetRaftState(NodeContext& context, absl::FunctionRef<bool(LogFault)> can_discard,
                             RecoveredState& state) {
   RaftPersistentState& raft_state = state.raft_state.persistent_state;
-  Status status = RepeatAfterReadErrors(context, can_discard, [&]() -> Status {
+  const auto can_report_damage = [&] { return can_discard(LogFault::kUnreadable); };
+  Status status = RepeatAfterReadErrors(context, can_report_damage, [&]() -> Status {
     ASSIGN_OR_RETURN(raft_state, context.directory.ReadRaftState());
     return MakeOkStatus();
   });
@@ -158,18 +159,28 @@ Status OpenEngineUnlessDamaged(NodeContext& context, bool accepts_damaged_engine
   return MakeOkStatus();
 }
 
-Status OpenOrRepairLog(NodeContext& context, absl::FunctionRef<bool()> can_discard,
+Status OpenOrRepairLog(NodeContext& context, absl::FunctionRef<bool(LogFault)> can_discard,
                        RecoveredState& state) {
+  const auto can_report_damage = [&] { return can_discard(LogFault::kUnreadable); };
   const auto open_log = [&](bool discards_damaged_suffix) {
-    return RepeatAfterReadErrors(context, can_discard,
+    return RepeatAfterReadErrors(context, can_report_damage,
                                  [&] { return OpenLog(context, discards_damaged_suffix, state); });
+  };
+  const auto require_permission = [&](Status damage) {
+    if (can_discard(LogFault::kCorrupted)) return MakeOkStatus();
+    return std::move(damage).WithHint(std::string(kKeptFileHint));
   };
   Status status = open_log(/*discards_damaged_suffix=*/false);
   if (status.GetCode() == StatusCode::kDataCorrupted) {
+    // Voters of release 0.1.0 give no permission.
+    if (state.durable_point.membership.membership.group_format >= GroupFormat::kVersion2) {
+      RETURN_IF_ERROR(require_permission(status));
+    }
     RETURN_IF_ERROR(MarkEntriesLost(context, std::move(status), state));
     status = open_log(/*discards_damaged_suffix=*/true);
     if (status.GetCode() != StatusCode::kDataCorrupted) return status;
     // The manifest is damaged, or a segment is unreadable.
+    RETURN_IF_ERROR(require_permission(status));
     state.storage.log = nullptr;
     RETURN_IF_ERROR(context.directory.ReplaceLog(state.durable_point.position).GetStatus());
     return open_log(/*discards_damaged_suffix=*/false);
@@ -247,9 +258,8 @@ std::vector<std::string> ListPeerAddresses(const NodeContext& context,
   return addresses;
 }
 
-Result<RecoveredState> RecoverNode(
-    NodeContext& context, bool accepts_damaged_engine,
-    absl::FunctionRef<bool(const Membership&)> can_discard_unreadable_file) {
+Result<RecoveredState> RecoverNode(NodeContext& context, bool accepts_damaged_engine,
+                                   DiscardPermission can_discard) {
   const DataDirectory& directory = context.directory;
   FileSystem& file_system = context.environment.file_system;
   // After a process crash or a failed sync, a replaced state file can be visible but not durable.
@@ -259,12 +269,12 @@ Result<RecoveredState> RecoverNode(
 
   RecoveredState state{.prepared_groups = std::make_unique<PreparedGroups>()};
   ASSIGN_OR_RETURN(state.durable_point, directory.ReadDurablePoint());
-  const auto can_discard = [&] {
-    return can_discard_unreadable_file(state.durable_point.membership.membership);
+  const auto can_discard_file = [&](LogFault fault) {
+    return can_discard(fault, state.durable_point.membership.membership);
   };
-  RETURN_IF_ERROR(ReadOrResetRaftState(context, can_discard, state));
+  RETURN_IF_ERROR(ReadOrResetRaftState(context, can_discard_file, state));
   RETURN_IF_ERROR(OpenEngineUnlessDamaged(context, accepts_damaged_engine, state));
-  RETURN_IF_ERROR(OpenOrRepairLog(context, can_discard, state));
+  RETURN_IF_ERROR(OpenOrRepairLog(context, can_discard_file, state));
   DescribeLog(state);
   RETURN_IF_ERROR(CheckPreparedBranches(state));
   ASSIGN_OR_RETURN(state.staged_ids, state.storage.engine->ListStaged());

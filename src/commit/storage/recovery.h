@@ -20,6 +20,12 @@ struct RecoveredState {
   std::vector<StagingId> staged_ids;
 };
 
+enum class LogFault : uint8_t { kCorrupted, kUnreadable };
+
+// Returns whether the other voters of the membership at the durable point permit the node to
+// discard a file with that fault.
+using DiscardPermission = absl::FunctionRef<bool(LogFault, const Membership&)>;
+
 // The first step of recovery: opens the log and the engine, and checks each prepared engine
 // transaction against the log by (epoch, index). One whose entry is absent is rolled back. The
 // others stay prepared until the applier, which replays the log from engine_durable_index as far
@@ -29,11 +35,9 @@ struct RecoveredState {
 // has another voter. If it has another member, a node whose engine does not open, or is known to be
 // damaged and not `accepts_damaged_engine`, is recovered without an engine. Other damage is an
 // error. Blocks. Can be interrupted by a crash at any point.
-// An unreadable log or raft_state counts as damaged only if `can_discard_unreadable_file` returns
-// true for the membership at the durable point. Otherwise the read error is returned.
-Result<RecoveredState> RecoverNode(
-    NodeContext& context, bool accepts_damaged_engine,
-    absl::FunctionRef<bool(const Membership&)> can_discard_unreadable_file);
+// Without `can_discard`, a log or an unreadable raft_state is kept, and its error is returned.
+Result<RecoveredState> RecoverNode(NodeContext& context, bool accepts_damaged_engine,
+                                   DiscardPermission can_discard);
 
 // Calls DataDirectory::RepairStateFiles, and reports the damage. Blocks.
 Status RepairStateFiles(NodeContext& context);

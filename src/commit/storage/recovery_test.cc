@@ -199,6 +199,55 @@ TEST_F(RecoveryTest, KeepsCommitsThroughTransientReadErrorsOnAMajority) {
   }
 }
 
+TEST_F(RecoveryTest, KeepsTheSegmentsOfAMajorityWithCorruptedManifests) {
+  options_.engine_sync_interval = 1h;
+  ASSERT_OK(CommitPut(StartGroup(4), "a", "1"));
+  const std::string path = JoinPath(kDirectory, "log/manifest");
+  std::vector<std::string> manifests;
+  for (size_t index = 0; index < 3; ++index) {
+    CutPower(index, PowerLossMode::kDropUnsynced);
+    manifests.push_back(*ReadWholeFile(GetFileSystem(index), path));
+    ASSERT_OK(WriteSyncedFile(GetFileSystem(index), path, "corrupted"));
+    ASSERT_OK(OpenNode(index));
+  }
+  scheduler_.RunFor(30s);
+  KillNode(3);
+  for (size_t index = 0; index < 3; ++index) {
+    ASSERT_OK(WriteSyncedFile(GetFileSystem(index), path, manifests[index]));
+  }
+  ASSERT_TRUE(WaitUntilConverged());
+  for (size_t index = 0; index < 3; ++index) EXPECT_EQ(ReadValue(index, "a"), "1");
+}
+
+TEST_F(RecoveryTest, KeepsTheEntriesAfterCorruptedOnesOnAMajority) {
+  options_.engine_sync_interval = 1h;
+  const size_t primary = StartGroup(4);
+  ASSERT_OK(CommitPut(primary, "a", "damaged value"));
+  ASSERT_OK(CommitPut(primary, "b", "2"));
+  ASSERT_TRUE(WaitUntilConverged());
+  const std::string path = JoinPath(kDirectory, "log/manifest");
+  std::vector<std::string> manifests;
+  for (size_t index = 0; index < 3; ++index) {
+    CutPower(index, PowerLossMode::kDropUnsynced);
+    CorruptLogText(index, "damaged value");
+    manifests.push_back(*ReadWholeFile(GetFileSystem(index), path));
+    ASSERT_OK(OpenNode(index));
+  }
+  scheduler_.RunFor(30s);
+  for (size_t index = 0; index < 3; ++index) {
+    EXPECT_EQ(*ReadWholeFile(GetFileSystem(index), path), manifests[index]);
+  }
+}
+
+TEST_F(RecoveryTest, RepairsACorruptedManifestInARestartedGroupWithADeadVoter) {
+  ASSERT_OK(CommitPut(StartGroup(4), "a", "1"));
+  for (size_t index = 0; index < 4; ++index) CutPower(index);
+  ASSERT_OK(WriteSyncedFile(GetFileSystem(0), JoinPath(kDirectory, "log/manifest"), "corrupted"));
+  for (size_t index = 0; index < 3; ++index) ASSERT_OK(OpenNode(index));
+  ASSERT_TRUE(WaitUntilConverged());
+  EXPECT_EQ(ReadValue(0, "a"), "1");
+}
+
 TEST_F(RecoveryTest, ReplacesAnUnreadableLogWhileAnotherVoterIsDown) {
   const size_t primary = StartGroup(4);
   ASSERT_OK(CommitPut(primary, "a", "1"));
