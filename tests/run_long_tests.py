@@ -40,6 +40,7 @@ RESOURCES_BY_NAME = {
     "simulator": Resources(0, 3),
     "_model": Resources(0, 6),
     "500_mb": Resources(4, 20),
+    "test_audit": Resources(6, 6),
     "test_file_operation_errors": Resources(0.4, 0.7),
     "test_file_damage": Resources(0.4, 0.7),
     "tests/differential": Resources(1, 1),

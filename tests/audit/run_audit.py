@@ -25,7 +25,11 @@ from audit import functions, workload
 from audit.checker import HistoryChecker, LogRecord
 from audit.clients import ClientProcesses, read_full_state
 from faults.fault_group import FaultGroup
-from faults.random_faults import DISK_LOSS_FAULTS, TRANSIENT_FAULTS, isolate_primary
+from faults.file_damage import FREQUENT_SCRUB_SETTINGS
+from faults.random_faults import (DISK_LOSS_FAULTS, TRANSIENT_FAULTS, damage_node_file, isolate_primary,
+                                  step_clocks)
+from support.benchmark_process import BenchmarkProcess
+from support.clock_offsets import ClockOffsets
 from support.commands import run_tallydb
 from support.paths import TALLYDB_EXECUTABLE
 from support.ports import PortBlock
@@ -186,6 +190,22 @@ def read_restored_state(group, repository, index):
     return transaction
 
 
+@contextlib.contextmanager
+def run_transfers(group, connection_count):
+    """Runs `tallydb bench` in a schema of its own during the block, and then checks its ledger."""
+    if connection_count == 0:
+        yield
+        return
+    password = group.get_connection_options()["password"]
+    with group.connect() as connection:
+        connection.execute(f"CREATE ROLE bench LOGIN SUPERUSER PASSWORD '{password}'; CREATE SCHEMA bench")
+    options = {"workload": "transfer", "accounts": 10000, "rate": 500, "user": "bench"}
+    with BenchmarkProcess(group, connections=connection_count, **options) as benchmark:
+        benchmark.wait_for_commits()
+        yield
+        print(f"transfer_count={benchmark.finish()['commit_count']}")
+
+
 def audit_local_group(arguments, fault_counts):
     generator = random.Random(arguments.seed)
     repository = arguments.directory / "repository"
@@ -196,16 +216,21 @@ def audit_local_group(arguments, fault_counts):
         "engine_sync_interval_ms": 2000,
         "disk_timeout_ms": 2000,
         "log_archive_directory": repository,
+        **({"tls_mode": "required", **FREQUENT_SCRUB_SETTINGS} if arguments.extended else {}),
+        **dict(setting.split("=", 1) for setting in arguments.set),
     }
+    transient_faults = TRANSIENT_FAULTS + [step_clocks] * 2 * arguments.extended
+    first_faults = FIRST_FAULTS + [damage_node_file] * 4 * arguments.extended
+    durations_seconds = FAULT_DURATIONS_SECONDS * 3 + [12] if arguments.extended else FAULT_DURATIONS_SECONDS
     repository.mkdir()
     backup_indexes = []
 
     def inject_faults(wait_for_group):
         end_time = time.monotonic() + arguments.seconds
         while time.monotonic() < end_time:
-            faults = generator.sample(TRANSIENT_FAULTS, generator.randint(1, 2))
+            faults = generator.sample(transient_faults, generator.randint(1, 2))
             if generator.random() < 0.55:
-                faults.insert(0, generator.choice(FIRST_FAULTS))
+                faults.insert(0, generator.choice(first_faults))
             time.sleep(2)
             primary = group.wait_for_primary()
             backup = None
@@ -219,7 +244,7 @@ def audit_local_group(arguments, fault_counts):
                         f"{time.monotonic():.3f} primary={primary} {fault.__name__} {description}", flush=True
                     )
                     fault_counts[fault.__name__] += 1
-                    time.sleep(generator.choice(FAULT_DURATIONS_SECONDS))
+                    time.sleep(generator.choice(durations_seconds))
             if proxy and generator.random() < 0.2:
                 proxy.kill()
                 proxy.start()
@@ -230,10 +255,17 @@ def audit_local_group(arguments, fault_counts):
             if backup and backup.returncode == 0:
                 backup_indexes.append(index)
 
+    def inject_faults_under_transfers(wait_for_group):
+        with run_transfers(group, arguments.transfer_connection_count):
+            inject_faults(wait_for_group)
+
     with contextlib.ExitStack() as resources:
         group = resources.enter_context(
             contextlib.closing(FaultGroup(arguments.directory / "group", **settings))
         )
+        if arguments.extended:
+            group.clock_offsets = ClockOffsets(arguments.directory, offset_count=61)
+            group.node_environment = group.clock_offsets.environment
         group.start()
         group.insert_proxy()
         options = group.get_connection_options()
@@ -241,7 +273,7 @@ def audit_local_group(arguments, fault_counts):
         if proxy:
             options["port"] = proxy.get_environment()["PGPORT"]
         targets = [["--dir", str(group.directory)]]
-        transactions, records = record_history(options, targets, arguments, inject_faults)
+        transactions, records = record_history(options, targets, arguments, inject_faults_under_transfers)
         indexes = [record.index for record in records if record.index >= backup_indexes[0]]
         fault_counts["backup"], fault_counts["restore"] = len(backup_indexes), 3
         time.sleep(2)  # Two intervals of the archiver.
@@ -272,6 +304,11 @@ def parse_arguments(argument_list=None):
     parser.add_argument("--row-locking", choices=["exclusive", "escrow"], default="exclusive")
     parser.add_argument("--process-count", type=int, default=3)
     parser.add_argument("--client-proxy", action="store_true", help="connect through `tallydb proxy`")
+    parser.add_argument("--extended", action="store_true",
+                        help="add client TLS, clock steps, damaged files and faults of 12 s")
+    parser.add_argument("--transfer-connection-count", type=int, default=0,
+                        help="connections that run `tallydb bench` beside the recorded clients")
+    parser.add_argument("--set", action="append", default=[], help="KEY=VALUE: a setting of the local group")
     parser.add_argument("--peer", action="append", help="HOST:PORT of each node of a running group")
     parser.add_argument("--credentials", help="with --peer: the group's group.pem")
     return parser.parse_args(argument_list)

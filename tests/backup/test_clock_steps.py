@@ -2,14 +2,12 @@
 
 import contextlib
 import datetime
-import os
-import struct
 import time
 
 import psycopg
 import pytest
 
-from support.paths import BUILD_DIRECTORY
+from support.clock_offsets import ClockOffsets
 from support.replica_group import query_value
 from support.repository import (commit_event, create_backup, get_restore_error, list_events,
                                 restore_and_connect, wait_until_archived, write_log_segments)
@@ -21,18 +19,15 @@ YEAR_SECONDS = 365 * 86400
 
 def restart_with_adjustable_clock(group, node_index=0):
     """Returns a context manager that offsets the wall clock of one node by its argument, in seconds."""
-    offset_path = group.directory / "clock-offset"
-    offset_path.write_bytes(struct.pack("q", 0))
+    offsets = ClockOffsets(group.directory)
     group.nodes[node_index].stop()
-    group.start(env={**os.environ, "LD_PRELOAD": str(BUILD_DIRECTORY / "libclock_offset.so"),
-                     "CLOCK_OFFSET_PATH": str(offset_path), "ASAN_OPTIONS": "verify_asan_link_order=0"})
+    group.start(env=offsets.environment)
 
     @contextlib.contextmanager
     def offset_clock(offset_seconds):
-        with offset_path.open("r+b") as file:
-            os.pwrite(file.fileno(), struct.pack("q", offset_seconds), 0)
-            yield
-            os.pwrite(file.fileno(), struct.pack("q", 0), 0)
+        offsets.set_offsets([offset_seconds])
+        yield
+        offsets.set_offsets([0])
 
     return offset_clock
 

@@ -33,6 +33,7 @@ class FaultGroup(ReplicaGroup):
     def __init__(self, directory, node_count=4, has_simulated_disks=True, **settings):
         super().__init__(directory, node_count, **settings)
         self.has_simulated_disks = has_simulated_disks
+        self.node_environment = None  # For the nodes that `start` starts.
         self._running_nodes = set()
         self._proxy = None
         self._disks = []
@@ -42,7 +43,7 @@ class FaultGroup(ReplicaGroup):
 
     def start(self, **options):
         self.check_no_node_has_crashed()
-        super().start(**options)
+        super().start(**{"env": self.node_environment, **options})
         self._running_nodes = {node for node in self.nodes if node.get_pid()}
 
     def launch_node(self, node):

@@ -8,6 +8,7 @@ import errno
 import itertools
 
 from faults.fault_group import ENGINE_TABLE_FILES, ENGINE_WAL_FILES, LOG_FILES, MODIFYING_OPERATIONS
+from faults.file_damage import CONTENT_DAMAGES, NODE_FILES, damage_file, wait_for_scrubs
 
 
 def choose_nodes(group, primary, generator):
@@ -66,19 +67,19 @@ def partition_network(group, primary, generator):
     generator.shuffle(replicas)
     all_links = list(itertools.permutations(group.nodes, 2))
 
-    def get_cut(*side):
+    def list_crossing_links(*side):
         return [
             (sender, receiver) for sender, receiver in all_links if (sender in side) != (receiver in side)
         ]
 
     links = generator.choice(
         [
-            get_cut(primary),
-            get_cut(replicas[0]),
-            get_cut(primary, replicas[0]),
+            list_crossing_links(primary),
+            list_crossing_links(replicas[0]),
+            list_crossing_links(primary, replicas[0]),
             [(primary, replica) for replica in replicas],
             [(replica, primary) for replica in replicas],
-            [link for link in get_cut(primary) if replicas[0] not in link],
+            [link for link in list_crossing_links(primary) if replicas[0] not in link],
             generator.sample(all_links, len(all_links) // 3),
         ]
     )
@@ -133,6 +134,27 @@ def revert_disk(group, primary, generator):
     group.wait_for_replicas()
     yield node
     group.restore_disk(node, saved_directory)
+
+
+@contextlib.contextmanager
+def damage_node_file(group, primary, generator):
+    """Requires FREQUENT_SCRUB_SETTINGS. Waits for the repair, so that damage does not accumulate."""
+    node = generator.choice([primary, *group.nodes])
+    pattern = generator.choice([ENGINE_TABLE_FILES, "log/*.log", generator.choice(NODE_FILES)])
+    yield damage_file(node.data_directory, pattern, generator.choice(CONTENT_DAMAGES), generator)
+    group.start()
+    group.wait_for_replicas()
+    wait_for_scrubs(node)
+
+
+@contextlib.contextmanager
+def step_clocks(group, primary, generator):
+    """Requires `group.clock_offsets`. The nodes keep their different offsets until the next step."""
+    limit_seconds = generator.choice([0, 5, 3600, 400 * 86400])
+    offsets = group.clock_offsets
+    offsets.set_offsets(
+        [generator.randint(-limit_seconds, limit_seconds) for _ in range(offsets.offset_count)])
+    yield limit_seconds
 
 
 TRANSIENT_FAULTS = [kill_nodes, cut_power, pause_nodes, partition_network, inject_disk_fault, switch_over]
