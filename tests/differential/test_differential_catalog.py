@@ -120,3 +120,11 @@ def test_psql_describes_relations(servers, single_node_group, postgresql, comman
     servers.execute(SCHEMA)
 
     assert describe(single_node_group) == describe(postgresql)
+
+
+def test_using_column_has_a_modifier_only_if_both_inputs_have_it(servers):
+    servers.execute("CREATE TABLE narrow (code varchar(3), id numeric(5)); "
+                    "CREATE TABLE wide (code varchar(9), id numeric(5))")
+    for join in ("JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"):
+        servers.compare(f"SELECT *, code, narrow.code FROM narrow {join} wide USING (code, id)")
+    servers.assert_no_differences(minimum_success_count=4)

@@ -62,5 +62,6 @@ def test_dump_of_tallydb_defines_the_same_schema(empty_group):
 
     load_script(empty_group, definitions)
 
-    differences = compare_scripts(definitions, dump_database(empty_group))
+    # PostgreSQL prints an IN list of varchar differently once it has loaded its own dump.
+    differences = compare_scripts(normalize_script(definitions), dump_database(empty_group))
     assert not differences, differences

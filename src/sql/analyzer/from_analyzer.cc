@@ -364,7 +364,8 @@ class FromAnalyzer {
     ASSIGN_OR_RETURN(Expression* const value,
                      builder_.Coerce(values[0], type, CastContext::kImplicit));
     // A conversion that only drops the type modifier would hide the column from its indexes.
-    return value == values[0] ? column : AddComputedColumn(column.description.name, value);
+    if (value == values[0]) return ScopeColumn{{column.description.name, type}, column.slot};
+    return AddComputedColumn(column.description.name, value);
   }
 
   Result<ScopeColumn> CoalesceUsingColumns(const ScopeColumn& left, const ScopeColumn& right) {

@@ -127,6 +127,8 @@ Result<Expression*> MakeQuantifiedComparison(StatementBuilder& builder, Expressi
   // theirs.
   ExpressionList operands = {left, builder.MakeConstant(Value(), GetElementType(array->type))};
   RETURN_IF_ERROR(builder.CoerceArguments(function, operands));
+  if (builder.GetStoredDefinition() == nullptr)
+    RETURN_IF_ERROR(CheckSameFieldTypes(operands[0]->type, operands[1]->type));
   left = operands[0];
 
   if (IsArrayType(function.argument_types[1])) {

@@ -38,6 +38,23 @@ bool HasMixedRecords(std::span<Expression* const> values) {
   return false;
 }
 
+Status CheckSameFieldTypes(const Type& left, const Type& right) {
+  const std::vector<Field>* left_fields = FindFields(GetElementType(left));
+  const std::vector<Field>* right_fields = FindFields(GetElementType(right));
+  if (left_fields == nullptr || right_fields == nullptr) return {};
+  for (size_t i = 0; i < std::min(left_fields->size(), right_fields->size()); ++i) {
+    const Type& first = (*left_fields)[i].type;
+    const Type& second = (*right_fields)[i].type;
+    if (first.id != second.id) {
+      return MakeError(StatusCode::kDatatypeMismatch,
+                       "cannot compare dissimilar column types {} and {} at record column {}",
+                       FormatTypeName(first), FormatTypeName(second), i + 1);
+    }
+    RETURN_IF_ERROR(CheckSameFieldTypes(first, second));
+  }
+  return {};
+}
+
 Status CheckKeysComparable(std::span<Expression* const> values) {
   for (const Expression* value : values) {
     if (IsComparableType(GetElementType(value->type.id))) continue;

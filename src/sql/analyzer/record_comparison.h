@@ -21,4 +21,7 @@ bool HasMixedRecords(std::span<Expression* const> values);
 // Fails with 42883 or 42804 unless `values`, or their elements, can be compared by their keys.
 Status CheckKeysComparable(std::span<Expression* const> values);
 
+// Fails with 42804 if the operands of a comparison are records whose fields differ in type.
+Status CheckSameFieldTypes(const Type& left, const Type& right);
+
 }  // namespace tallydb::sql

@@ -400,7 +400,10 @@ Status FinishOutputs(Scope& scope, bool resolves_unknowns) {
     if (resolves_unknowns) {
       ASSIGN_OR_RETURN(output, scope.builder.ResolveUnknown(output));
     }
-    query.output_columns[index].type = output->type;
+    // A USING column is described without the modifier of its slot if its other input has another.
+    Type& type = query.output_columns[index].type;
+    if (output->kind != ExpressionKind::kSlot || type != RemoveModifier(output->type))
+      type = output->type;
   }
   query.output_slots = scope.builder.AddColumnSlots("", query.output_columns);
   for (SlotIndex slot = query.output_slots.begin; const Expression* output : query.outputs)

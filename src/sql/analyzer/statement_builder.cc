@@ -254,6 +254,8 @@ Result<Expression*> StatementBuilder::MakeOperator(std::string_view name, Expres
   const Comparison comparison = FindComparison(name);
   if (comparison == Comparison::kNone) return MakeCall(name, function, std::move(operands));
   RETURN_IF_ERROR(CoerceArguments(function, operands));
+  if (stored_definition_ == nullptr)
+    RETURN_IF_ERROR(CheckSameFieldTypes(operands[0]->type, operands[1]->type));
   return Add({.kind = ExpressionKind::kCompare,
               .comparison = comparison,
               .type = kBoolType,
@@ -287,7 +289,11 @@ Result<Expression*> StatementBuilder::MakeCall(std::string_view name,
 Status StatementBuilder::CoerceArguments(const ResolvedFunction& function,
                                          ExpressionList& arguments) {
   if (arguments.size() > function.argument_types.size()) return {};  // They are already converted.
-  const Oid type_oid = function.takes_type_oid ? GetTypeOid(arguments[0]->type) : 0;
+  const auto get_type_oid = [&] {
+    return GetTypeOid(
+        (arguments[0]->type.id == TypeId::kUnknown ? arguments.back() : arguments[0])->type);
+  };
+  const Oid type_oid = function.takes_type_oid ? get_type_oid() : 0;
   RETURN_IF_ERROR(UnifyPolymorphicArguments(*this, function, arguments));
   for (size_t index = 0; index < arguments.size(); ++index) {
     Expression*& argument = arguments[index];

@@ -26,6 +26,9 @@ enum class PseudoType : uint16_t {
   kAnyCompatibleNonArray = 5079,
 };
 
+// The type "any", which only the parameters of built-in functions have.
+inline constexpr Oid kAnyTypeOid = 2276;
+
 // Returns kNone for any other name.
 PseudoType FindPseudoType(std::string_view name);
 // Returns an empty view if `oid` is not that of a PseudoType.

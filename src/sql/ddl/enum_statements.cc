@@ -68,6 +68,7 @@ Status RenameLabel(SchemaEditor& editor, UserType type, std::string_view old_nam
   RETURN_IF_ERROR(CheckNewLabel(type, new_name));
   type.labels[index].name = new_name;
   editor.Put(type);
+  if (type.labels[index].is_uncommitted) return MakeOkStatus();  // Nothing can contain it yet.
   std::set<ObjectId> table_ids;
   const Catalog& catalog = editor.GetCatalog();
   for (const Dependency& dependency : ListAllDependencies(catalog)) {

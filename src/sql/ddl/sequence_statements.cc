@@ -113,9 +113,13 @@ Status ApplyOwnedBy(SchemaEditor& editor, Sequence& sequence, const OptionMap& o
     return Status(StatusCode::kSyntaxError, "invalid OWNED BY option")
         .WithHint("Specify OWNED BY table.column or OWNED BY NONE.");
   }
+  const QualifiedName table_name = QualifiedName::FromParts(parts.first(parts.size() - 1));
+  if (const auto table = ResolveTable(editor.GetCatalog(), table_name);
+      table.IsOk() && (*table)->access.owner_id != sequence.access.owner_id)
+    return {StatusCode::kObjectNotInPrerequisiteState,
+            "sequence must have the same owner as the table it is linked to"};
   ASSIGN_OR_RETURN(const Relation owner,
-                   editor.LockRelation(QualifiedName::FromParts(parts.first(parts.size() - 1)),
-                                       {.lock_mode = TableLockMode::kAccessShare}));
+                   editor.LockRelation(table_name, {.lock_mode = TableLockMode::kAccessShare}));
   ASSIGN_OR_RETURN(sequence.owner_column_index,
                    owner.table->ResolveColumn(GetStringValue(*parts.back())));
   if (owner.table->schema_id != sequence.schema_id ||

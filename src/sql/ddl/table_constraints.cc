@@ -273,6 +273,13 @@ Status TableEditor::AdoptIndex(const PgQuery__Constraint& constraint) {
     return MakeUnsupportedError("PRIMARY KEY USING INDEX");
   }
   const Index* index = FindByName(GetTable().indexes, constraint.indexname);
+  if (index == nullptr &&
+      editor_.GetCatalog().FindRelation(GetTable().schema_id, constraint.indexname).index !=
+          nullptr) {
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "index \"{}\" is not a secondary index of table \"{}\"", constraint.indexname,
+                     GetTable().name);
+  }
   if (index == nullptr) {
     return MakeError(StatusCode::kUndefinedObject, "index \"{}\" does not exist on table \"{}\"",
                      constraint.indexname, GetTable().name);

@@ -48,22 +48,28 @@ OptionalText FormatTypeByOid(const Catalog& catalog, const Value& oid, const Val
   return FormatTypeReference(catalog, *type);
 }
 
-OptionalText DescribeIndex(const Catalog& catalog, Oid oid, Arguments options) {
-  const Relation relation = catalog.FindRelation(oid);
+OptionalText DescribeIndex(const SchemaContext& context, Oid oid, Arguments options) {
+  const Relation relation = context.catalog.FindRelation(oid);
   if (relation.index == nullptr) return std::nullopt;
   const int64_t position = options.empty() ? 0 : options[0].GetInteger();
   if (position == 0)
-    return FormatIndexDefinition(catalog, *relation.table, *relation.index, IsPretty(options));
-  if (position < 0 || position > std::ssize(relation.index->columns)) return "";
-  return FormatIndexColumn(catalog, *relation.table, relation.index->columns[position - 1]);
+    return FormatIndexDefinition(context, *relation.table, *relation.index, IsPretty(options));
+  const std::vector<std::string> names = ListIndexColumnNames(*relation.table, *relation.index);
+  if (position < 0 || position > std::ssize(names)) return "";
+  if (position > std::ssize(relation.index->columns)) return QuoteIdentifier(names[position - 1]);
+  return FormatIndexColumn(context, *relation.table, relation.index->columns[position - 1],
+                           IsPretty(options));
 }
 
-OptionalText DescribeConstraint(const Catalog& catalog, Oid oid, bool is_pretty) {
+OptionalText DescribeConstraint(const SchemaContext& context, Oid oid, bool is_pretty) {
+  const Catalog& catalog = context.catalog;
   const std::optional<Constraint> constraint = FindConstraint(catalog, oid);
-  if (constraint) return FormatConstraintDefinition(catalog, *constraint, is_pretty);
+  if (constraint) return FormatConstraintDefinition(context, *constraint, is_pretty);
   for (const auto& [id, type] : catalog.GetUserTypes()) {
     const auto check = std::ranges::find(type->checks, oid, &CheckConstraint::id);
-    if (check != type->checks.end()) return FormatCheckDefinition(catalog, *check, is_pretty);
+    if (check == type->checks.end()) continue;
+    const Table value = MakeDomainValueTable(*type);
+    return FormatCheckDefinition(context, {&value, ExpressionOwner::kDomain}, *check, is_pretty);
   }
   return std::nullopt;
 }
@@ -257,15 +263,22 @@ void RegisterCatalogFunctions(FunctionRegistry& registry) {
       .AcceptNulls();
   // The catalog stores expressions as SQL text.
   AddStable<kText>(registry, "pg_get_expr", {{kText, kOid}, {kText, kOid, kBool}},
-                   [](Text expression) { return expression; });
+                   [](Context& context, Text text, Oid table_id, Arguments options) {
+                     const Catalog& catalog = GetCatalog(context);
+                     if (text == "DEFAULT" || text.starts_with("FOR VALUES "))
+                       return std::string(text);
+                     return FormatExpressionText({catalog, context}, {catalog.FindTable(table_id)},
+                                                 text, IsPretty(options));
+                   });
   AddStable<kText>(registry, "pg_get_indexdef", {{kOid}, {kOid, kInt4, kBool}},
                    [](Context& context, Oid oid, Arguments options) {
-                     return DescribeIndex(GetCatalog(context), oid, options);
+                     return DescribeIndex({GetCatalog(context), context}, oid, options);
                    });
-  AddStable<kText>(registry, "pg_get_constraintdef", {{kOid}, {kOid, kBool}},
-                   [](Context& context, Oid oid, Arguments options) {
-                     return DescribeConstraint(GetCatalog(context), oid, IsPretty(options));
-                   });
+  AddStable<kText>(
+      registry, "pg_get_constraintdef", {{kOid}, {kOid, kBool}},
+      [](Context& context, Oid oid, Arguments options) {
+        return DescribeConstraint({GetCatalog(context), context}, oid, IsPretty(options));
+      });
   AddStable<kText>(registry, "pg_get_serial_sequence", {{kText, kText}},
                    [](Context& context, Text table_name, Text column_name) {
                      return FindSerialSequence(GetCatalog(context), table_name, column_name);

@@ -75,9 +75,16 @@ void RegisterArithmetic(FunctionRegistry& registry) {
   registry.Add<kInet>("+", {kInt8, kInet}, [](Context context, int64_t offset, const Value& value) {
     return AddOffset(context, value, offset);
   });
-  registry.Add<kInet>("-", {kInet, kInt8}, [](Context context, const Value& value, int64_t offset) {
-    return AddOffset(context, value, -__int128{offset});
-  });
+  registry.Add<kInet>("-", {kInet, kInt8},
+                      [](Context context, const Value& value, int64_t offset) -> Result<Value> {
+                        // PostgreSQL's negation of this offset overflows, and it then subtracts
+                        // instead of adding.
+                        if (offset == INT64_MIN)
+                          return Status(
+                              StatusCode::kFeatureNotSupported,
+                              "subtracting the smallest bigint from an address is not supported");
+                        return AddOffset(context, value, -offset);
+                      });
   registry.Add<kInt8>("-", {kInet, kInet}, [](const Value& left, const Value& right) {
     return SubtractAddresses(left, right);
   });

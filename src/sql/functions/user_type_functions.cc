@@ -4,7 +4,6 @@
 #include "sql/functions/json_builder.h"
 #include "sql/functions/registry.h"
 #include "sql/types/array.h"
-#include "sql/types/comparison.h"
 #include "sql/types/session_services.h"
 
 namespace tallydb::sql {
@@ -13,32 +12,31 @@ namespace {
 using enum TypeId;
 
 // The last argument is the OID of an enum.
-Result<std::vector<Value>> ListEnumValues(EvaluationContext& context, Arguments arguments) {
+Result<Type> FindEnumType(EvaluationContext& context, Arguments arguments) {
   const auto type = context.session->GetCatalog().FindType(arguments.back().GetInteger());
-  if (!type || !type->descriptor)
-    return Status(StatusCode::kFeatureNotSupported, "could not determine actual enum type");
-  std::vector<Value> values;
-  for (const EnumLabel& label : GetBaseType(*type).descriptor->labels) {
-    RETURN_IF_ERROR(ParseEnum(*type, label.name, *context.arena, values.emplace_back()));
-  }
-  return values;
+  if (type && type->descriptor) return GetBaseType(*type);
+  return Status(StatusCode::kFeatureNotSupported, "could not determine actual enum type");
 }
 
 template <bool kIsFirst>
 Status SelectEnumBound(EvaluationContext& context, Arguments arguments, Value& result) {
-  ASSIGN_OR_RETURN(const std::vector<Value> values, ListEnumValues(context, arguments));
-  if (values.empty()) return {StatusCode::kObjectNotInPrerequisiteState, "enum contains no values"};
-  result = kIsFirst ? values.front() : values.back();
-  return MakeOkStatus();
+  ASSIGN_OR_RETURN(const Type type, FindEnumType(context, arguments));
+  const std::vector<EnumLabel>& labels = type.descriptor->labels;
+  if (labels.empty()) return {StatusCode::kObjectNotInPrerequisiteState, "enum contains no values"};
+  return ParseEnum(type, (kIsFirst ? labels.front() : labels.back()).name, *context.arena, result);
 }
 
 Status SelectEnumRange(EvaluationContext& context, Arguments arguments, Value& result) {
-  ASSIGN_OR_RETURN(std::vector<Value> values, ListEnumValues(context, arguments));
-  std::erase_if(values, [&](const Value& value) {
-    return arguments.size() == 3 &&
-           ((!arguments[0].IsNull() && CompareValues(value, arguments[0]) < 0) ||
-            CompareValues(value, arguments[1]) > 0);
-  });
+  ASSIGN_OR_RETURN(const Type type, FindEnumType(context, arguments));
+  const auto has_bound = [&](size_t index) {
+    return arguments.size() == 3 && !arguments[index].IsNull();
+  };
+  std::vector<Value> values;
+  for (const EnumLabel& label : type.descriptor->labels) {
+    if (!values.empty() || !has_bound(0) || GetEnumLabel(arguments[0]) == label.name)
+      RETURN_IF_ERROR(ParseEnum(type, label.name, *context.arena, values.emplace_back()));
+    if (has_bound(1) && GetEnumLabel(arguments[1]) == label.name) break;
+  }
   result = MakeArray(MakeArrayType(kEnum), values, *context.arena);
   return MakeOkStatus();
 }

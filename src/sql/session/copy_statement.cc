@@ -180,12 +180,14 @@ class RowImporter {
 };
 
 // FREEZE has PostgreSQL's preconditions and no effect, because no row needs a VACUUM.
-Status CheckCanFreeze(const TransactionCatalog& catalog, const Table& table) {
+Status CheckCanFreeze(SessionContext& context, const Table& table) {
   if (table.IsPartitioned()) return MakeUnsupportedError("COPY FREEZE on a partitioned table");
-  if (catalog.HasUncommittedKeyspace(table)) return MakeOkStatus();
+  if (context.GetTransactionCatalog().HasUncommittedKeyspace(table) &&
+      !context.GetBlock().IsKeyspaceOlderThanSavepoint(table))
+    return MakeOkStatus();
   return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                    "cannot perform COPY FREEZE because table \"{}\" was not created or truncated "
-                   "in the current transaction",
+                   "in the current subtransaction",
                    table.name);
 }
 
@@ -204,8 +206,7 @@ Result<uint64_t> CopyFromClient(SessionContext& context, ActiveStatement& copy,
     if (!is_current) continue;
     copy.SetUsedTables(inserter->GetTables());
     RETURN_IF_ERROR(context.GetConnection().BeginCopyIn(target.column_indexes.size()));
-    if (options.has_freeze)
-      RETURN_IF_ERROR(CheckCanFreeze(context.GetTransactionCatalog(), *target.table));
+    if (options.has_freeze) RETURN_IF_ERROR(CheckCanFreeze(context, *target.table));
     ASSIGN_OR_RETURN(const uint64_t row_count,
                      RowImporter(context, target, options, *inserter).ImportRows());
     RETURN_IF_ERROR(inserter->Finish());
@@ -291,7 +292,10 @@ Result<uint64_t> CopyToClient(SessionContext& context, ActiveStatement& copy,
 Result<uint64_t> ExecuteCopy(SessionContext& context, const ParsedStatement& parsed) {
   const PgQuery__CopyStmt& statement = *parsed.GetNode().copy_stmt;
   if (statement.is_program || *statement.filename != '\0') {
-    return MakeUnsupportedError("COPY with a file or program on the server")
+    const bool is_superuser = context.GetCatalog().IsSuperuser(context.GetCurrentRoleId());
+    return (is_superuser ? MakeUnsupportedError("COPY with a file or program on the server")
+                         : Status(StatusCode::kInsufficientPrivilege,
+                                  "must be superuser to COPY with a file or program"))
         .WithHint("Use STDIN or STDOUT, or \\copy in psql.");
   }
   if (statement.where_clause != nullptr) return MakeUnsupportedError("COPY FROM with WHERE");

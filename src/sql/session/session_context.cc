@@ -193,9 +193,14 @@ Status SessionContext::SetSetting(std::string_view name, std::optional<std::stri
   }
   if (canonical_name == "role") return SetRole(value.value_or("none"), is_local);
   if (canonical_name == "session_authorization") {
-    if (value && *value != user_name_) return MakeUnsupportedError("SET SESSION AUTHORIZATION");
-    return SetRole("none", is_local);
+    if (!value || *value == user_name_) return SetRole("none", is_local);
+    if (GetCatalog().IsSuperuser(role_id_))
+      return MakeUnsupportedError("SET SESSION AUTHORIZATION");
+    return {StatusCode::kInsufficientPrivilege, "permission denied to set session authorization"};
   }
+  if (canonical_name == "session_replication_role" && !GetCatalog().IsSuperuser(GetRoleId()))
+    return MakeError(StatusCode::kInsufficientPrivilege,
+                     "permission denied to set parameter \"{}\"", name);
   for (const Setting& setting : ListComputedSettings()) {
     if (setting.name != canonical_name) continue;
     return MakeError(StatusCode::kCantChangeRuntimeParameter, "parameter \"{}\" cannot be changed",

@@ -27,7 +27,7 @@ Result<ParsedStatementPointer> MakeTableDefinition(SessionContext& context,
   std::vector<std::string> parameters;
   RETURN_IF_ERROR(
       SetStorageParameters(RelationKind::kTable, PARSE_LIST(target, options), parameters));
-  RETURN_IF_ERROR(query.LockAndAuthorize(context));
+  RETURN_IF_ERROR(target.skip_data ? query.UpdatePlan(context) : query.LockAndAuthorize(context));
   if (!query.GetParameterTypes().empty())
     return MakeUnsupportedError("a parameter in CREATE TABLE AS");
   const std::vector<ResultColumn>& columns = query.GetPlan()->result_columns;

@@ -170,6 +170,13 @@ Result<size_t> TransactionBlock::FindSavepoint(std::string_view name) const {
                    name);
 }
 
+bool TransactionBlock::IsKeyspaceOlderThanSavepoint(const Table& table) const {
+  if (savepoints_.empty()) return false;
+  const auto& objects = savepoints_.back().catalog_changes.objects;
+  const auto entry = objects.find(table.id);
+  return entry != objects.end() && std::get<Table>(*entry->second).keyspace == table.keyspace;
+}
+
 void TransactionBlock::RestoreLastSavepoint() {
   const NamedSavepoint& savepoint = savepoints_.back();
   transactions_.GetTransaction().RollbackToSavepoint(savepoint.position);

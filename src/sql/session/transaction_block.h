@@ -69,6 +69,9 @@ class TransactionBlock {
     return savepoints_.empty() ? 0 : savepoints_.back().number;
   }
 
+  // True if `table` had its current keyspace, uncommitted, when the last savepoint was created.
+  bool IsKeyspaceOlderThanSavepoint(const Table& table) const;
+
   // Of the open transaction or, in kFailed, of the one that was rolled back.
   IsolationLevel GetIsolationLevel() const { return isolation_level_; }
   bool IsReadOnly() const { return is_read_only_; }

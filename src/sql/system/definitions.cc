@@ -1,6 +1,7 @@
 #include "sql/system/definitions.h"
 
 #include <absl/strings/str_replace.h>
+#include <re2/re2.h>
 
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/catalog/privilege_classes.h"
@@ -30,11 +31,6 @@ std::string FormatIncludeClause(const Table& table, const Index& index) {
 
 std::string FormatNullsClause(const Index& index) {
   return index.has_equal_nulls ? " NULLS NOT DISTINCT" : "";
-}
-
-std::string FormatCondition(const Catalog& catalog, const std::string& expression, bool is_pretty) {
-  const std::string text = FormatStoredText(catalog, expression);
-  return is_pretty ? text : "(" + text + ")";
 }
 
 std::string FormatBoundValue(const Table& partition, std::string_view key,
@@ -127,16 +123,15 @@ Result<std::vector<int>> ListConstrainedColumns(const Constraint& constraint) {
   return ListUsedColumns(*constraint.table, constraint.check->expression);
 }
 
-std::string FormatDefault(const Catalog& catalog, const std::string& expression) {
-  std::string text = FormatStoredText(catalog, expression);
-  // Frameworks recognize a constant by the SQL name of its type.
-  const size_t cast_offset = text.rfind("'::");
-  if (cast_offset == std::string::npos) return text;
-  const size_t name_offset = cast_offset + 3;
-  const size_t name_size = text.size() - name_offset - (text.ends_with("[]") ? 2 : 0);
-  const Result<Type> type = ResolveTypeName(std::string_view(text).substr(name_offset, name_size));
-  if (type.IsOk()) text.replace(name_offset, name_size, FormatTypeReference(catalog, *type));
-  return text;
+std::string GetTypedDefault(const Column& column) {
+  static const RE2 kStringLiteral("E?('[^']*')+");
+  const std::string& text = column.default_expression;
+  if (column.type.descriptor || column.type.id == TypeId::kInterval ||
+      !RE2::FullMatch(text, kStringLiteral))
+    return text;
+  return fmt::format("{}::pg_catalog.\"{}\"{}", text,
+                     GetTypeProperties(GetElementType(column.type.id)).catalog_name,
+                     IsArrayType(column.type.id) ? "[]" : "");
 }
 
 Oid GetCollationOid(const Column& column) {
@@ -182,9 +177,10 @@ void VisitComments(const CatalogObject& object,
     add({kTriggerTableOid, trigger.id}, trigger.comment);
 }
 
-std::string FormatCheckDefinition(const Catalog& catalog, const CheckConstraint& check,
-                                  bool is_pretty) {
-  return fmt::format("CHECK ({}){}", FormatCondition(catalog, check.expression, is_pretty),
+std::string FormatCheckDefinition(const SchemaContext& context, const ExpressionSource& source,
+                                  const CheckConstraint& check, bool is_pretty) {
+  return fmt::format("CHECK ({}){}",
+                     FormatExpressionText(context, source, check.expression, is_pretty),
                      check.is_validated ? "" : " NOT VALID");
 }
 
@@ -193,13 +189,13 @@ std::string GetRoleName(const Catalog& catalog, ObjectId role_id) {
   return role != nullptr ? role->name : fmt::format("unknown (OID={})", role_id);
 }
 
-std::string FormatConstraintDefinition(const Catalog& catalog, const Constraint& constraint,
+std::string FormatConstraintDefinition(const SchemaContext& context, const Constraint& constraint,
                                        bool is_pretty) {
   if (constraint.check != nullptr)
-    return FormatCheckDefinition(catalog, *constraint.check, is_pretty);
+    return FormatCheckDefinition(context, {constraint.table}, *constraint.check, is_pretty);
   std::string text;
   if (constraint.foreign_key != nullptr) {
-    text = FormatForeignKey(catalog, *constraint.table, *constraint.foreign_key);
+    text = FormatForeignKey(context.catalog, *constraint.table, *constraint.foreign_key);
   } else {
     text = (constraint.kind == 'p' ? "PRIMARY KEY" : "UNIQUE") +
            FormatNullsClause(*constraint.index) + " " +
@@ -231,22 +227,25 @@ std::vector<std::string> ListIndexColumnNames(const Table& table, const Index& i
   return names;
 }
 
-std::string FormatIndexColumn(const Catalog& catalog, const Table& table,
-                              const IndexColumn& column) {
+std::string FormatIndexColumn(const SchemaContext& context, const Table& table,
+                              const IndexColumn& column, bool is_pretty) {
   if (!column.IsExpression()) return QuoteIdentifier(table.columns[column.column_index].name);
   const auto tree = ParseTree::ParseExpression(column.expression);
-  const bool is_call = tree.IsOk() &&
-                       (*tree)->GetExpression().node_case == PG_QUERY__NODE__NODE_FUNC_CALL &&
-                       (*tree)->GetExpression().func_call->funcformat ==
-                           PG_QUERY__COERCION_FORM__COERCE_EXPLICIT_CALL;
-  return FormatCondition(catalog, column.expression, /*is_pretty=*/is_call);
+  constexpr PgQuery__Node__NodeCase kCallKinds[] = {PG_QUERY__NODE__NODE_FUNC_CALL,
+                                                    PG_QUERY__NODE__NODE_COALESCE_EXPR,
+                                                    PG_QUERY__NODE__NODE_MIN_MAX_EXPR};
+  const bool is_call =
+      tree.IsOk() && std::ranges::count(kCallKinds, (*tree)->GetExpression().node_case) > 0;
+  const std::string text = FormatExpressionText(context, {&table}, column.expression, is_pretty);
+  return is_call ? text : "(" + text + ")";
 }
 
-std::string FormatIndexDefinition(const Catalog& catalog, const Table& table, const Index& index,
-                                  bool is_pretty) {
+std::string FormatIndexDefinition(const SchemaContext& context, const Table& table,
+                                  const Index& index, bool is_pretty) {
+  const Catalog& catalog = context.catalog;
   std::vector<std::string> columns;
   for (const IndexColumn& column : index.columns) {
-    std::string& text = columns.emplace_back(FormatIndexColumn(catalog, table, column));
+    std::string& text = columns.emplace_back(FormatIndexColumn(context, table, column, is_pretty));
     if (column.is_descending) text += " DESC";
     if (column.is_nulls_first != column.is_descending) {
       text += column.is_nulls_first ? " NULLS FIRST" : " NULLS LAST";
@@ -259,8 +258,9 @@ std::string FormatIndexDefinition(const Catalog& catalog, const Table& table, co
                 : FormatQualifiedName(catalog, table.schema_id, table.name),
       fmt::join(columns, ", "), FormatIncludeClause(table, index) + FormatNullsClause(index),
       FormatStorageParameters(index.storage_parameters),
-      index.predicate.empty() ? ""
-                              : " WHERE " + FormatCondition(catalog, index.predicate, is_pretty));
+      index.predicate.empty()
+          ? ""
+          : " WHERE " + FormatExpressionText(context, {&table}, index.predicate, is_pretty));
 }
 
 Value MakeAccessList(const Catalog& catalog, const AccessControl& access, Arena& arena) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "sql/catalog/catalog.h"
+#include "sql/system/expression_text.h"
 #include "sql/types/evaluation_context.h"
 #include "sql/types/value.h"
 
@@ -57,7 +58,8 @@ std::string_view GetActionName(ReferentialAction action);
 // False for the nextval call of an identity column, which PostgreSQL does not show.
 bool HasVisibleDefault(const Column& column);
 
-std::string FormatDefault(const Catalog& catalog, const std::string& expression);
+// Returns the stored default of `column`, with the cast that release 0.1.0 omitted from a literal.
+std::string GetTypedDefault(const Column& column);
 Oid GetCollationOid(const Column& column);
 // The modifier of a domain's base type is not that of the domain.
 inline int32_t GetDeclaredModifier(const Type& type) {
@@ -76,12 +78,12 @@ std::string FormatStorageParameters(const std::vector<std::string>& parameters);
 Value MakeTextArray(const std::vector<std::string>& texts, Arena& arena);
 
 // The results of pg_get_constraintdef and pg_get_indexdef.
-std::string FormatConstraintDefinition(const Catalog& catalog, const Constraint& constraint,
+std::string FormatConstraintDefinition(const SchemaContext& context, const Constraint& constraint,
                                        bool is_pretty);
-std::string FormatCheckDefinition(const Catalog& catalog, const CheckConstraint& check,
-                                  bool is_pretty);
-std::string FormatIndexDefinition(const Catalog& catalog, const Table& table, const Index& index,
-                                  bool is_pretty);
+std::string FormatCheckDefinition(const SchemaContext& context, const ExpressionSource& source,
+                                  const CheckConstraint& check, bool is_pretty);
+std::string FormatIndexDefinition(const SchemaContext& context, const Table& table,
+                                  const Index& index, bool is_pretty);
 
 struct PrivilegeName {
   PrivilegeSet privilege;
@@ -107,8 +109,8 @@ Value MakeObjectAccessList(const Catalog& catalog, ObjectId id, Arena& arena);
 // Returns the names of the key columns and the included columns of `index`, as in pg_attribute.
 std::vector<std::string> ListIndexColumnNames(const Table& table, const Index& index);
 // Returns the name or the expression of `column`, as in CREATE INDEX.
-std::string FormatIndexColumn(const Catalog& catalog, const Table& table,
-                              const IndexColumn& column);
+std::string FormatIndexColumn(const SchemaContext& context, const Table& table,
+                              const IndexColumn& column, bool is_pretty);
 
 // Returns "FOR VALUES FROM (1) TO (2)" or "DEFAULT", or an empty string unless `table` is a
 // partition.

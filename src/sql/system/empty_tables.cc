@@ -1,27 +1,16 @@
-// The tables of pg_catalog for the kinds of objects that users cannot define. They do not list the
-// built-in casts, operators and aggregates either.
+// The tables of pg_catalog for the kinds of objects that users cannot define.
 
 #include "sql/system/table_builder.h"
 
 namespace tallydb::sql {
 
 void AddEmptyTables(TableBuilder& builder) {
-  builder.AddTable("pg_aggregate", 2600,
-                   "aggfnoid:regproc aggkind:char aggnumdirectargs:int2 aggtransfn:regproc "
-                   "aggfinalfn:regproc aggcombinefn:regproc aggserialfn:regproc "
-                   "aggdeserialfn:regproc aggmtransfn:regproc aggminvtransfn:regproc "
-                   "aggmfinalfn:regproc aggfinalextra:bool aggmfinalextra:bool aggfinalmodify:char "
-                   "aggmfinalmodify:char aggsortop:oid aggtranstype:oid aggtransspace:int4 "
-                   "aggmtranstype:oid aggmtransspace:int4 agginitval:text aggminitval:text");
   builder.AddTable("pg_amop", 2602,
                    "oid:oid amopfamily:oid amoplefttype:oid amoprighttype:oid amopstrategy:int2 "
                    "amoppurpose:char amopopr:oid amopmethod:oid amopsortfamily:oid");
   builder.AddTable("pg_amproc", 2603,
                    "oid:oid amprocfamily:oid amproclefttype:oid amprocrighttype:oid amprocnum:int2 "
                    "amproc:regproc");
-  builder.AddTable("pg_cast", 2605,
-                   "oid:oid castsource:oid casttarget:oid castfunc:oid castcontext:char "
-                   "castmethod:char");
   builder.AddTable("pg_conversion", 2607,
                    "oid:oid conname:name connamespace:oid conowner:oid conforencoding:int4 "
                    "contoencoding:int4 conproc:regproc condefault:bool");
@@ -44,11 +33,6 @@ void AddEmptyTables(TableBuilder& builder) {
   builder.AddTable("pg_opclass", 2616,
                    "oid:oid opcmethod:oid opcname:name opcnamespace:oid opcowner:oid opcfamily:oid "
                    "opcintype:oid opcdefault:bool opckeytype:oid");
-  builder.AddTable(
-      "pg_operator", 2617,
-      "oid:oid oprname:name oprnamespace:oid oprowner:oid oprkind:char oprcanmerge:bool "
-      "oprcanhash:bool oprleft:oid oprright:oid oprresult:oid oprcom:oid oprnegate:oid "
-      "oprcode:regproc oprrest:regproc oprjoin:regproc");
   builder.AddTable("pg_opfamily", 2753,
                    "oid:oid opfmethod:oid opfname:name opfnamespace:oid opfowner:oid");
   builder.AddTable("pg_policies", 0,

@@ -99,6 +99,8 @@ void ProduceColumns(RowWriter& writer) {
       const TypeNames type =
           GetTypeNames(catalog, is_domain ? column.type.descriptor->base_type : column.type);
       const TypeLimits limits = GetTypeLimits(column.type);
+      const std::string default_text =
+          FormatExpressionText(writer.GetSchemaContext(), {table}, GetTypedDefault(column));
       constexpr std::string_view kGenerations[] = {"", "BY DEFAULT", "ALWAYS"};
       writer.AddRow(
           {GetDatabaseName(writer),
@@ -106,9 +108,7 @@ void ProduceColumns(RowWriter& writer) {
            table->name,
            column.name,
            index + 1,
-           MakeNullIfEmpty(HasVisibleDefault(column) && !column.is_generated
-                               ? FormatDefault(catalog, column.default_expression)
-                               : ""),
+           MakeNullIfEmpty(HasVisibleDefault(column) && !column.is_generated ? default_text : ""),
            FormatYesOrNo(!column.is_not_null),
            type.data_type,
            limits.maximum_length,
@@ -125,14 +125,33 @@ void ProduceColumns(RowWriter& writer) {
            FormatYesOrNo(column.identity != IdentityKind::kNone),
            MakeNullIfEmpty(kGenerations[static_cast<int>(column.identity)]),
            column.is_generated ? "ALWAYS" : "NEVER",
-           MakeNullIfEmpty(column.is_generated ? FormatDefault(catalog, column.default_expression)
-                                               : ""),
+           MakeNullIfEmpty(column.is_generated ? default_text : ""),
            FormatYesOrNo(table->IsStored())});
     }
   }
 }
 
+// The standard counts NOT NULL as a CHECK constraint.
+void VisitNotNullConstraints(
+    const RowWriter& writer,
+    absl::FunctionRef<void(const Table&, const Column&, const std::string& name)> visit) {
+  for (const Table* table : ListAccessibleTables(writer)) {
+    for (size_t index = 0; index < table->columns.size(); ++index) {
+      const Column& column = table->columns[index];
+      if (column.is_not_null && !column.is_dropped)
+        visit(*table, column,
+              fmt::format("{}_{}_{}_not_null", table->schema_id, table->id, index + 1));
+    }
+  }
+}
+
 void ProduceTableConstraints(RowWriter& writer) {
+  VisitNotNullConstraints(
+      writer, [&](const Table& table, const Column& /*column*/, const std::string& name) {
+        const std::string_view schema_name = GetSchemaNameOf(writer, table);
+        writer.AddRow({GetDatabaseName(writer), schema_name, name, GetDatabaseName(writer),
+                       schema_name, table.name, "CHECK", "NO", "NO"});
+      });
   for (const Constraint& constraint : ListAccessibleConstraints(writer)) {
     const ForeignKey* key = constraint.foreign_key;
     const std::string_view schema_name = GetSchemaNameOf(writer, *constraint.table);
@@ -150,9 +169,23 @@ void ProduceTableConstraints(RowWriter& writer) {
 void ProduceCheckConstraints(RowWriter& writer) {
   for (const Table* table : ListAccessibleTables(writer)) {
     for (const CheckConstraint& check : table->checks) {
-      writer.AddRow(
-          {GetDatabaseName(writer), GetSchemaNameOf(writer, *table), check.name,
-           fmt::format("(({}))", FormatStoredText(writer.GetCatalog(), check.expression))});
+      writer.AddRow({GetDatabaseName(writer), GetSchemaNameOf(writer, *table), check.name,
+                     fmt::format("({})", FormatExpressionText(writer.GetSchemaContext(), {table},
+                                                              check.expression))});
+    }
+  }
+  VisitNotNullConstraints(writer,
+                          [&](const Table& table, const Column& column, const std::string& name) {
+                            writer.AddRow({GetDatabaseName(writer), GetSchemaNameOf(writer, table),
+                                           name, column.name + " IS NOT NULL"});
+                          });
+  for (const auto& [id, domain] : writer.GetCatalog().GetUserTypes()) {
+    const Table value = MakeDomainValueTable(*domain);
+    for (const CheckConstraint& check : domain->checks) {
+      writer.AddRow({GetDatabaseName(writer), GetSchemaNameOf(writer, *domain), check.name,
+                     fmt::format("({})", FormatExpressionText(writer.GetSchemaContext(),
+                                                              {&value, ExpressionOwner::kDomain},
+                                                              check.expression))});
     }
   }
 }

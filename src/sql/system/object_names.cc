@@ -7,7 +7,8 @@
 
 #include "sql/catalog/bound_text.h"
 #include "sql/catalog/search_path.h"
-#include "sql/functions/registry.h"
+#include "sql/functions/unsupported_builtins.h"
+#include "sql/system/builtin_functions.h"
 #include "sql/system/name_resolver.h"
 #include "sql/system/routine_names.h"
 #include "sql/system/system_tables.h"
@@ -35,9 +36,16 @@ Result<Oid> ResolveTypeText(const Catalog& catalog, std::string_view text) {
   return type.GetOid();
 }
 
-Status MakeMissingRoutineError(std::string_view name, Status error) {
-  if (GetFunctionRegistry().FindOverloads(name).empty()) return error;
-  return MakeUnsupportedError(fmt::format("the OID of the built-in function {}", name));
+std::span<const BuiltinFunction> FindBuiltinsByName(const QualifiedName& name) {
+  if (!name.schema.empty() && name.schema != "pg_catalog") return {};
+  return FindBuiltinFunctions(name.name);
+}
+
+// Returns 0A000 instead of `error` if PostgreSQL can have the function.
+Status MakeMissingRoutineError(const QualifiedName& name, Status error) {
+  if ((!name.schema.empty() && name.schema != "pg_catalog") || !IsUnsupportedBuiltin(name.name, {}))
+    return error;
+  return MakeUnsupportedError(fmt::format("the built-in function {}", name.name));
 }
 
 Result<Oid> ResolveSignatureText(const Catalog& catalog, std::string_view text) {
@@ -46,8 +54,16 @@ Result<Oid> ResolveSignatureText(const Catalog& catalog, std::string_view text) 
       *tree->GetStatement(0).drop_stmt->objects[0]->object_with_args;
   if (node.args_unspecified)
     return Status(StatusCode::kInvalidTextRepresentation, "expected a left parenthesis");
-  const std::string_view name = GetStringValue(*PARSE_LIST(node, objname).back());
-  if (name == kArrayInputFunction.name) return kArrayInputFunction.oid;
+  const QualifiedName name = QualifiedName::FromParts(PARSE_LIST(node, objname));
+  if (name.name == kArrayInputFunction.name) return kArrayInputFunction.oid;
+  std::vector<Oid> type_oids;
+  for (const ParseNode* argument : PARSE_LIST(node, objargs)) {
+    ASSIGN_OR_RETURN(const SignatureType type, ResolveSignatureType(catalog, *argument->type_name));
+    type_oids.push_back(type.GetOid());
+  }
+  for (const BuiltinFunction& builtin : FindBuiltinsByName(name)) {
+    if (builtin.parameter_type_oids == type_oids) return builtin.oid;
+  }
   const auto routine =
       ResolveRoutineSignature(catalog, node, PG_QUERY__OBJECT_TYPE__OBJECT_ROUTINE);
   if (routine.IsOk()) return (*routine)->id;
@@ -57,13 +73,14 @@ Result<Oid> ResolveSignatureText(const Catalog& catalog, std::string_view text) 
 Result<Oid> ResolveRoutineName(const Catalog& catalog, const QualifiedName& name) {
   if (name.name == kArrayInputFunction.name) return kArrayInputFunction.oid;
   ASSIGN_OR_RETURN(const std::vector<const Routine*> routines, ListRoutines(catalog, name));
-  if (routines.size() == 1) return routines[0]->id;
-  if (routines.size() > 1)
+  const std::span<const BuiltinFunction> builtins = FindBuiltinsByName(name);
+  const size_t match_count = routines.size() + builtins.size();
+  if (match_count == 1) return routines.empty() ? builtins[0].oid : routines[0]->id;
+  if (match_count > 1)
     return MakeError(StatusCode::kAmbiguousFunction, "more than one function named \"{}\"",
                      name.Format());
-  return MakeMissingRoutineError(
-      name.name,
-      MakeError(StatusCode::kUndefinedFunction, "function \"{}\" does not exist", name.Format()));
+  return MakeMissingRoutineError(name, MakeError(StatusCode::kUndefinedFunction,
+                                                 "function \"{}\" does not exist", name.Format()));
 }
 
 struct ObjectName {
@@ -103,6 +120,13 @@ ObjectName GetRoutineName(const Catalog& catalog, const Routine& routine) {
   return {routine.schema_id, routine.name, first != routines.end() && (*first)->id == routine.id};
 }
 
+std::string FormatTypeList(const Catalog& catalog, const std::vector<Oid>& type_oids) {
+  std::vector<std::string> names(type_oids.size());
+  std::ranges::transform(type_oids, names.begin(),
+                         [&](Oid oid) { return FormatObjectName(catalog, TypeId::kRegtype, oid); });
+  return fmt::format("({})", fmt::join(names, ","));
+}
+
 std::optional<std::string> FindObjectName(const Catalog& catalog, TypeId alias_type, Oid oid) {
   if (alias_type == TypeId::kRegclass) {
     if (const auto name = FindRelationName(catalog, oid)) return name->Format(catalog);
@@ -118,16 +142,20 @@ std::optional<std::string> FindObjectName(const Catalog& catalog, TypeId alias_t
   } else if (oid == kArrayInputFunction.oid) {
     return fmt::format("{}{}", kArrayInputFunction.name,
                        alias_type == TypeId::kRegproc ? "" : "(cstring,oid,integer)");
+  } else if (const BuiltinFunction* builtin = FindBuiltinFunction(oid)) {
+    if (alias_type == TypeId::kRegprocedure)
+      return QuoteIdentifier(builtin->name) + FormatTypeList(catalog, builtin->parameter_type_oids);
+    return ObjectName{kCatalogSchemaOid, builtin->name,
+                      ResolveRoutineName(catalog, {.name = builtin->name}).IsOk()}
+        .Format(catalog);
   } else if (const Routine* routine = catalog.FindRoutine(oid)) {
     if (alias_type == TypeId::kRegproc) {
       const Result<Oid> found = ResolveRoutineName(catalog, {.name = routine->name});
       return ObjectName{routine->schema_id, routine->name, found.IsOk() && *found == oid}.Format(
           catalog);
     }
-    std::vector<std::string> types;
-    for (const Oid type : routine->ListInputTypeOids())
-      types.push_back(FormatObjectName(catalog, TypeId::kRegtype, type));
-    return fmt::format("{}({})", FormatRoutineName(catalog, *routine), fmt::join(types, ","));
+    return FormatRoutineName(catalog, *routine) +
+           FormatTypeList(catalog, routine->ListInputTypeOids());
   }
   return std::nullopt;
 }
@@ -209,6 +237,7 @@ std::string FormatObjectName(const Catalog& catalog, TypeId alias_type, Oid oid)
 }
 
 std::optional<bool> IsObjectVisible(const Catalog& catalog, TypeId alias_type, Oid oid) {
+  if (alias_type == TypeId::kRegproc && FindBuiltinFunction(oid) != nullptr) return true;
   std::optional<ObjectName> name;
   if (alias_type == TypeId::kRegclass) name = FindRelationName(catalog, oid);
   if (const auto type = catalog.FindType(oid); type && alias_type == TypeId::kRegtype) {

@@ -41,35 +41,94 @@ void ProduceClasses(RowWriter& writer) {
     const char persistence = table->is_unlogged ? 'u' : 'p';
 
     const bool has_partitions = !catalog.GetPartitions(id).IsEmpty();
-    writer.AddRow(
-        {id, table->name, table->schema_id, GetTypeOid(table->row_type), table->access.owner_id,
-         table->IsStored() && !table->IsPartitioned() ? kTableAccessMethod.oid : 0,
-         !indexes.empty(), persistence,
-         table->IsPartitioned() ? 'p' : static_cast<char>(table->kind), table->columns.size(),
-         table->checks.size(), table->kind == TableKind::kView,
-         tables_with_foreign_keys.contains(id) || !table->triggers.empty(), has_partitions,
-         table->IsStored() ? 'd' : 'n', table->IsPartition(),
-         table->kind == TableKind::kCompositeType ? Value()
-                                                  : MakeObjectAccessList(catalog, id, arena),
-         MakeTextArray(table->storage_parameters, arena),
-         MakeNullIfEmpty(FormatPartitionBound(*table, writer.GetContext()))});
+    writer.AddRow({id,
+                   table->name,
+                   table->schema_id,
+                   GetTypeOid(table->row_type),
+                   table->access.owner_id,
+                   table->IsStored() && !table->IsPartitioned() ? kTableAccessMethod.oid : 0,
+                   table->IsPartitioned() ? KeyspaceId{} : table->keyspace,
+                   !indexes.empty(),
+                   persistence,
+                   table->IsPartitioned() ? 'p' : static_cast<char>(table->kind),
+                   table->columns.size(),
+                   table->checks.size(),
+                   table->kind == TableKind::kView,
+                   tables_with_foreign_keys.contains(id) || !table->triggers.empty(),
+                   has_partitions,
+                   table->IsStored() ? 'd' : 'n',
+                   table->IsPartition(),
+                   table->kind == TableKind::kCompositeType
+                       ? Value()
+                       : MakeObjectAccessList(catalog, id, arena),
+                   MakeTextArray(table->storage_parameters, arena),
+                   MakeNullIfEmpty(FormatPartitionBound(*table, writer.GetContext()))});
     for (const Index* index : indexes) {
-      writer.AddRow({index->id, index->name, table->schema_id, 0, table->access.owner_id,
-                     kIndexAccessMethod.oid, false, persistence, table->IsPartitioned() ? 'I' : 'i',
-                     ListKeyAndIncludedColumns(*index).size(), 0, false, false, has_partitions, 'n',
-                     index->inherited_id != kNoObjectId, std::nullopt,
-                     MakeTextArray(index->storage_parameters, arena), std::nullopt});
+      writer.AddRow({index->id,
+                     index->name,
+                     table->schema_id,
+                     0,
+                     table->access.owner_id,
+                     kIndexAccessMethod.oid,
+                     table->IsPartitioned() ? KeyspaceId{} : index->keyspace,
+                     false,
+                     persistence,
+                     table->IsPartitioned() ? 'I' : 'i',
+                     ListKeyAndIncludedColumns(*index).size(),
+                     0,
+                     false,
+                     false,
+                     has_partitions,
+                     'n',
+                     index->inherited_id != kNoObjectId,
+                     std::nullopt,
+                     MakeTextArray(index->storage_parameters, arena),
+                     std::nullopt});
     }
   }
   for (const auto& [id, sequence] : catalog.GetSequences()) {
-    writer.AddRow({id, sequence->name, sequence->schema_id, 0, sequence->access.owner_id, 0, false,
-                   'p', 'S', 0, 0, false, false, false, 'n', false,
-                   MakeObjectAccessList(catalog, id, arena), std::nullopt, std::nullopt});
+    writer.AddRow({id,
+                   sequence->name,
+                   sequence->schema_id,
+                   0,
+                   sequence->access.owner_id,
+                   0,
+                   sequence->counter_id,
+                   false,
+                   'p',
+                   'S',
+                   0,
+                   0,
+                   false,
+                   false,
+                   false,
+                   'n',
+                   false,
+                   MakeObjectAccessList(catalog, id, arena),
+                   std::nullopt,
+                   std::nullopt});
   }
   for (const SystemTable& table : GetSystemTables()) {
-    writer.AddRow({table.oid, table.name, table.schema_oid, 0, kBootstrapRoleId, 0, false, 'p', 'v',
-                   table.columns.size(), 0, false, false, false, 'n', false, std::nullopt,
-                   std::nullopt, std::nullopt});
+    writer.AddRow({table.oid,
+                   table.name,
+                   table.schema_oid,
+                   0,
+                   kBootstrapRoleId,
+                   0,
+                   0,
+                   false,
+                   'p',
+                   'v',
+                   table.columns.size(),
+                   0,
+                   false,
+                   false,
+                   false,
+                   'n',
+                   false,
+                   std::nullopt,
+                   std::nullopt,
+                   std::nullopt});
   }
 }
 
@@ -121,8 +180,7 @@ void ProduceDefaults(RowWriter& writer) {
     for (size_t index = 0; index < table->columns.size(); ++index) {
       const Column& column = table->columns[index];
       if (!HasVisibleDefault(column)) continue;
-      writer.AddRow({MakeDefaultOid(id, index), id, index + 1,
-                     FormatDefault(writer.GetCatalog(), column.default_expression)});
+      writer.AddRow({MakeDefaultOid(id, index), id, index + 1, GetTypedDefault(column)});
     }
   }
 }
@@ -137,8 +195,7 @@ void ProduceIndexes(RowWriter& writer) {
       });
       std::vector<std::string> expressions;
       for (const IndexColumn& column : index->columns) {
-        if (column.IsExpression())
-          expressions.push_back(FormatIndexColumn(writer.GetCatalog(), *table, column));
+        if (column.IsExpression()) expressions.push_back(column.expression);
       }
 
       const Value zeros =
@@ -149,7 +206,7 @@ void ProduceIndexes(RowWriter& writer) {
                      HasOutdatedEntries(*index), MakeColumnNumbers(writer, column_indexes), zeros,
                      zeros, writer.MakeIntegerArray(TypeId::kInt2Vector, options),
                      MakeNullIfEmpty(fmt::to_string(fmt::join(expressions, ", "))),
-                     MakeNullIfEmpty(FormatStoredText(writer.GetCatalog(), index->predicate))});
+                     MakeNullIfEmpty(index->predicate)});
     }
   }
 }
@@ -191,29 +248,28 @@ void ProduceConstraints(RowWriter& writer) {
     const ObjectId inherited_id = GetInheritedId(catalog, constraint);
     const bool is_local = inherited_id == kNoObjectId;
 
-    writer.AddRow({constraint.id,
-                   constraint.name,
-                   constraint.table->schema_id,
-                   constraint.kind,
-                   key.is_deferrable,
-                   key.is_initially_deferred,
-                   constraint.is_validated,
-                   constraint.table->id,
-                   0,
-                   constraint.index != nullptr ? constraint.index->id : key.parent_index_id,
-                   constraint.kind == 'c' ? 0 : inherited_id,
-                   key.parent_table_id,
-                   key.on_update,
-                   key.on_delete,
-                   constraint.kind == 'f' ? 's' : ' ',
-                   is_local,
-                   is_local ? 0 : 1,
-                   constraint.kind != 'c',
-                   MakeColumnNumbers(writer, *column_indexes),
-                   MakeColumnNumbers(writer, key.parent_column_indexes),
-                   MakeNullIfEmpty(constraint.check != nullptr
-                                       ? FormatStoredText(catalog, constraint.check->expression)
-                                       : "")});
+    writer.AddRow(
+        {constraint.id,
+         constraint.name,
+         constraint.table->schema_id,
+         constraint.kind,
+         key.is_deferrable,
+         key.is_initially_deferred,
+         constraint.is_validated,
+         constraint.table->id,
+         0,
+         constraint.index != nullptr ? constraint.index->id : key.parent_index_id,
+         constraint.kind == 'c' ? 0 : inherited_id,
+         key.parent_table_id,
+         key.on_update,
+         key.on_delete,
+         constraint.kind == 'f' ? 's' : ' ',
+         is_local,
+         is_local ? 0 : 1,
+         constraint.kind != 'c',
+         MakeColumnNumbers(writer, *column_indexes),
+         MakeColumnNumbers(writer, key.parent_column_indexes),
+         MakeNullIfEmpty(constraint.check != nullptr ? constraint.check->expression : "")});
   }
   for (const auto& [id, table] : catalog.GetTables()) {
     for (const Trigger& trigger : table->triggers) {
@@ -263,7 +319,7 @@ void ProduceConstraints(RowWriter& writer) {
                      false,
                      std::nullopt,
                      std::nullopt,
-                     FormatStoredText(catalog, check.expression)});
+                     check.expression});
     }
   }
 }
@@ -305,7 +361,7 @@ void ProduceIndexSummaries(RowWriter& writer) {
   for (const auto& [id, table] : catalog.GetTables()) {
     for (const Index* index : table->ListIndexes()) {
       writer.AddRow({GetSchemaName(catalog, table->schema_id), table->name, index->name,
-                     FormatIndexDefinition(catalog, *table, *index, false)});
+                     FormatIndexDefinition(writer.GetSchemaContext(), *table, *index, false)});
     }
   }
 }
@@ -333,7 +389,7 @@ void AddRelationTables(TableBuilder& builder) {
   builder.AddTable(
       "pg_class", 1259,
       "oid:oid relname:name relnamespace:oid reltype:oid reloftype:oid=0 relowner:oid "
-      "relam:oid relfilenode:oid=0 reltablespace:oid=0 relpages:int4=0 "
+      "relam:oid relfilenode:oid reltablespace:oid=0 relpages:int4=0 "
       "reltuples:float4=-1 relallvisible:int4=0 reltoastrelid:oid=0 relhasindex:bool "
       "relisshared:bool=f relpersistence:char relkind:char relnatts:int2 relchecks:int2 "
       "relhasrules:bool relhastriggers:bool relhassubclass:bool relrowsecurity:bool=f "

@@ -56,14 +56,15 @@ std::string_view GetLanguageName(RoutineLanguage language) {
   return language == RoutineLanguage::kSql ? "sql" : "plpgsql";
 }
 
-std::string FormatRoutineParameters(const Catalog& catalog, const Routine& routine,
+std::string FormatRoutineParameters(const SchemaContext& context, const Routine& routine,
                                     bool includes_defaults) {
   std::vector<std::string> items;
   for (const RoutineParameter& parameter : routine.parameters) {
     if (parameter.mode == ParameterMode::kTable) continue;
-    items.push_back(GetModePrefix(routine, parameter.mode) + FormatNameAndType(catalog, parameter));
+    items.push_back(GetModePrefix(routine, parameter.mode) +
+                    FormatNameAndType(context.catalog, parameter));
     if (includes_defaults && !parameter.default_expression.empty()) {
-      items.back() += " DEFAULT " + FormatStoredText(catalog, parameter.default_expression);
+      items.back() += " DEFAULT " + FormatExpressionText(context, {}, parameter.default_expression);
     }
   }
   return fmt::to_string(fmt::join(items, ", "));
@@ -80,11 +81,12 @@ std::optional<std::string> FormatRoutineResult(const Catalog& catalog, const Rou
   return (routine.returns_set ? "SETOF " : "") + FormatSignatureType(catalog, routine.result_type);
 }
 
-std::string FormatRoutineDefinition(const Catalog& catalog, const Routine& routine) {
+std::string FormatRoutineDefinition(const SchemaContext& context, const Routine& routine) {
+  const Catalog& catalog = context.catalog;
   std::string text =
       fmt::format("CREATE OR REPLACE {} {}({})\n", routine.IsProcedure() ? "PROCEDURE" : "FUNCTION",
                   FormatQualifiedName(catalog, routine.schema_id, routine.name),
-                  FormatRoutineParameters(catalog, routine, /*includes_defaults=*/true));
+                  FormatRoutineParameters(context, routine, /*includes_defaults=*/true));
   if (const auto result = FormatRoutineResult(catalog, routine))
     text += fmt::format(" RETURNS {}\n", *result);
   text += fmt::format(" LANGUAGE {}\n", GetLanguageName(routine.language));
@@ -105,8 +107,9 @@ std::string FormatTriggerAction(const Catalog& catalog, const Trigger& trigger) 
                      fmt::join(arguments, ", "));
 }
 
-std::string FormatTriggerDefinition(const Catalog& catalog, const Table& table,
+std::string FormatTriggerDefinition(const SchemaContext& context, const Table& table,
                                     const Trigger& trigger, bool is_pretty) {
+  const Catalog& catalog = context.catalog;
   std::vector<std::string> events;
   for (const TriggerEvent event : kTriggerEvents) {
     if (!trigger.HasEvent(event)) continue;
@@ -129,8 +132,9 @@ std::string FormatTriggerDefinition(const Catalog& catalog, const Table& table,
   }
   text += trigger.is_row_level ? "FOR EACH ROW " : "FOR EACH STATEMENT ";
   if (!trigger.condition.empty())
-    text += fmt::format(fmt::runtime(is_pretty ? "WHEN ({}) " : "WHEN (({})) "),
-                        FormatStoredText(catalog, trigger.condition));
+    text +=
+        fmt::format("WHEN ({}) ", FormatExpressionText(context, {&table, ExpressionOwner::kTrigger},
+                                                       trigger.condition, is_pretty));
   return text + FormatTriggerAction(catalog, trigger);
 }
 

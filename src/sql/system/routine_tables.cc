@@ -4,6 +4,7 @@
 #include <map>
 #include <tuple>
 
+#include "sql/system/builtin_functions.h"
 #include "sql/system/definitions.h"
 #include "sql/system/name_resolver.h"
 #include "sql/system/object_names.h"
@@ -13,18 +14,61 @@
 namespace tallydb::sql {
 namespace {
 
+constexpr char kVolatilityCodes[] = {'i', 's', 'v'};
+constexpr Oid kInternalLanguageOid = 12;
+
+void AddBuiltinRow(RowWriter& writer, const BuiltinFunction& builtin) {
+  const ResolvedFunction& function = builtin.definition->function;
+  const std::vector<int64_t> oids(builtin.parameter_type_oids.begin(),
+                                  builtin.parameter_type_oids.end());
+  const bool returns_set = function.kind == FunctionKind::kSetReturning;
+  writer.AddRow({builtin.oid,
+                 builtin.name,
+                 kCatalogSchemaOid,
+                 kBootstrapRoleId,
+                 kInternalLanguageOid,
+                 Value::MakeFloat8(1),
+                 Value::MakeFloat8(returns_set ? Routine::kDefaultSetRowCount : 0),
+                 builtin.definition->is_variadic ? oids.back() : 0,
+                 0,
+                 function.kind == FunctionKind::kAggregate ? 'a' : 'f',
+                 false,
+                 false,
+                 function.is_strict,
+                 returns_set,
+                 kVolatilityCodes[static_cast<int>(function.volatility)],
+                 's',
+                 oids.size(),
+                 0,
+                 builtin.result_type_oid,
+                 writer.MakeIntegerArray(TypeId::kOidVector, oids),
+                 std::nullopt,
+                 std::nullopt,
+                 std::nullopt,
+                 std::nullopt,
+                 builtin.name,
+                 std::nullopt,
+                 std::nullopt});
+}
+
 void AddRoutineRow(RowWriter& writer, const Routine& routine) {
   std::vector<int64_t> input_oids;
   std::vector<int64_t> all_oids;
   std::vector<int64_t> modes;
   std::vector<std::string> names;
-  int default_count = 0;
+  std::vector<std::string_view> defaults;
+  Oid variadic_oid = 0;
   for (const RoutineParameter& parameter : routine.parameters) {
     all_oids.push_back(parameter.type.GetOid());
     if (parameter.IsInput()) input_oids.push_back(all_oids.back());
     modes.push_back(static_cast<int64_t>(parameter.mode));
     names.push_back(parameter.name);
-    default_count += parameter.default_expression.empty() ? 0 : 1;
+    if (!parameter.default_expression.empty()) defaults.push_back(parameter.default_expression);
+    if (parameter.mode == ParameterMode::kVariadic) {
+      variadic_oid = parameter.type.IsPolymorphic()
+                         ? static_cast<Oid>(PseudoType::kAnyElement)
+                         : GetTypeOid(GetElementType(parameter.type.type));
+    }
   }
   const bool has_modes = std::ranges::count(routine.parameters, ParameterMode::kIn,
                                             &RoutineParameter::mode) != std::ssize(modes);
@@ -33,7 +77,7 @@ void AddRoutineRow(RowWriter& writer, const Routine& routine) {
   settings.reserve(routine.settings.size());
   for (const auto& [name, value] : routine.settings)
     settings.push_back(fmt::format("{}={}", name, value));
-  constexpr char kVolatilityCodes[] = {'i', 's', 'v'};
+
   writer.AddRow(
       {routine.id,
        routine.name,
@@ -42,6 +86,7 @@ void AddRoutineRow(RowWriter& writer, const Routine& routine) {
        routine.language,
        Value::MakeFloat8(static_cast<float>(routine.cost)),
        Value::MakeFloat8(static_cast<float>(routine.row_count)),
+       variadic_oid,
        0,
        routine.kind,
        routine.is_security_definer,
@@ -51,12 +96,13 @@ void AddRoutineRow(RowWriter& writer, const Routine& routine) {
        kVolatilityCodes[static_cast<int>(routine.volatility)],
        routine.parallel_safety,
        input_oids.size(),
-       default_count,
+       defaults.size(),
        routine.result_type.GetOid(),
        writer.MakeIntegerArray(TypeId::kOidVector, input_oids),
        has_modes ? writer.MakeIntegerArray(MakeArrayType(TypeId::kOid), all_oids) : Value(),
        has_modes ? writer.MakeIntegerArray(MakeArrayType(TypeId::kInternalChar), modes) : Value(),
        MakeTextArray(names, writer.GetArena()),
+       MakeNullIfEmpty(fmt::to_string(fmt::join(defaults, ", "))),
        routine.body,
        MakeTextArray(settings, writer.GetArena()),
        MakeObjectAccessList(writer.GetCatalog(), routine.id, writer.GetArena())});
@@ -65,6 +111,10 @@ void AddRoutineRow(RowWriter& writer, const Routine& routine) {
 void ProduceRoutines(RowWriter& writer) {
   const Catalog& catalog = writer.GetCatalog();
   const Value& name = writer.GetLookupValue();
+  for (const BuiltinFunction& builtin :
+       name.IsNull() ? GetBuiltinFunctions() : FindBuiltinFunctions(name.GetBytes())) {
+    if (!builtin.IsOperator()) AddBuiltinRow(writer, builtin);
+  }
   if (name.IsNull()) {
     for (const auto& [id, routine] : catalog.GetRoutines()) AddRoutineRow(writer, *routine);
     return;
@@ -125,7 +175,9 @@ void ProduceStandardTriggers(RowWriter& writer) {
              ++counts_by_kind[{event, trigger.is_row_level, trigger.is_before}],
              trigger.condition.empty()
                  ? std::nullopt
-                 : std::optional(FormatStoredText(catalog, trigger.condition)),
+                 : std::optional(FormatExpressionText(writer.GetSchemaContext(),
+                                                      {table.get(), ExpressionOwner::kTrigger},
+                                                      trigger.condition)),
              FormatTriggerAction(catalog, trigger), trigger.is_row_level ? "ROW" : "STATEMENT",
              trigger.is_before ? "BEFORE" : "AFTER"});
       }
@@ -139,23 +191,25 @@ void AddRoutineTables(TableBuilder& catalog_builder, TableBuilder& information_s
   catalog_builder
       .AddTable("pg_proc", 1255,
                 "oid:oid proname:name pronamespace:oid proowner:oid prolang:oid procost:float4 "
-                "prorows:float4 "
+                "prorows:float4 provariadic:oid "
                 "prosupport:regproc prokind:char prosecdef:bool proleakproof:bool "
                 "proisstrict:bool proretset:bool "
                 "provolatile:char proparallel:char pronargs:int2 pronargdefaults:int2 "
                 "prorettype:oid proargtypes:oidvector "
-                "proallargtypes:_oid proargmodes:_char proargnames:_text protrftypes:_oid=null "
-                "prosrc:text probin:text=null "
+                "proallargtypes:_oid proargmodes:_char proargnames:_text proargdefaults:text "
+                "protrftypes:_oid=null prosrc:text probin:text=null "
                 "prosqlbody:text=null proconfig:_text proacl:_text",
                 ProduceRoutines)
       .lookup_column_index = 1;
   catalog_builder.AddTable(
       "pg_language", 2612,
-      "oid:oid lanname:name lanowner:oid=10 lanispl:bool lanpltrusted:bool=t "
+      "oid:oid lanname:name lanowner:oid=10 lanispl:bool lanpltrusted:bool "
       "lanplcallfoid:oid=0 laninline:oid=0 lanvalidator:oid=0 lanacl:_text=null",
       [](RowWriter& writer) {
+        writer.AddRow({kInternalLanguageOid, "internal", false, false});
         for (const auto language : {RoutineLanguage::kSql, RoutineLanguage::kPlpgsql}) {
-          writer.AddRow({language, GetLanguageName(language), language != RoutineLanguage::kSql});
+          writer.AddRow(
+              {language, GetLanguageName(language), language != RoutineLanguage::kSql, true});
         }
       });
   catalog_builder.AddTable(

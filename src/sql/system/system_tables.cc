@@ -10,6 +10,7 @@ std::span<const SystemTable> GetSystemTables() {
   static const std::vector<SystemTable> kTables = [] {
     std::vector<SystemTable> tables;
     TableBuilder catalog_builder(kCatalogSchemaOid, tables);
+    AddBuiltinObjectTables(catalog_builder);
     AddCatalogTables(catalog_builder);
     AddDependencyTables(catalog_builder);
     AddEmptyTables(catalog_builder);

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "sql/analyzer/schema_expressions.h"
 #include "sql/catalog/catalog.h"
 #include "sql/system/system_tables.h"
 #include "sql/types/session_services.h"
@@ -51,6 +52,7 @@ class RowWriter {
                                                  : GetCurrentCatalog();
   }
   const Catalog& GetCurrentCatalog() const { return context_.session->GetCatalog(); }
+  SchemaContext GetSchemaContext() const { return {GetCatalog(), context_}; }
   SystemState& GetSystemState() const { return context_.session->GetSystemState(); }
   const Value& GetLookupValue() const { return lookup_value_; }
   Arena& GetArena() { return arena_; }  // Lives until the end of the scan.
@@ -92,6 +94,7 @@ class TableBuilder {
 };
 
 // One for each file of tables.
+void AddBuiltinObjectTables(TableBuilder& builder);
 void AddCatalogTables(TableBuilder& builder);
 void AddDependencyTables(TableBuilder& builder);
 void AddEmptyTables(TableBuilder& builder);

@@ -25,8 +25,7 @@ void AddTypeRows(RowWriter& writer, const Type& type, char kind, const TypeOrigi
   const Oid collation = GetCollationOid({.type = type});
   const int16_t size_bytes = GetTypeSizeBytes(type.id);
   const UserType* domain = origin.domain;
-  const std::string default_text =
-      domain != nullptr ? FormatDefault(writer.GetCatalog(), domain->default_expression) : "";
+  const std::string default_text = domain != nullptr ? domain->default_expression : "";
   writer.AddRow({oid,
                  origin.name,
                  origin.schema_id,
@@ -46,7 +45,7 @@ void AddTypeRows(RowWriter& writer, const Type& type, char kind, const TypeOrigi
                  domain != nullptr ? GetDeclaredModifier(domain->base_type) : kNoTypeModifier,
                  collation,
                  MakeNullIfEmpty(default_text),
-                 MakeNullIfEmpty(default_text),
+                 MakeNullIfEmpty(FormatExpressionText(writer.GetSchemaContext(), {}, default_text)),
                  origin.access_list});
   if (array_oid == 0) return;
   writer.AddRow({array_oid,
