@@ -12,7 +12,8 @@ COLUMNS = """i integer, b bigint, s smallint, n numeric(10, 2), f float8, r real
     "Order" uuid, y bytea"""
 CONDITIONS = [
     "i > 0", "b >= -1", "n > 0", "n <> 1.50", "n > -0.5", "f < 1.5", "r < f", "b < 10000000000", "s + b > i",
-    "r * f > 1", "i + 1 * b > (i + 1) * b", "i - (b - 1) > i - b - 1", "-i < abs(n)", "i % 2 = 0", "i + b > n",
+    "r * f > 1", "i + 1 * b > (i + 1) * b", "i - (b - 1) > i - b - 1", "-i < abs(n)", "i % 2 = 0",
+    "i + b > n",
     "t <> ''", "v <> ''", "c = 'EUR'", "c = t", "v = 'it''s \\'", "t || v || 'x' <> c", "length(v) > 2",
     "v IN ('a', 'b')", "t NOT IN ('a', 'b')", "i IN (1)", "b IN (1, 2)", "i IN (1, 2, b)", "n IN (1, 2.5)",
     "c IN ('EUR', 'USD')", "m IN ('low', 'high')", "m <> 'low'", "p > 0", "i = ANY ('{1,2}')", "b <> ALL (a)",
