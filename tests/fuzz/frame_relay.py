@@ -60,8 +60,10 @@ class FrameRelay:
                 if client in select.select([client, server], [], [])[0]:
                     if not (data := client.recv(self._random.choice([7, 100, 4000]))):
                         return
-                    server.sendall(encode_frame(CLIENT_CHANNEL_ID, DATA, len(data), data)
-                                   + self._generate_extra_frame())
+                    extra_frame = self._generate_extra_frame()
+                    server.sendall(encode_frame(CLIENT_CHANNEL_ID, DATA, len(data), data) + extra_frame)
+                    if extra_frame == encode_frame(CLIENT_CHANNEL_ID, CLOSE):
+                        return  # The protocol has no reply to a close frame.
                 elif not self._forward_frame(server, client):
                     return
 
