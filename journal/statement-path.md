@@ -29,7 +29,7 @@ stack. The deadline belongs to the message and is copied at each activation, so 
 - Parse first began a full statement. pgbench 15 prepares synchronously inside a transaction, and the new statement waited for the lock of a
   deferred increment, which another client of the same pgbench thread held. Analysis now begins a statement only if it needs a snapshot.
 - Treating a query of several statements as a block, as PostgreSQL does, refused `PREPARE TRANSACTION 'g'; COMMIT PREPARED 'g'`, which 0.1.0
-  accepts without harm. Decisions are therefore exempt.
+  accepts. Decisions were exempt at first, but a coordinator that is tested only here would then fail on PostgreSQL.
 - Closing the portals and then committing looked complete, but a deferred trigger can open a cursor during the commit. Triggers and holdable
   cursors now alternate until both are finished.
 

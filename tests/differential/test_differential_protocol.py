@@ -58,6 +58,24 @@ SEQUENCES = {
     "query_commits_pipeline": [encode_run(INSERT), encode_query("SELECT 1"), ROLLBACK],
     "savepoint_in_pipeline": [encode_run(INSERT), encode_run("SAVEPOINT a"), SYNC],
     "decision_in_pipeline": [encode_run(INSERT), encode_run("COMMIT PREPARED 'x'"), SYNC],
+    "decision_among_statements": [encode_query("COMMIT PREPARED 'x'; ROLLBACK PREPARED 'y'"),
+                                  encode_query(f"{INSERT}; COMMIT; ROLLBACK PREPARED 'y'")],
+    "unneeded_failing_constant": [
+        encode_query("SELECT 1 / 1 FROM items WHERE id = 9"),
+        encode_query("SELECT 1 / 0 FROM items WHERE id = 9"),
+        encode_query("UPDATE items SET id = 3000000000 WHERE id = 9"),
+        encode_query("DELETE FROM items WHERE id > 0 OR id = 2147483647 + 1"),
+        encode_query("SELECT CASE WHEN id > 0 THEN 1 ELSE 1 / 0 END FROM items"),
+        encode_query("SELECT CASE WHEN 1 > 0 THEN id ELSE 1 / 0 END FROM items WHERE id = 1")],
+    "timeout_spans_executions_of_portal": [
+        encode_query("SET statement_timeout = '2s'"),
+        encode_run("SELECT pg_sleep(n) FROM unnest(ARRAY[0.3, 1.8]) n", 1), encode_execute(), SYNC],
+    "timeout_excludes_work_of_commit": [
+        BEGIN, encode_query("DECLARE c CURSOR WITH HOLD FOR SELECT pg_sleep(0.6)"),
+        encode_query("SET LOCAL statement_timeout = '500ms'"), encode_query("COMMIT")],
+    "suspended_inserts": [encode_run(INSERT, 1), encode_run("INSERT INTO items VALUES (7) RETURNING id", 1),
+                          SYNC],
+    "sync_reveals_suspended_write": [BEGIN, encode_run(INSERT, 1), SYNC, encode_run(SELECT), SYNC],
     "failed_block": [BEGIN, encode_parse(SELECT, "s"), encode_parse("DELETE FROM items", "d"),
                      encode_bind("p", "s"), FAIL,
                      encode_describe(b"S", "s"), SYNC, encode_describe(b"S", "d"), SYNC,
@@ -134,6 +152,12 @@ def exchange_messages(server, messages):
 def test_replies_equal_those_of_postgresql(single_node_group, postgresql, name):
     messages = SEQUENCES[name]
     assert exchange_messages(single_node_group, messages) == exchange_messages(postgresql, messages)
+
+
+def test_read_directly_after_suspended_write_is_refused(single_node_group):
+    """PostgreSQL would omit the inserted rows."""
+    replies = exchange_messages(single_node_group, [encode_run(INSERT, 1), encode_run(SELECT), SYNC])
+    assert (b"E", "0A000") in replies
 
 
 def normalize_reply(reply):

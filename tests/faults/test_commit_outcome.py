@@ -62,7 +62,8 @@ def test_outcomes_survive_a_failover(group):
     with group.wait_for_primary([primary]).connect() as connection:
         assert [get_status(connection, each) for each in ids] == [
             "committed", "aborted", "in progress", "in progress", "aborted"]
-        connection.execute("COMMIT PREPARED 'first'; ROLLBACK PREPARED 'second'")
+        connection.execute("COMMIT PREPARED 'first'")
+        connection.execute("ROLLBACK PREPARED 'second'")
         assert [get_status(connection, each) for each in ids[2:4]] == ["committed", "aborted"]
         assert query_value(connection, "SELECT pg_current_xact_id_if_assigned()") is None
         assert query_value(connection, "SELECT txid_current()") > int(ids[-1])

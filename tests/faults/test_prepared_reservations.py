@@ -20,7 +20,8 @@ def check_reservations(connection, expected_balance):
 
 
 def commit_reservations(connection):
-    connection.execute("COMMIT PREPARED 'debit'; COMMIT PREPARED 'credit'")
+    connection.execute("COMMIT PREPARED 'debit'")
+    connection.execute("COMMIT PREPARED 'credit'")
     return query_value(connection, "SELECT balance FROM accounts")
 
 

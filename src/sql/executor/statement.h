@@ -41,6 +41,11 @@ Result<std::shared_ptr<const CompiledStatement>> CompileStatement(
     std::shared_ptr<const Catalog> catalog, std::span<const Type> parameter_types = {},
     const EvaluationContext* literal_context = nullptr, const RoutineContext& routine = {});
 
+// Returns false if the compilation could fail with constants in place of `parameters`.
+bool CanFoldParameters(const CompiledStatement& statement, std::span<const Value> parameters);
+// Returns true for an INSERT that neither scans nor updates a table.
+bool IsInsertWithoutReads(const CompiledStatement& statement);
+
 // One execution of a statement, which produces its rows on demand. A data-modifying statement does
 // all its writes in the first FetchRow call. After an error only the destructor may be called.
 // Destroy it before its transaction ends.

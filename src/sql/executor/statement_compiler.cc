@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "sql/analyzer/query_analyzer.h"
 #include "sql/analyzer/recorded_variables.h"
 #include "sql/executor/statement.h"
@@ -88,6 +90,8 @@ Result<std::shared_ptr<StatementPlan>> BuildPlan(const StatementSource& source,
   RETURN_IF_ERROR(RunInlineIf(text.size() <= kMaximumInlineSizeBytes, [&]() -> Status {
     RETURN_IF_ERROR(AnalyzeStatement(builder, *query, source.variables.get()));
     if (!source.should_plan || inputs != nullptr) return {};
+    if (source.variables == nullptr && !source.parameter_types.empty())
+      plan->parameter_operations = ListParameterOperations(plan->statement);
     if (source.variables != nullptr && !plan->is_explain) {
       ASSIGN_OR_RETURN(plan->simple_expression,
                        FoldConstants(builder, FindSimpleExpression(plan->statement)));
@@ -110,6 +114,17 @@ Result<std::shared_ptr<StatementPlan>> BuildPlan(const StatementSource& source,
 }
 
 }  // namespace
+
+bool CanFoldParameters(const CompiledStatement& statement, std::span<const Value> parameters) {
+  return CanFoldOperations(statement.plan->parameter_operations, parameters);
+}
+
+bool IsInsertWithoutReads(const CompiledStatement& statement) {
+  return statement.command == CommandKind::kInsert && !statement.plan->statement.needs_snapshot &&
+         std::ranges::none_of(statement.tables, [](const TableUse& use) {
+           return (use.required_privileges & (kPrivilegeUpdate | kPrivilegeDelete)) != 0;
+         });
+}
 
 bool IsCompilableStatement(const ParseNode& statement) {
   switch (statement.node_case) {

@@ -1,6 +1,7 @@
 #include "sql/planner/constant_folding.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 
@@ -202,6 +203,43 @@ void BindConditionParameters(StatementBuilder& builder, Query& query,
                           .constant = value.CopyTo(builder.GetStatement().constants)});
     });
   }
+}
+
+std::vector<const Expression*> ListParameterOperations(const AnalyzedStatement& statement) {
+  std::vector<const Expression*> operations;
+  absl::flat_hash_set<const Expression*> foldable_nodes;
+  absl::flat_hash_set<const Expression*> inner_nodes;
+  const auto is_foldable = [&](const Expression* node) { return foldable_nodes.contains(node); };
+  const auto is_known = [&](const Expression* node) {
+    return node->IsConstant() || is_foldable(node);
+  };
+  for (const Expression& node : statement.expressions) {  // Arguments precede their operation.
+    if (node.kind == ExpressionKind::kParameter) foldable_nodes.insert(&node);
+    if (!IsImmutable(&node) || node.subquery != nullptr || node.routine != nullptr ||
+        std::ranges::none_of(node.arguments, is_foldable) ||
+        !std::ranges::all_of(node.arguments, is_known))
+      continue;
+    foldable_nodes.insert(&node);
+    inner_nodes.insert(node.arguments.begin(), node.arguments.end());
+    if (StripOrderPreservingCasts(&node)->kind != ExpressionKind::kParameter)
+      operations.push_back(&node);
+  }
+  std::erase_if(operations, [&](const Expression* node) { return inner_nodes.contains(node); });
+  return operations;
+}
+
+bool CanFoldOperations(std::span<const Expression* const> operations,
+                       std::span<const Value> parameters) {
+  if (operations.empty()) return true;
+  Evaluator evaluator;
+  evaluator.GetContext().is_folding_constants = true;
+  evaluator.SetParameters(parameters);
+  return std::ranges::all_of(operations, [&](const Expression* operation) {
+    evaluator.ResetArena(evaluator.GetExecutionArena());
+    Value value;
+    const Status status = evaluator.Evaluate(*operation, value);
+    return status.IsOk() || status.GetCode() == StatusCode::kQueryCanceled;
+  });
 }
 
 Status FoldQueryConstants(StatementBuilder& builder, Query& query) {

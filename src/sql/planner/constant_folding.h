@@ -14,6 +14,12 @@ Result<Expression*> FoldConstants(StatementBuilder& builder, Expression* express
 void BindConditionParameters(StatementBuilder& builder, Query& query,
                              std::span<const Value> parameters);
 
+// Returns the outermost expressions that would be folded if the parameters were constants.
+std::vector<const Expression*> ListParameterOperations(const AnalyzedStatement& statement);
+// Returns false if one of those `operations` fails for `parameters`.
+bool CanFoldOperations(std::span<const Expression* const> operations,
+                       std::span<const Value> parameters);
+
 // Applies FoldConstants to every expression of `query` and of its FROM clause.
 Status FoldQueryConstants(StatementBuilder& builder, Query& query);
 

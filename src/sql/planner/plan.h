@@ -272,6 +272,7 @@ struct StatementPlan : std::enable_shared_from_this<StatementPlan> {
   int cache_count = 0;  // The number of kCached expressions.
   // In a routine: the output of a SELECT that has nothing else. It needs no Execution.
   Expression* simple_expression = nullptr;
+  std::vector<const Expression*> parameter_operations;  // See ListParameterOperations.
   bool has_modification = false;
   bool is_explain = false;
   bool is_explain_analyze = false;

@@ -128,7 +128,7 @@ Status PreparedStatement::LockAndAuthorize(SessionContext& context) {
     authorized_role_id_ = context.GetRoleId();
     ASSIGN_OR_RETURN(is_plan_current, LockTables(context, *plan_->catalog, plan_->tables));
   }
-  return MakeOkStatus();
+  return context.GetBlock().CheckSuspendedWrites(*plan_);
 }
 
 Status PreparedStatement::Analyze(SessionContext& context) {

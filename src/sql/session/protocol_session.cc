@@ -113,6 +113,7 @@ class ProtocolSession final : public Session {
 
   TransactionStatus FinishCommandCycle() override {
     is_in_command_cycle_ = false;
+    CompleteCommand();
     context_->ReportIdle();
     runner_.UnloadLargeStatements();
     const BlockState state = context_->GetBlock().GetState();
@@ -169,6 +170,11 @@ class ProtocolSession final : public Session {
     }
     GetMemoryAccount().StopMeasuring();
     return status;
+  }
+
+  void CompleteCommand() {
+    context_->StopTimeoutOutsideStatement();
+    context_->GetBlock().ClearSuspendedWrites();
   }
 
   MemoryAccount& GetMemoryAccount() {
@@ -266,11 +272,15 @@ class ProtocolSession final : public Session {
     // Only a portal that the preceding Bind has started is executing without being a cursor.
     if (parsed && (portal.is_cursor || !portal.query.IsExecuting())) context_->ReportActive(parsed);
     return portal.Run([&]() -> Status {
+      const bool is_first_execution = portal.state == Portal::State::kReady;
       RETURN_IF_ERROR(runner_.Start(portal));
       ASSIGN_OR_RETURN(const uint64_t row_count, runner_.SendRows(portal, maximum_row_count));
       if (row_count == maximum_row_count) {
+        if (is_first_execution && portal.plan)
+          context_->GetBlock().RecordSuspendedWrites(portal.plan->tables);
         context_->GetConnection().SendPortalSuspended();
       } else {
+        CompleteCommand();
         const auto tag = StatementRunner::MakeCommandTag(portal, row_count);
         context_->GetConnection().SendCommandComplete({tag.data(), tag.size()});
       }

@@ -69,12 +69,18 @@ void SessionContext::BeginMessage() {
   if (block_.GetState() == BlockState::kIdle) {
     evaluation_.transaction_timestamp = evaluation_.statement_timestamp;
   }
-  RestartTimeout();
+  // A timeout that has expired between two messages has no effect.
+  if (deadline_ != kNoDeadline && deadline_ <= GetSystemMonotonicTime()) deadline_ = kNoDeadline;
+  StartTimeout();
 }
 
-void SessionContext::RestartTimeout() {
+void SessionContext::StartTimeout() {
   const Duration timeout = settings_.Get()->statement_timeout;
-  deadline_ = timeout == Duration::zero() ? kNoDeadline : GetSystemMonotonicTime() + timeout;
+  if (timeout == Duration::zero()) {
+    deadline_ = kNoDeadline;
+  } else if (deadline_ == kNoDeadline) {
+    deadline_ = GetSystemMonotonicTime() + timeout;
+  }
 }
 
 void SessionContext::ApplyChangedSettings() {

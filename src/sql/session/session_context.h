@@ -64,8 +64,12 @@ class SessionContext final : public SessionServices, private SystemState {
 
   // Call first for each message of the client. Sets the statement timestamp and the deadline.
   void BeginMessage();
-  // Starts statement_timeout again, for the next statement of one message.
-  void RestartTimeout();
+  // As in PostgreSQL, statement_timeout runs from the first message of a statement until it
+  // completes, and not during the deferred work of a commit. StartTimeout keeps a running timeout.
+  void StartTimeout();
+  void StopTimeoutOutsideStatement() {
+    if (!HasCurrentStatement()) deadline_ = kNoDeadline;
+  }
   StatementOptions MakeStatementOptions() const {
     return {.lock_timeout = settings_.Get()->lock_timeout, .deadline = deadline_};
   }

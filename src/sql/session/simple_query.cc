@@ -68,7 +68,7 @@ Status SimpleQueryRunner::RunStatements(std::string_view text) {
   context_.GetBlock().SetIsInMultiStatementQuery(*item_count > 1);
   for (size_t i = 0; i < *item_count; ++i) {
     if (i % kStatementsPerYield == kStatementsPerYield - 1) YieldIfTimeSliceExpired();
-    if (i > 0) context_.RestartTimeout();
+    if (i > 0) context_.StartTimeout();
     Status status = RunItem(items_[i], /*is_last=*/i + 1 == *item_count);
     items_[i].parsed.reset();  // A long script must not keep the plan of every statement.
     if (status.IsOk()) continue;
@@ -144,9 +144,10 @@ Status SimpleQueryRunner::RunItem(Item& item, bool is_last) {
   }));
   const auto tag = StatementRunner::MakeCommandTag(*portal, row_count);
   runner_.GetPortals().Close("");  // Its parameters are views into the message.
+  context_.StopTimeoutOutsideStatement();
+  context_.GetBlock().ClearSuspendedWrites();
   // A client takes the last CommandComplete as the confirmation of the commit.
   if (is_last) {
-    context_.RestartTimeout();
     RETURN_IF_ERROR(runner_.CommitImplicitTransaction());
   }
   context_.GetConnection().SendCommandComplete({tag.data(), tag.size()});
@@ -171,7 +172,14 @@ Status SimpleQueryRunner::BindQuery(Item& item, Portal& portal) {
   if (types.size() != item.statement.literals.size()) {
     return MakeError(StatusCode::kUndefinedParameter, "there is no parameter ${}", types.size());
   }
-  return BindLiterals(item, types, portal);
+  RETURN_IF_ERROR(BindLiterals(item, types, portal));
+  if (types.empty() || CanFoldParameters(*statement_->GetPlan(), portal.parameters))
+    return MakeOkStatus();
+  // Only the constant folding of the real text can decide whether the error is reachable.
+  RETURN_IF_ERROR(RestoreLiterals(item, nullptr));
+  statement_->Reset(item.parsed);
+  portal.parameters.clear();
+  return statement_->LockAndAuthorize(context_);
 }
 
 Status SimpleQueryRunner::BindLiterals(const Item& item, std::span<const Type> types,

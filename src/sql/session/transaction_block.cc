@@ -1,5 +1,7 @@
 #include "sql/session/transaction_block.h"
 
+#include <algorithm>
+
 #include "sql/executor/table_operations.h"
 #include "sql/session/session_context.h"
 #include "sql/types/time_zone.h"
@@ -76,6 +78,7 @@ Status TransactionBlock::Prepare(std::string_view gid, std::string_view owner,
 
 Status TransactionBlock::FinishWrites() {
   RETURN_IF_ERROR(RunDeferredChecks(/*is_commit=*/true));
+  context_.StartTimeout();  // For the waits of the commit, which PostgreSQL does not have.
   return catalog_.WriteChanges();
 }
 
@@ -215,6 +218,27 @@ Status TransactionBlock::CheckWritable(std::string_view command_name) const {
                    "cannot execute {} in a read-only transaction", command_name)
       .WithHint(transactions_.IsOnPrimary() ? ""
                                             : "This node is a replica; connect to the primary.");
+}
+
+void TransactionBlock::RecordSuspendedWrites(std::span<const TableUse> tables) {
+  for (const TableUse& use : tables) {
+    if (use.is_written) suspended_write_table_ids_.push_back(use.table->id);
+  }
+}
+
+Status TransactionBlock::CheckSuspendedWrites(const CompiledStatement& plan) const {
+  if (suspended_write_table_ids_.empty() || IsInsertWithoutReads(plan)) return MakeOkStatus();
+  for (const TableUse& use : plan.tables) {
+    if (std::ranges::find(suspended_write_table_ids_, use.table->id) ==
+        suspended_write_table_ids_.end())
+      continue;
+    return MakeError(StatusCode::kFeatureNotSupported,
+                     "reading table \"{}\" directly after a write that has reached the row limit "
+                     "of its Execute message is not supported",
+                     use.table->name)
+        .WithHint("Send Sync first, or execute the write without a row limit.");
+  }
+  return MakeOkStatus();
 }
 
 Status TransactionBlock::RegisterStatement() {

@@ -6,6 +6,7 @@
 
 #include "sql/catalog/transaction_catalog.h"
 #include "sql/executor/deferred_checks.h"
+#include "sql/executor/statement.h"
 #include "sql/session/settings.h"
 #include "transaction/statement_scope.h"
 
@@ -83,6 +84,12 @@ class TransactionBlock {
   // Fails in a read-only transaction and on a replica. `command_name` is for the message.
   Status CheckWritable(std::string_view command_name) const;
 
+  // PostgreSQL hides the writes of a portal that has reached its row limit until a command
+  // completes. Here they are visible at once, so a statement that could see them gets 0A000.
+  void RecordSuspendedWrites(std::span<const TableUse> tables);
+  void ClearSuspendedWrites() { suspended_write_table_ids_.clear(); }
+  Status CheckSuspendedWrites(const CompiledStatement& plan) const;
+
   DeferredChecks& GetDeferredChecks() { return deferred_checks_; }
   // Checks the violations of the foreign keys that are no longer deferred, or of all.
   Status RunDeferredChecks(bool is_commit);
@@ -120,6 +127,7 @@ class TransactionBlock {
   bool is_in_multi_statement_query_ = false;
   uint64_t savepoint_number_ = 1;
   std::vector<NamedSavepoint> savepoints_;
+  std::vector<ObjectId> suspended_write_table_ids_;
 };
 
 }  // namespace tallydb::sql

@@ -132,6 +132,7 @@ class TransactionStatement {
     if (state == BlockState::kIdle || state == BlockState::kFailed)
       return End(/*should_commit=*/false);
     if (state == BlockState::kImplicit) WarnAboutMissingBlock();
+    context_.StopTimeoutOutsideStatement();
     Status status = FirePendingTriggers(block_);
     if (status.IsOk()) status = CheckRoleExists();
     if (status.IsOk() && portals_.HasUncommittedHoldablePortal()) {
@@ -147,10 +148,7 @@ class TransactionStatement {
   }
 
   Result<std::string_view> DecidePrepared(Decision decision, std::string_view tag) {
-    // Unlike in PostgreSQL, one Query message can carry several decisions.
-    if (block_.GetState() != BlockState::kIdle || context_.HasCurrentStatement()) {
-      RETURN_IF_ERROR(RequireNoTransaction(context_, portals_, tag));
-    }
+    RETURN_IF_ERROR(RequireNoTransaction(context_, portals_, tag));
     if (Status status = context_.GetTransactionCatalog().RefreshCatalog(); !status.IsOk()) {
       // Coordinators retry a decision only after an error of class 08.
       return Status(StatusCode::kConnectionFailure, std::string(status.GetMessage()));
@@ -188,6 +186,7 @@ Result<std::string_view> ExecuteTransactionStatement(SessionContext& context, Po
 
 Status CommitTransaction(SessionContext& context, PortalTable& portals) {
   TransactionBlock& block = context.GetBlock();
+  context.StopTimeoutOutsideStatement();
   Status status = FinishTriggersAndCursors(block, portals);
   if (status.IsOk() && block.GetState() != BlockState::kIdle) status = block.Commit();
   if (status.IsOk()) {

@@ -32,7 +32,8 @@ SHOW lock_timeout;
 > 30s
 
 -- Decisions are idempotent, and a gid is never used twice.
-BEGIN; UPDATE t SET v = 2 WHERE id = 2; PREPARE TRANSACTION 'g'; COMMIT PREPARED 'g';
+BEGIN; UPDATE t SET v = 2 WHERE id = 2; PREPARE TRANSACTION 'g';
+COMMIT PREPARED 'g';
 COMMIT PREPARED 'g';
 BEGIN;
 PREPARE TRANSACTION 'g';
