@@ -26,3 +26,12 @@ The cost: a continuous stream of overlapping holders that each take more than 3.
 
 Release 0.1.0 took "prepared" to mean "long". Most prepares last milliseconds, and an idle open transaction can last for hours. The age
 of a blocker predicts its remaining time; its state does not.
+
+## Requests that do not wait, and the order of holders
+
+`NOWAIT` and try-locks first followed the window too, so their result depended on the time since the waiter arrived. They now fail on any
+conflicting waiter, as in PostgreSQL 15. (PostgreSQL 18 lets a holder pass a waiter that it blocks.) That cannot cause an outage, since
+the caller has asked not to wait.
+
+The deadlock search first had an edge to every holder of a row. That finds an inevitable deadlock sooner, but aborts a transaction that
+PostgreSQL commits if the waiter times out behind an earlier holder. It now follows only the oldest holder.

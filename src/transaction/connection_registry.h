@@ -19,7 +19,7 @@ namespace tallydb {
 struct LockWait {
   std::string key;  // Empty for a table lock.
   uint32_t table_id = 0;
-  uint8_t conflicting_modes = 0;
+  uint16_t conflicting_modes = 0;
   MonotonicTime start_time;
   uint64_t wait_number = 0;  // Distinguishes the waits of one connection.
 };

@@ -85,6 +85,15 @@ inline bool HasValue(LockedRowState state) {
   return state == LockedRowState::kPresent || state == LockedRowState::kWrittenByStatement;
 }
 
+// What other transactions have done to a row since a statement has read it.
+struct RowChanges {
+  bool is_rewritten = false;  // A commit is known to have written it, even with the same value.
+  // A commit can have written it under a kUpdate lock. Exact while the row stays in the row cache.
+  bool can_have_key_write = false;
+  // With kSkipped: a holder has written it without a kUpdate lock.
+  bool has_uncommitted_non_key_write = false;
+};
+
 struct ReservationRequest;
 class SequencedPrefix;
 
@@ -234,11 +243,10 @@ class StatementScope {
   // As LockRow, for the row that had `key` at `read_position`. Returns kAbsent if it has been
   // deleted, even if another row has the key now. If it has another key, READ COMMITTED locks it
   // there and sets `moved_key`, which is otherwise cleared. Fails with kSerializationFailure if
-  // RemovalHistory cannot tell. Sets `is_rewritten` if a later commit is known to have written the
-  // row, even with the same value.
+  // RemovalHistory cannot tell. `changes` is an optional output.
   Result<LockedRowState> LockAndFollowRow(std::string_view key, RemovalPosition read_position,
                                           RowLockRequest request, std::string& value,
-                                          std::string& moved_key, bool* is_rewritten = nullptr);
+                                          std::string& moved_key, RowChanges* changes = nullptr);
   // Returns the position of the statement's snapshot, which the call takes.
   Result<RemovalPosition> GetSnapshotPosition();
   // Returns the position that a snapshot would have at least, for a LockAndFollowRow without one.

@@ -82,6 +82,7 @@ Status MakeUnknownRowError() {
 struct StatementScope::RowRead {
   bool is_probe = false;  // The input: kProbeMode replaces the mode of the request.
   bool is_own_write = false;
+  RowModeSet other_modes = 0;  // Of the holders, if the row is skipped.
   RowVersion version;
 };
 
@@ -137,12 +138,13 @@ Result<LockedRowState> StatementScope::AcquireAndReadRow(Transaction& transactio
       ASSIGN_OR_RETURN(outcome, acquire(/*requires_row=*/false, can_wait));
     }
   }
+  RowVersion& version = read.version = attempt->version;
   if (outcome == Outcome::kBlocked) {
+    read.other_modes = attempt->other_modes;
     if (request.wait_policy == WaitPolicy::kSkipLocked) return LockedRowState::kSkipped;
     return MakeError(StatusCode::kLockNotAvailable, "could not obtain lock on row");
   }
   if (owner.row_locks.size() > lock_count) progress_.undoable_operation_number = operation_number;
-  RowVersion& version = read.version = attempt->version;
 
   if (attempt->was_held) {
     ASSIGN_OR_RETURN(const auto write,
@@ -224,7 +226,7 @@ Result<LockedRowState> StatementScope::LockAndFollowRow(std::string_view key,
                                                         RemovalPosition position,
                                                         RowLockRequest request, std::string& value,
                                                         std::string& moved_key,
-                                                        bool* is_rewritten) {
+                                                        RowChanges* changes) {
   moved_key.clear();
   ASSIGN_OR_RETURN(const Transaction* transaction, EnterTransaction());
   const bool is_read_committed = transaction->GetIsolationLevel() == IsolationLevel::kReadCommitted;
@@ -247,9 +249,14 @@ Result<LockedRowState> StatementScope::LockAndFollowRow(std::string_view key,
       ASSIGN_OR_RETURN(state, LockRowVersion(key, request, value, read));
       removal = history.FindNextRemoval(key, position);
       if (!removal) {
-        if (is_rewritten != nullptr) {
-          *is_rewritten = !read.is_own_write && read.version.is_write_index_exact &&
-                          read.version.write_index > position.index;
+        if (changes != nullptr && !read.is_own_write) {
+          connection_.GetReplyBarrier().AddDependency(read.version.dependency_index);
+          *changes = {.is_rewritten = read.version.is_write_index_exact &&
+                                      read.version.write_index > position.index,
+                      .can_have_key_write =
+                          read.version.key_write_index > complete_index || !moved_key.empty(),
+                      .has_uncommitted_non_key_write =
+                          (read.other_modes & (kNonKeyWriteFlag | kReservationFlag)) != 0};
         }
         const bool has_changed = state == LockedRowState::kPresent && !read.is_own_write &&
                                  read.version.write_index > complete_index &&
@@ -386,6 +393,7 @@ void StatementScope::KeepLastRowLockWithoutWrite() {
 
 Result<bool> StatementScope::UpgradeOrUndoLastRowLock(std::string_view key) {
   const size_t retained_count = GetRowLockCount() - (CanUndoLastRowLock() ? 1 : 0);
+  KeepLastRowLockWithoutWrite();  // The write belongs to the stronger lock.
   const RowLockRequest request{.mode = RowLockMode::kUpdate,
                                .wait_policy = WaitPolicy::kSkipLocked,
                                .check_snapshot = false};

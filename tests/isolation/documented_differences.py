@@ -23,7 +23,6 @@ FINISHED = "^(?!waits)"
 BLOCKED = "waits|55P03|40P01"
 DDL = "(ALTER|CREATE|DROP|TRUNCATE) "
 KEY_WRITE = r"INSERT INTO|DELETE FROM|SET (id|code|account_id) =|UPDATE accounts|try_transfer"
-KEY_LOCK = "FOR UPDATE|DO UPDATE SET code|SET (id|code) ="
 CAUSES = [
     Cause("serializable failure of TallyDB", SUCCESS, "40001", statement="^(COMMIT$|PREPARE)",
           own_transaction="SERIALIZABLE"),
@@ -35,20 +34,6 @@ CAUSES = [
           own_transaction="(AND EXISTS|LATERAL .* UNION ALL).* -- waits"),
     Cause("output of a locking read runs once, after the lock", "", "",
           trace=r"charge_posting\(id\).*( -- waits|\n.*expected: waits|\n.*\n.*actual: waits)"),
-    Cause("KEY SHARE ignores an update of other columns", "SELECT|FETCH|40001", "SELECT|FETCH",
-          statement="KEY SHARE|FETCH", own_transaction="KEY SHARE", trace=KEY_LOCK),
-    Cause("foreign key ignores an update of other columns", "40001", SUCCESS,
-          statement="postings|COMMIT|PREPARE|CONSTRAINTS", own_transaction="(INSERT INTO|UPDATE) postings",
-          trace=f"(?s)FOREIGN KEY.*({KEY_LOCK})"),
-    Cause("SKIP LOCKED and NOWAIT never wait", "waits|40P01", FINISHED, statement="KEY SHARE|FETCH",
-          own_transaction="KEY SHARE (SKIP LOCKED|NOWAIT)", other_transactions="UPDATE|try_transfer"),
-    Cause("SKIP LOCKED and NOWAIT never deadlock", FINISHED, FINISHED,
-          statement="KEY SHARE (SKIP LOCKED|NOWAIT)", trace="deadlock in PostgreSQL"),
-    Cause("NOWAIT ignores waiting requests", "55P03", "LOCK TABLE", concurrent="."),
-    Cause("try-lock ignores waiting requests", "SELECT", "SELECT|waits", statement="pg_try_advisory",
-          own_transaction="lock_shared", concurrent="pg_advisory_xact_lock"),
-    Cause("deadlock is found through any holder", "waits", "40P01", concurrent=".",
-          other_transactions="SHARE|postings"),
     Cause("advisory lock has two levels", "0A000", "PREPARE", own_transaction="advisory_xact_lock",
           trace="pg_try_advisory_lock"),
     Cause("statement passes waiting DDL", BLOCKED, FINISHED, concurrent=f"(?m)^{DDL}"),

@@ -164,7 +164,7 @@ Result<bool> LockRows::TestLockedVersions(std::string_view original_key) {
 }
 
 Result<bool> LockRows::MustReadBeforeWait(std::string_view recent_value) {
-  if (node_.has_filter || recent_value.empty()) return true;
+  if (node_.has_filter || !can_fail_ || recent_value.empty()) return true;
   const Source& source = *sources_[0];
   RETURN_IF_ERROR(DecodeTableRow(*source.table, recent_value, evaluator_.GetSlots(source.columns)));
   return can_fail_();
@@ -192,7 +192,9 @@ Result<LockRows::Outcome> LockRows::LockDirectly(RowLockMode minimum_mode) {
   }
 
   // A row whose committed version fails the conditions, or the update, must not cause a wait.
-  const bool defers_wait = node_.has_filter || can_fail_;
+  // After a wait, FOR KEY SHARE can return the version of the snapshot.
+  const bool needs_snapshot = request.mode == RowLockMode::kKeyShare && !source.reads_latest;
+  const bool defers_wait = node_.has_filter || can_fail_ || needs_snapshot;
   RowLockRequest first_request = request;
   if (defers_wait) first_request.wait_policy = WaitPolicy::kSkipLocked;
   row.value.clear();
@@ -288,29 +290,36 @@ Result<LockRows::Outcome> LockRows::LockSnapshotRow(const Source& source, RowLoc
   request.expects_row = true;
   const bool is_read_committed = statement.GetIsolationLevel() == IsolationLevel::kReadCommitted;
   // FOR KEY SHARE ignores an update with which it does not conflict.
-  bool ignores_update = request.mode == RowLockMode::kKeyShare;
-  request.check_snapshot &= !ignores_update;
+  const bool is_key_share = request.mode == RowLockMode::kKeyShare;
+  request.check_snapshot &= !is_key_share;
   ASSIGN_OR_RETURN(const RemovalPosition read_position, statement.GetSnapshotPosition());
   LockedRowState state = LockedRowState::kSkipped;
-  if (ignores_update) {
+  RowChanges changes;
+  if (is_key_share) {
     RowLockRequest attempt = request;
     attempt.wait_policy = WaitPolicy::kSkipLocked;
-    ASSIGN_OR_RETURN(
-        state, statement.LockAndFollowRow(key, read_position, attempt, row.value, row.moved_key));
+    ASSIGN_OR_RETURN(state, statement.LockAndFollowRow(key, read_position, attempt, row.value,
+                                                       row.moved_key, &changes));
   }
-  bool is_rewritten = false;  // A volatile function can then have another result.
   if (state == LockedRowState::kSkipped) {
-    ignores_update &= !is_read_committed;
+    if (changes.is_rewritten && changes.can_have_key_write) {
+      if (!is_read_committed) return statement.ReportConcurrentWrite(/*is_present=*/true);
+    } else if (changes.is_rewritten || changes.has_uncommitted_non_key_write) {
+      // PostgreSQL applies NOWAIT and SKIP LOCKED only to the version that it returns.
+      request.wait_policy = WaitPolicy::kWait;
+    }
     ASSIGN_OR_RETURN(state, statement.LockAndFollowRow(key, read_position, request, row.value,
-                                                       row.moved_key, &is_rewritten));
+                                                       row.moved_key, &changes));
   }
   if (state == LockedRowState::kAbsent && !is_read_committed) {
     return statement.ReportConcurrentWrite(/*is_present=*/false);
   }
   ASSIGN_OR_RETURN(const bool is_usable, IsUsable(source, state, row));
   if (!is_usable) return Outcome::kSkipped;
-  if (row.value == request.snapshot_value && !is_rewritten) return Outcome::kUnchanged;
-  if (ignores_update) {
+  // After a rewrite, a volatile function can have another result.
+  if (row.value == request.snapshot_value && !changes.is_rewritten) return Outcome::kUnchanged;
+  if (is_key_share && !changes.can_have_key_write) {
+    // A column can have become a key after its update.
     ASSIGN_OR_RETURN(const bool has_changed_key, HasChangedKey(source, row));
     if (!has_changed_key) return Outcome::kUnchanged;
   }

@@ -257,12 +257,10 @@ Status ConnectionLocks::AdmitRowLock(StatementWaiter& waiter, std::string_view k
     }
     primary_.rows.CompactLocks(*owner_);
   }
+  if (owner_->GetRowLockCount() > 0 || !owner_->reservations.empty()) return {};
+  owner_->first_row_lock_time.store(node_.clock.GetMonotonicTime(), std::memory_order_relaxed);
   // Waiting with a lock held would pass the delay on to other transactions.
-  if (owner_->GetRowLockCount() == 0 && owner_->reservations.empty() &&
-      node_.commit_service.IsThrottled()) {
-    return WaitUntilUnthrottled(waiter);
-  }
-  return {};
+  return node_.commit_service.IsThrottled() ? WaitUntilUnthrottled(waiter) : Status();
 }
 
 Status ConnectionLocks::LockTable(StatementWaiter& waiter, HeldTableLock lock,
@@ -282,15 +280,17 @@ Status ConnectionLocks::LockTable(StatementWaiter& waiter, HeldTableLock lock,
                             : tables.TryAcquireStrong(owner, lock, node_.clock.GetMonotonicTime(),
                                                       strong_request);
   };
-  if (!try_acquire()) {
+  if ((!can_wait && tables.HasConflictingWaiter(lock)) || !try_acquire()) {
     if (!can_wait) {
       tables.WithdrawClaim(owner);
       return MakeError(StatusCode::kLockNotAvailable, "could not obtain lock on relation {}",
                        table_id);
     }
+    tables.AddWaiter(lock);
     Status status = WaitForLock(
         waiter, {.table_id = table_id, .conflicting_modes = GetConflictingModes(mode)}, try_acquire,
         IsWeakMode(mode) ? kDeadlockSearchInterval : kStrongLockPollInterval);
+    tables.RemoveWaiter(lock);
     if (!status.IsOk()) {
       tables.WithdrawClaim(owner);
       return status;

@@ -63,7 +63,8 @@ bool ConfirmCycle(PrimaryState& primary, const std::vector<SearchNode>& cycle) {
 std::vector<LockHolderInfo> ListBlockers(PrimaryState& primary, ConnectionId connection_id,
                                          const LockWait& wait, bool includes_prepared) {
   return wait.key.empty()
-             ? primary.tables.ListBlockers(connection_id, wait.table_id, wait.conflicting_modes)
+             ? primary.tables.ListBlockers(connection_id, wait.table_id,
+                                           static_cast<uint8_t>(wait.conflicting_modes))
              : primary.rows.ListBlockers(connection_id, wait.key, wait.conflicting_modes,
                                          includes_prepared);
 }

@@ -16,7 +16,7 @@ namespace tallydb {
 struct RowLock;
 
 // A set of row lock modes: one bit for each RowLockMode, and those below.
-using RowModeSet = uint8_t;
+using RowModeSet = uint16_t;
 
 constexpr RowModeSet ToModeSet(RowLockMode mode) { return 1U << static_cast<unsigned>(mode); }
 
@@ -28,6 +28,11 @@ inline constexpr RowModeSet kProbeMode = 1U << 5;
 inline constexpr RowModeSet kWriterFlag = 1U << 6;
 // Marks a holder with a reservation, and blocks the requests that kIncrementMode blocks.
 inline constexpr RowModeSet kReservationFlag = 1U << 7;
+// One of these accompanies kWriterFlag for each write. As in PostgreSQL, any write by a holder of
+// kUpdate is a key write, whichever columns it changes.
+inline constexpr RowModeSet kKeyWriteFlag = 1U << 8;
+inline constexpr RowModeSet kNonKeyWriteFlag = 1U << 9;
+inline constexpr RowModeSet kWriteFlags = kWriterFlag | kKeyWriteFlag | kNonKeyWriteFlag;
 inline constexpr RowModeSet kWriteModes =
     ToModeSet(RowLockMode::kNoKeyUpdate) | ToModeSet(RowLockMode::kUpdate);
 
@@ -78,6 +83,8 @@ struct LockOwner {
   std::atomic<ConnectionId> connection_id;
   // When its transaction began, or its session lock was requested. Restored owners are the oldest.
   std::atomic<MonotonicTime> start_time = MonotonicTime::min();
+  // Orders the holders of a row, as the transaction id does in PostgreSQL.
+  std::atomic<MonotonicTime> first_row_lock_time = MonotonicTime::min();
   std::string gid;  // Immutable once connection_id is 0.
 
   // Accessed only by the owner's current user.

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "engine/keyspace.h"
+#include "transaction/types.h"
 
 namespace tallydb {
 namespace {
@@ -60,6 +61,7 @@ RowEntry& RowCache::AddEntry(std::string_view key, uint64_t hash, size_t value_c
   head = AllocateEntry({.next = head, .hash = hash, .version = {.write_index = GetWriteBound(key)}},
                        key, value_capacity);
   head->version.deletion_index = head->version.write_index;
+  head->version.key_write_index = key_write_bounds_[GetBoundIndex(key)];
   size_bytes_ += GetEntrySize(*head);
   return *head;
 }
@@ -89,15 +91,21 @@ void RowCache::RetireEntry(RowEntry& entry, LogIndex published_index, size_t cap
   if (GetSizeBytes() > capacity_bytes) EvictEntries(published_index, capacity_bytes);
 }
 
-void RowCache::InvalidateEntries(uint64_t hash, LogIndex index) {
-  for (RowEntry** link = &buckets_[GetBucketIndex(hash)]; *link;) {
+void RowCache::InvalidateEntries(uint64_t compact_lock, LogIndex index) {
+  const bool is_key_write =
+      static_cast<RowLockMode>(compact_lock & kCompactModeMask) == RowLockMode::kUpdate;
+  if (is_key_write) {
+    for (LogIndex& bound : key_write_bounds_) bound = std::max(bound, index);
+  }
+  for (RowEntry** link = &buckets_[GetBucketIndex(compact_lock)]; *link;) {
     RowEntry& entry = **link;
     // Another key with this hash has no later version, because the compact lock covers it too,
     // unless it was reserved before.
-    if ((entry.hash ^ hash) <= kCompactModeMask && !entry.has_reservations) {
+    if ((entry.hash ^ compact_lock) <= kCompactModeMask && !entry.has_reservations) {
       entry.version = {.write_index = index,
                        .dependency_index = std::max(index, entry.version.dependency_index),
-                       .deletion_index = index};
+                       .deletion_index = index,
+                       .key_write_index = is_key_write ? index : entry.version.key_write_index};
       if (IsErasable(entry, index)) {
         EraseEntry(link);
         continue;
@@ -139,15 +147,20 @@ RowEntry** RowCache::FindLink(const RowEntry& entry) {
   return link;
 }
 
+size_t RowCache::GetBoundIndex(std::string_view key) const {
+  return ToInteger(GetKeyspace(key)) % write_bounds_.size();
+}
+
 LogIndex& RowCache::GetWriteBound(std::string_view key) {
-  return write_bounds_[ToInteger(GetKeyspace(key)) % write_bounds_.size()];
+  return write_bounds_[GetBoundIndex(key)];
 }
 
 void RowCache::EraseEntry(RowEntry** link) {
   RowEntry* entry = *link;
   *link = entry->next;
-  LogIndex& bound = GetWriteBound(entry->GetKey());
-  bound = std::max(bound, entry->version.write_index);
+  const size_t index = GetBoundIndex(entry->GetKey());
+  write_bounds_[index] = std::max(write_bounds_[index], entry->version.write_index);
+  key_write_bounds_[index] = std::max(key_write_bounds_[index], entry->version.key_write_index);
   size_bytes_ -= GetEntrySize(*entry);
   --entry_count_;
   ::operator delete(entry);

@@ -31,6 +31,8 @@ struct RowVersion {
   LogIndex dependency_index{};
   // No later entry has deleted the key.
   LogIndex deletion_index{};
+  // No later entry has updated the row with kKeyWriteFlag.
+  LogIndex key_write_index{};
   RowPresence presence = RowPresence::kUnknown;
   bool is_write_index_exact = false;
 };
@@ -75,8 +77,8 @@ class RowCache {
   void EvictEntries(LogIndex published_index, size_t capacity_bytes);
   size_t GetBucketCount() const { return buckets_.size(); }
 
-  // Records that the entry at `index` wrote the keys that have `hash` without installing versions.
-  void InvalidateEntries(uint64_t hash, LogIndex index);
+  // Records that the entry at `index` wrote the keys of `compact_lock` without installing versions.
+  void InvalidateEntries(uint64_t compact_lock, LogIndex index);
   // Records that keys without an entry can have been written as late as `index`.
   void RaiseWriteBounds(LogIndex index);
   // If `key` has no entry, it was not written after this index.
@@ -89,6 +91,7 @@ class RowCache {
 
  private:
   size_t GetBucketIndex(uint64_t hash) const { return hash >> 2 & (buckets_.size() - 1); }
+  size_t GetBoundIndex(std::string_view key) const;
   RowEntry** FindLink(const RowEntry& entry);
   void EraseEntry(RowEntry** link);
   void EraseTransientEntries(LogIndex published_index);
@@ -106,6 +109,7 @@ class RowCache {
   std::deque<TransientEntry> transient_entries_;
   // By keyspace: no key without an entry was written after this index.
   std::array<LogIndex, 7> write_bounds_{};
+  decltype(write_bounds_) key_write_bounds_{};  // The same for RowVersion::key_write_index.
 };
 
 }  // namespace tallydb

@@ -4,6 +4,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <array>
+#include <bit>
 #include <memory>
 #include <span>
 
@@ -35,7 +36,7 @@ class RowHolders {
     void CountModes(RowModeSet modes, int change);
 
     absl::flat_hash_map<const LockOwner*, size_t> positions;
-    std::array<uint32_t, 8> mode_counts{};
+    std::array<uint32_t, std::bit_width(kNonKeyWriteFlag)> mode_counts{};
   };
 
   // Returns holders_.size() for an owner that holds nothing.

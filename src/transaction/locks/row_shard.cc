@@ -22,10 +22,7 @@ constexpr std::array<RowModeSet, 6> kConflictingModes = {
     kWriterFlag,
 };
 
-// Only these keys can be locked by several owners of one connection.
-bool IsAdvisoryLock(const RowLock& lock) {
-  return GetKeyspace(lock.entry->GetKey()) == kEngineMetadataKeyspace;
-}
+bool IsAdvisoryLock(const RowLock& lock) { return IsAdvisoryKey(lock.entry->GetKey()); }
 
 RowModeSet GetWaitingModes(const RowLock& lock) {
   RowModeSet modes = 0;
@@ -73,7 +70,7 @@ void PreferLocalWaiter(RowLock& lock) {
 }
 
 void AddHolder(RowLock& lock, const RowLockAttempt& attempt) {
-  const RowModeSet modes = attempt.is_write ? attempt.mode | kWriterFlag : attempt.mode;
+  const RowModeSet modes = attempt.mode | attempt.GetWriteFlags();
   lock.holders.SetModes(*attempt.owner, lock.holders.GetModes(*attempt.owner) | modes);
   const RowModeSet shared_mode = IsAdvisoryLock(lock) ? kShareMode : kIncrementMode;
   if (lock.shared_state && (attempt.conflicting_modes & shared_mode) != 0) {
@@ -176,6 +173,10 @@ bool RowShard::TryGrant(RowLock& lock, const RowLockAttempt& attempt) {
       IsHeldBack(lock, attempt)) {
     return false;
   }
+  if (!attempt.can_wait && IsAdvisoryLock(lock) && (attempt.connection_modes & attempt.mode) == 0 &&
+      (GetWaitingModes(lock) & attempt.conflicting_modes) != 0) {
+    return false;
+  }
   AddHolder(lock, attempt);
   return true;
 }
@@ -250,11 +251,14 @@ bool RowShard::TryDecide(RowLock& lock, ReservationAttempt& attempt) {
   if ((GetOtherModes(lock, *attempt.owner) & GetConflictingRowModes(kIncrementMode)) != 0)
     return false;
   const RowEntry& entry = *lock.entry;
-  attempt.decision = entry.version.presence != RowPresence::kPresent
-                         ? ReservationDecision::kRowChanged
-                         : lock.GetSharedState().reservations.TryReserve(
-                               *attempt.codec, entry.GetValue(), attempt.held, *attempt.request,
-                               *attempt.combined);
+  if (entry.version.presence != RowPresence::kPresent) {
+    attempt.decision = ReservationDecision::kRowChanged;
+  } else if ((lock.holders.GetModes(*attempt.owner) & kUpdateMode) != 0) {
+    attempt.decision = ReservationDecision::kNeedsExclusiveLock;  // For kKeyWriteFlag.
+  } else {
+    attempt.decision = lock.GetSharedState().reservations.TryReserve(
+        *attempt.codec, entry.GetValue(), attempt.held, *attempt.request, *attempt.combined);
+  }
   if (attempt.decision == ReservationDecision::kUndecided) return false;
   if (attempt.decision == ReservationDecision::kGranted)
     SetReservationFlag(lock, *attempt.owner, true);

@@ -56,6 +56,11 @@ struct RowLock {
   std::unique_ptr<SharedState> shared_state;
 };
 
+// Only these keys can be locked by several owners of one connection.
+inline bool IsAdvisoryKey(std::string_view key) {
+  return GetKeyspace(key) == kEngineMetadataKeyspace;
+}
+
 // Returns the strongest RowLockMode of a set that has one.
 inline RowLockMode GetStrongestMode(RowModeSet modes) {
   return static_cast<RowLockMode>(std::bit_width(modes & (kIncrementMode - 1U)) - 1);

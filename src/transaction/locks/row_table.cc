@@ -59,9 +59,9 @@ RowTable::Outcome RowTable::Acquire(RowLockAttempt& attempt) {
   attempt.was_held = attempt.connection_modes != 0;
   for (const LockOwner* owner : attempt.other_owners)
     attempt.connection_modes |= lock.holders.GetModes(*owner);
-  // The bit order of the four SQL modes is their order of strength.
+  // The bit order of the four SQL modes is their order of strength. Advisory modes are independent.
   if ((own_modes & (kIncrementMode - 1U)) >= attempt.mode &&
-      (!attempt.is_write || (own_modes & kWriterFlag) != 0)) {
+      ((IsAdvisoryKey(attempt.key) ? attempt.mode : attempt.GetWriteFlags()) & ~own_modes) == 0) {
     return Outcome::kGranted;
   }
 
@@ -83,6 +83,7 @@ RowTable::Outcome RowTable::Acquire(RowLockAttempt& attempt) {
     shard.AddWaiter(lock, attempt);
     return Outcome::kQueued;
   }
+  attempt.other_modes = shard.GetOtherModes(lock, *attempt.owner);
   shard.DeleteLockIfUnused(lock);
   return outcome;
 }
@@ -188,7 +189,7 @@ void RowTable::UndoLastWriterFlag(LockOwner& owner) {
   const auto [lock, previous_modes] = owner.row_locks.back();
   RowShard& shard = GetShard(lock->hash);
   const ShardGuard guard(shard);
-  shard.ReduceModes(*lock, owner, (lock->holders.GetModes(owner) & ~kWriterFlag) | previous_modes);
+  shard.ReduceModes(*lock, owner, (lock->holders.GetModes(owner) & ~kWriteFlags) | previous_modes);
 }
 
 void RowTable::CommitAndRelease(LockOwner& owner, std::span<const Mutation> mutations,
@@ -204,9 +205,12 @@ void RowTable::CommitAndRelease(LockOwner& owner, std::span<const Mutation> muta
         mutations.begin(), mutations.end(), [&](const Mutation& other) { return other.key < key; });
     if (mutation != mutations.end() && mutation->key == key) {
       const bool is_put = mutation->type == MutationType::kPut;
-      CHECK((lock.holders.GetModes(owner) & kWriteModes) != 0 || owner.compacted_lock_count > 0,
-            "entry {} writes a key that is locked with modes {}", index,
-            lock.holders.GetModes(owner));
+      const RowModeSet modes = lock.holders.GetModes(owner);
+      CHECK((modes & kWriteModes) != 0 || owner.compacted_lock_count > 0,
+            "entry {} writes a key that is locked with modes {}", index, modes);
+      RowVersion& version = lock.entry->version;
+      if (is_put && (modes & kKeyWriteFlag) != 0 && version.presence != RowPresence::kAbsent)
+        version.key_write_index = index;
       shard.InstallVersion(lock, is_put ? std::optional(mutation->value) : std::nullopt, index);
       if (!is_put) PreferWaitersForRow(lock);
     } else {
@@ -238,16 +242,24 @@ std::vector<LockHolderInfo> RowTable::ListBlockers(ConnectionId connection_id, s
   const ShardGuard guard(shard);
   const RowEntry* entry = shard.cache.FindEntry(key, hash);
   std::vector<LockHolderInfo> blockers;
-  const auto add_blocker = [&](const LockOwner& owner, RowModeSet modes) {
-    if ((modes & conflicting_modes) == 0) return;
-    const ConnectionId holder_id = owner.connection_id.load();
-    if (holder_id != connection_id && (holder_id != 0 || includes_prepared))
-      blockers.push_back(owner.GetInfo());
+  const auto add_blocker = [&](const LockOwner& owner) {
+    if (includes_prepared || owner.connection_id.load() != 0) blockers.push_back(owner.GetInfo());
+  };
+  const LockOwner* oldest_holder = nullptr;
+  const auto visit_holder = [&](const LockOwner& owner, RowModeSet modes) {
+    if ((modes & conflicting_modes) == 0 || owner.connection_id.load() == connection_id) return;
+    if (IsAdvisoryKey(key) || (modes & conflicting_modes & kReservationFlag) != 0) {
+      add_blocker(owner);
+    } else if (!oldest_holder ||
+               owner.first_row_lock_time.load() < oldest_holder->first_row_lock_time.load()) {
+      oldest_holder = &owner;
+    }
   };
   if (entry && entry->lock) {
-    for (const auto [owner, modes] : entry->lock->holders.List()) add_blocker(*owner, modes);
+    for (const auto [owner, modes] : entry->lock->holders.List()) visit_holder(*owner, modes);
   }
-  shard.VisitCompactHolders(hash, add_blocker);
+  shard.VisitCompactHolders(hash, visit_holder);
+  if (oldest_holder) add_blocker(*oldest_holder);
   return blockers;
 }
 

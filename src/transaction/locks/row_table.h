@@ -26,6 +26,12 @@ struct RowLockAttempt : boost::intrusive::list_base_hook<> {
   enum class Outcome : uint8_t { kGranted, kQueued, kBlocked, kAbsent, kBlockedOnUnknownRow };
 
   bool IsUpgrade() const { return (connection_modes & conflicting_modes) != 0; }
+  // Returns the flags that the grant adds to `mode`.
+  RowModeSet GetWriteFlags() const {
+    if (!is_write) return 0;
+    const bool has_update_lock = ((connection_modes | mode) & ToModeSet(RowLockMode::kUpdate)) != 0;
+    return kWriterFlag | (has_update_lock ? kKeyWriteFlag : kNonKeyWriteFlag);
+  }
 
   // Inputs.
   LockOwner* owner = nullptr;
@@ -47,6 +53,7 @@ struct RowLockAttempt : boost::intrusive::list_base_hook<> {
   RowModeSet conflicting_modes = 0;
   RowModeSet previous_modes = 0;
   RowModeSet connection_modes = 0;  // Of `owner` and `other_owners`, before the request.
+  RowModeSet other_modes = 0;       // Of the other holders, after kBlocked.
   bool was_held = false;     // The owner already had a lock on the key, so it may have written it.
   bool has_waiters = false;  // Set by FinishWait.
   std::atomic<bool> is_granted = false;
@@ -158,6 +165,8 @@ class RowTable {
   void RestoreCompactLock(LockOwner& owner, uint64_t compact_lock);
   std::vector<ExportedRowLock> ExportLocks(const LockOwner& owner);
 
+  // Returns the holders that a request waits for now. As in PostgreSQL, it waits for the holders of
+  // a row in turn. It waits at once for all reservations, and all holders of an advisory lock.
   std::vector<LockHolderInfo> ListBlockers(ConnectionId connection_id, std::string_view key,
                                            RowModeSet conflicting_modes, bool includes_prepared);
   // Reads every entry of one shard after another. Omits compact locks.

@@ -127,6 +127,25 @@ void TableLocks::WithdrawClaim(LockOwner& owner) {
   RemoveClaims([&](const Claim& claim) { return claim.owner == &owner && !claim.is_granted; });
 }
 
+void TableLocks::AddWaiter(HeldTableLock lock) {
+  const MutexLock guard(mutex_);
+  ++waiter_counts_[{lock.table_id, lock.mode}];
+}
+
+void TableLocks::RemoveWaiter(HeldTableLock lock) {
+  const MutexLock guard(mutex_);
+  const auto count = waiter_counts_.find({lock.table_id, lock.mode});
+  if (--count->second == 0) waiter_counts_.erase(count);
+}
+
+bool TableLocks::HasConflictingWaiter(HeldTableLock lock) const {
+  const MutexLock guard(mutex_);
+  return std::ranges::any_of(waiter_counts_, [&](const auto& count) {
+    const auto [table_id, mode] = count.first;
+    return table_id == lock.table_id && ContainsMode(GetConflictingModes(lock.mode), mode);
+  });
+}
+
 void TableLocks::RestoreLock(LockOwner& owner, HeldTableLock lock) {
   const MutexLock guard(mutex_);
   if (!IsWeakMode(lock.mode)) AddClaim({&owner, lock, true});

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <array>
@@ -42,6 +43,10 @@ class TableLocks {
   bool TryAcquireStrong(LockOwner& owner, HeldTableLock lock, MonotonicTime now,
                         StrongRequest& request);
   void WithdrawClaim(LockOwner& owner);
+  // A request that cannot wait fails if it conflicts with a registered waiter.
+  void AddWaiter(HeldTableLock lock);
+  void RemoveWaiter(HeldTableLock lock);
+  bool HasConflictingWaiter(HeldTableLock lock) const;
   // Grants a lock of a recovered prepared transaction.
   void RestoreLock(LockOwner& owner, HeldTableLock lock);
   // Releases all but the first `retained_count` locks of `owner`.
@@ -75,6 +80,8 @@ class TableLocks {
   std::array<std::atomic<uint32_t>, 256> claim_counts_{};
   alignas(64) mutable Mutex mutex_;
   absl::flat_hash_set<LockOwner*> owners_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_map<std::pair<uint32_t, TableLockMode>, size_t> waiter_counts_
+      ABSL_GUARDED_BY(mutex_);
   std::vector<Claim> claims_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_set<std::shared_ptr<SharedConnection>> blocked_connections_
       ABSL_GUARDED_BY(mutex_);
