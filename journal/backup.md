@@ -63,3 +63,9 @@ listing instead of reading 10 MB a second, and the format needs no finalization.
 
 An idle group proves that it was idle with a record in the archive, after a majority has confirmed its last index. A periodic log entry
 would do the same, but would make every idle node of a fleet sync its log and engine.
+
+## Who creates a repository
+
+A node created its archive once, and remembered that in a file. A replacement node has no such file, so it created a second repository in an
+empty mount point and purged its log. A replicated record would not cover groups of 0.1.0, nor the first nodes of a group. So no node creates one;
+only commands do, and they consult `/etc/fstab`, the only evidence that an empty directory is a mount point.

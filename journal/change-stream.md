@@ -47,3 +47,17 @@ Its chunks precede its catalog rows in the log.
 | The catalog rows in each chunk's unused gid field | Chosen. Each chunk is complete, and 0.1.0 ignores the field. Chunks grow to four times those rows, which bounds the overhead at a quarter |
 
 The property test showed what else a replay needs: an identity for rows without a primary key, renames, and the value of an added column.
+
+## Resuming in the right history
+
+`--from-index 101` on a group that was restored to entry 80 and had reached 150 printed entries of another history. It also printed no `abort`
+for chunks before the index.
+
+| Option | Result |
+|---|---|
+| Pass the checksum of the preceding entry | A node that has purged exactly that entry cannot check it, which is the usual state of an idle group. Not built |
+| Scan the log backward for open chunks | Up to a tenth of the volume, and misses purged chunks. Not built |
+| An `abort` without an id at each new epoch | A new kind of line for existing consumers. Not built |
+| A token with the checksum of the first entry to print, and the open large writes | Chosen. That entry must be retained anyway, and the command checks it without the node |
+
+A bare index cannot be checked, so forked groups refuse it. Their certificate marks them, which needs no stored format.

@@ -85,13 +85,13 @@ class LogArchiver::Worker {
     return fmt::format("{}\n{}\n", options.group_id, options.repository_path);
   }
 
-  // A node creates a repository only once. One that is missing later can be on an unmounted file
-  // system, and a new one below the mount point would split the archive.
+  // A node never creates a repository. A missing one can be on an unmounted file system, and a new
+  // one below the mount point would split the archive.
   Result<Repository> OpenRepository() const {
     ASSIGN_OR_RETURN(const bool has_used_repository, HasUsedRepository());
     ASSIGN_OR_RETURN(Repository repository,
                      Repository::OpenForGroup(options.repository_path, options.group_id,
-                                              /*can_create=*/!has_used_repository));
+                                              /*can_create=*/false));
     if (!has_used_repository) {
       RETURN_IF_ERROR(
           ReplaceFileAtomically(GetPosixFileSystem(), options.marker_path, MakeMarker()));

@@ -6,6 +6,7 @@
 #include <cerrno>
 #include <cstdlib>
 
+#include "backup/mount_check.h"
 #include "base/coding.h"
 #include "base/state_file.h"
 
@@ -85,7 +86,8 @@ Result<BackupDescription> BackupDirectory::ReadDescription() const {
       .end_position = {Epoch{reader.ReadVarint()}, LogIndex{reader.ReadVarint()}},
       .end_time = WallTime(WallTime::duration(reader.ReadBigEndian<int64_t>())),
       .group_format = GroupFormat{LoadBigEndian<uint32_t>(content.data())}};
-  if (description.group_format >= GroupFormat::kVersion2) {
+  description.is_archive_path_known = description.group_format >= GroupFormat::kVersion2;
+  if (description.is_archive_path_known) {
     description.end_checksum = reader.ReadBigEndian<uint64_t>();
     description.separate_archive_path = reader.ReadLengthPrefixed();
   }
@@ -111,11 +113,12 @@ Result<Repository> Repository::OpenForGroup(const std::string& path, const std::
   Result<Repository> repository = OpenExisting(path);
   if (repository.GetStatus().GetCode() == StatusCode::kUndefinedFile) {
     if (!can_create) {
-      return MakeError(StatusCode::kUndefinedFile,
-                       "repository \"{}\" is missing: mount it, or create it again with `tallydb "
-                       "backup --create`",
-                       path);
+      return MakeError(
+          StatusCode::kUndefinedFile,
+          "repository \"{}\" is missing: mount it, or create it with `tallydb repository create`",
+          path);
     }
+    RETURN_IF_ERROR(CheckVolumeIsMounted(path));
     RETURN_IF_ERROR(CreateGroupFile(path, group_id));
     repository = OpenExisting(path);
   }

@@ -34,6 +34,7 @@ struct BackupDescription {
   // These are stored from format version 2 on.
   EntryChecksum end_checksum = kUnknownChecksum;
   std::string separate_archive_path;  // Empty unless the group archives to another repository.
+  bool is_archive_path_known = true;  // False for a backup of release 0.1.0.
 };
 
 // The directory of one backup.

@@ -117,6 +117,21 @@ Status ReplayToIndex(Engine& engine, EntrySources& sources, const BackupDescript
   return MakeOkStatus();
 }
 
+// A backup of release 0.1.0 does not say where its group archived. It was `repository` if the
+// archive there has reached that backup.
+Status CheckArchiveIsIdentified(const Repository& repository, LogIndex archive_end_index) {
+  ASSIGN_OR_RETURN(const auto newest, SelectBackup(repository, std::nullopt));
+  const LogIndex end_index = newest.second.end_position.index;
+  if (newest.second.is_archive_path_known || archive_end_index >= end_index) return MakeOkStatus();
+  return MakeError(
+             StatusCode::kObjectNotInPrerequisiteState,
+             "backup {} is from release 0.1.0, and does not record whether an archive continues it",
+             newest.first.path)
+      .WithHint(fmt::format(
+          "Name the archive with --archive, or restore only the backup with --to-index {}.",
+          end_index));
+}
+
 }  // namespace
 
 Result<Repository> SelectArchive(const Repository& repository, const RestoreOptions& options) {
@@ -155,6 +170,8 @@ Result<RestoreReport> RestoreEngine(const Repository& repository, const RestoreO
   ASSIGN_OR_RETURN(const Repository archive, SelectArchive(repository, options));
   RETURN_IF_ERROR(archive.CheckGroupId(repository.GetGroupId()));
   ASSIGN_OR_RETURN(const LogIndex archive_end_index, FindArchiveEnd(archive, options));
+  if (!options.archive && !options.target_index)
+    RETURN_IF_ERROR(CheckArchiveIsIdentified(repository, archive_end_index));
   std::optional<LogIndex> target_index = options.target_index;
   if (options.target_time) {
     ASSIGN_OR_RETURN(target_index, ResolveTargetTime(repository, archive, *options.target_time));

@@ -16,7 +16,7 @@ constexpr auto kInitialProbeTimeout = std::chrono::milliseconds(250);
 Result<AdminClient> AdminClient::Create(const GroupCredentials& credentials) {
   ASSIGN_OR_RETURN(auto transport, CreateTcpTransport({.credentials = credentials}));
   ASSIGN_OR_RETURN(std::string group_id, tallydb::GetGroupId(credentials));
-  return AdminClient(std::move(transport), std::move(group_id));
+  return AdminClient(std::move(transport), std::move(group_id), credentials);
 }
 
 Result<std::string> AdminClient::CallWhileResponsive(const std::string& peer_address,

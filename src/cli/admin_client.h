@@ -53,17 +53,22 @@ class AdminClient {
                                     Duration timeout) const;
 
   const std::string& GetGroupId() const { return group_id_; }
+  const GroupCredentials& GetCredentials() const { return credentials_; }
   Transport& GetTransport() const { return *transport_; }
 
  private:
-  AdminClient(std::unique_ptr<Transport> transport, std::string group_id)
-      : transport_(std::move(transport)), group_id_(std::move(group_id)) {}
+  AdminClient(std::unique_ptr<Transport> transport, std::string group_id,
+              GroupCredentials credentials)
+      : transport_(std::move(transport)),
+        group_id_(std::move(group_id)),
+        credentials_(std::move(credentials)) {}
 
   Result<std::string> CallWhileResponsive(const std::string& peer_address, std::string_view method,
                                           std::string request, Duration timeout) const;
 
   std::unique_ptr<Transport> transport_;
   std::string group_id_;
+  GroupCredentials credentials_;
 };
 
 // Returns the report with the role "primary" and the highest epoch, or nullptr.

@@ -35,6 +35,17 @@ Status RegisterBackup(const AdminTarget& target, const BackupRequest& request) {
       .GetStatus();
 }
 
+// A new node has not used the archive yet, and release 0.1.0 registered no backups.
+bool HasAnyMemberUsed(const AdminTarget& target, const std::string& peer_address,
+                      const std::string& repository_path) {
+  const Result<NodeReport> report = target.client.GetReport(peer_address, kPrimaryTimeout);
+  return !report.IsOk() || std::ranges::any_of(report->members, [&](const MemberReport& member) {
+    const auto usage = target.client.Call(member.peer_address, kDescribeRepositoryMethod,
+                                          BackupRequest{repository_path}, kStatusTimeout);
+    return usage.IsOk() && usage->was_used;
+  });
+}
+
 Status TakeBackup(const BackupCommandOptions& options) {
   ASSIGN_OR_RETURN(const AdminTarget target, ResolveTarget(options.target));
   std::string peer_address = target.node_address;
@@ -46,10 +57,13 @@ Status TakeBackup(const BackupCommandOptions& options) {
   ASSIGN_OR_RETURN(const RepositoryReport usage,
                    target.client.Call(peer_address, kDescribeRepositoryMethod,
                                       BackupRequest{options.repository_path}, kPrimaryTimeout));
+  const bool can_create =
+      options.creates_repository ||
+      (!usage.was_used && !backup::Repository::OpenExisting(options.repository_path).IsOk() &&
+       !HasAnyMemberUsed(target, peer_address, options.repository_path));
   ASSIGN_OR_RETURN(const auto repository,
-                   backup::Repository::OpenForGroup(
-                       options.repository_path, target.client.GetGroupId(),
-                       /*can_create=*/options.creates_repository || !usage.was_used));
+                   backup::Repository::OpenForGroup(options.repository_path,
+                                                    target.client.GetGroupId(), can_create));
   ASSIGN_OR_RETURN(const std::string separate_archive_path, FindSeparateArchive(repository, usage));
   const backup::BackupOptions backup_options{
       .peer_address = peer_address,

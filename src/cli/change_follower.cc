@@ -5,6 +5,7 @@
 #include "backup/log_service.h"
 #include "base/fiber.h"
 #include "commit/large_write/large_write_rows.h"
+#include "server/change_stream/resume_token.h"
 #include "server/change_stream/snapshot_service.h"
 
 namespace tallydb::cli {
@@ -31,6 +32,7 @@ class ChangeFollower {
                                                : std::vector{target.node_address}) {}
 
   Status Run() {
+    RETURN_IF_ERROR(ResolveStartingPoint());
     const std::chrono::seconds timeout(options_.timeout_seconds);
     for (size_t address_index = 0, refusal_count = 0;;) {
       const std::string& address = addresses_[address_index];
@@ -53,11 +55,29 @@ class ChangeFollower {
   }
 
  private:
+  Status ResolveStartingPoint() {
+    if (!options_.resume_token.empty()) {
+      ASSIGN_OR_RETURN(token_, ParseResumeToken(options_.resume_token));
+      requested_index_ = token_->index;
+    }
+    if (!options_.first_index) return MakeOkStatus();
+    requested_index_ = LogIndex{*options_.first_index};
+    ASSIGN_OR_RETURN(const GroupOrigin origin, GetGroupOrigin(client_.GetCredentials()));
+    if (origin != GroupOrigin::kFork || options_.ignores_history) return MakeOkStatus();
+    return MakeError(
+               StatusCode::kObjectNotInPrerequisiteState,
+               "the group is a result of `restore` or `force-new-group`, so the entries before "
+               "--from-index {} can differ from those that the consumer has",
+               *options_.first_index)
+        .WithHint(
+            "Use --resume. If the consumer has read only this history, add --ignore-history.");
+  }
+
   Status StartStream(const std::string& address) {
     ASSIGN_OR_RETURN(const RemoteSnapshot state,
                      OpenRemoteSnapshot(client_.GetTransport(), address));
     LogIndex first_index = options_.starts_now ? state.applied_index + 1 : state.first_log_index;
-    if (options_.first_index) first_index = LogIndex{*options_.first_index};
+    first_index = requested_index_.value_or(first_index);
     // The snapshot lacks the schema changes in between.
     if (first_index > state.applied_index + 1)
       return WaitForEntry(address, state.applied_index + 1);
@@ -67,9 +87,11 @@ class ChangeFollower {
         return MakeError(StatusCode::kCannotConnectNow, "a large transaction is being logged");
     }
 
-    formatter_.emplace(LogFormat::kJson, /*is_resumed=*/options_.first_index.has_value());
+    formatter_.emplace(LogFormat::kJson, /*is_resumed=*/requested_index_.has_value());
     RETURN_IF_ERROR(formatter_->LoadCatalog(*state.snapshot, first_index));
-    if (!options_.first_index && first_index > LogIndex{1}) {
+    if (token_ && !formatter_->RestoreState(token_->formatter_state))
+      return MakeError(StatusCode::kInvalidParameterValue, "the resume token is malformed");
+    if (!requested_index_ && first_index > LogIndex{1}) {
       const auto batch = backup::ReadRemoteEntries(client_.GetTransport(), address, first_index);
       // If the node has purged that entry meanwhile, the next attempt starts later.
       if (batch.GetStatus().GetCode() == StatusCode::kObjectNotInPrerequisiteState)
@@ -99,11 +121,21 @@ class ChangeFollower {
     std::string lines;
     for (const LogEntry& entry : batch.entries) {
       lines.clear();
+      if (token_ && token_->index == next_index_) {
+        RETURN_IF_ERROR(backup::CheckSameHistory(next_index_, token_->entry_checksum,
+                                                 entry.GetChecksum(),
+                                                 "the resume token and the group"));
+      }
+      const ResumeToken token{next_index_, entry.GetChecksum(), formatter_->EncodeState()};
       ASSIGN_OR_RETURN(const bool is_complete, formatter_->AppendEntry(entry, lines));
       if (!is_complete) {
         return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                          "rows of the large transaction at index {} were purged", next_index_)
             .WithHint("Start with --from-now.");
+      }
+      if (!lines.empty()) {
+        lines.insert(lines.find('\n') - 1,
+                     fmt::format(R"(,"resume_token":"{}")", FormatResumeToken(token)));
       }
       RETURN_IF_ERROR(write_output_(lines));
       last_checksum_ = entry.GetChecksum();
@@ -125,6 +157,16 @@ class ChangeFollower {
       return MakeError(StatusCode::kCannotConnectNow,
                        "node {} has not applied the committed entry {}", address, index);
     }
+    const LogIndex consumed_index = last_checksum_ != backup::kUnknownChecksum ? next_index_ - 1
+                                    : token_                                   ? token_->index
+                                                                               : LogIndex{};
+    if (LogIndex{read_index.index} < consumed_index) {
+      return MakeError(
+          StatusCode::kDataCorrupted,
+          "the consumer and the group have different histories: the consumer has entry {}, "
+          "but the log ends at {}",
+          consumed_index, read_index.index);
+    }
     progress_time_ = GetSystemMonotonicTime();
     return MakeOkStatus();
   }
@@ -133,6 +175,8 @@ class ChangeFollower {
   const FollowOptions& options_;
   const OutputWriter write_output_;
   const std::vector<std::string> addresses_;
+  std::optional<ResumeToken> token_;
+  std::optional<LogIndex> requested_index_;
   std::optional<LogFormatter> formatter_;
   LogIndex next_index_{};  // Zero until the stream has started.
   backup::EntryChecksum last_checksum_ = backup::kUnknownChecksum;

@@ -8,9 +8,11 @@
 namespace tallydb::cli {
 
 struct FollowOptions {
-  // Without either, the stream starts at the first retained entry.
+  // Without any of these three, the stream starts at the first retained entry.
   std::optional<uint64_t> first_index;
   bool starts_now = false;
+  std::string resume_token;
+  bool ignores_history = false;  // Accepts `first_index` in a forked group.
   int timeout_seconds = 60;
 };
 

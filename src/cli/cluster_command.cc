@@ -10,6 +10,7 @@
 #include "cli/cluster_directory.h"
 #include "cli/command.h"
 #include "cli/local_nodes.h"
+#include "cli/repository_creation.h"
 #include "cli/status_output.h"
 #include "server/node_directory.h"
 
@@ -48,6 +49,22 @@ Status FoundCluster(const std::string& directory, const ClusterConfig& config) {
   return FoundLocalNodes(group, BootstrapMode::kAllNodesAtOnce);
 }
 
+std::string GetArchiveSetting(const ClusterConfig& config) {
+  const auto setting = config.settings.find("log_archive_directory");
+  return setting == config.settings.end() ? "" : setting->second;
+}
+
+Status CreateClusterArchives(const GroupSpec& group, const std::string& archive_path) {
+  for (const NodeSpec& node : group.nodes) {
+    ASSIGN_OR_RETURN(const bool exists, HasNodeConfig(node.data_directory));
+    if (!exists) continue;
+    RETURN_IF_ERROR(
+        UpdateNodeConfig(node.data_directory, {{"log_archive_directory", archive_path}}));
+    RETURN_IF_ERROR(CreateNodeArchive(node.data_directory));
+  }
+  return MakeOkStatus();
+}
+
 // Returns the stored configuration with the changes of `options`, after founding the group if there
 // is none.
 Result<ClusterConfig> PrepareCluster(const ClusterOptions& options, const SettingTexts& settings) {
@@ -67,6 +84,10 @@ Result<ClusterConfig> PrepareCluster(const ClusterOptions& options, const Settin
         options.directory, stored->node_count, stored->base_port);
   } else if (config.node_count == stored->node_count && config.settings == stored->settings) {
     return config;
+  }
+  if (GetArchiveSetting(config) != (stored.IsOk() ? GetArchiveSetting(*stored) : "")) {
+    RETURN_IF_ERROR(CreateClusterArchives(MakeClusterSpec(options.directory, config),
+                                          GetArchiveSetting(config)));
   }
   RETURN_IF_ERROR(WriteGroupEnvironment(MakeClusterSpec(options.directory, config),
                                         JoinPath(options.directory, kClientEnvironmentFileName)));

@@ -6,6 +6,7 @@
 #include "cli/admin_target.h"
 #include "cli/command.h"
 #include "cli/ownership.h"
+#include "cli/repository_creation.h"
 #include "replication/membership/quorum.h"
 #include "server/forced_group.h"
 #include "server/node_directory.h"
@@ -60,15 +61,13 @@ Result<std::string> ChooseArchivePath(const ForceOptions& options, const std::st
 }
 
 Status FoundForcedGroup(const ForceOptions& options) {
-  ASSIGN_OR_RETURN(const GroupCredentials credentials, GenerateGroupCredentials());
+  ASSIGN_OR_RETURN(const GroupCredentials credentials,
+                   GenerateGroupCredentials(GroupOrigin::kFork));
   ASSIGN_OR_RETURN(const std::string group_id, GetGroupId(credentials));
   ASSIGN_OR_RETURN(const std::string archive_path, ChooseArchivePath(options, group_id));
   SettingTexts settings = {{"is_voter", "true"}};
   if (!archive_path.empty()) {
-    RETURN_IF_ERROR(RunPreservingOwner(archive_path, [&]() -> Status {
-      return backup::Repository::OpenForGroup(archive_path, group_id, /*can_create=*/true)
-          .GetStatus();
-    }));
+    RETURN_IF_ERROR(CreateRepository(archive_path, group_id));
     settings["log_archive_directory"] = archive_path;
   }
   RETURN_IF_ERROR(ForceNewGroup(options.data_directory, credentials, settings));

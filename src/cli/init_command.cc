@@ -6,6 +6,7 @@
 #include "cli/command.h"
 #include "cli/group_spec.h"
 #include "cli/ownership.h"
+#include "cli/repository_creation.h"
 #include "server/node_directory.h"
 
 namespace tallydb::cli {
@@ -51,6 +52,7 @@ Status FoundNewGroup(const InitOptions& options, SettingTexts settings) {
     bootstrap.membership.members = {self};
   }
   RETURN_IF_ERROR(CreateNodeDirectory(options.data_directory, settings, credentials, bootstrap));
+  RETURN_IF_ERROR(CreateNodeArchive(options.data_directory));
   const std::string environment_path = JoinPath(options.data_directory, kClientEnvironmentFileName);
   RETURN_IF_ERROR(WriteClientEnvironment(environment_path, {self.sql_address}, password));
   fmt::print(

@@ -120,9 +120,19 @@ void RegisterLogCommand(CLI::App& app) {
   CLI::Option* follow =
       dump.add_flag("--follow", options.follows,
                     "Stream committed transactions from a running node, as JSON lines");
-  dump.add_flag("--from-now", options.starts_now, "Start with the open prepares and the next entry")
+  CLI::Option* from_now = dump.add_flag("--from-now", options.starts_now,
+                                        "Start with the open prepares and the next entry")
+                              ->needs(follow)
+                              ->excludes(first_index);
+  dump.add_option("--resume", options.resume_token,
+                  "Start with the line that had this resume_token")
+      ->type_name("TOKEN")
       ->needs(follow)
-      ->excludes(first_index);
+      ->excludes(first_index)
+      ->excludes(from_now);
+  dump.add_flag("--ignore-history", options.ignores_history,
+                "Accept --from-index in a restored or forced group")
+      ->needs(first_index);
   AddTimeoutOption(dump, options.timeout_seconds);
   AddJsonFlag(dump, options.prints_json);
 }

@@ -1,5 +1,7 @@
 #include "backup/repository_maintenance.h"
+#include "cli/admin_target.h"
 #include "cli/command.h"
+#include "cli/repository_creation.h"
 #include "cli/repository_options.h"
 #include "server/admin_protocol.h"
 
@@ -11,6 +13,19 @@ struct RepositoryCommandOptions {
   size_t kept_backup_count = 0;
   bool prints_json = false;
 };
+
+struct RepositoryCreationOptions {
+  TargetOptions target;
+  std::string repository_path;
+};
+
+Status RunRepositoryCreate(const RepositoryCreationOptions& options) {
+  ASSIGN_OR_RETURN(const AdminTarget target, ResolveTarget(options.target));
+  RETURN_IF_ERROR(CreateRepository(options.repository_path, target.client.GetGroupId()));
+  fmt::print("{} is a repository of group {}.\n", options.repository_path,
+             target.client.GetGroupId());
+  return MakeOkStatus();
+}
 
 // Returns the repository of the backups and that of the archive.
 Result<std::pair<backup::Repository, backup::Repository>> OpenRepositories(
@@ -71,6 +86,11 @@ RepositoryCommandOptions& BindRepositoryCommand(CLI::App& command,
 void RegisterRepositoryCommand(CLI::App& app) {
   CLI::App& repository = *app.add_subcommand("repository", "Maintain a backup repository");
   repository.require_subcommand(1);
+  CLI::App& create = *repository.add_subcommand("create", "Create an empty repository of a group");
+  RepositoryCreationOptions& creation = BindCommand(create, RunRepositoryCreate);
+  AddTargetOptions(create, creation.target);
+  AddPathOption(create, "--repository", creation.repository_path, "A directory on a mounted volume")
+      ->required();
   BindRepositoryCommand(*repository.add_subcommand("verify", "Read every backup and the archive"),
                         RunRepositoryVerify);
   CLI::App& expire = *repository.add_subcommand("expire", "Delete old backups and their archive");

@@ -4,6 +4,7 @@
 #include "cli/command.h"
 #include "cli/group_spec.h"
 #include "cli/ownership.h"
+#include "cli/repository_creation.h"
 #include "cli/repository_options.h"
 #include "commit/storage/data_directory.h"
 #include "server/admin_protocol.h"
@@ -48,10 +49,12 @@ Result<backup::RestoreReport> RestoreNode(const RestoreCommandOptions& options) 
   std::move(remove_engine).Cancel();
 
   // New credentials and a membership of one node: the old group refuses the copy and vice versa.
-  ASSIGN_OR_RETURN(const GroupCredentials credentials, GenerateGroupCredentials());
+  ASSIGN_OR_RETURN(const GroupCredentials credentials,
+                   GenerateGroupCredentials(GroupOrigin::kFork));
   const Member self{GenerateNodeId(), settings.at("peer_address"), settings.at("sql_address")};
   RETURN_IF_ERROR(directory.Initialize(*engine_factory, self.id, {{self}}, report.position));
   RETURN_IF_ERROR(WriteNodeFiles(options.data_directory, settings, credentials));
+  RETURN_IF_ERROR(CreateNodeArchive(options.data_directory));
   return report;
 }
 

@@ -10,7 +10,7 @@ from support.http_endpoints import fetch_metrics
 from support.replica_group import query_value
 from support.repository import (commit_event, create_backup, create_restore_target, get_restore_error,
                                 list_archive_files, list_events, purge_log_beyond, restore_and_connect,
-                                wait_until_archived)
+                                wait_until_archived, write_log_segments)
 from support.waiting import wait_until
 
 SERVICE_USER_ID = 54321
@@ -93,6 +93,30 @@ def test_backup_does_not_replace_an_unmounted_repository(group, repository):
     create_backup(group.nodes[1], repository, "--create")
 
 
+def test_new_node_keeps_its_log_while_the_archive_is_unmounted(start_archiving_group, repository):
+    group = start_archiving_group(3, engine_sync_interval_ms=20)
+    wait_until_archived(repository, commit_events(group, [0]))
+    new_node = group.get_replicas()[0]
+    new_node.kill()
+    shutil.rmtree(new_node.data_directory)
+    log_path = new_node.data_directory.with_suffix(".log")
+    log_path.unlink()
+    unmounted_path = repository.rename(repository.with_suffix(".unmounted"))
+    repository.mkdir()
+    group.start()
+    group.wait_for_replicas()
+    index = commit_events(group, [1])
+    with group.connect() as connection:
+        write_log_segments(connection)
+
+    wait_until(lambda: "mount it" in log_path.read_text(), "the new node reports the missing repository")
+    assert "mount it" in get_backup_error(new_node, repository)
+    assert not list(repository.iterdir())
+    assert group.get_node_status(new_node)["first_log_index"] <= index
+    unmounted_path.rename(repository)
+    purge_log_beyond(group, index, new_node)
+
+
 def test_restore_uses_a_separate_archive_or_names_it(start_archiving_group, repository):
     group = start_archiving_group()
     backup_repository = repository.with_name("backups")
@@ -123,6 +147,7 @@ def test_backup_into_a_former_archive_records_the_new_one_while_that_is_unavaila
     create_backup(group.nodes[0], repository)
     volume.unlink()
     volume.mkdir()
+    run_tallydb("repository", "create", "--dir", group.directory, "--repository", volume / "archive")
     commit_events(group, [1])
     group.stop()
 

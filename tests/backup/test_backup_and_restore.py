@@ -129,6 +129,7 @@ def test_log_is_not_purged_while_the_archive_is_unavailable(start_archiving_grou
         assert b"\ntallydb_log_archived_index 0\n" in response.read()
 
     repository.unlink()
+    run_tallydb("repository", "create", "--dir", group.directory, "--repository", repository)
     wait_until(lambda: group.get_node_status(group.nodes[0])["first_log_index"] > 1, "the log is purged")
     assert list_archive_files(repository)[0][0] == 1
 

@@ -80,3 +80,15 @@ def test_restores_stored_backup_and_archive(stored_directory, node):
     with node.start() as connection:
         check_content(connection)
     node.stop_and_verify()
+
+
+def test_stored_backup_with_a_separate_archive_needs_its_path(stored_directory, node):
+    repository, archive = stored_directory / "repository", stored_directory / "archive"
+    shutil.copytree(repository, archive, ignore=shutil.ignore_patterns("backups"))
+    shutil.rmtree(repository / "archive")
+
+    result = node.create("restore", "--repository", repository, check=False)
+    assert (result.returncode, "--archive" in result.stderr) == (1, True)
+    node.create("restore", "--repository", repository, "--archive", archive)
+    with node.start() as connection:
+        check_content(connection)

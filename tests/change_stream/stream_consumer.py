@@ -60,9 +60,11 @@ class StreamConsumer:
         self.process.wait()
         self._reader.join()
 
-    def resume(self):
+    def resume(self, uses_token=True):
+        """Restarts the stream at the first line that is not applied."""
         self.stop()
-        self.start("--from-index", self.applied_index + 1)
+        self.start(*(["--resume", self.lines[0]["resume_token"]] if uses_token
+                     else ["--from-index", self.applied_index + 1]))
 
     def apply_until(self, index):
         """Applies the entries up to `index`. A later entry must follow."""

@@ -13,7 +13,8 @@ import pytest
 from stream_consumer import StreamConsumer
 from support.commands import run_tallydb
 from support.replica_group import query_value
-from support.repository import commit_event, purge_log_beyond, write_log_segments
+from support.repository import (commit_event, create_backup, create_restore_target, purge_log_beyond,
+                                write_log_segments)
 from support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 
 TABLE_NAMES = ["a", "b", "c"]
@@ -91,7 +92,7 @@ def test_replay_from_any_index_equals_the_tables(start_group, seed):
                 index = commit_marker(connection)
                 consumer.apply_until(generator.randint(consumer.applied_index, index))
                 if generator.random() < 0.7:
-                    consumer.resume()
+                    consumer.resume(uses_token=step % 4 != 0)
                 consumer.apply_until(index)
                 for name in TABLE_NAMES:
                     is_equal = (sorted(map(json.dumps, consumer.tables[name].list_rows()))
@@ -131,8 +132,17 @@ def test_chunks_that_a_crash_interrupts_are_aborted(start_group):
         writer.join()
         group.start()
         with group.connect() as connection:
-            consumer.apply_until(commit_marker(connection))
+            index = commit_marker(connection)
+        wait_until(lambda: consumer.lines[-1]["index"] > index, "the marker is printed")
+        lines = list(consumer.lines)
+        consumer.apply_until(index)
         assert (list(consumer.chunk_rows), list(consumer.tables)) == ([], [])
+
+        lines = list(itertools.dropwhile(lambda line: line["type"] != "abort", lines))
+        consumer.stop()
+        consumer.start("--resume", lines[0]["resume_token"])
+        wait_until(lambda: len(consumer.lines) >= len(lines), "the stream resumes after every chunk")
+        assert consumer.lines == lines
 
 
 @pytest.mark.long
@@ -180,3 +190,52 @@ def test_stream_refuses_another_history(start_group, tmp_path):
 
         assert consumer.process.wait(DEFAULT_TIMEOUT_SECONDS) == 1
         assert len(consumer.lines) == 1
+    token = consumer.lines[0]["resume_token"]
+    assert "different histories" in get_stream_error(data_directory, "--resume", token)
+
+
+def get_stream_error(data_directory, *arguments):
+    result = run_tallydb("log", "dump", "--follow", "--data-dir", data_directory, *arguments, check=False)
+    assert (result.returncode, result.stdout) == (1, "")
+    return result.stderr
+
+
+def test_restored_group_refuses_a_consumer_of_the_lost_entries(start_group, repository):
+    group = start_group(1)
+    create_backup(group.nodes[0], repository)
+    with group.connect() as connection, StreamConsumer("--dir", group.directory) as consumer:
+        consumer.start()
+        for number in range(5):
+            commit_event(connection, number)
+        consumer.apply_until(commit_marker(connection))
+    index, token = consumer.lines[0]["index"], consumer.lines[0]["resume_token"]
+
+    with create_restore_target(group, repository) as node:
+        node.create("restore", "--repository", repository)
+        with node.start() as connection:
+            assert "the log ends at" in get_stream_error(node.data_directory, "--resume", token)
+            for number in range(10):
+                commit_event(connection, number)
+        assert "different histories" in get_stream_error(node.data_directory, "--resume", token)
+        assert "--resume" in get_stream_error(node.data_directory, "--from-index", index)
+        assert "resume token" in get_stream_error(node.data_directory, "--resume", token[:-4])
+        with StreamConsumer("--data-dir", node.data_directory) as new_consumer:
+            new_consumer.start("--from-index", index, "--ignore-history")
+            assert wait_until(lambda: new_consumer.lines, "the stream starts")[0]["index"] >= index
+
+
+def test_forced_group_continues_a_stream_whose_entries_it_has(start_group):
+    group = start_group(1)
+    node = group.nodes[0]
+    with StreamConsumer("--data-dir", node.data_directory) as consumer:
+        consumer.start()
+        with group.connect() as connection:
+            consumer.apply_until(commit_event(connection, 0) - 1)
+        group.stop()
+        run_tallydb("force-new-group", "--data-dir", node.data_directory, "--confirm")
+        with node.run_alone(), group.wait_for_primary().connect() as connection:
+            assert "--resume" in get_stream_error(node.data_directory, "--from-index", consumer.applied_index)
+            consumer.resume()
+            commit_event(connection, 1)
+            consumer.apply_until(commit_marker(connection))
+        assert consumer.tables["events"].list_rows() == [{"number": "0"}, {"number": "1"}]

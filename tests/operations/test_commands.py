@@ -9,6 +9,7 @@ import signal
 import subprocess
 import time
 from pathlib import Path
+from unittest import mock
 
 import psycopg
 import pytest
@@ -173,8 +174,8 @@ def test_log_dump_uses_the_schema_of_each_entry(single_node_group):
             if row["operation"] == "put" and row["table"] != "pg_catalog"] == expected_rows
     assert "keyspace_" not in dump
     with follow_changes(single_node_group, first_index) as follower:
-        for line in dump.splitlines(keepends=True):
-            assert follower.stdout.readline().decode() == line
+        for line in dump.splitlines():
+            assert json.loads(follower.stdout.readline()) == {**json.loads(line), "resume_token": mock.ANY}
 
 
 def test_follow_continues_through_failover(group):

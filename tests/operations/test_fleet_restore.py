@@ -55,6 +55,8 @@ class Fleet:
         for machine in self.machines:
             self.run("start", "--create", "--machine", machine)
         for name in GROUP_NAMES:
+            run_tallydb("repository", "create", "--data-dir", self.directory / "data" / f"{name}@a",
+                        "--repository", self.directory / name)
             self.execute(name, "CREATE TABLE IF NOT EXISTS accounts (id text PRIMARY KEY, balance int)")
 
     def stop(self):

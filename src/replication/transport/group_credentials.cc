@@ -17,6 +17,9 @@ using BioPointer = std::unique_ptr<BIO, decltype(&BIO_free)>;
 using CertificatePointer = std::unique_ptr<X509, decltype(&X509_free)>;
 using KeyPointer = std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)>;
 
+constexpr const char* kGroupCommonName = "TallyDB replica group";
+constexpr const char* kForkCommonName = "TallyDB forked replica group";
+
 struct ParsedCredentials {
   KeyPointer key{nullptr, EVP_PKEY_free};
   CertificatePointer certificate{nullptr, X509_free};
@@ -43,11 +46,21 @@ Result<ParsedCredentials> ParseCredentials(const GroupCredentials& credentials) 
 
 }  // namespace
 
-Result<GroupCredentials> GenerateGroupCredentials() {
-  ASSIGN_OR_RETURN(
-      const SelfSignedCertificate generated,
-      GenerateSelfSignedCertificate("TallyDB replica group", /*alternative_names=*/""));
+Result<GroupCredentials> GenerateGroupCredentials(GroupOrigin origin) {
+  ASSIGN_OR_RETURN(const SelfSignedCertificate generated,
+                   GenerateSelfSignedCertificate(
+                       origin == GroupOrigin::kFork ? kForkCommonName : kGroupCommonName,
+                       /*alternative_names=*/""));
   return GroupCredentials{generated.key_pem + generated.certificate_pem};
+}
+
+Result<GroupOrigin> GetGroupOrigin(const GroupCredentials& credentials) {
+  ASSIGN_OR_RETURN(const ParsedCredentials parsed, ParseCredentials(credentials));
+  std::array<char, 65> name{};
+  X509_NAME_get_text_by_NID(X509_get_issuer_name(parsed.certificate.get()), NID_commonName,
+                            name.data(), name.size());
+  return std::string_view(name.data()) == kForkCommonName ? GroupOrigin::kFork
+                                                          : GroupOrigin::kEmpty;
 }
 
 Result<std::string> GetGroupId(const GroupCredentials& credentials) {

@@ -13,7 +13,13 @@ struct GroupCredentials {
   std::string pem_text;
 };
 
-Result<GroupCredentials> GenerateGroupCredentials();
+enum class GroupOrigin : uint8_t {
+  kEmpty,
+  kFork,  // The log continues a prefix of another group's log, and reuses its later indexes.
+};
+
+Result<GroupCredentials> GenerateGroupCredentials(GroupOrigin origin = GroupOrigin::kEmpty);
+Result<GroupOrigin> GetGroupOrigin(const GroupCredentials& credentials);
 
 // Returns a public fingerprint of the group (16 hexadecimal digits), or kConfigFileError if
 // `credentials` is malformed.

@@ -17,6 +17,43 @@ bool IsInternalRecord(const GroupRecord& record) {
 
 }  // namespace
 
+Status LogFormatter::LoadCatalog(const EngineSnapshot& snapshot, LogIndex first_index) {
+  if (is_resumed_) {
+    ASSIGN_OR_RETURN(const std::vector<LargeWriteSummary> summaries, ListLargeWrites(snapshot));
+    for (const LargeWriteSummary& summary : summaries) {
+      if (summary.state < LargeWriteState::kPrepared && summary.id.index < first_index)
+        large_writes_.try_emplace(summary.id);
+    }
+  }
+  return records_.LoadCatalog(snapshot, first_index);
+}
+
+std::string LogFormatter::EncodeState() const {
+  std::string state;
+  AppendVarint(state, is_resumed_ ? 1 : 0);
+  for (const auto& [id, write] : large_writes_) {
+    AppendVarint(state, ToInteger(id.epoch));
+    AppendVarint(state, ToInteger(id.index));
+    AppendVarint(state, write.chunk_count);
+    AppendVarint(state, write.has_first_chunk ? 1 : 0);
+    AppendVarint(state, write.is_prepared ? 1 : 0);
+  }
+  return state;
+}
+
+bool LogFormatter::RestoreState(std::string_view state) {
+  ByteReader reader(state);
+  is_resumed_ = reader.ReadVarint() != 0;
+  large_writes_.clear();
+  while (!reader.IsAtEnd() && !reader.HasFailed()) {
+    const LargeWriteId id{Epoch{reader.ReadVarint()}, LogIndex{reader.ReadVarint()}};
+    large_writes_[id] = {.chunk_count = static_cast<uint32_t>(reader.ReadVarint()),
+                         .has_first_chunk = reader.ReadVarint() != 0,
+                         .is_prepared = reader.ReadVarint() != 0};
+  }
+  return !reader.HasFailed();
+}
+
 Status LogFormatter::WriteOpenTransactions(const EngineSnapshot& snapshot,
                                            const OpenTransactionFilter& filter,
                                            OutputWriter write_output) {

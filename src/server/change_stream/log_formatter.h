@@ -28,9 +28,13 @@ class LogFormatter {
   // The reader of a stream that `is_resumed` has the chunks before its first entry.
   LogFormatter(LogFormat format, bool is_resumed) : format_(format), is_resumed_(is_resumed) {}
 
-  Status LoadCatalog(const EngineSnapshot& snapshot, LogIndex first_index) {
-    return records_.LoadCatalog(snapshot, first_index);
-  }
+  // Reads the table definitions at `first_index`. A resumed stream also learns of the large writes
+  // that are still being logged.
+  Status LoadCatalog(const EngineSnapshot& snapshot, LogIndex first_index);
+  // The state of the large writes of which the reader has lines.
+  std::string EncodeState() const;
+  // Continues the stream that had this result of EncodeState. Returns false if it is malformed.
+  bool RestoreState(std::string_view state);
   // Renders the selected prepares of `snapshot`, and the selected chunks of all its prepares.
   // AppendEntry does not repeat them.
   Status WriteOpenTransactions(const EngineSnapshot& snapshot, const OpenTransactionFilter& filter,
@@ -49,7 +53,7 @@ class LogFormatter {
   Status AbortInterruptedWrites(const LogEntry& entry, std::string& output);
 
   const LogFormat format_;
-  const bool is_resumed_;
+  bool is_resumed_;
   RecordFormatter records_{format_};
   std::map<LargeWriteId, LargeWrite> large_writes_;  // The open ones.
   std::set<std::string> rendered_gids_;              // By WriteOpenTransactions, and undecided.

@@ -1,0 +1,30 @@
+#include "backup/mount_check.h"
+
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "base/testing/temporary_directory.h"
+
+namespace tallydb::backup {
+namespace {
+
+TEST(MountCheckTest, RefusesOnlyPathsBelowAnUnmountedVolume) {
+  const TemporaryDirectory directory;
+  const std::string configured_path = directory.GetPath() + "/fstab";
+  const std::string mounted_path = directory.GetPath() + "/mounts";
+  std::ofstream(configured_path) << "# Comment\nnas:/a /backup/ nfs defaults 0 0\n"
+                                    "nas:/b /archive nfs defaults 0 0\n/dev/sdb none swap sw 0 0\n";
+  std::ofstream(mounted_path) << "nas:/b /archive nfs rw 0 0\n";
+  const auto is_accepted = [&](const std::string& path) {
+    return CheckVolumeIsMounted(path, configured_path, mounted_path).IsOk();
+  };
+
+  EXPECT_FALSE(is_accepted("/backup"));
+  EXPECT_FALSE(is_accepted("/backup/wallets"));
+  EXPECT_TRUE(is_accepted("/backup2/wallets"));
+  EXPECT_TRUE(is_accepted("/archive/wallets"));
+}
+
+}  // namespace
+}  // namespace tallydb::backup

@@ -1,0 +1,31 @@
+#include "cli/repository_creation.h"
+
+#include "backup/repository.h"
+#include "cli/ownership.h"
+#include "server/node_directory.h"
+
+namespace tallydb::cli {
+
+Status CreateRepository(const std::string& path, const std::string& group_id) {
+  return RunPreservingOwner(path, [&]() -> Status {
+    return backup::Repository::OpenForGroup(path, group_id, /*can_create=*/true).GetStatus();
+  });
+}
+
+Status CreateNodeArchive(const std::string& data_directory) {
+  ASSIGN_OR_RETURN(const NodeConfig config, LoadNodeConfig(data_directory));
+  if (config.log_archive_directory.empty()) return MakeOkStatus();
+  ASSIGN_OR_RETURN(const GroupCredentials credentials,
+                   LoadGroupCredentials(JoinPath(data_directory, kCredentialsFileName)));
+  ASSIGN_OR_RETURN(const std::string group_id, GetGroupId(credentials));
+  // The node is complete, and keeps its log until the repository exists.
+  if (const Status status =
+          CreateRepository(JoinPath(data_directory, config.log_archive_directory), group_id);
+      !status.IsOk()) {
+    fmt::print(stderr, "The log is not archived until `tallydb repository create` succeeds: {}\n",
+               status.GetMessage());
+  }
+  return MakeOkStatus();
+}
+
+}  // namespace tallydb::cli

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "base/status.h"
+
+namespace tallydb {
+
+// All that a change stream needs to print an entry again and to continue after it.
+struct ResumeToken {
+  LogIndex index{};
+  uint64_t entry_checksum = 0;
+  std::string formatter_state;  // LogFormatter::EncodeState before that entry.
+};
+
+// The result needs no quoting in JSON or in a shell.
+std::string FormatResumeToken(const ResumeToken& token);
+Result<ResumeToken> ParseResumeToken(const std::string& text);
+
+}  // namespace tallydb
