@@ -282,7 +282,9 @@ Result<Expression*> AnalyzeIndirection(Scope& scope, const PgQuery__AIndirection
 Result<Expression*> AnalyzeCollation(Scope& scope, const PgQuery__CollateClause& node) {
   ASSIGN_OR_RETURN(const std::string_view name,
                    GetBuiltinName(scope, PARSE_LIST(node, collname), StatusCode::kUndefinedObject));
-  if (name != "default" && name != "C" && name != "POSIX" && name != "ucs_basic") {
+  // Release 0.1.0 stored expressions with other names of the same collation.
+  if (name != "default" && name != "C" &&
+      !scope.builder.GetCatalog().GetSearchPath().accepts_object_ids) {
     return MakeUnsupportedError(fmt::format("collation \"{}\"", name));
   }
   ASSIGN_OR_RETURN(Expression* const value, AnalyzeExpression(scope, *node.arg));

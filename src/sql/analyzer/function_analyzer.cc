@@ -115,8 +115,10 @@ Status AnalyzeAggregateOrder(Scope& scope, const PgQuery__FuncCall& node, Aggreg
     ASSIGN_OR_RETURN(Expression* const value, AnalyzeExpression(scope, *item->sort_by->node));
     ASSIGN_OR_RETURN(call.order.emplace_back(), MakeSortKey(scope.builder, value, *item->sort_by));
     const auto is_sorted_argument = [&](Expression* argument) {
-      return AreExpressionsEqual(*StripOrderPreservingCasts(argument),
-                                 *StripOrderPreservingCasts(value));
+      while (StripOrderPreservingCasts(argument) != argument &&
+             argument->cast_context == CastContext::kImplicit)
+        argument = argument->arguments[0];
+      return AreExpressionsEqual(*argument, *value);
     };
     const auto argument = std::ranges::find_if(call.arguments, is_sorted_argument);
     if (argument != call.arguments.end()) {

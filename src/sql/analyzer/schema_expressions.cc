@@ -192,7 +192,11 @@ Result<ViewProperties> AnalyzeViewQuery(const ParseNode& query, const SchemaCont
       return MakeError(StatusCode::kInvalidTableDefinition, "column \"{}\" has pseudo-type {}",
                        column.name, FormatType(column.type));
     }
-    view.columns.push_back({column.name, column.type});
+    const SlotDescription& slot =
+        statement.slots[statement.root->output_slots.begin + view.columns.size()];
+    view.columns.push_back({.name = column.name,
+                            .type = column.type,
+                            .has_c_collation = HasOnlyAsciiLetters(slot.collation)});
   }
   for (const auto& [table, slots] : view.bindings.sources) {
     auto source = std::ranges::find(view.sources, table->id, &ViewSource::table_id);

@@ -41,12 +41,13 @@ DEFINE_STORED_FIELDS(AccessControl, owner_id, grants)
 DEFINE_STORED_FIELDS(Column, name, type, is_not_null, is_dropped, default_expression, identity,
                      missing_value_row, comment, has_c_collation, is_generated)
 DEFINE_STORED_FIELDS(IndexColumn, column_index, is_descending, is_nulls_first, expression,
-                     expression_type)
+                     expression_type, operator_class)
 DEFINE_STORED_FIELDS(Index, id, name, keyspace, columns, is_unique, constraint_id, predicate,
                      is_valid, included_column_indexes, comment, storage_parameters,
                      constraint_comment, has_equal_nulls, inherited_id, is_delete_only,
                      has_version2_entries)
-DEFINE_STORED_FIELDS(CheckConstraint, id, name, expression, is_validated, comment, inherited_id)
+DEFINE_STORED_FIELDS(CheckConstraint, id, name, expression, is_validated, comment, inherited_id,
+                     is_inheritable)
 DEFINE_STORED_FIELDS(ForeignKey, id, name, column_indexes, parent_column_indexes, parent_table_id,
                      parent_index_id, inherited_id, on_update, on_delete, comment, is_validated,
                      is_deferrable, is_initially_deferred)

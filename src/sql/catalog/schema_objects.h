@@ -88,7 +88,8 @@ struct IndexColumn {
   bool is_descending = false;
   bool is_nulls_first = false;
   std::string expression;
-  Type expression_type;  // Has no descriptor.
+  Type expression_type;        // Has no descriptor.
+  std::string operator_class;  // Empty for the default one.
 
   bool IsExpression() const { return column_index < 0; }
 };
@@ -134,6 +135,7 @@ struct CheckConstraint {
   bool is_validated = true;  // False after NOT VALID. Writes are checked in both cases.
   std::string comment;
   ObjectId inherited_id = kNoObjectId;  // In a partition: the constraint of the partitioned table.
+  bool is_inheritable = true;           // False after NO INHERIT.
 };
 
 // The values are those of pg_constraint.confdeltype.

@@ -92,7 +92,9 @@ Status ValidateAndPutDomain(SchemaEditor& editor, const UserType& domain) {
       }
       const std::string conversion = fmt::format(
           "num_nulls({}::{}::{}) >= 0", QuoteIdentifier(column.name),
-          FormatTypeReference(catalog, domain.base_type), FormatBoundReference(domain.id));
+          IsUserDefinedType(domain.base_type) ? FormatBoundReference(GetTypeOid(domain.base_type))
+                                              : FormatTypeReference(catalog, domain.base_type),
+          FormatBoundReference(domain.id));
       Status status =
           ValidateCheck(catalog, *table, {.expression = conversion}, editor.GetEnvironment());
       if (!status.IsOk())

@@ -167,6 +167,8 @@ Status DropNamedObjects(SchemaEditor& editor, const PgQuery__DropStmt& statement
     if (address.id != kNoObjectId) targets.push_back(address);
     if (address.part != ObjectPart::kIndex) continue;
     const Relation relation = editor.GetCatalog().FindRelation(address.part_id);
+    if (statement.concurrent && relation.table->IsPartitioned())
+      return MakeUnsupportedError("DROP INDEX CONCURRENTLY on a partitioned table");
     if (relation.index->constraint_id == kNoObjectId) continue;
     return MakeError(StatusCode::kDependentObjectsStillExist,
                      "cannot drop index {0} because constraint {0} on table {1} requires it",

@@ -59,6 +59,8 @@ Result<Index> MakeIndex(const Table& table, const PgQuery__IndexStmt& statement,
     ASSIGN_OR_RETURN(column, MakeIndexColumn(table, element, editor));
     if (element.n_collation != 0 || element.n_opclass != 0)
       RETURN_IF_ERROR(CheckCollatable(table.GetKeyType(column).id));
+    if (element.n_opclass != 0)
+      column.operator_class = GetStringValue(*PARSE_LIST(element, opclass).back());
     column.is_descending = element.ordering == PG_QUERY__SORT_BY_DIR__SORTBY_DESC;
     column.is_nulls_first =
         element.nulls_ordering == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_DEFAULT

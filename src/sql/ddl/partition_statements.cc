@@ -3,6 +3,7 @@
 #include "sql/ddl/object_lookup.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/executor/table_operations.h"
+#include "sql/system/definitions.h"
 #include "sql/types/key_codec.h"
 
 namespace tallydb::sql {
@@ -163,6 +164,21 @@ Status DetachTable(SchemaEditor& editor, const Table& parent, Table table) {
   return MakeOkStatus();
 }
 
+// As in PostgreSQL, the table keeps its bound as a CHECK constraint.
+Status DetachTableConcurrently(SchemaEditor& editor, const Table& parent, const Table& table) {
+  if (editor.GetCatalog().GetPartitions(parent.id).FindDefault() != nullptr)
+    return {StatusCode::kObjectNotInPrerequisiteState,
+            "cannot detach partitions concurrently when a default partition exists"};
+  const std::string condition =
+      FormatPartitionConstraint(editor.GetCatalog(), table, editor.GetEvaluationContext());
+  RETURN_IF_ERROR(DetachTable(editor, parent, table));
+  ASSIGN_OR_RETURN(const auto tree,
+                   ParseTree::Parse(fmt::format("ALTER TABLE t ADD CHECK ({})", condition)));
+  // Every row satisfies the condition, so none is read.
+  return TableEditor(editor, table.id, /*is_new=*/true)
+      .AddConstraints({&tree->GetStatement(0).alter_table_stmt->cmds[0]->alter_table_cmd->def, 1});
+}
+
 Status AttachIndex(SchemaEditor& editor, const Relation& parent, const Relation& child) {
   const ObjectId parent_index_id = parent.index->id;
   const Index* attached = child.table->FindInheritedIndex(parent_index_id);
@@ -241,6 +257,7 @@ Status ApplyPartitionCommand(SchemaEditor& editor, const Relation& parent,
                    editor.LockRelation(QualifiedName::FromRangeVariable(*operands.name),
                                        {.kind = GetRelationKind(parent), .lock_mode = mode}));
   if (parent.index != nullptr) return AttachIndex(editor, parent, child);
+  if (operands.concurrent) return DetachTableConcurrently(editor, *parent.table, *child.table);
   return operands.bound != nullptr
              ? AttachTable(editor, *parent.table, *child.table, *operands.bound)
              : DetachTable(editor, *parent.table, *child.table);

@@ -10,6 +10,7 @@
 #include "sql/ddl/index_statements.h"
 #include "sql/ddl/object_lookup.h"
 #include "sql/ddl/object_statements.h"
+#include "sql/ddl/partition_statements.h"
 #include "sql/ddl/privilege_statements.h"
 #include "sql/ddl/role_statements.h"
 #include "sql/ddl/routine_statements.h"
@@ -55,6 +56,15 @@ Result<SchemaCommand> ClassifyAlter(PgQuery__ObjectType type,
   return SchemaCommand{"ALTER " + keyword, execute};
 }
 
+Result<SchemaCommand> ClassifyAlterTable(const PgQuery__AlterTableStmt& statement) {
+  ASSIGN_OR_RETURN(
+      SchemaCommand command,
+      ClassifyAlter(statement.objtype, Execute<AlterTable, &ParseNode::alter_table_stmt>));
+  const PgQuery__AlterTableCmd& action = *statement.cmds[0]->alter_table_cmd;
+  command.is_nontransactional = IsPartitionCommand(action) && action.def->partition_cmd->concurrent;
+  return command;
+}
+
 }  // namespace
 
 Result<SchemaCommand> ClassifySchemaStatement(const ParseNode& statement) {
@@ -62,8 +72,7 @@ Result<SchemaCommand> ClassifySchemaStatement(const ParseNode& statement) {
     case PG_QUERY__NODE__NODE_CREATE_STMT:
       return SchemaCommand{"CREATE TABLE", Execute<CreateTable, &ParseNode::create_stmt>};
     case PG_QUERY__NODE__NODE_ALTER_TABLE_STMT:
-      return ClassifyAlter(statement.alter_table_stmt->objtype,
-                           Execute<AlterTable, &ParseNode::alter_table_stmt>);
+      return ClassifyAlterTable(*statement.alter_table_stmt);
     case PG_QUERY__NODE__NODE_RENAME_STMT:
       return ClassifyAlter(GetAlteredObjectType(*statement.rename_stmt),
                            Execute<RenameObject, &ParseNode::rename_stmt>);

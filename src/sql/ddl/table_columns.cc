@@ -684,7 +684,7 @@ Status CheckKeyType(const Type& type) {
 
 Status CheckCollation(ParseNodeList name) {
   const std::string_view collation = name.empty() ? "default" : GetStringValue(*name.back());
-  if (collation == "default" || collation == "C" || collation == "POSIX") return MakeOkStatus();
+  if (collation == "default" || collation == "C") return MakeOkStatus();
   return MakeUnsupportedError(fmt::format("collation \"{}\"", collation));
 }
 

@@ -189,7 +189,8 @@ Status TableEditor::AddCheck(const PgQuery__Constraint& constraint) {
                    AnalyzeCheckConstraint(*constraint.raw_expr, table, editor_.GetSchemaContext()));
   // A generated name includes the column only if there is exactly one.
   if (properties.column_indexes.size() > 1) properties.column_indexes.clear();
-  CheckConstraint check{.is_validated = is_new_ || !constraint.skip_validation};
+  CheckConstraint check{.is_validated = is_new_ || !constraint.skip_validation,
+                        .is_inheritable = !constraint.is_no_inherit};
   ASSIGN_OR_RETURN(check.name,
                    ChooseConstraintName(constraint.conname, properties.column_indexes, "check"));
   ASSIGN_OR_RETURN(check.expression,
@@ -288,9 +289,10 @@ Status TableEditor::AdoptIndex(const PgQuery__Constraint& constraint) {
     return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                      "index \"{}\" is not valid or already belongs to a constraint", index->name);
   }
-  const bool has_default_order = std::ranges::none_of(
-      index->columns,
-      [](const IndexColumn& column) { return column.is_descending || column.is_nulls_first; });
+  const bool has_default_order =
+      std::ranges::none_of(index->columns, [](const IndexColumn& column) {
+        return column.is_descending || column.is_nulls_first || !column.operator_class.empty();
+      });
   if (!index->is_unique || !index->predicate.empty() || index->HasExpression() ||
       !has_default_order) {
     return MakeError(

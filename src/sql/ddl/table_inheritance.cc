@@ -49,6 +49,9 @@ Status CheckPartitionedTable(const Table* old_table, const Table& table) {
   if (key.is_dropped || (old_table != nullptr && old_table->columns[key_index].type != key.type))
     return MakeError(StatusCode::kInvalidTableDefinition,
                      "cannot drop or alter the partition key of relation \"{}\"", table.name);
+  if (!std::ranges::all_of(table.checks, &CheckConstraint::is_inheritable))
+    return MakeError(StatusCode::kInvalidTableDefinition,
+                     "cannot add NO INHERIT constraint to partitioned table \"{}\"", table.name);
   if (!table.storage_parameters.empty())
     return {StatusCode::kInvalidParameterValue, "a partitioned table has no storage parameters"};
   for (const Index* index : table.ListIndexes()) {

@@ -50,9 +50,10 @@ Status ExtendViewColumns(const Catalog& catalog, const std::vector<Column>& colu
     if (i == view.columns.size()) {
       if (view.row_type.descriptor) RETURN_IF_ERROR(CheckRowTypeIsUnused(catalog, view));
       view.columns.push_back(columns[i]);
-    } else if (columns[i].name != view.columns[i].name || columns[i].type != view.columns[i].type) {
+    } else if (columns[i].name != view.columns[i].name || columns[i].type != view.columns[i].type ||
+               columns[i].has_c_collation != view.columns[i].has_c_collation) {
       return MakeError(StatusCode::kInvalidTableDefinition,
-                       "cannot change name or data type of view column \"{}\"",
+                       "cannot change name, data type or collation of view column \"{}\"",
                        view.columns[i].name);
     }
   }

@@ -103,7 +103,8 @@ void AddNameLookup(FunctionRegistry& registry) {
                           const Result<Oid> oid =
                               ResolveObjectName(GetCatalog(context), kAliasType, name);
                           // PostgreSQL has the object, so NULL would be wrong.
-                          if (oid.GetStatus().GetCode() == StatusCode::kFeatureNotSupported)
+                          if (oid.GetStatus().GetCode() == StatusCode::kFeatureNotSupported ||
+                              oid.GetStatus().GetCode() == StatusCode::kInvalidName)
                             return oid.GetStatus();
                           return oid.IsOk() ? std::optional(*oid) : std::nullopt;
                         });

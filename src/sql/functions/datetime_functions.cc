@@ -128,6 +128,7 @@ Status BinTimestamp(const Interval& stride, const Value& source, const Value& or
     return {StatusCode::kDatetimeFieldOverflow, "stride must be greater than zero and in range"};
   }
   ASSIGN_OR_RETURN(const __int128 difference, SubtractFinite(source, origin));
+  if (difference != static_cast<int64_t>(difference)) return MakeOutOfRangeError(kInterval);
   return StoreDateTime(
       source.GetType(),
       source.GetInteger() - GetFloorRemainder(difference, static_cast<int64_t>(stride.GetSpan())),

@@ -79,6 +79,8 @@ class SqlRoutine final : public CompiledRoutine {
       if (!IsCompilableStatement(*statement.node)) continue;
       ASSIGN_OR_RETURN(plan, CompileEmbeddedQuery(statement, variables, get_type, catalog,
                                                   /*should_plan=*/false));
+      if (plan->statement->command == CommandKind::kCall && plan->statement->returns_rows)
+        return MakeUnsupportedError("calling a procedure with output arguments in a SQL routine");
     }
     if (result_type.id == TypeId::kVoid) return {};
     const bool returns_rows = plan && plan->statement->returns_rows;

@@ -166,6 +166,8 @@ Result<std::optional<std::string_view>> SessionContext::GetTransactionStatus(
     uint64_t transaction_id) {
   static constexpr std::optional<std::string_view> kNames[] = {"in progress", "committed",
                                                                "aborted", std::nullopt};
+  // PostgreSQL reserves these two for its bootstrap and for frozen rows. No transaction has them.
+  if (transaction_id == 1 || transaction_id == 2) return kNames[1];
   ASSIGN_OR_RETURN(const TransactionOutcome outcome,
                    FindTransactionOutcome(GetStatement(), transaction_id));
   return kNames[ToInteger(outcome)];

@@ -181,7 +181,8 @@ std::string FormatCheckDefinition(const SchemaContext& context, const Expression
                                   const CheckConstraint& check, bool is_pretty) {
   return fmt::format("CHECK ({}){}",
                      FormatExpressionText(context, source, check.expression, is_pretty),
-                     check.is_validated ? "" : " NOT VALID");
+                     std::string(check.is_inheritable ? "" : " NO INHERIT") +
+                         (check.is_validated ? "" : " NOT VALID"));
 }
 
 std::string GetRoleName(const Catalog& catalog, ObjectId role_id) {
@@ -246,6 +247,7 @@ std::string FormatIndexDefinition(const SchemaContext& context, const Table& tab
   std::vector<std::string> columns;
   for (const IndexColumn& column : index.columns) {
     std::string& text = columns.emplace_back(FormatIndexColumn(context, table, column, is_pretty));
+    if (!column.operator_class.empty()) text += " " + column.operator_class;
     if (column.is_descending) text += " DESC";
     if (column.is_nulls_first != column.is_descending) {
       text += column.is_nulls_first ? " NULLS FIRST" : " NULLS LAST";
