@@ -59,6 +59,8 @@ Number 2 was fixed from reading alone; the others were reproduced first. The gen
   skip it if its predicate has a construct whose result changed. Skipping alone is not enough: a writer with Unicode rules would not find the old entries,
   so a unique index would admit duplicates.
 
-The old `hashtext`, regular expressions, row comparisons and subscripts are not kept, so a unique index with one of those can miss an older
-row until `REINDEX`. `tallydb verify` reports it. That command compares a sum of checksums of the expected entries with that of the stored
+The old `hashtext`, regular expressions, row comparisons and subscripts are not kept, so a unique index with one of those still admitted a
+duplicate of an older row. Now a primary compares such an index with its table, prepared rows included, before the first test for a duplicate in
+its epoch, and refuses the write only if they differ. Unique indexes therefore no longer keep ASCII letter case. The result cannot be stored,
+because a primary of 0.1.0 can follow. The comparison is that of `tallydb verify`, which compares a sum of checksums of the expected entries with that of the stored
 ones, so it reads each keyspace once and in order, where a lookup for each row would read at random.

@@ -134,7 +134,8 @@ Status PrimaryState::RestorePreparedTransactions(const ReadView& view) {
     }
     for (ByteReader reader(value); !reader.IsAtEnd();) {
       const auto lock = reader.ReadBigEndian<uint64_t>();
-      rows.RestoreCompactLock(*transaction->second->owner, lock);
+      rows.RestoreCompactLock(*transaction->second->owner, lock,
+                              transaction->second->record.format);
     }
     return {};
   };

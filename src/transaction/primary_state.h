@@ -8,6 +8,7 @@
 #include "base/mutex.h"
 #include "transaction/barrier/confirmation_queue.h"
 #include "transaction/isolation/serializable_validator.h"
+#include "transaction/keyspace_checks.h"
 #include "transaction/locks/removal_history.h"
 #include "transaction/locks/row_table.h"
 #include "transaction/locks/table_locks.h"
@@ -94,6 +95,7 @@ struct PrimaryState {
   bool has_restored_prepares = false;  // Set before any connection attaches.
   TransactionIds transaction_ids;
   RemovalHistory removals;
+  KeyspaceChecks keyspace_checks;
   PendingRecords pending_records{commit_service, publications};
   GroupUptimeClock uptime_clock;
   // Serializes deadlock searches, so that each cycle has one victim.

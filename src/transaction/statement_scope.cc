@@ -114,6 +114,12 @@ Status StatementScope::WaitForEarlierWriters(uint32_t table_id) {
   return connection_.GetLocks().WaitForEarlierWriters(waiter_, table_id);
 }
 
+Result<bool> StatementScope::CheckKeyspaceOnce(KeyspaceId keyspace,
+                                               absl::FunctionRef<Result<bool>()> check) {
+  RETURN_IF_ERROR(connection_.CheckWritable());
+  return connection_.GetPrimary().keyspace_checks.RunCheckOnce(keyspace, waiter_, check);
+}
+
 Result<bool> StatementScope::AcquireAdvisoryLock(std::string_view name, bool is_shared,
                                                  bool is_session_level, WaitPolicy wait_policy) {
   RETURN_IF_ERROR(connection_.CheckWritable());

@@ -310,6 +310,9 @@ class StatementScope {
   Result<bool> AcquireAdvisoryLock(std::string_view name, bool is_shared, bool is_session_level,
                                    WaitPolicy wait_policy);
 
+  // KeyspaceChecks::RunCheckOnce for the primary's epoch.
+  Result<bool> CheckKeyspaceOnce(KeyspaceId keyspace, absl::FunctionRef<Result<bool>()> check);
+
   // For rows without a primary key.
   Result<uint64_t> GenerateUniqueId() { return connection_.GenerateUniqueId(); }
 

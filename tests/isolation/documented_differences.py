@@ -50,14 +50,12 @@ CAUSES = [
           own_transaction=KEY_WRITE + "|postings", trace="INITIALLY DEFERRED"),
     Cause("internal error of PostgreSQL", "XX000", "", statement=f"^{DDL}"),
     Cause("changed row fails without a wait", "waits", "40001 row", other_transactions="KEY SHARE|postings"),
-    Cause("index builds of one table take turns", "", "waits|40P01", statement="^CREATE INDEX",
-          other_transactions="CREATE INDEX"),
+    Cause("IF NOT EXISTS skips a concurrent creation", "23505", "CREATE INDEX",
+          statement="^CREATE INDEX IF NOT EXISTS"),
     Cause("misplaced DECLARE fails before its lock", "waits", "25P01", statement="^DECLARE"),
     Cause("DDL under an own cursor fails before its lock", "waits|40P01", "55006", statement="^ALTER",
           own_transaction="-- DECLARE CURSOR"),
     Cause("stale plan of a trigger in PostgreSQL", "42804", "", trace="(?s)CREATE TRIGGER.*TYPE bigint"),
-    Cause("compact lock counts as a write", "23505|INSERT|SELECT", "waits", statement="INSERT|UPDATE",
-          other_transactions="lock_padding"),
 ]
 
 

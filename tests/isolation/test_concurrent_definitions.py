@@ -74,8 +74,11 @@ def test_failover_keeps_prepared_definitions_and_an_unfinished_index(start_group
         connection.execute("COMMIT PREPARED 'ddl'")
         assert connection.execute("SELECT s::text, account FROM orders, entries").fetchall() == [("new", 1)]
         assert query_value(connection, "SELECT id FROM t WHERE a = 2") == 1
-        with pytest.raises(psycopg.errors.UniqueViolation, match="could not create"):
-            connection.execute("INSERT INTO t VALUES (2, 2); REINDEX INDEX unfinished")
+        for target in ("INDEX unfinished", "TABLE t"):
+            with pytest.raises(psycopg.errors.UniqueViolation, match="could not create"):
+                connection.execute(f"INSERT INTO t VALUES (2, 2); REINDEX {target}")
+        connection.execute("REINDEX TABLE CONCURRENTLY t")
+        assert query_value(connection, "SELECT count(*) FROM pg_index WHERE NOT indisvalid") == 1
         connection.execute("REINDEX INDEX unfinished")
         with pytest.raises(psycopg.errors.UniqueViolation):
             connection.execute("INSERT INTO t VALUES (2, 2)")

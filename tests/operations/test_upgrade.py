@@ -196,7 +196,7 @@ def test_partial_indexes_of_the_old_release_give_no_wrong_rows(old_executable, t
                 INSERT INTO t SELECT id, 1, 'É' FROM generate_series(1, 50) id;
                 CREATE TABLE names (name text CONSTRAINT is_lowercase CHECK (name = lower(name)),
                                     note text DEFAULT ''::public.text);
-                CREATE UNIQUE INDEX distinct_names ON names (name) WHERE lower(name) <> 'é';
+                CREATE UNIQUE INDEX distinct_names ON names (name) WHERE lower(name) <> 'e';
                 INSERT INTO names VALUES ('É')""")
             for name, predicate in predicates.items():
                 connection.execute(f"CREATE INDEX {name} ON t (code) WHERE {predicate}")
@@ -226,3 +226,32 @@ def test_partial_indexes_of_the_old_release_give_no_wrong_rows(old_executable, t
         group.wait_for_replicas()
         group.stop()
         assert json.loads(run_tallydb(*verify_arguments).stdout)["are_tables_verified"]
+
+
+@pytest.mark.parametrize("is_prepared", [False, True])
+def test_outdated_unique_index_admits_no_duplicate(old_executable, tmp_path, is_prepared):
+    predicates = {"lowered": "lower(name) = 'é'", "matched": "name ~ '^\\w$'",
+                  "hashed": "hashtext(code::text) > 0"}
+    rows = "SELECT * FROM (SELECT code, 'É'::text AS name FROM generate_series(1, 50) code) source"
+    with contextlib.closing(ReplicaGroup(tmp_path / "group")) as group:
+        start_nodes(group, old_executable)
+        with group.connect() as connection:
+            for table, predicate in predicates.items():
+                connection.execute(f"CREATE TABLE {table} (code int, name text);"
+                                   f"CREATE UNIQUE INDEX ON {table} (code) WHERE {predicate}")
+                ending = f"PREPARE TRANSACTION '{table}'" if is_prepared else "COMMIT"
+                connection.execute(f"BEGIN; INSERT INTO {table} {rows}; {ending}")
+        group.stop()
+        start_nodes(group, TALLYDB_EXECUTABLE)
+
+        with group.connect() as connection:
+            for table, predicate in predicates.items():
+                insertion = f"INSERT INTO {table} {rows} WHERE {predicate}"
+                for statement in (insertion, f"{insertion} ON CONFLICT DO NOTHING"):
+                    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="must be rebuilt"):
+                        connection.execute(statement)
+                if is_prepared:
+                    connection.execute(f"COMMIT PREPARED '{table}'")
+                connection.execute(f"REINDEX TABLE CONCURRENTLY {table}")
+                with pytest.raises(psycopg.errors.UniqueViolation):
+                    connection.execute(insertion)

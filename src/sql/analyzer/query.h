@@ -233,6 +233,7 @@ struct Assignment {
 struct IndexExpressions {
   Expression* predicate = nullptr;  // Null unless the index is partial.
   ExpressionList keys;  // Parallel to Index::columns if one of them is an expression, else empty.
+  bool needs_verification = false;  // A unique index for which HasOutdatedEntries holds.
 };
 
 // The compiled constraints of a table that a statement writes.

@@ -7,6 +7,7 @@
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/trigger_rules.h"
 #include "sql/analyzer/user_type_coercion.h"
+#include "sql/catalog/version1_expressions.h"
 #include "sql/planner/constant_folding.h"
 #include "sql/types/session_services.h"
 
@@ -249,11 +250,13 @@ Result<const WriteRules*> GetWriteRules(StatementBuilder& builder, const Table& 
                      AnalyzeStoredCondition(builder, check.expression, table, rules.row_slots));
   }
   for (const Index& index : table.indexes) {
-    const ScopedValue collation(builder.GetDefaultCollation(), index.has_version2_entries
-                                                                   ? Collation::kDefault
-                                                                   : Collation::kImplicitC);
+    const ScopedValue collation(builder.GetDefaultCollation(),
+                                index.has_version2_entries || index.is_unique
+                                    ? Collation::kDefault
+                                    : Collation::kImplicitC);
     ASSIGN_OR_RETURN(rules.indexes.emplace_back(),
                      AnalyzeIndexExpressions(builder, table, index, rules.row_slots));
+    rules.indexes.back().needs_verification = index.is_unique && HasOutdatedEntries(index);
   }
   for (int index = 0; index < std::ssize(table.columns); ++index) {
     const Column& column = table.columns[index];

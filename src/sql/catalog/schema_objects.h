@@ -108,8 +108,8 @@ struct Index {
 
   // True in its first phase, while some writers do not know the index: writers only delete entries.
   bool is_delete_only = false;
-  // The index was built after the finalization of an upgrade. Otherwise its writers apply the ASCII
-  // letter case of release 0.1.0, so that they find the existing entries. See HasOutdatedEntries.
+  // The index was built after the finalization of an upgrade. Otherwise, unless it is unique, its
+  // writers apply the ASCII letter case of release 0.1.0. See HasOutdatedEntries.
   bool has_version2_entries = false;
   // Not stored. The index was built from rows that can be newer than the open transaction's
   // snapshot, so no plan of that transaction reads it.

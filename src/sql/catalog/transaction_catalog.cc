@@ -122,6 +122,10 @@ void TransactionCatalog::ChangeObject(ObjectId id, std::shared_ptr<const Catalog
   if (object) catalog.Put(*object);
   std::ranges::move(catalog.TakeReplacedObjects(), std::back_inserter(stale_objects_));
   changes_.objects[id] = std::move(object);
+  if (const Table* committed_table = committed_.catalog->FindTable(id)) {
+    std::set<ObjectId>& index_ids = changes_.known_index_ids[id];
+    for (const Index& index : committed_table->indexes) index_ids.insert(index.id);
+  }
   std::ranges::set_difference(ListKeyspaces(old_relation.table, true),
                               ListKeyspaces(catalog_->FindTable(id), true),
                               std::back_inserter(changes_.dropped_keyspaces));
@@ -138,7 +142,23 @@ void TransactionCatalog::RestoreChanges(const Changes& changes) {
   MergeChanges();
 }
 
+void TransactionCatalog::AdoptCommittedIndexes() {
+  for (auto& [table_id, index_ids] : changes_.known_index_ids) {
+    std::shared_ptr<const CatalogObject>& object = changes_.objects.at(table_id);
+    const Table* committed_table = committed_.catalog->FindTable(table_id);
+    if (!object || committed_table == nullptr) continue;
+    for (const Index& index : committed_table->indexes) {
+      if (!index_ids.insert(index.id).second) continue;
+      Table table = std::get<Table>(*object);
+      table.indexes.insert(std::ranges::upper_bound(table.indexes, index.id, {}, &Index::id),
+                           index);
+      object = std::make_shared<const CatalogObject>(std::move(table));
+    }
+  }
+}
+
 void TransactionCatalog::MergeChanges() {
+  AdoptCommittedIndexes();
   ForgetSearchPaths();
   if (catalog_) stale_objects_.push_back(std::move(catalog_));
   catalog_ = committed_.catalog;
@@ -160,14 +180,17 @@ void TransactionCatalog::MergeChanges() {
   catalog_ = std::move(merged);
 }
 
-Status TransactionCatalog::WriteChanges() {
+Status TransactionCatalog::WriteChanges(const StatementOptions& options) {
   if (changes_.objects.empty()) return MakeOkStatus();
   StatementScope statement(connection_);
-  RETURN_IF_ERROR(statement.Begin({}));
+  RETURN_IF_ERROR(statement.Begin(options));
   std::string unused_value;
+  for (const auto& [id, object] : changes_.objects)
+    RETURN_IF_ERROR(LockSystemRow(statement, MakeCatalogKey(id), unused_value).GetStatus());
+  // The previous holder of such a lock has kept it until its indexes were published.
+  RETURN_IF_ERROR(RefreshCatalog());
   for (const auto& [id, object] : changes_.objects) {
     const std::string key = MakeCatalogKey(id);
-    RETURN_IF_ERROR(LockSystemRow(statement, key, unused_value).GetStatus());
     RETURN_IF_ERROR(object ? statement.Put(key, EncodeCatalogObject(*object))
                            : statement.Delete(key));
     const Table* old_table = committed_.catalog->FindTable(id);

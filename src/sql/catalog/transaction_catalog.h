@@ -14,10 +14,13 @@ namespace tallydb::sql {
 // The catalog as one session sees it: a committed version plus the changes of the open transaction.
 // The changes stay in memory until WriteChanges. Whoever changes an object holds a lock on it that
 // excludes other changes until publication, so the changes apply to any later committed version.
+// The exception is CREATE INDEX: the indexes that others commit are merged into a changed table.
 class TransactionCatalog {
  public:
   struct Changes {
     std::map<ObjectId, std::shared_ptr<const CatalogObject>> objects;  // Null if removed.
+    // By changed table: the committed indexes that its new definition accounts for.
+    std::map<ObjectId, std::set<ObjectId>> known_index_ids;
     std::vector<KeyspaceId> dropped_keyspaces;
     std::vector<ObjectId> dropped_counter_ids;
 
@@ -86,7 +89,7 @@ class TransactionCatalog {
   const Changes& GetChanges() const { return changes_; }
   void RestoreChanges(const Changes& changes);
   // Call immediately before Commit or Prepare.
-  Status WriteChanges();
+  Status WriteChanges(const StatementOptions& options = {});
   // Call when the transaction has ended.
   void DiscardChanges() {
     schema_write_count_ = 0;
@@ -110,6 +113,7 @@ class TransactionCatalog {
   void ForgetSearchPaths();
   Status Load(StatementScope& statement, ReadScope scope);
   void ChangeObject(ObjectId id, std::shared_ptr<const CatalogObject> object);
+  void AdoptCommittedIndexes();
   void MergeChanges();
   // `old_table` can be null.
   void HideNewIndexes(const Table* old_table, const Table& new_table);

@@ -13,7 +13,8 @@ namespace tallydb::sql {
 std::string FindVersion2Name(const ParseNode& expression);
 
 // True if release 0.1.0 can have written entries of `index`, and its predicate can select other
-// rows in this release. No plan reads such an index.
+// rows in this release. No plan reads such an index, and CheckIndexIsTrusted precedes each
+// test for a duplicate in it.
 bool HasOutdatedEntries(const Index& index);
 
 }  // namespace tallydb::sql

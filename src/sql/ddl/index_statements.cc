@@ -188,7 +188,7 @@ Status CreateIndex(SchemaEditor& editor, const PgQuery__IndexStmt& statement) {
       const Relation relation,
       editor.LockRelation(QualifiedName::FromRangeVariable(*statement.relation),
                           {.lock_mode = statement.concurrent ? TableLockMode::kShareUpdateExclusive
-                                                             : TableLockMode::kShareRowExclusive}));
+                                                             : TableLockMode::kShare}));
   if (statement.concurrent && relation.table->IsPartitioned()) {
     return MakeUnsupportedError("CREATE INDEX CONCURRENTLY on a partitioned table")
         .WithHint(
@@ -199,8 +199,12 @@ Status CreateIndex(SchemaEditor& editor, const PgQuery__IndexStmt& statement) {
 
   ASSIGN_OR_RETURN(Index index, MakeIndex(*relation.table, statement, editor));
   const ObjectId table_id = relation.table->id;
-  if (statement.if_not_exists &&
-      editor.GetCatalog().FindRelation(relation.table->schema_id, index.name).Exists()) {
+  const auto is_name_taken = [&] {
+    return editor.GetCatalog().FindRelation(relation.table->schema_id, index.name).Exists();
+  };
+  if (statement.if_not_exists && !is_name_taken())
+    RETURN_IF_ERROR(editor.LockName(relation.table->schema_id, index.name));
+  if (statement.if_not_exists && is_name_taken()) {
     editor.SendNotice(fmt::format("relation \"{}\" already exists, skipping", index.name),
                       StatusCode::kDuplicateTable);
     return MakeOkStatus();
@@ -247,6 +251,11 @@ Status RebuildIndexes(SchemaEditor& editor, const PgQuery__ReindexStmt& statemen
   // The primary key has no entries of its own: it is the order of the rows.
   std::vector<ObjectId> index_ids;
   for (const Index& index : relation.table->indexes) {
+    if (!is_index && !index.is_valid && IsConcurrentRebuild(statement)) {
+      editor.SendNotice(
+          fmt::format("cannot reindex invalid index \"{}\" concurrently, skipping", index.name));
+      continue;
+    }
     if (!is_index || &index == relation.index) index_ids.push_back(index.id);
   }
   for (const ObjectId index_id : index_ids)

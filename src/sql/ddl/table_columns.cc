@@ -12,6 +12,7 @@
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/executor/table_operations.h"
+#include "sql/executor/table_verification.h"
 #include "sql/parser/option_list.h"
 #include "sql/system/object_names.h"
 #include "sql/types/row_codec.h"
@@ -650,6 +651,7 @@ Status TableEditor::AssignNewKeyspaces(Table& table) {
   for (Index& index : table.indexes) {
     ASSIGN_OR_RETURN(index.keyspace, editor_.AllocateKeyspace());
     index.has_version2_entries = editor_.GetGroupFormat() >= GroupFormat::kVersion2;
+    RETURN_IF_ERROR(MarkIndexAsTrusted(editor_.GetStatement(), index));
   }
   if (table.IsPartitioned()) return MakeOkStatus();  // Its partitions can keep their rows.
   for (Column& column : table.columns) column.missing_value_row.clear();

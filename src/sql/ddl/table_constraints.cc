@@ -11,6 +11,7 @@
 #include "sql/ddl/storage_parameters.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/executor/table_operations.h"
+#include "sql/executor/table_verification.h"
 #include "sql/system/definitions.h"
 
 namespace tallydb::sql {
@@ -442,7 +443,7 @@ Status TableEditor::CompleteIndex(Index& index, std::string_view column_names,
   ASSIGN_OR_RETURN(index.id, editor_.AllocateId());
   index.keyspace = KeyspaceId{index.id};
   index.has_version2_entries = editor_.GetGroupFormat() >= GroupFormat::kVersion2;
-  return MakeOkStatus();
+  return MarkIndexAsTrusted(editor_.GetStatement(), index);
 }
 
 Result<ObjectId> TableEditor::AddIndex(Index index, std::string_view name_label) {

@@ -36,7 +36,7 @@ std::optional<TableLockMode> GetInheritanceLockMode(const Table& old_parent, con
       old_parent.primary_key.has_value() != parent.primary_key.has_value()) {
     return TableLockMode::kAccessExclusive;
   }
-  if (has_changed(&Table::indexes, &Index::id)) return TableLockMode::kShareRowExclusive;
+  if (has_changed(&Table::indexes, &Index::id)) return TableLockMode::kShare;
   if (has_changed(&Table::checks, &CheckConstraint::is_validated) ||
       has_changed(&Table::foreign_keys, &ForeignKey::is_validated))
     return TableLockMode::kShareUpdateExclusive;

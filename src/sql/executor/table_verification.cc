@@ -9,20 +9,11 @@
 #include "sql/evaluator/evaluator.h"
 #include "sql/executor/table_layout.h"
 #include "sql/system/name_resolver.h"
+#include "transaction/engine_reads.h"
+#include "transaction/two_phase/prepared_writes.h"
 
 namespace tallydb::sql {
 namespace {
-
-Status VisitKeyspace(
-    const EngineSnapshot& snapshot, KeyspaceId keyspace,
-    absl::FunctionRef<Status(std::string_view key, std::string_view value)> visit) {
-  const auto cursor = snapshot.OpenCursor(MakeKeyspaceRange(keyspace), ScanDirection::kForward);
-  while (true) {
-    ASSIGN_OR_RETURN(const ReadOutcome outcome, cursor->Advance(ReadTier::kAllowDisk));
-    if (outcome != ReadOutcome::kFound) return {};
-    RETURN_IF_ERROR(visit(cursor->GetKey(), cursor->GetValue()));
-  }
-}
 
 uint64_t ComputeEntryChecksum(std::string_view key, std::string_view value) {
   return ComputeChecksum(value, ComputeChecksum(key));
@@ -44,30 +35,38 @@ class TableVerifier {
       : catalog_(catalog),
         table_(CopyVerifiableDefinition(table)),
         mismatches_(mismatches),
-        expected_sums_(table_.indexes.size()) {}
+        differences_(table_.indexes.size()) {}
 
-  Status VerifyTable(const EngineSnapshot& snapshot) {
+  // With `includes_prepared_writes`, verifies the state after every prepared transaction commits.
+  Status VerifyTable(const EngineSnapshot& snapshot, bool includes_prepared_writes) {
     AnalyzedStatement statement;
     StatementBuilder builder(statement, &catalog_, /*text=*/{});
     ASSIGN_OR_RETURN(const WriteRules* rules, GetWriteRules(builder, table_));
     Arena arena;
     Evaluator evaluator(statement.slots.size());
     evaluator.Begin({.arena = &arena}, {});
-    RETURN_IF_ERROR(VisitKeyspace(
-        snapshot, table_.keyspace, [&](std::string_view key, std::string_view value) -> Status {
-          evaluator.ResetArena(arena);
-          RETURN_IF_ERROR(DecodeTableRow(table_, value, evaluator.GetSlots(rules->row_slots)));
-          RETURN_IF_ERROR(CheckConstraints(*rules, evaluator));
-          return AddExpectedEntries(*rules, evaluator, key);
-        }));
+    const auto add_row = [&](std::string_view key, std::string_view value, int sign = 1) -> Status {
+      const auto index = std::ranges::find(table_.indexes, GetKeyspace(key), &Index::keyspace);
+      if (index != table_.indexes.end())
+        differences_[index - table_.indexes.begin()] -= sign * ComputeEntryChecksum(key, value);
+      if (GetKeyspace(key) != table_.keyspace) return {};
+      evaluator.ResetArena(arena);
+      RETURN_IF_ERROR(DecodeTableRow(table_, value, evaluator.GetSlots(rules->row_slots)));
+      RETURN_IF_ERROR(CheckConstraints(*rules, evaluator));
+      return AddExpectedEntries(*rules, evaluator, key, sign);
+    };
+    RETURN_IF_ERROR(VisitKeyspace(snapshot, table_.keyspace, add_row));
+    for (const Index& index : table_.indexes)
+      RETURN_IF_ERROR(VisitKeyspace(snapshot, index.keyspace, add_row));
+    std::string old_value;
+    const auto add_mutation = [&](const Mutation& mutation) -> Status {
+      ASSIGN_OR_RETURN(const bool has_old_value, ReadEngineRow(snapshot, mutation.key, old_value));
+      if (has_old_value) RETURN_IF_ERROR(add_row(mutation.key, old_value, -1));
+      return mutation.type == MutationType::kPut ? add_row(mutation.key, mutation.value) : Status();
+    };
+    if (includes_prepared_writes) RETURN_IF_ERROR(VisitPreparedWrites(snapshot, add_mutation));
     for (size_t i = 0; i < table_.indexes.size(); ++i) {
-      uint64_t sum = 0;
-      RETURN_IF_ERROR(VisitKeyspace(snapshot, table_.indexes[i].keyspace,
-                                    [&](std::string_view key, std::string_view value) {
-                                      sum += ComputeEntryChecksum(key, value);
-                                      return MakeOkStatus();
-                                    }));
-      if (sum != expected_sums_[i]) AddMismatch("index", table_.indexes[i].name);
+      if (differences_[i] != 0) AddMismatch("index", table_.indexes[i].name);
     }
     return {};
   }
@@ -88,7 +87,8 @@ class TableVerifier {
     return {};
   }
 
-  Status AddExpectedEntries(const WriteRules& rules, Evaluator& evaluator, std::string_view key) {
+  Status AddExpectedEntries(const WriteRules& rules, Evaluator& evaluator, std::string_view key,
+                            int sign) {
     for (size_t i = 0; i < table_.indexes.size(); ++i) {
       const IndexExpressions& expressions = rules.indexes[i];
       if (expressions.predicate != nullptr) {
@@ -100,7 +100,7 @@ class TableVerifier {
       RETURN_IF_ERROR(evaluator.EvaluateAll(expressions.keys, key_values_.data()));
       EncodeIndexEntry(table_.indexes[i], evaluator.GetSlots(rules.row_slots), key, entry_,
                        key_values_);
-      expected_sums_[i] += ComputeEntryChecksum(entry_.key, entry_.value);
+      differences_[i] += sign * ComputeEntryChecksum(entry_.key, entry_.value);
     }
     return {};
   }
@@ -113,14 +113,13 @@ class TableVerifier {
   const Catalog& catalog_;
   const Table table_;
   std::set<std::string>& mismatches_;
-  std::vector<uint64_t> expected_sums_;  // By index. A sum does not depend on the order of entries.
+  // By index: the checksums of the expected entries minus those of the stored ones, in any order.
+  std::vector<uint64_t> differences_;
   std::vector<Value> key_values_;
   IndexEntry entry_;
 };
 
-}  // namespace
-
-Result<uint64_t> VerifyTables(const EngineSnapshot& snapshot) {
+Result<Catalog> ReadSnapshotCatalog(const EngineSnapshot& snapshot) {
   Catalog catalog;
   RETURN_IF_ERROR(VisitKeyspace(
       snapshot, kCatalogKeyspace, [&](std::string_view, std::string_view value) -> Status {
@@ -128,9 +127,51 @@ Result<uint64_t> VerifyTables(const EngineSnapshot& snapshot) {
         catalog.Put(std::move(object));
         return {};
       }));
+  return catalog;
+}
+
+Result<bool> HasExpectedEntries(const EngineSnapshot& snapshot, const Table& table,
+                                const Index& index) {
+  ASSIGN_OR_RETURN(const Catalog catalog, ReadSnapshotCatalog(snapshot));
+  Table definition{
+      .name = table.name, .keyspace = table.keyspace, .columns = table.columns, .indexes = {index}};
+  for (Column& column : definition.columns) column.is_not_null = false;
+  std::set<std::string> mismatches;
+  RETURN_IF_ERROR(TableVerifier(catalog, definition, mismatches)
+                      .VerifyTable(snapshot, /*includes_prepared_writes=*/true));
+  return mismatches.empty();
+}
+
+}  // namespace
+
+Status CheckIndexIsTrusted(StatementScope& statement, const Table& table, const Index& index) {
+  const auto compare_entries = [&]() -> Result<bool> {
+    ASSIGN_OR_RETURN(const auto view, statement.GetConnection().GetPublishedView());
+    Result<bool> result = false;
+    RunBlocking([&] { result = HasExpectedEntries(*view->snapshot, table, index); });
+    return result;
+  };
+  ASSIGN_OR_RETURN(const bool is_trusted,
+                   statement.CheckKeyspaceOnce(index.keyspace, compare_entries));
+  if (is_trusted) return {};
+  return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                   "unique index \"{}\" of table \"{}\" must be rebuilt", index.name, table.name)
+      .WithDetail("Its predicate selected other rows in release 0.1.0.")
+      .WithHint("Run REINDEX INDEX CONCURRENTLY on it.");
+}
+
+Status MarkIndexAsTrusted(StatementScope& statement, const Index& index) {
+  if (index.has_version2_entries) return {};
+  return statement.CheckKeyspaceOnce(index.keyspace, []() -> Result<bool> { return true; })
+      .GetStatus();
+}
+
+Result<uint64_t> VerifyTables(const EngineSnapshot& snapshot) {
+  ASSIGN_OR_RETURN(const Catalog catalog, ReadSnapshotCatalog(snapshot));
   std::set<std::string> mismatches;
   for (const auto& [id, table] : catalog.GetTables()) {
-    const Status status = TableVerifier(catalog, *table, mismatches).VerifyTable(snapshot);
+    const Status status = TableVerifier(catalog, *table, mismatches)
+                              .VerifyTable(snapshot, /*includes_prepared_writes=*/false);
     if (!status.IsOk())
       return MakeError(status.GetCode(), "cannot verify table \"{}\": {}", table->name,
                        status.GetMessage());

@@ -3,6 +3,8 @@
 #include <cstdint>
 
 #include "engine/snapshot.h"
+#include "sql/catalog/schema_objects.h"
+#include "transaction/statement_scope.h"
 
 namespace tallydb::sql {
 
@@ -10,5 +12,12 @@ namespace tallydb::sql {
 // NOT NULL and the validated CHECK constraints that are immutable and name no other object. Returns
 // the number of tables, or kDataCorrupted with every mismatch. Reads each keyspace once. Blocks.
 Result<uint64_t> VerifyTables(const EngineSnapshot& snapshot);
+
+// Fails with kObjectNotInPrerequisiteState unless the unique `index` has exactly the entries that
+// this release computes for the committed and prepared rows. The first call of an epoch reads the
+// table, because a primary of release 0.1.0 can have written it before.
+Status CheckIndexIsTrusted(StatementScope& statement, const Table& table, const Index& index);
+// Declares that only this release has written the new keyspace of `index`.
+Status MarkIndexAsTrusted(StatementScope& statement, const Index& index);
 
 }  // namespace tallydb::sql

@@ -4,6 +4,7 @@
 
 #include "sql/analyzer/write_rules.h"
 #include "sql/executor/constraint_checks.h"
+#include "sql/executor/table_verification.h"
 #include "sql/types/row_codec.h"
 
 namespace tallydb::sql {
@@ -163,6 +164,11 @@ Result<bool> TableWriter::EvaluateIndex(const Index& index, RowView row) {
   return true;
 }
 
+Status TableWriter::VerifyIndexIfOutdated(const Index& index) {
+  if (!rules_.indexes[&index - table_.indexes.data()].needs_verification) return {};
+  return CheckIndexIsTrusted(execution_.GetStatement(), table_, index);
+}
+
 Status TableWriter::ComputeEntry(const Index& index, RowView row, std::string_view row_key,
                                  IndexEntry& entry) {
   ASSIGN_OR_RETURN(const bool is_indexed, EvaluateIndex(index, row));
@@ -173,6 +179,7 @@ Status TableWriter::ComputeEntry(const Index& index, RowView row, std::string_vi
 
 Result<bool> TableWriter::ComputeUniqueKey(const Index& index, RowView row, std::string& key) {
   ASSIGN_OR_RETURN(const bool is_indexed, EvaluateIndex(index, row));
+  if (is_indexed) RETURN_IF_ERROR(VerifyIndexIfOutdated(index));
   return is_indexed && EncodeIndexColumns(index, row, key, key_values_);
 }
 
@@ -188,6 +195,7 @@ std::string TableWriter::DescribeKey(const Index& index, RowView row,
 
 Result<bool> TableWriter::InsertEntry(const Index& index, const IndexEntry& entry) {
   if (entry.key.empty() || index.is_delete_only) return true;
+  RETURN_IF_ERROR(VerifyIndexIfOutdated(index));
   if (index.is_unique) return execution_.GetStatement().Insert(entry.key, entry.value);
   RETURN_IF_ERROR(execution_.GetStatement().Put(entry.key, entry.value));
   return true;

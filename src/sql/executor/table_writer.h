@@ -54,6 +54,9 @@ class TableWriter {
   // Sets key_values_. Returns false if the partial `index` has no entry for `row`.
   Result<bool> EvaluateIndex(const Index& index, RowView row);
 
+  // Call before a test for a duplicate in `index`.
+  Status VerifyIndexIfOutdated(const Index& index);
+
   Status AssignKey(RowView row);  // Sets key_.
 
   Status InsertRowAndEntries(RowView row);

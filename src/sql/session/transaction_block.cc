@@ -79,7 +79,8 @@ Status TransactionBlock::Prepare(std::string_view gid, std::string_view owner,
 Status TransactionBlock::FinishWrites() {
   RETURN_IF_ERROR(RunDeferredChecks(/*is_commit=*/true));
   context_.StartTimeout();  // For the waits of the commit, which PostgreSQL does not have.
-  return catalog_.WriteChanges();
+  if (catalog_.GetChanges().objects.empty()) return MakeOkStatus();
+  return catalog_.WriteChanges(context_.MakeStatementOptions());
 }
 
 Status TransactionBlock::RunDeferredChecks(bool is_commit) {

@@ -93,7 +93,7 @@ void RowCache::RetireEntry(RowEntry& entry, LogIndex published_index, size_t cap
 
 void RowCache::InvalidateEntries(uint64_t compact_lock, LogIndex index) {
   const bool is_key_write =
-      static_cast<RowLockMode>(compact_lock & kCompactModeMask) == RowLockMode::kUpdate;
+      (compact_lock & kCompactModeMask) == kCompactModeMask;  // A write under kUpdate.
   if (is_key_write) {
     for (LogIndex& bound : key_write_bounds_) bound = std::max(bound, index);
   }

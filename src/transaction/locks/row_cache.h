@@ -17,7 +17,7 @@ struct RowLock;
 uint64_t HashRowKey(std::string_view key);
 
 // Hashes that differ only in these bits identify the same compact lock.
-inline constexpr uint64_t kCompactModeMask = 3;
+inline constexpr uint64_t kCompactModeMask = 7;
 
 enum class RowPresence : uint8_t { kUnknown, kAbsent, kPresent };
 
@@ -90,8 +90,8 @@ class RowCache {
   size_t GetSizeBytes() const { return size_bytes_ + buckets_.size() * sizeof(RowEntry*); }
 
  private:
-  size_t GetBucketIndex(uint64_t hash) const { return hash >> 2 & (buckets_.size() - 1); }
   size_t GetBoundIndex(std::string_view key) const;
+  size_t GetBucketIndex(uint64_t hash) const { return hash >> 3 & (buckets_.size() - 1); }
   RowEntry** FindLink(const RowEntry& entry);
   void EraseEntry(RowEntry** link);
   void EraseTransientEntries(LogIndex published_index);

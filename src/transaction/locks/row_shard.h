@@ -68,10 +68,14 @@ inline RowLockMode GetStrongestMode(RowModeSet modes) {
 
 // The compact locks of one owner in one shard.
 struct CompactLockSet {
+  // The two parts of kCompactModeMask: a RowLockMode, and kWriterFlag.
+  static constexpr uint64_t kStrengthMask = 3;
+  static constexpr uint64_t kWriterBit = 4;
+
   struct Hash {
     size_t operator()(uint64_t compact_lock) const {
       // The high bits select the shard, and the low bits are the mode.
-      return std::rotr((compact_lock >> 2) * 0x9E3779B97F4A7C15U, 32);
+      return std::rotr((compact_lock >> 3) * 0x9E3779B97F4A7C15U, 32);
     }
   };
   struct Equal {
@@ -83,8 +87,8 @@ struct CompactLockSet {
   RowModeSet GetModes(uint64_t hash) const {
     const auto iterator = locks.find(hash);
     if (iterator == locks.end()) return 0;
-    const RowModeSet mode = 1U << (*iterator & kCompactModeMask);
-    return (mode & kWriteModes) != 0 ? mode | kWriterFlag : mode;
+    const RowModeSet mode = 1U << (*iterator & kStrengthMask);
+    return (*iterator & kWriterBit) != 0 ? mode | kWriterFlag : mode;
   }
 
   const LockOwner* owner;

@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "base/group_format.h"
 #include "engine/mutation.h"
 #include "transaction/barrier/publication_queue.h"
 #include "transaction/connection_registry.h"
@@ -160,9 +161,9 @@ class RowTable {
   // call then yields the fiber between shards.
   void ReleaseCompactLocks(LockOwner& owner, std::optional<LogIndex> written_index);
   // Calls `consume` with the compact locks of one shard after another, without a mutex held.
-  Status ExportCompactLocks(const LockOwner& owner,
+  Status ExportCompactLocks(const LockOwner& owner, GroupFormat format,
                             absl::FunctionRef<Status(std::span<const uint64_t>)> consume);
-  void RestoreCompactLock(LockOwner& owner, uint64_t compact_lock);
+  void RestoreCompactLock(LockOwner& owner, uint64_t compact_lock, GroupFormat format);
   std::vector<ExportedRowLock> ExportLocks(const LockOwner& owner);
 
   // Returns the holders that a request waits for now. As in PostgreSQL, it waits for the holders of

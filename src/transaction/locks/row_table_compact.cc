@@ -14,14 +14,19 @@ auto FindCompactSet(std::vector<CompactLockSet>& sets, const LockOwner& owner) {
                       [&](const CompactLockSet& set) { return set.owner == &owner; });
 }
 
-// An entry of LockOwner::compact_undo_log is the hash of a key. Its low bits are 0 if the owner had
-// no lock on the key before, and otherwise its previous mode plus 1. Nothing exceeds kUpdate, so an
-// acquisition after that mode has this entry.
-constexpr uint64_t kNothingToUndo = 0;
+// An entry of LockOwner::compact_undo_log is the previous compact lock. If there was none, it has
+// these low bits, which no lock has: a holder of kKeyShare does not write.
+constexpr uint64_t kUnlockedBits = CompactLockSet::kWriterBit;
 
-uint64_t MakeUndoEntry(uint64_t hash, RowModeSet previous_modes) {
-  const uint64_t mode_count = std::bit_width(previous_modes & (kIncrementMode - 1U));
-  return mode_count > kCompactModeMask ? kNothingToUndo : (hash & ~kCompactModeMask) | mode_count;
+uint64_t MakeCompactLock(uint64_t hash, RowModeSet modes) {
+  hash &= ~kCompactModeMask;
+  if ((modes & (kIncrementMode - 1U)) == 0) return hash | kUnlockedBits;
+  return hash | ToInteger(GetStrongestMode(modes)) |
+         ((modes & kWriterFlag) != 0 ? CompactLockSet::kWriterBit : 0);
+}
+
+bool HasWriteMode(uint64_t compact_lock) {
+  return (1U << (compact_lock & CompactLockSet::kStrengthMask) & kWriteModes) != 0;
 }
 
 void InsertCompactLock(std::vector<CompactLockSet>& sets, const LockOwner& owner,
@@ -29,7 +34,10 @@ void InsertCompactLock(std::vector<CompactLockSet>& sets, const LockOwner& owner
   auto set = FindCompactSet(sets, owner);
   if (set == sets.end()) set = sets.insert(set, {.owner = &owner});
   const auto [existing, is_new] = set->locks.insert(compact_lock);
-  if (is_new || *existing >= compact_lock) return;
+  if (is_new) return;
+  const uint64_t strength = std::max(*existing & CompactLockSet::kStrengthMask,
+                                     compact_lock & CompactLockSet::kStrengthMask);
+  compact_lock = ((compact_lock | *existing) & ~CompactLockSet::kStrengthMask) | strength;
   set->locks.erase(existing);
   set->locks.insert(compact_lock);
 }
@@ -43,16 +51,15 @@ void RowTable::CompactLocks(LockOwner& owner) {
     const ShardGuard guard(shard);
     const auto set = FindCompactSet(shard.compact_sets, owner);
     if (set != shard.compact_sets.end()) previous_modes |= set->GetModes(lock->hash);
-    owner.compact_undo_log.push_back(MakeUndoEntry(lock->hash, previous_modes));
+    owner.compact_undo_log.push_back(MakeCompactLock(lock->hash, previous_modes));
   }
   for (const auto [lock, previous_modes] : owner.row_locks) {
     if (previous_modes != 0) continue;
     {
       RowShard& shard = GetShard(lock->hash);
       const ShardGuard guard(shard);
-      const RowLockMode mode = GetStrongestMode(lock->holders.GetModes(owner));
       InsertCompactLock(shard.compact_sets, owner,
-                        (lock->hash & ~kCompactModeMask) | static_cast<uint64_t>(mode));
+                        MakeCompactLock(lock->hash, lock->holders.GetModes(owner)));
       // A bulk operation must not displace the rows that other transactions use.
       if (!lock->entry->is_recently_used) lock->entry->is_worth_caching = false;
       shard.ReduceModes(*lock, owner, 0);
@@ -70,13 +77,12 @@ void RowTable::UndoCompactLocks(LockOwner& owner, size_t retained_count) {
     const uint64_t entry = owner.compact_undo_log.back();
     owner.compact_undo_log.pop_back();
     --owner.compacted_lock_count;
-    if (entry == kNothingToUndo) continue;
     RowShard& shard = GetShard(entry);
     const ShardGuard guard(shard);
     const auto set = FindCompactSet(shard.compact_sets, owner);
     if (set == shard.compact_sets.end()) continue;  // Two keys had the same hash.
     set->locks.erase(entry);
-    if ((entry & kCompactModeMask) != 0) set->locks.insert(entry - 1);
+    if ((entry & kCompactModeMask) != kUnlockedBits) set->locks.insert(entry);
     if (set->locks.empty()) shard.compact_sets.erase(set);
     std::vector<RowLock*> locks;
     std::ranges::copy_if(
@@ -86,7 +92,11 @@ void RowTable::UndoCompactLocks(LockOwner& owner, size_t retained_count) {
   }
 }
 
-void RowTable::RestoreCompactLock(LockOwner& owner, uint64_t compact_lock) {
+void RowTable::RestoreCompactLock(LockOwner& owner, uint64_t compact_lock, GroupFormat format) {
+  if (format < GroupFormat::kVersion2) {
+    compact_lock &= ~CompactLockSet::kWriterBit;
+    if (HasWriteMode(compact_lock)) compact_lock |= CompactLockSet::kWriterBit;
+  }
   RowShard& shard = GetShard(compact_lock);
   const ShardGuard guard(shard);
   InsertCompactLock(shard.compact_sets, owner, compact_lock);
@@ -106,7 +116,7 @@ void RowTable::ReleaseCompactLocks(LockOwner& owner, std::optional<LogIndex> wri
             "compact locks end before entry {} is published", *written_index);
       shard.cache.RaiseWriteBounds(*written_index);
       for (const uint64_t compact_lock : set->locks) {
-        if ((1U << (compact_lock & kCompactModeMask) & kWriteModes) == 0) continue;
+        if (!HasWriteMode(compact_lock)) continue;
         shard.cache.InvalidateEntries(compact_lock, *written_index);
       }
     }
@@ -117,7 +127,7 @@ void RowTable::ReleaseCompactLocks(LockOwner& owner, std::optional<LogIndex> wri
   }
 }
 
-Status RowTable::ExportCompactLocks(const LockOwner& owner,
+Status RowTable::ExportCompactLocks(const LockOwner& owner, GroupFormat format,
                                     absl::FunctionRef<Status(std::span<const uint64_t>)> consume) {
   std::vector<uint64_t> locks;
   for (RowShard& shard : shards_) {
@@ -128,6 +138,11 @@ Status RowTable::ExportCompactLocks(const LockOwner& owner,
       locks.assign(set->locks.begin(), set->locks.end());
     }
     RETURN_IF_ERROR(consume(locks));
+    if (format < GroupFormat::kVersion2) {
+      // There kWriterBit is a bit of the hash, which can have either value.
+      for (uint64_t& lock : locks) lock ^= CompactLockSet::kWriterBit;
+      RETURN_IF_ERROR(consume(locks));
+    }
     YieldIfTimeSliceExpired();
   }
   return {};

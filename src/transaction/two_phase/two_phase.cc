@@ -76,10 +76,11 @@ Status StoreCompactLocks(PrimaryState& primary, const LockOwner& owner,
     ASSIGN_OR_RETURN(const LogIndex index, primary.Sequence({.mutation_list = mutation_list}));
     return primary.WaitForPublication(index);
   };
-  RETURN_IF_ERROR(primary.rows.ExportCompactLocks(owner, [&](std::span<const uint64_t> locks) {
-    for (const uint64_t lock : locks) AppendBigEndian(row, lock);
-    return row.size() >= kLockRowSizeBytes ? store_row() : Status();
-  }));
+  RETURN_IF_ERROR(primary.rows.ExportCompactLocks(
+      owner, transaction.record.format, [&](std::span<const uint64_t> locks) {
+        for (const uint64_t lock : locks) AppendBigEndian(row, lock);
+        return row.size() >= kLockRowSizeBytes ? store_row() : Status();
+      }));
   return row.empty() ? Status() : store_row();
 }
 

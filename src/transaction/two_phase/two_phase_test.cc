@@ -154,6 +154,27 @@ TEST_F(TwoPhaseTest, CompactLocksSurvivePromotionAndTheirRowsAreDeleted) {
   EXPECT_FALSE(GetValueOrAbort(cursor->Advance()));
 }
 
+TEST_F(TwoPhaseTest, RestoredCompactLockDelaysAProbeOnlyIfItsRowIsWritten) {
+  {
+    const auto transaction = Begin();
+    ASSERT_EQ(LockRow(*transaction, "b", {.mode = RowLockMode::kUpdate, .is_lock_only = true}),
+              "2");
+    ASSERT_OK(WriteRow(*transaction, "a", "10"));
+    for (int index = 0; index < 20; ++index)
+      ASSERT_OK(WriteRow(*transaction, fmt::format("row{}", index), "new"));
+    ASSERT_OK(transaction->Prepare("gid"));
+  }
+  database_.ChangeRole(NodeRole::kPrimary);
+  const auto probe_row = [&](std::string_view name) {
+    std::string value;
+    return GetValueOrAbort(
+        Begin()->ProbeRow(MakeRowKey(name), {.wait_policy = WaitPolicy::kSkipLocked}, value));
+  };
+  EXPECT_EQ(probe_row("a"), LockedRowState::kSkipped);
+  EXPECT_EQ(probe_row("b"), LockedRowState::kPresent);
+  EXPECT_TRUE(IsLocked("b"));
+}
+
 TEST_F(TwoPhaseTest, SchemaChangeBehindPreparedTransactionLetsStatementsThrough) {
   const auto prepared = Begin();
   ASSERT_OK(prepared->LockTable(7, TableLockMode::kRowExclusive));
