@@ -39,6 +39,20 @@ damage of a table file, which block checksums find and a seed repairs.
 A node that stops at its first finding has a failure mode of its own: if release 0.1.0 has already spread a bit to every node, the first scrub
 stops the whole group. So a node that finds no donor serves its intact rows again.
 
+## Refuting a report
+
+Two failed reads a second apart mark an engine as damaged, and an outage of shared storage does that to every node. At first only a complete
+scrub cleared the mark: three days without seeds and backups at 2 TB.
+
+| Option | Result |
+|---|---|
+| Confirm for longer | An outage can exceed any timeout, and real damage is served meanwhile |
+| Scrub at full speed | Still hours, at the cost of commits |
+| Verify the reported files once the node has reopened its engine for lack of a donor | The first node to do so becomes a donor, and the others copy 2 TB from the only engine |
+| Also read them while the engine is closed, and cancel the seed | Chosen. Clearing is safe, because every read, seed and backup verifies what it uses |
+
+The same outage put every file that a statement had touched on the list of suspect files, which recovery reads entirely. The list now holds eight.
+
 ## State files
 
 A second copy of `raft_state` would double the duration of a vote, and after a crash it could be the older one, which is a forgotten vote anyway.
@@ -74,3 +88,6 @@ never confirmed damage in a file of more than one block. And a table file that w
 
 Repair also hid a planted bug from the simulator: a seed that was never synced was simply seeded again. The simulator now fails if a node reports damage that no
 fault has caused.
+That check later stopped finding it (2,500 seeds), for two reasons. A power loss before the installation is caught by the verification of the seed, which
+is a real guard. One after it is hidden only by the memory engine, which rewrites its image when it opens; RocksDB does not. The simulator
+now checks that the image is synced whenever a node opens its engine, and fails at seed 9.

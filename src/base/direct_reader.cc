@@ -17,4 +17,15 @@ Result<std::string_view> DirectReader::ReadRange(File& file, uint64_t offset, si
   return std::string_view(start, read_bytes).substr(std::min(prefix_bytes, read_bytes), size_bytes);
 }
 
+Status CheckFileIsReadable(FileSystem& file_system, const std::string& path) {
+  constexpr size_t kBlockSizeBytes = 1 << 20;
+  ASSIGN_OR_RETURN(const auto file, file_system.OpenFile(path, OpenMode::kDirectReadOnly));
+  DirectReader reader;
+  for (uint64_t offset = 0;; offset += kBlockSizeBytes) {
+    ASSIGN_OR_RETURN(const std::string_view block,
+                     reader.ReadRange(*file, offset, kBlockSizeBytes));
+    if (block.size() < kBlockSizeBytes) return MakeOkStatus();
+  }
+}
+
 }  // namespace tallydb

@@ -18,4 +18,7 @@ class DirectReader {
   std::string buffer_;
 };
 
+// Reads the whole file at `path` from the disk.
+Status CheckFileIsReadable(FileSystem& file_system, const std::string& path);
+
 }  // namespace tallydb

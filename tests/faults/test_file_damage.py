@@ -115,6 +115,32 @@ def test_bad_sector_that_fails_every_compaction_is_repaired(start_fault_group):
     run_tallydb("compare", "--dir", group.directory)
 
 
+def test_backups_resume_without_a_scrub_after_read_errors_on_all_nodes(start_fault_group):
+    group = start_fault_group(node_count=3, engine_sync_interval_ms=100, scrub_interval_seconds=1,
+                              scrub_rate_mb_per_second=1)
+    with group.connect() as connection:
+        connection.execute("CREATE TABLE documents (content bytea)")
+        for _ in range(30):
+            connection.execute("INSERT INTO documents VALUES (%s)", [random.randbytes(1 << 20)])
+
+    def count_damaged_nodes():
+        return sum(fetch_metrics(node)["tallydb_engine_damaged"] for node in group.nodes)
+
+    group.wait_for_replicas()
+    for node in group.nodes:
+        node.disk.add_rule("fail", ["read"], "*.sst")
+    wait_until(lambda: count_damaged_nodes() == len(group.nodes), "every node reports damage")
+    for node in group.nodes:
+        node.disk.clear_rules()
+
+    wait_until(lambda: count_damaged_nodes() == 0, "no node reports damage")
+    assert not any("the scrub has found every file" in group.get_output_path(node).read_text()
+                   for node in group.nodes)
+    group.wait_for_replicas()
+    run_tallydb("backup", "--data-dir", group.wait_for_primary().data_directory,
+                "--repository", group.directory / "repository")
+
+
 def test_no_seed_starts_from_a_donor_that_has_the_same_damaged_file(start_fault_group):
     """A receiver that lacks space would discard its engine for that seed."""
     group = start_fault_group(node_count=2, has_simulated_disks=False)

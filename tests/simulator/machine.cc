@@ -13,11 +13,19 @@ namespace {
 
 class MonitoredEngineFactory final : public EngineFactory {
  public:
-  MonitoredEngineFactory(FileSystem& file_system, ProtocolMonitor& monitor, NodeId node_id)
-      : factory_(CreateMemoryEngineFactory(file_system)), monitor_(monitor), node_id_(node_id) {}
+  MonitoredEngineFactory(SimulatedFileSystem& file_system, ProtocolMonitor& monitor, NodeId node_id)
+      : file_system_(file_system),
+        factory_(CreateMemoryEngineFactory(file_system)),
+        monitor_(monitor),
+        node_id_(node_id) {}
 
   Result<std::unique_ptr<Engine>> OpenEngine(const std::string& directory,
                                              EngineOpenMode mode) override {
+    // RocksDB keeps the table files of a seed. The memory engine rewrites its image when it opens,
+    // which would hide a missing sync from almost every power loss.
+    CHECK(mode != EngineOpenMode::kReadWrite ||
+              !file_system_.HasUnsyncedContent(JoinPath(directory, "image")),
+          "P2: node {} opens an engine whose image is not synced", node_id_);
     ASSIGN_OR_RETURN(std::unique_ptr<Engine> engine, factory_->OpenEngine(directory, mode));
     monitor_.SetEngine(node_id_, *engine);
     return engine;
@@ -28,6 +36,7 @@ class MonitoredEngineFactory final : public EngineFactory {
   }
 
  private:
+  const SimulatedFileSystem& file_system_;
   const std::unique_ptr<EngineFactory> factory_;
   ProtocolMonitor& monitor_;
   const NodeId node_id_;

@@ -271,6 +271,12 @@ void SimulatedFileSystem::CorruptByte(const std::string& path, uint64_t offset) 
   if (offset < inode->durable_content.size()) inode->durable_content[offset] ^= 1;
 }
 
+bool SimulatedFileSystem::HasUnsyncedContent(const std::string& path) const {
+  const std::lock_guard lock(state_->mutex);
+  const InodePointer inode = state_->FindInode(path);
+  return inode && inode->content != inode->durable_content;
+}
+
 Result<std::unique_ptr<File>> SimulatedFileSystem::OpenFile(const std::string& path,
                                                             OpenMode mode) {
   const std::lock_guard lock(state_->mutex);

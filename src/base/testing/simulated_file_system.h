@@ -46,6 +46,8 @@ class SimulatedFileSystem final : public FileSystem {
   std::unique_ptr<SimulatedFileSystem> Clone(uint64_t seed = 0) const;
   // Durably inverts one bit.
   void CorruptByte(const std::string& path, uint64_t offset);
+  // True if the file at `path` exists and a power loss could change its content.
+  bool HasUnsyncedContent(const std::string& path) const;
 
   Result<std::unique_ptr<File>> OpenFile(const std::string& path, OpenMode mode) override;
   Result<bool> HasPath(const std::string& path) override;

@@ -89,9 +89,8 @@ void Pipeline::Start(uint64_t random_seed) {
   });
   driver_.Start(std::move(state_.raft_state), random_seed);
   maintenance_.Start();
-  if (HasEngine()) {
-    scrubber_.Start();
-  } else {
+  scrubber_.Start();
+  if (!HasEngine()) {
     driver_.WaitForCondition(HandOverPrimaryRole, [](const Status&) {});
   }
 }

@@ -252,6 +252,38 @@ TEST_F(RebuildTest, ServesWithKnownDamageIfNoPeerOffersASeed) {
   EXPECT_EQ(ReadValue(WaitForPrimary(), "a"), "1");
 }
 
+TEST_F(RebuildTest, ATransientReadErrorOnAnyNumberOfNodesNeedsNoSeedAndNoScrub) {
+  options_.scrub_bytes_per_second = 1;
+  StartGroupWithSlowSeeds(4);
+  for (const size_t node_count : {1, 4}) {
+    SCOPED_TRACE(node_count);
+    for (size_t index = 0; index < node_count; ++index) {
+      KillNode(index);
+      GetFileSystem(index).SetFaultInjector([](FileOperation operation, const std::string& path) {
+        return operation == FileOperation::kRead && path.ends_with("engine/image") ? EIO : 0;
+      });
+      ASSERT_OK(OpenNode(index));
+    }
+    scheduler_.RunFor(4s);
+    EXPECT_EQ(GetStatus(0).seed_progress.has_value(), node_count == 1);
+    for (size_t index = 0; index < node_count; ++index) {
+      EXPECT_THAT(GetStatus(index).damage.engine_damage, testing::HasSubstr("engine/image"));
+      GetFileSystem(index).SetFaultInjector(nullptr);
+    }
+
+    scheduler_.RunFor(10s);
+    for (size_t index = 0; index < node_count; ++index) {
+      EXPECT_EQ(ReadValue(index, "a"), "1");
+      const CommitNodeStatus status = GetStatus(index);
+      EXPECT_EQ(status.damage.engine_damage, "");
+      EXPECT_FALSE(status.seed_progress.has_value());
+      EXPECT_FALSE(status.is_rebuilding);
+      EXPECT_EQ(status.statistics.seed_count, 0);
+      EXPECT_FALSE(HasFile(index, "engine_damage"));
+    }
+  }
+}
+
 TEST_F(RebuildTest, RecoveryRepairsEachStateFile) {
   StartGroupWithSlowSeeds(4);
   for (const char* name : {"identity", "durable_point", "raft_state", "log/manifest"}) {

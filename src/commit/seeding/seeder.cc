@@ -70,6 +70,7 @@ void Seeder::RequestSeed(SeedRequest request) {
     }
   }
   request_ = std::move(request);
+  if (!request_->is_behind_purge_point && context_.damage.HasEngineDamage()) CancelOnceIntact();
   if (request_->source_address.empty()) return ChooseDonors(MakeUnavailableError());
   if (request_->is_behind_purge_point && last_error_.empty()) {
     spdlog::info("the log is behind the purge point of {}; requesting a seed",
@@ -78,6 +79,15 @@ void Seeder::RequestSeed(SeedRequest request) {
   context_.environment.transport.Call(
       request_->source_address, kListSeedDonorsMethod, "", 2 * context_.options.election_timeout,
       BindToAttempt([this](const Result<std::string>& response) { ChooseDonors(response); }));
+}
+
+void Seeder::CancelOnceIntact() {
+  executor_->PostAfter(context_.options.maintenance_interval, [this, number = attempt_number_] {
+    if (number != attempt_number_) return;
+    if (context_.damage.HasEngineDamage()) return CancelOnceIntact();
+    CancelAttempt();
+    ScheduleRemoval();
+  });
 }
 
 void Seeder::ChooseDonors(const Result<std::string>& response) {

@@ -57,6 +57,8 @@ class Seeder {
 
   // Returns a callback that runs `step` on the executor, unless the attempt has ended by then.
   auto BindToAttempt(auto step);
+  // Cancels the current attempt if the report of engine damage is refuted meanwhile.
+  void CancelOnceIntact();
   void ChooseDonors(const Result<std::string>& response);
   void AskNextDonor(const Status& previous_error);
   Status StartDownload(const std::string& address, const Result<std::string>& response);

@@ -3,9 +3,15 @@
 #include <spdlog/spdlog.h>
 
 namespace tallydb {
+namespace {
+
+constexpr size_t kMaximumFindingCount = 8;
+
+}  // namespace
 
 void DamageRegistry::ReportEngineDamage(std::string_view message) {
   std::unique_lock lock(mutex_);
+  if (engine_reports_.size() < kMaximumFindingCount) engine_reports_.emplace(message);
   if (!status_.engine_damage.empty()) return;
   status_.engine_damage = message;
   ++status_.damaged_file_count;
@@ -16,6 +22,25 @@ void DamageRegistry::ReportEngineDamage(std::string_view message) {
 void DamageRegistry::ClearEngineDamage() {
   const std::lock_guard lock(mutex_);
   status_.engine_damage.clear();
+  engine_reports_.clear();
+}
+
+std::set<std::string> DamageRegistry::GetEngineDamageReports() const {
+  const std::lock_guard lock(mutex_);
+  return engine_reports_;
+}
+
+bool DamageRegistry::RefuteEngineDamage(const std::set<std::string>& reports) {
+  const std::lock_guard lock(mutex_);
+  if (reports.empty() || reports != engine_reports_) return false;
+  status_.engine_damage.clear();
+  refuted_reports_ = std::exchange(engine_reports_, {});
+  return true;
+}
+
+bool DamageRegistry::WasRefuted(const std::string& report) const {
+  const std::lock_guard lock(mutex_);
+  return refuted_reports_.contains(report);
 }
 
 bool DamageRegistry::HasEngineDamage() const {
@@ -31,7 +56,7 @@ void DamageRegistry::ReportDamagedFile(const Status& cause, std::string_view rem
 
 void DamageRegistry::AddSuspectFile(const std::string& name) {
   const std::lock_guard lock(mutex_);
-  suspect_names_.insert(name);
+  if (suspect_names_.size() < kMaximumFindingCount) suspect_names_.insert(name);
   ++status_.suspect_file_count;
 }
 

@@ -114,18 +114,11 @@ Status ReadOrResetRaftState(NodeContext& context, absl::FunctionRef<bool(LogFaul
 // A compaction or a replay that needs a bad sector stops each pipeline before its scrub has
 // confirmed the damage.
 Status ReadSuspectFiles(const NodeContext& context) {
-  constexpr size_t kBlockSizeBytes = 1 << 20;
-  DirectReader reader;
   for (const std::string& name : context.damage.GetSuspectFiles()) {
-    const auto file = context.environment.file_system.OpenFile(
-        JoinPath(context.directory.GetEnginePath(), name), OpenMode::kDirectReadOnly);
-    if (file.GetStatus().GetCode() == StatusCode::kUndefinedFile) continue;  // It was compacted.
-    RETURN_IF_ERROR(file.GetStatus());
-    for (uint64_t offset = 0;; offset += kBlockSizeBytes) {
-      ASSIGN_OR_RETURN(const std::string_view block,
-                       reader.ReadRange(**file, offset, kBlockSizeBytes));
-      if (block.size() < kBlockSizeBytes) break;
-    }
+    Status status = CheckFileIsReadable(context.environment.file_system,
+                                        JoinPath(context.directory.GetEnginePath(), name));
+    if (status.GetCode() == StatusCode::kUndefinedFile) continue;  // It was compacted.
+    RETURN_IF_ERROR(std::move(status));
   }
   return MakeOkStatus();
 }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/coding.h"
+#include "commit/storage/damage_recheck.h"
 #include "commit/storage/recovery.h"
 #include "engine/checkpoint.h"
 
@@ -12,6 +13,7 @@ namespace {
 // A node that has just started needs its disk to catch up and to fill its caches.
 constexpr Duration kScrubStartDelay = std::chrono::minutes(1);
 constexpr Duration kProgressStoreInterval = std::chrono::minutes(1);
+constexpr Duration kMaximumRecheckDelay = std::chrono::minutes(1);
 
 // The names of table files are ascending numbers.
 bool IsNewerTableFile(const std::string& name, const std::string& other_name) {
@@ -23,6 +25,7 @@ bool IsNewerTableFile(const std::string& name, const std::string& other_name) {
 Scrubber::Scrubber(NodeContext& context, Storage& storage, LargeWriteStager& stager,
                    LogWriter& log_writer, Maintenance& maintenance, FailureHandler handle_failure)
     : context_(context),
+      storage_(storage),
       log_(*storage.log),
       engine_(*storage.engine),
       stager_(stager),
@@ -93,7 +96,23 @@ void Scrubber::RunStep() {
   executor_.PostAfter(*delay, [this] { RunStep(); });
 }
 
+Status Scrubber::RecheckDamageIfDue() {
+  if (!context_.damage.HasEngineDamage()) {
+    recheck_delay_ = {};
+    return MakeOkStatus();
+  }
+  if (context_.GetTime() < recheck_time_) return MakeOkStatus();
+  ASSIGN_OR_RETURN(const bool is_intact, RecheckEngineDamage(context_, storage_));
+  recheck_delay_ =
+      std::min(std::max(2 * recheck_delay_, context_.options.reopen_delay), kMaximumRecheckDelay);
+  recheck_time_ = context_.GetTime() + recheck_delay_;
+  if (!is_intact || storage_.has_engine) return MakeOkStatus();
+  return MakeError(StatusCode::kCannotConnectNow, "the closed engine is readable again");
+}
+
 Result<Duration> Scrubber::SelectAndRunStep() {
+  RETURN_IF_ERROR(RecheckDamageIfDue());
+  if (!storage_.has_engine) return context_.options.maintenance_interval;
   if (pending_files_.empty() || !pending_files_.front().is_suspect) EnqueueSuspectFiles();
   if (!pending_files_.empty()) return VerifyFileBlock();
   if (is_in_pass_) return next_log_index_ <= last_log_index_ ? VerifyLogEntries() : FinishPass();

@@ -12,7 +12,8 @@ namespace tallydb {
 
 // Reads every file of a node at a limited rate, so that damage is found and repaired while the
 // peers still have intact copies. A pass continues after a restart. A file in which another read
-// has failed is verified at once. Thread-safe.
+// has failed is verified at once, and one that was reported as damaged is verified repeatedly. A
+// node without an engine does only the latter. Thread-safe.
 class Scrubber {
  public:
   Scrubber(NodeContext& context, Storage& storage, LargeWriteStager& stager, LogWriter& log_writer,
@@ -39,6 +40,7 @@ class Scrubber {
   Result<Duration> VerifyFileBlock();
   Result<Duration> FinishPass();
 
+  Status RecheckDamageIfDue();
   void LoadProgress();
   Status StoreProgress();
   void EnqueueSuspectFiles();
@@ -50,6 +52,7 @@ class Scrubber {
   Duration ChargeBytes(uint64_t size_bytes);
 
   NodeContext& context_;
+  const Storage& storage_;
   Log& log_;
   Engine& engine_;
   LargeWriteStager& stager_;
@@ -67,6 +70,8 @@ class Scrubber {
   std::string previous_error_;            // Of the file or entry that is being read again.
   // This pass covers every file, began after a report of engine damage, and has not found any.
   bool can_clear_damage_ = false;
+  MonotonicTime recheck_time_ = MonotonicTime::min();
+  Duration recheck_delay_{};
   // The content of AdvisoryFile::kScrubState.
   WallTime pass_end_time_;
   std::string last_table_name_;
