@@ -192,6 +192,7 @@ Result<bool> StatementScope::ReadLatestRow(std::string_view key, std::string& va
 
 uint64_t StatementScope::GetWriteLimit(ReadScope scope) const {
   if (scope == ReadScope::kStatement) return progress_.visible_write_count;
+  if (scope == ReadScope::kLatest) return std::min(GetWriteCount(), progress_.latest_write_limit);
   return scope == ReadScope::kSnapshotOnly ? 0 : GetWriteCount();
 }
 

@@ -108,6 +108,14 @@ Status StatementScope::LockTable(uint32_t table_id, TableLockMode mode, WaitPoli
   return connection_.GetLocks().LockTable(waiter_, {table_id, mode}, wait_policy);
 }
 
+size_t StatementScope::GetTableLockCount() const {
+  return connection_.GetLocks().GetOwner().table_locks.size();
+}
+
+void StatementScope::ReleaseUnusedTableLocks(size_t retained_count) {
+  connection_.GetPrimary().tables.ReleaseLocks(connection_.GetLocks().GetOwner(), retained_count);
+}
+
 Status StatementScope::WaitForEarlierWriters(uint32_t table_id) {
   RETURN_IF_ERROR(connection_.CheckWritable());
   RegisterWithReplyBarrier();

@@ -199,6 +199,8 @@ class StatementScope {
                    ReadScope scope = ReadScope::kStatement);
   Result<std::unique_ptr<RowCursor>> Scan(KeyRange range, ScanDirection direction,
                                           ReadScope scope = ReadScope::kStatement);
+  // Makes kLatest reads omit the writes that follow the first `write_count` of the transaction.
+  void SetLatestWriteLimit(uint64_t write_count) { progress_.latest_write_limit = write_count; }
   // Returns the newest published state, for a read that is independent of the snapshot.
   Result<std::shared_ptr<const ReadView>> ReadLatestView();
 
@@ -232,6 +234,10 @@ class StatementScope {
   // only briefly. On a replica kAccessShare succeeds without a lock.
   Status LockTable(uint32_t table_id, TableLockMode mode,
                    WaitPolicy wait_policy = WaitPolicy::kWait);
+  // These two require a primary. The second releases the table locks that were acquired since the
+  // first returned `retained_count`, none of which may have been used.
+  size_t GetTableLockCount() const;
+  void ReleaseUnusedTableLocks(size_t retained_count);
   // Waits until the transactions that are writing the table have ended, with their commits
   // published. Unlike a lock request, it neither delays nor awaits those that begin later.
   Status WaitForEarlierWriters(uint32_t table_id);
@@ -354,6 +360,7 @@ class StatementScope {
     std::shared_ptr<const SequencedPrefix> prefix;  // Extends `snapshot`, or is null.
     uint64_t visible_write_count = 0;               // The writes that kStatement reads see.
     absl::InlinedVector<WriteRange, 1> own_writes;  // Write numbers; ascending.
+    uint64_t latest_write_limit = UINT64_MAX;
     uint64_t engine_read_count = 0;
     bool is_epoch_confirmed = false;
     // The transaction's operation that acquired a row lock for this statement most recently.

@@ -22,7 +22,6 @@ SUCCESS = "^(?!ERROR|waits)"
 FINISHED = "^(?!waits)"
 BLOCKED = "waits|55P03|40P01"
 DDL = "(ALTER|CREATE|DROP|TRUNCATE) "
-KEY_WRITE = r"INSERT INTO|DELETE FROM|SET (id|code|account_id) =|UPDATE accounts|try_transfer"
 CAUSES = [
     Cause("serializable failure of TallyDB", SUCCESS, "40001", statement="^(COMMIT$|PREPARE)",
           own_transaction="SERIALIZABLE"),
@@ -30,31 +29,18 @@ CAUSES = [
     Cause("serializable failure of PostgreSQL", "40001 dependencies", "", own_transaction="SERIALIZABLE"),
     Cause("changed row fails before its constraints", "23514|23502", "40001", statement="UPDATE accounts",
           own_transaction="REPEATABLE READ|SERIALIZABLE"),
-    Cause("recheck runs the subquery again", SUCCESS, SUCCESS, statement="AND EXISTS|LATERAL .* UNION ALL",
-          own_transaction="(AND EXISTS|LATERAL .* UNION ALL).* -- waits"),
-    Cause("output of a locking read runs once, after the lock", "", "",
-          trace=r"charge_posting\(id\).*( -- waits|\n.*expected: waits|\n.*\n.*actual: waits)"),
-    Cause("advisory lock has two levels", "0A000", "PREPARE", own_transaction="advisory_xact_lock",
-          trace="pg_try_advisory_lock"),
+    Cause("recheck of a union without tables", "", "40001 row", statement="LATERAL .* UNION ALL",
+          own_transaction="LATERAL .* UNION ALL.* -- waits"),
     Cause("statement passes waiting DDL", BLOCKED, FINISHED, concurrent=f"(?m)^{DDL}"),
     Cause("snapshot precedes DDL", "", "40001 table", own_transaction="REPEATABLE READ|SERIALIZABLE",
           trace="TRUNCATE|TYPE|INDEX|PRIMARY KEY"),
-    Cause("table of a foreign key is locked early", "", BLOCKED, statement=KEY_WRITE,
-          other_transactions=f": ({DDL}|LOCK )", trace="FOREIGN KEY"),
-    Cause("DDL meets the early lock of a foreign key", "", BLOCKED, statement=f"^({DDL}|LOCK )",
-          other_transactions=KEY_WRITE, trace="FOREIGN KEY"),
-    Cause("unchanged foreign key is not checked", "waits|40P01", "",
-          trace=r"(?s)FOREIGN KEY.*([0-9]): [^\n]*((UPDATE|INSERT INTO) postings|charge_posting).*"
-          r"\1: [^\n]*(UPDATE postings|charge_posting)"),
-    Cause("DDL with pending checks", "55006", "", statement=f"^{DDL}",
-          own_transaction=KEY_WRITE + "|postings", trace="INITIALLY DEFERRED"),
     Cause("internal error of PostgreSQL", "XX000", "", statement=f"^{DDL}"),
     Cause("changed row fails without a wait", "waits", "40001 row", other_transactions="KEY SHARE|postings"),
     Cause("IF NOT EXISTS skips a concurrent creation", "23505", "CREATE INDEX",
           statement="^CREATE INDEX IF NOT EXISTS"),
     Cause("misplaced DECLARE fails before its lock", "waits", "25P01", statement="^DECLARE"),
-    Cause("DDL under an own cursor fails before its lock", "waits|40P01", "55006", statement="^ALTER",
-          own_transaction="-- DECLARE CURSOR"),
+    Cause("DDL on a table in use fails before its lock", "waits|40P01", "55006", statement="^(ALTER|CREATE)",
+          own_transaction="-- DECLARE CURSOR|INSERT|UPDATE|DELETE"),
     Cause("stale plan of a trigger in PostgreSQL", "42804", "", trace="(?s)CREATE TRIGGER.*TYPE bigint"),
 ]
 

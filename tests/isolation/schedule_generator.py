@@ -91,6 +91,10 @@ TEMPLATES = {
             RETURNING *
         UPDATE accounts SET balance = balance + 1 WHERE id = {key} AND EXISTS (SELECT 1 FROM postings p \
             WHERE p.id = branch AND amount < 3) RETURNING *
+        UPDATE accounts SET balance = balance + 1 WHERE id = {key} AND NOT EXISTS (SELECT FROM postings p \
+            WHERE p.id = branch AND amount + 10 < balance) RETURNING *
+        SELECT * FROM accounts WHERE id = {key} AND EXISTS (SELECT FROM postings p WHERE p.id = branch AND \
+            amount + 5 < balance) FOR {mode}
         UPDATE accounts SET balance = balance + 1 WHERE id IN (SELECT account_id FROM postings WHERE id = \
             {key}) RETURNING *
         UPDATE accounts SET balance = balance + 1 WHERE id = {key} RETURNING id, (SELECT sum(balance) FROM \
@@ -185,6 +189,9 @@ TEMPLATES = {
         DELETE FROM accounts WHERE id = {key}
         UPDATE accounts SET code = {new_key} WHERE id = {key}
         INSERT INTO accounts VALUES ({key}, {key}, 1, NULL, 1)
+        UPDATE postings SET amount = 4 WHERE id = {same_key}; UPDATE postings SET amount = 5 WHERE id = \
+            {same_key}
+        LOCK postings IN {table_mode} MODE NOWAIT
         SET CONSTRAINTS ALL IMMEDIATE""",
     "ddl": """
         TRUNCATE notes
@@ -197,6 +204,16 @@ TEMPLATES = {
         ALTER TABLE accounts ADD CHECK (balance < 25)
         ALTER TABLE accounts ALTER code SET NOT NULL
         ALTER TABLE notes ADD PRIMARY KEY (id)""",
+    "partition": """
+        SELECT * FROM entries
+        SELECT * FROM entries WHERE id >= {key} ORDER BY id LIMIT {small} FOR {mode} {policy}
+        SELECT * FROM accounts a JOIN entries e ON e.id = branch WHERE a.id = {key}
+        UPDATE entries SET amount = amount + 1 WHERE id >= {key} RETURNING *
+        UPDATE entries SET amount = amount + 1 WHERE id = {key} RETURNING *
+        DELETE FROM entries WHERE id = {key} RETURNING *
+        INSERT INTO entries VALUES ({key}, {amount})
+        TRUNCATE late_entries
+        LOCK late_entries IN {table_mode} MODE""",
     "prepare": """
         PREPARE TRANSACTION '@{small}'
         PREPARE TRANSACTION '@{small}'
@@ -227,6 +244,11 @@ def generate_schedule(seed):
     if "foreign_key" in features:
         steps.append(Step(0, "ALTER TABLE postings ADD FOREIGN KEY (account_id) REFERENCES accounts "
                           f"({generator.choice(['id', 'code'])}) {generator.choice(FOREIGN_KEY_OPTIONS)}"))
+        if generator.random() < 0.2:
+            steps.append(Step(0, "CREATE TRIGGER on_write BEFORE UPDATE OR DELETE ON postings FOR EACH ROW "
+                              "EXECUTE FUNCTION run_trigger_action(delete_later_postings)"))
+    if "partition" in features:
+        steps.append(Step(0, "CALL create_entries()"))
     if "trigger" in features:
         steps.append(Step(0, f"CREATE TRIGGER on_write {generator.choice(TRIGGERS)}"))
     while len(steps) < STEP_COUNT:

@@ -34,6 +34,8 @@ BEGIN
     WHEN 'skip_row' THEN IF OLD.id = 1 THEN RETURN NULL; END IF;
     WHEN 'write_note' THEN INSERT INTO notes VALUES (OLD.id + 100, read_total());
     WHEN 'open_account' THEN INSERT INTO accounts VALUES (5, 5, 1, NULL, 10) ON CONFLICT DO NOTHING;
+    WHEN 'delete_later_postings' THEN
+      DELETE FROM postings WHERE account_id = OLD.account_id AND id > OLD.id AND pg_trigger_depth() = 2;
   END CASE;
   IF TG_OP = 'DELETE' THEN RETURN OLD; END IF;
   RETURN NEW;
@@ -43,4 +45,12 @@ CREATE OR REPLACE FUNCTION copy_total() RETURNS trigger STABLE LANGUAGE plpgsql 
 BEGIN
   NEW.branch := read_total();
   RETURN NEW;
+END $$;
+
+CREATE OR REPLACE PROCEDURE create_entries() LANGUAGE plpgsql AS $$
+BEGIN
+  CREATE TABLE entries (id int PRIMARY KEY, amount int) PARTITION BY RANGE (id);
+  CREATE TABLE early_entries PARTITION OF entries FOR VALUES FROM (1) TO (3);
+  CREATE TABLE late_entries PARTITION OF entries FOR VALUES FROM (3) TO (MAXVALUE);
+  INSERT INTO entries VALUES (1, 1), (2, 2), (3, 3), (4, 4);
 END $$;

@@ -14,7 +14,7 @@ WAITS = "waits"
 
 SCHEMA = """
 CREATE TABLE IF NOT EXISTS lock_padding AS SELECT generate_series(1, 16400) AS id;
-DROP TABLE IF EXISTS accounts, postings, notes CASCADE;
+DROP TABLE IF EXISTS accounts, postings, notes, entries CASCADE;
 CREATE TABLE accounts (id int PRIMARY KEY, code int UNIQUE, branch int, card int,
                        balance int CHECK (balance >= 0));
 CREATE INDEX ON accounts (branch, id);

@@ -124,20 +124,20 @@ def test_scan_sees_whole_transactions_while_partitions_are_added(single_node_gro
                 connection.execute(f"INSERT INTO entries VALUES (0, -1), ({day}, 1)")
 
 
-@pytest.mark.parametrize("fetched_count", [0, 1])
 @pytest.mark.parametrize("command", ["DROP TABLE", "TRUNCATE", "REINDEX TABLE",
                                      "ALTER TABLE entries DETACH PARTITION"])
-def test_scan_reads_the_partitions_of_its_snapshot(single_node_group, connection, command, fetched_count):
+def test_stable_function_reads_the_partitions_of_its_snapshot(single_node_group, connection, command):
     connection.execute("CREATE TABLE entries (day int, amount int) PARTITION BY RANGE (day);"
                        "CREATE INDEX ON entries (amount)")
     for day in range(2):
         create_partition(connection, day)
     connection.execute("INSERT INTO entries VALUES (0, 7), (1, 7)")
+    connection.execute("CREATE OR REPLACE FUNCTION list_days() RETURNS SETOF int STABLE LANGUAGE sql "
+                       "AS 'SELECT day FROM entries WHERE amount = 7'")
     with single_node_group.connect() as reader:
-        reader.execute("BEGIN; DECLARE scan CURSOR FOR SELECT day FROM entries WHERE amount = 7")
-        rows = reader.execute("FETCH scan").fetchall() if fetched_count else []
+        reader.execute("BEGIN; DECLARE scan CURSOR FOR SELECT list_days()")
         connection.execute(f"{command} entries_1")
-        rows += reader.execute("FETCH ALL scan").fetchall()
+        rows = reader.execute("FETCH ALL scan").fetchall()
     connection.execute("DROP TABLE IF EXISTS entries_1")
 
     assert rows == [(0,), (1,)]
@@ -145,7 +145,7 @@ def test_scan_reads_the_partitions_of_its_snapshot(single_node_group, connection
 
 @pytest.mark.parametrize("level", ["READ COMMITTED", "REPEATABLE READ"])
 @pytest.mark.parametrize("command", ["DROP TABLE", "ALTER TABLE entries DETACH PARTITION"])
-def test_locking_scan_fails_on_a_removed_partition(single_node_group, connection, command, level):
+def test_scan_prevents_the_removal_of_a_later_partition(single_node_group, connection, command, level):
     connection.execute("CREATE TABLE entries (day int) PARTITION BY RANGE (day)")
     for day in range(2):
         create_partition(connection, day)
@@ -154,10 +154,11 @@ def test_locking_scan_fails_on_a_removed_partition(single_node_group, connection
         reader.execute(f"BEGIN ISOLATION LEVEL {level}")
         reader.execute("DECLARE scan CURSOR FOR SELECT day FROM entries FOR UPDATE")
         assert query_value(reader, "FETCH scan") == 0
-        connection.execute(f"{command} entries_1")
-        with pytest.raises(psycopg.errors.SerializationFailure, match="removal of a partition"):
-            reader.execute("FETCH ALL scan")
-    connection.execute("DROP TABLE IF EXISTS entries_1")
+        connection.execute("SET lock_timeout = '50ms'")
+        with pytest.raises(psycopg.errors.LockNotAvailable):
+            connection.execute(f"{command} entries_1")
+        connection.execute("RESET lock_timeout")
+        assert query_value(reader, "FETCH scan") == 1
 
 
 def test_retention_example_of_the_manual(single_node_group):

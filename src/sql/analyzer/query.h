@@ -196,8 +196,8 @@ struct ReferentialTrigger {
   Query* parent_lookup = nullptr;
   // Deletes or updates the child rows with the key.
   Query* action = nullptr;
-  // Returns the child rows with the key; one is a violation unless parent_lookup has a row. On a
-  // child, it is needed only if the table is rewritten before a deferred check.
+  // On a parent: returns the child rows with the key, which are violations unless parent_lookup has
+  // a row.
   Query* child_lookup = nullptr;
 
   bool IsOnChild() const { return event == CommandKind::kInsert; }

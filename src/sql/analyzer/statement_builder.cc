@@ -86,7 +86,14 @@ TableUse& StatementBuilder::RecordTableUse(const Table& table, PrivilegeSet priv
   if (use == uses.end()) use = uses.insert(use, {&table});
   use->required_privileges |= privileges;
   use->is_written |= is_written;
+  use->is_implicit = false;
   return *use;
+}
+
+void StatementBuilder::RecordImplicitTableUse(const Table& table) {
+  std::vector<TableUse>& uses = statement_.description.tables;
+  if (std::ranges::none_of(uses, [&](const TableUse& use) { return use.table->id == table.id; }))
+    uses.push_back({.table = &table, .is_implicit = true});
 }
 
 SlotIndex StatementBuilder::AddSlot(std::string_view relation_name, std::string_view name,

@@ -57,6 +57,7 @@ class StatementBuilder {
   void RecordSideEffect();
   // The result is valid until the next call.
   TableUse& RecordTableUse(const Table& table, PrivilegeSet privileges, bool is_written);
+  void RecordImplicitTableUse(const Table& table);
 
   SlotIndex GetSlotCount() const { return static_cast<SlotIndex>(statement_.slots.size()); }
   SlotIndex AddSlot(std::string_view relation_name, std::string_view name, Type type);

@@ -23,9 +23,11 @@ struct ResultColumn {
 // A table that the session locks against DDL, and checks the privileges of, before each execution.
 struct TableUse {
   const Table* table = nullptr;
-  PrivilegeSet required_privileges = 0;  // 0 for a table that only a foreign key reaches.
-  bool is_written = false;               // The statement can write its rows.
+  PrivilegeSet required_privileges = 0;
+  bool is_written = false;  // The statement can write its rows.
   bool has_row_locks = false;
+  // Only foreign key queries use the table. They lock it when they run.
+  bool is_implicit = false;
 
   TableLockMode GetLockMode() const {
     if (is_written) return TableLockMode::kRowExclusive;

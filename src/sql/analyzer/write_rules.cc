@@ -65,7 +65,7 @@ Result<Query*> MakeKeyLookup(StatementBuilder& builder, const Table& table,
                              std::span<const int> column_indexes, SlotRange key_slots) {
   Query* query = builder.BeginQuery();
   const absl::Cleanup end_query = [&] { builder.EndQuery(); };
-  builder.RecordTableUse(table, /*privileges=*/0, /*is_written=*/false).has_row_locks = true;
+  builder.RecordImplicitTableUse(table);
   Source* source = builder.MakeTableSource(table, table.name);
   source->reads_latest = true;
   source->lock = RowLock{RowLockMode::kKeyShare};
@@ -95,7 +95,6 @@ Result<Query*> MakeChildLookup(StatementBuilder& builder, const ReferentialTrigg
 Result<Query*> MakeAction(StatementBuilder& builder, const ReferentialTrigger& trigger,
                           ReferentialAction action) {
   ASSIGN_OR_RETURN(Query* const query, MakeChildLookup(builder, trigger));
-  builder.RecordTableUse(*trigger.child_table, /*privileges=*/0, /*is_written=*/true);
   Modification& modification = query->modification.emplace();
   modification.target = query->from;
   if (action == ReferentialAction::kCascade && trigger.event == CommandKind::kDelete) {
@@ -163,7 +162,6 @@ Result<const ReferentialTrigger*> GetReferentialTrigger(StatementBuilder& builde
     trigger.key_slots = AddKeySlots(builder, child_table, foreign_key.column_indexes);
     ASSIGN_OR_RETURN(trigger.parent_lookup, MakeParentLookup(builder, trigger));
     trigger.parent_lookup->from->requires_snapshot_row = true;
-    ASSIGN_OR_RETURN(trigger.child_lookup, MakeChildLookup(builder, trigger));
   } else {
     RETURN_IF_ERROR(AnalyzeParentTrigger(builder, trigger));
   }
@@ -283,13 +281,6 @@ Result<Query*> MakeUnlockedParentLookup(StatementBuilder& builder,
   return query;
 }
 
-bool NeedsUnchangedKeyCheck(const ForeignKey& key, const Table& parent) {
-  return !key.is_validated || std::ranges::any_of(parent.triggers, [](const Trigger& trigger) {
-    return trigger.is_row_level &&
-           (trigger.HasEvent(TriggerEvent::kUpdate) || trigger.HasEvent(TriggerEvent::kDelete));
-  });
-}
-
 Status AttachWriteRules(StatementBuilder& builder, Query& query) {
   Modification& modification = *query.modification;
   const CommandKind command = modification.command;
@@ -316,17 +307,9 @@ Status AttachWriteRules(StatementBuilder& builder, Query& query) {
         GetReferentialTrigger(builder, *key.child_table, *key.foreign_key,
                               is_delete ? CommandKind::kDelete : CommandKind::kUpdate));
   }
-  // The pending check of a row must follow it to another primary key or partition.
-  const bool can_move_row =
-      AssignsAny(modification, {&table.partition_column_index, 1}) ||
-      (table.primary_key && AssignsAny(modification, table.primary_key->ListColumnIndexes()));
+  if (command == CommandKind::kDelete) return {};
+  // An update checks even an unchanged key if the transaction has already written the row.
   for (const ForeignKey& key : table.foreign_keys) {
-    const bool checks_unchanged_key =
-        command == CommandKind::kUpdate &&
-        NeedsUnchangedKeyCheck(key, *builder.GetCatalog().FindTable(key.parent_table_id));
-    if (command != CommandKind::kInsert && !can_move_row && !checks_unchanged_key &&
-        !AssignsAny(modification, key.column_indexes))
-      continue;
     ASSIGN_OR_RETURN(modification.triggers.emplace_back(), GetChildTrigger(builder, table, key));
   }
   return {};

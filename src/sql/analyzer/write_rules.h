@@ -42,9 +42,4 @@ Result<Query*> MakeUnlockedParentLookup(StatementBuilder& builder,
 // triggers, and the row lock of an UPDATE or DELETE.
 Status AttachWriteRules(StatementBuilder& builder, Query& query);
 
-// True if a child row can lack its parent although its key is unchanged: `key` is NOT VALID, or a
-// trigger of `parent` can run between the removal of a parent key and its referential action. As in
-// PostgreSQL, `key` is then checked at each update of a row that the transaction has written.
-bool NeedsUnchangedKeyCheck(const ForeignKey& key, const Table& parent);
-
 }  // namespace tallydb::sql

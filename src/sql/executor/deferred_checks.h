@@ -3,20 +3,16 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <vector>
 
-#include "sql/catalog/catalog.h"
-#include "sql/executor/deferred_triggers.h"
-#include "sql/executor/execution_environment.h"
-#include "sql/executor/record_store.h"
+#include "sql/evaluator/routine_caller.h"
+#include "sql/executor/deferred_events.h"
 
 namespace tallydb::sql {
 
-struct ReferentialTrigger;
 struct StatementPlan;
 
-// The foreign key checks of a transaction that wait for its commit or for SET CONSTRAINTS. Until
-// then they neither read nor lock a row.
+// The foreign key checks and constraint triggers of a transaction that wait for its commit or for
+// SET CONSTRAINTS. Until then they neither read nor lock anything.
 class DeferredChecks {
  public:
   // The effect of SET CONSTRAINTS.
@@ -24,20 +20,13 @@ class DeferredChecks {
     std::optional<bool> are_all_deferred;
     std::map<ObjectId, bool> is_deferred_by_id;
   };
-  // The event numbers [begin, end) of one queue.
-  struct EventRange {
-    uint64_t begin = 0;
-    uint64_t end = 0;
-  };
   struct Savepoint {
     Modes modes;
-    std::vector<EventRange> pending_events;  // By queue.
-    DeferredTriggers::Savepoint triggers;
+    DeferredEvents::Savepoint events;
   };
 
   // `environment` must outlive the object.
-  explicit DeferredChecks(const ExecutionEnvironment& environment);
-  ~DeferredChecks();
+  explicit DeferredChecks(const ExecutionEnvironment& environment) : events_(environment) {}
 
   Modes& GetModes() { return modes_; }
   bool IsDeferred(const ForeignKey& key) const {
@@ -47,31 +36,36 @@ class DeferredChecks {
     return trigger.is_deferrable &&
            IsDeferred(trigger.constraint_id, trigger.is_initially_deferred);
   }
-  DeferredTriggers& GetTriggers() { return triggers_; }
+  const DeferredEvents& GetEvents() const { return events_; }
 
   // `trigger` belongs to `plan`. `event` has the key of the written row and the encoded key values.
-  Status AddEvent(const StatementPlan& plan, const ReferentialTrigger& trigger, Record event);
-  // Can list a constraint twice, and one that has been dropped.
-  std::vector<ObjectId> ListPendingConstraints() const;
-  // Runs the pending checks of `key`, a foreign key of `catalog`. Fails with 23503.
-  Status RunChecks(const Catalog& catalog, const ReferencingKey& key,
-                   const ExecutionEnvironment& environment);
+  Status AddForeignKeyEvent(const StatementPlan& plan, const ReferentialTrigger& trigger,
+                            Record event);
+  Status AddTriggerEvent(const TriggerCall& call);
+  // Runs the events that are no longer deferred or, if `is_commit`, all.
+  Status RunEvents(const ExecutionEnvironment& environment, bool is_commit);
 
-  Savepoint CreateSavepoint();
+  Savepoint CreateSavepoint() { return {modes_, events_.CreateSavepoint()}; }
   // Discards later events. Checks that have run since are pending again, as their locks are gone.
   void RollbackToSavepoint(const Savepoint& savepoint);
   void Clear();
 
  private:
-  struct Queue;
+  using Handler = DeferredEvents::Handler;
 
   bool IsDeferred(ObjectId constraint_id, bool is_initially_deferred) const;
+  // False for a handler that DDL has dropped.
+  bool IsDeferred(const Catalog& catalog, const Handler& handler) const;
 
-  const ExecutionEnvironment& environment_;
   Modes modes_;
-  DeferredTriggers triggers_{environment_};
-  bool has_savepoint_ = false;  // If so, the indexes of queues_ must not change.
-  std::vector<std::unique_ptr<Queue>> queues_;
+  DeferredEvents events_;
+  // For a foreign key, the trigger of its first event, which saves a compilation.
+  struct PlannedTrigger {
+    std::shared_ptr<const StatementPlan> plan;  // Null if the plan has no shared owner.
+    int trigger_index = 0;
+  };
+  std::map<Handler, PlannedTrigger> planned_triggers_;
+  std::string payload_;
 };
 
 }  // namespace tallydb::sql

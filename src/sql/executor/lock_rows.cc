@@ -130,7 +130,11 @@ Result<bool> LockRows::IsUsable(const Source& source, LockedRowState state, cons
 Result<bool> LockRows::RunRecheck(const Recheck& recheck) {
   if (recheck.branch != nullptr) {
     const Value& number = evaluator_.GetSlot(recheck.branch->index);
-    if (number.IsNull() || number.GetInteger() != recheck.branch_number) return false;
+    if (number.IsNull()) return false;
+    if (number.GetInteger() != recheck.branch_number) {
+      if (!recheck.is_ambiguous) return false;
+      return execution_.GetStatement().ReportConcurrentWrite(/*is_present=*/true);
+    }
   }
   bool is_match = true;
   for (const Recheck& input : recheck.inputs) {
@@ -160,7 +164,26 @@ Result<bool> LockRows::TestLockedVersions(std::string_view original_key) {
   evaluator_.ResetArena(arena_);
   ASSIGN_OR_RETURN(const bool is_joined, RunRecheck(node_.from_recheck));
   if (!is_joined) return false;
-  return evaluator_.TestConditions(node_.conditions);
+  return evaluator_.TestConditions(node_.semi_joins ? node_.semi_joins->conditions
+                                                    : node_.conditions);
+}
+
+Result<bool> LockRows::RecheckChangedRows(std::string_view original_key) {
+  evaluator_.ResetArena(arena_);
+  if (node_.semi_joins) {
+    ASSIGN_OR_RETURN(const bool has_inner_rows, evaluator_.TestConditions(node_.semi_joins->tests));
+    if (!has_inner_rows) return false;
+  }
+  for (size_t index = 0; index < sources_.size(); ++index) {
+    if (rows_[index].has_changed) RETURN_IF_ERROR(LoadRow(*sources_[index], rows_[index]));
+  }
+  ASSIGN_OR_RETURN(const bool is_match, TestLockedVersions(original_key));
+  const ProjectPlan& outputs = node_.outputs;
+  for (size_t index = 0; is_match && index < outputs.values.size(); ++index) {
+    RETURN_IF_ERROR(
+        evaluator_.Evaluate(*outputs.values[index], evaluator_.GetSlot(outputs.slots[index])));
+  }
+  return is_match;
 }
 
 Result<bool> LockRows::MustReadBeforeWait(std::string_view recent_value) {
@@ -260,11 +283,11 @@ Result<LockRows::Outcome> LockRows::LockScannedRows(RowLockMode minimum_mode) {
                                                 ? LockLatestRow(source, request, rows_[index])
                                                 : LockSnapshotRow(source, request, rows_[index]));
     if (outcome == Outcome::kSkipped) return outcome;
-    if (outcome == Outcome::kChanged) RETURN_IF_ERROR(LoadRow(source, rows_[index]));
-    has_changed |= outcome == Outcome::kChanged;
+    rows_[index].has_changed = outcome == Outcome::kChanged;
+    has_changed |= rows_[index].has_changed;
   }
   if (!has_changed) return Outcome::kUnchanged;
-  ASSIGN_OR_RETURN(const bool is_match, TestLockedVersions(first_key));
+  ASSIGN_OR_RETURN(const bool is_match, RecheckChangedRows(first_key));
   if (is_match) return Outcome::kChanged;
   statement.KeepLastRowLockWithoutWrite();
   if (reads_latest) execution_.GetTriggerQueue().RequestQueryRestart();

@@ -44,6 +44,7 @@ class LockRows final : public BasicOperator<LockRowsPlan> {
   struct LockedRow {
     std::string value;
     std::string moved_key;  // Empty unless the primary key has been updated concurrently.
+    bool has_changed = false;
   };
 
   void AddOverwrittenSlots(SlotRange range);
@@ -54,6 +55,8 @@ class LockRows final : public BasicOperator<LockRowsPlan> {
   Result<bool> RunRecheck(const Recheck& recheck);
   // `original_key` is the key at which the row of the first source was found.
   Result<bool> TestLockedVersions(std::string_view original_key);
+  // Replaces the old versions in the slots by those of rows_, and tests them.
+  Result<bool> RecheckChangedRows(std::string_view original_key);
   // Returns nothing if the update needs the exclusive lock.
   Result<std::optional<Outcome>> TryReserve(std::string_view key, RemovalPosition read_position,
                                             bool expects_row);

@@ -3,8 +3,57 @@
 #include <algorithm>
 
 #include "sql/catalog/transaction_catalog.h"
+#include "transaction/errors.h"
 
 namespace tallydb::sql {
+namespace {
+
+// Returns false after a wait, during which it holds only the first `retained_lock_count` table
+// locks: DDL that has locked one partition can go on to lock another.
+Result<bool> TryLockPartitions(Execution& execution, const TableScanPlan& scan,
+                               size_t retained_lock_count) {
+  StatementScope& statement = execution.GetStatement();
+  Evaluator& evaluator = execution.GetEvaluator();
+  evaluator.SetArena(evaluator.GetExecutionArena());
+  KeyRanges ranges(scan.partitions.initial_pruning, *scan.source->table);
+  // The scan reports any other error, if it runs.
+  if (Status status = ranges.Evaluate(evaluator); IsInterrupt(status)) return status;
+  ASSIGN_OR_RETURN(const PartitionSet* all,
+                   GetCurrentPartitions(execution, scan.source->table->id));
+  const TableLockMode mode = GetPartitionLockMode(execution.GetPlan().statement, *scan.source);
+  for (const Table* partition : ListOverlappingPartitions(*all, ranges)) {
+    const Status status = statement.LockTable(partition->id, mode, WaitPolicy::kNoWait);
+    if (status.IsOk()) continue;
+    if (status.GetCode() != StatusCode::kLockNotAvailable) return status;
+    statement.ReleaseUnusedTableLocks(retained_lock_count);
+    RETURN_IF_ERROR(statement.LockTable(partition->id, mode));
+    return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+TableLockMode GetPartitionLockMode(const AnalyzedStatement& statement, const Source& source) {
+  if (!source.lock) return TableLockMode::kAccessShare;
+  const bool is_written = std::ranges::any_of(statement.queries, [&](const Query& query) {
+    return query.modification && query.modification->target == &source;
+  });
+  return is_written ? TableLockMode::kRowExclusive : TableLockMode::kRowShare;
+}
+
+Status LockScannedPartitions(Execution& execution) {
+  const StatementScope& statement = execution.GetStatement();
+  if (!statement.GetConnection().IsOnPrimary()) return {};
+  const size_t retained_lock_count = statement.GetTableLockCount();
+  const std::vector<const TableScanPlan*>& scans = execution.GetPlan().partitioned_scans;
+  for (size_t index = 0; index < scans.size();) {
+    ASSIGN_OR_RETURN(const bool is_locked,
+                     TryLockPartitions(execution, *scans[index], retained_lock_count));
+    index = is_locked ? index + 1 : 0;
+  }
+  return {};
+}
 
 Result<const PartitionSet*> GetCurrentPartitions(Execution& execution, ObjectId table_id) {
   TransactionCatalog& catalog = *execution.GetEnvironment().catalog;

@@ -1,6 +1,7 @@
 #pragma once
 
-// A statement locks a partitioned table before it starts, and each partition when it first uses it.
+// Before its snapshot, a statement locks a partitioned table and the partitions that it can scan.
+// It locks the partition of a new row when it writes that row.
 
 #include "sql/catalog/catalog.h"
 #include "sql/executor/execution.h"
@@ -15,6 +16,11 @@ Result<const PartitionSet*> GetCurrentPartitions(Execution& execution, ObjectId 
 // Returns the partitions that can have rows in the remaining `ranges` of a pruning path, in
 // ascending order and with the default partition last.
 std::vector<const Table*> ListOverlappingPartitions(const PartitionSet& all, KeyRanges& ranges);
+
+// Locks the partitions that the partitioned_scans of the plan can read.
+Status LockScannedPartitions(Execution& execution);
+// Returns the mode in which a scan of `source` locks partitions.
+TableLockMode GetPartitionLockMode(const AnalyzedStatement& statement, const Source& source);
 
 // Locks a partition of `parent`, and returns its definition after the wait, or null if it is no
 // longer a partition.

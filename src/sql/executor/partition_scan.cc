@@ -23,6 +23,10 @@ class PartitionScan final : public BasicOperator<TableScanPlan> {
     // A list of partitions that is older than the snapshot could omit rows of that snapshot.
     if (reads_snapshot_) RETURN_IF_ERROR(statement.TakeSnapshot());
     RETURN_IF_ERROR(SelectPartitionIds());
+    // LockScannedPartitions omits the queries of foreign keys.
+    for (auto id = remaining_ids_.rbegin(); source_.reads_latest && id != remaining_ids_.rend();
+         ++id)
+      RETURN_IF_ERROR(statement.LockTable(*id, lock_mode_));
     while (is_merged_ && !remaining_ids_.empty()) {
       RETURN_IF_ERROR(OpenNextInput());
       RETURN_IF_ERROR(QueueCurrentInput());
@@ -52,8 +56,8 @@ class PartitionScan final : public BasicOperator<TableScanPlan> {
     std::vector<Value> slot_values;
   };
 
-  // Partitions are locked after the snapshot is taken, so a READ COMMITTED statement reads the
-  // definitions of that snapshot. Returns null if the current ones apply.
+  // The snapshot of a STABLE function precedes its locks, so a READ COMMITTED statement reads the
+  // definitions of its snapshot. Returns null if the current ones apply.
   Result<const Catalog*> FindSnapshotCatalog() {
     StatementScope& statement = execution_.GetStatement();
     if (!reads_snapshot_ || statement.GetIsolationLevel() != IsolationLevel::kReadCommitted)
@@ -93,11 +97,9 @@ class PartitionScan final : public BasicOperator<TableScanPlan> {
   // locking scan then fails, because it cannot lock the rows of its snapshot.
   Result<const std::shared_ptr<const Table>*> LockAndFindPartition(ObjectId id) {
     StatementScope& statement = execution_.GetStatement();
-    const TableLockMode mode =
-        source_.lock ? TableLockMode::kRowShare : TableLockMode::kAccessShare;
     const bool needs_current_rows =
         source_.lock || statement.GetIsolationLevel() != IsolationLevel::kReadCommitted;
-    ASSIGN_OR_RETURN(const Table* partition, LockPartition(execution_, table_, id, mode,
+    ASSIGN_OR_RETURN(const Table* partition, LockPartition(execution_, table_, id, lock_mode_,
                                                            reads_snapshot_ && needs_current_rows));
     ASSIGN_OR_RETURN(const Catalog* old_catalog, FindSnapshotCatalog());
     if (old_catalog != nullptr && (partition != nullptr || !needs_current_rows) &&
@@ -200,6 +202,7 @@ class PartitionScan final : public BasicOperator<TableScanPlan> {
 
   const Source& source_ = *node_.source;
   const Table& table_ = *source_.table;
+  const TableLockMode lock_mode_ = GetPartitionLockMode(execution_.GetPlan().statement, source_);
   const std::vector<SortKey>& merge_keys_ = node_.partitions.merge_keys;
   const std::vector<SlotIndex> slots_ = ListWrittenSlots();
   KeyRanges ranges_{node_.partitions.pruning, table_};

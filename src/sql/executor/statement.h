@@ -60,6 +60,8 @@ class StatementExecution {
   StatementExecution(const StatementExecution&) = delete;
   ~StatementExecution();
 
+  // The first FetchRow does this. Call it earlier if the snapshot is taken earlier.
+  Status LockPartitions();
   // Returns false when the statement is complete, at once if it returns no rows. Can suspend.
   Result<bool> FetchRow();
   // One value for each of result_columns; valid until the next FetchRow call.

@@ -4,6 +4,7 @@
 #include "sql/executor/delayed_rows.h"
 #include "sql/executor/execution.h"
 #include "sql/executor/keyed_pool.h"
+#include "sql/executor/partition_access.h"
 #include "sql/executor/replanner.h"
 #include "sql/executor/statement.h"
 #include "sql/planner/explain.h"
@@ -34,6 +35,12 @@ class StatementExecution::State {
     phase_ = Phase::kInitial;
     row_count_ = 0;
     current_row_ = row_;
+  }
+
+  Status LockPartitions() {
+    if (plan_.partitioned_scans.empty() || (plan_.is_explain && !plan_.is_explain_analyze))
+      return {};
+    return LockScannedPartitions(execution_);
   }
 
   Result<bool> FetchRow() {
@@ -120,6 +127,7 @@ class StatementExecution::State {
   }
 
   Status Start() {
+    RETURN_IF_ERROR(LockPartitions());
     if (plan_.statement.needs_snapshot) RETURN_IF_ERROR(execution_.GetStatement().TakeSnapshot());
     if (may_replan_) RETURN_IF_ERROR(replanner_.Start(is_read_to_end_));
     if (cached_plan_ != nullptr) replanner_.StartReplacement();
@@ -237,6 +245,8 @@ StatementExecution::StatementExecution(const CompiledStatement& statement,
 }
 
 StatementExecution::~StatementExecution() { State::Release(std::unique_ptr<State>(state_)); }
+
+Status StatementExecution::LockPartitions() { return state_->LockPartitions(); }
 
 Result<bool> StatementExecution::FetchRow() {
   while (true) {

@@ -163,10 +163,6 @@ class TableScan final : public BasicOperator<TableScanPlan> {
       }
       return true;
     }
-    if (source_.reads_latest) {
-      RETURN_IF_ERROR(
-          execution_.GetTriggerQueue().CheckActionRow(row_key_, access_.equalities.size()));
-    }
     ASSIGN_OR_RETURN(const bool is_superseded, IsSuperseded(row_key_));
     std::string_view value;
     ASSIGN_OR_RETURN(

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "sql/analyzer/write_rules.h"
 #include "sql/executor/constraint_checks.h"
 #include "sql/executor/table_verification.h"
 #include "sql/types/row_codec.h"
@@ -25,11 +24,6 @@ bool ReadsAssignedColumn(const WriteRules& rules, const ExpressionList& values,
       return ReadsSlotIn(*value, {slot, slot + 1});
     });
   });
-}
-
-bool ChecksUnchangedKey(const ReferentialTrigger* trigger) {
-  return trigger->IsOnChild() &&
-         NeedsUnchangedKeyCheck(*trigger->foreign_key, *trigger->parent_table);
 }
 
 }  // namespace
@@ -76,7 +70,9 @@ Status TableWriter::AssignKey(RowView row) {
 Status TableWriter::Insert(RowView row) {
   RETURN_IF_ERROR(AssignKey(row));
   RETURN_IF_ERROR(InsertRowAndEntries(row));
-  return QueueTriggers(key_, {}, row);
+  for (const ReferentialTrigger* trigger : triggers_)
+    RETURN_IF_ERROR(execution_.GetTriggerQueue().AddInsertion(*trigger, key_, row));
+  return {};
 }
 
 Status TableWriter::InsertRowAndEntries(RowView row) {
@@ -116,12 +112,11 @@ Status TableWriter::Update(std::string_view key, RowView old_row, RowView new_ro
   value_.clear();
   AppendRow(value_, new_row);
   bool is_own_row = false;
-  if (std::ranges::any_of(triggers_, ChecksUnchangedKey)) {
+  if (std::ranges::any_of(triggers_, &ReferentialTrigger::IsOnChild)) {
     ASSIGN_OR_RETURN(is_own_row, execution_.GetStatement().IsWrittenSince(key, 0));
   }
   RETURN_IF_ERROR(execution_.GetStatement().Put(key, value_));
-  return QueueTriggers(key, old_row, new_row,
-                       is_own_row ? OwnRowChange::kUpdate : OwnRowChange::kNone);
+  return QueueTriggers(key, old_row, new_row, is_own_row);
 }
 
 Status TableWriter::Move(std::string_view key, RowView old_row, RowView new_row,
@@ -131,8 +126,7 @@ Status TableWriter::Move(std::string_view key, RowView old_row, RowView new_row,
   execution_.GetStatement().RecordRowRemoval(key, destination.key_);
   RETURN_IF_ERROR(DeleteRowAndEntries(key, old_row));
   RETURN_IF_ERROR(destination.InsertRowAndEntries(new_row));
-  return QueueTriggers(destination.key_, old_row, new_row,
-                       is_own_row ? OwnRowChange::kMove : OwnRowChange::kNone);
+  return QueueTriggers(destination.key_, old_row, new_row, is_own_row);
 }
 
 Status TableWriter::Delete(std::string_view key, RowView row) {
@@ -251,12 +245,10 @@ Status TableWriter::MakeDuplicateError(const Index& index, RowView row) {
 }
 
 Status TableWriter::QueueTriggers(std::string_view key, RowView old_row, RowView new_row,
-                                  OwnRowChange own_row_change) {
+                                  bool is_own_row) {
   for (const ReferentialTrigger* trigger : triggers_) {
-    // A pending check would not find a moved row under its new key, so it is checked as a new row.
-    const bool is_new_child =
-        (own_row_change == OwnRowChange::kMove && trigger->IsOnChild()) ||
-        (own_row_change == OwnRowChange::kUpdate && ChecksUnchangedKey(trigger));
+    // As in PostgreSQL, a new version of an own row is checked even if its key is unchanged.
+    const bool is_new_child = is_own_row && trigger->IsOnChild();
     RETURN_IF_ERROR(execution_.GetTriggerQueue().Add(*trigger, key,
                                                      is_new_child ? RowView() : old_row, new_row));
   }

@@ -67,11 +67,10 @@ class TableWriter {
   // that key afterwards.
   Result<bool> IsDuplicateFinal(const Index& index);
   Status MakeDuplicateError(const Index& index, RowView row);
-  // What the write does to a row that the transaction has written before.
-  enum class OwnRowChange : uint8_t { kNone, kUpdate, kMove };
-  // `old_row` is empty for an insert, and `new_row` for a delete.
+  // `new_row` is empty for a delete. `is_own_row` is true if the
+  // transaction has written the old version.
   Status QueueTriggers(std::string_view key, RowView old_row, RowView new_row,
-                       OwnRowChange own_row_change = OwnRowChange::kNone);
+                       bool is_own_row = false);
 
   Execution& execution_;
   const WriteRules& rules_;

@@ -1,12 +1,17 @@
 #include "sql/executor/trigger_queue.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "base/coding.h"
+#include "sql/analyzer/scope.h"
+#include "sql/catalog/transaction_catalog.h"
 #include "sql/evaluator/routine_caller.h"
 #include "sql/executor/constraint_checks.h"
 #include "sql/executor/deferred_checks.h"
 #include "sql/executor/execution.h"
+#include "sql/executor/foreign_key_execution.h"
 #include "sql/executor/lock_rows.h"
 #include "sql/types/comparison.h"
 #include "sql/types/row_codec.h"
@@ -28,6 +33,10 @@ bool HaveEqualColumns(RowView left, RowView right, std::span<const int> columns)
 
 TriggerQueue::TriggerQueue(Execution& execution) : execution_(execution) {}
 
+TriggerQueue::~TriggerQueue() = default;
+
+void TriggerQueue::ClearBindings() { bindings_.clear(); }
+
 Status TriggerQueue::Add(const ReferentialTrigger& trigger, std::string_view row_key,
                          RowView old_row, RowView new_row) {
   const ForeignKey& key = *trigger.foreign_key;
@@ -45,6 +54,21 @@ Status TriggerQueue::Add(const ReferentialTrigger& trigger, std::string_view row
     for (const int index : columns) AppendRowValue(payload_, new_row[index]);
   }
   return AppendEvent({row_key, payload_});
+}
+
+Status TriggerQueue::AddInsertion(const ReferentialTrigger& trigger, std::string_view row_key,
+                                  RowView row) {
+  if (!trigger.IsOnChild()) return {};
+  if (!HasNull(row, trigger.foreign_key->column_indexes)) return Add(trigger, row_key, {}, row);
+  if (std::exchange(GetBinding(trigger).has_null_event, true)) return {};
+  payload_.clear();
+  AppendVarint(payload_, trigger.index);
+  return AppendEvent({{}, payload_});
+}
+
+TriggerQueue::Binding& TriggerQueue::GetBinding(const ReferentialTrigger& trigger) {
+  bindings_.resize(execution_.GetPlan().statement.triggers.size());
+  return bindings_[trigger.index];
 }
 
 Status TriggerQueue::AddUserEvent(const TriggerGroup& group, std::string_view payload) {
@@ -66,6 +90,9 @@ Status TriggerQueue::RunPendingEvents() {
     if (execution_.GetUserTriggers().SelectDeferredTriggers())
       RETURN_IF_ERROR(RunEvents(*events, UserTriggers::Pass::kDefer));
     RETURN_IF_ERROR(RunEvents(*events, UserTriggers::Pass::kFire));
+    for (const Binding& binding : bindings_) {
+      if (binding.replacement && binding.queue != nullptr) RETURN_IF_ERROR(binding.queue->RunAll());
+    }
   }
   return {};
 }
@@ -90,43 +117,51 @@ Status TriggerQueue::RunEvent(Record event, UserTriggers::Pass pass) {
   }
   if (pass == UserTriggers::Pass::kDefer) return {};
   const ReferentialTrigger& trigger = statement.triggers[index];
-  if (IsDeferred(trigger)) {
-    return execution_.GetEnvironment().deferred_checks->AddEvent(
-        execution_.GetPlan(), trigger, {event.key, reader.GetRemaining()});
-  }
+  event.payload = reader.GetRemaining();
+  if (!IsDeferred(trigger)) return LockAndRunTrigger(trigger, event);
+  return execution_.GetEnvironment().deferred_checks->AddForeignKeyEvent(execution_.GetPlan(),
+                                                                         trigger, event);
+}
+
+Status TriggerQueue::ResolveBinding(const ReferentialTrigger& trigger, Binding& binding) {
+  const ExecutionEnvironment& environment = execution_.GetEnvironment();
+  binding.is_resolved = true;
+  binding.queue = this;
+  if (!execution_.GetPlan().has_modification || environment.catalog == nullptr) return {};
+  RETURN_IF_ERROR(LockOtherTable(environment, trigger));
+  if (IsTriggerCurrent(execution_.GetPlan(), trigger, *environment.catalog->Get())) return {};
+  binding.replacement =
+      std::make_unique<ForeignKeyExecution>(environment, trigger.foreign_key->id, trigger.event);
+  ASSIGN_OR_RETURN(Execution* const execution, binding.replacement->Start());
+  binding.queue = execution != nullptr ? &execution->GetTriggerQueue() : nullptr;
+  if (execution != nullptr)
+    execution->GetUserTriggers().JoinStatement(execution_.GetUserTriggers());
+  return {};
+}
+
+Status TriggerQueue::LockAndRunTrigger(const ReferentialTrigger& trigger, Record event) {
+  const AnalyzedStatement& statement = execution_.GetPlan().statement;
+  Binding& binding = GetBinding(trigger);
+  if (!binding.is_resolved) RETURN_IF_ERROR(ResolveBinding(trigger, binding));
+  if (binding.queue == nullptr) return {};
+  return binding.queue->RunTrigger(
+      binding.replacement ? binding.replacement->GetTrigger() : trigger, event,
+      /*can_be_outdated=*/statement.calls_locking_function || !statement.trigger_groups.empty());
+}
+
+Status TriggerQueue::RunTrigger(const ReferentialTrigger& trigger, Record event,
+                                bool can_be_outdated) {
+  if (event.payload.empty()) return {};  // The key has a NULL.
   const SlotRange slots{trigger.key_slots.begin,
                         std::max(trigger.key_slots.end, trigger.new_key_slots.end)};
-  RETURN_IF_ERROR(
-      DecodeRow(reader.GetRemaining(), execution_.GetEvaluator().GetSlots(slots)).GetStatus());
-  return RunTrigger(trigger, event.key);
-}
-
-Status TriggerQueue::RunTrigger(const ReferentialTrigger& trigger, std::string_view row_key) {
-  return trigger.IsOnChild() ? CheckChildRow(trigger, row_key) : HandleRemovedKey(trigger);
-}
-
-Status TriggerQueue::RunDeferredCheck(const ReferentialTrigger& trigger, Record event) {
-  Evaluator& evaluator = execution_.GetEvaluator();
-  const std::span<Value> values = evaluator.GetSlots(trigger.key_slots);
-  RETURN_IF_ERROR(DecodeRow(event.payload, values).GetStatus());
-  evaluator.ResetArena(cast_arena_);
-  SlotIndex slot = trigger.key_slots.begin;
-  for (Value& value : values) {
-    const TypeId type = execution_.GetPlan().statement.slots[slot++].type.id;
-    // No row has a value that the new type of its column cannot represent.
-    if (value.GetType() != type &&
-        !(CanCast(value.GetType(), type, CastContext::kAssignment) &&
-          CastValue(evaluator.GetContext(), value, {type}, CastContext::kAssignment, value)
-              .IsOk())) {
-      return {};
-    }
-  }
-  if (trigger.IsOnChild()) {
+  RETURN_IF_ERROR(DecodeRow(event.payload, execution_.GetEvaluator().GetSlots(slots)).GetStatus());
+  if (!trigger.IsOnChild()) return HandleRemovedKey(trigger);
+  if (can_be_outdated) {
     // A key that the transaction has since abandoned must not lock its parent.
     ASSIGN_OR_RETURN(const bool is_referencing, IsStillReferencing(trigger, event.key));
     if (!is_referencing) return {};
   }
-  return RunTrigger(trigger, event.key);
+  return CheckChildRow(trigger, event.key);
 }
 
 // Of the referential actions, only NO ACTION can be deferred.
@@ -151,8 +186,13 @@ Result<bool> TriggerQueue::HasRow(const Query& query) {
 
 // A repetition changes no row twice, because an action removes the old key from each row.
 Status TriggerQueue::RunAction(const Query& query) {
+  StatementScope& statement = execution_.GetStatement();
+  const ScopedValue running(is_action_running_, true);
+  const absl::Cleanup remove_limit = [&] { statement.SetLatestWriteLimit(UINT64_MAX); };
   while (true) {
-    action_write_count_ = execution_.GetStatement().GetWriteCount();
+    // The scan must reach a row that a trigger of the action removes; see CheckActionRow.
+    action_write_count_ = statement.GetWriteCount();
+    statement.SetLatestWriteLimit(action_write_count_);
     should_restart_query_ = false;
     ASSIGN_OR_RETURN(Operator* const rows, execution_.OpenQuery(query));
     RETURN_IF_ERROR(VisitRows(*rows, MakeOkStatus));
@@ -161,10 +201,8 @@ Status TriggerQueue::RunAction(const Query& query) {
   }
 }
 
-Status TriggerQueue::CheckActionRow(std::string_view row_key, size_t matched_column_count) {
-  if (action_foreign_key_ == nullptr ||
-      matched_column_count < action_foreign_key_->column_indexes.size())
-    return {};
+Status TriggerQueue::CheckActionRow(std::string_view row_key) {
+  if (!is_action_running_) return {};
   StatementScope& statement = execution_.GetStatement();
   ASSIGN_OR_RETURN(const bool is_written, statement.IsWrittenSince(row_key, action_write_count_));
   return is_written ? CheckRepeatedWrite(statement, row_key) : MakeOkStatus();
@@ -174,7 +212,6 @@ Status TriggerQueue::CheckActionRow(std::string_view row_key, size_t matched_col
 Result<bool> TriggerQueue::IsStillReferencing(const ReferentialTrigger& trigger,
                                               std::string_view row_key) {
   const Table& child = *trigger.child_table;
-  if (GetKeyspace(row_key) != child.keyspace) return HasRow(*trigger.child_lookup);  // Rewritten.
   ASSIGN_OR_RETURN(const bool has_row,
                    execution_.GetStatement().Get(row_key, child_bytes_, ReadScope::kLatest));
   if (!has_row) return false;
@@ -209,14 +246,9 @@ Status TriggerQueue::HandleRemovedKey(const ReferentialTrigger& trigger) {
   if (trigger.action != nullptr) {
     // The child's defaults, checks and BEFORE triggers must not get the privileges of the parent's
     // writer.
-    const auto run_action = [&] {
-      action_foreign_key_ = trigger.foreign_key;
-      Status status = RunAction(*trigger.action);
-      action_foreign_key_ = nullptr;
-      return status;
-    };
+    const auto run_action = [&] { return RunAction(*trigger.action); };
     SessionServices* session = execution_.GetEvaluator().GetContext().session;
-    RETURN_IF_ERROR(session != nullptr ? session->GetRoutineCaller().RunAsRole(
+    RETURN_IF_ERROR(session != nullptr ? session->GetRoutineCaller().RunReferentialAction(
                                              trigger.child_table->access.owner_id, run_action)
                                        : run_action());
   }

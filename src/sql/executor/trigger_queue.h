@@ -11,37 +11,55 @@
 namespace tallydb::sql {
 
 class Execution;
+class ForeignKeyExecution;
 
 // The foreign key checks and actions of one statement. They run after all its writes, so the rows
 // of one statement can refer to each other in any order.
 class TriggerQueue {
  public:
   explicit TriggerQueue(Execution& execution);
+  ~TriggerQueue();
 
   // Queues `trigger` if the change of the row, whose key is now `row_key`, needs it. `old_row` is
   // empty for an insert, and `new_row` for a delete.
   Status Add(const ReferentialTrigger& trigger, std::string_view row_key, RowView old_row,
              RowView new_row);
+  // As Add. As in PostgreSQL, even a key with a NULL has an event, which only locks the parent
+  // table.
+  Status AddInsertion(const ReferentialTrigger& trigger, std::string_view row_key, RowView row);
   // Queues a call of UserTriggers::RunEvent.
   Status AddUserEvent(const TriggerGroup& group, std::string_view payload);
-  // Runs the queued triggers and those that their actions queue. Fails with 23503.
+  // Runs the queued triggers and those that their actions queue. Fails with 23503. If the plan has
+  // no modification, the caller must hold the table locks.
   Status RunAll() { return pending_events_ == nullptr ? MakeOkStatus() : RunPendingEvents(); }
-  // Runs `trigger` for an event of DeferredChecks, which can precede a change of the column types.
-  Status RunDeferredCheck(const ReferentialTrigger& trigger, Record event);
+  // Requires LockOtherTable. `can_be_outdated` is true if a later write can have replaced the row.
+  Status RunTrigger(const ReferentialTrigger& trigger, Record event, bool can_be_outdated);
   // Makes the running trigger query start again after its last row, with a new snapshot.
   void RequestQueryRestart() { should_restart_query_ = true; }
   // The write count of the transaction when the running referential action began its scan.
   uint64_t GetActionWriteCount() const { return action_write_count_; }
-  // Call for a row that a scan has reached and that matched `matched_column_count` columns of the
-  // foreign key. Fails with 27000 if the running action must write it and a trigger already has.
-  Status CheckActionRow(std::string_view row_key, size_t matched_column_count = SIZE_MAX);
+  // Fails with 27000 if an action is running, and one of its triggers has written the row.
+  Status CheckActionRow(std::string_view row_key);
   void Clear() {
     pending_events_.reset();
+    if (!bindings_.empty()) ClearBindings();
     TrimBuffer(child_bytes_);
     TrimBuffer(payload_);
   }
 
  private:
+  // Where the events of one ReferentialTrigger run.
+  struct Binding {
+    bool has_null_event = false;
+    bool is_resolved = false;
+    TriggerQueue* queue = nullptr;                     // Null if the foreign key has been dropped.
+    std::unique_ptr<ForeignKeyExecution> replacement;  // Set if DDL has outdated the trigger.
+  };
+
+  Binding& GetBinding(const ReferentialTrigger& trigger);
+  void ClearBindings();
+  Status ResolveBinding(const ReferentialTrigger& trigger, Binding& binding);
+  Status LockAndRunTrigger(const ReferentialTrigger& trigger, Record event);
   Status AppendEvent(Record event);
   Status RunPendingEvents();
   Status RunEvents(const RecordStore& events, UserTriggers::Pass pass);
@@ -49,7 +67,6 @@ class TriggerQueue {
   Status CheckChildRow(const ReferentialTrigger& trigger, std::string_view row_key);
   Status HandleRemovedKey(const ReferentialTrigger& trigger);
   bool IsDeferred(const ReferentialTrigger& trigger) const;
-  Status RunTrigger(const ReferentialTrigger& trigger, std::string_view row_key);
   Result<bool> IsStillReferencing(const ReferentialTrigger& trigger, std::string_view row_key);
   Result<bool> HasRow(const Query& query);
   Status RunAction(const Query& query);
@@ -59,10 +76,10 @@ class TriggerQueue {
   // The indexes after those of the foreign keys name the trigger groups.
   std::unique_ptr<RecordStore> pending_events_;
   std::string payload_;
-  Arena cast_arena_;
+  std::vector<Binding> bindings_;  // By ReferentialTrigger::index, or empty.
   std::string child_bytes_;
   std::vector<Value> child_row_;
-  const ForeignKey* action_foreign_key_ = nullptr;  // Null unless an action is running.
+  bool is_action_running_ = false;
   uint64_t action_write_count_ = 0;
   bool should_restart_query_ = false;
 };

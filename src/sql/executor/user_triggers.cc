@@ -12,7 +12,7 @@ namespace tallydb::sql {
 
 Status UserTriggers::BeginWrite(const Modification& modification) {
   for (const TriggerGroup* group : {modification.insert_triggers, modification.change_triggers}) {
-    if (group == nullptr || !write_counts_.try_emplace({group->table, group->event}).second)
+    if (group == nullptr || !write_counts_->try_emplace({group->table->id, group->event}).second)
       continue;
     for (const ConditionalTrigger& trigger : group->statement.before) {
       ASSIGN_OR_RETURN(const bool is_fired, TestCondition(*group, trigger, {}, {}));
@@ -26,7 +26,8 @@ Status UserTriggers::BeginWrite(const Modification& modification) {
 Status UserTriggers::EndWrite(const Modification& modification) {
   for (const TriggerGroup* group : {modification.change_triggers, modification.insert_triggers}) {
     if (group == nullptr) continue;
-    RETURN_IF_ERROR(QueueEvents(*group, ++write_counts_[{group->table, group->event}], {}, {}));
+    RETURN_IF_ERROR(
+        QueueEvents(*group, ++(*write_counts_)[{group->table->id, group->event}], {}, {}));
   }
   return {};
 }
@@ -92,7 +93,8 @@ bool UserTriggers::SelectDeferredTriggers() {
 Status UserTriggers::RunEvent(const TriggerGroup& group, std::string_view payload, Pass pass) {
   ByteReader reader(payload);
   const uint64_t write_number = reader.ReadVarint();
-  if (write_number != 0 && write_number != write_counts_[{group.table, group.event}]) return {};
+  if (write_number != 0 && write_number != (*write_counts_)[{group.table->id, group.event}])
+    return {};
   const Trigger& trigger =
       *(write_number == 0 ? group.row : group.statement).after[reader.ReadVarint()].trigger;
   const bool is_deferred = std::ranges::count(deferred_triggers_, &trigger) > 0;
@@ -100,7 +102,7 @@ Status UserTriggers::RunEvent(const TriggerGroup& group, std::string_view payloa
   Value records[2];
   RETURN_IF_ERROR(DecodeRow(reader.GetRemaining(), records).GetStatus());
   const TriggerCall call{group.table, &trigger, group.event, records[0], records[1]};
-  if (is_deferred) return execution_.GetEnvironment().deferred_checks->GetTriggers().AddEvent(call);
+  if (is_deferred) return execution_.GetEnvironment().deferred_checks->AddTriggerEvent(call);
   return Fire(call, arena_).GetStatus();
 }
 

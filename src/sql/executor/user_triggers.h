@@ -24,6 +24,8 @@ class UserTriggers {
   // actions can begin and end several writes of it.
   Status BeginWrite(const Modification& modification);
   Status EndWrite(const Modification& modification);
+  // Makes this execution a part of the statement of `other`, which must outlive it.
+  void JoinStatement(UserTriggers& other) { write_counts_ = other.write_counts_; }
 
   // Returns false if a trigger skips the row. Otherwise updates `new_row`, with data in `arena`.
   Result<bool> FireBeforeRow(const TriggerGroup& group, RowView old_row, std::span<Value> new_row,
@@ -46,12 +48,12 @@ class UserTriggers {
   bool SelectDeferredTriggers();
   Status RunEvent(const TriggerGroup& group, std::string_view payload, Pass pass);
   void Clear() {
-    write_counts_.clear();
+    own_write_counts_.clear();
     TrimBuffer(payload_);
   }
 
  private:
-  using WriteKey = std::pair<const Table*, TriggerEvent>;
+  using WriteKey = std::pair<ObjectId, TriggerEvent>;
 
   Result<bool> TestCondition(const TriggerGroup& group, const ConditionalTrigger& trigger,
                              RowView old_row, RowView new_row);
@@ -63,7 +65,8 @@ class UserTriggers {
 
   Execution& execution_;
   // Has an entry from BeginWrite on. Only the statement events of the last EndWrite fire.
-  std::map<WriteKey, uint64_t> write_counts_;
+  std::map<WriteKey, uint64_t> own_write_counts_;
+  std::map<WriteKey, uint64_t>* write_counts_ = &own_write_counts_;
   std::vector<const Trigger*> deferred_triggers_;
   Arena arena_;
   std::string payload_;

@@ -329,7 +329,14 @@ PartitionSelection SelectPartitions(const Source& source, const ExpressionList& 
   std::ranges::copy_if(conditions, std::back_inserter(repeatable_conditions), CanRepeat);
   const auto merge_keys =
       order.keys.first(scan.is_ordered ? order.keys.size() : scan.presorted_key_count);
+  ExpressionList initial_conditions = repeatable_conditions;
+  std::erase_if(initial_conditions, [&](Expression* condition) {
+    return !std::ranges::all_of(condition->arguments, [&](Expression* operand) {
+      return ReadsSlotIn(*operand, source.columns) || CanEvaluateBeforeExecution(operand);
+    });
+  });
   return {IndexMatcher(source, &key, repeatable_conditions).Match({}).path,
+          IndexMatcher(source, &key, initial_conditions).Match({}).path,
           {merge_keys.begin(), merge_keys.end()}};
 }
 

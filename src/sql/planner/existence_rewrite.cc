@@ -82,7 +82,7 @@ Expression* MakeMembershipTest(StatementBuilder& builder, Query& query,
 }  // namespace
 
 Status RewriteExistenceTests(PlanBuilder& planner, Source& from, ExpressionList& conditions) {
-  // The recheck of a changed row runs EXISTS again, but would keep the joined row of an IN.
+  // The join would change the order in which rows are locked.
   if (LocksScannedRows(planner.GetStatementBuilder().GetStatement())) return {};
   for (Expression*& condition : conditions) {
     const std::optional<CorrelatedConditions> parts = SplitExistenceTest(*condition);

@@ -52,7 +52,8 @@ ExpressionReferences ListNodeExpressions(PlanNode& node) {
       },
       [&](WindowPlan& plan) { add(plan.window); }, [&](UniquePlan& plan) { add(plan.keys); },
       [&](LockRowsPlan& plan) {
-        add(plan.conditions);
+        add(plan.conditions, plan.outputs.values);
+        if (plan.semi_joins) add(plan.semi_joins->tests, plan.semi_joins->conditions);
         AppendRecheckReferences(plan.from_recheck, references);
       },
       [&](ModifyPlan& plan) { add(*plan.query->modification); });

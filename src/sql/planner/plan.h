@@ -57,6 +57,9 @@ struct AccessPath {
 struct Recheck {
   Expression* branch = nullptr;  // If set, this slot must hold `branch_number`.
   int branch_number = 0;
+  // A UNION ALL branch without a table, for which PostgreSQL's recheck replaces the row of any
+  // other branch. Reaching it with such a row is a serialization failure.
+  bool is_ambiguous = false;
   bool is_union = false;  // One of `inputs` must pass, instead of all.
   std::vector<Recheck> inputs;
   ExpressionList conditions;
@@ -72,6 +75,7 @@ struct Recheck {
 // How the scan of a partitioned table, which applies its access path to each, combines partitions.
 struct PartitionSelection {
   AccessPath pruning;               // Its only key column is the partition column.
+  AccessPath initial_pruning;       // The same for the conditions that CanEvaluateBeforeExecution.
   std::vector<SortKey> merge_keys;  // The order of each partition's rows, if the plan needs it.
 };
 
@@ -208,7 +212,16 @@ struct RowAccessPlan {
   std::shared_ptr<const CommutingUpdate> commuting_update;
 };
 
+// As in PostgreSQL, the recheck treats EXISTS as a join: it tests only the inner row that has
+// matched the old version, and does not repeat NOT EXISTS.
+struct SemiJoinRecheck {
+  ExpressionList tests;  // On the old version, each leaves that row in the slots of its subquery.
+  ExpressionList conditions;  // Replace RowAccessPlan::conditions.
+};
+
 struct LockRowsPlan : RowAccessPlan {
+  std::optional<SemiJoinRecheck> semi_joins;
+  ProjectPlan outputs;      // Those that the input has computed. A changed row computes them again.
   Recheck from_recheck;     // Precedes the test of `conditions`.
   bool has_filter = false;  // Above an unread key: not every condition is on that key.
 };
@@ -269,7 +282,8 @@ struct StatementPlan : std::enable_shared_from_this<StatementPlan> {
   std::deque<PlanNode> nodes;
   // By Query::index. Null for a query that is part of another plan, or that was optimized away.
   std::vector<PlanNode*> query_plans;
-  int cache_count = 0;  // The number of kCached expressions.
+  std::vector<const TableScanPlan*> partitioned_scans;  // Except those of foreign keys.
+  int cache_count = 0;                                  // The number of kCached expressions.
   // In a routine: the output of a SELECT that has nothing else. It needs no Execution.
   Expression* simple_expression = nullptr;
   std::vector<const Expression*> parameter_operations;  // See ListParameterOperations.

@@ -51,6 +51,8 @@ class StatementPlanner {
     for (const PlanNode& node : plan_.nodes) {
       if (!node.Is<TableScanPlan>() || node.As<TableScanPlan>().source->reads_latest) continue;
       statement.needs_snapshot |= !node.IsUnreadScan();
+      if (node.As<TableScanPlan>().source->table->IsPartitioned())
+        plan_.partitioned_scans.push_back(&node.As<TableScanPlan>());
       plan_.has_range_scan |= !node.As<TableScanPlan>().access.is_point;
     }
     AssignStoredSlots(plan_);

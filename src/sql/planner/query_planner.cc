@@ -386,7 +386,17 @@ class QueryPlanner {
   }
 
   void AddRowLocks() {
-    if (!query_.locked_sources.empty()) node_ = PlanRowLocks(planner_, query_, node_);
+    if (query_.locked_sources.empty()) return;
+    // As in PostgreSQL, the side effects of a select list precede the lock.
+    if (!query_.modification)
+      AddOutputs([&](size_t index) { return !CanRepeat(query_.outputs[index]); });
+    node_ = PlanRowLocks(planner_, query_, node_);
+    ProjectPlan& outputs = node_->As<LockRowsPlan>().outputs;
+    for (size_t index = 0; index < query_.outputs.size(); ++index) {
+      if (!is_computed_[index]) continue;
+      outputs.values.push_back(query_.outputs[index]);
+      outputs.slots.push_back(query_.output_slots.begin + static_cast<int>(index));
+    }
   }
 
   void AddLimit() {

@@ -59,6 +59,7 @@ Recheck MakeBranchRecheck(StatementBuilder& builder, const Source& source, size_
                              from->rows.size() == 1 &&
                              std::ranges::all_of(from->rows[0], CanRepeat);
   if (is_single_row) outputs.inputs = {{.values = from->rows[0], .slots = from->columns}};
+  branch.is_ambiguous = source.subqueries.size() > 1 && (from == nullptr || is_single_row);
   // Without a table, the subquery can have a row for the new version although it had none before.
   if (!needs_original_row && source.subqueries.size() == 1 && (from == nullptr || is_single_row)) {
     branch.branch = nullptr;
@@ -85,6 +86,63 @@ Recheck MakeSourceRecheck(StatementBuilder& builder, const Source& source,
   return recheck;
 }
 
+bool IsCorrelated(const Source& source, SlotRange outer) {
+  const auto reads_outer_row = [&](const Expression* value) {
+    return value != nullptr && ReadsSlotIn(*value, outer);
+  };
+  const auto any_reads_outer_row = [&](const ExpressionList& values) {
+    return std::ranges::any_of(values, reads_outer_row);
+  };
+  const auto is_correlated = [&](const Query* query) {
+    return std::ranges::any_of(query->outer_slots,
+                               [&](SlotIndex slot) { return outer.Contains(slot); });
+  };
+  if (source.IsJoin()) {
+    return reads_outer_row(source.condition) || IsCorrelated(*source.left, outer) ||
+           IsCorrelated(*source.right, outer);
+  }
+  return std::ranges::any_of(source.rows, any_reads_outer_row) ||
+         std::ranges::any_of(source.calls, any_reads_outer_row, &SetCall::arguments) ||
+         std::ranges::any_of(source.subqueries, is_correlated) ||
+         (source.kind == SourceKind::kCommonTable && is_correlated(source.common_table->query));
+}
+
+// Returns true if PostgreSQL always converts `test` to a join with the slots `outer`.
+bool IsJoinedExistenceTest(const Expression& test, SlotRange outer) {
+  if (test.kind != ExpressionKind::kExistsSubquery) return false;
+  const Query& query = *test.subquery;
+  return query.from != nullptr && query.where != nullptr && query.outputs.empty() &&
+         !query.is_grouped && query.offset == nullptr &&
+         (query.limit == nullptr || CanEvaluateBeforeExecution(query.limit)) && CanInline(query) &&
+         ReadsSlotIn(*query.where, outer) && !IsCorrelated(*query.from, outer);
+}
+
+// Replaces each such test in `conditions` by its join conditions, and removes its negation.
+void ExtractSemiJoins(ExpressionList& conditions, SlotRange outer,
+                      std::optional<SemiJoinRecheck>& semi_joins) {
+  for (Expression* condition : std::exchange(conditions, {})) {
+    const bool is_negated = condition->kind == ExpressionKind::kNot;
+    if (!IsJoinedExistenceTest(is_negated ? *condition->arguments[0] : *condition, outer)) {
+      conditions.push_back(condition);
+      continue;
+    }
+    if (!semi_joins) semi_joins.emplace();
+    if (is_negated) continue;
+    semi_joins->tests.push_back(condition);
+    ExpressionList inner_conditions;
+    AppendConjuncts(condition->subquery->where, inner_conditions);
+    std::ranges::copy_if(inner_conditions, std::back_inserter(conditions),
+                         [&](Expression* inner) { return ReadsSlotIn(*inner, outer); });
+  }
+}
+
+void ExtractSemiJoins(Recheck& recheck, SlotRange outer,
+                      std::optional<SemiJoinRecheck>& semi_joins) {
+  if (recheck.is_union || recheck.is_optional) return;
+  for (Recheck& input : recheck.inputs) ExtractSemiJoins(input, outer, semi_joins);
+  ExtractSemiJoins(recheck.conditions, outer, semi_joins);
+}
+
 // Returns true if `scan` is one unique key lookup that needs no snapshot. With a second row or
 // table, reading the newest versions one after another could see part of a transaction.
 bool IsDirectLookup(const AnalyzedStatement& statement, const Query& query, const PlanNode& scan) {
@@ -96,7 +154,12 @@ bool IsDirectLookup(const AnalyzedStatement& statement, const Query& query, cons
       })) {
     return false;
   }
-  if (lookup.source->reads_latest) return true;
+  if (lookup.source->reads_latest) {
+    // An action must find the row that its statement trigger has removed.
+    const TriggerGroup* triggers =
+        query.modification ? query.modification->change_triggers : nullptr;
+    return triggers == nullptr || triggers->statement.before.empty();
+  }
   if (statement.needs_snapshot) return false;
   // Such a function could wait before the lookup, which would then find a later row.
   if (statement.calls_volatile_function && !statement.common_tables.empty()) return false;
@@ -146,7 +209,9 @@ PlanNode* PlanRowLocks(PlanBuilder& planner, Query& query, PlanNode* input) {
   StatementBuilder& builder = planner.GetStatementBuilder();
   LockRowsPlan lock{{&query, query.planned_conditions}};
   PlanNode* scan = input->SkipFilter();
-  if (IsDirectLookup(builder.GetStatement(), query, *scan) &&
+  ExpressionList rechecked_conditions = lock.conditions;
+  ExtractSemiJoins(rechecked_conditions, query.from->extent, lock.semi_joins);
+  if (!lock.semi_joins && IsDirectLookup(builder.GetStatement(), query, *scan) &&
       !query.locked_sources[0]->table->IsPartitioned()) {
     AccessPath& access = scan->As<TableScanPlan>().access;
     access.is_unread = true;
@@ -156,6 +221,8 @@ PlanNode* PlanRowLocks(PlanBuilder& planner, Query& query, PlanNode* input) {
     input = scan;
   } else {
     lock.from_recheck = MakeSourceRecheck(builder, *query.from, /*needs_original_row=*/true);
+    ExtractSemiJoins(lock.from_recheck, query.from->extent, lock.semi_joins);
+    if (lock.semi_joins) lock.semi_joins->conditions = std::move(rechecked_conditions);
   }
   return planner.MakeNode(std::move(lock), {input});
 }

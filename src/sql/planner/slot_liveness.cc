@@ -171,11 +171,17 @@ void AssignSlots(PlanNode& node, SlotSet live_slots) {
 }  // namespace
 
 void AssignStoredSlots(StatementPlan& plan) {
+  SlotSet rechecked_slots(plan.statement.slots.size());
+  for (const PlanNode& node : plan.nodes) {
+    if (node.Is<LockRowsPlan>() && node.As<LockRowsPlan>().semi_joins)
+      AddReadSlots(node, rechecked_slots);
+  }
   for (const Query& query : plan.statement.queries) {
     PlanNode* root = plan.query_plans[query.index];
     if (root == nullptr) continue;
     SlotSet live_slots(plan.statement.slots.size());
     AddRange(live_slots, query.output_slots);
+    if (query.is_existence_test) live_slots |= rechecked_slots;
     AssignSlots(*root, std::move(live_slots));
   }
 }

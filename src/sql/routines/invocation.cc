@@ -93,6 +93,11 @@ Result<Value> RoutineHost::CallTrigger(const TriggerCall& call, Arena& arena) {
   return result.GetValue();
 }
 
+Status RoutineHost::RunReferentialAction(ObjectId role_id, Action action) {
+  const ScopedValue depth(trigger_depth_, trigger_depth_ + 1);
+  return RunAsRole(role_id, action);
+}
+
 Result<std::span<const Value>> EvaluateCallArguments(RoutineHost& host,
                                                      const CompiledStatement& plan,
                                                      std::span<const Value> parameters,

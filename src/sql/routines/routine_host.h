@@ -66,6 +66,7 @@ class RoutineHost : public RoutineCaller {
   Result<std::unique_ptr<RowGenerator>> CallTableFunction(const RoutineCall& call,
                                                           Arguments arguments) final;
   Result<Value> CallTrigger(const TriggerCall& call, Arena& arena) final;
+  Status RunReferentialAction(ObjectId role_id, Action action) final;
   int GetTriggerDepth() const final { return trigger_depth_; }
 
   // Returns the previous one, or null.
@@ -101,6 +102,7 @@ class RoutineHost : public RoutineCaller {
   virtual Status RestartTransaction(bool should_commit, bool is_chained) = 0;
   // Runs `action` with the SET clauses of `routine` and, for SECURITY DEFINER, as its owner.
   virtual Status RunWithRoutineSettings(const Routine& routine, Action action) = 0;
+  virtual Status RunAsRole(ObjectId role_id, Action action) = 0;
   // Checks a SET or RESET clause of a definition.
   virtual Result<SetClause> EvaluateSetClause(const PgQuery__VariableSetStmt& node) = 0;
   virtual bool IsSettingEnabled(std::string_view name, bool default_value) = 0;

@@ -56,6 +56,11 @@ class ActiveStatement {
   // StatementExecution describes `is_read_to_end`.
   void StartExecution(const CompiledStatement& plan, std::span<const Value> parameters,
                       bool is_read_to_end = false);
+  // For a cursor, after StartExecution.
+  Status LockPartitionsAndTakeSnapshot() {
+    RETURN_IF_ERROR(execution_->LockPartitions());
+    return scope_.TakeSnapshot();
+  }
   bool IsExecuting() const { return execution_.has_value(); }
   // Returns false, and completes the statement, after the last row.
   Result<bool> FetchRow();

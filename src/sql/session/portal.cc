@@ -53,7 +53,7 @@ Status Portal::StartQuery(absl::FunctionRef<Status()> bind) {
   if (plan->command == CommandKind::kCall)
     return MakeOkStatus();  // StatementRunner::Start runs it.
   query.StartExecution(*plan, parameters, /*is_read_to_end=*/!is_cursor);
-  return is_cursor ? query.GetScope().TakeSnapshot() : MakeOkStatus();
+  return is_cursor ? query.LockPartitionsAndTakeSnapshot() : MakeOkStatus();
 }
 
 Status Portal::StartCursor(absl::FunctionRef<Status()> bind) {

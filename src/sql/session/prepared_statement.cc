@@ -152,7 +152,7 @@ Result<bool> LockTables(SessionContext& context, const Catalog& catalog,
   // A replica reads the catalog and the rows from one snapshot.
   if (!statement.GetConnection().IsOnPrimary()) return true;
   for (const TableUse& use : tables) {
-    RETURN_IF_ERROR(statement.LockTable(use.table->id, use.GetLockMode()));
+    if (!use.is_implicit) RETURN_IF_ERROR(statement.LockTable(use.table->id, use.GetLockMode()));
   }
   TransactionCatalog& transaction_catalog = context.GetTransactionCatalog();
   RETURN_IF_ERROR(transaction_catalog.RefreshCatalog());
@@ -160,6 +160,7 @@ Result<bool> LockTables(SessionContext& context, const Catalog& catalog,
   // The snapshot is that of the transaction, or that of the caller of a stable function.
   if (statement.FindSnapshot() != nullptr) {
     for (const TableUse& use : tables) {
+      if (use.is_implicit) continue;
       RETURN_IF_ERROR(transaction_catalog.CheckSnapshotCoversTable(statement, use.table->id));
     }
     return transaction_catalog.Get().get() == &catalog;

@@ -1,5 +1,6 @@
 #include "sql/session/schema_command.h"
 
+#include <algorithm>
 #include <map>
 
 #include "sql/analyzer/scope.h"
@@ -28,19 +29,18 @@ class OpenTableGuard {
       AddTables(statement->GetUsedTables());
     for (const CompiledStatement* plan : portals.ListUncommittedCursorPlans())
       AddTables(plan->tables);
-    for (const ObjectId id :
-         context.GetBlock().GetDeferredChecks().GetTriggers().ListPendingTables()) {
-      AddTables({{TableUse{context.GetCatalog().FindTable(id)}}});
-    }
-    for (const ObjectId id : context.GetBlock().GetDeferredChecks().ListPendingConstraints()) {
-      const Table* table = context.GetCatalog().FindConstraintTable(id);
-      if (table == nullptr) continue;
-      const bool alters_table = node.node_case == PG_QUERY__NODE__NODE_ALTER_TABLE_STMT;
-      if (alters_table) pending_constraints_[id] = table->name;
-      // A pending check would not find a row with a renamed label or in a detached partition.
-      if (node.node_case == PG_QUERY__NODE__NODE_ALTER_ENUM_STMT ||
-          (alters_table && table->IsPartitioned()))
-        AddTables({{TableUse{table}}});
+    const bool can_change_pending_table = node.node_case == PG_QUERY__NODE__NODE_DROP_STMT ||
+                                          node.node_case == PG_QUERY__NODE__NODE_REINDEX_STMT;
+    for (const DeferredEvents::Handler& handler :
+         context.GetBlock().GetDeferredChecks().GetEvents().ListPendingHandlers()) {
+      const std::shared_ptr<const Table>& table =
+          context.GetCatalog().GetTables().at(handler.table_id);
+      const bool retains_foreign_key =
+          !can_change_pending_table && handler.IsForeignKey() &&
+          context.GetCatalog().FindConstraintTable(handler.id) != nullptr;
+      pending_tables_.push_back(
+          {table, retains_foreign_key ? handler.id : kNoObjectId, CountPartitions(table->id)});
+      if (!can_change_pending_table) AddTables({{TableUse{table.get()}}});
     }
   }
 
@@ -57,11 +57,11 @@ class OpenTableGuard {
     for (const auto& [id, table] : tables_) {
       if (FindChange(id) != table.change) return CheckTableIsUnused(id, command_name);
     }
-    for (const auto& [id, table_name] : pending_constraints_) {
-      if (catalog_.Get()->FindConstraintTable(id) != nullptr) continue;
+    for (const PendingTable& pending : pending_tables_) {
+      if (CanRunEvents(pending)) continue;
       return MakeError(StatusCode::kObjectInUse,
                        "cannot {} \"{}\" because it has pending trigger events", command_name,
-                       table_name);
+                       pending.table->name);
     }
     return MakeOkStatus();
   }
@@ -73,6 +73,28 @@ class OpenTableGuard {
     std::string name;
     Change change;
   };
+
+  // A table with deferred events, before the command.
+  struct PendingTable {
+    std::shared_ptr<const Table> table;
+    ObjectId required_foreign_key_id = kNoObjectId;
+    size_t partition_count = 0;
+  };
+
+  bool CanRunEvents(const PendingTable& pending) const {
+    const Catalog& catalog = *catalog_.Get();
+    const Table* table = catalog.FindTable(pending.table->id);
+    return table != nullptr && table->keyspace == pending.table->keyspace &&
+           std::ranges::equal(table->columns, pending.table->columns, {}, &Column::is_dropped,
+                              &Column::is_dropped) &&
+           CountPartitions(table->id) == pending.partition_count &&
+           (pending.required_foreign_key_id == kNoObjectId ||
+            catalog.FindConstraintTable(pending.required_foreign_key_id) != nullptr);
+  }
+
+  size_t CountPartitions(ObjectId table_id) const {
+    return catalog_.Get()->GetPartitions(table_id).ListAll().size();
+  }
 
   void AddTables(std::span<const TableUse> uses) {
     for (const TableUse& use : uses) {
@@ -89,16 +111,20 @@ class OpenTableGuard {
   }
 
   TransactionCatalog& catalog_;
-  std::map<ObjectId, std::string> pending_constraints_;  // The names of their tables.
+  std::vector<PendingTable> pending_tables_;
   std::map<ObjectId, OpenTable> tables_;
 };
+
+// Returns kNoObjectId if `name` is not a table.
+ObjectId FindTableId(SessionContext& context, const PgQuery__RangeVar& name) {
+  const auto table = ResolveTable(context.GetCatalog(), QualifiedName::FromRangeVariable(name));
+  return table.IsOk() ? (*table)->id : kNoObjectId;
+}
 
 // Returns the table whose rows the statement can pass to functions, or kNoObjectId.
 ObjectId FindAlteredTable(SessionContext& context, const ParseNode& node) {
   if (node.node_case != PG_QUERY__NODE__NODE_ALTER_TABLE_STMT) return kNoObjectId;
-  const auto table = ResolveTable(
-      context.GetCatalog(), QualifiedName::FromRangeVariable(*node.alter_table_stmt->relation));
-  return table.IsOk() ? (*table)->id : kNoObjectId;
+  return FindTableId(context, *node.alter_table_stmt->relation);
 }
 
 }  // namespace
@@ -146,6 +172,10 @@ Result<std::string> RunSchemaCommand(SessionContext& context, PortalTable& porta
   const ScopedValue<std::optional<ObjectId>> altered_table(context.GetAlteredTableId(),
                                                            FindAlteredTable(context, node));
   RETURN_IF_ERROR(guard.CheckTableIsUnused(*context.GetAlteredTableId(), command.tag));
+  if (node.node_case == PG_QUERY__NODE__NODE_INDEX_STMT) {
+    RETURN_IF_ERROR(
+        guard.CheckTableIsUnused(FindTableId(context, *node.index_stmt->relation), command.tag));
+  }
   ExecutionEnvironment environment = statement.GetEnvironment();
   environment.deferred_checks = nullptr;
   SchemaEditor editor({environment, context.GetTransactionCatalog(),

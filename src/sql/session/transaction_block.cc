@@ -84,32 +84,10 @@ Status TransactionBlock::FinishWrites() {
 }
 
 Status TransactionBlock::RunDeferredChecks(bool is_commit) {
-  // The triggers are first, because their writes can add foreign key checks.
-  if (DeferredTriggers& triggers = deferred_checks_.GetTriggers(); triggers.HasPendingEvents()) {
-    ScopedStatement statement(context_);
-    RETURN_IF_ERROR(statement.Begin());
-    RETURN_IF_ERROR(triggers.FireEvents(statement.GetEnvironment(), [&](const Trigger& trigger) {
-      return is_commit || !deferred_checks_.IsDeferred(trigger);
-    }));
-  }
-  for (const ObjectId constraint_id : deferred_checks_.ListPendingConstraints()) {
-    ScopedStatement statement(context_);
-    RETURN_IF_ERROR(statement.Begin());
-    // ROLLBACK TO SAVEPOINT can have released the table locks, and DDL can have dropped the key.
-    ReferencingKey key = catalog_.Get()->FindForeignKey(constraint_id);
-    if (key.foreign_key == nullptr || (!is_commit && deferred_checks_.IsDeferred(*key.foreign_key)))
-      continue;
-    for (const ObjectId table_id : {key.child_table->id, key.foreign_key->parent_table_id}) {
-      RETURN_IF_ERROR(statement.GetScope().LockTable(table_id, TableLockMode::kRowShare));
-    }
-    RETURN_IF_ERROR(catalog_.RefreshCatalog());
-    key = catalog_.Get()->FindForeignKey(constraint_id);
-    if (key.foreign_key == nullptr) continue;
-    ExecutionEnvironment environment = statement.GetEnvironment();
-    environment.deferred_checks = nullptr;
-    RETURN_IF_ERROR(deferred_checks_.RunChecks(*catalog_.Get(), key, environment));
-  }
-  return MakeOkStatus();
+  if (!deferred_checks_.GetEvents().HasPendingEvents()) return MakeOkStatus();
+  ScopedStatement statement(context_);
+  RETURN_IF_ERROR(statement.Begin());
+  return deferred_checks_.RunEvents(statement.GetEnvironment(), is_commit);
 }
 
 void TransactionBlock::Rollback() { Finish(/*is_committed=*/false); }

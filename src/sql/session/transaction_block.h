@@ -91,7 +91,7 @@ class TransactionBlock {
   Status CheckSuspendedWrites(const CompiledStatement& plan) const;
 
   DeferredChecks& GetDeferredChecks() { return deferred_checks_; }
-  // Checks the violations of the foreign keys that are no longer deferred, or of all.
+  // Runs the foreign key checks and triggers that are no longer deferred or, if `is_commit`, all.
   Status RunDeferredChecks(bool is_commit);
 
   // For ActiveStatement: EnsureStarted, after which the transaction's modes cannot change.

@@ -12,7 +12,7 @@ Status MakeNoBlockError(std::string_view command_name) {
 }
 
 bool HasPendingTriggers(TransactionBlock& block) {
-  return block.GetDeferredChecks().GetTriggers().HasPendingEvents();
+  return block.GetDeferredChecks().GetEvents().HasPendingEvents();
 }
 
 // Must precede the closing of the portals, because a trigger can open a cursor.

@@ -37,6 +37,8 @@ std::string MakeAdvisoryKey(std::string_view name) {
   return MakeKey(kEngineMetadataKeyspace, "advisory:").append(name);
 }
 
+uint64_t GetFilterBit(std::string_view key) { return uint64_t{1} << (HashRowKey(key) >> 58); }
+
 LockInfo DescribeKeyLock(LockHolderInfo holder, std::string_view key, bool is_shared) {
   const std::string prefix = MakeAdvisoryKey("");
   const bool is_advisory = key.starts_with(prefix);
@@ -118,6 +120,7 @@ void ConnectionLocks::ReleaseTransactionLocks() {
   TransactionBuffers::ClearBuffer(owner_->row_locks);
   TransactionBuffers::ClearBuffer(owner_->reservations);
   holds_contended_lock_ = false;
+  advisory_key_filter_ = 0;
 }
 
 Status ConnectionLocks::WaitUntilUnthrottled(StatementWaiter& waiter) {
@@ -350,6 +353,7 @@ Result<bool> ConnectionLocks::AcquireAdvisoryLock(StatementWaiter& waiter, std::
   ASSIGN_OR_RETURN(const auto outcome,
                    AcquireRowLock(waiter, is_session_level ? *session_owner : *owner_, attempt));
   if (outcome != RowTable::Outcome::kGranted) return false;
+  if (!is_session_level) advisory_key_filter_ |= GetFilterBit(key);
   if (is_session_level) session_locks_[std::move(session_key)] = {std::move(session_owner), 1};
   return true;
 }
@@ -362,6 +366,22 @@ bool ConnectionLocks::ReleaseSessionAdvisoryLock(std::string_view name, bool is_
     session_locks_.erase(held);
   }
   return true;
+}
+
+bool ConnectionLocks::HasAdvisoryLockAtBothLevels() const {
+  // VisitHolders reads every lock of the node.
+  if (std::ranges::none_of(session_locks_, [&](const auto& entry) {
+        return (advisory_key_filter_ & GetFilterBit(MakeAdvisoryKey(entry.first.first))) != 0;
+      }))
+    return false;
+  const std::string prefix = MakeAdvisoryKey("");
+  bool is_found = false;
+  primary_.rows.VisitHolders(prefix, [&](std::string_view key, const LockOwner& owner, RowModeSet) {
+    if (&owner != owner_.get()) return;
+    const std::string name(key.substr(prefix.size()));
+    is_found |= session_locks_.contains({name, false}) || session_locks_.contains({name, true});
+  });
+  return is_found;
 }
 
 void ConnectionLocks::ReleaseSessionAdvisoryLocks() {

@@ -53,6 +53,8 @@ class ConnectionLocks {
                                    bool is_session_level, WaitPolicy wait_policy);
   bool ReleaseSessionAdvisoryLock(std::string_view name, bool is_shared);
   void ReleaseSessionAdvisoryLocks();
+  // True if the session and its transaction hold an advisory lock with the same name.
+  bool HasAdvisoryLockAtBothLevels() const;
 
  private:
   struct SessionLock {
@@ -72,6 +74,7 @@ class ConnectionLocks {
   ReplyBarrier& reply_barrier_;
   std::unique_ptr<LockOwner> owner_;
   std::map<std::pair<std::string, bool>, SessionLock> session_locks_;  // By name and is_shared.
+  uint64_t advisory_key_filter_ = 0;  // Has GetFilterBit of each transaction-level request.
   bool holds_contended_lock_ = false;
 };
 

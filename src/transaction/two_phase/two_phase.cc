@@ -311,6 +311,12 @@ Status PrepareTransaction(TransactionConnection& connection, const PrepareReques
                      "transaction identifier \"{}\" is already in use", gid);
   }
 
+  if (connection.GetLocks().HasAdvisoryLockAtBothLevels()) {
+    return {StatusCode::kFeatureNotSupported,
+            "cannot PREPARE while holding both session-level and transaction-level locks on the "
+            "same object"};
+  }
+
   auto transaction = std::make_unique<PreparedTransaction>();
   ASSIGN_OR_RETURN(const uint64_t transaction_id, connection.GenerateUniqueId());
   transaction->record.info = {std::string(gid), std::string(request.owner),

@@ -1,0 +1,81 @@
+#include "sql/executor/deferred_events.h"
+
+#include <algorithm>
+
+#include "base/coding.h"
+#include "sql/analyzer/scope.h"
+#include "transaction/statement_scope.h"
+
+namespace tallydb::sql {
+
+Status DeferredEvents::AddEvent(const Handler& handler, std::string_view payload) {
+  record_.clear();
+  AppendVarint(record_, handler.id);
+  AppendVarint(record_, handler.table_id);
+  AppendVarint(record_, static_cast<uint8_t>(handler.foreign_key_event));
+  record_ += payload;
+  RETURN_IF_ERROR(events_.Append({{}, record_}));
+  TrimBuffer(record_);
+  pending_ranges_.try_emplace(handler, PendingRange{event_count_}).first->second.end =
+      event_count_ + 1;
+  ++event_count_;
+  return {};
+}
+
+std::vector<DeferredEvents::Handler> DeferredEvents::ListPendingHandlers() const {
+  std::vector<Handler> handlers;
+  handlers.reserve(pending_ranges_.size());
+  for (const auto& [handler, range] : pending_ranges_) handlers.push_back(handler);
+  return handlers;
+}
+
+Status DeferredEvents::RunEvents(
+    StatementScope& statement, absl::FunctionRef<bool(const Handler&)> is_selected,
+    absl::FunctionRef<Status(const Handler&, std::string_view payload)> run_event) {
+  const bool was_running = is_running_;
+  const ScopedValue running(is_running_, true);
+  RecordStore::GrowingReader records(events_);
+  uint64_t discarded_end = 0;
+  for (uint64_t number = 0; number < event_count_ && HasPendingEvents(); ++number) {
+    RETURN_IF_ERROR(statement.CheckInterrupts());
+    ASSIGN_OR_RETURN(const std::string_view record, records.ReadNextPayload());
+    if (const auto range = discarded_ranges_.find(number); range != discarded_ranges_.end()) {
+      discarded_end = std::max(discarded_end, range->second);
+    }
+    if (number < discarded_end) continue;
+    ByteReader reader(record);
+    const Handler handler{static_cast<ObjectId>(reader.ReadVarint()),
+                          static_cast<ObjectId>(reader.ReadVarint()),
+                          static_cast<CommandKind>(reader.ReadVarint())};
+    const auto entry = pending_ranges_.find(handler);
+    if (entry == pending_ranges_.end() || number < entry->second.begin || !is_selected(handler))
+      continue;
+    entry->second.begin = number + 1;
+    if (entry->second.begin == entry->second.end) pending_ranges_.erase(entry);
+    RETURN_IF_ERROR(run_event(handler, reader.GetRemaining()));
+  }
+  // A transaction that alternates writes and SET CONSTRAINTS must not read its old events again.
+  if (!HasPendingEvents() && !has_savepoint_ && !was_running) Clear();
+  return {};
+}
+
+DeferredEvents::Savepoint DeferredEvents::CreateSavepoint() {
+  has_savepoint_ = true;
+  return {event_count_, pending_ranges_};
+}
+
+void DeferredEvents::RollbackToSavepoint(const Savepoint& savepoint) {
+  pending_ranges_ = savepoint.pending_ranges;
+  if (savepoint.event_count < event_count_) discarded_ranges_[savepoint.event_count] = event_count_;
+}
+
+void DeferredEvents::Clear() {
+  has_savepoint_ = false;
+  if (events_.IsEmpty()) return;
+  events_.Clear();
+  event_count_ = 0;
+  pending_ranges_.clear();
+  discarded_ranges_.clear();
+}
+
+}  // namespace tallydb::sql

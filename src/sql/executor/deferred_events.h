@@ -1,0 +1,63 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "sql/analyzer/statement_description.h"
+#include "sql/executor/record_store.h"
+
+namespace tallydb::sql {
+
+// The queue of a transaction's deferred events. They are numbered from 0, and run in that order.
+// Their store can spill, and only grows: a rollback records which numbers it has discarded.
+class DeferredEvents {
+ public:
+  // A constraint trigger, or one ReferentialTrigger of a foreign key.
+  struct Handler {
+    ObjectId id = kNoObjectId;
+    ObjectId table_id = kNoObjectId;                       // The written table.
+    CommandKind foreign_key_event = CommandKind::kSelect;  // kSelect for a constraint trigger.
+
+    bool IsForeignKey() const { return foreign_key_event != CommandKind::kSelect; }
+    auto operator<=>(const Handler&) const = default;
+  };
+  // The events of one handler with numbers in [begin, end) are pending.
+  struct PendingRange {
+    uint64_t begin = 0;
+    uint64_t end = 0;
+  };
+  struct Savepoint {
+    uint64_t event_count = 0;
+    std::map<Handler, PendingRange> pending_ranges;
+  };
+
+  // `environment` must outlive the object.
+  explicit DeferredEvents(const ExecutionEnvironment& environment) : events_(environment) {}
+
+  Status AddEvent(const Handler& handler, std::string_view payload);
+  bool HasPendingEvents() const { return !pending_ranges_.empty(); }
+  std::vector<Handler> ListPendingHandlers() const;
+  // Runs the events of the selected handlers, and those that they add. `run_event` can call this
+  // again.
+  Status RunEvents(StatementScope& statement, absl::FunctionRef<bool(const Handler&)> is_selected,
+                   absl::FunctionRef<Status(const Handler&, std::string_view payload)> run_event);
+
+  Savepoint CreateSavepoint();
+  // Events that have run since the savepoint are pending again.
+  void RollbackToSavepoint(const Savepoint& savepoint);
+  void Clear();
+
+ private:
+  RecordStore events_;
+  uint64_t event_count_ = 0;
+  std::map<Handler, PendingRange> pending_ranges_;  // None is empty.
+  std::map<uint64_t, uint64_t> discarded_ranges_;   // From begin to end.
+  bool has_savepoint_ = false;
+  bool is_running_ = false;
+  std::string record_;
+};
+
+}  // namespace tallydb::sql
