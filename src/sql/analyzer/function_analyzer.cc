@@ -246,6 +246,7 @@ Result<SlotRange> AddSetCall(Scope& scope, AnalyzedCall call) {
   const std::string_view name = call.name;
   SetCall& added = scope.query->set_calls.emplace_back(
       MakeSetCall(scope.builder, std::move(call), name, columns));
+  if (added.routine != nullptr) columns = {{std::string(added.name), added.routine->result_type}};
   added.slots = scope.builder.AddColumnSlots("", columns);
   for (const Expression* argument : added.arguments)
     scope.builder.InheritCollation(added.slots.begin, *argument);
@@ -316,12 +317,9 @@ Result<Expression*> AnalyzeFunctionCall(Scope& scope, const PgQuery__FuncCall& n
   columns.reserve(call.function.output_columns.size());
   for (const OutputColumn& column : call.function.output_columns)
     columns.push_back({std::string(column.name), {column.type}});
-  const bool has_fields =
-      call.routine != nullptr && FindFields(call.routine->result_type) != nullptr;
-  const Type record_type =
-      has_fields ? call.routine->result_type : MakeRecordType(std::move(columns));
+  const Type record_type = MakeRecordType(std::move(columns));
   ASSIGN_OR_RETURN(const SlotRange slots, AddSetCall(scope, std::move(call)));
-  if (slots.GetSize() == 1 && !has_fields) return builder.MakeSlot(slots.begin);
+  if (slots.GetSize() == 1) return builder.MakeSlot(slots.begin);
   ExpressionList fields;
   for (SlotIndex slot = slots.begin; slot < slots.end; ++slot) {
     fields.push_back(builder.MakeSlot(slot));

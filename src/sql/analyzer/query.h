@@ -105,6 +105,9 @@ struct SetCall {
   SlotRange slots;
   bool expands_record = false;  // The slots receive the fields of its one result.
   bool is_volatile = false;
+  // Set by the planner for a select list: its statement reads every row, with no side effect
+  // between them.
+  bool is_read_at_once = false;
 
   bool HasGenerator() const { return create_generator != nullptr || routine != nullptr; }
 };

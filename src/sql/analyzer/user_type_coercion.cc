@@ -117,7 +117,9 @@ bool HasUnknownFields(const Type& type) {
   const Type element = GetElementType(type);
   const std::vector<Field>* fields = FindFields(element);
   return fields == nullptr ? element.id == TypeId::kRecord
-                           : std::ranges::any_of(*fields, HasUnknownFields, &Field::type);
+                           : std::ranges::any_of(*fields, [](const Field& field) {
+                               return field.name.empty() || HasUnknownFields(field.type);
+                             });
 }
 
 bool IsNamedType(const Type& type) { return type.descriptor && type.descriptor->oid != 0; }

@@ -18,16 +18,23 @@ struct TriggerCall {
   Value new_row;
 };
 
+// Where a call of a table function is. In a select list, PostgreSQL computes each row of a SQL
+// function when it is read.
+enum class CallSite : uint8_t { kFromClause, kSelectListReadAtOnce, kSelectList };
+
 // Runs the functions that the catalog defines, nested in the current statement of a session.
 class RoutineCaller {
  public:
   // Requires a function that does not return a set. The data of `result` is in `arena`.
   virtual Status CallFunction(const RoutineCall& call, Arguments arguments, Arena& arena,
                               Value& result) = 0;
-  // Runs any function to its end. Its rows have one column for each field of the result type if
-  // those are known, and otherwise one column.
+  // Runs any function to its end. In a FROM clause its rows have one column for each field of the
+  // result type, if those are known. Otherwise they have one column.
   virtual Result<std::unique_ptr<RowGenerator>> CallTableFunction(const RoutineCall& call,
-                                                                  Arguments arguments) = 0;
+                                                                  Arguments arguments,
+                                                                  CallSite site) = 0;
+  // Fails with 42501 unless the current role can execute each of `routines`.
+  virtual Status CheckExecutePrivileges(std::span<const Routine* const> routines) = 0;
   // Returns the row that the trigger function returns, in `arena`, or NULL.
   virtual Result<Value> CallTrigger(const TriggerCall& call, Arena& arena) = 0;
   // Runs `action` with `role_id` as the current role. It counts as a running trigger.

@@ -115,8 +115,10 @@ Execution::Execution(const StatementPlan& plan)
 
 Execution::~Execution() = default;
 
-void Execution::Begin(const ExecutionEnvironment& environment, std::span<const Value> parameters) {
+void Execution::Begin(const ExecutionEnvironment& environment, std::span<const Value> parameters,
+                      bool is_read_to_end) {
   environment_ = environment;
+  is_read_to_end_ = is_read_to_end;
   read_cost_ = sequential_cost_ = 0;
   read_cost_limit_ = UINT64_MAX;
   evaluator_.Begin(*environment.evaluation, parameters);

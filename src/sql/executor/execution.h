@@ -46,8 +46,12 @@ class Execution final : private Evaluator::SubqueryRunner {
   explicit Execution(const StatementPlan& plan);
   ~Execution();
 
-  void Begin(const ExecutionEnvironment& environment, std::span<const Value> parameters);
+  // StatementExecution describes `is_read_to_end`.
+  void Begin(const ExecutionEnvironment& environment, std::span<const Value> parameters,
+             bool is_read_to_end = false);
   void End();
+  void SetReadToEnd() { is_read_to_end_ = true; }
+  bool IsReadToEnd() const { return is_read_to_end_; }
 
   const StatementPlan& GetPlan() const { return plan_; }
   const ExecutionEnvironment& GetEnvironment() const { return environment_; }
@@ -138,6 +142,7 @@ class Execution final : private Evaluator::SubqueryRunner {
   ReadCostObserver* read_cost_observer_ = nullptr;
   std::map<const HashLookupPlan*, LookupEstimate> lookup_estimates_;
   PlanProfile profile_;
+  bool is_read_to_end_ = false;
   int creation_depth_ = 0;  // The nesting of CreateOperator calls.
 };
 

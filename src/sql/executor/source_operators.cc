@@ -64,7 +64,7 @@ class FunctionScan final : public BasicOperator<FunctionScanPlan> {
       ASSIGN_OR_RETURN(generator, call.routine == nullptr
                                       ? call.create_generator(context, arguments_)
                                       : context.session->GetRoutineCaller().CallTableFunction(
-                                            *call.routine, arguments_));
+                                            *call.routine, arguments_, GetCallSite(call)));
     }
     return {};
   }
@@ -93,6 +93,12 @@ class FunctionScan final : public BasicOperator<FunctionScanPlan> {
   }
 
  private:
+  CallSite GetCallSite(const SetCall& call) const {
+    if (node_.source != nullptr) return CallSite::kFromClause;
+    return call.is_read_at_once && execution_.IsReadToEnd() ? CallSite::kSelectListReadAtOnce
+                                                            : CallSite::kSelectList;
+  }
+
   Result<bool> AdvanceCall(const SetCall& call, std::unique_ptr<RowGenerator>& generator) {
     const std::span<Value> row = evaluator_.GetSlots(call.slots);
     if (!call.HasGenerator() && row_count_ == 0) {

@@ -60,6 +60,8 @@ class StatementExecution {
   StatementExecution(const StatementExecution&) = delete;
   ~StatementExecution();
 
+  // Sets `is_read_to_end` for the remaining rows.
+  void SetReadToEnd();
   // The first FetchRow does this. Call it earlier if the snapshot is taken earlier.
   Status LockPartitions();
   // Returns false when the statement is complete, at once if it returns no rows. Can suspend.

@@ -9,6 +9,7 @@
 #include "sql/executor/statement.h"
 #include "sql/planner/explain.h"
 #include "sql/types/row_codec.h"
+#include "sql/types/session_services.h"
 
 namespace tallydb::sql {
 
@@ -29,13 +30,14 @@ class StatementExecution::State {
 
   void Begin(const ExecutionEnvironment& environment, std::span<const Value> parameters,
              bool is_read_to_end) {
-    execution_.Begin(environment, parameters);
-    is_read_to_end_ = is_read_to_end;
+    execution_.Begin(environment, parameters, is_read_to_end);
     may_replan_ = static_cast<bool>(plan_.plan_by_cost);
     phase_ = Phase::kInitial;
     row_count_ = 0;
     current_row_ = row_;
   }
+
+  void SetReadToEnd() { execution_.SetReadToEnd(); }
 
   Status LockPartitions() {
     if (plan_.partitioned_scans.empty() || (plan_.is_explain && !plan_.is_explain_analyze))
@@ -71,7 +73,7 @@ class StatementExecution::State {
       return nullptr;
     }
     successor->Begin(execution_.GetEnvironment(), execution_.GetEvaluator().GetParameters(),
-                     is_read_to_end_);
+                     execution_.IsReadToEnd());
     successor->may_replan_ = false;
     return successor;
   }
@@ -128,14 +130,18 @@ class StatementExecution::State {
 
   Status Start() {
     RETURN_IF_ERROR(LockPartitions());
+    if (!plan_.called_routines.empty()) {
+      RoutineCaller& caller = execution_.GetEvaluator().GetContext().session->GetRoutineCaller();
+      RETURN_IF_ERROR(caller.CheckExecutePrivileges(plan_.called_routines));
+    }
     if (plan_.statement.needs_snapshot) RETURN_IF_ERROR(execution_.GetStatement().TakeSnapshot());
-    if (may_replan_) RETURN_IF_ERROR(replanner_.Start(is_read_to_end_));
+    if (may_replan_) RETURN_IF_ERROR(replanner_.Start(execution_.IsReadToEnd()));
     if (cached_plan_ != nullptr) replanner_.StartReplacement();
     if (plan_.is_explain) return Explain();
     if (plan_.has_modification) return RunToEnd(plan_.statement.description.returns_rows);
     ASSIGN_OR_RETURN(root_, execution_.OpenQuery(*plan_.statement.root));
     phase_ = Phase::kStreaming;
-    return is_read_to_end_ && CanPlanChange() ? DelayRows() : MakeOkStatus();
+    return execution_.IsReadToEnd() && CanPlanChange() ? DelayRows() : MakeOkStatus();
   }
 
   bool CanPlanChange() const {
@@ -224,7 +230,6 @@ class StatementExecution::State {
   Value plan_line_;
   const std::span<Value> row_;
   std::span<const Value> current_row_;
-  bool is_read_to_end_ = false;
   bool may_replan_ = false;
   Replanner replanner_{execution_};
   DelayedRows delayed_rows_;
@@ -245,6 +250,8 @@ StatementExecution::StatementExecution(const CompiledStatement& statement,
 }
 
 StatementExecution::~StatementExecution() { State::Release(std::unique_ptr<State>(state_)); }
+
+void StatementExecution::SetReadToEnd() { state_->SetReadToEnd(); }
 
 Status StatementExecution::LockPartitions() { return state_->LockPartitions(); }
 

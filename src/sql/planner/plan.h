@@ -283,7 +283,9 @@ struct StatementPlan : std::enable_shared_from_this<StatementPlan> {
   // By Query::index. Null for a query that is part of another plan, or that was optimized away.
   std::vector<PlanNode*> query_plans;
   std::vector<const TableScanPlan*> partitioned_scans;  // Except those of foreign keys.
-  int cache_count = 0;                                  // The number of kCached expressions.
+  // As in PostgreSQL, an execution needs the privilege on these even if it calls none.
+  std::vector<const Routine*> called_routines;
+  int cache_count = 0;  // The number of kCached expressions.
   // In a routine: the output of a SELECT that has nothing else. It needs no Execution.
   Expression* simple_expression = nullptr;
   std::vector<const Expression*> parameter_operations;  // See ListParameterOperations.

@@ -1,5 +1,7 @@
 #include "sql/planner/planner.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <atomic>
 
@@ -12,6 +14,32 @@
 
 namespace tallydb::sql {
 namespace {
+
+// Omits the routines of referential actions, which run as another role.
+std::vector<const Routine*> ListCalledRoutines(const StatementPlan& plan) {
+  if (plan.statement.routine_calls.empty()) return {};
+  std::vector<const Routine*> routines;
+  absl::flat_hash_set<const void*> visited;
+  const auto add_call = [&](const RoutineCall* call) {
+    if (call != nullptr && visited.insert(call->routine).second) routines.push_back(call->routine);
+  };
+  ExpressionList pending;
+  for (const PlanNode& node : plan.nodes) {
+    if (node.Is<ModifyPlan>() && node.As<ModifyPlan>().query->modification->target->reads_latest)
+      continue;
+    VisitNodeExpressions(node, [&](Expression& expression) { pending.push_back(&expression); });
+    if (!node.Is<FunctionScanPlan>()) continue;
+    for (const SetCall& call : node.As<FunctionScanPlan>().calls) add_call(call.routine);
+  }
+  while (!pending.empty()) {
+    const Expression* expression = pending.back();
+    pending.pop_back();
+    if (!visited.insert(expression).second) continue;
+    add_call(expression->routine);
+    pending.insert(pending.end(), expression->arguments.begin(), expression->arguments.end());
+  }
+  return routines;
+}
 
 class StatementPlanner {
  public:
@@ -57,6 +85,7 @@ class StatementPlanner {
     }
     AssignStoredSlots(plan_);
     AssignDrivingTables(plan_);
+    plan_.called_routines = ListCalledRoutines(plan_);
     return {};
   }
 

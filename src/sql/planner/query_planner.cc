@@ -322,6 +322,9 @@ class QueryPlanner {
 
   void AddSetCalls() {
     if (query_.set_calls.empty()) return;
+    query_.set_calls[0].is_read_at_once =
+        query_.set_calls.size() == 1 && &query_ == builder_.GetStatement().root &&
+        query_.limit == nullptr && std::ranges::all_of(query_.outputs, CanRepeat);
     node_ = planner_.MakeNode(
         JoinPlan{}, {node_, planner_.MakeNode(FunctionScanPlan{.calls = query_.set_calls})});
   }

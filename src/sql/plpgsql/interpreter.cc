@@ -87,7 +87,7 @@ Status Interpreter::Execute(const AssignStatement& statement) {
   if (statement.target.steps.empty())
     return frame_.AssignExpression(statement.target.variable, statement.value);
   TypedValue value;
-  RETURN_IF_ERROR(frame_.Evaluate(statement.value, value));
+  RETURN_IF_ERROR(frame_.EvaluateAssignedValue(statement.value, value));
   return AssignToTarget(frame_, statement.target, value);
 }
 

@@ -100,7 +100,9 @@ class Frame {
   // Returns the only value of `query`, or NULL if it has no row. The value can be a view into a
   // variable. Its type is valid until this frame next runs `query`.
   Status Evaluate(const EmbeddedQuery& query, TypedValue& result);
-  // As Evaluate and Assign. Appending to a variable takes amortized constant time.
+  // As Evaluate, for the right side of an assignment statement.
+  Status EvaluateAssignedValue(const EmbeddedQuery& query, TypedValue& result);
+  // As that and Assign. Appending to a variable takes amortized constant time.
   Status AssignExpression(VariableIndex index, const EmbeddedQuery& query);
   // Returns the plan of `query` if it is a simple expression, and otherwise null.
   Result<const EmbeddedPlan*> FindSimplePlan(const EmbeddedQuery& query);
@@ -115,6 +117,8 @@ class Frame {
                                            Value& result);
   // True for a SELECT without a data-modifying WITH query.
   Result<bool> CanOpenCursor(const EmbeddedQuery& query);
+  // True for such a SELECT if it locks rows or calls a volatile function.
+  Result<bool> HasSideEffectsForEachRow(const EmbeddedQuery& query);
   Status OpenCursor(const EmbeddedQuery& query, std::string_view name);
   // Returns the variables that the last run of `query` has read, as "name = 'value', ...".
   std::string FormatUsedVariables(const EmbeddedQuery& query) const;

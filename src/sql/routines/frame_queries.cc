@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/analyzer/properties.h"
 #include "sql/planner/plan.h"
 #include "sql/routines/frame.h"
 #include "sql/routines/invocation.h"
@@ -20,6 +21,12 @@ const ParseNode* FindQueryWithVariables(const ParseNode& node) {
     query = node.declare_cursor_stmt->query;
   }
   return query != nullptr && IsCompilableStatement(*query) ? query : nullptr;
+}
+
+bool IsStringLiteral(const ParseNode& expression_query) {
+  if (expression_query.select_stmt->n_target_list != 1) return false;
+  const ParseNode& value = *expression_query.select_stmt->target_list[0]->res_target->val;
+  return value.node_case == PG_QUERY__NODE__NODE_A_CONST;
 }
 
 }  // namespace
@@ -127,8 +134,14 @@ Status Frame::AssignExpression(VariableIndex index, const EmbeddedQuery& query) 
         EvaluateSimpleExpression(*plan, *plan->simple_expression->arguments[1], input.value));
     return AppendToVariable(index, input.value);
   }
-  RETURN_IF_ERROR(Evaluate(query, input));
+  RETURN_IF_ERROR(EvaluateAssignedValue(query, input));
   return Assign(index, input);
+}
+
+Status Frame::EvaluateAssignedValue(const EmbeddedQuery& query, TypedValue& result) {
+  RETURN_IF_ERROR(Evaluate(query, result));
+  result.is_literal = result.type->id == TypeId::kText && IsStringLiteral(*query.node);
+  return {};
 }
 
 Status Frame::EvaluateSimpleExpression(const EmbeddedPlan& plan, const Expression& expression,
@@ -138,6 +151,8 @@ Status Frame::EvaluateSimpleExpression(const EmbeddedPlan& plan, const Expressio
     evaluator_.SetArena(arena_);
     return evaluator_.Evaluate(expression, result);
   };
+  if (plan.calls_routines)
+    RETURN_IF_ERROR(host_->CheckExecutePrivileges(plan.statement->plan->called_routines));
   // A STABLE function must see the writes that this routine has made so far.
   return plan.calls_routines && !IsReadOnly()
              ? host_->RunStatement(/*is_read_only=*/false, evaluate)
@@ -252,6 +267,13 @@ Result<bool> Frame::CanOpenCursor(const EmbeddedQuery& query) {
     return {};
   }));
   return !has_modification;
+}
+
+Result<bool> Frame::HasSideEffectsForEachRow(const EmbeddedQuery& query) {
+  if (query.node->node_case != PG_QUERY__NODE__NODE_SELECT_STMT) return false;
+  ASSIGN_OR_RETURN(const EmbeddedPlan* embedded, GetPlan(query));
+  const StatementPlan& plan = *embedded->statement->plan;
+  return !plan.has_modification && !CanInline(*plan.statement.root);
 }
 
 Status Frame::OpenCursor(const EmbeddedQuery& query, std::string_view name) {

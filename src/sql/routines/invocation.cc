@@ -73,16 +73,23 @@ Status RoutineHost::CallFunction(const RoutineCall& call, Arguments arguments, A
 }
 
 Result<std::unique_ptr<RowGenerator>> RoutineHost::CallTableFunction(const RoutineCall& call,
-                                                                     Arguments arguments) {
+                                                                     Arguments arguments,
+                                                                     CallSite site) {
   auto rows = std::make_unique<StoredRows>(GetEnvironment());
   Arena arena;
-  RoutineResult result(call.result_type, arena, rows.get());
+  RoutineResult result(call.result_type, arena, rows.get(), site);
   if (!call.routine->is_strict || std::ranges::none_of(arguments, &Value::IsNull)) {
     RETURN_IF_ERROR(Invoke(*this, call, {arguments, result}));
   }
   if (!call.routine->returns_set && rows->GetRowCount() == 0)
     RETURN_IF_ERROR(result.AddConvertedValue(Value()));
   return rows;
+}
+
+Status RoutineHost::CheckExecutePrivileges(std::span<const Routine* const> routines) {
+  for (const Routine* routine : routines)
+    RETURN_IF_ERROR(CheckExecutePrivilege(*GetCatalog(), GetRoleId(), *routine));
+  return {};
 }
 
 Result<Value> RoutineHost::CallTrigger(const TriggerCall& call, Arena& arena) {

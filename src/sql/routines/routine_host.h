@@ -64,7 +64,8 @@ class RoutineHost : public RoutineCaller {
   Status CallFunction(const RoutineCall& call, Arguments arguments, Arena& arena,
                       Value& result) final;
   Result<std::unique_ptr<RowGenerator>> CallTableFunction(const RoutineCall& call,
-                                                          Arguments arguments) final;
+                                                          Arguments arguments, CallSite site) final;
+  Status CheckExecutePrivileges(std::span<const Routine* const> routines) final;
   Result<Value> CallTrigger(const TriggerCall& call, Arena& arena) final;
   Status RunReferentialAction(ObjectId role_id, Action action) final;
   int GetTriggerDepth() const final { return trigger_depth_; }

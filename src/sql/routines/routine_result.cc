@@ -26,7 +26,12 @@ Status RoutineResult::AddValue(Frame& frame, const TypedValue& input) {
     }
   }
   ASSIGN_OR_RETURN(const Value value, frame.Convert(input, type_));
-  return AddConvertedValue(value);
+  return AddStoredValue(value);
+}
+
+Status RoutineResult::AddStoredValue(const Value& value) {
+  if (!value.IsNull() || rows_ == nullptr || fields_ == nullptr) return AddConvertedValue(value);
+  return AddRow(std::vector<Value>(fields_->size()));
 }
 
 Status RoutineResult::AddConvertedValue(const Value& value) {
@@ -34,7 +39,7 @@ Status RoutineResult::AddConvertedValue(const Value& value) {
     value_ = value.CopyTo(arena_);
     return {};
   }
-  if (fields_ == nullptr) return rows_->AppendRow({&value, 1});
+  if (fields_ == nullptr || site_ != CallSite::kFromClause) return rows_->AppendRow({&value, 1});
   return rows_->AppendRow(value.IsNull() ? std::vector<Value>(fields_->size())
                                          : GetElements(value));
 }
@@ -76,7 +81,8 @@ Status RoutineResult::CheckRowFields(std::span<const Field> fields,
 
 Status RoutineResult::AddRow(std::span<const Value> row) {
   if (type_.id != TypeId::kRecord) return AddConvertedValue(row[0]);
-  if (rows_ != nullptr && fields_ != nullptr) return rows_->AppendRow(row);
+  if (rows_ != nullptr && fields_ != nullptr && site_ == CallSite::kFromClause)
+    return rows_->AppendRow(row);
   RETURN_IF_ERROR(CheckElementLimits(row));
   if (rows_ == nullptr) {
     value_ = MakeArray(TypeId::kRecord, row, arena_);

@@ -11,11 +11,13 @@ namespace tallydb::sql {
 // Receives the result of one call: a value or, for a set-returning function, any number of rows.
 class RoutineResult {
  public:
-  // The value is copied to `arena`. If `rows` is not null, it receives the result instead: one
-  // column for each field of `type` if those are known, and otherwise one column.
-  RoutineResult(const Type& type, Arena& arena, StoredRows* rows = nullptr)
-      : type_(type), fields_(FindFields(type)), arena_(arena), rows_(rows) {}
+  // The value is copied to `arena`. If `rows` is not null, it receives the result instead, as
+  // RoutineCaller::CallTableFunction describes.
+  RoutineResult(const Type& type, Arena& arena, StoredRows* rows = nullptr,
+                CallSite site = CallSite::kFromClause)
+      : type_(type), fields_(FindFields(type)), arena_(arena), rows_(rows), site_(site) {}
 
+  CallSite GetCallSite() const { return site_; }
   const Type& GetType() const { return type_; }
   const Value& GetValue() const { return value_; }
   // The actual type of a result that is declared as `record`.
@@ -28,6 +30,8 @@ class RoutineResult {
   Status AddValue(Frame& frame, const TypedValue& input);
   // `value` has the type of the result.
   Status AddConvertedValue(const Value& value);
+  // The same for a set that PostgreSQL stores, in which a NULL row becomes a row of NULLs.
+  Status AddStoredValue(const Value& value);
   // Fails with kDatatypeMismatch unless rows with `fields` can be passed to AddRow.
   Status CheckRowFields(std::span<const Field> fields, std::string_view message) const;
   // `row` has the fields of a record result, or the one value of any other.
@@ -44,6 +48,7 @@ class RoutineResult {
   const std::vector<Field>* const fields_;
   Arena& arena_;
   StoredRows* const rows_;
+  const CallSite site_;
   Value value_;
   Type record_type_{TypeId::kRecord};
   std::optional<TypedValue> unconverted_value_;

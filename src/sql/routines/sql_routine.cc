@@ -106,11 +106,21 @@ class SqlRoutine final : public CompiledRoutine {
         RETURN_IF_ERROR(frame.Evaluate(statement, value));
         return result.AddConvertedValue(value.value);
       }
+      if (result.GetCallSite() == CallSite::kSelectList)
+        RETURN_IF_ERROR(CheckCanRunToEnd(frame, statement));
       return frame.RunQuery(statement,
                             [&](RowSource& rows) { return AddRows(frame, rows, result); });
     }
     return returns_void ? Status()
                         : MatchResultColumns(nullptr, result.GetType(), is_procedure_).GetStatus();
+  }
+
+  static Status CheckCanRunToEnd(Frame& frame, const EmbeddedQuery& statement) {
+    ASSIGN_OR_RETURN(const bool has_side_effects, frame.HasSideEffectsForEachRow(statement));
+    if (!has_side_effects) return {};
+    return MakeUnsupportedError(
+               "reading the rows of a SQL function one at a time, if they have side effects,")
+        .WithHint("Call the function in FROM instead of the select list.");
   }
 
   Status AddRows(Frame& frame, RowSource& rows, RoutineResult& result) const {
@@ -123,13 +133,14 @@ class SqlRoutine final : public CompiledRoutine {
       if (!is_whole_result && FindFields(type) == nullptr) return result.AddRow(row);
       const ScopedArenaMark mark(frame.GetArena());
       // Only a named composite type has a cast from a record.
-      if (is_whole_result && type.descriptor && type.descriptor->oid == 0)
+      if (is_whole_result && !row[0].IsNull() && type.descriptor && type.descriptor->oid == 0)
         return result.AddValue(frame, {row[0], &rows.GetFields()[0].type});
       ASSIGN_OR_RETURN(const Value value,
                        is_whole_result ? frame.Convert({row[0], &rows.GetFields()[0].type}, type)
                                        : frame.GetConverter().ConvertRow(frame.GetHost(), row,
                                                                          rows.GetFields(), type));
-      return result.AddConvertedValue(value);
+      return rows.GetKind() == RowSource::Kind::kSelect ? result.AddConvertedValue(value)
+                                                        : result.AddStoredValue(value);
     };
     if (returns_set_) return rows.VisitRows(add_row);
     std::span<const Value> row;

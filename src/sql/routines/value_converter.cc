@@ -6,27 +6,9 @@
 #include "sql/analyzer/statement_builder.h"
 #include "sql/evaluator/evaluator.h"
 #include "sql/types/array.h"
-#include "sql/types/comparison.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {
-namespace {
-
-// For `interval day`, PostgreSQL reads '5' as days if it is the literal of an assignment, and
-// otherwise as seconds, which it drops. `value` is `text` as read with the fields of `target`.
-Status CheckIntervalIsUnambiguous(EvaluationContext& context, const Type& target,
-                                  std::string_view text, const Value& value) {
-  Value plain_value;
-  if (ParseText(context, {TypeId::kInterval}, text, plain_value).IsOk() &&
-      CastValue(context, plain_value, target, CastContext::kAssignment, plain_value).IsOk() &&
-      CompareValues(plain_value, value) == 0) {
-    return {};
-  }
-  return MakeUnsupportedError(fmt::format(
-      "converting \"{}\", which has no unit, to {} in a routine", text, FormatType(target)));
-}
-
-}  // namespace
 
 const Type& GetPlainType(TypeId id) {
   static const auto kTypes = [] {
@@ -41,8 +23,7 @@ const Type& GetPlainType(TypeId id) {
 Type InferRecordType(const Value& record) {
   std::vector<Field> fields;
   for (const Value& value : GetElements(record)) {
-    fields.push_back({fmt::format("f{}", fields.size() + 1),
-                      {value.IsNull() ? TypeId::kText : value.GetType()}});
+    fields.push_back({"", {value.IsNull() ? TypeId::kText : value.GetType()}});
   }
   return MakeRecordType(std::move(fields));
 }
@@ -86,15 +67,16 @@ Result<Value> ValueConverter::ConvertToOtherType(RoutineHost& host, const TypedV
                                                  const Type& target) {
   Value result;
   if (!input.value.IsNull()) {
-    ASSIGN_OR_RETURN(
-        result, ConvertBaseValue(host, input.value, GetBaseType(*input.type), GetBaseType(target)));
+    ASSIGN_OR_RETURN(result, ConvertBaseValue(host, input.value, GetBaseType(*input.type),
+                                              GetBaseType(target), input.is_literal));
   }
   RETURN_IF_ERROR(CheckDomain(host, result, target));
   return result;
 }
 
 Result<Value> ValueConverter::ConvertBaseValue(RoutineHost& host, const Value& value,
-                                               const Type& source, const Type& target) {
+                                               const Type& source, const Type& target,
+                                               bool is_literal) {
   const bool accepts_any_record =
       GetElementType(target.id) == TypeId::kRecord && !target.descriptor;
   if (!IsConversionNeeded(source, target) || (accepts_any_record && source.id == target.id)) {
@@ -122,14 +104,18 @@ Result<Value> ValueConverter::ConvertBaseValue(RoutineHost& host, const Value& v
   } else {
     RETURN_IF_ERROR(CheckTextSize(value));
     const std::string_view text = arena_.CopyBytes(FormatValue(value, context));
-    if (Status status = ParseText(context, target, text, result); !status.IsOk()) {
+    if (target.id == TypeId::kInterval && !is_literal) {
+      // For `interval day`, PostgreSQL reads '5' as days only in a literal, and otherwise as
+      // seconds.
+      Value interval;
+      RETURN_IF_ERROR(ParseText(context, {TypeId::kInterval}, text, interval));
+      RETURN_IF_ERROR(CastValue(context, interval, target, CastContext::kAssignment, result));
+    } else if (Status status = ParseText(context, target, text, result); !status.IsOk()) {
       const std::optional<Type> current_type = host.GetCatalog()->FindType(GetTypeOid(target));
       if (!target.descriptor || !current_type) return status;
       RETURN_IF_ERROR(ParseText(context, *current_type, text, result));
       return MakeChangedTypeError(target);
     }
-    if (target.id == TypeId::kInterval && target.modifier != kNoTypeModifier)
-      RETURN_IF_ERROR(CheckIntervalIsUnambiguous(context, target, text, result));
     RETURN_IF_ERROR(CheckNestedDomains(host, result, target));
   }
   return result;

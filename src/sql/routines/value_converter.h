@@ -18,13 +18,15 @@ const Type& GetPlainType(TypeId id);
 struct TypedValue {
   Value value;
   const Type* type = &GetPlainType(TypeId::kUnknown);
+  bool is_literal = false;  // Text that is read with the modifier of its target.
 };
 
 inline TypedValue MakeTypedText(std::string_view text) {
   return {Value::MakeText(text), &GetPlainType(TypeId::kText)};
 }
 
-// Returns a type for a record whose fields are unknown: f1, f2 and so on, typed by their values.
+// Returns a type for a record whose fields are unknown. They get empty names, and the types of
+// their values.
 Type InferRecordType(const Value& record);
 
 // Both are versions of one type. Returns true if DDL has only appended fields or added labels, so
@@ -67,7 +69,7 @@ class ValueConverter {
   Result<Value> ConvertToOtherType(RoutineHost& host, const TypedValue& input, const Type& target);
   // Neither type is a domain, and `value` is not NULL.
   Result<Value> ConvertBaseValue(RoutineHost& host, const Value& value, const Type& source,
-                                 const Type& target);
+                                 const Type& target, bool is_literal);
 
   Arena& arena_;
   std::vector<std::unique_ptr<DomainCheck>> domain_checks_;

@@ -69,6 +69,10 @@ Result<size_t> ResolveField(std::string_view variable_name, const Type& type,
   const auto field = std::ranges::find(*fields, field_name, &Field::name);
   if (field != fields->end()) return field - fields->begin();
   RETURN_IF_ERROR(RefuseSystemColumn(field_name));
+  if (std::ranges::count(*fields, "", &Field::name) > 0) {
+    return MakeUnsupportedError(
+        fmt::format("a field of record \"{}\", whose field names are unknown,", variable_name));
+  }
   return MakeError(StatusCode::kUndefinedColumn, R"(record "{}" has no field "{}")", variable_name,
                    field_name);
 }

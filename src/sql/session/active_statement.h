@@ -61,6 +61,7 @@ class ActiveStatement {
     RETURN_IF_ERROR(execution_->LockPartitions());
     return scope_.TakeSnapshot();
   }
+  void SetReadToEnd() { execution_->SetReadToEnd(); }
   bool IsExecuting() const { return execution_.has_value(); }
   // Returns false, and completes the statement, after the last row.
   Result<bool> FetchRow();

@@ -66,6 +66,7 @@ Result<uint64_t> Portal::VisitRows(uint64_t maximum_row_count, RowVisitor visit)
   if (query.IsExecuting()) {
     const ActiveStatement::Activation activation(query);
     if (is_cursor) RETURN_IF_ERROR(query.Resume());
+    if (is_cursor && maximum_row_count == UINT64_MAX) query.SetReadToEnd();
     for (; row_count < maximum_row_count; ++row_count) {
       ASSIGN_OR_RETURN(const bool has_row, query.FetchRow());
       if (!has_row) break;

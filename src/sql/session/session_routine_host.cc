@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
+#include <spdlog/spdlog.h>
 
 #include "sql/analyzer/scope.h"
 #include "sql/routines/embedded_query.h"
@@ -180,6 +181,7 @@ Status SessionRoutineHost::RestartTransaction(bool should_commit, bool is_chaine
     RollbackTransaction(context_, runner_.GetPortals());
   }
   RETURN_IF_ERROR(block.EnsureStarted());
+  RETURN_IF_ERROR(context_.GetTransactionCatalog().RefreshCatalog());
   if (!is_chained) return {};
   RETURN_IF_ERROR(block.SetIsolationLevel(isolation_level));
   return is_read_only != block.IsReadOnly() ? block.SetReadOnly(is_read_only) : Status();
@@ -261,6 +263,10 @@ bool SessionRoutineHost::IsSettingEnabled(std::string_view name, bool default_va
 
 Status SessionRoutineHost::SendNotice(NoticeSeverity severity, const Status& notice) {
   context_.GetTransactionConnection().GetReplyBarrier().Raise();
+  constexpr size_t kMaximumLoggedSizeBytes = 8 << 10;
+  if (severity == NoticeSeverity::kLog)
+    spdlog::info("RAISE LOG: {:?}",
+                 std::string_view(notice.GetMessage()).substr(0, kMaximumLoggedSizeBytes));
   context_.SendNotice(severity, notice);
   return context_.GetConnection().FlushNotices();
 }

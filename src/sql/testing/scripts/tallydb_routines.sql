@@ -49,7 +49,6 @@ CREATE TYPE card_state AS ENUM ('open');
 DO $$ DECLARE s card_state; BEGIN
   ALTER TYPE card_state ADD VALUE 'held';
   COMMIT;
-  PERFORM FROM entries;
   s := 'held';
 END $$;
 > ERROR 0A000
@@ -75,7 +74,14 @@ CREATE FUNCTION make_record() RETURNS record LANGUAGE sql AS 'SELECT 1 AS x, 2 A
 SELECT to_json(make_record());
 > ERROR 0A000
 
--- PostgreSQL reads this text as seconds, and stores a zero interval.
-DO $$ DECLARE term interval day := '5'; BEGIN END $$;
+DO $$ DECLARE r record := coalesce(make_record(), make_record()); BEGIN PERFORM to_json(r); END $$;
 > ERROR 0A000
-DO $$ DECLARE term interval day := '5 days 3 hours'; BEGIN ASSERT term = interval '5' day; END $$;
+DO $$ DECLARE r record := coalesce(make_record(), make_record()); BEGIN PERFORM r.f1; END $$;
+> ERROR 0A000
+
+-- PostgreSQL locks only the rows that are read.
+CREATE FUNCTION lock_parents() RETURNS SETOF int LANGUAGE sql AS 'SELECT id FROM parents FOR UPDATE';
+SELECT lock_parents();
+> 1
+SELECT lock_parents() LIMIT 1;
+> ERROR 0A000
