@@ -7,7 +7,6 @@
 namespace tallydb::backup {
 namespace {
 
-constexpr std::string_view kReadEntriesMethod = "read_entries";
 constexpr Duration kReadTimeout = std::chrono::seconds(30);
 
 Result<std::string> EncodeResponse(LogIndex commit_index,

@@ -11,6 +11,8 @@
 
 namespace tallydb::backup {
 
+inline constexpr std::string_view kReadEntriesMethod = "read_entries";
+
 // Serves the RPC until it is destroyed. `node` must be destroyed before `transport`.
 class LogService {
  public:

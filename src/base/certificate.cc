@@ -5,6 +5,7 @@
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include <array>
 #include <memory>
 
 namespace tallydb {
@@ -34,10 +35,11 @@ std::unique_ptr<X509, decltype(&X509_free)> ParseDerCertificate(std::string_view
   return {d2i_X509(nullptr, &bytes, static_cast<long>(certificate_der.size())), X509_free};
 }
 
-}  // namespace
-
-Result<SelfSignedCertificate> GenerateSelfSignedCertificate(const std::string& common_name,
-                                                            const std::string& alternative_names) {
+// Without an `issuer`, the certificate is self-signed.
+Result<GeneratedCertificate> GenerateCertificate(const std::string& common_name,
+                                                 const std::string& alternative_names,
+                                                 time_t expiry, X509* issuer,
+                                                 EVP_PKEY* issuer_key) {
   const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(
       EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"), EVP_PKEY_free);
   const std::unique_ptr<X509, decltype(&X509_free)> certificate(X509_new(), X509_free);
@@ -49,18 +51,72 @@ Result<SelfSignedCertificate> GenerateSelfSignedCertificate(const std::string& c
       X509_set_version(x509, X509_VERSION_3) != 1 ||
       ASN1_INTEGER_set(X509_get_serialNumber(x509), 1) != 1 ||
       X509_gmtime_adj(X509_getm_notBefore(x509), -kBackdatingSeconds) == nullptr ||
-      ASN1_TIME_set_string(X509_getm_notAfter(x509), "99991231235959Z") != 1 ||
+      ASN1_TIME_set(X509_getm_notAfter(x509), expiry) == nullptr ||
       X509_NAME_add_entry_by_txt(X509_get_subject_name(x509), "CN", MBSTRING_ASC, name, -1, -1,
                                  0) != 1 ||
-      X509_set_issuer_name(x509, X509_get_subject_name(x509)) != 1 ||
+      X509_set_issuer_name(x509, X509_get_subject_name(issuer ? issuer : x509)) != 1 ||
       !AddAlternativeNames(x509, alternative_names) || X509_set_pubkey(x509, key.get()) != 1 ||
-      X509_sign(x509, key.get(), EVP_sha256()) == 0 ||
+      X509_sign(x509, issuer ? issuer_key : key.get(), EVP_sha256()) == 0 ||
       PEM_write_bio_PrivateKey(key_text.get(), key.get(), nullptr, nullptr, 0, nullptr, nullptr) !=
           1 ||
       PEM_write_bio_X509(certificate_text.get(), x509) != 1) {
     return MakeOpenSslError(StatusCode::kInternalError, "generate a certificate");
   }
-  return SelfSignedCertificate{GetText(key_text), GetText(certificate_text)};
+  return GeneratedCertificate{GetText(key_text), GetText(certificate_text)};
+}
+
+}  // namespace
+
+Result<GeneratedCertificate> GenerateSelfSignedCertificate(const std::string& common_name,
+                                                           const std::string& alternative_names) {
+  constexpr time_t kNoExpiry = 253'402'300'799;  // The end of 9999, as in RFC 5280.
+  return GenerateCertificate(common_name, alternative_names, kNoExpiry, nullptr, nullptr);
+}
+
+Result<GeneratedCertificate> IssueCertificate(const std::string& common_name, WallTime expiry,
+                                              std::string_view issuer_pem) {
+  const auto open_text = [&] {
+    return BioPointer(BIO_new_mem_buf(issuer_pem.data(), static_cast<int>(issuer_pem.size())),
+                      BIO_free);
+  };
+  const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(
+      PEM_read_bio_PrivateKey(open_text().get(), nullptr, nullptr, nullptr), EVP_PKEY_free);
+  const std::unique_ptr<X509, decltype(&X509_free)> issuer(
+      PEM_read_bio_X509(open_text().get(), nullptr, nullptr, nullptr), X509_free);
+  if (!key || !issuer || X509_verify(issuer.get(), key.get()) != 1) {
+    ERR_clear_error();
+    return MakeError(StatusCode::kInsufficientPrivilege,
+                     "only a self-signed certificate can issue another");
+  }
+  return GenerateCertificate(common_name, "", expiry.time_since_epoch() / std::chrono::seconds(1),
+                             issuer.get(), key.get());
+}
+
+CertificateSummary SummarizeCertificate(std::string_view certificate_der) {
+  const auto certificate = ParseDerCertificate(certificate_der);
+  std::tm expiry{};
+  if (!certificate || ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &expiry) != 1)
+    return {};
+  std::array<char, 256> name{};
+  X509_NAME_get_text_by_NID(X509_get_subject_name(certificate.get()), NID_commonName, name.data(),
+                            name.size());
+  return {name.data(), std::chrono::sys_seconds(std::chrono::seconds(timegm(&expiry)))};
+}
+
+bool IsSignedBy(std::string_view certificate_der, std::string_view issuer_der) {
+  const auto certificate = ParseDerCertificate(certificate_der);
+  const auto issuer = ParseDerCertificate(issuer_der);
+  const bool is_signed =
+      certificate && issuer && X509_verify(certificate.get(), X509_get0_pubkey(issuer.get())) == 1;
+  ERR_clear_error();
+  return is_signed;
+}
+
+bool IsValidForHost(std::string_view certificate_der, const std::string& host) {
+  const auto certificate = ParseDerCertificate(certificate_der);
+  return certificate &&
+         (X509_check_ip_asc(certificate.get(), host.c_str(), 0) == 1 ||
+          X509_check_host(certificate.get(), host.data(), host.size(), 0, nullptr) == 1);
 }
 
 std::string ComputeChannelBindingHash(std::string_view certificate_der) {

@@ -1,21 +1,37 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
+#include "base/clock.h"
 #include "base/status.h"
 
 namespace tallydb {
 
-struct SelfSignedCertificate {
+struct GeneratedCertificate {
   std::string key_pem;
   std::string certificate_pem;
 };
 
 // Generates a P-256 key and a certificate that never expires. `alternative_names` is empty, or a
 // list in OpenSSL's syntax such as "DNS:localhost,IP:127.0.0.1".
-Result<SelfSignedCertificate> GenerateSelfSignedCertificate(const std::string& common_name,
-                                                            const std::string& alternative_names);
+Result<GeneratedCertificate> GenerateSelfSignedCertificate(const std::string& common_name,
+                                                           const std::string& alternative_names);
+
+// Generates a key, and a certificate that the key and certificate in `issuer_pem` issue.
+Result<GeneratedCertificate> IssueCertificate(const std::string& common_name, WallTime expiry,
+                                              std::string_view issuer_pem);
+
+struct CertificateSummary {
+  std::string common_name;
+  std::chrono::sys_seconds expiry;
+};
+
+// These take certificates in DER format.
+CertificateSummary SummarizeCertificate(std::string_view certificate_der);
+bool IsSignedBy(std::string_view certificate_der, std::string_view issuer_der);
+bool IsValidForHost(std::string_view certificate_der, const std::string& host);
 
 // Returns the tls-server-end-point data (RFC 5929) of a certificate in DER format; empty if its
 // signature algorithm defines none.

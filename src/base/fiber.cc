@@ -18,6 +18,7 @@
 #include "base/check.h"
 #include "base/fiber_memory.h"
 #include "base/fiber_scheduler.h"
+#include "base/wait_event.h"
 
 #ifdef __SANITIZE_ADDRESS__
 #include <sanitizer/asan_interface.h>
@@ -108,6 +109,7 @@ class Fiber {
   void Resume();
 
   void Suspend() {
+    std::atomic<WaitEvent>* const wait_event = std::exchange(current_wait_event, nullptr);
 #ifdef __SANITIZE_THREAD__
     __tsan_switch_to_fiber(sanitizer_caller_, 0);
 #endif
@@ -115,6 +117,7 @@ class Fiber {
     __sanitizer_start_switch_fiber(&sanitizer_fiber_, sanitizer_caller_, caller_stack_size_bytes_);
 #endif
     EnterStack(context::jump_fcontext(context_, nullptr));
+    current_wait_event = wait_event;
   }
 
   bool HasTimeSliceExpired() {

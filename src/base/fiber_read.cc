@@ -7,6 +7,7 @@
 
 #include "base/event_loop.h"
 #include "base/fiber.h"
+#include "base/wait_event.h"
 
 namespace tallydb {
 namespace {
@@ -68,6 +69,7 @@ bool TryReadInFiber(int descriptor, uint64_t offset, std::span<char> buffer) {
   EventLoop* const loop = EventLoop::GetCurrent();
   if (loop == nullptr || !IsInFiber()) return false;
   thread_local ReadRing ring(*loop);
+  const WaitEventScope wait_event(WaitEvent::kDataFileRead);
   return ring.TryRead(descriptor, offset, buffer);
 }
 

@@ -45,6 +45,10 @@ Result<bool> SocketStream::ContinueHandshake() { return tls_session_->ContinueHa
 
 bool SocketStream::IsHandshakeWriting() const { return tls_session_->HasUnsentOutput(); }
 
+const CertificateSummary* SocketStream::FindIssuedPeerCertificate() const {
+  return tls_session_->FindIssuedPeerCertificate();
+}
+
 bool SocketStream::HasRejectedPeerCertificate() const {
   return tls_session_->HasRejectedPeerCertificate();
 }

@@ -11,6 +11,7 @@
 
 namespace tallydb {
 
+struct CertificateSummary;
 class TlsSession;
 
 // A non-blocking byte stream over a connected socket, in plaintext or TLS. Watch the descriptor
@@ -33,6 +34,8 @@ class SocketStream {
   bool IsHandshakeWriting() const;
   // True if the handshake has failed because of the rule of TlsContext::CreateForPeers.
   bool HasRejectedPeerCertificate() const;
+  // Returns nullptr unless that rule has accepted a certificate other than the group's own.
+  const CertificateSummary* FindIssuedPeerCertificate() const;
 
   // Returns the number of bytes read, or 0 if the call would block. A count below buffer.size()
   // means that the next bytes raise a new edge-triggered event. The end of the stream can hide

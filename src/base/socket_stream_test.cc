@@ -49,7 +49,7 @@ Status RunTlsHandshake(const TlsContext& server_context, const TlsContext& clien
 class TlsStreamTest : public ::testing::Test {
  protected:
   std::string WriteIdentity(std::string_view name) {
-    const SelfSignedCertificate identity =
+    const GeneratedCertificate identity =
         GetValueOrAbort(GenerateSelfSignedCertificate("node", "DNS:node.invalid,IP:127.0.0.1"));
     std::string path = directory_.GetChildPath(name);
     EXPECT_OK(

@@ -12,6 +12,7 @@
 
 #include "base/fiber.h"
 #include "base/file_reclaimer.h"
+#include "base/wait_event.h"
 
 namespace tallydb {
 namespace {
@@ -28,6 +29,7 @@ std::atomic<uint64_t> unchecked_spill_bytes = 0;
 // `size_bytes` are transferred. Returns 0 or an errno.
 int TransferAll(size_t size_bytes, absl::FunctionRef<ssize_t(size_t)> transfer) {
   int error_number = 0;
+  const WaitEventScope wait_event(WaitEvent::kTemporaryFile);
   RunBlocking([&] {
     for (size_t completed_bytes = 0; completed_bytes < size_bytes && error_number == 0;) {
       const ssize_t count = transfer(completed_bytes);

@@ -115,12 +115,20 @@ Result<std::shared_ptr<TlsContext>> TlsContext::CreateForPeers(std::string_view 
   ASSIGN_OR_RETURN(const std::string priority_text, MakePriorityText(kDefaultTlsGroups));
   RETURN_IF_ERROR(context->SetAlgorithms(priority_text + ":-VERS-TLS1.2:-CIPHER-ALL:+AES-128-GCM"));
   RETURN_IF_ERROR(context->SetIdentity(pem_text, pem_text, "the group credentials"));
+  const size_t last_offset = std::min(pem_text.rfind("-----BEGIN CERTIFICATE"), pem_text.size());
+  const gnutls_datum_t last_pem = MakeDatum(pem_text.substr(last_offset));
+  gnutls_datum_t der{};
+  if (gnutls_pem_base64_decode2("CERTIFICATE", &last_pem, &der) != 0)
+    return MakeError(StatusCode::kConfigFileError,
+                     "the group credentials have a malformed certificate");
+  context->group_certificate_.assign(der.data, der.data + der.size);
+  gnutls_free(der.data);
   return context;
 }
 
-std::string_view TlsContext::GetCertificate() const {
+std::string_view TlsContext::GetCertificate(unsigned chain_index) const {
   gnutls_datum_t certificate{};
-  if (gnutls_certificate_get_crt_raw(credentials_, 0, 0, &certificate) != 0) return {};
+  if (gnutls_certificate_get_crt_raw(credentials_, 0, chain_index, &certificate) != 0) return {};
   return {reinterpret_cast<const char*>(certificate.data), certificate.size};
 }
 

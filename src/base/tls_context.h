@@ -30,14 +30,15 @@ class TlsContext : public std::enable_shared_from_this<TlsContext> {
   static Result<std::shared_ptr<TlsContext>> CreateForClient(
       const std::string& root_certificate_path);
   // For both roles, with TLS 1.3 only. Presents the certificate in `pem_text`, which also holds the
-  // private key, and requires the same certificate from the peer.
+  // private key, and requires the same certificate from the peer. A client can instead have a
+  // certificate that this one has issued; its `pem_text` then holds both.
   static Result<std::shared_ptr<TlsContext>> CreateForPeers(std::string_view pem_text);
 
   TlsContext(const TlsContext&) = delete;
   ~TlsContext();
 
-  // Returns the own certificate in DER format; empty for a client.
-  std::string_view GetCertificate() const;
+  // Returns the own certificate in DER format; empty for a client or beyond its chain.
+  std::string_view GetCertificate(unsigned chain_index = 0) const;
   // Returns a server's tls-server-end-point channel binding data (RFC 5929); empty if the
   // certificate's signature algorithm defines none.
   const std::string& GetCertificateHash() const { return certificate_hash_; }
@@ -55,6 +56,7 @@ class TlsContext : public std::enable_shared_from_this<TlsContext> {
   gnutls_certificate_credentials_st* credentials_ = nullptr;
   gnutls_priority_st* priorities_ = nullptr;
   std::string certificate_hash_;
+  std::string group_certificate_;  // Of CreateForPeers, in DER format.
 };
 
 }  // namespace tallydb

@@ -72,24 +72,29 @@ void TlsSession::RequirePeerVerification(TlsRole role) {
     case TlsContext::PeerVerification::kSameCertificate:
       if (role == TlsRole::kServer) {
         gnutls_certificate_server_set_request(session_, GNUTLS_CERT_REQUIRE);
+        accepts_issued_certificate_ = true;
       }
       gnutls_session_set_verify_function(session_, [](gnutls_session_t session) {
         auto& self = *static_cast<TlsSession*>(gnutls_transport_get_ptr(session));
-        self.has_rejected_peer_certificate_ = !self.HasPeerSameCertificate();
+        self.has_rejected_peer_certificate_ = !self.VerifyGroupPeer();
         return self.has_rejected_peer_certificate_ ? GNUTLS_E_CERTIFICATE_ERROR : 0;
       });
       break;
   }
 }
 
-// The handshake proves possession of the key, so equality with the own certificate is the whole
-// check: there is no chain, host name or expiry date.
-bool TlsSession::HasPeerSameCertificate() const {
+// The handshake proves possession of the key, so no host name is checked.
+bool TlsSession::VerifyGroupPeer() {
   unsigned certificate_count = 0;
   const gnutls_datum_t* chain = gnutls_certificate_get_peers(session_, &certificate_count);
-  return chain != nullptr && certificate_count > 0 &&
-         std::string_view(reinterpret_cast<const char*>(chain->data), chain->size) ==
-             context_->GetCertificate();
+  if (chain == nullptr || certificate_count == 0) return false;
+  const std::string_view certificate(reinterpret_cast<const char*>(chain->data), chain->size);
+  if (certificate == context_->group_certificate_) return true;
+  if (!accepts_issued_certificate_ || !IsSignedBy(certificate, context_->group_certificate_))
+    return false;
+  issued_peer_certificate_ =
+      std::make_unique<CertificateSummary>(SummarizeCertificate(certificate));
+  return true;
 }
 
 Result<bool> TlsSession::ContinueHandshake() {

@@ -8,6 +8,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/certificate.h"
 #include "base/status.h"
 #include "base/tls_context.h"
 
@@ -28,12 +29,15 @@ class TlsSession {
 
   bool HasUnsentOutput() const { return !unsent_output_.empty(); }
   bool HasRejectedPeerCertificate() const { return has_rejected_peer_certificate_; }
+  const CertificateSummary* FindIssuedPeerCertificate() const {
+    return issued_peer_certificate_.get();
+  }
 
  private:
   TlsSession(int descriptor, const TlsContext& context, std::string_view expected_host);
 
   void RequirePeerVerification(TlsRole role);
-  bool HasPeerSameCertificate() const;
+  bool VerifyGroupPeer();
   // The transport functions of GnuTLS. They report no failure of the socket to it, because it
   // would then refuse to write to a peer that has closed only its own direction.
   ssize_t PullInput(std::span<char> buffer);
@@ -46,6 +50,7 @@ class TlsSession {
   gnutls_session_t session_ = nullptr;
   const int descriptor_;
   bool is_established_ = false;
+  bool accepts_issued_certificate_ = false;
   bool has_rejected_peer_certificate_ = false;
   bool is_input_retained_ = false;
   bool has_short_read_ = false;  // In the current call.
@@ -57,6 +62,7 @@ class TlsSession {
   size_t unreported_size_bytes_ = 0;
   std::string unsent_output_;
   std::string retained_input_;
+  std::unique_ptr<CertificateSummary> issued_peer_certificate_;
 
   // GnuTLS keeps pointers to these.
   const std::shared_ptr<const TlsContext> context_;

@@ -42,6 +42,8 @@ void RegisterInitCommand(CLI::App& app);
 void RegisterClusterCommand(CLI::App& app);
 void RegisterFleetCommand(CLI::App& app);
 void RegisterStatusCommand(CLI::App& app);
+void RegisterReloadCommand(CLI::App& app);
+void RegisterCredentialsCommand(CLI::App& app);
 void RegisterPromoteCommand(CLI::App& app);
 void RegisterMemberCommand(CLI::App& app);
 void RegisterUpgradeCommand(CLI::App& app);

@@ -7,6 +7,7 @@
 #include "cli/group_spec.h"
 #include "cli/ownership.h"
 #include "cli/repository_creation.h"
+#include "cli/settings_inheritance.h"
 #include "server/node_directory.h"
 
 namespace tallydb::cli {
@@ -75,6 +76,11 @@ Status InitializeNode(const InitOptions& options) {
   if (options.is_non_voter) settings["is_voter"] = "false";
   ASSIGN_OR_RETURN(const auto credentials, LoadGroupCredentials(options.credentials_path));
   RETURN_IF_ERROR(CreateNodeDirectory(options.data_directory, settings, credentials, std::nullopt));
+  RETURN_IF_ERROR(ReplaceFileAtomically(
+      GetPosixFileSystem(), JoinPath(options.data_directory, kPendingSettingsFileName), ""));
+  // If no member answers now, the server waits for one.
+  const Status status = InheritGroupSettings(options.data_directory);
+  if (status.GetCode() != StatusCode::kConnectionFailure) RETURN_IF_ERROR(status);
   fmt::print("Created a node that joins the group when `tallydb server` starts it.\n");
   return MakeOkStatus();
 }

@@ -24,6 +24,8 @@ int main(int argument_count, char** arguments) {
   RegisterClusterCommand(app);
   RegisterFleetCommand(app);
   RegisterStatusCommand(app);
+  RegisterReloadCommand(app);
+  RegisterCredentialsCommand(app);
   RegisterPromoteCommand(app);
   RegisterMemberCommand(app);
   RegisterUpgradeCommand(app);

@@ -5,19 +5,32 @@
 #include <future>
 #include <thread>
 
+#include "base/file_system.h"
 #include "base/socket.h"
 #include "cli/command.h"
+#include "cli/settings_inheritance.h"
 #include "server/node.h"
+#include "server/node_directory.h"
+#include "server/pid_file.h"
 #include "server/server_log.h"
 
 namespace tallydb::cli {
 namespace {
 
 constexpr auto kShutdownTimeout = std::chrono::seconds(9);
+constexpr auto kSettingsRetryDelay = std::chrono::milliseconds(200);
+constexpr int kSettingsAttemptsPerWarning = 50;
 
 struct ServerOptions {
   std::string data_directory;
 };
+
+sigset_t MakeSignalSet(std::initializer_list<int> signal_numbers) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : signal_numbers) sigaddset(&signals, signal_number);
+  return signals;
+}
 
 // Returns the first of `signals`, which every thread must block. kShutdownTimeout later the process
 // ends, whatever hangs; the next start then recovers as after a crash.
@@ -37,9 +50,49 @@ std::future<int> WatchForStopSignal(const sigset_t& signals) {
   return future;
 }
 
+// Reloads the configuration of `node` at each SIGHUP, which every thread must block.
+class ReloadSignalWatcher {
+ public:
+  explicit ReloadSignalWatcher(Node& node)
+      : thread_([&node](const std::stop_token& stop_token) {
+          const sigset_t signals = MakeSignalSet({SIGHUP});
+          for (int number = 0; sigwait(&signals, &number) == 0 && !stop_token.stop_requested();)
+            node.ReloadConfiguration();
+        }) {}
+  ~ReloadSignalWatcher() {
+    thread_.request_stop();
+    pthread_kill(thread_.native_handle(), SIGHUP);
+  }
+
+ private:
+  std::jthread thread_;
+};
+
+// Returns false if `stop_signal` arrives first.
+Result<bool> WaitForGroupSettings(const std::string& data_directory,
+                                  const std::future<int>& stop_signal) {
+  ASSIGN_OR_RETURN(const bool is_pending, GetPosixFileSystem().HasPath(
+                                              JoinPath(data_directory, kPendingSettingsFileName)));
+  if (!is_pending) return true;
+  ASSIGN_OR_RETURN(const PidFile pid_file, PidFile::Acquire(data_directory));
+  RETURN_IF_ERROR(pid_file.WriteProcessId());
+  for (int attempt = 0;; ++attempt) {
+    const Status status = InheritGroupSettings(data_directory);
+    if (status.IsOk()) return true;
+    if (status.GetCode() != StatusCode::kConnectionFailure) return status;
+    if (attempt % kSettingsAttemptsPerWarning == 0)
+      spdlog::warn("{}; retrying", status.GetMessage());
+    if (stop_signal.wait_for(kSettingsRetryDelay) == std::future_status::ready) return false;
+  }
+}
+
 Status RunNode(const std::string& data_directory, std::future<int> stop_signal) {
+  ASSIGN_OR_RETURN(const bool has_settings, WaitForGroupSettings(data_directory, stop_signal));
+  if (!has_settings) return MakeOkStatus();
   ASSIGN_OR_RETURN(std::unique_ptr<Node> node, Node::Start(data_directory));
+  std::optional<ReloadSignalWatcher> reload_watcher(std::in_place, *node);
   const int signal_number = stop_signal.get();
+  reload_watcher.reset();
   spdlog::info("shutting down after {}", signal_number == SIGTERM ? "SIGTERM" : "SIGINT");
   if (signal_number == SIGTERM) node->SwitchOver();
   RETURN_IF_ERROR(node->Shutdown());
@@ -50,19 +103,15 @@ Status RunNode(const std::string& data_directory, std::future<int> stop_signal) 
 
 Status RunServer(const ServerOptions& options) {
   std::signal(SIGPIPE, SIG_IGN);
-  std::signal(SIGHUP, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
   // Every thread inherits this mask, so only sigwait receives these signals.
-  sigset_t stop_signals;
-  sigemptyset(&stop_signals);
-  for (const int signal_number : {SIGTERM, SIGINT}) {
-    sigaddset(&stop_signals, signal_number);
-  }
-  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+  const sigset_t blocked_signals = MakeSignalSet({SIGTERM, SIGINT, SIGHUP});
+  pthread_sigmask(SIG_BLOCK, &blocked_signals, nullptr);
   ReserveDescriptorTable();
   StartServerLog();
 
-  Status status = RunNode(options.data_directory, WatchForStopSignal(stop_signals));
+  Status status =
+      RunNode(options.data_directory, WatchForStopSignal(MakeSignalSet({SIGTERM, SIGINT})));
   // A normal exit would wait for the log's thread.
   if (!FlushServerLog()) std::_Exit(status.IsOk() ? EXIT_SUCCESS : EXIT_FAILURE);
   return status;
@@ -72,7 +121,9 @@ Status RunServer(const ServerOptions& options) {
 
 void RegisterServerCommand(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("server", "Run one node in the foreground");
-  command.footer("SIGTERM hands over the primary role and stops the node; SIGINT only stops it.");
+  command.footer(
+      "SIGTERM hands over the primary role and stops the node; SIGINT only stops it. SIGHUP "
+      "reloads.");
   ServerOptions& options = BindCommand(command, RunServer);
   AddPathOption(command, "--data-dir", options.data_directory, "The node's directory")->required();
 }

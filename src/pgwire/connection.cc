@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 
+#include "base/audit_log.h"
 #include "base/fiber.h"
 #include "base/scram.h"
 #include "pgwire/startup.h"
@@ -115,7 +116,8 @@ void Connection::SetPriority(bool has_priority) {
 }
 
 Status Connection::LogIn() {
-  const WireOptions& options = context_.options;
+  const std::shared_ptr<const WireOptions> login_options = context_.login_options;
+  const WireOptions& options = *login_options;
   stream_.SetDeadline(GetSystemMonotonicTime() + options.authentication_timeout);
   ASSIGN_OR_RETURN(StartupRequest request, ReadStartupRequest(stream_, options, is_loopback_));
   if (const auto* cancel_request = std::get_if<CancelRequest>(&request)) {
@@ -134,6 +136,27 @@ Status Connection::LogIn() {
   };
   const sql::SessionOptions session_options{std::get<sql::SettingList>(std::move(request)),
                                             peer_address_.host, terminate};
+  const Status status = OpenAuthenticatedSession(options, session_options);
+  AuditLogin(session_options.startup_parameters, status);
+  return status.IsOk() ? processor_.FlushOutput() : status;
+}
+
+void Connection::AuditLogin(const sql::SettingList& parameters, const Status& outcome) {
+  constexpr size_t kMaximumValueSizeBytes = 128;
+  AuditFields fields;
+  for (const auto& [name, value] : parameters) {
+    if (name == "user" || name == "application_name")
+      fields.emplace_back(name, value.substr(0, kMaximumValueSizeBytes));
+  }
+  fields.emplace_back("client", peer_address_.host);
+  if (outcome.IsOk())
+    fields.emplace_back("pid", std::to_string(processor_.GetSession()->GetProcessId()));
+  fields.emplace_back("sqlstate", outcome.IsOk() ? "00000" : FormatSqlState(outcome.GetCode()));
+  WriteAuditRecord(AuditLevel::kAll, "login", fields);
+}
+
+Status Connection::OpenAuthenticatedSession(const WireOptions& options,
+                                            const sql::SessionOptions& session_options) {
   RETURN_IF_ERROR(
       AuthenticateClient(stream_, options, session_options.startup_parameters, context_.database));
   stream_.SetDeadline(kNoDeadline);
@@ -147,7 +170,7 @@ Status Connection::LogIn() {
     return status;
   }
   is_logged_in_ = true;
-  return processor_.FlushOutput();
+  return MakeOkStatus();
 }
 
 // Returns when the input is consumed. Replies that remain buffered wait for the reply barrier.

@@ -24,6 +24,9 @@ struct ServerContext {
         input_budget(options.input_memory_limit_bytes) {}
 
   const WireOptions options;
+  // Replaces `options` for logins, after a reload of the configuration.
+  std::atomic<std::shared_ptr<const WireOptions>> login_options =
+      std::make_shared<const WireOptions>(options);
   sql::Database& database;
   SessionRegistry sessions;
   MemoryBudget input_budget;
@@ -59,6 +62,9 @@ class Connection final : public IoHandler {
   void HandleStackAllocationFailure();
   void SetPriority(bool has_priority);
   Status LogIn();
+  Status OpenAuthenticatedSession(const WireOptions& options,
+                                  const sql::SessionOptions& session_options);
+  void AuditLogin(const sql::SettingList& parameters, const Status& outcome);
   Status ProcessAvailableInput();
   void WaitForBarrierWithoutFiber();
   void ScheduleBackgroundFlush();

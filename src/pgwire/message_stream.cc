@@ -8,6 +8,7 @@
 
 #include "base/coding.h"
 #include "base/memory_poisoning.h"
+#include "base/wait_event.h"
 #include "pgwire/backend_messages.h"
 
 namespace tallydb::pgwire {
@@ -156,6 +157,7 @@ Status MessageStream::Flush() {
     if (write_timeout_ > Duration::zero() && (size_bytes > 0 || write_deadline == kNoDeadline)) {
       write_deadline = GetSystemMonotonicTime() + write_timeout_;
     }
+    const WaitEventScope wait_event(WaitEvent::kClientWrite);
     RETURN_IF_ERROR(WaitForEvent(write_deadline));
   }
   has_incomplete_flush_ = false;
@@ -219,6 +221,7 @@ bool MessageStream::ReserveInput(size_t size_bytes) {
 
 Status MessageStream::WaitForInput(size_t size_bytes) {
   while (GetBufferedSize() < size_bytes) {
+    const WaitEventScope wait_event(WaitEvent::kClientRead);
     RETURN_IF_ERROR(is_readable_ ? ReadFromSocket() : WaitForEvent());
   }
   return MakeOkStatus();

@@ -18,11 +18,17 @@ class SessionRegistry {
   // Superusers can open this many sessions beyond the limit, to end whatever uses up the others.
   static constexpr size_t kReservedSessionCount = 8;
 
+  SessionRegistry(size_t maximum_session_count, size_t maximum_socket_count) {
+    SetLimit(maximum_session_count, maximum_socket_count);
+  }
+
   // If sockets are the tighter limit, the reserve is taken from them.
-  SessionRegistry(size_t maximum_session_count, size_t maximum_socket_count)
-      : maximum_session_count_(std::min(
-            maximum_session_count,
-            maximum_socket_count - std::min(kReservedSessionCount, maximum_socket_count / 2))) {}
+  void SetLimit(size_t maximum_session_count, size_t maximum_socket_count) {
+    const std::lock_guard lock(mutex_);
+    maximum_session_count_ =
+        std::min(maximum_session_count,
+                 maximum_socket_count - std::min(kReservedSessionCount, maximum_socket_count / 2));
+  }
 
   // Fails with kTooManyConnections at the limit. `session` must live until Remove.
   Status Add(sql::Session& session, uint32_t cancel_key) {
@@ -61,7 +67,7 @@ class SessionRegistry {
     uint32_t cancel_key;
   };
 
-  const size_t maximum_session_count_;
+  size_t maximum_session_count_ = 0;
   mutable std::mutex mutex_;
   absl::flat_hash_map<int32_t, Entry> entries_;
 };

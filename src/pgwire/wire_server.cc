@@ -81,6 +81,17 @@ WireServer::~WireServer() {
   shards_.clear();
 }
 
+std::shared_ptr<const TlsContext> WireServer::GetTlsContext() const {
+  return context_->login_options.load()->tls_context;
+}
+
+void WireServer::ReplaceLoginOptions(WireOptions options) {
+  options.mock_salt_secret = context_->options.mock_salt_secret;
+  context_->sessions.SetLimit(options.maximum_session_count,
+                              context_->options.maximum_socket_count);
+  context_->login_options = std::make_shared<const WireOptions>(std::move(options));
+}
+
 WireStatistics WireServer::GetStatistics() const {
   const uint64_t session_count = context_->sessions.GetSessionCount();
   const uint64_t established_count = session_count + multiplexer_count_;

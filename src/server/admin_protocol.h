@@ -4,6 +4,7 @@
 // field has its default and an unknown one is ignored, so versions can differ during an upgrade.
 
 #include <cstdint>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <string>
 #include <string_view>
@@ -78,8 +79,30 @@ struct RestorePointRequest {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RestorePointRequest, step, name, attempt_id,
                                                 hold_ms, marker_index)
 
+struct PasswordRequest {
+  std::string role;
+  std::string password_verifier;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PasswordRequest, role, password_verifier)
+
+struct HostMessage {
+  std::string host;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostMessage, host)
+
+struct GroupSettings {
+  std::map<std::string, std::string> settings;
+  std::map<std::string, std::string> files;  // By their names in the data directory.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GroupSettings, settings, files)
+
+inline constexpr AdminMethod<HostMessage, GroupSettings> kGetGroupSettingsMethod{
+    "get_group_settings"};
+// ConfigReloader::Reload.
+inline constexpr AdminMethod<EmptyMessage, std::vector<std::string>> kReloadMethod{"reload"};
 inline constexpr AdminMethod<EmptyMessage, NodeReport> kGetStatusMethod{"get_status"};
 // These need the primary.
+inline constexpr AdminMethod<PasswordRequest, EmptyMessage> kResetPasswordMethod{"reset_password"};
 inline constexpr AdminMethod<MemberRequest, EmptyMessage> kPromoteMethod{"promote"};
 inline constexpr AdminMethod<MemberRequest, EmptyMessage> kSetMemberMethod{"set_member"};
 inline constexpr AdminMethod<MemberRequest, EmptyMessage> kRemoveMemberMethod{"remove_member"};

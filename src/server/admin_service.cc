@@ -8,6 +8,7 @@
 #include "base/wait_for_callback.h"
 #include "commit/storage/verification.h"
 #include "server/admin_protocol.h"
+#include "server/group_settings.h"
 #include "server/restore_point_steps.h"
 
 namespace tallydb {
@@ -88,6 +89,17 @@ AdminService::AdminService(Transport& transport, const NodeComponents& node,
       membership_executor_(GetThreadExecutorFactory().CreateExecutor("admin-members")),
       backup_executor_(GetThreadExecutorFactory().CreateExecutor("admin-backup")) {
   CommitNode& commit_node = node.commit_node;
+  // A joining node takes a peer with a status but without this method for one of release 0.1.0.
+  Register(kGetGroupSettingsMethod, *backup_executor_, [this](const HostMessage& request) {
+    return CollectGroupSettings(node_, request.host);
+  });
+  Register(kReloadMethod, *backup_executor_,
+           [this](EmptyMessage) { return node_.config_reloader.Reload(); });
+  Register(kResetPasswordMethod, *backup_executor_,
+           [this](const PasswordRequest& request) -> Result<EmptyMessage> {
+             RETURN_IF_ERROR(node_.database.ResetPassword(request.role, request.password_verifier));
+             return EmptyMessage{};
+           });
   Register(kGetStatusMethod, *status_executor_,
            [this](EmptyMessage) { return CollectNodeReport(node_); });
   Register(kPromoteMethod, *membership_executor_, [&commit_node](const MemberRequest& request) {

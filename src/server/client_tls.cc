@@ -17,7 +17,7 @@ Status GenerateCertificateFiles(const NodeConfig& config, const std::string& cer
   boost::system::error_code is_host_name;
   boost::asio::ip::make_address(address.host, is_host_name);
   // A distinct subject lets a client trust the certificates of several nodes in one file.
-  ASSIGN_OR_RETURN(const SelfSignedCertificate generated,
+  ASSIGN_OR_RETURN(const GeneratedCertificate generated,
                    GenerateSelfSignedCertificate(
                        fmt::format("TallyDB node {}", GenerateNodeId()),
                        fmt::format("{}:{}", is_host_name ? "DNS" : "IP", address.host)));

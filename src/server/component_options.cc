@@ -80,7 +80,8 @@ sql::SettingList ListDefaultSqlSettings(const NodeConfig& config) {
       {"lock_timeout", config.lock_timeout},
       {"statement_timeout", config.statement_timeout},
       {"idle_in_transaction_session_timeout", config.idle_in_transaction_session_timeout},
-      {"idle_session_timeout", config.idle_session_timeout}};
+      {"idle_session_timeout", config.idle_session_timeout},
+      {"log_min_duration_statement", config.log_min_duration_statement}};
   std::erase_if(settings, [](const auto& setting) { return setting.second.empty(); });
   return settings;
 }

@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <fstream>
 
+#include "base/audit_log.h"
+#include "base/certificate.h"
 #include "base/spill_file.h"
 #include "server/node_report.h"
 #include "server/server_log.h"
@@ -180,7 +182,8 @@ void AddTransactionMetrics(const TransactionManager& manager, const NodeReport& 
 void AddConnectionMetrics(const NodeComponents& node, MetricList& metrics) {
   const pgwire::WireStatistics wire = node.wire_server.GetStatistics();
   metrics.Add("sessions", "Authenticated connections.", wire.session_count);
-  metrics.Add("max_sessions", "The setting max_connections.", node.config.max_connections);
+  metrics.Add("max_sessions", "The setting max_connections.",
+              node.config_reloader.GetConfig()->max_connections);
   metrics.Add("pending_logins", "Unauthenticated connections.", wire.pending_login_count);
   metrics.Add("connections_accepted_total", "Sockets accepted.", wire.accepted_connection_count);
   metrics.Add("connections_refused_total", "Connections refused at a limit.",
@@ -188,7 +191,24 @@ void AddConnectionMetrics(const NodeComponents& node, MetricList& metrics) {
   metrics.Add("failed_logins_total", "Failed logins.", wire.failed_login_count);
 }
 
+void AddConfigurationMetrics(const NodeComponents& node, MetricList& metrics) {
+  metrics.Add("reload_failed", "1 if the last reload of the configuration has failed.",
+              node.config_reloader.HasLastReloadFailed());
+  metrics.Add("settings_pending_restart", "Reloaded settings that take effect at the next start.",
+              node.config_reloader.ListPendingSettings().size());
+  const auto tls_context = node.wire_server.GetTlsContext();
+  for (unsigned index = 0; tls_context && !tls_context->GetCertificate(index).empty(); ++index) {
+    const CertificateSummary certificate = SummarizeCertificate(tls_context->GetCertificate(index));
+    metrics.Add("certificate_expiry_timestamp_seconds",
+                "The expiry of a certificate in the chain of the SQL port.",
+                certificate.expiry.time_since_epoch().count(),
+                {{"chain_index", std::to_string(index)}});
+  }
+}
+
 void AddProcessMetrics(const MemoryGovernor& governor, MetricList& metrics) {
+  metrics.Add("audit_records_dropped_total", "Audit records that stderr did not accept.",
+              GetDroppedAuditRecordCount());
   metrics.Add("log_lines_dropped_total",
               "Lines of the server log that stderr did not accept in time.",
               GetDroppedLogLineCount());
@@ -226,6 +246,7 @@ std::string CollectMetrics(const NodeComponents& node) {
   }
   AddTransactionMetrics(node.transaction_manager, report, metrics);
   AddConnectionMetrics(node, metrics);
+  AddConfigurationMetrics(node, metrics);
   AddProcessMetrics(node.memory_governor, metrics);
   return metrics.Serialize();
 }

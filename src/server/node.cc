@@ -7,6 +7,7 @@
 
 #include "backup/log_archiver.h"
 #include "backup/log_service.h"
+#include "base/audit_log.h"
 #include "base/checksum.h"
 #include "base/fiber.h"
 #include "base/fiber_memory.h"
@@ -18,13 +19,16 @@
 #include "replication/transport/tcp_transport.h"
 #include "server/admin_protocol.h"
 #include "server/admin_service.h"
+#include "server/call_authorization.h"
 #include "server/client_tls.h"
+#include "server/commit_timeline.h"
 #include "server/component_options.h"
 #include "server/http_server.h"
 #include "server/monitoring.h"
 #include "server/node_directory.h"
 #include "server/node_report.h"
 #include "server/pid_file.h"
+#include "server/preferred_primary.h"
 #include "server/read_index.h"
 #include "sql/types/large_values.h"
 
@@ -35,7 +39,8 @@ constexpr auto kSwitchoverTimeout = std::chrono::seconds(3);
 constexpr auto kBootstrapRetryDelay = std::chrono::milliseconds(200);
 constexpr auto kBootstrapPollInterval = std::chrono::milliseconds(20);
 
-std::vector<sql::SystemState::GroupMember> ListGroupMembers(const CommitNodeStatus& status) {
+std::vector<sql::SystemState::GroupMember> ListGroupMembers(const CommitNodeStatus& status,
+                                                            const CommitTimeline& timeline) {
   std::vector<sql::SystemState::GroupMember> rows;
   for (const Member& member : status.membership.members) {
     rows.push_back({member.id, member.sql_address, member.id == status.primary_id, member.IsVoter(),
@@ -44,6 +49,13 @@ std::vector<sql::SystemState::GroupMember> ListGroupMembers(const CommitNodeStat
     const MemberReport report = MakeMemberReport(member, status);
     rows.back().durable_index = LogIndex{report.durable_index};
     rows.back().applied_index = LogIndex{report.applied_index};
+    for (const ReplicaStatus& replica : status.replicas) {
+      if (replica.member.id != member.id) continue;
+      rows.back().is_streaming = replica.is_active;
+      rows.back().is_catching_up =
+          replica.needs_seed || replica.has_lost_entries || replica.apply_progress.is_rebuilding;
+      rows.back().apply_lag = timeline.GetLag(replica.apply_progress.applied_index);
+    }
   }
   return rows;
 }
@@ -57,6 +69,13 @@ int64_t MeasureBudgetedMemoryBytes(int64_t budget_bytes) {
   const auto limit_bytes = static_cast<int64_t>(sql::GetLargeValueMemoryLimit());
   return MeasurePrivateMemoryBytes() - excess_bytes -
          std::min(kCopyCount * excess_bytes, limit_bytes);
+}
+
+void SetLogLevels(const NodeConfig& config) {
+  spdlog::set_level(spdlog::level::from_str(config.log_level));
+  SetAuditLevel(config.audit_log == "all"       ? AuditLevel::kAll
+                : config.audit_log == "changes" ? AuditLevel::kChanges
+                                                : AuditLevel::kOff);
 }
 
 class ServerNode final : public Node {
@@ -74,7 +93,7 @@ class ServerNode final : public Node {
   }
 
   Status Open() {
-    spdlog::set_level(spdlog::level::from_str(config_.log_level));
+    SetLogLevels(config_);
     if (const Status status = pid_file_.WriteProcessId(); !status.IsOk()) {
       spdlog::warn("{}", status.GetMessage());  // A full disk must not prevent a restart.
     }
@@ -87,8 +106,9 @@ class ServerNode final : public Node {
     options.wire.serial_polling = serial_polling_.get();
 
     ASSIGN_OR_RETURN(const auto sql_address, ResolveListenAddress(config_.GetSqlListenAddress()));
+    listens_on_loopback_ = sql_address.IsLoopback();
     ASSIGN_OR_RETURN(options.wire.tls_context,
-                     LoadClientTlsContext(config_, data_directory_, sql_address.IsLoopback()));
+                     LoadClientTlsContext(config_, data_directory_, listens_on_loopback_));
     ASSIGN_OR_RETURN(GroupCredentials credentials,
                      LoadGroupCredentials(JoinPath(data_directory_, kCredentialsFileName)));
     options.wire.mock_salt_secret = credentials.pem_text;
@@ -111,9 +131,10 @@ class ServerNode final : public Node {
     }
 
     const NodeComponents components{
-        config_,          *commit_node_, *transaction_manager_, *database_,
-        *wire_server_,    log_archiver_, *read_index_service_,  group_id_,
-        *memory_governor_};
+        config_,           *commit_node_,   *transaction_manager_, *database_,
+        *wire_server_,     log_archiver_,   *read_index_service_,  group_id_,
+        *memory_governor_, config_reloader_};
+    preferred_primary_monitor_.emplace(*commit_node_, config_reloader_);
     if (!config_.http_address.empty()) {
       ASSIGN_OR_RETURN(http_server_,
                        HttpServer::Start(config_.http_address, [components](std::string_view path) {
@@ -132,6 +153,8 @@ class ServerNode final : public Node {
     }
     return MakeOkStatus();
   }
+
+  void ReloadConfiguration() override { std::ignore = config_reloader_.Reload(); }
 
   void SwitchOver() override {
     commit_node_->BeginShutdown();
@@ -153,6 +176,20 @@ class ServerNode final : public Node {
   }
 
  private:
+  Status ApplyReloadedConfig(const NodeConfig& config) {
+    ASSIGN_OR_RETURN(ComponentOptions options,
+                     MakeComponentOptions(config, data_directory_, DetectMachineResources()));
+    ASSIGN_OR_RETURN(options.wire.tls_context,
+                     LoadClientTlsContext(config, data_directory_, listens_on_loopback_));
+    RETURN_IF_ERROR(
+        database_->ReplaceSettings({.default_settings = options.database.default_settings,
+                                    .maximum_session_count = options.wire.maximum_session_count}));
+    SetLogLevels(config);
+    const std::lock_guard lock(wire_server_mutex_);
+    if (wire_server_) wire_server_->ReplaceLoginOptions(std::move(options.wire));
+    return MakeOkStatus();
+  }
+
   void StartMemoryGovernor(ComponentOptions& options) {
     const auto budget_bytes = static_cast<int64_t>(options.governor_budget_bytes);
     memory_governor_ = std::make_unique<MemoryGovernor>(
@@ -166,8 +203,11 @@ class ServerNode final : public Node {
   Status OpenCommitNode(const ComponentOptions& options, GroupCredentials credentials) {
     ASSIGN_OR_RETURN(group_id_, GetGroupId(credentials));
     ASSIGN_OR_RETURN(transport_,
-                     CreateTcpTransport({config_.GetPeerListenAddress(), std::move(credentials),
-                                         serial_polling_.get()}));
+                     CreateTcpTransport({.listen_address = config_.GetPeerListenAddress(),
+                                         .credentials = std::move(credentials),
+                                         .serial_polling = serial_polling_.get(),
+                                         .authorize_call = std::bind_front(
+                                             AuthorizeCall, std::cref(config_reloader_))}));
     engine_factory_ = CreateRocksDbEngineFactory(options.engine);
     const DataDirectory directory(GetPosixFileSystem(), data_directory_);
     ASSIGN_OR_RETURN(const bool is_initialized, directory.IsInitialized());
@@ -184,6 +224,7 @@ class ServerNode final : public Node {
         *transport_,          LoadBigEndian<uint64_t>(GenerateRandomBytes(8).data()),
         serial_polling_.get()};
     ASSIGN_OR_RETURN(commit_node_, CommitNode::Open(options.commit, environment));
+    commit_timeline_.emplace(*commit_node_);
     log_service_.emplace(*transport_, *commit_node_);
     read_index_service_.emplace(*transport_, *commit_node_);
     if (!config_.log_archive_directory.empty()) {
@@ -204,9 +245,14 @@ class ServerNode final : public Node {
     sql::DatabaseOptions database_options = options.database;
     database_options.maximum_session_count = options.wire.maximum_session_count;
     database_options.list_group_members = [this] {
-      return ListGroupMembers(commit_node_->GetStatus());
+      return ListGroupMembers(commit_node_->GetStatus(), *commit_timeline_);
     };
     database_options.fetch_read_index = [this] { return read_index_service_->FetchReadIndex(); };
+    database_options.reload_configuration = [this] {
+      Status status;
+      RunBlocking([&] { status = config_reloader_.Reload().GetStatus(); });
+      return status;
+    };
     ASSIGN_OR_RETURN(database_, sql::Database::Create(*transaction_manager_, database_options));
     const std::string path = JoinPath(data_directory_, kBootstrapFileName);
     Result<std::string> verifier = ReadWholeFile(GetPosixFileSystem(), path);
@@ -251,6 +297,7 @@ class ServerNode final : public Node {
   }
 
   void StopServices() {
+    preferred_primary_monitor_.reset();
     admin_service_.reset();
     http_server_.reset();
     std::unique_lock lock(wire_server_mutex_);
@@ -263,11 +310,15 @@ class ServerNode final : public Node {
     log_archiver_.reset();
     read_index_service_.reset();
     log_service_.reset();
+    commit_timeline_.reset();
   }
 
   const std::string data_directory_;
   const NodeConfig config_;
   const PidFile pid_file_;
+  ConfigReloader config_reloader_{data_directory_, config_,
+                                  std::bind_front(&ServerNode::ApplyReloadedConfig, this)};
+  bool listens_on_loopback_ = false;
   const std::unique_ptr<SerialCommitPolling> serial_polling_ =
       config_.busy_poll_us > 0 ? std::make_unique<SerialCommitPolling>(GetSystemClock()) : nullptr;
   const std::unique_ptr<ExecutorFactory> executor_factory_ =
@@ -278,6 +329,7 @@ class ServerNode final : public Node {
   std::unique_ptr<Transport> transport_;
   std::unique_ptr<EngineFactory> engine_factory_;
   std::unique_ptr<CommitNode> commit_node_;
+  std::optional<CommitTimeline> commit_timeline_;
   std::optional<backup::LogService> log_service_;
   std::optional<ReadIndexService> read_index_service_;
   std::optional<backup::LogArchiver> log_archiver_;
@@ -289,6 +341,7 @@ class ServerNode final : public Node {
   std::unique_ptr<pgwire::WireServer> wire_server_;
   std::unique_ptr<HttpServer> http_server_;
   std::unique_ptr<AdminService> admin_service_;
+  std::optional<PreferredPrimaryMonitor> preferred_primary_monitor_;
   std::unique_ptr<Executor> scan_executor_ =
       GetThreadExecutorFactory().CreateExecutor("admin-scan");
 };

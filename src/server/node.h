@@ -15,6 +15,8 @@ class Node {
   static Result<std::unique_ptr<Node>> Start(const std::string& data_directory);
   virtual ~Node() = default;
 
+  // Reads tallydb.toml and the certificates again, and logs the outcome.
+  virtual void ReloadConfiguration() = 0;
   // If this node is the primary and another voter can take over, transfers the role to it.
   virtual void SwitchOver() = 0;
   // Ends the client connections, syncs the engine and releases the directory.

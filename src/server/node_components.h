@@ -4,6 +4,7 @@
 #include "base/memory_governor.h"
 #include "commit/commit_node.h"
 #include "pgwire/wire_server.h"
+#include "server/config_reloader.h"
 #include "server/node_config.h"
 #include "server/read_index.h"
 #include "sql/session/database.h"
@@ -13,7 +14,7 @@ namespace tallydb {
 
 // The layers of a running node, for administration and monitoring.
 struct NodeComponents {
-  const NodeConfig& config;
+  const NodeConfig& config;  // As at the start.
   CommitNode& commit_node;
   TransactionManager& transaction_manager;
   sql::Database& database;
@@ -22,6 +23,7 @@ struct NodeComponents {
   const ReadIndexService& read_index_service;
   const std::string& group_id;
   const MemoryGovernor& memory_governor;
+  ConfigReloader& config_reloader;
 };
 
 }  // namespace tallydb

@@ -57,6 +57,8 @@ const std::vector<Setting>& GetSettings() {
       SETTING(peer_listen_address, AddressField, /*allows_empty=*/true),
       SETTING(join_addresses, AddressListField),
       SETTING(is_voter, BooleanField),
+      SETTING(preferred_primaries, AddressListField),
+      SETTING(revoked_readers, TextField),
       SETTING(tls_mode, TextField, {"auto", "required", "optional", "off"}),
       SETTING(tls_certificate_file, TextField),
       SETTING(tls_key_file, TextField),
@@ -96,6 +98,8 @@ const std::vector<Setting>& GetSettings() {
       SETTING(statement_timeout, TextField),
       SETTING(idle_in_transaction_session_timeout, TextField),
       SETTING(idle_session_timeout, TextField),
+      SETTING(log_min_duration_statement, TextField),
+      SETTING(audit_log, TextField, {"all", "changes", "off"}),
       SETTING(log_level, TextField, {"debug", "info", "warning", "error"}),
   };
 #undef SETTING
@@ -255,6 +259,17 @@ Result<std::string> UpdateConfigText(std::string_view text, const std::string& p
     }
   }
   return result;
+}
+
+std::vector<std::string> ListChangedSettings(const NodeConfig& left, const NodeConfig& right) {
+  std::vector<std::string> names;
+  for (const Setting& setting : GetSettings()) {
+    const auto differs = [&](const auto& field) {
+      return left.*field.member != right.*field.member;
+    };
+    if (std::visit(differs, setting.field)) names.emplace_back(setting.name);
+  }
+  return names;
 }
 
 std::vector<std::string_view> ListSettingNames() {

@@ -21,6 +21,8 @@ struct NodeConfig {
   std::string peer_listen_address;
   std::vector<std::string> join_addresses;
   bool is_voter = true;
+  std::vector<std::string> preferred_primaries;
+  std::string revoked_readers;
 
   std::string tls_mode = "auto";
   std::string tls_certificate_file;
@@ -67,8 +69,10 @@ struct NodeConfig {
   std::string statement_timeout;
   std::string idle_in_transaction_session_timeout;
   std::string idle_session_timeout;
+  std::string log_min_duration_statement;
 
   std::string log_level = "info";
+  std::string audit_log = "all";
 
   const std::string& GetSqlListenAddress() const {
     return sql_listen_address.empty() ? sql_address : sql_listen_address;
@@ -91,6 +95,7 @@ Result<NodeConfig> ParseNodeConfig(std::string_view text, const std::string& pat
 Result<std::string> UpdateConfigText(std::string_view text, const std::string& path,
                                      const SettingTexts& settings);
 
+std::vector<std::string> ListChangedSettings(const NodeConfig& left, const NodeConfig& right);
 std::vector<std::string_view> ListSettingNames();
 
 }  // namespace tallydb

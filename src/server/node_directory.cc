@@ -16,7 +16,8 @@ namespace tallydb {
 namespace {
 
 constexpr std::string_view kConfigHeader =
-    "# The settings of one TallyDB node; see configuration.md. A change needs a restart.\n";
+    "# The settings of one TallyDB node; see configuration.md. `tallydb reload` applies a "
+    "change.\n";
 
 Status FoundGroup(const DataDirectory& directory, const NodeConfig& config,
                   const GroupBootstrap& bootstrap) {

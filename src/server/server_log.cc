@@ -3,6 +3,7 @@
 #include <spdlog/async.h>
 #include <spdlog/spdlog.h>
 
+#include "base/audit_log.h"
 #include "base/fiber.h"
 
 namespace tallydb {
@@ -30,7 +31,7 @@ bool FlushServerLog() {
   // The thread takes this request from the queue after it has written every earlier line.
   spdlog::default_logger()->flush();
   const MonotonicTime deadline = GetSystemMonotonicTime() + kLogFlushTimeout;
-  while (spdlog::thread_pool()->queue_size() > 0) {
+  while (spdlog::thread_pool()->queue_size() > 0 || HasQueuedAuditRecords()) {
     if (GetSystemMonotonicTime() >= deadline) return false;
     SleepFor(std::chrono::milliseconds(1));
   }

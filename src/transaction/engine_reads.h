@@ -5,6 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "base/fiber.h"
+#include "base/wait_event.h"
 #include "engine/snapshot.h"
 
 namespace tallydb {
@@ -15,6 +16,7 @@ template <typename Read>
 Result<bool> ReadWithoutBlocking(Read read) {
   Result<ReadOutcome> outcome = read(IsInFiber() ? ReadTier::kCacheOnly : ReadTier::kAllowDisk);
   if (outcome.IsOk() && *outcome == ReadOutcome::kNeedsDisk) {
+    const WaitEventScope wait_event(WaitEvent::kDataFileRead);
     RunBlocking([&] { outcome = read(ReadTier::kAllowDisk); });
   }
   if (!outcome.IsOk()) return std::move(outcome).GetStatus();

@@ -4,6 +4,7 @@
 
 #include "base/coding.h"
 #include "base/fiber.h"
+#include "base/wait_event.h"
 
 namespace tallydb {
 namespace {
@@ -57,6 +58,7 @@ class PrefetchingCursor final : public EngineCursor {
     if (is_prefetching_) {
       batch_reader_->completion.Wait();
     } else {
+      const WaitEventScope wait_event(WaitEvent::kDataFileRead);
       RunBlocking([this] { batch_reader_->ReadBatch(); });
     }
     rows_.swap(batch_reader_->rows);

@@ -1,5 +1,6 @@
 #include "transaction/statement_waiter.h"
 
+#include "base/wait_event.h"
 #include "transaction/connection.h"
 #include "transaction/node_context.h"
 
@@ -58,6 +59,7 @@ Status StatementWaiter::WaitForIndex(LogIndex index) {
   const uint64_t notification_number = publications.NotifyAtIndex(
       shard, index,
       [shared = connection_.GetShared()](const Status&) { shared->GetWaiter().Signal(); });
+  const WaitEventScope wait_event(WaitEvent::kLogApply);
   Status status = WaitUntil(is_published);
   if (!status.IsOk()) PublicationQueue::CancelNotification(shard, notification_number);
   return status;

@@ -34,7 +34,7 @@ def test_lock_wait_names_the_row_and_its_blocking_connection_or_gid(single_node_
                     "WHERE pid = %s")
         assert fetch_rows(monitor, activity, [waiter_id]) == [
             ("waiter", "active", "Lock", "UPDATE holds SET memo = $1")]
-        assert fetch_rows(monitor, activity, [holder_id])[0][1:3] == ("idle in transaction", None)
+        assert fetch_rows(monitor, activity, [holder_id])[0][1:3] == ("idle in transaction", "Client")
 
         holder.execute("PREPARE TRANSACTION 'hold-1'")
         wait_for_blocker(None, "hold-1")

@@ -21,6 +21,8 @@ class ScriptedDatabase final : public sql::Database {
   enum class BarrierState : uint8_t { kPending, kPassed, kFailed };
 
   Status Bootstrap(std::string_view, std::string_view, std::string_view) override { return {}; }
+  Status ResetPassword(std::string_view, std::string_view) override { return MakeOkStatus(); }
+  Status ReplaceSettings(const sql::DatabaseOptions&) override { return MakeOkStatus(); }
   Result<std::string> FindPasswordVerifier(std::string_view user_name) override;
   Result<std::unique_ptr<sql::Session>> OpenSession(const sql::SessionOptions& options,
                                                     sql::ClientConnection& connection) override;

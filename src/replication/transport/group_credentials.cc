@@ -1,6 +1,7 @@
 #include "replication/transport/group_credentials.h"
 
 #include <absl/strings/escaping.h>
+#include <openssl/err.h>
 #include <openssl/evp.h>
 #include <openssl/pem.h>
 #include <openssl/x509.h>
@@ -22,7 +23,7 @@ constexpr const char* kForkCommonName = "TallyDB forked replica group";
 
 struct ParsedCredentials {
   KeyPointer key{nullptr, EVP_PKEY_free};
-  CertificatePointer certificate{nullptr, X509_free};
+  CertificatePointer certificate{nullptr, X509_free};  // Of the group, also for a reader.
 };
 
 Result<ParsedCredentials> ParseCredentials(const GroupCredentials& credentials) {
@@ -35,23 +36,42 @@ Result<ParsedCredentials> ParseCredentials(const GroupCredentials& credentials) 
   pem_password_cb* const refuse_password = [](char*, int, int, void*) { return -1; };
   ParsedCredentials parsed;
   parsed.key.reset(PEM_read_bio_PrivateKey(open_text().get(), nullptr, refuse_password, nullptr));
-  parsed.certificate.reset(PEM_read_bio_X509(open_text().get(), nullptr, refuse_password, nullptr));
+  const BioPointer certificates = open_text();
+  parsed.certificate.reset(
+      PEM_read_bio_X509(certificates.get(), nullptr, refuse_password, nullptr));
   if (parsed.key == nullptr || parsed.certificate == nullptr ||
       X509_check_private_key(parsed.certificate.get(), parsed.key.get()) != 1) {
     return MakeOpenSslError(StatusCode::kConfigFileError,
                             "read a private key and its certificate from the group credentials");
   }
+  if (X509* issuer = PEM_read_bio_X509(certificates.get(), nullptr, refuse_password, nullptr))
+    parsed.certificate.reset(issuer);
+  ERR_clear_error();
   return parsed;
 }
 
 }  // namespace
 
 Result<GroupCredentials> GenerateGroupCredentials(GroupOrigin origin) {
-  ASSIGN_OR_RETURN(const SelfSignedCertificate generated,
+  ASSIGN_OR_RETURN(const GeneratedCertificate generated,
                    GenerateSelfSignedCertificate(
                        origin == GroupOrigin::kFork ? kForkCommonName : kGroupCommonName,
                        /*alternative_names=*/""));
   return GroupCredentials{generated.key_pem + generated.certificate_pem};
+}
+
+Result<GroupCredentials> IssueReaderCredentials(const GroupCredentials& credentials,
+                                                const std::string& name, WallTime expiry) {
+  ASSIGN_OR_RETURN(const ParsedCredentials parsed, ParseCredentials(credentials));
+  ASSIGN_OR_RETURN(const GeneratedCertificate issued,
+                   IssueCertificate(name, expiry, credentials.pem_text));
+  const BioPointer issuer(BIO_new(BIO_s_mem()), BIO_free);
+  if (!issuer || PEM_write_bio_X509(issuer.get(), parsed.certificate.get()) != 1)
+    return MakeOpenSslError(StatusCode::kInternalError, "encode the group's certificate");
+  char* issuer_pem = nullptr;
+  const auto size_bytes = static_cast<size_t>(BIO_get_mem_data(issuer.get(), &issuer_pem));
+  return GroupCredentials{issued.key_pem + issued.certificate_pem +
+                          std::string(issuer_pem, size_bytes)};
 }
 
 Result<GroupOrigin> GetGroupOrigin(const GroupCredentials& credentials) {

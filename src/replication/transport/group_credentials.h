@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "base/clock.h"
 #include "base/status.h"
 
 namespace tallydb {
@@ -19,6 +20,9 @@ enum class GroupOrigin : uint8_t {
 };
 
 Result<GroupCredentials> GenerateGroupCredentials(GroupOrigin origin = GroupOrigin::kEmpty);
+// Returns credentials that can only call the methods which a node's CallAuthorizer permits.
+Result<GroupCredentials> IssueReaderCredentials(const GroupCredentials& credentials,
+                                                const std::string& name, WallTime expiry);
 Result<GroupOrigin> GetGroupOrigin(const GroupCredentials& credentials);
 
 // Returns a public fingerprint of the group (16 hexadecimal digits), or kConfigFileError if

@@ -145,6 +145,7 @@ Status PeerConnection::ContinueHandshake() {
   }
   RETURN_IF_ERROR(is_complete.GetStatus());
   if (*is_complete) {
+    if (const CertificateSummary* reader = stream_->FindIssuedPeerCertificate()) reader_ = *reader;
     loop_.CancelTimer(*handshake_timer_);
     const std::lock_guard lock(mutex_);
     is_authenticated_ = true;

@@ -8,6 +8,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/certificate.h"
 #include "base/event_loop.h"
 #include "base/socket_stream.h"
 #include "replication/transport/frame.h"
@@ -32,6 +33,8 @@ class PeerConnection final : public IoHandler, public std::enable_shared_from_th
   const std::string& GetPeerAddress() const { return peer_address_; }
   TlsRole GetRole() const { return role_; }
   bool IsAuthenticated() const { return is_authenticated_; }
+  // Null if the peer has the full credentials of the group.
+  const CertificateSummary* FindReader() const { return reader_ ? &*reader_ : nullptr; }
 
   // These two do nothing after Close. Connect tries each address until one authenticates.
   void Connect(const std::vector<SocketAddress>& addresses, const TlsContext& tls_context);
@@ -64,6 +67,7 @@ class PeerConnection final : public IoHandler, public std::enable_shared_from_th
   FrameDecoder decoder_;
   std::optional<EventLoop::TimerId> handshake_timer_;
   bool has_hangup_ = false;
+  std::optional<CertificateSummary> reader_;
   const TlsContext* tls_context_ = nullptr;
   std::vector<SocketAddress> addresses_;
   size_t remaining_attempt_count_ = 0;

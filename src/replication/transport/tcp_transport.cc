@@ -60,6 +60,7 @@ class TcpTransport final : public HandlerRegistry,
   TcpTransport(std::shared_ptr<TlsContext> tls_context, UniqueDescriptor listener,
                const TcpTransportOptions& options)
       : tls_context_(std::move(tls_context)),
+        authorize_call_(options.authorize_call),
         listener_(std::move(listener)),
         loop_("peer-transport", {}, options.serial_polling) {
     resolver_.emplace(loop_, options.lookup_addresses);
@@ -192,6 +193,11 @@ class TcpTransport final : public HandlerRegistry,
   }
 
   Status HandleFrame(PeerConnection& connection, Frame frame) override {
+    const CertificateSummary* const reader = connection.FindReader();
+    if (reader != nullptr && (frame.kind != FrameKind::kRpcRequest || !authorize_call_)) {
+      return MakeError(StatusCode::kInsufficientPrivilege, "reader \"{}\" cannot act as a node",
+                       reader->common_name);
+    }
     if (frame.kind == FrameKind::kMessage) {
       ASSIGN_OR_RETURN(PeerMessage message, DecodePeerMessage(std::move(frame)));
       DispatchMessage(std::move(message));
@@ -203,6 +209,12 @@ class TcpTransport final : public HandlerRegistry,
                        frame.header.size());
     }
     if (frame.kind == FrameKind::kRpcRequest) {
+      const IncomingCall call{connection.GetPeerAddress(), reader, header.method(), frame.body};
+      if (Status status = authorize_call_ ? authorize_call_(call) : MakeOkStatus();
+          !status.IsOk()) {
+        SendResponse(connection, header.call_id(), std::move(status));
+        return MakeOkStatus();
+      }
       DispatchRequest(
           header.method(), std::move(frame.body),
           [caller = connection.shared_from_this(), call_id = header.call_id()](
@@ -292,6 +304,7 @@ class TcpTransport final : public HandlerRegistry,
   }
 
   const std::shared_ptr<TlsContext> tls_context_;
+  const CallAuthorizer authorize_call_;
 
   std::mutex links_mutex_;
   absl::flat_hash_map<std::string, PeerLinks> links_;

@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/certificate.h"
 #include "base/clock.h"
 #include "base/status.h"
 #include "replication/transport/address_resolver.h"
@@ -14,11 +15,21 @@ namespace tallydb {
 
 class SerialCommitPolling;
 
+struct IncomingCall {
+  std::string_view caller_address;
+  const CertificateSummary* reader = nullptr;  // Null if the caller has the full credentials.
+  std::string_view method;
+  std::string_view request;
+};
+// Runs on the transport's thread before the handler of each call. An error becomes the response.
+using CallAuthorizer = std::function<Status(const IncomingCall&)>;
+
 struct TcpTransportOptions {
   std::string listen_address;  // "host:port"; empty for a client that only makes calls.
   GroupCredentials credentials;
   const SerialCommitPolling* serial_polling = nullptr;  // See EventLoop's constructor.
   AddressResolver::LookupFunction lookup_addresses = ResolveAddresses;
+  CallAuthorizer authorize_call;  // If it is empty, readers are refused.
 };
 
 // Returns a transport over TLS 1.3 with mutual authentication, with one thread of its own. Send

@@ -10,7 +10,6 @@ namespace {
 
 // A request is the format version, the operation, the snapshot id and, for kRead, a key range. The
 // response to kRead is a mutation list with the first rows of the range.
-constexpr std::string_view kSnapshotMethod = "read_snapshot";
 constexpr uint8_t kSnapshotProtocolVersion = 1;
 enum class SnapshotOperation : uint8_t { kOpen = 1, kRead = 2, kClose = 3 };
 

@@ -12,6 +12,8 @@
 
 namespace tallydb {
 
+inline constexpr std::string_view kSnapshotMethod = "read_snapshot";
+
 // Serves the RPCs until it is destroyed. Releases a snapshot that is not read for five minutes.
 class SnapshotService {
  public:

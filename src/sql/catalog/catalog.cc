@@ -311,7 +311,10 @@ void Catalog::Put(CatalogObject object) {
         contents_->AddToIndexes(std::shared_ptr<const Object>(stored, &fields));
       },
       *stored);
-  if (id == kDatabaseObjectId) PutBuiltinSchemas();
+  if (id == kDatabaseObjectId) {
+    PutBuiltinSchemas();
+    PutPredefinedRoles();
+  }
   for (const ObjectId other_id : ListObjectsToRebind(id)) {
     if (const CatalogObject* other = FindObject(other_id)) Put(*other);
   }
@@ -374,6 +377,15 @@ std::vector<ObjectId> Catalog::ListObjectsToRebind(ObjectId id) {
     if (GetObjectSchemaId(*other) == id) ids.push_back(other_id);
   }
   return ids;
+}
+
+void Catalog::PutPredefinedRoles() {
+  Put(Role{.id = kMonitorRoleId,
+           .name = "pg_monitor",
+           .granted_role_ids = {kReadAllSettingsRoleId, kReadAllStatisticsRoleId}});
+  Put(Role{.id = kReadAllSettingsRoleId, .name = "pg_read_all_settings"});
+  Put(Role{.id = kReadAllStatisticsRoleId, .name = "pg_read_all_stats"});
+  Put(Role{.id = kSignalBackendRoleId, .name = "pg_signal_backend"});
 }
 
 void Catalog::PutBuiltinSchemas() {

@@ -217,6 +217,7 @@ class Catalog {
 
   void BindTypes(CatalogObject& object);
   void PutBuiltinSchemas();
+  void PutPredefinedRoles();
   // Returns the objects whose types contain a descriptor that depends on object `id`.
   std::vector<ObjectId> ListObjectsToRebind(ObjectId id);
 

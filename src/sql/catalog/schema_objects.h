@@ -22,6 +22,14 @@ using ObjectId = uint32_t;
 inline constexpr ObjectId kNoObjectId = 0;
 inline constexpr ObjectId kPublicRoleId = 0;  // The grantee PUBLIC.
 inline constexpr ObjectId kBootstrapRoleId = 10;
+// The predefined roles, which are not stored and cannot be changed.
+inline constexpr ObjectId kMonitorRoleId = 3373;
+inline constexpr ObjectId kReadAllSettingsRoleId = 3374;
+inline constexpr ObjectId kReadAllStatisticsRoleId = 3375;
+inline constexpr ObjectId kSignalBackendRoleId = 4200;
+constexpr bool IsPredefinedRole(ObjectId role_id) {
+  return role_id >= kMonitorRoleId && role_id <= kSignalBackendRoleId;
+}
 inline constexpr ObjectId kDatabaseObjectId = 1;
 inline constexpr ObjectId kCatalogSchemaOid = 11;
 inline constexpr ObjectId kPublicSchemaOid = 2200;

@@ -44,6 +44,11 @@ constexpr ExtensionFunction kUuidFunctions[] = {
      "tallydb_sha1_uuid($1, $2)"}};
 
 constexpr ExtensionDefinition kExtensions[] = {
+    // Its view and its function are built in.
+    {"pg_stat_statements",
+     "1.10",
+     "track planning and execution statistics of all SQL statements executed",
+     {}},
     {"pgcrypto", "1.3", "cryptographic functions", kPgcryptoFunctions},
     {"uuid-ossp", "1.1", "generate universally unique identifiers (UUIDs)", kUuidFunctions}};
 
@@ -72,7 +77,8 @@ Status CreateExtension(SchemaEditor& editor, const PgQuery__CreateExtensionStmt&
       std::ranges::find(kExtensions, name, &ExtensionDefinition::name);
   if (definition == std::end(kExtensions)) {
     return MakeError(StatusCode::kFeatureNotSupported, "extension \"{}\" is not available", name)
-        .WithHint("The available extensions are pgcrypto, plpgsql and uuid-ossp.");
+        .WithHint(
+            "The available extensions are pg_stat_statements, pgcrypto, plpgsql and uuid-ossp.");
   }
   const Catalog& catalog = editor.GetCatalog();
   if ((catalog.GetPrivileges(editor.GetRoleId(), catalog.GetDatabase().access) &

@@ -321,6 +321,13 @@ Result<ObjectId> SchemaEditor::ResolveRole(const PgQuery__RoleSpec& role, TableL
       const std::string_view name =
           is_named ? role.rolename : GetEvaluationContext().session->GetSessionUserName();
       ASSIGN_OR_RETURN(const Role* resolved_role, GetCatalog().ResolveRole(name));
+      if (IsPredefinedRole(resolved_role->id)) {
+        // A stronger lock precedes a change of the role.
+        if (mode != TableLockMode::kAccessShare)
+          return MakeError(StatusCode::kReservedName, "role name \"{}\" is reserved", name);
+        RETURN_IF_ERROR(
+            RequireGroupFormat(GetGroupFormat(), GroupFormat::kVersion2, "a predefined role"));
+      }
       return resolved_role->id;
     }
     if (GetCatalog().FindRole(GetRoleId()) != nullptr) return GetRoleId();

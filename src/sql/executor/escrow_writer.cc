@@ -140,9 +140,12 @@ Result<ReserveOutcome> EscrowWriter::UpdateRow(std::string_view key, RemovalPosi
     return ReserveOutcome::kNeedsExclusiveLock;
   }
   const auto reserve_row = [&](bool can_wait) {
-    return execution_.GetStatement().ReserveRow(
-        {key, read_position, &request_, expects_row, can_wait}, row_bytes_,
-        [&] { return RunStatement(); });
+    Result<ReserveOutcome> outcome =
+        execution_.GetStatement().ReserveRow({key, read_position, &request_, expects_row, can_wait},
+                                             row_bytes_, [&] { return RunStatement(); });
+    if (outcome.IsOk() && *outcome == ReserveOutcome::kReserved)
+      usage_->Add(UsageCounter::kUpdatedRows);
+    return outcome;
   };
   if (!update_.other_conditions.empty()) {
     ASSIGN_OR_RETURN(const ReserveOutcome outcome, reserve_row(/*can_wait=*/false));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sql/catalog/relation_usage.h"
 #include "sql/executor/execution.h"
 #include "transaction/escrow/reservation.h"
 
@@ -32,6 +33,7 @@ class EscrowWriter {
   const CommutingUpdate& update_;
   const Modification& modification_;
   const Table& table_;
+  const std::shared_ptr<RelationUsage> usage_ = GetThreadRelationUsage(table_.id);
   Execution& execution_;
   Evaluator& evaluator_;
   const std::span<Value> row_;

@@ -13,6 +13,7 @@ LockRows::LockRows(const PlanNode& node, Execution& execution)
   if (node.inputs[0]->IsUnreadScan()) {
     direct_access_ = &node.inputs[0]->As<TableScanPlan>().access;
     direct_keys_.emplace(*direct_access_, *sources_[0]->table);
+    direct_usage_ = GetThreadRelationUsage(direct_access_->GetRelationId(*sources_[0]->table));
   }
   if (node_.commuting_update) escrow_writer_.emplace(node_, execution);
   for (const Source* source : sources_) AddOverwrittenSlots(source->extent);
@@ -55,6 +56,7 @@ Status LockRows::Open() {
   has_overwritten_slots_ = false;
   is_direct_ = CanLockDirectly();
   if (!is_direct_) return input_->Open();
+  direct_usage_->Add(UsageCounter::kScans);
   evaluator_.ResetArena(arena_);
   return direct_keys_->Evaluate(evaluator_);
 }

@@ -75,6 +75,7 @@ class LockRows final : public BasicOperator<LockRowsPlan> {
   const std::vector<Source*>& sources_;
   const AccessPath* direct_access_ = nullptr;  // Set if the plan allows a lock without a snapshot.
   std::optional<KeyRanges> direct_keys_;
+  std::shared_ptr<RelationUsage> direct_usage_;
   std::optional<EscrowWriter> escrow_writer_;
   std::function<Result<bool>()> can_fail_;
   std::string direct_row_key_;

@@ -1,3 +1,4 @@
+#include "sql/catalog/relation_usage.h"
 #include "sql/executor/key_ranges.h"
 #include "sql/executor/operators.h"
 #include "sql/executor/sequential_reader.h"
@@ -15,9 +16,11 @@ class TableScan final : public BasicOperator<TableScanPlan> {
         table_(*source_.table),
         access_(node_.access),
         columns_(evaluator_.GetSlots(source_.columns)),
-        ranges_(access_, table_) {}
+        ranges_(access_, table_),
+        usage_(GetThreadRelationUsage(access_.GetRelationId(table_))) {}
 
   Status Open() override {
+    usage_->Add(UsageCounter::kScans);
     cursor_.reset();
     const StatementScope& statement = execution_.GetStatement();
     scope_ = GetReadScope(source_, statement);
@@ -37,6 +40,7 @@ class TableScan final : public BasicOperator<TableScanPlan> {
                                                  ? ReadNextPoint()
                                                  : ReadNextInRange());
       if (!has_entry) return false;
+      ++unreported_row_count_;
       if (access_.index == nullptr) {
         ASSIGN_OR_RETURN(const bool is_superseded, IsSuperseded(entry_.key));
         RETURN_IF_ERROR(ProduceRow(entry_.key, entry_.payload, is_superseded));
@@ -48,6 +52,8 @@ class TableScan final : public BasicOperator<TableScanPlan> {
   }
 
   void Close() override {
+    if (unreported_row_count_ > 0)
+      usage_->Add(UsageCounter::kReadRows, std::exchange(unreported_row_count_, 0));
     cursor_.reset();
     entry_reader_.Close();
     row_reader_.Close();
@@ -185,6 +191,8 @@ class TableScan final : public BasicOperator<TableScanPlan> {
       false;  // A key can have two rows, so even a point is read with a cursor.
   const std::span<Value> columns_;
   KeyRanges ranges_;
+  const std::shared_ptr<RelationUsage> usage_;
+  uint64_t unreported_row_count_ = 0;
   std::unique_ptr<RowCursor> cursor_;
   bool can_read_sequentially_ = false;
   SequentialReader entry_reader_{execution_, access_.GetKeyspace(table_)};

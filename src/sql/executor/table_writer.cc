@@ -70,6 +70,7 @@ Status TableWriter::AssignKey(RowView row) {
 Status TableWriter::Insert(RowView row) {
   RETURN_IF_ERROR(AssignKey(row));
   RETURN_IF_ERROR(InsertRowAndEntries(row));
+  usage_->Add(UsageCounter::kInsertedRows);
   for (const ReferentialTrigger* trigger : triggers_)
     RETURN_IF_ERROR(execution_.GetTriggerQueue().AddInsertion(*trigger, key_, row));
   return {};
@@ -98,6 +99,7 @@ Status TableWriter::LockForWrite(std::string_view key, RowLockMode mode) {
 }
 
 Status TableWriter::Update(std::string_view key, RowView old_row, RowView new_row) {
+  usage_->Add(UsageCounter::kUpdatedRows);
   if (assigns_primary_key_) {
     EncodeIndexColumns(*table_.primary_key, new_row, key_);
     if (key_ != key) return Move(key, old_row, new_row, *this);
@@ -133,6 +135,7 @@ Status TableWriter::Delete(std::string_view key, RowView row) {
   // A generated key is never reused.
   if (table_.primary_key) execution_.GetStatement().RecordRowRemoval(key, {});
   RETURN_IF_ERROR(DeleteRowAndEntries(key, row));
+  usage_->Add(UsageCounter::kDeletedRows);
   return QueueTriggers(key, row, {});
 }
 

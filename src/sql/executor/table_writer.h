@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "sql/catalog/relation_usage.h"
 #include "sql/executor/execution.h"
 #include "sql/executor/table_layout.h"
 
@@ -75,6 +76,7 @@ class TableWriter {
   Execution& execution_;
   const WriteRules& rules_;
   const Table& table_;
+  const std::shared_ptr<RelationUsage> usage_ = GetThreadRelationUsage(table_.id);
   const std::span<const ReferentialTrigger* const> triggers_;
   bool assigns_primary_key_ = false;
   bool assigns_key_ = false;

@@ -3,8 +3,10 @@
 #include <array>
 #include <cmath>
 
+#include "base/wait_event.h"
 #include "sql/evaluator/routine_caller.h"
 #include "sql/functions/registry.h"
+#include "sql/system/system_state.h"
 #include "sql/types/session_services.h"
 
 namespace tallydb::sql {
@@ -195,6 +197,7 @@ void RegisterSessionFunctions(FunctionRegistry& registry) {
   AddVolatile<kVoid>(registry, "pg_sleep", {kFloat8}, [](Context& context, double seconds) {
     constexpr double kMaximumSeconds = 1e9;  // Keeps the deadline within 64 bits of nanoseconds.
     if (!(seconds > 0)) return MakeOkStatus();
+    const WaitEventScope wait_event(WaitEvent::kSleep);
     return context.session->SleepFor(
         std::chrono::nanoseconds(std::llrint(std::min(seconds, kMaximumSeconds) * 1e9)));
   });
@@ -205,6 +208,17 @@ void RegisterSessionFunctions(FunctionRegistry& registry) {
       registry, "pg_terminate_backend", {kInt4}, [](Context& context, int process_id) {
         return context.session->SignalConnection(process_id, /*should_terminate=*/true);
       });
+  using enum SystemState::NodeCommand;
+  AddVolatile<kVoid>(registry, "pg_stat_statements_reset", {}, [](Context& context) {
+    return context.session->GetSystemState().RunNodeCommand(kResetStatementStatistics);
+  });
+  AddVolatile<kVoid>(registry, "pg_stat_reset", {}, [](Context& context) {
+    return context.session->GetSystemState().RunNodeCommand(kResetRelationUsage);
+  });
+  AddVolatile<kBool>(registry, "pg_reload_conf", {}, [](Context& context) -> Result<bool> {
+    RETURN_IF_ERROR(context.session->GetSystemState().RunNodeCommand(kReloadConfiguration));
+    return true;
+  });
   registry.Add<kRegtype>("pg_typeof", {kAny}, [](const Value& /*value*/, Oid oid) { return oid; })
       .AcceptNulls()
       .function.takes_type_oid = true;

@@ -37,6 +37,11 @@ class ParseTree {
   const std::string& GetText() const { return text_; }
   size_t GetStatementCount() const { return tree_->n_stmts; }
   const ParseNode& GetStatement(size_t index) const { return *tree_->stmts[index]->stmt; }
+  std::string_view GetStatementText(size_t index) const {
+    const PgQuery__RawStmt& statement = *tree_->stmts[index];
+    return std::string_view(text_).substr(
+        statement.stmt_location, statement.stmt_len > 0 ? statement.stmt_len : text_.size());
+  }
   // Requires a tree from ParseExpression.
   const ParseNode& GetExpression() const;
 

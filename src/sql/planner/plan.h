@@ -47,6 +47,13 @@ struct AccessPath {
   bool HasArray() const {
     return std::ranges::count(equalities, KeyEquality::Kind::kAnyElement, &KeyEquality::kind) > 0;
   }
+  // Returns the id of the index that is searched, or that of the table for a sequential scan.
+  ObjectId GetRelationId(const Table& table) const {
+    if (index != nullptr) return index->id;
+    const bool is_search = !equalities.empty() || lower_bound.value != nullptr ||
+                           upper_bound.value != nullptr || like_pattern != nullptr;
+    return is_search && table.primary_key ? table.primary_key->id : table.id;
+  }
   KeyspaceId GetKeyspace(const Table& table) const {
     return index != nullptr ? index->keyspace : table.keyspace;
   }

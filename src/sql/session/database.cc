@@ -28,7 +28,7 @@ std::vector<std::string> SplitArguments(std::string_view text) {
 }
 
 // Applies "-c name=value", "-cname=value" and "--name=value".
-Status ApplyCommandLineOptions(std::string_view text, SettingValues& settings) {
+Status ApplyCommandLineOptions(std::string_view text, bool is_superuser, SettingValues& settings) {
   const std::vector<std::string> arguments = SplitArguments(text);
   for (size_t i = 0; i < arguments.size(); ++i) {
     std::string argument = arguments[i];
@@ -41,6 +41,7 @@ Status ApplyCommandLineOptions(std::string_view text, SettingValues& settings) {
     }
     std::string name = argument.substr(2, separator_offset - 2);
     std::ranges::replace(name, '-', '_');
+    RETURN_IF_ERROR(CheckCanChangeSetting(name, is_superuser));
     RETURN_IF_ERROR(settings.Set(name, argument.substr(separator_offset + 1)));
   }
   return MakeOkStatus();
@@ -58,18 +59,25 @@ Status ApplyInitialSettings(const DatabaseDefinition& database, const Role& role
   }
   for (const auto& [name, value] : options.startup_parameters) {
     if (name == "user" || name == "database" || name == "replication") continue;
-    RETURN_IF_ERROR(name == "options" ? ApplyCommandLineOptions(value, settings)
+    RETURN_IF_ERROR(CheckCanChangeSetting(name, role.is_superuser));
+    RETURN_IF_ERROR(name == "options" ? ApplyCommandLineOptions(value, role.is_superuser, settings)
                                       : settings.Set(name, value));
   }
   return MakeOkStatus();
 }
 
+Result<std::shared_ptr<const SettingValues>> MakeDefaultSettings(const SettingList& settings) {
+  SettingValues values = SettingValues::MakeDefaults();
+  for (const auto& [name, value] : settings) RETURN_IF_ERROR(values.Set(name, value));
+  values.overridden_default_mask = 0;
+  return std::make_shared<const SettingValues>(std::move(values));
+}
+
 class NodeDatabase final : public Database {
  public:
   NodeDatabase(TransactionManager& transaction_manager, DatabaseOptions options,
-               SettingValues default_settings)
-      : node_{transaction_manager, std::move(options),
-              std::make_shared<const SettingValues>(std::move(default_settings))} {}
+               std::shared_ptr<const SettingValues> default_settings)
+      : node_{transaction_manager, std::move(options), std::move(default_settings)} {}
 
   Status Bootstrap(std::string_view database_name, std::string_view user_name,
                    std::string_view password_verifier) override {
@@ -96,6 +104,38 @@ class NodeDatabase final : public Database {
     RETURN_IF_ERROR(catalog.WriteChanges());
     RETURN_IF_ERROR(connection.Commit());
     return connection.GetReplyBarrier().Wait();
+  }
+
+  Status ResetPassword(std::string_view user_name, std::string_view password_verifier) override {
+    TransactionConnection connection(node_.transaction_manager, node_.next_connection_id++);
+    StatementScope statement(connection);
+    TransactionCatalog catalog(node_.catalog_cache, connection);
+    RETURN_IF_ERROR(connection.BeginTransaction(IsolationLevel::kReadCommitted));
+    RETURN_IF_ERROR(statement.Begin({.lock_timeout = std::chrono::seconds(5)}));
+    for (ObjectId locked_id = kNoObjectId;;) {
+      RETURN_IF_ERROR(catalog.RefreshCatalog());
+      ASSIGN_OR_RETURN(const Role* stored_role, catalog.Get()->ResolveRole(user_name));
+      Role role = *stored_role;
+      if (IsPredefinedRole(role.id))
+        return MakeError(StatusCode::kReservedName, "role name \"{}\" is reserved", user_name);
+      if (std::exchange(locked_id, role.id) != role.id) {
+        RETURN_IF_ERROR(statement.LockTable(role.id, TableLockMode::kShareUpdateExclusive));
+        continue;
+      }
+      role.can_login = true;
+      role.password_verifier = password_verifier;
+      catalog.Put(std::move(role));
+      RETURN_IF_ERROR(catalog.WriteChanges());
+      RETURN_IF_ERROR(connection.Commit());
+      return connection.GetReplyBarrier().Wait();
+    }
+  }
+
+  Status ReplaceSettings(const DatabaseOptions& options) override {
+    ASSIGN_OR_RETURN(node_.default_settings, MakeDefaultSettings(options.default_settings));
+    node_.maximum_session_count = options.maximum_session_count;
+    ++node_.default_settings_version;
+    return MakeOkStatus();
   }
 
   Result<std::string> FindPasswordVerifier(std::string_view user_name) override {
@@ -138,7 +178,7 @@ class NodeDatabase final : public Database {
                        database_name)
           .WithDetail("User does not have CONNECT privilege.");
     }
-    auto settings = std::make_shared<SettingValues>(*node_.default_settings);
+    auto settings = std::make_shared<SettingValues>(*node_.default_settings.load());
     RETURN_IF_ERROR(ApplyInitialSettings(catalog->GetDatabase(), *role, options, *settings));
 
     auto context = std::make_unique<SessionContext>(node_, connection, options, *role,
@@ -171,10 +211,7 @@ class NodeDatabase final : public Database {
 
 Result<std::unique_ptr<Database>> Database::Create(TransactionManager& transaction_manager,
                                                    DatabaseOptions options) {
-  SettingValues settings = SettingValues::MakeDefaults();
-  for (const auto& [name, value] : options.default_settings) {
-    RETURN_IF_ERROR(settings.Set(name, value));
-  }
+  ASSIGN_OR_RETURN(auto settings, MakeDefaultSettings(options.default_settings));
   transaction_manager.SetColumnCodec(GetColumnCodec());
   return std::make_unique<NodeDatabase>(transaction_manager, std::move(options),
                                         std::move(settings));

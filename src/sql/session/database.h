@@ -29,6 +29,8 @@ struct DatabaseOptions {
   // Returns an index that includes every acknowledged commit; a replica asks the primary. Can
   // suspend. If it is empty, a replica lists its prepared transactions without catching up.
   std::function<Result<LogIndex>()> fetch_read_index;
+  // For pg_reload_conf. Can suspend.
+  std::function<Status()> reload_configuration = MakeOkStatus;
 };
 
 struct SessionOptions {
@@ -54,6 +56,12 @@ class Database {
   // `password_verifier` is a result of MakeScramVerifier.
   virtual Status Bootstrap(std::string_view database_name, std::string_view user_name,
                            std::string_view password_verifier) = 0;
+
+  // On the primary: commits a new password for `user_name`, and permits its login.
+  virtual Status ResetPassword(std::string_view user_name, std::string_view password_verifier) = 0;
+  // Takes the session limit and the default settings of `options`. Open sessions get them before
+  // their next transaction.
+  virtual Status ReplaceSettings(const DatabaseOptions& options) = 0;
 
   // Returns the SCRAM verifier of `user_name`, or an empty string if that role does not exist, has
   // no password or cannot log in. kCannotConnectNow before Bootstrap or while the node recovers.

@@ -10,6 +10,7 @@
 #include "sql/catalog/sequence_allocator.h"
 #include "sql/session/database.h"
 #include "sql/session/settings.h"
+#include "sql/session/statement_statistics.h"
 #include "transaction/transaction_manager.h"
 
 namespace tallydb::sql {
@@ -20,7 +21,11 @@ class SessionContext;
 struct NodeState {
   TransactionManager& transaction_manager;
   const DatabaseOptions options;
-  const std::shared_ptr<const SettingValues> default_settings;
+  std::atomic<std::shared_ptr<const SettingValues>> default_settings;
+  std::atomic<uint64_t> default_settings_version = 0;  // Increases after each replacement.
+  std::atomic<size_t> maximum_session_count = options.maximum_session_count;
+  StatementStatistics statement_statistics;
+  std::atomic<uint64_t> definition_count = 0;
 
   std::atomic<ConnectionId> next_connection_id = 1;
   CatalogCache catalog_cache;

@@ -43,6 +43,10 @@ struct Portal {
   // Stores the remaining rows of a cursor, so that it survives both a commit and a rollback.
   Status Hold();
 
+  uint64_t GetAffectedRowCount(uint64_t sent_row_count) const {
+    return plan && !plan->returns_rows && plan->command != CommandKind::kCall ? query.GetRowCount()
+                                                                              : sent_row_count;
+  }
   bool IsBinaryColumn(size_t column_index) const {
     return !result_formats.empty() &&
            result_formats[result_formats.size() == 1 ? 0 : column_index] != 0;

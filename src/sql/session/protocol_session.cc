@@ -122,7 +122,15 @@ class ProtocolSession final : public Session {
     return state == BlockState::kIdle ? TransactionStatus::kIdle : TransactionStatus::kInBlock;
   }
 
-  Status WaitForReplyBarrier() override { return GetReplyBarrier().Wait(); }
+  Status WaitForReplyBarrier() override {
+    Status status;
+    if (!GetReplyBarrier().IsPassed()) {
+      context_->BeginReplicationWait();
+      status = GetReplyBarrier().Wait();
+    }
+    context_->EndReplicationWait();
+    return status;
+  }
   bool HoldsContendedLock() const override {
     return context_->GetTransactionConnection().HoldsContendedLock();
   }
@@ -131,6 +139,7 @@ class ProtocolSession final : public Session {
   }
   bool IsReplyBarrierPassed() override { return GetReplyBarrier().IsPassed(); }
   void NotifyAtReplyBarrier(StatusCallback callback) override {
+    context_->BeginReplicationWait();
     GetReplyBarrier().Notify(std::move(callback));
   }
 
@@ -164,10 +173,13 @@ class ProtocolSession final : public Session {
       context_->GetTransactionConnection().ClearInterrupt();
     context_->BeginMessage();
     GetMemoryAccount().StartMeasuring();
+    current_wait_event = &context_->GetWaitEvent();
     Status status = handle();
     if (!status.IsOk()) [[unlikely]] {
+      context_->ReportFailure(status);
       runner_.AbortTransaction();
     }
+    current_wait_event = nullptr;
     GetMemoryAccount().StopMeasuring();
     return status;
   }
@@ -275,6 +287,7 @@ class ProtocolSession final : public Session {
       const bool is_first_execution = portal.state == Portal::State::kReady;
       RETURN_IF_ERROR(runner_.Start(portal));
       ASSIGN_OR_RETURN(const uint64_t row_count, runner_.SendRows(portal, maximum_row_count));
+      context_->ReportCompletion(portal.GetAffectedRowCount(row_count));
       if (row_count == maximum_row_count) {
         if (is_first_execution && portal.plan)
           context_->GetBlock().RecordSuspendedWrites(portal.plan->tables);

@@ -68,6 +68,10 @@ void SessionContext::BeginMessage() {
   evaluation_.statement_timestamp = ConvertToTimestamp(GetSystemWallTime());
   if (block_.GetState() == BlockState::kIdle) {
     evaluation_.transaction_timestamp = evaluation_.statement_timestamp;
+    if (default_settings_version_ != node_.default_settings_version) [[unlikely]] {
+      default_settings_version_ = node_.default_settings_version;
+      settings_.ReplaceDefaults(*node_.default_settings.load());
+    }
   }
   // A timeout that has expired between two messages has no effect.
   if (deadline_ != kNoDeadline && deadline_ <= GetSystemMonotonicTime()) deadline_ = kNoDeadline;
@@ -157,7 +161,7 @@ std::vector<SystemState::Setting> SessionContext::ListComputedSettings() {
       {"in_hot_standby", FormatBoolean(IsInRecovery())},
       {"is_superuser", FormatBoolean(GetCatalog().IsSuperuser(
                            selected_role != nullptr ? selected_role->id : role_id_))},
-      {"max_connections", std::to_string(node_.options.maximum_session_count)},
+      {"max_connections", std::to_string(node_.maximum_session_count)},
       {"max_prepared_transactions",
        std::to_string(node_.transaction_manager.GetOptions().maximum_prepared_transaction_count)},
       {"role", selected_role != nullptr ? selected_role->name : "none"},
@@ -212,6 +216,7 @@ Status SessionContext::SetSetting(std::string_view name, std::optional<std::stri
     return MakeError(StatusCode::kCantChangeRuntimeParameter, "parameter \"{}\" cannot be changed",
                      name);
   }
+  RETURN_IF_ERROR(CheckCanChangeSetting(name, GetCatalog().IsSuperuser(GetRoleId())));
   RETURN_IF_ERROR(settings_.Set(name, value, is_local));
   constexpr size_t kUsualSettingSizeBytes = 256;
   const bool is_large = name.size() + value.value_or("").size() > kUsualSettingSizeBytes;

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "base/audit_log.h"
 #include "sql/routines/routine_host.h"
 #include "sql/session/active_statement.h"
 #include "sql/session/node_state.h"
@@ -79,6 +80,19 @@ class SessionContext final : public SessionServices, private SystemState {
   // These feed pg_stat_activity. ReportIdle also sends the parameters that have changed.
   void ReportActive(const ParsedStatementPointer& statement);
   void ReportIdle();
+  // These feed pg_stat_statements and the log of slow statements, for the last ReportActive.
+  void ReportCompletion(uint64_t row_count);
+  void ReportFailure(const Status& error);
+  void BeginReplicationWait();
+  void EndReplicationWait();
+  std::atomic<WaitEvent>& GetWaitEvent() { return activity_.wait_event; }
+  // Audits a statement that defines objects, roles or privileges, and later its transaction's end.
+  void AuditDefinition(const ParsedStatement& statement, const Status& outcome);
+  void AuditTransactionEnd(std::string_view outcome, std::string_view gid = {}) {
+    if (std::exchange(has_audited_statement_, false)) [[unlikely]]
+      WriteSessionAuditRecord("transaction_end",
+                              {{"outcome", std::string(outcome)}, {"gid", std::string(gid)}});
+  }
   // Thread-safe.
   void Cancel();
 
@@ -124,6 +138,7 @@ class SessionContext final : public SessionServices, private SystemState {
   struct Activity {
     std::mutex mutex;
     std::atomic<bool> is_active = false;
+    std::atomic<WaitEvent> wait_event = WaitEvent::kNone;
     std::atomic<BlockState> block_state = BlockState::kIdle;
     ParsedStatementPointer statement;
     std::string large_statement_text;  // Replaces a large `statement` in an idle session.
@@ -145,12 +160,16 @@ class SessionContext final : public SessionServices, private SystemState {
   std::vector<LockContentionInfo> ListLockContention() override {
     return node_.transaction_manager.ListLockContention();
   }
+  std::vector<StatementSummary> ListStatementSummaries() override;
+  Status RunNodeCommand(NodeCommand command) override;
   std::vector<GroupMember> ListGroupMembers() override;
   std::vector<Setting> ListSettings() override;
   void VisitPreparedStatements(NamedStatementVisitor visit) override;
   void VisitCursors(NamedStatementVisitor visit) override;
 
   Connection DescribeConnection(bool should_include_activity);
+  void LogIfSlow(Duration duration, std::string_view subject);
+  void WriteSessionAuditRecord(std::string_view event, AuditFields fields);
   void ReportChangedParameters();
   void ApplyChangedSettings();
   // Returns the settings that describe the session or its transaction instead of configuring it.
@@ -192,6 +211,10 @@ class SessionContext final : public SessionServices, private SystemState {
   SessionSettings::ValuesPointer reported_settings_;
   std::optional<bool> was_reported_as_replica_;
   Activity activity_;
+  MonotonicTime statement_start_time_ = kNoDeadline;  // Until the statement's end is reported.
+  MonotonicTime replication_wait_start_time_ = kNoDeadline;
+  bool has_audited_statement_ = false;
+  uint64_t default_settings_version_ = 0;
 };
 
 }  // namespace tallydb::sql

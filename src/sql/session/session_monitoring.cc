@@ -62,6 +62,7 @@ Status CatchUpWithPrimary(StatementWaiter& waiter, const DatabaseOptions& option
 }  // namespace
 
 void SessionContext::ReportActive(const ParsedStatementPointer& statement) {
+  statement_start_time_ = GetSystemMonotonicTime();
   const std::lock_guard lock(activity_.mutex);
   activity_.is_active.store(true, std::memory_order_relaxed);
   activity_.statement = statement;
@@ -70,6 +71,7 @@ void SessionContext::ReportActive(const ParsedStatementPointer& statement) {
 }
 
 void SessionContext::ReportIdle() {
+  statement_start_time_ = kNoDeadline;
   activity_.is_active.store(false, std::memory_order_relaxed);
   activity_.block_state.store(block_.GetState(), std::memory_order_relaxed);
   if (activity_.statement && EvictableStatement::IsLarge(*activity_.statement)) {
@@ -90,14 +92,16 @@ SystemState::Connection SessionContext::DescribeConnection(bool should_include_a
             .application_name = activity_.application_name,
             .query = "<insufficient privilege>"};
   }
-  const bool is_active = activity_.is_active;
+  const WaitEvent wait_event = activity_.wait_event;
+  const bool is_active = activity_.is_active || wait_event == WaitEvent::kReplication;
   const BlockState block_state = activity_.block_state;
   Connection connection{.process_id = process_id_,
                         .user_name = user_name_,
                         .application_name = activity_.application_name,
                         .client_address = client_address_,
                         .state = is_active ? "active" : FormatIdleState(block_state),
-                        .connect_time = connect_time_};
+                        .connect_time = connect_time_,
+                        .wait_event = is_active ? wait_event : WaitEvent::kClientRead};
   connection.query =
       activity_.statement ? FormatQueryText(*activity_.statement) : activity_.large_statement_text;
   if (connection.query.empty()) return connection;
@@ -110,12 +114,13 @@ SystemState::Connection SessionContext::DescribeConnection(bool should_include_a
 }
 
 std::vector<SystemState::Connection> SessionContext::ListConnections() {
+  const bool reads_all = GetCatalog().HasPrivilegesOfRole(GetRoleId(), kReadAllStatisticsRoleId);
   std::vector<Connection> connections;
   const std::lock_guard lock(node_.sessions_mutex);
   connections.reserve(node_.sessions.size());
   for (const auto& [process_id, session] : node_.sessions) {
     connections.push_back(session->DescribeConnection(
-        GetCatalog().HasPrivilegesOfRole(GetRoleId(), session->role_id_)));
+        reads_all || GetCatalog().HasPrivilegesOfRole(GetRoleId(), session->role_id_)));
   }
   return connections;
 }
@@ -126,12 +131,16 @@ Result<bool> SessionContext::SignalConnection(int32_t process_id, bool should_te
   if (entry == node_.sessions.end()) return false;
   SessionContext& target = *entry->second;
   const Catalog& catalog = GetCatalog();
-  if (!catalog.HasPrivilegesOfRole(GetRoleId(), target.role_id_) ||
+  if ((!catalog.HasPrivilegesOfRole(GetRoleId(), target.role_id_) &&
+       !catalog.HasPrivilegesOfRole(GetRoleId(), kSignalBackendRoleId)) ||
       (catalog.IsSuperuser(target.role_id_) && !catalog.IsSuperuser(GetRoleId()))) {
     return MakeError(StatusCode::kInsufficientPrivilege,
                      "permission denied to signal process {} of role \"{}\"", process_id,
                      target.user_name_);
   }
+  WriteSessionAuditRecord("administration", {{"command", should_terminate ? "pg_terminate_backend"
+                                                                          : "pg_cancel_backend"},
+                                             {"arguments", std::to_string(process_id)}});
   if (!should_terminate) {
     target.Cancel();
     return true;

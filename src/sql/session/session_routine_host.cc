@@ -237,6 +237,8 @@ Status SessionRoutineHost::RunWithSettings(const SettingList& clauses, Action ac
 Result<RoutineHost::SetClause> SessionRoutineHost::EvaluateSetClause(
     const PgQuery__VariableSetStmt& node) {
   SetClause clause{GetCanonicalSettingName(node.name)};
+  RETURN_IF_ERROR(
+      CheckCanChangeSetting(clause.name, context_.GetCatalog().IsSuperuser(context_.GetRoleId())));
   if (node.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_VALUE) {
     ASSIGN_OR_RETURN(clause.value, FormatSetValue(node));
   } else if (node.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_CURRENT) {

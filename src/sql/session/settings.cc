@@ -114,6 +114,13 @@ Status ApplyTimeout(SettingAssignment& assignment) {
   return MakeOkStatus();
 }
 
+Status ApplyLoggedDuration(SettingAssignment& assignment) {
+  if (assignment.text != "-1")
+    return ApplyTimeout<&SettingValues::minimum_logged_duration>(assignment);
+  assignment.values.minimum_logged_duration = Duration::max();
+  return MakeOkStatus();
+}
+
 Status ApplyBoolean(SettingAssignment& assignment) {
   ASSIGN_OR_RETURN(const bool is_on, ParseBooleanSetting(assignment.name, assignment.text));
   assignment.text = is_on ? "on" : "off";
@@ -206,6 +213,7 @@ const SettingDefinition kDefinitions[] = {
     {"lc_collate", "C"},
     {"lc_ctype", "C.UTF-8"},
     {"lock_timeout", "30s", ApplyTimeout<&SettingValues::lock_timeout>},
+    {"log_min_duration_statement", "-1", ApplyLoggedDuration},
     {"max_identifier_length", "63"},
     {"max_index_keys", "32"},
     {"password_encryption", "scram-sha-256",
@@ -276,6 +284,15 @@ const SettingDefinition* FindDefinition(std::string_view name) {
   return definition == std::end(kDefinitions) ? nullptr : definition;
 }
 
+constexpr std::string_view kNodeDefaultNames[] = {
+    "lock_timeout", "statement_timeout", "idle_in_transaction_session_timeout",
+    "idle_session_timeout", "log_min_duration_statement"};
+
+uint8_t GetNodeDefaultMask(std::string_view name) {
+  const auto* entry = std::ranges::find(kNodeDefaultNames, ConvertToLowercase(name));
+  return entry == std::end(kNodeDefaultNames) ? 0 : 1 << (entry - kNodeDefaultNames);
+}
+
 bool IsCustomSetting(std::string_view name) { return name.find('.') != std::string_view::npos; }
 
 constexpr std::string_view kIsolationLevelNames[] = {"read committed", "repeatable read",
@@ -308,6 +325,7 @@ Status SettingValues::Set(std::string_view name, std::string_view text) {
                      name);
   } else {
     RETURN_IF_ERROR(definition->apply(assignment));
+    overridden_default_mask |= GetNodeDefaultMask(name);
   }
   if (definition != nullptr && assignment.text == definition->default_text) {
     texts.erase(ConvertToLowercase(name));
@@ -337,6 +355,13 @@ void SettingValues::VisitSettings(
 std::string GetCanonicalSettingName(std::string_view name) {
   const SettingDefinition* definition = FindDefinition(name);
   return definition != nullptr ? std::string(definition->name) : ConvertToLowercase(name);
+}
+
+Status CheckCanChangeSetting(std::string_view name, bool is_superuser) {
+  if (is_superuser || ConvertToLowercase(name) != "log_min_duration_statement")
+    return MakeOkStatus();
+  return MakeError(StatusCode::kInsufficientPrivilege, "permission denied to set parameter \"{}\"",
+                   name);
 }
 
 Result<bool> ParseBooleanSetting(std::string_view name, std::string_view text) {
@@ -371,6 +396,7 @@ void SessionSettings::ResetAll() {
 
 Status SessionSettings::Set(std::string_view name, std::optional<std::string_view> text,
                             bool is_local) {
+  const int reset_mask = text ? 0 : GetNodeDefaultMask(name) & ~initial_->overridden_default_mask;
   std::string initial_text;
   if (!text) {
     Result<std::string> initial = initial_->Get(name);
@@ -380,6 +406,7 @@ Status SessionSettings::Set(std::string_view name, std::optional<std::string_vie
   const auto make_changed_copy = [&](const ValuesPointer& values) -> Result<ValuesPointer> {
     auto copy = std::make_shared<SettingValues>(*values);
     RETURN_IF_ERROR(copy->Set(name, *text));
+    copy->overridden_default_mask &= ~reset_mask;
     return copy;
   };
   State state = state_;
@@ -404,6 +431,20 @@ Result<std::string> SessionSettings::GetText(std::string_view name) const {
   Result<std::string> text = state_.current->Get(name);
   if (!text.IsOk() && custom_names_.contains(ConvertToLowercase(name))) return "";
   return text;
+}
+
+void SessionSettings::ReplaceDefaults(const SettingValues& defaults) {
+  for (ValuesPointer* values : {&initial_, &committed_}) {
+    auto copy = std::make_shared<SettingValues>(**values);
+    const uint8_t overridden_mask = copy->overridden_default_mask;
+    for (const std::string_view name : kNodeDefaultNames) {
+      if ((overridden_mask & GetNodeDefaultMask(name)) == 0)
+        std::ignore = copy->Set(name, *defaults.Get(name));
+    }
+    copy->overridden_default_mask = overridden_mask;
+    *values = std::move(copy);
+  }
+  RestoreState({committed_, committed_});
 }
 
 void SessionSettings::RestoreState(State state) {

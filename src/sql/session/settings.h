@@ -24,6 +24,7 @@ struct SettingValues {
   Duration lock_timeout{};
   Duration idle_in_transaction_timeout{};
   Duration idle_session_timeout{};
+  Duration minimum_logged_duration = Duration::max();
   IsolationLevel default_isolation_level = IsolationLevel::kReadCommitted;
   bool is_read_only_by_default = false;
   NoticeSeverity minimum_notice_severity = NoticeSeverity::kNotice;
@@ -34,6 +35,9 @@ struct SettingValues {
   Oid role_id = 0;  // Set by SET ROLE.
   // By lower-case name: the settings that differ from their built-in default.
   std::map<std::string, std::string, std::less<>> texts;
+
+  // One bit for each setting of the node's configuration that the session has overridden.
+  uint8_t overridden_default_mask = 0;
 
   static SettingValues MakeDefaults();
 
@@ -48,6 +52,7 @@ struct SettingValues {
 
 // Returns the spelling of `name` in the result of SHOW, such as "TimeZone".
 std::string GetCanonicalSettingName(std::string_view name);
+Status CheckCanChangeSetting(std::string_view name, bool is_superuser);
 Result<bool> ParseBooleanSetting(std::string_view name, std::string_view text);
 Result<IsolationLevel> ParseIsolationLevel(std::string_view name, std::string_view text);
 std::string_view FormatIsolationLevel(IsolationLevel level);
@@ -77,12 +82,15 @@ class SessionSettings {
   void ResetAll();  // Keeps the role.
   void DiscardAll() { RestoreState({initial_, initial_}); }
 
+  // Outside a transaction: takes the node's `defaults`, except for overridden settings.
+  void ReplaceDefaults(const SettingValues& defaults);
+
   const State& GetState() const { return state_; }
   void RestoreState(State state);
   void EndTransaction(bool is_committed);
 
  private:
-  const ValuesPointer initial_;
+  ValuesPointer initial_;
   const std::function<void()> on_change_;
   ValuesPointer committed_;
   State state_;

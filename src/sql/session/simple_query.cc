@@ -105,8 +105,10 @@ std::optional<size_t> SimpleQueryRunner::SplitWithoutParser(std::string_view tex
 Result<size_t> SimpleQueryRunner::SplitWithParser(std::string_view text) {
   ASSIGN_OR_RETURN(const auto tree, ParseTree::Parse(text));
   for (size_t i = 0; i < tree->GetStatementCount(); ++i) {
-    GetItem(i) = {{.source_text = text},
-                  std::make_shared<const ParsedStatement>(tree, tree->GetStatement(i))};
+    GetItem(i) = {
+        {.source_text = text},
+        std::make_shared<const ParsedStatement>(
+            tree, tree->GetStatement(i), std::span<const Type>(), tree->GetStatementText(i))};
   }
   return tree->GetStatementCount();
 }
@@ -143,6 +145,7 @@ Status SimpleQueryRunner::RunItem(Item& item, bool is_last) {
     return MakeOkStatus();
   }));
   const auto tag = StatementRunner::MakeCommandTag(*portal, row_count);
+  context_.ReportCompletion(portal->GetAffectedRowCount(row_count));
   runner_.GetPortals().Close("");  // Its parameters are views into the message.
   context_.StopTimeoutOutsideStatement();
   context_.GetBlock().ClearSuspendedWrites();

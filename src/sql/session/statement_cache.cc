@@ -7,9 +7,13 @@
 #include <algorithm>
 #include <string>
 
+#include "base/checksum.h"
 #include "base/coding.h"
 #include "base/memory_governor.h"
+#include "sql/parser/normalized_text.h"
+#include "sql/session/statement_statistics.h"
 #include "sql/session/template_check.h"
+#include "sql/types/strings.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {
@@ -18,6 +22,7 @@ namespace {
 // A parse tree and its plan take about 60 times the size of their text.
 constexpr size_t kMaximumCachedTextSizeBytes = 48 << 10;
 constexpr size_t kGenerationSizeBytes = 96 << 10;
+constexpr size_t kMaximumIdentityTextSizeBytes = 1024;
 constexpr size_t kMaximumPlanCount = 8;  // Of one statement.
 
 // Approximates LRU with two generations: a full new generation replaces the old one, and a hit in
@@ -145,11 +150,31 @@ ParsedStatementPointer ParseTwoPhaseStatement(std::string_view text) {
 }  // namespace
 
 ParsedStatement::ParsedStatement(std::shared_ptr<const ParseTree> tree, const ParseNode& node,
-                                 std::span<const Type> declared_types)
+                                 std::span<const Type> declared_types, std::string_view text)
     : tree_(std::move(tree)),
       node_(node),
       is_query_(IsCompilableStatement(node)),
-      declared_types_(declared_types.begin(), declared_types.end()) {}
+      declared_types_(declared_types.begin(), declared_types.end()),
+      text_(text.empty() ? std::string_view(tree_->GetText()) : text) {}
+
+std::string ParsedStatement::GetNormalizedText() const {
+  return NormalizeStatementText(text_, /*replaces_numbers=*/is_query_ ||
+                                           node_.node_case == PG_QUERY__NODE__NODE_EXECUTE_STMT ||
+                                           FindInnerQuery(node_) != nullptr);
+}
+
+const std::shared_ptr<const StatementIdentity>& ParsedStatement::GetIdentity() const {
+  if (has_identity_.load(std::memory_order_acquire)) [[likely]]
+    return identity_;
+  const std::string text = GetNormalizedText();
+  const std::lock_guard lock(mutex_);
+  if (!identity_) {
+    identity_ = std::make_shared<const StatementIdentity>(StatementIdentity{
+        ComputeChecksum(text), std::string(GetBytePrefix(text, kMaximumIdentityTextSizeBytes))});
+    has_identity_.store(true, std::memory_order_release);
+  }
+  return identity_;
+}
 
 Result<std::shared_ptr<const CompiledStatement>> ParsedStatement::GetPlan(
     const std::shared_ptr<const Catalog>& catalog, const EvaluationContext& literal_context) const {
@@ -172,6 +197,8 @@ Result<std::shared_ptr<const CompiledStatement>> ParsedStatement::GetPlan(
 ParsedStatementPointer ParsedStatement::CopyWithGid(std::string gid) const {
   auto copy = std::make_shared<ParsedStatement>(tree_, node_);
   copy->gid_ = std::move(gid);
+  copy->identity_ = GetIdentity();
+  copy->has_identity_.store(true, std::memory_order_relaxed);
   return copy;
 }
 

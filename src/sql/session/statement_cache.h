@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <span>
@@ -12,18 +13,25 @@
 
 namespace tallydb::sql {
 
+struct StatementIdentity;
+
 // One parsed statement with its most recent plan. Connections share it. Thread-safe.
 class ParsedStatement {
  public:
-  // `node` is a statement of `tree`, or the query inside one.
+  // `node` is a statement of `tree`, or the query inside one. `text` is its part of the tree's
+  // text; by default, all.
   ParsedStatement(std::shared_ptr<const ParseTree> tree, const ParseNode& node,
-                  std::span<const Type> declared_types = {});
+                  std::span<const Type> declared_types = {}, std::string_view text = {});
 
   const std::shared_ptr<const ParseTree>& GetTree() const { return tree_; }
   const ParseNode& GetNode() const { return node_; }
   // True for the statements that the planner compiles; the others are utility statements.
   bool IsQuery() const { return is_query_; }
   const std::vector<Type>& GetDeclaredTypes() const { return declared_types_; }
+
+  // Has no string constant, and so no password.
+  std::string GetNormalizedText() const;
+  const std::shared_ptr<const StatementIdentity>& GetIdentity() const;
 
   // Both require a transaction statement. The copy shares the parse tree.
   std::string_view GetGid() const {
@@ -46,6 +54,9 @@ class ParsedStatement {
   const ParseNode& node_;
   const bool is_query_;
   const std::vector<Type> declared_types_;
+  const std::string_view text_;
+  mutable std::atomic<bool> has_identity_ = false;
+  mutable std::shared_ptr<const StatementIdentity> identity_;
   std::string gid_;
   mutable std::mutex mutex_;
   mutable std::vector<std::shared_ptr<const CompiledStatement>>

@@ -72,6 +72,7 @@ Status TransactionBlock::Prepare(std::string_view gid, std::string_view owner,
   if (status.IsOk())
     status =
         PrepareTransaction(transactions_, {gid, owner, database}, context_.MakeStatementOptions());
+  if (status.IsOk()) context_.AuditTransactionEnd("prepare", gid);
   Finish(status.IsOk());
   return status;
 }
@@ -93,6 +94,7 @@ Status TransactionBlock::RunDeferredChecks(bool is_commit) {
 void TransactionBlock::Rollback() { Finish(/*is_committed=*/false); }
 
 void TransactionBlock::Finish(bool is_committed) {
+  context_.AuditTransactionEnd(is_committed ? "commit" : "rollback");
   if (!is_committed) transactions_.Rollback();
   catalog_.DiscardChanges();
   settings_.EndTransaction(is_committed);

@@ -47,6 +47,10 @@ Result<std::string> StatementRunner::ExecuteUtility(Portal& portal) {
       node.node_case == PG_QUERY__NODE__NODE_DISCARD_STMT) {
     RETURN_IF_ERROR(ScopedStatement(context_).BeginAnalysis());
   }
+  const auto audit_result = [&](Result<std::string> result) {
+    context_.AuditDefinition(*parsed, result.GetStatus());
+    return result;
+  };
   switch (node.node_case) {
     case PG_QUERY__NODE__NODE_VARIABLE_SET_STMT: {
       ASSIGN_OR_RETURN(const std::string_view tag, ExecuteSet(context_, *node.variable_set_stmt));
@@ -80,13 +84,13 @@ Result<std::string> StatementRunner::ExecuteUtility(Portal& portal) {
       RETURN_IF_ERROR(SetConstraintModes(context_, *node.constraints_set_stmt));
       return "SET CONSTRAINTS";
     case PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT:
-      return CreateTableFromQuery(context_, portals_, *parsed);
+      return audit_result(CreateTableFromQuery(context_, portals_, *parsed));
     case PG_QUERY__NODE__NODE_COPY_STMT: {
       ASSIGN_OR_RETURN(const uint64_t row_count, ExecuteCopy(context_, *parsed));
       return fmt::format("COPY {}", row_count);
     }
     default:
-      return RunSchemaCommand(context_, portals_, node);
+      return audit_result(RunSchemaCommand(context_, portals_, node));
   }
 }
 

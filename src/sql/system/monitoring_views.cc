@@ -1,6 +1,6 @@
 // Views of connections, locks, external two-phase transactions and replication.
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "base/coding.h"
 #include "engine/keyspace.h"
@@ -35,19 +35,45 @@ Status ProduceGidOutcomePage(EvaluationContext& context, KeyRange& remaining_gid
       });
 }
 
+struct WaitEventName {
+  std::string_view type;
+  std::string_view event;
+};
+
+// Indexed by WaitEvent.
+constexpr WaitEventName kWaitEventNames[] = {{},
+                                             {"Client", "ClientRead"},
+                                             {"Client", "ClientWrite"},
+                                             {"IO", "DataFileRead"},
+                                             {"IO", "BufFile"},
+                                             {"IPC", "SyncRep"},
+                                             {"IPC", "CommitThrottle"},
+                                             {"IPC", "RestorePoint"},
+                                             {"IPC", "LogApply"},
+                                             {"Timeout", "PgSleep"}};
+
+WaitEventName GetLockWaitName(std::string_view key) {
+  if (key.size() < kKeyspacePrefixSizeBytes) return {"Lock", "object"};
+  if (GetKeyspace(key) < kFirstUserKeyspace)
+    return {"Lock", GetKeyspace(key) == kEngineMetadataKeyspace ? "advisory" : "object"};
+  return {"Lock", key.size() == kKeyspacePrefixSizeBytes ? "relation" : "tuple"};
+}
+
 void ProduceActivity(RowWriter& writer) {
-  absl::flat_hash_set<int32_t> waiting_process_ids;
-  for (const SystemState::LockWait& wait : writer.GetSystemState().ListLockWaits()) {
-    waiting_process_ids.insert(wait.process_id);
-  }
+  absl::flat_hash_map<int32_t, WaitEventName> lock_waits;
+  for (const SystemState::LockWait& wait : writer.GetSystemState().ListLockWaits())
+    lock_waits[wait.process_id] = GetLockWaitName(wait.key);
   for (const SystemState::Connection& connection : writer.GetSystemState().ListConnections()) {
-    writer.AddRow(
-        {kDatabaseOid, writer.GetContext().session->GetDatabaseName(), connection.process_id,
-         connection.user_name, connection.application_name,
-         MakeNullIfEmpty(connection.client_address), connection.connect_time,
-         connection.transaction_start_time, connection.query_start_time,
-         waiting_process_ids.contains(connection.process_id) ? Cell("Lock") : std::nullopt,
-         MakeNullIfEmpty(connection.state), connection.query, "client backend"});
+    const auto lock_wait = lock_waits.find(connection.process_id);
+    const WaitEventName wait = lock_wait != lock_waits.end()
+                                   ? lock_wait->second
+                                   : kWaitEventNames[ToInteger(connection.wait_event)];
+    writer.AddRow({kDatabaseOid, writer.GetContext().session->GetDatabaseName(),
+                   connection.process_id, connection.user_name, connection.application_name,
+                   MakeNullIfEmpty(connection.client_address), connection.connect_time,
+                   connection.transaction_start_time, connection.query_start_time,
+                   MakeNullIfEmpty(wait.type), MakeNullIfEmpty(wait.event),
+                   MakeNullIfEmpty(connection.state), connection.query, "client backend"});
   }
 }
 
@@ -183,12 +209,13 @@ void AddMonitoringViews(TableBuilder& builder) {
       builder.AddTable("tallydb_gid_outcomes", 0, "gid:text outcome:text decided:timestamptz");
   outcomes.lookup_column_index = 0;
   outcomes.produce_page = ProduceGidOutcomePage;
-  builder.AddTable("pg_stat_activity", 0,
-                   "datid:oid datname:name pid:int4 usename:name application_name:text "
-                   "client_addr:text backend_start:timestamptz xact_start:timestamptz "
-                   "query_start:timestamptz wait_event_type:text state:text query:text "
-                   "backend_type:text",
-                   ProduceActivity);
+  builder.AddTable(
+      "pg_stat_activity", 0,
+      "datid:oid datname:name pid:int4 usename:name application_name:text "
+      "client_addr:text backend_start:timestamptz xact_start:timestamptz "
+      "query_start:timestamptz wait_event_type:text wait_event:text state:text query:text "
+      "backend_type:text",
+      ProduceActivity);
   builder.AddTable("pg_locks", 0,
                    "locktype:text database:oid relation:oid page:int4=null tuple:int2=null "
                    "virtualxid:text=null transactionid:xid=null classid:oid objid:oid "

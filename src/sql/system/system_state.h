@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
+#include <limits>
 #include <optional>
 #include <span>
 #include <string>
@@ -11,6 +12,7 @@
 #include "base/clock.h"
 #include "base/ids.h"
 #include "base/status.h"
+#include "base/wait_event.h"
 #include "engine/keyspace.h"
 #include "transaction/types.h"
 
@@ -41,6 +43,23 @@ class SystemState {
     std::optional<WallTime> connect_time;
     std::optional<WallTime> transaction_start_time;
     std::optional<WallTime> query_start_time;
+    WaitEvent wait_event = WaitEvent::kNone;
+  };
+
+  struct ExecutionTotals {
+    uint64_t call_count = 0;
+    uint64_t row_count = 0;
+    double total_ms = 0;
+    double total_squared_ms = 0;
+    double minimum_ms = std::numeric_limits<double>::infinity();
+    double maximum_ms = 0;
+  };
+
+  struct StatementSummary {
+    uint32_t role_id = 0;
+    uint64_t query_id = 0;
+    std::string text;
+    ExecutionTotals totals;
   };
 
   // One pair of a waiting connection and a transaction that blocks it.
@@ -60,6 +79,10 @@ class SystemState {
     Epoch epoch{};
     std::optional<LogIndex> durable_index;  // Missing where this node does not know it.
     std::optional<LogIndex> applied_index;
+    // Only the primary knows these of its replicas.
+    bool is_streaming = false;
+    bool is_catching_up = false;
+    Duration apply_lag{};
   };
 
   struct Setting {
@@ -93,6 +116,15 @@ class SystemState {
   virtual std::vector<LockContentionInfo> ListLockContention() = 0;
   virtual Result<int64_t> EstimateSizeBytes(std::span<const KeyspaceId> keyspaces) = 0;
   virtual std::string_view GetClientHost() = 0;
+
+  virtual std::vector<StatementSummary> ListStatementSummaries() = 0;
+  enum class NodeCommand : uint8_t {
+    kResetStatementStatistics,
+    kResetRelationUsage,
+    kReloadConfiguration
+  };
+  // For superusers only.
+  virtual Status RunNodeCommand(NodeCommand command) = 0;
 
   virtual std::vector<GroupMember> ListGroupMembers() = 0;
   virtual std::vector<Setting> ListSettings() = 0;

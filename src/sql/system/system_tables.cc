@@ -20,6 +20,7 @@ std::span<const SystemTable> GetSystemTables() {
     TableBuilder information_schema_builder(kInformationSchemaOid, tables);
     AddInformationSchemaViews(information_schema_builder);
     AddRoutineTables(catalog_builder, information_schema_builder);
+    AddStatisticsViews(catalog_builder);
     return tables;
   }();
   return kTables;

@@ -101,6 +101,7 @@ void AddEmptyTables(TableBuilder& builder);
 void AddTypeTables(TableBuilder& builder);
 void AddRelationTables(TableBuilder& builder);
 void AddMonitoringViews(TableBuilder& builder);
+void AddStatisticsViews(TableBuilder& builder);
 void AddInformationSchemaViews(TableBuilder& builder);
 void AddRoutineTables(TableBuilder& catalog_builder, TableBuilder& information_schema_builder);
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/memory_governor.h"
+#include "base/wait_event.h"
 #include "transaction/locks/deadlock_detector.h"
 #include "transaction/node_context.h"
 #include "transaction/statement_scope.h"
@@ -136,6 +137,7 @@ Status ConnectionLocks::WaitUntilUnthrottled(StatementWaiter& waiter) {
         notification->has_arrived = true;
         connection->GetWaiter().Signal();
       });
+  const WaitEventScope wait_event(WaitEvent::kCommitThrottle);
   RETURN_IF_ERROR(waiter.WaitUntil([&] { return notification->has_arrived.load(); }));
   return notification->status;
 }

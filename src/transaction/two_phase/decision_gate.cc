@@ -1,6 +1,7 @@
 #include "transaction/two_phase/decision_gate.h"
 
 #include "base/fiber.h"
+#include "base/wait_event.h"
 
 namespace tallydb {
 namespace {
@@ -13,6 +14,7 @@ constexpr Duration kSequencingPollInterval = std::chrono::microseconds(50);
 Result<LogIndex> DecisionGate::SequenceCommit(const Clock& clock, StatementWaiter& waiter,
                                               absl::FunctionRef<Result<LogIndex>()> sequence) {
   while (!TryEnter(clock)) {
+    const WaitEventScope wait_event(WaitEvent::kRestorePoint);
     RETURN_IF_ERROR(
         waiter.WaitUntil([] { return false; }, clock.GetMonotonicTime() + kHoldPollInterval));
   }

@@ -1,0 +1,28 @@
+#pragma once
+
+// The audit records of a server: lines "AUDIT: <JSON object>" on stderr. They have a queue and a
+// thread of their own, so that neither other log lines nor a blocked reader affect their writers.
+// All functions are thread-safe.
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+namespace tallydb {
+
+// Each level includes those before it.
+enum class AuditLevel : uint8_t { kOff, kChanges, kAll };
+
+using AuditFields = std::vector<std::pair<std::string_view, std::string>>;
+
+// The initial level is kOff.
+void SetAuditLevel(AuditLevel level);
+// Queues a record if `level` is enabled. Adds the time and a record number. Never blocks.
+void WriteAuditRecord(AuditLevel level, std::string_view event, const AuditFields& fields);
+
+bool HasQueuedAuditRecords();
+uint64_t GetDroppedAuditRecordCount();
+
+}  // namespace tallydb

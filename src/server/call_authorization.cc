@@ -1,0 +1,73 @@
+#include "server/call_authorization.h"
+
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+
+#include "backup/log_service.h"
+#include "base/audit_log.h"
+#include "replication/file_transfer/file_transfer.h"
+#include "server/admin_protocol.h"
+#include "server/change_stream/snapshot_service.h"
+
+namespace tallydb {
+namespace {
+
+constexpr std::string_view kReaderMethods[] = {
+    kGetStatusMethod.name,          kFetchReadIndexMethod.name,
+    kDescribeRepositoryMethod.name, kRegisterBackupMethod.name,
+    kExportCheckpointMethod,        kReadFileMethod,
+    backup::kReadEntriesMethod,     kSnapshotMethod};
+
+constexpr std::string_view kAuditedMethods[] = {kPromoteMethod.name,
+                                                kSetMemberMethod.name,
+                                                kRemoveMemberMethod.name,
+                                                kFinalizeUpgradeMethod.name,
+                                                kRegisterBackupMethod.name,
+                                                kRestorePointMethod.name,
+                                                kLogComparisonPointMethod.name,
+                                                kReloadMethod.name,
+                                                kResetPasswordMethod.name,
+                                                kGetGroupSettingsMethod.name,
+                                                kExportCheckpointMethod};
+
+Status AuthorizeReader(const NodeConfig& config, const CertificateSummary& reader,
+                       std::string_view method) {
+  const std::vector<std::string> revoked_names =
+      absl::StrSplit(config.revoked_readers, absl::ByAnyChar(", "), absl::SkipEmpty());
+  const auto refuse = [&](std::string_view reason) {
+    return MakeError(StatusCode::kInsufficientPrivilege, "the credentials of reader \"{}\" {}",
+                     reader.common_name, reason);
+  };
+  if (std::ranges::count(revoked_names, reader.common_name) > 0) return refuse("are revoked");
+  if (GetSystemWallTime() > reader.expiry) return refuse("have expired");
+  if (std::ranges::count(kReaderMethods, method) == 0)
+    return refuse(fmt::format("do not permit {}", method));
+  return MakeOkStatus();
+}
+
+std::string FormatArgumentsWithoutSecrets(std::string_view request) {
+  nlohmann::json arguments = nlohmann::json::parse(request, nullptr, /*allow_exceptions=*/false);
+  if (!arguments.is_object()) return "";
+  arguments.erase("password_verifier");
+  return FormatJson(arguments);
+}
+
+}  // namespace
+
+Status AuthorizeCall(const ConfigReloader& reloader, const IncomingCall& call) {
+  constexpr size_t kMaximumArgumentSizeBytes = 8192;
+  Status status = call.reader ? AuthorizeReader(*reloader.GetConfig(), *call.reader, call.method)
+                              : MakeOkStatus();
+  if (status.IsOk() && std::ranges::count(kAuditedMethods, call.method) == 0) return status;
+  WriteAuditRecord(
+      AuditLevel::kChanges, status.IsOk() ? "administration" : "refused_administration",
+      {{"client", std::string(call.caller_address)},
+       {"reader", call.reader ? call.reader->common_name : ""},
+       {"command", std::string(call.method)},
+       {"arguments",
+        FormatArgumentsWithoutSecrets(call.request.substr(0, kMaximumArgumentSizeBytes))}});
+  return status;
+}
+
+}  // namespace tallydb

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "server/node_config.h"
+
+namespace tallydb {
+
+// The newest valid content of a running node's tallydb.toml. Thread-safe.
+class ConfigReloader {
+ public:
+  // Takes the settings that need no restart, or changes nothing and fails.
+  using ApplyFunction = std::function<Status(const NodeConfig&)>;
+
+  ConfigReloader(std::string data_directory, const NodeConfig& initial_config, ApplyFunction apply);
+
+  // Reads the file and the certificates again. Returns ListPendingSettings. Blocks.
+  Result<std::vector<std::string>> Reload();
+
+  std::shared_ptr<const NodeConfig> GetConfig() const { return config_; }
+  // Returns the changed settings that take effect at the next start.
+  std::vector<std::string> ListPendingSettings() const;
+  bool HasLastReloadFailed() const { return has_last_reload_failed_; }
+  const std::string& GetDataDirectory() const { return data_directory_; }
+
+ private:
+  const std::string data_directory_;
+  const NodeConfig initial_config_;
+  const ApplyFunction apply_;
+  std::mutex reload_mutex_;
+  std::atomic<std::shared_ptr<const NodeConfig>> config_;
+  std::atomic<bool> has_last_reload_failed_ = false;
+};
+
+}  // namespace tallydb

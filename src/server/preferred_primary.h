@@ -1,0 +1,33 @@
+#pragma once
+
+#include <memory>
+
+#include "base/executor.h"
+#include "commit/commit_node.h"
+#include "server/config_reloader.h"
+
+namespace tallydb {
+
+// Makes a primary that is not in preferred_primaries hand over to a healthy voter that is. Each
+// attempt doubles the time for which the next one must have been healthy, so roles do not
+// oscillate.
+class PreferredPrimaryMonitor {
+ public:
+  // The arguments must outlive the monitor.
+  PreferredPrimaryMonitor(CommitNode& node, const ConfigReloader& reloader);
+
+ private:
+  void PollReplicas();
+
+  CommitNode& node_;
+  const ConfigReloader& reloader_;
+  const Duration poll_interval_;
+  NodeId candidate_id_{};
+  LogIndex previous_commit_index_{};
+  int healthy_poll_count_ = 0;
+  int attempt_count_ = 0;
+  MonotonicTime last_attempt_time_{};
+  const std::unique_ptr<Executor> executor_;
+};
+
+}  // namespace tallydb

@@ -1,0 +1,165 @@
+"""Reloads, reader credentials, inherited settings and the preferred primary."""
+
+import json
+import signal
+import subprocess
+import time
+import tomllib
+
+import psycopg
+import pytest
+
+from operations.node_service import start_server
+from support.commands import run_command, run_tallydb
+from support.http_endpoints import fetch_metrics
+from support.paths import TALLYDB_EXECUTABLE
+from support.replica_group import HOST, query_value
+from support.repository import commit_event, list_events, restore_and_connect
+from support.waiting import wait_until
+
+EXPIRY_METRIC = 'tallydb_certificate_expiry_timestamp_seconds{chain_index="0"}'
+
+
+def read_settings(data_directory):
+    return tomllib.loads((data_directory / "tallydb.toml").read_text())
+
+
+def change_settings(node, **settings):
+    settings = {**read_settings(node.data_directory), **settings}
+    (node.data_directory / "tallydb.toml").write_text(
+        "".join(f"{name} = {json.dumps(value)}\n" for name, value in settings.items()))
+
+
+def reload_node(node, **options):
+    return run_tallydb("reload", "--data-dir", node.data_directory, **options)
+
+
+def create_certificate(directory, day_count):
+    run_command("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes",
+                "-subj", "/CN=test", "-addext", f"subjectAltName=IP:{HOST}", "-days", day_count,
+                "-keyout", directory / "tls.key", "-out", directory / "tls.crt")
+    return directory / "tls.crt"
+
+
+def test_reload_changes_defaults_of_open_sessions_unless_they_set_them(start_group):
+    group = start_group(1, lock_timeout="5s")
+    node = group.nodes[0]
+    with (group.connect() as plain, group.connect() as assigned, group.connect() as reset,
+          group.connect(options="-c lock_timeout=5s") as started):
+        assigned.execute("SET lock_timeout = '5s'")
+        reset.execute("SET lock_timeout = '1s'; RESET lock_timeout")
+        change_settings(node, lock_timeout="7s", apply_worker_count=3)
+
+        assert "need a restart: apply_worker_count" in reload_node(node).stdout
+        assert [query_value(connection, "SHOW lock_timeout")
+                for connection in (plain, assigned, reset, started)] == ["7s", "5s", "7s", "5s"]
+        assert fetch_metrics(node)["tallydb_settings_pending_restart"] == 1
+
+        change_settings(node, lock_timeout="8s", statement_timeout="soon")
+        assert "soon" in reload_node(node, check=False).stderr
+        assert (query_value(plain, "SHOW lock_timeout"),
+                fetch_metrics(node)["tallydb_reload_failed"]) == ("7s", 1)
+
+        change_settings(node, statement_timeout="1h")
+        node.send_signal(signal.SIGHUP)
+        wait_until(lambda: query_value(plain, "SHOW lock_timeout") == "8s", "SIGHUP reloads")
+
+        change_settings(node, max_connections=4)
+        plain.execute("SELECT pg_reload_conf(); CREATE ROLE teller LOGIN PASSWORD 'x'")
+        with pytest.raises(psycopg.OperationalError, match="too many clients"):
+            group.connect(user="teller", password="x")
+
+
+def test_reload_keeps_the_certificate_if_the_new_key_does_not_match(start_group, tmp_path):
+    certificate_path = create_certificate(tmp_path, 10)
+    group = start_group(1, tls_certificate_file=certificate_path, tls_key_file=tmp_path / "tls.key")
+    certificate = certificate_path.read_text()
+    create_certificate(tmp_path, 20)
+    certificate_path.write_text(certificate)
+
+    assert reload_node(group.nodes[0], check=False).returncode == 1
+    group.connect(sslmode="verify-full", sslrootcert=certificate_path, channel_binding="require").close()
+    assert round((fetch_metrics(group.nodes[0])[EXPIRY_METRIC] - time.time()) / 86400) == 10
+
+
+def test_reader_can_back_up_and_stream_but_not_change_the_group(start_group, repository, work_directory,
+                                                                base_port):
+    group, other_group = start_group(1), start_group(1)
+    node = group.nodes[0]
+    peer_address = f"{HOST}:{node.sql_port + 10}"
+
+    def issue_reader(issuer, name, *arguments):
+        path = work_directory / f"{name}.pem"
+        run_tallydb("credentials", "issue-reader", "--dir", issuer.directory, "--name", name,
+                    "--output", path, *arguments)
+        return ["--peer", peer_address, "--credentials", path]
+
+    def get_error(*arguments):
+        result = run_tallydb(*arguments, check=False)
+        assert result.returncode == 1
+        return result.stdout + result.stderr
+
+    target = issue_reader(group, "backup-1")
+    with group.connect() as connection:
+        index = commit_event(connection, 7)
+    run_tallydb("backup", *target, "--repository", repository)
+    with restore_and_connect(group, repository) as restored:
+        assert list_events(restored) == [7]
+    command = [TALLYDB_EXECUTABLE, "log", "dump", "--follow", f"--from-index={index}", *target]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as follower:
+        line = follower.stdout.readline()
+        follower.kill()
+    assert json.loads(line)["index"] == index
+
+    for arguments in (["upgrade", "finalize"], ["reload"], ["compare"],
+                      ["credentials", "reset-password", "--password-file", work_directory / "password"]):
+        assert "do not permit" in get_error(*arguments, *target)
+    assert "self-signed" in get_error("credentials", "issue-reader", *target, "--name", "x",
+                                      "--output", work_directory / "x.pem")
+    joiner_directory = work_directory / "joiner"
+    assert "do not permit" in get_error("init", "--data-dir", joiner_directory, "--port", base_port,
+                                        "--join", *target[1:])
+    (joiner_directory / "group-settings-pending").unlink()
+    start_server(joiner_directory)
+    wait_until(lambda: "cannot act as a node" in (group.directory / "node0.log").read_text(), "a refusal")
+    assert len(group.get_node_status(node)["members"]) == 1
+
+    assert "have expired" in get_error("status", *issue_reader(group, "expired", "--days", 0))
+    assert "another replica group" in get_error("status", *issue_reader(other_group, "foreign"))
+    change_settings(node, revoked_readers=["other", "backup-1"])
+    reload_node(node)
+    assert "are revoked" in get_error("status", *target)
+
+
+def test_node_that_is_created_while_its_group_is_down_waits_for_the_settings(
+        start_group, work_directory, base_port):
+    group = start_group(1, memory_budget_mb=200, lock_timeout="3s")
+    group.stop()
+    directory = work_directory / "joiner"
+    run_tallydb("init", "--data-dir", directory, "--port", base_port, "--set=lock_timeout=4s", "--non-voter",
+                "--join", f"{HOST}:{group.base_port + 10}", "--credentials", group.directory / "group.pem")
+    with subprocess.Popen([TALLYDB_EXECUTABLE, "server", "--data-dir", directory],
+                          stderr=subprocess.PIPE) as server:
+        try:
+            assert b"cannot copy the group's settings" in server.stderr.readline()
+            group.start()
+            wait_until(lambda: len(group.get_node_status(group.nodes[0])["members"]) == 2, "the node joins")
+        finally:
+            server.kill()
+    settings = read_settings(directory)
+    assert (settings["memory_budget_mb"], settings["lock_timeout"]) == (200, "4s")
+
+
+def test_preferred_primary_regains_its_role(start_group):
+    group = start_group(3, election_timeout_ms=300)
+    preferred = group.get_replicas()[0]
+    for node in group.nodes:
+        change_settings(node, preferred_primaries=[f"{HOST}:{preferred.sql_port + 10}"])
+    run_tallydb("reload", "--dir", group.directory)
+    wait_until(preferred.is_primary, "the preferred node is the primary")
+
+    preferred.kill()
+    with group.wait_for_primary().connect() as connection:
+        commit_event(connection, 1)
+    group.start()
+    wait_until(preferred.is_primary, "the preferred node is the primary again")
