@@ -49,6 +49,14 @@ const CertificateSummary* SocketStream::FindIssuedPeerCertificate() const {
   return tls_session_->FindIssuedPeerCertificate();
 }
 
+void SocketStream::SetReceivedTlsInput(std::string_view bytes) {
+  tls_session_->SetReceivedInput(bytes);
+}
+
+bool SocketStream::HasNegotiatedPostgresql() const {
+  return tls_session_->HasNegotiatedPostgresql();
+}
+
 bool SocketStream::HasRejectedPeerCertificate() const {
   return tls_session_->HasRejectedPeerCertificate();
 }

@@ -26,6 +26,10 @@ class SocketStream {
   // Encrypts everything that follows. If `context` has root certificates, the server's certificate
   // must also name `expected_host`, unless that is empty.
   Status StartTls(const TlsContext& context, TlsRole role, std::string_view expected_host = {});
+  // Call directly after StartTls with the bytes of the handshake that were already read.
+  void SetReceivedTlsInput(std::string_view bytes);
+  // True if the client has offered the ALPN protocol "postgresql".
+  bool HasNegotiatedPostgresql() const;
   bool IsEncrypted() const { return tls_session_ != nullptr; }
   // Returns true when the handshake is complete, false if it would block. Read and Write also
   // continue the handshake.

@@ -40,6 +40,11 @@ Result<std::unique_ptr<TlsSession>> TlsSession::Create(int descriptor, const Tls
   if (return_code == 0) {
     return_code = gnutls_credentials_set(session, GNUTLS_CRD_CERTIFICATE, context.credentials_);
   }
+  if (return_code == 0 && role == TlsRole::kServer) {
+    static unsigned char protocol_name[] = "postgresql";
+    const gnutls_datum_t protocol{protocol_name, sizeof(protocol_name) - 1};
+    return_code = gnutls_alpn_set_protocols(session, &protocol, 1, 0);
+  }
   if (return_code != 0) {
     return MakeError(StatusCode::kConnectionFailure, "cannot create a TLS session: {}",
                      gnutls_strerror(return_code));

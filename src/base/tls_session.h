@@ -23,6 +23,14 @@ class TlsSession {
   TlsSession(const TlsSession&) = delete;
   ~TlsSession();
 
+  void SetReceivedInput(std::string_view bytes) {
+    input_ = retained_input_ = bytes;
+    is_input_retained_ = true;
+  }
+  bool HasNegotiatedPostgresql() const {
+    gnutls_datum_t protocol;
+    return gnutls_alpn_get_selected_protocol(session_, &protocol) == 0;
+  }
   Result<bool> ContinueHandshake();
   Result<size_t> Read(std::span<char> buffer);
   Result<size_t> Write(std::string_view bytes);

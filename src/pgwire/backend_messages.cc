@@ -36,11 +36,14 @@ void AppendFatalError(std::string& output, const Status& status) {
   AppendReport(output, BackendType::kErrorResponse, "FATAL", status.GetFields());
 }
 
-void AppendRowDescription(std::string& output, std::span<const sql::FieldDescription> fields) {
+void AppendRowDescription(std::string& output, std::span<const sql::FieldDescription> fields,
+                          const sql::CharacterEncoding* encoding) {
   const size_t offset = BeginMessage(output, BackendType::kRowDescription);
   AppendBigEndian(output, static_cast<uint16_t>(fields.size()));
   for (const sql::FieldDescription& field : fields) {
+    const size_t name_offset = output.size();
     AppendString(output, field.name);
+    if (encoding != nullptr) std::ignore = sql::EncodeTextSuffix(*encoding, output, name_offset);
     AppendBigEndian(output, field.table_oid);
     AppendBigEndian(output, field.column_number);
     AppendBigEndian(output, field.type_oid);
@@ -58,11 +61,11 @@ void AppendParameterDescription(std::string& output, std::span<const uint32_t> t
   EndMessage(output, offset);
 }
 
-void AppendCopyResponse(std::string& output, BackendType type, int column_count) {
+void AppendCopyResponse(std::string& output, BackendType type, int column_count, bool is_binary) {
   const size_t offset = BeginMessage(output, type);
-  output.push_back('\0');
+  output.push_back(static_cast<char>(is_binary));
   AppendBigEndian(output, static_cast<uint16_t>(column_count));
-  output.append(column_count * sizeof(int16_t), '\0');
+  for (int i = 0; i < column_count; ++i) AppendBigEndian(output, static_cast<int16_t>(is_binary));
   EndMessage(output, offset);
 }
 

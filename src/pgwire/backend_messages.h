@@ -10,6 +10,7 @@
 #include "base/coding.h"
 #include "base/status.h"
 #include "sql/session/client_connection.h"
+#include "sql/types/character_encoding.h"
 
 namespace tallydb::pgwire {
 
@@ -32,6 +33,7 @@ enum class BackendType : char {
   kNegotiateProtocolVersion = 'v',
   kNoData = 'n',
   kNoticeResponse = 'N',
+  kNotificationResponse = 'A',
   kParameterDescription = 't',
   kParameterStatus = 'S',
   kParseComplete = '1',
@@ -70,9 +72,10 @@ inline void AppendString(std::string& output, std::string_view text) {
 void AppendReport(std::string& output, BackendType type, std::string_view severity,
                   const ErrorFields& fields);
 void AppendFatalError(std::string& output, const Status& status);
-void AppendRowDescription(std::string& output, std::span<const sql::FieldDescription> fields);
+void AppendRowDescription(std::string& output, std::span<const sql::FieldDescription> fields,
+                          const sql::CharacterEncoding* encoding);
 void AppendParameterDescription(std::string& output, std::span<const uint32_t> type_oids);
 // `type` is kCopyInResponse or kCopyOutResponse. The format is textual.
-void AppendCopyResponse(std::string& output, BackendType type, int column_count);
+void AppendCopyResponse(std::string& output, BackendType type, int column_count, bool is_binary);
 
 }  // namespace tallydb::pgwire

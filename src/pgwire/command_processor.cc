@@ -77,7 +77,7 @@ Status CommandProcessor::ProcessMessage(const FrontendMessage& message) {
     if (sql::IsFatalError(status)) return status;
     // A shutdown cancels the statement; the client gets the reason of the shutdown instead.
     RETURN_IF_ERROR(stream_.GetInterruptReason());
-    AppendReport(stream_.GetOutput(), BackendType::kErrorResponse, "ERROR", status.GetFields());
+    SendReport(BackendType::kErrorResponse, "ERROR", status.GetFields());
     is_skipping_to_sync_ = !ends_cycle;
     has_refused_write_ = status.GetCode() == StatusCode::kReadOnlySqlTransaction;
   }
@@ -269,7 +269,7 @@ void CommandProcessor::SendParameterDescription(std::span<const uint32_t> type_o
 }
 
 void CommandProcessor::SendRowDescription(std::span<const sql::FieldDescription> fields) {
-  AppendRowDescription(stream_.GetOutput(), fields);
+  AppendRowDescription(stream_.GetOutput(), fields, session_->GetClientEncoding());
 }
 
 void CommandProcessor::SendCommandComplete(std::string_view tag) {
@@ -282,8 +282,7 @@ void CommandProcessor::SendCommandComplete(std::string_view tag) {
 
 void CommandProcessor::SendNotice(sql::NoticeSeverity severity, const ErrorFields& fields) {
   static constexpr std::string_view kNames[] = {"DEBUG", "LOG", "NOTICE", "WARNING", "INFO"};
-  AppendReport(stream_.GetOutput(), BackendType::kNoticeResponse,
-               kNames[static_cast<size_t>(severity)], fields);
+  SendReport(BackendType::kNoticeResponse, kNames[static_cast<size_t>(severity)], fields);
 }
 
 Status CommandProcessor::FlushNotices() {
@@ -297,7 +296,35 @@ void CommandProcessor::SendParameterStatus(std::string_view name, std::string_vi
   const size_t offset = BeginMessage(output, BackendType::kParameterStatus);
   AppendString(output, name);
   AppendString(output, value);
-  EndMessage(output, offset);
+  EndTextMessage(offset);
+}
+
+void CommandProcessor::SendNotification(int32_t process_id, std::string_view channel,
+                                        std::string_view payload) {
+  std::string& output = stream_.GetOutput();
+  const size_t offset = BeginMessage(output, BackendType::kNotificationResponse);
+  AppendBigEndian(output, process_id);
+  AppendString(output, channel);
+  AppendString(output, payload);
+  EndTextMessage(offset, sizeof(process_id));
+  needs_flush_ = true;
+}
+
+void CommandProcessor::SendReport(BackendType type, std::string_view severity,
+                                  const ErrorFields& fields) {
+  std::string& output = stream_.GetOutput();
+  const size_t offset = output.size();
+  AppendReport(output, type, severity, fields);
+  EndTextMessage(offset);
+}
+
+void CommandProcessor::EndTextMessage(size_t offset, size_t binary_size_bytes) {
+  constexpr size_t kHeaderSizeBytes = 1 + sizeof(uint32_t);
+  // Such a message cannot fail, so it has a question mark for a character that the client lacks.
+  if (const auto* encoding = session_ ? session_->GetClientEncoding() : nullptr)
+    std::ignore = sql::EncodeTextSuffix(*encoding, stream_.GetOutput(),
+                                        offset + kHeaderSizeBytes + binary_size_bytes);
+  EndMessage(stream_.GetOutput(), offset);
 }
 
 std::string& CommandProcessor::BeginRow(BackendType type) {
@@ -315,13 +342,13 @@ void CommandProcessor::DiscardUnfinishedRow() {
   if (row_offset_) stream_.GetOutput().resize(*std::exchange(row_offset_, std::nullopt));
 }
 
-void CommandProcessor::SendCopyOutResponse(int column_count) {
-  AppendCopyResponse(stream_.GetOutput(), BackendType::kCopyOutResponse, column_count);
+void CommandProcessor::SendCopyOutResponse(int column_count, bool is_binary) {
+  AppendCopyResponse(stream_.GetOutput(), BackendType::kCopyOutResponse, column_count, is_binary);
 }
 
-Status CommandProcessor::BeginCopyIn(int column_count) {
+Status CommandProcessor::BeginCopyIn(int column_count, bool is_binary) {
   stream_.RetainMessage();  // It can contain further statements.
-  AppendCopyResponse(stream_.GetOutput(), BackendType::kCopyInResponse, column_count);
+  AppendCopyResponse(stream_.GetOutput(), BackendType::kCopyInResponse, column_count, is_binary);
   return FlushOutput();
 }
 

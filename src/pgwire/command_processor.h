@@ -55,12 +55,14 @@ class CommandProcessor final : public sql::ClientConnection {
   void SendNotice(sql::NoticeSeverity severity, const ErrorFields& fields) override;
   Status FlushNotices() override;
   void SendParameterStatus(std::string_view name, std::string_view value) override;
+  void SendNotification(int32_t process_id, std::string_view channel,
+                        std::string_view payload) override;
   std::string& BeginDataRow() override { return BeginRow(BackendType::kDataRow); }
   std::string& BeginCopyData() override { return BeginRow(BackendType::kCopyData); }
   Status FinishMessage() override;
-  void SendCopyOutResponse(int column_count) override;
+  void SendCopyOutResponse(int column_count, bool is_binary) override;
   void SendCopyDone() override { Send(BackendType::kCopyDone); }
-  Status BeginCopyIn(int column_count) override;
+  Status BeginCopyIn(int column_count, bool is_binary) override;
   Result<std::string_view> ReadCopyData() override;
 
  private:
@@ -80,6 +82,10 @@ class CommandProcessor final : public sql::ClientConnection {
 
   void Send(BackendType type) { AppendMessage(stream_.GetOutput(), type); }
   void SendReadyForQuery();
+  void SendReport(BackendType type, std::string_view severity, const ErrorFields& fields);
+  // Ends the message at `offset`, whose body has `binary_size_bytes` bytes and then only strings,
+  // which it converts to the client's encoding.
+  void EndTextMessage(size_t offset, size_t binary_size_bytes = 0);
   std::string& BeginRow(BackendType type);
   void DiscardUnfinishedRow();
 

@@ -68,6 +68,11 @@ void Connection::HandleIoEvents(uint32_t epoll_events) {
   }
 }
 
+void Connection::HandleNotifications() {
+  has_notifications_ = true;
+  if (state_ == State::kIdle) ScheduleActivation();
+}
+
 // Under a backlog, open transactions finish before new ones start. Fewer are then open at once, so
 // their locks are held for less time and their state stays in the CPU caches.
 void Connection::ScheduleActivation() {
@@ -126,16 +131,19 @@ Status Connection::LogIn() {
   }
   is_multiplexed_ = std::holds_alternative<MultiplexRequest>(request);
   if (is_multiplexed_) return MakeNormalClosure();
-  const auto terminate = [&loop = loop_, weak_self = std::weak_ptr(self_)] {
+  const auto terminate = [&loop = loop_, weak_self = std::weak_ptr(self_)](std::string message) {
+    loop.Post([weak_self, message = std::move(message)] {
+      if (const auto self = weak_self.lock())
+        (*self)->Terminate({StatusCode::kAdminShutdown, message});
+    });
+  };
+  const auto wake = [&loop = loop_, weak_self = std::weak_ptr(self_)] {
     loop.Post([weak_self] {
-      if (const auto self = weak_self.lock()) {
-        (*self)->Terminate(MakeError(StatusCode::kAdminShutdown,
-                                     "terminating connection due to administrator command"));
-      }
+      if (const auto self = weak_self.lock()) (*self)->HandleNotifications();
     });
   };
   const sql::SessionOptions session_options{std::get<sql::SettingList>(std::move(request)),
-                                            peer_address_.host, terminate};
+                                            peer_address_.host, terminate, wake};
   const Status status = OpenAuthenticatedSession(options, session_options);
   AuditLogin(session_options.startup_parameters, status);
   return status.IsOk() ? processor_.FlushOutput() : status;
@@ -182,7 +190,11 @@ Status Connection::ProcessAvailableInput() {
       RETURN_IF_ERROR(processor_.FlushOutput());
     }
     ASSIGN_OR_RETURN(const bool has_input, stream_.PollInput());
-    if (!has_input) return MakeOkStatus();
+    if (!has_input) {
+      if (!std::exchange(has_notifications_, false)) return MakeOkStatus();
+      processor_.GetSession()->SendNotifications();
+      continue;
+    }
     if (processor_.NeedsFlush()) ScheduleBackgroundFlush();
     const bool is_incomplete = !stream_.HasCompleteMessage();
     if (is_incomplete) UpdateIdleDeadline();

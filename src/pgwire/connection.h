@@ -57,6 +57,7 @@ class Connection final : public IoHandler {
  private:
   enum class State : uint8_t { kIdle, kQueued, kActive, kWaitingForBarrier, kClosed };
 
+  void HandleNotifications();
   void ScheduleActivation();
   void ActivateFiber();
   void HandleStackAllocationFailure();
@@ -74,6 +75,7 @@ class Connection final : public IoHandler {
 
   State state_ = State::kIdle;
   bool is_logged_in_ = false;
+  bool has_notifications_ = false;
   bool has_priority_ = false;
   bool is_multiplexed_ = false;
   MessageStream stream_;

@@ -176,7 +176,22 @@ Status MessageStream::AcceptTls(const TlsContext& context) {
   if (GetBufferedSize() > 0) {
     return MakeError(StatusCode::kProtocolViolation, "received unencrypted data after SSLRequest");
   }
+  return RunTlsHandshake(context);
+}
+
+Status MessageStream::AcceptDirectTls(const TlsContext& context) {
+  constexpr char kHandshakeRecordType = 0x16;
+  RETURN_IF_ERROR(WaitForInput(1));
+  if (PeekInput().front() != kHandshakeRecordType) return MakeOkStatus();
+  RETURN_IF_ERROR(RunTlsHandshake(context));
+  if (socket_.GetSocket().HasNegotiatedPostgresql()) return MakeOkStatus();
+  return {StatusCode::kProtocolViolation,
+          "a direct TLS connection needs the ALPN protocol \"postgresql\""};
+}
+
+Status MessageStream::RunTlsHandshake(const TlsContext& context) {
   RETURN_IF_ERROR(socket_.GetSocket().StartTls(context, TlsRole::kServer));
+  if (HasBufferedInput()) socket_.GetSocket().SetReceivedTlsInput(ConsumeInput(GetBufferedSize()));
   while (true) {
     ASSIGN_OR_RETURN(const bool is_complete, socket_.GetSocket().ContinueHandshake());
     if (is_complete) break;

@@ -95,6 +95,8 @@ class MessageStream {
 
   // Runs the server side of a TLS handshake.
   Status AcceptTls(const TlsContext& context);
+  // The same if the client's first bytes start a handshake (sslnegotiation=direct).
+  Status AcceptDirectTls(const TlsContext& context);
 
  private:
   struct Buffers {
@@ -116,6 +118,7 @@ class MessageStream {
   // Requires ReserveInput(size_bytes).
   Status WaitForInput(size_t size_bytes);
   Status ReadFromSocket();
+  Status RunTlsHandshake(const TlsContext& context);
   Status WaitForEvent(MonotonicTime deadline = kNoDeadline);
 
   ClientStream socket_;

@@ -92,7 +92,9 @@ Status CheckTlsRequirement(const MessageStream& stream, TlsRequirement requireme
 
 Result<StartupRequest> ReadStartupRequest(MessageStream& stream, const WireOptions& options,
                                           bool is_loopback) {
-  bool has_requested_ssl = false;
+  if (options.tls_context != nullptr && !stream.IsChannel())
+    RETURN_IF_ERROR(stream.AcceptDirectTls(*options.tls_context));
+  bool has_requested_ssl = stream.IsEncrypted();
   bool has_requested_gss = false;
   while (true) {
     ASSIGN_OR_RETURN(const std::string_view packet,

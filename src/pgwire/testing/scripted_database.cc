@@ -107,7 +107,7 @@ class ScriptedSession final : public sql::Session {
   }
 
   Status ReadCopyData() {
-    RETURN_IF_ERROR(connection_.BeginCopyIn(1));
+    RETURN_IF_ERROR(connection_.BeginCopyIn(1, /*is_binary=*/false));
     while (true) {
       ASSIGN_OR_RETURN(const std::string_view data, connection_.ReadCopyData());
       if (data.empty()) return MakeOkStatus();

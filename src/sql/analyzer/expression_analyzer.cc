@@ -9,6 +9,7 @@
 #include "sql/system/name_resolver.h"
 #include "sql/system/unsupported_columns.h"
 #include "sql/types/array.h"
+#include "sql/types/bit_string.h"
 
 namespace tallydb::sql {
 namespace {
@@ -30,8 +31,12 @@ Result<Expression*> AnalyzeConstant(StatementBuilder& builder, const PgQuery__AC
       return builder.MakeConstant(Value::MakeBool(node.boolval->boolval != 0));
     case PG_QUERY__A__CONST__VAL_SVAL:
       return builder.MakeConstant(Value::MakeBytes(TypeId::kUnknown, node.sval->sval));
-    case PG_QUERY__A__CONST__VAL_BSVAL:
-      return MakeUnsupportedError("a bit string");
+    case PG_QUERY__A__CONST__VAL_BSVAL: {
+      Value bits;
+      RETURN_IF_ERROR(
+          ParseBitString(TypeId::kBit, node.bsval->bsval, builder.GetStatement().constants, bits));
+      return builder.MakeConstant(bits);
+    }
     default:
       return builder.MakeConstant(Value());
   }
@@ -238,9 +243,35 @@ Status SelectNameByte(EvaluationContext& /*context*/, Arguments arguments, Value
   return {};
 }
 
+Status CallSliceArray(EvaluationContext& /*context*/, Arguments arguments, Value& result) {
+  result = SliceArray(arguments[0], arguments[1].GetInteger(), arguments[2].GetInteger());
+  return {};
+}
+
+Result<Expression*> ApplySlice(Scope& scope, Expression* array, const PgQuery__AIndices& node) {
+  if (!IsArrayType(array->type.id))
+    return MakeError(StatusCode::kDatatypeMismatch, "cannot take a slice of type {}",
+                     FormatTypeName(array->type));
+  ExpressionList arguments = {array};
+  for (const auto& [bound_node, default_bound] :
+       {std::pair(node.lidx, 0), {node.uidx, INT32_MAX}}) {
+    ASSIGN_OR_RETURN(Expression* const bound,
+                     bound_node != nullptr
+                         ? AnalyzeExpression(scope, *bound_node)
+                         : scope.builder.MakeConstant(Value::MakeInt4(default_bound)));
+    ASSIGN_OR_RETURN(arguments.emplace_back(),
+                     scope.builder.CoerceArgument(bound, TypeId::kInt4, "a subscript"));
+  }
+  return scope.builder.Add({.kind = ExpressionKind::kCall,
+                            .type = MakeArrayType(GetElementType(array->type)),
+                            .function = CallSliceArray,
+                            .arguments = std::move(arguments),
+                            .name = "slice_array"});
+}
+
 Result<Expression*> ApplySubscript(Scope& scope, Expression* value, const PgQuery__AIndices& node) {
   StatementBuilder& builder = scope.builder;
-  if (node.is_slice) return MakeUnsupportedError("an array slice");
+  if (node.is_slice) return ApplySlice(scope, value, node);
   ASSIGN_OR_RETURN(Expression * subscript, AnalyzeExpression(scope, *node.uidx));
   if (value->type.id == TypeId::kJsonb) return ApplyJsonSubscript(builder, value, subscript);
   if (value->type.id == TypeId::kName) {

@@ -7,6 +7,7 @@
 #include "sql/analyzer/properties.h"
 #include "sql/analyzer/record_comparison.h"
 #include "sql/analyzer/routine_calls.h"
+#include "sql/analyzer/special_calls.h"
 #include "sql/analyzer/user_type_coercion.h"
 #include "sql/functions/unsupported_builtins.h"
 #include "sql/system/name_resolver.h"
@@ -64,8 +65,8 @@ Status RefuseAggregateClauses(const PgQuery__FuncCall& node) {
       GetStringValue(*PARSE_LIST(node, funcname).back()));
 }
 
-Result<AnalyzedCall> ResolveCall(Scope& scope, const PgQuery__FuncCall& node) {
-  if (node.agg_within_group) return MakeUnsupportedError("WITHIN GROUP");
+Result<AnalyzedCall> ResolveCall(Scope& scope, const PgQuery__FuncCall& node,
+                                 ParseNodeList column_definitions = {}) {
   AnalyzedCall call;
   ASSIGN_OR_RETURN(const bool has_routine_name, HasRoutineName(scope, node));
   if (has_routine_name) {
@@ -78,10 +79,25 @@ Result<AnalyzedCall> ResolveCall(Scope& scope, const PgQuery__FuncCall& node) {
   if (!has_routine_name) {
     ASSIGN_OR_RETURN(call.arguments, AnalyzeArguments(scope, call.name, PARSE_LIST(node, args)));
   }
+  RETURN_IF_ERROR(AddOrderedSetArgument(scope, node, call.name, call.arguments));
+  if (IsJsonRecordFunction(call.name)) {
+    ASSIGN_OR_RETURN(call.function, ResolveJsonRecordCall(scope.builder, call.name,
+                                                          column_definitions, call.arguments));
+    return call;
+  }
+  if (!column_definitions.empty())
+    return MakeUnsupportedError("a column definition list for this function");
   ASSIGN_OR_RETURN(call.function, ResolveFunction(call.name, GetTypeIds(call.arguments)));
   if (call.function.kind != FunctionKind::kAggregate) RETURN_IF_ERROR(RefuseAggregateClauses(node));
   RETURN_IF_ERROR(scope.builder.CoerceArguments(call.function, call.arguments));
   return call;
+}
+
+Result<Expression*> MakeScalarCall(StatementBuilder& builder, AnalyzedCall call) {
+  ASSIGN_OR_RETURN(Expression* const value,
+                   builder.MakeCall(call.name, call.function, std::move(call.arguments)));
+  return IsJsonRecordFunction(call.name) ? CheckContainedDomains(builder, value, value->type)
+                                         : value;
 }
 
 bool AreListsEqual(const ExpressionList& left, const ExpressionList& right) {
@@ -311,7 +327,7 @@ Result<Expression*> AnalyzeFunctionCall(Scope& scope, const PgQuery__FuncCall& n
     return MakeRoutineExpression(builder, *call.routine, std::move(call.arguments));
   }
   if (call.routine == nullptr && call.function.kind == FunctionKind::kScalar) {
-    return builder.MakeCall(call.name, call.function, std::move(call.arguments));
+    return MakeScalarCall(builder, std::move(call));
   }
   std::vector<Field> columns;
   columns.reserve(call.function.output_columns.size());
@@ -348,18 +364,15 @@ Result<SetCall> AnalyzeTableFunction(Scope& scope, const ParseNode& node,
   Expression* value = nullptr;
   if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL &&
       !IsAggregateName(DeriveColumnName(node))) {
-    ASSIGN_OR_RETURN(AnalyzedCall call, ResolveCall(scope, *node.func_call));
+    ASSIGN_OR_RETURN(AnalyzedCall call, ResolveCall(scope, *node.func_call, column_definitions));
     if (call.routine != nullptr) {
       RETURN_IF_ERROR(
           ApplyColumnDefinitions(scope.builder.GetCatalog(), column_definitions, *call.routine));
-    } else if (!column_definitions.empty()) {
-      return MakeUnsupportedError("a column definition list for a built-in function");
     }
     if (call.routine != nullptr || call.function.kind == FunctionKind::kSetReturning) {
       return MakeSetCall(scope.builder, std::move(call), default_name, columns);
     }
-    ASSIGN_OR_RETURN(value,
-                     scope.builder.MakeCall(call.name, call.function, std::move(call.arguments)));
+    ASSIGN_OR_RETURN(value, MakeScalarCall(scope.builder, std::move(call)));
   } else if (!column_definitions.empty()) {
     return MakeUnsupportedError("a column definition list for an expression");
   } else {

@@ -172,14 +172,7 @@ Expression* MakeRoutineExpression(StatementBuilder& builder, const RoutineCall& 
                       .name = call.routine->name});
 }
 
-Status ApplyColumnDefinitions(const Catalog& catalog, ParseNodeList definitions,
-                              RoutineCall& call) {
-  if ((call.result_type == Type{TypeId::kRecord}) == definitions.empty()) {
-    return MakeError(StatusCode::kSyntaxError,
-                     "a column definition list is {} for functions returning \"record\"",
-                     definitions.empty() ? "required" : "allowed only, without OUT parameters,");
-  }
-  if (definitions.empty()) return {};
+Result<Type> ResolveColumnDefinitions(const Catalog& catalog, ParseNodeList definitions) {
   RETURN_IF_ERROR(CheckListSize(definitions.size(), "result columns"));
   std::vector<Field> fields;
   for (const ParseNode* definition : definitions) {
@@ -193,7 +186,18 @@ Status ApplyColumnDefinitions(const Catalog& catalog, ParseNodeList definitions,
     ASSIGN_OR_RETURN(Type type, ResolveTypeNode(catalog, *column.type_name));
     fields.push_back({column.colname, std::move(type)});
   }
-  call.result_type = MakeRecordType(std::move(fields));
+  return MakeRecordType(std::move(fields));
+}
+
+Status ApplyColumnDefinitions(const Catalog& catalog, ParseNodeList definitions,
+                              RoutineCall& call) {
+  if ((call.result_type == Type{TypeId::kRecord}) == definitions.empty()) {
+    return MakeError(StatusCode::kSyntaxError,
+                     "a column definition list is {} for functions returning \"record\"",
+                     definitions.empty() ? "required" : "allowed only, without OUT parameters,");
+  }
+  if (definitions.empty()) return {};
+  ASSIGN_OR_RETURN(call.result_type, ResolveColumnDefinitions(catalog, definitions));
   return {};
 }
 

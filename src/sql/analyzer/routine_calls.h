@@ -29,4 +29,7 @@ SetCall MakeRoutineSetCall(StatementBuilder& builder, const RoutineCall& call,
 // Analyzes CALL, and describes its result. The outputs of the query are the input arguments.
 Result<Query*> AnalyzeCallStatement(Scope& parent, const PgQuery__CallStmt& node);
 
+// Returns the record type of a column definition list.
+Result<Type> ResolveColumnDefinitions(const Catalog& catalog, ParseNodeList definitions);
+
 }  // namespace tallydb::sql

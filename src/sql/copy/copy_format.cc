@@ -69,6 +69,11 @@ Result<bool> CopyReader::ReadRow() {
   if (++line_number_ == 1) {
     RETURN_IF_ERROR(FillBuffer(kByteOrderMark.size()).GetStatus());
     if (buffer_.starts_with(kByteOrderMark)) line_offset_ = kByteOrderMark.size();
+    if (line_offset_ != 0 && format_.encoding != nullptr) {
+      return MakeError(StatusCode::kBadCopyFileFormat,
+                       "data starts with a UTF-8 byte order mark, but its encoding is given as {}",
+                       format_.encoding->name);
+    }
   }
   ASSIGN_OR_RETURN(const bool has_line, ReadLine());
   if (!has_line) return false;
@@ -82,9 +87,14 @@ Result<bool> CopyReader::ReadRow() {
       }
     }
   }
-  if (Status status = ValidateUtf8(line_); !status.IsOk()) {
+  if (format_.encoding != nullptr) {
+    ASSIGN_OR_RETURN(decoded_line_, DecodeText(*format_.encoding, std::exchange(line_, {})));
+    line_ = decoded_line_;
+  } else if (Status status = ValidateUtf8(line_); !status.IsOk()) {
     line_ = {};
-    return status;
+    return std::move(status).WithHint(
+        "If the data is not UTF-8, add an option such as ENCODING 'WIN1252'. Convert UTF-16 "
+        "first.");
   }
   fields_.clear();
   unescaped_bytes_.clear();

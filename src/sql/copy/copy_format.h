@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "sql/types/character_encoding.h"
 
 namespace tallydb::sql {
 
@@ -23,6 +24,8 @@ struct CopyFormat {
   char quote = '"';
   char escape = '"';
   std::string null_text = "\\N";
+  bool is_binary = false;
+  const CharacterEncoding* encoding = nullptr;
 };
 
 struct CopyField {
@@ -70,6 +73,7 @@ class CopyReader {
   std::string buffer_;
   size_t line_offset_ = 0;  // Of the next line in `buffer_`.
   std::string_view line_;
+  std::string decoded_line_;
   uint64_t line_number_ = 0;
   std::string unescaped_bytes_;  // Reserved per line, so that `fields_` can point into it.
   std::vector<CopyField> fields_;

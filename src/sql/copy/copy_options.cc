@@ -24,10 +24,11 @@ class CopyOptionParser {
     result_.columns.resize(column_names.size());
   }
 
-  Result<CopyOptions> Parse() && {
+  Result<CopyOptions> Parse(const CharacterEncoding* client_encoding) && {
     using Column = CopyOptions::ColumnOptions;
     CopyFormat& format = result_.format;
     RETURN_IF_ERROR(ParseFormat());
+    format.encoding = client_encoding;
     RETURN_IF_ERROR(ParseCharacter("delimiter", format.delimiter));
     RETURN_IF_ERROR(ParseCharacter("quote", format.quote));
     format.escape = format.quote;
@@ -61,9 +62,12 @@ class CopyOptionParser {
     const auto* option = TakeOption("format");
     if (option == nullptr) return MakeOkStatus();
     ASSIGN_OR_RETURN(const std::string name, GetOptionText(*option));
-    if (name == "binary") return MakeUnsupportedError("COPY in binary format");
+    result_.format.is_binary = name == "binary";
+    if (result_.format.is_binary &&
+        (remaining_options_.contains("delimiter") || remaining_options_.contains("null")))
+      return {StatusCode::kSyntaxError, "cannot specify DELIMITER or NULL in BINARY mode"};
     if (name == "csv") result_.format = {.is_csv = true, .delimiter = ',', .null_text = ""};
-    if (name == "csv" || name == "text") return MakeOkStatus();
+    if (name == "csv" || name == "text" || name == "binary") return MakeOkStatus();
     return MakeInvalidOptionError(fmt::format("COPY format \"{}\" not recognized", name));
   }
 
@@ -125,14 +129,14 @@ class CopyOptionParser {
     const auto* option = TakeOption("encoding");
     if (option == nullptr) return MakeOkStatus();
     ASSIGN_OR_RETURN(const std::string text, GetOptionText(*option));
-    const std::string name = absl::AsciiStrToLower(text);
-    if (name == "utf8" || name == "utf-8") return MakeOkStatus();
-    return MakeUnsupportedError(fmt::format("COPY encoding \"{}\"", text))
-        .WithHint("Convert the data to UTF-8.");
+    ASSIGN_OR_RETURN(result_.format.encoding, ResolveEncoding(text));
+    return MakeOkStatus();
   }
 
   Status CheckFormat() const {
     const CopyFormat& format = result_.format;
+    if (format.is_binary && result_.header != CopyHeader::kAbsent)
+      return MakeUnsupportedError("HEADER in BINARY mode");
     const char delimiter = format.delimiter;
     if ((format.null_text + delimiter).find_first_of("\r\n") != std::string::npos) {
       return MakeInvalidOptionError(
@@ -159,9 +163,10 @@ class CopyOptionParser {
 }  // namespace
 
 Result<CopyOptions> ParseCopyOptions(const PgQuery__CopyStmt& statement,
-                                     std::span<const std::string> column_names) {
+                                     std::span<const std::string> column_names,
+                                     const CharacterEncoding* client_encoding) {
   RETURN_IF_ERROR(CheckOptionsAreDistinct(PARSE_LIST(statement, options)));
-  return CopyOptionParser(statement, column_names).Parse();
+  return CopyOptionParser(statement, column_names).Parse(client_encoding);
 }
 
 }  // namespace tallydb::sql

@@ -27,6 +27,7 @@ struct CopyOptions {
 
 // `column_names` are the copied columns, in the order of the fields.
 Result<CopyOptions> ParseCopyOptions(const PgQuery__CopyStmt& statement,
-                                     std::span<const std::string> column_names);
+                                     std::span<const std::string> column_names,
+                                     const CharacterEncoding* client_encoding);
 
 }  // namespace tallydb::sql

@@ -26,6 +26,15 @@ constexpr ExtensionFunction kPgcryptoFunctions[] = {
     {"digest(text, text) RETURNS bytea IMMUTABLE", "tallydb_digest($1, $2)"},
     {"hmac(bytea, bytea, text) RETURNS bytea IMMUTABLE", "tallydb_hmac($1, $2, $3)"},
     {"hmac(text, text, text) RETURNS bytea IMMUTABLE", "tallydb_hmac($1, $2, $3)"},
+    {"crypt(text, text) RETURNS text IMMUTABLE", "tallydb_hash_password($1, $2)"},
+    {"gen_salt(text) RETURNS text", "tallydb_generate_salt($1, 0)"},
+    {"gen_salt(text, int) RETURNS text", "tallydb_generate_salt($1, $2)"},
+    {"encrypt(bytea, bytea, text) RETURNS bytea IMMUTABLE", "tallydb_encrypt($1, $2, $3)"},
+    {"decrypt(bytea, bytea, text) RETURNS bytea IMMUTABLE", "tallydb_decrypt($1, $2, $3)"},
+    {"encrypt_iv(bytea, bytea, bytea, text) RETURNS bytea IMMUTABLE",
+     "tallydb_encrypt($1, $2, $3, $4)"},
+    {"decrypt_iv(bytea, bytea, bytea, text) RETURNS bytea IMMUTABLE",
+     "tallydb_decrypt($1, $2, $3, $4)"},
     {"gen_random_bytes(int) RETURNS bytea", "tallydb_random_bytes($1)"},
     {"gen_random_uuid() RETURNS uuid", "gen_random_uuid()"}};
 

@@ -86,6 +86,7 @@ class StatementExecution::State {
     const EvaluationContext& source = *execution_.GetEnvironment().evaluation;
     context.time_zone = source.time_zone;
     context.extra_float_digits = source.extra_float_digits;
+    context.styles = source.styles;
     context.statement_timestamp = source.statement_timestamp;
   }
 

@@ -67,7 +67,10 @@ GeneratorResult CreateSubscripts(EvaluationContext& /*context*/, Arguments argum
   const int64_t count = GetDimensionLength(arguments[0], arguments[1].GetInteger()).value_or(0);
   std::string rows;
   for (int index = 0; index < count; ++index) {
-    AppendRowValue(rows, Value::MakeInt4(index + GetLowerBound(arguments[0].GetType())));
+    const int offset = arguments.size() == 3 && arguments[2].GetBool()
+                           ? static_cast<int>(count) - 1 - index
+                           : index;
+    AppendRowValue(rows, Value::MakeInt4(offset + GetLowerBound(arguments[0].GetType())));
   }
   return std::make_unique<RowList>(std::move(rows));
 }
@@ -80,6 +83,75 @@ GeneratorResult CreateExpandedArray(EvaluationContext& /*context*/, Arguments ar
     AppendRow(rows, {{element, Value::MakeInt4(++position)}});
   }
   return std::make_unique<RowList>(std::move(rows));
+}
+
+std::vector<Value> FindSubscripts(const Value& array, const Value& probe,
+                                  int64_t first_subscript = INT64_MIN) {
+  std::vector<Value> subscripts;
+  for (int subscript = GetLowerBound(array.GetType()); const Value& element : GetElements(array)) {
+    if (subscript >= first_subscript && CompareValues(element, probe) == 0)
+      subscripts.push_back(Value::MakeInt4(subscript));
+    ++subscript;
+  }
+  return subscripts;
+}
+
+Status ReplaceElements(EvaluationContext& context, Arguments arguments, Value& result) {
+  std::vector<Value> elements = GetElements(arguments[0]);
+  std::ranges::replace_if(
+      elements, [&](const Value& element) { return CompareValues(element, arguments[1]) == 0; },
+      arguments[2]);
+  RETURN_IF_ERROR(CheckElementLimits(elements));
+  result =
+      arguments[0].IsNull() ? Value() : MakeArray(arguments[0].GetType(), elements, *context.arena);
+  return MakeOkStatus();
+}
+
+Status FillArray(EvaluationContext& context, Arguments arguments, Value& result) {
+  const std::vector<Value> lengths = GetElements(arguments[1]);
+  if (arguments[1].IsNull() || std::ranges::any_of(lengths, &Value::IsNull))
+    return {StatusCode::kNullValueNotAllowed, "array dimensions cannot be null"};
+  if (lengths.size() > 1 || arguments[0].IsNull())
+    return {StatusCode::kFeatureNotSupported,
+            "array_fill with NULL or with several dimensions is not supported"};
+  const auto length = static_cast<uint32_t>(lengths.empty() ? 0 : lengths[0].GetInteger());
+  std::string element;
+  AppendRowValue(element, arguments[0]);
+  RETURN_IF_ERROR(CheckValueSize(length * element.size()));
+  char* bytes = context.arena->AllocateBytes(length * element.size());
+  for (size_t i = 0; i < length; ++i) std::ranges::copy(element, bytes + i * element.size());
+  result =
+      Value::MakeBytes(MakeArrayType(arguments[0].GetType()), {bytes, length * element.size()});
+  return MakeOkStatus();
+}
+
+void RegisterArraySearches(FunctionRegistry& registry) {
+  const auto find_first = [](const Value& array, const Value& probe,
+                             Arguments start) -> Result<Value> {
+    if (!start.empty() && start[0].IsNull() && !array.GetBytes().empty())
+      return Status(StatusCode::kNullValueNotAllowed, "initial position must not be null");
+    const std::vector<Value> subscripts =
+        FindSubscripts(array, probe, start.empty() ? INT64_MIN : start[0].GetInteger());
+    return subscripts.empty() ? Value() : subscripts[0];
+  };
+  registry.Add<kInt4>("array_position", {kAnyArray, kAnyElement}, find_first)
+      .AcceptNulls()
+      .RequireComparableElements();
+  registry.Add<kInt4>("array_position", {kAnyArray, kAnyElement, kInt4}, find_first)
+      .AcceptNulls()
+      .RequireComparableElements();
+  const auto find_all = [](EvaluationContext& context, const Value& array, const Value& probe) {
+    return array.IsNull()
+               ? array
+               : MakeArray(MakeArrayType(kInt4), FindSubscripts(array, probe), *context.arena);
+  };
+  registry.Add<MakeArrayType(kInt4)>("array_positions", {kAnyArray, kAnyElement}, find_all)
+      .AcceptNulls()
+      .RequireComparableElements();
+  registry
+      .AddScalar("array_replace", {kAnyArray, kAnyElement, kAnyElement}, kAnyArray, ReplaceElements)
+      .AcceptNulls()
+      .RequireComparableElements();
 }
 
 }  // namespace
@@ -105,18 +177,7 @@ void RegisterArrayFunctions(FunctionRegistry& registry) {
     if (bound) *bound += GetLowerBound(array.GetType()) - 1;
     return bound;
   });
-  registry
-      .Add<kInt4>("array_position", {kAnyArray, kAnyElement},
-                  [](const Value& array, const Value& probe) -> std::optional<int64_t> {
-                    int64_t subscript = GetLowerBound(array.GetType());
-                    for (const Value& element : GetElements(array)) {
-                      if (CompareValues(element, probe) == 0) return subscript;
-                      ++subscript;
-                    }
-                    return std::nullopt;
-                  })
-      .AcceptNulls()
-      .RequireComparableElements();
+  RegisterArraySearches(registry);
   registry
       .Add<kAnyArray>("array_remove", {kAnyArray, kAnyElement},
                       [](EvaluationContext& context, const Value& array, const Value& probe) {
@@ -147,6 +208,25 @@ void RegisterArrayFunctions(FunctionRegistry& registry) {
           "&&", {kAnyArray, kAnyArray},
           [](const Value& left, const Value& right) { return CountContained(left, right) > 0; })
       .RequireComparableElements();
+  registry.AddScalar("array_fill", {kAnyElement, MakeArrayType(kInt4)}, kAnyArray, FillArray)
+      .AcceptNulls();
+  registry.Add<kText>("array_dims", {kAnyArray},
+                      [](const Value& array) -> std::optional<std::string> {
+                        const std::optional<int64_t> length = GetDimensionLength(array, 1);
+                        if (!length) return std::nullopt;
+                        return fmt::format("[{}:{}]", GetLowerBound(array.GetType()),
+                                           GetLowerBound(array.GetType()) + *length - 1);
+                      });
+  registry.Add<kAnyArray>(
+      "trim_array", {kAnyArray, kInt4}, [](const Value& array, int64_t count) -> Result<Value> {
+        const int64_t length = GetDimensionLength(array, 1).value_or(0);
+        if (count >= 0 && count <= length)
+          return SliceArray(array, 0, GetLowerBound(array.GetType()) + length - count - 1);
+        return MakeError(StatusCode::kArraySubscriptError,
+                         "number of elements to trim must be between 0 and {}", length);
+      });
+  registry.AddSetReturning("generate_subscripts", {kAnyArray, kInt4, kBool}, kInt4,
+                           CreateSubscripts);
   registry.AddSetReturning("unnest", {kAnyArray}, kAnyElement, CreateUnnest);
   registry.AddSetReturning("generate_subscripts", {kAnyArray, kInt4}, kInt4, CreateSubscripts);
   // pgJDBC lists the columns of an index with this function of information_schema.

@@ -12,6 +12,7 @@
 #include "sql/functions/text_hash.h"
 #include "sql/types/binary_format.h"
 #include "sql/types/bytea.h"
+#include "sql/types/character_encoding.h"
 #include "sql/types/strings.h"
 #include "sql/types/text_format.h"
 
@@ -72,16 +73,6 @@ Result<std::string> DecodeBytes(Text text, Text format_name) {
     return bytes;
   }
   return Status(StatusCode::kInvalidParameterValue, "invalid base64 sequence");
-}
-
-Result<Text> ConvertEncoding(Text bytes, Text encoding_name) {
-  if (const std::string name = ConvertToLowercase(encoding_name);
-      name != "utf8" && name != "utf-8") {
-    return MakeError(StatusCode::kFeatureNotSupported, "encoding \"{}\" is not supported",
-                     encoding_name);
-  }
-  RETURN_IF_ERROR(ValidateUtf8(bytes));
-  return bytes;
 }
 
 void SetUuidVersion(char* bytes, int version) {
@@ -200,6 +191,17 @@ void RegisterSendFunctions(FunctionRegistry& registry) {
                                                     {"textsend", kText},
                                                     {"byteasend", kBytea},
                                                     {"uuid_send", kUuid},
+                                                    {"varcharsend", kVarchar},
+                                                    {"bpcharsend", kBpchar},
+                                                    {"namesend", kName},
+                                                    {"oidsend", kOid},
+                                                    {"time_send", kTime},
+                                                    {"json_send", kJson},
+                                                    {"jsonb_send", kJsonb},
+                                                    {"inet_send", kInet},
+                                                    {"cidr_send", kCidr},
+                                                    {"bit_send", kBit},
+                                                    {"varbit_send", kVarbit},
                                                     {"date_send", kDate},
                                                     {"timestamp_send", kTimestamp},
                                                     {"timestamptz_send", kTimestampTz},
@@ -234,15 +236,25 @@ void RegisterBinaryFunctions(FunctionRegistry& registry) {
                       [](Text bytes, Text format) { return EncodeBytes(bytes, format); });
   registry.Add<kBytea>("decode", {kText, kText},
                        [](Text text, Text format) { return DecodeBytes(text, format); });
-  const auto convert = [](Text bytes, Text encoding) { return ConvertEncoding(bytes, encoding); };
-  registry.Add<kBytea>("convert_to", {kText, kName}, convert);
-  registry.Add<kText>("convert_from", {kBytea, kName}, convert);
-  registry.Add<kInt4>(
-      "get_byte", {kBytea, kInt4}, [](Text bytes, int64_t index) -> Result<uint8_t> {
-        if (index >= 0 && index < std::ssize(bytes)) return static_cast<uint8_t>(bytes[index]);
-        return MakeError(StatusCode::kArraySubscriptError, "index {} out of valid range, 0..{}",
-                         index, std::ssize(bytes) - 1);
-      });
+  registry.Add<kBytea>("sha224", {kBytea},
+                       [](Text bytes) { return ComputeDigest(EVP_sha224(), bytes); });
+  registry.Add<kBytea>("sha384", {kBytea},
+                       [](Text bytes) { return ComputeDigest(EVP_sha384(), bytes); });
+  registry.Add<kBytea>("convert_to", {kText, kName},
+                       [](Text text, Text name) -> Result<std::string> {
+                         ASSIGN_OR_RETURN(const CharacterEncoding* encoding, ResolveEncoding(name));
+                         std::string bytes(text);
+                         if (encoding != nullptr)
+                           RETURN_IF_ERROR(EncodeTextSuffix(*encoding, bytes));
+                         return bytes;
+                       });
+  registry.Add<kText>("convert_from", {kBytea, kName},
+                      [](Text bytes, Text name) -> Result<std::string> {
+                        ASSIGN_OR_RETURN(const CharacterEncoding* encoding, ResolveEncoding(name));
+                        if (encoding != nullptr) return DecodeText(*encoding, bytes);
+                        RETURN_IF_ERROR(ValidateUtf8(bytes));
+                        return std::string(bytes);
+                      });
   registry.Add<kInt4>("hashtext", {kText},
                       [](Text text) { return static_cast<int32_t>(ComputeTextHash(text, 0)); });
   registry.Add<kInt8>("hashtextextended", {kText, kInt8}, [](Text text, uint64_t seed) {

@@ -23,7 +23,7 @@ void RegisterRelation(FunctionRegistry& registry, std::string_view name) {
     registry.Add<kBool>(name, {type, type}, compare_integers);
   }
   for (const TypeId type : {kFloat4, kFloat8, kNumeric, kText, kBpchar, kName, kBytea, kUuid,
-                            kInterval, kInet, kJsonb, kRecord, kEnum, kAnyArray}) {
+                            kInterval, kInet, kBit, kVarbit, kJsonb, kRecord, kEnum, kAnyArray}) {
     registry.Add<kBool>(name, {type, type}, compare_values);
   }
   if (name == "=" || name == "<>") registry.Add<kBool>(name, {kXid, kXid}, compare_integers);

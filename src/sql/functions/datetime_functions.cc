@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "sql/functions/registry.h"
+#include "sql/types/comparison.h"
 #include "sql/types/datetime.h"
 #include "sql/types/time_zone.h"
 
@@ -309,9 +310,45 @@ void RegisterIntervalFunctions(FunctionRegistry& registry) {
   registry.Add<kInterval>("make_interval", types, make_interval).named_parameters = kFields;
 }
 
+// Each pair of arguments is a half-open period: two ends in any order, or a start and a length.
+Status TestOverlap(EvaluationContext& context, Arguments arguments, Value& result) {
+  std::pair<Value, Value> periods[] = {{arguments[0], arguments[1]}, {arguments[2], arguments[3]}};
+  for (auto& [start, end] : periods) {
+    if (end.GetType() == kInterval) {
+      const Interval length = GetInterval(std::exchange(end, Value()));
+      if (!start.IsNull()) RETURN_IF_ERROR(AddInterval(start, length, context.time_zone, end));
+    }
+    if (start.IsNull() || (!end.IsNull() && CompareValues(start, end) > 0)) std::swap(start, end);
+  }
+  result = Value();
+  auto& [earlier, later] = periods;
+  if (earlier.first.IsNull() || later.first.IsNull()) return MakeOkStatus();
+  const int order = CompareValues(earlier.first, later.first);
+  if (order > 0) std::swap(earlier, later);
+  if (earlier.second.IsNull()) return MakeOkStatus();
+  if (order != 0 && CompareValues(later.first, earlier.second) < 0) {
+    result = Value::MakeBool(true);
+  } else if (!later.second.IsNull()) {
+    result = Value::MakeBool(order == 0);
+  }
+  return MakeOkStatus();
+}
+
 }  // namespace
 
 void RegisterDateTimeFunctions(FunctionRegistry& registry) {
+  registry.AddScalar("overlaps", {kTime, kTime, kTime, kTime}, kBool, TestOverlap).AcceptNulls();
+  for (const TypeId type : {kTimestamp, kTimestampTz}) {
+    for (const auto& [first, second] :
+         {std::pair(type, type), {type, kInterval}, {kInterval, type}, {kInterval, kInterval}}) {
+      FunctionDefinition& definition =
+          registry.AddScalar("overlaps", {type, first, type, second}, kBool, TestOverlap)
+              .AcceptNulls();
+      if (type == kTimestampTz && (first == kInterval || second == kInterval))
+        definition.MarkStable();
+    }
+  }
+  registry.Add<kBool>("isfinite", {kInterval}, [] { return true; });
   RegisterTimestampFunctions<kTimestamp>(registry);
   RegisterTimestampFunctions<kTimestampTz>(registry);
   RegisterIntervalFunctions(registry);

@@ -58,6 +58,10 @@ const std::map<TypeId, std::vector<std::string_view>> kExtremeTexts = {
     {kXid, {"1"}},
 
     {kTime, {"00:00", "24:00"}},
+    {kBit, {"", "1", "101010101"}},
+    {kVarbit, {"", "1"}},
+    {MakeArrayType(kInt4), {"{}", "{NULL}", "{-1}", "{2}", "{2147483647}", "{1,1}"}},
+    {MakeArrayType(kFloat8), {"{}", "{NULL,0,0.5,1}", "{NaN}"}},
     {kInet, {"0.0.0.0/0", "::ffff:1.2.3.4"}},
     {kInt2Vector, {"", "1 -32768"}},
     {kDate, {"-infinity", "4714-11-24 BC", "5874897-12-31", "infinity"}},
@@ -193,7 +197,7 @@ TEST_F(FunctionTest, DeeplyNestedJsonAndRecordsAreRefused) {
 }
 
 TEST_F(FunctionTest, MissingFunctionOfPostgresqlIsUnsupportedAndAnyOtherIsUndefined) {
-  EXPECT_EQ(ResolveFunction("stddev", std::array{kInt4}).GetStatus().GetCode(),
+  EXPECT_EQ(ResolveFunction("sinh", std::array{kInt4}).GetStatus().GetCode(),
             StatusCode::kFeatureNotSupported);
   EXPECT_EQ(ResolveOperator("@?", std::array{kJsonb, kUnknown}).GetStatus().GetCode(),
             StatusCode::kFeatureNotSupported);

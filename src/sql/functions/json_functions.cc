@@ -260,9 +260,11 @@ Status CheckIsContainer(Text json) {
   return {StatusCode::kInvalidParameterValue, "cannot modify a JSON scalar"};
 }
 
+enum class JsonInsertion : uint8_t { kNone, kBefore, kAfter };
+
 // Replaces the value at the non-empty `path`, or deletes it if there is no `replacement`.
 Result<std::string> EditPath(Text json, Arguments path, std::optional<Text> replacement,
-                             bool creates_missing, Arena& arena) {
+                             bool creates_missing, JsonInsertion insertion, Arena& arena) {
   if (path[0].IsNull()) return Status(StatusCode::kNullValueNotAllowed, "path element is null");
   if (!IsContainer(json)) return std::string(json);
   const bool is_object = IsObject(json);
@@ -276,8 +278,13 @@ Result<std::string> EditPath(Text json, Arguments path, std::optional<Text> repl
   std::string new_text;
   if (index && path.size() > 1) {
     ASSIGN_OR_RETURN(new_text, EditPath(members[*index].value, path.subspan(1), replacement,
-                                        creates_missing, arena));
+                                        creates_missing, insertion, arena));
     members[*index].value = new_text;
+  } else if (index && replacement && insertion != JsonInsertion::kNone) {
+    if (is_object) return Status(StatusCode::kInvalidParameterValue, "cannot replace existing key");
+    members.insert(members.begin() + static_cast<ptrdiff_t>(*index) +
+                       (insertion == JsonInsertion::kAfter ? 1 : 0),
+                   {"", *replacement});
   } else if (index && replacement) {
     members[*index].value = *replacement;
   } else if (index) {
@@ -290,19 +297,25 @@ Result<std::string> EditPath(Text json, Arguments path, std::optional<Text> repl
   return JoinMembers(members, is_object);
 }
 
-// Implements #- (two arguments) and jsonb_set.
+// Implements #- (two arguments) and jsonb_set, or else jsonb_insert.
+template <bool kInserts = false>
 Status CallEditPath(EvaluationContext& context, Arguments arguments, Value& result) {
   const Text json = arguments[0].GetBytes();
   RETURN_IF_ERROR(CheckIsContainer(json));
   const std::vector<Value> path = GetElements(arguments[1]);
   const bool is_set = arguments.size() > 2;
-  const bool creates_missing = is_set && (arguments.size() == 3 || arguments[3].GetBool());
+  const bool creates_missing =
+      is_set && (kInserts || arguments.size() == 3 || arguments[3].GetBool());
+  const JsonInsertion insertion = !kInserts ? JsonInsertion::kNone
+                                  : arguments.size() == 4 && arguments[3].GetBool()
+                                      ? JsonInsertion::kAfter
+                                      : JsonInsertion::kBefore;
   result = arguments[0];
   if (path.empty() || (SplitJsonContainer(json).empty() && !creates_missing)) return MakeOkStatus();
   ASSIGN_OR_RETURN(
       const std::string edited,
       EditPath(json, path, is_set ? std::optional(arguments[2].GetBytes()) : std::nullopt,
-               creates_missing, *context.arena));
+               creates_missing, insertion, *context.arena));
   return StoreJson(context, kJsonb, edited, result);
 }
 
@@ -324,15 +337,59 @@ Status CallDelete(EvaluationContext& context, Arguments arguments, Value& result
   return StoreJson(context, kJsonb, JoinMembers(members, IsObject(json)), result);
 }
 
-std::string StripNulls(Text json, Arena& arena) {
-  if (!IsContainer(json)) return std::string(json);
-  Members members = SplitJsonContainer(json);
-  std::erase_if(members, [](const JsonMember& member) {
-    return !member.key.empty() && member.value == "null";
-  });
-  for (JsonMember& member : members)
-    member.value = arena.CopyBytes(StripNulls(member.value, arena));
-  return JoinMembers(members, IsObject(json));
+// The result has no white space, and minimal escapes.
+void AppendWithoutNulls(Text json, Arena& arena, std::string& output) {
+  if (GetJsonKind(json) == JsonKind::kString)
+    return AppendJsonString(UnescapeJsonString(json, arena), output);
+  output += IsContainer(json) ? json.substr(0, 1) : json;
+  if (!IsContainer(json)) return;
+  for (const char* separator = ""; const JsonMember& member : SplitJsonContainer(json)) {
+    if (!member.key.empty() && member.value == "null") continue;
+    output += std::exchange(separator, ",");
+    if (!member.key.empty()) {
+      AppendWithoutNulls(member.key, arena, output);
+      output += ':';
+    }
+    AppendWithoutNulls(member.value, arena, output);
+  }
+  output += json.back();
+}
+
+Status CallStripNulls(EvaluationContext& context, Arguments arguments, Value& result) {
+  std::string text;
+  AppendWithoutNulls(TrimWhitespace(arguments[0].GetBytes()), *context.arena, text);
+  return StoreJson(context, arguments[0].GetType(), text, result);
+}
+
+Status AppendIndentedJson(Text json, const std::string& line_prefix, std::string& output) {
+  output += IsContainer(json) ? json.substr(0, 1) : json;
+  if (!IsContainer(json)) return CheckValueSize(output.size());
+  const std::string member_prefix = line_prefix + "    ";
+  for (const char* separator = ""; const JsonMember& member : SplitJsonContainer(json)) {
+    output += std::exchange(separator, ",") + member_prefix;
+    if (!member.key.empty()) output.append(member.key).append(": ");
+    RETURN_IF_ERROR(AppendIndentedJson(member.value, member_prefix, output));
+  }
+  output += line_prefix + json.back();
+  return CheckValueSize(output.size());
+}
+
+// Takes one array of alternating keys and values, or one array of each.
+template <TypeId kType>
+Status BuildObjectFromArrays(EvaluationContext& context, Arguments arguments, Value& result) {
+  const std::vector<Value> keys = GetElements(arguments[0]);
+  const std::vector<Value> values = GetElements(arguments.back());
+  const size_t step = arguments.size() == 1 ? 2 : 1;
+  if (keys.size() != values.size() || keys.size() % step != 0)
+    return {StatusCode::kArraySubscriptError, "the numbers of keys and values differ"};
+  std::string text = "{";
+  for (size_t i = 0; i < keys.size(); i += step) {
+    if (keys[i].IsNull())
+      return {StatusCode::kNullValueNotAllowed, "null value not allowed for object key"};
+    RETURN_IF_ERROR(
+        AppendJsonPair(context, keys[i], values[i + step - 1], text += i > 0 ? ", " : ""));
+  }
+  return StoreJson(context, kType, text + "}", result);
 }
 
 }  // namespace
@@ -358,13 +415,25 @@ void RegisterJsonFunctions(FunctionRegistry& registry) {
   for (const TypeId type : {kText, kTextArray, kInt4}) {
     registry.AddScalar("-", {kJsonb, type}, kJsonb, CallDelete);
   }
-  registry.AddScalar("#-", {kJsonb, kTextArray}, kJsonb, CallEditPath);
-  registry.AddScalar("jsonb_set", {kJsonb, kTextArray, kJsonb}, kJsonb, CallEditPath);
-  registry.AddScalar("jsonb_set", {kJsonb, kTextArray, kJsonb, kBool}, kJsonb, CallEditPath);
-  registry.Add<kJsonb>(
-      "jsonb_strip_nulls", {kJsonb}, [](EvaluationContext& context, Text json, Value& result) {
-        return StoreJson(context, kJsonb, StripNulls(json, *context.arena), result);
-      });
+  registry.AddScalar("#-", {kJsonb, kTextArray}, kJsonb, CallEditPath<>);
+  registry.AddScalar("jsonb_set", {kJsonb, kTextArray, kJsonb}, kJsonb, CallEditPath<>);
+  registry.AddScalar("jsonb_set", {kJsonb, kTextArray, kJsonb, kBool}, kJsonb, CallEditPath<>);
+  registry.AddScalar("jsonb_insert", {kJsonb, kTextArray, kJsonb}, kJsonb, CallEditPath<true>);
+  registry.AddScalar("jsonb_insert", {kJsonb, kTextArray, kJsonb, kBool}, kJsonb,
+                     CallEditPath<true>);
+  for (const TypeId type : {kJson, kJsonb}) {
+    const ScalarFunction build =
+        type == kJson ? BuildObjectFromArrays<kJson> : BuildObjectFromArrays<kJsonb>;
+    registry.AddScalar(FormatType(type) + "_object", {kTextArray}, type, build);
+    registry.AddScalar(FormatType(type) + "_object", {kTextArray, kTextArray}, type, build);
+    registry.AddScalar(FormatType(type) + "_strip_nulls", {type}, type, CallStripNulls);
+  }
+  registry.AddScalar("jsonb_concat", {kJsonb, kJsonb}, kJsonb, CallConcatenate);
+  registry.Add<kText>("jsonb_pretty", {kJsonb}, [](Text json) -> Result<std::string> {
+    std::string text;
+    RETURN_IF_ERROR(AppendIndentedJson(json, "\n", text));
+    return text;
+  });
 }
 
 }  // namespace tallydb::sql

@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <numbers>
+#include <numeric>
 
 #include "sql/functions/registry.h"
 #include "sql/types/float.h"
@@ -190,9 +191,60 @@ void RegisterNumericFunctions(FunctionRegistry& registry) {
   }
 }
 
+// An input for which kFunction has no value is an error.
+template <double (*kFunction)(double)>
+Status CallTrigonometric(EvaluationContext& /*context*/, Arguments arguments, Value& result) {
+  result = Value::MakeFloat8(kFunction(arguments[0].GetFloat()));
+  if (!std::isnan(result.GetFloat()) || std::isnan(arguments[0].GetFloat())) return MakeOkStatus();
+  return {StatusCode::kNumericValueOutOfRange, "input is out of range"};
+}
+
+void RegisterTrigonometry(FunctionRegistry& registry) {
+  registry.AddScalar("sin", {kFloat8}, kFloat8, CallTrigonometric<std::sin>);
+  registry.AddScalar("cos", {kFloat8}, kFloat8, CallTrigonometric<std::cos>);
+  registry.AddScalar("tan", {kFloat8}, kFloat8, CallTrigonometric<std::tan>);
+  registry.AddScalar("asin", {kFloat8}, kFloat8, CallTrigonometric<std::asin>);
+  registry.AddScalar("acos", {kFloat8}, kFloat8, CallTrigonometric<std::acos>);
+  registry.AddScalar("atan", {kFloat8}, kFloat8, CallTrigonometric<std::atan>);
+  registry.Add<kFloat8>("atan2", {kFloat8, kFloat8},
+                        [](double y, double x) { return std::atan2(y, x); });
+  static constexpr double kRadiansPerDegree = std::numbers::pi / 180;
+  registry.Add<kFloat8>("radians", {kFloat8}, [](double angle, Value& result) {
+    return StoreFloat(kFloat8, angle * kRadiansPerDegree, std::isinf(angle), angle == 0, result);
+  });
+  registry.Add<kFloat8>("degrees", {kFloat8}, [](double angle, Value& result) {
+    return StoreFloat(kFloat8, angle / kRadiansPerDegree, std::isinf(angle), angle == 0, result);
+  });
+}
+
+template <TypeId kType>
+void RegisterDivisorFunctions(FunctionRegistry& registry) {
+  static constexpr auto kGetMagnitude = [](__int128 integer) {
+    return static_cast<uint64_t>(integer < 0 ? -integer : integer);
+  };
+  registry.Add<kType>("gcd", {kType, kType}, [](int64_t left, int64_t right) {
+    return __int128{std::gcd(kGetMagnitude(left), kGetMagnitude(right))};
+  });
+  registry.Add<kType>("lcm", {kType, kType}, [](int64_t left, int64_t right) {
+    return __int128{kGetMagnitude(left)} * kGetMagnitude(right) /
+           std::max<uint64_t>(std::gcd(kGetMagnitude(left), kGetMagnitude(right)), 1);
+  });
+}
+
 }  // namespace
 
 void RegisterMathFunctions(FunctionRegistry& registry) {
+  RegisterTrigonometry(registry);
+  RegisterDivisorFunctions<kInt4>(registry);
+  RegisterDivisorFunctions<kInt8>(registry);
+  registry.Add<kInt4>(
+      "min_scale", {kNumeric},
+      [](EvaluationContext& context, const Value& value) -> Result<std::optional<int>> {
+        if (!IsFinite(GetNumericKind(value))) return std::nullopt;
+        Value trimmed;
+        RETURN_IF_ERROR(TrimNumericScale(value, *context.arena, trimmed));
+        return GetNumericScale(trimmed);
+      });
   RegisterIntegerFunctions<kInt2, int16_t>(registry);
   RegisterIntegerFunctions<kInt4, int32_t>(registry);
   RegisterIntegerFunctions<kInt8, int64_t>(registry);

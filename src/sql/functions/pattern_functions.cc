@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "sql/functions/registry.h"
+#include "sql/functions/row_list.h"
 #include "sql/functions/unicode.h"
 #include "sql/regex/regex_matcher.h"
 #include "sql/regex/similar_pattern.h"
@@ -90,20 +91,132 @@ Result<std::shared_ptr<const RegexProgram>> CompileRegexWithFlags(const Evaluati
   return CompileRegex(pattern, options);
 }
 
-// Returns the groups of the first match, or the whole match if the pattern has no group.
-Result<std::vector<Value>> ExtractGroups(const EvaluationContext& context, Text text, Text pattern,
-                                         Text flags) {
-  ASSIGN_OR_RETURN(const auto program,
-                   CompileRegexWithFlags(context, pattern, flags, /*allows_global=*/false));
-  RegexMatcher matcher(*program, text, context);
+// Visits the groups of the first match or, if `is_global`, of every match.
+Status VisitMatches(const EvaluationContext& context, Text text, const RegexProgram& program,
+                    bool is_global, const auto& visit) {
+  RegexMatcher matcher(program, text, context);
+  for (size_t offset = 0; offset <= text.size();) {
+    ASSIGN_OR_RETURN(const std::optional<MatchRange> match, matcher.FindMatch(offset));
+    if (!match) break;
+    ASSIGN_OR_RETURN(const MatchGroups groups, matcher.ExtractGroups(*match));
+    RETURN_IF_ERROR(visit(*match, groups));
+    if (!is_global) break;
+    offset = match->end;
+    if (match->begin == match->end)
+      offset += std::max<size_t>(GetCharacterPrefix(text.substr(offset), 1).size(), 1);
+  }
+  return MakeOkStatus();
+}
+
+// Returns the whole match if the pattern has no group.
+std::vector<Value> ListGroupValues(const MatchGroups& groups) {
   std::vector<Value> values;
-  ASSIGN_OR_RETURN(const std::optional<MatchRange> match, matcher.FindMatch(0));
-  if (!match) return values;
-  ASSIGN_OR_RETURN(const MatchGroups groups, matcher.ExtractGroups(*match));
   for (const std::optional<Text>& group : std::span(groups).subspan(groups.size() > 1 ? 1 : 0)) {
     values.push_back(group ? Value::MakeText(*group) : Value());
   }
   return values;
+}
+
+// Returns no group if there is no match.
+Result<MatchGroups> FindFirstMatch(const EvaluationContext& context, Text text, Text pattern,
+                                   Text flags) {
+  ASSIGN_OR_RETURN(const auto program,
+                   CompileRegexWithFlags(context, pattern, flags, /*allows_global=*/false));
+  MatchGroups first_groups;
+  RETURN_IF_ERROR(VisitMatches(context, text, *program, /*is_global=*/false,
+                               [&](MatchRange, const MatchGroups& groups) {
+                                 first_groups = groups;
+                                 return MakeOkStatus();
+                               }));
+  return first_groups;
+}
+
+Result<std::vector<Value>> ExtractGroups(const EvaluationContext& context, Text text, Text pattern,
+                                         Text flags) {
+  ASSIGN_OR_RETURN(const MatchGroups groups, FindFirstMatch(context, text, pattern, flags));
+  return ListGroupValues(groups);
+}
+
+GeneratorResult CreateMatchRows(EvaluationContext& context, Arguments arguments) {
+  const Text flags = GetFlags(arguments.subspan(2));
+  ASSIGN_OR_RETURN(const auto program, CompileRegexWithFlags(context, arguments[1].GetBytes(),
+                                                             flags, /*allows_global=*/true));
+  std::string rows;
+  RETURN_IF_ERROR(VisitMatches(context, arguments[0].GetBytes(), *program, IsOneOf('g', flags),
+                               [&](MatchRange, const MatchGroups& groups) {
+                                 std::string elements;
+                                 for (const Value& group : ListGroupValues(groups)) {
+                                   AppendRowValue(elements, group);
+                                   RETURN_IF_ERROR(CheckValueSize(rows.size() + elements.size()));
+                                 }
+                                 AppendRowValue(rows,
+                                                Value::MakeBytes(MakeArrayType(kText), elements));
+                                 return MakeOkStatus();
+                               }));
+  return std::make_unique<RowList>(std::move(rows));
+}
+
+// Returns the parts between the matches, in the row encoding.
+Result<std::string> SplitAtMatches(const EvaluationContext& context, Arguments arguments) {
+  const Text text = arguments[0].GetBytes();
+  ASSIGN_OR_RETURN(const auto program,
+                   CompileRegexWithFlags(context, arguments[1].GetBytes(),
+                                         GetFlags(arguments.subspan(2)), /*allows_global=*/false));
+  std::string parts;
+  size_t offset = 0;
+  RETURN_IF_ERROR(VisitMatches(
+      context, text, *program, /*is_global=*/true, [&](MatchRange match, const MatchGroups&) {
+        // An empty match splits neither at an end of the text nor directly after another match.
+        if (match.begin < text.size() && match.end > offset) {
+          AppendRowValue(parts, Value::MakeText(text.substr(offset, match.begin - offset)));
+          offset = match.end;
+        }
+        return CheckValueSize(parts.size());
+      }));
+  AppendRowValue(parts, Value::MakeText(text.substr(offset)));
+  return parts;
+}
+
+GeneratorResult CreateSplitRows(EvaluationContext& context, Arguments arguments) {
+  ASSIGN_OR_RETURN(std::string parts, SplitAtMatches(context, arguments));
+  return std::make_unique<RowList>(std::move(parts));
+}
+
+void RegisterMatchFunctions(FunctionRegistry& registry) {
+  for (const FunctionRegistry::Types& types :
+       {FunctionRegistry::Types{kText, kText}, {kText, kText, kText}}) {
+    registry.AddSetReturning("regexp_matches", types, MakeArrayType(kText), CreateMatchRows);
+    registry.AddSetReturning("regexp_split_to_table", types, kText, CreateSplitRows);
+    registry.Add<MakeArrayType(kText)>("regexp_split_to_array", types,
+                                       [](EvaluationContext& context, Arguments arguments) {
+                                         return SplitAtMatches(context, arguments);
+                                       });
+    registry.Add<kBool>(
+        "regexp_like", types,
+        [](EvaluationContext& context, Text text, Text pattern, Arguments flags) -> Result<bool> {
+          ASSIGN_OR_RETURN(const MatchGroups groups,
+                           FindFirstMatch(context, text, pattern, GetFlags(flags)));
+          return !groups.empty();
+        });
+  }
+  registry.Add<kText>(
+      "regexp_substr", {kText, kText},
+      [](EvaluationContext& context, Text text, Text pattern) -> Result<std::optional<Text>> {
+        ASSIGN_OR_RETURN(const MatchGroups groups, FindFirstMatch(context, text, pattern, ""));
+        return groups.empty() ? std::nullopt : groups[0];
+      });
+  registry.Add<kInt4>("regexp_count", {kText, kText},
+                      [](EvaluationContext& context, Text text, Text pattern) -> Result<int64_t> {
+                        ASSIGN_OR_RETURN(const auto program,
+                                         CompileRegex(pattern, {context.collation}));
+                        int64_t match_count = 0;
+                        RETURN_IF_ERROR(VisitMatches(context, text, *program, /*is_global=*/true,
+                                                     [&](MatchRange, const MatchGroups&) {
+                                                       ++match_count;
+                                                       return MakeOkStatus();
+                                                     }));
+                        return match_count;
+                      });
 }
 
 Result<Value> ExtractFirstGroup(const EvaluationContext& context, Text text, Text pattern) {
@@ -131,21 +244,14 @@ Result<std::string> ReplaceMatches(const EvaluationContext& context, Text text, 
                                    Text replacement, Text flags) {
   ASSIGN_OR_RETURN(const auto program,
                    CompileRegexWithFlags(context, pattern, flags, /*allows_global=*/true));
-  RegexMatcher matcher(*program, text, context);
   std::string output;
   size_t copied_size = 0;
-  for (size_t offset = 0; offset <= text.size();) {
-    ASSIGN_OR_RETURN(const std::optional<MatchRange> match, matcher.FindMatch(offset));
-    if (!match) break;
-    ASSIGN_OR_RETURN(const MatchGroups groups, matcher.ExtractGroups(*match));
-    output += text.substr(copied_size, match->begin - copied_size);
-    RETURN_IF_ERROR(AppendReplacement(replacement, groups, output));
-    offset = copied_size = match->end;
-    if (flags.find('g') == Text::npos) break;
-    if (match->begin == match->end) {
-      offset += std::max<size_t>(GetCharacterPrefix(text.substr(offset), 1).size(), 1);
-    }
-  }
+  RETURN_IF_ERROR(VisitMatches(context, text, *program, IsOneOf('g', flags),
+                               [&](MatchRange match, const MatchGroups& groups) {
+                                 output += text.substr(copied_size, match.begin - copied_size);
+                                 copied_size = match.end;
+                                 return AppendReplacement(replacement, groups, output);
+                               }));
   return output.append(text.substr(copied_size));
 }
 
@@ -176,6 +282,7 @@ void RegisterMatchOperators(FunctionRegistry& registry) {
 }  // namespace
 
 void RegisterPatternFunctions(FunctionRegistry& registry) {
+  RegisterMatchFunctions(registry);
   RegisterMatchOperators<false, false>(registry);
   RegisterMatchOperators<false, true>(registry);
   RegisterMatchOperators<true, false>(registry);

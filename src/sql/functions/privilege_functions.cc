@@ -63,7 +63,7 @@ Result<Oid> ResolveObjectArgument(const Catalog& catalog, TypeId alias_type, con
 
 const AccessControl* FindAccess(const Catalog& catalog, TypeId alias_type, Oid oid) {
   static const AccessControl kBuiltinAccess{
-      .grants = {{kPublicRoleId, kPrivilegeSelect | kPrivilegeUsage}}};
+      .grants = {{kPublicRoleId, kPrivilegeSelect | kPrivilegeUsage | kPrivilegeExecute}}};
   if (alias_type == kName) return oid == kDatabaseOid ? &catalog.GetDatabase().access : nullptr;
   if (alias_type == kRegnamespace
           ? catalog.FindSchema(oid) == nullptr
@@ -91,6 +91,24 @@ Status TestPrivilege(EvaluationContext& context, Arguments arguments, Value& res
                ? Value()
                : Value::MakeBool((catalog.GetPrivileges(role_id, *access) & privileges) != 0);
   return MakeOkStatus();
+}
+
+// Privileges are granted on whole tables, so the column only has to exist.
+Status TestColumnPrivilege(EvaluationContext& context, Arguments arguments, Value& result) {
+  const Catalog& catalog = context.session->GetCatalog();
+  const Value& column = arguments.end()[-2];
+  ASSIGN_OR_RETURN(const Oid oid, ResolveObjectArgument(catalog, kRegclass, arguments.end()[-3]));
+  result = Value();
+  if (const Table* table = catalog.FindTable(oid); table != nullptr && column.HasBytes()) {
+    if (!IsSystemColumnName(column.GetBytes()))
+      RETURN_IF_ERROR(table->ResolveColumn(column.GetBytes()).GetStatus());
+  } else if (const int64_t number = column.GetInteger(); table != nullptr && number >= 0) {
+    if (number == 0 || number > std::ssize(table->columns) || table->columns[number - 1].is_dropped)
+      return MakeOkStatus();
+  }
+  std::vector<Value> table_arguments(arguments.begin(), arguments.end());
+  table_arguments.erase(table_arguments.end() - 2);
+  return TestPrivilege<kRegclass, kTablePrivileges>(context, table_arguments, result);
 }
 
 // MEMBER and USAGE are equivalent, because every member inherits the privileges of its roles.
@@ -135,6 +153,13 @@ void RegisterPrivilegeFunctions(FunctionRegistry& registry) {
   add_test("has_function_privilege", kText, TestPrivilege<kRegprocedure, kRoutinePrivileges>);
   add_test("has_type_privilege", kText, TestPrivilege<kRegtype, kTypePrivileges>);
   add_test("has_database_privilege", kText, TestPrivilege<kName, kDatabasePrivileges>);
+  for (const auto& [table, column] :
+       {std::pair(kText, kText), {kText, kInt2}, {kOid, kText}, {kOid, kInt2}}) {
+    for (const FunctionRegistry::Types& types : {FunctionRegistry::Types{table, column, kText},
+                                                 {kName, table, column, kText},
+                                                 {kOid, table, column, kText}})
+      registry.AddScalar("has_column_privilege", types, kBool, TestColumnPrivilege).MarkStable();
+  }
   add_test("pg_has_role", kName, TestMembership);
   registry
       .Add<MakeArrayType(kText)>("acldefault", {kInternalChar, kOid},

@@ -70,6 +70,11 @@ const FunctionRegistry& GetFunctionRegistry() {
     RegisterSessionFunctions(registry);
     RegisterStringFunctions(registry);
     RegisterUserTypeFunctions(registry);
+    RegisterBitFunctions(registry);
+    RegisterDateTimeParsingFunctions(registry);
+    RegisterJsonRecordFunctions(registry);
+    RegisterPgcryptoFunctions(registry);
+    RegisterStatisticalFunctions(registry);
     return registry;
   }();
   return kRegistry;

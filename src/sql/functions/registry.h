@@ -182,6 +182,11 @@ void RegisterAggregateFunctions(FunctionRegistry& registry);
 void RegisterArrayFunctions(FunctionRegistry& registry);
 void RegisterBinaryFunctions(FunctionRegistry& registry);
 
+void RegisterBitFunctions(FunctionRegistry& registry);
+void RegisterDateTimeParsingFunctions(FunctionRegistry& registry);
+void RegisterJsonRecordFunctions(FunctionRegistry& registry);
+void RegisterPgcryptoFunctions(FunctionRegistry& registry);
+void RegisterStatisticalFunctions(FunctionRegistry& registry);
 void RegisterNetworkFunctions(FunctionRegistry& registry);
 void RegisterSizeFunctions(FunctionRegistry& registry);
 void RegisterCatalogFunctions(FunctionRegistry& registry);

@@ -6,8 +6,10 @@
 #include "base/wait_event.h"
 #include "sql/evaluator/routine_caller.h"
 #include "sql/functions/registry.h"
+#include "sql/functions/row_list.h"
 #include "sql/system/system_state.h"
 #include "sql/types/session_services.h"
+#include "sql/types/time_zone.h"
 
 namespace tallydb::sql {
 namespace {
@@ -178,9 +180,44 @@ void RegisterReplicationFunctions(FunctionRegistry& registry) {
       });
 }
 
+const int64_t kProcessStartTimestamp = ConvertToTimestamp(GetSystemWallTime());
+
+GeneratorResult CreateChannelRows(EvaluationContext& context, Arguments /*arguments*/) {
+  std::string rows;
+  for (const std::string& channel : context.session->ListChannels())
+    AppendRowValue(rows, Value::MakeText(channel));
+  return std::make_unique<RowList>(std::move(rows));
+}
+
+void RegisterConnectionFunctions(FunctionRegistry& registry) {
+  registry
+      .Add<kVoid>(
+          "pg_notify", {kText, kText},
+          [](EvaluationContext& context, std::string_view channel, std::string_view payload) {
+            return context.session->AddNotification(channel, payload);
+          })
+      .MarkVolatile()
+      .AcceptNulls();
+  registry.AddSetReturning("pg_listening_channels", {}, kText, CreateChannelRows).MarkStable();
+  registry
+      .Add<kText>("current_query", {},
+                  [](EvaluationContext& context) { return context.session->GetClientQuery(); })
+      .MarkVolatile();
+  registry
+      .Add<kName>(
+          "pg_client_encoding", {},
+          [](EvaluationContext& context) { return context.session->GetSetting("client_encoding"); })
+      .MarkStable();
+  registry.Add<kName>("getdatabaseencoding", {}, [] { return std::string_view("UTF8"); })
+      .MarkStable();
+  registry.Add<kTimestampTz>("pg_postmaster_start_time", {}, [] { return kProcessStartTimestamp; })
+      .MarkStable();
+}
+
 }  // namespace
 
 void RegisterSessionFunctions(FunctionRegistry& registry) {
+  RegisterConnectionFunctions(registry);
   RegisterSequenceFunctions(registry);
   RegisterSettingFunctions(registry);
   RegisterIdentityFunctions(registry);

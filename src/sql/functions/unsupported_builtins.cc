@@ -169,9 +169,9 @@ constexpr std::string_view kTimeAndNetworkNameParts[] = {"time", "net", "cidr"};
 // Of functions that have other, supported overloads: "name/argument count" or "name:argument type".
 constexpr std::string_view kUnsupportedOverloads =
 
-    " <>:xid =:xid age:xid array_agg:array array_position/3 bpchar/3 btrim:bytea"
-    " generate_subscripts/3 has_schema_privilege:oid has_sequence_privilege:oid"
-    " has_table_privilege:oid interval/2 isfinite:interval json_extract_path:array"
+    " <>:xid =:xid age:xid array_agg:array  bpchar/3 btrim:bytea"
+    "  has_schema_privilege:oid has_sequence_privilege:oid"
+    " has_table_privilege:oid interval/2 bit/2 json_extract_path:array"
     " json_extract_path_text:array jsonb_extract_path:array jsonb_extract_path_text:array length/2"
     " like_escape:bytea ltrim:bytea make_timestamptz/7 numeric/2 regexp_replace/4 regexp_replace/5 "
     "regexp_replace/6"
@@ -181,6 +181,9 @@ constexpr std::string_view kUnsupportedOverloads =
 
 bool IsUnsupportedBuiltin(std::string_view name, std::span<const TypeId> argument_types) {
   const auto has_unsupported_type = [&](TypeId type) {
+    if (IsBitType(type) &&
+        (name.find("bit") != std::string_view::npos || name == "position" || name == "overlay"))
+      return true;
     if ((type == TypeId::kTime || IsNetworkType(type)) &&
         std::ranges::any_of(kTimeAndNetworkNameParts, [&](std::string_view part) {
           return name.find(part) != std::string_view::npos;

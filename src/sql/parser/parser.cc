@@ -27,10 +27,38 @@ constexpr size_t kUnchargedSizeBytes = 64 << 10;
 // The memory that a token takes while its statement is compiled.
 constexpr size_t kTokenSizeBytes = 300;
 
+// The library's one-token lookahead after these keywords does not skip comments, so it rejects
+// NOT /* comment */ IN. Returns `text` with spaces for such comments.
+std::string BlankLookaheadComments(std::string text) {
+  constexpr PgQuery__Token kLookaheadTokens[] = {PG_QUERY__TOKEN__NOT,    PG_QUERY__TOKEN__NULLS_P,
+                                                 PG_QUERY__TOKEN__WITH,   PG_QUERY__TOKEN__UESCAPE,
+                                                 PG_QUERY__TOKEN__UIDENT, PG_QUERY__TOKEN__USCONST};
+  const PgQueryScanResult result = pg_query_scan(text.c_str());
+  const absl::Cleanup free_result = [&] { pg_query_free_scan_result(result); };
+  if (result.error != nullptr) return text;
+  Arena arena;
+  ProtobufCAllocator allocator = MakeArenaAllocator(arena);
+  const PgQuery__ScanResult* scan = pg_query__scan_result__unpack(
+      &allocator, result.pbuf.len, reinterpret_cast<const uint8_t*>(result.pbuf.data));
+  if (scan == nullptr) return text;
+  for (bool follows_keyword = false;
+       const PgQuery__ScanToken* token : std::span(scan->tokens, scan->n_tokens)) {
+    if (token->token != PG_QUERY__TOKEN__C_COMMENT &&
+        token->token != PG_QUERY__TOKEN__SQL_COMMENT) {
+      follows_keyword = std::ranges::count(kLookaheadTokens, token->token) > 0;
+    } else if (follows_keyword) {
+      std::fill(text.begin() + token->start, text.begin() + token->end, ' ');
+    }
+  }
+  return text;
+}
+
 Result<PgQuery__ParseResult*> RunParser(const std::string& text, Arena& arena) {
   const PgQueryProtobufParseResult result = pg_query_parse_protobuf(text.c_str());
   const absl::Cleanup free_result = [&] { pg_query_free_protobuf_parse_result(result); };
   if (result.error != nullptr) {
+    if (const std::string blanked = BlankLookaheadComments(text); blanked != text)
+      return RunParser(blanked, arena);
     Status error(StatusCode::kSyntaxError, result.error->message);
     error.GetMutableFields().position = result.error->cursorpos;
     return error;

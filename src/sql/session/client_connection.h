@@ -38,6 +38,8 @@ class ClientConnection {
   // Sends the buffered messages if that needs no wait, or if the buffer is large.
   virtual Status FlushNotices() = 0;
   virtual void SendParameterStatus(std::string_view name, std::string_view value) = 0;
+  virtual void SendNotification(int32_t process_id, std::string_view channel,
+                                std::string_view payload) = 0;
 
   // Each Begin method starts a message and returns the output buffer. The caller appends the whole
   // message body, without suspending, and calls FinishMessage, which sets the length and, if the
@@ -46,11 +48,10 @@ class ClientConnection {
   virtual std::string& BeginCopyData() = 0;
   virtual Status FinishMessage() = 0;
 
-  // The COPY format is always textual.
-  virtual void SendCopyOutResponse(int column_count) = 0;
+  virtual void SendCopyOutResponse(int column_count, bool is_binary) = 0;
   virtual void SendCopyDone() = 0;
   // Sends CopyInResponse and flushes.
-  virtual Status BeginCopyIn(int column_count) = 0;
+  virtual Status BeginCopyIn(int column_count, bool is_binary) = 0;
   // Returns the next non-empty CopyData body, valid until the next call, or an empty view after
   // CopyDone. CopyFail is kQueryCanceled. If the session stops reading after an error, the
   // connection discards the remaining COPY messages.

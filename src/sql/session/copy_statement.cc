@@ -5,9 +5,11 @@
 
 #include <algorithm>
 
+#include "sql/copy/binary_copy_reader.h"
 #include "sql/copy/copy_options.h"
 #include "sql/executor/table_operations.h"
 #include "sql/session/prepared_statement.h"
+#include "sql/session/wire_row.h"
 #include "sql/system/name_resolver.h"
 #include "sql/system/object_names.h"
 #include "sql/types/errors.h"
@@ -179,6 +181,38 @@ class RowImporter {
   std::vector<Value> values_;
 };
 
+Result<uint64_t> ImportBinaryRows(SessionContext& context, const CopyTarget& target,
+                                  BulkInserter& inserter) {
+  std::vector<Value> values(target.column_indexes.size());
+  BinaryCopyReader reader(values.size(), [&] { return context.GetConnection().ReadCopyData(); });
+  Arena arena;
+  EvaluationContext evaluation = context.GetEvaluationContext();
+  evaluation.arena = &arena;
+  const auto import_row = [&]() -> Result<bool> {
+    ASSIGN_OR_RETURN(const bool has_row, reader.ReadRow());
+    if (!has_row) return false;
+    RETURN_IF_ERROR(context.GetStatement().CheckInterrupts());
+    arena.Reset();
+    for (size_t i = 0; i < values.size(); ++i) {
+      const CopyField& field = reader.GetFields()[i];
+      const Type& type = target.table->columns[target.column_indexes[i]].type;
+      values[i] = Value();
+      if (!field.is_null) RETURN_IF_ERROR(ParseBinary(evaluation, type, field.text, values[i]));
+    }
+    RETURN_IF_ERROR(inserter.InsertRow(values));
+    return true;
+  };
+  for (uint64_t line_number = 1;; ++line_number) {
+    const Result<bool> has_row = import_row();
+    if (has_row.IsOk() && *has_row) continue;
+    if (has_row.IsOk()) return inserter.GetRowCount();
+    Status error = has_row.GetStatus();
+    error.GetMutableFields().context =
+        fmt::format("COPY {}, line {}", target.table->name, line_number);
+    return error;
+  }
+}
+
 // FREEZE has PostgreSQL's preconditions and no effect, because no row needs a VACUUM.
 Status CheckCanFreeze(SessionContext& context, const Table& table) {
   if (table.IsPartitioned()) return MakeUnsupportedError("COPY FREEZE on a partitioned table");
@@ -197,7 +231,9 @@ Result<uint64_t> CopyFromClient(SessionContext& context, ActiveStatement& copy,
   for (;;) {
     const Catalog& catalog = context.GetCatalog();
     ASSIGN_OR_RETURN(const CopyTarget target, ResolveTarget(catalog, statement));
-    ASSIGN_OR_RETURN(const CopyOptions options, ParseCopyOptions(statement, target.column_names));
+    ASSIGN_OR_RETURN(const CopyOptions options,
+                     ParseCopyOptions(statement, target.column_names,
+                                      context.GetSettings().Get()->client_encoding));
     RETURN_IF_ERROR(CheckTablePrivileges(context, {{{target.table, kPrivilegeInsert}}}));
     ASSIGN_OR_RETURN(const auto inserter,
                      BulkInserter::Create(catalog, *target.table, target.column_indexes,
@@ -205,10 +241,13 @@ Result<uint64_t> CopyFromClient(SessionContext& context, ActiveStatement& copy,
     ASSIGN_OR_RETURN(const bool is_current, LockTables(context, catalog, inserter->GetTables()));
     if (!is_current) continue;
     copy.SetUsedTables(inserter->GetTables());
-    RETURN_IF_ERROR(context.GetConnection().BeginCopyIn(target.column_indexes.size()));
+    RETURN_IF_ERROR(context.GetConnection().BeginCopyIn(target.column_indexes.size(),
+                                                        options.format.is_binary));
     if (options.has_freeze) RETURN_IF_ERROR(CheckCanFreeze(context, *target.table));
     ASSIGN_OR_RETURN(const uint64_t row_count,
-                     RowImporter(context, target, options, *inserter).ImportRows());
+                     options.format.is_binary
+                         ? ImportBinaryRows(context, target, *inserter)
+                         : RowImporter(context, target, options, *inserter).ImportRows());
     RETURN_IF_ERROR(inserter->Finish());
     return row_count;
   }
@@ -229,9 +268,25 @@ Result<ParsedStatementPointer> MakeSourceQuery(const Catalog& catalog,
                   FormatQualifiedName(catalog, target.table->schema_id, target.table->name)));
 }
 
+Status SendCopyBytes(ClientConnection& connection, std::string_view bytes) {
+  connection.BeginCopyData().append(bytes);
+  return connection.FinishMessage();
+}
+
+// Drivers expect the header in the message of the first row or of the trailer, as its `prefix`.
+Status SendBinaryCopyRow(SessionContext& context, std::string_view prefix,
+                         std::span<const ResultColumn> columns, std::span<const Value> row) {
+  std::string& output = context.GetConnection().BeginCopyData().append(prefix);
+  LargeValueCharge charge;
+  RETURN_IF_ERROR(AppendWireRow(
+      context.GetEvaluationContext(), columns, row, [](size_t) { return true; }, charge, output));
+  return context.GetConnection().FinishMessage();
+}
+
 Status SendCopyRow(SessionContext& context, const CopyOptions& options, std::span<const Value> row,
                    bool is_header, std::string& text_buffer) {
   std::string& output = context.GetConnection().BeginCopyData();
+  const size_t offset = output.size();
   LargeValueCharge charge;  // Lasts until the client has read the row.
   for (size_t i = 0; i < row.size(); ++i) {
     if (i > 0) output.push_back(options.format.delimiter);
@@ -247,6 +302,8 @@ Status SendCopyRow(SessionContext& context, const CopyOptions& options, std::spa
                     output);
   }
   output.push_back('\n');
+  if (options.format.encoding != nullptr)
+    RETURN_IF_ERROR(EncodeTextSuffix(*options.format.encoding, output, offset));
   return context.GetConnection().FinishMessage();
 }
 
@@ -268,9 +325,12 @@ Result<uint64_t> CopyToClient(SessionContext& context, ActiveStatement& copy,
     header.push_back(Value::MakeText(column.name));
   }
   ASSIGN_OR_RETURN(const CopyOptions options,
-                   ParseCopyOptions(*parsed.GetNode().copy_stmt, column_names));
+                   ParseCopyOptions(*parsed.GetNode().copy_stmt, column_names,
+                                    context.GetSettings().Get()->client_encoding));
 
-  context.GetConnection().SendCopyOutResponse(column_names.size());
+  const bool is_binary = options.format.is_binary;
+  context.GetConnection().SendCopyOutResponse(column_names.size(), is_binary);
+  std::string binary_prefix(kBinaryCopyHeader);
   std::string text_buffer;
   if (options.header != CopyHeader::kAbsent) {
     RETURN_IF_ERROR(SendCopyRow(context, options, header, /*is_header=*/true, text_buffer));
@@ -281,8 +341,14 @@ Result<uint64_t> CopyToClient(SessionContext& context, ActiveStatement& copy,
   for (;; ++row_count) {
     ASSIGN_OR_RETURN(const bool has_row, copy.FetchRow());
     if (!has_row) break;
-    RETURN_IF_ERROR(SendCopyRow(context, options, copy.GetRow(), /*is_header=*/false, text_buffer));
+    RETURN_IF_ERROR(
+        is_binary ? SendBinaryCopyRow(context, std::exchange(binary_prefix, {}),
+                                      plan.result_columns, copy.GetRow())
+                  : SendCopyRow(context, options, copy.GetRow(), /*is_header=*/false, text_buffer));
   }
+  if (is_binary)
+    RETURN_IF_ERROR(
+        SendCopyBytes(context.GetConnection(), binary_prefix.append(kBinaryCopyTrailer)));
   context.GetConnection().SendCopyDone();
   return row_count;
 }

@@ -39,7 +39,9 @@ struct SessionOptions {
   std::string client_address;
   // Makes the caller close the connection with kAdminShutdown, for pg_terminate_backend. Runs on
   // any thread while the session exists, and must not block. Can be empty.
-  std::function<void()> terminate;
+  std::function<void(std::string message)> terminate;
+  // Makes the caller call Session::SendNotifications soon, under the same conditions.
+  std::function<void()> wake;
 };
 
 // The SQL state that the sessions of one node share: catalog and plan caches, sequence ranges and

@@ -9,6 +9,7 @@
 #include "sql/catalog/catalog_cache.h"
 #include "sql/catalog/sequence_allocator.h"
 #include "sql/session/database.h"
+#include "sql/session/notification_hub.h"
 #include "sql/session/settings.h"
 #include "sql/session/statement_statistics.h"
 #include "transaction/transaction_manager.h"
@@ -30,6 +31,8 @@ struct NodeState {
   std::atomic<ConnectionId> next_connection_id = 1;
   CatalogCache catalog_cache;
   SequenceAllocator sequence_allocator{next_connection_id};
+
+  NotificationHub notification_hub{transaction_manager.GetWorkMemoryBudget().GetLimitBytes() / 2};
 
   std::mutex sessions_mutex;
   absl::btree_map<int32_t, SessionContext*> sessions;  // By process id.

@@ -37,8 +37,11 @@ class ProtocolSession final : public Session {
         simple_query_runner_(*context_, runner_) {}
 
   Status ExecuteSimpleQuery(std::string_view text) override {
-    return HandleMessage([&] {
+    return HandleMessage([&]() -> Status {
       runner_.RemoveStatement("");
+      std::string decoded_text;
+      RETURN_IF_ERROR(DecodeClientText(text, decoded_text));
+      context_->SetSimpleQueryText(text);
       return simple_query_runner_.Run(text);
     });
   }
@@ -56,6 +59,8 @@ class ProtocolSession final : public Session {
         if (!type) return MakeUnsupportedError(fmt::format("the parameter type with OID {}", oid));
         types.push_back(*type);
       }
+      std::string decoded_text;
+      RETURN_IF_ERROR(DecodeClientText(text, decoded_text));
       ASSIGN_OR_RETURN(auto parsed, ParseStatement(text, {types.data(), types.size()}));
       if (parsed) {
         RETURN_IF_ERROR(runner_.CheckStatementIsAllowed(parsed.get()));
@@ -115,6 +120,7 @@ class ProtocolSession final : public Session {
     is_in_command_cycle_ = false;
     CompleteCommand();
     context_->ReportIdle();
+    context_->GetBlock().SendReceivedNotifications();
     runner_.UnloadLargeStatements();
     const BlockState state = context_->GetBlock().GetState();
     if (state == BlockState::kIdle) GetMemoryAccount().Reset();
@@ -131,6 +137,14 @@ class ProtocolSession final : public Session {
     context_->EndReplicationWait();
     return status;
   }
+  void SendNotifications() override {
+    if (!is_in_command_cycle_) context_->GetBlock().SendReceivedNotifications();
+  }
+
+  const CharacterEncoding* GetClientEncoding() const override {
+    return context_->GetEvaluationContext().client_encoding;
+  }
+
   bool HoldsContendedLock() const override {
     return context_->GetTransactionConnection().HoldsContendedLock();
   }
@@ -187,6 +201,15 @@ class ProtocolSession final : public Session {
   void CompleteCommand() {
     context_->StopTimeoutOutsideStatement();
     context_->GetBlock().ClearSuspendedWrites();
+  }
+
+  // Unless the client uses UTF-8, makes `text` a view of its conversion in `buffer`.
+  Status DecodeClientText(std::string_view& text, std::string& buffer) const {
+    if (GetClientEncoding() == nullptr) [[likely]]
+      return MakeOkStatus();
+    ASSIGN_OR_RETURN(buffer, DecodeText(*GetClientEncoding(), text));
+    text = buffer;
+    return MakeOkStatus();
   }
 
   MemoryAccount& GetMemoryAccount() {
@@ -257,14 +280,16 @@ class ProtocolSession final : public Session {
     EvaluationContext evaluation = context_->GetEvaluationContext();
     evaluation.arena = &portal.arena;
     portal.parameters.resize(types.size());
+    std::string decoded_text;
     const std::span<const int16_t> formats = request.parameter_formats;
     for (size_t i = 0; i < types.size(); ++i) {
       if (!request.parameter_values[i]) continue;
-      const std::string_view bytes = *request.parameter_values[i];
+      std::string_view bytes = *request.parameter_values[i];
       Value value;
       if (!formats.empty() && formats[formats.size() == 1 ? 0 : i] != 0) {
         RETURN_IF_ERROR(ParseBinary(evaluation, types[i], bytes, value));
       } else {
+        RETURN_IF_ERROR(DecodeClientText(bytes, decoded_text));
         RETURN_IF_ERROR(ValidateUtf8(bytes));
         RETURN_IF_ERROR(ParseText(evaluation, types[i], bytes, value));
       }

@@ -9,6 +9,7 @@
 
 #include "base/clock.h"
 #include "base/status.h"
+#include "sql/types/character_encoding.h"
 
 namespace tallydb::sql {
 
@@ -57,6 +58,11 @@ class Session {
 
   // Call before every ReadyForQuery, the first included. Sends the parameters that changed.
   virtual TransactionStatus FinishCommandCycle() = 0;
+
+  // Buffers the notifications that have arrived, unless a command cycle or transaction is open.
+  virtual void SendNotifications() {}
+  // The session converts statements, parameters and rows; the caller converts the other messages.
+  virtual const CharacterEncoding* GetClientEncoding() const { return nullptr; }
 
   // Commits return when they are sequenced, and statements can read sequenced rows, so buffered
   // replies can describe state that is not durable yet. Call this before every socket write; it

@@ -39,6 +39,7 @@ SessionContext::SessionContext(NodeState& node, ClientConnection& connection,
       database_name_(std::move(database_name)),
       client_address_(options.client_address),
       terminate_(options.terminate),
+      wake_(options.wake),
       transactions_(node.transaction_manager, process_id_),
       catalog_(node.catalog_cache, transactions_,
                [this] {
@@ -65,6 +66,7 @@ SessionContext::~SessionContext() {
 }
 
 void SessionContext::BeginMessage() {
+  simple_query_text_ = {};
   evaluation_.statement_timestamp = ConvertToTimestamp(GetSystemWallTime());
   if (block_.GetState() == BlockState::kIdle) {
     evaluation_.transaction_timestamp = evaluation_.statement_timestamp;
@@ -90,6 +92,8 @@ void SessionContext::StartTimeout() {
 void SessionContext::ApplyChangedSettings() {
   const SettingValues& settings = *settings_.Get();
   evaluation_.time_zone = settings.time_zone;
+  evaluation_.styles = settings.styles;
+  evaluation_.client_encoding = settings.client_encoding;
   evaluation_.extra_float_digits = settings.extra_float_digits;
   for (ActiveStatement* statement = current_statement_; statement != nullptr;
        statement = statement->GetOuterStatement()) {

@@ -71,6 +71,8 @@ class SessionContext final : public SessionServices, private SystemState {
   void StopTimeoutOutsideStatement() {
     if (!HasCurrentStatement()) deadline_ = kNoDeadline;
   }
+  // `text` must stay valid until the end of the current message.
+  void SetSimpleQueryText(std::string_view text) { simple_query_text_ = text; }
   StatementOptions MakeStatementOptions() const {
     return {.lock_timeout = settings_.Get()->lock_timeout, .deadline = deadline_};
   }
@@ -95,6 +97,12 @@ class SessionContext final : public SessionServices, private SystemState {
   }
   // Thread-safe.
   void Cancel();
+  void WakeConnection() const {
+    if (wake_) wake_();
+  }
+  void TerminateConnection(std::string message) const {
+    if (terminate_) terminate_(std::move(message));
+  }
 
   const Catalog& GetCatalog() override { return *catalog_.Get(); }
   SystemState& GetSystemState() override { return *this; }
@@ -106,6 +114,11 @@ class SessionContext final : public SessionServices, private SystemState {
   std::string_view GetSessionUserName() override { return user_name_; }
   std::string_view GetDatabaseName() override { return database_name_; }
   int32_t GetProcessId() override { return process_id_; }
+  std::string GetClientQuery() override {
+    return simple_query_text_.empty() && activity_.statement
+               ? activity_.statement->GetTree()->GetText()
+               : std::string(simple_query_text_);
+  }
   Result<std::string> GetSetting(std::string_view name) override;
   Status SetSetting(std::string_view name, std::optional<std::string_view> value,
                     bool is_local) override;
@@ -124,6 +137,13 @@ class SessionContext final : public SessionServices, private SystemState {
   }
   Status CheckInterrupts() override { return GetStatement().CheckInterrupts(); }
   Result<bool> SignalConnection(int32_t process_id, bool should_terminate) override;
+  Status AddNotification(std::string_view channel, std::string_view payload) override {
+    return block_.GetNotifications().AddNotification(channel, payload);
+  }
+  std::vector<std::string> ListChannels() override {
+    const auto& channels = block_.GetNotifications().GetChannels();
+    return {channels.begin(), channels.end()};
+  }
   bool IsInRecovery() override;
   Result<std::optional<uint64_t>> GetTransactionId(bool should_assign) override;
   Result<std::optional<std::string_view>> GetTransactionStatus(uint64_t transaction_id) override;
@@ -187,7 +207,8 @@ class SessionContext final : public SessionServices, private SystemState {
   const std::string user_name_;
   const std::string database_name_;
   const std::string client_address_;
-  const std::function<void()> terminate_;
+  const std::function<void(std::string)> terminate_;
+  const std::function<void()> wake_;
   const WallTime connect_time_ = GetSystemWallTime();
 
   TransactionConnection transactions_;
@@ -195,6 +216,7 @@ class SessionContext final : public SessionServices, private SystemState {
   ActiveStatement* current_statement_ = nullptr;
   std::vector<ActiveStatement*> open_statements_;  // Between their Begin and End.
   MonotonicTime deadline_ = kNoDeadline;
+  std::string_view simple_query_text_;
   RoutineHost* routine_host_ = nullptr;
   const StatementRunner* statement_runner_ = nullptr;
   std::optional<ObjectId> altered_table_id_;

@@ -147,7 +147,7 @@ Result<bool> SessionContext::SignalConnection(int32_t process_id, bool should_te
   }
   target.transactions_.Interrupt(
       {StatusCode::kAdminShutdown, "terminating connection due to administrator command"});
-  if (target.terminate_) target.terminate_();
+  target.TerminateConnection("terminating connection due to administrator command");
   return true;
 }
 

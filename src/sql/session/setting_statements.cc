@@ -4,6 +4,7 @@
 
 #include "sql/parser/option_list.h"
 #include "sql/system/name_resolver.h"
+#include "sql/types/interval.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {
@@ -28,6 +29,29 @@ Result<std::vector<const Table*>> ResolveConstraintTables(const Catalog& catalog
   return MakeError(StatusCode::kUndefinedObject, "constraint \"{}\" does not exist", name.name);
 }
 
+// Returns the name of the zone of SET TIME ZONE INTERVAL.
+Result<std::string> FormatIntervalZone(const PgQuery__TypeCast& cast) {
+  ASSIGN_OR_RETURN(const std::string text, GetConstantText(*cast.arg));
+  // As in PostgreSQL, fields such as HOUR TO MINUTE give the unit of a bare number and truncate.
+  std::vector<int32_t> modifiers;
+  for (const ParseNode* modifier : PARSE_LIST(*cast.type_name, typmods))
+    modifiers.push_back(modifier->a_const->ival->ival);
+  ASSIGN_OR_RETURN(const Type type, ResolveTypeName("interval", modifiers));
+  ASSIGN_OR_RETURN(Interval offset, ParseInterval(text, type.modifier));
+  if (type.modifier != kNoTypeModifier) {
+    ASSIGN_OR_RETURN(offset, ApplyIntervalModifier(offset, type.modifier));
+  }
+  if (offset.months != 0 || offset.days != 0)
+    return MakeError(StatusCode::kInvalidParameterValue,
+                     "time zone interval \"{}\" must not have months or days", text);
+  const int64_t seconds = std::abs(offset.microseconds / kMicrosecondsPerSecond);
+  std::string clock =
+      fmt::format("{:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60);
+  while (clock.ends_with(":00")) clock.resize(clock.size() - 3);
+  return offset.microseconds < 0 ? fmt::format("<-{0}>+{0}", clock)
+                                 : fmt::format("<+{0}>-{0}", clock);
+}
+
 void WarnAboutSetOutsideBlock(SessionContext& context, std::string_view form) {
   context.SendNotice(NoticeSeverity::kWarning,
                      MakeError(StatusCode::kNoActiveSqlTransaction,
@@ -43,6 +67,8 @@ Result<std::string> FormatSetValue(const PgQuery__VariableSetStmt& statement) {
   }
   std::vector<std::string> items;
   for (const ParseNode* argument : PARSE_LIST(statement, args)) {
+    if (argument->node_case == PG_QUERY__NODE__NODE_TYPE_CAST)
+      return FormatIntervalZone(*argument->type_cast);
     ASSIGN_OR_RETURN(const std::string item, GetConstantText(*argument));
     items.push_back(name == "search_path" ? QuoteIdentifier(item) : item);
   }

@@ -12,6 +12,7 @@
 
 #include "sql/catalog/search_path.h"
 #include "sql/session/postgresql_settings.h"
+#include "sql/types/character_encoding.h"
 #include "sql/types/strings.h"
 #include "sql/types/text_format.h"
 #include "sql/types/time_zone.h"
@@ -168,14 +169,40 @@ Status ApplyMessageLevel(SettingAssignment& assignment) {
 }
 
 Status ApplyClientEncoding(SettingAssignment& assignment) {
-  // Clients also write 'utf-8', with the quotes. SQL_ASCII means no conversion.
-  std::string name = ConvertToLowercase(assignment.text);
-  std::erase_if(name, [](char character) { return !absl::ascii_isalnum(character); });
-  if (name != "utf8" && name != "unicode" && name != "sqlascii") {
-    return RequireValue(assignment, "UTF8", {});
-  }
-  assignment.text = name == "sqlascii" ? "SQL_ASCII" : "UTF8";
+  ASSIGN_OR_RETURN(const CharacterEncoding* encoding, ResolveEncoding(assignment.text));
+  assignment.values.client_encoding = encoding;
+  const bool is_unconverted = absl::StrContains(ConvertToLowercase(assignment.text), "ascii");
+  assignment.text = encoding != nullptr ? encoding->name : is_unconverted ? "SQL_ASCII" : "UTF8";
   return MakeOkStatus();
+}
+
+Status ApplyDateStyle(SettingAssignment& assignment) {
+  const std::string text = ConvertToLowercase(assignment.text);
+  const bool has_day_first = RE2::PartialMatch(text, R"(\b(dmy|euro))");
+  const bool has_month_first = RE2::PartialMatch(text, R"(\b(mdy|us|noneuro))");
+  if (has_day_first && has_month_first)
+    return MakeInvalidValueError(assignment.name, assignment.text);
+  RETURN_IF_ERROR(
+      RequireValue(assignment, "ISO, MDY",
+                   {"iso", "mdy", "us", "noneuro", "noneuropean", "dmy", "euro", "european"}));
+  bool& is_day_before_month = assignment.values.styles.is_day_before_month;
+  if (has_day_first || has_month_first) is_day_before_month = has_day_first;
+  if (is_day_before_month) assignment.text = "ISO, DMY";
+  return MakeOkStatus();
+}
+
+Status ApplyIntervalStyle(SettingAssignment& assignment) {
+  const bool is_iso_8601 = ConvertToLowercase(assignment.text) == "iso_8601";
+  assignment.values.styles.has_iso_8601_intervals = is_iso_8601;
+  const std::string_view name = is_iso_8601 ? "iso_8601" : "postgres";
+  return RequireValue(assignment, name, {name});
+}
+
+// For a setting that TallyDB implements only at its default value.
+Status RequireDefaultValue(SettingAssignment& assignment) {
+  const std::string default_text = *SettingValues().Get(assignment.name);
+  if (default_text == "on" || default_text == "off") RETURN_IF_ERROR(ApplyBoolean(assignment));
+  return RequireValue(assignment, default_text, {ConvertToLowercase(default_text)});
 }
 
 Status ApplySearchPath(SettingAssignment& assignment) {
@@ -192,60 +219,58 @@ constexpr bool kReported = true;
 
 const SettingDefinition kDefinitions[] = {
     {"application_name", "", AcceptAnyValue, kReported},
-    {"bytea_output", "hex",
-     [](SettingAssignment& set) { return RequireValue(set, "hex", {"hex"}); }},
+    {"array_nulls", "on", RequireDefaultValue},
+    {"autovacuum", "off"},
+    {"autovacuum_naptime", "1min"},
+    {"backslash_quote", "safe_encoding", RequireDefaultValue},
+    {"block_size", "8192"},
+    {"bytea_output", "hex", RequireDefaultValue},
     {"client_encoding", "UTF8", ApplyClientEncoding, kReported},
     {"client_min_messages", "notice", ApplyMessageLevel},
-    {"DateStyle", "ISO, MDY",
-     [](SettingAssignment& set) {
-       return RequireValue(set, "ISO, MDY", {"iso", "mdy", "us"});
-     },
-     kReported},
+    {"DateStyle", "ISO, MDY", ApplyDateStyle, kReported},
     {"default_transaction_isolation", "read committed", ApplyDefaultIsolation},
     {"default_transaction_read_only", "off", ApplyDefaultReadOnly, kReported},
+    {"default_with_oids", "off", RequireDefaultValue},
     {"extra_float_digits", "1", ApplyExtraFloatDigits},
     {"idle_in_transaction_session_timeout", "0",
      ApplyTimeout<&SettingValues::idle_in_transaction_timeout>},
     {"idle_session_timeout", "0", ApplyTimeout<&SettingValues::idle_session_timeout>},
     {"integer_datetimes", "on", nullptr, kReported},
-    {"IntervalStyle", "postgres",
-     [](SettingAssignment& set) { return RequireValue(set, "postgres", {"postgres"}); }, kReported},
+    {"IntervalStyle", "postgres", ApplyIntervalStyle, kReported},
     {"lc_collate", "C"},
     {"lc_ctype", "C.UTF-8"},
+    {"lc_messages", "C", RequireDefaultValue},
+    {"lc_monetary", "C", RequireDefaultValue},
+    {"lc_numeric", "C", RequireDefaultValue},
+    {"lc_time", "C", RequireDefaultValue},
     {"lock_timeout", "30s", ApplyTimeout<&SettingValues::lock_timeout>},
     {"log_min_duration_statement", "-1", ApplyLoggedDuration},
     {"max_identifier_length", "63"},
     {"max_index_keys", "32"},
-    {"password_encryption", "scram-sha-256",
-     [](SettingAssignment& set) { return RequireValue(set, "scram-sha-256", {"scram-sha-256"}); }},
+    {"password_encryption", "scram-sha-256", RequireDefaultValue},
     {"plpgsql.check_asserts", "on", ApplyBoolean},
-    {"plpgsql.extra_errors", "none",
-     [](SettingAssignment& set) { return RequireValue(set, "none", {"none"}); }},
-    {"plpgsql.extra_warnings", "none",
-     [](SettingAssignment& set) { return RequireValue(set, "none", {"none"}); }},
+    {"plpgsql.extra_errors", "none", RequireDefaultValue},
+    {"plpgsql.extra_warnings", "none", RequireDefaultValue},
     {"plpgsql.print_strict_params", "off", ApplyBoolean},
-    {"plpgsql.variable_conflict", "error",
-     [](SettingAssignment& set) { return RequireValue(set, "error", {"error"}); }},
+    {"plpgsql.variable_conflict", "error", RequireDefaultValue},
+    {"quote_all_identifiers", "off", RequireDefaultValue},
     {"search_path", "\"$user\", public", ApplySearchPath},
     {"server_encoding", "UTF8", nullptr, kReported},
     {"server_version", "15.1 (TallyDB " TALLYDB_VERSION ")", nullptr, kReported},
     {"server_version_num", "150001"},
-    {"standard_conforming_strings", "on",
-     [](SettingAssignment& set) {
-       return RequireValue(set, "on", {"on", "true"});
-     },
-     kReported},
+    {"session_replication_role", "origin", RequireDefaultValue},
+    {"standard_conforming_strings", "on", RequireDefaultValue, kReported},
     {"statement_timeout", "0", ApplyTimeout<&SettingValues::statement_timeout>},
     {"TimeZone", "UTC", ApplyTimeZone, kReported},
-    {"transaction_timeout", "0",
-     [](SettingAssignment& set) { return RequireValue(set, "0", {"0"}); }},
+    {"transaction_timeout", "0", RequireDefaultValue},
+    {"transform_null_equals", "off", RequireDefaultValue},
     // Drivers and pg_dump scripts set these. They have no effect; docs/sql-sessions.md says why.
     {"check_function_bodies", "on", ApplyBoolean},
     {"cpu_tuple_cost", "0.01", AcceptAnyValue},
     {"cursor_tuple_fraction", "0.1", AcceptAnyValue},
     {"deadlock_timeout", "1s", AcceptAnyValue},
-    {"default_table_access_method", "heap",
-     [](SettingAssignment& set) { return RequireValue(set, "heap", {"heap"}); }},
+    {"default_statistics_target", "100", AcceptAnyValue},
+    {"default_table_access_method", "heap", RequireDefaultValue},
     {"default_tablespace", "",
      [](SettingAssignment& set) {
        return RequireValue(set, "", {"", "pg_default"});
@@ -265,6 +290,7 @@ const SettingDefinition kDefinitions[] = {
     {"escape_string_warning", "on", ApplyBoolean},
     {"jit", "off", ApplyBoolean},
     {"maintenance_work_mem", "64MB", AcceptAnyValue},
+    {"max_parallel_maintenance_workers", "0", AcceptAnyValue},
     {"max_parallel_workers_per_gather", "0", AcceptAnyValue},
     {"plan_cache_mode", "auto", AcceptAnyValue},
     {"random_page_cost", "4", AcceptAnyValue},
@@ -272,6 +298,7 @@ const SettingDefinition kDefinitions[] = {
     {"row_security", "on", ApplyBoolean},
     {"seq_page_cost", "1", AcceptAnyValue},
     {"synchronous_commit", "on", AcceptAnyValue},
+    {"temp_buffers", "8MB", AcceptAnyValue},
     {"transaction_deferrable", "off", ApplyBoolean},
     {"work_mem", "4MB", AcceptAnyValue},
     {"xmloption", "content", AcceptAnyValue},

@@ -13,6 +13,7 @@
 
 #include "base/clock.h"
 #include "base/status.h"
+#include "sql/types/evaluation_context.h"
 #include "sql/types/session_services.h"
 #include "transaction/types.h"
 
@@ -29,6 +30,8 @@ struct SettingValues {
   bool is_read_only_by_default = false;
   NoticeSeverity minimum_notice_severity = NoticeSeverity::kNotice;
   int extra_float_digits = 1;
+  TextStyles styles;
+  const CharacterEncoding* client_encoding = nullptr;
   absl::TimeZone time_zone;
   std::string search_path;
 

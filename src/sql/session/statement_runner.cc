@@ -4,6 +4,7 @@
 
 #include "sql/session/setting_statements.h"
 #include "sql/session/transaction_statements.h"
+#include "sql/session/wire_row.h"
 #include "sql/types/binary_format.h"
 #include "sql/types/errors.h"
 #include "sql/types/text_format.h"
@@ -181,22 +182,10 @@ Result<uint64_t> StatementRunner::SendRows(Portal& portal, uint64_t maximum_row_
 Status StatementRunner::SendRow(const Portal& portal, const ColumnList& columns,
                                 std::span<const Value> row) {
   ClientConnection& connection = context_.GetConnection();
-  std::string& output = connection.BeginDataRow();
-  AppendBigEndian(output, static_cast<int16_t>(row.size()));
-  LargeValueCharge charge;  // Lasts until the client has read the row.
-  for (size_t i = 0; i < row.size(); ++i) {
-    AppendBigEndian(output, int32_t{-1});
-    if (row[i].IsNull()) continue;
-    const size_t offset = output.size();
-    RETURN_IF_ERROR(ChargeRowValue(offset, row[i], charge));
-    if (portal.IsBinaryColumn(i)) {
-      AppendBinary(columns[i].type, row[i], output);
-    } else {
-      RETURN_IF_ERROR(CheckTextSize(row[i]));
-      AppendText(context_.GetEvaluationContext(), row[i], output);
-    }
-    StoreBigEndian(&output[offset - sizeof(int32_t)], static_cast<int32_t>(output.size() - offset));
-  }
+  LargeValueCharge charge;
+  const auto is_binary = [&](size_t index) { return portal.IsBinaryColumn(index); };
+  RETURN_IF_ERROR(AppendWireRow(context_.GetEvaluationContext(), columns, row, is_binary, charge,
+                                connection.BeginDataRow()));
   return connection.FinishMessage();
 }
 

@@ -61,7 +61,11 @@ Status TransactionBlock::Begin() {
 
 Status TransactionBlock::Commit() {
   Status status = FinishWrites();
-  if (status.IsOk()) status = transactions_.Commit(context_.MakeStatementOptions());
+  if (status.IsOk()) {
+    status = notifications_ && notifications_->HasUncommittedCommands()
+                 ? notifications_->CommitTransaction()
+                 : transactions_.Commit(context_.MakeStatementOptions());
+  }
   Finish(status.IsOk());
   return status;
 }
@@ -69,6 +73,10 @@ Status TransactionBlock::Commit() {
 Status TransactionBlock::Prepare(std::string_view gid, std::string_view owner,
                                  std::string_view database) {
   Status status = FinishWrites();
+  if (status.IsOk() && notifications_ && notifications_->HasUncommittedCommands()) {
+    status = {StatusCode::kFeatureNotSupported,
+              "cannot PREPARE a transaction that has executed LISTEN, UNLISTEN, or NOTIFY"};
+  }
   if (status.IsOk())
     status =
         PrepareTransaction(transactions_, {gid, owner, database}, context_.MakeStatementOptions());
@@ -100,6 +108,7 @@ void TransactionBlock::Finish(bool is_committed) {
   settings_.EndTransaction(is_committed);
   savepoints_.clear();
   deferred_checks_.Clear();
+  if (notifications_) notifications_->RollbackToSavepoint({});
   state_ = BlockState::kIdle;
   has_statement_ = has_executed_ = false;
 }
@@ -123,6 +132,7 @@ Status TransactionBlock::CreateSavepoint(std::string_view name) {
   ASSIGN_OR_RETURN(const Savepoint position, transactions_.GetTransaction().CreateSavepoint());
   savepoints_.push_back({std::string(name), savepoint_number_++, position, catalog_.GetChanges(),
                          settings_.GetState(), is_read_only_, deferred_checks_.CreateSavepoint()});
+  if (notifications_) savepoints_.back().notifications = notifications_->CreateSavepoint();
   return MakeOkStatus();
 }
 
@@ -168,6 +178,7 @@ void TransactionBlock::RestoreLastSavepoint() {
   settings_.RestoreState(savepoint.settings);
   is_read_only_ = savepoint.is_read_only;
   deferred_checks_.RollbackToSavepoint(savepoint.deferred_checks);
+  if (notifications_) notifications_->RollbackToSavepoint(savepoint.notifications);
 }
 
 Status TransactionBlock::SetReadOnly(bool is_read_only) {

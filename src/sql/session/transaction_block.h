@@ -7,6 +7,7 @@
 #include "sql/catalog/transaction_catalog.h"
 #include "sql/executor/deferred_checks.h"
 #include "sql/executor/statement.h"
+#include "sql/session/session_notifications.h"
 #include "sql/session/settings.h"
 #include "transaction/statement_scope.h"
 
@@ -89,6 +90,14 @@ class TransactionBlock {
   void RecordSuspendedWrites(std::span<const TableUse> tables);
   void ClearSuspendedWrites() { suspended_write_table_ids_.clear(); }
   Status CheckSuspendedWrites(const CompiledStatement& plan) const;
+  SessionNotifications& GetNotifications() {
+    if (!notifications_) notifications_ = std::make_unique<SessionNotifications>(context_);
+    return *notifications_;
+  }
+  // Does nothing inside a transaction.
+  void SendReceivedNotifications() {
+    if (notifications_ && state_ == BlockState::kIdle) notifications_->SendReceivedNotifications();
+  }
 
   DeferredChecks& GetDeferredChecks() { return deferred_checks_; }
   // Runs the foreign key checks and triggers that are no longer deferred or, if `is_commit`, all.
@@ -106,6 +115,7 @@ class TransactionBlock {
     SessionSettings::State settings;
     bool is_read_only = false;
     DeferredChecks::Savepoint deferred_checks;
+    SessionNotifications::Savepoint notifications;
   };
 
   Result<size_t> FindSavepoint(std::string_view name) const;
@@ -119,6 +129,7 @@ class TransactionBlock {
   TransactionCatalog& catalog_;
   SessionSettings& settings_;
   DeferredChecks deferred_checks_{environment_};
+  std::unique_ptr<SessionNotifications> notifications_;  // Null until its first use.
   BlockState state_ = BlockState::kIdle;
   IsolationLevel isolation_level_ = IsolationLevel::kReadCommitted;
   bool is_read_only_ = false;

@@ -76,7 +76,16 @@ Result<std::string> StatementRunner::ExecuteUtility(Portal& portal) {
       return FetchFromCursor(portal, *node.fetch_stmt);
     case PG_QUERY__NODE__NODE_CLOSE_PORTAL_STMT:
       return CloseCursor(*node.close_portal_stmt);
-    case PG_QUERY__NODE__NODE_UNLISTEN_STMT:  // Pools send it; without LISTEN it has no effect.
+    case PG_QUERY__NODE__NODE_NOTIFY_STMT:
+      RETURN_IF_ERROR(
+          context_.AddNotification(node.notify_stmt->conditionname, node.notify_stmt->payload));
+      return "NOTIFY";
+    case PG_QUERY__NODE__NODE_LISTEN_STMT:
+      RETURN_IF_ERROR(
+          context_.GetBlock().GetNotifications().AddChannel(node.listen_stmt->conditionname));
+      return "LISTEN";
+    case PG_QUERY__NODE__NODE_UNLISTEN_STMT:
+      context_.GetBlock().GetNotifications().RemoveChannel(node.unlisten_stmt->conditionname);
       return "UNLISTEN";
     case PG_QUERY__NODE__NODE_CHECK_POINT_STMT:  // Every acknowledged commit is already durable.
       return "CHECKPOINT";
@@ -160,6 +169,7 @@ Result<std::string> StatementRunner::RunDiscard(const PgQuery__DiscardStmt& stat
   named_statements_.clear();
   context_.DiscardSequenceValues();
   context_.ReleaseAllAdvisoryLocks();
+  context_.GetBlock().GetNotifications().DiscardChannels();
   context_.GetSettings().DiscardAll();
   context_.GetSettings().EndTransaction(/*is_committed=*/true);
   return "DISCARD ALL";

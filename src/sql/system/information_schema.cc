@@ -33,6 +33,7 @@ TypeLimits GetTypeLimits(Type type) {
             .radix = 10,
             .scale = GetModifierScale(type.modifier)};
   }
+  if (IsBitType(type.id) && has_modifier) return {type.modifier};
   if (IsStringType(type.id) && has_modifier) return {GetModifierLength(type.modifier)};
   if (type.id == TypeId::kDate) return {.datetime_precision = 0};
   if ((type.id >= TypeId::kTimestamp && type.id <= TypeId::kInterval) || type.id == TypeId::kTime) {

@@ -255,7 +255,9 @@ std::string FormatTypeReference(const Catalog& catalog, const Type& type) {
   if (const auto name = type.descriptor ? FindUserTypeName(catalog, type) : std::nullopt) {
     return name->Format(catalog) + (IsArrayOfDescribedType(type) ? "[]" : "");
   }
-  // "character" without a length would mean character(1).
+  // "character" and "bit" without a length would have the length 1.
+  if (GetElementType(type.id) == TypeId::kBit && type.modifier < 0)
+    return IsArrayType(type.id) ? "\"bit\"[]" : "\"bit\"";
   if (GetElementType(type.id) != TypeId::kBpchar || type.modifier >= 0) return FormatType(type);
   return IsArrayType(type.id) ? "bpchar[]" : "bpchar";
 }

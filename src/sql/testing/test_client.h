@@ -72,9 +72,10 @@ class TestClient final : private ClientConnection {
   std::string& BeginDataRow() override;
   std::string& BeginCopyData() override;
   Status FinishMessage() override;
-  void SendCopyOutResponse(int) override {}
+  void SendNotification(int32_t, std::string_view, std::string_view) override {}
+  void SendCopyOutResponse(int, bool) override {}
   void SendCopyDone() override {}
-  Status BeginCopyIn(int) override { return MakeOkStatus(); }
+  Status BeginCopyIn(int, bool) override { return MakeOkStatus(); }
   Result<std::string_view> ReadCopyData() override;
 
   ClientOutput output_;

@@ -44,6 +44,18 @@ std::vector<Value> GetElements(const Value& array) {
   return elements;
 }
 
+Value SliceArray(const Value& array, int64_t first_subscript, int64_t last_subscript) {
+  std::string_view remaining = array.GetBytes();
+  int64_t subscript = GetLowerBound(array.GetType());
+  const auto skip_until = [&](int64_t end_subscript) {
+    for (Value element; subscript < end_subscript && ReadRowValue(remaining, element);) ++subscript;
+    return remaining.data();
+  };
+  const char* begin = skip_until(first_subscript);
+  return Value::MakeBytes(MakeArrayType(GetElementType(array.GetType())),
+                          {begin, skip_until(last_subscript + 1)});
+}
+
 Value GetElementAt(const Value& array, int64_t subscript) {
   int64_t index = GetLowerBound(array.GetType());
   Value element;

@@ -38,4 +38,7 @@ constexpr int GetLowerBound(TypeId array_type) {
 // Evaluates array[subscript]: NULL if `subscript` is out of bounds.
 Value GetElementAt(const Value& array, int64_t subscript);
 
+// Evaluates array[first:last], as a view into `array`.
+Value SliceArray(const Value& array, int64_t first_subscript, int64_t last_subscript);
+
 }  // namespace tallydb::sql

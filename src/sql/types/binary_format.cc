@@ -5,6 +5,8 @@
 
 #include "base/coding.h"
 #include "sql/types/array.h"
+#include "sql/types/bit_string.h"
+#include "sql/types/character_encoding.h"
 #include "sql/types/datetime.h"
 #include "sql/types/integer.h"
 #include "sql/types/modifier.h"
@@ -216,6 +218,9 @@ Status ReadValue(EvaluationContext& context, const Type& type, ByteReader& reade
     case TypeId::kCidr:
       return ReadNetworkBinary(type.id, reader, *context.arena, result);
 
+    case TypeId::kBit:
+    case TypeId::kVarbit:
+      return ReadBitStringBinary(type.id, reader, *context.arena, result);
     case TypeId::kUuid:
     case TypeId::kInterval:
       result = Value::MakeBytes(type.id, reader.ReadBytes(GetTypeSizeBytes(type.id)));
@@ -235,7 +240,11 @@ Status ReadValue(EvaluationContext& context, const Type& type, ByteReader& reade
       result = Value::MakeInteger(type.id, ReadInteger(type.id, reader));
       return MakeOkStatus();
   }
-  const std::string_view text = reader.ReadBytes(reader.GetRemaining().size());
+  std::string_view text = reader.ReadBytes(reader.GetRemaining().size());
+  if (context.client_encoding != nullptr) {
+    ASSIGN_OR_RETURN(const std::string decoded, DecodeText(*context.client_encoding, text));
+    text = context.arena->CopyBytes(decoded);
+  }
   RETURN_IF_ERROR(ValidateUtf8(text));
   return ParseText(context, {type.id, kNoTypeModifier, type.descriptor}, text, result);
 }
@@ -270,6 +279,9 @@ void AppendBinary(const Type& type, const Value& value, std::string& output) {
     case TypeId::kCidr:
       return AppendNetworkBinary(type.id, value, output);
 
+    case TypeId::kBit:
+    case TypeId::kVarbit:
+      return AppendBitStringBinary(value.GetBytes(), output);
     case TypeId::kEnum:
       output += GetEnumLabel(value);
       return;

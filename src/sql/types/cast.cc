@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "sql/types/array.h"
+#include "sql/types/bit_string.h"
 #include "sql/types/comparison.h"
 #include "sql/types/datetime.h"
 #include "sql/types/float.h"
@@ -42,6 +43,10 @@ std::optional<CastContext> FindCastContext(TypeId source, TypeId target) {
   }
   if (IsDateTimeType(source) && IsDateTimeType(target)) return is_implicit_if(source < target);
   if (IsNetworkType(source) && IsNetworkType(target)) return is_implicit_if(target == kInet);
+  if (IsBitType(source) && IsBitType(target)) return kImplicit;
+  for (const TypeId integer : {kInt4, kInt8}) {
+    if (std::minmax(source, target) == std::minmax(integer, kBit)) return kExplicit;
+  }
   if (source == kTime && target == kInterval) return kImplicit;
   if (target == kTime && source >= kTimestamp && source <= kInterval) return kAssignment;
 
@@ -141,6 +146,8 @@ Status ConvertScalar(EvaluationContext& context, const Value& value, const Type&
                      IsStringType(target.id) ? GetSignificantBytes(value) : value.GetBytes(),
                      result);
   }
+  if (IsBitType(target.id) || (IsBitType(source) && IsIntegerType(target.id)))
+    return ConvertBitString(value, target, *context.arena, result);
   if (IsNetworkType(source) || target.id == kTime || target.id == kInterval) {
     result = IsNetworkType(source) ? ConvertNetworkAddress(value, target.id, *context.arena)
              : target.id == kTime  ? ConvertToTime(value, context.time_zone)
@@ -194,11 +201,11 @@ Volatility GetCastVolatility(TypeId source, TypeId target) {
     return IsDateTimeType(type) || IsOidAliasType(type) || type == kRecord || type == kEnum;
   };
   const bool is_stable =
-      source != target &&
-      (source == kTimestampTz || target == kTimestampTz ||
-       ((source == kUnknown || IsStringType(source)) &&
-        (has_stable_text(target) || target == kTime)) ||
-       (IsStringType(target) && (has_stable_text(source) || IsFloatType(source))));
+      source != target && (source == kTimestampTz || target == kTimestampTz ||
+                           ((source == kUnknown || IsStringType(source)) &&
+                            (has_stable_text(target) || target == kTime)) ||
+                           (IsStringType(target) && (has_stable_text(source) ||
+                                                     IsFloatType(source) || source == kInterval)));
   return is_stable ? Volatility::kStable : Volatility::kImmutable;
 }
 
@@ -207,12 +214,13 @@ Volatility GetLiteralVolatility(std::string_view text, const Type& target) {
   if (element == kEnum) return Volatility::kImmutable;
   if (!IsDateTimeType(element) && element != kTime && element != kRecord)
     return GetCastVolatility(kUnknown, target.id);
-  // Input depends on the context only through these two fields, and each changes its result.
+  // Input depends on the context only through these three fields, and each changes its result.
   Arena arena;
   EvaluationContext first_context{.arena = &arena};
   EvaluationContext second_context{.arena = &arena,
                                    .time_zone = absl::FixedTimeZone(3600),
-                                   .transaction_timestamp = 100 * kMicrosecondsPerDay};
+                                   .transaction_timestamp = 100 * kMicrosecondsPerDay,
+                                   .styles = {.is_day_before_month = true}};
   Value first;
   Value second;
   const bool is_constant = ParseText(first_context, target, text, first).IsOk() &&

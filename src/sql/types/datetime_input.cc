@@ -111,7 +111,9 @@ class DateTimeParser {
   Status MakeFieldRangeError() const {
     return MakeError(StatusCode::kDatetimeFieldOverflow,
                      "date/time field value out of range: \"{}\"", text_)
-        .WithHint("A date is read as year-month-day or as month/day/year.");
+        .WithHint(
+            "A date is read as year-month-day or as month/day/year. For day/month/year, set "
+            "DateStyle to DMY.");
   }
 
   bool HasCompleteDate() const {
@@ -280,8 +282,10 @@ class DateTimeParser {
     const std::string_view year_digits =
         is_year_first ? date_numbers_.front() : date_numbers_.back();
     const size_t first_other_index = is_year_first ? 1 : 0;
-    const int month = month_.value_or(ConvertDigits(date_numbers_[first_other_index]));
-    const int day = ConvertDigits(date_numbers_[first_other_index + (month_ ? 0 : 1)]);
+    const bool is_day_next = month_ || (context_.styles.is_day_before_month && !is_year_first);
+    const int month =
+        month_ ? *month_ : ConvertDigits(date_numbers_[first_other_index + (is_day_next ? 1 : 0)]);
+    const int day = ConvertDigits(date_numbers_[first_other_index + (is_day_next ? 0 : 1)]);
     int64_t year = ConvertDigits(year_digits);
     if (year_digits.size() <= 2 && !is_before_christ_) year += year < 70 ? 2000 : 1900;
     const absl::CivilDay civil_day(is_before_christ_ ? 1 - year : year, month, day);

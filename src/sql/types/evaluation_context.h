@@ -10,7 +10,14 @@
 namespace tallydb::sql {
 
 class Catalog;
-class SessionServices;  // session_services.h
+struct CharacterEncoding;  // character_encoding.h
+class SessionServices;     // session_services.h
+
+// The settings that select among the text forms of a value.
+struct TextStyles {
+  bool is_day_before_month = false;  // DateStyle DMY, for input.
+  bool has_iso_8601_intervals = false;
+};
 
 // The state that casts, functions and text conversions read. The session fills it per statement.
 struct EvaluationContext {
@@ -20,11 +27,13 @@ struct EvaluationContext {
   int64_t transaction_timestamp = 0;   // timestamptz values; see ConvertToTimestamp.
   int64_t statement_timestamp = 0;
   int extra_float_digits = 1;
+  TextStyles styles;
   Collation collation = Collation::kDefault;  // Of the current call.
   // A long call fails with kQueryCanceled, and the planner leaves it to the execution.
   bool is_folding_constants = false;
   // In a scan of a system table: the catalog with which the statement began.
   const Catalog* statement_catalog = nullptr;
+  const CharacterEncoding* client_encoding = nullptr;  // Of the strings in binary input.
 };
 
 }  // namespace tallydb::sql

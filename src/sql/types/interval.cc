@@ -160,6 +160,31 @@ void AppendClockTime(uint64_t microseconds, std::string& output) {
   }
 }
 
+void AppendIso8601Interval(const Interval& interval, std::string& output) {
+  const auto append_field = [&](int64_t count, char unit) {
+    if (count != 0) output += fmt::format("{}{}", count, unit);
+  };
+  output += 'P';
+  append_field(interval.months / kMonthsPerYear, 'Y');
+  append_field(interval.months % kMonthsPerYear, 'M');
+  append_field(interval.days, 'D');
+  if (interval.microseconds == 0) {
+    if (output.back() == 'P') output += "T0S";
+    return;
+  }
+  output += 'T';
+  append_field(interval.microseconds / kMicrosecondsPerHour, 'H');
+  append_field(interval.microseconds % kMicrosecondsPerHour / kMicrosecondsPerMinute, 'M');
+  const int64_t microseconds = std::abs(interval.microseconds % kMicrosecondsPerMinute);
+  if (microseconds == 0) return;
+  output +=
+      fmt::format("{}{}.{:06}", interval.microseconds < 0 ? "-" : "",
+                  microseconds / kMicrosecondsPerSecond, microseconds % kMicrosecondsPerSecond);
+  output.erase(output.find_last_not_of('0') + 1);
+  if (output.back() == '.') output.pop_back();
+  output += 'S';
+}
+
 void AppendIntervalText(const Interval& interval, std::string& output) {
   const size_t offset = output.size();
   bool is_previous_negative = false;

@@ -77,6 +77,7 @@ Interval GetUnitLength(TimeUnit unit);
 // Accepts PostgreSQL's, SQL's and ISO 8601's forms. `modifier` gives the unit of a bare number.
 Result<Interval> ParseInterval(std::string_view text, int32_t modifier);
 void AppendIntervalText(const Interval& interval, std::string& output);
+void AppendIso8601Interval(const Interval& interval, std::string& output);
 
 // Returns the fields that `modifier` names, from long to short; none for an unrestricted interval.
 std::vector<TimeUnit> GetModifierUnits(int32_t modifier);

@@ -1,5 +1,6 @@
 #include "sql/types/modifier.h"
 
+#include "sql/types/bit_string.h"
 #include "sql/types/datetime.h"
 #include "sql/types/numeric.h"
 #include "sql/types/strings.h"
@@ -34,6 +35,9 @@ Status ApplyTypeModifier(int32_t modifier, bool is_explicit_cast, Arena& arena, 
     case TypeId::kVarchar:
     case TypeId::kBpchar:
       return ApplyLength(modifier, is_explicit_cast, arena, value);
+    case TypeId::kBit:
+    case TypeId::kVarbit:
+      return ApplyBitLength(modifier, is_explicit_cast, arena, value);
     case TypeId::kNumeric:
       return ApplyNumericModifier(value, modifier, arena, value);
     case TypeId::kTimestamp:

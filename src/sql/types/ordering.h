@@ -13,6 +13,7 @@ constexpr TypeId GetOrderingType(TypeId type) {
   if (IsArrayType(type)) return MakeArrayType(GetOrderingType(GetElementType(type)));
   if (IsIntegerType(type)) return TypeId::kInt8;
   if (IsFloatType(type)) return TypeId::kFloat8;
+  if (IsBitType(type)) return TypeId::kBit;
   if (IsNetworkType(type)) return TypeId::kInet;
 
   if (IsOidAliasType(type)) return TypeId::kOid;

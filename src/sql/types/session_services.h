@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/status.h"
@@ -52,6 +53,7 @@ class SessionServices {
   virtual std::string_view GetSessionUserName() = 0;
   virtual std::string_view GetDatabaseName() = 0;
   virtual int32_t GetProcessId() = 0;
+  virtual std::string GetClientQuery() = 0;  // current_query
   // Fails with 42704 if the setting does not exist.
   virtual Result<std::string> GetSetting(std::string_view name) = 0;
   // A missing `value` restores the default.
@@ -79,6 +81,10 @@ class SessionServices {
   virtual Status SleepFor(std::chrono::nanoseconds duration) = 0;
   // pg_cancel_backend and pg_terminate_backend. Returns false if there is no such connection.
   virtual Result<bool> SignalConnection(int32_t process_id, bool should_terminate) = 0;
+
+  // pg_notify and pg_listening_channels.
+  virtual Status AddNotification(std::string_view channel, std::string_view payload) = 0;
+  virtual std::vector<std::string> ListChannels() = 0;
 
   virtual bool IsInRecovery() = 0;
   // Returns nullopt if the transaction has no id and `should_assign` is false.

@@ -10,6 +10,7 @@
 
 #include "sql/types/array.h"
 #include "sql/types/array_text.h"
+#include "sql/types/bit_string.h"
 #include "sql/types/bytea.h"
 #include "sql/types/datetime.h"
 #include "sql/types/errors.h"
@@ -149,6 +150,9 @@ Status ParseScalar(EvaluationContext& context, const Type& type, std::string_vie
       return ParseFloat(type.id, text, result);
     case TypeId::kNumeric:
       return ParseNumeric(text, *context.arena, result);
+    case TypeId::kBit:
+    case TypeId::kVarbit:
+      return ParseBitString(type.id, text, *context.arena, result);
     case TypeId::kUuid:
       return ParseUuid(text, *context.arena, result);
     case TypeId::kDate:
@@ -251,6 +255,8 @@ void AppendText(const EvaluationContext& context, const Value& value, std::strin
       return;
 
     case TypeId::kInterval:
+      if (context.styles.has_iso_8601_intervals)
+        return AppendIso8601Interval(GetInterval(value), output);
       return AppendIntervalText(GetInterval(value), output);
     case TypeId::kInternalChar:
       if (value.GetInteger() >= 0x80) {

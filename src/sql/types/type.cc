@@ -50,12 +50,13 @@ constexpr std::array<TypeProperties, kScalarTypeCount> kTypeProperties = {{
     {"time", "time without time zone", 1083, 1183, 8, 'D', false, Representation::kInteger},
     {"inet", "inet", 869, 1041, -1, 'I', true, Representation::kBytes},
     {"cidr", "cidr", 650, 651, -1, 'I', false, Representation::kBytes},
+    {"bit", "bit", 1560, 1561, -1, 'V', false, Representation::kBytes},
+    {"varbit", "bit varying", 1562, 1563, -1, 'V', true, Representation::kBytes},
 }};
 
 constexpr std::string_view kUnsupportedTypeNames[] = {"timetz",
                                                       "money",
-                                                      "bit",
-                                                      "varbit",
+
                                                       "macaddr",
                                                       "macaddr8",
                                                       "point",
@@ -135,6 +136,8 @@ Result<int32_t> EncodeModifier(TypeId type, std::span<const int32_t> modifiers) 
   const int32_t first = modifiers[0];
   const size_t maximum_count = type == TypeId::kNumeric || type == TypeId::kInterval ? 2 : 1;
   switch (type) {
+    case TypeId::kBit:
+    case TypeId::kVarbit:
     case TypeId::kVarchar:
     case TypeId::kBpchar:
       if (modifiers.size() > maximum_count) break;
@@ -142,7 +145,7 @@ Result<int32_t> EncodeModifier(TypeId type, std::span<const int32_t> modifiers) 
         return MakeError(kInvalid, "length for type {} must be between 1 and {}", FormatType(type),
                          kMaximumStringLength);
       }
-      return first + 4;
+      return IsBitType(type) ? first : first + 4;
     case TypeId::kNumeric: {
       if (modifiers.size() > maximum_count) break;
       const int32_t scale = modifiers.size() == 2 ? modifiers[1] : 0;
@@ -264,6 +267,9 @@ std::string FormatType(const Type& type) {
     case TypeId::kVarchar:
     case TypeId::kBpchar:
       return fmt::format("{}({})", name, GetModifierLength(type.modifier));
+    case TypeId::kBit:
+    case TypeId::kVarbit:
+      return fmt::format("{}({})", name, type.modifier);
     case TypeId::kNumeric:
       return fmt::format("numeric({},{})", GetModifierPrecision(type.modifier),
                          GetModifierScale(type.modifier));

@@ -52,8 +52,10 @@ enum class TypeId : uint8_t {
   kTime = 34,  // Microseconds since midnight.
   kInet = 35,
   kCidr = 36,
+  kBit = 37,
+  kVarbit = 38,
 };
-inline constexpr int kScalarTypeCount = 37;
+inline constexpr int kScalarTypeCount = 39;
 
 // The TypeId of a one-dimensional array is that of its element with this bit set.
 inline constexpr uint8_t kArrayTypeFlag = 0x80;
@@ -79,6 +81,7 @@ constexpr bool IsFloatType(TypeId type) {
 constexpr bool IsStringType(TypeId type) {
   return (type >= TypeId::kText && type <= TypeId::kBpchar) || type == TypeId::kName;
 }
+constexpr bool IsBitType(TypeId type) { return type == TypeId::kBit || type == TypeId::kVarbit; }
 constexpr bool IsJsonType(TypeId type) { return type == TypeId::kJson || type == TypeId::kJsonb; }
 constexpr bool IsNetworkType(TypeId type) { return type == TypeId::kInet || type == TypeId::kCidr; }
 

@@ -22,11 +22,11 @@ CREATE ROLE bad CREATEDB;
 > ERROR 0A000
 COPY t TO '/nonexistent';
 > ERROR 0A000
-COPY t TO STDOUT BINARY;
+COPY t TO STDOUT (ENCODING 'SJIS');
 > ERROR 0A000
 SET DateStyle = German;
 > ERROR 0A000
-SET client_encoding = 'LATIN1';
+SET client_encoding = 'SJIS';
 > ERROR 0A000
 SHOW lock_timeout;
 > 30s
