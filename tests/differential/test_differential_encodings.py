@@ -30,8 +30,8 @@ def record_copies(server):
     line = '1;Café – 5 €;1.5;{é};"""ü"""\r\n'.encode("cp1252")
     for encoding in ("WIN1252", "latin1", "windows-1252", "UTF8", "other"):
         for data in (line, b"2;\x81;;;\n"):
-            outcomes.append(run_copy(
-                connection, f"COPY lines FROM STDIN (FORMAT csv, DELIMITER ';', ENCODING '{encoding}')", data))
+            options = f"FORMAT csv, DELIMITER ';', ENCODING '{encoding}'"
+            outcomes.append(run_copy(connection, f"COPY lines FROM STDIN ({options})", data))
             outcomes.append(run_copy(connection, f"COPY lines TO STDOUT (ENCODING '{encoding}')"))
     dump, _ = run_copy(connection, "COPY lines TO STDOUT BINARY")
     extended_header = dump[:15] + b"\0\0\0\2ab" + dump[19:]

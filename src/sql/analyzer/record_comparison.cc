@@ -2,10 +2,45 @@
 
 #include <algorithm>
 
+#include "sql/analyzer/properties.h"
+#include "sql/analyzer/statement_builder.h"
+#include "sql/types/array.h"
 #include "sql/types/comparison.h"
 #include "sql/types/user_type.h"
 
 namespace tallydb::sql {
+namespace {
+
+std::optional<size_t> FindDissimilarField(const Type& left, const Type& right) {
+  const std::vector<Field>* left_fields = FindFields(GetElementType(left));
+  const std::vector<Field>* right_fields = FindFields(GetElementType(right));
+  if (left_fields == nullptr || right_fields == nullptr) return std::nullopt;
+  for (size_t i = 0; i < std::min(left_fields->size(), right_fields->size()); ++i) {
+    const Type& first = (*left_fields)[i].type;
+    const Type& second = (*right_fields)[i].type;
+    if (first.id != second.id || FindDissimilarField(first, second)) return i;
+  }
+  return std::nullopt;
+}
+
+Status MakeDissimilarFieldError(size_t field_index) {
+  return MakeError(StatusCode::kDatatypeMismatch,
+                   "cannot compare dissimilar column types at record column {}", field_index + 1);
+}
+
+// The arguments are two records and the index of their first dissimilar field.
+Status CheckEarlierFieldDiffers(EvaluationContext& /*context*/, Arguments arguments,
+                                Value& result) {
+  result = arguments[0];
+  if (arguments[0].IsNull() || arguments[1].IsNull()) return {};
+  for (int64_t number = 1; number <= arguments[2].GetInteger(); ++number) {
+    if (CompareValues(GetElementAt(arguments[0], number), GetElementAt(arguments[1], number)) != 0)
+      return {};
+  }
+  return MakeDissimilarFieldError(arguments[2].GetInteger());
+}
+
+}  // namespace
 
 bool HaveSameKeyEncoding(const Type& left, const Type& right) {
   const Type left_element = GetElementType(left);
@@ -39,20 +74,23 @@ bool HasMixedRecords(std::span<Expression* const> values) {
 }
 
 Status CheckSameFieldTypes(const Type& left, const Type& right) {
-  const std::vector<Field>* left_fields = FindFields(GetElementType(left));
-  const std::vector<Field>* right_fields = FindFields(GetElementType(right));
-  if (left_fields == nullptr || right_fields == nullptr) return {};
-  for (size_t i = 0; i < std::min(left_fields->size(), right_fields->size()); ++i) {
-    const Type& first = (*left_fields)[i].type;
-    const Type& second = (*right_fields)[i].type;
-    if (first.id != second.id) {
-      return MakeError(StatusCode::kDatatypeMismatch,
-                       "cannot compare dissimilar column types {} and {} at record column {}",
-                       FormatTypeName(first), FormatTypeName(second), i + 1);
-    }
-    RETURN_IF_ERROR(CheckSameFieldTypes(first, second));
-  }
-  return {};
+  const std::optional<size_t> index = FindDissimilarField(left, right);
+  return index ? MakeDissimilarFieldError(*index) : Status();
+}
+
+Result<Expression*> GuardRecordComparison(StatementBuilder& builder, Expression* left,
+                                          Expression* right) {
+  const std::optional<size_t> index = FindDissimilarField(left->type, right->type);
+  // Release 0.1.0 accepted such comparisons in stored expressions.
+  if (!index || builder.GetStoredDefinition() != nullptr) return left;
+  if (left->type.id != TypeId::kRecord || !CanRepeat(right))
+    return MakeDissimilarFieldError(*index);
+  return builder.Add({.kind = ExpressionKind::kCall,
+                      .is_strict = false,
+                      .type = left->type,
+                      .function = CheckEarlierFieldDiffers,
+                      .arguments = {left, right, builder.MakeConstant(Value::MakeInt8(*index))},
+                      .name = "check_field_types"});
 }
 
 Status CheckKeysComparable(std::span<Expression* const> values) {

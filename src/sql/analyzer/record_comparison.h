@@ -9,6 +9,8 @@
 
 namespace tallydb::sql {
 
+class StatementBuilder;
+
 // The modifier of a record type, or of an array of it, whose values have different field types.
 inline constexpr int32_t kMixedRecordModifier = 0;
 
@@ -23,5 +25,9 @@ Status CheckKeysComparable(std::span<Expression* const> values);
 
 // Fails with 42804 if the operands of a comparison are records whose fields differ in type.
 Status CheckSameFieldTypes(const Type& left, const Type& right);
+
+// Returns `left`, which fails like that only if the comparison reaches such a field.
+Result<Expression*> GuardRecordComparison(StatementBuilder& builder, Expression* left,
+                                          Expression* right);
 
 }  // namespace tallydb::sql

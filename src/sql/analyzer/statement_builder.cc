@@ -261,8 +261,7 @@ Result<Expression*> StatementBuilder::MakeOperator(std::string_view name, Expres
   const Comparison comparison = FindComparison(name);
   if (comparison == Comparison::kNone) return MakeCall(name, function, std::move(operands));
   RETURN_IF_ERROR(CoerceArguments(function, operands));
-  if (stored_definition_ == nullptr)
-    RETURN_IF_ERROR(CheckSameFieldTypes(operands[0]->type, operands[1]->type));
+  ASSIGN_OR_RETURN(operands[0], GuardRecordComparison(*this, operands[0], operands[1]));
   return Add({.kind = ExpressionKind::kCompare,
               .comparison = comparison,
               .type = kBoolType,
