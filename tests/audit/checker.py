@@ -15,6 +15,7 @@ A *position* is a count of log records; the model's state at position n is the e
 import bisect
 import collections
 import itertools
+import re
 import sqlite3
 from dataclasses import dataclass
 
@@ -25,8 +26,10 @@ CONSTRAINT_VIOLATION = "constraint violation"
 # Connection, concurrency, resource, shutdown and I/O errors; lock timeout; write on a replica; a statement
 # in a failed transaction, and its missing savepoint.
 TRANSIENT_SQLSTATE_PREFIXES = ("08", "40", "53", "57", "58", "55P03", "25006", "25P02", "3B001")
-# A schema change after one that has failed: the index exists, or the constraint does or does not.
-SCHEMA_SQLSTATES = ("42P07", "42710", "42704")
+# A schema change after one that has failed: the index or constraint exists, does not, or is invalid.
+SCHEMA_SQLSTATES = ("42P07", "42710", "42704", "42P01", "42P17")
+# The partition exists, does not exist or is not attached, or is attached.
+PARTITION_SQLSTATES = ("42P07", "42P01", "42809")
 EXPECTED_SQLSTATES = {"schema": SCHEMA_SQLSTATES, "function": (functions.RAISED_SQLSTATE,)}  # By prefix.
 READ_KINDS = (Kind.READ, Kind.LOCKED_READ)
 
@@ -92,12 +95,13 @@ class Model:
         self.execute = self._database.execute
         self.execute("PRAGMA foreign_keys = ON")
         self.execute("CREATE TABLE pg_prepared_xacts (gid text PRIMARY KEY)")
-        for text in workload.list_schema_statements():
+        for text in workload.list_schema_statements(is_model=True):
             self.execute(text)
 
     def run_statement(self, statement):
         try:
-            cursor = self.execute(statement.template.format("?1", "?2"), statement.parameters)
+            template = statement.model_template or statement.template
+            cursor = self.execute(template.format("?1", "?2"), statement.parameters)
             rows = [tuple(None if value is None else str(value) for value in row) for row in cursor]
         except sqlite3.IntegrityError:
             return CONSTRAINT_VIOLATION
@@ -223,7 +227,8 @@ class HistoryChecker:
                 if statement.sqlstate:
                     self.counts[f"SQLSTATE {statement.sqlstate}"] += 1
                     is_stale_plan = "cached plan must not change result type" in statement.reply
-                    if not (statement.sqlstate.startswith(allowed) or is_stale_plan):
+                    is_state_error = statement.model_template and statement.sqlstate in PARTITION_SQLSTATES
+                    if not (statement.sqlstate.startswith(allowed) or is_stale_plan or is_state_error):
                         self._report("unexpected error", statement, transaction)
             for decision in transaction.decisions:
                 if decision.sqlstate and not decision.sqlstate.startswith("08"):
@@ -347,7 +352,8 @@ class HistoryChecker:
                 if is_locked or is_validated:
                     self.counts["replies compared at the commit"] += 1
                     model_reply = model.run_statement(statement)
-                    if statement.template.startswith("DELETE") or " SET id = " in statement.template:
+                    self.counts["partition changes"] += bool(statement.model_template)
+                    if re.search(r"^DELETE| SET (id|day) = ", statement.template):
                         unexplained[:] = [each for each in unexplained if not model.has_removed_row(each)]
                     if model_reply != statement.reply and (statement.end_time or model_reply != 1):
                         self._report(

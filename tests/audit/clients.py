@@ -32,11 +32,13 @@ SCALED_ROLES = [
     *[Role("serial")] * 3,
     *[Role("function")] * 5,
     *[Role("reader", target_session_attrs="any")] * 3,
-    *(Role(name) for name in ("queue", "guarded", "bulk_access")),
+    *(Role(name) for name in ("queue", "guarded", "bulk_access", "postings", "postings")),
 ]
 SINGLE_ROLES = [
     Role("bulk_update", maximum_pause_seconds=8, mean_prepared_seconds=1.4, lock_timeout_ms=3000),
     Role("schema", maximum_pause_seconds=2, lock_timeout_ms=3000),
+    *[Role("partitions", maximum_pause_seconds=0.5, lock_timeout_ms=1000)] * 2,
+    Role("postings", maximum_pause_seconds=2, mean_prepared_seconds=0.5),
     *[Role("cold_mix", mean_prepared_seconds=1.4)] * 2,
     Role("serial", maximum_pause_seconds=2, mean_prepared_seconds=0.5),
     Role("guarded", maximum_pause_seconds=1, mean_prepared_seconds=1.4),
@@ -138,6 +140,8 @@ class Connection:
         elif result.status == pq.ExecStatus.TUPLES_OK:
             values = [[result.get_value(i, j) for j in range(result.nfields)] for i in range(result.ntuples)]
             statement.reply = [tuple(value and value.decode() for value in row) for row in values]
+        elif statement.model_template:
+            statement.reply = 1
         else:
             is_control = statement.kind == Kind.CONTROL
             statement.reply = result.command_status.decode() if is_control else result.command_tuples
@@ -219,8 +223,12 @@ class Client:
             "guarded": statements.generate_guarded_access,
             "bulk_update": statements.generate_bulk_update,
             "bulk_access": statements.generate_bulk_accesses,
+            "partitions": statements.generate_partition_change,
+            "postings": statements.generate_posting_accesses,
             "reader": statements.generate_reads,
         }[name]()
+        if name in ("reader", "mix", "serial") and generator.random() < 0.03:
+            body.append(statements.generate_report())
         if name == "transfer" and generator.random() < 0.1:
             body += statements.generate_mix([workload.HOT_ACCOUNTS])
         if name == "reader" and generator.random() < 0.2:

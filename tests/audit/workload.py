@@ -14,6 +14,24 @@ WARM_ACCOUNTS = range(15, 55)
 COLD_ACCOUNTS = range(55, 3_000)
 BULK_ROW_COUNT = 18_000  # Above the threshold of compact locks, and larger than a small row cache.
 BRANCH_COUNT = 200
+DAY_COUNT = 6
+HOLD_PARTITION_BOUNDS = ["FOR VALUES FROM (0) TO (4)", "FOR VALUES FROM (4) TO (130)", "DEFAULT"]
+POSTING_COLUMNS = "day int NOT NULL, id int NOT NULL, amount bigint NOT NULL, PRIMARY KEY (day, id)"
+# The model has the rows of all attached partitions in one table.
+MODEL_PARTITION_SCHEMA = [
+    "CREATE TABLE partitions (day int PRIMARY KEY, attached_day int UNIQUE)",
+    f"CREATE TABLE postings ({POSTING_COLUMNS}, FOREIGN KEY (day) REFERENCES partitions (attached_day))",
+    f"CREATE TABLE detached_postings ({POSTING_COLUMNS})",
+    """CREATE TRIGGER detach_partition BEFORE UPDATE ON partitions WHEN NEW.attached_day IS NULL BEGIN
+        INSERT INTO detached_postings SELECT * FROM postings WHERE day = OLD.day;
+        DELETE FROM postings WHERE day = OLD.day; END""",
+    """CREATE TRIGGER attach_partition AFTER UPDATE ON partitions WHEN OLD.attached_day IS NULL BEGIN
+        INSERT INTO postings SELECT * FROM detached_postings WHERE day = OLD.day;
+        DELETE FROM detached_postings WHERE day = OLD.day; END""",
+    """CREATE TRIGGER drop_partition BEFORE DELETE ON partitions BEGIN
+        DELETE FROM postings WHERE day = OLD.day;
+        DELETE FROM detached_postings WHERE day = OLD.day; END""",
+]
 FULL_BALANCE = 10**9
 SNAPSHOT_QUERY = "SELECT tallydb_applied_index(), pg_is_in_recovery()"
 PREPARED_QUERY = "SELECT gid FROM pg_prepared_xacts ORDER BY gid"
@@ -44,6 +62,7 @@ class Statement:
     parameters: tuple = ()
     suffix: str = ""
     always_writes: bool = False  # A commit implies its effect, even if its reply is lost.
+    model_template: str = None  # For DDL: the model's equivalent, which must change one row.
     start_time: float = None
     end_time: float = None  # None if no reply arrived.
     sqlstate: str = None
@@ -59,8 +78,8 @@ class Statement:
         return self.template.format(*self.parameters)
 
 
-def list_schema_statements():
-    """Returns the statements that create the initial state in both systems."""
+def list_schema_statements(is_model=False):
+    """Returns the statements that create the initial state. The model has no partitioned tables."""
 
     def insert_rows(table, row_count, columns):
         return (
@@ -74,6 +93,10 @@ def list_schema_statements():
         "CREATE INDEX jobs_priority_index ON jobs (priority)",
         "CREATE TABLE bulk_rows (id int PRIMARY KEY, version bigint NOT NULL, padding text)",
         insert_rows("bulk_rows", BULK_ROW_COUNT, f"n, 0, '{'x' * 300}'"),
+    ]
+    statements += MODEL_PARTITION_SCHEMA if is_model else [
+        f"CREATE TABLE postings ({POSTING_COLUMNS}) PARTITION BY RANGE (day)",
+        "CREATE INDEX ON postings (amount)",
     ]
     for table in ("advisory_counters", "table_counters"):
         statements += [
@@ -94,9 +117,13 @@ def list_schema_statements():
             ),
         ]
         for table, actions in CHILD_TABLE_ACTIONS.items():
+            bounds = HOLD_PARTITION_BOUNDS if table == "holds" and not is_model else []
             statements += [
                 f"CREATE TABLE {prefix}_{table} (id int PRIMARY KEY, account_id int NOT NULL "
-                f"REFERENCES {accounts} (id) {actions}, amount bigint NOT NULL)",
+                f"REFERENCES {accounts} (id) {actions}, amount bigint NOT NULL) "
+                + "PARTITION BY RANGE (id)" * bool(bounds),
+                *(f"CREATE TABLE {prefix}_holds_{number} PARTITION OF {prefix}_holds {bound}"
+                  for number, bound in enumerate(bounds)),
                 f"CREATE INDEX {prefix}_{table}_index ON {prefix}_{table} (account_id)",
             ]
     return statements
@@ -110,7 +137,7 @@ def list_row_locking_statements(row_locking):
 
 def list_full_state_queries():
     queries = ["SELECT id FROM receipts ORDER BY id", "SELECT id, version FROM bulk_rows ORDER BY id"]
-    queries.append("SELECT * FROM jobs ORDER BY id")
+    queries += ["SELECT * FROM jobs ORDER BY id", "SELECT * FROM postings ORDER BY day, id"]
     queries += [f"SELECT * FROM {table}_counters ORDER BY id" for table in ("advisory", "table")]
     for prefix in (MIXED_PREFIX, SERIAL_PREFIX):
         queries += [
@@ -126,9 +153,19 @@ def list_schema_changes(generator):
     """Returns schema changes that change no reply of the workload."""
     prefix = generator.choice([MIXED_PREFIX, MIXED_PREFIX, SERIAL_PREFIX])
     accounts, index = f"{prefix}_accounts", f"{prefix}_branch_index"
-    concurrently = generator.choice(["", "CONCURRENTLY"])
+    concurrently = generator.choice(["", "CONCURRENTLY", "CONCURRENTLY"])
+    holds = f"{prefix}_holds"
+    partition_index_build = [f"DROP INDEX IF EXISTS {holds}_index",
+                             f"CREATE INDEX {holds}_index ON ONLY {holds} (account_id)"]
+    for number in range(len(HOLD_PARTITION_BOUNDS)):
+        partition_index_build += [
+            f"CREATE INDEX CONCURRENTLY {holds}_{number}_index ON {holds}_{number} (account_id)",
+            f"ALTER INDEX {holds}_index ATTACH PARTITION {holds}_{number}_index",
+        ]
     return generator.choice(
         [
+            partition_index_build,
+            [f"REINDEX INDEX CONCURRENTLY {generator.choice([index, f'{prefix}_entries_index'])}"],
             [f"DROP INDEX IF EXISTS {index}", f"CREATE INDEX {concurrently} {index} ON {accounts} (branch)"],
             [
                 f"DROP INDEX IF EXISTS {prefix}_extra_index",
@@ -204,6 +241,51 @@ class StatementGenerator:
         order = self._generator.choice(["id", "priority"])
         query = f"SELECT id FROM jobs WHERE {order} >= {{0}} ORDER BY {order} LIMIT 3"
         return Statement(Kind.READ, query, (self._generator.choice([-100, 200]),))
+
+    def generate_partition_change(self):
+        day = self._generator.randrange(DAY_COUNT)
+        name, bound = f"postings_{day}", f"FOR VALUES FROM ({day}) TO ({day + 1})"
+        update = f"UPDATE partitions SET attached_day = %s WHERE day = {day} AND attached_day IS %s"
+        additions = [
+            (f"CREATE TABLE {name} PARTITION OF postings {bound}",
+             f"INSERT INTO partitions VALUES ({day}, {day})"),
+            (f"ALTER TABLE postings ATTACH PARTITION {name} {bound}", update % (day, "NULL")),
+        ]
+        removals = [
+            (f"ALTER TABLE postings DETACH PARTITION {name}", update % ("NULL", day)),
+            (f"DROP TABLE {name}", f"DELETE FROM partitions WHERE day = {day}"),
+        ]
+        template, model_template = self._generator.choice(additions * 3 + removals)
+        return [Statement(Kind.CONSTRAINED_WRITE, template, model_template=model_template)]
+
+    def generate_posting_accesses(self):
+        """At READ COMMITTED, because the other levels read the current partitions."""
+        generator = self._generator
+        days = generator.randrange(DAY_COUNT), generator.randrange(DAY_COUNT)
+        key = days[0], generator.randrange(30)
+        where = "WHERE day = {0} AND id = {1}"
+        choices = [
+            *[(Kind.CONSTRAINED_WRITE, "INSERT INTO postings VALUES ({0}, {1}, 1)", key)] * 2,
+            (Kind.CONSTRAINED_WRITE, f"UPDATE postings SET day = {days[1]} {where}", key),
+            (Kind.CONSTRAINED_WRITE, f"DELETE FROM postings {where} RETURNING amount", key),
+            (Kind.UPDATE, f"UPDATE postings SET amount = amount + 1 {where} RETURNING amount", key),
+            (Kind.READ, "SELECT count(*), sum(amount * (day + id)) FROM postings WHERE day >= {0}", days[:1]),
+            (Kind.READ, "SELECT * FROM postings WHERE amount > 1 ORDER BY amount, day, id LIMIT 5", ()),
+        ]
+        return [Statement(*choice) for choice in generator.sample(choices, generator.randint(1, 2))]
+
+    def generate_report(self):
+        """The first plan of each query reads so many rows that the server plans it again by cost."""
+        accounts = self._accounts
+        template = self._generator.choice([
+            f"SELECT count(*), sum(balance) FROM {accounts} WHERE id >= 0 AND branch BETWEEN {{0}} AND {{1}}",
+            f"SELECT count(*), sum(a.balance + b.version) FROM {accounts} a JOIN {accounts} b "
+            "ON b.id = a.code WHERE a.id >= 0 AND b.branch BETWEEN {0} AND {1}",
+            f"SELECT count(*), sum(amount + balance) FROM {accounts} a JOIN {self._prefix}_holds h "
+            "ON h.account_id = a.id WHERE a.id >= 0 AND a.branch NOT IN ({0}, {1})",
+        ])
+        branch = self._choose_account([CHURN_ACCOUNTS, WARM_ACCOUNTS])
+        return Statement(Kind.READ, template, (branch, branch + 1))
 
     def generate_mix(self, account_ranges):
         statements = []

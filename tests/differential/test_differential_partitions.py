@@ -2,6 +2,8 @@
 
 from random import Random
 
+import pytest
+
 from differential.expressions import expand_template
 
 SCHEMA = """
@@ -17,6 +19,48 @@ CREATE INDEX ON entries (account, day DESC);
 CREATE INDEX ON entries (fee);
 CREATE INDEX ON entries ((amount % 10), fee) WHERE state <> 'failed';
 """
+# Events are compared without their order, which follows the plan.
+TRIGGERS = """
+CREATE TABLE events (name text, event text, partition text, old_row text, new_row text);
+CREATE OR REPLACE FUNCTION record_event() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+    INSERT INTO events VALUES (TG_NAME, TG_OP, TG_TABLE_NAME, (OLD.id, OLD.day, OLD.amount)::text,
+        (NEW.id, NEW.day, NEW.amount, CASE TG_WHEN WHEN 'AFTER' THEN NEW.fee END)::text);
+    IF TG_LEVEL = 'STATEMENT' OR TG_WHEN = 'AFTER' THEN RETURN NULL; END IF;
+    IF TG_OP = 'DELETE' THEN RETURN CASE WHEN OLD.amount % 11 <> 0 THEN OLD END; END IF;
+    IF NEW.day % 13 = 0 THEN RETURN CASE TG_OP WHEN 'UPDATE' THEN NEW END; END IF;
+    IF TG_OP = 'INSERT' OR NEW.day <> OLD.day THEN NEW.day := NEW.day + NEW.id % 2; END IF;
+    IF TG_OP = 'INSERT' THEN NEW.amount := (NEW.amount + 10) % 70; END IF;
+    RETURN NEW;
+END $$;
+CREATE TRIGGER before_row BEFORE INSERT OR UPDATE OR DELETE ON entries
+    FOR EACH ROW EXECUTE FUNCTION record_event();
+CREATE TRIGGER after_statement AFTER INSERT OR UPDATE OR DELETE ON entries EXECUTE FUNCTION record_event();
+CREATE CONSTRAINT TRIGGER deferred_row AFTER INSERT OR UPDATE OR DELETE ON entries INITIALLY DEFERRED
+    FOR EACH ROW EXECUTE FUNCTION record_event();
+"""
+TRIGGER_STATEMENTS = [
+    "DELETE FROM events RETURNING *",
+    "CREATE OR REPLACE TRIGGER after_row AFTER <INSERT|UPDATE|INSERT OR UPDATE OF day> ON entries "
+    "FOR EACH ROW WHEN (NEW.amount > <NUMBER>) EXECUTE FUNCTION record_event()",
+    "DROP TRIGGER after_row ON <entries|entries_1|entries_2|entries_3>",
+    "ALTER TABLE entries <ENABLE|ENABLE|DISABLE> TRIGGER before_row",
+    "SELECT tgrelid::regclass::text, tgname, tgparentid > 0, tgenabled "
+    "FROM pg_trigger WHERE NOT tgisinternal",
+]
+REFERENCES = """
+CREATE TABLE notes (id int PRIMARY KEY, entry int, day int,
+                    FOREIGN KEY (entry, day) REFERENCES entries ON UPDATE CASCADE ON DELETE SET NULL);
+CREATE TABLE disputes (id int PRIMARY KEY, entry int, day int, FOREIGN KEY (entry, day) REFERENCES entries);
+"""
+REFERENCE_STATEMENTS = [
+    "INSERT INTO <notes|disputes> VALUES (<DIGIT>, <NUMBER>, <NUMBER>)",
+    "INSERT INTO <notes|disputes> SELECT <DIGIT>, id, day FROM entries WHERE <TEST> ORDER BY <ORDER> LIMIT 1",
+    "DELETE FROM <notes|disputes> WHERE id = <DIGIT> RETURNING *",
+    "UPDATE entries SET day = <NUMBER> WHERE (id, day) IN (SELECT entry, day FROM <notes|disputes> "
+    "WHERE id = <DIGIT>)",
+    "DELETE FROM entries_<0|1|2|3> WHERE (id, day) IN (SELECT entry, day FROM <notes|disputes>)",
+    "TRUNCATE entries_<0|1>",
+]
 CHOICES = {
     "DIGIT": [str(number) for number in range(10)],
     "NUMBER": [str(number) for number in range(-2, 62)],
@@ -55,16 +99,23 @@ def generate_partition_change(random):
         f"ALTER TABLE entries ATTACH PARTITION entries_{number} {bound}"] * 3 + [
         f"ALTER TABLE entries DETACH PARTITION entries_{number}",
         f"DROP TABLE entries_{number}",
+        random.choice([f"CREATE INDEX CONCURRENTLY amounts_{number} ON entries_{number} (amount, id)",
+                       f"DROP INDEX CONCURRENTLY amounts_{number}"]),
         f"UPDATE entries_{number} SET day = day + 3 WHERE id / 10 = 1 AND day = "
         f"(SELECT max(day) FROM entries_{number})",
         f"DELETE FROM accounts WHERE id = {number}; INSERT INTO accounts VALUES ({number})"])
 
 
-def test_random_statements_on_partitions(servers, seed):
+@pytest.mark.parametrize("extra_schema, extra_statements", [
+    pytest.param("", [], id="plain"),
+    pytest.param(TRIGGERS, TRIGGER_STATEMENTS, id="triggers"),
+    pytest.param(REFERENCES, REFERENCE_STATEMENTS, id="references")])
+def test_random_statements_on_partitions(servers, seed, extra_schema, extra_statements):
     random = Random(seed)
-    servers.execute(SCHEMA)
+    servers.execute(SCHEMA + extra_schema)
+    templates = STATEMENTS + extra_statements
     for _ in range(1500):
         statement = (generate_partition_change(random) if random.random() < 0.1
-                     else expand_template(random, random.choice(STATEMENTS), None, CHOICES))
+                     else expand_template(random, random.choice(templates), None, CHOICES))
         servers.compare(statement, is_ordered="ORDER BY" in statement, ignores_violation_kind=True)
     servers.assert_no_differences(minimum_success_count=1000)

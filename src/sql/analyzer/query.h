@@ -269,6 +269,9 @@ struct Modification {
   // Each is null if it would be empty.
   const TriggerGroup* insert_triggers = nullptr;
   const TriggerGroup* change_triggers = nullptr;  // For UPDATE or DELETE.
+  // An UPDATE that moves a row to another partition fires the row triggers of these two.
+  const TriggerGroup* move_delete_triggers = nullptr;
+  const TriggerGroup* move_insert_triggers = nullptr;
 };
 
 // The members are in the order of their evaluation.

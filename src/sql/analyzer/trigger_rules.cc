@@ -51,6 +51,15 @@ Result<const TriggerGroup*> MakeTriggerGroup(StatementBuilder& builder,
   return &group;
 }
 
+void AssignRemainingColumns(StatementBuilder& builder, Modification& modification) {
+  const Source& target = *modification.target;
+  for (int index = 0; index < target.columns.GetSize(); ++index) {
+    if (target.table->columns[index].is_dropped || AssignsColumn(modification, index)) continue;
+    modification.assignments.push_back(
+        {index, builder.MakeSlot(target.columns.begin + index), /*is_for_trigger=*/true});
+  }
+}
+
 }  // namespace
 
 Status AttachTriggerGroups(StatementBuilder& builder, Modification& modification) {
@@ -64,13 +73,15 @@ Status AttachTriggerGroups(StatementBuilder& builder, Modification& modification
                    MakeTriggerGroup(builder, modification,
                                     is_delete ? TriggerEvent::kDelete : TriggerEvent::kUpdate));
   modification.change_triggers = group;
-  if (is_delete || group == nullptr || group->row.before.empty()) return {};
-  const Source& target = *modification.target;
-  for (int index = 0; index < target.columns.GetSize(); ++index) {
-    if (target.table->columns[index].is_dropped || AssignsColumn(modification, index)) continue;
-    modification.assignments.push_back(
-        {index, builder.MakeSlot(target.columns.begin + index), /*is_for_trigger=*/true});
-  }
+  if (is_delete) return {};
+  if (group != nullptr && !group->row.before.empty()) AssignRemainingColumns(builder, modification);
+  const Table& table = *modification.target->table;
+  if (!table.IsPartitioned() || !AssignsColumn(modification, table.partition_column_index))
+    return {};
+  ASSIGN_OR_RETURN(modification.move_delete_triggers,
+                   MakeTriggerGroup(builder, modification, TriggerEvent::kDelete));
+  ASSIGN_OR_RETURN(modification.move_insert_triggers,
+                   MakeTriggerGroup(builder, modification, TriggerEvent::kInsert));
   return {};
 }
 

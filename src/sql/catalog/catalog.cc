@@ -131,6 +131,11 @@ const Index* Table::FindIndex(ObjectId index_id) const {
   return nullptr;
 }
 
+const Trigger* Table::FindInheritedTrigger(ObjectId parent_trigger_id) const {
+  const auto trigger = std::ranges::find(triggers, parent_trigger_id, &Trigger::inherited_id);
+  return trigger != triggers.end() ? &*trigger : nullptr;
+}
+
 const Trigger* Table::FindTrigger(ObjectId trigger_id) const {
   const auto trigger = std::ranges::find(triggers, trigger_id, &Trigger::id);
   return trigger == triggers.end() ? nullptr : &*trigger;
@@ -231,6 +236,8 @@ const PartitionSet& Catalog::GetPartitions(ObjectId table_id) const {
 }
 
 std::vector<ReferencingKey> Catalog::ListReferencingKeys(ObjectId table_id) const {
+  if (const Table* table = FindTable(table_id); table != nullptr && table->IsPartition())
+    table_id = table->partition_bound.parent_id;
   std::vector<ReferencingKey> keys;
   for (const auto& [id, table] : GetTables()) {
     for (const ForeignKey& foreign_key : table->foreign_keys) {

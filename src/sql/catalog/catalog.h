@@ -131,6 +131,7 @@ class Catalog {
   Catalog CopyForStoredDefinitions() const;
 
   // Returns the foreign keys whose parent is `table_id`. Linear in the number of tables.
+  // For a partition, returns the keys that reference its partitioned table.
   std::vector<ReferencingKey> ListReferencingKeys(ObjectId table_id) const;
 
   // Both members are null if there is no such foreign key.

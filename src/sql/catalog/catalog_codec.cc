@@ -53,7 +53,7 @@ DEFINE_STORED_FIELDS(ForeignKey, id, name, column_indexes, parent_column_indexes
                      is_deferrable, is_initially_deferred)
 DEFINE_STORED_FIELDS(Trigger, id, name, routine_id, arguments, is_before, is_row_level, events,
                      updated_column_indexes, condition, constraint_id, is_deferrable,
-                     is_initially_deferred, firing_mode, comment)
+                     is_initially_deferred, firing_mode, inherited_id, comment)
 DEFINE_STORED_FIELDS(SignatureType, type, pseudo_type)
 DEFINE_STORED_FIELDS(RoutineParameter, name, mode, type, default_expression)
 DEFINE_STORED_FIELDS(Extension, id, name, version, schema_id, access, comment)

@@ -196,6 +196,7 @@ struct Trigger {
   bool is_deferrable = false;
   bool is_initially_deferred = false;
   char firing_mode = 'O';  // pg_trigger.tgenabled. No session has the replica role of 'R'.
+  ObjectId inherited_id = kNoObjectId;  // In a partition, the row trigger of its parent.
   std::string comment;
 
   bool HasEvent(TriggerEvent event) const { return (events & static_cast<uint8_t>(event)) != 0; }
@@ -281,6 +282,7 @@ struct Table {
 
   bool HasConstraint(std::string_view constraint_name) const;
   const Trigger* FindTrigger(ObjectId trigger_id) const;
+  const Trigger* FindInheritedTrigger(ObjectId parent_trigger_id) const;
 };
 
 struct Sequence {

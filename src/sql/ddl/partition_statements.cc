@@ -94,10 +94,11 @@ Status AddPartition(SchemaEditor& editor, const Table& parent, Table table,
   }
   if (!is_new) RETURN_IF_ERROR(ValidatePartitionRows(editor, id));
   TableEditor partition(editor, id, is_new);
-  RETURN_IF_ERROR(partition.InheritConstraints(parent));
   for (const Index* index : parent.ListIndexes())
     RETURN_IF_ERROR(partition.InheritIndex(parent, *index));
-  return MakeOkStatus();
+  // A foreign key that references `parent` is validated through those indexes.
+  RETURN_IF_ERROR(partition.InheritConstraints(parent));
+  return partition.InheritTriggers(parent);
 }
 
 Status CheckHasDefinitionOf(const Table& parent, const Table& table) {
@@ -160,8 +161,14 @@ Status DetachTable(SchemaEditor& editor, const Table& parent, Table table) {
     RETURN_IF_ERROR(editor.LockObject(key.parent_table_id, TableLockMode::kShareRowExclusive));
     key.inherited_id = kNoObjectId;
   }
+  std::erase_if(table.triggers,
+                [](const Trigger& trigger) { return trigger.inherited_id != kNoObjectId; });
   editor.Put(std::move(table));
-  return MakeOkStatus();
+  for (const auto& [child, key] : editor.GetCatalog().ListReferencingKeys(parent.id)) {
+    if (!key->is_validated)
+      return MakeUnsupportedError("detaching a partition that a NOT VALID foreign key references");
+  }
+  return TableEditor(editor, parent.id).RevalidateReferencingKeys();
 }
 
 // As in PostgreSQL, the table keeps its bound as a CHECK constraint.

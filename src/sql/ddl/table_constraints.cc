@@ -322,6 +322,8 @@ Status TableEditor::AddForeignKey(const PgQuery__Constraint& constraint,
                    editor_.LockRelation(QualifiedName::FromRangeVariable(*constraint.pktable),
                                         {.lock_mode = TableLockMode::kShareRowExclusive,
                                          .accepted_privileges = kPrivilegeReferences}));
+  RETURN_IF_ERROR(
+      LockPartitions(editor_, parent.table->id, TableLockMode::kShareRowExclusive).GetStatus());
   Table table = GetTable();
   key.parent_table_id = parent.table->id;
   key.on_update = ReferentialAction{*constraint.fk_upd_action};
@@ -477,8 +479,12 @@ void TableEditor::MarkIndexValid(ObjectId index_id) {
   editor_.Put(std::move(table));
 }
 
+Status TableEditor::RevalidateReferencingKeys() {
+  return LockAndValidateKeys([&] { return editor_.GetCatalog().ListReferencingKeys(table_id_); });
+}
+
 Status TableEditor::RevalidateForeignKeys(int column_index) {
-  const auto list_keys = [&] {
+  return LockAndValidateKeys([&] {
     std::vector<ReferencingKey> keys = editor_.GetCatalog().ListReferencingKeys(table_id_);
     std::erase_if(keys, [&](const ReferencingKey& key) {
       return std::ranges::count(key.foreign_key->parent_column_indexes, column_index) == 0;
@@ -488,7 +494,11 @@ Status TableEditor::RevalidateForeignKeys(int column_index) {
         keys.push_back({&GetTable(), &key});
     }
     return keys;
-  };
+  });
+}
+
+Status TableEditor::LockAndValidateKeys(
+    absl::FunctionRef<std::vector<ReferencingKey>()> list_keys) {
   for (const auto& [child, key] : list_keys()) {
     RETURN_IF_ERROR(editor_.LockObject(child->id, TableLockMode::kShareRowExclusive));
     RETURN_IF_ERROR(

@@ -67,11 +67,13 @@ class TableEditor {
 
   // These give a partition the parts of `parent`, or mark equal ones that it has as inherited.
   Status InheritConstraints(const Table& parent);
+  Status InheritTriggers(const Table& parent);
   Status InheritIndex(const Table& parent, const Index& parent_index);
   // At the end of a statement: repeats its changes to a partitioned table in each partition.
   Status UpdatePartitions(bool has_only_keyword);
   // After that: rejects a definition that partitioning does not allow.
   Status CheckPartitioning() const;
+  Status RevalidateReferencingKeys();
 
  private:
   Status RemoveDisinheritedParts(const Table& parent);
@@ -97,6 +99,7 @@ class TableEditor {
                                            std::string_view label) const;
   // Checks the foreign keys, in both directions, that include the column.
   Status RevalidateForeignKeys(int column_index);
+  Status LockAndValidateKeys(absl::FunctionRef<std::vector<ReferencingKey>()> list_keys);
 
   Status CopyColumn(const Table& source, int column_index, uint32_t options);
   // Completes a generated column, whose expression can read columns that are defined after it.

@@ -13,6 +13,23 @@
 namespace tallydb::sql {
 namespace {
 
+auto GetInheritedTriggerFields(const Trigger& trigger) {
+  return std::tie(trigger.name, trigger.routine_id, trigger.arguments, trigger.is_before,
+                  trigger.events, trigger.updated_column_indexes, trigger.condition,
+                  trigger.firing_mode);
+}
+
+// A write through the partitioned table fires the row triggers of its plan in every partition.
+bool HaveEqualRowTriggers(const Table& table, const Table& other) {
+  const auto select_row_triggers = [](std::vector<Trigger> triggers) {
+    std::erase_if(triggers, [](const Trigger& trigger) { return !trigger.is_row_level; });
+    return triggers;
+  };
+  return std::ranges::equal(select_row_triggers(table.triggers),
+                            select_row_triggers(other.triggers), {}, GetInheritedTriggerFields,
+                            GetInheritedTriggerFields);
+}
+
 // Returns the lock that the partitions need to follow a change of their parent, if they must.
 std::optional<TableLockMode> GetInheritanceLockMode(const Table& old_parent, const Table& parent) {
   const auto has_changed = [&](auto member, auto get_fields) {
@@ -33,10 +50,12 @@ std::optional<TableLockMode> GetInheritanceLockMode(const Table& old_parent, con
                     return std::tie(key.id, key.is_deferrable, key.is_initially_deferred);
                   }) ||
       std::ranges::any_of(old_parent.ListIndexes(), is_dropped) ||
+      parent.triggers.size() < old_parent.triggers.size() ||
       old_parent.primary_key.has_value() != parent.primary_key.has_value()) {
     return TableLockMode::kAccessExclusive;
   }
-  if (has_changed(&Table::indexes, &Index::id)) return TableLockMode::kShare;
+  if (has_changed(&Table::indexes, &Index::id) || !HaveEqualRowTriggers(old_parent, parent))
+    return TableLockMode::kShare;
   if (has_changed(&Table::checks, &CheckConstraint::is_validated) ||
       has_changed(&Table::foreign_keys, &ForeignKey::is_validated))
     return TableLockMode::kShareUpdateExclusive;
@@ -82,6 +101,14 @@ Status CheckPartition(const Table& parent, const Table* old_table, const Table& 
     return MakeError(StatusCode::kInvalidTableDefinition,
                      "cannot change an inherited column or constraint of partition \"{}\"",
                      table.name);
+  for (const Trigger& trigger : parent.triggers) {
+    if (!trigger.is_row_level || table.FindInheritedTrigger(trigger.id) != nullptr) continue;
+    return MakeError(StatusCode::kDependentObjectsStillExist,
+                     "cannot drop trigger {} on table {} because table {} requires it",
+                     trigger.name, table.name, parent.name);
+  }
+  if (!HaveEqualRowTriggers(parent, table))
+    return MakeUnsupportedError("a row trigger that differs between partitions");
   for (const Index* index : parent.ListIndexes()) {
     const Index* old_index =
         old_table != nullptr ? old_table->FindInheritedIndex(index->id) : nullptr;
@@ -153,13 +180,10 @@ Status TableEditor::CheckPartitioning() const {
   const Table& table = GetTable();
   const Catalog& catalog = editor_.GetCatalog();
   for (const ForeignKey& key : table.foreign_keys) {
-    if (catalog.FindTable(key.parent_table_id)->partition_column_index >= 0)
-      return MakeUnsupportedError(
-          "a foreign key that references a partitioned table or a partition");
+    if (catalog.FindTable(key.parent_table_id)->IsPartition())
+      return MakeUnsupportedError("a foreign key that references a partition");
   }
   if (table.partition_column_index < 0) return MakeOkStatus();
-  if (std::ranges::any_of(table.triggers, &Trigger::is_row_level))
-    return MakeUnsupportedError("a row trigger on a partitioned table or a partition");
   const Table* old_table = editor_.FindOriginalTable(table_id_);
   return table.IsPartitioned() ? CheckPartitionedTable(old_table, table)
                                : CheckPartition(*catalog.FindTable(table.partition_bound.parent_id),
@@ -177,6 +201,8 @@ Status TableEditor::UpdatePartitions(bool has_only_keyword) {
   std::erase_if(new_indexes,
                 [&](const Index* index) { return old_parent->FindIndex(index->id) != nullptr; });
   if (has_only_keyword) {
+    if (!HaveEqualRowTriggers(*old_parent, parent))
+      return MakeUnsupportedError("a row trigger that differs between partitions");
     // Only a default, or an index that stays invalid until each partition has it, can differ.
     Table comparable = *old_parent;
     for (size_t i = 0; i < comparable.columns.size(); ++i) {
@@ -204,6 +230,7 @@ Status TableEditor::UpdatePartitions(bool has_only_keyword) {
     RETURN_IF_ERROR(partition.RemoveDisinheritedParts(parent));
     RETURN_IF_ERROR(partition.InheritColumns(*old_parent, parent));
     RETURN_IF_ERROR(partition.InheritConstraints(parent));
+    RETURN_IF_ERROR(partition.InheritTriggers(parent));
     for (const Index* index : new_indexes) RETURN_IF_ERROR(partition.InheritIndex(parent, *index));
   }
   return MakeOkStatus();
@@ -213,6 +240,9 @@ Status TableEditor::RemoveDisinheritedParts(const Table& parent) {
   const Table& table = GetTable();
   std::vector<ObjectId> parent_ids = parent.ListConstraintIds();
   for (const Index* index : parent.ListIndexes()) parent_ids.push_back(index->id);
+  for (const Trigger& trigger : parent.triggers) {
+    if (trigger.is_row_level) parent_ids.push_back(trigger.id);
+  }
   std::vector<ObjectAddress> targets;
   const auto add_target = [&](ObjectPart kind, const auto& part) {
     if (part.inherited_id != kNoObjectId && std::ranges::count(parent_ids, part.inherited_id) == 0)
@@ -220,6 +250,7 @@ Status TableEditor::RemoveDisinheritedParts(const Table& parent) {
   };
   for (const CheckConstraint& check : table.checks) add_target(ObjectPart::kConstraint, check);
   for (const ForeignKey& key : table.foreign_keys) add_target(ObjectPart::kConstraint, key);
+  for (const Trigger& trigger : table.triggers) add_target(ObjectPart::kTrigger, trigger);
   for (const Index* index : table.ListIndexes()) add_target(ObjectPart::kIndex, *index);
   for (size_t i = 0; i < table.columns.size(); ++i) {
     if (parent.columns[i].is_dropped && !table.columns[i].is_dropped)
@@ -304,6 +335,35 @@ Status TableEditor::InheritConstraints(const Table& parent) {
   std::ranges::sort(table.checks, {}, &CheckConstraint::name);
   editor_.Put(std::move(table));
   for (const std::string& name : unvalidated_names) RETURN_IF_ERROR(ValidateConstraint(name));
+  return MakeOkStatus();
+}
+
+Status TableEditor::InheritTriggers(const Table& parent) {
+  Table table = GetTable();
+  for (Trigger trigger : parent.triggers) {
+    if (!trigger.is_row_level) continue;
+    trigger.inherited_id = trigger.id;
+    Trigger* own = FindByName(table.triggers, trigger.name);
+    if (own != nullptr && own->inherited_id != trigger.id) {
+      return MakeError(StatusCode::kDuplicateObject,
+                       R"(trigger "{}" for relation "{}" already exists)", own->name, table.name);
+    }
+    auto copy = std::ranges::find(table.triggers, trigger.id, &Trigger::inherited_id);
+    if (copy == table.triggers.end()) {
+      copy = table.triggers.emplace(copy);
+      ASSIGN_OR_RETURN(copy->id, editor_.AllocateId());
+      if (trigger.constraint_id != kNoObjectId) {
+        RETURN_IF_ERROR(CheckConstraintNameIsUnused(trigger.name));
+        ASSIGN_OR_RETURN(copy->constraint_id, editor_.AllocateId());
+      }
+    }
+    trigger.id = copy->id;
+    trigger.constraint_id = copy->constraint_id;
+    trigger.comment = copy->comment;
+    *copy = std::move(trigger);
+  }
+  std::ranges::sort(table.triggers, {}, &Trigger::name);
+  editor_.Put(std::move(table));
   return MakeOkStatus();
 }
 

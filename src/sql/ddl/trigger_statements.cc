@@ -105,7 +105,8 @@ Status CreateTrigger(SchemaEditor& editor, const PgQuery__CreateTrigStmt& statem
   ASSIGN_OR_RETURN(Trigger trigger, DescribeTrigger(editor, statement, table));
   const auto position = std::ranges::lower_bound(table.triggers, trigger.name, {}, &Trigger::name);
   if (position != table.triggers.end() && position->name == trigger.name) {
-    if (!statement.replace || position->constraint_id != kNoObjectId) {
+    if (!statement.replace || position->constraint_id != kNoObjectId ||
+        position->inherited_id != kNoObjectId) {
       return MakeError(StatusCode::kDuplicateObject,
                        R"(trigger "{}" for relation "{}" already exists)", trigger.name,
                        table.name);

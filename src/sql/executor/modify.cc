@@ -49,6 +49,10 @@ class Modify : public BasicOperator<ModifyPlan> {
 
   Status CheckNewRow() {
     ASSIGN_OR_RETURN(new_target_, router_.FindTarget(new_row_));
+    if (has_before_move_triggers_) {
+      ASSIGN_OR_RETURN(const WriteTarget* old_target, router_.FindTarget(row_));
+      if (ChangesPartition(*old_target)) return {};  // MoveRow checks the result of the triggers.
+    }
     evaluator_.SetArena(arena_);
     return CompleteAndCheckRow(new_target_->rules, new_row_, evaluator_);
   }
@@ -73,9 +77,11 @@ class Modify : public BasicOperator<ModifyPlan> {
     if (has_before_triggers_ && modification_.target->reads_latest)
       write_count = execution_.GetTriggerQueue().GetActionWriteCount();
     ASSIGN_OR_RETURN(bool is_replaced, statement.IsWrittenSince(key, write_count));
+    ASSIGN_OR_RETURN(WriteTarget* const target, router_.FindTarget(row_));
+    const Table& table = *target->rules.table;
     if (group != nullptr && !is_replaced) {
       ASSIGN_OR_RETURN(const bool is_accepted,
-                       triggers_.FireBeforeRow(*group, row_, new_row, arena_));
+                       triggers_.FireBeforeRow(*group, table, row_, new_row, arena_));
       if (!is_accepted) return false;
       if (has_before_triggers_ && !is_delete) RETURN_IF_ERROR(CheckNewRow());
       ASSIGN_OR_RETURN(is_replaced, statement.IsWrittenSince(key, write_count));
@@ -85,30 +91,76 @@ class Modify : public BasicOperator<ModifyPlan> {
       return false;
     }
     evaluator_.SetArena(arena_);
-    ASSIGN_OR_RETURN(WriteTarget* const target, router_.FindTarget(row_));
     if (has_before_triggers_) {
       const bool removes_key = is_delete || ChangesKey(*target);
       RETURN_IF_ERROR(target->writer.LockForWrite(
           key, removes_key ? RowLockMode::kUpdate : RowLockMode::kNoKeyUpdate));
     }
-    RETURN_IF_ERROR(triggers_.WriteAndQueueEvents(group, row_, new_row, [&] {
-      return is_delete ? target->writer.Delete(key, row_) : ReplaceRow(key, *target);
+    if (!is_delete && ChangesPartition(*target)) return MoveRow(key, write_count, *target);
+    RETURN_IF_ERROR(triggers_.WriteAndQueueEvents(group, table, row_, new_row, [&] {
+      return is_delete ? target->writer.Delete(key, row_)
+                       : target->writer.Update(key, row_, new_row_);
     }));
     std::ranges::copy(new_row, row_.begin());
     return true;
   }
 
-  Status ReplaceRow(std::string_view key, WriteTarget& old_target) {
-    if (!ChangesPartition(old_target)) return old_target.writer.Update(key, row_, new_row_);
+  // Returns false if a trigger skips `row`, which must stay in the partition of `target`.
+  Result<bool> FireBeforeInsert(const TriggerGroup* group, const WriteTarget& target,
+                                std::span<Value> row) {
+    if (!HasBeforeRowTriggers(group)) return true;
+    const Table& table = *target.rules.table;
+    ASSIGN_OR_RETURN(const bool was_in_bounds, router_.IsInBounds(table, row));
+    ASSIGN_OR_RETURN(const bool is_accepted,
+                     triggers_.FireBeforeRow(*group, table, {}, row, arena_));
+    if (!is_accepted) return false;
+    evaluator_.SetArena(arena_);
+    ASSIGN_OR_RETURN(const bool is_in_bounds, router_.IsInBounds(table, row));
+    if (is_in_bounds || !was_in_bounds) return true;
+    return Status(StatusCode::kFeatureNotSupported,
+                  "a BEFORE INSERT trigger cannot move a row to another partition");
+  }
+
+  // As in PostgreSQL, row triggers see a deletion and an insertion, and can skip the latter alone.
+  Result<bool> MoveRow(std::string_view key, uint64_t write_count, WriteTarget& source) {
     if (modification_.on_conflict)
-      return {StatusCode::kFeatureNotSupported,
-              "ON CONFLICT DO UPDATE cannot move a row to another partition"};
-    return old_target.writer.Move(key, row_, new_row_, new_target_->writer);
+      return Status(StatusCode::kFeatureNotSupported,
+                    "ON CONFLICT DO UPDATE cannot move a row to another partition");
+    const TriggerGroup* deletions = modification_.move_delete_triggers;
+    const TriggerGroup* insertions = modification_.move_insert_triggers;
+    const Table& old_table = *source.rules.table;
+    if (deletions != nullptr) {
+      ASSIGN_OR_RETURN(const bool is_deleted,
+                       triggers_.FireBeforeRow(*deletions, old_table, row_, {}, arena_));
+      if (!is_deleted) return false;
+    }
+    ASSIGN_OR_RETURN(const bool is_inserted, FireBeforeInsert(insertions, *new_target_, new_row_));
+    StatementScope& statement = execution_.GetStatement();
+    ASSIGN_OR_RETURN(const bool is_replaced, statement.IsWrittenSince(key, write_count));
+    if (is_replaced) {
+      RETURN_IF_ERROR(CheckRepeatedWrite(statement, key));
+      return false;
+    }
+    evaluator_.SetArena(arena_);
+    if (is_inserted && has_before_move_triggers_)
+      RETURN_IF_ERROR(CompleteAndCheckRow(new_target_->rules, new_row_, evaluator_));
+    RETURN_IF_ERROR(triggers_.WriteAndQueueEvents(deletions, old_table, row_, {}, [&] {
+      return is_inserted ? Status() : source.writer.Delete(key, row_);
+    }));
+    if (!is_inserted) return false;
+    // The events of foreign keys follow those of the insertion.
+    RETURN_IF_ERROR(triggers_.WriteAndQueueEvents(insertions, *new_target_->rules.table, {},
+                                                  new_row_, MakeOkStatus));
+    RETURN_IF_ERROR(source.writer.Move(key, row_, new_row_, new_target_->writer));
+    std::ranges::copy(new_row_, row_.begin());
+    return true;
   }
 
   const Modification& modification_ = *node_.query->modification;
   const Table& table_ = *modification_.target->table;
   const bool has_before_triggers_ = HasBeforeRowTriggers(modification_);
+  const bool has_before_move_triggers_ = HasBeforeRowTriggers(modification_.move_delete_triggers) ||
+                                         HasBeforeRowTriggers(modification_.move_insert_triggers);
   UserTriggers& triggers_ = execution_.GetUserTriggers();
   const std::span<Value> row_ = evaluator_.GetSlots(modification_.target->columns);
   std::vector<Value> new_row_ = std::vector<Value>(row_.size());
@@ -203,9 +255,13 @@ class Insert final : public Modify {
       evaluator_.ResetArena(arena_);
       RETURN_IF_ERROR(evaluator_.EvaluateAll(modification_.inserted_values, inserted_row_.data()));
       const TriggerGroup* group = modification_.insert_triggers;
-      if (group != nullptr) {
+      if (HasBeforeRowTriggers(group)) {
+        // The trigger of a named partition can still bring the row within its bounds.
+        ASSIGN_OR_RETURN(const WriteTarget* first_target, table_.IsPartitioned()
+                                                              ? router_.FindTarget(inserted_row_)
+                                                              : &router_.GetNamedTarget());
         ASSIGN_OR_RETURN(const bool is_accepted,
-                         triggers_.FireBeforeRow(*group, {}, inserted_row_, arena_));
+                         FireBeforeInsert(group, *first_target, inserted_row_));
         if (!is_accepted) continue;
       }
       ASSIGN_OR_RETURN(WriteTarget* const target, router_.FindTarget(inserted_row_));
@@ -219,8 +275,9 @@ class Insert final : public Modify {
         ASSIGN_OR_RETURN(has_conflict, target->conflicts.FindConflict(inserted_row_, row_));
       }
       if (!has_conflict) {
-        RETURN_IF_ERROR(triggers_.WriteAndQueueEvents(
-            group, {}, inserted_row_, [&] { return target->writer.Insert(inserted_row_); }));
+        RETURN_IF_ERROR(
+            triggers_.WriteAndQueueEvents(group, *target->rules.table, {}, inserted_row_,
+                                          [&] { return target->writer.Insert(inserted_row_); }));
         std::ranges::copy(inserted_row_, row_.begin());
         return true;
       }

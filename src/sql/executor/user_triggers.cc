@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/coding.h"
+#include "sql/catalog/transaction_catalog.h"
 #include "sql/executor/deferred_checks.h"
 #include "sql/executor/execution.h"
 #include "sql/types/array.h"
@@ -26,15 +27,14 @@ Status UserTriggers::BeginWrite(const Modification& modification) {
 Status UserTriggers::EndWrite(const Modification& modification) {
   for (const TriggerGroup* group : {modification.change_triggers, modification.insert_triggers}) {
     if (group == nullptr) continue;
-    RETURN_IF_ERROR(
-        QueueEvents(*group, ++(*write_counts_)[{group->table->id, group->event}], {}, {}));
+    RETURN_IF_ERROR(QueueEvents(*group, *group->table,
+                                ++(*write_counts_)[{group->table->id, group->event}], {}, {}));
   }
   return {};
 }
 
-Result<bool> UserTriggers::FireBeforeRow(const TriggerGroup& group, RowView old_row,
-                                         std::span<Value> new_row, Arena& arena) {
-  const Table& table = *group.table;
+Result<bool> UserTriggers::FireBeforeRow(const TriggerGroup& group, const Table& table,
+                                         RowView old_row, std::span<Value> new_row, Arena& arena) {
   for (const ConditionalTrigger& trigger : group.row.before) {
     ASSIGN_OR_RETURN(const bool is_fired, TestCondition(group, trigger, old_row, new_row));
     if (!is_fired) continue;
@@ -54,8 +54,9 @@ Result<bool> UserTriggers::FireBeforeRow(const TriggerGroup& group, RowView old_
   return true;
 }
 
-Status UserTriggers::QueueEvents(const TriggerGroup& group, uint64_t write_number, RowView old_row,
-                                 RowView new_row, bool precedes_foreign_keys) {
+Status UserTriggers::QueueEvents(const TriggerGroup& group, const Table& table,
+                                 uint64_t write_number, RowView old_row, RowView new_row,
+                                 bool precedes_foreign_keys) {
   // The triggers of a row fire in the order of their names, and PostgreSQL's foreign keys have this
   // one.
   constexpr std::string_view kForeignKeyTriggerName = "RI_ConstraintTrigger_a";
@@ -72,6 +73,7 @@ Status UserTriggers::QueueEvents(const TriggerGroup& group, uint64_t write_numbe
     payload_.clear();
     AppendVarint(payload_, write_number);
     AppendVarint(payload_, index);
+    AppendVarint(payload_, table.id);
     AppendRow(payload_, records);
     arena_.Reset();
     RETURN_IF_ERROR(execution_.GetTriggerQueue().AddUserEvent(group, payload_));
@@ -99,9 +101,19 @@ Status UserTriggers::RunEvent(const TriggerGroup& group, std::string_view payloa
       *(write_number == 0 ? group.row : group.statement).after[reader.ReadVarint()].trigger;
   const bool is_deferred = std::ranges::count(deferred_triggers_, &trigger) > 0;
   if (is_deferred != (pass == Pass::kDefer)) return {};
+  const ObjectId table_id = reader.ReadVarint();
   Value records[2];
   RETURN_IF_ERROR(DecodeRow(reader.GetRemaining(), records).GetStatus());
-  const TriggerCall call{group.table, &trigger, group.event, records[0], records[1]};
+  TriggerCall call{group.table, &trigger, group.event, records[0], records[1]};
+  if (table_id != group.table->id) {
+    call.table = execution_.GetEnvironment().catalog->Get()->FindTable(table_id);
+    call.trigger = call.table != nullptr ? call.table->FindInheritedTrigger(trigger.id) : nullptr;
+    if (call.trigger == nullptr) {
+      return MakeError(StatusCode::kObjectInUse,
+                       "cannot remove a partition of \"{}\" that has pending trigger events",
+                       group.table->name);
+    }
+  }
   if (is_deferred) return execution_.GetEnvironment().deferred_checks->AddTriggerEvent(call);
   return Fire(call, arena_).GetStatus();
 }

@@ -15,7 +15,8 @@ class Execution;
 
 // Fires the triggers of CREATE TRIGGER for one execution. The AFTER events wait in its
 // TriggerQueue, between those of the foreign keys. A row has every column of its table, or is
-// empty.
+// empty. A `table` parameter names the table that stores the row: that of the group, or its
+// partition.
 class UserTriggers {
  public:
   explicit UserTriggers(Execution& execution) : execution_(execution) {}
@@ -28,18 +29,18 @@ class UserTriggers {
   void JoinStatement(UserTriggers& other) { write_counts_ = other.write_counts_; }
 
   // Returns false if a trigger skips the row. Otherwise updates `new_row`, with data in `arena`.
-  Result<bool> FireBeforeRow(const TriggerGroup& group, RowView old_row, std::span<Value> new_row,
-                             Arena& arena);
+  Result<bool> FireBeforeRow(const TriggerGroup& group, const Table& table, RowView old_row,
+                             std::span<Value> new_row, Arena& arena);
   // Calls `write`, which queues the events of foreign keys, and queues those of `group` around
   // them. `group` can be null.
   template <typename Write>
-  Status WriteAndQueueEvents(const TriggerGroup* group, RowView old_row, RowView new_row,
-                             Write write) {
+  Status WriteAndQueueEvents(const TriggerGroup* group, const Table& table, RowView old_row,
+                             RowView new_row, Write write) {
     if (group == nullptr) return write();
-    RETURN_IF_ERROR(
-        QueueEvents(*group, /*write_number=*/0, old_row, new_row, /*precedes_foreign_keys=*/true));
+    RETURN_IF_ERROR(QueueEvents(*group, table, /*write_number=*/0, old_row, new_row,
+                                /*precedes_foreign_keys=*/true));
     RETURN_IF_ERROR(write());
-    return QueueEvents(*group, /*write_number=*/0, old_row, new_row);
+    return QueueEvents(*group, table, /*write_number=*/0, old_row, new_row);
   }
   // Each batch of queued events is read twice, so that its deferred events precede those that its
   // other triggers add.
@@ -59,8 +60,8 @@ class UserTriggers {
                              RowView old_row, RowView new_row);
   Result<Value> Fire(const TriggerCall& call, Arena& arena);
   // `write_number` is 0 for a row event.
-  Status QueueEvents(const TriggerGroup& group, uint64_t write_number, RowView old_row,
-                     RowView new_row, bool precedes_foreign_keys = false);
+  Status QueueEvents(const TriggerGroup& group, const Table& table, uint64_t write_number,
+                     RowView old_row, RowView new_row, bool precedes_foreign_keys = false);
   Value MakeRecord(const Table& table, RowView row, Arena& arena);
 
   Execution& execution_;
@@ -72,10 +73,13 @@ class UserTriggers {
   std::string payload_;
 };
 
+inline bool HasBeforeRowTriggers(const TriggerGroup* group) {
+  return group != nullptr && !group->row.before.empty();
+}
+
 // If so, an existing row is at first only locked, and gets its write lock after the triggers.
 inline bool HasBeforeRowTriggers(const Modification& modification) {
-  return modification.change_triggers != nullptr &&
-         !modification.change_triggers->row.before.empty();
+  return HasBeforeRowTriggers(modification.change_triggers);
 }
 
 // Fires the triggers of `table` for TRUNCATE.

@@ -87,6 +87,14 @@ Result<WriteTarget*> WriteRouter::GetTarget(const Table& partition) {
   return entry.target.get();
 }
 
+Result<bool> WriteRouter::IsInBounds(const Table& table, RowView row) {
+  if (!table.IsPartition()) return true;
+  ASSIGN_OR_RETURN(const PartitionSet* partitions,
+                   GetCurrentPartitions(execution_, table.partition_bound.parent_id));
+  const Table* partition = partitions->FindByValue(row[table.partition_column_index]);
+  return partition != nullptr && partition->id == table.id;
+}
+
 void WriteRouter::TrimBuffers() {
   constexpr size_t kMaximumRetainedPartitionCount = 8;
   const auto trim = [](WriteTarget& target) {

@@ -43,6 +43,8 @@ class WriteRouter {
       return &named_target_;
     return FindPartitionTarget(row[table_.partition_column_index]);
   }
+  // Returns false if `table` is a partition that cannot store `row`.
+  Result<bool> IsInBounds(const Table& table, RowView row);
   void TrimBuffers();
 
  private:

@@ -58,6 +58,20 @@ void WarnAboutSetOutsideBlock(SessionContext& context, std::string_view form) {
                                "SET {} can only be used in transaction blocks", form));
 }
 
+// A partition can be in another schema, and must have the mode of its partitioned table.
+Status AppendPartitionsWithConstraint(const Catalog& catalog, std::string_view name,
+                                      std::vector<const Table*>& tables) {
+  for (const Table* table : std::vector(tables)) {
+    const Table* parent = catalog.FindTable(table->partition_bound.parent_id);
+    if (parent != nullptr && parent->HasConstraint(name) && std::ranges::count(tables, parent) == 0)
+      return MakeUnsupportedError("SET CONSTRAINTS for only one partition");
+    for (const Table* partition : catalog.GetPartitions(table->id).ListAll()) {
+      if (partition->HasConstraint(name)) tables.push_back(partition);
+    }
+  }
+  return MakeOkStatus();
+}
+
 }  // namespace
 
 Result<std::string> FormatSetValue(const PgQuery__VariableSetStmt& statement) {
@@ -126,9 +140,10 @@ Status SetConstraintModes(SessionContext& context, const PgQuery__ConstraintsSet
   if (statement.n_constraints == 0) modes = {.are_all_deferred = statement.deferred != 0};
   for (const ParseNode* node : PARSE_LIST(statement, constraints)) {
     const std::string_view name = node->range_var->relname;
-    ASSIGN_OR_RETURN(const auto tables,
+    ASSIGN_OR_RETURN(auto tables,
                      ResolveConstraintTables(context.GetCatalog(),
                                              QualifiedName::FromRangeVariable(*node->range_var)));
+    RETURN_IF_ERROR(AppendPartitionsWithConstraint(context.GetCatalog(), name, tables));
     for (const Table* table : tables) {
       const auto key = std::ranges::find(table->foreign_keys, name, &ForeignKey::name);
       const auto trigger = std::ranges::find(table->triggers, name, &Trigger::name);

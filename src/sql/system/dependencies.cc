@@ -71,6 +71,9 @@ class DependencyCollector {
     for (const ForeignKey& key : table.foreign_keys) {
       dependencies_.push_back({{table.id, ObjectPart::kConstraint, key.id},
                                {key.parent_table_id, ObjectPart::kIndex, key.parent_index_id}});
+      if (key.inherited_id != kNoObjectId) continue;
+      for (const Table* partition : catalog_.GetPartitions(key.parent_table_id).ListAll())
+        dependencies_.push_back({{table.id, ObjectPart::kConstraint, key.id}, {partition->id}});
     }
     for (const Trigger& trigger : table.triggers) {
       const ObjectAddress address{table.id, ObjectPart::kTrigger, trigger.id};

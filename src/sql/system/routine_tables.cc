@@ -133,7 +133,7 @@ void ProduceTriggers(RowWriter& writer) {
       for (int64_t& number : column_numbers) ++number;
       std::string arguments;
       for (const std::string& argument : trigger.arguments) arguments += argument + '\0';
-      writer.AddRow({trigger.id, id, trigger.name, trigger.routine_id,
+      writer.AddRow({trigger.id, id, trigger.inherited_id, trigger.name, trigger.routine_id,
                      trigger.events | (trigger.is_row_level ? 1 : 0) | (trigger.is_before ? 2 : 0),
                      trigger.firing_mode, trigger.constraint_id, trigger.is_deferrable,
                      trigger.is_initially_deferred, trigger.arguments.size(),
@@ -214,7 +214,7 @@ void AddRoutineTables(TableBuilder& catalog_builder, TableBuilder& information_s
       });
   catalog_builder.AddTable(
       "pg_trigger", 2620,
-      "oid:oid tgrelid:oid tgparentid:oid=0 tgname:name tgfoid:oid tgtype:int2 tgenabled:char "
+      "oid:oid tgrelid:oid tgparentid:oid tgname:name tgfoid:oid tgtype:int2 tgenabled:char "
       "tgisinternal:bool=f tgconstrrelid:oid=0 tgconstrindid:oid=0 tgconstraint:oid "
       "tgdeferrable:bool "
       "tginitdeferred:bool tgnargs:int2 tgattr:int2vector tgargs:bytea tgqual:text "
