@@ -41,6 +41,19 @@ CREATE INDEX ON postings (account, day);
 CREATE TABLE postings_old PARTITION OF postings FOR VALUES FROM (MINVALUE) TO ('2024-01-01');
 CREATE TABLE ledger.postings_other PARTITION OF postings DEFAULT;
 
+CREATE TABLE jobs (queue text, account bigint) PARTITION BY LIST (queue);
+CREATE TABLE payout_jobs PARTITION OF jobs FOR VALUES IN ('payout', NULL);
+ALTER TABLE payout_jobs ADD FOREIGN KEY (account) REFERENCES ledger.accounts;
+CREATE TABLE requests (id int) PARTITION BY HASH (id);
+CREATE TABLE requests_0 PARTITION OF requests FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+CREATE TABLE requests_1 PARTITION OF requests FOR VALUES WITH (MODULUS 2, REMAINDER 1);
+CREATE EXTENSION btree_gin;
+CREATE EXTENSION pg_trgm;
+CREATE INDEX ON ledger.accounts USING gin (metadata jsonb_path_ops, tags, kind, name gin_trgm_ops);
+CREATE INDEX ON ledger.accounts USING brin (created) WITH (pages_per_range = 16);
+CREATE INDEX ON ledger.accounts USING hash (name) WHERE ledger.is_valid_name(name);
+CREATE INDEX ON notes (body text_pattern_ops);
+ALTER TABLE notes ADD CHECK (body <> '') NO INHERIT, REPLICA IDENTITY FULL, ALTER body SET STATISTICS 10;
 CREATE FUNCTION ledger.list_accounts(VARIADIC ids bigint[]) RETURNS SETOF ledger.accounts
     LANGUAGE sql STABLE SECURITY DEFINER SET search_path = ledger, pg_temp
     AS 'SELECT * FROM accounts WHERE id = ANY (ids)';
@@ -70,3 +83,4 @@ INSERT INTO "Ledger Entries" (account, value, history, signature, rate, duration
     VALUES (1, '(2.5,EUR)', '{held,"won''t post"}', digest('a', 'md5'), 0.1, '1 day 2.5 seconds');
 SELECT nextval('ledger.batch_numbers');
 INSERT INTO postings (day, account, amount) VALUES ('2023-01-01', 1, 1), ('2025-01-01', 2, -1);
+INSERT INTO requests SELECT generate_series(1, 20);

@@ -9,6 +9,7 @@
 #include "sql/analyzer/routine_calls.h"
 #include "sql/analyzer/special_calls.h"
 #include "sql/analyzer/user_type_coercion.h"
+#include "sql/functions/registry.h"
 #include "sql/functions/unsupported_builtins.h"
 #include "sql/system/name_resolver.h"
 
@@ -269,6 +270,20 @@ Result<SlotRange> AddSetCall(Scope& scope, AnalyzedCall call) {
   return added.slots;
 }
 
+// Returns null unless `node` has the name of an enum or domain, and of no function.
+Result<Expression*> AnalyzeUserTypeCall(Scope& scope, const PgQuery__FuncCall& node) {
+  const Catalog& catalog = scope.builder.GetCatalog();
+  const QualifiedName name = QualifiedName::FromParts(PARSE_LIST(node, funcname));
+  if (catalog.GetUserTypes().empty() || !GetFunctionRegistry().FindOverloads(name.name).empty())
+    return nullptr;
+  const Result<Type> type = ResolveType(catalog, name);
+  if (!type.IsOk() || catalog.FindUserType(GetTypeOid(*type)) == nullptr) return nullptr;
+  RETURN_IF_ERROR(RefuseAggregateClauses(node));
+  scope.builder.RecordBinding(node.location, GetTypeOid(*type));
+  ASSIGN_OR_RETURN(Expression* const value, AnalyzeExpression(scope, *node.args[0]));
+  return scope.builder.Coerce(value, *type, CastContext::kExplicit);
+}
+
 // PostgreSQL accepts the name of a type as a function, as in date(created_at).
 Result<Expression*> AnalyzeFunctionStyleCast(Scope& scope, const PgQuery__FuncCall& node,
                                              Status lookup_error) {
@@ -321,6 +336,10 @@ Result<Expression*> AnalyzeFunctionCall(Scope& scope, const PgQuery__FuncCall& n
   if (!has_routine_name && node.n_args == 1 && ResolveTypeName(name).IsOk()) {
     return AnalyzeFunctionStyleCast(
         scope, node, MakeError(StatusCode::kUndefinedFunction, "function {} does not exist", name));
+  }
+  if (!has_routine_name && node.n_args == 1) {
+    ASSIGN_OR_RETURN(Expression* const cast, AnalyzeUserTypeCall(scope, node));
+    if (cast != nullptr) return cast;
   }
   ASSIGN_OR_RETURN(AnalyzedCall call, ResolveCall(scope, node));
   if (call.routine != nullptr && !call.routine->routine->returns_set) {

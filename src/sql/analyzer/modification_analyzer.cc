@@ -59,6 +59,7 @@ class ModificationAnalyzer {
     if (node.on_conflict_clause != nullptr) {
       RETURN_IF_ERROR(AnalyzeOnConflict(*node.on_conflict_clause));
     }
+    scope_.is_insert_result = true;
     return Finish(PARSE_LIST(node, returning_list));
   }
 

@@ -236,6 +236,8 @@ struct Assignment {
 struct IndexExpressions {
   Expression* predicate = nullptr;  // Null unless the index is partial.
   ExpressionList keys;  // Parallel to Index::columns if one of them is an expression, else empty.
+  bool calls_routine = false;  // If so, they need a session, and run as the role `owner_id`.
+  ObjectId owner_id = kNoObjectId;
   bool needs_verification = false;  // A unique index for which HasOutdatedEntries holds.
 };
 
@@ -266,6 +268,8 @@ struct Modification {
   std::vector<Assignment> assignments;
   std::optional<ConflictClause> on_conflict;
   std::vector<const ReferentialTrigger*> triggers;
+  std::vector<ObjectId> known_foreign_key_ids;  // A partition can gain others after the analysis.
+  std::optional<SlotIndex> xmax_slot;  // Set if the RETURNING list of an INSERT reads xmax.
   // Each is null if it would be empty.
   const TriggerGroup* insert_triggers = nullptr;
   const TriggerGroup* change_triggers = nullptr;  // For UPDATE or DELETE.

@@ -109,6 +109,17 @@ Result<Expression*> MakeTableOid(Scope& scope, ParseNodeList fields) {
   return ApplyOuterJoin(builder, *relation, oid);
 }
 
+// Returns null unless `fields` name xmax in the RETURNING list of an INSERT, where applications
+// compare it with 0 to tell an inserted row from an updated one.
+Expression* MakeInsertedXmax(Scope& scope, ParseNodeList fields) {
+  if (!scope.is_insert_result ||
+      (fields.size() > 1 && !scope.ResolveQualifier(fields.first(fields.size() - 1)).IsOk()))
+    return nullptr;
+  std::optional<SlotIndex>& slot = scope.query->modification->xmax_slot;
+  if (!slot) slot = scope.builder.AddSlot("", "xmax", {TypeId::kXid});
+  return scope.builder.MakeSlot(*slot);
+}
+
 Result<std::vector<ExpandedField>> ExpandRecord(StatementBuilder& builder, Expression* record) {
   ASSIGN_OR_RETURN(const std::vector<Field>* fields, GetRecordFields(record->type));
   std::vector<ExpandedField> expanded;
@@ -173,6 +184,9 @@ Result<Expression*> AnalyzeColumnOrRow(Scope& scope, const ParseNode& node) {
   if (GetStringValue(*fields.back()) == "tableoid") {
     ASSIGN_OR_RETURN(Expression* const oid, MakeTableOid(scope, fields));
     if (oid != nullptr) return oid;
+  }
+  if (GetStringValue(*fields.back()) == "xmax") {
+    if (Expression* xmax = MakeInsertedXmax(scope, fields)) return xmax;
   }
   const Result<const ScopeRelation*> relation = scope.ResolveQualifier(fields);
   if (column.GetStatus().GetCode() != StatusCode::kUndefinedColumn || fields.size() > 1 ||

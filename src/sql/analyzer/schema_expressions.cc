@@ -71,10 +71,7 @@ Result<SchemaExpressionProperties> AnalyzeIndexPart(const ParseNode& expression,
                      "functions in {} must be marked IMMUTABLE", clause_name);
   }
   for (const auto& [location, oid] : properties.bindings.objects) {
-    // `tallydb verify` evaluates the expression without a session.
-    if (context.catalog.FindRoutine(oid) != nullptr)
-      return MakeUnsupportedError("a user-defined function in an index");
-    // The constraints of a domain can change, and can call such a function.
+    // The constraints of a domain can change.
     if (ContainsDomain(context.catalog.FindType(oid).value_or(Type())))
       return MakeUnsupportedError("a cast to a domain in an index");
   }

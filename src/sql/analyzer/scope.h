@@ -58,6 +58,7 @@ struct Scope {
   const PgQuery__CommonTableExpr* recursive_node = nullptr;
   Nesting nesting = Nesting::kNone;  // Of the part of this query that is being analyzed.
   bool reads_working_table = false;
+  bool is_insert_result = false;     // The RETURNING list of an INSERT is being analyzed.
   ParseNodeList window_definitions;  // The WINDOW clause.
   std::vector<const PgQuery__WindowDef*> used_windows;
   Clause clause;

@@ -7,6 +7,7 @@
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/trigger_rules.h"
 #include "sql/analyzer/user_type_coercion.h"
+#include "sql/catalog/bound_text.h"
 #include "sql/catalog/version1_expressions.h"
 #include "sql/planner/constant_folding.h"
 #include "sql/types/session_services.h"
@@ -49,6 +50,20 @@ bool HasOwnExpressions(const Table& partition) {
            return index.inherited_id == kNoObjectId &&
                   (index.HasExpression() || !index.predicate.empty());
          });
+}
+
+// Returns the foreign keys of `table`, and those that only one of its partitions has.
+std::vector<ReferencingKey> ListEnforcedForeignKeys(const Catalog& catalog, const Table& table) {
+  std::vector<const Table*> tables = catalog.GetPartitions(table.id).ListAll();
+  tables.insert(tables.begin(), &table);
+  std::vector<ReferencingKey> keys;
+  for (const Table* child_table : tables) {
+    for (const ForeignKey& key : child_table->foreign_keys) {
+      if (child_table == &table || key.inherited_id == kNoObjectId)
+        keys.push_back({child_table, &key});
+    }
+  }
+  return keys;
 }
 
 SlotRange AddKeySlots(StatementBuilder& builder, const Table& table,
@@ -189,9 +204,21 @@ Result<Expression*> AnalyzeStoredCondition(StatementBuilder& builder, std::strin
   return builder.CoerceArgument(value, TypeId::kBool, "CHECK");
 }
 
+std::vector<const Routine*> ListIndexRoutines(const Catalog& catalog, const Index& index) {
+  std::string text = index.predicate;
+  for (const IndexColumn& column : index.columns) text += ' ' + column.expression;
+  std::vector<const Routine*> routines;
+  for (const Oid oid : ListBoundReferences(text)) {
+    if (const Routine* routine = catalog.FindRoutine(oid)) routines.push_back(routine);
+  }
+  return routines;
+}
+
 Result<IndexExpressions> AnalyzeIndexExpressions(StatementBuilder& builder, const Table& table,
                                                  const Index& index, SlotRange row_slots) {
-  IndexExpressions expressions;
+  IndexExpressions expressions{
+      .calls_routine = !ListIndexRoutines(builder.GetCatalog(), index).empty(),
+      .owner_id = table.access.owner_id};
   if (!index.predicate.empty()) {
     ASSIGN_OR_RETURN(expressions.predicate,
                      AnalyzeStoredCondition(builder, index.predicate, table, row_slots));
@@ -309,8 +336,10 @@ Status AttachWriteRules(StatementBuilder& builder, Query& query) {
   }
   if (command == CommandKind::kDelete) return {};
   // An update checks even an unchanged key if the transaction has already written the row.
-  for (const ForeignKey& key : table.foreign_keys) {
-    ASSIGN_OR_RETURN(modification.triggers.emplace_back(), GetChildTrigger(builder, table, key));
+  for (const auto& [child_table, key] : ListEnforcedForeignKeys(builder.GetCatalog(), table)) {
+    modification.known_foreign_key_ids.push_back(key->id);
+    ASSIGN_OR_RETURN(modification.triggers.emplace_back(),
+                     GetChildTrigger(builder, *child_table, *key));
   }
   return {};
 }

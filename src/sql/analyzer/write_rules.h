@@ -15,6 +15,9 @@ Result<Expression*> AnalyzeStoredExpression(Scope& scope, std::string_view text)
 // The same for a CHECK constraint or an index predicate.
 Result<Expression*> AnalyzeStoredCondition(StatementBuilder& builder, std::string_view text,
                                            const Table& table, SlotRange row_slots);
+// Returns the functions that the expressions and the predicate of `index` name.
+std::vector<const Routine*> ListIndexRoutines(const Catalog& catalog, const Index& index);
+
 Result<IndexExpressions> AnalyzeIndexExpressions(StatementBuilder& builder, const Table& table,
                                                  const Index& index, SlotRange row_slots);
 // The same with folded constants, for a comparison with the expressions of a statement.

@@ -64,6 +64,11 @@ std::string_view GetObjectKindName(const CatalogObject& object) {
   return table->kind == TableKind::kView ? "view" : "type";
 }
 
+std::string_view GetIndexMethodName(IndexMethod method) {
+  static constexpr std::string_view kNames[] = {"btree", "hash", "gist", "gin", "brin"};
+  return kNames[std::ranges::find(kIndexMethods, method) - kIndexMethods];
+}
+
 std::string_view GetTriggerEventName(TriggerEvent event) {
   static constexpr std::string_view kNames[] = {"INSERT", "DELETE", "UPDATE", "TRUNCATE"};
   return kNames[std::ranges::find(kTriggerEvents, event) - kTriggerEvents];

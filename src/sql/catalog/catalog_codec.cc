@@ -39,13 +39,13 @@ void from_json(const nlohmann::json& input, Type& type) {
 
 DEFINE_STORED_FIELDS(AccessControl, owner_id, grants)
 DEFINE_STORED_FIELDS(Column, name, type, is_not_null, is_dropped, default_expression, identity,
-                     missing_value_row, comment, has_c_collation, is_generated)
+                     missing_value_row, comment, has_c_collation, is_generated, statistics_target)
 DEFINE_STORED_FIELDS(IndexColumn, column_index, is_descending, is_nulls_first, expression,
-                     expression_type, operator_class)
-DEFINE_STORED_FIELDS(Index, id, name, keyspace, columns, is_unique, constraint_id, predicate,
-                     is_valid, included_column_indexes, comment, storage_parameters,
-                     constraint_comment, has_equal_nulls, inherited_id, is_delete_only,
-                     has_version2_entries)
+                     expression_type, operator_class, extension_id)
+DEFINE_STORED_FIELDS(Index, id, method, is_replica_identity, name, keyspace, columns, is_unique,
+                     constraint_id, predicate, is_valid, included_column_indexes, comment,
+                     storage_parameters, constraint_comment, has_equal_nulls, inherited_id,
+                     is_delete_only, has_version2_entries)
 DEFINE_STORED_FIELDS(CheckConstraint, id, name, expression, is_validated, comment, inherited_id,
                      is_inheritable)
 DEFINE_STORED_FIELDS(ForeignKey, id, name, column_indexes, parent_column_indexes, parent_table_id,
@@ -62,11 +62,13 @@ DEFINE_STORED_FIELDS(Routine, id, extension_id, name, schema_id, kind, language,
                      result_type, returns_set, volatility, is_strict, is_security_definer, settings,
                      body, is_leakproof, parallel_safety, cost, row_count, access, comment)
 DEFINE_STORED_FIELDS(ViewSource, table_id, column_names, used_column_indexes, grouped_key_id)
-DEFINE_STORED_FIELDS(PartitionBound, parent_id, lower_key, upper_key)
-DEFINE_STORED_FIELDS(Table, partition_column_index, partition_bound, id, name, keyspace, columns,
-                     primary_key, indexes, checks, foreign_keys, access, comment, schema_id, kind,
-                     row_locking, storage_parameters, view_query, view_sources, schema_name,
-                     is_unlogged, triggers)
+DEFINE_STORED_FIELDS(PartitionBound, parent_id, lower_key, upper_key, listed_keys, modulus,
+                     remainder)
+DEFINE_STORED_FIELDS(Table, replica_identity, partition_strategy, partition_column_index,
+                     partition_bound, id, name, keyspace, columns, primary_key, indexes, checks,
+                     foreign_keys, access, comment, schema_id, kind, row_locking,
+                     storage_parameters, view_query, view_sources, schema_name, is_unlogged,
+                     triggers)
 DEFINE_STORED_FIELDS(Sequence, id, name, type, counter_id, first_value, start_value, increment,
                      minimum_value, maximum_value, cache_size, is_cyclic, owner_table_id,
                      owner_column_index, access, comment, schema_id)
@@ -111,6 +113,7 @@ std::string FindNewFeature(const Table& table) {
   }
   for (const Index& index : table.indexes) {
     if (index.HasExpression()) return "an index on an expression";
+    if (index.method != IndexMethod::kBtree) return "an index method other than btree";
     if (index.has_equal_nulls) return "NULLS NOT DISTINCT";
   }
   for (const Column& column : table.columns) {

@@ -82,7 +82,8 @@ struct Column {
   std::string missing_value_row;
   std::string comment;
   bool has_c_collation = false;  // Declared with a collation that has only ASCII letters.
-  bool is_generated = false;  // Every write computes `default_expression` from the other columns.
+  bool is_generated = false;   // Every write computes `default_expression` from the other columns.
+  int statistics_target = -1;  // Only reported.
 };
 
 // The names that PostgreSQL reserves for the system columns of every table.
@@ -96,11 +97,29 @@ struct IndexColumn {
   bool is_descending = false;
   bool is_nulls_first = false;
   std::string expression;
-  Type expression_type;        // Has no descriptor.
-  std::string operator_class;  // Empty for the default one.
+  Type expression_type;                 // Has no descriptor.
+  std::string operator_class;           // Empty for the default one.
+  ObjectId extension_id = kNoObjectId;  // Set if an extension provides the operator class.
 
   bool IsExpression() const { return column_index < 0; }
 };
+
+// The values are the OIDs of pg_am. A kGin index is inverted (inverted_index.h). Every other method
+// has the ordered entries of kBtree.
+enum class IndexMethod : uint16_t {
+  kBtree = 403,
+  kHash = 405,
+  kGist = 783,
+  kGin = 2742,
+  kBrin = 3580
+};
+
+inline constexpr IndexMethod kIndexMethods[] = {IndexMethod::kBtree, IndexMethod::kHash,
+                                                IndexMethod::kGist, IndexMethod::kGin,
+                                                IndexMethod::kBrin};
+
+// Returns, for example, "btree".
+std::string_view GetIndexMethodName(IndexMethod method);
 
 struct Index {
   ObjectId id = kNoObjectId;
@@ -131,6 +150,10 @@ struct Index {
 
   ObjectId inherited_id = kNoObjectId;  // In a partition: the index of the partitioned table.
 
+  IndexMethod method = IndexMethod::kBtree;
+  bool is_replica_identity = false;  // Only reported.
+
+  bool IsInverted() const { return method == IndexMethod::kGin; }
   bool HasExpression() const;
   std::vector<int> ListColumnIndexes() const;  // Has -1 for each expression.
   bool HasColumn(int column_index) const;
@@ -220,14 +243,28 @@ struct ViewSource {
   ObjectId grouped_key_id = kNoObjectId;  // The primary key, if GROUP BY is valid only with it.
 };
 
-// The rows of a partition.
+// The values are those of pg_partitioned_table.partstrat.
+enum class PartitionStrategy : char { kRange = 'r', kList = 'l', kHash = 'h' };
+
+// Returns, for example, "RANGE".
+constexpr std::string_view GetPartitionStrategyName(PartitionStrategy strategy) {
+  if (strategy == PartitionStrategy::kRange) return "RANGE";
+  return strategy == PartitionStrategy::kList ? "LIST" : "HASH";
+}
+
+// The rows of a partition. The members of other strategies are empty, and all are for DEFAULT.
 struct PartitionBound {
   ObjectId parent_id = kNoObjectId;
-  // A half-open range of the ascending key encoding, with NULL last. Both are empty for DEFAULT.
+  // A half-open range of the ascending key encoding, with NULL last.
   std::string lower_key;
   std::string upper_key;
 
-  bool IsDefault() const { return upper_key.empty(); }
+  std::vector<std::string>
+      listed_keys;  // In the same encoding, and in the order of the definition.
+  int modulus = 0;
+  int remainder = 0;
+
+  bool IsDefault() const { return upper_key.empty() && listed_keys.empty() && modulus == 0; }
 };
 
 struct Table {
@@ -252,10 +289,12 @@ struct Table {
   Type row_type;             // Not stored: Catalog::Put derives it.
   std::string schema_name;   // Empty for "public". It makes a definition in the log self-contained.
   bool is_unlogged = false;  // Only reported: every table is logged.
+  char replica_identity = 'd';  // pg_class.relreplident. Only reported.
 
   // Set in a partitioned table, whose keyspaces stay empty, and in its partitions, which have its
   // columns at the same indexes.
   int partition_column_index = -1;
+  PartitionStrategy partition_strategy = PartitionStrategy::kRange;
   PartitionBound partition_bound;
 
   bool IsStored() const { return kind == TableKind::kTable; }

@@ -1,5 +1,7 @@
 #include "sql/ddl/extension_statements.h"
 
+#include <absl/strings/str_join.h>
+
 #include <algorithm>
 #include <span>
 
@@ -58,6 +60,9 @@ constexpr ExtensionDefinition kExtensions[] = {
      "1.10",
      "track planning and execution statistics of all SQL statements executed",
      {}},
+    {"btree_gin", "1.3", "support for indexing common datatypes in GIN"},
+    {"btree_gist", "1.7", "support for indexing common datatypes in GiST"},
+    {"pg_trgm", "1.6", "text similarity measurement and index searching based on trigrams"},
     {"pgcrypto", "1.3", "cryptographic functions", kPgcryptoFunctions},
     {"uuid-ossp", "1.1", "generate universally unique identifiers (UUIDs)", kUuidFunctions}};
 
@@ -86,8 +91,12 @@ Status CreateExtension(SchemaEditor& editor, const PgQuery__CreateExtensionStmt&
       std::ranges::find(kExtensions, name, &ExtensionDefinition::name);
   if (definition == std::end(kExtensions)) {
     return MakeError(StatusCode::kFeatureNotSupported, "extension \"{}\" is not available", name)
-        .WithHint(
-            "The available extensions are pg_stat_statements, pgcrypto, plpgsql and uuid-ossp.");
+        .WithHint("The available extensions are " +
+                  absl::StrJoin(kExtensions, ", ",
+                                [](std::string* text, const ExtensionDefinition& other) {
+                                  *text += other.name;
+                                }) +
+                  ".");
   }
   const Catalog& catalog = editor.GetCatalog();
   if ((catalog.GetPrivileges(editor.GetRoleId(), catalog.GetDatabase().access) &

@@ -1,12 +1,16 @@
 #include "sql/ddl/index_statements.h"
 
 #include "sql/analyzer/schema_expressions.h"
+#include "sql/analyzer/write_rules.h"
 #include "sql/ddl/drop_statement.h"
+#include "sql/ddl/index_methods.h"
+#include "sql/ddl/row_type_uses.h"
 #include "sql/ddl/storage_parameters.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/executor/table_operations.h"
 #include "sql/parser/option_list.h"
 #include "sql/types/collation.h"
+#include "sql/types/strings.h"
 
 namespace tallydb::sql {
 namespace {
@@ -33,10 +37,6 @@ Result<IndexColumn> MakeIndexColumn(const Table& table, const PgQuery__IndexElem
 
 Result<Index> MakeIndex(const Table& table, const PgQuery__IndexStmt& statement,
                         const SchemaEditor& editor) {
-  if (std::string_view(statement.access_method) != "btree") {
-    return MakeUnsupportedError(fmt::format("index access method \"{}\"", statement.access_method));
-  }
-
   if (*statement.table_space != '\0') return MakeUnsupportedError("TABLESPACE");
 
   Index index{.name = statement.idxname,
@@ -49,16 +49,10 @@ Result<Index> MakeIndex(const Table& table, const PgQuery__IndexStmt& statement,
   for (const ParseNode* node : PARSE_LIST(statement, index_params)) {
     const PgQuery__IndexElem& element = *node->index_elem;
 
-    // The pattern classes compare bytes, as every index here does.
-    if (element.n_opclass != 0 &&
-        !GetStringValue(*element.opclass[element.n_opclass - 1]).ends_with("_pattern_ops")) {
-      return MakeUnsupportedError("an operator class");
-    }
     RETURN_IF_ERROR(CheckCollation(PARSE_LIST(element, collation)));
     IndexColumn& column = index.columns.emplace_back();
     ASSIGN_OR_RETURN(column, MakeIndexColumn(table, element, editor));
-    if (element.n_collation != 0 || element.n_opclass != 0)
-      RETURN_IF_ERROR(CheckCollatable(table.GetKeyType(column).id));
+    if (element.n_collation != 0) RETURN_IF_ERROR(CheckCollatable(table.GetKeyType(column).id));
     if (element.n_opclass != 0)
       column.operator_class = GetStringValue(*PARSE_LIST(element, opclass).back());
     column.is_descending = element.ordering == PG_QUERY__SORT_BY_DIR__SORTBY_DESC;
@@ -72,6 +66,7 @@ Result<Index> MakeIndex(const Table& table, const PgQuery__IndexStmt& statement,
     ASSIGN_OR_RETURN(index.included_column_indexes.emplace_back(),
                      table.ResolveColumn(node->index_elem->name));
   }
+  RETURN_IF_ERROR(SetIndexMethod(statement, index));
   if (statement.where_clause != nullptr) {
     ASSIGN_OR_RETURN(const auto properties, AnalyzeIndexPredicate(*statement.where_clause, table,
                                                                   editor.GetSchemaContext()));
@@ -261,6 +256,33 @@ Status RebuildIndexes(SchemaEditor& editor, const PgQuery__ReindexStmt& statemen
   for (const ObjectId index_id : index_ids)
     RETURN_IF_ERROR(RebuildIndex(editor, table_id, index_id, IsConcurrentRebuild(statement)));
   return MakeOkStatus();
+}
+
+Status RebuildIndexesOfRoutine(SchemaEditor& editor, ObjectId routine_id) {
+  // A body resolves its calls when it runs, so any immutable body that has the name can be a
+  // caller.
+  std::vector<ObjectId> routine_ids = {routine_id};
+  for (size_t i = 0; i < routine_ids.size(); ++i) {
+    RETURN_IF_ERROR(editor.LockObject(routine_ids[i], TableLockMode::kAccessExclusive));
+    const Routine* callee = editor.GetCatalog().FindRoutine(routine_ids[i]);
+    for (const auto& [id, caller] : editor.GetCatalog().GetRoutines()) {
+      if (callee != nullptr && caller->volatility == Volatility::kImmutable &&
+          std::ranges::count(routine_ids, id) == 0 &&
+          ContainsIdentifier(' ' + ConvertToLowercase(caller->body) + ' ',
+                             ConvertToLowercase(callee->name)))
+        routine_ids.push_back(id);
+    }
+  }
+  std::set<ObjectAddress> indexes;
+  for (const Dependency& dependency : ListAllDependencies(editor.GetCatalog())) {
+    if (dependency.dependent.part == ObjectPart::kIndex &&
+        std::ranges::count(routine_ids, dependency.referenced.id) != 0 &&
+        !editor.GetCatalog().FindTable(dependency.dependent.id)->IsPartitioned())
+      indexes.insert(dependency.dependent);
+  }
+  for (const ObjectAddress& index : indexes)
+    RETURN_IF_ERROR(RebuildIndex(editor, index.id, index.part_id, /*is_concurrent=*/false));
+  return {};
 }
 
 }  // namespace tallydb::sql

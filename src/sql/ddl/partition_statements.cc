@@ -5,6 +5,7 @@
 #include "sql/executor/table_operations.h"
 #include "sql/system/definitions.h"
 #include "sql/types/key_codec.h"
+#include "sql/types/strings.h"
 
 namespace tallydb::sql {
 namespace {
@@ -16,52 +17,88 @@ Status CheckIsPartitioned(const Table& table) {
 }
 
 Result<std::string> EncodeBoundValue(const SchemaEditor& editor, const Type& type,
+                                     const ParseNode& node) {
+  Arena arena;
+  EvaluationContext context = editor.GetEvaluationContext();
+  context.arena = &arena;
+  const Result<Value> value = EvaluateStandaloneExpression(node, type, context);
+  if (value.GetStatus().GetCode() == StatusCode::kUndefinedColumn)
+    return MakeUnsupportedError("a column reference in a partition bound");
+  RETURN_IF_ERROR(value.GetStatus());
+  return EncodePartitionKey(*value);
+}
+
+Result<std::string> EncodeRangeBound(const SchemaEditor& editor, const Type& type,
                                      ParseNodeList values) {
   if (values.size() != 1)
     return Status(StatusCode::kInvalidTableDefinition,
                   "FROM and TO must specify exactly one value per partitioning column");
-  const ParseNode& node = *values[0];
-  if (node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF) {
-    const std::string_view name = GetStringValue(*node.column_ref->fields[0]);
+  if (values[0]->node_case == PG_QUERY__NODE__NODE_COLUMN_REF) {
+    const std::string_view name = GetStringValue(*values[0]->column_ref->fields[0]);
     if (name == "minvalue") return std::string();
     if (name == "maxvalue") return EncodePartitionKey(Value());
-    return MakeUnsupportedError("a column reference in a partition bound");
   }
-  Arena arena;
-  EvaluationContext context = editor.GetEvaluationContext();
-  context.arena = &arena;
-  ASSIGN_OR_RETURN(const Value value, EvaluateStandaloneExpression(node, type, context));
-  if (value.IsNull())
-    return Status(StatusCode::kInvalidObjectDefinition, "cannot specify NULL in range bound");
-  return EncodePartitionKey(value);
+  ASSIGN_OR_RETURN(std::string key, EncodeBoundValue(editor, type, *values[0]));
+  if (key != EncodePartitionKey(Value())) return key;
+  return Status(StatusCode::kInvalidObjectDefinition, "cannot specify NULL in range bound");
+}
+
+Status MakeOverlapError(const Table& other) {
+  return MakeError(StatusCode::kInvalidObjectDefinition,
+                   "the partition would overlap partition \"{}\"", other.name);
+}
+
+Status CheckHashBound(const PartitionBound& bound, const PartitionSet& partitions) {
+  if (bound.remainder >= bound.modulus)
+    return {StatusCode::kInvalidTableDefinition,
+            "remainder for hash partition must be less than modulus"};
+  for (const Table* other : partitions.ListAll()) {
+    const auto [smaller, larger] = std::minmax(bound.modulus, other->partition_bound.modulus);
+    if (larger % smaller != 0)
+      return {StatusCode::kInvalidObjectDefinition,
+              "every hash partition modulus must be a factor of the next larger modulus"};
+    if (bound.remainder % smaller == other->partition_bound.remainder % smaller)
+      return MakeOverlapError(*other);
+  }
+  return {};
 }
 
 // Returns the bound of a new partition of `parent`, which overlaps no other.
 Result<PartitionBound> MakeBound(const SchemaEditor& editor, const Table& parent,
                                  const PgQuery__PartitionBoundSpec& specification) {
-  PartitionBound bound{parent.id};
-  std::vector<const Table*> overlapping;
-  if (specification.is_default) {
-    if (const Table* other = editor.GetCatalog().GetPartitions(parent.id).FindDefault())
-      overlapping.push_back(other);
-  } else {
-    if (*specification.strategy != 'r')
-      return Status(StatusCode::kInvalidTableDefinition,
-                    "invalid bound specification for a range partition");
-    const Type& type = parent.columns[parent.partition_column_index].type;
+  const PartitionStrategy strategy = parent.partition_strategy;
+  if (specification.is_default ? strategy == PartitionStrategy::kHash
+                               : strategy != PartitionStrategy{*specification.strategy})
+    return MakeError(StatusCode::kInvalidTableDefinition,
+                     "invalid bound specification for a {} partition",
+                     GetPartitionStrategyName(strategy));
+  PartitionBound bound{.parent_id = parent.id,
+                       .modulus = specification.modulus,
+                       .remainder = specification.remainder};
+  const Type& type = parent.columns[parent.partition_column_index].type;
+  for (const ParseNode* value : PARSE_LIST(specification, listdatums)) {
+    ASSIGN_OR_RETURN(std::string key, EncodeBoundValue(editor, type, *value));
+    if (std::ranges::count(bound.listed_keys, key) == 0)
+      bound.listed_keys.push_back(std::move(key));
+  }
+  if (specification.n_lowerdatums != 0) {
     ASSIGN_OR_RETURN(bound.lower_key,
-                     EncodeBoundValue(editor, type, PARSE_LIST(specification, lowerdatums)));
+                     EncodeRangeBound(editor, type, PARSE_LIST(specification, lowerdatums)));
     ASSIGN_OR_RETURN(bound.upper_key,
-                     EncodeBoundValue(editor, type, PARSE_LIST(specification, upperdatums)));
+                     EncodeRangeBound(editor, type, PARSE_LIST(specification, upperdatums)));
     if (bound.lower_key >= bound.upper_key)
       return Status(StatusCode::kInvalidObjectDefinition,
                     "empty range bound specified for partition");
-    editor.GetCatalog().GetPartitions(parent.id).AppendOverlapping(
-        {bound.lower_key, bound.upper_key}, overlapping);
   }
-  if (overlapping.empty()) return bound;
-  return MakeError(StatusCode::kInvalidObjectDefinition,
-                   "the partition would overlap partition \"{}\"", overlapping[0]->name);
+  const PartitionSet& partitions = editor.GetCatalog().GetPartitions(parent.id);
+  if (strategy == PartitionStrategy::kHash) RETURN_IF_ERROR(CheckHashBound(bound, partitions));
+  if (bound.IsDefault() && partitions.FindDefault() != nullptr)
+    return MakeOverlapError(*partitions.FindDefault());
+  std::vector<const Table*> overlapping;
+  for (const KeyRange& keys : ListBoundRanges(bound))
+    partitions.AppendOverlapping(keys, overlapping);
+  if (!overlapping.empty()) return MakeOverlapError(*overlapping[0]);
+  return bound;
 }
 
 // Checks that every row of the locked partition belongs to it.
@@ -85,6 +122,7 @@ Status AddPartition(SchemaEditor& editor, const Table& parent, Table table,
                     const PgQuery__PartitionBoundSpec& specification, bool is_new) {
   const ObjectId id = table.id;
   table.partition_column_index = parent.partition_column_index;
+  table.partition_strategy = parent.partition_strategy;
   ASSIGN_OR_RETURN(table.partition_bound, MakeBound(editor, parent, specification));
   const Table* default_partition = editor.GetCatalog().GetPartitions(parent.id).FindDefault();
   editor.Put(std::move(table));
@@ -179,6 +217,7 @@ Status DetachTableConcurrently(SchemaEditor& editor, const Table& parent, const 
   const std::string condition =
       FormatPartitionConstraint(editor.GetCatalog(), table, editor.GetEvaluationContext());
   RETURN_IF_ERROR(DetachTable(editor, parent, table));
+  if (parent.partition_strategy == PartitionStrategy::kHash) return {};
   ASSIGN_OR_RETURN(const auto tree,
                    ParseTree::Parse(fmt::format("ALTER TABLE t ADD CHECK ({})", condition)));
   // Every row satisfies the condition, so none is read.
@@ -217,9 +256,14 @@ Status SetPartitionColumn(SchemaEditor& editor, ObjectId table_id,
   Table table = *editor.GetCatalog().FindTable(table_id);
   if (table.IsPartition()) return MakeUnsupportedError("a partitioned partition");
   const PgQuery__PartitionElem& element = *specification.part_params[0]->partition_elem;
-  if (std::string_view(specification.strategy) != "range" || specification.n_part_params != 1 ||
-      element.expr != nullptr || element.n_collation != 0 || element.n_opclass != 0)
-    return MakeUnsupportedError("partitioning other than by the range of one column");
+  table.partition_strategy = PartitionStrategy{*specification.strategy};
+  if (ConvertToLowercase(GetPartitionStrategyName(table.partition_strategy)) !=
+      specification.strategy)
+    return MakeError(StatusCode::kInvalidParameterValue,
+                     "unrecognized partitioning strategy \"{}\"", specification.strategy);
+  if (specification.n_part_params != 1 || element.expr != nullptr || element.n_collation != 0 ||
+      element.n_opclass != 0)
+    return MakeUnsupportedError("partitioning other than by one column");
   ASSIGN_OR_RETURN(table.partition_column_index, table.ResolveColumn(element.name));
   const Column& column = table.columns[table.partition_column_index];
   if (column.is_generated)
@@ -227,6 +271,8 @@ Status SetPartitionColumn(SchemaEditor& editor, ObjectId table_id,
   RETURN_IF_ERROR(CheckKeyType(column.type));
   if (GetBaseType(column.type).descriptor)
     return MakeUnsupportedError("partitioning by an enum or composite type");
+  if (table.partition_strategy == PartitionStrategy::kHash && !CanPartitionByHash(column.type.id))
+    return MakeUnsupportedError("partitioning by the hash of type " + FormatType(column.type));
   editor.Put(std::move(table));
   return MakeOkStatus();
 }

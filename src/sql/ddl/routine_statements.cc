@@ -6,6 +6,7 @@
 
 #include "sql/analyzer/routine_resolution.h"
 #include "sql/analyzer/schema_expressions.h"
+#include "sql/ddl/index_statements.h"
 #include "sql/parser/option_list.h"
 #include "sql/routines/invocation.h"
 
@@ -299,6 +300,21 @@ Result<const Routine*> LockReplacedRoutine(SchemaEditor& editor, const Routine& 
   }
 }
 
+// `old_routine` can be null.
+Status StoreRoutine(SchemaEditor& editor, const Routine* old_routine, const Routine& routine) {
+  const auto get_behavior = [](const Routine& definition) {
+    return std::tie(definition.body, definition.is_strict, definition.settings);
+  };
+  const bool is_unchanged =
+      old_routine == nullptr || (get_behavior(*old_routine) == get_behavior(routine) &&
+                                 std::ranges::equal(old_routine->parameters, routine.parameters, {},
+                                                    &RoutineParameter::default_expression,
+                                                    &RoutineParameter::default_expression));
+  editor.Put(routine);
+  return is_unchanged || routine.IsTriggerFunction() ? Status()
+                                                     : RebuildIndexesOfRoutine(editor, routine.id);
+}
+
 Result<Routine> MakeRoutine(SchemaEditor& editor, const PgQuery__CreateFunctionStmt& statement,
                             ObjectId schema_id) {
   const QualifiedName name = QualifiedName::FromParts(PARSE_LIST(statement, funcname));
@@ -349,7 +365,7 @@ Status CreateRoutine(SchemaEditor& editor, const PgQuery__CreateFunctionStmt& st
     ASSIGN_OR_RETURN(routine.id, editor.AllocateId());
     ASSIGN_OR_RETURN(routine.access, editor.MakeOwnerAccess(kRoutinePrivileges, routine.schema_id));
   }
-  editor.Put(routine);  // The body can call the routine.
+  RETURN_IF_ERROR(StoreRoutine(editor, old_routine, routine));  // The body can call the routine.
   RoutineHost& host = editor.GetRoutineHost();
   if (!host.IsSettingEnabled("check_function_bodies", /*default_value=*/true)) return {};
   routine.is_security_definer = false;
@@ -366,8 +382,7 @@ Status AlterRoutine(SchemaEditor& editor, const PgQuery__AlterFunctionStmt& stat
   }
   Routine routine = *old_routine;
   RETURN_IF_ERROR(ApplyRoutineOptions(editor, PARSE_LIST(statement, actions), routine));
-  editor.Put(std::move(routine));
-  return {};
+  return StoreRoutine(editor, old_routine, routine);
 }
 
 }  // namespace tallydb::sql

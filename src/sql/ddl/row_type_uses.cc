@@ -50,21 +50,6 @@ std::string JoinStoredExpressions(CatalogObject object) {
   return output;
 }
 
-// `text` starts and ends with a space.
-bool ContainsIdentifier(std::string_view text, std::string_view word) {
-  const auto is_separator = [](char character) {
-    return !absl::ascii_isalnum(character) && character != '_';
-  };
-  text.remove_suffix(1);
-  for (size_t begin = text.find(word, 1); begin != std::string_view::npos;
-       begin = text.find(word, begin + 1)) {
-    const size_t end = begin + word.size();
-    if (is_separator(text[begin - 1]) && (end == text.size() || is_separator(text[end])))
-      return true;
-  }
-  return false;
-}
-
 Status MakeRowTypeUseError(const Catalog& catalog, const Table& table,
                            const ObjectAddress& dependent) {
   return MakeError(StatusCode::kFeatureNotSupported, "cannot alter {} because {} uses its row type",
@@ -97,6 +82,20 @@ Status CheckFieldNameIsUnused(const Catalog& catalog, const Table& table, std::s
       return MakeRowTypeUseError(catalog, table, {dependency.dependent.id});
   }
   return MakeOkStatus();
+}
+
+bool ContainsIdentifier(std::string_view text, std::string_view word) {
+  const auto is_separator = [](char character) {
+    return !absl::ascii_isalnum(character) && character != '_';
+  };
+  text.remove_suffix(1);
+  for (size_t begin = text.find(word, 1); begin != std::string_view::npos;
+       begin = text.find(word, begin + 1)) {
+    const size_t end = begin + word.size();
+    if (is_separator(text[begin - 1]) && (end == text.size() || is_separator(text[end])))
+      return true;
+  }
+  return false;
 }
 
 }  // namespace tallydb::sql

@@ -15,4 +15,7 @@ Status CheckRowTypeIsUnused(const Catalog& catalog, const Table& table);
 // Fails with 0A000 if a stored expression can select the field `name` of the table's row type.
 Status CheckFieldNameIsUnused(const Catalog& catalog, const Table& table, std::string_view name);
 
+// True if `word` is a whole identifier of `text`, which starts and ends with a space.
+bool ContainsIdentifier(std::string_view text, std::string_view word);
+
 }  // namespace tallydb::sql

@@ -44,6 +44,10 @@ constexpr StorageParameter kStorageParameters[] = {
     {RelationKind::kTable, "log_autovacuum_min_duration", -1, INT32_MAX},
     {RelationKind::kIndex, "fillfactor", 10, 100},
     {RelationKind::kIndex, "deduplicate_items"},
+    {RelationKind::kIndex, "fastupdate"},
+    {RelationKind::kIndex, "gin_pending_list_limit", 64, INT32_MAX},
+    {RelationKind::kIndex, "pages_per_range", 1, 131072},
+    {RelationKind::kIndex, "autosummarize"},
     {RelationKind::kView, "security_invoker"},
 };
 

@@ -6,6 +6,7 @@
 #include "sql/analyzer/schema_expressions.h"
 #include "sql/analyzer/user_type_coercion.h"
 #include "sql/ddl/drop_statement.h"
+#include "sql/ddl/index_methods.h"
 #include "sql/ddl/row_type_uses.h"
 #include "sql/ddl/sequence_statements.h"
 #include "sql/ddl/storage_parameters.h"
@@ -208,8 +209,8 @@ Status RebindExpressions(const SchemaEditor& editor, Table& table) {
     RETURN_IF_ERROR(rebind(index.predicate, AnalyzeIndexPredicate, table));
     for (IndexColumn& column : index.columns) {
       RETURN_IF_ERROR(rebind(column.expression, AnalyzeIndexKey, table, &column.expression_type));
-      RETURN_IF_ERROR(CheckKeyType(table.GetKeyType(column)));
     }
+    RETURN_IF_ERROR(ResolveOperatorClasses(catalog, table, index));
   }
   return MakeOkStatus();
 }
@@ -372,6 +373,7 @@ Status TableEditor::AddIndexCopy(const Table& source, Index index) {
   index.is_valid = true;
   index.is_delete_only = false;
   index.constraint_comment.clear();
+  index.is_replica_identity = false;
   const bool is_key = index.constraint_id != kNoObjectId;
   if (is_key) {
     ASSIGN_OR_RETURN(index.constraint_id, editor_.AllocateId());

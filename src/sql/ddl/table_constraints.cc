@@ -5,7 +5,9 @@
 #include <algorithm>
 
 #include "sql/analyzer/schema_expressions.h"
+#include "sql/analyzer/write_rules.h"
 #include "sql/ddl/drop_statement.h"
+#include "sql/ddl/index_methods.h"
 #include "sql/ddl/object_lookup.h"
 #include "sql/ddl/partition_statements.h"
 #include "sql/ddl/storage_parameters.h"
@@ -252,12 +254,16 @@ Status TableEditor::AddKey(const PgQuery__Constraint& constraint, std::string_vi
 }
 
 Status TableEditor::AddPrimaryKey(Index index) {
+  if (!GetTable().primary_key) RETURN_IF_ERROR(CompleteIndex(index, "", "pkey"));
+  return SetPrimaryKey(GetTable(), std::move(index));
+}
+
+Status TableEditor::SetPrimaryKey(Table table, Index index) {
   if (GetTable().primary_key) {
     return MakeError(StatusCode::kInvalidTableDefinition,
                      "multiple primary keys for table \"{}\" are not allowed", GetTable().name);
   }
-  RETURN_IF_ERROR(CompleteIndex(index, "", "pkey"));
-  Table table = GetTable();
+
   for (const IndexColumn& column : index.columns)
     table.columns[column.column_index].is_not_null = true;
   index.keyspace = table.keyspace;
@@ -270,10 +276,6 @@ Status TableEditor::AddPrimaryKey(Index index) {
 Status TableEditor::AdoptIndex(const PgQuery__Constraint& constraint) {
   if (GetTable().IsPartitioned()) return MakeUnsupportedError("USING INDEX on a partitioned table");
 
-  // The rows would have to move, which is what the clause is meant to avoid.
-  if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY) {
-    return MakeUnsupportedError("PRIMARY KEY USING INDEX");
-  }
   const Index* index = FindByName(GetTable().indexes, constraint.indexname);
   if (index == nullptr &&
       editor_.GetCatalog().FindRelation(GetTable().schema_id, constraint.indexname).index !=
@@ -306,6 +308,14 @@ Status TableEditor::AdoptIndex(const PgQuery__Constraint& constraint) {
   if (name != index->name) RETURN_IF_ERROR(RenameIndex(index->id, name));
   Table table = GetTable();
   ASSIGN_OR_RETURN(table.GetMutableIndex(index->id).constraint_id, editor_.AllocateId());
+  if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY) {
+    if (index->has_equal_nulls)
+      return {StatusCode::kInvalidTableDefinition,
+              "primary keys cannot use NULLS NOT DISTINCT indexes"};
+    Index key = *table.FindIndex(index->id);
+    std::erase_if(table.indexes, [&](const Index& other) { return other.id == key.id; });
+    return SetPrimaryKey(std::move(table), std::move(key));
+  }
   editor_.Put(std::move(table));
   return MakeOkStatus();
 }
@@ -433,8 +443,10 @@ Status TableEditor::CompleteIndex(Index& index, std::string_view column_names,
     return MakeError(StatusCode::kTooManyColumns, "cannot use more than {} columns in an index",
                      kMaximumIndexColumnCount);
   }
-  for (const IndexColumn& column : index.columns)
-    RETURN_IF_ERROR(CheckKeyType(GetTable().GetKeyType(column)));
+  RETURN_IF_ERROR(ResolveOperatorClasses(editor_.GetCatalog(), GetTable(), index));
+  // No function may be replaced between the first entry and the commit.
+  for (const Routine* routine : ListIndexRoutines(editor_.GetCatalog(), index))
+    RETURN_IF_ERROR(editor_.LockObject(routine->id, TableLockMode::kAccessShare));
   if (index.name.empty()) {
     ASSIGN_OR_RETURN(index.name,
                      editor_.ReserveGeneratedName(GetTable(), column_names, name_label));

@@ -90,6 +90,7 @@ class TableEditor {
   Status AddForeignKey(const PgQuery__Constraint& constraint, std::string_view column_name,
                        ForeignKey key);
   Status AddPrimaryKey(Index index);
+  Status SetPrimaryKey(Table table, Index index);
   // Checks the columns, reserves the name and allocates the identifier and the keyspace.
   Status CompleteIndex(Index& index, std::string_view column_names, std::string_view name_label);
   Status CheckConstraintNameIsUnused(std::string_view name) const;

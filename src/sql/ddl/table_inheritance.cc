@@ -88,8 +88,6 @@ Status CheckPartition(const Table& parent, const Table* old_table, const Table& 
     const CheckConstraint* own = FindByName(table.checks, check.name);
     return own != nullptr && own->inherited_id == check.id;
   };
-  if (std::ranges::count(table.foreign_keys, kNoObjectId, &ForeignKey::inherited_id) != 0)
-    return MakeUnsupportedError("a foreign key on only one partition");
   const auto has_key = [&](const ForeignKey& key) {
     const auto own = std::ranges::find(table.foreign_keys, key.id, &ForeignKey::inherited_id);
     return own != table.foreign_keys.end() && own->is_deferrable == key.is_deferrable &&
@@ -162,11 +160,11 @@ bool CanInheritIndex(const Relation& parent, const Relation& child) {
     const Index& index = *relation.index;
     return std::tuple(index.keyspace == relation.table->keyspace, index.is_unique,
                       index.has_equal_nulls, index.predicate, index.included_column_indexes,
-                      index.inherited_id);
+                      index.inherited_id, index.method);
   };
   const auto get_column_fields = [](const IndexColumn& column) {
     return std::tie(column.column_index, column.expression, column.is_descending,
-                    column.is_nulls_first);
+                    column.is_nulls_first, column.operator_class);
   };
   return child.index->is_valid && !HasOutdatedEntries(*child.index) &&
          get_fields(parent) == get_fields(child) &&

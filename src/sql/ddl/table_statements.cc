@@ -55,6 +55,46 @@ Status MakeUnsupportedCommandError(const PgQuery__AlterTableCmd& command) {
   return MakeUnsupportedError(fmt::format("the ALTER action {}", name.substr(name.find('_') + 1)));
 }
 
+Status SetStatisticsTarget(SchemaEditor& editor, Table table, int column_index, int target) {
+  constexpr int kMaximumStatisticsTarget = 10'000;
+  if (target < -1)
+    return MakeError(StatusCode::kInvalidParameterValue, "statistics target {} is too low", target);
+  table.columns[column_index].statistics_target = std::min(target, kMaximumStatisticsTarget);
+  editor.Put(std::move(table));
+  return {};
+}
+
+Status SetUnlogged(SchemaEditor& editor, Table table, bool is_unlogged) {
+  table.is_unlogged = is_unlogged;
+  editor.Put(std::move(table));
+  return {};
+}
+
+Status SetReplicaIdentity(SchemaEditor& editor, Table table,
+                          const PgQuery__ReplicaIdentityStmt& identity) {
+  table.replica_identity = *identity.identity_type;
+  bool is_index_missing = *identity.name != '\0';
+  for (const Index* index : table.ListIndexes()) {
+    table.GetMutableIndex(index->id).is_replica_identity = index->name == identity.name;
+    if (!index->is_replica_identity) continue;
+    is_index_missing = false;
+    const auto is_nullable = [&](int column_index) {
+      return column_index < 0 || !table.columns[column_index].is_not_null;
+    };
+    if (!index->is_unique || !index->predicate.empty() ||
+        std::ranges::any_of(index->ListColumnIndexes(), is_nullable))
+      return MakeError(
+          StatusCode::kWrongObjectType,
+          "replica identity \"{}\" must be a complete unique index on NOT NULL columns",
+          index->name);
+  }
+  if (is_index_missing)
+    return MakeError(StatusCode::kUndefinedObject, "index \"{}\" for table \"{}\" does not exist",
+                     identity.name, table.name);
+  editor.Put(std::move(table));
+  return {};
+}
+
 Status AlterColumn(SchemaEditor& editor, TableEditor& table,
                    const PgQuery__AlterTableCmd& command) {
   Result<int> column = table.GetTable().ResolveColumn(command.name);
@@ -83,6 +123,8 @@ Status AlterColumn(SchemaEditor& editor, TableEditor& table,
 
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropExpression:
       return table.DropGeneration(index, command.missing_ok);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetStatistics:
+      return SetStatisticsTarget(editor, table.GetTable(), index, command.def->integer->ival);
     default:
       return MakeUnsupportedCommandError(command);
   }
@@ -126,7 +168,14 @@ Status ApplyCommand(SchemaEditor& editor, TableEditor& table,
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropIdentity:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropExpression:
 
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetStatistics:
       return AlterColumn(editor, table, command);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetLogged:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetUnLogged:
+      return SetUnlogged(editor, table.GetTable(),
+                         command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_SetUnLogged);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ReplicaIdentity:
+      return SetReplicaIdentity(editor, table.GetTable(), *command.def->replica_identity_stmt);
     default:
       return MakeUnsupportedCommandError(command);
   }

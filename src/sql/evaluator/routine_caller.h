@@ -39,6 +39,8 @@ class RoutineCaller {
   virtual Result<Value> CallTrigger(const TriggerCall& call, Arena& arena) = 0;
   // Runs `action` with `role_id` as the current role. It counts as a running trigger.
   virtual Status RunReferentialAction(ObjectId role_id, absl::FunctionRef<Status()> action) = 0;
+  // Runs `action` with `role_id` as the current role, as a SECURITY DEFINER function does.
+  virtual Status RunAsRole(ObjectId role_id, absl::FunctionRef<Status()> action) = 0;
   // The number of running triggers.
   virtual int GetTriggerDepth() const = 0;
 

@@ -266,6 +266,7 @@ class Insert final : public Modify {
       }
       ASSIGN_OR_RETURN(WriteTarget* const target, router_.FindTarget(inserted_row_));
       RETURN_IF_ERROR(CompleteAndCheckRow(target->rules, inserted_row_, evaluator_));
+      SetXmax(/*is_inserted=*/false);
       if (node_.commuting_update) {
         ASSIGN_OR_RETURN(const bool is_reserved, TryReserve());
         if (is_reserved) return true;
@@ -279,6 +280,7 @@ class Insert final : public Modify {
             triggers_.WriteAndQueueEvents(group, *target->rules.table, {}, inserted_row_,
                                           [&] { return target->writer.Insert(inserted_row_); }));
         std::ranges::copy(inserted_row_, row_.begin());
+        SetXmax(/*is_inserted=*/true);
         return true;
       }
       ASSIGN_OR_RETURN(const bool is_updated, ResolveConflict(target->conflicts.GetRowKey()));
@@ -287,6 +289,13 @@ class Insert final : public Modify {
   }
 
  private:
+  // Rows store no transaction identifier, so an updated row reports PostgreSQL's "frozen".
+  void SetXmax(bool is_inserted) {
+    if (modification_.xmax_slot)
+      evaluator_.GetSlot(*modification_.xmax_slot) =
+          Value::MakeInteger(TypeId::kXid, is_inserted ? 0 : 2);
+  }
+
   // Returns false if the key is absent and locked, or if the update needs the exclusive lock.
   Result<bool> TryReserve() {
     StatementScope& statement = execution_.GetStatement();

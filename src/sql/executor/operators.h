@@ -50,6 +50,7 @@ OperatorPointer CreateUnique(const PlanNode& node, Execution& execution);
 OperatorPointer CreateLimit(const PlanNode& node, Execution& execution);
 // Each of these has its own file.
 OperatorPointer CreatePartitionScan(const PlanNode& node, Execution& execution);
+OperatorPointer CreateInvertedIndexScan(const PlanNode& node, Execution& execution);
 
 OperatorPointer CreateVirtualRangeScan(const PlanNode& node, Execution& execution);
 OperatorPointer CreateJoin(const PlanNode& node, Execution& execution);

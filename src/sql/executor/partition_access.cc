@@ -71,7 +71,7 @@ std::vector<const Table*> ListOverlappingPartitions(const PartitionSet& all, Key
     needs_default |= !all.AppendOverlapping(keys, partitions) && all.FindDefault() != nullptr;
   }
   if (needs_default) partitions.push_back(all.FindDefault());
-  partitions.erase(std::unique(partitions.begin(), partitions.end()), partitions.end());
+  RemoveRepeatedPartitions(partitions);
   return partitions;
 }
 

@@ -86,6 +86,7 @@ class PartitionScan final : public BasicOperator<TableScanPlan> {
     for (const Table* partition : partitions) remaining_ids_.push_back(partition->id);
     const bool follows_bounds =
         !merge_keys_.empty() && !needs_default &&
+        table_.partition_strategy == PartitionStrategy::kRange &&
         merge_keys_[0].value->IsSlot(source_.columns.begin + table_.partition_column_index);
     is_merged_ = !merge_keys_.empty() && !follows_bounds && remaining_ids_.size() > 1;
     if (!follows_bounds || !merge_keys_[0].order.is_descending)

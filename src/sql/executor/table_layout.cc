@@ -52,6 +52,44 @@ void EncodeIndexEntry(const Index& index, RowView row, std::string_view row_key,
   }
 }
 
+Status VisitIndexEntries(const Table& table, const Index& index, RowView row,
+                         std::string_view row_key, std::span<const Value> key_values,
+                         absl::FunctionRef<Status(const IndexEntry&)> visit) {
+  IndexEntry entry;
+  if (!index.IsInverted()) {
+    EncodeIndexEntry(index, row, row_key, entry, key_values);
+    return visit(entry);
+  }
+  std::vector<IndexToken> tokens;
+  RETURN_IF_ERROR(ListRowTokens(table, index, row, key_values, tokens));
+  for (const IndexToken token : tokens) {
+    EncodeTokenEntry(index, token, row_key, entry);
+    RETURN_IF_ERROR(visit(entry));
+  }
+  return {};
+}
+
+Status ListRowTokens(const Table& table, const Index& index, RowView row,
+                     std::span<const Value> key_values, std::vector<IndexToken>& tokens) {
+  tokens.clear();
+  for (size_t position = 0; position < index.columns.size(); ++position) {
+    const IndexColumn& column = index.columns[position];
+    RETURN_IF_ERROR(AppendValueTokens(
+        GetTokenScheme(table, column), position,
+        column.IsExpression() ? key_values[position] : row[column.column_index], tokens));
+  }
+  NormalizeTokens(tokens);
+  return {};
+}
+
+void EncodeTokenEntry(const Index& index, IndexToken token, std::string_view row_key,
+                      IndexEntry& entry) {
+  const std::string_view locator = GetRowLocator(row_key);
+  entry.key.assign(MakeTokenPrefix(index, token)).append(locator);
+  entry.value.clear();
+  AppendVarint(entry.value, locator.size());
+}
+
 Status DecodeRowKey(const Table& table, const Index& index, std::string_view entry_key,
                     std::string_view entry_value, std::string& row_key) {
   std::string_view locator = entry_value;

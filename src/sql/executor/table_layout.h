@@ -2,11 +2,14 @@
 
 // The keys and values that store a table; README.md describes the format.
 
+#include <absl/functional/function_ref.h>
+
 #include <span>
 #include <string>
 #include <string_view>
 
 #include "engine/keyspace.h"
+#include "sql/catalog/inverted_index.h"
 #include "sql/catalog/schema_objects.h"
 #include "sql/types/key_codec.h"
 
@@ -44,6 +47,17 @@ struct IndexEntry {
 
 void EncodeIndexEntry(const Index& index, RowView row, std::string_view row_key, IndexEntry& entry,
                       std::span<const Value> key_values = {});
+// Calls `visit` for each entry of `row`. Only an inverted index can have other than one.
+Status VisitIndexEntries(const Table& table, const Index& index, RowView row,
+                         std::string_view row_key, std::span<const Value> key_values,
+                         absl::FunctionRef<Status(const IndexEntry&)> visit);
+
+// For an inverted index: sets the sorted, distinct `tokens` of `row`, and encodes the entry of one.
+Status ListRowTokens(const Table& table, const Index& index, RowView row,
+                     std::span<const Value> key_values, std::vector<IndexToken>& tokens);
+void EncodeTokenEntry(const Index& index, IndexToken token, std::string_view row_key,
+                      IndexEntry& entry);
+
 // Sets `row_key` to the key of the row that an entry of the secondary `index` refers to.
 Status DecodeRowKey(const Table& table, const Index& index, std::string_view entry_key,
                     std::string_view entry_value, std::string& row_key);

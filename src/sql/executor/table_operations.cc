@@ -106,6 +106,7 @@ class IndexBuilder {
                .columns = table.columns,
                .indexes = {index}} {
     table_.schema_name = table.schema_name;
+    table_.access = table.access;
   }
 
   Status Start(const ExecutionEnvironment& environment) {
@@ -118,6 +119,10 @@ class IndexBuilder {
   Status AddRow(std::string_view key, RowView row) {
     const Index& index = table_.indexes[0];
     statement_.BeginRow();
+    if (index.IsInverted())
+      return writer_->VisitEntries(index, row, key, [&](const IndexEntry& entry) {
+        return writer_->InsertEntry(index, entry).GetStatus();
+      });
     RETURN_IF_ERROR(writer_->ComputeEntry(index, row, key, entry_));
     ASSIGN_OR_RETURN(const bool is_inserted, writer_->InsertEntry(index, entry_));
     if (is_inserted) return {};

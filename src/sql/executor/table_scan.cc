@@ -211,6 +211,8 @@ class TableScan final : public BasicOperator<TableScanPlan> {
 OperatorPointer CreateTableScan(const PlanNode& node, Execution& execution) {
   if (node.As<TableScanPlan>().source->table->IsPartitioned())
     return CreatePartitionScan(node, execution);
+  if (!node.As<TableScanPlan>().access.token_conditions.empty())
+    return CreateInvertedIndexScan(node, execution);
 
   return std::make_unique<TableScan>(node, execution);
 }

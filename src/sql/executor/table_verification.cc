@@ -48,7 +48,7 @@ class TableVerifier {
     const auto add_row = [&](std::string_view key, std::string_view value, int sign = 1) -> Status {
       const auto index = std::ranges::find(table_.indexes, GetKeyspace(key), &Index::keyspace);
       if (index != table_.indexes.end())
-        differences_[index - table_.indexes.begin()] -= sign * ComputeEntryChecksum(key, value);
+        return SubtractStoredEntry(*rules, index - table_.indexes.begin(), key, value, sign);
       if (GetKeyspace(key) != table_.keyspace) return {};
       evaluator.ResetArena(arena);
       RETURN_IF_ERROR(DecodeTableRow(table_, value, evaluator.GetSlots(rules->row_slots)));
@@ -66,12 +66,43 @@ class TableVerifier {
     };
     if (includes_prepared_writes) RETURN_IF_ERROR(VisitPreparedWrites(snapshot, add_mutation));
     for (size_t i = 0; i < table_.indexes.size(); ++i) {
-      if (differences_[i] != 0) AddMismatch("index", table_.indexes[i].name);
+      const Index& index = table_.indexes[i];
+      if (rules->indexes[i].calls_routine && (!index.predicate.empty() || index.IsInverted())) {
+        RETURN_IF_ERROR(CheckEntriesHaveRows(snapshot, index));
+      } else if (differences_[i] != 0) {
+        AddMismatch("index", index.name);
+      }
     }
     return {};
   }
 
  private:
+  // No session can run the functions of an index, so such an index need only name each row once.
+  Status SubtractStoredEntry(const WriteRules& rules, size_t position, std::string_view key,
+                             std::string_view value, int sign) {
+    if (!rules.indexes[position].calls_routine) {
+      differences_[position] -= sign * ComputeEntryChecksum(key, value);
+      return {};
+    }
+    std::string row_key;
+    RETURN_IF_ERROR(DecodeRowKey(table_, table_.indexes[position], key, value, row_key));
+    differences_[position] -= sign * ComputeChecksum(row_key);
+    return {};
+  }
+
+  // For an index with a function whose number of entries for a row is unknown.
+  Status CheckEntriesHaveRows(const EngineSnapshot& snapshot, const Index& index) {
+    std::string row_key;
+    std::string row;
+    return VisitKeyspace(
+        snapshot, index.keyspace, [&](std::string_view key, std::string_view value) -> Status {
+          RETURN_IF_ERROR(DecodeRowKey(table_, index, key, value, row_key));
+          ASSIGN_OR_RETURN(const bool has_row, ReadEngineRow(snapshot, row_key, row));
+          if (!has_row) AddMismatch("index", index.name);
+          return {};
+        });
+  }
+
   Status CheckConstraints(const WriteRules& rules, Evaluator& evaluator) {
     const RowView row = evaluator.GetSlots(rules.row_slots);
     for (size_t i = 0; i < table_.columns.size(); ++i) {
@@ -91,6 +122,10 @@ class TableVerifier {
                             int sign) {
     for (size_t i = 0; i < table_.indexes.size(); ++i) {
       const IndexExpressions& expressions = rules.indexes[i];
+      if (expressions.calls_routine) {
+        differences_[i] += sign * ComputeChecksum(key);
+        continue;
+      }
       if (expressions.predicate != nullptr) {
         ASSIGN_OR_RETURN(const bool is_indexed,
                          evaluator.TestConditions({&expressions.predicate, 1}));
@@ -98,9 +133,12 @@ class TableVerifier {
       }
       key_values_.resize(expressions.keys.size());
       RETURN_IF_ERROR(evaluator.EvaluateAll(expressions.keys, key_values_.data()));
-      EncodeIndexEntry(table_.indexes[i], evaluator.GetSlots(rules.row_slots), key, entry_,
-                       key_values_);
-      differences_[i] += sign * ComputeEntryChecksum(entry_.key, entry_.value);
+      RETURN_IF_ERROR(VisitIndexEntries(
+          table_, table_.indexes[i], evaluator.GetSlots(rules.row_slots), key, key_values_,
+          [&](const IndexEntry& entry) {
+            differences_[i] += sign * ComputeEntryChecksum(entry.key, entry.value);
+            return MakeOkStatus();
+          }));
     }
     return {};
   }
@@ -116,7 +154,6 @@ class TableVerifier {
   // By index: the checksums of the expected entries minus those of the stored ones, in any order.
   std::vector<uint64_t> differences_;
   std::vector<Value> key_values_;
-  IndexEntry entry_;
 };
 
 Result<Catalog> ReadSnapshotCatalog(const EngineSnapshot& snapshot) {

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "sql/evaluator/routine_caller.h"
 #include "sql/executor/constraint_checks.h"
 #include "sql/executor/table_verification.h"
 #include "sql/types/row_codec.h"
+#include "sql/types/session_services.h"
 
 namespace tallydb::sql {
 namespace {
@@ -34,9 +36,13 @@ TableWriter::TableWriter(Execution& execution, const WriteRules& rules,
     : execution_(execution),
       rules_(rules),
       table_(*rules.table),
-      triggers_(triggers),
+      triggers_(triggers.begin(), triggers.end()),
       assigns_primary_key_(table_.primary_key &&
                            AssignsIndexColumn(assignments, *table_.primary_key)) {
+  std::erase_if(triggers_, [&](const ReferentialTrigger* trigger) {
+    return trigger->IsOnChild() && trigger->child_table->IsPartition() &&
+           trigger->child_table->id != table_.id;
+  });
   std::ranges::copy_if(
       ListKeyColumns(table_), std::back_inserter(assigned_key_columns_), [&](int index) {
         return std::ranges::count(assignments, index, &Assignment::column_index) > 0;
@@ -87,6 +93,10 @@ Status TableWriter::InsertRowAndEntries(RowView row) {
                      table_.name);
   }
   for (const Index& index : table_.indexes) {
+    if (index.IsInverted()) [[unlikely]] {
+      RETURN_IF_ERROR(ReplaceTokenEntries(index, key_, {}, row));
+      continue;
+    }
     RETURN_IF_ERROR(ComputeEntry(index, row, key_, new_entry_));
     RETURN_IF_ERROR(InsertRowEntry(index, key_, row));
   }
@@ -105,6 +115,10 @@ Status TableWriter::Update(std::string_view key, RowView old_row, RowView new_ro
     if (key_ != key) return Move(key, old_row, new_row, *this);
   }
   for (const Index* index : updated_indexes_) {
+    if (index->IsInverted()) [[unlikely]] {
+      RETURN_IF_ERROR(ReplaceTokenEntries(*index, key, old_row, new_row));
+      continue;
+    }
     RETURN_IF_ERROR(ComputeEntry(*index, old_row, key, old_entry_));
     RETURN_IF_ERROR(ComputeEntry(*index, new_row, key, new_entry_));
     if (old_entry_.key == new_entry_.key) continue;
@@ -128,7 +142,8 @@ Status TableWriter::Move(std::string_view key, RowView old_row, RowView new_row,
   execution_.GetStatement().RecordRowRemoval(key, destination.key_);
   RETURN_IF_ERROR(DeleteRowAndEntries(key, old_row));
   RETURN_IF_ERROR(destination.InsertRowAndEntries(new_row));
-  return QueueTriggers(destination.key_, old_row, new_row, is_own_row);
+  return destination.QueueTriggers(destination.key_, old_row, new_row,
+                                   is_own_row || &destination != this);
 }
 
 Status TableWriter::Delete(std::string_view key, RowView row) {
@@ -141,6 +156,10 @@ Status TableWriter::Delete(std::string_view key, RowView row) {
 
 Status TableWriter::DeleteRowAndEntries(std::string_view key, RowView row) {
   for (const Index& index : table_.indexes) {
+    if (index.IsInverted()) [[unlikely]] {
+      RETURN_IF_ERROR(ReplaceTokenEntries(index, key, row, {}));
+      continue;
+    }
     RETURN_IF_ERROR(ComputeEntry(index, row, key, old_entry_));
     RETURN_IF_ERROR(DeleteEntry(index, old_entry_));
   }
@@ -150,6 +169,19 @@ Status TableWriter::DeleteRowAndEntries(std::string_view key, RowView row) {
 Result<bool> TableWriter::EvaluateIndex(const Index& index, RowView row) {
   const IndexExpressions& expressions = rules_.indexes[&index - table_.indexes.data()];
   if (expressions.predicate == nullptr && expressions.keys.empty()) return true;
+  if (!expressions.calls_routine) return EvaluateIndexExpressions(expressions, row);
+  // An entry must not depend on the writer's role, whose privileges the function must not get.
+  Result<bool> is_indexed = false;
+  RETURN_IF_ERROR(execution_.GetEvaluator().GetContext().session->GetRoutineCaller().RunAsRole(
+      expressions.owner_id, [&] {
+        is_indexed = EvaluateIndexExpressions(expressions, row);
+        return is_indexed.GetStatus();
+      }));
+  return is_indexed;
+}
+
+Result<bool> TableWriter::EvaluateIndexExpressions(const IndexExpressions& expressions,
+                                                   RowView row) {
   Evaluator& evaluator = execution_.GetEvaluator();
   std::ranges::copy(row, evaluator.GetSlots(rules_.row_slots).begin());
   if (expressions.predicate != nullptr) {
@@ -164,6 +196,36 @@ Result<bool> TableWriter::EvaluateIndex(const Index& index, RowView row) {
 Status TableWriter::VerifyIndexIfOutdated(const Index& index) {
   if (!rules_.indexes[&index - table_.indexes.data()].needs_verification) return {};
   return CheckIndexIsTrusted(execution_.GetStatement(), table_, index);
+}
+
+Status TableWriter::VisitEntries(const Index& index, RowView row, std::string_view row_key,
+                                 absl::FunctionRef<Status(const IndexEntry&)> visit) {
+  ASSIGN_OR_RETURN(const bool is_indexed, EvaluateIndex(index, row));
+  return is_indexed ? VisitIndexEntries(table_, index, row, row_key, key_values_, visit) : Status();
+}
+
+Status TableWriter::ReplaceTokenEntries(const Index& index, std::string_view row_key,
+                                        RowView old_row, RowView new_row) {
+  std::vector<IndexToken> old_tokens;
+  std::vector<IndexToken> new_tokens;
+  for (const auto& [row, tokens] : {std::pair(old_row, &old_tokens), {new_row, &new_tokens}}) {
+    if (row.empty()) continue;
+    ASSIGN_OR_RETURN(const bool is_indexed, EvaluateIndex(index, row));
+    if (is_indexed) RETURN_IF_ERROR(ListRowTokens(table_, index, row, key_values_, *tokens));
+  }
+  for (const IndexToken token : old_tokens) {
+    if (std::ranges::binary_search(new_tokens, token)) continue;
+    RETURN_IF_ERROR(execution_.GetStatement().CheckInterrupts());
+    EncodeTokenEntry(index, token, row_key, old_entry_);
+    RETURN_IF_ERROR(DeleteEntry(index, old_entry_));
+  }
+  for (const IndexToken token : new_tokens) {
+    if (std::ranges::binary_search(old_tokens, token)) continue;
+    RETURN_IF_ERROR(execution_.GetStatement().CheckInterrupts());
+    EncodeTokenEntry(index, token, row_key, new_entry_);
+    RETURN_IF_ERROR(InsertEntry(index, new_entry_).GetStatus());
+  }
+  return {};
 }
 
 Status TableWriter::ComputeEntry(const Index& index, RowView row, std::string_view row_key,

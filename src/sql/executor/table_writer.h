@@ -38,7 +38,10 @@ class TableWriter {
   // partition.
   Status Move(std::string_view key, RowView old_row, RowView new_row, TableWriter& destination);
 
-  // Computes the entry of `row` in `index`, a secondary index of the table.
+  // Calls `visit` for each entry of `row` in `index`, a secondary index of the table.
+  Status VisitEntries(const Index& index, RowView row, std::string_view row_key,
+                      absl::FunctionRef<Status(const IndexEntry&)> visit);
+  // Computes the only such entry. Requires an index that is not inverted.
   Status ComputeEntry(const Index& index, RowView row, std::string_view row_key, IndexEntry& entry);
   // Sets `key` to the key of `row` in the unique secondary `index`. Returns false if the row cannot
   // conflict with another.
@@ -54,6 +57,10 @@ class TableWriter {
  private:
   // Sets key_values_. Returns false if the partial `index` has no entry for `row`.
   Result<bool> EvaluateIndex(const Index& index, RowView row);
+  Result<bool> EvaluateIndexExpressions(const IndexExpressions& expressions, RowView row);
+  // Writes only the entries that differ. Either row can be empty.
+  Status ReplaceTokenEntries(const Index& index, std::string_view row_key, RowView old_row,
+                             RowView new_row);
 
   // Call before a test for a duplicate in `index`.
   Status VerifyIndexIfOutdated(const Index& index);
@@ -77,7 +84,7 @@ class TableWriter {
   const WriteRules& rules_;
   const Table& table_;
   const std::shared_ptr<RelationUsage> usage_ = GetThreadRelationUsage(table_.id);
-  const std::span<const ReferentialTrigger* const> triggers_;
+  std::vector<const ReferentialTrigger*> triggers_;
   bool assigns_primary_key_ = false;
   bool assigns_key_ = false;
   std::vector<int> assigned_key_columns_;

@@ -72,6 +72,11 @@ Result<WriteTarget*> WriteRouter::GetTarget(const Table& partition) {
     return entry->second.target.get();
   ASSIGN_OR_RETURN(WriteRules rules,
                    AssembleRules(execution_.GetPlan().statement, *modification_.rules, partition));
+  for (const ForeignKey& key : partition.foreign_keys) {
+    if (key.inherited_id == kNoObjectId &&
+        std::ranges::count(modification_.known_foreign_key_ids, key.id) == 0)
+      return MakePartitionChangedError(partition);
+  }
   ConflictClause clause = modification_.on_conflict.value_or(ConflictClause());
   const std::vector<const Index*> parent_arbiters =
       std::exchange(clause.arbiters, partition.ListIndexes());

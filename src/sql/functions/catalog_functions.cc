@@ -136,7 +136,7 @@ void RegisterPartitionFunctions(FunctionRegistry& registry) {
       registry, "pg_get_partkeydef", {{kOid}}, [](Context& context, Oid oid) -> OptionalText {
         const Table* table = GetCatalog(context).FindTable(oid);
         if (table == nullptr || !table->IsPartitioned()) return std::nullopt;
-        return fmt::format("RANGE ({})",
+        return fmt::format("{} ({})", GetPartitionStrategyName(table->partition_strategy),
                            QuoteIdentifier(table->columns[table->partition_column_index].name));
       });
   AddStable<kText>(

@@ -26,7 +26,10 @@ void RegisterRelation(FunctionRegistry& registry, std::string_view name) {
                             kInterval, kInet, kBit, kVarbit, kJsonb, kRecord, kEnum, kAnyArray}) {
     registry.Add<kBool>(name, {type, type}, compare_values);
   }
-  if (name == "=" || name == "<>") registry.Add<kBool>(name, {kXid, kXid}, compare_integers);
+  if (name == "=" || name == "<>") {
+    registry.Add<kBool>(name, {kXid, kXid}, compare_integers);
+    registry.Add<kBool>(name, {kXid, kInt4}, compare_integers);
+  }
   for (const auto& [first, second] : {std::pair(kFloat4, kFloat8), std::pair(kName, kText)}) {
     registry.Add<kBool>(name, {first, second}, compare_values);
     registry.Add<kBool>(name, {second, first}, compare_values);

@@ -309,6 +309,58 @@ class IndexMatcher {
   AccessPath& path_ = choice_.path;
 };
 
+// `side` is the index of the argument of `condition` that is the indexed value.
+std::optional<TokenOperator> MatchTokenOperator(const Expression& condition, int side,
+                                                TokenScheme scheme) {
+  const auto is_operator = [&](std::string_view name) {
+    return side == 0 && condition.IsBuiltinCall(name);
+  };
+  const bool is_equality =
+      condition.kind == ExpressionKind::kCompare && condition.comparison == Comparison::kEqual;
+  if (scheme == TokenScheme::kTrigrams && (is_operator("~~") || is_operator("~~*")))
+    return TokenOperator::kLike;
+  if (scheme == TokenScheme::kTrigrams || scheme == TokenScheme::kWholeValue)
+    return is_equality ? std::optional(TokenOperator::kEquals) : std::nullopt;
+  if (condition.IsBuiltinCall(side == 0 ? "@>" : "<@")) return TokenOperator::kContains;
+  if (scheme == TokenScheme::kElements && condition.IsBuiltinCall("&&"))
+    return TokenOperator::kOverlaps;
+  if (scheme == TokenScheme::kElements && is_equality) return TokenOperator::kEquals;
+  if (scheme != TokenScheme::kJsonPathsAndNames) return std::nullopt;
+  if (is_operator("?") || is_operator("?&")) return TokenOperator::kHasAllNames;
+  return is_operator("?|") ? std::optional(TokenOperator::kHasAnyName) : std::nullopt;
+}
+
+// The result has no token_conditions if the index is of no use.
+ScanChoice MatchInvertedIndex(const Source& source, const Index& index,
+                              const ExpressionList& conditions, std::span<Expression* const> keys,
+                              RequestedOrder order) {
+  ScanChoice choice{.path = {.index = &index, .key_columns = index.columns},
+                    .residual_conditions = conditions,
+                    .is_ordered = order.keys.empty()};
+  for (size_t position = 0; position < index.columns.size(); ++position) {
+    const IndexColumn& column = index.columns[position];
+    const KeyColumn key{
+        source.columns.begin + column.column_index,
+        column.IsExpression() ? StripOrderPreservingCasts(keys[position]) : nullptr};
+    for (Expression* condition : conditions) {
+      if (condition->arguments.size() != 2) continue;
+      for (const int side : {0, 1}) {
+        const auto token_operator =
+            MatchTokenOperator(*condition, side, GetTokenScheme(*source.table, column));
+        Expression* operand = condition->arguments[1 - side];
+        if (token_operator && IsColumn(condition->arguments[side], key) && CanRepeat(operand) &&
+            IsKeyValue(*operand, source.columns) && CanCompareEncodedKeys(condition))
+          choice.path.token_conditions.push_back({position, *token_operator, operand});
+      }
+    }
+  }
+  // It ranks after the equality of an ordered index, and before its ranges.
+  constexpr double kRowCount = 4 * kFirstEqualityRowCount;
+  choice.estimate = {std::max(1.0, kRowCount * EstimateSelectivity(conditions.size() - 1)),
+                     kRowCount * kSecondaryIndexCostFactor};
+  return choice;
+}
+
 }  // namespace
 
 double EstimateSelectivity(size_t condition_count) {
@@ -342,7 +394,9 @@ PartitionSelection SelectPartitions(const Source& source, const ExpressionList& 
 
 bool IsCoveringPath(const Source& source, const AccessPath& path,
                     absl::FunctionRef<bool(SlotIndex)> is_read) {
-  if (path.index == nullptr || source.lock || path.index->HasExpression()) return false;
+  if (path.index == nullptr || source.lock || path.index->HasExpression() ||
+      path.index->IsInverted())
+    return false;
   for (int index = 0; index < source.columns.GetSize(); ++index) {
     const bool is_in_key =
         IsKeyEncodingLossless(source.table->columns[index].type.id) &&
@@ -365,6 +419,14 @@ std::vector<ScanChoice> ListAccessPaths(const Source& source, const ExpressionLi
     if (!table.indexes[position].is_valid || table.indexes[position].is_newer_than_snapshot ||
         (predicate != nullptr && !ImpliesPredicate(conditions, *predicate)) ||
         HasOutdatedEntries(table.indexes[position])) {
+      continue;
+    }
+    if (table.indexes[position].IsInverted()) {
+      ScanChoice choice = MatchInvertedIndex(source, table.indexes[position], conditions,
+                                             indexes[position].keys, order);
+      // Its cursors must share one snapshot.
+      if (!choice.path.token_conditions.empty() && !source.reads_latest)
+        choices.push_back(std::move(choice));
       continue;
     }
     choices.emplace_back() =

@@ -87,6 +87,11 @@ bool Estimator::IsCovering(const Source& source, const AccessPath& path) const {
 Estimate Estimator::EstimateScan(const Source& source, const AccessPath& path) {
   const Table& table = *source.table;
   const double lookup_cost = inputs_.is_serializable ? 1 : kLookupCost;
+  if (!path.token_conditions.empty()) {
+    constexpr double kTokenSelectivity = 0.001;
+    const double row_count = std::max(1.0, EstimateTableSize(table) * kTokenSelectivity);
+    return {row_count, kSeekCost + row_count * (1 + lookup_cost)};
+  }
   const AccessPath known = KeepKnownValues(path);
   if (path.is_point && !known.is_point) return {1, lookup_cost};
   arena_.Reset();
@@ -122,7 +127,7 @@ bool Estimator::IsClustered(const Source& source, const AccessPath& path) {
 double Estimator::EstimateColumnDistinctCount(const Table& table, int column_index) {
   const double row_count = EstimateTableSize(table);
   for (const Index* index : table.ListIndexes()) {
-    if (index->columns[0].column_index != column_index || !index->is_valid ||
+    if (index->columns[0].column_index != column_index || !index->is_valid || index->IsInverted() ||
         !index->predicate.empty())
       continue;
     if (index->is_unique && index->columns.size() == 1) return row_count;

@@ -27,6 +27,8 @@ ExpressionReferences ListNodeExpressions(PlanNode& node) {
           for (KeyEquality& equality : access->equalities) add_single(equality.value);
           add_single(access->lower_bound.value, access->upper_bound.value, access->like_pattern);
         }
+        for (TokenCondition& condition : plan.access.token_conditions)
+          add_single(condition.operand);
         for (SortKey& key : plan.partitions.merge_keys) add_single(key.value);
       },
       [&](StoredRowScanPlan& plan) { add(plan.values); },

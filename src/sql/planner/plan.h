@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "sql/analyzer/query.h"
+#include "sql/catalog/inverted_index.h"
 #include "sql/planner/commuting_update.h"
 
 namespace tallydb::sql {
@@ -30,6 +31,13 @@ struct KeyBound {
   bool needs_conversion = false;
 };
 
+// A condition on one column of an inverted index. A filter repeats it.
+struct TokenCondition {
+  size_t position = 0;  // In Index::columns.
+  TokenOperator token_operator = TokenOperator::kContains;
+  Expression* operand = nullptr;
+};
+
 // The key ranges that a table scan reads.
 struct AccessPath {
   const Index* index = nullptr;  // Null for the keyspace of the rows.
@@ -39,6 +47,7 @@ struct AccessPath {
   KeyBound lower_bound;                 // These three apply to the next key column.
   KeyBound upper_bound;
   Expression* like_pattern = nullptr;
+  std::vector<TokenCondition> token_conditions;  // The only conditions of an inverted index.
   bool is_backward = false;
   bool is_point = false;     // The equalities give complete keys, which are read without a cursor.
   bool is_covering = false;  // The index key has every column that the statement reads.

@@ -41,6 +41,7 @@ double PlanBuilder::EstimateMatchingRowCount(const Source& source, ExpressionLis
     std::optional<double> entry_count;
     for (ScanChoice& choice :
          ListAccessPaths(source, conditions, index_expressions_.at(&source), {})) {
+      if (!choice.path.token_conditions.empty()) continue;  // Its size is not measured.
       if (IsPartialIndexScan(choice) ? row_count.has_value() : !HasKeyCondition(choice)) continue;
       if (row_count && choice.residual_conditions.size() == previous_count) continue;
       const double count = estimator_->EstimateScan(source, choice.path).row_count;

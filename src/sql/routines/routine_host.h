@@ -103,7 +103,6 @@ class RoutineHost : public RoutineCaller {
   virtual Status RestartTransaction(bool should_commit, bool is_chained) = 0;
   // Runs `action` with the SET clauses of `routine` and, for SECURITY DEFINER, as its owner.
   virtual Status RunWithRoutineSettings(const Routine& routine, Action action) = 0;
-  virtual Status RunAsRole(ObjectId role_id, Action action) = 0;
   // Checks a SET or RESET clause of a definition.
   virtual Result<SetClause> EvaluateSetClause(const PgQuery__VariableSetStmt& node) = 0;
   virtual bool IsSettingEnabled(std::string_view name, bool default_value) = 0;

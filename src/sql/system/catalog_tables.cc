@@ -88,7 +88,8 @@ void ProduceRoleMembers(RowWriter& writer) {
 
 void ProduceAccessMethods(RowWriter& writer) {
   writer.AddRow({kTableAccessMethod.oid, kTableAccessMethod.name, 't'});
-  writer.AddRow({kIndexAccessMethod.oid, kIndexAccessMethod.name, 'i'});
+  for (const IndexMethod method : kIndexMethods)
+    writer.AddRow({method, GetIndexMethodName(method), 'i'});
 }
 
 void ProduceCollations(RowWriter& writer) {

@@ -29,6 +29,14 @@ std::string FormatIncludeClause(const Table& table, const Index& index) {
   return columns.empty() ? "" : " INCLUDE " + FormatColumnList(table, columns);
 }
 
+std::string FormatOperatorClass(const Catalog& catalog, const IndexColumn& column) {
+  const CatalogObject* extension = catalog.FindObject(column.extension_id);
+  if (extension == nullptr ||
+      std::ranges::count(catalog.GetSearchPath().schema_ids, GetObjectSchemaId(*extension)) != 0)
+    return column.operator_class;
+  return FormatQualifiedName(catalog, GetObjectSchemaId(*extension), column.operator_class);
+}
+
 std::string FormatNullsClause(const Index& index) {
   return index.has_equal_nulls ? " NULLS NOT DISTINCT" : "";
 }
@@ -39,11 +47,20 @@ std::string FormatBoundValue(const Table& partition, std::string_view key,
   const TypeId type = partition.columns[partition.partition_column_index].type.id;
   Arena arena;
   Value value;
-  if (!DecodeKeyValue(key, type, arena, value).IsOk() || value.IsNull()) return "MAXVALUE";
+  if (!DecodeKeyValue(key, type, arena, value).IsOk() || value.IsNull())
+    return partition.partition_strategy == PartitionStrategy::kList ? "NULL" : "MAXVALUE";
+  if (type == TypeId::kBool) return value.GetBool() ? "true" : "false";
   const std::string text = FormatValue(value, context);
   return type == TypeId::kInt4 && value.GetInteger() >= 0
              ? text
              : "'" + absl::StrReplaceAll(text, {{"'", "''"}}) + "'";
+}
+
+std::vector<std::string> FormatListedValues(const Table& partition,
+                                            const EvaluationContext& context) {
+  std::vector<std::string> values = partition.partition_bound.listed_keys;
+  for (std::string& value : values) value = FormatBoundValue(partition, value, context);
+  return values;
 }
 
 std::string FormatForeignKey(const Catalog& catalog, const Table& table, const ForeignKey& key) {
@@ -247,18 +264,19 @@ std::string FormatIndexDefinition(const SchemaContext& context, const Table& tab
   std::vector<std::string> columns;
   for (const IndexColumn& column : index.columns) {
     std::string& text = columns.emplace_back(FormatIndexColumn(context, table, column, is_pretty));
-    if (!column.operator_class.empty()) text += " " + column.operator_class;
+    if (!column.operator_class.empty()) text += " " + FormatOperatorClass(catalog, column);
     if (column.is_descending) text += " DESC";
     if (column.is_nulls_first != column.is_descending) {
       text += column.is_nulls_first ? " NULLS FIRST" : " NULLS LAST";
     }
   }
   return fmt::format(
-      "CREATE {}INDEX {} ON {}{} USING btree ({}){}{}{}", index.is_unique ? "UNIQUE " : "",
+      "CREATE {}INDEX {} ON {}{} USING {} ({}){}{}{}", index.is_unique ? "UNIQUE " : "",
       QuoteIdentifier(index.name), table.IsPartitioned() ? "ONLY " : "",
       is_pretty ? FormatObjectName(catalog, TypeId::kRegclass, table.id)
                 : FormatQualifiedName(catalog, table.schema_id, table.name),
-      fmt::join(columns, ", "), FormatIncludeClause(table, index) + FormatNullsClause(index),
+      GetIndexMethodName(index.method), fmt::join(columns, ", "),
+      FormatIncludeClause(table, index) + FormatNullsClause(index),
       FormatStorageParameters(index.storage_parameters),
       index.predicate.empty()
           ? ""
@@ -309,6 +327,11 @@ std::string FormatPartitionBound(const Table& table, const EvaluationContext& co
   if (!table.IsPartition()) return "";
   const PartitionBound& bound = table.partition_bound;
   if (bound.IsDefault()) return "DEFAULT";
+  if (bound.modulus != 0)
+    return fmt::format("FOR VALUES WITH (modulus {}, remainder {})", bound.modulus,
+                       bound.remainder);
+  if (!bound.listed_keys.empty())
+    return fmt::format("FOR VALUES IN ({})", fmt::join(FormatListedValues(table, context), ", "));
   return fmt::format("FOR VALUES FROM ({}) TO ({})",
                      FormatBoundValue(table, bound.lower_key, context),
                      FormatBoundValue(table, bound.upper_key, context));
@@ -326,6 +349,15 @@ std::string FormatPartitionConstraint(const Catalog& catalog, const Table& table
     return others.empty() ? "" : fmt::format("(NOT ({}))", fmt::join(others, " OR "));
   }
   const std::string name = QuoteIdentifier(table.columns[table.partition_column_index].name);
+  if (bound.modulus != 0)
+    return fmt::format("satisfies_hash_partition('{}'::oid, {}, {}, {})", bound.parent_id,
+                       bound.modulus, bound.remainder, name);
+  if (std::vector<std::string> values = FormatListedValues(table, context); !values.empty()) {
+    const bool has_null = std::erase(values, "NULL") != 0;
+    if (values.empty()) return fmt::format("({} IS NULL)", name);
+    return fmt::format("(({0} IS {1} ({0} IN ({2})))", name,
+                       has_null ? "NULL) OR" : "NOT NULL) AND", fmt::join(values, ", "));
+  }
   std::string text = fmt::format("(({} IS NOT NULL)", name);
   for (const auto& [relation, key] : {std::pair(">=", bound.lower_key), {"<", bound.upper_key}}) {
     const std::string value = FormatBoundValue(table, key, context);

@@ -65,8 +65,12 @@ class DependencyCollector {
     for (const Index& index : table.indexes) {
       AddText({table.id, ObjectPart::kIndex, index.id}, index.predicate);
 
-      for (const IndexColumn& column : index.columns)
+      for (const IndexColumn& column : index.columns) {
         AddText({table.id, ObjectPart::kIndex, index.id}, column.expression);
+        if (column.extension_id != kNoObjectId)
+          dependencies_.push_back(
+              {{table.id, ObjectPart::kIndex, index.id}, {column.extension_id}});
+      }
     }
     for (const ForeignKey& key : table.foreign_keys) {
       dependencies_.push_back({{table.id, ObjectPart::kConstraint, key.id},

@@ -26,6 +26,50 @@ std::vector<int> ListKeyAndIncludedColumns(const Index& index) {
   return column_indexes;
 }
 
+struct ClassRow {
+  Oid oid;
+  std::string_view name;
+  Oid schema_oid;
+  ObjectId owner_id;
+  char kind;
+  size_t column_count = 0;
+  Oid type_oid = 0;
+  Oid method_oid = 0;
+  KeyspaceId keyspace{};
+  char persistence = 'p';
+  bool has_triggers = false;
+  bool has_partitions = false;
+  bool is_partition = false;
+  Value access_list;
+  Value options;
+  const Table* table = nullptr;  // Set if the row is that of the table itself.
+};
+
+void AddClassRow(RowWriter& writer, const ClassRow& row) {
+  static const Table kNoTable{.kind = TableKind::kCompositeType};
+  const Table& table = row.table != nullptr ? *row.table : kNoTable;
+  writer.AddRow({row.oid,
+                 row.name,
+                 row.schema_oid,
+                 row.type_oid,
+                 row.owner_id,
+                 row.method_oid,
+                 row.keyspace,
+                 !table.ListIndexes().empty(),
+                 row.persistence,
+                 row.kind,
+                 row.column_count,
+                 table.checks.size(),
+                 !table.view_query.empty(),
+                 row.has_triggers,
+                 row.has_partitions,
+                 table.IsStored() ? table.replica_identity : 'n',
+                 row.is_partition,
+                 row.access_list,
+                 row.options,
+                 MakeNullIfEmpty(FormatPartitionBound(table, writer.GetContext()))});
+}
+
 void ProduceClasses(RowWriter& writer) {
   const Catalog& catalog = writer.GetCatalog();
   Arena& arena = writer.GetArena();
@@ -37,112 +81,68 @@ void ProduceClasses(RowWriter& writer) {
       tables_with_foreign_keys.insert({id, key.parent_table_id});
   }
   for (const auto& [id, table] : catalog.GetTablesOfAllKinds()) {
-    const std::vector<const Index*> indexes = table->ListIndexes();
     const char persistence = table->is_unlogged ? 'u' : 'p';
-
     const bool has_partitions = !catalog.GetPartitions(id).IsEmpty();
-    writer.AddRow({id,
-                   table->name,
-                   table->schema_id,
-                   GetTypeOid(table->row_type),
-                   table->access.owner_id,
-                   table->IsStored() && !table->IsPartitioned() ? kTableAccessMethod.oid : 0,
-                   table->IsPartitioned() ? KeyspaceId{} : table->keyspace,
-                   !indexes.empty(),
-                   persistence,
-                   table->IsPartitioned() ? 'p' : static_cast<char>(table->kind),
-                   table->columns.size(),
-                   table->checks.size(),
-                   table->kind == TableKind::kView,
-                   tables_with_foreign_keys.contains(id) || !table->triggers.empty(),
-                   has_partitions,
-                   table->IsStored() ? 'd' : 'n',
-                   table->IsPartition(),
-                   table->kind == TableKind::kCompositeType
-                       ? Value()
-                       : MakeObjectAccessList(catalog, id, arena),
-                   MakeTextArray(table->storage_parameters, arena),
-                   MakeNullIfEmpty(FormatPartitionBound(*table, writer.GetContext()))});
-    for (const Index* index : indexes) {
-      writer.AddRow({index->id,
-                     index->name,
-                     table->schema_id,
-                     0,
-                     table->access.owner_id,
-                     kIndexAccessMethod.oid,
-                     table->IsPartitioned() ? KeyspaceId{} : index->keyspace,
-                     false,
-                     persistence,
-                     table->IsPartitioned() ? 'I' : 'i',
-                     ListKeyAndIncludedColumns(*index).size(),
-                     0,
-                     false,
-                     false,
-                     has_partitions,
-                     'n',
-                     index->inherited_id != kNoObjectId,
-                     std::nullopt,
-                     MakeTextArray(index->storage_parameters, arena),
-                     std::nullopt});
+    const bool has_rows = table->IsStored() && !table->IsPartitioned();
+    AddClassRow(writer,
+                {.oid = id,
+                 .name = table->name,
+                 .schema_oid = table->schema_id,
+                 .owner_id = table->access.owner_id,
+                 .kind = table->IsPartitioned() ? 'p' : static_cast<char>(table->kind),
+                 .column_count = table->columns.size(),
+                 .type_oid = GetTypeOid(table->row_type),
+                 .method_oid = has_rows ? kTableAccessMethod.oid : 0,
+                 .keyspace = has_rows ? table->keyspace : KeyspaceId{},
+                 .persistence = persistence,
+                 .has_triggers = tables_with_foreign_keys.contains(id) || !table->triggers.empty(),
+                 .has_partitions = has_partitions,
+                 .is_partition = table->IsPartition(),
+                 .access_list = table->kind == TableKind::kCompositeType
+                                    ? Value()
+                                    : MakeObjectAccessList(catalog, id, arena),
+                 .options = MakeTextArray(table->storage_parameters, arena),
+                 .table = table.get()});
+    for (const Index* index : table->ListIndexes()) {
+      AddClassRow(writer, {.oid = index->id,
+                           .name = index->name,
+                           .schema_oid = table->schema_id,
+                           .owner_id = table->access.owner_id,
+                           .kind = has_rows ? 'i' : 'I',
+                           .column_count = ListKeyAndIncludedColumns(*index).size(),
+                           .method_oid = static_cast<Oid>(index->method),
+                           .keyspace = has_rows ? index->keyspace : KeyspaceId{},
+                           .persistence = persistence,
+                           .has_partitions = has_partitions,
+                           .is_partition = index->inherited_id != kNoObjectId,
+                           .options = MakeTextArray(index->storage_parameters, arena)});
     }
   }
   for (const auto& [id, sequence] : catalog.GetSequences()) {
-    writer.AddRow({id,
-                   sequence->name,
-                   sequence->schema_id,
-                   0,
-                   sequence->access.owner_id,
-                   0,
-                   sequence->counter_id,
-                   false,
-                   'p',
-                   'S',
-                   0,
-                   0,
-                   false,
-                   false,
-                   false,
-                   'n',
-                   false,
-                   MakeObjectAccessList(catalog, id, arena),
-                   std::nullopt,
-                   std::nullopt});
+    AddClassRow(writer, {.oid = id,
+                         .name = sequence->name,
+                         .schema_oid = sequence->schema_id,
+                         .owner_id = sequence->access.owner_id,
+                         .kind = 'S',
+                         .keyspace = KeyspaceId{sequence->counter_id},
+                         .access_list = MakeObjectAccessList(catalog, id, arena)});
   }
-  for (const SystemTable& table : GetSystemTables()) {
-    writer.AddRow({table.oid,
-                   table.name,
-                   table.schema_oid,
-                   0,
-                   kBootstrapRoleId,
-                   0,
-                   0,
-                   false,
-                   'p',
-                   'v',
-                   table.columns.size(),
-                   0,
-                   false,
-                   false,
-                   false,
-                   'n',
-                   false,
-                   std::nullopt,
-                   std::nullopt,
-                   std::nullopt});
-  }
+  for (const SystemTable& table : GetSystemTables())
+    AddClassRow(writer, {table.oid, table.name, table.schema_oid, kBootstrapRoleId, 'v',
+                         table.columns.size()});
 }
 
 void AddAttribute(RowWriter& writer, Oid relation_oid, size_t column_index, const Column& column,
                   bool is_inherited = false) {
   const int16_t size_bytes = GetTypeSizeBytes(column.type.id);
   constexpr char kIdentityCodes[] = {'\0', 'd', 'a'};
-  writer.AddRow({relation_oid, column.name, column.is_dropped ? 0 : GetTypeOid(column.type),
-                 size_bytes, column_index + 1, IsArrayType(column.type.id) ? 1 : 0,
-                 GetDeclaredModifier(column.type), size_bytes > 0 && size_bytes <= 8,
-                 size_bytes == -1 ? 'x' : 'p', column.is_not_null, HasVisibleDefault(column),
-                 kIdentityCodes[static_cast<int>(column.identity)],
-                 column.is_generated ? 's' : '\0', column.is_dropped, !is_inherited,
-                 is_inherited ? 1 : 0, GetCollationOid(column)});
+  writer.AddRow(
+      {relation_oid, column.name, column.is_dropped ? 0 : GetTypeOid(column.type),
+       column.statistics_target, size_bytes, column_index + 1, IsArrayType(column.type.id) ? 1 : 0,
+       GetDeclaredModifier(column.type), size_bytes > 0 && size_bytes <= 8,
+       size_bytes == -1 ? 'x' : 'p', column.is_not_null, HasVisibleDefault(column),
+       kIdentityCodes[static_cast<int>(column.identity)], column.is_generated ? 's' : '\0',
+       column.is_dropped, !is_inherited, is_inherited ? 1 : 0, GetCollationOid(column)});
 }
 
 void ProduceAttributes(RowWriter& writer) {
@@ -203,8 +203,9 @@ void ProduceIndexes(RowWriter& writer) {
       writer.AddRow({index->id, id, column_indexes.size(), options.size(), index->is_unique,
                      index->has_equal_nulls,
                      table->primary_key && table->primary_key->id == index->id, index->is_valid,
-                     HasOutdatedEntries(*index), MakeColumnNumbers(writer, column_indexes), zeros,
-                     zeros, writer.MakeIntegerArray(TypeId::kInt2Vector, options),
+                     HasOutdatedEntries(*index), index->is_replica_identity,
+                     MakeColumnNumbers(writer, column_indexes), zeros, zeros,
+                     writer.MakeIntegerArray(TypeId::kInt2Vector, options),
                      MakeNullIfEmpty(fmt::to_string(fmt::join(expressions, ", "))),
                      MakeNullIfEmpty(index->predicate)});
     }
@@ -225,7 +226,8 @@ void ProducePartitionedTables(RowWriter& writer) {
   for (const auto& [id, table] : writer.GetCatalog().GetTables()) {
     if (!table->IsPartitioned()) continue;
     const Table* default_partition = writer.GetCatalog().GetPartitions(id).FindDefault();
-    writer.AddRow({id, default_partition != nullptr ? default_partition->id : 0,
+    writer.AddRow({id, table->partition_strategy,
+                   default_partition != nullptr ? default_partition->id : 0,
                    MakeColumnNumbers(writer, {table->partition_column_index})});
   }
 }
@@ -399,7 +401,7 @@ void AddRelationTables(TableBuilder& builder) {
       ProduceClasses);
   builder
       .AddTable("pg_attribute", 1249,
-                "attrelid:oid attname:name atttypid:oid attstattarget:int4=-1 attlen:int2 "
+                "attrelid:oid attname:name atttypid:oid attstattarget:int4 attlen:int2 "
                 "attnum:int2 attndims:int4 attcacheoff:int4=-1 atttypmod:int4 attbyval:bool "
                 "attalign:char=c attstorage:char attcompression:char= attnotnull:bool "
                 "atthasdef:bool atthasmissing:bool=f attidentity:char attgenerated:char "
@@ -414,7 +416,7 @@ void AddRelationTables(TableBuilder& builder) {
                    "indexrelid:oid indrelid:oid indnatts:int2 indnkeyatts:int2 indisunique:bool "
                    "indnullsnotdistinct:bool indisprimary:bool indisexclusion:bool=f "
                    "indimmediate:bool=t indisclustered:bool=f indisvalid:bool indcheckxmin:bool "
-                   "indisready:bool=t indislive:bool=t indisreplident:bool=f indkey:int2vector "
+                   "indisready:bool=t indislive:bool=t indisreplident:bool indkey:int2vector "
                    "indcollation:oidvector indclass:oidvector indoption:int2vector "
                    "indexprs:text indpred:text",
                    ProduceIndexes);
@@ -430,7 +432,7 @@ void AddRelationTables(TableBuilder& builder) {
                    "inhrelid:oid inhparent:oid inhseqno:int4=1 inhdetachpending:bool=f",
                    ProduceInheritance);
   builder.AddTable("pg_partitioned_table", 3350,
-                   "partrelid:oid partstrat:char=r partnatts:int2=1 partdefid:oid "
+                   "partrelid:oid partstrat:char partnatts:int2=1 partdefid:oid "
                    "partattrs:int2vector partclass:oidvector=0 partcollation:oidvector=0 "
                    "partexprs:text=null",
                    ProducePartitionedTables);

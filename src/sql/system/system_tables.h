@@ -25,7 +25,6 @@ inline constexpr BuiltinObject kArrayInputFunction = {750, "array_in"};
 
 // The names under which clients expect ordinary tables and ordered indexes.
 inline constexpr BuiltinObject kTableAccessMethod = {2, "heap"};
-inline constexpr BuiltinObject kIndexAccessMethod = {403, "btree"};
 
 struct SystemTable : VirtualTable {
   Oid oid = 0;
