@@ -76,3 +76,16 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} is near max_connections"}
+      - alert: TallyDbCertificateExpiry
+        expr: tallydb_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "A certificate of {{ $labels.instance }} expires within 14 days; renew it"}
+      - alert: TallyDbReloadFailed
+        expr: tallydb_reload_failed == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The configuration of {{ $labels.instance }} is invalid, so it could not restart"}
+      - alert: TallyDbAuditRecordsDropped
+        expr: increase(tallydb_audit_records_dropped_total[10m]) > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} has dropped audit records; check the reader of its log"}

@@ -7,6 +7,7 @@
 #include <future>
 #include <thread>
 
+#include "backup/encrypted_checkpoint.h"
 #include "backup/log_service.h"
 #include "base/socket.h"
 #include "commit/commit_node.h"
@@ -176,8 +177,8 @@ class BackupRun {
     std::promise<Status> promise;
     std::future<Status> outcome = promise.get_future();
     const FileDownload download(
-        std::move(download_options), transport_, GetPosixFileSystem(), GetSystemClock(),
-        GetThreadExecutorFactory(),
+        std::move(download_options), transport_, report_.directory.key.GetFileSystem(),
+        GetSystemClock(), GetThreadExecutorFactory(),
         [&promise](Status status) { promise.set_value(std::move(status)); });
     while (outcome.wait_for(kPollInterval) != std::future_status::ready) {
       const FileDownloadProgress progress = download.GetProgress();
@@ -228,6 +229,8 @@ Status VerifyBackup(const BackupDirectory& directory, const BackupDescription& d
     }
     index = entries.back().GetIndex();
   }
+  if (!directory.key.IsEmpty())
+    return VerifyEncryptedCheckpoint(directory, description, engine_factory);
   return VerifyBackupEngine(directory.GetEnginePath(), description, engine_factory);
 }
 
@@ -246,7 +249,8 @@ Result<BackupReport> CreateBackup(const Repository& repository, const BackupOpti
                                   Transport& transport, EngineFactory& engine_factory) {
   ASSIGN_OR_RETURN(const UniqueDescriptor lock, LockBackups(repository));
   RETURN_IF_ERROR(CheckNodeContinuesBackups(repository, transport, options.peer_address));
-  BackupReport report{.directory = {JoinPath(repository.GetBackupsPath(), "incomplete")}};
+  BackupReport report{
+      .directory = {JoinPath(repository.GetBackupsPath(), "incomplete"), repository.GetKey()}};
   RETURN_IF_ERROR(PrepareIncompleteDirectory(report.directory));
 
   std::map<FileFingerprint, std::string> reusable_paths;

@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <zstd.h>
 
 #include <algorithm>
 
@@ -31,6 +32,29 @@ std::string MakeFileName(std::span<const LogEntry> entries, EntryChecksum previo
                      entries.back().GetIndex(), writer_id, previous_checksum,
                      entries.back().GetChecksum(), EncodeTime(earliest->GetTime()),
                      EncodeTime(latest->GetTime()), kFileSuffix);
+}
+
+constexpr int kCompressionLevel = 1;  // See journal/backup.md.
+
+Result<std::string> CompressEntries(std::string_view entries) {
+  std::string frame(ZSTD_compressBound(entries.size()), '\0');
+  const size_t size_bytes =
+      ZSTD_compress(frame.data(), frame.size(), entries.data(), entries.size(), kCompressionLevel);
+  if (ZSTD_isError(size_bytes) != 0)
+    return MakeError(StatusCode::kOutOfMemory, "cannot compress entries: {}",
+                     ZSTD_getErrorName(size_bytes));
+  frame.resize(size_bytes);
+  return frame;
+}
+
+Result<std::string> DecompressEntries(std::string_view frame, const std::string& path) {
+  const uint64_t size_bytes = ZSTD_getFrameContentSize(frame.data(), frame.size());
+  if (size_bytes <= 2 * LogEntry::kMaximumPayloadSizeBytes) {
+    std::string entries(size_bytes, '\0');
+    if (ZSTD_decompress(entries.data(), entries.size(), frame.data(), frame.size()) == size_bytes)
+      return entries;
+  }
+  return MakeError(StatusCode::kDataCorrupted, "cannot decompress {}", path);
 }
 
 // Returns no number unless `name` is that of an entry file.
@@ -75,6 +99,9 @@ Status EntryFiles::AddFile(std::span<const LogEntry> entries, EntryChecksum prev
         entries.size(), kBucketIndexCount - ToInteger(first_index) % kBucketIndexCount);
     std::string payload;
     for (const LogEntry& entry : entries.first(entry_count)) payload += entry.GetEncoded();
+    if (format >= GroupFormat::kVersion2) {
+      ASSIGN_OR_RETURN(payload, CompressEntries(payload));
+    }
     const std::string bucket_path = GetBucketPath(GetBucket(first_index));
     const std::string name = MakeFileName(entries.first(entry_count), previous_checksum, writer_id);
     RETURN_IF_ERROR(CreateDurableDirectory(file_system_, bucket_path));
@@ -199,11 +226,15 @@ Status EntryFiles::VisitTimeRanges(WallTime split_time,
 
 Result<std::vector<LogEntry>> EntryFiles::ReadFile(const FileSummary& file, LogIndex first_index,
                                                    EntryChecksum previous_checksum) const {
-  ASSIGN_OR_RETURN(std::string content, ReadWholeFile(file_system_, file.path));
-  const auto owner = std::make_shared<const std::string>(std::move(content));
-  ASSIGN_OR_RETURN(const auto payload, DecodeState(file.path, kLatestBackupFormatVersion, *owner));
+  ASSIGN_OR_RETURN(const std::string content, ReadWholeFile(file_system_, file.path));
+  ASSIGN_OR_RETURN(const auto payload, DecodeState(file.path, kLatestBackupFormatVersion, content));
+  const bool is_compressed =
+      GroupFormat{LoadBigEndian<uint32_t>(content.data())} >= GroupFormat::kVersion2;
+  ASSIGN_OR_RETURN(std::string encoded,
+                   is_compressed ? DecompressEntries(payload, file.path) : std::string(payload));
+  const auto owner = std::make_shared<const std::string>(std::move(encoded));
   std::vector<LogEntry> entries;
-  RETURN_IF_ERROR(LogEntry::DecodeEntries(owner, payload, entries));
+  RETURN_IF_ERROR(LogEntry::DecodeEntries(owner, *owner, entries));
   if (entries.empty() || entries.size() != file.last_index - file.first_index + 1 ||
       entries.front().GetIndex() != file.first_index ||
       (file.last_checksum != kUnknownChecksum &&

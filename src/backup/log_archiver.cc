@@ -89,9 +89,9 @@ class LogArchiver::Worker {
   // one below the mount point would split the archive.
   Result<Repository> OpenRepository() const {
     ASSIGN_OR_RETURN(const bool has_used_repository, HasUsedRepository());
-    ASSIGN_OR_RETURN(Repository repository,
-                     Repository::OpenForGroup(options.repository_path, options.group_id,
-                                              /*can_create=*/false));
+    ASSIGN_OR_RETURN(Repository repository, Repository::OpenForGroup(options.repository_path,
+                                                                     options.group_id, options.key,
+                                                                     /*can_create=*/false));
     if (!has_used_repository) {
       RETURN_IF_ERROR(
           ReplaceFileAtomically(GetPosixFileSystem(), options.marker_path, MakeMarker()));

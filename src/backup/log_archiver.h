@@ -20,6 +20,7 @@ struct LogArchiverOptions {
   Duration interval = std::chrono::seconds(1);
   // Returns an index that covers every commit that the group acknowledged before the call.
   std::function<Result<LogIndex>()> fetch_read_index;
+  RepositoryKey key;
 };
 
 // Copies committed entries to a repository on its own thread, and lets `node` purge only what the

@@ -14,6 +14,7 @@ namespace tallydb::backup {
 namespace {
 
 constexpr uint32_t kGroupFileFormatVersion = 1;
+constexpr size_t kGroupIdSizeBytes = 16;  // The fingerprint of the key follows it.
 constexpr std::string_view kGroupFileName = "group";
 constexpr std::string_view kDescriptionFileName = "description";
 // Beside a description of version 1, the same one in version 2. Release 0.1.0 ignores it.
@@ -21,14 +22,14 @@ constexpr std::string_view kFullDescriptionFileName = "description.2";
 
 // Nodes on several machines can create one repository at the same time, so each writes its own
 // temporary file, and link() lets only the first one through.
-Status CreateGroupFile(const std::string& directory, const std::string& group_id) {
+Status CreateGroupFile(const std::string& directory, const std::string& content) {
   FileSystem& file_system = GetPosixFileSystem();
   RETURN_IF_ERROR(CreateDurableDirectory(file_system, directory));
   const std::string path = JoinPath(directory, kGroupFileName);
   const std::string temporary_path = fmt::format(
       "{}.{}.{}.tmp", path, getpid(), GetSystemMonotonicTime().time_since_epoch().count());
   RETURN_IF_ERROR(
-      WriteSyncedFile(file_system, temporary_path, EncodeState(kGroupFileFormatVersion, group_id)));
+      WriteSyncedFile(file_system, temporary_path, EncodeState(kGroupFileFormatVersion, content)));
   const Status link_status = CreateHardLink(temporary_path, path);
   RETURN_IF_ERROR(file_system.Remove(temporary_path));
   if (link_status.GetCode() != StatusCode::kDuplicateFile) RETURN_IF_ERROR(link_status);
@@ -100,17 +101,24 @@ Result<BackupDescription> BackupDirectory::ReadDescription() const {
   return MakeError(StatusCode::kDataCorrupted, "{} is malformed", file_path);
 }
 
-Result<Repository> Repository::OpenExisting(const std::string& path) {
+Result<Repository> Repository::OpenExisting(const std::string& path, const RepositoryKey& key) {
   ASSIGN_OR_RETURN(
-      std::optional<std::string> group_id,
+      const std::optional<std::string> content,
       ReadStateFile(GetPosixFileSystem(), JoinPath(path, kGroupFileName), kGroupFileFormatVersion));
-  if (group_id) return Repository(path, *std::move(group_id));
-  return MakeError(StatusCode::kUndefinedFile, "\"{}\" is not a backup repository", path);
+  if (!content)
+    return MakeError(StatusCode::kUndefinedFile, "\"{}\" is not a backup repository", path);
+  const std::string group_id = content->substr(0, kGroupIdSizeBytes);
+  if (*content == group_id + key.GetFingerprint()) return Repository(path, group_id, key);
+  return MakeError(StatusCode::kInvalidParameterValue, "repository \"{}\" {}", path,
+                   key.IsEmpty()
+                       ? "is encrypted: it needs --key-file, or repository_key_file on a node"
+                   : *content == group_id ? "is not encrypted, but a key was given"
+                                          : "is encrypted with another key");
 }
 
 Result<Repository> Repository::OpenForGroup(const std::string& path, const std::string& group_id,
-                                            bool can_create) {
-  Result<Repository> repository = OpenExisting(path);
+                                            const RepositoryKey& key, bool can_create) {
+  Result<Repository> repository = OpenExisting(path, key);
   if (repository.GetStatus().GetCode() == StatusCode::kUndefinedFile) {
     if (!can_create) {
       return MakeError(
@@ -119,8 +127,8 @@ Result<Repository> Repository::OpenForGroup(const std::string& path, const std::
           path);
     }
     RETURN_IF_ERROR(CheckVolumeIsMounted(path));
-    RETURN_IF_ERROR(CreateGroupFile(path, group_id));
-    repository = OpenExisting(path);
+    RETURN_IF_ERROR(CreateGroupFile(path, group_id + key.GetFingerprint()));
+    repository = OpenExisting(path, key);
   }
   if (repository.IsOk()) RETURN_IF_ERROR(repository->CheckGroupId(group_id));
   return repository;
@@ -146,7 +154,7 @@ Result<BackupDirectory> Repository::ChooseBackupDirectory(LogIndex end_index) co
       std::ignore = absl::SimpleAtoi(backup.path.substr(base_path.size() + 1), &number);
     path = fmt::format("{}.{:06}", base_path, number + 1);
   }
-  return BackupDirectory{path};
+  return BackupDirectory{path, key_};
 }
 
 Result<std::vector<BackupDirectory>> Repository::ListBackups() const {
@@ -156,7 +164,7 @@ Result<std::vector<BackupDirectory>> Repository::ListBackups() const {
   RETURN_IF_ERROR(names.GetStatus());
   for (const std::string& name : *names) {
     if (name.find_first_not_of("0123456789.") == std::string::npos) {
-      backups.push_back({JoinPath(GetBackupsPath(), name)});
+      backups.push_back({JoinPath(GetBackupsPath(), name), key_});
     }
   }
   return backups;

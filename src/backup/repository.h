@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "backup/encryption.h"
 #include "backup/entry_files.h"
 #include "base/clock.h"
 #include "base/ids.h"
@@ -41,27 +42,30 @@ struct BackupDescription {
 struct BackupDirectory {
   std::string GetEnginePath() const { return JoinPath(path, "engine"); }
   // The entries after the checkpoint, up to the end position.
-  EntryFiles GetEntryFiles() const { return {GetPosixFileSystem(), JoinPath(path, "log")}; }
+  EntryFiles GetEntryFiles() const { return {key.GetFileSystem(), JoinPath(path, "log")}; }
   // From the name of a complete backup.
   LogIndex GetEndIndex() const;
   Status WriteDescription(const BackupDescription& description) const;
   Result<BackupDescription> ReadDescription() const;
 
   std::string path;
+  RepositoryKey key;
 };
 
 class Repository {
  public:
   // With `can_create`, creates the repository if `path` holds none. Refuses that of another group.
   static Result<Repository> OpenForGroup(const std::string& path, const std::string& group_id,
-                                         bool can_create);
-  static Result<Repository> OpenExisting(const std::string& path);
+                                         const RepositoryKey& key, bool can_create);
+  // Refuses any `key` but the one with which the repository was created.
+  static Result<Repository> OpenExisting(const std::string& path, const RepositoryKey& key);
 
   const std::string& GetPath() const { return path_; }
   const std::string& GetGroupId() const { return group_id_; }
+  const RepositoryKey& GetKey() const { return key_; }
   Status CheckGroupId(const std::string& group_id) const;
   std::string GetArchivePath() const { return JoinPath(path_, "archive"); }
-  EntryFiles GetArchive() const { return {GetPosixFileSystem(), GetArchivePath()}; }
+  EntryFiles GetArchive() const { return {key_.GetFileSystem(), GetArchivePath()}; }
   std::string GetBackupsPath() const { return JoinPath(path_, "backups"); }
   // Returns an unused directory that sorts after every backup up to `end_index`.
   Result<BackupDirectory> ChooseBackupDirectory(LogIndex end_index) const;
@@ -69,11 +73,12 @@ class Repository {
   Result<std::vector<BackupDirectory>> ListBackups() const;
 
  private:
-  Repository(std::string path, std::string group_id)
-      : path_(std::move(path)), group_id_(std::move(group_id)) {}
+  Repository(std::string path, std::string group_id, RepositoryKey key)
+      : path_(std::move(path)), group_id_(std::move(group_id)), key_(std::move(key)) {}
 
   std::string path_;
   std::string group_id_;
+  RepositoryKey key_;
 };
 
 // The error for an entry that a restore needs from the archive.

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "backup/restore.h"
+#include "backup/restore_point.h"
 
 namespace tallydb::backup {
 
@@ -42,6 +43,22 @@ Result<RepositorySummary> VerifyRepository(const Repository& repository, const R
   return RepositorySummary{backups.size(), first_index, std::max(index, newest_index)};
 }
 
+Result<std::multimap<LogIndex, std::string>> ListRestorablePoints(const Repository& repository,
+                                                                  const Repository& archive) {
+  ASSIGN_OR_RETURN(const std::vector<BackupDirectory> backups, repository.ListBackups());
+  ASSIGN_OR_RETURN(const auto points, ListRestorePoints(archive));
+  std::multimap<LogIndex, std::string> names;
+  LogIndex end_index{};
+  for (const BackupDirectory& backup : backups) {
+    if (backup.GetEndIndex() <= end_index) continue;
+    ASSIGN_OR_RETURN(end_index, archive.GetArchive().FindContiguousEnd(backup.GetEndIndex()));
+    for (const auto& [name, index] : points) {
+      if (index >= backup.GetEndIndex() && index <= end_index) names.emplace(index, name);
+    }
+  }
+  return names;
+}
+
 Result<ExpiryReport> ExpireBackups(const Repository& repository, const Repository& archive,
                                    size_t kept_backup_count, EngineFactory& engine_factory) {
   CHECK(kept_backup_count > 0, "kept_backup_count={}", kept_backup_count);
@@ -67,6 +84,7 @@ Result<ExpiryReport> ExpireBackups(const Repository& repository, const Repositor
   LogIndex first_needed_index = description.end_position.index;
   if (!archive_backups.empty())
     first_needed_index = std::min(first_needed_index, archive_backups.front().GetEndIndex());
+  RETURN_IF_ERROR(RemoveRestorePointsBefore(archive, first_needed_index));
   ASSIGN_OR_RETURN(report.archive_file_count,
                    archive.GetArchive().RemoveFilesBefore(first_needed_index));
   return report;

@@ -20,6 +20,10 @@ Result<RepositorySummary> VerifyRepository(const Repository& repository, const R
                                            EngineFactory& engine_factory,
                                            const ProgressCallback& report_progress);
 
+// Returns the names of the restore points that a backup and the archive after it reach, by index.
+Result<std::multimap<LogIndex, std::string>> ListRestorablePoints(const Repository& repository,
+                                                                  const Repository& archive);
+
 struct ExpiryReport {
   size_t backup_count = 0;
   size_t archive_file_count = 0;

@@ -3,9 +3,9 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
-#include <filesystem>
 
 #include "backup/archive_progress.h"
+#include "backup/encrypted_checkpoint.h"
 #include "backup/restore_point.h"
 #include "commit/storage/data_directory.h"
 #include "commit/storage/offline_log.h"
@@ -41,14 +41,8 @@ Status CopyEngineFiles(const BackupDirectory& backup, const BackupDescription& d
   double copied_count = 0;
   for (const auto& [name, fingerprint] : description.engine_files) {
     const std::string source_path = JoinPath(backup.GetEnginePath(), name);
-    const std::string path = JoinPath(engine_path, name);
-    if (std::error_code error; !std::filesystem::copy_file(source_path, path, error) && error) {
-      return MakeSystemError(error.value(), "copy", source_path);
-    }
-    ASSIGN_OR_RETURN(const auto file, file_system.OpenFile(path, OpenMode::kReadOnly));
-    RETURN_IF_ERROR(file->Sync());
+    ASSIGN_OR_RETURN(const uint64_t size_bytes, ExtractEngineFile(backup, name, engine_path));
     // RocksDB accepts a truncated MANIFEST, and would then open an older state.
-    ASSIGN_OR_RETURN(const uint64_t size_bytes, file->GetSizeBytes());
     if (size_bytes != fingerprint.size_bytes) {
       return MakeError(StatusCode::kDataCorrupted, "{} has {} bytes, expected {}", source_path,
                        size_bytes, fingerprint.size_bytes);
@@ -142,7 +136,8 @@ Result<Repository> SelectArchive(const Repository& repository, const RestoreOpti
       options.target_index == description.end_position.index) {
     return repository;
   }
-  Result<Repository> archive = Repository::OpenExisting(description.separate_archive_path);
+  Result<Repository> archive =
+      Repository::OpenExisting(description.separate_archive_path, repository.GetKey());
   if (archive.IsOk()) return archive;
   return MakeError(archive.GetStatus().GetCode(), "the group's archive is not available: {}",
                    archive.GetStatus().GetMessage())

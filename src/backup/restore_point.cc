@@ -29,6 +29,23 @@ Result<LogIndex> DecodeMarkerIndex(std::string_view value) {
   return LogIndex{reader.ReadVarint()};
 }
 
+// Returns the marker index of each file whose name starts with `prefix`.
+Result<std::map<std::string, LogIndex>> ReadPointFiles(const Repository& archive,
+                                                       std::string_view prefix) {
+  const std::string directory = GetRestorePointsPath(archive);
+  ASSIGN_OR_RETURN(const auto file_names, ListIfPresent(GetPosixFileSystem(), directory));
+  std::map<std::string, LogIndex> indexes;
+  for (const std::string& file_name : file_names) {
+    if (!file_name.starts_with(prefix) || !file_name.ends_with(".point")) continue;
+    ASSIGN_OR_RETURN(const auto value,
+                     ReadStateFile(GetPosixFileSystem(), JoinPath(directory, file_name),
+                                   kRestorePointFormatVersion));
+    if (!value) continue;
+    ASSIGN_OR_RETURN(indexes[file_name], DecodeMarkerIndex(*value));
+  }
+  return indexes;
+}
+
 }  // namespace
 
 Result<std::string> MakeRestorePointKey(std::string_view name) {
@@ -65,17 +82,27 @@ Status ArchiveRestorePoints(const Repository& archive, std::span<const LogEntry>
   return MakeOkStatus();
 }
 
-Result<LogIndex> FindRestorePoint(const Repository& archive, std::string_view name) {
-  const std::string directory = GetRestorePointsPath(archive);
-  ASSIGN_OR_RETURN(const auto file_names, ListIfPresent(GetPosixFileSystem(), directory));
-  for (const std::string& file_name : file_names) {
-    if (!file_name.starts_with(MakePointFilePrefix(name)) || !file_name.ends_with(".point"))
-      continue;
-    ASSIGN_OR_RETURN(const auto value,
-                     ReadStateFile(GetPosixFileSystem(), JoinPath(directory, file_name),
-                                   kRestorePointFormatVersion));
-    if (value) return DecodeMarkerIndex(*value);
+Result<std::map<std::string, LogIndex>> ListRestorePoints(const Repository& archive) {
+  ASSIGN_OR_RETURN(const auto files, ReadPointFiles(archive, ""));
+  std::map<std::string, LogIndex> points;
+  for (const auto& [file_name, index] : files)
+    points[absl::HexStringToBytes(file_name.substr(0, file_name.find('-')))] = index;
+  return points;
+}
+
+Status RemoveRestorePointsBefore(const Repository& archive, LogIndex index) {
+  ASSIGN_OR_RETURN(const auto files, ReadPointFiles(archive, ""));
+  for (const auto& [file_name, marker_index] : files) {
+    if (marker_index < index)
+      RETURN_IF_ERROR(
+          GetPosixFileSystem().Remove(JoinPath(GetRestorePointsPath(archive), file_name)));
   }
+  return MakeOkStatus();
+}
+
+Result<LogIndex> FindRestorePoint(const Repository& archive, std::string_view name) {
+  ASSIGN_OR_RETURN(const auto files, ReadPointFiles(archive, MakePointFilePrefix(name)));
+  if (!files.empty()) return files.begin()->second;
   return MakeError(StatusCode::kUndefinedObject, "\"{}\" holds no valid restore point \"{}\"",
                    archive.GetPath(), name);
 }

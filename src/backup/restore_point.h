@@ -21,5 +21,8 @@ Status ArchiveRestorePoints(const Repository& archive, std::span<const LogEntry>
                             NodeId writer_id);
 // Returns the index of the marker of a valid, archived restore point.
 Result<LogIndex> FindRestorePoint(const Repository& archive, std::string_view name);
+// Returns the index of each valid point, by name.
+Result<std::map<std::string, LogIndex>> ListRestorePoints(const Repository& archive);
+Status RemoveRestorePointsBefore(const Repository& archive, LogIndex index);
 
 }  // namespace tallydb::backup

@@ -43,6 +43,9 @@ Result<AdminTarget> ResolveTarget(const TargetOptions& options) {
     return MakeTarget(JoinPath(options.data_directory, kCredentialsFileName),
                       config.GetPeerListenAddress(), config.join_addresses);
   }
+  if (options.cluster_directory.empty())
+    return MakeError(StatusCode::kInvalidParameterValue,
+                     "one of --data-dir, --dir and --peer is required");
   ASSIGN_OR_RETURN(const GroupSpec group, LoadCluster(options.cluster_directory));
   std::vector<std::string> addresses = ListContactAddresses(group);
   std::string node_address;

@@ -12,6 +12,7 @@ constexpr auto kPrimaryTimeout = std::chrono::seconds(10);
 struct BackupCommandOptions {
   TargetOptions target;
   std::string repository_path;
+  std::string key_path;
   uint32_t rate_mb_per_second = 200;
   bool is_full = false;
   bool creates_repository = false;
@@ -57,13 +58,17 @@ Status TakeBackup(const BackupCommandOptions& options) {
   ASSIGN_OR_RETURN(const RepositoryReport usage,
                    target.client.Call(peer_address, kDescribeRepositoryMethod,
                                       BackupRequest{options.repository_path}, kPrimaryTimeout));
+  ASSIGN_OR_RETURN(const auto key, backup::RepositoryKey::Load(options.key_path));
+  if (usage.requires_encryption && key.IsEmpty())
+    return MakeError(StatusCode::kInvalidParameterValue,
+                     "the node has a repository_key_file, so a backup needs --key-file");
   const bool can_create =
       options.creates_repository ||
-      (!usage.was_used && !backup::Repository::OpenExisting(options.repository_path).IsOk() &&
+      (!usage.was_used && !backup::Repository::OpenExisting(options.repository_path, key).IsOk() &&
        !HasAnyMemberUsed(target, peer_address, options.repository_path));
   ASSIGN_OR_RETURN(const auto repository,
                    backup::Repository::OpenForGroup(options.repository_path,
-                                                    target.client.GetGroupId(), can_create));
+                                                    target.client.GetGroupId(), key, can_create));
   ASSIGN_OR_RETURN(const std::string separate_archive_path, FindSeparateArchive(repository, usage));
   const backup::BackupOptions backup_options{
       .peer_address = peer_address,
@@ -110,6 +115,7 @@ void RegisterBackupCommand(CLI::App& app) {
                 "Holds this group's backups; created at its first use")
       ->required();
   command.add_option("--rate-mb-per-second", options.rate_mb_per_second, "0 is unlimited");
+  AddKeyFileOption(command, options.key_path);
   command.add_flag("--full", options.is_full, "Share no file with the previous backup");
   command.add_flag("--create", options.creates_repository,
                    "Create the repository although the group has had one at this path");

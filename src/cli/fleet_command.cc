@@ -12,6 +12,7 @@
 #include "cli/fleet_restore_point.h"
 #include "cli/local_nodes.h"
 #include "cli/status_output.h"
+#include "cli/systemd_units.h"
 #include "cli/topology.h"
 #include "server/node_directory.h"
 
@@ -76,20 +77,44 @@ Status StartFleet(const FleetOptions& options) {
   RaiseDescriptorLimit();
   ASSIGN_OR_RETURN(const Topology topology, LoadTopology(options));
   std::atomic<size_t> started_count = 0;
+  std::atomic<size_t> supervised_count = 0;
   Status status = RunForEachGroup(topology, [&](size_t index) -> Status {
     const GroupSpec& group = topology.groups[index];
     if (std::ranges::none_of(group.nodes, &NodeSpec::IsLocal)) return MakeOkStatus();
     if (options.creates_groups) RETURN_IF_ERROR(FoundLocalNodes(group, BootstrapMode::kHandshake));
-    ASSIGN_OR_RETURN(const std::vector<StartedNode> nodes, StartLocalNodes(group));
+    ASSIGN_OR_RETURN(const std::vector<StartedNode> nodes,
+                     StartLocalNodes(group, /*prefers_systemd=*/true));
     started_count += nodes.size();
+    supervised_count += std::ranges::count(nodes, 0, &StartedNode::pid);
     return WaitForProcesses(group, nodes, std::chrono::seconds(options.timeout_seconds));
   });
   fmt::print("Started {} nodes on {}.\n", started_count.load(), options.machine_name);
+  if (supervised_count < started_count)
+    fmt::print("They do not run under systemd, so nothing restarts them; see fleet.md.\n");
   return status;
+}
+
+Status ReloadFleet(const FleetOptions& options) {
+  ASSIGN_OR_RETURN(const Topology topology, LoadTopology(options));
+  return RunForEachGroup(topology, [&](size_t index) -> Status {
+    const GroupSpec& group = topology.groups[index];
+    if (std::ranges::none_of(group.nodes, &NodeSpec::IsLocal)) return MakeOkStatus();
+    ASSIGN_OR_RETURN(const auto pending_names,
+                     ReloadLocalNodes(group, std::chrono::seconds(options.timeout_seconds)));
+    if (!pending_names.empty())
+      fmt::print("{} needs a restart for: {}\n", group.name, fmt::join(pending_names, ", "));
+    return MakeOkStatus();
+  });
 }
 
 Status StopFleet(const FleetOptions& options) {
   ASSIGN_OR_RETURN(const Topology topology, LoadTopology(options));
+  RETURN_IF_ERROR(RunForEachGroup(topology, [&](size_t index) {
+    for (const NodeSpec& node : topology.groups[index].nodes) {
+      if (node.IsLocal() && HasSystemdUnit(node)) RETURN_IF_ERROR(StopSystemdUnit(node));
+    }
+    return MakeOkStatus();
+  }));
   ASSIGN_OR_RETURN(
       const size_t node_count,
       StopLocalNodes(topology.groups, SIGTERM, std::chrono::seconds(options.timeout_seconds)));
@@ -242,6 +267,10 @@ void RegisterFleetCommand(CLI::App& app) {
 
   CLI::App& stop = *fleet.add_subcommand("stop", "Hand over and stop the nodes of this machine");
   AddMachineOptions(stop, BindFleetCommand(stop, StopFleet));
+
+  CLI::App& reload =
+      *fleet.add_subcommand("reload", "Apply the topology's settings to the nodes of this machine");
+  AddMachineOptions(reload, BindFleetCommand(reload, ReloadFleet));
 
   CLI::App& status = *fleet.add_subcommand("status", "Print the state of every group");
   status.footer("The exit code is 1 if a group has no primary.");

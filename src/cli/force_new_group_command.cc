@@ -7,6 +7,7 @@
 #include "cli/command.h"
 #include "cli/ownership.h"
 #include "cli/repository_creation.h"
+#include "cli/repository_options.h"
 #include "replication/membership/quorum.h"
 #include "server/forced_group.h"
 #include "server/node_directory.h"
@@ -49,12 +50,14 @@ Status CheckMajorityIsLost(const std::string& data_directory, const SurvivorStat
 
 // A repository belongs to one group, so the new group's archive is a repository inside the old one.
 // Returns an empty path for a node without an archive.
-Result<std::string> ChooseArchivePath(const ForceOptions& options, const std::string& group_id) {
-  ASSIGN_OR_RETURN(const NodeConfig config, LoadNodeConfig(options.data_directory));
+Result<std::string> ChooseArchivePath(const ForceOptions& options, const NodeConfig& config,
+                                      const std::string& group_id) {
   if (!options.archive_path.empty() || config.log_archive_directory.empty())
     return options.archive_path;
   const std::string old_path = JoinPath(options.data_directory, config.log_archive_directory);
-  if (Status status = backup::Repository::OpenExisting(old_path).GetStatus(); !status.IsOk()) {
+  if (Status status =
+          OpenRepository(old_path, config.GetRepositoryKeyPath(options.data_directory)).GetStatus();
+      !status.IsOk()) {
     return std::move(status).WithHint("Mount it, or name the new group's archive with --archive.");
   }
   return JoinPath(old_path, "group-" + group_id);
@@ -64,10 +67,12 @@ Status FoundForcedGroup(const ForceOptions& options) {
   ASSIGN_OR_RETURN(const GroupCredentials credentials,
                    GenerateGroupCredentials(GroupOrigin::kFork));
   ASSIGN_OR_RETURN(const std::string group_id, GetGroupId(credentials));
-  ASSIGN_OR_RETURN(const std::string archive_path, ChooseArchivePath(options, group_id));
+  ASSIGN_OR_RETURN(const NodeConfig config, LoadNodeConfig(options.data_directory));
+  ASSIGN_OR_RETURN(const std::string archive_path, ChooseArchivePath(options, config, group_id));
   SettingTexts settings = {{"is_voter", "true"}};
   if (!archive_path.empty()) {
-    RETURN_IF_ERROR(CreateRepository(archive_path, group_id));
+    RETURN_IF_ERROR(CreateRepository(archive_path, group_id,
+                                     config.GetRepositoryKeyPath(options.data_directory)));
     settings["log_archive_directory"] = archive_path;
   }
   RETURN_IF_ERROR(ForceNewGroup(options.data_directory, credentials, settings));

@@ -17,6 +17,8 @@
 #include "base/file_system.h"
 #include "cli/admin_client.h"
 #include "cli/client_environment.h"
+#include "cli/ownership.h"
+#include "cli/systemd_units.h"
 #include "server/node_directory.h"
 #include "server/pid_file.h"
 
@@ -36,6 +38,12 @@ SettingTexts MakeNodeSettings(const GroupSpec& group, const NodeSpec& node) {
   settings["join_addresses"] = fmt::to_string(fmt::join(join_addresses, ","));
   for (const auto& [name, value] : group.settings) settings[name] = value;
   return settings;
+}
+
+Status WriteGroupSettings(const GroupSpec& group, const NodeSpec& node) {
+  return RunPreservingOwner(node.data_directory,
+                            [&] { return UpdateNodeConfig(node.data_directory, group.settings); },
+                            {std::string(kConfigFileName)});
 }
 
 Result<pid_t> SpawnServer(const NodeSpec& node) {
@@ -84,7 +92,7 @@ std::string ReadLastLines(const std::string& path) {
 
 Status CheckProcessesRun(const std::vector<StartedNode>& started_nodes) {
   for (const auto& [spec, pid] : started_nodes) {
-    if (waitpid(pid, nullptr, WNOHANG) == 0) continue;
+    if (pid == 0 || waitpid(pid, nullptr, WNOHANG) == 0) continue;
     return MakeError(StatusCode::kObjectNotInPrerequisiteState, "{} has exited", spec->name)
         .WithDetail(
             fmt::format("{} ends with:{}", spec->GetLogPath(), ReadLastLines(spec->GetLogPath())));
@@ -140,13 +148,15 @@ Status FoundLocalNodes(const GroupSpec& group, BootstrapMode mode) {
     ASSIGN_OR_RETURN(const bool exists, HasNodeConfig(node.data_directory));
     if (exists) continue;
     bootstrap.is_bootstrap_node = needs_handshake && &node == &group.nodes.front();
-    RETURN_IF_ERROR(CreateNodeDirectory(node.data_directory, MakeNodeSettings(group, node),
-                                        credentials, bootstrap));
+    RETURN_IF_ERROR(RunPreservingOwner(node.data_directory, [&] {
+      return CreateNodeDirectory(node.data_directory, MakeNodeSettings(group, node), credentials,
+                                 bootstrap);
+    }));
   }
   return MakeOkStatus();
 }
 
-Result<std::vector<StartedNode>> StartLocalNodes(const GroupSpec& group) {
+Result<std::vector<StartedNode>> StartLocalNodes(const GroupSpec& group, bool prefers_systemd) {
   ASSIGN_OR_RETURN(const auto credentials, LoadGroupCredentials(group.credentials_path));
   std::vector<StartedNode> started_nodes;
   for (const NodeSpec& node : group.nodes) {
@@ -155,15 +165,37 @@ Result<std::vector<StartedNode>> StartLocalNodes(const GroupSpec& group) {
     if (pid_file.FindOwner()) continue;
     ASSIGN_OR_RETURN(const bool exists, HasNodeConfig(node.data_directory));
     if (exists) {
-      RETURN_IF_ERROR(UpdateNodeConfig(node.data_directory, group.settings));
+      RETURN_IF_ERROR(WriteGroupSettings(group, node));
     } else {
-      RETURN_IF_ERROR(CreateNodeDirectory(node.data_directory, MakeNodeSettings(group, node),
-                                          credentials, /*bootstrap=*/std::nullopt));
+      RETURN_IF_ERROR(RunPreservingOwner(node.data_directory, [&] {
+        return CreateNodeDirectory(node.data_directory, MakeNodeSettings(group, node), credentials,
+                                   /*bootstrap=*/std::nullopt);
+      }));
+    }
+    if (prefers_systemd && HasSystemdUnit(node)) {
+      RETURN_IF_ERROR(StartSystemdUnit(node));
+      started_nodes.push_back({&node, 0});
+      continue;
     }
     ASSIGN_OR_RETURN(const pid_t pid, SpawnServer(node));
     started_nodes.push_back({&node, pid});
   }
   return started_nodes;
+}
+
+Result<std::vector<std::string>> ReloadLocalNodes(const GroupSpec& group, Duration timeout) {
+  ASSIGN_OR_RETURN(const auto credentials, LoadGroupCredentials(group.credentials_path));
+  ASSIGN_OR_RETURN(const AdminClient client, AdminClient::Create(credentials));
+  const std::vector<std::string> addresses = ListContactAddresses(group);
+  std::vector<std::string> pending_names;
+  for (size_t index = 0; index < addresses.size(); ++index) {
+    if (!group.nodes[index].IsLocal()) continue;
+    RETURN_IF_ERROR(WriteGroupSettings(group, group.nodes[index]));
+    ASSIGN_OR_RETURN(const auto names,
+                     client.Call(addresses[index], kReloadMethod, EmptyMessage{}, timeout));
+    pending_names.insert(pending_names.end(), names.begin(), names.end());
+  }
+  return pending_names;
 }
 
 Status WaitForGroup(const GroupSpec& group, const std::vector<StartedNode>& started_nodes,

@@ -23,12 +23,17 @@ Status FoundLocalNodes(const GroupSpec& group, BootstrapMode mode);
 
 struct StartedNode {
   const NodeSpec* spec;
-  pid_t pid;
+  pid_t pid;  // Zero if systemd runs the node.
 };
 
 // Starts each local node that is down, with group.settings. A node without a configuration joins
 // the group under a new identity. The processes are children of this one, in their own sessions.
-Result<std::vector<StartedNode>> StartLocalNodes(const GroupSpec& group);
+// With `prefers_systemd`, a node that has a unit runs under systemd instead.
+Result<std::vector<StartedNode>> StartLocalNodes(const GroupSpec& group,
+                                                 bool prefers_systemd = false);
+// Gives group.settings to each running local node, and makes it reload. Returns the settings that
+// need a restart.
+Result<std::vector<std::string>> ReloadLocalNodes(const GroupSpec& group, Duration timeout);
 
 // Waits until `group` has a primary, and for a short time until the started nodes serve reads.
 // Fails at once, with the end of its log, if a started process exits.

@@ -1,5 +1,6 @@
 #include <set>
 
+#include "cli/archive_dump.h"
 #include "cli/change_follower.h"
 #include "cli/command.h"
 #include "commit/storage/data_directory.h"
@@ -16,6 +17,7 @@ constexpr int kEngineOpenAttemptCount = 5;
 
 struct DumpOptions : FollowOptions {
   TargetOptions target;
+  ArchiveDumpOptions archive;
   bool follows = false;
   bool prints_json = false;
 };
@@ -70,7 +72,7 @@ Status DumpFiles(const DumpOptions& options) {
   const std::string& path = options.target.data_directory;
   if (path.empty()) {
     return MakeError(StatusCode::kInvalidParameterValue,
-                     "without --follow, --data-dir is required");
+                     "without --follow, --data-dir or --repository is required");
   }
   LogFormatter formatter(options.prints_json ? LogFormat::kJson : LogFormat::kText,
                          /*is_resumed=*/options.first_index.has_value());
@@ -100,7 +102,19 @@ Status DumpFiles(const DumpOptions& options) {
   return engine.GetStatus();
 }
 
+Status DumpRepository(const DumpOptions& options) {
+  ArchiveDumpOptions archive = options.archive;
+  archive.first_index = options.first_index;
+  const LogFormat format = options.prints_json ? LogFormat::kJson : LogFormat::kText;
+  const TargetOptions& names = options.target;
+  if (names.data_directory.empty() && names.cluster_directory.empty() && names.peer_address.empty())
+    return DumpArchive(archive, nullptr, format, WriteOutput);
+  ASSIGN_OR_RETURN(const AdminTarget target, ResolveTarget(names));
+  return DumpArchive(archive, &target, format, WriteOutput);
+}
+
 Status RunDump(const DumpOptions& options) {
+  if (!options.archive.source.repository_path.empty()) return DumpRepository(options);
   if (!options.follows) return DumpFiles(options);
   ASSIGN_OR_RETURN(const AdminTarget target, ResolveTarget(options.target));
   return FollowChanges(target, options, WriteOutput);
@@ -133,6 +147,17 @@ void RegisterLogCommand(CLI::App& app) {
   dump.add_flag("--ignore-history", options.ignores_history,
                 "Accept --from-index in a restored or forced group")
       ->needs(first_index);
+  dump.get_option_group("Target")->require_option(0, 1);
+  CLI::Option* repository = AddRepositoryOptions(dump, options.archive.source)->excludes(follow);
+  dump.add_option("--from-time", options.archive.first_time, "Such as \"2027-01-06 09:30:00+01\"")
+      ->needs(repository)
+      ->excludes(first_index);
+  CLI::Option* last_index =
+      dump.add_option("--to-index", options.archive.last_index, "The last entry to print")
+          ->needs(repository);
+  dump.add_option("--to-time", options.archive.last_time, "As --from-time")
+      ->needs(repository)
+      ->excludes(last_index);
   AddTimeoutOption(dump, options.timeout_seconds);
   AddJsonFlag(dump, options.prints_json);
 }

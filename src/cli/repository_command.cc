@@ -3,6 +3,7 @@
 #include "cli/command.h"
 #include "cli/repository_creation.h"
 #include "cli/repository_options.h"
+#include "cli/status_output.h"
 #include "server/admin_protocol.h"
 
 namespace tallydb::cli {
@@ -17,25 +18,42 @@ struct RepositoryCommandOptions {
 struct RepositoryCreationOptions {
   TargetOptions target;
   std::string repository_path;
+  std::string key_path;
 };
 
 Status RunRepositoryCreate(const RepositoryCreationOptions& options) {
   ASSIGN_OR_RETURN(const AdminTarget target, ResolveTarget(options.target));
-  RETURN_IF_ERROR(CreateRepository(options.repository_path, target.client.GetGroupId()));
+  RETURN_IF_ERROR(
+      CreateRepository(options.repository_path, target.client.GetGroupId(), options.key_path));
   fmt::print("{} is a repository of group {}.\n", options.repository_path,
              target.client.GetGroupId());
   return MakeOkStatus();
 }
 
-// Returns the repository of the backups and that of the archive.
-Result<std::pair<backup::Repository, backup::Repository>> OpenRepositories(
-    const RepositoryOptions& options) {
-  ASSIGN_OR_RETURN(const auto repository,
-                   backup::Repository::OpenExisting(options.repository_path));
-  ASSIGN_OR_RETURN(const backup::RestoreOptions restore_options, MakeRestoreOptions(options));
-  ASSIGN_OR_RETURN(const auto archive, backup::SelectArchive(repository, restore_options));
-  RETURN_IF_ERROR(archive.CheckGroupId(repository.GetGroupId()));
-  return std::pair(repository, archive);
+Status RunRepositoryList(const RepositoryCommandOptions& options) {
+  ASSIGN_OR_RETURN(const auto repositories, OpenRepositories(options.source));
+  ASSIGN_OR_RETURN(const auto backups, repositories.first.ListBackups());
+  ASSIGN_OR_RETURN(const auto points,
+                   ListRestorablePoints(repositories.first, repositories.second));
+  nlohmann::json output{{"backups", nlohmann::json::array()}, {"points", nlohmann::json::array()}};
+  std::vector<TableRow> rows = {{"KIND", "INDEX", "TIME OR NAME"}};
+  for (const backup::BackupDirectory& directory : backups) {
+    ASSIGN_OR_RETURN(const backup::BackupDescription description, directory.ReadDescription());
+    const std::string time = backup::FormatUtcTime(description.end_time);
+    output["backups"].push_back(
+        {{"index", directory.GetEndIndex()}, {"time", time}, {"path", directory.path}});
+    rows.push_back({"backup", fmt::format("{}", directory.GetEndIndex()), time});
+  }
+  for (const auto& [index, name] : points) {
+    output["points"].push_back({{"index", index}, {"name", name}});
+    rows.push_back({"point", fmt::format("{}", index), FormatJson(nlohmann::json(name))});
+  }
+  if (options.prints_json) {
+    fmt::print("{}\n", FormatJson(output));
+  } else {
+    PrintTable(rows);
+  }
+  return MakeOkStatus();
 }
 
 Status RunRepositoryVerify(const RepositoryCommandOptions& options) {
@@ -89,8 +107,12 @@ void RegisterRepositoryCommand(CLI::App& app) {
   CLI::App& create = *repository.add_subcommand("create", "Create an empty repository of a group");
   RepositoryCreationOptions& creation = BindCommand(create, RunRepositoryCreate);
   AddTargetOptions(create, creation.target);
+  AddKeyFileOption(create, creation.key_path);
   AddPathOption(create, "--repository", creation.repository_path, "A directory on a mounted volume")
       ->required();
+  BindRepositoryCommand(
+      *repository.add_subcommand("list", "Print the backups and the restore points"),
+      RunRepositoryList);
   BindRepositoryCommand(*repository.add_subcommand("verify", "Read every backup and the archive"),
                         RunRepositoryVerify);
   CLI::App& expire = *repository.add_subcommand("expire", "Delete old backups and their archive");

@@ -6,9 +6,11 @@
 
 namespace tallydb::cli {
 
-Status CreateRepository(const std::string& path, const std::string& group_id) {
+Status CreateRepository(const std::string& path, const std::string& group_id,
+                        const std::string& key_path) {
+  ASSIGN_OR_RETURN(const auto key, backup::RepositoryKey::Load(key_path));
   return RunPreservingOwner(path, [&]() -> Status {
-    return backup::Repository::OpenForGroup(path, group_id, /*can_create=*/true).GetStatus();
+    return backup::Repository::OpenForGroup(path, group_id, key, /*can_create=*/true).GetStatus();
   });
 }
 
@@ -19,8 +21,8 @@ Status CreateNodeArchive(const std::string& data_directory) {
                    LoadGroupCredentials(JoinPath(data_directory, kCredentialsFileName)));
   ASSIGN_OR_RETURN(const std::string group_id, GetGroupId(credentials));
   // The node is complete, and keeps its log until the repository exists.
-  if (const Status status =
-          CreateRepository(JoinPath(data_directory, config.log_archive_directory), group_id);
+  if (const Status status = CreateRepository(JoinPath(data_directory, config.log_archive_directory),
+                                             group_id, config.GetRepositoryKeyPath(data_directory));
       !status.IsOk()) {
     fmt::print(stderr, "The log is not archived until `tallydb repository create` succeeds: {}\n",
                status.GetMessage());

@@ -7,7 +7,8 @@
 namespace tallydb::cli {
 
 // Creates a repository of the group at `path`, unless it has one there.
-Status CreateRepository(const std::string& path, const std::string& group_id);
+Status CreateRepository(const std::string& path, const std::string& group_id,
+                        const std::string& key_path);
 
 // Creates the repository at the log_archive_directory of the node in `data_directory`, if it has
 // that setting. Call it only if the group cannot have archived to that path yet.

@@ -29,7 +29,7 @@ Result<backup::RestoreReport> RestoreNode(const RestoreCommandOptions& options) 
   ASSIGN_OR_RETURN(SettingTexts settings, ParseSettingAssignments(options.assignments));
   settings.merge(MakeAddressSettings(options.host, options.sql_port));
   ASSIGN_OR_RETURN(const auto repository,
-                   backup::Repository::OpenExisting(options.source.repository_path));
+                   OpenRepository(options.source.repository_path, options.source.key_path));
   ASSIGN_OR_RETURN(backup::RestoreOptions restore_options, MakeRestoreOptions(options.source));
   if (options.target_index) restore_options.target_index = LogIndex{*options.target_index};
   restore_options.target_name = options.target_name;

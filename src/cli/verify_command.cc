@@ -20,7 +20,7 @@ struct VerifyOptions {
 // Returns the number of compared rows.
 Result<uint64_t> CompareWithRepository(const VerifyOptions& options) {
   ASSIGN_OR_RETURN(const auto repository,
-                   backup::Repository::OpenExisting(options.source.repository_path));
+                   OpenRepository(options.source.repository_path, options.source.key_path));
   ASSIGN_OR_RETURN(const backup::RestoreOptions restore_options,
                    MakeRestoreOptions(options.source));
   ASSIGN_OR_RETURN(const GroupCredentials credentials,

@@ -62,9 +62,10 @@ struct RepositoryReport {
   bool was_used = false;     // The group has had a backup or its archive at the requested path.
   std::string archive_path;  // Empty if the node does not archive.
   uint64_t archived_index = 0;
+  bool requires_encryption = false;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RepositoryReport, was_used, archive_path,
-                                                archived_index)
+                                                archived_index, requires_encryption)
 
 // Each of the first three steps runs on all groups before the next. kRelease cancels a hold.
 enum class RestorePointStep : uint8_t { kHold = 1, kMark = 2, kValidate = 3, kRelease = 4 };

@@ -52,7 +52,8 @@ Result<std::vector<KeyspaceSummary>> SummarizeKeyspaces(CommitNode& node, LogInd
 Result<RepositoryReport> DescribeRepository(const NodeComponents& node, const std::string& path) {
   ASSIGN_OR_RETURN(const auto backups,
                    backup::ListRegisteredBackups(node.commit_node, node.group_id));
-  RepositoryReport report{.was_used = backups.contains(path)};
+  RepositoryReport report{.was_used = backups.contains(path),
+                          .requires_encryption = !node.config.repository_key_file.empty()};
   if (node.log_archiver) {
     report.archive_path = (std::filesystem::path(node.log_archiver->GetRepositoryPath()) / "")
                               .lexically_normal()
@@ -87,6 +88,7 @@ AdminService::AdminService(Transport& transport, const NodeComponents& node,
       node_(node),
       status_executor_(GetThreadExecutorFactory().CreateExecutor("admin-status")),
       membership_executor_(GetThreadExecutorFactory().CreateExecutor("admin-members")),
+      restore_point_executor_(GetThreadExecutorFactory().CreateExecutor("admin-points")),
       backup_executor_(GetThreadExecutorFactory().CreateExecutor("admin-backup")) {
   CommitNode& commit_node = node.commit_node;
   // A joining node takes a peer with a status but without this method for one of release 0.1.0.
@@ -137,7 +139,7 @@ AdminService::AdminService(Transport& transport, const NodeComponents& node,
     ASSIGN_OR_RETURN(const LogIndex index, node_.read_index_service.FetchReadIndex());
     return IndexMessage{ToInteger(index)};
   });
-  Register(kRestorePointMethod, *membership_executor_,
+  Register(kRestorePointMethod, *restore_point_executor_,
            [this](const RestorePointRequest& request) -> Result<IndexMessage> {
              ASSIGN_OR_RETURN(const LogIndex index,
                               RunRestorePointStep(node_.transaction_manager, request));

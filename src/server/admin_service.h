@@ -33,6 +33,7 @@ class AdminService {
   // Separate, so that a slow call of one kind does not delay the others.
   const std::unique_ptr<Executor> status_executor_;
   const std::unique_ptr<Executor> membership_executor_;
+  const std::unique_ptr<Executor> restore_point_executor_;
   const std::unique_ptr<Executor> backup_executor_;
   SnapshotService snapshot_service_{transport_, node_.commit_node};
 };

@@ -228,11 +228,13 @@ class ServerNode final : public Node {
     log_service_.emplace(*transport_, *commit_node_);
     read_index_service_.emplace(*transport_, *commit_node_);
     if (!config_.log_archive_directory.empty()) {
+      ASSIGN_OR_RETURN(const auto key,
+                       backup::RepositoryKey::Load(config_.GetRepositoryKeyPath(data_directory_)));
       log_archiver_.emplace(
           backup::LogArchiverOptions{JoinPath(data_directory_, config_.log_archive_directory),
                                      group_id_, JoinPath(data_directory_, kArchiveMarkerFileName),
                                      std::chrono::milliseconds(config_.log_archive_interval_ms),
-                                     [this] { return read_index_service_->FetchReadIndex(); }},
+                                     [this] { return read_index_service_->FetchReadIndex(); }, key},
           *commit_node_);
     }
     return MakeOkStatus();

@@ -78,6 +78,7 @@ const std::vector<Setting>& GetSettings() {
       SETTING(log_segment_size_mb, IntegerField, 1, 4096),
       SETTING(log_retention_seconds, IntegerField, 0),
       SETTING(log_archive_directory, TextField),
+      SETTING(repository_key_file, TextField),
       SETTING(log_archive_interval_ms, IntegerField, 10),
       SETTING(log_retention_size_mb, IntegerField, 0),
       SETTING(minimum_free_space_mb, IntegerField, 0),

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/file_system.h"
 #include "base/status.h"
 #include "base/tls_context.h"
 
@@ -47,6 +48,7 @@ struct NodeConfig {
   int64_t log_retention_seconds = -1;  // Not set: 300, and longer for an absent member.
   int64_t log_retention_size_mb = 0;
   std::string log_archive_directory;
+  std::string repository_key_file;
   int64_t log_archive_interval_ms = 1000;
   int64_t minimum_free_space_mb = 256;
   int64_t engine_sync_interval_ms = 30'000;
@@ -74,6 +76,9 @@ struct NodeConfig {
   std::string log_level = "info";
   std::string audit_log = "all";
 
+  std::string GetRepositoryKeyPath(const std::string& data_directory) const {
+    return repository_key_file.empty() ? "" : JoinPath(data_directory, repository_key_file);
+  }
   const std::string& GetSqlListenAddress() const {
     return sql_listen_address.empty() ? sql_address : sql_listen_address;
   }

@@ -10,6 +10,7 @@ import pytest
 from format_fixture import DATA_NAMES, FIXTURE_DIRECTORY, PASSWORD, initialize_node
 from support.commands import run_tallydb
 from support.replica_group import query_value
+from support.repository import invert_middle_byte
 from support.standalone_node import StandaloneNode
 
 
@@ -92,3 +93,15 @@ def test_stored_backup_with_a_separate_archive_needs_its_path(stored_directory, 
     node.create("restore", "--repository", repository, "--archive", archive)
     with node.start() as connection:
         check_content(connection)
+
+
+def test_encrypted_backup_of_stored_table_files_is_verified(stored_directory, node, tmp_path):
+    install_stored_data(stored_directory, node)
+    stored_name = next(node.data_directory.glob("engine/*.sst")).name
+    (tmp_path / "key").write_text("5a" * 32)
+    options = ["--repository", tmp_path / "encrypted", "--key-file", tmp_path / "key"]
+    with node.start():
+        run_tallydb("backup", "--data-dir", node.data_directory, *options)
+
+    invert_middle_byte(next(tmp_path.glob(f"encrypted/backups/*/engine/{stored_name}")))
+    assert stored_name in run_tallydb("repository", "verify", *options, check=False).stderr

@@ -24,8 +24,8 @@ def normalize_record(record):
     # The rows of the large transactions would not fit in memory.
     documents = [row for row in rows if row["table"] == "documents"]
     rows = [row for row in rows if row["table"] != "documents"]
-    # This field depends on how much of its log each node has purged.
-    record = {name: value for name, value in record.items() if name != "is_incomplete"}
+    # These fields depend on how much of its log each node has purged, and on --follow.
+    record = {name: value for name, value in record.items() if name not in ("is_incomplete", "resume_token")}
     return {**record, "rows": rows, "documents_hash": hash(repr(documents))}
 
 

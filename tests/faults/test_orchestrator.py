@@ -53,6 +53,13 @@ class OrchestratorDriver(threading.Thread):
         """Also finishes the transactions that a crash has left. Returns the answers."""
         return subprocess.check_output(self._command, input=payments, text=True, timeout=60)
 
+    def run_until_step(self, step, payments):
+        """Returns the exit code, which is 0 if there are fewer steps."""
+        command = [sys.executable, "-c", CRASHING_LAUNCHER, str(step + 1), *self._command[1:]]
+        result = subprocess.run(command, input=payments, text=True, timeout=60)
+        assert result.returncode in (0, 9)
+        return result.returncode
+
     def _send_payment(self):
         payment_id = next(self._payment_ids)
         wallet_id, merchant_id = self._generator.choices(range(ACCOUNT_COUNT), k=2)
@@ -143,3 +150,33 @@ def test_repeated_payment_is_reported_as_committed_and_applied_once(start_group,
     assert answers.splitlines() == ["7 committed", "7 committed", "7 aborted"]
     with groups[0].connect() as connection:
         assert query_value(connection, "SELECT balance FROM accounts WHERE id = 1") == INITIAL_BALANCE - 30
+
+
+# Runs the orchestrator, and kills it before its Nth statement on a group or on its state file.
+CRASHING_LAUNCHER = """
+import os, runpy, sys
+import psycopg
+remaining_count = int(sys.argv[1])
+del sys.argv[:2]
+def count_statement(frame, event, argument):
+    global remaining_count
+    name = argument.__qualname__ if event == "c_call" else event == "call" and frame.f_code.co_qualname
+    if name == "Connection.execute" and (remaining_count := remaining_count - 1) == 0:
+        os._exit(9)
+sys.setprofile(count_statement)
+runpy.run_path(sys.argv[0], run_name="__main__")
+"""
+
+
+def test_crash_before_each_step_leaves_no_half_applied_payment(start_group, tmp_path):
+    groups = [start_group(node_count=1), start_group(node_count=1)]
+    for group in groups:
+        create_tables(group)
+    driver = OrchestratorDriver(tmp_path / "state", groups, None)
+    outcomes = []
+    for step in itertools.count(1):
+        if driver.run_until_step(step, f"{step} 1 2 30\n") == 0:
+            break
+        check_payments(groups, [driver])
+        outcomes.append(step in read_payments(groups[0]))
+    assert outcomes == [False] * 10 + [True] * 4  # Step 10 stores the decision.

@@ -5,13 +5,16 @@ import itertools
 import json
 import random
 import shutil
+import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
 
-from operations.test_runbooks import run_runbook
+from operations.node_service import stop_server
+from operations.runbooks import run_runbook
+from support.clock_offsets import ClockOffsets
 from support.commands import run_tallydb
 from support.ports import PortBlock
 from support.replica_group import HOST, query_value
@@ -23,14 +26,16 @@ MACHINES = {"a": "127.0.0.1", "b": "127.0.0.2", "c": "127.0.0.3"}
 
 class Fleet:
     def __init__(self, directory, machines):
-        directory.mkdir()
+        self.repositories = directory / "repositories"
+        self.repositories.mkdir(parents=True)
+        self.clocks = {}  # The ClockOffsets of some machines.
         self.directory, self.machines, self.ports = directory, machines, PortBlock()
         self.topology_path = directory / "fleet.toml"
         lines = ['data_directory = "data"', 'secrets_directory = "secrets"',
                  "settings = { memory_budget_mb = 128, log_segment_size_mb = 4 }", "[machines]",
                  *(f'{machine} = "{MACHINES[machine]}"' for machine in machines), "[groups]",
                  *(f'{name} = {{ port = {self.get_port(name)}, machines = {json.dumps(machines)},'
-                   f' settings = {{ log_archive_directory = "{directory / name}" }} }}'
+                   f' settings = {{ log_archive_directory = "{self.repositories / name}" }} }}'
                    for name in GROUP_NAMES)]
         self.topology_path.write_text("\n".join(lines))
 
@@ -53,11 +58,28 @@ class Fleet:
     def create(self):
         self.run("init")
         for machine in self.machines:
-            self.run("start", "--create", "--machine", machine)
+            self.start(machine, "--create")
         for name in GROUP_NAMES:
             run_tallydb("repository", "create", "--data-dir", self.directory / "data" / f"{name}@a",
-                        "--repository", self.directory / name)
+                        "--repository", self.repositories / name)
             self.execute(name, "CREATE TABLE IF NOT EXISTS accounts (id text PRIMARY KEY, balance int)")
+
+    def start(self, machine, *arguments):
+        environment = self.clocks[machine].environment if machine in self.clocks else None
+        self.run("start", "--machine", machine, *arguments, env=environment)
+
+    def set_clock_offset(self, machine, offset_seconds):
+        """The first call for a machine must precede its start."""
+        if machine not in self.clocks:
+            (self.directory / machine).mkdir()
+            self.clocks[machine] = ClockOffsets(self.directory / machine)
+        self.clocks[machine].set_offsets([offset_seconds])
+
+    def crash_primary(self, name):
+        with wait_until(lambda: self.connect(name), "a primary", ignored_errors=psycopg.Error) as connection:
+            machine = next(machine for machine, host in MACHINES.items() if host == connection.info.host)
+        stop_server(self.directory / "data" / f"{name}@{machine}", signal.SIGKILL)
+        self.start(machine)
 
     def stop(self):
         for machine in self.machines:
@@ -103,7 +125,8 @@ def run_payments(fleet, gids, committed_gids, is_stopping):
             committed_gids.add(str(gid))
 
 
-def test_restored_fleet_has_no_half_applied_payment(tmp_path):
+@pytest.mark.parametrize("round_count", [2, pytest.param(25, marks=pytest.mark.long)])
+def test_restored_fleet_has_no_half_applied_payment(tmp_path, round_count):
     committed_gids, gids_by_point, is_stopping = set(), {}, threading.Event()
     gids, point_numbers = itertools.count(1), itertools.count()
 
@@ -113,37 +136,45 @@ def test_restored_fleet_has_no_half_applied_payment(tmp_path):
         gids_by_point[point] = earlier_gids
         return True
 
-    with Fleet(tmp_path / "live", list(MACHINES)) as fleet, ThreadPoolExecutor(6) as executor:
+    with Fleet(tmp_path / "live", list(MACHINES)) as fleet, ThreadPoolExecutor(7) as executor:
+        for machine, offset_seconds in zip(MACHINES, (-3600, 3600, 5)):
+            fleet.set_clock_offset(machine, offset_seconds)
         fleet.create()
-        for name in GROUP_NAMES:
-            run_tallydb("promote", "--data-dir", fleet.directory / "data" / f"{name}@a")
-            run_tallydb("backup", "--data-dir", fleet.directory / "data" / f"{name}@a",
-                        "--repository", fleet.directory / name)
+        for name, machine in zip(GROUP_NAMES, MACHINES):
+            run_tallydb("promote", "--data-dir", fleet.directory / "data" / f"{name}@{machine}")
+            run_tallydb("backup", "--data-dir", fleet.directory / "data" / f"{name}@{machine}",
+                        "--repository", fleet.repositories / name)
         clients = [executor.submit(run_payments, fleet, gids, committed_gids, is_stopping) for _ in range(6)]
         try:
-            for machine in MACHINES:
+            for round_number in range(round_count):
                 expected_count = len(committed_gids) + 20
                 wait_until(lambda: len(committed_gids) >= expected_count, "payments commit")
                 wait_until(try_restore_point, "a restore point is valid", ignored_errors=AssertionError)
-                fleet.run("stop", "--machine", machine)
-                fleet.run("start", "--machine", machine)
+                crash = executor.submit(fleet.crash_primary, GROUP_NAMES[round_number % 2])
+                fleet.set_clock_offset(random.choice(list(MACHINES)), random.randint(-7200, 7200))
+                wait_until(try_restore_point, "a restore point is valid", ignored_errors=AssertionError)
+                crash.result()
         finally:
             is_stopping.set()
         for client in clients:
             client.result()
 
+    newest_point = run_runbook(fleet, "Restore a fleet", tmp_path, 1, REPOSITORIES=fleet.repositories)
+    assert json.loads(newest_point) == list(gids_by_point)[-1]
     for number, (point, earlier_gids) in enumerate(gids_by_point.items()):
         with Fleet(tmp_path / f"restored-{number}", ["a"]) as restored:
             shutil.copytree(fleet.directory / "secrets", restored.directory / "secrets")
             for name in GROUP_NAMES:
-                run_runbook(restored, "Restore a fleet", restored.directory / "data" / f"{name}@a", 1,
-                            REPOSITORY=fleet.directory / name, POINT=point, GROUP=name, HOST=HOST,
+                run_runbook(restored, "Restore a fleet", restored.directory / "data" / f"{name}@a", 2,
+                            REPOSITORY=fleet.repositories / name, POINT=point, GROUP=name, HOST=HOST,
                             PORT=restored.get_port(name))
-            run_runbook(restored, "Restore a fleet", tmp_path, 2, MATCH="gid")
+            run_runbook(restored, "Restore a fleet", tmp_path, 3, MATCH="gid")
 
             assert sum(map(int, run_runbook(restored, "Total over several groups", tmp_path).split())) == 0
             payments = []
             for name in GROUP_NAMES:
+                run_runbook(restored, "Restore a fleet", restored.directory / "data" / f"{name}@a", 4,
+                            REPOSITORY=restored.repositories / name)
                 with restored.connect(name) as connection:
                     assert query_value(connection, "SELECT count(*) FROM pg_prepared_xacts") == 0
                     payments.append(set(query_value(connection, "SELECT array_agg(id) FROM accounts")))
@@ -168,7 +199,7 @@ def test_decision_during_an_expired_hold_invalidates_the_point(tmp_path):
         for client in clients:
             client.result()
         assert "already used" in fleet.run("restore-point", "--name", invalid_name, check=False).stderr
-    assert not list(fleet.directory.glob(f"*/restore-points/{invalid_name.encode().hex()}-*"))
+    assert not list(fleet.repositories.glob(f"*/restore-points/{invalid_name.encode().hex()}-*"))
 
 
 @pytest.mark.parametrize("matching_rule", ["gid", "xa"])

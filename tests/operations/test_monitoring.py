@@ -1,5 +1,6 @@
 """Metrics and health endpoints."""
 
+import json
 import re
 from concurrent.futures import ThreadPoolExecutor
 
@@ -101,8 +102,9 @@ def test_metrics_count_commits_and_prepares(single_node_group):
     assert metrics['tallydb_role{role="primary"}'] == 1
 
 
-def test_alert_rules_use_existing_metrics(start_group):
-    group = start_group(node_count=1, log_archive_directory="archive")
+def test_alert_rules_and_dashboard_use_existing_metrics(start_group):
+    group = start_group(node_count=1, log_archive_directory="archive", tls_mode="optional")
     exported_names = {name.split("{")[0] for name in fetch_metrics(group.nodes[0])}
     rules = (REPOSITORY_DIRECTORY / "packaging/alert_rules.yml").read_text()
-    assert set(re.findall(r"tallydb_\w+", rules)) <= exported_names
+    dashboard = json.loads((REPOSITORY_DIRECTORY / "packaging/grafana_dashboard.json").read_text())
+    assert set(re.findall(r"tallydb_\w+", rules + str(dashboard))) <= exported_names

@@ -3,42 +3,19 @@
 import json
 import signal
 import subprocess
-import time
-import tomllib
 
 import psycopg
 import pytest
 
 from operations.node_service import start_server
-from support.commands import run_command, run_tallydb
+from operations.node_settings import (change_settings, create_certificate, get_certificate_day_count,
+                                      read_settings, reload_node)
+from support.commands import run_tallydb
 from support.http_endpoints import fetch_metrics
 from support.paths import TALLYDB_EXECUTABLE
 from support.replica_group import HOST, query_value
 from support.repository import commit_event, list_events, restore_and_connect
 from support.waiting import wait_until
-
-EXPIRY_METRIC = 'tallydb_certificate_expiry_timestamp_seconds{chain_index="0"}'
-
-
-def read_settings(data_directory):
-    return tomllib.loads((data_directory / "tallydb.toml").read_text())
-
-
-def change_settings(node, **settings):
-    settings = {**read_settings(node.data_directory), **settings}
-    (node.data_directory / "tallydb.toml").write_text(
-        "".join(f"{name} = {json.dumps(value)}\n" for name, value in settings.items()))
-
-
-def reload_node(node, **options):
-    return run_tallydb("reload", "--data-dir", node.data_directory, **options)
-
-
-def create_certificate(directory, day_count):
-    run_command("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes",
-                "-subj", "/CN=test", "-addext", f"subjectAltName=IP:{HOST}", "-days", day_count,
-                "-keyout", directory / "tls.key", "-out", directory / "tls.crt")
-    return directory / "tls.crt"
 
 
 def test_reload_changes_defaults_of_open_sessions_unless_they_set_them(start_group):
@@ -79,7 +56,7 @@ def test_reload_keeps_the_certificate_if_the_new_key_does_not_match(start_group,
 
     assert reload_node(group.nodes[0], check=False).returncode == 1
     group.connect(sslmode="verify-full", sslrootcert=certificate_path, channel_binding="require").close()
-    assert round((fetch_metrics(group.nodes[0])[EXPIRY_METRIC] - time.time()) / 86400) == 10
+    assert get_certificate_day_count(group.nodes[0]) == 10
 
 
 def test_reader_can_back_up_and_stream_but_not_change_the_group(start_group, repository, work_directory,

@@ -1,35 +1,25 @@
 """Executes the shell blocks of docs/runbooks.md, under load where the group can commit."""
 
+import ast
 import json
-import os
 import re
 import shutil
-import sys
+from pathlib import Path
 
 import psycopg
 import pytest
 
+from operations.node_settings import create_certificate, get_certificate_day_count, read_settings
+from operations.runbooks import read_blocks, run_runbook
 from support.benchmark_process import BenchmarkProcess, run_benchmark
-from support.commands import run_command, run_tallydb
-from support.paths import BUILD_DIRECTORY, REPOSITORY_DIRECTORY, WORKLOAD_DIRECTORY
+from support.commands import run_tallydb
+from support.paths import WORKLOAD_DIRECTORY
 from support.replica_group import HOST, query_value
+from support.repository import commit_event, list_events, restore_and_connect, wait_until_archived
+from support.waiting import wait_until
 
 LOAD_OPTIONS = {"workload": "mix", "accounts": 2000, "connections": 8, "rate": 300}
 PEER_PORT_OFFSET = 10
-
-
-def run_runbook(group, heading, data_directory, block_index=0, **variables):
-    """Runs one shell block of a section for the node in `data_directory`, and returns its output."""
-    sections = (REPOSITORY_DIRECTORY / "docs/runbooks.md").read_text().split("\n## ")
-    section = next(section for section in sections if section.startswith(heading + "\n"))
-    block = re.findall(r"```sh\n(.*?)```", section, re.DOTALL)[block_index]
-    environment = {
-        **group.get_environment(), "PATH": f"{BUILD_DIRECTORY}:{os.environ['PATH']}", "HOST": HOST,
-        "PYTHONPATH": REPOSITORY_DIRECTORY / "tests", "DIR": data_directory, "NAME": data_directory.name,
-        "no_proxy": HOST, **variables}
-    systemctl = f'systemctl() {{ "{sys.executable}" -m operations.node_service "$@"; }}\n'
-    return run_command("bash", "-euc", systemctl + block,
-                       env={name: str(value) for name, value in environment.items()}).stdout
 
 
 def get_peer_address(node):
@@ -50,6 +40,19 @@ def loaded_group(group):
         yield group
         benchmark.wait_for_commits()
         benchmark.finish()
+
+
+def test_each_block_has_a_test():
+    calls = [node for path in Path(__file__).parent.glob("test_*.py")
+             for node in ast.walk(ast.parse(path.read_text()))
+             if isinstance(node, ast.Call) and ast.unparse(node.func) == "run_runbook"]
+    assert {(call.args[1].value, call.args[3].value if call.args[3:] else 0) for call in calls} == set(
+        read_blocks())
+
+
+def connect_to_port(group, port, **options):
+    return wait_until(lambda: group.connect(host=HOST, port=port, **options), f"port {port} serves",
+                      ignored_errors=psycopg.OperationalError)
 
 
 def test_failover_and_switchover_back(loaded_group):
@@ -73,7 +76,13 @@ def test_switchover_to_dead_node_is_refused(group):
     assert group.wait_for_primary() is primary
 
 
-def test_replace_a_node(group, work_directory, base_port):
+def test_replace_a_node(start_group, work_directory, base_port):
+    group = start_group(log_archive_directory=str(work_directory / "archive"), memory_budget_mb=200)
+    group.stop()
+    for node in group.nodes:
+        create_certificate(node.data_directory, 10)
+    group.settings.update(tls_certificate_file="tls.crt", tls_key_file="tls.key")
+    group.start()
     old_node, healthy_node = group.get_replicas()[:2]
     with BenchmarkProcess(group, **LOAD_OPTIONS) as benchmark:
         benchmark.wait_for_commits()
@@ -84,6 +93,9 @@ def test_replace_a_node(group, work_directory, base_port):
                              CREDENTIALS=group.directory / "group.pem")
 
         assert output.count("equal") == 3
+        assert group.settings.items() <= read_settings(work_directory / "new").items()
+        connect_to_port(group, base_port, target_session_attrs="any", sslmode="verify-full",
+                        sslrootcert=healthy_node.data_directory / "tls.crt").close()
         assert count_voters(healthy_node) == 4
         healthy_node.kill()  # The majority now includes the new node.
         benchmark.wait_for_commits()
@@ -104,6 +116,75 @@ def test_ledger_of_3000_tls_connections_survives_a_failover_and_a_replacement(st
         benchmark.wait_for_commits()
         benchmark.finish()
     run_tallydb("compare", "--dir", group.directory)
+
+
+def test_renew_a_certificate(start_group, tmp_path):
+    certificate_path = create_certificate(tmp_path, 10)
+    group = start_group(1, tls_certificate_file=certificate_path, tls_key_file=tmp_path / "tls.key")
+    new_path = create_certificate(group.directory, 90)
+    with group.connect(sslmode="verify-full", sslrootcert=certificate_path) as connection:
+        run_runbook(group, "Renew a certificate", group.nodes[0].data_directory, NEW_CERTIFICATE=new_path,
+                    NEW_KEY=new_path.with_suffix(".key"), CERTIFICATE_FILE=certificate_path,
+                    KEY_FILE=tmp_path / "tls.key")
+
+        assert query_value(connection, "SELECT 1") == 1
+    group.connect(sslmode="verify-full", sslrootcert=new_path, channel_binding="require").close()
+    assert get_certificate_day_count(group.nodes[0]) == 90
+
+
+def test_lost_administrator_password(group, tmp_path):
+    replica = group.get_replicas()[0]
+    with group.connect() as connection:
+        connection.execute("ALTER ROLE tallydb NOLOGIN PASSWORD 'lost'")
+
+    run_runbook(group, "Lost administrator password", replica.data_directory, PASSWORD_FILE=tmp_path / "new")
+
+    group.connect(password=(tmp_path / "new").read_text().strip()).close()
+    with pytest.raises(psycopg.OperationalError):
+        group.connect(password="lost")
+
+
+def test_copy_in_another_region(group, work_directory, base_port):
+    directory, repository = work_directory / "copy", work_directory / "repository"
+    run_runbook(group, "Copy in another region", directory, PORT=base_port, REPOSITORY=repository,
+                PEER=get_peer_address(group.nodes[0]), CREDENTIALS=group.directory / "group.pem")
+    with group.connect() as connection:
+        wait_until_archived(repository, commit_event(connection, 1))
+    assert count_voters(group.nodes[0]) == 4
+    group.kill()
+
+    with restore_and_connect(group, repository) as restored:
+        assert list_events(restored) == [1]
+    run_runbook(group, "Lost majority", directory)
+    run_runbook(group, "Lost majority", directory, 1)
+    with connect_to_port(group, base_port) as connection:
+        commit_event(connection, 2)
+        assert list_events(connection) == [1, 2]
+
+
+def test_daily_backup_and_mistaken_statement(start_group, work_directory, base_port):
+    repository = work_directory / "repository"
+    group = start_group(1, log_archive_directory=repository, log_archive_interval_ms=20)
+    directory = group.nodes[0].data_directory
+    variables = {"READER_CREDENTIALS": work_directory / "reader.pem", "REPOSITORY": repository,
+                 "PEER": get_peer_address(group.nodes[0]), "TABLE": "events", "PORT": base_port}
+    run_runbook(group, "Daily backup", directory, **variables)
+    run_runbook(group, "Daily backup", directory, 1, **variables)
+    with group.connect() as connection:
+        commit_event(connection, 0)
+        connection.execute("DELETE FROM events")
+        variables["FROM"] = query_value(connection, "SELECT now()::text")
+        commit_event(connection, 1)
+        connection.execute("DELETE FROM events")
+        variables["TO"] = query_value(connection, "SELECT now()::text")
+        wait_until_archived(repository, commit_event(connection, 2))
+    assert "OK" in run_runbook(group, "Daily backup", directory, 2, **variables)
+
+    index = re.search(r"index=(\d+)", run_runbook(group, "Mistaken statement", directory, **variables))[1]
+    run_runbook(group, "Mistaken statement", work_directory / "before", 1, INDEX=index, **variables)
+
+    with connect_to_port(group, base_port) as connection:
+        assert list_events(connection) == [1]
 
 
 def test_forgotten_prepare(loaded_group):
@@ -161,13 +242,20 @@ def test_rolling_upgrade(loaded_group):
         run_runbook(loaded_group, "Rolling upgrade", node.data_directory, PORT=node.sql_port)
         assert node.get_pid() not in (None, old_pid)
     assert "switchover before shutdown: OK" in (loaded_group.directory / f"{node}.log").read_text()
+    assert "format version 2" in run_runbook(loaded_group, "Rolling upgrade", node.data_directory, 1)
 
 
-def run_migration_block(group, block_index, source, target, source_options="", **variables):
-    return run_runbook(
-        group, "Move data in from PostgreSQL and back", group.directory, block_index,
-        SOURCE=psycopg.conninfo.make_conninfo(**source.get_connection_options(), options=source_options),
-        TARGET=psycopg.conninfo.make_conninfo(**target.get_connection_options()), **variables)
+def make_conninfo(server, **options):
+    return psycopg.conninfo.make_conninfo(**server.get_connection_options(), **options)
+
+
+def check_collations(group, source):
+    run_runbook(group, "Move data in from PostgreSQL and back", group.directory, SOURCE=make_conninfo(source))
+
+
+def copy_table(group, source, target, table_name, source_options=""):
+    run_runbook(group, "Move data in from PostgreSQL and back", group.directory, 1, TABLE=table_name,
+                SOURCE=make_conninfo(source, options=source_options), TARGET=make_conninfo(target))
 
 
 def test_moved_values_do_not_depend_on_source_settings(start_group, postgresql):
@@ -178,7 +266,7 @@ def test_moved_values_do_not_depend_on_source_settings(start_group, postgresql):
             connection.execute("CREATE TABLE terms (due_on date, grace interval, rate float8)")
         source.execute(f"INSERT INTO terms VALUES ({values})")
 
-        run_migration_block(group, 1, postgresql, group, TABLE="terms", source_options=(
+        copy_table(group, postgresql, group, "terms", source_options=(
             "-c DateStyle=SQL,DMY -c IntervalStyle=sql_standard -c extra_float_digits=0"))
 
         assert query_value(target, f"SELECT (due_on, grace, rate) = ({values}) FROM terms")
@@ -188,10 +276,10 @@ def test_collation_check_lists_columns_with_another_order(start_group, postgresq
     group = start_group(node_count=1)
     with postgresql.connect() as source:
         source.execute('CREATE TABLE payees (code text COLLATE "C", memo text)')
-        run_migration_block(group, 0, postgresql, group)
+        check_collations(group, postgresql)
         source.execute('ALTER TABLE payees ADD name text COLLATE "en-x-icu"')
         with pytest.raises(AssertionError, match=r"payees\.name"):
-            run_migration_block(group, 0, postgresql, group)
+            check_collations(group, postgresql)
 
 
 def test_move_data_in_from_postgresql_and_back(start_group, postgresql):
@@ -200,7 +288,7 @@ def test_move_data_in_from_postgresql_and_back(start_group, postgresql):
     query = "SELECT * FROM transfers ORDER BY id"
 
     def copy_transfers(source, target):
-        run_migration_block(group, 1, source, target, TABLE="transfers")
+        copy_table(group, source, target, "transfers")
 
     with postgresql.connect() as postgresql_connection, group.connect() as connection:
         expected_rows = postgresql_connection.execute(query).fetchall()

@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
 #include <cstdint>
 
 #include "base/clock.h"
@@ -17,8 +18,9 @@ class DecisionGate {
   Result<LogIndex> SequenceCommit(const Clock& clock, StatementWaiter& waiter,
                                   absl::FunctionRef<Result<LogIndex>()> sequence);
 
-  // From its return, no commit is sequenced until EndHold or `expiry`. `attempt_id` is not zero.
-  // Fails with kObjectInUse during another hold. Blocks briefly.
+  // From its return, no commit passes the gate until EndHold or `expiry`. One that has passed is
+  // harmless: all its branches were prepared before. `attempt_id` is not zero. Fails with
+  // kObjectInUse during another hold.
   Status BeginHold(uint64_t attempt_id, MonotonicTime now, MonotonicTime expiry);
   // Returns whether the hold has lasted until this call.
   bool EndHold(uint64_t attempt_id);
@@ -27,9 +29,8 @@ class DecisionGate {
   bool TryEnter(const Clock& clock);
 
   Mutex mutex_;
-  uint64_t attempt_id_ ABSL_GUARDED_BY(mutex_) = 0;  // Zero without a hold.
+  std::atomic<uint64_t> attempt_id_ = 0;  // Zero without a hold. Written with mutex_.
   MonotonicTime expiry_ ABSL_GUARDED_BY(mutex_);
-  size_t sequencing_count_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace tallydb
