@@ -18,7 +18,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from harness.clients import Run, check_ledger, make_bench_command, run_bench
+from harness.clients import Result, Run, check_ledger, make_bench_command, run_bench
 from harness.launcher import launch_tallydb
 from harness.monitoring import (
     ThreadTimes,
@@ -42,8 +42,8 @@ def sum_by_thread_group(before: ThreadTimes, after: ThreadTimes, time_index: int
     return nanoseconds
 
 
-def measure_run(server: TallydbServer, run: Run, bench_options: list[str]) -> tuple[int, str]:
-    """Returns the number of commits and the line to print."""
+def measure_run(server: TallydbServer, run: Run, bench_options: list[str]) -> tuple[Result, str]:
+    """Returns the report of `tallydb bench` and the line to print."""
     _, primary_pid = find_primary(server.directory)
     node_pids = {int(path.read_text()) for path in server.directory.glob("node*/tallydb.pid")}
     with subprocess.Popen(
@@ -77,7 +77,7 @@ def measure_run(server: TallydbServer, run: Run, bench_options: list[str]) -> tu
 
     primary, replica, bench = (sum_by_thread_group(*sample, RUN_TIME_INDEX) for sample in samples)
     primary_wait, _, bench_wait = (sum_by_thread_group(*sample, WAIT_TIME_INDEX) for sample in samples)
-    return result["commit_count"], (
+    return result, (
         f"{result['commits_per_second']:.0f}/s"
         f" p50={result['p50_ms']:.1f} p99={result['p99_ms']:.1f} p99.9={result['p999_ms']:.0f}"
         f" primary={format_per_commit(primary.total())}"
@@ -118,8 +118,8 @@ def main() -> None:
                 arguments.warmup,
                 arguments.duration,
             )
-            commit_count, line = measure_run(server, run, [f"--sslmode={ssl_mode}", *options])
-            total_commit_count += commit_count
+            result, line = measure_run(server, run, [f"--sslmode={ssl_mode}", *options])
+            total_commit_count += result["commit_count"]
             print(text, line, flush=True)
         check_ledger(server, load_run, total_commit_count)
         print(f"checked {total_commit_count} commits on {len(server.ports)} nodes")
