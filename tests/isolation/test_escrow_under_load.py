@@ -38,8 +38,9 @@ def test_payer_near_zero_is_neither_overdrawn_nor_wrongly_declined(single_node_g
                         return spent_amount
                     continue
                 gid = f"{len(bound)}-{generator.random()}"
-                two_phase_ending = f"PREPARE TRANSACTION '{gid}'; {ending} PREPARED '{gid}'"
-                connection.execute(generator.choice([ending, two_phase_ending]))
+                two_phase_ending = [f"PREPARE TRANSACTION '{gid}'", f"{ending} PREPARED '{gid}'"]
+                for statement in generator.choice([[ending], two_phase_ending]):
+                    connection.execute(statement)
                 spent_amount += amount if ending == "COMMIT" else 0
 
     with single_node_group.connect() as connection:
