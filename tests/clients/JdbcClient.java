@@ -43,7 +43,41 @@ public class JdbcClient {
     }
   }
 
+  static void checkCallEscapes(String url) throws SQLException {
+    try (Connection connection = DriverManager.getConnection(url + "&escapeSyntaxCallMode=callIfNoReturn")) {
+      connection.setAutoCommit(false);
+      connection.createStatement().execute(
+          "CREATE FUNCTION add_fee(amount numeric) RETURNS numeric LANGUAGE sql AS 'SELECT amount + 1';"
+              + "CREATE PROCEDURE halve(OUT half bigint, amount bigint) LANGUAGE sql AS 'SELECT amount / 2';"
+              + "CREATE FUNCTION open_report() RETURNS refcursor LANGUAGE plpgsql AS "
+              + "'DECLARE report refcursor; BEGIN OPEN report FOR SELECT 7 AS total; RETURN report; END'");
+      java.sql.CallableStatement call = connection.prepareCall("{? = call add_fee(?)}");
+      call.registerOutParameter(1, java.sql.Types.NUMERIC);
+      for (int amount = 0; amount < 7; ++amount) {  // The sixth call is prepared on the server.
+        call.setInt(2, amount);
+        call.execute();
+        checkEqual(call.getBigDecimal(1).intValue(), amount + 1);
+      }
+      call = connection.prepareCall("{call halve(?, ?)}");
+      call.registerOutParameter(1, java.sql.Types.BIGINT);
+      call.setLong(2, 8);
+      call.execute();
+      checkEqual(call.getLong(1), 4L);
+      call = connection.prepareCall("{? = call open_report()}");
+      call.registerOutParameter(1, java.sql.Types.REF_CURSOR);
+      call.execute();
+      checkEqual(readColumn((ResultSet) call.getObject(1), "total"), List.of("7"));
+      call = connection.prepareCall("{? = call upper(?)}");
+      call.registerOutParameter(1, java.sql.Types.VARCHAR);
+      call.setString(2, "eur");
+      call.execute();
+      checkEqual(call.getString(1), "EUR");
+      connection.rollback();
+    }
+  }
+
   static void runQueries(String url) throws Exception {
+    checkCallEscapes(url);
     try (Connection connection = DriverManager.getConnection(url)) {
       connection.createStatement().execute(
           "CREATE TABLE payments (id serial PRIMARY KEY, reference uuid UNIQUE, "

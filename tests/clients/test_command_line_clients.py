@@ -103,7 +103,7 @@ def test_sysbench_runs_oltp_read_write(module_group):
 
 
 @contextlib.contextmanager
-def run_pgbouncer(group, directory, pool_mode):
+def run_pgbouncer(group, directory, pool_mode, *settings):
     """Yields the libpq environment of a PgBouncer in front of the primary."""
     options = group.get_connection_options()
     with PortBlock() as ports:
@@ -112,7 +112,7 @@ def run_pgbouncer(group, directory, pool_mode):
             "[databases]", f"* = host={HOST} port={group.wait_for_primary().sql_port}",
             "[pgbouncer]", f"listen_addr = {HOST}", f"listen_port = {ports.base_port}", "unix_socket_dir =",
             "auth_type = scram-sha-256", "auth_file = users.txt", f"pool_mode = {pool_mode}",
-            "default_pool_size = 3"]))
+            "default_pool_size = 3", *settings]))
         directory.chmod(0o755)
         # PgBouncer refuses to run as root.
         process = subprocess.Popen(["/usr/sbin/pgbouncer", "pgbouncer.ini"], cwd=directory,
@@ -134,3 +134,20 @@ def test_pgbouncer_pools_connections(module_group, tmp_path, pool_mode, argument
     assert "actually processed: 60/60" in output
     with module_group.connect() as connection:
         check_pgbench_balances(connection, expected_history_count=60)
+
+
+@pytest.mark.parametrize("query", ["SELECT usename, passwd FROM pg_shadow WHERE usename = $1",
+                                   "SELECT * FROM find_user($1)"])
+def test_pgbouncer_authenticates_with_a_query(module_group, tmp_path, query):
+    with module_group.connect() as connection:
+        connection.execute("""
+            DROP ROLE IF EXISTS teller; CREATE USER teller PASSWORD 'secret';
+            CREATE OR REPLACE FUNCTION find_user(login text, OUT name text, OUT verifier text)
+            SECURITY DEFINER LANGUAGE sql AS 'SELECT usename, passwd FROM pg_shadow WHERE usename = login'""")
+        settings = [f"auth_user = {connection.info.user}", f"auth_query = {query}"]
+    with run_pgbouncer(module_group, tmp_path, "transaction", *settings) as environment:
+        options = {"host": HOST, "port": environment["PGPORT"], "user": "teller"}
+        with module_group.connect(**options, password="secret") as connection:
+            assert connection.execute("SELECT current_user").fetchone() == ("teller",)
+        with pytest.raises(psycopg.OperationalError, match="authentication failed"):
+            module_group.connect(**options, password="other")

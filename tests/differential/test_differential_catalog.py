@@ -6,7 +6,7 @@ import pytest
 from support.commands import run_command
 from support.paths import POSTGRESQL_BIN_DIRECTORY
 
-# Expressions are in the form that both servers print.
+
 SCHEMA = """
 CREATE TABLE accounts (
     id bigserial PRIMARY KEY, currency char(3) NOT NULL, obsolete integer, name varchar(40) UNIQUE,
@@ -44,12 +44,21 @@ CATALOG_QUERIES = [
     "SELECT 'int'::regtype, 'character varying(3)[]'::regtype::oid, 'timestamp with time zone'::regtype",
     "SELECT has_table_privilege('notes', 'select, insert'), has_schema_privilege('public', 'CREATE')",
     "SELECT has_table_privilege('notes', 'read')",
+    "SELECT relname, opcname, opcdefault, indcollation FROM pg_index JOIN pg_class c ON c.oid = indexrelid "
+    f"JOIN pg_opclass o ON o.oid = indclass[0] WHERE {USER_RELATIONS}",
+    "SELECT DISTINCT (pg_identify_object(classid, objid, objsubid)).* FROM pg_depend "
+    "WHERE objid >= 16384 AND deptype IN ('n', 'a') AND objid::regclass::text NOT LIKE 'pg_toast%'",
+    "SELECT setting, unit FROM pg_settings WHERE name IN ('statement_timeout', 'work_mem')",
+    "SELECT * FROM pg_available_extensions WHERE name = 'pgcrypto'",
+    "SELECT spcname FROM pg_database JOIN pg_tablespace t ON t.oid = dattablespace LIMIT 1",
     "SELECT current_schema, current_schemas(true)",
-    "SELECT table_name, table_type FROM information_schema.tables WHERE table_schema = 'public'",
+    "SELECT table_name, is_typed, table_type FROM information_schema.tables WHERE table_schema = 'public'",
     "SELECT table_name, column_name, ordinal_position, column_default, is_nullable, data_type, udt_name, "
     "character_maximum_length, numeric_precision, numeric_scale, datetime_precision, is_identity, "
+    "character_octet_length, interval_type, dtd_identifier, identity_start, identity_maximum, "
     "identity_generation FROM information_schema.columns WHERE table_schema = 'public'",
-    "SELECT constraint_name, table_name, constraint_type FROM information_schema.table_constraints "
+    "SELECT constraint_name, table_name, constraint_type, nulls_distinct "
+    "FROM information_schema.table_constraints "
     "WHERE table_schema = 'public' AND constraint_name NOT LIKE '%not_null'",
     "SELECT constraint_name, column_name, ordinal_position, position_in_unique_constraint "
     "FROM information_schema.key_column_usage WHERE table_schema = 'public'",
@@ -72,6 +81,7 @@ def test_every_type_has_the_properties_that_it_has_in_postgresql(servers, single
         type_oids = connection.execute("SELECT array_agg(oid)::text FROM pg_type").fetchone()[0]
     outcome = servers.compare(
         "SELECT oid, typname, typlen, typbyval, typtype, typispreferred, typcategory, "
+        "typalign, typstorage, typinput, typoutput, typreceive, typsend, "
         f"format_type(oid, NULL), format_type(oid, -1) FROM pg_type WHERE oid = ANY ('{type_oids}')")
     servers.assert_no_differences(minimum_success_count=1)
     assert len(outcome.rows) > 50
@@ -128,3 +138,14 @@ def test_using_column_has_a_modifier_only_if_both_inputs_have_it(servers):
     for join in ("JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"):
         servers.compare(f"SELECT *, code, narrow.code FROM narrow {join} wide USING (code, id)")
     servers.assert_no_differences(minimum_success_count=4)
+
+
+def test_password_expires(servers, single_node_group):
+    servers.execute("CREATE USER contractor PASSWORD 'secret' VALID UNTIL '2999-01-01'")
+    single_node_group.connect(user="contractor", password="secret").close()
+    servers.execute("ALTER USER contractor VALID UNTIL '2001-01-01'")
+    servers.compare("SELECT valuntil, rolvaliduntil FROM pg_shadow JOIN pg_roles ON oid = usesysid "
+                    "WHERE usename = 'contractor'")
+    servers.assert_no_differences(minimum_success_count=1)
+    with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+        single_node_group.connect(user="contractor", password="secret")

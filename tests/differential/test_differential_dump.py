@@ -65,3 +65,17 @@ def test_dump_of_tallydb_defines_the_same_schema(empty_group):
     # PostgreSQL prints an IN list of varchar differently once it has loaded its own dump.
     differences = compare_scripts(normalize_script(definitions), dump_database(empty_group))
     assert not differences, differences
+
+
+def test_archive_of_tallydb_restores_into_tallydb(empty_group, start_group, tmp_path):
+    load_script(empty_group, normalize_script(SCHEMA))
+    original_dump = dump_database(empty_group)
+    environment = empty_group.get_environment()
+    run_command(PG_DUMP, "--format=custom", "--file", tmp_path / "dump", env=environment)
+    target = start_group(node_count=1)
+    load_script(target, "")
+
+    run_command(pathlib.Path(PG_DUMP).with_name("pg_restore"), "--jobs=2",
+                "--dbname", environment["PGDATABASE"], tmp_path / "dump", env=target.get_environment())
+
+    assert dump_database(target) == original_dump

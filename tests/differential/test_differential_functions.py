@@ -6,6 +6,7 @@ import re
 import pytest
 
 from differential.server_pair import FORMATS
+from support.replica_group import query_value
 
 SAMPLES = {
     "index": ["NULL", "-1", "0", "1", "2", "9"],
@@ -54,6 +55,7 @@ QUERIES = [
     "json{b}_object({array}::text[])", "json{b}_object(ARRAY['d', 'c', 'b', 'a'], {array}::text[])",
     "regexp_matches({text}, {pattern}, 'g')", "regexp_split_to_table({text}, {pattern})",
     "regexp_split_to_array({text}, {pattern}, 'i')", "regexp_count({text}, {pattern})",
+    "string_to_table({text}, ',', '')", "to_char(interval '3 days 101:02:03.04', 'DD HH24:MI:SS.MS US')",
     "regexp_like({text}, {pattern})", "regexp_substr({text}, {pattern})",
     "sin({float})", "cos({float})", "tan({float})", "asin({float})", "acos({float})", "atan({float})",
     "atan2({float}, {float})", "degrees({float})", "radians({float})", "min_scale({number})",
@@ -102,7 +104,7 @@ def test_bit_columns(servers):
     servers.assert_no_differences(minimum_success_count=5)
 
 
-def test_pgcrypto(servers):
+def test_pgcrypto(servers, single_node_group, postgresql):
     servers.execute("CREATE EXTENSION pgcrypto")
     for expression in [
         "crypt('sécret', '$2a$04$abcdefghijklmnopqrstuu'), crypt('secret', '$1$abcdefgh')",
@@ -113,6 +115,17 @@ def test_pgcrypto(servers):
         "decrypt(encrypt('card', 'key', 'aes'), 'other', 'aes')",
     ]:
         servers.compare(f"SELECT {expression}")
+    for options in ("", ", 'cipher-algo=aes256'"):
+        for text in ("''", "'é'", "repeat('x', 300)", "repeat('x', 70000)"):
+            for server in (single_node_group, postgresql):
+                with server.connect() as connection:
+                    message = query_value(connection, f"SELECT pgp_sym_encrypt({text}, 'key'{options})")
+                for data, key in [(message, "key"), (message, "other"), (message[:-1], "key"),
+                                  (message[:-25] + bytes([message[-25] ^ 1]) + message[-24:], "key")]:
+                    outcome = servers.compare(f"SELECT pgp_sym_decrypt($1, '{key}') = {text}",
+                                              parameters=[(17, 1, data)])
+                    assert (outcome.rows == [(b"t",)]) == ((data, key) == (message, "key"))
+    servers.compare("SELECT pgp_sym_decrypt(pgp_sym_encrypt_bytea('a', 'key'), 'key')")
     servers.assert_no_differences(minimum_success_count=5)
 
 
@@ -130,3 +143,19 @@ def test_settings_of_text_forms(servers):
             for result_format in FORMATS:
                 servers.compare(f"SELECT {expression}", result_format=result_format)
     servers.assert_no_differences(minimum_success_count=60)
+
+
+def test_unaccent_and_trigrams(servers):
+    servers.compare("SELECT 'a'::text % 'b'")
+    servers.execute("CREATE EXTENSION unaccent; CREATE EXTENSION pg_trgm")
+    for first, last in [(1, 0x24F), (0x300, 0x362), (0x401, 0x1CFF), (0x1E00, 0x1EFF), (0x2000, 0x206F),
+                        (0x20A0, 0x20CF), (0x3040, 0x32FF), (0x3400, 0xA6FF), (0xAC00, 0xD7FF),
+                        (0x1F200, 0x1FFFF)]:
+        servers.compare(f"SELECT to_hex(n), unaccent(chr(n)) FROM generate_series({first}, {last}) n "
+                        "WHERE unaccent(chr(n)) <> chr(n)")
+    for setting in ("RESET pg_trgm.similarity_threshold", "SET pg_trgm.similarity_threshold = 0.6"):
+        servers.execute(setting)
+        servers.compare("""
+            WITH names (x) AS (VALUES (''), ('-'), ('a'), ('Müller GmbH'), ('MÜLLER, A.'), ('Mueller & Co 2'))
+            SELECT a.x, b.x, similarity(a.x, b.x), a.x <-> b.x, a.x % b.x FROM names a, names b""")
+    servers.assert_no_differences(minimum_success_count=12)

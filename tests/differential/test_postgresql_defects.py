@@ -1,10 +1,12 @@
 """Fixed results for the inputs that the generators avoid because PostgreSQL 15 computes them incorrectly."""
 
+import psycopg
+import pytest
 
-def test_inet_minus_smallest_bigint(single_node_group):
-    with single_node_group.connect() as connection:
-        row = connection.execute("SELECT host('1::'::inet - (-9223372036854775808)::int8)").fetchone()
-    assert row == ("1::8000:0:0:0",)
+
+def test_inet_minus_smallest_bigint_is_refused(single_node_group):
+    with single_node_group.connect() as connection, pytest.raises(psycopg.errors.FeatureNotSupported):
+        connection.execute("SELECT '1::'::inet - (-9223372036854775808)::int8")
 
 
 def test_join_on_distinct_key_keeps_rows_of_set_returning_function(single_node_group):

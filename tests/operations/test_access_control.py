@@ -1,5 +1,7 @@
 """Authentication, TLS and the protection of secrets."""
 
+import socket
+import ssl
 import stat
 from pathlib import Path
 
@@ -41,6 +43,17 @@ def test_generated_certificate_supports_verification_and_channel_binding(tls_gro
     with tls_group.connect(sslmode="verify-full", sslrootcert=str(certificate_path),
                            channel_binding="require") as connection:
         assert query_value(connection, "SELECT %s::text", [text]) == text
+
+
+@pytest.mark.parametrize("protocol, expected_reply_type", [("postgresql", b"R"), ("http/1.1", b"E")])
+def test_direct_tls_needs_the_alpn_protocol(tls_group, protocol, expected_reply_type):
+    node = tls_group.nodes[0]
+    context = ssl.create_default_context(cafile=node.data_directory / "server.crt")
+    context.set_alpn_protocols([protocol])
+    with context.wrap_socket(socket.create_connection(("127.0.0.1", node.sql_port)),
+                             server_hostname="127.0.0.1") as stream:
+        stream.sendall(b"\0\0\0\x16\0\3\0\0user\0tallydb\0\0")
+        assert stream.recv(1) == expected_reply_type
 
 
 def run_with_remote_node(work_directory, script):

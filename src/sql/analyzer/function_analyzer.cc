@@ -68,6 +68,18 @@ Status RefuseAggregateClauses(const PgQuery__FuncCall& node) {
 
 Result<AnalyzedCall> ResolveCall(Scope& scope, const PgQuery__FuncCall& node,
                                  ParseNodeList column_definitions = {}) {
+  // For {? = call f(?)}, pgJDBC passes the result as a parameter of type void.
+  const auto is_void = [&](const ParseNode* argument) {
+    return FindVoidParameterType(scope, *argument) != nullptr;
+  };
+  if (std::ranges::any_of(PARSE_LIST(node, args), is_void)) {
+    std::vector<ParseNode*> arguments;
+    std::ranges::remove_copy_if(PARSE_LIST(node, args), std::back_inserter(arguments), is_void);
+    PgQuery__FuncCall shorter_call = node;
+    shorter_call.args = arguments.data();
+    shorter_call.n_args = arguments.size();
+    return ResolveCall(scope, shorter_call, column_definitions);
+  }
   AnalyzedCall call;
   ASSIGN_OR_RETURN(const bool has_routine_name, HasRoutineName(scope, node));
   if (has_routine_name) {
@@ -348,11 +360,7 @@ Result<Expression*> AnalyzeFunctionCall(Scope& scope, const PgQuery__FuncCall& n
   if (call.routine == nullptr && call.function.kind == FunctionKind::kScalar) {
     return MakeScalarCall(builder, std::move(call));
   }
-  std::vector<Field> columns;
-  columns.reserve(call.function.output_columns.size());
-  for (const OutputColumn& column : call.function.output_columns)
-    columns.push_back({std::string(column.name), {column.type}});
-  const Type record_type = MakeRecordType(std::move(columns));
+  const Type record_type = GetCallResultType(call.function, call.arguments);
   ASSIGN_OR_RETURN(const SlotRange slots, AddSetCall(scope, std::move(call)));
   if (slots.GetSize() == 1) return builder.MakeSlot(slots.begin);
   ExpressionList fields;

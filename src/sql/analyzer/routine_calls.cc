@@ -7,6 +7,7 @@
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/query_analyzer.h"
 #include "sql/analyzer/routine_resolution.h"
+#include "sql/analyzer/special_calls.h"
 #include "sql/analyzer/write_rules.h"
 
 namespace tallydb::sql {
@@ -227,6 +228,9 @@ Result<Query*> AnalyzeCallStatement(Scope& parent, const PgQuery__CallStmt& node
   scope.clause = {.name = "CALL arguments", .allows_subqueries = false};
   Query& query = *scope.query;
   StatementDescription& description = builder.GetStatement().description;
+  for (const ParseNode* argument : PARSE_LIST(*node.funccall, args)) {
+    if (Type* type = FindVoidParameterType(scope, *argument)) *type = {};  // pgJDBC's OUT argument.
+  }
   ASSIGN_OR_RETURN(
       description.procedure_call,
       ResolveRoutineCall(scope, *node.funccall, query.outputs, /*is_call_statement=*/true));

@@ -11,6 +11,14 @@
 
 namespace tallydb::sql {
 
+Type* FindVoidParameterType(Scope& scope, const ParseNode& argument) {
+  if (argument.node_case != PG_QUERY__NODE__NODE_PARAM_REF || scope.variables != nullptr)
+    return nullptr;
+  std::vector<Type>& types = scope.builder.GetStatement().description.parameter_types;
+  const size_t index = argument.param_ref->number - 1;
+  return index < types.size() && types[index].id == TypeId::kVoid ? &types[index] : nullptr;
+}
+
 Status AddOrderedSetArgument(Scope& scope, const PgQuery__FuncCall& node, std::string_view name,
                              ExpressionList& arguments) {
   if (name != "percentile_cont" && name != "percentile_disc" && name != "mode")

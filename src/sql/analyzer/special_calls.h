@@ -1,10 +1,13 @@
 #pragma once
 
-// Built-in functions that take arguments from outside their parentheses.
+// Calls whose arguments are not simply those in their parentheses.
 
 #include "sql/analyzer/scope.h"
 
 namespace tallydb::sql {
+
+// Returns the declared type of `argument` if that is a client's parameter of type void, or null.
+Type* FindVoidParameterType(Scope& scope, const ParseNode& argument);
 
 // Appends the key of WITHIN GROUP to `arguments`. Fails if `name` and the clause do not agree.
 Status AddOrderedSetArgument(Scope& scope, const PgQuery__FuncCall& node, std::string_view name,

@@ -29,6 +29,18 @@ Status CheckArrayComparison(std::string_view name, const ExpressionList& operand
       .WithHint("Add explicit casts to the arguments.");
 }
 
+bool IsTrigramOperator(std::string_view name, const ResolvedFunction& function) {
+  return (name == "%" || name == "<->") && function.argument_types[0] == TypeId::kText;
+}
+
+Status CheckHasTrigramExtension(const Catalog& catalog, std::string_view operator_name) {
+  if (std::ranges::any_of(catalog.GetExtensions(),
+                          [](const auto& entry) { return entry.second->name == "pg_trgm"; }))
+    return {};
+  return MakeError(StatusCode::kUndefinedFunction,
+                   "operator text {} text needs the extension pg_trgm", operator_name);
+}
+
 Collation GetResultCollation(const Expression& value) {
   const TypeId type = GetElementType(value.type.id);
   if (type == TypeId::kName) return std::max(value.collation, Collation::kImplicitC);
@@ -256,6 +268,8 @@ Result<Expression*> StatementBuilder::MakeParameter(int number) {
 
 Result<Expression*> StatementBuilder::MakeOperator(std::string_view name, ExpressionList operands) {
   ASSIGN_OR_RETURN(const ResolvedFunction function, ResolveOperator(name, GetTypeIds(operands)));
+  if (IsTrigramOperator(name, function))
+    RETURN_IF_ERROR(CheckHasTrigramExtension(GetCatalog(), name));
   // A stored expression has no text. Release 0.1.0 accepted such comparisons in it.
   if (!text_.empty()) RETURN_IF_ERROR(CheckArrayComparison(name, operands));
   const Comparison comparison = FindComparison(name);

@@ -302,6 +302,13 @@ Status UnifyPolymorphicArguments(StatementBuilder& builder, const ResolvedFuncti
 }
 
 Type GetCallResultType(const ResolvedFunction& function, const ExpressionList& arguments) {
+  if (!function.output_columns.empty()) {
+    std::vector<Field> fields;
+    fields.reserve(function.output_columns.size());
+    for (const OutputColumn& column : function.output_columns)
+      fields.push_back({std::string(column.name), {column.type}});
+    return MakeRecordType(std::move(fields));
+  }
   const Type element = FindPolymorphicType(function, arguments);
   if (element.id != GetElementType(function.result_type)) return {function.result_type};
   return {function.result_type, IsDomainType(element) ? element.modifier : kNoTypeModifier,

@@ -73,7 +73,7 @@ DEFINE_STORED_FIELDS(Sequence, id, name, type, counter_id, first_value, start_va
                      minimum_value, maximum_value, cache_size, is_cyclic, owner_table_id,
                      owner_column_index, access, comment, schema_id)
 DEFINE_STORED_FIELDS(Role, id, name, is_superuser, can_login, password_verifier, granted_role_ids,
-                     connection_limit, settings)
+                     connection_limit, settings, has_password_expiry, password_expiry_timestamp)
 DEFINE_STORED_FIELDS(DatabaseDefinition, name, schema_access, schema_comment, has_public_schema,
                      comment, access, settings)
 DEFINE_STORED_FIELDS(Schema, id, name, access, comment)
@@ -131,8 +131,8 @@ std::string FindNewFeature(const Sequence& sequence) {
 
 std::string FindNewFeature(const Routine& /*routine*/) { return "a function or procedure"; }
 std::string FindNewFeature(const Role& role) {
-  return role.connection_limit >= 0 || !role.settings.empty()
-             ? "a setting or connection limit of a role"
+  return role.connection_limit >= 0 || !role.settings.empty() || role.has_password_expiry
+             ? "a setting, password expiry or connection limit of a role"
              : "";
 }
 std::string FindNewFeature(const Extension& /*extension*/) { return "an extension"; }

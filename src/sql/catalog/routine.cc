@@ -28,6 +28,8 @@ PseudoType FindPseudoType(std::string_view name) {
 }
 
 std::string_view FindPseudoTypeName(Oid oid) {
+  if (oid == kCstringTypeOid) return "cstring";
+  if (oid == kInternalTypeOid) return "internal";
   if (oid == kAnyTypeOid) return "\"any\"";
   for (const auto& [name, type] : kPseudoTypeNames) {
     if (static_cast<Oid>(type) == oid) return name;

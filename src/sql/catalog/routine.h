@@ -26,7 +26,9 @@ enum class PseudoType : uint16_t {
   kAnyCompatibleNonArray = 5079,
 };
 
-// The type "any", which only the parameters of built-in functions have.
+// The types that only built-in functions have.
+inline constexpr Oid kCstringTypeOid = 2275;
+inline constexpr Oid kInternalTypeOid = 2281;
 inline constexpr Oid kAnyTypeOid = 2276;
 
 // Returns kNone for any other name.

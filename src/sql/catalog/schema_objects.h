@@ -355,6 +355,8 @@ struct Role {
   std::vector<ObjectId> granted_role_ids;       // The roles whose privileges this role inherits.
   int connection_limit = -1;                    // On each node. Negative for no limit.
   std::map<std::string, std::string> settings;  // The defaults of its sessions.
+  bool has_password_expiry = false;             // VALID UNTIL
+  int64_t password_expiry_timestamp = 0;
 };
 
 struct Schema {

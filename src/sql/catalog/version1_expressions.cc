@@ -4,6 +4,7 @@
 
 #include "sql/parser/offloading.h"
 #include "sql/parser/tree_walker.h"
+#include "sql/types/strings.h"
 
 namespace tallydb::sql {
 namespace {
@@ -39,7 +40,7 @@ constexpr std::string_view kVersion1FunctionNames =
     " timezone to_char to_hex to_json to_jsonb to_regclass to_regnamespace to_regtype"
     " to_timestamp transaction_timestamp translate trim_scale trunc upper varchar version xid ";
 constexpr std::string_view kVersion2TypeNames =
-    " cidr inet refcursor regprocedure regrole time xid8 ";
+    " bit cidr inet refcursor regprocedure regrole time varbit xid8 ";
 // Functions and operators whose results have changed.
 constexpr std::string_view kChangedFunctionNames =
     " hashtext hashtextextended initcap lower regexp_match regexp_replace upper"
@@ -67,6 +68,19 @@ bool CanBePatternSubstring(const PgQuery__FuncCall& call) {
          argument.a_const->val_case != PG_QUERY__A__CONST__VAL_IVAL;
 }
 
+bool CanCallVersion2Overload(const PgQuery__FuncCall& call) {
+  if (call.n_args == 0) return false;
+  const std::string_view name = GetStringValue(*PARSE_LIST(call, funcname).back());
+  const ParseNode* last = PARSE_LIST(call, args).back();
+  if (last->node_case == PG_QUERY__NODE__NODE_TYPE_CAST) last = last->type_cast->arg;
+  const bool names_utf8 = last->node_case == PG_QUERY__NODE__NODE_A_CONST &&
+                          last->a_const->val_case == PG_QUERY__A__CONST__VAL_SVAL &&
+                          ConvertToLowercase(last->a_const->sval->sval).starts_with("utf");
+  return (name == "to_timestamp" && call.n_args == 2) ||
+         (name == "array_position" && call.n_args == 3) ||
+         (name.starts_with("convert_") && !names_utf8);
+}
+
 bool IsVersion2Node(const ParseNode& node) {
   const auto contains_kind = [](ParseNodeList nodes, auto kind) {
     return std::ranges::count(nodes, kind, &ParseNode::node_case) != 0;
@@ -75,12 +89,16 @@ bool IsVersion2Node(const ParseNode& node) {
     return ContainsLastName(kVersion2TypeNames, PARSE_LIST(*node.type_cast->type_name, names));
   if (node.node_case == PG_QUERY__NODE__NODE_A_INDIRECTION)
     return contains_kind(PARSE_LIST(*node.a_indirection, indirection), PG_QUERY__NODE__NODE_STRING);
+  if (node.node_case == PG_QUERY__NODE__NODE_A_INDICES) return node.a_indices->is_slice;
+  if (node.node_case == PG_QUERY__NODE__NODE_A_CONST)
+    return node.a_const->val_case == PG_QUERY__A__CONST__VAL_BSVAL;
   if (node.node_case != PG_QUERY__NODE__NODE_FUNC_CALL) return false;
   const PgQuery__FuncCall& call = *node.func_call;
   const bool has_escape_argument = call.n_args == 3 &&
                                    call.args[2]->node_case == PG_QUERY__NODE__NODE_A_CONST &&
                                    call.args[2]->a_const->val_case == PG_QUERY__A__CONST__VAL_SVAL;
   return !ContainsLastName(kVersion1FunctionNames, PARSE_LIST(call, funcname)) ||
+         CanCallVersion2Overload(call) ||
          contains_kind(PARSE_LIST(call, args), PG_QUERY__NODE__NODE_ROW_EXPR) ||
          (has_escape_argument && CanBePatternSubstring(call));
 }

@@ -37,8 +37,26 @@ constexpr ExtensionFunction kPgcryptoFunctions[] = {
      "tallydb_encrypt($1, $2, $3, $4)"},
     {"decrypt_iv(bytea, bytea, bytea, text) RETURNS bytea IMMUTABLE",
      "tallydb_decrypt($1, $2, $3, $4)"},
+    {"pgp_sym_encrypt(text, text) RETURNS bytea", "tallydb_pgp_encrypt($1, $2, '')"},
+    {"pgp_sym_encrypt(text, text, text) RETURNS bytea", "tallydb_pgp_encrypt($1, $2, $3)"},
+    {"pgp_sym_encrypt_bytea(bytea, text) RETURNS bytea", "tallydb_pgp_encrypt($1, $2, '')"},
+    {"pgp_sym_encrypt_bytea(bytea, text, text) RETURNS bytea", "tallydb_pgp_encrypt($1, $2, $3)"},
+    {"pgp_sym_decrypt(bytea, text) RETURNS text IMMUTABLE", "tallydb_pgp_decrypt_text($1, $2, '')"},
+    {"pgp_sym_decrypt(bytea, text, text) RETURNS text IMMUTABLE",
+     "tallydb_pgp_decrypt_text($1, $2, $3)"},
+    {"pgp_sym_decrypt_bytea(bytea, text) RETURNS bytea IMMUTABLE",
+     "tallydb_pgp_decrypt_bytes($1, $2, '')"},
+    {"pgp_sym_decrypt_bytea(bytea, text, text) RETURNS bytea IMMUTABLE",
+     "tallydb_pgp_decrypt_bytes($1, $2, $3)"},
     {"gen_random_bytes(int) RETURNS bytea", "tallydb_random_bytes($1)"},
     {"gen_random_uuid() RETURNS uuid", "gen_random_uuid()"}};
+
+constexpr ExtensionFunction kTrigramFunctions[] = {
+    {"similarity(text, text) RETURNS real IMMUTABLE", "tallydb_similarity($1, $2)"}};
+
+constexpr ExtensionFunction kUnaccentFunctions[] = {
+    {"unaccent(text) RETURNS text STABLE", "tallydb_unaccent('unaccent', $1)"},
+    {"unaccent(text, text) RETURNS text STABLE", "tallydb_unaccent($1, $2)"}};
 
 constexpr ExtensionFunction kUuidFunctions[] = {
     {"uuid_nil() RETURNS uuid IMMUTABLE", "uuid '00000000-0000-0000-0000-000000000000'"},
@@ -62,7 +80,9 @@ constexpr ExtensionDefinition kExtensions[] = {
      {}},
     {"btree_gin", "1.3", "support for indexing common datatypes in GIN"},
     {"btree_gist", "1.7", "support for indexing common datatypes in GiST"},
-    {"pg_trgm", "1.6", "text similarity measurement and index searching based on trigrams"},
+    {"pg_trgm", "1.6", "text similarity measurement and index searching based on trigrams",
+     kTrigramFunctions},
+    {"unaccent", "1.1", "text search dictionary that removes accents", kUnaccentFunctions},
     {"pgcrypto", "1.3", "cryptographic functions", kPgcryptoFunctions},
     {"uuid-ossp", "1.1", "generate universally unique identifiers (UUIDs)", kUuidFunctions}};
 
@@ -76,6 +96,13 @@ Status AddFunction(SchemaEditor& editor, const Extension& extension,
 }
 
 }  // namespace
+
+void VisitAvailableExtensions(
+    absl::FunctionRef<void(std::string_view, std::string_view, std::string_view)> visit) {
+  visit("plpgsql", "1.0", "PL/pgSQL procedural language");
+  for (const ExtensionDefinition& extension : kExtensions)
+    visit(extension.name, extension.version, extension.comment);
+}
 
 Status CreateExtension(SchemaEditor& editor, const PgQuery__CreateExtensionStmt& statement) {
   const std::string_view name = statement.extname;

@@ -9,6 +9,7 @@
 #include "sql/parser/option_list.h"
 #include "sql/routines/routine_host.h"
 #include "sql/system/system_state.h"
+#include "sql/types/datetime.h"
 
 namespace tallydb::sql {
 namespace {
@@ -70,6 +71,12 @@ Status ApplyRoleOptions(SchemaEditor& editor, Role& role, ParseNodeList options)
       if (role.connection_limit < -1)
         return MakeError(StatusCode::kInvalidParameterValue, "invalid connection limit: {}",
                          role.connection_limit);
+    } else if (name == "validUntil") {
+      Value expiry;
+      RETURN_IF_ERROR(ParseDateTime(editor.GetEvaluationContext(), TypeId::kTimestampTz,
+                                    GetStringValue(*option.arg), expiry));
+      role.has_password_expiry = true;
+      role.password_expiry_timestamp = expiry.GetInteger();
     } else if (name == "addroleto") {
       for (const ParseNode* item : PARSE_LIST(*option.arg->list, items)) {
         ASSIGN_OR_RETURN(const Role granted_role, CopyRole(editor, *item->role_spec));

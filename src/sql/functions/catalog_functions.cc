@@ -1,6 +1,7 @@
 // Functions that describe catalog objects, for psql and for the reflection queries of drivers.
 
 #include "sql/catalog/routine.h"
+#include "sql/ddl/extension_statements.h"
 #include "sql/functions/registry.h"
 #include "sql/functions/row_list.h"
 #include "sql/system/definitions.h"
@@ -119,6 +120,11 @@ void RegisterAbsentFeatures(FunctionRegistry& registry) {
     AddStable<kText>(registry, name, {{kOid}, {kOid, kBool}}, return_null);
   }
 
+  // Every object of these kinds is in pg_catalog.
+  for (const Text kind : {"collation", "opclass", "operator", "opfamily", "statistics_obj"})
+    AddStable<kBool>(registry, fmt::format("pg_{}_is_visible", kind), {{kOid}},
+                     [] { return true; });
+  AddStable<kText>(registry, "pg_tablespace_location", {{kOid}}, [] { return Text(); });
   AddStable<kBool>(registry, "pg_relation_is_publishable", {{kRegclass}}, [] { return false; });
 }
 
@@ -209,6 +215,15 @@ GeneratorResult CreateOptionList(Context& /*context*/, Arguments arguments) {
   return std::make_unique<RowList>(std::move(rows));
 }
 
+GeneratorResult CreateExtensionList(Context& /*context*/, Arguments /*arguments*/) {
+  std::string rows;
+  VisitAvailableExtensions([&](Text name, Text version, Text comment) {
+    AppendRow(rows, {{Value::MakeBytes(kName, name), Value::MakeText(version),
+                      Value::MakeText(comment)}});
+  });
+  return std::make_unique<RowList>(std::move(rows));
+}
+
 GeneratorResult CreateKeywordList(Context& /*context*/, Arguments /*arguments*/) {
   std::string rows;
   for (const std::string& keyword : ListKeywords()) AppendRowValue(rows, Value::MakeText(keyword));
@@ -244,6 +259,12 @@ void RegisterCatalogFunctions(FunctionRegistry& registry) {
       .MarkVolatile();
   registry.AddSetReturning("pg_options_to_table", {MakeArrayType(kText)}, kRecord, CreateOptionList,
                            {{"option_name", kText}, {"option_value", kText}});
+  registry.AddSetReturning("pg_available_extensions", {}, kRecord, CreateExtensionList,
+                           {{"name", kName}, {"default_version", kText}, {"comment", kText}});
+  AddStable<kInt4>(registry, "pg_char_to_encoding", {{kName}}, [](Text name) -> Result<int> {
+    if (ConvertToLowercase(name) == "utf8") return kUtf8EncodingId;
+    return MakeUnsupportedError("the number of an encoding other than UTF8");
+  });
   registry.AddAlias("shobj_description", "obj_description");
   AddNameLookup<kRegproc>(registry);
   AddNameLookup<kRegprocedure>(registry);

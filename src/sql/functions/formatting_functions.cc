@@ -293,9 +293,41 @@ Result<std::string> FormatNumber(const Value& value, Text format_text, Arena& ar
   return format.prefix + std::string(padding_size, ' ') + text + format.suffix;
 }
 
+Result<std::optional<std::string>> FormatDuration(const Interval& interval,
+                                                  std::string_view format) {
+  if (format.empty()) return std::nullopt;
+  const int64_t time = interval.microseconds;
+  const std::tuple<std::string_view, int64_t, size_t> fields[] = {
+      {"DD", interval.days, 2},
+      {"HH24", time / kMicrosecondsPerHour, 2},
+      {"MI", time / kMicrosecondsPerMinute % 60, 2},
+      {"SS", time / kMicrosecondsPerSecond % 60, 2},
+      {"MS", time / 1000 % 1000, 3},
+      {"US", time % kMicrosecondsPerSecond, 6}};
+  std::string output(ConsumeWhile(format, " :.,-"));
+  while (!format.empty()) {
+    const std::string_view pattern = format.substr(0, format.find_first_of(" :.,-"));
+    const auto* field =
+        std::ranges::find(fields, pattern, [](const auto& entry) { return std::get<0>(entry); });
+    if (field == std::end(fields) || time < 0 || interval.days < 0)
+      return MakeError(
+          StatusCode::kFeatureNotSupported,
+          "to_char of a negative interval, or of an interval with \"{}\", is not supported",
+          pattern);
+    AppendZeroPadded(std::get<1>(*field), std::get<2>(*field), output);
+    format.remove_prefix(pattern.size());
+    output += ConsumeWhile(format, " :.,-");
+  }
+  return output;
+}
+
 }  // namespace
 
 void RegisterFormattingFunctions(FunctionRegistry& registry) {
+  registry
+      .Add<kText>("to_char", {kInterval, kText},
+                  [](Interval interval, Text format) { return FormatDuration(interval, format); })
+      .MarkStable();
   for (const TypeId type : {kTimestamp, kTimestampTz}) {
     registry
         .Add<kText>(

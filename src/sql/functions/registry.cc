@@ -75,6 +75,9 @@ const FunctionRegistry& GetFunctionRegistry() {
     RegisterJsonRecordFunctions(registry);
     RegisterPgcryptoFunctions(registry);
     RegisterStatisticalFunctions(registry);
+    RegisterObjectIdentityFunctions(registry);
+    RegisterOpenPgpFunctions(registry);
+    RegisterTextSearchFunctions(registry);
     return registry;
   }();
   return kRegistry;

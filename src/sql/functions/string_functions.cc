@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "sql/functions/registry.h"
+#include "sql/functions/row_list.h"
 #include "sql/functions/unicode.h"
 #include "sql/functions/work_meter.h"
 #include "sql/types/array.h"
@@ -328,6 +329,15 @@ void RegisterSplitting(FunctionRegistry& registry) {
   };
   registry.Add<kTextArray>("string_to_array", {kText, kText}, split).AcceptNulls();
   registry.Add<kTextArray>("string_to_array", {kText, kText, kText}, split).AcceptNulls();
+  const auto create_rows = [](EvaluationContext& context, Arguments arguments) -> GeneratorResult {
+    Value array;
+    RETURN_IF_ERROR(GetFunctionRegistry().FindOverloads("string_to_array")[0].function.scalar(
+        context, arguments, array));
+    return std::make_unique<RowList>(std::string(array.GetBytes()));
+  };
+  registry.AddSetReturning("string_to_table", {kText, kText}, kText, create_rows).AcceptNulls();
+  registry.AddSetReturning("string_to_table", {kText, kText, kText}, kText, create_rows)
+      .AcceptNulls();
 }
 
 void RegisterCharacterFunctions(FunctionRegistry& registry) {

@@ -196,6 +196,7 @@ bool IsUnsupportedBuiltin(std::string_view name, std::span<const TypeId> argumen
       argument_types.size() == 1 &&
       ResolveTypeName(name).GetStatus().GetCode() == StatusCode::kFeatureNotSupported;
   return is_unsupported_cast || name.starts_with("pg_") || name.starts_with("pgp_") ||
+         name.ends_with("word_similarity") || name == "show_trgm" ||
          ContainsWord(kUnsupportedPgcryptoNames, name) || ContainsWord(kUnsupportedNames, name) ||
          ContainsWord(kUnsupportedOverloads, fmt::format("{}/{}", name, argument_types.size())) ||
          std::ranges::any_of(argument_types, has_unsupported_type);

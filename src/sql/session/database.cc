@@ -9,6 +9,7 @@
 #include "sql/executor/amounts.h"
 #include "sql/session/node_state.h"
 #include "sql/session/protocol_session.h"
+#include "sql/types/time_zone.h"
 
 namespace tallydb::sql {
 namespace {
@@ -141,7 +142,11 @@ class NodeDatabase final : public Database {
   Result<std::string> FindPasswordVerifier(std::string_view user_name) override {
     ASSIGN_OR_RETURN(const auto catalog, GetLatestCatalog());
     const Role* role = catalog->FindRole(user_name);
-    return role != nullptr && role->can_login ? role->password_verifier : "";
+    if (role == nullptr || !role->can_login) return "";
+    const bool has_expired =
+        role->has_password_expiry &&
+        role->password_expiry_timestamp < ConvertToTimestamp(GetSystemWallTime());
+    return has_expired ? "" : role->password_verifier;
   }
 
   Result<std::unique_ptr<Session>> OpenSession(const SessionOptions& options,

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/system/table_builder.h"
+#include "sql/system/type_representations.h"
 
 namespace tallydb::sql {
 namespace {
@@ -17,6 +18,33 @@ Oid GetSignatureTypeOid(TypeId type) {
   return type == kAnyArray ? static_cast<Oid>(PseudoType::kAnyArray) : GetTypeOid(type);
 }
 
+// Adds the functions that pg_type names and that SQL cannot call.
+void AddTypeFunctions(std::vector<BuiltinFunction>& functions) {
+  static const FunctionDefinition kDefinition;
+  std::vector<Type> types = {
+      {MakeArrayType(TypeId::kText)},
+      GetXid8Type(),
+      MakeDescribedType(
+          {.kind = TypeKind::kDomain, .oid = kMaximumObjectId, .base_type = {TypeId::kText}})};
+  for (uint8_t id = 0; id < kScalarTypeCount; ++id) types.push_back({TypeId{id}});
+  for (const Type& type : types) {
+    const Oid oid = GetSignatureTypeOid(type.id == MakeArrayType(type.id) ? kAnyArray : type.id);
+    const std::pair<Oid, Oid> signatures[] = {{kCstringTypeOid, oid},
+                                              {oid, kCstringTypeOid},
+                                              {kInternalTypeOid, oid},
+                                              {oid, GetTypeOid(TypeId::kBytea)}};
+    for (const auto* signature = signatures;
+         const std::string& name : ListTypeFunctionNames(type)) {
+      if (std::ranges::count(functions, name, &BuiltinFunction::name) == 0)
+        functions.push_back({0, name, &kDefinition, {signature->first}, signature->second});
+      ++signature;
+    }
+  }
+  // ActiveRecord names this one by its signature.
+  std::ranges::find(functions, "array_in", &BuiltinFunction::name)->parameter_type_oids = {
+      kCstringTypeOid, GetTypeOid(TypeId::kOid), GetTypeOid(TypeId::kInt4)};
+}
+
 std::vector<BuiltinFunction> ListBuiltinFunctions() {
   std::vector<BuiltinFunction> functions;
   for (const auto& [name, overloads] : GetFunctionRegistry().GetOverloadsByName()) {
@@ -28,6 +56,7 @@ std::vector<BuiltinFunction> ListBuiltinFunctions() {
           {0, name, &definition, oids, GetSignatureTypeOid(definition.function.result_type)});
     }
   }
+  AddTypeFunctions(functions);
   std::ranges::stable_sort(functions, {}, &BuiltinFunction::name);
   for (Oid oid = kFirstBuiltinFunctionOid; BuiltinFunction & function : functions)
     function.oid = oid++;
@@ -76,7 +105,9 @@ std::span<const BuiltinFunction> GetBuiltinFunctions() {
 }
 
 std::span<const BuiltinFunction> FindBuiltinFunctions(std::string_view name) {
-  return std::ranges::equal_range(GetBuiltinFunctions(), name, {}, &BuiltinFunction::name);
+  return std::ranges::equal_range(
+      GetBuiltinFunctions(), name, {},
+      [](const BuiltinFunction& function) { return std::string_view(function.name); });
 }
 
 const BuiltinFunction* FindBuiltinFunction(Oid oid) {

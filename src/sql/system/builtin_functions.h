@@ -13,7 +13,7 @@ namespace tallydb::sql {
 // One overload. Its OID is not PostgreSQL's, and can change with the release.
 struct BuiltinFunction {
   Oid oid = 0;
-  std::string_view name;
+  std::string name;
   const FunctionDefinition* definition = nullptr;
   std::vector<Oid> parameter_type_oids;
   Oid result_type_oid = 0;

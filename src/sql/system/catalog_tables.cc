@@ -1,3 +1,4 @@
+#include "sql/ddl/extension_statements.h"
 #include "sql/system/definitions.h"
 #include "sql/system/table_builder.h"
 
@@ -25,6 +26,28 @@ void ProduceExtensions(RowWriter& writer) {
   }
 }
 
+void ProduceAvailableExtensions(RowWriter& writer) {
+  VisitAvailableExtensions(
+      [&](std::string_view name, std::string_view version, std::string_view comment) {
+        const bool is_installed =
+            name == "plpgsql" ||
+            std::ranges::any_of(writer.GetCatalog().GetExtensions(),
+                                [&](const auto& entry) { return entry.second->name == name; });
+        writer.AddRow({name, version, MakeNullIfEmpty(is_installed ? version : ""), comment});
+      });
+}
+
+// pg_dump omits these privileges.
+void ProduceInitialPrivileges(RowWriter& writer) {
+  writer.AddRow({kCatalogSchemaOid,
+                 MakeObjectAccessList(writer.GetCatalog(), kCatalogSchemaOid, writer.GetArena())});
+}
+
+void ProduceTablespaces(RowWriter& writer) {
+  writer.AddRow({1663, "pg_default"});
+  writer.AddRow({1664, "pg_global"});
+}
+
 void ProduceDefaultPrivileges(RowWriter& writer) {
   for (const auto& [id, defaults] : writer.GetCatalog().GetDefaultPrivileges()) {
     writer.AddRow({id, defaults->access.owner_id, defaults->schema_id, defaults->name[0],
@@ -39,10 +62,14 @@ Value MakeSettingList(RowWriter& writer, const std::map<std::string, std::string
   return MakeTextArray(items, writer.GetArena());
 }
 
+Cell GetPasswordExpiry(const Role& role) {
+  return role.has_password_expiry ? Cell(role.password_expiry_timestamp) : std::nullopt;
+}
+
 void ProduceRoles(RowWriter& writer) {
   for (const auto& [id, role] : writer.GetCatalog().GetRoles()) {
     writer.AddRow({role->name, role->is_superuser, role->can_login, role->connection_limit,
-                   MakeSettingList(writer, role->settings), id});
+                   GetPasswordExpiry(*role), MakeSettingList(writer, role->settings), id});
   }
 }
 
@@ -55,7 +82,7 @@ void ProduceAuthorizations(RowWriter& writer) {
   CheckCanReadPasswords(writer);
   for (const auto& [id, role] : writer.GetCatalog().GetRoles()) {
     writer.AddRow({id, role->name, role->is_superuser, role->can_login, role->connection_limit,
-                   MakeNullIfEmpty(role->password_verifier)});
+                   MakeNullIfEmpty(role->password_verifier), GetPasswordExpiry(*role)});
   }
 }
 
@@ -66,7 +93,7 @@ void ProduceUsers(RowWriter& writer) {
     if (!role->can_login) continue;
     writer.AddRow({role->name, id, role->is_superuser,
                    kShowsPasswords ? MakeNullIfEmpty(role->password_verifier) : "********",
-                   MakeSettingList(writer, role->settings)});
+                   GetPasswordExpiry(*role), MakeSettingList(writer, role->settings)});
   }
 }
 
@@ -106,34 +133,43 @@ void AddCatalogTables(TableBuilder& builder) {
       "pg_database", 1262,
       "oid:oid datname:name datdba:oid encoding:int4=6 datlocprovider:char=c "
       "datistemplate:bool=f datallowconn:bool=t datconnlimit:int4=-1 datfrozenxid:xid=0 "
-      "datminmxid:xid=0 dattablespace:oid=0 datcollate:text=C datctype:text=C.UTF-8 "
+      "datminmxid:xid=0 dattablespace:oid=1663 datcollate:text=C datctype:text=C.UTF-8 "
       "daticulocale:text=null datcollversion:text=null datacl:_text",
       ProduceDatabase);
   builder.AddTable("pg_extension", 3079,
                    "oid:oid extname:name extowner:oid extnamespace:oid extrelocatable:bool=f "
                    "extversion:text extconfig:_oid=null extcondition:_text=null",
                    ProduceExtensions);
+  builder.AddTable("pg_available_extensions", 0,
+                   "name:name default_version:text installed_version:text comment:text",
+                   ProduceAvailableExtensions);
+  builder.AddTable("pg_tablespace", 1213,
+                   "oid:oid spcname:name spcowner:oid=10 spcacl:_text=null spcoptions:_text=null",
+                   ProduceTablespaces);
+  builder.AddTable("pg_init_privs", 3394,
+                   "objoid:oid classoid:oid=2615 objsubid:int4=0 privtype:char=i initprivs:_text",
+                   ProduceInitialPrivileges);
   builder.AddTable("pg_default_acl", 826,
                    "oid:oid defaclrole:oid defaclnamespace:oid defaclobjtype:char defaclacl:_text",
                    ProduceDefaultPrivileges);
   builder.AddTable("pg_roles", 0,
                    "rolname:name rolsuper:bool rolinherit:bool=t rolcreaterole:bool=f "
                    "rolcreatedb:bool=f rolcanlogin:bool rolreplication:bool=f rolconnlimit:int4 "
-                   "rolpassword:text=******** rolvaliduntil:timestamptz=null rolbypassrls:bool=f "
+                   "rolpassword:text=******** rolvaliduntil:timestamptz rolbypassrls:bool=f "
                    "rolconfig:_text oid:oid",
                    ProduceRoles);
   builder.AddTable("pg_authid", 1260,
                    "oid:oid rolname:name rolsuper:bool rolinherit:bool=t rolcreaterole:bool=f "
                    "rolcreatedb:bool=f rolcanlogin:bool rolreplication:bool=f rolbypassrls:bool=f "
-                   "rolconnlimit:int4 rolpassword:text rolvaliduntil:timestamptz=null",
+                   "rolconnlimit:int4 rolpassword:text rolvaliduntil:timestamptz",
                    ProduceAuthorizations);
   builder.AddTable("pg_user", 0,
                    "usename:name usesysid:oid usecreatedb:bool=f usesuper:bool userepl:bool=f "
-                   "usebypassrls:bool=f passwd:text valuntil:timestamptz=null useconfig:_text",
+                   "usebypassrls:bool=f passwd:text valuntil:timestamptz useconfig:_text",
                    ProduceUsers<false>);
   builder.AddTable("pg_shadow", 0,
                    "usename:name usesysid:oid usecreatedb:bool=f usesuper:bool userepl:bool=f "
-                   "usebypassrls:bool=f passwd:text valuntil:timestamptz=null useconfig:_text",
+                   "usebypassrls:bool=f passwd:text valuntil:timestamptz useconfig:_text",
                    ProduceUsers<true>);
   builder.AddTable("pg_db_role_setting", 2964, "setdatabase:oid setrole:oid setconfig:_text",
                    ProduceRoleSettings);

@@ -43,6 +43,9 @@ void AddDependencyRows(RowWriter& writer, const std::vector<Dependency>& depende
     if (catalog.FindObject(dependency.referenced.id) == nullptr) continue;
     CatalogRow dependent = LocateAddress(catalog, dependency.dependent);
     const Table* table = catalog.FindTable(dependency.dependent.id);
+    if (dependent.table_oid == kDefaultTableOid && table != nullptr &&
+        !HasVisibleDefault(table->columns[dependency.dependent.part_id]))
+      continue;
     if (table != nullptr && table->kind == TableKind::kView &&
         dependency.referenced.id != table->schema_id) {
       dependent.table_oid = kRewriteTableOid;

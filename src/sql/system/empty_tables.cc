@@ -24,15 +24,11 @@ void AddEmptyTables(TableBuilder& builder) {
                    "oid:oid srvname:name srvowner:oid srvfdw:oid srvtype:text srvversion:text "
                    "srvacl:_text srvoptions:_text");
   builder.AddTable("pg_foreign_table", 3118, "ftrelid:oid ftserver:oid ftoptions:_text");
-  builder.AddTable("pg_init_privs", 3394,
-                   "objoid:oid classoid:oid objsubid:int4 privtype:char initprivs:_text");
+  builder.AddTable("pg_parameter_acl", 6243, "oid:oid parname:text paracl:_text");
   builder.AddTable("pg_largeobject_metadata", 2995, "oid:oid lomowner:oid lomacl:_text");
   builder.AddTable("pg_matviews", 0,
                    "schemaname:name matviewname:name matviewowner:name tablespace:name "
                    "hasindexes:bool ispopulated:bool definition:text");
-  builder.AddTable("pg_opclass", 2616,
-                   "oid:oid opcmethod:oid opcname:name opcnamespace:oid opcowner:oid opcfamily:oid "
-                   "opcintype:oid opcdefault:bool opckeytype:oid");
   builder.AddTable("pg_opfamily", 2753,
                    "oid:oid opfmethod:oid opfname:name opfnamespace:oid opfowner:oid");
   builder.AddTable("pg_policies", 0,
@@ -63,8 +59,17 @@ void AddEmptyTables(TableBuilder& builder) {
                    "oid:oid subdbid:oid subskiplsn:text subname:name subowner:oid subenabled:bool "
                    "subbinary:bool substream:bool subtwophasestate:char subdisableonerr:bool "
                    "subconninfo:text subslotname:name subsynccommit:text subpublications:_text");
-  builder.AddTable("pg_tablespace", 1213,
-                   "oid:oid spcname:name spcowner:oid spcacl:_text spcoptions:_text");
+  builder.AddTable("pg_publication_tables", 0,
+                   "pubname:name schemaname:name tablename:name attnames:_name rowfilter:text");
+  builder.AddTable("pg_seclabel", 3596,
+                   "objoid:oid classoid:oid objsubid:int4 provider:text label:text");
+  builder.AddTable("pg_shseclabel", 3592, "objoid:oid classoid:oid provider:text label:text");
+  builder.AddTable("pg_stats", 0,
+                   "schemaname:name tablename:name attname:name inherited:bool null_frac:float4 "
+                   "avg_width:int4 n_distinct:float4 most_common_vals:_text "
+                   "most_common_freqs:_float4 histogram_bounds:_text correlation:float4");
+  builder.AddTable("pg_user_mappings", 0,
+                   "umid:oid srvid:oid srvname:name umuser:oid usename:name umoptions:_text");
   builder.AddTable("pg_transform", 3576,
                    "oid:oid trftype:oid trflang:oid trffromsql:regproc trftosql:regproc");
   builder.AddTable("pg_ts_config", 3602,

@@ -1,8 +1,11 @@
+#include <absl/strings/ascii.h>
+
 #include "sql/system/definitions.h"
 #include "sql/system/dependencies.h"
 #include "sql/system/name_resolver.h"
 #include "sql/system/object_names.h"
 #include "sql/system/table_builder.h"
+#include "sql/types/interval.h"
 
 namespace tallydb::sql {
 namespace {
@@ -40,6 +43,11 @@ TypeLimits GetTypeLimits(Type type) {
     return {.datetime_precision = std::min(type.modifier & 0xFFFF, 6)};
   }
   return {};
+}
+
+bool IsEnabledRole(const RowWriter& writer, ObjectId role_id) {
+  return writer.GetCatalog().HasPrivilegesOfRole(writer.GetContext().session->GetCurrentRoleId(),
+                                                 role_id);
 }
 
 // The views list only the objects that the role owns or has a privilege on.
@@ -89,6 +97,28 @@ TypeNames GetTypeNames(const Catalog& catalog, const Type& type) {
   return names;
 }
 
+// Returns a sequence without an identifier unless the column is an identity column.
+Sequence FindIdentitySequence(const Catalog& catalog, const Table& table, int column_index) {
+  if (table.columns[column_index].identity == IdentityKind::kNone) return {};
+  for (const auto& [id, sequence] : catalog.GetSequences()) {
+    if (sequence->owner_table_id == table.id && sequence->owner_column_index == column_index)
+      return *sequence;
+  }
+  return {};
+}
+
+std::optional<int> GetMaximumOctetLength(const Type& type) {
+  if (!IsStringType(type.id) || type.id == TypeId::kName) return std::nullopt;
+  return type.modifier < 0 ? 1 << 30 : 4 * GetModifierLength(type.modifier);
+}
+
+// Returns, for example, "DAY TO SECOND(2)", or an empty string.
+std::string FormatIntervalFields(const Type& type) {
+  const std::string name = type.id == TypeId::kInterval ? FormatType({type.id, type.modifier}) : "";
+  const size_t offset = name.find(' ');
+  return offset == std::string::npos ? "" : absl::AsciiStrToUpper(name.substr(offset + 1));
+}
+
 void ProduceColumns(RowWriter& writer) {
   const Catalog& catalog = writer.GetCatalog();
   for (const Table* table : ListAccessibleTables(writer)) {
@@ -100,8 +130,14 @@ void ProduceColumns(RowWriter& writer) {
       const TypeNames type =
           GetTypeNames(catalog, is_domain ? column.type.descriptor->base_type : column.type);
       const TypeLimits limits = GetTypeLimits(column.type);
+      const UserType* definition =
+          is_domain ? catalog.FindUserType(column.type.descriptor->oid) : nullptr;
       const std::string default_text =
           FormatExpressionText(writer.GetSchemaContext(), {table}, GetTypedDefault(column));
+      const Sequence sequence = FindIdentitySequence(catalog, *table, static_cast<int>(index));
+      const auto format_option = [&](int64_t value) {
+        return sequence.id == kNoObjectId ? std::nullopt : std::optional(std::to_string(value));
+      };
       constexpr std::string_view kGenerations[] = {"", "BY DEFAULT", "ALWAYS"};
       writer.AddRow(
           {GetDatabaseName(writer),
@@ -110,21 +146,33 @@ void ProduceColumns(RowWriter& writer) {
            column.name,
            index + 1,
            MakeNullIfEmpty(HasVisibleDefault(column) && !column.is_generated ? default_text : ""),
-           FormatYesOrNo(!column.is_not_null),
+           FormatYesOrNo(!column.is_not_null &&
+                         !(definition != nullptr && definition->is_not_null)),
            type.data_type,
            limits.maximum_length,
+           GetMaximumOctetLength(column.type),
            limits.precision,
            limits.radix,
            limits.scale,
            limits.datetime_precision,
+           MakeNullIfEmpty(FormatIntervalFields(column.type)),
+           MakeNullIfEmpty(column.has_c_collation ? GetDatabaseName(writer) : ""),
+           MakeNullIfEmpty(column.has_c_collation ? "pg_catalog" : ""),
            MakeNullIfEmpty(column.has_c_collation ? "C" : ""),
+           MakeNullIfEmpty(is_domain ? GetDatabaseName(writer) : ""),
            MakeNullIfEmpty(domain.schema_name),
            MakeNullIfEmpty(domain.name),
            GetDatabaseName(writer),
            type.schema_name,
            type.name,
+           std::to_string(index + 1),
            FormatYesOrNo(column.identity != IdentityKind::kNone),
            MakeNullIfEmpty(kGenerations[static_cast<int>(column.identity)]),
+           format_option(sequence.start_value),
+           format_option(sequence.increment),
+           format_option(sequence.maximum_value),
+           format_option(sequence.minimum_value),
+           FormatYesOrNo(sequence.is_cyclic),
            column.is_generated ? "ALWAYS" : "NEVER",
            MakeNullIfEmpty(column.is_generated ? default_text : ""),
            FormatYesOrNo(table->IsStored())});
@@ -151,7 +199,7 @@ void ProduceTableConstraints(RowWriter& writer) {
       writer, [&](const Table& table, const Column& /*column*/, const std::string& name) {
         const std::string_view schema_name = GetSchemaNameOf(writer, table);
         writer.AddRow({GetDatabaseName(writer), schema_name, name, GetDatabaseName(writer),
-                       schema_name, table.name, "CHECK", "NO", "NO"});
+                       schema_name, table.name, "CHECK", "NO", "NO", std::nullopt});
       });
   for (const Constraint& constraint : ListAccessibleConstraints(writer)) {
     const ForeignKey* key = constraint.foreign_key;
@@ -160,10 +208,13 @@ void ProduceTableConstraints(RowWriter& writer) {
                                   : constraint.kind == 'u' ? "UNIQUE"
                                   : constraint.kind == 'f' ? "FOREIGN KEY"
                                                            : "CHECK";
-    writer.AddRow({GetDatabaseName(writer), schema_name, constraint.name, GetDatabaseName(writer),
-                   schema_name, constraint.table->name, kind,
-                   FormatYesOrNo(key != nullptr && key->is_deferrable),
-                   FormatYesOrNo(key != nullptr && key->is_initially_deferred)});
+    writer.AddRow(
+        {GetDatabaseName(writer), schema_name, constraint.name, GetDatabaseName(writer),
+         schema_name, constraint.table->name, kind,
+         FormatYesOrNo(key != nullptr && key->is_deferrable),
+         FormatYesOrNo(key != nullptr && key->is_initially_deferred),
+         MakeNullIfEmpty(constraint.kind == 'u' ? FormatYesOrNo(!constraint.index->has_equal_nulls)
+                                                : "")});
   }
 }
 
@@ -239,16 +290,21 @@ void ProduceReferentialConstraints(RowWriter& writer) {
   }
 }
 
+template <bool kIncludesPublic>
 void ProduceTablePrivileges(RowWriter& writer) {
   const Catalog& catalog = writer.GetCatalog();
   for (const Table* table : ListAccessibleTables(writer)) {
     for (const auto& [grantee_id, privileges] : table->access.grants) {
+      if (!IsEnabledRole(writer, table->access.owner_id) &&
+          !(grantee_id == kPublicRoleId ? kIncludesPublic : IsEnabledRole(writer, grantee_id)))
+        continue;
       for (const PrivilegeName& name : kPrivilegeNames) {
         if ((privileges & name.privilege) == 0) continue;
         writer.AddRow({GetRoleName(catalog, table->access.owner_id),
                        grantee_id == kPublicRoleId ? "PUBLIC" : GetRoleName(catalog, grantee_id),
                        GetDatabaseName(writer), GetSchemaNameOf(writer, *table), table->name,
-                       name.name, FormatYesOrNo(grantee_id == table->access.owner_id)});
+                       name.name, FormatYesOrNo(grantee_id == table->access.owner_id),
+                       FormatYesOrNo(name.privilege == kPrivilegeSelect)});
       }
     }
   }
@@ -283,9 +339,53 @@ void ProduceSequenceOptions(RowWriter& writer) {
         IsIdentitySequence(writer.GetCatalog(), *sequence))
       continue;
     writer.AddRow({GetDatabaseName(writer), GetSchemaNameOf(writer, *sequence), sequence->name,
-                   FormatType(sequence->type), std::to_string(sequence->start_value),
-                   std::to_string(sequence->minimum_value), std::to_string(sequence->maximum_value),
-                   std::to_string(sequence->increment), FormatYesOrNo(sequence->is_cyclic)});
+                   FormatType(sequence->type), GetTypeLimits(sequence->type).precision,
+                   std::to_string(sequence->start_value), std::to_string(sequence->minimum_value),
+                   std::to_string(sequence->maximum_value), std::to_string(sequence->increment),
+                   FormatYesOrNo(sequence->is_cyclic)});
+  }
+}
+
+void ProduceDomains(RowWriter& writer) {
+  for (const auto& [id, domain] : writer.GetCatalog().GetUserTypes()) {
+    if (domain->kind != TypeKind::kDomain || !IsAccessible(writer, domain->access)) continue;
+    const TypeNames type = GetTypeNames(writer.GetCatalog(), domain->base_type);
+    const TypeLimits limits = GetTypeLimits(domain->base_type);
+    writer.AddRow({GetDatabaseName(writer), GetSchemaNameOf(writer, *domain), domain->name,
+                   type.data_type, limits.maximum_length, limits.precision, limits.radix,
+                   limits.scale, limits.datetime_precision,
+                   MakeNullIfEmpty(FormatExpressionText(writer.GetSchemaContext(), {},
+                                                        domain->default_expression)),
+                   GetDatabaseName(writer), type.schema_name, type.name});
+  }
+}
+
+void ProduceParameters(RowWriter& writer) {
+  for (const auto& [id, routine] : writer.GetCatalog().GetRoutines()) {
+    if (!IsAccessible(writer, routine->access)) continue;
+    for (int position = 1; const RoutineParameter& parameter : routine->parameters) {
+      const TypeNames type =
+          parameter.type.pseudo_type == PseudoType::kNone
+              ? GetTypeNames(writer.GetCatalog(), parameter.type.type)
+              : TypeNames{.name = parameter.type.Format(), .data_type = parameter.type.Format()};
+      writer.AddRow({GetDatabaseName(writer), GetSchemaNameOf(writer, *routine),
+                     fmt::format("{}_{}", routine->name, id), position++,
+                     parameter.mode == ParameterMode::kInOut ? "INOUT"
+                     : parameter.IsInput()                   ? "IN"
+                                                             : "OUT",
+                     MakeNullIfEmpty(parameter.name), type.data_type, GetDatabaseName(writer),
+                     type.schema_name, type.name,
+                     MakeNullIfEmpty(IsEnabledRole(writer, routine->access.owner_id)
+                                         ? FormatExpressionText(writer.GetSchemaContext(), {},
+                                                                parameter.default_expression)
+                                         : "")});
+    }
+  }
+}
+
+void ProduceEnabledRoles(RowWriter& writer) {
+  for (const auto& [id, role] : writer.GetCatalog().GetRoles()) {
+    if (IsEnabledRole(writer, id)) writer.AddRow({role->name});
   }
 }
 
@@ -295,9 +395,17 @@ void AddInformationSchemaViews(TableBuilder& builder) {
   const std::string table = "table_catalog:name table_schema:name table_name:name ";
   const std::string constraint =
       "constraint_catalog:name constraint_schema:name constraint_name:name";
-  builder.AddTable("schemata", 0, "catalog_name:name schema_name:name schema_owner:name",
+  builder.AddTable("schemata", 0,
+                   "catalog_name:name schema_name:name schema_owner:name "
+                   "default_character_set_catalog:name=null default_character_set_schema:name=null "
+                   "default_character_set_name:name=null sql_path:varchar=null",
                    ProduceSchemata);
-  builder.AddTable("tables", 0, table + "table_type:varchar is_insertable_into:varchar",
+  builder.AddTable("tables", 0,
+                   table +
+                       "table_type:varchar self_referencing_column_name:name=null "
+                       "reference_generation:varchar=null user_defined_type_catalog:name=null "
+                       "user_defined_type_schema:name=null user_defined_type_name:name=null "
+                       "is_insertable_into:varchar is_typed:varchar=NO commit_action:varchar=null",
                    ProduceTablesAndViews);
   builder.AddTable(
       "views", 0,
@@ -307,17 +415,40 @@ void AddInformationSchemaViews(TableBuilder& builder) {
       "columns", 0,
       table +
           "column_name:name ordinal_position:int4 column_default:varchar is_nullable:varchar "
-          "data_type:varchar character_maximum_length:int4 numeric_precision:int4 "
-          "numeric_precision_radix:int4 numeric_scale:int4 datetime_precision:int4 "
-          "character_set_name:name=null collation_name:name domain_schema:name domain_name:name "
-          "udt_catalog:name udt_schema:name udt_name:name is_identity:varchar "
-          "identity_generation:varchar is_generated:varchar "
+          "data_type:varchar character_maximum_length:int4 character_octet_length:int4 "
+          "numeric_precision:int4 numeric_precision_radix:int4 numeric_scale:int4 "
+          "datetime_precision:int4 interval_type:varchar interval_precision:int4=null "
+          "character_set_catalog:name=null character_set_schema:name=null "
+          "character_set_name:name=null collation_catalog:name collation_schema:name "
+          "collation_name:name domain_catalog:name domain_schema:name domain_name:name "
+          "udt_catalog:name udt_schema:name udt_name:name scope_catalog:name=null "
+          "scope_schema:name=null scope_name:name=null maximum_cardinality:int4=null "
+          "dtd_identifier:name is_self_referencing:varchar=NO is_identity:varchar "
+          "identity_generation:varchar identity_start:varchar identity_increment:varchar "
+          "identity_maximum:varchar identity_minimum:varchar identity_cycle:varchar "
+          "is_generated:varchar "
           "generation_expression:varchar is_updatable:varchar",
       ProduceColumns);
   builder.AddTable("table_constraints", 0,
                    constraint + " " + table +
-                       "constraint_type:varchar is_deferrable:varchar initially_deferred:varchar",
+                       "constraint_type:varchar is_deferrable:varchar initially_deferred:varchar "
+                       "enforced:varchar=YES nulls_distinct:varchar",
                    ProduceTableConstraints);
+  builder.AddTable(
+      "domains", 0,
+      "domain_catalog:name domain_schema:name domain_name:name data_type:varchar "
+      "character_maximum_length:int4 numeric_precision:int4 numeric_precision_radix:int4 "
+      "numeric_scale:int4 datetime_precision:int4 domain_default:varchar udt_catalog:name "
+      "udt_schema:name udt_name:name",
+      ProduceDomains);
+  builder.AddTable(
+      "parameters", 0,
+      "specific_catalog:name specific_schema:name specific_name:name ordinal_position:int4 "
+      "parameter_mode:varchar parameter_name:name data_type:varchar "
+      "character_maximum_length:int4=null numeric_precision:int4=null numeric_scale:int4=null "
+      "udt_catalog:name udt_schema:name udt_name:name parameter_default:varchar",
+      ProduceParameters);
+  builder.AddTable("enabled_roles", 0, "role_name:name", ProduceEnabledRoles);
   builder.AddTable("check_constraints", 0, constraint + " check_clause:varchar",
                    ProduceCheckConstraints);
   builder.AddTable("key_column_usage", 0,
@@ -335,12 +466,14 @@ void AddInformationSchemaViews(TableBuilder& builder) {
   for (const std::string_view name : {"table_privileges", "role_table_grants"}) {
     builder.AddTable(
         name, 0,
-        "grantor:name grantee:name " + table + "privilege_type:varchar is_grantable:varchar",
-        ProduceTablePrivileges);
+        "grantor:name grantee:name " + table +
+            "privilege_type:varchar is_grantable:varchar with_hierarchy:varchar",
+        name == "table_privileges" ? ProduceTablePrivileges<true> : ProduceTablePrivileges<false>);
   }
   builder.AddTable(
       "sequences", 0,
       "sequence_catalog:name sequence_schema:name sequence_name:name data_type:varchar "
+      "numeric_precision:int4 numeric_precision_radix:int4=2 numeric_scale:int4=0 "
       "start_value:varchar minimum_value:varchar maximum_value:varchar increment:varchar "
       "cycle_option:varchar",
       ProduceSequenceOptions);

@@ -1,6 +1,7 @@
 // Views of connections, locks, external two-phase transactions and replication.
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/strings/numbers.h>
 
 #include "base/coding.h"
 #include "engine/keyspace.h"
@@ -8,6 +9,7 @@
 #include "sql/system/table_builder.h"
 #include "sql/types/interval.h"
 #include "sql/types/key_codec.h"
+#include "sql/types/strings.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {
@@ -199,6 +201,35 @@ void ProduceReplication(RowWriter& writer) {
   }
 }
 
+// Returns a duration or size such as "30s" as a number of its base unit, and that unit.
+std::pair<std::string, std::string_view> ConvertToBaseUnit(std::string_view name,
+                                                           std::string_view text) {
+  constexpr std::tuple<std::string_view, int64_t, std::string_view> kUnits[] = {
+      {"ms", 1, "ms"},         {"s", 1000, "ms"}, {"min", 60'000, "ms"}, {"h", 3'600'000, "ms"},
+      {"d", 86'400'000, "ms"}, {"kB", 1, "kB"},   {"MB", 1 << 10, "kB"}, {"GB", 1 << 20, "kB"}};
+  const bool is_duration = name.ends_with("_timeout") || name.starts_with("log_min_duration");
+  const std::string_view unit = is_duration ? "ms" : name.ends_with("work_mem") ? "kB" : "";
+  std::string_view suffix = text;
+  int32_t count = 0;
+  const bool has_count =
+      absl::SimpleAtoi(std::string(ConsumeWhile(suffix, kDigitCharacters)), &count);
+  for (const auto& [unit_name, size, base_unit] : kUnits) {
+    if (has_count && base_unit == unit && unit_name == TrimWhitespace(suffix))
+      return {std::to_string(count * size), unit};
+  }
+  return {std::string(text), unit};
+}
+
+void ProduceSettings(RowWriter& writer) {
+  for (const SystemState::Setting& setting : writer.GetSystemState().ListSettings()) {
+    const std::string default_text = setting.default_value.value_or(setting.value);
+    const auto [value, unit] = ConvertToBaseUnit(setting.name, setting.value);
+    writer.AddRow({setting.name, value, MakeNullIfEmpty(unit),
+                   setting.value == default_text ? "default" : "session",
+                   ConvertToBaseUnit(setting.name, default_text).first});
+  }
+}
+
 }  // namespace
 
 void AddMonitoringViews(TableBuilder& builder) {
@@ -243,14 +274,10 @@ void AddMonitoringViews(TableBuilder& builder) {
                    "name:text statement:text is_holdable:bool is_binary:bool=f "
                    "is_scrollable:bool=f creation_time:timestamptz",
                    ProduceCursors);
-  builder.AddTable(
-      "pg_settings", 0, "name:text setting:text source:text boot_val:text", [](RowWriter& writer) {
-        for (const SystemState::Setting& setting : writer.GetSystemState().ListSettings()) {
-          const std::string default_value = setting.default_value.value_or(setting.value);
-          writer.AddRow({setting.name, setting.value,
-                         setting.value == default_value ? "default" : "session", default_value});
-        }
-      });
+  builder.AddTable("pg_settings", 0,
+                   "name:text setting:text unit:text source:text boot_val:text "
+                   "sourcefile:text=null sourceline:int4=null pending_restart:bool=f",
+                   ProduceSettings);
 }
 
 }  // namespace tallydb::sql

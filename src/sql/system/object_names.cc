@@ -55,9 +55,13 @@ Result<Oid> ResolveSignatureText(const Catalog& catalog, std::string_view text) 
   if (node.args_unspecified)
     return Status(StatusCode::kInvalidTextRepresentation, "expected a left parenthesis");
   const QualifiedName name = QualifiedName::FromParts(PARSE_LIST(node, objname));
-  if (name.name == kArrayInputFunction.name) return kArrayInputFunction.oid;
+
   std::vector<Oid> type_oids;
   for (const ParseNode* argument : PARSE_LIST(node, objargs)) {
+    if (GetStringValue(*PARSE_LIST(*argument->type_name, names).back()) == "cstring") {
+      type_oids.push_back(kCstringTypeOid);
+      continue;
+    }
     ASSIGN_OR_RETURN(const SignatureType type, ResolveSignatureType(catalog, *argument->type_name));
     type_oids.push_back(type.GetOid());
   }
@@ -71,7 +75,6 @@ Result<Oid> ResolveSignatureText(const Catalog& catalog, std::string_view text) 
 }
 
 Result<Oid> ResolveRoutineName(const Catalog& catalog, const QualifiedName& name) {
-  if (name.name == kArrayInputFunction.name) return kArrayInputFunction.oid;
   ASSIGN_OR_RETURN(const std::vector<const Routine*> routines, ListRoutines(catalog, name));
   const std::span<const BuiltinFunction> builtins = FindBuiltinsByName(name);
   const size_t match_count = routines.size() + builtins.size();
@@ -139,9 +142,6 @@ std::optional<std::string> FindObjectName(const Catalog& catalog, TypeId alias_t
     if (const Schema* schema = catalog.FindSchema(oid)) return QuoteIdentifier(schema->name);
   } else if (alias_type == TypeId::kRegrole) {
     if (const Role* role = catalog.FindRole(oid)) return QuoteIdentifier(role->name);
-  } else if (oid == kArrayInputFunction.oid) {
-    return fmt::format("{}{}", kArrayInputFunction.name,
-                       alias_type == TypeId::kRegproc ? "" : "(cstring,oid,integer)");
   } else if (const BuiltinFunction* builtin = FindBuiltinFunction(oid)) {
     if (alias_type == TypeId::kRegprocedure)
       return QuoteIdentifier(builtin->name) + FormatTypeList(catalog, builtin->parameter_type_oids);

@@ -8,6 +8,7 @@
 #include "sql/system/name_resolver.h"
 #include "sql/system/object_names.h"
 #include "sql/system/table_builder.h"
+#include "sql/system/type_representations.h"
 
 namespace tallydb::sql {
 namespace {
@@ -136,13 +137,14 @@ void AddAttribute(RowWriter& writer, Oid relation_oid, size_t column_index, cons
                   bool is_inherited = false) {
   const int16_t size_bytes = GetTypeSizeBytes(column.type.id);
   constexpr char kIdentityCodes[] = {'\0', 'd', 'a'};
-  writer.AddRow(
-      {relation_oid, column.name, column.is_dropped ? 0 : GetTypeOid(column.type),
-       column.statistics_target, size_bytes, column_index + 1, IsArrayType(column.type.id) ? 1 : 0,
-       GetDeclaredModifier(column.type), size_bytes > 0 && size_bytes <= 8,
-       size_bytes == -1 ? 'x' : 'p', column.is_not_null, HasVisibleDefault(column),
-       kIdentityCodes[static_cast<int>(column.identity)], column.is_generated ? 's' : '\0',
-       column.is_dropped, !is_inherited, is_inherited ? 1 : 0, GetCollationOid(column)});
+  writer.AddRow({relation_oid, column.name, column.is_dropped ? 0 : GetTypeOid(column.type),
+                 column.statistics_target, size_bytes, column_index + 1,
+                 IsArrayType(column.type.id) ? 1 : 0, GetDeclaredModifier(column.type),
+                 size_bytes > 0 && size_bytes <= 8, GetTypeAlignment(column.type.id),
+                 GetTypeStorage(column.type.id), column.is_not_null, HasVisibleDefault(column),
+                 kIdentityCodes[static_cast<int>(column.identity)],
+                 column.is_generated ? 's' : '\0', column.is_dropped, !is_inherited,
+                 is_inherited ? 1 : 0, GetCollationOid(column)});
 }
 
 void ProduceAttributes(RowWriter& writer) {
@@ -198,13 +200,22 @@ void ProduceIndexes(RowWriter& writer) {
         if (column.IsExpression()) expressions.push_back(column.expression);
       }
 
-      const Value zeros =
-          writer.MakeIntegerArray(TypeId::kOidVector, std::vector<int64_t>(options.size()));
+      std::vector<int64_t> collations;
+      std::vector<int64_t> classes;
+      for (const IndexColumn& column : index->columns) {
+        const Type& type = table->GetKeyType(column);
+        collations.push_back(GetCollationOid(
+            column.IsExpression() ? Column{.type = type} : table->columns[column.column_index]));
+        classes.push_back(GetOperatorClassOid(type.id, column.operator_class,
+                                              index->method == IndexMethod::kGin));
+      }
       writer.AddRow({index->id, id, column_indexes.size(), options.size(), index->is_unique,
                      index->has_equal_nulls,
                      table->primary_key && table->primary_key->id == index->id, index->is_valid,
                      HasOutdatedEntries(*index), index->is_replica_identity,
-                     MakeColumnNumbers(writer, column_indexes), zeros, zeros,
+                     MakeColumnNumbers(writer, column_indexes),
+                     writer.MakeIntegerArray(TypeId::kOidVector, collations),
+                     writer.MakeIntegerArray(TypeId::kOidVector, classes),
                      writer.MakeIntegerArray(TypeId::kInt2Vector, options),
                      MakeNullIfEmpty(fmt::to_string(fmt::join(expressions, ", "))),
                      MakeNullIfEmpty(index->predicate)});
@@ -403,7 +414,7 @@ void AddRelationTables(TableBuilder& builder) {
       .AddTable("pg_attribute", 1249,
                 "attrelid:oid attname:name atttypid:oid attstattarget:int4 attlen:int2 "
                 "attnum:int2 attndims:int4 attcacheoff:int4=-1 atttypmod:int4 attbyval:bool "
-                "attalign:char=c attstorage:char attcompression:char= attnotnull:bool "
+                "attalign:char attstorage:char attcompression:char= attnotnull:bool "
                 "atthasdef:bool atthasmissing:bool=f attidentity:char attgenerated:char "
                 "attisdropped:bool attislocal:bool attinhcount:int4 attcollation:oid "
                 "attacl:_text=null attoptions:_text=null attfdwoptions:_text=null "

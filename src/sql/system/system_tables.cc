@@ -14,6 +14,7 @@ std::span<const SystemTable> GetSystemTables() {
     AddCatalogTables(catalog_builder);
     AddDependencyTables(catalog_builder);
     AddEmptyTables(catalog_builder);
+    AddOperatorClassTable(catalog_builder);
     AddTypeTables(catalog_builder);
     AddRelationTables(catalog_builder);
     AddMonitoringViews(catalog_builder);

@@ -20,9 +20,6 @@ struct BuiltinObject {
   std::string_view name;
 };
 
-// Drivers recognize an array type by this value of pg_type.typinput.
-inline constexpr BuiltinObject kArrayInputFunction = {750, "array_in"};
-
 // The names under which clients expect ordinary tables and ordered indexes.
 inline constexpr BuiltinObject kTableAccessMethod = {2, "heap"};
 

@@ -98,6 +98,7 @@ void AddBuiltinObjectTables(TableBuilder& builder);
 void AddCatalogTables(TableBuilder& builder);
 void AddDependencyTables(TableBuilder& builder);
 void AddEmptyTables(TableBuilder& builder);
+void AddOperatorClassTable(TableBuilder& builder);
 void AddTypeTables(TableBuilder& builder);
 void AddRelationTables(TableBuilder& builder);
 void AddMonitoringViews(TableBuilder& builder);

@@ -1,5 +1,7 @@
+#include "sql/system/builtin_functions.h"
 #include "sql/system/definitions.h"
 #include "sql/system/table_builder.h"
+#include "sql/system/type_representations.h"
 
 namespace tallydb::sql {
 namespace {
@@ -18,6 +20,13 @@ struct TypeOrigin {
   Value access_list;
 };
 
+std::vector<Oid> ListTypeFunctionOids(const Type& type) {
+  std::vector<Oid> oids;
+  for (const std::string& name : ListTypeFunctionNames(type))
+    oids.push_back(FindBuiltinFunctions(name).front().oid);
+  return oids;
+}
+
 // Adds the rows of `type` and of its array type. `kind` is pg_type.typtype.
 void AddTypeRows(RowWriter& writer, const Type& type, char kind, const TypeOrigin& origin) {
   const Oid oid = GetTypeOid(type);
@@ -26,6 +35,7 @@ void AddTypeRows(RowWriter& writer, const Type& type, char kind, const TypeOrigi
   const int16_t size_bytes = GetTypeSizeBytes(type.id);
   const UserType* domain = origin.domain;
   const std::string default_text = domain != nullptr ? domain->default_expression : "";
+  std::vector<Oid> functions = ListTypeFunctionOids(type);
   writer.AddRow({oid,
                  origin.name,
                  origin.schema_id,
@@ -38,8 +48,12 @@ void AddTypeRows(RowWriter& writer, const Type& type, char kind, const TypeOrigi
                  origin.table_id,
                  IsArrayType(type.id) && domain == nullptr ? GetTypeOid(GetElementType(type)) : 0,
                  array_oid,
-                 0,
-                 size_bytes == -1 ? 'x' : 'p',
+                 functions[0],
+                 functions[1],
+                 functions[2],
+                 functions[3],
+                 GetTypeAlignment(type.id),
+                 GetTypeStorage(type.id),
                  domain != nullptr && domain->is_not_null,
                  domain != nullptr ? GetTypeOid(domain->base_type) : 0,
                  domain != nullptr ? GetDeclaredModifier(domain->base_type) : kNoTypeModifier,
@@ -48,6 +62,7 @@ void AddTypeRows(RowWriter& writer, const Type& type, char kind, const TypeOrigi
                  MakeNullIfEmpty(FormatExpressionText(writer.GetSchemaContext(), {}, default_text)),
                  origin.access_list});
   if (array_oid == 0) return;
+  functions = ListTypeFunctionOids(MakeArrayType(type));
   writer.AddRow({array_oid,
                  fmt::format("_{}", origin.name),
                  origin.schema_id,
@@ -60,7 +75,11 @@ void AddTypeRows(RowWriter& writer, const Type& type, char kind, const TypeOrigi
                  0,
                  oid,
                  0,
-                 kArrayInputFunction.oid,
+                 functions[0],
+                 functions[1],
+                 functions[2],
+                 functions[3],
+                 GetTypeAlignment(MakeArrayType(type.id)),
                  'x',
                  false,
                  0,
@@ -114,8 +133,8 @@ void AddTypeTables(TableBuilder& builder) {
                    "oid:oid typname:name typnamespace:oid typowner:oid typlen:int2 typbyval:bool "
                    "typtype:char typcategory:char typispreferred:bool typisdefined:bool=t "
                    "typdelim:char=, typrelid:oid typsubscript:regproc=0 typelem:oid typarray:oid "
-                   "typinput:regproc typoutput:regproc=0 typreceive:regproc=0 typsend:regproc=0 "
-                   "typmodin:regproc=0 typmodout:regproc=0 typanalyze:regproc=0 typalign:char=c "
+                   "typinput:regproc typoutput:regproc typreceive:regproc typsend:regproc "
+                   "typmodin:regproc=0 typmodout:regproc=0 typanalyze:regproc=0 typalign:char "
                    "typstorage:char typnotnull:bool typbasetype:oid typtypmod:int4 typndims:int4=0 "
                    "typcollation:oid typdefaultbin:text typdefault:text typacl:_text",
                    ProduceTypes);
