@@ -83,8 +83,6 @@ struct CommitOptions {
   Duration scrub_interval = std::chrono::hours(24);
   // A large write that needs at most this much of the memtable is applied without staged files.
   uint64_t maximum_ingestion_batch_bytes = 0;
-  // The limit of one large transaction's encoded write set.
-  uint64_t maximum_large_write_size_bytes = uint64_t{4} << 30;
 };
 
 // Everything through which a node observes the world. The objects must outlive the node.

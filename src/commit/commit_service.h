@@ -32,6 +32,9 @@ struct ReadView {
 // Identifies the staged write set of a large transaction. Never reused in a replica group.
 using LargeWriteId = LogPosition;
 
+// A small commit waits behind one chunk in each stage; see journal/large-transactions.md.
+inline constexpr size_t kChunkSizeBytes = 256 << 10;
+
 enum class RecordType : uint8_t {
   kCommit = 1,
   kPrepare = 2,
@@ -108,8 +111,8 @@ class CommitService {
   }
 
   // A large write set is staged as mutation lists of about 256 KiB, with strictly ascending keys
-  // over all chunks, no kDropKeyspace and no catalog row. The caller waits for each callback before
-  // its next call; the delay of AppendChunk's callback paces the upload. After FinishLargeWrite
+  // over all chunks, no kDropKeyspace and no catalog row. The caller bounds the chunks whose
+  // callback has not run, and waits for all before FinishLargeWrite. After FinishLargeWrite
   // succeeds, a record can name the id. A later epoch discards staged data that no record names.
   // `schema_mutations` are the catalog rows of the transaction; each chunk is logged with them.
   virtual Result<LargeWriteId> BeginLargeWrite(Epoch epoch, std::string_view schema_mutations) = 0;

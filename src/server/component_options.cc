@@ -50,7 +50,6 @@ CommitOptions MakeCommitOptions(const NodeConfig& config) {
   options.scrub_bytes_per_second = ConvertMebibytes(config.scrub_rate_mb_per_second);
   options.scrub_interval = std::chrono::seconds(config.scrub_interval_seconds);
   // The transaction layer enforces the setting; the encoded write set is somewhat larger.
-  options.maximum_large_write_size_bytes = 2 * ConvertMebibytes(config.max_transaction_size_mb);
   return options;
 }
 

@@ -86,6 +86,9 @@ Status PrimaryState::RestorePreparedTransactions(const ReadView& view) {
     owner.gid = record.info.gid;
     tables.AddOwner(owner);
     for (const HeldTableLock& lock : record.table_locks) tables.RestoreLock(owner, lock);
+    owner.has_unlocked_writes =
+        record.large_write_id ||
+        !std::ranges::all_of(record.table_locks, IsWeakMode, &HeldTableLock::mode);
     owner.removals = std::exchange(record.removals, {});
     std::set<std::string_view> written_keys;
     for (ByteReader reader(record.mutation_list); const auto mutation = ReadMutation(reader);) {
@@ -183,7 +186,7 @@ void PrimaryState::ReleaseAllLocks(LockOwner& owner) {
   rows.ReleaseCompactLocks(owner, std::nullopt);
   tables.ReleaseLocks(owner, 0);
   owner.removals.Truncate(0);
-  owner.has_savepoint = false;
+  owner.has_savepoint = owner.has_unlocked_writes = false;
 }
 
 Status AwaitCallback(absl::FunctionRef<void(StatusCallback)> start) {

@@ -116,10 +116,12 @@ void StatementScope::ReleaseUnusedTableLocks(size_t retained_count) {
   connection_.GetPrimary().tables.ReleaseLocks(connection_.GetLocks().GetOwner(), retained_count);
 }
 
-Status StatementScope::WaitForEarlierWriters(uint32_t table_id) {
+Status StatementScope::WaitForEarlierHolders(
+    uint32_t table_id, TableLockMode mode,
+    absl::FunctionRef<Result<bool>(std::string_view)> try_exempt) {
   RETURN_IF_ERROR(connection_.CheckWritable());
   RegisterWithReplyBarrier();
-  return connection_.GetLocks().WaitForEarlierWriters(waiter_, table_id);
+  return connection_.GetLocks().WaitForEarlierHolders(waiter_, {table_id, mode}, try_exempt);
 }
 
 Result<bool> StatementScope::CheckKeyspaceOnce(KeyspaceId keyspace,

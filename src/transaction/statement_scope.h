@@ -238,9 +238,12 @@ class StatementScope {
   // first returned `retained_count`, none of which may have been used.
   size_t GetTableLockCount() const;
   void ReleaseUnusedTableLocks(size_t retained_count);
-  // Waits until the transactions that are writing the table have ended, with their commits
-  // published. Unlike a lock request, it neither delays nor awaits those that begin later.
-  Status WaitForEarlierWriters(uint32_t table_id);
+  // Waits until the transactions whose locks on the table conflict with `mode` have ended, with
+  // their commits published. Unlike a lock request, it neither delays nor awaits those that begin
+  // later. It stops waiting for a prepared transaction once `try_exempt` has returned true for its
+  // gid.
+  Status WaitForEarlierHolders(uint32_t table_id, TableLockMode mode,
+                               absl::FunctionRef<Result<bool>(std::string_view gid)> try_exempt);
 
   // Locks `key` and reads its newest version: an own write, a pending version or the engine's. At
   // READ COMMITTED it needs no snapshot. A lock failure is kLockNotAvailable or kDeadlockDetected.
@@ -302,6 +305,12 @@ class StatementScope {
   // never passed to Get, LockRow or Insert (a non-unique index, which the row's lock protects).
   Status Put(std::string_view key, std::string_view value);
   Status Delete(std::string_view key);
+  // Declares that `keyspace` has no committed row, and that no other transaction uses it before
+  // this one ends. Insert then takes no lock in it, and the transaction size limit excludes it.
+  Status DeclarePrivateKeyspace(KeyspaceId keyspace);
+  // As Put, without a lock and outside the size limit, for a new key that other transactions can
+  // find only by a scan of their snapshot. The transaction then commits as a large write.
+  Status PutUnreachableRow(std::string_view key, std::string_view value);
   // Deletes the keyspace at commit, own writes to it included. Requires kAccessExclusive on its
   // table.
   Status DropKeyspace(KeyspaceId keyspace);
@@ -345,7 +354,7 @@ class StatementScope {
                                          std::string& value, RowRead& read);
   bool CanUndoLastRowLock() const;
   uint64_t GetWriteLimit(ReadScope scope) const;
-  Status AddWrite(const Mutation& mutation);
+  Status AddWrite(const Mutation& mutation, bool is_limited = true);
 
   TransactionConnection& connection_;
   StatementWaiter waiter_;

@@ -146,7 +146,7 @@ Result<LockedRowState> StatementScope::AcquireAndReadRow(Transaction& transactio
   }
   if (owner.row_locks.size() > lock_count) progress_.undoable_operation_number = operation_number;
 
-  if (attempt->was_held) {
+  if (attempt->was_held || owner.has_unlocked_writes) {
     ASSIGN_OR_RETURN(const auto write,
                      transaction.GetWriteSet().FindWrite(key, WriteSet::kAllWrites));
     if (write) {
@@ -424,6 +424,13 @@ Status StatementScope::MarkKeyAsReused(std::string_view key) {
 Result<bool> StatementScope::Insert(std::string_view key, std::string_view value,
                                     bool is_primary_key) {
   ASSIGN_OR_RETURN(const Transaction* transaction, EnterTransaction());
+  if (transaction->IsKeyPrivate(key)) {
+    ASSIGN_OR_RETURN(const auto write,
+                     transaction->GetWriteSet().FindWrite(key, WriteSet::kAllWrites));
+    if (write && write->mutation.type != MutationType::kDelete) return false;
+    RETURN_IF_ERROR(Put(key, value));
+    return true;
+  }
   std::string& old_value = transaction->GetBuffers().row_value;
   RowRead read;
   ASSIGN_OR_RETURN(const LockedRowState row_state,
@@ -454,10 +461,10 @@ Result<bool> StatementScope::Insert(std::string_view key, std::string_view value
   return false;
 }
 
-Status StatementScope::AddWrite(const Mutation& mutation) {
+Status StatementScope::AddWrite(const Mutation& mutation, bool is_limited) {
   ASSIGN_OR_RETURN(Transaction * transaction, EnterTransaction());
   const uint64_t number = transaction->GetWriteSet().GetWriteCount();
-  RETURN_IF_ERROR(transaction->AddWrite(mutation));
+  RETURN_IF_ERROR(transaction->AddWrite(mutation, is_limited));
   auto& own_writes = progress_.own_writes;
   if (own_writes.empty() || own_writes.back().end != number) own_writes.push_back({number, number});
   ++own_writes.back().end;
@@ -474,6 +481,20 @@ Status StatementScope::Put(std::string_view key, std::string_view value) {
 
 Status StatementScope::Delete(std::string_view key) {
   return AddWrite({MutationType::kDelete, key});
+}
+
+Status StatementScope::DeclarePrivateKeyspace(KeyspaceId keyspace) {
+  ASSIGN_OR_RETURN(Transaction * transaction, EnterTransaction());
+  RETURN_IF_ERROR(connection_.CheckWritable());
+  connection_.GetLocks().GetOwner().has_unlocked_writes = true;
+  transaction->AddPrivateKeyspace(keyspace);
+  return {};
+}
+
+Status StatementScope::PutUnreachableRow(std::string_view key, std::string_view value) {
+  RETURN_IF_ERROR(connection_.CheckWritable());
+  connection_.GetLocks().GetOwner().has_unlocked_writes = true;
+  return AddWrite({MutationType::kPut, key, value}, /*is_limited=*/false);
 }
 
 Status StatementScope::DropKeyspace(KeyspaceId keyspace) {

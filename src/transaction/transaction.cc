@@ -75,7 +75,7 @@ void Transaction::RollbackToSavepoint(const Savepoint& savepoint) {
   connection_.GetPrimary().tables.ReleaseLocks(owner, savepoint.table_lock_count);
 }
 
-Status Transaction::AddWrite(const Mutation& mutation) {
+Status Transaction::AddWrite(const Mutation& mutation, bool is_limited) {
   RETURN_IF_ERROR(connection_.CheckWritable());
   if (mutation.key.size() > kMaximumKeySizeBytes) [[unlikely]] {
     return MakeKeySizeError(mutation.key);
@@ -84,7 +84,7 @@ Status Transaction::AddWrite(const Mutation& mutation) {
   has_catalog_writes_ |= GetKeyspace(mutation.key) == kCatalogKeyspace;
   if (read_write_set_) read_write_set_->writes.AddKey(mutation.key);
   connection_.GetMemoryAccount().RecordRowSize(mutation.value.size());
-  return GetWriteSet().AddWrite(mutation);
+  return GetWriteSet().AddWrite(mutation, is_limited && !IsKeyPrivate(mutation.key));
 }
 
 Status Transaction::MarkKeyAsReused(std::string_view key) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -65,7 +66,11 @@ class Transaction {
   void SetId(std::optional<uint64_t> id) { id_ = id; }
   TransactionBuffers& GetBuffers() const { return buffers_; }
   WriteSet& GetWriteSet() const;
-  Status AddWrite(const Mutation& mutation);
+  Status AddWrite(const Mutation& mutation, bool is_limited);
+  void AddPrivateKeyspace(KeyspaceId keyspace) { private_keyspaces_.insert(keyspace); }
+  bool IsKeyPrivate(std::string_view key) const {
+    return !private_keyspaces_.empty() && private_keyspaces_.contains(GetKeyspace(key));
+  }
   void DropKeyspace(KeyspaceId keyspace);
   const std::vector<KeyspaceId>& GetDroppedKeyspaces() const { return dropped_keyspaces_; }
   bool HasCatalogWrites() const { return has_catalog_writes_; }
@@ -91,6 +96,7 @@ class Transaction {
   std::unique_ptr<ReadWriteSet> read_write_set_;
   std::optional<LogIndex> validator_reader_index_;
   std::vector<KeyspaceId> dropped_keyspaces_;
+  std::set<KeyspaceId> private_keyspaces_;
   std::unique_ptr<WriteSet> reused_keys_;  // Used as a set of keys that can spill.
 };
 

@@ -61,10 +61,12 @@ def test_failover_keeps_prepared_definitions_and_an_unfinished_index(start_group
             connection.execute("CREATE TABLE t (id int PRIMARY KEY, a int); INSERT INTO t VALUES (1, 1)")
             connection.execute(f"BEGIN; {CONFLICTS['attach'][0]}; {RENAME_LABEL}; CREATE SCHEMA s;"
                                "UPDATE t SET a = 2; PREPARE TRANSACTION 'ddl'")
+            connection.execute("BEGIN; LOCK t IN ROW EXCLUSIVE MODE")
             build = executor.submit(builder.execute, "CREATE UNIQUE INDEX CONCURRENTLY unfinished ON t (a)")
             wait_until(lambda: query_value(connection, "SELECT bool_or(NOT granted) FROM pg_locks"),
                        "the build waits")
-        group.wait_for_primary().kill()
+            group.wait_for_primary().kill()
+            connection.close()
         assert isinstance(build.exception(), psycopg.OperationalError)
     group.wait_for_primary()
     with group.connect() as connection:

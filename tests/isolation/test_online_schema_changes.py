@@ -175,17 +175,3 @@ def test_retention_example_of_the_manual(single_node_group):
 
         assert query_value(connection, "SELECT count(*) FROM transfers") == 0
         assert query_value(connection, "SELECT count(*) FROM transfer_keys") == 0
-
-
-def test_index_can_exceed_the_transaction_size_limit(start_group):
-    with start_group(node_count=1, max_transaction_size_mb=1).connect() as connection:
-        connection.execute("CREATE TABLE notes (body text)")
-        for _ in range(4):
-            connection.execute("INSERT INTO notes SELECT repeat('x', 500) FROM generate_series(1, 1000)")
-        with pytest.raises(psycopg.errors.ProgramLimitExceeded), connection.transaction():
-            connection.execute("CREATE INDEX ON notes (body)")
-
-        connection.execute("CREATE INDEX ON notes (body)")
-
-        assert connection.execute("SELECT indisvalid FROM pg_index").fetchall() == [(True,)]
-        assert query_value(connection, "SELECT count(*) FROM notes WHERE body = repeat('x', 500)") == 4000

@@ -132,17 +132,25 @@ Status VisitPreparedChunks(const EngineSnapshot& snapshot,
   return MakeOkStatus();
 }
 
-Status BuildStagedFiles(Engine& engine, const EngineSnapshot& snapshot, LargeWriteId id,
-                        absl::FunctionRef<Status()> before_chunk) {
-  ASSIGN_OR_RETURN(const uint32_t chunk_count, ReadChunkCount(snapshot, id));
-  ASSIGN_OR_RETURN(const std::unique_ptr<StagingWriter> writer, engine.CreateStagingWriter(id));
-  for (uint32_t number = 0; number < chunk_count; ++number) {
+Status StagedFileBuilder::AppendChunks(const EngineSnapshot& snapshot, uint32_t chunk_count,
+                                       absl::FunctionRef<Status()> before_chunk) {
+  if (!writer_) {
+    ASSIGN_OR_RETURN(writer_, engine_.CreateStagingWriter(id_));
+  }
+  for (; next_chunk_number_ < chunk_count; ++next_chunk_number_) {
     RETURN_IF_ERROR(before_chunk());
     ASSIGN_OR_RETURN(const std::string chunk,
-                     ReadRequiredRow(snapshot, id, MakeChunkKey(id, number)));
-    RETURN_IF_ERROR(writer->AppendMutations(chunk));
+                     ReadRequiredRow(snapshot, id_, MakeChunkKey(id_, next_chunk_number_)));
+    RETURN_IF_ERROR(writer_->AppendMutations(chunk));
   }
-  return writer->Finish();
+  return MakeOkStatus();
+}
+
+Status StagedFileBuilder::FinishFiles(const EngineSnapshot& snapshot,
+                                      absl::FunctionRef<Status()> before_chunk) {
+  ASSIGN_OR_RETURN(const uint32_t chunk_count, ReadChunkCount(snapshot, id_));
+  RETURN_IF_ERROR(AppendChunks(snapshot, chunk_count, before_chunk));
+  return writer_->Finish();
 }
 
 }  // namespace tallydb

@@ -54,9 +54,23 @@ Result<std::optional<std::vector<std::string>>> ReadChunks(const EngineSnapshot&
 Status VisitPreparedChunks(const EngineSnapshot& snapshot,
                            absl::FunctionRef<Status(std::string_view, std::string_view)> visitor);
 
-// The engine prepare of a large write: builds its staged files from the chunk rows of `snapshot`.
-// Calls `before_chunk` for each chunk, and stops at its first error.
-Status BuildStagedFiles(Engine& engine, const EngineSnapshot& snapshot, LargeWriteId id,
-                        absl::FunctionRef<Status()> before_chunk);
+// The engine prepare of a large write: builds its staged files from its chunk rows. Both methods
+// call `before_chunk` for each chunk, and stop at its first error.
+class StagedFileBuilder {
+ public:
+  StagedFileBuilder(Engine& engine, LargeWriteId id) : engine_(engine), id_(id) {}
+
+  // Adds those of the first `chunk_count` chunks that the files lack.
+  Status AppendChunks(const EngineSnapshot& snapshot, uint32_t chunk_count,
+                      absl::FunctionRef<Status()> before_chunk);
+  // Adds the remaining chunks of the sealed write, and makes the files durable.
+  Status FinishFiles(const EngineSnapshot& snapshot, absl::FunctionRef<Status()> before_chunk);
+
+ private:
+  Engine& engine_;
+  const LargeWriteId id_;
+  std::unique_ptr<StagingWriter> writer_;
+  uint32_t next_chunk_number_ = 0;
+};
 
 }  // namespace tallydb

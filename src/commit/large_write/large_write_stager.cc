@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kSmallCommitWindow = std::chrono::milliseconds(50);
 constexpr Duration kMaximumBuildPause = std::chrono::milliseconds(20);
+// Each keeps a file open, and its filter and index in memory.
+constexpr size_t kMaximumEarlyBuildCount = 4;
 constexpr std::string_view kStagingRemedy = "the files of a large transaction are built again";
 
 }  // namespace
@@ -32,6 +34,35 @@ void LargeWriteStager::ReconcileStagedWrites(std::shared_ptr<const ReadView> vie
   PostStep([this, view = std::move(view), sealed_ids = std::move(sealed_ids)] {
     return ReconcileFiles(*view, sealed_ids);
   });
+}
+
+void LargeWriteStager::ExtendFiles(std::shared_ptr<const EngineSnapshot> snapshot, LargeWriteId id,
+                                   uint32_t chunk_count) {
+  if (chunk_count <= 1 || uint64_t{chunk_count} * kChunkSizeBytes <= maximum_batch_bytes_) return;
+  {
+    const std::lock_guard lock(mutex_);
+    if (uploads_.size() == kMaximumEarlyBuildCount && !uploads_.contains(id)) return;
+    Upload& upload = uploads_[id];
+    upload.chunk_count = chunk_count;
+    upload.snapshot.swap(snapshot);
+  }
+  if (!snapshot) PostStep([this, id] { return AppendUploadedChunks(id); });
+}
+
+Status LargeWriteStager::AppendUploadedChunks(LargeWriteId id) {
+  Upload upload;
+  if (const std::lock_guard lock(mutex_); uploads_.contains(id))
+    upload = std::exchange(uploads_[id], {});
+  if (!upload.snapshot) return MakeOkStatus();
+  MonotonicTime resume_time = clock_.GetMonotonicTime();
+  return builders_.try_emplace(id, engine_, id)
+      .first->second.AppendChunks(*upload.snapshot, upload.chunk_count,
+                                  [&] { return PaceBuild(resume_time); });
+}
+
+void LargeWriteStager::AbandonBuild(LargeWriteId id) {
+  if (const std::lock_guard lock(mutex_); uploads_.erase(id) == 0) return;
+  executor_.Post([this, id] { builders_.erase(id); });
 }
 
 void LargeWriteStager::EnsureStaged(LargeWriteId id, LogIndex commit_index, Task on_staged) {
@@ -74,6 +105,9 @@ void LargeWriteStager::RebuildDamagedFiles(LargeWriteId id, Status cause) {
 void LargeWriteStager::Stop() {
   is_stopping_ = true;
   executor_.Stop();
+  builders_.clear();
+  const std::lock_guard lock(mutex_);
+  uploads_.clear();
 }
 
 std::set<LargeWriteId> LargeWriteStager::GetStagedIds() const {
@@ -130,6 +164,11 @@ Status LargeWriteStager::PaceBuild(MonotonicTime& resume_time) {
 
 Status LargeWriteStager::BuildFiles(const EngineSnapshot& snapshot, LargeWriteId id) {
   if (GetStagedIds().contains(id) || IsBatch(id)) return MakeOkStatus();
+  const auto builder = builders_.extract(builders_.try_emplace(id, engine_, id).first);
+  {
+    const std::lock_guard lock(mutex_);
+    uploads_.erase(id);
+  }
   ASSIGN_OR_RETURN(const auto chunks, ReadChunks(snapshot, id, maximum_batch_bytes_));
   if (chunks) {
     const std::lock_guard lock(mutex_);
@@ -137,7 +176,7 @@ Status LargeWriteStager::BuildFiles(const EngineSnapshot& snapshot, LargeWriteId
     return MakeOkStatus();
   }
   MonotonicTime resume_time = clock_.GetMonotonicTime();
-  RETURN_IF_ERROR(BuildStagedFiles(engine_, snapshot, id, [&] { return PaceBuild(resume_time); }));
+  RETURN_IF_ERROR(builder.mapped().FinishFiles(snapshot, [&] { return PaceBuild(resume_time); }));
   // The ingestion stalls the applier while it flushes the memtable, so that is flushed beforehand.
   RETURN_IF_ERROR(engine_.Sync());
   const std::lock_guard lock(mutex_);

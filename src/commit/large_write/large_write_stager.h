@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <set>
@@ -24,6 +25,12 @@ class LargeWriteStager {
   // files, discards all others, and then advances GetStagedIndex to that index.
   void ReconcileStagedWrites(std::shared_ptr<const ReadView> view,
                              std::set<LargeWriteId> sealed_ids);
+  // Starts or continues the build of `id` before its seal. `snapshot` has `chunk_count` of its
+  // chunks.
+  void ExtendFiles(std::shared_ptr<const EngineSnapshot> snapshot, LargeWriteId id,
+                   uint32_t chunk_count);
+  // Removes the unfinished files that ExtendFiles has built for the obsolete write `id`.
+  void AbandonBuild(LargeWriteId id);
   // Builds the files of `id` unless they exist, then calls `on_staged` on any thread. They are kept
   // until ReconcileStagedWrites at or after `commit_index`.
   void EnsureStaged(LargeWriteId id, LogIndex commit_index, Task on_staged);
@@ -43,6 +50,12 @@ class LargeWriteStager {
   void Stop();
 
  private:
+  struct Upload {
+    std::shared_ptr<const EngineSnapshot> snapshot;  // Set while a step is posted.
+    uint32_t chunk_count = 0;
+  };
+
+  Status AppendUploadedChunks(LargeWriteId id);
   Status ReconcileFiles(const ReadView& view, const std::set<LargeWriteId>& sealed_ids);
   Status PaceBuild(MonotonicTime& resume_time);
   Status BuildFiles(const EngineSnapshot& snapshot, LargeWriteId id);
@@ -58,7 +71,10 @@ class LargeWriteStager {
   std::atomic<bool> has_reconciled_ = false;
   std::atomic<bool> is_stopping_ = false;
 
+  std::map<LargeWriteId, StagedFileBuilder> builders_;  // Used only on the executor.
+
   mutable std::mutex mutex_;
+  std::map<LargeWriteId, Upload> uploads_;  // Those whose build has begun before the seal.
   std::set<LargeWriteId> staged_ids_;
   std::set<LargeWriteId> batch_ids_;
   LogIndex minimum_discard_index_{};

@@ -176,14 +176,5 @@ TEST_F(LargeWriteTest, OfflineReplayReproducesTheData) {
   EXPECT_EQ(*checksums, *ComputeKeyspaceChecksums(*GetNode(0).GetReadView()->snapshot));
 }
 
-TEST_F(LargeWriteTest, RefusesAWriteSetAboveTheLimit) {
-  options_.maximum_large_write_size_bytes = 1000;
-  const std::string value(600, 'x');
-  EXPECT_EQ(StageLargeWrite(StartGroup(1), {MakePut("a", value), MakePut("b", value)})
-                .GetStatus()
-                .GetCode(),
-            StatusCode::kProgramLimitExceeded);
-}
-
 }  // namespace
 }  // namespace tallydb

@@ -19,19 +19,12 @@ void LargeWriteUploader::AppendChunk(LargeWriteId id, std::string_view mutation_
                                      StatusCallback callback) {
   const Result<LogIndex> index = SequenceChunk(id, mutation_list);
   if (!index.IsOk()) return callback(index.GetStatus());
-  // With one unpublished chunk at a time, a small commit waits behind at most one.
   context_.publisher.NotifyWhenWritable(id.epoch, *index, std::move(callback));
 }
 
 Result<LogIndex> LargeWriteUploader::SequenceChunk(LargeWriteId id,
                                                    std::string_view mutation_list) {
   ASSIGN_OR_RETURN(Upload upload, TakeUpload(id));
-  upload.size_bytes += mutation_list.size();
-  if (upload.size_bytes > context_.options.maximum_large_write_size_bytes) {
-    return MakeError(StatusCode::kProgramLimitExceeded,
-                     "the transaction's write set exceeds the limit of {} MiB",
-                     context_.options.maximum_large_write_size_bytes >> 20);
-  }
   ASSIGN_OR_RETURN(
       const LogIndex index,
       context_.sequencer.SequenceRecord(id.epoch, {.type = GroupRecordType::kLargeWriteChunk,

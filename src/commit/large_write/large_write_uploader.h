@@ -23,7 +23,6 @@ class LargeWriteUploader {
  private:
   struct Upload {
     uint32_t chunk_count = 0;
-    uint64_t size_bytes = 0;
     std::string schema_mutations;
   };
 

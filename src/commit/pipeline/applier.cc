@@ -307,6 +307,8 @@ Status Applier::PublishBatch() {
   context_.sequencer.HandlePublication(batch_end_);
   context_.publisher.DeliverNotifications();
   if (effects_.changes_large_write_state || is_first_publication) return CollectLargeWrites(view);
+  if (effects_.uploaded_chunk_count > 0)
+    stager_.ExtendFiles(view->snapshot, effects_.uploaded_id, effects_.uploaded_chunk_count);
   return MakeOkStatus();
 }
 
@@ -318,6 +320,7 @@ Status Applier::CollectLargeWrites(const std::shared_ptr<const ReadView>& view) 
   for (const LargeWriteSummary& write : writes) {
     if (write.IsObsolete(batch_end_.epoch)) {
       AppendLargeWriteDeletions(deletions, write);
+      stager_.AbandonBuild(write.id);
     } else if (write.state != LargeWriteState::kUploading) {
       sealed_ids.insert(write.id);
     }

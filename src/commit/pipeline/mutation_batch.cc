@@ -34,6 +34,8 @@ Status MutationBatch::AddRecord(const GroupRecord& record) {
     AppendLargeWriteMutation(generated_bytes_.emplace_back(), record);
     RETURN_IF_ERROR(AddMutationList(generated_bytes_.back()));
     if (record.type == GroupRecordType::kLargeWriteChunk) {
+      effects_.uploaded_id = *record.large_write_id;
+      effects_.uploaded_chunk_count = record.chunk_number + 1;
       generated_bytes_.push_back(MakeChunkKey(*record.large_write_id, record.chunk_number));
       added_.push_back({MutationType::kPut, generated_bytes_.back(), record.mutation_list});
       return MakeOkStatus();

@@ -18,6 +18,9 @@ struct EntryEffects {
   bool changes_catalog = false;
   bool changes_large_write_state = false;
   bool is_comparison_point = false;
+  // The write of the last chunk, and its chunks so far. A prepared group has none.
+  LargeWriteId uploaded_id;
+  uint32_t uploaded_chunk_count = 0;
 
   void Add(const EntryEffects& other) {
     changes_catalog |= other.changes_catalog;

@@ -31,7 +31,8 @@ Status ReplayEntry(Engine& engine, const LogEntry& entry) {
   MutationBatch batch;
   RETURN_IF_ERROR(batch.AddEntry(entry));
   if (const std::optional<LargeWriteId> id = FindCommittedLargeWrite(entry)) {
-    RETURN_IF_ERROR(BuildStagedFiles(engine, *engine.TakeSnapshot(), *id, MakeOkStatus));
+    RETURN_IF_ERROR(
+        StagedFileBuilder(engine, *id).FinishFiles(*engine.TakeSnapshot(), MakeOkStatus));
     RETURN_IF_ERROR(engine.Ingest(entry.GetIndex(), *id, batch.Coalesce()));
     RETURN_IF_ERROR(engine.DiscardStaged(*id));
   } else if (batch.GetAddedCount() > 0) {

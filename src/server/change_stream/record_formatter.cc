@@ -106,7 +106,9 @@ Status RecordFormatter::AppendRows(const GroupRecord& record, std::string& outpu
   PrepareRecord prepare;
   std::string_view mutation_list = record.mutation_list;
   RETURN_IF_ERROR(VisitMutations(record.mutation_list, [&](const Mutation& mutation) -> Status {
-    if (GetKeyspace(mutation.key) == kPreparedKeyspace && mutation.type == MutationType::kPut) {
+    // A commit that writes a prepare record only amends its index entries.
+    if (record.type == GroupRecordType::kPrepare &&
+        GetKeyspace(mutation.key) == kPreparedKeyspace) {
       ASSIGN_OR_RETURN(prepare, DecodePrepareRecord(mutation.value));
       mutation_list = prepare.mutation_list;
     }

@@ -45,7 +45,7 @@ DEFINE_STORED_FIELDS(IndexColumn, column_index, is_descending, is_nulls_first, e
 DEFINE_STORED_FIELDS(Index, id, method, is_replica_identity, name, keyspace, columns, is_unique,
                      constraint_id, predicate, is_valid, included_column_indexes, comment,
                      storage_parameters, constraint_comment, has_equal_nulls, inherited_id,
-                     is_delete_only, has_version2_entries)
+                     is_unmaintained, has_version2_entries)
 DEFINE_STORED_FIELDS(CheckConstraint, id, name, expression, is_validated, comment, inherited_id,
                      is_inheritable)
 DEFINE_STORED_FIELDS(ForeignKey, id, name, column_indexes, parent_column_indexes, parent_table_id,

@@ -130,11 +130,13 @@ struct Index {
   // Not kNoObjectId if the index implements a PRIMARY KEY or UNIQUE constraint of the same name.
   ObjectId constraint_id = kNoObjectId;
   std::string predicate;  // Empty unless the index is partial.
-  // False during CREATE INDEX CONCURRENTLY: writers maintain the index, and no plan reads it.
+  // False during a concurrent build or drop: no plan reads the index, and entries can be stale or
+  // missing.
   bool is_valid = true;
 
-  // True in its first phase, while some writers do not know the index: writers only delete entries.
-  bool is_delete_only = false;
+  // Writers ignore the index: at the start of a concurrent build, and at the end of a concurrent
+  // drop.
+  bool is_unmaintained = false;
   // The index was built after the finalization of an upgrade. Otherwise, unless it is unique, its
   // writers apply the ASCII letter case of release 0.1.0. See HasOutdatedEntries.
   bool has_version2_entries = false;

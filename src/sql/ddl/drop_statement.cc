@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "sql/ddl/concurrent_index.h"
 #include "sql/ddl/object_lookup.h"
 #include "sql/ddl/row_type_uses.h"
 #include "sql/ddl/table_editor.h"
@@ -163,7 +164,9 @@ Status DropNamedObjects(SchemaEditor& editor, const PgQuery__DropStmt& statement
   for (const ParseNode* node : PARSE_LIST(statement, objects)) {
     ASSIGN_OR_RETURN(const ObjectAddress address,
                      LockNamedObject(editor, {statement.remove_type, node},
-                                     TableLockMode::kAccessExclusive, statement.missing_ok));
+                                     statement.concurrent ? TableLockMode::kShareUpdateExclusive
+                                                          : TableLockMode::kAccessExclusive,
+                                     statement.missing_ok));
     if (address.id != kNoObjectId) targets.push_back(address);
     if (address.part != ObjectPart::kIndex) continue;
     const Relation relation = editor.GetCatalog().FindRelation(address.part_id);
@@ -175,6 +178,8 @@ Status DropNamedObjects(SchemaEditor& editor, const PgQuery__DropStmt& statement
                      relation.index->name, relation.table->name)
         .WithHint("Drop the constraint instead.");
   }
+  if (statement.concurrent && !targets.empty())
+    return DropIndexConcurrently(editor, targets[0].id, targets[0].part_id);
   return DropObjects(editor, targets, IsCascade(statement.behavior));
 }
 

@@ -2,21 +2,18 @@
 
 #include "sql/analyzer/schema_expressions.h"
 #include "sql/analyzer/write_rules.h"
+#include "sql/ddl/concurrent_index.h"
 #include "sql/ddl/drop_statement.h"
 #include "sql/ddl/index_methods.h"
 #include "sql/ddl/row_type_uses.h"
 #include "sql/ddl/storage_parameters.h"
 #include "sql/ddl/table_editor.h"
-#include "sql/executor/table_operations.h"
 #include "sql/parser/option_list.h"
 #include "sql/types/collation.h"
 #include "sql/types/strings.h"
 
 namespace tallydb::sql {
 namespace {
-
-// A writer waits for at most one batch, which locks its rows until it is sequenced.
-constexpr size_t kConcurrentBuildBatchRowCount = 512;
 
 Result<IndexColumn> MakeIndexColumn(const Table& table, const PgQuery__IndexElem& element,
                                     const SchemaEditor& editor) {
@@ -42,7 +39,7 @@ Result<Index> MakeIndex(const Table& table, const PgQuery__IndexStmt& statement,
   Index index{.name = statement.idxname,
               .is_unique = statement.unique != 0,
               .is_valid = !statement.concurrent,
-              .is_delete_only = statement.concurrent != 0,
+              .is_unmaintained = statement.concurrent != 0,
               .has_equal_nulls = statement.unique && statement.nulls_not_distinct};
   RETURN_IF_ERROR(SetStorageParameters(RelationKind::kIndex, PARSE_LIST(statement, options),
                                        index.storage_parameters));
@@ -76,75 +73,6 @@ Result<Index> MakeIndex(const Table& table, const PgQuery__IndexStmt& statement,
   return index;
 }
 
-// Fails if the index has been dropped between two transactions of its build.
-Result<Relation> LockIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id,
-                           TableLockMode mode) {
-  RETURN_IF_ERROR(editor.LockObject(table_id, mode));
-  const Relation relation = editor.GetCatalog().FindRelation(index_id);
-  if (relation.Exists()) return relation;
-  return Status(StatusCode::kUndefinedObject, "the index was dropped during its build");
-}
-
-// Makes every writer maintain a committed delete-only index. No entry may exist while a statement
-// that does not know the index could delete or change its row.
-Status EnableIndexWrites(SchemaEditor& editor, ObjectId table_id, ObjectId index_id) {
-  RETURN_IF_ERROR(editor.GetStatement().WaitForEarlierWriters(table_id));
-  ASSIGN_OR_RETURN(const Relation relation,
-                   LockIndex(editor, table_id, index_id, TableLockMode::kShareUpdateExclusive));
-  Table table = *relation.table;
-  table.GetMutableIndex(index_id).is_delete_only = false;
-  editor.Put(std::move(table));
-  RETURN_IF_ERROR(editor.RestartTransaction(/*should_commit=*/true));
-  return editor.GetStatement().WaitForEarlierWriters(table_id);
-}
-
-// Adds the entries of the existing rows, one batch per transaction, and then makes the index valid.
-Status BuildConcurrently(SchemaEditor& editor, ObjectId table_id, ObjectId index_id) {
-  RETURN_IF_ERROR(EnableIndexWrites(editor, table_id, index_id));
-  std::string resume_key;
-  std::optional<KeyspaceId> table_keyspace;
-  for (bool has_more_rows = true; has_more_rows;) {
-    ASSIGN_OR_RETURN(const Relation relation,
-                     LockIndex(editor, table_id, index_id, TableLockMode::kRowExclusive));
-    // TRUNCATE and a rewrite move the rows to keys to which `resume_key` does not apply.
-    if (std::exchange(table_keyspace, relation.table->keyspace) != relation.table->keyspace) {
-      resume_key.clear();
-    }
-    std::string next_key = resume_key;
-    Result<bool> result =
-        BuildIndexBatch(editor.GetCatalog(), *relation.table, *relation.index, next_key,
-                        kConcurrentBuildBatchRowCount, editor.GetEnvironment());
-    if (result.IsOk()) {
-      has_more_rows = *result;
-      resume_key = std::move(next_key);
-    } else if (result.GetStatus().GetCode() != StatusCode::kDeadlockDetected) {
-      return std::move(result).GetStatus();
-    }
-    RETURN_IF_ERROR(editor.RestartTransaction(/*should_commit=*/result.IsOk()));
-  }
-  RETURN_IF_ERROR(
-      LockIndex(editor, table_id, index_id, TableLockMode::kShareUpdateExclusive).GetStatus());
-  TableEditor(editor, table_id).MarkIndexValid(index_id);
-  return MakeOkStatus();
-}
-
-Status DropInvalidIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id) {
-  RETURN_IF_ERROR(editor.RestartTransaction(/*should_commit=*/false));
-  RETURN_IF_ERROR(
-      LockIndex(editor, table_id, index_id, TableLockMode::kAccessExclusive).GetStatus());
-  RETURN_IF_ERROR(
-      DropObjects(editor, {{table_id, ObjectPart::kIndex, index_id}}, /*should_cascade=*/false));
-  return editor.RestartTransaction(/*should_commit=*/true);
-}
-
-// Builds the invalid index that the open transaction has added, and drops it after an error.
-Status CommitAndBuild(SchemaEditor& editor, ObjectId table_id, ObjectId index_id) {
-  RETURN_IF_ERROR(editor.RestartTransaction(/*should_commit=*/true));
-  Status status = BuildConcurrently(editor, table_id, index_id);
-  if (status.IsOk() || DropInvalidIndex(editor, table_id, index_id).IsOk()) return status;
-  return std::move(status).WithHint("If the invalid index remains, remove it with DROP INDEX.");
-}
-
 // Builds a copy of a secondary index, and gives the index the keyspace of the copy.
 Status RebuildIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id,
                     bool is_concurrent) {
@@ -158,22 +86,28 @@ Status RebuildIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id,
 
   copy.inherited_id = kNoObjectId;
   copy.is_valid = !is_concurrent;
-  copy.is_delete_only = is_concurrent;
+  copy.is_unmaintained = is_concurrent;
   ASSIGN_OR_RETURN(const ObjectId copy_id,
                    TableEditor(editor, table_id).AddIndex(std::move(copy), "ccnew"));
-  if (is_concurrent) RETURN_IF_ERROR(CommitAndBuild(editor, table_id, copy_id));
+  if (is_concurrent) RETURN_IF_ERROR(BuildIndexConcurrently(editor, table_id, copy_id));
   ASSIGN_OR_RETURN(const Relation locked,
-                   LockIndex(editor, table_id, index_id, TableLockMode::kAccessExclusive));
+                   LockIndex(editor, table_id, index_id, TableLockMode::kShareUpdateExclusive));
   Table table = *locked.table;
   Index& index = table.GetMutableIndex(index_id);
-  index.keyspace = table.FindIndex(copy_id)->keyspace;
-  index.has_version2_entries = table.FindIndex(copy_id)->has_version2_entries;
-  index.is_newer_than_snapshot = table.FindIndex(copy_id)->is_newer_than_snapshot;
+  Index& replaced = table.GetMutableIndex(copy_id);
+  std::swap(index.keyspace, replaced.keyspace);
+  std::swap(index.has_version2_entries, replaced.has_version2_entries);
+  std::swap(index.is_unmaintained, replaced.is_unmaintained);
+  index.is_newer_than_snapshot = replaced.is_newer_than_snapshot;
   index.is_valid = true;
-  index.is_delete_only = false;
-  std::erase_if(table.indexes, [&](const Index& other) { return other.id == copy_id; });
+  replaced.is_valid = false;
+  if (!is_concurrent)
+    std::erase_if(table.indexes, [&](const Index& other) { return other.id == copy_id; });
   editor.Put(std::move(table));
-  return is_concurrent ? editor.RestartTransaction(/*should_commit=*/true) : MakeOkStatus();
+  if (!is_concurrent) return MakeOkStatus();
+  RETURN_IF_ERROR(editor.RestartTransaction(/*should_commit=*/true));
+  RETURN_IF_ERROR(DropIndexConcurrently(editor, table_id, copy_id));
+  return editor.RestartTransaction(/*should_commit=*/true);
 }
 
 }  // namespace
@@ -204,17 +138,12 @@ Status CreateIndex(SchemaEditor& editor, const PgQuery__IndexStmt& statement) {
                       StatusCode::kDuplicateTable);
     return MakeOkStatus();
   }
-  const Result<ObjectId> index_id = TableEditor(editor, table_id).AddIndex(std::move(index), "idx");
-  if (statement.concurrent)
-    return index_id.IsOk() ? CommitAndBuild(editor, table_id, *index_id) : index_id.GetStatus();
-  if (index_id.GetStatus().GetCode() != StatusCode::kProgramLimitExceeded ||
-      !editor.CanRestartTransaction())
-    return index_id.GetStatus();
-  // The entries do not fit one transaction.
-  RETURN_IF_ERROR(editor.RestartTransaction(/*should_commit=*/false));
-  PgQuery__IndexStmt concurrent_statement = statement;
-  concurrent_statement.concurrent = 1;
-  return CreateIndex(editor, concurrent_statement);
+  ASSIGN_OR_RETURN(const ObjectId index_id,
+                   TableEditor(editor, table_id).AddIndex(std::move(index), "idx"));
+  if (!statement.concurrent) return MakeOkStatus();
+  RETURN_IF_ERROR(BuildIndexConcurrently(editor, table_id, index_id));
+  TableEditor(editor, table_id).MarkIndexValid(index_id);
+  return MakeOkStatus();
 }
 
 bool IsConcurrentRebuild(const PgQuery__ReindexStmt& statement) {

@@ -371,7 +371,7 @@ Status TableEditor::CopyIndexes(const Table& source, uint32_t options) {
 Status TableEditor::AddIndexCopy(const Table& source, Index index) {
   index.name.clear();
   index.is_valid = true;
-  index.is_delete_only = false;
+  index.is_unmaintained = false;
   index.constraint_comment.clear();
   index.is_replica_identity = false;
   const bool is_key = index.constraint_id != kNoObjectId;
@@ -653,6 +653,7 @@ Status TableEditor::AssignNewKeyspaces(Table& table) {
   for (Index& index : table.indexes) {
     ASSIGN_OR_RETURN(index.keyspace, editor_.AllocateKeyspace());
     index.has_version2_entries = editor_.GetGroupFormat() >= GroupFormat::kVersion2;
+    index.is_unmaintained = false;
     RETURN_IF_ERROR(MarkIndexAsTrusted(editor_.GetStatement(), index));
   }
   if (table.IsPartitioned()) return MakeOkStatus();  // Its partitions can keep their rows.

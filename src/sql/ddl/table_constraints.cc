@@ -12,6 +12,7 @@
 #include "sql/ddl/partition_statements.h"
 #include "sql/ddl/storage_parameters.h"
 #include "sql/ddl/table_editor.h"
+#include "sql/executor/index_builder.h"
 #include "sql/executor/table_operations.h"
 #include "sql/executor/table_verification.h"
 #include "sql/system/definitions.h"
@@ -468,8 +469,13 @@ Result<ObjectId> TableEditor::AddIndex(Index index, std::string_view name_label)
       !is_new_ && editor_.GetStatement().GetIsolationLevel() != IsolationLevel::kReadCommitted;
   table.indexes.push_back(index);
   if (!is_new_ && index.is_valid) {
-    RETURN_IF_ERROR(
-        BuildIndex(editor_.GetCatalog(), table, table.indexes.back(), editor_.GetEnvironment()));
+    IndexBuilder builder(editor_.GetCatalog(), table, index);
+    RETURN_IF_ERROR(builder.Start(editor_.GetEnvironment()));
+    RETURN_IF_ERROR(builder.LoadEntries(ReadScope::kLatest));
+    // A function of the index can have refreshed the catalog, with the index of another
+    // transaction.
+    table = GetTable();
+    table.indexes.push_back(index);
   }
   editor_.Put(std::move(table));
   return index.id;

@@ -111,6 +111,10 @@ class Execution final : private Evaluator::SubqueryRunner {
   // Returns true if `slots` differ from the encoded `values`, which it then replaces.
   bool RefreshSlotValues(std::span<const SlotIndex> slots, std::optional<std::string>& values);
 
+  // A bulk load writes rows without a lock where no other transaction can reach them.
+  void MarkAsBulkLoad() { is_bulk_load_ = true; }
+  bool IsBulkLoad() const { return is_bulk_load_; }
+
  private:
   struct QueryState {
     Operator* root = nullptr;
@@ -144,6 +148,7 @@ class Execution final : private Evaluator::SubqueryRunner {
   PlanProfile profile_;
   bool is_read_to_end_ = false;
   int creation_depth_ = 0;  // The nesting of CreateOperator calls.
+  bool is_bulk_load_ = false;
 };
 
 // Calls `visit`, which returns Status, for each remaining row of `input`.

@@ -42,7 +42,7 @@ struct IndexEntry {
   std::string key;  // Empty if a partial index has no entry for the row.
   std::string value;
 
-  bool operator==(const IndexEntry&) const = default;
+  auto operator<=>(const IndexEntry&) const = default;
 };
 
 void EncodeIndexEntry(const Index& index, RowView row, std::string_view row_key, IndexEntry& entry,

@@ -1,47 +1,24 @@
 #include "sql/executor/table_operations.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
+#include <deque>
 
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/query_analyzer.h"
 #include "sql/analyzer/write_rules.h"
+#include "sql/catalog/transaction_catalog.h"
 #include "sql/executor/constraint_checks.h"
+#include "sql/executor/index_builder.h"
+#include "sql/executor/internal_statement.h"
+#include "sql/executor/memory_reservation.h"
 #include "sql/executor/table_writer.h"
-#include "sql/planner/planner.h"
 #include "sql/types/row_codec.h"
 #include "sql/types/session_services.h"
 
 namespace tallydb::sql {
 namespace {
-
-// A plan that is built without SQL text, and its one execution.
-class InternalStatement {
- public:
-  explicit InternalStatement(const Catalog& catalog) : builder_(plan_.statement, &catalog, {}) {}
-
-  StatementBuilder& GetBuilder() { return builder_; }
-
-  // Call once, when the builder has everything that will be executed.
-  Status Start(const ExecutionEnvironment& environment) {
-    RETURN_IF_ERROR(PlanStatement(builder_, plan_));
-    execution_.emplace(plan_).Begin(environment, {});
-    return {};
-  }
-
-  Execution& GetExecution() { return *execution_; }
-
-  // Returns the evaluator after freeing the values of the previous row.
-  Evaluator& BeginRow() {
-    execution_->GetEvaluator().ResetArena(arena_);
-    return execution_->GetEvaluator();
-  }
-
- private:
-  StatementPlan plan_;
-  StatementBuilder builder_;
-  std::optional<Execution> execution_;
-  Arena arena_;
-};
 
 class PlannedBulkInserter final : public BulkInserter {
  public:
@@ -51,6 +28,13 @@ class PlannedBulkInserter final : public BulkInserter {
                const ExecutionEnvironment& environment) {
     ASSIGN_OR_RETURN(analyzed_.root,
                      AnalyzeBulkInsert(statement_.GetBuilder(), table, column_indexes));
+    if (!table.IsPartitioned() && environment.catalog->HasUncommittedKeyspace(table)) {
+      StatementScope& statement = *environment.statement;
+      RETURN_IF_ERROR(statement.LockTable(table.id, TableLockMode::kAccessExclusive));
+      RETURN_IF_ERROR(statement.DeclarePrivateKeyspace(table.keyspace));
+      for (const Index& index : table.indexes)
+        RETURN_IF_ERROR(statement.DeclarePrivateKeyspace(index.keyspace));
+    }
     return statement_.Start(environment);
   }
 
@@ -60,6 +44,13 @@ class PlannedBulkInserter final : public BulkInserter {
     Execution& execution = statement_.GetExecution();
     RETURN_IF_ERROR(execution.GetStatement().CheckInterrupts());
     execution.GetEvaluator().SetParameters(values);
+    if (!execution.IsBulkLoad()) {
+      // A smaller load commits faster as an ordinary transaction.
+      constexpr size_t kMinimumBulkLoadSizeBytes = 512 << 10;
+      for (const Value& value : values)
+        input_size_bytes_ += sizeof(Value) + (value.HasBytes() ? value.GetBytes().size() : 0);
+      if (input_size_bytes_ >= kMinimumBulkLoadSizeBytes) execution.MarkAsBulkLoad();
+    }
     ASSIGN_OR_RETURN(Operator* const insert, execution.OpenQuery(*analyzed_.root));
     ASSIGN_OR_RETURN(const bool is_inserted, insert->Next());
     if (is_inserted) ++row_count_;
@@ -80,6 +71,7 @@ class PlannedBulkInserter final : public BulkInserter {
   InternalStatement statement_;
   AnalyzedStatement& analyzed_ = statement_.GetBuilder().GetStatement();
   uint64_t row_count_ = 0;
+  size_t input_size_bytes_ = 0;
 };
 
 Status VisitKeyedRows(const Table& table, const ExecutionEnvironment& environment,
@@ -96,55 +88,6 @@ Status VisitKeyedRows(const Table& table, const ExecutionEnvironment& environmen
   }
 }
 
-// Adds the entries of existing rows to one index.
-class IndexBuilder {
- public:
-  IndexBuilder(const Catalog& catalog, const Table& table, const Index& index)
-      : statement_(catalog),
-        table_{.name = table.name,
-               .keyspace = table.keyspace,
-               .columns = table.columns,
-               .indexes = {index}} {
-    table_.schema_name = table.schema_name;
-    table_.access = table.access;
-  }
-
-  Status Start(const ExecutionEnvironment& environment) {
-    ASSIGN_OR_RETURN(const WriteRules* rules, GetWriteRules(statement_.GetBuilder(), table_));
-    RETURN_IF_ERROR(statement_.Start(environment));
-    writer_.emplace(statement_.GetExecution(), *rules);
-    return {};
-  }
-
-  Status AddRow(std::string_view key, RowView row) {
-    const Index& index = table_.indexes[0];
-    statement_.BeginRow();
-    if (index.IsInverted())
-      return writer_->VisitEntries(index, row, key, [&](const IndexEntry& entry) {
-        return writer_->InsertEntry(index, entry).GetStatus();
-      });
-    RETURN_IF_ERROR(writer_->ComputeEntry(index, row, key, entry_));
-    ASSIGN_OR_RETURN(const bool is_inserted, writer_->InsertEntry(index, entry_));
-    if (is_inserted) return {};
-    // A concurrent writer can have indexed this row already.
-    std::string value;
-    ASSIGN_OR_RETURN(const LockedRowState state, statement_.GetExecution().GetStatement().LockRow(
-                                                     entry_.key, {.check_snapshot = false}, value));
-    if (!HasValue(state)) return AddRow(key, row);
-    if (value == entry_.value) return {};
-    return NameConstraint(MakeError(StatusCode::kUniqueViolation,
-                                    "could not create unique index \"{}\"", index.name),
-                          table_, index.name)
-        .WithDetail(writer_->DescribeKey(index, row, "is duplicated"));
-  }
-
- private:
-  InternalStatement statement_;
-  Table table_;  // Has only the index that is built.
-  std::optional<TableWriter> writer_;
-  IndexEntry entry_;
-};
-
 }  // namespace
 
 Result<std::unique_ptr<BulkInserter>> BulkInserter::Create(
@@ -159,45 +102,6 @@ Status VisitTableRows(const Table& table, const ExecutionEnvironment& environmen
                       absl::FunctionRef<Status(std::span<const Value>)> visit) {
   return VisitKeyedRows(table, environment,
                         [&](std::string_view, RowView row) { return visit(row); });
-}
-
-Status BuildIndex(const Catalog& catalog, const Table& table, const Index& index,
-                  const ExecutionEnvironment& environment) {
-  IndexBuilder builder(catalog, table, index);
-  RETURN_IF_ERROR(builder.Start(environment));
-  return VisitKeyedRows(table, environment, [&](std::string_view key, RowView row) {
-    return builder.AddRow(key, row);
-  });
-}
-
-Result<bool> BuildIndexBatch(const Catalog& catalog, const Table& table, const Index& index,
-                             std::string& resume_key, size_t maximum_row_count,
-                             const ExecutionEnvironment& environment) {
-  IndexBuilder builder(catalog, table, index);
-  RETURN_IF_ERROR(builder.Start(environment));
-  StatementScope& statement = *environment.statement;
-  KeyRange range = MakeKeyspaceRange(table.keyspace);
-  range.begin = std::max(range.begin, resume_key);
-  ASSIGN_OR_RETURN(const std::unique_ptr<RowCursor> cursor,
-                   statement.Scan(std::move(range), ScanDirection::kForward, ReadScope::kLatest));
-  std::string bytes;
-  std::vector<Value> row(table.columns.size());
-  for (size_t row_count = 0;; ++row_count) {
-    ASSIGN_OR_RETURN(const bool has_row, cursor->Advance());
-    if (!has_row) return false;
-    resume_key = cursor->GetKey();
-    if (row_count == maximum_row_count) return true;
-    // Only the first row is awaited: a batch that holds no lock cannot deadlock with a writer.
-    const RowLockRequest request{
-        .mode = RowLockMode::kShare,
-        .wait_policy = row_count == 0 ? WaitPolicy::kWait : WaitPolicy::kSkipLocked,
-        .check_snapshot = false};
-    ASSIGN_OR_RETURN(const LockedRowState state, statement.LockRow(resume_key, request, bytes));
-    if (state == LockedRowState::kSkipped) return true;
-    if (!HasValue(state)) continue;
-    RETURN_IF_ERROR(DecodeTableRow(table, bytes, row));
-    RETURN_IF_ERROR(builder.AddRow(resume_key, row));
-  }
 }
 
 Result<bool> HasShortRow(const Table& table, const ExecutionEnvironment& environment) {
@@ -254,7 +158,23 @@ Status ValidateForeignKey(const Catalog& catalog, const Table& table, const Fore
   RETURN_IF_ERROR(statement.Start(environment));
   Execution& execution = statement.GetExecution();
   TriggerQueue& queue = execution.GetTriggerQueue();
+  // Most rows of a ledger share their parent with others.
+  constexpr size_t kCheckedKeyOverheadBytes = 64;
+  constexpr size_t kMaximumCheckedKeysSizeBytes = 15 << 20;  // Bounds the pause for a rehash.
+  absl::flat_hash_set<std::string> checked_keys;
+  MemoryReservation reservation;
+  size_t checked_size_bytes = 0;
+  std::string parent_key;
   return VisitKeyedRows(table, environment, [&](std::string_view key, RowView row) -> Status {
+    parent_key.clear();
+    for (const int index : foreign_key.column_indexes) AppendRowValue(parent_key, row[index]);
+    if (checked_keys.contains(parent_key)) return {};
+    if (const size_t size_bytes = checked_size_bytes + parent_key.size() + kCheckedKeyOverheadBytes;
+        size_bytes <= kMaximumCheckedKeysSizeBytes &&
+        reservation.TryGrowTo(*environment.memory_budget, size_bytes)) {
+      checked_keys.insert(parent_key);
+      checked_size_bytes = size_bytes;
+    }
     // An existing parent needs no lock: a transaction that removes it either enforces the
     // constraint already, or waits for the caller's table lock.
     std::ranges::transform(foreign_key.column_indexes,
@@ -294,13 +214,32 @@ Status RewriteTable(const Catalog& catalog, const Table& old_table, const Table&
   RETURN_IF_ERROR(statement.Start(environment));
   TableWriter writer(statement.GetExecution(), *rules);
   std::vector<Value> new_row(values.size());
-  return VisitTableRows(old_table, environment, [&](RowView row) -> Status {
+  SortedLoad rows(*environment.statement, new_table.keyspace, /*detects_duplicates=*/true,
+                  *environment.memory_budget);
+  std::deque<SortedLoad> entries;  // Parallel to the indexes.
+  for (const Index& index : validated_table.indexes)
+    entries.emplace_back(*environment.statement, index.keyspace, index.is_unique,
+                         *environment.memory_budget);
+  std::string encoded_row;
+  RETURN_IF_ERROR(VisitTableRows(old_table, environment, [&](RowView row) -> Status {
     Evaluator& evaluator = statement.BeginRow();
     std::ranges::copy(row, evaluator.GetSlots(old_slots).begin());
     RETURN_IF_ERROR(evaluator.EvaluateAll(values, new_row.data()));
     RETURN_IF_ERROR(CompleteAndCheckRow(*rules, new_row, evaluator));
-    return writer.Insert(new_row);
-  });
+    ASSIGN_OR_RETURN(const std::string_view key, writer.ComputeRowKey(new_row));
+    for (size_t i = 0; i < entries.size(); ++i) {
+      RETURN_IF_ERROR(writer.VisitEntries(
+          validated_table.indexes[i], new_row, key,
+          [&](const IndexEntry& entry) { return entries[i].AddRow(entry.key, entry.value); }));
+    }
+    encoded_row.clear();
+    AppendRow(encoded_row, new_row);
+    return rows.AddRow(key, encoded_row);
+  }));
+  RETURN_IF_ERROR(FinishSortedLoad(rows, validated_table, writer, *environment.statement));
+  for (SortedLoad& load : entries)
+    RETURN_IF_ERROR(FinishSortedLoad(load, validated_table, writer, *environment.statement));
+  return {};
 }
 
 Result<Value> EvaluateStandaloneExpression(const ParseNode& expression, Type type,

@@ -39,14 +39,6 @@ class BulkInserter {
 // Visits each row, with one value for each of table.columns. Stops at the first error of `visit`.
 Status VisitTableRows(const Table& table, const ExecutionEnvironment& environment,
                       absl::FunctionRef<Status(std::span<const Value>)> visit);
-// Writes the entries of the secondary `index`. Fails with 23505 on a duplicate.
-Status BuildIndex(const Catalog& catalog, const Table& table, const Index& index,
-                  const ExecutionEnvironment& environment);
-// The same for an index that concurrent writers maintain: locks and indexes `maximum_row_count`
-// rows from `resume_key` (empty at first), and advances it. Returns true while rows remain.
-Result<bool> BuildIndexBatch(const Catalog& catalog, const Table& table, const Index& index,
-                             std::string& resume_key, size_t maximum_row_count,
-                             const ExecutionEnvironment& environment);
 Status ValidateNotNull(const Table& table, int column_index,
                        const ExecutionEnvironment& environment);
 Status ValidateCheck(const Catalog& catalog, const Table& table, const CheckConstraint& check,

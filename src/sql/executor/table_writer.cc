@@ -73,6 +73,22 @@ Status TableWriter::AssignKey(RowView row) {
   return {};
 }
 
+Result<std::string_view> TableWriter::ComputeRowKey(RowView row) {
+  RETURN_IF_ERROR(AssignKey(row));
+  return std::string_view(key_);
+}
+
+Result<bool> TableWriter::InsertRow() {
+  StatementScope& statement = execution_.GetStatement();
+  // A unique index and a referential action can lead to a row that the snapshot lacks.
+  if (!execution_.IsBulkLoad() || table_.primary_key || !table_.foreign_keys.empty() ||
+      std::ranges::any_of(table_.indexes, &Index::is_unique)) {
+    return statement.Insert(key_, value_, table_.primary_key.has_value());
+  }
+  RETURN_IF_ERROR(statement.PutUnreachableRow(key_, value_));
+  return true;
+}
+
 Status TableWriter::Insert(RowView row) {
   RETURN_IF_ERROR(AssignKey(row));
   RETURN_IF_ERROR(InsertRowAndEntries(row));
@@ -85,8 +101,7 @@ Status TableWriter::Insert(RowView row) {
 Status TableWriter::InsertRowAndEntries(RowView row) {
   value_.clear();
   AppendRow(value_, row);
-  ASSIGN_OR_RETURN(const bool is_inserted,
-                   execution_.GetStatement().Insert(key_, value_, table_.primary_key.has_value()));
+  ASSIGN_OR_RETURN(const bool is_inserted, InsertRow());
   if (!is_inserted) {
     if (table_.primary_key) return MakeDuplicateError(*table_.primary_key, row);
     return MakeError(StatusCode::kInternalError, "generated key of table \"{}\" is in use",
@@ -167,6 +182,7 @@ Status TableWriter::DeleteRowAndEntries(std::string_view key, RowView row) {
 }
 
 Result<bool> TableWriter::EvaluateIndex(const Index& index, RowView row) {
+  if (index.is_unmaintained) return false;
   const IndexExpressions& expressions = rules_.indexes[&index - table_.indexes.data()];
   if (expressions.predicate == nullptr && expressions.keys.empty()) return true;
   if (!expressions.calls_routine) return EvaluateIndexExpressions(expressions, row);
@@ -253,7 +269,7 @@ std::string TableWriter::DescribeKey(const Index& index, RowView row,
 }
 
 Result<bool> TableWriter::InsertEntry(const Index& index, const IndexEntry& entry) {
-  if (entry.key.empty() || index.is_delete_only) return true;
+  if (entry.key.empty()) return true;
   RETURN_IF_ERROR(VerifyIndexIfOutdated(index));
   if (index.is_unique) return execution_.GetStatement().Insert(entry.key, entry.value);
   RETURN_IF_ERROR(execution_.GetStatement().Put(entry.key, entry.value));
@@ -271,7 +287,10 @@ Status TableWriter::InsertRowEntry(const Index& index, std::string_view row_key,
     ASSIGN_OR_RETURN(const bool is_inserted, InsertEntry(index, new_entry_));
     if (is_inserted) return {};
     ASSIGN_OR_RETURN(const bool is_final, IsDuplicateFinal(index));
-    if (is_final) return MakeDuplicateError(index, row);
+    if (!is_final) continue;
+    if (!index.is_valid)
+      RETURN_IF_ERROR(EvaluateIndex(index, row).GetStatus());  // For the message.
+    return MakeDuplicateError(index, row);
   }
 }
 
@@ -283,20 +302,58 @@ Result<bool> TableWriter::IsDuplicateFinal(const Index& index) {
   if (!HasValue(state)) return false;
   std::string row_key;
   RETURN_IF_ERROR(DecodeRowKey(table_, index, new_entry_.key, locked_value_, row_key));
-  RETURN_IF_ERROR(statement.ProbeRow(row_key, request, locked_value_).GetStatus());
+  const std::string stored_value = locked_value_;
+  ASSIGN_OR_RETURN(state, statement.ProbeRow(row_key, request, locked_value_));
+  if (!index.is_valid) {
+    ASSIGN_OR_RETURN(const bool is_stale,
+                     HasValue(state) ? IsEntryStale(index, stored_value, row_key) : true);
+    if (is_stale) {
+      RETURN_IF_ERROR(DeleteEntryIfStale(index, stored_value, row_key));
+      return false;
+    }
+  }
   ASSIGN_OR_RETURN(state, statement.ProbeRow(new_entry_.key, request, locked_value_));
-  return HasValue(state);
+  return HasValue(state) && (index.is_valid || locked_value_ == stored_value);
+}
+
+Result<bool> TableWriter::IsEntryStale(const Index& index, std::string_view stored_value,
+                                       std::string_view row_key) {
+  if (stored_value == new_entry_.value)
+    return true;  // It is left from an earlier version of this row.
+  std::vector<Value> row(table_.columns.size());
+  RETURN_IF_ERROR(DecodeTableRow(table_, locked_value_, row));
+  IndexEntry entry;
+  RETURN_IF_ERROR(ComputeEntry(index, row, row_key, entry));
+  return entry.key != new_entry_.key;
+}
+
+Status TableWriter::DeleteEntryIfStale(const Index& index, std::string_view stored_value,
+                                       std::string_view row_key) {
+  StatementScope& statement = execution_.GetStatement();
+  ASSIGN_OR_RETURN(
+      const LockedRowState state,
+      statement.LockRow(new_entry_.key, {.mode = RowLockMode::kUpdate, .check_snapshot = false},
+                        locked_value_));
+  if (!HasValue(state) || locked_value_ != stored_value) return {};
+  // The row can have got the key again before this lock.
+  RemovalPosition unused_position;
+  ASSIGN_OR_RETURN(const bool has_row,
+                   statement.ReadNewestVersion(row_key, locked_value_, unused_position));
+  ASSIGN_OR_RETURN(const bool is_stale,
+                   has_row ? IsEntryStale(index, stored_value, row_key) : true);
+  return is_stale ? statement.Delete(new_entry_.key) : Status();
 }
 
 Status TableWriter::DeleteEntry(const Index& index, const IndexEntry& entry) {
   if (entry.key.empty()) return {};
   if (index.is_unique) {
-    ASSIGN_OR_RETURN(
-        const LockedRowState state,
-        execution_.GetStatement().LockRow(
-            entry.key, {.mode = RowLockMode::kUpdate, .check_snapshot = false}, locked_value_));
-    // An index that is being built can lack the entry, or have that of a duplicate row.
-    if (!HasValue(state) || locked_value_ != entry.value) return {};
+    // An invalid index can lack the entry, or have that of another row. The lock then keeps its
+    // build from adding the entry.
+    const RowLockRequest request{
+        .mode = RowLockMode::kUpdate, .lock_absent_key = !index.is_valid, .check_snapshot = false};
+    ASSIGN_OR_RETURN(const LockedRowState state,
+                     execution_.GetStatement().LockRow(entry.key, request, locked_value_));
+    if (HasValue(state) ? locked_value_ != entry.value : index.is_valid) return {};
   }
   return execution_.GetStatement().Delete(entry.key);
 }

@@ -38,6 +38,8 @@ class TableWriter {
   // partition.
   Status Move(std::string_view key, RowView old_row, RowView new_row, TableWriter& destination);
 
+  // Returns the primary key of `row`, or a new generated key. Valid until the next write.
+  Result<std::string_view> ComputeRowKey(RowView row);
   // Calls `visit` for each entry of `row` in `index`, a secondary index of the table.
   Status VisitEntries(const Index& index, RowView row, std::string_view row_key,
                       absl::FunctionRef<Status(const IndexEntry&)> visit);
@@ -67,6 +69,7 @@ class TableWriter {
 
   Status AssignKey(RowView row);  // Sets key_.
 
+  Result<bool> InsertRow();  // Writes key_ and value_. Returns false for a duplicate.
   Status InsertRowAndEntries(RowView row);
   Status DeleteRowAndEntries(std::string_view key, RowView row);
   Status InsertRowEntry(const Index& index, std::string_view row_key, RowView row);
@@ -74,6 +77,12 @@ class TableWriter {
   // Waits for the writer of the row that has the key of new_entry_, and returns whether a row has
   // that key afterwards.
   Result<bool> IsDuplicateFinal(const Index& index);
+  // These two concern an invalid unique index whose entry with the key of new_entry_ is
+  // `stored_value`. The first requires that locked_value_ is the row to which that refers.
+  Result<bool> IsEntryStale(const Index& index, std::string_view stored_value,
+                            std::string_view row_key);
+  Status DeleteEntryIfStale(const Index& index, std::string_view stored_value,
+                            std::string_view row_key);
   Status MakeDuplicateError(const Index& index, RowView row);
   // `new_row` is empty for a delete. `is_own_row` is true if the
   // transaction has written the old version.

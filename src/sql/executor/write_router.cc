@@ -81,7 +81,7 @@ Result<WriteTarget*> WriteRouter::GetTarget(const Table& partition) {
   const std::vector<const Index*> parent_arbiters =
       std::exchange(clause.arbiters, partition.ListIndexes());
   std::erase_if(clause.arbiters, [&](const Index* index) {
-    return !index->is_unique ||
+    return !index->is_unique || !index->is_valid ||
            (clause.has_target &&
             std::ranges::count(parent_arbiters, index->inherited_id, &Index::id) == 0);
   });

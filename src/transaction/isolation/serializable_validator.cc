@@ -126,6 +126,13 @@ void SerializableValidator::RestorePrepare(const ReadWriteSet& read_write_set) {
   prepared_writes_.Add(read_write_set.writes);
 }
 
+void SerializableValidator::ReplacePrepare(const ReadWriteSet& old_set,
+                                           const ReadWriteSet& new_set) {
+  const MutexLock lock(mutex_);
+  prepared_writes_.Remove(old_set.writes);
+  prepared_writes_.Add(new_set.writes);
+}
+
 Status SerializableValidator::ValidateReadWriteSet(const ReadWriteSet& read_write_set,
                                                    LogIndex snapshot_index) const {
   if (HasWriteAfter(read_write_set.reads, snapshot_index)) {

@@ -70,6 +70,8 @@ class SerializableValidator {
   Result<LogIndex> SequenceDecision(const ReadWriteSet& read_write_set, bool is_commit,
                                     Sequencer sequence);
   void RestorePrepare(const ReadWriteSet& read_write_set);
+  void ReplacePrepare(const ReadWriteSet& old_set,
+                      const ReadWriteSet& new_set);  // Only the writes differ.
 
  private:
   Status ValidateReadWriteSet(const ReadWriteSet& read_write_set, LogIndex snapshot_index) const

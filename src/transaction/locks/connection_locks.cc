@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/memory_governor.h"
 #include "base/wait_event.h"
@@ -307,22 +308,49 @@ Status ConnectionLocks::LockTable(StatementWaiter& waiter, HeldTableLock lock,
   return primary_.WaitForPublication(reply_barrier_.GetDependencyIndex());
 }
 
-Status ConnectionLocks::WaitForEarlierWriters(StatementWaiter& waiter, uint32_t table_id) {
+Status ConnectionLocks::WaitForEarlierHolders(
+    StatementWaiter& waiter, HeldTableLock lock,
+    absl::FunctionRef<Result<bool>(std::string_view)> try_exempt) {
   constexpr Duration kPollInterval = std::chrono::milliseconds(10);
-  const HeldTableLock lock{table_id, TableLockMode::kShare};
+  // Most prepares are decided before the first attempt. An attempt can fail because of another's
+  // lock.
+  constexpr Duration kExemptionDelay = milliseconds(200);
+  constexpr int kExemptionAttemptCount = 5;
   const auto wait_for_publication = [&] {
     reply_barrier_.AddDependency(primary_.last_sequenced_index.load());
     return primary_.WaitForPublication(reply_barrier_.GetDependencyIndex());
   };
   RETURN_IF_ERROR(wait_for_publication());
   const MonotonicTime time = node_.clock.GetMonotonicTime();
-  const auto have_ended = [&] {
-    return !primary_.tables.HasEarlierBlocker(connection_->GetId(), lock, time);
-  };
-  if (!have_ended())
-    RETURN_IF_ERROR(WaitForLock(
-        waiter, {.table_id = table_id, .conflicting_modes = GetConflictingModes(lock.mode)},
-        have_ended, kPollInterval));
+  std::map<std::string, int> attempt_counts;
+  std::set<std::string> exempt_gids;
+  for (std::vector<LockHolderInfo> blockers;;) {
+    const MonotonicTime attempt_time = node_.clock.GetMonotonicTime() + kExemptionDelay;
+    const auto can_attempt = [&](const LockHolderInfo& blocker) {
+      return blocker.connection_id == 0 && attempt_counts[blocker.gid] < kExemptionAttemptCount;
+    };
+    const auto can_proceed = [&] {
+      blockers = primary_.tables.ListEarlierBlockers(connection_->GetId(), lock, time);
+      std::erase_if(blockers, [&](const LockHolderInfo& blocker) {
+        return blocker.connection_id == 0 && exempt_gids.contains(blocker.gid);
+      });
+      return blockers.empty() || (node_.clock.GetMonotonicTime() >= attempt_time &&
+                                  std::ranges::any_of(blockers, can_attempt));
+    };
+    if (!can_proceed()) {
+      RETURN_IF_ERROR(WaitForLock(
+          waiter, {.table_id = lock.table_id, .conflicting_modes = GetConflictingModes(lock.mode)},
+          can_proceed, kPollInterval));
+    }
+    if (blockers.empty()) break;
+    for (const LockHolderInfo& blocker : blockers) {
+      if (!can_attempt(blocker)) continue;
+      ++attempt_counts[blocker.gid];
+      RETURN_IF_ERROR(waiter.CheckInterruptsNow());
+      ASSIGN_OR_RETURN(const bool is_exempt, try_exempt(blocker.gid));
+      if (is_exempt) exempt_gids.insert(blocker.gid);
+    }
+  }
   return wait_for_publication();
 }
 

@@ -93,6 +93,8 @@ struct LockOwner {
   // Undoes the most recent of those acquisitions; see row_table_compact.cc.
   std::vector<uint64_t> compact_undo_log;
   bool has_savepoint = false;  // Otherwise no undo log is written.
+  // It has written keys that no other transaction can reach before the commit is published.
+  bool has_unlocked_writes = false;
   RemovalList removals;
   std::vector<HeldReservation> reservations;  // Ordered by write_number.
 

@@ -160,6 +160,8 @@ class RowTable {
   // `written_index` is the published entry that applied the owner's writes, if it committed; the
   // call then yields the fiber between shards.
   void ReleaseCompactLocks(LockOwner& owner, std::optional<LogIndex> written_index);
+  // Declares that any key without an entry can have been written at the published `index`.
+  void RaiseWriteBounds(LogIndex index);
   // Calls `consume` with the compact locks of one shard after another, without a mutex held.
   Status ExportCompactLocks(const LockOwner& owner, GroupFormat format,
                             absl::FunctionRef<Status(std::span<const uint64_t>)> consume);

@@ -127,6 +127,13 @@ void RowTable::ReleaseCompactLocks(LockOwner& owner, std::optional<LogIndex> wri
   }
 }
 
+void RowTable::RaiseWriteBounds(LogIndex index) {
+  for (RowShard& shard : shards_) {
+    const ShardGuard guard(shard);
+    shard.cache.RaiseWriteBounds(index);
+  }
+}
+
 Status RowTable::ExportCompactLocks(const LockOwner& owner, GroupFormat format,
                                     absl::FunctionRef<Status(std::span<const uint64_t>)> consume) {
   std::vector<uint64_t> locks;

@@ -166,13 +166,16 @@ void TableLocks::ReleaseLocks(LockOwner& owner, size_t retained_count) {
   TruncateLocks(owner, retained_count);
 }
 
-bool TableLocks::HasEarlierBlocker(ConnectionId connection_id, HeldTableLock lock,
-                                   MonotonicTime time) const {
+std::vector<LockHolderInfo> TableLocks::ListEarlierBlockers(ConnectionId connection_id,
+                                                            HeldTableLock lock,
+                                                            MonotonicTime time) const {
   const MutexLock guard(mutex_);
-  bool is_found = false;
+  std::vector<LockHolderInfo> blockers;
   VisitBlockers(connection_id, lock.table_id, GetConflictingModes(lock.mode),
-                [&](const LockOwner& owner) { is_found |= owner.start_time.load() <= time; });
-  return is_found;
+                [&](const LockOwner& owner) {
+                  if (owner.start_time.load() <= time) blockers.push_back(owner.GetInfo());
+                });
+  return blockers;
 }
 
 std::vector<LockInfo> TableLocks::ListHeldLocks() const {

@@ -52,8 +52,9 @@ class TableLocks {
   // Releases all but the first `retained_count` locks of `owner`.
   void ReleaseLocks(LockOwner& owner, size_t retained_count);
 
-  // True if another connection's transaction that began by `time` conflicts with `lock`.
-  bool HasEarlierBlocker(ConnectionId connection_id, HeldTableLock lock, MonotonicTime time) const;
+  // Returns the transactions of other connections that began by `time` and conflict with `lock`.
+  std::vector<LockHolderInfo> ListEarlierBlockers(ConnectionId connection_id, HeldTableLock lock,
+                                                  MonotonicTime time) const;
 
   std::vector<LockInfo> ListHeldLocks() const;
 

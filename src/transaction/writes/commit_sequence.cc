@@ -6,12 +6,10 @@
 
 #include "transaction/locks/connection_locks.h"
 #include "transaction/node_context.h"
+#include "transaction/writes/chunk_uploader.h"
 
 namespace tallydb {
 namespace {
-
-// A small commit waits behind one chunk in each stage; see journal/large-transactions.md.
-constexpr size_t kChunkSizeBytes = 256 << 10;
 
 bool IsDropped(const Transaction& transaction, std::string_view key) {
   const auto& keyspaces = transaction.GetDroppedKeyspaces();
@@ -28,6 +26,12 @@ Status StageWritesWithCursor(Transaction& transaction, StatementWaiter& waiter) 
   const TransactionNodeContext& node = transaction.GetConnection().GetNode();
   const PrimaryState& primary = transaction.GetConnection().GetPrimary();
   CommitService& service = node.commit_service;
+  // A sequenced prefix, which omits large writes and schema changes, must not reveal an unlocked
+  // row.
+  const bool needs_large_write =
+      transaction.GetConnection().GetLocks().GetOwner().has_unlocked_writes &&
+      !transaction.HasCatalogWrites();
+  const size_t threshold_bytes = needs_large_write ? 0 : node.options.large_write_threshold_bytes;
   std::string chunk;
   std::string schema_mutations;  // Complete before the first chunk, because their keys are lower.
   // Each chunk is logged with the schema mutations, which must stay a small part of it.
@@ -36,23 +40,16 @@ Status StageWritesWithCursor(Transaction& transaction, StatementWaiter& waiter) 
   };
   MemoryAccount& account = transaction.GetConnection().GetMemoryAccount();
   const absl::Cleanup end_exemption = [&] { account.SetExempt(false); };
-  const auto upload_chunk = [&]() -> Status {
-    const MonotonicTime start_time = node.clock.GetMonotonicTime();
-    const LogIndex last_index = primary.last_sequenced_index.load();
+  std::optional<ChunkUploader> uploader;
+  const auto upload_chunk = [&] {
     account.SetExempt(true);
-    AddFiberHeapBytes(-static_cast<int64_t>(chunk.capacity()));
-    RETURN_IF_ERROR(AwaitCallback([&](StatusCallback callback) {
-      service.AppendChunk(*staged.large_write_id, std::exchange(chunk, {}), std::move(callback));
-    }));
-    // Other transactions get at least half of the commit pipeline's time.
-    if (primary.last_sequenced_index.load() != last_index)
-      SleepFor(node.clock.GetMonotonicTime() - start_time);
-    return {};
+    Status status = uploader->AppendChunk(std::exchange(chunk, {}));
+    chunk.reserve(kChunkSizeBytes + kChunkSizeBytes / 8);
+    return status;
   };
 
-  const auto cursor =
-      transaction.GetWriteSet().OpenCursor({"", std::string(kKeyspacePrefixSizeBytes + 1, '\xFF')},
-                                           ScanDirection::kForward, WriteSet::kAllWrites);
+  const auto cursor = transaction.GetWriteSet().OpenCursor(
+      MakeUnboundedRange(), ScanDirection::kForward, WriteSet::kAllWrites);
   while (true) {
     RETURN_IF_ERROR(waiter.CheckInterrupts());
     ASSIGN_OR_RETURN(const Mutation* mutation, cursor->ReadMutation());
@@ -64,9 +61,10 @@ Status StageWritesWithCursor(Transaction& transaction, StatementWaiter& waiter) 
     if (GetKeyspace(mutation->key) == kCatalogKeyspace) AppendMutation(schema_mutations, *mutation);
     if (staged.large_write_id) {
       if (is_chunk_full()) RETURN_IF_ERROR(upload_chunk());
-    } else if (chunk.size() > node.options.large_write_threshold_bytes) {
+    } else if (chunk.size() > threshold_bytes) {
       ASSIGN_OR_RETURN(staged.large_write_id,
                        service.BeginLargeWrite(primary.epoch, schema_mutations));
+      uploader.emplace(primary, node.clock, *staged.large_write_id);
       const std::string collected = std::exchange(chunk, {});
       for (ByteReader reader(collected); const auto collected_mutation = ReadMutation(reader);) {
         AppendMutation(chunk, *collected_mutation);
@@ -79,15 +77,14 @@ Status StageWritesWithCursor(Transaction& transaction, StatementWaiter& waiter) 
     return {};
   }
   if (!chunk.empty()) RETURN_IF_ERROR(upload_chunk());
-  return AwaitCallback([&](StatusCallback callback) {
-    service.FinishLargeWrite(*staged.large_write_id, std::move(callback));
-  });
+  return uploader->Finish();
 }
 
 bool IsSmall(const Transaction& transaction) {
   const TransactionConnection& connection = transaction.GetConnection();
   const WriteSet& write_set = transaction.GetWriteSet();
-  return connection.GetLocks().GetOwner().compacted_lock_count == 0 && !write_set.HasSpilled() &&
+  const LockOwner& owner = connection.GetLocks().GetOwner();
+  return owner.compacted_lock_count == 0 && !owner.has_unlocked_writes && !write_set.HasSpilled() &&
          write_set.GetSizeBytes() <= connection.GetNode().options.large_write_threshold_bytes;
 }
 
@@ -132,6 +129,7 @@ Status StageWrites(Transaction& transaction, StatementWaiter& waiter) {
   const std::vector<KeyspaceId>& dropped_keyspaces = transaction.GetDroppedKeyspaces();
   StagedWrites& staged = transaction.GetBuffers().staged_writes;
   RETURN_IF_ERROR(SelectFinalReservations(transaction));
+  transaction.GetWriteSet().SortMemoryTable();
   if (IsSmall(transaction)) {
     transaction.GetWriteSet().ListMutations(staged.mutations);
     std::erase_if(staged.mutations,
@@ -180,12 +178,13 @@ Status FinishCommit(TransactionConnection& connection, LockOwner& owner,
   PrimaryState& primary = connection.GetPrimary();
   connection.RecordOwnEntry(index);
   if (!connection.GetNode().options.releases_locks_early || has_schema_changes ||
-      has_strong_table_lock || owner.compacted_lock_count > 0) {
+      has_strong_table_lock || owner.compacted_lock_count > 0 || owner.has_unlocked_writes) {
     if (Status status = primary.WaitForPublication(index); !status.IsOk()) {
       primary.ReleaseAllLocks(owner);
       return MakeUnknownOutcomeError();
     }
   }
+  if (owner.has_unlocked_writes) primary.rows.RaiseWriteBounds(index);
   primary.removals.AddCommit(owner.removals, index);
   primary.rows.CommitAndRelease(owner, mutations, index);
   primary.rows.ReleaseCompactLocks(owner, index);

@@ -1,6 +1,7 @@
 #include "transaction/writes/spill_run.h"
 
 #include <algorithm>
+#include <array>
 #include <span>
 
 #include "transaction/locks/row_cache.h"
@@ -10,7 +11,7 @@ namespace {
 
 // A merge holds one block of each run, so a short run has small blocks.
 constexpr size_t kMinimumRunBlockSizeBytes = 2 << 10;
-constexpr size_t kMaximumRunBlockSizeBytes = 64 << 10;
+constexpr size_t kMaximumRunBlockSizeBytes = 32 << 10;
 constexpr size_t kWritesPerFilterWord = 5;
 
 // A key sets five bits of one word.
@@ -41,7 +42,7 @@ class SpillRun::Iterator final : public WriteIterator {
   Result<const Write*> ReadWrite() override {
     while (remaining_.empty()) {
       // A backward iterator wraps around below zero.
-      if (block_index_ >= run_.block_index_.size()) return static_cast<const Write*>(nullptr);
+      if (block_index_ >= block_count_) return static_cast<const Write*>(nullptr);
       ASSIGN_OR_RETURN(block_, run_.LoadBlock(block_index_));
       block_index_ += is_forward_ ? 1 : -1;
       const auto& writes = block_->writes;
@@ -60,25 +61,58 @@ class SpillRun::Iterator final : public WriteIterator {
   const SpillRun& run_;
   const std::string boundary_key_;
   const bool is_forward_;
+  const size_t block_count_ = run_.block_index_.size();  // Excludes a later extension.
   size_t block_index_;
   std::shared_ptr<const Block> block_;
   std::span<const Write> remaining_;
 };
 
-SpillRun::SpillRun(SpillFile& file, size_t write_count)
-    : file_(file),
+WriteReference::WriteReference(const Write& target) : write(&target) {
+  std::array<char, 2 * sizeof(uint64_t)> prefix{};
+  target.mutation.key.copy(prefix.data(), prefix.size(), kKeyspacePrefixSizeBytes);
+  high_prefix = LoadBigEndian<uint64_t>(prefix.data());
+  low_prefix = LoadBigEndian<uint64_t>(prefix.data() + sizeof(uint64_t));
+}
+
+void SortWrites(std::vector<WriteReference>& writes) {
+  const auto is_less = [](const WriteReference& left, const WriteReference& right) {
+    if (left.high_prefix != right.high_prefix) return left.high_prefix < right.high_prefix;
+    if (left.low_prefix != right.low_prefix) return left.low_prefix < right.low_prefix;
+    return *left.write < *right.write;
+  };
+  if (!std::ranges::is_sorted(writes, is_less)) std::ranges::sort(writes, is_less);
+}
+
+SpillRun::SpillRun(std::shared_ptr<SpillFile> file, size_t write_count, bool has_filter)
+    : file_(std::move(file)),
       block_size_bytes_(
           std::clamp(write_count, kMinimumRunBlockSizeBytes, kMaximumRunBlockSizeBytes)),
-      filter_words_(write_count / kWritesPerFilterWord + 1) {}
+      filter_words_(has_filter ? write_count / kWritesPerFilterWord + 1 : 0) {}
+
+Status SpillRun::AddWrites(std::span<const WriteReference> writes) {
+  constexpr size_t kPrefetchDistance = 8;
+  for (size_t index = 0; index < writes.size(); ++index) {
+    if (index + 2 * kPrefetchDistance < writes.size()) {
+      __builtin_prefetch(writes[index + 2 * kPrefetchDistance].write);
+      __builtin_prefetch(writes[index + kPrefetchDistance].write->mutation.key.data());
+    }
+    RETURN_IF_ERROR(AddWrite(*writes[index].write));
+  }
+  return Finish();
+}
 
 Status SpillRun::AddWrite(const Write& write) {
-  const uint64_t hash = HashRowKey(write.mutation.key);
-  filter_words_[GetFilterWordIndex(hash, filter_words_.size())] |= GetFilterMask(hash);
+  if (HasFilter()) {
+    const uint64_t hash = HashRowKey(write.mutation.key);
+    filter_words_[GetFilterWordIndex(hash, filter_words_.size())] |= GetFilterMask(hash);
+  }
   if (first_key_.empty()) first_key_ = write.mutation.key;
   last_key_ = write.mutation.key;
   Mutation mutation = write.mutation;
   const bool is_reservation = mutation.type == kReservationWrite;
   if (is_reservation) mutation.type = MutationType::kPut;
+  if (open_block_bytes_.empty())
+    open_block_bytes_.reserve(block_size_bytes_ + block_size_bytes_ / 8);
   AppendVarint(open_block_bytes_, write.number << 1 | (is_reservation ? 1 : 0));
   AppendMutation(open_block_bytes_, mutation);
   return open_block_bytes_.size() >= block_size_bytes_ ? Finish() : Status();
@@ -86,15 +120,16 @@ Status SpillRun::AddWrite(const Write& write) {
 
 Status SpillRun::Finish() {
   if (open_block_bytes_.empty()) return {};
-  ASSIGN_OR_RETURN(const auto handle, file_.AppendBlock(std::exchange(open_block_bytes_, {})));
+  ASSIGN_OR_RETURN(const auto handle, file_->AppendBlock(std::exchange(open_block_bytes_, {})));
   block_index_.push_back({last_key_, handle});
-  return file_.WriteBack();
+  return file_->WriteBack();
 }
 
 bool SpillRun::MayContain(std::string_view key, uint64_t key_hash) const {
   const uint64_t mask = GetFilterMask(key_hash);
   return key >= first_key_ && key <= last_key_ &&
-         (filter_words_[GetFilterWordIndex(key_hash, filter_words_.size())] & mask) == mask;
+         (!HasFilter() ||
+          (filter_words_[GetFilterWordIndex(key_hash, filter_words_.size())] & mask) == mask);
 }
 
 std::unique_ptr<WriteIterator> SpillRun::OpenIterator(std::string_view boundary_key,
@@ -105,12 +140,13 @@ std::unique_ptr<WriteIterator> SpillRun::OpenIterator(std::string_view boundary_
 Result<std::shared_ptr<const SpillRun::Block>> SpillRun::LoadBlock(size_t block_index) const {
   if (cached_block_ && cached_block_index_ == block_index) return cached_block_;
   auto block = std::make_shared<Block>();
-  RETURN_IF_ERROR(file_.ReadBlock(block_index_[block_index].handle, block->bytes));
+  if (cached_block_) block->writes.reserve(cached_block_->writes.size() * 9 / 8);
+  RETURN_IF_ERROR(file_->ReadBlock(block_index_[block_index].handle, block->bytes));
   for (ByteReader reader(block->bytes); !reader.IsAtEnd();) {
     const uint64_t number = reader.ReadVarint();
     const std::optional<Mutation> mutation = ReadMutation(reader);
     CHECK(mutation, "malformed spill block with a valid checksum: block_index={}", block_index);
-    block->writes.push_back({*mutation, number >> 1});
+    block->writes.push_back({*mutation, (number >> 1) + number_offset_});
     if (number & 1) block->writes.back().mutation.type = kReservationWrite;
   }
   cached_block_index_ = block_index;

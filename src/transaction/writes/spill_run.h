@@ -2,7 +2,9 @@
 
 #include <cstdint>
 #include <memory>
+#include <memory_resource>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -26,6 +28,13 @@ struct Write {
   }
 };
 
+inline Mutation CopyMutation(const Mutation& mutation, std::pmr::memory_resource& arena) {
+  const auto& [type, key, value] = mutation;
+  auto* bytes = static_cast<char*>(arena.allocate(key.size() + value.size(), 1));
+  std::copy(value.begin(), value.end(), std::copy(key.begin(), key.end(), bytes));
+  return {type, {bytes, key.size()}, {bytes + key.size(), value.size()}};
+}
+
 // Iterates over sorted writes in one direction.
 class WriteIterator {
  public:
@@ -34,16 +43,40 @@ class WriteIterator {
   virtual Result<const Write*> ReadWrite() = 0;
 };
 
-// Sorted writes in a spill file, with a Bloom filter and a block index in memory.
+// A write with the first bytes of its key after the keyspace, which decide most comparisons.
+struct WriteReference {
+  explicit WriteReference(const Write& target);
+
+  uint64_t high_prefix;
+  uint64_t low_prefix;
+  const Write* write;
+};
+
+// Requires writes of one keyspace.
+void SortWrites(std::vector<WriteReference>& writes);
+
+// Sorted writes in a spill file, with a block index and an optional Bloom filter in memory.
 class SpillRun {
  public:
-  // `file` must outlive the run. `write_count` sizes the filter and the blocks.
-  SpillRun(SpillFile& file, size_t write_count);
+  // `write_count` sizes the filter and the blocks.
+  SpillRun(std::shared_ptr<SpillFile> file, size_t write_count, bool has_filter);
 
-  // Call in ascending order, then call Finish.
+  // Call in ascending order, then call Finish. A run without a filter can be extended afterwards.
   Status AddWrite(const Write& write);
   Status Finish();
+  // Adds `writes`, and calls Finish.
+  Status AddWrites(std::span<const WriteReference> writes);
+  // Adds `offset` to the number of every write.
+  void SetNumberOffset(uint64_t offset) {
+    number_offset_ = offset;
+    cached_block_.reset();
+  }
 
+  bool HasFilter() const { return !filter_words_.empty(); }
+  std::string_view GetLastKey() const { return last_key_; }
+  bool Overlaps(const KeyRange& range) const {
+    return first_key_ < range.end && last_key_ >= range.begin;
+  }
   bool MayContain(std::string_view key, uint64_t key_hash) const;
   // Forward, starts at the first write with a key at or after `boundary_key`; backward, at the last
   // write with a key before it.
@@ -63,7 +96,8 @@ class SpillRun {
 
   Result<std::shared_ptr<const Block>> LoadBlock(size_t block_index) const;
 
-  SpillFile& file_;
+  const std::shared_ptr<SpillFile> file_;
+  uint64_t number_offset_ = 0;
   const size_t block_size_bytes_;
   std::vector<uint64_t> filter_words_;
   std::vector<BlockIndexEntry> block_index_;

@@ -1,102 +1,86 @@
 #include "transaction/writes/write_set.h"
 
 #include <algorithm>
-#include <memory_resource>
-#include <set>
 
 #include "base/fiber.h"
 #include "transaction/locks/row_cache.h"
 #include "transaction/transaction_manager.h"
+#include "transaction/writes/memory_table.h"
 
 namespace tallydb {
 namespace {
 
 // A write set can always use this much memory; more is reserved from the budget in these steps.
 constexpr size_t kReservationStepBytes = 256 << 10;
-constexpr size_t kNodeOverheadBytes = sizeof(Write) + 40;
-
-// Precedes every write of `key` whose number is below `write_limit`.
-Write MakeSearchWrite(std::string_view key, uint64_t write_limit = WriteSet::kAllWrites) {
-  return {{.key = key}, write_limit - 1};
-}
+// A transaction is short while its writes take less than the spill threshold divided by this.
+constexpr size_t kShortTransactionDivisor = 16;
+constexpr size_t kMaximumShortTransactionBytes = 128 << 10;
 
 }  // namespace
-
-struct WriteSet::MemoryTable {
-  using Writes = std::pmr::set<Write>;
-
-  MemoryTable() { Clear(); }
-
-  // The set lives in the arena, so clearing does not visit its nodes.
-  void Clear() {
-    arena.release();
-    writes = std::pmr::polymorphic_allocator<>(&arena).new_object<Writes>();
-    size_bytes = 0;
-  }
-
-  alignas(16) char initial_buffer[1024];
-  std::pmr::monotonic_buffer_resource arena{initial_buffer, sizeof(initial_buffer)};
-  Writes* writes = nullptr;
-  size_t size_bytes = 0;
-};
-
-class WriteSet::MemoryIterator final : public WriteIterator {
- public:
-  MemoryIterator(std::shared_ptr<MemoryTable> table, std::string_view boundary_key, bool is_forward)
-      : table_(std::move(table)),
-        position_(table_->writes->lower_bound(MakeSearchWrite(boundary_key))),
-        is_forward_(is_forward) {}
-
-  Result<const Write*> ReadWrite() override {
-    if (is_forward_) return position_ == table_->writes->end() ? nullptr : &*position_++;
-    return position_ == table_->writes->begin() ? nullptr : &*--position_;
-  }
-
- private:
-  const std::shared_ptr<MemoryTable> table_;
-  MemoryTable::Writes::const_iterator position_;
-  const bool is_forward_;
-};
 
 WriteSet::WriteSet(const TransactionManagerOptions& options, MemoryBudget& budget)
     : options_(options), budget_(budget), memory_table_(std::make_shared<MemoryTable>()) {}
 
 WriteSet::~WriteSet() { Clear(); }
 
-Status WriteSet::AddWrite(const Mutation& mutation) {
+Status WriteSet::AddWrite(const Mutation& mutation, bool is_limited) {
   const size_t size_bytes = mutation.key.size() + mutation.value.size();
-  if (size_bytes_ + size_bytes > options_.maximum_transaction_size_bytes) [[unlikely]] {
+  if (is_limited && limited_size_bytes_ + size_bytes > options_.maximum_transaction_size_bytes)
+      [[unlikely]] {
     return MakeError(StatusCode::kProgramLimitExceeded,
                      "transaction writes more than the limit of {} bytes",
                      options_.maximum_transaction_size_bytes)
         .WithHint("Split the work into several transactions.");
   }
   MemoryTable& table = *memory_table_;
-  auto* bytes = static_cast<char*>(table.arena.allocate(size_bytes, 1));
-  char* value = std::copy(mutation.key.begin(), mutation.key.end(), bytes);
-  std::copy(mutation.value.begin(), mutation.value.end(), value);
-  table.writes->insert(
-      table.writes->end(),
-      {{mutation.type, {bytes, mutation.key.size()}, {value, mutation.value.size()}},
-       write_count_++});
+  if (table.GetSizeBytes() > std::min(kMaximumShortTransactionBytes,
+                                      options_.spill_threshold_bytes / kShortTransactionDivisor))
+    TrackKeyspaces();
+  if (keyspaces_.empty()) {
+    table.InsertWrite({mutation, write_count_++});
+  } else {
+    RecordKey(mutation.key);
+    table.AppendWrite({mutation, write_count_++});
+  }
   size_bytes_ += size_bytes;
-  table.size_bytes += size_bytes + kNodeOverheadBytes;
+  if (is_limited) limited_size_bytes_ += size_bytes;
 
-  if (table.size_bytes > options_.spill_threshold_bytes) return SpillMemoryTable();
-  while (table.size_bytes > reserved_bytes_ + kReservationStepBytes) {
+  if (table.GetSizeBytes() > options_.spill_threshold_bytes) return SpillMemoryTable();
+  while (table.GetSizeBytes() > reserved_bytes_ + kReservationStepBytes) {
     if (!budget_.TryReserve(kReservationStepBytes)) return SpillMemoryTable();
     reserved_bytes_ += kReservationStepBytes;
   }
   return {};
 }
 
+void WriteSet::RecordKey(std::string_view key) {
+  std::string& last_key = keyspaces_[GetKeyspace(key)].last_key;
+  if (key > last_key) last_key = key;
+}
+
+void WriteSet::TrackKeyspaces() {
+  if (!keyspaces_.empty()) return;
+  for (const Write& write : memory_table_->GetTree()) RecordKey(write.mutation.key);
+}
+
+void WriteSet::AddRun(std::unique_ptr<SpillRun> run) {
+  TrackKeyspaces();
+  RecordKey(run->GetLastKey());
+  keyspaces_[GetKeyspace(run->GetLastKey())].newest_run = nullptr;
+  run->SetNumberOffset(write_count_++);
+  runs_.push_back(std::move(run));
+}
+
 Result<std::optional<Write>> WriteSet::FindWrite(std::string_view key, uint64_t write_limit) {
   if (write_count_ == 0 || write_limit == 0) return std::optional<Write>();
-  const auto& writes = *memory_table_->writes;
-  for (auto write = writes.lower_bound(MakeSearchWrite(key, write_limit));
-       write != writes.end() && write->mutation.key == key; ++write) {
-    if (!IsDiscarded(write->number)) return std::optional(*write);
+  if (!keyspaces_.empty()) {
+    const auto keyspace = keyspaces_.find(GetKeyspace(key));
+    if (keyspace == keyspaces_.end() || key > keyspace->second.last_key)
+      return std::optional<Write>();
   }
+  if (const Write* write = memory_table_->FindWrite(
+          key, write_limit, [this](uint64_t number) { return IsDiscarded(number); }))
+    return std::optional(*write);
   const uint64_t hash = runs_.empty() ? 0 : HashRowKey(key);
   for (auto run = runs_.rbegin(); run != runs_.rend(); ++run) {
     if (!(*run)->MayContain(key, hash)) continue;
@@ -120,11 +104,25 @@ std::unique_ptr<WriteCursor> WriteSet::OpenCursor(KeyRange range, ScanDirection 
 
 void WriteSet::ListMutations(std::vector<Mutation>& mutations) const {
   std::string_view previous_key;
-  for (const Write& write : *memory_table_->writes) {
-    if (write.mutation.key == previous_key || IsDiscarded(write.number)) continue;
+  const auto add_write = [&](const Write& write) {
+    if (write.mutation.key == previous_key || IsDiscarded(write.number)) return;
     previous_key = write.mutation.key;
     mutations.push_back(write.mutation);
+  };
+  if (keyspaces_.empty()) {
+    std::ranges::for_each(memory_table_->GetTree(), add_write);
+    return;
   }
+  WriteMerger merger(ScanDirection::kForward);
+  MemoryTable::AddSources(memory_table_, MakeUnboundedRange(), ScanDirection::kForward, merger);
+  while (const Write* write = *merger.ReadWrite()) add_write(*write);
+}
+
+void WriteSet::SortMemoryTable() {
+  constexpr size_t kMaximumInlineSortCount = 2048;
+  if (keyspaces_.empty() || memory_table_.use_count() > 1) return;
+  if (memory_table_->CountUnorderedWrites() <= kMaximumInlineSortCount) return;
+  RunBlocking([this] { memory_table_->SortLists(); });
 }
 
 void WriteSet::DiscardWrites(uint64_t write_count) {
@@ -140,7 +138,8 @@ void WriteSet::Clear() {
   if (write_count_ == 0) return;
   ResetMemoryTable();
   if (reserved_bytes_ > 0) budget_.Release(std::exchange(reserved_bytes_, 0));
-  write_count_ = size_bytes_ = 0;
+  write_count_ = size_bytes_ = limited_size_bytes_ = 0;
+  keyspaces_.clear();
   discarded_ranges_.clear();
   runs_.clear();
   spill_file_.reset();
@@ -158,19 +157,40 @@ Status WriteSet::SpillMemoryTable() {
   if (!spill_file_) {
     ASSIGN_OR_RETURN(spill_file_, SpillFile::Create(options_.temporary_directory));
   }
-  auto run = std::make_unique<SpillRun>(*spill_file_, memory_table_->writes->size());
+  TrackKeyspaces();
   Status status;
-  // One handoff for the whole run; on the pool's thread each block is written without another.
+  // One handoff for all runs; on the pool's thread each block is written without another.
   RunBlocking([&] {
-    for (const Write& write : *memory_table_->writes) {
-      if (!IsDiscarded(write.number)) status = run->AddWrite(write);
+    for (auto& [keyspace, writes] : memory_table_->ListWrites()) {
+      status = SpillWrites(keyspaces_[keyspace], writes);
       if (!status.IsOk()) return;
     }
-    status = run->Finish();
+    ResetMemoryTable();
   });
-  RETURN_IF_ERROR(std::move(status));
-  runs_.push_back(std::move(run));
-  ResetMemoryTable();
+  return status;
+}
+
+// While its keys ascend, a keyspace has one run. That needs no filter, because its last key answers
+// the lookup of each new key.
+Status WriteSet::SpillWrites(KeyspaceState& keyspace, std::vector<WriteReference>& writes) {
+  std::erase_if(writes, [this](const WriteReference& reference) {
+    return IsDiscarded(reference.write->number);
+  });
+  if (writes.empty()) return {};
+  SortWrites(writes);
+  SpillRun* const previous_run =
+      std::exchange(keyspace.newest_run, nullptr);  // Stays null after an error.
+  if (previous_run && !previous_run->HasFilter() &&
+      previous_run->GetLastKey() < writes.front().write->mutation.key) {
+    RETURN_IF_ERROR(previous_run->AddWrites(writes));
+    keyspace.newest_run = previous_run;
+    return {};
+  }
+  const bool has_ascended = std::ranges::is_sorted(
+      writes, {}, [](const WriteReference& reference) { return reference.write->number; });
+  auto run = std::make_unique<SpillRun>(spill_file_, writes.size(), /*has_filter=*/!has_ascended);
+  RETURN_IF_ERROR(run->AddWrites(writes));
+  keyspace.newest_run = runs_.emplace_back(std::move(run)).get();
   return {};
 }
 
@@ -187,55 +207,45 @@ WriteCursor::WriteCursor(const WriteSet& write_set, KeyRange range, ScanDirectio
     : write_set_(write_set),
       range_(std::move(range)),
       is_forward_(direction == ScanDirection::kForward),
-      write_limit_(write_limit) {
-  const std::string_view boundary_key = is_forward_ ? range_.begin : range_.end;
-  unstarted_sources_.push_back({std::make_unique<WriteSet::MemoryIterator>(
-      write_set.memory_table_, boundary_key, is_forward_)});
+      write_limit_(write_limit),
+      merger_(direction) {
+  MemoryTable::AddSources(write_set.memory_table_, range_, direction, merger_);
   for (const auto& run : write_set.runs_) {
-    unstarted_sources_.push_back({run->OpenIterator(boundary_key, direction)});
+    if (run->Overlaps(range_))
+      merger_.AddSource(run->OpenIterator(is_forward_ ? range_.begin : range_.end, direction));
   }
-}
-
-bool WriteCursor::IsLater(const Source& left, const Source& right) const {
-  return is_forward_ ? *right.write < *left.write : *left.write < *right.write;
-}
-
-// Advances the source behind the heap, then adds it to the heap or drops it.
-Status WriteCursor::AdvanceLastSource() {
-  Source& source = source_heap_.back();
-  ASSIGN_OR_RETURN(source.write, source.iterator->ReadWrite());
-  if (source.write && (is_forward_ ? source.write->mutation.key < range_.end
-                                   : source.write->mutation.key >= range_.begin)) {
-    std::push_heap(
-        source_heap_.begin(), source_heap_.end(),
-        [this](const Source& left, const Source& right) { return IsLater(left, right); });
-  } else {
-    source_heap_.pop_back();
-  }
-  return {};
 }
 
 Result<const Mutation*> WriteCursor::ReadMutation() {
-  for (; !unstarted_sources_.empty(); unstarted_sources_.pop_back()) {
-    source_heap_.push_back(std::move(unstarted_sources_.back()));
-    RETURN_IF_ERROR(AdvanceLastSource());
+  return is_forward_ ? ReadNextMutation() : ReadPreviousMutation();
+}
+
+// The newest write of a key comes first.
+Result<const Mutation*> WriteCursor::ReadNextMutation() {
+  while (true) {
+    ASSIGN_OR_RETURN(const Write* write, merger_.ReadWrite());
+    if (!write || write->mutation.key >= range_.end) return static_cast<const Mutation*>(nullptr);
+    if (!IsVisible(*write) || write->mutation.key == key_) continue;
+    key_ = write->mutation.key;
+    return &write->mutation;
   }
-  std::optional<uint64_t> newest_number;
-  while (!source_heap_.empty()) {
-    const Write& write = *source_heap_.front().write;
-    if (newest_number && write.mutation.key != key_) break;
-    if (write.number < write_limit_ && (!newest_number || write.number > *newest_number) &&
-        !write_set_.IsDiscarded(write.number)) {
-      newest_number = write.number;
-      key_ = write.mutation.key;
-      value_ = write.mutation.value;
-      mutation_ = {write.mutation.type, key_, value_};
+}
+
+Result<const Mutation*> WriteCursor::ReadPreviousMutation() {
+  for (const Mutation* newest = nullptr;; unread_write_.reset()) {
+    if (!unread_write_) {
+      ASSIGN_OR_RETURN(unread_write_, merger_.ReadWrite());
     }
-    std::pop_heap(source_heap_.begin(), source_heap_.end(),
-                  [this](const Source& left, const Source& right) { return IsLater(left, right); });
-    RETURN_IF_ERROR(AdvanceLastSource());
+    const Write* write = *unread_write_;
+    if (!write || write->mutation.key < range_.begin || (newest && write->mutation.key < key_))
+      return newest;
+    // An older write of a later keyspace can have entered the tree after this cursor was opened.
+    if (!IsVisible(*write) || write->mutation.key >= range_.end) continue;
+    key_ = write->mutation.key;
+    value_ = write->mutation.value;
+    mutation_ = {write->mutation.type, key_, value_};
+    newest = &mutation_;
   }
-  return newest_number ? &mutation_ : nullptr;
 }
 
 }  // namespace tallydb

@@ -24,8 +24,9 @@ from support.benchmark_process import BenchmarkProcess
 ACCOUNT_COUNT = 200_000
 SCHEMA = """
     CREATE TABLE holders (id bigint PRIMARY KEY, name text NOT NULL);
-    CREATE TABLE entries (id bigint PRIMARY KEY, debit_account bigint NOT NULL, credit_account bigint NOT NULL,
-        amount bigint NOT NULL CHECK (amount > 0), memo text, created_at timestamptz NOT NULL);
+    CREATE TABLE entries (id bigint PRIMARY KEY, debit_account bigint NOT NULL,
+        credit_account bigint NOT NULL, amount bigint NOT NULL CHECK (amount > 0), memo text,
+        created_at timestamptz NOT NULL);
     CREATE INDEX ON entries (debit_account, created_at)"""
 STEP_GROUPS = ["pgbench", "restore", "index", "delete", "transaction"]
 # A name, the timed function, and a query that must be true afterwards.
@@ -82,7 +83,7 @@ def generate_ledger_steps(client: Client, arguments: argparse.Namespace, path: P
     if "restore" in arguments.steps:
         foreign_key = "ALTER TABLE entries ADD FOREIGN KEY (debit_account) REFERENCES holders"
         yield "foreign_key", lambda: execute(foreign_key), count_check
-        client.run_program("pg_dump", "-Fc", "-Z0", "--no-security-labels", "-t", "entries|holders", "-f", path)
+        client.run_program("pg_dump", "-Fc", "-Z0", "--no-security-labels", "-tentries|holders", "-f", path)
         execute("DROP TABLE entries, holders")
         database_name = client.connection.info.dbname
         yield "restore", lambda: client.run_program("pg_restore", "-ed", database_name, path), count_check

@@ -1,0 +1,67 @@
+#include "transaction/writes/chunk_uploader.h"
+
+#include "base/fiber.h"
+#include "base/fiber_memory.h"
+
+namespace tallydb {
+namespace {
+
+constexpr size_t kIdleInFlightChunkCount = 8;
+constexpr Duration kMinimumIdleDuration = std::chrono::milliseconds(20);
+
+}  // namespace
+
+struct ChunkUploader::Window {
+  Mutex mutex;
+  size_t in_flight_count ABSL_GUARDED_BY(mutex) = 0;
+  Status status ABSL_GUARDED_BY(mutex);
+  Waiter completion;
+};
+
+ChunkUploader::ChunkUploader(const PrimaryState& primary, const Clock& clock, LargeWriteId id)
+    : primary_(primary),
+      clock_(clock),
+      id_(id),
+      window_(std::make_shared<Window>()),
+      observed_index_(primary.last_sequenced_index.load()),
+      other_commit_time_(clock.GetMonotonicTime()) {}
+
+Status ChunkUploader::WaitForChunks(size_t maximum_in_flight_count) {
+  for (;; window_->completion.Wait()) {
+    const MutexLock lock(window_->mutex);
+    if (window_->in_flight_count <= maximum_in_flight_count) return window_->status;
+  }
+}
+
+Status ChunkUploader::AppendChunk(std::string mutation_list) {
+  const MonotonicTime now = clock_.GetMonotonicTime();
+  const LogIndex last_index = primary_.last_sequenced_index.load();
+  if (std::exchange(observed_index_, last_index) != last_index) other_commit_time_ = now;
+  const bool is_idle = now - other_commit_time_ >= kMinimumIdleDuration;
+  RETURN_IF_ERROR(WaitForChunks(is_idle ? kIdleInFlightChunkCount - 1 : 0));
+  {
+    const MutexLock lock(window_->mutex);
+    ++window_->in_flight_count;
+  }
+  AddFiberHeapBytes(-static_cast<int64_t>(mutation_list.capacity()));
+  primary_.commit_service.AppendChunk(id_, std::move(mutation_list),
+                                      [window = window_](Status status) {
+                                        {
+                                          const MutexLock lock(window->mutex);
+                                          --window->in_flight_count;
+                                          if (window->status.IsOk())
+                                            window->status = std::move(status);
+                                        }
+                                        window->completion.Signal();
+                                      });
+  return {};
+}
+
+Status ChunkUploader::Finish() {
+  RETURN_IF_ERROR(WaitForChunks(0));
+  return AwaitCallback([this](StatusCallback callback) {
+    primary_.commit_service.FinishLargeWrite(id_, std::move(callback));
+  });
+}
+
+}  // namespace tallydb
