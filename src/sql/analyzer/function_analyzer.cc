@@ -86,14 +86,19 @@ Result<AnalyzedCall> ResolveCall(Scope& scope, const PgQuery__FuncCall& node,
     ASSIGN_OR_RETURN(call.routine, ResolveRoutineCall(scope, node, call.arguments));
     if (call.routine != nullptr) return call;
   }
-  if (node.func_variadic) return MakeUnsupportedError("VARIADIC");
 
   ASSIGN_OR_RETURN(call.name, GetBuiltinName(scope, PARSE_LIST(node, funcname)));
   if (!has_routine_name) {
     ASSIGN_OR_RETURN(call.arguments, AnalyzeArguments(scope, call.name, PARSE_LIST(node, args)));
   }
   RETURN_IF_ERROR(AddOrderedSetArgument(scope, node, call.name, call.arguments));
+  if (node.func_variadic) {
+    RETURN_IF_ERROR(RefuseAggregateClauses(node));
+    ASSIGN_OR_RETURN(call.function, ResolveVariadicCall(scope.builder, call.name, call.arguments));
+    return call;
+  }
   if (IsJsonRecordFunction(call.name)) {
+    RETURN_IF_ERROR(RefuseAggregateClauses(node));
     ASSIGN_OR_RETURN(call.function, ResolveJsonRecordCall(scope.builder, call.name,
                                                           column_definitions, call.arguments));
     return call;

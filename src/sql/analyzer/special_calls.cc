@@ -7,9 +7,48 @@
 #include "sql/analyzer/routine_calls.h"
 #include "sql/analyzer/user_type_coercion.h"
 #include "sql/functions/json_records.h"
+#include "sql/system/builtin_functions.h"
+#include "sql/types/array.h"
 #include "sql/types/strings.h"
 
 namespace tallydb::sql {
+namespace {
+
+// The last two arguments are the array and the OID of the variadic function.
+Status CallWithArrayElements(EvaluationContext& context, Arguments arguments, Value& result) {
+  const BuiltinFunction& builtin = *FindBuiltinFunction(arguments.back().GetInteger());
+  const ResolvedFunction& function = builtin.definition->function;
+  const Value& array = arguments.end()[-2];
+  std::vector<Value> values(arguments.begin(), arguments.end() - 2);
+  std::ranges::copy(GetElements(array), std::back_inserter(values));
+  result = Value();
+  if ((array.IsNull() && builtin.name != "format") ||
+      (function.is_strict && std::ranges::any_of(values, &Value::IsNull)))
+    return {};
+  return function.scalar(context, values, result);
+}
+
+}  // namespace
+
+Result<ResolvedFunction> ResolveVariadicCall(StatementBuilder& builder, std::string_view name,
+                                             ExpressionList& arguments) {
+  const std::span<const BuiltinFunction> overloads = FindBuiltinFunctions(name);
+  const auto builtin = std::ranges::find_if(overloads, [&](const BuiltinFunction& overload) {
+    return overload.definition->is_variadic &&
+           overload.parameter_type_oids.size() == arguments.size();
+  });
+  std::vector<TypeId> types = GetTypeIds(arguments);
+  if (builtin == overloads.end() || types.back() != MakeArrayType(types.back()) ||
+      GetElementType(types.back()) == TypeId::kRecord)
+    return MakeUnsupportedError(fmt::format("VARIADIC with these arguments of {}", name));
+  types.back() = GetElementType(types.back());
+  ASSIGN_OR_RETURN(ResolvedFunction function, ResolveFunction(name, types));
+  function.argument_types.back() = MakeArrayType(function.argument_types.back());
+  function.scalar = CallWithArrayElements;
+  RETURN_IF_ERROR(builder.CoerceArguments(function, arguments));
+  arguments.push_back(builder.MakeConstant(Value::MakeInt8(builtin->oid)));
+  return function;
+}
 
 Type* FindVoidParameterType(Scope& scope, const ParseNode& argument) {
   if (argument.node_case != PG_QUERY__NODE__NODE_PARAM_REF || scope.variables != nullptr)

@@ -13,6 +13,10 @@ Type* FindVoidParameterType(Scope& scope, const ParseNode& argument);
 Status AddOrderedSetArgument(Scope& scope, const PgQuery__FuncCall& node, std::string_view name,
                              ExpressionList& arguments);
 
+// Resolves a built-in function whose last argument is an array after VARIADIC.
+Result<ResolvedFunction> ResolveVariadicCall(StatementBuilder& builder, std::string_view name,
+                                             ExpressionList& arguments);
+
 // True for json_populate_record, json_to_record, and their jsonb and set forms.
 bool IsJsonRecordFunction(std::string_view name);
 // Gives `arguments` the form of sql/functions/json_records.h. The caller checks the domains of a

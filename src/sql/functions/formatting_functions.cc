@@ -1,8 +1,10 @@
 // to_char for timestamps and numbers.
 
 #include <absl/strings/ascii.h>
+#include <re2/re2.h>
 
 #include <algorithm>
+#include <cmath>
 #include <optional>
 
 #include "sql/functions/registry.h"
@@ -293,6 +295,64 @@ Result<std::string> FormatNumber(const Value& value, Text format_text, Arena& ar
   return format.prefix + std::string(padding_size, ' ') + text + format.suffix;
 }
 
+int CountFractionPatterns(Text format) {
+  const Text fraction = format.substr(std::min(format.find_first_of(".Dd"), format.size()));
+  return static_cast<int>(std::ranges::count_if(fraction, absl::ascii_isdigit));
+}
+
+// A float is rounded in binary, so it is converted with exactly the digits of `format`.
+Result<std::string> FormatFloat(double number, Text format, Arena& arena) {
+  const int scale = CountFractionPatterns(format);
+  Value rounded;
+  if (std::abs(number) < std::pow(10.0, 14 - scale) && scale < 14)
+    RETURN_IF_ERROR(ParseNumeric(fmt::format("{:.{}f}", number, scale), arena, rounded));
+  if (rounded.IsNull() || (std::signbit(number) && GetNumericKind(rounded) == NumericKind::kZero)) {
+    return Status(StatusCode::kFeatureNotSupported,
+                  "to_char of a float with over 14 digits, or of a negative zero, is not supported")
+        .WithHint("Cast the value to numeric.");
+  }
+  return FormatNumber(rounded, format, arena);
+}
+
+// As in PostgreSQL, each pattern consumes one character, and ignores it unless it fits there.
+Result<Value> ParseFormattedNumber(Text text, Text format, Arena& arena) {
+  static const RE2 kFormat("(?i)(FM)?[90][90,G]*([.D][90]*)?");
+  if (format.empty()) return Value();
+  if (!RE2::FullMatch({format.data(), format.size()}, kFormat) ||
+      std::ranges::count_if(text, absl::ascii_isascii) != std::ssize(text))
+    return Status(StatusCode::kFeatureNotSupported,
+                  "to_number supports only ASCII text and the patterns FM 9 0 , G . D");
+  const bool has_fill_mode = !ConsumeWhile(format, "FMfm").empty();
+  const int scale = CountFractionPatterns(format);
+  std::string digits;
+  std::optional<int> fraction_digit_count;
+  for (const char pattern : format) {
+    if (IsOneOf(pattern, ",Gg")) {
+      if (!has_fill_mode) ConsumeCharacter(text, ',');
+      continue;
+    }
+    ConsumeCharacter(text, ' ');
+    if ((digits.empty() || digits == ".") && !text.empty() && IsOneOf(text[0], "+-"))
+      digits.insert(0, ConsumeSign(text) ? "-" : "+");
+    if (text.empty()) break;
+    if (absl::ascii_isdigit(text[0]) &&
+        (!fraction_digit_count || (*fraction_digit_count)++ < scale)) {
+      digits += text[0];
+    } else if (text[0] == '.' && !fraction_digit_count &&
+               (scale > 0 || IsOneOf(format.back(), ".Dd"))) {
+      digits += '.';
+      fraction_digit_count = 0;
+    }
+    text.remove_prefix(1);
+  }
+  Value number;
+  RETURN_IF_ERROR(ParseNumeric(digits, arena, number));
+  if (GetNumericDigits(number).GetIntegerDigitCount() >
+      std::ranges::count_if(format, absl::ascii_isdigit) - scale)
+    return MakeOutOfRangeError(kNumeric);
+  return number;
+}
+
 Result<std::optional<std::string>> FormatDuration(const Interval& interval,
                                                   std::string_view format) {
   if (format.empty()) return std::nullopt;
@@ -324,6 +384,26 @@ Result<std::optional<std::string>> FormatDuration(const Interval& interval,
 }  // namespace
 
 void RegisterFormattingFunctions(FunctionRegistry& registry) {
+  registry
+      .Add<kText>("to_char", {kFloat8, kText},
+                  [](EvaluationContext& context, double number, Text format) {
+                    return FormatFloat(number, format, *context.arena);
+                  })
+      .MarkStable();
+  // PostgreSQL limits a real to six digits, so it must not be converted to double precision.
+  registry
+      .Add<kText>("to_char", {kFloat4, kText},
+                  []() -> Result<Text> {
+                    return Status(StatusCode::kFeatureNotSupported,
+                                  "to_char of a real is not supported");
+                  })
+      .MarkStable();
+  registry
+      .Add<kNumeric>("to_number", {kText, kText},
+                     [](EvaluationContext& context, Text text, Text format) {
+                       return ParseFormattedNumber(text, format, *context.arena);
+                     })
+      .MarkStable();
   registry
       .Add<kText>("to_char", {kInterval, kText},
                   [](Interval interval, Text format) { return FormatDuration(interval, format); })

@@ -50,6 +50,8 @@ const std::map<TypeId, std::vector<std::string_view>> kExtremeTexts = {
       "Pacific/Apia",
       "YYYYth OF Day"}},
     {kBpchar, {"", " ", "é "}},
+    {kVarchar, {"é"}},
+    {kCidr, {"10.0.0.0/8"}},
     {kName, {"", "UTF8"}},
     {kBytea, {"", "\\xff00", "\\xc3"}},
     {kUuid, {"ffffffff-ffff-ffff-ffff-ffffffffffff"}},
@@ -87,7 +89,9 @@ class FunctionTest : public ValueFixture {
          {RegisterAggregateFunctions, RegisterArrayFunctions, RegisterBinaryFunctions,
           RegisterComparisonFunctions, RegisterDateTimeFunctions, RegisterDateTimeFieldFunctions,
           RegisterFormattingFunctions, RegisterJsonFunctions, RegisterMathFunctions,
-          RegisterPatternFunctions, RegisterSeriesFunctions, RegisterStringFunctions}) {
+          RegisterPatternFunctions, RegisterBitFunctions, RegisterDateTimeParsingFunctions,
+          RegisterOpenPgpFunctions, RegisterPgcryptoFunctions, RegisterStatisticalFunctions,
+          RegisterSeriesFunctions, RegisterStringFunctions}) {
       register_functions(registry);
     }
     return registry;
@@ -152,6 +156,7 @@ TEST_F(FunctionTest, EveryOverloadResolvesAndHandlesExtremeArguments) {
       for (TypeId& type : types) {
         if (IsPseudoType(type) || type == kEnum)
           type = type == kAnyArray ? MakeArrayType(kText) : kText;
+        ASSERT_TRUE(samples.contains(type)) << name << " needs samples of " << FormatType(type);
         combination_count *= samples.at(type).size();
       }
       const Result<ResolvedFunction> function = std::isalnum(name.back()) != 0

@@ -182,6 +182,14 @@ void RegisterReplicationFunctions(FunctionRegistry& registry) {
 
 const int64_t kProcessStartTimestamp = ConvertToTimestamp(GetSystemWallTime());
 
+Status SleepForSeconds(EvaluationContext& context, double seconds) {
+  constexpr double kMaximumSeconds = 1e9;  // Keeps the deadline within 64 bits of nanoseconds.
+  if (!(seconds > 0)) return MakeOkStatus();
+  const WaitEventScope wait_event(WaitEvent::kSleep);
+  return context.session->SleepFor(
+      std::chrono::nanoseconds(std::llrint(std::min(seconds, kMaximumSeconds) * 1e9)));
+}
+
 GeneratorResult CreateChannelRows(EvaluationContext& context, Arguments /*arguments*/) {
   std::string rows;
   for (const std::string& channel : context.session->ListChannels())
@@ -232,12 +240,13 @@ void RegisterSessionFunctions(FunctionRegistry& registry) {
     return MakeOkStatus();
   });
   AddVolatile<kVoid>(registry, "pg_sleep", {kFloat8}, [](Context& context, double seconds) {
-    constexpr double kMaximumSeconds = 1e9;  // Keeps the deadline within 64 bits of nanoseconds.
-    if (!(seconds > 0)) return MakeOkStatus();
-    const WaitEventScope wait_event(WaitEvent::kSleep);
-    return context.session->SleepFor(
-        std::chrono::nanoseconds(std::llrint(std::min(seconds, kMaximumSeconds) * 1e9)));
+    return SleepForSeconds(context, seconds);
   });
+  AddVolatile<kVoid>(
+      registry, "pg_sleep_for", {kInterval}, [](Context& context, Interval duration) {
+        return SleepForSeconds(context,
+                               static_cast<double>(duration.GetSpan()) / kMicrosecondsPerSecond);
+      });
   AddVolatile<kBool>(registry, "pg_cancel_backend", {kInt4}, [](Context& context, int process_id) {
     return context.session->SignalConnection(process_id, /*should_terminate=*/false);
   });

@@ -25,6 +25,9 @@ Status AccumulateSquares(EvaluationContext& context, Arguments arguments, Aggreg
                           : Value::MakeNumeric(arguments[0].GetInteger());
   std::vector<Value> sums = GetElements(GetStateRow(state));
   sums.resize(2, Value::MakeNumeric(0));
+  if (2 * GetNumericScale(input) > kMaximumNumericScale)
+    return {StatusCode::kFeatureNotSupported,
+            "the variance of a number whose square is inexact is not supported"};
   Value square;
   RETURN_IF_ERROR(MultiplyNumerics(input, input, arena, square));
   RETURN_IF_ERROR(AddNumerics(sums[0], input, arena, sums[0]));

@@ -57,6 +57,17 @@ void RegisterUserTypeFunctions(FunctionRegistry& registry) {
   add_enum_function("enum_range", {kEnum, kEnum}, MakeArrayType(kEnum), SelectEnumRange);
   const ScalarFunction to_json = registry.FindOverloads("to_json").front().function.scalar;
   registry.AddScalar("row_to_json", {kRecord}, kJson, to_json).MarkStable();
+  const auto convert_compactly = [](EvaluationContext& context, const Value& value,
+                                    bool is_pretty) -> Result<std::string> {
+    if (is_pretty)
+      return Status(StatusCode::kFeatureNotSupported,
+                    "JSON with line feeds is not supported; use jsonb_pretty");
+    std::string text;
+    RETURN_IF_ERROR(AppendJsonValue(context, value, text));
+    return text;
+  };
+  registry.Add<kJson>("row_to_json", {kRecord, kBool}, convert_compactly).MarkStable();
+  registry.Add<kJson>("array_to_json", {kAnyArray, kBool}, convert_compactly).MarkStable();
   registry.AddScalar("array_to_json", {kAnyArray}, kJson, to_json).MarkStable();
 }
 
