@@ -27,7 +27,7 @@ CATALOG_QUERIES = [
     f"SELECT relname, relkind, relhasindex, relchecks, relhastriggers FROM pg_class WHERE {USER_RELATIONS}",
     "SELECT relname, attname, attnum, atttypid, atttypmod, attlen, attnotnull, atthasdef, attidentity, "
     "attisdropped, format_type(atttypid, atttypmod) FROM pg_attribute JOIN pg_class c ON c.oid = attrelid "
-    f"WHERE {USER_RELATIONS} AND attnum > 0 AND relkind IN ('r', 'i')",
+    f"WHERE {USER_RELATIONS} AND attnum > 0 AND relkind IN ('r', 'i', 'S')",
     "SELECT adrelid::regclass::text, adnum, pg_get_expr(adbin, adrelid) FROM pg_attrdef",
     "SELECT relname, indnatts, indisunique, indisprimary, indkey, indkey[0], indoption, "
     "pg_get_indexdef(c.oid), pg_get_indexdef(c.oid, 1, true) "
@@ -36,6 +36,7 @@ CATALOG_QUERIES = [
     "CASE WHEN contype <> 'c' THEN conkey END, confkey, confupdtype, confdeltype, "
     "pg_get_constraintdef(oid), pg_get_constraintdef(oid, true) FROM pg_constraint WHERE connamespace = 2200",
     "SELECT seqrelid::regclass::text, seqtypid, seqstart, seqincrement, seqmax, seqcycle FROM pg_sequence",
+    "SELECT tablename, hastriggers FROM pg_tables WHERE schemaname = 'public'",
     "SELECT tablename, indexname, indexdef FROM pg_indexes WHERE schemaname = 'public'",
     "SELECT pg_get_serial_sequence('accounts', 'id'), pg_get_serial_sequence('accounts', 'name'), "
     "pg_get_serial_sequence('public.\"Ledger Entries\"', 'id')",
@@ -149,3 +150,16 @@ def test_password_expires(servers, single_node_group):
     servers.assert_no_differences(minimum_success_count=1)
     with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
         single_node_group.connect(user="contractor", password="secret")
+
+
+def test_information_schema_depends_on_privileges(servers):
+    servers.execute(f"{SCHEMA} CREATE VIEW names AS SELECT name FROM accounts; CREATE ROLE auditor")
+    for privilege in ("SELECT", "INSERT"):
+        servers.execute(f"GRANT {privilege} ON ALL TABLES IN SCHEMA public TO auditor; SET ROLE auditor")
+        for view in ("table_constraints", "check_constraints", "key_column_usage", "constraint_column_usage",
+                     "referential_constraints"):
+            servers.compare(f"SELECT count(*) FROM information_schema.{view} "
+                            "WHERE constraint_schema = 'public'")
+        servers.compare("SELECT view_definition FROM information_schema.views WHERE table_name = 'names'")
+        servers.execute("RESET ROLE")
+    servers.assert_no_differences(minimum_success_count=12)

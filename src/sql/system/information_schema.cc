@@ -50,26 +50,32 @@ bool IsEnabledRole(const RowWriter& writer, ObjectId role_id) {
                                                  role_id);
 }
 
-// The views list only the objects that the role owns or has a privilege on.
-bool IsAccessible(const RowWriter& writer, const AccessControl& access) {
+constexpr PrivilegeSet kAnyPrivilege = ~PrivilegeSet{0};
+constexpr PrivilegeSet kOnlyOwnership = 0;
+
+// The views list only the objects that the role owns, or on which it has one of `privileges`.
+bool IsAccessible(const RowWriter& writer, const AccessControl& access,
+                  PrivilegeSet privileges = kAnyPrivilege) {
   const ObjectId role_id = writer.GetContext().session->GetCurrentRoleId();
   return writer.GetCatalog().HasPrivilegesOfRole(role_id, access.owner_id) ||
-         writer.GetCatalog().GetPrivileges(role_id, access) != 0;
+         (writer.GetCatalog().GetPrivileges(role_id, access) & privileges) != 0;
 }
 
-std::vector<const Table*> ListAccessibleTables(const RowWriter& writer) {
+std::vector<const Table*> ListAccessibleTables(const RowWriter& writer,
+                                               PrivilegeSet privileges = kAnyPrivilege) {
   std::vector<const Table*> tables;
   for (const auto& [id, table] : writer.GetCatalog().GetTablesOfAllKinds()) {
-    if (table->kind != TableKind::kCompositeType && IsAccessible(writer, table->access))
+    if (table->kind != TableKind::kCompositeType && IsAccessible(writer, table->access, privileges))
       tables.push_back(table.get());
   }
   return tables;
 }
 
-std::vector<Constraint> ListAccessibleConstraints(const RowWriter& writer) {
+std::vector<Constraint> ListAccessibleConstraints(const RowWriter& writer,
+                                                  PrivilegeSet privileges = kAnyPrivilege) {
   std::vector<Constraint> constraints = ListConstraints(writer.GetCatalog());
   std::erase_if(constraints, [&](const Constraint& constraint) {
-    return !IsAccessible(writer, constraint.table->access);
+    return !IsAccessible(writer, constraint.table->access, privileges);
   });
   return constraints;
 }
@@ -182,9 +188,9 @@ void ProduceColumns(RowWriter& writer) {
 
 // The standard counts NOT NULL as a CHECK constraint.
 void VisitNotNullConstraints(
-    const RowWriter& writer,
+    const RowWriter& writer, PrivilegeSet privileges,
     absl::FunctionRef<void(const Table&, const Column&, const std::string& name)> visit) {
-  for (const Table* table : ListAccessibleTables(writer)) {
+  for (const Table* table : ListAccessibleTables(writer, privileges)) {
     for (size_t index = 0; index < table->columns.size(); ++index) {
       const Column& column = table->columns[index];
       if (column.is_not_null && !column.is_dropped)
@@ -196,12 +202,13 @@ void VisitNotNullConstraints(
 
 void ProduceTableConstraints(RowWriter& writer) {
   VisitNotNullConstraints(
-      writer, [&](const Table& table, const Column& /*column*/, const std::string& name) {
+      writer, ~kPrivilegeSelect,
+      [&](const Table& table, const Column& /*column*/, const std::string& name) {
         const std::string_view schema_name = GetSchemaNameOf(writer, table);
         writer.AddRow({GetDatabaseName(writer), schema_name, name, GetDatabaseName(writer),
                        schema_name, table.name, "CHECK", "NO", "NO", std::nullopt});
       });
-  for (const Constraint& constraint : ListAccessibleConstraints(writer)) {
+  for (const Constraint& constraint : ListAccessibleConstraints(writer, ~kPrivilegeSelect)) {
     const ForeignKey* key = constraint.foreign_key;
     const std::string_view schema_name = GetSchemaNameOf(writer, *constraint.table);
     const std::string_view kind = constraint.kind == 'p'   ? "PRIMARY KEY"
@@ -219,14 +226,14 @@ void ProduceTableConstraints(RowWriter& writer) {
 }
 
 void ProduceCheckConstraints(RowWriter& writer) {
-  for (const Table* table : ListAccessibleTables(writer)) {
+  for (const Table* table : ListAccessibleTables(writer, kOnlyOwnership)) {
     for (const CheckConstraint& check : table->checks) {
       writer.AddRow({GetDatabaseName(writer), GetSchemaNameOf(writer, *table), check.name,
                      fmt::format("({})", FormatExpressionText(writer.GetSchemaContext(), {table},
                                                               check.expression))});
     }
   }
-  VisitNotNullConstraints(writer,
+  VisitNotNullConstraints(writer, kOnlyOwnership,
                           [&](const Table& table, const Column& column, const std::string& name) {
                             writer.AddRow({GetDatabaseName(writer), GetSchemaNameOf(writer, table),
                                            name, column.name + " IS NOT NULL"});
@@ -263,7 +270,7 @@ void ProduceKeyColumns(RowWriter& writer) {
 
 // A foreign key lists the columns that it references.
 void ProduceConstraintColumns(RowWriter& writer) {
-  for (const Constraint& constraint : ListAccessibleConstraints(writer)) {
+  for (const Constraint& constraint : ListAccessibleConstraints(writer, kOnlyOwnership)) {
     const ForeignKey* key = constraint.foreign_key;
     const Table* table =
         key != nullptr ? writer.GetCatalog().FindTable(key->parent_table_id) : constraint.table;
@@ -279,7 +286,7 @@ void ProduceConstraintColumns(RowWriter& writer) {
 }
 
 void ProduceReferentialConstraints(RowWriter& writer) {
-  for (const Table* table : ListAccessibleTables(writer)) {
+  for (const Table* table : ListAccessibleTables(writer, ~kPrivilegeSelect)) {
     for (const ForeignKey& key : table->foreign_keys) {
       const Relation parent = writer.GetCatalog().FindRelation(key.parent_index_id);
       writer.AddRow({GetDatabaseName(writer), GetSchemaNameOf(writer, *table), key.name,
@@ -329,7 +336,9 @@ void ProduceViewDefinitions(RowWriter& writer) {
   for (const Table* view : ListAccessibleTables(writer)) {
     if (view->IsStored()) continue;
     writer.AddRow({GetDatabaseName(writer), GetSchemaNameOf(writer, *view), view->name,
-                   FormatViewQuery(writer.GetCatalog(), *view)});
+                   MakeNullIfEmpty(IsEnabledRole(writer, view->access.owner_id)
+                                       ? FormatViewQuery(writer.GetCatalog(), *view)
+                                       : "")});
   }
 }
 

@@ -71,16 +71,25 @@ void AddClassRow(RowWriter& writer, const ClassRow& row) {
                  MakeNullIfEmpty(FormatPartitionBound(table, writer.GetContext()))});
 }
 
-void ProduceClasses(RowWriter& writer) {
-  const Catalog& catalog = writer.GetCatalog();
-  Arena& arena = writer.GetArena();
-  // PostgreSQL implements foreign keys with triggers, and psql lists them only if it sees that
-  // flag.
+// PostgreSQL implements foreign keys with triggers, and psql lists them only if it sees that
+// flag.
+absl::flat_hash_set<ObjectId> ListTablesWithForeignKeys(const Catalog& catalog) {
   absl::flat_hash_set<ObjectId> tables_with_foreign_keys;
   for (const auto& [id, table] : catalog.GetTables()) {
     for (const ForeignKey& key : table->foreign_keys)
       tables_with_foreign_keys.insert({id, key.parent_table_id});
   }
+  return tables_with_foreign_keys;
+}
+
+const Column kSequenceColumns[] = {{"last_value", {TypeId::kInt8}, true},
+                                   {"log_cnt", {TypeId::kInt8}, true},
+                                   {"is_called", {TypeId::kBool}, true}};
+
+void ProduceClasses(RowWriter& writer) {
+  const Catalog& catalog = writer.GetCatalog();
+  Arena& arena = writer.GetArena();
+  const auto tables_with_foreign_keys = ListTablesWithForeignKeys(catalog);
   for (const auto& [id, table] : catalog.GetTablesOfAllKinds()) {
     const char persistence = table->is_unlogged ? 'u' : 'p';
     const bool has_partitions = !catalog.GetPartitions(id).IsEmpty();
@@ -164,6 +173,8 @@ void ProduceAttributes(RowWriter& writer) {
     } else if (relation.IsTable()) {
       for (const Column& column : relation.table->columns)
         AddAttribute(writer, oid, position++, column, relation.table->IsPartition());
+    } else if (relation.sequence != nullptr) {
+      for (const Column& column : kSequenceColumns) AddAttribute(writer, oid, position++, column);
     } else if (const SystemTable* table = FindVirtualTable(oid)) {
       for (const auto& column : table->columns)
         AddAttribute(writer, oid, position++, {column.name, column.type});
@@ -174,6 +185,7 @@ void ProduceAttributes(RowWriter& writer) {
     add_relation(id);
     for (const Index* index : table->ListIndexes()) add_relation(index->id);
   }
+  for (const auto& [id, sequence] : catalog.GetSequences()) add_relation(id);
   for (const SystemTable& table : GetSystemTables()) add_relation(table.oid);
 }
 
@@ -353,10 +365,11 @@ void ProduceRewriteRules(RowWriter& writer) {
 
 void ProduceTableSummaries(RowWriter& writer) {
   const Catalog& catalog = writer.GetCatalog();
+  const auto tables_with_foreign_keys = ListTablesWithForeignKeys(catalog);
   for (const auto& [id, table] : catalog.GetTables()) {
     writer.AddRow({GetSchemaName(catalog, table->schema_id), table->name,
                    GetRoleName(catalog, table->access.owner_id), !table->ListIndexes().empty(),
-                   !table->triggers.empty()});
+                   tables_with_foreign_keys.contains(id) || !table->triggers.empty()});
   }
 }
 
