@@ -2,7 +2,7 @@
 
 ## Problem
 
-All tuning had used a transfer between two tables with primary keys only. `tools/benchmark/run.py ledger_patterns` adds what real
+All tuning had used a transfer between two tables with primary keys only. `tools/benchmark/run.py applications --patterns ledger` adds what real
 ledgers have: secondary indexes, foreign keys, sequences, holds, an outbox and history reads. Figures here are scripts per second on
 one 8-core AMD EPYC virtual machine that ran four nodes and pgbench. The host was noisy: the same binary varied twofold between
 two measurements, so only alternating runs are compared.

@@ -38,6 +38,7 @@ class Run:
     warmup_seconds: int
     duration_seconds: int
     merchant_count: int = 0  # Only for run_bench; 0 selects its default.
+    row_locking: str = ""  # Likewise.
 
 
 def check_equal(quantity: str, actual: object, expected: object) -> None:
@@ -87,6 +88,7 @@ def make_bench_command(run: Run) -> list[str]:
         f"--duration={run.duration_seconds}",
         "--failover-timeout=600",
         *([f"--merchants={run.merchant_count}"] if run.merchant_count else []),
+        *([f"--row-locking={run.row_locking}"] if run.row_locking else []),
     ]
 
 

@@ -21,7 +21,7 @@ def create_data_directory(directory: Path) -> Iterator[contextlib.ExitStack]:
 
 @contextlib.contextmanager
 def launch_servers(
-    arguments: argparse.Namespace, specifications: list[ServerSpecification]
+    arguments: argparse.Namespace, specifications: list[ServerSpecification], node_count: int = GROUP_SIZE
 ) -> Iterator[list[tuple[ServerSpecification, Server]]]:
     """Runs the compared servers at the same time."""
     with create_data_directory(arguments.directory) as cleanup:
@@ -32,6 +32,7 @@ def launch_servers(
                 specification.program_path,
                 arguments.directory / f"server{index}",
                 {**common_settings, **specification.settings},
+                node_count,
             )
             cleanup.callback(server.close)
             servers.append(server)

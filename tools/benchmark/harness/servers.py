@@ -19,7 +19,7 @@ from support.ports import PortBlock
 
 GROUP_SIZE = 4
 HOST = "127.0.0.1"
-WORKLOAD_DIRECTORY = Path(__file__).resolve().parents[2] / "workloads"
+WORKLOAD_DIRECTORY = Path(__file__).resolve().parents[3] / "workloads"
 MEMORY_SIZE_MB = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") >> 20
 # Every node of every server gets this much memory for its cache.
 NODE_MEMORY_MB = MEMORY_SIZE_MB // 8 // GROUP_SIZE
