@@ -1,106 +1,116 @@
 #include "transaction/writes/sequenced_prefix.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/container/btree_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <array>
-#include <ranges>
+#include <span>
+
+#include "transaction/locks/row_cache.h"
 
 namespace tallydb {
 
-// Consecutive records, with an index by key. Readers build the index, and only for the keyspaces
-// that they read, so sequencing pays for one copy of the mutation list.
+// Consecutive records, with a hash index of their writes. One thread at a time appends. Readers
+// take no lock, because nothing but a bucket's head and the record count is written twice.
 class RecordSegment {
  public:
-  // Also bounds the time for which a reader indexes one segment.
   static constexpr size_t kMaximumSizeBytes = 256 << 10;
+  static constexpr size_t kMaximumWriteCount = 4096;
 
+  // The first 16 bytes of a key, padded with zeros. Their order agrees with that of the keys.
+  using KeyPrefix = std::pair<uint64_t, uint64_t>;
+  struct Write {
+    KeyPrefix key_prefix;
+    uint32_t key_hash = 0;
+    uint32_t offset = 0;  // In the mutation list.
+    uint16_t record_number = 0;
+    uint16_t older_write_count = 0;  // The position of the bucket's previous write plus 1, or 0.
+  };
+  struct Record {
+    LogIndex index{};
+    std::string mutation_list;
+    uint64_t removal_count = 0;  // Of the primary, including this record's.
+    size_t write_count = 0;      // Likewise, of the segment.
+  };
   // Selects those of the first `record_count` records that follow `published_index`.
   struct Visibility {
     size_t record_count;
     LogIndex published_index;
   };
 
-  // These three require the mutex of PendingRecords.
-  size_t GetRecordCount() const { return record_count_; }
-  bool IsFull() const {
-    return record_count_ == records_.size() || size_bytes_ >= kMaximumSizeBytes;
-  }
-  void AddRecord(LogIndex index, std::string mutation_list) {
-    size_bytes_ += mutation_list.size();
-    records_[record_count_++] = {index, std::move(mutation_list)};
+  static KeyPrefix MakeKeyPrefix(std::string_view key) {
+    std::array<char, sizeof(KeyPrefix)> bytes{};
+    key.copy(bytes.data(), bytes.size());
+    return {LoadBigEndian<uint64_t>(bytes.data()),
+            LoadBigEndian<uint64_t>(&bytes[sizeof(uint64_t)])};
   }
 
-  LogIndex GetLogIndex(size_t record_number) const { return records_[record_number].index; }
+  size_t GetRecordCount() const { return record_count_.load(); }
+  const Record& GetRecord(size_t number) const { return records_[number]; }
 
-  std::optional<Mutation> FindWrite(std::string_view key, Visibility visibility) {
-    Shard& shard = GetShard(key);
-    const MutexLock lock(shard.mutex);
-    IndexRecords(shard, visibility.record_count);
-    const auto entry = shard.versions_by_key.find(key);
-    if (entry == shard.versions_by_key.end()) return std::nullopt;
-    return FindVisibleWrite(std::ranges::subrange(entry, std::next(entry)), visibility);
+  // These two require the sequencing mutex of PendingRecords.
+  bool CanAddRecord(size_t write_count) const {
+    return GetRecordCount() < records_.size() && size_bytes_ < kMaximumSizeBytes &&
+           write_count_ + write_count <= writes_.size();
   }
-
-  // `range` is not empty, and lies in one keyspace.
-  std::optional<Mutation> FindFirstWrite(const KeyRange& range, ScanDirection direction,
-                                         Visibility visibility) {
-    Shard& shard = GetShard(range.begin);
-    const MutexLock lock(shard.mutex);
-    IndexRecords(shard, visibility.record_count);
-    const std::ranges::subrange entries(shard.versions_by_key.lower_bound(range.begin),
-                                        shard.versions_by_key.lower_bound(range.end));
-    return direction == ScanDirection::kForward
-               ? FindVisibleWrite(entries, visibility)
-               : FindVisibleWrite(entries | std::views::reverse, visibility);
-  }
-
- private:
-  struct Record {
-    LogIndex index{};
-    std::string mutation_list;
-  };
-  struct Version {
-    uint32_t record_number;
-    MutationType type;
-    std::string_view value;
-  };
-  struct alignas(64) Shard {
-    Mutex mutex;
-    uint32_t indexed_record_count ABSL_GUARDED_BY(mutex) = 0;
-    absl::btree_map<std::string_view, absl::InlinedVector<Version, 1>> versions_by_key
-        ABSL_GUARDED_BY(mutex);
-  };
-
-  Shard& GetShard(std::string_view key) {
-    return shards_[ToInteger(GetKeyspace(key)) % shards_.size()];
-  }
-
-  void IndexRecords(Shard& shard, size_t record_count) ABSL_EXCLUSIVE_LOCKS_REQUIRED(shard.mutex) {
-    for (uint32_t& number = shard.indexed_record_count; number < record_count; ++number) {
-      ByteReader reader(records_[number].mutation_list);
-      while (const auto mutation = ReadMutation(reader)) {
-        if (&GetShard(mutation->key) != &shard) continue;
-        shard.versions_by_key[mutation->key].push_back({number, mutation->type, mutation->value});
-      }
+  void AddRecord(Record record, std::span<const Write> writes) {
+    const size_t record_number = GetRecordCount();
+    for (Write write : writes) {
+      std::atomic<uint16_t>& bucket = buckets_[write.key_hash % buckets_.size()];
+      write.record_number = static_cast<uint16_t>(record_number);
+      write.older_write_count = bucket.load(std::memory_order_relaxed);
+      writes_[write_count_++] = write;
+      bucket.store(static_cast<uint16_t>(write_count_), std::memory_order_release);
     }
+    size_bytes_ += record.mutation_list.size();
+    record.write_count = write_count_;
+    records_[record_number] = std::move(record);
+    record_count_.store(record_number + 1, std::memory_order_release);
   }
 
-  std::optional<Mutation> FindVisibleWrite(auto entries, Visibility visibility) const {
-    for (const auto& [key, versions] : entries) {
-      for (const Version& version : versions | std::views::reverse) {
-        if (version.record_number >= visibility.record_count) continue;
-        if (GetLogIndex(version.record_number) <= visibility.published_index) break;
-        return Mutation{version.type, key, version.value};
-      }
+  std::optional<Mutation> FindWrite(std::string_view key, uint32_t key_hash,
+                                    Visibility visibility) const {
+    for (size_t count = buckets_[key_hash % buckets_.size()].load(std::memory_order_acquire);
+         count > 0;) {
+      const Write& write = writes_[count - 1];
+      count = write.older_write_count;
+      if (write.record_number >= visibility.record_count || write.key_hash != key_hash) continue;
+      if (records_[write.record_number].index <= visibility.published_index) break;
+      if (const Mutation mutation = DecodeWrite(write); mutation.key == key) return mutation;
     }
     return std::nullopt;
   }
 
-  std::array<Shard, 16> shards_;
-  std::array<Record, 512> records_;
-  size_t record_count_ = 0;
+  // Calls `visit` with each write in `range`, newest first.
+  void VisitWrites(const KeyRange& range, Visibility visibility,
+                   absl::FunctionRef<void(const Mutation&)> visit) const {
+    const auto records = std::span(records_).first(visibility.record_count);
+    const auto first =
+        std::ranges::upper_bound(records, visibility.published_index, {}, &Record::index);
+    const size_t published_count = first == records.begin() ? 0 : std::prev(first)->write_count;
+    const KeyPrefix lowest = MakeKeyPrefix(range.begin);
+    const KeyPrefix highest = MakeKeyPrefix(range.end);
+    for (size_t count = records.back().write_count; count > published_count; --count) {
+      const Write& write = writes_[count - 1];
+      if (write.key_prefix < lowest || write.key_prefix > highest) continue;
+      const Mutation mutation = DecodeWrite(write);
+      if (mutation.key >= range.begin && mutation.key < range.end) visit(mutation);
+    }
+  }
+
+ private:
+  Mutation DecodeWrite(const Write& write) const {
+    ByteReader reader(
+        std::string_view(records_[write.record_number].mutation_list).substr(write.offset));
+    return ReadMutation(reader).value();
+  }
+
+  std::array<std::atomic<uint16_t>, kMaximumWriteCount> buckets_{};
+  std::array<Write, kMaximumWriteCount> writes_;
+  std::array<Record, 1024> records_;
+  std::atomic<size_t> record_count_ = 0;
+  size_t write_count_ = 0;
   size_t size_bytes_ = 0;
 };
 
@@ -108,16 +118,26 @@ namespace {
 
 // Retention stops after this many records without a request for a prefix.
 constexpr size_t kMaximumUnreadRecordCount = 16384;
+// A scan reads the key prefix of every unpublished write, so this bounds its fixed cost.
+constexpr size_t kMaximumPrefixSegmentCount = 16;
 
-// A schema change or a large transaction becomes visible only by its publication.
-bool CanRetainRecord(const TransactionRecord& record) {
-  if (record.large_write_id || record.mutation_list.size() > RecordSegment::kMaximumSizeBytes)
-    return false;
-  for (ByteReader reader(record.mutation_list); const auto mutation = ReadMutation(reader);) {
+using RecordWrites = absl::InlinedVector<RecordSegment::Write, 16>;
+
+// Returns false for a schema change or a large transaction, which becomes visible only by its
+// publication.
+bool ListRetainedWrites(const TransactionRecord& record, RecordWrites& writes) {
+  const std::string_view list = record.mutation_list;
+  if (record.large_write_id || list.size() > RecordSegment::kMaximumSizeBytes) return false;
+  uint32_t offset = 0;
+  for (ByteReader reader(list); const auto mutation = ReadMutation(reader);) {
     if (mutation->type == MutationType::kDropKeyspace ||
-        GetKeyspace(mutation->key) == kCatalogKeyspace) {
+        GetKeyspace(mutation->key) == kCatalogKeyspace ||
+        writes.size() == RecordSegment::kMaximumWriteCount) {
       return false;
     }
+    writes.push_back({RecordSegment::MakeKeyPrefix(mutation->key),
+                      static_cast<uint32_t>(HashRowKey(mutation->key)), offset});
+    offset = static_cast<uint32_t>(list.size() - reader.GetRemaining().size());
   }
   return true;
 }
@@ -125,10 +145,13 @@ bool CanRetainRecord(const TransactionRecord& record) {
 class PrefixCursor final : public EngineCursor {
  public:
   PrefixCursor(const SequencedPrefix& prefix, KeyRange range, ScanDirection direction)
-      : prefix_(prefix),
-        direction_(direction),
-        published_rows_(prefix.GetView()->snapshot->OpenCursor(range, direction)),
-        unread_range_(std::move(range)) {}
+      : direction_(direction) {
+    prefix.VisitWrites(range, [&](const Mutation& write) {
+      unread_writes_.push_back({write, unread_writes_.size()});
+    });
+    std::ranges::make_heap(unread_writes_, LaterWrite{direction_});
+    published_rows_ = prefix.GetView()->snapshot->OpenCursor(std::move(range), direction);
+  }
 
   Result<ReadOutcome> Advance(ReadTier tier) override {
     while (true) {
@@ -158,20 +181,31 @@ class PrefixCursor final : public EngineCursor {
     return direction_ == ScanDirection::kForward ? left < right : left > right;
   }
 
+  struct UnreadWrite {
+    Mutation mutation;
+    size_t age;  // Of the writes of one key, the newest has the lowest.
+  };
+  struct LaterWrite {
+    bool operator()(const UnreadWrite& left, const UnreadWrite& right) const {
+      const int order = left.mutation.key.compare(right.mutation.key);
+      return order == 0 ? left.age > right.age
+                        : (order > 0) == (direction == ScanDirection::kForward);
+    }
+    ScanDirection direction;
+  };
+
   void ReadNextWrite() {
-    write_ = prefix_.FindFirstWrite(unread_range_, direction_);
-    if (!write_) return;
-    if (direction_ == ScanDirection::kForward) {
-      unread_range_.begin.assign(write_->key).push_back('\0');
-    } else {
-      unread_range_.end = write_->key;
+    if (unread_writes_.empty()) return write_.reset();
+    write_ = unread_writes_.front().mutation;
+    while (!unread_writes_.empty() && unread_writes_.front().mutation.key == write_->key) {
+      std::ranges::pop_heap(unread_writes_, LaterWrite{direction_});
+      unread_writes_.pop_back();
     }
   }
 
-  const SequencedPrefix& prefix_;
   const ScanDirection direction_;
-  const std::unique_ptr<EngineCursor> published_rows_;
-  KeyRange unread_range_;  // The keys that follow write_.
+  std::unique_ptr<EngineCursor> published_rows_;
+  std::vector<UnreadWrite> unread_writes_;  // A heap.
   std::optional<Mutation> write_;
   bool has_row_ = false;
   bool is_row_consumed_ = true;
@@ -180,38 +214,25 @@ class PrefixCursor final : public EngineCursor {
 
 }  // namespace
 
-void SequencedPrefix::VisitSegments(absl::FunctionRef<bool(RecordSegment&, size_t)> visit) const {
-  for (const auto& segment : *segments_) {
-    // Only the first segment can change.
-    const size_t record_count =
-        segment == segments_->front() ? newest_record_count_ : segment->GetRecordCount();
-    if (segment->GetLogIndex(record_count - 1) <= view_->applied_index) return;
-    if (!visit(*segment, record_count)) return;
-  }
+size_t SequencedPrefix::GetRecordCount(const RecordSegment& segment) const {
+  // Only the first segment can change.
+  return &segment == segments_->front().get() ? newest_record_count_ : segment.GetRecordCount();
 }
 
 std::optional<Mutation> SequencedPrefix::FindWrite(std::string_view key) const {
-  std::optional<Mutation> write;
-  VisitSegments([&](RecordSegment& segment, size_t record_count) {
-    write = segment.FindWrite(key, {record_count, view_->applied_index});
-    return !write;
-  });
-  return write;
+  const auto key_hash = static_cast<uint32_t>(HashRowKey(key));
+  for (const auto& segment : *segments_) {
+    if (auto write =
+            segment->FindWrite(key, key_hash, {GetRecordCount(*segment), view_->applied_index}))
+      return write;
+  }
+  return std::nullopt;
 }
 
-std::optional<Mutation> SequencedPrefix::FindFirstWrite(const KeyRange& range,
-                                                        ScanDirection direction) const {
-  std::optional<Mutation> first;
-  if (range.begin >= range.end) return first;
-  const bool is_forward = direction == ScanDirection::kForward;
-  VisitSegments([&](RecordSegment& segment, size_t record_count) {
-    const auto write =
-        segment.FindFirstWrite(range, direction, {record_count, view_->applied_index});
-    if (write && (!first || (is_forward ? write->key < first->key : write->key > first->key)))
-      first = write;
-    return true;
-  });
-  return first;
+void SequencedPrefix::VisitWrites(const KeyRange& range,
+                                  absl::FunctionRef<void(const Mutation&)> visit) const {
+  for (const auto& segment : *segments_)
+    segment->VisitWrites(range, {GetRecordCount(*segment), view_->applied_index}, visit);
 }
 
 std::unique_ptr<EngineCursor> SequencedPrefix::OpenCursor(KeyRange range,
@@ -234,54 +255,69 @@ Result<LogIndex> PendingRecords::Sequence(Epoch epoch, const TransactionRecord& 
     // Either this load sees the flag, or TryTakePrefix sees the count.
     if (!is_retaining_.load()) return sequence(/*is_retained=*/false);
   }
-  const bool is_retained = CanRetainRecord(record);
+  RecordWrites writes;
+  const bool is_retained = ListRetainedWrites(record, writes);
   std::string mutation_list(is_retained ? record.mutation_list : std::string_view());
-  std::shared_ptr<const RecordSegments> replaced_segments;
+  std::shared_ptr<const RecordSegments> replaced_segments;  // Freed without the mutex.
   const MutexLock lock(mutex_);
   ASSIGN_OR_RETURN(const LogIndex index, sequence(is_retained));
-  if (is_retained) replaced_segments = RetainRecord(index, std::move(mutation_list));
-  return index;
-}
-
-std::shared_ptr<const RecordSegments> PendingRecords::RetainRecord(LogIndex index,
-                                                                   std::string mutation_list) {
+  if (!is_retained) return index;
   if (++records_since_last_prefix_ > kMaximumUnreadRecordCount) {
     is_retaining_ = false;
     RaiseAtomicIndex(last_omitted_index_, index);
-    return std::exchange(segments_, nullptr);
+    replaced_segments = ReplaceSegments(nullptr);
+  } else if (newest_segment_ != nullptr && newest_segment_->CanAddRecord(writes.size())) {
+    newest_segment_->AddRecord({index, std::move(mutation_list), removal_count_.load()}, writes);
+  } else {
+    const auto segments = std::make_shared<RecordSegments>(1, std::make_shared<RecordSegment>());
+    segments->front()->AddRecord({index, std::move(mutation_list), removal_count_.load()}, writes);
+    if (const auto previous_segments = GetSegments()) {
+      std::ranges::copy_if(*previous_segments, std::back_inserter(*segments),
+                           [&](const auto& segment) {
+                             return segment->GetRecord(segment->GetRecordCount() - 1).index >
+                                    publications_.GetPublishedIndex();
+                           });
+    }
+    replaced_segments = ReplaceSegments(segments);
   }
-  if (segments_ && !segments_->front()->IsFull()) {
-    segments_->front()->AddRecord(index, std::move(mutation_list));
-    return nullptr;
-  }
-  auto segments = std::make_shared<RecordSegments>(1, std::make_shared<RecordSegment>());
-  segments->front()->AddRecord(index, std::move(mutation_list));
-  if (segments_) {
-    const LogIndex published_index = publications_.GetPublishedIndex();
-    std::ranges::copy_if(*segments_, std::back_inserter(*segments), [&](const auto& segment) {
-      return segment->GetLogIndex(segment->GetRecordCount() - 1) > published_index;
-    });
-  }
+  return index;
+}
+
+std::shared_ptr<const RecordSegments> PendingRecords::GetSegments() {
+  const MutexLock lock(segments_mutex_);
+  return segments_;
+}
+
+std::shared_ptr<const RecordSegments> PendingRecords::ReplaceSegments(
+    std::shared_ptr<const RecordSegments> segments) {
+  newest_segment_ = segments ? segments->front().get() : nullptr;
+  const MutexLock lock(segments_mutex_);
   return std::exchange(segments_, std::move(segments));
 }
 
+// The order of the loads matters. A record that precedes the last one of the prefix is retained, or
+// its call is still counted, or it has raised last_omitted_index_. The view is newer than the list,
+// so it includes every segment that the list has dropped.
 std::shared_ptr<const SequencedPrefix> PendingRecords::TryTakePrefix() {
-  auto prefix = std::make_shared<SequencedPrefix>();
-  const MutexLock lock(mutex_);
-  records_since_last_prefix_ = 0;
+  records_since_last_prefix_.store(0, std::memory_order_relaxed);
   if (!is_retaining_.load()) is_retaining_ = true;
-  if (!segments_ || unlocked_call_count_.load() > 0) return nullptr;
-  // Under the mutex, the view includes every segment that RetainRecord has dropped.
+  auto prefix = std::make_shared<SequencedPrefix>();
+  prefix->segments_ = GetSegments();
+  if (!prefix->segments_) return nullptr;
+  const RecordSegments& segments = *prefix->segments_;
+  prefix->newest_record_count_ = segments.front()->GetRecordCount();
+  if (unlocked_call_count_.load() > 0) return nullptr;
+  LogIndex minimum_view_index = last_omitted_index_.load();
+  if (segments.size() > kMaximumPrefixSegmentCount)
+    minimum_view_index =
+        std::max(minimum_view_index, segments[kMaximumPrefixSegmentCount]->GetRecord(0).index);
   prefix->view_ = commit_service_.GetReadView();
   if (!prefix->view_ || publications_.IsStopped() ||
-      prefix->view_->applied_index < last_omitted_index_.load()) {
+      prefix->view_->applied_index < minimum_view_index)
     return nullptr;
-  }
-  prefix->segments_ = segments_;
-  prefix->newest_record_count_ = segments_->front()->GetRecordCount();
-  const LogIndex last_index = segments_->front()->GetLogIndex(prefix->newest_record_count_ - 1);
-  prefix->removal_position_ = {std::max(last_index, prefix->view_->applied_index),
-                               removal_count_.load()};
+  const RecordSegment::Record& last = segments.front()->GetRecord(prefix->newest_record_count_ - 1);
+  prefix->removal_position_ = std::max(RemovalPosition{last.index, last.removal_count},
+                                       RemovalPosition{prefix->view_->applied_index});
   return prefix;
 }
 

@@ -31,17 +31,16 @@ class SequencedPrefix {
 
   // Returns the newest write of `key` that GetView lacks.
   std::optional<Mutation> FindWrite(std::string_view key) const;
-  // As FindWrite, for the first such key of `range` in `direction`.
-  std::optional<Mutation> FindFirstWrite(const KeyRange& range, ScanDirection direction) const;
+  // Calls `visit` with every such write in `range`, newest first.
+  void VisitWrites(const KeyRange& range, absl::FunctionRef<void(const Mutation&)> visit) const;
   // Scans the rows of the whole prefix, which must outlive the cursor.
   std::unique_ptr<EngineCursor> OpenCursor(KeyRange range, ScanDirection direction) const;
 
  private:
   friend class PendingRecords;
 
-  // Calls `visit` with each segment that has a record after GetView, and the number of its records
-  // in this prefix, until it returns false.
-  void VisitSegments(absl::FunctionRef<bool(RecordSegment&, size_t)> visit) const;
+  // Returns the number of records of `segment` that belong to this prefix.
+  size_t GetRecordCount(const RecordSegment& segment) const;
 
   std::shared_ptr<const ReadView> view_;
   std::shared_ptr<const RecordSegments> segments_;
@@ -63,9 +62,10 @@ class PendingRecords {
   uint64_t GetRemovalCount() const { return removal_count_.load(); }
 
  private:
-  // Returns the replaced list, if any, so that the caller can free it without the mutex.
-  std::shared_ptr<const RecordSegments> RetainRecord(LogIndex index, std::string mutation_list)
-      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  std::shared_ptr<const RecordSegments> GetSegments();
+  // Returns the replaced list.
+  std::shared_ptr<const RecordSegments> ReplaceSegments(
+      std::shared_ptr<const RecordSegments> segments) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   CommitService& commit_service_;
   const PublicationQueue& publications_;
@@ -77,9 +77,14 @@ class PendingRecords {
   std::atomic<LogIndex> last_omitted_index_{};
   std::atomic<uint64_t> removal_count_ = 0;
 
-  alignas(64) Mutex mutex_;
-  std::shared_ptr<const RecordSegments> segments_ ABSL_GUARDED_BY(mutex_);  // Null or not empty.
-  size_t records_since_last_prefix_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::atomic<size_t> records_since_last_prefix_ = 0;
+
+  alignas(64) Mutex mutex_;  // Orders sequencing. No reader takes it.
+  RecordSegment* newest_segment_ ABSL_GUARDED_BY(mutex_) = nullptr;
+
+  alignas(64) Mutex segments_mutex_;  // Held only to copy the pointer.
+  std::shared_ptr<const RecordSegments> segments_
+      ABSL_GUARDED_BY(segments_mutex_);  // Null or not empty.
 };
 
 }  // namespace tallydb
