@@ -19,8 +19,9 @@ thread_local EventLoop* current_loop = nullptr;
 constexpr int kMaximumEventCount = 128;
 constexpr int kLowPriorityTaskCountPerPoll = 8;
 constexpr int kMaximumHandoffCountPerPoll = 64;
-// Covers the peer connections of a replica group.
 constexpr int kMaximumSerialDescriptorCount = 20;
+constexpr int kMinimumSerialRequestCount = 16;
+constexpr Duration kMaximumSerialRequestInterval = std::chrono::milliseconds(2);
 constexpr size_t kMaximumPriorityHandlerCount = 4;
 // The loop polls without sleeping while recent idle periods were mostly short.
 constexpr int kMaximumPollCredit = 4;
@@ -53,6 +54,7 @@ struct EventLoop::State {
   int handoff_count = 0;  // Since the last poll.
   bool has_worked = false;
   int poll_credit = 0;
+  EventSequence busy_periods{kMinimumSerialRequestCount, kMaximumSerialRequestInterval};
   MonotonicTime idle_start_time;
   MonotonicTime poll_end_time;
   std::array<epoll_event, kMaximumEventCount> events{};
@@ -60,7 +62,7 @@ struct EventLoop::State {
 };
 
 EventLoop::EventLoop(std::string name, Duration busy_poll_duration,
-                     const SerialCommitPolling* serial_polling)
+                     SerialPollingOptions serial_polling)
     : busy_poll_duration_(busy_poll_duration),
       serial_polling_(serial_polling),
       state_(std::make_unique<State>()) {
@@ -222,15 +224,21 @@ void EventLoop::RunUrgentWork() {
   }
 }
 
-// Returns whether work has arrived. A loop with many connections polls only by its own measure.
-bool EventLoop::PollForSerialCommit() {
-  if (serial_polling_ == nullptr || state_->watched_count > kMaximumSerialDescriptorCount)
-    return false;
+// Returns whether work has arrived. A loop with many clients polls only by its own measure.
+bool EventLoop::PollForSerialRequest(MonotonicTime now) {
+  if (serial_polling_.polling == nullptr) return false;
   bool has_work = false;
-  serial_polling_->PollForWork([&] {
+  const auto test_for_work = [&] {
     pollfd events{.fd = state_->epoll_descriptor, .events = POLLIN};
     return has_work = state_->has_posted_tasks.load() || poll(&events, 1, 0) > 0;
-  });
+  };
+  if (serial_polling_.serves_peers) {
+    serial_polling_.polling->PollForPeerMessage(test_for_work);
+  } else if (state_->watched_count <= kMaximumSerialDescriptorCount) {
+    state_->busy_periods.AddEvent(now);
+    if (state_->busy_periods.IsRunning(now))
+      serial_polling_.polling->PollForClientMessage(test_for_work);
+  }
   return has_work;
 }
 
@@ -247,7 +255,7 @@ int EventLoop::GetPollTimeoutMs() {
         std::clamp(state.poll_credit + (was_idle_briefly ? 1 : -1), 0, kMaximumPollCredit);
     state.idle_start_time = now;
   }
-  if (has_worked && state.priority_handlers.empty() && PollForSerialCommit()) return 0;
+  if (has_worked && state.priority_handlers.empty() && PollForSerialRequest(now)) return 0;
   if (!state.priority_handlers.empty() ||
       (state.poll_credit > 1 && now < state.idle_start_time + busy_poll_duration_)) {
     // Any other runnable thread gets this core. The first poll is likely to find work without that.

@@ -19,6 +19,12 @@ namespace tallydb {
 
 class SerialCommitPolling;
 
+// Selects when an event loop polls for the next request of a serial client.
+struct SerialPollingOptions {
+  const SerialCommitPolling* polling = nullptr;  // Null: never. Must outlive the loop.
+  bool serves_peers = false;
+};
+
 // Receives the epoll events of one file descriptor, on the loop's thread.
 class IoHandler {
  public:
@@ -32,9 +38,8 @@ class EventLoop final : public FiberScheduler {
  public:
   // Starts the thread. Under load, the loop polls for `busy_poll_duration` before it sleeps,
   // because a wakeup costs more than a statement (journal/event-loop-polling.md).
-  // `serial_polling` can be null, and must outlive the loop.
   explicit EventLoop(std::string name, Duration busy_poll_duration = {},
-                     const SerialCommitPolling* serial_polling = nullptr);
+                     SerialPollingOptions serial_polling = {});
   // Runs the tasks already posted, then stops the thread. Every fiber must have returned.
   ~EventLoop() override;
 
@@ -75,14 +80,14 @@ class EventLoop final : public FiberScheduler {
   void RunPostedTasks();
   void RunPostedTasksAndHandoffs();
   void RunUrgentWork();
-  bool PollForSerialCommit();
+  bool PollForSerialRequest(MonotonicTime now);
   int GetPollTimeoutMs();
   void RunLowPriorityTasks();
   void RunDueTimers();
   void PollAndDispatch();
 
   const Duration busy_poll_duration_;
-  const SerialCommitPolling* const serial_polling_;
+  const SerialPollingOptions serial_polling_;
   const std::unique_ptr<State> state_;
   std::thread thread_;
 };

@@ -4,7 +4,6 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
-#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <map>
@@ -12,15 +11,14 @@
 #include <string>
 #include <thread>
 
-#include "base/serial_commit_polling.h"
+#include "base/stage_pool.h"
 
 namespace tallydb {
 namespace {
 
 class ThreadExecutor final : public Executor {
  public:
-  ThreadExecutor(std::string_view name, const SerialCommitPolling* serial_polling)
-      : name_(name), serial_polling_(serial_polling) {}
+  explicit ThreadExecutor(std::string_view name) : name_(name) {}
 
   ~ThreadExecutor() override {
     {
@@ -43,14 +41,12 @@ class ThreadExecutor final : public Executor {
     WakeThread(lock);
   }
 
-  void MarkLatencyCritical() override { is_latency_critical_ = true; }
   void MarkBackground() override { is_background_ = true; }
 
  private:
   void WakeThread(std::unique_lock<std::mutex>& lock) {
     if (!is_stopping_ && !thread_.joinable()) thread_ = std::thread([this] { RunTasks(); });
     lock.unlock();
-    has_new_task_ = true;
     condition_.notify_one();
   }
 
@@ -66,13 +62,9 @@ class ThreadExecutor final : public Executor {
       if (!ready_tasks_.empty()) {
         Task task = std::move(ready_tasks_.front());
         ready_tasks_.pop_front();
-        has_new_task_ = !ready_tasks_.empty();
         lock.unlock();
         task();
         task = nullptr;
-        if (is_latency_critical_ && serial_polling_ != nullptr) {
-          serial_polling_->PollForWork([this] { return has_new_task_.load(); });
-        }
         lock.lock();
       } else if (delayed_tasks_.empty()) {
         condition_.wait(lock);
@@ -83,10 +75,7 @@ class ThreadExecutor final : public Executor {
   }
 
   const std::string name_;
-  const SerialCommitPolling* const serial_polling_;
-  bool is_latency_critical_ = false;
   bool is_background_ = false;
-  std::atomic<bool> has_new_task_ = false;  // Only ends the polling early.
   std::mutex mutex_;
   std::condition_variable condition_;
   std::deque<Task> ready_tasks_;
@@ -98,14 +87,18 @@ class ThreadExecutor final : public Executor {
 class ThreadExecutorFactory final : public ExecutorFactory {
  public:
   explicit ThreadExecutorFactory(const SerialCommitPolling* serial_polling)
-      : serial_polling_(serial_polling) {}
+      : stage_pool_(serial_polling) {}
 
   std::unique_ptr<Executor> CreateExecutor(std::string_view name) override {
-    return std::make_unique<ThreadExecutor>(name, serial_polling_);
+    return std::make_unique<ThreadExecutor>(name);
+  }
+
+  std::unique_ptr<Executor> CreateStageExecutor(std::string_view /*name*/) override {
+    return stage_pool_.CreateStage();
   }
 
  private:
-  const SerialCommitPolling* const serial_polling_;
+  StagePool stage_pool_;
 };
 
 }  // namespace

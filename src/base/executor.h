@@ -22,9 +22,7 @@ class Executor {
   virtual ~Executor() = default;
   virtual void Post(Task task) = 0;
   virtual void PostAfter(Duration delay, Task task) = 0;
-  // Has the executor's thread, if it has one, poll during serial commits. Call before any Post.
-  virtual void MarkLatencyCritical() {}
-  // Has that thread call LowerThreadPriority. Call before any Post.
+  // Has the executor's thread, if it has one, call LowerThreadPriority. Call before any Post.
   virtual void MarkBackground() {}
 };
 
@@ -32,11 +30,16 @@ class ExecutorFactory {
  public:
   virtual ~ExecutorFactory() = default;
   virtual std::unique_ptr<Executor> CreateExecutor(std::string_view name) = 0;
+  // For a stage of the commit pipeline. A task that one stage posts to another can start only after
+  // the posting task has returned.
+  virtual std::unique_ptr<Executor> CreateStageExecutor(std::string_view name) {
+    return CreateExecutor(name);
+  }
 };
 
 // Its executors start their thread at the first task.
 ExecutorFactory& GetThreadExecutorFactory();
-// Its latency-critical executors use `serial_polling`, which can be null and must outlive them.
+// Its stages share a StagePool, and must not outlive it. `serial_polling` can be null.
 std::unique_ptr<ExecutorFactory> CreateThreadExecutorFactory(
     const SerialCommitPolling* serial_polling);
 

@@ -6,58 +6,65 @@
 namespace tallydb {
 namespace {
 
-constexpr size_t kMaximumSerialWriteSizeBytes = 1024;
-constexpr Duration kMaximumSerialInterval = std::chrono::microseconds(2500);
+constexpr size_t kMaximumSerialWriteSizeBytes = 32 << 10;
+constexpr Duration kMaximumSerialInterval = std::chrono::milliseconds(5);
+constexpr int kMinimumSerialWriteCount = 8;
+// More than the acknowledgements that arrive between two log writes.
+constexpr int kMinimumControlMessageCount = 32;
+constexpr Duration kMaximumControlMessageInterval = std::chrono::milliseconds(2);
 constexpr Duration kMaximumPollDuration = std::chrono::milliseconds(1);
 // A longer poll means that the yield has run another thread.
 constexpr Duration kMaximumUncontendedPollDuration = std::chrono::microseconds(20);
-constexpr int kMinimumSerialWriteCount = 8;
-// More than the acknowledgements that arrive between two log writes.
-constexpr int kMinimumPromptMessageCount = 32;
-constexpr Duration kMaximumConfirmationInterval = std::chrono::microseconds(600);
-constexpr Duration kConfirmationPollDuration = std::chrono::microseconds(150);
+constexpr int kMaximumContendedPollCount = 3;
+constexpr int kMaximumClientPollerCount = 2;
 
 }  // namespace
 
-void SerialCommitPolling::RecordLogWrite(size_t size_bytes) {
-  const MonotonicTime now = clock_.GetMonotonicTime();
-  const bool is_prompt = now - last_log_write_time_.exchange(now) <= kMaximumSerialInterval;
-  if (!is_prompt || size_bytes > kMaximumSerialWriteSizeBytes) {
-    serial_write_count_ = 0;
-    if (size_bytes > kMaximumSerialWriteSizeBytes) prompt_message_count_ = 0;
-  } else if (serial_write_count_ < kMinimumSerialWriteCount) {
-    ++serial_write_count_;
+void EventSequence::AddEvent(MonotonicTime now) {
+  // One late event does not end a long sequence.
+  if (now - last_time_.exchange(now) > maximum_interval_) {
+    length_ = length_ / 2;
+  } else if (length_ < 2 * minimum_length_) {
+    ++length_;
   }
 }
 
-void SerialCommitPolling::RecordControlMessage() {
-  const MonotonicTime now = clock_.GetMonotonicTime();
-  if (now - last_message_time_.exchange(now) > kMaximumConfirmationInterval) {
-    prompt_message_count_ = 0;
-  } else if (prompt_message_count_ < kMinimumPromptMessageCount) {
-    ++prompt_message_count_;
-  }
+SerialCommitPolling::SerialCommitPolling(const Clock& clock)
+    : clock_(clock),
+      log_writes_(kMinimumSerialWriteCount, kMaximumSerialInterval),
+      control_messages_(kMinimumControlMessageCount, kMaximumControlMessageInterval) {}
+
+void SerialCommitPolling::RecordLogWrite(size_t size_bytes, size_t record_count) {
+  if (size_bytes <= kMaximumSerialWriteSizeBytes && record_count <= kMaximumSerialRecordCount)
+    return log_writes_.AddEvent(clock_.GetMonotonicTime());
+  log_writes_.Reset();
+  control_messages_.Reset();
 }
 
-Duration SerialCommitPolling::GetPollDuration(MonotonicTime now) const {
-  if (serial_write_count_ >= kMinimumSerialWriteCount &&
-      now - last_log_write_time_.load() <= kMaximumSerialInterval) {
-    return kMaximumPollDuration;
-  }
-  const bool has_serial_reads = prompt_message_count_ >= kMinimumPromptMessageCount &&
-                                now - last_message_time_.load() <= kMaximumConfirmationInterval;
-  return has_serial_reads ? kConfirmationPollDuration : Duration();
+void SerialCommitPolling::PollForCommit(absl::FunctionRef<bool()> has_work) const {
+  if (log_writes_.IsRunning(clock_.GetMonotonicTime())) PollForWork(has_work);
+}
+
+void SerialCommitPolling::PollForPeerMessage(absl::FunctionRef<bool()> has_work) const {
+  const MonotonicTime now = clock_.GetMonotonicTime();
+  if (log_writes_.IsRunning(now) || control_messages_.IsRunning(now)) PollForWork(has_work);
+}
+
+void SerialCommitPolling::PollForClientMessage(absl::FunctionRef<bool()> has_work) const {
+  if (client_poller_count_ >= kMaximumClientPollerCount) return;
+  if (++client_poller_count_ <= kMaximumClientPollerCount) PollForWork(has_work);
+  --client_poller_count_;
 }
 
 void SerialCommitPolling::PollForWork(absl::FunctionRef<bool()> has_work) const {
-  if (serial_write_count_ < kMinimumSerialWriteCount &&
-      prompt_message_count_ < kMinimumPromptMessageCount)
-    return;
   MonotonicTime now = clock_.GetMonotonicTime();
-  for (const MonotonicTime end_time = now + GetPollDuration(now); now < end_time && !has_work();) {
+  int contended_count = 0;
+  for (const MonotonicTime end_time = now + kMaximumPollDuration; now < end_time && !has_work();) {
     std::this_thread::yield();
     const MonotonicTime previous_time = std::exchange(now, clock_.GetMonotonicTime());
-    if (now - previous_time > kMaximumUncontendedPollDuration) return;
+    if (now - previous_time > kMaximumUncontendedPollDuration &&
+        ++contended_count == kMaximumContendedPollCount)
+      return;
   }
 }
 

@@ -35,6 +35,8 @@ class RecoveringNode final : public CommitNode {
                 .large_write_id = record.large_write_id});
   }
 
+  void ExpediteEntry(LogIndex index) override { context_.sequencer.ExpediteEntry(index); }
+
   GroupFormat GetGroupFormat() const override { return context_.publisher.GetGroupFormat(); }
   bool IsThrottled() const override { return context_.publisher.IsThrottled(); }
 
@@ -50,6 +52,18 @@ class RecoveringNode final : public CommitNode {
     const std::shared_ptr<Pipeline> pipeline = GetPipeline();
     if (!pipeline) return callback(MakeUnavailableError());
     pipeline->GetDriver().ConfirmRound(epoch, round, std::move(callback));
+  }
+
+  bool IsRoundConfirmed(Epoch epoch, uint64_t round) const override {
+    // The epoch is read last, so the round cannot belong to a later epoch.
+    return round <= context_.confirmed_round && context_.publisher.IsPrimaryOf(epoch);
+  }
+
+  bool ProbeEpoch(Epoch epoch, size_t selector, ProbeCallback callback) override {
+    const bool is_sent = context_.epoch_prober->SendProbe(context_.environment.transport, epoch,
+                                                          selector, std::move(callback));
+    if (is_sent) ++context_.confirmation_wait_count;
+    return is_sent;
   }
 
   Result<LargeWriteId> BeginLargeWrite(Epoch epoch, std::string_view schema_mutations) override {

@@ -73,6 +73,7 @@ class CommitListener {
 
 // Runs exactly once, on any thread, possibly before the call that received it returns.
 using StatusCallback = absl::AnyInvocable<void(Status)>;
+using ProbeCallback = absl::AnyInvocable<void(bool is_confirmed)>;
 
 // Thread-safe; no method blocks. A method with an `epoch` fails with kConnectionFailure unless the
 // node is the primary of that epoch.
@@ -93,6 +94,10 @@ class CommitService {
   // group's log entry. After an error nothing was sequenced; low disk space is kDiskFull.
   virtual Result<LogIndex> Sequence(Epoch epoch, const TransactionRecord& record) = 0;
 
+  // Ends the batching delay of the entry at `index`, because another transaction awaits its
+  // publication while it holds locks.
+  virtual void ExpediteEntry(LogIndex /*index*/) {}
+
   // Backpressure: true while unpublished bytes or replica apply lag exceed their limits. Sequence
   // still succeeds; a writer waits for `callback` before it takes its first lock.
   virtual bool IsThrottled() const = 0;
@@ -109,6 +114,12 @@ class CommitService {
   void ConfirmEpoch(Epoch epoch, StatusCallback callback) {
     ConfirmRound(epoch, GetNextRound(), std::move(callback));
   }
+  // True if ConfirmRound would succeed at once. Takes no lock.
+  virtual bool IsRoundConfirmed(Epoch epoch, uint64_t round) const = 0;
+  // A cheaper ConfirmEpoch, with one call to the replica that `selector` chooses. Returns false if
+  // no single replica suffices. `callback` runs on the calling event loop, possibly inline; if the
+  // replica is silent, it need not run.
+  virtual bool ProbeEpoch(Epoch epoch, size_t selector, ProbeCallback callback) = 0;
 
   // A large write set is staged as mutation lists of about 256 KiB, with strictly ascending keys
   // over all chunks, no kDropKeyspace and no catalog row. The caller bounds the chunks whose

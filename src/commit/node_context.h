@@ -8,6 +8,7 @@
 
 #include "commit/commit_options.h"
 #include "commit/node_status.h"
+#include "commit/pipeline/epoch_prober.h"
 #include "commit/pipeline/publisher.h"
 #include "commit/pipeline/sequencer.h"
 #include "commit/storage/damage_registry.h"
@@ -76,6 +77,8 @@ struct NodeContext {
   std::atomic<NodeFitness> service_fitness = NodeFitness::kFit;
   std::atomic<bool> is_shutting_down = false;
   std::atomic<uint64_t> next_round = 1;  // As in CommitService.
+  std::atomic<uint64_t> confirmed_round = 0;
+  const std::shared_ptr<EpochProber> epoch_prober = std::make_shared<EpochProber>();
 
   StageTimer prepare_timer{environment.clock};
   StageTimer log_timer{environment.clock};

@@ -19,6 +19,7 @@ class StoppableExecutor final : public Executor {
  public:
   StoppableExecutor(ExecutorFactory& factory, std::string_view name)
       : executor_(factory.CreateExecutor(name)) {}
+  explicit StoppableExecutor(std::unique_ptr<Executor> executor) : executor_(std::move(executor)) {}
   ~StoppableExecutor() override { Stop(); }
 
   void Post(Task task) override {
@@ -31,7 +32,6 @@ class StoppableExecutor final : public Executor {
     if (executor_) executor_->PostAfter(delay, std::move(task));
   }
 
-  void MarkLatencyCritical() override { executor_->MarkLatencyCritical(); }
   void MarkBackground() override { executor_->MarkBackground(); }
 
   // Waits for the running task.

@@ -29,7 +29,7 @@ constexpr auto kStaleRoutingPeriod = std::chrono::minutes(1);
 // One event loop and its connections.
 struct WireServer::Shard {
   Shard(size_t index, const WireOptions& options)
-      : loop(fmt::format("sql-{}", index), options.busy_poll_duration, options.serial_polling) {}
+      : loop(fmt::format("sql-{}", index), options.busy_poll_duration, {options.serial_polling}) {}
 
   // Without channels, so that the connections of each proxy are spread over the shards.
   std::atomic<size_t> connection_count = 0;

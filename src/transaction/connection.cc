@@ -89,7 +89,10 @@ Result<std::shared_ptr<const ReadView>> TransactionConnection::GetPublishedView(
 
 Result<std::shared_ptr<const ReadView>> TransactionConnection::WaitForDependencies() {
   const LogIndex dependency_index = reply_barrier_.GetDependencyIndex();
-  if (primary_) RETURN_IF_ERROR(primary_->WaitForPublication(dependency_index));
+  if (primary_ && dependency_index > primary_->publications.GetPublishedIndex()) {
+    if (locks_->HoldsContendedLock()) node_.commit_service.ExpediteEntry(dependency_index);
+    RETURN_IF_ERROR(primary_->WaitForPublication(dependency_index));
+  }
   ASSIGN_OR_RETURN(auto view, GetPublishedView());
   CHECK(view->applied_index >= dependency_index, "snapshot at {} lacks the dependency {}",
         view->applied_index, dependency_index);

@@ -84,8 +84,7 @@ struct PrimaryState {
   CommitService& commit_service;
   const Epoch epoch;
   PublicationQueue publications;
-  const std::shared_ptr<ConfirmationQueue> confirmations =
-      std::make_shared<ConfirmationQueue>(commit_service, epoch);
+  ConfirmationQueues confirmation_queues{commit_service, epoch};
   RowTable rows;
   TableLocks tables;
   SerializableValidator validator;

@@ -141,6 +141,19 @@ def test_isolated_primary_answers_no_read(group):
         assert try_statement(connection, READ_BALANCE) is None
 
 
+def test_reads_continue_while_any_one_replica_is_isolated(group):
+    primary = group.wait_for_primary()
+    with primary.connect() as connection:
+        expected_rows = connection.execute(READ_BALANCE).fetchall()
+        for replica in [node for node in group.nodes if node is not primary]:
+            group.isolate_nodes([replica])
+            for _ in range(20):
+                assert connection.execute(READ_BALANCE).fetchall() == expected_rows
+            group.heal_network()
+            write_balance(group, expected_rows[0][0])
+            assert read_balances(group) == {expected_rows[0][0]}
+
+
 def test_replica_does_not_answer_a_decision(group):
     with group.get_replicas()[0].connect() as connection, pytest.raises(psycopg.Error) as raised:
         connection.execute("COMMIT PREPARED 'unknown'")

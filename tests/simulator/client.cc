@@ -116,10 +116,20 @@ void Client::CheckPrimaryReads() {
   };
   if (service_.HasLease(epoch_)) check_is_current("HasLease", Counter::kLeaseReads);
   if (waiting_read_) std::exchange(waiting_read_, nullptr)();
+  if (context_.random.DrawPercent(30)) {
+    service_.ProbeEpoch(epoch_, context_.random.DrawBelow(6),
+                        [check = BindToEpoch([check_is_current](const Status&) {
+                           check_is_current("ProbeEpoch", Counter::kProbedReads);
+                         })](bool is_confirmed) mutable {
+                          if (is_confirmed) check(MakeOkStatus());
+                        });
+  }
   if (!context_.random.DrawPercent(30)) return;
   // Half of the reads first wait, as for a lock, while later entries can confirm them.
   waiting_read_ = [=, this, epoch = epoch_, round = service_.GetNextRound()] {
     if (epoch != epoch_) return;
+    if (service_.IsRoundConfirmed(epoch, round))
+      return check_is_current("IsRoundConfirmed", Counter::kConfirmedReads);
     service_.ConfirmRound(epoch, round, BindToEpoch([check_is_current](const Status& status) {
                             if (status.IsOk())
                               check_is_current("ConfirmRound", Counter::kConfirmedReads);

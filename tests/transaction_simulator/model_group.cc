@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/fiber_scheduler.h"
 #include "transaction/errors.h"
 
 namespace tallydb::transaction_simulator {
@@ -59,6 +60,17 @@ void ModelNode::ConfirmRound(Epoch epoch, uint64_t round, StatusCallback callbac
                    if (status.IsOk()) confirmed_round_ = std::max(confirmed_round_, round);
                    callback(std::move(status));
                  });
+}
+
+bool ModelNode::ProbeEpoch(Epoch epoch, size_t /*selector*/, ProbeCallback callback) {
+  SeededRandom& random = context_.GetRandom();
+  if (random.DrawPercent(20)) return false;
+  if (random.DrawPercent(5)) return true;  // The replica is silent.
+  const bool is_confirmed = epoch == group_.epoch_ && random.DrawPercent(95);
+  FiberScheduler::GetCurrent()->PostAfter(
+      DrawDelay(random, group_.step_interval_),
+      [is_confirmed, callback = std::move(callback)]() mutable { callback(is_confirmed); });
+  return true;
 }
 
 Result<LargeWriteId> ModelNode::BeginLargeWrite(Epoch epoch,

@@ -32,6 +32,10 @@ class ModelNode final : public CommitService {
   bool HasLease(Epoch /*epoch*/) const override { return false; }
   uint64_t GetNextRound() const override { return next_round_; }
   void ConfirmRound(Epoch epoch, uint64_t round, StatusCallback callback) override;
+  bool IsRoundConfirmed(Epoch epoch, uint64_t round) const override {
+    return round <= confirmed_round_ && CheckEpoch(epoch).IsOk();
+  }
+  bool ProbeEpoch(Epoch epoch, size_t selector, ProbeCallback callback) override;
   Result<LargeWriteId> BeginLargeWrite(Epoch epoch, std::string_view schema_mutations) override;
   void AppendChunk(LargeWriteId id, std::string mutation_list, StatusCallback callback) override;
   void FinishLargeWrite(LargeWriteId id, StatusCallback callback) override;

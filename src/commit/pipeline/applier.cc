@@ -28,10 +28,9 @@ Applier::Applier(NodeContext& context, Storage& storage, PreparedGroups& prepare
       commit_index_(start.position.index),
       memberships_{start.membership},
       batch_end_(start.position),
-      executor_(context.environment.executor_factory, "apply"),
+      executor_(context.environment.executor_factory.CreateStageExecutor("apply")),
       workers_(context.environment.executor_factory, executor_,
                context.options.apply_worker_count) {
-  executor_.MarkLatencyCritical();
   engine_.MarkApplied(std::max(start.position.index, ingested_index_));
   if (!has_engine_) {
     batch_end_ = committed_point.position;

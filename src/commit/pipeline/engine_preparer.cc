@@ -11,12 +11,10 @@ EnginePreparer::EnginePreparer(NodeContext& context, Engine& engine,
       prepared_groups_(prepared_groups),
       append_entry_(std::move(append_entry)),
       handle_failure_(std::move(handle_failure)),
-      executor_(
-          std::make_shared<StoppableExecutor>(context.environment.executor_factory, "prepare")),
+      executor_(std::make_shared<StoppableExecutor>(
+          context.environment.executor_factory.CreateStageExecutor("prepare"))),
       wake_function_(std::make_shared<std::function<void()>>(
-          [this, executor = executor_] { executor->Post([this] { PrepareNextEntry(); }); })) {
-  executor_->MarkLatencyCritical();
-}
+          [this, executor = executor_] { executor->Post([this] { PrepareNextEntry(); }); })) {}
 
 void EnginePreparer::PrepareNextEntry() {
   std::optional<LogEntry> entry = context_.sequencer.TakeEntry();
@@ -24,7 +22,7 @@ void EnginePreparer::PrepareNextEntry() {
   Status status = context_.prepare_timer.MeasureStep([&] { return PrepareEntry(*entry); });
   if (!status.IsOk()) return handle_failure_(std::move(status));
   append_entry_(*std::move(entry));
-  executor_->Post([this] { PrepareNextEntry(); });
+  context_.sequencer.FinishEntry();
 }
 
 Status EnginePreparer::PrepareEntry(const LogEntry& entry) {

@@ -3,6 +3,19 @@
 #include "base/serial_commit_polling.h"
 
 namespace tallydb {
+namespace {
+
+size_t CountSerialRecords(std::span<const LogEntry> entries) {
+  size_t count = 0;
+  for (const LogEntry& entry : entries) {
+    if (entry.GetType() != EntryType::kCommitGroup) continue;
+    CommitGroupReader reader(entry.GetPayload());
+    while (count <= SerialCommitPolling::kMaximumSerialRecordCount && reader.ReadRecord()) ++count;
+  }
+  return count;
+}
+
+}  // namespace
 
 LogWriter::LogWriter(NodeContext& context, Log& log, std::function<void(uint64_t)> handle_written,
                      FailureHandler handle_failure)
@@ -10,9 +23,7 @@ LogWriter::LogWriter(NodeContext& context, Log& log, std::function<void(uint64_t
       log_(log),
       handle_written_(std::move(handle_written)),
       handle_failure_(std::move(handle_failure)),
-      executor_(context.environment.executor_factory, "log-write") {
-  executor_.MarkLatencyCritical();
-}
+      executor_(context.environment.executor_factory.CreateStageExecutor("log-write")) {}
 
 void LogWriter::EnqueueWrites(std::vector<LogWrite> writes) {
   std::unique_lock lock(mutex_);
@@ -64,7 +75,8 @@ Status LogWriter::AppendCollectedEntries() {
   size_t size_bytes = 0;
   for (const LogEntry& entry : collected_entries_) size_bytes += entry.GetEncoded().size();
   context_.logged_bytes += size_bytes;
-  if (auto* polling = context_.environment.serial_polling) polling->RecordLogWrite(size_bytes);
+  if (auto* polling = context_.environment.serial_polling)
+    polling->RecordLogWrite(size_bytes, CountSerialRecords(collected_entries_));
   collected_entries_.clear();
   return MakeOkStatus();
 }

@@ -42,11 +42,7 @@ Pipeline::Pipeline(NodeContext& context, RecoveredState state, FailureHandler re
           },
           MakeFailureHandler()),
       log_writer_(
-          context, *state_.storage.log,
-          [this](uint64_t write_id) {
-            driver_.HandleInput(
-                [&](Raft& raft, MonotonicTime now) { raft.HandleLogWritten(write_id, now); });
-          },
+          context, *state_.storage.log, [this](uint64_t write_id) { HandleLogWritten(write_id); },
           MakeFailureHandler()),
       driver_(context, {.engine = *state_.storage.engine,
                         .log_writer = log_writer_,
@@ -87,6 +83,10 @@ void Pipeline::Start(uint64_t random_seed) {
   transport.SetRpcHandler(kListSeedDonorsMethod, [this](const std::string&, RpcCallback respond) {
     respond(ListSeedDonors());
   });
+  transport.SetRpcHandler(kProbeEpochMethod, [this](const std::string&, RpcCallback respond) {
+    respond(context_.epoch_prober->MakeResponse());
+    if (auto* polling = context_.environment.serial_polling) polling->RecordControlMessage();
+  });
   driver_.Start(std::move(state_.raft_state), random_seed);
   maintenance_.Start();
   scrubber_.Start();
@@ -101,6 +101,7 @@ void Pipeline::Stop() {
   context_.environment.transport.SetUnreachableHandler(nullptr);
   context_.environment.transport.SetRpcHandler(kExportCheckpointMethod, nullptr);
   context_.environment.transport.SetRpcHandler(kListSeedDonorsMethod, nullptr);
+  context_.environment.transport.SetRpcHandler(kProbeEpochMethod, nullptr);
   driver_.Stop();
   large_commit_queue_.Stop();
   scrubber_.Stop();
@@ -140,6 +141,17 @@ void Pipeline::HandleFailure(Status status) {
   failure_ = status;
   driver_.HaltReplication();
   report_failure_(std::move(status));
+}
+
+void Pipeline::HandleLogWritten(uint64_t write_id) {
+  LogIndex commit_index{};
+  driver_.HandleInput([&](Raft& raft, MonotonicTime now) {
+    raft.HandleLogWritten(write_id, now);
+    commit_index = raft.GetCommitIndex();
+  });
+  // A decided entry is published next on this thread, and the next group then needs no wakeup.
+  const LogPosition position = state_.storage.log->GetLastPosition();
+  if (position.index > commit_index) context_.sequencer.HandleLogSync(position);
 }
 
 void Pipeline::HandlePeerMessage(PeerMessage message) {

@@ -65,6 +65,7 @@ class Pipeline {
  private:
   FailureHandler MakeFailureHandler();
   void HandleFailure(Status status);
+  void HandleLogWritten(uint64_t write_id);
   void HandlePeerMessage(PeerMessage message);
   Result<std::string> ListSeedDonors();
   void ReadEntriesForReplica(const LogRead& read);

@@ -177,8 +177,9 @@ std::shared_ptr<const ReadView> Publisher::GetReadView() const {
 
 bool Publisher::HasLease(Epoch epoch) const {
   // The epoch is read last, so the expiry cannot belong to a later epoch.
-  return clock_.GetMonotonicTime() < lease_expiry_.load() && primary_epoch_ == epoch &&
-         epoch != Epoch{};
+  const MonotonicTime expiry = lease_expiry_.load();
+  if (expiry == MonotonicTime::min()) return false;
+  return (expiry == kNoDeadline || clock_.GetMonotonicTime() < expiry) && IsPrimaryOf(epoch);
 }
 
 std::pair<NodeRole, Epoch> Publisher::GetRoleAndEpoch() const {

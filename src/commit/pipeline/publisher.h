@@ -47,6 +47,7 @@ class Publisher {
   GroupFormat GetGroupFormat() const { return group_format_; }
   bool IsThrottled() const { return throttle_reasons_.load(std::memory_order_relaxed) != 0; }
   bool HasLease(Epoch epoch) const;
+  bool IsPrimaryOf(Epoch epoch) const { return primary_epoch_ == epoch && epoch != Epoch{}; }
 
   // Succeeds once `index` is published in `epoch` and the node is not throttled.
   void NotifyWhenWritable(Epoch epoch, LogIndex index, StatusCallback callback);

@@ -14,9 +14,7 @@ constexpr Duration kRequestPollInterval = std::chrono::milliseconds(20);
 ReplicationDriver::ReplicationDriver(NodeContext& context, Dependencies dependencies)
     : context_(context),
       dependencies_(std::move(dependencies)),
-      timer_executor_(context.environment.executor_factory, "raft-timer") {
-  timer_executor_.MarkLatencyCritical();
-}
+      timer_executor_(context.environment.executor_factory, "raft-timer") {}
 
 void ReplicationDriver::Start(RaftInitialState initial_state, uint64_t random_seed) {
   const CommitOptions& options = context_.options;
@@ -45,6 +43,7 @@ void ReplicationDriver::HaltReplication() {
   if (!raft_) return;
   context_.sequencer.StopEpoch();
   context_.publisher.Stop();
+  context_.epoch_prober->ClearState();
   raft_->ResignAsPrimary(NodeId{}, context_.GetTime());
   for (OutgoingMessage& message : raft_->TakeOutput().messages) {
     context_.environment.transport.Send(std::move(message));
@@ -104,10 +103,13 @@ void ReplicationDriver::ProcessOutput(MonotonicTime now, Completions& completion
   UpdateRole(completions);
   // No read that arrives after a message was sent may rely on its round.
   if (context_.next_round != raft_->GetNextRound()) context_.next_round = raft_->GetNextRound();
+  const uint64_t confirmed_round = raft_->GetConfirmedRound();
+  if (context_.confirmed_round != confirmed_round) context_.confirmed_round = confirmed_round;
+  context_.epoch_prober->CopyState(*raft_);
   ExecuteOutput(std::move(output));
   UpdateCommitIndex();
   UpdateThrottle(now);
-  while (!confirmations_.empty() && confirmations_.front().round <= raft_->GetConfirmedRound()) {
+  while (!confirmations_.empty() && confirmations_.front().round <= confirmed_round) {
     completions.emplace_back(std::move(confirmations_.front().callback), MakeOkStatus());
     confirmations_.pop_front();
   }

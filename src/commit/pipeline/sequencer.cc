@@ -127,6 +127,13 @@ void Sequencer::SequenceMembership(Epoch epoch, const Membership& membership) {
   FinishUpdate(lock, now);
 }
 
+void Sequencer::ExpediteEntry(LogIndex index) {
+  std::unique_lock lock(mutex_);
+  if (pending_entries_.empty() || pending_entries_.back().index != index) return;
+  if (!std::exchange(pending_entries_.back().is_expedited, true))
+    FinishUpdate(lock, clock_.GetMonotonicTime());
+}
+
 Sequencer::PendingEntry& Sequencer::OpenEntry(EntryType type, MonotonicTime now) {
   if (!pending_entries_.empty()) pending_entries_.back().accepts_records = false;
   std::string buffer;
@@ -143,6 +150,7 @@ bool Sequencer::IsEntryReady(MonotonicTime now) const {
   // No timer is needed: the publication of an in-flight entry evaluates this again.
   const PendingEntry& entry = pending_entries_.front();
   return in_flight_entries_.empty() || !entry.accepts_records ||
+         (entry.is_expedited && synced_index_ + 1 == entry.index) ||
          now - entry.open_time >= options_.group_delay;
 }
 
@@ -172,6 +180,19 @@ std::optional<LogEntry> Sequencer::TakeEntry() {
   lock.unlock();
   return LogEntry::CreateFromBuffer(position, entry.type, clock_.GetWallTime(),
                                     std::move(entry.buffer));
+}
+
+void Sequencer::FinishEntry() {
+  std::unique_lock lock(mutex_);
+  is_consumer_awake_ = false;
+  FinishUpdate(lock, clock_.GetMonotonicTime());
+}
+
+void Sequencer::HandleLogSync(LogPosition position) {
+  std::unique_lock lock(mutex_);
+  if (position.epoch != epoch_) return;
+  synced_index_ = position.index;
+  FinishUpdate(lock, clock_.GetMonotonicTime());
 }
 
 void Sequencer::HandlePublication(LogPosition position) {

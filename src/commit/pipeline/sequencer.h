@@ -19,7 +19,8 @@ namespace tallydb {
 // Commit stage 1: fixes the order of records, and forms the log entries of one epoch from them.
 //
 // An idle pipeline takes the open commit group at once. While earlier entries are unpublished, the
-// group stays open for CommitOptions::group_delay, so that its fixed costs are shared. Thread-safe.
+// group stays open for CommitOptions::group_delay, so that its fixed costs are shared. An expedited
+// group stays open only while the local log is syncing. Thread-safe.
 class Sequencer {
  public:
   using WakeFunction = std::shared_ptr<const std::function<void()>>;
@@ -27,8 +28,8 @@ class Sequencer {
   Sequencer(const CommitOptions& options, const Clock& clock, Publisher& publisher)
       : options_(options), clock_(clock), publisher_(publisher) {}
 
-  // Starts an epoch with its no-op entry at `first_position`. Whenever TakeEntry has returned
-  // nullopt and has an entry again, `wake_consumer` is called once; it must not block.
+  // Starts an epoch with its no-op entry at `first_position`. Whenever TakeEntry has an entry
+  // and the previous one is finished, `wake_consumer` is called once; it must not block.
   void StartEpoch(LogPosition first_position, WakeFunction wake_consumer);
   // Discards the entries that TakeEntry has not returned.
   void StopEpoch();
@@ -40,8 +41,14 @@ class Sequencer {
   // Returns the index of the entry that holds `record`. After an error nothing was sequenced.
   Result<LogIndex> SequenceRecord(Epoch epoch, const GroupRecord& record);
   void SequenceMembership(Epoch epoch, const Membership& membership);
+  // As in CommitService.
+  void ExpediteEntry(LogIndex index);
 
   std::optional<LogEntry> TakeEntry();
+  // Call when the entry of TakeEntry is processed.
+  void FinishEntry();
+  // Call when the entries up to `position` wait only for the replicas.
+  void HandleLogSync(LogPosition position);
   void HandlePublication(LogPosition position);
   // True if the oldest unpublished entry was opened at or before `time`.
   bool IsStalledSince(MonotonicTime time) const;
@@ -56,6 +63,7 @@ class Sequencer {
     std::string buffer;  // For LogEntry::CreateFromBuffer.
     MonotonicTime open_time;
     bool accepts_records = false;
+    bool is_expedited = false;
   };
   struct InFlightEntry {
     LogIndex index;
@@ -76,6 +84,7 @@ class Sequencer {
   mutable AdaptiveMutex mutex_;
   Epoch epoch_{};  // Zero outside an epoch.
   LogIndex last_index_{};
+  LogIndex synced_index_{};
   bool is_paused_ = false;
   bool is_disk_space_low_ = false;
   bool accepts_deletions_ = true;

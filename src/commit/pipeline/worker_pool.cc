@@ -9,7 +9,6 @@ WorkerPool::WorkerPool(ExecutorFactory& factory, Executor& home, size_t worker_c
   for (size_t number = 1; number < worker_count; ++number) {
     workers_.push_back(
         std::make_unique<StoppableExecutor>(factory, fmt::format("apply-{}", number)));
-    workers_.back()->MarkLatencyCritical();
   }
 }
 

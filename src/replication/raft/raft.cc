@@ -340,6 +340,16 @@ uint64_t Raft::GetConfirmedRound() const {
   return primary_ != nullptr ? primary_->GetConfirmedRound() : 0;
 }
 
+ReadWitnesses Raft::ListReadWitnesses() const {
+  return primary_ != nullptr ? primary_->ListReadWitnesses() : ReadWitnesses();
+}
+
+uint64_t Raft::GetBootNonce() const { return context_->boot_nonce; }
+
+std::string_view Raft::GetPeerAddress(NodeId id) const {
+  return context_->address_book.GetAddress(id, context_->log.FindMember(id)->peer_address);
+}
+
 std::vector<ReplicaStatus> Raft::GetReplicaStatuses() const {
   return primary_ != nullptr ? primary_->GetReplicaStatuses() : std::vector<ReplicaStatus>();
 }

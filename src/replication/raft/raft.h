@@ -25,7 +25,8 @@ class RaftContext;
 // Elections, log replication and membership of one node, as a deterministic state machine without
 // I/O. Not thread-safe. After one or more inputs, the driver
 //   1. calls TakeOutput;
-//   2. publishes GetLeaseExpiry and GetNextRound, before it sends any message of that output;
+//   2. publishes GetLeaseExpiry, GetNextRound, GetEpoch and ListReadWitnesses, before it sends any
+//      message of that output;
 //   3. executes the output, and acts on changes of GetRole, GetEpoch and GetCommitIndex;
 //   4. arranges a call of HandleTimer at GetNextDeadline (an early or extra call is harmless).
 // When the role becomes kPrimary, the driver appends a no-op entry after GetLastPosition.
@@ -112,6 +113,11 @@ class Raft {
   uint64_t GetNextRound() const;
   // No later epoch had committed an entry when this round started. Zero unless kPrimary.
   uint64_t GetConfirmedRound() const;
+  // Empty unless kPrimary, and if a confirmation needs no replica or more than one.
+  ReadWitnesses ListReadWitnesses() const;
+  uint64_t GetBootNonce() const;
+  // Requires a member.
+  std::string_view GetPeerAddress(NodeId id) const;
   // Empty unless kPrimary.
   std::vector<ReplicaStatus> GetReplicaStatuses() const;
   // For each field, the highest value that a majority of the voters has reached, with the value of

@@ -11,6 +11,7 @@ namespace tallydb {
 namespace {
 
 constexpr Duration kCommitNoticeDelay = std::chrono::milliseconds(2);
+constexpr Duration kRoundTripTolerance = std::chrono::microseconds(200);
 constexpr int kMaximumFailedReadCount = 10;
 
 }  // namespace
@@ -107,6 +108,10 @@ Status RaftPrimary::HandleAppendResponse(const wire::Message& message) {
   apply.applied_index = std::max(apply.applied_index, LogIndex{response.applied_index()});
   apply.staged_index = std::max(apply.staged_index, LogIndex{response.staged_index()});
   replica->confirmed_round = std::max(replica->confirmed_round, response.round());
+  if (replica->timed_round != 0 && response.round() >= replica->timed_round) {
+    replica->timed_round = 0;
+    replica->RecordRoundTrip(context_.now - replica->timed_round_start);
+  }
   replica->lease_expiry =
       std::max(replica->lease_expiry, MonotonicTime(Duration(response.lease_expiry_nanoseconds())));
 
@@ -235,6 +240,10 @@ void RaftPrimary::StartRound(RoundKind kind) {
   for (ReplicaProgress& replica : replicas_) {
     if (kind == RoundKind::kFull || replica.is_in_read_quorum)
       SendHeartbeat(replica, /*requests_response=*/true);
+    if (kind == RoundKind::kFull && replica.timed_round == 0) {
+      replica.timed_round = context_.last_round;
+      replica.timed_round_start = context_.now;
+    }
   }
   CompleteRounds();  // One or two voters need no response.
 }
@@ -432,6 +441,32 @@ uint64_t RaftPrimary::GetConfirmedRound() const {
       MakeVoterGetter(context_.last_round, [majority_round](const ReplicaProgress& replica) {
         return majority_round >= replica.catch_up_round ? replica.confirmed_round : 0;
       }));
+}
+
+ReadWitnesses RaftPrimary::ListReadWitnesses() const {
+  const auto is_read_quorum = [this](NodeId replica_id) {
+    return context_.log.GetQuorum().IntersectsEveryMajority(
+        [&](NodeId id) { return id == context_.GetSelfId() || id == replica_id; });
+  };
+  if (is_read_quorum(NodeId{})) return {};
+  const uint64_t majority_round = GetMajorityRound();
+  absl::InlinedVector<const ReplicaProgress*, 3> candidates;
+  Duration shortest_round_trip = Duration::max();
+  for (const ReplicaProgress& replica : replicas_) {
+    if (!IsActive(replica) || majority_round < replica.catch_up_round ||
+        replica.supported_group_format < GroupFormat::kVersion2 ||
+        !is_read_quorum(replica.member.id)) {
+      continue;
+    }
+    candidates.push_back(&replica);
+    shortest_round_trip = std::min(shortest_round_trip, replica.round_trip);
+  }
+  ReadWitnesses witnesses;
+  for (const ReplicaProgress* replica : candidates) {
+    witnesses.push_back({replica->member.id, replica->boot_nonce,
+                         replica->round_trip <= shortest_round_trip * 5 / 4 + kRoundTripTolerance});
+  }
+  return witnesses;
 }
 
 std::vector<ReplicaStatus> RaftPrimary::GetReplicaStatuses() const {

@@ -38,6 +38,7 @@ class RaftPrimary {
   }
   MonotonicTime GetLeaseExpiry() const;
   uint64_t GetConfirmedRound() const;
+  ReadWitnesses ListReadWitnesses() const;
   std::vector<ReplicaStatus> GetReplicaStatuses() const;
   ApplyProgress GetMajorityApplyProgress() const;
   Status CheckOldDiskTolerance() const;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 // The options, inputs and outputs of the Raft state machine (raft.h).
 
 #include <chrono>
@@ -144,6 +146,17 @@ struct RaftOutput {
   // position by then, and construct a new object. Repeats while the condition lasts.
   std::optional<std::string> seed_source_address;
 };
+
+// A process of a voter that, together with the primary, intersects every majority. While it is in
+// the primary's epoch, no later epoch has committed an entry.
+struct ReadWitness {
+  bool operator==(const ReadWitness&) const = default;
+
+  NodeId id{};
+  uint64_t boot_nonce = 0;
+  bool is_preferred = false;  // Its round trip is close to the shortest.
+};
+using ReadWitnesses = absl::InlinedVector<ReadWitness, 3>;
 
 // The primary's view of another member.
 struct ReplicaStatus {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 
@@ -35,6 +36,12 @@ struct ReplicaProgress {
     return catch_up_index != LogIndex{} && GetCountedIndex() >= catch_up_index;
   }
 
+  // A delay is often noise, so the estimate falls at once and rises slowly.
+  void RecordRoundTrip(Duration sample) {
+    round_trip =
+        sample < round_trip ? sample : round_trip + std::min(sample - round_trip, round_trip) / 8;
+  }
+
   Member member;
 
   // From its responses. The indexes decrease only when its boot nonce changes.
@@ -52,6 +59,10 @@ struct ReplicaProgress {
   bool has_lost_vote = false;
   NodeFitness fitness = NodeFitness::kUnknown;
   Duration commit_delay{};  // Zero unless it has been asked to measure it.
+
+  Duration round_trip = std::chrono::seconds(1);
+  uint64_t timed_round = 0;  // The unanswered round that measures it; zero for none.
+  MonotonicTime timed_round_start;
 
   Duration handover_evidence{};  // See HandoverPolicy.
 

@@ -51,6 +51,11 @@ class MemoryNetwork::MemoryTransport final : public HandlerRegistry {
         });
   }
 
+  void CallFromLoop(std::string_view peer_address, std::string_view method,
+                    RpcCallback callback) override {
+    Call(peer_address, method, {}, std::chrono::seconds(10), std::move(callback));
+  }
+
  private:
   RpcCallback MakeResponder(const std::string& caller, uint64_t call_id) {
     return [&network = network_, source = address_, caller, call_id](Result<std::string> result) {

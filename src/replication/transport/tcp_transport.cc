@@ -16,6 +16,7 @@
 #include "replication/replication.pb.h"
 #include "replication/transport/address_resolver.h"
 #include "replication/transport/handler_registry.h"
+#include "replication/transport/loop_caller.h"
 #include "replication/transport/peer_connection.h"
 
 namespace tallydb {
@@ -32,6 +33,7 @@ constexpr size_t kRpcLinkIndex = 2;
 struct Link {
   std::shared_ptr<PeerConnection> connection;
   MonotonicTime reconnect_time;
+  std::vector<SocketAddress> addresses;  // Of the last successful resolution.
 };
 using PeerLinks = std::array<Link, kRpcLinkIndex + 1>;
 
@@ -62,7 +64,7 @@ class TcpTransport final : public HandlerRegistry,
       : tls_context_(std::move(tls_context)),
         authorize_call_(options.authorize_call),
         listener_(std::move(listener)),
-        loop_("peer-transport", {}, options.serial_polling) {
+        loop_("peer-transport", {}, {.polling = options.serial_polling, .serves_peers = true}) {
     resolver_.emplace(loop_, options.lookup_addresses);
   }
 
@@ -92,6 +94,19 @@ class TcpTransport final : public HandlerRegistry,
     });
   }
 
+  void CallFromLoop(std::string_view peer_address, std::string_view method,
+                    RpcCallback callback) override {
+    LoopCaller& caller = LoopCaller::GetCurrent(tls_context_, peer_address);
+    if (caller.ShouldConnect()) {
+      std::unique_lock lock(links_mutex_);
+      const std::vector<SocketAddress> addresses =
+          links_[std::string(peer_address)][kControlLinkIndex].addresses;
+      lock.unlock();
+      caller.Connect(addresses);
+    }
+    caller.Call(method, std::move(callback));
+  }
+
  private:
   struct PendingCall {
     const PeerConnection* connection = nullptr;
@@ -115,12 +130,15 @@ class TcpTransport final : public HandlerRegistry,
         (link_index == kRpcLinkIndex || GetSystemMonotonicTime() >= link.reconnect_time)) {
       link.connection = CreateConnection(address, TlsRole::kClient);
       link.reconnect_time = GetSystemMonotonicTime() + kReconnectDelay;
-      resolver_->ResolveAddress(address,
-                                [this, connection = link.connection](const auto& addresses) {
-                                  if (!addresses.IsOk())
-                                    return connection->Close(addresses.GetStatus());
-                                  connection->Connect(*addresses, *tls_context_);
-                                });
+      resolver_->ResolveAddress(
+          address, [this, link_index, connection = link.connection](const auto& addresses) {
+            if (!addresses.IsOk()) return connection->Close(addresses.GetStatus());
+            {
+              const std::lock_guard links_lock(links_mutex_);
+              links_[connection->GetPeerAddress()][link_index].addresses = *addresses;
+            }
+            connection->Connect(*addresses, *tls_context_);
+          });
     }
     return link.connection;
   }

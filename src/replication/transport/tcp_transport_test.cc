@@ -6,6 +6,7 @@
 #include <atomic>
 #include <future>
 
+#include "base/event_loop.h"
 #include "base/socket.h"
 #include "base/testing/status_assertions.h"
 #include "replication/testing/reserved_port.h"
@@ -84,6 +85,34 @@ TEST_F(TcpTransportTest, CallTimesOutAndLateResponseIsHarmless) {
   RpcCallback respond = responder.get_future().get();
   server_.reset();
   respond(std::string("late"));
+}
+
+TEST_F(TcpTransportTest, LoopReceivesItsOwnResponsesAndReconnects) {
+  client_->Send({address_, PeerChannel::kControl, {"resolves the address"}});
+  EventLoop loop("caller");
+  const auto call_from_loop = [&](std::string_view method) {
+    std::promise<StatusCode> code;
+    auto future = code.get_future();
+    loop.Post([&] {
+      client_->CallFromLoop(
+          address_, method,
+          [&loop, code = std::move(code)](const Result<std::string>& response) mutable {
+            EXPECT_EQ(EventLoop::GetCurrent(), &loop);
+            code.set_value(response.GetStatus().GetCode());
+          });
+    });
+    return future.get();
+  };
+  for (int start_count = 1; start_count <= 2; ++start_count) {
+    const MonotonicTime deadline = GetSystemMonotonicTime() + kTimeout;
+    while (call_from_loop("echo") != MakeOkStatus().GetCode()) {
+      ASSERT_LT(GetSystemMonotonicTime(), deadline);
+      std::this_thread::sleep_for(10ms);
+    }
+    EXPECT_EQ(request_count_, start_count);
+    EXPECT_EQ(call_from_loop("missing"), StatusCode::kCannotConnectNow);
+    StartServer();
+  }
 }
 
 TEST_F(TcpTransportTest, ReconnectsAfterServerRestart) {

@@ -43,6 +43,10 @@ class Transport {
   // handler is kCannotConnectNow.
   virtual void Call(std::string_view peer_address, std::string_view method, std::string request,
                     Duration timeout, RpcCallback callback) = 0;
+  // Like Call with an empty request, but without a thread switch: the calling event loop uses a
+  // connection of its own and runs `callback`, possibly inline. There need not be a timeout.
+  virtual void CallFromLoop(std::string_view peer_address, std::string_view method,
+                            RpcCallback callback) = 0;
 };
 
 }  // namespace tallydb

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <future>
+
+#include "base/event_loop.h"
 #include "transaction/primary_state.h"
 #include "transaction/testing/fake_commit_service.h"
 
@@ -12,21 +15,29 @@ class ConfirmationQueueTest : public testing::Test {
  protected:
   ConfirmationQueueTest() { service_.SetDefersConfirmations(true); }
 
-  uint64_t RequestNextRound() {
-    const uint64_t round = service_.GetNextRound();
-    queue_->RequestRound(round);
-    return round;
-  }
-
   FakeCommitService service_;
   std::shared_ptr<ConfirmationQueue> queue_ =
-      std::make_shared<ConfirmationQueue>(service_, Epoch{1});
+      std::make_shared<ConfirmationQueue>(service_, Epoch{1}, /*witness_selector=*/0);
 };
 
-TEST_F(ConfirmationQueueTest, RequestsForOneRoundShareOneCall) {
-  const uint64_t first_round = RequestNextRound();
-  const uint64_t second_round = RequestNextRound();
-  queue_->RequestRound(second_round);
+TEST_F(ConfirmationQueueTest, RequestsOfOnePollShareOneConfirmation) {
+  service_.SetDefersConfirmations(false);
+  std::promise<Status> promise;
+  EventLoop loop("test");
+  loop.Post([&] {
+    queue_ = ConfirmationQueues(service_, Epoch{1}).GetCurrentQueue();
+    const uint64_t number = queue_->RequestConfirmation();
+    EXPECT_EQ(queue_->RequestConfirmation(), number);
+    queue_->NotifyAtConfirmation(number,
+                                 [&](Status status) { promise.set_value(std::move(status)); });
+  });
+  EXPECT_TRUE(promise.get_future().get().IsOk());
+  EXPECT_EQ(service_.GetConfirmationCount(), 1);
+}
+
+TEST_F(ConfirmationQueueTest, RequestDoesNotJoinStartedConfirmation) {
+  const uint64_t first_round = queue_->RequestConfirmation();
+  const uint64_t second_round = queue_->RequestConfirmation();
   service_.FinishConfirmation(MakeOkStatus());
   EXPECT_TRUE(queue_->IsConfirmed(first_round));
   EXPECT_FALSE(queue_->IsConfirmed(second_round));
@@ -46,8 +57,9 @@ TEST_F(ConfirmationQueueTest, FormerPrimaryReadsNoViewOfALaterEpoch) {
 TEST_F(ConfirmationQueueTest, FailedRoundFailsPresentAndLaterWaiters) {
   int failure_count = 0;
   const auto wait_for_round = [&] {
-    queue_->NotifyAtRound(queue_->GetCurrentShard(), RequestNextRound(),
-                          [&](const Status& status) { failure_count += status.IsOk() ? 0 : 1; });
+    queue_->NotifyAtConfirmation(queue_->RequestConfirmation(), [&](const Status& status) {
+      failure_count += status.IsOk() ? 0 : 1;
+    });
   };
   wait_for_round();
   service_.FinishConfirmation(MakeStepDownError());

@@ -5,7 +5,9 @@
 namespace tallydb {
 
 void ReplyBarrier::BeginRequest() {
-  if (primary_) request_round_ = primary_->commit_service.GetNextRound();
+  if (!primary_) return;
+  request_round_ = primary_->commit_service.GetNextRound();
+  request_sequenced_index_ = primary_->last_sequenced_index.load(std::memory_order_relaxed);
 }
 
 void ReplyBarrier::ExemptStatement(Ticket& ticket) {
@@ -23,27 +25,37 @@ void ReplyBarrier::Raise() {
 void ReplyBarrier::RecordOwnEntry(LogIndex index) {
   CHECK(index >= dependency_index_, "entry {} precedes its dependency {}", index,
         dependency_index_);
-  dependency_index_ = index;
+  own_index_ = dependency_index_ = index;
   Raise();
   // A majority accepts the entry after every earlier read, which confirms the epoch.
   unrequested_round_ = 0;
-  required_round_ = 0;
+  confirmation_number_ = 0;
+}
+
+void ReplyBarrier::RequestConfirmation(bool is_published) {
+  const CommitService& service = primary_->commit_service;
+  if (!service.HasLease(primary_->epoch) &&
+      !service.IsRoundConfirmed(primary_->epoch, unrequested_round_)) {
+    // The acknowledgements of an entry that follows the request will confirm its round.
+    if (!is_published && required_index_ > read_sequenced_index_ &&
+        unrequested_round_ != kFreshRound)
+      return;
+    if (!confirmations_) confirmations_ = primary_->confirmation_queues.GetCurrentQueue();
+    confirmation_number_ = confirmations_->RequestConfirmation();
+  }
+  unrequested_round_ = 0;
 }
 
 bool ReplyBarrier::IsPassed() {
   if (!primary_) return true;
   if (registered_statement_count_ > 0) Raise();
-  ConfirmationQueue& confirmations = *primary_->confirmations;
-  if (const uint64_t round = std::exchange(unrequested_round_, 0);
-      round != 0 && !primary_->commit_service.HasLease(primary_->epoch)) {
-    required_round_ = round == kFreshRound ? primary_->commit_service.GetNextRound() : round;
-    confirmations.RequestRound(required_round_);
+  const bool is_published = required_index_ <= primary_->publications.GetPublishedIndex();
+  if (unrequested_round_ != 0) RequestConfirmation(is_published);
+  if (confirmation_number_ != 0) {
+    if (!confirmations_->IsConfirmed(confirmation_number_)) return false;
+    confirmation_number_ = 0;
   }
-  if (required_round_ != 0) {
-    if (!confirmations.IsConfirmed(required_round_)) return false;
-    required_round_ = 0;
-  }
-  return required_index_ <= primary_->publications.GetPublishedIndex();
+  return is_published;
 }
 
 Status ReplyBarrier::Wait() {
@@ -55,21 +67,21 @@ void ReplyBarrier::Notify(StatusCallback callback) {
   CHECK(primary_, "a connection to a replica has no reply barrier");
   PublicationQueue& publications = primary_->publications;
   if (!publication_shard_) publication_shard_ = &publications.GetCurrentShard();
-  if (IsPassed() || required_round_ == 0) {
-    publications.NotifyAtIndex(*publication_shard_, required_index_, std::move(callback));
-    return;
+  std::ignore = IsPassed();
+  const bool is_published = required_index_ <= publications.GetPublishedIndex();
+  if (!is_published && required_index_ > own_index_)
+    primary_->commit_service.ExpediteEntry(required_index_);
+  if (unrequested_round_ != 0 || (confirmation_number_ != 0 && !is_published)) {
+    callback = [this, final_callback = std::move(callback)](Status status) mutable {
+      if (!status.IsOk() || IsPassed()) return final_callback(std::move(status));
+      Notify(std::move(final_callback));
+    };
   }
-  ConfirmationQueue& confirmations = *primary_->confirmations;
-  if (!confirmation_shard_) confirmation_shard_ = &confirmations.GetCurrentShard();
-  confirmations.NotifyAtRound(
-      *confirmation_shard_, required_round_,
-      [primary = primary_, shard = publication_shard_, index = required_index_,
-       callback = std::move(callback)](Status status) mutable {
-        if (!status.IsOk() || index <= primary->publications.GetPublishedIndex()) {
-          return callback(std::move(status));
-        }
-        primary->publications.NotifyAtIndex(*shard, index, std::move(callback));
-      });
+  if (confirmation_number_ != 0) {
+    confirmations_->NotifyAtConfirmation(confirmation_number_, std::move(callback));
+  } else {
+    publications.NotifyAtIndex(*publication_shard_, required_index_, std::move(callback));
+  }
 }
 
 }  // namespace tallydb

@@ -8,6 +8,7 @@
 
 namespace tallydb {
 
+class ConfirmationQueue;
 struct PrimaryState;
 struct WaitShard;
 
@@ -51,6 +52,7 @@ class ReplyBarrier {
   // unless ExemptStatement comes first.
   void RegisterStatement(Ticket& ticket) {
     read_round_ = request_round_;
+    read_sequenced_index_ = request_sequenced_index_;
     if (ticket == current_ticket_) return;
     ticket = current_ticket_;
     ++registered_statement_count_;
@@ -64,13 +66,18 @@ class ReplyBarrier {
  private:
   static constexpr uint64_t kFreshRound = UINT64_MAX;
 
+  void RequestConfirmation(bool is_published);
+
   std::shared_ptr<PrimaryState> primary_;
   WaitShard* publication_shard_ = nullptr;
-  WaitShard* confirmation_shard_ = nullptr;
+  std::shared_ptr<ConfirmationQueue> confirmations_;
 
   // What the connection has observed.
   LogIndex dependency_index_{};
+  LogIndex own_index_{};
   uint64_t request_round_ = kFreshRound;
+  LogIndex request_sequenced_index_{};  // The last entry when the latest request arrived.
+  LogIndex read_sequenced_index_{};     // The same for the request of the latest read.
   uint64_t read_round_ = 0;  // Confirms the reads since the last Raise; zero if there was none.
   Ticket current_ticket_ = 1;
   uint32_t registered_statement_count_ = 0;  // The statements that hold current_ticket_.
@@ -78,7 +85,7 @@ class ReplyBarrier {
   // What the buffered replies wait for.
   LogIndex required_index_{};
   uint64_t unrequested_round_ = 0;
-  uint64_t required_round_ = 0;  // Of the ConfirmationQueue; zero for none.
+  uint64_t confirmation_number_ = 0;  // Of the ConfirmationQueue; zero for none.
 };
 
 }  // namespace tallydb

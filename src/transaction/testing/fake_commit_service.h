@@ -57,6 +57,10 @@ class FakeCommitService final : public CommitService {
   bool HasLease(Epoch epoch) const override;
   uint64_t GetNextRound() const override { return confirmation_count_ + 1; }
   void ConfirmRound(Epoch epoch, uint64_t round, StatusCallback callback) override;
+  bool IsRoundConfirmed(Epoch /*epoch*/, uint64_t /*round*/) const override { return false; }
+  bool ProbeEpoch(Epoch /*epoch*/, size_t /*selector*/, ProbeCallback /*callback*/) override {
+    return false;
+  }
   Result<LargeWriteId> BeginLargeWrite(Epoch epoch, std::string_view schema_mutations) override;
   void AppendChunk(LargeWriteId id, std::string mutation_list, StatusCallback callback) override;
   void FinishLargeWrite(LargeWriteId id, StatusCallback callback) override;

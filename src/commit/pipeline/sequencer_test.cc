@@ -1,0 +1,43 @@
+#include "commit/pipeline/sequencer.h"
+
+#include <gtest/gtest.h>
+
+namespace tallydb {
+namespace {
+
+class SequencerTest : public testing::Test {
+ protected:
+  // Leaves the entry at index 1 in flight, and that at index 2 open.
+  SequencerTest() {
+    options_.group_delay = std::chrono::hours(1);
+    sequencer_.StartEpoch({Epoch{1}, LogIndex{1}},
+                          std::make_shared<std::function<void()>>([this] { ++wake_count_; }));
+    EXPECT_TRUE(sequencer_.TakeEntry());
+    sequencer_.FinishEntry();
+    EXPECT_TRUE(sequencer_.SequenceRecord(Epoch{1}, {}).IsOk());
+  }
+
+  CommitOptions options_;
+  Publisher publisher_{GetSystemClock()};
+  Sequencer sequencer_{options_, GetSystemClock(), publisher_};
+  int wake_count_ = 0;
+};
+
+TEST_F(SequencerTest, ExpeditedGroupDoesNotWaitForPublication) {
+  sequencer_.HandleLogSync({Epoch{1}, LogIndex{1}});
+  EXPECT_EQ(wake_count_, 1);
+  sequencer_.ExpediteEntry(LogIndex{2});
+  EXPECT_EQ(wake_count_, 2);
+  EXPECT_TRUE(sequencer_.TakeEntry());
+}
+
+TEST_F(SequencerTest, ExpeditedGroupStaysOpenDuringLocalSync) {
+  sequencer_.ExpediteEntry(LogIndex{2});
+  EXPECT_EQ(*sequencer_.SequenceRecord(Epoch{1}, {}), LogIndex{2});
+  EXPECT_EQ(wake_count_, 1);
+  sequencer_.HandleLogSync({Epoch{1}, LogIndex{1}});
+  EXPECT_EQ(wake_count_, 2);
+}
+
+}  // namespace
+}  // namespace tallydb
