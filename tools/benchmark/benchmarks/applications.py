@@ -154,7 +154,8 @@ def main() -> None:
             servers[specification.label] = server
         lines = [f"| Pattern | Connections | {' | '.join(servers)} | Ratio |"]
         for name, suite in SUITES.items():
-            patterns = [pattern for pattern in list_patterns(suite) if {name, pattern} & {*arguments.patterns}]
+            selected_names = list_patterns(suite) if name in arguments.patterns else arguments.patterns
+            patterns = [pattern for pattern in list_patterns(suite) if pattern in selected_names]
             if not patterns:
                 continue
             for loaded_server in servers.values():

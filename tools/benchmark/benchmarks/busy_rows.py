@@ -1,7 +1,7 @@
 """Measures transfers to busy merchants in each locking mode, and PostgreSQL's remedy for them.
 
-Servers are written as for `run.py compare`, and alternate. The last runs on TallyDB alternate between no open
-prepare and 1,000 that have survived a failover. Prints one line for each run, and checks the ledger of every node.
+Servers are written as for `run.py compare`, and alternate. The case open_prepares compares no open prepare
+with 1,000 that have survived a failover. Prints one line for each run, and checks the ledger of every node.
 """
 
 import argparse
@@ -50,7 +50,8 @@ def measure_case(server: PostgresqlProtocolServer, label: str, case: Case, run: 
     steal_seconds = read_steal_seconds()
     result = run_pgbench(server, run) if case.uses_pgbench else run_bench(server, run, checks_ledger=False)
     steal = compute_steal_percent(steal_seconds, run.warmup_seconds + run.duration_seconds)
-    print(f"{label} {run.connection_count}: {result['commits_per_second']:,.0f}/s, {steal}% steal", flush=True)
+    rate = result["commits_per_second"]
+    print(f"{label} {run.connection_count}: {rate:,.0f}/s, {steal}% steal", flush=True)
     return int(result["commit_count"]) * case.ledger_row_count
 
 
@@ -83,7 +84,9 @@ def measure_server(
 ) -> None:
     cases = TALLYDB_CASES if isinstance(server, TallydbServer) else POSTGRESQL_CASES
     row_count = sum(
-        measure_case(server, f"{label} {name}", case, run) for name, case in cases.items() if name in arguments.cases
+        measure_case(server, f"{label} {name}", case, run)
+        for name, case in cases.items()
+        if name in arguments.cases
     )
     if isinstance(server, TallydbServer) and "open_prepares" in arguments.cases:
         server.run_sql("ALTER TABLE accounts SET (row_locking = 'escrow')")
@@ -107,7 +110,8 @@ def main() -> None:
                 raise SystemExit(f"server {specification.label} does not use the PostgreSQL protocol")
             if isinstance(server, PostgresqlServer):
                 server.run_sql(server.FILLFACTOR_TRIGGER_SQL)
-            run_bench(server, dataclasses.replace(run, warmup_seconds=0, duration_seconds=0), checks_ledger=False)
+            load_run = dataclasses.replace(run, warmup_seconds=0, duration_seconds=0)
+            run_bench(server, load_run, checks_ledger=False)
             server.finish_load()
             servers.append((specification, server))
         for _, (specification, server) in itertools.product(range(arguments.runs), servers):
