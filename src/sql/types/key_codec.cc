@@ -49,10 +49,19 @@ int64_t ReadInteger(ByteReader& reader) {
 }
 
 // The bytes 0 and 1 become kEscape followed by 1 and 2.
+// Returns the first byte that is 0 or 1, or the end.
+const char* FindEscapedByte(std::string_view bytes) {
+  constexpr uint64_t kOnes = 0x0101010101010101;
+  for (; bytes.size() >= sizeof(uint64_t); bytes.remove_prefix(sizeof(uint64_t))) {
+    const auto word = LoadBigEndian<uint64_t>(bytes.data());
+    if (((word - 2 * kOnes) & ~word & 0x80 * kOnes) != 0) break;
+  }
+  return std::ranges::find_if(bytes, [](char byte) { return static_cast<uint8_t>(byte) <= 1; });
+}
+
 void AppendTerminated(std::string& key, std::string_view bytes) {
   while (true) {
-    const auto* special =
-        std::ranges::find_if(bytes, [](char byte) { return static_cast<uint8_t>(byte) <= 1; });
+    const char* const special = FindEscapedByte(bytes);
     key.append(bytes.begin(), special);
     if (special == bytes.end()) break;
     key += {kEscape, static_cast<char>(*special + 1)};
