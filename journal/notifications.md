@@ -11,7 +11,7 @@ at that point could announce a job that a failover removes, or that the worker's
 |---|---|
 | Log the notifications with the commit | Not built. It needs a new entry format and gains little: PostgreSQL does not deliver them on standbys or after a restart either |
 | The sender waits for publication, and then delivers | Not built. It keeps a fiber for each waiting commit, and stalls a pipeline |
-| Deliver at once with the commit's index, and let the listener's reply barrier wait | Chosen. No new wait exists, and a session that never uses notifications pays three null tests |
+| Deliver at once with the commit's index, and let the listener's reply barrier wait | Chosen. No new wait exists, and a session that never uses notifications pays only null tests |
 
 ## What the chosen design needed
 
@@ -19,6 +19,8 @@ at that point could announce a job that a failover removes, or that the worker's
   index order, once every ticket that was open when it finished has finished too.
 - **A lost wake-up.** A commit can be delivered before a `LISTEN` and published after the listener's first query. So `LISTEN` depends on
   the index of the last delivered commit of its epoch.
+- **`LISTEN` in a block.** Two of 23 random schedules showed that PostgreSQL also delivers the new channel's notifications from during
+  the block, if the session already listens on another. So `BEGIN` retains the queue for a listener.
 - **A stuck listener.** PostgreSQL queues 8 GB on disk and then fails the notifying transactions. Our queue is in memory, and a payment
   with a notifying trigger must not fail because of one worker, so the listener is disconnected instead.
 

@@ -41,11 +41,14 @@ void NotificationHub::FinishCommit(Ticket ticket, Epoch epoch, Delivery delivery
 void NotificationHub::AppendEntry(QueueEntry entry) {
   last_queued_commit_ = std::max(last_queued_commit_, entry.commit);
   const auto listeners = listeners_by_channel_.find(entry.notification->channel);
-  if (listeners == listeners_by_channel_.end()) return;
-  for (Listener* listener : listeners->second) {
-    if (listener->next_position || listener->has_lost_notifications) continue;
-    SetNextPosition(*listener, GetEndPosition());
-    listener->wake();
+  if (listeners != listeners_by_channel_.end()) {
+    for (Listener* listener : listeners->second) {
+      if (listener->has_lost_notifications ||
+          std::exchange(listener->has_unread_notifications, true))
+        continue;
+      if (!listener->next_position) SetNextPosition(*listener, GetEndPosition());
+      listener->wake();
+    }
   }
   queue_size_bytes_ += entry.notification->GetSizeBytes();
   queue_.push_back(std::move(entry));
@@ -65,6 +68,7 @@ void NotificationHub::TrimQueue() {
       if (queue_size_bytes_ <= budget_.GetLimitBytes() / 2) return;
       Listener& slowest = *listeners_by_position_.begin()->second;
       SetNextPosition(slowest, std::nullopt);
+      if (!slowest.has_unread_notifications) continue;
       slowest.has_lost_notifications = true;
       slowest.terminate();
       continue;
@@ -88,13 +92,22 @@ void NotificationHub::RemoveChannel(Listener& listener, const std::string& chann
   const auto listeners = listeners_by_channel_.find(channel);
   listeners->second.erase(&listener);
   if (listeners->second.empty()) listeners_by_channel_.erase(listeners);
-  if (listener.channels.empty()) SetNextPosition(listener, std::nullopt);
+  if (listener.channels.empty()) {
+    SetNextPosition(listener, std::nullopt);
+    listener.has_unread_notifications = false;
+  }
   TrimQueue();
 }
 
 void NotificationHub::RemoveAllChannels(Listener& listener) {
   while (!listener.channels.empty())
     RemoveChannel(listener, std::string(*listener.channels.begin()));
+}
+
+void NotificationHub::RetainQueue(Listener& listener) {
+  const std::lock_guard lock(mutex_);
+  if (!listener.next_position && !listener.has_lost_notifications)
+    SetNextPosition(listener, GetEndPosition());
 }
 
 NotificationHub::Delivery NotificationHub::TakeNotifications(Listener& listener) {
@@ -114,6 +127,7 @@ NotificationHub::Delivery NotificationHub::TakeNotifications(Listener& listener)
   }
   const bool has_more = position < GetEndPosition();
   SetNextPosition(listener, has_more ? std::optional(position) : std::nullopt);
+  listener.has_unread_notifications = has_more;
   if (has_more) listener.wake();
   TrimQueue();
   return delivery;

@@ -43,7 +43,8 @@ class NotificationHub {
     std::function<void()> terminate;  // The listener is too far behind, and has lost notifications.
     // Only the hub changes the other members.
     std::set<std::string, std::less<>> channels;
-    std::optional<uint64_t> next_position;  // Set while the queue has unread entries for it.
+    std::optional<uint64_t> next_position;  // The queue is retained from here.
+    bool has_unread_notifications = false;
     bool has_lost_notifications = false;
   };
 
@@ -75,6 +76,9 @@ class NotificationHub {
   void RemoveChannel(Listener& listener, const std::string& channel);
   // Must precede the destruction of `listener`.
   void RemoveAllChannels(Listener& listener);
+  // Retains all later notifications, if there is room, until TakeNotifications. A channel that the
+  // listener adds meanwhile then receives them too, as in PostgreSQL.
+  void RetainQueue(Listener& listener);
   // Returns a bounded amount, and calls `listener.wake` if more remains.
   Delivery TakeNotifications(Listener& listener);
 

@@ -32,6 +32,9 @@ class SessionNotifications {
   void DiscardChannels() { hub_.RemoveAllChannels(listener_); }  // Takes effect at once.
   const auto& GetChannels() const { return listener_.channels; }
 
+  void BeginBlock() {
+    if (!listener_.channels.empty()) hub_.RetainQueue(listener_);
+  }
   bool HasUncommittedCommands() const { return !notifications_.empty() || !changes_.empty(); }
   Savepoint CreateSavepoint() const {
     return {static_cast<uint32_t>(notifications_.size()), static_cast<uint32_t>(changes_.size())};

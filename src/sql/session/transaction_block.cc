@@ -54,6 +54,7 @@ Status TransactionBlock::CheckOutsideTransaction(std::string_view command_name) 
 
 Status TransactionBlock::Begin() {
   Status status = EnsureStarted();
+  if (notifications_) notifications_->BeginBlock();
   // If a script ignores a failed BEGIN, its statements must not commit one by one.
   state_ = status.IsOk() ? BlockState::kExplicit : BlockState::kFailed;
   return status;

@@ -134,6 +134,7 @@ void ProduceClasses(RowWriter& writer) {
                          .schema_oid = sequence->schema_id,
                          .owner_id = sequence->access.owner_id,
                          .kind = 'S',
+                         .column_count = std::size(kSequenceColumns),
                          .keyspace = KeyspaceId{sequence->counter_id},
                          .access_list = MakeObjectAccessList(catalog, id, arena)});
   }
