@@ -113,6 +113,7 @@ enum class StatusCode : uint64_t {
   kIndeterminateDatatype = PackSqlState("42P18"),
   kInvalidRecursion = PackSqlState("42P19"),
   kWindowingError = PackSqlState("42P20"),
+  kWithCheckOptionViolation = PackSqlState("44000"),
   kDiskFull = PackSqlState("53100"),
   kOutOfMemory = PackSqlState("53200"),
   kTooManyConnections = PackSqlState("53300"),

@@ -239,6 +239,7 @@ void Connection::Close(Status reason) {
   const StatusCode code = reason.GetCode();
   if (flush_timer_) loop_.CancelTimer(*flush_timer_);
   processor_.SendFinalReplies(reason);
+  if (is_logged_in_) processor_.GetSession()->DropTemporaryObjects();
   if (code == StatusCode::kInvalidPassword || code == StatusCode::kProtocolViolation ||
       code == StatusCode::kInvalidAuthorizationSpecification) {
     if (!is_logged_in_) ++context_.failed_login_count;

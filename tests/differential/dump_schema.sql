@@ -84,3 +84,20 @@ INSERT INTO "Ledger Entries" (account, value, history, signature, rate, duration
 SELECT nextval('ledger.batch_numbers');
 INSERT INTO postings (day, account, amount) VALUES ('2023-01-01', 1, 1), ('2025-01-01', 2, -1);
 INSERT INTO requests SELECT generate_series(1, 20);
+
+CREATE TABLE tenant_steps (id integer PRIMARY KEY, tenant text, position integer UNIQUE DEFERRABLE INITIALLY DEFERRED, metadata jsonb);
+INSERT INTO tenant_steps VALUES (1, 'a', 1, '{"x": 1}'), (2, 'b', 2, '{"y": 2}');
+ALTER TABLE tenant_steps ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+CREATE AGGREGATE merge_objects(jsonb) (sfunc = jsonb_concat, stype = jsonb, initcond = '{}');
+CREATE FUNCTION keep_first(anyelement, anyelement) RETURNS anyelement LANGUAGE sql STRICT AS 'SELECT $1';
+CREATE AGGREGATE first(anyelement) (sfunc = keep_first, stype = anyelement);
+CREATE MATERIALIZED VIEW tenant_metadata AS SELECT tenant, merge_objects(metadata) FROM tenant_steps GROUP BY tenant;
+CREATE UNIQUE INDEX ON tenant_metadata (tenant);
+CREATE MATERIALIZED VIEW unpopulated_steps AS SELECT id FROM tenant_steps WITH NO DATA;
+CREATE POLICY by_tenant ON tenant_steps USING (tenant = current_user);
+CREATE POLICY known_tenant ON tenant_steps AS RESTRICTIVE FOR INSERT WITH CHECK (tenant IN (SELECT m.tenant FROM tenant_metadata m));
+COMMENT ON POLICY by_tenant ON tenant_steps IS 'Each role is a tenant.';
+CREATE VIEW first_steps WITH (security_barrier = true) AS SELECT id, position FROM tenant_steps WHERE position = 1 WITH LOCAL CHECK OPTION;
+CREATE FUNCTION ignore_command() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN END';
+CREATE EVENT TRIGGER on_drop ON ddl_command_start WHEN TAG IN ('DROP TABLE') EXECUTE FUNCTION ignore_command();
+ALTER EVENT TRIGGER on_drop DISABLE;

@@ -23,7 +23,10 @@ VERSION_2_OBJECTS = [
     "TABLE u (a int GENERATED ALWAYS AS (1) STORED)", "TABLE u (a int); CREATE INDEX ON u (abs(a))",
     "TABLE u (a text CHECK (a SIMILAR TO 'x'))", "TABLE u (a text CHECK (a::inet IS NOT NULL))",
     "TABLE u (a int DEFAULT (ROW(1, 2)).f1)", "TABLE u (a jsonb DEFAULT to_jsonb(ROW(1, 2)))",
-    "TABLE u (a text DEFAULT substring('a', 'a', '#'))"]
+    "TABLE u (a text DEFAULT substring('a', 'a', '#'))", "TEMP TABLE u (a int)",
+    "TABLE u (a int UNIQUE DEFERRABLE)", "TABLE u (a jsonb); CREATE INDEX ON u USING gin (a)",
+    "TABLE u (a int); ALTER TABLE u ENABLE ROW LEVEL SECURITY", "TABLE u (); CREATE POLICY p ON u",
+    "MATERIALIZED VIEW v AS SELECT 1", "AGGREGATE g(jsonb) (sfunc = jsonb_concat, stype = jsonb)"]
 
 
 @pytest.fixture(scope="module")

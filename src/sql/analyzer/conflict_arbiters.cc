@@ -127,10 +127,9 @@ Result<std::vector<const Index*>> InferArbiters(Scope& scope, const Source& targ
                                                 const PgQuery__InferClause* node) {
   const Table& table = *target.table;
   std::vector<const Index*> candidates = table.ListIndexes();
-  std::erase_if(candidates, [](const Index* index) { return !index->is_unique; });
+  std::erase_if(candidates, [](const Index* index) { return !index->IsDeclaredUnique(); });
   if (node == nullptr) return candidates;
   std::erase_if(candidates, [](const Index* index) { return !index->is_valid; });
-  scope.builder.RecordTableUse(table, kPrivilegeSelect, /*is_written=*/true);
 
   if (*node->conname != '\0') {
     std::erase_if(candidates, [&](const Index* index) {

@@ -81,7 +81,7 @@ struct ExpressionNode {
   Volatility volatility = Volatility::kImmutable;  // Of the subtree; see properties.h.
   Collation collation = Collation::kDefault;
   Type type;
-  int index = 0;  // Of the slot, the parameter (from 0) or the cache.
+  int index = 0;  // Of the slot, the parameter (from 0), the cache or the subquery output.
   Value constant;
   ScalarFunction function = nullptr;
   const RoutineCall* routine = nullptr;  // Replaces `function` in a kCall.

@@ -4,6 +4,7 @@
 #include "sql/analyzer/properties.h"
 #include "sql/analyzer/query_analyzer.h"
 #include "sql/analyzer/user_type_coercion.h"
+#include "sql/analyzer/view_access.h"
 #include "sql/functions/row_list.h"
 #include "sql/parser/offloading.h"
 #include "sql/system/name_resolver.h"
@@ -153,52 +154,27 @@ class FromAnalyzer {
     if (table.IsPartitioned() && !node.inh)
       return MakeUnsupportedError("ONLY with a partitioned table");
 
-    RETURN_IF_ERROR(RecordRead(table));
+    if (!table.is_populated && !builder_.IsCheckingDefinition())
+      return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                       "materialized view \"{}\" has not been populated", table.name)
+          .WithHint("Use the REFRESH MATERIALIZED VIEW command.");
+    RETURN_IF_ERROR(RecordAccess(builder_, FindEnclosingView(builder_), table, kPrivilegeSelect,
+                                 /*is_written=*/false));
     ScopeRelation relation;
     if (table.IsStored()) {
       relation.source = builder_.MakeTableSource(table, GetRelationAlias(node));
     } else {
       ASSIGN_OR_RETURN(relation, ExpandView(table, GetRelationAlias(node)));
+      relation.source->subqueries[0]->is_security_barrier |=
+          HasViewOption(table, "security_barrier=true");
     }
     ScopeRelation named_relation =
         MakeTableRelation(relation.source->alias, table, relation.source->columns);
     named_relation.source = relation.source;
     named_relation.presence_slot = relation.presence_slot;
-    RestoreViewColumnNames(table, named_relation);
+    RestoreViewColumnNames(FindEnclosingView(builder_), table, named_relation);
     builder_.RecordSourceBinding(table, relation.source->columns);
     return scope_.AddRelation(std::move(named_relation), node.alias);
-  }
-
-  const Table* FindEnclosingView() const {
-    const StoredDefinitionScope* definition = builder_.GetStoredDefinition();
-    return definition != nullptr ? definition->GetView() : nullptr;
-  }
-
-  // A view reads with the privileges of its owner, which the plan's catalog determines.
-  Status RecordRead(const Table& table) {
-    const Table* view = FindEnclosingView();
-    const bool reads_as_owner = view != nullptr && std::ranges::count(view->storage_parameters,
-                                                                      "security_invoker=true") == 0;
-    builder_.RecordTableUse(table, reads_as_owner ? 0 : kPrivilegeSelect, /*is_written=*/false);
-    if (reads_as_owner &&
-        (builder_.GetCatalog().GetPrivileges(view->access.owner_id, table.access) &
-         kPrivilegeSelect) == 0) {
-      return MakeError(StatusCode::kInsufficientPrivilege, "permission denied for table {}",
-                       table.name);
-    }
-    return {};
-  }
-
-  void RestoreViewColumnNames(const Table& table, ScopeRelation& relation) const {
-    const Table* view = FindEnclosingView();
-    if (view == nullptr) return;
-    const std::vector<std::string>& names =
-        std::ranges::find(view->view_sources, table.id, &ViewSource::table_id)->column_names;
-    std::erase_if(relation.columns, [&](const ScopeColumn& column) {
-      return column.description.column_number > std::ssize(names);
-    });
-    for (ScopeColumn& column : relation.columns)
-      column.description.name = names[column.description.column_number - 1];
   }
 
   Result<ScopeRelation> ExpandView(const Table& view, std::string_view alias) {
@@ -485,14 +461,6 @@ Source* MakeRowSource(StatementBuilder& builder, std::string_view alias,
       builder.InheritCollation(slot++, *value);
   }
   return source;
-}
-
-Result<const Table*> ResolveStoredTable(StatementBuilder& builder, const PgQuery__RangeVar& node) {
-  const QualifiedName name = QualifiedName::FromRangeVariable(node);
-  ASSIGN_OR_RETURN(const Relation relation, ResolveRelation(builder.GetCatalog(), name));
-  if (relation.IsTable() && relation.table->kind == TableKind::kView)
-    return MakeUnsupportedError("writing to a view");
-  return ResolveTable(builder.GetCatalog(), name);
 }
 
 std::string_view GetRelationAlias(const PgQuery__RangeVar& node) {

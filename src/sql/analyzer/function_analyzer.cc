@@ -8,6 +8,7 @@
 #include "sql/analyzer/record_comparison.h"
 #include "sql/analyzer/routine_calls.h"
 #include "sql/analyzer/special_calls.h"
+#include "sql/analyzer/user_aggregates.h"
 #include "sql/analyzer/user_type_coercion.h"
 #include "sql/functions/registry.h"
 #include "sql/functions/unsupported_builtins.h"
@@ -126,8 +127,11 @@ bool AreListsEqual(const ExpressionList& left, const ExpressionList& right) {
 }
 
 bool CanShareResult(const AggregateCall& left, const AggregateCall& right) {
-  return left.name == right.name && left.is_distinct == right.is_distinct &&
-         AreListsEqual(left.arguments, right.arguments) &&
+  const auto get_routine = [](const AggregateCall& call) {
+    return call.steps ? call.steps->call->routine : nullptr;
+  };
+  return left.name == right.name && get_routine(left) == get_routine(right) &&
+         left.is_distinct == right.is_distinct && AreListsEqual(left.arguments, right.arguments) &&
          AreListsEqual({left.filter}, {right.filter}) &&
          AreSortKeysEqual(left.order, right.order) &&
          std::ranges::all_of(left.arguments, CanRepeat) &&
@@ -324,7 +328,8 @@ Result<Expression*> AnalyzeFunctionStyleCast(Scope& scope, const PgQuery__FuncCa
 
 Result<AggregateCall> AnalyzeAggregateCall(Scope& scope, const PgQuery__FuncCall& node) {
   ASSIGN_OR_RETURN(AnalyzedCall resolved, ResolveCall(scope, node));
-  if (resolved.routine != nullptr) {
+  if (resolved.routine != nullptr ? !resolved.routine->routine->IsAggregate()
+                                  : resolved.function.kind != FunctionKind::kAggregate) {
     return MakeUnsupportedError("an unqualified call of a function with the name of an aggregate");
   }
   if (resolved.arguments.empty() && !node.agg_star) {
@@ -338,6 +343,14 @@ Result<AggregateCall> AnalyzeAggregateCall(Scope& scope, const PgQuery__FuncCall
                      .is_distinct = node.agg_distinct != 0,
                      .result_type = GetCallResultType(resolved.function, resolved.arguments),
                      .arguments = std::move(resolved.arguments)};
+  if (resolved.routine != nullptr) {
+    ASSIGN_OR_RETURN(const AggregateSteps steps,
+                     AnalyzeAggregateSteps(scope.builder, *resolved.routine));
+    call.name = resolved.routine->routine->name;
+    call.is_strict = steps.next_state->is_strict;
+    call.result_type = resolved.routine->result_type;
+    call.steps = steps;
+  }
   RETURN_IF_ERROR(AnalyzeAggregateOrder(scope, node, call));
   ASSIGN_OR_RETURN(call.filter, AnalyzeCondition(scope, node.agg_filter, {"FILTER"}));
   return call;
@@ -348,7 +361,8 @@ Result<Expression*> AnalyzeFunctionCall(Scope& scope, const PgQuery__FuncCall& n
   const std::string_view name = GetStringValue(*PARSE_LIST(node, funcname).back());
   ASSIGN_OR_RETURN(const bool has_routine_name, HasRoutineName(scope, node));
   if (node.over != nullptr) return AnalyzeWindowCall(scope, node);
-  if (IsAggregateName(name) && (!has_routine_name || node.n_funcname == 1))
+  if ((IsAggregateName(name) && (!has_routine_name || node.n_funcname == 1)) ||
+      (has_routine_name && HasUserAggregateName(scope, node)))
     return AnalyzeAggregate(scope, node);
   if (!has_routine_name && node.n_args == 1 && ResolveTypeName(name).IsOk()) {
     return AnalyzeFunctionStyleCast(
@@ -395,7 +409,7 @@ Result<SetCall> AnalyzeTableFunction(Scope& scope, const ParseNode& node,
   const ScopedValue clause(scope.clause, Clause{"functions in FROM"});
   Expression* value = nullptr;
   if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL &&
-      !IsAggregateName(DeriveColumnName(node))) {
+      !IsAggregateName(DeriveColumnName(node)) && !HasUserAggregateName(scope, *node.func_call)) {
     ASSIGN_OR_RETURN(AnalyzedCall call, ResolveCall(scope, *node.func_call, column_definitions));
     if (call.routine != nullptr) {
       RETURN_IF_ERROR(

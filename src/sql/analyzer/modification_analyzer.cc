@@ -1,12 +1,16 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <set>
 
 #include "sql/analyzer/conflict_arbiters.h"
 #include "sql/analyzer/expression_analyzer.h"
+#include "sql/analyzer/properties.h"
 #include "sql/analyzer/query_analyzer.h"
 #include "sql/analyzer/record_analyzer.h"
+#include "sql/analyzer/row_security.h"
 #include "sql/analyzer/user_type_coercion.h"
+#include "sql/analyzer/view_access.h"
 #include "sql/analyzer/write_rules.h"
 
 namespace tallydb::sql {
@@ -48,10 +52,12 @@ class ModificationAnalyzer {
         ResolveTarget(*node.relation, CommandKind::kInsert, kPrivilegeInsert, "INSERT"));
     overriding_ = node.override;
     RETURN_IF_ERROR(ResolveInsertColumns(PARSE_LIST(node, cols)));
-    modification_.inserted_values.resize(table_->columns.size());
     if (node.select_stmt != nullptr) {
       const PgQuery__SelectStmt& select = *node.select_stmt->select_stmt;
-      RETURN_IF_ERROR(IsPlainValues(select) ? AnalyzeInsertValues(select)
+      std::vector<ParseNodeList> rows;
+      for (const ParseNode* row : PARSE_LIST(select, values_lists))
+        rows.push_back(PARSE_LIST(*row->list, items));
+      RETURN_IF_ERROR(IsPlainValues(select) ? AnalyzeInsertValues(rows)
                                             : AnalyzeInsertSelect(select));
     }
     RETURN_IF_ERROR(CompleteInsertedRow(builder_, modification_));
@@ -80,29 +86,120 @@ class ModificationAnalyzer {
     return Finish(PARSE_LIST(node, returning_list));
   }
 
- private:
-  Status ResolveTarget(const PgQuery__RangeVar& node, CommandKind command, PrivilegeSet privilege,
-                       std::string_view command_name) {
-    const Result<const Table*> table = ResolveStoredTable(builder_, node);
-    RETURN_IF_ERROR(builder_.AttachLocation(table.GetStatus(), node.location));
-    table_ = *table;
+  Status AnalyzeMerge(const PgQuery__MergeStmt& node) {
+    if (node.with_clause != nullptr && node.with_clause->recursive)
+      return {StatusCode::kSyntaxError, "WITH RECURSIVE is not supported for MERGE statement"};
+    RETURN_IF_ERROR(AnalyzeWithClause(scope_, node.with_clause));
+    RETURN_IF_ERROR(ResolveWrittenRelation(*node.relation, CommandKind::kMerge, 0, "MERGE"));
+    if (relation_.FindInnermostView() != nullptr) return MakeUnsupportedError("MERGE into a view");
+    builder_.GetStatement().needs_snapshot = true;
+    RETURN_IF_ERROR(AnalyzeFromList(scope_, {&node.source_relation, 1}));
+    RETURN_IF_ERROR(AnalyzeMatchQuery(node));
+    for (const ParseNode* item : PARSE_LIST(node, merge_when_clauses)) {
+      ASSIGN_OR_RETURN(const MergeAction action, AnalyzeWhenClause(*item->merge_when_clause));
+      modification_.merge_actions.push_back(action);
+    }
+    modification_.target->lock = RowLock{RowLockMode::kNoKeyUpdate};
+    return ApplyAccessRules();
+  }
 
-    if (table_->IsPartitioned() && !node.inh)
-      return MakeUnsupportedError("ONLY with a partitioned table");
-    builder_.RecordTableUse(*table_, privilege, /*is_written=*/true);
+ private:
+  // Adds the target to the scope.
+  Status AnalyzeMatchQuery(const PgQuery__MergeStmt& node) {
+    Query& match = *(modification_.match_query = builder_.BeginQuery());
+    const absl::Cleanup end_query = [&] { builder_.EndQuery(); };
     builder_.RecordSideEffect();
-    builder_.GetStatement().description.write_command_name = command_name;
-    modification_.command = command;
-    modification_.target = builder_.MakeTableSource(*table_, GetRelationAlias(node));
+    RETURN_IF_ERROR(AddTargetSource(*node.relation));
+    match.from = modification_.target;
+    match.locked_sources = {match.from};
+    match.modification = Modification{CommandKind::kMerge, match.from};
+    RETURN_IF_ERROR(AddTargetRelation());
+    ASSIGN_OR_RETURN(match.where, AnalyzeCondition(scope_, node.join_condition, {"JOIN/ON"}));
+    if (match.counts_invocations)
+      return MakeUnsupportedError("a subquery with side effects in the ON clause of MERGE");
+    KeepSourceValues(match);
     return {};
   }
 
-  Status AddTargetRelation() {
-    Source* target = modification_.target;
-    ScopeRelation relation = MakeTableRelation(target->alias, *table_, target->columns);
-    relation.source = target;
-    return scope_.AddRelation(std::move(relation));
+  void KeepSourceValues(const Query& reader) {
+    for (const SlotIndex slot : std::vector(reader.outer_slots)) {
+      if (query_.from->extent.Contains(slot))
+        modification_.source_values.push_back(builder_.MakeSlot(slot));
+    }
   }
+
+  Result<MergeAction> AnalyzeWhenClause(const PgQuery__MergeWhenClause& node) {
+    MergeAction action{.is_matched = node.matched != 0};
+    for (const MergeAction& earlier : modification_.merge_actions) {
+      if (earlier.is_matched == action.is_matched && earlier.condition == nullptr)
+        return Status(StatusCode::kSyntaxError,
+                      "unreachable WHEN clause specified after unconditional WHEN clause");
+    }
+    Scope scope = scope_;
+    if (!action.is_matched) scope.relations.pop_back();
+    ASSIGN_OR_RETURN(action.condition, AnalyzeCondition(scope, node.condition, {"WHEN"}));
+    if (node.command_type == PG_QUERY__CMD_TYPE__CMD_NOTHING) return action;
+    action.write = scope.query = builder_.BeginQuery();
+    const absl::Cleanup end_query = [&] { builder_.EndQuery(); };
+    RETURN_IF_ERROR(ModificationAnalyzer(scope).AnalyzeMergeWrite(*this, node));
+    KeepSourceValues(*action.write);
+    return action;
+  }
+
+  Status AnalyzeMergeWrite(const ModificationAnalyzer& merge,
+                           const PgQuery__MergeWhenClause& node) {
+    table_ = merge.table_;
+    target_row_ = merge.target_row_;
+    modification_.target = merge.modification_.target;
+    builder_.RecordSideEffect();
+    PrivilegeSet privilege = kPrivilegeDelete;
+    modification_.command = CommandKind::kDelete;
+    if (node.command_type == PG_QUERY__CMD_TYPE__CMD_UPDATE) {
+      privilege = kPrivilegeUpdate;
+      modification_.command = CommandKind::kUpdate;
+      RETURN_IF_ERROR(AnalyzeAssignments(PARSE_LIST(node, target_list)));
+    } else if (node.command_type == PG_QUERY__CMD_TYPE__CMD_INSERT) {
+      privilege = kPrivilegeInsert;
+      modification_.command = CommandKind::kInsert;
+      overriding_ = node.override;
+      RETURN_IF_ERROR(ResolveInsertColumns(PARSE_LIST(node, target_list)));
+      if (node.n_values > 0) RETURN_IF_ERROR(AnalyzeInsertValues({PARSE_LIST(node, values)}));
+      RETURN_IF_ERROR(CompleteInsertedRow(builder_, modification_));
+    }
+    builder_.RecordTableUse(*table_, privilege, /*is_written=*/true);
+    RETURN_IF_ERROR(AttachWriteRules(builder_, query_));
+    query_.locked_sources.clear();  // The match query locks the row.
+    return {};
+  }
+
+  Status ResolveTarget(const PgQuery__RangeVar& node, CommandKind command, PrivilegeSet privilege,
+                       std::string_view command_name) {
+    RETURN_IF_ERROR(ResolveWrittenRelation(node, command, privilege, command_name));
+    return AddTargetSource(node);
+  }
+
+  Status AddTargetSource(const PgQuery__RangeVar& node) {
+    modification_.target = builder_.MakeTableSource(*table_, GetRelationAlias(node));
+    ASSIGN_OR_RETURN(target_row_, relation_.MapRow(builder_, GetRelationAlias(node),
+                                                   modification_.target->columns));
+    target_row_.relation.source = modification_.target;
+    return {};
+  }
+
+  Status ResolveWrittenRelation(const PgQuery__RangeVar& node, CommandKind command,
+                                PrivilegeSet privilege, std::string_view command_name) {
+    const auto relation = WrittenRelation::Resolve(builder_.GetCatalog(), node);
+    RETURN_IF_ERROR(builder_.AttachLocation(relation.GetStatus(), node.location));
+    relation_ = *relation;
+    table_ = &relation_.GetTable();
+    RETURN_IF_ERROR(relation_.RequirePrivileges(builder_, privilege));
+    builder_.RecordSideEffect();
+    builder_.GetStatement().description.write_command_name = command_name;
+    modification_.command = command;
+    return {};
+  }
+
+  Status AddTargetRelation() { return scope_.AddRelation(target_row_.relation); }
 
   Status AnalyzeTargetRows(ParseNodeList from_list, const ParseNode* where) {
     RETURN_IF_ERROR(AddTargetRelation());
@@ -112,16 +209,26 @@ class ModificationAnalyzer {
     return {};
   }
 
+  // Returns -1 for a computed column of a view.
+  int GetTableColumnIndex(const ScopeColumn& column) const {
+    const SlotRange slots = modification_.target->columns;
+    return slots.Contains(column.slot) ? column.slot - slots.begin : -1;
+  }
+
   Result<int> ResolveTargetColumn(const PgQuery__ResTarget& target) {
-    const std::optional<int> index = table_->FindColumn(target.name);
-    if (!index) {
+    const std::vector<ScopeColumn>& columns = target_row_.relation.columns;
+    const auto column = std::ranges::find_if(
+        columns, [&](const ScopeColumn& other) { return other.description.name == target.name; });
+    if (column == columns.end()) {
       return builder_.AttachLocation(
           MakeError(StatusCode::kUndefinedColumn, "column \"{}\" of relation \"{}\" does not exist",
                     target.name, table_->name),
           target.location);
     }
     if (target.n_indirection > 0) return MakeUnsupportedError("assignment to an element or field");
-    return *index;
+    if (GetTableColumnIndex(*column) < 0)
+      return MakeUnsupportedError("writing to a computed column of a view");
+    return GetTableColumnIndex(*column);
   }
 
   Status ResolveInsertColumns(ParseNodeList targets) {
@@ -134,9 +241,10 @@ class ModificationAnalyzer {
       }
       insert_columns_.push_back(index);
     }
-    for (size_t index = 0; !has_column_list_ && index < table_->columns.size(); ++index) {
-      if (!table_->columns[index].is_dropped) insert_columns_.push_back(static_cast<int>(index));
+    for (const ScopeColumn& column : target_row_.relation.columns) {
+      if (!has_column_list_) insert_columns_.push_back(GetTableColumnIndex(column));
     }
+    modification_.inserted_values.resize(table_->columns.size());
     return {};
   }
 
@@ -148,6 +256,12 @@ class ModificationAnalyzer {
       return MakeError(StatusCode::kSyntaxError, "INSERT has more target columns than expressions");
     }
     insert_columns_.resize(value_count);
+    if (relation_.FindInnermostView() == nullptr) return {};
+    const std::set distinct_indexes(insert_columns_.begin(), insert_columns_.end());
+    if (distinct_indexes.contains(-1))
+      return MakeUnsupportedError("writing to a computed column of a view");
+    if (distinct_indexes.size() < value_count)
+      return {StatusCode::kSyntaxError, "multiple assignments to same column"};
     return {};
   }
 
@@ -215,12 +329,12 @@ class ModificationAnalyzer {
     }
   }
 
-  Status AnalyzeInsertValues(const PgQuery__SelectStmt& node) {
+  Status AnalyzeInsertValues(const std::vector<ParseNodeList>& item_lists) {
     const SlotIndex first_slot = builder_.GetSlotCount();
     std::vector<ExpressionList> rows;
-    for (const ParseNode* items : PARSE_LIST(node, values_lists)) {
+    for (const ParseNodeList items : item_lists) {
       ExpressionList& row = rows.emplace_back();
-      ASSIGN_OR_RETURN(row, AnalyzeInsertedRow(PARSE_LIST(*items->list, items)));
+      ASSIGN_OR_RETURN(row, AnalyzeInsertedRow(items));
       if (row.size() != rows[0].size()) {
         return MakeError(StatusCode::kSyntaxError, "VALUES lists must all be the same length");
       }
@@ -257,11 +371,20 @@ class ModificationAnalyzer {
     }
     conflict.has_target = node.infer != nullptr;
 
+    for (const ScopeColumn& column : target_row_.relation.columns) {
+      if (relation_.FindInnermostView() != nullptr &&
+          table_->FindColumn(column.description.name).value_or(-1) != GetTableColumnIndex(column))
+        return MakeUnsupportedError("ON CONFLICT with a view that renames a column");
+    }
     ASSIGN_OR_RETURN(conflict.arbiters, InferArbiters(scope_, *modification_.target, node.infer));
+    if (std::ranges::any_of(conflict.arbiters, &Index::is_deferrable))
+      return {StatusCode::kObjectNotInPrerequisiteState,
+              "ON CONFLICT does not support deferrable unique constraints as arbiters"};
     if (!conflict.is_update) return {};
-    builder_.RecordTableUse(*table_, kPrivilegeUpdate, /*is_written=*/true);
-    RETURN_IF_ERROR(
-        scope_.AddRelation(MakeTableRelation("excluded", *table_, modification_.inserted_slots)));
+    RETURN_IF_ERROR(relation_.RequirePrivileges(builder_, kPrivilegeUpdate));
+    ASSIGN_OR_RETURN(const auto excluded_row,
+                     relation_.MapRow(builder_, "excluded", modification_.inserted_slots));
+    RETURN_IF_ERROR(scope_.AddRelation(excluded_row.relation));
     RETURN_IF_ERROR(AnalyzeAssignments(PARSE_LIST(node, target_list)));
     ASSIGN_OR_RETURN(conflict.condition, AnalyzeCondition(scope_, node.where_clause, {"WHERE"}));
     scope_.relations.pop_back();
@@ -271,8 +394,11 @@ class ModificationAnalyzer {
   // Returns the part of SET (a, b) = (x, y) that belongs to one column.
   static Result<const ParseNode*> SelectAssignedField(const PgQuery__MultiAssignRef& node) {
     if (node.source->node_case != PG_QUERY__NODE__NODE_ROW_EXPR) {
-      return MakeUnsupportedError("assignment of a subquery to several columns");
+      return MakeUnsupportedError("assignment of this expression to several columns");
     }
+    if (std::ranges::any_of(PARSE_LIST(*node.source->row_expr, args),
+                            [](const ParseNode* item) { return IsExpandable(*item); }))
+      return MakeUnsupportedError("* in an assignment to several columns");
     if (node.source->row_expr->n_args != static_cast<size_t>(node.ncolumns)) {
       return MakeError(StatusCode::kSyntaxError,
                        "number of columns does not match number of values");
@@ -280,13 +406,38 @@ class ModificationAnalyzer {
     return node.source->row_expr->args[node.colno - 1];
   }
 
+  // Returns the part of SET (a, b) = (SELECT x, y) that belongs to one column. Each part runs the
+  // subquery.
+  Result<Expression*> SelectSubqueryField(const PgQuery__MultiAssignRef& node) {
+    const PgQuery__SubLink& link = *node.source->sub_link;
+    if (link.sub_link_type != PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK)
+      return MakeUnsupportedError("assignment of this expression to several columns");
+    ASSIGN_OR_RETURN(Query* const subquery, AnalyzeSubquery(scope_, *link.subselect));
+    if (std::ssize(subquery->outputs) != node.ncolumns)
+      return Status(StatusCode::kSyntaxError, "number of columns does not match number of values");
+    if (!CanInline(*subquery))
+      return MakeUnsupportedError("assignment of a volatile subquery to several columns");
+    return builder_.Add({.kind = ExpressionKind::kScalarSubquery,
+                         .volatility = Volatility::kStable,
+                         .type = subquery->outputs[node.colno - 1]->type,
+                         .index = node.colno - 1,
+                         .subquery = subquery});
+  }
+
   Result<Expression*> AnalyzeAssignedValue(const ParseNode* node, int column_index) {
     const Column& column = table_->columns[column_index];
-    if (node->node_case == PG_QUERY__NODE__NODE_MULTI_ASSIGN_REF) {
+    if (node->node_case == PG_QUERY__NODE__NODE_MULTI_ASSIGN_REF &&
+        node->multi_assign_ref->source->node_case != PG_QUERY__NODE__NODE_SUB_LINK) {
       ASSIGN_OR_RETURN(node, SelectAssignedField(*node->multi_assign_ref));
     }
+    // PostgreSQL assigns the default of the view, which is NULL, and not that of the table.
+    if (IsDefaultKeyword(*node) && relation_.FindInnermostView() != nullptr)
+      return MakeUnsupportedError("assigning DEFAULT to a column of a view");
     if (IsDefaultKeyword(*node)) return GetDefaultValue(column_index);
-    ASSIGN_OR_RETURN(Expression* const value, AnalyzeExpression(scope_, *node, {"UPDATE"}));
+    ASSIGN_OR_RETURN(Expression* const value,
+                     node->node_case == PG_QUERY__NODE__NODE_MULTI_ASSIGN_REF
+                         ? SelectSubqueryField(*node->multi_assign_ref)
+                         : AnalyzeExpression(scope_, *node, {"UPDATE"}));
     if (column.identity == IdentityKind::kAlways || column.is_generated) {
       return MakeError(StatusCode::kGeneratedAlways, "column \"{}\" can only be updated to DEFAULT",
                        column.name);
@@ -313,21 +464,33 @@ class ModificationAnalyzer {
   Status Finish(ParseNodeList returning_list) {
     RETURN_IF_ERROR(AnalyzeTargetList(scope_, returning_list, {"RETURNING"}));
     RETURN_IF_ERROR(FinishOutputs(scope_, /*resolves_unknowns=*/true));
-    const auto is_read = [&](SlotRange range) {
+    RETURN_IF_ERROR(ApplyAccessRules());
+    return AttachWriteRules(builder_, query_);
+  }
+
+  // Call after every expression of the statement is analyzed.
+  Status ApplyAccessRules() {
+    const auto is_used = [&](SlotRange range) {
       return std::ranges::any_of(
           std::span(builder_.GetStatement().slots).subspan(range.begin, range.GetSize()),
           &SlotDescription::is_used);
     };
-    if (is_read(modification_.target->columns) || is_read(modification_.inserted_slots)) {
-      builder_.RecordTableUse(*table_, kPrivilegeSelect, /*is_written=*/true);
-    }
-    return AttachWriteRules(builder_, query_);
+    const bool is_read =
+        is_used(modification_.target->columns) || is_used(modification_.inserted_slots) ||
+        (modification_.on_conflict && modification_.on_conflict->has_target) ||
+        std::ranges::count(modification_.merge_actions, nullptr, &MergeAction::write) > 0;
+    if (is_read) RETURN_IF_ERROR(relation_.RequirePrivileges(builder_, kPrivilegeSelect));
+    RETURN_IF_ERROR(relation_.ApplyViewConditions(builder_, target_row_, query_));
+    RETURN_IF_ERROR(ApplyReadPolicies(builder_, query_));
+    return ApplyWritePolicies(builder_, query_, relation_.FindInnermostView(), is_read);
   }
 
   Scope& scope_;
   StatementBuilder& builder_;
   Query& query_;
   Modification& modification_;
+  WrittenRelation relation_;
+  WrittenRelation::Row target_row_;
   const Table* table_ = nullptr;
   std::vector<int> insert_columns_;
   bool has_column_list_ = false;
@@ -350,6 +513,10 @@ Result<Query*> AnalyzeModification(Scope& parent, const ParseNode& node) {
       break;
     case PG_QUERY__NODE__NODE_DELETE_STMT:
       RETURN_IF_ERROR(analyzer.AnalyzeDelete(*node.delete_stmt));
+      break;
+    case PG_QUERY__NODE__NODE_MERGE_STMT:
+      if (parent.query != nullptr) return MakeUnsupportedError("MERGE in a WITH query");
+      RETURN_IF_ERROR(analyzer.AnalyzeMerge(*node.merge_stmt));
       break;
     default:
       return MakeUnsupportedError(fmt::format("{} in this position", GetNodeTypeName(node)));

@@ -32,6 +32,16 @@ bool IsUncorrelatedCall(const SetCall& call) {
       call.arguments, [](const Expression* argument) { return ReadsOnlySlotsIn(*argument, {}); });
 }
 
+bool CanFailAfterPush(const Query& query, const Expression& condition, SlotRange columns) {
+  bool can_fail = CanFailForSomeRow(&condition, columns);
+  VisitSlots(condition, [&](SlotIndex slot) {
+    const int index = slot - columns.begin;
+    can_fail |= index >= 0 && index < std::ssize(query.outputs) &&
+                CanFailForSomeRow(query.outputs[index], {0, INT32_MAX});
+  });
+  return can_fail;
+}
+
 // Returns true if `condition` reads a value that is equal to a different one, as 1.0 is to 1.00.
 bool CanDistinguishEqualValues(const Query& query, const Expression& condition, SlotRange columns) {
   columns.end = columns.begin + query.output_slots.GetSize();  // Omits a presence slot.
@@ -109,6 +119,7 @@ bool CanCompareEncodedKeys(const Expression* condition) {
 
 bool CanPushCondition(const Query& query, const Expression* condition, SlotRange columns) {
   if (!CanRepeat(condition) || !query.CommutesWithFilter()) return false;
+  if (query.is_security_barrier && CanFailAfterPush(query, *condition, columns)) return false;
   // A condition on other slots would repeat the side effects for each of their values.
   if (query.has_side_effects && !ReadsOnlySlotsIn(*condition, columns)) return false;
   return !query.is_set_difference || !CanDistinguishEqualValues(query, *condition, columns);

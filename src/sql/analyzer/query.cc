@@ -50,6 +50,9 @@ void AppendReferences(Modification& modification, ExpressionReferences& referenc
   AppendReferences(modification.inserted_values, references);
   for (Assignment& assignment : modification.assignments) references.push_back(&assignment.value);
   if (modification.on_conflict) references.push_back(&modification.on_conflict->condition);
+  for (RowCheck& check : modification.row_checks) references.push_back(&check.condition);
+  for (MergeAction& action : modification.merge_actions) references.push_back(&action.condition);
+  AppendReferences(modification.source_values, references);
 }
 
 ExpressionReferences ListUpperExpressions(Query& query) {

@@ -28,6 +28,15 @@ struct SortKey {
   std::optional<size_t> referenced_index;
 };
 
+// The computation of an aggregate of CREATE AGGREGATE.
+struct AggregateSteps {
+  const RoutineCall* call = nullptr;
+  SlotRange slots;  // The state and then the arguments, which the following expressions read.
+  Expression* initial_state = nullptr;  // Null without an initial value.
+  Expression* next_state = nullptr;
+  Expression* result = nullptr;
+};
+
 struct AggregateCall {
   std::string_view name;
   AggregateFunction function;
@@ -38,6 +47,7 @@ struct AggregateCall {
   Expression* filter = nullptr;
   std::vector<SortKey> order;
   SlotIndex result_slot = 0;
+  std::optional<AggregateSteps> steps;  // Replaces `function`.
 };
 
 enum class WindowFunction : uint8_t {
@@ -258,6 +268,27 @@ struct ConflictClause {
   Expression* condition = nullptr;
 };
 
+// A condition of a policy or of WITH CHECK OPTION, on Modification::checked_slots.
+struct RowCheck {
+  enum class Subject : uint8_t {
+    kInsertedRow,
+    kUpdatedRow,
+    kConflictingRow,
+    kWrittenRow,  // Inserted or updated, after its write.
+  };
+
+  Subject subject = Subject::kWrittenRow;
+  Expression* condition = nullptr;
+  Status error;
+};
+
+// A WHEN clause of MERGE.
+struct MergeAction {
+  bool is_matched = false;
+  Expression* condition = nullptr;
+  Query* write = nullptr;  // A modification of one row, without a FROM clause. Null for DO NOTHING.
+};
+
 struct Modification {
   CommandKind command = CommandKind::kInsert;
   // Its slots hold the old row while assignments are evaluated, and the new row for RETURNING.
@@ -276,6 +307,15 @@ struct Modification {
   // An UPDATE that moves a row to another partition fires the row triggers of these two.
   const TriggerGroup* move_delete_triggers = nullptr;
   const TriggerGroup* move_insert_triggers = nullptr;
+
+  std::vector<RowCheck> row_checks;
+  SlotRange checked_slots;
+
+  // The root of a MERGE reads the source. For each row it opens `match_query`, a kMerge that only
+  // finds and locks the matching rows of `target`.
+  Query* match_query = nullptr;
+  std::vector<MergeAction> merge_actions;
+  ExpressionList source_values;  // The slots of the source that those queries read.
 };
 
 // The members are in the order of their evaluation.
@@ -289,8 +329,9 @@ struct Query {
   bool counts_invocations = false;
   // A subquery with side effects that runs again only when its `outer_slots` have changed.
   bool runs_once_per_invocation = false;
-  bool is_existence_test = false;  // The subquery of EXISTS.
-  bool is_set_difference = false;  // The grouping that implements EXCEPT.
+  bool is_existence_test = false;    // The subquery of EXISTS.
+  bool is_set_difference = false;    // The grouping that implements EXCEPT.
+  bool is_security_barrier = false;  // No condition that can fail may see a row that it hides.
 
   Source* from = nullptr;
   Expression* where = nullptr;
@@ -346,6 +387,8 @@ struct SlotDescription {
   Type type;
   bool is_used = false;  // Some expression reads it.
   Collation collation = Collation::kDefault;
+  Expression* definition =
+      nullptr;  // Replaces each reference: a computed column of a written view.
 };
 
 // Owns the nodes of one statement. Their addresses are stable.

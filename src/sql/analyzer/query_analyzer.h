@@ -32,8 +32,6 @@ Status AnalyzeFromList(Scope& scope, ParseNodeList items, size_t hidden_count = 
 Source* MakeRowSource(StatementBuilder& builder, std::string_view alias,
                       std::span<const ResultColumn> columns, std::vector<ExpressionList> rows,
                       std::vector<Query*> subqueries, SlotIndex first_slot);
-// Fails with 42P01, or with 42809 for a relation that is not a stored table.
-Result<const Table*> ResolveStoredTable(StatementBuilder& builder, const PgQuery__RangeVar& node);
 std::string_view GetRelationAlias(const PgQuery__RangeVar& node);
 
 // select_clauses.cc
@@ -49,7 +47,7 @@ Status ApplyGrouping(Scope& scope);
 
 // modification_analyzer.cc
 
-// Analyzes an INSERT, UPDATE or DELETE.
+// Analyzes an INSERT, UPDATE, DELETE or MERGE.
 Result<Query*> AnalyzeModification(Scope& parent, const ParseNode& node);
 // Returns an INSERT of one row whose columns `column_indexes` are the parameters.
 Result<Query*> AnalyzeBulkInsert(StatementBuilder& builder, const Table& table,

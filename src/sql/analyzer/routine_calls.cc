@@ -150,8 +150,9 @@ Result<RoutineCall*> ResolveRoutineCall(Scope& scope, const PgQuery__FuncCall& n
                      is_call_statement ? "procedure" : "function", signature.Format())
         .WithHint("Check the names of the arguments, or add explicit casts.");
   }
-  RETURN_IF_ERROR(CheckCallSyntax(node, signature, candidate->routine->IsProcedure()));
-  if (candidate->routine->IsTriggerFunction()) {
+  if (is_call_statement || node.agg_within_group || !candidate->routine->IsAggregate())
+    RETURN_IF_ERROR(CheckCallSyntax(node, signature, candidate->routine->IsProcedure()));
+  if (candidate->routine->IsTriggerFunction() || candidate->routine->IsEventTriggerFunction()) {
     return Status(StatusCode::kFeatureNotSupported,
                   "trigger functions can only be called as triggers");
   }
@@ -243,6 +244,12 @@ Result<Query*> AnalyzeCallStatement(Scope& parent, const PgQuery__CallStmt& node
       description.result_columns.push_back({field.name, field.type});
   }
   return &query;
+}
+
+bool HasUserAggregateName(const Scope& scope, const PgQuery__FuncCall& node) {
+  const auto routines = ListRoutines(scope.builder.GetCatalog(),
+                                     QualifiedName::FromParts(PARSE_LIST(node, funcname)));
+  return routines.IsOk() && std::ranges::any_of(*routines, &Routine::IsAggregate);
 }
 
 }  // namespace tallydb::sql

@@ -8,6 +8,7 @@ namespace tallydb::sql {
 
 // Returns true if the searched schemas have a routine with the name of `node`.
 Result<bool> HasRoutineName(const Scope& scope, const PgQuery__FuncCall& node);
+bool HasUserAggregateName(const Scope& scope, const PgQuery__FuncCall& node);
 
 // Sets `arguments` to one value for each input parameter of the routine that `node` calls. If no
 // routine is the best match, returns null and sets them to the positional arguments.

@@ -53,6 +53,26 @@ Result<SchemaExpressionProperties> AnalyzeSchemaExpression(const ParseNode& node
                                     converted->type};
 }
 
+void CollectViewSources(const AnalyzedStatement& statement, ViewProperties& view) {
+  for (const auto& [table, slots] : view.bindings.sources) {
+    auto source = std::ranges::find(view.sources, table->id, &ViewSource::table_id);
+    if (source == view.sources.end()) {
+      source = view.sources.insert(source, {table->id});
+      for (const Column& column : table->columns)
+        source->column_names.push_back(column.is_dropped ? "" : column.name);
+    }
+    for (int index = 0; index < slots.GetSize(); ++index) {
+      if (std::ranges::count(view.bindings.key_dependent_slots, slots.begin + index) != 0)
+        source->grouped_key_id = table->primary_key->id;
+
+      if (statement.slots[slots.begin + index].is_used &&
+          std::ranges::count(source->used_column_indexes, index) == 0) {
+        source->used_column_indexes.push_back(index);
+      }
+    }
+  }
+}
+
 bool ContainsDomain(const Type& type) {
   return type.descriptor &&
          (type.descriptor->kind == TypeKind::kDomain ||
@@ -195,24 +215,32 @@ Result<ViewProperties> AnalyzeViewQuery(const ParseNode& query, const SchemaCont
                             .type = column.type,
                             .has_c_collation = HasOnlyAsciiLetters(slot.collation)});
   }
-  for (const auto& [table, slots] : view.bindings.sources) {
-    auto source = std::ranges::find(view.sources, table->id, &ViewSource::table_id);
-    if (source == view.sources.end()) {
-      source = view.sources.insert(source, {table->id});
-      for (const Column& column : table->columns)
-        source->column_names.push_back(column.is_dropped ? "" : column.name);
-    }
-    for (int index = 0; index < slots.GetSize(); ++index) {
-      if (std::ranges::count(view.bindings.key_dependent_slots, slots.begin + index) != 0)
-        source->grouped_key_id = table->primary_key->id;
-
-      if (statement.slots[slots.begin + index].is_used &&
-          std::ranges::count(source->used_column_indexes, index) == 0) {
-        source->used_column_indexes.push_back(index);
-      }
-    }
-  }
+  CollectViewSources(statement, view);
   return view;
+}
+
+Result<ViewProperties> AnalyzePolicyCondition(const ParseNode& expression, const Table& table,
+                                              const SchemaContext& context) {
+  ViewProperties properties;
+  AnalyzedStatement statement;
+  StatementBuilder builder(statement, &context.catalog, /*text=*/{});
+  builder.SetLiteralContext(context.evaluation);
+  builder.CollectBindings(properties.bindings);
+  Scope root{builder};
+  Scope scope = root.MakeChild(builder.BeginQuery());
+  const SlotRange slots = builder.AddTableSlots(table.name, table);
+  builder.RecordSourceBinding(table, slots);
+  scope.relations = {MakeTableRelation(table.name, table, slots)};
+  scope.relations[0].allows_whole_row = false;
+  RETURN_IF_ERROR(RunInlineIf(
+      false, [&] { return AnalyzeCondition(scope, &expression, {"POLICY"}).GetStatus(); }));
+  if (!statement.description.parameter_types.empty())
+    return Status(StatusCode::kUndefinedParameter, "a policy cannot have parameters");
+  if (!statement.description.write_command_name.empty())
+    return MakeUnsupportedError("a policy that locks rows");
+  properties.has_subquery = statement.queries.size() > 1;
+  CollectViewSources(statement, properties);
+  return properties;
 }
 
 }  // namespace tallydb::sql

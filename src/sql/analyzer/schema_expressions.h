@@ -47,12 +47,16 @@ struct ViewProperties {
   std::vector<Column> columns;
   std::vector<ViewSource> sources;
   NameBindings bindings;
+  bool has_subquery = false;
 };
 
 // The USING expression that computes `column` from a row of `table`.
 Result<SchemaExpressionProperties> AnalyzeColumnConversion(const ParseNode& expression,
                                                            const Table& table, const Column& column,
                                                            const SchemaContext& context);
+// The result has no columns.
+Result<ViewProperties> AnalyzePolicyCondition(const ParseNode& expression, const Table& table,
+                                              const SchemaContext& context);
 Result<ViewProperties> AnalyzeViewQuery(const ParseNode& query, const SchemaContext& context);
 
 Result<SchemaExpressionProperties> AnalyzeTriggerCondition(const ParseNode& expression,

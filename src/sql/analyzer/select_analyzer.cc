@@ -8,6 +8,7 @@
 #include "sql/analyzer/query_analyzer.h"
 #include "sql/analyzer/record_analyzer.h"
 #include "sql/analyzer/routine_calls.h"
+#include "sql/analyzer/row_security.h"
 #include "sql/parser/tree_walker.h"
 
 namespace tallydb::sql {
@@ -224,6 +225,7 @@ Result<Query*> AnalyzeSelect(Scope& parent, const PgQuery__SelectStmt& node,
                      "aggregate functions are not allowed in a recursive query's recursive term");
   }
   RETURN_IF_ERROR(ApplyGrouping(scope));
+  RETURN_IF_ERROR(ApplyReadPolicies(scope.builder, *scope.query));
   RETURN_IF_ERROR(FinishOutputs(scope, resolves_unknowns));
   return scope.query;
 }
@@ -290,6 +292,16 @@ std::vector<size_t> OrderCommonTables(const PgQuery__WithClause& node) {
   return order;
 }
 
+// `name` is a bound reference to a materialized view.
+Result<Query*> AnalyzeMaterializedQuery(Scope& root, const PgQuery__RangeVar& name) {
+  ASSIGN_OR_RETURN(const Table* view,
+                   ResolveTable(root.builder.GetCatalog().CopyForStoredDefinitions(),
+                                QualifiedName::FromRangeVariable(name)));
+  ASSIGN_OR_RETURN(const auto tree, ParseTree::Parse(view->view_query));
+  const StoredDefinitionScope definition(root.builder, view);
+  return RunInlineIf(false, [&] { return AnalyzeSubquery(root, tree->GetStatement(0)); });
+}
+
 // Copies the origin of a plain column reference into the description of its output.
 ResultColumn DescribeOutput(Scope& scope, const PgQuery__ResTarget& target,
                             const Expression& value) {
@@ -316,7 +328,10 @@ Status AnalyzeStatement(StatementBuilder& builder, const ParseNode& node,
   if (node.node_case == PG_QUERY__NODE__NODE_CALL_STMT) {
     ASSIGN_OR_RETURN(statement.root, AnalyzeCallStatement(root, *node.call_stmt));
   } else {
-    ASSIGN_OR_RETURN(statement.root, AnalyzeSubquery(root, node));
+    ASSIGN_OR_RETURN(statement.root,
+                     node.node_case == PG_QUERY__NODE__NODE_REFRESH_MAT_VIEW_STMT
+                         ? AnalyzeMaterializedQuery(root, *node.refresh_mat_view_stmt->relation)
+                         : AnalyzeSubquery(root, node));
     const std::optional<Modification>& modification = statement.root->modification;
     description.command = modification ? modification->command : CommandKind::kSelect;
     description.returns_rows = !modification || !statement.root->outputs.empty();

@@ -242,6 +242,10 @@ Expression* StatementBuilder::MakeConstant(const Value& value, Type type) {
 }
 
 Expression* StatementBuilder::MakeSlot(SlotIndex slot) {
+  if (Expression* definition = statement_.slots[slot].definition) {
+    VisitSlots(*definition, [&](SlotIndex input) { RecordSlotUse(input); });
+    return definition;
+  }
   RecordSlotUse(slot);
   return Add({.kind = ExpressionKind::kSlot,
               .collation = statement_.slots[slot].collation,

@@ -58,6 +58,8 @@ class StatementBuilder {
   // The result is valid until the next call.
   TableUse& RecordTableUse(const Table& table, PrivilegeSet privileges, bool is_written);
   void RecordImplicitTableUse(const Table& table);
+  // The tables whose policies are being analyzed.
+  std::vector<ObjectId>& GetPolicyTableIds() { return policy_table_ids_; }
 
   SlotIndex GetSlotCount() const { return static_cast<SlotIndex>(statement_.slots.size()); }
   SlotIndex AddSlot(std::string_view relation_name, std::string_view name, Type type);
@@ -131,6 +133,7 @@ class StatementBuilder {
   const Catalog* const catalog_;
   std::string_view text_;
   std::vector<OpenQuery> open_queries_;
+  std::vector<ObjectId> policy_table_ids_;
 
   std::optional<EvaluationContext> literal_context_;
   bool has_resolved_literals_ = false;

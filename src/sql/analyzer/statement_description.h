@@ -9,7 +9,7 @@
 
 namespace tallydb::sql {
 
-enum class CommandKind : uint8_t { kSelect, kInsert, kUpdate, kDelete, kExplain, kCall };
+enum class CommandKind : uint8_t { kSelect, kInsert, kUpdate, kDelete, kMerge, kExplain, kCall };
 
 struct RoutineCall;
 

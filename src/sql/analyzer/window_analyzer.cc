@@ -5,6 +5,7 @@
 
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/properties.h"
+#include "sql/analyzer/routine_calls.h"
 #include "sql/analyzer/user_type_coercion.h"
 #include "sql/analyzer/window_frame_analyzer.h"
 
@@ -109,6 +110,10 @@ Result<bool> CoerceWindowArguments(StatementBuilder& builder, const WindowSignat
 Status AnalyzeWindowFunction(Scope& scope, const PgQuery__FuncCall& node, WindowCall& window) {
   if (node.agg_distinct || node.n_agg_order > 0) {
     return MakeUnsupportedError("DISTINCT or ORDER BY in the arguments of a window function");
+  }
+  if (HasUserAggregateName(scope, node)) {
+    ASSIGN_OR_RETURN(window.call, AnalyzeAggregateCall(scope, node));
+    return {};
   }
   ASSIGN_OR_RETURN(const std::string_view name, GetBuiltinName(scope, PARSE_LIST(node, funcname)));
   if (IsAggregateName(name)) {

@@ -54,12 +54,13 @@ const AccessControl* FindObjectAccess(const CatalogObject& object) {
 }
 
 std::string_view GetObjectKindName(const CatalogObject& object) {
-  static constexpr std::string_view kNames[] = {"database", "table",     "sequence",
-                                                "role",     "schema",    "type",
-                                                "function", "extension", "default privileges"};
+  static constexpr std::string_view kNames[] = {
+      "database", "table",     "sequence",           "role",         "schema", "type",
+      "function", "extension", "default privileges", "event trigger"};
   static_assert(std::size(kNames) == std::variant_size_v<CatalogObject>);
   if (const Routine* routine = std::get_if<Routine>(&object)) return routine->GetKindName();
   const Table* table = std::get_if<Table>(&object);
+  if (table != nullptr && table->IsMaterializedView()) return "materialized view";
   if (table == nullptr || table->IsStored()) return kNames[object.index()];
   return table->kind == TableKind::kView ? "view" : "type";
 }
@@ -284,6 +285,11 @@ bool Catalog::InheritsRole(ObjectId role_id, ObjectId other_role_id) const {
   return false;
 }
 
+bool Catalog::AppliesPolicies(ObjectId role_id, const Table& table) const {
+  return table.has_row_security && !IsSuperuser(role_id) &&
+         (table.forces_row_security || !InheritsRole(role_id, table.access.owner_id));
+}
+
 PrivilegeSet Catalog::GetPrivileges(ObjectId role_id, const AccessControl& access) const {
   if (IsSuperuser(role_id)) return ~PrivilegeSet{0};
   PrivilegeSet privileges = 0;
@@ -308,7 +314,9 @@ std::shared_ptr<const Catalog> Catalog::ShareWithSearchPath(const SearchPath& pa
 
 Catalog Catalog::CopyForStoredDefinitions() const {
   Catalog catalog = *this;
-  catalog.search_path_ = {.accepts_object_ids = true};
+  catalog.search_path_ = {.accepts_object_ids = true,
+                          .policy_role_id = search_path_.policy_role_id,
+                          .refuses_policies = search_path_.refuses_policies};
   return catalog;
 }
 
@@ -423,6 +431,7 @@ void Catalog::Contents::RemoveFromIndexes(const DatabaseDefinition& /*definition
 void Catalog::Contents::AddToIndexes(const std::shared_ptr<const Table>& table) {
   tables[table->id] = table;
   if (table->IsStored()) stored_tables[table->id] = table;
+  if (table->has_row_security) ++secured_table_count;
 
   if (table->IsPartition()) partitions_by_parent_id[table->partition_bound.parent_id].Add(*table);
   relations_by_name[{table->schema_id, table->name}] = relations_by_id[table->id] = {table.get()};
@@ -448,6 +457,7 @@ void Catalog::Contents::RemoveFromIndexes(const Table& table) {
   relations_by_id.erase(table.id);
   tables.erase(table.id);
   stored_tables.erase(table.id);
+  if (table.has_row_security) --secured_table_count;
 }
 
 void Catalog::Contents::AddToIndexes(const std::shared_ptr<const Sequence>& sequence) {

@@ -28,7 +28,7 @@ constexpr bool IsSystemSchema(ObjectId id) {
 
 // Each is one row of kCatalogKeyspace. The indexes of the alternatives are stored.
 using CatalogObject = std::variant<DatabaseDefinition, Table, Sequence, Role, Schema, UserType,
-                                   Routine, Extension, DefaultPrivileges>;
+                                   Routine, Extension, DefaultPrivileges, EventTrigger>;
 
 ObjectId GetObjectId(const CatalogObject& object);
 const std::string& GetObjectName(const CatalogObject& object);
@@ -69,6 +69,17 @@ struct SearchPath {
   std::vector<ObjectId> denied_schema_ids;  // Those on which the role lacks USAGE.
   bool accepts_object_ids = false;          // Only for stored definitions; see bound_text.h.
 
+  // That of the session, if it exists. It is searched first, but not for routines, unless it is
+  // listed.
+  ObjectId temporary_schema_id = kNoObjectId;
+  bool creates_temporary_objects = false;  // The setting starts with pg_temp.
+  // Another primary has dropped the schema. Its names must not resolve to permanent relations.
+  bool has_lost_temporary_schema = false;
+
+  // The role whose policies a plan applies. Set only if a table has row-level security.
+  ObjectId policy_role_id = kNoObjectId;
+  bool refuses_policies = false;  // row_security is off.
+
   auto operator<=>(const SearchPath&) const = default;
 };
 
@@ -95,6 +106,9 @@ class Catalog {
   const Role* FindRole(ObjectId id) const { return std::get_if<Role>(FindObject(id)); }
   const Schema* FindSchema(std::string_view name) const;
   const Schema* FindSchema(ObjectId id) const { return std::get_if<Schema>(FindObject(id)); }
+  bool IsTemporarySchema(ObjectId id) const {
+    return FindSchema(id) != nullptr && FindSchema(id)->IsTemporary();
+  }
   const UserType* FindUserType(ObjectId schema_id, std::string_view name) const;
   const UserType* FindUserType(ObjectId id) const { return std::get_if<UserType>(FindObject(id)); }
   const Routine* FindRoutine(ObjectId id) const { return std::get_if<Routine>(FindObject(id)); }
@@ -121,6 +135,8 @@ class Catalog {
   const ObjectMap<DefaultPrivileges>& GetDefaultPrivileges() const {
     return contents_->default_privileges;
   }
+  const ObjectMap<EventTrigger>& GetEventTriggers() const { return contents_->event_triggers; }
+  bool HasRowSecurity() const { return contents_->secured_table_count > 0; }
   const DatabaseDefinition& GetDatabase() const { return contents_->database; }
 
   bool HasSameObjects(const Catalog& other) const { return contents_ == other.contents_; }
@@ -142,6 +158,7 @@ class Catalog {
   bool InheritsRole(ObjectId role_id, ObjectId other_role_id) const;
   // Like InheritsRole, but a superuser has the privileges of every role.
   bool HasPrivilegesOfRole(ObjectId role_id, ObjectId other_role_id) const;
+  bool AppliesPolicies(ObjectId role_id, const Table& table) const;
   PrivilegeSet GetPrivileges(ObjectId role_id, const AccessControl& access) const;
 
   // Adds the object, or replaces the one with the same id. Gives its types, and the objects that
@@ -177,6 +194,8 @@ class Catalog {
     ObjectMap<Routine> routines;
     ObjectMap<Extension> extensions;
     ObjectMap<DefaultPrivileges> default_privileges;
+    ObjectMap<EventTrigger> event_triggers;
+    size_t secured_table_count = 0;
     DatabaseDefinition database;
     absl::flat_hash_map<NameKey, Relation> relations_by_name;
     absl::flat_hash_map<ObjectId, Relation> relations_by_id;
@@ -208,6 +227,10 @@ class Catalog {
       extensions[extension->id] = extension;
     }
     void RemoveFromIndexes(const Extension& extension) { extensions.erase(extension.id); }
+    void AddToIndexes(const std::shared_ptr<const EventTrigger>& trigger) {
+      event_triggers[trigger->id] = trigger;
+    }
+    void RemoveFromIndexes(const EventTrigger& trigger) { event_triggers.erase(trigger.id); }
     void AddToIndexes(const std::shared_ptr<const DefaultPrivileges>& defaults) {
       default_privileges[defaults->id] = defaults;
     }

@@ -42,10 +42,10 @@ DEFINE_STORED_FIELDS(Column, name, type, is_not_null, is_dropped, default_expres
                      missing_value_row, comment, has_c_collation, is_generated, statistics_target)
 DEFINE_STORED_FIELDS(IndexColumn, column_index, is_descending, is_nulls_first, expression,
                      expression_type, operator_class, extension_id)
-DEFINE_STORED_FIELDS(Index, id, method, is_replica_identity, name, keyspace, columns, is_unique,
-                     constraint_id, predicate, is_valid, included_column_indexes, comment,
-                     storage_parameters, constraint_comment, has_equal_nulls, inherited_id,
-                     is_unmaintained, has_version2_entries)
+DEFINE_STORED_FIELDS(Index, id, is_deferrable, is_initially_deferred, method, is_replica_identity,
+                     name, keyspace, columns, is_unique, constraint_id, predicate, is_valid,
+                     included_column_indexes, comment, storage_parameters, constraint_comment,
+                     has_equal_nulls, inherited_id, is_unmaintained, has_version2_entries)
 DEFINE_STORED_FIELDS(CheckConstraint, id, name, expression, is_validated, comment, inherited_id,
                      is_inheritable)
 DEFINE_STORED_FIELDS(ForeignKey, id, name, column_indexes, parent_column_indexes, parent_table_id,
@@ -58,13 +58,22 @@ DEFINE_STORED_FIELDS(SignatureType, type, pseudo_type)
 DEFINE_STORED_FIELDS(RoutineParameter, name, mode, type, default_expression)
 DEFINE_STORED_FIELDS(Extension, id, name, version, schema_id, access, comment)
 DEFINE_STORED_FIELDS(DefaultPrivileges, id, name, schema_id, access)
-DEFINE_STORED_FIELDS(Routine, id, extension_id, name, schema_id, kind, language, parameters,
-                     result_type, returns_set, volatility, is_strict, is_security_definer, settings,
-                     body, is_leakproof, parallel_safety, cost, row_count, access, comment)
+DEFINE_STORED_FIELDS(EventTrigger, id, name, event, routine_id, command_tags, firing_mode, access,
+                     comment)
+DEFINE_STORED_FIELDS(AggregateDefinition, state_type, transition_function, final_function,
+                     initial_value)
+DEFINE_STORED_FIELDS(Routine, id, aggregate, extension_id, name, schema_id, kind, language,
+                     parameters, result_type, returns_set, volatility, is_strict,
+                     is_security_definer, settings, body, is_leakproof, parallel_safety, cost,
+                     row_count, access, comment)
 DEFINE_STORED_FIELDS(ViewSource, table_id, column_names, used_column_indexes, grouped_key_id)
 DEFINE_STORED_FIELDS(PartitionBound, parent_id, lower_key, upper_key, listed_keys, modulus,
                      remainder)
-DEFINE_STORED_FIELDS(Table, replica_identity, partition_strategy, partition_column_index,
+DEFINE_STORED_FIELDS(PolicyCondition, text, has_subquery, sources)
+DEFINE_STORED_FIELDS(Policy, id, name, command, is_permissive, role_ids, using_condition,
+                     check_condition, comment)
+DEFINE_STORED_FIELDS(Table, commit_action, is_populated, has_row_security, forces_row_security,
+                     policies, replica_identity, partition_strategy, partition_column_index,
                      partition_bound, id, name, keyspace, columns, primary_key, indexes, checks,
                      foreign_keys, access, comment, schema_id, kind, row_locking,
                      storage_parameters, view_query, view_sources, schema_name, is_unlogged,
@@ -86,6 +95,7 @@ namespace {
 // A row has version 2 only if it has a feature of that version, so that release 0.1.0 refuses it.
 constexpr uint8_t kLatestCatalogFormatVersion = 2;
 
+constexpr char kTemporaryFeature[] = "a temporary object";
 constexpr char kSchemaFeature[] = "a schema other than \"public\"";
 
 std::string FindNewFeature(const DatabaseDefinition& database) {
@@ -103,6 +113,10 @@ std::string FindNewFeature(const Table& table) {
   if (!table.IsStored()) return "a view or composite type";
   if (table.partition_column_index >= 0) return "partitioning";
 
+  if (table.IsTemporary()) return kTemporaryFeature;
+  if (table.IsMaterializedView()) return "a materialized view";
+  if (table.has_row_security || table.forces_row_security || !table.policies.empty())
+    return "row-level security";
   if (!table.triggers.empty()) return "a trigger";
   if (table.schema_id != kPublicSchemaOid) return kSchemaFeature;
   const auto is_bound = [](const std::string& text) { return !ListBoundReferences(text).empty(); };
@@ -114,6 +128,7 @@ std::string FindNewFeature(const Table& table) {
   for (const Index& index : table.indexes) {
     if (index.HasExpression()) return "an index on an expression";
     if (index.method != IndexMethod::kBtree) return "an index method other than btree";
+    if (index.is_deferrable) return "a deferrable unique constraint";
     if (index.has_equal_nulls) return "NULLS NOT DISTINCT";
   }
   for (const Column& column : table.columns) {
@@ -139,7 +154,10 @@ std::string FindNewFeature(const Extension& /*extension*/) { return "an extensio
 std::string FindNewFeature(const DefaultPrivileges& /*privileges*/) {
   return "ALTER DEFAULT PRIVILEGES";
 }
-std::string FindNewFeature(const Schema& /*schema*/) { return kSchemaFeature; }
+std::string FindNewFeature(const Schema& schema) {
+  return schema.IsTemporary() ? kTemporaryFeature : kSchemaFeature;
+}
+std::string FindNewFeature(const EventTrigger& /*trigger*/) { return "an event trigger"; }
 std::string FindNewFeature(const UserType& /*type*/) { return "an enum or domain"; }
 
 template <size_t kIndex = 0>

@@ -10,6 +10,7 @@ namespace {
 constexpr std::pair<std::string_view, PseudoType> kPseudoTypeNames[] = {
     {"anyarray", PseudoType::kAnyArray},
     {"trigger", PseudoType::kTrigger},
+    {"event_trigger", PseudoType::kEventTrigger},
     {"anyelement", PseudoType::kAnyElement},
     {"anynonarray", PseudoType::kAnyNonArray},
     {"anyenum", PseudoType::kAnyEnum},

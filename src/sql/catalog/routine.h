@@ -21,6 +21,7 @@ enum class PseudoType : uint16_t {
   kAnyElement = 2283,
   kAnyNonArray = 2776,
   kAnyEnum = 3500,
+  kEventTrigger = 3838,
   kAnyCompatible = 5077,
   kAnyCompatibleArray = 5078,
   kAnyCompatibleNonArray = 5079,
@@ -41,7 +42,8 @@ struct SignatureType {
   PseudoType pseudo_type = PseudoType::kNone;
 
   bool IsPolymorphic() const {
-    return pseudo_type != PseudoType::kNone && pseudo_type != PseudoType::kTrigger;
+    return pseudo_type != PseudoType::kNone && pseudo_type != PseudoType::kTrigger &&
+           pseudo_type != PseudoType::kEventTrigger;
   }
   bool IsPolymorphicArray() const {
     return pseudo_type == PseudoType::kAnyArray || pseudo_type == PseudoType::kAnyCompatibleArray;
@@ -60,7 +62,7 @@ enum class ParameterMode : char {
   kVariadic = 'v',
   kTable = 't'
 };
-enum class RoutineKind : char { kFunction = 'f', kProcedure = 'p' };
+enum class RoutineKind : char { kFunction = 'f', kProcedure = 'p', kAggregate = 'a' };
 enum class RoutineLanguage : uint16_t { kSql = 14, kPlpgsql = 13001 };
 
 struct RoutineParameter {
@@ -71,6 +73,14 @@ struct RoutineParameter {
 
   bool IsInput() const { return mode != ParameterMode::kOut && mode != ParameterMode::kTable; }
   bool IsOutput() const { return mode != ParameterMode::kIn && mode != ParameterMode::kVariadic; }
+};
+
+// Each function is a bound reference (bound_text.h) or the name of a built-in function.
+struct AggregateDefinition {
+  SignatureType state_type;
+  std::string transition_function;
+  std::string final_function;  // Can be empty.
+  std::optional<std::string> initial_value;
 };
 
 struct Routine {
@@ -98,9 +108,14 @@ struct Routine {
   AccessControl access;
   std::string comment;
   ObjectId extension_id = kNoObjectId;
+  AggregateDefinition aggregate;
 
   bool IsProcedure() const { return kind == RoutineKind::kProcedure; }
   bool IsTriggerFunction() const { return result_type.pseudo_type == PseudoType::kTrigger; }
+  bool IsEventTriggerFunction() const {
+    return result_type.pseudo_type == PseudoType::kEventTrigger;
+  }
+  bool IsAggregate() const { return kind == RoutineKind::kAggregate; }
   bool IsPolymorphic() const;
   // True if the result is a record of the output parameters.
   bool ReturnsParameterRecord() const;

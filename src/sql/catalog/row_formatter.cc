@@ -128,7 +128,8 @@ FormattedMutation RowFormatter::Format(const Mutation& mutation) const {
   if (keyspace == kCatalogKeyspace) return FormatDefinition(mutation);
   const bool is_drop = mutation.type == MutationType::kDropKeyspace;
   const Table* table = FindTable(keyspace);
-  if (table == nullptr ? is_drop && has_catalog_ : table->keyspace != keyspace)
+  if (table == nullptr ? is_drop && has_catalog_
+                       : table->keyspace != keyspace || table->IsTemporary())
     return {Target::kInternal};
   FormattedMutation output;
   if (table != nullptr) output = {Target::kTable, table->FormatStreamName()};
@@ -151,6 +152,7 @@ FormattedMutation RowFormatter::FormatDefinition(const Mutation& mutation) const
                     {"name", GetObjectName(*object)}};
   const Table* table = std::get_if<Table>(&*object);
   if (table == nullptr || !table->IsStored()) return output;
+  if (table->IsTemporary()) return {FormattedMutation::Target::kInternal};
   output.columns.back().text = table->FormatStreamName();
   if (const auto previous = previous_names_.find(table->id);
       previous != previous_names_.end() && previous->second != table->FormatStreamName()) {

@@ -44,6 +44,11 @@ inline constexpr ObjectId kMaximumObjectId = kRowTypeOidFlag - 1;
 // Returns the object that defines the type with `type_oid`.
 constexpr ObjectId GetTypeObjectId(Oid type_oid) { return type_oid & kMaximumObjectId; }
 
+// The temporary objects of a session are in a schema that is named by this prefix and its
+// identifier.
+inline constexpr std::string_view kTemporarySchemaPrefix = "pg_temp_";
+inline constexpr std::string_view kTemporarySchemaAlias = "pg_temp";
+
 // A set of the kPrivilege bits.
 using PrivilegeSet = uint32_t;
 inline constexpr PrivilegeSet kPrivilegeSelect = 1 << 0;
@@ -155,6 +160,12 @@ struct Index {
   IndexMethod method = IndexMethod::kBtree;
   bool is_replica_identity = false;  // Only reported.
 
+  // A DEFERRABLE UNIQUE constraint. It can have duplicate entries until its check, so `is_unique`
+  // is false.
+  bool is_deferrable = false;
+  bool is_initially_deferred = false;
+
+  bool IsDeclaredUnique() const { return is_unique || is_deferrable; }
   bool IsInverted() const { return method == IndexMethod::kGin; }
   bool HasExpression() const;
   std::vector<int> ListColumnIndexes() const;  // Has -1 for each expression.
@@ -245,6 +256,36 @@ struct ViewSource {
   ObjectId grouped_key_id = kNoObjectId;  // The primary key, if GROUP BY is valid only with it.
 };
 
+struct PolicyCondition {
+  std::string text;  // Empty if the policy has no such condition.
+  bool has_subquery = false;
+  std::vector<ViewSource> sources;  // Only the used columns, including those of the policy's table.
+};
+
+// The values are those of pg_policy.polcmd.
+enum class PolicyCommand : char {
+  kAll = '*',
+  kSelect = 'r',
+  kInsert = 'a',
+  kUpdate = 'w',
+  kDelete = 'd'
+};
+
+// A row-level security policy.
+struct Policy {
+  ObjectId id = kNoObjectId;
+  std::string name;
+  PolicyCommand command = PolicyCommand::kAll;
+  bool is_permissive = true;
+  std::vector<ObjectId> role_ids;
+  PolicyCondition using_condition;
+  PolicyCondition check_condition;
+  std::string comment;
+};
+
+// ON COMMIT of a temporary table.
+enum class CommitAction : uint8_t { kPreserveRows, kDeleteRows, kDrop };
+
 // The values are those of pg_partitioned_table.partstrat.
 enum class PartitionStrategy : char { kRange = 'r', kList = 'l', kHash = 'h' };
 
@@ -299,7 +340,16 @@ struct Table {
   PartitionStrategy partition_strategy = PartitionStrategy::kRange;
   PartitionBound partition_bound;
 
+  CommitAction commit_action = CommitAction::kPreserveRows;
+  bool is_populated = true;  // False for a materialized view after WITH NO DATA.
+  bool has_row_security = false;
+  bool forces_row_security = false;  // The policies also apply to the owner.
+  std::vector<Policy> policies;
+
   bool IsStored() const { return kind == TableKind::kTable; }
+  bool IsMaterializedView() const { return IsStored() && !view_query.empty(); }
+  // Requires IsStored.
+  bool IsTemporary() const { return schema_name.starts_with(kTemporarySchemaPrefix); }
 
   bool IsPartition() const { return partition_bound.parent_id != kNoObjectId; }
   bool IsPartitioned() const { return partition_column_index >= 0 && !IsPartition(); }
@@ -364,6 +414,22 @@ struct Role {
 struct Schema {
   ObjectId id = kNoObjectId;
   std::string name;
+  AccessControl access;
+  std::string comment;
+
+  bool IsTemporary() const { return name.starts_with(kTemporarySchemaPrefix); }
+};
+
+struct EventTrigger {
+  static constexpr std::string_view kStartEvent = "ddl_command_start";
+  static constexpr std::string_view kEndEvent = "ddl_command_end";
+
+  ObjectId id = kNoObjectId;
+  std::string name;
+  std::string event;
+  ObjectId routine_id = kNoObjectId;
+  std::vector<std::string> command_tags;  // Empty for every command.
+  char firing_mode = 'O';                 // As in Trigger.
   AccessControl access;
   std::string comment;
 };

@@ -32,8 +32,12 @@ std::optional<std::vector<std::string>> SplitIdentifiers(std::string_view text, 
   return parts;
 }
 
-SearchPath ResolveSearchPath(const Catalog& catalog, std::string_view setting, ObjectId role_id) {
+SearchPath ResolveSearchPath(const Catalog& catalog, std::string_view setting, ObjectId role_id,
+                             ObjectId temporary_schema_id) {
   SearchPath path{.schema_ids = {}};
+  if (catalog.FindSchema(temporary_schema_id) != nullptr)
+    path.temporary_schema_id = temporary_schema_id;
+  if (catalog.HasRowSecurity()) path.policy_role_id = role_id;
   for (const auto& [id, schema] : catalog.GetSchemas()) {
     if ((catalog.GetPrivileges(role_id, schema->access) & kPrivilegeUsage) == 0) {
       path.denied_schema_ids.push_back(id);
@@ -44,6 +48,12 @@ SearchPath ResolveSearchPath(const Catalog& catalog, std::string_view setting, O
        SplitIdentifiers(setting, ',').value_or(std::vector<std::string>())) {
     const Schema* schema =
         catalog.FindSchema(name == "$user" && role != nullptr ? role->name : name);
+    if (name == kTemporarySchemaAlias) {
+      path.creates_temporary_objects |= path.schema_ids.empty();
+      schema = catalog.FindSchema(temporary_schema_id);
+    } else if (schema != nullptr && schema->IsTemporary()) {
+      continue;
+    }
     if (schema != nullptr && !std::ranges::binary_search(path.denied_schema_ids, schema->id) &&
         std::ranges::count(path.schema_ids, schema->id) == 0) {
       path.schema_ids.push_back(schema->id);

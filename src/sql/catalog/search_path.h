@@ -14,6 +14,7 @@ namespace tallydb::sql {
 std::optional<std::vector<std::string>> SplitIdentifiers(std::string_view text, char separator);
 
 // `setting` is a valid value of search_path.
-SearchPath ResolveSearchPath(const Catalog& catalog, std::string_view setting, ObjectId role_id);
+SearchPath ResolveSearchPath(const Catalog& catalog, std::string_view setting, ObjectId role_id,
+                             ObjectId temporary_schema_id = kNoObjectId);
 
 }  // namespace tallydb::sql

@@ -47,8 +47,12 @@ void TransactionCatalog::ApplyNameSettings(const NameSettings& settings) {
   }
   if (other_paths_.size() == kMaximumOtherPathCount) ForgetSearchPaths();
   if (path_source_.role_id != kNoObjectId) other_paths_.emplace_back(path_source_, catalog_);
-  path_source_ = {std::string(settings.search_path), settings.role_id};
-  const SearchPath path = ResolveSearchPath(*catalog_, settings.search_path, settings.role_id);
+  path_source_ = {std::string(settings.search_path), settings.role_id, settings.refuses_policies};
+  SearchPath path =
+      ResolveSearchPath(*catalog_, settings.search_path, settings.role_id, temporary_schema_.id);
+  path.refuses_policies = settings.refuses_policies && catalog_->HasRowSecurity();
+  path.has_lost_temporary_schema = temporary_schema_.is_committed &&
+                                   committed_.catalog->FindSchema(temporary_schema_.id) == nullptr;
   if (!changes_.objects.empty() && path == catalog_->GetSearchPath()) return;
   stale_objects_.push_back(std::exchange(catalog_, catalog_->ShareWithSearchPath(path)));
 }
@@ -190,6 +194,8 @@ Status TransactionCatalog::WriteChanges(const StatementOptions& options) {
   // The previous holder of such a lock has kept it until its indexes were published.
   RETURN_IF_ERROR(RefreshCatalog());
   for (const auto& [id, object] : changes_.objects) {
+    // An object that the transaction has created and dropped must not invalidate any plan.
+    if (!object && committed_.catalog->FindObject(id) == nullptr) continue;
     const std::string key = MakeCatalogKey(id);
     RETURN_IF_ERROR(object ? statement.Put(key, EncodeCatalogObject(*object))
                            : statement.Delete(key));

@@ -31,6 +31,15 @@ class TransactionCatalog {
   struct NameSettings {
     std::string_view search_path;
     ObjectId role_id;
+    bool refuses_policies;
+  };
+
+  // The identifier is the same for every temporary schema that one session creates.
+  struct TemporarySchema {
+    ObjectId id = kNoObjectId;
+    bool is_committed = false;
+
+    bool operator==(const TemporarySchema&) const = default;
   };
 
   TransactionCatalog(
@@ -86,6 +95,11 @@ class TransactionCatalog {
     return committed_table == nullptr || committed_table->keyspace != table.keyspace;
   }
 
+  const TemporarySchema& GetTemporarySchema() const { return temporary_schema_; }
+  void SetTemporarySchema(TemporarySchema schema) {
+    if (std::exchange(temporary_schema_, schema) != schema) ForgetSearchPaths();
+  }
+
   const Changes& GetChanges() const { return changes_; }
   void RestoreChanges(const Changes& changes);
   // Call immediately before Commit or Prepare.
@@ -104,8 +118,11 @@ class TransactionCatalog {
     std::string search_path;
     ObjectId role_id = kNoObjectId;  // No role if the path must be resolved again.
 
+    bool refuses_policies = false;
+
     bool Matches(const NameSettings& settings) const {
-      return role_id == settings.role_id && search_path == settings.search_path;
+      return refuses_policies == settings.refuses_policies && role_id == settings.role_id &&
+             search_path == settings.search_path;
     }
   };
 
@@ -124,6 +141,7 @@ class TransactionCatalog {
   CatalogVersion committed_;
   CatalogVersion snapshot_;  // The last one that CheckSnapshotCoversTable needed.
   Changes changes_;
+  TemporarySchema temporary_schema_;
   uint64_t schema_write_count_ = 0;
   std::set<ObjectId> hidden_index_ids_;  // From CheckSnapshotCoversTable.
   std::shared_ptr<const Catalog> catalog_;

@@ -168,6 +168,11 @@ Status DropNamedObjects(SchemaEditor& editor, const PgQuery__DropStmt& statement
                                                           : TableLockMode::kAccessExclusive,
                                      statement.missing_ok));
     if (address.id != kNoObjectId) targets.push_back(address);
+    if (const Routine* routine = editor.GetCatalog().FindRoutine(address.id);
+        routine != nullptr && routine->IsAggregate() &&
+        statement.remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_FUNCTION)
+      return MakeError(StatusCode::kWrongObjectType, "\"{}\" is an aggregate function",
+                       routine->name);
     if (address.part != ObjectPart::kIndex) continue;
     const Relation relation = editor.GetCatalog().FindRelation(address.part_id);
     if (statement.concurrent && relation.table->IsPartitioned())

@@ -117,7 +117,8 @@ Status CreateIndex(SchemaEditor& editor, const PgQuery__IndexStmt& statement) {
       const Relation relation,
       editor.LockRelation(QualifiedName::FromRangeVariable(*statement.relation),
                           {.lock_mode = statement.concurrent ? TableLockMode::kShareUpdateExclusive
-                                                             : TableLockMode::kShare}));
+                                                             : TableLockMode::kShare,
+                           .accepts_materialized_view = true}));
   if (statement.concurrent && relation.table->IsPartitioned()) {
     return MakeUnsupportedError("CREATE INDEX CONCURRENTLY on a partitioned table")
         .WithHint(
@@ -167,7 +168,8 @@ Status RebuildIndexes(SchemaEditor& editor, const PgQuery__ReindexStmt& statemen
       const Relation relation,
       editor.LockRelation(QualifiedName::FromRangeVariable(*statement.relation),
                           {.kind = is_index ? RelationKind::kIndex : RelationKind::kTable,
-                           .lock_mode = TableLockMode::kShareUpdateExclusive}));
+                           .lock_mode = TableLockMode::kShareUpdateExclusive,
+                           .accepts_materialized_view = true}));
   const ObjectId table_id = relation.table->id;
   if (relation.table->IsPartitioned())
     return MakeUnsupportedError("REINDEX of a partitioned table");

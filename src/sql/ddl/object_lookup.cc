@@ -30,19 +30,26 @@ Result<ObjectId> ResolveTypeObject(const Catalog& catalog, const ObjectReference
 }
 
 Result<ObjectId> ResolveWholeObject(const Catalog& catalog, const ObjectReference& reference) {
-  const std::string_view name = GetStringValue(*reference.node);
+  const std::string_view name =
+      reference.node != nullptr ? GetStringValue(*reference.node) : reference.name;
   switch (reference.type) {
     case PG_QUERY__OBJECT_TYPE__OBJECT_TYPE:
     case PG_QUERY__OBJECT_TYPE__OBJECT_DOMAIN:
       return ResolveTypeObject(catalog, reference);
     case PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA: {
       ASSIGN_OR_RETURN(const Schema* schema, ResolveSchema(catalog, name));
-      if (IsSystemSchema(schema->id)) return MakeUnsupportedError("changing a system schema");
+      if (IsSystemSchema(schema->id) || schema->IsTemporary())
+        return MakeUnsupportedError("changing a system schema");
       return schema->id;
     }
     case PG_QUERY__OBJECT_TYPE__OBJECT_DATABASE:
       if (name == catalog.GetDatabase().name) return kDatabaseObjectId;
       return MakeError(StatusCode::kInvalidCatalogName, "database \"{}\" does not exist", name);
+    case PG_QUERY__OBJECT_TYPE__OBJECT_EVENT_TRIGGER:
+      for (const auto& [id, trigger] : catalog.GetEventTriggers()) {
+        if (trigger->name == name) return id;
+      }
+      return MakeError(StatusCode::kUndefinedObject, "event trigger \"{}\" does not exist", name);
     case PG_QUERY__OBJECT_TYPE__OBJECT_EXTENSION:
       for (const auto& [id, extension] : catalog.GetExtensions()) {
         if (extension->name == name) return id;
@@ -103,12 +110,15 @@ Result<ObjectAddress> LockExistingObject(SchemaEditor& editor, const ObjectRefer
     }
     case PG_QUERY__OBJECT_TYPE__OBJECT_VIEW:
       return LockNamedRelation(editor, reference, RelationKind::kView, mode);
+    case PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW:
+      return LockNamedRelation(editor, reference, RelationKind::kMaterializedView, mode);
     case PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE:
       return LockNamedRelation(editor, reference, RelationKind::kSequence, mode);
     case PG_QUERY__OBJECT_TYPE__OBJECT_INDEX:
       return LockNamedRelation(editor, reference, RelationKind::kIndex, mode);
     case PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN:
     case PG_QUERY__OBJECT_TYPE__OBJECT_TRIGGER:
+    case PG_QUERY__OBJECT_TYPE__OBJECT_POLICY:
     case PG_QUERY__OBJECT_TYPE__OBJECT_TABCONSTRAINT:
       return LockTablePart(editor, reference, mode);
     default:
@@ -127,8 +137,11 @@ Result<ObjectAddress> LockExistingObject(SchemaEditor& editor, const ObjectRefer
 
 Result<std::string> GetObjectTypeKeyword(PgQuery__ObjectType type) {
   constexpr std::string_view kSupportedNames[] = {
-      "TABLE",  "VIEW",   "SEQUENCE",  "INDEX",    "COLUMN",   "TRIGGER",   "TABCONSTRAINT", "TYPE",
-      "DOMAIN", "SCHEMA", "EXTENSION", "DATABASE", "FUNCTION", "PROCEDURE", "ROUTINE"};
+      "TABLE",         "VIEW",      "SEQUENCE", "INDEX",     "COLUMN",    "TRIGGER",
+      "TABCONSTRAINT", "TYPE",      "DOMAIN",   "SCHEMA",    "EXTENSION", "DATABASE",
+      "FUNCTION",      "PROCEDURE", "ROUTINE",  "AGGREGATE", "POLICY"};
+  if (type == PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW) return "MATERIALIZED VIEW";
+  if (type == PG_QUERY__OBJECT_TYPE__OBJECT_EVENT_TRIGGER) return "EVENT TRIGGER";
   std::string name =
       protobuf_c_enum_descriptor_get_value(&pg_query__object_type__descriptor, type)->name;
   name.erase(0, name.find('_') + 1);
@@ -141,6 +154,12 @@ Result<ObjectAddress> ResolveTablePart(const Table& table, PgQuery__ObjectType t
   if (type == PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN) {
     ASSIGN_OR_RETURN(const int column_index, table.ResolveColumn(name));
     return MakeColumnAddress(table.id, column_index);
+  }
+  if (type == PG_QUERY__OBJECT_TYPE__OBJECT_POLICY) {
+    if (const Policy* policy = FindByName(table.policies, name))
+      return ObjectAddress{table.id, ObjectPart::kPolicy, policy->id};
+    return MakeError(StatusCode::kUndefinedObject, "policy \"{}\" for table \"{}\" does not exist",
+                     name, table.name);
   }
   const bool is_trigger = type == PG_QUERY__OBJECT_TYPE__OBJECT_TRIGGER;
   if (const Trigger* trigger = FindByName(table.triggers, name); trigger && is_trigger) {

@@ -6,11 +6,13 @@
 
 namespace tallydb::sql {
 
-// The name of an object in DROP, ALTER, COMMENT or GRANT. The grammar sets `node` or `relation`.
+// The name of an object in DROP, ALTER, COMMENT or GRANT. The grammar sets `node`, `relation` or
+// `name`.
 struct ObjectReference {
   PgQuery__ObjectType type;
   const ParseNode* node = nullptr;
   const PgQuery__RangeVar* relation = nullptr;
+  std::string_view name;
 };
 
 // Returns, for example, "VIEW". Fails with 0A000 for a kind of object that TallyDB lacks.
@@ -37,7 +39,7 @@ auto* FindByName(auto& parts, std::string_view name) {
   return entry == parts.end() ? nullptr : &*entry;
 }
 
-// Calls visit(part) for the check, foreign key or trigger of `table` that has `id`.
+// Calls visit(part) for the check, foreign key, trigger or policy of `table` that has `id`.
 void VisitTablePart(Table& table, ObjectId id, const auto& visit) {
   const auto visit_match = [&](auto& parts) {
     for (auto& part : parts) {
@@ -47,6 +49,7 @@ void VisitTablePart(Table& table, ObjectId id, const auto& visit) {
   visit_match(table.checks);
   visit_match(table.foreign_keys);
   visit_match(table.triggers);
+  visit_match(table.policies);
 }
 
 // Calls modify(fields) for a copy of the locked object `id`, and stores the copy.

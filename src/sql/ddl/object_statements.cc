@@ -39,6 +39,7 @@ Status ReserveObjectName(SchemaEditor& editor, const CatalogObject& object, Obje
     }
     return MakeOkStatus();
   }
+  if (std::holds_alternative<EventTrigger>(object)) return editor.ReserveEventTriggerName(name);
   if (!std::holds_alternative<UserType>(object))
     RETURN_IF_ERROR(editor.ReserveName(schema_id, name));
   return std::holds_alternative<Sequence>(object) ? MakeOkStatus()
@@ -94,7 +95,7 @@ Status RenameSchema(SchemaEditor& editor, std::string_view old_name, std::string
       const ObjectId id,
       editor.LockResolvedObject(TableLockMode::kAccessExclusive, [&]() -> Result<ObjectId> {
         ASSIGN_OR_RETURN(const Schema* schema, ResolveSchema(editor.GetCatalog(), old_name));
-        if (IsSystemSchema(schema->id) || old_name == kPublicSchemaName ||
+        if (IsSystemSchema(schema->id) || schema->IsTemporary() || old_name == kPublicSchemaName ||
             new_name == kPublicSchemaName) {
           return MakeUnsupportedError("renaming a built-in schema");
         }
@@ -178,7 +179,8 @@ Status RenameObject(SchemaEditor& editor, const PgQuery__RenameStmt& statement) 
   const TableLockMode mode = type == PG_QUERY__OBJECT_TYPE__OBJECT_INDEX
                                  ? TableLockMode::kShareUpdateExclusive
                                  : TableLockMode::kAccessExclusive;
-  if (is_attribute || type == PG_QUERY__OBJECT_TYPE__OBJECT_TRIGGER)
+  if (is_attribute || type == PG_QUERY__OBJECT_TYPE__OBJECT_TRIGGER ||
+      type == PG_QUERY__OBJECT_TYPE__OBJECT_POLICY)
     type = PG_QUERY__OBJECT_TYPE__OBJECT_TABLE;
   ASSIGN_OR_RETURN(ObjectAddress address,
                    LockNamedObject(editor, {type, statement.object, statement.relation}, mode,
@@ -220,6 +222,9 @@ Status SetObjectSchema(SchemaEditor& editor, const PgQuery__AlterObjectSchemaStm
   }
   ASSIGN_OR_RETURN(const ObjectId schema_id,
                    editor.ResolveCreationSchema({.schema = statement.newschema}));
+  if (editor.GetCatalog().IsTemporarySchema(schema_id) ||
+      editor.GetCatalog().IsTemporarySchema(GetObjectSchemaId(*object)))
+    return MakeUnsupportedError("moving an object into or out of a temporary schema");
   if (schema_id == GetObjectSchemaId(*object)) return MakeOkStatus();
   if (const Table* table = std::get_if<Table>(object)) {
     for (const Index* index : table->ListIndexes())
@@ -245,6 +250,9 @@ Status ChangeOwner(SchemaEditor& editor, ObjectId id, const PgQuery__RoleSpec& n
   const CatalogObject& object = *catalog.FindObject(id);
   if (FindObjectAccess(object)->owner_id == owner_id) return MakeOkStatus();
   if (std::holds_alternative<Schema>(object)) RETURN_IF_ERROR(CheckCanCreateSchema(editor));
+  if (std::holds_alternative<EventTrigger>(object) && !catalog.IsSuperuser(owner_id))
+    return {StatusCode::kInsufficientPrivilege,
+            "the owner of an event trigger must be a superuser"};
   if (id == kDatabaseObjectId && !catalog.IsSuperuser(editor.GetRoleId()))
     return {StatusCode::kInsufficientPrivilege, "permission denied to change owner of database"};
   if (const Sequence* sequence = std::get_if<Sequence>(&object);

@@ -126,6 +126,12 @@ std::optional<ObjectAddress> FindDependentObject(const Catalog& catalog, ObjectI
     if (access != nullptr && (access->owner_id == role_id || access->grants.contains(role_id)))
       return ObjectAddress{id};
   }
+  for (const auto& [id, table] : catalog.GetTables()) {
+    for (const Policy& policy : table->policies) {
+      if (std::ranges::count(policy.role_ids, role_id) > 0)
+        return ObjectAddress{id, ObjectPart::kPolicy, policy.id};
+    }
+  }
   return std::nullopt;
 }
 

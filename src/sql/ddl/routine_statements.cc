@@ -6,9 +6,11 @@
 
 #include "sql/analyzer/routine_resolution.h"
 #include "sql/analyzer/schema_expressions.h"
+#include "sql/analyzer/user_aggregates.h"
 #include "sql/ddl/index_statements.h"
 #include "sql/parser/option_list.h"
 #include "sql/routines/invocation.h"
+#include "sql/types/text_format.h"
 
 namespace tallydb::sql {
 namespace {
@@ -55,7 +57,8 @@ Result<SignatureType> ResolveDeclaredType(const Catalog& catalog, const PgQuery_
 Status CheckNextParameter(const Routine& routine, const RoutineParameter& parameter,
                           bool has_default) {
   const Type& type = parameter.type.type;
-  if (parameter.type.pseudo_type == PseudoType::kTrigger || type.id == TypeId::kVoid ||
+  if (parameter.type.pseudo_type == PseudoType::kTrigger ||
+      parameter.type.pseudo_type == PseudoType::kEventTrigger || type.id == TypeId::kVoid ||
       (routine.language == RoutineLanguage::kSql &&
        GetElementType(type) == Type{TypeId::kRecord})) {
     return MakeError(routine.language == RoutineLanguage::kSql
@@ -137,10 +140,11 @@ Status SetResultType(const Catalog& catalog, const PgQuery__TypeName* node, Rout
     return MakeDefinitionError(fmt::format(
         "function result type must be {} because of OUT parameters", output_type->Format()));
   }
-  if (routine.IsTriggerFunction() && routine.language == RoutineLanguage::kSql) {
+  const bool is_trigger = routine.IsTriggerFunction() || routine.IsEventTriggerFunction();
+  if (is_trigger && routine.language == RoutineLanguage::kSql) {
     return MakeDefinitionError("SQL functions cannot return type trigger");
   }
-  if (routine.IsTriggerFunction() && (!routine.parameters.empty() || routine.returns_set)) {
+  if (is_trigger && (!routine.parameters.empty() || routine.returns_set)) {
     return MakeDefinitionError("trigger functions cannot have declared arguments or return a set");
   }
   return CheckTypeIsDetermined(routine, routine.result_type);
@@ -315,6 +319,54 @@ Status StoreRoutine(SchemaEditor& editor, const Routine* old_routine, const Rout
                                                      : RebuildIndexesOfRoutine(editor, routine.id);
 }
 
+Status CreateOrReplaceRoutine(SchemaEditor& editor, Routine& routine, bool can_replace) {
+  ASSIGN_OR_RETURN(const Routine* old_routine, LockReplacedRoutine(editor, routine, can_replace));
+  if (old_routine != nullptr) {
+    RETURN_IF_ERROR(CheckReplacement(*old_routine, routine));
+    routine.id = old_routine->id;
+    routine.access = old_routine->access;
+    routine.comment = old_routine->comment;
+
+    routine.extension_id = old_routine->extension_id;
+  } else {
+    ASSIGN_OR_RETURN(routine.id, editor.AllocateId());
+    ASSIGN_OR_RETURN(routine.access, editor.MakeOwnerAccess(kRoutinePrivileges, routine.schema_id));
+  }
+  return StoreRoutine(editor, old_routine, routine);
+}
+
+std::string FormatDottedName(ParseNodeList parts) {
+  std::string name;
+  for (const ParseNode* part : parts)
+    name += (name.empty() ? "" : ".") + QuoteIdentifier(GetStringValue(*part));
+  return name;
+}
+
+// Leaves the names of the functions unresolved.
+Status ApplyAggregateOption(const Catalog& catalog, const PgQuery__DefElem& option,
+                            Routine& routine) {
+  const std::string_view name = option.defname;
+  AggregateDefinition& aggregate = routine.aggregate;
+  if (name == "initcond") {
+    ASSIGN_OR_RETURN(aggregate.initial_value, GetOptionText(option));
+    return {};
+  }
+  if (option.arg == nullptr || option.arg->node_case != PG_QUERY__NODE__NODE_TYPE_NAME)
+    return MakeUnsupportedError(fmt::format("this form of the aggregate option {}", name));
+  const std::string value = FormatDottedName(PARSE_LIST(*option.arg->type_name, names));
+  if (name == "stype") {
+    ASSIGN_OR_RETURN(aggregate.state_type, ResolveDeclaredType(catalog, *option.arg->type_name));
+  } else if (name == "sfunc" || name == "finalfunc") {
+    (name == "sfunc" ? aggregate.transition_function : aggregate.final_function) = value;
+  } else if (name == "parallel" &&
+             (value == "safe" || value == "restricted" || value == "unsafe")) {
+    routine.parallel_safety = value[0];
+  } else {
+    return MakeUnsupportedError(fmt::format("the aggregate option {} = {}", name, value));
+  }
+  return {};
+}
+
 Result<Routine> MakeRoutine(SchemaEditor& editor, const PgQuery__CreateFunctionStmt& statement,
                             ObjectId schema_id) {
   const QualifiedName name = QualifiedName::FromParts(PARSE_LIST(statement, funcname));
@@ -352,25 +404,38 @@ Status CreateRoutine(SchemaEditor& editor, const PgQuery__CreateFunctionStmt& st
       const ObjectId schema_id,
       editor.ResolveCreationSchema(QualifiedName::FromParts(PARSE_LIST(statement, funcname))));
   ASSIGN_OR_RETURN(Routine routine, MakeRoutine(editor, statement, schema_id));
-  ASSIGN_OR_RETURN(const Routine* old_routine,
-                   LockReplacedRoutine(editor, routine, statement.replace));
-  if (old_routine != nullptr) {
-    RETURN_IF_ERROR(CheckReplacement(*old_routine, routine));
-    routine.id = old_routine->id;
-    routine.access = old_routine->access;
-    routine.comment = old_routine->comment;
-
-    routine.extension_id = old_routine->extension_id;
-  } else {
-    ASSIGN_OR_RETURN(routine.id, editor.AllocateId());
-    ASSIGN_OR_RETURN(routine.access, editor.MakeOwnerAccess(kRoutinePrivileges, routine.schema_id));
-  }
-  RETURN_IF_ERROR(StoreRoutine(editor, old_routine, routine));  // The body can call the routine.
+  RETURN_IF_ERROR(CreateOrReplaceRoutine(editor, routine,
+                                         statement.replace));  // The body can call the routine.
   RoutineHost& host = editor.GetRoutineHost();
   if (!host.IsSettingEnabled("check_function_bodies", /*default_value=*/true)) return {};
   routine.is_security_definer = false;
   return host.RunWithRoutineSettings(routine,
                                      [&] { return ValidateRoutine(routine, host.GetCatalog()); });
+}
+
+Status CreateUserAggregate(SchemaEditor& editor, const PgQuery__DefineStmt& statement) {
+  // The arguments are a list of parameters, and the number of those before ORDER BY or -1.
+  if (statement.oldstyle || statement.args[0]->node_case != PG_QUERY__NODE__NODE_LIST ||
+      statement.args[1]->integer->ival >= 0)
+    return MakeUnsupportedError("an aggregate without a parameter list, or with ORDER BY in it");
+  const QualifiedName name = QualifiedName::FromParts(PARSE_LIST(statement, defnames));
+  Routine routine{.name = std::string(name.name),
+                  .kind = RoutineKind::kAggregate,
+                  .volatility = Volatility::kImmutable,
+                  .body = "aggregate_dummy",
+                  .cost = 1};
+  ASSIGN_OR_RETURN(routine.schema_id, editor.ResolveCreationSchema(name));
+  for (const ParseNode* parameter : PARSE_LIST(*statement.args[0]->list, items))
+    RETURN_IF_ERROR(AddParameter(editor, *parameter->function_parameter, routine));
+  for (const ParseNode* option : PARSE_LIST(statement, definition))
+    RETURN_IF_ERROR(ApplyAggregateOption(editor.GetCatalog(), *option->def_elem, routine));
+  const SignatureType& state_type = routine.aggregate.state_type;
+  if (routine.aggregate.transition_function.empty() ||
+      (!state_type.IsPolymorphic() && !IsStorableType(state_type.type)))
+    return MakeDefinitionError("an aggregate needs sfunc and a storable stype");
+  RETURN_IF_ERROR(CheckTypeIsDetermined(routine, state_type));
+  RETURN_IF_ERROR(BindAggregateFunctions(editor.GetSchemaContext(), editor.GetRoleId(), routine));
+  return CreateOrReplaceRoutine(editor, routine, statement.replace);
 }
 
 Status AlterRoutine(SchemaEditor& editor, const PgQuery__AlterFunctionStmt& statement) {
@@ -380,6 +445,9 @@ Status AlterRoutine(SchemaEditor& editor, const PgQuery__AlterFunctionStmt& stat
                                                           statement.objtype));
     ASSIGN_OR_RETURN(old_routine, LockOwnedRoutine(editor, old_routine));
   }
+  if (old_routine->IsAggregate())
+    return MakeError(StatusCode::kWrongObjectType, "\"{}\" is an aggregate function",
+                     old_routine->name);
   Routine routine = *old_routine;
   RETURN_IF_ERROR(ApplyRoutineOptions(editor, PARSE_LIST(statement, actions), routine));
   return StoreRoutine(editor, old_routine, routine);

@@ -13,4 +13,6 @@ Status AlterRoutine(SchemaEditor& editor, const PgQuery__AlterFunctionStmt& stat
 Status CreateExtensionRoutine(SchemaEditor& editor, const Extension& extension,
                               const PgQuery__CreateFunctionStmt& statement);
 
+Status CreateUserAggregate(SchemaEditor& editor, const PgQuery__DefineStmt& statement);
+
 }  // namespace tallydb::sql

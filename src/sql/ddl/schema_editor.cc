@@ -6,7 +6,9 @@
 #include <tuple>
 
 #include "base/fiber.h"
+#include "sql/analyzer/view_access.h"
 #include "sql/catalog/version1_expressions.h"
+#include "sql/ddl/policy_statements.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/system/object_names.h"
@@ -22,8 +24,8 @@ constexpr size_t kMaximumIdentifierSizeBytes = 63;
 constexpr uint32_t kNameLockFlag = 1U << 31;
 
 std::string_view GetKindName(RelationKind kind) {
-  static constexpr std::string_view kNames[] = {"table", "index", "sequence", "view",
-                                                "composite type"};
+  static constexpr std::string_view kNames[] = {"table", "index",          "sequence",
+                                                "view",  "composite type", "materialized view"};
   return kNames[static_cast<size_t>(kind)];
 }
 
@@ -91,6 +93,7 @@ Status MakeDuplicateError(std::string_view name) {
 RelationKind GetRelationKind(const Relation& relation) {
   if (relation.sequence != nullptr) return RelationKind::kSequence;
   if (relation.index != nullptr) return RelationKind::kIndex;
+  if (relation.table->IsMaterializedView()) return RelationKind::kMaterializedView;
   if (relation.table->IsStored()) return RelationKind::kTable;
   return relation.table->kind == TableKind::kView ? RelationKind::kView
                                                   : RelationKind::kCompositeType;
@@ -141,6 +144,12 @@ Status SchemaEditor::FinishStatement() {
       RETURN_IF_ERROR(RequireGroupFormat(GetGroupFormat(), GroupFormat::kVersion2, feature));
     }
     RETURN_IF_ERROR(CheckTypeComplexity(*object));
+    if (const Table* view = std::get_if<Table>(object);
+        view != nullptr && HasCheckOption(*view) && !IsUpdatableView(GetCatalog(), *view))
+      return MakeUnsupportedError("WITH CHECK OPTION on a view that is not updatable");
+    if (const Table* old_table = std::get_if<Table>(old_object))
+      RETURN_IF_ERROR(
+          CheckPolicyNamesAreUnchanged(GetCatalog(), *old_table, std::get<Table>(*object)));
     RETURN_IF_ERROR(LockNewDependencies(old_object, *object));
   }
   return MakeOkStatus();
@@ -185,7 +194,10 @@ Result<Relation> SchemaEditor::LockRelation(QualifiedName name, const RelationRe
       return MakeError(StatusCode::kWrongObjectType, "system relation \"{}\" supports only SELECT",
                        name.name);
     }
-    if (request.kind && GetRelationKind(relation) != *request.kind) {
+    RelationKind kind = GetRelationKind(relation);
+    if (request.accepts_materialized_view && kind == RelationKind::kMaterializedView)
+      kind = RelationKind::kTable;
+    if (request.kind && kind != *request.kind) {
       return MakeError(StatusCode::kWrongObjectType, "\"{}\" is not a{} {}", name.name,
                        request.kind == RelationKind::kIndex ? "n" : "", GetKindName(*request.kind));
     }
@@ -335,9 +347,36 @@ Result<ObjectId> SchemaEditor::ResolveRole(const PgQuery__RoleSpec& role, TableL
   });
 }
 
-Result<ObjectId> SchemaEditor::ResolveCreationSchema(const QualifiedName& name) {
+Result<ObjectId> SchemaEditor::EnsureTemporarySchema() {
+  const DatabaseDefinition& database = GetCatalog().GetDatabase();
+  if ((GetCatalog().GetPrivileges(GetRoleId(), database.access) & kPrivilegeTemporary) == 0)
+    return MakeError(StatusCode::kInsufficientPrivilege,
+                     "permission denied to create temporary tables in database \"{}\"",
+                     database.name);
+  RETURN_IF_ERROR(CheckTemporarySchemaIsNotLost(GetCatalog()));
+  ObjectId id = inputs_.catalog.GetTemporarySchema().id;
+  if (GetCatalog().FindSchema(id) != nullptr) return id;
+  if (id == kNoObjectId) {
+    ASSIGN_OR_RETURN(id, AllocateId());
+    inputs_.catalog.SetTemporarySchema({id});
+  }
+  Put(Schema{id,
+             fmt::format("{}{}", kTemporarySchemaPrefix, id),
+             {.grants = {{kPublicRoleId, kPrivilegeUsage | kPrivilegeCreate}}}});
+  // A prepare recognizes a transaction that has used temporary objects by its locks.
+  RETURN_IF_ERROR(LockObject(id, TableLockMode::kAccessShare));
+  return id;
+}
+
+Result<ObjectId> SchemaEditor::ResolveCreationSchema(const QualifiedName& name, bool is_temporary) {
+  if (name.schema.empty() ? is_temporary || GetCatalog().GetSearchPath().creates_temporary_objects
+                          : name.schema == kTemporarySchemaAlias)
+    return EnsureTemporarySchema();
   return LockResolvedObject(TableLockMode::kAccessShare, [&]() -> Result<ObjectId> {
     ASSIGN_OR_RETURN(const Schema* schema, FindCreationSchema(GetCatalog(), name));
+    if (is_temporary && !schema->IsTemporary())
+      return Status(StatusCode::kInvalidTableDefinition,
+                    "cannot create temporary relation in non-temporary schema");
     if (!IsSystemSchema(schema->id) &&
         (GetCatalog().GetPrivileges(GetRoleId(), schema->access) & kPrivilegeCreate) != 0)
       return schema->id;
@@ -347,9 +386,12 @@ Result<ObjectId> SchemaEditor::ResolveCreationSchema(const QualifiedName& name) 
 }
 
 Result<ObjectId> SchemaEditor::BeginCreate(const PgQuery__RangeVar& variable, bool is_existing_ok) {
-  if (*variable.relpersistence == 't') return MakeUnsupportedError("a TEMPORARY relation");
   ASSIGN_OR_RETURN(const ObjectId schema_id,
-                   ResolveCreationSchema(QualifiedName::FromRangeVariable(variable)));
+                   ResolveCreationSchema(QualifiedName::FromRangeVariable(variable),
+                                         *variable.relpersistence == 't'));
+  if (*variable.relpersistence == 'u' && GetCatalog().IsTemporarySchema(schema_id))
+    return Status(StatusCode::kInvalidTableDefinition,
+                  "only temporary relations may be created in temporary schemas");
   Status status = ReserveName(schema_id, variable.relname);
   if (status.IsOk()) return schema_id;
   if (!is_existing_ok || status.GetCode() != StatusCode::kDuplicateTable) return status;
@@ -368,6 +410,15 @@ Status SchemaEditor::ReserveName(ObjectId schema_id, std::string_view name) {
   const auto is_taken = [&] { return GetCatalog().FindRelation(schema_id, name).Exists(); };
   if (!is_taken()) RETURN_IF_ERROR(LockName(schema_id, name));
   return is_taken() ? MakeDuplicateError(name) : MakeOkStatus();
+}
+
+Status SchemaEditor::ReserveEventTriggerName(std::string_view name) {
+  RETURN_IF_ERROR(LockName(kDatabaseObjectId, name));
+  for (const auto& [id, trigger] : GetCatalog().GetEventTriggers()) {
+    if (trigger->name == name)
+      return MakeError(StatusCode::kDuplicateObject, "event trigger \"{}\" already exists", name);
+  }
+  return {};
 }
 
 Status SchemaEditor::ReserveTypeName(ObjectId schema_id, std::string_view name) {

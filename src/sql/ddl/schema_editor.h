@@ -20,7 +20,14 @@ namespace tallydb::sql {
 
 class RoutineHost;
 
-enum class RelationKind : uint8_t { kTable, kIndex, kSequence, kView, kCompositeType };
+enum class RelationKind : uint8_t {
+  kTable,
+  kIndex,
+  kSequence,
+  kView,
+  kCompositeType,
+  kMaterializedView
+};
 
 RelationKind GetRelationKind(const Relation& relation);
 
@@ -31,6 +38,13 @@ struct RelationRequest {
   PrivilegeSet accepted_privileges = 0;  // The role needs one of them; 0 requires ownership.
   bool is_missing_ok = false;
   StatusCode missing_code = StatusCode::kUndefinedTable;
+  bool accepts_materialized_view = false;  // In place of a table.
+};
+
+// The table that the session fills after CREATE TABLE AS, or CREATE or REFRESH MATERIALIZED VIEW.
+struct QueryTarget {
+  std::vector<Column> columns;      // The session sets them for CREATE TABLE AS.
+  ObjectId table_id = kNoObjectId;  // The statement sets it, unless no rows are to be inserted.
 };
 
 // Locking, naming and permission checks for one DDL statement. An object is changed only under a
@@ -50,6 +64,7 @@ class SchemaEditor {
     RoutineHost* routine_host = nullptr;
 
     bool can_restart_transaction = false;  // The statement is alone in its transaction.
+    QueryTarget* query_target = nullptr;
   };
 
   explicit SchemaEditor(const Inputs& inputs) : inputs_(inputs) {}
@@ -60,6 +75,7 @@ class SchemaEditor {
   StatementScope& GetStatement() const { return *inputs_.environment.statement; }
   SequenceAllocator& GetSequenceAllocator() const { return inputs_.sequence_allocator; }
   RoutineHost& GetRoutineHost() const { return *inputs_.routine_host; }
+  QueryTarget& GetQueryTarget() const { return *inputs_.query_target; }
   ObjectId GetRoleId() const { return inputs_.role_id; }
   bool CanRestartTransaction() const { return inputs_.can_restart_transaction; }
 
@@ -111,7 +127,8 @@ class SchemaEditor {
                                TableLockMode mode = TableLockMode::kAccessShare);
 
   // Returns the schema of a new object with `name`, after checking the CREATE privilege.
-  Result<ObjectId> ResolveCreationSchema(const QualifiedName& name);
+  // Creates the temporary schema of the session if that is the result.
+  Result<ObjectId> ResolveCreationSchema(const QualifiedName& name, bool is_temporary = false);
   // Checks that the role can create `variable`, reserves its name and returns its schema. Returns
   // kNoObjectId, after a notice, if the relation exists and `is_existing_ok`.
   Result<ObjectId> BeginCreate(const PgQuery__RangeVar& variable, bool is_existing_ok);
@@ -122,6 +139,7 @@ class SchemaEditor {
   Status ReserveName(ObjectId schema_id, std::string_view name);
   // Locks the name of a type or of a table's row type. Fails with kDuplicateObject.
   Status ReserveTypeName(ObjectId schema_id, std::string_view name);
+  Status ReserveEventTriggerName(std::string_view name);
   // Reserves "<table>_<columns>_<label>" or, if a relation or a constraint of `table` has that
   // name, appends a number.
   Result<std::string> ReserveGeneratedName(const Table& table, std::string_view column_names,
@@ -132,6 +150,7 @@ class SchemaEditor {
 
  private:
   Status CheckPermission(const Relation& relation, const RelationRequest& request) const;
+  Result<ObjectId> EnsureTemporarySchema();
   Status LockNewDependencies(const CatalogObject* old_object, const CatalogObject& object);
 
   const Inputs inputs_;

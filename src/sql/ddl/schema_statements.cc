@@ -6,11 +6,13 @@
 #include "sql/ddl/domain_statements.h"
 #include "sql/ddl/drop_statement.h"
 #include "sql/ddl/enum_statements.h"
+#include "sql/ddl/event_trigger_statements.h"
 #include "sql/ddl/extension_statements.h"
 #include "sql/ddl/index_statements.h"
 #include "sql/ddl/object_lookup.h"
 #include "sql/ddl/object_statements.h"
 #include "sql/ddl/partition_statements.h"
+#include "sql/ddl/policy_statements.h"
 #include "sql/ddl/privilege_statements.h"
 #include "sql/ddl/role_statements.h"
 #include "sql/ddl/routine_statements.h"
@@ -71,6 +73,31 @@ Result<SchemaCommand> ClassifySchemaStatement(const ParseNode& statement) {
   switch (statement.node_case) {
     case PG_QUERY__NODE__NODE_CREATE_STMT:
       return SchemaCommand{"CREATE TABLE", Execute<CreateTable, &ParseNode::create_stmt>};
+    case PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT:
+      return SchemaCommand{
+          statement.create_table_as_stmt->objtype == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE
+              ? "CREATE TABLE AS"
+              : "CREATE MATERIALIZED VIEW",
+          Execute<CreateTableForQuery, &ParseNode::create_table_as_stmt>};
+    case PG_QUERY__NODE__NODE_REFRESH_MAT_VIEW_STMT:
+      return SchemaCommand{"REFRESH MATERIALIZED VIEW",
+                           Execute<EmptyMaterializedView, &ParseNode::refresh_mat_view_stmt>};
+    case PG_QUERY__NODE__NODE_CREATE_POLICY_STMT:
+      return SchemaCommand{"CREATE POLICY", Execute<CreatePolicy, &ParseNode::create_policy_stmt>};
+    case PG_QUERY__NODE__NODE_ALTER_POLICY_STMT:
+      return SchemaCommand{"ALTER POLICY", Execute<AlterPolicy, &ParseNode::alter_policy_stmt>};
+    case PG_QUERY__NODE__NODE_CREATE_EVENT_TRIG_STMT:
+      return SchemaCommand{"CREATE EVENT TRIGGER",
+                           Execute<CreateEventTrigger, &ParseNode::create_event_trig_stmt>};
+    case PG_QUERY__NODE__NODE_ALTER_EVENT_TRIG_STMT:
+      return SchemaCommand{"ALTER EVENT TRIGGER",
+                           Execute<AlterEventTrigger, &ParseNode::alter_event_trig_stmt>};
+    case PG_QUERY__NODE__NODE_DEFINE_STMT:
+      if (statement.define_stmt->kind != PG_QUERY__OBJECT_TYPE__OBJECT_AGGREGATE)
+        return MakeUnsupportedError(
+            "defining a base type, operator, collation or text search object");
+      return SchemaCommand{"CREATE AGGREGATE",
+                           Execute<CreateUserAggregate, &ParseNode::define_stmt>};
     case PG_QUERY__NODE__NODE_ALTER_TABLE_STMT:
       return ClassifyAlterTable(*statement.alter_table_stmt);
     case PG_QUERY__NODE__NODE_RENAME_STMT:

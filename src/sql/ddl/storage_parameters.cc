@@ -48,11 +48,13 @@ constexpr StorageParameter kStorageParameters[] = {
     {RelationKind::kIndex, "gin_pending_list_limit", 64, INT32_MAX},
     {RelationKind::kIndex, "pages_per_range", 1, 131072},
     {RelationKind::kIndex, "autosummarize"},
+    {RelationKind::kView, "check_option"},
+    {RelationKind::kView, "security_barrier"},
     {RelationKind::kView, "security_invoker"},
 };
 
-constexpr std::string_view kUnsupportedStorageParameters[] = {
-    "check_option", "security_barrier", "user_catalog_table", "vacuum_index_cleanup", "oids"};
+constexpr std::string_view kUnsupportedStorageParameters[] = {"user_catalog_table",
+                                                              "vacuum_index_cleanup", "oids"};
 
 Result<std::string> GetStorageParameterText(const PgQuery__DefElem& option) {
   if (option.arg == nullptr) return "true";
@@ -66,6 +68,10 @@ bool NormalizeStorageParameter(const StorageParameter& parameter, std::string& t
   if (parameter.name == "row_locking") {
     text = ConvertToLowercase(text);
     return text == "exclusive" || text == "escrow";
+  }
+  if (parameter.name == "check_option") {
+    text = ConvertToLowercase(text);
+    return text == "local" || text == "cascaded";
   }
   if (double number = 0; parameter.maximum != 0) {
     return absl::SimpleAtod(text, &number) && number >= parameter.minimum &&

@@ -12,6 +12,7 @@
 #include "sql/ddl/storage_parameters.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_editor.h"
+#include "sql/executor/deferrable_keys.h"
 #include "sql/executor/table_operations.h"
 #include "sql/executor/table_verification.h"
 #include "sql/parser/option_list.h"
@@ -405,6 +406,17 @@ Status TableEditor::CopyColumn(const Table& source, int column_index, uint32_t o
   return MakeOkStatus();
 }
 
+Status TableEditor::AddQueryColumns(const std::vector<Column>& columns) {
+  for (const Column& column : columns) {
+    if (!IsStorableType(column.type))
+      return MakeError(StatusCode::kInvalidTableDefinition, "column \"{}\" has pseudo-type {}",
+                       column.name, FormatType(column.type));
+    RETURN_IF_ERROR(editor_.CheckTypeUsage(column.type));
+    RETURN_IF_ERROR(CheckNewColumnType(editor_.GetCatalog(), GetTable(), column.type));
+  }
+  return CopyDefinition({.columns = columns}, /*options=*/0);
+}
+
 Status TableEditor::RemovePart(ObjectPart part, uint32_t part_id) {
   Table table = GetTable();
   if (part == ObjectPart::kDefault) {
@@ -423,6 +435,7 @@ Status TableEditor::RemovePart(ObjectPart part, uint32_t part_id) {
     std::erase_if(table.checks, has_id);
     std::erase_if(table.foreign_keys, has_id);
     std::erase_if(table.triggers, has_id);
+    std::erase_if(table.policies, has_id);
   }
   editor_.Put(std::move(table));
   return MakeOkStatus();
@@ -446,6 +459,11 @@ Status TableEditor::RenameColumn(int column_index, std::string_view new_name) {
   for (CheckConstraint& check : table.checks)
     RETURN_IF_ERROR(rename_in_expression(check.expression));
   for (Trigger& trigger : table.triggers) RETURN_IF_ERROR(rename_in_expression(trigger.condition));
+  for (Policy& policy : table.policies) {
+    for (PolicyCondition* condition : {&policy.using_condition, &policy.check_condition}) {
+      if (!condition->has_subquery) RETURN_IF_ERROR(rename_in_expression(condition->text));
+    }
+  }
   for (Column& column : table.columns) {
     if (column.is_generated) RETURN_IF_ERROR(rename_in_expression(column.default_expression));
   }
@@ -636,6 +654,7 @@ Status TableEditor::Rewrite(Table table, std::vector<std::string> expressions,
   }
   RETURN_IF_ERROR(RewriteTable(editor_.GetCatalog(), old_table, destination, expressions,
                                editor_.GetEnvironment()));
+  RETURN_IF_ERROR(ValidateDeferrableKeys(table, editor_.GetEnvironment()));
   editor_.Put(std::move(table));
   return MakeOkStatus();
 }
@@ -697,7 +716,9 @@ Status TableEditor::ChangeStorageParameters(ParseNodeList options, bool is_reset
   Table table = GetTable();
   std::vector<std::string>& parameters = table.storage_parameters;
   RETURN_IF_ERROR(is_reset ? ResetStorageParameters(options, parameters)
-                           : SetStorageParameters(GetRelationKind({&table}), options, parameters));
+                           : SetStorageParameters(table.IsStored() ? RelationKind::kTable
+                                                                   : GetRelationKind({&table}),
+                                                  options, parameters));
   table.row_locking = GetRowLocking(parameters);
   editor_.Put(std::move(table));
   return MakeOkStatus();

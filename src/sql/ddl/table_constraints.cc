@@ -10,8 +10,10 @@
 #include "sql/ddl/index_methods.h"
 #include "sql/ddl/object_lookup.h"
 #include "sql/ddl/partition_statements.h"
+#include "sql/ddl/policy_statements.h"
 #include "sql/ddl/storage_parameters.h"
 #include "sql/ddl/table_editor.h"
+#include "sql/executor/deferrable_keys.h"
 #include "sql/executor/index_builder.h"
 #include "sql/executor/table_operations.h"
 #include "sql/executor/table_verification.h"
@@ -98,6 +100,13 @@ Status ResolveParentKey(const Table& parent, ParseNodeList column_names, Foreign
       return MakeOkStatus();
     }
   }
+  for (const Index& index : parent.indexes) {
+    if (index.is_deferrable &&
+        std::ranges::is_permutation(index.ListColumnIndexes(), key.parent_column_indexes))
+      return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                       "cannot use a deferrable unique constraint for referenced table \"{}\"",
+                       parent.name);
+  }
   return MakeError(StatusCode::kInvalidForeignKey,
                    "there is no unique constraint matching given keys for referenced table \"{}\"",
                    parent.name);
@@ -174,14 +183,17 @@ Status TableEditor::AddConstraints(ParseNodeList elements) {
       RETURN_IF_ERROR(AddForeignKey(constraint, element.column_name,
                                     {.is_deferrable = element.is_deferrable,
                                      .is_initially_deferred = element.is_initially_deferred}));
-    } else if (element.is_deferrable) {
-      return MakeUnsupportedError("DEFERRABLE on a constraint other than a foreign key");
+    } else if (element.is_deferrable &&
+               constraint.contype != PG_QUERY__CONSTR_TYPE__CONSTR_UNIQUE) {
+      return MakeUnsupportedError("DEFERRABLE on a constraint other than UNIQUE or FOREIGN KEY");
     } else if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_GENERATED) {
       RETURN_IF_ERROR(SetGeneration(element.column_name, *constraint.raw_expr));
     } else if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_CHECK) {
       RETURN_IF_ERROR(AddCheck(constraint));
     } else {
-      RETURN_IF_ERROR(AddKey(constraint, element.column_name));
+      RETURN_IF_ERROR(AddKey(constraint, element.column_name,
+                             {.is_deferrable = element.is_deferrable,
+                              .is_initially_deferred = element.is_initially_deferred}));
     }
   }
   return MakeOkStatus();
@@ -214,16 +226,19 @@ Status TableEditor::StoreCheck(CheckConstraint check) {
   return MakeOkStatus();
 }
 
-Status TableEditor::AddKey(const PgQuery__Constraint& constraint, std::string_view column_name) {
+Status TableEditor::AddKey(const PgQuery__Constraint& constraint, std::string_view column_name,
+                           Index index) {
+  if (*constraint.indexname != '\0' && index.is_deferrable)
+    return MakeUnsupportedError("DEFERRABLE with USING INDEX");
   if (*constraint.indexname != '\0') return AdoptIndex(constraint);
   if (*constraint.indexspace != '\0') return MakeUnsupportedError("TABLESPACE");
 
   const bool is_primary = constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY;
   ASSIGN_OR_RETURN(const std::vector<int> column_indexes,
                    ResolveColumns(GetTable(), PARSE_LIST(constraint, keys), column_name));
-  Index index{.name = constraint.conname,
-              .is_unique = true,
-              .has_equal_nulls = constraint.nulls_not_distinct != 0};
+  index.name = constraint.conname;
+  index.is_unique = !index.is_deferrable;
+  index.has_equal_nulls = constraint.nulls_not_distinct != 0;
   RETURN_IF_ERROR(SetStorageParameters(RelationKind::kIndex, PARSE_LIST(constraint, options),
                                        index.storage_parameters));
   for (const int column_index : column_indexes) {
@@ -240,6 +255,8 @@ Status TableEditor::AddKey(const PgQuery__Constraint& constraint, std::string_vi
   // As in PostgreSQL, CREATE TABLE makes one index for keys that repeat each other.
   for (const Index* other_index : GetTable().ListIndexes()) {
     if (!is_new_ || is_primary || other_index->has_equal_nulls != index.has_equal_nulls ||
+        other_index->is_deferrable != index.is_deferrable ||
+        other_index->is_initially_deferred != index.is_initially_deferred ||
         other_index->ListColumnIndexes() != column_indexes ||
         other_index->included_column_indexes != index.included_column_indexes)
       continue;
@@ -250,8 +267,10 @@ Status TableEditor::AddKey(const PgQuery__Constraint& constraint, std::string_vi
   }
   ASSIGN_OR_RETURN(index.constraint_id, editor_.AllocateId());
   if (!index.name.empty()) named_key_ids_.insert(index.constraint_id);
-  return is_primary ? AddPrimaryKey(std::move(index))
-                    : AddIndex(std::move(index), "key").GetStatus();
+  if (is_primary) return AddPrimaryKey(std::move(index));
+  RETURN_IF_ERROR(AddIndex(index, "key").GetStatus());
+  return index.is_deferrable ? ValidateDeferrableKeys(GetTable(), editor_.GetEnvironment())
+                             : Status();
 }
 
 Status TableEditor::AddPrimaryKey(Index index) {
@@ -336,6 +355,9 @@ Status TableEditor::AddForeignKey(const PgQuery__Constraint& constraint,
   RETURN_IF_ERROR(
       LockPartitions(editor_, parent.table->id, TableLockMode::kShareRowExclusive).GetStatus());
   Table table = GetTable();
+  if (table.IsTemporary() != parent.table->IsTemporary())
+    return {StatusCode::kInvalidTableDefinition,
+            "a foreign key cannot connect a temporary and a permanent table"};
   key.parent_table_id = parent.table->id;
   key.on_update = ReferentialAction{*constraint.fk_upd_action};
   key.on_delete = ReferentialAction{*constraint.fk_del_action};
@@ -431,6 +453,7 @@ Status TableEditor::RenamePart(ObjectPart part, uint32_t part_id, std::string_vi
     return MakeError(StatusCode::kDuplicateObject,
                      "trigger \"{}\" for relation \"{}\" already exists", new_name, table.name);
   }
+  if (part == ObjectPart::kPolicy) RETURN_IF_ERROR(CheckPolicyNameIsUnused(table, new_name));
   VisitTablePart(table, part_id, [&](auto& fields) { fields.name = new_name; });
   std::ranges::sort(table.checks, {}, &CheckConstraint::name);
   std::ranges::sort(table.triggers, {}, &Trigger::name);

@@ -25,6 +25,7 @@ class TableEditor {
 
   // Does not add the CHECK, key and foreign key constraints of the column; see AddConstraints.
   Status AddColumn(const PgQuery__ColumnDef& definition);
+  Status AddQueryColumns(const std::vector<Column>& columns);  // To a new table.
   // LIKE: appends the columns of the locked `source`, with the parts that `options` includes.
   // CopyIndexes follows once the new table has its own constraints.
   Status CopyDefinition(const Table& source, uint32_t options);
@@ -85,7 +86,8 @@ class TableEditor {
   Status StoreCheck(CheckConstraint check);                  // Assigns its identifier.
   Status AdoptIndex(const PgQuery__Constraint& constraint);  // UNIQUE USING INDEX.
   // `column_name` is empty for a table constraint.
-  Status AddKey(const PgQuery__Constraint& constraint, std::string_view column_name);
+  // `index` has its deferral fields set.
+  Status AddKey(const PgQuery__Constraint& constraint, std::string_view column_name, Index index);
   // `key` has its deferral fields set.
   Status AddForeignKey(const PgQuery__Constraint& constraint, std::string_view column_name,
                        ForeignKey key);

@@ -175,6 +175,13 @@ bool CanInheritIndex(const Relation& parent, const Relation& child) {
 }
 
 Status TableEditor::CheckPartitioning() const {
+  if (const Table* parent = editor_.GetCatalog().FindTable(GetTable().partition_bound.parent_id);
+      parent != nullptr && parent->IsTemporary() != GetTable().IsTemporary())
+    return {StatusCode::kWrongObjectType,
+            "a partition must be temporary if and only if its partitioned table is"};
+  if (GetTable().partition_column_index >= 0 &&
+      std::ranges::any_of(GetTable().indexes, &Index::is_deferrable))
+    return MakeUnsupportedError("a deferrable unique constraint with partitioning");
   const Table& table = GetTable();
   const Catalog& catalog = editor_.GetCatalog();
   for (const ForeignKey& key : table.foreign_keys) {

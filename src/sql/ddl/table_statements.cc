@@ -6,10 +6,15 @@
 #include "sql/ddl/drop_statement.h"
 #include "sql/ddl/object_statements.h"
 #include "sql/ddl/partition_statements.h"
+#include "sql/ddl/policy_statements.h"
 #include "sql/ddl/sequence_statements.h"
 #include "sql/ddl/storage_parameters.h"
+#include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/trigger_statements.h"
+#include "sql/ddl/view_statement.h"
+#include "sql/executor/table_layout.h"
+#include "sql/executor/table_operations.h"
 #include "sql/executor/user_triggers.h"
 #include "sql/parser/option_list.h"
 
@@ -22,10 +27,30 @@ Status CheckTableClauses(const PgQuery__CreateStmt& statement) {
   if (statement.of_typename != nullptr) return MakeUnsupportedError("CREATE TABLE OF");
   if (*statement.tablespacename != '\0') return MakeUnsupportedError("TABLESPACE");
   if (*statement.access_method != '\0') return MakeUnsupportedError("a table access method");
-  if (statement.oncommit != PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_NOOP) {
-    return MakeUnsupportedError("ON COMMIT");
-  }
+
   return MakeOkStatus();
+}
+
+// Creates a table without columns, after BeginCreate.
+Result<Table> CreateEmptyTable(SchemaEditor& editor, const PgQuery__RangeVar& name,
+                               ObjectId schema_id, PgQuery__OnCommitAction commit_action) {
+  if (commit_action != PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_NOOP &&
+      !editor.GetCatalog().IsTemporarySchema(schema_id))
+    return Status(StatusCode::kInvalidTableDefinition,
+                  "ON COMMIT can only be used on temporary tables");
+  Table table{.name = name.relname, .schema_id = schema_id};
+  if (commit_action == PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_DROP)
+    table.commit_action = CommitAction::kDrop;
+  if (commit_action == PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_DELETE_ROWS)
+    table.commit_action = CommitAction::kDeleteRows;
+  ASSIGN_OR_RETURN(table.id, editor.AllocateId());
+  RETURN_IF_ERROR(editor.ReserveTypeName(schema_id, table.name));
+  ASSIGN_OR_RETURN(table.access, editor.MakeOwnerAccess(kTablePrivileges, schema_id));
+  table.is_unlogged = *name.relpersistence == 'u';
+  table.keyspace = KeyspaceId{table.id};
+  RETURN_IF_ERROR(editor.LockObject(table.id, TableLockMode::kAccessExclusive));
+  editor.Put(table);
+  return table;
 }
 
 // Returns the tables of the LIKE clauses, in their order.
@@ -134,6 +159,12 @@ Status ApplyCommand(SchemaEditor& editor, TableEditor& table,
                     const PgQuery__AlterTableCmd& command) {
   if (IsTriggerModeCommand(command)) return SetTriggerMode(editor, table.GetTable(), command);
   switch (command.subtype) {
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_EnableRowSecurity:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DisableRowSecurity:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ForceRowSecurity:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_NoForceRowSecurity:
+      SetRowSecurity(editor, table.GetTable(), command.subtype);
+      return {};
     case PG_QUERY__ALTER_TABLE_TYPE__AT_AddColumn:
       if (const char* name = command.def->column_def->colname;
           command.missing_ok && table.GetTable().FindColumn(name)) {
@@ -244,6 +275,7 @@ std::optional<RelationKind> GetRequiredKind(PgQuery__ObjectType type) {
   if (type == PG_QUERY__OBJECT_TYPE__OBJECT_INDEX) return RelationKind::kIndex;
   if (type == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE) return RelationKind::kSequence;
   if (type == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE) return std::nullopt;
+  if (type == PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW) return RelationKind::kMaterializedView;
   return type == PG_QUERY__OBJECT_TYPE__OBJECT_VIEW ? RelationKind::kView
                                                     : RelationKind::kCompositeType;
 }
@@ -261,9 +293,11 @@ Status CheckCommandAppliesTo(const Relation& relation, const PgQuery__AlterTable
       (kind == RelationKind::kIndex && IsPartitionCommand(command)) ||
       statement_type == PG_QUERY__OBJECT_TYPE__OBJECT_TYPE ||
       (ChangesStorageParameters(command) &&
-       (kind == RelationKind::kView || kind == RelationKind::kIndex)) ||
+       (kind == RelationKind::kView || kind == RelationKind::kMaterializedView ||
+        kind == RelationKind::kIndex)) ||
       (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner &&
-       (kind == RelationKind::kView || kind == RelationKind::kSequence))) {
+       (kind == RelationKind::kView || kind == RelationKind::kMaterializedView ||
+        kind == RelationKind::kSequence))) {
     return MakeOkStatus();
   }
   if (statement_type != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE ||
@@ -288,14 +322,8 @@ Status CreateTable(SchemaEditor& editor, const PgQuery__CreateStmt& statement) {
                          QualifiedName::FromRangeVariable(*statement.inh_relations[0]->range_var),
                          {.lock_mode = TableLockMode::kShareUpdateExclusive}));
   }
-  Table table{.name = statement.relation->relname, .schema_id = schema_id};
-  ASSIGN_OR_RETURN(table.id, editor.AllocateId());
-  RETURN_IF_ERROR(editor.ReserveTypeName(schema_id, table.name));
-  ASSIGN_OR_RETURN(table.access, editor.MakeOwnerAccess(kTablePrivileges, schema_id));
-  table.is_unlogged = *statement.relation->relpersistence == 'u';
-  table.keyspace = KeyspaceId{table.id};
-  RETURN_IF_ERROR(editor.LockObject(table.id, TableLockMode::kAccessExclusive));
-  editor.Put(table);
+  ASSIGN_OR_RETURN(const Table table,
+                   CreateEmptyTable(editor, *statement.relation, schema_id, statement.oncommit));
   TableEditor table_editor(editor, table.id, /*is_new=*/true);
   RETURN_IF_ERROR(
       table_editor.ChangeStorageParameters(PARSE_LIST(statement, options), /*is_reset=*/false));
@@ -320,6 +348,69 @@ Status CreateTable(SchemaEditor& editor, const PgQuery__CreateStmt& statement) {
     RETURN_IF_ERROR(table_editor.CopyIndexes(*source, options));
   return statement.partspec != nullptr ? SetPartitionColumn(editor, table.id, *statement.partspec)
                                        : MakeOkStatus();
+}
+
+Status CreateTableForQuery(SchemaEditor& editor, const PgQuery__CreateTableAsStmt& statement) {
+  const PgQuery__IntoClause& target = *statement.into;
+  if (*target.access_method != '\0' || *target.table_space_name != '\0')
+    return MakeUnsupportedError("USING or TABLESPACE");
+  ASSIGN_OR_RETURN(const ObjectId schema_id,
+                   editor.BeginCreate(*target.rel, statement.if_not_exists));
+  if (schema_id == kNoObjectId) return {};
+  const bool is_view = statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW;
+  ViewProperties query{.columns = editor.GetQueryTarget().columns};
+  if (is_view) {
+    ASSIGN_OR_RETURN(query, AnalyzeUnderLocks(editor, [&] {
+                       return AnalyzeViewQuery(*statement.query, editor.GetSchemaContext());
+                     }));
+    if (ReadsTemporaryRelation(editor.GetCatalog(), query) ||
+        editor.GetCatalog().IsTemporarySchema(schema_id))
+      return MakeUnsupportedError(
+          "a materialized view that is temporary or reads a temporary relation");
+  }
+  RETURN_IF_ERROR(NameQueryColumns(PARSE_LIST(target, col_names), query.columns));
+  ASSIGN_OR_RETURN(Table table, CreateEmptyTable(editor, *target.rel, schema_id, target.on_commit));
+  TableEditor table_editor(editor, table.id, /*is_new=*/true);
+  RETURN_IF_ERROR(
+      table_editor.ChangeStorageParameters(PARSE_LIST(target, options), /*is_reset=*/false));
+  RETURN_IF_ERROR(table_editor.AddQueryColumns(query.columns));
+  if (!target.skip_data) editor.GetQueryTarget().table_id = table.id;
+  if (!is_view) return {};
+  table = table_editor.GetTable();
+  ASSIGN_OR_RETURN(table.view_query, StoredExpression(*statement.query, query.bindings).Format());
+  table.view_sources = std::move(query.sources);
+  table.is_populated = !target.skip_data;
+  editor.Put(std::move(table));
+  return {};
+}
+
+Status EmptyMaterializedView(SchemaEditor& editor, const PgQuery__RefreshMatViewStmt& statement) {
+  ASSIGN_OR_RETURN(
+      const Relation relation,
+      editor.LockRelation(QualifiedName::FromRangeVariable(*statement.relation),
+                          {.lock_mode = statement.concurrent ? TableLockMode::kExclusive
+                                                             : TableLockMode::kAccessExclusive,
+                           .accepts_materialized_view = true}));
+  Table view = *relation.table;
+  if (!view.IsMaterializedView())
+    return MakeError(StatusCode::kFeatureNotSupported, "\"{}\" is not a materialized view",
+                     view.name);
+  if (!statement.skip_data) editor.GetQueryTarget().table_id = view.id;
+  if (!statement.concurrent) {
+    view.is_populated = !statement.skip_data;
+    editor.Put(view);
+    return TableEditor(editor, view.id).Truncate();
+  }
+  if (!view.is_populated)
+    return MakeUnsupportedError("CONCURRENTLY for a materialized view that is not populated");
+  if (statement.skip_data)
+    return {StatusCode::kSyntaxError,
+            "CONCURRENTLY and WITH NO DATA options cannot be used together"};
+  if (ListKeyColumns(view).empty())
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "cannot refresh materialized view \"{}\" concurrently", view.name)
+        .WithHint("Create a unique index on its columns, without a WHERE clause.");
+  return DeleteAllRows(view, editor.GetStatement());
 }
 
 Status AlterTable(SchemaEditor& editor, const PgQuery__AlterTableStmt& statement) {

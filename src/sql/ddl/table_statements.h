@@ -6,6 +6,10 @@ namespace tallydb::sql {
 
 Status CreateTable(SchemaEditor& editor, const PgQuery__CreateStmt& statement);
 Status AlterTable(SchemaEditor& editor, const PgQuery__AlterTableStmt& statement);
+// These two set the QueryTarget of the editor.
+Status CreateTableForQuery(SchemaEditor& editor, const PgQuery__CreateTableAsStmt& statement);
+Status EmptyMaterializedView(SchemaEditor& editor, const PgQuery__RefreshMatViewStmt& statement);
+
 Status CreateCompositeType(SchemaEditor& editor, const PgQuery__CompositeTypeStmt& statement);
 Status TruncateTables(SchemaEditor& editor, const PgQuery__TruncateStmt& statement);
 Status LockListedTables(SchemaEditor& editor, const PgQuery__LockStmt& statement);

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "sql/analyzer/view_access.h"
 #include "sql/ddl/drop_statement.h"
 #include "sql/ddl/row_type_uses.h"
 #include "sql/ddl/storage_parameters.h"
@@ -9,34 +10,6 @@
 
 namespace tallydb::sql {
 namespace {
-
-// Returns a result that DDL on the tables of the query cannot invalidate.
-Result<ViewProperties> AnalyzeUnderLocks(SchemaEditor& editor, const ParseNode& query) {
-  for (std::set<ObjectId> locked_ids;;) {
-    const Catalog& catalog = editor.GetCatalog();
-    const size_t locked_count = locked_ids.size();
-    ASSIGN_OR_RETURN(ViewProperties properties, AnalyzeViewQuery(query, editor.GetSchemaContext()));
-    for (const ViewSource& source : properties.sources) {
-      locked_ids.insert(source.table_id);
-      RETURN_IF_ERROR(editor.LockObject(source.table_id, TableLockMode::kAccessShare));
-    }
-    if (locked_ids.size() == locked_count || &editor.GetCatalog() == &catalog) return properties;
-  }
-}
-
-Status NameViewColumns(ParseNodeList names, std::vector<Column>& columns) {
-  if (names.size() > columns.size())
-    return {StatusCode::kSyntaxError, "CREATE VIEW specifies more column names than columns"};
-  std::set<std::string_view> used_names;
-  for (size_t i = 0; i < columns.size(); ++i) {
-    if (i < names.size()) columns[i].name = GetStringValue(*names[i]);
-    if (!used_names.insert(columns[i].name).second) {
-      return MakeError(StatusCode::kDuplicateColumn, "column \"{}\" specified more than once",
-                       columns[i].name);
-    }
-  }
-  return MakeOkStatus();
-}
 
 // A replacement can only add columns, so that other views stay valid.
 Status ExtendViewColumns(const Catalog& catalog, const std::vector<Column>& columns, Table& view) {
@@ -62,13 +35,53 @@ Status ExtendViewColumns(const Catalog& catalog, const std::vector<Column>& colu
 
 }  // namespace
 
+Result<ViewProperties> AnalyzeUnderLocks(SchemaEditor& editor,
+                                         absl::FunctionRef<Result<ViewProperties>()> analyze) {
+  for (std::set<ObjectId> locked_ids;;) {
+    const Catalog& catalog = editor.GetCatalog();
+    const size_t locked_count = locked_ids.size();
+    ASSIGN_OR_RETURN(ViewProperties properties, analyze());
+    for (const ViewSource& source : properties.sources) {
+      locked_ids.insert(source.table_id);
+      RETURN_IF_ERROR(editor.LockObject(source.table_id, TableLockMode::kAccessShare));
+    }
+    if (locked_ids.size() == locked_count || &editor.GetCatalog() == &catalog) return properties;
+  }
+}
+
+Status NameQueryColumns(ParseNodeList names, std::vector<Column>& columns) {
+  if (names.size() > columns.size())
+    return {StatusCode::kSyntaxError, "too many column names were specified"};
+  std::set<std::string_view> used_names;
+  for (size_t i = 0; i < columns.size(); ++i) {
+    if (i < names.size()) columns[i].name = GetStringValue(*names[i]);
+    if (!used_names.insert(columns[i].name).second) {
+      return MakeError(StatusCode::kDuplicateColumn, "column \"{}\" specified more than once",
+                       columns[i].name);
+    }
+  }
+  return MakeOkStatus();
+}
+
+bool ReadsTemporaryRelation(const Catalog& catalog, const ViewProperties& query) {
+  return std::ranges::any_of(query.bindings.objects, [&](const auto& binding) {
+    const Relation relation = catalog.FindRelation(binding.second);
+    return relation.Exists() && catalog.IsTemporarySchema(relation.GetSchemaId());
+  });
+}
+
 Status CreateView(SchemaEditor& editor, const PgQuery__ViewStmt& statement) {
-  if (statement.with_check_option != PG_QUERY__VIEW_CHECK_OPTION__NO_CHECK_OPTION)
-    return MakeUnsupportedError("WITH CHECK OPTION");
-  if (*statement.view->relpersistence != 'p')
-    return MakeUnsupportedError("a TEMPORARY or UNLOGGED view");
+  if (*statement.view->relpersistence == 'u')
+    return {StatusCode::kSyntaxError, "views cannot be unlogged"};
+  ASSIGN_OR_RETURN(ViewProperties properties, AnalyzeUnderLocks(editor, [&] {
+                     return AnalyzeViewQuery(*statement.query, editor.GetSchemaContext());
+                   }));
+  bool is_temporary = *statement.view->relpersistence == 't';
+  if (ReadsTemporaryRelation(editor.GetCatalog(), properties) && !std::exchange(is_temporary, true))
+    editor.SendNotice(fmt::format("view \"{}\" will be a temporary view", statement.view->relname));
   ASSIGN_OR_RETURN(const ObjectId schema_id,
-                   editor.ResolveCreationSchema(QualifiedName::FromRangeVariable(*statement.view)));
+                   editor.ResolveCreationSchema(QualifiedName::FromRangeVariable(*statement.view),
+                                                is_temporary));
   Table view{.name = statement.view->relname, .schema_id = schema_id, .kind = TableKind::kView};
   RETURN_IF_ERROR(editor.LockName(schema_id, view.name));
   if (statement.replace && editor.GetCatalog().FindRelation(schema_id, view.name).Exists()) {
@@ -85,8 +98,17 @@ Status CreateView(SchemaEditor& editor, const PgQuery__ViewStmt& statement) {
   }
   RETURN_IF_ERROR(SetStorageParameters(RelationKind::kView, PARSE_LIST(statement, options),
                                        view.storage_parameters));
-  ASSIGN_OR_RETURN(ViewProperties properties, AnalyzeUnderLocks(editor, *statement.query));
-  RETURN_IF_ERROR(NameViewColumns(PARSE_LIST(statement, aliases), properties.columns));
+
+  if (statement.with_check_option != PG_QUERY__VIEW_CHECK_OPTION__NO_CHECK_OPTION) {
+    if (HasCheckOption(view))
+      return {StatusCode::kInvalidParameterValue,
+              "parameter \"check_option\" specified more than once"};
+    view.storage_parameters.emplace_back(statement.with_check_option ==
+                                                 PG_QUERY__VIEW_CHECK_OPTION__LOCAL_CHECK_OPTION
+                                             ? "check_option=local"
+                                             : "check_option=cascaded");
+  }
+  RETURN_IF_ERROR(NameQueryColumns(PARSE_LIST(statement, aliases), properties.columns));
   RETURN_IF_ERROR(ExtendViewColumns(editor.GetCatalog(), properties.columns, view));
   ASSIGN_OR_RETURN(view.view_query,
                    StoredExpression(*statement.query, properties.bindings).Format());

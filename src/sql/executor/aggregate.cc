@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "sql/executor/aggregate_steps.h"
 #include "sql/executor/large_hash_tables.h"
 #include "sql/executor/operators.h"
 #include "sql/executor/record_sorter.h"
@@ -205,8 +206,7 @@ class Aggregate final : public BasicOperator<AggregatePlan> {
       if (!is_input) continue;
       if (call.order.empty()) {
         const size_t old_capacity = states[index].bytes.capacity();
-        RETURN_IF_ERROR(
-            call.function.accumulate(evaluator_.GetContext(), arguments, states[index]));
+        RETURN_IF_ERROR(AdvanceAggregate(call, evaluator_, arguments, states[index]));
         if (const size_t step_bytes = states[index].bytes.capacity() - old_capacity) {
           RETURN_IF_ERROR(AccountForStateGrowth(step_bytes));
         }
@@ -232,7 +232,7 @@ class Aggregate final : public BasicOperator<AggregatePlan> {
       if (call.is_distinct && record.key == argument_key_) continue;
       argument_key_ = record.key;
       RETURN_IF_ERROR(DecodeRow(record.payload, arguments).GetStatus());
-      RETURN_IF_ERROR(call.function.accumulate(evaluator_.GetContext(), arguments, state));
+      RETURN_IF_ERROR(AdvanceAggregate(call, evaluator_, arguments, state));
       arena_.Rewind(mark);
     }
     sorter.Clear();
@@ -251,8 +251,7 @@ class Aggregate final : public BasicOperator<AggregatePlan> {
       }
       Value& result = evaluator_.GetSlot(call.result_slot);
       result = {};
-      RETURN_IF_ERROR(
-          call.function.finalize(evaluator_.GetContext(), state, call.result_type.id, result));
+      RETURN_IF_ERROR(FinishAggregate(call, evaluator_, state, result));
     }
     return {};
   }

@@ -16,7 +16,8 @@ bool MayShowRow(const Table& table, const EvaluationContext& context) {
   if (context.session == nullptr) return true;
   const Catalog& catalog = context.session->GetCatalog();
   const Role* role = catalog.FindRole(context.session->GetUserName());
-  return role != nullptr && (catalog.GetPrivileges(role->id, table.access) & kPrivilegeSelect) != 0;
+  return role != nullptr && !catalog.AppliesPolicies(role->id, table) &&
+         (catalog.GetPrivileges(role->id, table.access) & kPrivilegeSelect) != 0;
 }
 
 std::string FormatNamesAndValues(const std::vector<std::string>& names,

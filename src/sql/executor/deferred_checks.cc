@@ -2,6 +2,7 @@
 
 #include "base/coding.h"
 #include "sql/catalog/transaction_catalog.h"
+#include "sql/executor/deferrable_keys.h"
 #include "sql/executor/foreign_key_execution.h"
 #include "sql/types/row_codec.h"
 #include "sql/types/session_services.h"
@@ -43,6 +44,7 @@ bool DeferredChecks::IsDeferred(const Catalog& catalog, const Handler& handler) 
     const ForeignKey* key = catalog.FindForeignKey(handler.id).foreign_key;
     return key != nullptr && IsDeferred(*key);
   }
+  if (const Index* index = catalog.FindRelation(handler.id).index) return IsDeferred(*index);
   const Trigger* trigger = FindTrigger(catalog, handler).trigger;
   return trigger != nullptr && IsDeferred(*trigger);
 }
@@ -74,8 +76,12 @@ Status DeferredChecks::RunEvents(const ExecutionEnvironment& environment, bool i
     return is_commit || !IsDeferred(*environment.catalog->Get(), handler);
   };
   const auto run_event = [&](const Handler& handler, std::string_view payload) -> Status {
-    if (!handler.IsForeignKey())
-      return FireDeferredTrigger(*environment.evaluation->session, handler, payload);
+    if (!handler.IsForeignKey()) {
+      const Relation relation = environment.catalog->Get()->FindRelation(handler.id);
+      return relation.index != nullptr
+                 ? CheckDeferrableKey(*relation.table, *relation.index, payload, environment)
+                 : FireDeferredTrigger(*environment.evaluation->session, handler, payload);
+    }
     const PlannedTrigger& planned = planned_triggers_[handler];
     ForeignKeyExecution& execution =
         executions

@@ -32,6 +32,9 @@ class DeferredChecks {
   bool IsDeferred(const ForeignKey& key) const {
     return key.is_deferrable && IsDeferred(key.id, key.is_initially_deferred);
   }
+  bool IsDeferred(const Index& index) const {
+    return IsDeferred(index.constraint_id, index.is_initially_deferred);
+  }
   bool IsDeferred(const Trigger& trigger) const {
     return trigger.is_deferrable &&
            IsDeferred(trigger.constraint_id, trigger.is_initially_deferred);
@@ -42,6 +45,9 @@ class DeferredChecks {
   Status AddForeignKeyEvent(const StatementPlan& plan, const ReferentialTrigger& trigger,
                             Record event);
   Status AddTriggerEvent(const TriggerCall& call);
+  Status AddKeyEvent(const Relation& index, std::string_view key) {
+    return events_.AddEvent({index.index->id, index.table->id}, key);
+  }
   // Runs the events that are no longer deferred or, if `is_commit`, all.
   Status RunEvents(const ExecutionEnvironment& environment, bool is_commit);
 

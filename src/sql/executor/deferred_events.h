@@ -15,7 +15,7 @@ namespace tallydb::sql {
 // Their store can spill, and only grows: a rollback records which numbers it has discarded.
 class DeferredEvents {
  public:
-  // A constraint trigger, or one ReferentialTrigger of a foreign key.
+  // A constraint trigger, a deferrable index, or one ReferentialTrigger of a foreign key.
   struct Handler {
     ObjectId id = kNoObjectId;
     ObjectId table_id = kNoObjectId;                       // The written table.
@@ -38,6 +38,7 @@ class DeferredEvents {
   explicit DeferredEvents(const ExecutionEnvironment& environment) : events_(environment) {}
 
   Status AddEvent(const Handler& handler, std::string_view payload);
+  uint64_t GetEventCount() const { return event_count_; }
   bool HasPendingEvents() const { return !pending_ranges_.empty(); }
   std::vector<Handler> ListPendingHandlers() const;
   // Runs the events of the selected handlers, and those that they add. `run_event` can call this

@@ -188,7 +188,7 @@ Status Execution::RunSubquery(const Expression& expression, Arena& arena, Value&
     return TestAnyRow(*rows, query.output_slots, *expression.arguments[0], evaluator_, arena,
                       result);
   }
-  const Value& output = evaluator_.GetSlot(query.output_slots.begin);
+  const Value& output = evaluator_.GetSlot(query.output_slots.begin + expression.index);
   if (expression.kind == ExpressionKind::kArraySubquery) {
     return ReadArray(*rows, output, expression.type.id, arena, result);
   }

@@ -125,6 +125,9 @@ Result<bool> LockRows::IsUsable(const Source& source, LockedRowState state, cons
     RETURN_IF_ERROR(CheckRepeatedWrite(
         execution_.GetStatement(),
         row.moved_key.empty() ? evaluator_.GetSlot(source.key_slot).GetBytes() : row.moved_key));
+    if (node_.query->modification->command == CommandKind::kMerge)
+      return Status(StatusCode::kCardinalityViolation,
+                    "MERGE command cannot affect row a second time");
   }
   return false;
 }

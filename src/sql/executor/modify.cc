@@ -24,6 +24,8 @@ class Modify : public BasicOperator<ModifyPlan> {
   Result<bool> Next() final {
     ASSIGN_OR_RETURN(const bool has_row, WriteNextRow());
     if (!has_row) RETURN_IF_ERROR(triggers_.EndWrite(modification_));
+    if (has_row && has_row_checks_)
+      RETURN_IF_ERROR(RunRowChecks(RowCheck::Subject::kWrittenRow, row_));
     return has_row;
   }
 
@@ -54,7 +56,29 @@ class Modify : public BasicOperator<ModifyPlan> {
       if (ChangesPartition(*old_target)) return {};  // MoveRow checks the result of the triggers.
     }
     evaluator_.SetArena(arena_);
-    return CompleteAndCheckRow(new_target_->rules, new_row_, evaluator_);
+    return CheckConstraintsAndPolicies(new_target_->rules, new_row_,
+                                       RowCheck::Subject::kUpdatedRow);
+  }
+
+  Status CheckConstraintsAndPolicies(const WriteRules& rules, std::span<Value> row,
+                                     RowCheck::Subject subject) {
+    Status status = CompleteAndCheckRow(rules, row, evaluator_);
+    // A policy needs the generated columns, and its error precedes that of a constraint.
+    if (has_row_checks_ && (status.IsOk() || status.GetCode() == StatusCode::kNotNullViolation ||
+                            status.GetCode() == StatusCode::kCheckViolation))
+      RETURN_IF_ERROR(RunRowChecks(subject, row));
+    return status;
+  }
+
+  Status RunRowChecks(RowCheck::Subject subject, RowView row) {
+    evaluator_.SetArena(arena_);
+    std::ranges::copy(row, evaluator_.GetSlots(modification_.checked_slots).begin());
+    for (const RowCheck& check : modification_.row_checks) {
+      if (check.subject != subject) continue;
+      ASSIGN_OR_RETURN(const bool is_accepted, evaluator_.TestConditions({&check.condition, 1}));
+      if (!is_accepted) return check.error;
+    }
+    return {};
   }
 
   // These two require CheckNewRow.
@@ -143,7 +167,8 @@ class Modify : public BasicOperator<ModifyPlan> {
     }
     evaluator_.SetArena(arena_);
     if (is_inserted && has_before_move_triggers_)
-      RETURN_IF_ERROR(CompleteAndCheckRow(new_target_->rules, new_row_, evaluator_));
+      RETURN_IF_ERROR(CheckConstraintsAndPolicies(new_target_->rules, new_row_,
+                                                  RowCheck::Subject::kUpdatedRow));
     RETURN_IF_ERROR(triggers_.WriteAndQueueEvents(deletions, old_table, row_, {}, [&] {
       return is_inserted ? Status() : source.writer.Delete(key, row_);
     }));
@@ -158,6 +183,7 @@ class Modify : public BasicOperator<ModifyPlan> {
 
   const Modification& modification_ = *node_.query->modification;
   const Table& table_ = *modification_.target->table;
+  const bool has_row_checks_ = !modification_.row_checks.empty();
   const bool has_before_triggers_ = HasBeforeRowTriggers(modification_);
   const bool has_before_move_triggers_ = HasBeforeRowTriggers(modification_.move_delete_triggers) ||
                                          HasBeforeRowTriggers(modification_.move_insert_triggers);
@@ -244,6 +270,24 @@ class UpdateOrDelete final : public Modify {
       modification_.command == CommandKind::kUpdate && !rows_.CanReserve();
 };
 
+// An UPDATE or DELETE action of MERGE, whose locked row is in the target's slots.
+class WriteMatchedRow final : public Modify {
+ public:
+  using Modify::Modify;
+
+  Result<bool> WriteNextRow() override {
+    arena_.Reset();
+    const uint64_t write_count = execution_.GetStatement().GetWriteCount();
+    const std::string_view key = evaluator_.GetSlot(modification_.target->key_slot).GetBytes();
+    const bool is_update = modification_.command == CommandKind::kUpdate;
+    if (is_update) RETURN_IF_ERROR(ComputeNewRow());
+    ASSIGN_OR_RETURN(WriteTarget* const target, router_.FindTarget(row_));
+    if (!has_before_triggers_ && (!is_update || ChangesKey(*target)))
+      RETURN_IF_ERROR(target->writer.LockForWrite(key, RowLockMode::kUpdate));
+    return WriteTestedVersion(key, write_count);
+  }
+};
+
 class Insert final : public Modify {
  public:
   using Modify::Modify;
@@ -265,7 +309,8 @@ class Insert final : public Modify {
         if (!is_accepted) continue;
       }
       ASSIGN_OR_RETURN(WriteTarget* const target, router_.FindTarget(inserted_row_));
-      RETURN_IF_ERROR(CompleteAndCheckRow(target->rules, inserted_row_, evaluator_));
+      RETURN_IF_ERROR(CheckConstraintsAndPolicies(target->rules, inserted_row_,
+                                                  RowCheck::Subject::kInsertedRow));
       SetXmax(/*is_inserted=*/false);
       if (node_.commuting_update) {
         ASSIGN_OR_RETURN(const bool is_reserved, TryReserve());
@@ -326,6 +371,7 @@ class Insert final : public Modify {
         return false;
       }
     }
+    if (has_row_checks_) RETURN_IF_ERROR(RunRowChecks(RowCheck::Subject::kConflictingRow, row_));
     RETURN_IF_ERROR(ComputeNewRow());
     return WriteTestedVersion(key, write_count);
   }
@@ -339,9 +385,11 @@ class Insert final : public Modify {
 }  // namespace
 
 OperatorPointer CreateModify(const PlanNode& node, Execution& execution) {
-  if (node.As<ModifyPlan>().query->modification->command == CommandKind::kInsert) {
+  const Query& query = *node.As<ModifyPlan>().query;
+  if (query.modification->command == CommandKind::kInsert)
     return std::make_unique<Insert>(node, execution);
-  }
+  if (query.modification->command == CommandKind::kMerge) return CreateMerge(node, execution);
+  if (query.from == nullptr) return std::make_unique<WriteMatchedRow>(node, execution);
   return std::make_unique<UpdateOrDelete>(node, execution);
 }
 

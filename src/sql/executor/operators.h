@@ -62,6 +62,7 @@ OperatorPointer CreateWindow(const PlanNode& node, Execution& execution);
 OperatorPointer CreateRecursiveUnion(const PlanNode& node, Execution& execution);
 OperatorPointer CreateLockRows(const PlanNode& node, Execution& execution);
 OperatorPointer CreateModify(const PlanNode& node, Execution& execution);
+OperatorPointer CreateMerge(const PlanNode& node, Execution& execution);
 
 // profiler.cc. Returns an operator that records the runs of `measured` in execution.GetProfile().
 OperatorPointer AddProfiler(OperatorPointer measured, const PlanNode& node, Execution& execution);

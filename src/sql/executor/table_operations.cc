@@ -278,4 +278,27 @@ Result<Value> EvaluateStandaloneExpression(const ParseNode& expression, Type typ
   return result.CopyTo(*context.arena);
 }
 
+Status DeleteAllRows(const Table& table, StatementScope& statement) {
+  const auto delete_keys = [&](KeyspaceId keyspace, bool needs_lock) -> Status {
+    ASSIGN_OR_RETURN(
+        const auto cursor,
+        statement.Scan(MakeKeyspaceRange(keyspace), ScanDirection::kForward, ReadScope::kLatest));
+    for (std::string unused_value;;) {
+      ASSIGN_OR_RETURN(const bool has_row, cursor->Advance());
+      if (!has_row) return {};
+      const std::string key(cursor->GetKey());
+      if (needs_lock)
+        RETURN_IF_ERROR(
+            statement
+                .LockRow(key, {.mode = RowLockMode::kUpdate, .rejects_new_row = true}, unused_value)
+                .GetStatus());
+      RETURN_IF_ERROR(statement.Delete(key));
+    }
+  };
+  RETURN_IF_ERROR(delete_keys(table.keyspace, /*needs_lock=*/true));
+  for (const Index& index : table.indexes)
+    RETURN_IF_ERROR(delete_keys(index.keyspace, index.is_unique));
+  return {};
+}
+
 }  // namespace tallydb::sql

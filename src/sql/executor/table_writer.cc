@@ -283,6 +283,11 @@ Status TableWriter::InsertRowEntry(const Index& index, std::string_view row_key,
     ASSIGN_OR_RETURN(const bool is_reused, statement.IsKeyReused(row_key));
     if (is_reused) RETURN_IF_ERROR(statement.MarkKeyAsReused(new_entry_.key));
   }
+  // DDL, whose plans have no modification, calls ValidateDeferrableKeys.
+  if (index.is_deferrable && index.is_valid && execution_.GetPlan().has_modification) [[unlikely]] {
+    if (std::string key; EncodeIndexColumns(index, row, key))
+      RETURN_IF_ERROR(execution_.GetTriggerQueue().AddKeyCheck(index, key));
+  }
   while (true) {
     ASSIGN_OR_RETURN(const bool is_inserted, InsertEntry(index, new_entry_));
     if (is_inserted) return {};

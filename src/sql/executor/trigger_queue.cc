@@ -9,6 +9,7 @@
 #include "sql/catalog/transaction_catalog.h"
 #include "sql/evaluator/routine_caller.h"
 #include "sql/executor/constraint_checks.h"
+#include "sql/executor/deferrable_keys.h"
 #include "sql/executor/deferred_checks.h"
 #include "sql/executor/execution.h"
 #include "sql/executor/foreign_key_execution.h"
@@ -78,6 +79,23 @@ Status TriggerQueue::AddUserEvent(const TriggerGroup& group, std::string_view pa
   return AppendEvent({{}, payload_});
 }
 
+Status TriggerQueue::AddKeyCheck(const Index& index, std::string_view key) {
+  const AnalyzedStatement& statement = execution_.GetPlan().statement;
+  payload_.clear();
+  AppendVarint(payload_, statement.triggers.size() + statement.trigger_groups.size());
+  AppendVarint(payload_, index.id);
+  return AppendEvent({key, payload_});
+}
+
+Status TriggerQueue::RunKeyCheck(ObjectId index_id, std::string_view key) {
+  const ExecutionEnvironment& environment = execution_.GetEnvironment();
+  const Relation relation = environment.catalog->Get()->FindRelation(index_id);
+  if (environment.deferred_checks != nullptr &&
+      environment.deferred_checks->IsDeferred(*relation.index))
+    return environment.deferred_checks->AddKeyEvent(relation, key);
+  return CheckDeferrableKey(*relation.table, *relation.index, key, environment);
+}
+
 Status TriggerQueue::AppendEvent(Record event) {
   if (pending_events_ == nullptr) {
     pending_events_ = std::make_unique<RecordStore>(execution_.GetEnvironment());
@@ -111,6 +129,9 @@ Status TriggerQueue::RunEvent(Record event, UserTriggers::Pass pass) {
   ByteReader reader(event.payload);
   const AnalyzedStatement& statement = execution_.GetPlan().statement;
   const size_t index = reader.ReadVarint();
+  if (index == statement.triggers.size() + statement.trigger_groups.size())
+    return pass == UserTriggers::Pass::kDefer ? Status()
+                                              : RunKeyCheck(reader.ReadVarint(), event.key);
   if (index >= statement.triggers.size()) {
     return execution_.GetUserTriggers().RunEvent(
         statement.trigger_groups[index - statement.triggers.size()], reader.GetRemaining(), pass);

@@ -27,6 +27,8 @@ class TriggerQueue {
   // As Add. As in PostgreSQL, even a key with a NULL has an event, which only locks the parent
   // table.
   Status AddInsertion(const ReferentialTrigger& trigger, std::string_view row_key, RowView row);
+  // Queues a call of CheckDeferrableKey.
+  Status AddKeyCheck(const Index& index, std::string_view key);
   // Queues a call of UserTriggers::RunEvent.
   Status AddUserEvent(const TriggerGroup& group, std::string_view payload);
   // Runs the queued triggers and those that their actions queue. Fails with 23503. If the plan has
@@ -62,6 +64,7 @@ class TriggerQueue {
   Status LockAndRunTrigger(const ReferentialTrigger& trigger, Record event);
   Status AppendEvent(Record event);
   Status RunPendingEvents();
+  Status RunKeyCheck(ObjectId index_id, std::string_view key);
   Status RunEvents(const RecordStore& events, UserTriggers::Pass pass);
   Status RunEvent(Record event, UserTriggers::Pass pass);
   Status CheckChildRow(const ReferentialTrigger& trigger, std::string_view row_key);
@@ -73,7 +76,8 @@ class TriggerQueue {
 
   Execution& execution_;
   // The key of an event is that of its row. The payload is the trigger's index and its key slots.
-  // The indexes after those of the foreign keys name the trigger groups.
+  // The indexes after those of the foreign keys name the trigger groups, and the next one is that
+  // of AddKeyCheck.
   std::unique_ptr<RecordStore> pending_events_;
   std::string payload_;
   std::vector<Binding> bindings_;  // By ReferentialTrigger::index, or empty.

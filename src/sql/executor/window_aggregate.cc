@@ -1,6 +1,7 @@
 #include "sql/executor/window_aggregate.h"
 
 #include "sql/analyzer/properties.h"
+#include "sql/executor/aggregate_steps.h"
 #include "sql/executor/operators.h"
 #include "sql/types/numeric.h"
 
@@ -43,7 +44,7 @@ Status WindowAggregate::AddRows(RowRange rows) {
           IsFinite(GetNumericKind(arguments_[0])) && scale == numeric_scale_.value_or(scale);
       numeric_scale_ = scale;
     }
-    RETURN_IF_ERROR(call_.function.accumulate(evaluator_.GetContext(), arguments_, state_));
+    RETURN_IF_ERROR(AdvanceAggregate(call_, evaluator_, arguments_, state_));
   }
   return {};
 }
@@ -80,8 +81,7 @@ Result<Value> WindowAggregate::Compute(const WindowFrame& frame) {
   frame_ = frame;
   evaluator_.ResetArena(arena_);
   result_ = {};
-  RETURN_IF_ERROR(
-      call_.function.finalize(evaluator_.GetContext(), state_, call_.result_type.id, result_));
+  RETURN_IF_ERROR(FinishAggregate(call_, evaluator_, state_, result_));
   return result_;
 }
 

@@ -77,7 +77,7 @@ OptionalText DescribeConstraint(const SchemaContext& context, Oid oid, bool is_p
 
 OptionalText DescribeView(const Catalog& catalog, Oid oid) {
   const Table* view = catalog.FindTable(oid);
-  if (view == nullptr || view->kind != TableKind::kView) return std::nullopt;
+  if (view == nullptr || view->view_query.empty()) return std::nullopt;
   return FormatViewQuery(catalog, *view);
 }
 
@@ -163,7 +163,31 @@ void AddVisibilityTest(FunctionRegistry& registry, Text name) {
   });
 }
 
+GeneratorResult GenerateDefinitionCommands(Context& context, Arguments /*arguments*/) {
+  ASSIGN_OR_RETURN(const auto commands, context.session->GetSystemState().ListDefinitionCommands());
+  std::string rows;
+  for (const SystemState::DefinitionCommand& command : commands) {
+    AppendRow(rows, {{Value::MakeInteger(kOid, command.system_table_oid),
+                      Value::MakeInteger(kOid, command.object_oid), Value::MakeInt4(0),
+                      Value::MakeText(command.tag), Value::MakeText(command.object_type),
+                      command.schema_name.empty() ? Value() : Value::MakeText(command.schema_name),
+                      Value::MakeText(command.object_identity), Value::MakeBool(false)}});
+  }
+  return std::make_unique<RowList>(std::move(rows));
+}
+
 void RegisterSchemaFunctions(FunctionRegistry& registry) {
+  registry
+      .AddSetReturning("pg_event_trigger_ddl_commands", {}, kRecord, GenerateDefinitionCommands,
+                       {{"classid", kOid},
+                        {"objid", kOid},
+                        {"objsubid", kInt4},
+                        {"command_tag", kText},
+                        {"object_type", kText},
+                        {"schema_name", kText},
+                        {"object_identity", kText},
+                        {"in_extension", kBool}})
+      .MarkStable();
   AddStable<kName>(registry, "current_schema", {{}}, [](Context& context) -> OptionalText {
     const Result<const Schema*> schema = FindCreationSchema(GetCatalog(context), {});
     return schema.IsOk() ? OptionalText((*schema)->name) : std::nullopt;
@@ -180,6 +204,18 @@ void RegisterSchemaFunctions(FunctionRegistry& registry) {
         });
         return MakeArray(kNameArray, names, *context.arena);
       });
+  AddStable<kOid>(registry, "pg_my_temp_schema", {{}}, [](Context& context) {
+    return GetCatalog(context).GetSearchPath().temporary_schema_id;
+  });
+  AddStable<kBool>(registry, "pg_is_other_temp_schema", {{kOid}}, [](Context& context, Oid oid) {
+    const Catalog& catalog = GetCatalog(context);
+    return catalog.IsTemporarySchema(oid) && oid != catalog.GetSearchPath().temporary_schema_id;
+  });
+  AddStable<kBool>(registry, "row_security_active", {{kRegclass}}, [](Context& context, Oid oid) {
+    const Table* table = GetCatalog(context).FindTable(oid);
+    return table != nullptr &&
+           GetCatalog(context).AppliesPolicies(context.session->GetCurrentRoleId(), *table);
+  });
   AddVisibilityTest<kRegclass>(registry, "pg_table_is_visible");
   AddVisibilityTest<kRegtype>(registry, "pg_type_is_visible");
   AddVisibilityTest<kRegproc>(registry, "pg_function_is_visible");

@@ -209,6 +209,7 @@ class PlanPrinter {
         (input.Is<LockRowsPlan>() && input.As<LockRowsPlan>().commuting_update);
     std::string_view verb = modification.command == CommandKind::kInsert ? "Insert" : "Update";
     if (modification.command == CommandKind::kDelete) verb = "Delete";
+    if (modification.command == CommandKind::kMerge) verb = "Merge";
     return fmt::format("{} on {}{}", verb, modification.target->table->name,
                        is_commutative ? " (commutative)" : "");
   }

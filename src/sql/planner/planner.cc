@@ -31,6 +31,9 @@ std::vector<const Routine*> ListCalledRoutines(const StatementPlan& plan) {
     if (!node.Is<FunctionScanPlan>()) continue;
     for (const SetCall& call : node.As<FunctionScanPlan>().calls) add_call(call.routine);
   }
+  for (const RoutineCall& call : plan.statement.routine_calls) {
+    if (call.routine->IsAggregate()) add_call(&call);
+  }
   while (!pending.empty()) {
     const Expression* expression = pending.back();
     pending.pop_back();
@@ -50,6 +53,11 @@ class StatementPlanner {
     AnalyzedStatement& statement = plan_.statement;
     plan_.query_plans.resize(statement.queries.size());
     RETURN_IF_ERROR(PlanSeparately(statement.root));
+    if (statement.root != nullptr && statement.root->modification) {
+      RETURN_IF_ERROR(PlanSeparately(statement.root->modification->match_query));
+      for (const MergeAction& action : statement.root->modification->merge_actions)
+        RETURN_IF_ERROR(PlanSeparately(action.write));
+    }
     for (const CommonTable& table : statement.common_tables) {
       if (table.query->modification) RETURN_IF_ERROR(PlanSeparately(table.query));
     }

@@ -112,7 +112,7 @@ class QueryPlanner {
     if (!query_.group_keys.empty()) return {};
     std::vector<SortKey> orders;
     for (const AggregateCall& call : query_.aggregates) {
-      if ((call.name != "min" && call.name != "max") || call.filter != nullptr ||
+      if ((call.name != "min" && call.name != "max") || call.steps || call.filter != nullptr ||
           StripOrderPreservingCasts(call.arguments[0])->kind != ExpressionKind::kSlot) {
         return {};
       }
@@ -413,6 +413,7 @@ class QueryPlanner {
   // Returns true for an UPDATE without a FROM clause, and for an upsert by the primary key.
   bool CanCommute() const {
     const Modification& modification = *query_.modification;
+    if (query_.is_security_barrier || !modification.row_checks.empty()) return false;
     if (modification.command == CommandKind::kUpdate) return query_.from == modification.target;
     const std::optional<ConflictClause>& conflict = modification.on_conflict;
     return conflict && conflict->condition == nullptr && conflict->arbiters.size() == 1 &&
@@ -441,6 +442,9 @@ class QueryPlanner {
   Status AddModification() {
     if (query_.from == nullptr) ConvertInsertedConstantsFirst();
     AddRowLocks();
+    if (query_.modification->command == CommandKind::kMerge &&
+        query_.modification->match_query == nullptr)
+      return {};
     RowAccessPlan* const lock =
         query_.locked_sources.empty() ? nullptr : &node_->As<LockRowsPlan>();
     AddNode(ModifyPlan{{&query_}});

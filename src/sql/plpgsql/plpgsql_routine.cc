@@ -26,7 +26,8 @@ class PlpgsqlRoutine final : public CompiledRoutine {
                         routine.id == kNoObjectId ? routine.name : routine.FormatSignature()),
         properties_{.is_procedure = routine.IsProcedure(),
                     .is_trigger = routine.IsTriggerFunction(),
-                    .returns_void = routine.result_type.type.id == TypeId::kVoid,
+                    .returns_void = routine.result_type.type.id == TypeId::kVoid ||
+                                    routine.IsEventTriggerFunction(),
                     .returns_set = routine.returns_set},
         layout_{.are_outputs_fields = routine.ReturnsParameterRecord()} {}
 
@@ -72,6 +73,10 @@ class PlpgsqlRoutine final : public CompiledRoutine {
     }
     layout_.found_variable = variables.AddVariable({"found", {TypeId::kBool}});
     variables.AddName("found", layout_.found_variable);
+    if (routine.IsEventTriggerFunction()) {
+      for (const char* name : {"tg_event", "tg_tag"})
+        variables.AddName(name, variables.AddVariable({name, {TypeId::kText}}));
+    }
     if (!properties_.is_trigger) return {};
     for (const auto& [name, type] : kTriggerVariables) {
       variables.AddName(name, variables.AddVariable({.name = std::string(name),
@@ -118,6 +123,9 @@ class PlpgsqlRoutine final : public CompiledRoutine {
   Status Run(Frame& frame, const Invocation& invocation) override {
     frame.SetView(layout_.found_variable, Value::MakeBool(false));
     if (properties_.is_trigger) SetTriggerVariables(frame, *invocation.trigger);
+    for (VariableIndex variable = layout_.found_variable;
+         const Value& value : invocation.event_values)
+      frame.SetView(++variable, value);
     Interpreter interpreter(layout_, frame, invocation.result);
     RETURN_IF_ERROR(interpreter.ExecuteStatement(block_));
     if (properties_.returns_set) return {};

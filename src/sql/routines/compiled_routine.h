@@ -15,6 +15,7 @@ struct Invocation {
   RoutineResult& result;
   const TriggerCall* trigger = nullptr;
   bool can_end_transaction = false;
+  Arguments event_values;  // TG_EVENT and TG_TAG of an event trigger.
 };
 
 // The parsed body of a routine, with the plans of its statements and its idle frames. It belongs to

@@ -201,15 +201,24 @@ Status Frame::RunUtility(const EmbeddedQuery& query, RowConsumer consume) {
     return consume(rows);
   }
   RETURN_IF_ERROR(CheckIsAllowed("a utility statement"));
-  if (const ParseNode* inner_query = FindQueryWithVariables(node)) {
-    // The session compiles this query, and has no variables.
-    const auto plan = CompileEmbeddedQuery(
-        {query.tree, inner_query, query.visible_names}, variables_,
-        [&](VariableIndex index) -> const Type& { return GetType(index); }, host_->GetCatalog());
-    RETURN_IF_ERROR(plan.GetStatus());
-    if (!(*plan)->used_variables.empty()) {
-      return MakeUnsupportedError("a variable in CREATE TABLE AS or DECLARE CURSOR");
-    }
+  RoutineHost::SourceQuery source_query;
+  for (const ParseNode* inner_query = FindQueryWithVariables(node);
+       inner_query != nullptr && !source_query.plan;) {
+    ASSIGN_OR_RETURN(const auto plan,
+                     CompileEmbeddedQuery(
+                         {query.tree, inner_query, query.visible_names}, variables_,
+                         [&](VariableIndex index) -> const Type& { return GetType(index); },
+                         host_->GetCatalog()));
+    if (plan->used_variables.empty()) break;  // The session compiles the query.
+    if (node.node_case != PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT ||
+        node.create_table_as_stmt->objtype != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE)
+      return MakeUnsupportedError("a variable in CREATE MATERIALIZED VIEW or DECLARE CURSOR");
+    RETURN_IF_ERROR(host_->RunStatement(/*is_read_only=*/false, [&]() -> Status {
+      ASSIGN_OR_RETURN(const bool is_current,
+                       host_->LockAndAuthorize(*plan->statement, /*is_authorized=*/false));
+      if (is_current) source_query = {plan->statement, CopyUsedVariables(*plan)};
+      return {};
+    }));
   }
   StoredRows rows(host_->GetEnvironment());
   if (node.node_case == PG_QUERY__NODE__NODE_DO_STMT) {
@@ -217,7 +226,7 @@ Status Frame::RunUtility(const EmbeddedQuery& query, RowConsumer consume) {
   } else {
     const ScopedValue running_query(running_query_, &query);
     RETURN_IF_ERROR(AddQueryContext(
-        query, host_->RunUtility(query.tree, node,
+        query, host_->RunUtility(query.tree, node, source_query,
                                  [&](RowSource& source) { return rows.CopyFrom(source); })));
   }
   return consume(rows);

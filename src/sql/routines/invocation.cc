@@ -37,7 +37,7 @@ Status Invoke(RoutineHost& host, ObjectId routine_id, const RoutineCall* planned
     if (planned_call->has_specific_types) parameter_types = planned_call->parameter_types;
   }
   // CREATE TRIGGER has checked the privilege on a trigger function.
-  const ObjectId caller_role_id = invocation.trigger != nullptr ? kNoObjectId : host.GetRoleId();
+  const ObjectId caller_role_id = planned_call == nullptr ? kNoObjectId : host.GetRoleId();
   const ObjectId table_id =
       invocation.trigger != nullptr ? invocation.trigger->table->id : kNoObjectId;
   const auto call = [&]() -> Status {
@@ -98,6 +98,14 @@ Result<Value> RoutineHost::CallTrigger(const TriggerCall& call, Arena& arena) {
   RETURN_IF_ERROR(
       Invoke(*this, call.trigger->routine_id, /*planned_call=*/nullptr, {{}, result, &call}));
   return result.GetValue();
+}
+
+Status RoutineHost::CallEventTrigger(const EventTrigger& trigger, std::string_view command_tag) {
+  Arena arena;
+  RoutineResult result(GetPlainType(TypeId::kVoid), arena);
+  const Value values[] = {Value::MakeText(trigger.event), Value::MakeText(command_tag)};
+  return Invoke(*this, trigger.routine_id, /*planned_call=*/nullptr,
+                {.result = result, .event_values = values});
 }
 
 Status RoutineHost::RunReferentialAction(ObjectId role_id, Action action) {

@@ -58,6 +58,11 @@ class RoutineHost : public RoutineCaller {
     std::string name;
     std::optional<std::string> value;  // Missing for RESET.
   };
+  // The query of CREATE TABLE AS, with locked tables, if it reads variables.
+  struct SourceQuery {
+    std::shared_ptr<const CompiledStatement> plan;
+    std::span<const Value> parameters;
+  };
   using Action = absl::FunctionRef<Status()>;
 
   // In invocation.cc.
@@ -67,6 +72,7 @@ class RoutineHost : public RoutineCaller {
                                                           Arguments arguments, CallSite site) final;
   Status CheckExecutePrivileges(std::span<const Routine* const> routines) final;
   Result<Value> CallTrigger(const TriggerCall& call, Arena& arena) final;
+  Status CallEventTrigger(const EventTrigger& trigger, std::string_view command_tag);
   Status RunReferentialAction(ObjectId role_id, Action action) final;
   int GetTriggerDepth() const final { return trigger_depth_; }
 
@@ -93,7 +99,7 @@ class RoutineHost : public RoutineCaller {
   virtual Result<bool> LockAndAuthorize(const CompiledStatement& plan, bool is_authorized) = 0;
   // Runs a statement that has no plan.
   virtual Status RunUtility(const std::shared_ptr<const ParseTree>& tree, const ParseNode& node,
-                            RowConsumer consume) = 0;
+                            const SourceQuery& source, RowConsumer consume) = 0;
 
   // Undoes the effects of `action` if it fails.
   virtual Status RunSubtransaction(Action action) = 0;

@@ -39,6 +39,13 @@ Result<CopyTarget> ResolveTarget(const Catalog& catalog, const PgQuery__CopyStmt
   ASSIGN_OR_RETURN(target.table,
                    ResolveTable(catalog, QualifiedName::FromRangeVariable(*statement.relation)));
   const Table& table = *target.table;
+  if (table.IsMaterializedView())
+    return MakeError(StatusCode::kWrongObjectType, "\"{}\" is not a table", table.name);
+  if (const SearchPath& path = catalog.GetSearchPath();
+      statement.is_from && catalog.AppliesPolicies(path.policy_role_id, table))
+    return Status(path.refuses_policies ? StatusCode::kInsufficientPrivilege
+                                        : StatusCode::kFeatureNotSupported,
+                  "COPY FROM is not supported with row-level security");
   for (const ParseNode* name : PARSE_LIST(statement, attlist)) {
     ASSIGN_OR_RETURN(const int column_index, table.ResolveColumn(GetStringValue(*name)));
     if (std::ranges::count(target.column_indexes, column_index) != 0) {

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
+#include <set>
 
 #include "sql/catalog/catalog_cache.h"
 #include "sql/catalog/sequence_allocator.h"
@@ -36,6 +37,8 @@ struct NodeState {
 
   std::mutex sessions_mutex;
   absl::btree_map<int32_t, SessionContext*> sessions;  // By process id.
+  // With sessions_mutex: those that a session of this node uses or is dropping.
+  std::set<ObjectId> temporary_schema_ids;
 };
 
 }  // namespace tallydb::sql

@@ -69,6 +69,8 @@ struct Portal {
   // From kStarted on.
   std::shared_ptr<const CompiledStatement> plan;  // Null for a utility statement.
   std::vector<ResultColumn> utility_columns;
+  // Set if a routine has compiled the query of CREATE TABLE AS, and locked its tables.
+  std::shared_ptr<const CompiledStatement> source_plan;
   std::string utility_tag;
   // The source of the rows is at most one of these.
   ActiveStatement query;

@@ -8,6 +8,8 @@
 #include "engine/keyspace.h"
 #include "sql/session/simple_query.h"
 #include "sql/session/statement_runner.h"
+#include "sql/session/temporary_objects.h"
+#include "sql/session/transaction_statements.h"
 #include "sql/types/binary_format.h"
 #include "sql/types/text_format.h"
 
@@ -112,6 +114,12 @@ class ProtocolSession final : public Session {
 
   Status Sync() override {
     return HandleMessage([&] { return runner_.CommitImplicitTransaction(); });
+  }
+
+  void DropTemporaryObjects() override {
+    if (!context_->GetTransactionCatalog().GetTemporarySchema().is_committed) return;
+    RollbackTransaction(*context_, runner_.GetPortals());
+    DropOwnTemporaryObjects(*context_);
   }
 
   void AbortTransaction() override { runner_.AbortTransaction(); }
@@ -335,7 +343,10 @@ class ProtocolSession final : public Session {
 }  // namespace
 
 std::unique_ptr<Session> CreateProtocolSession(std::unique_ptr<SessionContext> context) {
-  return std::make_unique<ProtocolSession>(std::move(context));
+  SessionContext& session_context = *context;
+  auto session = std::make_unique<ProtocolSession>(std::move(context));
+  DropOrphanedTemporaryObjects(session_context);
+  return session;
 }
 
 }  // namespace tallydb::sql

@@ -20,6 +20,7 @@ class OpenTableGuard {
     if (node.node_case != PG_QUERY__NODE__NODE_ALTER_TABLE_STMT &&
         node.node_case != PG_QUERY__NODE__NODE_ALTER_ENUM_STMT &&
         node.node_case != PG_QUERY__NODE__NODE_DROP_STMT &&
+        node.node_case != PG_QUERY__NODE__NODE_REFRESH_MAT_VIEW_STMT &&
         node.node_case != PG_QUERY__NODE__NODE_INDEX_STMT &&
         node.node_case != PG_QUERY__NODE__NODE_REINDEX_STMT &&
         node.node_case != PG_QUERY__NODE__NODE_TRUNCATE_STMT) {
@@ -40,7 +41,9 @@ class OpenTableGuard {
           context.GetCatalog().FindConstraintTable(handler.id) != nullptr;
       pending_tables_.push_back(
           {table, retains_foreign_key ? handler.id : kNoObjectId, CountPartitions(table->id)});
-      if (!can_change_pending_table) AddTables({{TableUse{table.get()}}});
+      // A pending check of a deferrable key has the keyspace of its index.
+      if (!can_change_pending_table || context.GetCatalog().FindRelation(handler.id).Exists())
+        AddTables({{TableUse{table.get()}}});
     }
   }
 
@@ -130,7 +133,7 @@ ObjectId FindAlteredTable(SessionContext& context, const ParseNode& node) {
 }  // namespace
 
 Result<std::string> RunSchemaCommand(SessionContext& context, PortalTable& portals,
-                                     const ParseNode& node) {
+                                     const ParseNode& node, QueryTarget* query_target) {
   TransactionBlock& block = context.GetBlock();
   ASSIGN_OR_RETURN(SchemaCommand command, ClassifySchemaStatement(node));
   const bool is_alone_in_transaction = block.CheckOutsideTransaction(command.tag).IsOk();
@@ -180,7 +183,8 @@ Result<std::string> RunSchemaCommand(SessionContext& context, PortalTable& porta
   environment.deferred_checks = nullptr;
   SchemaEditor editor({environment, context.GetTransactionCatalog(),
                        context.GetNode().sequence_allocator, context.GetRoleId(), send_notice,
-                       restart_transaction, &context.GetRoutineHost(), is_alone_in_transaction});
+                       restart_transaction, &context.GetRoutineHost(), is_alone_in_transaction,
+                       query_target});
   RETURN_IF_ERROR(command.execute(editor, node));
   RETURN_IF_ERROR(editor.FinishStatement());
   RETURN_IF_ERROR(guard.CheckTablesAreUnchanged(command.tag));

@@ -56,6 +56,9 @@ class Session {
   // Aborts the transaction after an error that the caller found, such as a malformed message.
   virtual void AbortTransaction() = 0;
 
+  // Call from a fiber after the last message. Can suspend.
+  virtual void DropTemporaryObjects() {}
+
   // Call before every ReadyForQuery, the first included. Sends the parameters that changed.
   virtual TransactionStatus FinishCommandCycle() = 0;
 

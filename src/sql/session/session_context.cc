@@ -43,7 +43,8 @@ SessionContext::SessionContext(NodeState& node, ClientConnection& connection,
       transactions_(node.transaction_manager, process_id_),
       catalog_(node.catalog_cache, transactions_,
                [this] {
-                 return TransactionCatalog::NameSettings{settings_.Get()->search_path, GetRoleId()};
+                 return TransactionCatalog::NameSettings{settings_.Get()->search_path, GetRoleId(),
+                                                         settings_.Get()->refuses_policies};
                }),
       settings_(settings, [this] { ApplyChangedSettings(); }),
       evaluation_{.session = this},
@@ -63,6 +64,7 @@ SessionContext::SessionContext(NodeState& node, ClientConnection& connection,
 SessionContext::~SessionContext() {
   const std::lock_guard lock(node_.sessions_mutex);
   node_.sessions.erase(process_id_);
+  node_.temporary_schema_ids.erase(catalog_.GetTemporarySchema().id);
 }
 
 void SessionContext::BeginMessage() {
@@ -152,6 +154,12 @@ Result<Oid> SessionContext::ResolveObjectName(TypeId alias_type, std::string_vie
 
 std::string SessionContext::FormatObjectName(TypeId alias_type, Oid oid) {
   return sql::FormatObjectName(GetCatalog(), alias_type, oid);
+}
+
+Result<std::vector<SystemState::DefinitionCommand>> SessionContext::ListDefinitionCommands() {
+  if (finished_commands_ != nullptr) return *finished_commands_;
+  return MakeUnsupportedError(
+      "pg_event_trigger_ddl_commands() outside an event trigger on ddl_command_end");
 }
 
 // ---- Settings ----

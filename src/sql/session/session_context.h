@@ -59,6 +59,10 @@ class SessionContext final : public SessionServices, private SystemState {
   void SetDefinerRoleId(ObjectId role_id) { definer_role_id_ = role_id; }
   // Set while DDL runs. Functions that it calls must not use this table.
   std::optional<ObjectId>& GetAlteredTableId() { return altered_table_id_; }
+  // Not null while event triggers on ddl_command_end run.
+  const Result<std::vector<DefinitionCommand>>*& GetFinishedCommands() {
+    return finished_commands_;
+  }
   RoutineHost& GetRoutineHost() { return *routine_host_; }
   void SetStatementRunner(const StatementRunner& runner) { statement_runner_ = &runner; }
   void SetRoutineHost(RoutineHost& host) { routine_host_ = &host; }
@@ -184,6 +188,7 @@ class SessionContext final : public SessionServices, private SystemState {
   Status RunNodeCommand(NodeCommand command) override;
   std::vector<GroupMember> ListGroupMembers() override;
   std::vector<Setting> ListSettings() override;
+  Result<std::vector<DefinitionCommand>> ListDefinitionCommands() override;
   void VisitPreparedStatements(NamedStatementVisitor visit) override;
   void VisitCursors(NamedStatementVisitor visit) override;
 
@@ -220,6 +225,7 @@ class SessionContext final : public SessionServices, private SystemState {
   RoutineHost* routine_host_ = nullptr;
   const StatementRunner* statement_runner_ = nullptr;
   std::optional<ObjectId> altered_table_id_;
+  const Result<std::vector<DefinitionCommand>>* finished_commands_ = nullptr;
   ObjectId definer_role_id_ = kNoObjectId;
   TransactionCatalog catalog_;
   SessionSettings settings_;

@@ -124,7 +124,8 @@ Result<bool> SessionRoutineHost::LockAndAuthorize(const CompiledStatement& plan,
 }
 
 Status SessionRoutineHost::RunUtility(const std::shared_ptr<const ParseTree>& tree,
-                                      const ParseNode& node, RowConsumer consume) {
+                                      const ParseNode& node, const SourceQuery& source,
+                                      RowConsumer consume) {
   if (node.node_case == PG_QUERY__NODE__NODE_TRANSACTION_STMT) {
     return MakeUnsupportedError("this transaction command in a routine");
   }
@@ -137,6 +138,8 @@ Status SessionRoutineHost::RunUtility(const std::shared_ptr<const ParseTree>& tr
   }
   const auto portal = std::make_unique<Portal>(context_);
   portal->state = Portal::State::kReady;
+  portal->source_plan = source.plan;
+  portal->parameters.assign(source.parameters.begin(), source.parameters.end());
   portal->statement = std::make_shared<PreparedStatement>();
   portal->statement->Reset(std::make_shared<const ParsedStatement>(tree, node));
   return portal->Run([&]() -> Status {

@@ -32,7 +32,7 @@ class SessionRoutineHost final : public RoutineHost {
   Status RunStatement(bool is_read_only, Action action) override;
   Result<bool> LockAndAuthorize(const CompiledStatement& plan, bool is_authorized) override;
   Status RunUtility(const std::shared_ptr<const ParseTree>& tree, const ParseNode& node,
-                    RowConsumer consume) override;
+                    const SourceQuery& source, RowConsumer consume) override;
   Status RunSubtransaction(Action action) override;
   bool IsFatal(const Status& error) override;
   Status RestartTransaction(bool should_commit, bool is_chained) override;

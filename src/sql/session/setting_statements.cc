@@ -151,6 +151,9 @@ Status SetConstraintModes(SessionContext& context, const PgQuery__ConstraintsSet
         modes.is_deferred_by_id[trigger->constraint_id] = statement.deferred != 0;
       } else if (key != table->foreign_keys.end() && key->is_deferrable) {
         modes.is_deferred_by_id[key->id] = statement.deferred != 0;
+      } else if (const auto index = std::ranges::find(table->indexes, name, &Index::name);
+                 index != table->indexes.end() && index->is_deferrable) {
+        modes.is_deferred_by_id[index->constraint_id] = statement.deferred != 0;
       } else if (statement.deferred) {
         return MakeError(StatusCode::kWrongObjectType, "constraint \"{}\" is not deferrable", name);
       }

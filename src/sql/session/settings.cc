@@ -128,6 +128,12 @@ Status ApplyBoolean(SettingAssignment& assignment) {
   return MakeOkStatus();
 }
 
+Status ApplyRowSecuritySetting(SettingAssignment& assignment) {
+  RETURN_IF_ERROR(ApplyBoolean(assignment));
+  assignment.values.refuses_policies = assignment.text == "off";
+  return MakeOkStatus();
+}
+
 Status ApplyDefaultReadOnly(SettingAssignment& assignment) {
   RETURN_IF_ERROR(ApplyBoolean(assignment));
   assignment.values.is_read_only_by_default = assignment.text == "on";
@@ -295,7 +301,7 @@ const SettingDefinition kDefinitions[] = {
     {"plan_cache_mode", "auto", AcceptAnyValue},
     {"random_page_cost", "4", AcceptAnyValue},
     {"synchronize_seqscans", "on", ApplyBoolean},
-    {"row_security", "on", ApplyBoolean},
+    {"row_security", "on", ApplyRowSecuritySetting},
     {"seq_page_cost", "1", AcceptAnyValue},
     {"synchronous_commit", "on", AcceptAnyValue},
     {"temp_buffers", "8MB", AcceptAnyValue},

@@ -28,6 +28,7 @@ struct SettingValues {
   Duration minimum_logged_duration = Duration::max();
   IsolationLevel default_isolation_level = IsolationLevel::kReadCommitted;
   bool is_read_only_by_default = false;
+  bool refuses_policies = false;  // row_security is off.
   NoticeSeverity minimum_notice_severity = NoticeSeverity::kNotice;
   int extra_float_digits = 1;
   TextStyles styles;

@@ -191,8 +191,8 @@ Status StatementRunner::SendRow(const Portal& portal, const ColumnList& columns,
 
 StatementRunner::CommandTag StatementRunner::MakeCommandTag(const Portal& portal,
                                                             uint64_t sent_row_count) {
-  static constexpr std::string_view kCommandNames[] = {"SELECT", "INSERT 0", "UPDATE",
-                                                       "DELETE", "EXPLAIN",  "CALL"};
+  static constexpr std::string_view kCommandNames[] = {"SELECT", "INSERT 0", "UPDATE", "DELETE",
+                                                       "MERGE",  "EXPLAIN",  "CALL"};
   CommandTag tag;
   tag.append(portal.plan ? kCommandNames[static_cast<size_t>(portal.plan->command)]
                          : std::string_view(portal.utility_tag));

@@ -4,64 +4,26 @@
 
 #include <numeric>
 
-#include "sql/ddl/storage_parameters.h"
+#include "sql/analyzer/scope.h"
+#include "sql/catalog/bound_text.h"
 #include "sql/executor/table_operations.h"
+#include "sql/planner/plan.h"
 #include "sql/session/schema_command.h"
-#include "sql/system/definitions.h"
-#include "sql/system/object_names.h"
-#include "sql/types/text_format.h"
 
 namespace tallydb::sql {
+
 namespace {
 
-Result<ParsedStatementPointer> MakeTableDefinition(SessionContext& context,
-                                                   const PgQuery__CreateTableAsStmt& statement,
-                                                   PreparedStatement& query) {
-  const PgQuery__IntoClause& target = *statement.into;
-  if (*target.access_method != '\0' || *target.table_space_name != '\0' ||
-      *target.rel->relpersistence != 'p' ||
-      target.on_commit != PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_NOOP) {
-    return MakeUnsupportedError(
-        "CREATE TABLE AS with TEMPORARY, UNLOGGED, USING, TABLESPACE or ON COMMIT");
-  }
-  std::vector<std::string> parameters;
-  RETURN_IF_ERROR(
-      SetStorageParameters(RelationKind::kTable, PARSE_LIST(target, options), parameters));
-  RETURN_IF_ERROR(target.skip_data ? query.UpdatePlan(context) : query.LockAndAuthorize(context));
-  if (!query.GetParameterTypes().empty())
-    return MakeUnsupportedError("a parameter in CREATE TABLE AS");
-  const std::vector<ResultColumn>& columns = query.GetPlan()->result_columns;
-  if (target.n_col_names > columns.size())
-    return Status(StatusCode::kSyntaxError, "too many column names were specified");
-  std::vector<std::string> definitions;
-  for (size_t i = 0; i < columns.size(); ++i) {
-    const std::string_view name =
-        i < target.n_col_names ? GetStringValue(*target.col_names[i]) : columns[i].name;
-    definitions.push_back(fmt::format("{} {}", QuoteIdentifier(name),
-                                      FormatTypeReference(context.GetCatalog(), columns[i].type)));
-  }
-  ASSIGN_OR_RETURN(
-      const Schema* schema,
-      FindCreationSchema(context.GetCatalog(), QualifiedName::FromRangeVariable(*target.rel)));
-  return ParseStatement(fmt::format("CREATE TABLE {}.{} ({}){}", QuoteIdentifier(schema->name),
-                                    QuoteIdentifier(target.rel->relname),
-                                    fmt::join(definitions, ", "),
-                                    FormatStorageParameters(parameters)));
-}
-
 Result<uint64_t> FillTableFromQuery(SessionContext& context, ActiveStatement& execution,
-                                    const PgQuery__RangeVar& table_name,
-                                    const CompiledStatement& plan) {
-  ASSIGN_OR_RETURN(
-      const Schema* schema,
-      FindCreationSchema(context.GetCatalog(), QualifiedName::FromRangeVariable(table_name)));
-  const Table& table = *context.GetCatalog().FindRelation(schema->id, table_name.relname).table;
+                                    ObjectId table_id, const CompiledStatement& plan,
+                                    std::span<const Value> parameters) {
+  const std::shared_ptr<const Catalog> catalog = context.GetTransactionCatalog().Get();
+  const Table& table = *catalog->FindTable(table_id);
   std::vector<int> column_indexes(table.columns.size());
   std::iota(column_indexes.begin(), column_indexes.end(), 0);
-  ASSIGN_OR_RETURN(
-      const auto inserter,
-      BulkInserter::Create(context.GetCatalog(), table, column_indexes, context.GetEnvironment()));
-  execution.StartExecution(plan, {});
+  ASSIGN_OR_RETURN(const auto inserter,
+                   BulkInserter::Create(*catalog, table, column_indexes, context.GetEnvironment()));
+  execution.StartExecution(plan, parameters);
   // A function in the query must not change the definition of the new table.
   std::vector<TableUse> used_tables(plan.tables.begin(), plan.tables.end());
   used_tables.push_back({&table});
@@ -77,31 +39,93 @@ Result<uint64_t> FillTableFromQuery(SessionContext& context, ActiveStatement& ex
   }
 }
 
+// Requires that the owner of `view` is the current role.
+Result<uint64_t> FillMaterializedView(SessionContext& context, const Table& view) {
+  // This statement compiles to the query of the view.
+  ASSIGN_OR_RETURN(const auto tree,
+                   ParseTree::Parse("REFRESH MATERIALIZED VIEW " + FormatBoundReference(view.id)));
+  std::shared_ptr<const CompiledStatement> plan;
+  ScopedStatement execution(context);
+  RETURN_IF_ERROR(execution.Begin());
+  for (bool is_current = false; !is_current;) {
+    ASSIGN_OR_RETURN(
+        plan, CompileStatement(tree->GetStatement(0), tree, context.GetTransactionCatalog().Get()));
+    ASSIGN_OR_RETURN(is_current, LockTables(context, *plan->catalog, plan->tables));
+  }
+  return FillTableFromQuery(context, execution, view.id, *plan, {});
+}
+
+Result<std::string> StoreViewResult(SessionContext& context, PortalTable& portals,
+                                    const ParseNode& node) {
+  QueryTarget target;
+  ASSIGN_OR_RETURN(std::string tag, RunSchemaCommand(context, portals, node, &target));
+  if (target.table_id == kNoObjectId) return tag;
+  const std::shared_ptr<const Table> view = context.GetCatalog().GetTables().at(target.table_id);
+  // The owner's functions must leave nothing that runs with the privileges of the session's role:
+  // no setting, temporary object or deferred trigger.
+  const SessionSettings::State settings = context.GetSettings().GetState();
+  const ScopedValue<std::optional<ObjectId>> refuse_definitions(context.GetAlteredTableId(),
+                                                                view->id);
+  const DeferredEvents& events = context.GetBlock().GetDeferredChecks().GetEvents();
+  const auto count_deferred_work = [&] {
+    return events.GetEventCount() + portals.ListUncommittedCursorPlans().size();
+  };
+  const uint64_t deferred_work_count = count_deferred_work();
+  Result<uint64_t> row_count = uint64_t{0};
+  RETURN_IF_ERROR(context.GetRoutineHost().RunAsRole(view->access.owner_id, [&] {
+    row_count = FillMaterializedView(context, *view);
+    return row_count.GetStatus();
+  }));
+  context.GetSettings().RestoreState(settings);
+  if (count_deferred_work() != deferred_work_count)
+    return Status(StatusCode::kInsufficientPrivilege,
+                  "the query of a materialized view cannot defer a trigger or leave a cursor open");
+  return tag.starts_with("CREATE") ? fmt::format("SELECT {}", *row_count) : tag;
+}
+
+std::vector<Column> ListResultColumns(const CompiledStatement& query) {
+  const AnalyzedStatement& statement = query.plan->statement;
+  std::vector<Column> columns;
+  columns.reserve(query.result_columns.size());
+  for (SlotIndex slot = statement.root->output_slots.begin;
+       const ResultColumn& column : query.result_columns)
+    columns.push_back({.name = column.name,
+                       .type = column.type,
+                       .has_c_collation = HasOnlyAsciiLetters(statement.slots[slot++].collation)});
+  return columns;
+}
+
 }  // namespace
 
-Result<std::string> CreateTableFromQuery(SessionContext& context, PortalTable& portals,
-                                         const ParsedStatement& parsed) {
-  const PgQuery__CreateTableAsStmt& statement = *parsed.GetNode().create_table_as_stmt;
-  if (statement.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE)
-    return MakeUnsupportedError("CREATE MATERIALIZED VIEW");
+Result<std::string> StoreQueryResult(SessionContext& context, PortalTable& portals,
+                                     const Portal& portal) {
+  const ParsedStatement& parsed = *portal.statement->GetParsed();
+  const ParseNode& node = parsed.GetNode();
+  if (node.node_case != PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT ||
+      node.create_table_as_stmt->objtype != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE)
+    return StoreViewResult(context, portals, node);
+  const PgQuery__CreateTableAsStmt& statement = *node.create_table_as_stmt;
   if (!IsCompilableStatement(*statement.query))
     return MakeUnsupportedError("CREATE TABLE AS EXECUTE");
   // The query is compiled only once, so that its names cannot resolve to the new table.
-  PreparedStatement query;
-  query.Reset(parsed.GetInnerQuery(*statement.query, parsed.GetDeclaredTypes()));
+  std::shared_ptr<const CompiledStatement> plan = portal.source_plan;
   ScopedStatement execution(context);
   RETURN_IF_ERROR(execution.Begin());
-  ASSIGN_OR_RETURN(const auto definition, MakeTableDefinition(context, statement, query));
-  const Status status = RunSchemaCommand(context, portals, definition->GetNode()).GetStatus();
-  if (statement.if_not_exists && status.GetCode() == StatusCode::kDuplicateTable) {
-    context.SendNotice(NoticeSeverity::kNotice,
-                       MakeError(status.GetCode(), "{}, skipping", status.GetMessage()));
-    return "CREATE TABLE AS";
+  if (!plan) {
+    PreparedStatement query;
+    query.Reset(parsed.GetInnerQuery(*statement.query, portal.statement->GetParameterTypes()));
+    RETURN_IF_ERROR(statement.into->skip_data ? query.UpdatePlan(context)
+                                              : query.LockAndAuthorize(context));
+    plan = query.GetPlan();
+    if (plan->parameter_types.size() > portal.parameters.size())
+      return MakeError(StatusCode::kUndefinedParameter, "there is no parameter ${}",
+                       plan->parameter_types.size());
   }
-  RETURN_IF_ERROR(status);
-  if (statement.into->skip_data) return "CREATE TABLE AS";
-  ASSIGN_OR_RETURN(const uint64_t row_count,
-                   FillTableFromQuery(context, execution, *statement.into->rel, *query.GetPlan()));
+  QueryTarget target{ListResultColumns(*plan)};
+  ASSIGN_OR_RETURN(std::string tag, RunSchemaCommand(context, portals, node, &target));
+  if (target.table_id == kNoObjectId) return tag;
+  ASSIGN_OR_RETURN(const uint64_t row_count, FillTableFromQuery(context, execution, target.table_id,
+                                                                *plan, portal.parameters));
   return fmt::format("SELECT {}", row_count);
 }
 

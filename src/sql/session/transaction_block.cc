@@ -4,6 +4,7 @@
 
 #include "sql/executor/table_operations.h"
 #include "sql/session/session_context.h"
+#include "sql/session/temporary_objects.h"
 #include "sql/types/time_zone.h"
 #include "transaction/two_phase/two_phase.h"
 
@@ -61,7 +62,7 @@ Status TransactionBlock::Begin() {
 }
 
 Status TransactionBlock::Commit() {
-  Status status = FinishWrites();
+  Status status = FinishWrites(/*is_prepare=*/false);
   if (status.IsOk()) {
     status = notifications_ && notifications_->HasUncommittedCommands()
                  ? notifications_->CommitTransaction()
@@ -73,7 +74,7 @@ Status TransactionBlock::Commit() {
 
 Status TransactionBlock::Prepare(std::string_view gid, std::string_view owner,
                                  std::string_view database) {
-  Status status = FinishWrites();
+  Status status = FinishWrites(/*is_prepare=*/true);
   if (status.IsOk() && notifications_ && notifications_->HasUncommittedCommands()) {
     status = {StatusCode::kFeatureNotSupported,
               "cannot PREPARE a transaction that has executed LISTEN, UNLISTEN, or NOTIFY"};
@@ -86,8 +87,11 @@ Status TransactionBlock::Prepare(std::string_view gid, std::string_view owner,
   return status;
 }
 
-Status TransactionBlock::FinishWrites() {
+Status TransactionBlock::FinishWrites(bool is_prepare) {
   RETURN_IF_ERROR(RunDeferredChecks(/*is_commit=*/true));
+  if (catalog_.GetTemporarySchema().id != kNoObjectId) [[unlikely]]
+    RETURN_IF_ERROR(is_prepare ? CheckNoTemporaryObjectIsUsed(context_)
+                               : FinishTemporaryObjects(context_));
   context_.StartTimeout();  // For the waits of the commit, which PostgreSQL does not have.
   if (catalog_.GetChanges().objects.empty()) return MakeOkStatus();
   return catalog_.WriteChanges(context_.MakeStatementOptions());
@@ -105,6 +109,9 @@ void TransactionBlock::Rollback() { Finish(/*is_committed=*/false); }
 void TransactionBlock::Finish(bool is_committed) {
   context_.AuditTransactionEnd(is_committed ? "commit" : "rollback");
   if (!is_committed) transactions_.Rollback();
+  if (const ObjectId id = catalog_.GetTemporarySchema().id;
+      id != kNoObjectId && is_committed && catalog_.GetChanges().objects.contains(id)) [[unlikely]]
+    catalog_.SetTemporarySchema({id, catalog_.GetChanges().objects.at(id) != nullptr});
   catalog_.DiscardChanges();
   settings_.EndTransaction(is_committed);
   savepoints_.clear();

@@ -120,7 +120,7 @@ class TransactionBlock {
 
   Result<size_t> FindSavepoint(std::string_view name) const;
   void RestoreLastSavepoint();
-  Status FinishWrites();
+  Status FinishWrites(bool is_prepare);
   void Finish(bool is_committed);
 
   SessionContext& context_;

@@ -5,10 +5,12 @@
 #include "sql/analyzer/schema_expressions.h"
 #include "sql/executor/table_operations.h"
 #include "sql/session/copy_statement.h"
+#include "sql/session/event_triggers.h"
 #include "sql/session/schema_command.h"
 #include "sql/session/setting_statements.h"
 #include "sql/session/statement_runner.h"
 #include "sql/session/table_from_query.h"
+#include "sql/session/temporary_objects.h"
 #include "sql/session/transaction_statements.h"
 #include "sql/types/cast.h"
 
@@ -47,7 +49,8 @@ Result<std::string> StatementRunner::ExecuteUtility(Portal& portal) {
       node.node_case == PG_QUERY__NODE__NODE_DISCARD_STMT) {
     RETURN_IF_ERROR(ScopedStatement(context_).BeginAnalysis());
   }
-  const auto audit_result = [&](Result<std::string> result) {
+  const auto run_definition = [&](absl::FunctionRef<Result<std::string>()> run_command) {
+    Result<std::string> result = RunWithEventTriggers(context_, portals_, node, run_command);
     context_.AuditDefinition(*parsed, result.GetStatus());
     return result;
   };
@@ -93,13 +96,14 @@ Result<std::string> StatementRunner::ExecuteUtility(Portal& portal) {
       RETURN_IF_ERROR(SetConstraintModes(context_, *node.constraints_set_stmt));
       return "SET CONSTRAINTS";
     case PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT:
-      return audit_result(CreateTableFromQuery(context_, portals_, *parsed));
+    case PG_QUERY__NODE__NODE_REFRESH_MAT_VIEW_STMT:
+      return run_definition([&] { return StoreQueryResult(context_, portals_, portal); });
     case PG_QUERY__NODE__NODE_COPY_STMT: {
       ASSIGN_OR_RETURN(const uint64_t row_count, ExecuteCopy(context_, *parsed));
       return fmt::format("COPY {}", row_count);
     }
     default:
-      return audit_result(RunSchemaCommand(context_, portals_, node));
+      return run_definition([&] { return RunSchemaCommand(context_, portals_, node); });
   }
 }
 
@@ -157,9 +161,12 @@ Result<std::string> StatementRunner::Deallocate(const PgQuery__DeallocateStmt& s
 }
 
 Result<std::string> StatementRunner::RunDiscard(const PgQuery__DiscardStmt& statement) {
-  // Plans never outlive their catalog version, and there are no temporary tables.
+  // Plans never outlive their catalog version.
   if (statement.target == PG_QUERY__DISCARD_MODE__DISCARD_PLANS) return "DISCARD PLANS";
-  if (statement.target == PG_QUERY__DISCARD_MODE__DISCARD_TEMP) return "DISCARD TEMP";
+  if (statement.target == PG_QUERY__DISCARD_MODE__DISCARD_TEMP) {
+    RETURN_IF_ERROR(DiscardTemporaryObjects(context_, portals_));
+    return "DISCARD TEMP";
+  }
   if (statement.target == PG_QUERY__DISCARD_MODE__DISCARD_SEQUENCES) {
     context_.DiscardSequenceValues();
     return "DISCARD SEQUENCES";
@@ -167,6 +174,7 @@ Result<std::string> StatementRunner::RunDiscard(const PgQuery__DiscardStmt& stat
   RETURN_IF_ERROR(RequireNoTransaction(context_, portals_, "DISCARD ALL"));
   portals_.CloseAll();
   named_statements_.clear();
+  RETURN_IF_ERROR(DiscardTemporaryObjects(context_, portals_));
   context_.DiscardSequenceValues();
   context_.ReleaseAllAdvisoryLocks();
   context_.GetBlock().GetNotifications().DiscardChannels();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/bound_text.h"
 #include "sql/system/table_builder.h"
 #include "sql/system/type_representations.h"
 
@@ -76,7 +77,18 @@ void ProduceOperators(RowWriter& writer) {
 void ProduceAggregates(RowWriter& writer) {
   for (const BuiltinFunction& function : GetBuiltinFunctions()) {
     if (function.definition->function.kind == FunctionKind::kAggregate)
-      writer.AddRow({function.oid});
+      writer.AddRow({function.oid, std::nullopt, std::nullopt, 0, std::nullopt});
+  }
+  const auto get_oid = [](const std::string& function) -> Oid {
+    if (const auto oids = ListBoundReferences(function); !oids.empty()) return oids[0];
+    const auto overloads = FindBuiltinFunctions(function);
+    return overloads.empty() ? 0 : overloads[0].oid;
+  };
+  for (const auto& [id, routine] : writer.GetCatalog().GetRoutines()) {
+    if (!routine->IsAggregate()) continue;
+    const AggregateDefinition& aggregate = routine->aggregate;
+    writer.AddRow({id, get_oid(aggregate.transition_function), get_oid(aggregate.final_function),
+                   aggregate.state_type.GetOid(), aggregate.initial_value});
   }
 }
 
@@ -116,16 +128,15 @@ const BuiltinFunction* FindBuiltinFunction(Oid oid) {
 }
 
 void AddBuiltinObjectTables(TableBuilder& builder) {
-  builder.AddTable(
-      "pg_aggregate", 2600,
-      "aggfnoid:regproc aggkind:char=n aggnumdirectargs:int2=0 aggtransfn:regproc=null "
-      "aggfinalfn:regproc=null aggcombinefn:regproc=null aggserialfn:regproc=null "
-      "aggdeserialfn:regproc=null aggmtransfn:regproc=null aggminvtransfn:regproc=null "
-      "aggmfinalfn:regproc=null aggfinalextra:bool=f aggmfinalextra:bool=f "
-      "aggfinalmodify:char=r aggmfinalmodify:char=r aggsortop:oid=0 aggtranstype:oid=0 "
-      "aggtransspace:int4=0 aggmtranstype:oid=0 aggmtransspace:int4=0 "
-      "agginitval:text=null aggminitval:text=null",
-      ProduceAggregates);
+  builder.AddTable("pg_aggregate", 2600,
+                   "aggfnoid:regproc aggkind:char=n aggnumdirectargs:int2=0 aggtransfn:regproc "
+                   "aggfinalfn:regproc aggcombinefn:regproc=0 aggserialfn:regproc=0 "
+                   "aggdeserialfn:regproc=0 aggmtransfn:regproc=0 aggminvtransfn:regproc=0 "
+                   "aggmfinalfn:regproc=0 aggfinalextra:bool=f aggmfinalextra:bool=f "
+                   "aggfinalmodify:char=r aggmfinalmodify:char=r aggsortop:oid=0 aggtranstype:oid "
+                   "aggtransspace:int4=0 aggmtranstype:oid=0 aggmtransspace:int4=0 "
+                   "agginitval:text aggminitval:text=null",
+                   ProduceAggregates);
   builder.AddTable("pg_cast", 2605,
                    "oid:oid castsource:oid casttarget:oid castfunc:oid=0 castcontext:char "
                    "castmethod:char=f",

@@ -158,9 +158,9 @@ Oid GetCollationOid(const Column& column) {
 
 CatalogRow LocateObject(const CatalogObject& object) {
   // pg_database, pg_class twice, pg_authid, pg_namespace, pg_type, pg_proc, pg_extension,
-  // pg_default_acl
+  // pg_default_acl, pg_event_trigger
   constexpr Oid kTableOids[] = {1262,          kClassTableOid, kClassTableOid, 1260, 2615,
-                                kTypeTableOid, 1255,           3079,           826};
+                                kTypeTableOid, 1255,           3079,           826,  3466};
   static_assert(std::size(kTableOids) == std::variant_size_v<CatalogObject>);
   const ObjectId id = GetObjectId(object);
   return {kTableOids[object.index()], id == kDatabaseObjectId ? kDatabaseOid : id};
@@ -192,6 +192,7 @@ void VisitComments(const CatalogObject& object,
   for (const ForeignKey& key : table->foreign_keys) add({kConstraintTableOid, key.id}, key.comment);
   for (const Trigger& trigger : table->triggers)
     add({kTriggerTableOid, trigger.id}, trigger.comment);
+  for (const Policy& policy : table->policies) add({kPolicyTableOid, policy.id}, policy.comment);
 }
 
 std::string FormatCheckDefinition(const SchemaContext& context, const ExpressionSource& source,
@@ -219,6 +220,8 @@ std::string FormatConstraintDefinition(const SchemaContext& context, const Const
            FormatNullsClause(*constraint.index) + " " +
            FormatColumnList(*constraint.table, constraint.column_indexes) +
            FormatIncludeClause(*constraint.table, *constraint.index);
+    if (constraint.IsDeferrable()) text += " DEFERRABLE";
+    if (constraint.IsInitiallyDeferred()) text += " INITIALLY DEFERRED";
   }
   return constraint.is_validated ? text : text + " NOT VALID";
 }
@@ -271,7 +274,7 @@ std::string FormatIndexDefinition(const SchemaContext& context, const Table& tab
     }
   }
   return fmt::format(
-      "CREATE {}INDEX {} ON {}{} USING {} ({}){}{}{}", index.is_unique ? "UNIQUE " : "",
+      "CREATE {}INDEX {} ON {}{} USING {} ({}){}{}{}", index.IsDeclaredUnique() ? "UNIQUE " : "",
       QuoteIdentifier(index.name), table.IsPartitioned() ? "ONLY " : "",
       is_pretty ? FormatObjectName(catalog, TypeId::kRegclass, table.id)
                 : FormatQualifiedName(catalog, table.schema_id, table.name),

@@ -20,6 +20,7 @@ inline constexpr Oid kDefaultTableOid = 2604;
 inline constexpr Oid kConstraintTableOid = 2606;
 inline constexpr Oid kRewriteTableOid = 2618;
 inline constexpr Oid kTriggerTableOid = 2620;
+inline constexpr Oid kPolicyTableOid = 3256;
 
 // How PostgreSQL identifies an object: by a system table and the OID of a row in it.
 struct CatalogRow {
@@ -45,6 +46,15 @@ struct Constraint {
   const Index* index = nullptr;
   const CheckConstraint* check = nullptr;
   const ForeignKey* foreign_key = nullptr;
+
+  bool IsDeferrable() const {
+    return index != nullptr ? index->is_deferrable
+                            : foreign_key != nullptr && foreign_key->is_deferrable;
+  }
+  bool IsInitiallyDeferred() const {
+    return index != nullptr ? index->is_initially_deferred
+                            : foreign_key != nullptr && foreign_key->is_initially_deferred;
+  }
 };
 
 std::vector<Constraint> ListConstraints(const Catalog& catalog);
@@ -120,5 +130,12 @@ std::string FormatPartitionConstraint(const Catalog& catalog, const Table& table
                                       const EvaluationContext& context);
 
 inline constexpr Oid kPlpgsqlExtensionOid = 13002;
+
+inline constexpr std::pair<PolicyCommand, std::string_view> kPolicyCommandNames[] = {
+    {PolicyCommand::kAll, "ALL"},
+    {PolicyCommand::kSelect, "SELECT"},
+    {PolicyCommand::kInsert, "INSERT"},
+    {PolicyCommand::kUpdate, "UPDATE"},
+    {PolicyCommand::kDelete, "DELETE"}};
 
 }  // namespace tallydb::sql

@@ -55,7 +55,7 @@ class DependencyCollector {
       dependencies_.push_back(
           {whole, {table.partition_bound.parent_id}, DependencyKind::kAutomatic});
     for (uint32_t i = 0; i < table.columns.size(); ++i) {
-      AddType(table.kind == TableKind::kView ? whole : MakeColumnAddress(table.id, i),
+      AddType(!table.view_query.empty() ? whole : MakeColumnAddress(table.id, i),
               table.columns[i].type);
       AddText(
           {table.id, table.columns[i].is_generated ? ObjectPart::kColumn : ObjectPart::kDefault, i},
@@ -84,15 +84,27 @@ class DependencyCollector {
       dependencies_.push_back({address, {trigger.routine_id}});
       AddText(address, trigger.condition);
     }
-    AddText(whole, table.view_query);
-    for (const ViewSource& source : table.view_sources) {
+    AddQuery(whole, table.view_query, table.view_sources);
+    for (const Policy& policy : table.policies) {
+      for (const PolicyCondition* condition : {&policy.using_condition, &policy.check_condition})
+        AddQuery({table.id, ObjectPart::kPolicy, policy.id}, condition->text, condition->sources);
+    }
+  }
+
+  void AddQuery(const ObjectAddress& dependent, const std::string& text,
+                const std::vector<ViewSource>& sources) {
+    AddText(dependent, text);
+    for (const ViewSource& source : sources) {
       if (source.grouped_key_id != kNoObjectId)
         dependencies_.push_back(
-            {whole, {source.table_id, ObjectPart::kIndex, source.grouped_key_id}});
-
+            {dependent, {source.table_id, ObjectPart::kIndex, source.grouped_key_id}});
       for (const int index : source.used_column_indexes)
-        dependencies_.push_back({whole, MakeColumnAddress(source.table_id, index)});
+        dependencies_.push_back({dependent, MakeColumnAddress(source.table_id, index)});
     }
+  }
+
+  void AddFields(const EventTrigger& trigger) {
+    dependencies_.push_back({{trigger.id}, {trigger.routine_id}});
   }
 
   void AddFields(const Sequence& sequence) {
@@ -112,6 +124,9 @@ class DependencyCollector {
 
   void AddFields(const Routine& routine) {
     AddType({routine.id}, routine.result_type.type);
+    AddType({routine.id}, routine.aggregate.state_type.type);
+    AddText({routine.id}, routine.aggregate.transition_function);
+    AddText({routine.id}, routine.aggregate.final_function);
     for (const RoutineParameter& parameter : routine.parameters) {
       AddType({routine.id}, parameter.type.type);
       AddText({routine.id}, parameter.default_expression);
@@ -225,6 +240,8 @@ std::string DescribeAddress(const Catalog& catalog, const ObjectAddress& address
   std::string whole = DescribeWholeObject(catalog, *catalog.FindObject(address.id));
   const Table* table = catalog.FindTable(address.id);
   switch (address.part) {
+    case ObjectPart::kPolicy:
+      return fmt::format("policy {} on {}", FindPartName(table->policies, address.part_id), whole);
     case ObjectPart::kTrigger:
       return fmt::format("trigger {} on {}", FindPartName(table->triggers, address.part_id), whole);
     case ObjectPart::kConstraint: {

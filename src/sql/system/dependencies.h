@@ -11,7 +11,15 @@
 namespace tallydb::sql {
 
 // In the order in which a DROP removes them.
-enum class ObjectPart : uint8_t { kTrigger, kConstraint, kDefault, kIndex, kColumn, kWhole };
+enum class ObjectPart : uint8_t {
+  kPolicy,
+  kTrigger,
+  kConstraint,
+  kDefault,
+  kIndex,
+  kColumn,
+  kWhole
+};
 
 // A CatalogObject, or a part of a table or domain that can be dropped by itself.
 struct ObjectAddress {

@@ -10,6 +10,8 @@ namespace {
 // A view's query has the identifier of the view, in pg_rewrite.
 CatalogRow LocateAddress(const Catalog& catalog, const ObjectAddress& address) {
   switch (address.part) {
+    case ObjectPart::kPolicy:
+      return {kPolicyTableOid, address.part_id};
     case ObjectPart::kTrigger:
       return {kTriggerTableOid, address.part_id};
     case ObjectPart::kConstraint:
@@ -46,7 +48,9 @@ void AddDependencyRows(RowWriter& writer, const std::vector<Dependency>& depende
     if (dependent.table_oid == kDefaultTableOid && table != nullptr &&
         !HasVisibleDefault(table->columns[dependency.dependent.part_id]))
       continue;
-    if (table != nullptr && table->kind == TableKind::kView &&
+
+    if (table != nullptr && !table->view_query.empty() &&
+        dependency.dependent.part == ObjectPart::kWhole &&
         dependency.referenced.id != table->schema_id) {
       dependent.table_oid = kRewriteTableOid;
     }
@@ -65,7 +69,7 @@ void AddPartRows(RowWriter& writer, const Table& table) {
   const bool is_type = table.kind == TableKind::kCompositeType;
   AddDependencyRow(writer, is_type ? relation : row_type, is_type ? row_type : relation, kInternal);
   AddDependencyRow(writer, {kTypeTableOid, row_type.oid | kArrayTypeOidFlag}, row_type, kInternal);
-  if (table.kind == TableKind::kView)
+  if (!table.view_query.empty())
     AddDependencyRow(writer, {kRewriteTableOid, table.id}, relation, kInternal);
   for (uint32_t i = 0; i < table.columns.size(); ++i) {
     if (!HasVisibleDefault(table.columns[i])) continue;
@@ -79,6 +83,8 @@ void AddPartRows(RowWriter& writer, const Table& table) {
   }
   for (const Trigger& trigger : table.triggers)
     AddDependencyRow(writer, {kTriggerTableOid, trigger.id}, relation, kAutomatic);
+  for (const Policy& policy : table.policies)
+    AddDependencyRow(writer, {kPolicyTableOid, policy.id}, relation, kAutomatic);
   const auto dependencies = ListColumnDependencies(table);
   dependencies.IsOk() ? AddDependencyRows(writer, *dependencies)
                       : writer.SetError(dependencies.GetStatus());

@@ -14,9 +14,6 @@ void AddEmptyTables(TableBuilder& builder) {
   builder.AddTable("pg_conversion", 2607,
                    "oid:oid conname:name connamespace:oid conowner:oid conforencoding:int4 "
                    "contoencoding:int4 conproc:regproc condefault:bool");
-  builder.AddTable("pg_event_trigger", 3466,
-                   "oid:oid evtname:name evtevent:name evtowner:oid evtfoid:oid evtenabled:char "
-                   "evttags:_text");
   builder.AddTable("pg_foreign_data_wrapper", 2328,
                    "oid:oid fdwname:name fdwowner:oid fdwhandler:oid fdwvalidator:oid fdwacl:_text "
                    "fdwoptions:_text");
@@ -26,17 +23,9 @@ void AddEmptyTables(TableBuilder& builder) {
   builder.AddTable("pg_foreign_table", 3118, "ftrelid:oid ftserver:oid ftoptions:_text");
   builder.AddTable("pg_parameter_acl", 6243, "oid:oid parname:text paracl:_text");
   builder.AddTable("pg_largeobject_metadata", 2995, "oid:oid lomowner:oid lomacl:_text");
-  builder.AddTable("pg_matviews", 0,
-                   "schemaname:name matviewname:name matviewowner:name tablespace:name "
-                   "hasindexes:bool ispopulated:bool definition:text");
+
   builder.AddTable("pg_opfamily", 2753,
                    "oid:oid opfmethod:oid opfname:name opfnamespace:oid opfowner:oid");
-  builder.AddTable("pg_policies", 0,
-                   "schemaname:name tablename:name policyname:name permissive:text roles:_name "
-                   "cmd:text qual:text with_check:text");
-  builder.AddTable("pg_policy", 3256,
-                   "oid:oid polname:name polrelid:oid polcmd:char polpermissive:bool polroles:_oid "
-                   "polqual:text polwithcheck:text");
   builder.AddTable("pg_publication", 6104,
                    "oid:oid pubname:name pubowner:oid puballtables:bool pubinsert:bool "
                    "pubupdate:bool pubdelete:bool pubtruncate:bool pubviaroot:bool");

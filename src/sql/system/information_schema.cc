@@ -1,5 +1,6 @@
 #include <absl/strings/ascii.h>
 
+#include "sql/analyzer/view_access.h"
 #include "sql/system/definitions.h"
 #include "sql/system/dependencies.h"
 #include "sql/system/name_resolver.h"
@@ -65,6 +66,10 @@ std::vector<const Table*> ListAccessibleTables(const RowWriter& writer,
                                                PrivilegeSet privileges = kAnyPrivilege) {
   std::vector<const Table*> tables;
   for (const auto& [id, table] : writer.GetCatalog().GetTablesOfAllKinds()) {
+    if (table->IsMaterializedView() ||
+        (writer.GetCatalog().IsTemporarySchema(table->schema_id) &&
+         table->schema_id != writer.GetCurrentCatalog().GetSearchPath().temporary_schema_id))
+      continue;
     if (table->kind != TableKind::kCompositeType && IsAccessible(writer, table->access, privileges))
       tables.push_back(table.get());
   }
@@ -181,7 +186,8 @@ void ProduceColumns(RowWriter& writer) {
            FormatYesOrNo(sequence.is_cyclic),
            column.is_generated ? "ALWAYS" : "NEVER",
            MakeNullIfEmpty(column.is_generated ? default_text : ""),
-           FormatYesOrNo(table->IsStored())});
+           FormatYesOrNo(table->IsStored() ||
+                         IsUpdatableView(writer.GetCatalog(), *table, index))});
     }
   }
 }
@@ -209,7 +215,6 @@ void ProduceTableConstraints(RowWriter& writer) {
                        schema_name, table.name, "CHECK", "NO", "NO", std::nullopt});
       });
   for (const Constraint& constraint : ListAccessibleConstraints(writer, ~kPrivilegeSelect)) {
-    const ForeignKey* key = constraint.foreign_key;
     const std::string_view schema_name = GetSchemaNameOf(writer, *constraint.table);
     const std::string_view kind = constraint.kind == 'p'   ? "PRIMARY KEY"
                                   : constraint.kind == 'u' ? "UNIQUE"
@@ -217,9 +222,8 @@ void ProduceTableConstraints(RowWriter& writer) {
                                                            : "CHECK";
     writer.AddRow(
         {GetDatabaseName(writer), schema_name, constraint.name, GetDatabaseName(writer),
-         schema_name, constraint.table->name, kind,
-         FormatYesOrNo(key != nullptr && key->is_deferrable),
-         FormatYesOrNo(key != nullptr && key->is_initially_deferred),
+         schema_name, constraint.table->name, kind, FormatYesOrNo(constraint.IsDeferrable()),
+         FormatYesOrNo(constraint.IsInitiallyDeferred()),
          MakeNullIfEmpty(constraint.kind == 'u' ? FormatYesOrNo(!constraint.index->has_equal_nulls)
                                                 : "")});
   }
@@ -327,18 +331,24 @@ void ProduceSchemata(RowWriter& writer) {
 
 void ProduceTablesAndViews(RowWriter& writer) {
   for (const Table* table : ListAccessibleTables(writer)) {
-    writer.AddRow({GetDatabaseName(writer), GetSchemaNameOf(writer, *table), table->name,
-                   table->IsStored() ? "BASE TABLE" : "VIEW", FormatYesOrNo(table->IsStored())});
+    const char* table_type = table->IsTemporary() ? "LOCAL TEMPORARY" : "BASE TABLE";
+    writer.AddRow(
+        {GetDatabaseName(writer), GetSchemaNameOf(writer, *table), table->name,
+         table->IsStored() ? table_type : "VIEW",
+         FormatYesOrNo(table->IsStored() || IsUpdatableView(writer.GetCatalog(), *table))});
   }
 }
 
 void ProduceViewDefinitions(RowWriter& writer) {
   for (const Table* view : ListAccessibleTables(writer)) {
     if (view->IsStored()) continue;
+    const char* check_option = HasViewOption(*view, "check_option=local") ? "LOCAL" : "NONE";
+    if (HasViewOption(*view, "check_option=cascaded")) check_option = "CASCADED";
     writer.AddRow({GetDatabaseName(writer), GetSchemaNameOf(writer, *view), view->name,
                    MakeNullIfEmpty(IsEnabledRole(writer, view->access.owner_id)
                                        ? FormatViewQuery(writer.GetCatalog(), *view)
-                                       : "")});
+                                       : ""),
+                   check_option, FormatYesOrNo(IsUpdatableView(writer.GetCatalog(), *view))});
   }
 }
 
@@ -416,10 +426,9 @@ void AddInformationSchemaViews(TableBuilder& builder) {
                        "user_defined_type_schema:name=null user_defined_type_name:name=null "
                        "is_insertable_into:varchar is_typed:varchar=NO commit_action:varchar=null",
                    ProduceTablesAndViews);
-  builder.AddTable(
-      "views", 0,
-      table + "view_definition:varchar check_option:varchar=NONE is_updatable:varchar=NO",
-      ProduceViewDefinitions);
+  builder.AddTable("views", 0,
+                   table + "view_definition:varchar check_option:varchar is_updatable:varchar",
+                   ProduceViewDefinitions);
   builder.AddTable(
       "columns", 0,
       table +

@@ -14,7 +14,10 @@ Status CheckQualifiers(const Catalog& catalog, const QualifiedName& name) {
   if (!name.database.empty() && name.database != catalog.GetDatabase().name) {
     return MakeUnsupportedError("a reference to another database");
   }
-  return name.schema == "pg_temp" ? MakeUnsupportedError("a temporary object") : MakeOkStatus();
+  if (!name.schema.starts_with(kTemporarySchemaPrefix)) return {};
+  const Schema* schema = catalog.FindSchema(name.schema);
+  if (schema == nullptr || schema->id == catalog.GetSearchPath().temporary_schema_id) return {};
+  return MakeUnsupportedError("access to the temporary objects of another session");
 }
 
 std::optional<Type> FindTypeInSchema(const Catalog& catalog, ObjectId schema_id,
@@ -58,7 +61,10 @@ std::string QualifiedName::Format() const {
 }
 
 Result<const Schema*> ResolveSchema(const Catalog& catalog, std::string_view name) {
-  if (const Schema* schema = catalog.FindSchema(name)) return schema;
+  if (const Schema* schema = name == kTemporarySchemaAlias
+                                 ? catalog.FindSchema(catalog.GetSearchPath().temporary_schema_id)
+                                 : catalog.FindSchema(name))
+    return schema;
   return MakeError(StatusCode::kInvalidSchemaName, "schema \"{}\" does not exist", name);
 }
 
@@ -69,6 +75,9 @@ Result<std::vector<ObjectId>> ListSearchedSchemas(const Catalog& catalog,
   if (name.schema.empty()) {
     std::vector<ObjectId> ids = path.schema_ids;
     if (std::ranges::count(ids, kCatalogSchemaOid) == 0) ids.insert(ids.begin(), kCatalogSchemaOid);
+    if (path.temporary_schema_id != kNoObjectId &&
+        std::ranges::count(ids, path.temporary_schema_id) == 0)
+      ids.insert(ids.begin(), path.temporary_schema_id);
     return ids;
   }
 
@@ -98,6 +107,7 @@ Oid FindBoundOid(const Catalog& catalog, const QualifiedName& name) {
 
 Result<Relation> LookUpRelation(const Catalog& catalog, const QualifiedName& name) {
   if (const Oid oid = FindBoundOid(catalog, name)) return catalog.FindRelation(oid);
+  if (name.schema.empty()) RETURN_IF_ERROR(CheckTemporarySchemaIsNotLost(catalog));
   ASSIGN_OR_RETURN(const std::vector<ObjectId> schema_ids, ListSearchedSchemas(catalog, name));
   for (const ObjectId schema_id : schema_ids) {
     const Relation relation = IsSystemSchema(schema_id)
@@ -188,6 +198,13 @@ std::string FormatQualifiedName(const Catalog& catalog, ObjectId schema_id, std:
 std::string_view GetSchemaName(const Catalog& catalog, ObjectId schema_id) {
   const Schema* schema = catalog.FindSchema(schema_id);
   return schema != nullptr ? std::string_view(schema->name) : "???";
+}
+
+Status CheckTemporarySchemaIsNotLost(const Catalog& catalog) {
+  if (!catalog.GetSearchPath().has_lost_temporary_schema) return {};
+  return Status(StatusCode::kObjectNotInPrerequisiteState,
+                "the temporary objects of this session were dropped after a change of the primary")
+      .WithHint("Run DISCARD TEMP, or connect again.");
 }
 
 }  // namespace tallydb::sql

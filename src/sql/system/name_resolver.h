@@ -61,4 +61,7 @@ std::string FormatQualifiedName(const Catalog& catalog, ObjectId schema_id, std:
 // Returns the name of a schema that is being dropped as "???".
 std::string_view GetSchemaName(const Catalog& catalog, ObjectId schema_id);
 
+// Fails with 55000; see SearchPath::has_lost_temporary_schema.
+Status CheckTemporarySchemaIsNotLost(const Catalog& catalog);
+
 }  // namespace tallydb::sql

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <set>
+
 #include "sql/catalog/version1_expressions.h"
 #include "sql/system/definitions.h"
 #include "sql/system/dependencies.h"
@@ -9,6 +11,7 @@
 #include "sql/system/object_names.h"
 #include "sql/system/table_builder.h"
 #include "sql/system/type_representations.h"
+#include "sql/types/array.h"
 
 namespace tallydb::sql {
 namespace {
@@ -57,13 +60,16 @@ void AddClassRow(RowWriter& writer, const ClassRow& row) {
                  row.method_oid,
                  row.keyspace,
                  !table.ListIndexes().empty(),
-                 row.persistence,
-                 row.kind,
+                 writer.GetCatalog().IsTemporarySchema(row.schema_oid) ? 't' : row.persistence,
+                 table.IsMaterializedView() ? 'm' : row.kind,
                  row.column_count,
                  table.checks.size(),
                  !table.view_query.empty(),
                  row.has_triggers,
                  row.has_partitions,
+                 table.has_row_security,
+                 table.forces_row_security,
+                 table.is_populated,
                  table.IsStored() ? table.replica_identity : 'n',
                  row.is_partition,
                  row.access_list,
@@ -222,11 +228,11 @@ void ProduceIndexes(RowWriter& writer) {
         classes.push_back(GetOperatorClassOid(type.id, column.operator_class,
                                               index->method == IndexMethod::kGin));
       }
-      writer.AddRow({index->id, id, column_indexes.size(), options.size(), index->is_unique,
-                     index->has_equal_nulls,
-                     table->primary_key && table->primary_key->id == index->id, index->is_valid,
-                     HasOutdatedEntries(*index), index->is_replica_identity,
-                     MakeColumnNumbers(writer, column_indexes),
+      writer.AddRow({index->id, id, column_indexes.size(), options.size(),
+                     index->IsDeclaredUnique(), index->has_equal_nulls,
+                     table->primary_key && table->primary_key->id == index->id,
+                     !index->is_deferrable, index->is_valid, HasOutdatedEntries(*index),
+                     index->is_replica_identity, MakeColumnNumbers(writer, column_indexes),
                      writer.MakeIntegerArray(TypeId::kOidVector, collations),
                      writer.MakeIntegerArray(TypeId::kOidVector, classes),
                      writer.MakeIntegerArray(TypeId::kInt2Vector, options),
@@ -279,8 +285,8 @@ void ProduceConstraints(RowWriter& writer) {
          constraint.name,
          constraint.table->schema_id,
          constraint.kind,
-         key.is_deferrable,
-         key.is_initially_deferred,
+         constraint.IsDeferrable(),
+         constraint.IsInitiallyDeferred(),
          constraint.is_validated,
          constraint.table->id,
          0,
@@ -360,7 +366,7 @@ void ProduceSequences(RowWriter& writer) {
 
 void ProduceRewriteRules(RowWriter& writer) {
   for (const auto& [id, table] : writer.GetCatalog().GetTablesOfAllKinds()) {
-    if (table->kind == TableKind::kView) writer.AddRow({id, id});
+    if (!table->view_query.empty()) writer.AddRow({id, id});
   }
 }
 
@@ -368,9 +374,11 @@ void ProduceTableSummaries(RowWriter& writer) {
   const Catalog& catalog = writer.GetCatalog();
   const auto tables_with_foreign_keys = ListTablesWithForeignKeys(catalog);
   for (const auto& [id, table] : catalog.GetTables()) {
+    if (table->IsMaterializedView()) continue;
     writer.AddRow({GetSchemaName(catalog, table->schema_id), table->name,
                    GetRoleName(catalog, table->access.owner_id), !table->ListIndexes().empty(),
-                   tables_with_foreign_keys.contains(id) || !table->triggers.empty()});
+                   tables_with_foreign_keys.contains(id) || !table->triggers.empty(),
+                   table->has_row_security});
   }
 }
 
@@ -380,6 +388,56 @@ void ProduceViewSummaries(RowWriter& writer) {
     if (view->kind != TableKind::kView) continue;
     writer.AddRow({GetSchemaName(catalog, view->schema_id), view->name,
                    GetRoleName(catalog, view->access.owner_id), FormatViewQuery(catalog, *view)});
+  }
+}
+
+void ProduceMaterializedViews(RowWriter& writer) {
+  const Catalog& catalog = writer.GetCatalog();
+  for (const auto& [id, view] : catalog.GetTables()) {
+    if (!view->IsMaterializedView()) continue;
+    writer.AddRow({GetSchemaName(catalog, view->schema_id), view->name,
+                   GetRoleName(catalog, view->access.owner_id), !view->indexes.empty(),
+                   view->is_populated, FormatViewQuery(catalog, *view)});
+  }
+}
+
+void ProducePolicies(RowWriter& writer) {
+  for (const auto& [id, table] : writer.GetCatalog().GetTables()) {
+    for (const Policy& policy : table->policies) {
+      const std::vector<int64_t> role_ids(policy.role_ids.begin(), policy.role_ids.end());
+      writer.AddRow({policy.id, policy.name, id, policy.command, policy.is_permissive,
+                     writer.MakeIntegerArray(MakeArrayType(TypeId::kOid), role_ids),
+                     MakeNullIfEmpty(policy.using_condition.text),
+                     MakeNullIfEmpty(policy.check_condition.text)});
+    }
+  }
+}
+
+void AddPolicySummary(RowWriter& writer, const Table& table, const Policy& policy) {
+  const Catalog& catalog = writer.GetCatalog();
+  std::set<std::string> role_names;
+  for (const ObjectId id : policy.role_ids)
+    role_names.insert(id == kPublicRoleId ? "public" : GetRoleName(catalog, id));
+  std::vector<Value> roles(role_names.size());
+  std::ranges::transform(role_names, roles.begin(), [](const std::string& name) {
+    return Value::MakeBytes(TypeId::kName, name);
+  });
+  const auto format_condition = [&](const PolicyCondition& condition) {
+    return FormatExpressionText(writer.GetSchemaContext(), {&table}, condition.text);
+  };
+  for (const auto& [command, command_name] : kPolicyCommandNames) {
+    if (command != policy.command) continue;
+    writer.AddRow({GetSchemaName(catalog, table.schema_id), table.name, policy.name,
+                   policy.is_permissive ? "PERMISSIVE" : "RESTRICTIVE",
+                   MakeArray(MakeArrayType(TypeId::kName), roles, writer.GetArena()), command_name,
+                   MakeNullIfEmpty(format_condition(policy.using_condition)),
+                   MakeNullIfEmpty(format_condition(policy.check_condition))});
+  }
+}
+
+void ProducePolicySummaries(RowWriter& writer) {
+  for (const auto& [id, table] : writer.GetCatalog().GetTables()) {
+    for (const Policy& policy : table->policies) AddPolicySummary(writer, *table, policy);
   }
 }
 
@@ -419,8 +477,8 @@ void AddRelationTables(TableBuilder& builder) {
       "relam:oid relfilenode:oid reltablespace:oid=0 relpages:int4=0 "
       "reltuples:float4=-1 relallvisible:int4=0 reltoastrelid:oid=0 relhasindex:bool "
       "relisshared:bool=f relpersistence:char relkind:char relnatts:int2 relchecks:int2 "
-      "relhasrules:bool relhastriggers:bool relhassubclass:bool relrowsecurity:bool=f "
-      "relforcerowsecurity:bool=f relispopulated:bool=t relreplident:char "
+      "relhasrules:bool relhastriggers:bool relhassubclass:bool relrowsecurity:bool "
+      "relforcerowsecurity:bool relispopulated:bool relreplident:char "
       "relispartition:bool relrewrite:oid=0 relfrozenxid:xid=0 relminmxid:xid=0 "
       "relacl:_text reloptions:_text relpartbound:text",
       ProduceClasses);
@@ -440,7 +498,7 @@ void AddRelationTables(TableBuilder& builder) {
   builder.AddTable("pg_index", 2610,
                    "indexrelid:oid indrelid:oid indnatts:int2 indnkeyatts:int2 indisunique:bool "
                    "indnullsnotdistinct:bool indisprimary:bool indisexclusion:bool=f "
-                   "indimmediate:bool=t indisclustered:bool=f indisvalid:bool indcheckxmin:bool "
+                   "indimmediate:bool indisclustered:bool=f indisvalid:bool indcheckxmin:bool "
                    "indisready:bool=t indislive:bool=t indisreplident:bool indkey:int2vector "
                    "indcollation:oidvector indclass:oidvector indoption:int2vector "
                    "indexprs:text indpred:text",
@@ -472,8 +530,20 @@ void AddRelationTables(TableBuilder& builder) {
                    ProduceRewriteRules);
   builder.AddTable("pg_tables", 0,
                    "schemaname:name tablename:name tableowner:name tablespace:name=null "
-                   "hasindexes:bool hasrules:bool=f hastriggers:bool rowsecurity:bool=f",
+                   "hasindexes:bool hasrules:bool=f hastriggers:bool rowsecurity:bool",
                    ProduceTableSummaries);
+  builder.AddTable("pg_matviews", 0,
+                   "schemaname:name matviewname:name matviewowner:name tablespace:name=null "
+                   "hasindexes:bool ispopulated:bool definition:text",
+                   ProduceMaterializedViews);
+  builder.AddTable("pg_policy", 3256,
+                   "oid:oid polname:name polrelid:oid polcmd:char polpermissive:bool polroles:_oid "
+                   "polqual:text polwithcheck:text",
+                   ProducePolicies);
+  builder.AddTable("pg_policies", 0,
+                   "schemaname:name tablename:name policyname:name permissive:text roles:_name "
+                   "cmd:text qual:text with_check:text",
+                   ProducePolicySummaries);
   builder.AddTable("pg_views", 0, "schemaname:name viewname:name viewowner:name definition:text",
                    ProduceViewSummaries);
   builder.AddTable(

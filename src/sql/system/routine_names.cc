@@ -33,6 +33,7 @@ Result<std::vector<const Routine*>> ListRoutines(const Catalog& catalog,
   if (catalog.GetSearchPath().accepts_object_ids) return routines;  // An unbound name is built in.
   ASSIGN_OR_RETURN(const std::vector<ObjectId> schema_ids, ListSearchedSchemas(catalog, name));
   for (const ObjectId schema_id : schema_ids) {
+    if (name.schema.empty() && schema_id == catalog.GetSearchPath().temporary_schema_id) continue;
     std::ranges::copy(catalog.FindRoutines(schema_id, name.name), std::back_inserter(routines));
   }
   return routines;
@@ -44,6 +45,7 @@ Result<const Routine*> ResolveRoutineSignature(const Catalog& catalog,
   const bool is_procedure = object_type == PG_QUERY__OBJECT_TYPE__OBJECT_PROCEDURE;
   const bool is_function = object_type == PG_QUERY__OBJECT_TYPE__OBJECT_FUNCTION;
   const auto has_wrong_kind = [&](const Routine* routine) {
+    if (object_type == PG_QUERY__OBJECT_TYPE__OBJECT_AGGREGATE) return !routine->IsAggregate();
     return routine->IsProcedure() ? is_function : is_procedure;
   };
   const QualifiedName routine_name = QualifiedName::FromParts(PARSE_LIST(node, objname));

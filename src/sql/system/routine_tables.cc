@@ -83,7 +83,7 @@ void AddRoutineRow(RowWriter& writer, const Routine& routine) {
        routine.name,
        routine.schema_id,
        routine.access.owner_id,
-       routine.language,
+       routine.IsAggregate() ? Cell(kInternalLanguageOid) : routine.language,
        Value::MakeFloat8(static_cast<float>(routine.cost)),
        Value::MakeFloat8(static_cast<float>(routine.row_count)),
        variadic_oid,
@@ -140,6 +140,13 @@ void ProduceTriggers(RowWriter& writer) {
                      writer.MakeIntegerArray(TypeId::kInt2Vector, column_numbers), arguments,
                      trigger.condition.empty() ? Cell(std::nullopt) : trigger.condition});
     }
+  }
+}
+
+void ProduceEventTriggers(RowWriter& writer) {
+  for (const auto& [id, trigger] : writer.GetCatalog().GetEventTriggers()) {
+    writer.AddRow({id, trigger->name, trigger->event, trigger->access.owner_id, trigger->routine_id,
+                   trigger->firing_mode, MakeTextArray(trigger->command_tags, writer.GetArena())});
   }
 }
 
@@ -221,6 +228,11 @@ void AddRoutineTables(TableBuilder& catalog_builder, TableBuilder& information_s
       "tgoldtable:name=null "
       "tgnewtable:name=null",
       ProduceTriggers);
+  catalog_builder.AddTable(
+      "pg_event_trigger", 3466,
+      "oid:oid evtname:name evtevent:name evtowner:oid evtfoid:oid evtenabled:char "
+      "evttags:_text",
+      ProduceEventTriggers);
   information_schema_builder.AddTable(
       "routines", 0,
       "specific_catalog:name specific_schema:name specific_name:name routine_catalog:name "

@@ -128,6 +128,19 @@ class SystemState {
 
   virtual std::vector<GroupMember> ListGroupMembers() = 0;
   virtual std::vector<Setting> ListSettings() = 0;
+
+  // A row of pg_event_trigger_ddl_commands.
+  struct DefinitionCommand {
+    Oid system_table_oid = 0;
+    Oid object_oid = 0;
+    std::string tag;
+    std::string object_type;
+    std::string schema_name;  // Empty for an object that is in no schema.
+    std::string object_identity;
+  };
+  // Fails outside an event trigger on ddl_command_end.
+  virtual Result<std::vector<DefinitionCommand>> ListDefinitionCommands() = 0;
+
   virtual void VisitPreparedStatements(NamedStatementVisitor visit) = 0;
   virtual void VisitCursors(NamedStatementVisitor visit) = 0;
 };
