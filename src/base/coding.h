@@ -72,7 +72,12 @@ class ByteReader {
     return bytes.empty() ? Integer{} : LoadBigEndian<Integer>(bytes.data());
   }
 
-  uint64_t ReadVarint() {
+  [[gnu::always_inline]] uint64_t ReadVarint() {
+    if (!remaining_.empty() && static_cast<uint8_t>(remaining_.front()) < 0x80) {
+      const auto byte = static_cast<uint8_t>(remaining_.front());
+      remaining_.remove_prefix(1);
+      return byte;
+    }
     uint64_t value = 0;
     for (int shift = 0; shift < 64 && !remaining_.empty(); shift += 7) {
       const auto byte = static_cast<uint8_t>(remaining_.front());

@@ -95,6 +95,41 @@ TEST_P(EngineTest, PreparedBranchesSurviveReopenUntilDecided) {
   EXPECT_EQ(engine_->GetHighestWrittenIndex(), LogIndex{10});
 }
 
+TEST_P(EngineTest, RestartedCursorReadsTheRowsOfANewCursor) {
+  std::mt19937 random(1);
+  const auto make_key = [](uint64_t number) {
+    return MakeKey(kTable, fmt::format("{:05}", number));
+  };
+  for (uint64_t index = 1; index <= 30; ++index) {
+    MutationBuffer buffer;
+    for (uint64_t number = random() % 20; number < 10'000; number += 1 + random() % 20) {
+      random() % 3 == 0 ? buffer.Delete(make_key(number))
+                        : buffer.Put(make_key(number), std::string(index * 5, 'v'));
+    }
+    Write(index, buffer);
+  }
+  const auto snapshot = engine_->TakeSnapshot();
+  for (const ScanDirection direction : {ScanDirection::kForward, ScanDirection::kBackward}) {
+    auto cursor = snapshot->OpenCursor(MakeFullRange(), direction);
+    for (uint64_t round = 0, number = 0; round < 1000; ++round) {
+      number = (round % 2 == 0 ? random() : number + random() % 5) % 10'000;
+      const KeyRange range{make_key(number),
+                           make_key(number + random() % (round % 3 == 0 ? 300 : 5))};
+      const bool is_restarted = cursor->TryRestart(range);
+      ASSERT_EQ(is_restarted, GetParam() == "RocksDb");
+      if (!is_restarted) return;
+      const RowList expected = GetValueOrAbort(ScanRows(*snapshot, range, direction));
+      const size_t row_count = round % 4 == 0 ? expected.size() / 2 : expected.size();
+      for (const auto& [key, value] : std::span(expected).first(row_count)) {
+        ASSERT_EQ(GetValueOrAbort(cursor->Advance(ReadTier::kAllowDisk)), ReadOutcome::kFound);
+        ASSERT_THAT(std::pair(cursor->GetKey(), cursor->GetValue()), Pair(key, value));
+      }
+      if (row_count < expected.size()) continue;
+      ASSERT_EQ(GetValueOrAbort(cursor->Advance(ReadTier::kAllowDisk)), ReadOutcome::kNotFound);
+    }
+  }
+}
+
 TEST_P(EngineTest, RejectsDuplicateAndUnknownBranches) {
   ASSERT_OK(engine_->Prepare(MakeBranchId(1), {}));
   EXPECT_EQ(engine_->Prepare(MakeBranchId(1), {}).GetCode(), StatusCode::kDuplicateObject);

@@ -30,6 +30,10 @@ class EngineCursor {
   // Valid after kFound, until the next Advance.
   virtual std::string_view GetKey() const = 0;
   virtual std::string_view GetValue() const = 0;
+  // Moves before the first row of another range, if that is cheaper than a new cursor.
+  virtual bool TryRestart(const KeyRange& /*range*/) { return false; }
+  // Tells a new cursor that it continues a scan, so that it limits its use of the cache.
+  virtual void ContinueScan(size_t /*row_count*/, size_t /*size_bytes*/) {}
 };
 
 // An immutable state of the engine. After the engine is destroyed, reads fail with

@@ -10,8 +10,8 @@ namespace {
 
 std::unique_ptr<EngineCursor> OpenKeyspaceCursor(
     const std::shared_ptr<const EngineSnapshot>& snapshot, KeyspaceId keyspace) {
-  return CreatePrefetchingCursor(
-      snapshot, snapshot->OpenCursor(MakeKeyspaceRange(keyspace), ScanDirection::kForward));
+  return CreatePrefetchingCursor(snapshot, MakeKeyspaceRange(keyspace), ScanDirection::kForward,
+                                 /*sample=*/{});
 }
 
 }  // namespace

@@ -15,7 +15,7 @@ namespace {
 // Larger reads would displace the rows that other transactions use.
 constexpr size_t kMaximumCachedRowsPerStatement = 2048;
 // A longer scan reads ahead on the blocking pool, which takes the engine's work off the event loop.
-constexpr uint64_t kUnprefetchedRowCount = 2048;
+constexpr uint64_t kUnprefetchedRowCount = 1024;
 
 class MergedCursor final : public RowCursor {
  public:
@@ -35,6 +35,7 @@ class MergedCursor final : public RowCursor {
         is_forward_(direction == ScanDirection::kForward),
         write_cursor_(std::move(write_cursor)) {
     if (recorded_reads) recorded_range_ = range;
+    far_bound_ = is_forward_ ? range.end : range.begin;
     engine_cursor_ = prefix_ ? prefix_->OpenCursor(std::move(range), direction)
                              : view_->snapshot->OpenCursor(std::move(range), direction);
   }
@@ -52,10 +53,17 @@ class MergedCursor final : public RowCursor {
     while (true) {
       RETURN_IF_ERROR(waiter_.CheckInterrupts());
       if (std::exchange(is_engine_row_consumed_, false)) {
-        if (engine_row_count_++ == kUnprefetchedRowCount && !prefix_ && IsInFiber()) {
-          engine_cursor_ = CreatePrefetchingCursor(view_->snapshot, std::move(engine_cursor_));
+        if (++engine_row_count_ == kUnprefetchedRowCount / 2)
+          sample_ = {{std::string(engine_cursor_->GetKey())}};
+        if (engine_row_count_ == kUnprefetchedRowCount && !prefix_ && IsInFiber())
+          StartPrefetching();
+        if (is_prefetching_) {
+          ASSIGN_OR_RETURN(const ReadOutcome outcome,
+                           engine_cursor_->Advance(ReadTier::kAllowDisk));
+          has_engine_row_ = outcome == ReadOutcome::kFound;
+        } else {
+          ASSIGN_OR_RETURN(has_engine_row_, AdvanceEngineCursor(*engine_cursor_));
         }
-        ASSIGN_OR_RETURN(has_engine_row_, AdvanceEngineCursor(*engine_cursor_));
       }
       if (write_cursor_ && std::exchange(is_write_consumed_, false)) {
         ASSIGN_OR_RETURN(write_, write_cursor_->ReadMutation());
@@ -83,17 +91,33 @@ class MergedCursor final : public RowCursor {
         value_ = reserved_row_;
       }
       waiter_.RecordRowSize(value_.size());
+      sample_.size_bytes += key_.size() + value_.size();
       if (recorded_range_) last_key_ = key_;
       is_on_row_ = true;
       return true;
     }
   }
 
-  std::string_view GetKey() const override { return key_; }
-  std::string_view GetValue() const override { return value_; }
   bool IsOwnWrite() const override { return is_write_consumed_; }
 
+  bool TryRestart(const KeyRange& range) override {
+    if (write_cursor_ || recorded_range_ || !engine_cursor_->TryRestart(range)) return false;
+    far_bound_ = is_forward_ ? range.end : range.begin;
+    engine_row_count_ = 0;
+    is_engine_row_consumed_ = true;
+    return true;
+  }
+
  private:
+  [[gnu::noinline]] void StartPrefetching() {
+    const std::string& last_key = sample_.keys.end = engine_cursor_->GetKey();
+    engine_cursor_ = CreatePrefetchingCursor(
+        view_->snapshot,
+        is_forward_ ? KeyRange{last_key + '\0', far_bound_} : KeyRange{far_bound_, last_key},
+        is_forward_ ? ScanDirection::kForward : ScanDirection::kBackward, sample_);
+    is_prefetching_ = true;
+  }
+
   StatementWaiter& waiter_;
   const Transaction* const reusing_transaction_;
   const ColumnCodec* const column_codec_;
@@ -109,8 +133,9 @@ class MergedCursor final : public RowCursor {
   bool is_engine_row_consumed_ = true;
   bool is_write_consumed_ = true;
   bool is_on_row_ = false;
-  std::string_view key_;
-  std::string_view value_;
+  bool is_prefetching_ = false;
+  std::string far_bound_;  // Of the range, in scan order.
+  ScanSample sample_;
   std::optional<KeyRange> recorded_range_;
   std::string last_key_;
   std::string reserved_row_;

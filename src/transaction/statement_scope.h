@@ -24,10 +24,17 @@ class RowCursor {
   // Moves to the first or next row; returns false at the end of the range.
   virtual Result<bool> Advance() = 0;
   // Valid until the next Advance.
-  virtual std::string_view GetKey() const = 0;
-  virtual std::string_view GetValue() const = 0;
+  std::string_view GetKey() const { return key_; }
+  std::string_view GetValue() const { return value_; }
   // False if the row is that of the snapshot.
   virtual bool IsOwnWrite() const = 0;
+  // Moves before the first row of another range of the same snapshot and own writes. If it returns
+  // false, the caller needs a new cursor.
+  virtual bool TryRestart(const KeyRange& range) = 0;
+
+ protected:
+  std::string_view key_;
+  std::string_view value_;
 };
 
 enum class ReadScope : uint8_t {

@@ -111,6 +111,25 @@ class Cursor final : public EngineCursor, private Reader {
   std::string_view GetKey() const override { return key_; }
   std::string_view GetValue() const override { return value_; }
 
+  // RocksDB reads the bounds again at each seek.
+  bool TryRestart(const KeyRange& range) override {
+    range_ = range;
+    lower_bound_ = range_.begin;
+    upper_bound_ = range_.end;
+    seek_key_ = is_forward_ ? range_.begin : range_.end;
+    is_at_end_ = range_.begin >= range_.end;
+    position_ = Position::kUnknown;
+    if (batch_) batch_->Clear();
+    readahead_reader_ = ByteReader(std::string_view());
+    ContinueScan(0, 0);
+    return true;
+  }
+
+  void ContinueScan(size_t row_count, size_t size_bytes) override {
+    returned_row_count_ = row_count;
+    returned_bytes_ = size_bytes;
+  }
+
  private:
   enum class Position : uint8_t { kUnknown, kAtCopiedRow, kAtUnreadRow };
 
@@ -327,9 +346,9 @@ class Cursor final : public EngineCursor, private Reader {
   }
 
   const ReadContext& context_;
-  const KeyRange range_;
-  const rocksdb::Slice lower_bound_;
-  const rocksdb::Slice upper_bound_;
+  KeyRange range_;
+  rocksdb::Slice lower_bound_;
+  rocksdb::Slice upper_bound_;
   const bool is_forward_;
   bool is_registered_ = false;
   std::mutex iterator_mutex_;

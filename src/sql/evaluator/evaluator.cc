@@ -15,7 +15,7 @@ namespace {
 
 // Requires that neither value is NULL.
 int CompareNonNull(const Value& left, const Value& right) {
-  if (IsIntegerType(left.GetType())) {
+  if (!left.HasBytes() && left.GetType() != TypeId::kNumeric && !IsFloatType(left.GetType())) {
     return static_cast<int>(left.GetInteger() > right.GetInteger()) -
            static_cast<int>(left.GetInteger() < right.GetInteger());
   }
@@ -55,6 +55,15 @@ Status Evaluator::EvaluateAll(const ExpressionList& expressions, Value* results)
 Result<bool> Evaluator::TestConditions(std::span<Expression* const> conditions) {
   for (const Expression* condition : conditions) {
     Value value;
+    if (condition->kind == ExpressionKind::kCompare) {  // The most frequent case saves two calls.
+      Value right;
+      RETURN_IF_ERROR(Evaluate(*condition->arguments[0], value));
+      RETURN_IF_ERROR(Evaluate(*condition->arguments[1], right));
+      if (value.IsNull() || right.IsNull()) return false;
+      if (value.HasBytes()) RETURN_IF_ERROR(CheckFieldTypes(value, right));
+      if (!SatisfiesComparison(condition->comparison, CompareNonNull(value, right))) return false;
+      continue;
+    }
     RETURN_IF_ERROR(Evaluate(*condition, value));
     if (!value.GetBool()) return false;
   }

@@ -51,7 +51,7 @@ class Evaluator {
 
   // `result` can be a view into the arena, a constant, a parameter or the data of a slot. It must
   // not be a slot that `expression` reads, unless `expression` is that slot.
-  Status Evaluate(const Expression& expression, Value& result) {
+  [[gnu::always_inline]] Status Evaluate(const Expression& expression, Value& result) {
     switch (expression.kind) {
       case ExpressionKind::kSlot:
         result = slots_[expression.index];

@@ -2,14 +2,12 @@
 // and aggregated one group at a time. Aggregates with DISTINCT or ORDER BY always take the second
 // way, and so does an input that is already sorted.
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
 
 #include "sql/executor/aggregate_steps.h"
-#include "sql/executor/large_hash_tables.h"
 #include "sql/executor/operators.h"
 #include "sql/executor/record_sorter.h"
+#include "sql/executor/record_table.h"
 #include "sql/types/row_codec.h"
 
 namespace tallydb::sql {
@@ -80,25 +78,27 @@ class Aggregate final : public BasicOperator<AggregatePlan> {
 
   void ClearGroups() {
     constexpr size_t kMaximumRetainedGroupCount = 16;
-    ClearHashTable(group_indexes_);
+    groups_.Clear();
     group_key_rows_.clear();
     states_.clear();
     if (group_key_rows_.capacity() > kMaximumRetainedGroupCount) {
       group_key_rows_.shrink_to_fit();
       states_.shrink_to_fit();
     }
-    group_arena_.Reset();
     reservation_.Release();
     excess_charge_ = {};
     state_size_bytes_ = excess_size_bytes_ = 0;
     next_group_index_ = 0;
   }
 
-  // Adds a group whose keys are in their slots.
-  void AddGroup() {
+  // Adds a group whose keys are in their slots, but not to the slots of groups_.
+  RecordTable::Entry* AddGroup(std::string_view key = {}) {
     execution_.EncodeSlots(key_slots_, payload_);
-    group_key_rows_.push_back(group_arena_.CopyBytes(payload_));
+    RecordTable::Entry* group = groups_.CreateEntry({key, payload_});
+    group->index = group_key_rows_.size();
+    group_key_rows_.push_back(group->GetPayload());
     states_.resize(states_.size() + node_.aggregates.size());
+    return group;
   }
 
   Status EvaluateGroupKey() {
@@ -114,26 +114,22 @@ class Aggregate final : public BasicOperator<AggregatePlan> {
   Status AddRow() {
     evaluator_.ResetArena(arena_);
     RETURN_IF_ERROR(EvaluateGroupKey());
-    const auto found = group_indexes_.find(key_);
-    if (found != group_indexes_.end()) return AccumulateRow(found->second);
+    if (const RecordTable::Slot* slot = groups_.Find(key_))
+      return AccumulateRow(slot->entry->index);
     if (is_table_full_) {
       execution_.EncodeSlots(node_.stored_slots, payload_);
       return overflow_rows_.Add({key_, payload_});
     }
     const size_t group_index = group_key_rows_.size();
-    ReserveNextEntry(group_indexes_);
-    group_indexes_.emplace(key_, group_index);
-    state_size_bytes_ += key_.size();
-    AddGroup();
+    groups_.Insert(AddGroup(key_));
     ReserveTableMemory();
     return AccumulateRow(group_index);
   }
 
   void ReserveTableMemory() {
-    const size_t size_bytes = group_arena_.GetSizeBytes() + state_size_bytes_ +
+    const size_t size_bytes = groups_.GetSizeBytes() + state_size_bytes_ +
                               states_.capacity() * sizeof(AggregateState) +
-                              group_key_rows_.capacity() * sizeof(std::string_view) +
-                              group_indexes_.capacity() * sizeof(*group_indexes_.begin());
+                              group_key_rows_.capacity() * sizeof(std::string_view);
     is_table_full_ =
         !reservation_.TryGrowTo(*execution_.GetEnvironment().memory_budget, size_bytes);
   }
@@ -262,10 +258,9 @@ class Aggregate final : public BasicOperator<AggregatePlan> {
   // For each call with an order, the arguments of the only group in the table.
   std::vector<std::unique_ptr<RecordSorter>> argument_sorters_;
 
-  absl::flat_hash_map<std::string, size_t> group_indexes_;
+  RecordTable groups_;
   std::vector<std::string_view> group_key_rows_;  // The encoded values of key_slots_.
   std::vector<AggregateState> states_;            // By group, then by call.
-  Arena group_arena_;
   size_t state_size_bytes_ = 0;
   MemoryReservation reservation_;
   size_t excess_size_bytes_ = 0;

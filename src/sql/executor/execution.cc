@@ -1,6 +1,7 @@
 #include "sql/executor/execution.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/fixed_array.h>
 
 #include "sql/executor/operators.h"
 #include "sql/types/array.h"
@@ -224,7 +225,10 @@ Status Execution::EvaluateSubquery(const Expression& expression, Value& result) 
 
 void Execution::EncodeSlots(std::span<const SlotIndex> slots, std::string& payload) {
   payload.clear();
-  for (const SlotIndex slot : slots) AppendRowValue(payload, evaluator_.GetSlot(slot));
+  absl::FixedArray<Value, 16> values(slots.size());
+  for (size_t index = 0; index < slots.size(); ++index)
+    values[index] = evaluator_.GetSlot(slots[index]);
+  AppendRow(payload, values);
 }
 
 void Execution::DecodeSlots(std::span<const SlotIndex> slots, std::string_view payload) {

@@ -76,8 +76,9 @@ inline ReadScope GetReadScope(const Source& source, const StatementScope& statem
 }
 
 // Evaluates the arguments of `call`. Returns false if the call skips the current row.
-inline Result<bool> EvaluateAggregateInput(const AggregateCall& call, Evaluator& evaluator,
-                                           std::span<Value> arguments) {
+[[gnu::always_inline]] inline Result<bool> EvaluateAggregateInput(const AggregateCall& call,
+                                                                  Evaluator& evaluator,
+                                                                  std::span<Value> arguments) {
   if (call.filter != nullptr) {
     ASSIGN_OR_RETURN(const bool is_match, evaluator.TestConditions({&call.filter, 1}));
     if (!is_match) return false;

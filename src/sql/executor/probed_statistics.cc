@@ -4,10 +4,12 @@
 #include <cmath>
 #include <numeric>
 
+#include "engine/key_distance.h"
 #include "sql/executor/key_ranges.h"
 #include "sql/executor/partition_access.h"
 #include "sql/executor/table_layout.h"
 #include "transaction/engine_reads.h"
+#include "transaction/node_context.h"
 
 namespace tallydb::sql {
 namespace {
@@ -40,7 +42,10 @@ ProbedStatistics::Probe ProbedStatistics::ReadEntries(const KeyRange& range,
   size_t size_bytes = 0;
   size_t own_write_count = 0;
   status_ = [&]() -> Status {
-    ASSIGN_OR_RETURN(const auto cursor, statement_.Scan(range, direction, ReadScope::kEstimate));
+    std::unique_ptr<RowCursor>& cursor = cursors_[direction];
+    if (cursor == nullptr || !cursor->TryRestart(range)) {
+      ASSIGN_OR_RETURN(cursor, statement_.Scan(range, direction, ReadScope::kEstimate));
+    }
     for (std::string previous_key; probe.entry_count < kProbeSize; ++probe.entry_count) {
       ASSIGN_OR_RETURN(const bool has_entry, cursor->Advance());
       if (!has_entry) break;
@@ -75,6 +80,26 @@ TableStatistics::ScanSize ProbedStatistics::MeasureRange(const Table& table, con
   const auto [entry, is_new] = range_sizes_.try_emplace({range.begin, range.end});
   ScanSize& size = entry->second;
   if (!is_new) return size;
+  const auto& cached_sizes = GetCache().range_sizes;
+  if (const auto cached = cached_sizes.find(entry->first); cached != cached_sizes.end())
+    return size = cached->second;
+  size = ProbeRange(table, index, range);
+  if (size.entry_count >= StatisticsCache::kMinimumEntryCount && IsReliable()) {
+    StatisticsCache& cache = GetCache();
+    cache.range_sizes.insert(*entry);
+    cache.size_bytes += range.begin.size() + range.end.size();
+  }
+  return size;
+}
+
+StatisticsCache& ProbedStatistics::GetCache() const {
+  return GetStatisticsCache(catalog_,
+                            statement_.GetConnection().GetNode().clock.GetMonotonicTime());
+}
+
+TableStatistics::ScanSize ProbedStatistics::ProbeRange(const Table& table, const Index* index,
+                                                       const KeyRange& range) {
+  ScanSize size;
   std::vector<std::string> row_keys;
   const Probe probe = ReadEntries(
       range, ScanDirection::kForward, [&](std::string_view key, std::string_view value) {
@@ -83,21 +108,20 @@ TableStatistics::ScanSize ProbedStatistics::MeasureRange(const Table& table, con
           row_keys.pop_back();
       });
   size.entry_count = static_cast<double>(probe.entry_count);
+  size.entry_size_bytes = probe.entry_size_bytes;
   if (probe.entry_count < kProbeSize) return size;
   size.entry_count = std::max(size.entry_count, EstimateEntryCount(range, probe.entry_size_bytes));
-  if (index == nullptr) row_sizes_bytes_[table.keyspace] = probe.entry_size_bytes;
   if (row_keys.size() < kProbeSize) return size;
 
   for (size_t position = 1; position < kProbeSize; ++position) {
     if (row_keys[position - 1] < row_keys[position])
       size.ascending_fraction += 1.0 / (kProbeSize - 1);
   }
-  if (!row_sizes_bytes_.contains(table.keyspace))
-    MeasureRange(table, nullptr, MakeKeyspaceRange(table.keyspace));
+  const double row_size_bytes =
+      MeasureRange(table, nullptr, MakeKeyspaceRange(table.keyspace)).entry_size_bytes;
   const auto [first_key, last_key] = std::ranges::minmax(row_keys);
   size.row_distance =
-      std::max(1.0, EstimateEntryCount({first_key, last_key}, row_sizes_bytes_[table.keyspace]) /
-                        kProbeSize);
+      std::max(1.0, EstimateEntryCount({first_key, last_key}, row_size_bytes) / kProbeSize);
   return size;
 }
 
@@ -132,7 +156,7 @@ ProbedStatistics::PartitionSample ProbedStatistics::SamplePartitions(
 
 const ProbedStatistics::PartitionSample& ProbedStatistics::GetPartitionSample(const Table& table) {
   const auto [entry, is_new] = partition_samples_.try_emplace(table.id);
-  if (is_new) entry->second = SamplePartitions(catalog_.GetPartitions(table.id).ListAll());
+  if (is_new) entry->second = SamplePartitions(catalog_->GetPartitions(table.id).ListAll());
   return entry->second;
 }
 
@@ -143,7 +167,7 @@ void ProbedStatistics::RestrictPartitions(const Table& table, const AccessPath& 
   KeyRanges ranges(pruning, table);
   if (!ranges.Evaluate(evaluator).IsOk()) return;
   partition_samples_[table.id] =
-      SamplePartitions(ListOverlappingPartitions(catalog_.GetPartitions(table.id), ranges));
+      SamplePartitions(ListOverlappingPartitions(catalog_->GetPartitions(table.id), ranges));
 }
 
 TableStatistics::ScanSize ProbedStatistics::MeasurePartitions(const Table& table,
@@ -232,6 +256,9 @@ double ProbedStatistics::EstimateEntriesPerKey(const Table& table, const Index* 
   const KeyspaceId keyspace = index != nullptr ? index->keyspace : table.keyspace;
   const auto [entry, is_new] = entries_per_key_.try_emplace({keyspace, column_count}, 1);
   if (!is_new) return entry->second;
+  const auto& cached_counts = GetCache().entries_per_key;
+  if (const auto cached = cached_counts.find(entry->first); cached != cached_counts.end())
+    return entry->second = cached->second;
   KeyRange range = MakeKeyspaceRange(keyspace);
   std::vector<double> sizes;
   for (const ScanDirection direction : {ScanDirection::kForward, ScanDirection::kBackward}) {
@@ -243,8 +270,54 @@ double ProbedStatistics::EstimateEntriesPerKey(const Table& table, const Index* 
   // Unless every group has been seen, the largest is dropped: it is often that of NULL or of a
   // house account.
   if (range.begin < range.end) sizes.erase(std::ranges::max_element(sizes));
-  return entry->second =
-             std::reduce(sizes.begin(), sizes.end()) / static_cast<double>(sizes.size());
+  entry->second = std::reduce(sizes.begin(), sizes.end()) / static_cast<double>(sizes.size());
+  if (MeasureRange(table, nullptr, MakeKeyspaceRange(table.keyspace)).entry_count >=
+          StatisticsCache::kMinimumEntryCount &&
+      IsReliable())
+    GetCache().entries_per_key.insert(*entry);
+  return entry->second;
+}
+
+std::string ProbedStatistics::FindMiddleKey(const KeyRange& range, double entry_size_bytes) {
+  constexpr int kMaximumBisectionCount = 24;
+  constexpr double kTolerance = 0.15;
+  const double total_count = EstimateEntryCount(range, entry_size_bytes);
+  KeyRange candidates = range;
+  for (int step = 0;; ++step) {
+    std::string key = AddKeyDistance(candidates.begin, candidates, 0.5);
+    const double excess =
+        EstimateEntryCount({range.begin, key}, entry_size_bytes) - total_count / 2;
+    if (std::abs(excess) <= total_count * kTolerance || step == kMaximumBisectionCount) return key;
+    (excess < 0 ? candidates.begin : candidates.end) = std::move(key);
+  }
+}
+
+std::vector<std::string> ProbedStatistics::ReadSample(const Table& table, ScanSize size) {
+  const auto& cached_samples = GetCache().samples;
+  if (const auto cached = cached_samples.find(table.keyspace); cached != cached_samples.end())
+    return cached->second;
+  std::vector<std::string> rows;
+  const auto add_rows = [&](const KeyRange& range, ScanDirection direction) {
+    std::string last_key = range.begin;
+    ReadEntries(range, direction, [&](std::string_view key, std::string_view value) {
+      last_key = key;
+      if (value.size() <= kMaximumSampledRowSizeBytes) rows.emplace_back(value);
+    });
+    return last_key;
+  };
+  KeyRange range = MakeKeyspaceRange(table.keyspace);
+  range.begin = add_rows(range, ScanDirection::kForward) + '\0';
+  range.end = add_rows(range, ScanDirection::kBackward);
+  if (size.entry_count < StatisticsCache::kMinimumEntryCount) return rows;
+  // The oldest and the newest rows of a ledger are often untypical.
+  const std::string median = FindMiddleKey(range, size.entry_size_bytes);
+  for (const std::string& key : {FindMiddleKey({range.begin, median}, size.entry_size_bytes),
+                                 median, FindMiddleKey({median, range.end}, size.entry_size_bytes)})
+    add_rows({key, range.end}, ScanDirection::kForward);
+  if (!IsReliable()) return rows;
+  StatisticsCache& cache = GetCache();
+  for (const std::string& row : rows) cache.size_bytes += row.size();
+  return cache.samples[table.keyspace] = std::move(rows);
 }
 
 const std::vector<TableStatistics::Row>& ProbedStatistics::GetSampleRows(const Table& table) {
@@ -258,17 +331,11 @@ const std::vector<TableStatistics::Row>& ProbedStatistics::GetSampleRows(const T
     for (Row& row : rows) row.resize(table.columns.size());
     return rows;
   }
-  std::string next_key = MakeKey(table.keyspace);
-  for (const ScanDirection direction : {ScanDirection::kForward, ScanDirection::kBackward}) {
-    ReadEntries({next_key, MakeKeyspaceRange(table.keyspace).end}, direction,
-                [&](std::string_view key, std::string_view value) {
-                  next_key.assign(key).push_back('\0');
-                  if (value.size() > kMaximumSampledRowSizeBytes) return;
-                  if (!DecodeTableRow(table, arena_.CopyBytes(value),
-                                      rows.emplace_back(table.columns.size()))
-                           .IsOk())
-                    rows.pop_back();
-                });
+  for (const std::string& value :
+       ReadSample(table, MeasureRange(table, nullptr, MakeKeyspaceRange(table.keyspace)))) {
+    if (!DecodeTableRow(table, arena_.CopyBytes(value), rows.emplace_back(table.columns.size()))
+             .IsOk())
+      rows.pop_back();
   }
   return rows;
 }

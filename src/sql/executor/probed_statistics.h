@@ -3,17 +3,19 @@
 #include <map>
 #include <string>
 
+#include "sql/executor/statistics_cache.h"
 #include "sql/planner/table_statistics.h"
 #include "transaction/statement_scope.h"
 
 namespace tallydb::sql {
 
 // Derives statistics from the first entries of key ranges in a statement's snapshot, and from the
-// engine's estimate of their sizes. Nothing is stored, so they are current on every node.
+// engine's estimate of their sizes. Nothing is stored, so they are at most a second old on every
+// node.
 class ProbedStatistics final : public TableStatistics {
  public:
-  ProbedStatistics(StatementScope& statement, const Catalog& catalog)
-      : statement_(statement), catalog_(catalog) {}
+  ProbedStatistics(StatementScope& statement, std::shared_ptr<const Catalog> catalog)
+      : statement_(statement), catalog_(std::move(catalog)) {}
 
   void RestrictPartitions(const Table& table, const AccessPath& pruning,
                           Evaluator& evaluator) override;
@@ -50,17 +52,22 @@ class ProbedStatistics final : public TableStatistics {
   double EstimateEntryCount(const KeyRange& range, double entry_size_bytes);
   // `index` is null for the keyspace of the rows.
   ScanSize MeasureRange(const Table& table, const Index* index, const KeyRange& range);
+  ScanSize ProbeRange(const Table& table, const Index* index, const KeyRange& range);
+  // Returns a key that divides the rows of `range` about evenly.
+  std::string FindMiddleKey(const KeyRange& range, double entry_size_bytes);
+  std::vector<std::string> ReadSample(const Table& table, ScanSize size);
+  StatisticsCache& GetCache() const;
   // Removes the first groups of equal leading values from `range`, and appends their sizes.
   void MeasureGroups(KeyRange& range, ScanDirection direction, size_t column_count,
                      std::vector<double>& sizes);
 
   StatementScope& statement_;
-  const Catalog& catalog_;
+  const std::shared_ptr<const Catalog> catalog_;
+  std::map<ScanDirection, std::unique_ptr<RowCursor>> cursors_;  // For their reuse.
   Status status_;
   bool has_unmeasured_writes_ = false;  // The engine does not know the transaction's own rows.
   Arena arena_;
   std::map<std::pair<std::string, std::string>, ScanSize> range_sizes_;
-  std::map<KeyspaceId, double> row_sizes_bytes_;
   std::map<std::pair<KeyspaceId, size_t>, double> entries_per_key_;
   std::map<KeyspaceId, std::vector<Row>> samples_;
   std::map<ObjectId, PartitionSample> partition_samples_;

@@ -1,6 +1,5 @@
 #include "sql/executor/record_index.h"
 
-#include "sql/executor/large_hash_tables.h"
 #include "transaction/statement_scope.h"
 
 namespace tallydb::sql {
@@ -9,34 +8,33 @@ namespace {
 // A lookup decodes half a block on average.
 constexpr size_t kLookupBlockSizeBytes = 4 << 10;
 
-absl::string_view ToAbslView(std::string_view text) { return {text.data(), text.size()}; }
-
 }  // namespace
 
 Status RecordIndex::Add(Record record) {
   if (is_full_ && spilled_records_ == nullptr) RETURN_IF_ERROR(MoveEntriesToSorter());
   if (is_full_) return sorter_.Add(record);
-  Entry* entry = arena_.AllocateArray<Entry>(1).data();
-  entry->payload = arena_.CopyBytes(record.payload);
-  ReserveNextEntry(chains_);
-  Chain& chain = chains_[ToAbslView(record.key)];
-  if (chain.first == nullptr) key_size_bytes_ += record.key.size();
-  (chain.first == nullptr ? chain.first : chain.last->next) = entry;
-  chain.last = entry;
-  const size_t size_bytes =
-      arena_.GetSizeBytes() + key_size_bytes_ + chains_.capacity() * sizeof(ChainMap::value_type);
-  is_full_ = !reservation_.TryGrowTo(*environment_.memory_budget, size_bytes);
+  Entry* const entry = table_.CreateEntry(record);
+  if (const RecordTable::Slot* slot = table_.Find(record.key)) {
+    entry->next = std::exchange(slot->entry->next, entry);
+    slot->entry = entry;
+  } else {
+    entry->next = entry;
+    table_.Insert(entry);
+  }
+  is_full_ = !reservation_.TryGrowTo(*environment_.memory_budget, table_.GetSizeBytes());
   return {};
 }
 
 Status RecordIndex::MoveEntriesToSorter() {
   spilled_records_ =
       std::make_unique<RecordStore>(environment_, /*is_on_disk=*/false, kLookupBlockSizeBytes);
-  for (const auto& [key, chain] : chains_) {
+  for (const RecordTable::Slot& slot : table_.GetSlots()) {
     RETURN_IF_ERROR(environment_.statement->CheckInterrupts());
-    for (const Entry* entry = chain.first; entry != nullptr; entry = entry->next) {
-      RETURN_IF_ERROR(sorter_.Add({key, entry->payload}));
-    }
+    const Entry* entry = slot.entry;
+    do {
+      entry = entry->next;
+      RETURN_IF_ERROR(sorter_.Add({entry->GetKey(), entry->GetPayload()}));
+    } while (entry != slot.entry);
   }
   ClearEntries();
   return {};
@@ -57,24 +55,24 @@ Status RecordIndex::Finish() {
 
 void RecordIndex::Seek(std::optional<std::string_view> key) {
   selected_key_ = key;
+  next_entry_ = nullptr;
   if (reader_) {
     reader_->SeekNear(key.value_or(std::string_view()));
   } else if (!key) {
-    next_entry_ = nullptr;
-    next_chain_ = chains_.begin();
-  } else {
-    const auto chain = chains_.find(ToAbslView(*key));
-    next_entry_ = chain == chains_.end() ? nullptr : chain->second.first;
+    next_slot_ = table_.GetSlots().begin();
+  } else if (const RecordTable::Slot* slot = table_.Find(*key)) {
+    SelectList(*slot);
   }
 }
 
 Result<bool> RecordIndex::ReadNext(std::string_view& payload) {
   if (!reader_) {
     if (next_entry_ == nullptr) {
-      if (selected_key_ || next_chain_ == chains_.end()) return false;
-      next_entry_ = (next_chain_++)->second.first;
+      if (selected_key_ || next_slot_ == table_.GetSlots().end()) return false;
+      SelectList(*next_slot_++);
     }
-    payload = std::exchange(next_entry_, next_entry_->next)->payload;
+    payload = next_entry_->GetPayload();
+    next_entry_ = next_entry_ != last_entry_ ? next_entry_->next : nullptr;
     return true;
   }
   for (Record record;;) {
@@ -87,10 +85,7 @@ Result<bool> RecordIndex::ReadNext(std::string_view& payload) {
 }
 
 void RecordIndex::ClearEntries() {
-  ClearHashTable(chains_);
-  chains_.rehash(0);
-  key_size_bytes_ = 0;
-  arena_.Reset();
+  table_.Clear();
   reservation_.Release();
 }
 

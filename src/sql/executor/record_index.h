@@ -1,12 +1,11 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <memory>
 #include <optional>
 #include <string>
 
 #include "sql/executor/record_sorter.h"
+#include "sql/executor/record_table.h"
 
 namespace tallydb::sql {
 
@@ -32,25 +31,17 @@ class RecordIndex {
   void Clear();
 
  private:
-  // Its payload follows it in the arena.
-  struct Entry {
-    Entry* next = nullptr;  // The next entry with the same key.
-    std::string_view payload;
-  };
-  struct Chain {
-    Entry* first = nullptr;
-    Entry* last = nullptr;
-  };
-  // A short key is stored in its slot, which saves a cache miss per lookup.
-  using ChainMap = absl::flat_hash_map<std::string, Chain>;
+  using Entry = RecordTable::Entry;
 
   Status MoveEntriesToSorter();
+  void SelectList(const RecordTable::Slot& slot) {
+    last_entry_ = slot.entry;
+    next_entry_ = last_entry_->next;
+  }
   void ClearEntries();
 
   const ExecutionEnvironment& environment_;
-  Arena arena_;
-  ChainMap chains_;
-  size_t key_size_bytes_ = 0;
+  RecordTable table_;  // A slot has the last entry of a circular list of those with its key.
   MemoryReservation reservation_;
   bool is_full_ = false;
 
@@ -60,7 +51,8 @@ class RecordIndex {
 
   std::optional<std::string_view> selected_key_;
   const Entry* next_entry_ = nullptr;
-  ChainMap::const_iterator next_chain_;  // Without a selected key.
+  const Entry* last_entry_ = nullptr;
+  RecordTable::SlotSet::const_iterator next_slot_;  // Without a selected key.
 };
 
 }  // namespace tallydb::sql

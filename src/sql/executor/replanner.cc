@@ -13,7 +13,7 @@ namespace {
 constexpr uint64_t kUnplannedReadCost = 2400;
 
 // After a restart, this many executions plan at once. That costs about as much as another restart.
-constexpr int64_t kPlanningCountAfterRestart = 4;
+constexpr int64_t kPlanningCountAfterRestart = 16;
 
 struct PlanShape {
   std::string text;
@@ -97,7 +97,7 @@ Status Replanner::PlanByCost(bool has_read_much) {
   const StatementPlan& plan = execution_.GetPlan();
   StatementScope& statement = execution_.GetStatement();
   Evaluator& evaluator = execution_.GetEvaluator();
-  ProbedStatistics statistics(statement, *plan.catalog);
+  ProbedStatistics statistics(statement, plan.catalog);
   const auto scans_large_table = [&](const PlanNode& node) {
     return node.Is<TableScanPlan>() && !node.As<TableScanPlan>().source->reads_latest &&
            !statistics.IsSmall(*node.As<TableScanPlan>().source->table);

@@ -51,9 +51,11 @@ Result<bool> SequentialReader::SeekOrDecline(std::string_view key, int lookup_co
   }
   lower_bound_ = key;
   execution_.AddReadCost(kSeekCost);
-  ASSIGN_OR_RETURN(cursor_,
-                   execution_.GetStatement().Scan({lower_bound_, MakeKeyspaceRange(keyspace_).end},
-                                                  ScanDirection::kForward));
+  KeyRange range{lower_bound_, MakeKeyspaceRange(keyspace_).end};
+  if (cursor_ == nullptr || !cursor_->TryRestart(range)) {
+    ASSIGN_OR_RETURN(cursor_,
+                     execution_.GetStatement().Scan(std::move(range), ScanDirection::kForward));
+  }
   RETURN_IF_ERROR(AdvanceCursor());
   return true;
 }

@@ -21,7 +21,7 @@ class TableScan final : public BasicOperator<TableScanPlan> {
 
   Status Open() override {
     usage_->Add(UsageCounter::kScans);
-    cursor_.reset();
+    has_open_range_ = false;
     const StatementScope& statement = execution_.GetStatement();
     scope_ = GetReadScope(source_, statement);
     sees_reused_keys_ = scope_ != ReadScope::kLatest && statement.HasReusedKeys();
@@ -118,7 +118,7 @@ class TableScan final : public BasicOperator<TableScanPlan> {
       if (AcceptSequentialEntry()) return true;
     }
     while (true) {
-      if (cursor_ == nullptr) {
+      if (!has_open_range_) {
         if (!ranges_.Advance()) return false;
         RETURN_IF_ERROR(CheckInterrupts());
         KeyRange range = ranges_.GetRange();
@@ -131,10 +131,7 @@ class TableScan final : public BasicOperator<TableScanPlan> {
           }
         }
         execution_.AddReadCost(kSeekCost);
-        const ScanDirection direction =
-            access_.is_backward ? ScanDirection::kBackward : ScanDirection::kForward;
-        ASSIGN_OR_RETURN(cursor_,
-                         execution_.GetStatement().Scan(std::move(range), direction, scope_));
+        RETURN_IF_ERROR(OpenRange(std::move(range)));
       }
       ASSIGN_OR_RETURN(const bool has_entry, cursor_->Advance());
       if (has_entry) {
@@ -142,8 +139,21 @@ class TableScan final : public BasicOperator<TableScanPlan> {
         entry_ = {cursor_->GetKey(), cursor_->GetValue()};
         return true;
       }
-      cursor_.reset();
+      has_open_range_ = false;
+      if (!can_read_sequentially_) cursor_.reset();  // That records a serializable read.
     }
+  }
+
+  Status OpenRange(KeyRange range) {
+    has_open_range_ = true;
+    // The other scopes see more with each cursor.
+    if (cursor_ != nullptr && scope_ == ReadScope::kStatement && cursor_->TryRestart(range))
+      return {};
+    cursor_.reset();
+    const ScanDirection direction =
+        access_.is_backward ? ScanDirection::kBackward : ScanDirection::kForward;
+    ASSIGN_OR_RETURN(cursor_, execution_.GetStatement().Scan(std::move(range), direction, scope_));
+    return {};
   }
 
   Status ProduceRow(std::string_view key, std::string_view value, bool is_superseded) {
@@ -158,15 +168,15 @@ class TableScan final : public BasicOperator<TableScanPlan> {
 
   Result<bool> ProduceIndexedRow() {
     const Index& index = *access_.index;
-    if (access_.is_covering && node_.decoded_column_count == 0) return true;
-    RETURN_IF_ERROR(DecodeRowKey(table_, index, entry_.key, entry_.payload, row_key_));
     if (access_.is_covering) {
       arena_.Reset();
-      RETURN_IF_ERROR(DecodeIndexColumns(table_, index, entry_.key, arena_, columns_));
-      if (table_.primary_key) {
-        RETURN_IF_ERROR(
-            DecodeIndexColumns(table_, *table_.primary_key, row_key_, arena_, columns_));
-      }
+      if (node_.reads_index_columns)
+        RETURN_IF_ERROR(DecodeIndexColumns(table_, index, entry_.key, arena_, columns_));
+      if (!node_.reads_other_columns) return true;
+    }
+    RETURN_IF_ERROR(DecodeRowKey(table_, index, entry_.key, entry_.payload, row_key_));
+    if (access_.is_covering) {
+      RETURN_IF_ERROR(DecodeIndexColumns(table_, *table_.primary_key, row_key_, arena_, columns_));
       return true;
     }
     ASSIGN_OR_RETURN(const bool is_superseded, IsSuperseded(row_key_));
@@ -194,6 +204,7 @@ class TableScan final : public BasicOperator<TableScanPlan> {
   const std::shared_ptr<RelationUsage> usage_;
   uint64_t unreported_row_count_ = 0;
   std::unique_ptr<RowCursor> cursor_;
+  bool has_open_range_ = false;  // Otherwise cursor_ is kept only for its reuse.
   bool can_read_sequentially_ = false;
   SequentialReader entry_reader_{execution_, access_.GetKeyspace(table_)};
   SequentialReader row_reader_{execution_,

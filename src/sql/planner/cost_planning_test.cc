@@ -124,6 +124,24 @@ TEST_F(CostPlanningTest, PlansAWriteBeforeItsFirstLock) {
       "3003 2003 1003 3");
 }
 
+TEST_F(CostPlanningTest, PlansALongWriteThatFollowsShortOnes) {
+  ASSERT_OK(client_
+                .Query("PREPARE purge AS DELETE FROM transfers WHERE status = $1 AND merchant = 3 "
+                       "RETURNING id")
+                .error);
+  for (int round = 0; round < 3; ++round) EXPECT_EQ(QueryText("EXECUTE purge('pending')"), "");
+  EXPECT_EQ(QueryText("EXECUTE purge('posted')"), "3003 2003 1003 3");
+}
+
+TEST_F(CostPlanningTest, SamplesTheMiddleOfALargeTable) {
+  ASSERT_OK(client_
+                .Query("CREATE TABLE orders AS SELECT n BETWEEN 100 AND 11900 AS is_settled "
+                       "FROM generate_series(1, 12000) n")
+                .error);
+  EXPECT_THAT(Explain("(COSTS) SELECT * FROM orders WHERE is_settled"),
+              ContainsRegex("^Filter[^>]*estimated rows=7..."));
+}
+
 TEST_F(CostPlanningTest, LocksOnlyTheMatchingRows) {
   ASSERT_OK(
       client_

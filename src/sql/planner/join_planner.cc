@@ -395,11 +395,16 @@ class JoinPlanner {
   }
 
   Result<PlannedSource> PlanFullJoin(Source& source, const ExpressionList& conditions) {
-    ASSIGN_OR_RETURN(const PlannedSource left, PlanSource(*source.left, {}, {}));
-    ASSIGN_OR_RETURN(const PlannedSource right, PlanSource(*source.right, {}, {}));
-    FullJoinPlan join{.left_slots = ListColumnSlots(*source.left)};
+    Source* outer = source.left;
+    Source* stored = source.right;
+    if (estimator_ != nullptr && planner_.EstimateSource(*outer, {}).row_count <
+                                     planner_.EstimateSource(*stored, {}).row_count)
+      std::swap(outer, stored);
+    ASSIGN_OR_RETURN(const PlannedSource left, PlanSource(*outer, {}, {}));
+    ASSIGN_OR_RETURN(const PlannedSource right, PlanSource(*stored, {}, {}));
+    FullJoinPlan join{.left_slots = ListColumnSlots(*outer)};
     AppendConjuncts(source.condition, join.conditions);
-    const HashLookupPlan lookup = MatchHashKeys(join.conditions, source.right->extent);
+    const HashLookupPlan lookup = MatchHashKeys(join.conditions, stored->extent);
     join.keys = lookup.keys;
     for (Expression* value : lookup.values) join.outer_sort.keys.push_back({value});
     return PlannedSource{planner_.MakeFilter(

@@ -98,7 +98,9 @@ struct PartitionSelection {
 struct TableScanPlan {
   const Source* source = nullptr;
   AccessPath access;
-  int decoded_column_count = 0;  // The leading columns that are read.
+  int decoded_column_count = 0;      // The leading columns that are read.
+  bool reads_index_columns = false;  // These two divide the columns that are read.
+  bool reads_other_columns = false;
 
   PartitionSelection partitions;
 };

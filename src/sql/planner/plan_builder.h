@@ -26,6 +26,8 @@ class PlanBuilder {
       : builder_(builder), plan_(plan), estimator_(estimator) {}
 
   StatementBuilder& GetStatementBuilder() { return builder_; }
+  // True if an execution of the plan can be abandoned for a plan by cost.
+  bool CanBeReplaced() const { return estimator_ == nullptr && plan_.has_guessed; }
   // Returns null unless the current query is planned by cost.
   Estimator* FindEstimator() const { return chooses_by_cost_ ? estimator_ : nullptr; }
 

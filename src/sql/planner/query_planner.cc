@@ -439,8 +439,24 @@ class QueryPlanner {
     node_ = planner_.MakeProject(node_, std::move(values), std::move(slots));
   }
 
+  // An execution can change its plan only before its first lock. Returns true if an UPDATE or
+  // DELETE may need that: its rules can have chosen a bad index, or its plan by cost can meet an
+  // error.
+  bool ShouldFindRowsBeforeLocks() const {
+    if (query_.locked_sources.empty() || query_.from->reads_latest || !CanChoosePlanByCost(query_))
+      return false;
+    const PlanNode& scan = *node_->SkipFilter();
+    if (scan.Is<TableScanPlan>() && scan.As<TableScanPlan>().access.is_point) return false;
+    return planner_.CanBeReplaced() ||
+           (estimator_ != nullptr &&
+            std::ranges::any_of(conditions_, [&](const Expression* condition) {
+              return CanFailForSomeRow(condition, query_.from->extent);
+            }));
+  }
+
   Status AddModification() {
     if (query_.from == nullptr) ConvertInsertedConstantsFirst();
+    if (ShouldFindRowsBeforeLocks()) AddNode(SortPlan{});
     AddRowLocks();
     if (query_.modification->command == CommandKind::kMerge &&
         query_.modification->match_query == nullptr)

@@ -89,7 +89,10 @@ void ChooseDecodedColumns(TableScanPlan& scan, const SlotSet& live_slots) {
   scan.access.is_covering =
       IsCoveringPath(source, scan.access, [&](SlotIndex slot) { return live_slots[slot]; });
   for (int index = 0; index < source.columns.GetSize(); ++index) {
-    if (live_slots[source.columns.begin + index]) scan.decoded_column_count = index + 1;
+    if (!live_slots[source.columns.begin + index]) continue;
+    scan.decoded_column_count = index + 1;
+    const bool is_indexed = scan.access.index != nullptr && scan.access.index->HasColumn(index);
+    (is_indexed ? scan.reads_index_columns : scan.reads_other_columns) = true;
   }
 }
 
@@ -119,8 +122,19 @@ std::vector<SlotIndex> ListLookupOuterSlots(const PlanNode& node, size_t slot_co
   return ListMembers(read - CollectSlots(*node.inputs[0], slot_count, AddWrittenSlots));
 }
 
+// Removes the join that computes a column of USING, if nothing reads that.
+void RemoveUnreadMergedColumn(PlanNode& node, const SlotSet& live_slots) {
+  if (!node.Is<JoinPlan>() || !node.inputs[1]->Is<FunctionScanPlan>()) return;
+  const Source* source = node.inputs[1]->As<FunctionScanPlan>().source;
+  if (source == nullptr || source->merged_slots.empty() || live_slots[source->columns.begin])
+    return;
+  node.payload = ProjectPlan{};
+  node.inputs.pop_back();
+}
+
 // `live_slots` are those that can be read after `node` has produced a row.
 void AssignSlots(PlanNode& node, SlotSet live_slots) {
+  RemoveUnreadMergedColumn(node, live_slots);
   const size_t slot_count = live_slots.size();
   const auto select_input_slots = [&](const SlotSet& slots) {
     return slots & CollectSlots(*node.inputs[0], slot_count, AddWrittenSlots);

@@ -22,6 +22,7 @@ class TableStatistics {
     // 0 if it is unknown, and the fraction whose rows are in ascending order.
     double row_distance = 0;
     double ascending_fraction = 0;
+    double entry_size_bytes = 0;  // See EngineSnapshot::EstimateRowCount.
   };
   using Row = std::vector<Value>;
 
@@ -39,7 +40,7 @@ class TableStatistics {
   // null for the keyspace of the rows.
   virtual double EstimateEntriesPerKey(const Table& table, const Index* index,
                                        size_t column_count) = 0;
-  // Returns the first and the last rows of `table`.
+  // Returns the first and the last rows of `table` and, if it is large, those at its quartiles.
   virtual const std::vector<Row>& GetSampleRows(const Table& table) = 0;
   // False once a result has been arbitrary, as after a read error.
   virtual bool IsReliable() const = 0;

@@ -48,6 +48,18 @@ int64_t ReadInteger(ByteReader& reader) {
   return static_cast<int64_t>(signed_size < 0 ? bits + 1 : bits);
 }
 
+// A shortcut for the most frequent key column, a positive integer.
+bool TryDecodeAscendingInteger(std::string_view& key, TypeId type, Value& result) {
+  if (key.empty() || !IsIntegerType(type)) return false;
+  const size_t size_bytes = static_cast<uint8_t>(key.front() - kZeroTag);
+  if (size_bytes > sizeof(uint64_t) || size_bytes >= key.size()) return false;
+  uint64_t bits = 0;
+  for (const char byte : key.substr(1, size_bytes)) bits = bits << 8 | static_cast<uint8_t>(byte);
+  key.remove_prefix(1 + size_bytes);
+  result = Value::MakeInteger(type, static_cast<int64_t>(bits));
+  return true;
+}
+
 // The bytes 0 and 1 become kEscape followed by 1 and 2.
 // Returns the first byte that is 0 or 1, or the end.
 const char* FindEscapedByte(std::string_view bytes) {
@@ -270,6 +282,7 @@ void AppendKeyValue(std::string& key, const Value& value, KeyOrder order) {
 }
 
 Status DecodeKeyValue(std::string_view& key, TypeId type, Arena& arena, Value& result) {
+  if (TryDecodeAscendingInteger(key, type, result)) return MakeOkStatus();
   ByteReader reader(key);
   const auto read = [&](ByteReader& source) { result = ReadAscending(source, type, arena, 0); };
   if (key.starts_with(kNullsFirstKeyByte) || key.starts_with(kNullsLastKeyByte)) {
