@@ -7,13 +7,13 @@
 #include <algorithm>
 #include <atomic>
 #include <deque>
-#include <thread>
 #include <utility>
 
 #include "base/coding.h"
 #include "base/fiber.h"
 #include "base/wait_event.h"
 #include "engine/key_distance.h"
+#include "transaction/parallel_reads.h"
 
 namespace tallydb {
 namespace {
@@ -21,9 +21,6 @@ namespace {
 constexpr size_t kTargetSegmentSizeBytes = 48 << 10;
 constexpr size_t kMaximumSegmentSizeBytes = 2 * kTargetSegmentSizeBytes;
 constexpr size_t kMaximumPrefetchDepth = 5;
-
-// Of all scans. Above half of the cores, each reads only one segment ahead.
-std::atomic<unsigned> running_segment_count = 0;
 
 // Belongs to a thread of the pool while that reads it.
 struct ScanSegment {
@@ -154,9 +151,8 @@ class PrefetchingCursor final : public EngineCursor {
   }
 
   void StartSegments() {
-    static const unsigned kMaximumRunningCount = std::thread::hardware_concurrency() / 2;
     while (segments_.size() < depth_ && unassigned_keys_.begin < unassigned_keys_.end &&
-           (segments_.empty() || running_segment_count < kMaximumRunningCount)) {
+           (segments_.empty() || HasIdleReadThread())) {
       const auto segment = segments_.emplace_back(std::make_shared<ScanSegment>());
       segment->snapshot = snapshot_;
       segment->range.end = GuessSegmentEnd();
@@ -168,13 +164,10 @@ class PrefetchingCursor final : public EngineCursor {
         segment->cursor = snapshot_->OpenCursor(segment->range, direction_);
         segment->cursor->ContinueScan(read_row_count_, read_size_bytes_);
       }
-      ++running_segment_count;
-      segment->is_started = TryStartBlocking([segment] {
+      segment->is_started = TryStartRead([segment] {
         segment->ReadRows();
-        --running_segment_count;
         segment->completion.Signal();
       });
-      if (!segment->is_started) --running_segment_count;
     }
   }
 

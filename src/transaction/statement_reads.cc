@@ -4,6 +4,7 @@
 
 #include "transaction/engine_reads.h"
 #include "transaction/node_context.h"
+#include "transaction/parallel_reads.h"
 #include "transaction/prefetching_cursor.h"
 #include "transaction/primary_state.h"
 #include "transaction/statement_scope.h"
@@ -195,11 +196,16 @@ Result<bool> StatementScope::ReadCommittedRow(const ReadView& view, std::string_
   const RowPresence presence = rows.ReadAtIndex(key, view.applied_index, value);
   if (presence != RowPresence::kUnknown) return presence == RowPresence::kPresent;
   ASSIGN_OR_RETURN(const bool is_present, ReadEngineRow(*view.snapshot, key, value));
-  if (is_present && key.size() + value.size() <= RowTable::kMaximumCachedRowSizeBytes &&
-      ++progress_.engine_read_count <= kMaximumCachedRowsPerStatement) {
-    rows.CacheRow(key, view.applied_index, value);
-  }
+  if (is_present) CacheCommittedRow(view, key, value);
   return is_present;
+}
+
+void StatementScope::CacheCommittedRow(const ReadView& view, std::string_view key,
+                                       std::string_view value) {
+  if (key.size() + value.size() <= RowTable::kMaximumCachedRowSizeBytes &&
+      ++progress_.engine_read_count <= kMaximumCachedRowsPerStatement) {
+    connection_.GetPrimary().rows.CacheRow(key, view.applied_index, value);
+  }
 }
 
 Result<bool> StatementScope::ReadSnapshotRow(std::string_view key, std::string& value) {
@@ -250,6 +256,28 @@ Result<bool> StatementScope::Get(std::string_view key, std::string& value, ReadS
   if (ReadWriteSet* read_write_set = transaction->GetReadWriteSet())
     read_write_set->reads.AddKey(key);
   return is_present;
+}
+
+Status StatementScope::PrefetchRows(std::span<PrefetchedRow> rows) {
+  ASSIGN_OR_RETURN(const Transaction* transaction, EnterTransaction());
+  RETURN_IF_ERROR(TakeSnapshot());
+  if (progress_.visible_write_count > 0 || progress_.prefix || transaction->GetReadWriteSet())
+    return {};
+  progress_.has_revealed_read = true;
+  const ReadView& view = *progress_.snapshot;
+  RowTable* const cache = connection_.IsOnPrimary() ? &connection_.GetPrimary().rows : nullptr;
+  std::vector<PrefetchedRow*> uncached_rows;
+  for (PrefetchedRow& row : rows) {
+    RETURN_IF_ERROR(CheckInterrupts());
+    row.is_found = cache != nullptr && cache->ReadAtIndex(row.key, view.applied_index, row.value) ==
+                                           RowPresence::kPresent;
+    if (!row.is_found) uncached_rows.push_back(&row);
+  }
+  ReadRowsInParallel(*view.snapshot, uncached_rows);
+  for (const PrefetchedRow* row : uncached_rows) {
+    if (cache != nullptr && row->is_found) CacheCommittedRow(view, row->key, row->value);
+  }
+  return {};
 }
 
 Result<std::unique_ptr<RowCursor>> StatementScope::Scan(KeyRange range, ScanDirection direction,

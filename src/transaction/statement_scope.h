@@ -101,6 +101,7 @@ struct RowChanges {
   bool has_uncommitted_non_key_write = false;
 };
 
+struct PrefetchedRow;
 struct ReservationRequest;
 class SequencedPrefix;
 
@@ -206,6 +207,8 @@ class StatementScope {
                    ReadScope scope = ReadScope::kStatement);
   Result<std::unique_ptr<RowCursor>> Scan(KeyRange range, ScanDirection direction,
                                           ReadScope scope = ReadScope::kStatement);
+  // Does a kStatement Get for some of `rows`, in parallel. The caller reads the others itself.
+  Status PrefetchRows(std::span<PrefetchedRow> rows);
   // Makes kLatest reads omit the writes that follow the first `write_count` of the transaction.
   void SetLatestWriteLimit(uint64_t write_count) { progress_.latest_write_limit = write_count; }
   // Returns the newest published state, for a read that is independent of the snapshot.
@@ -350,6 +353,7 @@ class StatementScope {
   // Starts a step of the statement: returns the transaction in which it began.
   Result<Transaction*> EnterTransaction();
   Result<bool> ReadCommittedRow(const ReadView& view, std::string_view key, std::string& value);
+  void CacheCommittedRow(const ReadView& view, std::string_view key, std::string_view value);
   Result<bool> ReadSnapshotRow(std::string_view key, std::string& value);
   Result<bool> ReadLatestRow(std::string_view key, std::string& value);
   Result<LockedRowState> LockRowVersion(std::string_view key, const RowLockRequest& request,

@@ -22,6 +22,11 @@ class SequentialReader {
     --declined_count_;
     return false;
   }
+  bool IsDeclining() const { return declined_count_ > 0; }
+  // Counts lookups that the caller has made without TrySeek.
+  void SkipLookups(int lookup_count) {
+    declined_count_ = std::max(0, declined_count_ - lookup_count);
+  }
   // These require that the last TrySeek has returned true. The cursor is null after the last entry.
   const RowCursor* FindEntry() const { return has_entry_ ? cursor_.get() : nullptr; }
   // Moves past the current entry, which must exist.

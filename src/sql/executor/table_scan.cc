@@ -4,6 +4,7 @@
 #include "sql/executor/sequential_reader.h"
 #include "sql/executor/table_layout.h"
 #include "sql/planner/table_statistics.h"
+#include "transaction/parallel_reads.h"
 
 namespace tallydb::sql {
 namespace {
@@ -22,6 +23,9 @@ class TableScan final : public BasicOperator<TableScanPlan> {
   Status Open() override {
     usage_->Add(UsageCounter::kScans);
     has_open_range_ = false;
+    batch_size_ = next_batch_index_ = 0;
+    if (!std::exchange(has_ended_, false))
+      row_lookup_count_ = 0;  // A LIMIT would waste the batches.
     const StatementScope& statement = execution_.GetStatement();
     scope_ = GetReadScope(source_, statement);
     sees_reused_keys_ = scope_ != ReadScope::kLatest && statement.HasReusedKeys();
@@ -36,9 +40,10 @@ class TableScan final : public BasicOperator<TableScanPlan> {
   Result<bool> Next() override {
     while (true) {
       RETURN_IF_ERROR(execution_.CheckReadCost());
-      ASSIGN_OR_RETURN(const bool has_entry, access_.is_point && !sees_reused_keys_
-                                                 ? ReadNextPoint()
-                                                 : ReadNextInRange());
+      if (next_batch_index_ == batch_size_ && ShouldFetchBatch()) RETURN_IF_ERROR(FetchBatch());
+      if (next_batch_index_ < batch_size_) return ProduceBatchRow();
+      ASSIGN_OR_RETURN(const bool has_entry, ReadNextEntry());
+      has_ended_ = !has_entry;
       if (!has_entry) return false;
       ++unreported_row_count_;
       if (access_.index == nullptr) {
@@ -57,6 +62,8 @@ class TableScan final : public BasicOperator<TableScanPlan> {
     cursor_.reset();
     entry_reader_.Close();
     row_reader_.Close();
+    row_lookup_count_ = 0;
+    if (!batch_.empty()) batch_ = std::vector<PrefetchedRow>();
     ranges_.Clear();
     TrimBuffer(point_value_);
     TrimBuffer(row_value_);
@@ -102,6 +109,48 @@ class TableScan final : public BasicOperator<TableScanPlan> {
       if (is_found) return true;
     }
     return false;
+  }
+
+  Result<bool> ReadNextEntry() {
+    return access_.is_point && !sees_reused_keys_ ? ReadNextPoint() : ReadNextInRange();
+  }
+
+  // True once the scan of a secondary index has looked up many scattered rows.
+  bool ShouldFetchBatch() const {
+    constexpr size_t kUnbatchedLookupCount = 96;
+    return row_lookup_count_ >= kUnbatchedLookupCount && can_read_sequentially_ &&
+           row_reader_.IsDeclining();
+  }
+
+  Status FetchBatch() {
+    constexpr size_t kMaximumBatchSize = 1024;
+    batch_.resize(std::min(row_lookup_count_, kMaximumBatchSize));
+    for (batch_size_ = next_batch_index_ = 0; batch_size_ < batch_.size(); ++batch_size_) {
+      ASSIGN_OR_RETURN(const bool has_entry, ReadNextEntry());
+      if (!has_entry) break;
+      PrefetchedRow& row = batch_[batch_size_];
+      RETURN_IF_ERROR(DecodeRowKey(table_, *access_.index, entry_.key, entry_.payload, row.key));
+      row.is_found = false;
+    }
+    row_lookup_count_ += batch_size_;
+    row_reader_.SkipLookups(static_cast<int>(batch_size_));
+    return execution_.GetStatement().PrefetchRows(std::span(batch_).first(batch_size_));
+  }
+
+  Result<bool> ProduceBatchRow() {
+    PrefetchedRow& row = batch_[next_batch_index_++];
+    ++unreported_row_count_;
+    execution_.AddReadCost(kLookupCost);
+    RETURN_IF_ERROR(CheckInterrupts());
+    TrimBuffer(row_value_);
+    row_value_.swap(row.value);
+    execution_.GetStatement().GetWaiter().RecordRowSize(row_value_.size());
+    if (!row.is_found) {
+      ASSIGN_OR_RETURN(const bool is_found, execution_.GetStatement().Get(row.key, row_value_));
+      if (!is_found) return MakeDanglingEntryError(table_, *access_.index);
+    }
+    RETURN_IF_ERROR(ProduceRow(row.key, row_value_, /*is_superseded=*/false));
+    return true;
   }
 
   // Sets entry_ and is_in_sequential_range_ from the position of entry_reader_.
@@ -180,6 +229,7 @@ class TableScan final : public BasicOperator<TableScanPlan> {
       return true;
     }
     ASSIGN_OR_RETURN(const bool is_superseded, IsSuperseded(row_key_));
+    ++row_lookup_count_;
     std::string_view value;
     ASSIGN_OR_RETURN(
         const bool is_found,
@@ -215,6 +265,11 @@ class TableScan final : public BasicOperator<TableScanPlan> {
   std::string point_value_;
   std::string row_key_;
   std::string row_value_;
+  size_t row_lookup_count_ = 0;  // Since the last run that has stopped early.
+  bool has_ended_ = false;
+  std::vector<PrefetchedRow> batch_;  // Starts with the rows of the last `batch_size_` entries.
+  size_t batch_size_ = 0;
+  size_t next_batch_index_ = 0;
 };
 
 }  // namespace

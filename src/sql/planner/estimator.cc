@@ -173,6 +173,8 @@ std::optional<double> Estimator::EstimateGroupCount(std::span<const GroupKey> ke
 double Estimator::MeasureSampleSelectivity(const Source& source, const ExpressionList& conditions) {
   // Keeps the result above 0 if no sampled row passes.
   constexpr double kAssumedMatchCount = 0.5;
+  const auto [entry, is_new] = sample_selectivities_.try_emplace({&source, conditions});
+  if (!is_new && !source.table->IsPartitioned()) return entry->second;
   Evaluator evaluator(source.columns.end);
   evaluator.Begin(evaluator_.GetContext(), inputs_.parameters);
   const std::vector<TableStatistics::Row>& rows = statistics_.GetSampleRows(*source.table);
@@ -182,9 +184,9 @@ double Estimator::MeasureSampleSelectivity(const Source& source, const Expressio
     arena_.Reset();
     const Result<bool> is_match = evaluator.TestConditions(conditions);
     if (is_match.IsOk() && *is_match) ++match_count;
-    YieldIfTimeSliceExpired();
+    if ((&row - rows.data()) % 16 == 0) YieldIfTimeSliceExpired();
   }
-  return match_count / (static_cast<double>(rows.size()) + kAssumedMatchCount);
+  return entry->second = match_count / (static_cast<double>(rows.size()) + kAssumedMatchCount);
 }
 
 double Estimator::GuessSelectivity(const Source& source, Expression& condition, double row_count) {

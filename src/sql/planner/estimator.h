@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
 #include <optional>
 
 #include "sql/planner/access_path.h"
@@ -68,6 +69,7 @@ class Estimator {
   Arena arena_;
   Evaluator evaluator_;
   absl::flat_hash_map<SlotIndex, std::optional<double>> distinct_counts_;
+  std::map<std::pair<const Source*, ExpressionList>, double> sample_selectivities_;
   size_t step_count_ = 0;
   bool prunes_for_each_run_ = false;  // The outer row selects few of the restricted partitions.
 };
