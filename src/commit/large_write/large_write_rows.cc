@@ -1,5 +1,7 @@
 #include "commit/large_write/large_write_rows.h"
 
+#include "commit/large_write/chunk_codec.h"
+
 namespace tallydb {
 namespace {
 
@@ -45,6 +47,15 @@ Result<std::string> ReadRequiredRow(const EngineSnapshot& snapshot, LargeWriteId
                      id.epoch, id.index);
   }
   return value;
+}
+
+Result<std::string> ReadChunk(const EngineSnapshot& snapshot, LargeWriteId id,
+                              uint32_t chunk_number) {
+  ASSIGN_OR_RETURN(std::string chunk,
+                   ReadRequiredRow(snapshot, id, MakeChunkKey(id, chunk_number)));
+  std::string decoded;
+  RETURN_IF_ERROR(DecodeChunk(chunk, decoded).GetStatus());
+  return decoded.empty() ? std::move(chunk) : std::move(decoded);
 }
 
 Result<uint32_t> ReadChunkCount(const EngineSnapshot& snapshot, LargeWriteId id) {
@@ -109,8 +120,7 @@ Result<std::optional<std::vector<std::string>>> ReadChunks(const EngineSnapshot&
   std::vector<std::string> chunks;
   uint64_t size_bytes = 0;
   for (uint32_t number = 0; number < chunk_count; ++number) {
-    ASSIGN_OR_RETURN(chunks.emplace_back(),
-                     ReadRequiredRow(snapshot, id, MakeChunkKey(id, number)));
+    ASSIGN_OR_RETURN(chunks.emplace_back(), ReadChunk(snapshot, id, number));
     size_bytes += chunks.back().size();
     for (ByteReader reader(chunks.back()); ReadMutation(reader);) size_bytes += kRowOverheadBytes;
     if (size_bytes > limit_bytes) return std::nullopt;
@@ -125,7 +135,7 @@ Status VisitPreparedChunks(const EngineSnapshot& snapshot,
     if (write.state != LargeWriteState::kPrepared) continue;
     for (uint32_t number = 0; number < write.chunk_count; ++number) {
       const std::string key = MakeChunkKey(write.id, number);
-      ASSIGN_OR_RETURN(const std::string chunk, ReadRequiredRow(snapshot, write.id, key));
+      ASSIGN_OR_RETURN(const std::string chunk, ReadChunk(snapshot, write.id, number));
       RETURN_IF_ERROR(visitor(key, chunk));
     }
   }
@@ -139,8 +149,7 @@ Status StagedFileBuilder::AppendChunks(const EngineSnapshot& snapshot, uint32_t 
   }
   for (; next_chunk_number_ < chunk_count; ++next_chunk_number_) {
     RETURN_IF_ERROR(before_chunk());
-    ASSIGN_OR_RETURN(const std::string chunk,
-                     ReadRequiredRow(snapshot, id_, MakeChunkKey(id_, next_chunk_number_)));
+    ASSIGN_OR_RETURN(const std::string chunk, ReadChunk(snapshot, id_, next_chunk_number_));
     RETURN_IF_ERROR(writer_->AppendMutations(chunk));
   }
   return MakeOkStatus();

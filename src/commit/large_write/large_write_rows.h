@@ -49,8 +49,8 @@ Result<std::vector<LargeWriteSummary>> ListLargeWrites(const EngineSnapshot& sna
 Result<std::optional<std::vector<std::string>>> ReadChunks(const EngineSnapshot& snapshot,
                                                            LargeWriteId id, uint64_t limit_bytes);
 
-// Calls `visitor` with the key and value of each chunk of each write in kPrepared. These rows are
-// equal on all nodes. A missing one is kDataCorrupted.
+// Calls `visitor` with the key and mutation list of each chunk of each write in kPrepared. These
+// rows are equal on all nodes. A missing one is kDataCorrupted.
 Status VisitPreparedChunks(const EngineSnapshot& snapshot,
                            absl::FunctionRef<Status(std::string_view, std::string_view)> visitor);
 

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "commit/large_write/chunk_codec.h"
 #include "commit/large_write/large_write_rows.h"
 #include "commit/storage/offline_log.h"
 #include "commit/storage/verification.h"
@@ -161,6 +162,16 @@ TEST_F(LargeWriteTest, ReplayAfterPowerLossDoesNotOverwriteIt) {
   WaitForPrimary();
   EXPECT_EQ(ReadValue(0, "a"), "large");
   EXPECT_EQ(ReadValue(0, "b"), "later");
+}
+
+TEST(ChunkCodecTest, RestoresACompressedChunkAndRejectsATruncatedOne) {
+  const std::string mutation_list(10'000, 'x');
+  std::string chunk = mutation_list;
+  ASSERT_TRUE(TryCompressChunk(chunk));
+  std::string buffer;
+  EXPECT_EQ(GetValueOrAbort(DecodeChunk(chunk, buffer)), mutation_list);
+  for (chunk.pop_back(); !chunk.empty(); chunk.pop_back())
+    EXPECT_EQ(DecodeChunk(chunk, buffer).GetStatus().GetCode(), StatusCode::kDataCorrupted);
 }
 
 TEST_F(LargeWriteTest, OfflineReplayReproducesTheData) {

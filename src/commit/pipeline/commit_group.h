@@ -23,7 +23,7 @@ enum class GroupRecordType : uint8_t {
   kPrepare = 2,
   kCommitPrepared = 3,
   kRollbackPrepared = 4,
-  kLargeWriteChunk = 5,  // `mutation_list` is staged, not applied.
+  kLargeWriteChunk = 5,  // `mutation_list` is staged, not applied. Read it with DecodeChunk.
   kLargeWriteSeal = 6,   // Every chunk is in the log; `chunk_number` is their count.
   kLargeWriteAbort = 7,
   kComparisonPoint = 8,  // Each node keeps its view at this entry for an online comparison.

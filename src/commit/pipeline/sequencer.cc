@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "commit/large_write/chunk_codec.h"
+
 namespace tallydb {
 namespace {
 
@@ -31,7 +33,10 @@ bool IsAllowedWithLowSpace(const GroupRecord& record, bool accepts_deletions) {
   // The commit of a large write needs no further space, and releases its chunks.
   const bool has_rows = record.type == GroupRecordType::kLargeWriteChunk ||
                         (record.type == GroupRecordType::kCommit && !record.large_write_id);
-  return !has_rows || ReleasesSpace(record.mutation_list, accepts_deletions);
+  if (!has_rows) return true;
+  std::string buffer;
+  const Result<std::string_view> mutation_list = DecodeChunk(record.mutation_list, buffer);
+  return mutation_list.IsOk() && ReleasesSpace(*mutation_list, accepts_deletions);
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "commit/large_write/chunk_codec.h"
 #include "commit/large_write/large_write_rows.h"
 #include "commit/pipeline/commit_group.h"
 #include "commit/storage/data_directory.h"
@@ -115,7 +116,9 @@ class LogModel {
       while (const std::optional<GroupRecord> record = reader.ReadRecord()) {
         if (record->type == GroupRecordType::kLargeWriteChunk &&
             record->large_write_id == commit.large_write_id && record->chunk_number == number) {
-          RETURN_IF_ERROR(AddMutations(record->mutation_list, entry.GetIndex()));
+          std::string buffer;
+          ASSIGN_OR_RETURN(const auto mutation_list, DecodeChunk(record->mutation_list, buffer));
+          RETURN_IF_ERROR(AddMutations(mutation_list, entry.GetIndex()));
         }
       }
     }
@@ -185,7 +188,9 @@ Status MeasureEntry(const LogEntry& entry, uint64_t& record_count, uint64_t& mod
   CommitGroupReader reader(entry.GetPayload());
   while (const std::optional<GroupRecord> record = reader.ReadRecord()) {
     ++record_count;
-    ByteReader mutations(record->mutation_list);
+    std::string buffer;
+    ASSIGN_OR_RETURN(const auto mutation_list, DecodeChunk(record->mutation_list, buffer));
+    ByteReader mutations(mutation_list);
     while (const std::optional<Mutation> mutation = ReadMutation(mutations)) {
       model_size_bytes += kModelOverheadBytesPerKey + mutation->key.size();
     }

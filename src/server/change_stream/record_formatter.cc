@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "commit/large_write/chunk_codec.h"
 #include "server/admin_protocol.h"
 #include "transaction/two_phase/two_phase_rows.h"
 
@@ -104,8 +105,9 @@ Status RecordFormatter::AppendRecord(const GroupRecord& record, std::string& out
 // and then rows under the new names.
 Status RecordFormatter::AppendRows(const GroupRecord& record, std::string& output) {
   PrepareRecord prepare;
-  std::string_view mutation_list = record.mutation_list;
-  RETURN_IF_ERROR(VisitMutations(record.mutation_list, [&](const Mutation& mutation) -> Status {
+  std::string chunk_buffer;
+  ASSIGN_OR_RETURN(std::string_view mutation_list, DecodeChunk(record.mutation_list, chunk_buffer));
+  RETURN_IF_ERROR(VisitMutations(mutation_list, [&](const Mutation& mutation) -> Status {
     // A commit that writes a prepare record only amends its index entries.
     if (record.type == GroupRecordType::kPrepare &&
         GetKeyspace(mutation.key) == kPreparedKeyspace) {

@@ -42,6 +42,18 @@ char ConsumeEscape(std::string_view& text) {
   return letter_index == std::string_view::npos ? letter : kEscapedControls[letter_index];
 }
 
+// Returns the number of bytes before the first line break or `special_byte`. Each search is a
+// memchr.
+size_t CountPlainBytes(std::string_view text, char special_byte) {
+  constexpr size_t kSearchedSizeBytes = 256;  // The text can have many lines, and no LF.
+  for (size_t offset = 0; offset < text.size(); offset += kSearchedSizeBytes) {
+    std::string_view part = text.substr(offset, kSearchedSizeBytes);
+    for (const char byte : {'\n', '\r', special_byte}) part = part.substr(0, part.find(byte));
+    if (part.size() < kSearchedSizeBytes) return offset + part.size();
+  }
+  return text.size();
+}
+
 }  // namespace
 
 void AppendCopyField(const CopyFormat& format, std::string_view text, bool should_force_quote,
@@ -130,6 +142,8 @@ Result<bool> CopyReader::ReadLine() {
       line_offset_ = buffer_.size();
       return !line_.empty();
     }
+    if (size_bytes == 0)
+      size_bytes = CountPlainBytes(available, format_.is_csv ? format_.quote : '\\');
     for (; size_bytes < available.size(); ++size_bytes) {
       const char character = available[size_bytes];
       if (std::exchange(is_escaped, false)) continue;
@@ -165,8 +179,10 @@ Status CopyReader::FinishLine(size_t size_bytes) {
 }
 
 Status CopyReader::SplitTextLine() {
+  const bool has_backslash = line_.find('\\') != std::string_view::npos;
   for (size_t begin = 0; begin <= line_.size();) {
-    size_t end = begin;
+    size_t end =
+        has_backslash ? begin : std::min(line_.find(format_.delimiter, begin), line_.size());
     bool has_escapes = false;
     for (; end < line_.size() && line_[end] != format_.delimiter; ++end) {
       if (line_[end] != '\\') continue;

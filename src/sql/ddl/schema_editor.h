@@ -59,11 +59,10 @@ class SchemaEditor {
     ObjectId role_id;
     absl::FunctionRef<void(const Status&)> send_notice;
     // Commits or rolls back, and begins the same statement in a new transaction. It invalidates
-    // every pointer into the catalog.  Requires `can_restart_transaction`.
+    // every pointer into the catalog. Requires a nontransactional command.
     absl::FunctionRef<Status(bool should_commit)> restart_transaction;
     RoutineHost* routine_host = nullptr;
 
-    bool can_restart_transaction = false;  // The statement is alone in its transaction.
     QueryTarget* query_target = nullptr;
   };
 
@@ -77,7 +76,6 @@ class SchemaEditor {
   RoutineHost& GetRoutineHost() const { return *inputs_.routine_host; }
   QueryTarget& GetQueryTarget() const { return *inputs_.query_target; }
   ObjectId GetRoleId() const { return inputs_.role_id; }
-  bool CanRestartTransaction() const { return inputs_.can_restart_transaction; }
 
   Status RestartTransaction(bool should_commit) {
     if (should_commit) RETURN_IF_ERROR(FinishStatement());

@@ -217,7 +217,10 @@ Status TableWriter::VerifyIndexIfOutdated(const Index& index) {
 Status TableWriter::VisitEntries(const Index& index, RowView row, std::string_view row_key,
                                  absl::FunctionRef<Status(const IndexEntry&)> visit) {
   ASSIGN_OR_RETURN(const bool is_indexed, EvaluateIndex(index, row));
-  return is_indexed ? VisitIndexEntries(table_, index, row, row_key, key_values_, visit) : Status();
+  if (!is_indexed) return {};
+  if (index.IsInverted()) return VisitIndexEntries(table_, index, row, row_key, key_values_, visit);
+  EncodeIndexEntry(index, row, row_key, new_entry_, key_values_);  // Reuses its buffers.
+  return visit(new_entry_);
 }
 
 Status TableWriter::ReplaceTokenEntries(const Index& index, std::string_view row_key,

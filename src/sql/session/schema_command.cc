@@ -136,7 +136,6 @@ Result<std::string> RunSchemaCommand(SessionContext& context, PortalTable& porta
                                      const ParseNode& node, QueryTarget* query_target) {
   TransactionBlock& block = context.GetBlock();
   ASSIGN_OR_RETURN(SchemaCommand command, ClassifySchemaStatement(node));
-  const bool is_alone_in_transaction = block.CheckOutsideTransaction(command.tag).IsOk();
   if (command.is_nontransactional)
     RETURN_IF_ERROR(RequireNoTransaction(context, portals, command.tag));
   const bool is_lock_table = node.node_case == PG_QUERY__NODE__NODE_LOCK_STMT;
@@ -157,8 +156,6 @@ Result<std::string> RunSchemaCommand(SessionContext& context, PortalTable& porta
   };
   const auto restart_transaction = [&](bool should_commit) -> Status {
     statement.End();
-    command.is_nontransactional = true;
-
     if (should_commit) RETURN_IF_ERROR(CommitTransaction(context, portals));
     if (!should_commit) RollbackTransaction(context, portals);
     return begin_statement();
@@ -183,8 +180,7 @@ Result<std::string> RunSchemaCommand(SessionContext& context, PortalTable& porta
   environment.deferred_checks = nullptr;
   SchemaEditor editor({environment, context.GetTransactionCatalog(),
                        context.GetNode().sequence_allocator, context.GetRoleId(), send_notice,
-                       restart_transaction, &context.GetRoutineHost(), is_alone_in_transaction,
-                       query_target});
+                       restart_transaction, &context.GetRoutineHost(), query_target});
   RETURN_IF_ERROR(command.execute(editor, node));
   RETURN_IF_ERROR(editor.FinishStatement());
   RETURN_IF_ERROR(guard.CheckTablesAreUnchanged(command.tag));

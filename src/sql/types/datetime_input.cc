@@ -59,6 +59,7 @@ class DateTimeParser {
     }
     if (is_time && remaining_ == "allballs") remaining_ = "00:00";
     if (!is_time && remaining_ == "epoch") remaining_ = "1970-01-01 00:00+00";
+    if (!is_time) ParseIsoPrefix();
     while (!remaining_.empty()) {
       // In the type time, only a clock time with a colon can follow a date.
       const bool needs_clock_time = is_time && HasCompleteDate() && !has_time_;
@@ -118,6 +119,22 @@ class DateTimeParser {
 
   bool HasCompleteDate() const {
     return relative_day_ || date_numbers_.size() + (month_ ? 1 : 0) >= 3;
+  }
+
+  // Has the effect of the first two ParseField calls on the form that dumps and drivers send.
+  void ParseIsoPrefix() {
+    constexpr std::string_view kPattern = "0000-00-00 00:00:00";
+    const std::string_view text = remaining_;
+    const auto matches = [](char expected, char actual) {
+      return expected == '0' ? absl::ascii_isdigit(actual) : actual == expected;
+    };
+    if (!std::ranges::equal(kPattern, text.substr(0, kPattern.size()), matches) ||
+        (text.size() > kPattern.size() && absl::ascii_isdigit(text[kPattern.size()])))
+      return;
+    remaining_.remove_prefix(kPattern.size());
+    date_numbers_ = {text.substr(0, 4), text.substr(5, 2), text.substr(8, 2)};
+    SetClockTime(text.substr(11, 2), text.substr(14, 2), text.substr(17, 2));
+    ConsumeWhile(remaining_, ", \t\r\n");
   }
 
   Status ParseField() {

@@ -8,6 +8,7 @@
 
 #include <charconv>
 
+#include "base/coding.h"
 #include "sql/types/array.h"
 #include "sql/types/array_text.h"
 #include "sql/types/bit_string.h"
@@ -302,6 +303,11 @@ std::string FormatValue(const Value& value, const EvaluationContext& context) {
 }
 
 Status ValidateUtf8(std::string_view text) {
+  for (; text.size() >= sizeof(uint64_t); text.remove_prefix(sizeof(uint64_t))) {
+    const auto word = LoadBigEndian<uint64_t>(text.data());
+    // The subtraction sets the high bit of a zero byte.
+    if (((word | (word - 0x0101010101010101)) & 0x8080808080808080) != 0) break;
+  }
   const char* invalid = std::ranges::find_if(
       text, [](char byte) { return static_cast<signed char>(byte) <= 0; });  // NUL or not ASCII.
   if (invalid == text.end()) [[likely]] {

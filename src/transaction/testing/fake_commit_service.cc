@@ -1,5 +1,6 @@
 #include "transaction/testing/fake_commit_service.h"
 
+#include "commit/large_write/chunk_codec.h"
 #include "engine/testing/versioned_map.h"
 #include "transaction/errors.h"
 
@@ -125,7 +126,8 @@ Result<LargeWriteId> FakeCommitService::BeginLargeWrite(Epoch epoch, std::string
 void FakeCommitService::AppendChunk(LargeWriteId id, std::string mutation_list,
                                     StatusCallback callback) {
   const std::lock_guard lock(mutex_);
-  staged_writes_.at(id) += mutation_list;
+  std::string buffer;
+  staged_writes_.at(id) += *DecodeChunk(mutation_list, buffer);
   callback(CheckEpoch(id.epoch));
 }
 

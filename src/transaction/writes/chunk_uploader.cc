@@ -2,10 +2,13 @@
 
 #include "base/fiber.h"
 #include "base/fiber_memory.h"
+#include "commit/large_write/chunk_codec.h"
 
 namespace tallydb {
 namespace {
 
+constexpr size_t kMinimumCompressedSizeBytes = kChunkSizeBytes / 4;
+constexpr int kCompressionBackoffCount = 15;
 constexpr size_t kIdleInFlightChunkCount = 8;
 constexpr Duration kMinimumIdleDuration = std::chrono::milliseconds(20);
 
@@ -33,7 +36,21 @@ Status ChunkUploader::WaitForChunks(size_t maximum_in_flight_count) {
   }
 }
 
+void ChunkUploader::CompressChunk(std::string& mutation_list) {
+  if (primary_.commit_service.GetGroupFormat() < GroupFormat::kVersion2 ||
+      mutation_list.size() < kMinimumCompressedSizeBytes)
+    return;
+  if (skipped_chunk_count_ > 0) {
+    --skipped_chunk_count_;
+    return;
+  }
+  RunBlocking([&] {
+    skipped_chunk_count_ = TryCompressChunk(mutation_list) ? 0 : kCompressionBackoffCount;
+  });
+}
+
 Status ChunkUploader::AppendChunk(std::string mutation_list) {
+  CompressChunk(mutation_list);
   const MonotonicTime now = clock_.GetMonotonicTime();
   const LogIndex last_index = primary_.last_sequenced_index.load();
   if (std::exchange(observed_index_, last_index) != last_index) other_commit_time_ = now;

@@ -21,6 +21,7 @@ class ChunkUploader {
  private:
   struct Window;
 
+  void CompressChunk(std::string& mutation_list);
   Status WaitForChunks(size_t maximum_in_flight_count);
 
   const PrimaryState& primary_;
@@ -29,6 +30,7 @@ class ChunkUploader {
   const std::shared_ptr<Window> window_;  // Shared with the callbacks.
   LogIndex observed_index_;
   MonotonicTime other_commit_time_;
+  int skipped_chunk_count_ = 0;  // Of the next chunks, after an incompressible one.
 };
 
 }  // namespace tallydb

@@ -121,7 +121,8 @@ void WriteSet::ListMutations(std::vector<Mutation>& mutations) const {
 void WriteSet::SortMemoryTable() {
   constexpr size_t kMaximumInlineSortCount = 2048;
   if (keyspaces_.empty() || memory_table_.use_count() > 1) return;
-  if (memory_table_->CountUnorderedWrites() <= kMaximumInlineSortCount) return;
+  if (memory_table_->CountUnorderedWrites() <= kMaximumInlineSortCount)
+    return memory_table_->SortLists();
   RunBlocking([this] { memory_table_->SortLists(); });
 }
 

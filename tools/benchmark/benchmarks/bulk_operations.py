@@ -11,6 +11,7 @@ import os
 import random
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psycopg
@@ -37,7 +38,10 @@ class Client:
     def __init__(self, server: PostgresqlProtocolServer, program_directory: Path) -> None:
         self._variables = server.get_client_variables()
         self._program_directory = program_directory
-        self.connection = psycopg.connect(
+        self.connection = self.connect()
+
+    def connect(self) -> psycopg.Connection:
+        return psycopg.connect(
             " ".join(
                 f"{'dbname' if name == 'PGDATABASE' else name[2:].lower()}={value}"
                 for name, value in self._variables.items()
@@ -56,11 +60,17 @@ class Client:
     def copy_file(self, table_name: str, path: Path) -> None:
         self.run_program("psql", "-Xc", f"\\copy {table_name} FROM '{path}'")
 
-    def delete_rows(self, row_ids: range) -> None:
-        for first_id in row_ids:
-            self.connection.execute(
-                "DELETE FROM entries WHERE id >= %s AND id < %s", (first_id, first_id + row_ids.step)
-            )
+    def delete_rows(self, first_ids: range, connection_count: int) -> None:
+        def run_statements(connection_index: int) -> None:
+            with self.connect() as connection:
+                for first_id in first_ids[connection_index::connection_count]:
+                    connection.execute(
+                        "DELETE FROM entries WHERE id >= %s AND id < %s",
+                        (first_id, first_id + first_ids.step),
+                    )
+
+        with ThreadPoolExecutor(connection_count) as executor:
+            list(executor.map(run_statements, range(min(connection_count, len(first_ids)))))
 
 
 def write_entries(path: Path, row_count: int) -> None:
@@ -102,7 +112,7 @@ def generate_ledger_steps(client: Client, arguments: argparse.Namespace, path: P
             end_id += len(row_ids) * batch_size
             yield (
                 f"delete_{len(row_ids)}x{batch_size}",
-                functools.partial(client.delete_rows, row_ids),
+                functools.partial(client.delete_rows, row_ids, arguments.deleters),
                 f"SELECT count(*) = {max(0, row_count - end_id)} FROM entries",
             )
 
@@ -150,7 +160,7 @@ def measure_step(client: Client, step: Step, arguments: argparse.Namespace) -> d
 
 def main() -> None:
     parser = create_parser(
-        __doc__, runs=3, rows=2_000_000, size_mb=500, rate=0, connections=64, accounts=100_000
+        __doc__, runs=3, rows=2_000_000, size_mb=500, rate=0, connections=64, accounts=100_000, deleters=1
     )
     parser.add_argument("servers", type=parse_server, nargs="+", metavar="LABEL:TYPE:PATH:1[:KEY=VALUE]")
     parser.add_argument("--steps", nargs="+", choices=STEP_GROUPS, default=STEP_GROUPS)
