@@ -69,3 +69,27 @@ would do the same, but would make every idle node of a fleet sync its log and en
 A node created its archive once, and remembered that in a file. A replacement node has no such file, so it created a second repository in an
 empty mount point and purged its log. A replicated record would not cover groups of 0.1.0, nor the first nodes of a group. So no node creates one;
 only commands do, and they consult `/etc/fstab`, the only evidence that an empty directory is a mount point.
+
+## Compression
+
+88.5 MB of archive from `mix`, in blocks of 4 MB, on one core of an AMD EPYC virtual machine:
+
+| Zstandard level | Ratio | Compression | Decompression |
+|--:|--:|--:|--:|
+| 1 | 2.39 | 250 MB/s | 813 MB/s |
+| 2 | 2.52 | 210 MB/s | 787 MB/s |
+| 3 (chosen) | 2.66 | 188 MB/s | 1,265 MB/s |
+| 9 | 2.77 | 32 MB/s | 897 MB/s |
+
+I started with level 1, at which the whole archiver used 0.9% of a group's CPU time. Level 3 saves another 35 GB a day at peak for a hundredth of a core.
+Table files are not compressed again: their large levels already use LZ4, and a backup stays a directory that the engine can open.
+
+## Encryption
+
+| Option | Result |
+|---|---|
+| Download, verify, then encrypt with an external tool | Needs 2 TB of plaintext scratch space. Not built |
+| RocksDB's encrypted environment | Does not cover the archive, nor the files that the engine reads itself. Not built |
+| A `FileSystem` with AES-256-CTR and a key for each file | Chosen. Random access keeps resumed downloads and hard links working |
+
+The engine cannot open such a backup, so `verify` checks each file's checksum, only a restore checks the structure, and `log dump` needs a node for the table names.

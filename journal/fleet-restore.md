@@ -17,3 +17,17 @@ The archiver writes a small file when it copies a validity record. Searching the
 `fleet reconcile` first guessed from the shape of a gid whether it is an XA id. A gid such as `2027_pay1_5` has that shape too, and a wrong
 guess commits or rolls back the wrong branch, so `--match` is required. The command merges the groups' outcomes in key order from
 snapshots, in constant memory; a query for each rolled-back gid in each group would need billions of round trips.
+
+## The model
+
+`tests/models/fleet_restore_point.cc` checks three groups in 1.6 million states. I expected each of eight weakened variants to fail. Seven do.
+The eighth, a hold that does not wait for decisions that have already passed the gate, is safe: their branches were all prepared before the hold began.
+So the wait is gone, and with it two acquisitions of one global mutex in every `COMMIT PREPARED`.
+
+The model also shows why coordinators' logs must be discarded after a restore: replaying one commits a payment whose other branch follows the point.
+
+## 60 groups
+
+[The manual](../docs/fleet.md#payments-across-groups) has the figures. A point raises the p99 of decisions by 6 to 10 ms, and that of other commits by 2 to 5 ms;
+the command shared its machine with the measuring clients. The maxima are the same with and without a point. One machine lost 15% of its CPU time to steal.
+The steps ran on the thread of `member replace`, which would have made points fail during a replacement; they now have their own.

@@ -1,6 +1,7 @@
 #include "cli/change_follower.h"
 
 #include <algorithm>
+#include <set>
 
 #include "backup/log_service.h"
 #include "base/fiber.h"
@@ -117,6 +118,9 @@ class ChangeFollower {
         const backup::RemoteEntries batch,
         backup::ReadRemoteEntries(client_.GetTransport(), address, next_index_, last_checksum_));
     if (batch.entries.empty()) return WaitForEntry(address, next_index_);
+    if (has_unknown_writes_ &&
+        std::ranges::count(batch.entries, EntryType::kNoOp, &LogEntry::GetType) > 0)
+      return FindUnfinishedWrites(address);
     is_writing_ = true;
     std::string lines;
     for (const LogEntry& entry : batch.entries) {
@@ -143,6 +147,37 @@ class ChangeFollower {
     }
     is_writing_ = false;
     progress_time_ = GetSystemMonotonicTime();
+    return MakeOkStatus();
+  }
+
+  // A new epoch aborts these writes, and the consumer can hold their chunks.
+  Status FindUnfinishedWrites(const std::string& address) {
+    ASSIGN_OR_RETURN(const NodeReport report, client_.GetReport(address));
+    std::set<LargeWriteId> ids;
+    const auto track_write = [&](const GroupRecord& record) {
+      if (record.type == GroupRecordType::kLargeWriteChunk ||
+          record.type == GroupRecordType::kLargeWriteSeal) {
+        ids.insert(*record.large_write_id);
+      } else if (record.large_write_id) {
+        ids.erase(*record.large_write_id);
+      }
+      return MakeOkStatus();
+    };
+    for (LogIndex index{report.first_log_index}; index < next_index_;) {
+      const auto batch = backup::ReadRemoteEntries(client_.GetTransport(), address, index);
+      // After a purge, the next attempt starts later.
+      if (batch.GetStatus().GetCode() == StatusCode::kObjectNotInPrerequisiteState ||
+          (batch.IsOk() && batch->entries.empty()))
+        return MakeError(StatusCode::kCannotConnectNow, "node {} no longer has entry {}", address,
+                         index);
+      RETURN_IF_ERROR(batch.GetStatus());
+      for (const LogEntry& entry : batch->entries)
+        RETURN_IF_ERROR(VisitRecords(entry, track_write));
+      index = batch->entries.back().GetIndex() + 1;
+      progress_time_ = GetSystemMonotonicTime();
+    }
+    for (const LargeWriteId id : ids) formatter_->AddUnfinishedWrite(id);
+    has_unknown_writes_ = false;
     return MakeOkStatus();
   }
 
@@ -177,6 +212,7 @@ class ChangeFollower {
   const std::vector<std::string> addresses_;
   std::optional<ResumeToken> token_;
   std::optional<LogIndex> requested_index_;
+  bool has_unknown_writes_ = options_.first_index.has_value();
   std::optional<LogFormatter> formatter_;
   LogIndex next_index_{};  // Zero until the stream has started.
   backup::EntryChecksum last_checksum_ = backup::kUnknownChecksum;

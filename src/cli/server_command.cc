@@ -92,9 +92,9 @@ Status RunNode(const std::string& data_directory, std::future<int> stop_signal) 
   ASSIGN_OR_RETURN(std::unique_ptr<Node> node, Node::Start(data_directory));
   std::optional<ReloadSignalWatcher> reload_watcher(std::in_place, *node);
   const int signal_number = stop_signal.get();
-  reload_watcher.reset();
   spdlog::info("shutting down after {}", signal_number == SIGTERM ? "SIGTERM" : "SIGINT");
   if (signal_number == SIGTERM) node->SwitchOver();
+  reload_watcher.reset();
   RETURN_IF_ERROR(node->Shutdown());
   node.reset();
   spdlog::info("shutdown is complete");

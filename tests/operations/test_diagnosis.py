@@ -84,8 +84,9 @@ def test_wait_events_and_locks_of_a_prepare(single_node_group):
         observer.execute("CREATE TABLE holds (id int PRIMARY KEY); INSERT INTO holds VALUES (1)")
         observer.execute("BEGIN; DELETE FROM holds; PREPARE TRANSACTION 'hold'")
         observer.execute("SELECT pg_advisory_lock(1)")
-        assert observer.execute("SELECT pid, mode FROM pg_locks WHERE relation = 'holds'::regclass"
-                                ).fetchall() == [(None, "RowExclusiveLock")]
+        assert observer.execute(
+            "SELECT pid, virtualtransaction, mode FROM pg_locks WHERE relation = 'holds'::regclass"
+        ).fetchall() == [(None, "-1/hold", "RowExclusiveLock")]
         for statement, expected_event in {
                 "DELETE FROM holds": "Lock:tuple", "TRUNCATE holds": "Lock:relation",
                 "SELECT pg_advisory_lock(1)": "Lock:advisory", "SELECT pg_sleep(70)": "Timeout:PgSleep",

@@ -31,6 +31,8 @@ class LogFormatter {
   // Reads the table definitions at `first_index`. A resumed stream also learns of the large writes
   // that are still being logged.
   Status LoadCatalog(const EngineSnapshot& snapshot, LogIndex first_index);
+  // Makes the next epoch abort `id`, whose chunks precede the stream.
+  void AddUnfinishedWrite(LargeWriteId id) { large_writes_.try_emplace(id); }
   // The state of the large writes of which the reader has lines.
   std::string EncodeState() const;
   // Continues the stream that had this result of EncodeState. Returns false if it is malformed.

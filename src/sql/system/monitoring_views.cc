@@ -139,6 +139,8 @@ void ProduceLocks(RowWriter& writer) {
                              const Cell& object_id, const Cell& part) {
       writer.AddRow(
           {kind, kDatabaseOid, relation, class_id, object_id, part,
+           lock.holder.connection_id != 0 ? fmt::format("{}/0", lock.holder.connection_id)
+                                          : "-1/" + lock.holder.gid,
            lock.holder.connection_id != 0 ? Cell(lock.holder.connection_id) : std::nullopt,
            kModeNames[ToInteger(lock.mode)], lock.is_granted,
            lock.is_granted ? std::nullopt
@@ -250,7 +252,7 @@ void AddMonitoringViews(TableBuilder& builder) {
   builder.AddTable("pg_locks", 0,
                    "locktype:text database:oid relation:oid page:int4=null tuple:int2=null "
                    "virtualxid:text=null transactionid:xid=null classid:oid objid:oid "
-                   "objsubid:int2 virtualtransaction:text=null pid:int4 mode:text granted:bool "
+                   "objsubid:int2 virtualtransaction:text pid:int4 mode:text granted:bool "
                    "fastpath:bool=f waitstart:timestamptz",
                    ProduceLocks);
 
