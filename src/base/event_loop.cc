@@ -25,6 +25,10 @@ constexpr Duration kMaximumSerialRequestInterval = std::chrono::milliseconds(2);
 constexpr size_t kMaximumPriorityHandlerCount = 4;
 // The loop polls without sleeping while recent idle periods were mostly short.
 constexpr int kMaximumPollCredit = 4;
+constexpr Duration kMinimumContendedYieldDuration = std::chrono::microseconds(500);
+// Limits the time that a loop loses in such yields to about 1%.
+constexpr int kPollingSuspensionFactor = 100;
+constexpr Duration kMaximumPollingSuspension = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -51,8 +55,11 @@ struct EventLoop::State {
   int watched_count = 0;
   std::vector<std::pair<IoHandler*, MonotonicTime>> priority_handlers;  // With end times.
   bool has_posted_handoff = false;
-  int handoff_count = 0;  // Since the last poll.
+  int handoff_count = 0;           // Since the last poll.
+  bool has_yielded_fiber = false;  // Since the last poll.
+  int remaining_low_priority_count = 0;
   bool has_worked = false;
+  MonotonicTime polling_suspension_end;
   int poll_credit = 0;
   EventSequence busy_periods{kMinimumSerialRequestCount, kMaximumSerialRequestInterval};
   MonotonicTime idle_start_time;
@@ -109,6 +116,15 @@ void EventLoop::PostAfter(Duration delay, Task task) {
 }
 
 void EventLoop::PostAfterPoll(Task task) { state_->after_poll_tasks.push_back(std::move(task)); }
+
+void EventLoop::PostAfterYield(Task task) {
+  state_->has_yielded_fiber = true;
+  PostAfterPoll(std::move(task));
+}
+
+void EventLoop::EndLowPriorityBatch() {
+  if (!state_->has_yielded_fiber) state_->remaining_low_priority_count = 0;
+}
 
 void EventLoop::PostHandoff(Task task) {
   Post(std::move(task));
@@ -182,7 +198,8 @@ void EventLoop::RunPostedTasksAndHandoffs() {
 
 void EventLoop::RunLowPriorityTasks() {
   std::deque<Task>& tasks = state_->low_priority_tasks;
-  for (int count = 0; count < kLowPriorityTaskCountPerPoll && !tasks.empty(); ++count) {
+  state_->remaining_low_priority_count = kLowPriorityTaskCountPerPoll;
+  while (!tasks.empty() && state_->remaining_low_priority_count-- > 0) {
     RunUrgentWork();
     Task task = std::move(tasks.front());
     tasks.pop_front();
@@ -242,6 +259,16 @@ bool EventLoop::PollForSerialRequest(MonotonicTime now) {
   return has_work;
 }
 
+// A thread that has yielded waits for the whole time slice of another one, whereas a wakeup
+// preempts that thread or selects an idle core. So a loop that shares its core must not poll.
+void EventLoop::YieldCore(MonotonicTime now) {
+  std::this_thread::yield();
+  const MonotonicTime end_time = GetSystemMonotonicTime();
+  if (end_time - now < kMinimumContendedYieldDuration) return;
+  state_->polling_suspension_end =
+      end_time + std::min(kPollingSuspensionFactor * (end_time - now), kMaximumPollingSuspension);
+}
+
 // Returns 0 if the loop must not sleep.
 int EventLoop::GetPollTimeoutMs() {
   State& state = *state_;
@@ -256,10 +283,12 @@ int EventLoop::GetPollTimeoutMs() {
     state.idle_start_time = now;
   }
   if (has_worked && state.priority_handlers.empty() && PollForSerialRequest(now)) return 0;
-  if (!state.priority_handlers.empty() ||
-      (state.poll_credit > 1 && now < state.idle_start_time + busy_poll_duration_)) {
+  const bool expects_work =
+      !state.priority_handlers.empty() ||
+      (state.poll_credit > 1 && now < state.idle_start_time + busy_poll_duration_);
+  if (expects_work && now >= state.polling_suspension_end) {
     // Any other runnable thread gets this core. The first poll is likely to find work without that.
-    if (now != state.idle_start_time) std::this_thread::yield();
+    if (now != state.idle_start_time) YieldCore(now);
     return 0;
   }
   state.is_sleeping.store(true);
@@ -276,6 +305,7 @@ void EventLoop::PollAndDispatch() {
                                  GetPollTimeoutMs());
   state.is_sleeping.store(false, std::memory_order_relaxed);
   state.handoff_count = 0;
+  state.has_yielded_fiber = false;
   state.has_worked |= state.event_count > 0;
   if (busy_poll_duration_ > Duration::zero()) state.poll_end_time = GetSystemMonotonicTime();
 

@@ -53,6 +53,7 @@ class EventLoop final : public FiberScheduler {
   // The remaining methods must be called on the loop's thread.
 
   void PostAfterPoll(Task task) override;
+  void PostAfterYield(Task task) override;
 
   // Consecutive handoffs run without I/O events between them, up to a limit for each poll.
   void PostHandoff(Task task) override;
@@ -60,6 +61,9 @@ class EventLoop final : public FiberScheduler {
   // Runs such tasks in order, only a few after each poll, so that a backlog of them does not delay
   // I/O events.
   void PostLowPriority(Task task);
+  // For such a task that causes further I/O events: the next one runs only after a poll, unless a
+  // long-running fiber would take a time slice first.
+  void EndLowPriorityBatch();
 
   // For `duration`, or until EndPriority, the loop does not sleep and offers EPOLLIN to `handler`
   // before every other piece of work. The handler must tolerate a socket without input.
@@ -81,6 +85,7 @@ class EventLoop final : public FiberScheduler {
   void RunPostedTasksAndHandoffs();
   void RunUrgentWork();
   bool PollForSerialRequest(MonotonicTime now);
+  void YieldCore(MonotonicTime now);
   int GetPollTimeoutMs();
   void RunLowPriorityTasks();
   void RunDueTimers();

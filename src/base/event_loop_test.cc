@@ -33,6 +33,28 @@ TEST(EventLoopTest, LowPriorityBacklogRunsInOrderAndLetsLaterWorkPass) {
   EXPECT_TRUE(std::ranges::is_sorted(task_ids));
 }
 
+TEST(EventLoopTest, LowPriorityBatchEndsEarlyUnlessAFiberHasYielded) {
+  for (const bool has_yielded_fiber : {false, true}) {
+    std::vector<std::string> order;
+    std::latch finished(2);
+    const auto record_task = [&](const char* name) {
+      order.emplace_back(name);
+      finished.count_down();
+    };
+    EventLoop loop("test");
+    loop.Post([&] {
+      loop.PostLowPriority([&] {
+        if (has_yielded_fiber) loop.PostAfterYield([] {});
+        loop.PostAfterPoll([&] { record_task("poll"); });
+        loop.EndLowPriorityBatch();
+      });
+      loop.PostLowPriority([&] { record_task("next task"); });
+    });
+    finished.wait();
+    EXPECT_EQ(order.front(), has_yielded_fiber ? "next task" : "poll");
+  }
+}
+
 TEST(EventLoopTest, LowPriorityTaskRunsWhileOtherWorkNeverEnds) {
   std::latch finished(1);
   bool has_run = false;

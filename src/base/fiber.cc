@@ -18,6 +18,7 @@
 #include "base/check.h"
 #include "base/fiber_memory.h"
 #include "base/fiber_scheduler.h"
+#include "base/prefetch_list.h"
 #include "base/wait_event.h"
 
 #ifdef __SANITIZE_ADDRESS__
@@ -40,6 +41,8 @@ constexpr size_t kStackReserveBytes = 256 << 10;
 constexpr size_t kUsualStackDepthBytes = 32 << 10;
 // A larger deep part is returned to the kernel when the body ends.
 constexpr int64_t kMaximumRetainedDeepStackBytes = 64 << 10;
+// The innermost frames of a suspended fiber, to which it returns first.
+constexpr size_t kPrefetchedStackLineCount = 24;
 constexpr Duration kTimeSlice = std::chrono::microseconds(200);
 // A pool shrinks to this many stacks when it has been idle for kPoolTrimDelay.
 constexpr size_t kIdleFiberCount = 2;
@@ -217,6 +220,7 @@ const char* GetThreadStackLimit() {
 }  // namespace
 
 void Fiber::Resume() {
+  PrefetchLines(context_, kPrefetchedStackLineCount);
   current_fiber = this;
   time_slice_end_ = kNoDeadline;
   AddFiberHeapBytes(heap_bytes_ - GetFiberHeapBytes());
@@ -275,7 +279,7 @@ size_t GetFreeStackSizeBytes() {
 void YieldIfTimeSliceExpired() {
   Fiber* fiber = current_fiber;
   if (!fiber || !fiber->HasTimeSliceExpired()) return;
-  fiber->GetScheduler().PostAfterPoll([fiber] { fiber->Resume(); });
+  fiber->GetScheduler().PostAfterYield([fiber] { fiber->Resume(); });
   fiber->Suspend();
 }
 

@@ -23,6 +23,8 @@ class FiberScheduler : public Executor {
   virtual MonotonicTime GetMonotonicTime() const { return GetSystemMonotonicTime(); }
   // Runs `task` after the next poll for I/O events.
   virtual void PostAfterPoll(Task task) = 0;
+  // Like PostAfterPoll, for a fiber that has used its time slice.
+  virtual void PostAfterYield(Task task) { PostAfterPoll(std::move(task)); }
   // Like Post, for the new holder of a lock that the calling task has released.
   virtual void PostHandoff(Task task) { Post(std::move(task)); }
   virtual TimerId AddTimer(MonotonicTime deadline, Task task) = 0;

@@ -5,6 +5,7 @@
 #include <span>
 #include <string_view>
 
+#include "base/prefetch_list.h"
 #include "base/socket.h"
 #include "base/status.h"
 #include "base/tls_context.h"
@@ -49,6 +50,8 @@ class SocketStream {
   // Returns the number of bytes written. After a count below bytes.size(), wait for an event and
   // call again with the remaining bytes (more may follow them, and their address may change).
   Result<size_t> Write(std::string_view bytes);
+
+  void ListHotMemory(PrefetchList& list) const;
 
  private:
   struct TlsSessionDeleter {

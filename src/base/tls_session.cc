@@ -12,6 +12,8 @@ namespace tallydb {
 namespace {
 
 constexpr size_t kTlsReceiveSizeBytes = 32 << 10;
+// Of the opaque session of GnuTLS 3.7.9. Only for prefetching.
+constexpr size_t kTlsSessionSizeBytes = 7304;
 
 }  // namespace
 
@@ -246,6 +248,11 @@ Status TlsSession::FailSession(int return_code) {
   input_status_ = output_status_ =
       MakeError(StatusCode::kConnectionFailure, "cannot continue the TLS session: {}", reason);
   return input_status_;
+}
+
+void TlsSession::ListHotMemory(PrefetchList& list) const {
+  list.AddObject(this);
+  list.AddRange(session_, kTlsSessionSizeBytes);
 }
 
 }  // namespace tallydb

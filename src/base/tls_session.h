@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "base/certificate.h"
+#include "base/prefetch_list.h"
 #include "base/status.h"
 #include "base/tls_context.h"
 
@@ -40,6 +41,8 @@ class TlsSession {
   const CertificateSummary* FindIssuedPeerCertificate() const {
     return issued_peer_certificate_.get();
   }
+
+  void ListHotMemory(PrefetchList& list) const;
 
  private:
   TlsSession(int descriptor, const TlsContext& context, std::string_view expected_host);

@@ -15,6 +15,8 @@ namespace {
 
 static_assert(POLLIN == EPOLLIN && POLLOUT == EPOLLOUT);
 constexpr uint32_t kTlsRequestCode = 80877103;
+// The members that follow the socket in the object that owns it.
+constexpr size_t kPrefetchedOwnerSizeBytes = 256;
 constexpr uint32_t kClosedEvents = EPOLLERR | EPOLLHUP | EPOLLRDHUP;
 
 // Returns the process-wide context that trusts `root_certificate_path`.
@@ -130,6 +132,7 @@ Status Socket::SendBytes(std::string_view bytes) {
 }
 
 Result<size_t> Socket::ReceiveBytes(std::span<char> buffer) {
+  receive_buffer_ = buffer.data();
   while (true) {
     if (is_drained_) RETURN_IF_ERROR(WaitForEvent(POLLIN));
     const Result<size_t> size = stream_->Read(buffer);
@@ -144,6 +147,11 @@ void Socket::Interrupt() {
 }
 
 void Socket::HandleIoEvents(uint32_t epoll_events) {
+  hot_memory_.Prefetch([&](PrefetchList& list) {
+    list.AddRange(this, sizeof(*this) + kPrefetchedOwnerSizeBytes);
+    list.AddObject(receive_buffer_);
+    stream_->ListHotMemory(list);
+  });
   pending_events_ |= epoll_events;
   waiter_.Signal();
 }

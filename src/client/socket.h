@@ -57,6 +57,8 @@ class Socket final : private IoHandler {
   std::optional<SocketStream> stream_;
   EventLoop* loop_ = nullptr;  // Null outside a fiber.
   Waiter waiter_;
+  const char* receive_buffer_ = nullptr;  // Of the last ReceiveBytes call.
+  PrefetchList hot_memory_;
   MonotonicTime deadline_ = kNoDeadline;  // Of the current wait, until it has passed.
   // Due at or before deadline_. It is moved only when it fires, not at each round trip.
   std::optional<EventLoop::TimerId> timer_;

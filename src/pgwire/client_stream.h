@@ -21,6 +21,7 @@ class ClientStream {
 
   bool IsChannel() const { return channel_ != nullptr; }
   bool IsEncrypted() const { return socket_.IsEncrypted(); }
+  void ListHotMemory(PrefetchList& list) const { socket_.ListHotMemory(list); }
   // Requires !IsChannel().
   SocketStream& GetSocket() { return socket_; }
 

@@ -78,10 +78,22 @@ void Connection::HandleNotifications() {
 void Connection::ScheduleActivation() {
   if (processor_.IsInTransactionBlock() || has_priority_) return ActivateFiber();
   state_ = State::kQueued;
-  loop_.PostLowPriority([this] { ActivateFiber(); });
+  loop_.PostLowPriority([this] {
+    ActivateFiber();
+    if (processor_.IsInTransactionBlock()) loop_.EndLowPriorityBatch();
+  });
+}
+
+void Connection::PrefetchState() {
+  hot_memory_.Prefetch([&](PrefetchList& list) {
+    list.AddObject(this);
+    stream_.GetClientStream().ListHotMemory(list);
+    processor_.GetSession()->ListHotMemory(list);
+  });
 }
 
 void Connection::ActivateFiber() {
+  if (is_logged_in_) PrefetchState();
   state_ = State::kActive;
   const bool is_started = TryStartFiber([this] {
     stream_.AcquireBuffers();

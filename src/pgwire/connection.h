@@ -7,6 +7,7 @@
 
 #include "base/event_loop.h"
 #include "base/memory_budget.h"
+#include "base/prefetch_list.h"
 #include "base/socket.h"
 #include "pgwire/command_processor.h"
 #include "pgwire/message_stream.h"
@@ -59,6 +60,7 @@ class Connection final : public IoHandler {
 
   void HandleNotifications();
   void ScheduleActivation();
+  void PrefetchState();
   void ActivateFiber();
   void HandleStackAllocationFailure();
   void SetPriority(bool has_priority);
@@ -78,6 +80,7 @@ class Connection final : public IoHandler {
   bool has_notifications_ = false;
   bool has_priority_ = false;
   bool is_multiplexed_ = false;
+  PrefetchList hot_memory_;
   MessageStream stream_;
   CommandProcessor processor_;
   MonotonicTime idle_deadline_ = kNoDeadline;

@@ -162,4 +162,19 @@ Result<uint64_t> TransactionConnection::GenerateUniqueId() {
   return next_unique_id_++;
 }
 
+void TransactionConnection::ListHotMemory(PrefetchList& list) const {
+  list.AddObject(shared_.get());
+  if (!locks_) return;
+  list.AddObject(locks_.get());
+  const LockOwner& owner = locks_->GetOwner();
+  list.AddObject(&owner);
+  list.AddBuffer(owner.row_locks);
+  list.AddBuffer(owner.reservations);
+  list.AddObject(buffers_.get());
+  buffers_->write_set.ListHotMemory(list);
+  list.AddBuffer(buffers_->row_value);
+  list.AddBuffer(buffers_->staged_writes.mutation_list);
+  list.AddBuffer(buffers_->staged_writes.mutations);
+}
+
 }  // namespace tallydb

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/memory_account.h"
+#include "base/prefetch_list.h"
 #include "transaction/barrier/reply_barrier.h"
 #include "transaction/transaction.h"
 
@@ -112,6 +113,8 @@ class TransactionConnection {
   void RecordEarlierCommit(LogIndex index) {
     last_commit_index_ = std::max(last_commit_index_, index);
   }
+
+  void ListHotMemory(PrefetchList& list) const;
 
  private:
   TransactionManager& manager_;

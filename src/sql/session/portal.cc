@@ -244,4 +244,9 @@ void PortalTable::StopAfterError() {
   for (const auto& [name, portal] : named_portals_) stop_portal(*portal);
 }
 
+void PortalTable::ListHotMemory(PrefetchList& list) const {
+  list.AddObject(unnamed_portal_.get());
+  list.AddBuffer(unnamed_portal_->parameters);
+}
+
 }  // namespace tallydb::sql

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/prefetch_list.h"
 #include "sql/session/active_statement.h"
 #include "sql/session/prepared_statement.h"
 #include "sql/session/row_queue.h"
@@ -108,6 +109,8 @@ class PortalTable {
   void HoldRemainingPortals();
   // Call before TransactionBlock::Abort.
   void StopAfterError();
+
+  void ListHotMemory(PrefetchList& list) const;
 
  private:
   void CloseIf(absl::FunctionRef<bool(const Portal&)> should_close);

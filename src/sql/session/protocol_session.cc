@@ -153,6 +153,13 @@ class ProtocolSession final : public Session {
     return context_->GetEvaluationContext().client_encoding;
   }
 
+  void ListHotMemory(PrefetchList& list) const override {
+    list.AddObject(this);
+    list.AddObject(context_.get());
+    list.AddObject(context_->GetOpenStatements().data());
+    context_->GetTransactionConnection().ListHotMemory(list);
+    runner_.ListHotMemory(list);
+  }
   bool HoldsContendedLock() const override {
     return context_->GetTransactionConnection().HoldsContendedLock();
   }

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/clock.h"
+#include "base/prefetch_list.h"
 #include "base/status.h"
 #include "sql/types/character_encoding.h"
 
@@ -76,6 +77,9 @@ class Session {
   // then the session must be neither used nor destroyed.
   virtual bool IsReplyBarrierPassed() = 0;
   virtual void NotifyAtReplyBarrier(absl::AnyInvocable<void(Status)> callback) = 0;
+
+  // Adds the private memory that a short transaction of this session accesses.
+  virtual void ListHotMemory(PrefetchList& /*list*/) const {}
 
   // True while other transactions are queued behind a row lock of this one.
   virtual bool HoldsContendedLock() const = 0;

@@ -215,4 +215,15 @@ void StatementRunner::AbortTransaction() {
   context_.GetBlock().Abort();
 }
 
+void StatementRunner::ListHotMemory(PrefetchList& list) const {
+  portals_.ListHotMemory(list);
+  // One transaction would use only a small share of more statements.
+  constexpr size_t kMaximumPrefetchedStatementCount = 10;
+  if (named_statements_.size() > kMaximumPrefetchedStatementCount) return;
+  for (const auto& entry : named_statements_) {
+    list.AddObject(&entry);
+    list.AddObject(entry.second.get());
+  }
+}
+
 }  // namespace tallydb::sql

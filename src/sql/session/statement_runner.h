@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/prefetch_list.h"
 #include "sql/session/portal.h"
 #include "sql/session/session_routine_host.h"
 
@@ -58,6 +59,8 @@ class StatementRunner {
   // Commits unless the session is in a transaction block.
   Status CommitImplicitTransaction();
   void AbortTransaction();
+
+  void ListHotMemory(PrefetchList& list) const;
 
  private:
   using ColumnList = std::vector<ResultColumn>;

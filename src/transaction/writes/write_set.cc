@@ -249,4 +249,6 @@ Result<const Mutation*> WriteCursor::ReadPreviousMutation() {
   }
 }
 
+void WriteSet::ListHotMemory(PrefetchList& list) const { list.AddObject(memory_table_.get()); }
+
 }  // namespace tallydb

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/memory_budget.h"
+#include "base/prefetch_list.h"
 #include "transaction/writes/write_merger.h"
 
 namespace tallydb {
@@ -55,6 +56,8 @@ class WriteSet {
   // Discards the writes whose number is at least `write_count`.
   void DiscardWrites(uint64_t write_count);
   void Clear();
+
+  void ListHotMemory(PrefetchList& list) const;
 
  private:
   friend class WriteCursor;
