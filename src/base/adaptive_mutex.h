@@ -1,24 +1,42 @@
 #pragma once
 
-#include <pthread.h>
+#include <atomic>
+#include <cstdint>
 
 namespace tallydb {
 
-// A mutex that spins briefly before it sleeps. For short critical sections that every event loop
-// enters, where a sleep and a wakeup cost more than the wait (journal/transaction-scheduling.md).
+// A mutex that spins before it sleeps. For short critical sections that every event loop enters.
+// glibc's adaptive mutex spins for less time than a wakeup takes. A holder of two mutexes that
+// wakes one thread then makes others sleep (journal/row-table-memory.md).
 class AdaptiveMutex {
  public:
   AdaptiveMutex() = default;
   AdaptiveMutex(const AdaptiveMutex&) = delete;
-  ~AdaptiveMutex() { pthread_mutex_destroy(&mutex_); }
 
   // NOLINTBEGIN(readability-identifier-naming): std::lock_guard requires these names.
-  void lock() { pthread_mutex_lock(&mutex_); }
-  void unlock() { pthread_mutex_unlock(&mutex_); }
+  void lock() {
+    if (!TryLock()) [[unlikely]]
+      WaitAndLock();
+  }
+  void unlock() {
+    if (state_.exchange(State::kUnlocked, std::memory_order_release) == State::kContended)
+        [[unlikely]]
+      WakeWaiter(&state_);
+  }
   // NOLINTEND(readability-identifier-naming)
 
  private:
-  pthread_mutex_t mutex_ = PTHREAD_ADAPTIVE_MUTEX_INITIALIZER_NP;
+  enum class State : uint32_t { kUnlocked, kLocked, kContended };
+
+  bool TryLock() {
+    State expected = State::kUnlocked;
+    return state_.compare_exchange_strong(expected, State::kLocked, std::memory_order_acquire);
+  }
+  void WaitAndLock();
+  // Does not access `state`, which the next holder can have destroyed.
+  static void WakeWaiter(std::atomic<State>* state);
+
+  std::atomic<State> state_ = State::kUnlocked;
 };
 
 }  // namespace tallydb

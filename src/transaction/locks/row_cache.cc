@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 #include <new>
 #include <utility>
@@ -13,9 +14,11 @@
 namespace tallydb {
 namespace {
 
-// Rounds up to the allocator's size classes, and leaves room for a value that grows slightly.
+// Rounds up to the allocator's size classes: multiples of 16 bytes, and four for each doubling.
 size_t GetAllocationSize(size_t key_size, size_t value_size) {
-  return (sizeof(RowEntry) + key_size + value_size + 19) / 16 * 16;
+  const size_t size_bytes = sizeof(RowEntry) + key_size + value_size;
+  const size_t step_bytes = std::max<size_t>(16, std::bit_floor(size_bytes) / 4);
+  return (size_bytes + step_bytes - 1) & ~(step_bytes - 1);
 }
 
 size_t GetEntrySize(const RowEntry& entry) {
@@ -43,34 +46,36 @@ bool IsTransient(const RowEntry& entry) {
 
 uint64_t HashRowKey(std::string_view key) { return XXH3_64bits(key.data(), key.size()); }
 
-RowCache::~RowCache() {
-  for (RowEntry*& head : buckets_) {
-    while (head) EraseEntry(&head);
+void RowCache::VisitEntries(const auto& visit) const {
+  for (size_t index = 0; index < table_.GetSlotCount(); ++index) {
+    if (RowEntry* entry = table_.GetEntry(index)) visit(*entry);
   }
 }
 
+RowCache::~RowCache() {
+  VisitEntries([](RowEntry& entry) { ::operator delete(&entry); });
+}
+
 RowEntry* RowCache::FindEntry(std::string_view key, uint64_t hash) const {
-  RowEntry* entry = buckets_[GetBucketIndex(hash)];
-  while (entry && (entry->hash != hash || entry->GetKey() != key)) entry = entry->next;
-  return entry;
+  const size_t index =
+      table_.FindSlot(hash, [&](const RowEntry& entry) { return entry.GetKey() == key; });
+  return index == RowEntryTable::kNoSlot ? nullptr : table_.GetEntry(index);
 }
 
 RowEntry& RowCache::AddEntry(std::string_view key, uint64_t hash, size_t value_capacity) {
-  if (++entry_count_ > buckets_.size()) GrowBuckets();
-  RowEntry*& head = buckets_[GetBucketIndex(hash)];
-  head = AllocateEntry({.next = head, .hash = hash, .version = {.write_index = GetWriteBound(key)}},
-                       key, value_capacity);
-  head->version.deletion_index = head->version.write_index;
-  head->version.key_write_index = key_write_bounds_[GetBoundIndex(key)];
-  size_bytes_ += GetEntrySize(*head);
-  return *head;
+  RowEntry& entry = *AllocateEntry({}, key, value_capacity);
+  entry.version.deletion_index = entry.version.write_index = GetWriteBound(key);
+  entry.version.key_write_index = key_write_bounds_[GetBoundIndex(key)];
+  table_.Insert(hash, entry);
+  size_bytes_ += GetEntrySize(entry);
+  return entry;
 }
 
 RowEntry& RowCache::SetValue(RowEntry& entry, std::string_view value) {
   RowEntry* target = &entry;
   if (value.size() > entry.value_capacity) {
     target = AllocateEntry(entry, entry.GetKey(), value.size());
-    *FindLink(entry) = target;
+    table_.Replace(FindSlot(entry), *target);
     size_bytes_ += GetEntrySize(*target) - GetEntrySize(entry);
     ::operator delete(&entry);
   }
@@ -82,9 +87,9 @@ RowEntry& RowCache::SetValue(RowEntry& entry, std::string_view value) {
 void RowCache::RetireEntry(RowEntry& entry, LogIndex published_index, size_t capacity_bytes) {
   if (IsTransient(entry)) {
     if (IsErasable(entry, published_index)) {
-      EraseEntry(FindLink(entry));
+      EraseEntry(FindSlot(entry));
     } else {
-      transient_entries_.push_back({entry.hash, entry.version.dependency_index});
+      transient_entries_.push_back({HashRowKey(entry.GetKey()), entry.version.dependency_index});
     }
   }
   EraseTransientEntries(published_index);
@@ -97,21 +102,21 @@ void RowCache::InvalidateEntries(uint64_t compact_lock, LogIndex index) {
   if (is_key_write) {
     for (LogIndex& bound : key_write_bounds_) bound = std::max(bound, index);
   }
-  for (RowEntry** link = &buckets_[GetBucketIndex(compact_lock)]; *link;) {
-    RowEntry& entry = **link;
-    // Another key with this hash has no later version, because the compact lock covers it too,
-    // unless it was reserved before.
-    if ((entry.hash ^ compact_lock) <= kCompactModeMask && !entry.has_reservations) {
-      entry.version = {.write_index = index,
-                       .dependency_index = std::max(index, entry.version.dependency_index),
-                       .deletion_index = index,
-                       .key_write_index = is_key_write ? index : entry.version.key_write_index};
-      if (IsErasable(entry, index)) {
-        EraseEntry(link);
-        continue;
-      }
-    }
-    link = &entry.next;
+  // Another key with this hash has no later version, because the compact lock covers it too,
+  // unless it was reserved before.
+  const auto invalidate_entry = [&](RowEntry& entry) {
+    if ((HashRowKey(entry.GetKey()) ^ compact_lock) > kCompactModeMask || entry.has_reservations)
+      return false;
+    entry.version = {.write_index = index,
+                     .dependency_index = std::max(index, entry.version.dependency_index),
+                     .deletion_index = index,
+                     .key_write_index = is_key_write ? index : entry.version.key_write_index};
+    return IsErasable(entry, index);
+  };
+  while (true) {
+    const size_t slot_index = table_.FindSlot(compact_lock, invalidate_entry);
+    if (slot_index == RowEntryTable::kNoSlot) return;
+    EraseEntry(slot_index);
   }
 }
 
@@ -120,31 +125,22 @@ void RowCache::RaiseWriteBounds(LogIndex index) {
 }
 
 void RowCache::EraseUnlockedEntries() {
-  for (RowEntry*& head : buckets_) {
-    for (RowEntry** link = &head; *link;) {
-      if ((*link)->lock) {
-        link = &(*link)->next;
-      } else {
-        EraseEntry(link);
-      }
-    }
+  for (size_t index = 0; index < table_.GetSlotCount(); ++index) {
+    while (table_.GetEntry(index) && !table_.GetEntry(index)->lock) EraseEntry(index);
   }
 }
 
 std::vector<const RowEntry*> RowCache::ListLockedEntries(std::string_view key_prefix) const {
   std::vector<const RowEntry*> entries;
-  for (const RowEntry* entry : buckets_) {
-    for (; entry != nullptr; entry = entry->next) {
-      if (entry->lock && entry->GetKey().starts_with(key_prefix)) entries.push_back(entry);
-    }
-  }
+  VisitEntries([&](const RowEntry& entry) {
+    if (entry.lock && entry.GetKey().starts_with(key_prefix)) entries.push_back(&entry);
+  });
   return entries;
 }
 
-RowEntry** RowCache::FindLink(const RowEntry& entry) {
-  RowEntry** link = &buckets_[GetBucketIndex(entry.hash)];
-  while (*link != &entry) link = &(*link)->next;
-  return link;
+size_t RowCache::FindSlot(const RowEntry& entry) const {
+  return table_.FindSlot(HashRowKey(entry.GetKey()),
+                         [&](const RowEntry& other) { return &other == &entry; });
 }
 
 size_t RowCache::GetBoundIndex(std::string_view key) const {
@@ -155,50 +151,37 @@ LogIndex& RowCache::GetWriteBound(std::string_view key) {
   return write_bounds_[GetBoundIndex(key)];
 }
 
-void RowCache::EraseEntry(RowEntry** link) {
-  RowEntry* entry = *link;
-  *link = entry->next;
+void RowCache::EraseEntry(size_t slot_index) {
+  RowEntry* entry = table_.GetEntry(slot_index);
+  table_.Erase(slot_index);
   const size_t index = GetBoundIndex(entry->GetKey());
   write_bounds_[index] = std::max(write_bounds_[index], entry->version.write_index);
   key_write_bounds_[index] = std::max(key_write_bounds_[index], entry->version.key_write_index);
   size_bytes_ -= GetEntrySize(*entry);
-  --entry_count_;
   ::operator delete(entry);
 }
 
 void RowCache::EraseTransientEntries(LogIndex published_index) {
   while (!transient_entries_.empty() &&
          transient_entries_.front().dependency_index <= published_index) {
-    const uint64_t hash = transient_entries_.front().hash;
+    const size_t index =
+        table_.FindSlot(transient_entries_.front().hash, [&](const RowEntry& entry) {
+          return IsTransient(entry) && IsErasable(entry, published_index);
+        });
     transient_entries_.pop_front();
-    RowEntry** link = &buckets_[GetBucketIndex(hash)];
-    while (*link && (*link)->hash != hash) link = &(*link)->next;
-    if (*link && IsTransient(**link) && IsErasable(**link, published_index)) EraseEntry(link);
+    if (index != RowEntryTable::kNoSlot) EraseEntry(index);
   }
 }
 
 void RowCache::EvictEntries(LogIndex published_index, size_t capacity_bytes) {
-  for (int count = 0; count < kEvictionBucketCount && GetSizeBytes() > capacity_bytes; ++count) {
-    clock_bucket_index_ = (clock_bucket_index_ + 1) & (buckets_.size() - 1);
-    for (RowEntry** link = &buckets_[clock_bucket_index_]; *link;) {
-      RowEntry& entry = **link;
-      if (!std::exchange(entry.is_recently_used, false) && IsErasable(entry, published_index)) {
-        EraseEntry(link);
-      } else {
-        link = &entry.next;
-      }
-    }
-  }
-}
-
-void RowCache::GrowBuckets() {
-  std::vector<RowEntry*> old_buckets(buckets_.size() * 2);
-  old_buckets.swap(buckets_);
-  for (RowEntry* entry : old_buckets) {
-    while (entry) {
-      RowEntry*& head = buckets_[GetBucketIndex(entry->hash)];
-      RowEntry* next = std::exchange(entry->next, head);
-      head = std::exchange(entry, next);
+  // A clock that visited adjacent slots would leave long probe sequences ahead of it.
+  const size_t stride = table_.GetSlotCount() * 618 / 1000 | 1;
+  for (int count = 0; count < kEvictionSlotCount && GetSizeBytes() > capacity_bytes; ++count) {
+    clock_slot_index_ = (clock_slot_index_ + stride) & (table_.GetSlotCount() - 1);
+    RowEntry* entry = table_.GetEntry(clock_slot_index_);
+    if (entry && !std::exchange(entry->is_recently_used, false) &&
+        IsErasable(*entry, published_index)) {
+      EraseEntry(clock_slot_index_);
     }
   }
 }

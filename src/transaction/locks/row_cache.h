@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "transaction/locks/row_entry_table.h"
 
 namespace tallydb {
 
@@ -42,13 +43,11 @@ struct RowEntry {
   std::string_view GetKey() const { return {reinterpret_cast<const char*>(this + 1), key_size}; }
   std::string_view GetValue() const { return {GetKey().end(), value_size}; }
 
-  RowEntry* next = nullptr;
-  uint64_t hash = 0;
-  RowLock* lock = nullptr;  // Null if the key has no holder and no waiter.
-  RowVersion version;
+  RowLock* lock = nullptr;                   // Null if the key has no holder and no waiter.
+  [[no_unique_address]] RowVersion version;  // The next fields use its padding.
+  uint16_t key_size = 0;
   uint32_t value_size = 0;
   uint32_t value_capacity = 0;
-  uint16_t key_size = 0;
   // False for a key that was absent at its first lookup and has not been used since, such as a new
   // ledger row. Such an entry is erased as soon as it is published.
   bool is_worth_caching = false;
@@ -60,7 +59,7 @@ struct RowEntry {
 // cache of published versions with clock eviction. Not thread-safe.
 class RowCache {
  public:
-  static constexpr int kEvictionBucketCount = 32;
+  static constexpr int kEvictionSlotCount = 64;
 
   RowCache() = default;
   RowCache(const RowCache&) = delete;
@@ -73,9 +72,9 @@ class RowCache {
   RowEntry& SetValue(RowEntry& entry, std::string_view value);
   // Call after `entry` has lost its lock. Can erase it and other entries.
   void RetireEntry(RowEntry& entry, LogIndex published_index, size_t capacity_bytes);
-  // Advances the clock by at most kEvictionBucketCount buckets.
+  // Advances the clock by at most kEvictionSlotCount slots.
   void EvictEntries(LogIndex published_index, size_t capacity_bytes);
-  size_t GetBucketCount() const { return buckets_.size(); }
+  size_t GetSlotCount() const { return table_.GetSlotCount(); }
 
   // Records that the entry at `index` wrote the keys of `compact_lock` without installing versions.
   void InvalidateEntries(uint64_t compact_lock, LogIndex index);
@@ -87,25 +86,23 @@ class RowCache {
 
   std::vector<const RowEntry*> ListLockedEntries(std::string_view key_prefix) const;
 
-  size_t GetSizeBytes() const { return size_bytes_ + buckets_.size() * sizeof(RowEntry*); }
+  size_t GetSizeBytes() const { return size_bytes_ + table_.GetSizeBytes(); }
 
  private:
   size_t GetBoundIndex(std::string_view key) const;
-  size_t GetBucketIndex(uint64_t hash) const { return hash >> 3 & (buckets_.size() - 1); }
-  RowEntry** FindLink(const RowEntry& entry);
-  void EraseEntry(RowEntry** link);
+  size_t FindSlot(const RowEntry& entry) const;
+  void VisitEntries(const auto& visit) const;
+  void EraseEntry(size_t slot_index);
   void EraseTransientEntries(LogIndex published_index);
-  void GrowBuckets();
 
   struct TransientEntry {
     uint64_t hash;
     LogIndex dependency_index;
   };
 
-  std::vector<RowEntry*> buckets_ = std::vector<RowEntry*>(8);
-  size_t entry_count_ = 0;
+  RowEntryTable table_;
   size_t size_bytes_ = 0;
-  size_t clock_bucket_index_ = 0;
+  size_t clock_slot_index_ = 0;
   std::deque<TransientEntry> transient_entries_;
   // By keyspace: no key without an entry was written after this index.
   std::array<LogIndex, 7> write_bounds_{};

@@ -86,7 +86,10 @@ RowModeSet GetConflictingRowModes(RowModeSet mode) {
 
 bool RowShard::HasWriter(const RowEntry& entry) const {
   RowModeSet modes = entry.lock ? entry.lock->holders.GetHeldModes() : 0;
-  VisitCompactHolders(entry.hash, [&](const LockOwner&, RowModeSet held) { modes |= held; });
+  if (!compact_sets.empty()) {
+    VisitCompactHolders(HashRowKey(entry.GetKey()),
+                        [&](const LockOwner&, RowModeSet held) { modes |= held; });
+  }
   return (modes & kWriteModes) != 0;
 }
 

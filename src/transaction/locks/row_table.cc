@@ -285,13 +285,13 @@ void RowTable::EraseUnlockedEntries() {
 void RowTable::SetCapacity(size_t capacity_bytes) {
   for (RowShard& shard : shards_) {
     // The clock needs two revolutions to evict a recently used entry.
-    for (size_t bucket_count = 0;; bucket_count += RowCache::kEvictionBucketCount) {
+    for (size_t slot_count = 0;; slot_count += RowCache::kEvictionSlotCount) {
       const ShardGuard guard(shard);
       const size_t shard_capacity_bytes = capacity_bytes >> shard_bit_count_;
       const size_t previous_bytes = std::exchange(shard.capacity_bytes, shard_capacity_bytes);
-      if ((bucket_count == 0 && previous_bytes <= shard_capacity_bytes) ||
+      if ((slot_count == 0 && previous_bytes <= shard_capacity_bytes) ||
           shard.cache.GetSizeBytes() <= shard_capacity_bytes ||
-          bucket_count >= 2 * shard.cache.GetBucketCount()) {
+          slot_count >= 2 * shard.cache.GetSlotCount()) {
         break;
       }
       shard.cache.EvictEntries(shard.publications->GetPublishedIndex(), shard_capacity_bytes);
