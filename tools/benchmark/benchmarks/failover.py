@@ -12,6 +12,7 @@ from collections.abc import Callable
 from faults.fault_group import MODIFYING_OPERATIONS, FaultGroup
 from harness.clients import Result
 from harness.launcher import launch_tallydb
+from harness.monitoring import compute_steal_percent, read_steal_seconds
 from harness.options import create_parser
 from support.benchmark_process import BenchmarkProcess, run_benchmark
 from support.replica_group import Node
@@ -20,6 +21,7 @@ STEADY_STATE_SECONDS = 3
 RECOVERY_SECONDS = 5
 LATENCY_LIMIT_MS = 20
 RECOVERED_INTERVAL_COUNT = 3
+ROLE_NAME = "application"
 
 
 def restart_after_power_loss(group: FaultGroup, _: Node) -> None:
@@ -62,11 +64,20 @@ def compute_recovery_ms(intervals: list[Result], offered_rate: int) -> int | Non
     return None
 
 
+def create_ordinary_role(group: FaultGroup) -> None:
+    password = group.get_connection_options()["password"]
+    with group.connect() as connection:
+        connection.execute(f"CREATE ROLE {ROLE_NAME} LOGIN PASSWORD '{password}'")
+        connection.execute(f"GRANT ALL ON accounts, transfers TO {ROLE_NAME}")
+
+
 def measure_fault(group: FaultGroup, name: str, arguments: argparse.Namespace) -> Result:
     primary = group.wait_for_primary()
     with BenchmarkProcess(
         group,
         arguments.tallydb,
+        workload="mix",
+        user=ROLE_NAME,
         connections=arguments.connections,
         rate=arguments.rate,
         warmup=1,
@@ -74,9 +85,11 @@ def measure_fault(group: FaultGroup, name: str, arguments: argparse.Namespace) -
     ) as benchmark:
         benchmark.wait_for_commits()
         time.sleep(arguments.load_seconds)
+        fault_time, initial_steal_seconds = time.monotonic(), read_steal_seconds()
         FAULTS[name](group, primary)
         benchmark.wait_for_commits()
         time.sleep(RECOVERY_SECONDS)
+        steal_percent = compute_steal_percent(initial_steal_seconds, time.monotonic() - fault_time)
         if name == "isolate_primary":
             group.heal_network()
         if group.has_simulated_disks:
@@ -88,7 +101,8 @@ def measure_fault(group: FaultGroup, name: str, arguments: argparse.Namespace) -
         report = benchmark.finish()
     fields = ("longest_commit_gap_ms", "maximum_ms", "commits_per_second", "verified_node_count")
     recovery_ms = compute_recovery_ms(report["intervals"], arguments.rate)
-    return {"fault": name, "recovery_ms": recovery_ms, **{field: round(report[field]) for field in fields}}
+    return {"fault": name, "recovery_ms": recovery_ms, "steal_percent": round(steal_percent, 1),
+            **{field: round(report[field]) for field in fields}}
 
 
 def main() -> None:
@@ -105,5 +119,6 @@ def main() -> None:
             if name == "isolate_primary":
                 server.group.insert_proxy()
             run_benchmark(server.group, arguments.tallydb, accounts=arguments.accounts, duration=0)
+            create_ordinary_role(server.group)
             for _ in range(arguments.runs):
                 print(json.dumps(measure_fault(server.group, name, arguments)), flush=True)
