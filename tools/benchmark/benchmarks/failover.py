@@ -68,7 +68,7 @@ def create_ordinary_role(group: FaultGroup) -> None:
     password = group.get_connection_options()["password"]
     with group.connect() as connection:
         connection.execute(f"CREATE ROLE {ROLE_NAME} LOGIN PASSWORD '{password}'")
-        connection.execute(f"GRANT ALL ON accounts, transfers TO {ROLE_NAME}")
+        connection.execute(f"GRANT CREATE ON SCHEMA public TO {ROLE_NAME}")
 
 
 def measure_fault(group: FaultGroup, name: str, arguments: argparse.Namespace) -> Result:
@@ -118,7 +118,9 @@ def main() -> None:
         with launch_tallydb(arguments, settings, has_simulated_disks=has_simulated_disks) as server:
             if name == "isolate_primary":
                 server.group.insert_proxy()
-            run_benchmark(server.group, arguments.tallydb, accounts=arguments.accounts, duration=0)
             create_ordinary_role(server.group)
+            run_benchmark(
+                server.group, arguments.tallydb, accounts=arguments.accounts, duration=0, user=ROLE_NAME
+            )
             for _ in range(arguments.runs):
                 print(json.dumps(measure_fault(server.group, name, arguments)), flush=True)
