@@ -16,7 +16,7 @@ namespace {
 // Larger reads would displace the rows that other transactions use.
 constexpr size_t kMaximumCachedRowsPerStatement = 2048;
 // A longer scan reads ahead on the blocking pool, which takes the engine's work off the event loop.
-constexpr uint64_t kUnprefetchedRowCount = 1024;
+constexpr uint64_t kUnprefetchedRowCount = 512;
 
 class MergedCursor final : public RowCursor {
  public:

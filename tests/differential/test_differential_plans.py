@@ -1,5 +1,6 @@
 """Statements that are planned by cost, or restarted with another plan, have PostgreSQL's results."""
 
+import re
 from random import Random
 
 import pytest
@@ -86,6 +87,17 @@ def test_random_reports_after_own_writes(ledger, seed, isolation_level):
         ledger.compare(*generator.generate_query())
         ledger.execute("ROLLBACK")
     ledger.assert_no_differences(minimum_success_count=2 * WRITE_COUNT)
+
+
+def test_repeated_reports_with_other_values(ledger, seed):
+    """From its third execution, a statement can use the plan that it has learned for earlier literals."""
+    generator = ReportGenerator(Random(f"{seed} repeated"))
+    for _ in range(QUERY_COUNT // 8):
+        query, *options = generator.generate_query()
+        for _ in range(4):
+            ledger.compare(query, *options)
+            query = re.sub(r"(?<=[<=>] )\d+\b", lambda number: str(int(number[0]) + 1), query)
+    ledger.assert_no_differences(minimum_success_count=QUERY_COUNT // 8 * 4)
 
 
 def test_a_restart_repeats_no_side_effect_or_row(ledger):

@@ -14,6 +14,8 @@ constexpr uint64_t kUnplannedReadCost = 2400;
 
 // After a restart, this many executions plan at once. That costs about as much as another restart.
 constexpr int64_t kPlanningCountAfterRestart = 16;
+// A learned plan is more likely to be right, so both of these are this many times as large for it.
+constexpr int kLearnedPlanFactor = 10;
 
 struct PlanShape {
   std::string text;
@@ -40,6 +42,10 @@ void AppendPlanShape(const PlanNode& node, PlanShape& shape) {
   shape.text += ')';
 }
 
+Status MakeReplacementError() {
+  return {StatusCode::kInternalError, "the execution has been replaced by that of another plan"};
+}
+
 PlanShape DescribePlanShape(const StatementPlan& plan) {
   PlanShape shape;
   for (const PlanNode* root : plan.query_plans) {
@@ -59,31 +65,57 @@ bool Replanner::CanRestart() const {
          GetOperationNumber() == initial_operation_number_;
 }
 
-void Replanner::StartReplacement() {
+void Replanner::WatchReadCost(uint64_t limit) {
+  is_watching_ = true;
+  execution_.SetReadCostLimit(limit, *this);
+}
+
+void Replanner::StartReplacement(const StatementPlan& cached_plan) {
+  cached_plan_ = &cached_plan;
   initial_operation_number_ = GetOperationNumber();
-  is_watching_ = has_returned_row_ = can_plan_early_ = false;
+  is_watching_ = has_returned_row_ = can_plan_early_ = can_learn_ = false;
+  if (execution_.GetPlan().is_learned)
+    WatchReadCost(
+        std::max<int64_t>(kUnplannedReadCost, execution_.GetPlan().unverified_read_budget));
 }
 
 Status Replanner::Start(bool delays_rows) {
-  StartReplacement();
   const StatementPlan& plan = execution_.GetPlan();
-  // The first row or lock could come too early for a restart.
-  can_plan_early_ = plan.has_guessed &&
-                    !(delays_rows && CanInline(*plan.statement.root) && !plan.has_modification);
+  StartReplacement(plan);
+  // Otherwise the first row or lock could come too early for a restart.
+  const bool can_restart_late =
+      delays_rows && CanInline(*plan.statement.root) && !plan.has_modification;
+  can_plan_early_ = plan.has_guessed && !can_restart_late;
+  can_learn_ = can_restart_late && !plan.is_explain &&
+               execution_.GetStatement().GetIsolationLevel() != IsolationLevel::kSerializable;
+  if (can_learn_ && plan.has_planned_early) replacement_ = plan.learned_plan.Get();
+  if (HasReplacement()) return MakeReplacementError();
   if (plan.is_explain || (can_plan_early_ && !plan.has_planned_early) ||
       plan.early_planning_count > 0) {
     plan.has_planned_early = true;
     --plan.early_planning_count;
     return PlanByCost(/*has_read_much=*/false);
   }
-  is_watching_ = true;
-  execution_.SetReadCostLimit(kUnplannedReadCost, *this);
+  WatchReadCost(kUnplannedReadCost);
   return {};
+}
+
+void Replanner::LearnPlan(CostInputs inputs, const StatementPlan& best_plan) {
+  const std::string shape = DescribePlanShape(best_plan).text;
+  inputs.is_generic = true;
+  auto plan = cached_plan_->plan_by_cost(inputs);
+  if (plan.IsOk() && DescribePlanShape(**plan).text == shape) {
+    cached_plan_->learned_plan.Set(*std::move(plan));
+  } else if (shape != DescribePlanShape(*cached_plan_).text) {
+    cached_plan_->early_planning_count = kPlanningCountAfterRestart;
+  }
 }
 
 // The next executions spend about as much on planning as this one has on reads.
 void Replanner::Finish() {
   const auto count = static_cast<int64_t>(execution_.GetReadCost() / kUnplannedReadCost);
+  if (count > 0 && execution_.GetPlan().is_learned)
+    execution_.GetPlan().unverified_read_budget -= static_cast<int64_t>(execution_.GetReadCost());
   if (std::exchange(can_plan_early_, false) && count > 0)
     execution_.GetPlan().early_planning_count = count;
 }
@@ -105,14 +137,17 @@ Status Replanner::PlanByCost(bool has_read_much) {
   const bool keeps_rules = !has_read_much && !(plan.has_range_scan &&
                                                std::ranges::any_of(plan.nodes, scans_large_table));
   if (keeps_rules && !plan.explains_estimates) return statistics.GetStatus();
-  auto new_plan = plan.plan_by_cost(
-      {.statistics = statistics,
-       .context = evaluator.GetContext(),
-       .parameters = evaluator.GetParameters(),
-       .is_serializable = statement.GetIsolationLevel() == IsolationLevel::kSerializable,
-       .hash_table_limit_bytes =
-           MemoryReservation::GetLimitBytes(*execution_.GetEnvironment().memory_budget),
-       .keeps_rules = keeps_rules});
+  const CostInputs inputs{
+      .statistics = statistics,
+      .context = evaluator.GetContext(),
+      .parameters = evaluator.GetParameters(),
+      .is_serializable = statement.GetIsolationLevel() == IsolationLevel::kSerializable,
+      .hash_table_limit_bytes =
+          MemoryReservation::GetLimitBytes(*execution_.GetEnvironment().memory_budget),
+      .keeps_rules = keeps_rules};
+  auto new_plan = cached_plan_->plan_by_cost(inputs);
+  if (new_plan.IsOk() && can_learn_ && !has_read_much && plan.early_planning_count <= 0)
+    LearnPlan(inputs, **new_plan);
   RETURN_IF_ERROR(statistics.GetStatus());
   // A bound parameter can fail in a branch that the execution would never reach.
   if (!new_plan.IsOk()) return {};
@@ -123,14 +158,18 @@ Status Replanner::PlanByCost(bool has_read_much) {
       for (size_t index = 0; index < shape.lookups.size(); ++index) {
         execution_.SetLookupEstimate(*shape.lookups[index], new_shape.lookups[index]->estimate);
       }
+      if (can_learn_) plan.early_planning_count = 1;
+      if (plan.is_learned) plan.unverified_read_budget = kLearnedPlanFactor * kUnplannedReadCost;
       return {};
     }
-    plan.early_planning_count = kPlanningCountAfterRestart;
+    cached_plan_->learned_plan.Set(nullptr);
+    const int64_t planning_count =
+        kPlanningCountAfterRestart * (plan.is_learned ? kLearnedPlanFactor : 1);
+    cached_plan_->early_planning_count = can_learn_ ? 1 : planning_count;
     can_plan_early_ = false;
   }
   replacement_ = *std::move(new_plan);
-  return MakeError(StatusCode::kInternalError,
-                   "the execution has been replaced by that of another plan");
+  return MakeReplacementError();
 }
 
 bool IsRowDependentError(const Status& error) {

@@ -9,6 +9,7 @@ namespace tallydb::sql {
 // Decides whether an execution is abandoned for that of another plan. A statement starts with its
 // cached plan, which follows rules. If that reads much before it has returned a row, taken a lock
 // or had a side effect, the statement is planned by cost, and starts again with the same snapshot.
+// A repeated query then starts with a LearnedPlan instead.
 class Replanner final : private Execution::ReadCostObserver {
  public:
   explicit Replanner(Execution& execution) : execution_(execution) {}
@@ -16,8 +17,8 @@ class Replanner final : private Execution::ReadCostObserver {
   // Call before the execution opens its operators. `delays_rows` is true if its first rows are
   // withheld while IsUndecided. If this call or the execution fails, call TakeReplacement.
   Status Start(bool delays_rows);
-  // As Start, for a plan that TakeReplacement has returned.
-  void StartReplacement();
+  // As Start, for a plan that TakeReplacement has returned in place of `cached_plan`.
+  void StartReplacement(const StatementPlan& cached_plan);
   // True while the execution can still be asked to stop.
   bool IsUndecided() const { return is_watching_ && CanRestart(); }
   // True if nothing outside the execution shows that it has run.
@@ -34,14 +35,19 @@ class Replanner final : private Execution::ReadCostObserver {
   Status HandleReadCostLimit() override;
   // Fails if it has set replacement_. Unless `has_read_much`, it keeps the rules for small tables.
   Status PlanByCost(bool has_read_much);
+  // `best_plan` is the result of planning with `inputs`.
+  void LearnPlan(CostInputs inputs, const StatementPlan& best_plan);
+  void WatchReadCost(uint64_t limit);
   uint64_t GetOperationNumber() const;
 
   Execution& execution_;
+  const StatementPlan* cached_plan_ = nullptr;
   std::shared_ptr<const StatementPlan> replacement_;
   uint64_t initial_operation_number_ = 0;
   bool is_watching_ = false;
   bool has_returned_row_ = false;
   bool can_plan_early_ = false;
+  bool can_learn_ = false;
 };
 
 // Returns true if `error` can result from a condition on a row that another plan would not test.

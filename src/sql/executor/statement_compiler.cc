@@ -62,7 +62,7 @@ Expression* FindSimpleExpression(const AnalyzedStatement& statement) {
   return is_simple ? query.outputs[0] : nullptr;
 }
 
-// With `inputs`, the result is valid only for their parameter values.
+// With `inputs`, the result is valid only for their parameter values, unless they are generic.
 Result<std::shared_ptr<StatementPlan>> BuildPlan(const StatementSource& source,
                                                  const CostInputs* inputs) {
   const auto plan = std::make_shared<StatementPlan>();

@@ -24,6 +24,7 @@ class StatementExecution::State {
 
   static void Release(std::unique_ptr<State> state) {
     state->End();
+    state->owned_plan_.reset();
     const uint64_t plan_id = state->plan_id_;
     if (state->is_reusable_) GetPool().Add(plan_id, std::move(state));
   }
@@ -64,9 +65,9 @@ class StatementExecution::State {
   State* CreateSuccessor(const Status& error) {
     State* successor = nullptr;
     if (std::shared_ptr<const StatementPlan> plan = replanner_.TakeReplacement()) {
-      successor = new State(*plan);
+      successor = Acquire(*plan);
       successor->owned_plan_ = std::move(plan);
-      successor->cached_plan_ = &plan_;
+      successor->cached_plan_ = cached_plan_ != nullptr ? cached_plan_ : &plan_;
     } else if (ShouldReturnToCachedPlan(error)) {
       successor = Acquire(*cached_plan_);
     } else {
@@ -111,7 +112,7 @@ class StatementExecution::State {
   explicit State(const StatementPlan& plan)
       : plan_(plan),
         plan_id_(plan.id),
-        is_reusable_(!plan.has_estimates && !plan.is_explain &&
+        is_reusable_((!plan.has_estimates || plan.is_learned) && !plan.is_explain &&
                      plan.nodes.size() <= kMaximumPooledNodeCount &&
                      plan.statement.slots.size() <= kMaximumPooledSlotCount),
         execution_(plan),
@@ -122,7 +123,7 @@ class StatementExecution::State {
   void End() {
     replanner_.Finish();
     execution_.End();
-    if (may_replan_) delayed_rows_.Clear();
+    if (may_replan_ || cached_plan_ != nullptr) delayed_rows_.Clear();
     if (stored_rows_.IsEmpty()) return;
     stored_rows_.Clear();
     reader_.Rewind();
@@ -137,7 +138,7 @@ class StatementExecution::State {
     }
     if (plan_.statement.needs_snapshot) RETURN_IF_ERROR(execution_.GetStatement().TakeSnapshot());
     if (may_replan_) RETURN_IF_ERROR(replanner_.Start(execution_.IsReadToEnd()));
-    if (cached_plan_ != nullptr) replanner_.StartReplacement();
+    if (cached_plan_ != nullptr) replanner_.StartReplacement(*cached_plan_);
     if (plan_.is_explain) return Explain();
     if (plan_.has_modification) return RunToEnd(plan_.statement.description.returns_rows);
     ASSIGN_OR_RETURN(root_, execution_.OpenQuery(*plan_.statement.root));
@@ -221,7 +222,7 @@ class StatementExecution::State {
     return has_row;
   }
 
-  // Both are null unless plan_ has been made for this execution, in place of *cached_plan_.
+  // Both are null unless plan_ replaces *cached_plan_.
   std::shared_ptr<const StatementPlan> owned_plan_;
   const StatementPlan* cached_plan_ = nullptr;
   const StatementPlan& plan_;  // Can dangle while the state is idle.

@@ -118,6 +118,21 @@ TEST_F(CostPlanningTest, PlansEachLongExecutionOfAPreparedStatementForItsParamet
   }
 }
 
+TEST_F(CostPlanningTest, RepeatedQueryStartsWithItsLearnedPlanForOtherValues) {
+  ASSERT_OK(
+      client_.Query("PREPARE page AS SELECT id FROM transfers WHERE status = $1 AND merchant = $2")
+          .error);
+  EXPECT_EQ(QueryText("EXECUTE page('pending', 1)"), "3992 3994 3996 3998 4000");
+  for (int merchant = 11; merchant < 20; merchant += 2) {
+    EXPECT_EQ(QueryText(fmt::format("EXECUTE page('posted', {})", merchant)),
+              fmt::format("30{0} 20{0} 10{0} {0}", merchant));
+  }
+  ASSERT_OK(client_.Query("UPDATE transfers SET status = 'held' WHERE id IN (5, 1005)").error);
+  EXPECT_EQ(QueryText("EXECUTE page('held', 5)"), "1005 5");
+  // The learned plan would read every transfer of this merchant.
+  EXPECT_EQ(QueryText("EXECUTE page('pending', 1)"), "3992 3994 3996 3998 4000");
+}
+
 TEST_F(CostPlanningTest, PlansAWriteBeforeItsFirstLock) {
   EXPECT_EQ(
       QueryText("DELETE FROM transfers WHERE status = 'posted' AND merchant = 3 RETURNING id"),

@@ -19,6 +19,8 @@ struct CostInputs {
   bool is_serializable = false;
   size_t hash_table_limit_bytes = 0;
   bool keeps_rules = false;  // The estimates only annotate the plan.
+  bool is_generic =
+      false;  // `parameters` affect only the estimates, so the plan is valid for others.
 };
 
 // The costs of other work, in the unit of kLookupCost.

@@ -7,6 +7,7 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <variant>
 #include <vector>
 
@@ -292,7 +293,26 @@ decltype(auto) VisitPayload(Node& node, Handlers... handlers) {
 
 struct CostInputs;
 
-// Immutable once it is built, except for its atomic members.
+struct StatementPlan;
+
+// A plan by cost that is valid for any parameter values, and has suited the last ones. Thread-safe.
+class LearnedPlan {
+ public:
+  std::shared_ptr<const StatementPlan> Get() const {
+    const std::lock_guard lock(mutex_);
+    return plan_;
+  }
+  void Set(std::shared_ptr<const StatementPlan> plan) {
+    const std::lock_guard lock(mutex_);
+    plan_.swap(plan);
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  std::shared_ptr<const StatementPlan> plan_;
+};
+
+// Immutable once it is built, except for its mutable members.
 struct StatementPlan : std::enable_shared_from_this<StatementPlan> {
   uint64_t id = 0;                         // Unique in the process.
   std::shared_ptr<const Catalog> catalog;  // If set, it keeps the tables of `statement` alive.
@@ -323,6 +343,10 @@ struct StatementPlan : std::enable_shared_from_this<StatementPlan> {
   // The number of further executions that call plan_by_cost before they start; see Replanner.
   mutable std::atomic<int64_t> early_planning_count = 0;
   mutable std::atomic<bool> has_planned_early = false;
+  mutable LearnedPlan learned_plan;
+  bool is_learned = false;
+  // If is_learned: the reads that its long executions can make before one is planned again.
+  mutable std::atomic<int64_t> unverified_read_budget = 0;
 
   const PlanNode& GetPlan(const Query& query) const { return *query_plans[query.index]; }
 };

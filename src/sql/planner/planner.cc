@@ -172,6 +172,7 @@ Status PlanStatement(StatementBuilder& builder, StatementPlan& plan, const CostI
   Estimator estimator(plan.statement, *inputs);
   RETURN_IF_ERROR(StatementPlanner(builder, plan, &estimator).Plan());
   plan.has_estimates = true;
+  plan.is_learned = inputs->is_generic;
   if (estimator.IsReliable()) return {};
   return MakeError(StatusCode::kStatementTooComplex, "the estimates for the plan are incomplete");
 }

@@ -303,6 +303,9 @@ class QueryPlanner {
       AddNode(SortPlan{keys});
       for (const WindowCall* window : windows) AddNode(WindowPlan{*window});
     }
+    if (!groups.empty() && query_.set_calls.empty() && !query_.is_distinct &&
+        std::ranges::all_of(query_.sort_keys, CanRepeat, &SortKey::value))
+      is_ordered_ = AreSortKeysEqual(groups.back().first, query_.sort_keys);
   }
 
   // As in PostgreSQL, with ORDER BY a set-returning function that is not a key runs after the sort
@@ -492,7 +495,7 @@ Result<PlanNode*> PlanBuilder::PlanQuery(Query& query, ExpressionList pushed_con
   const ScopedValue method(chooses_by_cost_,
                            estimator_ != nullptr && !estimator_->GetInputs().keeps_rules &&
                                CanChoosePlanByCost(query) && !query.from->reads_latest);
-  if (chooses_by_cost_)
+  if (chooses_by_cost_ && !estimator_->GetInputs().is_generic)
     BindConditionParameters(builder_, query, estimator_->GetInputs().parameters);
   RETURN_IF_ERROR(FoldQueryConstants(builder_, query));
   for (Expression*& condition : pushed_conditions) {
